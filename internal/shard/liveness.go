@@ -2,7 +2,6 @@ package shard
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -38,7 +37,8 @@ func (t *table) scheduleSweep(delay time.Duration) {
 }
 
 // queryCoordinators asks about every transaction that an earlier sweep has seen. This finds
-// dead coordinators, and also locks whose release was lost.
+// dead coordinators, and also locks whose release was lost. A silent coordinator is asked
+// about only one transaction, and about the others in the sweep after its reply.
 func (t *table) queryCoordinators() {
 	byCoordinator := map[uint32][]model.TxnID{}
 	var expired []*transaction
@@ -52,14 +52,14 @@ func (t *table) queryCoordinators() {
 		if isSilent || seededbug.IsActive(seededbug.SlowTxnKilled) && state.sweepCount >= sweepsPerTimeout {
 			expired = append(expired, txn)
 		}
-		if state.sweepCount > 0 {
+		if state.sweepCount > 0 && (!isSilent || len(byCoordinator[coordinator]) == 0) {
 			byCoordinator[coordinator] = append(byCoordinator[coordinator], txn.ID)
-			if state.phase == phasePrepared {
-				primary := t.decodeBody(t.state.prepared[txn.ID]).Shards[0]
-				t.Router.Send(primary, &wire.DecisionQuery{Txn: txn.ID, Shard: t.id})
-			}
 		}
-		state.sweepCount = min(state.sweepCount, math.MaxUint16-1) + 1
+		if state.sweepCount > 0 && state.phase == phasePrepared {
+			primary := t.decodeBody(t.state.prepared[txn.ID]).Shards[0]
+			t.Router.Send(primary, &wire.DecisionQuery{Txn: txn.ID, Shard: t.id})
+		}
+		state.countSweep(isSilent)
 	}
 	for _, txn := range expired {
 		t.expireTxn(txn)
@@ -70,6 +70,14 @@ func (t *table) queryCoordinators() {
 		t.Context.SendToCoordinator(coordinator, &wire.LivenessQuery{Shard: t.id, Txns: byCoordinator[coordinator]})
 	}
 	t.silentSweeps = silentSweeps
+}
+
+// countSweep lets sweepCount exceed sweepsPerTimeout only while the coordinator is silent,
+// so that the age of a transaction does not count toward expiredRetentionSweeps.
+func (s *txnState) countSweep(isSilent bool) {
+	if s.sweepCount = min(s.sweepCount+1, expiredRetentionSweeps); !isSilent {
+		s.sweepCount = min(s.sweepCount, sweepsPerTimeout)
+	}
 }
 
 func (t *table) expireTxn(txn *transaction) {

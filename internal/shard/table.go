@@ -58,7 +58,7 @@ type txnState struct {
 	isReleased bool
 	// isEnded is set when no reply will be needed again.
 	isEnded bool
-	// sweepCount is the number of liveness sweeps that have seen the transaction.
+	// sweepCount is the number of liveness sweeps that have seen the transaction, as limited by countSweep.
 	sweepCount uint16
 	listIndex  int32
 	waiting    *waitDetails
