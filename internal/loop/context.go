@@ -35,6 +35,8 @@ type Context struct {
 	now       time.Duration
 	wallTime  int64
 	timestamp model.Timestamp
+	// baseTimestamp is the value of timestamp at the end of the last SetTime.
+	baseTimestamp model.Timestamp
 
 	timers timers.Queue
 
@@ -45,9 +47,12 @@ type Context struct {
 
 // SetTime stores a reading of the monotonic clock, which must be positive and
 // count suspension, and of the wall clock in Unix nanoseconds.
+//
+// A hybrid logical clock that is ahead of the wall clock advances at half the monotonic rate.
+// Keys that start with a Timestamp thus stay spread over time, and the wall clock still catches up.
 func (c *Context) SetTime(monotonic time.Duration, wallTime int64) {
-	c.now, c.wallTime = monotonic, wallTime
-	c.ObserveTimestamp(model.Timestamp(wallTime))
+	c.ObserveTimestamp(max(model.Timestamp(wallTime), c.baseTimestamp+model.Timestamp(max(monotonic-c.now, 0)/2)))
+	c.now, c.wallTime, c.baseTimestamp = monotonic, wallTime, c.timestamp
 }
 
 // Now returns the monotonic reading of the last SetTime.

@@ -29,15 +29,28 @@ const (
 // retentionState is saved with the rows, but each replica advances its own.
 type retentionState struct {
 	// clock follows the wall clock at no more than twice the monotonic rate,
-	// so that a clock step cannot delete records early.
+	// so that a clock step cannot delete all records at once.
 	clock int64
 	// firstCommitBucket is the first bucket whose commit records are complete.
 	firstCommitBucket uint64
+	// recentBuckets has, for the current period between expiry passes and the previous ones, a lower bound
+	// on the buckets that received commits. It expires records while Timestamps are ahead of the wall
+	// clock. It is not saved, and 0 means unknown.
+	recentBuckets [expiryPassesPerRetention + 1]uint64
 }
 
 func (s *retentionState) Code(c *codec.Codec) {
 	codec.Int(c, &s.clock)
 	codec.Int(c, &s.firstCommitBucket)
+}
+
+// restoreRetention also keeps new transactions out of expired buckets, in case no event log has the last Timestamp.
+func (r *replica) restoreRetention(encoded []byte) error {
+	if err := codec.Unmarshal(encoded, &r.state.retention); err != nil {
+		return err
+	}
+	r.Context.ObserveTimestamp(model.Timestamp(r.state.retention.firstCommitBucket << 32))
+	return nil
 }
 
 func makeRecordKey(prefix byte, number uint64) []byte {
@@ -54,6 +67,7 @@ func (r *replica) storeRecentCommits() {
 	var entries []byte
 	for len(r.state.recentCommits) > 0 {
 		bucket := getCommitBucket(r.state.recentCommits[len(r.state.recentCommits)-1].Sequence)
+		r.state.retention.recentBuckets[0] = min(r.state.retention.recentBuckets[0], bucket)
 		entries = entries[:0]
 		r.state.recentCommits = slices.DeleteFunc(r.state.recentCommits, func(txn model.TxnID) bool {
 			isInBucket := getCommitBucket(txn.Sequence) == bucket
@@ -112,7 +126,10 @@ func (r *replica) deleteExpiredRecords() {
 	r.lastExpiryPass = r.Context.Now()
 	retention.clock = min(r.Context.WallTime(), retention.clock+2*int64(elapsed))
 	getCutoff := func(period time.Duration) uint64 { return uint64(max(retention.clock-int64(period), 0)) }
-	retention.firstCommitBucket = max(retention.firstCommitBucket, getCommitBucket(getCutoff(limits.OutcomeRetention)))
-	r.rows.DeleteRecords([]byte{commitPrefix}, makeRecordKey(commitPrefix, retention.firstCommitBucket))
+	firstKeptBucket := max(getCommitBucket(getCutoff(limits.OutcomeRetention)), slices.Min(retention.recentBuckets[:]))
+	copy(retention.recentBuckets[1:], retention.recentBuckets[:])
+	retention.recentBuckets[0] = getCommitBucket(uint64(r.Context.NextTimestamp()))
+	retention.firstCommitBucket = max(retention.firstCommitBucket, firstKeptBucket)
+	r.rows.DeleteRecords([]byte{commitPrefix}, makeRecordKey(commitPrefix, firstKeptBucket))
 	r.rows.DeleteRecords([]byte{certificatePrefix}, makeRecordKey(certificatePrefix, getCutoff(limits.CertificateRetention)))
 }

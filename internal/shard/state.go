@@ -92,7 +92,7 @@ func (r *replica) applyCommand(kind commandKind, txn model.TxnID, body []byte) e
 	case commandCertify:
 		return r.storeCertificate(r.decodeBody(body).Data)
 	case commandSetRetention:
-		return codec.Unmarshal(r.decodeBody(body).Data, &state.retention)
+		return r.restoreRetention(r.decodeBody(body).Data)
 	default:
 		return errors.New("unknown kind")
 	}
