@@ -25,9 +25,10 @@ type execution struct {
 	loop        *eventLoop
 	txn         targetTxn
 	transaction trace.Transaction
-	// steps and barriers are those that the attempt has yet to reach.
-	steps    []trace.Step
-	barriers []*barrier
+	// steps and barriers[reachedBarrierCount:] are those that the attempt has yet to reach.
+	steps               []trace.Step
+	barriers            []*barrier
+	reachedBarrierCount int
 	// keyCount and cancelTimer belong to the lock call in progress.
 	keyCount    int
 	cancelTimer *timers.Timer
@@ -46,7 +47,7 @@ func (e *execution) start(transaction *trace.Transaction, handleFinalRead finalR
 func (e *execution) startAttempt(age uint64) {
 	e.record.reset(&e.transaction, e.loop.clock.getUnixMicro(), e.handleFinalRead != nil)
 	e.txn.Begin(client.TxnOptions{Label: e.transaction.ID, Priority: e.transaction.Priority, Age: age})
-	e.steps = e.transaction.Steps
+	e.steps, e.reachedBarrierCount = e.transaction.Steps, 0
 	e.runSteps()
 }
 
@@ -91,13 +92,22 @@ func (e *execution) runAfter(delay time.Duration, callback func()) *timers.Timer
 }
 
 func (e *execution) reachBarrier() (isSkipped bool) {
-	if len(e.barriers) == 0 {
+	if len(e.attempts) > 0 && !e.transaction.RetryBarriers {
 		return true
 	}
-	reached := e.barriers[0]
-	e.barriers, reached.waiters = e.barriers[1:], append(reached.waiters, e.runSteps)
-	e.loop.barriers.addArrivals(reached, 1)
+	reached := e.barriers[e.reachedBarrierCount]
+	e.reachedBarrierCount, reached.waiters = e.reachedBarrierCount+1, append(reached.waiters, e.runSteps)
+	e.reportArrival(reached)
 	return false
+}
+
+// reportArrival counts only the first attempt as a party.
+func (e *execution) reportArrival(reached *barrier) {
+	var arrivalCount int32
+	if len(e.attempts) == 0 {
+		arrivalCount = 1
+	}
+	e.loop.barriers.addArrivals(reached, arrivalCount)
 }
 
 func (e *execution) startLock() (isHeld bool) {
@@ -182,10 +192,9 @@ func (e *execution) finishAttempt(outcome model.Outcome, err error) {
 	attempt := &e.record
 	attempt.Outcome, attempt.EndTime = outcome, e.loop.clock.getUnixMicro()
 	attempt.setResult(e.txn.ID(), err)
-	for _, unreached := range e.barriers {
-		e.loop.barriers.addArrivals(unreached, 1)
+	for _, unreached := range e.barriers[e.reachedBarrierCount:] {
+		e.reportArrival(unreached)
 	}
-	e.barriers = nil
 	e.attempts = append(e.attempts, attemptResult{attempt.Txn, outcome, attempt.StartTime, attempt.EndTime})
 	// Only the final read uses no-wait calls, and it handles their conflicts itself.
 	isRetryable := client.IsRetryable(err) && outcome != model.OutcomeLockNotAvailable

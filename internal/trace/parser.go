@@ -99,13 +99,15 @@ func (p *parser) parseTransactionField(name []byte) (err error) {
 		transaction.MaxAttempts, err = decodeInteger(&p.valueDecoder, 1, MaxAttemptCount)
 	case "batch_locks":
 		transaction.BatchLocks, err = p.Bool()
+	case "retry_barriers":
+		transaction.RetryBarriers, err = p.Bool()
 	case "steps":
 		if err = p.expectType(jx.Array); err == nil {
 			transaction.Steps = transaction.Steps[:0]
 			err = p.Arr(p.parseStep)
 		}
 	default:
-		err = errors.New("unknown field; expected id, start_us, priority, max_attempts, batch_locks or steps")
+		err = errors.New("unknown field; expected id, start_us, priority, max_attempts, batch_locks, retry_barriers or steps")
 	}
 	return err
 }

@@ -50,7 +50,9 @@ type Transaction struct {
 	MaxAttempts int
 	// BatchLocks sends adjacent lock steps that differ only in their key as one call.
 	BatchLocks bool
-	Steps      []Step
+	// RetryBarriers makes a retry wait at barriers that are not yet open. It is not counted again.
+	RetryBarriers bool
+	Steps         []Step
 }
 
 // Source yields transactions in order of Start.

@@ -36,10 +36,8 @@ func encodeTransaction(encoder *jx.Encoder, transaction *Transaction) {
 	encodeInteger(encoder, "start_us", transaction.Start.Microseconds())
 	encodeInteger(encoder, "priority", int64(transaction.Priority))
 	encodeInteger(encoder, "max_attempts", int64(transaction.MaxAttempts))
-	if transaction.BatchLocks {
-		encoder.FieldStart("batch_locks")
-		encoder.Bool(true)
-	}
+	encodeIfTrue(encoder, "batch_locks", transaction.BatchLocks)
+	encodeIfTrue(encoder, "retry_barriers", transaction.RetryBarriers)
 	encoder.FieldStart("steps")
 	encoder.ArrStart()
 	for index := range transaction.Steps {
@@ -78,6 +76,13 @@ func encodeStep(encoder *jx.Encoder, step *Step) {
 func encodeString(encoder *jx.Encoder, name, value string) {
 	encoder.FieldStart(name)
 	encoder.Str(value)
+}
+
+func encodeIfTrue(encoder *jx.Encoder, name string, value bool) {
+	if value {
+		encoder.FieldStart(name)
+		encoder.Bool(true)
+	}
 }
 
 func encodeInteger(encoder *jx.Encoder, name string, value int64) {

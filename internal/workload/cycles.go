@@ -83,18 +83,18 @@ func addUpgrades(g *Generator, p *parameters) {
 	hold := p.getDuration("hold", 10*time.Millisecond, 0)
 	g.addStream(stream{name: "upgrade", share: 1, isPoisson: true, build: func(s *scenario) {
 		keys := s.makePrivateKeys(upgraderCount+1, true)
-		// An upgrader that is retried after a fault skips the barrier. Its upgrade then waits for the
-		// members at the barrier and blocks the late ones. The store sees no cycle, so a timeout ends it.
-		sharedLock := trace.Step{Op: trace.OpLock, Key: keys[0], Mode: model.Shared, Duration: hold + 10*time.Second}
 		for index, key := range keys[1:] {
+			// An upgrade before the barrier opens would wait for the members at the barrier
+			// and block the shared locks of the others, in a cycle that the store cannot see.
+			s.member.RetryBarriers = true
 			s.addLock(key, model.Exclusive)
-			s.addStep(sharedLock)
+			s.addLock(keys[0], model.Shared)
 			s.addBarrier(memberCount)
 			s.addLock(keys[0], model.Exclusive)
 			s.emitTransfer(0, uint8(index%len(kindNames)))
 		}
 		for range memberCount - upgraderCount {
-			s.addStep(sharedLock)
+			s.addLock(keys[0], model.Shared)
 			s.addBarrier(memberCount)
 			s.addSleep(scaleDuration(hold, s.random.Float64()))
 			s.emitMember(0, booking)
