@@ -35,13 +35,14 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 	}
 }
 
-// startDial requires that the caller holds mutex.
-func (l *link) startDial() {
+// startDial returns false if the peer has no address. The caller holds mutex.
+func (l *link) startDial() bool {
 	t, address := l.transport, l.getAddress()
 	l.health.hasDialed, l.health.dialTicks = true, 0
 	if address == "" {
-		return
+		return false
 	}
+	progressCount := l.health.progressCount
 	t.goroutines.Go(func() {
 		dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAliveInterval}
 		dialed, err := dialer.DialContext(t.lifetime, "tcp", address)
@@ -49,8 +50,9 @@ func (l *link) startDial() {
 			t.options.Logger.Debug("cannot dial peer", "peer", l.peer, "error", err)
 			return
 		}
-		t.runSocket(dialed, l.serveDialedSocket)
+		t.runSocket(dialed, func(opened *socket) error { return l.serveDialedSocket(opened, progressCount) })
 	})
+	return true
 }
 
 // runSocket calls serve, which returns the handshake's error, and closes tcp.
@@ -109,11 +111,11 @@ func (t *Transport) serveAcceptedSocket(accepted *socket) error {
 	return nil
 }
 
-func (l *link) serveDialedSocket(dialed *socket) error {
+func (l *link) serveDialedSocket(dialed *socket, progressCount uint64) error {
 	candidate := &connection{socket: dialed, stream: dialed}
 	earlierIncarnation := l.getPeerIncarnation()
 	l.addPendingHandshakes(1)
-	err := l.runDialerHandshake(candidate)
+	err := l.runDialerHandshake(candidate, progressCount)
 	l.addPendingHandshakes(-1)
 	if err == nil {
 		_ = dialed.SetDeadline(time.Time{})
@@ -122,13 +124,13 @@ func (l *link) serveDialedSocket(dialed *socket) error {
 	return err
 }
 
-func (l *link) runDialerHandshake(candidate *connection) error {
+func (l *link) runDialerHandshake(candidate *connection, progressCount uint64) error {
 	t := l.transport
 	if err := readGreeting(candidate.socket, t.options.TLS != nil); err != nil {
 		return err
 	}
 	// A peer that resumes after a pause is spared the TLS handshakes of the dials that accumulated.
-	if !l.needsConnection() {
+	if !l.needsConnection(progressCount) {
 		return errRedundantDial
 	}
 	if t.options.TLS != nil {
@@ -145,7 +147,7 @@ func (l *link) runDialerHandshake(candidate *connection) error {
 	if err := t.identifyPeer(candidate, local, remote); err != nil {
 		return err
 	}
-	if !l.needsConnection() {
+	if !l.needsConnection(progressCount) {
 		return errRedundantDial
 	}
 	_, err = candidate.stream.Write([]byte{1})
@@ -178,8 +180,10 @@ func (l *link) addPendingHandshakes(delta int) {
 	l.health.pendingHandshakes += delta
 }
 
-func (l *link) needsConnection() bool {
+// needsConnection reports whether a dial that began at progressCount is still useful. Testing only for a
+// current stall would let overlapping dials on a slow path replace each other before any data arrives.
+func (l *link) needsConnection(progressCount uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.isStalled()
+	return l.connection == nil || l.health.progressCount == progressCount
 }

@@ -20,12 +20,14 @@ const (
 	slowPeerDialIntervalTicks = 5
 	slowPeerDropTicks         = 100
 
-	// stalledLinksPerDialTick limits the redials of a node that has lost many links. See journal/many-nodes.md.
-	stalledLinksPerDialTick = 10
-	// linksPerDialTick limits the redials that all peers together send to such a node.
-	// maxLinkCountDialTicks bounds what that adds to the recovery from a partition.
-	linksPerDialTick      = 50
-	maxLinkCountDialTicks = 10
+	// redialsPerTick limits the redials of a node that has lost many links. Each new connection allows
+	// redialsPerConnection more, so the rate grows exponentially after a heal. See journal/many-nodes.md.
+	redialsPerTick       = 10
+	redialsPerConnection = 4
+	// Every linksPerExtraTick links delay each redial by one tick, which limits what all peers together send
+	// to a congested node. maxExtraTicks bounds what that adds to the recovery from a partition.
+	linksPerExtraTick = 50
+	maxExtraTicks     = 10
 )
 
 // totalQueueFactor times Options.MaxQueueBytes limits the queues of all links together.
@@ -38,35 +40,51 @@ type linkHealth struct {
 	dialTicks           int // since the last dial
 	hasDialed           bool
 	pendingHandshakes   int // dials that have a TCP connection
+	progressCount       uint64
+}
+
+// recordProgress notes an acknowledgment or a new connection.
+func (h *linkHealth) recordProgress() { h.stallTicks, h.progressCount = 0, h.progressCount+1 }
+
+// redialBudget shares the redials of one tick between the stalled links, in round-robin order.
+type redialBudget struct {
+	remaining       int
+	extraTicks      int
+	nextLinkIndex   int
+	connectionCount uint64 // at the previous tick
+}
+
+func (b *redialBudget) refillForTick(linkCount int, connectionCount uint64) {
+	b.remaining = redialsPerTick + redialsPerConnection*int(connectionCount-b.connectionCount)
+	b.extraTicks, b.connectionCount = min(linkCount/linksPerExtraTick, maxExtraTicks), connectionCount
 }
 
 func (t *Transport) monitorLinks() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for tick, dialPeriod := 0, 1; ; tick++ {
+	var budget redialBudget
+	for {
 		select {
 		case <-t.lifetime.Done():
 			return
 		case <-ticker.C:
-			stalledCount := t.checkLinks(tick, dialPeriod)
-			dialPeriod = computeDialPeriod(len(t.listLinks()), stalledCount)
+			t.checkLinks(&budget)
 		}
 	}
 }
 
-// computeDialPeriod returns the ticks between two opportunities of a link to redial.
-func computeDialPeriod(linkCount, stalledCount int) int {
-	return max(stalledCount/stalledLinksPerDialTick, min(linkCount/linksPerDialTick, maxLinkCountDialTicks), 1)
-}
-
-func (t *Transport) checkLinks(tick, dialPeriod int) (stalledCount int) {
+func (t *Transport) checkLinks(budget *redialBudget) {
+	links := t.listLinks()
+	budget.refillForTick(len(links), t.counters.connections.Load())
 	var largest *link
-	largestBytes, totalBytes := 0, 0
-	for index, link := range t.listLinks() {
+	largestBytes, totalBytes, firstIndex := 0, 0, budget.nextLinkIndex
+	for offset := range links {
+		index := (firstIndex + offset) % len(links)
+		link := links[index]
 		link.sendDueAcknowledgment()
-		queuedBytes, isStalled := link.checkProgress((tick+index)%dialPeriod == 0)
-		if isStalled && link.getAddress() != "" {
-			stalledCount++
+		queuedBytes, hasDialed := link.checkProgress(budget.remaining > 0, budget.extraTicks)
+		if hasDialed {
+			budget.remaining, budget.nextLinkIndex = budget.remaining-1, index+1
 		}
 		if totalBytes += queuedBytes; queuedBytes > largestBytes {
 			largest, largestBytes = link, queuedBytes
@@ -77,14 +95,13 @@ func (t *Transport) checkLinks(tick, dialPeriod int) (stalledCount int) {
 		defer largest.mutex.Unlock()
 		largest.dropQueue("send queues of all links are full")
 	}
-	return stalledCount
 }
 
 // isStalled reports whether the link needs a new connection. The caller holds mutex.
 func (l *link) isStalled() bool { return l.connection == nil || l.health.stallTicks >= redialTicks }
 
 // checkProgress advances the link's timeouts by one tick.
-func (l *link) checkProgress(mayDial bool) (queuedBytes int, isStalled bool) {
+func (l *link) checkProgress(mayDial bool, extraTicks int) (queuedBytes int, hasDialed bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	dialLimit, dropLimit := dialIntervalTicks, dropTicks
@@ -97,10 +114,12 @@ func (l *link) checkProgress(mayDial bool) (queuedBytes int, isStalled bool) {
 	if l.health.stallTicks >= dropLimit {
 		l.dropQueue("peer is unreachable")
 	}
-	if l.health.dialTicks++; mayDial && l.isStalled() && l.health.dialTicks >= dialLimit {
-		l.startDial()
+	if l.health.dialTicks++; !l.isStalled() {
+		l.health.dialTicks = min(l.health.dialTicks, dialLimit) // so that extraTicks also precede the first redial
+	} else if mayDial && l.health.dialTicks >= dialLimit+extraTicks {
+		hasDialed = l.startDial()
 	}
-	return l.queue.getSize(), l.isStalled()
+	return l.queue.getSize(), hasDialed
 }
 
 // sendDueAcknowledgment sends a bare acknowledgment if no frame has carried one in time.

@@ -34,5 +34,31 @@ func TestRedialRateIsBoundedWithManyStalledLinks(t *testing.T) {
 
 	const redialCount = 4 * peerCount
 	waitUntil(t, func() bool { return dialCount.Load() >= peerCount+redialCount })
-	require.Greater(t, time.Since(start), redialCount/stalledLinksPerDialTick*tickInterval/2)
+	require.Greater(t, time.Since(start), redialCount/redialsPerTick*tickInterval/2)
+}
+
+func TestRedialRateGrowsWithNewConnections(t *testing.T) {
+	const linkCount = 1000
+	var budget redialBudget
+	tickCount := 0
+	for connectionCount := 0; connectionCount < linkCount; tickCount++ {
+		budget.refillForTick(linkCount, uint64(connectionCount))
+		connectionCount += budget.remaining
+	}
+	require.LessOrEqual(t, tickCount, 5)
+}
+
+func TestRedialsDoNotStarveASlowPath(t *testing.T) {
+	t.Parallel()
+	network := &testNetwork{delay: 2 * redialTicks * tickInterval}
+	first, second := network.startNodePair(t, false)
+	expected := listNumbersThrough(3)
+	for _, number := range expected {
+		first.sendFrame(2, number, 0)
+		second.sendFrame(1, number, 0)
+		first.waitForEvent(t, number)
+		second.waitForEvent(t, number)
+	}
+	require.Equal(t, expected, first.getEvents())
+	require.Equal(t, expected, second.getEvents())
 }

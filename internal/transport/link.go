@@ -135,7 +135,8 @@ func (l *link) installConnection(candidate *connection, earlierIncarnation uint6
 	l.closeConnection()
 	l.connection, l.generation, l.peerIncarnation = candidate, candidate.generation, candidate.peerIncarnation
 	l.queue.markUnwritten()
-	l.health.stallTicks, l.health.acknowledgmentTicks = 0, acknowledgmentDelayTicks
+	l.health.recordProgress()
+	l.health.acknowledgmentTicks = acknowledgmentDelayTicks
 	l.transport.counters.connections.Add(1)
 	return true
 }
@@ -195,7 +196,7 @@ func (l *link) deliverRecord(source *connection, received record) bool {
 // applyHeader reports whether received has a new sequence number. The caller holds mutex.
 func (l *link) applyHeader(received record) (isNew bool) {
 	if l.queue.removeThrough(received.acknowledged) || received.sequence == 0 {
-		l.health.stallTicks = 0
+		l.health.recordProgress()
 	}
 	if !l.isWriting {
 		l.queue.compactBuffer()
