@@ -103,6 +103,7 @@ func (e *Engine) handleRedirect(from model.NodeID, payload []byte) error {
 // HandleLinkReset reports that the link to peer works again, and that frames in either direction may have been lost.
 func (e *Engine) HandleLinkReset(peer model.NodeID) {
 	e.replication.HandleLinkReset(peer)
+	e.router.HandleLinkReset(peer)
 	e.coordinator.HandleLinkReset(peer)
 	e.shards.HandleLinkReset(peer)
 }

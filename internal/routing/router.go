@@ -25,7 +25,9 @@ const (
 	ticksBeforeSearch = 6
 	// ticksBeforeIdle is how long after its last use a route is still searched for.
 	ticksBeforeIdle = 30
-	maxQueuedBytes  = 256 << 10
+	// ticksBeforeRepeat is the interval of queries to a node that has not answered over an intact link.
+	ticksBeforeRepeat = 10
+	maxQueuedBytes    = 256 << 10
 
 	// Searches ask the same searchWindowNodes non-replicas for ticksPerSearchWindow, because
 	// each further node costs a link. See journal/many-nodes.md.
@@ -54,7 +56,9 @@ type route struct {
 	epoch       uint64
 	openIndex   uint64
 	// suggested is the last node that another named as leader, and that has been asked since.
-	suggested   model.NodeID
+	suggested model.NodeID
+	// unanswered has the nodes with a pending query. More queries would only add to their congestion.
+	unanswered  []model.NodeID
 	replicas    []model.NodeID
 	replicaTerm uint64
 	queue       []wire.Encoded
@@ -128,6 +132,7 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 		return
 	}
 	route := &r.routes[info.Shard]
+	route.removePendingQuery(from)
 	if len(info.Replicas) > 0 && info.Term >= route.replicaTerm {
 		route.replicas, route.replicaTerm = append(route.replicas[:0], info.Replicas...), info.Term
 	}
@@ -147,6 +152,17 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 	case info.OpenIndex == route.openIndex:
 		r.MarkAlive(info.Shard)
 	}
+}
+
+// HandleLinkReset allows the queries to peer, which may have been lost, to be repeated.
+func (r *Router) HandleLinkReset(peer model.NodeID) {
+	for _, shard := range r.watched {
+		r.routes[shard].removePendingQuery(peer)
+	}
+}
+
+func (r *route) removePendingQuery(node model.NodeID) {
+	r.unanswered = slices.DeleteFunc(r.unanswered, func(queried model.NodeID) bool { return queried == node })
 }
 
 // resumeRoute sends the queued detector messages before what onReady repeats, and the others after it.
@@ -174,10 +190,12 @@ func (r *Router) checkWatchedRoutes() {
 	r.watched = slices.DeleteFunc(r.watched, func(shard model.ShardID) bool {
 		route := &r.routes[shard]
 		if route.unusedTicks++; !route.isAwaited || route.unusedTicks > ticksBeforeIdle {
-			route.isWatched, route.queue, route.queuedBytes = false, nil, 0
+			route.isWatched, route.queue, route.queuedBytes, route.unanswered = false, nil, 0, route.unanswered[:0]
 			return true
 		}
-		route.silentTicks++
+		if route.silentTicks++; route.silentTicks%ticksBeforeRepeat == 0 {
+			route.unanswered = route.unanswered[:0]
+		}
 		route.isReady = route.isReady && route.silentTicks < ticksBeforeSearch
 		if !route.isReady {
 			r.searchForLeader(shard, route)
@@ -193,6 +211,9 @@ func (r *Router) checkWatchedRoutes() {
 
 // searchForLeader asks the known replicas and, in case all have been replaced, one other node in turn.
 func (r *Router) searchForLeader(shard model.ShardID, route *route) {
+	if route.leader == 0 && len(route.unanswered) > 0 && route.silentTicks < ticksBeforeQuery {
+		return // The first query may be waiting for a new link.
+	}
 	route.suggested = 0
 	for _, node := range route.replicas {
 		r.sendQuery(node, shard)
@@ -212,5 +233,8 @@ func (r *Router) chooseSearchNode(shard model.ShardID, silentTicks int) model.No
 }
 
 func (r *Router) sendQuery(node model.NodeID, shard model.ShardID) {
-	r.context.Send(node, wire.Route(shard), &wire.LeaderQuery{})
+	if route := &r.routes[shard]; !slices.Contains(route.unanswered, node) {
+		route.unanswered = append(route.unanswered, node)
+		r.context.Send(node, wire.Route(shard), &wire.LeaderQuery{})
+	}
 }
