@@ -122,6 +122,7 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	w.writeGauge("raft_replicas", "Replicas on this node.", float64(stats.Replicas))
 	w.writeGauge("raft_leaders", "Replicas that lead their shard.", float64(stats.Leaders))
 	w.writeGauge("raft_recovering_replicas", "Replicas that have not caught up since the start.", float64(stats.RecoveringReplicas))
+	w.writeGauge("raft_slow_replicas", "Replicas that do not lead because the disk is slow.", float64(stats.SlowReplicas))
 	w.writeGauge("raft_leaderless_replicas", "Replicas that know no leader.", float64(status.LeaderlessReplicas))
 	w.writeGauge("raft_degraded_shards", "Led shards with an unresponsive or lagging follower.", float64(status.DegradedShards))
 	w.writeGauge("raft_memory_log_bytes", "Size of the log entries held in memory.", float64(stats.MemoryLogBytes))

@@ -55,13 +55,14 @@ func New(options Options) (*Engine, error) {
 	e.coordinator = coordinator.New(coordinator.Options{
 		Context: context, Cluster: cluster, Router: e.router, IsOverloaded: options.IsOverloaded,
 	})
+	events := startEventLogMonitor(options)
 	e.shards = shard.NewSet(shard.Options{
-		Context: context, Cluster: cluster, Router: e.router, Events: options.Events, IsOverloaded: options.IsOverloaded,
+		Context: context, Cluster: cluster, Router: e.router, Events: events, IsOverloaded: options.IsOverloaded,
 	})
 	var err error
 	e.replication, err = replication.NewHost(replication.Options{
 		Context: context, Cluster: cluster, Log: options.Log, Store: options.Store, NewStateMachine: e.shards.AddReplica,
-		IsDiskStalled: startEventLogMonitor(options).isStalled, Override: options.Override,
+		IsDiskStalled: events.isStalled, OtherSyncs: &events.timer, Override: options.Override,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore replicas of event loop %d: %w", context.LoopIndex, err)

@@ -6,16 +6,18 @@ import (
 	"github.com/edgechase/edgechase/internal/eventlog"
 	"github.com/edgechase/edgechase/internal/loop"
 	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/replication"
 )
 
 // eventLogCheckInterval is no shorter than the event log's own sync interval, so a check seldom causes a sync.
 const eventLogCheckInterval = time.Second
 
-// eventLogMonitor detects an event log that stalls while the Raft log, which is preallocated, still
-// works, as on a full disk. A leader in that state can break no deadlock, so it must step down.
+// eventLogMonitor is a Sink that measures its syncs. The event log can stall while the Raft log, which is
+// preallocated, still works, as on a full disk. A leader in that state can break no deadlock, so it must be replaced.
 type eventLogMonitor struct {
+	eventlog.Sink
 	context      *loop.Context
-	events       eventlog.Sink
+	timer        replication.SyncTimer
 	stallTimeout time.Duration
 	lastCheck    model.Timestamp
 	// pendingChecks counts the checks since the unfinished sync was requested, that check included.
@@ -23,15 +25,29 @@ type eventLogMonitor struct {
 }
 
 func startEventLogMonitor(options Options) *eventLogMonitor {
-	m := &eventLogMonitor{context: options.Context, events: options.Events, stallTimeout: options.Cluster.Timers.DiskStall}
+	m := &eventLogMonitor{Sink: options.Events, context: options.Context, stallTimeout: options.Cluster.Timers.DiskStall}
 	m.context.SchedulePeriodic(eventLogCheckInterval, m.checkProgress)
 	return m
+}
+
+// Sync implements eventlog.Sink. A request for records that are already durable is not measured.
+func (m *eventLogMonitor) Sync(through model.Timestamp, done func()) {
+	var isDone, isMeasured bool
+	m.Sink.Sync(through, func() {
+		if isDone = true; isMeasured {
+			m.timer.RecordCompletion(m.context.Now())
+		}
+		done()
+	})
+	if isMeasured = !isDone; isMeasured {
+		m.timer.RecordStart(m.context.Now())
+	}
 }
 
 func (m *eventLogMonitor) checkProgress() {
 	wasStalled := m.isStalled()
 	if m.pendingChecks++; m.pendingChecks == 1 {
-		m.events.Sync(m.lastCheck, func() { m.pendingChecks = 0 })
+		m.Sync(m.lastCheck, func() { m.pendingChecks = 0 })
 	}
 	if m.isStalled() && !wasStalled {
 		m.context.Logger.Warn("event log sync is stalled; the disk may be full", "timeout", m.stallTimeout)

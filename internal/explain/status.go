@@ -91,6 +91,8 @@ func getNodeState(node *admin.NodeStatus) string {
 		return "recovering"
 	case node.IsOverloaded:
 		return "overloaded"
+	case node.Replication.SlowReplicas > 0:
+		return "disk-slow"
 	default:
 		return stateHealthy
 	}

@@ -146,7 +146,7 @@ func (s *shardView) isPlacedOn(desired []model.NodeID) bool {
 }
 
 func (s *shardView) isMoving() bool {
-	return !s.isServed || s.Leader != s.Desired[0] || !s.isPlacedOn(s.Desired)
+	return !s.isServed || s.Leader != s.Desired[0] && !slices.Contains(s.SlowNodes, s.Desired[0]) || !s.isPlacedOn(s.Desired)
 }
 
 func containsAll(nodes, required []model.NodeID) bool {

@@ -19,6 +19,8 @@ type Options struct {
 	NewStateMachine func(shard model.ShardID, group Group, rows storage.Rows) StateMachine
 	// IsDiskStalled, unless nil, reports a stall of other files than Log. It has the effects of a stalled log sync.
 	IsDiskStalled func() bool
+	// OtherSyncs, unless nil, measures those files. Their latency counts like that of Log.
+	OtherSyncs *SyncTimer
 	// Override is empty except in disaster recovery.
 	Override Override
 }

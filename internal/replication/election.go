@@ -13,8 +13,8 @@ import (
 const (
 	// voteGraceTicks is the time that a candidate has to win after this replica's vote is durable.
 	voteGraceTicks = 3
-	// drainingDelayTicks delays the campaign of a draining node, which leads only if no other can.
-	drainingDelayTicks = 3
+	// fallbackDelayTicks delays the campaign of a node that drains or has a slow disk, so that it leads only if no other can.
+	fallbackDelayTicks = 3
 	maxBackoffExponent = 3
 )
 
@@ -25,6 +25,8 @@ type electionState struct {
 	backoffExponent  int    // grows with each candidacy that follows another
 	voteSync         uint64 // sequence number of the sync that makes the last vote durable
 	campaignTimer    *timers.Timer
+	// isSlowerThanLeader compares the two disks as of the last heartbeat.
+	isSlowerThanLeader bool
 	// isYielding abandons a pre-vote that has crossed one from a lower node ID, which would split
 	// the vote. It is never set in two consecutive pre-votes, because that node may be unable to win.
 	isYielding, wasYielding bool
@@ -53,7 +55,7 @@ func (r *replica) isLeadershipAccepted() bool {
 }
 
 func (r *replica) isCampaignDue() bool {
-	if r.host.isDraining && r.silentTicks <= r.host.electionTicks+drainingDelayTicks {
+	if (r.host.isDraining || r.isSlowerThanLeader) && r.silentTicks <= r.host.electionTicks+fallbackDelayTicks {
 		return false
 	}
 	return r.isLeaderSilent() && r.host.tickCount >= r.nextCampaignTick && r.canCampaign()

@@ -136,9 +136,10 @@ func TestSlowDisksKeepAndElectLeaders(t *testing.T) {
 	t.Log(c.waitUntil(2*time.Second, c.areAllShardsServing))
 }
 
-func TestLeaderWithStalledDiskStepsDown(t *testing.T) {
+func TestLeaderWithStalledDiskStepsDownIfHandoverIsRefused(t *testing.T) {
 	c := newSettledCluster(t, 1, 3, 3)
 	stalled := c.getNode(1)
+	stalled.ignoresHandovers = true
 	stalled.disk.log.SetStalled(true)
 	elapsed := c.waitUntil(c.config.Timers.DiskStall+time.Second, func() bool { return c.areShardsServingWithout(stalled) })
 	require.Greater(t, elapsed, c.config.Timers.DiskStall)
@@ -158,7 +159,7 @@ func TestDrainingMovesLeadersAwayUntilItEnds(t *testing.T) {
 
 	drained.SetDraining(false)
 	c.runFor(2 * time.Second)
-	require.Zero(t, drained.GetStats().Leaders, "leaders returned before minEligibleTicks")
+	require.Zero(t, drained.GetStats().Leaders, "leaders returned before minHealthyTicks")
 	c.requireConvergence()
 	require.Equal(t, 50, c.countLeaderships())
 }

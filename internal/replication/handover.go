@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// minEligibleTicks is how long a node must be healthy before leaders return to it.
-	minEligibleTicks   = 30
+	// minHealthyTicks is how long a node must be healthy before leaders return to it.
+	minHealthyTicks    = 30
 	handoverRetryTicks = 10
 	// Handovers that a Host starts per tick.
 	maxBalancingHandovers = 2
-	maxDrainingHandovers  = 32
+	maxUrgentHandovers    = 32
 )
 
 // transferState is a leadership transfer. It replaces the library's, which drops proposals.
@@ -44,39 +44,52 @@ func (h *Host) CountMovableLeaders() (shardCount int) {
 
 // startHandovers moves leaders toward the first healthy node of their desired replicas.
 func (h *Host) startHandovers() {
-	remainingCount := maxBalancingHandovers
-	if h.isDraining {
-		remainingCount = maxDrainingHandovers
-	}
+	startedCount := 0
 	for _, r := range h.replicas {
 		if !r.isLeading || r.transferTarget != 0 || h.tickCount < r.nextHandoverTick {
 			continue
 		}
-		if target := r.findHandoverTarget(); target != 0 {
+		isDiskSlow, maxCount := r.isDiskSlow(), maxBalancingHandovers
+		if isDiskSlow {
+			h.disk.holdExpiryTick = h.tickCount + slowHoldTicks
+		}
+		if isDiskSlow || h.isDraining {
+			maxCount = maxUrgentHandovers
+		}
+		if target := r.findHandoverTarget(isDiskSlow); target != 0 && startedCount < maxCount {
 			r.nextHandoverTick = h.tickCount + handoverRetryTicks
 			h.stats.HandoversStarted++
+			startedCount++
 			r.machine.BeginHandover(target)
-			if remainingCount--; remainingCount == 0 {
-				return
-			}
 		}
 	}
 }
 
 // findHandoverTarget returns a voter that should lead instead of this replica, or 0.
-func (r *replica) findHandoverTarget() model.NodeID {
+func (r *replica) findHandoverTarget(isDiskSlow bool) model.NodeID {
 	if r.requestedReplicas != nil || r.applied.Index < r.membershipBarrier {
 		return 0
 	}
 	desired := r.membership.Desired
-	candidates, requiredTicks := desired[:r.membership.getRank(r.self)], minEligibleTicks
-	if r.host.isDraining {
-		candidates, requiredTicks = removeNode(slices.Concat(desired, r.membership.Voters), r.self), 1
-	} else if !slices.Contains(desired, r.self) {
-		requiredTicks = 1
+	candidates := desired[:r.membership.getRank(r.self)]
+	isLeaving := r.host.isDraining || !slices.Contains(desired, r.self)
+	if !isLeaving && !isDiskSlow {
+		return r.findCaughtUpVoter(candidates, func(remote *peer) bool { return remote.healthyTicks >= minHealthyTicks })
 	}
+	if r.host.isDraining || isDiskSlow {
+		candidates = removeNode(slices.Concat(desired, r.membership.Voters), r.self)
+	}
+	target := r.findCaughtUpVoter(candidates, func(remote *peer) bool { return remote.healthyTicks > 0 })
+	if target == 0 && isLeaving {
+		return r.findCaughtUpVoter(candidates, func(remote *peer) bool { return remote.eligibleTicks > 0 })
+	}
+	return target
+}
+
+// findCaughtUpVoter returns the first such node of candidates that satisfies isSuitable, or 0.
+func (r *replica) findCaughtUpVoter(candidates []model.NodeID, isSuitable func(*peer) bool) model.NodeID {
 	for _, node := range candidates {
-		if remote := r.getPeer(node); remote.isCaughtUp && remote.eligibleTicks >= requiredTicks && slices.Contains(r.membership.Voters, node) {
+		if remote := r.getPeer(node); remote.isCaughtUp && isSuitable(remote) && slices.Contains(r.membership.Voters, node) {
 			return node
 		}
 	}

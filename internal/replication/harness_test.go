@@ -52,6 +52,8 @@ type testNode struct {
 	disk      testDisk
 	diskDelay time.Duration
 	override  Override
+	// ignoresHandovers models lock tables that are too large to move.
+	ignoresHandovers bool
 
 	host        *Host // nil while the node is down
 	context     *loop.Context

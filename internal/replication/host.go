@@ -19,6 +19,7 @@ type Host struct {
 	context *loop.Context
 	timers  config.Timers
 	syncs   syncQueue
+	disk    diskMonitor
 
 	slots    []*slot // indexed by shard; nil for the shards of other loops
 	replicas []*replica
@@ -52,7 +53,7 @@ func NewHost(options Options) (*Host, error) {
 	if err := options.Override.validate(h.context.Node); err != nil {
 		return nil, err
 	}
-	h.syncs.initialize(options.Log, int(timers.DiskStall/timers.Heartbeat))
+	h.syncs.initialize(h.context, options.Log, int(timers.DiskStall/timers.Heartbeat))
 	for index := range h.slots {
 		shard := model.ShardID(index)
 		if !h.context.OwnsShard(shard) {
@@ -139,6 +140,7 @@ func (h *Host) Flush() {
 func (h *Host) runTick() {
 	h.tickCount++
 	h.syncs.runTick(h.options.IsDiskStalled != nil && h.options.IsDiskStalled())
+	h.sampleDiskLatency()
 	h.Flush()
 	for _, r := range slices.Clone(h.replicas) {
 		r.runTick()

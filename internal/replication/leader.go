@@ -36,6 +36,9 @@ type followerState struct {
 	unresponsiveTicks    int
 	acceptsLeadership    bool
 	eligibleTicks        int // consecutive ticks for which the peer was responsive and accepted leadership
+	healthyTicks         int // consecutive ticks for which the peer was eligible and its disk was not degraded
+	diskLatency          diskLatency
+	peakRoundTrip        time.Duration // decays with each response
 	nextProbeTick        int
 	isCaughtUp           bool
 	snapshot             *outgoingSnapshot
@@ -121,6 +124,8 @@ func (r *replica) recordHeartbeatResponse(sender *peer, message *raftpb.Message)
 		return
 	}
 	sender.acknowledgedSendTime, sender.unresponsiveTicks, sender.acceptsLeadership = sendTime, 0, !message.Reject
+	sender.diskLatency = readDiskLatency(message)
+	sender.peakRoundTrip = max(r.host.context.Now()-sendTime, sender.peakRoundTrip-sender.peakRoundTrip/roundTripDecayDivisor)
 	r.mayProbe = true
 	if r.hasFollowerQuorum(r.membership.Voters, func(remote *peer) bool { return remote.acknowledgedSendTime >= sendTime }) {
 		r.extendLease(sendTime)
@@ -156,6 +161,9 @@ func (r *replica) updateFollowers() {
 		remote.isCaughtUp = remote.isResponsive() && progress.Match >= r.previousCommit
 		if remote.eligibleTicks++; !remote.isResponsive() || !remote.acceptsLeadership {
 			remote.eligibleTicks = 0
+		}
+		if remote.healthyTicks++; remote.eligibleTicks == 0 || r.hasDegradedDisk(remote) {
+			remote.healthyTicks = 0
 		}
 		if remote.snapshot != nil && remote.snapshot.isStarted {
 			r.retentionExpiryTick = r.host.tickCount + snapshotRetentionTicks

@@ -128,6 +128,9 @@ func (m *testMachine) StopLeading() {
 }
 
 func (m *testMachine) BeginHandover(target model.NodeID) {
+	if m.node.ignoresHandovers {
+		return
+	}
 	m.proposeEntry()
 	m.group.TransferLeadership(target)
 }

@@ -16,6 +16,7 @@ const sendTimeBytes = 8
 //
 //	MsgHeartbeat      Context: the send time; Index: the index that all replicas hold
 //	MsgHeartbeatResp  Context: the same send time; Reject: the sender refuses leadership
+//	both              RejectHint, LogTerm: the sender's median and peak sync latency in ms, or 0
 //	MsgForgetLeader   the sender has stepped down
 type raftMessage struct {
 	Token   uint64

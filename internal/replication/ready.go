@@ -121,8 +121,10 @@ func (r *replica) handleOutgoingMessage(message *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		message.Index = r.replicatedIndex
 		message.Context = binary.LittleEndian.AppendUint64(nil, uint64(r.host.context.Now()))
+		writeDiskLatency(message, r.host.getReportedLatency())
 	case raftpb.MsgHeartbeatResp:
 		message.Reject = !r.isLeadershipAccepted()
+		writeDiskLatency(message, r.host.getReportedLatency())
 	default:
 	}
 	r.sendRaftMessage(message)

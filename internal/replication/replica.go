@@ -112,6 +112,7 @@ func (r *replica) handleRaftMessage(sender *peer, message *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		r.recordLeaderContact(message.Term)
 		r.replicatedIndex = message.Index
+		r.isSlowerThanLeader = r.host.getReportedLatency().isDegraded(readDiskLatency(message))
 	case raftpb.MsgHeartbeatResp:
 		if r.recordHeartbeatResponse(sender, message); !r.admitHeartbeatResponse(sender, message) {
 			return

@@ -37,6 +37,8 @@ type ReplicaStatus struct {
 	Lag uint64 `json:"lag"`
 	// LaggingNodes are the members that are unresponsive or over a heartbeat interval behind. Leaders only.
 	LaggingNodes []model.NodeID `json:"lagging_nodes,omitempty"`
+	// SlowNodes are the members that get no leadership because their disks are much slower than the leader's. Leaders only.
+	SlowNodes []model.NodeID `json:"slow_nodes,omitempty"`
 	// IsRecovering is set from a start until the replica durably holds all that it may have acknowledged before.
 	IsRecovering bool `json:"recovering"`
 	// AwaitedNodes are the nodes whose reports a recovering replica lacks.
@@ -65,6 +67,7 @@ func (r *replica) getStatus() ReplicaStatus {
 	if r.isLeading {
 		status.Lag = r.previousCommit - min(r.replicatedIndex, r.previousCommit)
 		status.LaggingNodes = r.excludePeers(r.membership.listMembers(), func(remote *peer) bool { return remote.isCaughtUp })
+		status.SlowNodes = r.excludePeers(r.membership.Voters, func(remote *peer) bool { return !r.hasDegradedDisk(remote) })
 	}
 	if r.isQuerying {
 		status.AwaitedNodes = r.excludePeers(r.listWitnesses(), r.hasReported)
@@ -115,13 +118,14 @@ type Stats struct {
 	RecoveringReplicas uint64 `json:"recovering_replicas"`
 	MemoryLogBytes     uint64 `json:"memory_log_bytes"`
 	StalledLoops       uint64 `json:"stalled_loops"` // Hosts with a sync older than Timers.DiskStall
+	SlowReplicas       uint64 `json:"slow_replicas"` // followers whose disk is much slower than their leader's
 }
 
 func (s *Stats) listFields() []*uint64 {
 	return []*uint64{
 		&s.ElectionsStarted, &s.ElectionsWon, &s.StepDowns, &s.HandoversStarted, &s.EntriesProposed, &s.EntriesApplied,
 		&s.MessagesSent, &s.Syncs, &s.Checkpoints, &s.SnapshotsSent, &s.SnapshotBytesSent, &s.SnapshotsInstalled,
-		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops,
+		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops, &s.SlowReplicas,
 	}
 }
 
@@ -144,6 +148,8 @@ func (h *Host) GetStats() Stats {
 		stats.MemoryLogBytes += uint64(r.log.sizeBytes)
 		if r.isLeading {
 			stats.Leaders++
+		} else if r.isSlowerThanLeader && h.getReportedLatency().median >= slowLatency {
+			stats.SlowReplicas++
 		}
 		if !r.isDurablyRecovered() {
 			stats.RecoveringReplicas++

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/edgechase/edgechase/internal/loop"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -17,9 +18,11 @@ type acknowledgment struct {
 
 // syncQueue shares each Log.Sync among all groups of a Host, and detects a stalled disk.
 type syncQueue struct {
+	context    *loop.Context
 	log        storage.Log
 	onSynced   func() // completeBatch, bound once to avoid an allocation per sync
 	stallTicks int
+	timer      SyncTimer
 
 	batch          []acknowledgment
 	isRequested    bool
@@ -31,8 +34,8 @@ type syncQueue struct {
 	isOtherFileStalled bool // Options.IsDiskStalled at the last tick
 }
 
-func (q *syncQueue) initialize(log storage.Log, stallTicks int) {
-	q.log, q.stallTicks, q.onSynced = log, stallTicks, q.completeBatch
+func (q *syncQueue) initialize(context *loop.Context, log storage.Log, stallTicks int) {
+	q.context, q.log, q.stallTicks, q.onSynced = context, log, stallTicks, q.completeBatch
 }
 
 // requestSync makes the next submitBatch sync the log, and returns that sync's sequence number.
@@ -60,17 +63,15 @@ func (q *syncQueue) submitBatch() {
 	if last := len(q.free) - 1; last >= 0 {
 		q.batch, q.free = q.free[last], q.free[:last]
 	}
+	q.timer.RecordStart(q.context.Now())
 	q.log.Sync(q.onSynced)
 }
 
 func (q *syncQueue) completeBatch() {
 	const maxFreeBatches = 16
 	batch := q.submitted[0]
-	if len(q.submitted) <= maxFreeBatches {
-		q.submitted = slices.Delete(q.submitted, 0, 1) // keeps the capacity
-	} else {
-		q.submitted = q.submitted[1:]
-	}
+	q.submitted = removeFirst(q.submitted)
+	q.timer.RecordCompletion(q.context.Now())
 	q.completedCount++
 	q.waitingTicks = 0
 	for _, held := range batch {
@@ -79,6 +80,15 @@ func (q *syncQueue) completeBatch() {
 	if len(q.free) < maxFreeBatches {
 		q.free = append(q.free, batch[:0])
 	}
+}
+
+// removeFirst keeps the capacity of a short queue, and does not copy a long one.
+func removeFirst[T any](queue []T) []T {
+	const maxCopiedLength = 16
+	if len(queue) <= maxCopiedLength {
+		return slices.Delete(queue, 0, 1)
+	}
+	return queue[1:]
 }
 
 func (q *syncQueue) runTick(isOtherFileStalled bool) {

@@ -147,6 +147,9 @@ func (t *table) restoreImage(image *tableImage) {
 		if len(saved.Certificate) > 0 {
 			txn.State.victim = &victimDetails{certificate: slices.Clone(saved.Certificate)}
 		}
+		if saved.State.phase == phaseCertifying {
+			t.adoptUnreportedVictim(txn)
+		}
 		for _, grant := range saved.Grants {
 			t.locks.Restore(txn, string(grant.Key), grant.Mode, grant.Number).Since = grant.Since
 		}

@@ -18,6 +18,8 @@ const (
 	minGrantImageBytes = 12
 	// transferTimeout is how long a leader that has given up its table waits before it reopens it.
 	transferTimeout = time.Second
+	// abortSyncTimeout is how long a handover waits for abort records, its only use of the local disk.
+	abortSyncTimeout = 100 * time.Millisecond
 
 	// A leader announces itself to announcementBatchNodes per announcementInterval, because each may need a new link.
 	announcementBatchNodes = 16
@@ -73,7 +75,7 @@ func (r *replica) Close() {
 // BeginHandover implements replication.StateMachine. Messages are redirected from now on, and their
 // senders repeat them when the table has reopened.
 func (r *replica) BeginHandover(target model.NodeID) {
-	if !r.isServing() {
+	if !r.hasLeasedTable() {
 		return
 	}
 	// The lower bound avoids encoding a table that is far too large.
@@ -90,6 +92,24 @@ func (r *replica) BeginHandover(target model.NodeID) {
 	t.detector.Close(func() {
 		t.isReadyForHandover = true
 		r.markDirty()
+	})
+	r.Context.Schedule(abortSyncTimeout, func() {
+		t.isAbortSyncOverdue = true
+		r.markDirty()
+	})
+}
+
+func (t *table) canProposeHandover() bool {
+	return t.isReadyForHandover && t.unappliedBytes == 0 && t.queuedReleases == 0 && (t.unreportedDeadlocks == 0 || t.isAbortSyncOverdue)
+}
+
+// adoptUnreportedVictim handles a victim that was handed over before its abort record was durable. The
+// previous leader reports the deadlock once it is. If that leader or its disk has failed, the locks count as lost.
+func (t *table) adoptUnreportedVictim(victim *transaction) {
+	t.Context.Schedule(t.Cluster.Timers.DiskStall, func() {
+		if t.isCurrent() && !victim.State.isEnded {
+			t.failRequest(victim, model.OutcomeLockLost)
+		}
 	})
 }
 
@@ -158,8 +178,10 @@ func (t *table) sendAnnouncements(nodes []config.Node) {
 	}
 }
 
-func (r *replica) isServing() bool {
-	return r.table != nil && r.handoverTarget == 0 && r.Context.Now() < r.group.GetLeaseExpiry() && !r.Events.IsBacklogged()
+func (r *replica) isServing() bool { return r.hasLeasedTable() && !r.Events.IsBacklogged() }
+
+func (r *replica) hasLeasedTable() bool {
+	return r.table != nil && r.handoverTarget == 0 && r.Context.Now() < r.group.GetLeaseExpiry()
 }
 
 // deliverUnpin lets a table that does not serve end its pins early. It reports whether envelope was consumed.

@@ -113,6 +113,7 @@ type table struct {
 	batchTimer          *timers.Timer
 	leaseTimer          *timers.Timer
 	isReadyForHandover  bool
+	isAbortSyncOverdue  bool
 }
 
 func (r *replica) openTable(openIndex uint64, image *tableImage) {
@@ -239,7 +240,7 @@ func (t *table) flush() {
 	} else if len(t.batch) > 0 && !t.batchTimer.IsPending() {
 		t.batchTimer = t.Context.Schedule(maxLazyProposalDelay, t.proposeBatch)
 	}
-	if t.isReadyForHandover && t.unappliedBytes == 0 && t.unreportedDeadlocks == 0 && t.queuedReleases == 0 {
+	if t.canProposeHandover() {
 		t.proposeHandover()
 	}
 }

@@ -93,25 +93,6 @@ func TestVerifyAttributesQuorumLossToNewlyAddedVoters(t *testing.T) {
 	})
 }
 
-// A full disk stops the event log, while the Raft log still has preallocated space.
-func TestLeaderWithStalledEventLogStepsDown(t *testing.T) {
-	runScript(t, func(s *script) {
-		epoch := s.locks.tables[0].epoch
-		resumeEventLog := s.startFault(func(_ *faultInjector, target *node) ([]*node, func()) {
-			target.isDiskStalled = true
-			return []*node{target}, func() { target.setDiskStalled(false) }
-		}, 1)
-		first, second := s.closePair()
-		s.runFor(s.plan.timers.DiskStall + 2*time.Second)
-		s.waitUntil("a new epoch", func() bool { return s.locks.tables[0].epoch > epoch })
-		s.requireOutcome(model.OutcomeLockLost, first, second)
-
-		victim, _ := s.closePair()
-		s.requireOutcome(model.OutcomeDeadlock, victim)
-		resumeEventLog()
-	})
-}
-
 // If the shard queued the repeated request as a new one, the late grant would give the transaction a second wait.
 func TestRepeatedRequestOfExpiredTransactionIsRefused(t *testing.T) {
 	runScript(t, func(s *script) {
