@@ -1,63 +1,74 @@
 #!/usr/bin/env bash
-# Times the operator commands on a cluster under the gollard workload, and compares the time from
-# the close of a 2-6 member cycle to its decision between alternating periods with and without them.
-# Requires jq.
+# Measures how each operator command changes the lifetime of 2-6 member cycles under the gollard workload.
+# One run is divided into windows of 0.5 s, in shuffled order, and each window starts at most one command.
+# The "baseline" and "control" windows start none, so the control's result is the method's noise.
 #
-# Usage: scripts/measure-commands.sh CLUSTER_YAML [ROUND_COUNT]
+# Usage: scripts/measure-commands.sh
 #
-# Environment:
-#   EDGECHASE       the binary (default ./edgechase)
-#   PERIOD_SECONDS  minimum duration of each of a round's two periods (default 2)
+# Environment, besides that of measure.sh:
+#   RATE              transactions per second (default 120000)
+#   DURATION_SECONDS  duration of the load (default 400)
 set -euo pipefail
 
 edgechase=${EDGECHASE:-./edgechase}
-config=$1
-period_seconds=${PERIOD_SECONDS:-2}
-directory=$(mktemp -d)
-trap 'rm -rf "$directory"' EXIT
+duration_seconds=${DURATION_SECONDS:-400}
+warm_up_seconds=15
+window_seconds=0.5
+TIMEFORMAT=%R,%U,%S
+export LC_ALL=C
 
-# time_command NAME ARGUMENTS... appends the duration in milliseconds to NAME.ms.
-time_command() {
-	local name=$1 start_microseconds=${EPOCHREALTIME/[.,]/}
+# run_window NAME [ARGUMENTS...] appends NAME, the start time, the exit status and the command's times to windows.csv.
+run_window() {
+	local name=$1 start_microseconds=${EPOCHREALTIME/./} status=0 times=0,0,0
 	shift
-	"$edgechase" "$@" --config "$config" >"$directory/output" 2>"$directory/errors" || cat "$directory/errors" >&2
-	echo $(((${EPOCHREALTIME/[.,]/} - start_microseconds) / 1000)) >>"$directory/$name.ms"
-}
-
-run_commands() {
-	local waiter victim label certificate
-	time_command status status
-	time_command locks-top locks top
-	read -r _ _ waiter _ < <(tail -n 1 "$directory/output")
-	time_command txn-show txn show "$waiter"
-	time_command txn-cancel txn cancel "$waiter"
-	time_command deadlocks-list deadlocks list
-	{ read -r _ certificate _ && read -r _ victim label _; } <"$directory/output"
-	time_command show-certificate deadlocks show "$certificate"
-	time_command show-victim deadlocks show "$victim"
-	time_command show-label deadlocks show --label "$label"
-}
-
-# run_period NAME COMMAND runs COMMAND, and appends NAME, the start time and the end time to the list of periods.
-run_period() {
-	local start_time
-	start_time=$(date -u +%FT%T.%NZ)
-	sleep "$period_seconds" &
-	"$2"
+	sleep "$window_seconds" &
+	if (($# > 0)); then
+		times=$({ time "$edgechase" "$@" --config "$config" >"$RUN_DIRECTORY/output" 2>>"$RUN_DIRECTORY/errors"; } 2>&1) || status=$?
+	fi
+	echo "$name,$start_microseconds,$status,$times" >>"$RUN_DIRECTORY/windows.csv"
 	wait
-	echo "$1 $start_time $(date -u +%FT%T.%NZ)" >>"$directory/periods"
 }
 
-for ((round = 0; round < ${2:-10}; round++)); do
-	run_period decision-with-commands run_commands
-	run_period decision-without-commands true
-done
-while read -r name start_time end_time; do
-	"$edgechase" deadlocks list --config "$config" --json --since "$start_time" --until "$end_time" |
-		jq '.[] | select(.members | length <= 6) | .decision_seconds * 1000' >>"$directory/$name.ms"
-done <"$directory/periods"
-for path in "$directory"/*.ms; do
-	sort -g "$path" | awk -v name="$(basename "$path" .ms)" '{ values[NR] = $1 } END {
-		printf "%-26s count %6d  p50 %7.1f  p99 %7.1f  max %7.1f ms\n", name, NR, values[int(NR * 0.5) + 1], values[int(NR * 0.99) + 1], values[NR]
-	}'
-done
+# run_group NAME runs consecutive windows. Their commands take arguments from the output of the first.
+run_group() {
+	local waiter victim label certificate
+	case $1 in
+	status) run_window status status ;;
+	locks)
+		run_window locks-top locks top
+		read -r _ _ waiter _ < <(tail -n 1 "$RUN_DIRECTORY/output")
+		run_window txn-show txn show "$waiter"
+		run_window txn-cancel txn cancel "$waiter"
+		;;
+	deadlocks)
+		run_window deadlocks-list deadlocks list
+		{ read -r _ certificate _ && read -r _ victim label _; } <"$RUN_DIRECTORY/output"
+		run_window show-certificate deadlocks show "$certificate"
+		run_window show-victim deadlocks show "$victim"
+		run_window show-label deadlocks show --label "$label"
+		;;
+	*) run_window "$1" ;;
+	esac
+}
+
+# measure.sh runs this script again during the load, with the path of cluster.yaml.
+if [[ ${1:-} == run-windows ]]; then
+	config=$2
+	sleep "$warm_up_seconds"
+	while ((SECONDS + 6 < duration_seconds)); do # A round has 12 windows.
+		for group in $(shuf -e baseline baseline baseline control status locks deadlocks); do
+			run_group "$group"
+		done
+	done
+	exit
+fi
+
+if [[ -z ${RUN_DIRECTORY:-} ]]; then
+	RUN_DIRECTORY=$(mktemp -d)
+	trap 'rm -rf "$RUN_DIRECTORY"' EXIT
+fi
+export RUN_DIRECTORY
+SIDE_COMMAND="$0 run-windows" VERIFY_FLAGS="--lifetimes $RUN_DIRECTORY/lifetimes.csv" "$(dirname "$0")/measure.sh" \
+	--workload gollard --rate "${RATE:-120000}" --duration "${duration_seconds}s" --seed "$RANDOM"
+tail -n +2 "$RUN_DIRECTORY/lifetimes.csv" | sort -t , -k 3,3gr |
+	awk -F , -v window_seconds="$window_seconds" -f "$(dirname "$0")/compare-windows.awk" "$RUN_DIRECTORY/windows.csv" -

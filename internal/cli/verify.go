@@ -1,8 +1,10 @@
 package cli
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
+	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +16,7 @@ func init() { registerCommand(newVerifyCommand) }
 func newVerifyCommand() *cobra.Command {
 	var options verify.Options
 	var isJSON bool
+	var lifetimesPath string
 	command := &cobra.Command{
 		Use:   "verify --data-dir DIR [--history FILE] [--json]",
 		Short: "Check the promises from event logs, client histories and fault schedules",
@@ -21,7 +24,7 @@ func newVerifyCommand() *cobra.Command {
 			"and checks them and the histories against the promises P1 to P9. The exit status is 1 if a\n" +
 			"promise is violated or missing records leave it unverified.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runVerify(command, options, isJSON) },
+		RunE: func(command *cobra.Command, _ []string) error { return runVerify(command, options, isJSON, lifetimesPath) },
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&options.DataDirectories, "data-dir", nil, "directory to search for event logs and faults.jsonl (repeatable)")
@@ -29,12 +32,13 @@ func newVerifyCommand() *cobra.Command {
 	flags.StringArrayVar(&options.FaultPaths, "faults", nil, "fault schedule in JSON Lines (repeatable)")
 	flags.DurationVar(&options.ClockTolerance, "clock-tolerance", verify.DefaultClockTolerance,
 		"largest difference between the wall clocks of two processes at their start")
+	flags.StringVar(&lifetimesPath, "lifetimes", "", "write each cycle's start time, member count and lifetime to `FILE`, as CSV")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	_ = command.MarkFlagRequired("data-dir") // the flag exists
 	return command
 }
 
-func runVerify(command *cobra.Command, options verify.Options, isJSON bool) error {
+func runVerify(command *cobra.Command, options verify.Options, isJSON bool, lifetimesPath string) error {
 	if options.ClockTolerance <= 0 {
 		return usageError{fmt.Errorf("--clock-tolerance is %s; expected a positive duration", options.ClockTolerance)}
 	}
@@ -45,5 +49,17 @@ func runVerify(command *cobra.Command, options verify.Options, isJSON bool) erro
 	case err != nil:
 		return usageError{err}
 	}
-	return cmp.Or(writeReport(command.OutOrStdout(), report, isJSON), report.Err())
+	return errors.Join(writeReport(command.OutOrStdout(), report, isJSON), writeLifetimes(lifetimesPath, report.CycleSamples), report.Err())
+}
+
+// writeLifetimes does nothing if path is empty.
+func writeLifetimes(path string, samples []verify.CycleSample) error {
+	if path == "" {
+		return nil
+	}
+	content := []byte("start_unix_us,member_count,lifetime_ms\n")
+	for _, sample := range samples {
+		content = fmt.Appendf(content, "%d,%d,%.3f\n", time.Unix(0, sample.StartTime).UnixMicro(), sample.MemberCount, sample.Milliseconds)
+	}
+	return os.WriteFile(path, content, 0o644)
 }

@@ -14,6 +14,13 @@ type Distribution struct {
 	Max   float64 `json:"max"`
 }
 
+// CycleSample is the lifetime of one cycle, which closed at StartTime in Unix nanoseconds.
+type CycleSample struct {
+	StartTime    int64
+	MemberCount  int
+	Milliseconds float64
+}
+
 // lifetimeBuckets are the ranges of cycle lengths.
 var lifetimeBuckets = []struct {
 	name                   string
@@ -72,6 +79,7 @@ func convertToMilliseconds(duration int64) float64 { return float64(duration/mic
 
 func (g *waitGraph) addLifetime(memberCount int, members scope, period interval) {
 	g.lifetimes.addCycle(memberCount, period.getDuration())
+	g.report.CycleSamples = append(g.report.CycleSamples, CycleSample{period.start, memberCount, convertToMilliseconds(period.getDuration())})
 	if !g.faults.isAffected(members, period) {
 		g.unaffectedLifetimes.addCycle(memberCount, period.getDuration())
 	}

@@ -49,6 +49,8 @@ type Report struct {
 	PeakWaiters    int `json:"peak_waiters"`
 	// CycleLifetimes has one sample per victim and per unbroken cycle, by number of members.
 	CycleLifetimes map[string]Distribution `json:"cycle_lifetime_ms"`
+	// CycleSamples are the samples of CycleLifetimes, in no particular order.
+	CycleSamples []CycleSample `json:"-"`
 	// UnaffectedCycleLifetimes omits the cycles with a member that a fault affected.
 	UnaffectedCycleLifetimes map[string]Distribution `json:"unaffected_cycle_lifetime_ms"`
 	// VictimlessCycleLifetimes has the other cycles, by what ended them: "grant", "withdrawal" or "fault".
