@@ -36,7 +36,7 @@ func NewClient(cluster *config.Cluster) (*Client, error) {
 // NewClientWithTLS returns a client that authenticates with clientTLS, which is nil for plaintext.
 func NewClientWithTLS(cluster *config.Cluster, clientTLS *tls.Config) *Client {
 	client := &Client{cluster: cluster, scheme: "http", httpClient: &http.Client{
-		Transport: &http.Transport{TLSClientConfig: clientTLS, IdleConnTimeout: idleTimeout / 2, MaxIdleConnsPerHost: MaxConcurrentCalls},
+		Transport: &http.Transport{TLSClientConfig: clientTLS, IdleConnTimeout: idleTimeout / 2},
 		Timeout:   requestTimeout,
 	}}
 	if clientTLS != nil {
@@ -57,7 +57,7 @@ func (c *Client) GetNodeStatus(ctx context.Context, node model.NodeID) (status N
 	return status, err
 }
 
-// callNode sends body to path on the admin port of node id, and decodes the JSON response into result.
+// callNode sends body to path on the admin port of node id, and decodes the response into result.
 func (c *Client) callNode(ctx context.Context, id model.NodeID, method, path string, body []byte, result any) error {
 	node, isFound := c.cluster.FindNode(id)
 	if !isFound {
@@ -76,7 +76,12 @@ func (c *Client) callNode(ctx context.Context, id model.NodeID, method, path str
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 		return fmt.Errorf("node %d: HTTP status %d: %q", id, response.StatusCode, bytes.TrimSpace(message))
 	}
-	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
+	if binaryResult, isBinary := result.(*binaryBody); isBinary {
+		*binaryResult, err = io.ReadAll(response.Body)
+	} else {
+		err = json.NewDecoder(response.Body).Decode(result)
+	}
+	if err != nil {
 		return fmt.Errorf("node %d: decode %s: %w", id, path, err)
 	}
 	return nil

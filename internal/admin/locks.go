@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -12,52 +13,65 @@ import (
 	"github.com/edgechase/edgechase/internal/shard"
 )
 
-const locksPath = "/api/v1/locks/list"
+const locksPath = "/api/v2/locks/list"
+
+// lockPages is the response of locksPath.
+type lockPages []shard.LockPage
+
+// Code implements codec.Value.
+func (p *lockPages) Code(c *codec.Codec) { codec.Slice(c, (*[]shard.LockPage)(p), codec.Struct) }
 
 // ListLocks returns at least one page for each shard that node serves. Pages are read at different instants.
 func (c *Client) ListLocks(ctx context.Context, node model.NodeID) ([]shard.LockPage, error) {
-	encodedPages, err := postQuery[[][]byte](ctx, c, node, locksPath, struct{}{})
+	body, err := postQuery[binaryBody](ctx, c, node, locksPath, struct{}{})
 	if err != nil {
 		return nil, err
 	}
-	pages := make([]shard.LockPage, len(encodedPages))
-	for index, encoded := range encodedPages {
-		if err := codec.Unmarshal(encoded, &pages[index]); err != nil {
-			return nil, fmt.Errorf("node %d: decode lock page: %w", node, err)
-		}
+	var pages lockPages
+	if err := codec.Unmarshal(body, &pages); err != nil {
+		return nil, fmt.Errorf("node %d: decode lock pages: %w", node, err)
 	}
 	return pages, nil
 }
 
-func (s *Server) listLocks(ctx context.Context, _ struct{}) (encodedPages [][]byte, err error) {
+// listLocks returns the encoding of lockPages.
+func (s *Server) listLocks(ctx context.Context, _ struct{}) (binaryBody, error) {
 	var shards []model.ShardID
-	err = s.node.VisitEngines(ctx, func(_ *eventloop.Loop, loopEngine *engine.Engine) {
+	err := s.node.VisitEngines(ctx, func(_ *eventloop.Loop, loopEngine *engine.Engine) {
 		shards = append(shards, loopEngine.GetServingShards()...)
 	})
 	if err != nil {
 		return nil, err
 	}
+	var encoder lockPageEncoder
 	for _, id := range shards {
-		shardPages, err := s.listShardLocks(ctx, id)
-		if err != nil {
+		if err := encoder.appendShard(ctx, s.node, id); err != nil {
 			return nil, err
 		}
-		encodedPages = append(encodedPages, shardPages...)
 	}
-	return encodedPages, nil
+	return append(binary.AppendUvarint(nil, encoder.pageCount), encoder.pages...), nil
 }
 
-// listShardLocks reads one page per visit of the event loop. It returns no page if the lock table closes meanwhile.
-func (s *Server) listShardLocks(ctx context.Context, id model.ShardID) (encodedPages [][]byte, err error) {
-	for cursor := math.MaxInt; cursor > 0; {
+// lockPageEncoder encodes each page before it reads the next into the same memory.
+type lockPageEncoder struct {
+	lister    shard.LockLister
+	pages     []byte
+	pageCount uint64
+}
+
+// appendShard reads one page per visit of the event loop. It appends none if the lock table closes meanwhile.
+func (e *lockPageEncoder) appendShard(ctx context.Context, node Node, id model.ShardID) error {
+	pages, pageCount := e.pages, e.pageCount
+	for cursor := math.MaxInt; cursor > 0; pageCount++ {
 		var page *shard.LockPage
-		err := s.node.VisitEngine(ctx, uint32(id), func(loopEngine *engine.Engine) {
-			page, cursor = loopEngine.Shards().ListContendedLocks(id, cursor)
+		err := node.VisitEngine(ctx, uint32(id), func(loopEngine *engine.Engine) {
+			page, cursor = e.lister.ReadPage(loopEngine.Shards(), id, cursor)
 		})
 		if err != nil || page == nil {
-			return nil, err
+			return err
 		}
-		encodedPages = append(encodedPages, codec.Marshal(page))
+		pages = new(codec.Codec).Append(pages, page)
 	}
-	return encodedPages, nil
+	e.pages, e.pageCount = pages, pageCount
+	return nil
 }

@@ -9,12 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/pki"
 )
 
-const (
-	// MaxConcurrentCalls is the number of concurrent calls to one node whose connections a Client reuses.
-	MaxConcurrentCalls = 8
-
-	maxConcurrentInspections = 4
-)
+const maxConcurrentInspections = 4
 
 // serveQuery is serveJSON for a request whose body is a JSON Query.
 func serveQuery[Query, Result any](handle func(context.Context, Query) (Result, error)) http.HandlerFunc {

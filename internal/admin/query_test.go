@@ -3,11 +3,13 @@ package admin_test
 import (
 	"crypto/tls"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/admin"
 	"github.com/edgechase/edgechase/internal/localcluster"
 	"github.com/edgechase/edgechase/internal/localcluster/clustertest"
 	"github.com/edgechase/edgechase/internal/pki"
@@ -26,17 +28,16 @@ func TestQueriesAreAuthorizedAndValidated(t *testing.T) {
 		method, path, body, fetchSite string
 		expectedStatus                int
 	}{
-		{operatorTLS, "POST", "transactions/cancel", txn, "", http.StatusOK},
-		{nodeTLS, "POST", "transactions/cancel", txn, "", http.StatusForbidden},
-		{operatorTLS, "POST", "transactions/cancel", txn, "cross-site", http.StatusForbidden},
-		{operatorTLS, "POST", "transactions/cancel", txn, "same-site", http.StatusForbidden},
-		{operatorTLS, "GET", "transactions/cancel", txn, "", http.StatusNotFound},
-		{operatorTLS, "POST", "transactions/cancel", `"17"`, "", http.StatusBadRequest},
-		{operatorTLS, "POST", "transactions/describe", `["ffffffffffffffffffffffff"]`, "", http.StatusOK},
-		{operatorTLS, "POST", "certificates/scan", `{"shard":2}`, "", http.StatusServiceUnavailable},
-		{operatorTLS, "POST", "certificates/scan", `{"start":9,"end":1,"scan_count":-1}`, "", http.StatusOK},
+		{operatorTLS, "POST", "v1/transactions/cancel", txn, "", http.StatusOK},
+		{nodeTLS, "POST", "v1/transactions/cancel", txn, "", http.StatusForbidden},
+		{operatorTLS, "POST", "v1/transactions/cancel", txn, "cross-site", http.StatusForbidden},
+		{operatorTLS, "POST", "v1/transactions/cancel", txn, "same-site", http.StatusForbidden},
+		{operatorTLS, "GET", "v1/transactions/cancel", txn, "", http.StatusNotFound},
+		{operatorTLS, "POST", "v1/transactions/cancel", `"17"`, "", http.StatusBadRequest},
+		{operatorTLS, "POST", "v1/transactions/describe", `["ffffffffffffffffffffffff"]`, "", http.StatusOK},
+		{operatorTLS, "POST", "v2/certificates/scan", `[{"start":9,"end":1,"scan_count":-1}]`, "", http.StatusOK},
 	} {
-		url := "https://" + cluster.Config.Nodes[0].AdminAddress + "/api/v1/" + testCase.path
+		url := "https://" + cluster.Config.Nodes[0].AdminAddress + "/api/" + testCase.path
 		request, err := http.NewRequestWithContext(t.Context(), testCase.method, url, strings.NewReader(testCase.body))
 		require.NoError(t, err)
 		request.Header.Set("Sec-Fetch-Site", testCase.fetchSite)
@@ -45,4 +46,21 @@ func TestQueriesAreAuthorizedAndValidated(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, testCase.expectedStatus, response.StatusCode, "%v", testCase)
 	}
+}
+
+func TestCertificateScanAnswersPrefixOfQueries(t *testing.T) {
+	cluster := clustertest.StartCluster(t, localcluster.Options{NodeCount: 3, ShardCount: 2})
+	client, err := admin.NewClient(cluster.Config)
+	require.NoError(t, err)
+	defer client.Close()
+
+	// JSON escapes each byte of the label, and all queries together exceed the request size limit.
+	filter := admin.CertificateFilter{Key: make([]byte, 1024), Label: strings.Repeat("<", 256)}
+	queries := slices.Repeat([]admin.CertificateQuery{{CertificateFilter: filter}}, 1000)
+	queries[0].Shard = 2
+	pages, err := client.ScanCertificates(t.Context(), 1, queries)
+	require.NoError(t, err)
+	require.Less(t, len(pages), len(queries))
+	require.Contains(t, pages[0].Error, "shard 2 has no readable replica")
+	require.Empty(t, pages[1].Error)
 }

@@ -108,6 +108,9 @@ func (s *Server) Serve(listener net.Listener) error {
 // Stop closes the listener and all connections.
 func (s *Server) Stop() { _ = s.httpServer.Close() }
 
+// binaryBody is a result that is sent as it is, because JSON would cost more than producing it.
+type binaryBody []byte
+
 // serveJSON answers with the result of handle, or with status 503 and its error as plain text.
 func serveJSON[T any](handle func(*http.Request) (T, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
@@ -116,6 +119,11 @@ func serveJSON[T any](handle func(*http.Request) (T, error)) http.HandlerFunc {
 		result, err := handle(request.WithContext(ctx))
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		if body, isBinary := any(result).(binaryBody); isBinary {
+			writer.Header().Set("Content-Type", "application/octet-stream")
+			_, _ = writer.Write(body)
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")

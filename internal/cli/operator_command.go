@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,8 @@ func bindAdminClient(command *cobra.Command, run func(client *admin.Client, argu
 	configPath := command.Flags().String("config", "", "the cluster's configuration `FILE`")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		// On many cores, idle threads and collector workers add to the command's CPU time, which a node on this machine may need.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 		cluster, err := config.Load(*configPath)
 		if err != nil {
 			return usageError{err}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -61,34 +62,69 @@ type certificateCursor struct {
 	buffer  []*model.Certificate
 	// isPossiblyStale is set once a page has come from a replica that did not serve the shard.
 	isPossiblyStale bool
-	err             error
+	// needsPage is set during fillBuffers until the page has arrived.
+	needsPage bool
+	err       error
 }
 
 func (c *certificateCursor) isComplete() bool { return c.query.End <= c.query.Start }
 
 func (c *certificateCursor) canAdvance() bool { return !c.isComplete() && len(c.sources) > 0 }
 
-// fillBuffer reads one page unless the buffer is half full. It drops each replica that fails.
-// All cursors share timedOutNodes, so that an unresponsive node costs one timeout and not one per shard.
-func (c *certificateCursor) fillBuffer(ctx context.Context, client *admin.Client, timedOutNodes *sync.Map) {
-	for c.canAdvance() && len(c.buffer) < c.query.ScanCount/2 {
-		source := c.sources[0]
-		if _, hasTimedOut := timedOutNodes.Load(source.node); !hasTimedOut {
-			if c.err = c.readPage(ctx, client, source); c.err == nil {
-				return
-			}
-			if errors.Is(c.err, context.DeadlineExceeded) {
-				timedOutNodes.Store(source.node, nil)
+// fillBuffers reads one page for each cursor whose buffer is under half full, with one call per node where possible.
+// A cursor drops each replica that fails. Nodes in timedOutNodes are skipped, so that each costs a search one timeout.
+func fillBuffers(ctx context.Context, client *admin.Client, cursors []*certificateCursor, timedOutNodes *sync.Map) {
+	for _, cursor := range cursors {
+		cursor.needsPage = len(cursor.buffer) < cursor.query.ScanCount/2
+	}
+	for {
+		cursorsByNode := map[model.NodeID][]*certificateCursor{}
+		for _, cursor := range cursors {
+			if cursor.needsPage && cursor.canAdvance() {
+				cursorsByNode[cursor.sources[0].node] = append(cursorsByNode[cursor.sources[0].node], cursor)
 			}
 		}
-		c.sources = c.sources[1:]
+		batches := slices.Collect(maps.Values(cursorsByNode))
+		if len(batches) == 0 {
+			return
+		}
+		runParallel(len(batches), func(index int) { readPages(ctx, client, batches[index], timedOutNodes) })
 	}
 }
 
-func (c *certificateCursor) readPage(ctx context.Context, client *admin.Client, source certificateSource) error {
-	page, err := client.ScanCertificates(ctx, source.node, c.query)
-	if err != nil {
-		return err
+// readPages makes one call for cursors, whose first sources are on the same node.
+func readPages(ctx context.Context, client *admin.Client, cursors []*certificateCursor, timedOutNodes *sync.Map) {
+	node := cursors[0].sources[0].node
+	queries := make([]admin.CertificateQuery, len(cursors))
+	for index, cursor := range cursors {
+		queries[index] = cursor.query
+	}
+	var pages []admin.CertificatePage
+	stored, _ := timedOutNodes.Load(node)
+	err, hasTimedOut := stored.(error)
+	if !hasTimedOut {
+		pages, err = client.ScanCertificates(ctx, node, queries)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		timedOutNodes.Store(node, err)
+	}
+	if err == nil {
+		cursors = cursors[:len(pages)]
+	}
+	for index, cursor := range cursors {
+		if cursor.err = err; err == nil {
+			cursor.err = cursor.addPage(pages[index])
+		}
+		if cursor.err != nil {
+			cursor.sources = cursor.sources[1:]
+		}
+	}
+}
+
+func (c *certificateCursor) addPage(page admin.CertificatePage) error {
+	source := c.sources[0]
+	if page.Error != "" {
+		return fmt.Errorf("node %d: %q", source.node, page.Error)
 	}
 	certificates := make([]*model.Certificate, len(page.Matches))
 	for index, encoded := range page.Matches {
@@ -98,6 +134,7 @@ func (c *certificateCursor) readPage(ctx context.Context, client *admin.Client, 
 		}
 	}
 	c.buffer, c.isPossiblyStale = append(c.buffer, certificates...), c.isPossiblyStale || !source.isServing
+	c.needsPage = false
 	c.query.End, c.query.ScanCount = page.NextEnd, min(scanCountFactor*c.query.ScanCount, admin.MaxCertificateScanCount)
 	return nil
 }

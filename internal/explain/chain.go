@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -36,11 +37,13 @@ type ChainWait struct {
 	Holders     []*Txn `json:"holders"`
 }
 
-// GetChain follows the waits from transaction id. It reads all lock tables in
-// parallel, so the number of round trips does not depend on the chain's depth.
+// GetChain follows the waits from transaction id. Unless its coordinator says that it does not wait, it
+// reads all lock tables in parallel, so the number of round trips does not depend on the chain's depth.
 func GetChain(ctx context.Context, client *admin.Client, id model.TxnID) *Chain {
-	graph, coverage := readWaitGraph(ctx, client)
-	txns := txnSet{}
+	graph, coverage, txns := new(waitGraph), Coverage{}, txnSet{}
+	if txn := txns.addTxn(id); txns.describeTxns(ctx, client) != nil || txn.State == coordinator.StateLocking {
+		graph, coverage = readWaitGraph(ctx, client)
+	}
 	chain := graph.followWaits(id, txns)
 	coverage.coordinatorError = txns.describeTxns(ctx, client)
 	chain.Coverage = coverage
@@ -53,12 +56,13 @@ func (g *waitGraph) followWaits(id model.TxnID, txns txnSet) *Chain {
 	if !isWaiting {
 		return chain
 	}
-	for lock, depth := range traverseLocks((*lockVertex).getBlockingLocks, first.lock) {
-		// The traversal reached lock through one of its waiters, which is therefore in txns.
-		waiter := lock.Waiters[slices.IndexFunc(lock.Waiters, func(waiter shard.LockEntry) bool { return txns[waiter.Txn] != nil })]
+	// entryWaiters has the waiter through which the traversal first reaches each lock.
+	entryWaiters := map[*lockVertex]*shard.LockEntry{first.lock: first.LockEntry}
+	for lock, depth := range g.traverseLocks(g.listBlockingLocks, first.lock) {
+		waiter := entryWaiters[lock]
 		wait := ChainWait{
-			Depth: depth, Waiter: waiter.Txn, Row: makeRow(lock.shardID, lock.Key), WaitMode: waiter.Mode.String(),
-			WaitSeconds: lock.getAgeSeconds(waiter), WaiterCount: len(lock.Waiters), HolderCount: lock.HolderCount,
+			Depth: depth, Waiter: waiter.Txn, Row: makeRow(lock.page.Shard, lock.Key), WaitMode: waiter.Mode.String(),
+			WaitSeconds: lock.getAgeSeconds(waiter), WaiterCount: lock.waiterCount, HolderCount: lock.HolderCount,
 		}
 		for _, holder := range lock.Holders {
 			if holder.Txn == waiter.Txn {
@@ -66,6 +70,9 @@ func (g *waitGraph) followWaits(id model.TxnID, txns txnSet) *Chain {
 				continue
 			}
 			wait.HolderMode, wait.Holders = holder.Mode.String(), append(wait.Holders, txns.addTxn(holder.Txn))
+			if next, isWaiting := g.waits[holder.Txn]; isWaiting {
+				entryWaiters[next.lock] = cmp.Or(entryWaiters[next.lock], next.LockEntry)
+			}
 		}
 		chain.Waits = append(chain.Waits, wait)
 	}

@@ -30,7 +30,7 @@ type nodeResult[T any] struct {
 func queryNodes[T any](ctx context.Context, client *admin.Client, query func(context.Context, model.NodeID) (T, error)) []nodeResult[T] {
 	nodes := client.GetCluster().Nodes
 	results := make([]nodeResult[T], len(nodes))
-	runParallel(len(nodes), maxConcurrentNodes, func(index int) {
+	runParallel(len(nodes), func(index int) {
 		ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 		defer cancel()
 		value, err := query(ctx, nodes[index].ID)
@@ -39,9 +39,9 @@ func queryNodes[T any](ctx context.Context, client *admin.Client, query func(con
 	return results
 }
 
-func runParallel(taskCount, concurrency int, runTask func(index int)) {
+func runParallel(taskCount int, runTask func(index int)) {
 	var group errgroup.Group
-	group.SetLimit(concurrency)
+	group.SetLimit(maxConcurrentNodes)
 	for index := range taskCount {
 		group.Go(func() error {
 			runTask(index)

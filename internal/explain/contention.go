@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/admin"
@@ -65,14 +64,20 @@ func (g *waitGraph) summarizeContention(limit int, txns txnSet) *Contention {
 }
 
 func (g *waitGraph) listHotRows(limit int, txns txnSet) []HotRow {
-	locks := slices.SortedFunc(maps.Values(g.locks), func(left, right *lockVertex) int {
-		return cmp.Or(cmp.Compare(len(right.Waiters), len(left.Waiters)), cmp.Compare(left.Waiters[0].Since, right.Waiters[0].Since))
+	locks := slices.Clone(g.locks)
+	slices.SortFunc(locks, func(left, right *lockVertex) int { return cmp.Compare(right.waiterCount, left.waiterCount) })
+	if len(locks) > limit { // Most locks have one waiter, and ordering those by age would dominate the cost.
+		minWaiterCount := locks[limit-1].waiterCount
+		locks = slices.DeleteFunc(locks, func(lock *lockVertex) bool { return lock.waiterCount < minWaiterCount })
+	}
+	slices.SortFunc(locks, func(left, right *lockVertex) int {
+		return cmp.Or(cmp.Compare(right.waiterCount, left.waiterCount), cmp.Compare(left.oldestWaiter.Since, right.oldestWaiter.Since))
 	})
 	rows := []HotRow{}
 	for _, lock := range locks[:min(len(locks), limit)] {
 		rows = append(rows, HotRow{
-			Row: makeRow(lock.shardID, lock.Key), WaiterCount: len(lock.Waiters), HolderCount: lock.HolderCount,
-			LongestWaitSeconds: lock.getAgeSeconds(lock.Waiters[0]), RootBlockers: txns.addTxns(g.findRoots(lock)),
+			Row: makeRow(lock.page.Shard, lock.Key), WaiterCount: lock.waiterCount, HolderCount: lock.HolderCount,
+			LongestWaitSeconds: lock.getAgeSeconds(lock.oldestWaiter), RootBlockers: txns.addTxns(g.findRoots(lock)),
 		})
 	}
 	return rows
@@ -80,14 +85,11 @@ func (g *waitGraph) listHotRows(limit int, txns txnSet) []HotRow {
 
 func (g *waitGraph) listRootBlockers() []RootBlocker {
 	roots := []RootBlocker{}
-	for id, locks := range g.heldLocks {
-		if _, isWaiting := g.waits[id]; isWaiting {
-			continue
-		}
+	for id, locks := range g.rootLocks {
 		root := RootBlocker{Txn: &Txn{ID: id}}
-		for lock, depth := range traverseLocks((*lockVertex).getBlockedLocks, locks...) {
-			root.BlockedCount += len(lock.Waiters)
-			root.Depth, root.DeepestWaiter = depth, lock.Waiters[len(lock.Waiters)-1].Txn
+		for lock, depth := range g.traverseLocks((*lockVertex).getBlockedLocks, locks...) {
+			root.BlockedCount += lock.waiterCount
+			root.Depth, root.DeepestWaiter = depth, lock.newestWaiter.Txn
 		}
 		roots = append(roots, root)
 	}

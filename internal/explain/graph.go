@@ -31,22 +31,27 @@ func (c *Coverage) Err() error {
 
 // waitGraph is the waits of all shards. Shards are read at different instants, so it may contain a cycle that never existed.
 type waitGraph struct {
-	locks map[string]*lockVertex
+	locks []*lockVertex
 	waits map[model.TxnID]waitEdge
-	// heldLocks has the contended locks of each holder.
-	heldLocks map[model.TxnID][]*lockVertex
+	// rootLocks has the contended locks of each holder that does not wait.
+	rootLocks      map[model.TxnID][]*lockVertex
+	traversalCount int
 }
 
 type lockVertex struct {
-	shard.ContendedLock
-	shardID model.ShardID
-	readAt  model.Timestamp
-	// blockedLocks are those that this lock's waiters hold, and blockingLocks those that its holders wait for.
-	blockedLocks, blockingLocks []*lockVertex
+	// Of the ContendedLock, Waiters is unused, because it covers only one page.
+	*shard.ContendedLock
+	page                       *shard.LockPage
+	waiterCount                int
+	oldestWaiter, newestWaiter *shard.LockEntry
+	// blockedLocks are those that this lock's waiters hold.
+	blockedLocks []*lockVertex
+	// lastTraversal is the graph's traversalCount when the lock was last visited.
+	lastTraversal int
 }
 
 type waitEdge struct {
-	shard.LockEntry
+	*shard.LockEntry
 	lock *lockVertex
 }
 
@@ -70,68 +75,107 @@ func readWaitGraph(ctx context.Context, client *admin.Client) (*waitGraph, Cover
 
 // buildWaitGraph keeps the latest wait of each transaction and the last reported holders of each lock.
 func buildWaitGraph(pages []shard.LockPage) *waitGraph {
-	g := &waitGraph{locks: map[string]*lockVertex{}, waits: map[model.TxnID]waitEdge{}, heldLocks: map[model.TxnID][]*lockVertex{}}
-	for _, page := range pages {
-		g.addPage(page)
+	lockCount, waitCount := countEntries(pages)
+	g := &waitGraph{
+		locks: make([]*lockVertex, 0, lockCount), waits: make(map[model.TxnID]waitEdge, waitCount), rootLocks: map[model.TxnID][]*lockVertex{},
+	}
+	slices.SortFunc(pages, func(left, right shard.LockPage) int {
+		return cmp.Or(cmp.Compare(left.Shard, right.Shard), cmp.Compare(left.ReadAt, right.ReadAt))
+	})
+	locksByKey := map[string]*lockVertex{} // of one shard
+	for index := range pages {
+		if index > 0 && pages[index].Shard != pages[index-1].Shard {
+			clear(locksByKey)
+		}
+		g.addPage(&pages[index], locksByKey)
 	}
 	for _, wait := range g.waits {
-		wait.lock.Waiters = append(wait.lock.Waiters, wait.LockEntry)
+		wait.lock.addWaiter(wait.LockEntry)
 	}
-	for key, lock := range g.locks {
-		if len(lock.Waiters) == 0 {
-			delete(g.locks, key)
-			continue
-		}
-		slices.SortFunc(lock.Waiters, func(left, right shard.LockEntry) int { return cmp.Compare(left.Since, right.Since) })
+	g.locks = slices.DeleteFunc(g.locks, func(lock *lockVertex) bool { return lock.waiterCount == 0 })
+	for _, lock := range g.locks {
 		for _, holder := range lock.Holders {
-			g.heldLocks[holder.Txn] = append(g.heldLocks[holder.Txn], lock)
 			if wait, isWaiting := g.waits[holder.Txn]; isWaiting {
-				lock.blockingLocks, wait.lock.blockedLocks = append(lock.blockingLocks, wait.lock), append(wait.lock.blockedLocks, lock)
+				wait.lock.blockedLocks = append(wait.lock.blockedLocks, lock)
+			} else {
+				g.rootLocks[holder.Txn] = append(g.rootLocks[holder.Txn], lock)
 			}
 		}
 	}
 	return g
 }
 
-func (g *waitGraph) addPage(page shard.LockPage) {
-	for _, reported := range page.Locks {
-		lock := g.locks[reported.Key]
-		if lock == nil {
-			lock = &lockVertex{ContendedLock: shard.ContendedLock{Key: reported.Key}, shardID: page.Shard}
-			g.locks[lock.Key] = lock
+func countEntries(pages []shard.LockPage) (lockCount, waitCount int) {
+	for _, page := range pages {
+		lockCount += len(page.Locks)
+		for index := range page.Locks {
+			waitCount += len(page.Locks[index].Waiters)
 		}
-		lock.Holders, lock.HolderCount, lock.readAt = reported.Holders, reported.HolderCount, max(lock.readAt, page.ReadAt)
-		for _, waiter := range reported.Waiters {
-			if waiter.Since >= g.waits[waiter.Txn].Since {
+	}
+	return lockCount, waitCount
+}
+
+func (g *waitGraph) addPage(page *shard.LockPage, locksByKey map[string]*lockVertex) {
+	for lockIndex := range page.Locks {
+		reported := &page.Locks[lockIndex]
+		lock := locksByKey[reported.Key]
+		if lock == nil {
+			lock = new(lockVertex)
+			locksByKey[reported.Key], g.locks = lock, append(g.locks, lock)
+		}
+		lock.ContendedLock, lock.page = reported, page
+		for index := range reported.Waiters {
+			waiter := &reported.Waiters[index]
+			if earlier, isListed := g.waits[waiter.Txn]; !isListed || waiter.Since >= earlier.Since {
 				g.waits[waiter.Txn] = waitEdge{waiter, lock}
 			}
 		}
 	}
 }
 
-func (l *lockVertex) getBlockedLocks() []*lockVertex  { return l.blockedLocks }
-func (l *lockVertex) getBlockingLocks() []*lockVertex { return l.blockingLocks }
+func (l *lockVertex) addWaiter(waiter *shard.LockEntry) {
+	if l.waiterCount == 0 || waiter.Since < l.oldestWaiter.Since {
+		l.oldestWaiter = waiter
+	}
+	if l.waiterCount == 0 || waiter.Since > l.newestWaiter.Since {
+		l.newestWaiter = waiter
+	}
+	l.waiterCount++
+}
 
-func (l *lockVertex) getAgeSeconds(entry shard.LockEntry) float64 {
-	return time.Duration(l.readAt - entry.Since).Seconds()
+func (l *lockVertex) getBlockedLocks() []*lockVertex { return l.blockedLocks }
+
+func (l *lockVertex) getAgeSeconds(entry *shard.LockEntry) float64 {
+	return time.Duration(l.page.ReadAt - entry.Since).Seconds()
+}
+
+// listBlockingLocks returns the locks that the holders of lock wait for.
+func (g *waitGraph) listBlockingLocks(lock *lockVertex) (locks []*lockVertex) {
+	for _, holder := range lock.Holders {
+		if wait, isWaiting := g.waits[holder.Txn]; isWaiting {
+			locks = append(locks, wait.lock)
+		}
+	}
+	return locks
 }
 
 // traverseLocks yields each lock that is reachable from start once, breadth first, with its depth from 1.
-func traverseLocks(getNeighbors func(*lockVertex) []*lockVertex, start ...*lockVertex) iter.Seq2[*lockVertex, int] {
+// Traversals of one graph must not overlap.
+func (g *waitGraph) traverseLocks(getNeighbors func(*lockVertex) []*lockVertex, start ...*lockVertex) iter.Seq2[*lockVertex, int] {
 	return func(yield func(*lockVertex, int) bool) {
-		isVisited := map[*lockVertex]bool{}
-		for level, depth := start, 1; len(level) > 0; depth++ {
-			var nextLevel []*lockVertex
+		g.traversalCount++
+		var nextLevel []*lockVertex
+		for level, depth := slices.Clone(start), 1; len(level) > 0; depth++ {
 			for _, lock := range level {
-				if isVisited[lock] {
+				if lock.lastTraversal == g.traversalCount {
 					continue
 				}
-				if isVisited[lock] = true; !yield(lock, depth) {
+				if lock.lastTraversal = g.traversalCount; !yield(lock, depth) {
 					return
 				}
 				nextLevel = append(nextLevel, getNeighbors(lock)...)
 			}
-			level = nextLevel
+			level, nextLevel = nextLevel, level[:0]
 		}
 	}
 }
@@ -139,7 +183,7 @@ func traverseLocks(getNeighbors func(*lockVertex) []*lockVertex, start ...*lockV
 // findRoots returns the transactions that block start, directly or not, and do not wait. The oldest is first.
 func (g *waitGraph) findRoots(start *lockVertex) []model.TxnID {
 	var roots []model.TxnID
-	for lock := range traverseLocks((*lockVertex).getBlockingLocks, start) {
+	for lock := range g.traverseLocks(g.listBlockingLocks, start) {
 		for _, holder := range lock.Holders {
 			if _, isWaiting := g.waits[holder.Txn]; !isWaiting {
 				roots = append(roots, holder.Txn)

@@ -147,7 +147,7 @@ func (s *Search) mergeCursors(ctx context.Context, cursors []*certificateCursor)
 
 // advanceCursors returns the exclusive upper bound of the certificates that remain to be read, or 0.
 func (s *Search) advanceCursors(ctx context.Context, cursors []*certificateCursor) (unreadEnd model.Timestamp) {
-	runParallel(len(cursors), admin.MaxConcurrentCalls, func(index int) { cursors[index].fillBuffer(ctx, s.client, &s.timedOutNodes) })
+	fillBuffers(ctx, s.client, cursors, &s.timedOutNodes)
 	for _, cursor := range cursors {
 		s.firstError = cmp.Or(s.firstError, cursor.err)
 		if cursor.isPossiblyStale {

@@ -80,6 +80,12 @@ func (t *Table[T]) GrantWaiters(onGrant func(grant *Request[T])) {
 // IsQueueHead reports whether the wait is the first of its queue.
 func (r *Request[T]) IsQueueHead() bool { return r.lock.head == r }
 
+// GetQueueHead returns the first wait on the request's lock.
+func (r *Request[T]) GetQueueHead() *Request[T] { return r.lock.head }
+
+// GetHolders returns the grants of the request's lock, valid until the table changes.
+func (r *Request[T]) GetHolders() []*Request[T] { return r.lock.holders }
+
 // ListQueue yields the waits on the request's lock, in queue order.
 func (r *Request[T]) ListQueue() iter.Seq[*Request[T]] {
 	return func(yield func(*Request[T]) bool) {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/edgechase/edgechase/internal/codec"
 	"github.com/edgechase/edgechase/internal/eventlog"
 	"github.com/edgechase/edgechase/internal/model"
@@ -8,7 +10,7 @@ import (
 )
 
 const (
-	// maxInspectedEntries bounds the transactions and holders that one ListContendedLocks call visits.
+	// maxInspectedEntries bounds the transactions and holders that one LockLister.ReadPage call visits.
 	maxInspectedEntries = 256
 	// maxListedHolders bounds ContendedLock.Holders.
 	maxListedHolders = 256
@@ -59,40 +61,54 @@ func (p *LockPage) Code(c *codec.Codec) {
 	codec.Slice(c, &p.Locks, codec.Struct)
 }
 
-// ListContendedLocks returns one page of the waits on shard, or nil if its lock table is not here.
+// LockLister reads the waits of shards page by page. It reuses its memory, so that
+// the event loop seldom allocates. The zero value is ready for use.
+type LockLister struct {
+	page LockPage
+	// lockIndexes has the index in page.Locks of each queue head's lock.
+	lockIndexes map[*lockRequest]int
+}
+
+// ReadPage returns one page of the waits on shard, valid until the next call, or nil if its lock table is not in set.
 // The first cursor is math.MaxInt, and nextCursor is 0 after the last page. A wait that lasts
 // throughout appears at least once, because removeTxnIfDone only moves transactions to lower indexes.
-func (s *Set) ListContendedLocks(shard model.ShardID, cursor int) (page *LockPage, nextCursor int) {
-	r := s.replicas[shard]
+func (l *LockLister) ReadPage(set *Set, shard model.ShardID, cursor int) (page *LockPage, nextCursor int) {
+	r := set.replicas[shard]
 	if r == nil || r.table == nil {
 		return nil, 0
 	}
-	t, lockIndexes := r.table, map[string]int{}
-	page, cursor = &LockPage{Shard: shard, ReadAt: s.Context.NextTimestamp()}, min(cursor, len(t.txnList))
+	if l.lockIndexes == nil {
+		l.lockIndexes = map[*lockRequest]int{}
+	}
+	defer clear(l.lockIndexes)
+	l.page = LockPage{Shard: shard, ReadAt: set.Context.NextTimestamp(), Locks: l.page.Locks[:0]}
+	cursor = min(cursor, len(r.table.txnList))
 	for entryCount := 0; cursor > 0 && entryCount < maxInspectedEntries; entryCount++ {
 		cursor--
-		wait := t.txnList[cursor].Wait
+		wait := r.table.txnList[cursor].Wait
 		if wait == nil {
 			continue
 		}
-		index, isListed := lockIndexes[wait.GetKey()]
+		index, isListed := l.lockIndexes[wait.GetQueueHead()]
 		if !isListed {
-			index = len(page.Locks)
-			lockIndexes[wait.GetKey()], page.Locks = index, append(page.Locks, t.describeLock(wait.GetKey()))
-			entryCount += len(page.Locks[index].Holders)
+			index = l.addLock(wait)
+			entryCount += len(l.page.Locks[index].Holders)
 		}
-		page.Locks[index].Waiters = append(page.Locks[index].Waiters, makeLockEntry(wait))
+		l.page.Locks[index].Waiters = append(l.page.Locks[index].Waiters, makeLockEntry(wait))
 	}
-	return page, cursor
+	return &l.page, cursor
 }
 
-func (t *table) describeLock(key string) ContendedLock {
-	grants := t.locks.GetHolders(key)
-	lock := ContendedLock{Key: key, HolderCount: len(grants)}
+// addLock appends the lock of wait to the page, without waiters.
+func (l *LockLister) addLock(wait *lockRequest) (index int) {
+	index = len(l.page.Locks)
+	l.lockIndexes[wait.GetQueueHead()], l.page.Locks = index, slices.Grow(l.page.Locks, 1)[:index+1]
+	lock, grants := &l.page.Locks[index], wait.GetHolders()
+	*lock = ContendedLock{Key: wait.GetKey(), HolderCount: len(grants), Holders: lock.Holders[:0], Waiters: lock.Waiters[:0]}
 	for _, grant := range grants[:min(len(grants), maxListedHolders)] {
 		lock.Holders = append(lock.Holders, makeLockEntry(grant))
 	}
-	return lock
+	return index
 }
 
 func makeLockEntry(request *lockRequest) LockEntry {
