@@ -100,11 +100,15 @@ func runCluster(ctx context.Context, options *Options, report *Report) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	options.Cluster.OnUnexpectedExit = func(localcluster.UnexpectedExit) { cancel(errNodeExited) }
+	writes := new(writeFaults)
+	if slices.ContainsFunc(options.Kinds, Kind.isWriteFault) {
+		options.Cluster.PrepareNodeThread = writes.prepareNodeThread
+	}
 	cluster, err := localcluster.Open(options.Cluster)
 	if err != nil {
 		return err
 	}
-	faults := &injector{options: options, cluster: cluster, network: newNetwork(), results: []FaultResult{}}
+	faults := &injector{options: options, cluster: cluster, network: newNetwork(), writes: writes, results: []FaultResult{}}
 	defer faults.network.Close()
 	defer func() {
 		report.addFailure(cluster.Close())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -31,6 +32,8 @@ func (i *injector) injectClientKill(ctx context.Context, fault plannedFault) err
 	keys := []string{fmt.Sprintf("{%d}chaos/client-kill", tag), fmt.Sprintf("{%d}chaos/client-kill", tag+1)}
 	holder := i.cluster.NewCommand("bench", "--config", i.cluster.ConfigPath, "--trace", "-")
 	holder.Stdin = strings.NewReader(fmt.Sprintf(lockHolderTrace, keys[0], keys[1]))
+	runtime.LockOSThread() // see NewCommand
+	defer runtime.UnlockOSThread()
 	if err := holder.Start(); err != nil {
 		return err
 	}

@@ -22,13 +22,15 @@ import (
 
 func TestMain(m *testing.M) { clustertest.RunTests(m) }
 
-func TestPromisesHoldUnderEachFault(t *testing.T) {
-	for _, kind := range AllKinds {
+func TestPromisesHoldUnderEachFault(t *testing.T) { checkEachFault(t, AllKinds, "") }
+
+func checkEachFault(t *testing.T, kinds []Kind, extraFlags string) {
+	for _, kind := range kinds {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()
 			arguments := append(strings.Fields("chaos --nodes 3 --shards 9 --seed 1 --json --rate 300 --duration 2s "+
-				"--param hold=300ms,mean_wait=20ms,depth=10,cycle_share=0.05 --fault-interval 400ms --fault-duration 2s"),
+				"--param hold=300ms,mean_wait=20ms,depth=10,cycle_share=0.05 --fault-interval 400ms --fault-duration 2s "+extraFlags),
 				"--faults", string(kind), "--data-dir", directory)
 			result := clustertest.RunCommand(t, arguments...)
 			require.Zero(t, result.ExitStatus, "%s%s", result.Stderr, result.Stdout)

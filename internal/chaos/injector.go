@@ -26,6 +26,7 @@ type injector struct {
 	options     *Options
 	cluster     *localcluster.Cluster
 	network     *network
+	writes      *writeFaults
 	adminClient *admin.Client
 
 	mutex    sync.Mutex
@@ -82,6 +83,8 @@ func (i *injector) injectFault(ctx context.Context, fault plannedFault) error {
 		return i.injectPartition(ctx, fault)
 	case fault.kind.isDiskFault():
 		return i.injectDiskFault(ctx, fault)
+	case fault.kind.isWriteFault():
+		return i.injectWriteFault(ctx, fault)
 	case fault.kind == ClientKill:
 		return i.injectClientKill(ctx, fault)
 	case fault.kind == Pause:
@@ -118,10 +121,15 @@ func (i *injector) runFault(ctx context.Context, fault plannedFault, begin, heal
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.results = append(i.results, result)
-	if fault.kind == ClientKill {
-		return err // it must not affect other clients, so verify gets no entry that would excuse an effect
+	if i.mustBeMasked(fault) {
+		return err // verify gets no entry that would excuse an effect
 	}
 	return errors.Join(err, history.WriteFaults(i.schedule, result.Fault))
+}
+
+// mustBeMasked reports whether fault may neither delay a cycle of the load nor end one of its transactions.
+func (i *injector) mustBeMasked(fault plannedFault) bool {
+	return fault.kind == ClientKill || fault.kind.isWriteFault() && !i.options.Overlap && fault.duration < i.cluster.Config.Timers.DiskStall
 }
 
 func (i *injector) printProgress(fault plannedFault) {

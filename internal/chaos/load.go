@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 
 	"github.com/edgechase/edgechase/internal/bench"
 	"github.com/edgechase/edgechase/internal/localcluster"
@@ -25,6 +26,8 @@ func runLoad(ctx context.Context, cluster *localcluster.Cluster, options *Option
 	command := cluster.NewCommand(append(arguments, options.LoadArguments...)...)
 	var output bytes.Buffer
 	command.Stdin, command.Stdout, command.Stderr = options.LoadInput, &output, options.Progress
+	runtime.LockOSThread() // see NewCommand
+	defer runtime.UnlockOSThread()
 	if err := command.Start(); err != nil {
 		return summary, err
 	}

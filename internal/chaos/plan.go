@@ -25,10 +25,20 @@ const (
 	OldDisk          Kind = "old-disk"
 	CorruptDisk      Kind = "corrupt-disk"
 	ClientKill       Kind = "client-kill"
+	SlowDisk         Kind = "slow-disk"
+	StalledDisk      Kind = "stalled-disk"
+	FullDisk         Kind = "full-disk"
 )
 
-// AllKinds lists every kind of fault.
+// AllKinds lists the kinds that "all" selects.
 var AllKinds = []Kind{Kill, KillAll, Pause, Partition, OneWayPartition, PartialPartition, EmptyDisk, OldDisk, CorruptDisk, ClientKill}
+
+// WriteKinds lists the kinds that delay or fail the writes of a running node. They must be named, because they
+// need Linux and pass every write through this process. Name them to test handovers; see journal/slow-disks.md.
+var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
+
+// KnownKinds lists every kind of fault.
+var KnownKinds = slices.Concat(AllKinds, WriteKinds)
 
 // ParseKinds parses fault names. "all" stands for AllKinds, and a repeated name is injected more often.
 func ParseKinds(names []string) ([]Kind, error) {
@@ -37,19 +47,21 @@ func ParseKinds(names []string) ([]Kind, error) {
 		switch kind := Kind(strings.TrimSpace(name)); {
 		case kind == "all":
 			kinds = append(kinds, AllKinds...)
-		case slices.Contains(AllKinds, kind):
+		case slices.Contains(KnownKinds, kind):
 			kinds = append(kinds, kind)
 		default:
-			return nil, fmt.Errorf("unknown fault %q; expected \"all\" or any of %v", name, AllKinds)
+			return nil, fmt.Errorf("unknown fault %q; expected \"all\" or any of %v", name, KnownKinds)
 		}
 	}
 	if len(kinds) == 0 {
-		return nil, fmt.Errorf("the list is empty; expected \"all\" or any of %v", AllKinds)
+		return nil, fmt.Errorf("the list is empty; expected \"all\" or any of %v", KnownKinds)
 	}
 	return kinds, nil
 }
 
 func (k Kind) isDiskFault() bool { return k == EmptyDisk || k == OldDisk || k == CorruptDisk }
+
+func (k Kind) isWriteFault() bool { return slices.Contains(WriteKinds, k) }
 
 func (k Kind) isNetworkFault() bool {
 	return k == Partition || k == OneWayPartition || k == PartialPartition
@@ -58,7 +70,7 @@ func (k Kind) isNetworkFault() bool {
 // getMinNodeCount returns the smallest cluster with a link to cut, or in which one disk is a minority.
 func (k Kind) getMinNodeCount() int {
 	switch {
-	case k.isDiskFault():
+	case k.isDiskFault(), k.isWriteFault():
 		return 3
 	case k.isNetworkFault():
 		return 2

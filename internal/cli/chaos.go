@@ -40,7 +40,7 @@ exits by itself, and a cluster that does not recover each fail the run.`,
 	registerLocalClusterFlags(command, &f.options.Cluster)
 	f.load.register(command)
 	flags := command.Flags()
-	flags.StringSliceVar(&f.faultNames, "faults", []string{"all"}, fmt.Sprintf("comma-separated `LIST` of %v", chaos.AllKinds))
+	flags.StringSliceVar(&f.faultNames, "faults", []string{"all"}, fmt.Sprintf("comma-separated `LIST` of %v", chaos.KnownKinds))
 	flags.DurationVar(&f.options.FaultInterval, "fault-interval", 2*time.Second, "mean time from a recovery to the next fault")
 	flags.DurationVar(&f.options.MaxFaultDuration, "fault-duration", 4*time.Second, "longest duration of a fault")
 	flags.DurationVar(&f.options.CompletionTimeout, "completion-timeout", 5*time.Minute, "fail if the load is still running this long after --duration")

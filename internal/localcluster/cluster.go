@@ -39,6 +39,9 @@ type Options struct {
 	TLS bool
 	// Configure, if set, edits the configuration of a new cluster before it is saved.
 	Configure func(*config.Cluster)
+	// PrepareNodeThread, if set, runs on the thread that then starts a node. The node inherits
+	// the thread's attributes, and no other goroutine uses the thread afterwards.
+	PrepareNodeThread func(model.NodeID) error
 	// OnUnexpectedExit, if set, is called on another goroutine when a node exits without being told to by the Cluster.
 	OnUnexpectedExit func(UnexpectedExit)
 }

@@ -78,7 +78,8 @@ func (c *Cluster) startNode(id model.NodeID) (err error) {
 	return nil
 }
 
-// NewCommand returns a command that runs the edgechase binary and does not outlive this process.
+// NewCommand returns a command that runs the edgechase binary and does not outlive this process. It also ends with
+// the thread that starts it, so with Options.PrepareNodeThread the caller must keep that thread locked.
 func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 	command := exec.Command(c.options.Executable, arguments...)
 	command.SysProcAttr = newProcessAttributes()
@@ -94,8 +95,15 @@ func (c *Cluster) newNodeCommand(id model.NodeID) *exec.Cmd {
 func (c *Cluster) superviseProcess(id model.NodeID, child *process, started chan<- error) {
 	// The parent-death signal is sent when the thread that started the child exits.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	err := child.command.Start()
+	var err error
+	if prepareThread := c.options.PrepareNodeThread; prepareThread != nil {
+		err = prepareThread(id)
+	} else {
+		defer runtime.UnlockOSThread()
+	}
+	if err == nil {
+		err = child.command.Start()
+	}
 	started <- err
 	if err != nil {
 		return

@@ -16,16 +16,15 @@ const (
 	// idleIntervalsPerSample makes intervals without a sync count less, because they show nothing about the disk.
 	idleIntervalsPerSample = 10
 
-	// A leader hands over if its median latency reaches slowLatency and slowRatio times its followers' peak.
-	slowLatency = 100 * time.Millisecond
-	slowRatio   = 4
-	// A follower is avoided if its median latency reaches degradedLatency and degradedRatio times its leader's peak.
+	// A leader hands over if its median latency exceeds latencyRatio times its followers' peak by slowLatency.
+	// A follower is avoided if its median reaches both latencyRatio times its leader's peak and degradedLatency.
+	latencyRatio    = 2
+	slowLatency     = 100 * time.Millisecond
 	degradedLatency = 25 * time.Millisecond
-	degradedRatio   = 2
 	// slowHoldTicks is how long a Host reports at least slowLatency after such a handover,
 	// because its disk may be fast only for as long as it leads nothing.
 	slowHoldTicks = 100
-	// roundTripDecayDivisor keeps a round trip above 1/slowRatio of its value for as long as a sample affects the median.
+	// roundTripDecayDivisor keeps a round trip near 1/latencyRatio of its value for as long as a sample affects the median.
 	roundTripDecayDivisor = 8
 )
 
@@ -58,7 +57,7 @@ type diskLatency struct{ median, peak time.Duration }
 
 // isDegraded compares a median with a peak, so that neither one long sync nor a stall of both disks satisfies it.
 func (l diskLatency) isDegraded(reference diskLatency) bool {
-	return l.median >= max(degradedLatency, degradedRatio*reference.peak)
+	return l.median >= max(degradedLatency, latencyRatio*reference.peak)
 }
 
 func readDiskLatency(message *raftpb.Message) diskLatency {
@@ -119,6 +118,6 @@ func (r *replica) isDiskSlow() bool {
 	median := r.host.disk.latency.median
 	return median >= slowLatency && hasQuorum(r.membership.Voters, func(node model.NodeID) bool {
 		remote := r.findPeer(node)
-		return remote != nil && remote.isCaughtUp && median >= slowRatio*max(remote.diskLatency.peak, remote.peakRoundTrip)
+		return remote != nil && remote.isCaughtUp && median >= slowLatency+latencyRatio*max(remote.diskLatency.peak, remote.peakRoundTrip)
 	})
 }
