@@ -63,7 +63,7 @@ func (f *faultInjector) changeReplicas(*node) ([]*node, func()) {
 }
 
 func (f *faultInjector) stepClock(target *node) ([]*node, func()) {
-	// Package verify takes the wall time of a process's first record as correct.
+	// Recording.HasAlignedClocks requires a correct wall time in a process's first record.
 	if !f.plan.keepsClockSteps && !slices.ContainsFunc(target.loops, func(l *eventLoop) bool { return l.sink.durableCount > 0 }) {
 		return nil, nil
 	}

@@ -95,6 +95,9 @@ func (w *world) verifyRecording() *verify.Report {
 	if err != nil {
 		w.reportViolation(Internal, "verify refused the recording: %v", err)
 	}
+	if err == nil && w.plan.keepsClockSteps && !report.OK && len(report.Violations) == 0 {
+		return nil // the records do not determine every clock offset
+	}
 	w.coverage[counterVerifiedRuns]++
 	return report
 }

@@ -37,7 +37,7 @@ type plan struct {
 	recordsPerSegment int
 	maxLogEntries     int
 	hasClockDrift     bool
-	// keepsClockSteps lets a wall-clock step outlast a restart, which package verify assumes it does not.
+	// keepsClockSteps lets a wall-clock step outlast a restart, so that package verify must find the clock offsets.
 	keepsClockSteps bool
 
 	faultInterval                    time.Duration

@@ -50,8 +50,8 @@ func newWorld(p plan, random randomSource, options Options) *world {
 		w.nodes = append(w.nodes, newNode(w, id))
 	}
 	w.network, w.faults, w.locks, w.rows = newNetwork(w), &faultInjector{world: w}, newLockOracle(w), newRowOracle(w)
-	if options.Verify && p.mode != ModeUnreliable && !p.keepsClockSteps {
-		w.recording = &verify.Recording{ShardCount: p.shardCount}
+	if options.Verify && p.mode != ModeUnreliable {
+		w.recording = &verify.Recording{ShardCount: p.shardCount, HasAlignedClocks: !p.keepsClockSteps}
 	}
 	return w
 }

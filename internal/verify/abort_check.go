@@ -141,6 +141,12 @@ func (a *abortCheck) checkEdge(id model.WaitID, holder model.TxnID, step depende
 	if defect := a.checkTiming(step, pinned); defect != "" {
 		return a.newViolation(P1, involved, "the wait of %s for %s on key %q %s", id.Txn, holder, step.wait.lock.key, defect)
 	}
+	if table := step.wait.lock.table; table.superseded.isSet() {
+		if delay := getDelayBounds(table.superseded, a.decided); delay.end > a.clockTolerance {
+			return a.newViolation(P1, involved, "the wait of %s for %s on key %q had ended with epoch %d of shard %d",
+				id.Txn, holder, step.wait.lock.key, table.epoch, table.shard).markClockUncertainIf(delay.start <= a.clockTolerance)
+		}
+	}
 	return nil
 }
 
@@ -184,9 +190,6 @@ func (a *abortCheck) getDecisionDelay() int64 {
 // checkTiming returns why step is not proven to exist at the decision, or "".
 func (a *abortCheck) checkTiming(step dependency, pinned pin) string {
 	table := step.wait.lock.table
-	if table.superseded.isSet() && a.decided.time-table.superseded.time > a.clockTolerance {
-		return fmt.Sprintf("had ended with epoch %d of shard %d", table.epoch, table.shard)
-	}
 	for _, ended := range []instant{step.wait.ended, step.hold.ended} {
 		isEndOfEpoch := table.superseded.isSet() && ended.stream == table.superseded.stream
 		if ended.isSet() && !isEndOfEpoch && !a.mayFollowDecision(ended, pinned) {

@@ -17,8 +17,10 @@ const (
 )
 
 // process is one run of a node. Its steady time is its monotonic clock, shifted to
-// equal its wall clock at its first record, so clock steps do not affect it.
+// equal its wall clock at its first record, so clock steps do not affect it. If wall
+// clocks conflict, anchorClocks shifts it again.
 type process struct {
+	clockAnchor
 	node        model.NodeID
 	incarnation int64
 	streams     []*stream
@@ -52,6 +54,17 @@ type instant struct {
 }
 
 func (i instant) isSet() bool { return i.stream != nil }
+
+// getLatestTime returns the latest reference time at which the record may have been written.
+func (i instant) getLatestTime() int64 { return i.time + i.stream.process.uncertainty }
+
+// getDelayBounds returns the least and the most time that may have passed from start to end.
+func getDelayBounds(start, end instant) interval {
+	if start.stream.process.group == end.stream.process.group {
+		return interval{end.time - start.time, end.time - start.time}
+	}
+	return interval{end.time - start.getLatestTime(), end.getLatestTime() - start.time}
+}
 
 func (i instant) getCorrectedTime() int64 { return i.time + i.stream.process.correction }
 

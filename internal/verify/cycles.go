@@ -45,6 +45,15 @@ func getPeriod(steps []dependency, end instant) interval {
 	return interval{end.time - max(0, age), end.time}
 }
 
+// getLongestPeriod is getPeriod, extended by the uncertainty of the offsets between the clocks of end and of the waits.
+func getLongestPeriod(steps []dependency, end instant) interval {
+	period := getPeriod(steps, end)
+	if slices.ContainsFunc(steps, func(step dependency) bool { return step.wait.started.stream.process.group == end.stream.process.group }) {
+		return period
+	}
+	return interval{period.start, end.getLatestTime()}
+}
+
 func (g *waitGraph) listOpenCycles() []*cycle {
 	return slices.SortedFunc(maps.Keys(g.openCycles), func(a, b *cycle) int {
 		return cmp.Compare(a.steps[0].wait.sequence, b.steps[0].wait.sequence)
@@ -114,7 +123,7 @@ func (g *waitGraph) finishOpenCycle(c *cycle) {
 
 // checkCycleAge checks P3 for the cycles that c represents, which exist until at.
 func (g *waitGraph) checkCycleAge(c *cycle, at instant) {
-	period := getPeriod(c.steps, at)
+	period := getLongestPeriod(c.steps, at)
 	// No message may have linked the clocks of a cycle that was never detected.
 	if slices.ContainsFunc(c.steps, func(step dependency) bool { return step.wait.started.stream.process != at.stream.process }) {
 		period.start += g.clockTolerance
@@ -142,6 +151,7 @@ func (g *waitGraph) reportIfLate(steps []dependency, members scope, period inter
 	if period.getDuration() <= breakLimit {
 		return
 	}
+	period.end = end.getLatestTime()
 	reachableTime := g.faults.getLongestReachableTime(members, period)
 	if reachableTime <= breakLimit {
 		return
@@ -152,7 +162,7 @@ func (g *waitGraph) reportIfLate(steps []dependency, members scope, period inter
 	}
 	closing.isReportedLate = true
 	f := newViolation(P3, listMembers(steps), "a cycle of %d transactions, closed by %s on shard %d at timestamp %d, lasted at least %s while its members were reachable",
-		len(steps), closing.txn, closing.lock.table.shard, closing.since, time.Duration(reachableTime))
+		len(steps), closing.txn, closing.lock.table.shard, closing.since, time.Duration(min(reachableTime, end.time-period.start)))
 	f.review = func(f *finding, e *evidence) {
 		for _, txn := range f.Transactions {
 			for _, record := range e.transactions[txn].records {
@@ -165,5 +175,5 @@ func (g *waitGraph) reportIfLate(steps []dependency, members scope, period inter
 			f.severity, closing.isAttributedToFault = severitySuspect, true
 		}
 	}
-	g.findings.add(f.markUnverifiedIf(g.survey.hasLoss(closing.since, end.timestamp)))
+	g.findings.add(f.markUnverifiedIf(g.survey.hasLoss(closing.since, end.timestamp)).markClockUncertainIf(g.survey.hasUncertainClock(period)))
 }

@@ -98,20 +98,13 @@ func (v *verifier) collectEvidence(ctx context.Context) (*evidence, error) {
 	if len(e.transactions) == 0 {
 		return e, nil
 	}
-	segments := v.listSegments()
-	err := runParallel(ctx, len(segments), func(index int) error {
-		_, _, err := segments[index].scanRecords(func(record *eventlog.Record) { e.addRecord(segments[index].Node, record) })
-		return err
-	})
-	if err != nil {
+	if err := v.scanRecords(ctx, e.addRecord); err != nil {
 		return nil, err
 	}
-	return e, runParallel(ctx, len(v.histories), func(index int) error {
-		return v.histories[index].scanChunks(ctx, func(_ int, chunk *history.Chunk) error { return chunk.DecodeAttempts(e.addAttempt) })
-	})
+	return e, v.scanAttempts(ctx, e.addAttempt)
 }
 
-func (e *evidence) addRecord(node model.NodeID, record *eventlog.Record) {
+func (e *evidence) addRecord(source *stream, record *eventlog.Record) {
 	txn := record.Txn
 	if record.Certificate != nil && len(record.Certificate.Edges) > 0 {
 		txn = record.Certificate.Edges[0].Waiter.Txn
@@ -127,11 +120,11 @@ func (e *evidence) addRecord(node model.NodeID, record *eventlog.Record) {
 	}
 	if target != nil {
 		record.Key = strings.Clone(record.Key)
-		target.records = append(target.records, nodeRecord{*record, node})
+		target.records = append(target.records, nodeRecord{*record, source.Node})
 	}
 }
 
-func (e *evidence) addAttempt(attempt *history.Attempt) {
+func (e *evidence) addAttempt(_ *historyFile, attempt *history.Attempt) {
 	for index := range attempt.Locks {
 		if grants := e.exclusiveGrants[attempt.Locks[index].Key]; grants != nil {
 			e.mutex.Lock()

@@ -14,6 +14,9 @@ func (m *faultModel) inferFaults(hasSchedule bool) []history.Fault {
 	replaced := m.findReplacedProcesses()
 	for _, p := range m.survey.processes {
 		addFault := func(kind string, period interval) {
+			if period.start += p.uncertainty; period.isEmpty() {
+				return
+			}
 			f := history.Fault{Kind: kind, Nodes: []model.NodeID{p.node}, StartTime: period.start / microsecond}
 			if period.end != maxTime {
 				f.EndTime = period.end / microsecond
@@ -21,11 +24,14 @@ func (m *faultModel) inferFaults(hasSchedule bool) []history.Fault {
 			inferred = append(inferred, f)
 		}
 		downtime := interval{max(p.lastTime, p.closeTime), maxTime}
+		longestDowntime := downtime
 		if p.successor != nil {
+			downtime.start = min(downtime.start, p.successor.firstTime) // closeTime includes clock steps after the last record
 			downtime.end = p.successor.getStartTime(downtime.start)
+			longestDowntime = interval{downtime.start, downtime.end + p.successor.uncertainty}
 		}
 		switch {
-		case m.hasNodeFault(p.node, downtime):
+		case m.hasNodeFault(p.node, longestDowntime):
 		case p.isClosed && (p.closeTime != 0 || p.successor != nil):
 			addFault("stop", downtime)
 		case !p.isClosed && (p.successor != nil || replaced[p]):
@@ -42,10 +48,11 @@ func (m *faultModel) inferFaults(hasSchedule bool) []history.Fault {
 
 // getStartTime estimates when p began to accept connections, given that its predecessor ended at endTime.
 func (p *process) getStartTime(endTime int64) int64 {
-	if p.incarnation < endTime { // not a wall time
+	openTime := p.incarnation + p.shift
+	if openTime < endTime { // not a wall time
 		return max(p.firstTime, endTime)
 	}
-	return min(p.firstTime, p.incarnation+recoveryMargin)
+	return min(p.firstTime, openTime+recoveryMargin)
 }
 
 func (p *process) listSilences() (silences []interval) {

@@ -25,6 +25,8 @@ type fault struct {
 	// concurrent are the faults, this one included, whose nodes may not have recovered when it starts.
 	concurrent   []*fault
 	quorumOutage interval
+	// breaksQuorum has the result of mayBreakQuorum for each shard in the logs.
+	breaksQuorum map[model.ShardID]bool
 }
 
 func (f *fault) affectsNode(node model.NodeID) bool {
@@ -74,7 +76,10 @@ func (v *verifier) buildFaultModel() {
 				f.concurrent = append(f.concurrent, other)
 			}
 		}
-		f.quorumOutage = f.computeQuorumOutage()
+		f.quorumOutage, f.breaksQuorum = f.computeQuorumOutage(), make(map[model.ShardID]bool)
+		for shard, timeline := range v.survey.shards {
+			f.breaksQuorum[shard] = m.mayBreakQuorum(f, timeline.findReplicas(f.quorumOutage.widen(m.clockTolerance)))
+		}
 	}
 	v.faults = m
 }
@@ -102,7 +107,7 @@ func (m *faultModel) findOutages(members scope, period interval) (outages []inte
 			addOutage(f.widen(m.clockTolerance))
 		}
 		for _, shard := range members.shards {
-			m.findShardOutages(f, m.survey.getTimeline(shard), addOutage)
+			m.findShardOutages(f, shard, addOutage)
 		}
 	}
 	return outages
@@ -114,16 +119,16 @@ func (m *faultModel) isAffected(members scope, period interval) bool {
 
 // findShardOutages reports the parts of f in which it affects the shard's leader or
 // its quorum, or the shard has no leader. A failover to an unaffected node ends the outage.
-func (m *faultModel) findShardOutages(f *fault, timeline *shardTimeline, addOutage func(interval)) {
-	if m.mayBreakQuorum(f, timeline.replicas) {
+func (m *faultModel) findShardOutages(f *fault, shard model.ShardID, addOutage func(interval)) {
+	if f.breaksQuorum[shard] {
 		addOutage(f.quorumOutage.widen(m.clockTolerance))
 	}
 	active := f.widen(m.clockTolerance)
 	nextOpenTime := int64(maxTime)
-	for _, t := range slices.Backward(timeline.tenures) {
-		affected := interval{t.closeTime, nextOpenTime}
+	for _, t := range slices.Backward(m.survey.getTimeline(shard).tenures) {
+		affected := interval{t.closeTime + t.opened.stream.process.uncertainty, nextOpenTime}
 		if f.affectsNode(t.opened.stream.Node) {
-			affected.start = t.opened.time
+			affected.start = t.opened.getLatestTime()
 		}
 		addOutage(active.intersect(affected))
 		nextOpenTime = t.opened.time
@@ -143,6 +148,9 @@ func (f *fault) computeQuorumOutage() interval {
 
 // mayBreakQuorum assumes that any faulty node may host a replica that is not in knownReplicas.
 func (m *faultModel) mayBreakQuorum(f *fault, knownReplicas []model.NodeID) bool {
+	if len(knownReplicas) >= m.replicaCount && !slices.ContainsFunc(knownReplicas, f.affectsNode) {
+		return false
+	}
 	var known, others []model.NodeID
 	for _, other := range f.concurrent {
 		for _, node := range other.nodes {

@@ -49,6 +49,14 @@ func (f *finding) markUnverifiedIf(mayLackRecords bool) *finding {
 	return f
 }
 
+// markClockUncertainIf downgrades a violation that an unknown clock offset could explain.
+func (f *finding) markClockUncertainIf(isUncertain bool) *finding {
+	if isUncertain {
+		f.Message += ", unless an unknown clock offset explains it"
+	}
+	return f.markUnverifiedIf(isUncertain)
+}
+
 type findingClass struct {
 	promise  Promise
 	severity severity

@@ -221,6 +221,8 @@ func (g *waitGraph) finishReplay() {
 	}
 	g.report.TornTails.Aborts = len(g.lostVictims)
 	for _, p := range g.survey.processes {
-		g.report.ClockSkew = max(g.report.ClockSkew, convertToMilliseconds(p.correction))
+		// Of the possible shifts of p, only the one nearest to 0 is proven.
+		skew := max(p.shift+p.correction, -p.shift-p.uncertainty)
+		g.report.ClockSkew = max(g.report.ClockSkew, convertToMilliseconds(skew))
 	}
 }

@@ -127,7 +127,7 @@ func (r *historyReplay) decodeBatch(ctx context.Context, batchIndex int, batch *
 				return
 			}
 			output.outcomeCounts[min(attempt.Outcome, model.OutcomeCount)]++
-			if f := r.checkOutcome(attempt, file.header.ShardCount); f != nil {
+			if f := r.checkOutcome(attempt, file); f != nil {
 				r.findings.add(f)
 			}
 		}))

@@ -16,6 +16,8 @@ const samplePeriod = 2 * second
 // record lies between its call and its reply, so two hosts' shortest calls to the same
 // node process bound the offset between their clocks, as in NTP.
 type hostClock struct {
+	// clockAnchor is the coarser offset that places the outcomes among the faults.
+	clockAnchor
 	samples map[sampleSlot]*clockSample
 	// offsets are ordered by time. There are none for the first host.
 	offsets []clockOffset

@@ -32,6 +32,22 @@ func endQueueOrderCycle(delay time.Duration) func(*scenario) {
 	}
 }
 
+// breakAfterMoveAndFault moves a replica of shard 1 from node 4 to node 5, and then runs breakAfterFault.
+func breakAfterMoveAndFault(nodes ...model.NodeID) func(*scenario) {
+	return func(s *scenario) {
+		s.recordVoters(0, 1, 2, 3)
+		s.recordVoters(1, 2, 3, 4)
+		s.recordVoters(1, 2, 3, 5)
+		breakAfterFault("kill", 0, nodes...)(s)
+	}
+}
+
+func (s *scenario) recordVoters(shard model.ShardID, voters ...model.NodeID) {
+	s.voters = voters
+	s.openTable(shard, voters[0], true)
+	s.advanceTime(time.Second)
+}
+
 func requireOneUnbrokenCycle(t *testing.T, report *Report) {
 	require.Equal(t, 1, report.UnbrokenCycles)
 	require.Equal(t, 1, report.CycleLifetimes["all"].Count)
@@ -88,6 +104,12 @@ func TestFaultsAndCycleLimit(t *testing.T) {
 		{name: "late after the heal", violated: []Promise{P3}, build: breakAfterFault("partition", 2200*time.Millisecond, 2)},
 		{name: "unrelated fault", violated: []Promise{P3}, build: breakAfterFault("kill", 0, 4)},
 		{name: "possible loss of a quorum", build: breakAfterFault("kill", 0, 3, 4)},
+		{name: "two voters after a replica move", build: breakAfterMoveAndFault(3, 5)},
+		{name: "a voter and a former voter", violated: []Promise{P3}, build: breakAfterMoveAndFault(3, 4)},
+		{name: "unrelated fault after the loss of a quorum", violated: []Promise{P3}, build: func(s *scenario) {
+			s.runFault("kill", time.Second, 3, 5)
+			breakAfterMoveAndFault(4)(s)
+		}},
 		{name: "clock step", violated: []Promise{P3}, build: breakAfterFault("clock-step", 0, 2)},
 		{name: "fault of a former leader", violated: []Promise{P3}, build: func(s *scenario) {
 			s.openEpoch(1, 3)

@@ -143,7 +143,9 @@ func (p *shardPartition) applyWait(entry *txnEntry, e *event) {
 			return
 		}
 		p.checkRestatement(entry, e)
-		started.time -= int64(e.timestamp - e.since)
+		if !p.survey.hasClockConflict {
+			started.time -= int64(e.timestamp - e.since)
+		}
 	}
 	p.endWait(entry, e, endedByWithdrawal)
 	lock := p.getLock(entry.table, e)

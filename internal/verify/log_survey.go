@@ -34,6 +34,10 @@ type logSurvey struct {
 	end instant
 	// endTime is the checker's own wall time at the end of the survey.
 	endTime int64
+	// hasClockConflict means that some wall clock may have been wrong, so Timestamps are not times.
+	hasClockConflict bool
+	// uncertainPeriods is the input of hasUncertainClock.
+	uncertainPeriods []interval
 }
 
 func (s *sources) listSegments() (segments []*segment) {
@@ -52,9 +56,6 @@ func (v *verifier) surveyLogs(ctx context.Context) error {
 	v.survey.endTime = time.Now().UnixNano()
 	for _, p := range v.survey.processes {
 		p.calibrateClock()
-		if endTime := max(p.lastTime, p.closeTime); p.hasRecords && (!v.survey.end.isSet() || endTime > v.survey.end.time) {
-			v.survey.end = instant{maxTimestamp, endTime, p.streams[0]}
-		}
 	}
 	v.survey.canceledTxns = make(map[model.TxnID]bool)
 	for _, s := range segments {
@@ -66,8 +67,16 @@ func (v *verifier) surveyLogs(ctx context.Context) error {
 			v.findings.add(newViolation(P2, nil, "the records of segment %q are not in timestamp order", s.Path))
 		}
 	}
-	v.survey.shards = buildTimelines(v.streams)
 	return nil
+}
+
+func findEnd(processes []*process) (end instant) {
+	for _, p := range processes {
+		if endTime := max(p.lastTime, p.closeTime); p.hasRecords && (!end.isSet() || endTime > end.time) {
+			end = instant{maxTimestamp, endTime, p.streams[0]}
+		}
+	}
+	return end
 }
 
 func computeWindowLimits(segments []*segment, samplesPerWindow int) (limits []model.Timestamp) {

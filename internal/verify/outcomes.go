@@ -15,7 +15,7 @@ func newOutcomeViolation(promise Promise, attempt *history.Attempt, format strin
 }
 
 // checkOutcome checks P8 and P9: the client, a deadlock or a fault must explain how attempt ended.
-func (v *verifier) checkOutcome(attempt *history.Attempt, shardCount int) *finding {
+func (v *verifier) checkOutcome(attempt *history.Attempt, file *historyFile) *finding {
 	isFailure := attempt.Outcome != model.OutcomeCommitted && attempt.Outcome != model.OutcomeUnknown
 	if isFailure && v.clients.isLoggedAsCommitted(attempt.Txn) {
 		return newOutcomeViolation(P5, attempt, "a shard committed it")
@@ -25,7 +25,7 @@ func (v *verifier) checkOutcome(attempt *history.Attempt, shardCount int) *findi
 	case model.OutcomeDeadlock:
 		return v.checkDeadlockOutcome(attempt, victim)
 	case model.OutcomeUnavailable, model.OutcomeLockLost, model.OutcomeUnknown:
-		return v.checkFaultOutcome(attempt, shardCount)
+		return v.checkFaultOutcome(attempt, file)
 	case model.OutcomeCanceled: // a canceled call returns before it can learn that it is a victim
 		if !slices.ContainsFunc(attempt.Locks, func(call history.LockCall) bool { return call.Canceled }) && !v.survey.canceledTxns[attempt.Txn] {
 			return newOutcomeViolation(P9, attempt, "neither the client nor an operator canceled it")
@@ -65,23 +65,26 @@ func hasTimedOut(call history.LockCall) bool {
 	return !call.Granted && call.Timeout > 0 && float64(call.EndTime-call.StartTime+1) >= float64(call.Timeout)*(1-config.MaxClockDrift)
 }
 
-func (v *verifier) checkFaultOutcome(attempt *history.Attempt, shardCount int) *finding {
+func (v *verifier) checkFaultOutcome(attempt *history.Attempt, file *historyFile) *finding {
 	var members scope
 	members.addCoordinator(attempt.Txn)
 	for index := range attempt.Locks {
-		members.addShard(model.FindShard(attempt.Locks[index].Key, shardCount))
+		members.addShard(model.FindShard(attempt.Locks[index].Key, file.header.ShardCount))
 	}
-	period := interval{attempt.StartTime*microsecond - recoveryMargin, attempt.EndTime * microsecond}
+	period := interval{attempt.StartTime*microsecond + file.clock.shift - recoveryMargin, attempt.EndTime*microsecond + file.clock.shift}
+	isHostUncertain := file.clock.uncertainty > 0
 	// A node that stops closes its client connections before its log.
 	isDisconnected := attempt.Outcome != model.OutcomeLockLost && v.faults.isStopping(members.nodes[0], period.end)
-	if isDisconnected || v.faults.isAffected(members, period) {
+	if !isHostUncertain && (isDisconnected || v.faults.isAffected(members, period)) {
 		return nil
 	}
 	// A node whose log is missing may have crashed, and so may all nodes at the end of unclosed logs.
 	mayLackEvidence := v.survey.hasLoss(model.Timestamp(max(0, period.start)), model.Timestamp(period.end)) ||
+		v.survey.hasClockConflict && len(v.survey.losses) > 0 ||
 		!v.hasFaultSchedule && v.report.TornTails.Streams > 0 && period.end > v.survey.end.time+v.clockTolerance
 	return newOutcomeViolation(P9, attempt, "no fault affected its coordinator, node %d, or its shards %v",
-		members.nodes[0], members.shards[:min(len(members.shards), maxListedShards)]).markUnverifiedIf(mayLackEvidence)
+		members.nodes[0], members.shards[:min(len(members.shards), maxListedShards)]).
+		markUnverifiedIf(mayLackEvidence).markClockUncertainIf(isHostUncertain || v.survey.hasUncertainClock(period))
 }
 
 const maxListedShards = 16

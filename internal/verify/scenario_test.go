@@ -32,6 +32,7 @@ type scenario struct {
 	wallOffsets map[model.NodeID]time.Duration
 	leaders     map[model.ShardID]model.NodeID
 	epochs      map[model.ShardID]uint64
+	voters      []model.NodeID // of the next TableOpen
 }
 
 // testTxn is one transaction of a scenario.
@@ -79,6 +80,14 @@ func (s *scenario) appendRecord(record eventlog.Record) eventlog.Record {
 // tearLog drops all later records of node.
 func (s *scenario) tearLog(node model.NodeID) { s.Streams[node-1].IsTorn = true }
 
+// restartNode ends the log of node, and starts another whose wall clock is off by wallOffset.
+func (s *scenario) restartNode(node model.NodeID, wallOffset time.Duration) {
+	s.tearLog(node)
+	s.Streams = append(s.Streams, s.Streams[node-1])
+	s.Streams[node-1] = RecordedStream{ID: eventlog.StreamID{Node: node, Incarnation: int64(len(s.Streams))}}
+	s.wallOffsets[node] = wallOffset
+}
+
 func (s *scenario) deleteRecords(matches func(eventlog.Record) bool) {
 	for index := range s.Streams {
 		s.Streams[index].Records = slices.DeleteFunc(s.Streams[index].Records, matches)
@@ -99,7 +108,7 @@ func (s *scenario) openEpoch(shard model.ShardID, node model.NodeID, carried ...
 
 func (s *scenario) openTable(shard model.ShardID, node model.NodeID, isCarried bool, carried ...eventlog.Record) {
 	s.leaders[shard] = node
-	s.appendRecord(eventlog.Record{Type: eventlog.TableOpen, Shard: shard, Epoch: s.epochs[shard], Carried: isCarried})
+	s.appendRecord(eventlog.Record{Type: eventlog.TableOpen, Shard: shard, Epoch: s.epochs[shard], Carried: isCarried, Voters: s.voters})
 	for _, record := range carried {
 		record.Carried, record.Since = true, record.Timestamp
 		s.appendRecord(record)

@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"cmp"
+
 	"github.com/edgechase/edgechase/internal/eventlog"
 	"github.com/edgechase/edgechase/internal/model"
 )
@@ -31,8 +33,11 @@ type segmentSummary struct {
 	tableRecords      []eventlog.Record // TableOpen and TableClose
 	// silences, in clock readings, ended just before a table was lost.
 	silences []interval
-	// replicatedShards are those with a Certify record.
-	replicatedShards map[model.ShardID]bool
+	// certifyPeriods holds, by shard, the clock readings of the first and the last Certify record.
+	certifyPeriods map[model.ShardID]interval
+	// maxTimestampOffset is the largest Timestamp minus clock reading of a record.
+	maxTimestampOffset int64
+	sampler            txnSampler
 	// canceledTxns are those with a Cancel record.
 	canceledTxns []model.TxnID
 	// firstActivity holds, by node, the earliest Timestamp at which it is known to have run.
@@ -40,7 +45,7 @@ type segmentSummary struct {
 }
 
 func (s *segment) buildSummary() (err error) {
-	s.replicatedShards = make(map[model.ShardID]bool)
+	s.certifyPeriods = make(map[model.ShardID]interval)
 	var silence interval
 	s.ending, s.closeTime, err = s.scanRecords(func(record *eventlog.Record) {
 		current := clockReadings{record.Timestamp, record.WallTime, getClockReading(record)}
@@ -50,7 +55,7 @@ func (s *segment) buildSummary() (err error) {
 			silence = interval{s.last.reading, current.reading}
 		}
 		s.isOutOfOrder = s.isOutOfOrder || current.timestamp < s.last.timestamp
-		s.last = current
+		s.last, s.maxTimestampOffset = current, max(s.maxTimestampOffset, int64(current.timestamp)-current.reading)
 		if s.recordCount++; s.recordCount%sampleStride == 0 {
 			s.sampledTimestamps = append(s.sampledTimestamps, record.Timestamp)
 		}
@@ -59,6 +64,7 @@ func (s *segment) buildSummary() (err error) {
 			s.silences, silence = append(s.silences, silence), interval{}
 		}
 		s.summarizeRecord(record)
+		s.sampler.addRecord(record)
 	})
 	return err
 }
@@ -72,7 +78,7 @@ func (s *segmentSummary) summarizeRecord(record *eventlog.Record) {
 	case record.Type == eventlog.Cancel:
 		s.canceledTxns = append(s.canceledTxns, record.Txn)
 	case record.Type == eventlog.Certify && record.Certificate != nil:
-		s.replicatedShards[record.Shard] = true
+		s.certifyPeriods[record.Shard] = interval{cmp.Or(s.certifyPeriods[record.Shard].start, s.last.reading), s.last.reading}
 		for _, edge := range record.Certificate.Edges {
 			s.noteActivity(edge.Node, record.Certificate.ID.DecidedAt)
 		}

@@ -238,8 +238,12 @@ func (p *shardPartition) listEntries(table *lockTable, filter func(*txnEntry) bo
 
 // checkLeadership reports a grant by a leader whose successor was already serving.
 func (p *shardPartition) checkLeadership(table *lockTable, e *event) {
-	if delay := e.time - table.superseded.time; table.superseded.isSet() && delay > p.clockTolerance {
+	if !table.superseded.isSet() {
+		return
+	}
+	if delay := getDelayBounds(table.superseded, e.instant); delay.end > p.clockTolerance {
 		p.findings.add(newViolation(P6, []model.TxnID{e.txn}, "node %d granted key %q in epoch %d of shard %d, %s after node %d opened a later epoch",
-			e.stream.Node, e.key, table.vertex.epoch, e.shard, time.Duration(delay), table.superseded.stream.Node))
+			e.stream.Node, e.key, table.vertex.epoch, e.shard, time.Duration(delay.end), table.superseded.stream.Node).
+			markClockUncertainIf(delay.start <= p.clockTolerance))
 	}
 }

@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -23,11 +24,13 @@ type sources struct {
 	scheduledFaults  []history.Fault
 	hasFaultSchedule bool
 	isRecording      bool
+	hasAlignedClocks bool
 }
 
 // segment is one segment file, or a RecordedStream.
 type segment struct {
 	eventlog.Segment
+	stream   *stream
 	recorded *RecordedStream
 	segmentSummary
 }
@@ -84,6 +87,25 @@ func (s *segment) scanRecords(visit func(*eventlog.Record)) (ending eventlog.End
 	}
 }
 
+// scanRecords passes every record to visit, in parallel.
+func (s *sources) scanRecords(ctx context.Context, visit func(*stream, *eventlog.Record)) error {
+	segments := s.listSegments()
+	return runParallel(ctx, len(segments), func(index int) error {
+		_, _, err := segments[index].scanRecords(func(record *eventlog.Record) { visit(segments[index].stream, record) })
+		return err
+	})
+}
+
+// scanAttempts passes every attempt to visit, in parallel.
+func (s *sources) scanAttempts(ctx context.Context, visit func(*historyFile, *history.Attempt)) error {
+	return runParallel(ctx, len(s.histories), func(index int) error {
+		file := s.histories[index]
+		return file.scanChunks(ctx, func(_ int, chunk *history.Chunk) error {
+			return chunk.DecodeAttempts(func(attempt *history.Attempt) { visit(file, attempt) })
+		})
+	})
+}
+
 func findSources(options Options) (*sources, error) {
 	catalog, err := eventlog.FindSegments(options.DataDirectories)
 	if err != nil {
@@ -96,7 +118,7 @@ func findSources(options Options) (*sources, error) {
 	for _, files := range catalog.Streams {
 		s := &stream{StreamID: files[0].StreamID}
 		for _, file := range files {
-			s.segments = append(s.segments, &segment{Segment: file})
+			s.segments = append(s.segments, &segment{Segment: file, stream: s})
 		}
 		result.streams = append(result.streams, s)
 	}
@@ -138,12 +160,12 @@ func (s *sources) loadFaults(options Options) error {
 }
 
 func wrapRecording(recording Recording) (*sources, error) {
-	result := &sources{scheduledFaults: recording.Faults, hasFaultSchedule: true, isRecording: true}
+	result := &sources{scheduledFaults: recording.Faults, hasFaultSchedule: true, isRecording: true, hasAlignedClocks: recording.HasAlignedClocks}
 	for index := range recording.Streams {
 		recorded := &recording.Streams[index]
 		only := &segment{recorded: recorded}
-		only.StreamID = recorded.ID
-		result.streams = append(result.streams, &stream{StreamID: recorded.ID, segments: []*segment{only}})
+		only.StreamID, only.stream = recorded.ID, &stream{StreamID: recorded.ID, segments: []*segment{only}}
+		result.streams = append(result.streams, only.stream)
 	}
 	slices.SortStableFunc(result.streams, func(a, b *stream) int {
 		return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Incarnation, b.Incarnation))

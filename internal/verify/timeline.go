@@ -19,34 +19,69 @@ type tenure struct {
 
 // shardTimeline says who led and replicated one shard.
 type shardTimeline struct {
-	tenures []*tenure // in order of succession
-	// replicas are the nodes that led the shard, were listed as its voters, or applied one of its certificates.
-	replicas []model.NodeID
+	tenures      []*tenure // in order of succession
+	observations []replicaObservation
+}
+
+// replicaObservation shows that nodes hosted a shard at some time in period.
+type replicaObservation struct {
+	period interval
+	nodes  []model.NodeID
+	// isComplete means that nodes are all voters.
+	isComplete bool
+}
+
+// findReplicas returns the nodes that may have been voters during period. No record marks the instant of
+// a replica move, so these are the nodes seen from the last voter list before it to the first one after it.
+func (t *shardTimeline) findReplicas(period interval) (replicas []model.NodeID) {
+	window := interval{-maxTime, 2 * maxTime}
+	for _, seen := range t.observations {
+		if seen.isComplete && seen.period.end < period.start {
+			window.start = max(window.start, seen.period.start)
+		} else if seen.isComplete && seen.period.start > period.end {
+			window.end = min(window.end, seen.period.end)
+		}
+	}
+	for _, seen := range t.observations {
+		if seen.period.overlaps(window) {
+			for _, node := range seen.nodes {
+				replicas = appendUnique(replicas, node)
+			}
+		}
+	}
+	return replicas
+}
+
+func (s *segment) findReplicaObservations(addObservation func(model.ShardID, replicaObservation)) {
+	p, ownNode := s.stream.process, []model.NodeID{s.Node}
+	for shard, readings := range s.certifyPeriods {
+		period := interval{readings.start + p.steadyOffset, readings.end + p.steadyOffset + p.uncertainty}
+		addObservation(shard, replicaObservation{period: period, nodes: ownNode})
+	}
+	for index := range s.tableRecords {
+		record := &s.tableRecords[index]
+		at := s.stream.getInstant(record)
+		addObservation(record.Shard, replicaObservation{interval{at.time, at.getLatestTime()}, slices.Concat(ownNode, record.Voters), len(record.Voters) > 0})
+	}
 }
 
 func buildTimelines(streams []*stream) map[model.ShardID]*shardTimeline {
 	timelines := make(map[model.ShardID]*shardTimeline)
-	for _, s := range streams {
-		addReplica := func(shard model.ShardID) *shardTimeline {
-			if timelines[shard] == nil {
-				timelines[shard] = new(shardTimeline)
-			}
-			timelines[shard].replicas = appendUnique(timelines[shard].replicas, s.Node)
-			return timelines[shard]
+	getTimeline := func(shard model.ShardID) *shardTimeline {
+		if timelines[shard] == nil {
+			timelines[shard] = new(shardTimeline)
 		}
+		return timelines[shard]
+	}
+	for _, s := range streams {
 		for _, segment := range s.segments {
-			for shard := range segment.replicatedShards {
-				addReplica(shard)
-			}
-			for index := range segment.tableRecords {
-				for _, voter := range segment.tableRecords[index].Voters {
-					timeline := addReplica(segment.tableRecords[index].Shard)
-					timeline.replicas = appendUnique(timeline.replicas, voter)
-				}
-			}
+			segment.findReplicaObservations(func(shard model.ShardID, seen replicaObservation) {
+				timeline := getTimeline(shard)
+				timeline.observations = append(timeline.observations, seen)
+			})
 		}
 		s.findTenures(func(shard model.ShardID, t *tenure) {
-			timeline := addReplica(shard)
+			timeline := getTimeline(shard)
 			timeline.tenures = append(timeline.tenures, t)
 		})
 	}

@@ -3,8 +3,8 @@
 //
 // It makes several streaming passes, each of them parallel:
 //
-//  1. Surveys of the logs and the histories find leader tenures, missing records,
-//     crashes and clock offsets.
+//  1. Surveys of the logs and the histories find leader tenures, missing records and
+//     crashes. A second reading, for a sample of the transactions, finds clock offsets.
 //  2. The log replay rebuilds the lock tables, partitioned by shard, and from their
 //     changes the wait-for graph (P1 to P4, P6, P7).
 //  3. The history replay checks each outcome (P8, P9) and executes the commits in a
@@ -35,8 +35,8 @@ type Options struct {
 	DataDirectories []string
 	HistoryPaths    []string
 	FaultPaths      []string
-	// ClockTolerance is the largest assumed difference between the wall clocks of
-	// two processes when they start. Zero means DefaultClockTolerance.
+	// ClockTolerance is the difference between two clocks up to which they count
+	// as equal. Zero means DefaultClockTolerance.
 	ClockTolerance time.Duration
 }
 
@@ -51,6 +51,9 @@ type Recording struct {
 	Faults []history.Fault
 	// ClockTolerance is described in Options.
 	ClockTolerance time.Duration
+	// HasAlignedClocks states that every wall clock was correct at its process's first record,
+	// so that no verdict is unverified for lack of causal evidence about clock offsets.
+	HasAlignedClocks bool
 }
 
 // RecordedStream holds the records of one event loop in one run of a node.
@@ -137,12 +140,16 @@ func (v *verifier) runPasses(ctx context.Context) (*Report, error) {
 }
 
 func (v *verifier) surveySources(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return v.surveyLogs(ctx) })
-	group.Go(func() error { return v.surveyHistories(ctx) })
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return v.surveyLogs(groupContext) })
+	group.Go(func() error { return v.surveyHistories(groupContext) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if err := v.anchorClocks(ctx); err != nil {
+		return err
+	}
+	v.survey.end, v.survey.shards = findEnd(v.survey.processes), buildTimelines(v.streams)
 	v.buildFaultModel()
 	v.findLosses()
 	return nil

@@ -136,15 +136,23 @@ func (g *waitGraph) closeAbort(abort *abortCase) {
 		return
 	}
 	members, end := getScope(abort.steps), abort.decided
+	var uncertainEnds []instant
 	for _, table := range abort.tables {
 		members.addShard(table.shard)
-		if cleared := cmp.Or(table.cleared, table.superseded, g.survey.end); getElapsed(end, cleared) > 0 {
+		cleared := cmp.Or(table.cleared, table.superseded, g.survey.end)
+		if getElapsed(end, cleared) > 0 {
 			end = cleared
+		}
+		if cleared.stream.process.uncertainty > 0 {
+			uncertainEnds = append(uncertainEnds, cleared)
 		}
 	}
 	period := getPeriod(abort.steps, end)
 	g.addLifetime(len(abort.steps), members, period)
 	g.reportIfLate(abort.steps, members, period, end)
+	for _, cleared := range uncertainEnds {
+		g.reportIfLate(abort.steps, members, getLongestPeriod(abort.steps, cleared), cleared)
+	}
 	if len(abort.steps) <= maxPhaseMembers {
 		g.addPhases(abort, period.getDuration(), getElapsed(abort.decided, end))
 	}
