@@ -42,7 +42,8 @@ type StateMachine interface {
 	StopLeading()
 	// BeginHandover asks a leader to move to target, an up-to-date voter. The state machine
 	// calls Group.TransferLeadership once its locks are replicated. It may ignore the request.
-	BeginHandover(target model.NodeID)
+	// If isDiskSlow, it must not wait for the local disk, also in a handover that has already begun.
+	BeginHandover(target model.NodeID, isDiskSlow bool)
 	// Close reports that this node no longer hosts the replica.
 	Close()
 }

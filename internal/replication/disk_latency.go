@@ -112,12 +112,15 @@ func (r *replica) hasDegradedDisk(remote *peer) bool {
 	return remote.diskLatency.isDegraded(r.host.disk.latency)
 }
 
+// hasFasterDisk counts a round trip like a sync, because a busy event loop delays completed syncs and heartbeat responses alike.
+func (r *replica) hasFasterDisk(remote *peer) bool {
+	return r.host.disk.latency.median >= slowLatency+latencyRatio*max(remote.diskLatency.peak, remote.peakRoundTrip)
+}
+
 // isDiskSlow reports whether a quorum without this leader has much faster disks, so that a handover waits for no slow one.
-// A busy event loop delays completed syncs and heartbeat responses alike, so the round trip counts like a follower's sync.
 func (r *replica) isDiskSlow() bool {
-	median := r.host.disk.latency.median
-	return median >= slowLatency && hasQuorum(r.membership.Voters, func(node model.NodeID) bool {
+	return hasQuorum(r.membership.Voters, func(node model.NodeID) bool {
 		remote := r.findPeer(node)
-		return remote != nil && remote.isCaughtUp && median >= slowLatency+latencyRatio*max(remote.diskLatency.peak, remote.peakRoundTrip)
+		return remote != nil && remote.isCaughtUp && r.hasFasterDisk(remote)
 	})
 }

@@ -168,7 +168,7 @@ func TestFailedTransferKeepsProposals(t *testing.T) {
 	c := newSettledCluster(t, 1, 3, 1)
 	c.getNode(2).crash()
 	leader := c.findServingMachine(0)
-	leader.node.runInput(func() { leader.BeginHandover(2) })
+	leader.node.runInput(func() { leader.BeginHandover(2, false) })
 	c.runFor(300 * time.Millisecond)
 	c.isLoadStopped = true
 	require.Less(t, leader.state.last.sequence, leader.proposalCount)

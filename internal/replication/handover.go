@@ -60,7 +60,7 @@ func (h *Host) startHandovers() {
 			r.nextHandoverTick = h.tickCount + handoverRetryTicks
 			h.stats.HandoversStarted++
 			startedCount++
-			r.machine.BeginHandover(target)
+			r.machine.BeginHandover(target, isDiskSlow)
 		}
 	}
 }
@@ -79,7 +79,9 @@ func (r *replica) findHandoverTarget(isDiskSlow bool) model.NodeID {
 	if r.host.isDraining || isDiskSlow {
 		candidates = removeNode(slices.Concat(desired, r.membership.Voters), r.self)
 	}
-	target := r.findCaughtUpVoter(candidates, func(remote *peer) bool { return remote.healthyTicks > 0 })
+	target := r.findCaughtUpVoter(candidates, func(remote *peer) bool {
+		return remote.healthyTicks > 0 && (!isDiskSlow || r.hasFasterDisk(remote))
+	})
 	if target == 0 && isLeaving {
 		return r.findCaughtUpVoter(candidates, func(remote *peer) bool { return remote.eligibleTicks > 0 })
 	}

@@ -127,7 +127,7 @@ func (m *testMachine) StopLeading() {
 	m.leadership = nil
 }
 
-func (m *testMachine) BeginHandover(target model.NodeID) {
+func (m *testMachine) BeginHandover(target model.NodeID, _ bool) {
 	if m.node.ignoresHandovers {
 		return
 	}

@@ -82,7 +82,7 @@ func TestLargeReleasesTakeOneIterationEach(t *testing.T) {
 func TestHandoverWaitsForLargeReleases(t *testing.T) {
 	lockTable := openTestTable()
 	lockAndReleaseRows(lockTable, maxImmediateReleaseLocks+1)
-	lockTable.BeginHandover(2)
+	lockTable.BeginHandover(2, false)
 	lockTable.Flush()
 	require.True(t, lockTable.isCurrent(), "the table was handed over with a queued release")
 	runNextIteration(lockTable.Set)

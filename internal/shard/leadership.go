@@ -18,8 +18,6 @@ const (
 	minGrantImageBytes = 12
 	// transferTimeout is how long a leader that has given up its table waits before it reopens it.
 	transferTimeout = time.Second
-	// abortSyncTimeout is how long a handover waits for abort records, its only use of the local disk.
-	abortSyncTimeout = 100 * time.Millisecond
 
 	// A leader announces itself to announcementBatchNodes per announcementInterval, because each may need a new link.
 	announcementBatchNodes = 16
@@ -74,7 +72,11 @@ func (r *replica) Close() {
 
 // BeginHandover implements replication.StateMachine. Messages are redirected from now on, and their
 // senders repeat them when the table has reopened.
-func (r *replica) BeginHandover(target model.NodeID) {
+func (r *replica) BeginHandover(target model.NodeID, isDiskSlow bool) {
+	if r.table != nil {
+		r.table.isDiskSlow = isDiskSlow
+		r.markDirty()
+	}
 	if !r.hasLeasedTable() {
 		return
 	}
@@ -93,14 +95,11 @@ func (r *replica) BeginHandover(target model.NodeID) {
 		t.isReadyForHandover = true
 		r.markDirty()
 	})
-	r.Context.Schedule(abortSyncTimeout, func() {
-		t.isAbortSyncOverdue = true
-		r.markDirty()
-	})
 }
 
+// canProposeHandover depends on the local disk only through the abort records of unreported deadlocks.
 func (t *table) canProposeHandover() bool {
-	return t.isReadyForHandover && t.unappliedBytes == 0 && t.queuedReleases == 0 && (t.unreportedDeadlocks == 0 || t.isAbortSyncOverdue)
+	return t.isReadyForHandover && t.unappliedBytes == 0 && t.queuedReleases == 0 && (t.unreportedDeadlocks == 0 || t.isDiskSlow)
 }
 
 // adoptUnreportedVictim handles a victim that was handed over before its abort record was durable. The

@@ -113,7 +113,7 @@ type table struct {
 	batchTimer          *timers.Timer
 	leaseTimer          *timers.Timer
 	isReadyForHandover  bool
-	isAbortSyncOverdue  bool
+	isDiskSlow          bool // as of the last BeginHandover
 }
 
 func (r *replica) openTable(openIndex uint64, image *tableImage) {

@@ -40,6 +40,7 @@ var (
 	counterMovedWaits           = declareCounter("handover: wait moved")
 	counterMovedFences          = declareCounter("handover: fence moved")
 	counterMovedPrepares        = declareCounter("handover: prepared transaction moved")
+	counterMovedVictims         = declareCounter("handover: abort record not yet durable")
 	counterOutOfOrderGrants     = declareCounter("queue: cycle ended by an out-of-order grant")
 	counterPromotions           = declareCounter("queue: survivor promoted")
 	counterLostFrames           = declareCounter("network: frame lost")
@@ -104,6 +105,9 @@ func (o *lockOracle) countRaces(table *trueTable, record *eventlog.Record) {
 		}
 	case eventlog.TableClose:
 		o.coverage.incrementIf(followsUnpin, counterDeferredCloses)
+		o.coverage.incrementIf(record.Outcome == model.OutcomeOpen && table.lastAbort.sink == table.leader && !table.lastAbort.isDurable(), counterMovedVictims)
+	case eventlog.Abort:
+		table.lastAbort = recordLocation{table.leader, record.Timestamp}
 	case eventlog.Release:
 		o.coverage.incrementIf(record.Outcome == model.OutcomeCommitted && table.fences[record.Txn], counterFencedCommits)
 	case eventlog.Promote:

@@ -72,7 +72,10 @@ func (s *eventSink) startSync() {
 	s.isSyncing = true
 	count, timestamp := len(s.timestamps), s.lastTimestamp
 	s.scheduleDiskCompletion(func() {
-		s.isSyncing, s.durableCount, s.durableTimestamp = false, count, timestamp
+		if s.isSyncing = false; s.isDiskStalled {
+			return // the end of the stall starts another sync
+		}
+		s.durableCount, s.durableTimestamp = count, timestamp
 		requests := s.syncRequests
 		s.syncRequests = nil
 		for _, request := range requests {

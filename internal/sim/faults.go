@@ -24,6 +24,8 @@ var triggers = []trigger{
 	{recordType: eventlog.TableOpen}, {recordType: eventlog.TableClose},
 	{recordType: eventlog.Pin, kindName: "pause"},
 	{recordType: eventlog.Pin, kindName: "crash"},
+	{recordType: eventlog.Abort, kindName: "stalled-disk"},
+	{recordType: eventlog.Pin, kindName: "stalled-disk", isLong: true},
 	{recordType: eventlog.Prepare, kindName: "partition", isLong: true},
 }
 

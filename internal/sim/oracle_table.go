@@ -18,6 +18,7 @@ type trueTable struct {
 	fences map[model.TxnID]bool
 	// lastUnpin is the Timestamp of the latest Unpin record.
 	lastUnpin model.Timestamp
+	lastAbort recordLocation
 }
 
 type trueLock struct {
