@@ -59,6 +59,7 @@ type waitState struct {
 	// isDecisionDeferred is set while only pins for other victims keep this wait from being aborted.
 	// New ones are then refused: a resolution that can never finish must not starve this one.
 	isDecisionDeferred bool
+	isSyncStarted      bool
 }
 
 // NewDetector returns the Detector of an empty lock table.
@@ -94,6 +95,9 @@ func (d *Detector) AddWait(description Wait) {
 	d.waits[wait.ID.Txn] = wait
 	if !d.isRestoring {
 		d.restoreRankOrder(wait, d.options.LaunchDelay)
+		if wait.Floor > 0 { // The transaction is also waited for. The host may record the wait after this call.
+			d.schedule(coalescingDelay, func() { d.syncEdgeRecords(wait) })
+		}
 	}
 	if wait.IsUpgrade {
 		lock.upgraders = append(lock.upgraders, wait)

@@ -64,6 +64,7 @@ type VictimRelease struct {
 // Recorder keeps the evidence for each abort.
 type Recorder interface {
 	// SyncRecords calls done, possibly at once, when all records up to through are durable.
+	// It is also called for waits that only may be in a cycle, so concurrent calls should share a sync.
 	SyncRecords(through Timestamp, done func())
 	// RecordPin notes that an edge is kept for at most duration.
 	RecordPin(attempt AttemptID, waiter WaitID, holder TxnID, duration time.Duration)

@@ -33,7 +33,7 @@ func (d *Detector) takeJump(wait *waitState, next probe) {
 	last := wait.jump[lastIndex]
 	next.path.members, wait.jump = wait.jump[:lastIndex], nil
 	next.hopCount += uint32(lastIndex)
-	next.source, next.target, next.route = wait.vertex.id, last.wait, routeJump
+	next.target, next.route = last.wait, routeJump
 	d.send(last.shard, &next)
 }
 

@@ -52,13 +52,13 @@ func (d *Detector) raiseAndLaunch(wait *waitState, floor Rank, delay time.Durati
 }
 
 func (d *Detector) launchProbe(lock *vertex) {
-	d.forwardProbe(lock, probe{origin: lock.id, originRank: lock.rank})
+	d.forwardProbe(lock, probe{origin: lock.id, source: lock.id, originRank: lock.rank})
 }
 
-// forwardProbe sends a copy of template along every edge that may leave lock.
+// forwardProbe sends a copy of template along every edge that may leave lock, its source.
 func (d *Detector) forwardProbe(lock *vertex, template probe) {
 	lock.highestOriginRank = template.originRank
-	template.source, template.route = lock.id, routeViaCoordinator
+	template.route = routeViaCoordinator
 	d.holderBuffer = d.host.AppendHolders(d.holderBuffer[:0], lock.key)
 	for _, holder := range d.holderBuffer {
 		location, isKnown := d.locations[holder]
@@ -113,7 +113,9 @@ func (p *probe) deliver(d *Detector) {
 		d.restoreRankOrder(wait, 0)
 		return
 	}
+	d.syncEdgeRecords(wait)
 	next := *p
+	next.source = lock.id
 	next.hopCount++
 	next.path.members = append(slices.Clip(p.path.members), d.describeMember(wait))
 	if isReturn {

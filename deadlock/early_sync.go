@@ -1,0 +1,21 @@
+package deadlock
+
+// syncEdgeRecords starts the sync that a pin of wait would need, so that it overlaps the rest of the
+// probe's lap. Callers pass only waits that may be in a cycle: one that merely extends a chain or a
+// queue costs no sync. See journal/resolution.md.
+func (d *Detector) syncEdgeRecords(wait *waitState) {
+	if wait.isSyncStarted || d.findWait(wait.ID) != wait {
+		return
+	}
+	wait.isSyncStarted = true
+	var lastRecord Timestamp
+	d.holderBuffer = d.host.AppendHolders(d.holderBuffer[:0], wait.Key)
+	for _, holder := range d.holderBuffer {
+		if edge, exists := d.host.DescribeEdge(wait.ID, holder); exists {
+			lastRecord = max(lastRecord, edge.WaitedAt, edge.GrantedAt)
+		}
+	}
+	if lastRecord != 0 {
+		d.host.SyncRecords(lastRecord, func() {})
+	}
+}
