@@ -29,6 +29,8 @@ type Network interface {
 	// Send queues a copy of frame until Flush.
 	Send(peer model.NodeID, lane wire.Lane, frame []byte)
 	Flush()
+	// FlushLink is Flush for one peer and lane.
+	FlushLink(peer model.NodeID, lane wire.Lane)
 }
 
 // Group is the set of event loops of one node.
@@ -83,7 +85,7 @@ func (g *Group) FindLoop(route wire.Route) int { return g.Loops[0].Context.FindL
 func (g *Group) IsOverloaded() bool { return g.overloadedLoops.Load() > 0 }
 
 // HandleFrame queues a peer's frame. It blocks while a destination's inbox is full.
-func (g *Group) HandleFrame(peer model.NodeID, frame []byte) { g.routeFrame(peer, frame, true) }
+func (g *Group) HandleFrame(peer model.NodeID, frame []byte) { g.routeFrame(peer, frame, nil) }
 
 // HandleReset queues a call of HandleLinkReset on every loop.
 func (g *Group) HandleReset(peer model.NodeID) {
@@ -101,17 +103,21 @@ func (g *Group) finishIteration(now time.Duration) {
 	}
 }
 
-// routeFrame copies the envelopes of frame to the inboxes of their loops, and returns those loops.
-func (g *Group) routeFrame(from model.NodeID, frame []byte, mayBlock bool) loopSet {
+// routeFrame copies the envelopes of frame to the inboxes of their loops. sender is nil for a peer's frame.
+func (g *Group) routeFrame(from model.NodeID, frame []byte, sender *Loop) {
 	routed, _ := g.routedFrames.Get().(*routedFrame)
 	defer g.routedFrames.Put(routed)
 	all, err := routed.parseFrame(from, frame, g.Loops[0].Context)
 	if err != nil {
 		g.logger.Error("discarding malformed frame", "peer", from, "error", err)
 	}
+	mayBlock := sender == nil // Loops that blocked on each other's inboxes could deadlock.
 	for rest := all; rest != 0; rest &= rest - 1 {
 		index := bits.TrailingZeros32(uint32(rest))
-		g.Loops[index].inbox.pushFrame(routed, index, mayBlock)
+		target := g.Loops[index].inbox
+		if g.Loops[index] == sender {
+			target, sender.hasSentToSelf = sender.selfInbox, true
+		}
+		target.pushFrame(routed, index, mayBlock)
 	}
-	return all
 }

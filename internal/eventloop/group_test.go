@@ -48,6 +48,10 @@ func (r *recorder) Send(peer model.NodeID, _ wire.Lane, _ []byte) {
 
 func (r *recorder) Flush() { r.flushCount.Add(1) }
 
+func (r *recorder) FlushLink(peer model.NodeID, _ wire.Lane) {
+	r.events = append(r.events, fmt.Sprintf("flush to %d", peer))
+}
+
 // newManualGroup returns a group whose iterations the test runs itself.
 func newManualGroup(loopCount int) (group *Group, machines []*recorder, network *recorder) {
 	group, network = NewGroup(localNode, loopCount, 1, slog.New(slog.DiscardHandler)), new(recorder)

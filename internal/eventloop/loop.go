@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxRounds bounds how often one iteration processes what the loop sent to itself.
+	// maxRounds bounds how many times in a row the loop processes what it sent to itself.
 	maxRounds = 4
 	// maxInputTime bounds the input that one iteration processes, so that heartbeats,
 	// replies and overload detection do not wait for the end of a backlog.
@@ -55,15 +55,19 @@ type Loop struct {
 	clientInbox *inbox
 	clientBatch inputBatch
 
-	lastTimeUpdate  time.Duration // by readQueueClock
-	hasSentToSelf   bool
-	timersHeldUntil time.Duration // the end of the grace period by readQueueClock, or 0
-	overload        overloadDetector
-	isOverloaded    bool
+	selfInbox     *inbox
+	selfBatch     inputBatch
+	hasSentToSelf bool // selfInbox is not empty
+
+	lastTimeUpdate   time.Duration // by readQueueClock
+	urgentWriteCount int           // in this iteration
+	timersHeldUntil  time.Duration // the end of the grace period by readQueueClock, or 0
+	overload         overloadDetector
+	isOverloaded     bool
 }
 
 func newLoop(group *Group, index, loopCount, initialNodeCount int) *Loop {
-	l := &Loop{group: group, inbox: newInbox(), Context: &loop.Context{
+	l := &Loop{group: group, inbox: newInbox(), selfInbox: newInbox(), Context: &loop.Context{
 		Node:        group.node,
 		LoopIndex:   index,
 		LoopCount:   loopCount,
@@ -134,11 +138,13 @@ func (l *Loop) waitForWork(timer *time.Timer) bool {
 
 // beginSleep reports whether no input is left, in which case the next one signals the wakeUp of both inboxes.
 func (l *Loop) beginSleep() bool {
-	return l.batch.isProcessed() && l.clientBatch.isProcessed() && l.inbox.beginSleep() && l.clientInbox.beginSleep()
+	return !l.hasSentToSelf && l.batch.isProcessed() && l.clientBatch.isProcessed() &&
+		l.inbox.beginSleep() && l.clientInbox.beginSleep()
 }
 
 func (l *Loop) runIteration() {
 	l.group.runningLoops.Add(1)
+	l.urgentWriteCount = 0
 	start := readQueueClock()
 	oldestArrival, inputDeadline := start, start+maxInputTime
 	for range maxRounds {
@@ -148,14 +154,16 @@ func (l *Loop) runIteration() {
 		if l.clientBatch.isProcessed() {
 			l.clientInbox.swapBatch(&l.clientBatch)
 		}
-		oldestArrival, l.hasSentToSelf = min(oldestArrival, l.batch.getNextArrival(), l.clientBatch.getNextArrival()), false
+		oldestArrival = min(oldestArrival, l.batch.getNextArrival(), l.clientBatch.getNextArrival())
 		l.updateTime()
+		l.expediteMessages()
 		l.processInputs(&l.batch, inputDeadline)
 		if l.batch.isProcessed() && !l.clientBatch.isProcessed() {
 			l.processInputs(&l.clientBatch, readQueueClock()+maxClientTime)
 		}
 		l.runTimers()
 		l.machine.Flush()
+		l.Context.DrainUrgentFrames(l.sendUrgentFrame)
 		l.Context.DrainFrames(l.sendFrame)
 		if !l.hasSentToSelf || readQueueClock() >= inputDeadline {
 			break
@@ -192,14 +200,19 @@ func (l *Loop) updateStaleTime() time.Duration {
 // processInputs processes at least one input of batch, if there is any, and keeps the time of Context fresh.
 func (l *Loop) processInputs(batch *inputBatch, deadline time.Duration) {
 	for !batch.isProcessed() {
-		if next, frame := batch.takeInput(); next.callback != nil {
-			next.callback()
-		} else {
-			l.deliverFrame(next.from, frame)
-		}
+		l.processInput(batch.takeInput())
+		l.expediteMessages()
 		if l.updateStaleTime() >= deadline {
 			return
 		}
+	}
+}
+
+func (l *Loop) processInput(next input, frame []byte) {
+	if next.callback != nil {
+		next.callback()
+	} else {
+		l.deliverFrame(next.from, frame)
 	}
 }
 
@@ -228,11 +241,8 @@ func (l *Loop) runTimers() {
 func (l *Loop) sendFrame(node model.NodeID, lane wire.Lane, frame []byte) {
 	if node != l.group.node {
 		l.group.network.Send(node, lane, frame)
-		return
-	}
-	// Loops that blocked on each other's inboxes could deadlock.
-	if l.group.routeFrame(node, frame, false)&(1<<l.Context.LoopIndex) != 0 {
-		l.hasSentToSelf = true
+	} else {
+		l.group.routeFrame(node, frame, l)
 	}
 }
 

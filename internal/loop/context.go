@@ -5,6 +5,7 @@
 //	collect inputs (frames, client requests, disk completions)
 //	context.SetTime(...)            // read the clocks after the inputs arrived
 //	context.ObserveTimestamp(...)   // per frame, then engine.Deliver per envelope
+//	context.DrainUrgentFrames(send) // optional, after any input
 //	context.RunTimers()
 //	engine.Flush()
 //	context.DrainFrames(send)       // includes frames addressed to this node
@@ -40,9 +41,10 @@ type Context struct {
 
 	timers timers.Queue
 
-	codec       codec.Codec
-	frames      [][]byte // indexed by node*wire.LaneCount + lane
-	dirtyFrames []int
+	codec  codec.Codec
+	frames [][]byte // indexed by node*wire.LaneCount + lane
+	// dirtyFrames and urgentFrames index frames. They may repeat an index, or name a drained frame.
+	dirtyFrames, urgentFrames []int
 }
 
 // SetTime stores a reading of the monotonic clock, which must be positive and
@@ -112,6 +114,9 @@ func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route
 		c.dirtyFrames = append(c.dirtyFrames, index)
 	}
 	c.frames[index] = wire.AppendEnvelope(frame, &c.codec, route, uint8(c.LoopIndex), message)
+	if message.Kind().IsUrgent() {
+		c.urgentFrames = append(c.urgentFrames, index)
+	}
 	return len(c.frames[index]) - len(frame)
 }
 
@@ -125,10 +130,28 @@ func (c *Context) SendToCoordinator(coordinator uint32, message wire.Message) in
 // maxRetainedFrameBytes bounds the buffer that is kept per destination between flushes.
 const maxRetainedFrameBytes = 256 << 10
 
-// DrainFrames passes each pending frame to send, which must copy what it keeps.
-func (c *Context) DrainFrames(send func(node model.NodeID, lane wire.Lane, frame []byte)) {
-	for _, index := range c.dirtyFrames {
+// FrameSender sends frame to node. It must copy what it keeps.
+type FrameSender func(node model.NodeID, lane wire.Lane, frame []byte)
+
+// DrainFrames passes each pending frame to send.
+func (c *Context) DrainFrames(send FrameSender) {
+	c.sendFrames(c.dirtyFrames, send)
+	c.dirtyFrames, c.urgentFrames = c.dirtyFrames[:0], c.urgentFrames[:0]
+}
+
+// DrainUrgentFrames is DrainFrames for only the frames with an urgent message. They also
+// contain the earlier messages to the same node, so no message overtakes another.
+func (c *Context) DrainUrgentFrames(send FrameSender) {
+	c.sendFrames(c.urgentFrames, send)
+	c.urgentFrames = c.urgentFrames[:0]
+}
+
+func (c *Context) sendFrames(indexes []int, send FrameSender) {
+	for _, index := range indexes {
 		frame := c.frames[index]
+		if len(frame) == 0 {
+			continue
+		}
 		wire.SetFrameTimestamp(frame, c.timestamp)
 		send(model.NodeID(index/int(wire.LaneCount)), wire.Lane(index%int(wire.LaneCount)), frame)
 		if cap(frame) > maxRetainedFrameBytes {
@@ -136,5 +159,4 @@ func (c *Context) DrainFrames(send func(node model.NodeID, lane wire.Lane, frame
 		}
 		c.frames[index] = frame[:0]
 	}
-	c.dirtyFrames = c.dirtyFrames[:0]
 }

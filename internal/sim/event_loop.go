@@ -97,6 +97,10 @@ func (l *eventLoop) updateTime() {
 	l.context.SetTime(l.clock.readMonotonic(l.now), l.clock.readWall(l.now))
 }
 
+// One iteration in earlySendPeriod leaves its timers and Flush to the next. It models a
+// server that sends urgent frames, and processes messages to itself, between two inputs.
+const earlySendPeriod = 8
+
 func (l *eventLoop) runIteration() {
 	if l.isPaused {
 		return
@@ -108,9 +112,13 @@ func (l *eventLoop) runIteration() {
 	} else {
 		l.processInputs()
 	}
-	l.context.RunTimers()
-	l.engine.Flush()
-	l.locks.finishRestatement()
+	if l.random.IntN(earlySendPeriod) == 0 {
+		l.wakeUp()
+	} else {
+		l.context.RunTimers()
+		l.engine.Flush()
+		l.locks.finishRestatement()
+	}
 	l.context.DrainFrames(func(to model.NodeID, lane wire.Lane, frame []byte) {
 		l.network.sendFrame(l.node, l.getNode(to), lane, frame)
 	})

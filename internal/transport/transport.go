@@ -109,6 +109,9 @@ func (t *Transport) Flush() {
 	}
 }
 
+// FlushLink is Flush for one peer and lane.
+func (t *Transport) FlushLink(peer model.NodeID, lane wire.Lane) { t.getLink(peer, lane).flushQueue() }
+
 // Close closes the listener and all connections, and waits for Handler calls to
 // return. It must not be concurrent with Send.
 func (t *Transport) Close() {

@@ -23,6 +23,9 @@ type Kind uint8
 // FirstReplicationKind starts the range of kinds that package replication defines.
 const FirstReplicationKind Kind = 128
 
+// IsUrgent reports whether a message of this kind may be on the critical path of a cycle's resolution.
+func (k Kind) IsUrgent() bool { return k == KindShardDetection || k == KindCoordinatorDetection }
+
 // Message is a payload with a Kind.
 type Message interface {
 	codec.Value
