@@ -103,14 +103,16 @@ func (g *waitGraph) replaceCycles(broken []*cycle, at instant, cause endCause) {
 	}
 }
 
-// finishOpenCycle checks a cycle that exists at the end of the logs.
+// finishOpenCycle checks a cycle that exists at the end of the logs. A fault that heals
+// later does not explain it, because a cluster that misses the cycle may write no further record.
 func (g *waitGraph) finishOpenCycle(c *cycle) {
 	period := getPeriod(c.steps, g.survey.end)
 	if g.isAfterStart(period.start) {
 		return
 	}
 	g.checkCycleAge(c, g.survey.end)
-	if !c.isLate() && g.faults.isAffected(getScope(c.steps), interval{period.end, period.end}) {
+	isAffectedAt := func(time int64) bool { return g.faults.isAffected(getScope(c.steps), interval{time, time}) }
+	if !c.isLate() && isAffectedAt(period.end) && isAffectedAt(maxTime) {
 		g.victimlessLifetimes.addDuration(endedByFault.String(), period.getDuration())
 		return
 	}

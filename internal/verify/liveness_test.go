@@ -110,6 +110,15 @@ func TestFaultsAndCycleLimit(t *testing.T) {
 			s.runFault("kill", time.Second, 3, 5)
 			breakAfterMoveAndFault(4)(s)
 		}},
+		{name: "no record after the heal", unverified: []Promise{P3}, build: func(s *scenario) {
+			s.formRing(2)
+			s.runFault("partition", time.Second, 2)
+		}},
+		{name: "fault that never heals", build: func(s *scenario) {
+			s.formRing(2)
+			s.runFault("partition", time.Second, 2)
+			s.Faults[0].EndTime = 0
+		}},
 		{name: "clock step", violated: []Promise{P3}, build: breakAfterFault("clock-step", 0, 2)},
 		{name: "fault of a former leader", violated: []Promise{P3}, build: func(s *scenario) {
 			s.openEpoch(1, 3)
