@@ -184,7 +184,9 @@ func (r *recovery) replayRecord(replayed *record) error {
 		}
 		r.entries[replayed.shard] = append(entries, entry)
 	case kindTruncate:
-		r.entries[replayed.shard] = entries[storage.CountEntriesBelow(entries, replayed.Index+1):]
+		count := storage.CountEntriesBelow(entries, replayed.Index+1)
+		clear(entries[:count]) // The array outlives recovery, and would keep their pages alive.
+		r.entries[replayed.shard] = entries[count:]
 	case kindReset:
 		delete(r.entries, replayed.shard)
 	case kindLink:
