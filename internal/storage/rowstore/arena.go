@@ -3,6 +3,7 @@ package rowstore
 import (
 	"encoding/binary"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/model"
@@ -12,59 +13,119 @@ const (
 	offsetBits   = 16
 	maxPageBytes = 1 << offsetBits
 	minPageBytes = 256
+	// addressMask selects the bits of an address that identify an entry among those of one arena.
+	addressMask = 1<<35 - 1
+	// maxPaddingBytes is how much shorter than the longest of its predecessors a value may be, and replace them in place.
+	maxPaddingBytes = 16
 )
 
 // address is the page index and the offset of an entry. Later entries have higher addresses.
 type address uint64
 
-// arena is an append-only list of keys and values, in pages that the garbage collector does not scan.
-// An entry is the key length, the value length plus 1 (0 for an absent row), the key and the value.
+// arena is a queue of keys and values, in pages that the garbage collector does not scan. An entry is the
+// key length plus 1, the value length plus 1 (0 for an absent row), the key, the value, and any zeros as padding.
 type arena struct {
-	pages      [][]byte
+	pages [][]byte
+	// start is the address of the oldest entry, which is in pages[0].
+	start      address
 	usedBytes  int
 	entryCount int
 }
 
-func (a *arena) appendEntry(key []byte, value model.Value) address {
-	valueField := 0
+func encodeValueLength(value model.Value) int {
 	if value.Exists {
-		valueField = len(value.Data) + 1
+		return len(value.Data) + 1
 	}
-	maxBytes := 2*binary.MaxVarintLen32 + len(key) + valueField
-	last := len(a.pages) - 1
-	if last < 0 || len(a.pages[last])+maxBytes > min(cap(a.pages[last]), maxPageBytes) {
-		// A multiple of maxBytes leaves no unused space when large entries have equal sizes.
-		pageBytes := min(max(a.usedBytes, minPageBytes), maxPageBytes)
-		a.pages = append(a.pages, make([]byte, 0, max(pageBytes/maxBytes, 1)*maxBytes))
-		last++
-	}
-	page := a.pages[last]
-	offset := len(page)
-	page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(len(key))), uint64(valueField))
-	page = append(page, key...)
-	if value.Exists {
-		page = append(page, value.Data...)
-	}
-	a.pages[last] = page
-	a.entryCount++
-	a.usedBytes += len(page) - offset
-	return address(last)<<offsetBits | address(offset)
+	return 0
 }
 
-func parseEntry(data []byte) (key []byte, value model.Value, size int) {
-	keyLength, keyFieldBytes := binary.Uvarint(data)
-	valueField, valueFieldBytes := binary.Uvarint(data[keyFieldBytes:])
-	keyEnd := keyFieldBytes + valueFieldBytes + int(keyLength)
-	key = data[keyFieldBytes+valueFieldBytes : keyEnd]
-	if valueField == 0 {
-		return key, model.Value{}, keyEnd
+func computeVarintBytes(number int) int { return (bits.Len(uint(number)|1) + 6) / 7 }
+
+func computeEntryBytes(key []byte, value model.Value) int {
+	valueField := encodeValueLength(value)
+	return computeVarintBytes(len(key)+1) + computeVarintBytes(valueField) + len(key) + max(valueField-1, 0)
+}
+
+func encodeEntry(buffer, key []byte, value model.Value) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(key)+1)), uint64(encodeValueLength(value)))
+	if buffer = append(buffer, key...); value.Exists {
+		return append(buffer, value.Data...)
 	}
-	size = keyEnd + int(valueField) - 1
-	return key, model.Value{Data: data[keyEnd:size:size], Exists: true}, size
+	return buffer
+}
+
+// parseEntry returns the entry at the start of data, and its size with padding.
+func parseEntry(data []byte) (key []byte, value model.Value, size int) {
+	keyField, keyFieldBytes := binary.Uvarint(data)
+	valueField, valueFieldBytes := binary.Uvarint(data[keyFieldBytes:])
+	keyEnd := keyFieldBytes + valueFieldBytes + int(keyField) - 1
+	key, size = data[keyFieldBytes+valueFieldBytes:keyEnd], keyEnd
+	if valueField > 0 {
+		size += int(valueField) - 1
+		value = model.Value{Data: data[keyEnd:size:size], Exists: true}
+	}
+	for size < len(data) && data[size] == 0 {
+		size++
+	}
+	return key, value, size
+}
+
+func (a *arena) appendEntry(key []byte, value model.Value) address {
+	size, last := computeEntryBytes(key, value), len(a.pages)-1
+	if last < 0 || len(a.pages[last])+size > cap(a.pages[last]) {
+		// A multiple of size leaves no unused space when large entries have equal sizes.
+		pageBytes := min(max(a.usedBytes, minPageBytes), maxPageBytes)
+		a.pages = append(a.pages, make([]byte, 0, max(pageBytes/size, 1)*size))
+		last++
+	}
+	offset := len(a.pages[last])
+	a.pages[last] = encodeEntry(a.pages[last], key, value)
+	a.entryCount++
+	a.usedBytes += size
+	return a.makeAddress(last, offset)
+}
+
+// replaceValue overwrites the value of entry, whose key is key, if the new one fits.
+func (a *arena) replaceValue(entry address, key []byte, value model.Value) bool {
+	data := a.getData(entry)
+	_, _, size := parseEntry(data)
+	paddingBytes := size - computeEntryBytes(key, value)
+	if paddingBytes < 0 || paddingBytes > maxPaddingBytes {
+		return false
+	}
+	clear(data[len(encodeEntry(data[:0], key, value)):size])
+	return true
+}
+
+// removeOldest removes the entry at a.start, which has size bytes.
+func (a *arena) removeOldest(size int) {
+	a.entryCount--
+	a.usedBytes -= size
+	if size < len(a.getData(a.start)) {
+		a.start += address(size)
+		return
+	}
+	a.start, a.pages[0] = a.makeAddress(1, 0), nil
+	a.pages = a.pages[1:]
+}
+
+func (a *arena) makeAddress(pageIndex, offset int) address {
+	return (a.start>>offsetBits+address(pageIndex))<<offsetBits + address(offset)
+}
+
+// splitAddress ignores the bits of entry outside addressMask.
+func (a *arena) splitAddress(entry address) (pageIndex, offset int) {
+	return int((entry - a.makeAddress(0, 0)) & addressMask >> offsetBits), int(entry % maxPageBytes)
+}
+
+// getData returns the bytes from entry to the end of its page.
+func (a *arena) getData(entry address) []byte {
+	pageIndex, offset := a.splitAddress(entry)
+	return a.pages[pageIndex][offset:]
 }
 
 func (a *arena) getEntry(entry address) ([]byte, model.Value) {
-	key, value, _ := parseEntry(a.pages[entry>>offsetBits][entry%maxPageBytes:])
+	key, value, _ := parseEntry(a.getData(entry))
 	return key, value
 }
 
@@ -72,21 +133,21 @@ func (a *arena) getEntry(entry address) ([]byte, model.Value) {
 func (a *arena) getLimit() address {
 	last := len(a.pages) - 1
 	if last < 0 {
-		return 0
+		return a.start
 	}
-	return address(last)<<offsetBits + address(min(len(a.pages[last]), maxPageBytes))
+	return a.makeAddress(last, min(len(a.pages[last]), maxPageBytes))
 }
 
-// listKeys yields the address and key of each entry from start, an earlier limit, oldest first.
-func (a *arena) listKeys(start address) iter.Seq2[address, []byte] {
+// listKeys yields the address and key of each entry from first, which is a.start or an earlier limit, oldest first.
+func (a *arena) listKeys(first address) iter.Seq2[address, []byte] {
 	return func(yield func(address, []byte) bool) {
-		for pageIndex, offset := start>>offsetBits, start%maxPageBytes; int(pageIndex) < len(a.pages); pageIndex, offset = pageIndex+1, 0 {
-			for page := a.pages[pageIndex]; int(offset) < len(page); {
+		for pageIndex, offset := a.splitAddress(first); pageIndex < len(a.pages); pageIndex, offset = pageIndex+1, 0 {
+			for page := a.pages[pageIndex]; offset < len(page); {
 				key, _, size := parseEntry(page[offset:])
-				if !yield(pageIndex<<offsetBits|offset, key) {
+				if !yield(a.makeAddress(pageIndex, offset), key) {
 					return
 				}
-				offset += address(size)
+				offset += size
 			}
 		}
 	}
@@ -94,5 +155,7 @@ func (a *arena) listKeys(start address) iter.Seq2[address, []byte] {
 
 // sharePages returns a view that later appends do not change.
 func (a *arena) sharePages() arena {
-	return arena{pages: slices.Clone(a.pages), usedBytes: a.usedBytes, entryCount: a.entryCount}
+	shared := *a
+	shared.pages = slices.Clone(a.pages)
+	return shared
 }

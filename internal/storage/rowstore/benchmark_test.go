@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -88,12 +89,16 @@ func runNodeTraffic(b *testing.B, rowsPerShard int, shouldLoad bool) {
 			node.startCheckpoint(count / writesPerCheckpoint * 77 % nodeReplicaCount)
 		}
 	}
-	stats := node.shared.GetStats()
+	node.reportAndClose(b, startCPUTime)
+}
+
+func (n *nodeTraffic) reportAndClose(b *testing.B, startCPUTime time.Duration) {
+	stats := n.shared.GetStats()
 	b.ReportMetric(float64(storagetest.GetCPUTime(b)-startCPUTime)/float64(b.N), "cpu-ns/op")
 	b.ReportMetric(float64(stats.DiskReadCount)/float64(b.N), "disk-reads/op")
 	b.ReportMetric(float64(stats.CompactedBytes)/float64(b.N), "compacted-B/op")
 	b.ReportMetric(float64(stats.DiskBytes>>20), "disk-MiB")
-	require.NoError(b, node.shared.Close())
+	require.NoError(b, n.shared.Close())
 }
 
 // BenchmarkSnapshot exports and imports one shard of a table of 100 million rows.
@@ -112,4 +117,73 @@ func BenchmarkSnapshot(b *testing.B) {
 		node.AwaitCallback(func(done func()) { target.Commit(nil, done) })
 	}
 	require.NoError(b, node.shared.Close())
+}
+
+// BenchmarkCacheMiss reports the CPU time of a read that reaches the database, in shards of a table
+// of 100 million rows that have 0 to 5 checkpoints in level 0. The operating system caches the files.
+func BenchmarkCacheMiss(b *testing.B) {
+	const shardCount, rowsPerShard = 24, 100_000_000 / clusterShardCount
+	options := makeOptions(b)
+	options.CacheBytes = (1 << 30) * shardCount / nodeLeaderCount
+	node := nodeTraffic{testStore: openTestStore(b, options, vfs.Default)}
+	for shard := range shardCount {
+		node.replicas[shard], _ = node.OpenReplica(model.ShardID(shard))
+		for row := range rowsPerShard {
+			node.writeRow(shard, row)
+		}
+		node.startCheckpoint(shard)
+		for range shard % 6 {
+			for range writesPerCheckpoint {
+				node.writeRow(shard, rand.IntN(rowsPerShard))
+			}
+			node.startCheckpoint(shard)
+		}
+	}
+	node.RunUntil(func() bool { return node.pendingCheckpoints == 0 })
+	completeRead := func(value model.Value) {
+		if node.pendingReads--; !value.Exists {
+			b.Fatal("a loaded row is absent")
+		}
+	}
+	startCPUTime := storagetest.GetCPUTime(b)
+	for b.Loop() {
+		shard := rand.IntN(shardCount)
+		opened := node.replicas[shard].(*replica)
+		node.pendingReads++
+		// The result of a read with an old generation is not cached.
+		opened.handle.queueRead(diskRead{replica: opened, key: string(node.makeKey(shard, rand.IntN(rowsPerShard))), done: completeRead})
+		node.RunUntil(func() bool { return node.pendingReads < maxPendingReads })
+	}
+	node.reportAndClose(b, startCPUTime)
+}
+
+// BenchmarkSkewedLargeRows reads and writes Zipf-distributed rows of a table that is four times as large as the cache.
+func BenchmarkSkewedLargeRows(b *testing.B) {
+	b.Run("1KiB", func(b *testing.B) { runSkewedLargeRows(b, func() int { return 1 << 10 }) })
+	b.Run("0-2KiB", func(b *testing.B) { runSkewedLargeRows(b, func() int { return rand.IntN(2 << 10) }) })
+}
+
+func runSkewedLargeRows(b *testing.B, drawValueBytes func() int) {
+	const rowCount, dirtyRowCount = 50_000, 2000
+	options := makeOptions(b)
+	options.CacheBytes = rowCount << 10 / 4
+	node := nodeTraffic{testStore: openTestStore(b, options, vfs.Default), value: make([]byte, 2<<10)}
+	node.replicas[0], _ = node.OpenReplica(0)
+	writeRow := func(row int) {
+		node.replicas[0].Write(node.makeKey(0, row), model.Value{Data: node.value[:drawValueBytes()], Exists: true})
+	}
+	for row := range rowCount {
+		writeRow(row)
+	}
+	rows, ranks := rand.Perm(rowCount), rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 10, rowCount-1)
+	startCPUTime := storagetest.GetCPUTime(b)
+	for count := 0; b.Loop(); count++ {
+		if count%dirtyRowCount == 0 {
+			node.startCheckpoint(0)
+		}
+		row := rows[ranks.Uint64()]
+		node.ReadRow(node.replicas[0], string(node.makeKey(0, row)))
+		writeRow(row)
+	}
+	node.reportAndClose(b, startCPUTime)
 }

@@ -30,7 +30,7 @@ func TestCachesOfIdleReplicasShrinkToShareTheLimit(t *testing.T) {
 	store.RunUntil(func() bool {
 		cacheBytes := 0
 		for _, cache := range caches {
-			cacheBytes += cache.young.getMemoryBytes() + cache.old.getMemoryBytes()
+			cacheBytes += cache.getMemoryBytes()
 		}
 		return int64(cacheBytes) <= options.CacheBytes
 	})
@@ -90,5 +90,29 @@ func TestPreloadCachesRowsWithoutOverridingWrites(t *testing.T) {
 		require.Equal(t, value, string(actual.Data), key)
 		require.False(t, opened.(*replica).cache.filter.isAbsent(hashKey([]byte(key))), key)
 	}
+	require.NoError(t, store.shared.Close())
+}
+
+// The default limit gives each of 100 million rows on five nodes the same memory.
+func TestPreloadFitsSmallRowsInto54BytesEach(t *testing.T) {
+	t.Parallel()
+	const rowCount = 20_000
+	options := makeOptions(t)
+	options.CacheBytes = (1 << 30) * rowCount / 20_000_000
+	store := openTestStore(t, options, vfs.NewMem())
+	opened, _ := store.OpenReplica(0)
+	formatKey := func(number int) string { return fmt.Sprintf("{399}big/%08d", number) }
+	for number := range rowCount {
+		opened.Write([]byte(formatKey(number)), model.Value{Data: []byte("1000000"), Exists: true})
+	}
+	store.commitVersion(opened, 1)
+	for number := range rowCount {
+		require.True(t, store.ReadRow(opened, formatKey(number)).Exists)
+		store.RunUntil(func() bool { return !opened.(*replica).cache.preload.isScanning })
+	}
+	require.LessOrEqual(t, store.shared.GetStats().DiskReadCount, uint64(2*minMissCount))
+	require.InDelta(t, opened.(*replica).cache.getMemoryBytes(), store.shared.GetCacheBytes(), maxPageBytes)
+	store.AwaitCallback(opened.Destroy)
+	require.Zero(t, store.shared.GetCacheBytes())
 	require.NoError(t, store.shared.Close())
 }

@@ -55,6 +55,7 @@ func (s *Store) runCommits() error {
 		if err := s.saveCommitNumber(group[len(group)-1].number); err != nil {
 			return err
 		}
+		s.updateCompactionRate()
 		for _, member := range group {
 			s.mutex.Lock()
 			s.metadata[member.replica.shard] = member.metadata

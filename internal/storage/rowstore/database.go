@@ -15,8 +15,9 @@ import (
 
 // makePebbleOptions returns the tuning that journal/row-store.md explains.
 func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
+	fileSystem = retryingFileSystem{FS: fileSystem, monitor: &s.monitor}
 	options := &pebble.Options{
-		FS:                 retryingFileSystem{FS: fileSystem, monitor: &s.monitor},
+		FS:                 compactionPacer{FS: fileSystem, limiter: s.compactionLimiter, closed: s.closed},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{s},
 		EventListener: &pebble.EventListener{
@@ -28,7 +29,7 @@ func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
 		MemTableSize: 64 << 10,
 		MaxOpenFiles: 8192,
 		// A shard is compacted once it has half this many checkpoints in level 0.
-		L0CompactionThreshold:      12,
+		L0CompactionThreshold:      2 * compactionDepth,
 		L0StopWritesThreshold:      1000,
 		L0CompactionFileThreshold:  6000,
 		LBaseMaxBytes:              512 << 20,

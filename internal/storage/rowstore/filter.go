@@ -14,6 +14,9 @@ type bloomFilter struct {
 	keyCount int
 }
 
+// computeFilterWords returns the size of a filter that is full once keyCount has doubled.
+func computeFilterWords(keyCount int) int { return max(2*keyCount, minFilterCapacity) / keysPerWord }
+
 func (f *bloomFilter) findBits(hash uint64) (word *uint64, mask uint64) {
 	index, _ := bits.Mul64(hash, uint64(len(f.words)))
 	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)

@@ -12,6 +12,8 @@ const (
 	minMissCount = 16
 	// scanBytesPerMiss is the amount of data that is worth scanning for each disk read.
 	scanBytesPerMiss = 32 << 10
+	// maxMergedBytes is the size up to which a cache is merged with scanned rows, which blocks the event loop.
+	maxMergedBytes = 2 << 20
 )
 
 // preloadState schedules the scans that build a cache's filter: after
@@ -28,9 +30,9 @@ type preloadState struct {
 
 // rowScan is the input and the result of one scan.
 type rowScan struct {
-	view                        *view
-	maxDiskBytes                uint64
-	maxRowBytes, maxFilterBytes int
+	view         *view
+	maxDiskBytes uint64
+	needsRows    bool
 
 	rows   table
 	filter bloomFilter
@@ -47,23 +49,23 @@ func (r *replica) countMiss() {
 	}
 }
 
-// startScan rebuilds the filter. It also fills the old generation of a
+// startScan rebuilds the filter. It also fills a
 // new cache, because scanning a row is much cheaper than reading it by key.
 func (r *replica) startScan() {
 	cache, cacheEpoch := r.cache, r.cacheEpoch
 	scan := &rowScan{
-		view:           r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, chunk.RowSpace+1, nil)),
-		maxDiskBytes:   uint64(cache.preload.missCount) * scanBytesPerMiss,
-		maxFilterBytes: r.store.getReplicaCacheBytes() / 2,
+		view:         r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, chunk.RowSpace+1, nil)),
+		maxDiskBytes: uint64(cache.preload.missCount) * scanBytesPerMiss,
 	}
-	if cache.filter.words == nil && cache.old.rowCount == 0 {
-		scan.maxRowBytes = r.store.getReplicaCacheBytes() / 2
+	if cache.filter.words == nil && cache.getMemoryBytes() <= maxMergedBytes {
+		scan.needsRows = true
 	}
 	cache.preload.isScanning = true
 	r.handle.runOffLoop(func() error { return errors.Join(scan.readRows(), scan.view.release()) }, func() {
-		// Without an eviction, the young generation overrides every row that was written during the scan.
-		if scan.rows.rowCount > 0 && r.cacheEpoch == cacheEpoch {
-			cache.old = scan.rows
+		// Without an eviction, the cache has every row that was written during the scan.
+		if scan.rows.rowCount > 0 && r.cacheEpoch == cacheEpoch && cache.getMemoryBytes() <= maxMergedBytes {
+			scan.rows.copyRows(&cache.rows)
+			cache.rows = scan.rows
 		}
 		if scan.filter.words == nil {
 			cache.preload = preloadState{missCount: cache.preload.missCount, rejectedMissCount: cache.preload.missCount}
@@ -84,18 +86,19 @@ func (s *rowScan) readRows() error {
 	if err != nil || diskBytes > s.maxDiskBytes || !store.isRunning.Load() {
 		return err
 	}
-	maxKeyCount := s.maxFilterBytes / 8 * keysPerWord / 2
+	maxBytes := store.getReplicaCacheBytes()
+	maxKeyCount := maxBytes / 2 / 8 * keysPerWord / 2
 	var hashes []uint64
 	hasMore, err := s.view.readPairs(false, func(key, value []byte) bool {
-		hash := hashKey(key[keyPrefixBytes:])
-		if s.rows.getMemoryBytes() < s.maxRowBytes {
-			s.rows.putRow(hash, key[keyPrefixBytes:], model.Value{Data: value, Exists: true})
+		if s.needsRows && s.rows.usedBytes+8*(computeSlotCount(len(hashes))+computeFilterWords(len(hashes))) < maxBytes {
+			s.rows.appendEntry(key[keyPrefixBytes:], model.Value{Data: value, Exists: true})
 		}
-		hashes = append(hashes, hash)
+		hashes = append(hashes, hashKey(key[keyPrefixBytes:]))
 		return len(hashes) < maxKeyCount
 	})
+	s.rows.indexEntries()
 	if !hasMore {
-		s.filter.words = make([]uint64, max(2*len(hashes), minFilterCapacity)/keysPerWord)
+		s.filter.words = make([]uint64, computeFilterWords(len(hashes)))
 		s.filter.addHashes(hashes...)
 	}
 	return err

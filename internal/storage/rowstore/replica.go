@@ -62,7 +62,7 @@ func (r *replica) ReadCached(key string) (model.Value, bool) {
 	r.cache.wasRead = true
 	keyBytes := []byte(key)
 	hash := hashKey(keyBytes)
-	if value, isFound := r.getCachedRow(hash, keyBytes); isFound {
+	if value, isFound := r.cache.getRow(hash, keyBytes); isFound {
 		return value, true
 	}
 	for _, dirty := range slices.Backward(r.layers) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/edgechase/edgechase/internal/model"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -46,17 +47,19 @@ type Stats struct {
 
 // Store is the row store of one node. It is safe for concurrent use.
 type Store struct {
-	options          Options
-	pebbleOptions    *pebble.Options
-	database         *pebble.DB
-	stagingDirectory string
-	rowCacheBytes    int64
+	options           Options
+	pebbleOptions     *pebble.Options
+	database          *pebble.DB
+	stagingDirectory  string
+	rowCacheBytes     int64
+	compactionLimiter *rate.Limiter
 
 	monitor           diskio.Monitor
 	isRunning         atomic.Bool
 	stagedFileCount   atomic.Uint64
 	diskReadCount     atomic.Uint64
 	replicaCacheBytes atomic.Int64
+	usedCacheBytes    atomic.Int64
 
 	readBatches  chan []diskRead
 	scanSlots    chan struct{}
@@ -84,13 +87,14 @@ func Open(options Options) (*Store, error) { return openOnFileSystem(options, vf
 func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	store := &Store{
-		options:          options,
-		stagingDirectory: fileSystem.PathJoin(options.Directory, "staging"),
-		rowCacheBytes:    max(options.CacheBytes, 0) / 8 * 7,
-		readBatches:      make(chan []diskRead, model.MaxLoopCount*maxBatchesPerLoop),
-		scanSlots:        make(chan struct{}, maxParallelScans),
-		closed:           make(chan struct{}),
-		metadata:         map[model.ShardID][]byte{},
+		options:           options,
+		stagingDirectory:  fileSystem.PathJoin(options.Directory, "staging"),
+		rowCacheBytes:     max(options.CacheBytes, 0) / 8 * 7,
+		compactionLimiter: rate.NewLimiter(minCompactionRate, 2*compactionBurstBytes),
+		readBatches:       make(chan []diskRead, model.MaxLoopCount*maxBatchesPerLoop),
+		scanSlots:         make(chan struct{}, maxParallelScans),
+		closed:            make(chan struct{}),
+		metadata:          map[model.ShardID][]byte{},
 	}
 	store.pebbleOptions = store.makePebbleOptions(fileSystem)
 	if err := store.openDatabase(); err != nil {
@@ -155,6 +159,8 @@ type handle struct {
 
 	queuedReads []diskRead
 	batchCount  int // read batches in progress
+
+	isShrinkScheduled atomic.Bool
 }
 
 // NewHandle returns a handle for one event loop. post must run its arguments
