@@ -81,6 +81,7 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 			return err
 		case <-options.Reload:
 		case <-ticker.C:
+			adjustGCPercent(s.rows.GetCacheBytes())
 			needsReload = watcher.hasFileChanged()
 		}
 		if needsReload && watcher.reloadNodes() {

@@ -4,7 +4,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strings"
 	"unsafe"
 
@@ -37,7 +36,7 @@ func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
 		runtime.GOMAXPROCS(max(coreCount, minProcessorCount))
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		setGCPercent(gcPercent)
 		ballast = allocateUntouched(coreCount * ballastBytesPerCore)
 	}
 	if coreCount > minProcessorCount { // small nodes keep their small resident size

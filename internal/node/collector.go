@@ -1,0 +1,40 @@
+package node
+
+import (
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+)
+
+// minGCPercent limits the rate of collections while the row caches are nearly all of the heap.
+const minGCPercent = 10
+
+// currentGCPercent is 0 unless TuneRuntime has taken control of the collector's target.
+var currentGCPercent atomic.Int64
+
+func setGCPercent(percent int64) {
+	currentGCPercent.Store(percent)
+	debug.SetGCPercent(int(percent))
+}
+
+// adjustGCPercent excludes cacheBytes of row caches from the collector's headroom. They contain no pointers,
+// so they add little to the cost of a collection, and headroom for them would triple their resident size.
+func adjustGCPercent(cacheBytes int64) {
+	current := currentGCPercent.Load()
+	if current == 0 {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	percent := computeGCPercent(int64(samples[0].Value.Uint64()), cacheBytes, int64(len(ballast)))
+	if max(percent-current, current-percent) > current/8 { // A change stops all goroutines.
+		setGCPercent(percent)
+	}
+}
+
+// computeGCPercent returns the target that applies gcPercent to liveBytes without cacheBytes. liveBytes is
+// from the last collection and cacheBytes is current, so their difference is raised to at least ballastBytes.
+func computeGCPercent(liveBytes, cacheBytes, ballastBytes int64) int64 {
+	otherBytes := max(liveBytes-cacheBytes, ballastBytes)
+	return max(gcPercent*otherBytes/max(liveBytes, otherBytes), minGCPercent)
+}
