@@ -86,6 +86,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A Raft log sync on {{ $labels.instance }} has taken over 5 s."
+      - alert: EdgechaseDiskSlow
+        expr: edgechase_raft_slow_replicas > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has given up its leaderships because its disk is slow."
       - alert: EdgechaseStorageQuarantined
         expr: edgechase_quarantines > 0
         labels: {severity: warning}

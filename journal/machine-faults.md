@@ -44,7 +44,7 @@ recovery backlogs included. The slowest, of 100 to 499 members, took 1.94 s.
 
 **A slow disk breaks the 2 s limit.** Both checkers excuse it, because it was declared as a fault, and docs/guarantees.md
 assumes syncs of milliseconds. But the members could reach each other, and with one slow disk every shard had two fast
-replicas. Moving leaderships off a slow disk would help there, and is not built.
+replicas. Moving leaderships off a slow disk was built afterwards ([slow-disks.md](slow-disks.md)).
 
 Run 7 also overwrote one byte in each of eight new SSTables. They were compacted without an error. A temporary test
 reproduced that: damage to a new file's first block was compacted away with all rows intact, presumably from the block
