@@ -5,6 +5,8 @@ const (
 	maxSmallCommitBytes = 1 << 10
 	// commitWindowBytes of writes in flight make further large commits wait.
 	commitWindowBytes = 2 << 20
+	// maxQueuedCommitBytes of waiting writes make the coordinator refuse new transactions.
+	maxQueuedCommitBytes = 64 << 20
 )
 
 // commitWindow limits the large commits that one event loop has in flight. Admission cannot, because
@@ -12,8 +14,11 @@ const (
 // peer links and delays heartbeats beyond the election timeout. See journal/independent-check.md.
 type commitWindow struct {
 	inFlightBytes int
+	queuedBytes   int
 	queue         []*transaction
 }
+
+func (w *commitWindow) isBacklogged() bool { return w.queuedBytes >= maxQueuedCommitBytes }
 
 // admitCommit sends the first requests of a commit with writeBytes of writes, once the window has space.
 func (c *Coordinator) admitCommit(txn *transaction, writeBytes int) {
@@ -22,7 +27,7 @@ func (c *Coordinator) admitCommit(txn *transaction, writeBytes int) {
 		return
 	}
 	txn.windowBytes, txn.isCommitQueued = int32(writeBytes), true
-	c.window.queue = append(c.window.queue, txn)
+	c.window.queue, c.window.queuedBytes = append(c.window.queue, txn), c.window.queuedBytes+writeBytes
 	c.sendQueuedCommits()
 }
 
@@ -38,7 +43,7 @@ func (c *Coordinator) sendQueuedCommits() {
 	for window := &c.window; len(window.queue) > 0 && window.inFlightBytes < commitWindowBytes; {
 		txn := window.queue[0]
 		window.queue[0] = nil
-		window.queue = window.queue[1:]
+		window.queue, window.queuedBytes = window.queue[1:], window.queuedBytes-int(txn.windowBytes)
 		if txn.isCommitting() {
 			txn.isCommitQueued = false
 			window.inFlightBytes += int(txn.windowBytes)

@@ -62,3 +62,15 @@ func TestCommitWindowLimitsBytesInFlight(t *testing.T) {
 	requireSentBytes(valueBytes, "a failed commit frees its space")
 	require.Empty(t, c.window.queue)
 }
+
+func TestCommitBacklogRefusesNewTransactions(t *testing.T) {
+	c := newTestCoordinator()
+	first := startTestCommit(c, model.MaxValueBytes)
+	for range 1 + maxQueuedCommitBytes/model.MaxValueBytes {
+		startTestCommit(c, model.MaxValueBytes)
+	}
+	session, begin := c.OpenSession(nil), &pb.Call{Begin: true}
+	require.Equal(t, model.OutcomeOverloaded, session.checkBegin(begin).outcome)
+	c.handleCommitReply(&wire.CommitReply{Txn: first.id, Outcome: model.OutcomeCommitted})
+	require.Equal(t, model.OutcomeOpen, session.checkBegin(begin).outcome)
+}

@@ -82,7 +82,7 @@ func (s *Session) checkBegin(call *pb.Call) ending {
 		return makeInvalid("label %q is not valid UTF-8", call.GetLabel())
 	case call.GetPriority() > math.MaxUint8:
 		return makeInvalid("priority is %d; the limit is %d", call.GetPriority(), math.MaxUint8)
-	case max(len(c.txnList), len(s.txns))*c.Context.LoopCount >= c.Cluster.Limits.MaxOpenTransactions || c.IsOverloaded():
+	case max(len(c.txnList), len(s.txns))*c.Context.LoopCount >= c.Cluster.Limits.MaxOpenTransactions, c.IsOverloaded(), c.window.isBacklogged():
 		return ending{outcome: model.OutcomeOverloaded}
 	}
 	return ending{}
