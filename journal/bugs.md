@@ -37,3 +37,4 @@
 | Rings of 469 to 955 members lived 2.0 to 3.0 s after faults (P3) | A probe visited every member in sequence, and a hop took 3 ms in the backlog | `chaos --workload rings --overlap` | Probes jump over segments that earlier probes visited (resolution.md) |
 | The row store's power-loss test hung in about 1 run of 45 | Test harness: Pebble's in-memory file system deadlocks when `Link` overlaps `CrashClone` | Repeated `go test`, then goroutine dumps | The test serializes the two; its crash points and assertions are unchanged |
 | On 100 saturated machines, one node heard nothing from two peers for seconds without a link reset (P3, P9) | With a round trip above 300 ms, overlapping redials replaced each other before any data arrived, and each replacement restarted the timeout | `verify`, then a transport test with a slow proxy that shows the same symptom | A dial is abandoned once its link has made progress ([many-nodes.md](many-nodes.md)) |
+| systemd did not restart a crashed node | A Go crash exits with status 2, which the unit reserved for a bad configuration | SIGSEGV to the unit under systemd | A crash ends with SIGABRT ([systemd.md](systemd.md)) |
