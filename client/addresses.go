@@ -32,16 +32,9 @@ func (c *Client) reloadAddresses(ctx context.Context, path string) {
 		case <-time.After(configReloadInterval):
 		}
 		if cluster, err := config.Load(path); err == nil {
-			c.pool.setAddresses(listClientAddresses(cluster))
+			c.pool.setAddresses(cluster.ListClientAddresses())
 		}
 	}
-}
-
-func listClientAddresses(cluster *config.Cluster) (addresses []string) {
-	for _, node := range cluster.Nodes {
-		addresses = append(addresses, node.ClientAddress)
-	}
-	return addresses
 }
 
 // setAddresses may be called from any goroutine.

@@ -26,10 +26,6 @@ func (t *Txn) acquireLocks(ctx context.Context, keys []string, mode LockMode, op
 		return t.end(err)
 	}
 	rows := reply.Rows
-	if len(rows) != len(keys) {
-		t.stream.sendCancel(t.handle)
-		return t.end(fmt.Errorf("%w: reply has %d rows for %d keys", ErrUnavailable, len(rows), len(keys)))
-	}
 	for index, key := range keys {
 		t.held.addGrant(key, mode, Row{Value: rows[index].Value, Exists: rows[index].Exists})
 	}

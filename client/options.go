@@ -50,7 +50,7 @@ func LoadOptions(path string) (Options, error) {
 	if err != nil {
 		return Options{}, err
 	}
-	return Options{Addresses: listClientAddresses(cluster), TLS: tlsConfig, NodeTimeout: cluster.Timers.Unavailable}, nil
+	return Options{Addresses: cluster.ListClientAddresses(), TLS: tlsConfig, NodeTimeout: cluster.Timers.Unavailable}, nil
 }
 
 func (o *Options) validate() error {

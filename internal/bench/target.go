@@ -53,12 +53,8 @@ func connectCluster(ctx context.Context, cluster *config.Cluster, maxNodes int) 
 	if err != nil {
 		return nil, err
 	}
-	addresses := make([]string, len(cluster.Nodes))
-	for index, node := range cluster.Nodes {
-		addresses[index] = node.ClientAddress
-	}
 	connected, err := client.Connect(ctx, client.Options{
-		Addresses: addresses, TLS: tlsConfig, MaxNodes: maxNodes, NodeTimeout: cluster.Timers.Unavailable,
+		Addresses: cluster.ListClientAddresses(), TLS: tlsConfig, MaxNodes: maxNodes, NodeTimeout: cluster.Timers.Unavailable,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)

@@ -75,6 +75,15 @@ func (c *Cluster) FindNode(id model.NodeID) (Node, bool) {
 	return c.Nodes[index], true
 }
 
+// ListClientAddresses returns the ClientAddress of each node.
+func (c *Cluster) ListClientAddresses() []string {
+	addresses := make([]string, len(c.Nodes))
+	for index, node := range c.Nodes {
+		addresses[index] = node.ClientAddress
+	}
+	return addresses
+}
+
 // GetListenAddress returns the address to bind for address, which is one of the node's three.
 func (n *Node) GetListenAddress(address string) string {
 	if _, port, err := net.SplitHostPort(address); err == nil && n.ListenHost != "" {
