@@ -80,9 +80,15 @@ type Limits struct {
 	OutcomeRetention time.Duration `yaml:"outcome_retention"`
 }
 
+// Values of Detector.Ranks.
+const (
+	RanksAdaptive = "adaptive"
+	RanksRandom   = "random"
+)
+
 // Detector tunes the cost and delay of deadlock detection. No value affects safety.
 type Detector struct {
-	// Ranks is "adaptive" or "random"; see deadlock.RankPolicy.
+	// Ranks is RanksAdaptive or RanksRandom; see deadlock.RankPolicy.
 	Ranks string `yaml:"ranks"`
 	// LaunchDelay and RepairInterval are described in deadlock.Options.
 	LaunchDelay    time.Duration `yaml:"launch_delay"`
@@ -113,7 +119,7 @@ func NewDefault() *Cluster {
 			CertificateRetention: 30 * 24 * time.Hour,
 			OutcomeRetention:     time.Hour,
 		},
-		Detector: Detector{Ranks: "adaptive", SurvivorFirst: true},
+		Detector: Detector{Ranks: RanksAdaptive, SurvivorFirst: true},
 	}
 }
 

@@ -143,8 +143,8 @@ func (l *Limits) validate() error {
 }
 
 func (d *Detector) validate(timers *Timers) error {
-	if d.Ranks != "adaptive" && d.Ranks != "random" {
-		return fmt.Errorf(`detector.ranks is %.80q; expected "adaptive" or "random"`, d.Ranks)
+	if d.Ranks != RanksAdaptive && d.Ranks != RanksRandom {
+		return fmt.Errorf("detector.ranks is %.80q; expected %q or %q", d.Ranks, RanksAdaptive, RanksRandom)
 	}
 	return cmp.Or(
 		checkRange("detector.launch_delay", d.LaunchDelay, 0, MaxBreakTime-timers.getFailoverTime(),

@@ -137,7 +137,7 @@ func (r *replica) openTable(openIndex uint64, image *tableImage) {
 		LaunchDelay:    r.Cluster.Detector.LaunchDelay,
 		RepairInterval: r.Cluster.Detector.RepairInterval,
 	}
-	if r.Cluster.Detector.Ranks == "random" {
+	if r.Cluster.Detector.Ranks == config.RanksRandom {
 		options.Ranks = deadlock.RankRandomly
 	}
 	r.table = t

@@ -142,7 +142,7 @@ func TestRace10OneVictimBreaksNestedCycles(t *testing.T) {
 }
 
 func TestProbeToStaleLocationSurvivesResetOfAnotherLink(t *testing.T) {
-	useRandomRanks := func(w *world) { w.cluster.Detector.Ranks, w.plan.maxLoopCount = "random", 1 }
+	useRandomRanks := func(w *world) { w.cluster.Detector.Ranks, w.plan.maxLoopCount = config.RanksRandom, 1 }
 	runScript(t, func(s *script) {
 		// This transaction gives node 1 a route to shard 1. A later discovery of the route would clear the cache.
 		s.beginAttempt(s.getNode(1), 0).lockAndCommit("{1}route")

@@ -108,7 +108,7 @@ func drawTimers(random randomSource, stepLatency time.Duration) config.Timers {
 func drawDetector(random randomSource) config.Detector {
 	detector := config.NewDefault().Detector
 	if random.drawBool(25) {
-		detector.Ranks = "random"
+		detector.Ranks = config.RanksRandom
 	}
 	if random.drawBool(10) {
 		detector.LaunchDelay = random.drawLogUniform(100*time.Microsecond, 20*time.Millisecond)
