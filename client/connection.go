@@ -17,6 +17,7 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/model"
 	"github.com/edgechase/edgechase/internal/rpcbatch"
+	"github.com/edgechase/edgechase/internal/wakeup"
 )
 
 // A token bucket paces the writes of a connection. At a low rate each call is sent
@@ -34,8 +35,8 @@ type connection struct {
 	address string
 	ctx     context.Context
 	close   context.CancelCauseFunc
-	queued  rpcbatch.Signal // a stream has something to send
-	changed rpcbatch.Signal // the pool must review its routes
+	queued  wakeup.Signal // a stream has something to send
+	changed wakeup.Signal // the pool must review its routes
 
 	pipelines *pipelineSet
 

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/rpcbatch"
+	"github.com/edgechase/edgechase/internal/wakeup"
 )
 
 // reconnectDelay is the least time between the end of a connection and the next to its address.
@@ -26,7 +26,7 @@ type pool struct {
 	ctx        context.Context
 	options    *Options
 	goroutines *sync.WaitGroup
-	changed    rpcbatch.Signal
+	changed    wakeup.Signal
 	routes     atomic.Pointer[routes]
 	pipelines  pipelineSet
 	// nextAddresses, unless it is nil, replaces addresses.
@@ -40,7 +40,7 @@ type pool struct {
 }
 
 func newPool(ctx context.Context, options *Options, goroutines *sync.WaitGroup) *pool {
-	p := &pool{ctx: ctx, options: options, goroutines: goroutines, changed: rpcbatch.NewSignal(), lastFailure: "no response"}
+	p := &pool{ctx: ctx, options: options, goroutines: goroutines, changed: wakeup.NewSignal(), lastFailure: "no response"}
 	p.setAddresses(options.Addresses)
 	p.routes.Store(p.buildRoutes())
 	return p
@@ -101,7 +101,7 @@ func (p *pool) adjustConnectionCount() {
 }
 
 func (p *pool) startConnection(address string) {
-	started := &connection{address: address, queued: rpcbatch.NewSignal(), changed: p.changed, pipelines: &p.pipelines}
+	started := &connection{address: address, queued: wakeup.NewSignal(), changed: p.changed, pipelines: &p.pipelines}
 	started.ctx, started.close = context.WithCancelCause(p.ctx)
 	p.connections = append(p.connections, started)
 	p.goroutines.Go(func() { started.run(p.options.TLS) })

@@ -94,7 +94,10 @@ func TestVerifySharesOnlyFormatsWithTheStore(t *testing.T) {
 func TestPublicPackagesDoNotDependOnTheServer(t *testing.T) {
 	detectorPackages := []string{"./deadlock", "./internal/codec", "./internal/seededbug"}
 	assert.Subset(t, detectorPackages, listDependencies(t, "./deadlock"))
-	clientPackages := []string{"./client", "./api/edgechase/v1", "./internal/config", "./internal/model", "./internal/pki", "./internal/rpcbatch"}
+	clientPackages := []string{
+		"./client", "./api/edgechase/v1",
+		"./internal/config", "./internal/model", "./internal/pki", "./internal/rpcbatch", "./internal/wakeup",
+	}
 	assert.Subset(t, slices.Concat(clientPackages, detectorPackages), listDependencies(t, "./client"))
 }
 

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/rpcbatch"
 	"github.com/edgechase/edgechase/internal/trace"
+	"github.com/edgechase/edgechase/internal/wakeup"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 // startLoops starts the event loops, and returns a function that stops them.
 func (r *runner) startLoops(ctx context.Context) (stop func(), err error) {
 	for range min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxLoopCount) {
-		loop := &eventLoop{runner: r, wakeUp: rpcbatch.NewSignal()}
+		loop := &eventLoop{runner: r, wakeUp: wakeup.NewSignal()}
 		loop.barriers.post = loop.post
 		if loop.newTxn, err = r.target.newTxnFactory(loop.post); err != nil {
 			return nil, err

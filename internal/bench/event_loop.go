@@ -8,9 +8,9 @@ import (
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/history"
 	"github.com/edgechase/edgechase/internal/model"
-	"github.com/edgechase/edgechase/internal/rpcbatch"
 	"github.com/edgechase/edgechase/internal/timers"
 	"github.com/edgechase/edgechase/internal/trace"
+	"github.com/edgechase/edgechase/internal/wakeup"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 type eventLoop struct {
 	*runner
 	newTxn txnFactory
-	wakeUp rpcbatch.Signal
+	wakeUp wakeup.Signal
 
 	mutex           sync.Mutex
 	postedCallbacks []func()

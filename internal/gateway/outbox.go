@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/rpcbatch"
+	"github.com/edgechase/edgechase/internal/wakeup"
 )
 
 const (
@@ -24,8 +25,8 @@ var errSlowReader = status.Errorf(codes.ResourceExhausted, "session has more tha
 
 // outbox passes encoded responses from the loop, which never blocks on it, to the sender.
 type outbox struct {
-	flushed rpcbatch.Signal
-	sent    rpcbatch.Signal
+	flushed wakeup.Signal
+	sent    wakeup.Signal
 
 	mutex        sync.Mutex
 	queue        rpcbatch.Queue
@@ -34,7 +35,7 @@ type outbox struct {
 }
 
 func newOutbox() *outbox {
-	return &outbox{flushed: rpcbatch.NewSignal(), sent: rpcbatch.NewSignal()}
+	return &outbox{flushed: wakeup.NewSignal(), sent: wakeup.NewSignal()}
 }
 
 func (o *outbox) addReply(reply *pb.Reply) error {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/edgechase/edgechase/internal/storage/diskio"
+	"github.com/edgechase/edgechase/internal/wakeup"
 )
 
 const (
@@ -38,7 +39,7 @@ type allocator struct {
 	// The writer sets these two fields and then signals wake.
 	liveBytes      atomic.Int64
 	oldestSequence atomic.Uint64 // as recorded by a durable batch
-	wake           chan struct{}
+	wake           wakeup.Signal
 	// prepared is unbuffered, so at most one segment exists ahead of the writer's.
 	prepared chan *segment
 

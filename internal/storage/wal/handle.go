@@ -80,7 +80,7 @@ func (h *handle) submitRecords(waiter *handle) {
 	}
 	log.mutex.Unlock()
 	h.records = resetBuffer(h.records)
-	sendSignal(log.wake)
+	log.wake.Notify()
 }
 
 // completeSync is called by the writer once for each Sync.
@@ -103,11 +103,4 @@ func resetBuffer(buffer []byte) []byte {
 		return nil
 	}
 	return buffer[:0]
-}
-
-func sendSignal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/model"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
+	"github.com/edgechase/edgechase/internal/wakeup"
 )
 
 // Options configures Open.
@@ -40,7 +41,7 @@ type Stats struct {
 type Log struct {
 	writer     *writer
 	goroutines errgroup.Group
-	wake       chan struct{}
+	wake       wakeup.Signal
 
 	mutex     sync.Mutex
 	pending   submission
@@ -81,7 +82,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 		directory:    options.Directory,
 		device:       device,
 		segmentLimit: min(max(options.MaxBytes/segmentsPerLimit&^(blockBytes-1), minSegmentBytes), maxSegmentBytes),
-		wake:         make(chan struct{}, 1),
+		wake:         wakeup.NewSignal(),
 		prepared:     make(chan *segment),
 	}
 	if err := openSegments(found, allocator); err != nil {
@@ -93,7 +94,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 			device: device, allocator: allocator, catalog: found.catalog, active: found.active,
 			targetBytes: options.MaxBytes / 4 * 3,
 		},
-		wake:      make(chan struct{}, 1),
+		wake:      wakeup.NewSignal(),
 		recovered: map[model.ShardID]recoveredShard{},
 	}
 	for id, shard := range found.catalog.shards {
@@ -181,7 +182,7 @@ func (l *Log) Close() error {
 	l.mutex.Lock()
 	l.pending.isLast = true
 	l.mutex.Unlock()
-	sendSignal(l.wake)
+	l.wake.Notify()
 	err := l.goroutines.Wait()
 	return errors.Join(err, l.writer.active.file.Close())
 }

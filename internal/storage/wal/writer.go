@@ -41,7 +41,7 @@ func (w *writer) writeBatch(records []byte) error {
 	}
 	w.catalog.segments[len(w.catalog.segments)-1].size = max(w.active.size, w.active.length)
 	if w.allocator.oldestSequence.Swap(next.oldestSequence) != next.oldestSequence {
-		sendSignal(w.allocator.wake)
+		w.allocator.wake.Notify()
 	}
 	return nil
 }

@@ -1,4 +1,5 @@
-package rpcbatch
+// Package wakeup notifies the consumer of a queue without blocking its producers.
+package wakeup
 
 import "context"
 
