@@ -29,7 +29,7 @@ func newBenchCommand() *cobra.Command {
 	}
 	f.load.register(command)
 	flags, options := command.Flags(), &f.load.options
-	flags.StringVar(&f.configPath, "config", "", "the cluster's configuration `FILE`")
+	flags.StringVar(&f.configPath, "config", "", configFlagUsage)
 	flags.StringVar(&options.Postgres.URL, "postgres", "", "send the load to the PostgreSQL server at `URL` instead")
 	flags.Uint16Var(&options.Postgres.Connections, "postgres-connections", 0, "limit on open PostgreSQL transactions (default: all free connections)")
 	flags.Uint16Var(&options.MaxNodes, "max-nodes", 0, "limit on the nodes to connect to (default: the client's)")

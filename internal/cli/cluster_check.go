@@ -20,7 +20,6 @@ func newClusterCheckCommand() *cobra.Command {
 			return cluster.WriteYAML(command.OutOrStdout())
 		},
 	}
-	command.Flags().StringVar(&configPath, "config", "", "path of cluster.yaml")
-	cobra.CheckErr(command.MarkFlagRequired("config"))
+	registerConfigFlag(command, &configPath)
 	return command
 }

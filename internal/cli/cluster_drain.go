@@ -18,7 +18,7 @@ A drained node still coordinates its clients' transactions until SIGTERM. A rest
 	}
 	values := command.Flags().UintSlice("node", nil, "`IDs` of the nodes")
 	isUndo := command.Flags().Bool("undo", false, "clear the mark and move replicas back to the nodes")
-	cobra.CheckErr(command.MarkFlagRequired("node"))
+	requireFlags(command, "node")
 	bindMoveOperation(command, func(ctx context.Context, operator *placement.Operator) (*placement.View, string, error) {
 		ids, err := parseNodeIDs(*values)
 		if err != nil {

@@ -39,7 +39,7 @@ PORT, PORT+1 and PORT+2. PORT defaults to %d, or for a repeated HOST to the next
 	flags.StringVar(&options.outputDirectory, "output-dir", "", "directory for cluster.yaml and the certificates")
 	flags.StringVar(&options.listenHost, "listen-host", "", "host that each node binds instead of its own, such as 0.0.0.0")
 	flags.BoolVar(&options.isInsecure, "insecure", false, "issue no certificates: anyone who reaches a port has full access")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("hosts"), command.MarkFlagRequired("output-dir")))
+	requireFlags(command, "hosts", "output-dir")
 	return command
 }
 

@@ -17,7 +17,7 @@ func newRemoveNodeCommand() *cobra.Command {
 and from the running nodes' lists. It refuses a node that runs: use "cluster drain" and stop it first.`,
 	}
 	values := command.Flags().UintSlice("node", nil, "`IDs` of the nodes")
-	cobra.CheckErr(command.MarkFlagRequired("node"))
+	requireFlags(command, "node")
 	bindMoveOperation(command, func(ctx context.Context, operator *placement.Operator) (*placement.View, string, error) {
 		ids, err := parseNodeIDs(*values)
 		if err != nil {

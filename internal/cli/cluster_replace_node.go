@@ -18,7 +18,7 @@ The new machine starts with an empty data directory. The old one must never star
 	}
 	var machine machineFlags
 	machine.register(command, "`ID` of the dead node")
-	cobra.CheckErr(command.MarkFlagRequired("node"))
+	requireFlags(command, "node")
 	bindOperation(command, func(ctx context.Context, operator *placement.Operator) (*placement.View, string, error) {
 		node, err := machine.buildNode()
 		if err == nil {

@@ -20,7 +20,7 @@ func registerLocalClusterFlags(command *cobra.Command, options *localcluster.Opt
 	// TLS keeps out other users of the machine. It is off because it costs CPU and the ports are
 	// on loopback; turn it on for a shared machine. See journal/local-cluster-and-chaos.md.
 	flags.BoolVar(&options.TLS, "tls", false, "issue certificates and require mutual TLS on all ports")
-	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+	requireFlags(command, "data-dir")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if flags.Changed("nodes") && options.NodeCount < 1 || flags.Changed("shards") && options.ShardCount < 1 {
 			return usageError{errors.New("--nodes and --shards must be at least 1")}

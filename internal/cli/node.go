@@ -36,7 +36,7 @@ other nodes and exit. The node list is reloaded when FILE changes, or on SIGHUP.
 		RunE: func(command *cobra.Command, _ []string) error { return f.runNode(command) },
 	}
 	flags := command.Flags()
-	flags.StringVar(&f.options.ConfigPath, "config", "", "cluster configuration `FILE`")
+	registerConfigFlag(command, &f.options.ConfigPath)
 	flags.Uint32Var((*uint32)(&f.options.Node), "id", 0, "`ID` of this node in the configuration")
 	flags.StringVar(&f.options.DataDirectory, "data-dir", "", "`DIR` for this node's files; created if missing")
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 2*time.Minute, "longest wait for open transactions at shutdown")
@@ -46,9 +46,7 @@ other nodes and exit. The node list is reloaded when FILE changes, or on SIGHUP.
 		"recover without waiting for these dead node `IDs`; if this node's disk is old or empty, acknowledged commits can be lost")
 	flags.BoolVar(&f.options.Override.ForceQuorum, "unsafe-force-quorum", false,
 		"also revive shards whose majority is in --unsafe-lost-nodes; commits held only by those nodes are lost")
-	for _, name := range []string{"config", "id", "data-dir"} {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
+	requireFlags(command, "id", "data-dir")
 	return command
 }
 

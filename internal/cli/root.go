@@ -61,3 +61,30 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	}
 	return exitFailure
 }
+
+// newCommandGroup returns a command that requires one of subcommands.
+func newCommandGroup(name, description string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return usageError{fmt.Errorf(`a subcommand is required; see "%s --help"`, command.CommandPath())}
+		},
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// requireFlags makes the named flags of command mandatory.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+const configFlagUsage = "the cluster's configuration `FILE`"
+
+// registerConfigFlag adds the mandatory flag --config, which sets path.
+func registerConfigFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "config", "", configFlagUsage)
+	requireFlags(command, "config")
+}

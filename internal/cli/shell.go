@@ -25,8 +25,7 @@ func newShellCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runShell(command, configPath) },
 	}
-	command.Flags().StringVar(&configPath, "config", "", "path of cluster.yaml")
-	_ = command.MarkFlagRequired("config")
+	registerConfigFlag(command, &configPath)
 	return command
 }
 

@@ -24,7 +24,9 @@ func newVerifyCommand() *cobra.Command {
 			"and checks them and the histories against the promises P1 to P9. The exit status is 1 if a\n" +
 			"promise is violated or missing records leave it unverified.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runVerify(command, options, isJSON, lifetimesPath) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runVerify(command, options, isJSON, lifetimesPath)
+		},
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&options.DataDirectories, "data-dir", nil, "directory to search for event logs and faults.jsonl (repeatable)")
@@ -34,7 +36,7 @@ func newVerifyCommand() *cobra.Command {
 		"largest difference between the wall clocks of two processes at their start")
 	flags.StringVar(&lifetimesPath, "lifetimes", "", "write each cycle's start time, member count and lifetime to `FILE`, as CSV")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
-	_ = command.MarkFlagRequired("data-dir") // the flag exists
+	requireFlags(command, "data-dir")
 	return command
 }
 

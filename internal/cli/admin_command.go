@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -11,26 +10,14 @@ import (
 	"github.com/edgechase/edgechase/internal/config"
 )
 
-// newCommandGroup returns a command that requires one of subcommands.
-func newCommandGroup(name, description string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{
-		Use: name, Short: description, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return usageError{fmt.Errorf(`a subcommand is required; see "%s --help"`, command.CommandPath())}
-		},
-	}
-	group.AddCommand(subcommands...)
-	return group
-}
-
 // bindAdminClient adds --config to command, and makes it call run with a client of that cluster's admin ports.
 func bindAdminClient(command *cobra.Command, run func(client *admin.Client, arguments []string) error) {
-	configPath := command.Flags().String("config", "", "the cluster's configuration `FILE`")
-	cobra.CheckErr(command.MarkFlagRequired("config"))
+	var configPath string
+	registerConfigFlag(command, &configPath)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		// On many cores, idle threads and collector workers add to the command's CPU time, which a node on this machine may need.
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-		cluster, err := config.Load(*configPath)
+		cluster, err := config.Load(configPath)
 		if err != nil {
 			return usageError{err}
 		}

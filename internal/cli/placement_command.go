@@ -29,9 +29,8 @@ func bindOperation(command *cobra.Command, operate operation) *operatorFlags {
 	f := &operatorFlags{options: placement.Options{MaxConcurrentMoves: defaultConcurrentMoves}}
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error { return f.runOperation(command, operate) }
-	command.Flags().StringVar(&f.options.ConfigPath, "config", "", "the cluster's configuration `FILE`")
+	registerConfigFlag(command, &f.options.ConfigPath)
 	command.Flags().DurationVar(&f.timeout, "timeout", time.Hour, "fail after this time; repeating the command continues the operation")
-	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return f
 }
 
@@ -81,7 +80,7 @@ func (f *machineFlags) register(command *cobra.Command, idUsage string) {
 	command.Flags().StringVar(&f.host, "host", "",
 		fmt.Sprintf("`HOST[:PORT]` of the machine; it uses PORT (default %d) and the next two ports", config.DefaultBasePort))
 	command.Flags().StringVar(&f.listenHost, "listen-host", "", "host that the node binds instead of its own, such as 0.0.0.0")
-	cobra.CheckErr(command.MarkFlagRequired("host"))
+	requireFlags(command, "host")
 }
 
 func (f *machineFlags) buildNode() (config.Node, error) {
