@@ -30,7 +30,8 @@ func (d *Detector) IsPinned(txn TxnID) bool {
 // RunWhenUnpinned runs action, which may end the wait or the grants of txn, now or as soon
 // as no resolution relies on them. By then txn may have been aborted as a victim.
 func (d *Detector) RunWhenUnpinned(txn TxnID, action func()) {
-	if pinned := d.pinnedTxns[txn]; pinned != nil && !seededbug.IsActive(seededbug.NoPin) {
+	if d.IsPinned(txn) {
+		pinned := d.pinnedTxns[txn]
 		pinned.deferred = append(pinned.deferred, action)
 	} else {
 		action()

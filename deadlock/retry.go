@@ -1,0 +1,46 @@
+package deadlock
+
+import (
+	"time"
+)
+
+// A failed candidate is retried after minRetryDelay, doubled up to maxRetryDoublings times.
+const (
+	minRetryDelay     = 250 * time.Microsecond
+	maxRetryDoublings = 9
+)
+
+// rejectCandidate tells the origin, where the last member waits, that its candidate is stale.
+func (d *Detector) rejectCandidate(members []member) {
+	if len(members) > 0 {
+		last := members[len(members)-1]
+		d.send(last.shard, &rejection{wait: last.wait})
+	}
+}
+
+func (r *rejection) deliver(d *Detector) { d.retryDetection(r.wait, false) }
+
+// retryDetection runs when a candidate has ended. The edge by which its probe returned is still
+// out of rank order, and may be part of another cycle.
+func (d *Detector) retryDetection(id WaitID, isBroken bool) {
+	wait := d.findWait(id)
+	if wait == nil || wait.Floor < wait.vertex.rank {
+		return
+	}
+	lock := wait.vertex
+	if isBroken {
+		lock.failureCount = 0
+		d.restoreRankOrder(wait, coalescingDelay)
+		return
+	}
+	d.scheduleRetry(wait, minRetryDelay<<lock.failureCount)
+	lock.failureCount = min(lock.failureCount+1, maxRetryDoublings)
+}
+
+func (d *Detector) scheduleRetry(wait *waitState, delay time.Duration) {
+	d.schedule(delay, func() {
+		if d.findWait(wait.ID) == wait {
+			d.restoreRankOrder(wait, 0)
+		}
+	})
+}
