@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/eventlog"
@@ -97,13 +96,6 @@ func (t *table) enqueue(txn *transaction, request *wire.LockRequest) *lockReques
 	return wait
 }
 
-func (d *waitDetails) getRemainingTimeout(now time.Duration) time.Duration {
-	if d.deadline == 0 {
-		return 0
-	}
-	return max(d.deadline-now, 1)
-}
-
 func (t *table) repeatLockReply(txn *transaction, request *wire.LockRequest) {
 	switch state := &txn.State; {
 	case txn.Wait != nil:
@@ -175,78 +167,4 @@ func (t *table) sendFailedOutcome(txn *transaction) {
 func (t *table) sendLockFailure(id model.WaitID, outcome model.Outcome, certificate []byte) {
 	t.lockReply = wire.LockReply{Wait: id, Outcome: outcome, Certificate: certificate}
 	t.Context.SendToCoordinator(id.Txn.Coordinator, &t.lockReply)
-}
-
-func getLastRequestID(txn *transaction) model.WaitID {
-	return model.WaitID{Txn: txn.ID, Request: txn.State.request}
-}
-
-func (s *txnState) getCertificate() []byte {
-	if s.victim == nil {
-		return nil
-	}
-	return s.victim.certificate
-}
-
-func (t *table) handleRelease(release *wire.Release) {
-	switch txn := t.txns[release.Txn]; {
-	case txn == nil:
-	case txn.State.phase >= phasePreparing:
-		t.abortPrepared(txn, release.Outcome)
-	default:
-		t.endUnprepared(txn, release.Outcome)
-	}
-}
-
-// endUnprepared ends a transaction unless it has begun to commit.
-func (t *table) endUnprepared(txn *transaction, outcome model.Outcome) {
-	if txn.State.phase < phaseCommitting {
-		t.endTxn(txn, outcome)
-	}
-}
-
-// endTxn ends the wait and the locks of txn, and forgets it.
-func (t *table) endTxn(txn *transaction, outcome model.Outcome) {
-	txn.State.isEnded = true
-	t.releaseWhenUnpinned(txn, outcome)
-}
-
-func (t *table) releaseWhenUnpinned(txn *transaction, outcome model.Outcome) {
-	if t.detector.IsPinned(txn.ID) {
-		t.detector.RunWhenUnpinned(txn.ID, func() { t.releaseWhenUnpinned(txn, outcome) })
-		return
-	}
-	if txn.Wait != nil {
-		t.withdraw(txn, outcome)
-	}
-	if state := &txn.State; !state.isReleased {
-		state.isReleased = true
-		if len(txn.Grants) > 0 {
-			t.appendEvent(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Outcome: outcome})
-		}
-		if !state.isFenced || seededbug.IsActive(seededbug.EarlyRegrant) {
-			t.freeRows(txn)
-		}
-		if state.isFenced {
-			t.detector.ReportRelease(txn.ID)
-		}
-	}
-	t.removeTxnIfDone(txn)
-}
-
-// freeRows makes the rows of a released and unfenced transaction grantable.
-func (t *table) freeRows(txn *transaction) {
-	if len(txn.Grants) > maxImmediateReleaseLocks {
-		t.queueLargeRelease(txn)
-	} else {
-		t.freeRowsNow(txn)
-	}
-}
-
-func (t *table) freeRowsNow(txn *transaction) {
-	t.locks.Release(txn)
-	t.markDirty()
-	if victim := txn.State.victim; victim != nil && victim.cycleClosedAt != 0 {
-		t.stats.CycleLifetimes.observe(time.Duration(t.Context.NextTimestamp() - victim.cycleClosedAt))
-	}
 }

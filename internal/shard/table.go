@@ -1,11 +1,9 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
-	"github.com/edgechase/edgechase/internal/codec"
 	"github.com/edgechase/edgechase/internal/config"
 	"github.com/edgechase/edgechase/internal/eventlog"
 	"github.com/edgechase/edgechase/internal/locktable"
@@ -13,74 +11,8 @@ import (
 	"github.com/edgechase/edgechase/internal/timers"
 )
 
-const (
-	// leasePollInterval is how often a table with grantable waiters checks for a renewed lease.
-	leasePollInterval = 10 * time.Millisecond
-	// maxLazyProposalDelay is how long a command that nobody waits for may wait for an entry to share.
-	maxLazyProposalDelay = 50 * time.Millisecond
-	// maxBatchBytes is the size at which buffered commands are proposed before the flush.
-	maxBatchBytes = 256 << 10
-)
-
-type (
-	transaction = locktable.Txn[txnState]
-	lockRequest = locktable.Request[txnState]
-)
-
-type txnPhase uint8
-
-const (
-	phaseLocking txnPhase = iota
-	// phaseCertifying is a victim whose deadlock may not be reported yet.
-	phaseCertifying
-	// phaseFailed is a transaction whose last request ended with txnState.outcome.
-	phaseFailed
-	// From phaseCommitting on, only the commit protocol ends the locks.
-	phaseCommitting
-	phasePreparing
-	phasePrepared
-)
-
-// txnState is what a leader knows of a transaction besides its locks.
-type txnState struct {
-	// token differs for each time that a transaction appears on the shard. Without it,
-	// a repeated request could take a lost lock again and hide the loss from the commit.
-	token uint64
-	// The last request, so that its reply can be repeated.
-	floor        deadlock.Rank
-	request      uint32
-	grantedCount uint32
-	outcome      model.Outcome
-
-	phase    txnPhase
-	isFenced bool
-	// isReleased is set when the locks have ended. Grants that remain are the rows of a fence.
-	isReleased bool
-	// isEnded is set when no reply will be needed again.
-	isEnded bool
-	// sweepCount is the number of liveness sweeps that have seen the transaction, as limited by countSweep.
-	sweepCount uint16
-	listIndex  int32
-	waiting    *waitDetails
-	victim     *victimDetails
-}
-
-type waitDetails struct {
-	label    string
-	deadline time.Duration // 0 if unbounded
-	timer    *timers.Timer
-}
-
-type fenceDetails struct {
-	since  time.Duration
-	shards []model.ShardID
-}
-
-type victimDetails struct {
-	certificate []byte
-	// cycleClosedAt is set on the one shard that measures the cycle's lifetime.
-	cycleClosedAt model.Timestamp
-}
+// leasePollInterval is how often a table with grantable waiters checks for a renewed lease.
+const leasePollInterval = 10 * time.Millisecond
 
 // table is a leader's volatile state, from one commandOpen to a handover or the end of the term.
 type table struct {
@@ -183,47 +115,6 @@ func (t *table) removeTxnIfDone(txn *transaction) {
 		t.txnList[lastIndex], state.listIndex = nil, -1
 		t.txnList = t.txnList[:lastIndex]
 		delete(t.txns, txn.ID)
-	}
-}
-
-// propose buffers a command for this iteration's entry. body may be nil.
-func (t *table) propose(kind commandKind, txn model.TxnID, body codec.Value) {
-	t.isBatchUrgent = true
-	t.proposeLazily(kind, txn, body)
-}
-
-// proposeLazily buffers a command for the next entry, which comes within maxLazyProposalDelay.
-func (t *table) proposeLazily(kind commandKind, txn model.TxnID, body codec.Value) {
-	t.batch = appendCommand(t.batch, &t.codec, kind, txn, body)
-	t.markDirty()
-	if len(t.batch) >= maxBatchBytes {
-		t.proposeBatch()
-		t.batch = nil
-	}
-}
-
-func (t *table) proposeBatch() {
-	if len(t.batch) > 0 && t.isCurrent() {
-		t.unappliedBytes += len(t.batch)
-		t.group.Propose(slices.Clone(t.batch))
-	}
-	t.batch, t.isBatchUrgent = t.batch[:0], false
-}
-
-// finishCommand continues the work that waited for a command to be applied.
-func (t *table) finishCommand(kind commandKind, txn model.TxnID) {
-	switch kind {
-	case commandCommit:
-		t.finishCommit(t.txns[txn])
-	case commandPrepare:
-		t.finishPrepare(txn)
-	case commandCommitPrepared:
-		t.finishCommitPrepared(txn)
-	case commandFence, commandCertify:
-		callback := t.onApplied[0]
-		t.onApplied = t.onApplied[1:]
-		callback()
-	default:
 	}
 }
 
