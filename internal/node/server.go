@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,7 +20,6 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
 	"github.com/edgechase/edgechase/internal/storage/wal"
 	"github.com/edgechase/edgechase/internal/transport"
-	"github.com/edgechase/edgechase/internal/wire"
 )
 
 // keepAliveInterval lets the kernel end idle connections from machines that lost power.
@@ -226,36 +224,4 @@ func (s *server) setCluster(cluster *config.Cluster) {
 	for _, loop := range s.loops {
 		loop.Loop.Post(func() { loop.cluster.SetNodeList(cluster.GetNodeList()) })
 	}
-}
-
-// GetCluster implements admin.Node.
-func (s *server) GetCluster() *config.Cluster { return s.cluster.Load() }
-
-// GetConfigPath implements admin.Node.
-func (s *server) GetConfigPath() string { return s.options.ConfigPath }
-
-// VisitEngines implements admin.Node.
-func (s *server) VisitEngines(ctx context.Context, visit func(*eventloop.Loop, *engine.Engine)) error {
-	for _, loop := range s.loops {
-		if err := loop.Call(ctx, func() { visit(loop.Loop, loop.Engine) }); err != nil {
-			return fmt.Errorf("event loop %d: %w", loop.Context.LoopIndex, err)
-		}
-	}
-	return nil
-}
-
-// VisitEngine implements admin.Node.
-func (s *server) VisitEngine(ctx context.Context, route uint32, visit func(*engine.Engine)) error {
-	loop := s.loops[s.group.FindLoop(wire.Route(route))]
-	return loop.Call(ctx, func() { visit(loop.Engine) })
-}
-
-// CompleteStatus implements admin.Node.
-func (s *server) CompleteStatus(status *admin.NodeStatus) {
-	status.Node, status.IsDraining, status.IsOverloaded = s.options.Node, s.isDraining.Load(), s.group.IsOverloaded()
-	status.Links, status.RaftLog, status.Rows = s.links.GetStats(), s.raftLog.GetStats(), s.rows.GetStats()
-	status.HeapBytes -= min(status.HeapBytes, uint64(len(ballast)))
-	status.LiveHeapBytes -= min(status.LiveHeapBytes, uint64(len(ballast)))
-	quarantines, _ := os.ReadDir(s.directory.getPath(QuarantineDirectoryName))
-	status.QuarantineCount = len(quarantines)
 }

@@ -2,11 +2,8 @@ package placement
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"text/tabwriter"
 
 	"golang.org/x/sync/errgroup"
 
@@ -151,29 +148,6 @@ func (s *shardView) isMoving() bool {
 
 func containsAll(nodes, required []model.NodeID) bool {
 	return len(subtractNodes(required, nodes)) == 0
-}
-
-// WriteTable writes the replica and leader counts of each node.
-func (v *View) WriteTable(output io.Writer) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	_, err := fmt.Fprintln(table, "NODE\tADMIN ADDRESS\tSTATE\tREPLICAS\tLEADERS\tVERSION")
-	for _, node := range v.nodes {
-		_, rowError := fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\n", node.ID, node.AdminAddress, node.describeState(),
-			len(node.placement.Replicas), len(node.placement.ServingShards), node.placement.Version)
-		err = errors.Join(err, rowError)
-	}
-	return errors.Join(err, table.Flush())
-}
-
-func (n *nodeView) describeState() string {
-	switch {
-	case n.err != nil:
-		return "down"
-	case n.IsDrained:
-		return "drained"
-	default:
-		return "up"
-	}
 }
 
 // listActiveNodes returns the nodes that may host replicas.

@@ -97,67 +97,6 @@ func (r *replica) getRole() Role {
 	}
 }
 
-// Stats holds the counters of a Host since its start, then its gauges.
-type Stats struct {
-	ElectionsStarted   uint64 `json:"elections_started"`
-	ElectionsWon       uint64 `json:"elections_won"`
-	StepDowns          uint64 `json:"step_downs"` // after a lost quorum or a disk stall
-	HandoversStarted   uint64 `json:"handovers_started"`
-	EntriesProposed    uint64 `json:"entries_proposed"`
-	EntriesApplied     uint64 `json:"entries_applied"`
-	MessagesSent       uint64 `json:"messages_sent"`
-	Syncs              uint64 `json:"syncs"`
-	Checkpoints        uint64 `json:"checkpoints"`
-	SnapshotsSent      uint64 `json:"snapshots_sent"`
-	SnapshotBytesSent  uint64 `json:"snapshot_bytes_sent"`
-	SnapshotsInstalled uint64 `json:"snapshots_installed"`
-	MembershipChanges  uint64 `json:"membership_changes"`
-
-	Replicas           uint64 `json:"replicas"`
-	Leaders            uint64 `json:"leaders"`
-	RecoveringReplicas uint64 `json:"recovering_replicas"`
-	MemoryLogBytes     uint64 `json:"memory_log_bytes"`
-	StalledLoops       uint64 `json:"stalled_loops"` // Hosts with a sync older than Timers.DiskStall
-	SlowReplicas       uint64 `json:"slow_replicas"` // followers whose disk is much slower than their leader's
-}
-
-func (s *Stats) listFields() []*uint64 {
-	return []*uint64{
-		&s.ElectionsStarted, &s.ElectionsWon, &s.StepDowns, &s.HandoversStarted, &s.EntriesProposed, &s.EntriesApplied,
-		&s.MessagesSent, &s.Syncs, &s.Checkpoints, &s.SnapshotsSent, &s.SnapshotBytesSent, &s.SnapshotsInstalled,
-		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops, &s.SlowReplicas,
-	}
-}
-
-// Add adds each field of other to s.
-func (s *Stats) Add(other *Stats) {
-	addends := other.listFields()
-	for index, field := range s.listFields() {
-		*field += *addends[index]
-	}
-}
-
-// GetStats returns the current counters and gauges.
-func (h *Host) GetStats() Stats {
-	stats := h.stats
-	stats.Syncs, stats.Replicas = h.syncs.completedCount, uint64(len(h.replicas))
-	if h.syncs.isStalled() {
-		stats.StalledLoops = 1
-	}
-	for _, r := range h.replicas {
-		stats.MemoryLogBytes += uint64(r.log.sizeBytes)
-		if r.isLeading {
-			stats.Leaders++
-		} else if r.isSlowerThanLeader && h.getReportedLatency().median >= slowLatency {
-			stats.SlowReplicas++
-		}
-		if !r.isDurablyRecovered() {
-			stats.RecoveringReplicas++
-		}
-	}
-	return stats
-}
-
 // CanReadRows reports whether shard has a replica here whose rows are not being replaced by a snapshot.
 func (h *Host) CanReadRows(shard model.ShardID) bool {
 	s := h.findSlot(shard)

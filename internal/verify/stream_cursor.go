@@ -1,0 +1,103 @@
+package verify
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/edgechase/edgechase/internal/eventlog"
+	"github.com/edgechase/edgechase/internal/model"
+)
+
+// streamCursor decodes one stream, window by window.
+type streamCursor struct {
+	stream         *stream
+	unopened       []*segment
+	current        *segment
+	reader         *segmentReader
+	remainingCount int64 // records in current
+	next           eventlog.Record
+	hasNext        bool
+	// restating is the last event of an unfinished run of a TableOpen and its Carried records.
+	restating event
+	output    [partitionCount][]event
+}
+
+func (c *streamCursor) decodeThrough(limit model.Timestamp) error {
+	for {
+		if !c.hasNext {
+			if err := c.readNext(); err != nil || !c.hasNext {
+				return err
+			}
+		}
+		if c.next.Timestamp > limit {
+			return nil
+		}
+		c.hasNext = false
+		c.emitRecord(&c.next)
+	}
+}
+
+func (c *streamCursor) readNext() (err error) {
+	for c.remainingCount == 0 {
+		if c.current != nil && (c.current.ending == eventlog.EndingRotated || c.current.ending == eventlog.EndingClosed) {
+			c.finishRestating()
+		}
+		c.closeReader()
+		if len(c.unopened) == 0 {
+			return nil
+		}
+		c.current, c.unopened, c.restating = c.unopened[0], c.unopened[1:], event{}
+		if c.reader, err = c.current.openReader(); err != nil {
+			return err
+		}
+		c.remainingCount = c.current.recordCount
+	}
+	if err := c.reader.readRecord(&c.next); err != nil {
+		return fmt.Errorf("read segment %q again: %w", c.current.Path, err)
+	}
+	c.remainingCount, c.hasNext = c.remainingCount-1, true
+	if !c.next.Carried || c.next.Type == eventlog.TableOpen {
+		c.finishRestating()
+	}
+	return nil
+}
+
+func (c *streamCursor) closeReader() {
+	if c.reader != nil {
+		_ = c.reader.Close() // read-only
+		c.reader = nil
+	}
+}
+
+func (c *streamCursor) finishRestating() {
+	if c.restating.isSet() {
+		run := &c.output[c.restating.shard%partitionCount]
+		*run = append(*run, event{instant: c.restating.instant, shard: c.restating.shard, recordType: typeRestated})
+		c.restating = event{}
+	}
+}
+
+func (c *streamCursor) emitRecord(record *eventlog.Record) {
+	e := event{
+		instant: c.stream.getInstant(record), txn: record.Txn, key: record.Key, shard: record.Shard, request: record.Request,
+		recordType: record.Type, mode: record.Mode, outcome: record.Outcome, isCarried: record.Carried, since: record.Timestamp,
+	}
+	switch record.Type {
+	case eventlog.Wait, eventlog.Grant:
+		e.rowHash = xxhash.Sum64String(record.Key) + uint64(record.Shard)
+	case eventlog.TableOpen, eventlog.Pin, eventlog.Unpin, eventlog.Abort, eventlog.Certify:
+		e.detail = new(*record)
+	}
+	if record.Carried || record.Type == eventlog.TableOpen {
+		e.since = record.Since
+		c.restating = e
+	}
+	first, end := int(record.Shard%partitionCount), int(record.Shard%partitionCount)+1
+	if record.Type == eventlog.Abort { // every partition looks for the victim's locks
+		first, end = 0, partitionCount
+	}
+	for partition := first; partition < end; partition++ {
+		c.output[partition] = append(c.output[partition], e)
+	}
+}
