@@ -22,9 +22,6 @@ import (
 	"github.com/edgechase/edgechase/internal/workload"
 )
 
-// DefaultShardCount shapes a workload's keys when no cluster gives a shard count.
-const DefaultShardCount = 400
-
 // Options describe one run.
 type Options struct {
 	// Cluster is the target. If it is nil, the target is the server that Postgres names.
@@ -117,7 +114,7 @@ func Run(ctx context.Context, options Options) (Summary, error) {
 func makeHeader(options *Options) (history.Header, error) {
 	host, err := os.Hostname()
 	header := history.Header{
-		ShardCount: DefaultShardCount, Host: host, Source: "trace",
+		ShardCount: config.DefaultShardCount, Host: host, Source: "trace",
 		PartIndex: options.Part.Index() + 1, PartCount: options.Part.Count(),
 	}
 	if options.Cluster != nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/edgechase/edgechase/internal/config"
-	"github.com/edgechase/edgechase/internal/localcluster"
 	"github.com/edgechase/edgechase/internal/pki"
 )
 
@@ -35,7 +34,7 @@ PORT, PORT+1 and PORT+2. PORT defaults to %d, or for a repeated HOST to the next
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.hosts, "hosts", nil, "comma-separated host of each node")
-	flags.IntVar(&options.shardCount, "shards", localcluster.DefaultShardCount, "number of shards; it cannot change later")
+	flags.IntVar(&options.shardCount, "shards", config.DefaultShardCount, "number of shards; it cannot change later")
 	flags.StringVar(&options.outputDirectory, "output-dir", "", "directory for cluster.yaml and the certificates")
 	flags.StringVar(&options.listenHost, "listen-host", "", "host that each node binds instead of its own, such as 0.0.0.0")
 	flags.BoolVar(&options.isInsecure, "insecure", false, "issue no certificates: anyone who reaches a port has full access")

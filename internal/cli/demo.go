@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/edgechase/edgechase/internal/bench"
+	"github.com/edgechase/edgechase/internal/config"
 	"github.com/edgechase/edgechase/internal/localcluster"
 	"github.com/edgechase/edgechase/internal/verify"
 	"github.com/edgechase/edgechase/internal/workload"
@@ -43,7 +44,7 @@ func newDemoCommand() *cobra.Command {
 func runDemo(command *cobra.Command, directory string) error {
 	ctx, output := command.Context(), command.OutOrStdout()
 	nodeCount := min(max(runtime.GOMAXPROCS(0), 3), localcluster.DefaultNodeCount)
-	fmt.Fprintf(output, "1. Cluster: %d node processes, %d shards, 3 replicas each\n", nodeCount, localcluster.DefaultShardCount)
+	fmt.Fprintf(output, "1. Cluster: %d node processes, %d shards, 3 replicas each\n", nodeCount, config.DefaultShardCount)
 	cluster, err := localcluster.Start(ctx, localcluster.Options{Directory: directory, NodeCount: nodeCount})
 	if err != nil {
 		return err

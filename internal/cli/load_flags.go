@@ -112,7 +112,7 @@ func isSameFile(firstPath, secondPath string) bool {
 
 // run sends the load to cluster, or to PostgreSQL if cluster is nil.
 func (f *loadFlags) run(command *cobra.Command, cluster *config.Cluster) (bench.Summary, error) {
-	shardCount := bench.DefaultShardCount
+	shardCount := config.DefaultShardCount
 	if cluster != nil {
 		shardCount = cluster.ShardCount
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/edgechase/edgechase/internal/config"
 	"github.com/edgechase/edgechase/internal/localcluster"
 )
 
@@ -16,7 +17,7 @@ func registerLocalClusterFlags(command *cobra.Command, options *localcluster.Opt
 	flags.IntVar(&options.NodeCount, "nodes", 0,
 		fmt.Sprintf("number of node processes (default %d for a new cluster)", localcluster.DefaultNodeCount))
 	flags.IntVar(&options.ShardCount, "shards", 0,
-		fmt.Sprintf("number of shards (default %d for a new cluster)", localcluster.DefaultShardCount))
+		fmt.Sprintf("number of shards (default %d for a new cluster)", config.DefaultShardCount))
 	// TLS keeps out other users of the machine. It is off because it costs CPU and the ports are
 	// on loopback; turn it on for a shared machine. See journal/local-cluster-and-chaos.md.
 	flags.BoolVar(&options.TLS, "tls", false, "issue certificates and require mutual TLS on all ports")

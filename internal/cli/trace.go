@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/edgechase/edgechase/internal/bench"
+	"github.com/edgechase/edgechase/internal/config"
 	"github.com/edgechase/edgechase/internal/trace"
 	"github.com/edgechase/edgechase/internal/workload"
 )
@@ -27,6 +27,6 @@ func newTraceCommand() *cobra.Command {
 		},
 	}
 	load.registerWorkload(command)
-	command.Flags().IntVar(&shardCount, "shards", bench.DefaultShardCount, "shard count of the cluster that will run the trace")
+	command.Flags().IntVar(&shardCount, "shards", config.DefaultShardCount, "shard count of the cluster that will run the trace")
 	return command
 }

@@ -19,6 +19,8 @@ const (
 	LoopbackHost = "127.0.0.1"
 	// DefaultBasePort is the default peer port. The client and admin ports follow it.
 	DefaultBasePort = 7400
+	// DefaultShardCount is the shard count of a new cluster, and of a workload without a cluster.
+	DefaultShardCount = 400
 	// PortsPerNode is the number of ports on which a node listens.
 	PortsPerNode = 3
 )

@@ -17,11 +17,8 @@ import (
 	"github.com/edgechase/edgechase/internal/model"
 )
 
-// Default sizes of a new cluster.
-const (
-	DefaultNodeCount  = 5
-	DefaultShardCount = 400
-)
+// DefaultNodeCount is the node count of a new cluster.
+const DefaultNodeCount = 5
 
 // ErrInvalidOptions is wrapped by errors in Options or in an existing cluster.yaml.
 var ErrInvalidOptions = errors.New("invalid cluster")

@@ -66,7 +66,7 @@ func (c *Cluster) createConfig() (err error) {
 			return err
 		}
 	}
-	c.Config = config.New(nodes, cmp.Or(c.options.ShardCount, DefaultShardCount))
+	c.Config = config.New(nodes, cmp.Or(c.options.ShardCount, config.DefaultShardCount))
 	scaleLimits(&c.Config.Limits, nodeCount)
 	if c.options.Configure != nil {
 		c.options.Configure(c.Config)
