@@ -102,7 +102,7 @@ func (s *server) openStorage() (err error) {
 		MaxBytes:  cluster.Limits.RaftLogMiB << 20,
 		Fatal:     s.reportFailure,
 	}); err != nil {
-		return fmt.Errorf("open Raft log: %w", err)
+		return err
 	}
 	s.cleanups = append(s.cleanups, s.raftLog.Close)
 	if s.rows, err = rowstore.Open(rowstore.Options{
@@ -111,7 +111,7 @@ func (s *server) openStorage() (err error) {
 		Logger:     s.options.Logger,
 		Fatal:      s.reportFailure,
 	}); err != nil {
-		return fmt.Errorf("open row store: %w", err)
+		return err
 	}
 	s.cleanups = append(s.cleanups, s.rows.Close)
 	if s.events, err = eventlog.OpenWriter(eventlog.WriterOptions{
