@@ -120,5 +120,5 @@ func (t *Txn) sendRequest(request *request) error {
 
 func (t *Txn) sendCall(stream *stream, call *pb.Call) (isSent bool) {
 	t.replies, _ = replyChannelPool.Get().(replyChannel)
-	return stream.send(call, t.replies)
+	return stream.sendAwaitedCall(call, t.replies)
 }

@@ -26,9 +26,9 @@ type stream struct {
 	lastHandle uint64
 }
 
-// send queues the call, after assigning a handle if it begins a transaction.
+// sendAwaitedCall queues a call whose reply goes to replies, after assigning a handle if it begins a transaction.
 // It returns false if the stream has ended.
-func (s *stream) send(call *pb.Call, replies replyChannel) bool {
+func (s *stream) sendAwaitedCall(call *pb.Call, replies replyChannel) bool {
 	s.mutex.Lock()
 	if s.pending == nil {
 		s.mutex.Unlock()

@@ -1,7 +1,7 @@
 package deadlock
 
 // syncEdgeRecords starts the sync that a pin of wait would need, so that it overlaps the rest of the
-// probe's lap. Callers pass only waits that may be in a cycle: one that merely extends a chain or a
+// probe's traversal. Callers pass only waits that may be in a cycle: one that merely extends a chain or a
 // queue costs no sync. See journal/resolution.md.
 func (d *Detector) syncEdgeRecords(wait *waitState) {
 	if wait.isSyncStarted || d.findWait(wait.ID) != wait {

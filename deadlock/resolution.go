@@ -223,7 +223,7 @@ func (d *Detector) decideIfReady(victim *waitState) {
 		d.endAttempt(ended, true)
 	}
 	// Other waiters of the victim's lock may be in cycles with the same holder. A probe
-	// from this lock returns through all of them at once, instead of one per lap.
+	// from this lock returns through all of them at once, instead of one per probe.
 	if victim.vertex.waiterCount > 0 && r.rank > 0 {
 		d.raiseAndLaunch(victim, r.rank, coalescingDelay)
 	}

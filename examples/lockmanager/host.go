@@ -57,7 +57,7 @@ func (m *Manager) LiftFence(txn deadlock.TxnID) {
 // Abort implements deadlock.Host.
 func (m *Manager) Abort(certificate *deadlock.Certificate, _ []deadlock.ShardID) {
 	victim := certificate.Edges[0].Waiter
-	certificate.ID = deadlock.CertificateID{Shard: m.options.Shard, DecidedAt: m.record("abort %v for %v", victim, certificate.Attempt)}
+	certificate.ID = deadlock.CertificateID{Shard: m.options.Shard, DecidedAt: m.appendRecord("abort %v for %v", victim, certificate.Attempt)}
 	m.withdraw(victim.Txn)
 	m.ReportDeadlock(certificate)
 }
@@ -70,10 +70,10 @@ func (*Manager) SyncRecords(_ deadlock.Timestamp, done func()) { done() }
 
 // RecordPin implements deadlock.Host.
 func (m *Manager) RecordPin(attempt deadlock.AttemptID, waiter deadlock.WaitID, holder deadlock.TxnID, duration time.Duration) {
-	m.record("pin %v: %v behind %v for %v", attempt, waiter, holder, duration)
+	m.appendRecord("pin %v: %v behind %v for %v", attempt, waiter, holder, duration)
 }
 
 // RecordUnpin implements deadlock.Host.
 func (m *Manager) RecordUnpin(attempt deadlock.AttemptID, elapsed time.Duration, _ bool) {
-	m.record("unpin %v after %v", attempt, elapsed)
+	m.appendRecord("unpin %v after %v", attempt, elapsed)
 }

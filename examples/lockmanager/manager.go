@@ -62,7 +62,7 @@ func (m *Manager) Lock(wait deadlock.Wait) {
 		m.grant(wait.Key, wait.ID)
 		return
 	}
-	m.queues[wait.Key] = append(m.queues[wait.Key], request{wait.ID, m.record("wait %v %q", wait.ID, wait.Key)})
+	m.queues[wait.Key] = append(m.queues[wait.Key], request{wait.ID, m.appendRecord("wait %v %q", wait.ID, wait.Key)})
 	m.detector.AddWait(wait)
 }
 
@@ -74,7 +74,7 @@ func (m *Manager) Release(txn deadlock.TxnID) {
 		for _, key := range keys {
 			delete(m.holders, key)
 		}
-		m.record("release %v", txn)
+		m.appendRecord("release %v", txn)
 		m.detector.ReportRelease(txn)
 		m.grantWaiters(keys)
 	})
@@ -89,7 +89,7 @@ func (m *Manager) isFree(key string) bool {
 }
 
 func (m *Manager) grant(key string, id deadlock.WaitID) {
-	m.holders[key] = request{id, m.record("grant %v %q", id, key)}
+	m.holders[key] = request{id, m.appendRecord("grant %v %q", id, key)}
 	m.ReportGrant(id, m.detector.RemoveWait(id.Txn))
 }
 
@@ -115,7 +115,7 @@ func (m *Manager) listHeldKeys(txn deadlock.TxnID) []string {
 	return keys
 }
 
-func (m *Manager) record(format string, arguments ...any) deadlock.Timestamp {
+func (m *Manager) appendRecord(format string, arguments ...any) deadlock.Timestamp {
 	m.disk.Records = append(m.disk.Records, fmt.Sprintf(format, arguments...))
 	return deadlock.Timestamp(len(m.disk.Records))
 }

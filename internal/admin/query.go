@@ -11,7 +11,7 @@ import (
 
 const maxConcurrentInspections = 4
 
-// serveQuery is serveJSON for a request whose body is a JSON Query.
+// serveQuery is serveResult for a request whose body is a JSON Query.
 func serveQuery[Query, Result any](handle func(context.Context, Query) (Result, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var query Query
@@ -19,7 +19,7 @@ func serveQuery[Query, Result any](handle func(context.Context, Query) (Result, 
 			http.Error(writer, "decode request body: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		serveJSON(func(request *http.Request) (Result, error) { return handle(request.Context(), query) })(writer, request)
+		serveResult(func(request *http.Request) (Result, error) { return handle(request.Context(), query) })(writer, request)
 	}
 }
 

@@ -76,17 +76,17 @@ func NewServer(node Node, page http.Handler, serverTLS *tls.Config, logger *slog
 
 func (s *Server) newRouter(page http.Handler) *http.ServeMux {
 	router := http.NewServeMux()
-	router.Handle("GET /healthz", serveJSON(s.checkHealth))
-	router.Handle("GET /readyz", serveJSON(s.checkReadiness))
-	router.Handle("GET "+nodeStatusPath, serveJSON(func(request *http.Request) (*NodeStatus, error) {
+	router.Handle("GET /healthz", serveResult(s.checkHealth))
+	router.Handle("GET /readyz", serveResult(s.checkReadiness))
+	router.Handle("GET "+nodeStatusPath, serveResult(func(request *http.Request) (*NodeStatus, error) {
 		return s.collectStatus(request.Context())
 	}))
-	router.Handle("GET "+replicasPath, serveJSON(s.listReplicas))
+	router.Handle("GET "+replicasPath, serveResult(s.listReplicas))
 	router.Handle("POST "+locksPath, serveInspection(s, s.listLocks))
 	router.Handle("POST "+certificatesPath, serveInspection(s, s.scanCertificates))
 	router.Handle("POST "+describeTxnsPath, serveInspection(s, s.describeTxns))
 	router.Handle("POST "+cancelTxnPath, requireOperator(serveQuery(s.cancelTxn)))
-	router.Handle("GET "+placementPath, serveJSON(s.getPlacement))
+	router.Handle("GET "+placementPath, serveResult(s.getPlacement))
 	router.Handle("POST "+moveShardPath, requireOperator(serveQuery(s.moveShard)))
 	router.Handle("POST "+nodeListPath, requireOperator(serveQuery(s.saveNodeList)))
 	router.Handle("GET /", page)
@@ -111,8 +111,8 @@ func (s *Server) Stop() { _ = s.httpServer.Close() }
 // binaryBody is a result that is sent as it is, because JSON would cost more than producing it.
 type binaryBody []byte
 
-// serveJSON answers with the result of handle, or with status 503 and its error as plain text.
-func serveJSON[T any](handle func(*http.Request) (T, error)) http.HandlerFunc {
+// serveResult answers with the result of handle, in JSON unless it is a binaryBody, or with status 503 and its error as text.
+func serveResult[T any](handle func(*http.Request) (T, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 		defer cancel()

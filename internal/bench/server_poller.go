@@ -141,9 +141,9 @@ func (p *serverPoller) summarize(timeline []Sample) *ServerSummary {
 		return nil
 	}
 	summary := p.totals
-	summary.CPUPerCommit = divide(summary.CPUSeconds*microsecondsPerSecond, float64(summary.Commits))
-	summary.DetectorMessagesPerWait = divide(float64(summary.DetectorMessages), float64(summary.Waits))
-	summary.DetectorBytesPerWait = divide(float64(summary.DetectorBytes), float64(summary.Waits))
+	summary.CPUPerCommit = computeRatio(summary.CPUSeconds*microsecondsPerSecond, float64(summary.Commits))
+	summary.DetectorMessagesPerWait = computeRatio(float64(summary.DetectorMessages), float64(summary.Waits))
+	summary.DetectorBytesPerWait = computeRatio(float64(summary.DetectorBytes), float64(summary.Waits))
 	waiterCounts := make([]uint64, len(timeline))
 	for index, sample := range timeline {
 		waiterCounts[index] = sample.Waiters

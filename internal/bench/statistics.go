@@ -103,12 +103,12 @@ func (s *statistics) addTransaction(attempts []attemptResult, scheduledStart tim
 }
 
 func (s *statistics) addToSummary(summary *Summary) {
-	summary.Outcomes, summary.Attempts = nameOutcomes(&s.attemptOutcomes)
-	summary.FinalOutcomes, summary.Transactions = nameOutcomes(&s.finalOutcomes)
+	summary.Outcomes, summary.Attempts = countOutcomesByName(&s.attemptOutcomes)
+	summary.FinalOutcomes, summary.Transactions = countOutcomesByName(&s.finalOutcomes)
 	summary.Committed, summary.MaxAttempts, summary.NetDelta = s.finalOutcomes[model.OutcomeCommitted], s.maxAttemptCount, s.netDelta
-	summary.MeanAttempts = divide(float64(summary.Attempts), float64(summary.Transactions))
-	summary.CommitsPerSecond = divide(float64(summary.Committed), summary.ElapsedSeconds)
-	summary.BenchCPUPerTransaction = divide(summary.BenchCPUSeconds*microsecondsPerSecond, float64(summary.Transactions))
+	summary.MeanAttempts = computeRatio(float64(summary.Attempts), float64(summary.Transactions))
+	summary.CommitsPerSecond = computeRatio(float64(summary.Committed), summary.ElapsedSeconds)
+	summary.BenchCPUPerTransaction = computeRatio(summary.BenchCPUSeconds*microsecondsPerSecond, float64(summary.Transactions))
 	summary.ScheduleLag = s.lag.summarize()
 	summary.Latency = Latencies{
 		Transaction: s.transactions.summarize(), Lock: s.locks.summarize(),
@@ -130,7 +130,7 @@ func (s *statistics) addToSummary(summary *Summary) {
 	}
 }
 
-func nameOutcomes(counts *[model.OutcomeCount]uint64) (byName map[string]uint64, total uint64) {
+func countOutcomesByName(counts *[model.OutcomeCount]uint64) (byName map[string]uint64, total uint64) {
 	byName = map[string]uint64{}
 	for outcome, count := range counts {
 		if count > 0 {
@@ -150,8 +150,8 @@ func findMedian(values []uint64) uint64 {
 	return values[len(values)/2]
 }
 
-// divide returns 0 for a zero denominator, because JSON has no NaN.
-func divide(numerator, denominator float64) float64 {
+// computeRatio returns 0 for a zero denominator, because JSON has no NaN.
+func computeRatio(numerator, denominator float64) float64 {
 	if denominator == 0 {
 		return 0
 	}

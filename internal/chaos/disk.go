@@ -37,7 +37,7 @@ func (i *injector) injectDiskFault(ctx context.Context, fault plannedFault) erro
 	if err := i.restartWithArchive(ctx, fault, changeDisk); err != nil || fault.random.IntN(3) != 0 {
 		return err
 	}
-	if err := sleepFor(ctx, pickDuration(fault.random, 0, 500*time.Millisecond)); err != nil {
+	if err := sleepFor(ctx, drawDuration(fault.random, 0, 500*time.Millisecond)); err != nil {
 		return err
 	}
 	return i.injectFault(ctx, immediateRestart)

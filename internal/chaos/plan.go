@@ -108,7 +108,7 @@ func (p *planner) planRound() []plannedFault {
 		p.pendingKinds = shuffleCopy(p.random, p.options.Kinds)
 	}
 	first := p.planFault(p.pendingKinds[0], p.nodes)
-	first.delay = pickDuration(p.random, p.options.FaultInterval/2, p.options.FaultInterval*3/2)
+	first.delay = drawDuration(p.random, p.options.FaultInterval/2, p.options.FaultInterval*3/2)
 	p.pendingKinds = p.pendingKinds[1:]
 	if first.kind == Kill && p.random.IntN(6) == 0 {
 		first.nodes = p.nodes
@@ -122,25 +122,25 @@ func (p *planner) planRound() []plannedFault {
 		return []plannedFault{first}
 	}
 	second := p.planFault(otherKinds[p.random.IntN(len(otherKinds))], otherNodes)
-	second.delay = first.delay + pickDuration(p.random, 0, first.duration*3/2)
+	second.delay = first.delay + drawDuration(p.random, 0, first.duration*3/2)
 	return []plannedFault{first, second}
 }
 
 func (p *planner) planFault(kind Kind, candidates []model.NodeID) plannedFault {
 	longest := p.options.MaxFaultDuration
-	duration := pickDuration(p.random, longest/2, longest)
+	duration := drawDuration(p.random, longest/2, longest)
 	if p.random.IntN(3) == 0 { // ends before or during the elections
-		duration = pickDuration(p.random, 0, longest/2)
+		duration = drawDuration(p.random, 0, longest/2)
 	}
 	return plannedFault{
 		kind:     kind,
-		nodes:    slices.Sorted(slices.Values(p.pickNodes(kind, candidates))),
+		nodes:    slices.Sorted(slices.Values(p.drawNodes(kind, candidates))),
 		duration: duration,
 		random:   rand.New(rand.NewPCG(p.random.Uint64(), 0)),
 	}
 }
 
-func (p *planner) pickNodes(kind Kind, candidates []model.NodeID) []model.NodeID {
+func (p *planner) drawNodes(kind Kind, candidates []model.NodeID) []model.NodeID {
 	candidates = shuffleCopy(p.random, candidates)
 	if kind.isNetworkFault() {
 		candidates = slices.DeleteFunc(candidates, func(id model.NodeID) bool { return id > maxProxiedNodeID })
@@ -159,7 +159,7 @@ func (p *planner) pickNodes(kind Kind, candidates []model.NodeID) []model.NodeID
 	}
 }
 
-func pickDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {
+func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {
 	return shortest + time.Duration(random.Int64N(int64(longest-shortest)+1))
 }
 

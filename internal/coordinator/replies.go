@@ -21,8 +21,8 @@ type replyBuffer struct {
 func (s *Session) startReply(txn *transaction) *pb.Reply {
 	reply := &s.coordinator.replyBuffer.reply
 	*reply = pb.Reply{Handle: txn.handle}
-	if !txn.isIntroduced {
-		txn.isIntroduced = true
+	if !txn.isIDSent {
+		txn.isIDSent = true
 		reply.TxnId, reply.Age = txn.id.String(), uint64(txn.age)
 	}
 	return reply

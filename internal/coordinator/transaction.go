@@ -30,8 +30,8 @@ type transaction struct {
 	phase    phase
 	// outcome is the final outcome in phaseEnded, and the requested one while a wait is being withdrawn.
 	outcome model.Outcome
-	// isIntroduced is set once a reply has carried the ID.
-	isIntroduced      bool
+	// isIDSent is set once a reply has carried the ID.
+	isIDSent          bool
 	unreachableChecks int32
 	listIndex         int32
 	// overlappingCallCount is the number of calls that the client made, wrongly, during the pending one.

@@ -43,7 +43,7 @@ func (g *waitGraph) addPin(c *change) {
 	}
 }
 
-func (g *waitGraph) noteUnpin(c *change) {
+func (g *waitGraph) observeUnpin(c *change) {
 	if attempt := g.attempts[c.record.Attempt]; attempt != nil && !c.record.Expired {
 		alignClocks(attempt.aborted, c.instant)
 	}

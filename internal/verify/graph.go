@@ -92,7 +92,7 @@ func (g *waitGraph) applyChange(c *change) {
 	case edgePinned:
 		g.addPin(c)
 	case edgesUnpinned:
-		g.noteUnpin(c)
+		g.observeUnpin(c)
 	case victimAborted:
 		g.checkAbort(c)
 	case victimHolds, victimReleased, victimCleared:

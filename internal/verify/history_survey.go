@@ -49,7 +49,7 @@ type historySurvey struct {
 	clockSamples map[model.TxnID]*clockSample
 }
 
-func (s *historySurvey) noteCommit(txn model.TxnID) {
+func (s *historySurvey) markCommitted(txn model.TxnID) {
 	if isCommitted := s.unacknowledged[txn]; isCommitted != nil {
 		isCommitted.Store(true)
 	}

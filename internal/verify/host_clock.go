@@ -63,8 +63,8 @@ func (s *historySurvey) indexClockSamples() {
 	}
 }
 
-// noteGrant is called by the shard partitions. Only one of them sees a sample's key.
-func (s *historySurvey) noteGrant(e *event) {
+// observeGrant is called by the shard partitions. Only one of them sees a sample's key.
+func (s *historySurvey) observeGrant(e *event) {
 	if len(s.clockSamples) == 0 {
 		return
 	}

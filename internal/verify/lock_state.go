@@ -58,7 +58,7 @@ func takeObject[T any](freeList *[]*T) *T {
 	return object
 }
 
-// getEntry returns the entry of txn in table, and creates it if necessary. Call settleEntry afterwards.
+// getEntry returns the entry of txn in table, and creates it if necessary. Call freeEntryIfEmpty afterwards.
 func (p *shardPartition) getEntry(table *lockTable, txn model.TxnID) *txnEntry {
 	first := p.entries[txn]
 	for entry := first; entry != nil; entry = entry.next {
@@ -72,8 +72,8 @@ func (p *shardPartition) getEntry(table *lockTable, txn model.TxnID) *txnEntry {
 	return entry
 }
 
-// settleEntry frees entry if nothing is left in it.
-func (p *shardPartition) settleEntry(entry *txnEntry, e *event) {
+// freeEntryIfEmpty frees entry if nothing is left in it.
+func (p *shardPartition) freeEntryIfEmpty(entry *txnEntry, e *event) {
 	if len(entry.grants) > 0 || entry.fenceGeneration != 0 {
 		return
 	}
@@ -224,7 +224,7 @@ func (p *shardPartition) applyGrant(entry *txnEntry, e *event) {
 	}
 	p.checkLeadership(table, e)
 	p.checkVictimRow(table, e)
-	p.clients.noteGrant(e)
+	p.clients.observeGrant(e)
 }
 
 // checkConflicts checks P6 for a new grant.

@@ -72,7 +72,7 @@ func (s *segment) buildSummary() (err error) {
 func (s *segmentSummary) summarizeRecord(record *eventlog.Record) {
 	switch {
 	case record.Type == eventlog.Grant && !record.Carried:
-		s.noteActivity(getCoordinatorNode(record.Txn), model.Timestamp(record.Txn.Sequence))
+		s.observeActivity(getCoordinatorNode(record.Txn), model.Timestamp(record.Txn.Sequence))
 	case record.Type == eventlog.TableOpen || record.Type == eventlog.TableClose:
 		s.tableRecords = append(s.tableRecords, *record)
 	case record.Type == eventlog.Cancel:
@@ -80,12 +80,12 @@ func (s *segmentSummary) summarizeRecord(record *eventlog.Record) {
 	case record.Type == eventlog.Certify && record.Certificate != nil:
 		s.certifyPeriods[record.Shard] = interval{cmp.Or(s.certifyPeriods[record.Shard].start, s.last.reading), s.last.reading}
 		for _, edge := range record.Certificate.Edges {
-			s.noteActivity(edge.Node, record.Certificate.ID.DecidedAt)
+			s.observeActivity(edge.Node, record.Certificate.ID.DecidedAt)
 		}
 	}
 }
 
-func (s *segmentSummary) noteActivity(node model.NodeID, timestamp model.Timestamp) {
+func (s *segmentSummary) observeActivity(node model.NodeID, timestamp model.Timestamp) {
 	if node == 0 || node > model.MaxNodeID {
 		return
 	}

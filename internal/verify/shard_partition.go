@@ -106,7 +106,7 @@ func (p *shardPartition) applyTableEvent(table *lockTable, e *event) {
 	default:
 		entry := p.getEntry(table, e.txn)
 		p.applyTxnEvent(entry, e)
-		p.settleEntry(entry, e)
+		p.freeEntryIfEmpty(entry, e)
 	}
 }
 
@@ -176,7 +176,7 @@ func (p *shardPartition) finishRestating(table *lockTable, e *event) {
 			entry.fenceGeneration = 0
 		}
 		p.releaseGrants(entry, e, endedByFault, func(g *grant) bool { return g.generation != table.generation })
-		p.settleEntry(entry, e)
+		p.freeEntryIfEmpty(entry, e)
 	}
 	p.retireSupersededTables(e)
 }
@@ -195,7 +195,7 @@ func (p *shardPartition) closeTable(table *lockTable, e *event) {
 		for _, entry := range p.listEntries(table, nil) {
 			p.endWait(entry, e, endedByFault)
 			p.releaseGrants(entry, e, endedByFault, func(*grant) bool { return !entry.isPrepared })
-			p.settleEntry(entry, e)
+			p.freeEntryIfEmpty(entry, e)
 		}
 	}
 	p.retireSupersededTables(e)
@@ -216,7 +216,7 @@ func (p *shardPartition) retireSupersededTables(e *event) {
 				p.endWait(entry, e, endedByFault)
 				p.releaseGrants(entry, e, endedByFault, func(*grant) bool { return true })
 				entry.fenceGeneration = 0
-				p.settleEntry(entry, e)
+				p.freeEntryIfEmpty(entry, e)
 			}
 		}
 		return isFinished

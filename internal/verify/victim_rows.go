@@ -23,7 +23,7 @@ func (p *shardPartition) applyAbort(resolverTable *lockTable, e *event) {
 	if resolverTable != nil {
 		entry := p.getEntry(resolverTable, e.txn)
 		p.endWait(entry, e, endedByAbort)
-		p.settleEntry(entry, e)
+		p.freeEntryIfEmpty(entry, e)
 	}
 	p.aborts[e.txn] = e.detail
 	for entry := p.entries[e.txn]; entry != nil; entry = entry.next {
@@ -92,6 +92,6 @@ func (p *shardPartition) checkReleaseOutcome(e *event) {
 	case e.outcome == model.OutcomeCommitted && p.aborts[e.txn] != nil:
 		p.findings.add(newViolation(P5, []model.TxnID{e.txn}, "deadlock victim %s committed on shard %d", e.txn, e.shard))
 	case e.outcome == model.OutcomeCommitted:
-		p.clients.noteCommit(e.txn)
+		p.clients.markCommitted(e.txn)
 	}
 }

@@ -22,7 +22,7 @@ var kindNames = [...]string{booking: "/booking", settlement: "/settlement"}
 const (
 	// maxAmount is large so that a row rarely repeats a value, which lets a checker tell versions apart.
 	maxAmount = 1_000_000
-	// shardStride is a prime above any shard count, so its multiples visit every shard once per lap.
+	// shardStride is a prime above any shard count, so its multiples visit every shard before any repeats.
 	shardStride = 1_000_000_123
 )
 
