@@ -82,10 +82,17 @@ func (s *Session) checkBegin(call *pb.Call) ending {
 		return makeInvalid("label %q is not valid UTF-8", call.GetLabel())
 	case call.GetPriority() > math.MaxUint8:
 		return makeInvalid("priority is %d; the limit is %d", call.GetPriority(), math.MaxUint8)
-	case max(len(c.txnList), len(s.txns))*c.Context.LoopCount >= c.Cluster.Limits.MaxOpenTransactions, c.IsOverloaded(), c.window.isBacklogged():
+	case s.isAtTxnLimit() || c.IsOverloaded() || c.window.isBacklogged():
 		return ending{outcome: model.OutcomeOverloaded}
 	}
 	return ending{}
+}
+
+// isAtTxnLimit reports whether the loop has its share of Limits.MaxOpenTransactions.
+// The session's count also includes ended transactions whose outcome the client has not read.
+func (s *Session) isAtTxnLimit() bool {
+	c := s.coordinator
+	return max(len(c.txnList), len(s.txns))*c.Context.LoopCount >= c.Cluster.Limits.MaxOpenTransactions
 }
 
 func (s *Session) startCall(txn *transaction, call *pb.Call) {

@@ -112,7 +112,8 @@ func (e *Engine) HandleLinkReset(peer model.NodeID) {
 // Flush ends a loop iteration.
 func (e *Engine) Flush() {
 	e.shards.Flush()
-	for e.replication.Flush(); e.shards.Flush(); {
+	e.replication.Flush()
+	for e.shards.Flush() { // applied entries can release locks and add proposals
 		e.replication.Flush()
 	}
 	e.shards.FlushEvents()

@@ -79,7 +79,8 @@ func (w *world) findLeak() string {
 	}
 	for l := range w.listLoops {
 		openCount, entryCount := l.engine.Coordinator().GetOpenCount(), l.engine.Shards().CountTransactionEntries()
-		if recoveringCount := int(l.engine.Replication().GetStats().RecoveringReplicas); openCount+entryCount+recoveringCount > 0 {
+		recoveringCount := int(l.engine.Replication().GetStats().RecoveringReplicas)
+		if openCount+entryCount+recoveringCount > 0 {
 			return fmt.Sprintf("node %d has %d open transactions, %d entries in shard tables and %d recovering replicas",
 				l.id, openCount, entryCount, recoveringCount)
 		}

@@ -36,7 +36,10 @@ func (r *Report) WriteText(output io.Writer) error {
 	if len(r.NotChecked) > 0 {
 		fmt.Fprintf(text, "not checked without a history: %v\n", r.NotChecked)
 	}
-	result := map[bool]string{true: "PASS", false: "FAIL"}[r.OK]
+	result := "PASS"
+	if !r.OK {
+		result = "FAIL"
+	}
 	fmt.Fprintf(text, "%s: violations: %s; unverified: %s\n", result, formatCounts(r.ViolationCounts), formatCounts(r.UnverifiedCounts))
 	_, err := io.WriteString(output, text.String())
 	return err

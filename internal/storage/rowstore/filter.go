@@ -17,6 +17,9 @@ type bloomFilter struct {
 // computeFilterWords returns the size of a filter that is full once keyCount has doubled.
 func computeFilterWords(keyCount int) int { return max(2*keyCount, minFilterCapacity) / keysPerWord }
 
+// computeFilterKeyCount is the inverse of computeFilterWords, for a filter of sizeBytes.
+func computeFilterKeyCount(sizeBytes int) int { return sizeBytes / 8 * keysPerWord / 2 }
+
 func (f *bloomFilter) findBits(hash uint64) (word *uint64, mask uint64) {
 	index, _ := bits.Mul64(hash, uint64(len(f.words)))
 	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)

@@ -87,7 +87,7 @@ func (s *rowScan) readRows() error {
 		return err
 	}
 	maxBytes := store.getReplicaCacheBytes()
-	maxKeyCount := maxBytes / 2 / 8 * keysPerWord / 2
+	maxKeyCount := computeFilterKeyCount(maxBytes / 2)
 	var hashes []uint64
 	hasMore, err := s.view.readPairs(false, func(key, value []byte) bool {
 		if s.needsRows && s.rows.usedBytes+8*(computeSlotCount(len(hashes))+computeFilterWords(len(hashes))) < maxBytes {
