@@ -150,12 +150,15 @@ func (t *AsyncTxn) sendFirstCall(call *pb.Call, firstKey string) bool {
 		return false
 	}
 	t.state.setBeginFields(call)
-	if call.Handle = t.pipeline.allocateHandle(t); !chosen.sendCall(call) {
+	call.Handle = t.pipeline.allocateHandle(t)
+	if !chosen.sendCall(call) {
 		t.pipeline.freeHandle(call.Handle)
 		return false
 	}
 	chosen.openCount.Add(1)
-	t.state.stream, t.state.handle, t.awaited = chosen, call.Handle, call.Operation
+	t.state.stream = chosen
+	t.state.handle = call.Handle
+	t.awaited = call.Operation
 	return true
 }
 
@@ -173,7 +176,8 @@ func (t *AsyncTxn) waitForNode(keys []string, mode LockMode, option LockOption) 
 }
 
 func (t *AsyncTxn) sendCall(call *pb.Call) {
-	if call.Handle = t.state.handle; t.state.stream.sendCall(call) {
+	call.Handle = t.state.handle
+	if t.state.stream.sendCall(call) {
 		t.awaited = call.Operation
 	} else {
 		t.postEnd(t.state.stream.connection.makeLossError(ErrLockLost))

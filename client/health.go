@@ -54,7 +54,8 @@ func (c *connection) sendPings() {
 
 func (c *connection) closeIfRetired() {
 	if c.isRetiring.Load() && c.countOpenTransactions() == 0 {
-		if c.health.idleTime += checkInterval; c.health.idleTime >= retireDelay {
+		c.health.idleTime += checkInterval
+		if c.health.idleTime >= retireDelay {
 			c.close(errRetired)
 		}
 	}

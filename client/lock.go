@@ -105,7 +105,10 @@ func (t *Txn) sendFirstRequest(ctx context.Context, request *request, firstKey s
 }
 
 func (t *Txn) setBeginFields(call *pb.Call) {
-	call.Begin, call.Label, call.Priority, call.Age = true, t.options.Label, uint32(t.options.Priority), t.options.Age
+	call.Begin = true
+	call.Label = t.options.Label
+	call.Priority = uint32(t.options.Priority)
+	call.Age = t.options.Age
 }
 
 // sendRequest sends a later call, and releases request. An error means that it was not sent.

@@ -73,7 +73,8 @@ func (p *Pipeline) allocateHandle(txn *AsyncTxn) uint64 {
 
 func (p *Pipeline) freeHandle(handle uint64) {
 	slot := handle % (1 << slotBits)
-	p.slots[slot], p.freeSlots = nil, append(p.freeSlots, slot)
+	p.slots[slot] = nil
+	p.freeSlots = append(p.freeSlots, slot)
 }
 
 // queueReply runs on a stream's goroutine.

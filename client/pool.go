@@ -87,7 +87,8 @@ func (p *pool) adjustConnectionCount() {
 		if !connection.isHealthy() {
 			continue
 		}
-		if healthyCount++; healthyCount > p.options.MaxNodes {
+		healthyCount++
+		if healthyCount > p.options.MaxNodes {
 			connection.isRetiring.Store(true)
 		}
 	}

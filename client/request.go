@@ -43,5 +43,7 @@ func (r *request) addWrite(key string, row Row) {
 		r.call.Writes[index] = new(pb.Write)
 	}
 	write := r.call.Writes[index]
-	write.Key, write.Value, write.Delete = r.copyKey(key), row.Value, !row.Exists
+	write.Key = r.copyKey(key)
+	write.Value = row.Value
+	write.Delete = !row.Exists
 }

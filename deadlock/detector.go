@@ -142,10 +142,12 @@ func (d *Detector) RemoveWait(txn TxnID) Rank {
 	}
 	lock := wait.vertex
 	lock.upgraders = deleteElement(lock.upgraders, wait)
-	if lock.waiterCount--; lock.waiterCount > 0 {
+	lock.waiterCount--
+	if lock.waiterCount > 0 {
 		return max(wait.Floor, lock.rank)
 	}
-	if delete(d.vertices, lock.key); len(d.vertices) == 0 {
+	delete(d.vertices, lock.key)
+	if len(d.vertices) == 0 {
 		clear(d.locations)
 	}
 	return wait.Floor

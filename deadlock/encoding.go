@@ -102,7 +102,8 @@ func (id *vertexID) code(c *codec.Codec) {
 
 func (p *probePath) code(c *codec.Codec) {
 	codec.Slice(c, &p.members, codeMember)
-	if codec.Bool(c, &p.hasPrevious); p.hasPrevious {
+	codec.Bool(c, &p.hasPrevious)
+	if p.hasPrevious {
 		p.previous.code(c)
 	}
 }

@@ -93,7 +93,8 @@ func (n *releaseNotice) deliver(d *Detector) {
 }
 
 func (d *Detector) confirmRelease(txn TxnID, f *fence, shard ShardID) {
-	if f.unconfirmed = deleteElement(f.unconfirmed, shard); len(f.unconfirmed) == 0 {
+	f.unconfirmed = deleteElement(f.unconfirmed, shard)
+	if len(f.unconfirmed) == 0 {
 		delete(d.fences, txn)
 		d.host.LiftFence(txn)
 	}

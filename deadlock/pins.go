@@ -126,7 +126,8 @@ func (d *Detector) pinTxn(txn TxnID, set *pinSet) {
 
 func (d *Detector) unpinTxn(txn TxnID, set *pinSet) {
 	pinned := d.pinnedTxns[txn]
-	if pinned.pinSets = deleteElement(pinned.pinSets, set); len(pinned.pinSets) == 0 {
+	pinned.pinSets = deleteElement(pinned.pinSets, set)
+	if len(pinned.pinSets) == 0 {
 		delete(d.pinnedTxns, txn)
 		for _, action := range pinned.deferred {
 			action()

@@ -81,7 +81,10 @@ func (d *Detector) startAttempt(r *resolution) {
 	attempt := AttemptID{Resolver: d.options.Shard, Number: d.lastNumber}
 	d.attempts[attempt] = r
 	r.attemptCount++
-	r.attempt, r.sentAt, r.pinDuration, r.shards = attempt, d.host.Now(), d.options.PinDuration, nil
+	r.attempt = attempt
+	r.sentAt = d.host.Now()
+	r.pinDuration = d.options.PinDuration
+	r.shards = nil
 
 	for _, shard := range r.victim.getUnfencedShards() {
 		d.send(shard, &fenceRequest{victim: r.members[0].waitLocation, shards: r.victim.HeldShards})
@@ -203,7 +206,8 @@ func (d *Detector) decideIfReady(victim *waitState) {
 	if index < 0 || len(victim.getUnfencedShards()) > 0 {
 		return
 	}
-	if victim.isDecisionDeferred = d.isPinnedForOtherVictim(victim.ID); victim.isDecisionDeferred {
+	victim.isDecisionDeferred = d.isPinnedForOtherVictim(victim.ID)
+	if victim.isDecisionDeferred {
 		return
 	}
 	r := victim.resolutions[index]

@@ -41,7 +41,10 @@ func (d *Detector) RestoreWaits(state SearchState, addWaits func()) {
 	for _, saved := range state.waits {
 		if wait := d.findWait(saved.id); wait != nil {
 			lock := wait.vertex
-			lock.id, lock.rank, lock.highestOriginRank, wait.segments = saved.vertex, saved.rank, saved.highestOriginRank, saved.segments
+			lock.id = saved.vertex
+			lock.rank = saved.rank
+			lock.highestOriginRank = saved.highestOriginRank
+			wait.segments = saved.segments
 		}
 	}
 	for _, txn := range slices.SortedFunc(maps.Keys(d.waits), TxnID.Compare) {

@@ -107,7 +107,8 @@ func (w metricWriter) writeDetectorMetrics(stats *engine.Stats) {
 
 	lifetimes, buckets, count := &stats.CycleLifetimes, map[float64]uint64{}, uint64(0)
 	for index, bucketCount := range lifetimes.Counts {
-		if count += bucketCount; index < len(shard.LifetimeBounds) {
+		count += bucketCount
+		if index < len(shard.LifetimeBounds) {
 			buckets[shard.LifetimeBounds[index].Seconds()] = count
 		}
 	}

@@ -63,7 +63,8 @@ func (t *barrierTable) removeOpenBarriers() {
 
 // addArrivals resumes the waiters of reached if it is now open.
 func (t *barrierTable) addArrivals(reached *barrier, count int32) {
-	if reached.missingCount = max(reached.missingCount-count, 0); reached.missingCount == 0 {
+	reached.missingCount = max(reached.missingCount-count, 0)
+	if reached.missingCount == 0 {
 		for _, resume := range reached.waiters {
 			t.post(resume)
 		}

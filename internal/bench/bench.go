@@ -118,7 +118,8 @@ func makeHeader(options *Options) (history.Header, error) {
 		PartIndex: options.Part.Index() + 1, PartCount: options.Part.Count(),
 	}
 	if options.Cluster != nil {
-		header.ClusterID, header.ShardCount = options.Cluster.ClusterID, options.Cluster.ShardCount
+		header.ClusterID = options.Cluster.ClusterID
+		header.ShardCount = options.Cluster.ShardCount
 	}
 	if options.Trace == nil {
 		header.Source, header.Seed = options.Workload.Name, options.Workload.Seed
@@ -148,7 +149,8 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	stopMonitor := r.startMonitor(ctx, servers)
 	err = r.dispatchAll(ctx, source)
 	summary.Timeline = stopMonitor()
-	summary.ScheduledSeconds, summary.ElapsedSeconds = r.lastStart.Seconds(), max(r.clock.getElapsed().Seconds(), 0)
+	summary.ScheduledSeconds = r.lastStart.Seconds()
+	summary.ElapsedSeconds = max(r.clock.getElapsed().Seconds(), 0)
 	summary.BenchCPUSeconds = (readProcessCPU() - startCPU).Seconds()
 	servers.pollNodes(ctx)
 	summary.Server = servers.summarize(summary.Timeline)

@@ -39,7 +39,9 @@ type execution struct {
 }
 
 func (e *execution) start(transaction *trace.Transaction, handleFinalRead finalReadHandler) {
-	e.transaction, e.handleFinalRead, e.attempts = *transaction, handleFinalRead, e.attempts[:0]
+	e.transaction = *transaction
+	e.handleFinalRead = handleFinalRead
+	e.attempts = e.attempts[:0]
 	e.barriers = e.loop.barriers.addMember(transaction)
 	e.startAttempt(0)
 }
@@ -68,7 +70,8 @@ func (e *execution) startStep() (isComplete bool) {
 	if step.Op == trace.OpLock {
 		return e.startLock()
 	}
-	switch e.steps = e.steps[1:]; step.Op {
+	e.steps = e.steps[1:]
+	switch step.Op {
 	case trace.OpAdd:
 		err := e.record.addDelta(step.Key, step.Delta)
 		if err == nil {
@@ -96,7 +99,8 @@ func (e *execution) reachBarrier() (isSkipped bool) {
 		return true
 	}
 	reached := e.barriers[e.reachedBarrierCount]
-	e.reachedBarrierCount, reached.waiters = e.reachedBarrierCount+1, append(reached.waiters, e.runSteps)
+	e.reachedBarrierCount = e.reachedBarrierCount + 1
+	reached.waiters = append(reached.waiters, e.runSteps)
 	e.reportArrival(reached)
 	return false
 }
@@ -122,10 +126,13 @@ func (e *execution) startLock() (isHeld bool) {
 	// A final read that waited while it held rows could join another client's cycle.
 	limit := lockLimit{timeout: first.Duration, noWait: e.handleFinalRead != nil && len(steps) > 1}
 	call := history.LockCall{Mode: first.Mode, Timeout: limit.timeout.Microseconds(), NoWait: limit.noWait, StartTime: e.loop.clock.getUnixMicro()}
-	e.loop.keys, e.keyCount, e.cancelTimer = e.loop.keys[:0], len(steps), nil
+	e.loop.keys = e.loop.keys[:0]
+	e.keyCount = len(steps)
+	e.cancelTimer = nil
 	for index := range steps {
 		call.Key = steps[index].Key
-		e.loop.keys, e.record.Locks = append(e.loop.keys, call.Key), append(e.record.Locks, call)
+		e.loop.keys = append(e.loop.keys, call.Key)
+		e.record.Locks = append(e.record.Locks, call)
 	}
 	if first.CancelAfter > 0 {
 		e.cancelTimer = e.runAfter(first.CancelAfter, e.txn.Cancel)
@@ -137,7 +144,8 @@ func (e *execution) startLock() (isHeld bool) {
 // countBatchableLocks counts the leading steps that differ from the first only in their key.
 func countBatchableLocks(steps []trace.Step) int {
 	for index, step := range steps {
-		if step.Key = steps[0].Key; step != steps[0] {
+		step.Key = steps[0].Key
+		if step != steps[0] {
 			return index
 		}
 	}
@@ -158,7 +166,9 @@ func (e *execution) startCommit() {
 
 // startRollback ends the attempt. cause is nil unless a step was invalid.
 func (e *execution) startRollback(cause error) {
-	e.record.Finish, e.record.FinishTime, e.record.err = history.FinishRollback, e.loop.clock.getUnixMicro(), cause
+	e.record.Finish = history.FinishRollback
+	e.record.FinishTime = e.loop.clock.getUnixMicro()
+	e.record.err = cause
 	e.txn.Rollback()
 }
 

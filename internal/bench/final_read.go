@@ -115,7 +115,8 @@ func (r *shardReader) compareRows(calls []history.LockCall) {
 		if actual, err := parseBalance(&calls[index]); !isCertain {
 			r.result.UncertainRows++
 		} else if err != nil || actual != expected {
-			if r.result.MismatchedRows++; r.result.MismatchedRows == 1 {
+			r.result.MismatchedRows++
+			if r.result.MismatchedRows == 1 {
 				r.result.FirstMismatch = fmt.Sprintf("row %q is %.40q; expected %d", calls[index].Key, calls[index].Value.Data, expected)
 			}
 		}

@@ -39,7 +39,8 @@ type ledgerShard struct {
 func newLedger(shardCount int) *ledger {
 	created := &ledger{shards: make([]ledgerShard, shardCount), maxRowCount: maxLedgerRows}
 	for index := range created.shards {
-		created.shards[index].expectedValues, created.shards[index].isUncertain = map[uint64]int64{}, map[uint64]bool{}
+		created.shards[index].expectedValues = map[uint64]int64{}
+		created.shards[index].isUncertain = map[uint64]bool{}
 	}
 	return created
 }

@@ -59,7 +59,8 @@ func (r *record) finishLockCalls(callCount int, rows []client.Row, endTime int64
 	for index, row := range rows {
 		start := len(r.valueBuffer)
 		r.valueBuffer = append(r.valueBuffer, row.Value...)
-		calls[index].Granted, calls[index].Value = true, model.Value{Data: r.valueBuffer[start:], Exists: row.Exists}
+		calls[index].Granted = true
+		calls[index].Value = model.Value{Data: r.valueBuffer[start:], Exists: row.Exists}
 	}
 }
 
@@ -81,7 +82,8 @@ func (r *record) addDelta(key string, delta int64) error {
 		if err != nil {
 			return err
 		}
-		index, r.changes = len(r.changes), append(r.changes, change{key: key, oldValue: balance, newValue: balance})
+		index = len(r.changes)
+		r.changes = append(r.changes, change{key: key, oldValue: balance, newValue: balance})
 	}
 	value := r.changes[index].newValue
 	if (value+delta < value) != (delta < 0) {

@@ -74,7 +74,8 @@ func (s *statistics) addAttempt(attempt *record) {
 	case attempt.Outcome == model.OutcomeDeadlock:
 		s.deadlockWaits.add(lastLockDuration)
 	case attempt.Outcome == model.OutcomeInvalidArgument, attempt.Outcome == model.OutcomeRolledBack && attempt.err != nil:
-		if s.invalidCount++; s.invalidCount == 1 {
+		s.invalidCount++
+		if s.invalidCount == 1 {
 			s.firstInvalidText = fmt.Sprintf("%q: %v", attempt.Label, attempt.err)
 		}
 	}
@@ -105,7 +106,9 @@ func (s *statistics) addTransaction(attempts []attemptResult, scheduledStart tim
 func (s *statistics) addToSummary(summary *Summary) {
 	summary.Outcomes, summary.Attempts = countOutcomesByName(&s.attemptOutcomes)
 	summary.FinalOutcomes, summary.Transactions = countOutcomesByName(&s.finalOutcomes)
-	summary.Committed, summary.MaxAttempts, summary.NetDelta = s.finalOutcomes[model.OutcomeCommitted], s.maxAttemptCount, s.netDelta
+	summary.Committed = s.finalOutcomes[model.OutcomeCommitted]
+	summary.MaxAttempts = s.maxAttemptCount
+	summary.NetDelta = s.netDelta
 	summary.MeanAttempts = computeRatio(float64(summary.Attempts), float64(summary.Transactions))
 	summary.CommitsPerSecond = computeRatio(float64(summary.Committed), summary.ElapsedSeconds)
 	summary.BenchCPUPerTransaction = computeRatio(summary.BenchCPUSeconds*microsecondsPerSecond, float64(summary.Transactions))

@@ -25,7 +25,9 @@ func runLoad(ctx context.Context, cluster *localcluster.Cluster, options *Option
 	arguments := []string{"bench", "--config", cluster.ConfigPath, "--history", options.HistoryPath, "--allow-faults", "--json"}
 	command := cluster.NewCommand(append(arguments, options.LoadArguments...)...)
 	var output bytes.Buffer
-	command.Stdin, command.Stdout, command.Stderr = options.LoadInput, &output, options.Progress
+	command.Stdin = options.LoadInput
+	command.Stdout = &output
+	command.Stderr = options.Progress
 	runtime.LockOSThread() // see NewCommand
 	defer runtime.UnlockOSThread()
 	if err := command.Start(); err != nil {

@@ -70,9 +70,12 @@ func (f *chaosFlags) completeOptions(command *cobra.Command) (err error) {
 	if f.load.tracePath == "" || command.Flags().Changed("duration") {
 		options.Duration = load.Workload.Duration
 	}
-	options.Seed, options.HistoryPath, options.StartAt = load.Workload.Seed, load.HistoryPath, load.StartAt
+	options.Seed = load.Workload.Seed
+	options.HistoryPath = load.HistoryPath
+	options.StartAt = load.StartAt
 	options.Progress = command.ErrOrStderr()
-	options.LoadArguments, options.LoadInput = f.listLoadArguments(command), command.InOrStdin()
+	options.LoadArguments = f.listLoadArguments(command)
+	options.LoadInput = command.InOrStdin()
 	return nil
 }
 

@@ -48,7 +48,8 @@ func limitDeadlocks(deadlocks iter.Seq[*explain.Deadlock], limit uint, notices i
 	return func(yield func(*explain.Deadlock) bool) {
 		var count uint
 		for deadlock := range deadlocks {
-			if count++; limit > 0 && count > limit {
+			count++
+			if limit > 0 && count > limit {
 				fmt.Fprintf(notices, "truncated to the newest %d deadlocks; --limit 0 lists all\n", limit)
 				return
 			}

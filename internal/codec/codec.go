@@ -83,7 +83,8 @@ func Int[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int32 | ~int64 | ~int](c *Cod
 		return
 	}
 	decoded := c.readUvarint()
-	if *value = T(decoded); uint64(*value) != decoded {
+	*value = T(decoded)
+	if uint64(*value) != decoded {
 		c.Fail()
 	}
 }

@@ -26,7 +26,9 @@ func (c *Cluster) GetNodeList() NodeList { return NodeList{c.Revision, c.Highest
 
 // SetNodeList replaces the node list.
 func (c *Cluster) SetNodeList(list NodeList) {
-	c.Revision, c.HighestNodeID, c.Nodes = list.Revision, list.HighestNodeID, list.Nodes
+	c.Revision = list.Revision
+	c.HighestNodeID = list.HighestNodeID
+	c.Nodes = list.Nodes
 }
 
 // ComputeDigest returns a value that differs between different lists.

@@ -70,7 +70,8 @@ func ParseHosts(entries []string) ([]Node, error) {
 func (c *Cluster) FindNode(id model.NodeID) (Node, bool) {
 	index := int(id) - 1 // correct unless nodes were removed or reordered
 	if index < 0 || index >= len(c.Nodes) || c.Nodes[index].ID != id {
-		if index = slices.IndexFunc(c.Nodes, func(node Node) bool { return node.ID == id }); index < 0 {
+		index = slices.IndexFunc(c.Nodes, func(node Node) bool { return node.ID == id })
+		if index < 0 {
 			return Node{}, false
 		}
 	}

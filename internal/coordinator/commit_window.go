@@ -27,7 +27,8 @@ func (c *Coordinator) admitCommit(txn *transaction, writeBytes int) {
 		return
 	}
 	txn.windowBytes, txn.isCommitQueued = int32(writeBytes), true
-	c.window.queue, c.window.queuedBytes = append(c.window.queue, txn), c.window.queuedBytes+writeBytes
+	c.window.queue = append(c.window.queue, txn)
+	c.window.queuedBytes = c.window.queuedBytes + writeBytes
 	c.sendQueuedCommits()
 }
 
@@ -43,7 +44,8 @@ func (c *Coordinator) sendQueuedCommits() {
 	for window := &c.window; len(window.queue) > 0 && window.inFlightBytes < commitWindowBytes; {
 		txn := window.queue[0]
 		window.queue[0] = nil
-		window.queue, window.queuedBytes = window.queue[1:], window.queuedBytes-int(txn.windowBytes)
+		window.queue = window.queue[1:]
+		window.queuedBytes = window.queuedBytes - int(txn.windowBytes)
 		if txn.isCommitting() {
 			txn.isCommitQueued = false
 			window.inFlightBytes += int(txn.windowBytes)

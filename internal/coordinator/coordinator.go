@@ -180,7 +180,8 @@ func (c *Coordinator) watchRoute(shard model.ShardID) bool {
 // trackReachability reports whether txn has now been without a route for Timers.Unavailable.
 // It counts checks and not time, so that a pause of this node does not end transactions.
 func (c *Coordinator) trackReachability(txn *transaction, isReachable bool) (isUnavailable bool) {
-	if txn.unreachableChecks++; isReachable {
+	txn.unreachableChecks++
+	if isReachable {
 		txn.unreachableChecks = 0
 	}
 	return time.Duration(txn.unreachableChecks)*checkInterval > c.Cluster.Timers.Unavailable

@@ -89,7 +89,9 @@ func (c *Coordinator) findShard(key []byte) model.ShardID {
 // startLockRequest requests the next keys as a request that no shard has seen.
 func (c *Coordinator) startLockRequest(txn *transaction) {
 	l := &txn.call
-	l.shard, l.sendCount, l.isEpochStale = l.keys[l.grantedCount].shard, 0, false
+	l.shard = l.keys[l.grantedCount].shard
+	l.sendCount = 0
+	l.isEpochStale = false
 	txn.detection.EndWait(0)
 	if txn.outcome != model.OutcomeOpen {
 		c.fail(txn, ending{outcome: txn.outcome})

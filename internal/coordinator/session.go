@@ -41,7 +41,8 @@ func (s *Session) HandleCall(call *pb.Call) {
 	switch {
 	case call.GetOperation() == pb.Operation_OPERATION_CANCEL:
 		if txn != nil {
-			if c.abort(txn, model.OutcomeCanceled); txn.phase == phaseEnded {
+			c.abort(txn, model.OutcomeCanceled)
+			if txn.phase == phaseEnded {
 				delete(s.txns, txn.handle)
 			}
 		}

@@ -79,8 +79,11 @@ func (c *Coordinator) addTxn(txn *transaction) {
 	if txn.age == 0 {
 		txn.age = model.Timestamp(txn.id.Sequence)
 	}
-	txn.nextRequest, txn.participants, txn.listIndex = 1, txn.inlineParticipants[:0], int32(len(c.txnList))
-	c.txns[txn.id.Sequence], c.txnList = txn, append(c.txnList, txn)
+	txn.nextRequest = 1
+	txn.participants = txn.inlineParticipants[:0]
+	txn.listIndex = int32(len(c.txnList))
+	c.txns[txn.id.Sequence] = txn
+	c.txnList = append(c.txnList, txn)
 	c.scheduleCheck()
 }
 

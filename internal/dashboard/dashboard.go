@@ -96,7 +96,8 @@ func collectPageData(ctx context.Context, client *admin.Client) *pageData {
 	queries.Go(func() { data.Contention = explain.GetContention(ctx, client, rowLimit) })
 	search := explain.NewSearch(ctx, client, 0)
 	for deadlock := range search.ListDeadlocks(ctx, admin.CertificateFilter{End: explain.MaxTimestamp}) {
-		if data.Deadlocks = append(data.Deadlocks, deadlock); len(data.Deadlocks) == deadlockLimit {
+		data.Deadlocks = append(data.Deadlocks, deadlock)
+		if len(data.Deadlocks) == deadlockLimit {
 			break
 		}
 	}

@@ -34,19 +34,22 @@ func startEventLogMonitor(options Options) *eventLogMonitor {
 func (m *eventLogMonitor) Sync(through model.Timestamp, done func()) {
 	var isDone, isMeasured bool
 	m.Sink.Sync(through, func() {
-		if isDone = true; isMeasured {
+		isDone = true
+		if isMeasured {
 			m.timer.RecordCompletion(m.context.Now())
 		}
 		done()
 	})
-	if isMeasured = !isDone; isMeasured {
+	isMeasured = !isDone
+	if isMeasured {
 		m.timer.RecordStart(m.context.Now())
 	}
 }
 
 func (m *eventLogMonitor) checkProgress() {
 	wasStalled := m.isStalled()
-	if m.pendingChecks++; m.pendingChecks == 1 {
+	m.pendingChecks++
+	if m.pendingChecks == 1 {
 		m.Sync(m.lastCheck, func() { m.pendingChecks = 0 })
 	}
 	if m.isStalled() && !wasStalled {

@@ -79,7 +79,9 @@ func (d *recordDecoder) decodeRecord(record *Record) bool {
 	}
 	*record = Record{}
 	record.Type, record.Shard = Type(tag&typeMask), d.shard
-	record.Timestamp, record.WallTime, record.Monotonic = d.timestamp, d.wallTime, d.monotonic
+	record.Timestamp = d.timestamp
+	record.WallTime = d.wallTime
+	record.Monotonic = d.monotonic
 	if tag&flagGeneral != 0 {
 		fields := d.readString(uint64(d.readFixed32()))
 		return d.codec.Decode([]byte(fields), (*generalFields)(record)) == nil && !d.isMalformed &&
@@ -89,7 +91,8 @@ func (d *recordDecoder) decodeRecord(record *Record) bool {
 		d.decodeTxn()
 	}
 	packed := d.readByte()
-	record.Mode, record.Outcome = model.Mode(packed>>modeShift), model.Outcome(packed&(1<<modeShift-1))
+	record.Mode = model.Mode(packed >> modeShift)
+	record.Outcome = model.Outcome(packed & (1<<modeShift - 1))
 	record.Txn, record.Request = d.txn, d.readUvarint32()
 	if record.Type == Wait || record.Type == Grant {
 		record.Key = d.readString(d.readUvarint())

@@ -80,7 +80,8 @@ func (r *generalFields) codeOptionalFields(c *codec.Codec) {
 	if len(r.Voters) > 0 {
 		mask |= votersBit
 	}
-	if codec.Int(c, &mask); mask&votersBit != 0 {
+	codec.Int(c, &mask)
+	if mask&votersBit != 0 {
 		codec.Slice(c, &r.Voters, codec.Int)
 	}
 	if mask&certificateBit != 0 {
@@ -108,7 +109,10 @@ func (s *deltaState) appendRecord(buffer []byte, record *Record) []byte {
 	} else {
 		buffer = binary.AppendUvarint(buffer, uint64(record.Shard))
 	}
-	s.timestamp, s.wallTime, s.monotonic, s.shard = record.Timestamp, record.WallTime, record.Monotonic, record.Shard
+	s.timestamp = record.Timestamp
+	s.wallTime = record.WallTime
+	s.monotonic = record.Monotonic
+	s.shard = record.Shard
 	if !hasCompactEncoding(record) {
 		buffer[tagIndex] = tag | flagGeneral
 		start := len(buffer) + 4

@@ -27,7 +27,8 @@ func findLastTimestamp(segments []Segment) model.Timestamp {
 		for index, stream := range streams {
 			readers.Go(func() { timestamps[index] = readLastTimestamp(stream) })
 		}
-		if readers.Wait(); slices.Max(timestamps) != 0 {
+		readers.Wait()
+		if slices.Max(timestamps) != 0 {
 			return slices.Max(timestamps)
 		}
 	}

@@ -76,7 +76,9 @@ func (s *sink) Flush() (rotated bool) {
 		return false
 	}
 	s.submitBuffer(submitRotate)
-	s.encoder, s.submittedBytes, s.rotationBytes = deltaState{}, 0, 0
+	s.encoder = deltaState{}
+	s.submittedBytes = 0
+	s.rotationBytes = 0
 	return true
 }
 

@@ -19,7 +19,9 @@ type routedFrame struct {
 
 // parseFrame replaces the content of r, and returns the loops that have an envelope in frame.
 func (r *routedFrame) parseFrame(from model.NodeID, frame []byte, context *loop.Context) (all loopSet, err error) {
-	r.from, r.frame, r.destinations = from, frame, r.destinations[:0]
+	r.from = from
+	r.frame = frame
+	r.destinations = r.destinations[:0]
 	_, r.envelopes, err = wire.ParseFrame(frame, r.envelopes[:0])
 	for _, envelope := range r.envelopes {
 		loops := loopSet(1) << context.FindLoop(envelope.Route)

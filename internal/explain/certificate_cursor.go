@@ -133,8 +133,10 @@ func (c *certificateCursor) addPage(page admin.CertificatePage) error {
 			return fmt.Errorf("node %d: malformed certificate of shard %d", source.node, c.query.Shard)
 		}
 	}
-	c.buffer, c.isPossiblyStale = append(c.buffer, certificates...), c.isPossiblyStale || !source.isServing
+	c.buffer = append(c.buffer, certificates...)
+	c.isPossiblyStale = c.isPossiblyStale || !source.isServing
 	c.needsPage = false
-	c.query.End, c.query.ScanCount = page.NextEnd, min(scanCountFactor*c.query.ScanCount, admin.MaxCertificateScanCount)
+	c.query.End = page.NextEnd
+	c.query.ScanCount = min(scanCountFactor*c.query.ScanCount, admin.MaxCertificateScanCount)
 	return nil
 }

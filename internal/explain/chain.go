@@ -69,7 +69,8 @@ func (g *waitGraph) followWaits(id model.TxnID, txns txnSet) *Chain {
 				wait.HolderCount--
 				continue
 			}
-			wait.HolderMode, wait.Holders = holder.Mode.String(), append(wait.Holders, txns.addTxn(holder.Txn))
+			wait.HolderMode = holder.Mode.String()
+			wait.Holders = append(wait.Holders, txns.addTxn(holder.Txn))
 			if next, isWaiting := g.waits[holder.Txn]; isWaiting {
 				entryWaiters[next.lock] = cmp.Or(entryWaiters[next.lock], next.LockEntry)
 			}

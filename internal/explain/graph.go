@@ -59,7 +59,8 @@ func readWaitGraph(ctx context.Context, client *admin.Client) (*waitGraph, Cover
 	var coverage Coverage
 	var pages []shard.LockPage
 	for _, result := range queryNodes(ctx, client, client.ListLocks) {
-		pages, coverage.nodeError = append(pages, result.value...), cmp.Or(coverage.nodeError, result.err)
+		pages = append(pages, result.value...)
+		coverage.nodeError = cmp.Or(coverage.nodeError, result.err)
 	}
 	isRead := map[model.ShardID]bool{}
 	for _, page := range pages {
@@ -121,7 +122,8 @@ func (g *waitGraph) addPage(page *shard.LockPage, locksByKey map[string]*lockVer
 		lock := locksByKey[reported.Key]
 		if lock == nil {
 			lock = new(lockVertex)
-			locksByKey[reported.Key], g.locks = lock, append(g.locks, lock)
+			locksByKey[reported.Key] = lock
+			g.locks = append(g.locks, lock)
 		}
 		lock.ContendedLock, lock.page = reported, page
 		for index := range reported.Waiters {
@@ -170,7 +172,8 @@ func (g *waitGraph) traverseLocks(getNeighbors func(*lockVertex) []*lockVertex, 
 				if lock.lastTraversal == g.traversalCount {
 					continue
 				}
-				if lock.lastTraversal = g.traversalCount; !yield(lock, depth) {
+				lock.lastTraversal = g.traversalCount
+				if !yield(lock, depth) {
 					return
 				}
 				nextLevel = append(nextLevel, getNeighbors(lock)...)

@@ -96,7 +96,8 @@ func (s *Search) FindCertificate(ctx context.Context, id model.CertificateID) *D
 func (s *Search) FindVictim(ctx context.Context, txn model.TxnID) *Deadlock {
 	filter := admin.CertificateFilter{Txn: &txn, IsVictimOnly: true}
 	for _, window := range victimWindows {
-		filter.Start, filter.End = filter.End, model.Timestamp(txn.Sequence)+model.Timestamp(window)
+		filter.Start = filter.End
+		filter.End = model.Timestamp(txn.Sequence) + model.Timestamp(window)
 		if deadlock := s.FindNewest(ctx, filter); deadlock != nil {
 			return deadlock
 		}
@@ -166,7 +167,8 @@ func (s *Search) advanceCursors(ctx context.Context, cursors []*certificateCurso
 func takeCertificates(cursors []*certificateCursor, start model.Timestamp) (certificates []*model.Certificate) {
 	for _, cursor := range cursors {
 		for len(cursor.buffer) > 0 && cursor.buffer[0].ID.DecidedAt >= start {
-			certificates, cursor.buffer = append(certificates, cursor.buffer[0]), cursor.buffer[1:]
+			certificates = append(certificates, cursor.buffer[0])
+			cursor.buffer = cursor.buffer[1:]
 		}
 	}
 	slices.SortFunc(certificates, func(left, right *model.Certificate) int {

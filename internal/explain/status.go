@@ -72,7 +72,8 @@ func (s *Status) addNode(address string, result *nodeResult[nodeReport]) {
 		OpenTransactions: node.Stats.OpenTransactions, Waiters: node.Stats.Waiters,
 	}
 	if result.err != nil {
-		summary.State, s.Problems = "unreachable", append(s.Problems, result.err.Error())
+		summary.State = "unreachable"
+		s.Problems = append(s.Problems, result.err.Error())
 	} else if summary.State != stateHealthy {
 		s.Problems = append(s.Problems, fmt.Sprintf("node %d: %s", result.node, summary.State))
 	}

@@ -40,7 +40,8 @@ func (l livenessListener) closeWhenSilent(connection *watchedConnection) {
 		if connection.isClosed.Load() {
 			return
 		}
-		if silentChecks++; connection.hasReceived.Swap(false) {
+		silentChecks++
+		if connection.hasReceived.Swap(false) {
 			silentChecks = 0
 		}
 	}

@@ -58,7 +58,8 @@ func (r *registry) remove(session *session) {
 	removed := r.sessions[session]
 	delete(r.sessions, session)
 	r.loopCounts[removed.loopIndex]--
-	if r.bindingCounts[removed]--; r.bindingCounts[removed] == 0 {
+	r.bindingCounts[removed]--
+	if r.bindingCounts[removed] == 0 {
 		delete(r.bindingCounts, removed)
 	}
 }

@@ -111,7 +111,8 @@ func (t *Table[T]) Restore(txn *Txn[T], key string, mode model.Mode, number uint
 		return l.grant(&Request[T]{Txn: txn, Number: number, Mode: mode, lock: l})
 	}
 	l := &lock[T]{key: key}
-	l.holders, l.firstRequest = l.inlineHolders[:0], Request[T]{Txn: txn, Number: number, Mode: mode, lock: l}
+	l.holders = l.inlineHolders[:0]
+	l.firstRequest = Request[T]{Txn: txn, Number: number, Mode: mode, lock: l}
 	t.locks[key] = l
 	return l.grant(&l.firstRequest)
 }
@@ -177,6 +178,7 @@ func (l *lock[T]) grant(request *Request[T]) *Request[T] {
 		txn.Grants = txn.inlineGrants[:0]
 	}
 	request.holderIndex = len(l.holders)
-	l.holders, txn.Grants = append(l.holders, request), append(txn.Grants, request)
+	l.holders = append(l.holders, request)
+	txn.Grants = append(txn.Grants, request)
 	return request
 }

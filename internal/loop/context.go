@@ -54,7 +54,9 @@ type Context struct {
 // Keys that start with a Timestamp thus stay spread over time, and the wall clock still catches up.
 func (c *Context) SetTime(monotonic time.Duration, wallTime int64) {
 	c.ObserveTimestamp(max(model.Timestamp(wallTime), c.baseTimestamp+model.Timestamp(max(monotonic-c.now, 0)/2)))
-	c.now, c.wallTime, c.baseTimestamp = monotonic, wallTime, c.timestamp
+	c.now = monotonic
+	c.wallTime = wallTime
+	c.baseTimestamp = c.timestamp
 }
 
 // Now returns the monotonic reading of the last SetTime.

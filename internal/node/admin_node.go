@@ -36,8 +36,12 @@ func (s *server) VisitEngine(ctx context.Context, route uint32, visit func(*engi
 
 // CompleteStatus implements admin.Node.
 func (s *server) CompleteStatus(status *admin.NodeStatus) {
-	status.Node, status.IsDraining, status.IsOverloaded = s.options.Node, s.isDraining.Load(), s.group.IsOverloaded()
-	status.Links, status.RaftLog, status.Rows = s.links.GetStats(), s.raftLog.GetStats(), s.rows.GetStats()
+	status.Node = s.options.Node
+	status.IsDraining = s.isDraining.Load()
+	status.IsOverloaded = s.group.IsOverloaded()
+	status.Links = s.links.GetStats()
+	status.RaftLog = s.raftLog.GetStats()
+	status.Rows = s.rows.GetStats()
 	status.HeapBytes -= min(status.HeapBytes, uint64(len(ballast)))
 	status.LiveHeapBytes -= min(status.LiveHeapBytes, uint64(len(ballast)))
 	quarantines, _ := os.ReadDir(s.directory.getPath(QuarantineDirectoryName))

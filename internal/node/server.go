@@ -56,7 +56,8 @@ type server struct {
 
 func (s *server) start() error {
 	var isFound bool
-	if s.addresses, isFound = s.options.Cluster.FindNode(s.options.Node); !isFound {
+	s.addresses, isFound = s.options.Cluster.FindNode(s.options.Node)
+	if !isFound {
 		return fmt.Errorf("node %d is not in the configuration", s.options.Node)
 	}
 	s.cluster.Store(s.options.Cluster)

@@ -50,7 +50,8 @@ func (b *balancer) applyShortestPath(origin model.NodeID) bool {
 		for _, shard := range b.movableShards[queue[0]] {
 			for _, node := range b.listTargets(shard) {
 				if _, isVisited := steps[node]; !isVisited {
-					steps[node], queue = pathStep{shard, queue[0]}, append(queue, node)
+					steps[node] = pathStep{shard, queue[0]}
+					queue = append(queue, node)
 				}
 			}
 		}

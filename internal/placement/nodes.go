@@ -20,7 +20,8 @@ func (o *Operator) AddNode(ctx context.Context, node config.Node) (model.NodeID,
 	if index := slices.IndexFunc(nodes, func(listed config.Node) bool { return listed.PeerAddress == node.PeerAddress }); index >= 0 {
 		node.ID = cmp.Or(node.ID, nodes[index].ID)
 	}
-	if node.ID = cmp.Or(node.ID, o.cluster.GetHighestNodeID()+1); !slices.Contains(nodes, node) {
+	node.ID = cmp.Or(node.ID, o.cluster.GetHighestNodeID()+1)
+	if !slices.Contains(nodes, node) {
 		nodes = append(nodes, node)
 	}
 	if err := o.validateNodes(nodes); err != nil {
@@ -55,7 +56,8 @@ func (o *Operator) issueCertificate(node config.Node) error {
 func (o *Operator) ReplaceNode(ctx context.Context, replacement config.Node) error {
 	ids := []model.NodeID{replacement.ID}
 	nodes, err := o.editNodes(ids, func(node *config.Node) {
-		replacement.IsDrained, replacement.ListenHost = node.IsDrained, cmp.Or(replacement.ListenHost, node.ListenHost)
+		replacement.IsDrained = node.IsDrained
+		replacement.ListenHost = cmp.Or(replacement.ListenHost, node.ListenHost)
 		*node = replacement
 	})
 	if err != nil {

@@ -73,7 +73,8 @@ func (o *Operator) pollCluster(ctx context.Context, check func(*View) error) (*V
 		if err := view.checkCompatibility(); err != nil {
 			return nil, err
 		}
-		if reason = check(view); reason == nil {
+		reason = check(view)
+		if reason == nil {
 			return view, nil
 		}
 		progress.Do(func() { o.printProgress("waiting: %v", reason) })

@@ -65,7 +65,8 @@ func (o *Operator) advanceMoves(ctx context.Context, view *View, planned Assignm
 	var lastFailure error
 	for index, desired := range planned {
 		shard := &view.shards[index]
-		if isFinished[index] = isFinished[index] || shard.isPlacedOn(desired); isFinished[index] {
+		isFinished[index] = isFinished[index] || shard.isPlacedOn(desired)
+		if isFinished[index] {
 			continue
 		}
 		unfinishedCount++

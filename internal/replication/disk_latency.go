@@ -65,7 +65,8 @@ func readDiskLatency(message *raftpb.Message) diskLatency {
 }
 
 func writeDiskLatency(message *raftpb.Message, latency diskLatency) {
-	message.RejectHint, message.LogTerm = uint64(latency.median.Milliseconds()), uint64(latency.peak.Milliseconds())
+	message.RejectHint = uint64(latency.median.Milliseconds())
+	message.LogTerm = uint64(latency.peak.Milliseconds())
 }
 
 // diskMonitor holds the recent sync latencies of a Host.
@@ -77,7 +78,8 @@ type diskMonitor struct {
 }
 
 func (m *diskMonitor) addSample(sample time.Duration) {
-	if m.idleIntervalCount++; sample == 0 && m.idleIntervalCount < idleIntervalsPerSample {
+	m.idleIntervalCount++
+	if sample == 0 && m.idleIntervalCount < idleIntervalsPerSample {
 		return
 	}
 	m.samples[m.sampleIndex] = sample

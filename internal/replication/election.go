@@ -34,7 +34,9 @@ type electionState struct {
 
 func (r *replica) recordLeaderContact(term uint64) {
 	if term >= r.hardState.Term {
-		r.silentTicks, r.nextCampaignTick, r.backoffExponent = 0, 0, 0
+		r.silentTicks = 0
+		r.nextCampaignTick = 0
+		r.backoffExponent = 0
 	}
 }
 
@@ -95,7 +97,8 @@ func (r *replica) scheduleCampaign() {
 	context, step := r.host.context, r.host.timers.Heartbeat/3
 	delay := step*time.Duration(r.membership.getRank(r.self)) + 1 + time.Duration(context.Random.Int64N(int64(step/2)))
 	r.campaignTimer = context.Schedule(delay, func() {
-		if r.flush(); r.isCampaignDue() {
+		r.flush()
+		if r.isCampaignDue() {
 			r.isYielding, r.wasYielding = false, r.isYielding
 			r.reportApplied()
 			r.stepRaft(&raftpb.Message{Type: raftpb.MsgHup, From: raft.LocalAppendThread})
@@ -140,7 +143,8 @@ func getCandidatePosition(request *raftpb.Message) position {
 }
 
 func (r *replica) handleElectionMessage(message *raftpb.Message) {
-	if r.flush(); r.raft == nil {
+	r.flush()
+	if r.raft == nil {
 		return
 	}
 	isBelowFloor := isBehind(getCandidatePosition(message), r.floor)
@@ -161,7 +165,8 @@ func (r *replica) handleElectionMessage(message *raftpb.Message) {
 		r.reportApplied()
 		isAccepted = r.canCampaign()
 	case raftpb.MsgForgetLeader:
-		if isAccepted = message.Term == r.hardState.Term; isAccepted {
+		isAccepted = message.Term == r.hardState.Term
+		if isAccepted {
 			r.expireLeader()
 		}
 	default:

@@ -39,7 +39,9 @@ func (r *replica) recordHeartbeatResponse(sender *peer, message *raftpb.Message)
 	if !r.isLeading || message.Term != r.hardState.Term || sendTime < sender.acknowledgedSendTime {
 		return
 	}
-	sender.acknowledgedSendTime, sender.unresponsiveTicks, sender.acceptsLeadership = sendTime, 0, !message.Reject
+	sender.acknowledgedSendTime = sendTime
+	sender.unresponsiveTicks = 0
+	sender.acceptsLeadership = !message.Reject
 	sender.diskLatency = readDiskLatency(message)
 	sender.peakRoundTrip = max(r.host.context.Now()-sendTime, sender.peakRoundTrip-sender.peakRoundTrip/roundTripDecayDivisor)
 	r.mayProbe = true
@@ -75,10 +77,12 @@ func (r *replica) updateFollowers() {
 		remote := r.getPeer(model.NodeID(id))
 		remote.unresponsiveTicks++
 		remote.isCaughtUp = remote.isResponsive() && progress.Match >= r.previousCommit
-		if remote.eligibleTicks++; !remote.isResponsive() || !remote.acceptsLeadership {
+		remote.eligibleTicks++
+		if !remote.isResponsive() || !remote.acceptsLeadership {
 			remote.eligibleTicks = 0
 		}
-		if remote.healthyTicks++; remote.eligibleTicks == 0 || r.hasDegradedDisk(remote) {
+		remote.healthyTicks++
+		if remote.eligibleTicks == 0 || r.hasDegradedDisk(remote) {
 			remote.healthyTicks = 0
 		}
 		if remote.snapshot != nil && remote.snapshot.isStarted {

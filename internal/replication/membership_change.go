@@ -46,7 +46,8 @@ func (r *replica) proposeNextMembership() {
 }
 
 func (r *replica) planDesiredChange(next *membership) (isChanged bool) {
-	if isChanged = r.requestedReplicas != nil && !slices.Equal(r.requestedReplicas, next.Desired); isChanged {
+	isChanged = r.requestedReplicas != nil && !slices.Equal(r.requestedReplicas, next.Desired)
+	if isChanged {
 		next.Desired = r.requestedReplicas
 	}
 	r.requestedReplicas = nil
@@ -113,7 +114,8 @@ func (r *replica) applyNextMembership() {
 	for _, node := range removedNodes {
 		r.changeRaftMember(node, raftpb.ConfChangeRemoveNode)
 	}
-	if r.learnMembership(next); !r.isLeading {
+	r.learnMembership(next)
+	if !r.isLeading {
 		return
 	}
 	r.sendHeartbeats() // followers apply the change without waiting for the next append

@@ -134,7 +134,8 @@ func (l *memoryLog) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error) 
 	entries := l.getEntriesAfter(low - 1)[:high-low]
 	entryCount, sizeBytes := 0, uint64(0)
 	for ; entryCount < len(entries); entryCount++ {
-		if sizeBytes += uint64(getEntryBytes(&entries[entryCount])); sizeBytes > maxBytes && entryCount > 0 {
+		sizeBytes += uint64(getEntryBytes(&entries[entryCount]))
+		if sizeBytes > maxBytes && entryCount > 0 {
 			break
 		}
 	}

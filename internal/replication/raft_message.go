@@ -58,7 +58,8 @@ func (m *raftMessage) codeEntries(c *codec.Codec) {
 	for offset := range entryCount {
 		m.entryBuffer = append(m.entryBuffer, raftpb.Entry{Index: m.Message.Index + 1 + offset})
 		entry := &m.entryBuffer[len(m.entryBuffer)-1]
-		if codeEntry(c, entry); entry.Term == 0 {
+		codeEntry(c, entry)
+		if entry.Term == 0 {
 			break // truncated or invalid input
 		}
 	}

@@ -114,7 +114,8 @@ func (r *replica) handleRaftMessage(sender *peer, message *raftpb.Message) {
 		r.replicatedIndex = message.Index
 		r.isSlowerThanLeader = r.host.getReportedLatency().isDegraded(readDiskLatency(message))
 	case raftpb.MsgHeartbeatResp:
-		if r.recordHeartbeatResponse(sender, message); !r.admitHeartbeatResponse(sender, message) {
+		r.recordHeartbeatResponse(sender, message)
+		if !r.admitHeartbeatResponse(sender, message) {
 			return
 		}
 	default:

@@ -80,7 +80,9 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 			r.resetSession(sender, message.Incarnation)
 			r.sendQuery(sender)
 		}
-		answer.Incarnation, answer.Token, answer.IsLeader = r.incarnation, sender.incomingToken, r.isLeading
+		answer.Incarnation = r.incarnation
+		answer.Token = sender.incomingToken
+		answer.IsLeader = r.isLeading
 		answer.Last, answer.Pending = r.log.getLastPosition(), r.pendingMemberships
 	}
 	s.send(from, &answer)
@@ -91,7 +93,8 @@ func (r *replica) handleReport(sender *peer, message *report) {
 		return
 	}
 	r.flush()
-	if r.learnMembership(&message.Membership); r.isClosed {
+	r.learnMembership(&message.Membership)
+	if r.isClosed {
 		return
 	}
 	if sender.incarnation != message.Incarnation {
@@ -108,7 +111,9 @@ func (r *replica) handleReport(sender *peer, message *report) {
 // resetSession forgets all that the peer's previous incarnation acknowledged. The caller
 // must flush first, so that no message meant for that incarnation is sent to the new one.
 func (r *replica) resetSession(remote *peer, incarnation uint64) {
-	remote.incarnation, remote.incomingToken, remote.outgoingToken = incarnation, r.host.generateID(), 0
+	remote.incarnation = incarnation
+	remote.incomingToken = r.host.generateID()
+	remote.outgoingToken = 0
 	if r.isLeading && r.membership.hasMember(remote.node) {
 		r.resetFollower(remote)
 	}

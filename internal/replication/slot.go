@@ -62,7 +62,8 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 	}
 	r := &replica{slot: s, self: s.host.context.Node, incarnation: s.host.generateID(), recoveryState: recoveryState{isQuerying: true}}
 	r.machine = s.host.options.NewStateMachine(s.shard, r, s.rows)
-	s.replica, s.host.replicas = r, append(s.host.replicas, r)
+	s.replica = r
+	s.host.replicas = append(s.host.replicas, r)
 	if metadata != nil {
 		if err := r.machine.RestoreState(stored.machineState); err != nil {
 			return fmt.Errorf("restore checkpoint at index %d: %w", stored.applied.Index, err)

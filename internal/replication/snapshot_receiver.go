@@ -113,7 +113,8 @@ func (r *replica) rejectMalformedSnapshot(err error) {
 // checkIncomingSnapshot runs on each tick.
 func (r *replica) checkIncomingSnapshot() {
 	if incoming := r.incomingSnapshot; incoming != nil && !incoming.isWriting {
-		if incoming.idleTicks++; incoming.idleTicks > snapshotTimeoutTicks || incoming.sender != r.leader {
+		incoming.idleTicks++
+		if incoming.idleTicks > snapshotTimeoutTicks || incoming.sender != r.leader {
 			r.abortIncomingSnapshot()
 		}
 	}

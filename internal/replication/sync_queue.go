@@ -35,7 +35,10 @@ type syncQueue struct {
 }
 
 func (q *syncQueue) initialize(context *loop.Context, log storage.Log, stallTicks int) {
-	q.context, q.log, q.stallTicks, q.onSynced = context, log, stallTicks, q.completeBatch
+	q.context = context
+	q.log = log
+	q.stallTicks = stallTicks
+	q.onSynced = q.completeBatch
 }
 
 // requestSync makes the next submitBatch sync the log, and returns that sync's sequence number.

@@ -134,7 +134,8 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 	route := &r.routes[info.Shard]
 	route.removePendingQuery(from)
 	if len(info.Replicas) > 0 && info.Term >= route.replicaTerm {
-		route.replicas, route.replicaTerm = append(route.replicas[:0], info.Replicas...), info.Term
+		route.replicas = append(route.replicas[:0], info.Replicas...)
+		route.replicaTerm = info.Term
 	}
 	switch {
 	case info.Epoch == 0:
@@ -144,7 +145,10 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 			r.sendQuery(info.Leader, info.Shard)
 		}
 	case !route.isReady || info.OpenIndex > route.openIndex:
-		route.leader, route.epoch, route.openIndex, route.isReady = from, info.Epoch, info.OpenIndex, true
+		route.leader = from
+		route.epoch = info.Epoch
+		route.openIndex = info.OpenIndex
+		route.isReady = true
 		r.MarkAlive(info.Shard)
 		queue := route.queue
 		route.queue, route.queuedBytes, route.suggested = nil, 0, 0
@@ -189,11 +193,16 @@ func (r *Router) scheduleTick() {
 func (r *Router) checkWatchedRoutes() {
 	r.watched = slices.DeleteFunc(r.watched, func(shard model.ShardID) bool {
 		route := &r.routes[shard]
-		if route.unusedTicks++; !route.isAwaited || route.unusedTicks > ticksBeforeIdle {
-			route.isWatched, route.queue, route.queuedBytes, route.unanswered = false, nil, 0, route.unanswered[:0]
+		route.unusedTicks++
+		if !route.isAwaited || route.unusedTicks > ticksBeforeIdle {
+			route.isWatched = false
+			route.queue = nil
+			route.queuedBytes = 0
+			route.unanswered = route.unanswered[:0]
 			return true
 		}
-		if route.silentTicks++; route.silentTicks%ticksBeforeRepeat == 0 {
+		route.silentTicks++
+		if route.silentTicks%ticksBeforeRepeat == 0 {
 			route.unanswered = route.unanswered[:0]
 		}
 		route.isReady = route.isReady && route.silentTicks < ticksBeforeSearch

@@ -112,16 +112,19 @@ func (h detectorHost) Abort(certificate *model.Certificate, heldShards []model.S
 		Type: eventlog.Abort, Txn: cycle[0].Txn, Request: cycle[0].Request,
 		Attempt: certificate.Attempt, Duration: certificate.PinnedFor, Cycle: cycle, Shards: heldShards,
 	})
-	certificate.ID, certificate.WallTime = model.CertificateID{Shard: h.id, DecidedAt: decidedAt}, h.Context.WallTime()
+	certificate.ID = model.CertificateID{Shard: h.id, DecidedAt: decidedAt}
+	certificate.WallTime = h.Context.WallTime()
 	txn := h.txns[cycle[0].Txn]
 	h.removeWait(txn)
-	txn.State.phase, txn.State.victim = phaseCertifying, &victimDetails{certificate: codec.Marshal(certificate)}
+	txn.State.phase = phaseCertifying
+	txn.State.victim = &victimDetails{certificate: codec.Marshal(certificate)}
 	h.stats.DeadlockAborts++
 
 	h.unreportedDeadlocks++
 	pendingWrites := 2
 	finishWrite := func() {
-		if pendingWrites--; pendingWrites == 0 {
+		pendingWrites--
+		if pendingWrites == 0 {
 			h.unreportedDeadlocks--
 			h.failRequest(txn, model.OutcomeDeadlock)
 			h.markDirty()

@@ -26,7 +26,9 @@ func (s *Set) FlushEvents() {
 // appendEvent adds the shard and the time to record, appends it and returns its Timestamp.
 func (r *replica) appendEvent(record eventlog.Record) model.Timestamp {
 	r.record = record
-	r.record.Shard, r.record.Timestamp, r.record.WallTime = r.id, r.Context.NextTimestamp(), r.Context.WallTime()
+	r.record.Shard = r.id
+	r.record.Timestamp = r.Context.NextTimestamp()
+	r.record.WallTime = r.Context.WallTime()
 	r.record.Monotonic = r.Context.Now()
 	if !seededbug.IsActive(seededbug.MissingRecord) || record.Type != eventlog.Wait {
 		r.Events.Append(&r.record)

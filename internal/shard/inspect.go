@@ -102,7 +102,8 @@ func (l *LockLister) ReadPage(set *Set, shard model.ShardID, cursor int) (page *
 // addLock appends the lock of wait to the page, without waiters.
 func (l *LockLister) addLock(wait *lockRequest) (index int) {
 	index = len(l.page.Locks)
-	l.lockIndexes[wait.GetQueueHead()], l.page.Locks = index, slices.Grow(l.page.Locks, 1)[:index+1]
+	l.lockIndexes[wait.GetQueueHead()] = index
+	l.page.Locks = slices.Grow(l.page.Locks, 1)[:index+1]
 	lock, grants := &l.page.Locks[index], wait.GetHolders()
 	*lock = ContendedLock{Key: wait.GetKey(), HolderCount: len(grants), Holders: lock.Holders[:0], Waiters: lock.Waiters[:0]}
 	for _, grant := range grants[:min(len(grants), maxListedHolders)] {

@@ -25,7 +25,8 @@ func (t *table) queueLargeRelease(txn *transaction) {
 func (s *Set) runLargeRelease() {
 	release := s.largeReleases[0]
 	s.largeReleases[0] = nil
-	if s.largeReleases = s.largeReleases[1:]; len(s.largeReleases) > 0 {
+	s.largeReleases = s.largeReleases[1:]
+	if len(s.largeReleases) > 0 {
 		s.Context.Schedule(largeReleaseInterval, s.runLargeRelease)
 	}
 	release()

@@ -75,7 +75,8 @@ func (t *table) queryCoordinators() {
 // countSweep lets sweepCount exceed sweepsPerTimeout only while the coordinator is silent,
 // so that the age of a transaction does not count toward expiredRetentionSweeps.
 func (s *txnState) countSweep(isSilent bool) {
-	if s.sweepCount = min(s.sweepCount+1, expiredRetentionSweeps); !isSilent {
+	s.sweepCount = min(s.sweepCount+1, expiredRetentionSweeps)
+	if !isSilent {
 		s.sweepCount = min(s.sweepCount, sweepsPerTimeout)
 	}
 }

@@ -48,7 +48,9 @@ func canContinue(txn *transaction, token uint64) bool {
 
 func (t *table) acquireLocks(txn *transaction, request *wire.LockRequest) {
 	state := &txn.State
-	state.request, state.grantedCount, state.floor = request.Wait.Request, 0, 0
+	state.request = request.Wait.Request
+	state.grantedCount = 0
+	state.floor = 0
 	for _, key := range request.Keys {
 		number := state.request + state.grantedCount
 		grant := t.locks.TryAcquire(txn, key, request.Mode, number)

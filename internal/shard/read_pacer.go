@@ -46,7 +46,8 @@ func (p *readPacer) addSentBytes(byteCount int) {
 }
 
 func (p *readPacer) deferRead(read deferredRead) {
-	if p.queue = append(p.queue, read); len(p.queue) == 1 {
+	p.queue = append(p.queue, read)
+	if len(p.queue) == 1 {
 		p.scheduleResume()
 	}
 }

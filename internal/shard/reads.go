@@ -53,7 +53,9 @@ func (t *table) isReadPending(read *grantRead) bool {
 }
 
 func (t *table) startRead(read *grantRead) {
-	read.values, read.remainingCount, read.byteCount = make([]model.Value, len(read.keys)), len(read.keys), 0
+	read.values = make([]model.Value, len(read.keys))
+	read.remainingCount = len(read.keys)
+	read.byteCount = 0
 	for index, key := range read.keys {
 		t.rows.Read(key, func(value model.Value) {
 			read.byteCount += len(value.Data)
@@ -62,7 +64,8 @@ func (t *table) startRead(read *grantRead) {
 			} else if read.values != nil {
 				read.values[index] = model.Value{Data: slices.Clone(value.Data), Exists: value.Exists}
 			}
-			if read.remainingCount--; read.remainingCount == 0 && t.isReadPending(read) {
+			read.remainingCount--
+			if read.remainingCount == 0 && t.isReadPending(read) {
 				t.finishRead(read)
 			}
 		})

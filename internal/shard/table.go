@@ -102,7 +102,8 @@ func (t *table) isCurrent() bool { return t.table == t }
 func (t *table) addTxn(id model.TxnID, state txnState) *transaction {
 	txn := &transaction{ID: id, State: state}
 	txn.State.listIndex = int32(len(t.txnList))
-	t.txns[id], t.txnList = txn, append(t.txnList, txn)
+	t.txns[id] = txn
+	t.txnList = append(t.txnList, txn)
 	return txn
 }
 

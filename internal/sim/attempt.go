@@ -65,7 +65,9 @@ func (a *attempt) startCall() {
 	call := &pb.Call{Operation: current.operation, Begin: len(a.Locks) == 0, Priority: uint32(a.Priority), Age: a.age}
 	switch current.operation {
 	case pb.Operation_OPERATION_COMMIT:
-		a.Finish, a.FinishTime, a.Writes = history.FinishCommit, a.getUnixMicroseconds(), a.rows.beginCommit(a)
+		a.Finish = history.FinishCommit
+		a.FinishTime = a.getUnixMicroseconds()
+		a.Writes = a.rows.beginCommit(a)
 		for _, write := range a.Writes {
 			call.Writes = append(call.Writes, &pb.Write{Key: []byte(write.Key), Value: write.Value.Data})
 		}
@@ -88,7 +90,8 @@ func (a *attempt) prepareLockCall(call *pb.Call, current *step) {
 	}
 	call.TimeoutUs, call.NoWait = uint64(lock.Timeout), lock.NoWait
 	for _, lock.Key = range current.keys {
-		call.Keys, a.Locks = append(call.Keys, []byte(lock.Key)), append(a.Locks, lock)
+		call.Keys = append(call.Keys, []byte(lock.Key))
+		a.Locks = append(a.Locks, lock)
 		a.rows.beginRead(a, lock.Key)
 	}
 	if current.cancelDelay > 0 {
@@ -124,7 +127,9 @@ func (a *attempt) handleGrant(values []model.Value) {
 	firstIndex := len(a.Locks) - len(a.steps[0].keys)
 	for index := firstIndex; index < len(a.Locks); index++ {
 		lock := &a.Locks[index]
-		lock.Granted, lock.Value, lock.EndTime = true, values[index-firstIndex], a.getUnixMicroseconds()
+		lock.Granted = true
+		lock.Value = values[index-firstIndex]
+		lock.EndTime = a.getUnixMicroseconds()
 		a.rows.checkRead(a, index)
 	}
 	a.steps, a.isBusy = a.steps[1:], false
@@ -136,7 +141,9 @@ func (a *attempt) end(outcome model.Outcome) {
 		a.tracef("client %s ends as %s", a.Txn, outcome)
 	}
 	a.cancelTimer.Stop()
-	a.Outcome, a.EndTime, a.connection = outcome, a.getUnixMicroseconds(), nil
+	a.Outcome = outcome
+	a.EndTime = a.getUnixMicroseconds()
+	a.connection = nil
 	for index := range a.Locks {
 		if lock := &a.Locks[index]; !lock.Granted {
 			lock.EndTime = a.EndTime

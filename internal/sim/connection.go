@@ -53,7 +53,8 @@ func parseTxnID(text string) (id model.TxnID) {
 
 // connect replaces the attempt's connection. It returns false if target does not run.
 func (a *attempt) connect(target *node) bool {
-	if a.connection = nil; !target.isRunning() {
+	a.connection = nil
+	if !target.isRunning() {
 		return false
 	}
 	c := &connection{loop: drawElement(a.random, target.loops), latency: a.random.drawLatency(a.plan.networkLatency)}

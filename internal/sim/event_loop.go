@@ -79,7 +79,8 @@ func (l *eventLoop) postAfter(delay time.Duration, callback func()) {
 func (l *eventLoop) post(callback func()) { l.addInput(input{callback: callback}) }
 
 func (l *eventLoop) addInput(next input) {
-	if l.inbox = append(l.inbox, next); len(l.inbox) == 1 {
+	l.inbox = append(l.inbox, next)
+	if len(l.inbox) == 1 {
 		l.wakeUp()
 	}
 }

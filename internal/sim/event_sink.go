@@ -42,7 +42,8 @@ func newEventSink(l *eventLoop) *eventSink {
 
 // Append implements eventlog.Sink.
 func (s *eventSink) Append(record *eventlog.Record) {
-	s.timestamps, s.lastTimestamp = append(s.timestamps, record.Timestamp), record.Timestamp
+	s.timestamps = append(s.timestamps, record.Timestamp)
+	s.lastTimestamp = record.Timestamp
 	if s.recording != nil {
 		kept := *record
 		kept.Cycle, kept.Shards = slices.Clone(record.Cycle), slices.Clone(record.Shards)
@@ -57,7 +58,8 @@ func (s *eventSink) Append(record *eventlog.Record) {
 
 // Sync implements eventlog.Sink.
 func (s *eventSink) Sync(through model.Timestamp, done func()) {
-	if through = min(through, s.lastTimestamp); through <= s.durableTimestamp {
+	through = min(through, s.lastTimestamp)
+	if through <= s.durableTimestamp {
 		done()
 		return
 	}
@@ -72,7 +74,8 @@ func (s *eventSink) startSync() {
 	s.isSyncing = true
 	count, timestamp := len(s.timestamps), s.lastTimestamp
 	s.scheduleDiskCompletion(func() {
-		if s.isSyncing = false; s.isDiskStalled {
+		s.isSyncing = false
+		if s.isDiskStalled {
 			return // the end of the stall starts another sync
 		}
 		s.durableCount, s.durableTimestamp = count, timestamp

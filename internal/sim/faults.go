@@ -71,7 +71,8 @@ func (f *faultInjector) scheduleNextFault() {
 			return
 		}
 		if f.remainingRecordCount == 0 && f.random.drawBool(60) {
-			f.trigger, f.remainingRecordCount = drawElement(f.random, triggers), f.random.drawInt(1, 4)
+			f.trigger = drawElement(f.random, triggers)
+			f.remainingRecordCount = f.random.drawInt(1, 4)
 		} else {
 			f.remainingRecordCount = 0
 			f.injectFault(drawElement(f.random, f.nodes), trigger{})
@@ -85,7 +86,8 @@ func (f *faultInjector) observeRecord(source *node, record *eventlog.Record) {
 	if f.remainingRecordCount == 0 || record.Type != cause.recordType || record.Carried {
 		return
 	}
-	if f.remainingRecordCount--; f.remainingRecordCount == 0 {
+	f.remainingRecordCount--
+	if f.remainingRecordCount == 0 {
 		delay := f.random.drawDuration(4 * (f.plan.networkLatency + f.plan.diskLatency) >> f.random.IntN(4))
 		f.schedule(delay, func() { f.injectFault(source, cause) })
 	}

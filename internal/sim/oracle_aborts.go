@@ -30,7 +30,8 @@ func (o *lockOracle) checkAbort(resolver *eventSink, record *eventlog.Record) {
 	var waits []*lockEntry
 	for index, id := range record.Cycle {
 		if wait, grant := o.checkEdge(v, id, record.Cycle[(index+1)%len(record.Cycle)].Txn); wait != nil {
-			waits, v.closeTime = append(waits, wait), max(v.closeTime, wait.since, grant.since)
+			waits = append(waits, wait)
+			v.closeTime = max(v.closeTime, wait.since, grant.since)
 		}
 	}
 	if len(waits) == len(record.Cycle) {
@@ -38,10 +39,12 @@ func (o *lockOracle) checkAbort(resolver *eventSink, record *eventlog.Record) {
 	}
 	for _, table := range o.tables {
 		if grants := table.grants[v.txn]; grants != nil {
-			v.grants, v.tables = append(v.grants, grants...), append(v.tables, table)
+			v.grants = append(v.grants, grants...)
+			v.tables = append(v.tables, table)
 		}
 	}
-	if o.victims[v.txn] = v; len(v.tables) > 0 {
+	o.victims[v.txn] = v
+	if len(v.tables) > 0 {
 		o.holdingVictims = append(o.holdingVictims, v)
 	}
 	o.countAbort(v, waits)
@@ -49,7 +52,8 @@ func (o *lockOracle) checkAbort(resolver *eventSink, record *eventlog.Record) {
 
 // checkEdge returns the wait id and the grant of holder that blocks it, or nil if either does not exist.
 func (o *lockOracle) checkEdge(v *victim, id model.WaitID, holder model.TxnID) (wait, grant *lockEntry) {
-	if wait = o.findWait(id); wait != nil {
+	wait = o.findWait(id)
+	if wait != nil {
 		grant = findEntry(wait.lock.holders, holder)
 	}
 	switch {
@@ -90,7 +94,8 @@ func (o *lockOracle) checkVictimChoice(v *victim, waits []*lockEntry) {
 }
 
 func (o *lockOracle) releaseVictim(v *victim, table *trueTable) {
-	if v.tables = deleteElement(v.tables, table); len(v.tables) == 0 {
+	v.tables = deleteElement(v.tables, table)
+	if len(v.tables) == 0 {
 		o.holdingVictims = deleteElement(o.holdingVictims, v)
 	}
 }

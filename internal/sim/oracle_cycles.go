@@ -36,7 +36,8 @@ func (o *lockOracle) findCycle(cutoff time.Duration) []model.TxnID {
 	for _, table := range o.tables {
 		for _, wait := range table.waits {
 			if wait.since <= cutoff {
-				waiters, search.blockers[wait.Txn] = append(waiters, wait.Txn), wait.appendBlockers(search.blockers[wait.Txn], cutoff)
+				waiters = append(waiters, wait.Txn)
+				search.blockers[wait.Txn] = wait.appendBlockers(search.blockers[wait.Txn], cutoff)
 			}
 		}
 	}

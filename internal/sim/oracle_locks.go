@@ -63,7 +63,9 @@ func (o *lockOracle) openTable(table *trueTable, sink *eventSink, record *eventl
 	} else {
 		o.endEpoch(table)
 	}
-	table.epoch, table.term, table.leader = record.Epoch, record.Term, sink
+	table.epoch = record.Epoch
+	table.term = record.Term
+	table.leader = sink
 }
 
 func (o *lockOracle) endEpoch(table *trueTable) {
@@ -97,7 +99,8 @@ func (o *lockOracle) makeEntry(table *trueTable, record *eventlog.Record) *lockE
 func (o *lockOracle) applyRecord(table *trueTable, record *eventlog.Record) {
 	switch record.Type {
 	case eventlog.TableClose:
-		if table.leader = nil; record.Outcome != model.OutcomeOpen {
+		table.leader = nil
+		if record.Outcome != model.OutcomeOpen {
 			o.endEpoch(table)
 		}
 	case eventlog.Wait:

@@ -70,7 +70,8 @@ func (o *rowOracle) beginCommit(a *attempt) (writes []model.Write) {
 			value := model.Value{Data: strconv.AppendInt(nil, int64(len(o.versions)), 10), Exists: true}
 			written := &version{key: lock.Key, number: a.accesses.reads[index].number + 1, writer: a}
 			writes = append(writes, model.Write{Key: lock.Key, Value: value})
-			o.versions, a.accesses.writes = append(o.versions, written), append(a.accesses.writes, written)
+			o.versions = append(o.versions, written)
+			a.accesses.writes = append(a.accesses.writes, written)
 		}
 	}
 	return writes
@@ -116,7 +117,8 @@ func (o *rowOracle) replaceVersion(read, written *version) {
 	if read.overwriter != nil && read.overwriter != written.writer || read.number+1 != written.number {
 		o.reportViolation(verify.P5, "%s committed, but another transaction also replaced version %d of key %q", written.writer.Txn, read.number, read.key)
 	}
-	if read.overwriter = written.writer; written.number > o.latest[read.key].number {
+	read.overwriter = written.writer
+	if written.number > o.latest[read.key].number {
 		o.latest[read.key] = written
 	}
 }

@@ -61,7 +61,10 @@ func findEntry(entries []*lockEntry, txn model.TxnID) *lockEntry {
 }
 
 func (t *trueTable) removeAllEntries() {
-	t.locks, t.grants, t.fences, t.waits = map[string]*trueLock{}, map[model.TxnID][]*lockEntry{}, map[model.TxnID]bool{}, nil
+	t.locks = map[string]*trueLock{}
+	t.grants = map[model.TxnID][]*lockEntry{}
+	t.fences = map[model.TxnID]bool{}
+	t.waits = nil
 }
 
 func (t *trueTable) getLock(key string) *trueLock {
@@ -82,7 +85,8 @@ func (t *trueTable) countEntries() int {
 }
 
 func (t *trueTable) addWait(wait *lockEntry) {
-	t.waits, wait.lock.queue = append(t.waits, wait), append(wait.lock.queue, wait)
+	t.waits = append(t.waits, wait)
+	wait.lock.queue = append(wait.lock.queue, wait)
 	if wait.isUpgrade() {
 		wait.moveBehindUpgrades()
 	}
@@ -100,7 +104,8 @@ func (e *lockEntry) moveBehindUpgrades() {
 
 func (t *trueTable) removeWait(txn model.TxnID) {
 	if wait := findEntry(t.waits, txn); wait != nil {
-		t.waits, wait.lock.queue = deleteElement(t.waits, wait), deleteElement(wait.lock.queue, wait)
+		t.waits = deleteElement(t.waits, wait)
+		wait.lock.queue = deleteElement(wait.lock.queue, wait)
 	}
 }
 
@@ -108,7 +113,8 @@ func (t *trueTable) addGrant(grant *lockEntry) {
 	if held := findEntry(grant.lock.holders, grant.Txn); held != nil {
 		*held = *grant
 	} else {
-		t.grants[grant.Txn], grant.lock.holders = append(t.grants[grant.Txn], grant), append(grant.lock.holders, grant)
+		t.grants[grant.Txn] = append(t.grants[grant.Txn], grant)
+		grant.lock.holders = append(grant.lock.holders, grant)
 	}
 }
 

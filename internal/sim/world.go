@@ -42,14 +42,19 @@ type world struct {
 
 func newWorld(p plan, random randomSource, options Options) *world {
 	w := &world{plan: p, random: random, cluster: config.NewDefault(), coverage: Coverage{}, digest: xxhash.New(), trace: options.Trace}
-	w.cluster.ShardCount, w.cluster.InitialNodeCount, w.cluster.Detector = p.shardCount, p.nodeCount, p.detector
+	w.cluster.ShardCount = p.shardCount
+	w.cluster.InitialNodeCount = p.nodeCount
+	w.cluster.Detector = p.detector
 	w.cluster.Timers = p.timers
 	for index := range p.nodeCount {
 		id := model.NodeID(index + 1)
 		w.cluster.Nodes = append(w.cluster.Nodes, config.Node{ID: id})
 		w.nodes = append(w.nodes, newNode(w, id))
 	}
-	w.network, w.faults, w.locks, w.rows = newNetwork(w), &faultInjector{world: w}, newLockOracle(w), newRowOracle(w)
+	w.network = newNetwork(w)
+	w.faults = &faultInjector{world: w}
+	w.locks = newLockOracle(w)
+	w.rows = newRowOracle(w)
 	if options.Verify && p.mode != ModeUnreliable {
 		w.recording = &verify.Recording{ShardCount: p.shardCount, HasAlignedClocks: !p.keepsClockSteps}
 	}
@@ -63,7 +68,8 @@ func (w *world) schedule(delay time.Duration, callback func()) *timers.Timer {
 // runUntil advances time until isDone, which it checks after each event, and returns false after timeout.
 func (w *world) runUntil(timeout time.Duration, isDone func() bool) bool {
 	for deadline := w.now + timeout; !isDone(); w.events.Run(w.now) {
-		if w.now = w.events.GetNextDeadline(); w.now > deadline {
+		w.now = w.events.GetNextDeadline()
+		if w.now > deadline {
 			w.now = deadline
 			return false
 		}

@@ -49,7 +49,8 @@ func (p *parser) parseLine(line []byte) (*Transaction, error) {
 		return nil, errors.New("the line is not valid UTF-8")
 	}
 	p.ResetBytes(line)
-	p.transaction, p.fieldErr = Transaction{MaxAttempts: 1, Steps: p.transaction.Steps[:0]}, nil
+	p.transaction = Transaction{MaxAttempts: 1, Steps: p.transaction.Steps[:0]}
+	p.fieldErr = nil
 	if err := p.parseObject(p.parseTransactionField, nil); err != nil {
 		if p.fieldErr != nil {
 			return nil, p.fieldErr

@@ -128,7 +128,8 @@ func (r *Reader) addBarrierMember(step *Step) error {
 	if step.Parties != barrier.parties {
 		return fmt.Errorf("parties: %d differs from %d on line %d", step.Parties, barrier.parties, barrier.firstLine)
 	}
-	if barrier.memberCount++; barrier.memberCount == barrier.parties {
+	barrier.memberCount++
+	if barrier.memberCount == barrier.parties {
 		delete(r.incompleteBarriers, step.Key)
 		r.completeBarriers.Add(step.Key)
 	}

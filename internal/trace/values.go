@@ -74,7 +74,8 @@ func decodeInteger[T uint8 | int32 | int64 | int](d *valueDecoder, minimum, maxi
 	isInteger := err == nil
 	if !isInteger {
 		float, floatErr := strconv.ParseFloat(string(number), 64)
-		value, isInteger = int64(float), floatErr == nil && float == math.Trunc(float) && math.Abs(float) < maxExactFloat
+		value = int64(float)
+		isInteger = floatErr == nil && float == math.Trunc(float) && math.Abs(float) < maxExactFloat
 	}
 	if !isInteger || value < int64(minimum) || value > int64(maximum) {
 		return 0, fmt.Errorf("%.40s is not an integer from %d to %d", []byte(number), minimum, maximum)

@@ -56,7 +56,8 @@ type redialBudget struct {
 
 func (b *redialBudget) refillForTick(linkCount int, connectionCount uint64) {
 	b.remaining = redialsPerTick + redialsPerConnection*int(connectionCount-b.connectionCount)
-	b.extraTicks, b.connectionCount = min(linkCount/linksPerExtraTick, maxExtraTicks), connectionCount
+	b.extraTicks = min(linkCount/linksPerExtraTick, maxExtraTicks)
+	b.connectionCount = connectionCount
 }
 
 func (t *Transport) monitorLinks() {
@@ -86,7 +87,8 @@ func (t *Transport) checkLinks(budget *redialBudget) {
 		if hasDialed {
 			budget.remaining, budget.nextLinkIndex = budget.remaining-1, index+1
 		}
-		if totalBytes += queuedBytes; queuedBytes > largestBytes {
+		totalBytes += queuedBytes
+		if queuedBytes > largestBytes {
 			largest, largestBytes = link, queuedBytes
 		}
 	}
@@ -114,7 +116,8 @@ func (l *link) checkProgress(mayDial bool, extraTicks int) (queuedBytes int, has
 	if l.health.stallTicks >= dropLimit {
 		l.dropQueue("peer is unreachable")
 	}
-	if l.health.dialTicks++; !l.isStalled() {
+	l.health.dialTicks++
+	if !l.isStalled() {
 		l.health.dialTicks = min(l.health.dialTicks, dialLimit) // so that extraTicks also precede the first redial
 	} else if mayDial && l.health.dialTicks >= dialLimit+extraTicks {
 		hasDialed = l.startDial()

@@ -133,7 +133,9 @@ func (l *link) installConnection(candidate *connection, earlierIncarnation uint6
 		return false
 	}
 	l.closeConnection()
-	l.connection, l.generation, l.peerIncarnation = candidate, candidate.generation, candidate.peerIncarnation
+	l.connection = candidate
+	l.generation = candidate.generation
+	l.peerIncarnation = candidate.peerIncarnation
 	l.queue.markUnwritten()
 	l.health.recordProgress()
 	l.health.acknowledgmentTicks = acknowledgmentDelayTicks

@@ -40,7 +40,8 @@ func parseRecord(data []byte) (r record, size int, err error) {
 	if frameBytes > MaxFrameBytes {
 		return record{}, 0, fmt.Errorf("frame of %d bytes exceeds the limit of %d", frameBytes, MaxFrameBytes)
 	}
-	if size = recordHeaderBytes + int(frameBytes); size > len(data) {
+	size = recordHeaderBytes + int(frameBytes)
+	if size > len(data) {
 		return record{}, 0, nil
 	}
 	return record{

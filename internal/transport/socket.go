@@ -58,7 +58,8 @@ func (s *socket) Write(data []byte) (int, error) {
 	if !s.isDraining {
 		s.unwritten = data
 		err := s.raw.Control(s.writeOnce)
-		if rest, s.unwritten = s.unwritten, nil; err != nil || len(rest) == 0 {
+		rest, s.unwritten = s.unwritten, nil
+		if err != nil || len(rest) == 0 {
 			return len(data) - len(rest), err
 		}
 		s.isDraining = true

@@ -32,7 +32,8 @@ func (g *waitGraph) addPin(c *change) {
 	if attempt == nil {
 		attempt = &attemptPins{pins: make(map[model.WaitID]pin)}
 		g.attempts[c.record.Attempt] = attempt
-		if g.attemptOrder = append(g.attemptOrder, c.record.Attempt); len(g.attemptOrder) > maxRememberedAttempts {
+		g.attemptOrder = append(g.attemptOrder, c.record.Attempt)
+		if len(g.attemptOrder) > maxRememberedAttempts {
 			delete(g.attempts, g.attemptOrder[0])
 			g.attemptOrder = g.attemptOrder[1:]
 		}
@@ -115,7 +116,8 @@ func (a *abortCheck) checkCycle() *finding {
 			return f
 		}
 		alignClocks(step.wait.started, a.decided)
-		a.steps, a.pinned = append(a.steps, step), append(a.pinned, pinned.at)
+		a.steps = append(a.steps, step)
+		a.pinned = append(a.pinned, pinned.at)
 	}
 	return nil
 }

@@ -96,7 +96,10 @@ func (v *victim) compareCertificate(certificate *model.Certificate) string {
 	}
 	for index, expected := range v.expectedEdges {
 		actual := certificate.Edges[index]
-		expected.Label, expected.Priority, expected.Age, expected.Node = actual.Label, actual.Priority, actual.Age, actual.Node
+		expected.Label = actual.Label
+		expected.Priority = actual.Priority
+		expected.Age = actual.Age
+		expected.Node = actual.Node
 		if actual != expected {
 			return fmt.Sprintf("has edge %d %s, but the records show %s", index, formatEdge(actual), formatEdge(expected))
 		}

@@ -67,7 +67,8 @@ func (v *verifier) anchorClocks(ctx context.Context) error {
 		return err
 	}
 	clocks := v.listClocks()
-	if v.survey.hasClockConflict = v.hasClockConflict(clocks) || v.hasUnconfirmedRestart(); !v.survey.hasClockConflict {
+	v.survey.hasClockConflict = v.hasClockConflict(clocks) || v.hasUnconfirmedRestart()
+	if !v.survey.hasClockConflict {
 		return nil
 	}
 	v.anchorReference(clocks)
@@ -115,7 +116,9 @@ func (v *verifier) buildGroup(root *clockAnchor) (members []*clockAnchor) {
 			break
 		}
 		delete(candidates, next)
-		next.group, next.shift, members = root, (bounds.start+bounds.end)/2, append(members, next)
+		next.group = root
+		next.shift = (bounds.start + bounds.end) / 2
+		members = append(members, next)
 		for other, link := range next.links {
 			if other.group == nil {
 				narrowBounds(candidates, other, addBounds(bounds, link))
@@ -147,7 +150,8 @@ func (v *verifier) checkScheduleClock(referenceGroup *clockAnchor) {
 		if p.group != referenceGroup {
 			continue
 		}
-		if linked = appendUnique(linked, p.node); max(p.shift, -p.shift) <= v.clockTolerance {
+		linked = appendUnique(linked, p.node)
+		if max(p.shift, -p.shift) <= v.clockTolerance {
 			agreeing = appendUnique(agreeing, p.node)
 		}
 	}
@@ -186,7 +190,9 @@ func anchorGroup(members []*clockAnchor) {
 }
 
 func (p *process) applyShift() {
-	p.steadyOffset, p.firstTime, p.lastTime = p.steadyOffset+p.shift, p.firstTime+p.shift, p.lastTime+p.shift
+	p.steadyOffset = p.steadyOffset + p.shift
+	p.firstTime = p.firstTime + p.shift
+	p.lastTime = p.lastTime + p.shift
 	if p.closeTime != 0 {
 		p.closeTime += p.shift
 	}

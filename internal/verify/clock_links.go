@@ -29,8 +29,10 @@ func (s *txnSampler) addRecord(record *eventlog.Record) {
 	if !isSampledRequest(record) {
 		return
 	}
-	if s.requestCount++; s.requestCount > s.nextIndex {
-		s.txns, s.nextIndex = append(s.txns, record.Txn), s.requestCount+s.requestCount/sampleDistanceDivisor
+	s.requestCount++
+	if s.requestCount > s.nextIndex {
+		s.txns = append(s.txns, record.Txn)
+		s.nextIndex = s.requestCount + s.requestCount/sampleDistanceDivisor
 	}
 }
 

@@ -133,7 +133,8 @@ func (g *waitGraph) checkCycleAge(c *cycle, at instant) {
 	if c.isLate() || period.getDuration() <= breakLimit {
 		return
 	}
-	if g.reportIfLate(c.steps, getScope(c.steps), period, at); c.isLate() {
+	g.reportIfLate(c.steps, getScope(c.steps), period, at)
+	if c.isLate() {
 		return
 	}
 	// A fault affects the representative, but there may be another cycle among reachable members.

@@ -73,7 +73,8 @@ func (v *verifier) listFindings(selected severity, e *evidence) ([]Finding, map[
 		if f.severity != selected {
 			continue
 		}
-		if counts[f.Promise]++; counts[f.Promise] <= maxListedFindings {
+		counts[f.Promise]++
+		if counts[f.Promise] <= maxListedFindings {
 			listed = append(listed, Finding{f.Promise, f.Message, append([]model.TxnID{}, f.Transactions...), e.formatRecords(f.Transactions)})
 		}
 	}
@@ -145,7 +146,8 @@ func (e *evidence) formatRecords(transactions []model.TxnID) []string {
 	var attempts []string
 	for index, txn := range transactions {
 		if len(records) < maxRecordsPerFinding && !slices.Contains(transactions[:index], txn) {
-			records, attempts = append(records, e.transactions[txn].records...), append(attempts, e.transactions[txn].attempts...)
+			records = append(records, e.transactions[txn].records...)
+			attempts = append(attempts, e.transactions[txn].attempts...)
 		}
 	}
 	slices.SortFunc(records, func(a, b nodeRecord) int {

@@ -14,7 +14,8 @@ func (m *faultModel) inferFaults(hasSchedule bool) []history.Fault {
 	replaced := m.findReplacedProcesses()
 	for _, p := range m.survey.processes {
 		addFault := func(kind string, period interval) {
-			if period.start += p.uncertainty; period.isEmpty() {
+			period.start += p.uncertainty
+			if period.isEmpty() {
 				return
 			}
 			f := history.Fault{Kind: kind, Nodes: []model.NodeID{p.node}, StartTime: period.start / microsecond}

@@ -68,7 +68,8 @@ func (v *verifier) buildFaultModel() {
 		}
 	}
 	m.addFaults(v.scheduledFaults)
-	v.report.ScheduledFaults, v.report.InferredFaults = len(v.scheduledFaults), m.inferFaults(v.hasFaultSchedule)
+	v.report.ScheduledFaults = len(v.scheduledFaults)
+	v.report.InferredFaults = m.inferFaults(v.hasFaultSchedule)
 	m.addFaults(v.report.InferredFaults)
 	for _, f := range m.faults {
 		for _, other := range m.faults {

@@ -71,7 +71,8 @@ func (g *waitGraph) prefetchEdges(changes []change) {
 		default:
 			continue
 		}
-		if g.prefetchSum += len(e.lock.holds); e.owner != nil {
+		g.prefetchSum += len(e.lock.holds)
+		if e.owner != nil {
 			g.prefetchSum += e.owner.holdCount
 		}
 	}
@@ -189,7 +190,8 @@ func (g *waitGraph) findCycle(closing *waitEdge, isUsable func(*waitEdge) bool) 
 			if holder == vertex || holder.wait == nil || holder.searchID == g.searchID {
 				continue
 			}
-			if holder.searchID, holder.reachedBy = g.searchID, (dependency{wait, hold}); holder == origin {
+			holder.searchID, holder.reachedBy = g.searchID, (dependency{wait, hold})
+			if holder == origin {
 				return tracePath(origin)
 			}
 			g.searchQueue = append(g.searchQueue, holder)

@@ -61,7 +61,8 @@ func (v *verifier) replayHistories(ctx context.Context) error {
 		}
 	}
 	for outcome, count := range r.outcomeCounts {
-		if v.report.Attempts += count; count > 0 {
+		v.report.Attempts += count
+		if count > 0 {
 			v.report.Outcomes[model.Outcome(outcome).String()] = count
 		}
 	}
@@ -73,7 +74,8 @@ func (v *verifier) replayHistories(ctx context.Context) error {
 }
 
 func (r *historyReplay) runPass(ctx context.Context) error {
-	if r.schedule = nil; r.passCount > 1 {
+	r.schedule = nil
+	if r.passCount > 1 {
 		// Free the previous pass's tables before this one allocates its own.
 		clear(r.partitions[:])
 		runtime.GC()
@@ -123,7 +125,8 @@ func (r *historyReplay) decodeBatch(ctx context.Context, batchIndex int, batch *
 			output.accesses[partition] = output.accesses[partition][:0]
 		}
 		return file.wrapError(output.chunk.DecodeAttempts(func(attempt *history.Attempt) {
-			if r.appendAccesses(&output.accesses, attempt, file.clock); r.passIndex > 0 {
+			r.appendAccesses(&output.accesses, attempt, file.clock)
+			if r.passIndex > 0 {
 				return
 			}
 			output.outcomeCounts[min(attempt.Outcome, model.OutcomeCount)]++

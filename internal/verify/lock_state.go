@@ -77,7 +77,8 @@ func (p *shardPartition) freeEntryIfEmpty(entry *txnEntry, e *event) {
 	if len(entry.grants) > 0 || entry.fenceGeneration != 0 {
 		return
 	}
-	if p.clearVictim(entry, e); entry.wait != nil {
+	p.clearVictim(entry, e)
+	if entry.wait != nil {
 		return
 	}
 	switch previous := p.entries[entry.txn]; {
@@ -119,7 +120,9 @@ func (p *shardPartition) getLock(table *lockTable, e *event) *rowLock {
 	lock := table.locks[e.rowHash]
 	if lock == nil {
 		lock = takeObject(&p.freeLocks)
-		lock.key, lock.rowHash, lock.holders = e.key, e.rowHash, lock.holderStorage[:0]
+		lock.key = e.key
+		lock.rowHash = e.rowHash
+		lock.holders = lock.holderStorage[:0]
 		table.locks[e.rowHash] = lock
 	}
 	return lock
@@ -149,13 +152,15 @@ func (p *shardPartition) applyWait(entry *txnEntry, e *event) {
 	}
 	p.endWait(entry, e, endedByWithdrawal)
 	lock := p.getLock(entry.table, e)
-	if lock.waiterCount++; lock.waiterCount == 1 {
+	lock.waiterCount++
+	if lock.waiterCount == 1 {
 		lock.vertex = &lockVertex{table: entry.table.vertex, key: strings.Clone(lock.key)}
 		for _, holder := range lock.holders {
 			p.startHold(holder, e)
 		}
 	}
-	entry.wait, entry.waitLock = &waitEdge{edge: edge{lockRequest: e.getLockRequest(), lock: lock.vertex}, started: started}, lock
+	entry.wait = &waitEdge{edge: edge{lockRequest: e.getLockRequest(), lock: lock.vertex}, started: started}
+	entry.waitLock = lock
 	p.emitChange(e, change{kind: waitStarted, txn: entry.txn, wait: entry.wait})
 }
 
@@ -174,7 +179,8 @@ func (p *shardPartition) detachWait(entry *txnEntry, e *event, cause endCause) *
 	}
 	p.emitChange(e, change{kind: waitEnded, txn: entry.txn, wait: entry.wait, cause: cause})
 	entry.wait, entry.waitLock = nil, nil
-	if lock.waiterCount--; lock.waiterCount == 0 {
+	lock.waiterCount--
+	if lock.waiterCount == 0 {
 		for _, holder := range lock.holders {
 			p.endHold(holder, e, cause)
 		}
@@ -205,13 +211,16 @@ func (p *shardPartition) applyGrant(entry *txnEntry, e *event) {
 	}
 	g := entry.findGrant(lock)
 	if g == nil {
-		if g = &lock.grantStorage; g.lock != nil {
+		g = &lock.grantStorage
+		if g.lock != nil {
 			g = new(grant)
 		}
 		*g = grant{lock: lock, index: int32(len(lock.holders))}
-		lock.holders, entry.grants = append(lock.holders, g), append(entry.grants, g)
+		lock.holders = append(lock.holders, g)
+		entry.grants = append(entry.grants, g)
 	}
-	if g.generation = table.generation; e.mode <= g.mode {
+	g.generation = table.generation
+	if e.mode <= g.mode {
 		return
 	}
 	p.endHold(g, e, endedByGrant)

@@ -77,7 +77,8 @@ func (r *logReplay) decodeWindow(ctx context.Context, windowIndex int, window *l
 		}
 		err := cursor.decodeThrough(r.survey.windowLimits[windowIndex])
 		for partition, run := range cursor.output {
-			if window.events[partition][index] = run; len(run) == 0 {
+			window.events[partition][index] = run
+			if len(run) == 0 {
 				window.events[partition][index] = nil // frees the buffers of a stream that has ended
 			}
 		}

@@ -99,9 +99,11 @@ func groupProcesses(streams []*stream) (processes []*process) {
 			if current != nil && current.node == s.Node {
 				current.successor = next
 			}
-			current, processes = next, append(processes, next)
+			current = next
+			processes = append(processes, next)
 		}
-		s.process, current.streams = current, append(current.streams, s)
+		s.process = current
+		current.streams = append(current.streams, s)
 	}
 	return processes
 }

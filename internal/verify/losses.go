@@ -83,7 +83,8 @@ func (v *verifier) findStreamLosses(s *stream) {
 	for index, segment := range s.segments {
 		if lost := (loss{previous, segment.first.timestamp}); s.followsGap(index) {
 			// The loss includes the carried records that start the segment.
-			if lost.last += model.Timestamp(second); segment.recordCount == 0 {
+			lost.last += model.Timestamp(second)
+			if segment.recordCount == 0 {
 				lost.last = s.process.successor.getFirstTimestamp()
 			}
 			v.addLoss(lost, "%s: records before segment %d were deleted, lost or corrupted", name, segment.Number)

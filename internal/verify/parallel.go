@@ -72,7 +72,8 @@ func mergeRuns[T any](runs [][]T, getTimestamp func(*T) model.Timestamp, visit f
 		head := &heads[0]
 		run := runs[head.runIndex]
 		visit(&run[head.offset])
-		if head.offset++; head.offset < len(run) {
+		head.offset++
+		if head.offset < len(run) {
 			head.timestamp = getTimestamp(&run[head.offset])
 		} else {
 			*head, heads = heads[len(heads)-1], heads[:len(heads)-1]

@@ -50,7 +50,8 @@ func writeFindings(text io.Writer, heading string, findings []Finding) {
 	const maxFindingsPerPromise, maxRecords = 3, 40
 	counts := make(map[Promise]int)
 	for _, f := range findings {
-		if counts[f.Promise]++; counts[f.Promise] > maxFindingsPerPromise {
+		counts[f.Promise]++
+		if counts[f.Promise] > maxFindingsPerPromise {
 			continue
 		}
 		fmt.Fprintf(text, "%s %s: %s\n", heading, f.Promise, f.Message)

@@ -55,13 +55,16 @@ func (s *segment) buildSummary() (err error) {
 			silence = interval{s.last.reading, current.reading}
 		}
 		s.isOutOfOrder = s.isOutOfOrder || current.timestamp < s.last.timestamp
-		s.last, s.maxTimestampOffset = current, max(s.maxTimestampOffset, int64(current.timestamp)-current.reading)
-		if s.recordCount++; s.recordCount%sampleStride == 0 {
+		s.last = current
+		s.maxTimestampOffset = max(s.maxTimestampOffset, int64(current.timestamp)-current.reading)
+		s.recordCount++
+		if s.recordCount%sampleStride == 0 {
 			s.sampledTimestamps = append(s.sampledTimestamps, record.Timestamp)
 		}
 		if record.Type == eventlog.TableClose && record.Outcome == model.OutcomeLockLost &&
 			silence.end != 0 && current.reading-silence.end < second {
-			s.silences, silence = append(s.silences, silence), interval{}
+			s.silences = append(s.silences, silence)
+			silence = interval{}
 		}
 		s.summarizeRecord(record)
 		s.sampler.addRecord(record)

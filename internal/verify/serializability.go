@@ -117,7 +117,8 @@ func (p *keyPartition) applyAccess(a *access) {
 	index, exists := p.rowIndexes[a.keyHash]
 	if !exists {
 		index = len(p.rows)
-		p.rowIndexes[a.keyHash], p.rows = index, append(p.rows, rowState{})
+		p.rowIndexes[a.keyHash] = index
+		p.rows = append(p.rows, rowState{})
 	}
 	switch row := &p.rows[index]; a.kind {
 	case accessPossibleWrite:
@@ -149,7 +150,11 @@ func (p *keyPartition) applyWrite(row *rowState, write *access) {
 	if !row.isUnread {
 		p.unreadCount++
 	}
-	row.valueHash, row.source, row.isKnown, row.isWritten, row.isUnread = write.valueHash, write.txn, true, true, true
+	row.valueHash = write.valueHash
+	row.source = write.txn
+	row.isKnown = true
+	row.isWritten = true
+	row.isUnread = true
 }
 
 func (p *keyPartition) applyRead(row *rowState, read *access) {
@@ -162,7 +167,9 @@ func (p *keyPartition) applyRead(row *rowState, read *access) {
 		p.reportWrongRead(row.source, *read)
 	}
 	if !row.isKnown || !isCurrent {
-		row.valueHash, row.source, row.isKnown = read.valueHash, read.txn, true
+		row.valueHash = read.valueHash
+		row.source = read.txn
+		row.isKnown = true
 	}
 }
 
@@ -221,7 +228,8 @@ func (p *keyPartition) reportWrongRead(source model.TxnID, read access) {
 		for _, timestamp := range e.exclusiveGrants[read.key] {
 			if !e.hasRecord(source, func(r nodeRecord) bool { return isGrantOfKey(r) && r.Timestamp > timestamp }) &&
 				!e.hasRecord(read.txn, func(r nodeRecord) bool { return isGrantOfKey(r) && r.Timestamp < timestamp }) {
-				f.severity, f.Message = severityUnverified, f.Message+"; a transaction outside the histories locked the key in between"
+				f.severity = severityUnverified
+				f.Message = f.Message + "; a transaction outside the histories locked the key in between"
 				return
 			}
 		}

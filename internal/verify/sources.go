@@ -154,7 +154,8 @@ func (s *sources) loadFaults(options Options) error {
 		if err != nil {
 			return fmt.Errorf("%q: %w", path, err)
 		}
-		s.scheduledFaults, s.hasFaultSchedule = append(s.scheduledFaults, faults...), true
+		s.scheduledFaults = append(s.scheduledFaults, faults...)
+		s.hasFaultSchedule = true
 	}
 	return nil
 }

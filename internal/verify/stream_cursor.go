@@ -47,7 +47,9 @@ func (c *streamCursor) readNext() (err error) {
 		if len(c.unopened) == 0 {
 			return nil
 		}
-		c.current, c.unopened, c.restating = c.unopened[0], c.unopened[1:], event{}
+		c.current = c.unopened[0]
+		c.unopened = c.unopened[1:]
+		c.restating = event{}
 		if c.reader, err = c.current.openReader(); err != nil {
 			return err
 		}

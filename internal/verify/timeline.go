@@ -123,7 +123,8 @@ func (s *stream) findTenures(addTenure func(model.ShardID, *tenure)) {
 			}
 		}
 		for _, t := range open {
-			if t.lastTimestamp = max(t.lastTimestamp, segment.last.timestamp); segment.ending == eventlog.EndingClosed {
+			t.lastTimestamp = max(t.lastTimestamp, segment.last.timestamp)
+			if segment.ending == eventlog.EndingClosed {
 				t.lastTimestamp = maxTimestamp
 			}
 		}

@@ -61,7 +61,8 @@ func (r *vertexResolver) countEdge(txn model.TxnID, delta int) *txnVertex {
 	if !exists {
 		entry.vertex = takeObject(&r.freeVertices)
 	}
-	if entry.edgeCount += delta; entry.edgeCount > 0 {
+	entry.edgeCount += delta
+	if entry.edgeCount > 0 {
 		r.vertices[txn] = entry
 	} else {
 		delete(r.vertices, txn)

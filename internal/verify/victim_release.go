@@ -64,7 +64,8 @@ func (g *waitGraph) updateVictimLocks(c *change) {
 	}
 	for _, table := range abort.tables {
 		if table.tableVertex == c.table {
-			if table.hasGrants = false; c.kind == victimCleared {
+			table.hasGrants = false
+			if c.kind == victimCleared {
 				table.cleared = c.instant
 			}
 		}

@@ -40,7 +40,10 @@ type scenario struct {
 }
 
 func (s *scenario) reset(generator *Generator, source *stream) {
-	s.Generator, s.name, s.start, s.memberCount = generator, source.name, source.nextStart, 0
+	s.Generator = generator
+	s.name = source.name
+	s.start = source.nextStart
+	s.memberCount = 0
 	s.number = source.scenarioCount*s.part.Count() + s.part.Index()
 	s.slot = s.number
 	if source.slotCount > 0 {
@@ -92,7 +95,8 @@ func (s *scenario) addLock(key string, mode model.Mode) {
 }
 
 func (s *scenario) addSleep(duration time.Duration) {
-	if duration = duration.Truncate(time.Microsecond); duration > 0 {
+	duration = duration.Truncate(time.Microsecond)
+	if duration > 0 {
 		s.addStep(trace.Step{Op: trace.OpSleep, Duration: duration})
 	}
 }

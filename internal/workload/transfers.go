@@ -31,7 +31,8 @@ var spanWeights = [...]float64{2: 0.55, 3: 0.25, 4: 0.10, 5: 0.06, maxTransferSh
 func (g *Generator) drawSpan() int {
 	remaining := g.random.Float64()
 	for span, weight := range spanWeights {
-		if remaining -= weight; remaining < 0 {
+		remaining -= weight
+		if remaining < 0 {
 			return span
 		}
 	}

@@ -38,7 +38,8 @@ func (c *checker) checkPlannedCycle(s *scenario) {
 	c.report.Coverage["planned cycles"]++
 	lastStart, firstEnd := timestamp(0), infiniteTime
 	for _, a := range s.Attempts {
-		lastStart, firstEnd = max(lastStart, a.getLastCall().Start), min(firstEnd, a.getLastCall().End)
+		lastStart = max(lastStart, a.getLastCall().Start)
+		firstEnd = min(firstEnd, a.getLastCall().End)
 	}
 	if lifetime := c.faults.measureHealthyTime(lastStart, firstEnd); lifetime > maxCycleLifetime {
 		c.addViolation("P3 unbroken cycle", "all %d members of the %q scenario of %q waited from %d, for %v without a fault",
@@ -126,7 +127,8 @@ func findCloseTime(cycle []client.CycleMember, members []*attempt) (closeTime ti
 			return 0, fmt.Errorf("member %v has no such wait, or %q has no conflicting grant", edge, holder.Label)
 		}
 		wait, grant := waiter.Calls[waitIndex], holder.Calls[grantIndex]
-		lastStart, closeTime = max(lastStart, wait.Start, grant.Start), max(closeTime, wait.Start, grant.End)
+		lastStart = max(lastStart, wait.Start, grant.Start)
+		closeTime = max(closeTime, wait.Start, grant.End)
 		// After a fault outcome, the wait can outlast the call.
 		if wait.isGranted() || !waiter.hasFaultOutcome() {
 			firstEnd = min(firstEnd, wait.End)

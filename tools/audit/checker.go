@@ -64,7 +64,8 @@ func checkRecording(scenarios []*scenario, faults faultSchedule, recoveryTime ti
 }
 
 func (c *checker) addViolation(rule, format string, arguments ...any) {
-	if c.report.ViolationCounts[rule]++; c.report.ViolationCounts[rule] <= maxExampleCount {
+	c.report.ViolationCounts[rule]++
+	if c.report.ViolationCounts[rule] <= maxExampleCount {
 		c.report.Violations[rule] = append(c.report.Violations[rule], fmt.Sprintf(format, arguments...))
 	}
 }

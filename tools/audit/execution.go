@@ -37,7 +37,9 @@ func runMember(ctx context.Context, store *client.Client, label string, member m
 		time.Sleep(member.finishDelay)
 		err = e.finishTxn(ctx)
 	}
-	e.record.End, e.record.TxnID, e.record.Age = readClock(), e.txn.ID(), e.txn.Age()
+	e.record.End = readClock()
+	e.record.TxnID = e.txn.ID()
+	e.record.Age = e.txn.Age()
 	if err != nil {
 		e.record.Outcome, e.record.Error = client.GetOutcome(err).String(), err.Error()
 		e.record.Deadlock, _ = errors.AsType[*client.DeadlockError](err)

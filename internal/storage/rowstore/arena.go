@@ -48,7 +48,8 @@ func computeEntryBytes(key []byte, value model.Value) int {
 
 func encodeEntry(buffer, key []byte, value model.Value) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(key)+1)), uint64(encodeValueLength(value)))
-	if buffer = append(buffer, key...); value.Exists {
+	buffer = append(buffer, key...)
+	if value.Exists {
 		return append(buffer, value.Data...)
 	}
 	return buffer

@@ -88,7 +88,8 @@ func (h *handle) shrinkCaches() {
 	for _, opened := range h.replicas {
 		if cache := opened.cache; cache != nil {
 			oldBytes := cache.getMemoryBytes()
-			if opened.evictRows(shrinkStepBytes); cache.getMemoryBytes() < oldBytes {
+			opened.evictRows(shrinkStepBytes)
+			if cache.getMemoryBytes() < oldBytes {
 				h.scheduleShrink()
 				return
 			}

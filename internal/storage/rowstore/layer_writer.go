@@ -48,7 +48,8 @@ func (w *layerWriter) writeEntries(output sink, space byte, entries *arena, dele
 	}
 	for _, item := range removeDeleted(entries, entries.sortEntries(items), deletions) {
 		key, value := entries.getEntry(item.entry)
-		if w.key = appendKey(w.key[:0], w.shard, space, key); value.Exists {
+		w.key = appendKey(w.key[:0], w.shard, space, key)
+		if value.Exists {
 			err = output.Set(w.key, value.Data, nil)
 		} else {
 			err = output.Delete(w.key, nil)

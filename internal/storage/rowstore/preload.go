@@ -44,7 +44,8 @@ func (r *replica) countMiss() {
 	if state.isScanning || !r.cache.filter.isFull() {
 		return
 	}
-	if state.missCount++; state.missCount >= max(minMissCount, 2*state.rejectedMissCount) {
+	state.missCount++
+	if state.missCount >= max(minMissCount, 2*state.rejectedMissCount) {
 		r.startScan()
 	}
 }

@@ -70,7 +70,8 @@ func (t *table) getRow(hash uint64, key []byte) (value model.Value, isFound bool
 		return model.Value{}, false
 	}
 	index, value := t.findSlot(hash, key)
-	if isFound = t.slots[index] != 0; isFound {
+	isFound = t.slots[index] != 0
+	if isFound {
 		t.slots[index] |= readFlag
 	}
 	return value, isFound
@@ -133,7 +134,8 @@ func (t *table) clearSlot(emptyIndex int) {
 		}
 	}
 	t.slots[emptyIndex] = 0
-	if t.rowCount--; t.rowCount*3+minSlotCount < len(t.slots) {
+	t.rowCount--
+	if t.rowCount*3+minSlotCount < len(t.slots) {
 		t.resizeSlots(t.rowCount)
 	}
 }

@@ -99,7 +99,9 @@ func (a *allocator) prepareSegment() (*segment, error) {
 	path := formatPath(a.directory, a.nextSequence, freeSuffix)
 	isRecycled := len(a.freePaths) > 0
 	if isRecycled {
-		size, path, a.freePaths = a.segmentLimit, a.freePaths[0], a.freePaths[1:]
+		size = a.segmentLimit
+		path = a.freePaths[0]
+		a.freePaths = a.freePaths[1:]
 	}
 	next := &segment{segmentHeader: segmentHeader{sequence: a.nextSequence, salt: rand.Uint64(), size: size}}
 	a.nextSequence++

@@ -122,7 +122,9 @@ func (r *record) parse(data []byte) ([]byte, error) {
 	if len(data) < 2 || data[0] < byte(kindEntry) || data[0] > byte(kindLink) {
 		return nil, newCorruptionError("invalid record kind")
 	}
-	r.kind, r.Type, data = recordKind(data[0]), raftpb.EntryType(data[1]), data[2:]
+	r.kind = recordKind(data[0])
+	r.Type = raftpb.EntryType(data[1])
+	data = data[2:]
 	var fields [4]uint64
 	for index := range fields {
 		field, size := binary.Uvarint(data)
@@ -135,6 +137,9 @@ func (r *record) parse(data []byte) ([]byte, error) {
 	if length > uint64(len(data)) {
 		return nil, newCorruptionError("record length %d exceeds the remaining %d bytes", length, len(data))
 	}
-	r.shard, r.Index, r.Term, r.Data = model.ShardID(fields[0]), fields[1], fields[2], data[:length]
+	r.shard = model.ShardID(fields[0])
+	r.Index = fields[1]
+	r.Term = fields[2]
+	r.Data = data[:length]
 	return data[length:], nil
 }
