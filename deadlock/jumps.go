@@ -23,7 +23,8 @@ func (j *jump) deliver(d *Detector) {
 // offerJump reports the segment that p completes by arriving through wait, if p visited all of it.
 func (d *Detector) offerJump(p *probe, wait *waitState) {
 	if path := &p.path; path.hasPrevious && len(path.members) == maxPathMembers-1 && p.route != routeJump {
-		d.send(path.previous.shard, &jump{wait: path.previous.wait, members: append(slices.Clip(path.members), d.describeMember(wait))})
+		d.send(path.previous.shard,
+			&jump{wait: path.previous.wait, members: append(slices.Clip(path.members), d.describeMember(wait))})
 	}
 }
 

@@ -29,7 +29,8 @@ const (
 // chooseRank returns a rank above floor for the lock of wait.
 func (d *Detector) chooseRank(floor Rank, wait *Wait) Rank {
 	if floor < firstRandomRank && d.options.Ranks == RankAdaptively {
-		return max(floor+1+Rank(d.options.Random.Uint64N(maxTieBreaker)), firstRandomRank-Rank(min(wait.QueuedAt, firstRandomRank)))
+		return max(floor+1+Rank(d.options.Random.Uint64N(maxTieBreaker)),
+			firstRandomRank-Rank(min(wait.QueuedAt, firstRandomRank)))
 	}
 	return max(floor, firstRandomRank) + 1 + Rank(d.options.Random.Uint64N(maxRankStep))
 }

@@ -27,7 +27,8 @@ func (d *Detector) GetSearchState() (state SearchState) {
 	for _, txn := range slices.SortedFunc(maps.Keys(d.waits), TxnID.Compare) {
 		wait := d.waits[txn]
 		lock := wait.vertex
-		state.waits = append(state.waits, savedWait{wait.ID, lock.id, lock.rank, lock.highestOriginRank, slices.Clone(wait.segments)})
+		state.waits = append(state.waits,
+			savedWait{wait.ID, lock.id, lock.rank, lock.highestOriginRank, slices.Clone(wait.segments)})
 	}
 	return state
 }

@@ -82,7 +82,9 @@ type Txn struct {
 func NewCluster(factory Factory, shardCount int, seed uint64) *Cluster {
 	c := &Cluster{ExtraDelays: map[deadlock.ShardID]time.Duration{}, now: time.Hour}
 	for shard := range deadlock.ShardID(shardCount) {
-		options := deadlock.Options{Shard: shard, Random: rand.New(rand.NewPCG(seed, uint64(shard))), PinDuration: 250 * time.Millisecond}
+		options := deadlock.Options{
+			Shard: shard, Random: rand.New(rand.NewPCG(seed, uint64(shard))), PinDuration: 250 * time.Millisecond,
+		}
 		c.environments = append(c.environments, &environment{cluster: c})
 		c.Shards = append(c.Shards, factory(c.environments[shard], options))
 	}
@@ -91,7 +93,9 @@ func NewCluster(factory Factory, shardCount int, seed uint64) *Cluster {
 
 // Begin starts a transaction.
 func (c *Cluster) Begin(priority uint8) *Txn {
-	txn := &Txn{ID: deadlock.TxnID{Sequence: uint64(len(c.txns)), Coordinator: 1}, Age: deadlock.Timestamp(c.now), priority: priority}
+	txn := &Txn{
+		ID: deadlock.TxnID{Sequence: uint64(len(c.txns)), Coordinator: 1}, Age: deadlock.Timestamp(c.now), priority: priority,
+	}
 	c.txns = append(c.txns, txn)
 	return txn
 }

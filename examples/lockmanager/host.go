@@ -57,7 +57,9 @@ func (m *Manager) LiftFence(txn deadlock.TxnID) {
 // Abort implements deadlock.Host.
 func (m *Manager) Abort(certificate *deadlock.Certificate, _ []deadlock.ShardID) {
 	victim := certificate.Edges[0].Waiter
-	certificate.ID = deadlock.CertificateID{Shard: m.options.Shard, DecidedAt: m.appendRecord("abort %v for %v", victim, certificate.Attempt)}
+	certificate.ID = deadlock.CertificateID{
+		Shard: m.options.Shard, DecidedAt: m.appendRecord("abort %v for %v", victim, certificate.Attempt),
+	}
 	m.withdraw(victim.Txn)
 	m.ReportDeadlock(certificate)
 }

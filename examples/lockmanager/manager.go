@@ -48,7 +48,9 @@ type Manager struct {
 
 // New starts a shard with no locks and the fences of disk.
 func New(environment Environment, options deadlock.Options, disk *Disk) *Manager {
-	m := &Manager{Environment: environment, options: options, disk: disk, holders: map[string]request{}, queues: map[string][]request{}}
+	m := &Manager{
+		Environment: environment, options: options, disk: disk, holders: map[string]request{}, queues: map[string][]request{},
+	}
 	m.detector = deadlock.NewDetector(m, options)
 	for _, saved := range slices.Clone(disk.fences) {
 		m.detector.RestoreFence(saved.victim, saved.shards)

@@ -114,7 +114,8 @@ func (q *CertificateQuery) filterRecords(records []storage.Record) (page Certifi
 	required := q.listRequiredBytes()
 	var certificate model.Certificate
 	for index, record := range records {
-		if index+1 < q.ScanCount && slices.ContainsFunc(required, func(part []byte) bool { return !bytes.Contains(record.Value, part) }) {
+		if index+1 < q.ScanCount &&
+			slices.ContainsFunc(required, func(part []byte) bool { return !bytes.Contains(record.Value, part) }) {
 			continue
 		}
 		if err := codec.Unmarshal(record.Value, &certificate); err != nil {

@@ -24,7 +24,8 @@ type statusCollector func(context.Context) (*NodeStatus, error)
 
 func newMetricsHandler(collector statusCollector) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collector, collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
@@ -122,7 +123,8 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	w.writeGauge("serving_shards", "Shards that this node leads with an open lock table.", float64(len(status.ServingShards)))
 	w.writeGauge("raft_replicas", "Replicas on this node.", float64(stats.Replicas))
 	w.writeGauge("raft_leaders", "Replicas that lead their shard.", float64(stats.Leaders))
-	w.writeGauge("raft_recovering_replicas", "Replicas that have not caught up since the start.", float64(stats.RecoveringReplicas))
+	w.writeGauge("raft_recovering_replicas",
+		"Replicas that have not caught up since the start.", float64(stats.RecoveringReplicas))
 	w.writeGauge("raft_slow_replicas", "Replicas that do not lead because the disk is slow.", float64(stats.SlowReplicas))
 	w.writeGauge("raft_leaderless_replicas", "Replicas that know no leader.", float64(status.LeaderlessReplicas))
 	w.writeGauge("raft_degraded_shards", "Led shards with an unresponsive or lagging follower.", float64(status.DegradedShards))
@@ -144,7 +146,8 @@ func (w metricWriter) writeLinkMetrics(stats *transport.Stats) {
 	w.writeCounter("link_sent_bytes_total", "Bytes written to peers, before encryption.", stats.SentBytes)
 	w.writeCounter("link_connections_total", "Peer connections established.", stats.Connections)
 	w.writeCounter("link_resets_total", "Times that a link resumed after a possible loss of frames.", stats.Resets)
-	w.writeCounter("link_refused_handshakes_total", "Handshakes refused for a certificate or a configuration mismatch.", stats.RefusedHandshakes)
+	w.writeCounter("link_refused_handshakes_total",
+		"Handshakes refused for a certificate or a configuration mismatch.", stats.RefusedHandshakes)
 }
 
 func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
@@ -154,7 +157,8 @@ func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
 	w.writeCounter("row_disk_reads_total", "Row reads that memory could not answer.", status.Rows.DiskReadCount)
 	for index, stats := range status.Loops {
 		loop := w.withLabel("loop", strconv.Itoa(index))
-		loop.writeValue("loop_busy_seconds_total", "Time that the event loop spent working.", prometheus.CounterValue, stats.BusyTime.Seconds())
+		loop.writeValue("loop_busy_seconds_total", "Time that the event loop spent working.",
+			prometheus.CounterValue, stats.BusyTime.Seconds())
 		loop.writeCounter("loop_iterations_total", "Batches of input processed.", stats.Iterations)
 		loop.writeCounter("malformed_messages_total", "Peer messages discarded as malformed.", stats.MalformedMessages)
 	}

@@ -49,7 +49,8 @@ func (c *Client) GetPlacement(ctx context.Context, node model.NodeID) (placement
 
 // MoveShard calls replication.Host.ChangeReplicas on leader, which must have the client's node list.
 func (c *Client) MoveShard(ctx context.Context, leader model.NodeID, shard model.ShardID, desired []model.NodeID) error {
-	_, err := postQuery[string](ctx, c, leader, moveShardPath, moveShardQuery{c.cluster.GetNodeList().ComputeDigest(), shard, desired})
+	_, err := postQuery[string](ctx, c, leader, moveShardPath,
+		moveShardQuery{c.cluster.GetNodeList().ComputeDigest(), shard, desired})
 	return err
 }
 
@@ -107,7 +108,8 @@ func (s *Server) saveNodeList(_ context.Context, query nodeListQuery) (string, e
 	case query.List.ComputeDigest() == stored.GetNodeList().ComputeDigest():
 		return "ok", nil
 	case query.List.Revision <= stored.Revision:
-		return "", fmt.Errorf("revision is %d, but %s has different nodes at revision %d", query.List.Revision, path, stored.Revision)
+		return "", fmt.Errorf("revision is %d, but %s has different nodes at revision %d",
+			query.List.Revision, path, stored.Revision)
 	}
 	return "ok", config.SaveNodeList(path, query.List)
 }

@@ -28,7 +28,9 @@ type CancelResult struct {
 }
 
 // DescribeTxns returns the state of transactions that node coordinates, in no particular order.
-func (c *Client) DescribeTxns(ctx context.Context, node model.NodeID, ids []model.TxnID) (descriptions []coordinator.TxnDescription, err error) {
+func (c *Client) DescribeTxns(
+	ctx context.Context, node model.NodeID, ids []model.TxnID,
+) (descriptions []coordinator.TxnDescription, err error) {
 	for batch := range slices.Chunk(ids, maxTxnsPerRequest) {
 		described, err := postQuery[[]coordinator.TxnDescription](ctx, c, node, describeTxnsPath, batch)
 		if err != nil {

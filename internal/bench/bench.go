@@ -144,7 +144,9 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 		return Summary{}, err
 	}
 
-	summary := Summary{Source: header.Source, Seed: header.Seed, Part: r.options.Part.String(), Failures: []string{}, Warnings: []string{}}
+	summary := Summary{
+		Source: header.Source, Seed: header.Seed, Part: r.options.Part.String(), Failures: []string{}, Warnings: []string{},
+	}
 	startCPU := readProcessCPU()
 	stopMonitor := r.startMonitor(ctx, servers)
 	err = r.dispatchAll(ctx, source)

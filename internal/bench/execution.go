@@ -125,7 +125,9 @@ func (e *execution) startLock() (isHeld bool) {
 	}
 	// A final read that waited while it held rows could join another client's cycle.
 	limit := lockLimit{timeout: first.Duration, noWait: e.handleFinalRead != nil && len(steps) > 1}
-	call := history.LockCall{Mode: first.Mode, Timeout: limit.timeout.Microseconds(), NoWait: limit.noWait, StartTime: e.loop.clock.getUnixMicro()}
+	call := history.LockCall{
+		Mode: first.Mode, Timeout: limit.timeout.Microseconds(), NoWait: limit.noWait, StartTime: e.loop.clock.getUnixMicro(),
+	}
 	e.loop.keys = e.loop.keys[:0]
 	e.keyCount = len(steps)
 	e.cancelTimer = nil
@@ -158,7 +160,8 @@ func (e *execution) startCommit() {
 	attempt.encodeWrites()
 	e.loop.writes = e.loop.writes[:0]
 	for _, write := range attempt.Writes {
-		e.loop.writes = append(e.loop.writes, client.Write{Key: write.Key, Row: client.Row{Value: write.Value.Data, Exists: true}})
+		e.loop.writes = append(e.loop.writes,
+			client.Write{Key: write.Key, Row: client.Row{Value: write.Value.Data, Exists: true}})
 	}
 	attempt.Finish, attempt.FinishTime = history.FinishCommit, e.loop.clock.getUnixMicro()
 	e.txn.Commit(e.loop.writes)

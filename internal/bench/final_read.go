@@ -117,7 +117,8 @@ func (r *shardReader) compareRows(calls []history.LockCall) {
 		} else if err != nil || actual != expected {
 			r.result.MismatchedRows++
 			if r.result.MismatchedRows == 1 {
-				r.result.FirstMismatch = fmt.Sprintf("row %q is %.40q; expected %d", calls[index].Key, calls[index].Value.Data, expected)
+				r.result.FirstMismatch = fmt.Sprintf("row %q is %.40q; expected %d",
+					calls[index].Key, calls[index].Value.Data, expected)
 			}
 		}
 	}

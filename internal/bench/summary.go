@@ -71,7 +71,9 @@ type Distribution struct {
 }
 
 // faultOutcomes are the codes that a healthy cluster with spare capacity never gives.
-var faultOutcomes = []model.Outcome{model.OutcomeUnavailable, model.OutcomeLockLost, model.OutcomeOverloaded, model.OutcomeUnknown}
+var faultOutcomes = []model.Outcome{
+	model.OutcomeUnavailable, model.OutcomeLockLost, model.OutcomeOverloaded, model.OutcomeUnknown,
+}
 
 func isFaultOutcome(outcome model.Outcome) bool { return slices.Contains(faultOutcomes, outcome) }
 
@@ -108,7 +110,8 @@ func (s *Summary) evaluate(options *Options, isInterrupted bool) {
 		}
 	}
 	if s.ScheduleLag.Max > float64(maxScheduleLag.Milliseconds()) {
-		s.addWarning("the load generator fell behind its schedule by up to %.0f ms (p99 %.1f ms)", s.ScheduleLag.Max, s.ScheduleLag.P99)
+		s.addWarning("the load generator fell behind its schedule by up to %.0f ms (p99 %.1f ms)",
+			s.ScheduleLag.Max, s.ScheduleLag.P99)
 	}
 	if s.FinalRead != nil {
 		s.evaluateFinalRead(options.Trace == nil)
@@ -133,6 +136,7 @@ func (s *Summary) evaluateFinalRead(ownsRows bool) {
 		s.addWarning("%d rows were not checked, because a commit to them has an unknown outcome", read.UncertainRows)
 	}
 	if read.UntrackedWrites > 0 {
-		s.addWarning("%d writes were not checked, because the final read is limited to %d rows", read.UntrackedWrites, maxLedgerRows)
+		s.addWarning("%d writes were not checked, because the final read is limited to %d rows",
+			read.UntrackedWrites, maxLedgerRows)
 	}
 }

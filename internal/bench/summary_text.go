@@ -15,7 +15,8 @@ func (s *Summary) WriteText(output io.Writer) error {
 		fmt.Fprintf(&text, "%-14s %s\n", name, fmt.Sprintf(format, arguments...))
 	}
 	writeRow("load", "%s on %s, seed %d, part %s", s.Source, s.Target, s.Seed, s.Part)
-	writeRow("transactions", "%d arrived in %.1f s; %d committed in %.1f s", s.Transactions, s.ScheduledSeconds, s.Committed, s.ElapsedSeconds)
+	writeRow("transactions", "%d arrived in %.1f s; %d committed in %.1f s",
+		s.Transactions, s.ScheduledSeconds, s.Committed, s.ElapsedSeconds)
 	if s.ScheduledSeconds >= 1 {
 		writeRow("commits/s", "%d in the median second, %.0f overall", s.MedianCommitsPerSecond, s.CommitsPerSecond)
 	}
@@ -23,18 +24,22 @@ func (s *Summary) WriteText(output io.Writer) error {
 	writeRow("attempts", "%.4f per transaction, at most %d", s.MeanAttempts, s.MaxAttempts)
 	writeRow("bench CPU", "%.1f s, %.1f us per transaction", s.BenchCPUSeconds, s.BenchCPUPerTransaction)
 	if server := s.Server; server != nil {
-		writeRow("server CPU", "%.1f s, %.1f us per commit (%d failed polls)", server.CPUSeconds, server.CPUPerCommit, server.FailedPolls)
-		writeRow("detector", "%.2f messages and %.0f bytes per wait, %d waits", server.DetectorMessagesPerWait, server.DetectorBytesPerWait, server.Waits)
+		writeRow("server CPU", "%.1f s, %.1f us per commit (%d failed polls)",
+			server.CPUSeconds, server.CPUPerCommit, server.FailedPolls)
+		writeRow("detector", "%.2f messages and %.0f bytes per wait, %d waits",
+			server.DetectorMessagesPerWait, server.DetectorBytesPerWait, server.Waits)
 		if len(s.Timeline) > 0 {
 			writeRow("waiters", "median %d, peak %d", server.MedianWaiters, server.PeakWaiters)
 			writeRow("server memory", "peak %d MiB resident", server.PeakResidentBytes>>20)
 		}
 	}
 	if postgres := s.Postgres; postgres != nil {
-		writeRow("postgres", "version %q, deadlock_timeout %q, %d connections", postgres.Version, postgres.DeadlockTimeout, postgres.Connections)
+		writeRow("postgres", "version %q, deadlock_timeout %q, %d connections",
+			postgres.Version, postgres.DeadlockTimeout, postgres.Connections)
 	}
 	if read := s.FinalRead; read != nil {
-		writeRow("balances", "%d rows read in %.1f s, %d mismatched; net change %d", read.Rows, read.Seconds, read.MismatchedRows, s.NetDelta)
+		writeRow("balances", "%d rows read in %.1f s, %d mismatched; net change %d",
+			read.Rows, read.Seconds, read.MismatchedRows, s.NetDelta)
 	}
 	s.writeLatencyTable(&text)
 	for _, warning := range s.Warnings {

@@ -129,7 +129,8 @@ func (i *injector) runFault(ctx context.Context, fault plannedFault, begin, heal
 
 // mustBeMasked reports whether fault may neither delay a cycle of the load nor end one of its transactions.
 func (i *injector) mustBeMasked(fault plannedFault) bool {
-	return fault.kind == ClientKill || fault.kind.isWriteFault() && !i.options.Overlap && fault.duration < i.cluster.Config.Timers.DiskStall
+	return fault.kind == ClientKill ||
+		fault.kind.isWriteFault() && !i.options.Overlap && fault.duration < i.cluster.Config.Timers.DiskStall
 }
 
 func (i *injector) printProgress(fault plannedFault) {
@@ -158,7 +159,8 @@ func (i *injector) startNodes(ctx context.Context, nodes []model.NodeID) error {
 	if err := i.cluster.StartNodes(nodes...); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, fmt.Errorf("no answer within %v of the restart", recoveryTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout,
+		fmt.Errorf("no answer within %v of the restart", recoveryTimeout))
 	defer cancel()
 	return pollUntil(ctx, func() bool {
 		return !slices.ContainsFunc(nodes, func(id model.NodeID) bool {

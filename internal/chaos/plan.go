@@ -31,7 +31,9 @@ const (
 )
 
 // AllKinds lists the kinds that "all" selects.
-var AllKinds = []Kind{Kill, KillAll, Pause, Partition, OneWayPartition, PartialPartition, EmptyDisk, OldDisk, CorruptDisk, ClientKill}
+var AllKinds = []Kind{
+	Kill, KillAll, Pause, Partition, OneWayPartition, PartialPartition, EmptyDisk, OldDisk, CorruptDisk, ClientKill,
+}
 
 // WriteKinds lists the kinds that delay or fail the writes of a running node. They must be named, because they
 // need Linux and pass every write through this process. Name them to test handovers; see journal/slow-disks.md.

@@ -56,11 +56,14 @@ func serveNotifications(listener uintptr, handle writeHandler) {
 	for waitForNotification(listener) {
 		notification := new(seccompNotification)
 		// Both ioctl calls fail if a signal has interrupted the system call, which is then repeated.
-		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(notification))); errno != 0 {
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, listener,
+			unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(notification))); errno != 0 {
 			continue
 		}
 		handlers.Go(func() {
-			response := seccompResponse{id: notification.id, negatedErrno: -int32(handle(notification.callNumber != unix.SYS_PWRITE64))}
+			response := seccompResponse{
+				id: notification.id, negatedErrno: -int32(handle(notification.callNumber != unix.SYS_PWRITE64)),
+			}
 			if response.negatedErrno == 0 {
 				response.flags = unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE
 			}

@@ -31,9 +31,11 @@ func newBenchCommand() *cobra.Command {
 	flags, options := command.Flags(), &f.load.options
 	flags.StringVar(&f.configPath, "config", "", configFlagUsage)
 	flags.StringVar(&options.Postgres.URL, "postgres", "", "send the load to the PostgreSQL server at `URL` instead")
-	flags.Uint16Var(&options.Postgres.Connections, "postgres-connections", 0, "limit on open PostgreSQL transactions (default: all free connections)")
+	flags.Uint16Var(&options.Postgres.Connections, "postgres-connections", 0,
+		"limit on open PostgreSQL transactions (default: all free connections)")
 	flags.Uint16Var(&options.MaxNodes, "max-nodes", 0, "limit on the nodes to connect to (default: the client's)")
-	flags.BoolVar(&options.AllowFaultOutcomes, "allow-faults", false, "accept transactions that end as UNAVAILABLE, LOCK_LOST, OVERLOADED or OUTCOME_UNKNOWN")
+	flags.BoolVar(&options.AllowFaultOutcomes, "allow-faults", false,
+		"accept transactions that end as UNAVAILABLE, LOCK_LOST, OVERLOADED or OUTCOME_UNKNOWN")
 	flags.BoolVar(&options.SkipFinalRead, "skip-final-read", false, "do not read and check the written rows")
 	flags.BoolVar(&f.isJSON, "json", false, "print the summary and a per-second timeline as JSON")
 	command.MarkFlagsOneRequired("config", "postgres")

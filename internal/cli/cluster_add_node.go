@@ -23,7 +23,8 @@ The new node gets replicas from "cluster rebalance", once it runs.`,
 		if err == nil {
 			node.ID, err = operator.AddNode(ctx, node)
 		}
-		return nil, fmt.Sprintf(`added node %d: start it with a copy of the configuration, then run "cluster rebalance"`, node.ID), err
+		return nil, fmt.Sprintf(`added node %d: start it with a copy of the configuration, then run "cluster rebalance"`,
+			node.ID), err
 	})
 	return command
 }

@@ -84,6 +84,7 @@ func runClusterInit(command *cobra.Command, flags *clusterInitFlags) error {
 	if err := cluster.Save(configPath); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "wrote %s: %d nodes, %d shards\n", configPath, len(cluster.Nodes), cluster.ShardCount)
+	_, err = fmt.Fprintf(command.OutOrStdout(), "wrote %s: %d nodes, %d shards\n",
+		configPath, len(cluster.Nodes), cluster.ShardCount)
 	return err
 }

@@ -47,7 +47,8 @@ func newIssueCertificateCommand() *cobra.Command {
 	flags.Uint32Var(&options.nodeID, "node", 0, "issue a certificate for this node, which cluster.yaml must list")
 	flags.StringVar(&options.role, "role", "", `issue a "client" or an "operator" certificate`)
 	flags.StringVar(&options.commonName, "name", "", "common name of a client or operator certificate (default: the role)")
-	flags.StringVar(&options.outputDirectory, "output-dir", "", "directory for the new files (default: the certificate directory)")
+	flags.StringVar(&options.outputDirectory, "output-dir", "",
+		"directory for the new files (default: the certificate directory)")
 	flags.DurationVar(&options.validity, "validity", pki.DefaultValidity, "lifetime of the certificate")
 	command.MarkFlagsOneRequired("node", "role")
 	command.MarkFlagsMutuallyExclusive("node", "role")

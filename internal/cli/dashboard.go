@@ -33,7 +33,9 @@ func newDashboardCommand() *cobra.Command {
 			return err
 		}
 		page := dashboard.NewHandler(func() *admin.Client { return client })
-		server := &http.Server{Handler: admin.RequireKnownHost(client.GetCluster, page), ReadHeaderTimeout: dashboardHeaderTimeout}
+		server := &http.Server{
+			Handler: admin.RequireKnownHost(client.GetCluster, page), ReadHeaderTimeout: dashboardHeaderTimeout,
+		}
 		context.AfterFunc(command.Context(), func() { _ = server.Close() })
 		fmt.Fprintf(command.OutOrStdout(), "http://%s/\n", listener.Addr())
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

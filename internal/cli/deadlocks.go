@@ -20,7 +20,8 @@ const (
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newCommandGroup("deadlocks", "List and explain past deadlocks", newDeadlocksListCommand(), newDeadlocksShowCommand())
+		return newCommandGroup("deadlocks", "List and explain past deadlocks",
+			newDeadlocksListCommand(), newDeadlocksShowCommand())
 	})
 }
 

@@ -27,7 +27,8 @@ func newDeadlocksListCommand() *cobra.Command {
 		return filter.Txn.UnmarshalText([]byte(text))
 	})
 	flags.BoolVar(&filter.IsVictimOnly, "victim", false, "apply --label and --txn to the victim only")
-	limit := flags.Uint("limit", 0, fmt.Sprintf("list at most `N` deadlocks; 0 lists all (default %d, or 0 with --json)", defaultDeadlockLimit))
+	limit := flags.Uint("limit", 0,
+		fmt.Sprintf("list at most `N` deadlocks; 0 lists all (default %d, or 0 with --json)", defaultDeadlockLimit))
 	isJSON := flags.Bool("json", false, "print a JSON array, with one deadlock per line")
 	bindAdminClient(command, func(client *admin.Client, _ []string) error {
 		writeDeadlocks := writeDeadlockSummaries

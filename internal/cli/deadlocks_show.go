@@ -29,7 +29,8 @@ func newDeadlocksShowCommand() *cobra.Command {
 	isJSON, isDOT := flags.Bool("json", false, "print JSON"), flags.Bool("dot", false, "print a Graphviz graph")
 	command.MarkFlagsMutuallyExclusive("json", "dot")
 	bindAdminClient(command, func(client *admin.Client, arguments []string) error {
-		if hasFilter := slices.ContainsFunc([]string{"label", "key", "since", "until"}, flags.Changed); hasFilter == (len(arguments) > 0) {
+		if hasFilter := slices.ContainsFunc([]string{"label", "key", "since", "until"},
+			flags.Changed); hasFilter == (len(arguments) > 0) {
 			return usageError{errors.New("expected either ID, or at least one of --label, --key, --since and --until")}
 		}
 		findDeadlock, err := selectDeadlockFinder(arguments, *filter)

@@ -60,7 +60,8 @@ func runDemo(command *cobra.Command, directory string) error {
 	}
 
 	fmt.Fprint(output, "\n4. Verification of the shards' event logs and the client history\n\n")
-	report, err := verify.CheckFiles(ctx, verify.Options{DataDirectories: []string{directory}, HistoryPaths: []string{historyPath}})
+	report, err := verify.CheckFiles(ctx,
+		verify.Options{DataDirectories: []string{directory}, HistoryPaths: []string{historyPath}})
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,8 @@ func showDemoDeadlock(ctx context.Context, output io.Writer, configPath string) 
 	if err := errors.Join(booking.Put(ctx, containerKey, []byte("1")), settlement.Put(ctx, accountKey, []byte("2"))); err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "The booking holds %s and the settlement holds %s. Each requests the other's row.\n", containerKey, accountKey)
+	fmt.Fprintf(output, "The booking holds %s and the settlement holds %s. Each requests the other's row.\n",
+		containerKey, accountKey)
 
 	start := time.Now()
 	settlementResult := make(chan error, 1)

@@ -30,14 +30,16 @@ func bindOperation(command *cobra.Command, operate operation) *operatorFlags {
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error { return f.runOperation(command, operate) }
 	registerConfigFlag(command, &f.options.ConfigPath)
-	command.Flags().DurationVar(&f.timeout, "timeout", time.Hour, "fail after this time; repeating the command continues the operation")
+	command.Flags().DurationVar(&f.timeout, "timeout", time.Hour,
+		"fail after this time; repeating the command continues the operation")
 	return f
 }
 
 // bindMoveOperation is bindOperation for a command that moves shards.
 func bindMoveOperation(command *cobra.Command, operate operation) {
 	f := bindOperation(command, operate)
-	command.Flags().IntVar(&f.options.MaxConcurrentMoves, "parallel", defaultConcurrentMoves, "number of shards that move at one time")
+	command.Flags().IntVar(&f.options.MaxConcurrentMoves, "parallel",
+		defaultConcurrentMoves, "number of shards that move at one time")
 }
 
 func (f *operatorFlags) runOperation(command *cobra.Command, operate operation) error {

@@ -29,8 +29,10 @@ func newVerifyCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringArrayVar(&options.DataDirectories, "data-dir", nil, "directory to search for event logs and faults.jsonl (repeatable)")
-	flags.StringArrayVar(&options.HistoryPaths, "history", nil, "client history from bench --history (repeatable); needed for P5, P8 and P9")
+	flags.StringArrayVar(&options.DataDirectories, "data-dir", nil,
+		"directory to search for event logs and faults.jsonl (repeatable)")
+	flags.StringArrayVar(&options.HistoryPaths, "history", nil,
+		"client history from bench --history (repeatable); needed for P5, P8 and P9")
 	flags.StringArrayVar(&options.FaultPaths, "faults", nil, "fault schedule in JSON Lines (repeatable)")
 	flags.DurationVar(&options.ClockTolerance, "clock-tolerance", verify.DefaultClockTolerance,
 		"largest difference between the wall clocks of two processes at their start")
@@ -51,7 +53,8 @@ func runVerify(command *cobra.Command, options verify.Options, isJSON bool, life
 	case err != nil:
 		return usageError{err}
 	}
-	return errors.Join(writeReport(command.OutOrStdout(), report, isJSON), writeLifetimes(lifetimesPath, report.CycleSamples), report.Err())
+	return errors.Join(writeReport(command.OutOrStdout(), report, isJSON),
+		writeLifetimes(lifetimesPath, report.CycleSamples), report.Err())
 }
 
 // writeLifetimes does nothing if path is empty.
@@ -61,7 +64,8 @@ func writeLifetimes(path string, samples []verify.CycleSample) error {
 	}
 	content := []byte("start_unix_us,member_count,lifetime_ms\n")
 	for _, sample := range samples {
-		content = fmt.Appendf(content, "%d,%d,%.3f\n", time.Unix(0, sample.StartTime).UnixMicro(), sample.MemberCount, sample.Milliseconds)
+		content = fmt.Appendf(content, "%d,%d,%.3f\n",
+			time.Unix(0, sample.StartTime).UnixMicro(), sample.MemberCount, sample.Milliseconds)
 	}
 	return os.WriteFile(path, content, 0o644)
 }

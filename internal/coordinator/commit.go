@@ -69,7 +69,8 @@ func (c *Coordinator) encodeCommitRequests(txn *transaction, writes []*pb.Write,
 	for index := range txn.participants {
 		held := &txn.participants[index]
 		*request = wire.CommitRequest{
-			Txn: txn.id, Token: held.token, Primary: txn.primary, Participants: request.Participants[:0], Writes: request.Writes[:0],
+			Txn: txn.id, Token: held.token, Primary: txn.primary,
+			Participants: request.Participants[:0], Writes: request.Writes[:0],
 		}
 		for writeIndex, write := range writes {
 			if c.writeShards[writeIndex] == held.shard {

@@ -43,7 +43,8 @@ func findSources(ctx context.Context, client *admin.Client) (sources map[model.S
 		firstError = cmp.Or(firstError, result.err)
 		for _, replica := range result.value.replicas {
 			_, isServing := slices.BinarySearch(result.value.status.ServingShards, replica.Shard)
-			sources[replica.Shard] = append(sources[replica.Shard], certificateSource{result.node, replica.AppliedIndex, isServing})
+			sources[replica.Shard] = append(sources[replica.Shard],
+				certificateSource{result.node, replica.AppliedIndex, isServing})
 		}
 	}
 	for _, replicas := range sources {

@@ -27,7 +27,9 @@ type nodeResult[T any] struct {
 }
 
 // queryNodes calls query for all nodes in parallel, and returns the results in configuration order.
-func queryNodes[T any](ctx context.Context, client *admin.Client, query func(context.Context, model.NodeID) (T, error)) []nodeResult[T] {
+func queryNodes[T any](
+	ctx context.Context, client *admin.Client, query func(context.Context, model.NodeID) (T, error),
+) []nodeResult[T] {
 	nodes := client.GetCluster().Nodes
 	results := make([]nodeResult[T], len(nodes))
 	runParallel(len(nodes), func(index int) {

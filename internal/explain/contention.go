@@ -71,7 +71,8 @@ func (g *waitGraph) listHotRows(limit int, txns txnSet) []HotRow {
 		locks = slices.DeleteFunc(locks, func(lock *lockVertex) bool { return lock.waiterCount < minWaiterCount })
 	}
 	slices.SortFunc(locks, func(left, right *lockVertex) int {
-		return cmp.Or(cmp.Compare(right.waiterCount, left.waiterCount), cmp.Compare(left.oldestWaiter.Since, right.oldestWaiter.Since))
+		return cmp.Or(cmp.Compare(right.waiterCount, left.waiterCount),
+			cmp.Compare(left.oldestWaiter.Since, right.oldestWaiter.Since))
 	})
 	rows := []HotRow{}
 	for _, lock := range locks[:min(len(locks), limit)] {
@@ -110,7 +111,8 @@ func selectTopRoots(roots []RootBlocker, limit int, txns txnSet, getScore func(R
 
 // FormatSummary returns the totals in one line.
 func (c *Contention) FormatSummary() string {
-	return fmt.Sprintf("Waiting transactions: %d. Contended rows: %d. Root blockers: %d.", c.WaiterCount, c.RowCount, c.RootBlockerCount)
+	return fmt.Sprintf("Waiting transactions: %d. Contended rows: %d. Root blockers: %d.",
+		c.WaiterCount, c.RowCount, c.RootBlockerCount)
 }
 
 // WriteText writes the report for a terminal.
@@ -122,7 +124,8 @@ func (c *Contention) WriteText(output io.Writer) error {
 		t.writeRow("WAITERS", "LONGEST WAIT", "SHARD", "KEY", "ROOT BLOCKER")
 	}
 	for _, row := range c.HotRows {
-		t.writeRow(row.WaiterCount, FormatSeconds(row.LongestWaitSeconds), row.Shard, QuoteText(row.Key), FormatTxns(row.RootBlockers))
+		t.writeRow(row.WaiterCount, FormatSeconds(row.LongestWaitSeconds),
+			row.Shard, QuoteText(row.Key), FormatTxns(row.RootBlockers))
 	}
 	writeRootBlockers(t, "Root blockers", c.RootBlockers)
 	writeRootBlockers(t, "Deepest chains", c.DeepestChains)

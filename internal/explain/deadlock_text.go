@@ -19,7 +19,8 @@ func (d *Deadlock) WriteSummary(output io.Writer) error {
 	fmt.Fprintf(t, "%s  %s  %d members\n", FormatTime(d.Time), d.ID, len(d.Members))
 	role := "  victim"
 	for _, member := range d.Members[:min(len(d.Members), maxSummaryMembers)] {
-		t.writeRow(role, member.Txn, QuoteText(member.Label), fmt.Sprintf("waited for %s on shard %d", QuoteText(member.Key), member.Shard))
+		t.writeRow(role, member.Txn, QuoteText(member.Label),
+			fmt.Sprintf("waited for %s on shard %d", QuoteText(member.Key), member.Shard))
 		role = ""
 	}
 	if omittedCount := len(d.Members) - maxSummaryMembers; omittedCount > 0 {
@@ -31,7 +32,8 @@ func (d *Deadlock) WriteSummary(output io.Writer) error {
 // WriteText writes the victim, the members, and each edge with its records.
 func (d *Deadlock) WriteText(output io.Writer) error {
 	t := newTable(output)
-	fmt.Fprintf(t, "Deadlock %s at %s, decided %.1f ms after the cycle closed\n", d.ID, FormatTime(d.Time), 1000*d.DecisionSeconds)
+	fmt.Fprintf(t, "Deadlock %s at %s, decided %.1f ms after the cycle closed\n",
+		d.ID, FormatTime(d.Time), 1000*d.DecisionSeconds)
 	fmt.Fprintf(t, "Victim: %s %s\nReason: %s\n\n", d.Victim, QuoteText(d.Members[0].Label), d.Reason)
 	t.writeRow("MEMBER", "TRANSACTION", "LABEL", "PRIORITY", "FIRST ATTEMPT")
 	for index, member := range d.Members {
@@ -58,7 +60,8 @@ func (d *Deadlock) WriteDOT(output io.Writer) error {
 		fmt.Fprintf(buffer, "  \"%s\" [%s];\n", member.Txn,
 			formatLabel("%s\n%s\npriority %d", QuoteText(member.Label), member.Txn, member.Priority))
 		fmt.Fprintf(buffer, "  \"%s\" -> \"%s\" [%s];\n", member.Txn, member.Holder,
-			formatLabel("%s\nshard %d\nrequested %s\nheld %s", QuoteText(member.Key), member.Shard, member.WaitMode, member.HolderMode))
+			formatLabel("%s\nshard %d\nrequested %s\nheld %s",
+				QuoteText(member.Key), member.Shard, member.WaitMode, member.HolderMode))
 	}
 	fmt.Fprintln(buffer, "}")
 	return buffer.Flush()

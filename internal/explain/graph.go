@@ -78,7 +78,8 @@ func readWaitGraph(ctx context.Context, client *admin.Client) (*waitGraph, Cover
 func buildWaitGraph(pages []shard.LockPage) *waitGraph {
 	lockCount, waitCount := countEntries(pages)
 	g := &waitGraph{
-		locks: make([]*lockVertex, 0, lockCount), waits: make(map[model.TxnID]waitEdge, waitCount), rootLocks: map[model.TxnID][]*lockVertex{},
+		locks: make([]*lockVertex, 0, lockCount), waits: make(map[model.TxnID]waitEdge, waitCount),
+		rootLocks: map[model.TxnID][]*lockVertex{},
 	}
 	slices.SortFunc(pages, func(left, right shard.LockPage) int {
 		return cmp.Or(cmp.Compare(left.Shard, right.Shard), cmp.Compare(left.ReadAt, right.ReadAt))
@@ -163,7 +164,9 @@ func (g *waitGraph) listBlockingLocks(lock *lockVertex) (locks []*lockVertex) {
 
 // traverseLocks yields each lock that is reachable from start once, breadth first, with its depth from 1.
 // Traversals of one graph must not overlap.
-func (g *waitGraph) traverseLocks(getNeighbors func(*lockVertex) []*lockVertex, start ...*lockVertex) iter.Seq2[*lockVertex, int] {
+func (g *waitGraph) traverseLocks(
+	getNeighbors func(*lockVertex) []*lockVertex, start ...*lockVertex,
+) iter.Seq2[*lockVertex, int] {
 	return func(yield func(*lockVertex, int) bool) {
 		g.traversalCount++
 		var nextLevel []*lockVertex

@@ -55,7 +55,10 @@ func queryNodeReports(ctx context.Context, client *admin.Client) []nodeResult[no
 func GetStatus(ctx context.Context, client *admin.Client) *Status {
 	results := queryNodeReports(ctx, client)
 	cluster := client.GetCluster()
-	status := &Status{ShardCount: cluster.ShardCount, Problems: []string{}, UnavailableShards: []model.ShardID{}, DegradedShards: []model.ShardID{}}
+	status := &Status{
+		ShardCount: cluster.ShardCount, Problems: []string{},
+		UnavailableShards: []model.ShardID{}, DegradedShards: []model.ShardID{},
+	}
 	for index := range results {
 		status.addNode(cluster.Nodes[index].AdminAddress, &results[index])
 	}
@@ -123,7 +126,8 @@ func (s *Status) classifyShards(results []nodeResult[nodeReport]) {
 		s.Problems = append(s.Problems, "unavailable shards: "+formatShards(s.UnavailableShards))
 	}
 	if len(s.DegradedShards) > 0 {
-		s.Problems = append(s.Problems, fmt.Sprintf("%d of %d shards have an unresponsive, lagging or recovering replica", len(s.DegradedShards), s.ShardCount))
+		s.Problems = append(s.Problems, fmt.Sprintf("%d of %d shards have an unresponsive, lagging or recovering replica",
+			len(s.DegradedShards), s.ShardCount))
 	}
 }
 
@@ -149,7 +153,8 @@ func (s *Status) WriteText(output io.Writer) error {
 	t := newTable(output)
 	t.writeRow("NODE", "ADDRESS", "STATE", "LEADERS", "REPLICAS", "RECOVERING", "TRANSACTIONS", "WAITERS")
 	for _, node := range s.Nodes {
-		t.writeRow(node.Node, node.Address, node.State, node.Leaders, node.Replicas, node.Recovering, node.OpenTransactions, node.Waiters)
+		t.writeRow(node.Node, node.Address, node.State, node.Leaders,
+			node.Replicas, node.Recovering, node.OpenTransactions, node.Waiters)
 	}
 	fmt.Fprintf(t, "\n%s\n", s.FormatSummary())
 	for _, problem := range s.Problems {

@@ -83,7 +83,8 @@ func (s *server) logDrainEnd(ledShardCount, openCount int) {
 		s.options.Logger.Info("drain finished")
 		return
 	}
-	s.options.Logger.Warn("drain is incomplete because no other node can take over", "led_shards", ledShardCount, "open_transactions", openCount)
+	s.options.Logger.Warn("drain is incomplete because no other node can take over",
+		"led_shards", ledShardCount, "open_transactions", openCount)
 }
 
 // drainLeaders makes every loop hand over its leaderships. It counts those that remain, and the open transactions.

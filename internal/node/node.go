@@ -52,7 +52,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 		failure := runServer(ctx, &options, directory)
 		// With an override, this node may hold the only copy, and must not continue without it.
-		if !errors.Is(failure, storage.ErrCorrupt) || quarantineCount == maxQuarantineCount || len(options.Override.LostNodes) > 0 {
+		if !errors.Is(failure, storage.ErrCorrupt) || quarantineCount == maxQuarantineCount ||
+			len(options.Override.LostNodes) > 0 {
 			return failure
 		}
 		options.Logger.Error("storage is damaged", "error", failure)

@@ -186,7 +186,9 @@ func (s *server) startGateway() error {
 	if err != nil {
 		return err
 	}
-	options := gateway.Options{ShardCount: cluster.ShardCount, TLS: serverTLS, SessionTimeout: cluster.Timers.Session, Logger: s.options.Logger}
+	options := gateway.Options{
+		ShardCount: cluster.ShardCount, TLS: serverTLS, SessionTimeout: cluster.Timers.Session, Logger: s.options.Logger,
+	}
 	for _, loop := range s.loops {
 		options.Loops = append(options.Loops, loop)
 	}

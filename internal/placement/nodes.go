@@ -17,7 +17,8 @@ import (
 // the listed node with the same peer address, or else one that was never used. It returns the ID.
 func (o *Operator) AddNode(ctx context.Context, node config.Node) (model.NodeID, error) {
 	nodes := slices.Clone(o.cluster.Nodes)
-	if index := slices.IndexFunc(nodes, func(listed config.Node) bool { return listed.PeerAddress == node.PeerAddress }); index >= 0 {
+	if index := slices.IndexFunc(nodes,
+		func(listed config.Node) bool { return listed.PeerAddress == node.PeerAddress }); index >= 0 {
 		node.ID = cmp.Or(node.ID, nodes[index].ID)
 	}
 	node.ID = cmp.Or(node.ID, o.cluster.GetHighestNodeID()+1)
@@ -92,7 +93,8 @@ func (o *Operator) RemoveNodes(ctx context.Context, ids []model.NodeID) (*View, 
 	if err != nil {
 		return nil, err
 	}
-	nodes := slices.DeleteFunc(slices.Clone(o.cluster.Nodes), func(node config.Node) bool { return slices.Contains(ids, node.ID) })
+	nodes := slices.DeleteFunc(slices.Clone(o.cluster.Nodes),
+		func(node config.Node) bool { return slices.Contains(ids, node.ID) })
 	if err := o.publishNodes(ctx, view, nodes); err != nil {
 		return nil, err
 	}

@@ -121,8 +121,10 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) (*View, error) {
 			o.updateStaleNodes(ctx, view),
 			view.checkNodesRun(activeNodes),
 			view.checkLeaders(),
-			view.checkShards("have a replica that is down or recovering", func(s *shardView) bool { return !containsAll(s.recoveredNodes, s.Voters) }),
-			view.checkShards(`have too few replicas; run "cluster rebalance"`, func(s *shardView) bool { return len(s.Desired) < replicaCount }),
+			view.checkShards("have a replica that is down or recovering",
+				func(s *shardView) bool { return !containsAll(s.recoveredNodes, s.Voters) }),
+			view.checkShards(`have too few replicas; run "cluster rebalance"`,
+				func(s *shardView) bool { return len(s.Desired) < replicaCount }),
 			view.checkShards("are moving a replica or their leader", (*shardView).isMoving),
 		); err != nil {
 			clear(wasCaughtUp)

@@ -72,7 +72,9 @@ func (p *planner) reassignNewReplicas() bool {
 			newShards[node] = append(newShards[node], shard)
 		}
 	}
-	replicas := balancer{counts: &p.replicaCounts, movableShards: newShards, listTargets: p.listOtherNodes, moveShard: p.moveReplica}
+	replicas := balancer{
+		counts: &p.replicaCounts, movableShards: newShards, listTargets: p.listOtherNodes, moveShard: p.moveReplica,
+	}
 	return replicas.improveBalance(p.nodes)
 }
 
@@ -82,7 +84,8 @@ func (p *planner) listOtherNodes(shard int) []model.NodeID {
 
 func (p *planner) balanceReplicas() {
 	for {
-		source, target := slices.MaxFunc(p.nodes, p.replicaCounts.compareNodes), slices.MinFunc(p.nodes, p.replicaCounts.compareNodes)
+		source, target := slices.MaxFunc(p.nodes,
+			p.replicaCounts.compareNodes), slices.MinFunc(p.nodes, p.replicaCounts.compareNodes)
 		if p.replicaCounts.compareNodes(source, target) <= 1 {
 			return
 		}

@@ -19,7 +19,8 @@ func (o *Operator) Rebalance(ctx context.Context) (*View, error) {
 // rebalanceOnto makes nodes the node list, if that is safe, and moves the shards to match it.
 func (o *Operator) rebalanceOnto(ctx context.Context, nodes []config.Node) (*View, error) {
 	activeNodes := listActiveNodes(o.cluster.ReviseNodes(nodes))
-	view, err := o.requirePrecondition(ctx, func(view *View) error { return cmp.Or(view.checkNodesRun(activeNodes), view.checkLeaders()) })
+	view, err := o.requirePrecondition(ctx,
+		func(view *View) error { return cmp.Or(view.checkNodesRun(activeNodes), view.checkLeaders()) })
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +34,8 @@ func (o *Operator) rebalanceOnto(ctx context.Context, nodes []config.Node) (*Vie
 	}
 	planned := o.planMoves(view, activeNodes)
 	isFinished := make([]bool, len(planned))
-	if _, err := o.pollCluster(ctx, func(view *View) error { return o.advanceMoves(ctx, view, planned, isFinished) }); err != nil {
+	if _, err := o.pollCluster(ctx,
+		func(view *View) error { return o.advanceMoves(ctx, view, planned, isFinished) }); err != nil {
 		return nil, err
 	}
 	return o.WaitUntilHealthy(ctx)

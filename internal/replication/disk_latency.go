@@ -61,7 +61,9 @@ func (l diskLatency) isDegraded(reference diskLatency) bool {
 }
 
 func readDiskLatency(message *raftpb.Message) diskLatency {
-	return diskLatency{median: time.Duration(message.RejectHint) * time.Millisecond, peak: time.Duration(message.LogTerm) * time.Millisecond}
+	return diskLatency{
+		median: time.Duration(message.RejectHint) * time.Millisecond, peak: time.Duration(message.LogTerm) * time.Millisecond,
+	}
 }
 
 func writeDiskLatency(message *raftpb.Message, latency diskLatency) {

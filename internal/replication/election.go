@@ -133,7 +133,8 @@ func (r *replica) recordCompetingPreVote(message *raftpb.Message) {
 	if message.Term > r.hardState.Term+1 { // the sender ignores vote requests of this term
 		r.shortenCandidacy()
 	}
-	if r.role == raft.StatePreCandidate && message.From < uint64(r.self) && getCandidatePosition(message) == r.log.getLastPosition() {
+	if r.role == raft.StatePreCandidate && message.From < uint64(r.self) &&
+		getCandidatePosition(message) == r.log.getLastPosition() {
 		r.isYielding = !r.wasYielding
 	}
 }

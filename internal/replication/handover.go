@@ -35,7 +35,8 @@ func (h *Host) SetDraining(isDraining bool) { h.isDraining = isDraining }
 // CountMovableLeaders returns the number of shards that the Host leads and another voter would accept.
 func (h *Host) CountMovableLeaders() (shardCount int) {
 	for _, r := range h.replicas {
-		if r.isLeading && len(r.excludePeers(r.membership.Voters, func(remote *peer) bool { return remote.eligibleTicks == 0 })) > 0 {
+		if r.isLeading && len(r.excludePeers(r.membership.Voters,
+			func(remote *peer) bool { return remote.eligibleTicks == 0 })) > 0 {
 			shardCount++
 		}
 	}
@@ -118,7 +119,9 @@ func (r *replica) advanceTransfer() {
 		if id == uint64(r.transferTarget) && progress.Match == r.log.getLastIndex() {
 			r.isTimeoutNowSent = true
 			// The heartbeat lets the target apply all committed entries before it leads.
-			r.handleOutgoingMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat, To: id, Term: r.hardState.Term, Commit: r.hardState.Commit})
+			r.handleOutgoingMessage(&raftpb.Message{
+				Type: raftpb.MsgHeartbeat, To: id, Term: r.hardState.Term, Commit: r.hardState.Commit,
+			})
 			r.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow, To: id, Term: r.hardState.Term})
 		}
 	})

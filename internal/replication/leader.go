@@ -95,7 +95,8 @@ func (r *replica) sendHeartbeats() {
 
 func (r *replica) runLeaderTick() {
 	voters := r.membership.Voters
-	isConnected := r.hasFollowerQuorum(voters, func(remote *peer) bool { return remote.unresponsiveTicks <= r.host.electionTicks+1 })
+	isConnected := r.hasFollowerQuorum(voters,
+		func(remote *peer) bool { return remote.unresponsiveTicks <= r.host.electionTicks+1 })
 	if !isConnected || r.host.syncs.isStalled() && len(voters) > 1 {
 		r.stepDown()
 		return

@@ -21,7 +21,8 @@ var ErrNotLeader = errors.New("this node does not lead the shard")
 // and any later leader completes the move. Until then the caller should repeat the call.
 func (h *Host) ChangeReplicas(shard model.ShardID, desired []model.NodeID) error {
 	if len(desired) > MaxReplicaCount || !isNodeSet(desired) {
-		return fmt.Errorf("desired replicas %v must be 1 to %d distinct node IDs from 1 to %d", desired, MaxReplicaCount, model.MaxNodeID)
+		return fmt.Errorf("desired replicas %v must be 1 to %d distinct node IDs from 1 to %d",
+			desired, MaxReplicaCount, model.MaxNodeID)
 	}
 	target := h.findSlot(shard)
 	if target == nil || target.replica == nil || !target.replica.isLeading {

@@ -73,7 +73,9 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 			s.discardUnusableReplica(err)
 		}
 	}
-	answer := report{QueryIncarnation: message.Incarnation, QueryRound: message.Round, Term: s.hardState.Term, Membership: s.newestMembership}
+	answer := report{
+		QueryIncarnation: message.Incarnation, QueryRound: message.Round, Term: s.hardState.Term, Membership: s.newestMembership,
+	}
 	if r := s.replica; r != nil {
 		sender := r.getPeer(from)
 		if sender.incarnation != message.Incarnation {

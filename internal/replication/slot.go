@@ -60,7 +60,9 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 		}
 		return nil
 	}
-	r := &replica{slot: s, self: s.host.context.Node, incarnation: s.host.generateID(), recoveryState: recoveryState{isQuerying: true}}
+	r := &replica{
+		slot: s, self: s.host.context.Node, incarnation: s.host.generateID(), recoveryState: recoveryState{isQuerying: true},
+	}
 	r.machine = s.host.options.NewStateMachine(s.shard, r, s.rows)
 	s.replica = r
 	s.host.replicas = append(s.host.replicas, r)

@@ -80,7 +80,8 @@ func (h *Host) checkOutgoingSnapshots() {
 		}
 		if transfer.idleTicks > snapshotTimeoutTicks || transfer.isReceiverDown() {
 			transfer.finish()
-		} else if transfer.isAwaitingReply && transfer.idleTicks >= minResendTicks && bits.OnesCount(uint(transfer.idleTicks)) == 1 {
+		} else if transfer.isAwaitingReply && transfer.idleTicks >= minResendTicks &&
+			bits.OnesCount(uint(transfer.idleTicks)) == 1 {
 			transfer.sendChunk()
 		}
 	}
@@ -113,7 +114,8 @@ func (t *outgoingSnapshot) sendChunk() {
 func (r *replica) handleSnapshotReply(sender *peer, reply *snapshotReply) {
 	r.flush()
 	transfer := sender.snapshot
-	if transfer == nil || !transfer.isAwaitingReply || reply.Transfer != transfer.chunk.Transfer || reply.Sequence != transfer.chunk.Sequence {
+	if transfer == nil || !transfer.isAwaitingReply || reply.Transfer != transfer.chunk.Transfer ||
+		reply.Sequence != transfer.chunk.Sequence {
 		return
 	}
 	transfer.isAwaitingReply = false
@@ -122,7 +124,9 @@ func (r *replica) handleSnapshotReply(sender *peer, reply *snapshotReply) {
 		transfer.finish()
 	case transfer.chunk.Type == chunkLastRows:
 		r.host.stats.SnapshotsSent++
-		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(sender.node), Term: r.hardState.Term, Index: transfer.index})
+		r.stepRaft(&raftpb.Message{
+			Type: raftpb.MsgAppResp, From: uint64(sender.node), Term: r.hardState.Term, Index: transfer.index,
+		})
 		transfer.finish()
 	default:
 		transfer.readNextChunk()

@@ -37,7 +37,9 @@ func (r *replica) appendEvent(record eventlog.Record) model.Timestamp {
 }
 
 func makeRequestRecord(recordType eventlog.Type, request *lockRequest) eventlog.Record {
-	return eventlog.Record{Type: recordType, Txn: request.Txn.ID, Request: request.Number, Key: request.GetKey(), Mode: request.Mode}
+	return eventlog.Record{
+		Type: recordType, Txn: request.Txn.ID, Request: request.Number, Key: request.GetKey(), Mode: request.Mode,
+	}
 }
 
 func makeWaitRecord(wait *lockRequest, priority uint8, age model.Timestamp) eventlog.Record {
@@ -56,7 +58,9 @@ func (t *table) recordFence(txn model.TxnID, isCarried bool) {
 
 // recordContent restates the table's grants and waits.
 func (t *table) recordContent(isNewSegment bool) {
-	t.appendEvent(eventlog.Record{Type: eventlog.TableOpen, Carried: isNewSegment, Term: t.openTerm, Epoch: t.epoch, Voters: t.group.GetReplicaNodes()})
+	t.appendEvent(eventlog.Record{
+		Type: eventlog.TableOpen, Carried: isNewSegment, Term: t.openTerm, Epoch: t.epoch, Voters: t.group.GetReplicaNodes(),
+	})
 	carry := func(record eventlog.Record, since model.Timestamp) {
 		record.Carried, record.Since = true, since
 		t.appendEvent(record)

@@ -31,7 +31,8 @@ func (r *replica) BeginHandover(target model.NodeID, isDiskSlow bool) {
 		sizeBytes = len(codec.Marshal(r.table.makeImage()))
 	}
 	if sizeBytes > maxHandoverBytes {
-		r.Context.Logger.Warn("leader move waits for the lock table to shrink", "shard", r.id, "bytes", sizeBytes, "max_bytes", maxHandoverBytes)
+		r.Context.Logger.Warn("leader move waits for the lock table to shrink",
+			"shard", r.id, "bytes", sizeBytes, "max_bytes", maxHandoverBytes)
 		return
 	}
 	t := r.table

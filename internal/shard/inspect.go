@@ -121,7 +121,8 @@ func makeLockEntry(request *lockRequest) LockEntry {
 func (s *Set) ScanCertificates(shard model.ShardID, start, end model.Timestamp, limit int, done func([]storage.Record)) bool {
 	r := s.replicas[shard]
 	if r != nil {
-		r.rows.ScanRecords(makeRecordKey(certificatePrefix, uint64(start)), makeRecordKey(certificatePrefix, uint64(end)), limit, true, done)
+		r.rows.ScanRecords(makeRecordKey(certificatePrefix, uint64(start)),
+			makeRecordKey(certificatePrefix, uint64(end)), limit, true, done)
 	}
 	return r != nil
 }
@@ -129,7 +130,8 @@ func (s *Set) ScanCertificates(shard model.ShardID, start, end model.Timestamp, 
 // RecordCancel logs an operator's request to cancel txn, and calls done once the record is durable.
 func (s *Set) RecordCancel(txn model.TxnID, done func()) {
 	record := &eventlog.Record{
-		Type: eventlog.Cancel, Txn: txn, Timestamp: s.Context.NextTimestamp(), WallTime: s.Context.WallTime(), Monotonic: s.Context.Now(),
+		Type: eventlog.Cancel, Txn: txn, Timestamp: s.Context.NextTimestamp(),
+		WallTime: s.Context.WallTime(), Monotonic: s.Context.Now(),
 	}
 	s.Events.Append(record)
 	s.Events.Sync(record.Timestamp, done)

@@ -92,7 +92,8 @@ func (r *replica) hasLeasedTable() bool {
 func (r *replica) deliverUnpin(envelope wire.Envelope) bool {
 	t := r.getRecordedTable()
 	var detection wire.ShardDetection
-	if t == nil || envelope.Kind != wire.KindShardDetection || r.codec.Decode(envelope.Payload, &detection) != nil || !detection.IsUnpin() {
+	if t == nil || envelope.Kind != wire.KindShardDetection || r.codec.Decode(envelope.Payload, &detection) != nil ||
+		!detection.IsUnpin() {
 		return false
 	}
 	t.detector.HandleMessage(detection.Message)

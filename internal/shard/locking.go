@@ -23,7 +23,8 @@ func (t *table) handleLockRequest(request *wire.LockRequest) {
 	case len(request.Keys) == 0 || id.Request == 0 || request.Mode != model.Shared && request.Mode != model.Exclusive:
 		t.sendLockFailure(id, model.OutcomeInvalidArgument, nil)
 	case txn == nil && request.Token == 0:
-		if !request.IsAdmitted && (t.unappliedBytes > maxUnappliedBytes || t.locks.GetLockCount() > maxLockedRows || t.IsOverloaded()) {
+		if !request.IsAdmitted &&
+			(t.unappliedBytes > maxUnappliedBytes || t.locks.GetLockCount() > maxLockedRows || t.IsOverloaded()) {
 			t.sendLockFailure(id, model.OutcomeOverloaded, nil)
 			return
 		}
@@ -80,7 +81,8 @@ func (t *table) enqueue(txn *transaction, request *wire.LockRequest) *lockReques
 	if request.Timeout > 0 {
 		details.deadline = t.Context.Now() + request.Timeout
 		details.timer = t.Context.Schedule(request.Timeout, func() {
-			t.withdrawWhenUnpinned(txn, seededbug.SelectValue(seededbug.TimeoutAsDeadlock, model.OutcomeLockTimeout, model.OutcomeDeadlock))
+			t.withdrawWhenUnpinned(txn,
+				seededbug.SelectValue(seededbug.TimeoutAsDeadlock, model.OutcomeLockTimeout, model.OutcomeDeadlock))
 		})
 	}
 	txn.State.waiting = details

@@ -92,16 +92,17 @@ func (r *replica) findCommit(txn model.TxnID, done func(model.Outcome)) {
 		outcome = model.OutcomeUnknown
 	}
 	const unlimited = 1 << 30
-	r.rows.ScanRecords(makeRecordKey(commitPrefix, bucket), makeRecordKey(commitPrefix, bucket+1), unlimited, false, func(records []storage.Record) {
-		for _, record := range records {
-			for entry := range slices.Chunk(record.Value, commitEntryBytes) {
-				if bytes.Equal(entry, expected) {
-					outcome = model.OutcomeCommitted
+	r.rows.ScanRecords(makeRecordKey(commitPrefix, bucket),
+		makeRecordKey(commitPrefix, bucket+1), unlimited, false, func(records []storage.Record) {
+			for _, record := range records {
+				for entry := range slices.Chunk(record.Value, commitEntryBytes) {
+					if bytes.Equal(entry, expected) {
+						outcome = model.OutcomeCommitted
+					}
 				}
 			}
-		}
-		done(outcome)
-	})
+			done(outcome)
+		})
 }
 
 func (r *replica) storeCertificate(encoded []byte) error {

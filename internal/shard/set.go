@@ -54,7 +54,9 @@ type Set struct {
 
 // NewSet returns a Set without replicas.
 func NewSet(options Options) *Set {
-	return &Set{Options: options, replicas: make([]*replica, options.Cluster.ShardCount), pacer: readPacer{context: options.Context}}
+	return &Set{
+		Options: options, replicas: make([]*replica, options.Cluster.ShardCount), pacer: readPacer{context: options.Context},
+	}
 }
 
 // AddReplica is replication.Options.NewStateMachine.

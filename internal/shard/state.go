@@ -109,7 +109,8 @@ func (r *replica) writeRows(writes []wire.RowWrite) {
 func (r *replica) SaveState() []byte {
 	r.storeRecentCommits()
 	r.deleteExpiredRecords()
-	batch := appendCommand(nil, &r.codec, commandSetRetention, model.TxnID{}, &commandBody{Data: codec.Marshal(&r.state.retention)})
+	batch := appendCommand(nil, &r.codec, commandSetRetention,
+		model.TxnID{}, &commandBody{Data: codec.Marshal(&r.state.retention)})
 	appendAll := func(kind commandKind, bodies map[model.TxnID][]byte) {
 		for _, txn := range sortTxnIDs(bodies) {
 			batch = appendCommand(batch, &r.codec, kind, txn, &wire.Encoded{Payload: bodies[txn]})

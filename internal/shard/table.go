@@ -85,7 +85,9 @@ func (r *replica) openTable(openIndex uint64, image *tableImage) {
 
 // close records the end of the table. Unless it is handed over, its waiters are told.
 func (t *table) close(outcome model.Outcome) {
-	t.appendEvent(eventlog.Record{Type: eventlog.TableClose, Term: t.openTerm, Epoch: t.epoch, Voters: t.group.GetReplicaNodes(), Outcome: outcome})
+	t.appendEvent(eventlog.Record{
+		Type: eventlog.TableClose, Term: t.openTerm, Epoch: t.epoch, Voters: t.group.GetReplicaNodes(), Outcome: outcome,
+	})
 	for _, txn := range t.txnList {
 		if txn.Wait != nil {
 			txn.State.waiting.timer.Stop()

@@ -26,7 +26,10 @@ func (c command) formatUsage() string { return strings.TrimSpace(c.name + " " + 
 
 func listCommands() []command {
 	return []command{
-		{"begin", "[LABEL [PRIORITY]]", 0, 2, (*Shell).runBegin, "start a transaction; a cycle loses its lowest PRIORITY (0 to 255)"},
+		{
+			"begin", "[LABEL [PRIORITY]]", 0, 2, (*Shell).runBegin,
+			"start a transaction; a cycle loses its lowest PRIORITY (0 to 255)",
+		},
 		{"get", "KEY...", 1, math.MaxInt, (*Shell).runGet, "read rows under shared locks"},
 		{"lock", "KEY...", 1, math.MaxInt, (*Shell).runLock, "read rows under exclusive locks"},
 		{"put", "KEY VALUE", 2, 2, (*Shell).runPut, "lock and write a row"},
@@ -118,7 +121,8 @@ func (s *Shell) runTimeout(_ context.Context, arguments []string) error {
 	case arguments[0] == "nowait":
 		s.lockOption = client.WithNoWait()
 	default:
-		return fmt.Errorf("%w: timeout is %.40q, expected a duration such as 500ms, nowait or none", ErrInvalidCommand, arguments[0])
+		return fmt.Errorf("%w: timeout is %.40q, expected a duration such as 500ms, nowait or none",
+			ErrInvalidCommand, arguments[0])
 	}
 	return s.reportSuccess("OK", nil)
 }

@@ -84,7 +84,9 @@ func (a *attempt) startCall() {
 }
 
 func (a *attempt) prepareLockCall(call *pb.Call, current *step) {
-	lock := history.LockCall{Mode: model.Shared, Timeout: current.timeout.Microseconds(), NoWait: current.noWait, StartTime: a.getUnixMicroseconds()}
+	lock := history.LockCall{
+		Mode: model.Shared, Timeout: current.timeout.Microseconds(), NoWait: current.noWait, StartTime: a.getUnixMicroseconds(),
+	}
 	if current.operation == pb.Operation_OPERATION_LOCK_EXCLUSIVE {
 		lock.Mode = model.Exclusive
 	}

@@ -105,7 +105,8 @@ func (o *lockOracle) countRaces(table *trueTable, record *eventlog.Record) {
 		}
 	case eventlog.TableClose:
 		o.coverage.incrementIf(followsUnpin, counterDeferredCloses)
-		o.coverage.incrementIf(record.Outcome == model.OutcomeOpen && table.lastAbort.sink == table.leader && !table.lastAbort.isDurable(), counterMovedVictims)
+		o.coverage.incrementIf(record.Outcome == model.OutcomeOpen && table.lastAbort.sink == table.leader &&
+			!table.lastAbort.isDurable(), counterMovedVictims)
 	case eventlog.Abort:
 		table.lastAbort = recordLocation{table.leader, record.Timestamp}
 	case eventlog.Release:

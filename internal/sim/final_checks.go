@@ -64,7 +64,8 @@ func (w *world) readAllKeys() {
 	}
 	reader := w.beginAttempt(drawElement(w.random, w.nodes), 0)
 	reader.IsFinalRead = true
-	reader.addSteps(step{operation: pb.Operation_OPERATION_LOCK_SHARED, keys: keys}, step{operation: pb.Operation_OPERATION_COMMIT})
+	reader.addSteps(step{operation: pb.Operation_OPERATION_LOCK_SHARED, keys: keys},
+		step{operation: pb.Operation_OPERATION_COMMIT})
 	if w.waitForAttempts() && reader.Outcome != model.OutcomeCommitted {
 		w.reportViolation(Liveness, "the final read %s ended as %s", reader.Txn, reader.Outcome)
 	}

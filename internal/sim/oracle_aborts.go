@@ -62,10 +62,12 @@ func (o *lockOracle) checkEdge(v *victim, id model.WaitID, holder model.TxnID) (
 	case wait == nil:
 		o.reportViolation(verify.P1, "%s was aborted, but request %d of member %s is not waiting", v.txn, id.Request, id.Txn)
 	case grant == nil || !wait.conflictsWith(grant):
-		o.reportViolation(verify.P1, "%s was aborted, but %s has no lock on key %q that blocks %s", v.txn, holder, wait.lock.key, id.Txn)
+		o.reportViolation(verify.P1, "%s was aborted, but %s has no lock on key %q that blocks %s",
+			v.txn, holder, wait.lock.key, id.Txn)
 	default:
 		if !wait.evidence.isDurable() || !grant.evidence.isDurable() {
-			o.reportViolation(verify.P2, "%s was aborted before the records of the wait of %s for %s were durable", v.txn, id.Txn, holder)
+			o.reportViolation(verify.P2, "%s was aborted before the records of the wait of %s for %s were durable",
+				v.txn, id.Txn, holder)
 		}
 		return wait, grant
 	}
@@ -103,7 +105,8 @@ func (o *lockOracle) releaseVictim(v *victim, table *trueTable) {
 // checkRegrant checks P7.
 func (o *lockOracle) checkRegrant(grant *lockEntry) {
 	for _, v := range o.holdingVictims {
-		if slices.ContainsFunc(v.grants, func(held *lockEntry) bool { return held.lock.key == grant.lock.key && held.conflictsWith(grant) }) {
+		if slices.ContainsFunc(v.grants,
+			func(held *lockEntry) bool { return held.lock.key == grant.lock.key && held.conflictsWith(grant) }) {
 			o.reportViolation(verify.P7, "key %q was granted to %s while its previous holder, victim %s, holds locks on shard %d",
 				grant.lock.key, grant.Txn, v.txn, slices.Index(o.tables, v.tables[0]))
 		}

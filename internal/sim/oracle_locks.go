@@ -133,7 +133,8 @@ func (o *lockOracle) applyRecord(table *trueTable, record *eventlog.Record) {
 func (o *lockOracle) applyGrant(table *trueTable, record *eventlog.Record) {
 	grant := o.makeEntry(table, record)
 	if index := slices.IndexFunc(grant.lock.holders, grant.conflictsWith); index >= 0 {
-		o.reportViolation(verify.P6, "key %q was granted to %s while %s holds it", record.Key, record.Txn, grant.lock.holders[index].Txn)
+		o.reportViolation(verify.P6, "key %q was granted to %s while %s holds it",
+			record.Key, record.Txn, grant.lock.holders[index].Txn)
 	}
 	if !record.Carried {
 		o.checkRegrant(grant)
@@ -163,7 +164,8 @@ func (o *lockOracle) applyCarriedRecord(table *trueTable, record *eventlog.Recor
 func (o *lockOracle) finishRestatement() {
 	if r := o.restatement; r.table != nil {
 		if expected := r.table.countEntries(); r.entryCount != expected {
-			o.reportViolation(verify.P2, "shard %d restated %d waits and grants; expected %d", slices.Index(o.tables, r.table), r.entryCount, expected)
+			o.reportViolation(verify.P2, "shard %d restated %d waits and grants; expected %d",
+				slices.Index(o.tables, r.table), r.entryCount, expected)
 		}
 		o.restatement = restatement{}
 	}

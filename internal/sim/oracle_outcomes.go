@@ -16,7 +16,8 @@ func (a *attempt) checkOutcome() {
 		if v == nil {
 			a.reportViolation(verify.P8, "%s ended as DEADLOCK, but no shard aborted it", a.Txn)
 		} else if !v.evidence.isDurable() || v.certificate.String() != a.CertificateID {
-			a.reportViolation(verify.P2, "%s received certificate %s, which names no durable abort record", a.Txn, a.CertificateID)
+			a.reportViolation(verify.P2, "%s received certificate %s, which names no durable abort record",
+				a.Txn, a.CertificateID)
 		}
 	case model.OutcomeUnavailable, model.OutcomeLockLost:
 		if a.plan.mode != ModeUnreliable && !a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime) {
@@ -42,7 +43,8 @@ func (a *attempt) isOutcomeRequested() bool {
 	case model.OutcomeLockNotAvailable:
 		return !last.Granted && last.NoWait
 	case model.OutcomeLockTimeout:
-		return !last.Granted && last.Timeout > 0 && float64(a.EndTime-last.StartTime)*(1+config.MaxClockDrift) >= float64(last.Timeout)
+		return !last.Granted && last.Timeout > 0 &&
+			float64(a.EndTime-last.StartTime)*(1+config.MaxClockDrift) >= float64(last.Timeout)
 	case model.OutcomeOverloaded:
 		return !a.Locks[0].Granted
 	default:

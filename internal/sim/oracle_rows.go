@@ -54,7 +54,8 @@ func (o *rowOracle) checkRead(a *attempt, index int) {
 	}
 	valueIndex, err := strconv.Atoi(string(lock.Value.Data))
 	if err != nil || o.versions[valueIndex].key != lock.Key || o.versions[valueIndex].number < oldest.number {
-		o.reportViolation(verify.P5, "%s read value %q of key %q; expected version %d, which was committed before the call, or a later one",
+		o.reportViolation(verify.P5,
+			"%s read value %q of key %q; expected version %d, which was committed before the call, or a later one",
 			a.Txn, lock.Value.Data, lock.Key, oldest.number)
 		return
 	}
@@ -115,7 +116,8 @@ func (o *rowOracle) markCommitted(a *attempt) {
 
 func (o *rowOracle) replaceVersion(read, written *version) {
 	if read.overwriter != nil && read.overwriter != written.writer || read.number+1 != written.number {
-		o.reportViolation(verify.P5, "%s committed, but another transaction also replaced version %d of key %q", written.writer.Txn, read.number, read.key)
+		o.reportViolation(verify.P5, "%s committed, but another transaction also replaced version %d of key %q",
+			written.writer.Txn, read.number, read.key)
 	}
 	read.overwriter = written.writer
 	if written.number > o.latest[read.key].number {

@@ -71,7 +71,8 @@ func (r *Result) Err() error {
 	default:
 		return nil
 	}
-	return fmt.Errorf("seed %d (%s): %s\nreplay: go run ./cmd/edgechase simulate --seed %d --trace", r.Seed, r.Mode, finding, r.Seed)
+	return fmt.Errorf("seed %d (%s): %s\nreplay: go run ./cmd/edgechase simulate --seed %d --trace",
+		r.Seed, r.Mode, finding, r.Seed)
 }
 
 func (w *world) runAllPhases() {

@@ -72,7 +72,10 @@ func (c *client) drawSteps() []step {
 		// The delay lets the other members take their own keys first.
 		steps = []step{
 			{operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, keys: c.keys[:1]},
-			{operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, keys: c.keys[1:], delay: 8*c.plan.networkLatency + c.drawCallDelay()},
+			{
+				operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, keys: c.keys[1:],
+				delay: 8*c.plan.networkLatency + c.drawCallDelay(),
+			},
 		}
 	} else {
 		for range c.random.drawInt(c.maxLockCalls/2, c.maxLockCalls) {
@@ -93,7 +96,9 @@ func (c *client) drawSteps() []step {
 func (c *client) drawCallDelay() time.Duration { return c.random.drawDuration(2 * c.callInterval) }
 
 func (c *client) drawLockStep(earlier []step) step {
-	next := step{operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, keys: []string{drawElement(c.random, c.keys)}, delay: c.drawCallDelay()}
+	next := step{
+		operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, keys: []string{drawElement(c.random, c.keys)}, delay: c.drawCallDelay(),
+	}
 	if len(earlier) > 0 && c.random.drawBool(c.upgradePercent) {
 		next.keys[0] = drawElement(c.random, earlier).keys[0]
 	} else if c.random.drawBool(c.sharedPercent) {

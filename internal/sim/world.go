@@ -41,7 +41,9 @@ type world struct {
 }
 
 func newWorld(p plan, random randomSource, options Options) *world {
-	w := &world{plan: p, random: random, cluster: config.NewDefault(), coverage: Coverage{}, digest: xxhash.New(), trace: options.Trace}
+	w := &world{
+		plan: p, random: random, cluster: config.NewDefault(), coverage: Coverage{}, digest: xxhash.New(), trace: options.Trace,
+	}
 	w.cluster.ShardCount = p.shardCount
 	w.cluster.InitialNodeCount = p.nodeCount
 	w.cluster.Detector = p.detector

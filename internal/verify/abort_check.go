@@ -101,7 +101,8 @@ func (a *abortCheck) newViolation(promise Promise, involved []model.TxnID, forma
 func (a *abortCheck) checkCycle() *finding {
 	claimed := a.record.Cycle
 	distinct := slices.Compact(slices.SortedFunc(slices.Values(a.members), model.TxnID.Compare))
-	if len(claimed) < 2 || len(distinct) != len(claimed) || claimed[0] != (model.WaitID{Txn: a.record.Txn, Request: a.record.Request}) {
+	if len(claimed) < 2 || len(distinct) != len(claimed) ||
+		claimed[0] != (model.WaitID{Txn: a.record.Txn, Request: a.record.Request}) {
 		return a.newViolation(P1, nil, "its cycle is not a list of at least 2 distinct transactions that starts with the victim")
 	}
 	for index, id := range claimed {
@@ -126,7 +127,8 @@ func (a *abortCheck) checkEdge(id model.WaitID, holder model.TxnID, step depende
 	involved := []model.TxnID{id.Txn, holder}
 	for _, txn := range involved {
 		if earlier := a.victims[txn]; earlier != nil && !a.mayFollowDecision(earlier.decided, a.findPin(txn)) {
-			return a.newViolation(P4, involved, "member %s had already been aborted at timestamp %d", txn, earlier.decided.timestamp)
+			return a.newViolation(P4, involved, "member %s had already been aborted at timestamp %d",
+				txn, earlier.decided.timestamp)
 		}
 	}
 	switch {
@@ -134,10 +136,12 @@ func (a *abortCheck) checkEdge(id model.WaitID, holder model.TxnID, step depende
 		return reclassifyIfUnrecorded(a.newViolation(P1, involved, "request %d of member %s was not waiting", id.Request, id.Txn),
 			id.Txn, func(r nodeRecord) bool { return r.Type == eventlog.Wait && r.Request == id.Request })
 	case step.hold == nil && a.isQueued(holder, step.wait.lock), step.hold != nil && !isConflict(step.wait.mode, step.hold.mode):
-		return a.newViolation(P4, involved, "%s waited for %s on key %q only through queue order", id.Txn, holder, step.wait.lock.key)
+		return a.newViolation(P4, involved, "%s waited for %s on key %q only through queue order",
+			id.Txn, holder, step.wait.lock.key)
 	case step.hold == nil:
 		key := step.wait.lock.key
-		return reclassifyIfUnrecorded(a.newViolation(P1, involved, "%s did not hold key %q, which %s waited for", holder, key, id.Txn),
+		return reclassifyIfUnrecorded(a.newViolation(P1, involved, "%s did not hold key %q, which %s waited for",
+			holder, key, id.Txn),
 			holder, func(r nodeRecord) bool { return r.Type == eventlog.Grant && r.Key == key })
 	}
 	if defect := a.checkTiming(step, pinned); defect != "" {
@@ -146,7 +150,8 @@ func (a *abortCheck) checkEdge(id model.WaitID, holder model.TxnID, step depende
 	if table := step.wait.lock.table; table.superseded.isSet() {
 		if delay := getDelayBounds(table.superseded, a.decided); delay.end > a.clockTolerance {
 			return a.newViolation(P1, involved, "the wait of %s for %s on key %q had ended with epoch %d of shard %d",
-				id.Txn, holder, step.wait.lock.key, table.epoch, table.shard).markClockUncertainIf(delay.start <= a.clockTolerance)
+				id.Txn, holder, step.wait.lock.key, table.epoch,
+				table.shard).markClockUncertainIf(delay.start <= a.clockTolerance)
 		}
 	}
 	return nil

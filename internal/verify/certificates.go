@@ -59,7 +59,8 @@ func (g *waitGraph) addVictim(abort *abortCase, members []model.TxnID) {
 func (g *waitGraph) checkCertificate(record *eventlog.Record) {
 	certificate := record.Certificate
 	if certificate == nil || len(certificate.Edges) == 0 {
-		g.findings.add(newViolation(P2, nil, "shard %d applied an empty certificate at timestamp %d", record.Shard, record.Timestamp))
+		g.findings.add(newViolation(P2, nil, "shard %d applied an empty certificate at timestamp %d",
+			record.Shard, record.Timestamp))
 		return
 	}
 	v := g.victims[certificate.Edges[0].Waiter.Txn]
@@ -124,7 +125,8 @@ func (g *waitGraph) checkOrphanCertificate(certificate *model.Certificate) {
 		return
 	}
 	g.lostVictims[members[0]] = true
-	f := newViolation(P2, members, "certificate %s, whose abort record was lost in a crash, has an edge without a wait or grant record", id)
+	f := newViolation(P2, members,
+		"certificate %s, whose abort record was lost in a crash, has an edge without a wait or grant record", id)
 	f.severity = severitySuspect
 	f.review = func(f *finding, e *evidence) {
 		hasRecord := func(txn model.TxnID, recordType eventlog.Type, key string, timestamp model.Timestamp) bool {

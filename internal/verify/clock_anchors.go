@@ -109,7 +109,8 @@ func (v *verifier) listClocks() (clocks []*clockAnchor) {
 func (v *verifier) buildGroup(root *clockAnchor) (members []*clockAnchor) {
 	for candidates := (map[*clockAnchor]interval{root: {}}); len(candidates) > 0; {
 		next := slices.MinFunc(slices.Collect(maps.Keys(candidates)), func(a, b *clockAnchor) int {
-			return cmp.Or(cmp.Compare(orderBounds(candidates[a]).getDuration(), orderBounds(candidates[b]).getDuration()), cmp.Compare(a.index, b.index))
+			return cmp.Or(cmp.Compare(orderBounds(candidates[a]).getDuration(), orderBounds(candidates[b]).getDuration()),
+				cmp.Compare(a.index, b.index))
 		})
 		bounds := orderBounds(candidates[next])
 		if bounds.getDuration() > v.clockTolerance {
@@ -134,7 +135,8 @@ func (v *verifier) anchorReference(clocks []*clockAnchor) {
 		v.checkScheduleClock(v.buildGroup(&v.clients.clocks[0].clockAnchor)[0])
 		return
 	}
-	members := v.buildGroup(slices.MaxFunc(clocks, func(a, b *clockAnchor) int { return cmp.Compare(len(a.links), len(b.links)) }))
+	members := v.buildGroup(slices.MaxFunc(clocks,
+		func(a, b *clockAnchor) int { return cmp.Compare(len(a.links), len(b.links)) }))
 	slices.SortFunc(members, func(a, b *clockAnchor) int { return cmp.Compare(a.shift, b.shift) })
 	medianShift := members[len(members)/2].shift
 	for _, member := range members {
@@ -160,7 +162,8 @@ func (v *verifier) checkScheduleClock(referenceGroup *clockAnchor) {
 	}
 	v.survey.uncertainPeriods = append(v.survey.uncertainPeriods, interval{0, maxTime})
 	for _, promise := range []Promise{P3, P9} {
-		v.findings.add(newUnverified(promise, nil, "the clock of the fault schedule is unknown: only %d of %d nodes agree with the reference clock within %s",
+		v.findings.add(newUnverified(promise, nil,
+			"the clock of the fault schedule is unknown: only %d of %d nodes agree with the reference clock within %s",
 			len(agreeing), len(linked), time.Duration(v.clockTolerance)))
 	}
 }

@@ -29,6 +29,7 @@ func (v *verifier) hasUnconfirmedRestart() bool {
 	schedule.addFaults(v.scheduledFaults)
 	return slices.ContainsFunc(v.survey.processes, func(p *process) bool {
 		next := p.successor
-		return next != nil && next.firstTime > lastActiveTime && !schedule.hasNodeFault(p.node, interval{p.lastTime, next.firstTime})
+		return next != nil && next.firstTime > lastActiveTime &&
+			!schedule.hasNodeFault(p.node, interval{p.lastTime, next.firstTime})
 	})
 }

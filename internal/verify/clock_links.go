@@ -37,7 +37,8 @@ func (s *txnSampler) addRecord(record *eventlog.Record) {
 }
 
 func isSampledRequest(record *eventlog.Record) bool {
-	return (record.Type == eventlog.Grant || record.Type == eventlog.Wait) && !record.Carried && record.Request <= maxSampledRequest
+	return (record.Type == eventlog.Grant || record.Type == eventlog.Wait) && !record.Carried &&
+		record.Request <= maxSampledRequest
 }
 
 // txnSample is the records of one transaction whose order in real time is known.
@@ -47,11 +48,14 @@ type txnSample struct {
 }
 
 func (s *txnSample) addRecord(source *stream, record *eventlog.Record) {
-	isFinalRelease := record.Type == eventlog.Release && (record.Outcome == model.OutcomeCommitted || record.Outcome == model.OutcomeDeadlock)
+	isFinalRelease := record.Type == eventlog.Release &&
+		(record.Outcome == model.OutcomeCommitted || record.Outcome == model.OutcomeDeadlock)
 	if isFinalRelease || record.Type == eventlog.Abort || isSampledRequest(record) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.events = append(s.events, event{instant: source.getInstant(record), recordType: record.Type, request: record.Request, key: strings.Clone(record.Key)})
+		s.events = append(s.events, event{
+			instant: source.getInstant(record), recordType: record.Type, request: record.Request, key: strings.Clone(record.Key),
+		})
 	}
 }
 
@@ -76,7 +80,8 @@ func (s *txnSample) linkProcesses() {
 func (s *txnSample) linkHost(host *clockAnchor, attempt *history.Attempt) {
 	calls := attempt.Locks[:min(len(attempt.Locks), maxSampledRequest)]
 	for index, call := range calls {
-		grantIndex := slices.IndexFunc(s.events, func(e event) bool { return e.recordType == eventlog.Grant && e.key == call.Key })
+		grantIndex := slices.IndexFunc(s.events,
+			func(e event) bool { return e.recordType == eventlog.Grant && e.key == call.Key })
 		isRepeated := slices.ContainsFunc(calls[:index], func(earlier history.LockCall) bool { return earlier.Key == call.Key })
 		if grantIndex < 0 || isRepeated {
 			continue

@@ -48,7 +48,8 @@ func getPeriod(steps []dependency, end instant) interval {
 // getLongestPeriod is getPeriod, extended by the uncertainty of the offsets between the clocks of end and of the waits.
 func getLongestPeriod(steps []dependency, end instant) interval {
 	period := getPeriod(steps, end)
-	if slices.ContainsFunc(steps, func(step dependency) bool { return step.wait.started.stream.process.group == end.stream.process.group }) {
+	if slices.ContainsFunc(steps,
+		func(step dependency) bool { return step.wait.started.stream.process.group == end.stream.process.group }) {
 		return period
 	}
 	return interval{period.start, end.getLatestTime()}
@@ -81,7 +82,8 @@ func (g *waitGraph) trackCycle(closing *waitEdge) bool {
 // is not nil. Call it before the edge is removed, and replaceCycles afterwards.
 func (g *waitGraph) breakCycles(wait *waitEdge, hold *holdEdge, at instant) (broken []*cycle) {
 	for _, c := range wait.cycles {
-		if g.openCycles[c] && (hold == nil || slices.ContainsFunc(c.steps, func(step dependency) bool { return step.hold == hold })) {
+		if g.openCycles[c] && (hold == nil ||
+			slices.ContainsFunc(c.steps, func(step dependency) bool { return step.hold == hold })) {
 			g.checkCycleAge(c, at)
 			delete(g.openCycles, c)
 			broken = append(broken, c)
@@ -118,7 +120,8 @@ func (g *waitGraph) finishOpenCycle(c *cycle) {
 	}
 	g.unbrokenCycles = append(g.unbrokenCycles, unbrokenCycle{c, period, endedByFault})
 	if !c.isLate() {
-		g.findings.add(newUnverified(P3, listMembers(c.steps), "the logs end %s after a cycle of %d transactions formed, before it was broken",
+		g.findings.add(newUnverified(P3, listMembers(c.steps),
+			"the logs end %s after a cycle of %d transactions formed, before it was broken",
 			time.Duration(period.getDuration()), len(c.steps)))
 	}
 }
@@ -165,7 +168,8 @@ func (g *waitGraph) reportIfLate(steps []dependency, members scope, period inter
 	}
 	closing.isReportedLate = true
 	f := newViolation(P3, listMembers(steps), "a cycle of %d transactions, closed by %s on shard %d at timestamp %d, lasted at least %s while its members were reachable",
-		len(steps), closing.txn, closing.lock.table.shard, closing.since, time.Duration(min(reachableTime, end.time-period.start)))
+		len(steps), closing.txn, closing.lock.table.shard, closing.since,
+		time.Duration(min(reachableTime, end.time-period.start)))
 	f.review = func(f *finding, e *evidence) {
 		for _, txn := range f.Transactions {
 			for _, record := range e.transactions[txn].records {
@@ -178,5 +182,6 @@ func (g *waitGraph) reportIfLate(steps []dependency, members scope, period inter
 			f.severity, closing.isAttributedToFault = severitySuspect, true
 		}
 	}
-	g.findings.add(f.markUnverifiedIf(g.survey.hasLoss(closing.since, end.timestamp)).markClockUncertainIf(g.survey.hasUncertainClock(period)))
+	g.findings.add(f.markUnverifiedIf(g.survey.hasLoss(closing.since,
+		end.timestamp)).markClockUncertainIf(g.survey.hasUncertainClock(period)))
 }

@@ -75,7 +75,8 @@ func (v *verifier) listFindings(selected severity, e *evidence) ([]Finding, map[
 		}
 		counts[f.Promise]++
 		if counts[f.Promise] <= maxListedFindings {
-			listed = append(listed, Finding{f.Promise, f.Message, append([]model.TxnID{}, f.Transactions...), e.formatRecords(f.Transactions)})
+			listed = append(listed,
+				Finding{f.Promise, f.Message, append([]model.TxnID{}, f.Transactions...), e.formatRecords(f.Transactions)})
 		}
 	}
 	for class, count := range v.findings.omittedCounts {
@@ -87,7 +88,9 @@ func (v *verifier) listFindings(selected severity, e *evidence) ([]Finding, map[
 }
 
 func (v *verifier) collectEvidence(ctx context.Context) (*evidence, error) {
-	e := &evidence{transactions: make(map[model.TxnID]*txnEvidence), exclusiveGrants: make(map[string]map[model.TxnID]model.Timestamp)}
+	e := &evidence{
+		transactions: make(map[model.TxnID]*txnEvidence), exclusiveGrants: make(map[string]map[model.TxnID]model.Timestamp),
+	}
 	for _, f := range v.findings.kept {
 		for _, txn := range f.Transactions {
 			e.transactions[txn] = new(txnEvidence)

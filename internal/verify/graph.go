@@ -179,7 +179,8 @@ func (g *waitGraph) findCycle(closing *waitEdge, isUsable func(*waitEdge) bool) 
 		vertex := g.searchQueue[index]
 		wait := vertex.wait
 		lock := wait.lock
-		if wait.sequence > closing.sequence || lock.searchID == g.searchID || lock.table.superseded.isSet() || isUsable != nil && !isUsable(wait) {
+		if wait.sequence > closing.sequence || lock.searchID == g.searchID || lock.table.superseded.isSet() ||
+			isUsable != nil && !isUsable(wait) {
 			continue
 		}
 		if vertex != origin { // if origin upgrades, another waiter of its lock leads back to it

@@ -139,7 +139,8 @@ func (r *historyReplay) decodeBatch(ctx context.Context, batchIndex int, batch *
 
 // appendAccesses adds the reads and writes of attempt, unless it certainly did not commit.
 func (r *historyReplay) appendAccesses(output *[partitionCount][]access, attempt *history.Attempt, clock *hostClock) {
-	if attempt.Finish != history.FinishCommit || attempt.Outcome != model.OutcomeCommitted && attempt.Outcome != model.OutcomeUnknown {
+	if attempt.Finish != history.FinishCommit ||
+		attempt.Outcome != model.OutcomeCommitted && attempt.Outcome != model.OutcomeUnknown {
 		return
 	}
 	commitTime := clock.convertTime(attempt.FinishTime * microsecond)
@@ -156,7 +157,8 @@ func (r *historyReplay) appendAccesses(output *[partitionCount][]access, attempt
 		writeKind = accessWrite
 		for index := range slices.Backward(attempt.Locks) { // an upgrade comes before its shared lock
 			if call := &attempt.Locks[index]; call.Granted {
-				appendAccess(getReadKind(call.Mode), call.Key, call.Value, commitTime-(attempt.FinishTime-call.EndTime)*microsecond)
+				appendAccess(getReadKind(call.Mode), call.Key, call.Value,
+					commitTime-(attempt.FinishTime-call.EndTime)*microsecond)
 			}
 		}
 	}

@@ -128,7 +128,8 @@ func (v *verifier) surveyHistories(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := runParallel(ctx, len(v.histories), func(index int) error { return v.surveyHistory(ctx, v.histories[index]) }); err != nil {
+	if err := runParallel(ctx, len(v.histories),
+		func(index int) error { return v.surveyHistory(ctx, v.histories[index]) }); err != nil {
 		return err
 	}
 	v.clients.indexClockSamples()
@@ -147,7 +148,8 @@ func (v *verifier) readHistoryHeader(index int) error {
 		return file.wrapError(fmt.Errorf("shard count is %d, expected at least 1", file.header.ShardCount))
 	}
 	if len(v.streams) > 0 && file.header.ClusterID != v.streams[0].segments[0].ClusterID {
-		return file.wrapError(fmt.Errorf("cluster ID is %q, but that of the event logs is %q", file.header.ClusterID, v.streams[0].segments[0].ClusterID))
+		return file.wrapError(fmt.Errorf("cluster ID is %q, but that of the event logs is %q",
+			file.header.ClusterID, v.streams[0].segments[0].ClusterID))
 	}
 	for _, earlier := range v.histories[:index] {
 		if earlier.header == file.header {

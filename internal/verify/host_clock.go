@@ -43,13 +43,16 @@ type clockSample struct {
 func sampleAttempt(samples map[sampleSlot]*clockSample, attempt *history.Attempt) {
 	if len(attempt.Locks) > 0 && attempt.Locks[0].Granted {
 		call := &attempt.Locks[0]
-		keepShortestSample(samples, clockSample{txn: attempt.Txn, key: call.Key, call: interval{call.StartTime * microsecond, (call.EndTime + 1) * microsecond}})
+		keepShortestSample(samples, clockSample{
+			txn: attempt.Txn, key: call.Key, call: interval{call.StartTime * microsecond, (call.EndTime + 1) * microsecond},
+		})
 	}
 }
 
 func keepShortestSample(samples map[sampleSlot]*clockSample, sample clockSample) {
 	slot := sampleSlot{sample.call.start / samplePeriod, getCoordinatorNode(sample.txn)}
-	if kept := samples[slot]; kept == nil || cmp.Or(cmp.Compare(sample.call.getDuration(), kept.call.getDuration()), sample.txn.Compare(kept.txn)) < 0 {
+	if kept := samples[slot]; kept == nil ||
+		cmp.Or(cmp.Compare(sample.call.getDuration(), kept.call.getDuration()), sample.txn.Compare(kept.txn)) < 0 {
 		samples[slot] = new(sample)
 	}
 }
@@ -84,7 +87,8 @@ func (c *hostClock) computeBounds() map[processPeriod]interval {
 	bounds := make(map[processPeriod]interval)
 	for _, sample := range c.samples {
 		if at := sample.granted; at.isSet() {
-			narrowBounds(bounds, processPeriod{at.stream.process, at.time / samplePeriod}, interval{at.time - sample.call.end, at.time - sample.call.start})
+			narrowBounds(bounds, processPeriod{at.stream.process, at.time / samplePeriod},
+				interval{at.time - sample.call.end, at.time - sample.call.start})
 		}
 	}
 	return bounds
@@ -110,7 +114,8 @@ func (s *historySurvey) estimateOffsets() (isComplete bool) {
 		}
 		for _, periodIndex := range slices.Sorted(maps.Keys(offsetBounds)) {
 			bound := offsetBounds[periodIndex]
-			clock.offsets = append(clock.offsets, clockOffset{periodIndex*samplePeriod + samplePeriod/2, (bound.start + bound.end) / 2})
+			clock.offsets = append(clock.offsets,
+				clockOffset{periodIndex*samplePeriod + samplePeriod/2, (bound.start + bound.end) / 2})
 		}
 		isComplete = isComplete && len(clock.offsets) > 0
 	}

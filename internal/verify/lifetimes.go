@@ -70,7 +70,9 @@ func (s samples) computeDistributions() map[string]Distribution {
 			}
 			return convertToMilliseconds(durations[(len(durations)*percent+99)/100-1])
 		}
-		distributions[name] = Distribution{len(durations), getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(100)}
+		distributions[name] = Distribution{
+			len(durations), getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(100),
+		}
 	}
 	return distributions
 }
@@ -79,7 +81,8 @@ func convertToMilliseconds(duration int64) float64 { return float64(duration/mic
 
 func (g *waitGraph) addLifetime(memberCount int, members scope, period interval) {
 	g.lifetimes.addCycle(memberCount, period.getDuration())
-	g.report.CycleSamples = append(g.report.CycleSamples, CycleSample{period.start, memberCount, convertToMilliseconds(period.getDuration())})
+	g.report.CycleSamples = append(g.report.CycleSamples,
+		CycleSample{period.start, memberCount, convertToMilliseconds(period.getDuration())})
 	if !g.faults.isAffected(members, period) {
 		g.unaffectedLifetimes.addCycle(memberCount, period.getDuration())
 	}

@@ -56,7 +56,8 @@ func (v *verifier) replayLogs(ctx context.Context) error {
 		r.partitions[index] = newShardPartition(v, index)
 	}
 	resolver := &vertexResolver{vertices: make(map[model.TxnID]countedVertex)}
-	err := runPipeline(ctx, len(v.survey.windowLimits), r.decodeWindow, r.applyEvents, mergeChanges, resolver.resolveWindow, r.updateGraph)
+	err := runPipeline(ctx, len(v.survey.windowLimits), r.decodeWindow,
+		r.applyEvents, mergeChanges, resolver.resolveWindow, r.updateGraph)
 	for index := range r.cursors {
 		r.cursors[index].closeReader()
 	}

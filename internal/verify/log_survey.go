@@ -52,7 +52,10 @@ func (v *verifier) surveyLogs(ctx context.Context) error {
 	if err := runParallel(ctx, len(segments), func(index int) error { return segments[index].buildSummary() }); err != nil {
 		return err
 	}
-	v.survey = &logSurvey{horizon: maxTimestamp, processes: groupProcesses(v.streams), windowLimits: computeWindowLimits(segments, v.samplesPerWindow)}
+	v.survey = &logSurvey{
+		horizon: maxTimestamp, processes: groupProcesses(v.streams),
+		windowLimits: computeWindowLimits(segments, v.samplesPerWindow),
+	}
 	v.survey.endTime = time.Now().UnixNano()
 	for _, p := range v.survey.processes {
 		p.calibrateClock()

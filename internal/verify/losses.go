@@ -64,7 +64,8 @@ func (v *verifier) findLosses() {
 	}
 	for _, p := range v.survey.processes {
 		if loopCount := p.streams[0].segments[0].LoopCount; len(p.streams) < loopCount {
-			v.addLoss(loss{0, p.successor.getFirstTimestamp()}, "node %d, incarnation %016x: the logs of %d of %d event loops are missing",
+			v.addLoss(loss{0, p.successor.getFirstTimestamp()},
+				"node %d, incarnation %016x: the logs of %d of %d event loops are missing",
 				p.node, p.incarnation, loopCount-len(p.streams), loopCount)
 		}
 		for _, s := range p.streams {

@@ -27,7 +27,8 @@ func (v *verifier) checkOutcome(attempt *history.Attempt, file *historyFile) *fi
 	case model.OutcomeUnavailable, model.OutcomeLockLost, model.OutcomeUnknown:
 		return v.checkFaultOutcome(attempt, file)
 	case model.OutcomeCanceled: // a canceled call returns before it can learn that it is a victim
-		if !slices.ContainsFunc(attempt.Locks, func(call history.LockCall) bool { return call.Canceled }) && !v.survey.canceledTxns[attempt.Txn] {
+		if !slices.ContainsFunc(attempt.Locks, func(call history.LockCall) bool { return call.Canceled }) &&
+			!v.survey.canceledTxns[attempt.Txn] {
 			return newOutcomeViolation(P9, attempt, "neither the client nor an operator canceled it")
 		}
 		return nil
@@ -51,7 +52,8 @@ func checkRequestedOutcome(attempt *history.Attempt) *finding {
 		return newOutcomeViolation(P9, attempt, "the client did not call rollback")
 	case outcome == model.OutcomeOverloaded && hasCall(func(call history.LockCall) bool { return call.Granted }):
 		return newOutcomeViolation(P9, attempt, "it had already been granted a lock")
-	case outcome == model.OutcomeLockNotAvailable && !hasCall(func(call history.LockCall) bool { return !call.Granted && call.NoWait }):
+	case outcome == model.OutcomeLockNotAvailable &&
+		!hasCall(func(call history.LockCall) bool { return !call.Granted && call.NoWait }):
 		return newOutcomeViolation(P8, attempt, "its last call was not a no-wait request")
 	case outcome == model.OutcomeLockTimeout && !hasCall(hasTimedOut):
 		return newOutcomeViolation(P9, attempt, "no timeout that the client set had passed")
@@ -62,7 +64,8 @@ func checkRequestedOutcome(attempt *history.Attempt) *finding {
 }
 
 func hasTimedOut(call history.LockCall) bool {
-	return !call.Granted && call.Timeout > 0 && float64(call.EndTime-call.StartTime+1) >= float64(call.Timeout)*(1-config.MaxClockDrift)
+	return !call.Granted && call.Timeout > 0 &&
+		float64(call.EndTime-call.StartTime+1) >= float64(call.Timeout)*(1-config.MaxClockDrift)
 }
 
 func (v *verifier) checkFaultOutcome(attempt *history.Attempt, file *historyFile) *finding {
@@ -71,7 +74,9 @@ func (v *verifier) checkFaultOutcome(attempt *history.Attempt, file *historyFile
 	for index := range attempt.Locks {
 		members.addShard(model.FindShard(attempt.Locks[index].Key, file.header.ShardCount))
 	}
-	period := interval{attempt.StartTime*microsecond + file.clock.shift - recoveryMargin, attempt.EndTime*microsecond + file.clock.shift}
+	period := interval{
+		attempt.StartTime*microsecond + file.clock.shift - recoveryMargin, attempt.EndTime*microsecond + file.clock.shift,
+	}
 	isHostUncertain := file.clock.uncertainty > 0
 	// A node that stops closes its client connections before its log.
 	isDisconnected := attempt.Outcome != model.OutcomeLockLost && v.faults.isStopping(members.nodes[0], period.end)
@@ -93,9 +98,11 @@ func (v *verifier) checkDeadlockOutcome(attempt *history.Attempt, victim *victim
 	switch {
 	case victim == nil:
 		id, err := model.ParseCertificateID(attempt.CertificateID)
-		return newOutcomeViolation(P8, attempt, "no shard recorded its abort").markUnverifiedIf(err == nil && v.survey.mayLackRecords(id.DecidedAt))
+		return newOutcomeViolation(P8, attempt, "no shard recorded its abort").markUnverifiedIf(err == nil &&
+			v.survey.mayLackRecords(id.DecidedAt))
 	case attempt.CertificateID != victim.getCertificateID().String():
-		return newOutcomeViolation(P2, attempt, "the error names certificate %q, and the abort record %s", attempt.CertificateID, victim.getCertificateID())
+		return newOutcomeViolation(P2, attempt, "the error names certificate %q, and the abort record %s",
+			attempt.CertificateID, victim.getCertificateID())
 	case hashMembers(attempt.Cycle) != victim.cycleHash:
 		return newOutcomeViolation(P2, attempt, "the cycle in the error differs from that of the abort record")
 	case victim.certificateHash == 0 && !victim.mayLackCertifyRecord():

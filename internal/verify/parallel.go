@@ -28,7 +28,9 @@ func runParallel(ctx context.Context, count int, runTask func(index int) error) 
 
 // runPipeline passes batchCount batches through stages. Each stage has its own
 // goroutine and sees the batches in order. Batches are reused.
-func runPipeline[T any](ctx context.Context, batchCount int, stages ...func(ctx context.Context, index int, batch *T) error) error {
+func runPipeline[T any](
+	ctx context.Context, batchCount int, stages ...func(ctx context.Context, index int, batch *T) error,
+) error {
 	queues := make([]chan *T, len(stages))
 	for index := range queues {
 		queues[index] = make(chan *T, len(stages)+1)

@@ -32,7 +32,8 @@ func (r *Report) WriteText(output io.Writer) error {
 		writeDistributions(text, "unaffected by faults", listBucketNames(), r.UnaffectedCycleLifetimes)
 	}
 	writeDistributions(text, "2-6 members, by phase", []string{phaseDetect, phaseDecide, phaseRelease}, r.CyclePhases)
-	writeDistributions(text, "without a victim, ended by", slices.Sorted(maps.Keys(r.VictimlessCycleLifetimes)), r.VictimlessCycleLifetimes)
+	writeDistributions(text, "without a victim, ended by",
+		slices.Sorted(maps.Keys(r.VictimlessCycleLifetimes)), r.VictimlessCycleLifetimes)
 	if len(r.NotChecked) > 0 {
 		fmt.Fprintf(text, "not checked without a history: %v\n", r.NotChecked)
 	}
@@ -40,7 +41,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	if !r.OK {
 		result = "FAIL"
 	}
-	fmt.Fprintf(text, "%s: violations: %s; unverified: %s\n", result, formatCounts(r.ViolationCounts), formatCounts(r.UnverifiedCounts))
+	fmt.Fprintf(text, "%s: violations: %s; unverified: %s\n",
+		result, formatCounts(r.ViolationCounts), formatCounts(r.UnverifiedCounts))
 	_, err := io.WriteString(output, text.String())
 	return err
 }

@@ -180,7 +180,8 @@ func (p *keyPartition) resolvePossibleWrites(writes []access, read *access, isCu
 			p.observeCommit(write.txn, observation{read.txn, read.key, false})
 			continue
 		}
-		if !isCurrent && !slices.ContainsFunc(writes[:index], func(other access) bool { return other.valueHash == read.valueHash }) {
+		if !isCurrent && !slices.ContainsFunc(writes[:index],
+			func(other access) bool { return other.valueHash == read.valueHash }) {
 			p.observeCommit(write.txn, observation{read.txn, read.key, true})
 		}
 		return true
@@ -221,7 +222,8 @@ func (r *historyReplay) observeCommit(txn model.TxnID, current observation) {
 }
 
 func (p *keyPartition) reportWrongRead(source model.TxnID, read access) {
-	f := newViolation(P5, []model.TxnID{read.txn, source}, "%s committed after %s, but did not read the value that it left in key %q", read.txn, source, read.key)
+	f := newViolation(P5, []model.TxnID{read.txn, source},
+		"%s committed after %s, but did not read the value that it left in key %q", read.txn, source, read.key)
 	f.key = read.key
 	f.review = func(f *finding, e *evidence) {
 		isGrantOfKey := func(r nodeRecord) bool { return r.Type == eventlog.Grant && r.Key == read.key && !r.Carried }

@@ -91,7 +91,8 @@ func (p *shardPartition) applyEvent(e *event) {
 		p.checkReleaseOutcome(e)
 	case e.recordType == eventlog.Grant:
 		p.findings.add(newViolation(P6, []model.TxnID{e.txn},
-			"node %d granted key %q on shard %d at timestamp %d without an open lock table", e.stream.Node, e.key, e.shard, e.timestamp))
+			"node %d granted key %q on shard %d at timestamp %d without an open lock table",
+			e.stream.Node, e.key, e.shard, e.timestamp))
 	}
 }
 
@@ -147,7 +148,8 @@ func (p *shardPartition) openTable(e *event) {
 	index := slices.IndexFunc(shard.tables, func(table *lockTable) bool { return table.vertex.tableID == id })
 	if index < 0 {
 		index = len(shard.tables)
-		shard.tables = append(shard.tables, &lockTable{vertex: &tableVertex{tableID: id}, opened: e.instant, locks: make(map[uint64]*rowLock)})
+		shard.tables = append(shard.tables,
+			&lockTable{vertex: &tableVertex{tableID: id}, opened: e.instant, locks: make(map[uint64]*rowLock)})
 	}
 	table := shard.tables[index]
 	table.owner, table.generation = e.stream, table.generation+1
@@ -185,7 +187,8 @@ func (p *shardPartition) finishRestating(table *lockTable, e *event) {
 func (p *shardPartition) checkRestatement(entry *txnEntry, e *event) {
 	if entry.table.mustMatch {
 		p.findings.add(newViolation(P2, []model.TxnID{entry.txn},
-			"the state of %s on shard %d, restated at timestamp %d, differs from the earlier records", entry.txn, e.shard, e.timestamp))
+			"the state of %s on shard %d, restated at timestamp %d, differs from the earlier records",
+			entry.txn, e.shard, e.timestamp))
 	}
 }
 
@@ -242,7 +245,8 @@ func (p *shardPartition) checkLeadership(table *lockTable, e *event) {
 		return
 	}
 	if delay := getDelayBounds(table.superseded, e.instant); delay.end > p.clockTolerance {
-		p.findings.add(newViolation(P6, []model.TxnID{e.txn}, "node %d granted key %q in epoch %d of shard %d, %s after node %d opened a later epoch",
+		p.findings.add(newViolation(P6, []model.TxnID{e.txn},
+			"node %d granted key %q in epoch %d of shard %d, %s after node %d opened a later epoch",
 			e.stream.Node, e.key, table.vertex.epoch, e.shard, time.Duration(delay.end), table.superseded.stream.Node).
 			markClockUncertainIf(delay.start <= p.clockTolerance))
 	}

@@ -161,7 +161,10 @@ func (s *sources) loadFaults(options Options) error {
 }
 
 func wrapRecording(recording Recording) (*sources, error) {
-	result := &sources{scheduledFaults: recording.Faults, hasFaultSchedule: true, isRecording: true, hasAlignedClocks: recording.HasAlignedClocks}
+	result := &sources{
+		scheduledFaults: recording.Faults, hasFaultSchedule: true,
+		isRecording: true, hasAlignedClocks: recording.HasAlignedClocks,
+	}
 	for index := range recording.Streams {
 		recorded := &recording.Streams[index]
 		only := &segment{recorded: recorded}

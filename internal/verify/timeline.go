@@ -61,7 +61,9 @@ func (s *segment) findReplicaObservations(addObservation func(model.ShardID, rep
 	for index := range s.tableRecords {
 		record := &s.tableRecords[index]
 		at := s.stream.getInstant(record)
-		addObservation(record.Shard, replicaObservation{interval{at.time, at.getLatestTime()}, slices.Concat(ownNode, record.Voters), len(record.Voters) > 0})
+		addObservation(record.Shard, replicaObservation{
+			interval{at.time, at.getLatestTime()}, slices.Concat(ownNode, record.Voters), len(record.Voters) > 0,
+		})
 	}
 }
 
@@ -87,7 +89,8 @@ func buildTimelines(streams []*stream) map[model.ShardID]*shardTimeline {
 	}
 	for _, timeline := range timelines {
 		slices.SortStableFunc(timeline.tenures, func(a, b *tenure) int {
-			return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.term, b.term), cmp.Compare(a.opened.timestamp, b.opened.timestamp))
+			return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.term, b.term),
+				cmp.Compare(a.opened.timestamp, b.opened.timestamp))
 		})
 	}
 	return timelines

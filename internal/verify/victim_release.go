@@ -92,7 +92,8 @@ func (g *waitGraph) checkRegrant(c *change) {
 			return
 		case g.isLedByRunningProcess(table.tableID):
 			g.findings.add(newUnverified(P7, []model.TxnID{c.record.Txn, c.hold.txn},
-				"a row of victim %s was granted at timestamp %d, and the log of shard %d ends without its release", c.record.Txn, c.timestamp, table.shard))
+				"a row of victim %s was granted at timestamp %d, and the log of shard %d ends without its release",
+				c.record.Txn, c.timestamp, table.shard))
 		default:
 			g.report.TornTails.Releases++
 		}

@@ -33,7 +33,8 @@ func (p *shardPartition) applyAbort(resolverTable *lockTable, e *event) {
 
 // watchVictim starts to track the rows of entry, unless abort is nil.
 func (p *shardPartition) watchVictim(entry *txnEntry, abort *eventlog.Record, e *event) {
-	if abort == nil || entry.abort != nil || entry.table.superseded.isSet() || len(entry.grants) == 0 && entry.fenceGeneration == 0 {
+	if abort == nil || entry.abort != nil || entry.table.superseded.isSet() ||
+		len(entry.grants) == 0 && entry.fenceGeneration == 0 {
 		return
 	}
 	entry.abort = abort

@@ -69,7 +69,8 @@ func (c *checker) checkDeadlocks() {
 			// The cycle was intact at this abort, so any other victim in it was aborted later.
 			abortOrder.addEdge(victimIndex, c.indexByLabel[member.Label])
 			if member.Priority < victim.Priority || member.Priority == victim.Priority && member.Age > victim.Age {
-				c.addViolation("wrong victim", "%q was aborted, but %q has a lower priority or is younger", victim.Label, member.Label)
+				c.addViolation("wrong victim", "%q was aborted, but %q has a lower priority or is younger",
+					victim.Label, member.Label)
 			}
 		}
 		lifetime := c.faults.measureHealthyTime(closeTime, victim.getLastCall().End)

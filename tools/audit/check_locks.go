@@ -21,7 +21,8 @@ func (c *checker) checkMutualExclusion() {
 			holders = slices.DeleteFunc(holders, func(holder holdInterval) bool { return holder.end <= next.start })
 			for _, holder := range holders {
 				if holder.label != next.label && (holder.isExclusive || next.isExclusive) {
-					c.addViolation("P6 conflicting locks", "%q and %q both held %q at %d", holder.label, next.label, key, next.start)
+					c.addViolation("P6 conflicting locks", "%q and %q both held %q at %d",
+						holder.label, next.label, key, next.start)
 				}
 			}
 			holders = append(holders, next)

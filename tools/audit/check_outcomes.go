@@ -42,6 +42,7 @@ func (c *checker) checkLookup(a *attempt) {
 	if a.LookupOutcome != committed && a.LookupOutcome != lockLost {
 		c.addViolation("P5 unresolved outcome", "the lookup of %q (%q) was never answered", a.Label, a.TxnID)
 	} else if a.isCommitted() != (a.LookupOutcome == committed) {
-		c.addViolation("P5 wrong lookup", "%q (%q) ended as %q, but its lookup returned %q", a.Label, a.TxnID, a.Outcome, a.LookupOutcome)
+		c.addViolation("P5 wrong lookup", "%q (%q) ended as %q, but its lookup returned %q",
+			a.Label, a.TxnID, a.Outcome, a.LookupOutcome)
 	}
 }

@@ -47,7 +47,8 @@ func (c *checker) indexWriters() map[versionID]int {
 		}
 		for key, sequence := range a.Writes {
 			if otherIndex, ok := writers[versionID{key, sequence}]; ok {
-				c.addViolation("P5 lost update", "%q and %q both committed version %d of %q", c.attempts[otherIndex].Label, a.Label, sequence, key)
+				c.addViolation("P5 lost update", "%q and %q both committed version %d of %q",
+					c.attempts[otherIndex].Label, a.Label, sequence, key)
 			}
 			writers[versionID{key, sequence}] = index
 		}
@@ -89,10 +90,13 @@ func (c *checker) buildRealTimeOrder() graph {
 func (c *checker) checkRead(reader *attempt, call *lockCall, key string, read version, writers map[versionID]int) {
 	c.report.Coverage["reads"]++
 	writerIndex, ok := writers[versionID{key, read.Sequence}]
-	if read != (version{}) && (!ok || c.attempts[writerIndex].Label != read.Writer || c.attempts[writerIndex].FinishStart > call.End) {
-		c.addViolation("P5 uncommitted read", "%q read version %d of %q by %q, which was not committed", reader.Label, read.Sequence, key, read.Writer)
+	if read != (version{}) &&
+		(!ok || c.attempts[writerIndex].Label != read.Writer || c.attempts[writerIndex].FinishStart > call.End) {
+		c.addViolation("P5 uncommitted read", "%q read version %d of %q by %q, which was not committed",
+			reader.Label, read.Sequence, key, read.Writer)
 	}
-	if nextIndex, ok := writers[versionID{key, read.Sequence + 1}]; ok && c.attempts[nextIndex].getAcknowledgmentTime() < call.Start {
+	if nextIndex, ok := writers[versionID{key, read.Sequence + 1}]; ok &&
+		c.attempts[nextIndex].getAcknowledgmentTime() < call.Start {
 		c.addViolation("P5 stale read", "%q read version %d of %q at %d, after the acknowledged commit of %q",
 			reader.Label, read.Sequence, key, call.Start, c.attempts[nextIndex].Label)
 	}

@@ -84,6 +84,7 @@ func (c *checker) checkAcyclic(rule string, order graph) {
 		}
 	}
 	if len(labels) > 0 {
-		c.addViolation(rule, "%d transactions must each precede the next: %q", len(labels), labels[:min(len(labels), maxLabelCount)])
+		c.addViolation(rule, "%d transactions must each precede the next: %q",
+			len(labels), labels[:min(len(labels), maxLabelCount)])
 	}
 }

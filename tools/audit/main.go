@@ -46,7 +46,8 @@ func newRecordCommand() *cobra.Command {
 	flags.StringVar(&options.configPath, "config", "cluster.yaml", "cluster configuration file")
 	flags.DurationVar(&options.duration, "duration", time.Minute, "period in which scenarios start")
 	flags.DurationVar(&options.maxHoldTime, "max-hold", 15*time.Second, "longest sleep of a slow lock holder")
-	flags.DurationVar(&options.completionTimeout, "completion-timeout", 3*time.Minute, "limit on the remaining transactions and the final read")
+	flags.DurationVar(&options.completionTimeout, "completion-timeout",
+		3*time.Minute, "limit on the remaining transactions and the final read")
 	flags.IntVar(&options.scale, "scale", 1, "multiplier of the worker count")
 	return command
 }
@@ -75,6 +76,7 @@ func newCheckCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&faultPath, "faults", "", "fault schedule (faults.jsonl)")
-	command.Flags().DurationVar(&recoveryTime, "recovery-time", 2*time.Second, "period after a fault's end in which it still excuses errors")
+	command.Flags().DurationVar(&recoveryTime, "recovery-time", 2*time.Second,
+		"period after a fault's end in which it still excuses errors")
 	return command
 }

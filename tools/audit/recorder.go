@@ -106,7 +106,9 @@ func (r *recorder) runFinalRead(ctx context.Context) {
 }
 
 func (r *recorder) runScenario(ctx context.Context, kind string, p plan) *scenario {
-	result := &scenario{Kind: kind, MinVictims: p.minVictims, MaxVictims: p.maxVictims, Attempts: make([]*attempt, len(p.members))}
+	result := &scenario{
+		Kind: kind, MinVictims: p.minVictims, MaxVictims: p.maxVictims, Attempts: make([]*attempt, len(p.members)),
+	}
 	var barrier, members sync.WaitGroup
 	barrier.Add(len(p.members))
 	for index, member := range p.members {

@@ -80,7 +80,8 @@ func (f *Fixture) MakeDeadlock(t *testing.T, labels, keys []string) (deadlock *c
 	var members []*client.Txn
 	var results []<-chan error
 	for index, label := range labels {
-		members = append(members, f.beginHolder(t, client.TxnOptions{Label: label, Priority: uint8(index)}, keys[(index+len(keys)-1)%len(keys)]))
+		members = append(members,
+			f.beginHolder(t, client.TxnOptions{Label: label, Priority: uint8(index)}, keys[(index+len(keys)-1)%len(keys)]))
 	}
 	for index, txn := range members {
 		results = append(results, startWait(t, txn, keys[index]))

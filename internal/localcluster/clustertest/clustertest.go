@@ -38,7 +38,8 @@ var buildBinaryOnce = sync.OnceValues(func() (string, error) {
 		return "", errors.New("TestMain must call clustertest.RunTests")
 	}
 	path := filepath.Join(binaryDirectory, "edgechase")
-	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, "github.com/edgechase/edgechase/cmd/edgechase")
+	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w",
+		"-o", path, "github.com/edgechase/edgechase/cmd/edgechase")
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}

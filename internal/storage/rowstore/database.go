@@ -22,7 +22,10 @@ func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
 		Logger:             pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.handleBackgroundError,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.reportFailure(errors.Join(pebble.ErrCorruption, info.Details)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				s.reportFailure(errors.Join(pebble.ErrCorruption,
+					info.Details))
+			},
 		},
 		CacheSize:    max(s.options.CacheBytes-s.rowCacheBytes, 1<<20),
 		DisableWAL:   true,
@@ -52,7 +55,8 @@ func (s *Store) openDatabase() (err error) {
 		return classifyError(err)
 	}
 	if err = classifyError(s.loadMetadata()); err == nil {
-		err = errors.Join(s.checkIntegrity(), fileSystem.RemoveAll(s.stagingDirectory), fileSystem.MkdirAll(s.stagingDirectory, 0o700))
+		err = errors.Join(s.checkIntegrity(), fileSystem.RemoveAll(s.stagingDirectory),
+			fileSystem.MkdirAll(s.stagingDirectory, 0o700))
 	}
 	if err != nil {
 		return errors.Join(err, s.database.Close())
@@ -68,8 +72,10 @@ func (s *Store) loadMetadata() error {
 	}
 	for iterator.Last(); iterator.Valid(); {
 		key, value := iterator.Key(), iterator.Value()
-		if len(key) != keyPrefixBytes || key[0] != formatVersion || key[shardPrefixBytes] != metadataSpace || len(value) < commitNumberBytes {
-			return errors.Join(fmt.Errorf("key %q is not shard metadata of format version %d", key, formatVersion), iterator.Close())
+		if len(key) != keyPrefixBytes || key[0] != formatVersion || key[shardPrefixBytes] != metadataSpace ||
+			len(value) < commitNumberBytes {
+			return errors.Join(fmt.Errorf("key %q is not shard metadata of format version %d", key, formatVersion),
+				iterator.Close())
 		}
 		shard := model.ShardID(binary.BigEndian.Uint32(key[1:]))
 		s.metadata[shard] = append([]byte(nil), value[commitNumberBytes:]...)

@@ -116,7 +116,8 @@ func (r *replica) PutRecord(key, value []byte) {
 func (r *replica) DeleteRecords(start, end []byte) {
 	if bytes.Compare(start, end) < 0 {
 		active := r.active
-		active.deletions = append(active.deletions, deletion{start: bytes.Clone(start), end: bytes.Clone(end), limit: active.records.getLimit()})
+		active.deletions = append(active.deletions,
+			deletion{start: bytes.Clone(start), end: bytes.Clone(end), limit: active.records.getLimit()})
 		active.deletionBytes += len(start) + len(end)
 	}
 }

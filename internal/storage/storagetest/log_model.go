@@ -55,6 +55,7 @@ func (m *LogModel) ApplyRandomOperation(random *rand.Rand, log storage.Log, shar
 func (m *LogModel) MatchesRecovery(state []byte, entries []raftpb.Entry) bool {
 	entries = slices.DeleteFunc(slices.Clone(entries), func(entry raftpb.Entry) bool { return entry.Index <= m.truncatedIndex })
 	return bytes.Equal(m.state, state) && slices.EqualFunc(m.entries, entries, func(left, right raftpb.Entry) bool {
-		return left.Index == right.Index && left.Term == right.Term && left.Type == right.Type && bytes.Equal(left.Data, right.Data)
+		return left.Index == right.Index && left.Term == right.Term && left.Type == right.Type &&
+			bytes.Equal(left.Data, right.Data)
 	})
 }

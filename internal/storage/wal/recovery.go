@@ -175,7 +175,8 @@ func (r *recovery) replayRecord(replayed *record) error {
 	case kindEntry:
 		entries = entries[:storage.CountEntriesBelow(entries, replayed.Index)]
 		if count := len(entries); count > 0 && entries[count-1].Index+1 != replayed.Index {
-			return newCorruptionError("shard %d: entry %d follows entry %d", replayed.shard, replayed.Index, entries[count-1].Index)
+			return newCorruptionError("shard %d: entry %d follows entry %d",
+				replayed.shard, replayed.Index, entries[count-1].Index)
 		}
 		entry := replayed.Entry
 		entry.Data = r.copyData(entry.Data)
