@@ -13,7 +13,7 @@ import (
 // per attempt: a silent node is skipped early, yet a slow disk gets enough time.
 const lookupTimeoutStep = time.Second
 
-// LookUpOutcome settles the commit that an *UnknownOutcomeError names. Any client of
+// LookUpOutcome resolves the commit that an *UnknownOutcomeError names. Any client of
 // the cluster can call it. If isCommitted is false and err is nil, the transaction
 // has not committed and never will. If there is no answer before ctx ends or
 // Options.OutcomeTimeout passes, err is an *UnknownOutcomeError.

@@ -55,7 +55,7 @@ func TestLaunchDelaySavesProbesOfShortWaits(t *testing.T) {
 	cluster.RequireVictims(t, txns[0])
 }
 
-func TestQueuedBystanderIsNotTheVictim(t *testing.T) {
+func TestQueuedNonMemberIsNotTheVictim(t *testing.T) {
 	cluster := newCluster(1, keepDefaults)
 	txns := cluster.BeginHolders(3, 2)
 	cluster.LockRow(txns[2], 0)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// searchLeaderTimeout lets a failover finish before a search settles for followers.
+	// searchLeaderTimeout lets a failover finish before a search falls back to followers.
 	searchLeaderTimeout    = 3 * time.Second
 	searchProgressInterval = 5 * time.Second
 )

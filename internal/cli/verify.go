@@ -35,7 +35,7 @@ func newVerifyCommand() *cobra.Command {
 		"client history from bench --history (repeatable); needed for P5, P8 and P9")
 	flags.StringArrayVar(&options.FaultPaths, "faults", nil, "fault schedule in JSON Lines (repeatable)")
 	flags.DurationVar(&options.ClockTolerance, "clock-tolerance", verify.DefaultClockTolerance,
-		"largest difference between the wall clocks of two processes at their start")
+		"largest difference at which two wall clocks count as equal")
 	flags.StringVar(&lifetimesPath, "lifetimes", "", "write each cycle's start time, member count and lifetime to `FILE`, as CSV")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	requireFlags(command, "data-dir")

@@ -34,7 +34,7 @@ func (s *storeService) Session(stream pb.StoreService_SessionServer) error {
 	return err
 }
 
-// GetOutcome settles a commit whose reply was lost.
+// GetOutcome resolves a commit whose reply was lost.
 func (s *storeService) GetOutcome(ctx context.Context, request *pb.GetOutcomeRequest) (*pb.GetOutcomeResponse, error) {
 	var txn model.TxnID
 	if err := txn.UnmarshalText([]byte(request.TxnId)); err != nil {

@@ -235,7 +235,7 @@ func (c *testCluster) waitUntil(timeout time.Duration, condition func() bool) ti
 	return c.now - start
 }
 
-// requireConvergence checks that the cluster settles, and that all replicas then apply all committed entries.
+// requireConvergence checks that the cluster stabilizes, and that all replicas then apply all committed entries.
 func (c *testCluster) requireConvergence() {
 	c.t.Helper()
 	c.waitUntil(20*time.Second, c.isSettled)

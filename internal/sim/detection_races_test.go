@@ -98,7 +98,7 @@ func TestRace09RepairProbesCrossA300RingDuringItsTrace(t *testing.T) {
 	})
 }
 
-// A leader moves several times during each lap of the probe.
+// A leader moves several times while the probe traverses the cycle once.
 func TestLongRingIsBrokenWhileLeadersKeepMoving(t *testing.T) {
 	runScript(t, func(s *script) {
 		const memberCount, movePeriod = 1000, 100 * time.Millisecond

@@ -115,7 +115,7 @@ func listNumbersThrough(last uint64) (numbers []uint64) {
 // testNetwork is a set of TCP proxies with common faults.
 type testNetwork struct {
 	delay time.Duration
-	// isPartitioned silences connections for good once they carry data, as a long retransmission backoff does.
+	// isPartitioned permanently silences connections once they carry data, as a long retransmission backoff does.
 	isPartitioned atomic.Bool
 	// isRefusing closes new connections.
 	isRefusing atomic.Bool

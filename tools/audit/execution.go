@@ -125,7 +125,7 @@ func (e *execution) finishTxn(ctx context.Context) error {
 	return err
 }
 
-// lookUpOutcome settles an unknown outcome, retrying until ctx ends. As a cross-check it also looks up
+// lookUpOutcome resolves an unknown outcome, retrying until ctx ends. As a cross-check it also looks up
 // a sample of known outcomes of single-key transactions, whose first write is unambiguous.
 func lookUpOutcome(ctx context.Context, store *client.Client, record *attempt) {
 	isSampled := len(record.Writes) == 1 && len(record.Calls) == 1 && len(record.Calls[0].Keys) == 1 && rand.N(4) == 0
