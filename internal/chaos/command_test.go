@@ -4,12 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -83,10 +80,6 @@ func TestUnplannedNodeExitFailsTheRun(t *testing.T) {
 	t.Cleanup(run.Wait)
 	run.Go(func() { assertRunFails(t, options, "node 2 exited unexpectedly (signal: killed)") })
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.FileExists(t, options.HistoryPath) }, time.Minute, pollPeriod)
-	pidText, err := os.ReadFile(filepath.Join(options.Cluster.Directory, "node2", "node.pid"))
-	require.NoError(t, err)
-	pid, err := strconv.Atoi(strings.TrimSpace(string(pidText)))
-	require.NoError(t, err)
-	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	clustertest.KillByPIDFile(t, filepath.Join(options.Cluster.Directory, "node2"))
 	run.Wait()
 }

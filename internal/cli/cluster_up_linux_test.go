@@ -6,8 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -51,11 +49,7 @@ func TestClusterUpSurvivesExternalKillAndStopsRestartedNode(t *testing.T) {
 	directory := t.TempDir()
 	configPath, nodeDirectory := filepath.Join(directory, config.FileName), filepath.Join(directory, "node2")
 	parent, cluster := startClusterUp(t, directory)
-	pidText, err := os.ReadFile(filepath.Join(nodeDirectory, "node.pid"))
-	require.NoError(t, err)
-	pid, err := strconv.Atoi(strings.TrimSpace(string(pidText)))
-	require.NoError(t, err)
-	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	clustertest.KillByPIDFile(t, nodeDirectory)
 	waitForListeningNodes(t, cluster, 2)
 
 	result := clustertest.RunCommand(t, "bench", "--config", configPath, "--workload", "uniform", "--rate", "200", "--duration", "200ms")

@@ -98,25 +98,25 @@ func (s *script) interceptMessage(m message) (isWithheld bool) {
 	return isWithheld
 }
 
-func (t *interceptor) waitForMessages(count int) {
-	t.t.Helper()
-	t.waitUntil(fmt.Sprintf("%d messages with %q", count, t.text), func() bool { return len(t.messages) >= count })
+func (i *interceptor) waitForMessages(count int) {
+	i.t.Helper()
+	i.waitUntil(fmt.Sprintf("%d messages with %q", count, i.text), func() bool { return len(i.messages) >= count })
 }
 
-func (t *interceptor) removeInterceptor() { t.interceptors = deleteElement(t.interceptors, t) }
+func (i *interceptor) removeInterceptor() { i.interceptors = deleteElement(i.interceptors, i) }
 
 // deliverMessages removes the interceptor. The messages of an interceptor that only observed arrive as duplicates.
-func (t *interceptor) deliverMessages() {
-	t.removeInterceptor()
-	for _, m := range t.messages {
-		t.network.deliverMessage(m)
+func (i *interceptor) deliverMessages() {
+	i.removeInterceptor()
+	for _, m := range i.messages {
+		i.network.deliverMessage(m)
 	}
 }
 
 // reportLoss removes the interceptor, and resets its link instead of delivering the messages.
-func (t *interceptor) reportLoss() {
-	t.removeInterceptor()
-	t.network.reportReset(t.getNode(t.from), t.getNode(t.to))
+func (i *interceptor) reportLoss() {
+	i.removeInterceptor()
+	i.network.reportReset(i.getNode(i.from), i.getNode(i.to))
 }
 
 // waitUntil requires isDone within the time limit of P3.
