@@ -99,7 +99,7 @@ func (e *execution) reachBarrier() (isSkipped bool) {
 		return true
 	}
 	reached := e.barriers[e.reachedBarrierCount]
-	e.reachedBarrierCount = e.reachedBarrierCount + 1
+	e.reachedBarrierCount++
 	reached.waiters = append(reached.waiters, e.runSteps)
 	e.reportArrival(reached)
 	return false

@@ -28,7 +28,7 @@ func (c *Coordinator) admitCommit(txn *transaction, writeBytes int) {
 	}
 	txn.windowBytes, txn.isCommitQueued = int32(writeBytes), true
 	c.window.queue = append(c.window.queue, txn)
-	c.window.queuedBytes = c.window.queuedBytes + writeBytes
+	c.window.queuedBytes += writeBytes
 	c.sendQueuedCommits()
 }
 
@@ -45,7 +45,7 @@ func (c *Coordinator) sendQueuedCommits() {
 		txn := window.queue[0]
 		window.queue[0] = nil
 		window.queue = window.queue[1:]
-		window.queuedBytes = window.queuedBytes - int(txn.windowBytes)
+		window.queuedBytes -= int(txn.windowBytes)
 		if txn.isCommitting() {
 			txn.isCommitQueued = false
 			window.inFlightBytes += int(txn.windowBytes)

@@ -193,9 +193,9 @@ func anchorGroup(members []*clockAnchor) {
 }
 
 func (p *process) applyShift() {
-	p.steadyOffset = p.steadyOffset + p.shift
-	p.firstTime = p.firstTime + p.shift
-	p.lastTime = p.lastTime + p.shift
+	p.steadyOffset += p.shift
+	p.firstTime += p.shift
+	p.lastTime += p.shift
 	if p.closeTime != 0 {
 		p.closeTime += p.shift
 	}

@@ -231,7 +231,7 @@ func (p *keyPartition) reportWrongRead(source model.TxnID, read access) {
 			if !e.hasRecord(source, func(r nodeRecord) bool { return isGrantOfKey(r) && r.Timestamp > timestamp }) &&
 				!e.hasRecord(read.txn, func(r nodeRecord) bool { return isGrantOfKey(r) && r.Timestamp < timestamp }) {
 				f.severity = severityUnverified
-				f.Message = f.Message + "; a transaction outside the histories locked the key in between"
+				f.Message += "; a transaction outside the histories locked the key in between"
 				return
 			}
 		}
