@@ -40,6 +40,7 @@ type vertex struct {
 	// or below it may have been here before, on a cycle that excludes its origin.
 	highestOriginRank Rank
 	waiterCount       int
+	holderCount       int // at the last probe
 	upgraders         []*waitState
 	failureCount      uint8
 
@@ -101,7 +102,9 @@ func (d *Detector) AddWait(description Wait) {
 	}
 	if wait.IsUpgrade {
 		lock.upgraders = append(lock.upgraders, wait)
-		d.resolveUpgraders(lock)
+		if len(lock.upgraders) <= maxImmediateUpgraders {
+			d.resolveUpgraders(lock)
+		}
 	}
 }
 

@@ -1,10 +1,13 @@
 package deadlock
 
+// maxEarlySyncHolders keeps the cost of a lock with many holders and many waiters from being their product.
+const maxEarlySyncHolders = 8
+
 // syncEdgeRecords starts the sync that a pin of wait would need, so that it overlaps the rest of the
 // probe's traversal. Callers pass only waits that may be in a cycle: one that merely extends a chain or a
 // queue costs no sync. See journal/resolution.md.
 func (d *Detector) syncEdgeRecords(wait *waitState) {
-	if wait.isSyncStarted || d.findWait(wait.ID) != wait {
+	if wait.isSyncStarted || wait.vertex.holderCount > maxEarlySyncHolders || d.findWait(wait.ID) != wait {
 		return
 	}
 	wait.isSyncStarted = true

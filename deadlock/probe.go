@@ -12,6 +12,8 @@ const (
 
 	// minEvictionSize is the size up to which Detector.locations is never searched for released holders.
 	minEvictionSize = 16
+	// maxImmediateUpgraders of one lock are paired on arrival. Further ones wait for the periodic check, since each check visits all.
+	maxImmediateUpgraders = 16
 	// candidateTimeout, plus candidateTimeoutPerHop for each member, is how long an
 	// origin waits for the outcome of a candidate cycle before it probes again.
 	candidateTimeout       = 200 * time.Millisecond
@@ -52,6 +54,7 @@ func (d *Detector) forwardProbe(lock *vertex, template probe) {
 	lock.highestOriginRank = template.originRank
 	template.route = routeViaCoordinator
 	d.holderBuffer = d.host.AppendHolders(d.holderBuffer[:0], lock.key)
+	lock.holderCount = len(d.holderBuffer)
 	for _, holder := range d.holderBuffer {
 		location, isKnown := d.locations[holder]
 		if wait := d.waits[holder]; wait != nil {
