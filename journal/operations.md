@@ -25,8 +25,17 @@ changed, and a changed list makes all nodes witnesses of an apparently empty gro
 A second test showed that one wiped former member recovered forever if the other initial nodes were gone. It now also
 queries one node per tick.
 
-**Still open:** all initial nodes of a shard, started with empty disks *and the original `cluster.yaml`*, have exactly the
-inputs of a first start. Closing that takes an explicit bootstrap step. The runbook warns of it.
+All initial nodes of a shard, started with empty disks *and the original `cluster.yaml`*, have exactly the
+inputs of a first start. A leader therefore now sends its membership once a second to the listed initial nodes that have
+left its group, and at once when their link resets. That is at most three messages a second per shard.
+
+Three drained initial nodes of a six-node cluster with 12 shards were wiped and started with the original file, five times
+per binary. If the other nodes had not restarted since the move, they still knew the former members, and neither binary
+opened a second lock table. After such a restart, 01f11a8 opened 6 to 12 in every trial, and the new code none.
+
+**Still open:** this is a race that the leader wins, because a new group waits a lease before it serves. It is lost if the
+leader is unreachable. Closing it takes an explicit bootstrap step, which would change how every cluster is first started.
+The runbook warns of it.
 
 ## Shutdown
 

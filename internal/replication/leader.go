@@ -104,6 +104,7 @@ func (r *replica) runLeaderTick() {
 	r.sendHeartbeats()
 	r.expireTransfer()
 	r.proposeNextMembership()
+	r.notifyFormerInitialNodes()
 }
 
 // stepDown ends the leadership without raising the term, and lets the voters that

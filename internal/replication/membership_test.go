@@ -77,6 +77,21 @@ func TestWipedInitialNodesDoNotStartANewGroup(t *testing.T) {
 	}
 }
 
+func TestLeaderTellsWipedInitialNodesWithTheInitialNodeListOfTheMove(t *testing.T) {
+	c := newSettledCluster(t, 1, 6, 1)
+	require.Equal(t, []model.NodeID{1, 3, 5}, c.config.GetInitialReplicas(0))
+	c.moveAllShards(2, 4, 6)
+	c.requireConvergence()
+	c.cutLinks = map[link]bool{{1, 3}: true, {3, 5}: true} // delays the new group
+	for _, id := range c.config.GetInitialReplicas(0) {
+		c.getNode(id).restartWithDisk(newTestDisk())
+	}
+	c.runFor(1100 * time.Millisecond)
+	clear(c.cutLinks)
+	c.runFor(3 * time.Second)
+	c.requireConvergence()
+}
+
 func TestWipedFormerMemberRecoversWithoutTheOtherInitialNodes(t *testing.T) {
 	c := newSettledCluster(t, 1, 3, 1)
 	for range 3 {

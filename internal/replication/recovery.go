@@ -95,6 +95,21 @@ func (r *replica) searchForGroup() {
 	}
 }
 
+// notifyFormerInitialNodes sends the membership to the initial nodes that have left the group. With empty disks and the
+// initial node list they would create it again. The traffic also makes their restart a link reset, which repeats it at once.
+func (r *replica) notifyFormerInitialNodes() {
+	const intervalTicks = 10
+	if (r.host.tickCount+int(r.shard))%intervalTicks != 0 || r.membership.Position == getInitialPosition() {
+		return
+	}
+	cluster := r.host.options.Cluster
+	for _, node := range cluster.GetInitialReplicas(r.shard) {
+		if _, isListed := cluster.FindNode(node); isListed && !r.membership.hasMember(node) {
+			r.sendQuery(r.getPeer(node))
+		}
+	}
+}
+
 func (r *replica) queryWitnesses() {
 	for _, node := range r.listWitnesses() {
 		r.sendQueryOncePerTick(r.getPeer(node))
