@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/model"
@@ -12,6 +13,8 @@ import (
 // next member's row. Bookings and settlements alternate, so the victim is a booking.
 type ring struct {
 	drawSize func() int
+	// extraRowCount is the number of uncontended rows that each member holds on other shards. A victim with any needs a fence.
+	extraRowCount int
 	// closeDelay postpones the last member's wait; 0 closes the cycle all at once.
 	closeDelay time.Duration
 	// raceShare of the waits time out or are canceled, at a uniform time within raceWindow.
@@ -21,15 +24,18 @@ type ring struct {
 
 func (r ring) build(s *scenario) {
 	size := r.drawSize()
-	keys := s.makePrivateKeys(size, true)
+	keys := s.makePrivateKeys(size*(1+r.extraRowCount), true)
 	firstPriority := s.random.IntN(len(kindNames))
-	for index, key := range keys {
-		s.addLock(key, model.Exclusive)
+	memberKeys := slices.Collect(slices.Chunk(keys, 1+r.extraRowCount))
+	for index := range size {
+		for _, key := range memberKeys[index] {
+			s.addLock(key, model.Exclusive)
+		}
 		s.addBarrier(size)
 		if index == size-1 {
 			s.addSleep(r.closeDelay)
 		}
-		s.addStep(r.makeWait(s, keys[(index+1)%size]))
+		s.addStep(r.makeWait(s, memberKeys[(index+1)%size][0]))
 		s.emitTransfer(0, uint8((firstPriority+index)%len(kindNames)))
 	}
 }
@@ -62,8 +68,12 @@ func readRingSize(g *Generator, p *parameters, defaultMaxSize int) func() int {
 	return func() int { return g.drawLogUniform(minSize, maxSize) }
 }
 
+func readExtraRowCount(p *parameters) int { return p.getInt("extra_rows", 0, 0, maxTransferShards-2) }
+
 func addRings(g *Generator, p *parameters) {
-	rings := ring{drawSize: readRingSize(g, p, 1000), closeDelay: p.getDuration("close_delay", 0, 0)}
+	rings := ring{
+		drawSize: readRingSize(g, p, 1000), extraRowCount: readExtraRowCount(p), closeDelay: p.getDuration("close_delay", 0, 0),
+	}
 	g.addStream(stream{name: "ring", share: 1, build: rings.build})
 }
 

@@ -29,7 +29,8 @@ func addGollard(g *Generator, p *parameters) {
 	background.addHotSet(p, g.rate*transferShare/float64(g.shardCount))
 
 	g.addStream(stream{name: "transfer", share: transferShare, isPoisson: true, build: background.build})
-	g.addStream(stream{name: "cycle", share: cycleMemberShare, isPoisson: true, build: ring{drawSize: g.drawCycleSize}.build})
+	cycles := ring{drawSize: g.drawCycleSize, extraRowCount: readExtraRowCount(p)}
+	g.addStream(stream{name: "cycle", share: cycleMemberShare, isPoisson: true, build: cycles.build})
 	slow.addStream(g, "queue", backlogShare/2, slow.buildQueue)
 	slow.addStream(g, "chain", backlogShare/2, slow.buildChain)
 }

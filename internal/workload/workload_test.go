@@ -170,6 +170,23 @@ func TestRingIsOneCycleOnDistinctShards(t *testing.T) {
 	require.Len(t, shards, 300)
 }
 
+func TestExtraRowsOfRingMembersAreUncontendedAndOnOtherShards(t *testing.T) {
+	options := Options{Name: "rings", Rate: 1, Duration: time.Second, Parameters: map[string]string{"size": "3", "extra_rows": "1"}}
+	members := collectTransactions(t, makeGenerator(t, options, "1/1"))
+	require.Len(t, members, 3)
+	lockCounts := map[string]int{}
+	for _, member := range members {
+		for _, key := range getLockedKeys(member) {
+			lockCounts[key]++
+		}
+	}
+	for _, member := range members {
+		keys := getLockedKeys(member)
+		require.Equal(t, []int{2, 1, 2}, []int{lockCounts[keys[0]], lockCounts[keys[1]], lockCounts[keys[2]]})
+		require.NotEqual(t, model.FindShard(keys[0], testShardCount), model.FindShard(keys[1], testShardCount))
+	}
+}
+
 func TestNewRejectsInvalidOptions(t *testing.T) {
 	makeOptions := func(workload, name, value string) Options {
 		return Options{Name: workload, Rate: 1, Duration: time.Second, Parameters: map[string]string{name: value}}
