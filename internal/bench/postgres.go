@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -12,15 +13,6 @@ import (
 
 // insertConnectionCount is the number of connections that create missing rows.
 const insertConnectionCount = 8
-
-const (
-	// The advisory lock serializes processes that create the table at the same time.
-	createTableSQL = `SELECT pg_advisory_xact_lock(hashtext('edgechase_bench'));
-		CREATE TABLE IF NOT EXISTS edgechase_bench (key bytea PRIMARY KEY, value bytea) WITH (fillfactor = 70)`
-	readSettingsSQL = `SELECT current_setting('server_version'), current_setting('deadlock_timeout'),
-		current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
-		- (SELECT count(*) FROM pg_stat_activity WHERE datid IS NOT NULL)`
-)
 
 // PostgresOptions select a PostgreSQL server as the target.
 type PostgresOptions struct {
@@ -50,6 +42,7 @@ type postgresTarget struct {
 	// PostgreSQL cannot lock a missing row. insertPool creates it, with a NULL value and
 	// outside the transaction, where the insert would act as an exclusive lock.
 	pool, insertPool *pgxpool.Pool
+	dialect          sqlDialect
 	summary          PostgresSummary
 }
 
@@ -75,11 +68,18 @@ func connectPostgres(ctx context.Context, options PostgresOptions) (target, erro
 
 // openPool creates the table and opens every connection, so that the load does not pay for them.
 func (p *postgresTarget) openPool(ctx context.Context, poolConfig *pgxpool.Config, connectionCount int32) error {
-	if _, err := p.insertPool.Exec(ctx, createTableSQL); err != nil {
+	var version string
+	if err := p.insertPool.QueryRow(ctx, "SELECT version()").Scan(&version); err != nil {
+		return err
+	}
+	if p.dialect = postgresDialect; strings.HasPrefix(version, "CockroachDB") {
+		p.dialect = cockroachDialect
+	}
+	if _, err := p.insertPool.Exec(ctx, p.dialect.createTable); err != nil {
 		return err
 	}
 	var freeCount int32
-	err := p.insertPool.QueryRow(ctx, readSettingsSQL).Scan(&p.summary.Version, &p.summary.DeadlockTimeout, &freeCount)
+	err := p.insertPool.QueryRow(ctx, p.dialect.readSettings).Scan(&p.summary.Version, &p.summary.DeadlockTimeout, &freeCount)
 	if err != nil {
 		return err
 	}

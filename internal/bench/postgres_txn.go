@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -24,14 +26,10 @@ const (
 	updateRowSQL      = `UPDATE edgechase_bench SET value = $2 WHERE key = $1`
 	setLockTimeoutSQL = `SELECT set_config('lock_timeout', $1, true)`
 
+	sqlStateRetry            = "40001"
 	sqlStateDeadlock         = "40P01"
 	sqlStateLockNotAvailable = "55P03"
 )
-
-var lockRowSQL = [...]string{
-	model.Shared:    `SELECT value FROM edgechase_bench WHERE key = $1 FOR SHARE`,
-	model.Exclusive: `SELECT value FROM edgechase_bench WHERE key = $1 FOR NO KEY UPDATE`,
-}
 
 // postgresTxn makes one round trip per row lock and one per commit, as the edgechase client does.
 type postgresTxn struct {
@@ -72,7 +70,7 @@ func (t *postgresTxn) lockRow(ctx context.Context, key []byte, mode model.Mode, 
 		milliseconds := (limit.timeout + time.Millisecond - 1).Milliseconds()
 		batch.Queue(setLockTimeoutSQL, strconv.FormatInt(milliseconds, 10))
 	}
-	query := lockRowSQL[mode]
+	query := t.target.dialect.lockRow[mode]
 	if limit.noWait {
 		query += " NOWAIT"
 	}
@@ -86,14 +84,30 @@ func (t *postgresTxn) lockRow(ctx context.Context, key []byte, mode model.Mode, 
 	return value, isFound, err
 }
 
-func classifyLockError(ctx context.Context, limit lockLimit, err error) error {
-	var sqlState string
+func getSQLState(err error) string {
 	if serverErr, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
-		sqlState = serverErr.Code
+		return serverErr.Code
 	}
-	switch {
-	case sqlState == sqlStateDeadlock:
+	return ""
+}
+
+// classifyAbort returns nil unless the server aborted the transaction because of another one.
+// CockroachDB has one code for victims and for failed read validations.
+func classifyAbort(err error) error {
+	switch sqlState := getSQLState(err); {
+	case sqlState == sqlStateDeadlock, sqlState == sqlStateRetry && strings.Contains(err.Error(), "TransactionAbortedError"):
 		return client.ErrDeadlock
+	case sqlState == sqlStateRetry:
+		return client.ErrLockLost
+	default:
+		return nil
+	}
+}
+
+func classifyLockError(ctx context.Context, limit lockLimit, err error) error {
+	switch sqlState, abortError := getSQLState(err), classifyAbort(err); {
+	case abortError != nil:
+		return abortError
 	case sqlState == sqlStateLockNotAvailable && limit.noWait:
 		return client.ErrLockNotAvailable
 	case sqlState == sqlStateLockNotAvailable:
@@ -117,7 +131,7 @@ func (t *postgresTxn) commitWrites(ctx context.Context, writes []client.Write) e
 	}
 	batch.Queue("COMMIT")
 	if err := t.connection.SendBatch(ctx, &batch).Close(); err != nil {
-		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+		return fmt.Errorf("%w: %w", cmp.Or(classifyAbort(err), client.ErrOutcomeUnknown), err)
 	}
 	t.releaseConnection()
 	return nil
