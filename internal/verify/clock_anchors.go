@@ -60,17 +60,14 @@ func orderBounds(bounds interval) interval {
 // anchorClocks keeps the wall clocks if the records confirm them. Otherwise it trusts
 // none, and moves every steady time to the reference clock by causal order alone.
 func (v *verifier) anchorClocks(ctx context.Context) error {
-	if v.hasAlignedClocks {
+	v.survey.hasClockConflict = !v.hasAlignedClocks && v.hasClockConflict()
+	if !v.survey.hasClockConflict {
 		return nil
 	}
 	if err := v.linkClocks(ctx); err != nil {
 		return err
 	}
 	clocks := v.listClocks()
-	v.survey.hasClockConflict = v.hasClockConflict(clocks) || v.hasUnconfirmedRestart()
-	if !v.survey.hasClockConflict {
-		return nil
-	}
 	v.anchorReference(clocks)
 	for _, root := range clocks {
 		if root.group == nil {

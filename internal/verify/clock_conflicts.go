@@ -2,18 +2,22 @@ package verify
 
 import "slices"
 
-// hasClockConflict reports whether a process received a Timestamp from its future, or an effect precedes its cause.
-func (v *verifier) hasClockConflict(clocks []*clockAnchor) bool {
-	for _, clock := range clocks {
-		for _, bounds := range clock.links {
-			if bounds.start > v.clockTolerance {
-				return true
-			}
+// hasClockConflict reports whether some clock may be wrong. Every message carries a Timestamp, so
+// clocks that all stay near the Timestamps of their own records or transactions agree with each other.
+func (v *verifier) hasClockConflict() bool {
+	exceedsTolerance := func(offset int64) bool { return max(offset, -offset) > v.clockTolerance }
+	for _, s := range v.listSegments() {
+		offsets, expected := s.timestampOffsets, s.stream.process.steadyOffset
+		if s.recordCount > 0 && (exceedsTolerance(offsets.start-expected) || exceedsTolerance(offsets.end-expected)) {
+			return true
 		}
 	}
-	return slices.ContainsFunc(v.listSegments(), func(s *segment) bool {
-		return s.recordCount > 0 && s.maxTimestampOffset-s.stream.process.steadyOffset > v.clockTolerance
-	})
+	for _, p := range v.survey.processes {
+		if p.successor != nil && p.lastTime-p.successor.firstTime > v.clockTolerance {
+			return true
+		}
+	}
+	return exceedsTolerance(v.clients.maxTimestampError) || v.hasUnconfirmedRestart()
 }
 
 // hasUnconfirmedRestart reports whether a node restarted, outside the fault schedule, after the last record

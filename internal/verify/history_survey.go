@@ -45,6 +45,8 @@ type historySurvey struct {
 	// sampledKeys holds the key hashes that are multiples of keySampleStride.
 	sampledKeys map[uint64]bool
 	clocks      []*hostClock
+	// maxTimestampError is the largest distance of an attempt's period from the Timestamp in its TxnID.
+	maxTimestampError int64
 	// clockSamples is empty unless there are several clocks.
 	clockSamples map[model.TxnID]*clockSample
 }
@@ -169,12 +171,16 @@ func (v *verifier) readHistoryHeader(index int) error {
 // chunkSummary is one chunk's contribution to the survey.
 type chunkSummary struct {
 	earliestFinishTime int64
+	maxTimestampError  int64
 	unacknowledged     []model.TxnID
 	sampledKeys        []uint64
 	clockSamples       map[sampleSlot]*clockSample // nil if there is one clock
 }
 
 func (c *chunkSummary) addAttempt(attempt *history.Attempt) {
+	if beginTime := int64(attempt.Txn.Sequence); beginTime != 0 {
+		c.maxTimestampError = max(c.maxTimestampError, attempt.StartTime*microsecond-beginTime, beginTime-attempt.EndTime*microsecond)
+	}
 	if c.clockSamples != nil {
 		sampleAttempt(c.clockSamples, attempt)
 	}
@@ -194,6 +200,7 @@ func (c *chunkSummary) addAttempt(attempt *history.Attempt) {
 
 // mergeSummary needs s.mutex.
 func (s *historySurvey) mergeSummary(summary *chunkSummary, clock *hostClock) {
+	s.maxTimestampError = max(s.maxTimestampError, summary.maxTimestampError)
 	for _, txn := range summary.unacknowledged {
 		s.unacknowledged[txn] = new(atomic.Bool)
 	}

@@ -116,7 +116,7 @@ func (s *scenario) openTable(shard model.ShardID, node model.NodeID, isCarried b
 }
 
 func (s *scenario) beginTxn(coordinator model.NodeID) *testTxn {
-	s.timestamp++
+	s.timestamp = max(s.timestamp+1, model.Timestamp(s.now+int64(s.wallOffsets[coordinator])))
 	id := model.TxnID{Sequence: uint64(s.timestamp), Coordinator: model.MakeCoordinatorID(coordinator, 0, 0)}
 	return &testTxn{Attempt: history.Attempt{Txn: id, StartTime: s.getClientTime()}}
 }

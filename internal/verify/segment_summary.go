@@ -35,9 +35,9 @@ type segmentSummary struct {
 	silences []interval
 	// certifyPeriods holds, by shard, the clock readings of the first and the last Certify record.
 	certifyPeriods map[model.ShardID]interval
-	// maxTimestampOffset is the largest Timestamp minus clock reading of a record.
-	maxTimestampOffset int64
-	sampler            txnSampler
+	// timestampOffsets is the range of the records' Timestamps minus their clock readings.
+	timestampOffsets interval
+	sampler          txnSampler
 	// canceledTxns are those with a Cancel record.
 	canceledTxns []model.TxnID
 	// firstActivity holds, by node, the earliest Timestamp at which it is known to have run.
@@ -49,14 +49,15 @@ func (s *segment) buildSummary() (err error) {
 	var silence interval
 	s.ending, s.closeTime, err = s.scanRecords(func(record *eventlog.Record) {
 		current := clockReadings{record.Timestamp, record.WallTime, getClockReading(record)}
+		offset := int64(current.timestamp) - current.reading
 		if s.recordCount == 0 {
-			s.first = current
+			s.first, s.timestampOffsets = current, interval{offset, offset}
 		} else if current.reading-s.last.reading >= minPause {
 			silence = interval{s.last.reading, current.reading}
 		}
 		s.isOutOfOrder = s.isOutOfOrder || current.timestamp < s.last.timestamp
 		s.last = current
-		s.maxTimestampOffset = max(s.maxTimestampOffset, int64(current.timestamp)-current.reading)
+		s.timestampOffsets = interval{min(s.timestampOffsets.start, offset), max(s.timestampOffsets.end, offset)}
 		s.recordCount++
 		if s.recordCount%sampleStride == 0 {
 			s.sampledTimestamps = append(s.sampledTimestamps, record.Timestamp)

@@ -4,7 +4,7 @@
 // It makes several streaming passes, each of them parallel:
 //
 //  1. Surveys of the logs and the histories find leader tenures, missing records and
-//     crashes. A second reading, for a sample of the transactions, finds clock offsets.
+//     crashes. If wall clocks conflict, a second reading finds their offsets.
 //  2. The log replay rebuilds the lock tables, partitioned by shard, and from their
 //     changes the wait-for graph (P1 to P4, P6, P7).
 //  3. The history replay checks each outcome (P8, P9) and executes the commits in a
