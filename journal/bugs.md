@@ -38,3 +38,9 @@
 | The row store's power-loss test hung in about 1 run of 45 | Test harness: Pebble's in-memory file system deadlocks when `Link` overlaps `CrashClone` | Repeated `go test`, then goroutine dumps | The test serializes the two; its crash points and assertions are unchanged |
 | On 100 saturated machines, one node heard nothing from two peers for seconds without a link reset (P3, P9) | With a round trip above 300 ms, overlapping redials replaced each other before any data arrived, and each replacement restarted the timeout | `verify`, then a transport test with a slow proxy that shows the same symptom | A dial is abandoned once its link has made progress ([many-nodes.md](many-nodes.md)) |
 | systemd did not restart a crashed node | A Go crash exits with status 2, which the unit reserved for a bad configuration | SIGSEGV to the unit under systemd | A crash ends with SIGABRT ([systemd.md](systemd.md)) |
+| A transaction older than an hour was forgotten at once when its coordinator expired, so its repeated request was granted as a new one | The hour of retention counted from its arrival | Review, then a unit test | It counts from the coordinator's silence |
+| After a forward clock step, commit records never expired, and each outcome lookup scanned all of them | The hybrid clock stood still, and expiry used only the wall clock | Review, then a unit test | It advances at half speed, and buckets also expire by monotonic time ([bounds-audit.md](bounds-audit.md)) |
+| `verify` reported cycles of 24 hours and excused real delays after a restart with a wrong clock | It trusted each process's first wall time | Runs on separate machines | Offsets from causal order, or unverified ([check-review.md](check-review.md)) |
+| `verify` passed runs with a cycle that was never broken | The blocked cluster wrote its last record during a fault, which then excused the cycle although it healed | The simulator's oracle, with `dropped-probes` | Only a fault that never ends excuses it |
+| Eight seconds of 256 KiB commits grew a node to 5.4 GB | Only the count of open transactions bounded the commit window's queue | Audit of bounds, then a client program | New transactions are refused behind 64 MiB |
+| Without a fault, 10,000 upgraders of one row all ended as `LOCK_LOST` (P9); with early syncs, 3,000 could | Each arrival visited all upgraders, and each early sync all holders, so the loop missed its heartbeats | Review of the early sync, then `bench` and `verify` | Upgraders beyond 16 wait for the periodic check; no early sync above 8 holders |

@@ -101,9 +101,10 @@ within 2 s**, and on a new cluster every ring of 24. The probable cause of the d
    The accident showed the documented price of recovery: after the power loss, 79
    shards with one unreachable replica stayed down although each had a connected majority.
 4. **`verify` needs wall clocks that agree at process start.** With an offset of a day it reported one false P3 violation,
-   and inferred a crash of a day that excused the slow rings of run 5. It was not changed; docs/verification.md says so.
+   and inferred a crash of a day that excused the slow rings of run 5. It now derives the offsets ([check-review.md](check-review.md)).
 
 A review of the commit, fence, handover, routing and liveness code found no counterexample to a safety promise. Besides
 finding 2, it found that a shard could expire a transaction that began just after a heal ([bugs.md](bugs.md)). One weakness
-remains, from reading only: the hybrid clock never falls, so after a forward step the commit records of all transactions
-share one bucket until real time catches up. They are kept until then, and each outcome lookup scans them.
+was found by reading only: the hybrid clock never falls, so after a forward step the commit records of all transactions
+share one bucket until real time catches up. They were kept until then, and each outcome lookup scanned them
+([bounds-audit.md](bounds-audit.md) has the fix).

@@ -93,5 +93,5 @@ Random runs alone miss three, and scripts alone one. The one real engine bug app
   next pin. It needed a slower pin reply.
 - The first lost-probe script covered only the link after the coordinator, where a repeated request hides a missing repair.
 
-On real processes (`chaos`, 8 s, 62 victims), `verify` caught `missing-record` but not `early-regrant`. We did not establish why;
-probably the releases of a victim were too close together for a grant to fall between them.
+On real processes (`chaos`, 8 s, 62 victims), `verify` caught `missing-record` but not `early-regrant`. We guessed that the releases of a victim were too close
+together. The cause was the workload, and all 11 bugs are now caught there ([check-review.md](check-review.md)).
