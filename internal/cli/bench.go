@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/edgechase/edgechase/internal/config"
+	"github.com/edgechase/edgechase/internal/node"
 	"github.com/edgechase/edgechase/internal/workload"
 )
 
@@ -56,6 +57,7 @@ func (f *benchFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return usageError{err}
 	}
+	node.TuneGeneratorRuntime()
 	summary, err := f.load.run(command, cluster)
 	if err != nil {
 		return err

@@ -44,6 +44,15 @@ func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
 	}
 }
 
+// TuneGeneratorRuntime makes collections rare in a process that generates load, unless GOGC is set. Each occupies
+// all cores, which delays the generator's calls and any nodes on its host. See journal/long-runs.md.
+func TuneGeneratorRuntime() {
+	const generatorBallastBytesPerCore = 32 << 20
+	if os.Getenv("GOGC") == "" {
+		ballast = allocateUntouched(hostCoreCount * generatorBallastBytesPerCore)
+	}
+}
+
 // allocateUntouched returns sizeBytes of uninitialized heap memory, of which only the first page
 // becomes resident. In contrast, make clears a whole allocation if any of its pages was used before.
 func allocateUntouched(sizeBytes int) []byte {
