@@ -1,25 +1,27 @@
 # Compares the cycle lifetimes in each command's windows with those in the baseline windows; see measure-commands.sh.
 # The inputs are windows.csv, and the rows of "verify --lifetimes" by descending lifetime.
-# One stall delays many cycles, so the confidence interval resamples whole windows.
+# One stall delays many cycles, so the confidence intervals resample whole windows.
 
-BEGIN { resample_count = 1000 }
+BEGIN { resample_count = 400 }
 
 NR == FNR {
-	if (!($1 in window_counts)) names[++name_count] = $1
-	windows[$1, ++window_counts[$1]] = ++last_window
-	window_names[last_window] = $1
-	start_times[last_window] = $2
-	failure_counts[$1] += $3 != 0
-	elapsed_seconds[$1] += $4
-	cpu_seconds[$1] += $5 + $6
+	start_times[++last_window] = $2
+	add_window($1)
+	if ($4 > 0) add_window("all-commands")
 	next
 }
 
 $2 <= 6 && (window = find_window($1)) {
-	name = window_names[window]
-	lifetimes[name, ++cycle_counts[name]] = $3
-	cycle_windows[name, cycle_counts[name]] = window
-	window_cycle_counts[window]++
+	lifetimes[++last_cycle] = $3
+	cycle_windows[last_cycle] = window
+	cycle_counts[window]++
+}
+
+function add_window(name) {
+	windows[name, ++window_counts[name]] = last_window
+	failure_counts[name] += $3 != 0
+	elapsed_seconds[name] += $4
+	cpu_seconds[name] += $5 + $6
 }
 
 # find_window returns the window that contains time, or 0.
@@ -32,38 +34,48 @@ function find_window(time,    low, high, middle) {
 	return time < start_times[low] + window_seconds * 1e6 ? low : 0
 }
 
-# compute_quantile uses each window of name once, or if is_resampled, as many drawn with replacement.
-function compute_quantile(name, quantile, is_resampled,    draw, window, weights, remaining_count, rank) {
-	for (draw = 1; draw <= window_counts[name]; draw++) {
-		window = windows[name, is_resampled ? 1 + int(rand() * window_counts[name]) : draw]
-		weights[window]++
-		remaining_count += (1 - quantile) * window_cycle_counts[window]
-	}
-	while (remaining_count > 0) remaining_count -= weights[cycle_windows[name, ++rank]]
-	return lifetimes[name, rank]
+# add_weights divides a weight of 1 among the windows of name, or if is_resampled, among as many drawn with replacement.
+function add_weights(weights, name, is_resampled,    draw, count) {
+	count = window_counts[name]
+	for (draw = 1; draw <= count; draw++) weights[windows[name, is_resampled ? 1 + int(rand() * count) : draw]] += 1 / count
 }
 
-function compute_change_percent(name, quantile, is_resampled) {
-	return 100 * compute_quantile(name, quantile, is_resampled) / compute_quantile("baseline", quantile, is_resampled) - 100
+function compute_quantile(weights, quantile,    window, remaining_weight, rank) {
+	for (window = 1; window <= last_window; window++) remaining_weight += (1 - quantile) * weights[window] * cycle_counts[window]
+	while (remaining_weight > 0) remaining_weight -= weights[cycle_windows[++rank]]
+	return lifetimes[rank]
 }
 
-# format_interval returns the 90% confidence interval of the change in p99.
-function format_interval(name,    count, change, rank, sorted) {
+# compute_change_percent compares the baseline with a run in which share of the windows are those of name.
+function compute_change_percent(name, share, quantile, is_resampled,    baseline, weights, window) {
+	add_weights(baseline, "baseline", is_resampled)
+	add_weights(weights, name, is_resampled)
+	for (window = 1; window <= last_window; window++) weights[window] = share * weights[window] + (1 - share) * baseline[window]
+	return 100 * compute_quantile(weights, quantile) / compute_quantile(baseline, quantile) - 100
+}
+
+# format_p99_change returns the change in p99 and its 90% confidence interval.
+function format_p99_change(name, share,    count, change, rank, sorted) {
 	for (count = 1; count <= resample_count; count++) {
-		change = compute_change_percent(name, 0.99, 1)
+		change = compute_change_percent(name, share, 0.99, 1)
 		for (rank = count; rank > 1 && sorted[rank - 1] > change; rank--) sorted[rank] = sorted[rank - 1]
 		sorted[rank] = change
 	}
-	return sprintf("%+.0f to %+.0f", sorted[resample_count / 20], sorted[resample_count * 19 / 20])
+	return sprintf("%+6.1f (%+3.0f to %+3.0f)",
+		compute_change_percent(name, share, 0.99), sorted[resample_count / 20], sorted[resample_count * 19 / 20])
+}
+
+function format_row(name,    count, weights) {
+	count = window_counts[name]
+	add_weights(weights, name)
+	return sprintf("%-16s %4d %6d %4d %6d %6.1f %+6.1f %+6.1f %s %s", name, count, failure_counts[name],
+		1000 * elapsed_seconds[name] / count, 1000 * cpu_seconds[name] / count, compute_quantile(weights, 0.99),
+		compute_change_percent(name, 1, 0.5), compute_change_percent(name, 1, 0.9),
+		format_p99_change(name, 1), format_p99_change(name, window_seconds / 2))
 }
 
 END {
-	print "command          runs failed   ms CPU ms  cycles p99 ms  p50 %  p90 %  p99 % (90% interval)"
-	for (name_index = 1; name_index <= name_count; name_index++) {
-		name = names[name_index]
-		printf "%-16s %4d %6d %4d %6d %7d %6.1f %+6.1f %+6.1f %+6.1f (%s)\n", name, window_counts[name], failure_counts[name],
-			1000 * elapsed_seconds[name] / window_counts[name], 1000 * cpu_seconds[name] / window_counts[name],
-			cycle_counts[name], compute_quantile(name, 0.99), compute_change_percent(name, 0.5),
-			compute_change_percent(name, 0.9), compute_change_percent(name, 0.99), format_interval(name)
-	}
+	print "command          runs failed   ms CPU ms p99 ms  p50 %  p90 %  p99 %               p99 % if every 2 s"
+	fflush()
+	for (name in window_counts) print format_row(name) | "sort"
 }

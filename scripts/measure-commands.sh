@@ -2,6 +2,7 @@
 # Measures how each operator command changes the lifetime of 2-6 member cycles under the gollard workload.
 # One run is divided into windows of 0.5 s, in shuffled order, and each window starts at most one command.
 # The "baseline" and "control" windows start none, so the control's result is the method's noise.
+# The last column mixes each command's windows with three times as many baseline windows.
 #
 # Usage: scripts/measure-commands.sh
 #
