@@ -101,10 +101,7 @@ func (d *Detector) AddWait(description Wait) {
 		}
 	}
 	if wait.IsUpgrade {
-		lock.upgraders = append(lock.upgraders, wait)
-		if len(lock.upgraders) <= maxImmediateUpgraders {
-			d.resolveUpgraders(lock)
-		}
+		d.addUpgrader(lock, wait)
 	}
 }
 

@@ -12,8 +12,6 @@ const (
 
 	// minEvictionSize is the size up to which Detector.locations is never searched for released holders.
 	minEvictionSize = 16
-	// maxImmediateUpgraders of one lock are paired on arrival. Further ones wait for the periodic check, since each check visits all.
-	maxImmediateUpgraders = 16
 	// candidateTimeout, plus candidateTimeoutPerHop for each member, is how long an
 	// origin waits for the outcome of a candidate cycle before it probes again.
 	candidateTimeout       = 200 * time.Millisecond

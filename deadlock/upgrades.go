@@ -5,6 +5,17 @@ import (
 	"time"
 )
 
+// maxImmediateUpgraders is how many upgraders of one lock are paired on arrival. Further
+// ones wait for the periodic check, since each call of resolveUpgraders visits all of them.
+const maxImmediateUpgraders = 16
+
+func (d *Detector) addUpgrader(lock *vertex, wait *waitState) {
+	lock.upgraders = append(lock.upgraders, wait)
+	if len(lock.upgraders) <= maxImmediateUpgraders {
+		d.resolveUpgraders(lock)
+	}
+}
+
 // resolveUpgraders handles the cycles that need no probe: any two upgraders of one lock.
 // The best upgrader is paired with each of the others, and all pairs are resolved together.
 func (d *Detector) resolveUpgraders(lock *vertex) {

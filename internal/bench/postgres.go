@@ -72,7 +72,8 @@ func (p *postgresTarget) openPool(ctx context.Context, poolConfig *pgxpool.Confi
 	if err := p.insertPool.QueryRow(ctx, "SELECT version()").Scan(&version); err != nil {
 		return err
 	}
-	if p.dialect = postgresDialect; strings.HasPrefix(version, "CockroachDB") {
+	p.dialect = postgresDialect
+	if strings.HasPrefix(version, "CockroachDB") {
 		p.dialect = cockroachDialect
 	}
 	if _, err := p.insertPool.Exec(ctx, p.dialect.createTable); err != nil {

@@ -26,9 +26,9 @@ const (
 	updateRowSQL      = `UPDATE edgechase_bench SET value = $2 WHERE key = $1`
 	setLockTimeoutSQL = `SELECT set_config('lock_timeout', $1, true)`
 
-	sqlStateRetry            = "40001"
-	sqlStateDeadlock         = "40P01"
-	sqlStateLockNotAvailable = "55P03"
+	sqlStateSerializationFailure = "40001"
+	sqlStateDeadlock             = "40P01"
+	sqlStateLockNotAvailable     = "55P03"
 )
 
 // postgresTxn makes one round trip per row lock and one per commit, as the edgechase client does.
@@ -95,9 +95,10 @@ func getSQLState(err error) string {
 // CockroachDB has one code for victims and for failed read validations.
 func classifyAbort(err error) error {
 	switch sqlState := getSQLState(err); {
-	case sqlState == sqlStateDeadlock, sqlState == sqlStateRetry && strings.Contains(err.Error(), "TransactionAbortedError"):
+	case sqlState == sqlStateDeadlock,
+		sqlState == sqlStateSerializationFailure && strings.Contains(err.Error(), "TransactionAbortedError"):
 		return client.ErrDeadlock
-	case sqlState == sqlStateRetry:
+	case sqlState == sqlStateSerializationFailure:
 		return client.ErrLockLost
 	default:
 		return nil
@@ -105,9 +106,10 @@ func classifyAbort(err error) error {
 }
 
 func classifyLockError(ctx context.Context, limit lockLimit, err error) error {
-	switch sqlState, abortError := getSQLState(err), classifyAbort(err); {
-	case abortError != nil:
+	if abortError := classifyAbort(err); abortError != nil {
 		return abortError
+	}
+	switch sqlState := getSQLState(err); {
 	case sqlState == sqlStateLockNotAvailable && limit.noWait:
 		return client.ErrLockNotAvailable
 	case sqlState == sqlStateLockNotAvailable:

@@ -95,8 +95,9 @@ func (r *replica) searchForGroup() {
 	}
 }
 
-// notifyFormerInitialNodes sends the membership to the initial nodes that have left the group. With empty disks and the
-// initial node list they would create it again. The traffic also makes their restart a link reset, which repeats it at once.
+// notifyFormerInitialNodes sends the membership, in a query, to the initial nodes that have left the group.
+// With empty disks and the initial node list they would create the group again. The queries also keep the
+// links open, so such a node's restart is a link reset, after which the membership is sent at once.
 func (r *replica) notifyFormerInitialNodes() {
 	const intervalTicks = 10
 	if (r.host.tickCount+int(r.shard))%intervalTicks != 0 || r.membership.Position == getInitialPosition() {

@@ -72,7 +72,9 @@ func readExtraRowCount(p *parameters) int { return p.getInt("extra_rows", 0, 0, 
 
 func addRings(g *Generator, p *parameters) {
 	rings := ring{
-		drawSize: readRingSize(g, p, 1000), extraRowCount: readExtraRowCount(p), closeDelay: p.getDuration("close_delay", 0, 0),
+		drawSize:      readRingSize(g, p, 1000),
+		extraRowCount: readExtraRowCount(p),
+		closeDelay:    p.getDuration("close_delay", 0, 0),
 	}
 	g.addStream(stream{name: "ring", share: 1, build: rings.build})
 }
