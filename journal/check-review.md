@@ -26,7 +26,9 @@ With both closed, 3,202 simulated runs with faults had no false violation.
 
 Two margins remain. No record marks the instant of a move, so between two differing lists both count; closing that needs a
 new record type. And a replica counts as recovering for 5 s after its fault, so a fault on a second replica that starts in that time
-excuses their common shards until it ends. With the default interval of `chaos`, that is frequent.
+excuses their common shards until it ends. With the default interval of `chaos`, that is frequent: in a 120 s run,
+19% of 18,074 cycles counted as affected by a fault, and 5% without this margin. That run and 2,383 simulated ones also passed without it.
+It stays, because a leader whose only follower is still catching up keeps its table open but cannot commit, and no record shows that.
 
 ## Wrong wall clocks
 
@@ -79,7 +81,7 @@ bug, each command passed.
 
 `verify` was not blind to `early-regrant`. A ring member that holds one row needs no fence, so that load did not reach the bug.
 Three first attempts likewise missed: `conflicting-grant` and `early-regrant` on 10 million uniform rows, and
-`unavailable-as-deadlock` without a lost quorum. `ack-before-sync` needs no power loss, because a kill loses the process's own buffer.
+`unavailable-as-deadlock` without a lost quorum. `ack-before-sync` needs no power loss, presumably because a kill loses the process's own buffer.
 
 Two first controls, without a bug, had no violation but exceeded the 20 s completion timeout: `uniform` on 1,000 rows, which thrashes,
 and `slow-holders` with its default hold of 15 s. The documented commands use 10,000 rows and 5 s.
