@@ -35,6 +35,20 @@ A two-member cycle now takes at most 8 hops and one sync: 4 for the probe, 1 to 
 - *The whole path in the probe* costs O(n^2) bytes: about 12 MB per lap of 1,000 members.
 - *Tracing segments in parallel* could save at most a quarter of a long cycle's hops. Not built.
 
+## Early syncs (02b9b78)
+
+A pin waited for its edge's records to be synced, after the probe's lap and two more hops. The sync now starts when a probe lifts the wait's lock or returns
+through it, or when the wait of an already probed transaction begins. A wait at the tail of a chain does neither, so `gollard` syncs about as often as before.
+At peak, alone: time to decide 1.78 to 1.04 ms at the median, lifetime 3.6 to 3.0 ms, and p99 11.0 to 10.5 ms. At 5,000 txn/s, deciding went from 0.97 to 0.59 ms.
+
+The first version looked at every holder for every wait, and 3,000 upgraders of one lock stalled their loop ([bugs.md](bugs.md)). Locks with more than 8 holders are now left out.
+
+Not built: pins that the origin requests on the resolver's behalf. They would save one hop when the victim waits elsewhere, about 0.9 of 6.5 hops on
+average, but need a new message and a new argument for the pins' expiry.
+
+Wrong belief: *the measured cycles include the fence's Raft round.* Each member of a `gollard` cycle holds one row, so no victim was ever fenced.
+The parameter `extra_rows` now measures that path; the figures are in [urgent-messages.md](urgent-messages.md).
+
 ## Jumps for long cycles (91ed5fa)
 
 I first judged a sequential lap good enough, because 1,000 members took under a second at peak. A fault soak showed otherwise: in the burst after a

@@ -59,6 +59,9 @@ On loopback the same code has a p99 of 11-12 ms ([transport.md](transport.md)). 
 What is left is the fence's replication round, two of the eight hops. It cannot be dropped without weakening the promises
 ([model-checking.md](model-checking.md)), and 25 ms would need less than half of today's lifetime.
 
+A later correction: these victims held one row and had no fence ([resolution.md](resolution.md#early-syncs-02b9b78)). Deciding took up to
+one hop to the resolver and two for the pins, which matches the measured 7.1 ms.
+
 ## Options tried
 
 14 s each, at 120,000 txn/s. None was kept: no gain exceeded the difference between two unchanged runs.
