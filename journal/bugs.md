@@ -45,3 +45,4 @@
 | Eight seconds of 256 KiB commits grew a node to 5.4 GB | Only the count of open transactions bounded the commit window's queue | Audit of bounds, then a client program | New transactions are refused behind 64 MiB |
 | Without a fault, 10,000 upgraders of one row all ended as `LOCK_LOST` (P9); with early syncs, 3,000 could | Each arrival visited all upgraders, and each early sync all holders, so the loop missed its heartbeats | Review of the early sync, then `bench` and `verify` | Upgraders beyond 16 wait for the periodic check; no early sync above 8 holders |
 | Cycles lasted 3.7 to 6.8 s while one disk was slow, frozen or full (P3) | Pins wait for the leader's event log, and only a 5 s stall ended a leadership | Runs on separate machines, then `verify` with the fault undeclared | The leader hands over to a faster replica ([slow-disks.md](slow-disks.md)) |
+| 59 cycles lived up to 2.6 s after a full disk (P3) | Injector: a signal interrupted its answer to an intercepted write, which stalled the event log of a second, undeclared node until that node was killed | `chaos`, seed 33; in a stress test 14 interrupted answers left 14 of 32 writers blocked | The answer is retried (0 of 32); the faults and checks are unchanged |

@@ -67,11 +67,18 @@ func serveNotifications(listener uintptr, handle writeHandler) {
 			if response.negatedErrno == 0 {
 				response.flags = unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE
 			}
-			_, _, _ = unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&response)))
+			sendResponse(listener, &response)
 		})
 	}
 	handlers.Wait()
 	_ = unix.Close(int(listener))
+}
+
+// sendResponse retries if a signal interrupts this process, because an unanswered system call blocks forever.
+func sendResponse(listener uintptr, response *seccompResponse) {
+	for errno := unix.EINTR; errno == unix.EINTR; {
+		_, _, errno = unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(response)))
+	}
 }
 
 func waitForNotification(listener uintptr) (isPending bool) {
