@@ -24,10 +24,10 @@ The rejected options were estimated, not built.
 - **With TLS, `edgechase dashboard` serves the page on loopback.** Importing the operator's key into a browser would
   give that browser more than read access.
 
-## Measurements
+## First measurements
 
 5 nodes and 400 shards on one 32-core machine that other jobs kept at a load average of 40 to 90.
-`scripts/measure-commands.sh` runs all commands back to back in alternating periods. The load was `gollard` at
+`scripts/measure-commands.sh` then ran all commands back to back in alternating periods. The load was `gollard` at
 11,000 txn/s with `mean_wait=5s`, `hold=10s` and `cycle_share=0.02`, which gives 60,000 waiters.
 
 | Command | Median of 14 (ms) | Maximum (ms) |
@@ -64,3 +64,63 @@ With 2,185,512 certificates, after a restart and without load:
 | `deadlocks list --json`, all | 56 s, in 177 MiB, no duplicates |
 | `deadlocks show` of the oldest, by certificate or by victim | 0.03 s, 1.3 s |
 | The same by label: a full scan, during which a node was killed | 12 s |
+
+## Removing the cost
+
+At peak, all eight commands every 2 s then raised p99 by a median 13% ([peak-measurements.md](peak-measurements.md)).
+Each command was profiled in a loop for 4 s, against 60,000 standing waiters and 6,000 certificates on 8 shared cores.
+Milliseconds per run, before and after de329e5; the node figures rest on few samples, and the machine was busier afterwards:
+
+| Command | Event loops of one node | That node's admin work, loops included | The command's own CPU |
+|---|---|---|---|
+| `version`: start-up only | | | 20, 23 |
+| `status` | 0.5, 0 | 1.6, 1.6 | 58, 52 |
+| `locks top` | 16, 4.7 | 18, 8.8 | 343, 181 |
+| `txn show`, 300 deep | 16, 8.4 | 22, 14 | 294, 161 |
+| `deadlocks list` | 1.0, 0 | 20, 6.8 | 210, 94 |
+| `deadlocks show` by certificate | 0.5, 1.0 | 2.4, 2.5 | 54, 64 |
+| The same by victim | 1.8, 2.4 | 16, 5.6 | 158, 91 |
+| The same by label | 1.7, 0.4 | 17, 6.5 | 157, 82 |
+
+- **Listing waits** hashed each key twice and allocated per lock on the loop. It now follows pointers into reused memory.
+  The pages were base64 in JSON, and are now binary. The graph no longer sorts waiters or builds a set per traversal.
+  These were measured only together, in the rows of `locks top` and `txn show`.
+- **A certificate search** made 400 HTTP calls, and now makes one per node. A node decodes only the certificates that contain
+  the bytes searched for. Five searches of 6,021 certificates gave identical output before and after.
+- **`txn show`** lists no waits if the coordinator says that the transaction is not in a lock call.
+- **One processor for the command,** not included above: `status` took 53 ms of CPU instead of 66, `locks top` 162 instead
+  of 233, and `deadlocks list` 57 instead of 133. It had been reverted once, on a p99 comparison too noisy to show any gain.
+
+Not kept, or not built:
+
+- Without garbage collection `locks top` saves another quarter, but its memory is unbounded.
+- Following a chain hop by hop is cheaper only for short chains: a call cost about 0.5 ms of CPU, so 600 cost more than the listing.
+- Counting instead of listing the waiters that hold no lock would save nothing here, because queued bookings hold their own row.
+- `locks top` cannot ask for less: each of 30,000 chain links has one waiter, and only the whole graph shows which root blocks most.
+
+The two changed endpoints are under `/api/v2`. During an upgrade, commands cannot read them from nodes of the other version.
+
+## Each command's effect at peak
+
+`scripts/measure-commands.sh` divides one run into shuffled windows of 0.5 s with one command or none, and takes whole
+lifetimes from `verify --lifetimes`. One stall delays dozens of cycles, so its 90% intervals resample windows, not cycles.
+On synthetic data it reported +21% (+17 to +25) for a true 20%.
+
+At aae5201, 370 s at 120,000 txn/s with a median of 70,408 waiters, commands on the nodes' machine, and `verify` passing on
+the event logs. Each command ran 58 times without failure, and has about 17,000 cycles. The baseline's p99 was 7.9 ms.
+
+| Command | Duration; own CPU (ms) | p50 | p90 | p99 (interval) |
+|---|---|---|---|---|
+| None (control) | | -2.0% | -4.7% | -7.7% (-17 to +1) |
+| `status` | 62; 57 | +1.6% | +3.1% | +4.1% (-9 to +20) |
+| `locks top` | 252; 217 | +1.7% | +3.5% | +4.5% (-13 to +24) |
+| `txn show` | 204; 168 | +4.1% | +7.1% | +9.4% (-9 to +26) |
+| `txn cancel` | 26; 22 | +0.4% | +0.2% | +0.3% (-16 to +24) |
+| `deadlocks list` | 132; 89 | +5.1% | +6.1% | +0.2% (-10 to +14) |
+| `deadlocks show` by certificate | 63; 59 | +1.3% | +0.2% | -4.0% (-14 to +7) |
+| The same by victim | 114; 66 | +2.4% | +4.0% | +7.6% (-10 to +39) |
+| The same by label | 130; 66 | +4.3% | +6.3% | **+15.4%** (-9 to +50) |
+
+Wrong guess: 17,000 cycles would resolve 10% of a p99. The tail comes from a few stalls, so no interval excludes 0, and only one
+command's excludes 10%. An earlier run of 270 s resolved nothing: its virtual CPUs waited 1,375 s for the host instead of 19,
+the baseline's p99 was 69 ms, the control gave +14% and the commands -31 to +17%. There, `locks top` and `txn show` raised p50 by 16%.
