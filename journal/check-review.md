@@ -30,6 +30,11 @@ excuses their common shards until it ends. With the default interval of `chaos`,
 19% of 18,074 cycles counted as affected by a fault, and 5% without this margin. That run and 2,383 simulated ones also passed without it.
 It stays, because a leader whose only follower is still catching up keeps its table open but cannot commit, and no record shows that.
 
+## The write injector's retry: as strict
+
+`chaos` now repeats its answer to an intercepted write after `EINTR` ([bugs.md](bugs.md)). From reading the change: the delay or error
+is chosen before the retry, and the plan, the schedule and the checks are untouched. It removes only a hang that no plan contained.
+
 ## Wrong wall clocks
 
 | Option | Verdict |
