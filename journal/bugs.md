@@ -14,7 +14,7 @@
 | After one changed byte in Pebble's manifest, the row store opened without an error and without its rows | Pebble treats a damaged manifest record as a torn write | `TestDamageIsReportedAndNeverRead` | Checkpoints are numbered, and start-up compares the last number with a separate file |
 | A damaged SSTable stopped the node with a plain I/O error, which does not trigger quarantine | Pebble's statistics task can find the damage during `Open`, and a later read does not raise the corruption event again | `TestDamageIsReportedAndNeverRead`, under CPU load | Every fatal error is classified, not only those from the event |
 | At 4x overload: 389 elections, and 70% of transactions ended as UNAVAILABLE or LOCK_LOST | Event loop iterations grew geometrically, so overload was detected after seconds, and each idle moment reset the detector | Overload run with nodes pinned to four cores | Bound each iteration to 2 ms of input; leaky onset budget (overload.md) |
-| Cycles of 24 to 48 members outlived 2 s in the backlog after a fault | Probably the harness: its proxies shared a Go scheduler with the load generator, on an oversubscribed machine | `chaos --overlap` | The load runs in its own process |
+| Cycles of 24 to 48 members outlived 2 s in the backlog after a fault | CPU saturation, not the harness as first guessed: the code of that time shows it in 2 of 4 runs on 3 cores and in none on 9, and in 3 of 4 on 3 cores with the new harness | `chaos --overlap` | Reduced, not removed: 1 of 4 such runs of dd70e14 had two cycles of 2.0 to 2.1 s. P3 assumes spare CPU ([local-cluster-and-chaos.md](local-cluster-and-chaos.md)) |
 | Without a fault, 300 readers of one 1 MiB row all ended as LOCK_LOST, and so did other clients on the loop | One release granted every reader in one iteration; copying 300 MiB of replies outlasted the election timeout | Independent check, at the documented limits | Each loop paces replies above 1 KiB (independent-check.md) |
 | Without a fault, 400 simultaneous 1 MiB commits on one shard aborted every transaction in the cluster | Nothing limited the commits of admitted transactions: peer queues overflowed, links reset and heartbeats were late | Independent check, at the documented limits | A 2 MiB window per coordinator for commits above 1 KiB (independent-check.md) |
 | A restarted node of a local cluster exited with "address already in use" | The port range lay within that machine's ephemeral range | `chaos` on another machine | Ports come from 10000 to 15999 |

@@ -29,7 +29,27 @@ one run each, on 32 cores at a load average of 45 to 55) gave these lifetimes of
 | In its own process | 15 / 160 ms | 23 / 142 ms |
 
 Only the columns of one row are comparable: the rows are from different commits and minutes. The load now runs in its own
-process, and seed 9 passed with it. That the proxies were the only cause of that failure is not proven.
+process, and seed 9 passed with it.
+
+### Wrong guess: the harness caused that failure
+
+The original command was not recorded, so this one stood in for it, with 5 nodes and 400 shards:
+`chaos --overlap --faults kill-all,partition --rate 9000 --param cycle_share=0.08 --duration 15s`. For seeds 9 to 12, all
+rows ran at the same time, each on its own cores, which held its nodes, proxies and load. For seeds 9 to 16, the first four
+also ran in turn on 8 cores that other work kept unevenly busy.
+
+| Code | Own cores | Failed runs of 4 | Late cycles | Longest unaffected cycle per run, s | Shared cores: failed runs of 8, late cycles |
+|---|---|---|---|---|---|
+| 6fb4624, with the load in the `chaos` process | 3 | 2 | 67 | 1.4 to 3.1 | 3, 291 |
+| Plus only the separate load process (6d2ebaa) | 3 | 3 | 8 | 1.3 to 2.2 | 2, 1,886 |
+| Plus only the client queue (2f342bd) | 3 | 2 | 4 | 1.0 to 2.1 | 1, 1 |
+| Plus only the fix for overlapping redials (from 9ac3059) | 3 | 2 | 3 | 1.3 to 2.1 | 3, 26 |
+| dd70e14, with all three and probe jumps | 3 | 1 | 2 | 1.0 to 2.1 | |
+| 6fb4624 unchanged | 9 | 0 | 0 | 0.4 to 1.0 | |
+
+The symptom returned: most of the listed late cycles on 3 cores had 27 to 50 members and lasted 2.0 to 2.8 s. No single
+change removed it, and more cores did. On 3 cores even the median cycle took 70 to 155 ms, against 11 ms in three of the four
+runs on 9. The cause is therefore CPU saturation. The runs are too few to rank the three changes.
 
 ## Ports
 
