@@ -10,6 +10,8 @@ the same round trips: one per lock, and one for the writes and the commit.
 `RATES='5000 10000' scripts/compare-postgres.sh`: Debian's PostgreSQL 15, one node, unreplicated, `fsync` on, against edgechase
 with five nodes and 400 shards x 3 replicas. Server CPU comes from `/proc`, after a first run has created the rows.
 
+[cockroachdb-comparison.md](cockroachdb-comparison.md) has later figures, with PostgreSQL 18.
+
 The mix is `gollard` without its deep queues and chains, because 2,500 waiters would need 2,500 connections. The time to
 break a cycle is the duration of the victim's lock call, over 50 two-member cycles.
 
