@@ -13,8 +13,9 @@ import (
 	"github.com/edgechase/edgechase/internal/wire"
 )
 
-// maxFlushInterval is how long loops leave their frames to a loop that is still running. See journal/transport.md.
-const maxFlushInterval = 300 * time.Microsecond
+// maxFlushInterval is how long loops leave their frames and replies to a loop that is still running.
+// Urgent frames do not wait for it. See journal/urgent-messages.md.
+const maxFlushInterval = 600 * time.Microsecond
 
 // StateMachine is what one Loop drives.
 type StateMachine interface {
@@ -47,6 +48,9 @@ type Group struct {
 	lastFlush       atomic.Int64 // of network, by readQueueClock
 	stopping        chan struct{}
 	goroutines      sync.WaitGroup
+
+	flushMutex sync.Mutex // guards afterFlush
+	afterFlush []func()
 }
 
 // NewGroup returns loopCount loops, which queue their input until Start.
@@ -95,11 +99,22 @@ func (g *Group) HandleReset(peer model.NodeID) {
 }
 
 // finishIteration flushes the network unless another loop is about to, so that
-// overlapping iterations share one write per peer. A loop that runs alone never waits.
+// overlapping iterations share one write per peer and client. A loop that runs alone never waits.
 func (g *Group) finishIteration(now time.Duration) {
 	if g.runningLoops.Add(-1) == 0 || now-time.Duration(g.lastFlush.Load()) > maxFlushInterval {
 		g.lastFlush.Store(int64(now))
 		g.network.Flush()
+		g.runFlushCallbacks()
+	}
+}
+
+func (g *Group) runFlushCallbacks() {
+	g.flushMutex.Lock()
+	callbacks := g.afterFlush
+	g.afterFlush = nil
+	g.flushMutex.Unlock()
+	for _, callback := range callbacks {
+		callback()
 	}
 }
 

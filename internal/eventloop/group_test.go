@@ -114,6 +114,8 @@ func TestLocalMessagesBypassTheNetwork(t *testing.T) {
 func TestOverlappingIterationsShareOneFlush(t *testing.T) {
 	group, _, network := newManualGroup(4)
 	group.runningLoops.Store(4)
+	var callbackCount int32
+	group.Loops[0].AfterFlush(func() { callbackCount++ })
 	for _, step := range []struct {
 		now                time.Duration
 		expectedFlushCount int32
@@ -125,6 +127,7 @@ func TestOverlappingIterationsShareOneFlush(t *testing.T) {
 	} {
 		group.finishIteration(step.now)
 		require.Equal(t, step.expectedFlushCount, network.flushCount.Load())
+		require.Equal(t, min(step.expectedFlushCount, 1), callbackCount)
 	}
 }
 

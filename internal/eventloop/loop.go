@@ -44,13 +44,12 @@ type Loop struct {
 	// Context is the state machine's view of this loop.
 	Context *loop.Context
 
-	group      *Group
-	machine    StateMachine
-	inbox      *inbox
-	batch      inputBatch
-	envelopes  []wire.Envelope
-	afterFlush []func()
-	stats      Stats
+	group     *Group
+	machine   StateMachine
+	inbox     *inbox
+	batch     inputBatch
+	envelopes []wire.Envelope
+	stats     Stats
 
 	clientInbox *inbox
 	clientBatch inputBatch
@@ -105,8 +104,12 @@ func (l *Loop) Call(ctx context.Context, callback func()) error {
 	}
 }
 
-// AfterFlush runs callback once, at the end of the current iteration.
-func (l *Loop) AfterFlush(callback func()) { l.afterFlush = append(l.afterFlush, callback) }
+// AfterFlush runs callback once, after the group's next flush, on the goroutine of any loop.
+func (l *Loop) AfterFlush(callback func()) {
+	l.group.flushMutex.Lock()
+	defer l.group.flushMutex.Unlock()
+	l.group.afterFlush = append(l.group.afterFlush, callback)
+}
 
 // GetStats returns the loop's counters.
 func (l *Loop) GetStats() Stats { return l.stats }
@@ -170,11 +173,6 @@ func (l *Loop) runIteration() {
 		}
 	}
 	l.group.finishIteration(readQueueClock())
-	for index := 0; index < len(l.afterFlush); index++ { // a callback may append
-		l.afterFlush[index]()
-	}
-	clear(l.afterFlush)
-	l.afterFlush = l.afterFlush[:0]
 
 	end := l.updateStaleTime()
 	l.stats.Iterations++

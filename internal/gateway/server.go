@@ -39,7 +39,7 @@ const (
 type Loop interface {
 	// Post runs callback on the loop, after all that were posted before it.
 	Post(callback func())
-	// AfterFlush runs callback once, at the end of the current iteration.
+	// AfterFlush runs callback once, on any goroutine, when the node next writes to its peers.
 	AfterFlush(callback func())
 	// Coordinator returns the loop's transaction coordinator.
 	Coordinator() *coordinator.Coordinator

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -39,12 +40,13 @@ type session struct {
 	postedBytes *semaphore.Weighted
 	outbox      *outbox
 
+	flush          func() // flushReplies, bound once
+	isFlushPending atomic.Bool
+
 	// The loop owns the remaining fields.
-	transactions   *coordinator.Session // nil once closed
-	flush          func()               // flushReplies, bound once
-	isFlushPending bool
-	pendingCount   int // calls without a reply yet
-	isInputClosed  bool
+	transactions  *coordinator.Session // nil once closed
+	pendingCount  int                  // calls without a reply yet
+	isInputClosed bool
 }
 
 func openSession(stream grpc.ServerStream, options *Options, loopIndex int) *session {
@@ -82,6 +84,12 @@ func (s *session) run() error {
 // announceDrain may be called from any goroutine.
 func (s *session) announceDrain() {
 	s.outbox.addFields(&pb.SessionResponse{Draining: true})
+	s.outbox.wakeSender()
+}
+
+// flushReplies may be called from any goroutine.
+func (s *session) flushReplies() {
+	s.isFlushPending.Store(false)
 	s.outbox.wakeSender()
 }
 
@@ -176,18 +184,12 @@ func (s *session) queueReply(reply *pb.Reply) {
 }
 
 func (s *session) scheduleFlush() {
-	if !s.isFlushPending {
-		s.isFlushPending = true
-		s.loop.AfterFlush(s.flush)
-	}
-}
-
-func (s *session) flushReplies() {
-	s.isFlushPending = false
 	if s.isInputClosed && s.pendingCount <= 0 {
 		s.outbox.close()
 	}
-	s.outbox.wakeSender()
+	if s.isFlushPending.CompareAndSwap(false, true) {
+		s.loop.AfterFlush(s.flush)
+	}
 }
 
 // closeInput handles the client's half-close: the stream ends after the last reply.
