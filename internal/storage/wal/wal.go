@@ -163,7 +163,7 @@ func (l *Log) runWriter() error {
 			return err
 		}
 		if len(current.records) > 0 {
-			limiter.waitForToken()
+			limiter.waitForToken(len(current.records))
 		}
 	}
 	// After a final empty batch, damage to the last records cannot be mistaken for a torn write.
