@@ -90,3 +90,22 @@ Three first attempts likewise missed: `conflicting-grant` and `early-regrant` on
 
 Two first controls, without a bug, had no violation but exceeded the 20 s completion timeout: `uniform` on 1,000 rows, which thrashes,
 and `slow-holders` with its default hold of 15 s. The documented commands use 10,000 rows and 5 s.
+
+## A second review of the replacements
+
+A model that had written none of them read c3a2c3b, 596b273, 9402f53 and e121a5d.
+
+| Commit | As strict as before? |
+|---|---|
+| c3a2c3b | Stricter. The shared lock has no timeout, and a retry is not counted as a party. |
+| 9402f53 | Stricter. It only adds a condition to an excuse. |
+| 596b273, in the simulator | Yes. It accepts unverified results only in runs that were not given to `verify` before. |
+| 596b273 and e121a5d, in `verify` | **Not in one case,** below. Otherwise a doubtful verdict becomes unverified, which still fails. |
+
+Both versions of `verify` checked 2,712 simulated recordings, with each seeded bug and with none, and 1,558 of them again with
+half of the fault schedule removed. The version of 01f11a8 failed 1,851 of these 4,270, and the new one passed none of those.
+It turned 77 violations and 34 passes into unverified results.
+
+Reading found the case that this missed. After a clock conflict, a wait that only a handover's carried record shows was
+aged from the handover. That needs the old leader's log to end in a torn tail. A scripted cycle of 2.5 s then passed, where the old
+version reported P3.

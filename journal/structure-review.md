@@ -1,7 +1,7 @@
 # Structure review
 
 A model that had written none of the code reviewed commits up to 621d0b9: the package boundaries, duplicated and dead
-code, the changes to fault tests, and the manual.
+code, the changes to fault tests, and the manual. Another later [read all of the Go code](#a-full-read).
 
 ## Boundaries
 
@@ -30,12 +30,10 @@ and test steps. A search by function name and purpose found more:
 | Quoting in `explain` and `history`; atomic file writes; cancelable sleep | Kept: each is one library call, or one `select`. |
 | Four encoding wrappers, two unused methods, one needless export | Removed. `deadcode -test` then reported nothing outside generated code. |
 
-No source file exceeds 270 lines, apart from generated code and tests (372). Judged by their declarations, each of the 14
-largest has one job.
-
 ## Changes to fault tests and checkers
 
-This covers committed changes only. An edit made before a test's first commit leaves no record.
+This covers committed changes only. An edit made before a test's first commit leaves no record. The weaknesses of 20ab81e and
+4d174ac have since been removed or narrowed ([check-review.md](check-review.md)).
 
 | Commit | Change | As strict as before? |
 |---|---|---|
@@ -53,6 +51,8 @@ This covers committed changes only. An edit made before a test's first commit le
 | 639cb27 | Unit tests replace the release of a million locks | The old test passed without the fix. No test now runs that size on real processes. |
 | 4976053 | One long model search is removed | It had exceeded its memory limit, so it gave no result. |
 | 1b3fc29, 4b2c9eb, 4046e17 | Varied timers; clock faults explain nothing; planned procedures may abort no attempt | Stricter. |
+| 1dd56be | Two stalled-disk tests make the followers refuse a handover | Yes. Their assertions are unchanged. New tests cover the handover, and declare no fault. |
+| 9ac3059, 8ee5213, de39a33 | New tests for redials, wiped initial nodes and bursts of upgraders | Each fails with its fix reverted. |
 
 ## The manual
 
@@ -68,3 +68,30 @@ PostgreSQL, the TypeScript client, `go generate`, the release archive and Spin w
 | The benchmark example started `bench` before the cluster was ready | It says to wait. |
 | Missing: the data directory, the quarantine limit, the host check, sync pacing, the refusal on a replication backlog, the upper bounds of `limits`, `GOMAXPROCS`, `GOGC`, two flags | Added. |
 | Defaults on several pages, two event log sizes, two shell examples | One each, with links. |
+
+## A full read
+
+A model that had written none of it read all Go source (1.5 MB) and tests (0.5 MB) at baa54e4, except generated code, and then
+each change up to bc0c753. It did not read the Spin models. The package boundaries needed one change. The main defects were
+density and files with two jobs, which neither the linter nor a list of declarations had shown.
+
+| Finding | Change |
+|---|---|
+| Twelve files had two or more jobs, most of them in `shard`, `deadlock`, `replication` and `verify` | Sixteen new files |
+| `bench` imported `rpcbatch` only for its wake-up signal, and `wal` had a copy | `internal/wakeup` |
+| Written more than once: the `--config` flag (six times), the list of client addresses, the default shard count, the names of the rank policies, the client's row count check | One of each |
+| 106 state changes in `if` and `switch` headers, and 111 long parallel assignments | One statement each |
+| About 200 lines above 130 columns, outside tests | Wrapped |
+| A start-up error named its store twice | Once |
+
+`simulate --trace` printed identical output before and after these changes, on 40 seeds.
+
+| Kept | Reason |
+|---|---|
+| The event log's own full-disk retry and directory sync | `verify` links `eventlog`, and may not link `storage`. As a result, `edgechase_disk_full` does not cover the event log. |
+| `verify`'s own replication factor and 2 s limit | A checker must not take its limits from the product. |
+| Four one-line slice filters, and four lists with swap removal | Shared versions would be no shorter. |
+| `edgechase events` without a subcommand exits with 0, and other command groups with 2 | A review changes no behavior. |
+
+A script compared the manual with the 59 flags in `--help`, and checked its links, paths and test names. Defaults and claims
+were compared by reading; the manual's commands were not run again.
