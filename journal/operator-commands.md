@@ -124,3 +124,6 @@ the event logs. Each command ran 58 times without failure, and has about 17,000 
 Wrong guess: 17,000 cycles would resolve 10% of a p99. The tail comes from a few stalls, so no interval excludes 0, and only one
 command's excludes 10%. An earlier run of 270 s resolved nothing: its virtual CPUs waited 1,375 s for the host instead of 19,
 the baseline's p99 was 69 ms, the control gave +14% and the commands -31 to +17%. There, `locks top` and `txn show` raised p50 by 16%.
+
+These windows run a command twice a second. The script has since gained a pooled row and a column for one run in 2 s, which
+the runs above do not have.
