@@ -64,7 +64,7 @@ Compression would save space for large text values, which were not measured.
 A cached read needs one memory miss and takes two (slot, then entry): 26% of the final profile. Checkpoints are 26%,
 writes 15% and compactions 9%. Removing the second miss would save under 2 µs per transaction. For 100 million loaded
 rows, the remaining cost is Pebble's reads; by calculation, `row_cache_mib: 2560` lets each of five nodes preload all
-the rows that it leads.
+the rows that it leads. A denser cache later made the default enough ([long-runs.md](long-runs.md)).
 
 ## Checks of scale and faults
 
