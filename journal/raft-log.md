@@ -72,4 +72,5 @@ bucket. `gollard` at 30,000 txn/s for 15 s on five nodes, alternating:
 
 The limit was meant to save CPU time at a cost in latency, and the differences have the opposite sign. They follow
 the CPU time that other jobs left, which also sets the batch size. The limit was removed, then restored:
-on an idle machine at 120,000 txn/s it lowered tail latency (see [transport.md](transport.md)).
+on an idle machine at 120,000 txn/s it lowered tail latency (see [transport.md](transport.md)). Large batches now count
+twice ([urgent-messages.md](urgent-messages.md)).

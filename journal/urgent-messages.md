@@ -37,6 +37,39 @@ The rest is mostly the one virtual disk that five nodes share. With it, loops al
 The cost shows where nearly all messages are the detector's. In two alternated runs on a busy machine, both changes together took 4% more CPU on
 `chains` in random order, and 7% and 15% more on 6,700 three-member rings a second, whose p99 fell by a quarter.
 
+## Larger batches for everything else (1fe675f, bc0c753)
+
+Probes no longer wait for the shared flush, so other traffic can. Each row adds to the one above; three alternated runs of 10 s at peak:
+
+| | Lifetime p50, ms | p99, ms | Commit p99, ms | CPU per commit, µs | Generator, µs |
+|---|---|---|---|---|---|
+| Both changes above | 1.9-2.5 | 7.5-14.0 | 12.4-21.4 | 163-165 | 47-48 |
+| Replies go with the shared flush | 1.8-2.2 | 7.3-8.0 | 10.7-12.6 | 164-166 | 42-43 |
+| That flush is overdue after 600 µs, not 300 | 1.6-2.1 | 6.2-8.4 | 11.9-15.0 | 156-158 | 39-40 |
+| 500 log syncs a second, not 1,000 | 1.5-1.8 | 5.2-6.8 | 10.8-13.3 | 153-155 | 39 |
+
+At low rates the last only adds 0.6 ms to a commit, so the limit falls from 1,000 to 500 as a batch grows to 16 KiB. It adds about
+0.4 ms to a commit at peak, and a fence waits for the same log.
+
+## Result
+
+01f11a8 against bc0c753, which also has a new row cache and collector settings. Peak is three alternated runs of 15 s with a client history;
+the other rows are one shorter run, unless there is a range. `verify` passed on all, and steal was below 8 s.
+
+| | Lifetime p50, ms: before; after | p99, ms | Commit p99, ms | CPU per commit, µs |
+|---|---|---|---|---|
+| **Peak** | 3.3-3.8; **1.6-2.0** | 9.7-13.6; **5.8-7.8** | 11.4-14.1; 11.8-14.3 | 155-157; 151-155 |
+| Peak with fenced victims (`--param extra_rows=1`), after only | 4.7 | **10.1-12.4** | 11.5-12.6 | 158 |
+| 60,000 txn/s | 2.5; 1.6 | 6.5; 4.9 | 7.9; 9.8 | 299; 281 |
+| 20,000 | 2.0; 1.3 | 4.7; 3.0 | 5.3; 5.5 | 659; 613 |
+| 5,000 | 1.8; 1.3 | 4.5; 2.9 | 4.5; 4.7 | 1,576; 1,581 |
+| 50 two-member rings a second | 1.07; 0.90 | 1.5; 1.4 | | |
+
+In the last row the victim's lock call went from 2.7 to 2.5 ms. The detector has 1.6-1.7% of the CPU at peak, which excludes its socket writes.
+
+Fenced victims miss the 10 ms goal, with 2.0 messages per wait. Deciding takes them 3.4 ms, because the fence's Raft messages and log sync are not urgent.
+Marking them so is the next step; a follower cannot yet tell which entries hold a fence.
+
 ## Not kept
 
 One run each, unless there is a range. The code is a patch in commit bff9990.
