@@ -110,6 +110,8 @@ type edge struct {
 type waitEdge struct {
 	edge
 	started instant
+	// isStartUncertain means that started is only a lower bound, derived from the Timestamps of a Carried record.
+	isStartUncertain bool
 
 	sequence int64    // position among all waits
 	cycles   []*cycle // may include cycles that have ended

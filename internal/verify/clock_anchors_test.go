@@ -89,3 +89,24 @@ func TestScheduleIsUnverifiedIfClientAndNodesDisagree(t *testing.T) {
 	s.runFault("pause", time.Second, 2)
 	requireFindings(t, s.checkRecording(t), nil, []Promise{P3, P9})
 }
+
+func TestCarriedWaitKeepsItsAgeIfClocksConflict(t *testing.T) {
+	breakAfterHandover := func(ageAtHandover time.Duration) func(*scenario) {
+		return func(s *scenario) {
+			s.restartNode(5, -time.Hour)
+			s.openEpoch(4, 5)
+			s.readAllShards()
+			s.tearLog(2)
+			members := s.formRing(2)
+			s.advanceTime(ageAtHandover)
+			s.openTable(1, 3, true, members[1].grants[0], members[0].wait)
+			s.advanceTime(time.Second)
+			s.breakCycle(members...)
+			s.runFault("kill", time.Second, 2)
+		}
+	}
+	runScenarioTests(t, []scenarioTest{
+		{name: "short cycle", build: breakAfterHandover(900 * time.Millisecond)},
+		{name: "late cycle", unverified: []Promise{P3}, build: breakAfterHandover(1500 * time.Millisecond)},
+	})
+}

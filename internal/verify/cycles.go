@@ -182,6 +182,7 @@ func (g *waitGraph) reportIfLate(steps []dependency, members scope, period inter
 			f.severity, closing.isAttributedToFault = severitySuspect, true
 		}
 	}
-	g.findings.add(f.markUnverifiedIf(g.survey.hasLoss(closing.since,
-		end.timestamp)).markClockUncertainIf(g.survey.hasUncertainClock(period)))
+	isClockUncertain := g.survey.hasUncertainClock(period) ||
+		slices.ContainsFunc(steps, func(step dependency) bool { return step.wait.isStartUncertain })
+	g.findings.add(f.markUnverifiedIf(g.survey.hasLoss(closing.since, end.timestamp)).markClockUncertainIf(isClockUncertain))
 }

@@ -146,9 +146,11 @@ func (p *shardPartition) applyWait(entry *txnEntry, e *event) {
 			return
 		}
 		p.checkRestatement(entry, e)
-		if !p.survey.hasClockConflict {
-			started.time -= int64(e.timestamp - e.since)
+		maxAge := int64(e.timestamp - e.since)
+		if p.survey.hasClockConflict {
+			maxAge *= 2 // Timestamps that are ahead of the wall clock advance at half its rate.
 		}
+		started.time -= maxAge
 	}
 	p.endWait(entry, e, endedByWithdrawal)
 	lock := p.getLock(entry.table, e)
@@ -160,6 +162,7 @@ func (p *shardPartition) applyWait(entry *txnEntry, e *event) {
 		}
 	}
 	entry.wait = &waitEdge{edge: edge{lockRequest: e.getLockRequest(), lock: lock.vertex}, started: started}
+	entry.wait.isStartUncertain = e.isCarried && p.survey.hasClockConflict
 	entry.waitLock = lock
 	p.emitChange(e, change{kind: waitStarted, txn: entry.txn, wait: entry.wait})
 }
