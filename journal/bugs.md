@@ -32,7 +32,7 @@
 | A canceled transaction stayed open on its coordinator forever | After a lost wait it asked again under a new request number; the shard answered its withdrawal with the old number | Simulation | A withdrawal of a later request is answered under its own number |
 | Healthy leaders lost their terms, and transactions their locks, when another node returned from a pause or partition (P9, P3) | Each delayed heartbeat response triggered a full append; the bursts of hundreds of megabytes stalled the event loops | `chaos` | One response per follower and tick reaches the Raft library |
 | A transaction begun just after a heal could end as `LOCK_LOST` at the next sweep | Liveness queries from before its arrival counted against it | Review, then a unit test | A transaction is expired no earlier than its second sweep |
-| On 1,000 machines, 34 nodes lost most of their links and did not recover (P3, P9) | Leader searches and announcements opened links to all nodes, and each stalled link dialed every 100 ms | `verify` on the 1,000-machine run | Searches, announcements and redials are bounded; not rerun at that size ([many-nodes.md](many-nodes.md)) |
+| On 1,000 machines, 34 nodes lost most of their links and did not recover (P3, P9) | Leader searches and announcements opened links to all nodes, and each stalled link dialed every 100 ms | `verify` on the 1,000-machine run | Searches, announcements and redials are bounded ([many-nodes.md](many-nodes.md)) |
 | Under overload with retries, cycles of up to 50 members lived up to 3 s | Every probe hop waited behind the client calls in the same inbox | `verify` (P3), at 360,000 txn/s on 8 cores | Client calls have their own queue and time slice ([overload.md](overload.md)) |
 | Rings of 469 to 955 members lived 2.0 to 3.0 s after faults (P3) | A probe visited every member in sequence, and a hop took 3 ms in the backlog | `chaos --workload rings --overlap` | Probes jump over segments that earlier probes visited (resolution.md) |
 | The row store's power-loss test hung in about 1 run of 45 | Test harness: Pebble's in-memory file system deadlocks when `Link` overlaps `CrashClone` | Repeated `go test`, then goroutine dumps | The test serializes the two; its crash points and assertions are unchanged |
@@ -46,3 +46,4 @@
 | Without a fault, 10,000 upgraders of one row all ended as `LOCK_LOST` (P9); with early syncs, 3,000 could | Each arrival visited all upgraders, and each early sync all holders, so the loop missed its heartbeats | Review of the early sync, then `bench` and `verify` | Upgraders beyond 16 wait for the periodic check; no early sync above 8 holders |
 | Cycles lasted 3.7 to 6.8 s while one disk was slow, frozen or full (P3) | Pins wait for the leader's event log, and only a 5 s stall ended a leadership | Runs on separate machines, then `verify` with the fault undeclared | The leader hands over to a faster replica ([slow-disks.md](slow-disks.md)) |
 | 59 cycles lived up to 2.6 s after a full disk (P3) | Injector: a signal interrupted its answer to an intercepted write, which stalled the event log of a second, undeclared node until that node was killed | `chaos`, seed 33; in a stress test 14 interrupted answers left 14 of 32 writers blocked | The answer is retried (0 of 32); the faults and checks are unchanged |
+| On 1,000 machines, three leaders could open no further links, and one was starved by its host (P3, P9) | Not established; redials probably kept the tunnel setup of that network congested | `verify` on the second 1,000-machine run | **Open** ([many-nodes.md](many-nodes.md)) |

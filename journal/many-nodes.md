@@ -1,8 +1,8 @@
 # Many nodes
 
-200 processes and 100 machines pass `verify`. **The one run on 1,000 machines does not:** it carried 118,000 txn/s, but a
-connection storm cut off 34 nodes, which violated P3 and P9. The storm's three amplifiers are now bounded. That change is tested
-only by unit tests, the simulator and `chaos` on 24 processes, so more than 200 nodes remain unproven.
+200 processes, 100 machines and 260 machines pass `verify`. **Both runs on 1,000 machines fail P3 and P9.** They carried about 118,000
+txn/s, but 34 nodes in the first and 4 in the second lost most of their links. No safety promise was violated, and the final read
+was missing in both. More than 260 nodes remain unproven.
 
 Machines, network and commands are those of [separate-machines.md](separate-machines.md), with `bench --max-nodes 400`, 40 s of
 `gollard` at 120,000 txn/s, and a warm-up with `uniform` that opens the links. Each part of the load has its own hot rows, so 40 or
@@ -48,7 +48,7 @@ roofline. Hundreds of nodes buy nothing at this load.
 
 On the saturated 2-core machines 16 of 14,985 cycles took 2.0-7.8 s. Thirteen began when the measurement started an interpreter on
 every machine; the other three, and the six unexcused `LOCK_LOST`, have no such explanation. Client calls have since got their own queue
-(299b515), which removed a similar delay on one machine. This configuration was not run again.
+(299b515), which removed a similar delay on one machine. The probable cause and a passing run are [below](#redials-that-starved-a-slow-link).
 
 ## The connection storm
 
@@ -84,3 +84,49 @@ after 83 s, and takes 35 s now.
 
 Wrong guesses: *the packet rate of unbatched messages would be the limit*, for which the leaders got a third core; they used 1.5. And
 *200 processes on loopback would show what grows with the node count*; there a dial succeeds or fails at once, so no link ever stalls.
+
+## Redials that starved a slow link
+
+All six `LOCK_LOST` on the saturated machines involved the shards of one node, and the two longest cycles overlapped them. That
+node had heard nothing from two peers for seconds, yet no link had been reset. Only a new connection restarts the reset timeout without
+delivering data, which pointed at the redials. A transport test then exchanged frames in both directions through a delaying proxy for 15 s:
+
+| One-way delay, ms | Before: exchanges; connections | A dial yields to a newer connection | A dial yields to any progress (9ac3059) |
+|---|---|---|---|
+| 150 | 33; 18 | 31; 8 | 32; 2 |
+| 400 | 8; 29 | 10; 16 | 14; 2 |
+| 600 | **0; 39**, and no reset | 6; 10 | 9; 2 |
+
+Dials overlap, and each one replaced the connection if it had been silent for 300 ms, which a new connection on such a path always is. That
+this caused the failure is an inference from the matching symptom: we had not kept that run's connection counts.
+
+Three more changes were made with it, and have unit tests but no figures of their own. The redial budget grows by four for each new connection,
+so that a heal takes a few ticks. A route keeps one query pending per node instead of sending ten a second. A first lookup leaves the followers
+alone for 300 ms. Runs at d1e21f6, at 120,000 txn/s:
+
+| Servers | Faults | Commits | 2-6 members: p50 / p99, ms | Longest unaffected cycle | `verify` |
+|---|---|---|---|---|---|
+| 100 x 2 cores, saturated as before | None | 4.8 million, with 1.8 million refusals | 91 / 237 | 1.01 s | passes |
+| 260 x 2 cores | A pause of 3 s; a 130/130 partition of 4 s | 6.0 million, with 0.5 million refusals | 45 / 896 | 1.71 s | passes |
+
+The partition cut 16,900 links. Throughput was above the offered rate from 1 s after the heal.
+
+## The second run on 1,000 machines
+
+The same layout, warm-up and load at 1c751ba. It committed 4.78 million transactions and had 23,397 victims, with a p50 of 11 ms and a p99
+of 47 ms for 2-6 members, at 2,560 µs a commit. An idle leader used 3.0% of a core and 46 MiB, and a follower 1.7% and 41 MiB.
+
+**`verify` failed:** 15 late or unbroken cycles (P3), 308,227 unexcused outcomes (P9), and no final read. It listed them as unverified, for an
+uncertain clock offset, but they lasted up to 21 s and we count them as violations. The storm no longer spread: the median leader had 561 links.
+
+| Nodes | Symptom | Evidence |
+|---|---|---|
+| Three leaders | From the warm-up until the end, about 670 of their 930 links had no connection. They kept their followers, and so their shards, which most coordinators could not reach. | Spare CPU, and few replaced connections. With the store stopped, a separate program on one of them connected to 188 of 188 peers within 2 s each. |
+| One leader | It lost and regained its shard, with 2,176 link resets. | The host took 1.8 of its 3 cores, and a separate UDP probe saw gaps of up to 1.2 s. |
+
+This network opens a tunnel for each new pair of machines. The probable cause of the first row is that 200 redials a second, to hundreds of
+peers, kept that setup congested. That is untested: 301 machines did not show it, and a third run was not affordable. Not yet tried:
+
+- Redial only links with a waiting message. Most of the 670 led to followers that a leader search had asked once.
+- Keep dialing the same few peers until they answer, instead of all in turn.
+- Let a leader that most coordinators cannot reach hand over, and delay the return of leaderships to a node that keeps losing them.
