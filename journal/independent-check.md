@@ -19,7 +19,7 @@ values grow without bound.
 | P4: one victim per cycle, never one that is only queued | Audit: victim counts, a queued non-member of the lowest priority, a consistent abort order. Once: 10,000 upgraders lost 9,999 | Held |
 | The victim has the lowest priority, then is the youngest; its error names the cycle | Audit | Held |
 | A cycle through queue order, and multi-key calls, need no victim | Audit | Held |
-| P5: durable, atomic, strictly serializable | Audit: version chains, deletions, final read | Held, also through power loss of all nodes in the final check |
+| P5: durable, atomic, strictly serializable | Audit: version chains, deletions, final read | Held, also through power loss of all nodes at peak load |
 | Outcome lookups are right and final | Audit: clients closed during commits; lookups against replies and rows | Held |
 | P6: no conflicting holders | Audit: hold intervals | Held |
 | P7: all of a victim's locks are released before any is granted | A client cannot tell a held lock from a fence | Left to `verify` |
@@ -46,7 +46,7 @@ to 1,500 transactions a second; `chaos` added 500. No run had a violation. Lifet
 | 4 | 6a98769 | Kill all; kill all and wipe one; pause all for 12 s; kill during a drain; wipe during a rebalance; lose a node | 150,562 | 14,114 | 907 | 208 ms |
 | 5 | 4b2c9eb | `chaos --seed 13 --overlap`, all faults but `client-kill` | 87,530 | 6,585 | 571 | 103 ms |
 
-## Final check
+## Check at peak load
 
 Another model that wrote none of the original code ran `audit` and `verify` beside `gollard` at 120,000 transactions a
 second, on nine separate machines with TLS. It had made two of the fixes under test. [machine-faults.md](machine-faults.md)
@@ -60,6 +60,74 @@ has the details. The counts are those of `verify`.
 
 P3 therefore holds only within the capacity assumption. With disks at 20 IOPS, which the schedule declared as a fault,
 even pairs lasted up to 5.8 s.
+
+## Check of 54e7d06
+
+A third model, which wrote none of the product, repeated the check after the last fixes: nine servers of 8 cores, 400 shards,
+TLS, and `gollard` at 120,000 transactions a second with `extra_rows=1`, beside `audit` and rings of up to 150 members.
+Each run was made and checked once. **`verify` and `audit check` passed both, with nothing unverified.**
+
+| Run | Faults | Commits | Victims; with a fence | Unaffected cycles: p50 / p99 / max, ms |
+|---|---|---|---|---|
+| A, 300 s | The twelve below | 36.2 million | 202,104; 192,908 | 33 / 193 / 1,598 |
+| B, 205 s | 15 partitions of four nodes from five, all different, of 1 to 12 s | 24.8 million | 124,079; 119,750 | 39 / 618 / 1,615 |
+
+| Promise | Evidence besides the verdicts |
+|---|---|
+| P1, P2 | Each of the 326,084 `DEADLOCK` replies equals a certificate in `deadlocks list` after the run. Every certificate is a closed cycle |
+| P3 | No unbroken cycle. In run A, all 18 lifetimes above 2 s began at the 4/5 partition or the power loss of all nodes |
+| P4 | No two certificates share a victim or a member set, and each victim has the lowest priority |
+| P5 | 23.2 million keys read back; no wrong balance |
+| P6, P7 | Left to the checkers. Earlier `gollard` victims held one row, and so needed no fence |
+| P8, P9 | No `bench` attempt got a fault code during the clock steps, the packet loss or the slow disk |
+
+### Run A
+
+The clock steps, the packet loss and the slow disk excused nothing. Times count from the injector's command.
+
+| Fault | Shards serve again | Longest cycle with a victim that began and ended during it |
+|---|---|---|
+| Power loss, isolation, one-way cut, and pause, each of one node | 1.3 s | 1.1, 1.2, 1.5 and 1.1 s |
+| Clock +20 s and -20 s | No failover | Below 2 s |
+| 1% packet loss | No failover | 1.1 s |
+| One disk at 20 IOPS for 12 s | Leaders handed over | **1.0 s**; it was 5.8 s |
+| Frozen file system for 10 s, and full disk for 16 s | Leaders handed over; failover took 6.0 and 9.2 s before | 1.0 and 0.9 s |
+| 4/5 partition | 1.3 s | 1.2 s |
+| Power loss of all nodes | 0.5 s after the last node had started | |
+| A machine destroyed, and replaced 46 s after its node was killed | 1.7 s | 1.2 s |
+
+Each operator command ran 45 to 48 times during the run, beside about 110,000 waiters.
+
+| Command | p50 / max, s | Result |
+|---|---|---|
+| `status` | 0.11 / 3.1 | Named the unreachable, `disk-slow`, `disk-stalled` and `disk-full` nodes |
+| `locks top` | 0.49 / 3.3 | Failed once, after the power loss of all nodes, and named the unread shards |
+| `txn show` | 0.06 / 0.1 | In 20 of 45 calls, the transaction taken from `locks top` had already ended |
+| `deadlocks list`, `deadlocks show` | 0.2 / 3.1 | Never failed |
+
+### Run B
+
+UDP packets between all servers, ten a second, observed the network. Each peer socket's byte count was sampled about every
+50 ms. The schedule ends each partition at the first UDP packet that crossed it.
+
+| Time from that packet, over 15 heals | Median | Maximum |
+|---|---|---|
+| A link carries data again (600 directions) | 0.11 s | **0.22 s** |
+| A cycle that spanned the heal ends (77, from `verify --lifetimes`) | 0.20 s | **0.56 s** |
+| The same from uncorrected wall clocks, up to the victim's last `release` or `unfence` record (103) | | 0.77 s |
+
+The 43 s delay in [machine-faults.md](machine-faults.md) did not recur. Its cause remains unproven.
+
+### Weaknesses that break no promise
+
+- **The margin to 2 s is small after a fault.** Cycles that closed after the 12 s partition had healed, or after the
+  replaced machine had started, took up to 1.6 s. They were not profiled.
+- **A backlog is refused for long.** After run A's 6 s partition, new transactions got `OVERLOADED` for at least 15 s, 95% of
+  them in the first 5 s. All committed on a retry.
+- Five victims whose resolver had the frozen or the full disk got `LOCK_LOST` about 6 s after the decision, as documented.
+- 40 aborts have no certificate. Each was decided within 0.4 s of a partition's start, and no client got `DEADLOCK` for one.
+  Only the event logs show them.
+- `status` once reported a shard as unavailable, and exited with 1, during a planned handover of 50 ms.
 
 ## Can the check fail?
 

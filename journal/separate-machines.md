@@ -4,6 +4,8 @@ Both target rates hold: 120,000 txn/s on 32 server cores and 240,000 on 64. **Th
 57 and 112 ms at best, on a network whose own round trip has a p99 of 9-22 ms. After a machine dies, throughput is back
 within 1.25 s; the p99 of unaffected cycles, 53 ms at best, misses 50 ms for the same reason.
 
+[Repeated at 54e7d06](#repeated-at-54e7d06), those three p99 values were 44, 85 and 41 ms, but 240,000 txn/s caused refusals.
+
 ## Setup
 
 Virtual machines with 8 cores (AMD EPYC) on shared hosts, one node or one generator each, and one generator per 60,000 txn/s.
@@ -102,3 +104,23 @@ Until the new leaders open their tables, throughput is about 70%; then it peaks 
 the lowest second has 112,000-113,000 commits, which is 95-97% of the rate before the fault. The final reads matched in all four
 runs. The coordinator timeout does not show in throughput, so it was not shortened. Four servers have little reserve, so a
 cluster that must keep its lifetimes after a loss needs more than five of these machines.
+
+## Repeated at 54e7d06
+
+The same method on other machines, one run of 60 s per row. Steal time was up to 0.6 cores per server. The old commit was
+not run on these machines, so the differences from the tables above are not a measured gain or loss.
+
+| Offered txn/s | Servers x cores | Result | Lifetime p50 / p99 / max, ms | Commit p99, ms | CPU per commit, µs | Round trip p50; p99, ms |
+|---|---|---|---|---|---|---|
+| 120,000 | 5 x 8 | holds | 14 / 44 / 90 | 52 | 145 | 2.6-4.9; 8-15 |
+| 120,000, `extra_rows=1` | 5 x 8 | holds | 28 / 66 / 115 | 52 | 147 | 3.1-4.5; 8-15 |
+| 240,000 | 8 x 8 | all commit, after 0.017 refusals each | 27 / 85 / 203 | 100 | 126 | 4.2-7.5; 12-21 |
+| 240,000 | 9 x 8 | all commit, after 0.0007 refusals each | 28 / 79 / 246 | 89 | 137 | 5.4-7.4; 15-18 |
+| 120,000, one power loss after 29 s | 7 x 8 | holds | unaffected: 13 / 41 / 98 | 54 | 171 | 3.4-4.4; 8-14 |
+
+`verify` passed on every row. The commit p99 is that of the slowest generator.
+
+- **25 ms is still missed.** A victim that holds rows on two shards needs a fence, which doubles the median.
+- **240,000 txn/s did not hold** by the definition above. In both runs the same single machine logged overloaded event loops.
+- After the power loss, throughput recovered in 1.0 s, and the longest affected cycle took 1.1 s. Seconds 3 to 8 had
+  113,000-115,000 commits each, which is 94-96% of the offered rate.
