@@ -151,6 +151,10 @@ func (p *shardPartition) applyWait(entry *txnEntry, e *event) {
 			maxAge *= 2 // Timestamps that are ahead of the wall clock advance at half its rate.
 		}
 		started.time -= maxAge
+		// A clock step inflates maxAge, but the wait cannot precede an earlier record of its table.
+		if earlier := entry.table.lastChange; earlier.isSet() && earlier.timestamp <= e.since {
+			started.time = max(started.time, earlier.time)
+		}
 	}
 	p.endWait(entry, e, endedByWithdrawal)
 	lock := p.getLock(entry.table, e)

@@ -40,6 +40,8 @@ type lockTable struct {
 	// superseded is the TableOpen of the next epoch.
 	superseded instant
 	locks      map[uint64]*rowLock // by rowHash
+	// lastChange is the latest record of a transaction that was not Carried.
+	lastChange instant
 
 	// generation counts TableOpen records. State that is not restated keeps an older generation.
 	generation uint32
@@ -134,6 +136,8 @@ func (p *shardPartition) applyTxnEvent(entry *txnEntry, e *event) {
 	}
 	if e.isCarried {
 		p.watchVictim(entry, p.aborts[e.txn], e)
+	} else {
+		entry.table.lastChange = e.instant
 	}
 }
 
