@@ -108,4 +108,4 @@ It turned 77 violations and 34 passes into unverified results.
 
 Reading found the case that this missed. After a clock conflict, a wait that only a handover's carried record shows was
 aged from the handover. That needs the old leader's log to end in a torn tail. A scripted cycle of 2.5 s then passed, where the old
-version reported P3.
+version reported P3. It is now unverified.

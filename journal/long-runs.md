@@ -87,3 +87,9 @@ was higher in three of three 10 s runs, so they are not used.
 - Spikes every 6 s looked like file system commits or event log rotation. Sampling all processes every 100 ms in a later run
   showed periodic bursts of the generator instead, during which the nodes lost a quarter of their CPU time.
 - Whole runs cannot rank options on a shared host: p99 followed stolen CPU time, from 11 to 26 ms for one binary.
+
+## Final runs at 54e7d06
+
+The 30-minute run had a commit p99 of 34 ms and a cycle p99 of 25.3 ms, against 25 and 23.4 at 91ed5fa. The host took between 0 and 2 cores
+in each minute, which the earlier run did not record, and the two were not alternated. So a regression is neither shown nor excluded; four runs of
+190 s on a quiet host had 10.7-13.6 ms. `event_log_mib` was left at its default by mistake, so `verify` could not check the first 11 minutes.

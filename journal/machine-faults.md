@@ -53,6 +53,14 @@ cache, and damage to a later block was detected. So only run 5 exercised the qua
 After the power loss of all nodes, the `gollard` generators, with about 90,000 open transactions each, resumed about 3 s
 later than a light generator beside them. That delay was not profiled.
 
+## Single disk faults with handovers
+
+Nine servers of 4 cores at ac62af1, 40,000 txn/s for 175 s. One node at a time had 20 IOPS for 25 s, a frozen file system for 10 s, a
+full disk for 18 s, 100 IOPS for 15 s, and 1 MiB/s for 20 s. **None was declared,** so none excused a late cycle.
+
+The longest of 42,700 cycles took 1.12 s, no second after the ramp-up had fewer than 37,000 commits, and the audit passed. `verify` reported
+two `LOCK_LOST` as P9 violations, each about 6 s after a stall began on its node: the outcome of a victim whose abort record does not sync.
+
 ## Exploratory runs
 
 Nine servers of 4 cores, and one generator.

@@ -127,3 +127,10 @@ the baseline's p99 was 69 ms, the control gave +14% and the commands -31 to +17%
 
 These windows run a command twice a second. The script has since gained a pooled row and a column for one run in 2 s, which
 the runs above do not have.
+
+## Six runs at 54e7d06
+
+docs/performance.md has the four quiet runs of 190 s. The plan was to pool all six, and that gives +7.5% (-7 to +25) for all commands,
+against +11.8% for the control. But the host took nine cores during the fifth, which then supplies most of the pooled tail, and 28 commands failed in
+the last two. `txn cancel` was above 0 in all four quiet runs (+31, +47, +3 and +11%), with every interval including 0. Its windows always
+follow those of `locks top` and `txn show`, so an effect of these on the next window would count against it. Shuffling them apart was not tried.

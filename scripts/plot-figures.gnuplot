@@ -24,7 +24,7 @@ set output "throughput-by-machines.svg"
 set xlabel "Server machines of 8 cores"
 set ylabel "Committed (thousand transactions/s)"
 set key bottom right
-plot [2:9][0:280] "throughput-by-machines.csv" using 1:($3 == 1 ? NaN : $2 * $4 / 1e5) with points linetype 1 title "no refusals", \
+plot [2:10][0:280] "throughput-by-machines.csv" using 1:($3 == 1 ? NaN : $2 * $4 / 1e5) with points linetype 1 title "no refusals", \
 	"" using 1:($3 == 1 ? $2 * $4 / 1e5 : NaN) with points linetype 2 title "some attempts refused", \
 	"" using 1:($2 * $4 / 1e5):(sprintf("p99 %d ms", $5)) with labels offset 0,1 font ",11" notitle
 
