@@ -109,3 +109,6 @@ It turned 77 violations and 34 passes into unverified results.
 Reading found the case that this missed. After a clock conflict, a wait that only a handover's carried record shows was
 aged from the handover. That needs the old leader's log to end in a torn tail. A scripted cycle of 2.5 s then passed, where the old
 version reported P3. It is now unverified.
+
+The first fix for a carried wait's age across a clock step (2953d0b) was too weak, as an uninvolved model showed: it compared the
+steady times of two processes directly, and 78 of 240 scripted late cycles passed. With their offset bounds and the tolerance, all 240 have their earlier verdicts.

@@ -110,3 +110,19 @@ func TestCarriedWaitKeepsItsAgeIfClocksConflict(t *testing.T) {
 		{name: "late cycle", unverified: []Promise{P3}, build: breakAfterHandover(1500 * time.Millisecond)},
 	})
 }
+
+func TestCarriedWaitKeepsItsAgeIfTheNewLeaderHasAnUnknownOffset(t *testing.T) {
+	runScenarioTests(t, []scenarioTest{{name: "late cycle", unverified: []Promise{P3}, build: func(s *scenario) {
+		s.readAllShards()
+		s.restartNode(3, -time.Hour)
+		s.openEpoch(2, 4)
+		s.tearLog(2)
+		members := s.formRing(2)
+		s.advanceTime(9 * time.Second)
+		s.appendRecord(eventlog.Record{Type: eventlog.TableClose, Shard: 1}) // The handover carries this Timestamp.
+		s.openTable(1, 3, true, members[1].grants[0], members[0].wait)
+		s.advanceTime(time.Second)
+		s.breakCycle(members...)
+		s.runFault("kill", time.Second, 2)
+	}}})
+}

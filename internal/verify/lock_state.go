@@ -153,7 +153,7 @@ func (p *shardPartition) applyWait(entry *txnEntry, e *event) {
 		started.time -= maxAge
 		// A clock step inflates maxAge, but the wait cannot precede an earlier record of its table.
 		if earlier := entry.table.lastChange; earlier.isSet() && earlier.timestamp <= e.since {
-			started.time = max(started.time, earlier.time)
+			started.time = max(started.time, e.time-getDelayBounds(earlier, e.instant).end-p.clockTolerance)
 		}
 	}
 	p.endWait(entry, e, endedByWithdrawal)
