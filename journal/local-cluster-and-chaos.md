@@ -127,3 +127,26 @@ commands all passed at 91ed5fa: 70 minutes, 975 faults and 1,226,342 victims.
 | 126, `timeout-races` 4,000/s, 9 nodes, overlap | 163 | 181,204 | |
 | 127, `gollard` 6,000/s, 5% cycles, overlap | 172 | 175,177 | |
 | 128, the same with TLS and no overlap | 118 | 177,672 | Longest failover 1,297 ms |
+
+## Runs at 54e7d06
+
+Each ran on its own virtual machine of 8 cores.
+
+| Seed | Load | Minutes | Faults | Victims | Longest unaffected cycle, s | Result |
+|---|---|---|---|---|---|---|
+| 41 | `gollard` with fenced victims, TLS, all 13 fault kinds | 60 | 677 | 279,384 | 1.35 | Passes; the longest failover took 1.45 s |
+| 42 | `gollard` with fenced victims, `--overlap` | 10 | 160 | 138,746 | 0.88 | Passes |
+| 125 | `upgrades`, `--overlap` | 10 | 153 | 638,507 | 0.34 | Passes |
+| 126 | `timeout-races` on 9 nodes, `--overlap` | 10 | 162 | 149,068 | 0.49 | Passes |
+| 24 | `--workload rings --rate 3000 --overlap` | 10 | 161 | 10,226 | **2.68** | **10 P3 violations** |
+
+The three late rings that the report listed had 646 to 933 members. Seed 24 had passed for 8 minutes at e121a5d (1.65 s), so we ran its first
+130 s with three commits in turn on two machines. These shorter runs compare the commits, and do not replace the failure.
+
+| Longest unaffected cycle, s | 01f11a8 | 3f339ad | 54e7d06 |
+|---|---|---|---|
+| The machine that had failed | 1.18, 1.14 | 1.23, 1.01 | 1.24, 1.11 |
+| Another | 1.39, 1.62 | 1.30, 1.37 | 1.87 |
+
+They show no clear regression. The failed run's median was 106 ms, against 57 on the same machine later, which suggests a busy host. The cause is
+not established, and the margin for such rings is below 2x in every commit. A ring's time during the backlog after a fault has not been profiled again.
