@@ -43,6 +43,7 @@ type vertex struct {
 	holderCount       int // at the last probe
 	upgraders         []*waitState
 	failureCount      uint8
+	returnCount       uint8 // since the last probe with roleClearing
 
 	isLaunchScheduled       bool
 	isUpgradeCheckScheduled bool

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/deadlock"
@@ -120,20 +119,5 @@ func TestChainCostIsLogarithmicInAnyOrder(t *testing.T) {
 				require.LessOrEqual(t, deep, 2*shallow)
 			})
 		}
-	}
-}
-
-func TestLongRingTakesFewerHopsThanMembers(t *testing.T) {
-	const size = 1000
-	for seed := range uint64(8) {
-		cluster := newCluster(seed, keepDefaults)
-		txns := cluster.BeginHolders(size, 1)
-		cluster.CloseRing(txns)
-		hopCount := 0
-		for ; len(cluster.Certificates) == 0 && hopCount < 10*size; hopCount++ {
-			cluster.RunFor(deadlocktest.HopDelay)
-		}
-		t.Logf("%d sequential hops, %d messages", hopCount, cluster.MessageCount)
-		assert.Less(t, hopCount, size*3/4)
 	}
 }

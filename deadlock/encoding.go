@@ -12,7 +12,7 @@ type messageBody interface {
 	deliver(d *Detector)
 }
 
-// messageKind is the first byte of an encoded message. A changed layout takes a new kind.
+// messageKind is the first byte of an encoded message. A changed layout needs a new version of the host's protocol.
 type messageKind uint8
 
 const (
@@ -127,6 +127,7 @@ func (p *probe) code(c *codec.Codec) {
 	p.path.code(c)
 	codec.Int(c, &p.hopCount)
 	codec.Int(c, &p.route)
+	codec.Int(c, &p.role)
 }
 
 func (l *waitLocation) code(c *codec.Codec) {
@@ -137,6 +138,7 @@ func (l *waitLocation) code(c *codec.Codec) {
 func (t *trace) code(c *codec.Codec) {
 	codec.Fixed64(c, &t.originRank)
 	t.path.code(c)
+	codec.Bool(c, &t.isForJump)
 }
 
 func (n *candidate) code(c *codec.Codec) {

@@ -1,12 +1,33 @@
 package deadlock
 
-import "slices"
+import "math/bits"
 
-// A probe visits locks one after another, so a long cycle's lifetime would be its length times the hop
-// time. Each full segment of a path is therefore left, as a jump, with the wait that precedes it. The
-// next probe through that wait sends a copy straight to the segment's end, and follows edge by edge to keep
-// the ranks in order. A jump is used once and renewed by that trailing probe, so a stale one
-// costs at most one candidate, which then fails at its pins.
+// A probe visits locks one after another, so a long cycle's lifetime would be its length times the hop time.
+// A probe that stops therefore leaves its whole path, as a jump, near its origin. A later probe sends a copy straight
+// to the jump's end, and trails edge by edge to keep the ranks in order. Its own path includes the jumps that it took,
+// so jumps nest and grow quickly. A stale jump yields a candidate that fails at its pins. See journal/long-cycles.md.
+
+const (
+	// minJumpHops is the shortest path that becomes a jump.
+	minJumpHops = 8
+	// jumpStartIndex is the member of a path that keeps its jump. A time-ranked probe took its
+	// random rank at that member's lock, so the jumps of earlier stretches of the chain end there.
+	jumpStartIndex = maxTimeRankedHops
+	// maxJumpingReturns is how many probes may return to a lock before it suspects a stale jump.
+	maxJumpingReturns = 2
+)
+
+// probeRole says how a probe treats jumps.
+type probeRole uint8
+
+const (
+	// roleLeading takes jumps, and leaves new ones. Each launch has at most one such copy.
+	roleLeading probeRole = iota
+	// roleTrailing only takes jumps.
+	roleTrailing
+	// roleClearing deletes the jumps that it meets, so it finds only edges that it has visited.
+	roleClearing
+)
 
 // jump says that members followed the lock of wait when a probe last passed.
 type jump struct {
@@ -20,11 +41,40 @@ func (j *jump) deliver(d *Detector) {
 	}
 }
 
-// offerJump reports the segment that p completes by arriving through wait, if p visited all of it.
+// takeLaunchRole returns the role of the next probe from v.
+func (v *vertex) takeLaunchRole() probeRole {
+	if v.returnCount < maxJumpingReturns {
+		return roleLeading
+	}
+	v.returnCount = 0
+	return roleClearing
+}
+
+// markJumpsStale makes the next probe from v delete jumps, because a victim has left its cycle.
+func (v *vertex) markJumpsStale() { v.returnCount = maxJumpingReturns }
+
+// hasDoubledPath reports whether the last step of p took its hopCount to or past a power of two. It then offers
+// a jump without having stopped, because a probe that reaches the head of its chain vanishes at the coordinator.
+func (p *probe) hasDoubledPath() bool {
+	earlierCount := p.hopCount - 1
+	if p.route == routeJump {
+		earlierCount -= uint32(len(p.path.members))
+	}
+	return p.hopCount >= 2*minJumpHops && bits.Len32(p.hopCount) > bits.Len32(earlierCount)
+}
+
+// offerJump starts to collect the path of p, which has arrived through wait.
 func (d *Detector) offerJump(p *probe, wait *waitState) {
-	if path := &p.path; path.hasPrevious && len(path.members) == maxPathMembers-1 && p.route != routeJump {
-		d.send(path.previous.shard,
-			&jump{wait: path.previous.wait, members: append(slices.Clip(path.members), d.describeMember(wait))})
+	if p.role == roleLeading && p.hopCount >= minJumpHops {
+		d.continueTrace(&trace{originRank: p.originRank, path: d.extendPath(p.path, wait), isForJump: true})
+	}
+}
+
+// sendJump turns the whole path of a stopped probe into a jump.
+func (d *Detector) sendJump(members []member) {
+	if len(members) > minJumpHops {
+		start := members[jumpStartIndex]
+		d.send(start.shard, &jump{wait: start.wait, members: members[jumpStartIndex+1:]})
 	}
 }
 
@@ -32,7 +82,7 @@ func (d *Detector) offerJump(p *probe, wait *waitState) {
 func (d *Detector) takeJump(wait *waitState, next probe) {
 	lastIndex := len(wait.jump) - 1
 	last := wait.jump[lastIndex]
-	next.path.members, wait.jump = wait.jump[:lastIndex], nil
+	next.path.members = wait.jump[:lastIndex]
 	next.hopCount += uint32(lastIndex)
 	next.target, next.route = last.wait, routeJump
 	d.send(last.shard, &next)

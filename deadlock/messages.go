@@ -67,8 +67,7 @@ type probe struct {
 	path       probePath
 	hopCount   uint32
 	route      probeRoute
-	// isTrailing is set until the end of a segment that a copy of this probe has jumped over.
-	isTrailing bool
+	role       probeRole
 }
 
 type probeRoute uint8
@@ -79,17 +78,19 @@ const (
 	// source then sends it to the coordinator, so every link on the way is one whose resets it sees.
 	routeDirect
 	routeBackToSource
-	// routeJump skips a segment that an earlier probe visited.
+	// routeJump skips a path that an earlier probe visited.
 	routeJump
 )
 
 // getRank returns the rank of source when the probe left it.
 func (p *probe) getRank() Rank { return p.originRank + Rank(p.hopCount) }
 
-// trace collects the segments of a returned probe's path, from last to first.
+// trace collects the segments of a probe's path, from last to first.
 type trace struct {
 	originRank Rank
 	path       probePath
+	// isForJump is set if the probe has not returned.
+	isForJump bool
 }
 
 // candidate is a suspected cycle on its way to the resolver. The last member waits at the origin.

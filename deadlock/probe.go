@@ -2,7 +2,6 @@ package deadlock
 
 import (
 	"maps"
-	"slices"
 	"time"
 )
 
@@ -44,7 +43,7 @@ func (d *Detector) raiseAndLaunch(wait *waitState, floor Rank, delay time.Durati
 }
 
 func (d *Detector) launchProbe(lock *vertex) {
-	d.forwardProbe(lock, probe{origin: lock.id, source: lock.id, originRank: lock.rank})
+	d.forwardProbe(lock, probe{origin: lock.id, source: lock.id, originRank: lock.rank, role: lock.takeLaunchRole()})
 }
 
 // forwardProbe sends a copy of template along every edge that may leave lock, its source.
@@ -62,6 +61,7 @@ func (d *Detector) forwardProbe(lock *vertex, template probe) {
 			location, isKnown = waitLocation{wait: wait.ID, shard: d.options.Shard}, true
 		}
 		next := template
+		template.role = max(template.role, roleTrailing)
 		if isKnown {
 			next.target, next.route = location.wait, routeDirect
 			d.send(location.shard, &next)
@@ -96,25 +96,32 @@ func (p *probe) deliver(d *Detector) {
 		return
 	}
 	isReturn := lock.id == p.origin
-	isStopped := !isReturn && (lock.rank > rank || lock.highestOriginRank >= p.originRank)
-	if isStopped && p.route == routeJump {
-		return // The trailing probe follows the real edges.
+	if isReturn && p.path.hasPrevious && wait.Floor == rank {
+		return // Nested jumps that end here each return a copy of the probe.
 	}
-	wait.Floor = max(wait.Floor, rank)
-	d.offerJump(p, wait)
+	isStopped := !isReturn && (lock.rank > rank || lock.highestOriginRank >= p.originRank)
 	if isStopped {
-		d.restoreRankOrder(wait, 0)
+		d.offerJump(p, wait)
+		if p.route != routeJump { // After a jump, the trailing probe follows the real edges.
+			wait.Floor = max(wait.Floor, rank)
+			d.restoreRankOrder(wait, 0)
+		}
 		return
 	}
+	wait.Floor = max(wait.Floor, rank)
 	d.syncEdgeRecords(wait)
 	next := *p
 	next.source = lock.id
 	next.hopCount++
-	next.path.members = append(slices.Clip(p.path.members), d.describeMember(wait))
+	next.path = d.extendPath(p.path, wait)
 	if isReturn {
+		lock.returnCount = min(lock.returnCount+1, maxJumpingReturns)
 		d.scheduleRetry(wait, candidateTimeout+time.Duration(next.hopCount)*candidateTimeoutPerHop)
 		d.continueTrace(&trace{originRank: p.originRank, path: next.path})
 		return
+	}
+	if p.hasDoubledPath() {
+		d.offerJump(p, wait)
 	}
 	d.liftAndForward(wait, next, rank)
 }
@@ -126,13 +133,16 @@ func (d *Detector) liftAndForward(wait *waitState, next probe, arrivalRank Rank)
 		next.originRank = d.chooseRank(firstRandomRank, &wait.Wait)
 	}
 	lock.rank = next.getRank()
-	canJump := len(wait.jump) > 0 && !next.isTrailing && next.hopCount >= maxPathMembers
+	if next.role == roleClearing {
+		wait.jump = nil
+	}
+	canJump := len(wait.jump) > 0
 	if canJump || len(next.path.members) >= maxPathMembers {
 		d.storeSegment(wait, &next)
 	}
 	if canJump {
 		d.takeJump(wait, next)
-		next.isTrailing = true
+		next.role = roleTrailing
 	}
 	d.forwardProbe(lock, next)
 }

@@ -30,6 +30,7 @@ func (d *Detector) retryDetection(id WaitID, isBroken bool) {
 	lock := wait.vertex
 	if isBroken {
 		lock.failureCount = 0
+		lock.markJumpsStale()
 		d.restoreRankOrder(wait, coalescingDelay)
 		return
 	}

@@ -12,6 +12,12 @@ type pathSegment struct {
 	path       probePath
 }
 
+// extendPath returns a copy of path that ends with wait.
+func (d *Detector) extendPath(path probePath, wait *waitState) probePath {
+	path.members = append(slices.Clip(path.members), d.describeMember(wait))
+	return path
+}
+
 // storeSegment leaves the path of p with wait, its last member, and starts a new segment.
 func (d *Detector) storeSegment(wait *waitState, p *probe) {
 	if len(wait.segments) == maxSegmentsPerWait {
@@ -19,14 +25,16 @@ func (d *Detector) storeSegment(wait *waitState, p *probe) {
 	}
 	wait.segments = append(wait.segments, pathSegment{originRank: p.originRank, path: p.path})
 	p.path = probePath{hasPrevious: true, previous: waitLocation{wait: wait.ID, shard: d.options.Shard}}
-	p.isTrailing = false
 }
 
-// continueTrace fetches the next earlier segment of a returned probe's path, or submits the whole cycle.
+// continueTrace fetches the next earlier segment of a probe's path, or submits the whole path.
 func (d *Detector) continueTrace(t *trace) {
-	if t.path.hasPrevious {
+	switch {
+	case t.path.hasPrevious:
 		d.send(t.path.previous.shard, t)
-	} else {
+	case t.isForJump:
+		d.sendJump(t.path.members)
+	default:
 		d.submitCandidate(t.path.members, t.originRank+Rank(len(t.path.members)))
 	}
 }
@@ -36,10 +44,12 @@ func (t *trace) deliver(d *Detector) {
 		for _, segment := range wait.segments {
 			if segment.originRank == t.originRank {
 				segment.path.members = slices.Concat(segment.path.members, t.path.members)
-				d.continueTrace(&trace{originRank: t.originRank, path: segment.path})
+				d.continueTrace(&trace{originRank: t.originRank, path: segment.path, isForJump: t.isForJump})
 				return
 			}
 		}
 	}
-	d.rejectCandidate(t.path.members)
+	if !t.isForJump {
+		d.rejectCandidate(t.path.members)
+	}
 }

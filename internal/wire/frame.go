@@ -15,7 +15,7 @@ import (
 )
 
 // Version is the peer protocol version, which the link handshake compares.
-const Version = 1
+const Version = 2
 
 // Kind identifies a message type.
 type Kind uint8
