@@ -50,12 +50,7 @@ func newEventsCommand() *cobra.Command {
 	dump.Flags().StringSliceVar(&transactions, "txn", nil, "print only the records of these transaction IDs")
 	dump.Flags().StringArrayVar(&filter.keys, "key", nil, "print only the waits and grants of this key (repeatable)")
 	dump.Flags().UintSliceVar(&filter.shards, "shard", nil, "print only the records of these shards")
-	command := &cobra.Command{
-		Use: "events", Short: "Inspect event logs", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(dump)
-	return command
+	return newCommandGroup("events", "Inspect event logs", dump)
 }
 
 func dumpEvents(ctx context.Context, destination io.Writer, paths []string, filter *eventFilter) error {

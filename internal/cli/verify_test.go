@@ -39,6 +39,7 @@ func TestVerifyAndEventsCommands(t *testing.T) {
 		{[]string{"verify", "--data-dir", valid, "--json"}, exitSuccess, `{"ok":true,"violations":[],"unverified":[],`},
 		{[]string{"verify", "--data-dir", conflicting, "--json"}, exitFailure, `{"ok":false,"violations":[{"promise":"P6",`},
 		{[]string{"verify", "--data-dir", conflicting}, exitFailure, `VIOLATION P6: shard 0 granted key "row\x1b[2J"`},
+		{[]string{"events"}, exitUsage, "a subcommand is required"},
 		{[]string{"verify"}, exitUsage, "data-dir"},
 		{[]string{"verify", "--data-dir", t.TempDir()}, exitUsage, "no readable event log"},
 		{[]string{"verify", "--data-dir", valid, "--history", valid}, exitUsage, "not a history file"},

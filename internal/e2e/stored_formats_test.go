@@ -23,9 +23,13 @@ func TestFormat1DirectoryOpensWithAllData(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, archive))
 
-	report := clustertest.RunCommand(t, "verify", "--data-dir", directory)
+	lifetimesPath := filepath.Join(t.TempDir(), "lifetimes.csv")
+	report := clustertest.RunCommand(t, "verify", "--data-dir", directory, "--lifetimes", lifetimesPath)
 	require.Zero(t, report.ExitStatus, report.Stderr)
 	require.Contains(t, report.Stdout, "deadlock aborts: 1,")
+	lifetimes, err := os.ReadFile(lifetimesPath)
+	require.NoError(t, err)
+	require.Regexp(t, `^[a-z_,]+\n\d+,2,[\d.]+\n$`, string(lifetimes))
 
 	configPath := filepath.Join(directory, config.FileName)
 	stored, err := config.Load(configPath)
