@@ -47,6 +47,7 @@ func (collectStatus statusCollector) Collect(output chan<- prometheus.Metric) {
 	w.writeRaftMetrics(status)
 	w.writeLinkMetrics(&status.Links)
 	w.writeNodeMetrics(status)
+	w.withLabel("store", "event_log").writeDiskFull(status.IsEventLogFull)
 	w.withLabel("store", "raft_log").writeDiskMetrics(&status.RaftLog.Stats, status.RaftLog.DiskBytes)
 	w.withLabel("store", "rows").writeDiskMetrics(&status.Rows.Stats, status.Rows.DiskBytes)
 }
@@ -164,11 +165,15 @@ func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
 	}
 }
 
+func (w metricWriter) writeDiskFull(isFull bool) {
+	w.writeFlag("disk_full", "1 while a write waits for disk space.", isFull)
+}
+
 func (w metricWriter) writeDiskMetrics(stats *diskio.Stats, diskBytes int64) {
 	w.writeGauge("disk_used_bytes", "Size of the store's files.", float64(diskBytes))
 	w.writeCounter("disk_written_bytes_total", "Bytes written and synced, compactions excluded.", stats.WrittenBytes)
 	w.writeGauge("disk_stall_seconds", "Age of the sync in progress.", stats.StallDuration.Seconds())
-	w.writeFlag("disk_full", "1 while a write waits for disk space.", stats.IsFull)
+	w.writeDiskFull(stats.IsFull)
 	buckets := map[float64]uint64{}
 	for index, bound := range diskio.SyncBucketBounds {
 		buckets[bound.Seconds()] = stats.SyncBuckets[index]

@@ -40,12 +40,13 @@ type NodeStatus struct {
 	LiveHeapBytes uint64 `json:"live_heap_bytes"`
 
 	// Stats and Replication are summed over the event loops.
-	Stats       engine.Stats      `json:"stats"`
-	Replication replication.Stats `json:"replication"`
-	Loops       []eventloop.Stats `json:"loops"`
-	Links       transport.Stats   `json:"links"`
-	RaftLog     wal.Stats         `json:"raft_log"`
-	Rows        rowstore.Stats    `json:"rows"`
+	Stats          engine.Stats      `json:"stats"`
+	Replication    replication.Stats `json:"replication"`
+	Loops          []eventloop.Stats `json:"loops"`
+	Links          transport.Stats   `json:"links"`
+	RaftLog        wal.Stats         `json:"raft_log"`
+	IsEventLogFull bool              `json:"is_event_log_full"`
+	Rows           rowstore.Stats    `json:"rows"`
 }
 
 func (s *Server) collectStatus(ctx context.Context) (*NodeStatus, error) {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -46,6 +47,7 @@ func TestFullDiskIsRetried(t *testing.T) {
 	fileSystem.remainingFailures.Store(2)
 	log.appendAndSync(expected[100:])
 	require.Negative(t, fileSystem.remainingFailures.Load())
+	require.False(t, log.IsDiskFull())
 	records, _, _ := readLastStream(t, directory)
 	require.Equal(t, expected, records)
 	require.Empty(t, log.fatalErrors)
@@ -68,5 +70,6 @@ func TestFullDiskCausesBacklog(t *testing.T) {
 		log.appendRecords([]Record{{Type: Grant, Key: string(zeroBytes[:model.MaxKeyBytes])}})
 	}
 	require.True(t, log.IsBacklogged())
+	require.Eventually(t, log.IsDiskFull, time.Minute, time.Millisecond)
 	require.ErrorIs(t, log.Close(), syscall.ENOSPC)
 }

@@ -32,7 +32,7 @@ func createSegmentFile(writer *Writer, header *Header) (*segmentFile, error) {
 	f := &segmentFile{writer: writer, path: writer.fileSystem.PathJoin(writer.options.Directory, header.formatFileName())}
 	data := appendBlock(append([]byte(magic), FormatVersion), blockHeader, 0, codec.Marshal(header))
 	f.durableBytes = int64(len(data))
-	return f, writer.retryWhileDiskFull(func() (err error) {
+	return f, writer.disk.RetryWhileFull(func() (err error) {
 		if f.File, err = writer.fileSystem.Create(f.path, vfs.WriteCategoryUnspecified); err != nil {
 			return err
 		}
@@ -47,7 +47,7 @@ func createSegmentFile(writer *Writer, header *Header) (*segmentFile, error) {
 func (f *segmentFile) writeBlock(kind blockKind, payload []byte) error {
 	start := len(f.unsynced)
 	f.unsynced = appendBlock(f.unsynced, kind, f.durableBytes, payload)
-	return f.writer.retryWhileDiskFull(func() error {
+	return f.writer.disk.RetryWhileFull(func() error {
 		_, err := f.WriteAt(f.unsynced[start:], f.durableBytes+int64(start))
 		return err
 	})
@@ -55,7 +55,7 @@ func (f *segmentFile) writeBlock(kind blockKind, payload []byte) error {
 
 func (f *segmentFile) syncBlocks() error {
 	needsRewrite := false
-	err := f.writer.retryWhileDiskFull(func() error {
+	err := f.writer.disk.RetryWhileFull(func() error {
 		if needsRewrite {
 			if _, err := f.WriteAt(f.unsynced, f.durableBytes); err != nil {
 				return err
@@ -88,7 +88,7 @@ func (f *segmentFile) preallocateBlocks() error {
 		return nil
 	}
 	for offset := start; offset < end; offset += int64(len(zeroBytes)) {
-		err := f.writer.retryWhileDiskFull(func() error {
+		err := f.writer.disk.RetryWhileFull(func() error {
 			_, err := f.WriteAt(zeroBytes[:min(int64(len(zeroBytes)), end-offset)], offset)
 			return err
 		})

@@ -7,20 +7,19 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
 const (
 	minSegmentBytes = 16 << 10
 	maxSegmentBytes = 64 << 20
 	// segmentsPerLoop makes the deletion of one segment remove a small part of a stream.
-	segmentsPerLoop       = 8
-	diskFullRetryInterval = 50 * time.Millisecond
+	segmentsPerLoop = 8
 )
 
 // WriterOptions configures OpenWriter.
@@ -39,6 +38,7 @@ type WriterOptions struct {
 type Writer struct {
 	options      WriterOptions
 	fileSystem   vfs.FS
+	disk         diskio.Monitor
 	incarnation  int64
 	segmentBytes int64
 	closing      chan struct{}
@@ -83,6 +83,7 @@ func openWriter(options WriterOptions, fileSystem vfs.FS) (*Writer, error) {
 	if err := errors.Join(w.syncDirectory(fileSystem.PathDir(options.Directory)), w.listExistingSegments()); err != nil {
 		return nil, err
 	}
+	w.disk.SetRetrying(true)
 	return w, w.deleteOldSegments()
 }
 
@@ -144,6 +145,7 @@ func (w *Writer) Close() error {
 			s.submitBuffer(submitWrite)
 		}
 		close(w.closing)
+		w.disk.SetRetrying(false)
 	})
 	w.streams.Wait()
 	return w.err
@@ -164,20 +166,8 @@ func (w *Writer) reportError(err error) {
 	}
 }
 
-// retryWhileDiskFull repeats operation until it returns anything but ENOSPC, or the Writer closes.
-func (w *Writer) retryWhileDiskFull(operation func() error) error {
-	for {
-		err := operation()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
-			return err
-		}
-		select {
-		case <-w.closing:
-			return err
-		case <-time.After(diskFullRetryInterval):
-		}
-	}
-}
+// IsDiskFull reports whether a write is waiting for disk space.
+func (w *Writer) IsDiskFull() bool { return w.disk.GetStats().IsFull }
 
 func (w *Writer) syncDirectory(path string) error {
 	directory, err := w.fileSystem.OpenDir(path)

@@ -85,7 +85,7 @@ func (s *Status) addNode(address string, result *nodeResult[nodeReport]) {
 
 func getNodeState(node *admin.NodeStatus) string {
 	switch {
-	case node.RaftLog.IsFull || node.Rows.IsFull:
+	case node.RaftLog.IsFull || node.Rows.IsFull || node.IsEventLogFull:
 		return "disk-full"
 	case node.Replication.StalledLoops > 0:
 		return "disk-stalled"

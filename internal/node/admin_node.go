@@ -41,6 +41,7 @@ func (s *server) CompleteStatus(status *admin.NodeStatus) {
 	status.IsOverloaded = s.group.IsOverloaded()
 	status.Links = s.links.GetStats()
 	status.RaftLog = s.raftLog.GetStats()
+	status.IsEventLogFull = s.events.IsDiskFull()
 	status.Rows = s.rows.GetStats()
 	status.HeapBytes -= min(status.HeapBytes, uint64(len(ballast)))
 	status.LiveHeapBytes -= min(status.LiveHeapBytes, uint64(len(ballast)))
