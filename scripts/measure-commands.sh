@@ -35,11 +35,11 @@ run_group() {
 	local waiter victim label certificate
 	case $1 in
 	status) run_window status status ;;
-	locks)
+	show | cancel)
 		run_window locks-top locks top
 		read -r _ _ waiter _ < <(tail -n 1 "$RUN_DIRECTORY/output")
-		run_window txn-show txn show "$waiter"
-		run_window txn-cancel txn cancel "$waiter"
+		run_window after-locks-top # keeps any lasting effect from counting against the next command
+		run_window "txn-$1" txn "$1" "$waiter"
 		;;
 	deadlocks)
 		run_window deadlocks-list deadlocks list
@@ -56,8 +56,8 @@ run_group() {
 if [[ ${1:-} == run-windows ]]; then
 	config=$2
 	sleep "$warm_up_seconds"
-	while ((SECONDS + 6 < duration_seconds)); do # A round has 12 windows.
-		for group in $(shuf -e baseline baseline baseline control status locks deadlocks); do
+	while ((SECONDS + 8 < duration_seconds)); do # A round has 15 windows.
+		for group in $(shuf -e baseline baseline baseline control status show cancel deadlocks); do
 			run_group "$group"
 		done
 	done
