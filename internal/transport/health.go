@@ -24,10 +24,6 @@ const (
 	// redialsPerConnection more, so the rate grows exponentially after a heal. See journal/many-nodes.md.
 	redialsPerTick       = 10
 	redialsPerConnection = 4
-	// Links without a new frame for idleTicks share idleRedialsPerTick instead. They owe their
-	// peers only a loss notice, and must not delay the links that messages are waiting for.
-	idleTicks          = 60
-	idleRedialsPerTick = 2
 	// Every linksPerExtraTick links delay each redial by one tick, which limits what all peers together send
 	// to a congested node. maxExtraTicks bounds what that adds to the recovery from a partition.
 	linksPerExtraTick = 50
@@ -42,7 +38,6 @@ type linkHealth struct {
 	stallTicks          int // since the peer last showed progress on a non-empty queue
 	acknowledgmentTicks int // 0 if no acknowledgment is due, else 1 + the ticks since it became due
 	dialTicks           int // since the last dial
-	unusedTicks         int // since the last frame was queued
 	hasDialed           bool
 	pendingHandshakes   int // dials that have a TCP connection
 	progressCount       uint64
@@ -51,18 +46,8 @@ type linkHealth struct {
 // recordProgress notes an acknowledgment or a new connection.
 func (h *linkHealth) recordProgress() { h.stallTicks, h.progressCount = 0, h.progressCount+1 }
 
-func (h *linkHealth) getTickLimits() (dialLimit, dropLimit int) {
-	if h.pendingHandshakes > 0 {
-		return slowPeerDialIntervalTicks, slowPeerDropTicks
-	}
-	return dialIntervalTicks, dropTicks
-}
-
-// redialBudget shares the redials of one tick between a class of stalled links, in round-robin order.
+// redialBudget shares the redials of one tick between the stalled links, in round-robin order.
 type redialBudget struct {
-	dialsPerTick   int
-	isForIdleLinks bool
-
 	remaining       int
 	extraTicks      int
 	nextLinkIndex   int
@@ -70,48 +55,38 @@ type redialBudget struct {
 }
 
 func (b *redialBudget) refillForTick(linkCount int, connectionCount uint64) {
-	b.remaining = b.dialsPerTick + redialsPerConnection*int(connectionCount-b.connectionCount)
+	b.remaining = redialsPerTick + redialsPerConnection*int(connectionCount-b.connectionCount)
 	b.extraTicks = min(linkCount/linksPerExtraTick, maxExtraTicks)
 	b.connectionCount = connectionCount
-}
-
-// redialLinks spends the budget of one tick.
-func (b *redialBudget) redialLinks(links []*link, connectionCount uint64) {
-	b.refillForTick(len(links), connectionCount)
-	firstIndex := b.nextLinkIndex
-	for offset := 0; offset < len(links) && b.remaining > 0; offset++ {
-		index := (firstIndex + offset) % len(links)
-		if links[index].redialIfDue(b.isForIdleLinks, b.extraTicks) {
-			b.remaining--
-			b.nextLinkIndex = index + 1
-		}
-	}
 }
 
 func (t *Transport) monitorLinks() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	activeBudget := redialBudget{dialsPerTick: redialsPerTick}
-	idleBudget := redialBudget{dialsPerTick: idleRedialsPerTick, isForIdleLinks: true}
+	var budget redialBudget
 	for {
 		select {
 		case <-t.lifetime.Done():
 			return
 		case <-ticker.C:
-			links, connectionCount := t.listLinks(), t.counters.connections.Load()
-			t.checkLinks(links)
-			activeBudget.redialLinks(links, connectionCount)
-			idleBudget.redialLinks(links, connectionCount)
+			t.checkLinks(&budget)
 		}
 	}
 }
 
-func (t *Transport) checkLinks(links []*link) {
+func (t *Transport) checkLinks(budget *redialBudget) {
+	links := t.listLinks()
+	budget.refillForTick(len(links), t.counters.connections.Load())
 	var largest *link
-	var largestBytes, totalBytes int
-	for _, link := range links {
+	largestBytes, totalBytes, firstIndex := 0, 0, budget.nextLinkIndex
+	for offset := range links {
+		index := (firstIndex + offset) % len(links)
+		link := links[index]
 		link.sendDueAcknowledgment()
-		queuedBytes := link.checkProgress()
+		queuedBytes, hasDialed := link.checkProgress(budget.remaining > 0, budget.extraTicks)
+		if hasDialed {
+			budget.remaining, budget.nextLinkIndex = budget.remaining-1, index+1
+		}
 		totalBytes += queuedBytes
 		if queuedBytes > largestBytes {
 			largest, largestBytes = link, queuedBytes
@@ -128,31 +103,26 @@ func (t *Transport) checkLinks(links []*link) {
 func (l *link) isStalled() bool { return l.connection == nil || l.health.stallTicks >= redialTicks }
 
 // checkProgress advances the link's timeouts by one tick.
-func (l *link) checkProgress() (queuedBytes int) {
+func (l *link) checkProgress(mayDial bool, extraTicks int) (queuedBytes int, hasDialed bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	dialLimit, dropLimit := l.health.getTickLimits()
+	dialLimit, dropLimit := dialIntervalTicks, dropTicks
+	if l.health.pendingHandshakes > 0 {
+		dialLimit, dropLimit = slowPeerDialIntervalTicks, slowPeerDropTicks
+	}
 	if l.queue.getSize() > 0 {
 		l.health.stallTicks++
 	}
 	if l.health.stallTicks >= dropLimit {
 		l.dropQueue("peer is unreachable")
 	}
-	l.health.unusedTicks++
 	l.health.dialTicks++
 	if !l.isStalled() {
 		l.health.dialTicks = min(l.health.dialTicks, dialLimit) // so that extraTicks also precede the first redial
+	} else if mayDial && l.health.dialTicks >= dialLimit+extraTicks {
+		hasDialed = l.startDial()
 	}
-	return l.queue.getSize()
-}
-
-// redialIfDue reports whether it dialed. It skips the link unless its idleness equals isIdle.
-func (l *link) redialIfDue(isIdle bool, extraTicks int) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	dialLimit, _ := l.health.getTickLimits()
-	isDue := l.isStalled() && l.health.dialTicks >= dialLimit+extraTicks
-	return isDue && isIdle == (l.health.unusedTicks >= idleTicks) && l.startDial()
+	return l.queue.getSize(), hasDialed
 }
 
 // sendDueAcknowledgment sends a bare acknowledgment if no frame has carried one in time.

@@ -11,9 +11,10 @@ import (
 	"github.com/edgechase/edgechase/internal/model"
 )
 
-// startFailingPeers returns peerCount peers that close every connection, and their total number of connections.
-func startFailingPeers(t *testing.T, firstID model.NodeID, peerCount int) ([]config.Node, *atomic.Int64) {
-	listener, dialCount := listenOnLoopback(t), new(atomic.Int64)
+func TestRedialRateIsBoundedWithManyStalledLinks(t *testing.T) {
+	const peerCount = 100
+	listener := listenOnLoopback(t)
+	var dialCount atomic.Int64
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
 			dialCount.Add(1)
@@ -22,54 +23,23 @@ func startFailingPeers(t *testing.T, firstID model.NodeID, peerCount int) ([]con
 	}()
 	peers := make([]config.Node, peerCount)
 	for index := range peers {
-		peers[index] = config.Node{ID: firstID + model.NodeID(index), PeerAddress: listener.Addr().String()}
+		peers[index] = config.Node{ID: model.NodeID(index + 2), PeerAddress: listener.Addr().String()}
 	}
-	return peers, dialCount
-}
-
-// startNodeWithLinks returns a node that has sent one frame to each of peers.
-func startNodeWithLinks(t *testing.T, peers []config.Node) *testNode {
 	node := startNode(t, newTestCluster(t, false), 1)
 	node.SetPeers(peers)
+	start := time.Now()
 	for _, peer := range peers {
 		node.sendFrame(peer.ID, 1, 0)
 	}
-	return node
-}
-
-func TestRedialRateIsBoundedWithManyStalledLinks(t *testing.T) {
-	const peerCount = 100
-	peers, dialCount := startFailingPeers(t, 2, peerCount)
-	start := time.Now()
-	startNodeWithLinks(t, peers)
 
 	const redialCount = 4 * peerCount
 	waitUntil(t, func() bool { return dialCount.Load() >= peerCount+redialCount })
 	require.Greater(t, time.Since(start), redialCount/redialsPerTick*tickInterval/2)
 }
 
-func TestIdleLinksDoNotDelayTheRedialsOfAnActiveLink(t *testing.T) {
-	t.Parallel()
-	const idleLinkCount, redialCount = 200, 4
-	activePeers, activeDials := startFailingPeers(t, 2, 1)
-	idlePeers, idleDials := startFailingPeers(t, 3, idleLinkCount)
-	node := startNodeWithLinks(t, append(activePeers, idlePeers...))
-	time.Sleep(idleTicks * tickInterval)
-
-	activeDials.Store(0)
-	idleDials.Store(0)
-	waitUntil(t, func() bool {
-		node.sendFrame(2, 1, 0)
-		return activeDials.Load() >= redialCount
-	})
-	require.Positive(t, idleDials.Load())
-	// One round-robin order would dial every idle link between two dials of the active one.
-	require.Less(t, idleDials.Load(), int64((redialCount-1)*idleLinkCount))
-}
-
 func TestRedialRateGrowsWithNewConnections(t *testing.T) {
 	const linkCount = 1000
-	budget := redialBudget{dialsPerTick: redialsPerTick}
+	var budget redialBudget
 	tickCount := 0
 	for connectionCount := 0; connectionCount < linkCount; tickCount++ {
 		budget.refillForTick(linkCount, uint64(connectionCount))

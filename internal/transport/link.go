@@ -50,7 +50,6 @@ func (l *link) getAddress() string { return (*l.transport.addresses.Load())[l.pe
 func (l *link) enqueueFrame(frame []byte) (needsFlush bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.health.unusedTicks = 0
 	if l.queue.getSize()+len(frame) > l.transport.options.MaxQueueBytes {
 		l.dropQueue("send queue is full")
 		return false
