@@ -46,6 +46,7 @@ type vertex struct {
 	returnCount       uint8 // since the last probe with roleClearing
 
 	isLaunchScheduled       bool
+	isLiftedByJump          bool
 	isUpgradeCheckScheduled bool
 }
 

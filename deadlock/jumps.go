@@ -1,6 +1,9 @@
 package deadlock
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // A probe visits locks one after another, so a long cycle's lifetime would be its length times the hop time.
 // A probe that stops therefore leaves its whole path, as a jump, near its origin. A later probe sends a copy straight
@@ -50,8 +53,20 @@ func (v *vertex) takeLaunchRole() probeRole {
 	return roleClearing
 }
 
-// markJumpsStale makes the next probe from v delete jumps, because a victim has left its cycle.
-func (v *vertex) markJumpsStale() { v.returnCount = maxJumpingReturns }
+// deleteJumpThrough deletes the jump of w if txn is one of its members.
+func (w *waitState) deleteJumpThrough(txn TxnID) {
+	if slices.ContainsFunc(w.jump, func(m member) bool { return m.wait.Txn == txn }) {
+		w.jump = nil
+	}
+}
+
+// rebuildJump runs for every member of a failed candidate, so that its jumps are replaced in parallel.
+func (d *Detector) rebuildJump(wait *waitState) {
+	if wait.jump != nil {
+		wait.jump = nil
+		d.raiseAndLaunch(wait, wait.Floor, coalescingDelay)
+	}
+}
 
 // hasDoubledPath reports whether the last step of p took its hopCount to or past a power of two. It then offers
 // a jump without having stopped, because a probe that reaches the head of its chain vanishes at the coordinator.

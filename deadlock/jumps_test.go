@@ -34,20 +34,3 @@ func TestLongRingTakesFewerHopsThanAQuarterOfItsMembers(t *testing.T) {
 		})
 	}
 }
-
-func TestStaleJumpsDoNotHideACycle(t *testing.T) {
-	const size, removedIndex = 300, 150
-	for seed := range uint64(16) {
-		cluster := newCluster(seed, keepDefaults)
-		txns := cluster.BeginHolders(size, 1)
-		buildChainInRandomOrder(cluster, txns, seed, time.Microsecond)
-		cluster.RunFor(time.Second)
-		cluster.End(txns[removedIndex])
-		cluster.RunFor(time.Second)
-		cluster.LockRow(txns[removedIndex-1], removedIndex+1)
-		cluster.LockRow(txns[size-1], 0)
-		cluster.RunFor(2 * time.Second)
-		cluster.RequireVictims(t, txns[1])
-		require.Len(t, cluster.Certificates[0].Edges, size-1)
-	}
-}

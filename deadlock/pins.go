@@ -49,6 +49,9 @@ func (p *pinRequest) deliver(d *Detector) {
 		reply.edges = d.checkEdges(p)
 	}
 	if reply.edges == nil {
+		for _, claim := range p.edges { // Without a pin set, the resolver's unpin will not do this.
+			d.retryDetection(claim.waiter, false)
+		}
 		d.send(p.attempt.Resolver, reply)
 		return
 	}
@@ -151,6 +154,9 @@ func (d *Detector) removePinSet(set *pinSet, isBroken bool) {
 	}
 	for _, claim := range set.edges {
 		if wait := d.findWait(claim.waiter); wait != nil {
+			if isBroken {
+				wait.deleteJumpThrough(set.victim)
+			}
 			d.decideIfReady(wait)
 			d.retryDetection(claim.waiter, isBroken)
 		}

@@ -99,13 +99,8 @@ func (p *probe) deliver(d *Detector) {
 	if isReturn && p.path.hasPrevious && wait.Floor == rank {
 		return // Nested jumps that end here each return a copy of the probe.
 	}
-	isStopped := !isReturn && (lock.rank > rank || lock.highestOriginRank >= p.originRank)
-	if isStopped {
-		d.offerJump(p, wait)
-		if p.route != routeJump { // After a jump, the trailing probe follows the real edges.
-			wait.Floor = max(wait.Floor, rank)
-			d.restoreRankOrder(wait, 0)
-		}
+	if !isReturn && (lock.rank > rank || lock.highestOriginRank >= p.originRank) {
+		d.stopProbe(p, wait)
 		return
 	}
 	wait.Floor = max(wait.Floor, rank)
@@ -126,6 +121,21 @@ func (p *probe) deliver(d *Detector) {
 	d.liftAndForward(wait, next, rank)
 }
 
+// stopProbe ends a probe that cannot lift the lock of wait.
+func (d *Detector) stopProbe(p *probe, wait *waitState) {
+	d.offerJump(p, wait)
+	if p.route == routeJump {
+		return // The trailing probe follows the real edges.
+	}
+	lock := wait.vertex
+	wait.Floor = max(wait.Floor, p.getRank())
+	if lock.isLiftedByJump && lock.highestOriginRank == p.originRank && wait.Floor >= lock.rank {
+		// The real path is longer than its jump. A probe that took jumps would launch again at every such lock.
+		lock.returnCount = maxJumpingReturns
+	}
+	d.restoreRankOrder(wait, 0)
+}
+
 // liftAndForward raises the lock of wait above arrivalRank, the rank with which next arrived, and sends next on.
 func (d *Detector) liftAndForward(wait *waitState, next probe, arrivalRank Rank) {
 	lock := wait.vertex
@@ -133,6 +143,7 @@ func (d *Detector) liftAndForward(wait *waitState, next probe, arrivalRank Rank)
 		next.originRank = d.chooseRank(firstRandomRank, &wait.Wait)
 	}
 	lock.rank = next.getRank()
+	lock.isLiftedByJump = next.route == routeJump
 	if next.role == roleClearing {
 		wait.jump = nil
 	}

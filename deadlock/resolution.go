@@ -229,7 +229,6 @@ func (d *Detector) decideIfReady(victim *waitState) {
 	// Other waiters of the victim's lock may be in cycles with the same holder. A probe
 	// from this lock returns through all of them at once, instead of one per probe.
 	if victim.vertex.waiterCount > 0 && r.rank > 0 {
-		victim.vertex.markJumpsStale()
 		d.raiseAndLaunch(victim, r.rank, coalescingDelay)
 	}
 }

@@ -24,13 +24,18 @@ func (r *rejection) deliver(d *Detector) { d.retryDetection(r.wait, false) }
 // out of rank order, and may be part of another cycle.
 func (d *Detector) retryDetection(id WaitID, isBroken bool) {
 	wait := d.findWait(id)
-	if wait == nil || wait.Floor < wait.vertex.rank {
+	if wait == nil {
+		return
+	}
+	if !isBroken {
+		d.rebuildJump(wait)
+	}
+	if wait.Floor < wait.vertex.rank {
 		return
 	}
 	lock := wait.vertex
 	if isBroken {
 		lock.failureCount = 0
-		lock.markJumpsStale()
 		d.restoreRankOrder(wait, coalescingDelay)
 		return
 	}
