@@ -124,3 +124,48 @@ not run on these machines, so the differences from the tables above are not a me
 - **240,000 txn/s did not hold** by the definition above. In both runs the same single machine logged overloaded event loops.
 - After the power loss, throughput recovered in 1.0 s, and the longest affected cycle took 1.1 s. Seconds 3 to 8 had
   113,000-115,000 commits each, which is 94-96% of the offered rate.
+
+## Fault check of b02381d
+
+A model that wrote none of the product repeated the [independent check](independent-check.md) after the handling of long
+cycles changed. Nine servers and four generators of 8 cores ran 400 shards with TLS for 300 s: `gollard` at 120,000 txn/s with
+`extra_rows=1`, `audit record`, rings of 2-150 members at 500 txn/s, and rings of 151-1,000 at another 500. The least round
+trip was 3 ms. The run was made and checked once. **`verify` and `audit check` passed, with nothing unverified.**
+
+| Promise | Evidence |
+|---|---|
+| P1, P2, P4, P7 | `verify` checked 203,615 victims against 212 million records. For P1 and P4, the audit checked 12,534 of them from outside |
+| P3 | No unbroken cycle. Unaffected cycles: p50 29 ms, p99 174 ms, maximum 1,240 ms |
+| P5, P6 | 36.3 million commits and 11.9 million keys read back. The audit checked 168,433 writes and 352,854 hold intervals |
+| P8, P9 | A declared fault explains each of the 181,221 `LOCK_LOST` and 371,597 `UNAVAILABLE` outcomes. Every `bench` transaction committed, some after retries |
+
+| Members | Cycles, including those under faults | Lifetime p50 / p99 / max, ms |
+|---|---|---|
+| 2-6 | 196,580 | 29 / 156 / 6,225 |
+| 7-99 | 6,498 | 57 / 421 / 983 |
+| 100-299 | 353 | 180 / 600 / 1,045 |
+| 300-499 | 42 | 235 / 436 / 436 |
+| 500-999 | 82 | 324 / 706 / 706 |
+| 1,000 | 60 | 371 / 1,240 / 1,240 |
+
+All 16 lifetimes above 2 s began at the 4/5 partition or the power loss of all nodes, and ended within 0.6 s of that fault's
+end. The slowest ring of 1,000 closed 1 s after the last node had restarted. Faults ended another 139 cycles without a victim.
+
+| Fault | Last failover, from the injector's command |
+|---|---|
+| Power loss, isolation, one-way partition and pause, each of one node for 5-7 s | 1.2-1.3 s |
+| Clock +20 s and -20 s; one disk at 20 IOPS for 12 s. Neither excused anything | None |
+| Full disk for 16 s | None; leaders handed over |
+| 4/5 partition for 6 s | 1.3 s |
+| Power loss of all nodes | 0.5 s after the last node had started |
+| A node killed, its event log copied, its machine destroyed, and an empty one started 43 s after the kill | 1.5 s |
+
+`edgechase_disk_full{store="event_log"}` became 1 within a second of filling the disk and 0 within a second of freeing it,
+and `status` showed `disk-full`. The row store was full too, so the event log's state was not observed alone.
+
+Beside 106,000 waiters, `status` took 0.07 s, `locks top` 0.37 s, `txn show` on a deep chain 0.31 s, `deadlocks list` 0.18 s
+and `deadlocks show` 0.09 s. As at 54e7d06, `status` counts a planned handover as an outage: one of 94 further calls listed 13
+shards as unavailable and exited with 1 while leaders returned to a restarted node. The seven handovers examined took 14-40 ms.
+
+Not covered: partitions between clients and servers, overlapping faults, packet loss, added delay, frozen, corrupted or
+rolled-back disks, and mixed peer protocol versions.
