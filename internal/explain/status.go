@@ -5,13 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/admin"
 	"github.com/edgechase/edgechase/internal/model"
 	"github.com/edgechase/edgechase/internal/replication"
 )
 
-const stateHealthy = "ok"
+const (
+	stateHealthy = "ok"
+	// recheckDelay exceeds a planned leader move, during which no node serves the shard.
+	recheckDelay = 200 * time.Millisecond
+)
 
 // NodeSummary is the state of one node.
 type NodeSummary struct {
@@ -51,10 +57,26 @@ func queryNodeReports(ctx context.Context, client *admin.Client) []nodeResult[no
 	})
 }
 
-// GetStatus asks every node for its state.
+func markServedShards(isServed map[model.ShardID]bool, results []nodeResult[nodeReport]) {
+	for index := range results {
+		for _, shard := range results[index].value.status.ServingShards {
+			isServed[shard] = true
+		}
+	}
+}
+
+// GetStatus asks every node for its state. If all answer, a shard is unavailable only if two queries find no leader.
 func GetStatus(ctx context.Context, client *admin.Client) *Status {
 	results := queryNodeReports(ctx, client)
+	isServed := map[model.ShardID]bool{}
+	markServedShards(isServed, results)
 	cluster := client.GetCluster()
+	hasUnreachableNode := slices.ContainsFunc(results, func(result nodeResult[nodeReport]) bool { return result.err != nil })
+	if len(isServed) < cluster.ShardCount && !hasUnreachableNode {
+		time.Sleep(recheckDelay)
+		results = queryNodeReports(ctx, client)
+		markServedShards(isServed, results)
+	}
 	status := &Status{
 		ShardCount: cluster.ShardCount, Problems: []string{},
 		UnavailableShards: []model.ShardID{}, DegradedShards: []model.ShardID{},
@@ -62,7 +84,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 	for index := range results {
 		status.addNode(cluster.Nodes[index].AdminAddress, &results[index])
 	}
-	status.classifyShards(results)
+	status.classifyShards(results, isServed)
 	status.IsHealthy = len(status.Problems) == 0
 	return status
 }
@@ -102,14 +124,10 @@ func getNodeState(node *admin.NodeStatus) string {
 	}
 }
 
-func (s *Status) classifyShards(results []nodeResult[nodeReport]) {
-	isServed, isDegraded := map[model.ShardID]bool{}, map[model.ShardID]bool{}
+func (s *Status) classifyShards(results []nodeResult[nodeReport], isServed map[model.ShardID]bool) {
+	isDegraded := map[model.ShardID]bool{}
 	for index := range results {
-		report := &results[index].value
-		for _, shard := range report.status.ServingShards {
-			isServed[shard] = true
-		}
-		for _, replica := range report.replicas {
+		for _, replica := range results[index].value.replicas {
 			if replica.IsRecovering || len(replica.LaggingNodes) > 0 {
 				isDegraded[replica.Shard] = true
 			}
