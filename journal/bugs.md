@@ -48,4 +48,6 @@
 | 59 cycles lived up to 2.6 s after a full disk (P3) | Injector: a signal interrupted its answer to an intercepted write, which stalled the event log of a second, undeclared node until that node was killed | `chaos`, seed 33; in a stress test 14 interrupted answers left 14 of 32 writers blocked | The answer is retried (0 of 32); the faults and checks are unchanged |
 | On 1,000 machines, three leaders could open no further links, and one was starved by its host (P3, P9) | Not established; redials probably kept the tunnel setup of that network congested | `verify` on the second 1,000-machine run | **Open** ([many-nodes.md](many-nodes.md)) |
 | `verify` reported a cycle of 57 minutes in a simulated run | It aged a carried wait, whose own record was in a torn tail, by the difference of two hybrid timestamps across a clock step | `simulate`: `verify` disagreed with the oracle in 1 of 180,000 runs | The wait starts no earlier than the last record of its table |
-| Ten rings lived up to 2.7 s after faults (P3); those listed had 646 to 933 members | Not established | `chaos --workload rings --overlap`, seed 24, at 54e7d06 | **Open** ([local-cluster-and-chaos.md](local-cluster-and-chaos.md)) |
+| Ten rings lived up to 2.7 s after faults (P3); those listed had 646 to 933 members | A ring took half as many sequential hops as it had members, at up to 5 ms each in the backlog | `chaos --workload rings --overlap`, seed 24, at 54e7d06 | Jumps nest ([long-cycles.md](long-cycles.md)) |
+| A ring took up to 3.7 s after many of its members had been replaced | Stale nested jumps caused repeated launches, and a shard that refused a pin did not retry | Independent review of bbbd41e, with `deadlocktest` | Stale jumps are deleted and rebuilt in parallel ([long-cycles.md](long-cycles.md#what-review-found)) |
+| `status` reported shards as unavailable during planned leader moves | No node serves a shard for tens of milliseconds of a move | Two independent checks | It queries again after 200 ms if every node answered |

@@ -148,5 +148,5 @@ The three late rings that the report listed had 646 to 933 members. Seed 24 had 
 | The machine that had failed | 1.18, 1.14 | 1.23, 1.01 | 1.24, 1.11 |
 | Another | 1.39, 1.62 | 1.30, 1.37 | 1.87 |
 
-They show no clear regression. The failed run's median was 106 ms, against 57 on the same machine later, which suggests a busy host. The cause is
-not established, and the margin for such rings is below 2x in every commit. A ring's time during the backlog after a fault has not been profiled again.
+They show no clear regression. The failed run's median was 106 ms, against 57 on the same machine later, which suggests a busy host.
+The margin for such rings was below 2x in every commit. [long-cycles.md](long-cycles.md) has the cause and the fix.

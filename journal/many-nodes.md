@@ -127,6 +127,15 @@ uncertain clock offset, but they lasted up to 21 s and we count them as violatio
 This network opens a tunnel for each new pair of machines. The probable cause of the first row is that 200 redials a second, to hundreds of
 peers, kept that setup congested. That is untested: 301 machines did not show it, and a third run was not affordable. Not yet tried:
 
-- Redial only links with a waiting message. Most of the 670 led to followers that a leader search had asked once.
+- Limit how many first lookups may ask followers at once. Most of the 670 led to followers that a leader search had asked once.
 - Keep dialing the same few peers until they answer, instead of all in turn.
 - Let a leader that most coordinators cannot reach hand over, and delay the return of leaderships to a node that keeps losing them.
+
+### Fewer redials for idle links (fb67d0a, reverted)
+
+Links without a new frame for 3 s got a budget of their own, of 40 redials a second. In a transport test with 670 failing idle links and one
+that was in use, total dials fell from 200 to about 40 a second, and the used link no longer waited 3.3 s for its turn.
+
+But a link whose only frame was a lost probe is also idle, and only its reset repeats that probe. An independent review healed such a link
+beside 160 peers that were still failing: the reset took up to 3.0 s instead of 0.6. That is a measured delay by unrelated failures, which P3
+forbids, against a gain that only 1,000 machines could show. A safe version needs the transport to know which frames may be lost without a reset.
