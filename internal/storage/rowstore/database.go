@@ -51,6 +51,9 @@ func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
 
 func (s *Store) openDatabase() (err error) {
 	fileSystem := s.pebbleOptions.FS
+	if err := s.removeOptionsFiles(); err != nil {
+		return err
+	}
 	if s.database, err = pebble.Open(s.options.Directory, s.pebbleOptions); err != nil {
 		return classifyError(err)
 	}

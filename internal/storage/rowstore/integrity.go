@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +42,22 @@ func (s *Store) saveCommitNumber(number uint64) error {
 			return err
 		})
 	})
+}
+
+// removeOptionsFiles removes Pebble's record of its settings, which it writes again at each start.
+// That file has no checksum, and Pebble refuses to open intact data if it is damaged.
+func (s *Store) removeOptionsFiles() error {
+	fileSystem := s.pebbleOptions.FS
+	names, err := fileSystem.List(s.options.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, fileSystem.Remove(fileSystem.PathJoin(s.options.Directory, name)))
+		}
+	}
+	return err
 }
 
 // checkIntegrity detects the damage that opening the database does not.

@@ -216,6 +216,28 @@ func TestDamageIsReportedAndNeverRead(t *testing.T) {
 	require.Greater(t, detectedCount, 10)
 }
 
+func TestDamagedOptionsFileDoesNotPreventOpen(t *testing.T) {
+	t.Parallel()
+	options := makeOptions(t)
+	store := openTestStore(t, options, vfs.Default)
+	replica, _ := store.OpenReplica(0)
+	store.commitVersion(replica, 1)
+	require.NoError(t, store.shared.Close())
+
+	for _, checkedValue := range []string{"pebble.concatenate", "leveldb.BytewiseComparator"} {
+		paths, err := filepath.Glob(filepath.Join(options.Directory, "OPTIONS-*"))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		content, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		require.Contains(t, string(content), checkedValue)
+		damageFile(t, paths[0], content, bytes.Index(content, []byte(checkedValue)))
+		row, err := readFirstRow(options)
+		require.NoError(t, err)
+		require.Equal(t, "value 1", row)
+	}
+}
+
 // damageFile changes the byte at offset, or removes the file if offset is negative.
 func damageFile(t *testing.T, path string, content []byte, offset int) {
 	if offset < 0 {
