@@ -169,3 +169,38 @@ shards as unavailable and exited with 1 while leaders returned to a restarted no
 
 Not covered: partitions between clients and servers, overlapping faults, packet loss, added delay, frozen, corrupted or
 rolled-back disks, and mixed peer protocol versions.
+
+## Fault check of ad744dd
+
+The same check, load and machine sizes, with new seeds, by a model that wrote none of the product. The least round trip was
+2 ms. The faults were those above, and the empty machine started 48 s after the kill. In addition, a byte of
+`pebble.concatenate` in `rows/OPTIONS-*` was changed before each restart after a power loss. The run was made and checked once.
+**`verify` failed with 9,184 violations of P9.** It found no others, and nothing was unverified. `audit check` passed, but it
+excuses every abort up to 2 s after any fault.
+
+| Promise | Evidence |
+|---|---|
+| P1, P2, P4, P7 | `verify` checked 199,095 victims against 213 million records. For P1 and P4, the audit checked 11,529 |
+| P3 | No unbroken cycle. Unaffected cycles: p50 36 ms, p99 196 ms, maximum 1,543 ms, for one of 53 rings of 1,000. All 22 lifetimes above 2 s began at the 4/5 partition or the power loss of all nodes, and ended at most 1.3 s after that fault |
+| P5, P6 | 36.3 million commits and 11.9 million keys read back. The audit checked 147,314 writes and 310,058 hold intervals |
+| P8 | No violation among 187,532 `DEADLOCK`, 195,312 `LOCK_LOST`, 527,369 `UNAVAILABLE` and 946,935 `OVERLOADED` outcomes. Every `bench` transaction committed, some after retries |
+| **P9** | **When the empty node 9 started, healthy nodes 5 and 6 lost the lock tables of 15 shards.** Nine of these have no replica on node 9. The 100 listed violations are all `LOCK_LOST` on those 15 shards, 0.9-2.8 s after the start |
+
+Single event loops stalled: loop 3 of node 6 wrote no record for 611 ms, and loop 2 of node 5 for 750 and then 226 ms. The
+election timeout is 600 ms, and all 15 shards were on these two loops. Other loops of both nodes kept running, no overload was
+logged, and UDP probes between the eight surviving servers had no gap above 0.4 s. In the 97 s examined, those servers' loops had
+ten gaps above 150 ms, on six nodes. All began 0.16-1.11 s after node 9's start, while its 134 replicas were recovering.
+
+Why the loops stalled is not established. One untested hypothesis is memory growth from snapshot exports: a node may run 20 at
+once, its heap uses huge pages, and on a generator's machine the first write to a huge page took 7-10 ms (medians).
+
+- **The damaged options file is fixed.** All ten starts succeeded, nine of them together, and each wrote an intact file.
+- **`status` still exits with 1 during planned leader moves.** Of 642 calls, 20 overlapped a move or the 100 ms after it, with no
+  fault active and all nodes `ok`. None listed an unavailable shard, but eight exited with 1 for a lagging replica on 1-6
+  shards. In the code, `startLeading` clears each follower's `isCaughtUp`, and only a later tick sets it. Three other calls listed
+  1-5 moving shards as unavailable: while leaders left the slow disk and the full disk, and while node 9 was unreachable.
+
+Beside 112,000 waiters, `status` took 0.09 s, `locks top` 0.49 s, `txn show` 0.34 s, `deadlocks list` 0.13 s and
+`deadlocks show` 0.08 s. While the destroyed machine was absent, each took 3.0-3.4 s.
+
+Not covered: as for b02381d, except for that one damaged file.
