@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// Concurrent transfers per Host. Each has one chunk in flight.
-	maxOutgoingSnapshots = 4
+	// Concurrent transfers per Host. Each has one chunk in flight, and its sender also holds a sorted copy of the dirty rows.
+	maxOutgoingSnapshots = 1
 	maxIncomingSnapshots = 16
 
 	maxMetadataChunkBytes = 1 << 20

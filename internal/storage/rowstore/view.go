@@ -11,7 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/chunk"
 )
 
-// maxParallelScans keeps a burst of scans from occupying the cores of the event loops.
+// maxParallelScans keeps a burst of scans or exports from occupying the cores of the event loops.
 const maxParallelScans = 2
 
 // view is a key range of a replica at one instant. The loop pins the database's state
@@ -116,6 +116,8 @@ func (r *replica) OpenExport() storage.Export {
 func (e exporter) ReadChunk(done func([]byte, bool)) {
 	data, hasMore := chunk.Begin(), false
 	e.replica.handle.runOffLoop(func() (err error) {
+		e.replica.store.scanSlots <- struct{}{}
+		defer func() { <-e.replica.store.scanSlots }()
 		hasMore, err = e.readPairs(false, func(key, value []byte) bool {
 			data = chunk.AppendPair(data, key[shardPrefixBytes:], value)
 			return len(data) < chunk.TargetBytes
