@@ -85,6 +85,7 @@ func TestStateMachinesUseNoGoroutinesOrChannels(t *testing.T) {
 func TestVerifySharesOnlyFormatsWithTheStore(t *testing.T) {
 	allowedPackages := []string{
 		"./internal/verify", "./internal/codec", "./internal/config", "./internal/eventlog", "./internal/history", "./internal/model",
+		"./internal/storage/diskio", // the event log writer's retries on a full disk
 	}
 	assert.Subset(t, slices.Concat(allowedPackages, listDependencies(t, "./deadlock")), listDependencies(t, "./internal/verify"))
 	assertReferences(t, parsePackages(t, allowedPackages...), "./deadlock",
