@@ -51,3 +51,6 @@
 | Ten rings lived up to 2.7 s after faults (P3); those listed had 646 to 933 members | A ring took half as many sequential hops as it had members, at up to 5 ms each in the backlog | `chaos --workload rings --overlap`, seed 24, at 54e7d06 | Jumps nest ([long-cycles.md](long-cycles.md)) |
 | A ring took up to 3.7 s after many of its members had been replaced | Stale nested jumps caused repeated launches, and a shard that refused a pin did not retry | Independent review of bbbd41e, with `deadlocktest` | Stale jumps are deleted and rebuilt in parallel ([long-cycles.md](long-cycles.md#what-review-found)) |
 | `status` reported shards as unavailable during planned leader moves | No node serves a shard for tens of milliseconds of a move | Two independent checks | It queries again after 200 ms if every node answered |
+| A node did not start after `corrupt-disk`, 56 minutes into a soak | Pebble's options file has no checksum, and a changed byte in one of two checked names is a plain error. The unit test sampled eight offsets. | `chaos`, seed 41, at b02381d | The file is removed before each start |
+| When an empty node joined at peak, two healthy nodes lost 15 shards (P9) | Two event loops stalled for over 600 ms, probably beside up to 20 snapshot exports each | Independent check of ad744dd | Exports are limited ([replica-recovery.md](replica-recovery.md#snapshot-exports-that-stalled-their-senders)) |
+| `status` exits with 1 for a lagging replica just after a planned leader move | A new leader learns only at a later tick that its followers are current | The same check | **Open** |

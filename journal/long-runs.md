@@ -93,3 +93,11 @@ was higher in three of three 10 s runs, so they are not used.
 The 30-minute run had a commit p99 of 34 ms and a cycle p99 of 25.3 ms, against 25 and 23.4 at 91ed5fa. The host took between 0 and 2 cores
 in each minute, which the earlier run did not record, and the two were not alternated. So a regression is neither shown nor excluded; four runs of
 190 s on a quiet host had 10.7-13.6 ms. `event_log_mib` was left at its default by mistake, so `verify` could not check the first 11 minutes.
+
+## Runs at 835ecc7 and ad744dd
+
+On a quieter host, 30 minutes gave a commit p99 of 17.7 ms and a cycle p99 of 10.5 ms, with operator commands running and all logs verified. With 100 million rows
+they were 14.7 and 8.7 ms. Nothing on the commit path had changed, so the host explains the earlier figures.
+
+The remaining tail has a period of 9 s, probably the generator's collections. Limiting the generator to 8 processors gave a cycle p99 of 4.9 ms against 9.8 in one
+pair of runs. In four alternated pairs with 10 processors it was worse each time, but so was the host. Not kept.

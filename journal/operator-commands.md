@@ -130,7 +130,17 @@ the runs above do not have.
 
 ## Six runs at 54e7d06
 
-docs/performance.md has the four quiet runs of 190 s. The plan was to pool all six, and that gives +7.5% (-7 to +25) for all commands,
+In four quiet runs of 190 s, a command changed the p99 of its own windows by -16 to +47%. The plan was to pool all six, and that gives +7.5% (-7 to +25) for all commands,
 against +11.8% for the control. But the host took nine cores during the fifth, which then supplies most of the pooled tail, and 28 commands failed in
 the last two. `txn cancel` was above 0 in all four quiet runs (+31, +47, +3 and +11%), with every interval including 0. Its windows always
-follow those of `locks top` and `txn show`, so an effect of these on the next window would count against it. Shuffling them apart was not tried.
+follow those of `locks top` and `txn show`, so an effect of these on the next window would count against it.
+
+## An hour of windows at 835ecc7
+
+An empty window now separates `txn show` and `txn cancel` from the `locks top` that supplies their argument, and `txn cancel` fell to 0 and +8%.
+docs/performance.md has a run of 30 minutes and six pooled runs of 330 s. Each of the six gave +5 to +11% for all commands together.
+Before them we had defined a second pool, without runs in which the host took over half a core. It drops one run, and gives +7.5% for all commands, +20% for
+`deadlocks list`, +13% for `deadlocks show` by certificate and +10% for `txn cancel`; at one run in 2 s, none exceeds +6%. A trial run of
+420 s at 02e6fe2 gave +11% together, and up to +24% for one command and for the empty window.
+
+The commands above 10% differ in every pool, so most of that is noise. `locks top` and `txn show` are consistently near 10% while they run.

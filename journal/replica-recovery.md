@@ -83,3 +83,21 @@ duplication, reordering and clock drift. Removing one mechanism at a time, with 
 
 On 5 processes with 400 shards at 3,000 txn/s, one `chaos` run with 9 faults passed `verify`. The longest replica
 recovery was 0.7 s after a kill, 1.0 s from an empty disk and 1.7 s from an old disk.
+
+## Snapshot exports that stalled their senders
+
+In the check of ad744dd on [separate machines](separate-machines.md), event loops stalled for up to 750 ms just after an empty node started.
+Each loop could export four shards at once, and each export first sorts the shard's dirty rows, so 20 busy goroutines competed for eight processors.
+
+Exports now share the two slots of record scans, and a loop sends one snapshot at a time (ac28c11). The two changes were measured only together.
+Three nodes with 130 shards ran 50,000 txn/s on 16 cores, and one returned empty after 15 s. Two alternated runs each:
+
+| In the seconds after its start | Before | After |
+|---|---|---|
+| Longest 2-6 member cycle, ms | 256, 304 | 68, 76 |
+| A sender's largest growth in 0.5 s, MiB | 257, 266 | 189, 169 |
+| Its growth in 3 s, MiB | 306, 307 | 366, 376 |
+| Replicas still recovering after 3 s | 0 | 0 |
+
+This shows a stall from the same trigger, but not one as long as an election timeout, so that it was the whole cause is an inference.
+Catch-up with large shards or long round trips may be slower now, and was not timed again.
