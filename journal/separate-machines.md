@@ -204,3 +204,32 @@ Beside 112,000 waiters, `status` took 0.09 s, `locks top` 0.49 s, `txn show` 0.3
 `deadlocks show` 0.08 s. While the destroyed machine was absent, each took 3.0-3.4 s.
 
 Not covered: as for b02381d, except for that one damaged file.
+
+## Fault check of ac28c11
+
+ac28c11 limits concurrent snapshot exports. A model that wrote none of the product repeated the check of ad744dd on new machines,
+with the same load, seeds, faults and fault times, except that the empty machine started 51 s after the kill instead of 48 s.
+The least round trip was 2 ms. The run was made and checked once. **`verify` and `audit check` passed, with nothing unverified.**
+
+| Promise | Evidence |
+|---|---|
+| P1, P2, P4, P7 | `verify` checked 199,412 victims against 212 million records. For P1 and P4, the audit checked 11,870 |
+| P3 | No unbroken cycle. Unaffected cycles: p50 34 ms, p99 197 ms, maximum 1,239 ms, for one of 56 rings of 1,000. All 27 lifetimes above 2 s began at the 4/5 partition or the power loss of all nodes, and ended at most 0.5 s after that fault |
+| P5, P6 | 36.3 million commits and 11.9 million keys read back. The audit checked 153,928 writes and 323,916 hold intervals |
+| P8, P9 | No violation among 187,493 `DEADLOCK`, 188,150 `LOCK_LOST`, 681,665 `UNAVAILABLE` and 969,676 `OVERLOADED` outcomes. Every `bench` transaction committed, some after retries |
+
+| In the 3 s after the empty node started | ad744dd | ac28c11 |
+|---|---|---|
+| Longest gap between the records of one event loop, on the other eight servers | 750 ms | 97 ms |
+| Such gaps above 150 ms | 10 | 0 |
+| Lifetime of cycles of 2-6 members, p50 / p99 / max, ms | 44 / 607 / 1,227 | 29 / 89 / 161 |
+| The same in the 3 s before the start | 29 / 61 / 81 | 25 / 43 / 57 |
+| Start of the first `status` call that no longer showed node 9 as recovering | 2.5 s | 2.8 s |
+
+This is one run per commit, on different machines. It is consistent with exports causing the stalls, but does not establish how.
+
+All ten starts with a damaged options file succeeded. Five of 625 `status` calls exited with 1 for a lagging replica while all
+nodes were `ok`, 3-5 s after a fault had ended. After the power loss of all nodes, nodes 1, 2 and 7 logged overloaded event loops,
+node 7 until 15 s after its start.
+
+Not covered: as for ad744dd.
