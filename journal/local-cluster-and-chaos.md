@@ -150,3 +150,25 @@ The three late rings that the report listed had 646 to 933 members. Seed 24 had 
 
 They show no clear regression. The failed run's median was 106 ms, against 57 on the same machine later, which suggests a busy host.
 The margin for such rings was below 2x in every commit. [long-cycles.md](long-cycles.md) has the cause and the fix.
+
+## Runs with nested jumps
+
+Each had 8 cores of one machine, beside up to three others. The loads are those of the previous section.
+
+| Commit | Seed and load | Minutes | Faults | Victims | Longest unaffected cycle, s | Result |
+|---|---|---|---|---|---|---|
+| b02381d | 24, 224 and 324, `rings` | 30 | 489 | 31,517 | 0.71, 1.09, 0.75 | Pass |
+| | 42, 125 and 126 | 30 | 499 | 1,050,503 | 0.49 | Pass |
+| | 41, all 13 fault kinds | 56 of 60 | 684 | 263,504 | 1.28 | **A node did not start** |
+| ad744dd | 41 again | 42 | 505 | 196,081 | 1.38 | Passes |
+| | 24, `rings` | 10 | 166 | 10,489 | 0.68 | Passes |
+| | 43, only `corrupt-disk` | 12 | 163 | 57,675 | 0.12 | Passes |
+| | 44, as 42 | 15 | 234 | 211,867 | 0.59 | Passes |
+| ac28c11 | 45, as 41 with 3% cycles | 20 | 235 | 139,130 | 1.34 | Passes |
+| | 24, `rings` | 10 | 158 | 10,363 | 1.39 | Passes |
+
+The longest failover took 1.49 s. At b02381d, 180,000 simulated runs from seed 3,000,000 had 11.4 million victims and no failure.
+
+The node that did not start had a damaged Pebble options file ([bugs.md](bugs.md)). `chaos` then interrupted its load, so `verify` also reported
+seven P9 violations, of which those listed were commits in flight at that instant. The repeat of seed 41 was too short to reach that fault. Instead, the
+damaged directory itself was started with the fix. Inverting every byte of every file of a small row store in turn found no other damage that is misreported.
