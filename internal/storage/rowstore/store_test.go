@@ -181,14 +181,21 @@ func readFirstRow(options Options) (row string, err error) {
 	return row, err
 }
 
-func TestDamageIsReportedAndNeverRead(t *testing.T) {
-	t.Parallel()
+// createClosedStore returns the options of a store with versions 1 to versionCount of shard 0.
+func createClosedStore(t *testing.T, versionCount int) Options {
 	options := makeOptions(t)
 	store := openTestStore(t, options, vfs.Default)
 	replica, _ := store.OpenReplica(0)
-	store.commitVersion(replica, 1)
-	store.commitVersion(replica, 2)
+	for index := range versionCount {
+		store.commitVersion(replica, index+1)
+	}
 	require.NoError(t, store.shared.Close())
+	return options
+}
+
+func TestDamageIsReportedAndNeverRead(t *testing.T) {
+	t.Parallel()
+	options := createClosedStore(t, 2)
 
 	detectedCount := 0
 	for _, pattern := range []string{"*.sst", "MANIFEST-*", "OPTIONS-*", "marker.manifest.*"} {
@@ -218,11 +225,7 @@ func TestDamageIsReportedAndNeverRead(t *testing.T) {
 
 func TestDamagedOptionsFileDoesNotPreventOpen(t *testing.T) {
 	t.Parallel()
-	options := makeOptions(t)
-	store := openTestStore(t, options, vfs.Default)
-	replica, _ := store.OpenReplica(0)
-	store.commitVersion(replica, 1)
-	require.NoError(t, store.shared.Close())
+	options := createClosedStore(t, 1)
 
 	for _, checkedValue := range []string{"pebble.concatenate", "leveldb.BytewiseComparator"} {
 		paths, err := filepath.Glob(filepath.Join(options.Directory, "OPTIONS-*"))
