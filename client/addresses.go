@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/config"
+	"github.com/edgechase/edgechase/internal/base/config"
 )
 
 // configReloadInterval is the period at which a client from ConnectConfig reads its file.

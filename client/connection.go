@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/model"
-	"github.com/edgechase/edgechase/internal/rpcbatch"
-	"github.com/edgechase/edgechase/internal/wakeup"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/rpcbatch"
+	"github.com/edgechase/edgechase/internal/base/wakeup"
 )
 
 // A token bucket paces the writes of a connection. At a low rate each call is sent

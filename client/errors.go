@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // Outcome is the code of an error, numbered as in the gRPC API.

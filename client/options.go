@@ -8,8 +8,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/config"
-	"github.com/edgechase/edgechase/internal/pki"
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/pki"
 )
 
 const (

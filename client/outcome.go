@@ -6,7 +6,7 @@ import (
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // lookupTimeoutStep is the timeout of the first GetOutcome call, and its increase

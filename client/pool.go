@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/wakeup"
+	"github.com/edgechase/edgechase/internal/base/wakeup"
 )
 
 // reconnectDelay is the least time between the end of a connection and the next to its address.

@@ -3,7 +3,7 @@ package client
 import (
 	"math/rand/v2"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // routes is an immutable snapshot of the streams on which transactions may begin.

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/rpcbatch"
+	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 )
 
 // stream multiplexes transactions over one session, which the node binds to one

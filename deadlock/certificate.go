@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/codec"
+	"github.com/edgechase/edgechase/internal/base/codec"
 )
 
 // Timestamp orders a host's records. If one event causally precedes another, its Timestamp is smaller.

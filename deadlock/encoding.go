@@ -3,7 +3,7 @@ package deadlock
 import (
 	"fmt"
 
-	"github.com/edgechase/edgechase/internal/codec"
+	"github.com/edgechase/edgechase/internal/base/codec"
 )
 
 type messageBody interface {

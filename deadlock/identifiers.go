@@ -6,7 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"github.com/edgechase/edgechase/internal/codec"
+	"github.com/edgechase/edgechase/internal/base/codec"
 )
 
 // ShardID names one lock manager. Each shard runs one Detector.

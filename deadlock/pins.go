@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/seededbug"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 )
 
 // pinSet is this shard's promise to one attempt.

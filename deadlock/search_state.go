@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/edgechase/edgechase/internal/codec"
+	"github.com/edgechase/edgechase/internal/base/codec"
 )
 
 // SearchState is what probes have left on one shard: ranks and path segments. A host that moves a

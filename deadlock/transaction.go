@@ -1,6 +1,6 @@
 package deadlock
 
-import "github.com/edgechase/edgechase/internal/seededbug"
+import "github.com/edgechase/edgechase/internal/base/seededbug"
 
 // minHopsForLocation is the path length from which a coordinator tells the probe's source where the
 // holder waits. Edges that far down a chain are probed repeatedly, which repays the extra message.

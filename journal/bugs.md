@@ -8,8 +8,8 @@
 | The `upgrades` workload hung after a fault | A retried upgrader skipped the barrier and blocked a member for which the readers waited at the barrier; the store saw no cycle, correctly | `chaos --workload upgrades --overlap` | The workload's shared lock has a timeout |
 | Two leaders in one term, or a lost commit, after two disk losses in turn | The two recovery reports were taken at different times, and both could miss a decision | Spin, `spec/recovery.pml` | A second round of queries |
 | A vote from a restored backup could be granted again | A joining replica kept its stored vote | Review, confirmed by Spin | It always overwrites the vote |
-| Committed entries were lost when a disk failed just after a shard shrank to two replicas | The removal committed on the leader and the removed voter, which then deleted its copy | `TestRandomFaults` in `internal/replication` | That voter's acknowledgments do not count toward its removal |
-| A shard elected no leader after restarts during a promotion | The recovery floor came from a learner, which cannot campaign | `TestRandomFaults` in `internal/replication` | Only committed voters set the floor; proposals wait for a membership entry |
+| Committed entries were lost when a disk failed just after a shard shrank to two replicas | The removal committed on the leader and the removed voter, which then deleted its copy | `TestRandomFaults` in `internal/engine/replication` | That voter's acknowledgments do not count toward its removal |
+| A shard elected no leader after restarts during a promotion | The recovery floor came from a learner, which cannot campaign | `TestRandomFaults` in `internal/engine/replication` | Only committed voters set the floor; proposals wait for a membership entry |
 | A recovered replica could miss a term or a committed entry | Its witnesses report at different times, and a leader may commit before its own sync | Spin model of recovery | A second round of queries |
 | After one changed byte in Pebble's manifest, the row store opened without an error and without its rows | Pebble treats a damaged manifest record as a torn write | `TestDamageIsReportedAndNeverRead` | Checkpoints are numbered, and start-up compares the last number with a separate file |
 | A damaged SSTable stopped the node with a plain I/O error, which does not trigger quarantine | Pebble's statistics task can find the damage during `Open`, and a later read does not raise the corruption event again | `TestDamageIsReportedAndNeverRead`, under CPU load | Every fatal error is classified, not only those from the event |

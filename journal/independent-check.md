@@ -1,7 +1,7 @@
 # Independent check
 
 A model that wrote none of the product listed the promises of the requirements and of `docs/`, and built its own recorder
-and checker, [tools/audit](../tools/audit), without reading `internal/verify` or `internal/bench`.
+and checker, [tools/audit](../tools/audit), without reading `internal/verify` or `internal/harness/bench`.
 
 `bench` writes balances, which are not unique. Here each write is the next version of its row and names its writer, so the
 version order is known and strict serializability is one cycle search. List-append gives the same order, but its hot

@@ -5,7 +5,7 @@ code, the changes to fault tests, and the manual. Another later [read all of the
 
 ## Boundaries
 
-The state machines and `verify` already kept their rules, but nothing enforced them. `internal/archtest` now does, and each
+The state machines and `verify` already kept their rules, but nothing enforced them. `internal/harness/archtest` now does, and each
 of its six tests failed on an inserted violation. It checks imported *names*, because a rule on imports cannot allow
 `time.Duration` and refuse `time.Now`, or allow `config.Cluster` and refuse `config.Load`. It does not check method calls or
 map iteration order; `TestRunIsDeterministic` covers the latter.
@@ -78,7 +78,7 @@ density and files with two jobs, which neither the linter nor a list of declarat
 | Finding | Change |
 |---|---|
 | Twelve files had two or more jobs, most of them in `shard`, `deadlock`, `replication` and `verify` | Sixteen new files |
-| `bench` imported `rpcbatch` only for its wake-up signal, and `wal` had a copy | `internal/wakeup` |
+| `bench` imported `rpcbatch` only for its wake-up signal, and `wal` had a copy | `internal/base/wakeup` |
 | Written more than once: the `--config` flag (six times), the list of client addresses, the default shard count, the names of the rank policies, the client's row count check | One of each |
 | 106 state changes in `if` and `switch` headers, and 111 long parallel assignments | One statement each |
 | About 200 lines above 130 columns, outside tests | Wrapped |

@@ -16,7 +16,7 @@ name=edgechase-$version-$(go env GOOS)-$(go env GOARCH)
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
-CGO_ENABLED=0 go build -trimpath -ldflags "-w -X $(go list -m)/internal/version.release=$version" \
+CGO_ENABLED=0 go build -trimpath -ldflags "-w -X $(go list -m)/internal/base/version.release=$version" \
 	-o "$staging_directory/$name/edgechase" ./cmd/edgechase
 git ls-files -z LICENSE README.md deploy docs 'api/*.proto' | xargs -0 cp --parents -t "$staging_directory/$name"
 

@@ -1,4 +1,4 @@
-/* Part of recovery.pml: the rule of internal/replication/recovery.go and session.go. */
+/* Part of recovery.pml: the rule of internal/engine/replication/recovery.go and session.go. */
 
 inline clear_floor(replica) {
 	log_floor[replica] = 0;

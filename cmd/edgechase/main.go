@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/edgechase/edgechase/internal/cli"
+	"github.com/edgechase/edgechase/internal/operator/cli"
 )
 
 func main() {

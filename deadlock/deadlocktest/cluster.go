@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
-	"github.com/edgechase/edgechase/internal/timers"
+	"github.com/edgechase/edgechase/internal/base/timers"
 )
 
 // Shard is one shard of the lock manager under test.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/edgechase/edgechase/internal/localcluster"
-	"github.com/edgechase/edgechase/internal/localcluster/clustertest"
+	"github.com/edgechase/edgechase/internal/operator/localcluster"
+	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.RunTests(m) }

@@ -5,17 +5,17 @@ package engine
 import (
 	"fmt"
 
-	"github.com/edgechase/edgechase/internal/codec"
-	"github.com/edgechase/edgechase/internal/config"
-	"github.com/edgechase/edgechase/internal/coordinator"
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/loop"
-	"github.com/edgechase/edgechase/internal/model"
-	"github.com/edgechase/edgechase/internal/replication"
-	"github.com/edgechase/edgechase/internal/routing"
-	"github.com/edgechase/edgechase/internal/shard"
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/coordinator"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/engine/routing"
+	"github.com/edgechase/edgechase/internal/engine/shard"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
-	"github.com/edgechase/edgechase/internal/wire"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // Options are the dependencies of an Engine.

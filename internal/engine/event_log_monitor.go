@@ -3,10 +3,10 @@ package engine
 import (
 	"time"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/loop"
-	"github.com/edgechase/edgechase/internal/model"
-	"github.com/edgechase/edgechase/internal/replication"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // eventLogCheckInterval is no shorter than the event log's own sync interval, so a check seldom causes a sync.

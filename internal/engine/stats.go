@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"github.com/edgechase/edgechase/internal/model"
-	"github.com/edgechase/edgechase/internal/shard"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard"
 )
 
 // Stats has the counters and gauges of one or more engines.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/storagetest"
 )

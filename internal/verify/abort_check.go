@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // maxRememberedAttempts bounds the attempts whose pins are kept. A pin is needed after

@@ -1,8 +1,8 @@
 package verify
 
 import (
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // This file defines what the shard partitions pass to the graph stage. A partition

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // unbounded stands for an infinite offset. Adding it to a time does not overflow.

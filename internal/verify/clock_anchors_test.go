@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 func (s *scenario) readAllShards() { s.commitTxn(0, 0, "{0}k", "{1}k", "{2}k", "{3}k", "{4}k") }

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // breakLimit is the limit of P3.

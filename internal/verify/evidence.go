@@ -8,9 +8,9 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/history"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
+	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
 const (

@@ -3,8 +3,8 @@ package verify
 import (
 	"slices"
 
-	"github.com/edgechase/edgechase/internal/history"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
 // inferFaults returns the stops and crashes that the logs prove and the schedule

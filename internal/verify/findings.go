@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/edgechase/edgechase/internal/history"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
 // chunksPerBatch is the number of chunks that are decoded in parallel.

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/edgechase/edgechase/internal/history"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
 // samplePeriod is the time between two estimates of a client host's clock offset.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // txnEntry is the state of one transaction in one table.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // typeRestated is the type of a synthetic event that follows the last Carried record of a TableOpen.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // defaultSamplesPerWindow makes a replay window hold about 524,000 records.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // maxWriteDelay bounds the time that a running node takes to write a record to its file.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/edgechase/edgechase/internal/config"
-	"github.com/edgechase/edgechase/internal/history"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
 func newOutcomeViolation(promise Promise, attempt *history.Attempt, format string, arguments ...any) *finding {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // shardPartition rebuilds the lock tables of some shards, checks P6, and emits changes for the graph.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // tenure is a period in which one stream has every record of one lock table.

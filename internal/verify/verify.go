@@ -22,8 +22,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/history"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
+	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
 // DefaultClockTolerance is the default of Options.ClockTolerance.

@@ -3,7 +3,7 @@ package verify
 import (
 	"context"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // txnVertex is a transaction that waits, or holds a lock with waiters. The graph stage owns its fields.

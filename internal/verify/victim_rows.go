@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/edgechase/edgechase/internal/eventlog"
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // victimRow is a row that a victim held at its abort, and that has had no conflicting grant since.

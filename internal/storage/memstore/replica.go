@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 

@@ -1,6 +1,6 @@
 package rowstore
 
-import "github.com/edgechase/edgechase/internal/model"
+import "github.com/edgechase/edgechase/internal/base/model"
 
 const (
 	// maxReplicaCacheBytes bounds the time for which the growth of one table blocks an event loop.

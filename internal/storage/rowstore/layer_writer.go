@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
 )
 

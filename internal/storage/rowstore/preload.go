@@ -3,7 +3,7 @@ package rowstore
 import (
 	"errors"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
 )
 

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // layer holds the writes between two checkpoints.

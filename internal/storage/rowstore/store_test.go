@@ -18,7 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/storagetest"
 )

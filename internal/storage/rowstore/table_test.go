@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 func putAndReclaim(rows *table, key []byte, value model.Value, maxBytes int) (hasEvicted bool) {

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"github.com/edgechase/edgechase/internal/base/wakeup"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
-	"github.com/edgechase/edgechase/internal/wakeup"
 )
 
 const (

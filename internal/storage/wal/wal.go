@@ -15,9 +15,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/edgechase/edgechase/internal/model"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/wakeup"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
-	"github.com/edgechase/edgechase/internal/wakeup"
 )
 
 // Options configures Open.

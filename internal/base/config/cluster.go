@@ -1,0 +1,140 @@
+// Package config defines, loads and validates cluster.yaml.
+package config
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Version is the version of the configuration format.
+const Version = 1
+
+// MaxClockDrift is the largest assumed relative difference between the rates of two monotonic clocks.
+const MaxClockDrift = 0.02
+
+// ReplicationFactor is the number of replicas of each shard, if the cluster has that many nodes.
+const ReplicationFactor = 3
+
+// Cluster is the content of cluster.yaml.
+type Cluster struct {
+	Version    int    `yaml:"version"`
+	ClusterID  string `yaml:"cluster_id"`
+	ShardCount int    `yaml:"shards"`
+	// InitialNodeCount is the number of nodes at creation. It fixes the first placement of replicas.
+	InitialNodeCount int    `yaml:"initial_nodes"`
+	Nodes            []Node `yaml:"nodes"`
+	// Revision counts the changes to Nodes. A node accepts only a list with a higher revision from an operator.
+	Revision uint64 `yaml:"revision,omitempty"`
+	// HighestNodeID keeps the ID of a removed node from being assigned again.
+	HighestNodeID model.NodeID `yaml:"highest_node_id,omitempty"`
+	// CertificateDirectory holds the mutual TLS files. Load resolves it against the file's directory.
+	CertificateDirectory string `yaml:"certificate_directory,omitempty"`
+	// Insecure allows plaintext on addresses other than loopback.
+	Insecure bool     `yaml:"insecure,omitempty"`
+	Timers   Timers   `yaml:"timers"`
+	Limits   Limits   `yaml:"limits"`
+	Detector Detector `yaml:"detector"`
+}
+
+// Node lists the host:port addresses of one node.
+type Node struct {
+	ID            model.NodeID `yaml:"id"`
+	PeerAddress   string       `yaml:"peer_address"`
+	ClientAddress string       `yaml:"client_address"`
+	AdminAddress  string       `yaml:"admin_address"`
+	// ListenHost, if set, is bound instead of the hosts of the three addresses.
+	ListenHost string `yaml:"listen_host,omitempty"`
+	// IsDrained excludes the node when replicas are rebalanced.
+	IsDrained bool `yaml:"drained,omitempty"`
+}
+
+// Timers must be equal on all nodes.
+type Timers struct {
+	Heartbeat time.Duration `yaml:"heartbeat"`
+	// Election is the least silence after which a follower campaigns.
+	Election time.Duration `yaml:"election"`
+	Lease    time.Duration `yaml:"lease"`
+	Pin      time.Duration `yaml:"pin"`
+	// DiskStall is the sync duration after which a leader steps down.
+	DiskStall time.Duration `yaml:"disk_stall"`
+	// Unavailable is a shard's silence after which calls to it end as UNAVAILABLE.
+	Unavailable time.Duration `yaml:"unavailable"`
+	// Coordinator is a coordinator's silence after which shards release its unprepared locks.
+	Coordinator time.Duration `yaml:"coordinator"`
+	// Session is a client's silence after which its transactions end.
+	Session time.Duration `yaml:"session"`
+}
+
+// Limits bound the resources of each node.
+type Limits struct {
+	// EventLoops is the number of event loops; 0 derives it from the core count.
+	EventLoops          int   `yaml:"event_loops"`
+	MaxOpenTransactions int   `yaml:"max_open_transactions"`
+	RowCacheMiB         int64 `yaml:"row_cache_mib"`
+	RaftLogMiB          int64 `yaml:"raft_log_mib"`
+	EventLogMiB         int64 `yaml:"event_log_mib"`
+
+	CertificateRetention time.Duration `yaml:"certificate_retention"`
+	// OutcomeRetention is how long after a transaction's begin its outcome can be looked up.
+	OutcomeRetention time.Duration `yaml:"outcome_retention"`
+}
+
+// Values of Detector.Ranks.
+const (
+	RanksAdaptive = "adaptive"
+	RanksRandom   = "random"
+)
+
+// Detector tunes the cost and delay of deadlock detection. No value affects safety.
+type Detector struct {
+	// Ranks is RanksAdaptive or RanksRandom; see deadlock.RankPolicy.
+	Ranks string `yaml:"ranks"`
+	// LaunchDelay and RepairInterval are described in deadlock.Options.
+	LaunchDelay    time.Duration `yaml:"launch_delay"`
+	RepairInterval time.Duration `yaml:"repair_interval"`
+	// SurvivorFirst grants a victim's row to the cycle member that waited for it, ahead of the queue.
+	SurvivorFirst bool `yaml:"survivor_first"`
+}
+
+// NewDefault returns a configuration with default settings and no nodes.
+func NewDefault() *Cluster {
+	return &Cluster{
+		Version: Version,
+		Timers: Timers{
+			Heartbeat:   100 * time.Millisecond,
+			Election:    600 * time.Millisecond,
+			Lease:       400 * time.Millisecond,
+			Pin:         250 * time.Millisecond,
+			DiskStall:   5 * time.Second,
+			Unavailable: 5 * time.Second,
+			Coordinator: 2 * time.Second,
+			Session:     10 * time.Second,
+		},
+		Limits: Limits{
+			MaxOpenTransactions:  200_000,
+			RowCacheMiB:          1024,
+			RaftLogMiB:           1024,
+			EventLogMiB:          4096,
+			CertificateRetention: 30 * 24 * time.Hour,
+			OutcomeRetention:     time.Hour,
+		},
+		Detector: Detector{Ranks: RanksAdaptive, SurvivorFirst: true},
+	}
+}
+
+// GetInitialReplicas returns the nodes that host shard when the cluster is created:
+// three, or all if there are fewer. The first is the preferred leader. Leaders are
+// spread evenly, and so are the followers of each node's shards.
+func (c *Cluster) GetInitialReplicas(shard model.ShardID) []model.NodeID {
+	nodeCount := c.InitialNodeCount
+	replicas := []model.NodeID{model.NodeID(int(shard)%nodeCount + 1)}
+	for follower := range min(ReplicationFactor, nodeCount) - 1 {
+		offset := 1 + (int(shard)/nodeCount+follower)%(nodeCount-1)
+		if nodeCount > c.ShardCount {
+			offset = (follower + 1) * max(nodeCount/ReplicationFactor, 1)
+		}
+		replicas = append(replicas, model.NodeID((int(shard)+offset)%nodeCount+1))
+	}
+	return replicas
+}

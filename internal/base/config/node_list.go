@@ -1,0 +1,115 @@
+package config
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// NodeList holds the fields of Cluster that change while the cluster runs.
+type NodeList struct {
+	Revision      uint64       `yaml:"revision"`
+	HighestNodeID model.NodeID `yaml:"highest_node_id"`
+	Nodes         []Node       `yaml:"nodes"`
+}
+
+// GetNodeList returns the node list, which shares its Nodes with c.
+func (c *Cluster) GetNodeList() NodeList { return NodeList{c.Revision, c.HighestNodeID, c.Nodes} }
+
+// SetNodeList replaces the node list.
+func (c *Cluster) SetNodeList(list NodeList) {
+	c.Revision = list.Revision
+	c.HighestNodeID = list.HighestNodeID
+	c.Nodes = list.Nodes
+}
+
+// ComputeDigest returns a value that differs between different lists.
+func (l NodeList) ComputeDigest() string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, l)))
+}
+
+// GetHighestNodeID returns the highest ID that any node has had.
+func (c *Cluster) GetHighestNodeID() model.NodeID {
+	highest := max(c.HighestNodeID, model.NodeID(c.InitialNodeCount))
+	for _, node := range c.Nodes {
+		highest = max(highest, node.ID)
+	}
+	return highest
+}
+
+// HasInitialNodeList reports whether the node list is the one with which the cluster was created.
+// Replicas leave their initial nodes only after it has changed.
+func (c *Cluster) HasInitialNodeList() bool {
+	return c.Revision == 0 && len(c.Nodes) == c.InitialNodeCount && int(c.GetHighestNodeID()) == c.InitialNodeCount &&
+		!slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.IsDrained })
+}
+
+// ReviseNodes returns a copy of c with the given nodes and the next revision, or c if they equal its own.
+func (c *Cluster) ReviseNodes(nodes []Node) *Cluster {
+	if slices.Equal(c.Nodes, nodes) {
+		return c
+	}
+	revised := *c
+	revised.SetNodeList(NodeList{c.Revision + 1, c.GetHighestNodeID(), nodes})
+	revised.HighestNodeID = revised.GetHighestNodeID()
+	return &revised
+}
+
+// SaveNodeList atomically replaces the node list in the file at path. The other settings and their comments remain.
+func SaveNodeList(path string, list NodeList) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	content, err := readBoundedFile(path)
+	if err != nil {
+		return err
+	}
+	if content, err = replaceNodeList(content, list); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return renameio.WriteFile(path, content, 0o644, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+func replaceNodeList(content []byte, list NodeList) ([]byte, error) {
+	stored, err := parseCluster(content)
+	if err != nil {
+		return nil, err
+	}
+	// The default of initial_nodes depends on the node list, so it becomes explicit.
+	fields := struct {
+		InitialNodeCount int `yaml:"initial_nodes"`
+		NodeList         `yaml:",inline"`
+	}{stored.InitialNodeCount, list}
+	var document, replacement yaml.Node
+	if err := errors.Join(yaml.Unmarshal(content, &document), replacement.Encode(fields)); err != nil {
+		return nil, err
+	}
+	for pair := range slices.Chunk(replacement.Content, 2) {
+		setMappingValue(document.Content[0], pair[0], pair[1])
+	}
+	var edited bytes.Buffer
+	if err := encodeYAML(&edited, &document); err != nil {
+		return nil, err
+	}
+	_, err = parseCluster(edited.Bytes())
+	return edited.Bytes(), err
+}
+
+func setMappingValue(mapping, key, value *yaml.Node) {
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		if pair[0].Value == key.Value {
+			pair[1] = value
+			return
+		}
+	}
+	mapping.Content = append(mapping.Content, key, value)
+}

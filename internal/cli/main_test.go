@@ -1,9 +1,0 @@
-package cli_test
-
-import (
-	"testing"
-
-	"github.com/edgechase/edgechase/internal/localcluster/clustertest"
-)
-
-func TestMain(m *testing.M) { clustertest.RunTests(m) }

@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// ending is how a transaction ended. The zero value means that it continues.
+type ending struct {
+	outcome     model.Outcome
+	detail      string
+	certificate *model.Certificate
+}
+
+// replyBuffer holds the reused messages of a reply.
+type replyBuffer struct {
+	reply pb.Reply
+	rows  []*pb.Row
+}
+
+func (s *Session) startReply(txn *transaction) *pb.Reply {
+	reply := &s.coordinator.replyBuffer.reply
+	*reply = pb.Reply{Handle: txn.handle}
+	if !txn.isIDSent {
+		txn.isIDSent = true
+		reply.TxnId, reply.Age = txn.id.String(), uint64(txn.age)
+	}
+	return reply
+}
+
+func (s *Session) sendRows(txn *transaction, values []model.Value) {
+	buffer := &s.coordinator.replyBuffer
+	for len(buffer.rows) < len(values) {
+		buffer.rows = append(buffer.rows, new(pb.Row))
+	}
+	reply := s.startReply(txn)
+	reply.Rows = buffer.rows[:len(values)]
+	for index, row := range reply.GetRows() {
+		row.Value, row.Exists = values[index].Data, values[index].Exists
+	}
+	s.send(reply)
+	for _, row := range buffer.rows[:len(values)] {
+		row.Value = nil
+	}
+}
+
+// sendEnding reports the outcome of txn and frees its handle.
+func (s *Session) sendEnding(txn *transaction, end ending) {
+	delete(s.txns, txn.handle)
+	reply := s.startReply(txn)
+	reply.Outcome, reply.Detail = pb.Outcome(end.outcome), end.detail
+	if end.certificate != nil {
+		reply.Deadlock = describeDeadlock(end.certificate)
+	}
+	s.send(reply)
+	for range txn.overlappingCallCount {
+		s.sendRefusal(&pb.Call{Handle: txn.handle}, makeInvalid("handle %d already had a call in progress", txn.handle))
+	}
+}
+
+// sendRefusal answers a call that belongs to no transaction.
+func (s *Session) sendRefusal(call *pb.Call, end ending) {
+	reply := &s.coordinator.replyBuffer.reply
+	*reply = pb.Reply{Handle: call.GetHandle(), Outcome: pb.Outcome(end.outcome), Detail: end.detail}
+	s.send(reply)
+}
+
+func describeDeadlock(certificate *model.Certificate) *pb.Deadlock {
+	description := &pb.Deadlock{CertificateId: certificate.ID.String()}
+	for index := range certificate.Edges {
+		edge := &certificate.Edges[index]
+		description.Members = append(description.Members, &pb.CycleMember{
+			TxnId:     edge.Waiter.Txn.String(),
+			Label:     edge.Label,
+			Priority:  uint32(edge.Priority),
+			Shard:     uint32(edge.Shard),
+			Key:       []byte(edge.Key),
+			Exclusive: edge.WaitMode == model.Exclusive,
+		})
+	}
+	return description
+}

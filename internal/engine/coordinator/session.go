@@ -1,0 +1,134 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"unicode/utf8"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Session is the transactions of one client stream.
+type Session struct {
+	coordinator *Coordinator
+	send        func(*pb.Reply)
+	txns        map[uint64]*transaction // by handle; nil once closed
+}
+
+// OpenSession starts a session. send must encode or copy each reply before it returns.
+func (c *Coordinator) OpenSession(send func(*pb.Reply)) *Session {
+	return &Session{coordinator: c, send: send, txns: map[uint64]*transaction{}}
+}
+
+// Close ends the session's transactions, except for those that are committing. No reply follows.
+func (s *Session) Close() {
+	txns := s.txns
+	s.txns, s.send = nil, func(*pb.Reply) {}
+	for _, handle := range slices.Sorted(maps.Keys(txns)) {
+		s.coordinator.abort(txns[handle], model.OutcomeCanceled)
+	}
+}
+
+// HandleCall starts call. It retains only the label.
+func (s *Session) HandleCall(call *pb.Call) {
+	if s.txns == nil {
+		return
+	}
+	c, txn := s.coordinator, s.txns[call.GetHandle()]
+	switch {
+	case call.GetOperation() == pb.Operation_OPERATION_CANCEL:
+		if txn != nil {
+			c.abort(txn, model.OutcomeCanceled)
+			if txn.phase == phaseEnded {
+				delete(s.txns, txn.handle)
+			}
+		}
+	case txn == nil:
+		if end := s.checkBegin(call); end.outcome != model.OutcomeOpen {
+			c.stats.Outcomes[end.outcome]++
+			s.sendRefusal(call, end)
+			return
+		}
+		txn = &transaction{
+			session: s, handle: call.GetHandle(), label: call.GetLabel(),
+			priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge()),
+		}
+		s.txns[txn.handle] = txn
+		c.addTxn(txn)
+		s.startCall(txn, call)
+	case txn.phase == phaseEnded:
+		s.sendEnding(txn, ending{outcome: txn.outcome})
+	case txn.phase != phaseIdle:
+		// The pending call's reply must come first, because only it knows whether a commit happened.
+		txn.overlappingCallCount++
+		c.abort(txn, model.OutcomeCanceled)
+	case call.GetBegin():
+		s.endIdle(txn, makeInvalid("begin is set, but handle %d is in use", txn.handle))
+	default:
+		s.startCall(txn, call)
+	}
+}
+
+func (s *Session) checkBegin(call *pb.Call) ending {
+	c := s.coordinator
+	switch {
+	case !call.GetBegin():
+		return makeInvalid("handle %d has no open transaction, and begin is not set", call.GetHandle())
+	case len(call.GetLabel()) > model.MaxLabelBytes:
+		return makeInvalid("label has %d bytes; the limit is %d", len(call.GetLabel()), model.MaxLabelBytes)
+	case !utf8.ValidString(call.GetLabel()):
+		return makeInvalid("label %q is not valid UTF-8", call.GetLabel())
+	case call.GetPriority() > math.MaxUint8:
+		return makeInvalid("priority is %d; the limit is %d", call.GetPriority(), math.MaxUint8)
+	case s.isAtTxnLimit() || c.IsOverloaded() || c.window.isBacklogged():
+		return ending{outcome: model.OutcomeOverloaded}
+	}
+	return ending{}
+}
+
+// isAtTxnLimit reports whether the loop has its share of Limits.MaxOpenTransactions.
+// The session's count also includes ended transactions whose outcome the client has not read.
+func (s *Session) isAtTxnLimit() bool {
+	c := s.coordinator
+	return max(len(c.txnList), len(s.txns))*c.Context.LoopCount >= c.Cluster.Limits.MaxOpenTransactions
+}
+
+func (s *Session) startCall(txn *transaction, call *pb.Call) {
+	var end ending
+	txn.unreachableChecks = 0
+	switch call.GetOperation() {
+	case pb.Operation_OPERATION_LOCK_SHARED:
+		end = s.coordinator.startLockCall(txn, call, model.Shared)
+	case pb.Operation_OPERATION_LOCK_EXCLUSIVE:
+		end = s.coordinator.startLockCall(txn, call, model.Exclusive)
+	case pb.Operation_OPERATION_COMMIT:
+		end = s.coordinator.startCommit(txn, call.GetWrites())
+	case pb.Operation_OPERATION_ROLLBACK:
+		end.outcome = model.OutcomeRolledBack
+	default:
+		end = makeInvalid("operation %d is not defined", call.GetOperation())
+	}
+	if end.outcome != model.OutcomeOpen {
+		s.endIdle(txn, end)
+	}
+}
+
+// endIdle answers a call that ends its transaction without asking a shard.
+func (s *Session) endIdle(txn *transaction, end ending) {
+	s.coordinator.fail(txn, end)
+	s.sendEnding(txn, end)
+}
+
+func makeInvalid(format string, arguments ...any) ending {
+	return ending{outcome: model.OutcomeInvalidArgument, detail: fmt.Sprintf(format, arguments...)}
+}
+
+func checkKey(field string, index int, key []byte) ending {
+	if len(key) == 0 || len(key) > model.MaxKeyBytes {
+		return makeInvalid("%s[%d]: key has %d bytes; it must have 1 to %d", field, index, len(key), model.MaxKeyBytes)
+	}
+	return ending{}
+}

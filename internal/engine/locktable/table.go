@@ -1,0 +1,184 @@
+// Package locktable keeps the shared and exclusive row locks of one shard.
+//
+// Queues are first in, first out, except that upgrades go ahead of other requests.
+// A request waits if it conflicts with a holder or if anything is queued ahead of it.
+// The package only does the bookkeeping: its caller decides when locks may be granted
+// and released, and records each step.
+package locktable
+
+import (
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+)
+
+// Table is the locks of one shard. T is the caller's state for each transaction.
+type Table[T any] struct {
+	locks map[string]*lock[T]
+	// changed lists the locks whose first waiter may have become grantable.
+	changed []*lock[T]
+}
+
+// Txn is a transaction's presence in a Table.
+type Txn[T any] struct {
+	ID     model.TxnID
+	Grants []*Request[T]
+	Wait   *Request[T]
+	State  T
+
+	inlineGrants [3]*Request[T]
+}
+
+// Request is a queued or granted lock request.
+type Request[T any] struct {
+	Txn *Txn[T]
+	// Since is for the caller: the Timestamp of the wait or grant record.
+	Since     model.Timestamp
+	Number    uint32
+	Mode      model.Mode
+	IsUpgrade bool
+
+	lock           *lock[T]
+	holderIndex    int
+	previous, next *Request[T]
+}
+
+type lock[T any] struct {
+	key         string
+	holders     []*Request[T]
+	head, tail  *Request[T]
+	waiterCount int32
+	isChanged   bool
+
+	// Most locks only ever have one request, which shares the lock's allocation.
+	inlineHolders [1]*Request[T]
+	firstRequest  Request[T]
+}
+
+// New returns an empty table.
+func New[T any]() *Table[T] { return &Table[T]{locks: map[string]*lock[T]{}} }
+
+// GetLockCount returns the number of rows that have a holder or a waiter.
+func (t *Table[T]) GetLockCount() int { return len(t.locks) }
+
+// GetKey returns the key of the requested row.
+func (r *Request[T]) GetKey() string { return r.lock.key }
+
+// GetHolders returns the grants of key, valid until the table changes.
+func (t *Table[T]) GetHolders(key string) []*Request[T] {
+	if l := t.locks[key]; l != nil {
+		return l.holders
+	}
+	return nil
+}
+
+// FindGrant returns the grant of key to txn, or nil.
+func (t *Table[T]) FindGrant(txn *Txn[T], key []byte) *Request[T] {
+	if l := t.locks[string(key)]; l != nil {
+		return l.findGrant(txn)
+	}
+	return nil
+}
+
+// FindBlockingGrant returns the grant to holder that conflicts with the queued request, or nil.
+func (r *Request[T]) FindBlockingGrant(holder *Txn[T]) *Request[T] {
+	grant := r.lock.findGrant(holder)
+	if grant == nil || holder == r.Txn || grant.Mode == model.Shared && r.Mode == model.Shared {
+		return nil
+	}
+	return grant
+}
+
+// TryAcquire grants key to txn, or returns nil if the request would have to wait.
+// If txn already holds key in at least mode, it returns that earlier grant.
+func (t *Table[T]) TryAcquire(txn *Txn[T], key []byte, mode model.Mode, number uint32) *Request[T] {
+	l := t.locks[string(key)]
+	if l == nil {
+		return t.Restore(txn, string(key), mode, number)
+	}
+	held := l.findGrant(txn)
+	if held != nil && held.Mode >= mode {
+		return held
+	}
+	if !l.isCompatible(txn, mode) || held == nil && l.head != nil {
+		return nil
+	}
+	return l.grant(&Request[T]{Txn: txn, Number: number, Mode: mode, IsUpgrade: held != nil, lock: l})
+}
+
+// Restore adds a grant of key, which txn does not hold, without checking for conflicts.
+func (t *Table[T]) Restore(txn *Txn[T], key string, mode model.Mode, number uint32) *Request[T] {
+	if l := t.locks[key]; l != nil {
+		return l.grant(&Request[T]{Txn: txn, Number: number, Mode: mode, lock: l})
+	}
+	l := &lock[T]{key: key}
+	l.holders = l.inlineHolders[:0]
+	l.firstRequest = Request[T]{Txn: txn, Number: number, Mode: mode, lock: l}
+	t.locks[key] = l
+	return l.grant(&l.firstRequest)
+}
+
+// Release removes all grants of txn. Waiters are granted by the next GrantWaiters.
+func (t *Table[T]) Release(txn *Txn[T]) {
+	for _, grant := range txn.Grants {
+		l := grant.lock
+		lastIndex := len(l.holders) - 1
+		last := l.holders[lastIndex]
+		l.holders[grant.holderIndex], last.holderIndex = last, grant.holderIndex
+		l.holders[lastIndex] = nil
+		l.holders = l.holders[:lastIndex]
+		grant.Txn = nil // A hot lock would otherwise retain its first transaction.
+		t.markChanged(l)
+	}
+	txn.Grants = nil
+}
+
+func (t *Table[T]) markChanged(l *lock[T]) {
+	switch {
+	case l.head == nil && len(l.holders) == 0:
+		delete(t.locks, l.key)
+	case l.head != nil && !l.isChanged:
+		l.isChanged = true
+		t.changed = append(t.changed, l)
+	}
+}
+
+// findGrant searches the shorter of the lock's and the transaction's grant lists.
+func (l *lock[T]) findGrant(txn *Txn[T]) *Request[T] {
+	grants := l.holders
+	if len(txn.Grants) < len(grants) {
+		grants = txn.Grants
+	}
+	for _, grant := range grants {
+		if grant.Txn == txn && grant.lock == l {
+			return grant
+		}
+	}
+	return nil
+}
+
+// isCompatible relies on an exclusive holder being the only holder.
+func (l *lock[T]) isCompatible(txn *Txn[T], mode model.Mode) bool {
+	if len(l.holders) == 0 {
+		return true
+	}
+	if mode == model.Shared {
+		return l.holders[0].Mode == model.Shared || seededbug.IsActive(seededbug.ConflictingGrant)
+	}
+	return len(l.holders) == 1 && l.holders[0].Txn == txn
+}
+
+func (l *lock[T]) grant(request *Request[T]) *Request[T] {
+	txn := request.Txn
+	if request.IsUpgrade {
+		held := l.findGrant(txn)
+		held.Mode, held.Number = request.Mode, request.Number
+		return held
+	}
+	if txn.Grants == nil {
+		txn.Grants = txn.inlineGrants[:0]
+	}
+	request.holderIndex = len(l.holders)
+	l.holders = append(l.holders, request)
+	txn.Grants = append(txn.Grants, request)
+	return request
+}

@@ -1,0 +1,164 @@
+// Package loop gives the state machines of one event loop their time, timers,
+// random numbers and outgoing messages. It does no I/O and starts no goroutine,
+// so a server and a simulator drive it alike:
+//
+//	collect inputs (frames, client requests, disk completions)
+//	context.SetTime(...)            // read the clocks after the inputs arrived
+//	context.ObserveTimestamp(...)   // per frame, then engine.Deliver per envelope
+//	context.DrainUrgentFrames(send) // optional, after any input
+//	context.RunTimers()
+//	engine.Flush()
+//	context.DrainFrames(send)       // includes frames addressed to this node
+//	sleep until an input arrives or context.GetNextDeadline()
+package loop
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// Context is owned by one event loop. Set the exported fields before first use.
+type Context struct {
+	Node      model.NodeID
+	LoopIndex int
+	LoopCount int
+	// RoutePeriod, unless 0, shifts the mapping of routes to loops by one loop every RoutePeriod routes.
+	RoutePeriod int
+	Random      *rand.Rand
+	Logger      *slog.Logger
+
+	now       time.Duration
+	wallTime  int64
+	timestamp model.Timestamp
+	// baseTimestamp is the value of timestamp at the end of the last SetTime.
+	baseTimestamp model.Timestamp
+
+	timers timers.Queue
+
+	codec  codec.Codec
+	frames [][]byte // indexed by node*wire.LaneCount + lane
+	// dirtyFrames and urgentFrames index frames. They may repeat an index, or name a drained frame.
+	dirtyFrames, urgentFrames []int
+}
+
+// SetTime stores a reading of the monotonic clock, which must be positive and
+// count suspension, and of the wall clock in Unix nanoseconds.
+//
+// A hybrid logical clock that is ahead of the wall clock advances at half the monotonic rate.
+// Keys that start with a Timestamp thus stay spread over time, and the wall clock still catches up.
+func (c *Context) SetTime(monotonic time.Duration, wallTime int64) {
+	c.ObserveTimestamp(max(model.Timestamp(wallTime), c.baseTimestamp+model.Timestamp(max(monotonic-c.now, 0)/2)))
+	c.now = monotonic
+	c.wallTime = wallTime
+	c.baseTimestamp = c.timestamp
+}
+
+// Now returns the monotonic reading of the last SetTime.
+func (c *Context) Now() time.Duration { return c.now }
+
+// WallTime returns the wall reading of the last SetTime.
+func (c *Context) WallTime() int64 { return c.wallTime }
+
+// ObserveTimestamp advances the hybrid logical clock to at least timestamp.
+func (c *Context) ObserveTimestamp(timestamp model.Timestamp) {
+	c.timestamp = max(c.timestamp, timestamp)
+}
+
+// NextTimestamp returns a Timestamp above all that this loop has issued or observed.
+func (c *Context) NextTimestamp() model.Timestamp {
+	c.timestamp++
+	return c.timestamp
+}
+
+// Schedule runs callback on this loop after delay, which must be positive.
+func (c *Context) Schedule(delay time.Duration, callback func()) *timers.Timer {
+	return c.timers.Schedule(c.now+delay, callback)
+}
+
+// SchedulePeriodic runs callback at each multiple of interval, so that periodic
+// work shares wake-ups. Periods missed during a pause are skipped.
+func (c *Context) SchedulePeriodic(interval time.Duration, callback func()) {
+	c.Schedule(interval-c.now%interval, func() {
+		c.SchedulePeriodic(interval, callback)
+		callback()
+	})
+}
+
+// RunTimers runs the callbacks that are due.
+func (c *Context) RunTimers() { c.timers.Run(c.now) }
+
+// GetNextDeadline returns the monotonic time at which RunTimers next has work.
+func (c *Context) GetNextDeadline() time.Duration { return c.timers.GetNextDeadline() }
+
+// Send encodes message for node on the main lane. It does not retain message.
+func (c *Context) Send(node model.NodeID, route wire.Route, message wire.Message) {
+	c.SendOnLane(node, wire.LaneMain, route, message)
+}
+
+// SendOnLane is Send on the given lane. It returns the encoded size in bytes.
+func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route, message wire.Message) int {
+	if node == 0 || node > model.MaxNodeID {
+		return 0
+	}
+	index := int(node)*int(wire.LaneCount) + int(lane)
+	if index >= len(c.frames) {
+		c.frames = append(c.frames, make([][]byte, index+1-len(c.frames))...)
+	}
+	frame := c.frames[index]
+	if len(frame) == 0 {
+		frame = append(frame, make([]byte, wire.FrameHeaderBytes)...)
+		c.dirtyFrames = append(c.dirtyFrames, index)
+	}
+	c.frames[index] = wire.AppendEnvelope(frame, &c.codec, route, uint8(c.LoopIndex), message)
+	if message.Kind().IsUrgent() {
+		c.urgentFrames = append(c.urgentFrames, index)
+	}
+	return len(c.frames[index]) - len(frame)
+}
+
+// SendToCoordinator sends message to the event loop that runs coordinator.
+// It returns the encoded size in bytes.
+func (c *Context) SendToCoordinator(coordinator uint32, message wire.Message) int {
+	node, loopIndex := model.SplitCoordinatorID(coordinator)
+	return c.SendOnLane(node, wire.LaneMain, wire.Route(loopIndex), message)
+}
+
+// maxRetainedFrameBytes bounds the buffer that is kept per destination between flushes.
+const maxRetainedFrameBytes = 256 << 10
+
+// FrameSender sends frame to node. It must copy what it keeps.
+type FrameSender func(node model.NodeID, lane wire.Lane, frame []byte)
+
+// DrainFrames passes each pending frame to send.
+func (c *Context) DrainFrames(send FrameSender) {
+	c.sendFrames(c.dirtyFrames, send)
+	c.dirtyFrames, c.urgentFrames = c.dirtyFrames[:0], c.urgentFrames[:0]
+}
+
+// DrainUrgentFrames is DrainFrames for only the frames with an urgent message. They also
+// contain the earlier messages to the same node, so no message overtakes another.
+func (c *Context) DrainUrgentFrames(send FrameSender) {
+	c.sendFrames(c.urgentFrames, send)
+	c.urgentFrames = c.urgentFrames[:0]
+}
+
+func (c *Context) sendFrames(indexes []int, send FrameSender) {
+	for _, index := range indexes {
+		frame := c.frames[index]
+		if len(frame) == 0 {
+			continue
+		}
+		wire.SetFrameTimestamp(frame, c.timestamp)
+		send(model.NodeID(index/int(wire.LaneCount)), wire.Lane(index%int(wire.LaneCount)), frame)
+		if cap(frame) > maxRetainedFrameBytes {
+			frame = nil
+		}
+		c.frames[index] = frame[:0]
+	}
+}

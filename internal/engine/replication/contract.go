@@ -1,0 +1,66 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// Options configures the Host of one event loop.
+type Options struct {
+	Context *loop.Context
+	Cluster *config.Cluster
+	Log     storage.Log
+	Store   storage.Store
+	// NewStateMachine is called for each replica that this loop starts to host.
+	NewStateMachine func(shard model.ShardID, group Group, rows storage.Rows) StateMachine
+	// IsDiskStalled, unless nil, reports a stall of other files than Log. It has the effects of a stalled log sync.
+	IsDiskStalled func() bool
+	// OtherSyncs, unless nil, measures those files. Their latency counts like that of Log.
+	OtherSyncs *SyncTimer
+	// Override is empty except in disaster recovery.
+	Override Override
+}
+
+// StateMachine is the replicated application of one Raft group. Its methods may call Group.
+type StateMachine interface {
+	// Apply applies the data of a committed proposal. It may retain data.
+	Apply(index uint64, data []byte)
+	// SaveState writes any buffered state to the rows, and returns the rest of the
+	// replicated state as of the last Apply. A checkpoint or export follows at once.
+	SaveState() []byte
+	// RestoreState replaces the replicated state, after a restart or an imported snapshot.
+	RestoreState(state []byte) error
+	// StartLeading reports that this replica won the election for term. Entries of
+	// earlier terms may still be unapplied.
+	StartLeading(term uint64)
+	// StopLeading reports the end of that term, before any entry of a later term
+	// is applied. Unapplied proposals may or may not commit.
+	StopLeading()
+	// BeginHandover asks a leader to move to target, an up-to-date voter. The state machine
+	// calls Group.TransferLeadership once its locks are replicated. It may ignore the request.
+	// If isDiskSlow, it must not wait for the local disk, also in a handover that has already begun.
+	BeginHandover(target model.NodeID, isDiskSlow bool)
+	// Close reports that this node no longer hosts the replica.
+	Close()
+}
+
+// Group is a state machine's handle on its Raft group. No method calls back into the state machine.
+type Group interface {
+	// Propose takes ownership of data, which must not be empty. Between StartLeading and StopLeading,
+	// proposals are applied in order and without gaps: if one cannot be, the term ends.
+	// A proposal during a leadership transfer aborts the transfer or waits for its end.
+	Propose(data []byte)
+	// GetLeaseExpiry returns the monotonic time until which no other replica can have been
+	// leader for Timers.Lease, allowing for clock drift; 0 if this replica does not lead.
+	GetLeaseExpiry() time.Duration
+	// GetLeader returns the current term and its leader, or node 0 if that is unknown.
+	GetLeader() (node model.NodeID, term uint64)
+	// GetReplicaNodes returns the nodes of the current voters. The caller must not modify the slice.
+	GetReplicaNodes() []model.NodeID
+	// TransferLeadership starts a Raft leadership transfer, which may fail silently.
+	TransferLeadership(target model.NodeID)
+}

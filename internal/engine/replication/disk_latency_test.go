@@ -1,0 +1,112 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+const slowDiskDelay = 450 * time.Millisecond
+
+func TestLeadersLeaveSlowDiskOnceAndReturn(t *testing.T) {
+	faults := map[string]func(*testNode){
+		"slow":    func(node *testNode) { node.diskDelay = slowDiskDelay },
+		"stalled": func(node *testNode) { node.disk.log.SetStalled(true) },
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, 1, 3, 30)
+			slow := c.getNode(1)
+			injectFault(slow)
+			t.Log(c.waitUntil(time.Second, func() bool { return slow.host.GetStats().Leaders == 0 }))
+			c.runFor(time.Second)
+			require.EqualValues(t, 30, slow.host.GetStats().SlowReplicas)
+
+			// A saturated disk becomes faster once its leaders have left.
+			slow.disk.log.SetStalled(false)
+			slow.diskDelay = slowLatency / 2
+			c.runFor(20 * time.Second)
+			require.Equal(t, 40, c.countLeaderships())
+			require.Equal(t, []model.NodeID{1}, c.findServingMachine(0).node.host.GetReplicaStatuses()[0].SlowNodes)
+
+			slow.diskDelay = time.Millisecond
+			c.requireConvergence()
+			require.Equal(t, 50, c.countLeaderships())
+			require.Zero(t, slow.host.GetStats().StepDowns)
+		})
+	}
+}
+
+func TestLatencyWithoutSlowerDiskMovesNoLeader(t *testing.T) {
+	faults := map[string]func(*testCluster){
+		"isolated long syncs": func(c *testCluster) {
+			c.getNode(1).disk.log.SetStalled(true)
+			c.runFor(300 * time.Millisecond)
+		},
+		"staggered stall of all disks": func(c *testCluster) {
+			for _, node := range c.nodes {
+				node.disk.log.SetStalled(true)
+				c.runFor(150 * time.Millisecond)
+			}
+			c.runFor(c.drawDuration(4 * time.Second))
+		},
+		"unequal slowness of all disks": func(c *testCluster) {
+			for _, node := range c.nodes {
+				node.diskDelay = slowDiskDelay / time.Duration(node.id)
+			}
+			c.runFor(3 * time.Second)
+		},
+		"busy event loop": func(c *testCluster) {
+			for range 20 {
+				c.getNode(1).isPaused = true
+				c.runFor(200 * time.Millisecond)
+				c.getNode(1).resume()
+			}
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, 1, 3, 3)
+			for range 10 {
+				injectFault(c)
+				(&faultInjector{testCluster: c}).healAll()
+				c.runFor(time.Second + c.drawDuration(time.Second))
+			}
+			c.requireOnlyFirstTerms()
+		})
+	}
+}
+
+func TestSlowFollowerLeadsOnlyIfNoOtherCan(t *testing.T) {
+	drainLeader := func(c *testCluster) { c.getNode(1).host.SetDraining(true) }
+	cases := map[string]struct {
+		removeLeader   func(*testCluster)
+		diskDelay      time.Duration
+		expectedLeader model.NodeID
+	}{
+		"crash": {func(c *testCluster) { c.getNode(1).crash() }, slowDiskDelay, 3},
+		"drain": {drainLeader, 2 * degradedLatency, 3},
+		"drain of both others": {func(c *testCluster) {
+			c.getNode(3).host.SetDraining(true)
+			c.runFor(time.Second)
+			drainLeader(c)
+		}, 2 * degradedLatency, 2},
+	}
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			logDurations(t, func(seed uint64) time.Duration {
+				c := newSettledCluster(t, seed, 3, 1)
+				c.getNode(2).diskDelay = test.diskDelay
+				c.runFor(2 * time.Second)
+				test.removeLeader(c)
+				elapsed := c.waitUntil(2*time.Second, func() bool { return c.areShardsServingWithout(c.getNode(1)) })
+				require.Equal(t, test.expectedLeader, c.findServingMachine(0).node.id)
+				require.Equal(t, 2, c.countLeaderships())
+				return elapsed
+			})
+		})
+	}
+}

@@ -1,0 +1,126 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// membership is the replicated configuration of a group. Its slices are immutable.
+// A replica's Raft ID is its node ID.
+type membership struct {
+	// Position is that of the log entry which holds the membership.
+	Position position
+	Voters   []model.NodeID
+	Learners []model.NodeID
+	// Desired is the set of voters that leaders work toward, in order of preference for leadership.
+	Desired []model.NodeID
+}
+
+func (m *membership) Code(c *codec.Codec) {
+	m.Position.Code(c)
+	codec.Slice(c, &m.Voters, codec.Int[model.NodeID])
+	codec.Slice(c, &m.Learners, codec.Int[model.NodeID])
+	codec.Slice(c, &m.Desired, codec.Int[model.NodeID])
+}
+
+func (m *membership) isValid() bool {
+	return len(m.Voters) > 0 && isNodeSet(m.listMembers()) && isNodeSet(m.Desired)
+}
+
+func (m *membership) isNewerThan(other *membership) bool {
+	return m.Position.Index > other.Position.Index
+}
+
+func (m *membership) listMembers() []model.NodeID { return slices.Concat(m.Voters, m.Learners) }
+
+func (m *membership) hasMember(node model.NodeID) bool {
+	return m.getChangeType(node) != raftpb.ConfChangeRemoveNode
+}
+
+// getChangeType returns the change that gives node its role in m.
+func (m *membership) getChangeType(node model.NodeID) raftpb.ConfChangeType {
+	switch {
+	case slices.Contains(m.Voters, node):
+		return raftpb.ConfChangeAddNode
+	case slices.Contains(m.Learners, node):
+		return raftpb.ConfChangeAddLearnerNode
+	default:
+		return raftpb.ConfChangeRemoveNode
+	}
+}
+
+// getRank returns the index of node in Desired, or its length if node is absent.
+func (m *membership) getRank(node model.NodeID) int {
+	if index := slices.Index(m.Desired, node); index >= 0 {
+		return index
+	}
+	return len(m.Desired)
+}
+
+func (m *membership) buildConfState() (state raftpb.ConfState) {
+	for _, node := range m.Voters {
+		state.Voters = append(state.Voters, uint64(node))
+	}
+	for _, node := range m.Learners {
+		state.Learners = append(state.Learners, uint64(node))
+	}
+	return state
+}
+
+// buildEntry wraps m in a ConfChange entry, so that the library does not campaign while it is committed but unapplied.
+func (m *membership) buildEntry() raftpb.Entry {
+	data, err := (&raftpb.ConfChange{Context: codec.Marshal(m)}).Marshal()
+	if err != nil {
+		panic(fmt.Sprintf("encode membership %v: %v", m, err))
+	}
+	return raftpb.Entry{Type: raftpb.EntryConfChange, Data: data}
+}
+
+// decodeMembershipEntry returns nil unless entry holds a valid membership.
+func decodeMembershipEntry(entry *raftpb.Entry) *membership {
+	if entry.Type != raftpb.EntryConfChange {
+		return nil
+	}
+	var change raftpb.ConfChange
+	decoded := new(membership)
+	if change.Unmarshal(entry.Data) != nil || codec.Unmarshal(change.Context, decoded) != nil || !decoded.isValid() {
+		return nil
+	}
+	decoded.Position = getEntryPosition(entry)
+	return decoded
+}
+
+// isNodeSet reports whether nodes is a non-empty list of distinct, valid IDs.
+func isNodeSet(nodes []model.NodeID) bool {
+	for index, node := range nodes {
+		if !isValidNode(node) || slices.Contains(nodes[:index], node) {
+			return false
+		}
+	}
+	return len(nodes) > 0
+}
+
+// addNode returns a copy of nodes with node appended.
+func addNode(nodes []model.NodeID, node model.NodeID) []model.NodeID {
+	return append(slices.Clone(nodes), node)
+}
+
+// removeNode returns a copy of nodes without node.
+func removeNode(nodes []model.NodeID, node model.NodeID) []model.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(other model.NodeID) bool { return other == node })
+}
+
+func hasQuorum(voters []model.NodeID, isCounted func(model.NodeID) bool) bool {
+	voterCount := 0
+	for _, node := range voters {
+		if isCounted(node) {
+			voterCount++
+		}
+	}
+	return voterCount > len(voters)/2
+}

@@ -1,0 +1,161 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+)
+
+// position identifies a log entry.
+type position struct {
+	Term, Index uint64
+}
+
+// getInitialPosition returns the position of the empty state from which every shard starts.
+func getInitialPosition() position { return position{Term: 1, Index: 1} }
+
+func getEntryPosition(entry *raftpb.Entry) position {
+	return position{Term: entry.Term, Index: entry.Index}
+}
+
+func (p *position) Code(c *codec.Codec) {
+	codec.Int(c, &p.Term)
+	codec.Int(c, &p.Index)
+}
+
+// isBehind reports whether a log that ends at left is less up to date than one that ends at right.
+func isBehind(left, right position) bool {
+	return left.Term < right.Term || left.Term == right.Term && left.Index < right.Index
+}
+
+// entryOverheadBytes is the size of a raftpb.Entry without its data.
+const entryOverheadBytes = 48
+
+// maxSpareEntries is the capacity that an idle log keeps.
+const maxSpareEntries = 256
+
+// memoryLog is the suffix of a replica's log that is kept in memory, durable or not.
+type memoryLog struct {
+	base      position // precedes entries[0]; always committed
+	entries   []raftpb.Entry
+	sizeBytes int
+}
+
+func (l *memoryLog) getLastIndex() uint64 { return l.base.Index + uint64(len(l.entries)) }
+
+func (l *memoryLog) getLastPosition() position {
+	if len(l.entries) == 0 {
+		return l.base
+	}
+	return getEntryPosition(&l.entries[len(l.entries)-1])
+}
+
+// getEntriesAfter returns the entries that follow index, which must be in the log or its base.
+func (l *memoryLog) getEntriesAfter(index uint64) []raftpb.Entry {
+	return l.entries[index-l.base.Index:]
+}
+
+func (l *memoryLog) hasPosition(expected position) bool {
+	term, err := l.Term(expected.Index)
+	return err == nil && term == expected.Term
+}
+
+// appendEntries replaces the log from entries[0].Index on.
+func (l *memoryLog) appendEntries(entries []raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	keptCount := entries[0].Index - l.base.Index - 1
+	l.sizeBytes += sumEntryBytes(entries) - sumEntryBytes(l.entries[keptCount:])
+	l.entries = append(l.entries[:keptCount], entries...)
+}
+
+// discardPrefix drops the entries through minIndex, then more while the log exceeds
+// maxBytes, but none after maxIndex. It invalidates the results of Entries.
+func (l *memoryLog) discardPrefix(minIndex, maxIndex uint64, maxBytes int) {
+	discardedCount := 0
+	for l.base.Index < maxIndex && (l.base.Index < minIndex || l.sizeBytes > maxBytes) {
+		entry := &l.entries[discardedCount]
+		l.base = getEntryPosition(entry)
+		l.sizeBytes -= getEntryBytes(entry)
+		discardedCount++
+	}
+	kept := l.entries[discardedCount:]
+	if len(kept) > 2*discardedCount {
+		clear(l.entries[:discardedCount])
+		l.entries = kept
+		return
+	}
+	if cap(l.entries) > 4*len(l.entries)+maxSpareEntries { // grown while a replica lagged
+		l.entries = append([]raftpb.Entry(nil), kept...)
+		return
+	}
+	// Moving a short suffix to the front lets the steady state append without allocating.
+	copy(l.entries, kept)
+	clear(l.entries[len(kept):])
+	l.entries = l.entries[:len(kept)]
+}
+
+func getEntryBytes(entry *raftpb.Entry) int { return entryOverheadBytes + len(entry.Data) }
+
+func sumEntryBytes(entries []raftpb.Entry) (sizeBytes int) {
+	for index := range entries {
+		sizeBytes += getEntryBytes(&entries[index])
+	}
+	return sizeBytes
+}
+
+// FirstIndex implements raft.Storage.
+func (l *memoryLog) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
+
+// LastIndex implements raft.Storage.
+func (l *memoryLog) LastIndex() (uint64, error) { return l.getLastIndex(), nil }
+
+// Term implements raft.Storage.
+func (l *memoryLog) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.base.Index:
+		return 0, raft.ErrCompacted
+	case index == l.base.Index:
+		return l.base.Term, nil
+	case index > l.getLastIndex():
+		return 0, raft.ErrUnavailable
+	default:
+		return l.entries[index-l.base.Index-1].Term, nil
+	}
+}
+
+// Entries implements raft.Storage.
+func (l *memoryLog) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error) {
+	if low <= l.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	entries := l.getEntriesAfter(low - 1)[:high-low]
+	entryCount, sizeBytes := 0, uint64(0)
+	for ; entryCount < len(entries); entryCount++ {
+		sizeBytes += uint64(getEntryBytes(&entries[entryCount]))
+		if sizeBytes > maxBytes && entryCount > 0 {
+			break
+		}
+	}
+	return entries[:entryCount:entryCount], nil
+}
+
+// raftStorage completes memoryLog to a raft.Storage.
+type raftStorage struct {
+	*memoryLog
+	replica *replica
+}
+
+// InitialState implements raft.Storage.
+func (s *raftStorage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
+	return s.replica.hardState, s.replica.membership.buildConfState(), nil
+}
+
+// Snapshot implements raft.Storage. The result only makes the library emit a MsgSnap,
+// which starts an outgoingSnapshot.
+func (s *raftStorage) Snapshot() (raftpb.Snapshot, error) {
+	applied := s.replica.applied
+	return raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{Index: applied.Index, Term: applied.Term}}, nil
+}

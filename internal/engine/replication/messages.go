@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// Message kinds. The route of each is its shard.
+const (
+	kindRaft = wire.FirstReplicationKind + iota
+	kindQuery
+	kindReport
+	kindTokenRejection
+	kindSnapshotChunk
+	kindSnapshotReply
+)
+
+// controlMessage is a pointer to a message other than raftMessage.
+type controlMessage[T any] interface {
+	*T
+	wire.Message
+	isValid() bool
+}
+
+func decodeAndHandle[T any, P controlMessage[T]](from model.NodeID, payload []byte, handle func(model.NodeID, P)) error {
+	message := P(new(T))
+	if codec.Unmarshal(payload, message) != nil || !message.isValid() {
+		return codec.ErrMalformed
+	}
+	handle(from, message)
+	return nil
+}
+
+// deliverToReplica is decodeAndHandle for messages that are dropped if target has no replica.
+func deliverToReplica[T any, P controlMessage[T]](
+	target *slot, from model.NodeID, payload []byte, handle func(*replica, *peer, P),
+) error {
+	return decodeAndHandle(from, payload, func(from model.NodeID, message P) {
+		if r := target.replica; r != nil {
+			handle(r, r.getPeer(from), message)
+		}
+	})
+}
+
+// query asks for a report. It creates the receiver's replica if Membership lists the receiver.
+type query struct {
+	Incarnation uint64
+	Round       queryRound
+	Membership  membership
+}
+
+func (*query) Kind() wire.Kind { return kindQuery }
+
+func (m *query) isValid() bool { return m.Membership.isValid() }
+
+func (m *query) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Incarnation)
+	codec.Int(c, &m.Round)
+	m.Membership.Code(c)
+}
+
+// report answers a query. Incarnation and Token are 0 if the sender has no replica.
+type report struct {
+	QueryIncarnation uint64
+	QueryRound       queryRound
+	Incarnation      uint64
+	// Token must accompany the Raft messages and snapshot chunks for the sender.
+	Token      uint64
+	Term       uint64
+	Last       position
+	IsLeader   bool
+	Membership membership
+	// Pending lists the memberships in the sender's log that it has not applied.
+	Pending []membership
+}
+
+func (*report) Kind() wire.Kind { return kindReport }
+
+func (m *report) isValid() bool {
+	for index := range m.Pending {
+		if !m.Pending[index].isValid() {
+			return false
+		}
+	}
+	return m.Membership.isValid()
+}
+
+func (m *report) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.QueryIncarnation)
+	codec.Int(c, &m.QueryRound)
+	codec.Fixed64(c, &m.Incarnation)
+	codec.Fixed64(c, &m.Token)
+	codec.Int(c, &m.Term)
+	m.Last.Code(c)
+	codec.Bool(c, &m.IsLeader)
+	m.Membership.Code(c)
+	codec.Slice(c, &m.Pending, codec.Struct[membership])
+}
+
+// tokenRejection tells the receiver to obtain a new token with a query.
+type tokenRejection struct{}
+
+func (*tokenRejection) Kind() wire.Kind { return kindTokenRejection }
+
+func (*tokenRejection) isValid() bool { return true }
+
+func (*tokenRejection) Code(*codec.Codec) {}
+
+// chunkType is the content of a snapshotChunk. A transfer sends the types in this order.
+type chunkType uint8
+
+const (
+	chunkOffer chunkType = iota // no data; reserves capacity on the receiver
+	chunkMetadata
+	chunkRows
+	chunkLastRows
+)
+
+// snapshotChunk is one step of a snapshot transfer. The next follows its snapshotReply.
+type snapshotChunk struct {
+	Token    uint64
+	Transfer uint64
+	Sequence uint64
+	Type     chunkType
+	Data     []byte
+}
+
+func (*snapshotChunk) Kind() wire.Kind { return kindSnapshotChunk }
+
+func (m *snapshotChunk) isValid() bool { return m.Type <= chunkLastRows }
+
+func (m *snapshotChunk) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Token)
+	codec.Fixed64(c, &m.Transfer)
+	codec.Int(c, &m.Sequence)
+	codec.Int(c, &m.Type)
+	codec.Bytes(c, &m.Data)
+}
+
+// snapshotReply accepts a chunk or ends the transfer. Acceptance of the last chunk
+// means that the receiver holds the snapshot's position.
+type snapshotReply struct {
+	Transfer   uint64
+	Sequence   uint64
+	IsAccepted bool
+}
+
+func (*snapshotReply) Kind() wire.Kind { return kindSnapshotReply }
+
+func (*snapshotReply) isValid() bool { return true }
+
+func (m *snapshotReply) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Transfer)
+	codec.Int(c, &m.Sequence)
+	codec.Bool(c, &m.IsAccepted)
+}

@@ -1,0 +1,270 @@
+package replication
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+const testRowCount = 16
+
+// shardOracle outlives all replicas, and knows all that any of them has applied or led.
+type shardOracle struct {
+	digests     map[uint64]uint64 // by index: the digest of all entries through it
+	lastIndex   uint64
+	leaderships []*leadership
+}
+
+// leadership is one term of one leader, in cluster time.
+type leadership struct {
+	term        uint64
+	openTime    time.Duration // one lease duration after the election
+	leaseExpiry time.Duration
+}
+
+type testProposal struct{ term, sequence uint64 }
+
+func (p *testProposal) Code(c *codec.Codec) {
+	codec.Int(c, &p.term)
+	codec.Int(c, &p.sequence)
+}
+
+type testState struct {
+	index, digest uint64
+	rowSum        uint64 // equals the sum of all rows
+	last          testProposal
+}
+
+func (s *testState) Code(c *codec.Codec) {
+	codec.Int(c, &s.index)
+	codec.Int(c, &s.digest)
+	codec.Int(c, &s.rowSum)
+	s.last.Code(c)
+}
+
+// testMachine checks each call against the contract and the shardOracle.
+type testMachine struct {
+	node   *testNode
+	shard  model.ShardID
+	oracle *shardOracle
+	group  Group
+	rows   storage.Rows
+	state  testState
+
+	leadership    *leadership
+	proposalCount uint64
+}
+
+func (n *testNode) newMachine(shard model.ShardID, group Group, rows storage.Rows) StateMachine {
+	n.machines[shard] = &testMachine{node: n, shard: shard, oracle: n.cluster.shards[shard], group: group, rows: rows}
+	return n.machines[shard]
+}
+
+func (m *testMachine) checkInvariant(isSatisfied bool, violation string) {
+	if c := m.node.cluster; !isSatisfied {
+		c.t.Fatalf("at %v on node %d, shard %d: %s\n%s", c.now, m.node.id, m.shard, violation, c.formatStatuses())
+	}
+}
+
+func (m *testMachine) readRow(key byte) uint64 {
+	if value, _ := m.rows.ReadCached(string([]byte{key})); value.Exists {
+		return binary.LittleEndian.Uint64(value.Data)
+	}
+	return 0
+}
+
+func (m *testMachine) Apply(index uint64, data []byte) {
+	var proposal testProposal
+	m.checkInvariant(codec.Unmarshal(data, &proposal) == nil, "corrupt entry")
+	state := &m.state
+	isFirst := proposal.term > state.last.term && proposal.sequence == 1
+	m.checkInvariant(isFirst || proposal == testProposal{state.last.term, state.last.sequence + 1}, "proposals are reordered or have a gap")
+	m.checkInvariant(m.leadership == nil || proposal.term <= m.leadership.term, "entry of a later term before StopLeading")
+	state.index, state.last = index, proposal
+	state.digest = (state.digest^proposal.term<<32^proposal.sequence)*0x9E3779B97F4A7C15 + index
+	expected, isKnown := m.oracle.digests[index]
+	m.checkInvariant(isKnown && expected == state.digest || !isKnown && index > m.oracle.lastIndex, "a committed entry was lost or replaced")
+	m.oracle.digests[index], m.oracle.lastIndex = state.digest, max(m.oracle.lastIndex, index)
+
+	key := byte(index % testRowCount)
+	state.rowSum += state.digest - m.readRow(key)
+	m.rows.Write([]byte{key}, model.Value{Exists: true, Data: binary.LittleEndian.AppendUint64(nil, state.digest)})
+}
+
+func (m *testMachine) SaveState() []byte { return codec.Marshal(&m.state) }
+
+func (m *testMachine) RestoreState(state []byte) error {
+	err := codec.Unmarshal(state, &m.state)
+	var rowSum uint64
+	for key := range byte(testRowCount) {
+		rowSum += m.readRow(key)
+	}
+	m.checkInvariant(err == nil && rowSum == m.state.rowSum, "restored rows do not match the restored state")
+	return err
+}
+
+func (m *testMachine) StartLeading(term uint64) {
+	m.checkInvariant(m.leadership == nil, "StartLeading without StopLeading")
+	n := m.node
+	m.leadership = &leadership{term: term, openTime: n.convertToClusterTime(n.context.Now() + n.cluster.config.Timers.Lease)}
+	m.proposalCount = 0
+	for _, other := range m.oracle.leaderships {
+		m.checkInvariant(other.term != term, "two leaders in one term")
+		m.checkInvariant(other.term > term || other.leaseExpiry <= m.leadership.openTime, "an earlier lease outlasts the lease wait")
+	}
+	m.oracle.leaderships = append(m.oracle.leaderships, m.leadership)
+	m.proposeEntry()
+}
+
+func (m *testMachine) StopLeading() {
+	m.checkInvariant(m.leadership != nil, "StopLeading without StartLeading")
+	m.leadership = nil
+}
+
+func (m *testMachine) BeginHandover(target model.NodeID, _ bool) {
+	if m.node.ignoresHandovers {
+		return
+	}
+	m.proposeEntry()
+	m.group.TransferLeadership(target)
+}
+
+func (m *testMachine) Close() {
+	m.checkInvariant(m.leadership == nil, "Close without StopLeading")
+	delete(m.node.machines, m.shard)
+}
+
+func (m *testMachine) proposeEntry() {
+	m.proposalCount++
+	m.group.Propose(codec.Marshal(&testProposal{m.leadership.term, m.proposalCount}))
+}
+
+// isServing reports whether the machine has waited one lease, holds its own, and has committed in its term.
+func (m *testMachine) isServing() bool {
+	now := m.node.cluster.now
+	return m.leadership != nil && m.leadership.openTime <= now && now < m.leadership.leaseExpiry && m.state.last.term == m.leadership.term
+}
+
+func (n *testNode) proposeOnLeaders() {
+	for shard := range n.cluster.shards {
+		if m := n.machines[model.ShardID(shard)]; m != nil && m.leadership != nil {
+			m.proposeEntry()
+		}
+	}
+}
+
+func (n *testNode) checkLeases() {
+	for _, m := range n.machines {
+		expiry := m.group.GetLeaseExpiry()
+		if expiry == 0 {
+			continue
+		}
+		m.checkInvariant(m.leadership != nil, "a follower has a lease")
+		m.leadership.leaseExpiry = n.convertToClusterTime(expiry)
+		for _, other := range m.oracle.leaderships {
+			m.checkInvariant(other.term <= m.leadership.term || m.leadership.leaseExpiry <= other.openTime, "a lease overlaps a later term")
+		}
+	}
+}
+
+// findServingMachine returns nil if shard does not serve.
+func (c *testCluster) findServingMachine(shard model.ShardID) *testMachine {
+	for _, node := range c.nodes {
+		if m := node.machines[shard]; m != nil && !node.isPaused && m.isServing() {
+			return m
+		}
+	}
+	return nil
+}
+
+func (c *testCluster) areAllShardsServing() bool {
+	for shard := range c.shards {
+		if c.findServingMachine(model.ShardID(shard)) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// isSettled reports whether all shards serve from their preferred leaders, and the running
+// nodes have exactly the desired replicas, all recovered.
+func (c *testCluster) isSettled() bool {
+	if !c.areAllShardsServing() {
+		return false
+	}
+	for shard := range c.shards {
+		status := c.findServingMachine(model.ShardID(shard)).node.host.slots[shard].replica.getStatus()
+		if status.Leader != status.Desired[0] || len(status.Learners)+len(status.LaggingNodes) > 0 {
+			return false
+		}
+		for _, node := range c.nodes {
+			if node.host != nil && (node.host.slots[shard].replica != nil) != slices.Contains(status.Desired, node.id) {
+				return false
+			}
+		}
+	}
+	return c.sumStats().RecoveringReplicas == 0
+}
+
+func (c *testCluster) sumStats() (sum Stats) {
+	for _, node := range c.nodes {
+		if node.host != nil {
+			stats := node.host.GetStats()
+			sum.Add(&stats)
+		}
+	}
+	return sum
+}
+
+// waitUntil returns the cluster time that condition took to become true.
+func (c *testCluster) waitUntil(timeout time.Duration, condition func() bool) time.Duration {
+	c.t.Helper()
+	start := c.now
+	for !condition() {
+		if c.now-start >= timeout {
+			c.t.Fatalf("condition is false after %v, at %v\n%s", timeout, c.now, c.formatStatuses())
+		}
+		c.runFor(5 * time.Millisecond)
+	}
+	return c.now - start
+}
+
+// requireConvergence checks that the cluster stabilizes, and that all replicas then apply all committed entries.
+func (c *testCluster) requireConvergence() {
+	c.t.Helper()
+	c.waitUntil(20*time.Second, c.isSettled)
+	c.isLoadStopped = true
+	c.runFor(time.Second)
+	c.waitUntil(10*time.Second, c.haveAllReplicasApplied)
+	c.isLoadStopped = false
+}
+
+func (c *testCluster) haveAllReplicasApplied() bool {
+	for _, node := range c.nodes {
+		for _, m := range node.machines {
+			if m.state.index != m.oracle.lastIndex || m.state.digest != m.oracle.digests[m.state.index] {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (c *testCluster) formatStatuses() string {
+	var lines []string
+	for _, node := range c.nodes {
+		if node.host != nil {
+			for _, status := range node.host.GetReplicaStatuses() {
+				lines = append(lines, fmt.Sprintf("shard %d on node %d: %+v", status.Shard, node.id, status))
+			}
+		}
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "\n")
+}

@@ -1,0 +1,117 @@
+package replication
+
+import (
+	"bytes"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+const sendTimeBytes = 8
+
+// raftMessage is the wire form of a raftpb.Message. The link supplies From and To.
+// Fields that the library leaves unused carry these additions:
+//
+//	MsgHeartbeat      Context: the send time; Index: the index that all replicas hold
+//	MsgHeartbeatResp  Context: the same send time; Reject: the sender refuses leadership
+//	both              RejectHint, LogTerm: the sender's median and peak sync latency in ms, or 0
+//	MsgForgetLeader   the sender has stepped down
+type raftMessage struct {
+	Token   uint64
+	Message raftpb.Message
+	// entryBuffer backs the Entries of all messages decoded since releaseEntries.
+	entryBuffer []raftpb.Entry
+}
+
+func (*raftMessage) Kind() wire.Kind { return kindRaft }
+
+// Code implements codec.Value. Message must be zero before decoding.
+func (m *raftMessage) Code(c *codec.Codec) {
+	message := &m.Message
+	codec.Fixed64(c, &m.Token)
+	codec.Int(c, &message.Type)
+	codec.Int(c, &message.Term)
+	codec.Int(c, &message.Index)
+	codec.Int(c, &message.LogTerm)
+	codec.Int(c, &message.Commit)
+	if message.Type == raftpb.MsgApp {
+		m.codeEntries(c)
+		return
+	}
+	codec.Bool(c, &message.Reject)
+	codec.Int(c, &message.RejectHint)
+	codec.Bytes(c, &message.Context)
+}
+
+func (m *raftMessage) codeEntries(c *codec.Codec) {
+	entryCount := uint64(len(m.Message.Entries))
+	codec.Int(c, &entryCount)
+	if len(m.Message.Entries) > 0 {
+		for index := range m.Message.Entries {
+			codeEntry(c, &m.Message.Entries[index])
+		}
+		return
+	}
+	start := len(m.entryBuffer)
+	for offset := range entryCount {
+		m.entryBuffer = append(m.entryBuffer, raftpb.Entry{Index: m.Message.Index + 1 + offset})
+		entry := &m.entryBuffer[len(m.entryBuffer)-1]
+		codeEntry(c, entry)
+		if entry.Term == 0 {
+			break // truncated or invalid input
+		}
+	}
+	end := len(m.entryBuffer)
+	m.Message.Entries = m.entryBuffer[start:end:end]
+}
+
+func codeEntry(c *codec.Codec, entry *raftpb.Entry) {
+	codec.Int(c, &entry.Term)
+	codec.Int(c, &entry.Type)
+	codec.Bytes(c, &entry.Data)
+}
+
+// releaseEntries reuses entryBuffer. No group may have an unhandled Ready.
+func (m *raftMessage) releaseEntries() {
+	clear(m.entryBuffer)
+	m.entryBuffer = m.entryBuffer[:0]
+}
+
+func (m *raftMessage) isValid() bool {
+	message := &m.Message
+	if message.Term == 0 { // the library treats term 0 as a local message
+		return false
+	}
+	switch message.Type {
+	case raftpb.MsgApp:
+		return areEntriesValid(message.Entries)
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		return len(message.Context) == sendTimeBytes
+	case raftpb.MsgAppResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp,
+		raftpb.MsgTimeoutNow, raftpb.MsgForgetLeader:
+		return true
+	default:
+		return false
+	}
+}
+
+func areEntriesValid(entries []raftpb.Entry) bool {
+	for index := range entries {
+		entry := &entries[index]
+		if entry.Term == 0 || entry.Type != raftpb.EntryNormal && decodeMembershipEntry(entry) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// copyMessageData makes message independent of the payload that it was decoded from.
+func copyMessageData(message *raftpb.Message) {
+	message.Context = bytes.Clone(message.Context)
+	for index := range message.Entries {
+		entry := &message.Entries[index]
+		entry.Data = bytes.Clone(entry.Data)
+	}
+}

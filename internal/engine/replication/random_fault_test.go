@@ -1,0 +1,175 @@
+package replication
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+var seedCount = flag.Uint64("seeds", 60, "number of seeds that TestRandomFaults runs")
+
+// faultInjector keeps to the fault model: one damaged disk at a time, and no other restriction.
+type faultInjector struct {
+	*testCluster
+	backups      map[model.NodeID]testDisk
+	damagedNode  *testNode
+	memberships  []membership // the newest of each shard
+	stoppedStats Stats        // the sum over Hosts that have crashed
+}
+
+func (f *faultInjector) drawNode() *testNode { return f.nodes[f.random.IntN(len(f.nodes))] }
+
+func (f *faultInjector) crashNode(node *testNode) {
+	if node.host != nil {
+		stats := node.host.GetStats()
+		f.stoppedStats.Add(&stats)
+		node.crash()
+	}
+}
+
+func (f *faultInjector) restartNode(node *testNode) {
+	f.crashNode(node)
+	node.start()
+}
+
+func (f *faultInjector) updateMemberships() {
+	for _, node := range f.nodes {
+		for shard := 0; node.host != nil && shard < len(f.shards); shard++ {
+			if newest := &node.host.slots[shard].newestMembership; newest.isNewerThan(&f.memberships[shard]) {
+				f.memberships[shard] = *newest
+			}
+		}
+	}
+}
+
+func (f *faultInjector) isRepaired(node *testNode) bool {
+	for shard := range f.memberships {
+		if f.memberships[shard].hasMember(node.id) && node.machines[model.ShardID(shard)] == nil {
+			return false
+		}
+	}
+	return node.host != nil && node.host.GetStats().RecoveringReplicas == 0
+}
+
+// damageDisk replaces the log, the rows or both with a backup or an empty disk.
+func (f *faultInjector) damageDisk(node *testNode) {
+	if f.damagedNode != nil && !f.isRepaired(f.damagedNode) {
+		node = f.damagedNode
+	}
+	replacement, hasBackup := f.backups[node.id]
+	if !hasBackup || f.random.IntN(3) == 0 {
+		replacement = newTestDisk()
+	}
+	f.crashNode(node)
+	choices := []testDisk{replacement, replacement, {replacement.log, node.disk.rows}, {node.disk.log, replacement.rows}}
+	node.restartWithDisk(choices[f.random.IntN(len(choices))].clone())
+	f.damagedNode = node
+}
+
+func (f *faultInjector) changeReplicas() {
+	shard := model.ShardID(f.random.IntN(len(f.shards)))
+	var desired []model.NodeID
+	for _, index := range f.random.Perm(len(f.nodes))[:[]int{2, 3, 3, 3, 4}[f.random.IntN(5)]] {
+		desired = append(desired, f.nodes[index].id)
+	}
+	for _, node := range f.nodes {
+		if m := node.machines[shard]; m != nil && m.leadership != nil {
+			require.NoError(f.t, node.host.ChangeReplicas(shard, desired))
+		}
+	}
+}
+
+func (f *faultInjector) healAll() {
+	clear(f.cutLinks)
+	for _, node := range f.nodes {
+		node.diskDelay = time.Millisecond
+		node.disk.log.SetStalled(false)
+		if node.host == nil {
+			node.start()
+		}
+		node.host.SetDraining(false)
+		node.resume()
+	}
+}
+
+func (f *faultInjector) injectFault() {
+	f.updateMemberships()
+	node, other := f.drawNode(), f.drawNode()
+	faults := []func(){
+		f.healAll, f.healAll, f.healAll, f.healAll, f.changeReplicas, f.changeReplicas,
+		func() { f.crashNode(node) },
+		func() { f.restartNode(node) },
+		func() { f.damageDisk(node) },
+		func() { f.damageDisk(node) },
+		func() { f.backups[node.id] = node.disk.clone() },
+		func() { f.isolateNode(node.id) },
+		func() { f.cutLinks[link{node.id, other.id}] = true },
+		func() { f.resetLink(node, other) },
+		func() { node.isPaused = node.host != nil },
+		func() { node.diskDelay = f.drawDuration(400 * time.Millisecond) },
+		func() { node.disk.log.SetStalled(true) },
+		func() {
+			if node.host != nil {
+				node.host.SetDraining(true)
+			}
+		},
+		func() {
+			for _, affected := range f.nodes[:node.id] {
+				f.restartNode(affected)
+			}
+		},
+	}
+	faults[f.random.IntN(len(faults))]()
+}
+
+// runRandomFaults returns the statistics of all Hosts of the run.
+func runRandomFaults(t *testing.T, seed uint64) Stats {
+	t.Helper()
+	const nodeCount, shardCount, faultCount = 6, 3, 80
+	c := newTestCluster(t, seed, 2+int(seed%4), shardCount)
+	for len(c.nodes) < nodeCount {
+		c.addNode()
+	}
+	if c.random.IntN(3) > 0 {
+		c.lossRate, c.duplicationRate = c.random.Float64()*0.1, c.random.Float64()*0.1
+		c.networkJitter = c.drawDuration(60 * time.Millisecond)
+	}
+	f := &faultInjector{testCluster: c, backups: map[model.NodeID]testDisk{}, memberships: make([]membership, shardCount)}
+	for range faultCount {
+		c.runFor(c.drawDuration(2 * time.Second >> c.random.IntN(6)))
+		f.injectFault()
+	}
+	c.lossRate = 0
+	f.healAll()
+	c.requireConvergence()
+	stats := c.sumStats()
+	stats.Add(&f.stoppedStats)
+	return stats
+}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed)
+		})
+	}
+}
+
+func TestRandomFaultsAreDeterministicAndReachAllMechanisms(t *testing.T) {
+	var sum Stats
+	for seed := range uint64(4) {
+		stats := runRandomFaults(t, seed)
+		require.Equal(t, stats, runRandomFaults(t, seed))
+		sum.Add(&stats)
+	}
+	require.NotContains(t, []uint64{
+		sum.StepDowns, sum.HandoversStarted, sum.Checkpoints, sum.SnapshotsInstalled, sum.MembershipChanges,
+	}, uint64(0))
+	t.Logf("%+v", sum)
+}

@@ -1,0 +1,102 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// acknowledgment is a granted vote or an accepted append that waits for a sync.
+type acknowledgment struct {
+	replica         *replica
+	to, term, index uint64
+	messageType     raftpb.MessageType
+}
+
+// syncQueue shares each Log.Sync among all groups of a Host, and detects a stalled disk.
+type syncQueue struct {
+	context    *loop.Context
+	log        storage.Log
+	onSynced   func() // completeBatch, bound once to avoid an allocation per sync
+	stallTicks int
+	timer      SyncTimer
+
+	batch          []acknowledgment
+	isRequested    bool
+	submitted      [][]acknowledgment
+	free           [][]acknowledgment
+	completedCount uint64
+	waitingTicks   int // ticks for which the oldest submitted batch has been the oldest
+
+	isOtherFileStalled bool // Options.IsDiskStalled at the last tick
+}
+
+func (q *syncQueue) initialize(context *loop.Context, log storage.Log, stallTicks int) {
+	q.context = context
+	q.log = log
+	q.stallTicks = stallTicks
+	q.onSynced = q.completeBatch
+}
+
+// requestSync makes the next submitBatch sync the log, and returns that sync's sequence number.
+func (q *syncQueue) requestSync() uint64 {
+	q.isRequested = true
+	return q.completedCount + uint64(len(q.submitted)) + 1
+}
+
+func (q *syncQueue) isComplete(sequence uint64) bool { return q.completedCount >= sequence }
+
+func (q *syncQueue) isStalled() bool { return q.waitingTicks > q.stallTicks || q.isOtherFileStalled }
+
+// sendAfterSync holds message back until all that has been appended so far is durable.
+func (q *syncQueue) sendAfterSync(r *replica, message *raftpb.Message) {
+	q.batch = append(q.batch, acknowledgment{r, message.To, message.Term, message.Index, message.Type})
+	q.isRequested = true
+}
+
+func (q *syncQueue) submitBatch() {
+	if !q.isRequested {
+		return
+	}
+	q.submitted = append(q.submitted, q.batch)
+	q.batch, q.isRequested = nil, false
+	if last := len(q.free) - 1; last >= 0 {
+		q.batch, q.free = q.free[last], q.free[:last]
+	}
+	q.timer.RecordStart(q.context.Now())
+	q.log.Sync(q.onSynced)
+}
+
+func (q *syncQueue) completeBatch() {
+	const maxFreeBatches = 16
+	batch := q.submitted[0]
+	q.submitted = removeFirst(q.submitted)
+	q.timer.RecordCompletion(q.context.Now())
+	q.completedCount++
+	q.waitingTicks = 0
+	for _, held := range batch {
+		held.replica.routeResponse(&raftpb.Message{Type: held.messageType, To: held.to, Term: held.term, Index: held.index})
+	}
+	if len(q.free) < maxFreeBatches {
+		q.free = append(q.free, batch[:0])
+	}
+}
+
+// removeFirst keeps the capacity of a short queue, and does not copy a long one.
+func removeFirst[T any](queue []T) []T {
+	const maxCopiedLength = 16
+	if len(queue) <= maxCopiedLength {
+		return slices.Delete(queue, 0, 1)
+	}
+	return queue[1:]
+}
+
+func (q *syncQueue) runTick(isOtherFileStalled bool) {
+	q.isOtherFileStalled = isOtherFileStalled
+	if len(q.submitted) > 0 {
+		q.waitingTicks++
+	}
+}

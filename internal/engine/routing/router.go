@@ -1,0 +1,249 @@
+// Package routing finds the serving leader of each shard for one event loop.
+//
+// A route is ready once its leader has said that it serves. It stops being ready when that
+// node redirects a message or stays silent after one was sent; messages then queue
+// while the replicas are asked. Unused routes cost no traffic.
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// Silence is counted in ticks, so that a pause of this node is not blamed on others.
+const (
+	tickInterval = 100 * time.Millisecond
+	// ticksBeforeQuery and ticksBeforeSearch are when the leader, and then every replica, is asked.
+	ticksBeforeQuery  = 3
+	ticksBeforeSearch = 6
+	// ticksBeforeIdle is how long after its last use a route is still searched for.
+	ticksBeforeIdle = 30
+	// ticksBeforeRepeat is the interval of queries to a node that has not answered over an intact link.
+	ticksBeforeRepeat = 10
+	maxQueuedBytes    = 256 << 10
+
+	// Searches ask the same searchWindowNodes non-replicas for ticksPerSearchWindow, because
+	// each further node costs a link. See journal/many-nodes.md.
+	searchWindowNodes    = 16
+	ticksPerSearchWindow = 64
+)
+
+// Router sends messages to shards.
+type Router struct {
+	context *loop.Context
+	cluster *config.Cluster
+	onReady func(model.ShardID)
+	routes  []route
+	watched []model.ShardID
+	timer   *timers.Timer
+}
+
+type route struct {
+	leader    model.NodeID
+	isReady   bool
+	isWatched bool
+	// isAwaited is set from a send until the next sign of life.
+	isAwaited   bool
+	silentTicks int
+	unusedTicks int
+	epoch       uint64
+	openIndex   uint64
+	// suggested is the last node that another named as leader, and that has been asked since.
+	suggested model.NodeID
+	// unanswered has the nodes with a pending query. More queries would only add to their congestion.
+	unanswered  []model.NodeID
+	replicas    []model.NodeID
+	replicaTerm uint64
+	queue       []wire.Encoded
+	queuedBytes int
+}
+
+// New returns a Router. It calls onReady whenever a route becomes ready or its lock table
+// was reopened. Earlier messages to that shard may have been lost.
+func New(context *loop.Context, cluster *config.Cluster, onReady func(model.ShardID)) *Router {
+	return &Router{context: context, cluster: cluster, onReady: onReady, routes: make([]route, cluster.ShardCount)}
+}
+
+// GetEpoch returns the epoch of the shard's lock table, or 0 if the route is not ready.
+func (r *Router) GetEpoch(shard model.ShardID) uint64 {
+	if route := &r.routes[shard]; route.isReady {
+		return route.epoch
+	}
+	return 0
+}
+
+// GetLeader returns the last node that was known to serve shard, or 0.
+func (r *Router) GetLeader(shard model.ShardID) model.NodeID { return r.routes[shard].leader }
+
+// Send sends message to the leader of shard, or queues it until there is one. It returns the
+// encoded size in bytes. A message to a shard that does not exist is dropped.
+func (r *Router) Send(shard model.ShardID, message wire.Message) int {
+	if int(shard) >= len(r.routes) {
+		return 0
+	}
+	r.Watch(shard)
+	route := &r.routes[shard]
+	if route.isReady {
+		return r.context.SendOnLane(route.leader, wire.LaneMain, wire.Route(shard), message)
+	}
+	payload := codec.Marshal(message)
+	if route.queuedBytes < maxQueuedBytes {
+		route.queuedBytes += len(payload)
+		route.queue = append(route.queue, wire.Encoded{PayloadKind: message.Kind(), Payload: payload})
+	}
+	return wire.EnvelopeHeaderBytes + len(payload)
+}
+
+// Watch makes the router confirm the route of shard, or search for its leader.
+func (r *Router) Watch(shard model.ShardID) {
+	route := &r.routes[shard]
+	route.isAwaited, route.unusedTicks = true, 0
+	if route.isWatched {
+		return
+	}
+	route.isWatched = true
+	r.watched = append(r.watched, shard)
+	r.scheduleTick()
+	if !route.isReady {
+		if route.replicas == nil {
+			route.replicas = r.cluster.GetInitialReplicas(shard)
+		}
+		r.sendQuery(route.replicas[0], shard)
+	}
+}
+
+// MarkAlive notes a message from the leader of shard.
+func (r *Router) MarkAlive(shard model.ShardID) {
+	if int(shard) < len(r.routes) && r.routes[shard].isReady {
+		r.routes[shard].isAwaited, r.routes[shard].silentTicks = false, 0
+	}
+}
+
+// HandleLeaderInfo processes the view of node from.
+func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
+	if int(info.Shard) >= len(r.routes) {
+		return
+	}
+	route := &r.routes[info.Shard]
+	route.removePendingQuery(from)
+	if len(info.Replicas) > 0 && info.Term >= route.replicaTerm {
+		route.replicas = append(route.replicas[:0], info.Replicas...)
+		route.replicaTerm = info.Term
+	}
+	switch {
+	case info.Epoch == 0:
+		route.isReady = route.isReady && from != route.leader
+		if !route.isReady && info.Leader != 0 && info.Leader != from && info.Leader != route.suggested {
+			route.suggested = info.Leader
+			r.sendQuery(info.Leader, info.Shard)
+		}
+	case !route.isReady || info.OpenIndex > route.openIndex:
+		route.leader = from
+		route.epoch = info.Epoch
+		route.openIndex = info.OpenIndex
+		route.isReady = true
+		r.MarkAlive(info.Shard)
+		queue := route.queue
+		route.queue, route.queuedBytes, route.suggested = nil, 0, 0
+		r.resumeRoute(info.Shard, queue)
+	case info.OpenIndex == route.openIndex:
+		r.MarkAlive(info.Shard)
+	}
+}
+
+// HandleLinkReset allows the queries to peer, which may have been lost, to be repeated.
+func (r *Router) HandleLinkReset(peer model.NodeID) {
+	for _, shard := range r.watched {
+		r.routes[shard].removePendingQuery(peer)
+	}
+}
+
+func (r *route) removePendingQuery(node model.NodeID) {
+	r.unanswered = slices.DeleteFunc(r.unanswered, func(queried model.NodeID) bool { return queried == node })
+}
+
+// resumeRoute sends the queued detector messages before what onReady repeats, and the others after it.
+// A repeated request or a repair probe that overtook a queued probe would restart that probe's search.
+func (r *Router) resumeRoute(shard model.ShardID, queue []wire.Encoded) {
+	sendQueued := func(isDetection bool) {
+		for index := range queue {
+			if (queue[index].PayloadKind == wire.KindShardDetection) == isDetection {
+				r.Send(shard, &queue[index])
+			}
+		}
+	}
+	sendQueued(true)
+	r.onReady(shard)
+	sendQueued(false)
+}
+
+func (r *Router) scheduleTick() {
+	if !r.timer.IsPending() {
+		r.timer = r.context.Schedule(tickInterval, r.checkWatchedRoutes)
+	}
+}
+
+func (r *Router) checkWatchedRoutes() {
+	r.watched = slices.DeleteFunc(r.watched, func(shard model.ShardID) bool {
+		route := &r.routes[shard]
+		route.unusedTicks++
+		if !route.isAwaited || route.unusedTicks > ticksBeforeIdle {
+			route.isWatched = false
+			route.queue = nil
+			route.queuedBytes = 0
+			route.unanswered = route.unanswered[:0]
+			return true
+		}
+		route.silentTicks++
+		if route.silentTicks%ticksBeforeRepeat == 0 {
+			route.unanswered = route.unanswered[:0]
+		}
+		route.isReady = route.isReady && route.silentTicks < ticksBeforeSearch
+		if !route.isReady {
+			r.searchForLeader(shard, route)
+		} else if route.silentTicks >= ticksBeforeQuery {
+			r.sendQuery(route.leader, shard)
+		}
+		return false
+	})
+	if len(r.watched) > 0 {
+		r.scheduleTick()
+	}
+}
+
+// searchForLeader asks the known replicas and, in case all have been replaced, one other node in turn.
+func (r *Router) searchForLeader(shard model.ShardID, route *route) {
+	if route.leader == 0 && len(route.unanswered) > 0 && route.silentTicks < ticksBeforeQuery {
+		return // The first query may be waiting for a new link.
+	}
+	route.suggested = 0
+	for _, node := range route.replicas {
+		r.sendQuery(node, shard)
+	}
+	other := r.chooseSearchNode(shard, route.silentTicks)
+	if route.silentTicks >= ticksBeforeQuery && !slices.Contains(route.replicas, other) {
+		r.sendQuery(other, shard)
+	}
+}
+
+// chooseSearchNode returns every node for some value of silentTicks.
+func (r *Router) chooseSearchNode(shard model.ShardID, silentTicks int) model.NodeID {
+	nodes := r.cluster.Nodes
+	windowSize := min(len(nodes), searchWindowNodes)
+	windowStart := (int(r.context.Node) + silentTicks/ticksPerSearchWindow) * windowSize
+	return nodes[(windowStart+(int(shard)+silentTicks)%windowSize)%len(nodes)].ID
+}
+
+func (r *Router) sendQuery(node model.NodeID, shard model.ShardID) {
+	if route := &r.routes[shard]; !slices.Contains(route.unanswered, node) {
+		route.unanswered = append(route.unanswered, node)
+		r.context.Send(node, wire.Route(shard), &wire.LeaderQuery{})
+	}
+}

@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// replica is one shard on this node. It implements replication.StateMachine.
+type replica struct {
+	*Set
+	id             model.ShardID
+	group          replication.Group
+	rows           storage.Rows
+	state          replicatedState
+	appliedIndex   uint64
+	lastExpiryPass time.Duration
+	isDirty        bool
+
+	// term is 0 unless this replica leads.
+	term           uint64
+	electedAt      time.Duration
+	openTimer      *timers.Timer
+	handoverTarget model.NodeID
+	table          *table
+	// deposedTable is the table of an ended term that still has pins.
+	deposedTable *table
+}
+
+// StartLeading implements replication.StateMachine.
+func (r *replica) StartLeading(term uint64) {
+	r.term, r.electedAt = term, r.Context.Now()
+	r.proposeOpen()
+}
+
+// StopLeading implements replication.StateMachine.
+func (r *replica) StopLeading() {
+	r.term, r.handoverTarget = 0, 0
+	r.openTimer.Stop()
+	if t := r.table; t != nil {
+		r.table, r.deposedTable = nil, t
+		t.detector.Close(func() {
+			r.deposedTable = nil
+			t.close(model.OutcomeLockLost)
+		})
+	}
+}
+
+// Close implements replication.StateMachine.
+func (r *replica) Close() {
+	r.StopLeading()
+	r.replicas[r.id] = nil
+}
+
+func (r *replica) proposeOpen() {
+	r.group.Propose(appendCommand(nil, &r.codec, commandOpen, model.TxnID{}, &commandBody{Number: r.term}))
+}
+
+// handleOpenApplied opens the table of a leader, which has now applied all entries of earlier terms. A handover
+// shows that the previous table is closed. Otherwise that table may serve until its lease ends.
+func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
+	if term != r.term {
+		return nil
+	}
+	index := r.appliedIndex
+	if handover != nil {
+		var image tableImage
+		if err := codec.Unmarshal(r.decodeBody(handover).Data, &image); err != nil {
+			return err
+		}
+		r.stats.Handovers++
+		r.openTable(index, &image)
+		return nil
+	}
+	delay := max(r.electedAt+r.Cluster.Timers.Lease-r.Context.Now(), 1)
+	r.openTimer = r.Context.Schedule(delay, func() { r.openTable(index, r.makeRecoveryImage()) })
+	return nil
+}
+
+func (r *replica) isServing() bool { return r.hasLeasedTable() && !r.Events.IsBacklogged() }
+
+func (r *replica) hasLeasedTable() bool {
+	return r.table != nil && r.handoverTarget == 0 && r.Context.Now() < r.group.GetLeaseExpiry()
+}
+
+// deliverUnpin lets a table that does not serve end its pins early. It reports whether envelope was consumed.
+func (r *replica) deliverUnpin(envelope wire.Envelope) bool {
+	t := r.getRecordedTable()
+	var detection wire.ShardDetection
+	if t == nil || envelope.Kind != wire.KindShardDetection || r.codec.Decode(envelope.Payload, &detection) != nil ||
+		!detection.IsUnpin() {
+		return false
+	}
+	t.detector.HandleMessage(detection.Message)
+	return true
+}
+
+// getRecordedTable returns the table that the event log shows as open, or nil.
+func (r *replica) getRecordedTable() *table {
+	if r.table != nil {
+		return r.table
+	}
+	return r.deposedTable
+}
+
+func (r *replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.dirty = append(r.dirty, r)
+	}
+}

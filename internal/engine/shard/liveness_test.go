@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+func TestTransactionBegunAfterHealIsNotExpired(t *testing.T) {
+	lockTable := openTestTable()
+	host, beforePartition := detectorHost{lockTable}, lockRows(lockTable, 1)
+	runSweeps(lockTable, sweepsPerTimeout+2)
+	require.False(t, host.HoldsLocks(beforePartition), "the silent coordinator was not expired")
+
+	afterHeal := lockRows(lockTable, 1)
+	lockTable.queryCoordinators()
+	require.True(t, host.HoldsLocks(afterHeal), "expired before any query could reach its coordinator")
+	lockTable.queryCoordinators()
+	require.False(t, host.HoldsLocks(afterHeal), "not expired although the query was unanswered")
+}
+
+var testCoordinator = model.MakeCoordinatorID(2, 0, 0)
+
+// beginRemoteTxn returns the granted first request of a transaction of testCoordinator.
+func beginRemoteTxn(lockTable *table) *wire.LockRequest {
+	txn := model.TxnID{Sequence: uint64(lockTable.Context.NextTimestamp()), Coordinator: testCoordinator}
+	request := &wire.LockRequest{Wait: model.WaitID{Txn: txn, Request: 1}, Mode: model.Shared, IsAdmitted: true, Keys: [][]byte{[]byte("row")}}
+	lockTable.handleLockRequest(request)
+	return request
+}
+
+// captureMessage runs action, which must send exactly one message, and decodes that into message.
+func captureMessage(t *testing.T, lockTable *table, message wire.Message, action func()) {
+	t.Helper()
+	lockTable.Context.DrainFrames(func(model.NodeID, wire.Lane, []byte) {})
+	action()
+	messageCount := 0
+	lockTable.Context.DrainFrames(func(_ model.NodeID, _ wire.Lane, frame []byte) {
+		_, envelopes, err := wire.ParseFrame(frame, nil)
+		require.NoError(t, err)
+		require.NoError(t, codec.Unmarshal(envelopes[0].Payload, message))
+		messageCount += len(envelopes)
+	})
+	require.Equal(t, 1, messageCount)
+}
+
+func runSweeps(lockTable *table, sweepCount int) {
+	for range sweepCount {
+		lockTable.queryCoordinators()
+	}
+}
+
+func TestSilentCoordinatorIsAskedAboutOneTransaction(t *testing.T) {
+	const txnCount = 100
+	lockTable := openTestTable()
+	for range txnCount {
+		beginRemoteTxn(lockTable)
+	}
+	runSweeps(lockTable, sweepsPerTimeout+2)
+	for _, expectedCount := range []int{1, txnCount - 1} {
+		var query wire.LivenessQuery
+		captureMessage(t, lockTable, &query, lockTable.queryCoordinators)
+		require.Len(t, query.Txns, expectedCount)
+		lockTable.handleLivenessReply(&wire.LivenessReply{Coordinator: testCoordinator, Ended: query.Txns})
+	}
+	require.Empty(t, lockTable.txns)
+}
+
+func TestExpiredTransactionIsRememberedRegardlessOfItsAge(t *testing.T) {
+	for _, answeredSweeps := range []int{0, expiredRetentionSweeps} {
+		lockTable := openTestTable()
+		request := beginRemoteTxn(lockTable)
+		for range answeredSweeps {
+			lockTable.queryCoordinators()
+			lockTable.handleLivenessReply(&wire.LivenessReply{Coordinator: testCoordinator})
+		}
+		runSweeps(lockTable, expiredRetentionSweeps-sweepsPerTimeout)
+		var reply wire.LockReply
+		captureMessage(t, lockTable, &reply, func() { lockTable.handleLockRequest(request) })
+		require.Equal(t, model.OutcomeLockLost, reply.Outcome, "answeredSweeps is %d", answeredSweeps)
+		runSweeps(lockTable, 2*sweepsPerTimeout)
+		require.Empty(t, lockTable.txns)
+	}
+}

@@ -1,0 +1,112 @@
+package wire
+
+import (
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// CommitRequest has a shard check that the transaction still holds its locks, and then commit
+// (on Primary), prepare (elsewhere) or, if there are no Writes, release.
+type CommitRequest struct {
+	Txn     model.TxnID
+	Token   uint64
+	Primary model.ShardID
+	// Participants lists the prepared shards in the request to Primary.
+	Participants []model.ShardID
+	Writes       []RowWrite
+}
+
+// Code implements codec.Value.
+func (m *CommitRequest) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	codec.Int(c, &m.Token)
+	codec.Int(c, &m.Primary)
+	codec.ReusedSlice(c, &m.Participants, codec.Int)
+	codec.ReusedSlice(c, &m.Writes, codec.Struct)
+}
+
+// CommitReply answers a CommitRequest. OutcomeOpen means prepared, or checked and released.
+type CommitReply struct {
+	Txn     model.TxnID
+	Shard   model.ShardID
+	Outcome model.Outcome
+}
+
+// Code implements codec.Value.
+func (m *CommitReply) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	codec.Int(c, &m.Shard)
+	codec.Int(c, &m.Outcome)
+}
+
+// Decision tells a prepared participant the outcome that Shard, the primary, has reached.
+type Decision struct {
+	Txn         model.TxnID
+	Shard       model.ShardID
+	IsCommitted bool
+}
+
+// Code implements codec.Value.
+func (m *Decision) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	codec.Int(c, &m.Shard)
+	codec.Bool(c, &m.IsCommitted)
+}
+
+// DecisionAck tells the primary that Shard has durably applied a commit.
+type DecisionAck struct {
+	Txn   model.TxnID
+	Shard model.ShardID
+}
+
+// Code implements codec.Value.
+func (m *DecisionAck) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	codec.Int(c, &m.Shard)
+}
+
+// DecisionQuery asks the primary for a Decision on behalf of Shard.
+type DecisionQuery struct {
+	Txn   model.TxnID
+	Shard model.ShardID
+}
+
+// Code implements codec.Value.
+func (m *DecisionQuery) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	codec.Int(c, &m.Shard)
+}
+
+// OutcomeQuery asks the primary whether a transaction committed, and ends it if it has not begun to.
+type OutcomeQuery struct {
+	Txn model.TxnID
+}
+
+// Code implements codec.Value.
+func (m *OutcomeQuery) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+}
+
+// OutcomeReply answers an OutcomeQuery.
+type OutcomeReply struct {
+	Txn     model.TxnID
+	Outcome model.Outcome
+}
+
+// Code implements codec.Value.
+func (m *OutcomeReply) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	codec.Int(c, &m.Outcome)
+}
+
+// RowWrite is a model.Write that can be decoded without allocation.
+type RowWrite struct {
+	Key   []byte
+	Value model.Value
+}
+
+// Code implements codec.Value.
+func (w *RowWrite) Code(c *codec.Codec) {
+	codec.Bytes(c, &w.Key)
+	w.Value.Code(c)
+}

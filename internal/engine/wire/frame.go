@@ -1,0 +1,111 @@
+// Package wire defines the messages that nodes exchange, and their framing.
+//
+// A frame is what one event loop sends to one node in one flush: the sender's
+// 8-byte Timestamp, then envelopes. An envelope is a 4-byte payload length, a
+// Kind byte, a 2-byte Route, the source loop index byte, and the payload.
+// Integers are little-endian.
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Version is the peer protocol version, which the link handshake compares.
+const Version = 2
+
+// Kind identifies a message type.
+type Kind uint8
+
+// FirstReplicationKind starts the range of kinds that package replication defines.
+const FirstReplicationKind Kind = 128
+
+// IsUrgent reports whether a message of this kind may be on the critical path of a cycle's resolution.
+func (k Kind) IsUrgent() bool { return k == KindShardDetection || k == KindCoordinatorDetection }
+
+// Message is a payload with a Kind.
+type Message interface {
+	codec.Value
+	Kind() Kind
+}
+
+// Route selects the receiver's event loop; see loop.Context.FindLoop. It is a shard
+// ID for a message to a shard or replica, and a loop index for any other message.
+type Route uint16
+
+// RouteAllLoops delivers a message to every event loop of the receiver.
+const RouteAllLoops Route = 0xFFFF
+
+// Lane selects one of the ordered connections between two nodes.
+type Lane uint8
+
+// Lanes. Bulk traffic never delays the main lane.
+const (
+	LaneMain Lane = iota
+	LaneBulk
+	LaneCount
+)
+
+// Envelope is one message of a frame. Payload aliases the frame.
+type Envelope struct {
+	Payload    []byte
+	Route      Route
+	Kind       Kind
+	SourceLoop uint8
+}
+
+// Header sizes.
+const (
+	FrameHeaderBytes    = 8
+	EnvelopeHeaderBytes = 8
+)
+
+// AppendEnvelope appends message to frame.
+func AppendEnvelope(frame []byte, c *codec.Codec, route Route, sourceLoop uint8, message Message) []byte {
+	start := len(frame)
+	frame = append(frame, 0, 0, 0, 0, byte(message.Kind()), byte(route), byte(route>>8), sourceLoop)
+	frame = c.Append(frame, message)
+	binary.LittleEndian.PutUint32(frame[start:], uint32(len(frame)-start-EnvelopeHeaderBytes))
+	return frame
+}
+
+// SetFrameTimestamp fills the header of frame.
+func SetFrameTimestamp(frame []byte, timestamp model.Timestamp) {
+	binary.LittleEndian.PutUint64(frame, uint64(timestamp))
+}
+
+// ParseFrame appends the envelopes of frame to envelopes, and returns them with the sender's Timestamp.
+func ParseFrame(frame []byte, envelopes []Envelope) (model.Timestamp, []Envelope, error) {
+	if len(frame) < FrameHeaderBytes {
+		return 0, nil, codec.ErrMalformed
+	}
+	for rest := frame[FrameHeaderBytes:]; len(rest) > 0; {
+		if len(rest) < EnvelopeHeaderBytes {
+			return 0, nil, codec.ErrMalformed
+		}
+		end := EnvelopeHeaderBytes + int64(binary.LittleEndian.Uint32(rest))
+		if end > int64(len(rest)) {
+			return 0, nil, codec.ErrMalformed
+		}
+		envelopes = append(envelopes, Envelope{
+			Payload:    rest[EnvelopeHeaderBytes:end:end],
+			Kind:       Kind(rest[4]),
+			Route:      Route(binary.LittleEndian.Uint16(rest[5:])),
+			SourceLoop: rest[7],
+		})
+		rest = rest[end:]
+	}
+	return model.Timestamp(binary.LittleEndian.Uint64(frame)), envelopes, nil
+}
+
+// Handle decodes payload into message and, if it is well-formed, passes it to handler.
+func Handle[M Message](c *codec.Codec, payload []byte, message M, handler func(M)) error {
+	if err := c.Decode(payload, message); err != nil {
+		return fmt.Errorf("decode %T: %w", message, err)
+	}
+	handler(message)
+	return nil
+}

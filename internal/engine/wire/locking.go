@@ -1,0 +1,136 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/deadlock"
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// LockRequest asks a shard for Keys, in order. They take consecutive request numbers from Wait.
+// The shard grants as many as it can at once, and waits only for the first.
+type LockRequest struct {
+	Wait model.WaitID
+	// Epoch is the lock table that the request is meant for.
+	Epoch uint64
+	// Token is LockReply.Token of an earlier grant on this shard, or 0.
+	Token    uint64
+	Mode     model.Mode
+	Priority uint8
+	NoWait   bool
+	// IsAdmitted exempts the request from overload refusal.
+	IsAdmitted bool
+	Age        model.Timestamp
+	Floor      deadlock.Rank
+	Timeout    time.Duration
+	Label      []byte
+	HeldShards []model.ShardID
+	Keys       [][]byte
+}
+
+// Code implements codec.Value.
+func (m *LockRequest) Code(c *codec.Codec) {
+	m.Wait.Code(c)
+	codec.Int(c, &m.Epoch)
+	codec.Int(c, &m.Token)
+	codec.Int(c, &m.Mode)
+	codec.Int(c, &m.Priority)
+	codec.Bool(c, &m.NoWait)
+	codec.Bool(c, &m.IsAdmitted)
+	codec.Fixed64(c, &m.Age)
+	codec.Int(c, &m.Floor)
+	codec.Int(c, &m.Timeout)
+	codec.Bytes(c, &m.Label)
+	codec.ReusedSlice(c, &m.HeldShards, codec.Int)
+	codec.ReusedSlice(c, &m.Keys, codec.Bytes)
+}
+
+// LockReply grants the first len(Values) keys of a request, or ends it with Outcome.
+type LockReply struct {
+	Wait    model.WaitID
+	Outcome model.Outcome
+	// Token names the transaction's uninterrupted tenure of locks on the shard.
+	Token       uint64
+	Floor       deadlock.Rank
+	Values      []model.Value
+	Certificate []byte
+}
+
+// Code implements codec.Value.
+func (m *LockReply) Code(c *codec.Codec) {
+	m.Wait.Code(c)
+	codec.Int(c, &m.Outcome)
+	codec.Int(c, &m.Token)
+	codec.Int(c, &m.Floor)
+	codec.ReusedSlice(c, &m.Values, codec.Struct)
+	codec.Bytes(c, &m.Certificate)
+}
+
+// Withdrawal asks a shard to end a request with Outcome. The answer is a LockReply.
+type Withdrawal struct {
+	Wait    model.WaitID
+	Outcome model.Outcome
+}
+
+// Code implements codec.Value.
+func (m *Withdrawal) Code(c *codec.Codec) {
+	m.Wait.Code(c)
+	codec.Int(c, &m.Outcome)
+}
+
+// Release says that a transaction has ended and will never commit.
+type Release struct {
+	Txn     model.TxnID
+	Outcome model.Outcome
+}
+
+// Code implements codec.Value.
+func (m *Release) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	codec.Int(c, &m.Outcome)
+}
+
+// LivenessQuery asks a coordinator about transactions that have been on Shard for a while.
+type LivenessQuery struct {
+	Shard model.ShardID
+	Txns  []model.TxnID
+}
+
+// Code implements codec.Value.
+func (m *LivenessQuery) Code(c *codec.Codec) {
+	codec.Int(c, &m.Shard)
+	codec.ReusedSlice(c, &m.Txns, codec.Struct)
+}
+
+// LivenessReply lists the queried transactions that Coordinator no longer runs.
+type LivenessReply struct {
+	Coordinator uint32
+	Ended       []model.TxnID
+}
+
+// Code implements codec.Value.
+func (m *LivenessReply) Code(c *codec.Codec) {
+	codec.Int(c, &m.Coordinator)
+	codec.ReusedSlice(c, &m.Ended, codec.Struct)
+}
+
+// ShardDetection carries a detector message to a shard.
+type ShardDetection struct{ deadlock.Message }
+
+// CoordinatorDetection carries a detector message to a coordinator.
+type CoordinatorDetection struct{ deadlock.Message }
+
+// DetectionTraffic counts sent detector messages, including those that stay on one node.
+type DetectionTraffic struct {
+	Messages, Probes, Bytes uint64
+}
+
+// Count adds a message of size bytes.
+func (t *DetectionTraffic) Count(message deadlock.Message, size int) {
+	t.Messages++
+	t.Bytes += uint64(size)
+	if message.IsProbe() {
+		t.Probes++
+	}
+}

@@ -1,0 +1,59 @@
+package wire
+
+import (
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// LeaderQuery asks a node for the LeaderInfo of the shard in the Route.
+type LeaderQuery struct{}
+
+// Code implements codec.Value.
+func (*LeaderQuery) Code(*codec.Codec) {}
+
+// LeaderInfo is a node's view of a shard.
+type LeaderInfo struct {
+	Shard  model.ShardID
+	Term   uint64
+	Leader model.NodeID
+	// Epoch and OpenIndex are set only if the sender is the leader and serves.
+	// OpenIndex grows each time a lock table opens; Epoch only when locks were lost.
+	Epoch     uint64
+	OpenIndex uint64
+	Replicas  []model.NodeID
+}
+
+// Code implements codec.Value.
+func (m *LeaderInfo) Code(c *codec.Codec) {
+	codec.Int(c, &m.Shard)
+	codec.Int(c, &m.Term)
+	codec.Int(c, &m.Leader)
+	codec.Int(c, &m.Epoch)
+	codec.Int(c, &m.OpenIndex)
+	codec.ReusedSlice(c, &m.Replicas, codec.Int)
+}
+
+// Redirect returns a message to its sender unprocessed, because this node does not serve the shard.
+type Redirect struct {
+	Info    LeaderInfo
+	Message Encoded
+}
+
+// Code implements codec.Value.
+func (m *Redirect) Code(c *codec.Codec) {
+	m.Info.Code(c)
+	codec.Int(c, &m.Message.PayloadKind)
+	codec.Bytes(c, &m.Message.Payload)
+}
+
+// Encoded is a message that has already been encoded, for sending again.
+type Encoded struct {
+	PayloadKind Kind
+	Payload     []byte
+}
+
+// Kind implements Message.
+func (m *Encoded) Kind() Kind { return m.PayloadKind }
+
+// Code implements codec.Value.
+func (m *Encoded) Code(c *codec.Codec) { codec.Remainder(c, &m.Payload) }

@@ -1,0 +1,123 @@
+package archtest
+
+import (
+	"go/ast"
+	"go/token"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// deterministicPackages are the state machines, and the libraries that they call.
+var deterministicPackages = []string{
+	"./deadlock", "./internal/base/codec", "./internal/engine/coordinator", "./internal/engine", "./internal/engine/locktable",
+	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/routing", "./internal/engine/shard",
+	"./internal/storage", "./internal/base/timers", "./internal/engine/wire",
+}
+
+// deterministicReferences match the other imported names that deterministicPackages may use.
+var deterministicReferences = []string{
+	`(bytes|cmp|container/\w+|encoding/\w+|errors|iter|maps|math|math/bits|reflect|slices|strconv|strings|unicode/utf8|unsafe)\.\w+`,
+	`fmt\.(Append|Errorf|Sprint|Sscan)\w*`,
+	`time\.(Duration|(Nano|Micro|Milli)second|Second|Minute|Hour)`,
+	`math/rand/v2\.Rand`, `log/slog\.Logger`, `log\.New`, `io\.Discard`,
+	`(go.etcd.io/raft|github.com/cespare/xxhash|./api)/.+`,
+	`./internal/base/seededbug\.\w+`,
+}
+
+// assertReferences checks that each imported name in files that starts with prefix matches one of allowedPatterns.
+func assertReferences(t *testing.T, files []sourceFile, prefix string, allowedPatterns ...string) {
+	t.Helper()
+	allowed := regexp.MustCompile("^(" + strings.Join(allowedPatterns, "|") + ")$")
+	for _, file := range files {
+		for _, reference := range file.listReferences(file.syntax) {
+			if strings.HasPrefix(reference, prefix) && !allowed.MatchString(reference) {
+				t.Errorf("%s must not use %s", file.path, reference)
+			}
+		}
+	}
+}
+
+// listTypesAndConstants returns those of packagePath, as "<import path>.<name>".
+func listTypesAndConstants(t *testing.T, packagePath string) (references []string) {
+	for _, file := range parsePackages(t, packagePath) {
+		file.trimToAPI()
+		ast.Inspect(file.syntax, func(node ast.Node) bool {
+			switch node := node.(type) {
+			case *ast.GenDecl:
+				return node.Tok != token.VAR
+			case *ast.TypeSpec:
+				references = append(references, packagePath+"."+node.Name.Name)
+			case *ast.ValueSpec:
+				for _, name := range node.Names {
+					references = append(references, packagePath+"."+name.Name)
+				}
+			}
+			return true
+		})
+	}
+	return references
+}
+
+func TestStateMachinesUseNoIOClockOrGlobalRandomness(t *testing.T) {
+	allowedPatterns := slices.Concat(deterministicReferences,
+		listTypesAndConstants(t, "./internal/base/config"), listTypesAndConstants(t, "./internal/storage/eventlog"))
+	for _, packagePath := range deterministicPackages {
+		allowedPatterns = append(allowedPatterns, packagePath+`\.\w+`)
+	}
+	assertReferences(t, parsePackages(t, deterministicPackages...), "", allowedPatterns...)
+}
+
+func TestStateMachinesUseNoGoroutinesOrChannels(t *testing.T) {
+	for _, file := range parsePackages(t, deterministicPackages...) {
+		for node := range ast.Preorder(file.syntax) {
+			switch node.(type) {
+			case *ast.GoStmt, *ast.SelectStmt, *ast.ChanType:
+				t.Errorf("%s must not contain %T", file.path, node)
+			}
+		}
+	}
+}
+
+func TestVerifySharesOnlyFormatsWithTheStore(t *testing.T) {
+	allowedPackages := []string{
+		"./internal/verify", "./internal/base/codec", "./internal/base/config", "./internal/storage/eventlog", "./internal/verify/history", "./internal/base/model",
+		"./internal/storage/diskio", // the event log writer's retries on a full disk
+	}
+	assert.Subset(t, slices.Concat(allowedPackages, listDependencies(t, "./deadlock")), listDependencies(t, "./internal/verify"))
+	assertReferences(t, parsePackages(t, allowedPackages...), "./deadlock",
+		`./deadlock\.((Attempt|Node|Shard|Txn|Wait)ID|Timestamp|Mode|Shared|Exclusive|Certificate(Edge|ID)?|ParseCertificateID)`)
+}
+
+func TestPublicPackagesDoNotDependOnTheServer(t *testing.T) {
+	detectorPackages := []string{"./deadlock", "./internal/base/codec", "./internal/base/seededbug"}
+	assert.Subset(t, detectorPackages, listDependencies(t, "./deadlock"))
+	clientPackages := []string{
+		"./client", "./api/edgechase/v1",
+		"./internal/base/config", "./internal/base/model", "./internal/base/pki", "./internal/base/rpcbatch", "./internal/base/wakeup",
+	}
+	assert.Subset(t, slices.Concat(clientPackages, detectorPackages), listDependencies(t, "./client"))
+}
+
+func TestAuditAndExamplesUseOnlyPublicPackages(t *testing.T) {
+	assertReferences(t, parsePackages(t, "./tools/audit", "./examples/booking"), "./", `./client\.\w+`)
+	assertReferences(t, parsePackages(t, "./examples/lockmanager"), "./", `./deadlock\.\w+`)
+}
+
+func TestPublicAPIsExposeNoInternalNames(t *testing.T) {
+	for packagePath, allowedPatterns := range map[string][]string{
+		"./api/edgechase/v1":      nil,
+		"./client":                nil,
+		"./deadlock":              {`./internal/base/codec\.Codec`}, // in the Code methods, which no host needs
+		"./deadlock/deadlocktest": nil,
+	} {
+		files := parsePackages(t, packagePath)
+		for _, file := range files {
+			file.trimToAPI()
+		}
+		assertReferences(t, files, "./internal/", allowedPatterns...)
+	}
+}

@@ -1,0 +1,167 @@
+// Package bench drives open-loop load through the public client, records every attempt,
+// and checks the rows that it wrote.
+//
+// The dispatcher spreads transactions over a few event loops, which start each one at its
+// scheduled time, however many are still open.
+package bench
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/cpu"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/harness/trace"
+	"github.com/edgechase/edgechase/internal/harness/workload"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+// Options describe one run.
+type Options struct {
+	// Cluster is the target. If it is nil, the target is the server that Postgres names.
+	Cluster  *config.Cluster
+	Postgres PostgresOptions
+	// MaxNodes is client.Options.MaxNodes.
+	MaxNodes uint16
+
+	Workload workload.Options
+	// Trace, if not nil, replaces Workload.
+	Trace io.Reader
+	Part  trace.Part
+	// StartAt is time zero of the schedule. The zero value starts at once.
+	StartAt time.Time
+
+	ResultsPath, HistoryPath string
+	// Progress, if not nil, receives one line per second.
+	Progress io.Writer
+	// AllowFaultOutcomes accepts transactions whose last attempt ends as UNAVAILABLE,
+	// LOCK_LOST, OVERLOADED or OUTCOME_UNKNOWN.
+	AllowFaultOutcomes bool
+	// SkipFinalRead saves the final read's time and about 60 bytes per written row. It is off
+	// because a lost commit then goes unnoticed. Turn it on to populate a large table; see
+	// journal/load-generator.md.
+	SkipFinalRead bool
+}
+
+// runner is the state that the goroutines of one run share.
+type runner struct {
+	options  Options
+	target   target
+	clock    clock
+	recorder *recorder
+	ledger   *ledger
+	loops    []*eventLoop
+
+	_ cpu.CacheLinePad // The loops read the fields above at every step.
+	// unfinished counts the dispatched transactions that have not ended.
+	unfinished   sync.WaitGroup
+	startedCount atomic.Int64
+	lastStart    time.Duration
+}
+
+// clock gives Unix times that are immune to steps of the wall clock.
+type clock struct{ origin time.Time }
+
+// newClock counts from startAt, or by default from when the first arrivals can be on time.
+func newClock(startAt time.Time) clock {
+	now := time.Now()
+	if startAt.IsZero() {
+		return clock{now.Add(minLookAhead)}
+	}
+	return clock{now.Add(startAt.Sub(now))} // Add keeps the monotonic reading, which startAt lacks.
+}
+
+func (c clock) getElapsed() time.Duration { return time.Since(c.origin) }
+
+func (c clock) getUnixMicro() int64 { return c.origin.UnixMicro() + c.getElapsed().Microseconds() }
+
+// Run sends the load and waits for every transaction. An error means that the run could
+// not be completed; a completed run that failed a check is reported by Summary.Err.
+func Run(ctx context.Context, options Options) (Summary, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if options.Progress == nil {
+		options.Progress = io.Discard
+	}
+	header, err := makeHeader(&options)
+	if err != nil {
+		return Summary{}, err
+	}
+	source, err := openSource(ctx, &options, header.ShardCount)
+	if err != nil {
+		return Summary{}, err
+	}
+	store, err := openTarget(ctx, &options)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer store.close()
+	context.AfterFunc(ctx, store.close)
+
+	run := &runner{options: options, target: store, ledger: newLedger(header.ShardCount)}
+	if options.SkipFinalRead {
+		run.ledger.maxRowCount = 0
+	}
+	return run.execute(ctx, source, header)
+}
+
+func makeHeader(options *Options) (history.Header, error) {
+	host, err := os.Hostname()
+	header := history.Header{
+		ShardCount: config.DefaultShardCount, Host: host, Source: "trace",
+		PartIndex: options.Part.Index() + 1, PartCount: options.Part.Count(),
+	}
+	if options.Cluster != nil {
+		header.ClusterID = options.Cluster.ClusterID
+		header.ShardCount = options.Cluster.ShardCount
+	}
+	if options.Trace == nil {
+		header.Source, header.Seed = options.Workload.Name, options.Workload.Seed
+	}
+	return header, err
+}
+
+func (r *runner) execute(ctx context.Context, source trace.Source, header history.Header) (Summary, error) {
+	servers, err := newServerPoller(r.options.Cluster, r.options.Part)
+	if err != nil {
+		return Summary{}, err
+	}
+	servers.pollNodes(ctx)
+	r.clock = newClock(r.options.StartAt)
+	header.StartTime = r.clock.origin.UnixMicro()
+	stopLoops, err := r.startLoops(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer stopLoops()
+	if r.recorder, err = newRecorder(&r.options, header); err != nil {
+		return Summary{}, err
+	}
+
+	summary := Summary{
+		Source: header.Source, Seed: header.Seed, Part: r.options.Part.String(), Failures: []string{}, Warnings: []string{},
+	}
+	startCPU := readProcessCPU()
+	stopMonitor := r.startMonitor(ctx, servers)
+	err = r.dispatchAll(ctx, source)
+	summary.Timeline = stopMonitor()
+	summary.ScheduledSeconds = r.lastStart.Seconds()
+	summary.ElapsedSeconds = max(r.clock.getElapsed().Seconds(), 0)
+	summary.BenchCPUSeconds = (readProcessCPU() - startCPU).Seconds()
+	servers.pollNodes(ctx)
+	summary.Server = servers.summarize(summary.Timeline)
+	r.target.addToSummary(&summary)
+	if ctx.Err() == nil && !r.options.SkipFinalRead {
+		summary.FinalRead = r.readWrittenRows(ctx)
+	}
+	err = errors.Join(err, r.recorder.close())
+	r.recorder.statistics.addToSummary(&summary)
+	summary.evaluate(&r.options, ctx.Err() != nil)
+	return summary, err
+}

@@ -1,0 +1,239 @@
+package bench
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/harness/trace"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+// Delays before a second attempt. They double with each further attempt.
+const (
+	conflictBackoff     = time.Millisecond
+	faultBackoff        = 50 * time.Millisecond
+	maxBackoff          = time.Second
+	maxBackoffDoublings = 10
+)
+
+// execution is the state machine that runs the attempts of one transaction.
+type execution struct {
+	loop        *eventLoop
+	txn         targetTxn
+	transaction trace.Transaction
+	// steps and barriers[reachedBarrierCount:] are those that the attempt has yet to reach.
+	steps               []trace.Step
+	barriers            []*barrier
+	reachedBarrierCount int
+	// keyCount and cancelTimer belong to the lock call in progress.
+	keyCount    int
+	cancelTimer *timers.Timer
+
+	handleFinalRead finalReadHandler
+	attempts        []attemptResult
+	record          record
+}
+
+func (e *execution) start(transaction *trace.Transaction, handleFinalRead finalReadHandler) {
+	e.transaction = *transaction
+	e.handleFinalRead = handleFinalRead
+	e.attempts = e.attempts[:0]
+	e.barriers = e.loop.barriers.addMember(transaction)
+	e.startAttempt(0)
+}
+
+func (e *execution) startAttempt(age uint64) {
+	e.record.reset(&e.transaction, e.loop.clock.getUnixMicro(), e.handleFinalRead != nil)
+	e.txn.Begin(client.TxnOptions{Label: e.transaction.ID, Priority: e.transaction.Priority, Age: age})
+	e.steps, e.reachedBarrierCount = e.transaction.Steps, 0
+	e.runSteps()
+}
+
+// runSteps runs steps until one has to wait.
+func (e *execution) runSteps() {
+	if e.loop.isInterrupted {
+		e.startRollback(nil)
+		return
+	}
+	for isComplete := true; isComplete; {
+		isComplete = e.startStep()
+	}
+}
+
+// startStep starts the next step, and reports whether it is already complete.
+func (e *execution) startStep() (isComplete bool) {
+	step := &e.steps[0]
+	if step.Op == trace.OpLock {
+		return e.startLock()
+	}
+	e.steps = e.steps[1:]
+	switch step.Op {
+	case trace.OpAdd:
+		err := e.record.addDelta(step.Key, step.Delta)
+		if err == nil {
+			return true
+		}
+		e.startRollback(err)
+	case trace.OpSleep:
+		e.runAfter(step.Duration, e.runSteps)
+	case trace.OpBarrier:
+		return e.reachBarrier()
+	case trace.OpCommit:
+		e.startCommit()
+	default:
+		e.startRollback(nil)
+	}
+	return false
+}
+
+func (e *execution) runAfter(delay time.Duration, callback func()) *timers.Timer {
+	return e.loop.timers.Schedule(e.loop.clock.getElapsed()+delay, callback)
+}
+
+func (e *execution) reachBarrier() (isSkipped bool) {
+	if len(e.attempts) > 0 && !e.transaction.RetryBarriers {
+		return true
+	}
+	reached := e.barriers[e.reachedBarrierCount]
+	e.reachedBarrierCount++
+	reached.waiters = append(reached.waiters, e.runSteps)
+	e.reportArrival(reached)
+	return false
+}
+
+// reportArrival counts only the first attempt as a party.
+func (e *execution) reportArrival(reached *barrier) {
+	var arrivalCount int32
+	if len(e.attempts) == 0 {
+		arrivalCount = 1
+	}
+	e.loop.barriers.addArrivals(reached, arrivalCount)
+}
+
+func (e *execution) startLock() (isHeld bool) {
+	first, steps := &e.steps[0], e.steps[:1]
+	if e.transaction.BatchLocks {
+		steps = e.steps[:countBatchableLocks(e.steps)]
+	}
+	e.steps = e.steps[len(steps):]
+	if held := e.record.findLock(first.Key); held != nil && held.Mode >= first.Mode && len(steps) == 1 {
+		return true
+	}
+	// A final read that waited while it held rows could join another client's cycle.
+	limit := lockLimit{timeout: first.Duration, noWait: e.handleFinalRead != nil && len(steps) > 1}
+	call := history.LockCall{
+		Mode: first.Mode, Timeout: limit.timeout.Microseconds(), NoWait: limit.noWait, StartTime: e.loop.clock.getUnixMicro(),
+	}
+	e.loop.keys = e.loop.keys[:0]
+	e.keyCount = len(steps)
+	e.cancelTimer = nil
+	for index := range steps {
+		call.Key = steps[index].Key
+		e.loop.keys = append(e.loop.keys, call.Key)
+		e.record.Locks = append(e.record.Locks, call)
+	}
+	if first.CancelAfter > 0 {
+		e.cancelTimer = e.runAfter(first.CancelAfter, e.txn.Cancel)
+	}
+	e.txn.Lock(e.loop.keys, first.Mode, limit)
+	return false
+}
+
+// countBatchableLocks counts the leading steps that differ from the first only in their key.
+func countBatchableLocks(steps []trace.Step) int {
+	for index, step := range steps {
+		step.Key = steps[0].Key
+		if step != steps[0] {
+			return index
+		}
+	}
+	return len(steps)
+}
+
+func (e *execution) startCommit() {
+	attempt := &e.record
+	e.loop.ledger.applyChanges(attempt.changes)
+	attempt.encodeWrites()
+	e.loop.writes = e.loop.writes[:0]
+	for _, write := range attempt.Writes {
+		e.loop.writes = append(e.loop.writes,
+			client.Write{Key: write.Key, Row: client.Row{Value: write.Value.Data, Exists: true}})
+	}
+	attempt.Finish, attempt.FinishTime = history.FinishCommit, e.loop.clock.getUnixMicro()
+	e.txn.Commit(e.loop.writes)
+}
+
+// startRollback ends the attempt. cause is nil unless a step was invalid.
+func (e *execution) startRollback(cause error) {
+	e.record.Finish = history.FinishRollback
+	e.record.FinishTime = e.loop.clock.getUnixMicro()
+	e.record.err = cause
+	e.txn.Rollback()
+}
+
+// handleResult is the client.ResultHandler of e.txn.
+func (e *execution) handleResult(rows []client.Row, err error) {
+	switch {
+	case e.record.Finish == "":
+		e.handleLockResult(rows, err)
+	case e.record.Finish == history.FinishRollback:
+		e.finishAttempt(model.OutcomeRolledBack, e.record.err)
+	case err == nil:
+		e.finishAttempt(model.OutcomeCommitted, nil)
+	default:
+		e.loop.ledger.revertChanges(e.record.changes, errors.Is(err, client.ErrOutcomeUnknown))
+		e.finishAttempt(model.Outcome(client.GetOutcome(err)), err)
+	}
+}
+
+func (e *execution) handleLockResult(rows []client.Row, err error) {
+	isCanceled := e.cancelTimer != nil && !e.cancelTimer.IsPending() || errors.Is(err, client.ErrClosed)
+	e.cancelTimer.Stop()
+	e.record.finishLockCalls(e.keyCount, rows, e.loop.clock.getUnixMicro(), isCanceled)
+	if err != nil {
+		e.finishAttempt(model.Outcome(client.GetOutcome(err)), err)
+		return
+	}
+	e.runSteps()
+}
+
+func (e *execution) finishAttempt(outcome model.Outcome, err error) {
+	attempt := &e.record
+	attempt.Outcome, attempt.EndTime = outcome, e.loop.clock.getUnixMicro()
+	attempt.setResult(e.txn.ID(), err)
+	for _, unreached := range e.barriers[e.reachedBarrierCount:] {
+		e.reportArrival(unreached)
+	}
+	e.attempts = append(e.attempts, attemptResult{attempt.Txn, outcome, attempt.StartTime, attempt.EndTime})
+	// Only the final read uses no-wait calls, and it handles their conflicts itself.
+	isRetryable := client.IsRetryable(err) && outcome != model.OutcomeLockNotAvailable
+	if !isRetryable || len(e.attempts) >= e.transaction.MaxAttempts {
+		e.finishTransaction()
+		return
+	}
+	e.loop.recorder.addAttempt(attempt)
+	e.runAfter(drawBackoff(outcome, len(e.attempts)), func() { e.startAttempt(e.txn.Age()) })
+}
+
+func drawBackoff(outcome model.Outcome, attemptCount int) time.Duration {
+	delay := conflictBackoff
+	if isFaultOutcome(outcome) {
+		delay = faultBackoff
+	}
+	delay = min(delay<<min(attemptCount-1, maxBackoffDoublings), maxBackoff)
+	return delay/2 + rand.N(delay/2)
+}
+
+func (e *execution) finishTransaction() {
+	if e.handleFinalRead == nil {
+		e.loop.finishedExecutions = append(e.loop.finishedExecutions, e)
+		return
+	}
+	e.loop.recorder.addAttempt(&e.record)
+	e.handleFinalRead(e.record.Outcome, e.record.Locks)
+	e.loop.idleExecutions = append(e.loop.idleExecutions, e)
+}

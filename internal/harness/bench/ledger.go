@@ -1,0 +1,100 @@
+package bench
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// maxLedgerRows bounds the ledger to about 2 GiB. The summary counts writes to further rows.
+const maxLedgerRows = 32_000_000
+
+// ledger holds the value that each written row must have at the end of the run: the value
+// that the run's first writer read, plus the deltas of all commits.
+//
+// Changes are applied before their commit is sent, while the rows are locked. So a row's
+// first entry precedes all of the run's commits to it, in whatever order replies arrive.
+type ledger struct {
+	shards              []ledgerShard
+	maxRowCount         int64
+	rowCount            atomic.Int64
+	untrackedWriteCount atomic.Uint64
+}
+
+// ledgerShard has no pointer per row, so the garbage collector does not scan the rows.
+type ledgerShard struct {
+	mutex sync.Mutex
+	// expectedValues and isUncertain are indexed by the hash of a key.
+	expectedValues map[uint64]int64
+	// isUncertain marks rows written by a commit whose outcome is unknown.
+	isUncertain map[uint64]bool
+	// keys holds every key after its 2-byte length.
+	keys []byte
+}
+
+func newLedger(shardCount int) *ledger {
+	created := &ledger{shards: make([]ledgerShard, shardCount), maxRowCount: maxLedgerRows}
+	for index := range created.shards {
+		created.shards[index].expectedValues = map[uint64]int64{}
+		created.shards[index].isUncertain = map[uint64]bool{}
+	}
+	return created
+}
+
+func (l *ledger) lockShard(key string) (shard *ledgerShard, hash uint64) {
+	shard, hash = &l.shards[model.FindShard(key, len(l.shards))], xxhash.Sum64String(key)
+	shard.mutex.Lock()
+	return shard, hash
+}
+
+func (l *ledger) applyChanges(changes []change) {
+	for _, changed := range changes {
+		shard, hash := l.lockShard(changed.key)
+		switch value, isTracked := shard.expectedValues[hash]; {
+		case isTracked:
+			shard.expectedValues[hash] = value + changed.newValue - changed.oldValue
+		case l.rowCount.Add(1) <= l.maxRowCount:
+			shard.expectedValues[hash] = changed.newValue
+			shard.keys = append(binary.LittleEndian.AppendUint16(shard.keys, uint16(len(changed.key))), changed.key...)
+		default:
+			l.untrackedWriteCount.Add(1)
+		}
+		shard.mutex.Unlock()
+	}
+}
+
+// revertChanges undoes applyChanges for a commit that failed or has an unknown outcome.
+func (l *ledger) revertChanges(changes []change, isOutcomeUnknown bool) {
+	for _, changed := range changes {
+		shard, hash := l.lockShard(changed.key)
+		if _, isTracked := shard.expectedValues[hash]; isTracked {
+			shard.expectedValues[hash] -= changed.newValue - changed.oldValue
+			if isOutcomeUnknown {
+				shard.isUncertain[hash] = true
+			}
+		}
+		shard.mutex.Unlock()
+	}
+}
+
+// listKeys must not be called until the load has ended.
+func (s *ledgerShard) listKeys() []string {
+	keys := make([]string, 0, len(s.expectedValues))
+	text := string(s.keys)
+	for end := 0; end < len(text); {
+		start := end + 2
+		end = start + int(binary.LittleEndian.Uint16(s.keys[end:]))
+		keys = append(keys, text[start:end])
+	}
+	return keys
+}
+
+// getExpectedValue must not be called until the load has ended.
+func (s *ledgerShard) getExpectedValue(key string) (value int64, isCertain bool) {
+	hash := xxhash.Sum64String(key)
+	return s.expectedValues[hash], !s.isUncertain[hash]
+}

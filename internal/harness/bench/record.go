@@ -1,0 +1,134 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/trace"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+const inlineRowCount = 4
+
+// record is one attempt.
+type record struct {
+	history.Attempt
+	changes     []change
+	valueBuffer []byte
+	err         error
+	// inline backs the slices of a small attempt, which then touches one block of memory.
+	inline struct {
+		values  [16 * inlineRowCount]byte
+		locks   [inlineRowCount]history.LockCall
+		changes [inlineRowCount]change
+		writes  [inlineRowCount]model.Write
+	}
+}
+
+// change is the effect of an attempt on one row.
+type change struct {
+	key                string
+	oldValue, newValue int64
+}
+
+// attemptResult is an attempt as the results file shows it. Times are Unix microseconds.
+type attemptResult struct {
+	txn                model.TxnID
+	outcome            model.Outcome
+	startTime, endTime int64
+}
+
+func (r *record) reset(transaction *trace.Transaction, startTime int64, isFinalRead bool) {
+	r.Attempt = history.Attempt{
+		Label: transaction.ID, Priority: transaction.Priority, StartTime: startTime, IsFinalRead: isFinalRead,
+		Locks: r.inline.locks[:0], Writes: r.inline.writes[:0],
+	}
+	r.changes, r.valueBuffer = r.inline.changes[:0], r.inline.values[:0]
+}
+
+// finishLockCalls completes the last callCount calls. rows is empty if they failed.
+func (r *record) finishLockCalls(callCount int, rows []client.Row, endTime int64, isCanceled bool) {
+	calls := r.Locks[len(r.Locks)-callCount:]
+	for index := range calls {
+		calls[index].EndTime, calls[index].Canceled = endTime, isCanceled
+	}
+	for index, row := range rows {
+		start := len(r.valueBuffer)
+		r.valueBuffer = append(r.valueBuffer, row.Value...)
+		calls[index].Granted = true
+		calls[index].Value = model.Value{Data: r.valueBuffer[start:], Exists: row.Exists}
+	}
+}
+
+// findLock returns the latest call for key, or nil.
+func (r *record) findLock(key string) *history.LockCall {
+	for index := len(r.Locks) - 1; index >= 0; index-- {
+		if r.Locks[index].Key == key {
+			return &r.Locks[index]
+		}
+	}
+	return nil
+}
+
+// addDelta adds delta to a locked row, on top of the attempt's earlier changes to it.
+func (r *record) addDelta(key string, delta int64) error {
+	index := slices.IndexFunc(r.changes, func(c change) bool { return c.key == key })
+	if index < 0 {
+		balance, err := parseBalance(r.findLock(key))
+		if err != nil {
+			return err
+		}
+		index = len(r.changes)
+		r.changes = append(r.changes, change{key: key, oldValue: balance, newValue: balance})
+	}
+	value := r.changes[index].newValue
+	if (value+delta < value) != (delta < 0) {
+		return fmt.Errorf("row %q: %d plus delta %d overflows int64", key, value, delta)
+	}
+	r.changes[index].newValue += delta
+	return nil
+}
+
+func parseBalance(call *history.LockCall) (int64, error) {
+	if !call.Value.Exists {
+		return 0, nil
+	}
+	balance, err := strconv.ParseInt(string(call.Value.Data), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("row %q: value %.40q is not a decimal int64", call.Key, call.Value.Data)
+	}
+	return balance, nil
+}
+
+// encodeWrites converts the changes to Writes.
+func (r *record) encodeWrites() {
+	for _, changed := range r.changes {
+		start := len(r.valueBuffer)
+		r.valueBuffer = strconv.AppendInt(r.valueBuffer, changed.newValue, 10)
+		r.Writes = append(r.Writes, model.Write{Key: changed.key, Value: model.Value{Data: r.valueBuffer[start:], Exists: true}})
+	}
+}
+
+// setResult stores the attempt's ID, its error, and the cycle that a deadlock error names.
+func (r *record) setResult(txnID string, err error) {
+	r.Txn, r.err = parseTxnID(txnID), err
+	if deadlock, isDeadlock := errors.AsType[*client.DeadlockError](err); isDeadlock {
+		r.CertificateID = deadlock.CertificateID
+		for _, member := range deadlock.Cycle {
+			r.Cycle = append(r.Cycle, parseTxnID(member.TxnID))
+		}
+	}
+}
+
+// parseTxnID returns the zero ID for an attempt that no reply has named.
+func parseTxnID(text string) model.TxnID {
+	var id model.TxnID
+	if text == "" || id.UnmarshalText([]byte(text)) != nil {
+		return model.TxnID{}
+	}
+	return id
+}

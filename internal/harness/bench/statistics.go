@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+const (
+	microsecondsPerSecond    = 1_000_000
+	maxHistogramMicroseconds = int64(24 * time.Hour / time.Microsecond)
+	histogramDigits          = 3
+)
+
+// histogram counts durations in microseconds.
+type histogram struct{ *hdrhistogram.Histogram }
+
+func newHistogram() histogram {
+	return histogram{hdrhistogram.New(1, maxHistogramMicroseconds, histogramDigits)}
+}
+
+func (h histogram) add(microseconds int64) {
+	_ = h.RecordValue(min(max(microseconds, 0), maxHistogramMicroseconds)) // Only a value out of range fails.
+}
+
+func (h histogram) summarize() Distribution {
+	getMilliseconds := func(percentile float64) float64 { return float64(h.ValueAtPercentile(percentile)) / 1000 }
+	return Distribution{
+		Count: h.TotalCount(), P50: getMilliseconds(50), P90: getMilliseconds(90),
+		P99: getMilliseconds(99), P999: getMilliseconds(99.9), Max: getMilliseconds(100),
+	}
+}
+
+// statistics aggregates the attempts of the load.
+type statistics struct {
+	// origin is the start of the run in Unix microseconds.
+	origin                         int64
+	attemptOutcomes, finalOutcomes [model.OutcomeCount]uint64
+	maxAttemptCount                int
+	commitsBySecond                []uint64
+	netDelta                       int64
+	// invalidCount counts attempts that could not follow their steps.
+	invalidCount     uint64
+	firstInvalidText string
+
+	transactions, locks, commits, deadlockWaits, lag histogram
+}
+
+func newStatistics(origin int64) *statistics {
+	return &statistics{
+		origin: origin, transactions: newHistogram(), locks: newHistogram(),
+		commits: newHistogram(), deadlockWaits: newHistogram(), lag: newHistogram(),
+	}
+}
+
+func (s *statistics) addAttempt(attempt *record) {
+	s.attemptOutcomes[attempt.Outcome]++
+	var lastLockDuration int64
+	for index := range attempt.Locks {
+		lastLockDuration = attempt.Locks[index].EndTime - attempt.Locks[index].StartTime
+		s.locks.add(lastLockDuration)
+	}
+	if attempt.Finish == history.FinishCommit {
+		s.commits.add(attempt.EndTime - attempt.FinishTime)
+	}
+	switch {
+	case attempt.Outcome == model.OutcomeCommitted:
+		s.addCommit(attempt)
+	case attempt.Outcome == model.OutcomeDeadlock:
+		s.deadlockWaits.add(lastLockDuration)
+	case attempt.Outcome == model.OutcomeInvalidArgument, attempt.Outcome == model.OutcomeRolledBack && attempt.err != nil:
+		s.invalidCount++
+		if s.invalidCount == 1 {
+			s.firstInvalidText = fmt.Sprintf("%q: %v", attempt.Label, attempt.err)
+		}
+	}
+}
+
+func (s *statistics) addCommit(attempt *record) {
+	for _, changed := range attempt.changes {
+		s.netDelta += changed.newValue - changed.oldValue
+	}
+	if second := int((attempt.EndTime - s.origin) / microsecondsPerSecond); second < maxTimelineSeconds {
+		for len(s.commitsBySecond) <= second {
+			s.commitsBySecond = append(s.commitsBySecond, 0)
+		}
+		s.commitsBySecond[second]++
+	}
+}
+
+func (s *statistics) addTransaction(attempts []attemptResult, scheduledStart time.Duration) (lag time.Duration) {
+	last := &attempts[len(attempts)-1]
+	s.finalOutcomes[last.outcome]++
+	s.maxAttemptCount = max(s.maxAttemptCount, len(attempts))
+	scheduledTime := s.origin + scheduledStart.Microseconds()
+	s.transactions.add(last.endTime - scheduledTime)
+	s.lag.add(attempts[0].startTime - scheduledTime)
+	return time.Duration(attempts[0].startTime-scheduledTime) * time.Microsecond
+}
+
+func (s *statistics) addToSummary(summary *Summary) {
+	summary.Outcomes, summary.Attempts = countOutcomesByName(&s.attemptOutcomes)
+	summary.FinalOutcomes, summary.Transactions = countOutcomesByName(&s.finalOutcomes)
+	summary.Committed = s.finalOutcomes[model.OutcomeCommitted]
+	summary.MaxAttempts = s.maxAttemptCount
+	summary.NetDelta = s.netDelta
+	summary.MeanAttempts = computeRatio(float64(summary.Attempts), float64(summary.Transactions))
+	summary.CommitsPerSecond = computeRatio(float64(summary.Committed), summary.ElapsedSeconds)
+	summary.BenchCPUPerTransaction = computeRatio(summary.BenchCPUSeconds*microsecondsPerSecond, float64(summary.Transactions))
+	summary.ScheduleLag = s.lag.summarize()
+	summary.Latency = Latencies{
+		Transaction: s.transactions.summarize(), Lock: s.locks.summarize(),
+		Commit: s.commits.summarize(), DeadlockWait: s.deadlockWaits.summarize(),
+	}
+	var loadedSeconds []uint64
+	for index := range summary.Timeline {
+		sample := &summary.Timeline[index]
+		if sample.Second <= len(s.commitsBySecond) {
+			sample.Commits = s.commitsBySecond[sample.Second-1]
+		}
+		if float64(sample.Second) <= summary.ScheduledSeconds {
+			loadedSeconds = append(loadedSeconds, sample.Commits)
+		}
+	}
+	summary.MedianCommitsPerSecond = findMedian(loadedSeconds)
+	if s.invalidCount > 0 {
+		summary.addFailure("%d transactions could not run their steps; the first is %s", s.invalidCount, s.firstInvalidText)
+	}
+}
+
+func countOutcomesByName(counts *[model.OutcomeCount]uint64) (byName map[string]uint64, total uint64) {
+	byName = map[string]uint64{}
+	for outcome, count := range counts {
+		if count > 0 {
+			byName[model.Outcome(outcome).String()] = count
+			total += count
+		}
+	}
+	return byName, total
+}
+
+// findMedian sorts values. It returns 0 if there are none.
+func findMedian(values []uint64) uint64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// computeRatio returns 0 for a zero denominator, because JSON has no NaN.
+func computeRatio(numerator, denominator float64) float64 {
+	if denominator == 0 {
+		return 0
+	}
+	return numerator / denominator
+}

@@ -1,0 +1,182 @@
+// Package chaos runs a local cluster under load, injects seeded faults into its
+// processes, links and disks, and checks the records with package verify.
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/operator/localcluster"
+	"github.com/edgechase/edgechase/internal/server/admin"
+	"github.com/edgechase/edgechase/internal/verify"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+// Options describe one run.
+type Options struct {
+	// Cluster must name a directory that holds no cluster yet.
+	Cluster localcluster.Options
+	Seed    uint64
+	Kinds   []Kind
+	// FaultInterval is the mean time from the recovery after one fault to the next fault.
+	FaultInterval    time.Duration
+	MaxFaultDuration time.Duration
+	// Overlap adds to each fault a kill, pause or partition of other nodes, which also tests shards
+	// without a majority. It is off because failover times cannot be measured then; turn it
+	// on to search for bugs. See journal/local-cluster-and-chaos.md.
+	Overlap bool
+
+	// LoadArguments are the flags of the bench command that select the load, and LoadInput is its standard input.
+	LoadArguments []string
+	LoadInput     io.Reader
+	HistoryPath   string
+	// Faults begin from StartAt, or at once if it has passed, for Duration, or until the load ends if that is 0.
+	StartAt  time.Time
+	Duration time.Duration
+	// CompletionTimeout is how long after Duration the transactions and the final read may continue.
+	CompletionTimeout time.Duration
+	// Progress receives one line per fault, and concurrently the load generator's output.
+	Progress io.Writer
+}
+
+// Validate returns an error if the options cannot be run.
+func (o *Options) Validate() error {
+	if min(o.FaultInterval, o.MaxFaultDuration) <= 0 || max(o.FaultInterval, o.MaxFaultDuration) > time.Hour {
+		return fmt.Errorf("the fault interval is %v and the fault duration is %v; both must be positive and at most 1h",
+			o.FaultInterval, o.MaxFaultDuration)
+	}
+	if o.CompletionTimeout <= 0 {
+		return fmt.Errorf("the completion timeout is %v; it must be positive", o.CompletionTimeout)
+	}
+	nodeCount := cmp.Or(o.Cluster.NodeCount, localcluster.DefaultNodeCount)
+	for _, kind := range o.Kinds {
+		if nodeCount < kind.getMinNodeCount() {
+			return fmt.Errorf("fault %s requires at least %d nodes, not %d", kind, kind.getMinNodeCount(), nodeCount)
+		}
+	}
+	if _, err := os.Stat(filepath.Join(o.Cluster.Directory, config.FileName)); err == nil {
+		return fmt.Errorf("%s already holds a cluster; faults destroy data, so choose a new directory", o.Cluster.Directory)
+	}
+	return nil
+}
+
+// Run performs the run that valid options describe, and leaves its records in the cluster's directory.
+// An error means that it could not be completed; a failed check is reported by Report.Err.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	report := &Report{Seed: options.Seed, Failures: []string{}}
+	if err := runCluster(ctx, &options, report); err != nil || ctx.Err() != nil {
+		return nil, cmp.Or(context.Cause(ctx), errors.Join(err, report.Err()))
+	}
+	fmt.Fprintln(options.Progress, "verifying the records")
+	var err error
+	report.Report, err = verify.CheckFiles(ctx, verify.Options{
+		DataDirectories: []string{options.Cluster.Directory},
+		HistoryPaths:    []string{options.HistoryPath},
+	})
+	if err != nil {
+		return nil, errors.Join(err, report.Err())
+	}
+	report.addFailure(report.Report.Err())
+	report.summarizeFaults()
+	report.OK = len(report.Failures) == 0
+	return report, nil
+}
+
+// errNodeExited ends the load early. Report.UnexpectedExits has the details.
+var errNodeExited = errors.New("a node exited unexpectedly")
+
+// runCluster starts the cluster, runs the load and the faults, and stops the cluster.
+func runCluster(ctx context.Context, options *Options, report *Report) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	options.Cluster.OnUnexpectedExit = func(localcluster.UnexpectedExit) { cancel(errNodeExited) }
+	writes := new(writeFaults)
+	if slices.ContainsFunc(options.Kinds, Kind.isWriteFault) {
+		options.Cluster.PrepareNodeThread = writes.prepareNodeThread
+	}
+	cluster, err := localcluster.Open(options.Cluster)
+	if err != nil {
+		return err
+	}
+	faults := &injector{options: options, cluster: cluster, network: newNetwork(), writes: writes, results: []FaultResult{}}
+	defer faults.network.Close()
+	defer func() {
+		report.addFailure(cluster.Close())
+		report.addUnexpectedExits(cluster.ListUnexpectedExits())
+	}()
+	if err := faults.insertProxies(); err != nil {
+		return err
+	}
+	if err := cluster.StartAllNodes(ctx); err != nil {
+		return err
+	}
+	if faults.adminClient, err = admin.NewClient(cluster.Config); err != nil {
+		return err
+	}
+	defer faults.adminClient.Close()
+	schedule, err := os.Create(filepath.Join(cluster.Directory, history.FaultFileName))
+	if err != nil {
+		return err
+	}
+	faults.schedule = schedule
+	return errors.Join(runLoadWithFaults(ctx, faults, report), schedule.Close())
+}
+
+// insertProxies gives each node a configuration in which its peers are behind proxies, if a fault needs them.
+func (i *injector) insertProxies() error {
+	if !slices.ContainsFunc(i.options.Kinds, Kind.isNetworkFault) {
+		return nil
+	}
+	for _, id := range i.cluster.ListNodeIDs() {
+		proxied, err := i.network.buildNodeConfig(i.cluster.Config, id)
+		if err != nil {
+			return err
+		}
+		path := i.cluster.GetNodeDirectory(id) + ".yaml"
+		if err := proxied.Save(path); err != nil {
+			return err
+		}
+		i.cluster.SetNodeConfigPath(id, path)
+	}
+	return nil
+}
+
+func runLoadWithFaults(ctx context.Context, faults *injector, report *Report) (err error) {
+	options := faults.options
+	start := time.Now().Add(max(time.Until(options.StartAt), 0))
+	end := start.Add(cmp.Or(options.Duration, math.MaxInt64/2))
+	ctx, cancel := context.WithDeadline(ctx, end.Add(options.CompletionTimeout))
+	defer cancel()
+	loadContext, endFaults := context.WithDeadline(ctx, end)
+	var injection sync.WaitGroup
+	injection.Go(func() {
+		if err := faults.runRounds(ctx, loadContext); err != nil && ctx.Err() == nil {
+			report.addFailure(err)
+			cancel()
+		}
+	})
+	report.Load, err = runLoad(ctx, faults.cluster, options)
+	endFaults()
+	injection.Wait()
+	report.Faults = faults.results
+	if err != nil {
+		return err
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		report.addFailure(fmt.Errorf("the run did not complete within %v after its duration", options.CompletionTimeout))
+	}
+	report.addFailure(report.Load.Err())
+	timeline, err := readCommitTimeline(options.HistoryPath)
+	timeline.measureRecoveries(report.Faults, start, start.Add(time.Duration(report.Load.ScheduledSeconds*float64(time.Second))))
+	return err
+}

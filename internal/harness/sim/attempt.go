@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"time"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+// step is one call of a transaction. A commit writes every key that was locked in exclusive mode.
+type step struct {
+	operation pb.Operation
+	keys      []string
+	delay     time.Duration // before the call
+	timeout   time.Duration
+	// cancelDelay, if positive, cancels the call if it is still pending by then.
+	cancelDelay time.Duration
+	noWait      bool
+}
+
+// attempt is the client side of one transaction attempt.
+type attempt struct {
+	*world
+	history.Attempt
+	coordinatorNode *node
+	connection      *connection
+	age             uint64
+	beginTime       time.Duration
+	onEnd           func()
+
+	// steps starts with the current one, if isBusy is set.
+	steps       []step
+	isBusy      bool
+	isCanceled  bool
+	cancelTimer *timers.Timer
+	accesses    rowAccesses
+}
+
+// beginAttempt returns an attempt that connects to coordinatorNode at its first step.
+func (w *world) beginAttempt(coordinatorNode *node, priority uint8) *attempt {
+	a := &attempt{world: w, coordinatorNode: coordinatorNode, beginTime: w.now, onEnd: func() {}}
+	a.Priority, a.StartTime = priority, w.getUnixMicroseconds()
+	w.openAttempts = append(w.openAttempts, a)
+	return a
+}
+
+func (a *attempt) hasEnded() bool { return a.Outcome != model.OutcomeOpen }
+
+// addSteps makes the calls in order, after the earlier ones, until the attempt ends.
+func (a *attempt) addSteps(steps ...step) {
+	a.steps = append(a.steps, steps...)
+	if !a.isBusy && len(a.steps) > 0 {
+		a.isBusy = true
+		a.schedule(a.steps[0].delay, a.startCall)
+	}
+}
+
+func (a *attempt) startCall() {
+	if a.hasEnded() {
+		return
+	}
+	current := &a.steps[0]
+	call := &pb.Call{Operation: current.operation, Begin: len(a.Locks) == 0, Priority: uint32(a.Priority), Age: a.age}
+	switch current.operation {
+	case pb.Operation_OPERATION_COMMIT:
+		a.Finish = history.FinishCommit
+		a.FinishTime = a.getUnixMicroseconds()
+		a.Writes = a.rows.beginCommit(a)
+		for _, write := range a.Writes {
+			call.Writes = append(call.Writes, &pb.Write{Key: []byte(write.Key), Value: write.Value.Data})
+		}
+	case pb.Operation_OPERATION_ROLLBACK:
+		a.Finish, a.FinishTime = history.FinishRollback, a.getUnixMicroseconds()
+	default:
+		a.prepareLockCall(call, current)
+	}
+	if call.GetBegin() && !a.connect(a.coordinatorNode) {
+		a.end(model.OutcomeUnavailable)
+		return
+	}
+	a.sendCall(call)
+}
+
+func (a *attempt) prepareLockCall(call *pb.Call, current *step) {
+	lock := history.LockCall{
+		Mode: model.Shared, Timeout: current.timeout.Microseconds(), NoWait: current.noWait, StartTime: a.getUnixMicroseconds(),
+	}
+	if current.operation == pb.Operation_OPERATION_LOCK_EXCLUSIVE {
+		lock.Mode = model.Exclusive
+	}
+	call.TimeoutUs, call.NoWait = uint64(lock.Timeout), lock.NoWait
+	for _, lock.Key = range current.keys {
+		call.Keys = append(call.Keys, []byte(lock.Key))
+		a.Locks = append(a.Locks, lock)
+		a.rows.beginRead(a, lock.Key)
+	}
+	if current.cancelDelay > 0 {
+		a.cancelTimer = a.schedule(current.cancelDelay, a.cancelCall)
+	}
+}
+
+// cancelCall cancels the pending lock call.
+func (a *attempt) cancelCall() {
+	a.isCanceled, a.Locks[len(a.Locks)-1].Canceled = true, true
+	a.sendCall(&pb.Call{Operation: pb.Operation_OPERATION_CANCEL})
+}
+
+func (a *attempt) handleReply(received *reply) {
+	if received.txn != (model.TxnID{}) {
+		a.Txn, a.age = received.txn, received.age
+	}
+	a.CertificateID, a.Cycle = received.certificateID, received.cycle
+	switch {
+	case received.outcome == model.OutcomeUnknown:
+		a.lookUpOutcome()
+	case received.outcome != model.OutcomeOpen:
+		a.end(received.outcome)
+	case a.isCanceled:
+		a.end(model.OutcomeCanceled)
+	default:
+		a.handleGrant(received.values)
+	}
+}
+
+func (a *attempt) handleGrant(values []model.Value) {
+	a.cancelTimer.Stop()
+	firstIndex := len(a.Locks) - len(a.steps[0].keys)
+	for index := firstIndex; index < len(a.Locks); index++ {
+		lock := &a.Locks[index]
+		lock.Granted = true
+		lock.Value = values[index-firstIndex]
+		lock.EndTime = a.getUnixMicroseconds()
+		a.rows.checkRead(a, index)
+	}
+	a.steps, a.isBusy = a.steps[1:], false
+	a.addSteps()
+}
+
+func (a *attempt) end(outcome model.Outcome) {
+	if a.trace != nil {
+		a.tracef("client %s ends as %s", a.Txn, outcome)
+	}
+	a.cancelTimer.Stop()
+	a.Outcome = outcome
+	a.EndTime = a.getUnixMicroseconds()
+	a.connection = nil
+	for index := range a.Locks {
+		if lock := &a.Locks[index]; !lock.Granted {
+			lock.EndTime = a.EndTime
+		}
+	}
+	a.openAttempts = deleteElement(a.openAttempts, a)
+	a.rows.checkEnd(a)
+	a.checkOutcome()
+	if a.recording != nil {
+		a.recording.Attempts = append(a.recording.Attempts, a.Attempt)
+	}
+	a.onEnd()
+}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/coordinator"
+)
+
+// connection is an attempt's ordered stream to one event loop.
+type connection struct {
+	loop     *eventLoop
+	session  *coordinator.Session
+	latency  time.Duration
+	isClosed bool
+}
+
+// reply is a copy of a pb.Reply, which the coordinator reuses.
+type reply struct {
+	outcome       model.Outcome
+	txn           model.TxnID
+	age           uint64
+	values        []model.Value
+	certificateID string
+	cycle         []model.TxnID
+}
+
+func copyReply(source *pb.Reply) *reply {
+	r := &reply{
+		outcome: model.Outcome(source.GetOutcome()), txn: parseTxnID(source.GetTxnId()), age: source.GetAge(),
+		certificateID: source.GetDeadlock().GetCertificateId(),
+	}
+	for _, row := range source.GetRows() {
+		r.values = append(r.values, model.Value{Data: slices.Clone(row.GetValue()), Exists: row.GetExists()})
+	}
+	for _, member := range source.GetDeadlock().GetMembers() {
+		r.cycle = append(r.cycle, parseTxnID(member.GetTxnId()))
+	}
+	return r
+}
+
+// parseTxnID returns the zero ID for an empty text.
+func parseTxnID(text string) (id model.TxnID) {
+	if text != "" {
+		if err := id.UnmarshalText([]byte(text)); err != nil {
+			panic(err)
+		}
+	}
+	return id
+}
+
+// connect replaces the attempt's connection. It returns false if target does not run.
+func (a *attempt) connect(target *node) bool {
+	a.connection = nil
+	if !target.isRunning() {
+		return false
+	}
+	c := &connection{loop: drawElement(a.random, target.loops), latency: a.random.drawLatency(a.plan.networkLatency)}
+	c.session = c.loop.engine.Coordinator().OpenSession(func(source *pb.Reply) {
+		a.coverage.incrementIf(source.GetOutcome() == pb.Outcome_OUTCOME_UNAVAILABLE, counterUnavailableReplies)
+		a.coverage.incrementIf(source.GetOutcome() == pb.Outcome_OUTCOME_UNKNOWN, counterUnknownReplies)
+		a.scheduleReply(c, copyReply(source))
+	})
+	a.connection = c
+	return true
+}
+
+func (a *attempt) scheduleReply(c *connection, sent *reply) {
+	a.schedule(c.latency, func() {
+		switch {
+		case c.isClosed:
+		case a.hasEnded() || !a.isBusy:
+			a.reportViolation(Internal, "%s received a reply with outcome %s, but has no pending call", a.Txn, sent.outcome)
+		default:
+			a.handleReply(sent)
+		}
+	})
+}
+
+func (a *attempt) sendCall(call *pb.Call) {
+	c := a.connection
+	if a.trace != nil {
+		a.tracef("client %s calls %s %q on node %d", a.Txn, call.GetOperation(), call.GetKeys(), c.loop.id)
+	}
+	c.loop.postAfter(c.latency, func() { c.session.HandleCall(call) })
+}
+
+// disconnect loses the replies in flight. The node may notice it later than the client.
+func (a *attempt) disconnect() {
+	c := a.connection
+	if c.isClosed {
+		return
+	}
+	c.isClosed = true
+	c.loop.postAfter(a.random.drawLatency(c.latency), c.session.Close)
+	a.schedule(a.random.drawDuration(c.latency), func() {
+		if len(a.Writes) > 0 {
+			a.lookUpOutcome()
+		} else {
+			a.end(model.OutcomeUnavailable)
+		}
+	})
+}
+
+// lookUpOutcome asks random nodes until one knows whether the attempt has committed.
+func (a *attempt) lookUpOutcome() {
+	if !a.connect(drawElement(a.random, a.nodes)) {
+		const reconnectDelay = 100 * time.Millisecond
+		a.schedule(reconnectDelay, a.lookUpOutcome)
+		return
+	}
+	c := a.connection
+	c.loop.postAfter(c.latency, func() {
+		c.loop.engine.Coordinator().LookUpOutcome(a.Txn, a.Writes[0].Key, func(outcome model.Outcome) {
+			a.coverage[getLookupCounter(outcome)]++
+			a.scheduleReply(c, &reply{outcome: outcome})
+		})
+	})
+}

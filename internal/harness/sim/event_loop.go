@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage/memstore"
+)
+
+// snapshotChunkBytes is small, so that a snapshot takes several chunks.
+const snapshotChunkBytes = 2 << 10
+
+// eventLoop drives one engine. An iteration takes no time, but starts after a scheduling latency.
+type eventLoop struct {
+	*node
+	context *loop.Context
+	engine  *engine.Engine
+	sink    *eventSink
+
+	inbox          []input
+	wakeTimer      *timers.Timer
+	wakeTime       time.Duration
+	onWake         func() // runIteration, bound once
+	skipsNextInput bool
+	hasCrashed     bool
+}
+
+// input is a callback or, if that is nil, a message.
+type input struct {
+	callback func()
+	message  message
+}
+
+func startEventLoop(n *node, index, loopCount int) *eventLoop {
+	l := &eventLoop{node: n, context: &loop.Context{
+		Node: n.id, LoopIndex: index, LoopCount: loopCount,
+		Random: newRandomSource(n.random.Uint64()).Rand, Logger: slog.New(slog.DiscardHandler),
+	}}
+	l.onWake, l.sink = l.runIteration, newEventSink(l)
+	l.updateTime()
+	handle := n.disk.NewHandle(memstore.Options{
+		Schedule:      l.scheduleDiskCompletion,
+		IsCached:      func() bool { return !n.random.drawBool(n.plan.cacheMissPercent) },
+		MaxLogEntries: n.plan.maxLogEntries,
+		ChunkBytes:    snapshotChunkBytes,
+	})
+	var err error
+	l.engine, err = engine.New(engine.Options{
+		Context: l.context, Cluster: n.cluster, Log: handle, Store: handle, Events: l.sink,
+		IsOverloaded: func() bool { return n.isOverloaded },
+	})
+	if err != nil {
+		panic(err)
+	}
+	l.wakeUp()
+	return l
+}
+
+func (l *eventLoop) crash() {
+	l.hasCrashed = true
+	l.wakeTimer.Stop()
+	l.sink.loseUnsyncedTail()
+	l.coverage.addEngineStats(l.engine)
+}
+
+func (l *eventLoop) scheduleDiskCompletion(callback func()) {
+	l.postAfter(l.drawDiskLatency(), callback)
+}
+
+func (l *eventLoop) postAfter(delay time.Duration, callback func()) {
+	l.schedule(delay, func() { l.post(callback) })
+}
+
+func (l *eventLoop) post(callback func()) { l.addInput(input{callback: callback}) }
+
+func (l *eventLoop) addInput(next input) {
+	l.inbox = append(l.inbox, next)
+	if len(l.inbox) == 1 {
+		l.wakeUp()
+	}
+}
+
+func (l *eventLoop) wakeUp() { l.wakeUpAt(l.now + l.random.drawLatency(l.plan.schedulingLatency)) }
+
+func (l *eventLoop) wakeUpAt(wakeTime time.Duration) {
+	if !l.hasCrashed && (!l.wakeTimer.IsPending() || wakeTime < l.wakeTime) {
+		l.wakeTimer.Stop()
+		l.wakeTimer, l.wakeTime = l.events.Schedule(wakeTime, l.onWake), wakeTime
+	}
+}
+
+func (l *eventLoop) updateTime() {
+	l.context.SetTime(l.clock.readMonotonic(l.now), l.clock.readWall(l.now))
+}
+
+// One iteration in earlySendPeriod leaves its timers and Flush to the next. It models a
+// server that sends urgent frames, and processes messages to itself, between two inputs.
+const earlySendPeriod = 8
+
+func (l *eventLoop) runIteration() {
+	if l.isPaused {
+		return
+	}
+	l.updateTime()
+	if l.skipsNextInput {
+		l.skipsNextInput = false
+		l.wakeUp()
+	} else {
+		l.processInputs()
+	}
+	if l.random.IntN(earlySendPeriod) == 0 {
+		l.wakeUp()
+	} else {
+		l.context.RunTimers()
+		l.engine.Flush()
+		l.locks.finishRestatement()
+	}
+	l.context.DrainFrames(func(to model.NodeID, lane wire.Lane, frame []byte) {
+		l.network.sendFrame(l.node, l.getNode(to), lane, frame)
+	})
+	l.wakeUpAt(max(l.clock.findTrueTime(l.context.GetNextDeadline()), l.now+time.Microsecond))
+}
+
+func (l *eventLoop) processInputs() {
+	for index := 0; index < len(l.inbox); index++ {
+		next := l.inbox[index]
+		if next.callback != nil {
+			next.callback()
+			continue
+		}
+		if l.trace != nil && next.message.Kind < wire.FirstReplicationKind {
+			l.tracef("  message %s", next.message)
+		}
+		l.context.ObserveTimestamp(next.message.timestamp)
+		if err := l.engine.Deliver(next.message.from, next.message.Envelope); err != nil {
+			l.reportViolation(Internal, "message %s was refused: %v", next.message, err)
+		}
+	}
+	l.inbox = l.inbox[:0]
+}

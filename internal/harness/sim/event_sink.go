@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
+	"github.com/edgechase/edgechase/internal/verify"
+)
+
+const (
+	backgroundSyncInterval = 500 * time.Millisecond
+	// maxStalledRecords is the backlog on a stalled disk at which shards stop serving.
+	maxStalledRecords = 200
+)
+
+// eventSink is an in-memory eventlog.Sink. The oracle sees every record; package verify, only those that survive.
+type eventSink struct {
+	*eventLoop
+	stream verify.RecordedStream // has records only if the run is verified
+
+	timestamps                      []model.Timestamp // of all records
+	durableCount, segmentStart      int
+	lastTimestamp, durableTimestamp model.Timestamp
+
+	syncRequests    []syncRequest
+	isSyncing       bool
+	backgroundTimer *timers.Timer
+}
+
+type syncRequest struct {
+	through model.Timestamp
+	done    func()
+}
+
+func newEventSink(l *eventLoop) *eventSink {
+	id := eventlog.StreamID{Node: l.id, Incarnation: startWallTime + int64(l.now), LoopIndex: l.context.LoopIndex}
+	return &eventSink{eventLoop: l, stream: verify.RecordedStream{ID: id}}
+}
+
+// Append implements eventlog.Sink.
+func (s *eventSink) Append(record *eventlog.Record) {
+	s.timestamps = append(s.timestamps, record.Timestamp)
+	s.lastTimestamp = record.Timestamp
+	if s.recording != nil {
+		kept := *record
+		kept.Cycle, kept.Shards = slices.Clone(record.Cycle), slices.Clone(record.Shards)
+		s.stream.Records = append(s.stream.Records, kept)
+	}
+	if s.trace != nil && record.Type != eventlog.Certify {
+		s.tracef("node %d records %s", s.id, record)
+	}
+	s.locks.observeRecord(s, record)
+	s.faults.observeRecord(s.node, record)
+}
+
+// Sync implements eventlog.Sink.
+func (s *eventSink) Sync(through model.Timestamp, done func()) {
+	through = min(through, s.lastTimestamp)
+	if through <= s.durableTimestamp {
+		done()
+		return
+	}
+	s.syncRequests = append(s.syncRequests, syncRequest{through, done})
+	s.startSync()
+}
+
+func (s *eventSink) startSync() {
+	if s.isSyncing || s.isDiskStalled || s.durableCount == len(s.timestamps) {
+		return
+	}
+	s.isSyncing = true
+	count, timestamp := len(s.timestamps), s.lastTimestamp
+	s.scheduleDiskCompletion(func() {
+		s.isSyncing = false
+		if s.isDiskStalled {
+			return // the end of the stall starts another sync
+		}
+		s.durableCount, s.durableTimestamp = count, timestamp
+		requests := s.syncRequests
+		s.syncRequests = nil
+		for _, request := range requests {
+			s.Sync(request.through, request.done)
+		}
+	})
+}
+
+// Flush implements eventlog.Sink.
+func (s *eventSink) Flush() (rotated bool) {
+	if s.durableCount < len(s.timestamps) && !s.backgroundTimer.IsPending() {
+		s.backgroundTimer = s.schedule(backgroundSyncInterval, s.startSync)
+	}
+	switch {
+	case s.segmentStart < 0: // carried records do not count toward the size of their segment
+		s.segmentStart = len(s.timestamps)
+	case len(s.timestamps)-s.segmentStart >= s.plan.recordsPerSegment:
+		s.segmentStart = -1
+		s.coverage[counterRotations]++
+		return true
+	}
+	return false
+}
+
+// IsBacklogged implements eventlog.Sink.
+func (s *eventSink) IsBacklogged() bool {
+	return s.isDiskStalled && len(s.timestamps)-s.durableCount > maxStalledRecords
+}
+
+// GetRecoveredTimestamp implements eventlog.Sink.
+func (s *eventSink) GetRecoveredTimestamp() model.Timestamp { return s.recoveredTimestamp }
+
+func (s *eventSink) loseUnsyncedTail() {
+	keptCount := s.durableCount + s.random.IntN(2)*s.random.drawInt(0, len(s.timestamps)-s.durableCount)
+	s.coverage[counterLostRecords] += uint64(len(s.timestamps) - keptCount)
+	if keptCount > 0 {
+		s.recoveredTimestamp = max(s.recoveredTimestamp, s.timestamps[keptCount-1])
+	}
+	if s.recording != nil {
+		s.stream.Records, s.stream.IsTorn = s.stream.Records[:keptCount], true
+		s.recording.Streams = append(s.recording.Streams, s.stream)
+	}
+}

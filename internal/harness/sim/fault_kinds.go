@@ -1,0 +1,200 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/storage/memstore"
+)
+
+type faultKind struct {
+	name string
+	// isPlanned marks an event that excuses neither a late abort nor a lost lock.
+	isPlanned bool
+	// inject returns no affected nodes if the fault is not possible now.
+	inject func(f *faultInjector, target *node) (affected []*node, heal func())
+}
+
+var faultKinds = []faultKind{
+	{"drain", true, (*faultInjector).drainNode},
+	{"change-replicas", true, (*faultInjector).changeReplicas},
+	{"clock-step", true, (*faultInjector).stepClock},
+	{"overload", true, (*faultInjector).overloadNode},
+	{"delay", false, (*faultInjector).delayFrames},
+	{"link-reset", false, (*faultInjector).resetLinks},
+	{"one-way-cut", false, (*faultInjector).cutOneWay},
+	{"partition", false, (*faultInjector).partitionCluster},
+	{"client-disconnect", false, (*faultInjector).closeSessions},
+	{"pause", false, (*faultInjector).pauseNode},
+	{"crash", false, (*faultInjector).crashNode},
+	{"power-loss", false, (*faultInjector).crashAllNodes},
+	{"empty-disk", false, (*faultInjector).emptyDisk},
+	{"old-disk", false, (*faultInjector).rollBackDisk},
+	{"slow-disk", false, (*faultInjector).slowDownDisk},
+	{"stalled-disk", false, (*faultInjector).stallDisk},
+}
+
+func (k faultKind) getCounter() Counter { return Counter("fault: " + k.name) }
+
+func (f *faultInjector) drainNode(target *node) ([]*node, func()) {
+	target.setDraining(true)
+	return []*node{target}, func() { target.setDraining(false) }
+}
+
+func (f *faultInjector) changeReplicas(*node) ([]*node, func()) {
+	shard := model.ShardID(f.random.IntN(f.plan.shardCount))
+	var desired []model.NodeID
+	for _, index := range f.random.Perm(len(f.nodes))[:min(drawElement(f.random, []int{3, 3, 3, 4}), len(f.nodes))] {
+		desired = append(desired, f.nodes[index].id)
+	}
+	for l := range f.listLoops {
+		l.post(func() {
+			if err := l.engine.Replication().ChangeReplicas(shard, desired); err == nil {
+				f.tracef("shard %d moves to nodes %v", shard, desired)
+			} else if !errors.Is(err, replication.ErrNotLeader) {
+				f.reportViolation(Internal, "%v", err)
+			}
+		})
+	}
+	return f.nodes, func() {}
+}
+
+func (f *faultInjector) stepClock(target *node) ([]*node, func()) {
+	// Recording.HasAlignedClocks requires a correct wall time in a process's first record.
+	if !f.plan.keepsClockSteps && !slices.ContainsFunc(target.loops, func(l *eventLoop) bool { return l.sink.durableCount > 0 }) {
+		return nil, nil
+	}
+	target.clock.wallStep = f.random.drawLogUniform(time.Millisecond, 2*time.Hour) * drawElement(f.random, []time.Duration{-1, 1})
+	return []*node{target}, func() { target.clock.wallStep = 0 }
+}
+
+func (f *faultInjector) overloadNode(target *node) ([]*node, func()) {
+	target.isOverloaded = true
+	return []*node{target}, func() { target.isOverloaded = false }
+}
+
+func (f *faultInjector) delayFrames(target *node) ([]*node, func()) {
+	target.extraSendLatency = f.random.drawLogUniform(20*time.Millisecond, time.Second)
+	return []*node{target}, func() {
+		// The fault lasts until the delayed frames have arrived.
+		f.schedule(target.extraSendLatency, f.trackFault("delay", []*node{target}, func() {}))
+		target.extraSendLatency = 0
+	}
+}
+
+// resetLinks resets the links of target repeatedly.
+func (f *faultInjector) resetLinks(target *node) ([]*node, func()) {
+	interval, isHealed := f.random.drawLogUniform(10*time.Millisecond, time.Second), false
+	var resetAll func()
+	resetAll = func() {
+		if isHealed {
+			return
+		}
+		for _, peer := range f.nodes {
+			if f.random.drawBool(50) {
+				f.network.dropSuffix(peer, target)
+				f.network.resetLink(target, peer)
+			}
+		}
+		f.schedule(f.random.drawDuration(2*interval), resetAll)
+	}
+	resetAll()
+	return []*node{target}, func() { isHealed = true }
+}
+
+func (f *faultInjector) cutOneWay(target *node) ([]*node, func()) {
+	ends := []*node{target, drawElement(f.random, f.nodes)}
+	if ends[1] == target {
+		return nil, nil
+	}
+	senderIndex := f.random.IntN(2)
+	return ends, f.network.cutLink(ends[senderIndex], ends[1-senderIndex])
+}
+
+func (f *faultInjector) partitionCluster(target *node) ([]*node, func()) {
+	side := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n != target && f.random.drawBool(80) })
+	return side, f.network.partitionNodes(side...)
+}
+
+func (f *faultInjector) closeSessions(target *node) ([]*node, func()) {
+	target.disconnectClients()
+	return []*node{target}, func() {}
+}
+
+func (f *faultInjector) pauseNode(target *node) ([]*node, func()) {
+	target.setPaused(true)
+	return []*node{target}, func() { target.setPaused(false) }
+}
+
+func (f *faultInjector) crashNode(target *node) ([]*node, func()) {
+	target.crashProcess()
+	return []*node{target}, target.startProcess
+}
+
+func (f *faultInjector) crashAllNodes(*node) ([]*node, func()) {
+	for _, n := range f.nodes {
+		n.crashProcess()
+	}
+	return f.nodes, func() {
+		for _, n := range f.nodes {
+			n.startProcess()
+		}
+	}
+}
+
+func (f *faultInjector) emptyDisk(target *node) ([]*node, func()) {
+	return f.replaceDisk(target, memstore.NewDisk())
+}
+
+// rollBackDisk restores the backup of target, and takes new backups of some nodes.
+func (f *faultInjector) rollBackDisk(target *node) ([]*node, func()) {
+	restored := target.backup.Clone()
+	for _, n := range f.nodes {
+		if f.random.drawBool(50) {
+			n.backup = n.disk.Clone()
+		}
+	}
+	return f.replaceDisk(target, restored)
+}
+
+// replaceDisk keeps to the fault model of package replication: one damaged disk at a time.
+func (f *faultInjector) replaceDisk(target *node, replacement *memstore.Disk) ([]*node, func()) {
+	if len(f.nodes) < 3 || f.damagedNode != nil && f.damagedNode != target && !f.isRepaired(f.damagedNode) {
+		return nil, nil
+	}
+	affected, heal := f.crashNode(target)
+	target.disk, f.damagedNode = replacement, target
+	return affected, heal
+}
+
+// isRepaired reports whether damaged has a recovered replica of each shard of which any node thinks it a member.
+func (f *faultInjector) isRepaired(damaged *node) bool {
+	if slices.ContainsFunc(f.nodes, func(n *node) bool { return !n.isRunning() }) {
+		return false
+	}
+	var required, recovered []model.ShardID
+	for l := range f.listLoops {
+		for _, status := range l.engine.Replication().GetReplicaStatuses() {
+			if slices.Contains(status.Voters, damaged.id) || slices.Contains(status.Learners, damaged.id) {
+				required = append(required, status.Shard)
+			}
+			if l.node == damaged && !status.IsRecovering {
+				recovered = append(recovered, status.Shard)
+			}
+		}
+	}
+	return !slices.ContainsFunc(required, func(shard model.ShardID) bool { return !slices.Contains(recovered, shard) })
+}
+
+func (f *faultInjector) slowDownDisk(target *node) ([]*node, func()) {
+	target.extraDiskLatency = f.random.drawLogUniform(20*time.Millisecond, 500*time.Millisecond)
+	return []*node{target}, func() { target.extraDiskLatency = 0 }
+}
+
+func (f *faultInjector) stallDisk(target *node) ([]*node, func()) {
+	target.setDiskStalled(true)
+	return []*node{target}, func() { target.setDiskStalled(false) }
+}

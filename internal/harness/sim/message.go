@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// message is one envelope of a frame.
+type message struct {
+	wire.Envelope
+	from, to  model.NodeID
+	timestamp model.Timestamp
+}
+
+// decodePayload returns nil for a replication message.
+func (m message) decodePayload() wire.Message {
+	for _, payload := range []wire.Message{
+		new(wire.LockRequest), new(wire.Withdrawal), new(wire.Release), new(wire.LivenessReply), new(wire.CommitRequest),
+		new(wire.Decision), new(wire.DecisionAck), new(wire.DecisionQuery), new(wire.OutcomeQuery), new(wire.ShardDetection),
+		new(wire.LeaderQuery), new(wire.LockReply), new(wire.CommitReply), new(wire.OutcomeReply), new(wire.LivenessQuery),
+		new(wire.CoordinatorDetection), new(wire.LeaderInfo), new(wire.Redirect),
+	} {
+		if payload.Kind() == m.Kind && codec.Unmarshal(m.Payload, payload) == nil {
+			return payload
+		}
+	}
+	return nil
+}
+
+func (m message) String() string {
+	payload := m.decodePayload()
+	return fmt.Sprintf("%d->%d route %d %T %+v", m.from, m.to, m.Route, payload, payload)
+}

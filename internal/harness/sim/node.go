@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/memstore"
+)
+
+// node is one machine. Its disk and its conditions outlive its processes.
+type node struct {
+	*world
+	id     model.NodeID
+	clock  clock
+	disk   *memstore.Disk
+	backup *memstore.Disk
+	loops  []*eventLoop // nil while no process runs
+	// recoveredTimestamp is that of the last event record that has survived a crash.
+	recoveredTimestamp model.Timestamp
+
+	isPaused, isDiskStalled, isOverloaded bool
+	extraDiskLatency, extraSendLatency    time.Duration
+}
+
+func newNode(w *world, id model.NodeID) *node {
+	n := &node{world: w, id: id, clock: clock{rate: clockRateScale}, disk: memstore.NewDisk(), backup: memstore.NewDisk()}
+	if w.plan.hasClockDrift {
+		const maxDeviation = clockRateScale*config.MaxClockDrift/2 - 1
+		n.clock.rate += time.Duration(w.random.drawInt(-1, 1) * maxDeviation)
+	}
+	return n
+}
+
+func (n *node) isRunning() bool { return n.loops != nil }
+
+func (n *node) startProcess() {
+	if n.isRunning() {
+		return
+	}
+	n.tracef("node %d starts", n.id)
+	n.resetClock()
+	n.disk.SetStalled(n.isDiskStalled)
+	loopCount := n.random.drawInt(1, n.plan.maxLoopCount)
+	for index := range loopCount {
+		n.loops = append(n.loops, startEventLoop(n, index, loopCount))
+	}
+	for _, peer := range n.nodes {
+		n.network.reportReset(n, peer)
+	}
+}
+
+func (n *node) resetClock() {
+	const maxWallError = 10 * time.Millisecond
+	n.clock.monotonicOffset = n.random.drawDuration(time.Hour)
+	n.clock.wallOffset = startWallTime + int64(n.now+n.random.drawDuration(maxWallError)-n.clock.readMonotonic(n.now))
+	if !n.plan.keepsClockSteps {
+		n.clock.wallStep = 0
+	}
+}
+
+// crashProcess is a power loss: a random suffix of the unsynced writes and of the frames in flight is lost.
+func (n *node) crashProcess() {
+	if !n.isRunning() {
+		return
+	}
+	n.tracef("node %d crashes", n.id)
+	for _, l := range n.loops {
+		l.crash()
+	}
+	n.loops, n.isPaused = nil, false
+	n.disk.Crash(n.random.Rand)
+	n.network.dropFramesOf(n)
+	n.disconnectClients()
+}
+
+func (n *node) disconnectClients() {
+	for _, a := range n.openAttempts {
+		if a.connection != nil && a.connection.loop.node == n {
+			a.disconnect()
+		}
+	}
+}
+
+func (n *node) setPaused(isPaused bool) {
+	n.isPaused = isPaused
+	for _, l := range n.loops {
+		// After a pause, overdue timers may run before or after the input that has arrived.
+		l.skipsNextInput = n.random.drawBool(50)
+		l.wakeUp()
+	}
+}
+
+func (n *node) setDiskStalled(isStalled bool) {
+	n.isDiskStalled = isStalled
+	n.disk.SetStalled(isStalled)
+	for _, l := range n.loops {
+		l.sink.startSync()
+	}
+}
+
+func (n *node) setDraining(isDraining bool) {
+	for _, l := range n.loops {
+		l.post(func() { l.engine.Replication().SetDraining(isDraining) })
+	}
+}
+
+func (n *node) drawDiskLatency() time.Duration {
+	return n.random.drawLatency(n.plan.diskLatency) + n.extraDiskLatency
+}

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify"
+)
+
+const cycleCheckInterval = 20 * time.Millisecond
+
+// checkCyclesPeriodically checks P3: no cycle, and no lock of its victim, lasts config.MaxBreakTime without a fault.
+func (o *lockOracle) checkCyclesPeriodically() {
+	o.schedule(cycleCheckInterval, o.checkCyclesPeriodically)
+	cutoff := o.now - config.MaxBreakTime
+	if o.faults.hasFaultSince(cutoff) {
+		return
+	}
+	if cycle := o.findCycle(cutoff); cycle != nil {
+		o.reportViolation(verify.P3, "cycle %v has lasted %s without a fault", cycle, config.MaxBreakTime)
+	}
+	for _, v := range o.holdingVictims {
+		if v.closeTime <= cutoff {
+			o.reportViolation(verify.P3, "victim %s holds locks on shard %d after %s without a fault",
+				v.txn, slices.Index(o.tables, v.tables[0]), config.MaxBreakTime)
+		}
+	}
+}
+
+// findCycle returns the members of a cycle whose edges have all existed since cutoff, or nil.
+func (o *lockOracle) findCycle(cutoff time.Duration) []model.TxnID {
+	search := cycleSearch{blockers: map[model.TxnID][]model.TxnID{}}
+	var waiters []model.TxnID
+	for _, table := range o.tables {
+		for _, wait := range table.waits {
+			if wait.since <= cutoff {
+				waiters = append(waiters, wait.Txn)
+				search.blockers[wait.Txn] = wait.appendBlockers(search.blockers[wait.Txn], cutoff)
+			}
+		}
+	}
+	return search.visitAll(waiters)
+}
+
+// appendBlockers appends the conflicting holders and earlier waiters that have been there since cutoff.
+func (e *lockEntry) appendBlockers(blockers []model.TxnID, cutoff time.Duration) []model.TxnID {
+	for _, other := range slices.Concat(e.lock.holders, e.lock.queue[:slices.Index(e.lock.queue, e)]) {
+		if other.since <= cutoff && e.conflictsWith(other) {
+			blockers = append(blockers, other.Txn)
+		}
+	}
+	return blockers
+}
+
+// cycleSearch is a depth-first search that deletes each vertex from which no cycle is reachable.
+type cycleSearch struct {
+	blockers map[model.TxnID][]model.TxnID
+	path     []model.TxnID
+}
+
+func (s *cycleSearch) visitAll(txns []model.TxnID) []model.TxnID {
+	for _, txn := range txns {
+		if index := slices.Index(s.path, txn); index >= 0 {
+			return s.path[index:]
+		}
+		s.path = append(s.path, txn)
+		if cycle := s.visitAll(s.blockers[txn]); cycle != nil {
+			return cycle
+		}
+		s.path = s.path[:len(s.path)-1]
+		delete(s.blockers, txn)
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+)
+
+// Mode is the class of faults in a run.
+type Mode string
+
+// Modes.
+const (
+	ModeHealthy Mode = "healthy"
+	// ModePlanned has only events that must end no transaction: leader moves, clock steps and overload.
+	ModePlanned Mode = "planned"
+	ModeFaults  Mode = "faults"
+	// ModeUnreliable also duplicates and reorders frames within a link, which the real transport
+	// never does. Only safety is checked.
+	ModeUnreliable Mode = "unreliable"
+)
+
+// plan is the parameters of one run.
+type plan struct {
+	mode       Mode
+	duration   time.Duration
+	nodeCount  int
+	shardCount int
+	// maxLoopCount bounds the event loop count, which is drawn at each start of a node.
+	maxLoopCount int
+	detector     config.Detector
+	timers       config.Timers
+
+	networkLatency, diskLatency, schedulingLatency time.Duration
+
+	cacheMissPercent  int
+	recordsPerSegment int
+	maxLogEntries     int
+	hasClockDrift     bool
+	// keepsClockSteps lets a wall-clock step outlast a restart, so that package verify must find the clock offsets.
+	keepsClockSteps bool
+
+	faultInterval                    time.Duration
+	duplicatePercent, reorderPercent int
+
+	workload workloadPlan
+}
+
+// workloadPlan is the parameters of the clients.
+type workloadPlan struct {
+	clientCount, keyCount, maxLockCalls int
+	// ringSize clients lock their own key and then the next one's.
+	ringSize int
+	// Transactions begin together every burstInterval, which gives many cycles at a low average rate.
+	burstInterval time.Duration
+	callInterval  time.Duration
+
+	sharedPercent, upgradePercent, multiKeyPercent int
+	timeoutPercent, cancelPercent, noWaitPercent   int
+	rollbackPercent, priorityPercent               int
+	hasSlowHolders                                 bool
+}
+
+func drawPlan(random randomSource) plan {
+	p := plan{
+		mode: drawElement(random, []Mode{
+			ModeHealthy, ModePlanned, ModePlanned, ModeUnreliable, ModeUnreliable,
+			ModeFaults, ModeFaults, ModeFaults, ModeFaults, ModeFaults,
+		}),
+		duration:     random.drawLogUniform(3*time.Second, 16*time.Second),
+		nodeCount:    drawElement(random, []int{1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 7, 9}),
+		shardCount:   random.drawInt(1, 10),
+		maxLoopCount: random.drawInt(1, 3),
+		detector:     drawDetector(random),
+
+		networkLatency:    random.drawLogUniform(50*time.Microsecond, 4*time.Millisecond),
+		diskLatency:       random.drawLogUniform(50*time.Microsecond, 8*time.Millisecond),
+		schedulingLatency: random.drawLogUniform(5*time.Microsecond, 500*time.Microsecond),
+
+		cacheMissPercent:  random.drawPercent(50),
+		recordsPerSegment: 50 << random.IntN(8),
+		maxLogEntries:     random.IntN(2) * random.drawInt(4, 100),
+		hasClockDrift:     random.drawBool(70),
+		keepsClockSteps:   random.drawBool(20),
+
+		faultInterval: random.drawLogUniform(200*time.Millisecond, 4*time.Second),
+	}
+	if p.mode == ModeUnreliable {
+		p.duplicatePercent, p.reorderPercent = random.drawInt(1, 20), random.drawPercent(30)
+	}
+	p.timers = drawTimers(random, p.networkLatency+p.diskLatency+p.schedulingLatency)
+	p.workload = drawWorkload(random, p.networkLatency)
+	return p
+}
+
+// drawTimers also selects pins that often expire, and leases that outlast an election, which the defaults do not.
+func drawTimers(random randomSource, stepLatency time.Duration) config.Timers {
+	timers := config.NewDefault().Timers
+	if random.drawBool(40) {
+		timers.Pin = time.Millisecond + stepLatency*time.Duration(random.drawInt(4, 12))
+	}
+	if random.drawBool(25) {
+		timers.Election, timers.Lease = 300*time.Millisecond, 800*time.Millisecond
+	}
+	return timers
+}
+
+func drawDetector(random randomSource) config.Detector {
+	detector := config.NewDefault().Detector
+	if random.drawBool(25) {
+		detector.Ranks = config.RanksRandom
+	}
+	if random.drawBool(10) {
+		detector.LaunchDelay = random.drawLogUniform(100*time.Microsecond, 20*time.Millisecond)
+	}
+	if random.drawBool(10) {
+		detector.RepairInterval = random.drawLogUniform(50*time.Millisecond, time.Second)
+	}
+	detector.SurvivorFirst = random.drawBool(75)
+	return detector
+}
+
+func drawWorkload(random randomSource, networkLatency time.Duration) workloadPlan {
+	w := workloadPlan{
+		clientCount:  random.drawInt(3, 28),
+		maxLockCalls: random.drawInt(2, 6),
+		callInterval: random.drawLogUniform(networkLatency/4, 8*networkLatency),
+
+		sharedPercent: random.drawPercent(80), upgradePercent: random.drawPercent(40), multiKeyPercent: random.drawPercent(50),
+		timeoutPercent: random.drawPercent(40), cancelPercent: random.drawPercent(40), noWaitPercent: random.drawPercent(10),
+		rollbackPercent: random.drawPercent(30), priorityPercent: random.drawPercent(50),
+		hasSlowHolders: random.drawBool(20),
+	}
+	w.keyCount = random.drawInt(2, 2*w.clientCount)
+	if random.drawBool(30) {
+		w.ringSize = random.drawInt(2, 24)
+	}
+	w.burstInterval = time.Duration(w.clientCount+w.ringSize) * random.drawLogUniform(5*time.Millisecond, 20*time.Millisecond)
+	return w
+}

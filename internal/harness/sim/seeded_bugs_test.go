@@ -1,0 +1,55 @@
+//go:build seededbugs
+
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/verify"
+)
+
+// TestSeededBugsAreDetected searches for a run in which verify reports the bug's promise and the
+// oracle also fails, and requires that the same seed passes without the bug.
+func TestSeededBugsAreDetected(t *testing.T) {
+	const maxSeed = 2000
+	for _, testCase := range []struct {
+		bug     seededbug.Bug
+		promise verify.Promise
+		mode    Mode
+	}{
+		{seededbug.NoPin, verify.P1, ModeHealthy},
+		{seededbug.MissingRecord, verify.P2, ModeHealthy},
+		{seededbug.DroppedProbes, verify.P3, ModeHealthy},
+		{seededbug.TwoVictims, verify.P4, ModeHealthy},
+		{seededbug.AckBeforeSync, verify.P5, ModeFaults},
+		{seededbug.LostWrite, verify.P5, ModeHealthy},
+		{seededbug.ConflictingGrant, verify.P6, ModeHealthy},
+		{seededbug.EarlyRegrant, verify.P7, ModeHealthy},
+		{seededbug.TimeoutAsDeadlock, verify.P8, ModeHealthy},
+		{seededbug.UnavailableAsDeadlock, verify.P8, ModeFaults},
+		{seededbug.SlowTxnKilled, verify.P9, ModeHealthy},
+	} {
+		t.Run(string(testCase.bug), func(t *testing.T) {
+			seededbug.SetActive(testCase.bug)
+			defer seededbug.SetActive("")
+			runCount := 0
+			for seed := uint64(1); seed <= maxSeed; seed++ {
+				if p := drawPlan(newRandomSource(seed)); p.mode != testCase.mode || p.keepsClockSteps {
+					continue
+				}
+				runCount++
+				result := Run(seed, Options{Verify: true})
+				if count := result.Report.ViolationCounts[testCase.promise]; count > 0 && len(result.Violations) > 0 {
+					t.Logf("run %d, seed %d: verify reports %v, the oracle %s", runCount, seed, result.Report.ViolationCounts, result.Violations[0].Promise)
+					seededbug.SetActive("")
+					require.NoError(t, new(Run(seed, Options{Verify: true})).Err())
+					return
+				}
+			}
+			t.Fatalf("none of %d runs has a violation of %s from verify and a finding from the oracle", runCount, testCase.promise)
+		})
+	}
+}

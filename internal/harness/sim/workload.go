@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// maxDeadlockRetries bounds the immediate retries of a victim, which keep its age.
+const maxDeadlockRetries = 2
+
+// client runs one transaction at a time until endTime.
+type client struct {
+	*world
+	*workloadPlan
+	endTime time.Duration
+	// keys has all keys of the workload or, for a ring member, its own and its successor's.
+	keys         []string
+	isRingMember bool
+}
+
+func (w *world) startWorkload(endTime time.Duration) {
+	workload := &w.plan.workload
+	keys := make([]string, workload.keyCount+workload.ringSize)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("{%d}k%d", w.random.IntN(w.plan.shardCount), index)
+	}
+	ringKeys := keys[workload.keyCount:]
+	for index, key := range ringKeys {
+		(&client{w, workload, endTime, []string{key, ringKeys[(index+1)%len(ringKeys)]}, true}).scheduleTransaction()
+	}
+	if w.random.drawBool(70) {
+		keys = keys[:workload.keyCount]
+	}
+	for range workload.clientCount {
+		(&client{w, workload, endTime, keys, false}).scheduleTransaction()
+	}
+}
+
+func (c *client) scheduleTransaction() {
+	delay := c.burstInterval - c.now%c.burstInterval
+	if c.now+delay >= c.endTime {
+		return
+	}
+	c.schedule(delay, func() {
+		var priority uint8
+		if c.random.drawBool(c.priorityPercent) {
+			priority = uint8(c.random.drawInt(1, 2))
+		}
+		c.runAttempt(c.drawSteps(), priority, 0, maxDeadlockRetries)
+	})
+}
+
+func (c *client) runAttempt(steps []step, priority uint8, age uint64, remainingRetries int) {
+	a := c.beginAttempt(drawElement(c.random, c.nodes), priority)
+	a.age = age
+	a.onEnd = func() {
+		if a.Outcome == model.OutcomeDeadlock && remainingRetries > 0 && c.now < c.endTime {
+			c.runAttempt(steps, priority, a.age, remainingRetries-1)
+		} else {
+			c.scheduleTransaction()
+		}
+	}
+	a.addSteps(steps...)
+}
+
+func (c *client) drawSteps() []step {
+	var steps []step
+	if c.isRingMember {
+		// The delay lets the other members take their own keys first.
+		steps = []step{
+			{operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, keys: c.keys[:1]},
+			{
+				operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, keys: c.keys[1:],
+				delay: 8*c.plan.networkLatency + c.drawCallDelay(),
+			},
+		}
+	} else {
+		for range c.random.drawInt(c.maxLockCalls/2, c.maxLockCalls) {
+			steps = append(steps, c.drawLockStep(steps))
+		}
+	}
+	last := step{operation: pb.Operation_OPERATION_COMMIT, delay: c.drawCallDelay()}
+	if c.random.drawBool(c.rollbackPercent) {
+		last.operation = pb.Operation_OPERATION_ROLLBACK
+	}
+	const transactionsPerSlowHolder = 300
+	if c.hasSlowHolders && c.random.IntN(transactionsPerSlowHolder) == 0 {
+		last.delay = c.random.drawLogUniform(time.Second, c.cluster.Timers.Session+time.Second)
+	}
+	return append(steps, last)
+}
+
+func (c *client) drawCallDelay() time.Duration { return c.random.drawDuration(2 * c.callInterval) }
+
+func (c *client) drawLockStep(earlier []step) step {
+	next := step{
+		operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, keys: []string{drawElement(c.random, c.keys)}, delay: c.drawCallDelay(),
+	}
+	if len(earlier) > 0 && c.random.drawBool(c.upgradePercent) {
+		next.keys[0] = drawElement(c.random, earlier).keys[0]
+	} else if c.random.drawBool(c.sharedPercent) {
+		next.operation = pb.Operation_OPERATION_LOCK_SHARED
+	}
+	for c.random.drawBool(c.multiKeyPercent) {
+		next.keys = append(next.keys, drawElement(c.random, c.keys))
+	}
+	if c.random.drawBool(c.timeoutPercent) {
+		next.timeout = c.drawRacingDelay()
+	}
+	if c.random.drawBool(c.cancelPercent) {
+		next.cancelDelay = c.drawRacingDelay()
+	}
+	next.noWait = c.random.drawBool(c.noWaitPercent)
+	return next
+}
+
+// drawRacingDelay returns a delay of the order of a cycle's lifetime.
+func (c *client) drawRacingDelay() time.Duration {
+	return c.random.drawLogUniform(c.plan.networkLatency, 32*(c.plan.networkLatency+c.plan.diskLatency))
+}

@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/verify"
+)
+
+// startWallTime is the true Unix time, in nanoseconds, at which every run starts.
+const startWallTime = 1_800_000_000 * int64(time.Second)
+
+// world is one simulated cluster with its clients.
+type world struct {
+	plan    plan
+	random  randomSource
+	cluster *config.Cluster
+	now     time.Duration // true time, which no node can read
+	events  timers.Queue
+
+	nodes   []*node
+	network *network
+	faults  *faultInjector
+	locks   *lockOracle
+	rows    *rowOracle
+	// openAttempts have not learned their outcome.
+	openAttempts []*attempt
+
+	violations []Violation
+	coverage   Coverage
+	digest     *xxhash.Digest
+	recording  *verify.Recording // nil unless the run is verified
+	trace      io.Writer
+}
+
+func newWorld(p plan, random randomSource, options Options) *world {
+	w := &world{
+		plan: p, random: random, cluster: config.NewDefault(), coverage: Coverage{}, digest: xxhash.New(), trace: options.Trace,
+	}
+	w.cluster.ShardCount = p.shardCount
+	w.cluster.InitialNodeCount = p.nodeCount
+	w.cluster.Detector = p.detector
+	w.cluster.Timers = p.timers
+	for index := range p.nodeCount {
+		id := model.NodeID(index + 1)
+		w.cluster.Nodes = append(w.cluster.Nodes, config.Node{ID: id})
+		w.nodes = append(w.nodes, newNode(w, id))
+	}
+	w.network = newNetwork(w)
+	w.faults = &faultInjector{world: w}
+	w.locks = newLockOracle(w)
+	w.rows = newRowOracle(w)
+	if options.Verify && p.mode != ModeUnreliable {
+		w.recording = &verify.Recording{ShardCount: p.shardCount, HasAlignedClocks: !p.keepsClockSteps}
+	}
+	return w
+}
+
+func (w *world) schedule(delay time.Duration, callback func()) *timers.Timer {
+	return w.events.Schedule(w.now+delay, callback)
+}
+
+// runUntil advances time until isDone, which it checks after each event, and returns false after timeout.
+func (w *world) runUntil(timeout time.Duration, isDone func() bool) bool {
+	for deadline := w.now + timeout; !isDone(); w.events.Run(w.now) {
+		w.now = w.events.GetNextDeadline()
+		if w.now > deadline {
+			w.now = deadline
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) runFor(duration time.Duration) {
+	w.runUntil(duration, func() bool { return false })
+}
+
+// pollUntil is runUntil for a condition that is too expensive to check after each event.
+func (w *world) pollUntil(timeout time.Duration, isDone func() bool) bool {
+	const pollInterval = 50 * time.Millisecond
+	for deadline := w.now + timeout; !isDone(); w.runFor(pollInterval) {
+		if w.now >= deadline {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) startCluster() {
+	for _, n := range w.nodes {
+		n.startProcess()
+	}
+	if !w.pollUntil(config.MaxBreakTime, func() bool { return w.countServingShards() == w.plan.shardCount }) {
+		w.reportViolation(Liveness, "%d of %d shards serve after start-up", w.countServingShards(), w.plan.shardCount)
+	}
+	if w.plan.mode != ModeUnreliable {
+		w.locks.checkCyclesPeriodically()
+	}
+}
+
+func (w *world) countServingShards() (count int) {
+	for l := range w.listLoops {
+		count += len(l.engine.GetServingShards())
+	}
+	return count
+}
+
+// listLoops yields the event loops of all running nodes.
+func (w *world) listLoops(yield func(*eventLoop) bool) {
+	for _, n := range w.nodes {
+		for _, l := range n.loops {
+			if !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+func (w *world) getNode(id model.NodeID) *node { return w.nodes[id-1] }
+
+// getUnixMicroseconds returns the true time in the unit of package history.
+func (w *world) getUnixMicroseconds() int64 {
+	return (startWallTime + int64(w.now)) / int64(time.Microsecond)
+}
+
+func (w *world) reportViolation(promise verify.Promise, format string, arguments ...any) {
+	if !slices.ContainsFunc(w.violations, func(v Violation) bool { return v.Promise == promise }) {
+		message := fmt.Sprintf(format, arguments...)
+		w.violations = append(w.violations, Violation{Promise: promise, Time: w.now, Message: message})
+		w.tracef("VIOLATION %s: %s", promise, message)
+		for l := range w.listLoops {
+			for _, status := range l.engine.Replication().GetReplicaStatuses() {
+				w.tracef("node %d has replica %+v", l.id, status)
+			}
+		}
+	}
+}
+
+func (w *world) tracef(format string, arguments ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func deleteElement[T comparable](elements []T, element T) []T {
+	return slices.DeleteFunc(elements, func(candidate T) bool { return candidate == element })
+}

@@ -1,0 +1,69 @@
+// Package trace describes client traffic independently of any store, and reads and
+// writes it as JSON Lines.
+package trace
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Op is the kind of a step.
+type Op uint8
+
+// Step kinds.
+const (
+	OpLock Op = iota + 1
+	OpAdd
+	OpSleep
+	OpBarrier
+	OpCommit
+	OpRollback
+)
+
+var opNames = [...]string{"", "lock", "add", "sleep", "barrier", "commit", "rollback"}
+
+// String returns the op as a trace spells it.
+func (o Op) String() string { return opNames[o] }
+
+// Step is one action of a transaction.
+type Step struct {
+	Op      Op
+	Mode    model.Mode // of a lock
+	Parties int32      // of a barrier
+	// Key is the row of a lock or an add, or the name of a barrier.
+	Key   string
+	Delta int64
+	// Duration is the length of a sleep, or the timeout of a lock (0 is unbounded).
+	Duration time.Duration
+	// CancelAfter is when the client cancels a lock call; 0 is never.
+	CancelAfter time.Duration
+}
+
+// Transaction is one line of a trace.
+type Transaction struct {
+	ID string
+	// Start is the arrival time from the start of the run.
+	Start       time.Duration
+	Priority    uint8
+	MaxAttempts int
+	// BatchLocks sends adjacent lock steps that differ only in their key as one call.
+	BatchLocks bool
+	// RetryBarriers makes a retry wait at barriers that are not yet open. It is not counted again.
+	RetryBarriers bool
+	Steps         []Step
+}
+
+// Source yields transactions in order of Start.
+type Source interface {
+	// Next returns a transaction that the caller owns, or io.EOF after the last.
+	Next() (*Transaction, error)
+}
+
+// Clone returns a copy that shares no steps with t.
+func (t *Transaction) Clone() *Transaction {
+	clone := *t
+	clone.Steps = slices.Clone(t.Steps)
+	return &clone
+}

@@ -1,0 +1,113 @@
+// Package workload generates seeded, open-loop streams of transactions.
+//
+// A workload merges streams. Each stream starts scenarios at a rate, and a scenario is
+// a group of transactions that are meant to interact: a queue, a chain or a cycle.
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/harness/trace"
+)
+
+const (
+	minRate            = 0.001
+	maxRate            = 1e7
+	maxDuration        = 365 * 24 * time.Hour
+	defaultMaxAttempts = 20
+)
+
+// Options select a workload. Equal options give equal transactions.
+type Options struct {
+	Name string
+	// Rate is in transactions per second, summed over all parts.
+	Rate float64
+	// Duration is how long scenarios keep starting.
+	Duration   time.Duration
+	Seed       uint64
+	Parameters map[string]string
+}
+
+// definition describes one workload.
+type definition struct {
+	name, description string
+	// table, followed by the seed, is the default key prefix.
+	table string
+	// addStreams reads the workload's parameters and adds its streams to the generator.
+	addStreams func(*Generator, *parameters)
+}
+
+var definitions = []definition{
+	{"gollard", "bookings and settlements with a moving hot set, deep queues and chains, and cycles", "account", addGollard},
+	{"uniform", "bookings and settlements on uniformly chosen rows, which almost never wait", "uniform", addUniform},
+	{"load", "populates the rows that gollard uses, and ignores --duration", "account", addLoad},
+	{"hot-rows", "queues on one row each", "hot", addHotRows},
+	{"chains", "cross-shard wait chains, built in a chosen order", "chains", addChains},
+	{"slow-holders", "queues and chains behind holders that sleep, with no cycle", "slow", addSlowHolders},
+	{"rings", "cycles of 2 to 1,000 members", "rings", addRings},
+	{"timeout-races", "cycles whose members time out or cancel during detection", "races", addTimeoutRaces},
+	{"upgrades", "holders of a shared lock that upgrade at once", "upgrades", addUpgrades},
+	{"convoy", "queued bookings that each deadlock with the same settlement in turn", "convoy", addConvoy},
+}
+
+// New returns the generator of one part of a workload. Parts have their own random
+// sequences and rows, so each costs only its share and can check its own balances.
+func New(options Options, shardCount int, part trace.Part) (*Generator, error) {
+	index := slices.IndexFunc(definitions, func(d definition) bool { return d.name == options.Name })
+	isRateValid := options.Rate >= minRate && options.Rate <= maxRate
+	switch {
+	case index < 0:
+		return nil, fmt.Errorf("workload %q is not one of %s", options.Name, strings.Join(GetNames(), ", "))
+	case !isRateValid:
+		return nil, fmt.Errorf("rate %v is not from %v to %d", options.Rate, minRate, int(maxRate))
+	case options.Duration <= 0 || options.Duration > maxDuration:
+		return nil, fmt.Errorf("duration %v is not positive and at most %v", options.Duration, maxDuration)
+	case shardCount < 1 || shardCount > config.MaxShardCount:
+		return nil, fmt.Errorf("shard count %d is not from 1 to %d", shardCount, config.MaxShardCount)
+	}
+	generator, values := definitions[index].build(options, shardCount, part)
+	if err := values.check(); err != nil {
+		return nil, fmt.Errorf("workload %s: %w", options.Name, err)
+	}
+	return generator, nil
+}
+
+func (d definition) build(options Options, shardCount int, part trace.Part) (*Generator, *parameters) {
+	values := &parameters{given: options.Parameters}
+	generator := &Generator{
+		random:      rand.New(rand.NewPCG(options.Seed, uint64(part.Index()))),
+		rate:        options.Rate / float64(part.Count()),
+		duration:    options.Duration,
+		shardCount:  shardCount,
+		part:        part,
+		table:       values.getTable(d.table + strconv.FormatUint(options.Seed, 10)),
+		maxAttempts: values.getInt("max_attempts", defaultMaxAttempts, 1, trace.MaxAttemptCount),
+	}
+	d.addStreams(generator, values)
+	return generator, values
+}
+
+// GetNames returns the names of all workloads.
+func GetNames() []string {
+	names := make([]string, len(definitions))
+	for index, workload := range definitions {
+		names[index] = workload.name
+	}
+	return names
+}
+
+// DescribeAll returns help text that lists each workload with its default parameters for seed 1.
+func DescribeAll() string {
+	var text strings.Builder
+	for _, workload := range definitions {
+		_, values := workload.build(Options{Rate: 1, Duration: time.Second, Seed: 1}, 1, trace.Part{})
+		fmt.Fprintf(&text, "  %-14s %s\n  %14s %s\n", workload.name, workload.description, "", strings.Join(values.defaults, " "))
+	}
+	return text.String()
+}

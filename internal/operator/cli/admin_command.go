@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"errors"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/server/admin"
+)
+
+// bindAdminClient adds --config to command, and makes it call run with a client of that cluster's admin ports.
+func bindAdminClient(command *cobra.Command, run func(client *admin.Client, arguments []string) error) {
+	var configPath string
+	registerConfigFlag(command, &configPath)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		// On many cores, idle threads and collector workers add to the command's CPU time, which a node on this machine may need.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+		cluster, err := config.Load(configPath)
+		if err != nil {
+			return usageError{err}
+		}
+		client, err := admin.NewClient(cluster)
+		if err != nil {
+			return usageError{err}
+		}
+		defer client.Close()
+		return run(client, arguments)
+	}
+}
+
+// bindReport is bindAdminClient for a command that prints one report, as text or with --json.
+func bindReport(command *cobra.Command, getReport func(client *admin.Client, arguments []string) (commandReport, error)) {
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	bindAdminClient(command, func(client *admin.Client, arguments []string) error {
+		report, err := getReport(client, arguments)
+		if err != nil {
+			return err
+		}
+		return errors.Join(writeReport(command.OutOrStdout(), report, *isJSON), report.Err())
+	})
+}

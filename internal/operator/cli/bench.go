@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/harness/workload"
+	"github.com/edgechase/edgechase/internal/server/node"
+)
+
+func init() { registerCommand(newBenchCommand) }
+
+type benchFlags struct {
+	load       loadFlags
+	configPath string
+	isJSON     bool
+}
+
+func newBenchCommand() *cobra.Command {
+	var f benchFlags
+	command := &cobra.Command{
+		Use:   "bench --config FILE (--workload NAME --rate R --duration D --seed N | --trace FILE)",
+		Short: "Send open-loop load through the public client",
+		Long: "Send open-loop load through the public client, then read and check every written row.\n\n" +
+			"Workloads and their default parameters:\n" + workload.DescribeAll(),
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
+	}
+	f.load.register(command)
+	flags, options := command.Flags(), &f.load.options
+	flags.StringVar(&f.configPath, "config", "", configFlagUsage)
+	flags.StringVar(&options.Postgres.URL, "postgres", "", "send the load to the PostgreSQL server at `URL` instead")
+	flags.Uint16Var(&options.Postgres.Connections, "postgres-connections", 0,
+		"limit on open PostgreSQL transactions (default: all free connections)")
+	flags.Uint16Var(&options.MaxNodes, "max-nodes", 0, "limit on the nodes to connect to (default: the client's)")
+	flags.BoolVar(&options.AllowFaultOutcomes, "allow-faults", false,
+		"accept transactions that end as UNAVAILABLE, LOCK_LOST, OVERLOADED or OUTCOME_UNKNOWN")
+	flags.BoolVar(&options.SkipFinalRead, "skip-final-read", false, "do not read and check the written rows")
+	flags.BoolVar(&f.isJSON, "json", false, "print the summary and a per-second timeline as JSON")
+	command.MarkFlagsOneRequired("config", "postgres")
+	command.MarkFlagsMutuallyExclusive("config", "postgres")
+	return command
+}
+
+// loadTarget returns the cluster, or nil for a valid PostgreSQL target.
+func (f *benchFlags) loadTarget() (*config.Cluster, error) {
+	if postgres := f.load.options.Postgres; postgres.URL != "" {
+		return nil, postgres.Validate()
+	}
+	return config.Load(f.configPath)
+}
+
+func (f *benchFlags) run(command *cobra.Command) error {
+	cluster, err := f.loadTarget()
+	if err != nil {
+		return usageError{err}
+	}
+	node.TuneGeneratorRuntime()
+	summary, err := f.load.run(command, cluster)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(writeReport(command.OutOrStdout(), &summary, f.isJSON), summary.Err())
+}

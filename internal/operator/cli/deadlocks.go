@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/operator/explain"
+	"github.com/edgechase/edgechase/internal/server/admin"
+)
+
+const (
+	// searchLeaderTimeout lets a failover finish before a search falls back to followers.
+	searchLeaderTimeout    = 3 * time.Second
+	searchProgressInterval = 5 * time.Second
+)
+
+func init() {
+	registerCommand(func() *cobra.Command {
+		return newCommandGroup("deadlocks", "List and explain past deadlocks",
+			newDeadlocksListCommand(), newDeadlocksShowCommand())
+	})
+}
+
+// registerFilterFlags adds the flags that select certificates, and returns the filter that they set.
+func registerFilterFlags(command *cobra.Command, labelUsage string) *admin.CertificateFilter {
+	filter, flags := &admin.CertificateFilter{End: explain.MaxTimestamp}, command.Flags()
+	flags.Func("since", "only from `TIME` on: RFC 3339, or a duration before now such as 15m", func(text string) (err error) {
+		filter.Start, err = parseFilterTime(text)
+		return err
+	})
+	flags.Func("until", "only before `TIME`", func(text string) (err error) {
+		filter.End, err = parseFilterTime(text)
+		return err
+	})
+	flags.Func("key", "only cycles through `KEY`, which may be a double-quoted Go string", func(text string) error {
+		filter.Key = []byte(explain.UnquoteText(text))
+		return requireNonEmpty(string(filter.Key))
+	})
+	flags.Func("label", labelUsage+", which may be a double-quoted Go string", func(text string) error {
+		filter.Label = explain.UnquoteText(text)
+		return requireNonEmpty(filter.Label)
+	})
+	return filter
+}
+
+// requireNonEmpty refuses an empty filter value, which would select every deadlock.
+func requireNonEmpty(value string) error {
+	if value == "" {
+		return errors.New("the value is empty")
+	}
+	return nil
+}
+
+func parseFilterTime(text string) (model.Timestamp, error) {
+	instant, err := time.Parse(time.RFC3339, text)
+	if duration, durationError := time.ParseDuration(text); durationError == nil && duration >= 0 {
+		instant = time.Now().Add(-duration)
+	} else if err != nil {
+		return 0, errors.New("expected an RFC 3339 time such as 2030-01-02T15:04:05Z, or a duration such as 15m or 48h")
+	}
+	return model.Timestamp(max(instant.Sub(time.Unix(0, 0)), 0)), nil // Sub saturates, unlike UnixNano.
+}
+
+// startSearch returns a search that reports its progress on standard error if it takes long.
+func startSearch(command *cobra.Command, client *admin.Client) *explain.Search {
+	search, reportTime := explain.NewSearch(command.Context(), client, searchLeaderTimeout), time.Now()
+	search.ReportProgress = func(reachedTime time.Time) {
+		if time.Since(reportTime) >= searchProgressInterval {
+			reportTime = time.Now()
+			fmt.Fprintln(command.ErrOrStderr(), "searched back to", explain.FormatTime(reachedTime))
+		}
+	}
+	return search
+}

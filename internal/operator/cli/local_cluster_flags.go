@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/operator/localcluster"
+)
+
+// registerLocalClusterFlags adds the flags of a command that runs a local cluster, and validates them in its PreRunE.
+func registerLocalClusterFlags(command *cobra.Command, options *localcluster.Options) {
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "data-dir", "", "directory for the configuration, data and logs")
+	flags.IntVar(&options.NodeCount, "nodes", 0,
+		fmt.Sprintf("number of node processes (default %d for a new cluster)", localcluster.DefaultNodeCount))
+	flags.IntVar(&options.ShardCount, "shards", 0,
+		fmt.Sprintf("number of shards (default %d for a new cluster)", config.DefaultShardCount))
+	// TLS keeps out other users of the machine. It is off because it costs CPU and the ports are
+	// on loopback; turn it on for a shared machine. See journal/local-cluster-and-chaos.md.
+	flags.BoolVar(&options.TLS, "tls", false, "issue certificates and require mutual TLS on all ports")
+	requireFlags(command, "data-dir")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if flags.Changed("nodes") && options.NodeCount < 1 || flags.Changed("shards") && options.ShardCount < 1 {
+			return usageError{errors.New("--nodes and --shards must be at least 1")}
+		}
+		return nil
+	}
+}
+
+// classifyLocalClusterError marks an error in the flags or in cluster.yaml as a usage error.
+func classifyLocalClusterError(err error) error {
+	if errors.Is(err, localcluster.ErrInvalidOptions) {
+		return usageError{err}
+	}
+	return err
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os/signal"
+	"syscall"
+
+	"github.com/chzyer/readline"
+	"github.com/spf13/cobra"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/operator/shell"
+)
+
+func init() { registerCommand(newShellCommand) }
+
+func newShellCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "shell --config FILE",
+		Short: "Run transactions interactively",
+		Long: "Run transactions interactively, or from a script on standard input, which stops at its first error.\n\n" +
+			shell.FormatHelp(),
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runShell(command, configPath) },
+	}
+	registerConfigFlag(command, &configPath)
+	return command
+}
+
+func runShell(command *cobra.Command, configPath string) error {
+	options, err := client.LoadOptions(configPath)
+	if err != nil {
+		return usageError{err}
+	}
+	store, err := client.Connect(command.Context(), options)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	interpreter := shell.New(store, command.OutOrStdout())
+	defer interpreter.Close(command.Context())
+	if readline.DefaultIsTerminal() {
+		// SIGINT ends the command's context, but must end only the current line.
+		ctx, stop := signal.NotifyContext(context.WithoutCancel(command.Context()), syscall.SIGTERM)
+		defer stop()
+		return interpreter.RunTerminal(ctx, command.InOrStdin(), command.ErrOrStderr())
+	}
+	err = interpreter.RunScript(command.Context(), command.InOrStdin())
+	if errors.Is(err, shell.ErrInvalidCommand) || errors.Is(err, client.ErrInvalidArgument) {
+		return usageError{err}
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package explain
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Row identifies a row in a report.
+type Row struct {
+	Shard model.ShardID `json:"shard"`
+	Key   string        `json:"key"`
+	// KeyBytes is set if Key is not valid UTF-8, which a JSON string cannot represent.
+	KeyBytes []byte `json:"key_base64,omitempty"`
+}
+
+func makeRow(shard model.ShardID, key string) Row {
+	if utf8.ValidString(key) {
+		return Row{Shard: shard, Key: key}
+	}
+	return Row{Shard: shard, Key: key, KeyBytes: []byte(key)}
+}
+
+// QuoteText returns a key or label unchanged if it is one printable word, and otherwise as a Go string literal.
+func QuoteText(text string) string {
+	quoted := strconv.Quote(text)
+	if text != "" && quoted[1:len(quoted)-1] == text && !strings.Contains(text, " ") {
+		return text
+	}
+	return quoted
+}
+
+// UnquoteText reverses QuoteText. Text that is not a double-quoted Go string literal is returned unchanged.
+func UnquoteText(text string) string {
+	if unquoted, err := strconv.Unquote(text); err == nil && text[0] == '"' {
+		return unquoted
+	}
+	return text
+}
+
+// EncodeJSON is json.Marshal with every unprintable character escaped, so that a terminal does not interpret it.
+func EncodeJSON(value any) ([]byte, error) {
+	encoded, err := json.Marshal(value)
+	escaped := make([]byte, 0, len(encoded))
+	for _, character := range string(encoded) {
+		if strconv.IsPrint(character) {
+			escaped = utf8.AppendRune(escaped, character)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, character) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, unit)
+		}
+	}
+	return escaped, err
+}
+
+// formatShards returns sorted shards as ranges, such as "0-2,7".
+func formatShards(shards []model.ShardID) string {
+	var ranges []string
+	for start, end := 0, 0; start < len(shards); start = end + 1 {
+		for end = start; end+1 < len(shards) && shards[end+1] == shards[end]+1; {
+			end++
+		}
+		text := fmt.Sprint(shards[start])
+		if end > start {
+			text += fmt.Sprint("-", shards[end])
+		}
+		ranges = append(ranges, text)
+	}
+	return strings.Join(ranges, ",")
+}
+
+// FormatTime returns instant in RFC 3339 form, in UTC, with milliseconds.
+func FormatTime(instant time.Time) string { return instant.UTC().Format("2006-01-02T15:04:05.000Z") }
+
+// FormatSeconds returns a duration rounded to milliseconds.
+func FormatSeconds(seconds float64) string {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond).String()
+}
+
+// table aligns the columns of consecutive rows.
+type table struct {
+	*tabwriter.Writer
+	buffer *bufio.Writer
+}
+
+func newTable(output io.Writer) table {
+	buffer := bufio.NewWriter(output)
+	return table{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0), buffer}
+}
+
+// Flush writes all rows, and returns the first write error since newTable.
+func (t table) Flush() error { return cmp.Or(t.Writer.Flush(), t.buffer.Flush()) }
+
+func (t table) writeRow(cells ...any) {
+	fmt.Fprintf(t, strings.Repeat("%v\t", len(cells)-1)+"%v\n", cells...)
+}

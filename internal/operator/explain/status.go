@@ -1,0 +1,182 @@
+package explain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/server/admin"
+)
+
+const (
+	stateHealthy = "ok"
+	// recheckDelay exceeds a planned leader move, during which no node serves the shard.
+	recheckDelay = 200 * time.Millisecond
+)
+
+// NodeSummary is the state of one node.
+type NodeSummary struct {
+	Node    model.NodeID `json:"node"`
+	Address string       `json:"admin_address"`
+	// State is "ok", or the node's most serious problem.
+	State            string `json:"state"`
+	Leaders          int    `json:"leaders"`
+	Replicas         int    `json:"replicas"`
+	Recovering       int    `json:"recovering_replicas"`
+	OpenTransactions uint64 `json:"open_transactions"`
+	Waiters          uint64 `json:"waiters"`
+}
+
+// Status is the health of a cluster.
+type Status struct {
+	IsHealthy         bool            `json:"healthy"`
+	Problems          []string        `json:"problems"`
+	ShardCount        int             `json:"shard_count"`
+	UnavailableShards []model.ShardID `json:"unavailable_shards"`
+	// DegradedShards serve, but have a replica that is unresponsive, lagging or recovering.
+	DegradedShards []model.ShardID `json:"degraded_shards"`
+	Nodes          []NodeSummary   `json:"nodes"`
+}
+
+type nodeReport struct {
+	status   admin.NodeStatus
+	replicas []replication.ReplicaStatus
+}
+
+func queryNodeReports(ctx context.Context, client *admin.Client) []nodeResult[nodeReport] {
+	return queryNodes(ctx, client, func(ctx context.Context, node model.NodeID) (report nodeReport, err error) {
+		if report.status, err = client.GetNodeStatus(ctx, node); err == nil {
+			report.replicas, err = client.ListReplicas(ctx, node)
+		}
+		return report, err
+	})
+}
+
+func markServedShards(isServed map[model.ShardID]bool, results []nodeResult[nodeReport]) {
+	for index := range results {
+		for _, shard := range results[index].value.status.ServingShards {
+			isServed[shard] = true
+		}
+	}
+}
+
+// GetStatus asks every node for its state. If all answer, a shard is unavailable only if two queries find no leader.
+func GetStatus(ctx context.Context, client *admin.Client) *Status {
+	results := queryNodeReports(ctx, client)
+	isServed := map[model.ShardID]bool{}
+	markServedShards(isServed, results)
+	cluster := client.GetCluster()
+	hasUnreachableNode := slices.ContainsFunc(results, func(result nodeResult[nodeReport]) bool { return result.err != nil })
+	if len(isServed) < cluster.ShardCount && !hasUnreachableNode {
+		time.Sleep(recheckDelay)
+		results = queryNodeReports(ctx, client)
+		markServedShards(isServed, results)
+	}
+	status := &Status{
+		ShardCount: cluster.ShardCount, Problems: []string{},
+		UnavailableShards: []model.ShardID{}, DegradedShards: []model.ShardID{},
+	}
+	for index := range results {
+		status.addNode(cluster.Nodes[index].AdminAddress, &results[index])
+	}
+	status.classifyShards(results, isServed)
+	status.IsHealthy = len(status.Problems) == 0
+	return status
+}
+
+func (s *Status) addNode(address string, result *nodeResult[nodeReport]) {
+	node := &result.value.status
+	summary := NodeSummary{
+		Node: result.node, Address: address, State: getNodeState(node), Leaders: len(node.ServingShards),
+		Replicas: len(result.value.replicas), Recovering: node.RecoveringReplicas,
+		OpenTransactions: node.Stats.OpenTransactions, Waiters: node.Stats.Waiters,
+	}
+	if result.err != nil {
+		summary.State = "unreachable"
+		s.Problems = append(s.Problems, result.err.Error())
+	} else if summary.State != stateHealthy {
+		s.Problems = append(s.Problems, fmt.Sprintf("node %d: %s", result.node, summary.State))
+	}
+	s.Nodes = append(s.Nodes, summary)
+}
+
+func getNodeState(node *admin.NodeStatus) string {
+	switch {
+	case node.RaftLog.IsFull || node.Rows.IsFull || node.IsEventLogFull:
+		return "disk-full"
+	case node.Replication.StalledLoops > 0:
+		return "disk-stalled"
+	case node.IsDraining:
+		return "draining"
+	case node.RecoveringReplicas > 0:
+		return "recovering"
+	case node.IsOverloaded:
+		return "overloaded"
+	case node.Replication.SlowReplicas > 0:
+		return "disk-slow"
+	default:
+		return stateHealthy
+	}
+}
+
+func (s *Status) classifyShards(results []nodeResult[nodeReport], isServed map[model.ShardID]bool) {
+	isDegraded := map[model.ShardID]bool{}
+	for index := range results {
+		for _, replica := range results[index].value.replicas {
+			if replica.IsRecovering || len(replica.LaggingNodes) > 0 {
+				isDegraded[replica.Shard] = true
+			}
+		}
+	}
+	for shard := range model.ShardID(s.ShardCount) {
+		if !isServed[shard] {
+			s.UnavailableShards = append(s.UnavailableShards, shard)
+		} else if isDegraded[shard] {
+			s.DegradedShards = append(s.DegradedShards, shard)
+		}
+	}
+	if len(s.UnavailableShards) > 0 {
+		s.Problems = append(s.Problems, "unavailable shards: "+formatShards(s.UnavailableShards))
+	}
+	if len(s.DegradedShards) > 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf("%d of %d shards have an unresponsive, lagging or recovering replica",
+			len(s.DegradedShards), s.ShardCount))
+	}
+}
+
+// FormatSummary returns the health and the number of serving shards in one line.
+func (s *Status) FormatSummary() string {
+	health := "healthy"
+	if !s.IsHealthy {
+		health = "unhealthy"
+	}
+	return fmt.Sprintf("%s: %d of %d shards serve", health, s.ShardCount-len(s.UnavailableShards), s.ShardCount)
+}
+
+// Err returns an error if the cluster is unhealthy.
+func (s *Status) Err() error {
+	if s.IsHealthy {
+		return nil
+	}
+	return errors.New("the cluster is unhealthy")
+}
+
+// WriteText writes the status for a terminal.
+func (s *Status) WriteText(output io.Writer) error {
+	t := newTable(output)
+	t.writeRow("NODE", "ADDRESS", "STATE", "LEADERS", "REPLICAS", "RECOVERING", "TRANSACTIONS", "WAITERS")
+	for _, node := range s.Nodes {
+		t.writeRow(node.Node, node.Address, node.State, node.Leaders,
+			node.Replicas, node.Recovering, node.OpenTransactions, node.Waiters)
+	}
+	fmt.Fprintf(t, "\n%s\n", s.FormatSummary())
+	for _, problem := range s.Problems {
+		fmt.Fprintf(t, "  %s\n", problem)
+	}
+	return t.Flush()
+}

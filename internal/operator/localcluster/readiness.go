@@ -1,0 +1,74 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/server/admin"
+)
+
+const (
+	// ReadinessTimeout bounds WaitUntilReady.
+	ReadinessTimeout = 5 * time.Minute
+	readinessPeriod  = 50 * time.Millisecond
+)
+
+// WaitUntilReady waits until every shard is served and no running node has a recovering
+// replica. It fails if a node exits unexpectedly meanwhile. No node may be paused.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	return c.pollReadiness(ctx, len(c.ListUnexpectedExits()))
+}
+
+func (c *Cluster) pollReadiness(ctx context.Context, exitCount int) error {
+	ctx, cancel := context.WithTimeout(ctx, ReadinessTimeout)
+	defer cancel()
+	client, err := admin.NewClient(c.Config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	var reason error
+	for {
+		if err := c.checkNoExitSince(exitCount); err != nil {
+			return err
+		}
+		err := c.checkReadiness(ctx, client)
+		if err == nil {
+			return nil
+		}
+		if reason == nil || ctx.Err() == nil {
+			reason = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster is not ready: %w: %w", reason, ctx.Err())
+		case <-time.After(readinessPeriod):
+		}
+	}
+}
+
+// checkReadiness returns the first reason why the cluster is not ready.
+func (c *Cluster) checkReadiness(ctx context.Context, client *admin.Client) error {
+	isServed := make([]bool, c.Config.ShardCount)
+	for _, id := range c.ListNodeIDs() {
+		if !c.IsNodeRunning(id) {
+			continue
+		}
+		status, err := client.GetNodeStatus(ctx, id)
+		if err != nil {
+			return err
+		}
+		if status.RecoveringReplicas > 0 {
+			return fmt.Errorf("node %d has %d recovering replicas", id, status.RecoveringReplicas)
+		}
+		for _, shard := range status.ServingShards {
+			isServed[shard] = true
+		}
+	}
+	if shard := slices.Index(isServed, false); shard >= 0 {
+		return fmt.Errorf("no node serves shard %d", shard)
+	}
+	return nil
+}

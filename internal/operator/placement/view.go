@@ -1,0 +1,161 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/server/admin"
+)
+
+const maxConcurrentNodeCalls = 64
+
+// View is the state of a cluster according to one call to each node.
+type View struct {
+	cluster *config.Cluster
+	nodes   []nodeView
+	shards  []shardView
+}
+
+type nodeView struct {
+	config.Node
+	placement admin.NodePlacement
+	err       error // set if the node did not respond
+}
+
+type shardView struct {
+	// ReplicaStatus is that of the leader with the highest term. Its Leader is 0 if there is none.
+	replication.ReplicaStatus
+	isServed bool
+	// recoveredNodes have a replica that is not recovering.
+	recoveredNodes []model.NodeID
+}
+
+func fetchView(ctx context.Context, client *admin.Client) *View {
+	cluster := client.GetCluster()
+	view := &View{cluster: cluster, shards: make([]shardView, cluster.ShardCount)}
+	for _, node := range cluster.Nodes {
+		view.nodes = append(view.nodes, nodeView{Node: node})
+	}
+	_ = view.callNodes(func(node *nodeView) error { // each error stays with its node
+		node.placement, node.err = client.GetPlacement(ctx, node.ID)
+		return nil
+	})
+	for index := range view.nodes {
+		view.addReplicas(&view.nodes[index])
+	}
+	return view
+}
+
+// callNodes runs call for all nodes concurrently, and returns the first error.
+func (v *View) callNodes(call func(*nodeView) error) error {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentNodeCalls)
+	for index := range v.nodes {
+		calls.Go(func() error { return call(&v.nodes[index]) })
+	}
+	return calls.Wait()
+}
+
+func (v *View) addReplicas(node *nodeView) {
+	for _, replica := range node.placement.Replicas {
+		if int(replica.Shard) >= len(v.shards) {
+			continue // checkCompatibility reports a node of another cluster
+		}
+		shard := &v.shards[replica.Shard]
+		if !replica.IsRecovering {
+			shard.recoveredNodes = append(shard.recoveredNodes, node.ID)
+		}
+		if replica.Role == replication.RoleLeader && replica.Term > shard.Term {
+			shard.ReplicaStatus = replica
+			_, shard.isServed = slices.BinarySearch(node.placement.ServingShards, replica.Shard)
+		}
+	}
+}
+
+// checkCompatibility returns an error if the configuration is another cluster's, or older than a node's.
+func (v *View) checkCompatibility() error {
+	for _, node := range v.nodes {
+		switch reported := &node.placement; {
+		case node.err != nil:
+		case reported.ClusterID != v.cluster.ClusterID || reported.Node != node.ID:
+			return fmt.Errorf("%s is node %d of cluster %q, expected node %d of cluster %q",
+				node.AdminAddress, reported.Node, reported.ClusterID, node.ID, v.cluster.ClusterID)
+		case reported.Revision > v.cluster.Revision:
+			return fmt.Errorf("the configuration has revision %d, but node %d has revision %d; use a copy of that node's file",
+				v.cluster.Revision, node.ID, reported.Revision)
+		}
+	}
+	return nil
+}
+
+// checkNodesRun returns an error unless each of ids responds and is not shutting down.
+func (v *View) checkNodesRun(ids []model.NodeID) error {
+	for _, node := range v.nodes {
+		switch {
+		case !slices.Contains(ids, node.ID):
+		case node.err != nil:
+			return fmt.Errorf("no response from %w", node.err)
+		case node.placement.IsDraining:
+			return fmt.Errorf("node %d is shutting down", node.ID)
+		}
+	}
+	return nil
+}
+
+// checkNodesStopped returns an error if one of ids responds.
+func (v *View) checkNodesStopped(ids []model.NodeID) error {
+	for _, node := range v.nodes {
+		if node.err == nil && slices.Contains(ids, node.ID) {
+			return fmt.Errorf("node %d is still running at %s; stop it first", node.ID, node.AdminAddress)
+		}
+	}
+	return nil
+}
+
+// checkShards returns an error that counts the shards for which hasProblem is true.
+func (v *View) checkShards(problem string, hasProblem func(*shardView) bool) error {
+	var affected []int
+	for shard := range v.shards {
+		if hasProblem(&v.shards[shard]) {
+			affected = append(affected, shard)
+		}
+	}
+	if len(affected) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d shards %s (first: shard %d)", len(affected), len(v.shards), problem, affected[0])
+}
+
+func (v *View) checkLeaders() error {
+	return v.checkShards("have no leader", func(shard *shardView) bool { return shard.Leader == 0 })
+}
+
+// isPlacedOn reports whether exactly the desired nodes are recovered voters.
+func (s *shardView) isPlacedOn(desired []model.NodeID) bool {
+	return slices.Equal(s.Desired, desired) && len(s.Learners) == 0 &&
+		len(s.Voters) == len(desired) && containsAll(s.Voters, desired) && containsAll(s.recoveredNodes, desired)
+}
+
+func (s *shardView) isMoving() bool {
+	return !s.isServed || s.Leader != s.Desired[0] && !slices.Contains(s.SlowNodes, s.Desired[0]) || !s.isPlacedOn(s.Desired)
+}
+
+func containsAll(nodes, required []model.NodeID) bool {
+	return len(subtractNodes(required, nodes)) == 0
+}
+
+// listActiveNodes returns the nodes that may host replicas.
+func listActiveNodes(cluster *config.Cluster) (ids []model.NodeID) {
+	for _, node := range cluster.Nodes {
+		if !node.IsDrained {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,183 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/shard"
+	"github.com/edgechase/edgechase/internal/server/transport"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
+)
+
+const metricPrefix = "edgechase_"
+
+// statusCollector converts a NodeStatus to metrics at each scrape, so event loops update only plain integers.
+// No label value comes from a key, a label, a shard or a peer.
+type statusCollector func(context.Context) (*NodeStatus, error)
+
+func newMetricsHandler(collector statusCollector) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector, collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// Describe sends nothing, which makes this an unchecked collector.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (collectStatus statusCollector) Collect(output chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	status, err := collectStatus(ctx)
+	if err != nil {
+		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	w := metricWriter{output: output}
+	w.writeTransactionMetrics(&status.Stats)
+	w.writeDetectorMetrics(&status.Stats)
+	w.writeRaftMetrics(status)
+	w.writeLinkMetrics(&status.Links)
+	w.writeNodeMetrics(status)
+	w.withLabel("store", "event_log").writeDiskFull(status.IsEventLogFull)
+	w.withLabel("store", "raft_log").writeDiskMetrics(&status.RaftLog.Stats, status.RaftLog.DiskBytes)
+	w.withLabel("store", "rows").writeDiskMetrics(&status.Rows.Stats, status.Rows.DiskBytes)
+}
+
+// metricWriter sends metrics that share their labels.
+type metricWriter struct {
+	output chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (w metricWriter) withLabel(name, value string) metricWriter {
+	return metricWriter{w.output, prometheus.Labels{name: value}}
+}
+
+func (w metricWriter) describeMetric(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc(metricPrefix+name, help, nil, w.labels)
+}
+
+func (w metricWriter) writeValue(name, help string, kind prometheus.ValueType, value float64) {
+	w.output <- prometheus.MustNewConstMetric(w.describeMetric(name, help), kind, value)
+}
+
+func (w metricWriter) writeCounter(name, help string, value uint64) {
+	w.writeValue(name, help, prometheus.CounterValue, float64(value))
+}
+
+func (w metricWriter) writeGauge(name, help string, value float64) {
+	w.writeValue(name, help, prometheus.GaugeValue, value)
+}
+
+func (w metricWriter) writeFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeGauge(name, help, value)
+}
+
+func (w metricWriter) writeTransactionMetrics(stats *engine.Stats) {
+	for outcome := model.OutcomeCommitted; outcome < model.OutcomeCount; outcome++ {
+		w.withLabel("outcome", outcome.String()).writeCounter("transactions_total",
+			"Transactions that ended on this coordinator.", stats.Outcomes[outcome])
+	}
+	w.writeGauge("open_transactions", "Transactions open on this coordinator.", float64(stats.OpenTransactions))
+	w.writeGauge("prepared_transactions", "Prepared transactions that await a decision.", float64(stats.PreparedTransactions))
+	w.writeCounter("lock_waits_total", "Lock requests that had to wait.", stats.WaitCount)
+	w.writeGauge("lock_waiters", "Lock requests that are waiting.", float64(stats.Waiters))
+}
+
+func (w metricWriter) writeDetectorMetrics(stats *engine.Stats) {
+	w.writeCounter("deadlock_aborts_total", "Deadlock victims decided on this node.", stats.DeadlockAborts)
+	w.writeCounter("out_of_order_grants_total", "Cycles broken without a victim by reordering a queue.", stats.OutOfOrderGrants)
+	w.writeCounter("detector_probes_total", "Probe messages sent.", stats.Probes)
+	w.writeCounter("detector_messages_total", "Detector messages sent, repair and resolution included.", stats.DetectorMessages)
+	w.writeCounter("detector_sent_bytes_total", "Size of the detector messages sent.", stats.DetectorBytes)
+	w.writeCounter("expired_pins_total", "Pins that expired before their resolution ended.", stats.ExpiredPins)
+	w.writeGauge("fences", "Fences that block the rows of a released transaction.", float64(stats.Fences))
+	w.writeGauge("oldest_fence_seconds", "Age of the oldest fence that blocks rows.", stats.OldestFence.Seconds())
+
+	lifetimes, buckets, count := &stats.CycleLifetimes, map[float64]uint64{}, uint64(0)
+	for index, bucketCount := range lifetimes.Counts {
+		count += bucketCount
+		if index < len(shard.LifetimeBounds) {
+			buckets[shard.LifetimeBounds[index].Seconds()] = count
+		}
+	}
+	w.output <- prometheus.MustNewConstHistogram(w.describeMetric("cycle_lifetime_seconds",
+		"Time from a cycle's closing wait until the victim's row in it was grantable."), count, lifetimes.Sum.Seconds(), buckets)
+}
+
+func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
+	stats := &status.Replication
+	w.writeGauge("configured_shards", "Shards in the cluster.", float64(status.ShardCount))
+	w.writeGauge("serving_shards", "Shards that this node leads with an open lock table.", float64(len(status.ServingShards)))
+	w.writeGauge("raft_replicas", "Replicas on this node.", float64(stats.Replicas))
+	w.writeGauge("raft_leaders", "Replicas that lead their shard.", float64(stats.Leaders))
+	w.writeGauge("raft_recovering_replicas",
+		"Replicas that have not caught up since the start.", float64(stats.RecoveringReplicas))
+	w.writeGauge("raft_slow_replicas", "Replicas that do not lead because the disk is slow.", float64(stats.SlowReplicas))
+	w.writeGauge("raft_leaderless_replicas", "Replicas that know no leader.", float64(status.LeaderlessReplicas))
+	w.writeGauge("raft_degraded_shards", "Led shards with an unresponsive or lagging follower.", float64(status.DegradedShards))
+	w.writeGauge("raft_memory_log_bytes", "Size of the log entries held in memory.", float64(stats.MemoryLogBytes))
+	w.writeCounter("raft_elections_total", "Elections started.", stats.ElectionsStarted)
+	w.writeCounter("raft_step_downs_total", "Leaderships given up after a lost quorum or a disk stall.", stats.StepDowns)
+	w.writeCounter("raft_handovers_total", "Planned leader moves started.", stats.HandoversStarted)
+	w.writeCounter("raft_applied_entries_total", "Log entries applied.", stats.EntriesApplied)
+	w.writeCounter("raft_sent_messages_total", "Replication messages sent.", stats.MessagesSent)
+	w.writeCounter("raft_snapshot_sent_bytes_total", "Size of the snapshots sent.", stats.SnapshotBytesSent)
+	w.writeCounter("raft_installed_snapshots_total", "Snapshots installed.", stats.SnapshotsInstalled)
+}
+
+func (w metricWriter) writeLinkMetrics(stats *transport.Stats) {
+	w.writeGauge("connected_links", "Peer links that work.", float64(stats.ConnectedLinks))
+	w.writeGauge("stalled_links", "Peer links without a connection or with overdue acknowledgments.", float64(stats.StalledLinks))
+	w.writeGauge("link_queued_bytes", "Size of the frames that peers have not acknowledged.", float64(stats.QueuedBytes))
+	w.writeCounter("link_writes_total", "Writes to peer sockets.", stats.Writes)
+	w.writeCounter("link_sent_bytes_total", "Bytes written to peers, before encryption.", stats.SentBytes)
+	w.writeCounter("link_connections_total", "Peer connections established.", stats.Connections)
+	w.writeCounter("link_resets_total", "Times that a link resumed after a possible loss of frames.", stats.Resets)
+	w.writeCounter("link_refused_handshakes_total",
+		"Handshakes refused for a certificate or a configuration mismatch.", stats.RefusedHandshakes)
+}
+
+func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
+	w.writeFlag("draining", "1 while the node is shutting down.", status.IsDraining)
+	w.writeFlag("overloaded", "1 while queueing delay makes the node refuse new transactions.", status.IsOverloaded)
+	w.writeGauge("quarantines", "Damaged copies of storage in the quarantine directory.", float64(status.QuarantineCount))
+	w.writeCounter("row_disk_reads_total", "Row reads that memory could not answer.", status.Rows.DiskReadCount)
+	for index, stats := range status.Loops {
+		loop := w.withLabel("loop", strconv.Itoa(index))
+		loop.writeValue("loop_busy_seconds_total", "Time that the event loop spent working.",
+			prometheus.CounterValue, stats.BusyTime.Seconds())
+		loop.writeCounter("loop_iterations_total", "Batches of input processed.", stats.Iterations)
+		loop.writeCounter("malformed_messages_total", "Peer messages discarded as malformed.", stats.MalformedMessages)
+	}
+}
+
+func (w metricWriter) writeDiskFull(isFull bool) {
+	w.writeFlag("disk_full", "1 while a write waits for disk space.", isFull)
+}
+
+func (w metricWriter) writeDiskMetrics(stats *diskio.Stats, diskBytes int64) {
+	w.writeGauge("disk_used_bytes", "Size of the store's files.", float64(diskBytes))
+	w.writeCounter("disk_written_bytes_total", "Bytes written and synced, compactions excluded.", stats.WrittenBytes)
+	w.writeGauge("disk_stall_seconds", "Age of the sync in progress.", stats.StallDuration.Seconds())
+	w.writeDiskFull(stats.IsFull)
+	buckets := map[float64]uint64{}
+	for index, bound := range diskio.SyncBucketBounds {
+		buckets[bound.Seconds()] = stats.SyncBuckets[index]
+	}
+	w.output <- prometheus.MustNewConstHistogram(w.describeMetric("disk_sync_seconds", "Duration of durable writes."),
+		stats.SyncCount, stats.SyncDuration.Seconds(), buckets)
+}

@@ -1,0 +1,152 @@
+// Package admin is the HTTP interface through which operators inspect a node, and its client.
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/server/eventloop"
+)
+
+const (
+	nodeStatusPath = "/api/v1/node"
+
+	// requestTimeout bounds the wait for request headers, for the event loops, and of a Client call.
+	requestTimeout  = 5 * time.Second
+	idleTimeout     = 2 * time.Minute
+	maxRequestBytes = 1 << 20
+)
+
+// Node is the running node that a Server reports on.
+type Node interface {
+	// VisitEngines calls visit on each event loop in turn. After an error, one call may still be running.
+	VisitEngines(ctx context.Context, visit func(*eventloop.Loop, *engine.Engine)) error
+	// VisitEngine calls visit on the event loop for route, a shard or a loop index. After an error, it may still be running.
+	VisitEngine(ctx context.Context, route uint32, visit func(*engine.Engine)) error
+	// CompleteStatus sets the fields of status that do not come from an engine.
+	CompleteStatus(status *NodeStatus)
+	// GetCluster returns the current configuration, which the caller must not modify.
+	GetCluster() *config.Cluster
+	// GetConfigPath returns the file from which the node reloads its node list.
+	GetConfigPath() string
+}
+
+// Server serves the admin port of one node.
+type Server struct {
+	node       Node
+	httpServer *http.Server
+	logger     *slog.Logger
+	// inspections limits the concurrent requests that read locks, transactions or certificates.
+	inspections     *semaphore.Weighted
+	certificateRate *rate.Limiter
+	configFileMutex sync.Mutex
+}
+
+// NewServer returns a server that is ready for Serve. page serves GET requests for all other paths.
+// serverTLS is nil for plaintext.
+func NewServer(node Node, page http.Handler, serverTLS *tls.Config, logger *slog.Logger) *Server {
+	s := &Server{
+		node: node, logger: logger, inspections: semaphore.NewWeighted(maxConcurrentInspections),
+		certificateRate: rate.NewLimiter(maxCertificatesPerSecond, MaxCertificateScanCount),
+	}
+	handler := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(s.newRouter(page), maxRequestBytes))
+	s.httpServer = &http.Server{
+		Handler:           RequireKnownHost(node.GetCluster, handler),
+		TLSConfig:         serverTLS,
+		ReadHeaderTimeout: requestTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+	return s
+}
+
+func (s *Server) newRouter(page http.Handler) *http.ServeMux {
+	router := http.NewServeMux()
+	router.Handle("GET /healthz", serveResult(s.checkHealth))
+	router.Handle("GET /readyz", serveResult(s.checkReadiness))
+	router.Handle("GET "+nodeStatusPath, serveResult(func(request *http.Request) (*NodeStatus, error) {
+		return s.collectStatus(request.Context())
+	}))
+	router.Handle("GET "+replicasPath, serveResult(s.listReplicas))
+	router.Handle("POST "+locksPath, serveInspection(s, s.listLocks))
+	router.Handle("POST "+certificatesPath, serveInspection(s, s.scanCertificates))
+	router.Handle("POST "+describeTxnsPath, serveInspection(s, s.describeTxns))
+	router.Handle("POST "+cancelTxnPath, requireOperator(serveQuery(s.cancelTxn)))
+	router.Handle("GET "+placementPath, serveResult(s.getPlacement))
+	router.Handle("POST "+moveShardPath, requireOperator(serveQuery(s.moveShard)))
+	router.Handle("POST "+nodeListPath, requireOperator(serveQuery(s.saveNodeList)))
+	router.Handle("GET /", page)
+	router.Handle("GET /metrics", newMetricsHandler(s.collectStatus))
+	router.HandleFunc("GET /debug/pprof/", pprof.Index)
+	router.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	router.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return router
+}
+
+// Serve accepts connections until Stop.
+func (s *Server) Serve(listener net.Listener) error {
+	if s.httpServer.TLSConfig != nil {
+		listener = tls.NewListener(listener, s.httpServer.TLSConfig)
+	}
+	return s.httpServer.Serve(listener)
+}
+
+// Stop closes the listener and all connections.
+func (s *Server) Stop() { _ = s.httpServer.Close() }
+
+// binaryBody is a result that is sent as it is, because JSON would cost more than producing it.
+type binaryBody []byte
+
+// serveResult answers with the result of handle, in JSON unless it is a binaryBody, or with status 503 and its error as text.
+func serveResult[T any](handle func(*http.Request) (T, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+		defer cancel()
+		result, err := handle(request.WithContext(ctx))
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		if body, isBinary := any(result).(binaryBody); isBinary {
+			writer.Header().Set("Content-Type", "application/octet-stream")
+			_, _ = writer.Write(body)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(result)
+	}
+}
+
+// checkHealth succeeds if every event loop responds.
+func (s *Server) checkHealth(request *http.Request) (string, error) {
+	return "ok", s.node.VisitEngines(request.Context(), func(*eventloop.Loop, *engine.Engine) {})
+}
+
+// checkReadiness succeeds if the node accepts transactions and all its replicas count towards their quorums.
+func (s *Server) checkReadiness(request *http.Request) (string, error) {
+	switch status, err := s.collectStatus(request.Context()); {
+	case err != nil:
+		return "", err
+	case status.IsDraining:
+		return "", errors.New("node is draining")
+	case status.RecoveringReplicas > 0:
+		return "", fmt.Errorf("%d replicas are recovering", status.RecoveringReplicas)
+	case status.LeaderlessReplicas > 0:
+		return "", fmt.Errorf("%d replicas have no leader", status.LeaderlessReplicas)
+	}
+	return "ok", nil
+}

@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"context"
+	"os"
+	"runtime/metrics"
+	"slices"
+
+	"github.com/shirou/gopsutil/v4/process"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/server/eventloop"
+	"github.com/edgechase/edgechase/internal/server/transport"
+	"github.com/edgechase/edgechase/internal/storage/rowstore"
+	"github.com/edgechase/edgechase/internal/storage/wal"
+)
+
+// NodeStatus is the state of one node. Counters start at zero with its process.
+type NodeStatus struct {
+	Node       model.NodeID `json:"node"`
+	ShardCount int          `json:"shard_count"`
+	// ServingShards are led by this node, with an open lock table.
+	ServingShards      []model.ShardID `json:"serving_shards"`
+	RecoveringReplicas int             `json:"recovering_replicas"`
+	// LeaderlessReplicas know no leader of their shard.
+	LeaderlessReplicas int `json:"leaderless_replicas"`
+	// DegradedShards are led by this node, and have an unresponsive or lagging follower.
+	DegradedShards int  `json:"degraded_shards"`
+	IsDraining     bool `json:"draining"`
+	IsOverloaded   bool `json:"overloaded"`
+	// QuarantineCount is the number of damaged copies of storage that await an operator.
+	QuarantineCount int `json:"quarantines"`
+
+	CPUSeconds    float64 `json:"cpu_seconds"`
+	ResidentBytes uint64  `json:"resident_bytes"`
+	HeapBytes     uint64  `json:"heap_bytes"`
+	// LiveHeapBytes is the part of the heap that the last garbage collection found in use.
+	LiveHeapBytes uint64 `json:"live_heap_bytes"`
+
+	// Stats and Replication are summed over the event loops.
+	Stats          engine.Stats      `json:"stats"`
+	Replication    replication.Stats `json:"replication"`
+	Loops          []eventloop.Stats `json:"loops"`
+	Links          transport.Stats   `json:"links"`
+	RaftLog        wal.Stats         `json:"raft_log"`
+	IsEventLogFull bool              `json:"is_event_log_full"`
+	Rows           rowstore.Stats    `json:"rows"`
+}
+
+func (s *Server) collectStatus(ctx context.Context) (*NodeStatus, error) {
+	status := &NodeStatus{ShardCount: s.node.GetCluster().ShardCount, ServingShards: []model.ShardID{}}
+	err := s.node.VisitEngines(ctx, func(loop *eventloop.Loop, loopEngine *engine.Engine) {
+		status.ServingShards = append(status.ServingShards, loopEngine.GetServingShards()...)
+		status.Loops = append(status.Loops, loop.GetStats())
+		status.Stats.Add(new(loopEngine.GetStats()))
+		status.Replication.Add(new(loopEngine.Replication().GetStats()))
+		for _, replica := range loopEngine.Replication().GetReplicaStatuses() {
+			if replica.Leader == 0 {
+				status.LeaderlessReplicas++
+			}
+			if len(replica.LaggingNodes) > 0 {
+				status.DegradedShards++
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(status.ServingShards)
+	status.RecoveringReplicas = int(status.Replication.RecoveringReplicas)
+	if err := readProcessUsage(status); err != nil {
+		return nil, err
+	}
+	s.node.CompleteStatus(status)
+	return status, nil
+}
+
+func readProcessUsage(status *NodeStatus) error {
+	self := &process.Process{Pid: int32(os.Getpid())}
+	times, err := self.Times()
+	if err != nil {
+		return err
+	}
+	memory, err := self.MemoryInfo()
+	if err != nil {
+		return err
+	}
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(heap)
+	status.CPUSeconds, status.ResidentBytes = times.User+times.System, memory.RSS
+	status.HeapBytes, status.LiveHeapBytes = heap[0].Value.Uint64(), heap[1].Value.Uint64()
+	return nil
+}

@@ -1,0 +1,138 @@
+// Package eventloop runs a node's state machines on goroutines with real clocks.
+// It routes frames to their loops, and detects overload from queueing delay.
+package eventloop
+
+import (
+	"log/slog"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// maxFlushInterval is how long loops leave their frames and replies to a loop that is still running.
+// Urgent frames do not wait for it. See journal/urgent-messages.md.
+const maxFlushInterval = 600 * time.Microsecond
+
+// StateMachine is what one Loop drives.
+type StateMachine interface {
+	// Deliver returns an error if envelope is malformed.
+	Deliver(from model.NodeID, envelope wire.Envelope) error
+	HandleLinkReset(peer model.NodeID)
+	Flush()
+}
+
+// Network sends frames to other nodes. No method blocks.
+type Network interface {
+	// Send queues a copy of frame until Flush.
+	Send(peer model.NodeID, lane wire.Lane, frame []byte)
+	Flush()
+	// FlushLink is Flush for one peer and lane.
+	FlushLink(peer model.NodeID, lane wire.Lane)
+}
+
+// Group is the set of event loops of one node.
+type Group struct {
+	// Loops is indexed by loop index.
+	Loops []*Loop
+
+	node            model.NodeID
+	logger          *slog.Logger
+	network         Network
+	routedFrames    sync.Pool
+	overloadedLoops atomic.Int32
+	runningLoops    atomic.Int32 // in an iteration
+	lastFlush       atomic.Int64 // of network, by readQueueClock
+	stopping        chan struct{}
+	goroutines      sync.WaitGroup
+
+	flushMutex sync.Mutex // guards afterFlush
+	afterFlush []func()
+}
+
+// NewGroup returns loopCount loops, which queue their input until Start.
+func NewGroup(node model.NodeID, loopCount, initialNodeCount int, logger *slog.Logger) *Group {
+	g := &Group{node: node, logger: logger, stopping: make(chan struct{})}
+	g.routedFrames.New = func() any { return new(routedFrame) }
+	for index := range loopCount {
+		g.Loops = append(g.Loops, newLoop(g, index, loopCount, initialNodeCount))
+	}
+	return g
+}
+
+// Start runs machines[i] on Loops[i].
+func (g *Group) Start(network Network, machines []StateMachine) {
+	g.network = network
+	for index, loop := range g.Loops {
+		loop.machine = machines[index]
+		g.goroutines.Go(loop.run)
+	}
+}
+
+// Stop ends all loops after their current iteration. Queued and later inputs are discarded.
+func (g *Group) Stop() {
+	close(g.stopping)
+	for _, loop := range g.Loops {
+		loop.inbox.close()
+		loop.clientInbox.close()
+	}
+	g.goroutines.Wait()
+}
+
+// FindLoop returns the index of the loop for route.
+func (g *Group) FindLoop(route wire.Route) int { return g.Loops[0].Context.FindLoop(route) }
+
+// IsOverloaded reports whether any loop has a standing queue.
+func (g *Group) IsOverloaded() bool { return g.overloadedLoops.Load() > 0 }
+
+// HandleFrame queues a peer's frame. It blocks while a destination's inbox is full.
+func (g *Group) HandleFrame(peer model.NodeID, frame []byte) { g.routeFrame(peer, frame, nil) }
+
+// HandleReset queues a call of HandleLinkReset on every loop.
+func (g *Group) HandleReset(peer model.NodeID) {
+	for _, loop := range g.Loops {
+		loop.Post(func() { loop.machine.HandleLinkReset(peer) })
+	}
+}
+
+// finishIteration flushes the network unless another loop is about to, so that
+// overlapping iterations share one write per peer and client. A loop that runs alone never waits.
+func (g *Group) finishIteration(now time.Duration) {
+	if g.runningLoops.Add(-1) == 0 || now-time.Duration(g.lastFlush.Load()) > maxFlushInterval {
+		g.lastFlush.Store(int64(now))
+		g.network.Flush()
+		g.runFlushCallbacks()
+	}
+}
+
+func (g *Group) runFlushCallbacks() {
+	g.flushMutex.Lock()
+	callbacks := g.afterFlush
+	g.afterFlush = nil
+	g.flushMutex.Unlock()
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+// routeFrame copies the envelopes of frame to the inboxes of their loops. sender is nil for a peer's frame.
+func (g *Group) routeFrame(from model.NodeID, frame []byte, sender *Loop) {
+	routed, _ := g.routedFrames.Get().(*routedFrame)
+	defer g.routedFrames.Put(routed)
+	all, err := routed.parseFrame(from, frame, g.Loops[0].Context)
+	if err != nil {
+		g.logger.Error("discarding malformed frame", "peer", from, "error", err)
+	}
+	mayBlock := sender == nil // Loops that blocked on each other's inboxes could deadlock.
+	for rest := all; rest != 0; rest &= rest - 1 {
+		index := bits.TrailingZeros32(uint32(rest))
+		target := g.Loops[index].inbox
+		if g.Loops[index] == sender {
+			target, sender.hasSentToSelf = sender.selfInbox, true
+		}
+		target.pushFrame(routed, index, mayBlock)
+	}
+}

@@ -1,0 +1,237 @@
+package eventloop
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+const (
+	localNode, peerNode model.NodeID = 1, 2
+
+	testTimeout = 20 * time.Second
+)
+
+type textMessage string
+
+func (m *textMessage) Code(c *codec.Codec) { codec.String(c, (*string)(m)) }
+
+func (*textMessage) Kind() wire.Kind { return 1 }
+
+// recorder is a StateMachine and a Network that records its calls.
+type recorder struct {
+	events     []string
+	flushCount atomic.Int32
+}
+
+func (r *recorder) Deliver(from model.NodeID, envelope wire.Envelope) error {
+	var text textMessage
+	err := codec.Unmarshal(envelope.Payload, &text)
+	r.events = append(r.events, fmt.Sprintf("%s from %d", text, from))
+	return err
+}
+
+func (r *recorder) HandleLinkReset(model.NodeID) { r.events = append(r.events, "reset") }
+
+func (r *recorder) Send(peer model.NodeID, _ wire.Lane, _ []byte) {
+	r.events = append(r.events, fmt.Sprintf("frame to %d", peer))
+}
+
+func (r *recorder) Flush() { r.flushCount.Add(1) }
+
+func (r *recorder) FlushLink(peer model.NodeID, _ wire.Lane) {
+	r.events = append(r.events, fmt.Sprintf("flush to %d", peer))
+}
+
+// newManualGroup returns a group whose iterations the test runs itself.
+func newManualGroup(loopCount int) (group *Group, machines []*recorder, network *recorder) {
+	group, network = NewGroup(localNode, loopCount, 1, slog.New(slog.DiscardHandler)), new(recorder)
+	group.network = network
+	for index, loop := range group.Loops {
+		machines = append(machines, new(recorder))
+		loop.machine = machines[index]
+	}
+	return group, machines, network
+}
+
+func runUntilIdle(loop *Loop) {
+	for loop.runIteration(); !loop.beginSleep(); {
+		loop.runIteration()
+	}
+}
+
+func makeFrame(timestamp model.Timestamp, text textMessage, routes ...wire.Route) []byte {
+	frame := make([]byte, wire.FrameHeaderBytes)
+	wire.SetFrameTimestamp(frame, timestamp)
+	for _, route := range routes {
+		frame = wire.AppendEnvelope(frame, new(codec.Codec), route, 0, &text)
+	}
+	return frame
+}
+
+func TestFramesAndResetsReachTheirLoopsInOrder(t *testing.T) {
+	const futureTimestamp = model.Timestamp(1 << 63)
+	group, machines, _ := newManualGroup(model.MaxLoopCount)
+	group.HandleFrame(peerNode, makeFrame(futureTimestamp, "first", 1, model.MaxLoopCount+1))
+	group.HandleFrame(peerNode, makeFrame(0, "truncated", 1, 1)[:30])
+	group.HandleReset(peerNode)
+	group.HandleFrame(peerNode, makeFrame(0, "second", wire.RouteAllLoops))
+	for index, loop := range group.Loops {
+		runUntilIdle(loop)
+		expected := []string{"reset", "second from 2"}
+		if index == 1 {
+			expected = append([]string{"first from 2", "first from 2"}, expected...)
+		}
+		require.Equal(t, expected, machines[index].events)
+		require.Equal(t, index == 1, loop.Context.NextTimestamp() > futureTimestamp)
+	}
+}
+
+func TestLocalMessagesBypassTheNetwork(t *testing.T) {
+	group, machines, network := newManualGroup(2)
+	sender := group.Loops[0]
+	sender.Post(func() {
+		sender.Context.Send(localNode, wire.RouteAllLoops, new(textMessage("local")))
+		sender.Context.Send(peerNode, 0, new(textMessage("remote")))
+		sender.AfterFlush(func() { network.events = append(network.events, "after flush") })
+	})
+	runUntilIdle(sender)
+	runUntilIdle(group.Loops[1])
+	require.Equal(t, []string{"local from 1"}, machines[0].events)
+	require.Equal(t, []string{"local from 1"}, machines[1].events)
+	require.Equal(t, []string{"frame to 2", "after flush"}, network.events)
+}
+
+func TestOverlappingIterationsShareOneFlush(t *testing.T) {
+	group, _, network := newManualGroup(4)
+	group.runningLoops.Store(4)
+	var callbackCount int32
+	group.Loops[0].AfterFlush(func() { callbackCount++ })
+	for _, step := range []struct {
+		now                time.Duration
+		expectedFlushCount int32
+	}{
+		{maxFlushInterval, 0},
+		{2 * maxFlushInterval, 1}, // overdue
+		{2 * maxFlushInterval, 1},
+		{2 * maxFlushInterval, 2}, // the last running loop
+	} {
+		group.finishIteration(step.now)
+		require.Equal(t, step.expectedFlushCount, network.flushCount.Load())
+		require.Equal(t, min(step.expectedFlushCount, 1), callbackCount)
+	}
+}
+
+func TestEachInputSeesFreshTime(t *testing.T) {
+	group, _, _ := newManualGroup(1)
+	loop := group.Loops[0]
+	var times []time.Duration
+	for range 2 {
+		loop.Post(func() {
+			times = append(times, loop.Context.Now())
+			time.Sleep(time.Millisecond)
+		})
+	}
+	runUntilIdle(loop)
+	require.GreaterOrEqual(t, times[1]-times[0], time.Millisecond)
+}
+
+func TestInputPrecedesTimersAfterPause(t *testing.T) {
+	group, machines, _ := newManualGroup(1)
+	loop := group.Loops[0]
+	loop.Context.Schedule(time.Millisecond, func() { machines[0].events = append(machines[0].events, "timeout") })
+	time.Sleep(2 * pauseThreshold)
+	loop.Post(func() { time.Sleep(maxInputTime) })
+	group.HandleFrame(peerNode, makeFrame(0, "heartbeat", 0))
+	runUntilIdle(loop)
+	time.Sleep(pauseGracePeriod)
+	runUntilIdle(loop)
+	require.Equal(t, []string{"heartbeat from 2", "timeout"}, machines[0].events)
+}
+
+func TestFullInboxBlocksOnlyPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group, _, _ := newManualGroup(1)
+		frame := makeFrame(0, textMessage(make([]byte, maxInboxBytes)), 0)
+		accepted := make(chan bool, 3)
+		go func() {
+			for range cap(accepted) {
+				group.HandleFrame(peerNode, frame)
+				accepted <- true
+			}
+		}()
+		for expectedCount, unblock := range []func(){
+			func() { group.Loops[0].Post(func() {}) },
+			func() { group.Loops[0].inbox.swapBatch(new(inputBatch)) },
+			group.Stop,
+		} {
+			unblock()
+			synctest.Wait()
+			require.Len(t, accepted, expectedCount+1)
+		}
+	})
+}
+
+func TestRunningLoopFiresTimersDetectsOverloadAndStops(t *testing.T) {
+	group := NewGroup(localNode, 2, 1, slog.New(slog.DiscardHandler))
+	group.Start(new(recorder), []StateMachine{new(recorder), new(recorder)})
+	loop, isLoaded := group.Loops[1], true
+	var runSlowInput func()
+	runSlowInput = func() {
+		if isLoaded {
+			loop.Post(runSlowInput)
+			time.Sleep(onsetDelay)
+		}
+	}
+	loop.Post(func() { loop.Context.Schedule(time.Millisecond, runSlowInput) })
+	require.Eventually(t, group.IsOverloaded, testTimeout, time.Millisecond)
+	require.NoError(t, loop.Call(t.Context(), func() { isLoaded = false }))
+	require.Eventually(t, func() bool { return !group.IsOverloaded() }, testTimeout, time.Millisecond)
+	group.Stop()
+	require.ErrorIs(t, loop.Call(t.Context(), func() {}), ErrStopped)
+}
+
+func FuzzFrameRouting(f *testing.F) {
+	f.Add(makeFrame(7, "text", 0, 1, 5, wire.RouteAllLoops))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		const loopCount = 3
+		group, machines, _ := newManualGroup(loopCount)
+		group.HandleFrame(peerNode, frame)
+		_, envelopes, _ := wire.ParseFrame(frame, nil)
+		for index, loop := range group.Loops {
+			var expected recorder
+			for _, envelope := range envelopes {
+				if envelope.Route == wire.RouteAllLoops || int(envelope.Route)%loopCount == index {
+					_ = expected.Deliver(peerNode, envelope)
+				}
+			}
+			runUntilIdle(loop)
+			require.Equal(t, expected.events, machines[index].events)
+		}
+	})
+}
+
+func TestFrameOvertakesBacklogOfClientInput(t *testing.T) {
+	group, machines, _ := newManualGroup(1)
+	loop, machine := group.Loops[0], machines[0]
+	for index := range 3 {
+		loop.PostClientInput(func() {
+			machine.events = append(machine.events, fmt.Sprint("call ", index))
+			if index == 0 {
+				group.HandleFrame(peerNode, makeFrame(0, "probe", 0))
+			}
+			time.Sleep(maxClientTime)
+		})
+	}
+	runUntilIdle(loop)
+	require.Equal(t, []string{"call 0", "probe from 2", "call 1", "call 2"}, machine.events)
+}

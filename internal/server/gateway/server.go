@@ -1,0 +1,154 @@
+// Package gateway is the gRPC server of a node. It binds each session stream to
+// one event loop, and keeps decoding and socket I/O off that loop.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/rpcbatch"
+	"github.com/edgechase/edgechase/internal/engine/coordinator"
+)
+
+const (
+	// keepaliveInterval is a client's silence after which it gets an HTTP/2 ping.
+	keepaliveInterval = time.Second
+	// keepaliveTimeout leaves expiry to livenessListener. gRPC compares wall clock readings,
+	// so after a backward step it would close connections that are busy.
+	keepaliveTimeout = 24 * 24 * time.Hour
+	// drainPollInterval is also the time that clients get to learn of a drain.
+	drainPollInterval = 100 * time.Millisecond
+	// maxStreamsPerConnection bounds sessions and concurrent GetOutcome calls.
+	maxStreamsPerConnection = 1024
+)
+
+// Loop is one event loop of the node. Only Post may be called from other goroutines.
+type Loop interface {
+	// Post runs callback on the loop, after all that were posted before it.
+	Post(callback func())
+	// AfterFlush runs callback once, on any goroutine, when the node next writes to its peers.
+	AfterFlush(callback func())
+	// Coordinator returns the loop's transaction coordinator.
+	Coordinator() *coordinator.Coordinator
+	// GetServingShards returns the shards that the loop leads.
+	GetServingShards() []model.ShardID
+}
+
+// Options configure a Server.
+type Options struct {
+	Loops      []Loop
+	ShardCount int
+	// TLS is nil for plaintext.
+	TLS *tls.Config
+	// SessionTimeout is a client's silence after which its transactions end.
+	SessionTimeout time.Duration
+	Logger         *slog.Logger
+}
+
+// Server serves StoreService, gRPC health and reflection.
+type Server struct {
+	grpcServer *grpc.Server
+	health     *health.Server
+	service    *storeService
+}
+
+// NewServer returns a server that is ready for Serve.
+func NewServer(options Options) *Server {
+	server := &Server{
+		grpcServer: grpc.NewServer(makeServerOptions(options)...),
+		health:     health.NewServer(),
+		service:    &storeService{options: options, sessions: newRegistry(len(options.Loops))},
+	}
+	pb.RegisterStoreServiceServer(server.grpcServer, server.service)
+	server.health.SetServingStatus(pb.StoreService_ServiceDesc.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
+	grpc_health_v1.RegisterHealthServer(server.grpcServer, server.health)
+	reflection.Register(server.grpcServer)
+	return server
+}
+
+func makeServerOptions(options Options) []grpc.ServerOption {
+	serverOptions := []grpc.ServerOption{
+		grpc.ForceServerCodecV2(rpcbatch.NewCodec()),
+		grpc.MaxRecvMsgSize(model.MaxMessageBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.StaticStreamWindowSize(rpcbatch.StreamWindowBytes),
+		grpc.StaticConnWindowSize(rpcbatch.ConnectionWindowBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{
+			Time:    keepaliveInterval,
+			Timeout: keepaliveTimeout,
+		}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+	}
+	if options.TLS != nil {
+		serverOptions = append(serverOptions, grpc.Creds(credentials.NewTLS(options.TLS)))
+	}
+	return serverOptions
+}
+
+// Serve accepts connections until Stop, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	options := &s.service.options
+	return s.grpcServer.Serve(livenessListener{Listener: listener, timeout: options.SessionTimeout, logger: options.Logger})
+}
+
+// Stop closes all connections, which rolls back their open transactions.
+func (s *Server) Stop() { s.grpcServer.Stop() }
+
+// Drain tells clients to begin new transactions on other nodes, reports
+// NOT_SERVING to health checks, and waits until no transaction is open.
+func (s *Server) Drain(ctx context.Context) error {
+	s.health.Shutdown()
+	s.service.sessions.startDrain()
+	ticker := time.NewTicker(drainPollInterval)
+	defer ticker.Stop()
+	// The second poll without transactions gives the last replies time to be written.
+	for wasIdle := false; ; {
+		<-ticker.C
+		openCount, err := s.countOpenTransactions(ctx)
+		if err != nil {
+			return fmt.Errorf("wait for open transactions: %w", err)
+		}
+		if openCount == 0 && wasIdle {
+			return nil
+		}
+		wasIdle = openCount == 0
+	}
+}
+
+func (s *Server) countOpenTransactions(ctx context.Context) (int, error) {
+	total := 0
+	for _, loop := range s.service.options.Loops {
+		count, err := queryLoop(ctx, loop, func(done func(int)) { done(loop.Coordinator().GetOpenCount()) })
+		if err != nil {
+			return 0, err
+		}
+		total += count
+	}
+	return total, nil
+}
+
+// queryLoop runs query on loop and returns the value that it passes to done.
+func queryLoop[T any](ctx context.Context, loop Loop, query func(done func(T))) (result T, err error) {
+	results := make(chan T, 1)
+	loop.Post(func() { query(func(value T) { results <- value }) })
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// storeService implements pb.StoreServiceServer.
+type storeService struct {
+	pb.UnimplementedStoreServiceServer
+
+	options  Options
+	sessions *registry
+}
+
+// Session runs one stream until either end closes it.
+func (s *storeService) Session(stream pb.StoreService_SessionServer) error {
+	client, _ := peer.FromContext(stream.Context())
+	address := client.Addr.String()
+	session := s.sessions.add(address, func(loopIndex int) *session {
+		return openSession(stream, &s.options, loopIndex)
+	})
+	defer s.sessions.remove(session)
+	err := session.run()
+	if code := status.Code(err); code == codes.InvalidArgument || code == codes.ResourceExhausted {
+		s.options.Logger.Warn("closed a client session", "client", address, "error", err)
+	}
+	return err
+}
+
+// GetOutcome resolves a commit whose reply was lost.
+func (s *storeService) GetOutcome(ctx context.Context, request *pb.GetOutcomeRequest) (*pb.GetOutcomeResponse, error) {
+	var txn model.TxnID
+	if err := txn.UnmarshalText([]byte(request.TxnId)); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "txn_id %.32q is not 24 hexadecimal digits", request.TxnId)
+	}
+	key := string(request.FirstWriteKey)
+	if key == "" || len(key) > model.MaxKeyBytes {
+		return nil, status.Errorf(codes.InvalidArgument,
+			"first_write_key has %d bytes, expected 1 to %d", len(key), model.MaxKeyBytes)
+	}
+	loop := s.options.Loops[txn.Sequence%uint64(len(s.options.Loops))]
+	outcome, err := queryLoop(ctx, loop, func(done func(model.Outcome)) {
+		loop.Coordinator().LookUpOutcome(txn, key, done)
+	})
+	if err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	return &pb.GetOutcomeResponse{Outcome: pb.Outcome(outcome)}, nil
+}

@@ -1,0 +1,204 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/rpcbatch"
+	"github.com/edgechase/edgechase/internal/engine/coordinator"
+)
+
+const (
+	// maxPostedBytes bounds the calls that are decoded but not yet handled by the loop.
+	// A larger call is posted alone.
+	maxPostedBytes = 1 << 20
+	// callOverheadBytes is the approximate size of a decoded call without its data.
+	callOverheadBytes = 256
+	// maxBatchCalls is the largest number of calls in one Post, which the loop cannot interrupt.
+	maxBatchCalls = 64
+	// typicalCallBytes sizes the first allocation of a batch.
+	typicalCallBytes = 32
+)
+
+// session connects one stream to the coordinator of one loop. A receiver goroutine
+// decodes and posts calls, the loop encodes replies, and a sender goroutine writes them.
+type session struct {
+	stream      grpc.ServerStream
+	options     *Options
+	loop        Loop
+	ctx         context.Context
+	end         context.CancelCauseFunc // io.EOF is the cause of a normal end
+	postedBytes *semaphore.Weighted
+	outbox      *outbox
+
+	flush          func() // flushReplies, bound once
+	isFlushPending atomic.Bool
+
+	// The loop owns the remaining fields.
+	transactions  *coordinator.Session // nil once closed
+	pendingCount  int                  // calls without a reply yet
+	isInputClosed bool
+}
+
+func openSession(stream grpc.ServerStream, options *Options, loopIndex int) *session {
+	s := &session{
+		stream:      stream,
+		options:     options,
+		loop:        options.Loops[loopIndex],
+		postedBytes: semaphore.NewWeighted(maxPostedBytes),
+		outbox:      newOutbox(),
+	}
+	s.ctx, s.end = context.WithCancelCause(stream.Context())
+	s.flush = s.flushReplies
+	s.loop.Post(func() { s.transactions = s.loop.Coordinator().OpenSession(s.queueReply) })
+	return s
+}
+
+// run returns the stream's status when the session has ended.
+func (s *session) run() error {
+	go func() { s.end(s.outbox.sendUntilClosed(s.ctx, s.stream)) }()
+	go func() {
+		if err := s.receiveRequests(); !errors.Is(err, io.EOF) {
+			s.end(err)
+			return
+		}
+		s.loop.Post(s.closeInput)
+	}()
+	<-s.ctx.Done()
+	s.loop.Post(s.closeTransactions)
+	if err := context.Cause(s.ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+// announceDrain may be called from any goroutine.
+func (s *session) announceDrain() {
+	s.outbox.addFields(&pb.SessionResponse{Draining: true})
+	s.outbox.wakeSender()
+}
+
+// flushReplies may be called from any goroutine.
+func (s *session) flushReplies() {
+	s.isFlushPending.Store(false)
+	s.outbox.wakeSender()
+}
+
+func (s *session) receiveRequests() error {
+	var request rpcbatch.Message
+	for {
+		if err := s.stream.RecvMsg(&request); err != nil {
+			return err
+		}
+		if err := s.postRequest(request); err != nil {
+			// If the session has ended, this status is discarded.
+			return status.Errorf(codes.InvalidArgument, "malformed SessionRequest: %v", err)
+		}
+	}
+}
+
+// postRequest decodes request and posts it to the loop in batches.
+func (s *session) postRequest(request rpcbatch.Message) error {
+	calls := make([]*pb.Call, 0, min(len(request)/typicalCallBytes+1, maxBatchCalls))
+	byteCount := 0
+	_, err := request.VisitElements(func(element []byte) error {
+		if len(calls) == maxBatchCalls {
+			if err := s.postCalls(calls, byteCount); err != nil {
+				return err
+			}
+			calls, byteCount = nil, 0
+		}
+		call := pb.CallFromVTPool()
+		if err := call.UnmarshalVTUnsafe(element); err != nil {
+			return err
+		}
+		call.Label = strings.Clone(call.Label) // The transaction keeps it, and must not retain the request.
+		calls = append(calls, call)
+		byteCount += len(element)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.postCalls(calls, byteCount)
+}
+
+// postCalls blocks while the loop or the client is behind, which lets HTTP/2 flow
+// control slow the client down.
+func (s *session) postCalls(calls []*pb.Call, byteCount int) error {
+	if err := s.outbox.waitForSpace(s.ctx); err != nil {
+		return err
+	}
+	weight := int64(min(byteCount+(len(calls)+1)*callOverheadBytes, maxPostedBytes))
+	if err := s.postedBytes.Acquire(s.ctx, weight); err != nil {
+		return err
+	}
+	s.loop.Post(func() {
+		s.handleCalls(calls)
+		s.postedBytes.Release(weight)
+	})
+	return nil
+}
+
+// handleCalls and the methods below run on the loop.
+func (s *session) handleCalls(calls []*pb.Call) {
+	if s.transactions == nil {
+		return
+	}
+	if len(calls) == 0 {
+		s.answerPing()
+	}
+	for _, call := range calls {
+		if call.Operation != pb.Operation_OPERATION_CANCEL {
+			s.pendingCount++
+		}
+		s.transactions.HandleCall(call)
+		call.ReturnToVTPool()
+	}
+}
+
+func (s *session) answerPing() {
+	placement := &pb.Placement{LoopCount: uint32(len(s.options.Loops)), ShardCount: uint32(s.options.ShardCount)}
+	for _, shard := range s.loop.GetServingShards() {
+		placement.ServingShards = append(placement.ServingShards, uint32(shard))
+	}
+	s.outbox.addFields(&pb.SessionResponse{Placement: placement})
+	s.scheduleFlush()
+}
+
+func (s *session) queueReply(reply *pb.Reply) {
+	s.pendingCount--
+	if err := s.outbox.addReply(reply); err != nil {
+		s.end(err)
+	}
+	s.scheduleFlush()
+}
+
+func (s *session) scheduleFlush() {
+	if s.isInputClosed && s.pendingCount <= 0 {
+		s.outbox.close()
+	}
+	if s.isFlushPending.CompareAndSwap(false, true) {
+		s.loop.AfterFlush(s.flush)
+	}
+}
+
+// closeInput handles the client's half-close: the stream ends after the last reply.
+func (s *session) closeInput() {
+	s.isInputClosed = true
+	s.scheduleFlush()
+}
+
+func (s *session) closeTransactions() {
+	s.transactions.Close()
+	s.transactions = nil
+}

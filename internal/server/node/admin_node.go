@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/server/admin"
+	"github.com/edgechase/edgechase/internal/server/eventloop"
+)
+
+// GetCluster implements admin.Node.
+func (s *server) GetCluster() *config.Cluster { return s.cluster.Load() }
+
+// GetConfigPath implements admin.Node.
+func (s *server) GetConfigPath() string { return s.options.ConfigPath }
+
+// VisitEngines implements admin.Node.
+func (s *server) VisitEngines(ctx context.Context, visit func(*eventloop.Loop, *engine.Engine)) error {
+	for _, loop := range s.loops {
+		if err := loop.Call(ctx, func() { visit(loop.Loop, loop.Engine) }); err != nil {
+			return fmt.Errorf("event loop %d: %w", loop.Context.LoopIndex, err)
+		}
+	}
+	return nil
+}
+
+// VisitEngine implements admin.Node.
+func (s *server) VisitEngine(ctx context.Context, route uint32, visit func(*engine.Engine)) error {
+	loop := s.loops[s.group.FindLoop(wire.Route(route))]
+	return loop.Call(ctx, func() { visit(loop.Engine) })
+}
+
+// CompleteStatus implements admin.Node.
+func (s *server) CompleteStatus(status *admin.NodeStatus) {
+	status.Node = s.options.Node
+	status.IsDraining = s.isDraining.Load()
+	status.IsOverloaded = s.group.IsOverloaded()
+	status.Links = s.links.GetStats()
+	status.RaftLog = s.raftLog.GetStats()
+	status.IsEventLogFull = s.events.IsDiskFull()
+	status.Rows = s.rows.GetStats()
+	status.HeapBytes -= min(status.HeapBytes, uint64(len(ballast)))
+	status.LiveHeapBytes -= min(status.LiveHeapBytes, uint64(len(ballast)))
+	quarantines, _ := os.ReadDir(s.directory.getPath(QuarantineDirectoryName))
+	status.QuarantineCount = len(quarantines)
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"net"
+	"os"
+	"runtime"
+	"strings"
+	"unsafe"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// The values are discussed in journal/transport.md.
+const (
+	// minProcessorCount lets a disk or socket goroutine run next to a busy event loop.
+	minProcessorCount = 2
+	gcPercent         = 200
+	// ballastBytesPerCore makes collections rare while the live heap is small.
+	ballastBytesPerCore  = 16 << 20
+	hugePageBytesPerCore = 512 << 20
+	maxDefaultLoopCount  = 16
+)
+
+// hostCoreCount is the CPU limit of this process, read before TuneRuntime lowers GOMAXPROCS.
+var hostCoreCount = runtime.GOMAXPROCS(0)
+
+// ballast counts as live heap. It is never written, so it takes no physical memory.
+var ballast []byte
+
+// TuneRuntime sizes the Go runtime for a process that runs only the given node.
+// The GOMAXPROCS and GOGC environment variables take precedence.
+func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
+	coreCount := computeCoreShare(cluster, node, hostCoreCount)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(max(coreCount, minProcessorCount))
+	}
+	if os.Getenv("GOGC") == "" {
+		setGCPercent(gcPercent)
+		ballast = allocateUntouched(coreCount * ballastBytesPerCore)
+	}
+	if coreCount > minProcessorCount { // small nodes keep their small resident size
+		adviseHugePages(uint64(coreCount) * hugePageBytesPerCore)
+	}
+}
+
+// TuneGeneratorRuntime makes collections rare in a process that generates load, unless GOGC is set. Each occupies
+// all cores, which delays the generator's calls and any nodes on its host. See journal/long-runs.md.
+func TuneGeneratorRuntime() {
+	const generatorBallastBytesPerCore = 32 << 20
+	if os.Getenv("GOGC") == "" {
+		ballast = allocateUntouched(hostCoreCount * generatorBallastBytesPerCore)
+	}
+}
+
+// allocateUntouched returns sizeBytes of uninitialized heap memory, of which only the first page
+// becomes resident. In contrast, make clears a whole allocation if any of its pages was used before.
+func allocateUntouched(sizeBytes int) []byte {
+	var builder strings.Builder
+	builder.Grow(sizeBytes)
+	builder.WriteByte(0) // an empty string has no address
+	return unsafe.Slice(unsafe.StringData(builder.String()), sizeBytes)
+}
+
+// computeLoopCount leaves about a third of the node's cores to sockets, gRPC, disks and the collector.
+func computeLoopCount(cluster *config.Cluster, node model.NodeID, hostCores int) int {
+	if cluster.Limits.EventLoops > 0 {
+		return cluster.Limits.EventLoops
+	}
+	return min((2*computeCoreShare(cluster, node, hostCores)+1)/3, maxDefaultLoopCount)
+}
+
+// computeCoreShare divides hostCores among the configured nodes on the host of node,
+// unless the GOMAXPROCS environment variable has already done so.
+func computeCoreShare(cluster *config.Cluster, node model.NodeID, hostCores int) int {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return hostCores
+	}
+	own, _ := cluster.FindNode(node)
+	ownHost, nodeCount := getHostName(own), 1
+	for _, other := range cluster.Nodes {
+		if other.ID != node && getHostName(other) == ownHost {
+			nodeCount++
+		}
+	}
+	return max(hostCores/nodeCount, 1)
+}
+
+// getHostName returns the same name for all loopback addresses.
+func getHostName(node config.Node) string {
+	host, _, _ := net.SplitHostPort(node.PeerAddress)
+	if net.ParseIP(host).IsLoopback() {
+		return "localhost"
+	}
+	return host
+}

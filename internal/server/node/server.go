@@ -1,0 +1,230 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/pki"
+	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/server/admin"
+	"github.com/edgechase/edgechase/internal/server/dashboard"
+	"github.com/edgechase/edgechase/internal/server/eventloop"
+	"github.com/edgechase/edgechase/internal/server/gateway"
+	"github.com/edgechase/edgechase/internal/server/transport"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
+	"github.com/edgechase/edgechase/internal/storage/rowstore"
+	"github.com/edgechase/edgechase/internal/storage/wal"
+)
+
+// keepAliveInterval lets the kernel end idle connections from machines that lost power.
+const keepAliveInterval = time.Minute
+
+// engineLoop is an engine and the event loop that owns it. It implements gateway.Loop.
+type engineLoop struct {
+	*eventloop.Loop
+	*engine.Engine
+	cluster config.Cluster // the engine's own copy, updated on the loop
+}
+
+// Post queues the gateway's callbacks apart from the loop's other input.
+func (l *engineLoop) Post(callback func()) { l.PostClientInput(callback) }
+
+// server is one incarnation of a node.
+type server struct {
+	options    Options
+	directory  *dataDirectory
+	addresses  config.Node
+	cluster    atomic.Pointer[config.Cluster]
+	isDraining atomic.Bool
+	failures   chan error     // holds the first fatal error
+	cleanups   []func() error // run in reverse order
+
+	raftLog *wal.Log
+	rows    *rowstore.Store
+	events  *eventlog.Writer
+	group   *eventloop.Group
+	loops   []*engineLoop
+	links   *transport.Transport
+	gateway *gateway.Server
+}
+
+func (s *server) start() error {
+	var isFound bool
+	s.addresses, isFound = s.options.Cluster.FindNode(s.options.Node)
+	if !isFound {
+		return fmt.Errorf("node %d is not in the configuration", s.options.Node)
+	}
+	s.cluster.Store(s.options.Cluster)
+	loopCount := computeLoopCount(s.options.Cluster, s.options.Node, hostCoreCount)
+	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster.InitialNodeCount, s.options.Logger)
+	for _, step := range []func() error{s.openStorage, s.createEngines, s.startLoops, s.startGateway, s.startAdmin} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	s.options.Logger.Info("node started", "event_loops", len(s.loops), "peer_address", s.addresses.PeerAddress,
+		"client_address", s.addresses.ClientAddress, "admin_address", s.addresses.AdminAddress)
+	return nil
+}
+
+// stop undoes the completed steps of start.
+func (s *server) stop() (err error) {
+	for _, cleanup := range slices.Backward(s.cleanups) {
+		err = errors.Join(err, cleanup())
+	}
+	return err
+}
+
+func (s *server) addCleanup(cleanup func()) {
+	s.cleanups = append(s.cleanups, func() error {
+		cleanup()
+		return nil
+	})
+}
+
+// reportFailure stops the server. It never blocks.
+func (s *server) reportFailure(err error) {
+	select {
+	case s.failures <- err:
+	default:
+	}
+}
+
+func (s *server) openStorage() (err error) {
+	cluster := s.options.Cluster
+	if s.raftLog, err = wal.Open(wal.Options{
+		Directory: s.directory.getPath(RaftLogDirectoryName),
+		MaxBytes:  cluster.Limits.RaftLogMiB << 20,
+		Fatal:     s.reportFailure,
+	}); err != nil {
+		return err
+	}
+	s.cleanups = append(s.cleanups, s.raftLog.Close)
+	if s.rows, err = rowstore.Open(rowstore.Options{
+		Directory:  s.directory.getPath(RowsDirectoryName),
+		CacheBytes: cluster.Limits.RowCacheMiB << 20,
+		Logger:     s.options.Logger,
+		Fatal:      s.reportFailure,
+	}); err != nil {
+		return err
+	}
+	s.cleanups = append(s.cleanups, s.rows.Close)
+	if s.events, err = eventlog.OpenWriter(eventlog.WriterOptions{
+		Directory: s.directory.getPath(EventsDirectoryName),
+		ClusterID: cluster.ClusterID,
+		Node:      s.options.Node,
+		LoopCount: len(s.group.Loops),
+		MaxBytes:  cluster.Limits.EventLogMiB << 20,
+		Fatal:     s.reportFailure,
+	}); err != nil {
+		return fmt.Errorf("open event log: %w", err)
+	}
+	s.cleanups = append(s.cleanups, s.events.Close)
+	return nil
+}
+
+func (s *server) createEngines() (err error) {
+	for index, loop := range s.group.Loops {
+		created := &engineLoop{Loop: loop, cluster: *s.options.Cluster}
+		if created.Engine, err = engine.New(engine.Options{
+			Context:      loop.Context,
+			Cluster:      &created.cluster,
+			Log:          s.raftLog.NewHandle(loop.Post),
+			Store:        s.rows.NewHandle(loop.Post),
+			Events:       s.events.NewSink(index, loop.Post),
+			IsOverloaded: s.group.IsOverloaded,
+			Override:     s.options.Override,
+		}); err != nil {
+			return fmt.Errorf("load replicas: %w", err)
+		}
+		s.loops = append(s.loops, created)
+	}
+	return nil
+}
+
+func (s *server) openListener(address string) (net.Listener, error) {
+	settings := net.ListenConfig{KeepAlive: keepAliveInterval}
+	settings.SetMultipathTCP(false)
+	listener, err := settings.Listen(context.Background(), "tcp", s.addresses.GetListenAddress(address))
+	if err == nil {
+		s.addCleanup(func() { _ = listener.Close() })
+	}
+	return listener, err
+}
+
+func (s *server) startLoops() error {
+	peerTLS, err := pki.LoadPeerTLS(s.options.Cluster, s.options.Node)
+	if err != nil {
+		return err
+	}
+	listener, err := s.openListener(s.addresses.PeerAddress)
+	if err != nil {
+		return err
+	}
+	s.links = transport.New(listener, transport.Options{
+		Cluster: s.options.Cluster, Node: s.options.Node, Handler: s.group, Logger: s.options.Logger, TLS: peerTLS,
+	})
+	s.addCleanup(s.links.Close)
+	var machines []eventloop.StateMachine
+	for _, loop := range s.loops {
+		machines = append(machines, loop.Engine)
+	}
+	s.group.Start(s.links, machines)
+	s.addCleanup(s.group.Stop)
+	return nil
+}
+
+func (s *server) startGateway() error {
+	cluster := s.options.Cluster
+	serverTLS, err := pki.LoadServerTLS(cluster, s.options.Node, pki.RoleClient, pki.RoleOperator)
+	if err != nil {
+		return err
+	}
+	options := gateway.Options{
+		ShardCount: cluster.ShardCount, TLS: serverTLS, SessionTimeout: cluster.Timers.Session, Logger: s.options.Logger,
+	}
+	for _, loop := range s.loops {
+		options.Loops = append(options.Loops, loop)
+	}
+	s.gateway = gateway.NewServer(options)
+	return s.servePort(s.addresses.ClientAddress, s.gateway.Serve, s.gateway.Stop)
+}
+
+func (s *server) startAdmin() error {
+	serverTLS, err := pki.LoadServerTLS(s.options.Cluster, s.options.Node, pki.RoleOperator, pki.RoleNode)
+	if err != nil {
+		return err
+	}
+	page := dashboard.NewHandler(func() *admin.Client { return admin.NewClientWithTLS(s.GetCluster(), serverTLS) })
+	adminServer := admin.NewServer(s, page, serverTLS, s.options.Logger)
+	return s.servePort(s.addresses.AdminAddress, adminServer.Serve, adminServer.Stop)
+}
+
+func (s *server) servePort(address string, serve func(net.Listener) error, stop func()) error {
+	listener, err := s.openListener(address)
+	if err != nil {
+		return err
+	}
+	s.addCleanup(stop)
+	go func() {
+		if err := serve(listener); err != nil {
+			s.reportFailure(fmt.Errorf("serve %s: %w", address, err))
+		}
+	}()
+	return nil
+}
+
+// setCluster applies a reloaded node list.
+func (s *server) setCluster(cluster *config.Cluster) {
+	s.cluster.Store(cluster)
+	s.links.SetPeers(cluster.Nodes)
+	for _, loop := range s.loops {
+		loop.Loop.Post(func() { loop.cluster.SetNodeList(cluster.GetNodeList()) })
+	}
+}

@@ -1,0 +1,189 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/pki"
+)
+
+const (
+	dialTimeout      = time.Second
+	handshakeTimeout = 5 * time.Second
+	// keepAliveInterval lets the kernel end idle connections to machines that lost power.
+	keepAliveInterval = time.Minute
+)
+
+// errRedundantDial ends a handshake because the link works again without it.
+var errRedundantDial = errors.New("link has a working connection")
+
+func (t *Transport) acceptConnections(listener net.Listener) {
+	for t.lifetime.Err() == nil {
+		accepted, err := listener.Accept()
+		if err == nil {
+			t.goroutines.Go(func() { t.runSocket(accepted, t.serveAcceptedSocket) })
+		} else if t.lifetime.Err() == nil {
+			t.options.Logger.Warn("cannot accept peer connection", "error", err)
+			time.Sleep(tickInterval)
+		}
+	}
+}
+
+// startDial returns false if the peer has no address. The caller holds mutex.
+func (l *link) startDial() bool {
+	t, address := l.transport, l.getAddress()
+	l.health.hasDialed, l.health.dialTicks = true, 0
+	if address == "" {
+		return false
+	}
+	progressCount := l.health.progressCount
+	t.goroutines.Go(func() {
+		dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAliveInterval}
+		dialed, err := dialer.DialContext(t.lifetime, "tcp", address)
+		if err != nil {
+			t.options.Logger.Debug("cannot dial peer", "peer", l.peer, "error", err)
+			return
+		}
+		t.runSocket(dialed, func(opened *socket) error { return l.serveDialedSocket(opened, progressCount) })
+	})
+	return true
+}
+
+// runSocket calls serve, which returns the handshake's error, and closes tcp.
+func (t *Transport) runSocket(tcp net.Conn, serve func(*socket) error) {
+	opened, err := newSocket(t.lifetime, tcp)
+	if err == nil {
+		_ = opened.SetDeadline(time.Now().Add(handshakeTimeout))
+		err = serve(opened)
+		_ = opened.Close()
+	}
+	if isRefusal(err) {
+		t.counters.refusedHandshakes.Add(1)
+		t.options.Logger.Warn("peer handshake refused", "address", tcp.RemoteAddr().String(), "error", err)
+	}
+}
+
+// isRefusal distinguishes a mismatch or a bad certificate from a network failure.
+func isRefusal(err error) bool {
+	for _, benign := range []error{nil, errRedundantDial, io.EOF, net.ErrClosed, os.ErrDeadlineExceeded} {
+		if errors.Is(err, benign) {
+			return false
+		}
+	}
+	return !errors.As(err, new(syscall.Errno))
+}
+
+func (t *Transport) serveAcceptedSocket(accepted *socket) error {
+	candidate := &connection{socket: accepted, stream: accepted}
+	if _, err := accepted.Write(makeGreeting(t.options.TLS != nil)); err != nil {
+		return err
+	}
+	if t.options.TLS != nil {
+		candidate.stream = tls.Server(accepted, t.options.TLS)
+	}
+	remote, err := readHello(candidate.stream)
+	if err != nil {
+		return err
+	}
+	local := t.makeHello(remote.From, remote.Lane)
+	if err := t.identifyPeer(candidate, local, remote); err != nil {
+		local.Incarnation = 0
+		_ = writeHello(candidate.stream, local) // lets the dialer log the mismatch too
+		return err
+	}
+	link := t.getLink(remote.From, remote.Lane)
+	earlierIncarnation := link.getPeerIncarnation()
+	if err := writeHello(candidate.stream, local); err != nil {
+		return err
+	}
+	var confirmation [1]byte
+	if _, err := io.ReadFull(candidate.stream, confirmation[:]); err != nil {
+		return err
+	}
+	_ = accepted.SetDeadline(time.Time{})
+	link.serveConnection(candidate, earlierIncarnation)
+	return nil
+}
+
+func (l *link) serveDialedSocket(dialed *socket, progressCount uint64) error {
+	candidate := &connection{socket: dialed, stream: dialed}
+	earlierIncarnation := l.getPeerIncarnation()
+	l.addPendingHandshakes(1)
+	err := l.runDialerHandshake(candidate, progressCount)
+	l.addPendingHandshakes(-1)
+	if err == nil {
+		_ = dialed.SetDeadline(time.Time{})
+		l.serveConnection(candidate, earlierIncarnation)
+	}
+	return err
+}
+
+func (l *link) runDialerHandshake(candidate *connection, progressCount uint64) error {
+	t := l.transport
+	if err := readGreeting(candidate.socket, t.options.TLS != nil); err != nil {
+		return err
+	}
+	// A peer that resumes after a pause is spared the TLS handshakes of the dials that accumulated.
+	if !l.needsConnection(progressCount) {
+		return errRedundantDial
+	}
+	if t.options.TLS != nil {
+		candidate.stream = tls.Client(candidate.socket, t.options.TLS)
+	}
+	local := t.makeHello(l.peer, l.lane)
+	if err := writeHello(candidate.stream, local); err != nil {
+		return err
+	}
+	remote, err := readHello(candidate.stream)
+	if err != nil {
+		return err
+	}
+	if err := t.identifyPeer(candidate, local, remote); err != nil {
+		return err
+	}
+	if !l.needsConnection(progressCount) {
+		return errRedundantDial
+	}
+	_, err = candidate.stream.Write([]byte{1})
+	return err
+}
+
+// identifyPeer checks remote against local and the peer's certificate, and completes candidate.
+func (t *Transport) identifyPeer(candidate *connection, local, remote hello) error {
+	if err := checkHello(local, remote); err != nil {
+		return err
+	}
+	candidate.peerIncarnation, candidate.generation = remote.Incarnation, remote.Generation
+	if local.From < remote.From {
+		candidate.generation = local.Generation
+	}
+	secured, usesTLS := candidate.stream.(*tls.Conn)
+	if !usesTLS {
+		return nil
+	}
+	certified, err := pki.GetPeerNodeID(secured.ConnectionState())
+	if err == nil && certified != remote.From {
+		return fmt.Errorf("peer claims to be node %d but has the certificate of node %d", remote.From, certified)
+	}
+	return err
+}
+
+func (l *link) addPendingHandshakes(delta int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.health.pendingHandshakes += delta
+}
+
+// needsConnection reports whether a dial that began at progressCount is still useful. Testing only for a
+// current stall would let overlapping dials on a slow path replace each other before any data arrives.
+func (l *link) needsConnection(progressCount uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.connection == nil || l.health.progressCount == progressCount
+}

@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/pki"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+func TestHandshakeRefusesMismatchedDialer(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, true)
+	clientTLS, err := pki.LoadClientTLS(cluster, pki.RoleClient)
+	require.NoError(t, err)
+	foreignTLS, err := pki.LoadPeerTLS(newTestCluster(t, true), 1)
+	require.NoError(t, err)
+	for name, adjust := range map[string]func(*Options){
+		"cluster ID":                  func(options *Options) { options.Cluster.ClusterID = "other" },
+		"shard count":                 func(options *Options) { options.Cluster.ShardCount++ },
+		"timers":                      func(options *Options) { options.Cluster.Timers.Session++ },
+		"certificate of another node": func(options *Options) { options.Node = 3 },
+		"client certificate":          func(options *Options) { options.TLS = clientTLS },
+		"foreign certificate":         func(options *Options) { options.TLS.Certificates = foreignTLS.Certificates },
+		"plaintext":                   func(options *Options) { options.TLS = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			acceptor, dialer := startNode(t, cluster, 2), startNode(t, cluster, 1, adjust)
+			requireRefusal(t, dialer, acceptor)
+		})
+	}
+	t.Run("address of another node", func(t *testing.T) {
+		acceptor, dialer := startNode(t, cluster, 3), startNode(t, cluster, 1)
+		requireRefusal(t, dialer, acceptor)
+	})
+}
+
+func requireRefusal(t *testing.T, dialer, acceptor *testNode) {
+	dialer.setPeerAddress(2, acceptor.address)
+	dialer.sendFrame(2, 1, 0)
+	waitUntil(t, func() bool { return acceptor.GetStats().RefusedHandshakes+dialer.GetStats().RefusedHandshakes > 0 })
+	require.Zero(t, acceptor.GetStats().Connections)
+	require.Zero(t, dialer.GetStats().Connections)
+	require.Empty(t, acceptor.getEvents())
+}
+
+func TestLateHandshakeCannotReplaceNewerConnection(t *testing.T) {
+	t.Parallel()
+	first, second := new(testNetwork).startNodePair(t, false)
+	first.sendFrame(2, 1, 0)
+	second.waitForEvent(t, 1)
+	link := second.getLink(1, wire.LaneMain)
+	olderGeneration := &connection{peerIncarnation: first.incarnation, generation: 1}
+	require.False(t, link.installConnection(olderGeneration, first.incarnation))
+	olderIncarnation := &connection{peerIncarnation: first.incarnation + 1, generation: 1000}
+	require.False(t, link.installConnection(olderIncarnation, 0))
+	require.False(t, link.deliverRecord(olderGeneration, record{sequence: 2, frame: make([]byte, 8)}))
+	require.Equal(t, []uint64{1}, second.getEvents())
+}
+
+func TestGreetingErrorsNameTheMismatch(t *testing.T) {
+	for greeting, expected := range map[string]string{
+		"HTTP/1.1 400":             "not that of an edgechase peer port",
+		"edgechase\xff\x00":        "protocol version 255",
+		string(makeGreeting(true)): "TLS enabled = true",
+	} {
+		require.ErrorContains(t, readGreeting(bytes.NewBufferString(greeting), false), expected)
+	}
+}
+
+func FuzzHandshake(f *testing.F) {
+	dialer := &Transport{options: Options{Cluster: config.NewDefault(), Node: 1}, incarnation: 1}
+	acceptor := &Transport{options: Options{Cluster: config.NewDefault(), Node: 2}, incarnation: 1}
+	valid := bytes.NewBuffer(makeGreeting(false))
+	require.NoError(f, writeHello(valid, dialer.makeHello(2, wire.LaneBulk)))
+	f.Add(valid.Bytes())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		source := bytes.NewReader(data)
+		if readGreeting(source, false) != nil {
+			return
+		}
+		remote, err := readHello(source)
+		if err != nil || checkHello(acceptor.makeHello(remote.From, remote.Lane), remote) != nil {
+			return
+		}
+		require.NotNil(t, acceptor.getLink(remote.From, remote.Lane))
+		encoded := bytes.NewBuffer(makeGreeting(false))
+		require.NoError(t, writeHello(encoded, remote))
+		require.True(t, bytes.HasPrefix(data, encoded.Bytes()))
+	})
+}

@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+const greetingMagic = "edgechase"
+
+// makeGreeting returns the plaintext bytes with which an acceptor starts a connection:
+// the magic, the protocol version, and whether TLS follows.
+func makeGreeting(usesTLS bool) []byte {
+	if usesTLS {
+		return append([]byte(greetingMagic), wire.Version, 1)
+	}
+	return append([]byte(greetingMagic), wire.Version, 0)
+}
+
+func readGreeting(source io.Reader, usesTLS bool) error {
+	expected := makeGreeting(usesTLS)
+	actual := make([]byte, len(expected))
+	_, err := io.ReadFull(source, actual)
+	switch version := actual[len(greetingMagic)]; {
+	case err != nil || bytes.Equal(actual, expected):
+		return err
+	case !bytes.HasPrefix(actual, []byte(greetingMagic)):
+		return fmt.Errorf("greeting %q is not that of an edgechase peer port", actual)
+	case version != wire.Version:
+		return fmt.Errorf("peer has protocol version %d, expected %d", version, wire.Version)
+	default:
+		return fmt.Errorf("peer has TLS enabled = %t, expected %t", !usesTLS, usesTLS)
+	}
+}
+
+// hello is what each end says about itself. It is encoded in field order, little-endian.
+type hello struct {
+	ClusterHash uint64
+	TimersHash  uint64
+	ShardCount  uint32
+	From, To    model.NodeID
+	Lane        wire.Lane
+	// Incarnation is random and new for each Transport. An acceptor refuses a dialer with 0.
+	Incarnation uint64
+	// Generation rises with each hello. That of the lower node ID orders a link's connections.
+	Generation uint64
+}
+
+func (t *Transport) makeHello(peer model.NodeID, lane wire.Lane) hello {
+	cluster := t.options.Cluster
+	timers, _ := binary.Append(nil, binary.LittleEndian, cluster.Timers)
+	return hello{
+		ClusterHash: xxhash.Sum64String(cluster.ClusterID),
+		TimersHash:  xxhash.Sum64(timers),
+		ShardCount:  uint32(cluster.ShardCount),
+		From:        t.options.Node,
+		To:          peer,
+		Lane:        lane,
+		Incarnation: t.incarnation,
+		Generation:  t.generation.Add(1),
+	}
+}
+
+func writeHello(target io.Writer, local hello) error {
+	return binary.Write(target, binary.LittleEndian, local)
+}
+
+func readHello(source io.Reader) (remote hello, err error) {
+	err = binary.Read(source, binary.LittleEndian, &remote)
+	return remote, err
+}
+
+// checkHello returns an error unless remote comes from the peer that local addresses.
+func checkHello(local, remote hello) error {
+	switch {
+	case remote.ClusterHash != local.ClusterHash:
+		return fmt.Errorf("node %d has a different cluster_id", remote.From)
+	case remote.ShardCount != local.ShardCount:
+		return fmt.Errorf("node %d has %d shards, expected %d", remote.From, remote.ShardCount, local.ShardCount)
+	case remote.TimersHash != local.TimersHash:
+		return fmt.Errorf("node %d has different timers", remote.From)
+	case remote.From == 0 || remote.From > model.MaxNodeID || remote.From == local.From:
+		return fmt.Errorf("peer has invalid node ID %d", remote.From)
+	case remote.From != local.To:
+		return fmt.Errorf("peer is node %d, expected node %d", remote.From, local.To)
+	case remote.To != local.From:
+		return fmt.Errorf("node %d addressed node %d, but this is node %d", remote.From, remote.To, local.From)
+	case remote.Lane >= wire.LaneCount || remote.Lane != local.Lane:
+		return fmt.Errorf("node %d sent invalid lane %d", remote.From, remote.Lane)
+	case remote.Incarnation == 0:
+		return fmt.Errorf("node %d refused this node", remote.From)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+// Package transport carries frames between nodes, in order and at most once, over
+// one TCP connection per node pair and lane.
+//
+// A frame stays queued until the peer acknowledges it, so a stalled or broken
+// connection is replaced without loss. Frames are lost only when a peer restarts,
+// stays unreachable, or lets its queue overflow. Both ends then get
+// Handler.HandleReset once the link works again. See docs/wire-protocol.md.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// Handler receives the input of all links. Calls for one peer and lane are
+// sequential, and may block to apply backpressure.
+type Handler interface {
+	// HandleFrame must copy what it keeps of frame.
+	HandleFrame(peer model.NodeID, frame []byte)
+	// HandleReset reports that main-lane frames to or from peer may have been lost.
+	// It precedes the first frame that peer sent after the loss.
+	HandleReset(peer model.NodeID)
+}
+
+// Options configures a Transport.
+type Options struct {
+	Cluster *config.Cluster
+	Node    model.NodeID
+	Handler Handler
+	Logger  *slog.Logger
+	// TLS comes from pki.LoadPeerTLS, and is nil for plaintext.
+	TLS *tls.Config
+	// MaxQueueBytes limits the unacknowledged frames of one link; 0 selects MaxFrameBytes.
+	// All links together may queue four times as much.
+	MaxQueueBytes int
+}
+
+// Transport is the set of links of one node. Its methods are safe for concurrent use.
+type Transport struct {
+	options     Options
+	incarnation uint64
+	generation  atomic.Uint64 // of the last hello sent
+	addresses   atomic.Pointer[map[model.NodeID]string]
+	counters    counters
+
+	linkTable  [model.MaxNodeID + 1][wire.LaneCount]atomic.Pointer[link]
+	mutex      sync.Mutex
+	links      []*link // append-only
+	dirtyLinks []*link // have frames that await Flush
+
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// New returns a Transport that accepts peers on listener, and takes ownership of listener.
+func New(listener net.Listener, options Options) *Transport {
+	if options.MaxQueueBytes == 0 {
+		options.MaxQueueBytes = MaxFrameBytes
+	}
+	t := &Transport{options: options, incarnation: rand.Uint64() | 1}
+	t.lifetime, t.cancel = context.WithCancel(context.Background())
+	t.SetPeers(options.Cluster.Nodes)
+	t.goroutines.Go(func() { t.acceptConnections(listener) })
+	t.goroutines.Go(func() {
+		t.monitorLinks()
+		_ = listener.Close()
+	})
+	return t
+}
+
+// SetPeers replaces the peer addresses. Working connections are kept.
+func (t *Transport) SetPeers(nodes []config.Node) {
+	addresses := make(map[model.NodeID]string, len(nodes))
+	for _, node := range nodes {
+		addresses[node.ID] = node.PeerAddress
+	}
+	t.addresses.Store(&addresses)
+}
+
+// Send queues a copy of frame, which must not be empty, until the next Flush. It never blocks.
+func (t *Transport) Send(peer model.NodeID, lane wire.Lane, frame []byte) {
+	if link := t.getLink(peer, lane); link.enqueueFrame(frame) {
+		t.mutex.Lock()
+		t.dirtyLinks = append(t.dirtyLinks, link)
+		t.mutex.Unlock()
+	}
+}
+
+// Flush writes the queued frames on the calling goroutine, with one system call
+// per link. It never waits for a peer.
+func (t *Transport) Flush() {
+	var buffer [16]*link
+	t.mutex.Lock()
+	links := append(buffer[:0], t.dirtyLinks...)
+	t.dirtyLinks = t.dirtyLinks[:0]
+	t.mutex.Unlock()
+	for _, link := range links {
+		link.flushQueue()
+	}
+}
+
+// FlushLink is Flush for one peer and lane.
+func (t *Transport) FlushLink(peer model.NodeID, lane wire.Lane) { t.getLink(peer, lane).flushQueue() }
+
+// Close closes the listener and all connections, and waits for Handler calls to
+// return. It must not be concurrent with Send.
+func (t *Transport) Close() {
+	t.cancel()
+	t.goroutines.Wait()
+}
+
+func (t *Transport) getLink(peer model.NodeID, lane wire.Lane) *link {
+	slot := &t.linkTable[peer][lane]
+	if slot.Load() == nil {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if slot.CompareAndSwap(nil, newLink(t, peer, lane)) {
+			t.links = append(t.links, slot.Load())
+		}
+	}
+	return slot.Load()
+}
+
+func (t *Transport) listLinks() []*link {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.links
+}

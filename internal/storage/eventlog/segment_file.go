@@ -1,0 +1,101 @@
+package eventlog
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+)
+
+// A segment is extended with zeros ahead of its records, by its current size within
+// these bounds, because fdatasync needs no metadata commit for an overwritten block.
+const (
+	minPreallocationBytes = 16 << 10
+	maxPreallocationBytes = 1 << 20
+)
+
+var zeroBytes [64 << 10]byte
+
+// segmentFile writes the blocks of one segment, and retries while the disk is full.
+type segmentFile struct {
+	vfs.File
+	writer         *Writer
+	path           string
+	durableBytes   int64
+	allocatedBytes int64
+	// unsynced holds the bytes that follow durableBytes, because they must be written again after a failed sync.
+	unsynced []byte
+}
+
+func createSegmentFile(writer *Writer, header *Header) (*segmentFile, error) {
+	f := &segmentFile{writer: writer, path: writer.fileSystem.PathJoin(writer.options.Directory, header.formatFileName())}
+	data := appendBlock(append([]byte(magic), FormatVersion), blockHeader, 0, codec.Marshal(header))
+	f.durableBytes = int64(len(data))
+	return f, writer.disk.RetryWhileFull(func() (err error) {
+		if f.File, err = writer.fileSystem.Create(f.path, vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+		_, err = f.WriteAt(data, 0)
+		if err = errors.Join(err, f.SyncData(), writer.syncDirectory(writer.options.Directory)); err != nil {
+			return errors.Join(err, f.Close())
+		}
+		return nil
+	})
+}
+
+func (f *segmentFile) writeBlock(kind blockKind, payload []byte) error {
+	start := len(f.unsynced)
+	f.unsynced = appendBlock(f.unsynced, kind, f.durableBytes, payload)
+	return f.writer.disk.RetryWhileFull(func() error {
+		_, err := f.WriteAt(f.unsynced[start:], f.durableBytes+int64(start))
+		return err
+	})
+}
+
+func (f *segmentFile) syncBlocks() error {
+	needsRewrite := false
+	err := f.writer.disk.RetryWhileFull(func() error {
+		if needsRewrite {
+			if _, err := f.WriteAt(f.unsynced, f.durableBytes); err != nil {
+				return err
+			}
+		}
+		needsRewrite = true
+		return f.SyncData()
+	})
+	if err == nil {
+		f.durableBytes += int64(len(f.unsynced))
+		f.unsynced = recycleBuffer(f.unsynced)
+	}
+	return err
+}
+
+func (f *segmentFile) writeEnding(kind blockKind, payload []byte) error {
+	if err := f.writeBlock(kind, payload); err != nil {
+		return err
+	}
+	return f.syncBlocks()
+}
+
+// preallocateBlocks extends the file when less than a quarter of an extension is unused.
+func (f *segmentFile) preallocateBlocks() error {
+	size := f.durableBytes + int64(len(f.unsynced))
+	extension := min(max(size, minPreallocationBytes), maxPreallocationBytes)
+	start := max(size, f.allocatedBytes)
+	end := min(start+extension, f.writer.segmentBytes)
+	if start-size >= extension/4 || end <= start {
+		return nil
+	}
+	for offset := start; offset < end; offset += int64(len(zeroBytes)) {
+		err := f.writer.disk.RetryWhileFull(func() error {
+			_, err := f.WriteAt(zeroBytes[:min(int64(len(zeroBytes)), end-offset)], offset)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	f.allocatedBytes = end
+	return f.syncBlocks()
+}

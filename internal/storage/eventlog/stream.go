@@ -1,0 +1,180 @@
+package eventlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+const (
+	// writeDelay batches the records of many loop iterations into one system call.
+	writeDelay = 5 * time.Millisecond
+	// syncDelay is how long written records may stay volatile without a call to Sync.
+	syncDelay = 500 * time.Millisecond
+)
+
+type submitAction uint8
+
+const (
+	submitWrite  submitAction = iota // write within writeDelay
+	submitSync                       // make requestedTimestamp durable now, then notify the loop
+	submitRotate                     // end the segment after these records
+)
+
+// stream is the goroutine that writes one event loop's segments. It sets no timer while idle.
+type stream struct {
+	writer       *Writer
+	wakeup       chan struct{}
+	notifySynced func()
+
+	requestedTimestamp atomic.Uint64
+	durableTimestamp   atomic.Uint64
+	backlogBytes       atomic.Int64
+
+	mutex   sync.Mutex
+	pending submission
+
+	// The goroutine owns these fields.
+	header           Header
+	file             *segmentFile
+	spareBuffer      []byte
+	writtenTimestamp model.Timestamp
+}
+
+// submission is the encoded records that wait for the goroutine.
+type submission struct {
+	segmentTails  [][]byte // each ends a segment; they precede records
+	records       []byte
+	lastTimestamp model.Timestamp
+	needsSync     bool
+}
+
+// submitRecords copies records into the pending submission. The event loop calls it.
+func (s *stream) submitRecords(records []byte, lastTimestamp model.Timestamp, action submitAction) {
+	s.backlogBytes.Add(int64(len(records)))
+	s.mutex.Lock()
+	needsWakeup := len(s.pending.records) == 0 || action == submitSync
+	s.pending.records = append(s.pending.records, records...)
+	s.pending.lastTimestamp = lastTimestamp
+	s.pending.needsSync = s.pending.needsSync || action == submitSync
+	if action == submitRotate {
+		s.pending.segmentTails = append(s.pending.segmentTails, s.pending.records)
+		s.pending.records = nil
+	}
+	s.mutex.Unlock()
+	if needsWakeup {
+		select {
+		case s.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *stream) hasSyncRequest() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pending.needsSync
+}
+
+func (s *stream) run() (err error) {
+	if s.file, err = createSegmentFile(s.writer, &s.header); err != nil {
+		return err
+	}
+	if err = s.writeUntilClosed(); err == nil {
+		err = s.file.writeEnding(blockClosed, binary.LittleEndian.AppendUint64(nil, uint64(time.Now().UnixNano())))
+	}
+	return errors.Join(err, s.file.Close())
+}
+
+func (s *stream) writeUntilClosed() (err error) {
+	var writeDue, syncDue <-chan time.Time
+	for err == nil {
+		select {
+		case <-s.wakeup:
+			if s.hasSyncRequest() {
+				err = s.writePending()
+			} else if writeDue == nil {
+				writeDue = time.After(writeDelay)
+			}
+		case <-writeDue:
+			writeDue, err = nil, s.writePending()
+		case <-syncDue:
+			err = s.syncFile()
+		case <-s.writer.closing:
+			s.notifySynced = func() {}
+			return s.writePending()
+		}
+		if len(s.file.unsynced) == 0 {
+			syncDue = nil
+		} else if syncDue == nil {
+			syncDue = time.After(syncDelay)
+		}
+	}
+	return err
+}
+
+func (s *stream) writePending() error {
+	s.mutex.Lock()
+	work := s.pending
+	s.pending = submission{records: s.spareBuffer, lastTimestamp: work.lastTimestamp}
+	s.mutex.Unlock()
+	for _, tail := range work.segmentTails {
+		if err := s.rotateSegment(tail); err != nil {
+			return err
+		}
+	}
+	if err := s.writeRecords(work.records); err != nil {
+		return err
+	}
+	s.spareBuffer, s.writtenTimestamp = recycleBuffer(work.records), work.lastTimestamp
+	if work.needsSync {
+		// The previous sync may have covered a request that arrived while it ran.
+		if s.requestedTimestamp.Load() > s.durableTimestamp.Load() {
+			if err := s.syncFile(); err != nil {
+				return err
+			}
+		}
+		s.notifySynced()
+	}
+	return s.file.preallocateBlocks()
+}
+
+func (s *stream) writeRecords(records []byte) error {
+	if len(records) == 0 {
+		return nil
+	}
+	defer s.backlogBytes.Add(-int64(len(records)))
+	return s.file.writeBlock(blockRecords, records)
+}
+
+func (s *stream) syncFile() error {
+	err := s.file.syncBlocks()
+	if err == nil {
+		s.durableTimestamp.Store(uint64(s.writtenTimestamp))
+	}
+	return err
+}
+
+// rotateSegment makes the current segment durable before it creates the next,
+// so a crash can tear only the last segment of a stream.
+func (s *stream) rotateSegment(tail []byte) error {
+	previous := s.file
+	if err := s.writeRecords(tail); err != nil {
+		return err
+	}
+	if err := previous.writeEnding(blockRotated, nil); err != nil {
+		return err
+	}
+	s.header.Number++
+	next, err := createSegmentFile(s.writer, &s.header)
+	if err != nil {
+		return err
+	}
+	s.file = next
+	finished := finishedSegment{path: previous.path, size: max(previous.allocatedBytes, previous.durableBytes)}
+	return errors.Join(previous.Close(), s.writer.deleteOldSegments(finished))
+}

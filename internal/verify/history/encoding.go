@@ -1,0 +1,84 @@
+package history
+
+import "github.com/edgechase/edgechase/internal/base/codec"
+
+// A history file is fileMagic, one version byte, and an S2 stream, whose blocks have
+// checksums. The stream holds varint-prefixed records: the Header, then the attempts,
+// then an empty record that marks a complete file.
+const (
+	fileMagic     = "EDGECHASE-HISTORY"
+	formatVersion = 1
+
+	// maxRecordBytes bounds the allocation that a damaged length prefix can cause.
+	maxRecordBytes = 64 << 20
+)
+
+// Values of Attempt.Finish.
+const (
+	FinishCommit   = "commit"
+	FinishRollback = "rollback"
+)
+
+// Header identifies the run that a history file records.
+type Header struct {
+	ClusterID  string `json:"cluster_id"`
+	ShardCount int    `json:"shards"`
+	// Host names the client's machine. Files with equal hosts share a clock.
+	Host string `json:"host"`
+	// Source is a workload name, or "trace".
+	Source string `json:"source"`
+	Seed   uint64 `json:"seed"`
+	// PartIndex (from 1) and PartCount describe a load that several processes share.
+	PartIndex int `json:"part_index"`
+	PartCount int `json:"part_count"`
+	// StartTime, in Unix microseconds, is at or before the StartTime of every attempt.
+	StartTime int64 `json:"start_us"`
+}
+
+// Code implements codec.Value.
+func (h *Header) Code(c *codec.Codec) {
+	codec.String(c, &h.ClusterID)
+	codec.Int(c, &h.ShardCount)
+	codec.String(c, &h.Host)
+	codec.String(c, &h.Source)
+	codec.Int(c, &h.Seed)
+	codec.Int(c, &h.PartIndex)
+	codec.Int(c, &h.PartCount)
+	codec.Int(c, &h.StartTime)
+}
+
+// Code implements codec.Value.
+func (a *Attempt) Code(c *codec.Codec) {
+	a.Txn.Code(c)
+	codec.String(c, &a.Label)
+	codec.Int(c, &a.Priority)
+	codec.Int(c, &a.StartTime)
+	codec.ReusedSlice(c, &a.Locks, func(c *codec.Codec, call *LockCall) { call.code(c, a.StartTime) })
+	codec.ReusedSlice(c, &a.Writes, codec.Struct)
+	codeTimeOffset(c, &a.FinishTime, a.StartTime)
+	codeTimeOffset(c, &a.EndTime, a.StartTime)
+	codec.String(c, &a.Finish)
+	codec.Int(c, &a.Outcome)
+	codec.String(c, &a.CertificateID)
+	codec.Slice(c, &a.Cycle, codec.Struct)
+	codec.Bool(c, &a.IsFinalRead)
+}
+
+func (l *LockCall) code(c *codec.Codec, baseTime int64) {
+	codec.String(c, &l.Key)
+	codec.Int(c, &l.Mode)
+	codec.Int(c, &l.Timeout)
+	codec.Bool(c, &l.NoWait)
+	codec.Bool(c, &l.Canceled)
+	codec.Bool(c, &l.Granted)
+	l.Value.Code(c)
+	codeTimeOffset(c, &l.StartTime, baseTime)
+	codeTimeOffset(c, &l.EndTime, l.StartTime)
+}
+
+// codeTimeOffset codes *value as its difference from baseTime.
+func codeTimeOffset(c *codec.Codec, value *int64, baseTime int64) {
+	offset := *value - baseTime
+	codec.Int(c, &offset)
+	*value = baseTime + offset
+}
