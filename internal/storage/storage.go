@@ -1,21 +1,16 @@
 // Package storage defines what replicas need from a disk.
 //
 // Every handle belongs to one event loop. No method blocks on I/O. Callbacks run on
-// that loop, after the method has returned unless its comment says otherwise. There
-// are no error results: a full disk delays callbacks, and any other I/O error or a
-// checksum mismatch stops the node.
+// that loop, after the method has returned unless its comment says otherwise. Writes
+// have no error results: a full disk delays callbacks, and any other write error stops
+// the node. A read of damaged data fails with an error that wraps ErrCorrupt.
 package storage
 
 import (
-	"errors"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
-
-// ErrCorrupt is wrapped by errors that report damaged data on disk, other than a torn final write.
-var ErrCorrupt = errors.New("corrupt storage")
 
 // Log is an event loop's handle on the Raft log that all replicas of a node share.
 // After a crash, a prefix of the handle's Append and Reset calls remains.
@@ -23,6 +18,11 @@ type Log interface {
 	// Recover returns, once, the shard's last state and its entries as found at start-up.
 	// The entries are contiguous, and may start at or before a truncated index.
 	Recover(shard model.ShardID) (state []byte, entries []raftpb.Entry)
+	// GetLoss returns what damage has removed from the shard's log, as of start-up. Recover then returns only
+	// a prefix of the entries, as an older disk would. A loss is reported at every start until ClearLoss.
+	GetLoss(shard model.ShardID) LogLoss
+	// ClearLoss buffers the end of the shard's loss.
+	ClearLoss(shard model.ShardID)
 	// Append buffers state, unless it is nil, and entries, which replace all
 	// stored entries from entries[0].Index on. It copies its arguments.
 	Append(shard model.ShardID, state []byte, entries []raftpb.Entry)
@@ -52,7 +52,7 @@ type Rows interface {
 	ReadCached(key string) (value model.Value, isCached bool)
 	// Read passes done the row as of some instant between the call and the callback,
 	// which may run before Read returns. The value is valid during the callback.
-	Read(key string, done func(model.Value))
+	Read(key string, done func(model.Value, error))
 	// Write replaces or deletes a row.
 	Write(key []byte, value model.Value)
 
@@ -62,7 +62,7 @@ type Rows interface {
 	DeleteRecords(start, end []byte)
 	// ScanRecords passes done the first limit system records in [start, end) as of the call,
 	// in ascending or descending key order. The callee owns the records.
-	ScanRecords(start, end []byte, limit int, descending bool, done func([]Record))
+	ScanRecords(start, end []byte, limit int, descending bool, done func([]Record, error))
 }
 
 // Record is one system record.
@@ -73,6 +73,9 @@ type Record struct {
 // Replica adds durability and state transfer to Rows.
 type Replica interface {
 	Rows
+	// GetDamage returns the damage that reads, compactions and the scrub have found. It is cheap enough to poll.
+	// It is set before a read fails, and is DamageNone again when Import.Commit or Destroy calls done.
+	GetDamage() Damage
 	// GetDirtyBytes returns the size of the writes since the last Checkpoint call.
 	GetDirtyBytes() int
 	// Checkpoint atomically makes all earlier writes and metadata durable, and no later write.
@@ -88,7 +91,8 @@ type Replica interface {
 
 // Export reads a replica in chunks of about 1 MiB, one call at a time.
 type Export interface {
-	ReadChunk(done func(chunk []byte, isLast bool))
+	// ReadChunk must not be called again after an error.
+	ReadChunk(done func(chunk []byte, isLast bool, err error))
 	Close()
 }
 

@@ -87,7 +87,7 @@ func (c *replicaChecker) checkRow(key string) {
 // writeDuringRead lets later reads detect a stale value that the read left in a cache.
 func (c *replicaChecker) writeDuringRead(key string, value []byte) {
 	c.pendingCount++
-	c.replica.Read(key, func(model.Value) { c.pendingCount-- })
+	c.replica.Read(key, func(model.Value, error) { c.pendingCount-- })
 	c.current.rows[key] = string(value)
 	c.replica.Write([]byte(key), model.Value{Data: value, Exists: true})
 }
@@ -104,7 +104,8 @@ func (c *replicaChecker) checkScan(start, end string, limit int, descending bool
 		}
 	}
 	c.pendingCount++
-	c.replica.ScanRecords([]byte(start), []byte(end), limit, descending, func(records []storage.Record) {
+	c.replica.ScanRecords([]byte(start), []byte(end), limit, descending, func(records []storage.Record, err error) {
+		require.NoError(c.t, err)
 		c.pendingCount--
 		for _, record := range records {
 			actual = append(actual, [2]string{string(record.Key), string(record.Value)})

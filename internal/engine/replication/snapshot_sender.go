@@ -145,11 +145,13 @@ func (t *outgoingSnapshot) readNextChunk() {
 		return
 	}
 	t.isReading = true
-	t.export.ReadChunk(func(data []byte, isLast bool) {
+	t.export.ReadChunk(func(data []byte, isLast bool, err error) {
 		t.isReading = false
 		switch {
 		case t.receiver.snapshot != t:
 			t.export.Close()
+		case err != nil:
+			t.finish()
 		case isLast:
 			t.sendNextChunk(chunkLastRows, data)
 		default:

@@ -118,7 +118,7 @@ func makeLockEntry(request *lockRequest) LockEntry {
 
 // ScanCertificates passes done the newest limit certificates that shard decided in [start, end), newest
 // first. It reports whether the shard has a replica here; if it has none, done is not called.
-func (s *Set) ScanCertificates(shard model.ShardID, start, end model.Timestamp, limit int, done func([]storage.Record)) bool {
+func (s *Set) ScanCertificates(shard model.ShardID, start, end model.Timestamp, limit int, done func([]storage.Record, error)) bool {
 	r := s.replicas[shard]
 	if r != nil {
 		r.rows.ScanRecords(makeRecordKey(certificatePrefix, uint64(start)),

@@ -35,6 +35,8 @@ type grantRead struct {
 	keys    []string
 	// isResumed means that the pacer has admitted and counted the reply.
 	isResumed bool
+	// hasFailed means that a row is damaged. It must not be sent as absent.
+	hasFailed bool
 	// values is nil once the reply cannot be sent.
 	values                    []model.Value
 	remainingCount, byteCount int
@@ -57,7 +59,8 @@ func (t *table) startRead(read *grantRead) {
 	read.remainingCount = len(read.keys)
 	read.byteCount = 0
 	for index, key := range read.keys {
-		t.rows.Read(key, func(value model.Value) {
+		t.rows.Read(key, func(value model.Value, err error) {
+			read.hasFailed = read.hasFailed || err != nil
 			read.byteCount += len(value.Data)
 			if read.byteCount > model.MaxReadBytes || !read.isResumed && !t.pacer.canSend(read.byteCount) {
 				read.values = nil
@@ -74,6 +77,8 @@ func (t *table) startRead(read *grantRead) {
 
 func (t *table) finishRead(read *grantRead) {
 	switch {
+	case read.hasFailed:
+		t.failRequest(read.txn, model.OutcomeUnavailable)
 	case read.byteCount > model.MaxReadBytes:
 		t.failRequest(read.txn, model.OutcomeInvalidArgument)
 	case read.values == nil:

@@ -93,7 +93,10 @@ func (r *replica) findCommit(txn model.TxnID, done func(model.Outcome)) {
 	}
 	const unlimited = 1 << 30
 	r.rows.ScanRecords(makeRecordKey(commitPrefix, bucket),
-		makeRecordKey(commitPrefix, bucket+1), unlimited, false, func(records []storage.Record) {
+		makeRecordKey(commitPrefix, bucket+1), unlimited, false, func(records []storage.Record, err error) {
+			if err != nil {
+				outcome = model.OutcomeUnknown
+			}
 			for _, record := range records {
 				for entry := range slices.Chunk(record.Value, commitEntryBytes) {
 					if bytes.Equal(entry, expected) {

@@ -133,9 +133,13 @@ func (q *CertificateQuery) filterRecords(records []storage.Record) (page Certifi
 
 func (s *Server) readCertificateRecords(ctx context.Context, query CertificateQuery) ([]storage.Record, error) {
 	results, isStarted := make(chan []storage.Record, 1), false
+	var scanError error // set before the send on results
 	err := s.node.VisitEngine(ctx, uint32(query.Shard), func(loopEngine *engine.Engine) {
 		isStarted = loopEngine.Replication().CanReadRows(query.Shard) && loopEngine.Shards().ScanCertificates(
-			query.Shard, query.Start, query.End, query.ScanCount, func(records []storage.Record) { results <- records })
+			query.Shard, query.Start, query.End, query.ScanCount, func(records []storage.Record, err error) {
+				scanError = err
+				results <- records
+			})
 	})
 	if err != nil {
 		return nil, err
@@ -145,7 +149,7 @@ func (s *Server) readCertificateRecords(ctx context.Context, query CertificateQu
 	}
 	select {
 	case records := <-results:
-		return records, nil
+		return records, scanError
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -26,10 +26,12 @@ type Options struct {
 
 // Disk is the durable state of one node. It outlives the node's processes.
 type Disk struct {
-	logs      map[model.ShardID]*shardLog
-	images    map[model.ShardID]image
-	handles   []*Handle
-	isStalled bool
+	logs          map[model.ShardID]*shardLog
+	images        map[model.ShardID]image
+	defects       map[model.ShardID]*defects
+	isDamageKnown map[model.ShardID]bool
+	handles       []*Handle
+	isStalled     bool
 }
 
 // Handle is one event loop's storage.Log and storage.Store, until the next Crash.
@@ -58,7 +60,10 @@ type completionQueue struct {
 
 // NewDisk returns an empty disk.
 func NewDisk() *Disk {
-	return &Disk{logs: map[model.ShardID]*shardLog{}, images: map[model.ShardID]image{}}
+	return &Disk{
+		logs: map[model.ShardID]*shardLog{}, images: map[model.ShardID]image{},
+		defects: map[model.ShardID]*defects{}, isDamageKnown: map[model.ShardID]bool{},
+	}
 }
 
 // NewHandle returns a handle for one event loop.
@@ -84,14 +89,16 @@ func (d *Disk) Crash(random *rand.Rand) {
 		}
 	}
 	d.handles, d.isStalled = nil, false
+	clear(d.isDamageKnown)
 }
 
 // Clone returns an independent copy of the durable state, without handles.
 func (d *Disk) Clone() *Disk {
 	clone := NewDisk()
 	maps.Copy(clone.images, d.images)
+	maps.Copy(clone.defects, d.defects)
 	for shard, log := range d.logs {
-		clone.logs[shard] = &shardLog{state: log.state, entries: slices.Clone(log.entries)}
+		clone.logs[shard] = &shardLog{state: log.state, entries: slices.Clone(log.entries), loss: log.loss}
 	}
 	return clone
 }

@@ -15,6 +15,7 @@ import (
 type shardLog struct {
 	state   []byte
 	entries []raftpb.Entry
+	loss    storage.LogLoss
 }
 
 func (d *Disk) getLog(shard model.ShardID) *shardLog {
@@ -61,8 +62,11 @@ func (h *Handle) Append(shard model.ShardID, state []byte, entries []raftpb.Entr
 
 // Reset implements storage.Log.
 func (h *Handle) Reset(shard model.ShardID, state []byte) {
-	log := &shardLog{state: bytes.Clone(state)}
-	h.unsyncedWrites = append(h.unsyncedWrites, func() { h.disk.logs[shard] = log })
+	state = bytes.Clone(state)
+	h.unsyncedWrites = append(h.unsyncedWrites, func() {
+		log := h.disk.getLog(shard)
+		log.state, log.entries = state, nil
+	})
 }
 
 // Truncate implements storage.Log.

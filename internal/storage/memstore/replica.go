@@ -25,6 +25,7 @@ func (c content) clone() content {
 type image struct {
 	content  content
 	metadata []byte
+	isLost   bool // see storage.DamageTotal
 }
 
 // replica implements storage.Replica.
@@ -47,19 +48,23 @@ func (r *replica) getRow(key string) model.Value {
 }
 
 func (r *replica) ReadCached(key string) (model.Value, bool) {
-	if isCached := r.handle.options.IsCached; isCached != nil && !isCached() {
+	if isCached := r.handle.options.IsCached; isCached != nil && !isCached() || r.isRowDamaged(key) {
 		return model.Value{}, false
 	}
 	return r.getRow(key), true
 }
 
-func (r *replica) Read(key string, done func(model.Value)) {
+func (r *replica) Read(key string, done func(model.Value, error)) {
+	if r.isRowDamaged(key) {
+		r.failRead(func(err error) { done(model.Value{}, err) })
+		return
+	}
 	if value, isCached := r.ReadCached(key); isCached {
-		done(value)
+		done(value, nil)
 		return
 	}
 	value := r.getRow(key)
-	r.handle.submitOperation(&r.handle.readQueue, func() { done(value) })
+	r.handle.submitOperation(&r.handle.readQueue, func() { done(value, nil) })
 }
 
 func (r *replica) Write(key []byte, value model.Value) {
@@ -100,7 +105,11 @@ func (r *replica) DeleteRecords(start, end []byte) {
 	r.records = slices.Delete(r.records, startIndex, endIndex)
 }
 
-func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, done func([]storage.Record)) {
+func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, done func([]storage.Record, error)) {
+	if found := r.getDefects(); found != nil && found.areRecordsDamaged {
+		r.failRead(func(err error) { done(nil, err) })
+		return
+	}
 	startIndex, endIndex := r.findRange(start, end)
 	var records []storage.Record
 	for offset := range min(limit, endIndex-startIndex) {
@@ -110,16 +119,32 @@ func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, don
 		}
 		records = append(records, storage.Record{Key: bytes.Clone(record.Key), Value: bytes.Clone(record.Value)})
 	}
-	r.handle.submitOperation(&r.handle.readQueue, func() { done(records) })
+	r.handle.submitOperation(&r.handle.readQueue, func() { done(records, nil) })
 }
 
 func (r *replica) GetDirtyBytes() int { return r.dirtyBytes }
 
 func (r *replica) Checkpoint(metadata []byte, done func()) {
+	r.assertNotLost()
+	r.saveImage(metadata, func() {}, done)
+}
+
+// replaceContent also ends any damage.
+func (r *replica) replaceContent(replacement content, metadata []byte, done func()) {
+	r.content = replacement
+	r.saveImage(metadata, func() {
+		delete(r.handle.disk.defects, r.shard)
+		delete(r.handle.disk.isDamageKnown, r.shard)
+	}, done)
+}
+
+// saveImage calls onDurable also if the write completes during a crash, when done is not called.
+func (r *replica) saveImage(metadata []byte, onDurable, done func()) {
 	r.dirtyBytes = 0
 	durable := image{content: r.clone(), metadata: bytes.Clone(metadata)}
 	r.handle.submitOperation(&r.handle.writeQueue, func() {
 		r.handle.disk.images[r.shard] = durable
+		onDurable()
 		if !r.handle.hasCrashed {
 			done()
 		}
@@ -127,6 +152,5 @@ func (r *replica) Checkpoint(metadata []byte, done func()) {
 }
 
 func (r *replica) Destroy(done func()) {
-	r.content = content{}.clone()
-	r.Checkpoint(nil, done)
+	r.replaceContent(content{}.clone(), nil, done)
 }

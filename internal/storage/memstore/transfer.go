@@ -12,8 +12,9 @@ import (
 
 // exporter implements storage.Export.
 type exporter struct {
-	handle *Handle
-	pairs  []storage.Record // not yet exported; keys include the key space
+	replica   *replica
+	isDamaged bool             // the last chunk fails
+	pairs     []storage.Record // not yet exported; keys include the key space
 }
 
 func (r *replica) OpenExport() storage.Export {
@@ -24,16 +25,21 @@ func (r *replica) OpenExport() storage.Export {
 	for _, record := range r.records {
 		pairs = append(pairs, storage.Record{Key: append([]byte{chunk.RecordSpace}, record.Key...), Value: record.Value})
 	}
-	return &exporter{handle: r.handle, pairs: pairs}
+	return &exporter{replica: r, isDamaged: r.getDefects() != nil, pairs: pairs}
 }
 
-func (e *exporter) ReadChunk(done func([]byte, bool)) {
+func (e *exporter) ReadChunk(done func([]byte, bool, error)) {
 	data := chunk.Begin()
-	targetBytes := cmp.Or(e.handle.options.ChunkBytes, chunk.TargetBytes)
+	targetBytes := cmp.Or(e.replica.handle.options.ChunkBytes, chunk.TargetBytes)
 	for ; len(e.pairs) > 0 && len(data) <= targetBytes; e.pairs = e.pairs[1:] {
 		data = chunk.AppendPair(data, e.pairs[0].Key, e.pairs[0].Value)
 	}
-	e.handle.submitOperation(&e.handle.readQueue, func() { done(chunk.AppendChecksum(data), len(e.pairs) == 0) })
+	isLast, handle := len(e.pairs) == 0, e.replica.handle
+	if isLast && e.isDamaged {
+		e.replica.failRead(func(err error) { done(nil, false, err) })
+		return
+	}
+	handle.submitOperation(&handle.readQueue, func() { done(chunk.AppendChecksum(data), isLast, nil) })
 }
 
 func (e *exporter) Close() {}
@@ -62,8 +68,7 @@ func (i *importer) WriteChunk(data []byte, done func(error)) {
 }
 
 func (i *importer) Commit(metadata []byte, done func()) {
-	i.replica.content = i.content
-	i.replica.Checkpoint(metadata, done)
+	i.replica.replaceContent(i.content, metadata, done)
 }
 
 func (i *importer) Abort() {}

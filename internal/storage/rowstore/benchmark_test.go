@@ -67,7 +67,7 @@ func runNodeTraffic(b *testing.B, rowsPerShard int, shouldLoad bool) {
 		}
 		node.startCheckpoint(shard)
 	}
-	completeRead := func(value model.Value) {
+	completeRead := func(value model.Value, _ error) {
 		if node.pendingReads--; shouldLoad && !value.Exists {
 			b.Fatal("a loaded row is absent")
 		}
@@ -140,7 +140,7 @@ func BenchmarkCacheMiss(b *testing.B) {
 		}
 	}
 	node.RunUntil(func() bool { return node.pendingCheckpoints == 0 })
-	completeRead := func(value model.Value) {
+	completeRead := func(value model.Value, _ error) {
 		if node.pendingReads--; !value.Exists {
 			b.Fatal("a loaded row is absent")
 		}

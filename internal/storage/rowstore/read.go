@@ -21,7 +21,7 @@ type diskRead struct {
 	replica    *replica
 	generation uint64
 	key        string
-	done       func(model.Value)
+	done       func(model.Value, error)
 	value      model.Value
 }
 

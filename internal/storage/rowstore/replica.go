@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // layer holds the writes between two checkpoints.
@@ -77,9 +78,9 @@ func (r *replica) ReadCached(key string) (model.Value, bool) {
 	return model.Value{}, false
 }
 
-func (r *replica) Read(key string, done func(model.Value)) {
+func (r *replica) Read(key string, done func(model.Value, error)) {
 	if value, isCached := r.ReadCached(key); isCached {
-		done(value)
+		done(value, nil)
 		return
 	}
 	r.handle.queueRead(diskRead{replica: r, generation: r.generation, key: key, done: done})
@@ -94,7 +95,7 @@ func (r *replica) completeRead(read *diskRead) {
 		}
 		r.countMiss()
 	}
-	read.done(read.value)
+	read.done(read.value, nil)
 }
 
 func (r *replica) Write(key []byte, value model.Value) {
@@ -121,6 +122,8 @@ func (r *replica) DeleteRecords(start, end []byte) {
 		active.deletionBytes += len(start) + len(end)
 	}
 }
+
+func (r *replica) GetDamage() storage.Damage { return storage.DamageNone }
 
 func (r *replica) GetDirtyBytes() int { return r.active.getDirtyBytes() }
 

@@ -58,7 +58,8 @@ func (s testStore) readVersion(t *testing.T) int {
 	replica, metadata := s.OpenReplica(0)
 	require.Equal(t, metadata, s.ReadRow(replica, "row").Data)
 	s.AwaitCallback(func(done func()) {
-		replica.ScanRecords(nil, []byte{0xff}, 10, false, func(records []storage.Record) {
+		replica.ScanRecords(nil, []byte{0xff}, 10, false, func(records []storage.Record, err error) {
+			require.NoError(t, err)
 			require.Equal(t, []storage.Record{{Key: metadata, Value: metadata}}, records)
 			done()
 		})
@@ -170,7 +171,7 @@ func readFirstRow(options Options) (row string, err error) {
 	defer store.Close()
 	callbacks := make(chan func(), 16)
 	replica, _ := store.NewHandle(func(callback func()) { callbacks <- callback }).OpenReplica(0)
-	replica.Read("row", func(value model.Value) { row = "value " + string(value.Data) })
+	replica.Read("row", func(value model.Value, _ error) { row = "value " + string(value.Data) })
 	for row == "" && err == nil {
 		select {
 		case callback := <-callbacks:

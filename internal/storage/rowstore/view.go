@@ -89,7 +89,7 @@ func (v *view) release() error {
 	return err
 }
 
-func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, done func([]storage.Record)) {
+func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, done func([]storage.Record, error)) {
 	if limit <= 0 || bytes.Compare(start, end) > 0 {
 		end = start
 	}
@@ -103,7 +103,7 @@ func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, don
 			return len(records) < limit
 		})
 		return errors.Join(err, scanned.release())
-	}, func() { done(records) })
+	}, func() { done(records, nil) })
 }
 
 // exporter implements storage.Export.
@@ -113,7 +113,7 @@ func (r *replica) OpenExport() storage.Export {
 	return exporter{r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, metadataSpace, nil))}
 }
 
-func (e exporter) ReadChunk(done func([]byte, bool)) {
+func (e exporter) ReadChunk(done func([]byte, bool, error)) {
 	data, hasMore := chunk.Begin(), false
 	e.replica.handle.runOffLoop(func() (err error) {
 		e.replica.store.scanSlots <- struct{}{}
@@ -124,7 +124,7 @@ func (e exporter) ReadChunk(done func([]byte, bool)) {
 		})
 		data = chunk.AppendChecksum(data)
 		return err
-	}, func() { done(data, !hasMore) })
+	}, func() { done(data, !hasMore, nil) })
 }
 
 func (e exporter) Close() { e.replica.store.startGoroutine(e.release) }

@@ -12,7 +12,8 @@ import (
 // ReadRow returns a copy of a row.
 func (l *Loop) ReadRow(rows storage.Rows, key string) (row model.Value) {
 	l.AwaitCallback(func(done func()) {
-		rows.Read(key, func(value model.Value) {
+		rows.Read(key, func(value model.Value, err error) {
+			require.NoError(l.test, err)
 			row = model.Value{Data: bytes.Clone(value.Data), Exists: value.Exists}
 			done()
 		})
@@ -25,7 +26,8 @@ func (l *Loop) CopyChunks(source storage.Export, target storage.Import) {
 	defer source.Close()
 	for isComplete := false; !isComplete; {
 		l.AwaitCallback(func(done func()) {
-			source.ReadChunk(func(chunk []byte, isLast bool) {
+			source.ReadChunk(func(chunk []byte, isLast bool, err error) {
+				require.NoError(l.test, err)
 				isComplete = isLast
 				target.WriteChunk(chunk, func(err error) {
 					require.NoError(l.test, err)

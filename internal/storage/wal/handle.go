@@ -38,6 +38,10 @@ func (h *handle) Recover(shard model.ShardID) ([]byte, []raftpb.Entry) {
 	return recovered.state, recovered.entries
 }
 
+func (h *handle) GetLoss(model.ShardID) storage.LogLoss { return storage.LogLoss{} }
+
+func (h *handle) ClearLoss(model.ShardID) {}
+
 func (h *handle) Append(shard model.ShardID, state []byte, entries []raftpb.Entry) {
 	if state != nil {
 		h.records = appendRecord(h.records, kindState, shard, &raftpb.Entry{Data: state})
