@@ -9,47 +9,66 @@ const (
 	maxQueuedCommitBytes = 64 << 20
 )
 
+// windowPosition says where a commit is in the commitWindow.
+type windowPosition uint8
+
+const (
+	// windowOutside is the position of a small commit, and of one that has ended.
+	windowOutside windowPosition = iota
+	windowQueued
+	windowInFlight
+	// windowSuspended waits for a route. It takes no space, or one unreachable shard would
+	// delay the large commits of all others.
+	windowSuspended
+
+	windowPositionCount
+)
+
+// windowEntry is a transaction's part of the commitWindow.
+type windowEntry struct {
+	writeBytes int32
+	position   windowPosition
+}
+
+// isWaiting reports whether the window holds the commit's requests back.
+func (e windowEntry) isWaiting() bool {
+	return e.position == windowQueued || e.position == windowSuspended
+}
+
 // commitWindow limits the large commits that one event loop has in flight. Admission cannot, because
 // a transaction's size is unknown until it commits. Without it, a burst of large commits overflows the
 // peer links and delays heartbeats beyond the election timeout. See journal/independent-check.md.
 type commitWindow struct {
-	inFlightBytes int
-	queuedBytes   int
-	queue         []*transaction
+	// bytesAt sums the entries' writeBytes by position. The sum for windowOutside is not used.
+	bytesAt [windowPositionCount]int
+	// queue has every queued commit, and those that ended while queued.
+	queue []*transaction
 }
 
-func (w *commitWindow) isBacklogged() bool { return w.queuedBytes >= maxQueuedCommitBytes }
-
-// admitCommit sends the first requests of a commit with writeBytes of writes, once the window has space.
-func (c *Coordinator) admitCommit(txn *transaction, writeBytes int) {
-	if writeBytes <= maxSmallCommitBytes {
-		c.sendCommitRequests(txn, nil)
-		return
-	}
-	txn.windowBytes, txn.isCommitQueued = int32(writeBytes), true
-	c.window.queue = append(c.window.queue, txn)
-	c.window.queuedBytes += writeBytes
-	c.sendQueuedCommits()
+func (w *commitWindow) isBacklogged() bool {
+	return w.bytesAt[windowQueued]+w.bytesAt[windowSuspended] >= maxQueuedCommitBytes
 }
 
-// releaseWindowSpace gives the space of an ended transaction to the queued commits.
-func (c *Coordinator) releaseWindowSpace(txn *transaction) {
-	if txn.windowBytes > 0 && !txn.isCommitQueued {
-		c.window.inFlightBytes -= int(txn.windowBytes)
-		c.sendQueuedCommits()
+func (w *commitWindow) moveCommit(txn *transaction, position windowPosition) {
+	entry := &txn.window
+	w.bytesAt[entry.position] -= int(entry.writeBytes)
+	w.bytesAt[position] += int(entry.writeBytes)
+	entry.position = position
+	if position == windowQueued {
+		w.queue = append(w.queue, txn)
 	}
 }
 
-func (c *Coordinator) sendQueuedCommits() {
-	for window := &c.window; len(window.queue) > 0 && window.inFlightBytes < commitWindowBytes; {
-		txn := window.queue[0]
-		window.queue[0] = nil
-		window.queue = window.queue[1:]
-		window.queuedBytes -= int(txn.windowBytes)
-		if txn.isCommitting() {
-			txn.isCommitQueued = false
-			window.inFlightBytes += int(txn.windowBytes)
-			c.sendCommitRequests(txn, nil)
+// admitNext returns the first queued commit, now in flight, or nil if there is none or no space.
+func (w *commitWindow) admitNext() *transaction {
+	for len(w.queue) > 0 && w.bytesAt[windowInFlight] < commitWindowBytes {
+		txn := w.queue[0]
+		w.queue[0] = nil
+		w.queue = w.queue[1:]
+		if txn.window.position == windowQueued {
+			w.moveCommit(txn, windowInFlight)
+			return txn
 		}
 	}
+	return nil
 }

@@ -4,6 +4,9 @@
 //
 // Requests are sent once, and again only after a link reset or a route change.
 // Shards treat a repeated request as the same request.
+//
+// A Session validates a client's calls and passes them to the lockDriver or the commitDriver.
+// Those move each transaction through the states in state.go, and the txnTable ends it.
 package coordinator
 
 import (
@@ -40,49 +43,55 @@ type Stats struct {
 // Coordinator runs the transactions of one event loop.
 type Coordinator struct {
 	Options
-	id         uint32
-	txns       map[uint64]*transaction // by TxnID.Sequence
-	txnList    []*transaction          // the same transactions, in a deterministic order
+	routes     shardRoutes
+	txns       *txnTable
+	locks      lockDriver
+	commits    commitDriver
 	lookups    map[model.TxnID]*outcomeLookup
 	checkTimer *timers.Timer
-	stats      Stats
-	window     commitWindow
+	detection  wire.DetectionTraffic
 
 	// Reused buffers. Nothing in them outlives one call.
-	codec         codec.Codec
-	lockRequest   wire.LockRequest
-	lockReply     wire.LockReply
-	commitRequest wire.CommitRequest
-	commitReply   wire.CommitReply
-	encoded       wire.Encoded
-	writeShards   []model.ShardID
-	replyBuffer   replyBuffer
+	codec       codec.Codec
+	lockReply   wire.LockReply
+	commitReply wire.CommitReply
+	replyBuffer replyBuffer
 }
 
 // New returns a Coordinator with a new incarnation.
 func New(options Options) *Coordinator {
 	context := options.Context
+	routes := shardRoutes{Router: options.Router, cluster: options.Cluster}
+	txns := &txnTable{
+		router:        options.Router,
+		coordinatorID: model.MakeCoordinatorID(context.Node, context.LoopIndex, context.Random.Uint32()),
+		bySequence:    map[uint64]*transaction{},
+	}
 	return &Coordinator{
 		Options: options,
-		id:      model.MakeCoordinatorID(context.Node, context.LoopIndex, context.Random.Uint32()),
-		txns:    map[uint64]*transaction{},
+		routes:  routes,
+		txns:    txns,
+		locks:   lockDriver{context: context, routes: routes, txns: txns},
+		commits: commitDriver{routes: routes, txns: txns},
 		lookups: map[model.TxnID]*outcomeLookup{},
 	}
 }
 
 // GetOpenCount returns the number of transactions that have not ended.
-func (c *Coordinator) GetOpenCount() int { return len(c.txnList) }
+func (c *Coordinator) GetOpenCount() int { return c.txns.getCount() }
 
 // GetStats returns the current counters.
-func (c *Coordinator) GetStats() Stats { return c.stats }
+func (c *Coordinator) GetStats() Stats {
+	return Stats{Outcomes: c.txns.outcomeCounts, Detection: c.detection}
+}
 
 // Deliver processes a message from a shard.
 func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	switch payload := envelope.Payload; envelope.Kind {
 	case wire.KindLockReply:
-		return wire.Handle(&c.codec, payload, &c.lockReply, c.handleLockReply)
+		return wire.Handle(&c.codec, payload, &c.lockReply, c.locks.handleReply)
 	case wire.KindCommitReply:
-		return wire.Handle(&c.codec, payload, &c.commitReply, c.handleCommitReply)
+		return wire.Handle(&c.codec, payload, &c.commitReply, c.commits.handleReply)
 	case wire.KindOutcomeReply:
 		return wire.Handle(&c.codec, payload, new(wire.OutcomeReply), c.handleOutcomeReply)
 	case wire.KindCoordinatorDetection:
@@ -107,47 +116,36 @@ func (c *Coordinator) HandleLinkReset(peer model.NodeID) {
 }
 
 func (c *Coordinator) repeatRequests(isAffected func(model.ShardID) bool) {
-	for txn := range c.listTxns {
-		if txn.phase == phaseLocking && isAffected(txn.call.shard) {
-			c.sendLockRequest(txn)
+	for txn := range c.txns.listTxns {
+		if txn.hasLockCall() && isAffected(txn.call.shard) {
+			c.locks.sendRequest(txn)
 		} else if txn.isCommitting() {
-			c.sendCommitRequests(txn, isAffected)
+			c.commits.repeatRequests(txn, isAffected)
 		}
 	}
 }
 
-// listTxns yields every open transaction. The caller may end the one that it was given.
-func (c *Coordinator) listTxns(yield func(*transaction) bool) {
-	for index := len(c.txnList) - 1; index >= 0; index-- {
-		if !yield(c.txnList[index]) {
-			return
-		}
-	}
-}
-
-func (c *Coordinator) findTxn(id model.TxnID) *transaction {
-	if id.Coordinator != c.id {
-		return nil
-	}
-	return c.txns[id.Sequence]
+// HandleRedirectedRequest processes a lock request that a node returned unprocessed.
+func (c *Coordinator) HandleRedirectedRequest(request *wire.LockRequest) {
+	c.locks.handleRedirect(request)
 }
 
 func (c *Coordinator) handleDetection(detection *wire.CoordinatorDetection) {
-	txn := c.findTxn(detection.GetTxn())
+	txn := c.txns.find(detection.GetTxn())
 	if txn != nil && txn.detection.HandleMessage(detection.Message, c.sendDetection) {
-		c.abort(txn, model.OutcomeLockLost)
+		c.locks.abort(txn, model.OutcomeLockLost)
 	}
 }
 
 func (c *Coordinator) sendDetection(shard model.ShardID, message deadlock.Message) {
-	c.stats.Detection.Count(message, c.Router.Send(shard, &wire.ShardDetection{Message: message}))
+	c.detection.Count(message, c.Router.Send(shard, &wire.ShardDetection{Message: message}))
 }
 
 func (c *Coordinator) handleLivenessQuery(from model.NodeID, query *wire.LivenessQuery) {
 	var reply wire.LivenessReply
 	for _, id := range query.Txns {
 		reply.Coordinator = id.Coordinator
-		if c.findTxn(id) == nil {
+		if c.txns.find(id) == nil {
 			reply.Ended = append(reply.Ended, id)
 		}
 	}
@@ -155,34 +153,18 @@ func (c *Coordinator) handleLivenessQuery(from model.NodeID, query *wire.Livenes
 }
 
 func (c *Coordinator) scheduleCheck() {
-	if !c.checkTimer.IsPending() && len(c.txnList) > 0 {
+	if !c.checkTimer.IsPending() && c.txns.getCount() > 0 {
 		c.checkTimer = c.Context.Schedule(checkInterval, c.checkPendingRequests)
 	}
 }
 
 func (c *Coordinator) checkPendingRequests() {
-	for txn := range c.listTxns {
-		if txn.phase == phaseLocking {
-			c.checkLockCall(txn)
+	for txn := range c.txns.listTxns {
+		if txn.hasLockCall() {
+			c.locks.checkCall(txn)
 		} else if txn.isCommitting() {
-			c.checkCommit(txn)
+			c.commits.checkCommit(txn)
 		}
 	}
 	c.scheduleCheck()
-}
-
-// watchRoute has the router confirm the route of shard, and reports whether it is ready.
-func (c *Coordinator) watchRoute(shard model.ShardID) bool {
-	c.Router.Watch(shard)
-	return c.Router.GetEpoch(shard) != 0
-}
-
-// trackReachability reports whether txn has now been without a route for Timers.Unavailable.
-// It counts checks and not time, so that a pause of this node does not end transactions.
-func (c *Coordinator) trackReachability(txn *transaction, isReachable bool) (isUnavailable bool) {
-	txn.unreachableChecks++
-	if isReachable {
-		txn.unreachableChecks = 0
-	}
-	return time.Duration(txn.unreachableChecks)*checkInterval > c.Cluster.Timers.Unavailable
 }

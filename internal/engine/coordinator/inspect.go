@@ -31,7 +31,7 @@ type TxnDescription struct {
 
 // DescribeTxn returns the current state of transaction id.
 func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
-	txn := c.findTxn(id)
+	txn := c.txns.find(id)
 	if txn == nil {
 		return TxnDescription{ID: id, State: StateEnded}
 	}
@@ -39,7 +39,7 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 		ID: id, State: StateIdle, Label: txn.label, Priority: txn.priority,
 		OpenSeconds: time.Duration(uint64(c.Context.NextTimestamp()) - id.Sequence).Seconds(),
 	}
-	if txn.phase == phaseLocking {
+	if txn.hasLockCall() {
 		description.State = StateLocking
 	} else if txn.isCommitting() {
 		description.State = StateCommitting
@@ -53,15 +53,10 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 // CancelTxn ends transaction id as CANCELED, unless it has begun to commit or is already a victim.
 // getOutcome returns OutcomeOpen until the transaction has ended. It is nil if id is not open.
 func (c *Coordinator) CancelTxn(id model.TxnID) (getOutcome func() model.Outcome) {
-	txn := c.findTxn(id)
+	txn := c.txns.find(id)
 	if txn == nil {
 		return nil
 	}
-	c.abort(txn, model.OutcomeCanceled)
-	return func() model.Outcome {
-		if txn.phase != phaseEnded {
-			return model.OutcomeOpen
-		}
-		return txn.outcome
-	}
+	c.locks.abort(txn, model.OutcomeCanceled)
+	return func() model.Outcome { return txn.outcome }
 }

@@ -3,14 +3,13 @@ package coordinator
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -18,6 +17,24 @@ const (
 	maxKeysPerRequest = 256
 	// maxTimeoutMicroseconds, about 70 years, keeps deadlines from overflowing.
 	maxTimeoutMicroseconds = 1 << 51
+)
+
+// lockDriver runs lock calls: it moves transactions from stateIdle through stateLocking and stateWithdrawing.
+type lockDriver struct {
+	context *loop.Context
+	routes  shardRoutes
+	txns    *txnTable
+	request wire.LockRequest // a reused buffer
+}
+
+// delivery says how many copies of a lock request have been sent.
+type delivery uint8
+
+const (
+	deliveryUnsent delivery = iota
+	// deliverySentOnce allows a redirect to prove that no shard has queued the request.
+	deliverySentOnce
+	deliveryRepeated
 )
 
 // lockCall is a client call that acquires keys, one shard request at a time.
@@ -32,12 +49,14 @@ type lockCall struct {
 	mode         model.Mode
 	noWait       bool
 
-	// sendCount, which saturates, and the remaining fields describe the pending request.
-	sendCount uint8
+	// The remaining fields describe the pending request.
+	delivery delivery
+	// withdrawalOutcome is the outcome that stateWithdrawing asks the shard for.
+	withdrawalOutcome model.Outcome
 	// isEpochStale is set by the first check that finds a later epoch.
 	isEpochStale bool
 	shard        model.ShardID
-	// epoch is the lock table that may have queued the request, if sendCount is positive.
+	// epoch is the lock table that may have queued the request, unless it is unsent.
 	epoch uint64
 }
 
@@ -49,7 +68,7 @@ type callKey struct {
 
 func (l *lockCall) getKey(key callKey) []byte { return l.keyBytes[key.start:key.end] }
 
-func (c *Coordinator) startLockCall(txn *transaction, call *pb.Call, mode model.Mode) ending {
+func (d *lockDriver) startCall(txn *transaction, call *pb.Call, mode model.Mode) ending {
 	keys := call.GetKeys()
 	if len(keys) == 0 {
 		return makeInvalid("keys is empty")
@@ -65,7 +84,7 @@ func (c *Coordinator) startLockCall(txn *transaction, call *pb.Call, mode model.
 		}
 		start := len(l.keyBytes)
 		l.keyBytes = append(l.keyBytes, key...)
-		l.keys = append(l.keys, callKey{int32(start), int32(len(l.keyBytes)), int32(index), c.findShard(key)})
+		l.keys = append(l.keys, callKey{int32(start), int32(len(l.keyBytes)), int32(index), d.routes.findShard(key)})
 	}
 	if len(keys) > 1 {
 		l.values = make([]model.Value, len(keys))
@@ -74,58 +93,59 @@ func (c *Coordinator) startLockCall(txn *transaction, call *pb.Call, mode model.
 		})
 	}
 	if timeout := min(call.GetTimeoutUs(), maxTimeoutMicroseconds); timeout > 0 {
-		l.deadline = c.Context.Now() + time.Duration(timeout)*time.Microsecond
+		l.deadline = d.context.Now() + time.Duration(timeout)*time.Microsecond
 	}
 	txn.lockCount += int32(len(keys))
-	txn.phase = phaseLocking
-	c.startLockRequest(txn)
+	txn.becomeLocking()
+	d.startRequest(txn)
 	return ending{}
 }
 
-func (c *Coordinator) findShard(key []byte) model.ShardID {
-	return model.FindShard(string(key), c.Cluster.ShardCount)
-}
-
-// startLockRequest requests the next keys as a request that no shard has seen.
-func (c *Coordinator) startLockRequest(txn *transaction) {
+// startRequest requests the next keys as a request that no shard has seen.
+func (d *lockDriver) startRequest(txn *transaction) {
 	l := &txn.call
 	l.shard = l.keys[l.grantedCount].shard
-	l.sendCount = 0
+	l.delivery = deliveryUnsent
 	l.isEpochStale = false
 	txn.detection.EndWait(0)
-	if txn.outcome != model.OutcomeOpen {
-		c.fail(txn, ending{outcome: txn.outcome})
+	if txn.isWithdrawing() {
+		d.txns.fail(txn, ending{outcome: l.withdrawalOutcome})
 	} else {
-		c.sendLockRequest(txn)
+		d.sendRequest(txn)
 	}
 }
 
-// sendLockRequest sends or repeats the pending request, or its withdrawal. Without a route it
+// sendRequest sends or repeats the pending request, or its withdrawal. Without a route it
 // waits for HandleRouteReady. A request that one epoch may have queued never goes to another.
-func (c *Coordinator) sendLockRequest(txn *transaction) {
+func (d *lockDriver) sendRequest(txn *transaction) {
 	l, id := &txn.call, model.WaitID{Txn: txn.id, Request: txn.nextRequest}
-	epoch := c.Router.GetEpoch(l.shard)
-	if epoch == 0 || l.sendCount > 0 && epoch != l.epoch {
-		c.Router.Watch(l.shard)
+	epoch := d.routes.GetEpoch(l.shard)
+	if epoch == 0 || txn.mayBeQueued() && epoch != l.epoch {
+		d.routes.Watch(l.shard)
 		if epoch != 0 && len(txn.participants) == 0 {
-			c.handleLostWait(txn)
+			d.handleLostWait(txn)
 		}
 		return
 	}
-	l.epoch, l.sendCount = epoch, min(l.sendCount+1, 2)
-	if txn.outcome != model.OutcomeOpen {
-		c.Router.Send(l.shard, &wire.Withdrawal{Wait: id, Outcome: txn.outcome})
+	l.epoch = epoch
+	if txn.mayBeQueued() {
+		l.delivery = deliveryRepeated
+	} else {
+		l.delivery = deliverySentOnce
+	}
+	if txn.isWithdrawing() {
+		d.routes.Send(l.shard, &wire.Withdrawal{Wait: id, Outcome: l.withdrawalOutcome})
 		return
 	}
 
-	request := &c.lockRequest
+	request := &d.request
 	*request = wire.LockRequest{
 		Wait: id, Epoch: epoch, Mode: l.mode, Priority: txn.priority, NoWait: l.noWait, Age: txn.age,
-		Floor: txn.detection.Floor, IsAdmitted: id.Request > 1 || l.sendCount > 1,
+		Floor: txn.detection.Floor, IsAdmitted: id.Request > 1 || l.delivery == deliveryRepeated,
 		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
 	}
 	if l.deadline != 0 {
-		request.Timeout = max(l.deadline-c.Context.Now(), 1)
+		request.Timeout = max(l.deadline-d.context.Now(), 1)
 	}
 	for index := range txn.participants {
 		held := &txn.participants[index]
@@ -141,48 +161,60 @@ func (c *Coordinator) sendLockRequest(txn *transaction) {
 		request.Keys = append(request.Keys, l.getKey(key))
 	}
 	txn.detection.BeginWait(id, l.shard)
-	c.Router.Send(l.shard, request)
+	d.routes.Send(l.shard, request)
 }
 
-func (c *Coordinator) findPendingRequest(id model.WaitID) *transaction {
-	txn := c.findTxn(id.Txn)
-	if txn == nil || txn.phase != phaseLocking || txn.nextRequest != id.Request || txn.call.sendCount == 0 {
+// abort ends txn, unless it has begun to commit or is already ending. A request that a shard may
+// have queued is withdrawn first.
+func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
+	switch {
+	case txn.isLocking() && txn.mayBeQueued():
+		txn.becomeWithdrawing(outcome)
+		d.sendRequest(txn)
+	case txn.isLocking(), txn.isIdle():
+		d.txns.fail(txn, ending{outcome: outcome})
+	}
+}
+
+func (d *lockDriver) findPendingRequest(id model.WaitID) *transaction {
+	txn := d.txns.find(id.Txn)
+	if txn == nil || !txn.mayBeQueued() || txn.nextRequest != id.Request {
 		return nil
 	}
 	return txn
 }
 
-// HandleRedirectedRequest processes a lock request that a node returned unprocessed. If that was
+// handleRedirect processes a lock request that a node returned unprocessed. If that was
 // its only copy, no shard has queued it, and it may go to any epoch.
-func (c *Coordinator) HandleRedirectedRequest(request *wire.LockRequest) {
-	switch txn := c.findPendingRequest(request.Wait); {
+func (d *lockDriver) handleRedirect(request *wire.LockRequest) {
+	switch txn := d.findPendingRequest(request.Wait); {
 	case txn == nil:
-	case txn.call.sendCount == 1:
-		c.startLockRequest(txn)
+	case txn.call.delivery == deliverySentOnce:
+		d.startRequest(txn)
 	default:
-		c.sendLockRequest(txn)
+		d.sendRequest(txn)
 	}
 }
 
-func (c *Coordinator) handleLockReply(reply *wire.LockReply) {
-	txn := c.findPendingRequest(reply.Wait)
+func (d *lockDriver) handleReply(reply *wire.LockReply) {
+	txn := d.findPendingRequest(reply.Wait)
 	if txn == nil || reply.Outcome >= model.OutcomeCount {
 		return
 	}
-	c.Router.MarkAlive(txn.call.shard)
+	d.routes.MarkAlive(txn.call.shard)
 	switch reply.Outcome {
 	case model.OutcomeOpen:
-		c.handleGrant(txn, reply)
+		d.handleGrant(txn, reply)
 	case model.OutcomeLockLost:
-		c.handleLostWait(txn)
+		d.handleLostWait(txn)
 	case model.OutcomeInvalidArgument:
-		c.fail(txn, makeReadLimitEnding())
+		d.txns.fail(txn, makeReadLimitEnding())
 	default:
 		end := ending{outcome: reply.Outcome}
 		if certificate := new(model.Certificate); codec.Unmarshal(reply.Certificate, certificate) == nil {
 			end.certificate = certificate
 		}
-		c.fail(txn, end)
+		d.txns.fail(txn, end)
 	}
 }
 
@@ -190,7 +222,7 @@ func makeReadLimitEnding() ending {
 	return makeInvalid("the values of keys exceed %d bytes, the limit for one call", model.MaxReadBytes)
 }
 
-func (c *Coordinator) handleGrant(txn *transaction, reply *wire.LockReply) {
+func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	l := &txn.call
 	remainingKeys := l.keys[l.grantedCount:]
 	if len(reply.Values) == 0 || len(reply.Values) > len(remainingKeys) {
@@ -211,48 +243,44 @@ func (c *Coordinator) handleGrant(txn *transaction, reply *wire.LockReply) {
 		values = l.values
 	}
 	switch {
-	case txn.outcome != model.OutcomeOpen:
-		c.fail(txn, ending{outcome: txn.outcome})
+	case txn.isWithdrawing():
+		d.txns.fail(txn, ending{outcome: l.withdrawalOutcome})
 	case l.valueBytes > model.MaxReadBytes:
-		c.fail(txn, makeReadLimitEnding())
+		d.txns.fail(txn, makeReadLimitEnding())
 	case len(reply.Values) < len(remainingKeys):
-		c.startLockRequest(txn)
+		d.startRequest(txn)
 	default:
-		txn.phase, l.values = phaseIdle, nil
+		txn.becomeIdle()
+		l.values = nil
 		txn.session.sendRows(txn, values)
 	}
 }
 
 // handleLostWait ends a transaction whose wait was lost with its lock table, since it may have been a
 // victim. One that holds no lock was in no cycle, and asks again under a new request number.
-func (c *Coordinator) handleLostWait(txn *transaction) {
+func (d *lockDriver) handleLostWait(txn *transaction) {
 	const maxRestarts = 3
 	if len(txn.participants) > 0 || txn.nextRequest > maxRestarts*maxKeysPerRequest {
-		c.fail(txn, ending{outcome: cmp.Or(txn.outcome, model.OutcomeLockLost)})
+		d.txns.fail(txn, ending{outcome: cmp.Or(txn.call.withdrawalOutcome, model.OutcomeLockLost)})
 		return
 	}
 	txn.nextRequest += maxKeysPerRequest
-	c.startLockRequest(txn)
+	d.startRequest(txn)
 }
 
-func (c *Coordinator) checkLockCall(txn *transaction) {
+func (d *lockDriver) checkCall(txn *transaction) {
 	l := &txn.call
-	isReachable := c.watchRoute(l.shard)
+	isReachable := d.routes.confirmRoute(l.shard)
 	switch {
-	case c.trackReachability(txn, isReachable):
-		c.fail(txn, makeUnavailable(l.shard))
-	case l.sendCount == 0 && l.deadline != 0 && c.Context.Now() >= l.deadline:
-		c.fail(txn, ending{outcome: model.OutcomeLockTimeout})
-	case !isReachable || l.sendCount == 0 || l.epoch == c.Router.GetEpoch(l.shard):
+	case d.routes.trackReachability(txn, isReachable):
+		d.txns.fail(txn, makeUnavailable(l.shard))
+	case !txn.mayBeQueued() && l.deadline != 0 && d.context.Now() >= l.deadline:
+		d.txns.fail(txn, ending{outcome: model.OutcomeLockTimeout})
+	case !isReachable || !txn.mayBeQueued() || l.epoch == d.routes.GetEpoch(l.shard):
 	case l.isEpochStale:
-		c.handleLostWait(txn)
+		d.handleLostWait(txn)
 	default:
 		// A redirect, which would show that the old leader never queued the request, gets one more interval.
 		l.isEpochStale = true
 	}
-}
-
-func makeUnavailable(shard model.ShardID) ending {
-	outcome := seededbug.SelectValue(seededbug.UnavailableAsDeadlock, model.OutcomeUnavailable, model.OutcomeDeadlock)
-	return ending{outcome: outcome, detail: fmt.Sprintf("shard %d has no reachable leader", shard)}
 }

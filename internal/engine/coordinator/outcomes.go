@@ -31,7 +31,7 @@ func (c *Coordinator) queryOutcome(txn model.TxnID, primary model.ShardID, looku
 	case elapsed > c.Cluster.Timers.Unavailable:
 		c.handleOutcomeReply(&wire.OutcomeReply{Txn: txn, Outcome: model.OutcomeUnknown})
 	default:
-		if c.watchRoute(primary) {
+		if c.routes.confirmRoute(primary) {
 			c.Router.Send(primary, &wire.OutcomeQuery{Txn: txn})
 		}
 		c.Context.Schedule(queryInterval, func() { c.queryOutcome(txn, primary, lookup, elapsed+queryInterval) })

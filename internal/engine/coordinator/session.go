@@ -28,7 +28,7 @@ func (s *Session) Close() {
 	txns := s.txns
 	s.txns, s.send = nil, func(*pb.Reply) {}
 	for _, handle := range slices.Sorted(maps.Keys(txns)) {
-		s.coordinator.abort(txns[handle], model.OutcomeCanceled)
+		s.coordinator.locks.abort(txns[handle], model.OutcomeCanceled)
 	}
 }
 
@@ -41,14 +41,14 @@ func (s *Session) HandleCall(call *pb.Call) {
 	switch {
 	case call.GetOperation() == pb.Operation_OPERATION_CANCEL:
 		if txn != nil {
-			c.abort(txn, model.OutcomeCanceled)
-			if txn.phase == phaseEnded {
+			c.locks.abort(txn, model.OutcomeCanceled)
+			if txn.hasEnded() {
 				delete(s.txns, txn.handle)
 			}
 		}
 	case txn == nil:
 		if end := s.checkBegin(call); end.outcome != model.OutcomeOpen {
-			c.stats.Outcomes[end.outcome]++
+			c.txns.outcomeCounts[end.outcome]++
 			s.sendRefusal(call, end)
 			return
 		}
@@ -57,14 +57,15 @@ func (s *Session) HandleCall(call *pb.Call) {
 			priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge()),
 		}
 		s.txns[txn.handle] = txn
-		c.addTxn(txn)
+		c.txns.add(txn, c.Context.NextTimestamp())
+		c.scheduleCheck()
 		s.startCall(txn, call)
-	case txn.phase == phaseEnded:
+	case txn.hasEnded():
 		s.sendEnding(txn, ending{outcome: txn.outcome})
-	case txn.phase != phaseIdle:
+	case txn.hasPendingCall():
 		// The pending call's reply must come first, because only it knows whether a commit happened.
 		txn.overlappingCallCount++
-		c.abort(txn, model.OutcomeCanceled)
+		c.locks.abort(txn, model.OutcomeCanceled)
 	case call.GetBegin():
 		s.endIdle(txn, makeInvalid("begin is set, but handle %d is in use", txn.handle))
 	default:
@@ -83,7 +84,7 @@ func (s *Session) checkBegin(call *pb.Call) ending {
 		return makeInvalid("label %q is not valid UTF-8", call.GetLabel())
 	case call.GetPriority() > math.MaxUint8:
 		return makeInvalid("priority is %d; the limit is %d", call.GetPriority(), math.MaxUint8)
-	case s.isAtTxnLimit() || c.IsOverloaded() || c.window.isBacklogged():
+	case s.isAtTxnLimit() || c.IsOverloaded() || c.commits.window.isBacklogged():
 		return ending{outcome: model.OutcomeOverloaded}
 	}
 	return ending{}
@@ -93,7 +94,7 @@ func (s *Session) checkBegin(call *pb.Call) ending {
 // The session's count also includes ended transactions whose outcome the client has not read.
 func (s *Session) isAtTxnLimit() bool {
 	c := s.coordinator
-	return max(len(c.txnList), len(s.txns))*c.Context.LoopCount >= c.Cluster.Limits.MaxOpenTransactions
+	return max(c.txns.getCount(), len(s.txns))*c.Context.LoopCount >= c.Cluster.Limits.MaxOpenTransactions
 }
 
 func (s *Session) startCall(txn *transaction, call *pb.Call) {
@@ -101,11 +102,11 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	txn.unreachableChecks = 0
 	switch call.GetOperation() {
 	case pb.Operation_OPERATION_LOCK_SHARED:
-		end = s.coordinator.startLockCall(txn, call, model.Shared)
+		end = s.coordinator.locks.startCall(txn, call, model.Shared)
 	case pb.Operation_OPERATION_LOCK_EXCLUSIVE:
-		end = s.coordinator.startLockCall(txn, call, model.Exclusive)
+		end = s.coordinator.locks.startCall(txn, call, model.Exclusive)
 	case pb.Operation_OPERATION_COMMIT:
-		end = s.coordinator.startCommit(txn, call.GetWrites())
+		end = s.coordinator.commits.startCommit(txn, call.GetWrites())
 	case pb.Operation_OPERATION_ROLLBACK:
 		end.outcome = model.OutcomeRolledBack
 	default:
@@ -118,7 +119,7 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 
 // endIdle answers a call that ends its transaction without asking a shard.
 func (s *Session) endIdle(txn *transaction, end ending) {
-	s.coordinator.fail(txn, end)
+	s.coordinator.txns.fail(txn, end)
 	s.sendEnding(txn, end)
 }
 

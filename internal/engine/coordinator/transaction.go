@@ -3,67 +3,58 @@ package coordinator
 import (
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-type phase uint8
-
-const (
-	phaseIdle phase = iota
-	phaseLocking
-	// phasePreparing waits for every shard except the primary, and phaseDeciding for the primary.
-	phasePreparing
-	phaseDeciding
-	// phaseEnded waits for the client's next call, to report the outcome.
-	phaseEnded
-)
-
-// transaction is one attempt.
+// transaction is one attempt. state.go has its lifecycle.
 type transaction struct {
-	id      model.TxnID
-	session *Session
-	handle  uint64
-	label   string
-	age     model.Timestamp
-
+	id       model.TxnID
+	session  *Session
+	handle   uint64
+	label    string
+	age      model.Timestamp
 	priority uint8
-	phase    phase
-	// outcome is the final outcome in phaseEnded, and the requested one while a wait is being withdrawn.
+
+	state state
+	// outcome is OutcomeOpen until stateEnded.
 	outcome model.Outcome
 	// isIDSent is set once a reply has carried the ID.
-	isIDSent          bool
-	unreachableChecks int32
-	listIndex         int32
+	isIDSent bool
 	// overlappingCallCount is the number of calls that the client made, wrongly, during the pending one.
-	overlappingCallCount uint8
-	// isCommitQueued is set until the commit window has space for windowBytes, which is 0 for a small commit.
-	isCommitQueued bool
-	windowBytes    int32
-	// nextRequest numbers the pending lock request, or the next one.
+	overlappingCallCount uint32
+	// unreachableChecks counts the consecutive checks at which the pending call had no route.
+	unreachableChecks int32
+	// listIndex is the index in txnTable.list, until stateEnded.
+	listIndex int32
+
+	// nextRequest numbers the pending lock request, or the next one. It never decreases, so
+	// a late reply cannot match a later request.
 	nextRequest uint32
 	lockCount   int32
-	primary     model.ShardID
+	// call is valid while hasLockCall.
+	call      lockCall
+	detection deadlock.Transaction
 
-	detection    deadlock.Transaction
-	participants []participant
-	call         lockCall
-
+	// participants has every shard that has granted a lock. Lock requests list them, so that
+	// a resolver can fence all of a victim's rows (P7).
+	participants       []participant
 	inlineParticipants [2]participant
+	// primary and window are valid while isCommitting.
+	primary model.ShardID
+	window  windowEntry
 }
 
 // participant is a shard where the transaction holds locks.
 type participant struct {
+	// token is from the shard's first grant. Later requests present it, so a lost lock is noticed.
 	token uint64
-	// commitRequest is the encoded request, until the shard has answered it.
+	// commitRequest is the encoded request, from the start of the commit until the shard has answered it.
 	commitRequest []byte
 	shard         model.ShardID
 	hasWrites     bool
 	isCommitSent  bool
 }
 
-func (t *transaction) isCommitting() bool {
-	return t.phase == phasePreparing || t.phase == phaseDeciding
-}
+func (p *participant) hasAnswered() bool { return p.commitRequest == nil }
 
 func (t *transaction) findParticipant(shard model.ShardID) *participant {
 	for index := range t.participants {
@@ -72,59 +63,4 @@ func (t *transaction) findParticipant(shard model.ShardID) *participant {
 		}
 	}
 	return nil
-}
-
-func (c *Coordinator) addTxn(txn *transaction) {
-	txn.id = model.TxnID{Sequence: uint64(c.Context.NextTimestamp()), Coordinator: c.id}
-	if txn.age == 0 {
-		txn.age = model.Timestamp(txn.id.Sequence)
-	}
-	txn.nextRequest = 1
-	txn.participants = txn.inlineParticipants[:0]
-	txn.listIndex = int32(len(c.txnList))
-	c.txns[txn.id.Sequence] = txn
-	c.txnList = append(c.txnList, txn)
-	c.scheduleCheck()
-}
-
-// abort ends a transaction that has not begun to commit. If it waits, the wait is withdrawn
-// first and the shard's answer is the outcome, because it may already be a victim.
-func (c *Coordinator) abort(txn *transaction, outcome model.Outcome) {
-	switch {
-	case txn.phase == phaseIdle, txn.phase == phaseLocking && txn.call.sendCount == 0:
-		c.fail(txn, ending{outcome: outcome})
-	case txn.phase == phaseLocking && txn.outcome == model.OutcomeOpen:
-		txn.outcome = outcome
-		c.sendLockRequest(txn)
-	}
-}
-
-// fail ends a transaction that has not committed and never will, and releases its locks.
-func (c *Coordinator) fail(txn *transaction, end ending) {
-	release := &wire.Release{Txn: txn.id, Outcome: end.outcome}
-	for index := range txn.participants {
-		c.Router.Send(txn.participants[index].shard, release)
-	}
-	if txn.phase == phaseLocking && txn.call.sendCount > 0 && txn.findParticipant(txn.call.shard) == nil {
-		c.Router.Send(txn.call.shard, release)
-	}
-	c.finish(txn, end)
-}
-
-// finish forgets txn and answers its pending call, if it has one.
-func (c *Coordinator) finish(txn *transaction, end ending) {
-	lastIndex := len(c.txnList) - 1
-	last := c.txnList[lastIndex]
-	c.txnList[txn.listIndex], last.listIndex = last, txn.listIndex
-	c.txnList[lastIndex] = nil
-	c.txnList = c.txnList[:lastIndex]
-	delete(c.txns, txn.id.Sequence)
-	c.stats.Outcomes[end.outcome]++
-
-	hasPendingCall := txn.phase != phaseIdle
-	txn.phase, txn.outcome = phaseEnded, end.outcome
-	if hasPendingCall {
-		txn.session.sendEnding(txn, end)
-	}
-	c.releaseWindowSpace(txn)
 }

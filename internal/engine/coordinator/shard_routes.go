@@ -1,0 +1,42 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/routing"
+)
+
+// shardRoutes adds to a Router the mapping of keys to shards, and the limit on waiting for a route.
+type shardRoutes struct {
+	*routing.Router
+	cluster *config.Cluster
+}
+
+func (r shardRoutes) findShard(key []byte) model.ShardID {
+	return model.FindShard(string(key), r.cluster.ShardCount)
+}
+
+// confirmRoute has the router confirm the route of shard, and reports whether it is ready.
+func (r shardRoutes) confirmRoute(shard model.ShardID) (isReady bool) {
+	r.Watch(shard)
+	return r.GetEpoch(shard) != 0
+}
+
+// trackReachability reports whether txn has now been without a route for Timers.Unavailable.
+// It counts checks and not time, so that a pause of this node does not end transactions.
+func (r shardRoutes) trackReachability(txn *transaction, isReachable bool) (isUnavailable bool) {
+	txn.unreachableChecks++
+	if isReachable {
+		txn.unreachableChecks = 0
+	}
+	return time.Duration(txn.unreachableChecks)*checkInterval > r.cluster.Timers.Unavailable
+}
+
+func makeUnavailable(shard model.ShardID) ending {
+	outcome := seededbug.SelectValue(seededbug.UnavailableAsDeadlock, model.OutcomeUnavailable, model.OutcomeDeadlock)
+	return ending{outcome: outcome, detail: fmt.Sprintf("shard %d has no reachable leader", shard)}
+}

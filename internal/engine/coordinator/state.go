@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// state is a transaction's position in its lifecycle. Only the become methods assign it.
+//
+//	              lock call             cancel
+//	begin --> idle ---------> locking ---------> withdrawing
+//	           |   <---------
+//	           |   last grant
+//	           |
+//	           | commit              all but the primary have answered
+//	           +--------> preparing -----------------------------------> deciding
+//
+// Every state leads to ended, which is final.
+type state uint8
+
+const (
+	// stateIdle waits for the client's next call.
+	stateIdle state = iota
+	// stateLocking waits for a shard to grant a lock request.
+	stateLocking
+	// stateWithdrawing waits for a shard to end a lock request. Only that shard knows whether
+	// the transaction is already a deadlock victim, so its answer is the outcome.
+	stateWithdrawing
+	// statePreparing waits for every participant except the primary.
+	statePreparing
+	// stateDeciding waits for the primary, whose Raft entry is the decision.
+	stateDeciding
+	// stateEnded has an outcome, which the client may not have read yet.
+	stateEnded
+)
+
+func (s state) String() string {
+	return [...]string{"idle", "locking", "withdrawing", "preparing", "deciding", "ended"}[s]
+}
+
+func (t *transaction) isIdle() bool        { return t.state == stateIdle }
+func (t *transaction) isLocking() bool     { return t.state == stateLocking }
+func (t *transaction) isWithdrawing() bool { return t.state == stateWithdrawing }
+func (t *transaction) isPreparing() bool   { return t.state == statePreparing }
+func (t *transaction) isDeciding() bool    { return t.state == stateDeciding }
+func (t *transaction) hasEnded() bool      { return t.state == stateEnded }
+func (t *transaction) hasLockCall() bool   { return t.isLocking() || t.isWithdrawing() }
+func (t *transaction) isCommitting() bool  { return t.isPreparing() || t.isDeciding() }
+
+// hasPendingCall reports whether the client waits for a reply.
+func (t *transaction) hasPendingCall() bool { return t.hasLockCall() || t.isCommitting() }
+
+// mayBeQueued reports whether a shard may have received the pending lock request.
+func (t *transaction) mayBeQueued() bool { return t.hasLockCall() && t.call.delivery != deliveryUnsent }
+
+// mayHaveCommitted reports whether the primary may have received the commit request, and has not answered it.
+func (t *transaction) mayHaveCommitted() bool {
+	if !t.isDeciding() {
+		return false
+	}
+	primary := t.findParticipant(t.primary)
+	return primary.isCommitSent && !primary.hasAnswered()
+}
+
+func (t *transaction) becomeLocking() { t.setState(stateLocking, t.isIdle()) }
+
+func (t *transaction) becomeIdle() { t.setState(stateIdle, t.isLocking()) }
+
+func (t *transaction) becomeWithdrawing(requested model.Outcome) {
+	t.setState(stateWithdrawing, t.isLocking() && t.mayBeQueued())
+	t.call.withdrawalOutcome = requested
+}
+
+func (t *transaction) becomePreparing() {
+	t.setState(statePreparing, t.isIdle() && len(t.participants) > 0)
+}
+
+// becomeDeciding requires every other participant's answer. Without it, the primary could commit
+// writes that another shard has not prepared, or reads whose locks were lost.
+func (t *transaction) becomeDeciding() {
+	t.setState(stateDeciding, t.isPreparing() && t.primary != noPrimary && !t.hasAwaitedParticipant())
+}
+
+func (t *transaction) becomeEnded(outcome model.Outcome) {
+	isValid := !t.hasEnded() && outcome != model.OutcomeOpen
+	if outcome == model.OutcomeCommitted {
+		isValid = t.isCommitComplete()
+	}
+	t.setState(stateEnded, isValid)
+	t.outcome = outcome
+}
+
+// isCommitComplete reports whether no shard remains to be asked before the transaction is committed.
+func (t *transaction) isCommitComplete() bool {
+	if t.isIdle() {
+		return len(t.participants) == 0
+	}
+	isLastStep := t.isDeciding() || t.isPreparing() && t.primary == noPrimary
+	return isLastStep && !t.hasAwaitedParticipant()
+}
+
+func (t *transaction) setState(next state, isValid bool) {
+	if !isValid {
+		panic(fmt.Sprintf("transaction %s: invalid transition from %s to %s", t.id, t.state, next))
+	}
+	t.state = next
+}
