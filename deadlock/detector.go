@@ -56,9 +56,9 @@ type waitState struct {
 	vertex   *vertex
 	segments []pathSegment
 	jump     []member
-	// resolutions have this wait as their victim; fencedShards have acknowledged its fence.
-	resolutions  []*resolution
-	fencedShards []ShardID
+	// resolutions have this wait as their victim.
+	resolutions []*resolution
+	fences      fenceRequests
 	// isDecisionDeferred is set while only pins for other victims keep this wait from being aborted.
 	// New ones are then refused: a resolution that can never finish must not starve this one.
 	isDecisionDeferred bool

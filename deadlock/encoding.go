@@ -189,6 +189,7 @@ func (n *releaseNotice) code(c *codec.Codec) {
 	n.txn.Code(c)
 	codec.Int(c, &n.shard)
 	codec.Int(c, &n.purpose)
+	codec.Bool(c, &n.isFenced)
 }
 
 func (l *lockLoss) code(c *codec.Codec) {

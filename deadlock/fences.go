@@ -6,9 +6,22 @@ import (
 )
 
 // A fence whose transaction has released its locks here polls the other shards at these intervals.
+// Only a fence with fencePeer starts at the minimum, since the others are many.
 const (
 	minFencePollInterval = 10 * time.Millisecond
 	maxFencePollInterval = 200 * time.Millisecond
+)
+
+// fenceRole says how a fence learns that its transaction holds nothing on any shard.
+type fenceRole uint8
+
+const (
+	// fencePeer exchanges notices with each of the transaction's shards: one hop, but quadratic in messages.
+	fencePeer fenceRole = iota
+	// fenceCollector gets a notice from each shard, and answers all of them once it has lifted.
+	fenceCollector
+	// fenceDependent knows only the collector, and lifts after it.
+	fenceDependent
 )
 
 // fence keeps a transaction's rows on this shard closed until it holds nothing on any shard.
@@ -16,14 +29,26 @@ const (
 // A fence is never canceled. If its resolution fails, the transaction lives on and the fence
 // blocks only what its locks block anyway, so there is no cancel to lose or to reorder.
 type fence struct {
-	// request is the wait for which shards was taken. A later wait has a superset.
-	request     uint32
+	// request is the wait for which shards was taken. A later wait holds locks on a superset.
+	request uint32
+	// shards lists the transaction's shards, or only the collector; see getRole.
 	shards      []ShardID
 	unconfirmed []ShardID
 	isDurable   bool
 }
 
+func (f *fence) getRole() fenceRole {
+	switch {
+	case len(f.shards) == 1:
+		return fenceDependent
+	case len(f.shards) > maxPeerFences:
+		return fenceCollector
+	}
+	return fencePeer
+}
+
 // RestoreFence adopts a durable fence of an earlier lock table, after the host has closed its rows.
+// victim and shards are the arguments of LockTable.CommitFence.
 func (d *Detector) RestoreFence(victim WaitID, shards []ShardID) {
 	d.addFence(victim, shards).isDurable = true
 	if !d.host.HoldsLocks(victim.Txn) {
@@ -33,11 +58,19 @@ func (d *Detector) RestoreFence(victim WaitID, shards []ShardID) {
 
 // ReportRelease reports that txn no longer holds locks on this shard. It is optional if txn has no fence here.
 func (d *Detector) ReportRelease(txn TxnID) {
-	if f := d.fences[txn]; f != nil {
-		d.sendReleaseNotices(txn, f.shards, noticeAnnouncement)
-		d.pollFence(txn, f, minFencePollInterval)
-		d.confirmRelease(txn, f, d.options.Shard)
+	f := d.fences[txn]
+	if f == nil {
+		return
 	}
+	if f.getRole() != fenceCollector {
+		d.sendReleaseNotices(txn, f.shards, noticeAnnouncement)
+	}
+	if f.getRole() == fencePeer {
+		d.pollFence(txn, f, minFencePollInterval)
+	} else {
+		d.pollFence(txn, f, maxFencePollInterval)
+	}
+	d.confirmRelease(txn, f, d.options.Shard)
 }
 
 func (d *Detector) addFence(victim WaitID, shards []ShardID) *fence {
@@ -72,7 +105,7 @@ func (d *Detector) sendReleaseNotices(txn TxnID, shards []ShardID, purpose notic
 	if !d.hasLease() {
 		return
 	}
-	notice := &releaseNotice{txn: txn, shard: d.options.Shard, purpose: purpose}
+	notice := &releaseNotice{txn: txn, shard: d.options.Shard, purpose: purpose, isFenced: d.fences[txn] != nil}
 	for _, shard := range shards {
 		if shard != d.options.Shard {
 			d.send(shard, notice)
@@ -82,21 +115,26 @@ func (d *Detector) sendReleaseNotices(txn TxnID, shards []ShardID, purpose notic
 
 func (n *releaseNotice) deliver(d *Detector) {
 	f := d.fences[n.txn]
-	// A shard with a fence makes its own announcement, so it need not answer one.
+	// A shard with a fence sends its own notice, so it need not answer an announcement.
 	needsReply := n.purpose == noticeQuery || n.purpose == noticeAnnouncement && f == nil
 	if needsReply && !d.host.HoldsLocks(n.txn) {
 		d.sendReleaseNotices(n.txn, []ShardID{n.shard}, noticeReply)
 	}
-	if f != nil {
+	// A victim's collector had a durable fence before the decision, so it has none only after every shard has released.
+	if f != nil && (f.getRole() != fenceDependent || !n.isFenced) {
 		d.confirmRelease(n.txn, f, n.shard)
 	}
 }
 
 func (d *Detector) confirmRelease(txn TxnID, f *fence, shard ShardID) {
 	f.unconfirmed = deleteElement(f.unconfirmed, shard)
-	if len(f.unconfirmed) == 0 {
-		delete(d.fences, txn)
-		d.host.LiftFence(txn)
+	if len(f.unconfirmed) > 0 {
+		return
+	}
+	delete(d.fences, txn)
+	d.host.LiftFence(txn)
+	if f.getRole() == fenceCollector {
+		d.sendReleaseNotices(txn, f.shards, noticeReply)
 	}
 }
 

@@ -86,7 +86,7 @@ type Wait struct {
 	QueuedAt Timestamp
 	// Floor is Transaction.Floor when the request was sent.
 	Floor Rank
-	// HeldShards lists every shard where the transaction holds a lock.
+	// HeldShards lists every shard where the transaction holds a lock, each once.
 	HeldShards []ShardID
 }
 

@@ -138,7 +138,7 @@ type unpin struct {
 	isBroken bool
 }
 
-// fenceRequest asks for a fence until victim holds nothing on shards.
+// fenceRequest asks for a fence until victim holds nothing on any shard. shards becomes fence.shards.
 type fenceRequest struct {
 	victim waitLocation
 	shards []ShardID
@@ -162,6 +162,8 @@ type releaseNotice struct {
 	txn     TxnID
 	shard   ShardID
 	purpose noticePurpose
+	// isFenced is set while shard still has a fence for txn.
+	isFenced bool
 }
 
 // lockLoss tells a coordinator that txn no longer holds locks that it was granted.

@@ -86,9 +86,7 @@ func (d *Detector) startAttempt(r *resolution) {
 	r.pinDuration = d.options.PinDuration
 	r.shards = nil
 
-	for _, shard := range r.victim.getUnfencedShards() {
-		d.send(shard, &fenceRequest{victim: r.members[0].waitLocation, shards: r.victim.HeldShards})
-	}
+	d.requestFences(r.victim)
 	var memberTxns []TxnID
 	if count := len(r.members); count > 2 && count <= maxShortcutMembers {
 		for _, member := range r.members {
@@ -138,17 +136,6 @@ func (d *Detector) finishResolution(r *resolution, isBroken bool) {
 	d.endAttempt(r, isBroken)
 }
 
-// getUnfencedShards returns the shards whose fence the decision still needs. One
-// shard releases all of a transaction's locks in one step, and needs no fence.
-func (w *waitState) getUnfencedShards() []ShardID {
-	if len(w.HeldShards) < 2 {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(w.HeldShards), func(shard ShardID) bool {
-		return slices.Contains(w.fencedShards, shard)
-	})
-}
-
 func (p *pinReply) deliver(d *Detector) {
 	r := d.attempts[p.attempt]
 	if r == nil || !slices.Contains(r.pendingShards, p.shard) {
@@ -186,13 +173,6 @@ func (s *shortcut) deliver(d *Detector) {
 	}
 }
 
-func (f *fenceReply) deliver(d *Detector) {
-	if victim := d.findWait(f.wait); victim != nil && !slices.Contains(victim.fencedShards, f.shard) {
-		victim.fencedShards = append(victim.fencedShards, f.shard)
-		d.decideIfReady(victim)
-	}
-}
-
 // decideIfReady aborts victim if one of its resolutions has every fence and unexpired pin.
 // It waits for a resolution with another victim that has pinned this wait. That victim is
 // lower in the total order, so resolutions never wait for each other in a cycle.
@@ -203,7 +183,7 @@ func (d *Detector) decideIfReady(victim *waitState) {
 		validFor := time.Duration(float64(r.pinDuration) * (1 - d.options.MaxClockDrift))
 		return len(r.pendingShards) == 0 && now-r.sentAt < validFor
 	})
-	if index < 0 || len(victim.getUnfencedShards()) > 0 {
+	if index < 0 || !victim.hasAllFences() {
 		return
 	}
 	victim.isDecisionDeferred = d.isPinnedForOtherVictim(victim.ID)

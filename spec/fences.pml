@@ -43,6 +43,7 @@ byte committed_fenced_rows;
 byte committed_fence_request[3];
 byte handover_rows;    /* in a Handover entry that no Open entry follows */
 byte confirmed_shards; /* have sent "the transaction holds nothing" */
+byte cleared_shards;   /* have sent that, and "it has no fence here" */
 byte fault_count;
 
 /* History variables. */
@@ -82,6 +83,20 @@ bool is_regranted;
 #define CAN_CONFIRM (phase[shard] != OPEN || LOCAL(held_rows) == 0)
 #else
 #define CAN_CONFIRM (IS_SERVING(shard) && LOCAL(held_rows) == 0)
+#endif
+
+/* With COLLECTOR, only the lowest of a wait's shards hears from all, and the others lift after it. */
+#define FENCE_SHARDS SHARDS_OF(rows_at_wait[fence_request[shard] - 1])
+#ifdef COLLECTOR
+#define COLLECTOR_SHARD (CONTAINS(FENCE_SHARDS, 0) -> 0 : 1)
+#ifdef BUG_FOLLOW_FENCED_COLLECTOR
+#define FOLLOWED_SHARDS confirmed_shards
+#else
+#define FOLLOWED_SHARDS cleared_shards
+#endif
+#define CAN_LIFT (shard == COLLECTOR_SHARD -> IS_SUBSET(FENCE_SHARDS, confirmed_shards) : CONTAINS(FOLLOWED_SHARDS, COLLECTOR_SHARD))
+#else
+#define CAN_LIFT IS_SUBSET(FENCE_SHARDS, confirmed_shards)
 #endif
 
 inline end_wait(next_state) {
@@ -171,8 +186,11 @@ end:	do
 	:: ACTION(transaction == ENDED && IS_SERVING(shard) && CONTAINS(held_rows, shard), REMOVE(held_rows, shard))
 #endif
 	:: ACTION(IS_LISTED && CAN_CONFIRM && !CONTAINS(confirmed_shards, shard), INSERT(confirmed_shards, shard))
-	:: ACTION(IS_SERVING(shard) && fence_request[shard] != 0
-			&& IS_SUBSET(SHARDS_OF(rows_at_wait[fence_request[shard] - 1]), confirmed_shards),
+#ifdef COLLECTOR
+	:: ACTION(shard < 2 && CONTAINS(confirmed_shards & ~cleared_shards, shard) && CAN_CONFIRM && fence_request[shard] == 0,
+		INSERT(cleared_shards, shard))
+#endif
+	:: ACTION(IS_SERVING(shard) && fence_request[shard] != 0 && CAN_LIFT,
 		WHEN(!IS_VICTIM, REACH(fence_lifted_without_abort));
 		SET_LOCAL(fenced_rows, 0); fence_request[shard] = 0)
 #ifndef BUG_NO_ORPHAN_REPORT
