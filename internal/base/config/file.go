@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -59,25 +60,13 @@ func parseCluster(content []byte) (*Cluster, error) {
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
 		return nil, errors.Join(errors.New("expected exactly one YAML document"), err)
 	}
+	// Only a Decoder detects unknown fields, and only a Node can be edited, so the content is decoded twice.
 	var document yaml.Node
-	if err := errors.Join(yaml.Unmarshal(content, &document), rejectFractions(&document)); err != nil {
+	if err := cmp.Or(yaml.Unmarshal(content, &document), normalizeIntegers(&document), document.Decode(cluster)); err != nil {
 		return nil, err
 	}
 	cluster.applyDerivedDefaults()
 	return cluster, cluster.Validate()
-}
-
-// rejectFractions refuses floating-point scalars, which the decoder would truncate to integers.
-func rejectFractions(node *yaml.Node) error {
-	if node.Tag == "!!float" {
-		return fmt.Errorf("line %d: %q is not an integer; quote it if it is text", node.Line, node.Value)
-	}
-	for _, child := range node.Content {
-		if err := rejectFractions(child); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // applyDerivedDefaults sets the defaults that depend on other fields.

@@ -36,13 +36,30 @@ func (l NodeList) ComputeDigest() string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, l)))
 }
 
-// GetHighestNodeID returns the highest ID that any node has had.
-func (c *Cluster) GetHighestNodeID() model.NodeID {
-	highest := max(c.HighestNodeID, model.NodeID(c.InitialNodeCount))
-	for _, node := range c.Nodes {
+// CheckNotOlder returns an error if l precedes known. A manual edit may add a node without
+// increasing the revision, so the highest node ID orders the lists of one revision.
+func (l NodeList) CheckNotOlder(known NodeList) error {
+	if l.Revision < known.Revision {
+		return fmt.Errorf("revision is %d, which is older than revision %d", l.Revision, known.Revision)
+	}
+	if l.Revision == known.Revision && l.getHighestNodeID() < known.getHighestNodeID() {
+		return fmt.Errorf("nodes lacks node %d, which revision %d already had; increase revision to remove it",
+			known.getHighestNodeID(), known.Revision)
+	}
+	return nil
+}
+
+func (l NodeList) getHighestNodeID() model.NodeID {
+	highest := l.HighestNodeID
+	for _, node := range l.Nodes {
 		highest = max(highest, node.ID)
 	}
 	return highest
+}
+
+// GetHighestNodeID returns the highest ID that any node has had.
+func (c *Cluster) GetHighestNodeID() model.NodeID {
+	return max(c.GetNodeList().getHighestNodeID(), model.NodeID(c.InitialNodeCount))
 }
 
 // HasInitialNodeList reports whether the node list is the one with which the cluster was created.

@@ -125,7 +125,13 @@ func parsePort(text string) (int, error) {
 
 var hostNamePattern = regexp.MustCompile(`^\w[\w.-]{0,252}$`)
 
+// numericHostPattern matches the hosts that the C resolver reads as IPv4 addresses, with zero-padded parts in octal.
+var numericHostPattern = regexp.MustCompile(`^[0-9.]+$`)
+
 func validateHost(host string) error {
+	if net.ParseIP(host) == nil && numericHostPattern.MatchString(host) {
+		return fmt.Errorf("%q is not an IP address; expected four numbers from 0 to 255 without leading zeros", host)
+	}
 	if net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) {
 		return fmt.Errorf("%q is not a host name or an IP address", host)
 	}

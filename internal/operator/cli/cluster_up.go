@@ -29,6 +29,7 @@ A node that exits is reported, and can be restarted with "edgechase node".`,
 }
 
 func runClusterUp(command *cobra.Command, options localcluster.Options) (err error) {
+	detachStderr(command)
 	options.OnUnexpectedExit = func(exit localcluster.UnexpectedExit) {
 		command.PrintErrf("node %[1]d exited (%[2]s); see %[3]s/node%[1]d.log. To restart it:\n"+
 			"  edgechase node --config %[3]s/cluster.yaml --id %[1]d --data-dir %[3]s/node%[1]d\n",

@@ -76,6 +76,7 @@ func (f *nodeFlags) completeOptions() (err error) {
 }
 
 func (f *nodeFlags) runNode(command *cobra.Command) error {
+	detachStderr(command)
 	if err := f.completeOptions(); err != nil {
 		return usageError{err}
 	}

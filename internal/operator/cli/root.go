@@ -47,15 +47,17 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
+	wrapIntegerFlags(root)
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
+	defer flushStderr(root)
 	err := root.ExecuteContext(ctx)
 	if err == nil {
 		return exitSuccess
 	}
-	_, _ = fmt.Fprintln(stderr, "edgechase:", err)
+	_, _ = fmt.Fprintln(root.ErrOrStderr(), "edgechase:", err)
 	if !isParsed || errors.As(err, new(usageError)) {
 		return exitUsage
 	}

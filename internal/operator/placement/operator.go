@@ -95,11 +95,12 @@ func (o *Operator) distributeNodeList(ctx context.Context) error {
 	return err
 }
 
-// updateStaleNodes sends the node list to the responding nodes that use another. It returns nil if there are none.
+// updateStaleNodes sends the node list to the responding nodes that use another, or have an older one in their file.
+// It returns nil if there are none.
 func (o *Operator) updateStaleNodes(ctx context.Context, view *View) error {
 	digest := o.cluster.GetNodeList().ComputeDigest()
 	return view.callNodes(func(node *nodeView) error {
-		if node.err != nil || node.placement.NodeListDigest == digest {
+		if node.err != nil || node.placement.NodeListDigest == digest && !node.placement.IsConfigOutdated {
 			return nil
 		}
 		if err := o.client.SendNodeList(ctx, node.ID); err != nil {

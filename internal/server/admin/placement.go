@@ -20,14 +20,15 @@ const (
 
 // NodePlacement is what one node hosts, and the node list that it uses.
 type NodePlacement struct {
-	ClusterID      string                      `json:"cluster_id"`
-	Node           model.NodeID                `json:"node"`
-	Version        string                      `json:"version"`
-	Revision       uint64                      `json:"revision"`
-	NodeListDigest string                      `json:"node_list_digest"`
-	IsDraining     bool                        `json:"draining"`
-	ServingShards  []model.ShardID             `json:"serving_shards"`
-	Replicas       []replication.ReplicaStatus `json:"replicas"`
+	ClusterID        string                      `json:"cluster_id"`
+	Node             model.NodeID                `json:"node"`
+	Version          string                      `json:"version"`
+	Revision         uint64                      `json:"revision"`
+	NodeListDigest   string                      `json:"node_list_digest"`
+	IsConfigOutdated bool                        `json:"config_outdated"`
+	IsDraining       bool                        `json:"draining"`
+	ServingShards    []model.ShardID             `json:"serving_shards"`
+	Replicas         []replication.ReplicaStatus `json:"replicas"`
 }
 
 type moveShardQuery struct {
@@ -69,7 +70,7 @@ func (s *Server) getPlacement(request *http.Request) (*NodePlacement, error) {
 	cluster := s.node.GetCluster()
 	return &NodePlacement{
 		ClusterID: cluster.ClusterID, Node: status.Node, Version: version.Get(),
-		Revision: cluster.Revision, NodeListDigest: cluster.GetNodeList().ComputeDigest(),
+		Revision: cluster.Revision, NodeListDigest: cluster.GetNodeList().ComputeDigest(), IsConfigOutdated: status.IsConfigOutdated,
 		IsDraining: status.IsDraining, ServingShards: status.ServingShards, Replicas: replicas,
 	}, err
 }
@@ -99,6 +100,10 @@ func (s *Server) moveShard(ctx context.Context, query moveShardQuery) (string, e
 func (s *Server) saveNodeList(_ context.Context, query nodeListQuery) (string, error) {
 	s.configFileMutex.Lock()
 	defer s.configFileMutex.Unlock()
+	// The file may have been replaced by an older one, which the node ignores.
+	if err := query.List.CheckNotOlder(s.node.GetCluster().GetNodeList()); err != nil {
+		return "", err
+	}
 	path := s.node.GetConfigPath()
 	switch stored, err := config.Load(path); {
 	case err != nil:

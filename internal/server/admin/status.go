@@ -30,6 +30,8 @@ type NodeStatus struct {
 	DegradedShards int  `json:"degraded_shards"`
 	IsDraining     bool `json:"draining"`
 	IsOverloaded   bool `json:"overloaded"`
+	// IsConfigOutdated is set while the configuration file has an older node list than the node.
+	IsConfigOutdated bool `json:"config_outdated"`
 	// QuarantineCount is the number of damaged copies of storage that await an operator.
 	QuarantineCount int `json:"quarantines"`
 

@@ -38,6 +38,7 @@ func (s *server) VisitEngine(ctx context.Context, route uint32, visit func(*engi
 func (s *server) CompleteStatus(status *admin.NodeStatus) {
 	status.Node = s.options.Node
 	status.IsDraining = s.isDraining.Load()
+	status.IsConfigOutdated = s.isConfigOutdated.Load()
 	status.IsOverloaded = s.group.IsOverloaded()
 	status.Links = s.links.GetStats()
 	status.RaftLog = s.raftLog.GetStats()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 )
@@ -18,7 +19,7 @@ const (
 )
 
 // NewLogger returns a structured logger that limits the rate of each message. A record's
-// "suppressed" attribute counts the records with its message that were dropped before it.
+// "suppressed" attribute counts the records with its message that the limit or output dropped before it.
 func NewLogger(output io.Writer, level slog.Level, isJSON bool) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}
 	var handler slog.Handler = slog.NewTextHandler(output, options)
@@ -30,7 +31,7 @@ func NewLogger(output io.Writer, level slog.Level, isJSON bool) *slog.Logger {
 
 type messageLimit struct {
 	limiter         *rate.Limiter
-	suppressedCount int
+	suppressedCount atomic.Int64
 }
 
 type messageLimits struct {
@@ -38,10 +39,9 @@ type messageLimits struct {
 	byMessage map[string]*messageLimit
 }
 
-func (m *messageLimits) admitRecord(record *slog.Record) (suppressedCount int, isAdmitted bool) {
+func (m *messageLimits) getLimit(key string) *messageLimit {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	key := record.Message
 	if m.byMessage[key] == nil && len(m.byMessage) >= maxLimitedMessages {
 		key = ""
 	}
@@ -50,12 +50,7 @@ func (m *messageLimits) admitRecord(record *slog.Record) (suppressedCount int, i
 		limit = &messageLimit{limiter: rate.NewLimiter(logsPerSecond, logBurst)}
 		m.byMessage[key] = limit
 	}
-	if !limit.limiter.AllowN(record.Time, 1) {
-		limit.suppressedCount++
-		return 0, false
-	}
-	suppressedCount, limit.suppressedCount = limit.suppressedCount, 0
-	return suppressedCount, true
+	return limit
 }
 
 type limitedHandler struct {
@@ -64,15 +59,21 @@ type limitedHandler struct {
 }
 
 func (h *limitedHandler) Handle(ctx context.Context, record slog.Record) error {
-	suppressedCount, isAdmitted := h.limits.admitRecord(&record)
-	if !isAdmitted {
+	limit := h.limits.getLimit(record.Message)
+	if !limit.limiter.AllowN(record.Time, 1) {
+		limit.suppressedCount.Add(1)
 		return nil
 	}
+	suppressedCount := limit.suppressedCount.Swap(0)
 	if suppressedCount > 0 {
 		record = record.Clone()
-		record.AddAttrs(slog.Int("suppressed", suppressedCount))
+		record.AddAttrs(slog.Int64("suppressed", suppressedCount))
 	}
-	return h.Handler.Handle(ctx, record)
+	err := h.Handler.Handle(ctx, record)
+	if err != nil {
+		limit.suppressedCount.Add(suppressedCount + 1)
+	}
+	return err
 }
 
 func (h *limitedHandler) WithAttrs(attributes []slog.Attr) slog.Handler {

@@ -44,6 +44,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, directory.close()) }()
+	if options.Cluster, err = selectNewestNodeList(directory, options.Cluster, options.Logger); err != nil {
+		return fmt.Errorf("%s: %w", directory.getPath(nodeListFileName), err)
+	}
 	for quarantineCount := 0; ; quarantineCount++ {
 		if path, err := directory.finishQuarantine(); err != nil {
 			return fmt.Errorf("quarantine damaged storage: %w", err)
@@ -87,7 +90,9 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 		}
 		if needsReload && watcher.reloadNodes() {
 			options.Cluster = watcher.cluster
+			recordNodeList(directory, watcher.cluster.GetNodeList(), options.Logger)
 			s.setCluster(watcher.cluster)
 		}
+		s.isConfigOutdated.Store(watcher.isFileOutdated)
 	}
 }

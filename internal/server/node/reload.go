@@ -19,6 +19,8 @@ type configWatcher struct {
 	logger   *slog.Logger
 	cluster  *config.Cluster // replaced, never modified
 	lastInfo os.FileInfo
+	// isFileOutdated is set while the file has an older node list than cluster.
+	isFileOutdated bool
 }
 
 // hasFileChanged reports whether the file differs from that of the previous call.
@@ -33,11 +35,15 @@ func (w *configWatcher) hasFileChanged() bool {
 }
 
 // reloadNodes reads the file, and reports whether the node list has changed.
-// An invalid file leaves the configuration as it was.
+// An invalid file or an older node list leaves the configuration as it was.
 func (w *configWatcher) reloadNodes() bool {
 	loaded, err := config.Load(w.path)
 	if err == nil {
 		err = checkSameCluster(w.cluster, loaded)
+	}
+	if err == nil {
+		err = loaded.GetNodeList().CheckNotOlder(w.cluster.GetNodeList())
+		w.isFileOutdated = err != nil
 	}
 	if err != nil {
 		w.logger.Error("ignoring invalid configuration", "error", err)

@@ -45,6 +45,8 @@ type server struct {
 	failures   chan error     // holds the first fatal error
 	cleanups   []func() error // run in reverse order
 
+	isConfigOutdated atomic.Bool
+
 	raftLog *wal.Log
 	rows    *rowstore.Store
 	events  *eventlog.Writer

@@ -1,0 +1,37 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/server/admin"
+)
+
+func TestNodeKeepsNewestNodeList(t *testing.T) {
+	f := startFixture(t, 3)
+	initial := f.loadConfig(f.operatorConfigPath)
+	f.addMachine()
+	current := f.loadConfig(f.operatorConfigPath)
+	adminClient, err := admin.NewClient(current)
+	require.NoError(t, err)
+	defer adminClient.Close()
+	requireFileIgnored := func() {
+		var placement admin.NodePlacement
+		require.Eventually(t, func() bool {
+			placement, _ = adminClient.GetPlacement(t.Context(), 1)
+			return placement.IsConfigOutdated
+		}, testTimeout, 20*time.Millisecond)
+		require.Equal(t, current.GetNodeList().ComputeDigest(), placement.NodeListDigest)
+	}
+
+	require.NoError(t, initial.Save(f.getConfigPath(1)))
+	requireFileIgnored()
+	require.NoError(t, f.KillNodes(1))
+	require.NoError(t, f.StartNodes(1))
+	requireFileIgnored()
+
+	f.operate("wait")
+	require.Equal(t, current, f.loadConfig(f.getConfigPath(1)))
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+)
+
+// nodeListFileName is the file in the data directory with the newest node list that the node has used.
+const nodeListFileName = "node_list.json"
+
+// nodeListRecord is the content of nodeListFileName.
+type nodeListRecord struct {
+	List config.NodeList `json:"list"`
+	// Digest detects damage, which could otherwise raise the revision above that of every valid list.
+	Digest string `json:"digest"`
+}
+
+// recordNodeList replaces the record with list. A failure is only logged,
+// because a node with a full disk must still accept the list that drains it.
+func recordNodeList(directory *dataDirectory, list config.NodeList, logger *slog.Logger) {
+	content, err := json.Marshal(nodeListRecord{list, list.ComputeDigest()})
+	if err == nil {
+		err = directory.writeFile(nodeListFileName, content)
+	}
+	if err != nil {
+		logger.Error("cannot record the node list", "revision", list.Revision, "error", err)
+	}
+}
+
+// readRecordedNodeList returns an empty list if there is no valid record.
+func readRecordedNodeList(directory *dataDirectory) (config.NodeList, error) {
+	var record nodeListRecord
+	content, err := os.ReadFile(directory.getPath(nodeListFileName))
+	if err != nil {
+		return config.NodeList{}, err
+	}
+	if err := json.Unmarshal(content, &record); err != nil {
+		return config.NodeList{}, err
+	}
+	if record.Digest != record.List.ComputeDigest() {
+		return config.NodeList{}, errors.New("digest does not match the list")
+	}
+	return record.List, nil
+}
+
+// selectNewestNodeList returns cluster with the newer of its own node list and the recorded one, and records that list.
+func selectNewestNodeList(directory *dataDirectory, cluster *config.Cluster, logger *slog.Logger) (*config.Cluster, error) {
+	recorded, err := readRecordedNodeList(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("ignoring damaged node list record", "path", directory.getPath(nodeListFileName), "error", err)
+	}
+	if err := cluster.GetNodeList().CheckNotOlder(recorded); err != nil {
+		logger.Error("ignoring the configuration file's node list", "error", err)
+		restored := *cluster
+		restored.SetNodeList(recorded)
+		return &restored, restored.Validate()
+	}
+	if list := cluster.GetNodeList(); list.ComputeDigest() != recorded.ComputeDigest() {
+		recordNodeList(directory, list, logger)
+	}
+	return cluster, nil
+}

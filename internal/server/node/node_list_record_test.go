@@ -1,0 +1,38 @@
+package node
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+)
+
+func TestStartSelectsNewestUndamagedNodeList(t *testing.T) {
+	nodes, err := config.ParseHosts([]string{"localhost", "localhost", "localhost"})
+	require.NoError(t, err)
+	directory, initial := &dataDirectory{path: t.TempDir()}, config.New(nodes[:2], 4)
+	requireSelection := func(loaded, expected *config.Cluster) {
+		t.Helper()
+		selected, err := selectNewestNodeList(directory, loaded, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		require.Equal(t, expected, selected)
+	}
+	extended := *initial
+	extended.Nodes = nodes
+	revised := extended.ReviseNodes(nodes[1:])
+
+	requireSelection(initial, initial)
+	requireSelection(&extended, &extended)
+	requireSelection(initial, &extended)
+	requireSelection(revised, revised)
+	requireSelection(&extended, revised)
+
+	content, err := os.ReadFile(directory.getPath(nodeListFileName))
+	require.NoError(t, err)
+	require.NoError(t, directory.writeFile(nodeListFileName, bytes.Replace(content, []byte(`"Revision":1`), []byte(`"Revision":9`), 1)))
+	requireSelection(revised, revised)
+}
