@@ -20,26 +20,10 @@ read -ra cluster_flags <<<"${CLUSTER_FLAGS:---nodes 5 --shards 400}"
 read -ra second_load <<<"${SECOND_LOAD:-}"
 read -ra side_command <<<"${SIDE_COMMAND:-true}"
 read -ra verify_flags <<<"${VERIFY_FLAGS:-}"
-cluster_pid=
 history_flags=()
 
-start_cluster() {
-	: >"$directory/cluster.out"
-	"$edgechase" cluster up "${cluster_flags[@]}" --data-dir "$directory/data" >"$directory/cluster.out" &
-	cluster_pid=$!
-	until grep -q '^ready' "$directory/cluster.out"; do
-		kill -0 "$cluster_pid"
-		sleep 0.1
-	done
-}
-
-stop_cluster() {
-	if [[ -n $cluster_pid ]]; then
-		kill "$cluster_pid"
-		wait "$cluster_pid"
-		cluster_pid=
-	fi
-}
+# shellcheck source=scripts/local-cluster.sh
+source "$(dirname "$0")/local-cluster.sh"
 
 # shellcheck disable=SC2317 # The EXIT trap calls this function.
 clean_up() {
@@ -59,11 +43,11 @@ start_bench() {
 
 trap clean_up EXIT
 mkdir -p "$directory"
-start_cluster
+start_cluster "$edgechase" "$directory" "${cluster_flags[@]}"
 if [[ -n ${CONFIG_EDIT:-} ]]; then
 	stop_cluster
 	sed -i.original -e "$CONFIG_EDIT" "$directory/data/cluster.yaml"
-	start_cluster
+	start_cluster "$edgechase" "$directory" "${cluster_flags[@]}"
 fi
 
 status=0

@@ -1,8 +1,8 @@
-// Package bench drives open-loop load through the public client, records every attempt,
+// Package bench drives load through the public client, records every attempt,
 // and checks the rows that it wrote.
 //
 // The dispatcher spreads transactions over a few event loops, which start each one at its
-// scheduled time, however many are still open.
+// scheduled time, however many are still open. In a closed loop, the end of one schedules the next.
 package bench
 
 import (
@@ -36,6 +36,8 @@ type Options struct {
 	Part  trace.Part
 	// StartAt is time zero of the schedule. The zero value starts at once.
 	StartAt time.Time
+	// DrainTimeout, if positive, abandons the transactions that are open that long after the last arrival.
+	DrainTimeout time.Duration
 
 	ResultsPath, HistoryPath string
 	// Progress, if not nil, receives one line per second.
@@ -57,6 +59,9 @@ type runner struct {
 	recorder *recorder
 	ledger   *ledger
 	loops    []*eventLoop
+	// generator is nil for a trace, and closedLoop for an open-loop run.
+	generator  *workload.Generator
+	closedLoop *closedLoop
 
 	_ cpu.CacheLinePad // The loops read the fields above at every step.
 	// unfinished counts the dispatched transactions that have not ended.
@@ -105,6 +110,7 @@ func Run(ctx context.Context, options Options) (Summary, error) {
 	context.AfterFunc(ctx, store.close)
 
 	run := &runner{options: options, target: store, ledger: newLedger(header.ShardCount)}
+	run.generator, _ = source.(*workload.Generator)
 	if options.SkipFinalRead {
 		run.ledger.maxRowCount = 0
 	}
@@ -135,6 +141,14 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	servers.pollNodes(ctx)
 	r.clock = newClock(r.options.StartAt)
 	header.StartTime = r.clock.origin.UnixMicro()
+	if r.generator != nil && r.generator.GetClientCount() > 0 {
+		arrivals, cancel := context.WithDeadline(ctx, r.clock.origin.Add(r.options.Workload.Duration))
+		defer cancel()
+		r.closedLoop = &closedLoop{
+			generator: r.generator, clock: r.clock, busyClients: make(chan struct{}, r.generator.GetClientCount()), ended: arrivals.Done(),
+		}
+		source = r.closedLoop
+	}
 	stopLoops, err := r.startLoops(ctx)
 	if err != nil {
 		return Summary{}, err
@@ -143,6 +157,9 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	if r.recorder, err = newRecorder(&r.options, header); err != nil {
 		return Summary{}, err
 	}
+	if r.generator != nil && r.generator.FormsGraphs() {
+		r.recorder.graphs = &graphRecorder{shardCount: header.ShardCount, groups: map[string]*waiterGroup{}}
+	}
 
 	summary := Summary{
 		Source: header.Source, Seed: header.Seed, Part: r.options.Part.String(), Failures: []string{}, Warnings: []string{},
@@ -150,8 +167,12 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	startCPU := readProcessCPU()
 	stopMonitor := r.startMonitor(ctx, servers)
 	err = r.dispatchAll(ctx, source)
+	r.drainTransactions()
 	summary.Timeline = stopMonitor()
 	summary.ScheduledSeconds = r.lastStart.Seconds()
+	if r.closedLoop != nil {
+		summary.ScheduledSeconds = min(r.options.Workload.Duration, r.clock.getElapsed()).Seconds()
+	}
 	summary.ElapsedSeconds = max(r.clock.getElapsed().Seconds(), 0)
 	summary.BenchCPUSeconds = (readProcessCPU() - startCPU).Seconds()
 	servers.pollNodes(ctx)
@@ -162,6 +183,21 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	}
 	err = errors.Join(err, r.recorder.close())
 	r.recorder.statistics.addToSummary(&summary)
+	r.addWorkloadMeasures(&summary)
 	summary.evaluate(&r.options, ctx.Err() != nil)
 	return summary, err
+}
+
+// addWorkloadMeasures adds the parts of the summary that only some workloads have.
+func (r *runner) addWorkloadMeasures(summary *Summary) {
+	if r.generator == nil {
+		return
+	}
+	summary.Clients = r.generator.GetClientCount()
+	if r.recorder.graphs != nil {
+		summary.Graph = r.recorder.graphs.summarize(summary.Server)
+	}
+	if end := r.generator.GetDisturbanceEnd(); end > 0 && r.closedLoop == nil {
+		summary.Recovery = measureRecovery(summary.Timeline, end, r.options.Workload.Duration)
+	}
 }

@@ -48,11 +48,10 @@ func (r *runner) startLoops(ctx context.Context) (stop func(), err error) {
 	}, nil
 }
 
-// dispatchAll returns when source has ended or failed, and all its transactions have ended.
+// dispatchAll returns when source has ended or failed.
 // Transactions with a barrier all run on the last loop.
 func (r *runner) dispatchAll(ctx context.Context, source trace.Source) error {
 	barrierLoop := r.loops[len(r.loops)-1]
-	defer r.unfinished.Wait()
 	defer barrierLoop.post(func() { barrierLoop.isSourceEnded = true })
 	for count, millisecondStartCount := int64(0), int64(0); ; count++ {
 		transaction, err := source.Next()
@@ -66,13 +65,26 @@ func (r *runner) dispatchAll(ctx context.Context, source trace.Source) error {
 			millisecondStartCount = count
 		}
 		loop := r.loops[(count-millisecondStartCount)/loopArrivalCount%int64(len(r.loops))]
-		if slices.ContainsFunc(transaction.Steps, func(step trace.Step) bool { return step.Op == trace.OpBarrier }) {
+		if slices.ContainsFunc(transaction.Steps, isBarrier) {
 			loop = barrierLoop
 		}
 		r.lastStart = transaction.Start
 		r.unfinished.Add(1)
 		loop.postArrival(transaction)
 	}
+}
+
+// drainTransactions returns when all dispatched transactions have ended.
+func (r *runner) drainTransactions() {
+	if timeout := r.options.DrainTimeout; timeout > 0 {
+		timer := time.AfterFunc(max(r.lastStart-r.clock.getElapsed(), 0)+timeout, func() {
+			for _, loop := range r.loops {
+				loop.post(loop.abandonTransactions)
+			}
+		})
+		defer timer.Stop()
+	}
+	r.unfinished.Wait()
 }
 
 // waitUntilDue returns false if ctx has ended.

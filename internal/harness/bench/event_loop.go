@@ -41,10 +41,12 @@ type eventLoop struct {
 	// keys and writes are scratch space for one call.
 	keys   []string
 	writes []client.Write
+	// executions are all that the loop has created, running or idle.
+	executions []*execution
 	// idleExecutions is a stack, so that the one with the most cached state runs next.
-	idleExecutions           []*execution
-	isSourceEnded            bool
-	isInterrupted, isStopped bool
+	idleExecutions                []*execution
+	isSourceEnded, isDrainExpired bool
+	isInterrupted, isStopped      bool
 }
 
 // post runs callback on the loop. It is safe on any goroutine.
@@ -143,9 +145,22 @@ func (l *eventLoop) publishProgress() {
 	if len(l.finishedExecutions) > 0 {
 		l.recorder.addTransactions(l.finishedExecutions)
 		l.idleExecutions = append(l.idleExecutions, l.finishedExecutions...)
+		if l.closedLoop != nil {
+			l.closedLoop.releaseClients(len(l.finishedExecutions))
+		}
 		l.unfinished.Add(-len(l.finishedExecutions))
 	}
 	l.newStartCount, l.finishedExecutions = 0, l.finishedExecutions[:0]
+}
+
+// abandonTransactions ends the open transactions of the load.
+func (l *eventLoop) abandonTransactions() {
+	l.isDrainExpired = true
+	for _, running := range l.executions {
+		if running.handleFinalRead == nil {
+			running.abandon()
+		}
+	}
 }
 
 // finalReadHandler receives the last attempt of a final read.
@@ -159,6 +174,7 @@ func (l *eventLoop) startTransaction(transaction *trace.Transaction, handleFinal
 	} else {
 		started = &execution{loop: l}
 		started.txn = l.newTxn(started.handleResult)
+		l.executions = append(l.executions, started)
 	}
 	started.start(transaction, handleFinalRead)
 }

@@ -29,9 +29,15 @@ type execution struct {
 	steps               []trace.Step
 	barriers            []*barrier
 	reachedBarrierCount int
-	// keyCount and cancelTimer belong to the lock call in progress.
-	keyCount    int
-	cancelTimer *timers.Timer
+	// keyCount, cancelTimer and isCallCanceled belong to the lock call in progress. Without one, keyCount is 0.
+	keyCount       int
+	cancelTimer    *timers.Timer
+	isCallCanceled bool
+	// sleepTimer ends a sleep step.
+	sleepTimer    *timers.Timer
+	deadlineTimer *timers.Timer
+	// isAbandoned makes the attempt roll back at its next step, and prevents a retry.
+	isAbandoned bool
 
 	handleFinalRead finalReadHandler
 	attempts        []attemptResult
@@ -43,7 +49,33 @@ func (e *execution) start(transaction *trace.Transaction, handleFinalRead finalR
 	e.handleFinalRead = handleFinalRead
 	e.attempts = e.attempts[:0]
 	e.barriers = e.loop.barriers.addMember(transaction)
+	e.isAbandoned, e.deadlineTimer = e.loop.isDrainExpired && handleFinalRead == nil, nil
+	if transaction.Deadline > 0 {
+		e.deadlineTimer = e.loop.timers.Schedule(transaction.Start+transaction.Deadline, e.expireDeadline)
+	}
 	e.startAttempt(0)
+}
+
+// expireDeadline acts like the end of a caller's context: it interrupts a lock call, but not a sleep or a commit.
+func (e *execution) expireDeadline() {
+	e.isAbandoned = true
+	if e.keyCount > 0 {
+		e.cancelLockCall()
+	}
+}
+
+// abandon is expireDeadline that also interrupts a sleep. It does nothing to an idle execution.
+func (e *execution) abandon() {
+	e.expireDeadline()
+	if e.sleepTimer.IsPending() {
+		e.sleepTimer.Stop()
+		e.runSteps()
+	}
+}
+
+func (e *execution) cancelLockCall() {
+	e.isCallCanceled = true
+	e.txn.Cancel()
 }
 
 func (e *execution) startAttempt(age uint64) {
@@ -55,7 +87,7 @@ func (e *execution) startAttempt(age uint64) {
 
 // runSteps runs steps until one has to wait.
 func (e *execution) runSteps() {
-	if e.loop.isInterrupted {
+	if e.loop.isInterrupted || e.isAbandoned {
 		e.startRollback(nil)
 		return
 	}
@@ -79,7 +111,7 @@ func (e *execution) startStep() (isComplete bool) {
 		}
 		e.startRollback(err)
 	case trace.OpSleep:
-		e.runAfter(step.Duration, e.runSteps)
+		e.sleepTimer = e.runAfter(step.Duration, e.runSteps)
 	case trace.OpBarrier:
 		return e.reachBarrier()
 	case trace.OpCommit:
@@ -130,14 +162,14 @@ func (e *execution) startLock() (isHeld bool) {
 	}
 	e.loop.keys = e.loop.keys[:0]
 	e.keyCount = len(steps)
-	e.cancelTimer = nil
+	e.cancelTimer, e.isCallCanceled = nil, false
 	for index := range steps {
 		call.Key = steps[index].Key
 		e.loop.keys = append(e.loop.keys, call.Key)
 		e.record.Locks = append(e.record.Locks, call)
 	}
 	if first.CancelAfter > 0 {
-		e.cancelTimer = e.runAfter(first.CancelAfter, e.txn.Cancel)
+		e.cancelTimer = e.runAfter(first.CancelAfter, e.cancelLockCall)
 	}
 	e.txn.Lock(e.loop.keys, first.Mode, limit)
 	return false
@@ -191,9 +223,10 @@ func (e *execution) handleResult(rows []client.Row, err error) {
 }
 
 func (e *execution) handleLockResult(rows []client.Row, err error) {
-	isCanceled := e.cancelTimer != nil && !e.cancelTimer.IsPending() || errors.Is(err, client.ErrClosed)
+	isCanceled := e.isCallCanceled || errors.Is(err, client.ErrClosed)
 	e.cancelTimer.Stop()
 	e.record.finishLockCalls(e.keyCount, rows, e.loop.clock.getUnixMicro(), isCanceled)
+	e.keyCount = 0
 	if err != nil {
 		e.finishAttempt(model.Outcome(client.GetOutcome(err)), err)
 		return
@@ -208,10 +241,15 @@ func (e *execution) finishAttempt(outcome model.Outcome, err error) {
 	for _, unreached := range e.barriers[e.reachedBarrierCount:] {
 		e.reportArrival(unreached)
 	}
+	if len(e.attempts) == 0 && len(e.barriers) > 0 {
+		e.loop.recorder.addGraphMember(e)
+	}
 	e.attempts = append(e.attempts, attemptResult{attempt.Txn, outcome, attempt.StartTime, attempt.EndTime})
 	// Only the final read uses no-wait calls, and it handles their conflicts itself.
 	isRetryable := client.IsRetryable(err) && outcome != model.OutcomeLockNotAvailable
-	if !isRetryable || len(e.attempts) >= e.transaction.MaxAttempts {
+	if !isRetryable || e.isAbandoned || len(e.attempts) >= e.transaction.MaxAttempts {
+		attempt.isAbandoned = e.isAbandoned && outcome != model.OutcomeCommitted
+		attempt.isOutOfAttempts = isRetryable && !e.isAbandoned && len(e.attempts) > 1
 		e.finishTransaction()
 		return
 	}
@@ -229,6 +267,7 @@ func drawBackoff(outcome model.Outcome, attemptCount int) time.Duration {
 }
 
 func (e *execution) finishTransaction() {
+	e.deadlineTimer.Stop()
 	if e.handleFinalRead == nil {
 		e.loop.finishedExecutions = append(e.loop.finishedExecutions, e)
 		return

@@ -17,8 +17,9 @@ const (
 
 // Sample describes one second of the run.
 type Sample struct {
-	// Second counts from 1. Commits ended during it, and the other fields were read at its end.
+	// Second counts from 1. Arrivals and Commits happened during it, and the other fields were read at its end.
 	Second           int    `json:"second"`
+	Arrivals         uint64 `json:"arrivals"`
 	Commits          uint64 `json:"commits"`
 	OpenTransactions int64  `json:"open_transactions"`
 	ServerGauges
@@ -32,7 +33,7 @@ type monitor struct {
 	finishedCount int64
 }
 
-// startMonitor returns a function that stops the monitor and returns its samples, without Commits.
+// startMonitor returns a function that stops the monitor and returns its samples, without Arrivals and Commits.
 func (r *runner) startMonitor(ctx context.Context, servers *serverPoller) (stop func() []Sample) {
 	ctx, cancel := context.WithCancel(ctx)
 	started := &monitor{runner: r, servers: servers}

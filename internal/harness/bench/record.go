@@ -20,6 +20,8 @@ type record struct {
 	changes     []change
 	valueBuffer []byte
 	err         error
+	// isAbandoned and isOutOfAttempts say why a last attempt was not retried.
+	isAbandoned, isOutOfAttempts bool
 	// inline backs the slices of a small attempt, which then touches one block of memory.
 	inline struct {
 		values  [16 * inlineRowCount]byte

@@ -13,6 +13,7 @@ import (
 type recorder struct {
 	mutex      sync.Mutex
 	statistics *statistics
+	graphs     *graphRecorder // nil unless the workload forms graphs
 	recent     progress
 	files      []*outputFile
 	results    *resultsWriter
@@ -67,6 +68,15 @@ func (r *recorder) addAttempt(finished *record) {
 	r.addAttemptLocked(finished)
 }
 
+// addGraphMember records the first attempt of a transaction with a barrier.
+func (r *recorder) addGraphMember(ended *execution) {
+	if r.graphs != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.graphs.addFirstAttempt(ended)
+	}
+}
+
 // addTransactions records transactions of the load, and their last attempts.
 func (r *recorder) addTransactions(executions []*execution) {
 	r.mutex.Lock()
@@ -87,7 +97,7 @@ func (r *recorder) addAttemptLocked(finished *record) {
 }
 
 func (r *recorder) addTransactionLocked(last *record, attempts []attemptResult, scheduledStart time.Duration) {
-	r.recent.maxLag = max(r.recent.maxLag, r.statistics.addTransaction(attempts, scheduledStart))
+	r.recent.maxLag = max(r.recent.maxLag, r.statistics.addTransaction(last, attempts, scheduledStart))
 	r.recent.finishedCount++
 	if last.Outcome == model.OutcomeCommitted {
 		r.recent.commitCount++

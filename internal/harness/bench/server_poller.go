@@ -32,6 +32,7 @@ type ServerSummary struct {
 	CPUSeconds       float64 `json:"cpu_seconds"`
 	Commits          uint64  `json:"commits"`
 	Waits            uint64  `json:"waits"`
+	Elections        uint64  `json:"elections"`
 	DetectorMessages uint64  `json:"detector_messages"`
 	DetectorBytes    uint64  `json:"detector_bytes"`
 
@@ -121,6 +122,7 @@ func (p *serverPoller) addStatus(status *admin.NodeStatus) {
 	}
 	p.totals.CPUSeconds += status.CPUSeconds - previous.CPUSeconds
 	p.totals.Commits += status.Stats.Outcomes[model.OutcomeCommitted] - previous.Stats.Outcomes[model.OutcomeCommitted]
+	p.totals.Elections += status.Replication.ElectionsStarted - previous.Replication.ElectionsStarted
 	p.totals.Waits += status.Stats.WaitCount - previous.Stats.WaitCount
 	p.totals.DetectorMessages += status.Stats.DetectorMessages - previous.Stats.DetectorMessages
 	p.totals.DetectorBytes += status.Stats.DetectorBytes - previous.Stats.DetectorBytes
@@ -130,6 +132,7 @@ func (p *serverPoller) addStatus(status *admin.NodeStatus) {
 func hasRestarted(previous, current *admin.NodeStatus) bool {
 	return current.CPUSeconds < previous.CPUSeconds ||
 		current.Stats.Outcomes[model.OutcomeCommitted] < previous.Stats.Outcomes[model.OutcomeCommitted] ||
+		current.Replication.ElectionsStarted < previous.Replication.ElectionsStarted ||
 		current.Stats.WaitCount < previous.Stats.WaitCount ||
 		current.Stats.DetectorMessages < previous.Stats.DetectorMessages ||
 		current.Stats.DetectorBytes < previous.Stats.DetectorBytes

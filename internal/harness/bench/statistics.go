@@ -36,14 +36,35 @@ func (h histogram) summarize() Distribution {
 	}
 }
 
+// secondCounts counts events by the second of the run in which they happened.
+type secondCounts struct{ counts []uint64 }
+
+func (c *secondCounts) addEvent(elapsedMicroseconds int64) {
+	if index := elapsedMicroseconds / microsecondsPerSecond; index < maxTimelineSeconds {
+		for int64(len(c.counts)) <= index {
+			c.counts = append(c.counts, 0)
+		}
+		c.counts[index]++
+	}
+}
+
+// getCount numbers seconds from 1.
+func (c *secondCounts) getCount(second int) uint64 {
+	if second > len(c.counts) {
+		return 0
+	}
+	return c.counts[second-1]
+}
+
 // statistics aggregates the attempts of the load.
 type statistics struct {
 	// origin is the start of the run in Unix microseconds.
-	origin                         int64
-	attemptOutcomes, finalOutcomes [model.OutcomeCount]uint64
-	maxAttemptCount                int
-	commitsBySecond                []uint64
-	netDelta                       int64
+	origin                             int64
+	attemptOutcomes, finalOutcomes     [model.OutcomeCount]uint64
+	maxAttemptCount                    int
+	abandonedCount, outOfAttemptsCount uint64
+	arrivalsBySecond, commitsBySecond  secondCounts
+	netDelta                           int64
 	// invalidCount counts attempts that could not follow their steps.
 	invalidCount     uint64
 	firstInvalidText string
@@ -85,20 +106,21 @@ func (s *statistics) addCommit(attempt *record) {
 	for _, changed := range attempt.changes {
 		s.netDelta += changed.newValue - changed.oldValue
 	}
-	if second := int((attempt.EndTime - s.origin) / microsecondsPerSecond); second < maxTimelineSeconds {
-		for len(s.commitsBySecond) <= second {
-			s.commitsBySecond = append(s.commitsBySecond, 0)
-		}
-		s.commitsBySecond[second]++
-	}
+	s.commitsBySecond.addEvent(attempt.EndTime - s.origin)
 }
 
-func (s *statistics) addTransaction(attempts []attemptResult, scheduledStart time.Duration) (lag time.Duration) {
-	last := &attempts[len(attempts)-1]
-	s.finalOutcomes[last.outcome]++
+func (s *statistics) addTransaction(last *record, attempts []attemptResult, scheduledStart time.Duration) (lag time.Duration) {
+	s.finalOutcomes[last.Outcome]++
+	if last.isAbandoned {
+		s.abandonedCount++
+	}
+	if last.isOutOfAttempts {
+		s.outOfAttemptsCount++
+	}
+	s.arrivalsBySecond.addEvent(scheduledStart.Microseconds())
 	s.maxAttemptCount = max(s.maxAttemptCount, len(attempts))
 	scheduledTime := s.origin + scheduledStart.Microseconds()
-	s.transactions.add(last.endTime - scheduledTime)
+	s.transactions.add(last.EndTime - scheduledTime)
 	s.lag.add(attempts[0].startTime - scheduledTime)
 	return time.Duration(attempts[0].startTime-scheduledTime) * time.Microsecond
 }
@@ -108,6 +130,7 @@ func (s *statistics) addToSummary(summary *Summary) {
 	summary.FinalOutcomes, summary.Transactions = countOutcomesByName(&s.finalOutcomes)
 	summary.Committed = s.finalOutcomes[model.OutcomeCommitted]
 	summary.MaxAttempts = s.maxAttemptCount
+	summary.Abandoned, summary.OutOfAttempts = s.abandonedCount, s.outOfAttemptsCount
 	summary.NetDelta = s.netDelta
 	summary.MeanAttempts = computeRatio(float64(summary.Attempts), float64(summary.Transactions))
 	summary.CommitsPerSecond = computeRatio(float64(summary.Committed), summary.ElapsedSeconds)
@@ -120,9 +143,7 @@ func (s *statistics) addToSummary(summary *Summary) {
 	var loadedSeconds []uint64
 	for index := range summary.Timeline {
 		sample := &summary.Timeline[index]
-		if sample.Second <= len(s.commitsBySecond) {
-			sample.Commits = s.commitsBySecond[sample.Second-1]
-		}
+		sample.Arrivals, sample.Commits = s.arrivalsBySecond.getCount(sample.Second), s.commitsBySecond.getCount(sample.Second)
 		if float64(sample.Second) <= summary.ScheduledSeconds {
 			loadedSeconds = append(loadedSeconds, sample.Commits)
 		}

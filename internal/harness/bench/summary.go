@@ -20,6 +20,8 @@ type Summary struct {
 	Source string `json:"source"`
 	Seed   uint64 `json:"seed"`
 	Part   string `json:"part"`
+	// Clients is 0 for an open-loop run.
+	Clients int `json:"clients"`
 	// ScheduledSeconds is the last arrival time, and ElapsedSeconds the last end time.
 	ScheduledSeconds float64 `json:"scheduled_seconds"`
 	ElapsedSeconds   float64 `json:"elapsed_seconds"`
@@ -35,6 +37,10 @@ type Summary struct {
 	Attempts      uint64            `json:"attempts"`
 	MeanAttempts  float64           `json:"mean_attempts"`
 	MaxAttempts   int               `json:"max_attempts"`
+	// OutOfAttempts counts the retried transactions whose last permitted attempt ended with a retryable code.
+	OutOfAttempts uint64 `json:"out_of_attempts"`
+	// Abandoned counts the transactions that their deadline or the drain timeout ended.
+	Abandoned uint64 `json:"abandoned"`
 	// NetDelta is the sum of all committed deltas.
 	NetDelta int64 `json:"net_delta"`
 
@@ -44,6 +50,8 @@ type Summary struct {
 	BenchCPUSeconds        float64      `json:"bench_cpu_seconds"`
 	BenchCPUPerTransaction float64      `json:"bench_cpu_us_per_transaction"`
 
+	Graph     *GraphSummary    `json:"graph,omitempty"`
+	Recovery  *Recovery        `json:"recovery,omitempty"`
 	FinalRead *FinalRead       `json:"final_read,omitempty"`
 	Server    *ServerSummary   `json:"server,omitempty"`
 	Postgres  *PostgresSummary `json:"postgres,omitempty"`
@@ -108,6 +116,9 @@ func (s *Summary) evaluate(options *Options, isInterrupted bool) {
 		} else if attemptCount > 0 {
 			s.addWarning("%d attempts ended as %v, and %d of them were not retried", attemptCount, outcome, finalCount)
 		}
+	}
+	if s.Abandoned > 0 {
+		s.addWarning("%d transactions were abandoned at their deadline or the drain timeout", s.Abandoned)
 	}
 	if s.ScheduleLag.Max > float64(maxScheduleLag.Milliseconds()) {
 		s.addWarning("the load generator fell behind its schedule by up to %.0f ms (p99 %.1f ms)",

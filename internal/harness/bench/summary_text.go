@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// WriteText writes the summary for a terminal. It omits the timeline.
+// WriteText writes the summary for a terminal. Of the timeline, it has only the commits.
 func (s *Summary) WriteText(output io.Writer) error {
 	var text strings.Builder
 	writeRow := func(name, format string, arguments ...any) {
@@ -19,15 +19,18 @@ func (s *Summary) WriteText(output io.Writer) error {
 		s.Transactions, s.ScheduledSeconds, s.Committed, s.ElapsedSeconds)
 	if s.ScheduledSeconds >= 1 {
 		writeRow("commits/s", "%d in the median second, %.0f overall", s.MedianCommitsPerSecond, s.CommitsPerSecond)
+		writeRow("over time", "%s", formatGoodput(s.Timeline))
 	}
 	writeRow("outcomes", "%s", formatOutcomes(s.Outcomes))
-	writeRow("attempts", "%.4f per transaction, at most %d", s.MeanAttempts, s.MaxAttempts)
+	writeRow("attempts", "%.4f per transaction, at most %d; %d transactions ran out", s.MeanAttempts, s.MaxAttempts, s.OutOfAttempts)
+	s.writeWorkloadRows(writeRow)
 	writeRow("bench CPU", "%.1f s, %.1f us per transaction", s.BenchCPUSeconds, s.BenchCPUPerTransaction)
 	if server := s.Server; server != nil {
 		writeRow("server CPU", "%.1f s, %.1f us per commit (%d failed polls)",
 			server.CPUSeconds, server.CPUPerCommit, server.FailedPolls)
 		writeRow("detector", "%.2f messages and %.0f bytes per wait, %d waits",
 			server.DetectorMessagesPerWait, server.DetectorBytesPerWait, server.Waits)
+		writeRow("elections", "%d", server.Elections)
 		if len(s.Timeline) > 0 {
 			writeRow("waiters", "median %d, peak %d", server.MedianWaiters, server.PeakWaiters)
 			writeRow("server memory", "peak %d MiB resident", server.PeakResidentBytes>>20)
@@ -53,6 +56,39 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	_, err := io.WriteString(output, text.String())
 	return err
+}
+
+func (s *Summary) writeWorkloadRows(writeRow func(name, format string, arguments ...any)) {
+	if s.Clients > 0 {
+		writeRow("closed loop", "%d clients", s.Clients)
+	}
+	if graph := s.Graph; graph != nil {
+		writeRow("victims", "%d of %d waiters; the greedy plan has %d", graph.Victims, graph.Waiters, graph.GreedyVictims)
+		writeRow("edges", "%d; %.1f detector messages per edge, %.1f per shard of a victim",
+			graph.Edges, graph.DetectorMessagesPerEdge, graph.DetectorMessagesPerVictimShard)
+	}
+	switch recovery := s.Recovery; {
+	case recovery == nil:
+	case recovery.Seconds == nil:
+		writeRow("recovery", "none between the end of the stall or burst, at %.1f s, and the last arrival", recovery.DisturbanceEndSeconds)
+	default:
+		writeRow("recovery", "%.1f s after the end of the stall or burst, at %.1f s", *recovery.Seconds, recovery.DisturbanceEndSeconds)
+	}
+}
+
+// formatGoodput lists the commits per second, averaged over intervals if the run is long.
+func formatGoodput(timeline []Sample) string {
+	const maxIntervalCount = 40
+	intervalSeconds := max((len(timeline)+maxIntervalCount-1)/maxIntervalCount, 1)
+	var text strings.Builder
+	for samples := range slices.Chunk(timeline, intervalSeconds) {
+		var commitCount uint64
+		for _, sample := range samples {
+			commitCount += sample.Commits
+		}
+		fmt.Fprintf(&text, "%d ", commitCount/uint64(len(samples)))
+	}
+	return fmt.Sprintf("%scommits/s, in intervals of %d s", text.String(), intervalSeconds)
 }
 
 func (s *Summary) writeLatencyTable(text *strings.Builder) {

@@ -98,6 +98,8 @@ func (p *parser) parseTransactionField(name []byte) (err error) {
 		transaction.Priority, err = decodeInteger[uint8](&p.valueDecoder, 0, math.MaxUint8)
 	case "max_attempts":
 		transaction.MaxAttempts, err = decodeInteger(&p.valueDecoder, 1, MaxAttemptCount)
+	case "deadline_us":
+		transaction.Deadline, err = p.decodeMicroseconds()
 	case "batch_locks":
 		transaction.BatchLocks, err = p.Bool()
 	case "retry_barriers":
@@ -108,7 +110,7 @@ func (p *parser) parseTransactionField(name []byte) (err error) {
 			err = p.Arr(p.parseStep)
 		}
 	default:
-		err = errors.New("unknown field; expected id, start_us, priority, max_attempts, batch_locks, retry_barriers or steps")
+		err = errors.New("unknown field; expected id, start_us, priority, max_attempts, deadline_us, batch_locks, retry_barriers or steps")
 	}
 	return err
 }

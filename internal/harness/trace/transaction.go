@@ -48,6 +48,8 @@ type Transaction struct {
 	Start       time.Duration
 	Priority    uint8
 	MaxAttempts int
+	// Deadline is the time from Start after which the client abandons the transaction; 0 is never.
+	Deadline time.Duration
 	// BatchLocks sends adjacent lock steps that differ only in their key as one call.
 	BatchLocks bool
 	// RetryBarriers makes a retry wait at barriers that are not yet open. It is not counted again.

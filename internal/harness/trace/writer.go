@@ -36,6 +36,9 @@ func encodeTransaction(encoder *jx.Encoder, transaction *Transaction) {
 	encodeInteger(encoder, "start_us", transaction.Start.Microseconds())
 	encodeInteger(encoder, "priority", int64(transaction.Priority))
 	encodeInteger(encoder, "max_attempts", int64(transaction.MaxAttempts))
+	if transaction.Deadline > 0 {
+		encodeInteger(encoder, "deadline_us", transaction.Deadline.Microseconds())
+	}
 	encodeIfTrue(encoder, "batch_locks", transaction.BatchLocks)
 	encodeIfTrue(encoder, "retry_barriers", transaction.RetryBarriers)
 	encoder.FieldStart("steps")

@@ -96,12 +96,9 @@ func addUpgrades(g *Generator, p *parameters) {
 	g.addStream(stream{name: "upgrade", share: 1, isPoisson: true, build: func(s *scenario) {
 		keys := s.makePrivateKeys(upgraderCount+1, true)
 		for index, key := range keys[1:] {
-			// An upgrade before the barrier opens would wait for the members at the barrier
-			// and block the shared locks of the others, in a cycle that the store cannot see.
-			s.member.RetryBarriers = true
 			s.addLock(key, model.Exclusive)
 			s.addLock(keys[0], model.Shared)
-			s.addBarrier(memberCount)
+			s.addRetriedBarrier(memberCount)
 			s.addLock(keys[0], model.Exclusive)
 			s.emitTransfer(0, uint8(index%len(kindNames)))
 		}

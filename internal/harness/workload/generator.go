@@ -11,13 +11,16 @@ import (
 
 // Generator is a trace.Source that merges the streams of a workload.
 type Generator struct {
-	random      *rand.Rand
-	rate        float64 // of this part
-	duration    time.Duration
-	shardCount  int
-	part        trace.Part
-	table       string
-	maxAttempts int
+	random         *rand.Rand
+	rate           float64 // of this part
+	duration       time.Duration
+	shardCount     int
+	part           trace.Part
+	table          string
+	maxAttempts    int
+	kind           kind
+	clientCount    int // of this part
+	disturbanceEnd time.Duration
 
 	streams []*stream
 	// pending holds the members of started scenarios that have yet to arrive.
@@ -58,6 +61,25 @@ func (g *Generator) Next() (*trace.Transaction, error) {
 	transaction, _ := heap.Pop(&g.pending).(*trace.Transaction)
 	return transaction, nil
 }
+
+// GenerateAt replaces Next in a closed loop. It returns a transaction for a client that is idle at now.
+func (g *Generator) GenerateAt(now time.Duration) (*trace.Transaction, error) {
+	g.streams[0].nextStart = now
+	transaction, err := g.Next()
+	if err == nil {
+		transaction.Start = now.Truncate(time.Microsecond) // A stall has waited for an idle client.
+	}
+	return transaction, err
+}
+
+// GetClientCount returns this part's share of Options.ClientCount.
+func (g *Generator) GetClientCount() int { return g.clientCount }
+
+// GetDisturbanceEnd returns when the last stall or burst is scheduled to end, or 0 if there is none.
+func (g *Generator) GetDisturbanceEnd() time.Duration { return g.disturbanceEnd }
+
+// FormsGraphs reports whether every transaction passes one barrier and then makes one exclusive request.
+func (g *Generator) FormsGraphs() bool { return g.kind == graphKind }
 
 // findDueStream returns the stream whose next scenario starts before every pending arrival, or nil.
 func (g *Generator) findDueStream() *stream {

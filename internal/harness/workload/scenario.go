@@ -2,6 +2,7 @@ package workload
 
 import (
 	"container/heap"
+	"slices"
 	"strconv"
 	"time"
 
@@ -68,24 +69,34 @@ func (s *scenario) makeTableKey(row int) string {
 
 // findTableRow returns the number of this part's index-th row on shard.
 func (s *scenario) findTableRow(shard, index int) int {
-	return (index*s.part.Count()+s.part.Index())*s.shardCount + shard
+	return s.findPartRow(index)*s.shardCount + shard
 }
+
+// findPartRow returns the number of this part's index-th row on any shard.
+func (s *scenario) findPartRow(index int) int { return index*s.part.Count() + s.part.Index() }
+
+func (s *scenario) makePartKey(index int) string { return s.makeTableKey(s.findPartRow(index)) }
 
 // makePrivateKeys returns keys that no concurrent scenario uses, on one shard or each on
 // another. A wait at a barrier is invisible to the store, so a transaction may hold only
 // private rows there: on a shared row it could close a cycle that no detector can see.
 func (s *scenario) makePrivateKeys(count int, isCrossShard bool) []string {
-	s.text = appendNumbered(append(s.text[:0], s.table...), s.name, s.slot)
-	shard := int(xxhash.Sum64(s.text) % uint64(s.shardCount))
 	keys := make([]string, count)
 	for index := range keys {
-		s.text = appendNumbered(appendNumbered(s.startKey(shard), s.name, s.slot), "/", index)
-		keys[index] = string(s.text)
-		if isCrossShard {
-			shard = (shard + shardStride) % s.shardCount
-		}
+		keys[index] = s.makePrivateKey(index, isCrossShard)
 	}
 	return keys
+}
+
+// makePrivateKey returns one element of makePrivateKeys.
+func (s *scenario) makePrivateKey(index int, isCrossShard bool) string {
+	s.text = appendNumbered(append(s.text[:0], s.table...), s.name, s.slot)
+	shard := int(xxhash.Sum64(s.text) % uint64(s.shardCount))
+	if isCrossShard {
+		shard = (shard + index*shardStride) % s.shardCount
+	}
+	s.text = appendNumbered(appendNumbered(s.startKey(shard), s.name, s.slot), "/", index)
+	return string(s.text)
 }
 
 func (s *scenario) addStep(step trace.Step) { s.member.Steps = append(s.member.Steps, step) }
@@ -106,6 +117,20 @@ func (s *scenario) addBarrier(parties int) {
 	s.addStep(trace.Step{Op: trace.OpBarrier, Key: s.name + strconv.Itoa(s.number), Parties: int32(parties)})
 }
 
+// addRetriedBarrier is a barrier for members that share rows. A retry that passed it early would wait
+// for the members at the barrier and block the locks of the others, in a cycle that the store cannot see.
+func (s *scenario) addRetriedBarrier(parties int) {
+	s.member.RetryBarriers = true
+	s.addBarrier(parties)
+}
+
+// addDeposit adds a random amount to a row, and returns it.
+func (s *scenario) addDeposit(key string) int64 {
+	amount := 1 + s.random.Int64N(maxAmount)
+	s.addStep(trace.Step{Op: trace.OpAdd, Key: key, Delta: amount})
+	return amount
+}
+
 // addTransfer moves random amounts from the member's last exclusively locked row to the others.
 func (s *scenario) addTransfer() {
 	var previousKey string
@@ -115,9 +140,7 @@ func (s *scenario) addTransfer() {
 			continue
 		}
 		if previousKey != "" {
-			amount := 1 + s.random.Int64N(maxAmount)
-			s.addStep(trace.Step{Op: trace.OpAdd, Key: previousKey, Delta: amount})
-			total += amount
+			total += s.addDeposit(previousKey)
 		}
 		previousKey = step.Key
 	}
@@ -130,6 +153,17 @@ func (s *scenario) addTransfer() {
 func (s *scenario) emitTransfer(offset time.Duration, priority uint8) {
 	s.addTransfer()
 	s.emitMember(offset, priority)
+}
+
+// emitUpdate is emitTransfer for a booking, except that a sole exclusively locked row gets a deposit.
+func (s *scenario) emitUpdate(offset time.Duration) {
+	stepCount := len(s.member.Steps)
+	s.addTransfer()
+	index := slices.IndexFunc(s.member.Steps, func(step trace.Step) bool { return step.Mode == model.Exclusive })
+	if index >= 0 && len(s.member.Steps) == stepCount {
+		s.addDeposit(s.member.Steps[index].Key)
+	}
+	s.emitMember(offset, booking)
 }
 
 // emitMember ends the member with a commit, and schedules it offset after the scenario's start.

@@ -1,4 +1,4 @@
-// Package workload generates seeded, open-loop streams of transactions.
+// Package workload generates seeded streams of transactions.
 //
 // A workload merges streams. Each stream starts scenarios at a rate, and a scenario is
 // a group of transactions that are meant to interact: a queue, a chain or a cycle.
@@ -21,6 +21,7 @@ const (
 	maxRate            = 1e7
 	maxDuration        = 365 * 24 * time.Hour
 	defaultMaxAttempts = 20
+	maxClientCount     = 1_000_000
 )
 
 // Options select a workload. Equal options give equal transactions.
@@ -28,10 +29,32 @@ type Options struct {
 	Name string
 	// Rate is in transactions per second, summed over all parts.
 	Rate float64
+	// ClientCount, if positive, replaces Rate with a closed loop. It is summed over all parts.
+	ClientCount int
 	// Duration is how long scenarios keep starting.
 	Duration   time.Duration
 	Seed       uint64
 	Parameters map[string]string
+}
+
+// kind says how a workload's transactions depend on each other.
+type kind uint8
+
+const (
+	// scriptedKind has scenarios whose members follow a schedule.
+	scriptedKind kind = iota
+	// independentKind has scenarios of one transaction, so a closed loop can pace its first stream.
+	independentKind
+	// graphKind has scenarios that form one wait-for graph at a barrier. By default they make one
+	// attempt, so that every victim and detector message belongs to that graph.
+	graphKind
+)
+
+func (k kind) getDefaultMaxAttempts() int {
+	if k == graphKind {
+		return 1
+	}
+	return defaultMaxAttempts
 }
 
 // definition describes one workload.
@@ -39,21 +62,32 @@ type definition struct {
 	name, description string
 	// table, followed by the seed, is the default key prefix.
 	table string
+	kind  kind
 	// addStreams reads the workload's parameters and adds its streams to the generator.
 	addStreams func(*Generator, *parameters)
 }
 
 var definitions = []definition{
-	{"gollard", "bookings and settlements with a moving hot set, deep queues and chains, and cycles", "account", addGollard},
-	{"uniform", "bookings and settlements on uniformly chosen rows, which almost never wait", "uniform", addUniform},
-	{"load", "populates the rows that gollard uses, and ignores --duration", "account", addLoad},
-	{"hot-rows", "queues on one row each", "hot", addHotRows},
-	{"chains", "cross-shard wait chains, built in a chosen order", "chains", addChains},
-	{"slow-holders", "queues and chains behind holders that sleep, with no cycle", "slow", addSlowHolders},
-	{"rings", "cycles of 2 to 1,000 members", "rings", addRings},
-	{"timeout-races", "cycles whose members time out or cancel during detection", "races", addTimeoutRaces},
-	{"upgrades", "holders of a shared lock that upgrade at once", "upgrades", addUpgrades},
-	{"convoy", "queued bookings that each deadlock with the same settlement in turn", "convoy", addConvoy},
+	{"gollard", "bookings and settlements with a moving hot set, deep queues and chains, and cycles", "account", scriptedKind, addGollard},
+	{"uniform", "bookings and settlements on uniformly chosen rows, which almost never wait", "uniform", independentKind, addUniform},
+	{"load", "populates the rows that gollard uses, and ignores --duration", "account", scriptedKind, addLoad},
+	{"hot-rows", "queues on one row each", "hot", scriptedKind, addHotRows},
+	{"chains", "cross-shard wait chains, built in a chosen order", "chains", scriptedKind, addChains},
+	{"slow-holders", "queues and chains behind holders that sleep, with no cycle", "slow", scriptedKind, addSlowHolders},
+	{"rings", "cycles of 2 to 1,000 members", "rings", scriptedKind, addRings},
+	{"timeout-races", "cycles whose members time out or cancel during detection", "races", scriptedKind, addTimeoutRaces},
+	{"upgrades", "holders of a shared lock that upgrade at once", "upgrades", scriptedKind, addUpgrades},
+	{"convoy", "queued bookings that each deadlock with the same settlement in turn", "convoy", scriptedKind, addConvoy},
+	{"dense", "holders of shared rows that each request another row at once", "dense", graphKind, addDense},
+	{"wide-victims", "simultaneous cycles whose members hold a row on every shard", "wide", graphKind, addWideVictims},
+	{"hub", "one transaction that closes a cycle with each of many readers", "hub", graphKind, addHub},
+	{"read-write", "five reads and a write on a small table, with one stalled holder", "readwrite", independentKind, readWriteDefaults.addStreams},
+	{"read-mostly", "twenty reads and a write on a highly skewed table", "readmostly", independentKind, readMostlyDefaults.addStreams},
+	{"random-order", "three writes in random order on a small table", "random", independentKind, randomOrderDefaults.addStreams},
+	{"skewed", "three writes on a skewed table, whose hottest row has a stalled holder", "skewed", independentKind, skewedDefaults.addStreams},
+	{"deadlines", "holders of one row that abandon their transaction at a deadline", "deadlines", independentKind, deadlinesDefaults.addStreams},
+	{"counter", "a read and then a write of one row", "counter", independentKind, counterDefaults.addStreams},
+	{"orders", "the locks of TPC-C's five transactions", "orders", independentKind, addOrders},
 }
 
 // New returns the generator of one part of a workload. Parts have their own random
@@ -68,6 +102,10 @@ func New(options Options, shardCount int, part trace.Part) (*Generator, error) {
 		return nil, fmt.Errorf("rate %v is not from %v to %d", options.Rate, minRate, int(maxRate))
 	case options.Duration <= 0 || options.Duration > maxDuration:
 		return nil, fmt.Errorf("duration %v is not positive and at most %v", options.Duration, maxDuration)
+	case options.ClientCount != 0 && (options.ClientCount < part.Count() || options.ClientCount > maxClientCount):
+		return nil, fmt.Errorf("client count %d is not from %d, one per part, to %d", options.ClientCount, part.Count(), maxClientCount)
+	case options.ClientCount != 0 && definitions[index].kind != independentKind:
+		return nil, fmt.Errorf("workload %s has no closed-loop mode, because its transactions arrive in groups; set a rate instead of clients", options.Name)
 	case shardCount < 1 || shardCount > config.MaxShardCount:
 		return nil, fmt.Errorf("shard count %d is not from 1 to %d", shardCount, config.MaxShardCount)
 	}
@@ -86,8 +124,10 @@ func (d definition) build(options Options, shardCount int, part trace.Part) (*Ge
 		duration:    options.Duration,
 		shardCount:  shardCount,
 		part:        part,
+		kind:        d.kind,
+		clientCount: (options.ClientCount + part.Index()) / part.Count(),
 		table:       values.getTable(d.table + strconv.FormatUint(options.Seed, 10)),
-		maxAttempts: values.getInt("max_attempts", defaultMaxAttempts, 1, trace.MaxAttemptCount),
+		maxAttempts: values.getInt("max_attempts", d.kind.getDefaultMaxAttempts(), 1, trace.MaxAttemptCount),
 	}
 	d.addStreams(generator, values)
 	return generator, values

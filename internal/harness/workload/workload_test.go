@@ -71,10 +71,14 @@ func TestEveryWorkloadIsARepeatableBalancedTrace(t *testing.T) {
 		require.Equal(t, collectTransactions(t, makeGenerator(t, options, "2/3")), transactions, name)
 		for _, transaction := range transactions {
 			var total int64
+			addCount := 0
 			for _, step := range transaction.Steps {
-				total += step.Delta
+				if step.Op == trace.OpAdd {
+					total += step.Delta
+					addCount++
+				}
 			}
-			require.Zero(t, total, transaction.ID)
+			require.True(t, total == 0 || addCount == 1, "%s is neither a transfer nor a deposit", transaction.ID)
 		}
 		keys := countLocksByKey(transactions)
 		for key := range countLocksByKey(collectTransactions(t, makeGenerator(t, options, "1/3"))) {

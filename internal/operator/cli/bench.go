@@ -22,8 +22,8 @@ func newBenchCommand() *cobra.Command {
 	var f benchFlags
 	command := &cobra.Command{
 		Use:   "bench --config FILE (--workload NAME --rate R --duration D --seed N | --trace FILE)",
-		Short: "Send open-loop load through the public client",
-		Long: "Send open-loop load through the public client, then read and check every written row.\n\n" +
+		Short: "Send load through the public client",
+		Long: "Send open-loop or closed-loop load through the public client, then read and check every written row.\n\n" +
 			"Workloads and their default parameters:\n" + workload.DescribeAll(),
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },

@@ -82,7 +82,7 @@ func (f *chaosFlags) completeOptions(command *cobra.Command) (err error) {
 
 // listLoadArguments returns the load flags that were given, for the bench command.
 func (f *chaosFlags) listLoadArguments(command *cobra.Command) (arguments []string) {
-	for _, name := range []string{"workload", "rate", "duration", "seed", "part", "trace", "start-at", "results"} {
+	for _, name := range []string{"workload", "rate", "clients", "drain-timeout", "duration", "seed", "part", "trace", "start-at", "results"} {
 		if flag := command.Flag(name); flag.Changed {
 			arguments = append(arguments, "--"+name, flag.Value.String())
 		}

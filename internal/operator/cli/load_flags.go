@@ -46,7 +46,10 @@ func (f *loadFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.startAt, "start-at", "", "start the schedule at `TIME`: RFC 3339, or Unix seconds")
 	flags.StringVar(&f.options.ResultsPath, "results", "", "write one JSON line per transaction to `FILE`")
 	flags.StringVar(&f.options.HistoryPath, "history", "", "record every call and reply in `FILE`, for verify")
-	for _, name := range []string{"workload", "rate", "param"} {
+	flags.IntVar(&f.options.Workload.ClientCount, "clients", 0, "run a closed loop of `N` clients, summed over all parts, instead of --rate")
+	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 0, "abandon transactions that are open this long after the last arrival (default: never)")
+	command.MarkFlagsMutuallyExclusive("clients", "rate")
+	for _, name := range []string{"workload", "rate", "clients", "param"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
 	}
 }
@@ -55,6 +58,9 @@ func (f *loadFlags) register(command *cobra.Command) {
 func (f *loadFlags) validate() error { return f.validateForShards(1) }
 
 func (f *loadFlags) validateForShards(shardCount int) error {
+	if f.options.DrainTimeout < 0 {
+		return usageError{fmt.Errorf("--drain-timeout %v is negative", f.options.DrainTimeout)}
+	}
 	var sourceErr error
 	if f.tracePath == "" {
 		_, sourceErr = workload.New(f.options.Workload, shardCount, f.options.Part)
