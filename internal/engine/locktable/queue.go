@@ -8,6 +8,7 @@ import (
 
 // Enqueue queues a request that TryAcquire refused, and stores it in txn.Wait.
 func (t *Table[T]) Enqueue(txn *Txn[T], key []byte, mode model.Mode, number uint32) *Request[T] {
+	assert(txn.Wait == nil, "Enqueue: txn already waits")
 	l := t.locks[string(key)]
 	if l == nil {
 		l = &lock[T]{key: string(key)}
@@ -28,6 +29,7 @@ func (t *Table[T]) Enqueue(txn *Txn[T], key []byte, mode model.Mode, number uint
 
 // Withdraw removes the wait of txn.
 func (t *Table[T]) Withdraw(txn *Txn[T]) {
+	assert(txn.Wait != nil, "Withdraw: txn does not wait")
 	l := txn.Wait.lock
 	l.unlink(txn.Wait)
 	txn.Wait = nil
@@ -122,6 +124,7 @@ func (l *lock[T]) insertAfter(previous, wait *Request[T]) {
 }
 
 func (l *lock[T]) unlink(wait *Request[T]) {
+	assert(wait.Txn.Wait == wait && l.waiterCount > 0, "unlink: wait is not queued")
 	if wait.previous == nil {
 		l.head = wait.next
 	} else {

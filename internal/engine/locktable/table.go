@@ -54,6 +54,13 @@ type lock[T any] struct {
 	firstRequest  Request[T]
 }
 
+// assert stops the process, because a table with a broken invariant could grant conflicting locks.
+func assert(condition bool, violation string) {
+	if !condition {
+		panic("locktable: " + violation)
+	}
+}
+
 // New returns an empty table.
 func New[T any]() *Table[T] { return &Table[T]{locks: map[string]*lock[T]{}} }
 
@@ -91,6 +98,7 @@ func (r *Request[T]) FindBlockingGrant(holder *Txn[T]) *Request[T] {
 // TryAcquire grants key to txn, or returns nil if the request would have to wait.
 // If txn already holds key in at least mode, it returns that earlier grant.
 func (t *Table[T]) TryAcquire(txn *Txn[T], key []byte, mode model.Mode, number uint32) *Request[T] {
+	assert(txn.Wait == nil, "TryAcquire: txn already waits")
 	l := t.locks[string(key)]
 	if l == nil {
 		return t.Restore(txn, string(key), mode, number)
@@ -119,8 +127,10 @@ func (t *Table[T]) Restore(txn *Txn[T], key string, mode model.Mode, number uint
 
 // Release removes all grants of txn. Waiters are granted by the next GrantWaiters.
 func (t *Table[T]) Release(txn *Txn[T]) {
+	assert(txn.Wait == nil, "Release: txn still waits")
 	for _, grant := range txn.Grants {
 		l := grant.lock
+		assert(l.holders[grant.holderIndex] == grant, "Release: grant is not at its holderIndex")
 		lastIndex := len(l.holders) - 1
 		last := l.holders[lastIndex]
 		l.holders[grant.holderIndex], last.holderIndex = last, grant.holderIndex
@@ -171,6 +181,7 @@ func (l *lock[T]) grant(request *Request[T]) *Request[T] {
 	txn := request.Txn
 	if request.IsUpgrade {
 		held := l.findGrant(txn)
+		assert(held != nil && len(l.holders) == 1, "grant: the upgrading txn is not the only holder")
 		held.Mode, held.Number = request.Mode, request.Number
 		return held
 	}

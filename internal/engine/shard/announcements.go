@@ -17,21 +17,21 @@ const (
 // A shard's first term has no predecessor to replace.
 func (r *replica) announceLeader() {
 	const lastInitialIndex = 16
-	if r.table.openIndex <= lastInitialIndex && r.Cluster.GetInitialReplicas(r.id)[0] == r.Context.Node {
+	if r.table.openIndex <= lastInitialIndex && r.cluster.GetInitialReplicas(r.id)[0] == r.context.Node {
 		return
 	}
-	r.table.sendAnnouncements(r.Cluster.Nodes)
+	r.sendAnnouncements(r.cluster.Nodes)
 }
 
-func (t *table) sendAnnouncements(nodes []config.Node) {
-	info, batchSize := t.getLeaderInfo(t.id), min(len(nodes), announcementBatchNodes)
+func (r *replica) sendAnnouncements(nodes []config.Node) {
+	info, batchSize := r.set.getLeaderInfo(r.id), min(len(nodes), announcementBatchNodes)
 	for _, node := range nodes[:batchSize] {
-		t.Context.Send(node.ID, wire.RouteAllLoops, &info)
+		r.context.Send(node.ID, wire.RouteAllLoops, &info)
 	}
-	if batchSize < len(nodes) {
-		t.Context.Schedule(announcementInterval, func() {
-			if t.isCurrent() {
-				t.sendAnnouncements(nodes[batchSize:])
+	if announced := r.table; batchSize < len(nodes) {
+		r.context.Schedule(announcementInterval, func() {
+			if announced.env.isCurrent {
+				r.sendAnnouncements(nodes[batchSize:])
 			}
 		})
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 const (
@@ -15,61 +17,59 @@ const (
 	transferTimeout = time.Second
 )
 
+// handoverProgress is the state of a table's planned move.
+type handoverProgress struct {
+	// isDetectorClosed is set once the move has begun and no pin remains.
+	isDetectorClosed bool
+	isDiskSlow       bool // as of the last BeginHandover
+}
+
 // BeginHandover implements replication.StateMachine. Messages are redirected from now on, and their
 // senders repeat them when the table has reopened.
 func (r *replica) BeginHandover(target model.NodeID, isDiskSlow bool) {
-	if r.table != nil {
-		r.table.isDiskSlow = isDiskSlow
+	t := r.table
+	if t != nil {
+		t.handover.isDiskSlow = isDiskSlow
 		r.markDirty()
 	}
 	if !r.hasLeasedTable() {
 		return
 	}
 	// The lower bound avoids encoding a table that is far too large.
-	sizeBytes := r.table.locks.GetLockCount() * minGrantImageBytes
+	sizeBytes := t.locks.GetLockCount() * minGrantImageBytes
 	if sizeBytes <= maxHandoverBytes {
-		sizeBytes = len(codec.Marshal(r.table.makeImage()))
+		sizeBytes = len(codec.Marshal(t.makeImage()))
 	}
 	if sizeBytes > maxHandoverBytes {
-		r.Context.Logger.Warn("leader move waits for the lock table to shrink",
+		r.context.Logger.Warn("leader move waits for the lock table to shrink",
 			"shard", r.id, "bytes", sizeBytes, "max_bytes", maxHandoverBytes)
 		return
 	}
-	t := r.table
 	r.handoverTarget = target
 	t.detector.Close(func() {
-		t.isReadyForHandover = true
+		t.handover.isDetectorClosed = true
 		r.markDirty()
 	})
 }
 
-// canProposeHandover depends on the local disk only through the abort records of unreported deadlocks.
-func (t *table) canProposeHandover() bool {
-	return t.isReadyForHandover && t.unappliedBytes == 0 && t.queuedReleases == 0 && (t.unreportedDeadlocks == 0 || t.isDiskSlow)
-}
-
-// adoptUnreportedVictim handles a victim that was handed over before its abort record was durable. The
-// previous leader reports the deadlock once it is. If that leader or its disk has failed, the locks count as lost.
-func (t *table) adoptUnreportedVictim(victim *transaction) {
-	t.Context.Schedule(t.Cluster.Timers.DiskStall, func() {
-		if t.isCurrent() && !victim.State.isEnded {
-			t.failRequest(victim, model.OutcomeLockLost)
-		}
-	})
-}
-
-// proposeHandover runs when the table has no pins and no unapplied proposals.
-func (r *replica) proposeHandover() {
-	body := &commandBody{Data: codec.Marshal(r.table.makeImage())}
-	r.table.close(model.OutcomeOpen)
-	r.table = nil
-	r.group.Propose(appendCommand(nil, &r.codec, commandHandover, model.TxnID{}, body))
+// continueHandover proposes the table's image once nothing else is in progress. It depends
+// on the local disk only through the abort records of unreported deadlocks.
+func (t *table) continueHandover() {
+	t.proposer.proposeBatch()
+	isWaitingForDisk := t.victims.unreportedCount > 0 && !t.handover.isDiskSlow
+	if t.proposer.unappliedBytes > 0 || t.releaser.queuedCount > 0 || isWaitingForDisk {
+		return
+	}
+	body := &stored.Body{Data: codec.Marshal(t.makeImage())}
+	t.close(eventlog.OutcomeHandedOver)
+	t.replica.detachTable()
+	t.replica.proposeCommand(stored.Handover, body)
 }
 
 func (r *replica) handleHandoverApplied() {
 	if r.handoverTarget != 0 {
 		r.group.TransferLeadership(r.handoverTarget)
 		r.handoverTarget = 0
-		r.openTimer = r.Context.Schedule(transferTimeout, r.proposeOpen)
+		r.openTimer = r.context.Schedule(transferTimeout, r.proposeOpen)
 	}
 }

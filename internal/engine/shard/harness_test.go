@@ -9,6 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -42,23 +43,23 @@ func openTestTable() *table {
 	set := NewSet(Options{Context: context, Cluster: cluster, Events: discardingSink{}})
 	set.AddReplica(0, fakeGroup{}, emptyRows{})
 	const openIndex = 100
-	set.replicas[0].openTable(openIndex, &tableImage{Epoch: 1})
+	set.replicas[0].openTable(openIndex, &stored.TableImage{Epoch: 1})
 	return set.replicas[0].table
 }
 
 // lockRows returns a new transaction that holds rowCount rows.
 func lockRows(lockTable *table, rowCount int) model.TxnID {
-	txn := model.TxnID{Sequence: uint64(lockTable.Context.NextTimestamp())}
+	txn := model.TxnID{Sequence: uint64(lockTable.env.context.NextTimestamp())}
 	request := &wire.LockRequest{Wait: model.WaitID{Txn: txn, Request: 1}, Mode: model.Exclusive, IsAdmitted: true}
 	for index := range rowCount {
 		request.Keys = append(request.Keys, fmt.Appendf(nil, "%d/%d", txn.Sequence, index))
 	}
-	lockTable.handleLockRequest(request)
+	lockTable.acquirer.handleRequest(request)
 	return txn
 }
 
 func runNextIteration(set *Set) {
-	set.Context.SetTime(set.Context.Now()+time.Millisecond, 1)
-	set.Context.RunTimers()
+	set.options.Context.SetTime(set.options.Context.Now()+time.Millisecond, 1)
+	set.options.Context.RunTimers()
 	set.Flush()
 }

@@ -71,7 +71,7 @@ type LockLister struct {
 
 // ReadPage returns one page of the waits on shard, valid until the next call, or nil if its lock table is not in set.
 // The first cursor is math.MaxInt, and nextCursor is 0 after the last page. A wait that lasts
-// throughout appears at least once, because removeTxnIfDone only moves transactions to lower indexes.
+// throughout appears at least once, because txnRegistry only moves transactions to lower indexes.
 func (l *LockLister) ReadPage(set *Set, shard model.ShardID, cursor int) (page *LockPage, nextCursor int) {
 	r := set.replicas[shard]
 	if r == nil || r.table == nil {
@@ -81,11 +81,11 @@ func (l *LockLister) ReadPage(set *Set, shard model.ShardID, cursor int) (page *
 		l.lockIndexes = map[*lockRequest]int{}
 	}
 	defer clear(l.lockIndexes)
-	l.page = LockPage{Shard: shard, ReadAt: set.Context.NextTimestamp(), Locks: l.page.Locks[:0]}
-	cursor = min(cursor, len(r.table.txnList))
+	l.page = LockPage{Shard: shard, ReadAt: set.options.Context.NextTimestamp(), Locks: l.page.Locks[:0]}
+	cursor = min(cursor, len(r.table.txns.list))
 	for entryCount := 0; cursor > 0 && entryCount < maxInspectedEntries; entryCount++ {
 		cursor--
-		wait := r.table.txnList[cursor].Wait
+		wait := r.table.txns.list[cursor].Wait
 		if wait == nil {
 			continue
 		}
@@ -130,9 +130,9 @@ func (s *Set) ScanCertificates(shard model.ShardID, start, end model.Timestamp, 
 // RecordCancel logs an operator's request to cancel txn, and calls done once the record is durable.
 func (s *Set) RecordCancel(txn model.TxnID, done func()) {
 	record := &eventlog.Record{
-		Type: eventlog.Cancel, Txn: txn, Timestamp: s.Context.NextTimestamp(),
-		WallTime: s.Context.WallTime(), Monotonic: s.Context.Now(),
+		Type: eventlog.Cancel, Txn: txn, Timestamp: s.options.Context.NextTimestamp(),
+		WallTime: s.options.Context.WallTime(), Monotonic: s.options.Context.Now(),
 	}
-	s.Events.Append(record)
-	s.Events.Sync(record.Timestamp, done)
+	s.options.Events.Append(record)
+	s.options.Events.Sync(record.Timestamp, done)
 }

@@ -1,6 +1,10 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/engine/loop"
+)
 
 const (
 	// maxImmediateReleaseLocks is the largest number of locks whose rows are freed with their release.
@@ -9,25 +13,26 @@ const (
 	largeReleaseInterval = time.Microsecond
 )
 
-// queueLargeRelease frees the rows of a released transaction in a later iteration. Until then
-// they block others as a fence would, but not for longer than the queue takes to drain.
-func (t *table) queueLargeRelease(txn *transaction) {
-	t.queuedReleases++
-	t.largeReleases = append(t.largeReleases, func() {
-		t.queuedReleases--
-		t.freeRowsNow(txn)
-	})
-	if len(t.largeReleases) == 1 {
-		t.Context.Schedule(largeReleaseInterval, t.runLargeRelease)
+// releaseQueue runs the large releases of an event loop, one per iteration.
+type releaseQueue struct {
+	context *loop.Context
+	// releases has a timer for runNext exactly while it is not empty.
+	releases []func()
+}
+
+func (q *releaseQueue) add(release func()) {
+	q.releases = append(q.releases, release)
+	if len(q.releases) == 1 {
+		q.context.Schedule(largeReleaseInterval, q.runNext)
 	}
 }
 
-func (s *Set) runLargeRelease() {
-	release := s.largeReleases[0]
-	s.largeReleases[0] = nil
-	s.largeReleases = s.largeReleases[1:]
-	if len(s.largeReleases) > 0 {
-		s.Context.Schedule(largeReleaseInterval, s.runLargeRelease)
+func (q *releaseQueue) runNext() {
+	release := q.releases[0]
+	q.releases[0] = nil
+	q.releases = q.releases[1:]
+	if len(q.releases) > 0 {
+		q.context.Schedule(largeReleaseInterval, q.runNext)
 	}
 	release()
 }

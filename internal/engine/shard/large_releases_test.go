@@ -10,7 +10,7 @@ import (
 )
 
 func lockAndReleaseRows(lockTable *table, rowCount int) {
-	lockTable.handleRelease(&wire.Release{Txn: lockRows(lockTable, rowCount), Outcome: model.OutcomeRolledBack})
+	lockTable.participant.handleRelease(&wire.Release{Txn: lockRows(lockTable, rowCount), Outcome: model.OutcomeRolledBack})
 }
 
 func TestLargeReleasesTakeOneIterationEach(t *testing.T) {
@@ -22,16 +22,16 @@ func TestLargeReleasesTakeOneIterationEach(t *testing.T) {
 	lockAndReleaseRows(lockTable, maxImmediateReleaseLocks)
 	for queuedCount := releaseCount; queuedCount >= 0; queuedCount-- {
 		require.Equal(t, queuedCount*rowCount, lockTable.locks.GetLockCount())
-		runNextIteration(lockTable.Set)
+		runNextIteration(lockTable.replica.set)
 	}
 }
 
 func TestHandoverWaitsForLargeReleases(t *testing.T) {
 	lockTable := openTestTable()
 	lockAndReleaseRows(lockTable, maxImmediateReleaseLocks+1)
-	lockTable.BeginHandover(2, false)
-	lockTable.Flush()
-	require.True(t, lockTable.isCurrent(), "the table was handed over with a queued release")
-	runNextIteration(lockTable.Set)
-	require.False(t, lockTable.isCurrent(), "the table was not handed over after the release")
+	lockTable.replica.BeginHandover(2, false)
+	lockTable.replica.set.Flush()
+	require.True(t, lockTable.env.isCurrent, "the table was handed over with a queued release")
+	runNextIteration(lockTable.replica.set)
+	require.False(t, lockTable.env.isCurrent, "the table was not handed over after the release")
 }

@@ -4,16 +4,24 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // replica is one shard on this node. It implements replication.StateMachine.
 type replica struct {
-	*Set
+	set      *Set
+	context  *loop.Context
+	cluster  *config.Cluster
+	buffers  *buffers
+	recorder *recorder
+
 	id             model.ShardID
 	group          replication.Group
 	rows           storage.Rows
@@ -34,7 +42,7 @@ type replica struct {
 
 // StartLeading implements replication.StateMachine.
 func (r *replica) StartLeading(term uint64) {
-	r.term, r.electedAt = term, r.Context.Now()
+	r.term, r.electedAt = term, r.context.Now()
 	r.proposeOpen()
 }
 
@@ -43,7 +51,8 @@ func (r *replica) StopLeading() {
 	r.term, r.handoverTarget = 0, 0
 	r.openTimer.Stop()
 	if t := r.table; t != nil {
-		r.table, r.deposedTable = nil, t
+		r.detachTable()
+		r.deposedTable = t
 		t.detector.Close(func() {
 			r.deposedTable = nil
 			t.close(model.OutcomeLockLost)
@@ -54,11 +63,31 @@ func (r *replica) StopLeading() {
 // Close implements replication.StateMachine.
 func (r *replica) Close() {
 	r.StopLeading()
-	r.replicas[r.id] = nil
+	r.set.replicas[r.id] = nil
 }
 
-func (r *replica) proposeOpen() {
-	r.group.Propose(appendCommand(nil, &r.codec, commandOpen, model.TxnID{}, &commandBody{Number: r.term}))
+func (r *replica) proposeOpen() { r.proposeCommand(stored.Open, &stored.Body{Number: r.term}) }
+
+// proposeCommand proposes a command of a leader that has no table.
+func (r *replica) proposeCommand(kind stored.Kind, body *stored.Body) {
+	r.group.Propose(stored.AppendCommand(nil, &r.buffers.codec, kind, model.TxnID{}, body))
+}
+
+func (r *replica) openTable(openIndex uint64, image *stored.TableImage) {
+	r.table = newTable(r, openIndex, image.Epoch)
+	r.table.restoreImage(image)
+	for _, txn := range sortTxnIDs(r.state.decisions) {
+		r.table.primary.announceDecision(txn)
+	}
+	r.table.sweeper.start()
+	r.markDirty()
+	r.announceLeader()
+}
+
+// detachTable stops the table from receiving messages and applied commands.
+func (r *replica) detachTable() {
+	r.table.env.isCurrent = false
+	r.table = nil
 }
 
 // handleOpenApplied opens the table of a leader, which has now applied all entries of earlier terms. A handover
@@ -69,30 +98,30 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
 	}
 	index := r.appliedIndex
 	if handover != nil {
-		var image tableImage
-		if err := codec.Unmarshal(r.decodeBody(handover).Data, &image); err != nil {
+		var image stored.TableImage
+		if err := codec.Unmarshal(r.buffers.decodeBody(handover).Data, &image); err != nil {
 			return err
 		}
-		r.stats.Handovers++
+		r.set.stats.Handovers++
 		r.openTable(index, &image)
 		return nil
 	}
-	delay := max(r.electedAt+r.Cluster.Timers.Lease-r.Context.Now(), 1)
-	r.openTimer = r.Context.Schedule(delay, func() { r.openTable(index, r.makeRecoveryImage()) })
+	delay := max(r.electedAt+r.cluster.Timers.Lease-r.context.Now(), 1)
+	r.openTimer = r.context.Schedule(delay, func() { r.openTable(index, r.makeRecoveryImage()) })
 	return nil
 }
 
-func (r *replica) isServing() bool { return r.hasLeasedTable() && !r.Events.IsBacklogged() }
+func (r *replica) isServing() bool { return r.hasLeasedTable() && !r.recorder.sink.IsBacklogged() }
 
 func (r *replica) hasLeasedTable() bool {
-	return r.table != nil && r.handoverTarget == 0 && r.Context.Now() < r.group.GetLeaseExpiry()
+	return r.table != nil && r.handoverTarget == 0 && r.context.Now() < r.group.GetLeaseExpiry()
 }
 
 // deliverUnpin lets a table that does not serve end its pins early. It reports whether envelope was consumed.
 func (r *replica) deliverUnpin(envelope wire.Envelope) bool {
 	t := r.getRecordedTable()
 	var detection wire.ShardDetection
-	if t == nil || envelope.Kind != wire.KindShardDetection || r.codec.Decode(envelope.Payload, &detection) != nil ||
+	if t == nil || envelope.Kind != wire.KindShardDetection || r.buffers.codec.Decode(envelope.Payload, &detection) != nil ||
 		!detection.IsUnpin() {
 		return false
 	}
@@ -111,6 +140,6 @@ func (r *replica) getRecordedTable() *table {
 func (r *replica) markDirty() {
 	if !r.isDirty {
 		r.isDirty = true
-		r.dirty = append(r.dirty, r)
+		r.set.dirty = append(r.set.dirty, r)
 	}
 }

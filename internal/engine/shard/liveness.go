@@ -19,19 +19,37 @@ const (
 	expiredRetentionSweeps = 7200
 )
 
-func (t *table) getSweepInterval() time.Duration {
-	return t.Cluster.Timers.Coordinator / sweepsPerTimeout
+// livenessSweeper periodically repairs what a failed coordinator or a lost message has left unfinished.
+type livenessSweeper struct {
+	env         *environment
+	txns        *txnRegistry
+	releaser    *lockReleaser
+	primary     *commitPrimary
+	participant *commitParticipant
+	isServing   func() bool
+
+	// silentSweeps counts the unanswered liveness queries to each coordinator.
+	silentSweeps map[uint32]int
 }
 
-func (t *table) scheduleSweep(delay time.Duration) {
-	t.Context.Schedule(delay, func() {
-		if !t.isCurrent() {
+// start chooses a random offset, so that the shards of a loop do not sweep together.
+func (s *livenessSweeper) start() {
+	s.scheduleSweep(time.Duration(1 + s.env.context.Random.Int64N(int64(s.getSweepInterval()))))
+}
+
+func (s *livenessSweeper) getSweepInterval() time.Duration {
+	return s.env.cluster.Timers.Coordinator / sweepsPerTimeout
+}
+
+func (s *livenessSweeper) scheduleSweep(delay time.Duration) {
+	s.env.context.Schedule(delay, func() {
+		if !s.env.isCurrent {
 			return
 		}
-		t.scheduleSweep(t.getSweepInterval())
-		if t.isServing() {
-			t.queryCoordinators()
-			t.repeatDecisions()
+		s.scheduleSweep(s.getSweepInterval())
+		if s.isServing() {
+			s.queryCoordinators()
+			s.primary.repeatDecisions()
 		}
 	})
 }
@@ -39,16 +57,16 @@ func (t *table) scheduleSweep(delay time.Duration) {
 // queryCoordinators asks about every transaction that an earlier sweep has seen. This finds
 // dead coordinators, and also locks whose release was lost. A silent coordinator is asked
 // about only one transaction, and about the others in the sweep after its reply.
-func (t *table) queryCoordinators() {
+func (s *livenessSweeper) queryCoordinators() {
 	byCoordinator := map[uint32][]model.TxnID{}
 	var expired []*transaction
-	for _, txn := range t.txnList {
+	for _, txn := range s.txns.list {
 		state, coordinator := &txn.State, txn.ID.Coordinator
-		if state.isEnded {
+		if state.isEnded() {
 			continue
 		}
 		// A new transaction may follow a heal, so queries from before its arrival do not expire it.
-		isSilent := t.silentSweeps[coordinator] >= sweepsPerTimeout && state.sweepCount > 0
+		isSilent := s.silentSweeps[coordinator] >= sweepsPerTimeout && state.sweepCount > 0
 		if isSilent || seededbug.IsActive(seededbug.SlowTxnKilled) && state.sweepCount >= sweepsPerTimeout {
 			expired = append(expired, txn)
 		}
@@ -56,20 +74,19 @@ func (t *table) queryCoordinators() {
 			byCoordinator[coordinator] = append(byCoordinator[coordinator], txn.ID)
 		}
 		if state.sweepCount > 0 && state.phase == phasePrepared {
-			primary := t.decodeBody(t.state.prepared[txn.ID]).Shards[0]
-			t.Router.Send(primary, &wire.DecisionQuery{Txn: txn.ID, Shard: t.id})
+			s.participant.queryDecision(txn.ID)
 		}
 		state.countSweep(isSilent)
 	}
 	for _, txn := range expired {
-		t.expireTxn(txn)
+		s.expireTxn(txn)
 	}
 	silentSweeps := make(map[uint32]int, len(byCoordinator))
 	for _, coordinator := range slices.Sorted(maps.Keys(byCoordinator)) {
-		silentSweeps[coordinator] = t.silentSweeps[coordinator] + 1
-		t.Context.SendToCoordinator(coordinator, &wire.LivenessQuery{Shard: t.id, Txns: byCoordinator[coordinator]})
+		silentSweeps[coordinator] = s.silentSweeps[coordinator] + 1
+		s.env.context.SendToCoordinator(coordinator, &wire.LivenessQuery{Shard: s.env.shard, Txns: byCoordinator[coordinator]})
 	}
-	t.silentSweeps = silentSweeps
+	s.silentSweeps = silentSweeps
 }
 
 // countSweep lets sweepCount exceed sweepsPerTimeout only while the coordinator is silent,
@@ -81,33 +98,23 @@ func (s *txnState) countSweep(isSilent bool) {
 	}
 }
 
-func (t *table) expireTxn(txn *transaction) {
+func (s *livenessSweeper) expireTxn(txn *transaction) {
 	switch state := &txn.State; {
-	case state.phase >= phaseCommitting:
+	case state.hasProposedWrites():
 	case state.sweepCount >= expiredRetentionSweeps:
-		t.endTxn(txn, model.OutcomeLockLost)
+		s.releaser.endTxn(txn, model.OutcomeLockLost)
 	case state.getCertificate() != nil:
-		t.releaseWhenUnpinned(txn, model.OutcomeDeadlock)
+		s.releaser.releaseWhenUnpinned(txn, model.OutcomeDeadlock)
 	default:
-		t.releaseWhenUnpinned(txn, model.OutcomeLockLost)
+		s.releaser.releaseWhenUnpinned(txn, model.OutcomeLockLost)
 	}
 }
 
-func (t *table) handleLivenessReply(reply *wire.LivenessReply) {
-	delete(t.silentSweeps, reply.Coordinator)
+func (s *livenessSweeper) handleReply(reply *wire.LivenessReply) {
+	delete(s.silentSweeps, reply.Coordinator)
 	for _, id := range reply.Ended {
-		if txn := t.txns[id]; txn != nil {
-			t.endUnprepared(txn, model.OutcomeLockLost)
+		if txn := s.txns.find(id); txn != nil {
+			s.releaser.endUnlessCommitting(txn, model.OutcomeLockLost)
 		}
-	}
-}
-
-func (t *table) repeatDecisions() {
-	for _, txn := range sortTxnIDs(t.unacknowledged) {
-		pending := t.unacknowledged[txn]
-		if pending.isSwept {
-			t.sendDecision(txn)
-		}
-		pending.isSwept = true
 	}
 }

@@ -17,9 +17,9 @@ func TestTransactionBegunAfterHealIsNotExpired(t *testing.T) {
 	require.False(t, host.HoldsLocks(beforePartition), "the silent coordinator was not expired")
 
 	afterHeal := lockRows(lockTable, 1)
-	lockTable.queryCoordinators()
+	lockTable.sweeper.queryCoordinators()
 	require.True(t, host.HoldsLocks(afterHeal), "expired before any query could reach its coordinator")
-	lockTable.queryCoordinators()
+	lockTable.sweeper.queryCoordinators()
 	require.False(t, host.HoldsLocks(afterHeal), "not expired although the query was unanswered")
 }
 
@@ -27,19 +27,19 @@ var testCoordinator = model.MakeCoordinatorID(2, 0, 0)
 
 // beginRemoteTxn returns the granted first request of a transaction of testCoordinator.
 func beginRemoteTxn(lockTable *table) *wire.LockRequest {
-	txn := model.TxnID{Sequence: uint64(lockTable.Context.NextTimestamp()), Coordinator: testCoordinator}
+	txn := model.TxnID{Sequence: uint64(lockTable.env.context.NextTimestamp()), Coordinator: testCoordinator}
 	request := &wire.LockRequest{Wait: model.WaitID{Txn: txn, Request: 1}, Mode: model.Shared, IsAdmitted: true, Keys: [][]byte{[]byte("row")}}
-	lockTable.handleLockRequest(request)
+	lockTable.acquirer.handleRequest(request)
 	return request
 }
 
 // captureMessage runs action, which must send exactly one message, and decodes that into message.
 func captureMessage(t *testing.T, lockTable *table, message wire.Message, action func()) {
 	t.Helper()
-	lockTable.Context.DrainFrames(func(model.NodeID, wire.Lane, []byte) {})
+	lockTable.env.context.DrainFrames(func(model.NodeID, wire.Lane, []byte) {})
 	action()
 	messageCount := 0
-	lockTable.Context.DrainFrames(func(_ model.NodeID, _ wire.Lane, frame []byte) {
+	lockTable.env.context.DrainFrames(func(_ model.NodeID, _ wire.Lane, frame []byte) {
 		_, envelopes, err := wire.ParseFrame(frame, nil)
 		require.NoError(t, err)
 		require.NoError(t, codec.Unmarshal(envelopes[0].Payload, message))
@@ -50,7 +50,7 @@ func captureMessage(t *testing.T, lockTable *table, message wire.Message, action
 
 func runSweeps(lockTable *table, sweepCount int) {
 	for range sweepCount {
-		lockTable.queryCoordinators()
+		lockTable.sweeper.queryCoordinators()
 	}
 }
 
@@ -63,11 +63,11 @@ func TestSilentCoordinatorIsAskedAboutOneTransaction(t *testing.T) {
 	runSweeps(lockTable, sweepsPerTimeout+2)
 	for _, expectedCount := range []int{1, txnCount - 1} {
 		var query wire.LivenessQuery
-		captureMessage(t, lockTable, &query, lockTable.queryCoordinators)
+		captureMessage(t, lockTable, &query, lockTable.sweeper.queryCoordinators)
 		require.Len(t, query.Txns, expectedCount)
-		lockTable.handleLivenessReply(&wire.LivenessReply{Coordinator: testCoordinator, Ended: query.Txns})
+		lockTable.sweeper.handleReply(&wire.LivenessReply{Coordinator: testCoordinator, Ended: query.Txns})
 	}
-	require.Empty(t, lockTable.txns)
+	require.Empty(t, lockTable.txns.list)
 }
 
 func TestExpiredTransactionIsRememberedRegardlessOfItsAge(t *testing.T) {
@@ -75,14 +75,14 @@ func TestExpiredTransactionIsRememberedRegardlessOfItsAge(t *testing.T) {
 		lockTable := openTestTable()
 		request := beginRemoteTxn(lockTable)
 		for range answeredSweeps {
-			lockTable.queryCoordinators()
-			lockTable.handleLivenessReply(&wire.LivenessReply{Coordinator: testCoordinator})
+			lockTable.sweeper.queryCoordinators()
+			lockTable.sweeper.handleReply(&wire.LivenessReply{Coordinator: testCoordinator})
 		}
 		runSweeps(lockTable, expiredRetentionSweeps-sweepsPerTimeout)
 		var reply wire.LockReply
-		captureMessage(t, lockTable, &reply, func() { lockTable.handleLockRequest(request) })
+		captureMessage(t, lockTable, &reply, func() { lockTable.acquirer.handleRequest(request) })
 		require.Equal(t, model.OutcomeLockLost, reply.Outcome, "answeredSweeps is %d", answeredSweeps)
 		runSweeps(lockTable, 2*sweepsPerTimeout)
-		require.Empty(t, lockTable.txns)
+		require.Empty(t, lockTable.txns.list)
 	}
 }

@@ -6,6 +6,9 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 )
 
 const (
@@ -15,43 +18,54 @@ const (
 	maxBatchBytes = 256 << 10
 )
 
+// proposer batches a table's commands into Raft entries, in order.
+type proposer struct {
+	env   *environment
+	group replication.Group
+
+	batch []byte
+	// isUrgent is set if a reply waits for a command in batch.
+	isUrgent bool
+	timer    *timers.Timer
+	// unappliedBytes is the size of the entries that have been proposed but not applied.
+	unappliedBytes int
+}
+
 // propose buffers a command for this iteration's entry. body may be nil.
-func (t *table) propose(kind commandKind, txn model.TxnID, body codec.Value) {
-	t.isBatchUrgent = true
-	t.proposeLazily(kind, txn, body)
+func (p *proposer) propose(kind stored.Kind, txn model.TxnID, body codec.Value) {
+	p.isUrgent = true
+	p.proposeLazily(kind, txn, body)
 }
 
 // proposeLazily buffers a command for the next entry, which comes within maxLazyProposalDelay.
-func (t *table) proposeLazily(kind commandKind, txn model.TxnID, body codec.Value) {
-	t.batch = appendCommand(t.batch, &t.codec, kind, txn, body)
-	t.markDirty()
-	if len(t.batch) >= maxBatchBytes {
-		t.proposeBatch()
-		t.batch = nil
+func (p *proposer) proposeLazily(kind stored.Kind, txn model.TxnID, body codec.Value) {
+	p.batch = stored.AppendCommand(p.batch, &p.env.buffers.codec, kind, txn, body)
+	p.env.markDirty()
+	if len(p.batch) >= maxBatchBytes {
+		p.proposeBatch()
+		p.batch = nil
 	}
 }
 
-func (t *table) proposeBatch() {
-	if len(t.batch) > 0 && t.isCurrent() {
-		t.unappliedBytes += len(t.batch)
-		t.group.Propose(slices.Clone(t.batch))
+// flush ends an iteration.
+func (p *proposer) flush() {
+	if p.isUrgent {
+		p.proposeBatch()
+	} else if len(p.batch) > 0 && !p.timer.IsPending() {
+		p.timer = p.env.context.Schedule(maxLazyProposalDelay, p.proposeBatch)
 	}
-	t.batch, t.isBatchUrgent = t.batch[:0], false
 }
 
-// finishCommand continues the work that waited for a command to be applied.
-func (t *table) finishCommand(kind commandKind, txn model.TxnID) {
-	switch kind {
-	case commandCommit:
-		t.finishCommit(t.txns[txn])
-	case commandPrepare:
-		t.finishPrepare(txn)
-	case commandCommitPrepared:
-		t.finishCommitPrepared(txn)
-	case commandFence, commandCertify:
-		callback := t.onApplied[0]
-		t.onApplied = t.onApplied[1:]
-		callback()
-	default:
+func (p *proposer) proposeBatch() {
+	if len(p.batch) > 0 && p.env.isCurrent {
+		p.unappliedBytes += len(p.batch)
+		p.group.Propose(slices.Clone(p.batch))
 	}
+	p.batch, p.isUrgent = p.batch[:0], false
+}
+
+// finishEntry reports that one of the proposed entries has been applied.
+func (p *proposer) finishEntry(entry []byte) {
+	p.unappliedBytes -= len(entry)
+	p.env.markDirty()
 }

@@ -49,7 +49,7 @@ func (r *replica) restoreRetention(encoded []byte) error {
 	if err := codec.Unmarshal(encoded, &r.state.retention); err != nil {
 		return err
 	}
-	r.Context.ObserveTimestamp(model.Timestamp(r.state.retention.firstCommitBucket << 32))
+	r.context.ObserveTimestamp(model.Timestamp(r.state.retention.firstCommitBucket << 32))
 	return nil
 }
 
@@ -114,25 +114,25 @@ func (r *replica) storeCertificate(encoded []byte) error {
 		return err
 	}
 	r.rows.PutRecord(makeRecordKey(certificatePrefix, uint64(certificate.ID.DecidedAt)), encoded)
-	r.appendEvent(eventlog.Record{Type: eventlog.Certify, Certificate: &certificate})
+	r.recorder.append(eventlog.Record{Type: eventlog.Certify, Certificate: &certificate})
 	return nil
 }
 
 func (r *replica) deleteExpiredRecords() {
-	retention, limits := &r.state.retention, &r.Cluster.Limits
+	retention, limits := &r.state.retention, &r.cluster.Limits
 	if retention.clock == 0 {
-		retention.clock = r.Context.WallTime()
+		retention.clock = r.context.WallTime()
 	}
-	elapsed := r.Context.Now() - r.lastExpiryPass
+	elapsed := r.context.Now() - r.lastExpiryPass
 	if elapsed < limits.OutcomeRetention/expiryPassesPerRetention {
 		return
 	}
-	r.lastExpiryPass = r.Context.Now()
-	retention.clock = min(r.Context.WallTime(), retention.clock+2*int64(elapsed))
+	r.lastExpiryPass = r.context.Now()
+	retention.clock = min(r.context.WallTime(), retention.clock+2*int64(elapsed))
 	getCutoff := func(period time.Duration) uint64 { return uint64(max(retention.clock-int64(period), 0)) }
 	firstKeptBucket := max(getCommitBucket(getCutoff(limits.OutcomeRetention)), slices.Min(retention.recentBuckets[:]))
 	copy(retention.recentBuckets[1:], retention.recentBuckets[:])
-	retention.recentBuckets[0] = getCommitBucket(uint64(r.Context.NextTimestamp()))
+	retention.recentBuckets[0] = getCommitBucket(uint64(r.context.NextTimestamp()))
 	retention.firstCommitBucket = max(retention.firstCommitBucket, firstKeptBucket)
 	r.rows.DeleteRecords([]byte{commitPrefix}, makeRecordKey(commitPrefix, firstKeptBucket))
 	r.rows.DeleteRecords([]byte{certificatePrefix}, makeRecordKey(certificatePrefix, getCutoff(limits.CertificateRetention)))

@@ -9,6 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
 
@@ -33,16 +34,16 @@ func newCommitHarness() *commitHarness {
 }
 
 func (h *commitHarness) beginTxn() model.TxnID {
-	now := h.Context.Now() + time.Second
-	h.Context.SetTime(now, int64(testStartWallTime+now+h.clockStep))
-	return model.TxnID{Sequence: uint64(h.Context.NextTimestamp())}
+	now := h.context.Now() + time.Second
+	h.context.SetTime(now, int64(testStartWallTime+now+h.clockStep))
+	return model.TxnID{Sequence: uint64(h.context.NextTimestamp())}
 }
 
 func (h *commitHarness) applyCommits(duration time.Duration) {
 	for range duration / time.Second {
 		txn := h.beginTxn()
 		h.commits = append(h.commits, txn)
-		h.Apply(h.appliedIndex+1, appendCommand(nil, &h.codec, commandCommit, txn, &commandBody{}))
+		h.Apply(h.appliedIndex+1, stored.AppendCommand(nil, &h.buffers.codec, stored.Commit, txn, &stored.Body{}))
 		h.SaveState()
 	}
 }

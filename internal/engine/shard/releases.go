@@ -3,71 +3,80 @@ package shard
 import (
 	"time"
 
+	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
-	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
-func (t *table) handleRelease(release *wire.Release) {
-	switch txn := t.txns[release.Txn]; {
-	case txn == nil:
-	case txn.State.phase >= phasePreparing:
-		t.abortPrepared(txn, release.Outcome)
-	default:
-		t.endUnprepared(txn, release.Outcome)
+// lockReleaser ends locks as soon as pins and fences allow.
+type lockReleaser struct {
+	env           *environment
+	locks         *lockTable
+	txns          *txnRegistry
+	detector      *deadlock.Detector
+	waits         *waitManager
+	largeReleases *releaseQueue
+
+	// queuedCount is the number of this table's entries in largeReleases. Their transactions
+	// may have left txns, so a handover must wait for them, or its image would be inconsistent.
+	queuedCount int
+}
+
+// endUnlessCommitting ends a transaction that has not proposed its writes.
+func (r *lockReleaser) endUnlessCommitting(txn *transaction, outcome model.Outcome) {
+	if !txn.State.hasProposedWrites() {
+		r.endTxn(txn, outcome)
 	}
 }
 
-// endUnprepared ends a transaction unless it has begun to commit.
-func (t *table) endUnprepared(txn *transaction, outcome model.Outcome) {
-	if txn.State.phase < phaseCommitting {
-		t.endTxn(txn, outcome)
-	}
+// endTxn ends the wait and the locks of txn, and removes it.
+func (r *lockReleaser) endTxn(txn *transaction, outcome model.Outcome) {
+	txn.State.end()
+	r.releaseWhenUnpinned(txn, outcome)
 }
 
-// endTxn ends the wait and the locks of txn, and forgets it.
-func (t *table) endTxn(txn *transaction, outcome model.Outcome) {
-	txn.State.isEnded = true
-	t.releaseWhenUnpinned(txn, outcome)
-}
-
-func (t *table) releaseWhenUnpinned(txn *transaction, outcome model.Outcome) {
-	if t.detector.IsPinned(txn.ID) {
-		t.detector.RunWhenUnpinned(txn.ID, func() { t.releaseWhenUnpinned(txn, outcome) })
+func (r *lockReleaser) releaseWhenUnpinned(txn *transaction, outcome model.Outcome) {
+	if r.detector.IsPinned(txn.ID) {
+		r.detector.RunWhenUnpinned(txn.ID, func() { r.releaseWhenUnpinned(txn, outcome) })
 		return
 	}
 	if txn.Wait != nil {
-		t.withdraw(txn, outcome)
+		r.waits.withdraw(txn, outcome)
 	}
-	if state := &txn.State; !state.isReleased {
-		state.isReleased = true
+	if state := &txn.State; !state.isReleased() {
+		state.releaseLocks()
 		if len(txn.Grants) > 0 {
-			t.appendEvent(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Outcome: outcome})
+			r.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Outcome: outcome})
 		}
 		if !state.isFenced || seededbug.IsActive(seededbug.EarlyRegrant) {
-			t.freeRows(txn)
+			r.freeRows(txn)
 		}
 		if state.isFenced {
-			t.detector.ReportRelease(txn.ID)
+			r.detector.ReportRelease(txn.ID)
 		}
 	}
-	t.removeTxnIfDone(txn)
+	r.txns.removeIfDone(txn)
 }
 
-// freeRows makes the rows of a released and unfenced transaction grantable.
-func (t *table) freeRows(txn *transaction) {
-	if len(txn.Grants) > maxImmediateReleaseLocks {
-		t.queueLargeRelease(txn)
-	} else {
-		t.freeRowsNow(txn)
+// freeRows makes the rows of a released and unfenced transaction grantable. Those of a large one are freed in a
+// later iteration. Until then they block others as a fence would, but not for longer than the queue takes to drain.
+func (r *lockReleaser) freeRows(txn *transaction) {
+	if len(txn.Grants) <= maxImmediateReleaseLocks {
+		r.freeRowsNow(txn)
+		return
 	}
+	r.queuedCount++
+	r.largeReleases.add(func() {
+		r.queuedCount--
+		r.freeRowsNow(txn)
+	})
 }
 
-func (t *table) freeRowsNow(txn *transaction) {
-	t.locks.Release(txn)
-	t.markDirty()
+func (r *lockReleaser) freeRowsNow(txn *transaction) {
+	r.locks.Release(txn)
+	r.env.markDirty()
 	if victim := txn.State.victim; victim != nil && victim.cycleClosedAt != 0 {
-		t.stats.CycleLifetimes.observe(time.Duration(t.Context.NextTimestamp() - victim.cycleClosedAt))
+		r.env.stats.CycleLifetimes.observe(time.Duration(r.env.context.NextTimestamp() - victim.cycleClosedAt))
 	}
 }

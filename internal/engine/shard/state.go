@@ -9,7 +9,8 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
-	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // replicatedState is what a replica knows besides its rows. Values are encoded command
@@ -36,72 +37,71 @@ func newReplicatedState() replicatedState {
 // Apply implements replication.StateMachine.
 func (r *replica) Apply(index uint64, data []byte) {
 	r.appliedIndex = index
-	// A table opens after its commandOpen, so every later entry is one of its own proposals.
-	proposer := r.table
-	err := visitCommands(data, func(kind commandKind, txn model.TxnID, body []byte) error {
+	// A table opens after its stored.Open command, so every later entry is one of its own proposals.
+	author := r.table
+	err := stored.VisitCommands(data, func(kind stored.Kind, txn model.TxnID, body []byte) error {
 		err := r.applyCommand(kind, txn, body)
-		if proposer != nil {
-			proposer.finishCommand(kind, txn)
+		if author != nil {
+			author.finishCommand(kind, txn)
 		}
 		return err
 	})
 	if err != nil {
 		panic(fmt.Errorf("shard %d, entry %d: %w", r.id, index, err))
 	}
-	if proposer != nil {
-		proposer.unappliedBytes -= len(data)
-		r.markDirty()
+	if author != nil {
+		author.proposer.finishEntry(data)
 	}
 	if len(r.state.recentCommits) >= maxRecentCommits {
 		r.storeRecentCommits()
 	}
 }
 
-func (r *replica) applyCommand(kind commandKind, txn model.TxnID, body []byte) error {
+func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) error {
 	state := &r.state
 	switch kind {
-	case commandOpen:
+	case stored.Open:
 		handover := state.handover
 		state.handover = nil
-		return r.handleOpenApplied(r.decodeBody(body).Number, handover)
-	case commandHandover:
+		return r.handleOpenApplied(r.buffers.decodeBody(body).Number, handover)
+	case stored.Handover:
 		state.handover = body
 		r.handleHandoverApplied()
-	case commandCommit:
-		commit := r.decodeBody(body)
-		r.writeRows(commit.Writes)
+	case stored.Commit:
+		commit := r.buffers.decodeBody(body)
+		writeRows(r.rows, commit.Writes)
 		state.recentCommits = append(state.recentCommits, txn)
 		if len(commit.Shards) > 0 {
 			state.decisions[txn] = body
 		}
-	case commandPrepare:
+	case stored.Prepare:
 		state.prepared[txn] = body
-	case commandCommitPrepared:
-		r.writeRows(r.decodeBody(state.prepared[txn]).Writes)
+	case stored.CommitPrepared:
+		writeRows(r.rows, r.buffers.decodeBody(state.prepared[txn]).Writes)
 		delete(state.prepared, txn)
-	case commandAbortPrepared:
+	case stored.AbortPrepared:
 		delete(state.prepared, txn)
-	case commandKeepDecision:
+	case stored.KeepDecision:
 		state.decisions[txn] = body
-	case commandForgetDecision:
+	case stored.ForgetDecision:
 		delete(state.decisions, txn)
-	case commandFence:
+	case stored.Fence:
 		state.fences[txn] = body
-	case commandLiftFence:
+	case stored.LiftFence:
 		delete(state.fences, txn)
-	case commandCertify:
-		return r.storeCertificate(r.decodeBody(body).Data)
-	case commandSetRetention:
-		return r.restoreRetention(r.decodeBody(body).Data)
+	case stored.Certify:
+		return r.storeCertificate(r.buffers.decodeBody(body).Data)
+	case stored.SetRetention:
+		return r.restoreRetention(r.buffers.decodeBody(body).Data)
 	default:
 		return errors.New("unknown kind")
 	}
 	return nil
 }
 
-func (r *replica) writeRows(writes []wire.RowWrite) {
+func writeRows(rows storage.Rows, writes []stored.Write) {
 	for index := range seededbug.SelectValue(seededbug.LostWrite, len(writes), 1) {
-		r.rows.Write(writes[index].Key, writes[index].Value)
+		rows.Write(writes[index].Key, writes[index].Value)
 	}
 }
 
@@ -109,18 +109,18 @@ func (r *replica) writeRows(writes []wire.RowWrite) {
 func (r *replica) SaveState() []byte {
 	r.storeRecentCommits()
 	r.deleteExpiredRecords()
-	batch := appendCommand(nil, &r.codec, commandSetRetention,
-		model.TxnID{}, &commandBody{Data: codec.Marshal(&r.state.retention)})
-	appendAll := func(kind commandKind, bodies map[model.TxnID][]byte) {
+	batch := stored.AppendCommand(nil, &r.buffers.codec, stored.SetRetention,
+		model.TxnID{}, &stored.Body{Data: codec.Marshal(&r.state.retention)})
+	appendAll := func(kind stored.Kind, bodies map[model.TxnID][]byte) {
 		for _, txn := range sortTxnIDs(bodies) {
-			batch = appendCommand(batch, &r.codec, kind, txn, &wire.Encoded{Payload: bodies[txn]})
+			batch = stored.AppendCommand(batch, &r.buffers.codec, kind, txn, new(stored.EncodedBody(bodies[txn])))
 		}
 	}
-	appendAll(commandPrepare, r.state.prepared)
-	appendAll(commandKeepDecision, r.state.decisions)
-	appendAll(commandFence, r.state.fences)
+	appendAll(stored.Prepare, r.state.prepared)
+	appendAll(stored.KeepDecision, r.state.decisions)
+	appendAll(stored.Fence, r.state.fences)
 	if r.state.handover != nil {
-		appendAll(commandHandover, map[model.TxnID][]byte{{}: r.state.handover})
+		appendAll(stored.Handover, map[model.TxnID][]byte{{}: r.state.handover})
 	}
 	return batch
 }
@@ -128,7 +128,7 @@ func (r *replica) SaveState() []byte {
 // RestoreState implements replication.StateMachine.
 func (r *replica) RestoreState(saved []byte) error {
 	r.state = newReplicatedState()
-	return visitCommands(slices.Clone(saved), r.applyCommand)
+	return stored.VisitCommands(slices.Clone(saved), r.applyCommand)
 }
 
 func sortTxnIDs[V any](byTxn map[model.TxnID]V) []model.TxnID {

@@ -66,11 +66,11 @@ func (s *Set) GetStats() Stats {
 	stats := s.stats
 	for t := range s.listTables {
 		stats.Waiters += uint64(t.detector.GetWaitCount())
-		stats.PreparedTransactions += uint64(len(t.state.prepared))
-		for id, fence := range t.fences {
-			if t.txns[id].State.isReleased {
+		stats.PreparedTransactions += uint64(len(t.replica.state.prepared))
+		for id, fence := range t.victims.fences {
+			if t.txns.find(id).State.isReleased() {
 				stats.Fences++
-				stats.OldestFence = max(stats.OldestFence, s.Context.Now()-fence.since)
+				stats.OldestFence = max(stats.OldestFence, s.options.Context.Now()-fence.since)
 			}
 		}
 	}
@@ -86,7 +86,8 @@ func (s *Set) CountTransactionEntries() (count int) {
 		}
 		count += len(r.state.prepared) + len(r.state.decisions) + len(r.state.fences)
 		if t := r.getRecordedTable(); t != nil {
-			count += len(t.txns) + len(t.fences) + len(t.unacknowledged) + len(t.resolving) + len(t.silentSweeps) + len(t.onApplied) +
+			count += len(t.txns.list) + len(t.victims.fences) + len(t.victims.onApplied) +
+				len(t.primary.unacknowledged) + len(t.participant.unappliedCommits) + len(t.sweeper.silentSweeps) +
 				t.locks.GetLockCount() + t.detector.GetEntryCount()
 		}
 	}

@@ -1,140 +1,173 @@
 package shard
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
-	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/locktable"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // leasePollInterval is how often a table with grantable waiters checks for a renewed lease.
 const leasePollInterval = 10 * time.Millisecond
 
-// table is a leader's volatile state, from one commandOpen to a handover or the end of the term.
+// table is a leader's volatile state, from one stored.Open command to a handover or the end of the term.
+// It passes messages and applied commands to its components.
 type table struct {
-	*replica
-	epoch      uint64
-	openTerm   uint64
-	openIndex  uint64
-	lastToken  uint64
+	replica   *replica
+	env       *environment
+	epoch     uint64
+	openTerm  uint64
+	openIndex uint64
+	// restoredAt is the Timestamp of the last record that restated the content with which the table opened.
 	restoredAt model.Timestamp
-	locks      *locktable.Table[txnState]
-	detector   *deadlock.Detector
-	txns       map[model.TxnID]*transaction
-	txnList    []*transaction // the same transactions, in a deterministic order
+	leaseTimer *timers.Timer
+	handover   handoverProgress
 
-	fences map[model.TxnID]fenceDetails
-	// unacknowledged has the participants that have not confirmed each of the replicated decisions.
-	unacknowledged map[model.TxnID]*pendingDecision
-	// resolving has the primary of each prepared transaction whose commit is proposed but not applied.
-	resolving map[model.TxnID]model.ShardID
-	// silentSweeps counts the unanswered liveness queries to each coordinator.
-	silentSweeps map[uint32]int
+	locks    *lockTable
+	txns     *txnRegistry
+	detector *deadlock.Detector
 
-	batch          []byte
-	isBatchUrgent  bool
-	unappliedBytes int
-	// onApplied has one callback for each unapplied commandFence and commandCertify, in order.
-	onApplied           []func()
-	unreportedDeadlocks int
-	queuedReleases      int
-	batchTimer          *timers.Timer
-	leaseTimer          *timers.Timer
-	isReadyForHandover  bool
-	isDiskSlow          bool // as of the last BeginHandover
+	proposer    *proposer
+	replier     *lockReplier
+	waits       *waitManager
+	acquirer    *lockAcquirer
+	releaser    *lockReleaser
+	primary     *commitPrimary
+	participant *commitParticipant
+	victims     *victimKeeper
+	sweeper     *livenessSweeper
 }
 
-func (r *replica) openTable(openIndex uint64, image *tableImage) {
-	t := &table{
-		replica:        r,
-		epoch:          image.Epoch,
-		openTerm:       r.term,
-		openIndex:      openIndex,
-		lastToken:      image.LastToken,
-		locks:          locktable.New[txnState](),
-		txns:           map[model.TxnID]*transaction{},
-		fences:         map[model.TxnID]fenceDetails{},
+// newTable returns an empty table for the current term of r.
+func newTable(r *replica, openIndex, epoch uint64) *table {
+	set := r.set
+	env := &environment{
+		shard: r.id, context: r.context, cluster: r.cluster, router: set.options.Router,
+		stats: &set.stats, buffers: r.buffers, recorder: r.recorder, markDirty: r.markDirty, isCurrent: true,
+	}
+	locks, txns := locktable.New[txnState](), &txnRegistry{byID: map[model.TxnID]*transaction{}}
+	t := &table{replica: r, env: env, epoch: epoch, openTerm: r.term, openIndex: openIndex, locks: locks, txns: txns}
+	t.detector = deadlock.NewDetector(detectorHost{t}, makeDetectorOptions(env))
+	t.proposer = &proposer{env: env, group: r.group}
+	t.replier = &lockReplier{env: env, rows: r.rows, pacer: &set.pacer}
+	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier}
+	t.acquirer = &lockAcquirer{
+		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, isOverloaded: t.isOverloaded,
+	}
+	t.releaser = &lockReleaser{
+		env: env, locks: locks, txns: txns, detector: t.detector, waits: t.waits, largeReleases: &set.largeReleases,
+	}
+	t.primary = &commitPrimary{
+		env: env, txns: txns, state: &r.state, proposer: t.proposer, releaser: t.releaser, findCommit: r.findCommit,
 		unacknowledged: map[model.TxnID]*pendingDecision{},
-		resolving:      map[model.TxnID]model.ShardID{},
 	}
-	options := deadlock.Options{
-		Shard:          r.id,
-		Random:         r.Context.Random,
-		PinDuration:    r.Cluster.Timers.Pin,
-		MaxClockDrift:  config.MaxClockDrift,
-		LaunchDelay:    r.Cluster.Detector.LaunchDelay,
-		RepairInterval: r.Cluster.Detector.RepairInterval,
+	t.participant = &commitParticipant{
+		env: env, locks: locks, txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, releaser: t.releaser,
+		primary: t.primary, unappliedCommits: map[model.TxnID]model.ShardID{},
 	}
-	if r.Cluster.Detector.Ranks == config.RanksRandom {
-		options.Ranks = deadlock.RankRandomly
+	t.victims = &victimKeeper{
+		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,
+		fences: map[model.TxnID]fenceDetails{},
 	}
-	r.table = t
-	t.detector = deadlock.NewDetector(detectorHost{t}, options)
-	t.restoreImage(image)
-	for _, txn := range sortTxnIDs(r.state.decisions) {
-		t.announceDecision(txn)
+	t.sweeper = &livenessSweeper{
+		env: env, txns: txns, releaser: t.releaser, primary: t.primary, participant: t.participant, isServing: r.isServing,
 	}
-	t.scheduleSweep(time.Duration(1 + r.Context.Random.Int64N(int64(t.getSweepInterval()))))
-	r.markDirty()
-	r.announceLeader()
+	return t
 }
 
-// close records the end of the table. Unless it is handed over, its waiters are told.
-func (t *table) close(outcome model.Outcome) {
-	t.appendEvent(eventlog.Record{
-		Type: eventlog.TableClose, Term: t.openTerm, Epoch: t.epoch, Voters: t.group.GetReplicaNodes(), Outcome: outcome,
-	})
-	for _, txn := range t.txnList {
-		if txn.Wait != nil {
-			txn.State.waiting.timer.Stop()
-			if outcome != model.OutcomeOpen {
-				t.sendLockFailure(getLastRequestID(txn), outcome, nil)
+// isOverloaded reports whether the shard refuses transactions that hold no lock.
+func (t *table) isOverloaded() bool {
+	const maxUnappliedBytes, maxLockedRows = 32 << 20, 1 << 20
+	return t.proposer.unappliedBytes > maxUnappliedBytes || t.locks.GetLockCount() > maxLockedRows ||
+		t.replica.set.options.IsOverloaded()
+}
+
+func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
+	c, payload := &t.env.buffers.codec, envelope.Payload
+	switch envelope.Kind {
+	case wire.KindLockRequest:
+		return wire.Handle(c, payload, &t.env.buffers.lockRequest, func(request *wire.LockRequest) {
+			if request.Epoch == t.epoch {
+				t.acquirer.handleRequest(request)
+			} else {
+				t.replica.set.redirect(from, envelope)
 			}
-		}
+		})
+	case wire.KindCommitRequest:
+		return wire.Handle(c, payload, &t.env.buffers.commitRequest, t.participant.handleCommitRequest)
+	case wire.KindWithdrawal:
+		return wire.Handle(c, payload, new(wire.Withdrawal), t.waits.handleWithdrawal)
+	case wire.KindRelease:
+		return wire.Handle(c, payload, new(wire.Release), t.participant.handleRelease)
+	case wire.KindLivenessReply:
+		return wire.Handle(c, payload, new(wire.LivenessReply), t.sweeper.handleReply)
+	case wire.KindDecision:
+		return wire.Handle(c, payload, new(wire.Decision), t.participant.handleDecision)
+	case wire.KindDecisionAck:
+		return wire.Handle(c, payload, new(wire.DecisionAck), t.primary.handleDecisionAck)
+	case wire.KindDecisionQuery:
+		return wire.Handle(c, payload, new(wire.DecisionQuery), t.primary.handleDecisionQuery)
+	case wire.KindOutcomeQuery:
+		return wire.Handle(c, payload, new(wire.OutcomeQuery), func(query *wire.OutcomeQuery) {
+			t.primary.handleOutcomeQuery(query.Txn, from, wire.Route(envelope.SourceLoop))
+		})
+	case wire.KindShardDetection:
+		return wire.Handle(c, payload, new(wire.ShardDetection), func(detection *wire.ShardDetection) {
+			t.detector.HandleMessage(detection.Message)
+		})
+	default:
+		return fmt.Errorf("unknown message kind %d", envelope.Kind)
 	}
 }
 
-// isCurrent reports whether the table has been neither deposed nor handed over.
-func (t *table) isCurrent() bool { return t.table == t }
-
-func (t *table) addTxn(id model.TxnID, state txnState) *transaction {
-	txn := &transaction{ID: id, State: state}
-	txn.State.listIndex = int32(len(t.txnList))
-	t.txns[id] = txn
-	t.txnList = append(t.txnList, txn)
-	return txn
-}
-
-// removeTxnIfDone forgets txn once it has no locks, no fence and no reply to repeat.
-func (t *table) removeTxnIfDone(txn *transaction) {
-	if state := &txn.State; state.isEnded && state.isReleased && !state.isFenced && state.listIndex >= 0 {
-		lastIndex := len(t.txnList) - 1
-		last := t.txnList[lastIndex]
-		t.txnList[state.listIndex], last.State.listIndex = last, state.listIndex
-		t.txnList[lastIndex], state.listIndex = nil, -1
-		t.txnList = t.txnList[:lastIndex]
-		delete(t.txns, txn.ID)
+// finishCommand continues the work that waited for a command to be applied.
+func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
+	switch kind {
+	case stored.Commit:
+		t.primary.finishCommit(txn)
+	case stored.Prepare:
+		t.participant.finishPrepare(txn)
+	case stored.CommitPrepared:
+		t.participant.finishCommitPrepared(txn)
+	case stored.Fence, stored.Certify:
+		t.victims.finishCommand()
+	default:
 	}
 }
 
+// flush grants the locks that have become free and proposes buffered commands.
 func (t *table) flush() {
 	switch {
 	case !t.locks.HasGrantableWaiters():
-	case t.isServing():
-		t.locks.GrantWaiters(t.finishWait)
+	case t.replica.isServing():
+		t.waits.grantWaiters()
 	case !t.leaseTimer.IsPending():
-		t.leaseTimer = t.Context.Schedule(leasePollInterval, t.markDirty)
+		t.leaseTimer = t.env.context.Schedule(leasePollInterval, t.env.markDirty)
 	}
-	if t.isBatchUrgent || t.isReadyForHandover {
-		t.proposeBatch()
-	} else if len(t.batch) > 0 && !t.batchTimer.IsPending() {
-		t.batchTimer = t.Context.Schedule(maxLazyProposalDelay, t.proposeBatch)
+	if t.handover.isDetectorClosed {
+		t.continueHandover()
+	} else {
+		t.proposer.flush()
 	}
-	if t.canProposeHandover() {
-		t.proposeHandover()
+}
+
+// close records the end of the table. Unless outcome is eventlog.OutcomeHandedOver, its waiters are told.
+func (t *table) close(outcome model.Outcome) {
+	t.env.recorder.append(eventlog.Record{
+		Type: eventlog.TableClose, Term: t.openTerm, Epoch: t.epoch, Voters: t.replica.group.GetReplicaNodes(), Outcome: outcome,
+	})
+	for _, txn := range t.txns.list {
+		if txn.Wait != nil {
+			txn.State.waiting.timer.Stop()
+			if outcome != eventlog.OutcomeHandedOver {
+				t.replier.sendRefusal(getLastRequestID(txn), outcome)
+			}
+		}
 	}
 }

@@ -10,57 +10,43 @@ import (
 )
 
 type (
+	lockTable   = locktable.Table[txnState]
 	transaction = locktable.Txn[txnState]
 	lockRequest = locktable.Request[txnState]
-)
-
-type txnPhase uint8
-
-const (
-	phaseLocking txnPhase = iota
-	// phaseCertifying is a victim whose deadlock may not be reported yet.
-	phaseCertifying
-	// phaseFailed is a transaction whose last request ended with txnState.outcome.
-	phaseFailed
-	// From phaseCommitting on, only the commit protocol ends the locks.
-	phaseCommitting
-	phasePreparing
-	phasePrepared
 )
 
 // txnState is what a leader knows of a transaction besides its locks.
 type txnState struct {
 	// token differs for each time that a transaction appears on the shard. Without it,
 	// a repeated request could take a lost lock again and hide the loss from the commit.
-	token uint64
-	// The last request, so that its reply can be repeated.
-	floor        deadlock.Rank
-	request      uint32
-	grantedCount uint32
-	outcome      model.Outcome
+	token   uint64
+	request lastRequest
 
+	// Only the transitions in lifecycle.go change phase, status, isFenced and waiting.
 	phase    txnPhase
+	status   txnStatus
 	isFenced bool
-	// isReleased is set when the locks have ended. Grants that remain are the rows of a fence.
-	isReleased bool
-	// isEnded is set when no reply will be needed again.
-	isEnded bool
 	// sweepCount is the number of liveness sweeps that have seen the transaction, as limited by countSweep.
 	sweepCount uint16
-	listIndex  int32
-	waiting    *waitDetails
-	victim     *victimDetails
+	// listIndex is the index in txnRegistry.list, or -1 after the removal.
+	listIndex int32
+	// waiting is set exactly in phaseWaiting.
+	waiting *waitDetails
+	victim  *victimDetails
+}
+
+// lastRequest is what is needed to repeat the reply to a transaction's last lock request.
+type lastRequest struct {
+	rankFloor    deadlock.Rank
+	number       uint32
+	grantedCount uint16
+	failure      model.Outcome
 }
 
 type waitDetails struct {
 	label    string
 	deadline time.Duration // 0 if unbounded
 	timer    *timers.Timer
-}
-
-type fenceDetails struct {
-	since  time.Duration
-	shards []model.ShardID
 }
 
 type victimDetails struct {
@@ -84,5 +70,63 @@ func (s *txnState) getCertificate() []byte {
 }
 
 func getLastRequestID(txn *transaction) model.WaitID {
-	return model.WaitID{Txn: txn.ID, Request: txn.State.request}
+	return model.WaitID{Txn: txn.ID, Request: txn.State.request.number}
+}
+
+// txnRegistry has the transactions of one table.
+type txnRegistry struct {
+	byID      map[model.TxnID]*transaction
+	list      []*transaction // the same transactions, in a deterministic order
+	lastToken uint64
+}
+
+// find returns nil if the table has no such transaction.
+func (r *txnRegistry) find(id model.TxnID) *transaction { return r.byID[id] }
+
+// findWait returns nil unless the request id is queued.
+func (r *txnRegistry) findWait(id model.WaitID) *lockRequest {
+	if txn := r.find(id.Txn); txn != nil && txn.Wait != nil && txn.Wait.Number == id.Request {
+		return txn.Wait
+	}
+	return nil
+}
+
+// create adds an idle transaction with a new token.
+func (r *txnRegistry) create(id model.TxnID) *transaction {
+	r.lastToken++
+	return r.add(id, txnState{token: r.lastToken})
+}
+
+func (r *txnRegistry) add(id model.TxnID, state txnState) *transaction {
+	txn := &transaction{ID: id, State: state}
+	txn.State.listIndex = int32(len(r.list))
+	r.byID[id] = txn
+	r.list = append(r.list, txn)
+	return txn
+}
+
+// removeIfDone only ever moves other transactions to lower indexes, which LockLister relies on.
+func (r *txnRegistry) removeIfDone(txn *transaction) {
+	if state := &txn.State; state.isRemovable() && state.listIndex >= 0 {
+		lastIndex := len(r.list) - 1
+		last := r.list[lastIndex]
+		r.list[state.listIndex], last.State.listIndex = last, state.listIndex
+		r.list[lastIndex], state.listIndex = nil, -1
+		r.list = r.list[:lastIndex]
+		delete(r.byID, txn.ID)
+	}
+}
+
+// listWaits yields every wait, each queue in order.
+func (r *txnRegistry) listWaits(yield func(*lockRequest) bool) {
+	for _, txn := range r.list {
+		if txn.Wait == nil || !txn.Wait.IsQueueHead() {
+			continue
+		}
+		for wait := range txn.Wait.ListQueue() {
+			if !yield(wait) {
+				return
+			}
+		}
+	}
 }

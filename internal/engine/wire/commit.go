@@ -25,7 +25,10 @@ func (m *CommitRequest) Code(c *codec.Codec) {
 	codec.ReusedSlice(c, &m.Writes, codec.Struct)
 }
 
-// CommitReply answers a CommitRequest. OutcomeOpen means prepared, or checked and released.
+// OutcomeVotedYes is the CommitReply.Outcome of a shard that has prepared, or checked and released.
+const OutcomeVotedYes model.Outcome = 0
+
+// CommitReply answers a CommitRequest.
 type CommitReply struct {
 	Txn     model.TxnID
 	Shard   model.ShardID

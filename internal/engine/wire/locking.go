@@ -46,6 +46,9 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.ReusedSlice(c, &m.Keys, codec.Bytes)
 }
 
+// OutcomeGranted is the LockReply.Outcome of a grant.
+const OutcomeGranted model.Outcome = 0
+
 // LockReply grants the first len(Values) keys of a request, or ends it with Outcome.
 type LockReply struct {
 	Wait    model.WaitID

@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
+)
+
+// commitParticipant answers commit requests, and keeps prepared transactions until their primary has decided.
+type commitParticipant struct {
+	env      *environment
+	locks    *lockTable
+	txns     *txnRegistry
+	state    *replicatedState
+	rows     storage.Rows
+	proposer *proposer
+	releaser *lockReleaser
+	primary  *commitPrimary
+
+	// unappliedCommits has the primary of each transaction whose stored.CommitPrepared is proposed but not applied.
+	// An earlier acknowledgment would let the primary forget a decision that this shard's next leader still needs.
+	unappliedCommits map[model.TxnID]model.ShardID
+}
+
+func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest) {
+	id := request.Txn
+	isPrimary := request.Primary == p.env.shard && len(request.Writes) > 0
+	switch txn := p.txns.find(id); {
+	case txn != nil && txn.State.isLiveIn(phasePrepared):
+		p.env.sendCommitReply(id, wire.OutcomeVotedYes)
+	case txn != nil && txn.State.hasProposedWrites() && !txn.State.isEnded():
+		// The reply follows when the command is applied.
+	case !canContinue(txn, request.Token) && isPrimary:
+		p.primary.repeatCommitReply(id)
+	case !canContinue(txn, request.Token):
+		p.env.sendCommitReply(id, model.OutcomeLockLost)
+	case !p.holdsExclusively(txn, request.Writes):
+		p.releaser.endTxn(txn, model.OutcomeInvalidArgument)
+		p.env.sendCommitReply(id, model.OutcomeInvalidArgument)
+	case len(request.Writes) == 0:
+		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
+		p.releaser.endTxn(txn, eventlog.OutcomeValidated)
+		p.env.sendCommitReply(id, wire.OutcomeVotedYes)
+	case isPrimary:
+		p.primary.startCommit(txn, request)
+	default:
+		p.startPrepare(txn, request)
+	}
+}
+
+func (p *commitParticipant) holdsExclusively(txn *transaction, writes []wire.RowWrite) bool {
+	for index := range writes {
+		if grant := p.locks.FindGrant(txn, writes[index].Key); grant == nil || grant.Mode != model.Exclusive {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *commitParticipant) startPrepare(txn *transaction, request *wire.CommitRequest) {
+	txn.State.startPrepare()
+	p.proposer.propose(stored.Prepare, txn.ID, &stored.Body{
+		Number: txn.State.token,
+		Shards: []model.ShardID{request.Primary},
+		Writes: p.env.buffers.convertWrites(request.Writes),
+		Grants: makeGrantImages(txn),
+	})
+}
+
+func (p *commitParticipant) finishPrepare(id model.TxnID) {
+	if txn := p.txns.find(id); txn != nil && txn.State.isLiveIn(phasePreparing) {
+		txn.State.finishPrepare()
+		p.env.recorder.append(eventlog.Record{Type: eventlog.Prepare, Txn: id})
+		p.env.sendCommitReply(id, wire.OutcomeVotedYes)
+	}
+}
+
+// handleRelease ignores a transaction in phaseCommitting, whose proposed command decides its outcome.
+func (p *commitParticipant) handleRelease(release *wire.Release) {
+	switch txn := p.txns.find(release.Txn); {
+	case txn == nil:
+	case txn.State.hasProposedPrepare():
+		p.abortPrepared(txn, release.Outcome)
+	default:
+		p.releaser.endUnlessCommitting(txn, release.Outcome)
+	}
+}
+
+// queryDecision asks the primary of a prepared transaction for its decision.
+func (p *commitParticipant) queryDecision(id model.TxnID) {
+	primary := p.env.buffers.decodeBody(p.state.prepared[id]).Shards[0]
+	p.env.router.Send(primary, &wire.DecisionQuery{Txn: id, Shard: p.env.shard})
+}
+
+func (p *commitParticipant) handleDecision(decision *wire.Decision) {
+	txn := p.txns.find(decision.Txn)
+	isPrepared := txn != nil && txn.State.isLiveIn(phasePrepared)
+	_, isCommitUnapplied := p.unappliedCommits[decision.Txn]
+	switch {
+	case isPrepared && decision.IsCommitted:
+		p.commitPrepared(txn, decision.Shard)
+	case isPrepared:
+		p.abortPrepared(txn, model.OutcomeLockLost)
+	case decision.IsCommitted && !isCommitUnapplied:
+		p.env.router.Send(decision.Shard, &wire.DecisionAck{Txn: decision.Txn, Shard: p.env.shard})
+	}
+}
+
+// commitPrepared writes and releases at once, and lets its command share a later entry. The prepare and
+// the decision are both durable, so a successor that does not see the command reaches the same rows. Applying
+// it repeats the writes, which is harmless, because every later write to these rows follows it in the log.
+func (p *commitParticipant) commitPrepared(txn *transaction, primary model.ShardID) {
+	writeRows(p.rows, p.env.buffers.decodeBody(p.state.prepared[txn.ID]).Writes)
+	p.unappliedCommits[txn.ID] = primary
+	p.proposer.proposeLazily(stored.CommitPrepared, txn.ID, nil)
+	p.releaser.endTxn(txn, model.OutcomeCommitted)
+}
+
+func (p *commitParticipant) finishCommitPrepared(id model.TxnID) {
+	p.env.router.Send(p.unappliedCommits[id], &wire.DecisionAck{Txn: id, Shard: p.env.shard})
+	delete(p.unappliedCommits, id)
+}
+
+// abortPrepared releases at once. Later commands on these rows follow the abort in the log,
+// and a successor that does not see it asks the primary.
+func (p *commitParticipant) abortPrepared(txn *transaction, outcome model.Outcome) {
+	if !txn.State.isEnded() {
+		p.proposer.proposeLazily(stored.AbortPrepared, txn.ID, nil)
+		p.releaser.endTxn(txn, outcome)
+	}
+}

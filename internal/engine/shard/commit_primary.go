@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// commitPrimary decides the transactions whose first write is on this shard, and reports the decisions.
+type commitPrimary struct {
+	env        *environment
+	txns       *txnRegistry
+	state      *replicatedState
+	proposer   *proposer
+	releaser   *lockReleaser
+	findCommit func(txn model.TxnID, done func(model.Outcome))
+
+	// unacknowledged has the replicated decisions that some participants have not confirmed.
+	unacknowledged map[model.TxnID]*pendingDecision
+}
+
+type pendingDecision struct {
+	participants []model.ShardID
+	// isSwept is set by the first liveness sweep. Each later one repeats the decision.
+	isSwept bool
+}
+
+func (p *commitPrimary) startCommit(txn *transaction, request *wire.CommitRequest) {
+	txn.State.startCommit()
+	p.proposer.propose(stored.Commit, txn.ID,
+		&stored.Body{Shards: request.Participants, Writes: p.env.buffers.convertWrites(request.Writes)})
+}
+
+func (p *commitPrimary) finishCommit(id model.TxnID) {
+	p.releaser.endTxn(p.txns.find(id), model.OutcomeCommitted)
+	p.announceDecision(id)
+	p.env.sendCommitReply(id, model.OutcomeCommitted)
+}
+
+// repeatCommitReply answers the commit request of a transaction that has no locks here.
+func (p *commitPrimary) repeatCommitReply(id model.TxnID) {
+	p.findCommit(id, func(outcome model.Outcome) { p.env.sendCommitReply(id, outcome) })
+}
+
+// announceDecision tells the participants of a committed transaction, if it has any.
+func (p *commitPrimary) announceDecision(id model.TxnID) {
+	if body := p.state.decisions[id]; body != nil {
+		p.unacknowledged[id] = &pendingDecision{participants: slices.Clone(p.env.buffers.decodeBody(body).Shards)}
+		p.sendDecision(id)
+	}
+}
+
+func (p *commitPrimary) sendDecision(id model.TxnID) {
+	decision := &wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: true}
+	for _, participant := range p.unacknowledged[id].participants {
+		p.env.router.Send(participant, decision)
+	}
+}
+
+func (p *commitPrimary) repeatDecisions() {
+	for _, id := range sortTxnIDs(p.unacknowledged) {
+		pending := p.unacknowledged[id]
+		if pending.isSwept {
+			p.sendDecision(id)
+		}
+		pending.isSwept = true
+	}
+}
+
+func (p *commitPrimary) handleDecisionAck(ack *wire.DecisionAck) {
+	pending := p.unacknowledged[ack.Txn]
+	if pending == nil {
+		return
+	}
+	pending.participants = slices.DeleteFunc(pending.participants, func(shard model.ShardID) bool { return shard == ack.Shard })
+	if len(pending.participants) == 0 {
+		delete(p.unacknowledged, ack.Txn)
+		p.proposer.proposeLazily(stored.ForgetDecision, ack.Txn, nil)
+	}
+}
+
+// handleDecisionQuery presumes an abort: a commit is remembered until every participant has
+// applied it, and a transaction without locks here can never commit.
+func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
+	isCommitted := p.state.decisions[query.Txn] != nil
+	if txn := p.txns.find(query.Txn); isCommitted || txn == nil || txn.State.isReleased() {
+		p.env.router.Send(query.Shard, &wire.Decision{Txn: query.Txn, Shard: p.env.shard, IsCommitted: isCommitted})
+	}
+}
+
+// handleOutcomeQuery stays silent while the commit is in the log; the asker repeats its query.
+func (p *commitPrimary) handleOutcomeQuery(id model.TxnID, node model.NodeID, route wire.Route) {
+	if txn := p.txns.find(id); txn != nil && !txn.State.isEnded() {
+		if txn.State.hasProposedWrites() {
+			return
+		}
+		p.releaser.endTxn(txn, model.OutcomeLockLost)
+	}
+	p.findCommit(id, func(outcome model.Outcome) {
+		p.env.context.Send(node, route, &wire.OutcomeReply{Txn: id, Outcome: outcome})
+	})
+}

@@ -1,0 +1,18 @@
+// Package shard implements a shard replica: the replicated state that every replica applies,
+// and the lock table, detector and commit protocol that its leader runs.
+//
+// A Set has the replicas of one event loop. A leading replica has a table, which joins these components.
+// Each calls only those on lower lines, and txnState is the state machine that they all drive.
+//
+//	livenessSweeper                  finds failed coordinators and lost messages
+//	commitParticipant, victimKeeper  prepares and validates; aborts and fences victims
+//	commitPrimary                    decides commits and answers queries about them
+//	lockAcquirer, lockReleaser       handles lock requests; ends locks
+//	waitManager                      queues, grants and withdraws waits
+//	lockReplier, proposer, recorder  output: lock replies, Raft entries, event records
+//
+// Ordering rules:
+//   - A leader grants, pins, validates and answers only under its lease, with its table open.
+//   - A commit or prepare is acknowledged only after its Raft entry is applied.
+//   - A deadlock is reported only after its certificate is applied and its abort record is durable.
+package shard

@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/routing"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// environment is what the components of one table share besides locks and transactions.
+type environment struct {
+	shard    model.ShardID
+	context  *loop.Context
+	cluster  *config.Cluster
+	router   *routing.Router
+	stats    *Stats
+	buffers  *buffers
+	recorder *recorder
+	// markDirty has the table flushed at the end of this iteration.
+	markDirty func()
+	// isCurrent is cleared when the table is deposed or handed over. Timers and disk callbacks may run later.
+	isCurrent bool
+}
+
+// buffers are reused by all shards of an event loop. Nothing in them outlives one call.
+type buffers struct {
+	codec         codec.Codec
+	lockRequest   wire.LockRequest
+	lockReply     wire.LockReply
+	commitRequest wire.CommitRequest
+	commitReply   wire.CommitReply
+	decodedBody   stored.Body
+	writes        []stored.Write
+	values        []model.Value
+	valueBytes    []byte
+}
+
+// decodeBody decodes a replicated command body. The body is checksummed and was
+// written by this code, so failure means that the replica cannot continue correctly.
+func (b *buffers) decodeBody(body []byte) *stored.Body {
+	if err := b.codec.Decode(body, &b.decodedBody); err != nil {
+		panic(fmt.Errorf("replicated command body: %w", err))
+	}
+	return &b.decodedBody
+}
+
+func (b *buffers) convertWrites(writes []wire.RowWrite) []stored.Write {
+	clear(b.writes) // A longer earlier list would otherwise retain its frame.
+	b.writes = b.writes[:0]
+	for _, write := range writes {
+		b.writes = append(b.writes, stored.Write(write))
+	}
+	return b.writes
+}
+
+func (e *environment) sendCommitReply(txn model.TxnID, outcome model.Outcome) {
+	e.buffers.commitReply = wire.CommitReply{Txn: txn, Shard: e.shard, Outcome: outcome}
+	e.context.SendToCoordinator(txn.Coordinator, &e.buffers.commitReply)
+}

@@ -1,0 +1,144 @@
+package shard
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// lockReplier answers lock requests, and reads the granted rows.
+type lockReplier struct {
+	env   *environment
+	rows  storage.Rows
+	pacer *readPacer
+}
+
+func (r *lockReplier) send(reply wire.LockReply) {
+	r.env.buffers.lockReply = reply
+	r.env.context.SendToCoordinator(reply.Wait.Txn.Coordinator, &r.env.buffers.lockReply)
+}
+
+// sendRefusal answers a request without changing its transaction, which need not exist.
+func (r *lockReplier) sendRefusal(id model.WaitID, outcome model.Outcome) {
+	r.send(wire.LockReply{Wait: id, Outcome: outcome})
+}
+
+// failRequest ends the last request of txn, which must not be queued, with outcome.
+func (r *lockReplier) failRequest(txn *transaction, outcome model.Outcome) {
+	txn.State.failRequest(outcome)
+	r.sendFailure(txn)
+}
+
+// sendFailure answers the last request of a transaction in phaseFailed.
+func (r *lockReplier) sendFailure(txn *transaction) {
+	r.send(wire.LockReply{Wait: getLastRequestID(txn), Outcome: txn.State.request.failure, Certificate: txn.State.getCertificate()})
+}
+
+// sendGrant answers the last request of txn with the rows of its granted keys.
+func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
+	buffers := r.env.buffers
+	buffers.values, buffers.valueBytes = buffers.values[:0], buffers.valueBytes[:0]
+	for _, key := range keys {
+		// ReadCached does not retain its argument, so the key needs no copy.
+		value, isCached := r.rows.ReadCached(unsafe.String(unsafe.SliceData(key), len(key)))
+		const maxReusedValueBytes = 64 << 10
+		byteCount := len(buffers.valueBytes) + len(value.Data)
+		if !isCached || byteCount > maxReusedValueBytes || !r.pacer.canSend(byteCount) {
+			r.startRead(newGrantRead(txn, keys))
+			return
+		}
+		start := len(buffers.valueBytes)
+		buffers.valueBytes = append(buffers.valueBytes, value.Data...)
+		buffers.values = append(buffers.values, model.Value{Data: buffers.valueBytes[start:], Exists: value.Exists})
+	}
+	r.pacer.addSentBytes(len(buffers.valueBytes))
+	r.sendValues(txn, buffers.values)
+}
+
+// grantRead is a grant whose reply waits for the disk or the pacer. The locks keep its rows unchanged meanwhile.
+type grantRead struct {
+	txn     *transaction
+	request uint32
+	keys    []string
+	// isResumed means that the pacer has admitted and counted the reply.
+	isResumed bool
+	// hasFailed means that a row is damaged. It must not be sent as absent.
+	hasFailed bool
+	// values is nil once the reply cannot be sent.
+	values                    []model.Value
+	remainingCount, byteCount int
+}
+
+func newGrantRead(txn *transaction, keys [][]byte) *grantRead {
+	read := &grantRead{txn: txn, request: txn.State.request.number, keys: make([]string, len(keys))}
+	for index, key := range keys {
+		read.keys[index] = string(key)
+	}
+	return read
+}
+
+func (r *lockReplier) isReadPending(read *grantRead) bool {
+	return r.env.isCurrent && read.txn.State.request.number == read.request && read.txn.State.phase == phaseIdle
+}
+
+func (r *lockReplier) startRead(read *grantRead) {
+	read.values = make([]model.Value, len(read.keys))
+	read.remainingCount = len(read.keys)
+	read.byteCount = 0
+	for index, key := range read.keys {
+		r.rows.Read(key, func(value model.Value, err error) {
+			read.hasFailed = read.hasFailed || err != nil
+			read.byteCount += len(value.Data)
+			if read.byteCount > model.MaxReadBytes || !read.isResumed && !r.pacer.canSend(read.byteCount) {
+				read.values = nil
+			} else if read.values != nil {
+				read.values[index] = model.Value{Data: slices.Clone(value.Data), Exists: value.Exists}
+			}
+			read.remainingCount--
+			if read.remainingCount == 0 && r.isReadPending(read) {
+				r.finishRead(read)
+			}
+		})
+	}
+}
+
+func (r *lockReplier) finishRead(read *grantRead) {
+	switch {
+	case read.hasFailed:
+		r.failRequest(read.txn, model.OutcomeUnavailable)
+	case read.byteCount > model.MaxReadBytes:
+		r.failRequest(read.txn, model.OutcomeInvalidArgument)
+	case read.values == nil:
+		r.pacer.deferRead(deferredRead{read.byteCount, func() bool { return r.resumeRead(read) }})
+	default:
+		if !read.isResumed {
+			r.pacer.addSentBytes(read.byteCount)
+		}
+		r.sendValues(read.txn, read.values)
+	}
+}
+
+// resumeRead reads the rows again, so that a deferred reply holds no values. It reports whether they are still needed.
+func (r *lockReplier) resumeRead(read *grantRead) bool {
+	if !r.isReadPending(read) {
+		return false
+	}
+	if read.txn.State.isReleased() {
+		r.sendRefusal(getLastRequestID(read.txn), model.OutcomeLockLost)
+		return false
+	}
+	read.isResumed = true
+	r.startRead(read)
+	return true
+}
+
+func (r *lockReplier) sendValues(txn *transaction, values []model.Value) {
+	if txn.State.isReleased() {
+		r.sendRefusal(getLastRequestID(txn), model.OutcomeLockLost)
+		return
+	}
+	r.send(wire.LockReply{Wait: getLastRequestID(txn), Token: txn.State.token, Floor: txn.State.request.rankFloor, Values: values})
+}

@@ -1,0 +1,93 @@
+package shard
+
+import (
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
+)
+
+// recorder writes the event records of one shard.
+type recorder struct {
+	shard   model.ShardID
+	context *loop.Context
+	sink    eventlog.Sink
+	// lastRecord keeps the argument of sink.Append off the heap.
+	lastRecord eventlog.Record
+}
+
+// append adds the shard and the time to record, appends it and returns its Timestamp.
+func (r *recorder) append(record eventlog.Record) model.Timestamp {
+	r.lastRecord = record
+	r.lastRecord.Shard = r.shard
+	r.lastRecord.Timestamp = r.context.NextTimestamp()
+	r.lastRecord.WallTime = r.context.WallTime()
+	r.lastRecord.Monotonic = r.context.Now()
+	if !seededbug.IsActive(seededbug.MissingRecord) || record.Type != eventlog.Wait {
+		r.sink.Append(&r.lastRecord)
+	}
+	return r.lastRecord.Timestamp
+}
+
+func (r *recorder) recordGrant(grant *lockRequest) {
+	grant.Since = r.append(makeRequestRecord(eventlog.Grant, grant))
+}
+
+// recordCarried restates a record that was first written at since.
+func (r *recorder) recordCarried(record eventlog.Record, since model.Timestamp) {
+	record.Carried, record.Since = true, since
+	r.append(record)
+}
+
+func makeRequestRecord(recordType eventlog.Type, request *lockRequest) eventlog.Record {
+	return eventlog.Record{
+		Type: recordType, Txn: request.Txn.ID, Request: request.Number, Key: request.GetKey(), Mode: request.Mode,
+	}
+}
+
+func makeWaitRecord(wait *lockRequest, priority uint8, age model.Timestamp) eventlog.Record {
+	record := makeRequestRecord(eventlog.Wait, wait)
+	record.Priority, record.Age = priority, age
+	return record
+}
+
+// FlushEvents ends a loop iteration for the event log, and starts a new segment with the open tables.
+func (s *Set) FlushEvents() {
+	if !s.options.Events.Flush() {
+		return
+	}
+	for _, r := range s.replicas {
+		if r == nil || r.getRecordedTable() == nil {
+			continue
+		}
+		t := r.getRecordedTable()
+		t.recordContent(true)
+		for _, txn := range sortTxnIDs(t.victims.fences) {
+			t.victims.recordFence(txn, true)
+		}
+	}
+}
+
+// recordContent restates the table's grants and waits, and returns the Timestamp of the last record.
+func (t *table) recordContent(isNewSegment bool) model.Timestamp {
+	events := t.env.recorder
+	events.append(eventlog.Record{
+		Type: eventlog.TableOpen, Carried: isNewSegment, Term: t.openTerm, Epoch: t.epoch, Voters: t.replica.group.GetReplicaNodes(),
+	})
+	for _, txn := range t.txns.list {
+		if txn.State.isReleased() {
+			continue
+		}
+		for _, grant := range txn.Grants {
+			events.recordCarried(makeRequestRecord(eventlog.Grant, grant), grant.Since)
+		}
+		if txn.State.phase == phasePrepared {
+			events.recordCarried(eventlog.Record{Type: eventlog.Prepare, Txn: txn.ID}, 0)
+		}
+	}
+	for wait := range t.txns.listWaits {
+		description, _ := t.detector.GetWait(wait.Txn.ID)
+		events.recordCarried(makeWaitRecord(wait, description.Priority, description.Age), wait.Since)
+	}
+	return events.lastRecord.Timestamp
+}

@@ -1,0 +1,140 @@
+// Package stored defines what a shard writes to its Raft log and checkpoints.
+//
+// These encodings outlive the process that wrote them, so the package shares no message type with package wire.
+// A change needs a new format version and a decoder for the old one; testdata has the bytes of each version.
+package stored
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// A Raft entry, like a saved state, is commandFormatVersion followed by commands. A command is a
+// Kind byte, a 12-byte TxnID, a 4-byte body length and the body.
+const (
+	commandFormatVersion = 1
+	commandHeaderBytes   = 17
+)
+
+// Kind is the type of a command.
+type Kind uint8
+
+// Command kinds. Each comment names the fields of Body that the kind uses.
+const (
+	// Open (Number: term) precedes all of a leader's other commands, and consumes a handover.
+	Open Kind = 1
+	// Handover (Data: TableImage) offers the lock table to the next leader.
+	Handover Kind = 2
+	// Commit (Writes, Shards: prepared participants) is the commit point of a transaction.
+	Commit Kind = 3
+	// Prepare (Number: token, Shards: the primary, Grants, Writes) replicates locks and writes.
+	Prepare Kind = 4
+	// CommitPrepared and AbortPrepared end a prepared transaction.
+	CommitPrepared Kind = 5
+	AbortPrepared  Kind = 6
+	// ForgetDecision says that every participant has applied a commit.
+	ForgetDecision Kind = 7
+	// Fence (Number: request, Shards, Grants) and LiftFence add and remove a fence.
+	Fence     Kind = 8
+	LiftFence Kind = 9
+	// Certify (Data: model.Certificate) stores a certificate.
+	Certify Kind = 10
+	// KeepDecision (Shards) and SetRetention (Data: the expiry state of system records) occur only in saved states.
+	KeepDecision Kind = 11
+	SetRetention Kind = 12
+)
+
+// Body has the fields of all command kinds. An unused field takes one byte.
+type Body struct {
+	Number uint64
+	Shards []model.ShardID
+	Writes []Write
+	Grants []Grant
+	Data   []byte
+}
+
+// Code implements codec.Value.
+func (b *Body) Code(c *codec.Codec) {
+	codec.Int(c, &b.Number)
+	codec.ReusedSlice(c, &b.Shards, codec.Int)
+	codec.ReusedSlice(c, &b.Writes, codec.Struct)
+	codec.ReusedSlice(c, &b.Grants, codec.Struct)
+	codec.Bytes(c, &b.Data)
+}
+
+// EncodedBody is a Body that has already been encoded.
+type EncodedBody []byte
+
+// Code implements codec.Value.
+func (b *EncodedBody) Code(c *codec.Codec) { codec.Remainder(c, (*[]byte)(b)) }
+
+// Write is the new value of one row.
+type Write struct {
+	Key   []byte
+	Value model.Value
+}
+
+// Code implements codec.Value.
+func (w *Write) Code(c *codec.Codec) {
+	codec.Bytes(c, &w.Key)
+	w.Value.Code(c)
+}
+
+// Grant is one held lock.
+type Grant struct {
+	Key    []byte
+	Since  model.Timestamp
+	Number uint32
+	Mode   model.Mode
+}
+
+// Code implements codec.Value.
+func (g *Grant) Code(c *codec.Codec) {
+	codec.Bytes(c, &g.Key)
+	codec.Fixed64(c, &g.Since)
+	codec.Int(c, &g.Number)
+	codec.Int(c, &g.Mode)
+}
+
+// AppendCommand appends a command to batch, which may be empty. body may be nil.
+func AppendCommand(batch []byte, c *codec.Codec, kind Kind, txn model.TxnID, body codec.Value) []byte {
+	if len(batch) == 0 {
+		batch = append(batch, commandFormatVersion)
+	}
+	batch = binary.LittleEndian.AppendUint64(append(batch, byte(kind)), txn.Sequence)
+	batch = append(binary.LittleEndian.AppendUint32(batch, txn.Coordinator), 0, 0, 0, 0)
+	if body != nil {
+		start := len(batch)
+		batch = c.Append(batch, body)
+		binary.LittleEndian.PutUint32(batch[start-4:], uint32(len(batch)-start))
+	}
+	return batch
+}
+
+// VisitCommands passes each command of batch to visit. Bodies alias batch.
+func VisitCommands(batch []byte, visit func(kind Kind, txn model.TxnID, body []byte) error) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	if batch[0] != commandFormatVersion {
+		return fmt.Errorf("command format version is %d, expected %d", batch[0], commandFormatVersion)
+	}
+	for rest := batch[1:]; len(rest) > 0; {
+		if len(rest) < commandHeaderBytes {
+			return codec.ErrMalformed
+		}
+		end := commandHeaderBytes + int64(binary.LittleEndian.Uint32(rest[13:]))
+		if end > int64(len(rest)) {
+			return codec.ErrMalformed
+		}
+		txn := model.TxnID{Sequence: binary.LittleEndian.Uint64(rest[1:]), Coordinator: binary.LittleEndian.Uint32(rest[9:])}
+		if err := visit(Kind(rest[0]), txn, rest[commandHeaderBytes:end:end]); err != nil {
+			return fmt.Errorf("command kind %d: %w", rest[0], err)
+		}
+		rest = rest[end:]
+	}
+	return nil
+}

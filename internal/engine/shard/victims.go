@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/deadlock"
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
+)
+
+// victimKeeper carries out the detector's decisions: it fences, aborts, certifies and releases victims.
+type victimKeeper struct {
+	env      *environment
+	txns     *txnRegistry
+	waits    *waitManager
+	replier  *lockReplier
+	proposer *proposer
+	releaser *lockReleaser
+
+	// fences has exactly the transactions with txnState.isFenced.
+	fences map[model.TxnID]fenceDetails
+	// onApplied has one callback for each unapplied stored.Fence and stored.Certify command, in order.
+	onApplied []func()
+	// unreportedCount is the number of this table's aborts whose certificate or record is not yet durable.
+	unreportedCount int
+}
+
+type fenceDetails struct {
+	since  time.Duration
+	shards []model.ShardID
+}
+
+func (k *victimKeeper) finishCommand() {
+	callback := k.onApplied[0]
+	k.onApplied = k.onApplied[1:]
+	callback()
+}
+
+func (k *victimKeeper) commitFence(victim model.WaitID, shards []model.ShardID, done func()) {
+	txn := k.txns.find(victim.Txn)
+	txn.State.addFence()
+	k.trackFence(txn.ID, shards, false)
+	k.onApplied = append(k.onApplied, done)
+	k.proposer.propose(stored.Fence, txn.ID,
+		&stored.Body{Number: uint64(victim.Request), Shards: shards, Grants: makeGrantImages(txn)})
+}
+
+func (k *victimKeeper) trackFence(id model.TxnID, shards []model.ShardID, isCarried bool) {
+	k.fences[id] = fenceDetails{since: k.env.context.Now(), shards: shards}
+	k.recordFence(id, isCarried)
+}
+
+func (k *victimKeeper) recordFence(id model.TxnID, isCarried bool) {
+	k.env.recorder.append(eventlog.Record{Type: eventlog.Fence, Carried: isCarried, Txn: id, Shards: k.fences[id].shards})
+}
+
+// liftFence takes effect before it is replicated. A successor that still sees the fence asks the shards again.
+func (k *victimKeeper) liftFence(id model.TxnID) {
+	txn := k.txns.find(id)
+	txn.State.liftFence()
+	delete(k.fences, id)
+	k.env.recorder.append(eventlog.Record{Type: eventlog.Unfence, Txn: id})
+	k.proposer.proposeLazily(stored.LiftFence, id, nil)
+	if txn.State.isReleased() {
+		k.releaser.freeRows(txn)
+		k.txns.removeIfDone(txn)
+	}
+}
+
+func (k *victimKeeper) abort(certificate *model.Certificate, heldShards []model.ShardID) {
+	cycle := make([]model.WaitID, len(certificate.Edges))
+	for index := range cycle {
+		cycle[index] = certificate.Edges[index].Waiter
+	}
+	decidedAt := k.env.recorder.append(eventlog.Record{
+		Type: eventlog.Abort, Txn: cycle[0].Txn, Request: cycle[0].Request,
+		Attempt: certificate.Attempt, Duration: certificate.PinnedFor, Cycle: cycle, Shards: heldShards,
+	})
+	certificate.ID = model.CertificateID{Shard: k.env.shard, DecidedAt: decidedAt}
+	certificate.WallTime = k.env.context.WallTime()
+	txn := k.txns.find(cycle[0].Txn)
+	k.waits.dequeue(txn)
+	txn.State.becomeVictim(codec.Marshal(certificate))
+	k.env.stats.DeadlockAborts++
+	k.reportWhenDurable(txn, decidedAt)
+}
+
+// reportWhenDurable replicates the certificate of victim and syncs its abort record, and then reports the deadlock.
+func (k *victimKeeper) reportWhenDurable(victim *transaction, decidedAt model.Timestamp) {
+	k.unreportedCount++
+	pendingWrites := 2
+	finishWrite := func() {
+		pendingWrites--
+		if pendingWrites == 0 {
+			k.unreportedCount--
+			k.replier.failRequest(victim, model.OutcomeDeadlock)
+			k.env.markDirty()
+		}
+	}
+	k.onApplied = append(k.onApplied, finishWrite)
+	k.proposer.propose(stored.Certify, victim.ID, &stored.Body{Data: victim.State.getCertificate()})
+	k.env.recorder.sink.Sync(decidedAt, finishWrite)
+}
+
+// adoptUnreportedVictim handles a victim that was handed over before its abort record was durable. The
+// previous leader reports the deadlock once it is. If that leader or its disk has failed, the locks count as lost.
+func (k *victimKeeper) adoptUnreportedVictim(victim *transaction) {
+	k.env.context.Schedule(k.env.cluster.Timers.DiskStall, func() {
+		if k.env.isCurrent && !victim.State.isEnded() {
+			k.replier.failRequest(victim, model.OutcomeLockLost)
+		}
+	})
+}
+
+func (k *victimKeeper) releaseVictim(release deadlock.VictimRelease) {
+	victim := k.txns.find(release.Victim)
+	if !holdsLocks(victim) || victim.State.hasProposedWrites() {
+		return
+	}
+	if wait := k.txns.findWait(release.Survivor); wait != nil {
+		victim.State.victim = &victimDetails{certificate: victim.State.getCertificate(), cycleClosedAt: release.ClosedAt}
+		if k.env.cluster.Detector.SurvivorFirst {
+			k.waits.promote(wait)
+		}
+	}
+	k.releaser.releaseWhenUnpinned(victim, model.OutcomeDeadlock)
+}
+
+// holdsLocks accepts a nil txn.
+func holdsLocks(txn *transaction) bool {
+	return txn != nil && len(txn.Grants) > 0 && !txn.State.isReleased()
+}

@@ -1,0 +1,118 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/deadlock"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
+)
+
+// waitManager keeps the lock queues, the detector's waits and the transactions' phases in step.
+type waitManager struct {
+	env      *environment
+	locks    *lockTable
+	txns     *txnRegistry
+	detector *deadlock.Detector
+	replier  *lockReplier
+}
+
+// enqueue makes txn wait for the first key of request. The caller records the wait.
+func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest) *lockRequest {
+	details := &waitDetails{label: string(request.Label)}
+	txn.State.startWait(details)
+	wait := m.locks.Enqueue(txn, request.Keys[0], request.Mode, request.Wait.Request)
+	if request.Timeout > 0 {
+		details.deadline = m.env.context.Now() + request.Timeout
+		details.timer = m.env.context.Schedule(request.Timeout, func() {
+			m.withdrawWhenUnpinned(txn,
+				seededbug.SelectValue(seededbug.TimeoutAsDeadlock, model.OutcomeLockTimeout, model.OutcomeDeadlock))
+		})
+	}
+	m.env.stats.WaitCount++
+	m.detector.AddWait(deadlock.Wait{
+		ID:         request.Wait,
+		Key:        wait.GetKey(),
+		Priority:   request.Priority,
+		IsUpgrade:  wait.IsUpgrade,
+		Age:        request.Age,
+		QueuedAt:   m.env.context.NextTimestamp(),
+		Floor:      request.Floor,
+		HeldShards: slices.Clone(request.HeldShards),
+	})
+	return wait
+}
+
+func (m *waitManager) raiseRankFloor(wait model.WaitID, floor deadlock.Rank) {
+	m.detector.RaiseFloor(wait, floor)
+}
+
+// promote moves wait ahead of all requests except upgrades.
+func (m *waitManager) promote(wait *lockRequest) {
+	if m.locks.Promote(wait) {
+		m.env.recorder.append(eventlog.Record{Type: eventlog.Promote, Txn: wait.Txn.ID, Request: wait.Number})
+	}
+}
+
+// grantWaiters must be called under the lease.
+func (m *waitManager) grantWaiters() { m.locks.GrantWaiters(m.finishWait) }
+
+func (m *waitManager) grantOutOfOrder(wait *lockRequest) {
+	if grant := m.locks.GrantIfCompatible(wait); grant != nil {
+		m.env.stats.OutOfOrderGrants++
+		m.finishWait(grant)
+	}
+}
+
+// finishWait records and reports the grant of a queued request.
+func (m *waitManager) finishWait(grant *lockRequest) {
+	m.env.recorder.recordGrant(grant)
+	m.stopTracking(grant.Txn)
+	grant.Txn.State.finishWait()
+	m.replier.sendGrant(grant.Txn, [][]byte{[]byte(grant.GetKey())})
+}
+
+// stopTracking ends the timeout and the detection of a wait that has left its queue.
+func (m *waitManager) stopTracking(txn *transaction) {
+	txn.State.waiting.timer.Stop()
+	txn.State.request.rankFloor = m.detector.RemoveWait(txn.ID)
+}
+
+func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
+	switch txn := m.txns.find(withdrawal.Wait.Txn); {
+	case txn == nil || txn.State.phase == phaseIdle:
+		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Outcome)
+	case txn.State.phase == phaseWaiting:
+		m.withdrawWhenUnpinned(txn, withdrawal.Outcome)
+	case withdrawal.Wait.Request > txn.State.request.number:
+		// A later request than the one that failed here was lost or refused, and is not pending either.
+		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Outcome)
+	case txn.State.phase == phaseFailed:
+		m.replier.sendFailure(txn)
+	}
+}
+
+// withdrawWhenUnpinned ends the current wait of txn with outcome, unless a grant or a deadlock ends it first.
+func (m *waitManager) withdrawWhenUnpinned(txn *transaction, outcome model.Outcome) {
+	wait := txn.Wait
+	m.detector.RunWhenUnpinned(txn.ID, func() {
+		if txn.Wait == wait {
+			m.withdraw(txn, outcome)
+		}
+	})
+}
+
+func (m *waitManager) withdraw(txn *transaction, outcome model.Outcome) {
+	m.env.recorder.append(eventlog.Record{Type: eventlog.Withdraw, Txn: txn.ID, Request: txn.Wait.Number, Outcome: outcome})
+	m.dequeue(txn)
+	m.replier.failRequest(txn, outcome)
+}
+
+// dequeue removes the wait of txn. The caller makes the transition out of phaseWaiting.
+func (m *waitManager) dequeue(txn *transaction) {
+	m.locks.Withdraw(txn)
+	m.stopTracking(txn)
+	m.env.markDirty()
+}

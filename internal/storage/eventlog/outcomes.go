@@ -1,0 +1,11 @@
+package eventlog
+
+import "github.com/edgechase/edgechase/internal/base/model"
+
+// Values of Record.Outcome that are not the outcome of a transaction.
+const (
+	// OutcomeValidated, in a Release record, means that a commit checked the locks and had no writes on the shard.
+	OutcomeValidated model.Outcome = 0
+	// OutcomeHandedOver, in a TableClose record, means that the table is offered to the next leader.
+	OutcomeHandedOver model.Outcome = 0
+)
