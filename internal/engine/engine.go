@@ -30,6 +30,9 @@ type Options struct {
 	IsOverloaded func() bool
 	// Override is empty except in disaster recovery.
 	Override replication.Override
+	// OnClusterTime, if not nil, is called once Context.HasClusterTime. No transaction may begin before:
+	// its ID would have an old Timestamp, and its commit record would expire at once.
+	OnClusterTime func()
 }
 
 // Engine is everything that one event loop runs.
@@ -38,6 +41,7 @@ type Engine struct {
 	coordinator *coordinator.Coordinator
 	shards      *shard.Set
 	replication *replication.Host
+	clockSync   *clockSync
 	codec       codec.Codec
 	leaderInfo  wire.LeaderInfo
 }
@@ -47,7 +51,7 @@ func New(options Options) (*Engine, error) {
 	e := &Engine{}
 	context, cluster := options.Context, options.Cluster
 	// After a clock step, the wall clock alone could order new records before those of the last run.
-	context.ObserveTimestamp(options.Events.GetRecoveredTimestamp())
+	context.RestartClock(options.Events.GetRecoveredTimestamp())
 	e.router = routing.New(context, cluster, func(id model.ShardID) {
 		e.coordinator.HandleRouteReady(id)
 		e.shards.HandleRouteReady(id)
@@ -67,6 +71,7 @@ func New(options Options) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("restore replicas of event loop %d: %w", context.LoopIndex, err)
 	}
+	e.clockSync = startClockSync(options, e.replication)
 	return e, nil
 }
 
@@ -80,6 +85,10 @@ func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	case kind == wire.KindLeaderInfo:
 		return wire.Handle(&e.codec, envelope.Payload, &e.leaderInfo, func(info *wire.LeaderInfo) {
 			e.router.HandleLeaderInfo(from, info)
+		})
+	case kind == wire.KindClockReading:
+		return wire.Handle(&e.codec, envelope.Payload, new(wire.ClockReading), func(reading *wire.ClockReading) {
+			e.clockSync.handleReading(from, envelope.SourceLoop, reading)
 		})
 	case kind == wire.KindRedirect:
 		return e.handleRedirect(from, envelope.Payload)
@@ -103,6 +112,7 @@ func (e *Engine) handleRedirect(from model.NodeID, payload []byte) error {
 
 // HandleLinkReset reports that the link to peer works again, and that frames in either direction may have been lost.
 func (e *Engine) HandleLinkReset(peer model.NodeID) {
+	e.clockSync.handleLinkReset(peer)
 	e.replication.HandleLinkReset(peer)
 	e.router.HandleLinkReset(peer)
 	e.coordinator.HandleLinkReset(peer)

@@ -126,7 +126,7 @@ func (v *verifier) findMissingProcesses() {
 	for _, s := range v.listSegments() {
 		for index, timestamp := range s.firstActivity {
 			p := firstLogged[model.NodeID(index)]
-			if timestamp != 0 && (p == nil || int64(timestamp) < min(p.incarnation, p.firstTime)-v.clockTolerance) {
+			if timestamp != 0 && (p == nil || int64(timestamp) < min(p.incarnation+min(p.shift, 0), p.firstTime)-v.clockTolerance) {
 				missing[model.NodeID(index)] = true
 			}
 		}

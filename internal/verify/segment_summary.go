@@ -47,11 +47,17 @@ type segmentSummary struct {
 func (s *segment) buildSummary() (err error) {
 	s.certifyPeriods = make(map[model.ShardID]interval)
 	var silence interval
+	isStarting := s.Number == 0
 	s.ending, s.closeTime, err = s.scanRecords(func(record *eventlog.Record) {
 		current := clockReadings{record.Timestamp, record.WallTime, getClockReading(record)}
 		offset := int64(current.timestamp) - current.reading
+		// A node replays certificates at its start, before its Timestamps follow any wall clock.
+		if s.recordCount == 0 || isStarting {
+			s.timestampOffsets = interval{offset, offset}
+		}
+		isStarting = isStarting && record.Type == eventlog.Certify
 		if s.recordCount == 0 {
-			s.first, s.timestampOffsets = current, interval{offset, offset}
+			s.first = current
 		} else if current.reading-s.last.reading >= minPause {
 			silence = interval{s.last.reading, current.reading}
 		}

@@ -33,47 +33,13 @@ type Context struct {
 	Random      *rand.Rand
 	Logger      *slog.Logger
 
-	now       time.Duration
-	wallTime  int64
-	timestamp model.Timestamp
-	// baseTimestamp is the value of timestamp at the end of the last SetTime.
-	baseTimestamp model.Timestamp
-
+	clock
 	timers timers.Queue
 
 	codec  codec.Codec
 	frames [][]byte // indexed by node*wire.LaneCount + lane
 	// dirtyFrames and urgentFrames index frames. They may repeat an index, or name a drained frame.
 	dirtyFrames, urgentFrames []int
-}
-
-// SetTime stores a reading of the monotonic clock, which must be positive and
-// count suspension, and of the wall clock in Unix nanoseconds.
-//
-// A hybrid logical clock that is ahead of the wall clock advances at half the monotonic rate.
-// Keys that start with a Timestamp thus stay spread over time, and the wall clock still catches up.
-func (c *Context) SetTime(monotonic time.Duration, wallTime int64) {
-	c.ObserveTimestamp(max(model.Timestamp(wallTime), c.baseTimestamp+model.Timestamp(max(monotonic-c.now, 0)/2)))
-	c.now = monotonic
-	c.wallTime = wallTime
-	c.baseTimestamp = c.timestamp
-}
-
-// Now returns the monotonic reading of the last SetTime.
-func (c *Context) Now() time.Duration { return c.now }
-
-// WallTime returns the wall reading of the last SetTime.
-func (c *Context) WallTime() int64 { return c.wallTime }
-
-// ObserveTimestamp advances the hybrid logical clock to at least timestamp.
-func (c *Context) ObserveTimestamp(timestamp model.Timestamp) {
-	c.timestamp = max(c.timestamp, timestamp)
-}
-
-// NextTimestamp returns a Timestamp above all that this loop has issued or observed.
-func (c *Context) NextTimestamp() model.Timestamp {
-	c.timestamp++
-	return c.timestamp
 }
 
 // Schedule runs callback on this loop after delay, which must be positive.

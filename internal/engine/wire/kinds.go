@@ -24,10 +24,11 @@ const (
 	KindCoordinatorDetection
 )
 
-// Kinds of messages to routers.
+// Kinds of messages to routers, and to the engine itself.
 const (
 	KindLeaderInfo Kind = iota + FirstRouterKind
 	KindRedirect
+	KindClockReading
 )
 
 // The first kind of each range.

@@ -51,10 +51,15 @@ func parseTxnID(text string) (id model.TxnID) {
 	return id
 }
 
-// connect replaces the attempt's connection. It returns false if target does not run.
+// acceptsClients observes the rule of engine.Options.OnClusterTime.
+func (n *node) acceptsClients() bool {
+	return n.isRunning() && !slices.ContainsFunc(n.loops, func(l *eventLoop) bool { return !l.context.HasClusterTime() })
+}
+
+// connect replaces the attempt's connection. It returns false if target accepts none.
 func (a *attempt) connect(target *node) bool {
 	a.connection = nil
-	if !target.isRunning() {
+	if !target.acceptsClients() {
 		return false
 	}
 	c := &connection{loop: drawElement(a.random, target.loops), latency: a.random.drawLatency(a.plan.networkLatency)}

@@ -67,7 +67,7 @@ func (f *faultInjector) stepClock(target *node) ([]*node, func()) {
 	if !f.plan.keepsClockSteps && !slices.ContainsFunc(target.loops, func(l *eventLoop) bool { return l.sink.durableCount > 0 }) {
 		return nil, nil
 	}
-	target.clock.wallStep = f.random.drawLogUniform(time.Millisecond, 2*time.Hour) * drawElement(f.random, []time.Duration{-1, 1})
+	target.clock.wallStep = f.random.drawLogUniform(time.Millisecond, 365*24*time.Hour) * drawElement(f.random, []time.Duration{-1, 1})
 	return []*node{target}, func() { target.clock.wallStep = 0 }
 }
 

@@ -155,6 +155,7 @@ func (a *attempt) isGranted() bool { return a.Locks[len(a.Locks)-1].Granted }
 // beginHolding returns a transaction that holds keys.
 func (s *script) beginHolding(priority uint8, operation pb.Operation, keys ...string) *attempt {
 	s.t.Helper()
+	s.waitUntil("the coordinator to accept clients", s.getNode(coordinatorNode).acceptsClients)
 	a := s.beginAttempt(s.getNode(coordinatorNode), priority)
 	s.acquireLocks(a, operation, keys...)
 	return a
