@@ -79,6 +79,9 @@ type CertificateEdge struct {
 	GrantRequest uint32
 	GrantMode    Mode
 	GrantedAt    Timestamp // of the original grant record
+
+	// Records comes from the RecordExporter of Shard. It is set only during LockTable.Abort, and Code omits it.
+	Records string
 }
 
 // Code embeds the value in edgechase's own binary formats. Other hosts do not need it.

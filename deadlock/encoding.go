@@ -161,7 +161,7 @@ func (p *pinReply) code(c *codec.Codec) {
 	p.attempt.Code(c)
 	codec.Int(c, &p.shard)
 	codec.Int(c, &p.duration)
-	codec.Slice(c, &p.edges, codec.Struct)
+	codec.Slice(c, &p.edges, codePinnedEdge)
 }
 
 func (s *shortcut) code(c *codec.Codec) {

@@ -67,6 +67,7 @@ func (p *pinRequest) deliver(d *Detector) {
 		d.pinTxn(claim.waiter.Txn, set)
 		d.pinTxn(claim.holder, set)
 		d.host.RecordPin(p.attempt, claim.waiter, claim.holder, duration)
+		reply.edges[index].Records = d.exportPinRecords()
 		lastRecord = max(lastRecord, reply.edges[index].WaitedAt, reply.edges[index].GrantedAt)
 	}
 	d.host.Schedule(duration, func() {
