@@ -30,7 +30,8 @@ const (
 	Operation_OPERATION_LOCK_SHARED Operation = 1
 	// Lock keys in exclusive mode, or upgrade them, and read them.
 	Operation_OPERATION_LOCK_EXCLUSIVE Operation = 2
-	// Apply writes atomically and end the transaction.
+	// Check that no lock was lost, apply writes atomically and end the transaction.
+	// Without writes, it is a rollback that also validates the reads.
 	Operation_OPERATION_COMMIT Operation = 3
 	// End the transaction without writes.
 	Operation_OPERATION_ROLLBACK Operation = 4
@@ -295,6 +296,8 @@ type Placement struct {
 	ShardCount uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The shards that this stream's event loop leads.
 	ServingShards []uint32 `protobuf:"varint,3,rep,packed,name=serving_shards,json=servingShards,proto3" json:"serving_shards,omitempty"`
+	// The node's cluster_id. Compare it, in case another cluster has taken over the address.
+	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,13 +353,20 @@ func (x *Placement) GetServingShards() []uint32 {
 	return nil
 }
 
+func (x *Placement) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 // Call is one step of a transaction. A transaction has one call in progress at a time.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, and unique among the transactions of this stream.
 	Handle    uint64    `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	Operation Operation `protobuf:"varint,2,opt,name=operation,proto3,enum=edgechase.v1.Operation" json:"operation,omitempty"`
-	// Set on the first call of a transaction, with label, priority and age.
+	// Set on the first call of a transaction, with label, priority, age and idle_timeout_us.
 	Begin bool `protobuf:"varint,3,opt,name=begin,proto3" json:"begin,omitempty"`
 	// Shown in deadlock reports. At most 256 bytes.
 	Label string `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
@@ -364,9 +374,14 @@ type Call struct {
 	Priority uint32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
 	// On a retry, Reply.age of the first attempt; otherwise 0.
 	Age uint64 `protobuf:"fixed64,6,opt,name=age,proto3" json:"age,omitempty"`
+	// Limit on the time from a reply to the transaction's next call, after which the
+	// transaction ends as CANCELED. 0 is unbounded.
+	IdleTimeoutUs uint64 `protobuf:"varint,11,opt,name=idle_timeout_us,json=idleTimeoutUs,proto3" json:"idle_timeout_us,omitempty"`
 	// Rows to lock, each 1 to 1,024 bytes. They are acquired in order of shard, then key.
 	Keys [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Limit on the call's waiting time, after which the outcome is LOCK_TIMEOUT. 0 is unbounded.
+	// If a shard is silent, the node answers 200 ms after the limit, possibly with UNAVAILABLE
+	// or, for a commit, UNKNOWN.
 	TimeoutUs uint64 `protobuf:"varint,8,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
 	// End with LOCK_NOT_AVAILABLE instead of waiting.
 	NoWait bool `protobuf:"varint,9,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
@@ -444,6 +459,13 @@ func (x *Call) GetPriority() uint32 {
 func (x *Call) GetAge() uint64 {
 	if x != nil {
 		return x.Age
+	}
+	return 0
+}
+
+func (x *Call) GetIdleTimeoutUs() uint64 {
+	if x != nil {
+		return x.IdleTimeoutUs
 	}
 	return 0
 }
@@ -831,8 +853,12 @@ func (x *CycleMember) GetExclusive() bool {
 type GetOutcomeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	TxnId string                 `protobuf:"bytes,1,opt,name=txn_id,json=txnId,proto3" json:"txn_id,omitempty"`
-	// The key of the commit's first write, whose shard holds the decision.
+	// The key of the commit's first write, whose shard holds the decision. That shard is
+	// asked first. Any other key gives the same outcome, from all shards.
 	FirstWriteKey []byte `protobuf:"bytes,2,opt,name=first_write_key,json=firstWriteKey,proto3" json:"first_write_key,omitempty"`
+	// Ask only the shard of first_write_key. If the transaction has not committed there,
+	// the response is UNKNOWN with first_write_excluded.
+	KeyShardOnly  bool `protobuf:"varint,3,opt,name=key_shard_only,json=keyShardOnly,proto3" json:"key_shard_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,11 +907,24 @@ func (x *GetOutcomeRequest) GetFirstWriteKey() []byte {
 	return nil
 }
 
-// GetOutcomeResponse is COMMITTED, LOCK_LOST (not committed, and never will be), or
-// UNKNOWN (the shard is unreachable, or the record is past its retention).
+func (x *GetOutcomeRequest) GetKeyShardOnly() bool {
+	if x != nil {
+		return x.KeyShardOnly
+	}
+	return false
+}
+
+// GetOutcomeResponse is the result of a lookup.
 type GetOutcomeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcome       Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=edgechase.v1.Outcome" json:"outcome,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// COMMITTED, LOCK_LOST (the transaction has written nothing, and never will), or
+	// UNKNOWN (a shard is unreachable or was not asked, or the record is past its retention).
+	Outcome Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=edgechase.v1.Outcome" json:"outcome,omitempty"`
+	// The transaction has not committed with first_write_key as its first write, and never will.
+	// For the sender of that commit, this means that a retry is safe, whatever the other shards say.
+	FirstWriteExcluded bool `protobuf:"varint,2,opt,name=first_write_excluded,json=firstWriteExcluded,proto3" json:"first_write_excluded,omitempty"`
+	// As in Placement.
+	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -927,6 +966,20 @@ func (x *GetOutcomeResponse) GetOutcome() Outcome {
 	return Outcome_OUTCOME_UNSPECIFIED
 }
 
+func (x *GetOutcomeResponse) GetFirstWriteExcluded() bool {
+	if x != nil {
+		return x.FirstWriteExcluded
+	}
+	return false
+}
+
+func (x *GetOutcomeResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 var File_edgechase_v1_store_proto protoreflect.FileDescriptor
 
 const file_edgechase_v1_store_proto_rawDesc = "" +
@@ -937,20 +990,23 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.edgechase.v1.ReplyR\areplies\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x125\n" +
-	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\"r\n" +
+	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\"\x91\x01\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x01 \x01(\rR\tloopCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12%\n" +
-	"\x0eserving_shards\x18\x03 \x03(\rR\rservingShards\"\xa8\x02\n" +
+	"\x0eserving_shards\x18\x03 \x03(\rR\rservingShards\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xd0\x02\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x125\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x17.edgechase.v1.OperationR\toperation\x12\x14\n" +
 	"\x05begin\x18\x03 \x01(\bR\x05begin\x12\x14\n" +
 	"\x05label\x18\x04 \x01(\tR\x05label\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\rR\bpriority\x12\x10\n" +
-	"\x03age\x18\x06 \x01(\x06R\x03age\x12\x12\n" +
+	"\x03age\x18\x06 \x01(\x06R\x03age\x12&\n" +
+	"\x0fidle_timeout_us\x18\v \x01(\x04R\ridleTimeoutUs\x12\x12\n" +
 	"\x04keys\x18\a \x03(\fR\x04keys\x12\x1d\n" +
 	"\n" +
 	"timeout_us\x18\b \x01(\x04R\ttimeoutUs\x12\x17\n" +
@@ -981,12 +1037,16 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\bpriority\x18\x03 \x01(\rR\bpriority\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x1c\n" +
-	"\texclusive\x18\x06 \x01(\bR\texclusive\"R\n" +
+	"\texclusive\x18\x06 \x01(\bR\texclusive\"x\n" +
 	"\x11GetOutcomeRequest\x12\x15\n" +
 	"\x06txn_id\x18\x01 \x01(\tR\x05txnId\x12&\n" +
-	"\x0ffirst_write_key\x18\x02 \x01(\fR\rfirstWriteKey\"E\n" +
+	"\x0ffirst_write_key\x18\x02 \x01(\fR\rfirstWriteKey\x12$\n" +
+	"\x0ekey_shard_only\x18\x03 \x01(\bR\fkeyShardOnly\"\x96\x01\n" +
 	"\x12GetOutcomeResponse\x12/\n" +
-	"\aoutcome\x18\x01 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome*\xa3\x01\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome\x120\n" +
+	"\x14first_write_excluded\x18\x02 \x01(\bR\x12firstWriteExcluded\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId*\xa3\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OPERATION_LOCK_SHARED\x10\x01\x12\x1c\n" +
