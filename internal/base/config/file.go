@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
 )
 
@@ -102,7 +101,7 @@ func (c *Cluster) Save(path string) error {
 	if err := saved.WriteYAML(&content); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, content.Bytes(), 0o644, renameio.WithTempDir(directory))
+	return replaceFile(path, content.Bytes())
 }
 
 // WriteYAML writes the configuration to output in the format that Load reads.

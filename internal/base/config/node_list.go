@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -93,7 +92,7 @@ func SaveNodeList(path string, list NodeList) error {
 	if content, err = replaceNodeList(content, list); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return renameio.WriteFile(path, content, 0o644, renameio.WithTempDir(filepath.Dir(path)))
+	return replaceFile(path, content)
 }
 
 func replaceNodeList(content []byte, list NodeList) ([]byte, error) {
