@@ -217,18 +217,23 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	d.leaveWindowIfEnded(txn)
 }
 
-// checkCommit times out a commit for which a shard has been unreachable. Once the primary
-// may have the request, nothing is released: the participants learn the outcome from the primary.
+// checkCommit times out a commit for which a shard has been unreachable.
 func (d *commitDriver) checkCommit(txn *transaction) {
-	unreachable := d.findUnreachable(txn)
-	isUnavailable := d.routes.trackReachability(txn, unreachable == nil)
-	switch {
-	case isUnavailable && txn.mayHaveCommitted():
-		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown})
-	case isUnavailable:
-		d.txns.fail(txn, makeUnavailable(unreachable.shard))
+	switch unreachable := d.findUnreachable(txn); {
+	case d.routes.trackReachability(txn, unreachable == nil):
+		d.abandonCommit(txn, makeUnavailable(unreachable.shard))
 	case unreachable != nil && txn.window.position == windowInFlight:
 		d.moveInWindow(txn, windowSuspended)
+	}
+}
+
+// abandonCommit ends an unfinished commit with failure. Once the primary may have the request, the outcome
+// is unknown instead, and nothing is released: the participants learn the outcome from the primary.
+func (d *commitDriver) abandonCommit(txn *transaction, failure ending) {
+	if txn.mayHaveCommitted() {
+		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown})
+	} else {
+		d.txns.fail(txn, failure)
 	}
 	d.leaveWindowIfEnded(txn)
 }

@@ -23,7 +23,8 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// checkInterval is how often pending requests are checked for unreachable shards.
+// checkInterval is how often transactions are checked for unreachable shards and expiry.
+// It is below model.LimitGracePeriod, so no call expires before its first check.
 const checkInterval = 250 * time.Millisecond
 
 // Options are the dependencies of a Coordinator.
@@ -165,6 +166,7 @@ func (c *Coordinator) checkPendingRequests() {
 		} else if txn.isCommitting() {
 			c.commits.checkCommit(txn)
 		}
+		c.scheduleExpiry(txn)
 	}
 	c.scheduleCheck()
 }

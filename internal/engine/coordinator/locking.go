@@ -13,11 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-const (
-	maxKeysPerRequest = 256
-	// maxTimeoutMicroseconds, about 70 years, keeps deadlines from overflowing.
-	maxTimeoutMicroseconds = 1 << 51
-)
+const maxKeysPerRequest = 256
 
 // lockDriver runs lock calls: it moves transactions from stateIdle through stateLocking and stateWithdrawing.
 type lockDriver struct {
@@ -92,13 +88,24 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call, mode model.Mode)
 			return cmp.Or(cmp.Compare(left.shard, right.shard), bytes.Compare(l.getKey(left), l.getKey(right)))
 		})
 	}
-	if timeout := min(call.GetTimeoutUs(), maxTimeoutMicroseconds); timeout > 0 {
-		l.deadline = d.context.Now() + time.Duration(timeout)*time.Microsecond
+	if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {
+		l.deadline = d.context.Now() + timeout
 	}
 	txn.lockCount += int32(len(keys))
 	txn.becomeLocking()
-	d.startRequest(txn)
+	d.requestNextKeys(txn)
 	return ending{}
+}
+
+// requestNextKeys gives each shard request its own grace period, because a limit applies to
+// waiting, and a call for free rows on many shards takes many round trips.
+func (d *lockDriver) requestNextKeys(txn *transaction) {
+	if l := &txn.call; l.noWait {
+		txn.expiry = d.context.Now() + model.LimitGracePeriod
+	} else if l.deadline != 0 {
+		txn.expiry = max(l.deadline, d.context.Now()) + model.LimitGracePeriod
+	}
+	d.startRequest(txn)
 }
 
 // startRequest requests the next keys as a request that no shard has seen.
@@ -170,6 +177,7 @@ func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
 	switch {
 	case txn.isLocking() && txn.mayBeQueued():
 		txn.becomeWithdrawing(outcome)
+		txn.limitExpiry(d.context.Now() + model.LimitGracePeriod)
 		d.sendRequest(txn)
 	case txn.isLocking(), txn.isIdle():
 		d.txns.fail(txn, ending{outcome: outcome})
@@ -248,9 +256,12 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	case l.valueBytes > model.MaxReadBytes:
 		d.txns.fail(txn, makeReadLimitEnding())
 	case len(reply.Values) < len(remainingKeys):
-		d.startRequest(txn)
+		d.requestNextKeys(txn)
 	default:
 		txn.becomeIdle()
+		if txn.idleTimeout > 0 {
+			txn.expiry = d.context.Now() + txn.idleTimeout
+		}
 		l.values = nil
 		txn.session.sendRows(txn, values)
 	}
@@ -274,8 +285,6 @@ func (d *lockDriver) checkCall(txn *transaction) {
 	switch {
 	case d.routes.trackReachability(txn, isReachable):
 		d.txns.fail(txn, makeUnavailable(l.shard))
-	case !txn.mayBeQueued() && l.deadline != 0 && d.context.Now() >= l.deadline:
-		d.txns.fail(txn, ending{outcome: model.OutcomeLockTimeout})
 	case !isReachable || !txn.mayBeQueued() || l.epoch == d.routes.GetEpoch(l.shard):
 	case l.isEpochStale:
 		d.handleLostWait(txn)

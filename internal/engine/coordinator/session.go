@@ -55,13 +55,14 @@ func (s *Session) HandleCall(call *pb.Call) {
 		txn = &transaction{
 			session: s, handle: call.GetHandle(), label: call.GetLabel(),
 			priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge()),
+			idleTimeout: convertTimeout(call.GetIdleTimeoutUs()),
 		}
 		s.txns[txn.handle] = txn
 		c.txns.add(txn, c.Context.NextTimestamp())
 		c.scheduleCheck()
 		s.startCall(txn, call)
 	case txn.hasEnded():
-		s.sendEnding(txn, ending{outcome: txn.outcome})
+		s.sendEnding(txn, ending{outcome: txn.outcome, detail: txn.endDetail})
 	case txn.hasPendingCall():
 		// The pending call's reply must come first, because only it knows whether a commit happened.
 		txn.overlappingCallCount++
@@ -107,6 +108,9 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 		end = s.coordinator.locks.startCall(txn, call, model.Exclusive)
 	case pb.Operation_OPERATION_COMMIT:
 		end = s.coordinator.commits.startCommit(txn, call.GetWrites())
+		if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {
+			txn.expiry = s.coordinator.Context.Now() + timeout + model.LimitGracePeriod
+		}
 	case pb.Operation_OPERATION_ROLLBACK:
 		end.outcome = model.OutcomeRolledBack
 	default:

@@ -104,5 +104,9 @@ func (t *transaction) setState(next state, isValid bool) {
 	if !isValid {
 		panic(fmt.Sprintf("transaction %s: invalid transition from %s to %s", t.id, t.state, next))
 	}
+	wasInCall := t.hasPendingCall()
 	t.state = next
+	if isSameCall := wasInCall && t.hasPendingCall(); !isSameCall {
+		t.expiry = 0
+	}
 }

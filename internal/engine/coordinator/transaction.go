@@ -1,18 +1,27 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // transaction is one attempt. state.go has its lifecycle.
 type transaction struct {
-	id       model.TxnID
-	session  *Session
-	handle   uint64
-	label    string
-	age      model.Timestamp
-	priority uint8
+	id      model.TxnID
+	session *Session
+	handle  uint64
+	label   string
+	age     model.Timestamp
+	// idleTimeout, unless it is 0, limits each stay in stateIdle.
+	idleTimeout time.Duration
+	// expiry, unless it is 0, is when a limit of the caller ends the pending call or the idle period.
+	// setState clears it after each, so that it cannot end a later one that has no limit (P9).
+	expiry time.Duration
+	// endDetail explains outcome.
+	endDetail string
+	priority  uint8
 
 	state state
 	// outcome is OutcomeOpen until stateEnded.

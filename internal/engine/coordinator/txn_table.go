@@ -68,6 +68,7 @@ func (t *txnTable) fail(txn *transaction, end ending) {
 func (t *txnTable) finish(txn *transaction, end ending) {
 	hasPendingCall := txn.hasPendingCall()
 	txn.becomeEnded(end.outcome)
+	txn.endDetail = end.detail
 
 	lastIndex := len(t.list) - 1
 	last := t.list[lastIndex]

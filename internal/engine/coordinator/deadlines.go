@@ -1,0 +1,64 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// convertTimeout converts a field of a call. It limits the value to about 70 years, so that deadlines do not overflow.
+func convertTimeout(microseconds uint64) time.Duration {
+	return time.Duration(min(microseconds, 1<<51)) * time.Microsecond
+}
+
+// limitExpiry makes the pending call expire at expiry, unless it does so earlier.
+func (t *transaction) limitExpiry(expiry time.Duration) {
+	if t.expiry == 0 || expiry < t.expiry {
+		t.expiry = expiry
+	}
+}
+
+// scheduleExpiry starts a timer if txn expires before the next check. A call that
+// is answered in time therefore costs no timer.
+func (c *Coordinator) scheduleExpiry(txn *transaction) {
+	if remaining := txn.expiry - c.Context.Now(); txn.expiry != 0 && remaining < checkInterval {
+		c.Context.Schedule(max(remaining, 1), func() { c.expireIfDue(txn) })
+	}
+}
+
+func (c *Coordinator) expireIfDue(txn *transaction) {
+	switch delay := c.Context.Now() - txn.expiry; {
+	case txn.expiry == 0 || delay < 0:
+	case txn.hasLockCall():
+		c.locks.expireCall(txn)
+	case txn.isCommitting():
+		c.commits.expireCommit(txn)
+	case delay > checkInterval:
+		// This node was paused, so the client's next call may be in its socket.
+		txn.expiry = c.Context.Now() + checkInterval
+	default:
+		detail := fmt.Sprintf("the transaction made no call within its idle timeout of %v", txn.idleTimeout)
+		c.txns.fail(txn, ending{outcome: model.OutcomeCanceled, detail: detail})
+	}
+}
+
+// expireCall ends a lock call whose shard has not answered within the caller's limit and the grace period.
+// A possible victim ends as UNAVAILABLE, because the outcome of a limit would deny the deadlock (P8).
+func (d *lockDriver) expireCall(txn *transaction) {
+	l := &txn.call
+	end := ending{outcome: model.OutcomeUnavailable, detail: fmt.Sprintf(
+		"shard %d did not answer the request for key %q within the call's limit", l.shard, l.getKey(l.keys[l.grantedCount]))}
+	switch mayBeVictim := txn.mayBeQueued() && len(txn.participants) > 0; {
+	case txn.isWithdrawing():
+		end.outcome = l.withdrawalOutcome
+	case !l.noWait && !mayBeVictim:
+		end.outcome = model.OutcomeLockTimeout
+	}
+	d.txns.fail(txn, end)
+}
+
+// expireCommit ends a commit that has not finished within the caller's limit and the grace period.
+func (d *commitDriver) expireCommit(txn *transaction) {
+	d.abandonCommit(txn, ending{outcome: model.OutcomeUnavailable, detail: "a shard did not answer within the commit's limit"})
+}

@@ -1,0 +1,104 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+const (
+	testLimit             = 100 * time.Millisecond
+	testLimitMicroseconds = uint64(testLimit / time.Microsecond)
+)
+
+func requireEndAfter(t *testing.T, c *Coordinator, txn *transaction, expectedDelay time.Duration, expected model.Outcome) {
+	t.Helper()
+	require.InDelta(t, expectedDelay, advanceUntil(c, txn.hasEnded), float64(10*time.Millisecond))
+	require.Equal(t, expected.String(), txn.outcome.String())
+}
+
+func advanceBy(c *Coordinator, duration time.Duration) {
+	end := c.Context.Now() + duration
+	advanceUntil(c, func() bool { return c.Context.Now() >= end })
+}
+
+func TestLimitEndsCallToSilentShard(t *testing.T) {
+	for name, test := range map[string]struct {
+		holdsLock, noWait, isCanceled bool
+		timeout                       time.Duration
+		expected                      model.Outcome
+	}{
+		"timeout of the first lock":    {timeout: testLimit, expected: model.OutcomeLockTimeout},
+		"timeout of a possible victim": {holdsLock: true, timeout: testLimit, expected: model.OutcomeUnavailable},
+		"no-wait":                      {noWait: true, expected: model.OutcomeUnavailable},
+		"cancel":                       {holdsLock: true, isCanceled: true, expected: model.OutcomeCanceled},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, call := newTestCoordinator(), makeBeginCall("{1}key")
+			call.TimeoutUs, call.NoWait = uint64(test.timeout.Microseconds()), test.noWait
+			if test.holdsLock {
+				call.Keys = append(call.Keys, []byte("{0}held"))
+			}
+			txn := beginTestTxn(c, call)
+			if test.holdsLock {
+				grantRequest(c, txn)
+			}
+			if test.isCanceled {
+				c.CancelTxn(txn.id)
+			}
+			requireEndAfter(t, c, txn, test.timeout+model.LimitGracePeriod, test.expected)
+		})
+	}
+}
+
+func TestNoWaitCallContinuesWhileShardsAnswer(t *testing.T) {
+	c, call := newTestCoordinator(), makeBeginCall("{0}key")
+	call.Keys, call.NoWait = append(call.Keys, []byte("{1}key")), true
+	txn := beginTestTxn(c, call)
+	for range call.Keys {
+		advanceBy(c, model.LimitGracePeriod*3/4)
+		grantRequest(c, txn)
+	}
+	advanceBy(c, time.Minute)
+	require.True(t, txn.isIdle(), "state is %s", txn.state)
+}
+
+func TestCommitLimitReleasesOnlyBeforeTheDecision(t *testing.T) {
+	for isPrepared, expected := range map[bool]model.Outcome{false: model.OutcomeUnavailable, true: model.OutcomeUnknown} {
+		c, call := newTestCoordinator(), makeBeginCall("{0}key")
+		call.Keys = append(call.Keys, []byte("{1}key"))
+		txn := beginTestTxn(c, call)
+		grantRequest(c, txn)
+		grantRequest(c, txn)
+		txn.session.HandleCall(&pb.Call{
+			Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, Writes: []*pb.Write{{Key: call.Keys[0]}}, TimeoutUs: testLimitMicroseconds,
+		})
+		if isPrepared {
+			c.commits.handleReply(&wire.CommitReply{Txn: txn.id, Shard: 1})
+		}
+		requireEndAfter(t, c, txn, testLimit+model.LimitGracePeriod, expected)
+	}
+}
+
+func TestIdleTimeoutCountsOnlyTimeBetweenCalls(t *testing.T) {
+	c, call := newTestCoordinator(), makeBeginCall("key")
+	call.IdleTimeoutUs = 3 * testLimitMicroseconds
+	txn := beginTestTxn(c, call)
+	advanceBy(c, 5*testLimit)
+	grantRequest(c, txn)
+	requireEndAfter(t, c, txn, 3*testLimit, model.OutcomeCanceled)
+}
+
+func TestPauseOfTheCoordinatorIsNotIdleTime(t *testing.T) {
+	c, call := newTestCoordinator(), makeBeginCall("key")
+	call.IdleTimeoutUs = 3 * testLimitMicroseconds
+	txn := beginTestTxn(c, call)
+	grantRequest(c, txn)
+	c.Context.SetTime(c.Context.Now()+time.Second, 1)
+	require.Greater(t, advanceUntil(c, txn.hasEnded), checkInterval)
+}
