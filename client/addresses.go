@@ -61,7 +61,9 @@ func (p *pool) applyNextAddresses() {
 		isKnown[idle.address] = true
 	}
 	for _, connection := range p.connections {
-		isKnown[connection.address] = true
+		if !connection.health.isSuperseded {
+			isKnown[connection.address] = true
+		}
 		if !p.isListed(connection.address) {
 			connection.isRetiring.Store(true)
 		}

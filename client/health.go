@@ -25,6 +25,8 @@ type health struct {
 	age      time.Duration
 	silence  time.Duration
 	idleTime time.Duration // retiring without transactions
+	// isSuperseded is set once the address has been given to a connection with a renewed certificate.
+	isSuperseded bool
 }
 
 // checkHealth runs every checkInterval.

@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
 )
 
@@ -31,27 +33,33 @@ type pool struct {
 	pipelines  pipelineSet
 	// nextAddresses, unless it is nil, replaces addresses.
 	nextAddresses atomic.Pointer[[]string]
+	// currentTLS is Options.TLS with the latest renewal of its certificate.
+	currentTLS atomic.Pointer[tls.Config]
 
 	// The pool's goroutine owns the remaining fields.
 	addresses     []string // sorted
 	connections   []*connection
 	idleAddresses []idleAddress // in order of retryTime
 	lastFailure   string
+	connectionTLS *tls.Config // of the connections that are not superseded
 }
 
 func newPool(ctx context.Context, options *Options, goroutines *sync.WaitGroup) *pool {
 	p := &pool{ctx: ctx, options: options, goroutines: goroutines, changed: wakeup.NewSignal(), lastFailure: "no response"}
 	p.setAddresses(options.Addresses)
 	p.routes.Store(p.buildRoutes())
+	p.currentTLS.Store(pki.Refresh(options.TLS))
 	return p
 }
 
 func (p *pool) run() {
+	p.goroutines.Go(p.followCertificate)
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for {
 		p.applyNextAddresses()
 		p.removeEndedConnections()
+		p.supersedeConnections()
 		p.adjustConnectionCount()
 		close(p.routes.Swap(p.buildRoutes()).replaced)
 		select {
@@ -72,7 +80,7 @@ func (p *pool) removeEndedConnections() {
 			return false
 		}
 		p.lastFailure = connection.describeFailure()
-		if p.isListed(connection.address) {
+		if p.isListed(connection.address) && !connection.health.isSuperseded {
 			p.idleAddresses = append(p.idleAddresses, idleAddress{connection.address, time.Now().Add(reconnectDelay)})
 		}
 		return true
@@ -105,7 +113,8 @@ func (p *pool) startConnection(address string) {
 	started := &connection{address: address, queued: wakeup.NewSignal(), changed: p.changed, pipelines: &p.pipelines}
 	started.ctx, started.close = context.WithCancelCause(p.ctx)
 	p.connections = append(p.connections, started)
-	p.goroutines.Go(func() { started.run(p.options.TLS) })
+	tlsConfig := p.connectionTLS
+	p.goroutines.Go(func() { started.run(tlsConfig) })
 }
 
 func (p *pool) buildRoutes() *routes {

@@ -97,3 +97,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged storage. Check the disk, then remove the quarantine directory."
+      - alert: EdgechaseCertificateExpiresSoon
+        expr: edgechase_tls_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate on {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Renew it."
+      - alert: EdgechaseCertificateReloadFailed
+        expr: edgechase_tls_reload_failed == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has invalid certificate files. Its log has the reason. Correct them before a restart."
+      - alert: EdgechaseConfigOutdated
+        expr: edgechase_config_outdated == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "cluster.yaml on {{ $labels.instance }} was replaced by an older one. Run 'edgechase cluster wait'."

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// DefaultValidity is the default lifetime of node, client and operator certificates.
+	// DefaultValidity is the default lifetime of node and user certificates.
 	DefaultValidity   = 5 * 365 * 24 * time.Hour
 	authorityValidity = 4 * DefaultValidity
 	// clockSkewAllowance backdates certificates for machines whose clocks are behind.
@@ -39,7 +39,7 @@ type Authority struct {
 }
 
 // Initialize creates cluster.CertificateDirectory with a new authority and
-// certificates for every node, one client and one operator.
+// certificates for every node and each of UserRoles.
 func Initialize(cluster *config.Cluster) error {
 	selfSigner := Authority{OutputDirectory: cluster.CertificateDirectory, Validity: authorityValidity}
 	_, err := selfSigner.issueCertificate(authorityName, &x509.Certificate{
@@ -61,7 +61,7 @@ func Initialize(cluster *config.Cluster) error {
 			return err
 		}
 	}
-	for _, role := range []Role{RoleClient, RoleOperator} {
+	for _, role := range UserRoles {
 		if _, err := authority.IssueUserCertificate(role, string(role)); err != nil {
 			return err
 		}
@@ -102,11 +102,11 @@ func (a *Authority) IssueNodeCertificate(node config.Node) ([]string, error) {
 	return a.issueCertificate(name, template)
 }
 
-// IssueUserCertificate writes <role>.crt and <role>.key for role, RoleClient or
-// RoleOperator, and returns their paths. commonName identifies the holder.
+// IssueUserCertificate writes <role>.crt and <role>.key for one of UserRoles,
+// and returns their paths. commonName identifies the holder.
 func (a *Authority) IssueUserCertificate(role Role, commonName string) ([]string, error) {
-	if role != RoleClient && role != RoleOperator {
-		return nil, fmt.Errorf("role is %q; expected %q or %q", role, RoleClient, RoleOperator)
+	if !slices.Contains(UserRoles, role) {
+		return nil, fmt.Errorf("role is %q; expected one of %q", role, UserRoles)
 	}
 	return a.issueCertificate(string(role), newLeafTemplate(role, commonName))
 }

@@ -5,24 +5,19 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// LoadServerTLS returns the configuration of a port of node that accepts only the allowed roles.
-// It returns nil, which means plaintext, if cluster has no certificate directory.
-func LoadServerTLS(cluster *config.Cluster, node model.NodeID, allowed ...Role) (*tls.Config, error) {
-	return loadTLS(cluster.CertificateDirectory, formatNodeName(node), allowed...)
-}
-
 // LoadPeerTLS returns the configuration with which node both dials and accepts other nodes,
 // or nil for plaintext. The caller checks which node it reached with GetPeerNodeID.
 func LoadPeerTLS(cluster *config.Cluster, node model.NodeID) (*tls.Config, error) {
-	return LoadServerTLS(cluster, node, RoleNode)
+	return loadTLS(cluster.CertificateDirectory, formatNodeName(node), RoleNode)
 }
 
-// LoadClientTLS returns the configuration with which role, RoleClient or RoleOperator,
+// LoadClientTLS returns the configuration with which one of UserRoles
 // dials any node, or nil for plaintext.
 func LoadClientTLS(cluster *config.Cluster, role Role) (*tls.Config, error) {
 	return loadTLS(cluster.CertificateDirectory, string(role), RoleNode)
@@ -32,31 +27,36 @@ func loadTLS(directory, name string, allowed ...Role) (*tls.Config, error) {
 	if directory == "" {
 		return nil, nil
 	}
-	keyPair, err := tls.LoadX509KeyPair(getFilePaths(directory, name))
-	if err != nil {
-		return nil, fmt.Errorf("load certificate %q: %w", name, err)
-	}
-	authorities, err := loadAuthorityPool(directory)
-	if err != nil {
+	files := &identityFiles{directory: directory, name: name, reloadTime: time.Now()}
+	if err := files.reloadIdentity(); err != nil {
 		return nil, err
 	}
-	// An expired or foreign certificate gets a clear error here, and only a TLS alert later.
-	options := x509.VerifyOptions{Roots: authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := keyPair.Leaf.Verify(options); err != nil {
-		return nil, fmt.Errorf("verify certificate %q in %s: %w", name, directory, err)
-	}
-	return &tls.Config{
+	loaded := files.current.Load()
+	return AllowRoles(&tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{keyPair},
-		RootCAs:      authorities,
+		Certificates: []tls.Certificate{loaded.keyPair},
+		RootCAs:      loaded.authorities,
 		ServerName:   ServerName,
-		ClientCAs:    authorities,
+		ClientCAs:    loaded.authorities,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			_, err := authorizePeer(state, allowed...)
-			return err
-		},
-	}, nil
+		// A resumed session would keep the expiry of a certificate that has been renewed.
+		SessionTicketsDisabled: true,
+	}, allowed...), nil
+}
+
+// AllowRoles returns a copy of base that refuses the certificates of other roles, or nil if base is nil.
+func AllowRoles(base *tls.Config, allowed ...Role) *tls.Config {
+	if base == nil {
+		return nil
+	}
+	restricted := base.Clone()
+	restricted.VerifyConnection = func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 && restricted.ClientAuth == tls.VerifyClientCertIfGiven {
+			return nil
+		}
+		return RequireRole(state, allowed...)
+	}
+	return restricted
 }
 
 func loadAuthorityPool(directory string) (*x509.CertPool, error) {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -18,12 +19,17 @@ import (
 // Role says which ports a certificate may use.
 type Role string
 
-// Roles. The default client and operator certificates are named after theirs.
+// Roles. The files of each of UserRoles are named after it.
 const (
 	RoleNode     Role = "node"
 	RoleClient   Role = "client"
 	RoleOperator Role = "operator"
+	// RoleMonitor may only read the admin port.
+	RoleMonitor Role = "monitor"
 )
+
+// UserRoles are the roles that cannot authenticate a server.
+var UserRoles = []Role{RoleClient, RoleOperator, RoleMonitor}
 
 const (
 	// DirectoryName is the conventional name of the certificate directory, next to cluster.yaml.
@@ -52,6 +58,10 @@ func authorizePeer(state tls.ConnectionState, allowed ...Role) (*x509.Certificat
 	if roles := certificate.Subject.OrganizationalUnit; len(roles) != 1 || !slices.Contains(allowed, Role(roles[0])) {
 		return nil, fmt.Errorf("certificate %q has role %q; expected one of %q", certificate.Subject.CommonName, roles, allowed)
 	}
+	// A connection can outlast the certificate that was valid at its handshake.
+	if expiry := GetPeerExpiry(state); time.Now().After(expiry) {
+		return nil, fmt.Errorf("certificate %q expired at %s", certificate.Subject.CommonName, expiry.Format(time.RFC3339))
+	}
 	return certificate, nil
 }
 
@@ -69,8 +79,8 @@ func GetPeerNodeID(state tls.ConnectionState) (model.NodeID, error) {
 	return node, nil
 }
 
-// RequireRole returns an error unless the other end's certificate has role.
-func RequireRole(state tls.ConnectionState, role Role) error {
-	_, err := authorizePeer(state, role)
+// RequireRole returns an error unless the other end's certificate is unexpired and has an allowed role.
+func RequireRole(state tls.ConnectionState, allowed ...Role) error {
+	_, err := authorizePeer(state, allowed...)
 	return err
 }

@@ -48,8 +48,11 @@ func callAdminPort(t *testing.T, address string, clientTLS *tls.Config) error {
 	if err != nil {
 		return err
 	}
-	assert.Equal(t, http.StatusOK, response.StatusCode)
-	return response.Body.Close()
+	require.NoError(t, response.Body.Close())
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	}
+	return nil
 }
 
 func TestEachPortAcceptsOnlyItsRoles(t *testing.T) {
@@ -58,13 +61,15 @@ func TestEachPortAcceptsOnlyItsRoles(t *testing.T) {
 	nodeTLS, nodeErr := pki.LoadPeerTLS(cluster.Config, 2)
 	clientTLS, clientErr := pki.LoadClientTLS(cluster.Config, pki.RoleClient)
 	operatorTLS, operatorErr := pki.LoadClientTLS(cluster.Config, pki.RoleOperator)
+	monitorTLS, monitorErr := pki.LoadClientTLS(cluster.Config, pki.RoleMonitor)
 	otherClusterTLS, otherErr := pki.LoadPeerTLS(otherCluster, 2)
-	require.NoError(t, errors.Join(nodeErr, clientErr, operatorErr, otherErr))
+	require.NoError(t, errors.Join(nodeErr, clientErr, operatorErr, monitorErr, otherErr))
 	otherClusterTLS.RootCAs = nodeTLS.RootCAs
 	anonymousTLS := clientTLS.Clone()
 	anonymousTLS.Certificates = nil
 	callers := map[string]*tls.Config{
-		"node": nodeTLS, "client": clientTLS, "operator": operatorTLS, "other cluster": otherClusterTLS, "anonymous": anonymousTLS,
+		"node": nodeTLS, "client": clientTLS, "operator": operatorTLS, "monitor": monitorTLS,
+		"other cluster": otherClusterTLS, "anonymous": anonymousTLS,
 	}
 
 	node := cluster.Config.Nodes[0]
@@ -75,7 +80,7 @@ func TestEachPortAcceptsOnlyItsRoles(t *testing.T) {
 	}{
 		"peer":   {callPeerPort, node.PeerAddress, []string{"node"}},
 		"client": {callClientPort, node.ClientAddress, []string{"client", "operator"}},
-		"admin":  {callAdminPort, node.AdminAddress, []string{"operator", "node"}},
+		"admin":  {callAdminPort, node.AdminAddress, []string{"operator", "monitor", "node"}},
 	} {
 		for caller, callerTLS := range callers {
 			err := port.callPort(t, port.address, callerTLS)

@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 
 	"github.com/edgechase/edgechase/internal/base/config"
@@ -25,8 +27,14 @@ type Client struct {
 }
 
 // NewClient returns a client that authenticates with the cluster's operator certificate, if it uses TLS.
+// A machine that has only the monitor certificate gets a read-only client.
 func NewClient(cluster *config.Cluster) (*Client, error) {
 	clientTLS, err := pki.LoadClientTLS(cluster, pki.RoleOperator)
+	if errors.Is(err, fs.ErrNotExist) {
+		if monitorTLS, monitorErr := pki.LoadClientTLS(cluster, pki.RoleMonitor); !errors.Is(monitorErr, fs.ErrNotExist) {
+			clientTLS, err = monitorTLS, monitorErr
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +44,7 @@ func NewClient(cluster *config.Cluster) (*Client, error) {
 // NewClientWithTLS returns a client that authenticates with clientTLS, which is nil for plaintext.
 func NewClientWithTLS(cluster *config.Cluster, clientTLS *tls.Config) *Client {
 	client := &Client{cluster: cluster, scheme: "http", httpClient: &http.Client{
-		Transport: &http.Transport{TLSClientConfig: clientTLS, IdleConnTimeout: idleTimeout / 2},
+		Transport: newTransport(clientTLS),
 		Timeout:   requestTimeout,
 	}}
 	if clientTLS != nil {

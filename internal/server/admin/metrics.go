@@ -4,12 +4,14 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/engine/shard"
 	"github.com/edgechase/edgechase/internal/server/transport"
@@ -20,23 +22,34 @@ const metricPrefix = "edgechase_"
 
 // statusCollector converts a NodeStatus to metrics at each scrape, so event loops update only plain integers.
 // No label value comes from a key, a label, a shard or a peer.
-type statusCollector func(context.Context) (*NodeStatus, error)
+type statusCollector struct {
+	collectStatus func(context.Context) (*NodeStatus, error)
+	// scraperExpiry is the expiry of the request's certificate, or the zero time for plaintext.
+	scraperExpiry time.Time
+}
 
-func newMetricsHandler(collector statusCollector) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector, collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+func newMetricsHandler(collectStatus func(context.Context) (*NodeStatus, error)) http.HandlerFunc {
+	processRegistry := prometheus.NewRegistry()
+	processRegistry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return func(writer http.ResponseWriter, request *http.Request) {
+		collector := statusCollector{collectStatus: collectStatus}
+		if request.TLS != nil {
+			collector.scraperExpiry = pki.GetPeerExpiry(*request.TLS)
+		}
+		nodeRegistry := prometheus.NewRegistry()
+		nodeRegistry.MustRegister(collector)
+		promhttp.HandlerFor(prometheus.Gatherers{processRegistry, nodeRegistry}, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+	}
 }
 
 // Describe sends nothing, which makes this an unchecked collector.
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
-func (collectStatus statusCollector) Collect(output chan<- prometheus.Metric) {
+func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
-	status, err := collectStatus(ctx)
+	status, err := c.collectStatus(ctx)
 	if err != nil {
 		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
@@ -47,6 +60,7 @@ func (collectStatus statusCollector) Collect(output chan<- prometheus.Metric) {
 	w.writeRaftMetrics(status)
 	w.writeLinkMetrics(&status.Links)
 	w.writeNodeMetrics(status)
+	w.writeTLSMetrics(status, c.scraperExpiry)
 	w.withLabel("store", "event_log").writeDiskFull(status.IsEventLogFull)
 	w.withLabel("store", "raft_log").writeDiskMetrics(&status.RaftLog.Stats, status.RaftLog.DiskBytes)
 	w.withLabel("store", "rows").writeDiskMetrics(&status.Rows.Stats, status.Rows.DiskBytes)
@@ -153,6 +167,7 @@ func (w metricWriter) writeLinkMetrics(stats *transport.Stats) {
 
 func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
 	w.writeFlag("draining", "1 while the node is shutting down.", status.IsDraining)
+	w.writeFlag("config_outdated", "1 while cluster.yaml has an older node list than the node.", status.IsConfigOutdated)
 	w.writeFlag("overloaded", "1 while queueing delay makes the node refuse new transactions.", status.IsOverloaded)
 	w.writeGauge("quarantines", "Damaged copies of storage in the quarantine directory.", float64(status.QuarantineCount))
 	w.writeCounter("row_disk_reads_total", "Row reads that memory could not answer.", status.Rows.DiskReadCount)

@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/pki"
 )
 
 const maxConcurrentInspections = 4
@@ -32,19 +31,6 @@ func serveInspection[Query, Result any](s *Server, handle func(context.Context, 
 		defer s.inspections.Release(1)
 		return handle(ctx, query)
 	})
-}
-
-// requireOperator refuses node certificates, which the port accepts only so that a node can build its page.
-func requireOperator(next http.Handler) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		if request.TLS != nil {
-			if err := pki.RequireRole(*request.TLS, pki.RoleOperator); err != nil {
-				http.Error(writer, err.Error(), http.StatusForbidden)
-				return
-			}
-		}
-		next.ServeHTTP(writer, request)
-	}
 }
 
 // postQuery calls an endpoint of node that serveQuery serves.

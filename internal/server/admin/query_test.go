@@ -21,6 +21,10 @@ func TestQueriesAreAuthorizedAndValidated(t *testing.T) {
 	require.NoError(t, err)
 	nodeTLS, err := pki.LoadPeerTLS(cluster.Config, 2)
 	require.NoError(t, err)
+	monitorTLS, err := pki.LoadClientTLS(cluster.Config, pki.RoleMonitor)
+	require.NoError(t, err)
+	anonymousTLS := monitorTLS.Clone()
+	anonymousTLS.Certificates = nil
 
 	const txn = `"001000000000000000000001"`
 	for _, testCase := range []struct {
@@ -29,6 +33,11 @@ func TestQueriesAreAuthorizedAndValidated(t *testing.T) {
 		expectedStatus                int
 	}{
 		{operatorTLS, "POST", "v1/transactions/cancel", txn, "", http.StatusOK},
+		{monitorTLS, "POST", "v1/transactions/cancel", txn, "", http.StatusForbidden},
+		{monitorTLS, "POST", "v1/placement/move", "{}", "", http.StatusForbidden},
+		{monitorTLS, "POST", "v1/placement/nodes", "{}", "", http.StatusForbidden},
+		{monitorTLS, "POST", "v1/transactions/describe", "[]", "", http.StatusOK},
+		{anonymousTLS, "POST", "v1/transactions/describe", "[]", "", http.StatusForbidden},
 		{nodeTLS, "POST", "v1/transactions/cancel", txn, "", http.StatusForbidden},
 		{operatorTLS, "POST", "v1/transactions/cancel", txn, "cross-site", http.StatusForbidden},
 		{operatorTLS, "POST", "v1/transactions/cancel", txn, "same-site", http.StatusForbidden},

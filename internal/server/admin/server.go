@@ -57,8 +57,8 @@ type Server struct {
 }
 
 // NewServer returns a server that is ready for Serve. page serves GET requests for all other paths.
-// serverTLS is nil for plaintext.
-func NewServer(node Node, page http.Handler, serverTLS *tls.Config, logger *slog.Logger) *Server {
+// nodeTLS is nil for plaintext.
+func NewServer(node Node, page http.Handler, nodeTLS *tls.Config, logger *slog.Logger) *Server {
 	s := &Server{
 		node: node, logger: logger, inspections: semaphore.NewWeighted(maxConcurrentInspections),
 		certificateRate: rate.NewLimiter(maxCertificatesPerSecond, MaxCertificateScanCount),
@@ -66,7 +66,7 @@ func NewServer(node Node, page http.Handler, serverTLS *tls.Config, logger *slog
 	handler := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(s.newRouter(page), maxRequestBytes))
 	s.httpServer = &http.Server{
 		Handler:           RequireKnownHost(node.GetCluster, handler),
-		TLSConfig:         serverTLS,
+		TLSConfig:         newServerTLS(nodeTLS),
 		ReadHeaderTimeout: requestTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
@@ -76,8 +76,14 @@ func NewServer(node Node, page http.Handler, serverTLS *tls.Config, logger *slog
 
 func (s *Server) newRouter(page http.Handler) *http.ServeMux {
 	router := http.NewServeMux()
-	router.Handle("GET /healthz", serveResult(s.checkHealth))
-	router.Handle("GET /readyz", serveResult(s.checkReadiness))
+	router.Handle("GET /healthz", serveHealthCheck(s.checkHealth))
+	router.Handle("GET /readyz", serveHealthCheck(s.checkReadiness))
+	router.Handle("/", requireRole(s.newAuthenticatedRouter(page), readerRoles...))
+	return router
+}
+
+func (s *Server) newAuthenticatedRouter(page http.Handler) *http.ServeMux {
+	router := http.NewServeMux()
 	router.Handle("GET "+nodeStatusPath, serveResult(func(request *http.Request) (*NodeStatus, error) {
 		return s.collectStatus(request.Context())
 	}))

@@ -48,11 +48,16 @@ func TestAdminPort(t *testing.T) {
 		return page
 	}
 
-	t.Run("only operators get answers", func(t *testing.T) {
-		for _, path := range []string{"/healthz", "/readyz", "/metrics", "/api/v1/node", "/debug/pprof/heap"} {
+	t.Run("only health checks need no certificate", func(t *testing.T) {
+		anonymousTLS := operatorTLS.Clone()
+		anonymousTLS.Certificates = nil
+		for _, path := range []string{"/healthz", "/readyz", "/", "/metrics", "/api/v1/node", "/debug/pprof/heap"} {
 			waitForPage(t, path, "200 OK")
 			_, err := fetchPage(cluster, clientTLS, path)
 			require.Error(t, err)
+			page, err := fetchPage(cluster, anonymousTLS, path)
+			require.NoError(t, err)
+			require.Equal(t, path == "/healthz" || path == "/readyz", strings.HasPrefix(page, "200 OK"), "%s: %s", path, page)
 		}
 	})
 

@@ -5,10 +5,12 @@ import (
 	"os"
 	"runtime/metrics"
 	"slices"
+	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
@@ -34,6 +36,11 @@ type NodeStatus struct {
 	IsConfigOutdated bool `json:"config_outdated"`
 	// QuarantineCount is the number of damaged copies of storage that await an operator.
 	QuarantineCount int `json:"quarantines"`
+
+	// TLS is nil for plaintext.
+	TLS *pki.Status `json:"tls,omitempty"`
+	// ClientExpiry is the earliest expiry of a connected client's certificate.
+	ClientExpiry time.Time `json:"client_expiry,omitzero"`
 
 	CPUSeconds    float64 `json:"cpu_seconds"`
 	ResidentBytes uint64  `json:"resident_bytes"`

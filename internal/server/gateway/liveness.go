@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -21,7 +22,14 @@ type livenessListener struct {
 type watchedConnection struct {
 	net.Conn
 	hasReceived atomic.Bool
-	isClosed    atomic.Bool
+	lifetime    context.Context // ends with Close
+	cancel      context.CancelFunc
+}
+
+func newWatchedConnection(socket net.Conn) *watchedConnection {
+	connection := &watchedConnection{Conn: socket}
+	connection.lifetime, connection.cancel = context.WithCancel(context.Background())
+	return connection
 }
 
 func (l livenessListener) Accept() (net.Conn, error) {
@@ -29,7 +37,7 @@ func (l livenessListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection := &watchedConnection{Conn: accepted}
+	connection := newWatchedConnection(accepted)
 	go l.closeWhenSilent(connection)
 	return connection, nil
 }
@@ -37,7 +45,7 @@ func (l livenessListener) Accept() (net.Conn, error) {
 func (l livenessListener) closeWhenSilent(connection *watchedConnection) {
 	for silentChecks := 0; silentChecks < checksPerTimeout; {
 		time.Sleep(l.timeout / checksPerTimeout)
-		if connection.isClosed.Load() {
+		if connection.lifetime.Err() != nil {
 			return
 		}
 		silentChecks++
@@ -56,6 +64,6 @@ func (c *watchedConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *watchedConnection) Close() error {
-	c.isClosed.Store(true)
+	c.cancel()
 	return c.Conn.Close()
 }

@@ -15,7 +15,7 @@ func TestConnectionIsClosedOnlyAfterSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 10 * time.Second
 		client, server := net.Pipe()
-		connection := &watchedConnection{Conn: server}
+		connection := newWatchedConnection(server)
 		go livenessListener{timeout: timeout, logger: slog.New(slog.DiscardHandler)}.closeWhenSilent(connection)
 		go func() { _, _ = io.Copy(io.Discard, connection) }()
 		for range 20 {

@@ -50,6 +50,7 @@ type Loop interface {
 // Options configure a Server.
 type Options struct {
 	Loops      []Loop
+	ClusterID  string
 	ShardCount int
 	// TLS is nil for plaintext.
 	TLS *tls.Config
@@ -60,18 +61,25 @@ type Options struct {
 
 // Server serves StoreService, gRPC health and reflection.
 type Server struct {
-	grpcServer *grpc.Server
-	health     *health.Server
-	service    *storeService
+	grpcServer  *grpc.Server
+	health      *health.Server
+	service     *storeService
+	credentials *expiringCredentials
 }
 
 // NewServer returns a server that is ready for Serve.
 func NewServer(options Options) *Server {
 	server := &Server{
-		grpcServer: grpc.NewServer(makeServerOptions(options)...),
-		health:     health.NewServer(),
-		service:    &storeService{options: options, sessions: newRegistry(len(options.Loops))},
+		credentials: &expiringCredentials{config: options.TLS, logger: options.Logger},
+		health:      health.NewServer(),
+		service:     &storeService{options: options, sessions: newRegistry(len(options.Loops))},
 	}
+	serverOptions := makeServerOptions()
+	if options.TLS != nil {
+		server.credentials.TransportCredentials = credentials.NewTLS(options.TLS)
+		serverOptions = append(serverOptions, grpc.Creds(server.credentials))
+	}
+	server.grpcServer = grpc.NewServer(serverOptions...)
 	pb.RegisterStoreServiceServer(server.grpcServer, server.service)
 	server.health.SetServingStatus(pb.StoreService_ServiceDesc.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
 	grpc_health_v1.RegisterHealthServer(server.grpcServer, server.health)
@@ -79,8 +87,8 @@ func NewServer(options Options) *Server {
 	return server
 }
 
-func makeServerOptions(options Options) []grpc.ServerOption {
-	serverOptions := []grpc.ServerOption{
+func makeServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(rpcbatch.NewCodec()),
 		grpc.MaxRecvMsgSize(model.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
@@ -93,10 +101,6 @@ func makeServerOptions(options Options) []grpc.ServerOption {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
 	}
-	if options.TLS != nil {
-		serverOptions = append(serverOptions, grpc.Creds(credentials.NewTLS(options.TLS)))
-	}
-	return serverOptions
 }
 
 // Serve accepts connections until Stop, and then returns nil.

@@ -52,5 +52,5 @@ func (s *storeService) GetOutcome(ctx context.Context, request *pb.GetOutcomeReq
 	if err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	return &pb.GetOutcomeResponse{Outcome: pb.Outcome(outcome)}, nil
+	return &pb.GetOutcomeResponse{Outcome: pb.Outcome(outcome), ClusterId: s.options.ClusterID}, nil
 }

@@ -167,7 +167,9 @@ func (s *session) handleCalls(calls []*pb.Call) {
 }
 
 func (s *session) answerPing() {
-	placement := &pb.Placement{LoopCount: uint32(len(s.options.Loops)), ShardCount: uint32(s.options.ShardCount)}
+	placement := &pb.Placement{
+		LoopCount: uint32(len(s.options.Loops)), ShardCount: uint32(s.options.ShardCount), ClusterId: s.options.ClusterID,
+	}
 	for _, shard := range s.loop.GetServingShards() {
 		placement.ServingShards = append(placement.ServingShards, uint32(shard))
 	}

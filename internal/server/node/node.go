@@ -86,6 +86,7 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 		case <-options.Reload:
 		case <-ticker.C:
 			adjustGCPercent(s.rows.GetCacheBytes())
+			s.reloadCertificate()
 			needsReload = watcher.hasFileChanged()
 		}
 		if needsReload && watcher.reloadNodes() {

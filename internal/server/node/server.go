@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -46,6 +47,8 @@ type server struct {
 	cleanups   []func() error // run in reverse order
 
 	isConfigOutdated atomic.Bool
+	peerTLS          *tls.Config // nil for plaintext
+	tlsStatus        atomic.Pointer[pki.Status]
 
 	raftLog *wal.Log
 	rows    *rowstore.Store
@@ -65,7 +68,9 @@ func (s *server) start() error {
 	s.cluster.Store(s.options.Cluster)
 	loopCount := computeLoopCount(s.options.Cluster, s.options.Node, hostCoreCount)
 	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster.InitialNodeCount, s.options.Logger)
-	for _, step := range []func() error{s.openStorage, s.createEngines, s.startLoops, s.startGateway, s.startAdmin} {
+	for _, step := range []func() error{
+		s.loadCertificate, s.openStorage, s.createEngines, s.startLoops, s.startGateway, s.startAdmin,
+	} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -161,16 +166,12 @@ func (s *server) openListener(address string) (net.Listener, error) {
 }
 
 func (s *server) startLoops() error {
-	peerTLS, err := pki.LoadPeerTLS(s.options.Cluster, s.options.Node)
-	if err != nil {
-		return err
-	}
 	listener, err := s.openListener(s.addresses.PeerAddress)
 	if err != nil {
 		return err
 	}
 	s.links = transport.New(listener, transport.Options{
-		Cluster: s.options.Cluster, Node: s.options.Node, Handler: s.group, Logger: s.options.Logger, TLS: peerTLS,
+		Cluster: s.options.Cluster, Node: s.options.Node, Handler: s.group, Logger: s.options.Logger, TLS: s.peerTLS,
 	})
 	s.addCleanup(s.links.Close)
 	var machines []eventloop.StateMachine
@@ -184,12 +185,10 @@ func (s *server) startLoops() error {
 
 func (s *server) startGateway() error {
 	cluster := s.options.Cluster
-	serverTLS, err := pki.LoadServerTLS(cluster, s.options.Node, pki.RoleClient, pki.RoleOperator)
-	if err != nil {
-		return err
-	}
+	serverTLS := pki.AllowRoles(s.peerTLS, pki.RoleClient, pki.RoleOperator)
 	options := gateway.Options{
-		ShardCount: cluster.ShardCount, TLS: serverTLS, SessionTimeout: cluster.Timers.Session, Logger: s.options.Logger,
+		ClusterID: cluster.ClusterID, ShardCount: cluster.ShardCount,
+		TLS: serverTLS, SessionTimeout: cluster.Timers.Session, Logger: s.options.Logger,
 	}
 	for _, loop := range s.loops {
 		options.Loops = append(options.Loops, loop)
@@ -199,12 +198,8 @@ func (s *server) startGateway() error {
 }
 
 func (s *server) startAdmin() error {
-	serverTLS, err := pki.LoadServerTLS(s.options.Cluster, s.options.Node, pki.RoleOperator, pki.RoleNode)
-	if err != nil {
-		return err
-	}
-	page := dashboard.NewHandler(func() *admin.Client { return admin.NewClientWithTLS(s.GetCluster(), serverTLS) })
-	adminServer := admin.NewServer(s, page, serverTLS, s.options.Logger)
+	page := dashboard.NewHandler(func() *admin.Client { return admin.NewClientWithTLS(s.GetCluster(), s.peerTLS) })
+	adminServer := admin.NewServer(s, page, s.peerTLS, s.options.Logger)
 	return s.servePort(s.addresses.AdminAddress, adminServer.Serve, adminServer.Stop)
 }
 

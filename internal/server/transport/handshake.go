@@ -85,7 +85,7 @@ func (t *Transport) serveAcceptedSocket(accepted *socket) error {
 		return err
 	}
 	if t.options.TLS != nil {
-		candidate.stream = tls.Server(accepted, t.options.TLS)
+		candidate.stream = tls.Server(accepted, pki.Refresh(t.options.TLS))
 	}
 	remote, err := readHello(candidate.stream)
 	if err != nil {
@@ -134,7 +134,7 @@ func (l *link) runDialerHandshake(candidate *connection, progressCount uint64) e
 		return errRedundantDial
 	}
 	if t.options.TLS != nil {
-		candidate.stream = tls.Client(candidate.socket, t.options.TLS)
+		candidate.stream = tls.Client(candidate.socket, pki.Refresh(t.options.TLS))
 	}
 	local := t.makeHello(l.peer, l.lane)
 	if err := writeHello(candidate.stream, local); err != nil {

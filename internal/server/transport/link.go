@@ -1,11 +1,14 @@
 package transport
 
 import (
+	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -147,6 +150,11 @@ func (l *link) installConnection(candidate *connection, earlierIncarnation uint6
 func (l *link) serveConnection(candidate *connection, earlierIncarnation uint64) {
 	if !l.installConnection(candidate, earlierIncarnation) {
 		return
+	}
+	if secured, usesTLS := candidate.stream.(*tls.Conn); usesTLS {
+		// The link continues without loss on a new connection, if the peer has renewed its certificate.
+		expiry := pki.GetPeerExpiry(secured.ConnectionState())
+		defer time.AfterFunc(time.Until(expiry), func() { _ = candidate.socket.Close() }).Stop()
 	}
 	l.sendDueAcknowledgment()
 	l.flushQueue()
