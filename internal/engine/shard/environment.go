@@ -29,6 +29,7 @@ type environment struct {
 
 // buffers are reused by all shards of an event loop. Nothing in them outlives one call.
 type buffers struct {
+	evidence      evidenceEncoder
 	codec         codec.Codec
 	lockRequest   wire.LockRequest
 	lockReply     wire.LockReply

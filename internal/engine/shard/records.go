@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
@@ -16,42 +16,15 @@ import (
 const (
 	// certificatePrefix, decision Timestamp: the encoded certificate.
 	certificatePrefix = 'c'
+	// evidencePrefix, decision Timestamp: the encoded eventlog.Evidence.
+	evidencePrefix = 'e'
 	// commitPrefix, bucket, applied index: commitEntryBytes for each committed transaction.
 	// The bucket is the high half of TxnID.Sequence, and an entry is the rest of the ID.
 	commitPrefix     = 'o'
 	commitEntryBytes = 8
 
 	maxRecentCommits = 4096
-	// expiryPassesPerRetention is how often in one Limits.OutcomeRetention expired records are deleted.
-	expiryPassesPerRetention = 6
 )
-
-// retentionState is saved with the rows, but each replica advances its own.
-type retentionState struct {
-	// clock follows the wall clock at no more than twice the monotonic rate,
-	// so that a clock step cannot delete all records at once.
-	clock int64
-	// firstCommitBucket is the first bucket whose commit records are complete.
-	firstCommitBucket uint64
-	// recentBuckets has, for the current period between expiry passes and the previous ones, a lower bound
-	// on the buckets that received commits. It expires records while Timestamps are ahead of the wall
-	// clock. It is not saved, and 0 means unknown.
-	recentBuckets [expiryPassesPerRetention + 1]uint64
-}
-
-func (s *retentionState) Code(c *codec.Codec) {
-	codec.Int(c, &s.clock)
-	codec.Int(c, &s.firstCommitBucket)
-}
-
-// restoreRetention also keeps new transactions out of expired buckets, in case no event log has the last Timestamp.
-func (r *replica) restoreRetention(encoded []byte) error {
-	if err := codec.Unmarshal(encoded, &r.state.retention); err != nil {
-		return err
-	}
-	r.context.ObserveTimestamp(model.Timestamp(r.state.retention.firstCommitBucket << 32))
-	return nil
-}
 
 func makeRecordKey(prefix byte, number uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefix}, number)
@@ -67,7 +40,6 @@ func (r *replica) storeRecentCommits() {
 	var entries []byte
 	for len(r.state.recentCommits) > 0 {
 		bucket := getCommitBucket(r.state.recentCommits[len(r.state.recentCommits)-1].Sequence)
-		r.state.retention.recentBuckets[0] = min(r.state.retention.recentBuckets[0], bucket)
 		entries = entries[:0]
 		r.state.recentCommits = slices.DeleteFunc(r.state.recentCommits, func(txn model.TxnID) bool {
 			isInBucket := getCommitBucket(txn.Sequence) == bucket
@@ -88,7 +60,7 @@ func (r *replica) findCommit(txn model.TxnID, done func(model.Outcome)) {
 	}
 	bucket, expected := getCommitBucket(txn.Sequence), appendCommitEntry(nil, txn)
 	outcome := model.OutcomeLockLost
-	if bucket < r.state.retention.firstCommitBucket {
+	if bucket < r.state.retention.FirstCommitBucket {
 		outcome = model.OutcomeUnknown
 	}
 	const unlimited = 1 << 30
@@ -118,22 +90,6 @@ func (r *replica) storeCertificate(encoded []byte) error {
 	return nil
 }
 
-func (r *replica) deleteExpiredRecords() {
-	retention, limits := &r.state.retention, &r.cluster.Limits
-	if retention.clock == 0 {
-		retention.clock = r.context.WallTime()
-	}
-	elapsed := r.context.Now() - r.lastExpiryPass
-	if elapsed < limits.OutcomeRetention/expiryPassesPerRetention {
-		return
-	}
-	r.lastExpiryPass = r.context.Now()
-	retention.clock = min(r.context.WallTime(), retention.clock+2*int64(elapsed))
-	getCutoff := func(period time.Duration) uint64 { return uint64(max(retention.clock-int64(period), 0)) }
-	firstKeptBucket := max(getCommitBucket(getCutoff(limits.OutcomeRetention)), slices.Min(retention.recentBuckets[:]))
-	copy(retention.recentBuckets[1:], retention.recentBuckets[:])
-	retention.recentBuckets[0] = getCommitBucket(uint64(r.context.NextTimestamp()))
-	retention.firstCommitBucket = max(retention.firstCommitBucket, firstKeptBucket)
-	r.rows.DeleteRecords([]byte{commitPrefix}, makeRecordKey(commitPrefix, firstKeptBucket))
-	r.rows.DeleteRecords([]byte{certificatePrefix}, makeRecordKey(certificatePrefix, getCutoff(limits.CertificateRetention)))
+func (r *replica) storeEvidence(body *stored.Body) {
+	r.rows.PutRecord(makeRecordKey(evidencePrefix, body.Number), body.Data)
 }

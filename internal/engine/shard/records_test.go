@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	testOutcomeRetention = time.Minute
-	testStartWallTime    = 1_800_000_000 * time.Second
+	testOutcomeRetention     = time.Minute
+	testCertificateRetention = 20 * time.Minute
+	testStartWallTime        = 1_800_000_000 * time.Second
 )
 
 // commitHarness is a replica that applies one commit and takes one checkpoint per second.
@@ -27,7 +28,8 @@ type commitHarness struct {
 
 func newCommitHarness() *commitHarness {
 	context := new(loop.Context)
-	set := NewSet(Options{Context: context, Cluster: &config.Cluster{ShardCount: 1, Limits: config.Limits{OutcomeRetention: testOutcomeRetention}}})
+	limits := config.Limits{OutcomeRetention: testOutcomeRetention, CertificateRetention: testCertificateRetention}
+	set := NewSet(Options{Context: context, Cluster: &config.Cluster{ShardCount: 1, Limits: limits}, Events: discardingSink{}})
 	rows, _ := memstore.NewDisk().NewHandle(memstore.Options{Schedule: func(callback func()) { callback() }}).OpenReplica(0)
 	set.AddReplica(0, fakeGroup{}, rows)
 	return &commitHarness{replica: set.replicas[0]}

@@ -21,7 +21,7 @@ type replicatedState struct {
 	decisions map[model.TxnID][]byte
 	fences    map[model.TxnID][]byte
 	handover  []byte
-	retention retentionState
+	retention stored.Retention
 	// recentCommits has the commits that are not yet in system records.
 	recentCommits []model.TxnID
 }
@@ -91,8 +91,12 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		delete(state.fences, txn)
 	case stored.Certify:
 		return r.storeCertificate(r.buffers.decodeBody(body).Data)
+	case stored.KeepEvidence:
+		r.storeEvidence(r.buffers.decodeBody(body))
+	case stored.SetRetentionV1:
+		return r.restoreRetention(r.buffers.decodeBody(body).Data, (*stored.RetentionV1)(&state.retention))
 	case stored.SetRetention:
-		return r.restoreRetention(r.buffers.decodeBody(body).Data)
+		return r.restoreRetention(r.buffers.decodeBody(body).Data, &state.retention)
 	default:
 		return errors.New("unknown kind")
 	}

@@ -79,7 +79,8 @@ func (k *victimKeeper) abort(certificate *model.Certificate, heldShards []model.
 		Attempt: certificate.Attempt, Duration: certificate.PinnedFor, Cycle: cycle, Shards: heldShards,
 	})
 	certificate.ID = model.CertificateID{Shard: k.env.shard, DecidedAt: decidedAt}
-	certificate.WallTime = k.env.context.WallTime()
+	certificate.WallTime = k.env.context.GetClusterTime()
+	k.proposeEvidence(certificate)
 	txn := k.txns.find(cycle[0].Txn)
 	k.waits.dequeue(txn)
 	txn.State.becomeVictim(codec.Marshal(certificate))

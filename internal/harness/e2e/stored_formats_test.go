@@ -53,4 +53,7 @@ func TestFormat1DirectoryOpensWithAllData(t *testing.T) {
 	certificate := clustertest.RunCommand(t, "deadlocks", "show", "1-18f8bb923a0a6fd5", "--config", f.ConfigPath)
 	require.Zero(t, certificate.ExitStatus, certificate.Stderr)
 	require.Contains(t, certificate.Stdout, "settlement")
+	verdict := clustertest.RunCommand(t, "deadlocks", "check", "1-18f8bb923a0a6fd5", "--config", f.ConfigPath)
+	require.Equal(t, 1, verdict.ExitStatus)
+	require.Contains(t, verdict.Stdout, "no records are stored")
 }

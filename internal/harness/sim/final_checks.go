@@ -29,6 +29,7 @@ func (w *world) checkFinalState() {
 		return
 	}
 	w.readAllKeys()
+	w.checkStoredEvidence()
 	if !w.pollUntil(cleanupTimeout, func() bool { return w.findLeak() == "" }) {
 		w.reportViolation(Liveness, "%s after the last transaction, %s", cleanupTimeout, w.findLeak())
 	}

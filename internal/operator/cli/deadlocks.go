@@ -20,8 +20,8 @@ const (
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newCommandGroup("deadlocks", "List and explain past deadlocks",
-			newDeadlocksListCommand(), newDeadlocksShowCommand())
+		return newCommandGroup("deadlocks", "List, explain and check past deadlocks",
+			newDeadlocksListCommand(), newDeadlocksShowCommand(), newDeadlocksCheckCommand())
 	})
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
+var errNoDeadlock = errors.New("found no deadlock with that certificate or victim")
+
 // deadlockFinder returns one deadlock, or nil.
 type deadlockFinder func(context.Context, *explain.Search) *explain.Deadlock
 
@@ -40,7 +42,7 @@ func newDeadlocksShowCommand() *cobra.Command {
 		search, output := startSearch(command, client), command.OutOrStdout()
 		switch deadlock := findDeadlock(command.Context(), search); {
 		case deadlock == nil:
-			err = errors.New("found no deadlock with that certificate or victim")
+			err = errNoDeadlock
 		case *isJSON:
 			err = writeEscapedJSON(output, deadlock)
 		case *isDOT:

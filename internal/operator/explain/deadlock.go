@@ -12,7 +12,7 @@ import (
 // Deadlock is a certificate in readable form.
 type Deadlock struct {
 	ID string `json:"id"`
-	// Time is the resolver's wall clock at the decision.
+	// Time is the cluster time at the decision.
 	Time   time.Time   `json:"time"`
 	Victim model.TxnID `json:"victim"`
 	// Reason says why the victim was chosen.
@@ -23,6 +23,8 @@ type Deadlock struct {
 	DecisionSeconds float64 `json:"decision_seconds"`
 	// Members start with the victim. Each waits for the next, and the last for the victim.
 	Members []Member `json:"members"`
+
+	certificate *model.Certificate
 }
 
 // Member is one transaction of a cycle, and its edge to the next.
@@ -53,6 +55,7 @@ func describeCertificate(certificate *model.Certificate) *Deadlock {
 	deadlock := &Deadlock{
 		ID: certificate.ID.String(), Time: time.Unix(0, certificate.WallTime).UTC(), Victim: edges[0].Waiter.Txn,
 		Reason: explainVictim(edges), AbortRecord: certificate.ID.DecidedAt, Members: make([]Member, len(edges)),
+		certificate: certificate,
 	}
 	var closedAt model.Timestamp
 	for index, edge := range edges {

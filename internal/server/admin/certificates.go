@@ -60,6 +60,8 @@ type CertificateQuery struct {
 	CertificateFilter
 	Shard     model.ShardID `json:"shard"`
 	ScanCount int           `json:"scan_count"`
+	// IsForEvidence selects the evidence of the certificates instead. Only Start and End filter it.
+	IsForEvidence bool `json:"evidence,omitempty"`
 }
 
 // CertificatePage answers a CertificateQuery.
@@ -81,6 +83,23 @@ func (c *Client) ScanCertificates(ctx context.Context, node model.NodeID, querie
 		err = fmt.Errorf("node %d answered %d certificate queries with %d pages", node, len(queries), len(pages))
 	}
 	return pages, err
+}
+
+// ReadEvidence returns the encoded eventlog.Evidence of a certificate, or nil if the replica on node has none.
+func (c *Client) ReadEvidence(ctx context.Context, node model.NodeID, id model.CertificateID) ([]byte, error) {
+	pages, err := c.ScanCertificates(ctx, node, []CertificateQuery{{
+		CertificateFilter: CertificateFilter{Start: id.DecidedAt, End: id.DecidedAt + 1}, Shard: id.Shard, ScanCount: 1, IsForEvidence: true,
+	}})
+	switch {
+	case err != nil:
+		return nil, err
+	case pages[0].Error != "":
+		return nil, fmt.Errorf("node %d: %q", node, pages[0].Error)
+	case len(pages[0].Matches) == 0:
+		return nil, nil
+	default:
+		return pages[0].Matches[0], nil
+	}
 }
 
 func (s *Server) scanCertificates(ctx context.Context, queries []CertificateQuery) (pages []CertificatePage, _ error) {
@@ -114,6 +133,10 @@ func (q *CertificateQuery) filterRecords(records []storage.Record) (page Certifi
 	required := q.listRequiredBytes()
 	var certificate model.Certificate
 	for index, record := range records {
+		if q.IsForEvidence {
+			page.Matches = append(page.Matches, record.Value)
+			continue
+		}
 		if index+1 < q.ScanCount &&
 			slices.ContainsFunc(required, func(part []byte) bool { return !bytes.Contains(record.Value, part) }) {
 			continue
@@ -135,7 +158,11 @@ func (s *Server) readCertificateRecords(ctx context.Context, query CertificateQu
 	results, isStarted := make(chan []storage.Record, 1), false
 	var scanError error // set before the send on results
 	err := s.node.VisitEngine(ctx, uint32(query.Shard), func(loopEngine *engine.Engine) {
-		isStarted = loopEngine.Replication().CanReadRows(query.Shard) && loopEngine.Shards().ScanCertificates(
+		scanRecords := loopEngine.Shards().ScanCertificates
+		if query.IsForEvidence {
+			scanRecords = loopEngine.Shards().ScanEvidence
+		}
+		isStarted = loopEngine.Replication().CanReadRows(query.Shard) && scanRecords(
 			query.Shard, query.Start, query.End, query.ScanCount, func(records []storage.Record, err error) {
 				scanError = err
 				results <- records

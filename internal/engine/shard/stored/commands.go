@@ -42,9 +42,13 @@ const (
 	LiftFence Kind = 9
 	// Certify (Data: model.Certificate) stores a certificate.
 	Certify Kind = 10
-	// KeepDecision (Shards) and SetRetention (Data: the expiry state of system records) occur only in saved states.
-	KeepDecision Kind = 11
-	SetRetention Kind = 12
+	// KeepDecision (Shards) and SetRetentionV1 (Data: RetentionV1) occur only in saved states.
+	KeepDecision   Kind = 11
+	SetRetentionV1 Kind = 12
+	// KeepEvidence (Number: decision Timestamp, Data: eventlog.Evidence) stores the records for the next Certify.
+	KeepEvidence Kind = 13
+	// SetRetention (Data: Retention) occurs only in saved states.
+	SetRetention Kind = 14
 )
 
 // Body has the fields of all command kinds. An unused field takes one byte.
