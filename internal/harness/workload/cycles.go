@@ -15,6 +15,8 @@ type ring struct {
 	drawSize func() int
 	// extraRowCount is the number of uncontended rows that each member holds on other shards. A victim with any needs a fence.
 	extraRowCount int
+	// fencedShare of the cycles have at least one extra row per member.
+	fencedShare float64
 	// closeDelay postpones the last member's wait; 0 closes the cycle all at once.
 	closeDelay time.Duration
 	// raceShare of the waits time out or are canceled, at a uniform time within raceWindow.
@@ -24,9 +26,13 @@ type ring struct {
 
 func (r ring) build(s *scenario) {
 	size := r.drawSize()
-	keys := s.makePrivateKeys(size*(1+r.extraRowCount), true)
+	extraRowCount := r.extraRowCount
+	if r.fencedShare > 0 && s.random.Float64() < r.fencedShare {
+		extraRowCount = max(extraRowCount, 1)
+	}
+	keys := s.makePrivateKeys(size*(1+extraRowCount), true)
 	firstPriority := s.random.IntN(len(kindNames))
-	memberKeys := slices.Collect(slices.Chunk(keys, 1+r.extraRowCount))
+	memberKeys := slices.Collect(slices.Chunk(keys, 1+extraRowCount))
 	for index := range size {
 		for _, key := range memberKeys[index] {
 			s.addLock(key, model.Exclusive)

@@ -77,7 +77,7 @@ func (s *scenario) findPartRow(index int) int { return index*s.part.Count() + s.
 
 func (s *scenario) makePartKey(index int) string { return s.makeTableKey(s.findPartRow(index)) }
 
-// makePrivateKeys returns keys that no concurrent scenario uses, on one shard or each on
+// makePrivateKeys returns keys that no other slot uses, on one shard or each on
 // another. A wait at a barrier is invisible to the store, so a transaction may hold only
 // private rows there: on a shared row it could close a cycle that no detector can see.
 func (s *scenario) makePrivateKeys(count int, isCrossShard bool) []string {

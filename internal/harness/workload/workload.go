@@ -68,7 +68,7 @@ type definition struct {
 }
 
 var definitions = []definition{
-	{"gollard", "bookings and settlements with a moving hot set, deep queues and chains, and cycles", "account", scriptedKind, addGollard},
+	{"gollard", "bookings and settlements with a moving hot set, deep queues and chains, shared reads, and cycles", "account", scriptedKind, addGollard},
 	{"uniform", "bookings and settlements on uniformly chosen rows, which almost never wait", "uniform", independentKind, addUniform},
 	{"load", "populates the rows that gollard uses, and ignores --duration", "account", scriptedKind, addLoad},
 	{"hot-rows", "queues on one row each", "hot", scriptedKind, addHotRows},

@@ -91,7 +91,7 @@ func TestGollardMatchesItsTargets(t *testing.T) {
 	const rate, seconds = 20_000, 12
 	transactions := collectTransactions(t, makeGenerator(t, Options{Name: "gollard", Rate: rate, Duration: seconds * time.Second}, "1/1"))
 	var lockCount, crossShardCount float64
-	barriers := map[string]bool{}
+	barriers, fencedBarriers := map[string]bool{}, map[string]bool{}
 	for _, transaction := range transactions {
 		shards := map[model.ShardID]bool{}
 		for _, key := range getLockedKeys(transaction) {
@@ -101,8 +101,13 @@ func TestGollardMatchesItsTargets(t *testing.T) {
 		if len(shards) > 1 {
 			crossShardCount++
 		}
-		if step := transaction.Steps[1]; step.Op == trace.OpBarrier {
-			barriers[step.Key] = true
+		for heldRowCount, step := range transaction.Steps {
+			if step.Op == trace.OpBarrier {
+				barriers[step.Key] = true
+			}
+			if step.Op == trace.OpBarrier && heldRowCount > 1 {
+				fencedBarriers[step.Key] = true
+			}
 		}
 	}
 	count := float64(len(transactions))
@@ -110,6 +115,7 @@ func TestGollardMatchesItsTargets(t *testing.T) {
 	require.InEpsilon(t, 3, lockCount/count, 0.03)
 	require.InEpsilon(t, 1.0/3, crossShardCount/count, 0.03)
 	require.InEpsilon(t, 0.005, float64(len(barriers))/count, 0.15)
+	require.InEpsilon(t, len(barriers)/2, len(fencedBarriers), 0.1)
 	require.InEpsilon(t, rate/2, countBacklogWaiters(transactions, 10*time.Second), 0.1)
 }
 
@@ -133,7 +139,7 @@ func countBacklogWaiters(transactions []*trace.Transaction, instant time.Duratio
 }
 
 func TestGollardHotSetMoves(t *testing.T) {
-	parameters := map[string]string{"mean_wait": "0s", "hot_period": "1s"}
+	parameters := map[string]string{"mean_wait": "0s", "hot_period": "1s", "rebooking_share": "0"}
 	options := Options{Name: "gollard", Rate: 20_000, Duration: 4 * time.Second, Parameters: parameters}
 	transactions := collectTransactions(t, makeGenerator(t, options, "1/1"))
 	lastCounts := countLocksByKey(transactions[len(transactions)*3/4:])
@@ -196,14 +202,17 @@ func TestNewRejectsInvalidOptions(t *testing.T) {
 		return Options{Name: workload, Rate: 1, Duration: time.Second, Parameters: map[string]string{name: value}}
 	}
 	for expected, options := range map[string]Options{
-		`workload "x" is not one of gollard`: {Name: "x"},
-		"rate 0":                             {Name: "rings"},
-		"duration 0s":                        {Name: "rings", Rate: 1},
-		`parameter "depht" is not one of`:    makeOptions("chains", "depht", "1"),
-		`parameter size is "1"; expected 2`:  makeOptions("rings", "size", "1"),
-		`parameter order is "up"`:            makeOptions("chains", "order", "up"),
-		"parameter rows is 5":                makeOptions("uniform", "rows", "5"),
-		"expected under 100%":                makeOptions("gollard", "cycle_share", "0.5"),
+		`workload "x" is not one of gollard`:       {Name: "x"},
+		"rate 0":                                   {Name: "rings"},
+		"duration 0s":                              {Name: "rings", Rate: 1},
+		`parameter "depht" is not one of`:          makeOptions("chains", "depht", "1"),
+		`parameter size is "1"; expected 2`:        makeOptions("rings", "size", "1"),
+		`parameter order is "up"`:                  makeOptions("chains", "order", "up"),
+		"parameter rows is 5":                      makeOptions("uniform", "rows", "5"),
+		"parameter rows is 5; expected at least 6": makeOptions("dense", "rows", "5"),
+		"has no closed-loop mode":                  {Name: "gollard", Rate: 1, Duration: time.Second, ClientCount: 1},
+		"client count -1":                          {Name: "orders", Rate: 1, Duration: time.Second, ClientCount: -1},
+		"expected under 100%":                      makeOptions("gollard", "cycle_share", "0.5"),
 	} {
 		_, err := New(options, testShardCount, trace.Part{})
 		require.ErrorContains(t, err, expected)
