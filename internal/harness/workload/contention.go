@@ -67,6 +67,8 @@ type contention struct {
 	// hold is the time from the last grant to the commit.
 	hold     time.Duration
 	deadline time.Duration
+	// isPaced replaces Poisson arrivals with regular ones, which keep the head of an overloaded queue closest to its deadline.
+	isPaced bool
 	// stall is how long one extra transaction holds the hottest row.
 	stall time.Duration
 }
@@ -79,7 +81,7 @@ var (
 	skewedDefaults      = contention{access: accessPattern{rows: zipf{count: 1_000_000, exponent: 0.7}, writeCount: 3}, stall: 5 * time.Second}
 	counterDefaults     = contention{access: accessPattern{rows: zipf{count: 1}, readCount: 1, writeCount: 1, upgradeShare: 1}}
 	deadlinesDefaults   = contention{
-		access: accessPattern{rows: zipf{count: 1}, writeCount: 1}, hold: 10 * time.Millisecond, deadline: 250 * time.Millisecond,
+		access: accessPattern{rows: zipf{count: 1}, writeCount: 1}, hold: 10 * time.Millisecond, deadline: 250 * time.Millisecond, isPaced: true,
 	}
 )
 
@@ -89,7 +91,7 @@ func (c contention) addStreams(g *Generator, p *parameters) {
 	c.access = readAccessPattern(p, c.access)
 	c.hold = p.getDuration("hold", c.hold, 0)
 	c.deadline = p.getDuration("deadline", c.deadline, 0).Truncate(time.Microsecond)
-	g.addStream(stream{name: "update", share: 1, isPoisson: true, build: c.build})
+	g.addStream(stream{name: "update", share: 1, isPoisson: !p.getBool("paced", c.isPaced), build: c.build})
 	c.addStall(g, p)
 	c.addBurst(g, p)
 }

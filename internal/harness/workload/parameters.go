@@ -65,6 +65,10 @@ func (p *parameters) getDuration(name string, defaultValue, minimum time.Duratio
 	return getInRange(p, name, defaultValue, minimum, maxParameterDuration, time.ParseDuration)
 }
 
+func (p *parameters) getBool(name string, defaultValue bool) bool {
+	return p.getChoice(name, strconv.FormatBool(defaultValue), strconv.FormatBool(!defaultValue)) == "true"
+}
+
 // getChoice returns one of choices, by default the first.
 func (p *parameters) getChoice(name string, choices ...string) string {
 	return getParameter(p, name, choices[0], "one of "+strings.Join(choices, ", "), func(text string) (string, bool) {
