@@ -42,12 +42,13 @@ func newLockstepCluster(b *testing.B) *lockstepCluster {
 	b.Helper()
 	cluster := config.NewDefault()
 	cluster.InitialNodeCount, cluster.ShardCount = 5, 400
+	cluster.Nodes = []config.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
 	c := &lockstepCluster{b: b, envelopes: make([]wire.Envelope, 0, 4096)}
 	for node := model.NodeID(1); int(node) <= cluster.InitialNodeCount; node++ {
 		disk := memstore.NewDisk().NewHandle(memstore.Options{Schedule: func(callback func()) { c.diskCallbacks = append(c.diskCallbacks, callback) }})
 		host, err := NewHost(Options{
 			Context: &loop.Context{Node: node, LoopCount: 1, Random: rand.New(rand.NewPCG(uint64(node), 0)), Logger: slog.Default()},
-			Cluster: cluster, Log: discardingLog{disk}, Store: disk,
+			Cluster: cluster, Log: discardingLog{disk}, Store: disk, Registry: MemoryRegistry{},
 			NewStateMachine: func(shard model.ShardID, group Group, _ storage.Rows) StateMachine {
 				if cluster.GetInitialReplicas(shard)[0] == node {
 					c.leaders = append(c.leaders, group)
@@ -58,7 +59,7 @@ func newLockstepCluster(b *testing.B) *lockstepCluster {
 		require.NoError(b, err)
 		c.hosts = append(c.hosts, host)
 	}
-	for range 500 {
+	for range 1000 {
 		c.runRound(time.Millisecond)
 	}
 	return c
@@ -71,11 +72,11 @@ func (c *lockstepCluster) runRound(duration time.Duration) {
 	}
 	c.diskCallbacks = c.diskCallbacks[:0]
 	for _, host := range c.hosts {
-		host.context.SetTime(c.now, 0)
-		host.context.RunTimers()
+		host.env.context.SetTime(c.now, 0)
+		host.env.context.RunTimers()
 		host.Flush()
-		host.context.DrainFrames(func(to model.NodeID, _ wire.Lane, frame []byte) {
-			deliverFrame(c.b, c.hosts[to-1], host.context.Node, frame, c.envelopes)
+		host.env.context.DrainFrames(func(to model.NodeID, _ wire.Lane, frame []byte) {
+			deliverFrame(c.b, c.hosts[to-1], host.env.context.Node, frame, c.envelopes)
 		})
 	}
 }
@@ -83,7 +84,7 @@ func (c *lockstepCluster) runRound(duration time.Duration) {
 // measureOperation reports the messages and applied entries per call of operation.
 func (c *lockstepCluster) measureOperation(operation func()) {
 	for _, host := range c.hosts {
-		host.stats = Stats{}
+		host.env.stats = Stats{}
 	}
 	c.b.ReportAllocs()
 	for c.b.Loop() {
@@ -91,7 +92,7 @@ func (c *lockstepCluster) measureOperation(operation func()) {
 	}
 	var sum Stats
 	for _, host := range c.hosts {
-		sum.Add(&host.stats)
+		sum.Add(&host.env.stats)
 	}
 	c.b.ReportMetric(float64(sum.MessagesSent)/float64(c.b.N), "messages/op")
 	c.b.ReportMetric(float64(sum.EntriesApplied)/float64(c.b.N), "applies/op")

@@ -11,10 +11,11 @@ import (
 
 // Options configures the Host of one event loop.
 type Options struct {
-	Context *loop.Context
-	Cluster *config.Cluster
-	Log     storage.Log
-	Store   storage.Store
+	Context  *loop.Context
+	Cluster  *config.Cluster
+	Log      storage.Log
+	Store    storage.Store
+	Registry ShardRegistry
 	// NewStateMachine is called for each replica that this loop starts to host.
 	NewStateMachine func(shard model.ShardID, group Group, rows storage.Rows) StateMachine
 	// IsDiskStalled, unless nil, reports a stall of other files than Log. It has the effects of a stalled log sync.

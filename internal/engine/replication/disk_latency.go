@@ -3,10 +3,6 @@ package replication
 import (
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // The values are discussed in journal/slow-disks.md.
@@ -60,17 +56,6 @@ func (l diskLatency) isDegraded(reference diskLatency) bool {
 	return l.median >= max(degradedLatency, latencyRatio*reference.peak)
 }
 
-func readDiskLatency(message *raftpb.Message) diskLatency {
-	return diskLatency{
-		median: time.Duration(message.RejectHint) * time.Millisecond, peak: time.Duration(message.LogTerm) * time.Millisecond,
-	}
-}
-
-func writeDiskLatency(message *raftpb.Message, latency diskLatency) {
-	message.RejectHint = uint64(latency.median.Milliseconds())
-	message.LogTerm = uint64(latency.peak.Milliseconds())
-}
-
 // diskMonitor holds the recent sync latencies of a Host.
 type diskMonitor struct {
 	samples                        [latencySampleCount]time.Duration
@@ -91,40 +76,10 @@ func (m *diskMonitor) addSample(sample time.Duration) {
 	m.latency = diskLatency{median: sorted[latencySampleCount/2], peak: sorted[latencySampleCount-1]}
 }
 
-func (h *Host) sampleDiskLatency() {
-	if h.tickCount%max(int(latencySampleInterval/h.timers.Heartbeat), 1) != 0 {
-		return
-	}
-	sample := h.syncs.timer.takeSample(h.context.Now())
-	if other := h.options.OtherSyncs; other != nil {
-		sample = max(sample, other.takeSample(h.context.Now()))
-	}
-	h.disk.addSample(sample)
-}
-
-func (h *Host) wasDiskRecentlySlow() bool { return h.tickCount < h.disk.holdExpiryTick }
-
-func (h *Host) getReportedLatency() diskLatency {
-	latency := h.disk.latency
-	if h.wasDiskRecentlySlow() {
+func (m *diskMonitor) getReportedLatency(tickCount int) diskLatency {
+	latency := m.latency
+	if tickCount < m.holdExpiryTick {
 		latency.median = max(latency.median, slowLatency)
 	}
 	return latency
-}
-
-func (r *replica) hasDegradedDisk(remote *peer) bool {
-	return remote.diskLatency.isDegraded(r.host.disk.latency)
-}
-
-// hasFasterDisk counts a round trip like a sync, because a busy event loop delays completed syncs and heartbeat responses alike.
-func (r *replica) hasFasterDisk(remote *peer) bool {
-	return r.host.disk.latency.median >= slowLatency+latencyRatio*max(remote.diskLatency.peak, remote.peakRoundTrip)
-}
-
-// isDiskSlow reports whether a quorum without this leader has much faster disks, so that a handover waits for no slow one.
-func (r *replica) isDiskSlow() bool {
-	return hasQuorum(r.membership.Voters, func(node model.NodeID) bool {
-		remote := r.findPeer(node)
-		return remote != nil && remote.isCaughtUp && r.hasFasterDisk(remote)
-	})
 }

@@ -8,4 +8,23 @@
 // The caller delivers messages, runs timers and disk callbacks, then calls Host.Flush.
 // A granted vote or an append acknowledgment, the leader's own included, is released
 // only after storage.Log.Sync. All other messages are sent at once.
+//
+// Each type has one job:
+//
+//	Host                      dispatches messages and ticks
+//	├ registryGossip          spreads the set of shards that exist
+//	├ snapshotScheduler       limits concurrent snapshots
+//	└ slot, per shard         creates and destroys the replica
+//	  ├ durableState          term, vote and newest membership; writes storage.Log
+//	  └ replica               connects the parts below, and owns their lifecycle
+//	    ├ replicaLog          entries, and the memberships in them
+//	    ├ peerSet             sends messages; keeps incarnations apart
+//	    ├ recovery            decides, from its witnessSet's survey, when the replica may join
+//	    ├ election            decides when to campaign and vote
+//	    ├ applier             the StateMachine and its rows
+//	    ├ checkpointer        checkpoints and log truncation
+//	    ├ snapshotReceiver    imports a snapshot
+//	    └ raftDriver          input and output of the raftnode.Node
+//	      └ leadership, per term: proposalQueue, followerSet (with the lease),
+//	        reconfiguration, handoverPlanner, leaderTransfer, snapshotSender
 package replication

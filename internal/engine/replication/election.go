@@ -7,19 +7,36 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
 const (
 	// voteGraceTicks is the time that a candidate has to win after this replica's vote is durable.
 	voteGraceTicks = 3
-	// fallbackDelayTicks delays the campaign of a node that drains or has a slow disk, so that it leads only if no other can.
+	// fallbackDelayTicks delays the campaign of a replica that drains, is damaged or has a slow disk,
+	// so that it leads only if no other can.
 	fallbackDelayTicks = 3
 	maxBackoffExponent = 3
 )
 
-// electionState replaces the library's election timer, whose randomness cannot be seeded.
-type electionState struct {
+// election decides when a replica campaigns and votes. It replaces the library's
+// election timer, whose randomness cannot be seeded.
+type election struct {
+	env       *environment
+	raft      *raftnode.Node
+	log       *replicaLog
+	peers     *peerSet
+	recovery  *recovery
+	getDamage func() storage.Damage
+	flush     func()
+
+	// role and leader are those of the last handled Ready, so a decision that depends on them needs a flush first.
+	role   raft.StateType
+	leader model.NodeID
+
 	silentTicks      int // since the last message from a leader
 	nextCampaignTick int
 	backoffExponent  int    // grows with each candidacy that follows another
@@ -32,110 +49,115 @@ type electionState struct {
 	isYielding, wasYielding bool
 }
 
-func (r *replica) recordLeaderContact(term uint64) {
-	if term >= r.hardState.Term {
-		r.silentTicks = 0
-		r.nextCampaignTick = 0
-		r.backoffExponent = 0
+func (e *election) recordRole(role raft.StateType, leader model.NodeID) {
+	e.role, e.leader = role, leader
+	if role == raft.StateCandidate {
+		// The timeout allows for slow disks on the voters. Lost requests and split votes do
+		// not wait for it: requests are resent on each tick, and a rejection shortens it.
+		e.env.stats.ElectionsStarted++
+		e.backoffExponent = min(e.backoffExponent+1, maxBackoffExponent)
+		e.postponeCampaign(e.env.electionTicks << e.backoffExponent)
 	}
 }
 
-func (r *replica) isLeaderSilent() bool { return r.silentTicks > r.host.electionTicks }
-
-// hasLiveLeader expires two ticks before isLeaderSilent, because the ticks of two nodes are not aligned.
-func (r *replica) hasLiveLeader() bool {
-	return r.leader != 0 && r.silentTicks < max(r.host.electionTicks-1, 2)
+func (e *election) recordLeaderContact(term uint64) {
+	if term >= e.log.getTerm() {
+		e.silentTicks = 0
+		e.nextCampaignTick = 0
+		e.backoffExponent = 0
+	}
 }
 
-func (r *replica) canCampaign() bool {
-	return r.raft != nil && !r.isRecovering() && !r.host.syncs.isStalled() && slices.Contains(r.newestMembership.Voters, r.self)
+func (e *election) recordHeartbeat(term uint64, leaderLatency diskLatency) {
+	e.recordLeaderContact(term)
+	e.isSlowerThanLeader = e.env.getReportedLatency().isDegraded(leaderLatency)
 }
 
-func (r *replica) isLeadershipAccepted() bool {
+func (e *election) recordVote() {
+	e.voteSync = e.env.syncs.requestSync()
+	e.postponeCampaign(voteGraceTicks)
+}
+
+// hasLiveLeader expires two ticks before the election timeout, because the ticks of two nodes are not aligned.
+func (e *election) hasLiveLeader() bool {
+	return e.leader != 0 && e.silentTicks < max(e.env.electionTicks-1, 2)
+}
+
+// canCampaign does not require rows: if only damaged replicas hold the newest entries, one of them must pass those on.
+func (e *election) canCampaign() bool {
+	return e.raft.IsRunning() && e.recovery.phase == recoveryComplete && !e.env.syncs.isStalled() &&
+		slices.Contains(e.log.state.newestMembership.Voters, e.env.self)
+}
+
+func (e *election) acceptsLeadership() bool {
 	const maxUnappliedEntries = 1000
-	return r.canCampaign() && !r.host.isDraining && r.hardState.Commit <= r.applied.Index+maxUnappliedEntries
+	return e.canCampaign() && !e.env.isDraining && e.getDamage() == storage.DamageNone &&
+		e.log.getCommitIndex() <= e.log.applied.Index+maxUnappliedEntries
 }
 
-func (r *replica) isCampaignDue() bool {
-	if (r.host.isDraining || r.isSlowerThanLeader) && r.silentTicks <= r.host.electionTicks+fallbackDelayTicks {
-		return false
+func (e *election) isCampaignDue() bool {
+	timeoutTicks := e.env.electionTicks
+	if e.env.isDraining || e.isSlowerThanLeader || e.getDamage() != storage.DamageNone {
+		timeoutTicks += fallbackDelayTicks
 	}
-	return r.isLeaderSilent() && r.host.tickCount >= r.nextCampaignTick && r.canCampaign()
+	return e.silentTicks > timeoutTicks && e.env.tickCount >= e.nextCampaignTick && e.canCampaign()
 }
 
-func (r *replica) runElectionTick() {
-	r.silentTicks++
-	if !r.host.syncs.isComplete(r.voteSync) {
-		r.postponeCampaign(voteGraceTicks)
+// runTick runs on a replica that does not lead.
+func (e *election) runTick() {
+	if e.silentTicks > e.env.electionTicks && e.silentTicks%e.env.electionTicks == 1 {
+		e.recovery.witnesses.queryAll() // the silence may mean that this replica was removed
 	}
-	if r.role == raft.StateCandidate {
-		last := r.log.getLastPosition()
-		r.sendToVoters(&raftpb.Message{Type: raftpb.MsgVote, LogTerm: last.Term, Index: last.Index})
+	e.silentTicks++
+	if !e.env.syncs.isComplete(e.voteSync) {
+		e.postponeCampaign(voteGraceTicks)
 	}
-	r.scheduleCampaign()
-}
-
-// sendToVoters sends message to the other voters, in the current term.
-func (r *replica) sendToVoters(message *raftpb.Message) {
-	for _, node := range removeNode(r.membership.Voters, r.self) {
-		message.To, message.Term = uint64(node), r.hardState.Term
-		r.sendRaftMessage(message)
+	if e.role == raft.StateCandidate {
+		last := e.log.memory.getLastPosition()
+		e.peers.sendToAll(e.log.membership.Voters, &raftpb.Message{Type: raftpb.MsgVote, LogTerm: last.Term, Index: last.Index})
 	}
+	e.scheduleCampaign()
 }
 
 // expireLeader skips the rest of the election timeout.
-func (r *replica) expireLeader() {
-	r.silentTicks = max(r.silentTicks, r.host.electionTicks+1)
-	r.scheduleCampaign()
+func (e *election) expireLeader() {
+	e.silentTicks = max(e.silentTicks, e.env.electionTicks+1)
+	e.scheduleCampaign()
 }
 
 // scheduleCampaign starts a pre-vote if one is due, after a delay that favors the preferred leader.
-func (r *replica) scheduleCampaign() {
-	if !r.isCampaignDue() || r.campaignTimer.IsPending() {
+func (e *election) scheduleCampaign() {
+	if !e.isCampaignDue() || e.campaignTimer.IsPending() {
 		return
 	}
-	context, step := r.host.context, r.host.timers.Heartbeat/3
-	delay := step*time.Duration(r.membership.getRank(r.self)) + 1 + time.Duration(context.Random.Int64N(int64(step/2)))
-	r.campaignTimer = context.Schedule(delay, func() {
-		r.flush()
-		if r.isCampaignDue() {
-			r.isYielding, r.wasYielding = false, r.isYielding
-			r.reportApplied()
-			r.stepRaft(&raftpb.Message{Type: raftpb.MsgHup, From: raft.LocalAppendThread})
+	context, step := e.env.context, e.env.cluster.Timers.Heartbeat/3
+	jitter := 1 + time.Duration(context.Random.Int64N(int64(step/2)))
+	e.campaignTimer = context.Schedule(step*time.Duration(e.log.membership.getPreference(e.env.self))+jitter, func() {
+		e.flush()
+		if e.isCampaignDue() {
+			e.isYielding, e.wasYielding = false, e.isYielding
+			e.raft.StartPreVote(e.log.applied.Index)
 		}
 	})
 }
 
-func (r *replica) postponeCampaign(tickCount int) {
-	r.nextCampaignTick = max(r.nextCampaignTick, r.host.tickCount+tickCount)
+func (e *election) postponeCampaign(tickCount int) {
+	e.nextCampaignTick = max(e.nextCampaignTick, e.env.tickCount+tickCount)
 }
 
-func (r *replica) recordVote() {
-	r.voteSync = r.host.syncs.requestSync()
-	r.postponeCampaign(voteGraceTicks)
-}
-
-// recordCandidacy allows for slow disks on the voters. Lost requests and split votes do
-// not wait for this timeout: requests are resent on each tick, and a rejection shortens it.
-func (r *replica) recordCandidacy() {
-	r.host.stats.ElectionsStarted++
-	r.backoffExponent = min(r.backoffExponent+1, maxBackoffExponent)
-	r.postponeCampaign(r.host.electionTicks << r.backoffExponent)
-}
-
-func (r *replica) shortenCandidacy() {
-	if r.role == raft.StateCandidate {
-		r.nextCampaignTick = min(r.nextCampaignTick, r.host.tickCount+1+r.host.context.Random.IntN(1<<r.backoffExponent))
+func (e *election) shortenCandidacy() {
+	if e.role == raft.StateCandidate {
+		e.nextCampaignTick = min(e.nextCampaignTick, e.env.tickCount+1+e.env.context.Random.IntN(1<<e.backoffExponent))
 	}
 }
 
-func (r *replica) recordCompetingPreVote(message *raftpb.Message) {
-	if message.Term > r.hardState.Term+1 { // the sender ignores vote requests of this term
-		r.shortenCandidacy()
+func (e *election) recordCompetingPreVote(message *raftpb.Message) {
+	if message.Term > e.log.getTerm()+1 { // the sender ignores vote requests of this term
+		e.shortenCandidacy()
 	}
-	if r.role == raft.StatePreCandidate && message.From < uint64(r.self) &&
-		getCandidatePosition(message) == r.log.getLastPosition() {
-		r.isYielding = !r.wasYielding
+	if e.role == raft.StatePreCandidate && message.From < uint64(e.env.self) &&
+		getCandidatePosition(message) == e.log.memory.getLastPosition() {
+		e.isYielding = !e.wasYielding
 	}
 }
 
@@ -143,36 +165,31 @@ func getCandidatePosition(request *raftpb.Message) position {
 	return position{Term: request.LogTerm, Index: request.Index}
 }
 
-func (r *replica) handleElectionMessage(message *raftpb.Message) {
-	r.flush()
-	if r.raft == nil {
-		return
-	}
-	isBelowFloor := isBehind(getCandidatePosition(message), r.floor)
-	isAccepted := true
+// admitMessage handles a message about an election, and reports whether the library is to see it too.
+func (e *election) admitMessage(message *raftpb.Message) bool {
 	switch message.Type {
 	case raftpb.MsgPreVote:
-		r.recordCompetingPreVote(message)
-		isAccepted = !isBelowFloor && !r.hasLiveLeader()
+		e.recordCompetingPreVote(message)
+		return e.recovery.canVoteFor(getCandidatePosition(message)) && !e.hasLiveLeader()
 	case raftpb.MsgPreVoteResp:
-		isAccepted = message.Reject || !r.isYielding
+		return message.Reject || !e.isYielding
 	case raftpb.MsgVote:
-		isAccepted = !isBelowFloor
+		return e.recovery.canVoteFor(getCandidatePosition(message))
 	case raftpb.MsgVoteResp:
 		if message.Reject {
-			r.shortenCandidacy()
+			e.shortenCandidacy()
 		}
+		return true
 	case raftpb.MsgTimeoutNow:
-		r.reportApplied()
-		isAccepted = r.canCampaign()
-	case raftpb.MsgForgetLeader:
-		isAccepted = message.Term == r.hardState.Term
-		if isAccepted {
-			r.expireLeader()
+		e.raft.ReportApplied(e.log.applied.Index)
+		return e.canCampaign()
+	case raftpb.MsgForgetLeader: // the sender has stepped down
+		isCurrent := message.Term == e.log.getTerm()
+		if isCurrent {
+			e.expireLeader()
 		}
+		return isCurrent
 	default:
-	}
-	if isAccepted {
-		r.stepRaft(message)
+		return false
 	}
 }

@@ -11,10 +11,12 @@ import (
 
 // All durations in these tests are simulated.
 
+const creationDelay = creationDelayTicks * 100 * time.Millisecond
+
 func newSettledCluster(t *testing.T, seed uint64, nodeCount, shardCount int) *testCluster {
 	t.Helper()
 	c := newTestCluster(t, seed, nodeCount, shardCount)
-	c.waitUntil(time.Second, c.isSettled)
+	c.waitUntil(creationDelay+time.Second, c.isSettled)
 	c.runFor(c.drawDuration(time.Second))
 	return c
 }

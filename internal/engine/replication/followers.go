@@ -1,108 +1,147 @@
 package replication
 
 import (
-	"encoding/binary"
+	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+	"github.com/edgechase/edgechase/internal/storage"
 )
-
-// followerState is what a leader knows about a peer in the current term.
-type followerState struct {
-	acknowledgedSendTime time.Duration // of the latest heartbeat that the peer has answered
-	unresponsiveTicks    int
-	acceptsLeadership    bool
-	eligibleTicks        int // consecutive ticks for which the peer was responsive and accepted leadership
-	healthyTicks         int // consecutive ticks for which the peer was eligible and its disk was not degraded
-	diskLatency          diskLatency
-	peakRoundTrip        time.Duration // decays with each response
-	nextProbeTick        int
-	isCaughtUp           bool
-	snapshot             *outgoingSnapshot
-}
 
 // maxResponseTicks is the silence after which a follower is unfit for a handover or a promotion.
 const maxResponseTicks = 3
 
-func (f *followerState) isResponsive() bool {
+// follower is what a leader knows about another member in the current term.
+type follower struct {
+	node                 model.NodeID
+	acknowledgedSendTime time.Duration // of the latest heartbeat that it has answered
+	unresponsiveTicks    int
+	acceptsLeadership    bool
+	damage               storage.Damage
+	eligibleTicks        int // consecutive ticks for which it was responsive and accepted leadership
+	healthyTicks         int // consecutive ticks for which it was eligible and its disk was not degraded
+	diskLatency          diskLatency
+	peakRoundTrip        time.Duration // decays with each response
+	nextResponseTick     int           // the first tick in which the library sees another heartbeat response
+	nextRepairTick       int
+	isCaughtUp           bool
+}
+
+func (f *follower) isResponsive() bool {
 	return f.acknowledgedSendTime != 0 && f.unresponsiveTicks <= maxResponseTicks
 }
 
-// recordHeartbeatResponse consumes the fields that this package adds to message.
-func (r *replica) recordHeartbeatResponse(sender *peer, message *raftpb.Message) {
-	sendTime := time.Duration(binary.LittleEndian.Uint64(message.Context))
-	message.Context = nil
-	if !r.isLeading || message.Term != r.hardState.Term || sendTime < sender.acknowledgedSendTime {
-		return
-	}
-	sender.acknowledgedSendTime = sendTime
-	sender.unresponsiveTicks = 0
-	sender.acceptsLeadership = !message.Reject
-	sender.diskLatency = readDiskLatency(message)
-	sender.peakRoundTrip = max(r.host.context.Now()-sendTime, sender.peakRoundTrip-sender.peakRoundTrip/roundTripDecayDivisor)
-	r.mayProbe = true
-	if r.hasFollowerQuorum(r.membership.Voters, func(remote *peer) bool { return remote.acknowledgedSendTime >= sendTime }) {
-		r.extendLease(sendTime)
-	}
+func (f *follower) hasIntactCopy() bool { return f.isResponsive() && f.damage == storage.DamageNone }
+
+// followerSet derives the followers' health and the leader's lease from heartbeat responses.
+type followerSet struct {
+	env  *environment
+	raft *raftnode.Node
+	log  *replicaLog
+
+	// leaseExpiry counts from the send time of a heartbeat, never from a response's arrival: a quorum was
+	// in this term at or after that time, so no later leader was elected before it.
+	leaseExpiry    time.Duration
+	hasNewResponse bool // a heartbeat response has arrived since the last flush
+	// previousCommitIndex is the commit index at the last tick. A follower that holds it is caught up.
+	previousCommitIndex uint64
+	known               []*follower
 }
 
-// admitHeartbeatResponse passes the library one response of this term per follower and tick. The library
-// repeats a full append for each, and a follower that returns from a pause or a partition sends dozens at once.
-func (r *replica) admitHeartbeatResponse(sender *peer, message *raftpb.Message) bool {
-	if !r.isLeading || message.Term != r.hardState.Term {
-		return true
+// get returns the follower on node, which it adds if necessary.
+func (s *followerSet) get(node model.NodeID) *follower {
+	index := slices.IndexFunc(s.known, func(f *follower) bool { return f.node == node })
+	if index < 0 {
+		index, s.known = len(s.known), append(s.known, &follower{node: node})
 	}
-	isAdmitted := r.host.tickCount >= sender.nextProbeTick
-	sender.nextProbeTick = r.host.tickCount + 1
+	return s.known[index]
+}
+
+// hasQuorum reports whether the leader and the followers that satisfy isCounted are a quorum of voters.
+func (s *followerSet) hasQuorum(voters []model.NodeID, isCounted func(*follower) bool) bool {
+	return hasQuorum(voters, func(node model.NodeID) bool { return node == s.env.self || isCounted(s.get(node)) })
+}
+
+// selectNodes returns those of nodes, other than the leader, that satisfy isSelected.
+func (s *followerSet) selectNodes(nodes []model.NodeID, isSelected func(*follower) bool) (selected []model.NodeID) {
+	for _, node := range nodes {
+		if node != s.env.self && isSelected(s.get(node)) {
+			selected = append(selected, node)
+		}
+	}
+	return selected
+}
+
+// handleHeartbeatResponse handles a response of this term, and reports whether the library is to see it too.
+// That is once per follower and tick: the library repeats a full append for each response, and a follower
+// that returns from a pause or a partition sends dozens at once.
+func (s *followerSet) handleHeartbeatResponse(node model.NodeID, sendTime time.Duration, fields *heartbeatFields) bool {
+	sender := s.get(node)
+	if sendTime >= sender.acknowledgedSendTime {
+		sender.acknowledgedSendTime = sendTime
+		sender.unresponsiveTicks = 0
+		sender.acceptsLeadership = fields.AcceptsLeadership
+		sender.damage = fields.Damage
+		sender.diskLatency = fields.DiskLatency
+		sender.peakRoundTrip = max(s.env.context.Now()-sendTime, sender.peakRoundTrip-sender.peakRoundTrip/roundTripDecayDivisor)
+		s.hasNewResponse = true
+		if s.hasQuorum(s.log.membership.Voters, func(f *follower) bool { return f.acknowledgedSendTime >= sendTime }) {
+			s.extendLease(sendTime)
+		}
+	}
+	isAdmitted := s.env.tickCount >= sender.nextResponseTick
+	sender.nextResponseTick = s.env.tickCount + 1
 	return isAdmitted
 }
 
-// hasFollowerQuorum reports whether this replica and the peers that satisfy isCounted are a quorum of voters.
-func (r *replica) hasFollowerQuorum(voters []model.NodeID, isCounted func(*peer) bool) bool {
-	return hasQuorum(voters, func(node model.NodeID) bool { return node == r.self || isCounted(r.getPeer(node)) })
+func (s *followerSet) getLeaseExpiry() time.Duration {
+	if len(s.log.membership.Voters) == 1 {
+		s.extendLease(s.env.context.Now())
+	}
+	return s.leaseExpiry
 }
 
-// updateFollowers advances each followerState by one tick.
-func (r *replica) updateFollowers() {
-	r.replicatedIndex = r.applied.Index
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
-		if id == uint64(r.self) {
+func (s *followerSet) extendLease(sendTime time.Duration) {
+	duration := time.Duration(float64(s.env.cluster.Timers.Lease) * (1 - config.MaxClockDrift))
+	s.leaseExpiry = max(s.leaseExpiry, sendTime+duration)
+}
+
+func (s *followerSet) runTick() {
+	s.log.replicatedIndex = s.log.applied.Index
+	s.raft.VisitMatchIndexes(func(node model.NodeID, matchIndex uint64) {
+		s.log.replicatedIndex = min(s.log.replicatedIndex, matchIndex)
+		if node == s.env.self {
 			return
 		}
-		remote := r.getPeer(model.NodeID(id))
-		remote.unresponsiveTicks++
-		remote.isCaughtUp = remote.isResponsive() && progress.Match >= r.previousCommit
-		remote.eligibleTicks++
-		if !remote.isResponsive() || !remote.acceptsLeadership {
-			remote.eligibleTicks = 0
+		f := s.get(node)
+		f.unresponsiveTicks++
+		f.isCaughtUp = f.isResponsive() && matchIndex >= s.previousCommitIndex
+		f.eligibleTicks++
+		if !f.isResponsive() || !f.acceptsLeadership {
+			f.eligibleTicks = 0
 		}
-		remote.healthyTicks++
-		if remote.eligibleTicks == 0 || r.hasDegradedDisk(remote) {
-			remote.healthyTicks = 0
-		}
-		if remote.snapshot != nil && remote.snapshot.isStarted {
-			r.retentionExpiryTick = r.host.tickCount + snapshotRetentionTicks
+		f.healthyTicks++
+		if f.eligibleTicks == 0 || s.hasDegradedDisk(f) {
+			f.healthyTicks = 0
 		}
 	})
-	r.previousCommit = r.hardState.Commit
+	s.previousCommitIndex = s.log.getCommitIndex()
 }
 
-// placeholderVoter is the Raft ID of a voter that acknowledges nothing.
-const placeholderVoter = model.MaxNodeID + 1
+func (s *followerSet) hasDegradedDisk(f *follower) bool {
+	return f.diskLatency.isDegraded(s.env.disk.latency)
+}
 
-// resetFollower forgets which entries remote holds. The library lowers a match index only
-// for a new member, so remote is removed and added again, in this replica's memory only.
-// The placeholder keeps the quorum from shrinking in between.
-func (r *replica) resetFollower(remote *peer) {
-	remote.snapshot.finish()
-	remote.followerState = followerState{unresponsiveTicks: remote.unresponsiveTicks}
-	r.changeRaftMember(placeholderVoter, raftpb.ConfChangeAddNode)
-	r.changeRaftMember(remote.node, raftpb.ConfChangeRemoveNode)
-	r.changeRaftMember(remote.node, r.membership.getChangeType(remote.node))
-	r.changeRaftMember(placeholderVoter, raftpb.ConfChangeRemoveNode)
+// hasFasterDisk counts a round trip like a sync, because a busy event loop delays completed syncs and heartbeat responses alike.
+func (s *followerSet) hasFasterDisk(f *follower) bool {
+	return s.env.disk.latency.median >= slowLatency+latencyRatio*max(f.diskLatency.peak, f.peakRoundTrip)
+}
+
+// isLeaderDiskSlow reports whether a quorum without the leader has much faster disks, so that a handover waits for no slow one.
+func (s *followerSet) isLeaderDiskSlow() bool {
+	return hasQuorum(s.log.membership.Voters, func(node model.NodeID) bool {
+		return node != s.env.self && s.get(node).isCaughtUp && s.hasFasterDisk(s.get(node))
+	})
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"bytes"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -20,11 +21,18 @@ import (
 type link struct{ from, to model.NodeID }
 
 // testDisk separates the log from the rows, so that each can be rolled back alone.
-type testDisk struct{ log, rows *memstore.Disk }
+type testDisk struct {
+	log, rows *memstore.Disk
+	registry  MemoryRegistry
+}
 
-func newTestDisk() testDisk { return testDisk{memstore.NewDisk(), memstore.NewDisk()} }
+func newTestDisk() testDisk {
+	return testDisk{memstore.NewDisk(), memstore.NewDisk(), MemoryRegistry{}}
+}
 
-func (d testDisk) clone() testDisk { return testDisk{d.log.Clone(), d.rows.Clone()} }
+func (d testDisk) clone() testDisk {
+	return testDisk{d.log.Clone(), d.rows.Clone(), maps.Clone(d.registry)}
+}
 
 // testCluster is a discrete-event simulation of nodes with one Host each.
 type testCluster struct {
@@ -168,7 +176,7 @@ func (n *testNode) start() {
 	diskOptions := memstore.Options{Schedule: n.scheduleDiskCallback, MaxLogEntries: 60, ChunkBytes: 64}
 	host, err := NewHost(Options{
 		Context: n.context, Cluster: c.config, Log: n.disk.log.NewHandle(diskOptions), Store: n.disk.rows.NewHandle(diskOptions),
-		NewStateMachine: n.newMachine, Override: n.override,
+		Registry: n.disk.registry, NewStateMachine: n.newMachine, Override: n.override,
 	})
 	require.NoError(c.t, err)
 	n.host = host

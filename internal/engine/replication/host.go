@@ -1,77 +1,80 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
-	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
+// MaxReplicaCount is the largest number of desired replicas of a shard.
+const MaxReplicaCount = 5
+
+const (
+	// Handovers that a Host starts per tick.
+	maxBalancingHandovers = 2
+	maxUrgentHandovers    = 32
+	// checkpointRoundTicks spreads checkpoints that are due together over this many ticks.
+	checkpointRoundTicks = 10
+)
+
+// ErrNotLeader reports that a Host does not lead the shard.
+var ErrNotLeader = errors.New("this node does not lead the shard")
+
 // Host runs the replicas of one event loop. Call its methods on that loop only.
 type Host struct {
-	options Options
-	context *loop.Context
-	timers  config.Timers
-	syncs   syncQueue
-	disk    diskMonitor
+	options   Options
+	env       environment
+	slots     []*slot // indexed by shard; nil for the shards of other loops
+	replicas  replicaSet
+	snapshots snapshotScheduler
+	gossip    registryGossip
 
-	slots    []*slot // indexed by shard; nil for the shards of other loops
-	replicas []*replica
-	touched  []*replica // replicas with work for the next Flush
+	decoder codec.Codec
+	inbound raftMessage
+}
 
-	// tickCount counts heartbeat intervals. Timeouts are measured in ticks, which
-	// are skipped during a pause, so a paused node suspects no peer on waking.
-	tickCount     int
-	electionTicks int
-	isDraining    bool
-
-	outgoingSnapshots     []*outgoingSnapshot // the first maxOutgoingSnapshots are in progress
-	incomingSnapshotCount int
-	stats                 Stats
-
-	decoder  codec.Codec
-	inbound  raftMessage
-	outbound raftMessage
+// replicaSet lists the replicas of a Host.
+type replicaSet struct {
+	open    []*replica
+	touched []*replica // have work for the next Flush
 }
 
 // NewHost loads the replicas of the loop's shards and schedules their timers.
 func NewHost(options Options) (*Host, error) {
-	timers := options.Cluster.Timers
-	h := &Host{
-		options:       options,
-		context:       options.Context,
-		timers:        timers,
-		slots:         make([]*slot, options.Cluster.ShardCount),
-		electionTicks: int((timers.Election + timers.Heartbeat - 1) / timers.Heartbeat),
-	}
-	if err := options.Override.validate(h.context.Node); err != nil {
+	context, timers := options.Context, options.Cluster.Timers
+	if err := options.Override.validate(context.Node); err != nil {
 		return nil, err
 	}
-	h.syncs.initialize(h.context, options.Log, int(timers.DiskStall/timers.Heartbeat))
-	for index := range h.slots {
-		shard := model.ShardID(index)
-		if !h.context.OwnsShard(shard) {
+	h := &Host{options: options, slots: make([]*slot, options.Cluster.ShardCount)}
+	h.env = environment{
+		context: context, cluster: options.Cluster, self: context.Node,
+		electionTicks: int((timers.Election + timers.Heartbeat - 1) / timers.Heartbeat),
+	}
+	h.env.syncs.initialize(context, options.Log, int(timers.DiskStall/timers.Heartbeat))
+	h.gossip = registryGossip{env: &h.env, registry: options.Registry}
+	for shard := range model.ShardID(len(h.slots)) {
+		if !context.OwnsShard(shard) {
 			continue
 		}
-		h.slots[shard] = &slot{host: h, shard: shard}
+		h.slots[shard] = &slot{env: &h.env, options: &h.options, replicas: &h.replicas, snapshots: &h.snapshots, shard: shard}
 		if err := h.slots[shard].load(); err != nil {
 			return nil, fmt.Errorf("load replica of shard %d: %w", shard, err)
 		}
 	}
-	h.context.SchedulePeriodic(timers.Heartbeat, h.runTick)
+	context.SchedulePeriodic(timers.Heartbeat, h.runTick)
 	return h, nil
 }
 
 // Deliver handles a message of a replication kind. It returns an error if the message is malformed.
 func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	target := h.findSlot(model.ShardID(envelope.Route))
-	if target == nil || !isValidNode(from) || from == h.context.Node {
+	if target == nil || !isValidNode(from) || from == h.env.self {
 		return fmt.Errorf("unexpected replication message from node %d for shard %d", from, envelope.Route)
 	}
 	switch envelope.Kind {
@@ -81,12 +84,21 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return decodeAndHandle(from, envelope.Payload, target.handleQuery)
 	case kindReport:
 		return deliverToReplica(target, from, envelope.Payload, (*replica).handleReport)
-	case kindTokenRejection:
-		return deliverToReplica(target, from, envelope.Payload, (*replica).handleTokenRejection)
+	case kindCookieRejection:
+		return deliverToReplica(target, from, envelope.Payload, func(r *replica, sender *peer, _ *cookieRejection) {
+			r.peers.sendQueryOncePerTick(sender)
+		})
 	case kindSnapshotChunk:
-		return deliverToReplica(target, from, envelope.Payload, (*replica).handleSnapshotChunk)
+		return deliverToReplica(target, from, envelope.Payload, func(r *replica, sender *peer, chunk *snapshotChunk) {
+			r.receiver.handleChunk(sender, chunk)
+		})
 	case kindSnapshotReply:
-		return deliverToReplica(target, from, envelope.Payload, (*replica).handleSnapshotReply)
+		return deliverToReplica(target, from, envelope.Payload, func(r *replica, sender *peer, reply *snapshotReply) {
+			r.driver.flush()
+			h.snapshots.handleReply(sender, reply)
+		})
+	case kindCreatedShards:
+		return decodeAndHandle(from, envelope.Payload, h.gossip.handleCreatedShards)
 	default:
 		return fmt.Errorf("unknown replication message kind %d", envelope.Kind)
 	}
@@ -98,28 +110,23 @@ func (h *Host) deliverRaftMessage(target *slot, from model.NodeID, payload []byt
 		return codec.ErrMalformed
 	}
 	message := &h.inbound.Message
-	if sender := target.findSession(from, h.inbound.Token); sender != nil {
-		message.From, message.To = uint64(from), uint64(h.context.Node)
+	if r := target.replica; r != nil && r.peers.isCookieValid(from, h.inbound.Cookie) {
+		message.From, message.To = uint64(from), uint64(h.env.self)
 		copyMessageData(message)
-		target.replica.handleRaftMessage(sender, message)
+		r.driver.handleMessage(message, &h.inbound.Heartbeat)
 	} else if message.Type != raftpb.MsgApp && message.Type != raftpb.MsgAppResp {
 		// The remaining types are periodic, which limits the rate of rejections.
-		target.send(from, &tokenRejection{})
+		h.env.sendMessage(from, target.shard, &cookieRejection{})
 	}
 	return nil
 }
 
-// HandleLinkReset resends what may have been lost on the link to node.
+// HandleLinkReset resends what may have been lost on the link to node, or with its disk.
 func (h *Host) HandleLinkReset(node model.NodeID) {
-	for _, r := range h.replicas {
-		remote := r.findPeer(node)
-		if remote == nil {
-			continue
-		}
-		r.sendQuery(remote)
-		if r.isLeading {
-			r.raft.ReportUnreachable(uint64(node))
-			r.sendHeartbeats()
+	h.gossip.sendTo(node)
+	for _, s := range h.slots {
+		if s != nil {
+			s.handleLinkReset(node)
 		}
 	}
 }
@@ -127,27 +134,83 @@ func (h *Host) HandleLinkReset(node model.NodeID) {
 // Flush submits proposals, writes and sends entries, applies committed ones, and
 // requests one sync for all groups.
 func (h *Host) Flush() {
-	for index := 0; index < len(h.touched); index++ { // state machines may extend h.touched
-		r := h.touched[index]
-		r.flush()
+	for index := 0; index < len(h.replicas.touched); index++ { // state machines may extend the list
+		r := h.replicas.touched[index]
+		r.driver.flush()
 		r.isTouched = false
 	}
-	h.touched = h.touched[:0]
+	h.replicas.touched = h.replicas.touched[:0]
 	h.inbound.releaseEntries()
-	h.syncs.submitBatch()
+	h.env.syncs.submitBatch()
+}
+
+// SetDraining makes the Host hand over all leaderships and refuse new ones. A draining
+// replica still campaigns, after a delay, if its shard has no leader.
+func (h *Host) SetDraining(isDraining bool) { h.env.isDraining = isDraining }
+
+// ChangeReplicas starts to move shard, which this Host must lead, to the desired nodes; the
+// first is the preferred leader. Once ReplicaStatus.Desired shows the list it is replicated,
+// and any later leader completes the move. Until then the caller should repeat the call.
+func (h *Host) ChangeReplicas(shard model.ShardID, desired []model.NodeID) error {
+	if len(desired) > MaxReplicaCount || !isNodeSet(desired) {
+		return fmt.Errorf("desired replicas %v must be 1 to %d distinct node IDs from 1 to %d",
+			desired, MaxReplicaCount, model.MaxNodeID)
+	}
+	r := h.findReplica(shard)
+	if r == nil || r.driver.leadership == nil {
+		return fmt.Errorf("change replicas of shard %d: %w", shard, ErrNotLeader)
+	}
+	r.driver.leadership.reconfiguration.requested = slices.Clone(desired)
+	return nil
 }
 
 func (h *Host) runTick() {
-	h.tickCount++
-	h.syncs.runTick(h.options.IsDiskStalled != nil && h.options.IsDiskStalled())
+	h.env.tickCount++
+	h.env.syncs.runTick(h.options.IsDiskStalled != nil && h.options.IsDiskStalled())
+	h.env.logShareBytes = maxNodeLogBytes / h.env.context.LoopCount / max(len(h.replicas.open), 1)
 	h.sampleDiskLatency()
 	h.Flush()
-	for _, r := range slices.Clone(h.replicas) {
+	for _, r := range slices.Clone(h.replicas.open) {
 		r.runTick()
 	}
-	h.startCheckpoints()
+	for index := h.env.tickCount % checkpointRoundTicks; index < len(h.replicas.open); index += checkpointRoundTicks {
+		if r := h.replicas.open[index]; r.phase == replicaRunning {
+			r.checkpointer.runRound()
+		}
+	}
 	h.startHandovers()
-	h.checkOutgoingSnapshots()
+	h.snapshots.runTick()
+	h.gossip.runTick()
+}
+
+func (h *Host) sampleDiskLatency() {
+	if h.env.tickCount%max(int(latencySampleInterval/h.env.cluster.Timers.Heartbeat), 1) != 0 {
+		return
+	}
+	now := h.env.context.Now()
+	sample := h.env.syncs.timer.takeSample(now)
+	if other := h.options.OtherSyncs; other != nil {
+		sample = max(sample, other.takeSample(now))
+	}
+	h.env.disk.addSample(sample)
+}
+
+func (h *Host) startHandovers() {
+	startedCount := 0
+	for _, r := range h.replicas.open {
+		leader := r.driver.leadership
+		if leader == nil {
+			continue
+		}
+		plan, maxCount := leader.handovers.planHandover(), maxBalancingHandovers
+		if plan.isUrgent {
+			maxCount = maxUrgentHandovers
+		}
+		if plan.target != 0 && startedCount < maxCount {
+			startedCount++
+			leader.handovers.startHandover(plan)
+		}
+	}
 }
 
 func (h *Host) findSlot(shard model.ShardID) *slot {
@@ -157,7 +220,9 @@ func (h *Host) findSlot(shard model.ShardID) *slot {
 	return h.slots[shard]
 }
 
-// generateID returns a random, non-zero identifier.
-func (h *Host) generateID() uint64 { return h.context.Random.Uint64() | 1 }
-
-func isValidNode(node model.NodeID) bool { return node != 0 && node <= model.MaxNodeID }
+func (h *Host) findReplica(shard model.ShardID) *replica {
+	if s := h.findSlot(shard); s != nil {
+		return s.replica
+	}
+	return nil
+}

@@ -67,19 +67,16 @@ func TestMemoryLogDiscardsToItsLimits(t *testing.T) {
 	require.Equal(t, 10*entryOverheadBytes, log.sizeBytes)
 }
 
-func TestUnknownDiskFormatIsRefused(t *testing.T) {
-	require.ErrorContains(t, decodeVersioned([]byte{diskFormatVersion + 1}, new(logState)), "format version")
-}
-
-// FuzzDeliver checks that bytes without a valid session token neither panic nor break an invariant.
+// FuzzDeliver checks that bytes without a valid cookie neither panic nor break an invariant.
 func FuzzDeliver(f *testing.F) {
 	nodes := []model.NodeID{1, 2}
 	members := membership{Voters: nodes, Desired: nodes}
-	entry := members.buildEntry()
+	entry := encodeMembershipEntry(&members)
 	entry.Term = 2
 	for _, message := range []wire.Message{
 		&raftMessage{Message: raftpb.Message{Type: raftpb.MsgApp, Term: 2, Entries: []raftpb.Entry{entry}}},
 		&query{Membership: members}, &report{Membership: members}, &snapshotChunk{Data: []byte("x")}, &snapshotReply{},
+		&createdShards{Bitmap: []byte{0xff, 0xff}},
 	} {
 		payload := codec.Marshal(message)
 		f.Add(uint8(message.Kind()), payload)
@@ -87,7 +84,7 @@ func FuzzDeliver(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {
 		c := newTestCluster(t, 1, 2, 1)
-		c.runFor(50 * time.Millisecond)
+		c.runFor(creationDelay + 150*time.Millisecond)
 		node := c.getNode(1)
 		node.runInput(func() {
 			if node.host.Deliver(2, wire.Envelope{Kind: wire.Kind(kind), Payload: payload}) == nil {

@@ -1,12 +1,10 @@
 package replication
 
 import (
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -21,12 +19,7 @@ type membership struct {
 	Desired []model.NodeID
 }
 
-func (m *membership) Code(c *codec.Codec) {
-	m.Position.Code(c)
-	codec.Slice(c, &m.Voters, codec.Int[model.NodeID])
-	codec.Slice(c, &m.Learners, codec.Int[model.NodeID])
-	codec.Slice(c, &m.Desired, codec.Int[model.NodeID])
-}
+func (m *membership) isInitial() bool { return m.Position == getInitialPosition() }
 
 func (m *membership) isValid() bool {
 	return len(m.Voters) > 0 && isNodeSet(m.listMembers()) && isNodeSet(m.Desired)
@@ -54,8 +47,8 @@ func (m *membership) getChangeType(node model.NodeID) raftpb.ConfChangeType {
 	}
 }
 
-// getRank returns the index of node in Desired, or its length if node is absent.
-func (m *membership) getRank(node model.NodeID) int {
+// getPreference returns the index of node in Desired, or its length if node is absent.
+func (m *membership) getPreference(node model.NodeID) int {
 	if index := slices.Index(m.Desired, node); index >= 0 {
 		return index
 	}
@@ -70,29 +63,6 @@ func (m *membership) buildConfState() (state raftpb.ConfState) {
 		state.Learners = append(state.Learners, uint64(node))
 	}
 	return state
-}
-
-// buildEntry wraps m in a ConfChange entry, so that the library does not campaign while it is committed but unapplied.
-func (m *membership) buildEntry() raftpb.Entry {
-	data, err := (&raftpb.ConfChange{Context: codec.Marshal(m)}).Marshal()
-	if err != nil {
-		panic(fmt.Sprintf("encode membership %v: %v", m, err))
-	}
-	return raftpb.Entry{Type: raftpb.EntryConfChange, Data: data}
-}
-
-// decodeMembershipEntry returns nil unless entry holds a valid membership.
-func decodeMembershipEntry(entry *raftpb.Entry) *membership {
-	if entry.Type != raftpb.EntryConfChange {
-		return nil
-	}
-	var change raftpb.ConfChange
-	decoded := new(membership)
-	if change.Unmarshal(entry.Data) != nil || codec.Unmarshal(change.Context, decoded) != nil || !decoded.isValid() {
-		return nil
-	}
-	decoded.Position = getEntryPosition(entry)
-	return decoded
 }
 
 // isNodeSet reports whether nodes is a non-empty list of distinct, valid IDs.

@@ -3,31 +3,7 @@ package replication
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/edgechase/edgechase/internal/base/codec"
 )
-
-// position identifies a log entry.
-type position struct {
-	Term, Index uint64
-}
-
-// getInitialPosition returns the position of the empty state from which every shard starts.
-func getInitialPosition() position { return position{Term: 1, Index: 1} }
-
-func getEntryPosition(entry *raftpb.Entry) position {
-	return position{Term: entry.Term, Index: entry.Index}
-}
-
-func (p *position) Code(c *codec.Codec) {
-	codec.Int(c, &p.Term)
-	codec.Int(c, &p.Index)
-}
-
-// isBehind reports whether a log that ends at left is less up to date than one that ends at right.
-func isBehind(left, right position) bool {
-	return left.Term < right.Term || left.Term == right.Term && left.Index < right.Index
-}
 
 // entryOverheadBytes is the size of a raftpb.Entry without its data.
 const entryOverheadBytes = 48
@@ -57,7 +33,7 @@ func (l *memoryLog) getEntriesAfter(index uint64) []raftpb.Entry {
 }
 
 func (l *memoryLog) hasPosition(expected position) bool {
-	term, err := l.Term(expected.Index)
+	term, err := l.getTerm(expected.Index)
 	return err == nil && term == expected.Term
 }
 
@@ -72,7 +48,7 @@ func (l *memoryLog) appendEntries(entries []raftpb.Entry) {
 }
 
 // discardPrefix drops the entries through minIndex, then more while the log exceeds
-// maxBytes, but none after maxIndex. It invalidates the results of Entries.
+// maxBytes, but none after maxIndex. It invalidates the results of getEntriesAfter.
 func (l *memoryLog) discardPrefix(minIndex, maxIndex uint64, maxBytes int) {
 	discardedCount := 0
 	for l.base.Index < maxIndex && (l.base.Index < minIndex || l.sizeBytes > maxBytes) {
@@ -106,14 +82,7 @@ func sumEntryBytes(entries []raftpb.Entry) (sizeBytes int) {
 	return sizeBytes
 }
 
-// FirstIndex implements raft.Storage.
-func (l *memoryLog) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
-
-// LastIndex implements raft.Storage.
-func (l *memoryLog) LastIndex() (uint64, error) { return l.getLastIndex(), nil }
-
-// Term implements raft.Storage.
-func (l *memoryLog) Term(index uint64) (uint64, error) {
+func (l *memoryLog) getTerm(index uint64) (uint64, error) {
 	switch {
 	case index < l.base.Index:
 		return 0, raft.ErrCompacted
@@ -124,38 +93,4 @@ func (l *memoryLog) Term(index uint64) (uint64, error) {
 	default:
 		return l.entries[index-l.base.Index-1].Term, nil
 	}
-}
-
-// Entries implements raft.Storage.
-func (l *memoryLog) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error) {
-	if low <= l.base.Index {
-		return nil, raft.ErrCompacted
-	}
-	entries := l.getEntriesAfter(low - 1)[:high-low]
-	entryCount, sizeBytes := 0, uint64(0)
-	for ; entryCount < len(entries); entryCount++ {
-		sizeBytes += uint64(getEntryBytes(&entries[entryCount]))
-		if sizeBytes > maxBytes && entryCount > 0 {
-			break
-		}
-	}
-	return entries[:entryCount:entryCount], nil
-}
-
-// raftStorage completes memoryLog to a raft.Storage.
-type raftStorage struct {
-	*memoryLog
-	replica *replica
-}
-
-// InitialState implements raft.Storage.
-func (s *raftStorage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
-	return s.replica.hardState, s.replica.membership.buildConfState(), nil
-}
-
-// Snapshot implements raft.Storage. The result only makes the library emit a MsgSnap,
-// which starts an outgoingSnapshot.
-func (s *raftStorage) Snapshot() (raftpb.Snapshot, error) {
-	applied := s.replica.applied
-	return raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{Index: applied.Index, Term: applied.Term}}, nil
 }

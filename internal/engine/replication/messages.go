@@ -11,9 +11,10 @@ const (
 	kindRaft = wire.FirstReplicationKind + iota
 	kindQuery
 	kindReport
-	kindTokenRejection
+	kindCookieRejection
 	kindSnapshotChunk
 	kindSnapshotReply
+	kindCreatedShards
 )
 
 // controlMessage is a pointer to a message other than raftMessage.
@@ -38,9 +39,21 @@ func deliverToReplica[T any, P controlMessage[T]](
 ) error {
 	return decodeAndHandle(from, payload, func(from model.NodeID, message P) {
 		if r := target.replica; r != nil {
-			handle(r, r.getPeer(from), message)
+			handle(r, r.peers.get(from), message)
 		}
 	})
+}
+
+func codePosition(c *codec.Codec, value *position) {
+	codec.Int(c, &value.Term)
+	codec.Int(c, &value.Index)
+}
+
+func codeMembership(c *codec.Codec, value *membership) {
+	codePosition(c, &value.Position)
+	codec.Slice(c, &value.Voters, codec.Int[model.NodeID])
+	codec.Slice(c, &value.Learners, codec.Int[model.NodeID])
+	codec.Slice(c, &value.Desired, codec.Int[model.NodeID])
 }
 
 // query asks for a report. It creates the receiver's replica if Membership lists the receiver.
@@ -57,18 +70,20 @@ func (m *query) isValid() bool { return m.Membership.isValid() }
 func (m *query) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Incarnation)
 	codec.Int(c, &m.Round)
-	m.Membership.Code(c)
+	codeMembership(c, &m.Membership)
 }
 
-// report answers a query. Incarnation and Token are 0 if the sender has no replica.
+// report answers a query. Incarnation and Cookie are 0 if the sender has no replica.
 type report struct {
 	QueryIncarnation uint64
 	QueryRound       queryRound
 	Incarnation      uint64
-	// Token must accompany the Raft messages and snapshot chunks for the sender.
-	Token      uint64
+	// Cookie must accompany the Raft messages and snapshot chunks for the sender.
+	Cookie     uint64
 	Term       uint64
 	Last       position
+	Lost       position // see durableState.lost
+	IsCreated  bool     // the sender's ShardRegistry contains the shard
 	IsLeader   bool
 	Membership membership
 	// Pending lists the memberships in the sender's log that it has not applied.
@@ -90,22 +105,24 @@ func (m *report) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.QueryIncarnation)
 	codec.Int(c, &m.QueryRound)
 	codec.Fixed64(c, &m.Incarnation)
-	codec.Fixed64(c, &m.Token)
+	codec.Fixed64(c, &m.Cookie)
 	codec.Int(c, &m.Term)
-	m.Last.Code(c)
+	codePosition(c, &m.Last)
+	codePosition(c, &m.Lost)
+	codec.Bool(c, &m.IsCreated)
 	codec.Bool(c, &m.IsLeader)
-	m.Membership.Code(c)
-	codec.Slice(c, &m.Pending, codec.Struct[membership])
+	codeMembership(c, &m.Membership)
+	codec.Slice(c, &m.Pending, codeMembership)
 }
 
-// tokenRejection tells the receiver to obtain a new token with a query.
-type tokenRejection struct{}
+// cookieRejection tells the receiver to obtain a new cookie with a query.
+type cookieRejection struct{}
 
-func (*tokenRejection) Kind() wire.Kind { return kindTokenRejection }
+func (*cookieRejection) Kind() wire.Kind { return kindCookieRejection }
 
-func (*tokenRejection) isValid() bool { return true }
+func (*cookieRejection) isValid() bool { return true }
 
-func (*tokenRejection) Code(*codec.Codec) {}
+func (*cookieRejection) Code(*codec.Codec) {}
 
 // chunkType is the content of a snapshotChunk. A transfer sends the types in this order.
 type chunkType uint8
@@ -119,7 +136,7 @@ const (
 
 // snapshotChunk is one step of a snapshot transfer. The next follows its snapshotReply.
 type snapshotChunk struct {
-	Token    uint64
+	Cookie   uint64
 	Transfer uint64
 	Sequence uint64
 	Type     chunkType
@@ -131,7 +148,7 @@ func (*snapshotChunk) Kind() wire.Kind { return kindSnapshotChunk }
 func (m *snapshotChunk) isValid() bool { return m.Type <= chunkLastRows }
 
 func (m *snapshotChunk) Code(c *codec.Codec) {
-	codec.Fixed64(c, &m.Token)
+	codec.Fixed64(c, &m.Cookie)
 	codec.Fixed64(c, &m.Transfer)
 	codec.Int(c, &m.Sequence)
 	codec.Int(c, &m.Type)
@@ -139,7 +156,7 @@ func (m *snapshotChunk) Code(c *codec.Codec) {
 }
 
 // snapshotReply accepts a chunk or ends the transfer. Acceptance of the last chunk
-// means that the receiver holds the snapshot's position.
+// means that the receiver durably holds the snapshot's position.
 type snapshotReply struct {
 	Transfer   uint64
 	Sequence   uint64
@@ -155,3 +172,12 @@ func (m *snapshotReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.Sequence)
 	codec.Bool(c, &m.IsAccepted)
 }
+
+// createdShards carries the sender's ShardRegistry, with one bit per shard.
+type createdShards struct{ Bitmap []byte }
+
+func (*createdShards) Kind() wire.Kind { return kindCreatedShards }
+
+func (*createdShards) isValid() bool { return true }
+
+func (m *createdShards) Code(c *codec.Codec) { codec.Bytes(c, &m.Bitmap) }

@@ -18,11 +18,11 @@ const testRowCount = 16
 type shardOracle struct {
 	digests     map[uint64]uint64 // by index: the digest of all entries through it
 	lastIndex   uint64
-	leaderships []*leadership
+	leaderships []*observedTerm
 }
 
-// leadership is one term of one leader, in cluster time.
-type leadership struct {
+// observedTerm is one term of one leader, in cluster time.
+type observedTerm struct {
 	term        uint64
 	openTime    time.Duration // one lease duration after the election
 	leaseExpiry time.Duration
@@ -57,7 +57,7 @@ type testMachine struct {
 	rows   storage.Rows
 	state  testState
 
-	leadership    *leadership
+	leadership    *observedTerm
 	proposalCount uint64
 }
 
@@ -112,7 +112,7 @@ func (m *testMachine) RestoreState(state []byte) error {
 func (m *testMachine) StartLeading(term uint64) {
 	m.checkInvariant(m.leadership == nil, "StartLeading without StopLeading")
 	n := m.node
-	m.leadership = &leadership{term: term, openTime: n.convertToClusterTime(n.context.Now() + n.cluster.config.Timers.Lease)}
+	m.leadership = &observedTerm{term: term, openTime: n.convertToClusterTime(n.context.Now() + n.cluster.config.Timers.Lease)}
 	m.proposalCount = 0
 	for _, other := range m.oracle.leaderships {
 		m.checkInvariant(other.term != term, "two leaders in one term")
@@ -199,7 +199,7 @@ func (c *testCluster) isSettled() bool {
 		return false
 	}
 	for shard := range c.shards {
-		status := c.findServingMachine(model.ShardID(shard)).node.host.slots[shard].replica.getStatus()
+		status := buildStatus(c.findServingMachine(model.ShardID(shard)).node.host.slots[shard].replica)
 		if status.Leader != status.Desired[0] || len(status.Learners)+len(status.LaggingNodes) > 0 {
 			return false
 		}
@@ -209,7 +209,8 @@ func (c *testCluster) isSettled() bool {
 			}
 		}
 	}
-	return c.sumStats().RecoveringReplicas == 0
+	stats := c.sumStats()
+	return stats.RecoveringReplicas+stats.DamagedReplicas == 0
 }
 
 func (c *testCluster) sumStats() (sum Stats) {

@@ -10,7 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// Override lets shards serve again that would otherwise wait for dead nodes. It is off
+// Override lets shards serve again that would otherwise wait for dead nodes or lost data. It is off
 // by default because it can lose acknowledged commits. Set it for one start of each
 // surviving node, once the lost nodes are certain to be stopped. See journal/replica-recovery.md.
 type Override struct {
@@ -21,7 +21,14 @@ type Override struct {
 	// no quorum without LostNodes. Risk: commits that only the lost nodes held are undone, also
 	// in part if they span shards. A lost node may return only with an empty data directory.
 	ForceQuorum bool
+	// AcceptDataLoss restarts each shard in which a majority of the voters has lost its log, or every member
+	// all its rows, from the best remaining copy, or empty if there is none. Risk: all commits that this copy lacks are undone.
+	AcceptDataLoss bool
 }
+
+// DataLossExplanation tells an operator what ReplicaStatus.IsDataLost means.
+const DataLossExplanation = "too many replicas have lost committed data; restore their data directories, " +
+	"check that cluster.yaml is current, or restart their nodes with --unsafe-accept-data-loss"
 
 func (o *Override) validate(self model.NodeID) error {
 	if o.isLost(self) {
@@ -35,28 +42,17 @@ func (o *Override) validate(self model.NodeID) error {
 
 func (o *Override) isLost(node model.NodeID) bool { return slices.Contains(o.LostNodes, node) }
 
-// forceQuorum implements Override.ForceQuorum: it appends a membership entry and declares the log committed.
-func (r *replica) forceQuorum(witnesses []*peer) {
-	override, voters := &r.host.options.Override, r.newestMembership.Voters
-	if !override.ForceQuorum || !slices.Contains(voters, r.self) || !r.hasBestLog(witnesses) ||
-		hasQuorum(voters, func(node model.NodeID) bool { return !override.isLost(node) }) {
-		return
-	}
-	survivors := slices.DeleteFunc(slices.Clone(voters), override.isLost)
-	forced := membership{Voters: []model.NodeID{r.self}, Learners: removeNode(survivors, r.self), Desired: survivors}
-	entry := forced.buildEntry()
-	entry.Term, entry.Index = r.hardState.Term+1, r.log.getLastIndex()+1
-	r.raiseTerm(entry.Term)
-	r.hardState.Commit = entry.Index
-	r.writeLog([]raftpb.Entry{entry}, false)
-	r.host.context.Logger.Warn("forced a quorum; acknowledged commits may be lost", "shard", r.shard, "index", entry.Index)
+func (o *Override) needsForcedQuorum(self model.NodeID, reports *survey) bool {
+	isSurvivor := func(node model.NodeID) bool { return !o.isLost(node) }
+	return o.ForceQuorum && reports.findBestLog().node == self && !hasQuorum(reports.voters, isSurvivor)
 }
 
-// hasBestLog reports whether no voter among witnesses has a better log. The lower node ID wins a tie.
-func (r *replica) hasBestLog(witnesses []*peer) bool {
-	last := r.log.getLastPosition()
-	return !slices.ContainsFunc(witnesses, func(witness *peer) bool {
-		isBetter := isBehind(last, witness.report.Last) || last == witness.report.Last && witness.node < r.self
-		return isBetter && slices.Contains(r.newestMembership.Voters, witness.node)
-	})
+// forceQuorum appends a membership with self as the only voter, and declares the log committed. Raft must be stopped.
+func (o *Override) forceQuorum(self model.NodeID, log *replicaLog) {
+	survivors := slices.DeleteFunc(slices.Clone(log.state.newestMembership.Voters), o.isLost)
+	entry := encodeMembershipEntry(&membership{Voters: []model.NodeID{self}, Learners: removeNode(survivors, self), Desired: survivors})
+	entry.Term, entry.Index = log.getTerm()+1, log.memory.getLastIndex()+1
+	log.state.raiseTerm(entry.Term)
+	log.state.hardState.Commit = entry.Index
+	log.appendEntries([]raftpb.Entry{entry}, false)
 }

@@ -2,25 +2,53 @@ package replication
 
 import (
 	"bytes"
+	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
 const sendTimeBytes = 8
 
+// setSendTime uses the heartbeat's Context, which the library copies to the response.
+func setSendTime(heartbeat *raftpb.Message, now time.Duration) {
+	heartbeat.Context = binary.LittleEndian.AppendUint64(nil, uint64(now))
+}
+
+// takeSendTime also clears the Context, which the library would treat as a read request.
+func takeSendTime(response *raftpb.Message) time.Duration {
+	sendTime := time.Duration(binary.LittleEndian.Uint64(response.Context))
+	response.Context = nil
+	return sendTime
+}
+
+// heartbeatFields is what this package adds to a heartbeat and its response.
+type heartbeatFields struct {
+	DiskLatency diskLatency
+	// ReplicatedIndex, from the leader, is held by all members.
+	ReplicatedIndex uint64
+	// AcceptsLeadership and Damage describe the follower.
+	AcceptsLeadership bool
+	Damage            storage.Damage
+}
+
+func (f *heartbeatFields) Code(c *codec.Codec) {
+	codec.Int(c, &f.DiskLatency.median)
+	codec.Int(c, &f.DiskLatency.peak)
+	codec.Int(c, &f.ReplicatedIndex)
+	codec.Bool(c, &f.AcceptsLeadership)
+	codec.Int(c, &f.Damage)
+}
+
 // raftMessage is the wire form of a raftpb.Message. The link supplies From and To.
-// Fields that the library leaves unused carry these additions:
-//
-//	MsgHeartbeat      Context: the send time; Index: the index that all replicas hold
-//	MsgHeartbeatResp  Context: the same send time; Reject: the sender refuses leadership
-//	both              RejectHint, LogTerm: the sender's median and peak sync latency in ms, or 0
-//	MsgForgetLeader   the sender has stepped down
 type raftMessage struct {
-	Token   uint64
-	Message raftpb.Message
+	Cookie    uint64
+	Message   raftpb.Message
+	Heartbeat heartbeatFields // only in MsgHeartbeat and MsgHeartbeatResp
 	// entryBuffer backs the Entries of all messages decoded since releaseEntries.
 	entryBuffer []raftpb.Entry
 }
@@ -30,19 +58,22 @@ func (*raftMessage) Kind() wire.Kind { return kindRaft }
 // Code implements codec.Value. Message must be zero before decoding.
 func (m *raftMessage) Code(c *codec.Codec) {
 	message := &m.Message
-	codec.Fixed64(c, &m.Token)
+	codec.Fixed64(c, &m.Cookie)
 	codec.Int(c, &message.Type)
 	codec.Int(c, &message.Term)
 	codec.Int(c, &message.Index)
 	codec.Int(c, &message.LogTerm)
 	codec.Int(c, &message.Commit)
-	if message.Type == raftpb.MsgApp {
+	switch message.Type {
+	case raftpb.MsgApp:
 		m.codeEntries(c)
-		return
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		codec.Bytes(c, &message.Context)
+		m.Heartbeat.Code(c)
+	default:
+		codec.Bool(c, &message.Reject)
+		codec.Int(c, &message.RejectHint)
 	}
-	codec.Bool(c, &message.Reject)
-	codec.Int(c, &message.RejectHint)
-	codec.Bytes(c, &message.Context)
 }
 
 func (m *raftMessage) codeEntries(c *codec.Codec) {

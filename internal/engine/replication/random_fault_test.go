@@ -40,7 +40,7 @@ func (f *faultInjector) restartNode(node *testNode) {
 func (f *faultInjector) updateMemberships() {
 	for _, node := range f.nodes {
 		for shard := 0; node.host != nil && shard < len(f.shards); shard++ {
-			if newest := &node.host.slots[shard].newestMembership; newest.isNewerThan(&f.memberships[shard]) {
+			if newest := &node.host.slots[shard].state.newestMembership; newest.isNewerThan(&f.memberships[shard]) {
 				f.memberships[shard] = *newest
 			}
 		}
@@ -66,7 +66,10 @@ func (f *faultInjector) damageDisk(node *testNode) {
 		replacement = newTestDisk()
 	}
 	f.crashNode(node)
-	choices := []testDisk{replacement, replacement, {replacement.log, node.disk.rows}, {node.disk.log, replacement.rows}}
+	choices := []testDisk{
+		replacement, replacement,
+		{replacement.log, node.disk.rows, node.disk.registry}, {node.disk.log, replacement.rows, node.disk.registry},
+	}
 	node.restartWithDisk(choices[f.random.IntN(len(choices))].clone())
 	f.damagedNode = node
 }

@@ -1,211 +1,184 @@
 package replication
 
-import (
-	"slices"
-
-	"go.etcd.io/raft/v3"
-
-	"github.com/edgechase/edgechase/internal/base/model"
-)
-
-// queryRound exists because reports are not simultaneous. One witness may report, then
-// help the previous incarnation commit an entry with a leader that loses it before it reports.
-type queryRound uint8
+// recoveryPhase only advances, one step at a time:
+//
+//	revoking ──> collecting ──> catching up ──> complete
+type recoveryPhase uint8
 
 const (
-	// roundRevoke makes every witness discard the previous incarnation's acknowledgments.
-	roundRevoke queryRound = iota
-	// roundCollect then finds all that those acknowledgments have decided.
-	roundCollect
+	recoveryRevoking   recoveryPhase = iota // awaits the reports of roundRevoke; Raft is stopped
+	recoveryCollecting                      // awaits reports of roundCollect that allow it to join; Raft is stopped
+	recoveryCatchingUp                      // Raft runs, but the log is behind target
+	recoveryComplete
 )
 
-// recoveryState protects a group from a disk that was emptied or rolled back, which a
-// replica cannot detect. After every start it takes no part in Raft until its witnesses,
-// the nodes to which it may have sent a vote or an acknowledgment, have reported their
-// terms and logs. journal/replica-recovery.md has the safety argument.
-type recoveryState struct {
-	isQuerying bool
-	round      queryRound
-	// floor is the best reported log, or zero once the replica's own log has reached it.
-	// Until then the replica does not campaign, and votes as if it held that log.
-	floor position
-	// catchUpSync is the sequence number of the sync that makes the log durable up to floor.
-	catchUpSync uint64
+// creationDelayTicks is how long all witnesses must have answered before a group starts empty. It lets
+// nodes that are missing from an old node list reconnect, and report that the shard already exists.
+const creationDelayTicks = 5
+
+// recovery protects a group from a disk that was emptied or rolled back; a replica cannot detect
+// the latter. After every start it takes no part in Raft until its witnesses have reported their terms
+// and logs, and those show that no commit is lost. spec/recovery.pml models the rule.
+type recovery struct {
+	env        *environment
+	log        *replicaLog
+	witnesses  witnessSet
+	override   *Override
+	registry   ShardRegistry
+	onAdmitted func(hasLeader bool)
+
+	phase recoveryPhase
+	// target is the best reported log, which holds all that the previous incarnation helped to commit.
+	// While catching up, the replica does not campaign, and votes as if it held that log.
+	// Otherwise it could elect a replica that lacks a committed entry.
+	target position
+	// completionSync is the sequence number of the sync that makes the log durable up to target.
+	completionSync uint64
+	// creationTick is the first tick at which the replica may join an empty group.
+	creationTick int
+	// isRefused means that the last survey showed a possible loss of commits. Reports are not simultaneous,
+	// so a new group can look like that briefly; refusedTicks counts how long it has lasted.
+	isRefused    bool
+	refusedTicks int
 }
 
-func (r *replica) isRecovering() bool { return r.isQuerying || r.floor.Index != 0 }
-
-func (r *replica) hasReported(remote *peer) bool {
-	return remote.report != nil && remote.report.QueryRound == r.round
+func (r *recovery) advancePhase(next recoveryPhase) {
+	assertInvariant(next == r.phase+1, "recovery skips no phase")
+	r.phase = next
 }
 
-// listPossibleVoters returns the voters of the newest committed membership, and of
-// all later ones in this replica's log or a reported log.
-func (r *replica) listPossibleVoters() []model.NodeID {
-	pending := slices.Clone(r.pendingMemberships)
-	for _, remote := range r.peers {
-		if remote.report != nil {
-			pending = append(pending, remote.report.Pending...)
-		}
-	}
-	voters := slices.Clone(r.newestMembership.Voters)
-	for index := range pending {
-		if pending[index].isNewerThan(&r.newestMembership) {
-			voters = append(voters, pending[index].Voters...)
-		}
-	}
-	slices.Sort(voters)
-	return slices.Compact(voters)
+func (r *recovery) isDurablyComplete() bool {
+	return r.phase == recoveryComplete && r.env.syncs.isComplete(r.completionSync)
 }
 
-// listWitnesses returns the other possible voters. If none of them holds an entry in a
-// group that may have moved, they may be former members that lost the record of their
-// removal. Any node may then host the current group, so all are witnesses.
-func (r *replica) listWitnesses() []model.NodeID {
-	nodes := removeNode(r.listPossibleVoters(), r.self)
-	mayHoldEntries := func(node model.NodeID) bool {
-		answer := r.getPeer(node).report
-		return answer == nil || isBehind(getInitialPosition(), answer.Last)
-	}
-	if !r.isQuerying || slices.ContainsFunc(nodes, mayHoldEntries) || len(nodes) > 0 && !r.mayHaveMoved() {
-		return nodes
-	}
-	for _, node := range r.host.options.Cluster.Nodes {
-		if node.ID != r.self && !slices.Contains(nodes, node.ID) {
-			nodes = append(nodes, node.ID)
-		}
-	}
-	return nodes
+// isDataLost reports whether the shard is stopped until an operator acts.
+func (r *recovery) isDataLost() bool { return r.refusedTicks >= r.env.electionTicks }
+
+// canVoteFor reports whether a candidate whose log ends at last holds all that this replica may have lost.
+func (r *recovery) canVoteFor(last position) bool {
+	return r.phase == recoveryComplete || !isBehind(last, r.target)
 }
 
-// mayHaveMoved reports whether the shard's membership may differ from its initial one.
-func (r *replica) mayHaveMoved() bool {
-	return r.newestMembership.Position != getInitialPosition() || !r.host.options.Cluster.HasInitialNodeList()
+func (r *recovery) start() {
+	r.registerShard()
+	r.witnesses.queryAll()
+	r.evaluateReports()
 }
 
-// searchForGroup queries one node per tick, in rotation. A former member with an old or empty
-// disk thereby learns of its removal even if all the voters that it knows are gone.
-func (r *replica) searchForGroup() {
-	if !r.isQuerying || !r.mayHaveMoved() {
+// registerShard waits for a commit, because until then a crash can leave a new group empty again.
+func (r *recovery) registerShard() {
+	if state := r.log.state; state.hardState.Commit > getInitialPosition().Index || !state.newestMembership.isInitial() {
+		r.registry.Add(state.shard)
+	}
+}
+
+func (r *recovery) runTick() {
+	r.registerShard()
+	if r.phase == recoveryComplete {
 		return
 	}
-	nodes := r.host.options.Cluster.Nodes
-	if node := nodes[(int(r.shard)+r.host.tickCount)%len(nodes)].ID; node != r.self {
-		r.sendQueryOncePerTick(r.getPeer(node))
-	}
-}
-
-// notifyFormerInitialNodes sends the membership, in a query, to the initial nodes that have left the group.
-// With empty disks and the initial node list they would create the group again. The queries also keep the
-// links open, so such a node's restart is a link reset, after which the membership is sent at once.
-func (r *replica) notifyFormerInitialNodes() {
-	const intervalTicks = 10
-	if (r.host.tickCount+int(r.shard))%intervalTicks != 0 || r.membership.Position == getInitialPosition() {
+	r.witnesses.queryAll()
+	r.witnesses.searchForGroup()
+	r.evaluateReports()
+	if !r.isRefused {
+		r.refusedTicks = 0
 		return
 	}
-	cluster := r.host.options.Cluster
-	for _, node := range cluster.GetInitialReplicas(r.shard) {
-		if _, isListed := cluster.FindNode(node); isListed && !r.membership.hasMember(node) {
-			r.sendQuery(r.getPeer(node))
-		}
+	r.refusedTicks++
+	if r.refusedTicks == r.env.electionTicks {
+		r.env.context.Logger.Error("shard is stopped: "+DataLossExplanation,
+			"shard", r.log.state.shard, "voters", r.log.state.newestMembership.Voters)
 	}
 }
 
-func (r *replica) queryWitnesses() {
-	for _, node := range r.listWitnesses() {
-		r.sendQueryOncePerTick(r.getPeer(node))
+func (r *recovery) handleReport(message *report) {
+	if message.IsCreated {
+		r.registry.Add(r.log.state.shard)
 	}
+	r.registerShard()
+	r.evaluateReports()
 }
 
-// collectWitnesses returns the witnesses that have reported, and whether they suffice.
-func (r *replica) collectWitnesses() (witnesses []*peer, isComplete bool) {
-	voters := r.listPossibleVoters()
-	isComplete = true
-	for _, node := range r.listWitnesses() {
-		if remote := r.getPeer(node); r.hasReported(remote) {
-			witnesses = append(witnesses, remote)
-		} else if !r.host.options.Override.isLost(node) {
-			isComplete = false
-		}
-	}
-	if !isComplete && !slices.Contains(voters, r.self) {
-		// A quorum without a pending promotion proves that this replica is only a
-		// learner. That lets it replace a dead voter.
-		isComplete = hasQuorum(r.newestMembership.Voters, func(node model.NodeID) bool { return r.hasReported(r.getPeer(node)) })
-	}
-	return witnesses, isComplete
-}
-
-// advanceRecovery evaluates the reports received so far.
-func (r *replica) advanceRecovery() {
-	if !r.isRecovering() {
+func (r *recovery) evaluateReports() {
+	if r.phase == recoveryComplete || !r.witnesses.isRoundComplete(r.override) {
 		return
 	}
-	witnesses, isComplete := r.collectWitnesses()
-	if !isComplete {
+	reports := r.witnesses.buildSurvey()
+	if r.phase == recoveryRevoking {
+		r.startCollecting(reports)
 		return
 	}
-	if r.isQuerying {
-		for _, witness := range witnesses {
-			r.raiseTerm(witness.report.Term)
+	mayLoseCommits := reports.isInLostQuorum(r.env.self)
+	if reports.isEmpty() {
+		mayLoseCommits = r.registry.Contains(r.log.state.shard)
+	}
+	r.isRefused = mayLoseCommits && !r.override.AcceptDataLoss
+	switch {
+	case r.isRefused:
+	case r.phase == recoveryCatchingUp:
+		// Every survey that is not refused gives a safe target. A later one is lower if
+		// a witness lost unsynced entries, which no replica may then hold.
+		if best := reports.findBestLog().last; isBehind(best, r.target) {
+			r.target = best
 		}
-	}
-	if r.round == roundRevoke {
-		r.startCollectRound()
-		return
-	}
-	r.updateFloor(witnesses)
-	if r.isQuerying {
-		r.joinGroup(witnesses)
+		r.checkCatchUp()
+	case !reports.isEmpty() || r.env.tickCount >= r.creationTick:
+		if mayLoseCommits {
+			r.env.context.Logger.Warn("accepted a loss of data; acknowledged commits may be undone",
+				"shard", r.log.state.shard, "starts_empty", reports.isEmpty())
+		}
+		r.startCatchingUp(reports)
 	}
 }
 
-func (r *replica) startCollectRound() {
-	r.round = roundCollect
-	for _, node := range r.listWitnesses() {
-		r.sendQuery(r.getPeer(node))
-	}
-	r.advanceRecovery() // a sole voter awaits no report
+func (r *recovery) startCollecting(reports *survey) {
+	r.advancePhase(recoveryCollecting)
+	r.log.state.raiseTerm(reports.term)
+	r.creationTick = r.env.tickCount + creationDelayTicks
+	r.witnesses.startCollectRound()
+	r.evaluateReports() // a sole voter awaits no report
 }
 
-func (r *replica) updateFloor(witnesses []*peer) {
-	best := getInitialPosition()
-	for _, witness := range witnesses {
-		// A learner's log is no floor: it cannot campaign, so no voter might ever reach it.
-		if slices.Contains(r.newestMembership.Voters, witness.node) && isBehind(best, witness.report.Last) {
-			best = witness.report.Last
-		}
+// startCatchingUp admits the replica to its group, without a vote in the highest reported term.
+func (r *recovery) startCatchingUp(reports *survey) {
+	r.advancePhase(recoveryCatchingUp)
+	state := r.log.state
+	r.target, r.witnesses.isGroupFound = reports.findBestLog().last, true
+	state.raiseTerm(reports.term)
+	if r.witnesses.isOnlyLearner() {
+		state.clearLoss() // no commit depends on a learner's acknowledgments
+	} else if reports.isEmpty() {
+		r.startEmpty()
 	}
-	// Every complete set of reports gives a safe floor. A later one is lower if a
-	// witness lost unsynced entries, which no replica may then hold.
-	if r.isQuerying || isBehind(best, r.floor) {
-		r.floor = best
+	r.log.discardUnusableEntries()
+	if r.override.needsForcedQuorum(r.env.self, reports) {
+		r.override.forceQuorum(r.env.self, r.log)
+		r.env.context.Logger.Warn("forced a quorum; acknowledged commits may be lost",
+			"shard", state.shard, "index", r.log.getCommitIndex())
 	}
+	state.hardState.Vote = uint64(r.env.self) // never counted: a campaign starts a new term
+	state.save()
 	r.checkCatchUp()
+	r.onAdmitted(reports.hasLeader)
 }
 
-// joinGroup starts Raft, without a vote in the highest reported term.
-func (r *replica) joinGroup(witnesses []*peer) {
-	hasLeader := slices.ContainsFunc(witnesses, func(witness *peer) bool { return witness.report.IsLeader })
-	r.forceQuorum(witnesses)
-	r.hardState.Vote = uint64(r.self) // never counted: a campaign starts a new term
-	r.isQuerying = false
-	r.saveLogState()
-	r.startRaft()
-	if !hasLeader && r.membership.getRank(r.self) == 0 {
-		r.expireLeader()
+// startEmpty places the empty state at the newest membership. That is the initial position, unless
+// Override.AcceptDataLoss restarts a shard that had moved, whose voters the initial membership may not name.
+func (r *recovery) startEmpty() {
+	newest := r.log.state.newestMembership
+	r.log.moveTo(newest.Position, newest)
+}
+
+// checkCatchUp must follow every change to the log.
+func (r *recovery) checkCatchUp() {
+	if r.phase == recoveryCatchingUp && !isBehind(r.log.memory.getLastPosition(), r.target) {
+		r.complete()
 	}
 }
 
-// raiseTerm must not be called while the replica has a RawNode.
-func (r *replica) raiseTerm(term uint64) {
-	if term > r.hardState.Term {
-		r.hardState.Term, r.hardState.Vote = term, raft.None
-	}
-}
-
-func (r *replica) checkCatchUp() {
-	if r.floor.Index != 0 && !isBehind(r.log.getLastPosition(), r.floor) {
-		r.floor, r.catchUpSync = position{}, r.host.syncs.requestSync()
-	}
+func (r *recovery) complete() {
+	r.advancePhase(recoveryComplete)
+	r.refusedTicks = 0
+	r.log.state.clearLoss()
+	r.completionSync = r.env.syncs.requestSync()
 }

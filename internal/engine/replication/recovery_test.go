@@ -15,8 +15,8 @@ func TestDamagedFollowerDoesNotElectAStaleReplica(t *testing.T) {
 	damages := map[string]func(current, backup testDisk) testDisk{
 		"empty disk": func(testDisk, testDisk) testDisk { return newTestDisk() },
 		"old disk":   func(_, backup testDisk) testDisk { return backup },
-		"old log":    func(current, backup testDisk) testDisk { return testDisk{backup.log, current.rows} },
-		"old rows":   func(current, backup testDisk) testDisk { return testDisk{current.log, backup.rows} },
+		"old log":    func(current, backup testDisk) testDisk { return testDisk{backup.log, current.rows, current.registry} },
+		"old rows":   func(current, backup testDisk) testDisk { return testDisk{current.log, backup.rows, current.registry} },
 	}
 	for name, damageDisk := range damages {
 		t.Run(name, func(t *testing.T) {
@@ -130,6 +130,7 @@ func TestPowerLossOfAllNodes(t *testing.T) {
 			}
 			c.waitUntil(2*time.Second, c.areAllShardsServing)
 		}
+		(&faultInjector{testCluster: c}).healAll() // leaders do not return to a disk that is much slower than their own
 		c.requireConvergence()
 	}
 }

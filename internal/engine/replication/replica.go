@@ -2,153 +2,249 @@ package replication
 
 import (
 	"fmt"
-	"io"
-	"log"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
-// Flow control limits for each follower. They are small because all groups of a restarted
-// node catch up at once, on the link that also carries heartbeats and lock requests.
+// replicaPhase says whether a replica takes part in Raft, which it does only while running.
+//
+//	querying ──> running <──> installing
+//	    └───────────┴─────────────┴──> closed
+type replicaPhase uint8
+
 const (
-	maxAppendBytes     = 64 << 10
-	maxInflightAppends = 1024
-	maxInflightBytes   = 256 << 10
+	replicaQuerying replicaPhase = iota // recovery has not admitted the replica to its group
+	replicaRunning
+	replicaInstalling // a snapshot is replacing the rows, which must not be used
+	replicaClosed
 )
 
-// replica is one incarnation of this node's member of a Raft group. It implements Group.
+// replica is one incarnation of this node's member of a Raft group. It connects the parts and owns their lifecycle.
 type replica struct {
-	*slot
-	self        model.NodeID
-	incarnation uint64
-	machine     StateMachine
-	// raft is nil while the replica queries its witnesses or installs a snapshot, and once it is closed.
-	raft      *raft.RawNode
-	buffers   *readyBuffers
-	log       memoryLog
-	peers     []*peer
-	isTouched bool
-	isClosed  bool
+	env             *environment
+	replicas        *replicaSet
+	override        *Override
+	learnMembership func(committed *membership) // may close the replica
 
-	role       raft.StateType
-	leader     model.NodeID
-	applied    position
-	membership membership // as of applied
-	// pendingMemberships are those in the log after applied, oldest first.
-	pendingMemberships []membership
-	isApplyDeferred    bool
+	phase     replicaPhase
+	isTouched bool // the replica is in replicas.touched
 
-	leaderState
-	electionState
-	recoveryState
-	checkpointState
-	incomingSnapshot *incomingSnapshot
+	raft         *raftnode.Node
+	log          replicaLog
+	driver       raftDriver
+	applier      applier
+	peers        peerSet
+	election     election
+	recovery     recovery
+	checkpointer checkpointer
+	receiver     snapshotReceiver
 }
 
-// GetLeader implements Group.
-func (r *replica) GetLeader() (node model.NodeID, term uint64) { return r.leader, r.hardState.Term }
+// replicaDependencies are what a slot gives its replica.
+type replicaDependencies struct {
+	env             *environment
+	options         *Options
+	state           *durableState
+	rows            storage.Replica
+	replicas        *replicaSet
+	snapshots       *snapshotScheduler
+	learnMembership func(committed *membership)
+}
 
-// GetReplicaNodes implements Group.
-func (r *replica) GetReplicaNodes() []model.NodeID { return r.membership.Voters }
+func newReplica(given replicaDependencies) *replica {
+	env := given.env
+	r := &replica{env: env, replicas: given.replicas, override: &given.options.Override, learnMembership: given.learnMembership}
+	log, peers := &r.log, &r.peers
+	r.raft = raftnode.New(env.self, raftStorage{log}, r.markTouched)
+	r.log = replicaLog{state: given.state}
+	r.peers = peerSet{env: env, state: given.state, incarnation: env.generateID()}
+	r.driver = raftDriver{
+		env: env, raft: r.raft, log: log, peers: peers, applier: &r.applier, election: &r.election, recovery: &r.recovery,
+		snapshots: given.snapshots, learnMembership: given.learnMembership,
+	}
+	r.applier = applier{env: env, log: log, rows: given.rows, onMembership: r.driver.applyMembership, onResume: r.markTouched}
+	r.election = election{
+		env: env, raft: r.raft, log: log, peers: peers, recovery: &r.recovery,
+		getDamage: r.applier.getDamage, flush: r.driver.flush,
+	}
+	r.recovery = recovery{
+		env: env, log: log, witnesses: witnessSet{env: env, log: log, peers: peers},
+		override: r.override, registry: given.options.Registry, onAdmitted: r.joinGroup,
+	}
+	r.checkpointer = checkpointer{env: env, log: log, applier: &r.applier}
+	r.receiver = snapshotReceiver{env: env, shard: given.state.shard, scheduler: given.snapshots, rows: given.rows, target: r}
+	r.applier.machine = given.options.NewStateMachine(given.state.shard, group{&r.driver}, given.rows)
+	return r
+}
 
-// startRaft creates the RawNode, as a follower, from hardState, log and membership.
-func (r *replica) startRaft() {
-	if r.isMembershipCommitUnknown() {
-		r.hardState.Commit = r.newestMembership.Position.Index
+// open loads the stored state and starts the recovery. The log and the rows may have been rolled back independently.
+func (r *replica) open(stored *checkpoint, entries []raftpb.Entry, hasRows bool) (err error) {
+	state := r.log.state
+	if hasRows && stored.applied.Index >= state.truncated.Index {
+		err = r.applier.restoreMachine(stored)
 	}
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(r.self),
-		// The library requires these two values, but is never ticked.
-		HeartbeatTick:               1,
-		ElectionTick:                2,
-		Storage:                     &raftStorage{memoryLog: &r.log, replica: r},
-		Applied:                     r.applied.Index,
-		AsyncStorageWrites:          true,
-		MaxCommittedSizePerReady:    1, // see applyCommitted
-		MaxSizePerMsg:               maxAppendBytes,
-		MaxInflightMsgs:             maxInflightAppends,
-		MaxInflightBytes:            maxInflightBytes,
-		PreVote:                     true,
-		DisableProposalForwarding:   true,
-		DisableConfChangeValidation: true, // see membershipBarrier
-		StepDownOnRemoval:           true,
-		Logger:                      &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
-	})
-	if err != nil {
-		panic(fmt.Sprintf("create Raft node of shard %d: %v", r.shard, err))
+	if r.applier.hasRows {
+		r.log.restore(stored.applied, stored.membership, entries)
+		r.checkpointer.recordDurable(stored.applied)
+	} else {
+		r.log.restore(state.truncated, state.newestMembership, entries)
 	}
-	r.raft, r.buffers, r.role, r.leader = node, newReadyBuffers(node), raft.StateFollower, 0
-	r.markTouched()
+	r.recovery.start()
+	return err
+}
+
+func (r *replica) changePhase(from, to replicaPhase) {
+	if r.phase != from {
+		panic(fmt.Sprintf("replica of shard %d enters phase %d from %d, expected from %d", r.log.state.shard, to, r.phase, from))
+	}
+	r.phase = to
+}
+
+func (r *replica) joinGroup(hasLeader bool) {
+	r.changePhase(replicaQuerying, replicaRunning)
+	r.driver.start()
+	if r.applier.hasRows && r.checkpointer.durable != r.log.applied { // see recovery.startEmpty
+		r.checkpointer.startCheckpoint()
+	}
+	if !hasLeader && r.log.membership.getPreference(r.env.self) == 0 && r.applier.getDamage() == storage.DamageNone {
+		r.election.expireLeader()
+	}
+}
+
+func (r *replica) isFollowing(node model.NodeID) bool {
+	return r.phase == replicaRunning && r.election.leader == node
+}
+
+// beginInstall accepts a position that the replica already holds only to replace damaged rows.
+func (r *replica) beginInstall(received position) (isAccepted bool) {
+	r.driver.flush()
+	isInLog := r.log.memory.hasPosition(received)
+	isNew := !isInLog && received.Index > r.log.getCommitIndex()
+	canReplay := isInLog && received.Index >= r.log.state.truncated.Index
+	isRepair := canReplay && r.applier.getDamage() != storage.DamageNone
+	if r.phase == replicaClosed || !isNew && !isRepair {
+		return false
+	}
+	r.changePhase(replicaRunning, replicaInstalling)
+	r.driver.stop()
+	return true
+}
+
+// finishInstall keeps a log that continues past the snapshot, because its entries were acknowledged.
+// Any other log is discarded, here or, after a crash, at the next start.
+func (r *replica) finishInstall(received *checkpoint) {
+	r.changePhase(replicaInstalling, replicaRunning)
+	if err := r.applier.restoreMachine(received); err != nil {
+		r.env.context.Logger.Error("cannot load the received snapshot", "shard", r.log.state.shard, "error", err)
+	}
+	r.env.stats.SnapshotsInstalled++
+	r.log.moveTo(received.applied, received.membership)
+	r.log.discardUnusableEntries()
+	r.checkpointer.recordDurable(received.applied)
+	r.recovery.checkCatchUp()
+	r.driver.start()
+	r.learnMembership(&received.membership)
+}
+
+func (r *replica) close() {
+	assertInvariant(r.phase != replicaClosed, "a replica is closed once")
+	r.phase = replicaClosed
+	r.driver.stop()
+	r.receiver.abort()
+	r.peers.isClosed = true
+	r.applier.close()
 }
 
 // markTouched makes the next Host.Flush visit the replica.
 func (r *replica) markTouched() {
 	if !r.isTouched {
 		r.isTouched = true
-		r.host.touched = append(r.host.touched, r)
+		r.replicas.touched = append(r.replicas.touched, r)
 	}
-}
-
-// stepRaft passes message to the library. Its errors report a response from a
-// non-member or a proposal after the end of a term, both of which are to be dropped.
-func (r *replica) stepRaft(message *raftpb.Message) {
-	if r.raft != nil && !r.isExcludedFromQuorum(message) {
-		_ = r.raft.Step(*message)
-		r.markTouched()
-	}
-}
-
-func (r *replica) handleRaftMessage(sender *peer, message *raftpb.Message) {
-	if r.raft == nil || r.host.syncs.isStalled() {
-		return
-	}
-	switch message.Type {
-	case raftpb.MsgAppResp:
-	case raftpb.MsgApp:
-		r.recordLeaderContact(message.Term)
-	case raftpb.MsgHeartbeat:
-		r.recordLeaderContact(message.Term)
-		r.replicatedIndex = message.Index
-		r.isSlowerThanLeader = r.host.getReportedLatency().isDegraded(readDiskLatency(message))
-	case raftpb.MsgHeartbeatResp:
-		r.recordHeartbeatResponse(sender, message)
-		if !r.admitHeartbeatResponse(sender, message) {
-			return
-		}
-	default:
-		r.handleElectionMessage(message)
-		return
-	}
-	r.stepRaft(message)
 }
 
 // runTick runs once per heartbeat interval, with no Ready unhandled.
 func (r *replica) runTick() {
-	r.checkIncomingSnapshot()
-	if r.isRecovering() || r.isLeaderSilent() && r.silentTicks%r.host.electionTicks == 1 {
-		r.queryWitnesses()
-	}
-	if r.raft == nil {
-		r.searchForGroup()
+	r.receiver.runTick()
+	r.recovery.runTick()
+	r.applier.logDamageChange()
+	if r.phase != replicaRunning {
 		return
 	}
-	if r.isLeading {
-		r.updateFollowers()
+	leader := r.driver.leadership
+	if leader == nil {
+		r.checkpointer.trimMemoryLog(false, r.receiver.isActive())
+		r.election.runTick()
+		return
 	}
-	r.trimMemoryLog()
-	if r.isLeading {
-		r.runLeaderTick()
-	} else {
-		r.runElectionTick()
+	leader.followers.runTick()
+	r.checkpointer.trimMemoryLog(leader.snapshots.isSending(), false)
+	switch {
+	case !leader.canContinue():
+		r.driver.stepDown()
+	case r.override.AcceptDataLoss && leader.isEveryCopyLost() && leader.reconfiguration.isIdle():
+		r.env.context.Logger.Warn("accepted the loss of all rows", "shard", r.log.state.shard)
+		r.receiver.installEmpty(&checkpoint{applied: r.log.applied, membership: r.log.membership})
+	default:
+		leader.runTick()
 	}
 }
 
-func (r *replica) close() {
-	r.stopLeading()
-	r.abortIncomingSnapshot()
-	r.raft, r.leader, r.isClosed = nil, 0, true
-	r.machine.Close()
+// answerQuery completes the answer to a query from node.
+func (r *replica) answerQuery(node model.NodeID, answer *report) {
+	sender := r.peers.get(node)
+	if sender.incarnation != answer.QueryIncarnation {
+		r.replaceIncarnation(sender, answer.QueryIncarnation)
+		r.peers.sendQuery(sender)
+	}
+	answer.Incarnation = r.peers.incarnation
+	answer.Cookie = sender.incomingCookie
+	answer.IsLeader = r.driver.leadership != nil
+	answer.Last = r.log.memory.getLastPosition()
+	answer.Pending = r.log.pendingMemberships
+}
+
+func (r *replica) handleReport(sender *peer, message *report) {
+	if message.QueryIncarnation != r.peers.incarnation || message.QueryRound != r.peers.round {
+		return
+	}
+	r.driver.flush()
+	r.learnMembership(&message.Membership)
+	if r.phase == replicaClosed {
+		return
+	}
+	if sender.incarnation != message.Incarnation {
+		r.replaceIncarnation(sender, message.Incarnation)
+	}
+	sender.outgoingCookie, sender.report = message.Cookie, message
+	r.recovery.handleReport(message)
+	if r.phase == replicaRunning && r.election.leader == 0 && r.log.isMembershipCommitUnknown() {
+		// The quorum of the applied membership may include a replica that is already destroyed.
+		r.driver.start()
+	}
+}
+
+// replaceIncarnation forgets all that the peer's previous incarnation acknowledged. The caller
+// must flush first, so that no message meant for that incarnation is sent to the new one.
+func (r *replica) replaceIncarnation(remote *peer, incarnation uint64) {
+	r.peers.replaceIncarnation(remote, incarnation)
+	if leader := r.driver.leadership; leader != nil && r.log.membership.hasMember(remote.node) {
+		leader.resetFollower(remote.node)
+	}
+}
+
+func (r *replica) handleLinkReset(node model.NodeID) {
+	remote := r.peers.find(node)
+	if remote == nil {
+		return
+	}
+	r.peers.sendQuery(remote)
+	if r.driver.leadership != nil {
+		r.raft.ReportUnreachable(node)
+		r.raft.SendHeartbeats()
+	}
 }

@@ -1,126 +1,140 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // slot is what a Host keeps for a shard with or without a replica. It creates and destroys the replica.
 type slot struct {
-	logState
-	host         *Host
-	shard        model.ShardID
-	replica      *replica        // nil if this node is not a member
-	rows         storage.Replica // nil until first used
+	env       *environment
+	options   *Options
+	replicas  *replicaSet
+	snapshots *snapshotScheduler
+	shard     model.ShardID
+
+	state   durableState
+	replica *replica        // nil if this node is not a member
+	rows    storage.Replica // nil until first used
+	// isDestroying delays a new replica, whose rows the pending storage.Replica.Destroy would remove.
 	isDestroying bool
 }
 
 // load restores the slot from disk at start-up.
 func (s *slot) load() error {
-	state, entries := s.host.options.Log.Recover(s.shard)
-	s.newestMembership = s.getInitialMembership()
-	if err := decodeVersioned(state, &s.logState); err != nil {
+	encoded, entries := s.options.Log.Recover(s.shard)
+	s.state = durableState{
+		shard: s.shard, log: s.options.Log, syncs: &s.env.syncs,
+		newestMembership: s.getInitialMembership(), truncated: getInitialPosition(), lost: getUnknownPosition(),
+	}
+	if err := s.state.load(encoded); err != nil {
 		return fmt.Errorf("decode log state: %w", err)
 	}
-	if len(state) == 0 && !s.isMember() {
+	if len(encoded) == 0 && !s.isMember() {
 		return nil
 	}
 	return s.openReplica(entries)
 }
 
 func (s *slot) getInitialMembership() membership {
-	nodes := s.host.options.Cluster.GetInitialReplicas(s.shard)
+	nodes := s.env.cluster.GetInitialReplicas(s.shard)
 	return membership{Position: getInitialPosition(), Voters: nodes, Desired: nodes}
 }
 
-func (s *slot) isMember() bool { return s.newestMembership.hasMember(s.host.context.Node) }
+func (s *slot) isMember() bool { return s.state.newestMembership.hasMember(s.env.self) }
 
 // openReplica starts a replica from the stored checkpoint and entries, or finishes an interrupted removal.
+// After an error the replica, if any, runs without rows.
 func (s *slot) openReplica(entries []raftpb.Entry) error {
+	assertInvariant(s.replica == nil && !s.isDestroying, "a slot has at most one replica")
 	var metadata []byte
 	if s.rows == nil {
-		s.rows, metadata = s.host.options.Store.OpenReplica(s.shard)
+		s.rows, metadata = s.options.Store.OpenReplica(s.shard)
 	}
 	stored := checkpoint{applied: getInitialPosition(), membership: s.getInitialMembership()}
-	if err := decodeVersioned(metadata, &stored); err != nil {
-		return fmt.Errorf("decode checkpoint: %w", err)
+	var err error
+	if metadata != nil {
+		err = decodeCheckpoint(metadata, &stored)
 	}
-	if stored.membership.isNewerThan(&s.newestMembership) {
-		s.newestMembership = stored.membership
+	if stored.membership.isNewerThan(&s.state.newestMembership) {
+		s.state.newestMembership = stored.membership
 	}
+	hasRows := err == nil && s.rows.GetDamage() != storage.DamageTotal
 	if !s.isMember() {
-		if metadata != nil {
+		if err == nil && (metadata != nil || !hasRows) {
 			s.destroyReplica()
 		}
-		return nil
+		return err
 	}
-	r := &replica{
-		slot: s, self: s.host.context.Node, incarnation: s.host.generateID(), recoveryState: recoveryState{isQuerying: true},
-	}
-	r.machine = s.host.options.NewStateMachine(s.shard, r, s.rows)
-	s.replica = r
-	s.host.replicas = append(s.host.replicas, r)
-	if metadata != nil {
-		if err := r.machine.RestoreState(stored.machineState); err != nil {
-			return fmt.Errorf("restore checkpoint at index %d: %w", stored.applied.Index, err)
-		}
-	}
-	r.restoreLog(&stored, entries)
-	r.queryWitnesses()
-	r.advanceRecovery()
-	return nil
+	s.replica = newReplica(replicaDependencies{
+		env: s.env, options: s.options, state: &s.state, rows: s.rows,
+		replicas: s.replicas, snapshots: s.snapshots, learnMembership: s.learnMembership,
+	})
+	s.replicas.open = append(s.replicas.open, s.replica)
+	return errors.Join(err, s.replica.open(&stored, entries, hasRows))
 }
 
-// destroyReplica removes the replica's rows and entries. The log state remains, so
-// that the slot can tell former members about the newest membership.
+// destroyReplica removes the rows and entries of a former member. The durable
+// state remains, so that the slot can tell others about the newest membership.
 func (s *slot) destroyReplica() {
+	assertInvariant(!s.isMember(), "only a committed removal destroys a replica")
 	if r := s.replica; r != nil {
 		r.close()
 		s.replica = nil
-		s.host.replicas = slices.DeleteFunc(s.host.replicas, func(other *replica) bool { return other == r })
+		s.replicas.open = slices.DeleteFunc(s.replicas.open, func(other *replica) bool { return other == r })
 	}
-	s.hardState.Commit = 0
-	s.resetLog()
+	s.state.hardState.Commit = 0
+	s.state.resetLog(getInitialPosition())
+	s.state.clearLoss()
 	s.isDestroying = true
 	s.rows.Destroy(func() { s.isDestroying = false })
 }
 
-// discardUnusableReplica destroys a replica whose state cannot be loaded. The leader's next query recreates it.
-func (s *slot) discardUnusableReplica(err error) {
-	s.host.context.Logger.Error("discarding unusable replica", "shard", s.shard, "error", err)
-	s.destroyReplica()
-}
-
 // learnMembership records a committed membership, and destroys the replica if that excludes this node.
 func (s *slot) learnMembership(committed *membership) {
-	if !committed.isNewerThan(&s.newestMembership) {
+	if !committed.isNewerThan(&s.state.newestMembership) {
 		return
 	}
-	s.newestMembership = *committed
-	s.saveLogState()
+	s.state.newestMembership = *committed
+	s.state.save()
 	if s.replica != nil && !s.isMember() {
-		s.host.context.Logger.Debug("replica removed", "shard", s.shard)
+		s.env.context.Logger.Debug("replica removed", "shard", s.shard)
 		s.destroyReplica()
 	}
 }
 
-func (s *slot) saveLogState() {
-	s.host.options.Log.Append(s.shard, encodeVersioned(&s.logState), nil)
-	s.host.syncs.requestSync()
+func (s *slot) handleQuery(from model.NodeID, message *query) {
+	if s.replica != nil {
+		s.replica.driver.flush()
+	}
+	s.learnMembership(&message.Membership)
+	if s.replica == nil && s.isMember() && !s.isDestroying {
+		if err := s.openReplica(nil); err != nil {
+			s.env.context.Logger.Error("cannot load the checkpoint", "shard", s.shard, "error", err)
+		}
+	}
+	answer := report{
+		QueryIncarnation: message.Incarnation, QueryRound: message.Round,
+		Term: s.state.hardState.Term, Lost: s.state.lost, Membership: s.state.newestMembership,
+		IsCreated: s.options.Registry.Contains(s.shard),
+	}
+	if s.replica != nil {
+		s.replica.answerQuery(from, &answer)
+	}
+	s.env.sendMessage(from, s.shard, &answer)
 }
 
-func (s *slot) resetLog() {
-	s.host.options.Log.Reset(s.shard, encodeVersioned(&s.logState))
-	s.host.syncs.requestSync()
-}
-
-func (s *slot) send(node model.NodeID, message wire.Message) {
-	s.host.stats.MessagesSent++
-	s.host.context.Send(node, wire.Route(s.shard), message)
+func (s *slot) handleLinkReset(node model.NodeID) {
+	if s.replica != nil {
+		s.replica.handleLinkReset(node)
+	} else if newest := &s.state.newestMembership; !newest.isInitial() && newest.hasMember(node) && node != s.env.self {
+		// If all members have lost their disks, only former members know where the shard belongs.
+		s.env.sendMessage(node, s.shard, &query{Membership: *newest})
+	}
 }

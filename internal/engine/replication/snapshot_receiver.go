@@ -5,6 +5,16 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
+// snapshotTarget is the replica into which a snapshotReceiver installs.
+type snapshotTarget interface {
+	// isFollowing reports whether Raft runs with node as its leader.
+	isFollowing(node model.NodeID) bool
+	// beginInstall stops all use of the rows if it returns true. It may close the replica.
+	beginInstall(received position) (isAccepted bool)
+	// finishInstall continues from the imported rows.
+	finishInstall(received *checkpoint)
+}
+
 // incomingSnapshot is the receiving end of an outgoingSnapshot.
 type incomingSnapshot struct {
 	sender    model.NodeID
@@ -12,124 +22,138 @@ type incomingSnapshot struct {
 	sequence  uint64 // of the last chunk received
 	metadata  []byte
 	rows      storage.Import
-	isWriting bool // a call on rows is in progress
+	isWriting bool // a call on rows is in progress, so it must not be aborted
 	idleTicks int
 }
 
-func (r *replica) handleSnapshotChunk(sender *peer, chunk *snapshotChunk) {
-	isTokenValid := chunk.Token == sender.incomingToken
-	if isTokenValid && chunk.Type == chunkOffer {
-		r.acceptSnapshotOffer(sender.node, chunk.Transfer)
+// snapshotReceiver imports a leader's snapshot. The replica's own rows stay until all chunks have arrived.
+type snapshotReceiver struct {
+	env       *environment
+	shard     model.ShardID
+	scheduler *snapshotScheduler
+	rows      storage.Replica
+	target    snapshotTarget
+
+	// current is counted in scheduler.incomingCount unless it is nil.
+	current *incomingSnapshot
+}
+
+func (r *snapshotReceiver) isActive() bool { return r.current != nil }
+
+func (r *snapshotReceiver) handleChunk(sender *peer, chunk *snapshotChunk) {
+	isCookieValid := chunk.Cookie == sender.incomingCookie
+	if isCookieValid && chunk.Type == chunkOffer {
+		r.acceptOffer(sender.node, chunk.Transfer)
 	}
-	switch incoming := r.incomingSnapshot; {
-	case !isTokenValid || incoming == nil || incoming.transfer != chunk.Transfer || chunk.Sequence > incoming.sequence+1:
-		r.send(sender.node, &snapshotReply{Transfer: chunk.Transfer, Sequence: chunk.Sequence})
+	switch incoming := r.current; {
+	case !isCookieValid || incoming == nil || incoming.transfer != chunk.Transfer || chunk.Sequence > incoming.sequence+1:
+		r.env.sendMessage(sender.node, r.shard, &snapshotReply{Transfer: chunk.Transfer, Sequence: chunk.Sequence})
 	case incoming.isWriting: // a duplicate; the reply follows the write
 	case chunk.Sequence <= incoming.sequence:
-		r.acknowledgeChunk(incoming)
+		r.sendReply(incoming, true)
 	default:
 		r.storeChunk(incoming, chunk)
 	}
 }
 
-func (r *replica) acceptSnapshotOffer(sender model.NodeID, transfer uint64) {
-	if r.raft == nil || sender != r.leader || r.incomingSnapshot != nil && r.incomingSnapshot.transfer == transfer {
+func (r *snapshotReceiver) acceptOffer(sender model.NodeID, transfer uint64) {
+	if !r.target.isFollowing(sender) || r.isActive() && r.current.transfer == transfer {
 		return
 	}
-	r.abortIncomingSnapshot()
-	if r.host.incomingSnapshotCount < maxIncomingSnapshots {
-		r.host.incomingSnapshotCount++
-		r.incomingSnapshot = &incomingSnapshot{sender: sender, transfer: transfer, rows: r.rows.OpenImport()}
+	r.openImport(&incomingSnapshot{sender: sender, transfer: transfer})
+}
+
+// openImport replaces any current snapshot by incoming, unless the Host is at its limit.
+func (r *snapshotReceiver) openImport(incoming *incomingSnapshot) (isOpen bool) {
+	r.abort()
+	if r.scheduler.incomingCount < maxIncomingSnapshots {
+		r.scheduler.incomingCount++
+		r.current, incoming.rows = incoming, r.rows.OpenImport()
+	}
+	return r.isActive()
+}
+
+// installEmpty installs a snapshot without rows.
+func (r *snapshotReceiver) installEmpty(empty *checkpoint) {
+	if r.openImport(&incomingSnapshot{metadata: encodeCheckpoint(empty)}) {
+		r.install(r.current)
 	}
 }
 
-func (r *replica) acknowledgeChunk(incoming *incomingSnapshot) {
-	r.send(incoming.sender, &snapshotReply{Transfer: incoming.transfer, Sequence: incoming.sequence, IsAccepted: true})
+func (r *snapshotReceiver) sendReply(incoming *incomingSnapshot, isAccepted bool) {
+	r.env.sendMessage(incoming.sender, r.shard,
+		&snapshotReply{Transfer: incoming.transfer, Sequence: incoming.sequence, IsAccepted: isAccepted})
 }
 
-func (r *replica) storeChunk(incoming *incomingSnapshot, chunk *snapshotChunk) {
+func (r *snapshotReceiver) storeChunk(incoming *incomingSnapshot, chunk *snapshotChunk) {
 	incoming.sequence, incoming.idleTicks = chunk.Sequence, 0
-	if chunk.Type < chunkRows {
+	if chunk.Type == chunkOffer || chunk.Type == chunkMetadata {
 		incoming.metadata = append(incoming.metadata, chunk.Data...)
-		r.acknowledgeChunk(incoming)
+		r.sendReply(incoming, true)
 		return
 	}
 	incoming.isWriting = true
 	incoming.rows.WriteChunk(chunk.Data, func(err error) {
-		r.flush()
 		incoming.isWriting = false
 		switch {
-		case r.incomingSnapshot != incoming:
+		case r.current != incoming:
 			incoming.rows.Abort()
 		case err != nil:
-			r.rejectMalformedSnapshot(err)
+			r.rejectMalformed(err)
 		case chunk.Type == chunkLastRows:
-			r.installSnapshot(incoming)
+			r.install(incoming)
 		default:
-			r.acknowledgeChunk(incoming)
+			r.sendReply(incoming, true)
 		}
 	})
 }
 
-// installSnapshot replaces the replica's rows and log. Raft is stopped meanwhile.
-// If a crash separates the two steps, restoreLog discards the old log at the next start.
-func (r *replica) installSnapshot(incoming *incomingSnapshot) {
+func (r *snapshotReceiver) install(incoming *incomingSnapshot) {
 	var received checkpoint
-	if err := decodeVersioned(incoming.metadata, &received); err != nil {
-		r.rejectMalformedSnapshot(err)
+	if err := decodeCheckpoint(incoming.metadata, &received); err != nil {
+		r.rejectMalformed(err)
 		return
 	}
-	if received.applied.Index <= r.hardState.Commit || r.log.hasPosition(received.applied) {
-		// The log may continue past the snapshot with entries that were acknowledged.
-		r.acknowledgeChunk(incoming)
-		r.abortIncomingSnapshot()
+	if !r.target.beginInstall(received.applied) {
+		// An acceptance would acknowledge the position, which the log may hold only in memory.
+		r.sendReply(incoming, false)
+		r.abort()
 		return
 	}
-	r.stopLeading()
-	r.raft, incoming.isWriting = nil, true
+	incoming.isWriting = true
 	incoming.rows.Commit(incoming.metadata, func() {
-		if r.isClosed {
-			return
+		if r.current == incoming { // otherwise the replica is closed
+			r.release()
+			r.sendReply(incoming, true)
+			r.target.finishInstall(&received)
 		}
-		r.releaseIncomingSnapshot()
-		if err := r.machine.RestoreState(received.machineState); err != nil {
-			r.discardUnusableReplica(err)
-			return
-		}
-		r.host.stats.SnapshotsInstalled++
-		r.restoreLog(&received, nil)
-		r.checkCatchUp()
-		r.startRaft()
-		r.acknowledgeChunk(incoming)
-		r.learnMembership(&received.membership)
 	})
 }
 
-func (r *replica) rejectMalformedSnapshot(err error) {
-	r.host.context.Logger.Error("malformed snapshot", "shard", r.shard, "sender", r.incomingSnapshot.sender, "error", err)
-	r.abortIncomingSnapshot()
+func (r *snapshotReceiver) rejectMalformed(err error) {
+	r.env.context.Logger.Error("malformed snapshot", "shard", r.shard, "sender", r.current.sender, "error", err)
+	r.abort()
 }
 
-// checkIncomingSnapshot runs on each tick.
-func (r *replica) checkIncomingSnapshot() {
-	if incoming := r.incomingSnapshot; incoming != nil && !incoming.isWriting {
+func (r *snapshotReceiver) runTick() {
+	if incoming := r.current; incoming != nil && !incoming.isWriting {
 		incoming.idleTicks++
-		if incoming.idleTicks > snapshotTimeoutTicks || incoming.sender != r.leader {
-			r.abortIncomingSnapshot()
+		if incoming.idleTicks > snapshotTimeoutTicks || !r.target.isFollowing(incoming.sender) {
+			r.abort()
 		}
 	}
 }
 
-func (r *replica) abortIncomingSnapshot() {
-	if incoming := r.incomingSnapshot; incoming != nil {
-		r.releaseIncomingSnapshot()
+func (r *snapshotReceiver) abort() {
+	if incoming := r.current; incoming != nil {
+		r.release()
 		if !incoming.isWriting {
 			incoming.rows.Abort()
 		}
 	}
 }
 
-func (r *replica) releaseIncomingSnapshot() {
-	r.incomingSnapshot = nil
-	r.host.incomingSnapshotCount--
+func (r *snapshotReceiver) release() {
+	r.current = nil
+	r.scheduler.incomingCount--
 }

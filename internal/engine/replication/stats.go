@@ -20,8 +20,10 @@ type Stats struct {
 	Leaders            uint64 `json:"leaders"`
 	RecoveringReplicas uint64 `json:"recovering_replicas"`
 	MemoryLogBytes     uint64 `json:"memory_log_bytes"`
-	StalledLoops       uint64 `json:"stalled_loops"` // Hosts with a sync older than Timers.DiskStall
-	SlowReplicas       uint64 `json:"slow_replicas"` // followers whose disk is much slower than their leader's
+	StalledLoops       uint64 `json:"stalled_loops"`      // Hosts with a sync older than Timers.DiskStall
+	SlowReplicas       uint64 `json:"slow_replicas"`      // followers whose disk is much slower than their leader's
+	DamagedReplicas    uint64 `json:"damaged_replicas"`   // see ReplicaStatus.IsDamaged
+	DataLostReplicas   uint64 `json:"data_lost_replicas"` // see ReplicaStatus.IsDataLost
 }
 
 func (s *Stats) listFields() []*uint64 {
@@ -29,6 +31,7 @@ func (s *Stats) listFields() []*uint64 {
 		&s.ElectionsStarted, &s.ElectionsWon, &s.StepDowns, &s.HandoversStarted, &s.EntriesProposed, &s.EntriesApplied,
 		&s.MessagesSent, &s.Syncs, &s.Checkpoints, &s.SnapshotsSent, &s.SnapshotBytesSent, &s.SnapshotsInstalled,
 		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops, &s.SlowReplicas,
+		&s.DamagedReplicas, &s.DataLostReplicas,
 	}
 }
 
@@ -42,21 +45,23 @@ func (s *Stats) Add(other *Stats) {
 
 // GetStats returns the current counters and gauges.
 func (h *Host) GetStats() Stats {
-	stats := h.stats
-	stats.Syncs, stats.Replicas = h.syncs.completedCount, uint64(len(h.replicas))
-	if h.syncs.isStalled() {
-		stats.StalledLoops = 1
+	stats := h.env.stats
+	stats.Syncs, stats.Replicas = h.env.syncs.completedCount, uint64(len(h.replicas.open))
+	incrementIf := func(condition bool, gauge *uint64) {
+		if condition {
+			*gauge++
+		}
 	}
-	for _, r := range h.replicas {
-		stats.MemoryLogBytes += uint64(r.log.sizeBytes)
-		if r.isLeading {
-			stats.Leaders++
-		} else if r.isSlowerThanLeader && h.getReportedLatency().median >= slowLatency {
-			stats.SlowReplicas++
-		}
-		if !r.isDurablyRecovered() {
-			stats.RecoveringReplicas++
-		}
+	incrementIf(h.env.syncs.isStalled(), &stats.StalledLoops)
+	isDiskSlow := h.env.getReportedLatency().median >= slowLatency
+	for _, r := range h.replicas.open {
+		isLeader := r.driver.leadership != nil
+		stats.MemoryLogBytes += uint64(r.log.memory.sizeBytes)
+		incrementIf(isLeader, &stats.Leaders)
+		incrementIf(!isLeader && isDiskSlow && r.election.isSlowerThanLeader, &stats.SlowReplicas)
+		incrementIf(isRecovering(r), &stats.RecoveringReplicas)
+		incrementIf(isDamaged(r), &stats.DamagedReplicas)
+		incrementIf(isDataLost(r), &stats.DataLostReplicas)
 	}
 	return stats
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // Role is a replica's part in its group.
@@ -43,62 +44,80 @@ type ReplicaStatus struct {
 	IsRecovering bool `json:"recovering"`
 	// AwaitedNodes are the nodes whose reports a recovering replica lacks.
 	AwaitedNodes []model.NodeID `json:"awaited_nodes,omitempty"`
+	// IsDamaged is set from the discovery of damage to the replica's rows or log until a peer has replaced the data.
+	IsDamaged bool `json:"damaged"`
+	// IsDataLost means that the replica keeps its shard stopped, for the reason in DataLossExplanation.
+	IsDataLost bool `json:"data_lost"`
 }
 
 // GetReplicaStatuses returns the status of each replica, in shard order.
 func (h *Host) GetReplicaStatuses() []ReplicaStatus {
-	statuses := make([]ReplicaStatus, 0, len(h.replicas))
+	statuses := make([]ReplicaStatus, 0, len(h.replicas.open))
 	for _, s := range h.slots {
 		if s != nil && s.replica != nil {
-			statuses = append(statuses, s.replica.getStatus())
+			statuses = append(statuses, buildStatus(s.replica))
 		}
 	}
 	return statuses
 }
 
-func (r *replica) getStatus() ReplicaStatus {
+func buildStatus(r *replica) ReplicaStatus {
+	members := &r.log.membership
 	status := ReplicaStatus{
-		Shard: r.shard, Role: r.getRole(), Term: r.hardState.Term, Leader: r.leader,
-		Voters: r.membership.Voters, Learners: r.membership.Learners, Desired: r.membership.Desired,
-		LastIndex: r.log.getLastIndex(), CommitIndex: r.hardState.Commit,
-		AppliedIndex: r.applied.Index, CheckpointIndex: r.checkpointIndex,
-		IsRecovering: !r.isDurablyRecovered(),
+		Shard: r.log.state.shard, Role: getRole(r), Term: r.log.getTerm(), Leader: r.election.leader,
+		Voters: members.Voters, Learners: members.Learners, Desired: members.Desired,
+		LastIndex: r.log.memory.getLastIndex(), CommitIndex: r.log.getCommitIndex(),
+		AppliedIndex: r.log.applied.Index, CheckpointIndex: r.checkpointer.durable.Index,
+		IsRecovering: isRecovering(r), IsDamaged: isDamaged(r), IsDataLost: isDataLost(r),
 	}
-	if r.isLeading {
-		status.Lag = r.previousCommit - min(r.replicatedIndex, r.previousCommit)
-		status.LaggingNodes = r.excludePeers(r.membership.listMembers(), func(remote *peer) bool { return remote.isCaughtUp })
-		status.SlowNodes = r.excludePeers(r.membership.Voters, func(remote *peer) bool { return !r.hasDegradedDisk(remote) })
+	if leader := r.driver.leadership; leader != nil {
+		followers := &leader.followers
+		status.Lag = followers.previousCommitIndex - min(r.log.replicatedIndex, followers.previousCommitIndex)
+		status.LaggingNodes = followers.selectNodes(members.listMembers(), func(f *follower) bool { return !f.isCaughtUp })
+		status.SlowNodes = followers.selectNodes(members.Voters, followers.hasDegradedDisk)
 	}
-	if r.isQuerying {
-		status.AwaitedNodes = r.excludePeers(r.listWitnesses(), r.hasReported)
+	if r.phase == replicaQuerying {
+		status.AwaitedNodes = r.recovery.witnesses.listAwaitedNodes()
 	}
 	return status
 }
 
-// excludePeers returns nodes without this node and those that satisfy isExcluded.
-func (r *replica) excludePeers(nodes []model.NodeID, isExcluded func(*peer) bool) []model.NodeID {
-	return slices.DeleteFunc(removeNode(nodes, r.self), func(node model.NodeID) bool { return isExcluded(r.getPeer(node)) })
+func isRecovering(r *replica) bool { return !r.recovery.isDurablyComplete() || !r.applier.hasRows }
+
+func isDamaged(r *replica) bool {
+	return r.applier.getDamage() != storage.DamageNone || r.log.state.isLogDamaged()
 }
 
-func (r *replica) isDurablyRecovered() bool {
-	return !r.isRecovering() && r.host.syncs.isComplete(r.catchUpSync)
+func isDataLost(r *replica) bool {
+	return r.recovery.isDataLost() || r.driver.leadership != nil && r.driver.leadership.isEveryCopyLost()
 }
 
-func (r *replica) getRole() Role {
+func getRole(r *replica) Role {
 	switch {
-	case r.isLeading:
+	case r.driver.leadership != nil:
 		return RoleLeader
-	case !slices.Contains(r.membership.Voters, r.self):
+	case !slices.Contains(r.log.membership.Voters, r.env.self):
 		return RoleLearner
-	case r.role == raft.StateFollower:
+	case r.election.role == raft.StateFollower:
 		return RoleFollower
 	default:
 		return RoleCandidate
 	}
 }
 
-// CanReadRows reports whether shard has a replica here whose rows are not being replaced by a snapshot.
+// CanReadRows reports whether shard has a replica here that has rows, and is not replacing them by a snapshot.
 func (h *Host) CanReadRows(shard model.ShardID) bool {
-	s := h.findSlot(shard)
-	return s != nil && s.replica != nil && s.replica.incomingSnapshot == nil
+	r := h.findReplica(shard)
+	return r != nil && r.applier.hasRows && !r.receiver.isActive() && !r.recovery.isRefused
+}
+
+// CountMovableLeaders returns the number of shards that the Host leads and another voter would accept.
+func (h *Host) CountMovableLeaders() (shardCount int) {
+	isEligible := func(f *follower) bool { return f.eligibleTicks > 0 }
+	for _, r := range h.replicas.open {
+		if leader := r.driver.leadership; leader != nil && leader.followers.selectNodes(r.log.membership.Voters, isEligible) != nil {
+			shardCount++
+		}
+	}
+	return shardCount
 }

@@ -11,7 +11,7 @@ import (
 
 // acknowledgment is a granted vote or an accepted append that waits for a sync.
 type acknowledgment struct {
-	replica         *replica
+	sender          *raftDriver
 	to, term, index uint64
 	messageType     raftpb.MessageType
 }
@@ -52,8 +52,8 @@ func (q *syncQueue) isComplete(sequence uint64) bool { return q.completedCount >
 func (q *syncQueue) isStalled() bool { return q.waitingTicks > q.stallTicks || q.isOtherFileStalled }
 
 // sendAfterSync holds message back until all that has been appended so far is durable.
-func (q *syncQueue) sendAfterSync(r *replica, message *raftpb.Message) {
-	q.batch = append(q.batch, acknowledgment{r, message.To, message.Term, message.Index, message.Type})
+func (q *syncQueue) sendAfterSync(sender *raftDriver, message *raftpb.Message) {
+	q.batch = append(q.batch, acknowledgment{sender, message.To, message.Term, message.Index, message.Type})
 	q.isRequested = true
 }
 
@@ -78,7 +78,7 @@ func (q *syncQueue) completeBatch() {
 	q.completedCount++
 	q.waitingTicks = 0
 	for _, held := range batch {
-		held.replica.routeResponse(&raftpb.Message{Type: held.messageType, To: held.to, Term: held.term, Index: held.index})
+		held.sender.routeResponse(&raftpb.Message{Type: held.messageType, To: held.to, Term: held.term, Index: held.index})
 	}
 	if len(q.free) < maxFreeBatches {
 		q.free = append(q.free, batch[:0])

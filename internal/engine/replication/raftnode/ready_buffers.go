@@ -1,4 +1,4 @@
-package replication
+package raftnode
 
 import (
 	"fmt"

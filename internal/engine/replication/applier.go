@@ -1,0 +1,115 @@
+package replication
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// maxApplyBytes bounds the backlog that one replica applies per loop iteration,
+// so that the replay after a restart does not delay heartbeats.
+const maxApplyBytes = 32 << 10
+
+// applier applies committed entries to a replica's state machine and rows.
+type applier struct {
+	env          *environment
+	log          *replicaLog
+	machine      StateMachine
+	rows         storage.Replica
+	onMembership func(next *membership) // may close the applier
+	onResume     func()
+
+	// hasRows means that machine and rows hold the result of all entries through log.applied. Without it
+	// neither may be used, and only membership entries take effect, until a snapshot is installed.
+	// It changes only while Raft is stopped, so StartLeading and StopLeading stay paired.
+	hasRows      bool
+	isDeferred   bool
+	isClosed     bool
+	loggedDamage storage.Damage
+}
+
+// restoreMachine sets the state machine to the checkpoint that the rows hold.
+func (a *applier) restoreMachine(stored *checkpoint) error {
+	a.hasRows = false
+	if len(stored.machineState) > 0 { // otherwise the shard is empty, like a new state machine
+		if err := a.machine.RestoreState(stored.machineState); err != nil {
+			return fmt.Errorf("restore checkpoint at index %d: %w", stored.applied.Index, err)
+		}
+	}
+	a.hasRows = true
+	return nil
+}
+
+// saveMachine returns the metadata for an immediate checkpoint or export of the rows.
+func (a *applier) saveMachine() []byte {
+	assertInvariant(a.hasRows, "a replica without rows saves no state")
+	return encodeCheckpoint(&checkpoint{applied: a.log.applied, membership: a.log.membership, machineState: a.machine.SaveState()})
+}
+
+func (a *applier) getDamage() storage.Damage {
+	if !a.hasRows {
+		return storage.DamageTotal
+	}
+	return a.rows.GetDamage()
+}
+
+func (a *applier) logDamageChange() {
+	damage := a.getDamage()
+	if damage == a.loggedDamage {
+		return
+	}
+	a.loggedDamage = damage
+	if logger := a.env.context.Logger; damage == storage.DamageNone {
+		logger.Info("damaged rows were replaced by a snapshot", "shard", a.log.state.shard)
+	} else {
+		logger.Error("rows are damaged; they are kept until an undamaged replica sends a snapshot",
+			"shard", a.log.state.shard, "all_rows", damage == storage.DamageTotal)
+	}
+}
+
+func (a *applier) canApply() bool {
+	return a.log.applied.Index < a.log.getCommitIndex() && !a.isDeferred && !a.isClosed
+}
+
+func (a *applier) applyCommitted() {
+	for appliedBytes := 0; a.canApply(); {
+		if appliedBytes >= maxApplyBytes {
+			a.deferToNextIteration()
+			return
+		}
+		entry := &a.log.memory.getEntriesAfter(a.log.applied.Index)[0]
+		appliedBytes += getEntryBytes(entry)
+		a.log.applied = getEntryPosition(entry)
+		if entry.Type != raftpb.EntryNormal {
+			a.applyNextMembership()
+		} else if len(entry.Data) > 0 && a.hasRows {
+			a.env.stats.EntriesApplied++
+			a.machine.Apply(entry.Index, entry.Data)
+		}
+	}
+}
+
+func (a *applier) applyNextMembership() {
+	next := &a.log.pendingMemberships[0]
+	a.log.pendingMemberships = a.log.pendingMemberships[1:]
+	assertInvariant(next.Position == a.log.applied, "pendingMemberships match the log")
+	if next.isNewerThan(&a.log.membership) {
+		a.onMembership(next)
+	}
+}
+
+func (a *applier) deferToNextIteration() {
+	a.isDeferred = true
+	a.env.context.Schedule(time.Nanosecond, func() {
+		a.isDeferred = false
+		a.onResume()
+	})
+}
+
+func (a *applier) close() {
+	a.isClosed = true
+	a.machine.Close()
+}

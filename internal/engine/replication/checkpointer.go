@@ -1,0 +1,98 @@
+package replication
+
+const (
+	// checkpointTicks is the mean interval between the checkpoints of a replica that applies entries.
+	checkpointTicks = 250
+	maxDirtyBytes   = 2 << 20
+
+	// Limits on the applied entries that stay in memory for replicas that lag.
+	maxNodeLogBytes    = 512 << 20
+	maxReplicaLogBytes = 64 << 20
+	// snapshotRetentionTicks is the time that a follower has to catch up from the log after a snapshot.
+	snapshotRetentionTicks = 30
+)
+
+// checkpoint is the replicated state besides the rows, as of one entry.
+type checkpoint struct {
+	applied      position
+	membership   membership
+	machineState []byte
+}
+
+// checkpointer makes a replica's rows durable, and decides when entries are dropped from disk and from memory.
+type checkpointer struct {
+	env     *environment
+	log     *replicaLog
+	applier *applier
+
+	// durable is the position of the last durable checkpoint. Only entries through it may leave the disk.
+	durable   position
+	nextTick  int
+	isWriting bool
+	// retentionExpiryTick ends the larger memory limit that lets a replica continue from a snapshot.
+	retentionExpiryTick int
+}
+
+// recordDurable records the checkpoint that was loaded or imported.
+func (c *checkpointer) recordDurable(applied position) {
+	c.durable = applied
+	c.scheduleNext()
+}
+
+func (c *checkpointer) scheduleNext() {
+	c.nextTick = c.env.tickCount + checkpointTicks/2 + c.env.context.Random.IntN(checkpointTicks)
+}
+
+// runRound must not run while a snapshot is installed, which may move durable back.
+func (c *checkpointer) runRound() {
+	if !c.applier.hasRows {
+		return
+	}
+	reclaimIndex := c.log.state.getReclaimIndex()
+	c.truncateDiskLog(reclaimIndex > 0)
+	switch {
+	case c.log.applied == c.durable:
+		c.scheduleNext() // keeps idle replicas staggered
+	case c.isWriting:
+	case c.env.tickCount >= c.nextTick, c.applier.rows.GetDirtyBytes() >= maxDirtyBytes, reclaimIndex > c.durable.Index:
+		c.startCheckpoint()
+	}
+}
+
+func (c *checkpointer) startCheckpoint() {
+	applied := c.log.applied
+	c.isWriting = true
+	c.scheduleNext()
+	c.applier.rows.Checkpoint(c.applier.saveMachine(), func() {
+		c.isWriting, c.durable = false, applied
+		c.env.stats.Checkpoints++
+	})
+}
+
+// truncateDiskLog keeps the entries that a member still lacks, unless the log is near its size limit.
+// If the other members' rows are found damaged after a restart, that member needs them to become the good copy.
+func (c *checkpointer) truncateDiskLog(isNearLimit bool) {
+	last := c.durable
+	if base := c.log.memory.base; base.Index < last.Index && !isNearLimit {
+		last = base
+	}
+	if isNearLimit || last.Index > c.log.state.truncated.Index {
+		c.log.state.truncateLog(last)
+	}
+}
+
+// trimMemoryLog drops the applied entries that all members hold, and more if the log exceeds its share of memory.
+func (c *checkpointer) trimMemoryLog(isSendingSnapshot, isReceivingSnapshot bool) {
+	if isSendingSnapshot || isReceivingSnapshot {
+		c.retentionExpiryTick = c.env.tickCount + snapshotRetentionTicks
+	}
+	maxBytes := maxReplicaLogBytes
+	if c.env.tickCount >= c.retentionExpiryTick {
+		maxBytes = min(maxBytes, c.env.logShareBytes)
+	}
+	obsoleteIndex := c.log.replicatedIndex
+	if isReceivingSnapshot {
+		obsoleteIndex = 0 // a damaged replica applies the entries after the snapshot again
+	}
+	c.log.memory.discardPrefix(obsoleteIndex, c.log.applied.Index, maxBytes)
+}

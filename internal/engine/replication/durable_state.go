@@ -1,0 +1,96 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// durableState is a shard's state in storage.Log, and the only writer of that log.
+// It outlives the shard's replicas.
+type durableState struct {
+	shard model.ShardID
+	log   storage.Log
+	syncs *syncQueue
+
+	// hardState.Commit is written only with other changes and with membership entries.
+	hardState raftpb.HardState
+	// newestMembership is the newest committed membership that this node has received.
+	// It may be ahead of the log. The node has a replica if and only if it is a member.
+	newestMembership membership
+	// truncated is the last entry that the log may have dropped. A checkpoint at or after it has been
+	// durable, so rows with an older one have lost data that this log cannot replay.
+	truncated position
+	// lost is an upper bound on the entries that this node acknowledged and knows that it no longer
+	// holds: zero if there are none, and getUnknownPosition after a start without any state. It survives
+	// restarts until the replica has caught up; otherwise an emptied replica would count as a copy.
+	lost position
+}
+
+// load leaves the state unchanged if encoded is empty.
+func (s *durableState) load(encoded []byte) error {
+	if len(encoded) > 0 {
+		if err := decodeState(encoded, s); err != nil {
+			return err
+		}
+	}
+	if loss := s.log.GetLoss(s.shard); loss != (storage.LogLoss{}) {
+		s.lost = position(storage.MaxLogLoss(storage.LogLoss(s.lost), loss))
+		s.hardState.Commit = 0 // the remaining entries may end in some that the lost ones had replaced
+	}
+	return nil
+}
+
+func (s *durableState) save() {
+	s.appendEntries(nil, true)
+	s.syncs.requestSync()
+}
+
+func (s *durableState) appendEntries(entries []raftpb.Entry, includesState bool) {
+	var encoded []byte
+	if includesState {
+		encoded = encodeState(s)
+	}
+	s.log.Append(s.shard, encoded, entries)
+}
+
+// resetLog removes all entries. The next one follows base.
+func (s *durableState) resetLog(base position) {
+	s.truncated = base
+	s.log.Reset(s.shard, encodeState(s))
+	s.syncs.requestSync()
+}
+
+// truncateLog requires a durable checkpoint at or after last.
+func (s *durableState) truncateLog(last position) {
+	if last.Index > s.truncated.Index {
+		s.truncated = last
+		s.appendEntries(nil, true)
+	}
+	s.log.Truncate(s.shard, s.truncated.Index)
+}
+
+func (s *durableState) getReclaimIndex() uint64 { return s.log.GetReclaimIndex(s.shard) }
+
+// isLogDamaged reports whether damage has removed entries that are not yet replaced.
+func (s *durableState) isLogDamaged() bool {
+	return s.lost != position{} && s.lost != getUnknownPosition()
+}
+
+// clearLoss becomes durable after the entries that were appended before it.
+func (s *durableState) clearLoss() {
+	if s.lost != (position{}) {
+		s.lost = position{}
+		s.save() // first, because it replaces the commit index that load distrusted
+		s.log.ClearLoss(s.shard)
+	}
+}
+
+// raiseTerm must not be called while Raft runs.
+func (s *durableState) raiseTerm(term uint64) {
+	if term > s.hardState.Term {
+		s.hardState.Term, s.hardState.Vote = term, raft.None
+	}
+}

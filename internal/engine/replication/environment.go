@@ -1,0 +1,48 @@
+package replication
+
+import (
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// environment is the node-level state that all replicas of a Host read.
+type environment struct {
+	context *loop.Context
+	cluster *config.Cluster
+	self    model.NodeID
+
+	// tickCount counts heartbeat intervals. Timeouts are measured in ticks, which
+	// are skipped during a pause, so a paused node suspects no peer on waking.
+	tickCount     int
+	electionTicks int
+	isDraining    bool
+	// logShareBytes is each replica's share of maxNodeLogBytes, as of the last tick.
+	logShareBytes int
+
+	syncs syncQueue
+	disk  diskMonitor
+	stats Stats
+	// outbound is reused for every Raft message, to avoid an allocation.
+	outbound raftMessage
+}
+
+// generateID returns a random, non-zero identifier.
+func (e *environment) generateID() uint64 { return e.context.Random.Uint64() | 1 }
+
+func (e *environment) sendMessage(node model.NodeID, shard model.ShardID, message wire.Message) {
+	e.stats.MessagesSent++
+	e.context.Send(node, wire.Route(shard), message)
+}
+
+func (e *environment) getReportedLatency() diskLatency { return e.disk.getReportedLatency(e.tickCount) }
+
+// assertInvariant stops the process, because a replica with a broken invariant could lose commits.
+func assertInvariant(isSatisfied bool, invariant string) {
+	if !isSatisfied {
+		panic("replication invariant violated: " + invariant)
+	}
+}
+
+func isValidNode(node model.NodeID) bool { return node != 0 && node <= model.MaxNodeID }

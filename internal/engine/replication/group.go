@@ -1,0 +1,35 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// group implements Group.
+type group struct{ driver *raftDriver }
+
+func (g group) Propose(data []byte) {
+	if leader := g.driver.leadership; leader != nil {
+		leader.proposals.add(data)
+	}
+}
+
+func (g group) GetLeaseExpiry() time.Duration {
+	if leader := g.driver.leadership; leader != nil && g.driver.applier.hasRows {
+		return leader.followers.getLeaseExpiry()
+	}
+	return 0
+}
+
+func (g group) GetLeader() (node model.NodeID, term uint64) {
+	return g.driver.election.leader, g.driver.log.getTerm()
+}
+
+func (g group) GetReplicaNodes() []model.NodeID { return g.driver.log.membership.Voters }
+
+func (g group) TransferLeadership(target model.NodeID) {
+	if leader := g.driver.leadership; leader != nil {
+		leader.transfer.start(target)
+	}
+}

@@ -1,0 +1,61 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+)
+
+// leaderTransfer passes the Raft leadership to another voter. It replaces the library's transfer, which drops proposals.
+type leaderTransfer struct {
+	env       *environment
+	raft      *raftnode.Node
+	log       *replicaLog
+	peers     *peerSet
+	proposals *proposalQueue
+
+	// target is 0 unless a transfer is active. Proposals are held for exactly that time.
+	target           model.NodeID
+	expiryTick       int
+	isTimeoutNowSent bool
+}
+
+func (t *leaderTransfer) isActive() bool { return t.target != 0 }
+
+func (t *leaderTransfer) start(target model.NodeID) {
+	if target == t.env.self || !slices.Contains(t.log.membership.Voters, target) {
+		return
+	}
+	t.target, t.isTimeoutNowSent = target, false
+	t.expiryTick = t.env.tickCount + t.env.electionTicks
+	t.proposals.hold()
+	t.raft.RequestFlush()
+}
+
+// advance tells the target to campaign once it holds the whole log.
+func (t *leaderTransfer) advance() {
+	if !t.isActive() || t.isTimeoutNowSent || t.proposals.exemptCount > 0 {
+		return
+	}
+	t.raft.VisitMatchIndexes(func(node model.NodeID, matchIndex uint64) {
+		if node != t.target || matchIndex != t.log.memory.getLastIndex() {
+			return
+		}
+		t.isTimeoutNowSent = true
+		// The heartbeat lets the target apply all committed entries before it leads.
+		t.peers.sendHeartbeat(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat, To: uint64(node), Term: t.log.getTerm(), Commit: t.log.getCommitIndex(),
+		}, t.log.replicatedIndex)
+		t.peers.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow, To: uint64(node), Term: t.log.getTerm()})
+	})
+}
+
+func (t *leaderTransfer) runTick() {
+	if t.isActive() && t.env.tickCount >= t.expiryTick {
+		t.target = 0
+		t.proposals.release()
+	}
+}

@@ -1,0 +1,108 @@
+package replication
+
+import (
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// leadership is one term of this replica as the leader.
+type leadership struct {
+	env     *environment
+	raft    *raftnode.Node
+	log     *replicaLog
+	peers   *peerSet
+	applier *applier
+
+	proposals       proposalQueue
+	transfer        leaderTransfer
+	followers       followerSet
+	reconfiguration reconfiguration
+	handovers       handoverPlanner
+	snapshots       snapshotSender
+}
+
+func newLeadership(
+	env *environment, node *raftnode.Node, log *replicaLog, peers *peerSet, applier *applier, scheduler *snapshotScheduler,
+) *leadership {
+	l := &leadership{env: env, raft: node, log: log, peers: peers, applier: applier}
+	l.proposals = proposalQueue{env: env, raft: node, log: log}
+	if pending := log.findPendingMembership(log.memory.getLastIndex()); pending != nil {
+		l.proposals.barrierIndex = pending.Position.Index
+	}
+	l.transfer = leaderTransfer{env: env, raft: node, log: log, peers: peers, proposals: &l.proposals}
+	l.followers = followerSet{env: env, raft: node, log: log, previousCommitIndex: log.getCommitIndex()}
+	l.reconfiguration = reconfiguration{
+		self: env.self, log: log, followers: &l.followers, proposals: &l.proposals, getDamage: applier.getDamage,
+		barrierIndex: log.memory.getLastIndex() + 1,
+	}
+	l.handovers = handoverPlanner{
+		env: env, log: log, applier: applier, followers: &l.followers, transfer: &l.transfer, reconfiguration: &l.reconfiguration,
+	}
+	l.snapshots = snapshotSender{
+		env: env, raft: node, log: log, peers: peers, applier: applier, followers: &l.followers, scheduler: scheduler,
+	}
+	return l
+}
+
+// canContinue reports whether a quorum responds and the disk works. A sole voter has no successor, so it always continues.
+func (l *leadership) canContinue() bool {
+	voters := l.log.membership.Voters
+	isConnected := l.followers.hasQuorum(voters, func(f *follower) bool { return f.unresponsiveTicks <= l.env.electionTicks+1 })
+	return isConnected && (!l.env.syncs.isStalled() || len(voters) == 1)
+}
+
+// isEveryCopyLost reports whether no member has rows from which to repair the others.
+func (l *leadership) isEveryCopyLost() bool {
+	mayHaveRows := func(f *follower) bool { return !f.isResponsive() || f.damage != storage.DamageTotal }
+	return !l.applier.hasRows && l.followers.selectNodes(l.log.membership.listMembers(), mayHaveRows) == nil
+}
+
+func (l *leadership) runTick() {
+	l.raft.SendHeartbeats()
+	l.transfer.runTick()
+	if !l.transfer.isActive() {
+		l.reconfiguration.proposeNextStep()
+	}
+	l.snapshots.repairFollowers()
+	l.notifyFormerInitialNodes()
+}
+
+// finishFlush runs when Raft has no more work.
+func (l *leadership) finishFlush() {
+	l.transfer.advance()
+	l.followers.hasNewResponse = false
+}
+
+// resetFollower forgets which entries node holds.
+func (l *leadership) resetFollower(node model.NodeID) {
+	l.snapshots.cancel(node)
+	member := l.followers.get(node)
+	*member = follower{node: node, unresponsiveTicks: member.unresponsiveTicks}
+	l.raft.ResetProgress(node, l.log.membership.getChangeType(node))
+}
+
+func (l *leadership) announceMembership(removedNodes []model.NodeID) {
+	l.raft.SendHeartbeats() // followers apply the change without waiting for the next append
+	for _, node := range removedNodes {
+		l.snapshots.cancel(node)
+		*l.followers.get(node) = follower{node: node}
+		l.peers.sendQuery(l.peers.get(node)) // makes the node destroy its replica
+	}
+}
+
+// notifyFormerInitialNodes sends the membership, in a query, to the initial nodes that have left the group.
+// With empty disks and the initial node list they would consider themselves its members. The queries also keep
+// the links open, so such a node's restart is a link reset, after which the membership is sent at once.
+func (l *leadership) notifyFormerInitialNodes() {
+	const intervalTicks = 10
+	shard, members := l.log.state.shard, &l.log.membership
+	if (l.env.tickCount+int(shard))%intervalTicks != 0 || members.isInitial() {
+		return
+	}
+	for _, node := range l.env.cluster.GetInitialReplicas(shard) {
+		if _, isListed := l.env.cluster.FindNode(node); isListed && !members.hasMember(node) {
+			l.peers.sendQuery(l.peers.get(node))
+		}
+	}
+}

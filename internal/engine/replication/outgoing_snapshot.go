@@ -1,0 +1,125 @@
+package replication
+
+import (
+	"math/bits"
+
+	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+const (
+	maxMetadataChunkBytes = 1 << 20
+	// An unanswered chunk is resent after minResendTicks, a power of two, and after each doubling.
+	minResendTicks = 8
+)
+
+// snapshotPhase is the state of an outgoingSnapshot. Any phase can end in snapshotClosed.
+//
+//	queued ──> awaiting reply <──> reading
+type snapshotPhase uint8
+
+const (
+	snapshotQueued snapshotPhase = iota
+	snapshotAwaitingReply
+	snapshotReading // the export must stay open until the read completes
+	snapshotClosed
+)
+
+// outgoingSnapshot sends a leader's applied state to one follower, one chunk at a time.
+type outgoingSnapshot struct {
+	sender   *snapshotSender
+	receiver *peer
+
+	phase     snapshotPhase
+	chunk     snapshotChunk // the last one sent
+	idleTicks int
+
+	// These are set together once the receiver has accepted the offer, so they describe one applied index.
+	export   storage.Export
+	index    uint64
+	metadata []byte // the part not yet sent
+}
+
+func (t *outgoingSnapshot) runTick() {
+	if t.phase != snapshotQueued {
+		t.idleTicks++
+	}
+	isResendDue := t.idleTicks >= minResendTicks && bits.OnesCount(uint(t.idleTicks)) == 1
+	if t.idleTicks > snapshotTimeoutTicks || t.isReceiverDown() {
+		t.sender.finish(t)
+	} else if t.phase == snapshotAwaitingReply && isResendDue {
+		t.sendChunk()
+	}
+}
+
+// isReceiverDown allows for the installation, during which a receiver answers no heartbeats.
+func (t *outgoingSnapshot) isReceiverDown() bool {
+	maxTicks := t.sender.env.electionTicks
+	if t.chunk.Type == chunkLastRows {
+		maxTicks = t.sender.env.syncs.stallTicks
+	}
+	return t.sender.followers.get(t.receiver.node).unresponsiveTicks > maxTicks
+}
+
+func (t *outgoingSnapshot) sendNextChunk(nextType chunkType, data []byte) {
+	assertInvariant(t.phase != snapshotClosed, "a closed snapshot sends nothing")
+	t.phase, t.idleTicks = snapshotAwaitingReply, 0
+	t.chunk.Sequence++
+	t.chunk.Type, t.chunk.Data = nextType, data
+	t.sendChunk()
+}
+
+func (t *outgoingSnapshot) sendChunk() {
+	env, route := t.sender.env, wire.Route(t.sender.log.state.shard)
+	t.chunk.Cookie = t.receiver.outgoingCookie
+	env.stats.SnapshotBytesSent += uint64(env.context.SendOnLane(t.receiver.node, wire.LaneBulk, route, &t.chunk))
+}
+
+func (t *outgoingSnapshot) handleReply(reply *snapshotReply) {
+	switch {
+	case t.phase != snapshotAwaitingReply || reply.Transfer != t.chunk.Transfer || reply.Sequence != t.chunk.Sequence:
+	case !reply.IsAccepted:
+		t.sender.finish(t)
+	case t.chunk.Type == chunkLastRows:
+		t.sender.recordInstalled(t.receiver.node, t.index)
+		t.sender.finish(t)
+	default:
+		t.readNextChunk()
+	}
+}
+
+func (t *outgoingSnapshot) readNextChunk() {
+	if source := t.sender.applier; t.export == nil {
+		t.index, t.metadata = t.sender.log.applied.Index, source.saveMachine()
+		t.export = source.rows.OpenExport()
+	}
+	if size := min(len(t.metadata), maxMetadataChunkBytes); size > 0 {
+		t.sendNextChunk(chunkMetadata, t.metadata[:size])
+		t.metadata = t.metadata[size:]
+		return
+	}
+	t.phase = snapshotReading
+	t.export.ReadChunk(func(data []byte, isLast bool, err error) {
+		if t.phase == snapshotClosed {
+			t.export.Close()
+			return
+		}
+		t.phase = snapshotAwaitingReply
+		switch {
+		case err != nil:
+			t.sender.finish(t)
+		case isLast:
+			t.sendNextChunk(chunkLastRows, data)
+		default:
+			t.sendNextChunk(chunkRows, data)
+		}
+	})
+}
+
+func (t *outgoingSnapshot) close() {
+	assertInvariant(t.phase != snapshotClosed, "a snapshot is closed once")
+	if t.export != nil && t.phase != snapshotReading {
+		t.export.Close()
+	}
+	t.phase = snapshotClosed
+}

@@ -1,0 +1,110 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// peer is what a replica knows about the replica of the same shard on another node.
+type peer struct {
+	node        model.NodeID
+	incarnation uint64
+	// incomingCookie must accompany the peer's messages. It is replaced whenever the peer's incarnation
+	// changes, and never reused. Without it, an acknowledgment sent before the peer lost its disk could
+	// arrive after the peer's recovery and commit an entry that the peer does not hold.
+	incomingCookie uint64
+	outgoingCookie uint64 // from the peer's report; 0 if there is none
+	nextQueryTick  int
+	report         *report // the latest answer to a query of this replica's incarnation
+}
+
+// peerSet sends a replica's messages, and keeps those of different incarnations apart.
+type peerSet struct {
+	env   *environment
+	state *durableState
+
+	// incarnation is random and new for each replica. A report must repeat it and round.
+	incarnation uint64
+	round       queryRound
+	known       []*peer
+	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.
+	isClosed bool
+}
+
+func (p *peerSet) find(node model.NodeID) *peer {
+	for _, remote := range p.known {
+		if remote.node == node {
+			return remote
+		}
+	}
+	return nil
+}
+
+// get returns the peer on node, which it adds if necessary.
+func (p *peerSet) get(node model.NodeID) *peer {
+	remote := p.find(node)
+	if remote == nil {
+		remote = &peer{node: node, incomingCookie: p.env.generateID()}
+		p.known = append(p.known, remote)
+	}
+	return remote
+}
+
+func (p *peerSet) isCookieValid(node model.NodeID, cookie uint64) bool {
+	remote := p.find(node)
+	return remote != nil && remote.incomingCookie == cookie
+}
+
+func (p *peerSet) replaceIncarnation(remote *peer, incarnation uint64) {
+	remote.incarnation = incarnation
+	remote.incomingCookie = p.env.generateID()
+	remote.outgoingCookie = 0
+}
+
+func (p *peerSet) sendQuery(remote *peer) {
+	remote.nextQueryTick = p.env.tickCount + 1
+	p.env.sendMessage(remote.node, p.state.shard,
+		&query{Incarnation: p.incarnation, Round: p.round, Membership: p.state.newestMembership})
+}
+
+func (p *peerSet) sendQueryOncePerTick(remote *peer) {
+	if p.env.tickCount >= remote.nextQueryTick {
+		p.sendQuery(remote)
+	}
+}
+
+// sendRaftMessage drops message, and asks for a cookie, if the receiver has issued none.
+func (p *peerSet) sendRaftMessage(message *raftpb.Message) {
+	switch receiver := p.get(model.NodeID(message.To)); {
+	case p.isClosed:
+	case receiver.outgoingCookie == 0:
+		p.sendQueryOncePerTick(receiver)
+	default:
+		outbound := &p.env.outbound
+		outbound.Cookie, outbound.Message = receiver.outgoingCookie, *message
+		p.env.sendMessage(receiver.node, p.state.shard, outbound)
+	}
+}
+
+// sendToAll sends message to nodes other than this one, in the current term.
+func (p *peerSet) sendToAll(nodes []model.NodeID, message *raftpb.Message) {
+	for _, node := range removeNode(nodes, p.env.self) {
+		message.To, message.Term = uint64(node), p.state.hardState.Term
+		p.sendRaftMessage(message)
+	}
+}
+
+func (p *peerSet) sendHeartbeat(message *raftpb.Message, replicatedIndex uint64) {
+	setSendTime(message, p.env.context.Now())
+	p.env.outbound.Heartbeat = heartbeatFields{DiskLatency: p.env.getReportedLatency(), ReplicatedIndex: replicatedIndex}
+	p.sendRaftMessage(message)
+}
+
+func (p *peerSet) sendHeartbeatResponse(message *raftpb.Message, acceptsLeadership bool, damage storage.Damage) {
+	p.env.outbound.Heartbeat = heartbeatFields{
+		DiskLatency: p.env.getReportedLatency(), AcceptsLeadership: acceptsLeadership, Damage: damage,
+	}
+	p.sendRaftMessage(message)
+}

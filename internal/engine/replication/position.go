@@ -1,0 +1,27 @@
+package replication
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// position identifies a log entry.
+type position struct {
+	Term, Index uint64
+}
+
+// getInitialPosition returns the position of the empty state from which every shard starts.
+func getInitialPosition() position { return position{Term: 1, Index: 1} }
+
+// getUnknownPosition returns a position that every log is behind.
+func getUnknownPosition() position { return position{Term: math.MaxUint64, Index: math.MaxUint64} }
+
+func getEntryPosition(entry *raftpb.Entry) position {
+	return position{Term: entry.Term, Index: entry.Index}
+}
+
+// isBehind reports whether a log that ends at left is less up to date than one that ends at right.
+func isBehind(left, right position) bool {
+	return left.Term < right.Term || left.Term == right.Term && left.Index < right.Index
+}

@@ -1,0 +1,231 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+)
+
+// raftDriver passes peers' messages to Raft, and distributes the work that Raft returns.
+type raftDriver struct {
+	env             *environment
+	raft            *raftnode.Node
+	log             *replicaLog
+	peers           *peerSet
+	applier         *applier
+	election        *election
+	recovery        *recovery
+	snapshots       *snapshotScheduler
+	learnMembership func(committed *membership) // may stop the driver
+
+	// leadership is nil unless the last handled Ready made this replica the leader.
+	// It is replaced in each term, so that no lease or proposal outlives its term.
+	leadership *leadership
+}
+
+// start starts or restarts Raft, as a follower.
+func (d *raftDriver) start() {
+	assertInvariant(d.leadership == nil, "a leader does not restart Raft")
+	if state := d.log.state; d.log.isMembershipCommitUnknown() {
+		state.hardState.Commit = state.newestMembership.Position.Index
+	}
+	d.raft.Start(d.log.applied.Index)
+	d.election.recordRole(raft.StateFollower, 0)
+}
+
+func (d *raftDriver) stop() {
+	d.stopLeading()
+	d.raft.Stop()
+	d.election.recordRole(raft.StateFollower, 0)
+}
+
+func (d *raftDriver) startLeading() {
+	assertInvariant(d.leadership == nil, "a term ends before the next one is won")
+	assertInvariant(d.recovery.phase == recoveryComplete, "a recovering replica does not lead")
+	d.env.stats.ElectionsWon++
+	d.leadership = newLeadership(d.env, d.raft, d.log, d.peers, d.applier, d.snapshots)
+	d.election.recordLeaderContact(d.log.getTerm())
+	d.raft.SendHeartbeats()
+	if d.applier.hasRows {
+		d.applier.machine.StartLeading(d.log.getTerm())
+	}
+}
+
+func (d *raftDriver) stopLeading() {
+	if d.leadership == nil {
+		return
+	}
+	d.leadership.snapshots.cancelAll()
+	d.leadership = nil
+	if d.applier.hasRows {
+		d.applier.machine.StopLeading()
+	}
+}
+
+// stepDown ends the leadership without raising the term, and lets the voters that
+// still receive this node's messages campaign at once.
+func (d *raftDriver) stepDown() {
+	d.env.stats.StepDowns++
+	d.peers.sendToAll(d.log.membership.Voters, &raftpb.Message{Type: raftpb.MsgForgetLeader})
+	d.raft.StepDown()
+	d.flush()
+}
+
+// handleMessage handles a message from the current incarnation of a peer.
+func (d *raftDriver) handleMessage(message *raftpb.Message, heartbeat *heartbeatFields) {
+	if !d.raft.IsRunning() || d.env.syncs.isStalled() {
+		return
+	}
+	isAdmitted := true
+	switch message.Type {
+	case raftpb.MsgAppResp:
+		isAdmitted = !d.log.isExcludedFromQuorum(message)
+	case raftpb.MsgApp:
+		d.election.recordLeaderContact(message.Term)
+	case raftpb.MsgHeartbeat:
+		d.election.recordHeartbeat(message.Term, heartbeat.DiskLatency)
+		d.log.replicatedIndex = heartbeat.ReplicatedIndex
+	case raftpb.MsgHeartbeatResp:
+		sendTime := takeSendTime(message)
+		if d.leadership != nil && message.Term == d.log.getTerm() {
+			isAdmitted = d.leadership.followers.handleHeartbeatResponse(model.NodeID(message.From), sendTime, heartbeat)
+		}
+	default:
+		d.flush()
+		isAdmitted = d.raft.IsRunning() && d.election.admitMessage(message)
+	}
+	if isAdmitted {
+		d.raft.Step(message)
+	}
+}
+
+// flush does all work that Raft has for the replica. The replica may be closed afterwards.
+func (d *raftDriver) flush() {
+	for d.raft.IsRunning() {
+		if d.leadership != nil {
+			d.leadership.proposals.submit()
+		}
+		switch {
+		case d.raft.HasReady():
+			ready := d.raft.TakeReady()
+			d.handleReady(&ready)
+			d.raft.ReleaseReady()
+			// This does not wait for a backlog to be applied: a replica must durably know
+			// of a membership before it acknowledges the entries proposed under it.
+			if committed := d.log.findPendingMembership(d.log.getCommitIndex()); committed != nil {
+				d.learnMembership(committed)
+			}
+		case d.applier.canApply():
+			d.applier.applyCommitted()
+		default:
+			if d.leadership != nil {
+				d.leadership.finishFlush()
+			}
+			return
+		}
+	}
+}
+
+func (d *raftDriver) handleReady(ready *raft.Ready) {
+	hardState, hasNewVote := &d.log.state.hardState, false
+	if ready.Term != 0 {
+		hasNewVote = ready.Term != hardState.Term || ready.Vote != hardState.Vote
+		*hardState = ready.HardState
+	}
+	if ready.SoftState != nil {
+		d.election.recordRole(ready.RaftState, model.NodeID(ready.Lead))
+		if ready.RaftState == raft.StateLeader {
+			d.startLeading()
+		} else {
+			d.stopLeading()
+		}
+	}
+	if hasNewVote && hardState.Vote != raft.None {
+		d.election.recordVote()
+	}
+	for index := range ready.Messages {
+		switch message := &ready.Messages[index]; {
+		case message.Type == raftpb.MsgStorageAppend:
+			d.log.appendEntries(message.Entries, hasNewVote)
+			d.recovery.checkCatchUp()
+			d.scheduleResponses(message.Responses)
+		case message.Type == raftpb.MsgStorageApply: // the applier reads the log directly
+		case message.To != raftnode.PlaceholderID:
+			d.sendMessage(message)
+		}
+	}
+}
+
+// scheduleResponses delays only the responses that promise durability. In particular the library
+// is told at once that entries are stable, so it applies those that a quorum of other replicas holds.
+func (d *raftDriver) scheduleResponses(responses []raftpb.Message) {
+	for index := range responses {
+		switch response := &responses[index]; {
+		case response.Type == raftpb.MsgStorageAppendResp:
+			d.raft.Step(response)
+		case response.Reject || response.Type == raftpb.MsgPreVoteResp || seededbug.IsActive(seededbug.AckBeforeSync):
+			d.routeResponse(response)
+		default:
+			d.env.syncs.sendAfterSync(d, response)
+		}
+	}
+}
+
+func (d *raftDriver) routeResponse(response *raftpb.Message) {
+	response.From = uint64(d.env.self)
+	if response.To != response.From {
+		d.peers.sendRaftMessage(response)
+	} else if !d.log.isExcludedFromQuorum(response) {
+		d.raft.Step(response)
+	}
+}
+
+// sendMessage filters and completes a message of the library. A leader's messages
+// are dropped if the same Ready has ended its term, except for appends with entries.
+func (d *raftDriver) sendMessage(message *raftpb.Message) {
+	switch leader := d.leadership; message.Type {
+	case raftpb.MsgApp:
+		// An empty append only announces a commit index, which the next append or heartbeat
+		// also carries. After a heartbeat response it instead detects lost appends.
+		if len(message.Entries) > 0 || leader != nil && leader.followers.hasNewResponse {
+			d.peers.sendRaftMessage(message)
+		}
+	case raftpb.MsgSnap:
+		if leader != nil {
+			leader.snapshots.enqueue(model.NodeID(message.To))
+		}
+	case raftpb.MsgHeartbeat:
+		if leader != nil {
+			d.peers.sendHeartbeat(message, d.log.replicatedIndex)
+		}
+	case raftpb.MsgHeartbeatResp:
+		d.peers.sendHeartbeatResponse(message, d.election.acceptsLeadership(), d.applier.getDamage())
+	default:
+		d.peers.sendRaftMessage(message)
+	}
+}
+
+// applyMembership makes Raft use the membership of the entry that is being applied.
+func (d *raftDriver) applyMembership(next *membership) {
+	previous := d.log.membership
+	d.log.membership = *next
+	d.env.stats.MembershipChanges++
+	for _, node := range next.listMembers() {
+		if changeType := next.getChangeType(node); changeType != previous.getChangeType(node) {
+			d.raft.ChangeMember(node, changeType)
+		}
+	}
+	removedNodes := slices.DeleteFunc(previous.listMembers(), next.hasMember)
+	for _, node := range removedNodes {
+		d.raft.ChangeMember(node, raftpb.ConfChangeRemoveNode)
+	}
+	d.learnMembership(next)
+	if d.leadership != nil {
+		d.leadership.announceMembership(removedNodes)
+	}
+}

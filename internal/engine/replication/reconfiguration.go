@@ -1,0 +1,92 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// reconfiguration moves a leader's group toward its desired replicas, one member at a time.
+type reconfiguration struct {
+	self      model.NodeID
+	log       *replicaLog
+	followers *followerSet
+	proposals *proposalQueue
+	getDamage func() storage.Damage
+
+	// barrierIndex must be applied before the next step. It is that of the previous step, or of the term's
+	// first entry. Two steps in progress at once could have quorums that do not intersect.
+	barrierIndex uint64
+	requested    []model.NodeID // from Host.ChangeReplicas, until proposed
+}
+
+func (r *reconfiguration) isIdle() bool {
+	return r.requested == nil && r.log.applied.Index >= r.barrierIndex
+}
+
+func (r *reconfiguration) proposeNextStep() {
+	if r.log.applied.Index < r.barrierIndex {
+		return
+	}
+	next := r.log.membership
+	if r.planDesiredChange(&next) || planLearnerChange(&next) || r.planVoterChange(&next) {
+		r.barrierIndex = r.proposals.submitMembership(new(next))
+	}
+}
+
+func (r *reconfiguration) planDesiredChange(next *membership) (isChanged bool) {
+	isChanged = r.requested != nil && !slices.Equal(r.requested, next.Desired)
+	if isChanged {
+		next.Desired = r.requested
+	}
+	r.requested = nil
+	return isChanged
+}
+
+func planLearnerChange(next *membership) (isChanged bool) {
+	for _, node := range next.Learners {
+		if !slices.Contains(next.Desired, node) {
+			next.Learners = removeNode(next.Learners, node)
+			return true
+		}
+	}
+	for _, node := range next.Desired {
+		if !next.hasMember(node) {
+			next.Learners = addNode(next.Learners, node)
+			return true
+		}
+	}
+	return false
+}
+
+// planVoterChange removes a surplus voter, or else promotes a learner that has caught up.
+func (r *reconfiguration) planVoterChange(next *membership) (isChanged bool) {
+	if node := r.findSurplusVoter(); node != 0 {
+		next.Voters = removeNode(next.Voters, node)
+		return true
+	}
+	for _, node := range next.Learners {
+		if learner := r.followers.get(node); learner.isCaughtUp && learner.hasIntactCopy() {
+			next.Voters, next.Learners = addNode(next.Voters, node), removeNode(next.Learners, node)
+			return true
+		}
+	}
+	return false
+}
+
+// findSurplusVoter returns an undesired voter without which a quorum is responsive and undamaged, or 0.
+// It prefers an unresponsive one. An undesired leader hands over and is removed by its successor.
+func (r *reconfiguration) findSurplusVoter() (surplus model.NodeID) {
+	voters, desired := r.log.membership.Voters, r.log.membership.Desired
+	if len(voters) <= len(desired) || r.getDamage() != storage.DamageNone {
+		return 0
+	}
+	for _, node := range removeNode(voters, r.self) {
+		isRemovable := !slices.Contains(desired, node) && r.followers.hasQuorum(removeNode(voters, node), (*follower).hasIntactCopy)
+		if isRemovable && (surplus == 0 || !r.followers.get(node).isResponsive()) {
+			surplus = node
+		}
+	}
+	return surplus
+}

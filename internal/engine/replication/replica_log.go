@@ -1,0 +1,118 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// replicaLog is a replica's Raft log, in memory and on disk, with the memberships that its entries define.
+//
+//	memory.base <= applied <= state.hardState.Commit <= last index
+type replicaLog struct {
+	state  *durableState
+	memory memoryLog
+
+	applied position
+	// membership is the one as of applied. Only a replica without rows, which has lost that one, uses a newer one.
+	membership membership
+	// pendingMemberships has one element for each membership entry after applied, oldest first.
+	pendingMemberships []membership
+	// replicatedIndex is held by all members, according to the leader.
+	replicatedIndex uint64
+	// hasUnusableEntries means that the entries on disk do not continue memory.base. They stay there
+	// until the replica joins its group, so that a stopped shard loses nothing more.
+	hasUnusableEntries bool
+}
+
+func (l *replicaLog) getTerm() uint64 { return l.state.hardState.Term }
+
+func (l *replicaLog) getCommitIndex() uint64 { return l.state.hardState.Commit }
+
+// restore sets the log to the applied position and those stored entries that continue it.
+func (l *replicaLog) restore(applied position, members membership, entries []raftpb.Entry) {
+	l.memory = memoryLog{base: applied, entries: entries}
+	if len(entries) > 0 && entries[0].Index != applied.Index+1 {
+		l.memory = memoryLog{base: getEntryPosition(&entries[0]), entries: entries[1:]}
+	}
+	l.memory.sizeBytes = sumEntryBytes(l.memory.entries)
+	if l.memory.base.Index > applied.Index { // a version 1 state does not record the truncation
+		l.state.lost = getUnknownPosition()
+	}
+	l.moveTo(applied, members)
+}
+
+// moveTo continues from the checkpoint at applied. It keeps the entries if they include that position.
+func (l *replicaLog) moveTo(applied position, members membership) {
+	if !l.memory.hasPosition(applied) {
+		l.memory, l.hasUnusableEntries = memoryLog{base: applied}, true
+	}
+	l.applied, l.membership, l.pendingMemberships = applied, members, nil
+	l.recordPendingMemberships(l.memory.getEntriesAfter(applied.Index))
+	l.state.raiseTerm(applied.Term)
+	l.state.hardState.Commit = min(max(l.getCommitIndex(), applied.Index), l.memory.getLastIndex())
+}
+
+// discardUnusableEntries must precede the first append after moveTo.
+func (l *replicaLog) discardUnusableEntries() {
+	if l.hasUnusableEntries {
+		l.hasUnusableEntries = false
+		l.state.resetLog(l.memory.base)
+	}
+}
+
+// appendEntries replaces the log from entries[0].Index on.
+func (l *replicaLog) appendEntries(entries []raftpb.Entry, hasNewVote bool) {
+	if !hasNewVote && len(entries) == 0 {
+		return
+	}
+	assertInvariant(!l.hasUnusableEntries, "appended entries continue those on disk")
+	assertInvariant(len(entries) == 0 || entries[0].Index > l.applied.Index, "an applied entry is never replaced")
+	l.recordPendingMemberships(entries)
+	// A membership entry is stored with the commit index, which covers the previous
+	// one. Otherwise a restarted replica could campaign with a quorum two changes old.
+	l.state.appendEntries(entries, hasNewVote || len(l.pendingMemberships) > 0)
+	l.memory.appendEntries(entries)
+}
+
+// recordPendingMemberships updates pendingMemberships for entries, which replace the end of the log.
+func (l *replicaLog) recordPendingMemberships(entries []raftpb.Entry) {
+	if len(entries) > 0 && len(l.pendingMemberships) > 0 {
+		isReplaced := func(pending membership) bool { return pending.Position.Index >= entries[0].Index }
+		l.pendingMemberships = slices.DeleteFunc(l.pendingMemberships, isReplaced)
+	}
+	for index := range entries {
+		if decoded := decodeMembershipEntry(&entries[index]); decoded != nil {
+			l.pendingMemberships = append(l.pendingMemberships, *decoded)
+		}
+	}
+}
+
+// findPendingMembership returns the newest unapplied membership at or before maxIndex, or nil.
+func (l *replicaLog) findPendingMembership(maxIndex uint64) *membership {
+	for index := len(l.pendingMemberships) - 1; index >= 0; index-- {
+		if pending := &l.pendingMemberships[index]; pending.Position.Index <= maxIndex {
+			return pending
+		}
+	}
+	return nil
+}
+
+// isMembershipCommitUnknown reports whether the log holds the newest committed membership beyond the commit index.
+func (l *replicaLog) isMembershipCommitUnknown() bool {
+	committed := l.state.newestMembership.Position
+	return committed.Index > l.getCommitIndex() && l.memory.hasPosition(committed)
+}
+
+// isExcludedFromQuorum reports whether an acknowledgment comes from a voter whose uncommitted
+// removal leaves the quorum size unchanged. Counting it could commit the removal from three
+// voters with only one copy of the log among the other two.
+func (l *replicaLog) isExcludedFromQuorum(response *raftpb.Message) bool {
+	if len(l.pendingMemberships) == 0 || response.Type != raftpb.MsgAppResp || response.Term != l.getTerm() {
+		return false
+	}
+	last := &l.pendingMemberships[len(l.pendingMemberships)-1]
+	return last.Position.Index > l.getCommitIndex() && len(last.Voters)%2 == 0 && !last.hasMember(model.NodeID(response.From))
+}

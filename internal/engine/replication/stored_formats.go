@@ -1,0 +1,139 @@
+package replication
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// This file defines every byte that the package stores. No peer message uses these types, so the
+// peer protocol can change freely. A change here needs a new version and new golden bytes.
+
+// A version is the first byte of the encoding.
+const (
+	stateVersion      = 2 // version 1 ends after newestMembership
+	checkpointVersion = 1
+)
+
+type storedPosition position
+
+func (p *storedPosition) Code(c *codec.Codec) {
+	codec.Int(c, &p.Term)
+	codec.Int(c, &p.Index)
+}
+
+type storedMembership membership
+
+func (m *storedMembership) Code(c *codec.Codec) {
+	(*storedPosition)(&m.Position).Code(c)
+	for _, nodes := range []*[]model.NodeID{&m.Voters, &m.Learners, &m.Desired} {
+		codec.Slice(c, nodes, codec.Int[model.NodeID])
+	}
+}
+
+// storedState is a durableState in storage.Log, which itself keeps the position of a partial loss.
+type storedState struct {
+	version            uint8
+	term, vote, commit uint64
+	newestMembership   storedMembership
+	truncated          storedPosition
+	isLossUnknown      bool
+}
+
+func (s *storedState) Code(c *codec.Codec) {
+	codec.Int(c, &s.version)
+	codec.Int(c, &s.term)
+	codec.Int(c, &s.vote)
+	codec.Int(c, &s.commit)
+	s.newestMembership.Code(c)
+	if s.version >= 2 {
+		s.truncated.Code(c)
+		codec.Bool(c, &s.isLossUnknown)
+	}
+}
+
+func encodeState(state *durableState) []byte {
+	return codec.Marshal(&storedState{
+		version: stateVersion, term: state.hardState.Term, vote: state.hardState.Vote, commit: state.hardState.Commit,
+		newestMembership: storedMembership(state.newestMembership), truncated: storedPosition(state.truncated),
+		isLossUnknown: state.lost == getUnknownPosition(),
+	})
+}
+
+func decodeState(encoded []byte, state *durableState) error {
+	stored := storedState{truncated: storedPosition(getInitialPosition())}
+	if err := decodeVersioned(encoded, stateVersion, &stored); err != nil {
+		return err
+	}
+	state.hardState = raftpb.HardState{Term: stored.term, Vote: stored.vote, Commit: stored.commit}
+	state.newestMembership = membership(stored.newestMembership)
+	state.truncated = position(stored.truncated)
+	state.lost = position{}
+	if stored.isLossUnknown {
+		state.lost = getUnknownPosition()
+	}
+	return nil
+}
+
+// storedCheckpoint is the metadata of the rows in storage.Store. A snapshot carries it as opaque bytes.
+type storedCheckpoint struct {
+	version      uint8
+	applied      storedPosition
+	membership   storedMembership
+	machineState []byte
+}
+
+func (p *storedCheckpoint) Code(c *codec.Codec) {
+	codec.Int(c, &p.version)
+	p.applied.Code(c)
+	p.membership.Code(c)
+	codec.Bytes(c, &p.machineState)
+}
+
+func encodeCheckpoint(saved *checkpoint) []byte {
+	return codec.Marshal(&storedCheckpoint{
+		checkpointVersion, storedPosition(saved.applied), storedMembership(saved.membership), saved.machineState,
+	})
+}
+
+// decodeCheckpoint leaves decoded unchanged if it fails.
+func decodeCheckpoint(encoded []byte, decoded *checkpoint) error {
+	var stored storedCheckpoint
+	if err := decodeVersioned(encoded, checkpointVersion, &stored); err != nil {
+		return fmt.Errorf("decode checkpoint: %w", err)
+	}
+	*decoded = checkpoint{position(stored.applied), membership(stored.membership), stored.machineState}
+	return nil
+}
+
+func decodeVersioned(encoded []byte, maxVersion uint8, value codec.Value) error {
+	if len(encoded) > 0 && (encoded[0] == 0 || encoded[0] > maxVersion) {
+		return fmt.Errorf("format version is %d, expected at most %d", encoded[0], maxVersion)
+	}
+	return codec.Unmarshal(encoded, value)
+}
+
+// encodeMembershipEntry returns a ConfChange entry, so that the library does not campaign while it is committed but unapplied.
+func encodeMembershipEntry(proposed *membership) raftpb.Entry {
+	data, err := (&raftpb.ConfChange{Context: codec.Marshal((*storedMembership)(proposed))}).Marshal()
+	assertInvariant(err == nil, "a ConfChange can be encoded")
+	return raftpb.Entry{Type: raftpb.EntryConfChange, Data: data}
+}
+
+// decodeMembershipEntry returns nil unless entry holds a valid membership.
+func decodeMembershipEntry(entry *raftpb.Entry) *membership {
+	if entry.Type != raftpb.EntryConfChange {
+		return nil
+	}
+	var change raftpb.ConfChange
+	decoded := new(membership)
+	if change.Unmarshal(entry.Data) != nil || codec.Unmarshal(change.Context, (*storedMembership)(decoded)) != nil ||
+		!decoded.isValid() {
+		return nil
+	}
+	decoded.Position = getEntryPosition(entry)
+	return decoded
+}

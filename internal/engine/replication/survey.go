@@ -1,0 +1,51 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// survey is the state of a group according to one complete round of reports.
+type survey struct {
+	voters    []model.NodeID // of the newest committed membership
+	term      uint64         // the highest reported
+	hasLeader bool
+	// logs omits learners. They cannot campaign, so no voter might ever reach their logs.
+	logs []voterLog
+}
+
+type voterLog struct {
+	node       model.NodeID
+	last, lost position // see durableState.lost
+}
+
+func (s *survey) addLog(node model.NodeID, last, lost position) {
+	if slices.Contains(s.voters, node) {
+		s.logs = append(s.logs, voterLog{node, last, lost})
+	}
+}
+
+// findBestLog returns the most up-to-date log. The lower node ID wins a tie.
+func (s *survey) findBestLog() voterLog {
+	best := voterLog{node: model.MaxNodeID + 1, last: getInitialPosition()}
+	for _, other := range s.logs {
+		if isBehind(best.last, other.last) || best.last == other.last && other.node < best.node {
+			best = other
+		}
+	}
+	return best
+}
+
+func (s *survey) isEmpty() bool { return s.findBestLog().last == getInitialPosition() }
+
+// hasLostEntries reports whether node may have acknowledged entries that no voter holds.
+func (s *survey) hasLostEntries(node model.NodeID) bool {
+	best := s.findBestLog().last
+	return slices.ContainsFunc(s.logs, func(log voterLog) bool { return log.node == node && isBehind(best, log.lost) })
+}
+
+// isInLostQuorum reports whether node and enough others have lost entries to have committed one of them.
+func (s *survey) isInLostQuorum(node model.NodeID) bool {
+	return s.hasLostEntries(node) && hasQuorum(s.voters, s.hasLostEntries)
+}

@@ -1,0 +1,140 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// queryRound exists because reports are not simultaneous. One witness may report, then
+// help the previous incarnation commit an entry with a leader that loses it before it reports.
+type queryRound uint8
+
+const (
+	// roundRevoke makes every witness discard the previous incarnation's acknowledgments.
+	roundRevoke queryRound = iota
+	// roundCollect then finds all that those acknowledgments have decided.
+	roundCollect
+)
+
+// witnessSet decides which nodes a recovering replica must hear from, and collects their reports.
+// They include every node to which it may have sent a vote or an acknowledgment.
+type witnessSet struct {
+	env   *environment
+	log   *replicaLog
+	peers *peerSet
+	// isGroupFound means that the replica has joined its group, so only voters remain witnesses.
+	isGroupFound bool
+}
+
+func (w *witnessSet) hasReported(node model.NodeID) bool {
+	answer := w.peers.get(node).report
+	return answer != nil && answer.QueryRound == w.peers.round
+}
+
+// listPossibleVoters returns the voters of the newest committed membership, and of
+// all later ones in this replica's log or a reported log.
+func (w *witnessSet) listPossibleVoters() []model.NodeID {
+	pending := slices.Clone(w.log.pendingMemberships)
+	for _, remote := range w.peers.known {
+		if remote.report != nil {
+			pending = append(pending, remote.report.Pending...)
+		}
+	}
+	newest := &w.log.state.newestMembership
+	voters := slices.Clone(newest.Voters)
+	for index := range pending {
+		if pending[index].isNewerThan(newest) {
+			voters = append(voters, pending[index].Voters...)
+		}
+	}
+	slices.Sort(voters)
+	return slices.Compact(voters)
+}
+
+// listNodes returns the other possible voters, and more nodes if none of those holds an entry. In a group that
+// may have moved, they may be former members that lost the record of their removal. Any node may then host the
+// current group, so all are witnesses. Otherwise the observers know whether the group is new.
+func (w *witnessSet) listNodes() []model.NodeID {
+	nodes := removeNode(w.listPossibleVoters(), w.env.self)
+	mayHoldEntries := func(node model.NodeID) bool {
+		answer := w.peers.get(node).report
+		return answer == nil || isBehind(getInitialPosition(), answer.Last)
+	}
+	if w.isGroupFound || slices.ContainsFunc(nodes, mayHoldEntries) {
+		return nodes
+	}
+	maxCount := maxObserverCount
+	if len(nodes) == 0 || w.mayHaveMoved() {
+		maxCount = len(w.env.cluster.Nodes)
+	}
+	for _, node := range selectOtherNodes(w.env.cluster, w.env.self, maxCount) {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (w *witnessSet) listAwaitedNodes() []model.NodeID {
+	return slices.DeleteFunc(w.listNodes(), w.hasReported)
+}
+
+// mayHaveMoved reports whether the shard's membership may differ from its initial one.
+func (w *witnessSet) mayHaveMoved() bool {
+	return !w.log.state.newestMembership.isInitial() || !w.env.cluster.HasInitialNodeList()
+}
+
+func (w *witnessSet) queryAll() {
+	for _, node := range w.listNodes() {
+		w.peers.sendQueryOncePerTick(w.peers.get(node))
+	}
+}
+
+func (w *witnessSet) startCollectRound() {
+	w.peers.round = roundCollect
+	for _, node := range w.listNodes() {
+		w.peers.sendQuery(w.peers.get(node))
+	}
+}
+
+// searchForGroup queries one node per tick, in rotation. A former member with an old or empty
+// disk thereby learns of its removal even if all the voters that it knows are gone.
+func (w *witnessSet) searchForGroup() {
+	nodes := w.env.cluster.Nodes
+	if w.isGroupFound || !w.mayHaveMoved() {
+		return
+	}
+	if node := nodes[(int(w.log.state.shard)+w.env.tickCount)%len(nodes)].ID; node != w.env.self {
+		w.peers.sendQueryOncePerTick(w.peers.get(node))
+	}
+}
+
+func (w *witnessSet) isOnlyLearner() bool {
+	return !slices.Contains(w.listPossibleVoters(), w.env.self)
+}
+
+// isRoundComplete reports whether the reports of the current round suffice.
+func (w *witnessSet) isRoundComplete(override *Override) bool {
+	if len(slices.DeleteFunc(w.listAwaitedNodes(), override.isLost)) == 0 {
+		return true
+	}
+	// A quorum without a pending promotion proves that this replica is only a
+	// learner. That lets it replace a dead voter.
+	return w.isOnlyLearner() && hasQuorum(w.log.state.newestMembership.Voters, w.hasReported)
+}
+
+// buildSurvey combines the reports of the current round with this replica's own state.
+func (w *witnessSet) buildSurvey() *survey {
+	state := w.log.state
+	result := &survey{voters: state.newestMembership.Voters}
+	result.addLog(w.env.self, w.log.memory.getLastPosition(), state.lost)
+	for _, node := range w.listNodes() {
+		if answer := w.peers.get(node).report; w.hasReported(node) {
+			result.term = max(result.term, answer.Term)
+			result.hasLeader = result.hasLeader || answer.IsLeader
+			result.addLog(node, answer.Last, answer.Lost)
+		}
+	}
+	return result
+}
