@@ -22,10 +22,11 @@ import (
 type Options struct {
 	Context *loop.Context
 	// Cluster is read on the loop. Only the loop may replace its Nodes.
-	Cluster *config.Cluster
-	Log     storage.Log
-	Store   storage.Store
-	Events  eventlog.Sink
+	Cluster  *config.Cluster
+	Log      storage.Log
+	Store    storage.Store
+	Registry replication.ShardRegistry
+	Events   eventlog.Sink
 	// IsOverloaded is asked before each new transaction is admitted.
 	IsOverloaded func() bool
 	// Override is empty except in disaster recovery.
@@ -66,7 +67,7 @@ func New(options Options) (*Engine, error) {
 	var err error
 	e.replication, err = replication.NewHost(replication.Options{
 		Context: context, Cluster: cluster, Log: options.Log, Store: options.Store, NewStateMachine: e.shards.AddReplica,
-		IsDiskStalled: events.isStalled, OtherSyncs: &events.timer, Override: options.Override,
+		IsDiskStalled: events.isStalled, OtherSyncs: &events.timer, Registry: options.Registry, Override: options.Override,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore replicas of event loop %d: %w", context.LoopIndex, err)

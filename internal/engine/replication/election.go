@@ -85,7 +85,7 @@ func (e *election) hasLiveLeader() bool {
 
 // canCampaign does not require rows: if only damaged replicas hold the newest entries, one of them must pass those on.
 func (e *election) canCampaign() bool {
-	return e.raft.IsRunning() && e.recovery.phase == recoveryComplete && !e.env.syncs.isStalled() &&
+	return e.raft.IsRunning() && e.recovery.canCampaign() && !e.env.syncs.isStalled() &&
 		slices.Contains(e.log.state.newestMembership.Voters, e.env.self)
 }
 

@@ -79,13 +79,14 @@ type report struct {
 	QueryRound       queryRound
 	Incarnation      uint64
 	// Cookie must accompany the Raft messages and snapshot chunks for the sender.
-	Cookie     uint64
-	Term       uint64
-	Last       position
-	Lost       position // see durableState.lost
-	IsCreated  bool     // the sender's ShardRegistry contains the shard
-	IsLeader   bool
-	Membership membership
+	Cookie      uint64
+	Term        uint64
+	Last        position
+	Lost        position // see durableState.lost
+	IsCreated   bool     // the sender's ShardRegistry contains the shard
+	IsRecovered bool     // the sender's recovery is durably complete
+	IsLeader    bool
+	Membership  membership
 	// Pending lists the memberships in the sender's log that it has not applied.
 	Pending []membership
 }
@@ -110,6 +111,7 @@ func (m *report) Code(c *codec.Codec) {
 	codePosition(c, &m.Last)
 	codePosition(c, &m.Lost)
 	codec.Bool(c, &m.IsCreated)
+	codec.Bool(c, &m.IsRecovered)
 	codec.Bool(c, &m.IsLeader)
 	codeMembership(c, &m.Membership)
 	codec.Slice(c, &m.Pending, codeMembership)

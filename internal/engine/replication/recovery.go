@@ -54,6 +54,12 @@ func (r *recovery) isDurablyComplete() bool {
 // isDataLost reports whether the shard is stopped until an operator acts.
 func (r *recovery) isDataLost() bool { return r.refusedTicks >= r.env.electionTicks }
 
+// canCampaign delays a group's first election until all its voters have durably joined. A voter
+// without any state in a group with entries has therefore lost its disk, and is not merely late.
+func (r *recovery) canCampaign() bool {
+	return r.phase == recoveryComplete && (!r.log.isEmpty() || r.witnesses.haveVotersRecovered(r.override))
+}
+
 // canVoteFor reports whether a candidate whose log ends at last holds all that this replica may have lost.
 func (r *recovery) canVoteFor(last position) bool {
 	return r.phase == recoveryComplete || !isBehind(last, r.target)
@@ -74,7 +80,7 @@ func (r *recovery) registerShard() {
 
 func (r *recovery) runTick() {
 	r.registerShard()
-	if r.phase == recoveryComplete {
+	if r.phase == recoveryComplete && !r.log.isEmpty() {
 		return
 	}
 	r.witnesses.queryAll()

@@ -203,6 +203,7 @@ func (r *replica) answerQuery(node model.NodeID, answer *report) {
 	}
 	answer.Incarnation = r.peers.incarnation
 	answer.Cookie = sender.incomingCookie
+	answer.IsRecovered = r.recovery.isDurablyComplete()
 	answer.IsLeader = r.driver.leadership != nil
 	answer.Last = r.log.memory.getLastPosition()
 	answer.Pending = r.log.pendingMemberships

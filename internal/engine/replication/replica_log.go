@@ -31,6 +31,8 @@ func (l *replicaLog) getTerm() uint64 { return l.state.hardState.Term }
 
 func (l *replicaLog) getCommitIndex() uint64 { return l.state.hardState.Commit }
 
+func (l *replicaLog) isEmpty() bool { return l.memory.getLastPosition() == getInitialPosition() }
+
 // restore sets the log to the applied position and those stored entries that continue it.
 func (l *replicaLog) restore(applied position, members membership, entries []raftpb.Entry) {
 	l.memory = memoryLog{base: applied, entries: entries}

@@ -114,6 +114,12 @@ func (w *witnessSet) isOnlyLearner() bool {
 	return !slices.Contains(w.listPossibleVoters(), w.env.self)
 }
 
+func (w *witnessSet) haveVotersRecovered(override *Override) bool {
+	return !slices.ContainsFunc(removeNode(w.log.state.newestMembership.Voters, w.env.self), func(node model.NodeID) bool {
+		return !override.isLost(node) && (!w.hasReported(node) || !w.peers.get(node).report.IsRecovered)
+	})
+}
+
 // isRoundComplete reports whether the reports of the current round suffice.
 func (w *witnessSet) isRoundComplete(override *Override) bool {
 	if len(slices.DeleteFunc(w.listAwaitedNodes(), override.isLost)) == 0 {

@@ -15,7 +15,7 @@ import (
 var deterministicPackages = []string{
 	"./deadlock", "./internal/base/codec", "./internal/engine/coordinator", "./internal/engine", "./internal/engine/locktable",
 	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/routing", "./internal/engine/shard",
-	"./internal/engine/shard/stored", "./internal/storage", "./internal/base/timers", "./internal/engine/wire",
+	"./internal/engine/shard/stored", "./internal/storage", "./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
 }
 
 // deterministicReferences match the other imported names that deterministicPackages may use.

@@ -167,6 +167,7 @@ func (f *faultInjector) replaceDisk(target *node, replacement *memstore.Disk) ([
 	}
 	affected, heal := f.crashNode(target)
 	target.disk, f.damagedNode = replacement, target
+	clear(target.registry)
 	return affected, heal
 }
 

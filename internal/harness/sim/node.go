@@ -5,17 +5,19 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
 
 // node is one machine. Its disk and its conditions outlive its processes.
 type node struct {
 	*world
-	id     model.NodeID
-	clock  clock
-	disk   *memstore.Disk
-	backup *memstore.Disk
-	loops  []*eventLoop // nil while no process runs
+	id       model.NodeID
+	clock    clock
+	disk     *memstore.Disk
+	backup   *memstore.Disk
+	registry replication.MemoryRegistry
+	loops    []*eventLoop // nil while no process runs
 	// recoveredTimestamp is that of the last event record that has survived a crash.
 	recoveredTimestamp model.Timestamp
 
@@ -25,6 +27,7 @@ type node struct {
 
 func newNode(w *world, id model.NodeID) *node {
 	n := &node{world: w, id: id, clock: clock{rate: clockRateScale}, disk: memstore.NewDisk(), backup: memstore.NewDisk()}
+	n.registry = replication.MemoryRegistry{}
 	if w.plan.hasClockDrift {
 		const maxDeviation = clockRateScale*config.MaxClockDrift/2 - 1
 		n.clock.rate += time.Duration(w.random.drawInt(-1, 1) * maxDeviation)

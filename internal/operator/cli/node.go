@@ -46,6 +46,8 @@ other nodes and exit. The node list is reloaded when FILE changes, or on SIGHUP.
 		"recover without waiting for these dead node `IDs`; if this node's disk is old or empty, acknowledged commits can be lost")
 	flags.BoolVar(&f.options.Override.ForceQuorum, "unsafe-force-quorum", false,
 		"also revive shards whose majority is in --unsafe-lost-nodes; commits held only by those nodes are lost")
+	flags.BoolVar(&f.options.Override.AcceptDataLoss, "unsafe-accept-data-loss", false,
+		"restart the shards that are stopped for lost data from their best remaining copy, or empty; acknowledged commits can be lost")
 	requireFlags(command, "id", "data-dir")
 	return command
 }
