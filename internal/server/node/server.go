@@ -50,13 +50,14 @@ type server struct {
 	peerTLS          *tls.Config // nil for plaintext
 	tlsStatus        atomic.Pointer[pki.Status]
 
-	raftLog *wal.Log
-	rows    *rowstore.Store
-	events  *eventlog.Writer
-	group   *eventloop.Group
-	loops   []*engineLoop
-	links   *transport.Transport
-	gateway *gateway.Server
+	registry *shardRegistry
+	raftLog  *wal.Log
+	rows     *rowstore.Store
+	events   *eventlog.Writer
+	group    *eventloop.Group
+	loops    []*engineLoop
+	links    *transport.Transport
+	gateway  *gateway.Server
 }
 
 func (s *server) start() error {
@@ -105,6 +106,8 @@ func (s *server) reportFailure(err error) {
 
 func (s *server) openStorage() (err error) {
 	cluster := s.options.Cluster
+	s.registry = openShardRegistry(&s.options)
+	s.addCleanup(s.registry.close)
 	if s.raftLog, err = wal.Open(wal.Options{
 		Directory: s.directory.getPath(RaftLogDirectoryName),
 		MaxBytes:  cluster.Limits.RaftLogMiB << 20,
@@ -144,6 +147,7 @@ func (s *server) createEngines() (err error) {
 			Cluster:      &created.cluster,
 			Log:          s.raftLog.NewHandle(loop.Post),
 			Store:        s.rows.NewHandle(loop.Post),
+			Registry:     s.registry,
 			Events:       s.events.NewSink(index, loop.Post),
 			IsOverloaded: s.group.IsOverloaded,
 			Override:     s.options.Override,
@@ -174,6 +178,7 @@ func (s *server) startLoops() error {
 		Cluster: s.options.Cluster, Node: s.options.Node, Handler: s.group, Logger: s.options.Logger, TLS: s.peerTLS,
 	})
 	s.addCleanup(s.links.Close)
+	s.updatePeers(s.options.Cluster)
 	var machines []eventloop.StateMachine
 	for _, loop := range s.loops {
 		machines = append(machines, loop.Engine)
@@ -220,7 +225,7 @@ func (s *server) servePort(address string, serve func(net.Listener) error, stop 
 // setCluster applies a reloaded node list.
 func (s *server) setCluster(cluster *config.Cluster) {
 	s.cluster.Store(cluster)
-	s.links.SetPeers(cluster.Nodes)
+	s.updatePeers(cluster)
 	for _, loop := range s.loops {
 		loop.Loop.Post(func() { loop.cluster.SetNodeList(cluster.GetNodeList()) })
 	}
