@@ -98,7 +98,8 @@ func (w *world) startCluster() {
 	for _, n := range w.nodes {
 		n.startProcess()
 	}
-	if !w.pollUntil(config.MaxBreakTime, func() bool { return w.countServingShards() == w.plan.shardCount }) {
+	const creationTime = 700 * time.Millisecond // a new group first waits for witnesses that it already exists
+	if !w.pollUntil(creationTime+config.MaxBreakTime, func() bool { return w.countServingShards() == w.plan.shardCount }) {
 		w.reportViolation(Liveness, "%d of %d shards serve after start-up", w.countServingShards(), w.plan.shardCount)
 	}
 	if w.plan.mode != ModeUnreliable {
