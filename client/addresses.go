@@ -23,16 +23,19 @@ func (c *Client) SetAddresses(addresses []string) error {
 	return nil
 }
 
-// reloadAddresses follows the node list at path until ctx ends. An unreadable or invalid file changes nothing.
-func (c *Client) reloadAddresses(ctx context.Context, path string) {
+// reloadAddresses follows the node list at path until ctx ends. A file that is
+// invalid, older than current or of another cluster changes nothing.
+func (c *Client) reloadAddresses(ctx context.Context, path string, current *config.Cluster) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(configReloadInterval):
 		}
-		if cluster, err := config.Load(path); err == nil {
-			c.pool.setAddresses(cluster.ListClientAddresses())
+		loaded, err := config.Load(path)
+		if err == nil && loaded.ClusterID == current.ClusterID && loaded.GetNodeList().CheckNotOlder(current.GetNodeList()) == nil {
+			current = loaded
+			c.pool.setAddresses(current.ListClientAddresses())
 		}
 	}
 }
@@ -64,9 +67,7 @@ func (p *pool) applyNextAddresses() {
 		if !connection.health.isSuperseded {
 			isKnown[connection.address] = true
 		}
-		if !p.isListed(connection.address) {
-			connection.isRetiring.Store(true)
-		}
+		connection.health.isUnlisted = !p.isListed(connection.address)
 	}
 	for _, index := range rand.Perm(len(p.addresses)) {
 		if address := p.addresses[index]; !isKnown[address] {

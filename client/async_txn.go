@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
@@ -38,7 +37,9 @@ type AsyncTxn struct {
 	isCanceled    bool
 	keyCount      int
 	firstWriteKey string
-	state         Txn
+	// stopWaiting is set while the first Lock waits for a usable node.
+	stopWaiting context.CancelFunc
+	state       Txn
 }
 
 // NewTxn returns a reusable transaction. Call Begin before each attempt.
@@ -51,7 +52,7 @@ func (t *AsyncTxn) Begin(options TxnOptions) {
 	if t.state.stream != nil {
 		panic("client: AsyncTxn.Begin called before the previous attempt ended")
 	}
-	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", checkLabel(options.Label), false
+	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
 }
 
 // ID is as for Txn.
@@ -60,23 +61,8 @@ func (t *AsyncTxn) ID() string { return t.state.ID() }
 // Age is as for Txn.
 func (t *AsyncTxn) Age() uint64 { return t.state.Age() }
 
-// Lock acquires or upgrades the locks on distinct keys, and reads their committed rows.
-func (t *AsyncTxn) Lock(keys []string, mode LockMode, option LockOption) {
-	if err := cmp.Or(t.state.err, t.getCanceledError(), checkKeys(keys)); err != nil {
-		t.postEnd(err)
-		return
-	}
-	request := newLockRequest(keys, mode, []LockOption{option})
-	defer request.release()
-	t.keyCount = len(keys)
-	if t.state.stream != nil {
-		t.sendCall(&request.call)
-	} else if !t.sendFirstCall(&request.call, keys[0]) {
-		go t.waitForNode(slices.Clone(keys), mode, option)
-	}
-}
-
 // Commit applies writes, whose keys must be locked exclusively. A lost reply is resolved as by Txn.Commit.
+// Without writes, it validates the reads like Txn.ValidateAndRollback.
 func (t *AsyncTxn) Commit(writes []Write) {
 	if err := cmp.Or(t.state.err, t.getCanceledError(), t.checkWrites(writes)); err != nil || t.state.stream == nil {
 		t.postEnd(err)
@@ -92,7 +78,8 @@ func (t *AsyncTxn) Commit(writes []Write) {
 	t.sendCall(&request.call)
 }
 
-// Rollback releases the locks. Its result is never an error.
+// Rollback releases the locks. Its result is never an error, and does not show that the rows
+// read were consistent. Before reporting an error that depends on them, call Commit(nil) instead.
 func (t *AsyncTxn) Rollback() {
 	call := &pb.Call{Handle: t.state.handle, Operation: pb.Operation_OPERATION_ROLLBACK}
 	if t.state.stream != nil && t.state.stream.sendCall(call) {
@@ -102,31 +89,11 @@ func (t *AsyncTxn) Rollback() {
 	}
 }
 
-// Cancel makes the Lock in progress, or else the next Lock or Commit, end with ErrCanceled,
-// unless the node has already ended the transaction. It has no result of its own.
-func (t *AsyncTxn) Cancel() {
-	t.isCanceled = true
-	if t.state.stream != nil {
-		t.state.stream.sendCancel(t.state.handle)
-	}
-}
-
 func (t *AsyncTxn) getCanceledError() error {
 	if t.isCanceled {
 		return ErrCanceled
 	}
 	return nil
-}
-
-func checkKeys(keys []string) error {
-	if len(keys) == 0 {
-		return &LimitError{"the call has no keys"}
-	}
-	err := checkLimit("key count", len(keys), MaxTxnLocks)
-	for _, key := range keys {
-		err = cmp.Or(err, checkKey(key))
-	}
-	return err
 }
 
 func (t *AsyncTxn) checkWrites(writes []Write) error {
@@ -141,38 +108,6 @@ func (t *AsyncTxn) checkWrites(writes []Write) error {
 		checkLimit("write count", len(writes), MaxTxnLocks),
 		checkLimit("transaction write size in bytes", writeBytes, MaxTxnWriteBytes),
 	)
-}
-
-// sendFirstCall binds the transaction to a stream. It returns false if none is usable.
-func (t *AsyncTxn) sendFirstCall(call *pb.Call, firstKey string) bool {
-	chosen := t.state.client.pool.routes.Load().chooseStream(firstKey)
-	if chosen == nil {
-		return false
-	}
-	t.state.setBeginFields(call)
-	call.Handle = t.pipeline.allocateHandle(t)
-	if !chosen.sendCall(call) {
-		t.pipeline.freeHandle(call.Handle)
-		return false
-	}
-	chosen.openCount.Add(1)
-	t.state.stream = chosen
-	t.state.handle = call.Handle
-	t.awaited = call.Operation
-	return true
-}
-
-// waitForNode runs on its own goroutine, and repeats the first Lock once a node is usable.
-func (t *AsyncTxn) waitForNode(keys []string, mode LockMode, option LockOption) {
-	err := t.state.client.pool.waitForRoutes(context.Background(), func(routes *routes) bool {
-		chosen := routes.chooseStream(keys[0])
-		return chosen != nil && chosen.connection.ctx.Err() == nil
-	})
-	if err != nil {
-		t.postEnd(err)
-		return
-	}
-	t.pipeline.post(func() { t.Lock(keys, mode, option) })
 }
 
 func (t *AsyncTxn) sendCall(call *pb.Call) {
@@ -202,41 +137,32 @@ func (t *AsyncTxn) handleReply(reply *pb.Reply) {
 	}
 }
 
-func (t *AsyncTxn) handleLockReply(reply *pb.Reply) {
-	if err := t.state.applyLockReply(reply, t.keyCount, t.getCanceledError()); err != nil {
-		t.end(err)
-		return
-	}
-	rows := t.pipeline.rows[:0]
-	for _, row := range reply.Rows {
-		rows = append(rows, Row{Value: row.Value, Exists: row.Exists})
-	}
-	t.pipeline.rows = rows
-	t.handler(rows, nil)
-}
-
 func (t *AsyncTxn) handleCommitReply(reply *pb.Reply) {
 	switch {
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
 		t.end(nil)
-	case reply != nil && reply.Outcome != pb.Outcome_OUTCOME_UNKNOWN:
-		t.end(makeReplyError(reply))
-	case t.firstWriteKey != "":
+	case isOutcomeUnknown(reply) && t.firstWriteKey != "":
 		go func() { t.postEnd(t.state.resolveCommit(context.Background(), t.firstWriteKey)) }()
-	default: // Without writes, there is no effect to look up.
-		t.end(ErrUnavailable)
+	default:
+		t.end(t.state.makeCommitError(reply))
 	}
 }
 
-// postEnd ends the transaction, on the node too, in a later callback. It is safe on any goroutine.
+// postEnd calls abandon in a later callback. It is safe on any goroutine.
 func (t *AsyncTxn) postEnd(err error) {
-	t.pipeline.post(func() {
-		t.Cancel()
-		t.end(err)
-	})
+	t.pipeline.post(func() { t.abandon(err) })
+}
+
+// abandon ends the transaction, on the node too, without waiting for a reply.
+func (t *AsyncTxn) abandon(err error) {
+	t.awaited = pb.Operation_OPERATION_UNSPECIFIED
+	t.stopWaitingForNode()
+	t.state.sendCancel()
+	t.end(err)
 }
 
 func (t *AsyncTxn) end(err error) {
+	t.state.stopWatchdog()
 	if t.state.stream != nil {
 		t.pipeline.freeHandle(t.state.handle)
 	}

@@ -17,10 +17,12 @@ import (
 
 // Client runs transactions on one cluster.
 type Client struct {
-	options    Options
-	pool       *pool
-	cancel     context.CancelCauseFunc
-	goroutines sync.WaitGroup
+	options     Options
+	pool        *pool
+	retryBudget *retryBudget
+	unresolved  unresolvedCommits
+	cancel      context.CancelCauseFunc
+	goroutines  sync.WaitGroup
 }
 
 // Connect returns a client once a node has answered. It fails with ErrUnavailable
@@ -31,7 +33,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	}
 	options.setDefaults()
 	lifetime, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	client := &Client{options: options, cancel: cancel}
+	client := &Client{options: options, cancel: cancel, retryBudget: newRetryBudget()}
 	client.pool = newPool(lifetime, &client.options, &client.goroutines)
 	client.goroutines.Go(client.pool.run)
 	if err := client.pool.waitUntilConnected(ctx); err != nil {
@@ -42,15 +44,16 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 }
 
 // ConnectConfig connects to the cluster that the cluster.yaml at path describes.
-// The client follows later changes to the node list of that file.
+// The client follows later changes to the node list of that file, but not to an
+// older list or another cluster.
 func ConnectConfig(ctx context.Context, path string) (*Client, error) {
-	options, err := LoadOptions(path)
+	cluster, options, err := loadConfig(path)
 	if err != nil {
 		return nil, err
 	}
 	client, err := Connect(ctx, options)
 	if err == nil {
-		client.goroutines.Go(func() { client.reloadAddresses(client.pool.ctx, path) })
+		client.goroutines.Go(func() { client.reloadAddresses(client.pool.ctx, path, cluster) })
 	}
 	return client, err
 }

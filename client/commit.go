@@ -8,22 +8,26 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
 
-// finishGracePeriod is how long a commit or rollback still waits for its reply after
-// its context has ended. It keeps most deadlines from causing an unknown outcome.
-const finishGracePeriod = 250 * time.Millisecond
-
 // Commit applies the buffered writes atomically and releases the locks. Values that
 // the transaction read are guaranteed to be consistent only if Commit returns nil.
 //
 // If the reply is lost, Commit looks up the outcome through any node. If that does
 // not succeed before ctx ends or Options.OutcomeTimeout passes, it returns an
 // *UnknownOutcomeError. After any other error nothing was committed by this call.
-func (t *Txn) Commit(ctx context.Context) error {
+func (t *Txn) Commit(ctx context.Context) error { return t.commitRows(ctx, t.held.rows) }
+
+// ValidateAndRollback discards the writes and releases the locks. It returns nil if no lock had
+// been lost, so that the values read were consistent. Call it before reporting an error that
+// depends on those values.
+func (t *Txn) ValidateAndRollback(ctx context.Context) error { return t.commitRows(ctx, nil) }
+
+// commitRows ends the transaction with a commit of those rows that it has written.
+func (t *Txn) commitRows(ctx context.Context, rows []heldRow) error {
 	if err := t.checkOpen(ctx); err != nil {
 		return err
 	}
 	if t.stream != nil {
-		if err := t.runCommit(ctx); err != nil {
+		if err := t.runCommit(ctx, rows); err != nil {
 			return t.end(err)
 		}
 	}
@@ -38,17 +42,24 @@ func (t *Txn) Rollback(ctx context.Context) {
 	if t.err != nil {
 		return
 	}
+	if t.runContext != nil {
+		_ = t.ValidateAndRollback(ctx) // RunTransaction reads the result from t.err.
+		return
+	}
 	if t.stream != nil && t.sendRequest(newRequest(pb.Operation_OPERATION_ROLLBACK)) == nil {
 		t.waitForFinish(ctx).ReturnToVTPool()
 	}
 	_ = t.end(ErrTxnDone)
 }
 
-func (t *Txn) runCommit(ctx context.Context) error {
+func (t *Txn) runCommit(ctx context.Context, rows []heldRow) error {
 	request := newRequest(pb.Operation_OPERATION_COMMIT)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		request.call.TimeoutUs = encodeTimeout(max(time.Until(deadline), 1))
+	}
 	var firstWriteKey string
-	for index := range t.held.rows {
-		if held := &t.held.rows[index]; held.isWritten {
+	for index := range rows {
+		if held := &rows[index]; held.isWritten {
 			request.addWrite(held.key, held.row)
 			firstWriteKey = cmp.Or(firstWriteKey, held.key)
 		}
@@ -61,26 +72,34 @@ func (t *Txn) runCommit(ctx context.Context) error {
 	switch {
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
 		return nil
-	case reply != nil && reply.Outcome != pb.Outcome_OUTCOME_UNKNOWN:
-		return makeReplyError(reply)
-	case firstWriteKey != "":
+	case isOutcomeUnknown(reply) && firstWriteKey != "":
 		return t.resolveCommit(ctx, firstWriteKey)
-	case ctx.Err() != nil: // Without writes, there is no effect to look up.
-		return makeCanceledError(ctx)
+	default:
+		return cmp.Or(t.getContextError(ctx), t.makeCommitError(reply))
+	}
+}
+
+func isOutcomeUnknown(reply *pb.Reply) bool {
+	return reply == nil || reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN
+}
+
+// makeCommitError converts the reply, or its loss, to a commit that has written nothing.
+func (t *Txn) makeCommitError(reply *pb.Reply) error {
+	switch {
 	case reply == nil:
 		return t.stream.connection.makeLossError(ErrUnavailable)
-	default:
+	case reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
 		return ErrUnavailable
+	default:
+		return makeReplyError(reply)
 	}
 }
 
 // waitForFinish returns the reply to a commit or rollback, or nil if it is lost or late.
+// The grace period keeps most deadlines from causing an unknown outcome.
 func (t *Txn) waitForFinish(ctx context.Context) *pb.Reply {
-	reply, isInterrupted := t.waitForReply(ctx.Done())
-	if isInterrupted {
-		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishGracePeriod)
-		defer cancel()
-		reply, _ = t.waitForReply(grace.Done())
+	if reply, isInterrupted := t.waitForReply(ctx.Done(), t.getRunDone()); !isInterrupted {
+		return reply
 	}
-	return reply
+	return t.waitForLateReply(ctx)
 }

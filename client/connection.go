@@ -39,6 +39,7 @@ type connection struct {
 	changed wakeup.Signal // the pool must review its routes
 
 	pipelines *pipelineSet
+	identity  *clusterIdentity
 
 	// service and streams are constant once isReady is set.
 	service pb.StoreServiceClient

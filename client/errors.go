@@ -144,7 +144,15 @@ func makeReplyError(reply *pb.Reply) error {
 	return fmt.Errorf("%w: %s", outcomeError(reply.Outcome), reply.Detail)
 }
 
-// makeCanceledError converts the error of a context that has ended.
-func makeCanceledError(ctx context.Context) error {
+// isConflict reports whether a lock timeout or a no-wait call caused err.
+func isConflict(err error) bool {
+	return errors.Is(err, ErrLockTimeout) || errors.Is(err, ErrLockNotAvailable)
+}
+
+// makeContextError converts the error of a context that has ended.
+func makeContextError(ctx context.Context) error {
+	if errors.Is(context.Cause(ctx), errWatchdogExpired) {
+		return errNoAnswer
+	}
 	return fmt.Errorf("%w: %w", ErrCanceled, ctx.Err())
 }

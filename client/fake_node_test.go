@@ -23,6 +23,7 @@ type fakeNode struct {
 	// intercept may edit the default reply, or return nil to drop it.
 	intercept func(call *pb.Call, reply *pb.Reply) *pb.Reply
 	outcome   atomic.Int32 // answer of GetOutcome
+	clusterID string
 
 	address     string
 	server      *grpc.Server
@@ -65,7 +66,7 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 	defer n.pause.RUnlock()
 	response := &pb.SessionResponse{Draining: n.isDraining.Load()}
 	if len(request.Calls) == 0 {
-		response.Placement = &pb.Placement{LoopCount: 1, ShardCount: 1}
+		response.Placement = &pb.Placement{LoopCount: 1, ShardCount: 1, ClusterId: n.clusterID}
 	}
 	for _, call := range request.Calls {
 		if reply := n.answerCall(call); reply != nil {
@@ -97,7 +98,7 @@ func (n *fakeNode) answerCall(call *pb.Call) *pb.Reply {
 }
 
 func (n *fakeNode) GetOutcome(context.Context, *pb.GetOutcomeRequest) (*pb.GetOutcomeResponse, error) {
-	return &pb.GetOutcomeResponse{Outcome: pb.Outcome(n.outcome.Load())}, nil
+	return &pb.GetOutcomeResponse{Outcome: pb.Outcome(n.outcome.Load()), ClusterId: n.clusterID}, nil
 }
 
 func connectToFakes(t testing.TB, options client.Options, nodes ...*fakeNode) *client.Client {

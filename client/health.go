@@ -25,6 +25,8 @@ type health struct {
 	age      time.Duration
 	silence  time.Duration
 	idleTime time.Duration // retiring without transactions
+	// isUnlisted retires the connection, unless its address is listed again before it closes.
+	isUnlisted bool
 	// isSuperseded is set once the address has been given to a connection with a renewed certificate.
 	isSuperseded bool
 }
@@ -48,22 +50,25 @@ func (c *connection) checkHealth(nodeTimeout time.Duration) {
 func (c *connection) sendPings() {
 	for index, stream := range c.streams {
 		if c.health.age%placementInterval == 0 || index == 0 && c.health.silence > 0 {
-			stream.isPingDue.Store(true)
-			c.queued.Notify()
+			stream.sendPing()
 		}
 	}
 }
 
 func (c *connection) closeIfRetired() {
-	if c.isRetiring.Load() && c.countOpenTransactions() == 0 {
-		c.health.idleTime += checkInterval
-		if c.health.idleTime >= retireDelay {
-			c.close(errRetired)
-		}
+	if !c.shouldRetire() || c.countOpenTransactions() > 0 {
+		c.health.idleTime = 0
+		return
+	}
+	c.health.idleTime += checkInterval
+	if c.health.idleTime >= retireDelay {
+		c.close(errRetired)
 	}
 }
 
+func (c *connection) shouldRetire() bool { return c.isRetiring.Load() || c.health.isUnlisted }
+
 // isHealthy reports whether the connection takes new transactions, or is expected to soon.
 func (c *connection) isHealthy() bool {
-	return c.ctx.Err() == nil && !c.isRetiring.Load() && c.health.silence < suspectTimeout
+	return c.ctx.Err() == nil && !c.shouldRetire() && c.health.silence < suspectTimeout
 }

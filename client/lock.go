@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -12,14 +13,38 @@ import (
 // acquireLocks makes one lock call for distinct, valid keys, and adds their rows to t.held.
 func (t *Txn) acquireLocks(ctx context.Context, keys []string, mode LockMode, options []LockOption) error {
 	if err := cmp.Or(
-		checkLabel(t.options.Label),
+		t.options.validate(),
 		checkLimit("transaction lock count", t.lockCount+len(keys), MaxTxnLocks),
 	); err != nil {
 		return err
 	}
-	if err := t.sendLockRequest(ctx, newLockRequest(keys, mode, options), keys[0]); err != nil {
+	if mode == Exclusive {
+		t.held.markUpgrades(keys)
+	}
+	limit := mergeLockOptions(options)
+	if !limit.isLimited() {
+		return t.runLockCall(ctx, keys, mode)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	t.watchdog = startWatchdog(limit, func(*watchdog) { cancel(errWatchdogExpired) })
+	err := t.runLockCall(ctx, keys, mode)
+	isOverdue := t.stopWatchdog()
+	t.hasReachedLockLimit = isConflict(err) || isOverdue && errors.Is(err, ErrUnavailable)
+	return err
+}
+
+func (t *Txn) stopWatchdog() (isOverdue bool) {
+	isOverdue = t.watchdog.stop()
+	t.watchdog = nil
+	return isOverdue
+}
+
+func (t *Txn) runLockCall(ctx context.Context, keys []string, mode LockMode) error {
+	if err := t.sendLockRequest(ctx, newLockRequest(keys, mode), keys[0]); err != nil {
 		return t.end(err)
 	}
+	t.watchdog.setStream(t.stream)
 	reply, canceledErr := t.waitForLockReply(ctx)
 	defer reply.ReturnToVTPool()
 	if err := t.applyLockReply(reply, len(keys), canceledErr); err != nil {
@@ -33,7 +58,7 @@ func (t *Txn) acquireLocks(ctx context.Context, keys []string, mode LockMode, op
 	return nil
 }
 
-func newLockRequest(keys []string, mode LockMode, options []LockOption) *request {
+func newLockRequest(keys []string, mode LockMode) *request {
 	request := newRequest(pb.Operation_OPERATION_LOCK_SHARED)
 	call := &request.call
 	if mode == Exclusive {
@@ -42,24 +67,26 @@ func newLockRequest(keys []string, mode LockMode, options []LockOption) *request
 	for _, key := range keys {
 		call.Keys = append(call.Keys, request.copyKey(key))
 	}
-	for _, option := range options {
-		call.NoWait = call.NoWait || option.noWait
-		if option.timeout != 0 {
-			call.TimeoutUs = uint64(max(option.timeout.Microseconds(), 1))
-		}
-	}
 	return request
 }
 
-// waitForLockReply cancels the call if ctx ends, and still takes the node's answer,
-// because the transaction may already have been chosen as a victim.
+// setLimit copies to call what remains of the limit of the pending lock call.
+func (t *Txn) setLimit(call *pb.Call) {
+	limit := t.watchdog.getRemainingLimit()
+	call.NoWait, call.TimeoutUs = limit.noWait, encodeTimeout(limit.timeout)
+}
+
+// waitForLockReply cancels the call if a context ends, and still takes the node's answer
+// if it comes in time, because the transaction may already have been chosen as a victim.
 func (t *Txn) waitForLockReply(ctx context.Context) (reply *pb.Reply, canceledErr error) {
-	if reply, isInterrupted := t.waitForReply(ctx.Done()); !isInterrupted {
-		return reply, nil
+	if reply, isInterrupted := t.waitForReply(ctx.Done(), t.getRunDone()); !isInterrupted {
+		return reply, t.explainRefusal(ctx, reply)
 	}
 	t.stream.sendCancel(t.handle)
-	reply, _ = t.waitForReply(nil)
-	return reply, makeCanceledError(ctx)
+	if canceledErr = t.getContextError(ctx); !errors.Is(canceledErr, errNoAnswer) {
+		reply = t.waitForLateReply(ctx)
+	}
+	return reply, canceledErr
 }
 
 // applyLockReply returns the result of a call for keyCount keys. reply is nil if it was
@@ -70,10 +97,10 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 	}
 	outcome := reply.GetOutcome()
 	switch {
+	case canceledErr != nil && (outcome == pb.Outcome_OUTCOME_UNSPECIFIED || mayFollowCancel(outcome)):
+		return canceledErr
 	case reply == nil:
 		return t.stream.connection.makeLossError(ErrUnavailable)
-	case canceledErr != nil && (outcome == pb.Outcome_OUTCOME_UNSPECIFIED || outcome == pb.Outcome_OUTCOME_CANCELED):
-		return canceledErr
 	case outcome != pb.Outcome_OUTCOME_UNSPECIFIED:
 		return makeReplyError(reply)
 	case len(reply.Rows) != keyCount:
@@ -88,6 +115,7 @@ func (t *Txn) sendLockRequest(ctx context.Context, request *request, firstKey st
 	if t.stream == nil {
 		return t.sendFirstRequest(ctx, request, firstKey)
 	}
+	t.setLimit(&request.call)
 	return t.sendRequest(request)
 }
 
@@ -97,8 +125,10 @@ func (t *Txn) sendFirstRequest(ctx context.Context, request *request, firstKey s
 	call := &request.call
 	t.setBeginFields(call)
 	return t.client.pool.waitForRoutes(ctx, func(routes *routes) bool {
+		t.setLimit(call)
 		if stream := routes.chooseStream(firstKey); stream != nil && t.sendCall(stream, call) {
 			t.stream, t.handle = stream, call.Handle
+			t.releaseWhenRunEnds()
 		}
 		return t.stream != nil
 	})
@@ -109,6 +139,7 @@ func (t *Txn) setBeginFields(call *pb.Call) {
 	call.Label = t.options.Label
 	call.Priority = uint32(t.options.Priority)
 	call.Age = t.options.Age
+	call.IdleTimeoutUs = encodeTimeout(t.options.IdleTimeout)
 }
 
 // sendRequest sends a later call, and releases request. An error means that it was not sent.

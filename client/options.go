@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 type Options struct {
 	// Addresses are the host:port client addresses of any or all of the nodes.
 	Addresses []string
+	// ClusterID is the cluster_id of cluster.yaml. Nodes of another cluster are not used.
+	// If it is empty, the first node that answers sets it.
+	ClusterID string
 	// TLS is nil for plaintext.
 	TLS *tls.Config
 	// MaxNodes is the number of nodes, chosen at random, on which transactions begin.
@@ -40,17 +44,24 @@ type Options struct {
 	DisableShardAffinity bool
 }
 
-// LoadOptions returns the addresses, client certificate and timeouts of the cluster.yaml at path.
+// LoadOptions returns the addresses, ID, client certificate and timeouts of the cluster.yaml at path.
 func LoadOptions(path string) (Options, error) {
+	_, options, err := loadConfig(path)
+	return options, err
+}
+
+func loadConfig(path string) (*config.Cluster, Options, error) {
 	cluster, err := config.Load(path)
 	if err != nil {
-		return Options{}, err
+		return nil, Options{}, err
 	}
 	tlsConfig, err := pki.LoadClientTLS(cluster, pki.RoleClient)
 	if err != nil {
-		return Options{}, err
+		return nil, Options{}, err
 	}
-	return Options{Addresses: cluster.ListClientAddresses(), TLS: tlsConfig, NodeTimeout: cluster.Timers.Unavailable}, nil
+	return cluster, Options{
+		Addresses: cluster.ListClientAddresses(), ClusterID: cluster.ClusterID, TLS: tlsConfig, NodeTimeout: cluster.Timers.Unavailable,
+	}, nil
 }
 
 func (o *Options) validate() error {
@@ -87,6 +98,21 @@ type TxnOptions struct {
 	Age uint64
 	// MaxAttempts limits the attempts of RunTransaction. The default is 20. Begin ignores it.
 	MaxAttempts int
+	// RetryLockLimits makes RunTransaction also retry an attempt that WithLockTimeout or
+	// WithNoWait ended. It is off because retries multiply the limit that the caller set.
+	// Turn it on if the limit only serves to release the other locks during a long wait.
+	// See journal/caller-limits.md.
+	RetryLockLimits bool
+	// IdleTimeout, if positive, ends the transaction with ErrCanceled when its node gets no
+	// call for that long. Lock waits do not count, and calls for held rows do not reach the node.
+	IdleTimeout time.Duration
+}
+
+func (o *TxnOptions) validate() error {
+	if o.IdleTimeout < 0 {
+		return &LimitError{fmt.Sprintf("TxnOptions.IdleTimeout is %v, and must not be negative", o.IdleTimeout)}
+	}
+	return checkLabel(o.Label)
 }
 
 // LockOption limits the waiting time of one call.
@@ -101,3 +127,28 @@ func WithLockTimeout(timeout time.Duration) LockOption { return LockOption{timeo
 
 // WithNoWait ends the transaction with ErrLockNotAvailable if the call would wait.
 func WithNoWait() LockOption { return LockOption{noWait: true} }
+
+func mergeLockOptions(options []LockOption) (merged LockOption) {
+	for _, option := range options {
+		merged = LockOption{timeout: cmp.Or(option.timeout, merged.timeout), noWait: option.noWait || merged.noWait}
+	}
+	return merged
+}
+
+func (o LockOption) isLimited() bool { return o != LockOption{} }
+
+// getMaxWait returns the limit as a duration to which a grace period can be added without overflow.
+func (o LockOption) getMaxWait() time.Duration {
+	if o.noWait {
+		return 0
+	}
+	return min(max(o.timeout, 0), math.MaxInt64/2)
+}
+
+// encodeTimeout converts timeout to a field of a call, in which 0 is unbounded.
+func encodeTimeout(timeout time.Duration) (microseconds uint64) {
+	if timeout == 0 {
+		return 0
+	}
+	return uint64(max(timeout.Microseconds(), 1))
+}

@@ -3,20 +3,27 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// lookupTimeoutStep is the timeout of the first GetOutcome call, and its increase
-// per attempt: a silent node is skipped early, yet a slow disk gets enough time.
-const lookupTimeoutStep = time.Second
+const (
+	// lookupTimeoutStep is the timeout of the first GetOutcome call, and its increase
+	// per attempt: a silent node is skipped early, yet a slow disk gets enough time.
+	lookupTimeoutStep    = time.Second
+	maxUnresolvedCommits = 10_000
+)
 
 // LookUpOutcome resolves the commit that an *UnknownOutcomeError names. Any client of
 // the cluster can call it. If isCommitted is false and err is nil, the transaction
-// has not committed and never will. If there is no answer before ctx ends or
+// has written nothing and never will. If there is no answer before ctx ends or
 // Options.OutcomeTimeout passes, err is an *UnknownOutcomeError.
+//
+// The answer is the same for any key. With the right one, only its shard is needed, if the
+// transaction committed or this client sent the commit. Otherwise all shards are asked.
 func (c *Client) LookUpOutcome(ctx context.Context, txnID, firstWriteKey string) (isCommitted bool, err error) {
 	if err := new(model.TxnID).UnmarshalText([]byte(txnID)); err != nil {
 		return false, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
@@ -24,41 +31,72 @@ func (c *Client) LookUpOutcome(ctx context.Context, txnID, firstWriteKey string)
 	if err := checkKey(firstWriteKey); err != nil {
 		return false, err
 	}
+	return c.pollOutcome(ctx, txnID, firstWriteKey, c.unresolved.getFirstWriteKey(txnID) == firstWriteKey)
+}
+
+// pollOutcome repeats a lookup until it has an answer. isKeyCertain means that this client sent
+// the commit with firstWriteKey, so that no other shard can have the decision.
+func (c *Client) pollOutcome(ctx context.Context, txnID, firstWriteKey string, isKeyCertain bool) (isCommitted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.OutcomeTimeout)
 	defer cancel()
 	defer context.AfterFunc(c.pool.ctx, cancel)()
-	request := &pb.GetOutcomeRequest{TxnId: txnID, FirstWriteKey: []byte(firstWriteKey)}
+	request := &pb.GetOutcomeRequest{TxnId: txnID, FirstWriteKey: []byte(firstWriteKey), KeyShardOnly: isKeyCertain}
 	for attempt := 1; ; attempt++ {
-		outcome := c.requestOutcome(ctx, request, time.Duration(attempt)*lookupTimeoutStep)
-		if outcome == pb.Outcome_OUTCOME_COMMITTED || outcome == pb.Outcome_OUTCOME_LOCK_LOST {
-			return outcome == pb.Outcome_OUTCOME_COMMITTED, nil
-		}
-		if waitForBackoff(ctx, faultBackoff, attempt) != nil {
+		switch response := c.requestOutcome(ctx, request, time.Duration(attempt)*lookupTimeoutStep); {
+		case response.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
+			return true, nil
+		case response.GetOutcome() == pb.Outcome_OUTCOME_LOCK_LOST, isKeyCertain && response.GetFirstWriteExcluded():
+			return false, nil
+		case waitForBackoff(ctx, faultBackoff, attempt) != nil:
 			return false, &UnknownOutcomeError{TxnID: txnID, FirstWriteKey: firstWriteKey}
 		}
 	}
 }
 
-// requestOutcome asks one usable node, chosen at random. Any failure is OUTCOME_UNKNOWN.
-func (c *Client) requestOutcome(ctx context.Context, request *pb.GetOutcomeRequest, timeout time.Duration) pb.Outcome {
+// requestOutcome asks one usable node, chosen at random. It returns nil after any failure.
+func (c *Client) requestOutcome(ctx context.Context, request *pb.GetOutcomeRequest, timeout time.Duration) *pb.GetOutcomeResponse {
 	stream := c.pool.routes.Load().chooseRandomStream()
 	if stream == nil {
-		return pb.Outcome_OUTCOME_UNKNOWN
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := stream.connection.service.GetOutcome(ctx, request)
-	if err != nil {
-		return pb.Outcome_OUTCOME_UNKNOWN
+	if err != nil || c.pool.identity.checkID(response.ClusterId) != nil {
+		return nil
 	}
-	return response.Outcome
+	return response
 }
 
 // resolveCommit returns the result of a commit whose reply was lost.
 func (t *Txn) resolveCommit(ctx context.Context, firstWriteKey string) error {
-	isCommitted, err := t.client.LookUpOutcome(ctx, t.id, firstWriteKey)
-	if err == nil && !isCommitted {
+	isCommitted, err := t.client.pollOutcome(ctx, t.id, firstWriteKey, true)
+	if err != nil {
+		t.client.unresolved.add(t.id, firstWriteKey)
+	} else if !isCommitted {
 		return fmt.Errorf("%w: the commit was interrupted and did not take effect", ErrLockLost)
 	}
 	return err
+}
+
+// unresolvedCommits has the first write keys of the client's commits that ended with an unknown outcome.
+type unresolvedCommits struct {
+	mutex       sync.Mutex
+	keysByTxnID map[string]string
+}
+
+// add forgets all earlier commits when there are too many. Their lookups then ask all shards.
+func (u *unresolvedCommits) add(txnID, firstWriteKey string) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.keysByTxnID == nil || len(u.keysByTxnID) == maxUnresolvedCommits {
+		u.keysByTxnID = map[string]string{}
+	}
+	u.keysByTxnID[txnID] = firstWriteKey
+}
+
+func (u *unresolvedCommits) getFirstWriteKey(txnID string) string {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.keysByTxnID[txnID]
 }

@@ -84,13 +84,27 @@ func TestAsyncCancelOverridesAGrantButNotADeadlock(t *testing.T) {
 	}
 }
 
-func TestAsyncCallsEndWhenTheNodeFails(t *testing.T) {
-	node := &fakeNode{intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+// newNodeWithOnlyFirstReplies returns a node that answers pings and each transaction's first call.
+func newNodeWithOnlyFirstReplies() *fakeNode {
+	return &fakeNode{intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
 		if !call.Begin {
 			return nil
 		}
 		return reply
 	}}
+}
+
+func TestAsyncReadOnlyCommitReportsClose(t *testing.T) {
+	store := connectToFakes(t, client.Options{}, newNodeWithOnlyFirstReplies())
+	driver := newAsyncDriver(t, store)
+	require.NoError(t, driver.lockKeys("key"))
+	driver.Commit(nil)
+	store.Close()
+	require.ErrorIs(t, driver.waitForResult(), client.ErrClosed)
+}
+
+func TestAsyncCallsEndWhenTheNodeFails(t *testing.T) {
+	node := newNodeWithOnlyFirstReplies()
 	node.outcome.Store(int32(pb.Outcome_OUTCOME_COMMITTED))
 	store := connectToFakes(t, client.Options{NodeTimeout: time.Minute, OutcomeTimeout: time.Minute}, node)
 	waiting, idle, committing := newAsyncDriver(t, store), newAsyncDriver(t, store), newAsyncDriver(t, store)

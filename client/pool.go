@@ -31,6 +31,7 @@ type pool struct {
 	changed    wakeup.Signal
 	routes     atomic.Pointer[routes]
 	pipelines  pipelineSet
+	identity   clusterIdentity
 	// nextAddresses, unless it is nil, replaces addresses.
 	nextAddresses atomic.Pointer[[]string]
 	// currentTLS is Options.TLS with the latest renewal of its certificate.
@@ -46,6 +47,7 @@ type pool struct {
 
 func newPool(ctx context.Context, options *Options, goroutines *sync.WaitGroup) *pool {
 	p := &pool{ctx: ctx, options: options, goroutines: goroutines, changed: wakeup.NewSignal(), lastFailure: "no response"}
+	p.identity.expected = options.ClusterID
 	p.setAddresses(options.Addresses)
 	p.routes.Store(p.buildRoutes())
 	p.currentTLS.Store(pki.Refresh(options.TLS))
@@ -110,7 +112,9 @@ func (p *pool) adjustConnectionCount() {
 }
 
 func (p *pool) startConnection(address string) {
-	started := &connection{address: address, queued: wakeup.NewSignal(), changed: p.changed, pipelines: &p.pipelines}
+	started := &connection{
+		address: address, queued: wakeup.NewSignal(), changed: p.changed, pipelines: &p.pipelines, identity: &p.identity,
+	}
 	started.ctx, started.close = context.WithCancelCause(p.ctx)
 	p.connections = append(p.connections, started)
 	tlsConfig := p.connectionTLS
@@ -160,7 +164,7 @@ func (p *pool) waitForRoutes(ctx context.Context, accept func(*routes) bool) err
 		case <-timeout:
 			return fmt.Errorf("%w: no node was usable for %v: %s", ErrUnavailable, p.options.NodeTimeout, routes.lastFailure)
 		case <-ctx.Done():
-			return makeCanceledError(ctx)
+			return makeContextError(ctx)
 		case <-p.ctx.Done():
 			return ErrClosed
 		}

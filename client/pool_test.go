@@ -85,6 +85,15 @@ func TestSetAddressesMovesNewTransactionsAndKeepsOpenOnes(t *testing.T) {
 	waitUntilDisconnected(t, removed)
 }
 
+func TestRelistedAddressIsUsedWhileATransactionIsOpen(t *testing.T) {
+	store, _, first, second := connectToOneOfTwo(t)
+	require.NoError(t, store.SetAddresses([]string{second.address}))
+	waitUntilUsed(t, store, second)
+	require.NoError(t, store.SetAddresses([]string{first.address}))
+	waitUntilDisconnected(t, second)
+	waitUntilUsed(t, store, first)
+}
+
 func TestSilentNodeEndsCallsAsUnavailable(t *testing.T) {
 	t.Parallel()
 	node := new(fakeNode)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"sync"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -11,16 +12,21 @@ type replyChannel chan []byte
 
 var replyChannelPool = sync.Pool{New: func() any { return make(replyChannel, 1) }}
 
-// waitForReply returns the pooled reply to the pending call, or nil if the stream
-// has ended or interrupt is closed. Its strings and bytes point into the received message.
-func (t *Txn) waitForReply(interrupt <-chan struct{}) (reply *pb.Reply, isInterrupted bool) {
+// waitForReply returns the pooled reply to the pending call, or nil if the stream has ended
+// or one of the two channels is closed. Its strings and bytes point into the received message.
+func (t *Txn) waitForReply(callDone, runDone <-chan struct{}) (reply *pb.Reply, isInterrupted bool) {
 	var encoded []byte
-	if interrupt == nil {
+	if runDone == callDone {
+		runDone = nil // A select locks each of its channels.
+	}
+	if callDone == nil && runDone == nil {
 		encoded = <-t.replies // A plain receive is cheaper than a select.
 	} else {
 		select {
 		case encoded = <-t.replies:
-		case <-interrupt:
+		case <-callDone:
+			return nil, true
+		case <-runDone:
 			return nil, true
 		}
 	}
@@ -35,4 +41,12 @@ func (t *Txn) waitForReply(interrupt <-chan struct{}) (reply *pb.Reply, isInterr
 		return nil, false
 	}
 	return reply, false
+}
+
+// waitForLateReply is waitForReply for at most replyGracePeriod, after ctx has ended.
+func (t *Txn) waitForLateReply(ctx context.Context) *pb.Reply {
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), replyGracePeriod)
+	defer cancel()
+	reply, _ := t.waitForReply(grace.Done(), nil)
+	return reply
 }

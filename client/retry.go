@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -18,33 +19,83 @@ const (
 )
 
 // RunTransaction runs body in a transaction and commits it if body returns nil.
-// If body fails or panics, the transaction is rolled back. body must not call Commit.
+// body must not call Commit. When ctx ends, the locks are released at once.
+//
+// If body fails or panics, its writes are discarded and its reads are validated. If
+// a lock was lost, the reads may be inconsistent, so ErrLockLost replaces the error
+// or panic. Likewise, the error of a failed call replaces one that does not wrap it.
 //
 // After an error for which IsRetryable is true, it runs body again with the same
 // age, after a randomized exponential backoff, up to TxnOptions.MaxAttempts times in
-// all. So body must have no effects outside the transaction. A commit whose outcome
-// is unknown is never run again.
+// all. So body must have no effects outside the transaction. The caller's own lock
+// limits are retried only with TxnOptions.RetryLockLimits, and a commit whose outcome
+// is unknown never is. After a deadlock, reads lock in exclusive mode the keys that
+// an earlier attempt upgraded.
+//
+// All calls on a client share a retry budget, which attempts that the cluster serves
+// refill. A retry that exceeds it is skipped, and counts toward MaxAttempts. Retries
+// after a deadlock, and the first after a fault, are exempt.
 func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body func(*Txn) error) error {
-	maxAttempts := cmp.Or(options.MaxAttempts, defaultMaxAttempts)
-	for attempt := 1; ; attempt++ {
+	schedule := retrySchedule{budget: c.retryBudget, attempt: 1, maxAttempts: cmp.Or(options.MaxAttempts, defaultMaxAttempts)}
+	var exclusiveKeys map[string]bool
+	for {
 		txn := c.Begin(options)
+		txn.exclusiveKeys = exclusiveKeys
 		err := txn.runAttempt(ctx, body)
-		if !IsRetryable(err) || !IsRetryable(txn.err) || attempt >= maxAttempts {
+		if errors.Is(txn.err, ErrTxnDone) {
+			schedule.creditServedAttempt()
+		}
+		if !txn.shouldRetry() {
 			return err
 		}
-		if err := waitForBackoff(ctx, chooseBackoff(err), attempt); err != nil {
-			return err
+		if isRetried, waitErr := schedule.waitForRetry(ctx, txn.err); !isRetried {
+			return cmp.Or(waitErr, err)
 		}
 		options.Age = txn.Age()
+		if errors.Is(txn.err, ErrDeadlock) {
+			exclusiveKeys = txn.collectUpgradedKeys()
+		}
 	}
 }
 
-func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) error {
-	defer t.Rollback(ctx)
-	if err := body(t); err != nil {
-		return err
+func (t *Txn) shouldRetry() bool {
+	return IsRetryable(t.err) && (t.options.RetryLockLimits || !t.hasReachedLockLimit)
+}
+
+// retrySchedule decides when one call of RunTransaction makes its next attempt.
+type retrySchedule struct {
+	budget               *retryBudget
+	attempt, maxAttempts int
+	hasRetriedFault      bool
+	// isCharged means that the budget paid for the current attempt.
+	isCharged bool
+}
+
+// waitForRetry waits until the attempt that ended with cause may be retried, or none remains.
+func (s *retrySchedule) waitForRetry(ctx context.Context, cause error) (isRetried bool, err error) {
+	// One failed node ends many transactions at once, and each victim lets another transaction
+	// proceed. Neither is a sign of overload.
+	isFault := errors.Is(cause, ErrLockLost) || errors.Is(cause, ErrUnavailable)
+	isExempt := errors.Is(cause, ErrDeadlock) || isFault && !s.hasRetriedFault
+	s.isCharged, s.hasRetriedFault = !isExempt, s.hasRetriedFault || isFault
+	for s.attempt < s.maxAttempts {
+		if err := waitForBackoff(ctx, chooseBackoff(cause), s.attempt); err != nil {
+			return false, err
+		}
+		s.attempt++
+		if isExempt || s.budget.chargeRetry() {
+			return true, nil
+		}
 	}
-	return t.Commit(ctx)
+	return false, nil
+}
+
+func (s *retrySchedule) creditServedAttempt() {
+	if s.isCharged {
+		s.budget.addCredits(creditsPerServedRetry)
+	} else {
+		s.budget.addCredits(creditsPerServedAttempt)
+	}
 }
 
 func chooseBackoff(err error) time.Duration {
@@ -62,6 +113,6 @@ func waitForBackoff(ctx context.Context, firstDelay time.Duration, attempt int) 
 	case <-time.After(delay/2 + rand.N(delay/2)):
 		return nil
 	case <-ctx.Done():
-		return makeCanceledError(ctx)
+		return makeContextError(ctx)
 	}
 }

@@ -16,6 +16,8 @@ type heldRow struct {
 	row       Row
 	mode      LockMode
 	isWritten bool
+	// isUpgradeRequested is set when the exclusive lock is requested after the shared one.
+	isUpgradeRequested bool
 }
 
 func (h *heldRow) getWriteBytes() int {
@@ -57,6 +59,15 @@ func (s *rowSet) find(key string) *heldRow {
 func (s *rowSet) isHeld(key string, mode LockMode) bool {
 	held := s.find(key)
 	return held != nil && held.mode >= mode
+}
+
+// markUpgrades notes a request for keys in exclusive mode.
+func (s *rowSet) markUpgrades(keys []string) {
+	for _, key := range keys {
+		if held := s.find(key); held != nil {
+			held.isUpgradeRequested = true
+		}
+	}
 }
 
 // addGrant records a new lock with its row, or the upgrade of a lock.

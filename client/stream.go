@@ -14,11 +14,12 @@ import (
 // stream multiplexes transactions over one session, which the node binds to one
 // event loop. Its queue holds at most one call and one cancel per transaction.
 type stream struct {
-	connection *connection
-	session    grpc.ClientStream
-	placement  atomic.Pointer[pb.Placement]
-	openCount  atomic.Int64 // transactions that have begun and not ended
-	isPingDue  atomic.Bool
+	connection    *connection
+	session       grpc.ClientStream
+	placement     atomic.Pointer[pb.Placement]
+	openCount     atomic.Int64 // transactions that have begun and not ended
+	isPingDue     atomic.Bool
+	responseCount atomic.Uint64
 
 	mutex      sync.Mutex
 	queue      rpcbatch.Queue
@@ -52,6 +53,11 @@ func (s *stream) sendAwaitedCall(call *pb.Call, replies replyChannel) bool {
 // sendCancel queues a cancel, which has no reply of its own.
 func (s *stream) sendCancel(handle uint64) {
 	s.sendCall(&pb.Call{Handle: handle, Operation: pb.Operation_OPERATION_CANCEL})
+}
+
+func (s *stream) sendPing() {
+	s.isPingDue.Store(true)
+	s.connection.queued.Notify()
 }
 
 // sendCall queues a call for which no goroutine waits. It returns false if the stream has ended.
@@ -93,6 +99,7 @@ func (s *stream) receiveResponse(message *rpcbatch.Message) error {
 		return err
 	}
 	s.connection.hasResponded.Store(true)
+	s.responseCount.Add(1)
 	otherFields, err := message.VisitElements(s.deliverReply)
 	if err != nil || len(otherFields) == 0 {
 		return err
@@ -101,8 +108,7 @@ func (s *stream) receiveResponse(message *rpcbatch.Message) error {
 	if err := response.UnmarshalVT(otherFields); err != nil {
 		return err
 	}
-	s.applyStatus(&response)
-	return nil
+	return s.applyStatus(&response)
 }
 
 func (s *stream) deliverReply(encoded []byte) error {
@@ -121,16 +127,20 @@ func (s *stream) deliverReply(encoded []byte) error {
 	return nil
 }
 
-func (s *stream) applyStatus(response *pb.SessionResponse) {
+func (s *stream) applyStatus(response *pb.SessionResponse) error {
 	if response.Draining {
 		s.connection.isRetiring.Store(true)
 		s.connection.changed.Notify()
 	}
 	if placement := response.Placement; placement != nil {
+		if err := s.connection.identity.checkID(placement.ClusterId); err != nil {
+			return err
+		}
 		if previous := s.placement.Swap(placement); !slices.Equal(previous.GetServingShards(), placement.ServingShards) {
 			s.connection.changed.Notify()
 		}
 	}
+	return nil
 }
 
 // failRequests ends the pending requests without a reply, and refuses later ones.

@@ -20,6 +20,17 @@ type Txn struct {
 	replies replyChannel
 	// err is set when the transaction ends, and is returned by all later calls.
 	err error
+	// watchdog is set while a lock call with a limit is pending.
+	watchdog *watchdog
+	// hasReachedLockLimit means that the limit of a lock call caused err.
+	hasReachedLockLimit bool
+
+	// runContext is the context of RunTransaction, or nil. stopRelease undoes releaseWhenRunEnds.
+	runContext  context.Context
+	stopRelease func() bool
+	// exclusiveKeys are read in exclusive mode, because an earlier attempt upgraded them.
+	// Of the transactions that upgrade one row together, all but one are victims.
+	exclusiveKeys map[string]bool
 
 	held       rowSet
 	lockCount  int
@@ -75,6 +86,9 @@ func (t *Txn) readRow(ctx context.Context, key string, mode LockMode, options []
 	if err := cmp.Or(t.checkOpen(ctx), checkKey(key)); err != nil {
 		return Row{}, err
 	}
+	if t.exclusiveKeys[key] {
+		mode = Exclusive
+	}
 	held, err := t.holdRow(ctx, key, mode, options)
 	if err != nil {
 		return Row{}, err
@@ -95,17 +109,36 @@ func (t *Txn) readRows(ctx context.Context, keys []string, mode LockMode, option
 			missingKeys = append(missingKeys, key)
 		}
 	}
-	if len(missingKeys) > 0 {
-		slices.Sort(missingKeys)
-		if err := t.acquireLocks(ctx, slices.Compact(missingKeys), mode, options); err != nil {
-			return nil, err
-		}
+	slices.Sort(missingKeys)
+	if err := t.acquireForRead(ctx, slices.Compact(missingKeys), mode, options); err != nil {
+		return nil, err
 	}
 	rows := make([]Row, len(keys))
 	for index, key := range keys {
 		rows[index] = t.held.find(key).row.clone()
 	}
 	return rows, nil
+}
+
+// acquireForRead locks keys in mode, after those in t.exclusiveKeys. A call with a limit is not
+// split, which would double the limit: it locks all its keys in exclusive mode instead.
+func (t *Txn) acquireForRead(ctx context.Context, keys []string, mode LockMode, options []LockOption) error {
+	isExclusive := func(key string) bool { return t.exclusiveKeys[key] }
+	switch {
+	case mode == Exclusive || !slices.ContainsFunc(keys, isExclusive):
+	case mergeLockOptions(options).isLimited():
+		mode = Exclusive
+	default:
+		exclusiveKeys := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !isExclusive(key) })
+		if err := t.acquireLocks(ctx, exclusiveKeys, Exclusive, nil); err != nil {
+			return err
+		}
+		keys = slices.DeleteFunc(keys, isExclusive)
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	return t.acquireLocks(ctx, keys, mode, options)
 }
 
 func (t *Txn) writeRow(ctx context.Context, key string, row Row, options []LockOption) error {
@@ -137,16 +170,24 @@ func (t *Txn) holdRow(ctx context.Context, key string, mode LockMode, options []
 	return t.held.find(key), nil
 }
 
-// checkOpen returns nil if the transaction may continue. If ctx has ended, it
+// checkOpen returns nil if the transaction may continue. If a context has ended, it
 // cancels the transaction.
 func (t *Txn) checkOpen(ctx context.Context) error {
-	if t.err == nil && ctx.Err() != nil {
-		if t.stream != nil {
-			t.stream.sendCancel(t.handle)
-		}
-		return t.end(makeCanceledError(ctx))
+	if t.err != nil {
+		return t.err
 	}
-	return t.err
+	err := t.getContextError(ctx)
+	if err == nil {
+		return nil
+	}
+	t.sendCancel()
+	return t.end(err)
+}
+
+func (t *Txn) sendCancel() {
+	if t.stream != nil {
+		t.stream.sendCancel(t.handle)
+	}
 }
 
 // end records and returns the error of all later calls.
@@ -154,6 +195,9 @@ func (t *Txn) end(err error) error {
 	if t.stream != nil {
 		t.stream.openCount.Add(-1)
 		t.stream = nil
+	}
+	if t.stopRelease != nil {
+		t.stopRelease()
 	}
 	t.err = err
 	return err

@@ -14,9 +14,9 @@ import (
 	"github.com/edgechase/edgechase/client"
 )
 
-func newNodeWithCommitOutcome(outcome pb.Outcome) *fakeNode {
+func newNodeWithOutcome(operation pb.Operation, outcome pb.Outcome) *fakeNode {
 	return &fakeNode{intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
-		if call.Operation == pb.Operation_OPERATION_COMMIT {
+		if call.Operation == operation {
 			reply.Outcome = outcome
 		}
 		return reply
@@ -63,7 +63,7 @@ func TestCancelTakesTheAnswerOfTheNode(t *testing.T) {
 }
 
 func TestRunTransactionKeepsTheAgeAndStopsAtMaxAttempts(t *testing.T) {
-	store := connectToFakes(t, client.Options{}, newNodeWithCommitOutcome(pb.Outcome_OUTCOME_LOCK_LOST))
+	store := connectToFakes(t, client.Options{}, newNodeWithOutcome(pb.Operation_OPERATION_COMMIT, pb.Outcome_OUTCOME_LOCK_LOST))
 	var ages []uint64
 	err := store.RunTransaction(t.Context(), client.TxnOptions{MaxAttempts: 3}, func(txn *client.Txn) error {
 		ages = append(ages, txn.Age())
@@ -103,7 +103,7 @@ func TestUnknownCommitIsRerunOnlyIfItDidNotCommit(t *testing.T) {
 		{pb.Outcome_OUTCOME_LOCK_LOST, 0, client.ErrLockLost, 2},
 		{pb.Outcome_OUTCOME_UNKNOWN, 50 * time.Millisecond, client.ErrOutcomeUnknown, 1},
 	} {
-		node := newNodeWithCommitOutcome(pb.Outcome_OUTCOME_UNKNOWN)
+		node := newNodeWithOutcome(pb.Operation_OPERATION_COMMIT, pb.Outcome_OUTCOME_UNKNOWN)
 		node.outcome.Store(int32(test.answer))
 		store := connectToFakes(t, client.Options{OutcomeTimeout: test.outcomeTimeout}, node)
 		require.ErrorIs(t, putRow(t.Context(), store, client.TxnOptions{MaxAttempts: 2}), test.expectedError)

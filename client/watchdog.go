@@ -1,0 +1,87 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+const (
+	// replyGracePeriod is how long a call still waits for its reply after the caller's limit has
+	// passed. It exceeds the node's own grace period, because the node's answer is more exact.
+	replyGracePeriod = model.LimitGracePeriod + 15*time.Millisecond
+	// pingTimeout is the last part of replyGracePeriod, in which the node must respond to a ping.
+	pingTimeout = 150 * time.Millisecond
+)
+
+var (
+	// errNoAnswer is not ErrLockTimeout, because the transaction may be a deadlock victim.
+	errNoAnswer = fmt.Errorf("%w: no node answered within the call's limit", ErrUnavailable)
+	// errWatchdogExpired is the cause of a context. It is never returned, so no context of a caller has it.
+	errWatchdogExpired = errors.New("watchdog expired")
+)
+
+// watchdog enforces the limit of a lock call against a silent node. A node that responds enforces
+// the limit itself, and may need longer for keys on many shards. A nil watchdog has no limit.
+type watchdog struct {
+	limit     LockOption
+	start     time.Time
+	timer     *time.Timer
+	stream    atomic.Pointer[stream] // nil until the call is sent
+	isStopped atomic.Bool
+}
+
+// startWatchdog returns a watchdog that calls expire, on another goroutine, if the node is silent after limit.
+func startWatchdog(limit LockOption, expire func(*watchdog)) *watchdog {
+	w := &watchdog{limit: limit, start: time.Now()}
+	w.timer = time.AfterFunc(limit.getMaxWait()+replyGracePeriod-pingTimeout, func() {
+		for !w.isStopped.Load() {
+			if !w.pingNode() {
+				expire(w)
+				return
+			}
+		}
+	})
+	return w
+}
+
+func (w *watchdog) pingNode() (hasResponded bool) {
+	var responseCount uint64
+	pinged := w.stream.Load()
+	if pinged != nil {
+		responseCount = pinged.responseCount.Load()
+		pinged.sendPing()
+	}
+	time.Sleep(pingTimeout)
+	return pinged != nil && pinged.responseCount.Load() > responseCount
+}
+
+func (w *watchdog) setStream(bound *stream) {
+	if w != nil {
+		w.stream.Store(bound)
+	}
+}
+
+// getRemainingLimit deducts the time that the call has waited for a usable node.
+func (w *watchdog) getRemainingLimit() LockOption {
+	if w == nil {
+		return LockOption{}
+	}
+	remaining := w.limit
+	if remaining.timeout > 0 {
+		remaining.timeout = max(remaining.timeout-time.Since(w.start), 1)
+	}
+	return remaining
+}
+
+// stop reports whether the call has outlasted its limit.
+func (w *watchdog) stop() (isOverdue bool) {
+	if w == nil {
+		return false
+	}
+	w.isStopped.Store(true)
+	return !w.timer.Stop()
+}
