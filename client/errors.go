@@ -20,9 +20,9 @@ func (o Outcome) String() string { return model.Outcome(o).String() }
 var (
 	// ErrDeadlock means that the transaction was the victim of a cycle; see DeadlockError. Retryable.
 	ErrDeadlock error = outcomeError(model.OutcomeDeadlock)
-	// ErrLockTimeout means that the limit of WithLockTimeout passed. Retryable.
+	// ErrLockTimeout means that the limit of WithLockTimeout passed; see LockConflictError. Retryable.
 	ErrLockTimeout error = outcomeError(model.OutcomeLockTimeout)
-	// ErrLockNotAvailable means that a call with WithNoWait found a conflict. Retryable.
+	// ErrLockNotAvailable means that a call with WithNoWait found a conflict; see LockConflictError. Retryable.
 	ErrLockNotAvailable error = outcomeError(model.OutcomeLockNotAvailable)
 	// ErrCanceled means that the caller or an operator canceled. If a context ended,
 	// the error also matches that context's error.
@@ -110,6 +110,23 @@ func (e *DeadlockError) Error() string {
 // Unwrap returns ErrDeadlock.
 func (e *DeadlockError) Unwrap() error { return ErrDeadlock }
 
+// LockConflictError names the row that a call did not get. It matches ErrLockTimeout or ErrLockNotAvailable.
+type LockConflictError struct {
+	Key string
+	// HolderTxnID is a transaction that held the row or, if no open one did, was ahead in its queue.
+	// It is the argument for "edgechase txn show", and empty if the row's shard did not answer.
+	HolderTxnID string
+	HolderLabel string
+
+	cause error
+}
+
+// Error names the outcome, the key and the holder.
+func (e *LockConflictError) Error() string { return e.cause.Error() }
+
+// Unwrap returns an error that matches ErrLockTimeout or ErrLockNotAvailable.
+func (e *LockConflictError) Unwrap() error { return e.cause }
+
 // UnknownOutcomeError is returned by a commit whose outcome could not be determined
 // in time. Pass its fields to Client.LookUpOutcome. It matches ErrOutcomeUnknown.
 type UnknownOutcomeError struct {
@@ -141,7 +158,13 @@ func makeReplyError(reply *pb.Reply) error {
 	if reply.Detail == "" {
 		return outcomeError(reply.Outcome)
 	}
-	return fmt.Errorf("%w: %s", outcomeError(reply.Outcome), reply.Detail)
+	err := fmt.Errorf("%w: %s", outcomeError(reply.Outcome), reply.Detail)
+	if conflict := reply.Conflict; conflict != nil {
+		return &LockConflictError{
+			Key: string(conflict.Key), HolderTxnID: conflict.HolderTxnId, HolderLabel: conflict.HolderLabel, cause: err,
+		}
+	}
+	return err
 }
 
 // isConflict reports whether a lock timeout or a no-wait call caused err.

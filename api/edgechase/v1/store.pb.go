@@ -570,10 +570,12 @@ type Reply struct {
 	Age   uint64 `protobuf:"fixed64,4,opt,name=age,proto3" json:"age,omitempty"`
 	// The committed values of Call.keys, in the same order.
 	Rows []*Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
-	// The cause of an INVALID_ARGUMENT or UNAVAILABLE outcome.
+	// Explains an error outcome to a person. It may be empty.
 	Detail string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Set with OUTCOME_DEADLOCK.
-	Deadlock      *Deadlock `protobuf:"bytes,7,opt,name=deadlock,proto3" json:"deadlock,omitempty"`
+	Deadlock *Deadlock `protobuf:"bytes,7,opt,name=deadlock,proto3" json:"deadlock,omitempty"`
+	// Set with OUTCOME_LOCK_TIMEOUT and OUTCOME_LOCK_NOT_AVAILABLE.
+	Conflict      *LockConflict `protobuf:"bytes,8,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +659,76 @@ func (x *Reply) GetDeadlock() *Deadlock {
 	return nil
 }
 
+func (x *Reply) GetConflict() *LockConflict {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
+}
+
+// LockConflict describes the row that a lock call did not get.
+type LockConflict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A transaction that held the row or, if no open one did, was ahead in its queue.
+	// Empty if the call ended without an answer from the row's shard.
+	HolderTxnId   string `protobuf:"bytes,2,opt,name=holder_txn_id,json=holderTxnId,proto3" json:"holder_txn_id,omitempty"`
+	HolderLabel   string `protobuf:"bytes,3,opt,name=holder_label,json=holderLabel,proto3" json:"holder_label,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockConflict) Reset() {
+	*x = LockConflict{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockConflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockConflict) ProtoMessage() {}
+
+func (x *LockConflict) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockConflict.ProtoReflect.Descriptor instead.
+func (*LockConflict) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LockConflict) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *LockConflict) GetHolderTxnId() string {
+	if x != nil {
+		return x.HolderTxnId
+	}
+	return ""
+}
+
+func (x *LockConflict) GetHolderLabel() string {
+	if x != nil {
+		return x.HolderLabel
+	}
+	return ""
+}
+
 // Row is the value of a key, or its absence.
 type Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -668,7 +740,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +752,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +765,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Row) GetValue() []byte {
@@ -722,7 +794,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +806,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +819,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Deadlock) GetCertificateId() string {
@@ -779,7 +851,7 @@ type CycleMember struct {
 
 func (x *CycleMember) Reset() {
 	*x = CycleMember{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +863,7 @@ func (x *CycleMember) String() string {
 func (*CycleMember) ProtoMessage() {}
 
 func (x *CycleMember) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +876,7 @@ func (x *CycleMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleMember.ProtoReflect.Descriptor instead.
 func (*CycleMember) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CycleMember) GetTxnId() string {
@@ -865,7 +937,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +949,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +962,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetOutcomeRequest) GetTxnId() string {
@@ -931,7 +1003,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1015,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1028,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -1016,7 +1088,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xec\x01\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xa4\x02\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome\x12\x15\n" +
@@ -1024,7 +1096,12 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x03age\x18\x04 \x01(\x06R\x03age\x12%\n" +
 	"\x04rows\x18\x05 \x03(\v2\x11.edgechase.v1.RowR\x04rows\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x122\n" +
-	"\bdeadlock\x18\a \x01(\v2\x16.edgechase.v1.DeadlockR\bdeadlock\"3\n" +
+	"\bdeadlock\x18\a \x01(\v2\x16.edgechase.v1.DeadlockR\bdeadlock\x126\n" +
+	"\bconflict\x18\b \x01(\v2\x1a.edgechase.v1.LockConflictR\bconflict\"g\n" +
+	"\fLockConflict\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\"\n" +
+	"\rholder_txn_id\x18\x02 \x01(\tR\vholderTxnId\x12!\n" +
+	"\fholder_label\x18\x03 \x01(\tR\vholderLabel\"3\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\"f\n" +
@@ -1086,7 +1163,7 @@ func file_edgechase_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_edgechase_v1_store_proto_goTypes = []any{
 	(Operation)(0),             // 0: edgechase.v1.Operation
 	(Outcome)(0),               // 1: edgechase.v1.Outcome
@@ -1096,11 +1173,12 @@ var file_edgechase_v1_store_proto_goTypes = []any{
 	(*Call)(nil),               // 5: edgechase.v1.Call
 	(*Write)(nil),              // 6: edgechase.v1.Write
 	(*Reply)(nil),              // 7: edgechase.v1.Reply
-	(*Row)(nil),                // 8: edgechase.v1.Row
-	(*Deadlock)(nil),           // 9: edgechase.v1.Deadlock
-	(*CycleMember)(nil),        // 10: edgechase.v1.CycleMember
-	(*GetOutcomeRequest)(nil),  // 11: edgechase.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil), // 12: edgechase.v1.GetOutcomeResponse
+	(*LockConflict)(nil),       // 8: edgechase.v1.LockConflict
+	(*Row)(nil),                // 9: edgechase.v1.Row
+	(*Deadlock)(nil),           // 10: edgechase.v1.Deadlock
+	(*CycleMember)(nil),        // 11: edgechase.v1.CycleMember
+	(*GetOutcomeRequest)(nil),  // 12: edgechase.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil), // 13: edgechase.v1.GetOutcomeResponse
 }
 var file_edgechase_v1_store_proto_depIdxs = []int32{
 	5,  // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
@@ -1109,19 +1187,20 @@ var file_edgechase_v1_store_proto_depIdxs = []int32{
 	0,  // 3: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
 	6,  // 4: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
 	1,  // 5: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
-	8,  // 6: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
-	9,  // 7: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
-	10, // 8: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
-	1,  // 9: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
-	2,  // 10: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
-	11, // 11: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
-	3,  // 12: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
-	12, // 13: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 6: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
+	10, // 7: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
+	8,  // 8: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
+	11, // 9: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
+	1,  // 10: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
+	2,  // 11: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
+	12, // 12: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
+	3,  // 13: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
+	13, // 14: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
+	13, // [13:15] is the sub-list for method output_type
+	11, // [11:13] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_edgechase_v1_store_proto_init() }
@@ -1135,7 +1214,7 @@ func file_edgechase_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgechase_v1_store_proto_rawDesc), len(file_edgechase_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

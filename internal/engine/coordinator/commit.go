@@ -88,7 +88,7 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 	for index := range txn.participants {
 		held := &txn.participants[index]
 		*request = wire.CommitRequest{
-			Txn: txn.id, Token: held.token, Primary: txn.primary,
+			Serial: d.txns.nextSerial(), Txn: txn.id, Token: held.token, Primary: txn.primary,
 			Participants: request.Participants[:0], Writes: request.Writes[:0],
 		}
 		for writeIndex, write := range writes {
@@ -205,7 +205,7 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 		d.txns.finish(txn, ending{outcome: reply.Outcome})
 	case reply.Outcome == model.OutcomeInvalidArgument:
 		d.txns.fail(txn, makeInvalid("a written key on shard %d is not locked in exclusive mode", held.shard))
-	case reply.Outcome != model.OutcomeOpen:
+	case reply.Outcome != wire.OutcomeVotedYes:
 		d.txns.fail(txn, ending{outcome: reply.Outcome})
 	case txn.hasAwaitedParticipant():
 	case txn.primary == noPrimary:

@@ -67,6 +67,7 @@ func New(options Options) *Coordinator {
 		router:        options.Router,
 		coordinatorID: model.MakeCoordinatorID(context.Node, context.LoopIndex, context.Random.Uint32()),
 		bySequence:    map[uint64]*transaction{},
+		lastSerial:    wire.Serial(context.NextTimestamp()),
 	}
 	return &Coordinator{
 		Options: options,
@@ -99,8 +100,14 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&c.codec, payload, new(wire.CoordinatorDetection), c.handleDetection)
 	case wire.KindLivenessQuery:
 		return wire.Handle(&c.codec, payload, new(wire.LivenessQuery), func(query *wire.LivenessQuery) {
-			c.handleLivenessQuery(from, query)
+			c.Context.Send(from, wire.Route(query.Shard), c.txns.answerLivenessQuery(query))
 		})
+	case wire.KindBlockerQuery:
+		return wire.Handle(&c.codec, payload, new(wire.BlockerQuery), func(query *wire.BlockerQuery) {
+			c.Context.Send(from, wire.Route(query.Shard), c.txns.answerBlockerQuery(query))
+		})
+	case wire.KindRepeatRequest:
+		return wire.Handle(&c.codec, payload, new(wire.RepeatRequest), c.locks.handleRepeatRequest)
 	default:
 		return fmt.Errorf("unknown message kind %d", envelope.Kind)
 	}
@@ -140,17 +147,6 @@ func (c *Coordinator) handleDetection(detection *wire.CoordinatorDetection) {
 
 func (c *Coordinator) sendDetection(shard model.ShardID, message deadlock.Message) {
 	c.detection.Count(message, c.Router.Send(shard, &wire.ShardDetection{Message: message}))
-}
-
-func (c *Coordinator) handleLivenessQuery(from model.NodeID, query *wire.LivenessQuery) {
-	var reply wire.LivenessReply
-	for _, id := range query.Txns {
-		reply.Coordinator = id.Coordinator
-		if c.txns.find(id) == nil {
-			reply.Ended = append(reply.Ended, id)
-		}
-	}
-	c.Context.Send(from, wire.Route(query.Shard), &reply)
 }
 
 func (c *Coordinator) scheduleCheck() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -48,12 +49,12 @@ func (c *Coordinator) expireIfDue(txn *transaction) {
 func (d *lockDriver) expireCall(txn *transaction) {
 	l := &txn.call
 	end := ending{outcome: model.OutcomeUnavailable, detail: fmt.Sprintf(
-		"shard %d did not answer the request for key %q within the call's limit", l.shard, l.getKey(l.keys[l.grantedCount]))}
+		"shard %d did not answer the request for key %q within the call's limit", l.shard, l.getPendingKey())}
 	switch mayBeVictim := txn.mayBeQueued() && len(txn.participants) > 0; {
 	case txn.isWithdrawing():
 		end.outcome = l.withdrawalOutcome
 	case !l.noWait && !mayBeVictim:
-		end.outcome = model.OutcomeLockTimeout
+		end.outcome, end.conflict = model.OutcomeLockTimeout, &pb.LockConflict{Key: l.getPendingKey()}
 	}
 	d.txns.fail(txn, end)
 }

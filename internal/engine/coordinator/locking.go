@@ -64,6 +64,9 @@ type callKey struct {
 
 func (l *lockCall) getKey(key callKey) []byte { return l.keyBytes[key.start:key.end] }
 
+// getPendingKey returns the one key for which the pending request can wait.
+func (l *lockCall) getPendingKey() []byte { return l.getKey(l.keys[l.grantedCount]) }
+
 func (d *lockDriver) startCall(txn *transaction, call *pb.Call, mode model.Mode) ending {
 	keys := call.GetKeys()
 	if len(keys) == 0 {
@@ -141,13 +144,14 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 		l.delivery = deliverySentOnce
 	}
 	if txn.isWithdrawing() {
-		d.routes.Send(l.shard, &wire.Withdrawal{Wait: id, Outcome: l.withdrawalOutcome})
+		d.routes.Send(l.shard, &wire.Withdrawal{Serial: d.txns.nextSerial(), Wait: id, Outcome: l.withdrawalOutcome})
 		return
 	}
 
 	request := &d.request
 	*request = wire.LockRequest{
-		Wait: id, Epoch: epoch, Mode: l.mode, Priority: txn.priority, NoWait: l.noWait, Age: txn.age,
+		Serial: d.txns.nextSerial(), Wait: id, Epoch: epoch,
+		Mode: l.mode, Priority: txn.priority, NoWait: l.noWait, Age: txn.age,
 		Floor: txn.detection.Floor, IsAdmitted: id.Request > 1 || l.delivery == deliveryRepeated,
 		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
 	}
@@ -204,6 +208,13 @@ func (d *lockDriver) handleRedirect(request *wire.LockRequest) {
 	}
 }
 
+func (d *lockDriver) handleRepeatRequest(request *wire.RepeatRequest) {
+	if txn := d.findPendingRequest(request.Wait); txn != nil {
+		d.txns.lastSerial = max(d.txns.lastSerial, request.HighestSerial)
+		d.sendRequest(txn)
+	}
+}
+
 func (d *lockDriver) handleReply(reply *wire.LockReply) {
 	txn := d.findPendingRequest(reply.Wait)
 	if txn == nil || reply.Outcome >= model.OutcomeCount {
@@ -211,10 +222,12 @@ func (d *lockDriver) handleReply(reply *wire.LockReply) {
 	}
 	d.routes.MarkAlive(txn.call.shard)
 	switch reply.Outcome {
-	case model.OutcomeOpen:
+	case wire.OutcomeGranted:
 		d.handleGrant(txn, reply)
 	case model.OutcomeLockLost:
 		d.handleLostWait(txn)
+	case model.OutcomeLockTimeout, model.OutcomeLockNotAvailable:
+		d.txns.fail(txn, makeConflictEnding(reply, txn.call.getPendingKey()))
 	case model.OutcomeInvalidArgument:
 		d.txns.fail(txn, makeReadLimitEnding())
 	default:

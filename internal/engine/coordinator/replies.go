@@ -1,8 +1,11 @@
 package coordinator
 
 import (
+	"fmt"
+
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // ending is how a transaction ended. The zero value means that it continues.
@@ -10,6 +13,7 @@ type ending struct {
 	outcome     model.Outcome
 	detail      string
 	certificate *model.Certificate
+	conflict    *pb.LockConflict
 }
 
 // replyBuffer holds the reused messages of a reply.
@@ -49,6 +53,7 @@ func (s *Session) sendEnding(txn *transaction, end ending) {
 	delete(s.txns, txn.handle)
 	reply := s.startReply(txn)
 	reply.Outcome, reply.Detail = pb.Outcome(end.outcome), end.detail
+	reply.Conflict = end.conflict
 	if end.certificate != nil {
 		reply.Deadlock = describeDeadlock(end.certificate)
 	}
@@ -63,6 +68,15 @@ func (s *Session) sendRefusal(call *pb.Call, end ending) {
 	reply := &s.coordinator.replyBuffer.reply
 	*reply = pb.Reply{Handle: call.GetHandle(), Outcome: pb.Outcome(end.outcome), Detail: end.detail}
 	s.send(reply)
+}
+
+func makeConflictEnding(reply *wire.LockReply, key []byte) ending {
+	end := ending{outcome: reply.Outcome, detail: fmt.Sprintf("key %q is locked", key), conflict: &pb.LockConflict{Key: key}}
+	if blocker := reply.Blocker; blocker != (wire.Blocker{}) {
+		end.conflict.HolderTxnId, end.conflict.HolderLabel = blocker.Txn.String(), blocker.Label
+		end.detail += fmt.Sprintf(" by transaction %s with label %q", blocker.Txn, blocker.Label)
+	}
+	return end
 }
 
 func describeDeadlock(certificate *model.Certificate) *pb.Deadlock {

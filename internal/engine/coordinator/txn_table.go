@@ -17,6 +17,12 @@ type txnTable struct {
 	// list has the same transactions, in a deterministic order.
 	list          []*transaction
 	outcomeCounts [model.OutcomeCount]uint64
+	lastSerial    wire.Serial
+}
+
+func (t *txnTable) nextSerial() wire.Serial {
+	t.lastSerial++
+	return t.lastSerial
 }
 
 func (t *txnTable) add(txn *transaction, begin model.Timestamp) {
@@ -54,7 +60,7 @@ func (t *txnTable) fail(txn *transaction, end ending) {
 	if txn.mayHaveCommitted() {
 		panic(fmt.Sprintf("transaction %s: release as %s while its primary may commit", txn.id, end.outcome))
 	}
-	release := &wire.Release{Txn: txn.id, Outcome: end.outcome}
+	release := &wire.Release{Serial: t.nextSerial(), Txn: txn.id, Outcome: end.outcome}
 	for index := range txn.participants {
 		t.router.Send(txn.participants[index].shard, release)
 	}

@@ -26,18 +26,21 @@ type commitParticipant struct {
 
 func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest) {
 	id := request.Txn
+	p.txns.watermarks.observeSerial(id.Coordinator, request.Serial)
 	isPrimary := request.Primary == p.env.shard && len(request.Writes) > 0
 	switch txn := p.txns.find(id); {
 	case txn != nil && txn.State.isLiveIn(phasePrepared):
 		p.env.sendCommitReply(id, wire.OutcomeVotedYes)
 	case txn != nil && txn.State.hasProposedWrites() && !txn.State.isEnded():
 		// The reply follows when the command is applied.
+	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, request.Token):
+		p.env.sendCommitReply(id, wire.OutcomeVotedYes)
 	case !canContinue(txn, request.Token) && isPrimary:
 		p.primary.repeatCommitReply(id)
 	case !canContinue(txn, request.Token):
 		p.env.sendCommitReply(id, model.OutcomeLockLost)
 	case !p.holdsExclusively(txn, request.Writes):
-		p.releaser.endTxn(txn, model.OutcomeInvalidArgument)
+		// The transaction stays until its coordinator's release, so that a repeated request gets the same answer.
 		p.env.sendCommitReply(id, model.OutcomeInvalidArgument)
 	case len(request.Writes) == 0:
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
@@ -61,12 +64,13 @@ func (p *commitParticipant) holdsExclusively(txn *transaction, writes []wire.Row
 
 func (p *commitParticipant) startPrepare(txn *transaction, request *wire.CommitRequest) {
 	txn.State.startPrepare()
-	p.proposer.propose(stored.Prepare, txn.ID, &stored.Body{
+	p.env.buffers.proposedBody = stored.Body{
 		Number: txn.State.token,
 		Shards: []model.ShardID{request.Primary},
 		Writes: p.env.buffers.convertWrites(request.Writes),
 		Grants: makeGrantImages(txn),
-	})
+	}
+	p.proposer.propose(stored.Prepare, txn.ID, &p.env.buffers.proposedBody)
 }
 
 func (p *commitParticipant) finishPrepare(id model.TxnID) {
@@ -79,6 +83,7 @@ func (p *commitParticipant) finishPrepare(id model.TxnID) {
 
 // handleRelease ignores a transaction in phaseCommitting, whose proposed command decides its outcome.
 func (p *commitParticipant) handleRelease(release *wire.Release) {
+	p.txns.watermarks.observeSerial(release.Txn.Coordinator, release.Serial)
 	switch txn := p.txns.find(release.Txn); {
 	case txn == nil:
 	case txn.State.hasProposedPrepare():

@@ -29,8 +29,8 @@ type pendingDecision struct {
 
 func (p *commitPrimary) startCommit(txn *transaction, request *wire.CommitRequest) {
 	txn.State.startCommit()
-	p.proposer.propose(stored.Commit, txn.ID,
-		&stored.Body{Shards: request.Participants, Writes: p.env.buffers.convertWrites(request.Writes)})
+	p.env.buffers.proposedBody = stored.Body{Shards: request.Participants, Writes: p.env.buffers.convertWrites(request.Writes)}
+	p.proposer.propose(stored.Commit, txn.ID, &p.env.buffers.proposedBody)
 }
 
 func (p *commitPrimary) finishCommit(id model.TxnID) {
@@ -96,7 +96,7 @@ func (p *commitPrimary) handleOutcomeQuery(id model.TxnID, node model.NodeID, ro
 		if txn.State.hasProposedWrites() {
 			return
 		}
-		p.releaser.endTxn(txn, model.OutcomeLockLost)
+		p.releaser.revokeTxn(txn)
 	}
 	p.findCommit(id, func(outcome model.Outcome) {
 		p.env.context.Send(node, route, &wire.OutcomeReply{Txn: id, Outcome: outcome})

@@ -8,7 +8,7 @@
 //	commitParticipant, victimKeeper  prepares and validates; aborts and fences victims
 //	commitPrimary                    decides commits and answers queries about them
 //	lockAcquirer, lockReleaser       handles lock requests; ends locks
-//	waitManager                      queues, grants and withdraws waits
+//	waitManager, noWaitChecker       queues, grants and withdraws waits; decides blocked no-wait requests
 //	lockReplier, proposer, recorder  output: lock replies, Raft entries, event records
 //
 // Ordering rules:

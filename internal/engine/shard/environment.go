@@ -35,6 +35,8 @@ type buffers struct {
 	lockReply     wire.LockReply
 	commitRequest wire.CommitRequest
 	commitReply   wire.CommitReply
+	release       wire.Release
+	proposedBody  stored.Body
 	decodedBody   stored.Body
 	writes        []stored.Write
 	values        []model.Value

@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -38,7 +37,7 @@ func (r *replica) BeginHandover(target model.NodeID, isDiskSlow bool) {
 	// The lower bound avoids encoding a table that is far too large.
 	sizeBytes := t.locks.GetLockCount() * minGrantImageBytes
 	if sizeBytes <= maxHandoverBytes {
-		sizeBytes = len(codec.Marshal(t.makeImage()))
+		sizeBytes = len(stored.MakeHandoverBody(t.makeImage()).Data)
 	}
 	if sizeBytes > maxHandoverBytes {
 		r.context.Logger.Warn("leader move waits for the lock table to shrink",
@@ -60,7 +59,7 @@ func (t *table) continueHandover() {
 	if t.proposer.unappliedBytes > 0 || t.releaser.queuedCount > 0 || isWaitingForDisk {
 		return
 	}
-	body := &stored.Body{Data: codec.Marshal(t.makeImage())}
+	body := stored.MakeHandoverBody(t.makeImage())
 	t.close(eventlog.OutcomeHandedOver)
 	t.replica.detachTable()
 	t.replica.proposeCommand(stored.Handover, body)

@@ -50,7 +50,7 @@ func openTestTable() *table {
 // lockRows returns a new transaction that holds rowCount rows.
 func lockRows(lockTable *table, rowCount int) model.TxnID {
 	txn := model.TxnID{Sequence: uint64(lockTable.env.context.NextTimestamp())}
-	request := &wire.LockRequest{Wait: model.WaitID{Txn: txn, Request: 1}, Mode: model.Exclusive, IsAdmitted: true}
+	request := &wire.LockRequest{Serial: wire.Serial(txn.Sequence), Wait: model.WaitID{Txn: txn, Request: 1}, Mode: model.Exclusive, IsAdmitted: true}
 	for index := range rowCount {
 		request.Keys = append(request.Keys, fmt.Appendf(nil, "%d/%d", txn.Sequence, index))
 	}

@@ -8,19 +8,17 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// tokenEpochShift makes the tokens of different epochs distinct.
-const tokenEpochShift = 40
-
 var storedPhases = [...]stored.Phase{
 	phaseIdle: stored.PhaseLocking, phaseWaiting: stored.PhaseLocking, phaseCertifying: stored.PhaseCertifying,
 	phaseFailed: stored.PhaseFailed, phaseCommitting: stored.PhaseCommitting,
-	phasePreparing: stored.PhasePreparing, phasePrepared: stored.PhasePrepared,
+	phasePreparing: stored.PhasePreparing, phasePrepared: stored.PhasePrepared, phaseDeferred: stored.PhaseDeferred,
 }
 
 // restoredPhases has no phaseWaiting, because waits are queued again after their transactions are restored.
 var restoredPhases = [...]txnPhase{
 	stored.PhaseLocking: phaseIdle, stored.PhaseCertifying: phaseCertifying, stored.PhaseFailed: phaseFailed,
 	stored.PhaseCommitting: phaseCommitting, stored.PhasePreparing: phasePreparing, stored.PhasePrepared: phasePrepared,
+	stored.PhaseDeferred: phaseDeferred,
 }
 
 func makeGrantImages(txn *transaction) []stored.Grant {
@@ -32,18 +30,19 @@ func makeGrantImages(txn *transaction) []stored.Grant {
 }
 
 func makeTxnImage(txn *transaction) stored.Txn {
-	state, request := &txn.State, &txn.State.request
+	state, request, blocker := &txn.State, &txn.State.request, txn.State.getBlocker()
 	return stored.Txn{
 		ID: txn.ID, Token: state.token,
 		RankFloor: request.rankFloor, Request: request.number, GrantedCount: request.grantedCount, Failure: request.failure,
 		Phase: storedPhases[state.phase], IsReleased: state.isReleased(), IsEnded: state.isEnded(),
 		Grants: makeGrantImages(txn), Certificate: state.getCertificate(),
+		Label: state.label, BlockerID: blocker.Txn, BlockerLabel: blocker.Label,
 	}
 }
 
 func restoreTxnState(saved *stored.Txn, isFenced bool) txnState {
 	state := txnState{
-		token: saved.Token, phase: restoredPhases[saved.Phase], isFenced: isFenced,
+		token: saved.Token, label: saved.Label, phase: restoredPhases[saved.Phase], isFenced: isFenced,
 		request: lastRequest{
 			rankFloor: saved.RankFloor, number: saved.Request, grantedCount: saved.GrantedCount, failure: saved.Failure,
 		},
@@ -57,12 +56,17 @@ func restoreTxnState(saved *stored.Txn, isFenced bool) txnState {
 	if len(saved.Certificate) > 0 {
 		state.victim = &victimDetails{certificate: slices.Clone(saved.Certificate)}
 	}
+	if saved.BlockerID != (model.TxnID{}) {
+		state.blocker = &wire.Blocker{Txn: saved.BlockerID, Label: saved.BlockerLabel}
+	}
 	return state
 }
 
 // makeImage returns the whole table, for a handover.
 func (t *table) makeImage() *stored.TableImage {
-	image := &stored.TableImage{Epoch: t.epoch, LastToken: t.txns.lastToken, Search: t.detector.GetSearchState()}
+	image := &stored.TableImage{
+		Epoch: t.epoch, LastToken: t.txns.lastToken, Watermarks: t.txns.watermarks.makeImages(), Search: t.detector.GetSearchState(),
+	}
 	for _, txn := range t.txns.list {
 		image.Txns = append(image.Txns, makeTxnImage(txn))
 	}
@@ -76,7 +80,7 @@ func (t *table) makeImage() *stored.TableImage {
 			Age:        description.Age,
 			RankFloor:  description.Floor,
 			Timeout:    details.getRemainingTimeout(t.env.context.Now()),
-			Label:      []byte(details.label),
+			Label:      []byte(wait.Txn.State.label),
 			HeldShards: description.HeldShards,
 			Key:        []byte(wait.GetKey()),
 			Since:      wait.Since,
@@ -109,11 +113,14 @@ func (t *table) restoreImage(image *stored.TableImage) {
 		t.restoreTxn(&image.Txns[index], fences[image.Txns[index].ID] != nil)
 	}
 	t.txns.lastToken = image.LastToken
+	t.txns.watermarks.restoreImages(image.Watermarks)
 	t.detector.RestoreWaits(image.Search, func() {
 		for _, saved := range image.Waits {
-			t.waits.enqueue(t.txns.find(saved.ID.Txn), &wire.LockRequest{
+			txn := t.txns.find(saved.ID.Txn)
+			txn.State.label = string(saved.Label) // Image version 0 has no other label.
+			t.waits.enqueue(txn, &wire.LockRequest{
 				Wait: saved.ID, Mode: saved.Mode, Priority: saved.Priority, Age: saved.Age, Floor: saved.RankFloor,
-				Timeout: saved.Timeout, Label: saved.Label, HeldShards: saved.HeldShards, Keys: [][]byte{saved.Key},
+				Timeout: saved.Timeout, HeldShards: saved.HeldShards, Keys: [][]byte{saved.Key},
 			}).Since = saved.Since
 		}
 	})

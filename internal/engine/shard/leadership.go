@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
@@ -98,12 +97,12 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
 	}
 	index := r.appliedIndex
 	if handover != nil {
-		var image stored.TableImage
-		if err := codec.Unmarshal(r.buffers.decodeBody(handover).Data, &image); err != nil {
+		image, err := stored.ParseHandoverBody(r.buffers.decodeBody(handover))
+		if err != nil {
 			return err
 		}
 		r.set.stats.Handovers++
-		r.openTable(index, &image)
+		r.openTable(index, image)
 		return nil
 	}
 	delay := max(r.electedAt+r.cluster.Timers.Lease-r.context.Now(), 1)

@@ -17,13 +17,18 @@ import (
 //	      |    finishWait       | failRequest             |
 //	      |                     v                         |
 //	      +-----------------> failed <--------------------+
-//	          failRequest               failRequest
+//	      |   failRequest       ^       failRequest
+//	      |                     | failRequest
+//	      +<---------------> deferred
+//	          deferRequest, grantKeys
 type txnPhase uint8
 
 const (
 	// phaseIdle follows a grant. Only this phase accepts another lock request or a commit request.
 	phaseIdle txnPhase = iota
 	phaseWaiting
+	// phaseDeferred is a blocked no-wait request; see noWaitChecker.
+	phaseDeferred
 	// phaseCertifying is a victim whose deadlock may not be reported yet.
 	phaseCertifying
 	// phaseFailed is a transaction whose last request ended with lastRequest.failure.
@@ -56,7 +61,7 @@ const (
 func (p txnPhase) String() string {
 	return [...]string{
 		phaseIdle: "idle", phaseWaiting: "waiting", phaseCertifying: "certifying", phaseFailed: "failed",
-		phaseCommitting: "committing", phasePreparing: "preparing", phasePrepared: "prepared",
+		phaseCommitting: "committing", phasePreparing: "preparing", phasePrepared: "prepared", phaseDeferred: "deferred",
 	}[p]
 }
 
@@ -89,6 +94,12 @@ func canContinue(txn *transaction, token uint64) bool {
 	return txn != nil && txn.State.token == token && txn.State.isLiveIn(phaseIdle)
 }
 
+// mayBeOpen reports whether nothing on this shard shows that the locks of txn have ended or are about to.
+func mayBeOpen(txn *transaction) bool {
+	state := &txn.State
+	return state.status == statusLive && state.phase != phaseCertifying && state.phase != phaseFailed && !state.hasEndedAtCoordinator
+}
+
 func (s *txnState) assertTransition(name string, isValid bool) {
 	if !isValid {
 		s.panicOnTransition(name)
@@ -103,6 +114,18 @@ func (s *txnState) panicOnTransition(name string) {
 func (s *txnState) startRequest(number uint32) {
 	s.assertTransition("startRequest", s.isLiveIn(phaseIdle) && number > s.request.number)
 	s.request = lastRequest{number: number}
+}
+
+// grantKeys answers the last request without a wait.
+func (s *txnState) grantKeys(count uint16) {
+	s.assertTransition("grantKeys", s.isLiveIn(phaseIdle) || s.isLiveIn(phaseDeferred))
+	s.phase = phaseIdle
+	s.request.grantedCount = count
+}
+
+func (s *txnState) deferRequest() {
+	s.assertTransition("deferRequest", s.isLiveIn(phaseIdle))
+	s.phase = phaseDeferred
 }
 
 // startWait also restores the wait of a handed-over transaction.
@@ -124,7 +147,7 @@ func (s *txnState) becomeVictim(certificate []byte) {
 }
 
 func (s *txnState) failRequest(failure model.Outcome) {
-	s.assertTransition("failRequest", s.phase == phaseIdle || s.phase == phaseWaiting || s.phase == phaseCertifying)
+	s.assertTransition("failRequest", s.phase != phaseFailed && !s.hasProposedWrites())
 	s.phase, s.waiting = phaseFailed, nil
 	s.request.failure = failure
 }

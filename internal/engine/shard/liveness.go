@@ -102,7 +102,7 @@ func (s *livenessSweeper) expireTxn(txn *transaction) {
 	switch state := &txn.State; {
 	case state.hasProposedWrites():
 	case state.sweepCount >= expiredRetentionSweeps:
-		s.releaser.endTxn(txn, model.OutcomeLockLost)
+		s.releaser.revokeTxn(txn)
 	case state.getCertificate() != nil:
 		s.releaser.releaseWhenUnpinned(txn, model.OutcomeDeadlock)
 	default:
@@ -111,9 +111,14 @@ func (s *livenessSweeper) expireTxn(txn *transaction) {
 }
 
 func (s *livenessSweeper) handleReply(reply *wire.LivenessReply) {
+	s.txns.watermarks.observeSerial(reply.Coordinator, reply.Serial)
 	delete(s.silentSweeps, reply.Coordinator)
 	for _, id := range reply.Ended {
-		if txn := s.txns.find(id); txn != nil {
+		switch txn := s.txns.find(id); {
+		case txn == nil:
+		case reply.IsFromSuccessor:
+			s.releaser.revokeTxn(txn)
+		default:
 			s.releaser.endUnlessCommitting(txn, model.OutcomeLockLost)
 		}
 	}

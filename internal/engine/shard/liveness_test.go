@@ -28,7 +28,7 @@ var testCoordinator = model.MakeCoordinatorID(2, 0, 0)
 // beginRemoteTxn returns the granted first request of a transaction of testCoordinator.
 func beginRemoteTxn(lockTable *table) *wire.LockRequest {
 	txn := model.TxnID{Sequence: uint64(lockTable.env.context.NextTimestamp()), Coordinator: testCoordinator}
-	request := &wire.LockRequest{Wait: model.WaitID{Txn: txn, Request: 1}, Mode: model.Shared, IsAdmitted: true, Keys: [][]byte{[]byte("row")}}
+	request := &wire.LockRequest{Serial: wire.Serial(txn.Sequence), Wait: model.WaitID{Txn: txn, Request: 1}, Mode: model.Shared, IsAdmitted: true, Keys: [][]byte{[]byte("row")}}
 	lockTable.acquirer.handleRequest(request)
 	return request
 }

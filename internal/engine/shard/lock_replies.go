@@ -34,7 +34,10 @@ func (r *lockReplier) failRequest(txn *transaction, outcome model.Outcome) {
 
 // sendFailure answers the last request of a transaction in phaseFailed.
 func (r *lockReplier) sendFailure(txn *transaction) {
-	r.send(wire.LockReply{Wait: getLastRequestID(txn), Outcome: txn.State.request.failure, Certificate: txn.State.getCertificate()})
+	r.send(wire.LockReply{
+		Wait: getLastRequestID(txn), Outcome: txn.State.request.failure,
+		Certificate: txn.State.getCertificate(), Blocker: txn.State.getBlocker(),
+	})
 }
 
 // sendGrant answers the last request of txn with the rows of its granted keys.

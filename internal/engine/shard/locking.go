@@ -13,6 +13,7 @@ type lockAcquirer struct {
 	locks        *lockTable
 	txns         *txnRegistry
 	waits        *waitManager
+	noWait       *noWaitChecker
 	replier      *lockReplier
 	isOverloaded func() bool
 }
@@ -24,9 +25,12 @@ func isWellFormed(request *wire.LockRequest) bool {
 
 func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
 	id := request.Wait
+	highestSerial := a.txns.watermarks.observeSerial(id.Txn.Coordinator, request.Serial)
 	switch txn := a.txns.find(id.Txn); {
 	case !isWellFormed(request):
 		a.replier.sendRefusal(id, model.OutcomeInvalidArgument)
+	case txn == nil && request.Token == 0 && request.Serial <= highestSerial:
+		a.env.context.SendToCoordinator(id.Txn.Coordinator, &wire.RepeatRequest{Wait: id, HighestSerial: highestSerial})
 	case txn == nil && request.Token == 0:
 		a.admitTxn(request)
 	case txn != nil && id.Request < txn.State.request.number:
@@ -46,38 +50,50 @@ func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
 		a.replier.sendRefusal(request.Wait, model.OutcomeOverloaded)
 		return
 	}
-	a.acquireLocks(a.txns.create(request.Wait.Txn), request)
+	a.acquireLocks(a.txns.create(request.Wait.Txn, string(request.Label)), request)
 }
 
 func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest) {
 	txn.State.startRequest(request.Wait.Request)
-	progress := &txn.State.request
-	for _, key := range request.Keys {
-		number := progress.number + uint32(progress.grantedCount)
-		grant := a.locks.TryAcquire(txn, key, request.Mode, number)
-		if grant == nil {
-			break
-		}
-		if grant.Number == number {
-			a.env.recorder.recordGrant(grant)
-		}
-		progress.grantedCount++
-	}
 	switch {
-	case progress.grantedCount > 0:
-		a.replier.sendGrant(txn, request.Keys[:progress.grantedCount])
+	case a.grantFreeKeys(txn, request.Keys, request.Mode):
 	case request.NoWait:
-		a.replier.failRequest(txn, model.OutcomeLockNotAvailable)
+		txn.State.deferRequest()
+		a.noWait.addRequest(txn, request)
 	default:
 		wait := a.waits.enqueue(txn, request)
 		wait.Since = a.env.recorder.append(makeWaitRecord(wait, request.Priority, request.Age))
 	}
 }
 
+// grantFreeKeys answers the last request of txn with the keys before the first that is blocked.
+// It does nothing and returns false if there are none.
+func (a *lockAcquirer) grantFreeKeys(txn *transaction, keys [][]byte, mode model.Mode) bool {
+	var count uint16
+	for _, key := range keys {
+		number := txn.State.request.number + uint32(count)
+		grant := a.locks.TryAcquire(txn, key, mode, number)
+		if grant == nil {
+			break
+		}
+		if grant.Number == number {
+			a.env.recorder.recordGrant(grant)
+		}
+		count++
+	}
+	if count > 0 {
+		txn.State.grantKeys(count)
+		a.replier.sendGrant(txn, keys[:count])
+	}
+	return count > 0
+}
+
 func (a *lockAcquirer) repeatReply(txn *transaction, request *wire.LockRequest) {
 	switch txn.State.phase {
 	case phaseWaiting:
 		a.waits.raiseRankFloor(request.Wait, request.Floor)
+	case phaseDeferred:
+		a.noWait.addRequest(txn, request)
 	case phaseFailed:
 		a.replier.sendFailure(txn)
 	case phaseIdle:

@@ -30,7 +30,14 @@ func (r *lockReleaser) endUnlessCommitting(txn *transaction, outcome model.Outco
 	}
 }
 
-// endTxn ends the wait and the locks of txn, and removes it.
+// revokeTxn is endUnlessCommitting without a message from the transaction's coordinator, which may still ask for a vote.
+func (r *lockReleaser) revokeTxn(txn *transaction) {
+	r.txns.watermarks.recordRevocation(txn)
+	r.endUnlessCommitting(txn, model.OutcomeLockLost)
+}
+
+// endTxn ends the wait and the locks of txn, and removes it. Unless txn has proposed writes, the cause must be a message
+// from its coordinator, because a later commit request without writes counts as repeated, and gets a yes vote.
 func (r *lockReleaser) endTxn(txn *transaction, outcome model.Outcome) {
 	txn.State.end()
 	r.releaseWhenUnpinned(txn, outcome)

@@ -37,6 +37,7 @@ type table struct {
 	replier     *lockReplier
 	waits       *waitManager
 	acquirer    *lockAcquirer
+	noWait      *noWaitChecker
 	releaser    *lockReleaser
 	primary     *commitPrimary
 	participant *commitParticipant
@@ -51,7 +52,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 		shard: r.id, context: r.context, cluster: r.cluster, router: set.options.Router,
 		stats: &set.stats, buffers: r.buffers, recorder: r.recorder, markDirty: r.markDirty, isCurrent: true,
 	}
-	locks, txns := locktable.New[txnState](), &txnRegistry{byID: map[model.TxnID]*transaction{}}
+	locks, txns := locktable.New[txnState](), &txnRegistry{byID: map[model.TxnID]*transaction{}, watermarks: watermarks{}}
 	t := &table{replica: r, env: env, epoch: epoch, openTerm: r.term, openIndex: openIndex, locks: locks, txns: txns}
 	t.detector = deadlock.NewDetector(detectorHost{t}, makeDetectorOptions(env))
 	t.proposer = &proposer{env: env, group: r.group}
@@ -60,6 +61,11 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.acquirer = &lockAcquirer{
 		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, isOverloaded: t.isOverloaded,
 	}
+	t.noWait = &noWaitChecker{
+		env: env, locks: locks, replier: t.replier, grantFreeKeys: t.acquirer.grantFreeKeys,
+		byTxn: map[model.TxnID]*deferredRequest{},
+	}
+	t.acquirer.noWait = t.noWait
 	t.releaser = &lockReleaser{
 		env: env, locks: locks, txns: txns, detector: t.detector, waits: t.waits, largeReleases: &set.largeReleases,
 	}
@@ -104,9 +110,11 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 	case wire.KindWithdrawal:
 		return wire.Handle(c, payload, new(wire.Withdrawal), t.waits.handleWithdrawal)
 	case wire.KindRelease:
-		return wire.Handle(c, payload, new(wire.Release), t.participant.handleRelease)
+		return wire.Handle(c, payload, &t.env.buffers.release, t.participant.handleRelease)
 	case wire.KindLivenessReply:
 		return wire.Handle(c, payload, new(wire.LivenessReply), t.sweeper.handleReply)
+	case wire.KindBlockerReply:
+		return wire.Handle(c, payload, new(wire.BlockerReply), t.noWait.handleReply)
 	case wire.KindDecision:
 		return wire.Handle(c, payload, new(wire.Decision), t.participant.handleDecision)
 	case wire.KindDecisionAck:
@@ -144,9 +152,10 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 // flush grants the locks that have become free and proposes buffered commands.
 func (t *table) flush() {
 	switch {
-	case !t.locks.HasGrantableWaiters():
+	case !t.locks.HasGrantableWaiters() && !t.noWait.hasRequests():
 	case t.replica.isServing():
 		t.waits.grantWaiters()
+		t.noWait.retryRequests()
 	case !t.leaseTimer.IsPending():
 		t.leaseTimer = t.env.context.Schedule(leasePollInterval, t.env.markDirty)
 	}

@@ -7,7 +7,11 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/locktable"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
+
+// tokenEpochShift is the position of the epoch in a token.
+const tokenEpochShift = 40
 
 type (
 	lockTable   = locktable.Table[txnState]
@@ -20,12 +24,15 @@ type txnState struct {
 	// token differs for each time that a transaction appears on the shard. Without it,
 	// a repeated request could take a lost lock again and hide the loss from the commit.
 	token   uint64
+	label   string
 	request lastRequest
 
 	// Only the transitions in lifecycle.go change phase, status, isFenced and waiting.
 	phase    txnPhase
 	status   txnStatus
 	isFenced bool
+	// hasEndedAtCoordinator is set if a blocker query found that the release or the decision is on its way.
+	hasEndedAtCoordinator bool
 	// sweepCount is the number of liveness sweeps that have seen the transaction, as limited by countSweep.
 	sweepCount uint16
 	// listIndex is the index in txnRegistry.list, or -1 after the removal.
@@ -33,6 +40,8 @@ type txnState struct {
 	// waiting is set exactly in phaseWaiting.
 	waiting *waitDetails
 	victim  *victimDetails
+	// blocker is the holder that made the last request fail, or nil.
+	blocker *wire.Blocker
 }
 
 // lastRequest is what is needed to repeat the reply to a transaction's last lock request.
@@ -44,7 +53,6 @@ type lastRequest struct {
 }
 
 type waitDetails struct {
-	label    string
 	deadline time.Duration // 0 if unbounded
 	timer    *timers.Timer
 }
@@ -69,15 +77,30 @@ func (s *txnState) getCertificate() []byte {
 	return s.victim.certificate
 }
 
+// setBlocker accepts nil.
+func (s *txnState) setBlocker(blocker *transaction) {
+	if blocker != nil {
+		s.blocker = &wire.Blocker{Txn: blocker.ID, Label: blocker.State.label}
+	}
+}
+
+func (s *txnState) getBlocker() wire.Blocker {
+	if s.blocker == nil {
+		return wire.Blocker{}
+	}
+	return *s.blocker
+}
+
 func getLastRequestID(txn *transaction) model.WaitID {
 	return model.WaitID{Txn: txn.ID, Request: txn.State.request.number}
 }
 
 // txnRegistry has the transactions of one table.
 type txnRegistry struct {
-	byID      map[model.TxnID]*transaction
-	list      []*transaction // the same transactions, in a deterministic order
-	lastToken uint64
+	byID       map[model.TxnID]*transaction
+	list       []*transaction // the same transactions, in a deterministic order
+	lastToken  uint64
+	watermarks watermarks
 }
 
 // find returns nil if the table has no such transaction.
@@ -91,10 +114,20 @@ func (r *txnRegistry) findWait(id model.WaitID) *lockRequest {
 	return nil
 }
 
+// wasEndedByCoordinator reports whether a transaction kept the locks of token until a message of its own coordinator
+// ended it. If that coordinator still waits for a vote, the message was an earlier copy of its commit request.
+func (r *txnRegistry) wasEndedByCoordinator(id model.TxnID, token uint64) bool {
+	if txn := r.find(id); txn != nil && !txn.State.isEnded() {
+		return false
+	}
+	isFromThisEpoch := token>>tokenEpochShift == r.lastToken>>tokenEpochShift && token <= r.lastToken
+	return isFromThisEpoch && !r.watermarks.mayBeRevoked(id, token)
+}
+
 // create adds an idle transaction with a new token.
-func (r *txnRegistry) create(id model.TxnID) *transaction {
+func (r *txnRegistry) create(id model.TxnID, label string) *transaction {
 	r.lastToken++
-	return r.add(id, txnState{token: r.lastToken})
+	return r.add(id, txnState{token: r.lastToken, label: label})
 }
 
 func (r *txnRegistry) add(id model.TxnID, state txnState) *transaction {

@@ -21,7 +21,7 @@ type waitManager struct {
 
 // enqueue makes txn wait for the first key of request. The caller records the wait.
 func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest) *lockRequest {
-	details := &waitDetails{label: string(request.Label)}
+	details := new(waitDetails)
 	txn.State.startWait(details)
 	wait := m.locks.Enqueue(txn, request.Keys[0], request.Mode, request.Wait.Request)
 	if request.Timeout > 0 {
@@ -81,6 +81,7 @@ func (m *waitManager) stopTracking(txn *transaction) {
 }
 
 func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
+	m.txns.watermarks.observeSerial(withdrawal.Wait.Txn.Coordinator, withdrawal.Serial)
 	switch txn := m.txns.find(withdrawal.Wait.Txn); {
 	case txn == nil || txn.State.phase == phaseIdle:
 		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Outcome)
@@ -89,6 +90,8 @@ func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
 	case withdrawal.Wait.Request > txn.State.request.number:
 		// A later request than the one that failed here was lost or refused, and is not pending either.
 		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Outcome)
+	case txn.State.phase == phaseDeferred:
+		m.replier.failRequest(txn, withdrawal.Outcome)
 	case txn.State.phase == phaseFailed:
 		m.replier.sendFailure(txn)
 	}
@@ -106,8 +109,19 @@ func (m *waitManager) withdrawWhenUnpinned(txn *transaction, outcome model.Outco
 
 func (m *waitManager) withdraw(txn *transaction, outcome model.Outcome) {
 	m.env.recorder.append(eventlog.Record{Type: eventlog.Withdraw, Txn: txn.ID, Request: txn.Wait.Number, Outcome: outcome})
+	if outcome == model.OutcomeLockTimeout {
+		txn.State.setBlocker(m.findBlocker(txn.Wait))
+	}
 	m.dequeue(txn)
 	m.replier.failRequest(txn, outcome)
+}
+
+// findBlocker prefers an open transaction to one whose rows are fenced or about to be freed.
+func (m *waitManager) findBlocker(wait *lockRequest) *transaction {
+	if blocker := m.locks.FindBlocker(wait.Txn, wait.GetKey(), wait.Mode, mayBeOpen); blocker != nil {
+		return blocker
+	}
+	return m.locks.FindBlocker(wait.Txn, wait.GetKey(), wait.Mode, func(*transaction) bool { return true })
 }
 
 // dequeue removes the wait of txn. The caller makes the transition out of phaseWaiting.

@@ -8,6 +8,7 @@ import (
 // CommitRequest has a shard check that the transaction still holds its locks, and then commit
 // (on Primary), prepare (elsewhere) or, if there are no Writes, release.
 type CommitRequest struct {
+	Serial  Serial
 	Txn     model.TxnID
 	Token   uint64
 	Primary model.ShardID
@@ -18,6 +19,7 @@ type CommitRequest struct {
 
 // Code implements codec.Value.
 func (m *CommitRequest) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Serial)
 	m.Txn.Code(c)
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.Primary)

@@ -13,6 +13,7 @@ const (
 	KindOutcomeQuery
 	KindShardDetection
 	KindLeaderQuery
+	KindBlockerReply
 )
 
 // Kinds of messages to coordinators.
@@ -22,6 +23,8 @@ const (
 	KindOutcomeReply
 	KindLivenessQuery
 	KindCoordinatorDetection
+	KindRepeatRequest
+	KindBlockerQuery
 )
 
 // Kinds of messages to routers, and to the engine itself.

@@ -11,7 +11,8 @@ import (
 // LockRequest asks a shard for Keys, in order. They take consecutive request numbers from Wait.
 // The shard grants as many as it can at once, and waits only for the first.
 type LockRequest struct {
-	Wait model.WaitID
+	Serial Serial
+	Wait   model.WaitID
 	// Epoch is the lock table that the request is meant for.
 	Epoch uint64
 	// Token is LockReply.Token of an earlier grant on this shard, or 0.
@@ -31,6 +32,7 @@ type LockRequest struct {
 
 // Code implements codec.Value.
 func (m *LockRequest) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Serial)
 	m.Wait.Code(c)
 	codec.Int(c, &m.Epoch)
 	codec.Int(c, &m.Token)
@@ -58,6 +60,8 @@ type LockReply struct {
 	Floor       deadlock.Rank
 	Values      []model.Value
 	Certificate []byte
+	// Blocker is set with OutcomeLockTimeout and OutcomeLockNotAvailable.
+	Blocker Blocker
 }
 
 // Code implements codec.Value.
@@ -68,28 +72,33 @@ func (m *LockReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.Floor)
 	codec.ReusedSlice(c, &m.Values, codec.Struct)
 	codec.Bytes(c, &m.Certificate)
+	m.Blocker.Code(c)
 }
 
 // Withdrawal asks a shard to end a request with Outcome. The answer is a LockReply.
 type Withdrawal struct {
+	Serial  Serial
 	Wait    model.WaitID
 	Outcome model.Outcome
 }
 
 // Code implements codec.Value.
 func (m *Withdrawal) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Serial)
 	m.Wait.Code(c)
 	codec.Int(c, &m.Outcome)
 }
 
 // Release says that a transaction has ended and will never commit.
 type Release struct {
+	Serial  Serial
 	Txn     model.TxnID
 	Outcome model.Outcome
 }
 
 // Code implements codec.Value.
 func (m *Release) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Serial)
 	m.Txn.Code(c)
 	codec.Int(c, &m.Outcome)
 }
@@ -108,14 +117,19 @@ func (m *LivenessQuery) Code(c *codec.Codec) {
 
 // LivenessReply lists the queried transactions that Coordinator no longer runs.
 type LivenessReply struct {
+	Serial      Serial
 	Coordinator uint32
 	Ended       []model.TxnID
+	// IsFromSuccessor is set if the sender is another incarnation than Coordinator.
+	IsFromSuccessor bool
 }
 
 // Code implements codec.Value.
 func (m *LivenessReply) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Serial)
 	codec.Int(c, &m.Coordinator)
 	codec.ReusedSlice(c, &m.Ended, codec.Struct)
+	codec.Bool(c, &m.IsFromSuccessor)
 }
 
 // ShardDetection carries a detector message to a shard.

@@ -21,7 +21,8 @@ func (f *fixture) startShell(t *testing.T, script string) (*exec.Cmd, *strings.B
 }
 
 func testShellScripts(t *testing.T, f *fixture) {
-	beginWriter(t, f.store, "holder", "held")
+	holder := beginWriter(t, f.store, "holder", "held")
+	conflict := `key "held" is locked by transaction ` + holder.ID() + ` with label "holder"`
 	for _, test := range []struct {
 		script, expectedOutput string
 		expectedStatus         int
@@ -29,7 +30,7 @@ func testShellScripts(t *testing.T, f *fixture) {
 		{"begin shell 1\nput a \"x\\x1b\"\ncommit\nget a b\n", "OK\nOK\nCOMMITTED\n\"a\" = \"x\\x1b\"\n\"b\" does not exist\n", 0},
 		{"delete\ta\r\n# comment\r\n\r\nlock a", "OK\n\"a\" does not exist\n", 0},
 		{"begin\r\nput a 1\r\nput a\r\ncommit\r\n", "OK\nOK\nROLLED_BACK\nedgechase: line 3: invalid command: expected \"put KEY VALUE\"\n", 2},
-		{"timeout nowait\nget held\n", "OK\nedgechase: line 2: LOCK_NOT_AVAILABLE\n", 1},
+		{"timeout nowait\nget held\n", "OK\nedgechase: line 2: LOCK_NOT_AVAILABLE: " + conflict + "\n", 1},
 	} {
 		command, output := f.startShell(t, test.script)
 		_ = startCall(t, command.Wait)()

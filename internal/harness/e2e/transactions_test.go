@@ -39,7 +39,11 @@ func testWaitLimits(t *testing.T, f *fixture) {
 		client.ErrLockNotAvailable: client.WithNoWait(),
 	} {
 		txn := beginWriter(t, f.store, "waiter", "limits/other")
-		require.ErrorIs(t, txn.Delete(t.Context(), "limits/held", option), expected)
+		_, err := txn.GetManyForUpdate(t.Context(), []string{"limits/other", "limits/held", "limits/free"}, option)
+		require.ErrorIs(t, err, expected)
+		var conflict *client.LockConflictError
+		require.ErrorAs(t, err, &conflict)
+		require.Equal(t, []string{"limits/held", holder.ID(), "holder"}, []string{conflict.Key, conflict.HolderTxnID, conflict.HolderLabel})
 		require.ErrorIs(t, txn.Commit(t.Context()), expected)
 		require.Equal(t, []string{missingValue}, f.readValues(t, "limits/other"))
 	}

@@ -26,7 +26,7 @@ func (a *attempt) checkOutcome() {
 	default:
 		if !a.isOutcomeRequested() {
 			a.reportViolation(verify.P9, "%s ended as %s, which its client did not request", a.Txn, a.Outcome)
-		} else if v != nil && a.Outcome != model.OutcomeCanceled && a.plan.mode != ModeUnreliable {
+		} else if v != nil && a.Outcome != model.OutcomeCanceled {
 			a.reportViolation(verify.P8, "victim %s ended as %s", a.Txn, a.Outcome)
 		}
 	}

@@ -26,7 +26,7 @@ type Kind uint8
 const (
 	// Open (Number: term) precedes all of a leader's other commands, and consumes a handover.
 	Open Kind = 1
-	// Handover (Data: TableImage) offers the lock table to the next leader.
+	// Handover (Number: image version, Data: TableImage) offers the lock table to the next leader.
 	Handover Kind = 2
 	// Commit (Writes, Shards: prepared participants) is the commit point of a transaction.
 	Commit Kind = 3

@@ -1,6 +1,7 @@
 package stored
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
@@ -8,22 +9,64 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// imageVersion is the Body.Number of a Handover command. Version 0 has no watermarks, labels or blockers.
+const imageVersion = 1
+
 // TableImage is the content with which a lock table opens.
 type TableImage struct {
-	Epoch     uint64
-	LastToken uint64
-	Txns      []Txn
-	Waits     []Wait // each queue in order
-	Search    deadlock.SearchState
+	Epoch      uint64
+	LastToken  uint64
+	Watermarks []Watermark
+	Txns       []Txn
+	Waits      []Wait // each queue in order
+	Search     deadlock.SearchState
+}
+
+// MakeHandoverBody returns the body of the Handover command for image.
+func MakeHandoverBody(image *TableImage) *Body {
+	return &Body{Number: imageVersion, Data: codec.Marshal(versionedImage{image, imageVersion})}
+}
+
+// ParseHandoverBody is the inverse of MakeHandoverBody, also for earlier versions. The image aliases body.Data.
+func ParseHandoverBody(body *Body) (*TableImage, error) {
+	if body.Number > imageVersion {
+		return nil, fmt.Errorf("table image version is %d, expected at most %d", body.Number, imageVersion)
+	}
+	image := new(TableImage)
+	return image, codec.Unmarshal(body.Data, versionedImage{image, body.Number})
+}
+
+type versionedImage struct {
+	image   *TableImage
+	version uint64
+}
+
+func (v versionedImage) Code(c *codec.Codec) {
+	codec.Int(c, &v.image.Epoch)
+	codec.Int(c, &v.image.LastToken)
+	if v.version >= 1 {
+		codec.Slice(c, &v.image.Watermarks, codec.Struct)
+	}
+	codec.Slice(c, &v.image.Txns, func(c *codec.Codec, txn *Txn) { txn.code(c, v.version) })
+	codec.Slice(c, &v.image.Waits, codec.Struct)
+	v.image.Search.Code(c)
+}
+
+// Watermark summarizes the removed transactions of one event loop's coordinators.
+type Watermark struct {
+	// LoopID is the coordinator ID with incarnation 0.
+	LoopID uint32
+	// HighestSerial is the maximum over the messages that the table has received.
+	HighestSerial uint64
+	// HighestRevokedToken is the maximum over the transactions that the table ended without their coordinator.
+	HighestRevokedToken uint64
 }
 
 // Code implements codec.Value.
-func (i *TableImage) Code(c *codec.Codec) {
-	codec.Int(c, &i.Epoch)
-	codec.Int(c, &i.LastToken)
-	codec.Slice(c, &i.Txns, codec.Struct)
-	codec.Slice(c, &i.Waits, codec.Struct)
-	i.Search.Code(c)
+func (w *Watermark) Code(c *codec.Codec) {
+	codec.Fixed32(c, &w.LoopID)
+	codec.Fixed64(c, &w.HighestSerial)
+	codec.Int(c, &w.HighestRevokedToken)
 }
 
 // Phase is the protocol step of a Txn.
@@ -37,6 +80,7 @@ const (
 	PhaseCommitting Phase = 3
 	PhasePreparing  Phase = 4
 	PhasePrepared   Phase = 5
+	PhaseDeferred   Phase = 6
 )
 
 // Txn is a transaction's locks, and what the reply to its last request needs.
@@ -52,10 +96,13 @@ type Txn struct {
 	IsEnded      bool
 	Grants       []Grant
 	Certificate  []byte
+	Label        string
+	// BlockerID and BlockerLabel name the holder that caused Failure, if any.
+	BlockerID    model.TxnID
+	BlockerLabel string
 }
 
-// Code implements codec.Value.
-func (t *Txn) Code(c *codec.Codec) {
+func (t *Txn) code(c *codec.Codec, version uint64) {
 	t.ID.Code(c)
 	codec.Int(c, &t.Token)
 	codec.Int(c, &t.RankFloor)
@@ -67,6 +114,11 @@ func (t *Txn) Code(c *codec.Codec) {
 	codec.Bool(c, &t.IsEnded)
 	codec.Slice(c, &t.Grants, codec.Struct)
 	codec.Bytes(c, &t.Certificate)
+	if version >= 1 {
+		codec.String(c, &t.Label)
+		t.BlockerID.Code(c)
+		codec.String(c, &t.BlockerLabel)
+	}
 }
 
 // Wait is one queued lock request.

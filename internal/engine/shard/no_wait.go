@@ -1,0 +1,113 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// blockerQueryTimeout is how long a blocker's coordinator may be silent before the blocker counts as live.
+// It leaves time for the lock reply to arrive within the caller's grace period.
+const blockerQueryTimeout = model.LimitGracePeriod / 2
+
+// noWaitChecker fails a blocked no-wait request only if a live transaction blocks it.
+//
+// A client learns of its transaction's end before every shard has freed the rows, and a victim's rows stay fenced
+// after their release. So the request is deferred until its row is free, or a blocker's coordinator confirms that the
+// blocker is open. A deferred request is in no queue: it delays nobody and cannot become a victim. Its own
+// coordinator ends it after model.LimitGracePeriod. See journal/no-wait.md.
+type noWaitChecker struct {
+	env     *environment
+	locks   *lockTable
+	replier *lockReplier
+	// grantFreeKeys is lockAcquirer.grantFreeKeys.
+	grantFreeKeys func(txn *transaction, keys [][]byte, mode model.Mode) bool
+
+	// The requests are not handed over, because coordinators repeat them to the next table.
+	byTxn    map[model.TxnID]*deferredRequest
+	requests []*deferredRequest // the same requests, in order of arrival
+}
+
+type deferredRequest struct {
+	txn  *transaction
+	keys [][]byte
+	mode model.Mode
+	// blocker is set, and queryTimer pending, while a query about it is unanswered.
+	blocker    *transaction
+	queryTimer *timers.Timer
+}
+
+// addRequest takes the request of a transaction in phaseDeferred, which may be a repeated one.
+func (c *noWaitChecker) addRequest(txn *transaction, request *wire.LockRequest) {
+	if c.byTxn[txn.ID] != nil {
+		return
+	}
+	deferred := &deferredRequest{txn: txn, mode: request.Mode}
+	for _, key := range request.Keys {
+		deferred.keys = append(deferred.keys, slices.Clone(key))
+	}
+	c.byTxn[txn.ID] = deferred
+	c.requests = append(c.requests, deferred)
+	c.env.markDirty()
+}
+
+func (c *noWaitChecker) hasRequests() bool { return len(c.requests) > 0 }
+
+// retryRequests must be called under the lease, after the queued requests have been granted.
+func (c *noWaitChecker) retryRequests() {
+	c.requests = slices.DeleteFunc(c.requests, func(request *deferredRequest) bool {
+		c.retryRequest(request)
+		isFinished := request.txn.State.phase != phaseDeferred
+		if isFinished {
+			request.queryTimer.Stop()
+			delete(c.byTxn, request.txn.ID)
+		}
+		return isFinished
+	})
+}
+
+func (c *noWaitChecker) retryRequest(request *deferredRequest) {
+	switch txn := request.txn; {
+	case txn.State.phase != phaseDeferred:
+	case !txn.State.isLiveIn(phaseDeferred):
+		c.replier.failRequest(txn, model.OutcomeLockLost)
+	case c.grantFreeKeys(txn, request.keys, request.mode):
+	case request.blocker == nil:
+		c.queryNextBlocker(request)
+	}
+}
+
+func (c *noWaitChecker) queryNextBlocker(request *deferredRequest) {
+	request.blocker = c.locks.FindBlocker(request.txn, string(request.keys[0]), request.mode, mayBeOpen)
+	if request.blocker == nil {
+		return
+	}
+	request.queryTimer = c.env.context.Schedule(blockerQueryTimeout, func() { c.reportConflict(request) })
+	c.env.context.SendToCoordinator(request.blocker.ID.Coordinator,
+		&wire.BlockerQuery{Shard: c.env.shard, Blocked: getLastRequestID(request.txn), Blocker: request.blocker.ID})
+}
+
+func (c *noWaitChecker) handleReply(reply *wire.BlockerReply) {
+	switch request := c.byTxn[reply.Blocked.Txn]; {
+	case request == nil || getLastRequestID(request.txn) != reply.Blocked:
+	case request.blocker == nil || request.blocker.ID != reply.Blocker:
+	case reply.IsOpen:
+		c.reportConflict(request)
+	default:
+		request.blocker.State.hasEndedAtCoordinator = true
+		request.blocker = nil
+		request.queryTimer.Stop()
+		c.env.markDirty()
+	}
+}
+
+// reportConflict is correct even if the blocker has left the row by now: it was open when it blocked the request.
+func (c *noWaitChecker) reportConflict(request *deferredRequest) {
+	if c.env.isCurrent && request.txn.State.phase == phaseDeferred {
+		request.txn.State.setBlocker(request.blocker)
+		c.replier.failRequest(request.txn, model.OutcomeLockNotAvailable)
+		c.env.markDirty()
+	}
+}
