@@ -15,7 +15,8 @@ import (
 // snapshotChunkBytes is small, so that a snapshot takes several chunks.
 const snapshotChunkBytes = 2 << 10
 
-// eventLoop drives one engine. An iteration takes no time, but starts after a scheduling latency.
+// eventLoop drives one engine. An iteration starts after a scheduling latency and takes effect
+// at once. The loop is then busy for the cost of its inputs, so a backlog delays all that follow it.
 type eventLoop struct {
 	*node
 	context *loop.Context
@@ -25,6 +26,7 @@ type eventLoop struct {
 	inbox          []input
 	wakeTimer      *timers.Timer
 	wakeTime       time.Duration
+	busyUntil      time.Duration
 	onWake         func() // runIteration, bound once
 	skipsNextInput bool
 	hasCrashed     bool
@@ -66,6 +68,7 @@ func (l *eventLoop) crash() {
 	l.wakeTimer.Stop()
 	l.sink.loseUnsyncedTail()
 	l.coverage.addEngineStats(l.engine)
+	l.costs.crashedMessageCount += l.engine.GetStats().DetectorMessages
 }
 
 func (l *eventLoop) scheduleDiskCompletion(callback func()) {
@@ -88,6 +91,7 @@ func (l *eventLoop) addInput(next input) {
 func (l *eventLoop) wakeUp() { l.wakeUpAt(l.now + l.random.drawLatency(l.plan.schedulingLatency)) }
 
 func (l *eventLoop) wakeUpAt(wakeTime time.Duration) {
+	wakeTime = max(wakeTime, l.busyUntil)
 	if !l.hasCrashed && (!l.wakeTimer.IsPending() || wakeTime < l.wakeTime) {
 		l.wakeTimer.Stop()
 		l.wakeTimer, l.wakeTime = l.events.Schedule(wakeTime, l.onWake), wakeTime
@@ -126,9 +130,13 @@ func (l *eventLoop) runIteration() {
 	l.wakeUpAt(max(l.clock.findTrueTime(l.context.GetNextDeadline()), l.now+time.Microsecond))
 }
 
+// maxInputsPerIteration bounds how much earlier than its cost allows an input takes effect.
+const maxInputsPerIteration = 64
+
 func (l *eventLoop) processInputs() {
-	for index := 0; index < len(l.inbox); index++ {
-		next := l.inbox[index]
+	count := 0
+	for ; count < min(len(l.inbox), maxInputsPerIteration); count++ {
+		next := l.inbox[count]
 		if next.callback != nil {
 			next.callback()
 			continue
@@ -141,5 +149,8 @@ func (l *eventLoop) processInputs() {
 			l.reportViolation(Internal, "message %s was refused: %v", next.message, err)
 		}
 	}
-	l.inbox = l.inbox[:0]
+	l.inbox, l.busyUntil = l.inbox[count:], l.now+time.Duration(count)*l.plan.inputCost
+	if len(l.inbox) > 0 {
+		l.wakeUpAt(l.busyUntil)
+	}
 }

@@ -48,6 +48,7 @@ func (o *lockOracle) checkAbort(resolver *eventSink, record *eventlog.Record) {
 		o.holdingVictims = append(o.holdingVictims, v)
 	}
 	o.countAbort(v, waits)
+	o.costs.observeAbort(len(record.Cycle))
 }
 
 // checkEdge returns the wait id and the grant of holder that blocks it, or nil if either does not exist.
@@ -97,7 +98,8 @@ func (o *lockOracle) checkVictimChoice(v *victim, waits []*lockEntry) {
 
 func (o *lockOracle) releaseVictim(v *victim, table *trueTable) {
 	v.tables = deleteElement(v.tables, table)
-	if len(v.tables) == 0 {
+	if len(v.tables) == 0 && slices.Contains(o.holdingVictims, v) {
+		o.costs.observeBrokenCycle(v.closeTime)
 		o.holdingVictims = deleteElement(o.holdingVictims, v)
 	}
 }

@@ -138,6 +138,7 @@ func (o *lockOracle) applyGrant(table *trueTable, record *eventlog.Record) {
 	}
 	if !record.Carried {
 		o.checkRegrant(grant)
+		o.costs.observeGrant()
 	}
 	table.removeWait(record.Txn)
 	table.addGrant(grant)

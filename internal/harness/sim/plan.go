@@ -32,6 +32,8 @@ type plan struct {
 	timers       config.Timers
 
 	networkLatency, diskLatency, schedulingLatency time.Duration
+	// inputCost is the CPU time for which each message or callback occupies its event loop.
+	inputCost time.Duration
 
 	cacheMissPercent  int
 	recordsPerSegment int
@@ -61,6 +63,19 @@ type workloadPlan struct {
 	hasSlowHolders                                 bool
 }
 
+// defaultInputCost is about what a server spends on a detector message.
+const defaultInputCost = 2 * time.Microsecond
+
+// makeLocalNetworkPlan has the default configuration, and no workload.
+func makeLocalNetworkPlan(nodeCount, shardCount int) plan {
+	return plan{
+		mode: ModeFaults, nodeCount: nodeCount, shardCount: shardCount, maxLoopCount: 2,
+		detector: config.NewDefault().Detector, timers: config.NewDefault().Timers, recordsPerSegment: 1000,
+		networkLatency: 250 * time.Microsecond, diskLatency: 500 * time.Microsecond, schedulingLatency: 20 * time.Microsecond,
+		inputCost: defaultInputCost,
+	}
+}
+
 func drawPlan(random randomSource) plan {
 	p := plan{
 		mode: drawElement(random, []Mode{
@@ -76,6 +91,7 @@ func drawPlan(random randomSource) plan {
 		networkLatency:    random.drawLogUniform(50*time.Microsecond, 4*time.Millisecond),
 		diskLatency:       random.drawLogUniform(50*time.Microsecond, 8*time.Millisecond),
 		schedulingLatency: random.drawLogUniform(5*time.Microsecond, 500*time.Microsecond),
+		inputCost:         defaultInputCost,
 
 		cacheMissPercent:  random.drawPercent(50),
 		recordsPerSegment: 50 << random.IntN(8),

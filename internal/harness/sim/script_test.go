@@ -49,11 +49,7 @@ func runScript(t *testing.T, body func(*script), configurations ...func(*world))
 			if *isScriptTraced {
 				options.Trace = t.Output()
 			}
-			s := &script{t: t, world: newWorld(plan{
-				mode: ModeFaults, nodeCount: scriptNodeCount, shardCount: scriptNodeCount, maxLoopCount: 2,
-				detector: config.NewDefault().Detector, timers: config.NewDefault().Timers, recordsPerSegment: 1000,
-				networkLatency: 250 * time.Microsecond, diskLatency: 500 * time.Microsecond, schedulingLatency: 20 * time.Microsecond,
-			}, newRandomSource(seed), options)}
+			s := &script{t: t, world: newWorld(makeLocalNetworkPlan(scriptNodeCount, scriptNodeCount), newRandomSource(seed), options)}
 			for _, configure := range configurations {
 				configure(s.world)
 			}

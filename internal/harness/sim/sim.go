@@ -38,6 +38,8 @@ type Result struct {
 const (
 	// Liveness is a call that does not end, or state that outlives its transaction.
 	Liveness verify.Promise = "liveness"
+	// MessageBound is more detector messages than the size of the wait-for graph allows.
+	MessageBound verify.Promise = "message bound"
 	// Internal is a panic or an error that an engine or the checker returned.
 	Internal verify.Promise = "internal"
 )
@@ -61,26 +63,36 @@ func Run(seed uint64, options Options) Result {
 
 // Err returns nil if the run passed, and otherwise its first finding with the command that replays it.
 func (r *Result) Err() error {
-	var finding string
-	switch {
-	case len(r.Violations) > 0:
-		first := r.Violations[0]
-		finding = fmt.Sprintf("%s at %s: %s", first.Promise, first.Time, first.Message)
-	case r.Report != nil && !r.Report.OK:
-		finding = "the oracle found nothing, but " + r.Report.Err().Error()
-	default:
+	finding := r.describeFinding()
+	if finding == "" {
 		return nil
 	}
 	return fmt.Errorf("seed %d (%s): %s\nreplay: go run ./cmd/edgechase simulate --seed %d --trace",
 		r.Seed, r.Mode, finding, r.Seed)
 }
 
+// describeFinding returns "" if the run passed.
+func (r *Result) describeFinding() string {
+	switch {
+	case len(r.Violations) > 0:
+		first := r.Violations[0]
+		return fmt.Sprintf("%s at %s: %s", first.Promise, first.Time, first.Message)
+	case r.Report != nil && !r.Report.OK:
+		return "the oracle found nothing, but " + r.Report.Err().Error()
+	default:
+		return ""
+	}
+}
+
+// reportPanic must be deferred.
+func (w *world) reportPanic() {
+	if cause := recover(); cause != nil {
+		w.reportViolation(Internal, "panic: %v\n%s", cause, debug.Stack())
+	}
+}
+
 func (w *world) runAllPhases() {
-	defer func() {
-		if cause := recover(); cause != nil {
-			w.reportViolation(Internal, "panic: %v\n%s", cause, debug.Stack())
-		}
-	}()
+	defer w.reportPanic()
 	w.tracef("plan %+v", w.plan)
 	w.startCluster()
 	endTime := w.now + w.plan.duration

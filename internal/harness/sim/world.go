@@ -30,6 +30,7 @@ type world struct {
 	faults  *faultInjector
 	locks   *lockOracle
 	rows    *rowOracle
+	costs   *costOracle
 	// openAttempts have not learned their outcome.
 	openAttempts []*attempt
 
@@ -57,6 +58,7 @@ func newWorld(p plan, random randomSource, options Options) *world {
 	w.faults = &faultInjector{world: w}
 	w.locks = newLockOracle(w)
 	w.rows = newRowOracle(w)
+	w.costs = &costOracle{world: w}
 	if options.Verify && p.mode != ModeUnreliable {
 		w.recording = &verify.Recording{ShardCount: p.shardCount, HasAlignedClocks: !p.keepsClockSteps}
 	}

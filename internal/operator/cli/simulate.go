@@ -49,6 +49,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.BoolVar(&isJSON, "json", false, "print the summary as JSON")
 	command.MarkFlagsMutuallyExclusive("trace", "runs")
 	command.MarkFlagsMutuallyExclusive("trace", "json")
+	command.AddCommand(newSimulateGraphsCommand())
 	return command
 }
 
@@ -62,12 +63,19 @@ func traceSimulation(output io.Writer, seed uint64) error {
 	return errors.Join(err, buffered.Flush(), result.Err())
 }
 
-func runSimulations(command *cobra.Command, suite sim.Suite, isJSON bool) error {
-	if suite.RunCount == 0 {
+func checkSimulationCounts(runCount uint64, workerCount int) error {
+	if runCount == 0 {
 		return usageError{errors.New("--runs is 0; expected at least 1")}
 	}
-	if suite.WorkerCount < 1 || suite.WorkerCount > maxSimulationWorkers {
-		return usageError{fmt.Errorf("--workers is %d; expected 1 to %d", suite.WorkerCount, maxSimulationWorkers)}
+	if workerCount < 1 || workerCount > maxSimulationWorkers {
+		return usageError{fmt.Errorf("--workers is %d; expected 1 to %d", workerCount, maxSimulationWorkers)}
+	}
+	return nil
+}
+
+func runSimulations(command *cobra.Command, suite sim.Suite, isJSON bool) error {
+	if err := checkSimulationCounts(suite.RunCount, suite.WorkerCount); err != nil {
+		return err
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(simulationGCPercent))
 	suite.OnFailure = func(err error) { fmt.Fprintln(command.ErrOrStderr(), err) }
