@@ -55,7 +55,7 @@ func addWideVictims(g *Generator, p *parameters) {
 func addHub(g *Generator, p *parameters) {
 	readerCount := p.getInt("readers", 1000, 1, maxMemberCount)
 	olderCount := p.getInt("older_readers", 1, 0, readerCount)
-	hubRowCount := p.getInt("held_rows", 1, 1, model.MaxTxnLocks-1)
+	hubRowCount := p.getInt("held_rows", min(readerCount, model.MaxTxnLocks-1), 1, model.MaxTxnLocks-1)
 	closeDelay := p.getDuration("close_delay", lockMargin, 0)
 	g.addStream(stream{name: "hub", share: 1, build: func(s *scenario) {
 		keys := s.makePrivateKeys(1+hubRowCount, true)
