@@ -24,7 +24,7 @@ func (c *Cluster) prepareDirectory() error {
 	if err := os.MkdirAll(c.Directory, 0o750); err != nil {
 		return err
 	}
-	lock := flock.New(filepath.Join(c.Directory, "cluster.lock"))
+	lock := flock.New(c.Directory, flock.SetFlag(os.O_RDONLY))
 	if isLocked, err := lock.TryLock(); !isLocked {
 		return cmp.Or(err, fmt.Errorf("another process runs the cluster in %s", c.Directory))
 	}

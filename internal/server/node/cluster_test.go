@@ -89,7 +89,7 @@ func TestDamagedLogIsQuarantinedAndTheNodeCatchesUp(t *testing.T) {
 	}
 
 	require.NoError(t, cluster.StartAllNodes(ctx))
-	quarantined, err := filepath.Glob(filepath.Join(cluster.GetNodeDirectory(2), node.QuarantineDirectoryName, "*", node.RaftLogDirectoryName, "*"))
+	quarantined, err := filepath.Glob(filepath.Join(cluster.GetNodeDirectory(2), node.QuarantineDirectoryName, "*", "*.wal"))
 	require.NoError(t, err)
 	require.Len(t, quarantined, len(segments))
 	waitForStatus(t, cluster, 2, func(status admin.NodeStatus) bool { return status.QuarantineCount == 1 })

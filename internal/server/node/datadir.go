@@ -1,12 +1,12 @@
 package node
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -25,130 +25,117 @@ const (
 	RowsDirectoryName       = "rows"
 	EventsDirectoryName     = "events"
 	QuarantineDirectoryName = "quarantine"
-
-	// pendingQuarantineName exists from the discovery of damage until the log and the rows have both been moved.
-	pendingQuarantineName = "quarantine.pending"
 )
 
-// dataFormatVersion is the version of the data directory's layout.
-const dataFormatVersion = 1
-
-// ErrForeignDirectory reports a data directory of another node, cluster or format.
-var ErrForeignDirectory = errors.New("data directory does not belong to this node")
-
-// identity is the content of IdentityFileName.
-type identity struct {
-	FormatVersion int          `json:"format_version"`
-	ClusterID     string       `json:"cluster_id"`
-	Node          model.NodeID `json:"node"`
-	ShardCount    int          `json:"shards"`
-	InitialNodes  int          `json:"initial_nodes"`
-}
+// publicPermissions are those of the group and of other users.
+const publicPermissions = 0o077
 
 // dataDirectory is a data directory that this process has locked.
 type dataDirectory struct {
 	path string
+	// lock is on the directory itself. A lock on a file in it would end when an operator deletes that file.
 	lock *flock.Flock
+	// pidLock only tells readers of the PID file that it is not stale.
+	pidLock *flock.Flock
 }
 
-// openDataDirectory creates or checks the directory at path, and locks and writes the PID file.
+// openDataDirectory creates or checks the directory at path. It changes nothing in one that is in use or foreign.
 func openDataDirectory(path string, cluster *config.Cluster, node model.NodeID) (*dataDirectory, error) {
-	if err := os.MkdirAll(path, 0o750); err != nil {
+	syscall.Umask(publicPermissions) // Pebble has no option for the permissions of its files.
+	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	d := &dataDirectory{path: path, lock: flock.New(filepath.Join(path, PIDFileName), flock.SetPermissions(0o644))}
-	if isLocked, err := d.lock.TryLock(); err != nil {
-		return nil, err
-	} else if !isLocked {
-		return nil, fmt.Errorf("data directory %s is in use by another process", path)
+	d := &dataDirectory{
+		path: path, lock: flock.New(path, flock.SetFlag(os.O_RDONLY)), pidLock: flock.New(filepath.Join(path, PIDFileName)),
 	}
-	err := d.checkIdentity(identity{dataFormatVersion, cluster.ClusterID, node, cluster.ShardCount, cluster.InitialNodeCount})
-	if err == nil {
-		err = os.WriteFile(d.lock.Path(), fmt.Appendln(nil, os.Getpid()), 0o644)
-	}
-	if err != nil {
+	if err := d.prepare(identity{dataFormatVersion, cluster.ClusterID, node, cluster.ShardCount, cluster.InitialNodeCount}); err != nil {
 		return nil, errors.Join(err, d.close())
 	}
 	return d, nil
 }
 
+func (d *dataDirectory) prepare(expected identity) error {
+	if err := d.acquireLock(d.lock); err != nil {
+		return err
+	}
+	if err := d.checkIdentity(expected); err != nil {
+		return err
+	}
+	if err := d.acquireLock(d.pidLock); err != nil {
+		return err
+	}
+	if !d.hasEntry(IdentityFileName) {
+		if err := syncDirectories(d.getPath("..")); err != nil {
+			return err
+		}
+	}
+	return errors.Join(d.saveIdentity(expected), d.restrictPermissions(),
+		os.WriteFile(d.pidLock.Path(), fmt.Appendln(nil, os.Getpid()), 0o600))
+}
+
+func (d *dataDirectory) acquireLock(lock *flock.Flock) error {
+	if isLocked, err := lock.TryLock(); isLocked || err != nil {
+		return err
+	}
+	return fmt.Errorf("data directory %s is in use by another process", d.path)
+}
+
+// restrictPermissions makes user data private that an earlier version, or a restore from a backup, has left
+// readable. It leaves the data directory itself alone, which may be a mount point that another user owns.
+func (d *dataDirectory) restrictPermissions() (err error) {
+	restrictEntry := func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode()&publicPermissions != 0 && info.Mode().Type() != fs.ModeSymlink {
+			err = os.Chmod(path, info.Mode()&^publicPermissions)
+		}
+		return err
+	}
+	for _, name := range []string{RaftLogDirectoryName, RowsDirectoryName, EventsDirectoryName, QuarantineDirectoryName} {
+		if d.hasEntry(name) {
+			err = errors.Join(err, filepath.Walk(d.getPath(name)+"/", restrictEntry)) // The slash follows a symbolic link.
+		}
+	}
+	return err
+}
+
 func (d *dataDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
 
+func (d *dataDirectory) hasEntry(name string) bool {
+	_, err := os.Stat(d.getPath(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 func (d *dataDirectory) writeFile(name string, content []byte) error {
-	if err := renameio.WriteFile(d.getPath(name), content, 0o644, renameio.WithTempDir(d.path)); err != nil {
+	if err := renameio.WriteFile(d.getPath(name), content, 0o600, renameio.WithTempDir(d.path)); err != nil {
 		return err
 	}
 	return syncDirectories(d.path)
 }
 
-// checkIdentity compares the identity file with expected, or creates it.
-func (d *dataDirectory) checkIdentity(expected identity) error {
-	path := d.getPath(IdentityFileName)
-	encoded, err := json.Marshal(expected)
-	if err != nil {
-		return err
+// moveToQuarantine durably moves files or directories, in order, to a new directory, and returns its path.
+func (d *dataDirectory) moveToQuarantine(damage error, paths []string) (string, error) {
+	name := filepath.Join(QuarantineDirectoryName, time.Now().UTC().Format("20060102T150405.000000Z"))
+	target := d.getPath(name)
+	if err := os.MkdirAll(target, 0o700); err != nil {
+		return "", err
 	}
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return d.createIdentity(encoded)
-	} else if err != nil {
-		return err
+	if err := errors.Join(d.writeFile(filepath.Join(name, "reason.txt"), fmt.Appendln(nil, damage)),
+		syncDirectories(filepath.Dir(target))); err != nil {
+		return "", err
 	}
-	var actual identity
-	if err := json.Unmarshal(content, &actual); err != nil {
-		return fmt.Errorf("%w: %s: %w", ErrForeignDirectory, path, err)
-	}
-	if actual != expected {
-		found, err := json.Marshal(actual)
-		return errors.Join(err, fmt.Errorf("%w: %s has %s, expected %s", ErrForeignDirectory, path, found, encoded))
-	}
-	return nil
-}
-
-func (d *dataDirectory) createIdentity(encoded []byte) error {
-	for _, name := range []string{RaftLogDirectoryName, RowsDirectoryName} {
-		if _, err := os.Stat(d.getPath(name)); err == nil {
-			return fmt.Errorf("%w: %s exists without %s", ErrForeignDirectory, d.getPath(name), IdentityFileName)
-		}
-	}
-	if err := d.writeFile(IdentityFileName, append(encoded, '\n')); err != nil {
-		return err
-	}
-	return syncDirectories(d.getPath(".."))
-}
-
-// beginQuarantine durably marks the Raft log and the rows as damaged.
-func (d *dataDirectory) beginQuarantine(damage error) error {
-	if err := os.MkdirAll(d.getPath(pendingQuarantineName), 0o750); err != nil {
-		return err
-	}
-	return d.writeFile(filepath.Join(pendingQuarantineName, "reason.txt"), fmt.Appendln(nil, damage))
-}
-
-// finishQuarantine moves a log and rows that are marked as damaged to a new directory, and
-// returns its path, or "" if there is no mark. It can be repeated after a crash at any step.
-func (d *dataDirectory) finishQuarantine() (string, error) {
-	pending, parent := d.getPath(pendingQuarantineName), d.getPath(QuarantineDirectoryName)
-	if _, err := os.Stat(pending); errors.Is(err, fs.ErrNotExist) {
-		return "", nil
-	}
-	for _, name := range []string{RaftLogDirectoryName, RowsDirectoryName} {
-		if err := os.Rename(d.getPath(name), filepath.Join(pending, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, path := range paths {
+		if err := errors.Join(os.Rename(path, filepath.Join(target, filepath.Base(path))),
+			syncDirectories(target, filepath.Dir(path))); err != nil {
 			return "", err
 		}
 	}
-	if err := errors.Join(os.MkdirAll(parent, 0o750), syncDirectories(pending, d.path)); err != nil {
-		return "", err
-	}
-	target := filepath.Join(parent, time.Now().UTC().Format("20060102T150405.000000Z"))
-	if err := os.Rename(pending, target); err != nil {
-		return "", err
-	}
-	return target, syncDirectories(parent, d.path)
+	return target, nil
 }
 
-func (d *dataDirectory) close() error {
-	return errors.Join(os.RemoveAll(d.getPath(PIDFileName)), d.lock.Unlock())
+func (d *dataDirectory) close() (err error) {
+	if d.pidLock.Locked() {
+		err = os.RemoveAll(d.pidLock.Path())
+	}
+	return errors.Join(err, d.pidLock.Unlock(), d.lock.Unlock())
 }
 
 func syncDirectories(paths ...string) error {

@@ -1,10 +1,10 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,6 +43,10 @@ func TestForeignDataDirectoryIsRefused(t *testing.T) {
 		_, err = openDataDirectory(path, other, 1)
 		require.ErrorIs(t, err, ErrForeignDirectory)
 	}
+	require.NoError(t, directory.saveIdentity(identity{dataFormatVersion + 1, cluster.ClusterID, 1, 4, cluster.InitialNodeCount}))
+	_, err = openDataDirectory(path, cluster, 1)
+	require.ErrorIs(t, err, ErrForeignDirectory)
+	require.NoError(t, os.Remove(directory.getPath(identityBackupName)))
 	for _, content := range []string{"{", `{"format_version":2}`} {
 		require.NoError(t, directory.writeFile(IdentityFileName, []byte(content)))
 		_, err = openDataDirectory(path, cluster, 1)
@@ -54,23 +58,40 @@ func TestForeignDataDirectoryIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "exists without "+IdentityFileName)
 }
 
-func TestQuarantineResumesAfterCrash(t *testing.T) {
-	directory := &dataDirectory{path: t.TempDir()}
-	for _, name := range []string{RaftLogDirectoryName, RowsDirectoryName, EventsDirectoryName} {
-		require.NoError(t, os.Mkdir(directory.getPath(name), 0o750))
-	}
-	target, err := directory.finishQuarantine()
+func TestDataDirectoryStaysLockedWithoutItsFiles(t *testing.T) {
+	path, cluster := t.TempDir(), config.New(nil, 4)
+	directory, err := openDataDirectory(path, cluster, 1)
 	require.NoError(t, err)
-	require.Empty(t, target)
+	for _, name := range []string{PIDFileName, IdentityFileName, identityBackupName} {
+		require.NoError(t, os.Remove(directory.getPath(name)))
+	}
+	_, err = openDataDirectory(path, cluster, 1)
+	require.ErrorContains(t, err, "in use by another process")
+	entries, err := os.ReadDir(path)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+	require.NoError(t, directory.close())
+}
 
-	require.NoError(t, directory.beginQuarantine(errors.New("checksum mismatch")))
-	// The crashed process had moved the log but not the rows.
-	require.NoError(t, os.Rename(directory.getPath(RaftLogDirectoryName), directory.getPath(pendingQuarantineName+"/"+RaftLogDirectoryName)))
-	target, err = directory.finishQuarantine()
-	require.NoError(t, err)
-	for _, name := range []string{RaftLogDirectoryName, RowsDirectoryName} {
-		require.NoDirExists(t, directory.getPath(name))
-		require.DirExists(t, filepath.Join(target, name))
+func TestEitherIdentityFileRestoresTheOther(t *testing.T) {
+	path, cluster := t.TempDir(), config.New(nil, 4)
+	readAfterRestart := func(name string) string {
+		directory, err := openDataDirectory(path, cluster, 1)
+		require.NoError(t, err)
+		require.NoError(t, directory.close())
+		content, err := os.ReadFile(directory.getPath(name))
+		require.NoError(t, err)
+		return string(content)
 	}
-	require.DirExists(t, directory.getPath(EventsDirectoryName))
+	for _, name := range []string{IdentityFileName, identityBackupName} {
+		expected := readAfterRestart(name)
+		for _, damaged := range []string{expected[1:], strings.Replace(expected, `"node":1`, `"node":3`, 1)} {
+			require.NoError(t, os.WriteFile(filepath.Join(path, name), []byte(damaged), 0o600))
+			_, err := openDataDirectory(path, cluster, 3)
+			require.ErrorIs(t, err, ErrForeignDirectory)
+			require.Equal(t, expected, readAfterRestart(name))
+		}
+		require.NoError(t, os.Remove(filepath.Join(path, name)))
+		require.Equal(t, expected, readAfterRestart(name))
+	}
 }

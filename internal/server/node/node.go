@@ -13,12 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
-	"github.com/edgechase/edgechase/internal/storage"
 )
-
-// maxQuarantineCount is the number of times that one process starts empty. A disk
-// that keeps corrupting data would otherwise fill up with quarantined copies.
-const maxQuarantineCount = 3
 
 // Options configures Run.
 type Options struct {
@@ -37,7 +32,6 @@ type Options struct {
 }
 
 // Run serves until ctx ends, drains, and returns nil; or it returns the error that stopped the node.
-// Damaged storage is quarantined, and the node continues with empty storage.
 func Run(ctx context.Context, options Options) (err error) {
 	directory, err := openDataDirectory(options.DataDirectory, options.Cluster, options.Node)
 	if err != nil {
@@ -47,26 +41,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	if options.Cluster, err = selectNewestNodeList(directory, options.Cluster, options.Logger); err != nil {
 		return fmt.Errorf("%s: %w", directory.getPath(nodeListFileName), err)
 	}
-	for quarantineCount := 0; ; quarantineCount++ {
-		if path, err := directory.finishQuarantine(); err != nil {
-			return fmt.Errorf("quarantine damaged storage: %w", err)
-		} else if path != "" {
-			options.Logger.Warn("quarantined damaged storage; starting empty", "path", path)
-		}
-		failure := runServer(ctx, &options, directory)
-		// With an override, this node may hold the only copy, and must not continue without it.
-		if !errors.Is(failure, storage.ErrCorrupt) || quarantineCount == maxQuarantineCount ||
-			len(options.Override.LostNodes) > 0 {
-			return failure
-		}
-		options.Logger.Error("storage is damaged", "error", failure)
-		if err := directory.beginQuarantine(failure); err != nil {
-			return errors.Join(failure, err)
-		}
-	}
+	return runServer(ctx, &options, directory)
 }
 
-// runServer runs one incarnation of the node. It keeps options.Cluster up to date.
 func runServer(ctx context.Context, options *Options, directory *dataDirectory) (err error) {
 	s := &server{options: *options, directory: directory, failures: make(chan error, 1)}
 	defer func() { err = errors.Join(err, s.stop()) }()
@@ -90,7 +67,6 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 			needsReload = watcher.hasFileChanged()
 		}
 		if needsReload && watcher.reloadNodes() {
-			options.Cluster = watcher.cluster
 			recordNodeList(directory, watcher.cluster.GetNodeList(), options.Logger)
 			s.setCluster(watcher.cluster)
 		}

@@ -36,7 +36,7 @@ type engineLoop struct {
 // Post queues the gateway's callbacks apart from the loop's other input.
 func (l *engineLoop) Post(callback func()) { l.PostClientInput(callback) }
 
-// server is one incarnation of a node.
+// server is a running node.
 type server struct {
 	options    Options
 	directory  *dataDirectory
@@ -70,7 +70,8 @@ func (s *server) start() error {
 	loopCount := computeLoopCount(s.options.Cluster, s.options.Node, hostCoreCount)
 	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster.InitialNodeCount, s.options.Logger)
 	for _, step := range []func() error{
-		s.loadCertificate, s.openStorage, s.createEngines, s.startLoops, s.startGateway, s.startAdmin,
+		s.loadCertificate, s.openRegistry, s.openRowStore, s.openRaftLog, s.openEventLog,
+		s.createEngines, s.startLoops, s.startGateway, s.startAdmin,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -104,27 +105,14 @@ func (s *server) reportFailure(err error) {
 	}
 }
 
-func (s *server) openStorage() (err error) {
-	cluster := s.options.Cluster
+func (s *server) openRegistry() error {
 	s.registry = openShardRegistry(&s.options)
 	s.addCleanup(s.registry.close)
-	if s.raftLog, err = wal.Open(wal.Options{
-		Directory: s.directory.getPath(RaftLogDirectoryName),
-		MaxBytes:  cluster.Limits.RaftLogMiB << 20,
-		Fatal:     s.reportFailure,
-	}); err != nil {
-		return err
-	}
-	s.cleanups = append(s.cleanups, s.raftLog.Close)
-	if s.rows, err = rowstore.Open(rowstore.Options{
-		Directory:  s.directory.getPath(RowsDirectoryName),
-		CacheBytes: cluster.Limits.RowCacheMiB << 20,
-		Logger:     s.options.Logger,
-		Fatal:      s.reportFailure,
-	}); err != nil {
-		return err
-	}
-	s.cleanups = append(s.cleanups, s.rows.Close)
+	return nil
+}
+
+func (s *server) openEventLog() (err error) {
+	cluster := s.options.Cluster
 	if s.events, err = eventlog.OpenWriter(eventlog.WriterOptions{
 		Directory: s.directory.getPath(EventsDirectoryName),
 		ClusterID: cluster.ClusterID,

@@ -30,6 +30,10 @@ type Stats struct {
 	StallDuration time.Duration
 	// IsFull reports that a write is waiting for disk space.
 	IsFull bool
+	// ScrubCount is the number of times that all files have been verified.
+	ScrubCount uint64
+	// DamageCount is the number of replicas, or of log segments, that were found damaged.
+	DamageCount uint64
 }
 
 // Monitor collects Stats and retries writes to a full disk.
@@ -63,6 +67,13 @@ func (m *Monitor) MeasureSync(byteCount int, write func() error) error {
 		}
 	}
 	return err
+}
+
+// CountDamage increments Stats.DamageCount.
+func (m *Monitor) CountDamage() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.stats.DamageCount++
 }
 
 // GetStats returns the current statistics.

@@ -55,7 +55,7 @@ func (s *Store) runCommits() error {
 		if err := s.saveCommitNumber(group[len(group)-1].number); err != nil {
 			return err
 		}
-		s.updateCompactionRate()
+		s.sampleMetrics()
 		for _, member := range group {
 			s.mutex.Lock()
 			s.metadata[member.replica.shard] = member.metadata
@@ -87,10 +87,27 @@ func (s *Store) ingestGroup(group []*commit) error {
 	if group[0].layer == nil {
 		return s.ingestImport(group[0])
 	}
+	err := s.ingestCheckpoints(group, false)
+	if !isDamageError(err) {
+		return err
+	}
+	for _, member := range group {
+		for _, path := range member.stagedPaths {
+			if err := s.pebbleOptions.FS.Remove(path); err != nil {
+				return err
+			}
+		}
+	}
+	return s.ingestCheckpoints(group, true)
+}
+
+// ingestCheckpoints extends each file to a bound of its shard if isExtended. Pebble reads a
+// stored table, which may be damaged, only to place a new one that lies strictly inside it.
+func (s *Store) ingestCheckpoints(group []*commit, isExtended bool) error {
 	var stagings errgroup.Group
 	stagings.SetLimit(maxParallelStagings)
 	for _, member := range group {
-		stagings.Go(func() error { return s.stageCheckpoint(member) })
+		stagings.Go(func() error { return s.stageCheckpoint(member, isExtended) })
 	}
 	if err := stagings.Wait(); err != nil {
 		return err
@@ -104,7 +121,7 @@ func (s *Store) ingestGroup(group []*commit) error {
 
 // stageCheckpoint writes rows and records to separate files. One file would overlap
 // the shard's old records, and every compaction of the rows would rewrite them.
-func (s *Store) stageCheckpoint(staged *commit) error {
+func (s *Store) stageCheckpoint(staged *commit, isExtended bool) error {
 	rows, err := s.createStagedFile()
 	if err != nil {
 		return err
@@ -115,7 +132,12 @@ func (s *Store) stageCheckpoint(staged *commit) error {
 	}
 	staged.stagedPaths = []string{rows.path, records.path}
 	writer := layerWriter{shard: staged.replica.shard}
-	err = errors.Join(writer.writeLayer(staged.layer, rows, records), rows.writer.Close(), staged.finishFile(records))
+	if isExtended {
+		err = writer.writeExtendedLayer(staged.layer, rows, records)
+	} else {
+		err = writer.writeLayer(staged.layer, rows, records)
+	}
+	err = errors.Join(err, rows.writer.Close(), staged.finishFile(records))
 	if err == nil && staged.layer.rows.entryCount == 0 {
 		staged.stagedPaths = staged.stagedPaths[1:]
 		return s.pebbleOptions.FS.Remove(rows.path) // Ingestion would skip an empty file without removing it.
@@ -139,5 +161,8 @@ func (s *Store) ingestImport(imported *commit) error {
 		return err
 	}
 	_, err := s.database.IngestAndExcise(context.Background(), source.paths, nil, nil, getShardRange(imported.replica.shard))
+	if err == nil {
+		s.damage.clearDamage(imported.replica.shard)
+	}
 	return err
 }

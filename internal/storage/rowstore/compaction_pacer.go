@@ -32,11 +32,7 @@ type compactionPacer struct {
 
 // computeCompactionRate returns the rate for a level 0 with depth overlapping files.
 func computeCompactionRate(depth int) rate.Limit {
-	return rate.Limit(minCompactionRate * math.Exp2(float64(max(depth-compactionDepth, 0))/depthPerRateDoubling))
-}
-
-func (s *Store) updateCompactionRate() {
-	s.compactionLimiter.SetLimit(computeCompactionRate(int(s.database.Metrics().Levels[0].Sublevels)))
+	return min(rate.Limit(minCompactionRate*math.Exp2(float64(max(depth-compactionDepth, 0))/depthPerRateDoubling)), rate.Inf)
 }
 
 func (p compactionPacer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -1,6 +1,11 @@
 package rowstore
 
 import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/edgechase/edgechase/internal/storage/diskio"
@@ -47,4 +52,34 @@ func (f retryingFile) Write(data []byte) (writtenBytes int, err error) {
 		return err
 	})
 	return writtenBytes, err
+}
+
+// classifyingFileSystem marks read errors as corruption, which tells them from the write errors of the same compaction.
+type classifyingFileSystem struct{ vfs.FS }
+
+func markReadError(err error) error {
+	if errors.As(err, new(syscall.Errno)) && diskio.IsUnreadable(err) {
+		return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
+	}
+	return err
+}
+
+func (f classifyingFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, markReadError(err)
+	}
+	return classifyingFile{file}, nil
+}
+
+func (f classifyingFileSystem) Unwrap() vfs.FS { return f.FS }
+
+type classifyingFile struct{ vfs.File }
+
+func (f classifyingFile) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	if err != nil {
+		err = markReadError(err)
+	}
+	return count, err
 }

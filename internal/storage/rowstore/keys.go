@@ -15,6 +15,9 @@ const (
 	shardPrefixBytes = 5
 	keyPrefixBytes   = shardPrefixBytes + 1
 
+	// startSpace and endSpace bound the keys of a shard, and hold no value.
+	startSpace = chunk.RowSpace - 1
+	endSpace   = metadataSpace + 1
 	// metadataSpace has one empty key, which is the last of its shard.
 	metadataSpace = chunk.RecordSpace + 1
 )
@@ -22,6 +25,8 @@ const (
 func appendShardPrefix(buffer []byte, shard model.ShardID) []byte {
 	return binary.BigEndian.AppendUint32(append(buffer, formatVersion), uint32(shard))
 }
+
+func parseShard(key []byte) model.ShardID { return model.ShardID(binary.BigEndian.Uint32(key[1:])) }
 
 func appendKey(buffer []byte, shard model.ShardID, space byte, key []byte) []byte {
 	return append(append(appendShardPrefix(buffer, shard), space), key...)
@@ -33,5 +38,5 @@ func makeKey(shard model.ShardID, space byte, key []byte) []byte {
 
 // getShardRange returns the range of all keys of shard.
 func getShardRange(shard model.ShardID) pebble.KeyRange {
-	return pebble.KeyRange{Start: makeKey(shard, chunk.RowSpace, nil), End: makeKey(shard, metadataSpace+1, nil)}
+	return pebble.KeyRange{Start: makeKey(shard, startSpace, nil), End: makeKey(shard, endSpace, nil)}
 }

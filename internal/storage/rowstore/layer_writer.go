@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,6 +38,13 @@ func (w *layerWriter) writeLayer(source *layer, rows, records sink) error {
 		}
 	}
 	return w.writeEntries(records, chunk.RecordSpace, &source.records, source.deletions)
+}
+
+// writeExtendedLayer adds deletions that cover no key, at both bounds of the shard.
+func (w *layerWriter) writeExtendedLayer(source *layer, rows, records sink) error {
+	bounds := getShardRange(w.shard)
+	return errors.Join(rows.Delete(bounds.Start, nil), w.writeLayer(source, rows, records),
+		records.DeleteRange(makeKey(w.shard, metadataSpace, []byte{0}), bounds.End, nil))
 }
 
 func (w *layerWriter) writeEntries(output sink, space byte, entries *arena, deletions []deletion) (err error) {

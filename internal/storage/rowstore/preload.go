@@ -62,7 +62,10 @@ func (r *replica) startScan() {
 		scan.needsRows = true
 	}
 	cache.preload.isScanning = true
-	r.handle.runOffLoop(func() error { return errors.Join(scan.readRows(), scan.view.release()) }, func() {
+	r.handle.runOffLoop(func() error {
+		_, fatalError := r.store.classifyReadError(r.shard, scan.readRows())
+		return errors.Join(fatalError, scan.view.release())
+	}, func() {
 		// Without an eviction, the cache has every row that was written during the scan.
 		if scan.rows.rowCount > 0 && r.cacheEpoch == cacheEpoch && cache.getMemoryBytes() <= maxMergedBytes {
 			scan.rows.copyRows(&cache.rows)
@@ -97,10 +100,14 @@ func (s *rowScan) readRows() error {
 		hashes = append(hashes, hashKey(key[keyPrefixBytes:]))
 		return len(hashes) < maxKeyCount
 	})
+	if err != nil { // A filter of only the rows before the error would report the others as absent.
+		s.rows = table{}
+		return err
+	}
 	s.rows.indexEntries()
 	if !hasMore {
 		s.filter.words = make([]uint64, computeFilterWords(len(hashes)))
 		s.filter.addHashes(hashes...)
 	}
-	return err
+	return nil
 }

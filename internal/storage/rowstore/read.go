@@ -23,6 +23,7 @@ type diskRead struct {
 	key        string
 	done       func(model.Value, error)
 	value      model.Value
+	err        error
 }
 
 func (h *handle) queueRead(read diskRead) {
@@ -61,7 +62,9 @@ func (s *Store) runReader() error {
 			for index := range batch {
 				read := &batch[index]
 				key = appendKey(key[:0], read.replica.shard, chunk.RowSpace, []byte(read.key))
-				if err := s.readValue(key, &read.value); err != nil {
+				var err error
+				read.value, err = readValue(s.database, key)
+				if read.err, err = s.classifyReadError(read.replica.shard, err); err != nil {
 					return err
 				}
 			}
@@ -72,14 +75,14 @@ func (s *Store) runReader() error {
 	}
 }
 
-func (s *Store) readValue(key []byte, value *model.Value) error {
-	data, closer, err := s.database.Get(key)
+func readValue(database *pebble.DB, key []byte) (model.Value, error) {
+	data, closer, err := database.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
+		return model.Value{}, nil
 	}
 	if err != nil {
-		return err
+		return model.Value{}, err
 	}
-	*value = model.Value{Data: bytes.Clone(data), Exists: true}
-	return closer.Close()
+	value := model.Value{Data: bytes.Clone(data), Exists: true}
+	return value, closer.Close()
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // layer holds the writes between two checkpoints.
@@ -88,14 +87,14 @@ func (r *replica) Read(key string, done func(model.Value, error)) {
 
 // completeRead caches the result of a disk read, unless a write may have overtaken it.
 func (r *replica) completeRead(read *diskRead) {
-	if read.generation == r.generation {
+	if read.err == nil && read.generation == r.generation {
 		if _, isCached := r.ReadCached(read.key); !isCached {
 			key := []byte(read.key)
 			r.cacheRow(hashKey(key), key, read.value)
 		}
 		r.countMiss()
 	}
-	read.done(read.value, nil)
+	read.done(read.value, read.err)
 }
 
 func (r *replica) Write(key []byte, value model.Value) {
@@ -122,8 +121,6 @@ func (r *replica) DeleteRecords(start, end []byte) {
 		active.deletionBytes += len(start) + len(end)
 	}
 }
-
-func (r *replica) GetDamage() storage.Damage { return storage.DamageNone }
 
 func (r *replica) GetDirtyBytes() int { return r.active.getDirtyBytes() }
 

@@ -8,6 +8,7 @@ package rowstore
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,22 +28,13 @@ import (
 type Options struct {
 	// Directory is created if it does not exist.
 	Directory string
+	// MustExist means that the node has had a store. If none is found, each shard has storage.DamageTotal until it is replaced.
+	MustExist bool
 	// CacheBytes bounds the row caches, key filters and block cache. Memory is allocated on demand.
 	CacheBytes int64
 	Logger     *slog.Logger
 	// Fatal is called, on any goroutine, with an error that must stop the node.
-	// If the error wraps storage.ErrCorrupt, so does that of the next Open.
 	Fatal func(error)
-}
-
-// Stats describes a Store. A sync is one ingestion of checkpoints, including the time to write their files.
-type Stats struct {
-	diskio.Stats
-	DiskBytes int64
-	// DiskReadCount is the number of row reads that memory could not answer.
-	DiskReadCount uint64
-	// CompactedBytes is the amount that compactions have written.
-	CompactedBytes uint64
 }
 
 // Store is the row store of one node. It is safe for concurrent use.
@@ -50,21 +42,29 @@ type Store struct {
 	options           Options
 	pebbleOptions     *pebble.Options
 	database          *pebble.DB
+	directory         directory
 	stagingDirectory  string
 	rowCacheBytes     int64
 	compactionLimiter *rate.Limiter
+	// isReplacement reports that lostMarkerFile exists.
+	isReplacement bool
 
-	monitor           diskio.Monitor
-	isRunning         atomic.Bool
-	stagedFileCount   atomic.Uint64
-	diskReadCount     atomic.Uint64
-	replicaCacheBytes atomic.Int64
-	usedCacheBytes    atomic.Int64
+	damage                   damageRegistry
+	diskBytes                atomic.Int64
+	compactedBytes           atomic.Uint64
+	monitor                  diskio.Monitor
+	isRunning                atomic.Bool
+	stagedFileCount          atomic.Uint64
+	diskReadCount            atomic.Uint64
+	replicaCacheBytes        atomic.Int64
+	suspendedCompactionCount atomic.Int64
+	usedCacheBytes           atomic.Int64
 
 	readBatches  chan []diskRead
 	scanSlots    chan struct{}
 	preloadMutex sync.Mutex
-	closed       chan struct{}
+	closed       <-chan struct{}
+	cancel       context.CancelFunc // closes closed
 	goroutines   sync.WaitGroup
 	// resources has each open resource as a key.
 	resources sync.Map
@@ -81,11 +81,13 @@ type Store struct {
 // resource is a view or an import, which must be released before the database closes.
 type resource interface{ release() error }
 
-// Open recovers or creates a store. Damage that it finds results in an error that wraps storage.ErrCorrupt.
+// Open recovers or creates a store. If no copy of the manifest is
+// usable, it removes no table and returns an error that wraps storage.ErrCorrupt.
 func Open(options Options) (*Store, error) { return openOnFileSystem(options, vfs.Default) }
 
 func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	ctx, cancel := context.WithCancel(context.Background())
 	store := &Store{
 		options:           options,
 		stagingDirectory:  fileSystem.PathJoin(options.Directory, "staging"),
@@ -93,10 +95,14 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		compactionLimiter: rate.NewLimiter(minCompactionRate, 2*compactionBurstBytes),
 		readBatches:       make(chan []diskRead, model.MaxLoopCount*maxBatchesPerLoop),
 		scanSlots:         make(chan struct{}, maxParallelScans),
-		closed:            make(chan struct{}),
+		closed:            ctx.Done(),
+		cancel:            cancel,
+		damage:            damageRegistry{logger: options.Logger, shards: map[model.ShardID]storage.Damage{}},
 		metadata:          map[model.ShardID][]byte{},
 	}
+	store.damage.monitor = &store.monitor
 	store.pebbleOptions = store.makePebbleOptions(fileSystem)
+	store.directory = directory{fileSystem: store.pebbleOptions.FS, path: options.Directory}
 	if err := store.openDatabase(); err != nil {
 		return nil, fmt.Errorf("open row store %s: %w", options.Directory, err)
 	}
@@ -105,6 +111,8 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 	for range readerCount {
 		store.startGoroutine(store.runReader)
 	}
+	store.startGoroutine(store.runMetricsSampler)
+	store.startGoroutine(func() error { return store.monitor.RunScrubs(ctx, store.scrubTables) })
 	return store, nil
 }
 
@@ -122,14 +130,10 @@ func (s *Store) startGoroutine(work func() error) {
 	})
 }
 
-// GetStats returns the current statistics. It may block, and must not be called after Close.
-func (s *Store) GetStats() Stats {
-	metrics := s.database.Metrics()
-	return Stats{
-		Stats:          s.monitor.GetStats(),
-		DiskBytes:      int64(metrics.DiskSpaceUsage()),
-		DiskReadCount:  s.diskReadCount.Load(),
-		CompactedBytes: metrics.Total().TableBytesCompacted,
+// reportFailure calls Options.Fatal with the first error between Open and Close.
+func (s *Store) reportFailure(err error) {
+	if s.isRunning.CompareAndSwap(true, false) {
+		s.options.Fatal(fmt.Errorf("row store %s: %w", s.options.Directory, err))
 	}
 }
 
@@ -141,7 +145,7 @@ func (s *Store) Close() (err error) {
 	s.mutex.Lock()
 	s.isClosed = true
 	s.mutex.Unlock()
-	close(s.closed)
+	s.cancel()
 	s.goroutines.Wait()
 	for key := range s.resources.Range {
 		if open, isResource := key.(resource); isResource {
@@ -181,8 +185,12 @@ func (h *handle) OpenReplica(shard model.ShardID) (storage.Replica, []byte) {
 	opened.addLayer()
 	h.replicas[shard] = opened
 	h.store.mutex.Lock()
-	defer h.store.mutex.Unlock()
-	return opened, bytes.Clone(h.store.metadata[shard])
+	metadata, isStored := h.store.metadata[shard]
+	h.store.mutex.Unlock()
+	if !isStored && h.store.isReplacement {
+		h.store.damage.raiseDamage(shard, storage.DamageTotal, errors.New("the node's row store was lost"))
+	}
+	return opened, bytes.Clone(metadata)
 }
 
 // runOffLoop runs work on a new goroutine and then, if it succeeds, done on the loop.

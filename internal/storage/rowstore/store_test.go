@@ -1,13 +1,11 @@
 package rowstore
 
 import (
-	"bytes"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -94,6 +92,7 @@ func TestPowerLossBeforeEachFileOperation(t *testing.T) {
 		durableVersion atomic.Int64
 	)
 	options, memory, random := makeOptions(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	options.Directory = "/rows"
 	store := openTestStore(t, options, errorfs.Wrap(serializedLinks{memory, &mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -160,94 +159,22 @@ func TestFullDiskDelaysCheckpointAndLosesNothing(t *testing.T) {
 	}
 }
 
-// readFirstRow opens a store and returns the row of writeVersion, or the first error.
-func readFirstRow(options Options) (row string, err error) {
-	results := make(chan error, 1)
-	options.Fatal = func(err error) { results <- err }
-	store, err := Open(options)
-	if err != nil {
-		return "", err
-	}
-	defer store.Close()
-	callbacks := make(chan func(), 16)
-	replica, _ := store.NewHandle(func(callback func()) { callbacks <- callback }).OpenReplica(0)
-	replica.Read("row", func(value model.Value, _ error) { row = "value " + string(value.Data) })
-	for row == "" && err == nil {
-		select {
-		case callback := <-callbacks:
-			callback()
-		case err = <-results:
+func TestStatsDoNotWaitForManifestWrite(t *testing.T) {
+	t.Parallel()
+	var isStalling atomic.Bool
+	stalled, resumed := make(chan struct{}), make(chan struct{})
+	store := openTestStore(t, makeOptions(t), errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, manifestPrefix) && isStalling.Swap(false) {
+			close(stalled)
+			<-resumed
 		}
-	}
-	return row, err
-}
-
-// createClosedStore returns the options of a store with versions 1 to versionCount of shard 0.
-func createClosedStore(t *testing.T, versionCount int) Options {
-	options := makeOptions(t)
-	store := openTestStore(t, options, vfs.Default)
+		return nil
+	})))
+	defer func() { require.NoError(t, store.shared.Close()) }()
+	defer close(resumed)
 	replica, _ := store.OpenReplica(0)
-	for index := range versionCount {
-		store.commitVersion(replica, index+1)
-	}
-	require.NoError(t, store.shared.Close())
-	return options
-}
-
-func TestDamageIsReportedAndNeverRead(t *testing.T) {
-	t.Parallel()
-	options := createClosedStore(t, 2)
-
-	detectedCount := 0
-	for _, pattern := range []string{"*.sst", "MANIFEST-*", "OPTIONS-*", "marker.manifest.*"} {
-		paths, err := filepath.Glob(filepath.Join(options.Directory, pattern))
-		require.NoError(t, err)
-		for _, path := range paths {
-			content, err := os.ReadFile(path)
-			require.NoError(t, err)
-			for offset := -1; offset < len(content); offset += 1 + len(content)/8 {
-				damaged := makeOptions(t)
-				require.NoError(t, os.CopyFS(damaged.Directory, os.DirFS(options.Directory)))
-				damageFile(t, filepath.Join(damaged.Directory, filepath.Base(path)), bytes.Clone(content), offset)
-				row, err := readFirstRow(damaged)
-				if err == nil {
-					require.Equal(t, "value 2", row, "%s, offset %d", path, offset)
-					continue
-				}
-				detectedCount++
-				require.ErrorIs(t, err, storage.ErrCorrupt, "%s, offset %d", path, offset)
-				_, err = Open(damaged)
-				require.ErrorIs(t, err, storage.ErrCorrupt)
-			}
-		}
-	}
-	require.Greater(t, detectedCount, 10)
-}
-
-func TestDamagedOptionsFileDoesNotPreventOpen(t *testing.T) {
-	t.Parallel()
-	options := createClosedStore(t, 1)
-
-	for _, checkedValue := range []string{"pebble.concatenate", "leveldb.BytewiseComparator"} {
-		paths, err := filepath.Glob(filepath.Join(options.Directory, "OPTIONS-*"))
-		require.NoError(t, err)
-		require.Len(t, paths, 1)
-		content, err := os.ReadFile(paths[0])
-		require.NoError(t, err)
-		require.Contains(t, string(content), checkedValue)
-		damageFile(t, paths[0], content, bytes.Index(content, []byte(checkedValue)))
-		row, err := readFirstRow(options)
-		require.NoError(t, err)
-		require.Equal(t, "value 1", row)
-	}
-}
-
-// damageFile changes the byte at offset, or removes the file if offset is negative.
-func damageFile(t *testing.T, path string, content []byte, offset int) {
-	if offset < 0 {
-		require.NoError(t, os.Remove(path))
-		return
-	}
-	content[offset] ^= 0x10
-	require.NoError(t, os.WriteFile(path, content, 0o600))
+	isStalling.Store(true)
+	replica.Checkpoint(writeVersion(replica, 1), func() {})
+	<-stalled
+	require.Eventually(t, func() bool { return store.shared.GetStats().StallDuration > 0 }, storagetest.Timeout, time.Millisecond)
 }

@@ -84,9 +84,20 @@ func (v *view) release() error {
 		return nil
 	}
 	v.replica.store.resources.Delete(v)
-	err := errors.Join(v.iterator.Close(), v.overlay.Close())
+	_ = v.iterator.Close() // It repeats the error that readPairs has returned.
 	v.iterator = nil
-	return err
+	return v.overlay.Close()
+}
+
+// runScan runs scan off the loop, and passes done any damage that it meets.
+func (r *replica) runScan(scan func() error, done func(error)) {
+	var readError error
+	r.handle.runOffLoop(func() (fatalError error) {
+		r.store.scanSlots <- struct{}{}
+		defer func() { <-r.store.scanSlots }()
+		readError, fatalError = r.store.classifyReadError(r.shard, scan())
+		return fatalError
+	}, func() { done(readError) })
 }
 
 func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, done func([]storage.Record, error)) {
@@ -95,15 +106,18 @@ func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, don
 	}
 	scanned := r.openView(makeKey(r.shard, chunk.RecordSpace, start), makeKey(r.shard, chunk.RecordSpace, end))
 	var records []storage.Record
-	r.handle.runOffLoop(func() error {
-		r.store.scanSlots <- struct{}{}
-		defer func() { <-r.store.scanSlots }()
+	r.runScan(func() error {
 		_, err := scanned.readPairs(descending, func(key, value []byte) bool {
 			records = append(records, storage.Record{Key: bytes.Clone(key[keyPrefixBytes:]), Value: bytes.Clone(value)})
 			return len(records) < limit
 		})
 		return errors.Join(err, scanned.release())
-	}, func() { done(records, nil) })
+	}, func(err error) {
+		if err != nil {
+			records = nil
+		}
+		done(records, err)
+	})
 }
 
 // exporter implements storage.Export.
@@ -115,16 +129,14 @@ func (r *replica) OpenExport() storage.Export {
 
 func (e exporter) ReadChunk(done func([]byte, bool, error)) {
 	data, hasMore := chunk.Begin(), false
-	e.replica.handle.runOffLoop(func() (err error) {
-		e.replica.store.scanSlots <- struct{}{}
-		defer func() { <-e.replica.store.scanSlots }()
+	e.replica.runScan(func() (err error) {
 		hasMore, err = e.readPairs(false, func(key, value []byte) bool {
 			data = chunk.AppendPair(data, key[shardPrefixBytes:], value)
 			return len(data) < chunk.TargetBytes
 		})
 		data = chunk.AppendChecksum(data)
 		return err
-	}, func() { done(data, !hasMore, nil) })
+	}, func(err error) { done(data, err == nil && !hasMore, err) })
 }
 
 func (e exporter) Close() { e.replica.store.startGoroutine(e.release) }

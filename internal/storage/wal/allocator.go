@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -75,7 +76,9 @@ func (a *allocator) releaseSegments() error {
 	for ; a.firstSequence < a.oldestSequence.Load(); a.firstSequence++ {
 		path := formatPath(a.directory, a.firstSequence, segmentSuffix)
 		info, err := os.Stat(path)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) { // The scrub releases a missing segment like a damaged one.
+			continue
+		} else if err != nil {
 			return err
 		}
 		if info.Size() == a.segmentLimit && len(a.freePaths) < maxFreeFiles {
@@ -95,7 +98,7 @@ func (a *allocator) releaseSegments() error {
 // prepareSegment returns an empty segment. A new file is about as large as the live
 // log, so an idle log stays small and a busy one soon has segments of the full size.
 func (a *allocator) prepareSegment() (*segment, error) {
-	size := min(max(int64(roundUpToBlock(int(a.liveBytes.Load()))), minSegmentBytes), a.segmentLimit)
+	size := min(max(int64(diskio.RoundUpToBlock(int(a.liveBytes.Load()))), minSegmentBytes), a.segmentLimit)
 	path := formatPath(a.directory, a.nextSequence, freeSuffix)
 	isRecycled := len(a.freePaths) > 0
 	if isRecycled {
@@ -122,7 +125,7 @@ func (a *allocator) prepareSegment() (*segment, error) {
 func (a *allocator) initializeFile(next *segment, isRecycled bool) error {
 	if !isRecycled {
 		// The first write to a block from fallocate would still need a file system journal commit.
-		zeros := allocateBlocks(int(min(next.size, zeroFillBytes)))
+		zeros := diskio.AllocateBlocks(int(min(next.size, zeroFillBytes)))
 		for offset := int64(0); offset < next.size; offset += zeroFillBytes {
 			if err := a.device.writeBlocks(next.file, zeros[:min(next.size-offset, zeroFillBytes)], offset); err != nil {
 				return err

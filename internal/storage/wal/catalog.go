@@ -6,20 +6,30 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // catalog tracks each shard's durable state, and which segments hold its live entries.
 type catalog struct {
 	shards map[model.ShardID]*shardCatalog
 	// segments are the needed segments, oldest first. The last is being written.
-	segments []segmentHeader
+	segments []writtenSegment
 	// isStale reports that segments may include obsolete ones.
 	isStale bool
 }
 
+// writtenSegment is a segment whose first length bytes are durable.
+type writtenSegment struct {
+	segmentHeader
+	length int64
+}
+
 type shardCatalog struct {
 	state []byte
-	spans []span // oldest first
+	loss  storage.LogLoss
+	// The shard has the entries above truncatedIndex through lastIndex. All three fields are 0 after a reset.
+	truncatedIndex, lastIndex, lastTerm uint64
+	spans                               []span // oldest first
 }
 
 // span says that a segment is needed until the shard is truncated through lastIndex.
@@ -29,8 +39,13 @@ type span struct {
 }
 
 func (c *catalog) addSegment(header segmentHeader) {
-	c.segments = append(c.segments, header)
+	c.segments = append(c.segments, writtenSegment{segmentHeader: header, length: segmentHeaderBytes})
 	c.isStale = true
+}
+
+func (c *catalog) setNewestLength(length int64) {
+	newest := &c.segments[len(c.segments)-1]
+	newest.length, newest.size = length, max(newest.size, length)
 }
 
 func (c *catalog) getNewestSequence() uint64 { return c.segments[len(c.segments)-1].sequence }
@@ -48,17 +63,28 @@ func (c *catalog) applyRecord(applied *record) {
 	switch applied.kind {
 	case kindEntry:
 		shard.addEntry(c.getNewestSequence(), applied.Index)
+		shard.lastIndex, shard.lastTerm = applied.Index, applied.Term
+	case kindLast:
+		shard.lastIndex, shard.lastTerm = applied.Index, applied.Term
 	case kindState:
 		shard.state = append(shard.state[:0], applied.Data...)
-	default:
-		shard.spans = slices.DeleteFunc(shard.spans, func(candidate span) bool {
-			return applied.kind == kindReset || candidate.lastIndex <= applied.Index
-		})
+	case kindLoss:
+		shard.loss = storage.LogLoss{Term: applied.Term, Index: applied.Index}
+	case kindReset:
+		*shard = shardCatalog{state: shard.state, loss: shard.loss}
 		c.isStale = true
+	case kindTruncate:
+		shard.truncatedIndex = max(shard.truncatedIndex, applied.Index)
+		shard.spans = slices.DeleteFunc(shard.spans, func(candidate span) bool { return candidate.lastIndex <= applied.Index })
+		c.isStale = true
+	case kindLink:
 	}
 }
 
 func (s *shardCatalog) addEntry(sequence, entryIndex uint64) {
+	if s.lastIndex <= s.truncatedIndex || entryIndex <= s.truncatedIndex {
+		s.truncatedIndex = entryIndex - 1
+	}
 	last := len(s.spans) - 1
 	for index := last; index >= 0 && s.spans[index].lastIndex >= entryIndex; index-- {
 		s.spans[index].lastIndex = entryIndex - 1
@@ -70,12 +96,16 @@ func (s *shardCatalog) addEntry(sequence, entryIndex uint64) {
 	}
 }
 
-// appendStates appends a record with the state of each shard.
-func (c *catalog) appendStates(buffer []byte) []byte {
+// appendSummary appends records with the state and the range of entries of each shard.
+// They make older segments obsolete, and tell a salvage which shards a damaged batch concerns.
+func (c *catalog) appendSummary(buffer []byte) []byte {
 	for id, shard := range c.shards {
 		if len(shard.state) > 0 {
 			buffer = appendRecord(buffer, kindState, id, &raftpb.Entry{Data: shard.state})
 		}
+		buffer = appendRecord(buffer, kindLoss, id, &raftpb.Entry{Term: shard.loss.Term, Index: shard.loss.Index})
+		buffer = appendRecord(buffer, kindLast, id, &raftpb.Entry{Term: shard.lastTerm, Index: shard.lastIndex})
+		buffer = appendRecord(buffer, kindTruncate, id, &raftpb.Entry{Index: shard.truncatedIndex})
 	}
 	return buffer
 }
@@ -99,10 +129,12 @@ func (c *catalog) getLiveBytes() (liveBytes int64) {
 	return liveBytes
 }
 
-// findReclaimIndexes returns the truncations that shrink the needed segments to targetBytes.
-func (c *catalog) findReclaimIndexes(targetBytes int64) map[model.ShardID]uint64 {
+// findReclaimIndexes returns the truncations that shrink the needed segments to targetBytes,
+// and release those before intactSequence.
+func (c *catalog) findReclaimIndexes(targetBytes int64, intactSequence uint64) map[model.ShardID]uint64 {
 	retained := c.segments
-	for excess := c.getLiveBytes() - targetBytes; excess > 0 && len(retained) > 1; retained = retained[1:] {
+	excess := c.getLiveBytes() - targetBytes
+	for ; len(retained) > 1 && (excess > 0 || retained[0].sequence < intactSequence); retained = retained[1:] {
 		excess -= retained[0].size
 	}
 	indexes := map[model.ShardID]uint64{}

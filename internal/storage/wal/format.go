@@ -15,7 +15,7 @@ import (
 // docs/storage.md describes this format.
 const (
 	segmentMagic       = "ECRL"
-	formatVersion      = 1
+	formatVersion      = 2 // Version 1 lacks kindLast and kindLoss.
 	segmentHeaderBytes = 36
 	batchHeaderBytes   = 28
 )
@@ -50,8 +50,8 @@ func parseSegmentHeader(data []byte) (segmentHeader, error) {
 		crc32.Checksum(data[:32], checksumTable) != binary.LittleEndian.Uint32(data[32:]) {
 		return segmentHeader{}, newCorruptionError("invalid segment header")
 	}
-	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion {
-		return segmentHeader{}, fmt.Errorf("unsupported format version %d, expected %d", version, formatVersion)
+	if version := binary.LittleEndian.Uint32(data[4:]); version < 1 || version > formatVersion {
+		return segmentHeader{}, fmt.Errorf("unsupported format version %d, expected 1 to %d", version, formatVersion)
 	}
 	return segmentHeader{
 		sequence: binary.LittleEndian.Uint64(data[8:]),
@@ -78,12 +78,14 @@ func (b batch) appendTo(buffer []byte, salt uint64) []byte {
 	return buffer
 }
 
+func parseBatchLength(header []byte) uint64 { return binary.LittleEndian.Uint64(header[20:]) }
+
 // parseBatch returns the batch at the start of data.
 func parseBatch(data []byte, salt uint64) (parsed batch, isValid bool) {
 	if len(data) < batchHeaderBytes || binary.LittleEndian.Uint64(data) != salt {
 		return batch{}, false
 	}
-	length := binary.LittleEndian.Uint64(data[20:])
+	length := parseBatchLength(data)
 	if length > uint64(len(data)-batchHeaderBytes) {
 		return batch{}, false
 	}
@@ -100,6 +102,8 @@ const (
 	kindReset                          // removes all of the shard's entries
 	kindTruncate                       // removes the shard's entries through Index
 	kindLink                           // starts a segment; Index is the used length of the previous one
+	kindLast                           // part of a summary: Term and Index are those of the shard's last entry
+	kindLoss                           // Term and Index replace the shard's storage.LogLoss
 )
 
 // record is one operation. All kinds use the fields of a Raft entry for their arguments.
@@ -117,9 +121,19 @@ func appendRecord(buffer []byte, kind recordKind, shard model.ShardID, entry *ra
 	return append(buffer, entry.Data...)
 }
 
+// visitRecords parses each of records into scratch, and passes it to visit.
+func visitRecords(records []byte, scratch *record, visit func(*record) error) (err error) {
+	for len(records) > 0 && err == nil {
+		if records, err = scratch.parse(records); err == nil {
+			err = visit(scratch)
+		}
+	}
+	return err
+}
+
 // parse fills r from the start of data and returns the remainder. r.Data aliases data.
 func (r *record) parse(data []byte) ([]byte, error) {
-	if len(data) < 2 || data[0] < byte(kindEntry) || data[0] > byte(kindLink) {
+	if len(data) < 2 || data[0] < byte(kindEntry) || data[0] > byte(kindLoss) {
 		return nil, newCorruptionError("invalid record kind")
 	}
 	r.kind = recordKind(data[0])

@@ -38,9 +38,11 @@ func (h *handle) Recover(shard model.ShardID) ([]byte, []raftpb.Entry) {
 	return recovered.state, recovered.entries
 }
 
-func (h *handle) GetLoss(model.ShardID) storage.LogLoss { return storage.LogLoss{} }
+func (h *handle) GetLoss(shard model.ShardID) storage.LogLoss { return h.log.losses[shard] }
 
-func (h *handle) ClearLoss(model.ShardID) {}
+func (h *handle) ClearLoss(shard model.ShardID) {
+	h.records = appendRecord(h.records, kindLoss, shard, &raftpb.Entry{})
+}
 
 func (h *handle) Append(shard model.ShardID, state []byte, entries []raftpb.Entry) {
 	if state != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
 // recovery replays the segment files of a directory.
@@ -91,7 +92,9 @@ func (r *recovery) copyData(data []byte) []byte {
 
 func (r *recovery) replayFile(path string) error {
 	data, err := r.readFile(path)
-	if err != nil {
+	if diskio.IsUnreadable(err) {
+		return newCorruptionError("%v", err)
+	} else if err != nil {
 		return err
 	}
 	header, err := parseSegmentHeader(data)
@@ -111,6 +114,7 @@ func (r *recovery) replayFile(path string) error {
 	switch {
 	case current.length > segmentHeaderBytes:
 		r.active = current
+		r.catalog.setNewestLength(current.length)
 	case r.active == nil:
 		r.active = current
 		r.catalog.addSegment(header)
@@ -139,7 +143,8 @@ func (r *recovery) replaySegment(current *segment, data []byte) error {
 			}
 			r.catalog.addSegment(current.segmentHeader)
 		}
-		if err := r.replayBatch(next); err != nil {
+		r.oldestSequence = next.oldestSequence
+		if err := visitRecords(next.records, new(record), r.replayRecord); err != nil {
 			return fmt.Errorf("batch at offset %d: %w", offset, err)
 		}
 		offset += batchHeaderBytes + len(next.records)
@@ -149,22 +154,8 @@ func (r *recovery) replaySegment(current *segment, data []byte) error {
 		return newCorruptionError("the batch at offset %d is invalid and is not the last", offset)
 	}
 	current.length = int64(offset)
-	current.reserveTail(blockBytes)
-	current.tail = append(current.tail, data[offset-offset%blockBytes:offset]...)
-	return nil
-}
-
-func (r *recovery) replayBatch(replayed batch) (err error) {
-	r.oldestSequence = replayed.oldestSequence
-	var next record
-	for records := replayed.records; len(records) > 0; {
-		if records, err = next.parse(records); err != nil {
-			return err
-		}
-		if err := r.replayRecord(&next); err != nil {
-			return err
-		}
-	}
+	current.reserveTail(diskio.BlockBytes)
+	current.tail = append(current.tail, data[offset-offset%diskio.BlockBytes:offset]...)
 	return nil
 }
 
@@ -194,7 +185,7 @@ func (r *recovery) replayRecord(replayed *record) error {
 		if r.active != nil && uint64(r.active.length) != replayed.Index {
 			return newCorruptionError("the previous segment has %d valid bytes, expected %d", r.active.length, replayed.Index)
 		}
-	case kindState:
+	case kindState, kindLast, kindLoss:
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
 // writeSegments returns the paths of three consecutive segments with live entries. The third is the active one.
@@ -30,7 +31,7 @@ func TestOpenDetectsDamage(t *testing.T) {
 		original, err := os.ReadFile(path)
 		require.NoError(t, err)
 		zeroed := bytes.Clone(original)
-		clear(zeroed[segmentHeaderBytes:blockBytes])
+		clear(zeroed[segmentHeaderBytes:diskio.BlockBytes])
 		variants := [][]byte{nil, original[:len(original)/2], zeroed}
 		for offset := 0; offset < bytes.LastIndex(original, []byte("xxxxxxxx")); offset += 1 + offset/80*10 {
 			flipped := bytes.Clone(original)
@@ -56,7 +57,7 @@ func TestOpenDetectsDamage(t *testing.T) {
 func FuzzReplaySegment(f *testing.F) {
 	header := segmentHeader{salt: 0x0123456789abcdef}
 	var records []byte
-	for kind := kindEntry; kind <= kindLink; kind++ {
+	for kind := kindEntry; kind <= kindLoss; kind++ {
 		records = appendRecord(records, kind, 1, &raftpb.Entry{Index: uint64(kind), Data: []byte("data")})
 		f.Add(bytes.Clone(records), batch{records: records}.appendTo(nil, header.salt))
 	}

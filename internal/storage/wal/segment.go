@@ -2,27 +2,12 @@ package wal
 
 import (
 	"os"
-	"unsafe"
 
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
-const (
-	// blockBytes is the alignment that direct I/O requires.
-	blockBytes = 4096
-	// maxRetainedBufferBytes bounds the buffers that are kept between writes.
-	maxRetainedBufferBytes = 1 << 20
-)
-
-func roundUpToBlock(size int) int { return (size + blockBytes - 1) &^ (blockBytes - 1) }
-
-// allocateBlocks returns at least size zero bytes, aligned in address and length.
-func allocateBlocks(size int) []byte {
-	size = roundUpToBlock(size)
-	buffer := make([]byte, size+blockBytes)
-	padding := int(-uintptr(unsafe.Pointer(&buffer[0])) % blockBytes) //nolint:gosec // Only reads the address.
-	return buffer[padding : padding+size : padding+size]
-}
+// maxRetainedBufferBytes bounds the buffers that are kept between writes.
+const maxRetainedBufferBytes = 1 << 20
 
 // device performs the log's durable writes.
 type device struct {
@@ -51,7 +36,7 @@ type segment struct {
 func (s *segment) reserveTail(size int) {
 	size += len(s.tail)
 	if size > cap(s.tail) || cap(s.tail) > max(4*size, maxRetainedBufferBytes) {
-		s.tail = append(allocateBlocks(size + size/2)[:0], s.tail...)
+		s.tail = append(diskio.AllocateBlocks(size + size/2)[:0], s.tail...)
 	}
 }
 
@@ -64,12 +49,12 @@ func (s *segment) appendBatch(device *device, next batch) error {
 // writeTail writes data, which extends s.tail within its capacity, padded with zeros to whole blocks.
 func (s *segment) writeTail(device *device, data []byte) error {
 	offset := s.length - int64(len(s.tail))
-	blocks := data[:roundUpToBlock(len(data))]
+	blocks := data[:diskio.RoundUpToBlock(len(data))]
 	clear(blocks[len(data):])
 	if err := device.writeBlocks(s.file, blocks, offset); err != nil {
 		return err
 	}
 	s.length = offset + int64(len(data))
-	s.tail = append(s.tail[:0], data[len(data)-len(data)%blockBytes:]...)
+	s.tail = append(s.tail[:0], data[len(data)-len(data)%diskio.BlockBytes:]...)
 	return nil
 }

@@ -2,23 +2,31 @@
 //
 // Event loops buffer records in their handles. One goroutine writes whatever all loops
 // have submitted as one checksummed batch, with one system call, to a preallocated
-// segment. The files are read only by Open.
+// segment. The files are read only by Open and by the scrub.
 package wal
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
+	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
+
+// summaryDelay is the longest time from a write to the next summary.
+const summaryDelay = 500 * time.Millisecond
 
 // Options configures Open.
 type Options struct {
@@ -28,6 +36,9 @@ type Options struct {
 	MaxBytes int64
 	// Fatal is called, on any goroutine, with an I/O error that must stop the node.
 	Fatal func(error)
+	// Quarantine durably moves files out of Directory, after Open has salvaged them. If it is nil, Open fails on damage.
+	Quarantine func(damage error, paths ...string) error
+	Logger     *slog.Logger
 }
 
 // Stats describes a Log.
@@ -39,9 +50,12 @@ type Stats struct {
 
 // Log is the shared log of one node. It is safe for concurrent use.
 type Log struct {
-	writer     *writer
-	goroutines errgroup.Group
-	wake       wakeup.Signal
+	writer      *writer
+	goroutines  errgroup.Group
+	cancelScrub context.CancelFunc
+	wake        wakeup.Signal
+	logger      *slog.Logger
+	losses      map[model.ShardID]storage.LogLoss // immutable
 
 	mutex     sync.Mutex
 	pending   submission
@@ -50,9 +64,10 @@ type Log struct {
 
 // submission collects the input of one batch.
 type submission struct {
-	records []byte
-	waiters []*handle // one element per Sync call
-	isLast  bool
+	records      []byte
+	waiters      []*handle // one element per Sync call
+	isLast       bool
+	needsSummary bool
 }
 
 type recoveredShard struct {
@@ -60,10 +75,15 @@ type recoveredShard struct {
 	entries []raftpb.Entry
 }
 
-// Open recovers or creates a log. It discards a torn final write. Any other damage
-// results in an error that wraps storage.ErrCorrupt.
+// Open recovers or creates a log. It discards a torn final write. After any other damage,
+// it keeps what it can of each shard, and storage.Log.GetLoss reports the rest.
 func Open(options Options) (*Log, error) {
 	log, err := openOnDevice(options, &device{write: writeDurably})
+	if errors.Is(err, storage.ErrCorrupt) && options.Quarantine != nil {
+		if err = salvageDirectory(options, err); err == nil {
+			log, err = openOnDevice(options, &device{write: writeDurably})
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open Raft log %s: %w", options.Directory, err)
 	}
@@ -81,7 +101,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 	allocator := &allocator{
 		directory:    options.Directory,
 		device:       device,
-		segmentLimit: min(max(options.MaxBytes/segmentsPerLimit&^(blockBytes-1), minSegmentBytes), maxSegmentBytes),
+		segmentLimit: min(max(options.MaxBytes/segmentsPerLimit&^(diskio.BlockBytes-1), minSegmentBytes), maxSegmentBytes),
 		wake:         wakeup.NewSignal(),
 		prepared:     make(chan *segment),
 	}
@@ -96,15 +116,21 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 		},
 		wake:      wakeup.NewSignal(),
 		recovered: map[model.ShardID]recoveredShard{},
+		losses:    map[model.ShardID]storage.LogLoss{},
+		logger:    cmp.Or(options.Logger, slog.Default()),
 	}
 	for id, shard := range found.catalog.shards {
 		log.recovered[id] = recoveredShard{state: append([]byte(nil), shard.state...), entries: found.entries[id]}
+		log.losses[id] = shard.loss
 	}
 	log.writer.publishUsage()
 	device.SetRetrying(true)
 	log.startGoroutine(options, log.runWriter)
 	prepared := found.prepared
 	log.startGoroutine(options, func() error { return allocator.run(prepared) })
+	ctx, cancel := context.WithCancel(context.Background())
+	log.cancelScrub = cancel
+	log.startGoroutine(options, func() error { return device.RunScrubs(ctx, log.scrubSegments) })
 	return log, nil
 }
 
@@ -146,13 +172,14 @@ func (l *Log) runWriter() error {
 	defer close(l.writer.allocator.wake)
 	var current submission
 	var limiter pacer
+	isSummaryScheduled := false
 	for !current.isLast {
 		<-l.wake
 		l.mutex.Lock()
 		current, l.pending = l.pending, submission{records: resetBuffer(current.records), waiters: current.waiters[:0]}
 		l.mutex.Unlock()
-		if len(current.records) > 0 {
-			if err := l.writer.writeBatch(current.records); err != nil {
+		if len(current.records) > 0 || current.needsSummary {
+			if err := l.writer.writeBatch(current.records, current.needsSummary); err != nil {
 				return err
 			}
 		}
@@ -162,12 +189,25 @@ func (l *Log) runWriter() error {
 		if err := l.writer.updateCatalog(current.records); err != nil {
 			return err
 		}
-		if len(current.records) > 0 {
-			limiter.waitForToken(len(current.records))
+		isSummaryScheduled = isSummaryScheduled && !current.needsSummary
+		if len(current.records) == 0 {
+			continue
 		}
+		if !isSummaryScheduled {
+			isSummaryScheduled = true
+			time.AfterFunc(summaryDelay, l.requestSummary)
+		}
+		limiter.waitForToken(len(current.records))
 	}
-	// After a final empty batch, damage to the last records cannot be mistaken for a torn write.
-	return l.writer.writeBatch(nil)
+	// After a final summary, damage to the last records cannot be mistaken for a torn write.
+	return l.writer.writeBatch(nil, true)
+}
+
+func (l *Log) requestSummary() {
+	l.mutex.Lock()
+	l.pending.needsSummary = true
+	l.mutex.Unlock()
+	l.wake.Notify()
 }
 
 // GetStats returns the current statistics.
@@ -178,6 +218,7 @@ func (l *Log) GetStats() Stats {
 // Close completes the pending syncs, unless the disk is full, and closes the files.
 // It must be called once, after the last call on any handle.
 func (l *Log) Close() error {
+	l.cancelScrub()
 	l.writer.device.SetRetrying(false)
 	l.mutex.Lock()
 	l.pending.isLast = true

@@ -17,6 +17,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 	"github.com/edgechase/edgechase/internal/storage/storagetest"
 )
 
@@ -67,7 +68,7 @@ func (d *powerLossDevice) writeBlocks(file *os.File, blocks []byte, offset int64
 	if d.remainingCount < 0 {
 		return syscall.EIO
 	}
-	torn := allocateBlocks(len(blocks))
+	torn := diskio.AllocateBlocks(len(blocks))
 	copy(torn, d.readContent(file)[offset:])
 	for start := 0; start < len(blocks); start += sectorBytes {
 		if d.random.IntN(4) > 0 {
@@ -139,7 +140,7 @@ func TestFullDiskDelaysSyncAndLosesNothing(t *testing.T) {
 	var isFull atomic.Bool
 	log := openTestLog(t, options, func(file *os.File, blocks []byte, offset int64) error {
 		if isFull.Load() {
-			return errors.Join(syscall.ENOSPC, writeDurably(file, blocks[:blockBytes], offset))
+			return errors.Join(syscall.ENOSPC, writeDurably(file, blocks[:diskio.BlockBytes], offset))
 		}
 		return writeDurably(file, blocks, offset)
 	})

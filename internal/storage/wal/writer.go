@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,16 +18,27 @@ type writer struct {
 	// targetBytes is the size of the needed segments above which shards are asked to truncate.
 	targetBytes    int64
 	reclaimIndexes atomic.Pointer[map[model.ShardID]uint64]
+	// writtenSegments is a recent copy of the catalog's segments, for the scrub.
+	writtenSegments atomic.Pointer[[]writtenSegment]
+	// intactSequence is above the sequence of every segment in which the scrub has found damage.
+	intactSequence atomic.Uint64
+	scratch        record
 }
 
-// writeBatch makes records durable with one write.
-func (w *writer) writeBatch(records []byte) error {
-	if w.active.length > segmentHeaderBytes && w.active.length+int64(batchHeaderBytes+len(records)) > w.active.size {
+// needsNextSegment reports whether the active segment is damaged, or has no room for recordBytes.
+func (w *writer) needsNextSegment(recordBytes int) bool {
+	return w.active.length > segmentHeaderBytes &&
+		(w.active.length+int64(batchHeaderBytes+recordBytes) > w.active.size || w.active.sequence < w.intactSequence.Load())
+}
+
+// writeBatch makes records durable with one write, preceded by a summary if needsSummary.
+func (w *writer) writeBatch(records []byte, needsSummary bool) error {
+	var prologue []byte
+	if w.needsNextSegment(len(records)) {
 		select {
 		case next := <-w.allocator.prepared:
-			// Every segment starts with all states, so only live entries keep older segments.
-			prologue := appendRecord(nil, kindLink, 0, &raftpb.Entry{Index: uint64(w.active.length)})
-			records = append(w.catalog.appendStates(prologue), records...)
+			// Every segment starts with a summary, so only live entries keep older segments.
+			prologue, needsSummary = appendRecord(nil, kindLink, 0, &raftpb.Entry{Index: uint64(w.active.length)}), true
 			if err := w.active.file.Close(); err != nil {
 				return err
 			}
@@ -35,11 +47,15 @@ func (w *writer) writeBatch(records []byte) error {
 		default: // Extending the active segment is faster than waiting for the allocator.
 		}
 	}
+	if needsSummary {
+		records = append(w.catalog.appendSummary(prologue), records...)
+		w.catalog.isStale = true
+	}
 	next := batch{oldestSequence: w.catalog.segments[0].sequence, records: records}
 	if err := w.device.MeasureSync(len(records), func() error { return w.active.appendBatch(w.device, next) }); err != nil {
 		return err
 	}
-	w.catalog.segments[len(w.catalog.segments)-1].size = max(w.active.size, w.active.length)
+	w.catalog.setNewestLength(w.active.length)
 	if w.allocator.oldestSequence.Swap(next.oldestSequence) != next.oldestSequence {
 		w.allocator.wake.Notify()
 	}
@@ -47,24 +63,23 @@ func (w *writer) writeBatch(records []byte) error {
 }
 
 // updateCatalog accounts for the records of the last writeBatch.
-func (w *writer) updateCatalog(records []byte) (err error) {
-	var next record
-	for len(records) > 0 {
-		if records, err = next.parse(records); err != nil {
-			return err
-		}
-		w.catalog.applyRecord(&next)
-	}
+func (w *writer) updateCatalog(records []byte) error {
+	err := visitRecords(records, &w.scratch, func(next *record) error {
+		w.catalog.applyRecord(next)
+		return nil
+	})
 	if w.catalog.isStale {
 		w.publishUsage()
 	}
-	return nil
+	return err
 }
 
 // publishUsage recomputes the needed segments. The next batch releases the others.
 func (w *writer) publishUsage() {
 	w.catalog.dropObsoleteSegments()
 	w.allocator.liveBytes.Store(w.catalog.getLiveBytes())
-	indexes := w.catalog.findReclaimIndexes(w.targetBytes)
+	indexes := w.catalog.findReclaimIndexes(w.targetBytes, w.intactSequence.Load())
 	w.reclaimIndexes.Store(&indexes)
+	segments := slices.Clone(w.catalog.segments)
+	w.writtenSegments.Store(&segments)
 }

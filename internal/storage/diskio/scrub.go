@@ -1,0 +1,135 @@
+package diskio
+
+import (
+	"context"
+	"errors"
+	"io"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// BlockBytes is the alignment that direct I/O requires.
+	BlockBytes = 4096
+
+	// The values are discussed in journal/storage-damage.md.
+	scrubBytesPerSecond = 4 << 20
+	scrubWindowBytes    = 128 << 10
+	minScrubPause       = 10 * time.Second
+	// scrubPauseRatio is the pause after a pass, relative to the pass's duration.
+	scrubPauseRatio = 9
+)
+
+// RoundUpToBlock returns the least multiple of BlockBytes that is not below size.
+func RoundUpToBlock(size int) int { return (size + BlockBytes - 1) &^ (BlockBytes - 1) }
+
+// AllocateBlocks returns at least size zero bytes, aligned in address and length.
+func AllocateBlocks(size int) []byte {
+	size = RoundUpToBlock(size)
+	buffer := make([]byte, size+BlockBytes)
+	padding := int(-uintptr(unsafe.Pointer(&buffer[0])) % BlockBytes) //nolint:gosec // Only reads the address.
+	return buffer[padding : padding+size : padding+size]
+}
+
+// IsUnreadable reports whether err, from opening or reading a file, means that the data is lost.
+// An exhausted limit or a denied permission says nothing about the data.
+func IsUnreadable(err error) bool {
+	for _, code := range []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES, syscall.EPERM} {
+		if errors.Is(err, code) {
+			return false
+		}
+	}
+	return err != nil
+}
+
+// Scrubber paces repeated passes over the files of one component. One goroutine uses it.
+type Scrubber struct {
+	limiter *rate.Limiter
+	buffer  []byte
+}
+
+// RunScrubs calls runPass at once and then periodically, until it fails or ctx ends.
+func (m *Monitor) RunScrubs(ctx context.Context, runPass func(context.Context, *Scrubber) error) error {
+	scrubber := NewScrubber()
+	for ctx.Err() == nil {
+		start := time.Now()
+		if err := runPass(ctx, scrubber); err != nil && ctx.Err() == nil {
+			return err
+		}
+		m.mutex.Lock()
+		m.stats.ScrubCount++
+		m.mutex.Unlock()
+		Sleep(ctx.Done(), max(minScrubPause, scrubPauseRatio*time.Since(start)))
+	}
+	return nil
+}
+
+// NewScrubber returns an idle Scrubber.
+func NewScrubber() *Scrubber {
+	return &Scrubber{limiter: rate.NewLimiter(scrubBytesPerSecond, scrubWindowBytes), buffer: AllocateBlocks(scrubWindowBytes)}
+}
+
+// Sleep returns after duration, or once canceled is closed.
+func Sleep(canceled <-chan struct{}, duration time.Duration) (hasElapsed bool) {
+	select {
+	case <-canceled:
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// ScrubFile is an open file.
+type ScrubFile interface {
+	io.ReaderAt
+	Fd() uintptr
+}
+
+// NewReader returns a paced reader that is valid until the next call. It bypasses
+// the page cache, which would hide damage on the device and lose its useful content.
+func (s *Scrubber) NewReader(ctx context.Context, file ScrubFile) io.ReaderAt {
+	EnableDirectIO(file.Fd())
+	return &scrubReader{scrubber: s, canceled: ctx.Done(), file: file}
+}
+
+type scrubReader struct {
+	scrubber *Scrubber
+	canceled <-chan struct{}
+	file     io.ReaderAt
+	// window is the content at windowOffset.
+	window       []byte
+	windowOffset int64
+}
+
+func (r *scrubReader) ReadAt(data []byte, offset int64) (count int, _ error) {
+	for count < len(data) {
+		next := offset + int64(count)
+		if next < r.windowOffset || next >= r.windowOffset+int64(len(r.window)) {
+			if err := r.moveWindow(next); err != nil {
+				return count, err
+			}
+		}
+		count += copy(data[count:], r.window[next-r.windowOffset:])
+	}
+	return count, nil
+}
+
+// moveWindow makes the window include offset.
+func (r *scrubReader) moveWindow(offset int64) error {
+	select {
+	case <-r.canceled:
+		return context.Canceled
+	default:
+	}
+	r.windowOffset = offset &^ (BlockBytes - 1)
+	count, err := r.file.ReadAt(r.scrubber.buffer, r.windowOffset)
+	r.window = r.scrubber.buffer[:count]
+	Sleep(r.canceled, r.scrubber.limiter.ReserveN(time.Now(), RoundUpToBlock(count)).Delay())
+	if offset < r.windowOffset+int64(count) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,45 @@
+package rowstore
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/storage/diskio"
+)
+
+const metricsInterval = 5 * time.Second
+
+// Stats describes a Store. A sync is one ingestion of checkpoints, including the time to write their files.
+type Stats struct {
+	diskio.Stats
+	DiskBytes int64
+	// DiskReadCount is the number of row reads that memory could not answer.
+	DiskReadCount uint64
+	// CompactedBytes is the amount that compactions have written.
+	CompactedBytes uint64
+}
+
+// GetStats returns the statistics without waiting for the disk.
+func (s *Store) GetStats() Stats {
+	return Stats{
+		Stats:          s.monitor.GetStats(),
+		DiskBytes:      s.diskBytes.Load(),
+		DiskReadCount:  s.diskReadCount.Load(),
+		CompactedBytes: s.compactedBytes.Load(),
+	}
+}
+
+// sampleMetrics blocks for as long as a write of the manifest does.
+func (s *Store) sampleMetrics() {
+	metrics := s.database.Metrics()
+	s.diskBytes.Store(int64(metrics.DiskSpaceUsage()))
+	s.compactedBytes.Store(metrics.Total().TableBytesCompacted)
+	s.compactionLimiter.SetLimit(computeCompactionRate(int(metrics.Levels[0].Sublevels)))
+}
+
+func (s *Store) runMetricsSampler() error {
+	for s.isRunning.Load() {
+		s.sampleMetrics()
+		diskio.Sleep(s.closed, metricsInterval)
+	}
+	return nil
+}
