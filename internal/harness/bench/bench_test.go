@@ -94,8 +94,8 @@ func TestClusterTarget(t *testing.T) {
 		"load": {"rows": "3000", "table": "loaded"}, "slow-holders": {"hold": "10ms", "depth": "20"}, "rings": {"max_size": "20"},
 		"gollard": {"depth": "20"}, "chains": {"depth": "20", "order": "random"}, "hot-rows": {"depth": "20"}, "convoy": {"depth": "20"},
 		"dense": {"members": "12", "rows": "20", "max_attempts": "100"}, "hub": {"readers": "20", "max_attempts": "100"},
-		"wide-victims": {"held_rows": "8", "max_attempts": "100"}, "counter": {"max_attempts": "100"},
-		"read-mostly": {"max_attempts": "100"}, "deadlines": {"deadline": "1m"},
+		"wide-victims": {"held_rows": "8", "max_attempts": "100"},
+		"read-mostly":  {"max_attempts": "100"}, "deadlines": {"deadline": "1m"},
 	}
 	for _, name := range workload.GetNames() {
 		t.Run(name, func(t *testing.T) {

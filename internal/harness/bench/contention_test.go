@@ -62,6 +62,10 @@ func TestContentionMeasures(t *testing.T) {
 		summary := runLoad(t, Options{Workload: workload.Options{Name: "uniform", ClientCount: 2}})
 		require.Greater(t, summary.Committed, uint64(2))
 	})
+	t.Run("an upgrader is a victim at most once", func(t *testing.T) {
+		summary := runLoad(t, Options{Workload: workload.Options{Name: "counter", ClientCount: 30}})
+		require.Equal(t, 2, summary.MaxAttempts)
+	})
 	t.Run("drain timeout ends blocked clients", func(t *testing.T) {
 		load := workload.Options{Name: "deadlines", ClientCount: 7, Parameters: map[string]string{"hold": "1h", "deadline": "0s"}}
 		summary := runLoad(t, Options{Workload: load, DrainTimeout: time.Millisecond})

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/edgechase/edgechase/client"
@@ -10,14 +9,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/harness/trace"
 	"github.com/edgechase/edgechase/internal/verify/history"
-)
-
-// Delays before a second attempt. They double with each further attempt.
-const (
-	conflictBackoff     = time.Millisecond
-	faultBackoff        = 50 * time.Millisecond
-	maxBackoff          = time.Second
-	maxBackoffDoublings = 10
 )
 
 // execution is the state machine that runs the attempts of one transaction.
@@ -254,16 +245,7 @@ func (e *execution) finishAttempt(outcome model.Outcome, err error) {
 		return
 	}
 	e.loop.recorder.addAttempt(attempt)
-	e.runAfter(drawBackoff(outcome, len(e.attempts)), func() { e.startAttempt(e.txn.Age()) })
-}
-
-func drawBackoff(outcome model.Outcome, attemptCount int) time.Duration {
-	delay := conflictBackoff
-	if isFaultOutcome(outcome) {
-		delay = faultBackoff
-	}
-	delay = min(delay<<min(attemptCount-1, maxBackoffDoublings), maxBackoff)
-	return delay/2 + rand.N(delay/2)
+	e.scheduleRetry()
 }
 
 func (e *execution) finishTransaction() {

@@ -54,7 +54,8 @@ func connectCluster(ctx context.Context, cluster *config.Cluster, maxNodes int) 
 		return nil, err
 	}
 	connected, err := client.Connect(ctx, client.Options{
-		Addresses: cluster.ListClientAddresses(), TLS: tlsConfig, MaxNodes: maxNodes, NodeTimeout: cluster.Timers.Unavailable,
+		Addresses: cluster.ListClientAddresses(), ClusterID: cluster.ClusterID, TLS: tlsConfig,
+		MaxNodes: maxNodes, NodeTimeout: cluster.Timers.Unavailable,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)

@@ -104,13 +104,16 @@ func (p *parser) parseTransactionField(name []byte) (err error) {
 		transaction.BatchLocks, err = p.Bool()
 	case "retry_barriers":
 		transaction.RetryBarriers, err = p.Bool()
+	case "retry_exclusive":
+		transaction.RetryExclusive, err = p.Bool()
 	case "steps":
 		if err = p.expectType(jx.Array); err == nil {
 			transaction.Steps = transaction.Steps[:0]
 			err = p.Arr(p.parseStep)
 		}
 	default:
-		err = errors.New("unknown field; expected id, start_us, priority, max_attempts, deadline_us, batch_locks, retry_barriers or steps")
+		err = errors.New("unknown field; expected id, start_us, priority, max_attempts, deadline_us, " +
+			"batch_locks, retry_barriers, retry_exclusive or steps")
 	}
 	return err
 }

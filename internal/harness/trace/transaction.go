@@ -54,7 +54,9 @@ type Transaction struct {
 	BatchLocks bool
 	// RetryBarriers makes a retry wait at barriers that are not yet open. It is not counted again.
 	RetryBarriers bool
-	Steps         []Step
+	// RetryExclusive makes the retry of a victim lock exclusively the rows that it has upgraded, as client.RunTransaction does.
+	RetryExclusive bool
+	Steps          []Step
 }
 
 // Source yields transactions in order of Start.

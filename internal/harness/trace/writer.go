@@ -41,6 +41,7 @@ func encodeTransaction(encoder *jx.Encoder, transaction *Transaction) {
 	}
 	encodeIfTrue(encoder, "batch_locks", transaction.BatchLocks)
 	encodeIfTrue(encoder, "retry_barriers", transaction.RetryBarriers)
+	encodeIfTrue(encoder, "retry_exclusive", transaction.RetryExclusive)
 	encoder.FieldStart("steps")
 	encoder.ArrStart()
 	for index := range transaction.Steps {

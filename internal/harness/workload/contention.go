@@ -105,7 +105,7 @@ func (c contention) build(s *scenario) {
 		s.addLock(s.makePartKey(row), model.Exclusive)
 	}
 	s.addSleep(c.hold)
-	s.member.Deadline = c.deadline
+	s.member.Deadline, s.member.RetryExclusive = c.deadline, true
 	s.emitUpdate(0)
 }
 

@@ -37,6 +37,7 @@ func addRebookings(g *Generator, share float64) {
 		}
 		s.addSleep(rebookingThinkTime)
 		s.addLock(s.makePrivateKey(writtenRows[0], isCrossShard), model.Exclusive)
+		s.member.RetryExclusive = true
 		s.emitUpdate(0)
 	}})
 }
