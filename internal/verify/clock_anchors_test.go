@@ -41,10 +41,10 @@ func TestRestartWithWrongWallClock(t *testing.T) {
 				}
 			}
 		}
-		requireShortCrash := func(t *testing.T, report *Report) {
-			require.Len(t, report.InferredFaults, 1)
-			require.InDelta(t, time.Second.Microseconds(), report.InferredFaults[0].EndTime-report.InferredFaults[0].StartTime, 1000)
-			require.InDelta(t, offset.Abs().Milliseconds(), report.ClockSkew, 1)
+		requireShortCrash := func(t *testing.T, result *Report) {
+			require.Len(t, result.InferredFaults, 1)
+			require.InDelta(t, time.Second.Microseconds(), result.InferredFaults[0].EndTime-result.InferredFaults[0].StartTime, 1000)
+			require.InDelta(t, offset.Abs().Milliseconds(), result.ClockSkew, 1)
 		}
 		t.Run(offset.String(), func(t *testing.T) {
 			runScenarioTests(t, []scenarioTest{

@@ -13,6 +13,8 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/history"
+	"github.com/edgechase/edgechase/internal/verify/report"
+	"github.com/edgechase/edgechase/internal/verify/source"
 )
 
 // writeLogs writes the streams under a new directory, with segments of about 128 KiB.
@@ -40,7 +42,7 @@ func (s *scenario) writeLogs(t *testing.T) (directory string) {
 func writeHistoryFile(t *testing.T, header history.Header, attempts []history.Attempt) (path string) {
 	var buffer bytes.Buffer
 	header.ShardCount, path = testNodeCount, filepath.Join(t.TempDir(), "history")
-	require.NoError(t, writeHistory(&buffer, header, attempts))
+	require.NoError(t, source.WriteHistory(&buffer, header, attempts))
 	require.NoError(t, os.WriteFile(path, buffer.Bytes(), 0o600))
 	return path
 }
@@ -62,13 +64,13 @@ func newCounterScenario(count int) *scenario {
 
 func TestReplaySpansWindows(t *testing.T) {
 	v := newCounterScenario(140_000).newVerifier(t)
-	v.samplesPerWindow = defaultSamplesPerWindow / 16
-	report, err := v.runPasses(t.Context())
+	v.recordsPerWindow /= 16
+	result, err := v.runPasses(t.Context())
 	require.NoError(t, err)
-	requireFindings(t, report, nil, nil)
-	require.Greater(t, len(v.survey.windowLimits), 16)
-	require.Equal(t, 1400, report.CycleLifetimes["2"].Count)
-	require.Less(t, report.CycleLifetimes["2"].Max, 1.0)
+	requireFindings(t, result, nil, nil)
+	require.Greater(t, int(result.Records), 16*v.recordsPerWindow)
+	require.Equal(t, 1400, result.CycleLifetimes["2"].Count)
+	require.Less(t, result.CycleLifetimes["2"].Max, 1.0)
 }
 
 func TestAbortDuringTheCheckIsSkippedOnlyIfALogEndsBeforeIt(t *testing.T) {
@@ -88,14 +90,15 @@ func TestAbortDuringTheCheckIsSkippedOnlyIfALogEndsBeforeIt(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.Truncate(segments[0], int64(len(bytes.TrimRight(data, "\x00")))-1))
 
-		sources, err := findSources(Options{DataDirectories: []string{directory}})
+		sources, err := source.OpenFiles([]string{directory}, nil, nil)
 		require.NoError(t, err)
+		t.Cleanup(sources.Close)
 		v := newVerifier(sources, 0)
-		v.startTime = testStartTime
-		report, err := v.runPasses(t.Context())
+		sources.StartTime = testStartTime
+		result, err := v.runPasses(t.Context())
 		require.NoError(t, err)
-		require.NotEqual(t, maxTimestamp, v.survey.horizon)
-		requireFindings(t, report, expected, nil)
+		require.Equal(t, 1, result.TornTails.Streams)
+		requireFindings(t, result, expected, nil)
 	}
 }
 
@@ -117,19 +120,19 @@ func TestMissingInputIsUnverified(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := Options{DataDirectories: []string{s.writeLogs(t)}, HistoryPaths: []string{writeHistoryFile(t, history.Header{}, s.Attempts)}}
-			report, err := CheckFiles(t.Context(), options)
+			result, err := CheckFiles(t.Context(), options)
 			require.NoError(t, err)
-			requireFindings(t, report, nil, nil)
+			requireFindings(t, result, nil, nil)
 
 			segments, err := filepath.Glob(filepath.Join(options.DataDirectories[0], "node1", "*"))
 			require.NoError(t, err)
 			require.Greater(t, len(segments), 2)
 			require.NoError(t, damage(segments))
-			report, err = CheckFiles(t.Context(), options)
+			result, err = CheckFiles(t.Context(), options)
 			require.NoError(t, err)
-			require.Empty(t, report.Violations)
-			require.Contains(t, report.UnverifiedCounts, AllPromises)
-			require.False(t, report.OK)
+			require.Empty(t, result.Violations)
+			require.Contains(t, result.UnverifiedCounts, report.AllPromises)
+			require.False(t, result.OK)
 		})
 	}
 }
@@ -148,11 +151,11 @@ func TestHistoriesFromHostsWithDifferentClocks(t *testing.T) {
 		attemptsByHost[index%2] = append(attemptsByHost[index%2], attempt)
 	}
 	for _, expected := range [][]Promise{nil, {P5}} {
-		report, err := CheckFiles(t.Context(), Options{DataDirectories: []string{s.writeLogs(t)}, HistoryPaths: []string{
+		result, err := CheckFiles(t.Context(), Options{DataDirectories: []string{s.writeLogs(t)}, HistoryPaths: []string{
 			writeHistoryFile(t, history.Header{Host: "a"}, attemptsByHost[0]), writeHistoryFile(t, history.Header{Host: "b"}, attemptsByHost[1]),
 		}})
 		require.NoError(t, err)
-		requireFindings(t, report, expected, nil)
+		requireFindings(t, result, expected, nil)
 		attemptsByHost[1][20].Locks[0].Value = encodeValue(0)
 	}
 }

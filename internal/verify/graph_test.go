@@ -10,11 +10,14 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
+	"github.com/edgechase/edgechase/internal/verify/steady"
 )
 
 // isBlockedBy is the textbook edge: other holds the key, or is ahead in its queue, in a conflicting mode.
 func (txn *testTxn) isBlockedBy(other *testTxn) bool {
-	conflicts := func(r eventlog.Record) bool { return r.Key == txn.wait.Key && isConflict(r.Mode, txn.wait.Mode) }
+	conflicts := func(r eventlog.Record) bool {
+		return r.Key == txn.wait.Key && max(r.Mode, txn.wait.Mode) == model.Exclusive
+	}
 	isAhead := !txn.isUpgrading() && (other.isUpgrading() || other.wait.Timestamp < txn.wait.Timestamp)
 	return txn != other && (slices.ContainsFunc(other.grants, conflicts) || isAhead && conflicts(other.wait))
 }
@@ -43,7 +46,7 @@ func buildRandomLockState(s *scenario, random *rand.Rand) (transactions []*testT
 		if txn.wait.Key != "" || slices.ContainsFunc(txn.grants, func(r eventlog.Record) bool { return r.Key == key && r.Mode >= mode }) {
 			continue
 		}
-		if txn.wait = (eventlog.Record{Key: key, Mode: mode, Timestamp: maxTimestamp}); slices.ContainsFunc(transactions, txn.isBlockedBy) {
+		if txn.wait = (eventlog.Record{Key: key, Mode: mode, Timestamp: steady.MaxTimestamp}); slices.ContainsFunc(transactions, txn.isBlockedBy) {
 			s.enqueueWait(txn, key, mode)
 		} else {
 			s.grantLock(txn, key, mode).wait = eventlog.Record{}

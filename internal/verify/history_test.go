@@ -9,6 +9,8 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
+	"github.com/edgechase/edgechase/internal/verify/findings"
+	"github.com/edgechase/edgechase/internal/verify/survey"
 )
 
 // readAfterUnknownCommit changes two keys from 1 to 2 with unknown outcome, then reads first and second from them.
@@ -29,13 +31,13 @@ func TestSerializability(t *testing.T) {
 		{name: "data from before the history", build: func(s *scenario) {
 			s.commitTxn(41, 42, "{0}a", "{1}b")
 			s.commitTxn(42, 42, "{0}a", "{1}b")
-		}, checkReport: func(t *testing.T, report *Report) {
-			require.EqualValues(t, 2, report.KeysReadBack)
-			require.Equal(t, map[string]int64{"COMMITTED": 2}, report.Outcomes)
-			require.Empty(t, report.NotChecked)
+		}, checkReport: func(t *testing.T, result *Report) {
+			require.EqualValues(t, 2, result.KeysReadBack)
+			require.Equal(t, map[string]int64{"COMMITTED": 2}, result.Outcomes)
+			require.Empty(t, result.NotChecked)
 		}},
 		{name: "no history", build: func(*scenario) {},
-			checkReport: func(t *testing.T, report *Report) { require.Equal(t, []Promise{P5, P8, P9}, report.NotChecked) }},
+			checkReport: func(t *testing.T, result *Report) { require.Equal(t, []Promise{P5, P8, P9}, result.NotChecked) }},
 		{name: "lost write", violated: []Promise{P5}, build: func(s *scenario) {
 			s.commitTxn(0, 1, "{0}a")
 			s.commitTxn(0, 0, "{0}a")
@@ -67,20 +69,22 @@ func TestSerializability(t *testing.T) {
 }
 
 func TestKeysAreReplayedInSeveralPasses(t *testing.T) {
-	const keyCount = 8 * keySampleStride
+	const keyCount = 8192
 	s := newScenario(nil)
 	for index := range keyCount {
 		s.commitTxn(0, 1, strconv.Itoa(index))
 		s.commitTxn(min(index%1024, 1), min(index%1024, 1), strconv.Itoa(index))
 	}
 	v := s.newVerifier(t)
-	v.maxKeysPerPass = 2 * keySampleStride
-	report, err := v.runPasses(t.Context())
+	v.maxKeysPerPass = keyCount / 4
+	result, err := v.runPasses(t.Context())
 	require.NoError(t, err)
-	require.Greater(t, len(v.clients.sampledKeys), 2)
-	require.Equal(t, map[Promise]int{P5: keyCount / 1024}, report.ViolationCounts)
-	require.EqualValues(t, keyCount, report.KeysReadBack)
-	require.EqualValues(t, 2*keyCount, report.Attempts)
+	logs, err := survey.ReadInput(t.Context(), s.newVerifier(t).input, findings.NewCollection())
+	require.NoError(t, err)
+	require.Greater(t, logs.Clients.EstimateKeyCount(), v.maxKeysPerPass)
+	require.Equal(t, map[Promise]int{P5: keyCount / 1024}, result.ViolationCounts)
+	require.EqualValues(t, keyCount, result.KeysReadBack)
+	require.EqualValues(t, 2*keyCount, result.Attempts)
 }
 
 // endWaitAs ends a wait of 1 s on node 2, coordinated by node 1, with outcome. prepare may be nil.

@@ -48,9 +48,9 @@ func (s *scenario) recordVoters(shard model.ShardID, voters ...model.NodeID) {
 	s.advanceTime(time.Second)
 }
 
-func requireOneUnbrokenCycle(t *testing.T, report *Report) {
-	require.Equal(t, 1, report.UnbrokenCycles)
-	require.Equal(t, 1, report.CycleLifetimes["all"].Count)
+func requireOneUnbrokenCycle(t *testing.T, result *Report) {
+	require.Equal(t, 1, result.UnbrokenCycles)
+	require.Equal(t, 1, result.CycleLifetimes["all"].Count)
 }
 
 func TestCycleLimit(t *testing.T) {
@@ -61,7 +61,7 @@ func TestCycleLimit(t *testing.T) {
 			s.enqueueWait(s.beginTxn(1), "{0}a", model.Exclusive)
 			s.advanceTime(time.Minute)
 			s.endWait(upgrader, eventlog.Withdraw, model.OutcomeCanceled)
-		}, checkReport: func(t *testing.T, report *Report) { require.Empty(t, report.VictimlessCycleLifetimes) }},
+		}, checkReport: func(t *testing.T, result *Report) { require.Empty(t, result.VictimlessCycleLifetimes) }},
 		{name: "missed until a timeout", violated: []Promise{P3}, checkReport: requireOneUnbrokenCycle, build: func(s *scenario) {
 			members := s.formRing(50)
 			s.advanceTime(3 * time.Second)
@@ -79,8 +79,8 @@ func TestCycleLimit(t *testing.T) {
 			s.breakCycle(members...)
 		}},
 		{name: "queue order cycle", build: endQueueOrderCycle(time.Millisecond),
-			checkReport: func(t *testing.T, report *Report) {
-				require.Equal(t, 1, report.VictimlessCycleLifetimes["grant"].Count)
+			checkReport: func(t *testing.T, result *Report) {
+				require.Equal(t, 1, result.VictimlessCycleLifetimes["grant"].Count)
 			}},
 		{name: "late queue order cycle", violated: []Promise{P3}, build: endQueueOrderCycle(3 * time.Second)},
 		{name: "handover keeps the cycle's age", violated: []Promise{P3}, build: func(s *scenario) {
@@ -97,9 +97,9 @@ func TestCycleLimit(t *testing.T) {
 func TestFaultsAndCycleLimit(t *testing.T) {
 	runScenarioTests(t, []scenarioTest{
 		{name: "in time after the heal", build: breakAfterFault("partition", 1900*time.Millisecond, 2),
-			checkReport: func(t *testing.T, report *Report) {
-				require.InDelta(t, 6900, report.CycleLifetimes["all"].Max, 1)
-				require.Zero(t, report.UnaffectedCycleLifetimes["all"].Count)
+			checkReport: func(t *testing.T, result *Report) {
+				require.InDelta(t, 6900, result.CycleLifetimes["all"].Max, 1)
+				require.Zero(t, result.UnaffectedCycleLifetimes["all"].Count)
 			}},
 		{name: "late after the heal", violated: []Promise{P3}, build: breakAfterFault("partition", 2200*time.Millisecond, 2)},
 		{name: "unrelated fault", violated: []Promise{P3}, build: breakAfterFault("kill", 0, 4)},
@@ -130,7 +130,7 @@ func TestFaultsAndCycleLimit(t *testing.T) {
 			s.enqueueWait(victim, "{1}c", model.Exclusive)
 			s.runFault("pause", 5*time.Second, 4)
 			s.endWait(survivor, eventlog.Withdraw, model.OutcomeCanceled)
-		}, checkReport: func(t *testing.T, report *Report) { require.Zero(t, report.UnbrokenCycles) }},
+		}, checkReport: func(t *testing.T, result *Report) { require.Zero(t, result.UnbrokenCycles) }},
 		{name: "only one of two cycles has an unreachable member", violated: []Promise{P3}, build: func(s *scenario) {
 			victim := s.grantLock(s.beginTxn(1), "{0}a", model.Exclusive)
 			s.enqueueWait(s.grantLock(s.beginTxn(4), "{1}b", model.Shared), "{0}a", model.Shared)
@@ -151,10 +151,10 @@ func TestLifetimeIgnoresClockOffsetsAndSteps(t *testing.T) {
 			s.advanceTime(5 * time.Millisecond)
 			s.wallOffsets[2] += step
 			s.breakCycle(members[1], members[0]) // releases on node 2
-			report := s.checkRecording(t)
-			requireFindings(t, report, nil, nil)
-			require.InDelta(t, 5, report.CycleLifetimes["2"].Max, 0.2, "offset %s, step %s", offset, step)
-			require.InDelta(t, offset.Abs().Milliseconds(), report.ClockSkew, 0.2)
+			result := s.checkRecording(t)
+			requireFindings(t, result, nil, nil)
+			require.InDelta(t, 5, result.CycleLifetimes["2"].Max, 0.2, "offset %s, step %s", offset, step)
+			require.InDelta(t, offset.Abs().Milliseconds(), result.ClockSkew, 0.2)
 		}
 	}
 }

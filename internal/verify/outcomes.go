@@ -3,35 +3,56 @@ package verify
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify/findings"
 	"github.com/edgechase/edgechase/internal/verify/history"
+	"github.com/edgechase/edgechase/internal/verify/lockreplay"
+	"github.com/edgechase/edgechase/internal/verify/source"
+	"github.com/edgechase/edgechase/internal/verify/steady"
+	"github.com/edgechase/edgechase/internal/verify/survey"
 )
 
-func newOutcomeViolation(promise Promise, attempt *history.Attempt, format string, arguments ...any) *finding {
-	return newViolation(promise, []model.TxnID{attempt.Txn}, "%s (label %q) ended as %s at %d us, but %s",
+// outcomeChecker compares the outcomes in the histories with the logs. It is safe for concurrent use.
+type outcomeChecker struct {
+	survey   *survey.Survey
+	replay   *lockreplay.Replay
+	findings *findings.Collection
+	// lostCertificateCount becomes TornTails.Certificates.
+	lostCertificateCount atomic.Int64
+}
+
+func (c *outcomeChecker) checkAttempt(file *source.HistoryFile, attempt *history.Attempt) {
+	if f := c.checkOutcome(attempt, file); f != nil {
+		c.findings.AddAt(steady.ConvertToTimestamp(attempt.EndTime*steady.Microsecond+c.survey.Clocks.GetHostClock(file).Shift), f)
+	}
+}
+
+func newOutcomeViolation(promise Promise, attempt *history.Attempt, format string, arguments ...any) *findings.Finding {
+	return findings.NewViolation(promise, []model.TxnID{attempt.Txn}, "%s (label %q) ended as %s at %d us, but %s",
 		attempt.Txn, attempt.Label, attempt.Outcome, attempt.EndTime, fmt.Sprintf(format, arguments...))
 }
 
 // checkOutcome checks P8 and P9: the client, a deadlock or a fault must explain how attempt ended.
-func (v *verifier) checkOutcome(attempt *history.Attempt, file *historyFile) *finding {
+func (c *outcomeChecker) checkOutcome(attempt *history.Attempt, file *source.HistoryFile) *findings.Finding {
 	isFailure := attempt.Outcome != model.OutcomeCommitted && attempt.Outcome != model.OutcomeUnknown
-	if isFailure && v.clients.isLoggedAsCommitted(attempt.Txn) {
+	if isFailure && c.survey.Clients.IsLoggedAsCommitted(attempt.Txn) {
 		return newOutcomeViolation(P5, attempt, "a shard committed it")
 	}
-	victim := v.victims[attempt.Txn]
+	victim := c.replay.FindVictim(attempt.Txn)
 	switch attempt.Outcome {
 	case model.OutcomeDeadlock:
-		return v.checkDeadlockOutcome(attempt, victim)
+		return c.checkDeadlockOutcome(attempt, victim)
 	case model.OutcomeUnavailable, model.OutcomeLockLost, model.OutcomeUnknown:
 		if attempt.Outcome == model.OutcomeUnavailable && slices.ContainsFunc(attempt.Locks, isOverdue) {
 			return nil
 		}
-		return v.checkFaultOutcome(attempt, file)
+		return c.checkFaultOutcome(attempt, file)
 	case model.OutcomeCanceled: // a canceled call returns before it can learn that it is a victim
 		if !slices.ContainsFunc(attempt.Locks, func(call history.LockCall) bool { return call.Canceled }) &&
-			!v.survey.canceledTxns[attempt.Txn] {
+			!c.survey.CanceledTxns[attempt.Txn] {
 			return newOutcomeViolation(P9, attempt, "neither the client nor an operator canceled it")
 		}
 		return nil
@@ -40,13 +61,13 @@ func (v *verifier) checkOutcome(attempt *history.Attempt, file *historyFile) *fi
 	case victim == nil:
 		return checkRequestedOutcome(attempt)
 	case attempt.Outcome == model.OutcomeCommitted:
-		return newOutcomeViolation(P5, attempt, "it is the victim of deadlock %s", victim.getCertificateID())
+		return newOutcomeViolation(P5, attempt, "it is the victim of deadlock %s", victim.GetCertificateID())
 	default:
-		return newOutcomeViolation(P8, attempt, "it is the victim of deadlock %s", victim.getCertificateID())
+		return newOutcomeViolation(P8, attempt, "it is the victim of deadlock %s", victim.GetCertificateID())
 	}
 }
 
-func checkRequestedOutcome(attempt *history.Attempt) *finding {
+func checkRequestedOutcome(attempt *history.Attempt) *findings.Finding {
 	hasCall := func(matches func(history.LockCall) bool) bool { return slices.ContainsFunc(attempt.Locks, matches) }
 	switch outcome := attempt.Outcome; {
 	case outcome == model.OutcomeCommitted && attempt.Finish != history.FinishCommit:
@@ -66,7 +87,9 @@ func checkRequestedOutcome(attempt *history.Attempt) *finding {
 	return nil
 }
 
-func hasTimedOut(call history.LockCall) bool { return call.Timeout > 0 && hasFailedAfter(call, call.Timeout) }
+func hasTimedOut(call history.LockCall) bool {
+	return call.Timeout > 0 && hasFailedAfter(call, call.Timeout)
+}
 
 // isOverdue reports whether call had no answer within the client's own limit and the grace period.
 // The limit then ends it as UNAVAILABLE, because a slow node cannot be told from a paused one.
@@ -79,54 +102,55 @@ func hasFailedAfter(call history.LockCall, microseconds int64) bool {
 	return !call.Granted && float64(call.EndTime-call.StartTime+1) >= float64(microseconds)*(1-config.MaxClockDrift)
 }
 
-func (v *verifier) checkFaultOutcome(attempt *history.Attempt, file *historyFile) *finding {
-	var members scope
-	members.addCoordinator(attempt.Txn)
+func (c *outcomeChecker) checkFaultOutcome(attempt *history.Attempt, file *source.HistoryFile) *findings.Finding {
+	var members survey.Scope
+	members.AddCoordinator(attempt.Txn)
 	for index := range attempt.Locks {
-		members.addShard(model.FindShard(attempt.Locks[index].Key, file.header.ShardCount))
+		members.AddShard(model.FindShard(attempt.Locks[index].Key, file.Header.ShardCount))
 	}
-	period := interval{
-		attempt.StartTime*microsecond + file.clock.shift - recoveryMargin, attempt.EndTime*microsecond + file.clock.shift,
+	clock := c.survey.Clocks.GetHostClock(file)
+	period := steady.Interval{
+		Start: attempt.StartTime*steady.Microsecond + clock.Shift - survey.RecoveryMargin,
+		End:   attempt.EndTime*steady.Microsecond + clock.Shift,
 	}
-	isHostUncertain := file.clock.uncertainty > 0
+	isHostUncertain := clock.Uncertainty > 0
 	// A node that stops closes its client connections before its log.
-	isDisconnected := attempt.Outcome != model.OutcomeLockLost && v.faults.isStopping(members.nodes[0], period.end)
-	if !isHostUncertain && (isDisconnected || v.faults.isAffected(members, period)) {
+	isDisconnected := attempt.Outcome != model.OutcomeLockLost && c.survey.Faults.IsStopping(members.Nodes[0], period.End)
+	if !isHostUncertain && (isDisconnected || c.survey.Faults.IsAffected(members, period)) {
 		return nil
 	}
-	// A node whose log is missing may have crashed, and so may all nodes at the end of unclosed logs.
-	mayLackEvidence := v.survey.hasLoss(model.Timestamp(max(0, period.start)), model.Timestamp(period.end)) ||
-		v.survey.hasClockConflict && len(v.survey.losses) > 0 ||
-		!v.hasFaultSchedule && v.report.TornTails.Streams > 0 && period.end > v.survey.end.time+v.clockTolerance
-	return newOutcomeViolation(P9, attempt, "no fault affected its coordinator, node %d, or its shards %v",
-		members.nodes[0], members.shards[:min(len(members.shards), maxListedShards)]).
-		markUnverifiedIf(mayLackEvidence).markClockUncertainIf(isHostUncertain || v.survey.hasUncertainClock(period))
+	f := newOutcomeViolation(P9, attempt, "no fault affected its coordinator, node %d, or its shards %v",
+		members.Nodes[0], members.Shards[:min(len(members.Shards), maxListedShards)])
+	if isHostUncertain {
+		return f.MarkClockUncertainIf(true)
+	}
+	return c.survey.DowngradeIfFaultIsPossible(f, period)
 }
 
 const maxListedShards = 16
 
-func (v *verifier) checkDeadlockOutcome(attempt *history.Attempt, victim *victim) *finding {
+func (c *outcomeChecker) checkDeadlockOutcome(attempt *history.Attempt, victim *lockreplay.Victim) *findings.Finding {
 	switch {
 	case victim == nil:
 		id, err := model.ParseCertificateID(attempt.CertificateID)
-		return newOutcomeViolation(P8, attempt, "no shard recorded its abort").markUnverifiedIf(err == nil &&
-			v.survey.mayLackRecords(id.DecidedAt))
-	case attempt.CertificateID != victim.getCertificateID().String():
+		return newOutcomeViolation(P8, attempt, "no shard recorded its abort").MarkUnverifiedIf(err == nil &&
+			c.survey.MayLackRecords(id.DecidedAt))
+	case attempt.CertificateID != victim.GetCertificateID().String():
 		return newOutcomeViolation(P2, attempt, "the error names certificate %q, and the abort record %s",
-			attempt.CertificateID, victim.getCertificateID())
-	case hashMembers(attempt.Cycle) != victim.cycleHash:
+			attempt.CertificateID, victim.GetCertificateID())
+	case lockreplay.HashMembers(attempt.Cycle) != victim.CycleHash:
 		return newOutcomeViolation(P2, attempt, "the cycle in the error differs from that of the abort record")
-	case victim.certificateHash == 0 && !victim.mayLackCertifyRecord():
+	case victim.CertificateHash == 0 && !mayLackCertifyRecord(victim.Decided):
 		return newOutcomeViolation(P2, attempt, "no replica applied certificate %s", attempt.CertificateID).
-			markUnverifiedIf(v.survey.hasLoss(victim.decided.timestamp, maxTimestamp))
-	case victim.certificateHash == 0:
-		v.lostCertificateCount.Add(1)
+			MarkUnverifiedIf(c.survey.HasLoss(victim.Decided.Timestamp, steady.MaxTimestamp))
+	case victim.CertificateHash == 0:
+		c.lostCertificateCount.Add(1)
 	}
 	return nil
 }
 
 // mayLackCertifyRecord reports whether the resolver's log is torn soon after the abort. Certify records are not synced.
-func (v *victim) mayLackCertifyRecord() bool {
-	resolver := v.decided.stream.process
-	return !resolver.isClosed && resolver.lastTime-v.decided.time < recoveryMargin
+func mayLackCertifyRecord(decided source.Instant) bool {
+	resolver := decided.Stream.Process
+	return !resolver.IsClosed && resolver.LastTime-decided.Time < survey.RecoveryMargin
 }

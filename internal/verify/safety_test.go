@@ -8,16 +8,17 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
+	"github.com/edgechase/edgechase/internal/verify/report"
 )
 
 func TestAborts(t *testing.T) {
 	runScenarioTests(t, []scenarioTest{
 		{name: "real cycle", build: func(s *scenario) { s.breakCycle(s.formRing(300)...) },
-			checkReport: func(t *testing.T, report *Report) {
-				require.Equal(t, 1, report.DeadlockAborts)
-				require.Equal(t, 300, report.PeakWaiters)
-				require.Equal(t, 1, report.CycleLifetimes["100-499"].Count)
-				require.Zero(t, report.CycleLifetimes["2-6"].Count)
+			checkReport: func(t *testing.T, result *Report) {
+				require.Equal(t, 1, result.DeadlockAborts)
+				require.Equal(t, 300, result.PeakWaiters)
+				require.Equal(t, 1, result.CycleLifetimes["100-499"].Count)
+				require.Zero(t, result.CycleLifetimes["2-6"].Count)
 			}},
 		{name: "two upgraders", build: func(s *scenario) {
 			a, b := s.grantLock(s.beginTxn(1), "{0}k", model.Shared), s.grantLock(s.beginTxn(2), "{0}k", model.Shared)
@@ -27,9 +28,9 @@ func TestAborts(t *testing.T) {
 			r := s.pinCycle(s.formRing(3)...)
 			s.endWait(r.members[1], eventlog.Withdraw, model.OutcomeCanceled)
 			r.abortVictim().finishVictim()
-		}, checkReport: func(t *testing.T, report *Report) {
-			require.Len(t, report.Violations[0].Transactions, 3)
-			require.Regexp(t, "withdraw .* outcome=CANCELED.* abort .*client", report.Violations[0].Records)
+		}, checkReport: func(t *testing.T, result *Report) {
+			require.Len(t, result.Violations[0].Transactions, 3)
+			require.Regexp(t, "withdraw .* outcome=CANCELED.* abort .*client", result.Violations[0].Records)
 		}},
 		{name: "decision after the pins expired", violated: []Promise{P1}, build: func(s *scenario) {
 			r := s.pinCycle(s.formRing(2)...)
@@ -65,7 +66,9 @@ func TestAborts(t *testing.T) {
 			members := s.formRing(3)
 			s.tearLog(3)
 			s.breakCycle(members...)
-		}, checkReport: func(t *testing.T, report *Report) { require.Equal(t, TornTails{Streams: 1, Pins: 1}, report.TornTails) }},
+		}, checkReport: func(t *testing.T, result *Report) {
+			require.Equal(t, report.TornTails{Streams: 1, Pins: 1}, result.TornTails)
+		}},
 		{name: "two victims", violated: []Promise{P4}, build: func(s *scenario) {
 			members := s.formRing(2)
 			first, second := s.pinCycle(members...), s.pinCycle(members[1], members[0])
@@ -106,9 +109,9 @@ func TestCertificates(t *testing.T) {
 			s.appendOnHeldShards(r.members[0], eventlog.Release, model.OutcomeDeadlock)
 			s.openEpoch(1, 3)
 			s.reportOutcome(r.members[0], model.OutcomeLockLost)
-		}, checkReport: func(t *testing.T, report *Report) {
-			require.Equal(t, TornTails{Streams: 1, Aborts: 1}, report.TornTails)
-			require.Equal(t, "crash", report.InferredFaults[0].Kind)
+		}, checkReport: func(t *testing.T, result *Report) {
+			require.Equal(t, report.TornTails{Streams: 1, Aborts: 1}, result.TornTails)
+			require.Equal(t, "crash", result.InferredFaults[0].Kind)
 		}},
 	})
 }
@@ -174,9 +177,9 @@ func TestVictimRelease(t *testing.T) {
 			s.advanceTime(7 * time.Millisecond)
 			s.appendOnHeldShards(victim, eventlog.Unfence, model.OutcomeOpen)
 			regrantRow(s)
-		}, checkReport: func(t *testing.T, report *Report) {
-			require.InDelta(t, 7, report.CycleLifetimes["2"].Max, 0.3)
-			require.InDelta(t, 7, report.CyclePhases[phaseRelease].Max, 0.3)
+		}, checkReport: func(t *testing.T, result *Report) {
+			require.InDelta(t, 7, result.CycleLifetimes["2"].Max, 0.3)
+			require.InDelta(t, 7, result.CyclePhases[report.PhaseRelease].Max, 0.3)
 		}},
 		{name: "fence lifts late", violated: []Promise{P3}, build: func(s *scenario) {
 			victim := releaseFirstShard(s)
@@ -203,6 +206,6 @@ func TestVictimRelease(t *testing.T) {
 			releaseFirstShard(s)
 			s.tearLog(4)
 			regrantRow(s)
-		}, checkReport: func(t *testing.T, report *Report) { require.Equal(t, 1, report.TornTails.Releases) }},
+		}, checkReport: func(t *testing.T, result *Report) { require.Equal(t, 1, result.TornTails.Releases) }},
 	})
 }

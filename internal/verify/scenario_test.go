@@ -14,13 +14,15 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/history"
+	"github.com/edgechase/edgechase/internal/verify/source"
+	"github.com/edgechase/edgechase/internal/verify/steady"
 )
 
 const (
 	testNodeCount = 5
-	testStartTime = 1_700_000_000 * second // in the past
+	testStartTime = 1_700_000_000 * steady.Second // in the past
 	testPin       = 250 * time.Millisecond
-	// testStep is the time between two records.
+	// testStep is the default time between two records.
 	testStep = 10 * time.Microsecond
 )
 
@@ -28,6 +30,7 @@ const (
 type scenario struct {
 	Recording
 	now         int64
+	step        time.Duration
 	timestamp   model.Timestamp
 	wallOffsets map[model.NodeID]time.Duration
 	leaders     map[model.ShardID]model.NodeID
@@ -44,7 +47,7 @@ type testTxn struct {
 
 func newScenario(wallOffsets map[model.NodeID]time.Duration) *scenario {
 	s := &scenario{
-		Recording: Recording{ShardCount: testNodeCount}, now: testStartTime, wallOffsets: make(map[model.NodeID]time.Duration),
+		Recording: Recording{ShardCount: testNodeCount}, now: testStartTime, step: testStep, wallOffsets: make(map[model.NodeID]time.Duration),
 		leaders: make(map[model.ShardID]model.NodeID), epochs: make(map[model.ShardID]uint64),
 	}
 	maps.Copy(s.wallOffsets, wallOffsets)
@@ -58,12 +61,12 @@ func newScenario(wallOffsets map[model.NodeID]time.Duration) *scenario {
 func (s *scenario) advanceTime(duration time.Duration) { s.now += int64(duration) }
 
 func (s *scenario) getClientTime() int64 {
-	s.advanceTime(testStep)
-	return s.now / microsecond
+	s.advanceTime(s.step)
+	return s.now / steady.Microsecond
 }
 
 func (s *scenario) appendOnNode(node model.NodeID, record eventlog.Record) eventlog.Record {
-	s.advanceTime(testStep)
+	s.advanceTime(s.step)
 	record.WallTime, record.Monotonic = s.now+int64(s.wallOffsets[node]), time.Duration(s.now-testStartTime)+time.Duration(node)*time.Hour
 	s.timestamp = max(s.timestamp+1, model.Timestamp(record.WallTime))
 	record.Timestamp = s.timestamp
@@ -261,7 +264,7 @@ type scenarioTest struct {
 	name                 string
 	build                func(s *scenario)
 	violated, unverified []Promise
-	checkReport          func(t *testing.T, report *Report)
+	checkReport          func(t *testing.T, result *Report)
 }
 
 func runScenarioTests(t *testing.T, tests []scenarioTest) {
@@ -269,33 +272,33 @@ func runScenarioTests(t *testing.T, tests []scenarioTest) {
 		t.Run(test.name, func(t *testing.T) {
 			s := newScenario(nil)
 			test.build(s)
-			report := s.checkRecording(t)
-			requireFindings(t, report, test.violated, test.unverified)
+			result := s.checkRecording(t)
+			requireFindings(t, result, test.violated, test.unverified)
 			if test.checkReport != nil {
-				test.checkReport(t, report)
+				test.checkReport(t, result)
 			}
 		})
 	}
 }
 
 func (s *scenario) newVerifier(t *testing.T) *verifier {
-	sources, err := wrapRecording(s.Recording)
+	sources, err := source.WrapRecording(s.Recording)
 	require.NoError(t, err)
 	return newVerifier(sources, s.ClockTolerance)
 }
 
 func (s *scenario) checkRecording(t *testing.T) *Report {
-	report, err := CheckRecords(t.Context(), s.Recording)
+	result, err := CheckRecords(t.Context(), s.Recording)
 	require.NoError(t, err)
-	return report
+	return result
 }
 
-func requireFindings(t *testing.T, report *Report, violated, unverified []Promise) {
+func requireFindings(t *testing.T, result *Report, violated, unverified []Promise) {
 	t.Helper()
 	var text strings.Builder
-	require.NoError(t, report.WriteText(&text))
-	require.Equal(t, violated, slices.Sorted(maps.Keys(report.ViolationCounts)), text.String())
-	require.Equal(t, unverified, slices.Sorted(maps.Keys(report.UnverifiedCounts)), text.String())
-	require.Equal(t, len(violated)+len(unverified) == 0, report.OK)
-	require.Equal(t, report.OK, report.Err() == nil)
+	require.NoError(t, result.WriteText(&text))
+	require.Equal(t, violated, slices.Sorted(maps.Keys(result.ViolationCounts)), text.String())
+	require.Equal(t, unverified, slices.Sorted(maps.Keys(result.UnverifiedCounts)), text.String())
+	require.Equal(t, len(violated)+len(unverified) == 0, result.OK)
+	require.Equal(t, result.OK, result.Err() == nil)
 }

@@ -84,10 +84,16 @@ func TestStateMachinesUseNoGoroutinesOrChannels(t *testing.T) {
 
 func TestVerifySharesOnlyFormatsWithTheStore(t *testing.T) {
 	allowedPackages := []string{
-		"./internal/verify", "./internal/base/codec", "./internal/base/config", "./internal/storage/eventlog", "./internal/verify/history", "./internal/base/model",
+		"./internal/verify", "./internal/base/codec", "./internal/base/config", "./internal/storage/eventlog", "./internal/base/model",
 		"./internal/storage/diskio", // the event log writer's retries on a full disk
 	}
-	assert.Subset(t, slices.Concat(allowedPackages, listDependencies(t, "./deadlock")), listDependencies(t, "./internal/verify"))
+	dependencies := slices.Concat(listDependencies(t, "./internal/verify"), listDependencies(t, "./internal/verify/proof"))
+	for _, dependency := range dependencies {
+		if strings.HasPrefix(dependency, "./internal/verify/") {
+			allowedPackages = append(allowedPackages, dependency)
+		}
+	}
+	assert.Subset(t, slices.Concat(allowedPackages, listDependencies(t, "./deadlock")), dependencies)
 	assertReferences(t, parsePackages(t, allowedPackages...), "./deadlock",
 		`./deadlock\.((Attempt|Node|Shard|Txn|Wait)ID|Timestamp|Mode|Shared|Exclusive|Certificate(Edge|ID)?|ParseCertificateID)`)
 }

@@ -28,14 +28,8 @@ func init() {
 // registerFilterFlags adds the flags that select certificates, and returns the filter that they set.
 func registerFilterFlags(command *cobra.Command, labelUsage string) *admin.CertificateFilter {
 	filter, flags := &admin.CertificateFilter{End: explain.MaxTimestamp}, command.Flags()
-	flags.Func("since", "only from `TIME` on: RFC 3339, or a duration before now such as 15m", func(text string) (err error) {
-		filter.Start, err = parseFilterTime(text)
-		return err
-	})
-	flags.Func("until", "only before `TIME`", func(text string) (err error) {
-		filter.End, err = parseFilterTime(text)
-		return err
-	})
+	flags.Func("since", "only from `TIME` on: RFC 3339, or a duration before now such as 15m", bindTimeFlag(&filter.Start))
+	flags.Func("until", "only before `TIME`", bindTimeFlag(&filter.End))
 	flags.Func("key", "only cycles through `KEY`, which may be a double-quoted Go string", func(text string) error {
 		filter.Key = []byte(explain.UnquoteText(text))
 		return requireNonEmpty(string(filter.Key))
@@ -53,6 +47,13 @@ func requireNonEmpty(value string) error {
 		return errors.New("the value is empty")
 	}
 	return nil
+}
+
+func bindTimeFlag(target *model.Timestamp) func(text string) error {
+	return func(text string) (err error) {
+		*target, err = parseFilterTime(text)
+		return err
+	}
 }
 
 func parseFilterTime(text string) (model.Timestamp, error) {

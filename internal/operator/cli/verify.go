@@ -18,7 +18,7 @@ func newVerifyCommand() *cobra.Command {
 	var isJSON bool
 	var lifetimesPath string
 	command := &cobra.Command{
-		Use:   "verify --data-dir DIR [--history FILE] [--json]",
+		Use:   "verify --data-dir DIR [--history FILE] [--since TIME] [--until TIME] [--json]",
 		Short: "Check the promises from event logs, client histories and fault schedules",
 		Long: "Rebuilds the lock tables and the wait-for graph from the event logs under each data directory,\n" +
 			"and checks them and the histories against the promises P1 to P9. The exit status is 1 if a\n" +
@@ -36,6 +36,14 @@ func newVerifyCommand() *cobra.Command {
 	flags.StringArrayVar(&options.FaultPaths, "faults", nil, "fault schedule in JSON Lines (repeatable)")
 	flags.DurationVar(&options.ClockTolerance, "clock-tolerance", verify.DefaultClockTolerance,
 		"largest difference at which two wall clocks count as equal")
+	flags.Func("since", "check only from `TIME` on: RFC 3339, a duration before now such as 15m, or \"retained\" for all that rotation has left",
+		func(text string) error {
+			if options.Range.IsSinceRetained = text == "retained"; options.Range.IsSinceRetained {
+				return nil
+			}
+			return bindTimeFlag(&options.Range.Since)(text)
+		})
+	flags.Func("until", "check only before `TIME`", bindTimeFlag(&options.Range.Until))
 	flags.StringVar(&lifetimesPath, "lifetimes", "", "write each cycle's start time, member count and lifetime to `FILE`, as CSV")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	requireFlags(command, "data-dir")
@@ -45,6 +53,9 @@ func newVerifyCommand() *cobra.Command {
 func runVerify(command *cobra.Command, options verify.Options, isJSON bool, lifetimesPath string) error {
 	if options.ClockTolerance <= 0 {
 		return usageError{fmt.Errorf("--clock-tolerance is %s; expected a positive duration", options.ClockTolerance)}
+	}
+	if command.Flags().Changed("until") && options.Range.Until <= options.Range.Since {
+		return usageError{errors.New("--until must be later than --since, and than 1970")}
 	}
 	report, err := verify.CheckFiles(command.Context(), options)
 	switch {

@@ -1,0 +1,131 @@
+package clocks
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify/history"
+	"github.com/edgechase/edgechase/internal/verify/source"
+	"github.com/edgechase/edgechase/internal/verify/steady"
+)
+
+// samplePeriod is the time between two estimates of a client host's clock offset.
+const samplePeriod = 2 * steady.Second
+
+// HostClock maps the times of one client host to those of the first host. A Grant
+// record lies between its call and its reply, so two hosts' shortest calls to the same
+// node process bound the offset between their clocks, as in NTP.
+type HostClock struct {
+	// Anchor is the coarser offset that places the outcomes among the faults.
+	steady.Anchor
+	samples map[sampleSlot]*clockSample
+	// offsets are ordered by time. There are none for the first host.
+	offsets []clockOffset
+}
+
+type clockOffset struct{ time, offset int64 }
+
+// sampleSlot groups the calls of which only the shortest is kept.
+type sampleSlot struct {
+	periodIndex int64
+	coordinator model.NodeID
+}
+
+// clockSample is the first lock call of a transaction.
+type clockSample struct {
+	txn  model.TxnID
+	key  string
+	call steady.Interval
+	// granted is set by the log replay.
+	granted source.Instant
+}
+
+func sampleAttempt(samples map[sampleSlot]*clockSample, attempt *history.Attempt) {
+	if len(attempt.Locks) > 0 && attempt.Locks[0].Granted {
+		call := &attempt.Locks[0]
+		keepShortestSample(samples, clockSample{
+			txn: attempt.Txn, key: call.Key, call: steady.Interval{Start: call.StartTime * steady.Microsecond, End: (call.EndTime + 1) * steady.Microsecond},
+		})
+	}
+}
+
+func keepShortestSample(samples map[sampleSlot]*clockSample, sample clockSample) {
+	slot := sampleSlot{sample.call.Start / samplePeriod, source.GetCoordinatorNode(sample.txn)}
+	if kept := samples[slot]; kept == nil ||
+		cmp.Or(cmp.Compare(sample.call.GetDuration(), kept.call.GetDuration()), sample.txn.Compare(kept.txn)) < 0 {
+		samples[slot] = new(sample)
+	}
+}
+
+func (c *Alignment) indexClockSamples() {
+	c.clockSamples = make(map[model.TxnID]*clockSample)
+	for _, clock := range c.hosts {
+		for _, sample := range clock.samples {
+			c.clockSamples[sample.txn] = sample
+		}
+	}
+}
+
+// ObserveGrant is called by the shard partitions. Only one of them sees a sample's key.
+func (c *Alignment) ObserveGrant(txn model.TxnID, key string, at source.Instant) {
+	if len(c.clockSamples) == 0 {
+		return
+	}
+	if sample := c.clockSamples[txn]; sample != nil && sample.key == key && !sample.granted.IsSet() {
+		sample.granted = at
+	}
+}
+
+// processPeriod is one samplePeriod on the clock of a node process.
+type processPeriod struct {
+	process     *source.Process
+	periodIndex int64
+}
+
+// computeBounds returns bounds on a process's clock minus the host's clock.
+func (c *HostClock) computeBounds() map[processPeriod]steady.Interval {
+	bounds := make(map[processPeriod]steady.Interval)
+	for _, sample := range c.samples {
+		if at := sample.granted; at.IsSet() {
+			steady.NarrowBounds(bounds, processPeriod{at.Stream.Process, at.Time / samplePeriod},
+				steady.Interval{Start: at.Time - sample.call.End, End: at.Time - sample.call.Start})
+		}
+	}
+	return bounds
+}
+
+// EstimateOffsets runs after the log replay. It reports whether every host has an estimate.
+func (c *Alignment) EstimateOffsets() (isComplete bool) {
+	referenceBounds := c.hosts[0].computeBounds()
+	isComplete = true
+	for _, clock := range c.hosts[1:] {
+		offsetBounds := make(map[int64]steady.Interval)
+		for key, own := range clock.computeBounds() {
+			if reference, exists := referenceBounds[key]; exists {
+				steady.NarrowBounds(offsetBounds, key.periodIndex, steady.Interval{Start: own.Start - reference.End, End: own.End - reference.Start})
+			}
+		}
+		for _, periodIndex := range slices.Sorted(maps.Keys(offsetBounds)) {
+			bound := offsetBounds[periodIndex]
+			clock.offsets = append(clock.offsets,
+				clockOffset{periodIndex*samplePeriod + samplePeriod/2, (bound.Start + bound.End) / 2})
+		}
+		isComplete = isComplete && len(clock.offsets) > 0
+	}
+	return isComplete
+}
+
+// ConvertTime returns time on the first host's clock. Interpolation keeps the mapping monotonic.
+func (c *HostClock) ConvertTime(time int64) int64 {
+	if len(c.offsets) == 0 {
+		return time
+	}
+	index, _ := slices.BinarySearchFunc(c.offsets, time, func(o clockOffset, time int64) int { return cmp.Compare(o.time, time) })
+	before, after := c.offsets[max(index-1, 0)], c.offsets[min(index, len(c.offsets)-1)]
+	if before == after {
+		return time + before.offset
+	}
+	return time + before.offset + int64(float64(after.offset-before.offset)*float64(time-before.time)/float64(after.time-before.time))
+}

@@ -1,0 +1,259 @@
+package serializability
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
+	"github.com/edgechase/edgechase/internal/verify/findings"
+	"github.com/edgechase/edgechase/internal/verify/parallel"
+	"github.com/edgechase/edgechase/internal/verify/report"
+	"github.com/edgechase/edgechase/internal/verify/steady"
+)
+
+type accessKind uint8
+
+const (
+	accessSharedRead accessKind = iota
+	accessExclusiveRead
+	accessWrite
+	// accessPossibleWrite belongs to a commit whose outcome neither the client nor the logs know.
+	accessPossibleWrite
+)
+
+func getReadKind(mode model.Mode) accessKind {
+	if mode == model.Exclusive {
+		return accessExclusiveRead
+	}
+	return accessSharedRead
+}
+
+// access is one read or write of a transaction that called commit at commitTime.
+type access struct {
+	commitTime int64
+	grantTime  int64 // when the client received the lock
+	keyHash    uint64
+	valueHash  uint64
+	txn        model.TxnID
+	key        string
+	kind       accessKind
+}
+
+func hashValue(value model.Value) uint64 {
+	if !value.Exists {
+		return 0
+	}
+	return xxhash.Sum64(value.Data)
+}
+
+// rowState is one key in the serial execution.
+type rowState struct {
+	valueHash uint64
+	// source wrote the value, or was the first to read it.
+	source model.TxnID
+	// lastReadTime and lastExclusiveTime are commit calls of transactions that locked the key.
+	lastReadTime, lastExclusiveTime int64
+	// isKnown is false before the first access: the cluster may have held data before the histories.
+	isKnown           bool
+	isWritten         bool
+	isUnread          bool
+	hasPossibleWrites bool
+}
+
+// keyPartition replays the accesses of some keys, and checks P5 and the clients' view of P6.
+type keyPartition struct {
+	replay    *historyReplay
+	pending   []access
+	order     []accessOrder
+	watermark int64
+
+	rowIndexes map[uint64]int
+	rows       []rowState
+	// possibleWrites holds, by key hash, the writes with unknown outcome since the last committed access.
+	possibleWrites            map[uint64][]access
+	writtenCount, unreadCount int64
+}
+
+type accessOrder struct {
+	commitTime int64
+	index      int
+}
+
+func newKeyPartition(replay *historyReplay) *keyPartition {
+	keyCount := replay.options.Survey.Clients.EstimateKeyCount() / parallel.PartitionCount / int(replay.passCount)
+	return &keyPartition{
+		replay:         replay,
+		rowIndexes:     make(map[uint64]int, keyCount),
+		rows:           make([]rowState, 0, keyCount+keyCount/8),
+		possibleWrites: make(map[uint64][]access),
+	}
+}
+
+// replayBefore executes the pending accesses whose commit call precedes watermark.
+func (p *keyPartition) replayBefore(watermark int64) {
+	if watermark == p.watermark {
+		return
+	}
+	p.watermark, p.order = watermark, p.order[:0]
+	for index := range p.pending {
+		if commitTime := p.pending[index].commitTime; commitTime < watermark {
+			p.order = append(p.order, accessOrder{commitTime, index})
+		}
+	}
+	slices.SortFunc(p.order, func(a, b accessOrder) int {
+		if a.commitTime != b.commitTime {
+			return cmp.Compare(a.commitTime, b.commitTime)
+		}
+		return a.index - b.index
+	})
+	for _, next := range p.order {
+		p.applyAccess(&p.pending[next.index])
+	}
+	p.pending = slices.DeleteFunc(p.pending, func(a access) bool { return a.commitTime < watermark })
+}
+
+func (p *keyPartition) applyAccess(a *access) {
+	index, exists := p.rowIndexes[a.keyHash]
+	if !exists {
+		index = len(p.rows)
+		p.rowIndexes[a.keyHash] = index
+		p.rows = append(p.rows, rowState{})
+	}
+	switch row := &p.rows[index]; a.kind {
+	case accessPossibleWrite:
+		row.hasPossibleWrites = true
+		// Only a transaction's last write of a key can become visible.
+		earlier := slices.DeleteFunc(p.possibleWrites[a.keyHash], func(other access) bool { return other.txn == a.txn })
+		p.possibleWrites[a.keyHash] = slices.Concat(earlier, []access{*a})
+	case accessWrite:
+		p.applyWrite(row, a)
+	default:
+		p.checkLockOverlap(row, a)
+		p.applyRead(row, a)
+	}
+}
+
+func (p *keyPartition) takePossibleWrites(row *rowState, keyHash uint64) (writes []access) {
+	if row.hasPossibleWrites {
+		writes, row.hasPossibleWrites = p.possibleWrites[keyHash], false
+		delete(p.possibleWrites, keyHash)
+	}
+	return writes
+}
+
+func (p *keyPartition) applyWrite(row *rowState, write *access) {
+	p.takePossibleWrites(row, write.keyHash)
+	if !row.isWritten {
+		p.writtenCount++
+	}
+	if !row.isUnread {
+		p.unreadCount++
+	}
+	row.valueHash = write.valueHash
+	row.source = write.txn
+	row.isKnown = true
+	row.isWritten = true
+	row.isUnread = true
+}
+
+func (p *keyPartition) applyRead(row *rowState, read *access) {
+	if row.isUnread {
+		row.isUnread = false
+		p.unreadCount--
+	}
+	isCurrent := !row.isKnown || row.valueHash == read.valueHash
+	if !p.resolvePossibleWrites(p.takePossibleWrites(row, read.keyHash), read, isCurrent) && !isCurrent {
+		p.reportWrongRead(row.source, *read)
+	}
+	if !row.isKnown || !isCurrent {
+		row.valueHash = read.valueHash
+		row.source = read.txn
+		row.isKnown = true
+	}
+}
+
+// resolvePossibleWrites records what read proves about writes, and reports whether one of them explains its value.
+func (p *keyPartition) resolvePossibleWrites(writes []access, read *access, isCurrent bool) bool {
+	for index, write := range slices.Backward(writes) {
+		if write.valueHash != read.valueHash {
+			p.replay.observeCommit(write.txn, read.commitTime, observation{read.txn, read.key, false})
+			continue
+		}
+		if !isCurrent && !slices.ContainsFunc(writes[:index],
+			func(other access) bool { return other.valueHash == read.valueHash }) {
+			p.replay.observeCommit(write.txn, read.commitTime, observation{read.txn, read.key, true})
+		}
+		return true
+	}
+	return false
+}
+
+// unknownCommits collects what reads reveal about commits with unknown outcome.
+type unknownCommits struct {
+	mutex        sync.Mutex
+	observations map[model.TxnID]observation
+}
+
+type observation struct {
+	reader    model.TxnID
+	key       string
+	isVisible bool
+}
+
+// observeCommit checks that all writes of txn took effect, or none.
+func (r *historyReplay) observeCommit(txn model.TxnID, readTime int64, current observation) {
+	r.unknown.mutex.Lock()
+	defer r.unknown.mutex.Unlock()
+	first, exists := r.unknown.observations[txn]
+	if !exists {
+		r.unknown.observations[txn] = current
+		return
+	}
+	if first.isVisible == current.isVisible {
+		return
+	}
+	if current.isVisible {
+		first, current = current, first
+	}
+	r.options.Findings.AddAt(steady.ConvertToTimestamp(readTime), findings.NewViolation(report.P5, []model.TxnID{txn, first.reader, current.reader},
+		"the commit of %s is not atomic: %s read its write of key %q, but %s did not read its write of key %q",
+		txn, first.reader, first.key, current.reader, current.key).MarkUnverifiedIf(!r.hasClockEstimates))
+}
+
+func (p *keyPartition) reportWrongRead(previous model.TxnID, read access) {
+	f := findings.NewViolation(report.P5, []model.TxnID{read.txn, previous},
+		"%s committed after %s, but did not read the value that it left in key %q", read.txn, previous, read.key)
+	f.Key = read.key
+	f.Review = func(f *findings.Finding, e *findings.Evidence) {
+		isGrantOfKey := func(r findings.NodeRecord) bool { return r.Type == eventlog.Grant && r.Key == read.key && !r.Carried }
+		for _, timestamp := range e.ExclusiveGrants[read.key] {
+			if !e.HasRecord(previous, func(r findings.NodeRecord) bool { return isGrantOfKey(r) && r.Timestamp > timestamp }) &&
+				!e.HasRecord(read.txn, func(r findings.NodeRecord) bool { return isGrantOfKey(r) && r.Timestamp < timestamp }) {
+				f.Severity = findings.SeverityUnverified
+				f.Message += "; a transaction outside the histories locked the key in between"
+				return
+			}
+		}
+	}
+	p.replay.options.Findings.AddAt(steady.ConvertToTimestamp(read.commitTime), f.MarkUnverifiedIf(!p.replay.hasClockEstimates))
+}
+
+// checkLockOverlap checks P6 without the logs: a transaction that commits cannot receive
+// a lock before an earlier, conflicting one has called commit. It needs a single clock.
+func (p *keyPartition) checkLockOverlap(row *rowState, read *access) {
+	conflictTime := row.lastExclusiveTime
+	if read.kind == accessExclusiveRead {
+		conflictTime, row.lastExclusiveTime = row.lastReadTime, read.commitTime
+	}
+	row.lastReadTime = read.commitTime
+	if read.grantTime < conflictTime && conflictTime < read.commitTime && p.replay.options.Survey.Input.HostCount == 1 {
+		p.replay.options.Findings.AddAt(steady.ConvertToTimestamp(read.commitTime), findings.NewViolation(report.P6, []model.TxnID{read.txn, row.source},
+			"%s received its lock on key %q %s before a conflicting holder called commit, and both committed",
+			read.txn, read.key, time.Duration(conflictTime-read.grantTime)))
+	}
+}

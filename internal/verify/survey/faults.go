@@ -1,0 +1,187 @@
+package survey
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify/history"
+	"github.com/edgechase/edgechase/internal/verify/source"
+	"github.com/edgechase/edgechase/internal/verify/steady"
+)
+
+const (
+	replicationFactor = 3
+	// RecoveryMargin is how long after a fault a replica may still catch up, and clients may still see its effects.
+	RecoveryMargin = 5 * steady.Second
+
+	// clockFaultPrefix starts the kinds of faults that must have no effect.
+	clockFaultPrefix = "clock"
+)
+
+// fault is a scheduled or inferred fault that can make nodes unreachable.
+type fault struct {
+	steady.Interval
+	nodes []model.NodeID // empty means all
+	// concurrent are the faults, this one included, whose nodes may not have recovered when it starts.
+	concurrent   []*fault
+	quorumOutage steady.Interval
+	// breaksQuorum has the result of mayBreakQuorum for each shard in the logs.
+	breaksQuorum map[model.ShardID]bool
+}
+
+func (f *fault) affectsNode(node model.NodeID) bool {
+	return len(f.nodes) == 0 || node == 0 || slices.Contains(f.nodes, node)
+}
+
+func getFaultInterval(f history.Fault) steady.Interval {
+	if f.EndTime == 0 {
+		return steady.Interval{Start: f.StartTime * steady.Microsecond, End: steady.MaxTime}
+	}
+	return steady.Interval{Start: f.StartTime * steady.Microsecond, End: f.EndTime * steady.Microsecond}
+}
+
+// faultModel says when a coordinator or a shard may have been unreachable.
+type faultModel struct {
+	survey         *Survey
+	clockTolerance int64
+	replicaCount   int
+	faults         []*fault
+	// Inferred are the faults that the logs prove and the schedule omits.
+	Inferred []history.Fault
+}
+
+// Scope is what a cycle or a transaction depends on. Node 0 stands for an unknown node.
+type Scope struct {
+	Nodes  []model.NodeID
+	Shards []model.ShardID
+}
+
+// AddCoordinator adds the node that coordinates txn.
+func (s *Scope) AddCoordinator(txn model.TxnID) {
+	s.Nodes = appendUnique(s.Nodes, source.GetCoordinatorNode(txn))
+}
+
+// AddShard adds shard.
+func (s *Scope) AddShard(shard model.ShardID) { s.Shards = appendUnique(s.Shards, shard) }
+
+// newFaultModel returns a model of the scheduled faults, which can answer only for nodes until addLogEvidence.
+func newFaultModel(s *Survey) *faultModel {
+	m := &faultModel{survey: s, clockTolerance: s.Input.ClockTolerance}
+	for _, p := range s.Input.Processes {
+		if p.Successor == nil {
+			m.replicaCount = min(m.replicaCount+1, replicationFactor)
+		}
+	}
+	m.addFaults(s.Input.ScheduledFaults)
+	return m
+}
+
+// addLogEvidence adds the inferred faults, and finds the quorums that each fault may break.
+func (m *faultModel) addLogEvidence() {
+	m.Inferred = m.inferFaults()
+	m.addFaults(m.Inferred)
+	for _, f := range m.faults {
+		for _, other := range m.faults {
+			if other.Start <= f.Start && f.Start <= other.End+RecoveryMargin {
+				f.concurrent = append(f.concurrent, other)
+			}
+		}
+		f.quorumOutage, f.breaksQuorum = f.computeQuorumOutage(), make(map[model.ShardID]bool)
+		for shard, timeline := range m.survey.shards {
+			f.breaksQuorum[shard] = m.mayBreakQuorum(f, timeline.findReplicas(f.quorumOutage.Widen(m.clockTolerance)))
+		}
+	}
+}
+
+func (m *faultModel) addFaults(faults []history.Fault) {
+	for _, f := range faults {
+		if !strings.HasPrefix(f.Kind, clockFaultPrefix) {
+			m.faults = append(m.faults, &fault{Interval: getFaultInterval(f), nodes: f.Nodes, quorumOutage: getFaultInterval(f)})
+		}
+	}
+}
+
+// findOutages returns the intervals that overlap period in which a part of members may have been unreachable.
+func (m *faultModel) findOutages(members Scope, period steady.Interval) (outages []steady.Interval) {
+	addOutage := func(outage steady.Interval) {
+		if outage.Overlaps(period) {
+			outages = append(outages, outage)
+		}
+	}
+	for _, f := range m.faults {
+		if !f.quorumOutage.Widen(m.clockTolerance).Overlaps(period) {
+			continue
+		}
+		if slices.ContainsFunc(members.Nodes, f.affectsNode) {
+			addOutage(f.Widen(m.clockTolerance))
+		}
+		for _, shard := range members.Shards {
+			m.findShardOutages(f, shard, addOutage)
+		}
+	}
+	return outages
+}
+
+func (m *faultModel) IsAffected(members Scope, period steady.Interval) bool {
+	return len(m.findOutages(members, period)) > 0
+}
+
+// findShardOutages reports the parts of f in which it affects the shard's leader or
+// its quorum, or the shard has no leader. A failover to an unaffected node ends the outage.
+func (m *faultModel) findShardOutages(f *fault, shard model.ShardID, addOutage func(steady.Interval)) {
+	if f.breaksQuorum[shard] {
+		addOutage(f.quorumOutage.Widen(m.clockTolerance))
+	}
+	active := f.Widen(m.clockTolerance)
+	nextOpenTime := int64(steady.MaxTime)
+	for _, t := range slices.Backward(m.survey.getTimeline(shard).tenures) {
+		affected := steady.Interval{Start: t.closeTime + t.opened.Stream.Process.Uncertainty, End: nextOpenTime}
+		if f.affectsNode(t.opened.Stream.Node) {
+			affected.Start = t.opened.GetLatestTime()
+		}
+		addOutage(active.Intersect(affected))
+		nextOpenTime = t.opened.Time
+	}
+	addOutage(active.Intersect(steady.Interval{Start: 0, End: nextOpenTime}))
+}
+
+// computeQuorumOutage returns how long f stops a shard whose quorum it breaks: a
+// restarted replica needs all the others, so until the last concurrent fault ends.
+func (f *fault) computeQuorumOutage() steady.Interval {
+	outage := f.Interval
+	for _, other := range f.concurrent {
+		outage.End = max(outage.End, other.End)
+	}
+	return outage
+}
+
+// mayBreakQuorum assumes that any faulty node may host a replica that is not in knownReplicas.
+func (m *faultModel) mayBreakQuorum(f *fault, knownReplicas []model.NodeID) bool {
+	if len(knownReplicas) >= m.replicaCount && !slices.ContainsFunc(knownReplicas, f.affectsNode) {
+		return false
+	}
+	var known, others []model.NodeID
+	for _, other := range f.concurrent {
+		for _, node := range other.nodes {
+			if slices.Contains(knownReplicas, node) {
+				known = appendUnique(known, node)
+			} else if len(knownReplicas)+len(others) < m.replicaCount {
+				others = appendUnique(others, node)
+			}
+		}
+	}
+	return 2*(len(known)+len(others)) >= m.replicaCount
+}
+
+// GetLongestReachableTime returns the longest part of period in which all of members were reachable.
+func (m *faultModel) GetLongestReachableTime(members Scope, period steady.Interval) (longest int64) {
+	outages := m.findOutages(members, period)
+	slices.SortFunc(outages, func(a, b steady.Interval) int { return cmp.Compare(a.Start, b.Start) })
+	healTime := period.Start
+	for _, outage := range outages {
+		longest, healTime = max(longest, outage.Start-healTime), max(healTime, outage.End)
+	}
+	return max(longest, period.End-healTime)
+}

@@ -1,0 +1,92 @@
+// Package survey finds what the replays need in advance: leaders, faults, missing records and clock offsets.
+package survey
+
+import (
+	"context"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify/clocks"
+	"github.com/edgechase/edgechase/internal/verify/findings"
+	"github.com/edgechase/edgechase/internal/verify/report"
+	"github.com/edgechase/edgechase/internal/verify/source"
+	"github.com/edgechase/edgechase/internal/verify/steady"
+)
+
+// Survey is what the replays need to know in advance.
+type Survey struct {
+	Input    *source.Input
+	Clocks   *clocks.Alignment
+	Faults   *faultModel
+	Clients  *historySurvey
+	findings *findings.Collection
+
+	shards map[model.ShardID]*shardTimeline
+	losses []loss
+	// CanceledTxns were canceled by an operator.
+	CanceledTxns map[model.TxnID]bool
+	// horizon is the Timestamp up to which the logs of running nodes are complete.
+	horizon model.Timestamp
+	// End is the record, or clean close, with the latest steady time.
+	End source.Instant
+	// endTime is the checker's own wall time when it had read all logs.
+	endTime     int64
+	RecordCount int64
+	// TornStreamCount is the number of streams without a clean close.
+	TornStreamCount int
+}
+
+// ReadInput reads all input. Call ReportLosses once the checked range is set.
+func ReadInput(ctx context.Context, input *source.Input, found *findings.Collection) (*Survey, error) {
+	if err := input.BuildSummaries(ctx); err != nil {
+		return nil, err
+	}
+	s := &Survey{Input: input, findings: found, horizon: steady.MaxTimestamp, endTime: time.Now().UnixNano()}
+	s.mergeSegmentSummaries()
+	s.Faults = newFaultModel(s)
+	s.Clocks = clocks.NewAlignment(input, found, s.Faults.hasNodeFault)
+	if err := s.surveyHistories(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.Clocks.AnchorClocks(ctx); err != nil {
+		return nil, err
+	}
+	s.End, s.shards = findEnd(input.Processes), buildTimelines(input.Streams)
+	s.Faults.addLogEvidence()
+	s.findLosses()
+	return s, nil
+}
+
+func (s *Survey) mergeSegmentSummaries() {
+	s.CanceledTxns = make(map[model.TxnID]bool)
+	for _, summary := range s.Input.ListSegments() {
+		s.RecordCount += summary.RecordCount
+		for _, txn := range summary.CanceledTxns {
+			s.CanceledTxns[txn] = true
+		}
+		if summary.IsOutOfOrder {
+			s.findings.Add(findings.NewViolation(report.P2, nil, "the records of segment %q are not in timestamp order", summary.Path))
+		}
+	}
+}
+
+// HasLogsDuring reports whether period overlaps the time from the first record until the nodes stopped, or until now.
+func (s *Survey) HasLogsDuring(period steady.TimestampRange) bool {
+	logged := steady.TimestampRange{First: steady.MaxTimestamp, Last: steady.ConvertToTimestamp(s.End.Time)}
+	for _, p := range s.Input.Processes {
+		logged.First = min(logged.First, p.GetFirstTimestamp())
+	}
+	if s.horizon != steady.MaxTimestamp {
+		logged.Last = max(logged.Last, s.horizon)
+	}
+	return logged.Overlaps(period)
+}
+
+func findEnd(processes []*source.Process) (end source.Instant) {
+	for _, p := range processes {
+		if endTime := max(p.LastTime, p.CloseTime); p.HasRecords && (!end.IsSet() || endTime > end.Time) {
+			end = source.Instant{Timestamp: steady.MaxTimestamp, Time: endTime, Stream: p.Streams[0]}
+		}
+	}
+	return end
+}
