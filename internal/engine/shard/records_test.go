@@ -10,7 +10,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
-	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
 
 const (
@@ -30,8 +29,7 @@ func newCommitHarness() *commitHarness {
 	context := new(loop.Context)
 	limits := config.Limits{OutcomeRetention: testOutcomeRetention, CertificateRetention: testCertificateRetention}
 	set := NewSet(Options{Context: context, Cluster: &config.Cluster{ShardCount: 1, Limits: limits}, Events: discardingSink{}})
-	rows, _ := memstore.NewDisk().NewHandle(memstore.Options{Schedule: func(callback func()) { callback() }}).OpenReplica(0)
-	set.AddReplica(0, fakeGroup{}, rows)
+	set.AddReplica(0, fakeGroup{}, openMemoryRows())
 	return &commitHarness{replica: set.replicas[0]}
 }
 

@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// prepareWrite returns a transaction that has prepared a write of "value", and its commit request.
+func (h *protocolHarness) prepareWrite() (*grantedTxn, *wire.CommitRequest) {
+	h.t.Helper()
+	txn := h.lockRow()
+	request := h.makeCommitRequest(txn, remoteShard, "value")
+	h.requireReplies(request)
+	h.requireReplies(request)
+	h.applyProposals()
+	h.requireSent(txn.makeCommitReply(wire.OutcomeVotedYes))
+	return txn, request
+}
+
+func TestPreparedTransactionWaitsForItsPrimary(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn, request := h.prepareWrite()
+	for _, changeLeader := range []func(){h.handOver, h.loseLeader} {
+		changeLeader()
+		runSweeps(h.replica.table, 1)
+		h.requireSent(&wire.DecisionQuery{Txn: txn.id, Shard: localShard})
+		h.requireReplies(&wire.LivenessReply{Coordinator: testCoordinator, Ended: []model.TxnID{txn.id}})
+		h.requireReplies(request, txn.makeCommitReply(wire.OutcomeVotedYes))
+		h.requireHolder(txn)
+	}
+}
+
+func TestDecisionReleasesAtOnceAndIsAcknowledgedWhenApplied(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn, _ := h.prepareWrite()
+	decision, ack := &wire.Decision{Txn: txn.id, Shard: remoteShard, IsCommitted: true}, &wire.DecisionAck{Txn: txn.id}
+	h.requireReplies(decision)
+	h.requireFreeRow("value")
+
+	h.loseLeader()
+	h.requireHolder(txn)
+	h.requireReplies(decision)
+	h.requireReplies(decision)
+	h.applyProposals()
+	h.requireSent(ack)
+	h.requireReplies(decision, ack)
+
+	// The primary presumes an abort if a query arrives after it has forgotten the decision.
+	h.requireReplies(&wire.Decision{Txn: txn.id, Shard: remoteShard, IsCommitted: false})
+	h.requireNoState()
+	h.requireFreeRow("value")
+}
+
+func TestAbortDecisionDiscardsPreparedWrites(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn, request := h.prepareWrite()
+	h.requireReplies(&wire.Decision{Txn: txn.id, Shard: remoteShard, IsCommitted: false})
+	h.requireReplies(request, txn.makeCommitReply(model.OutcomeLockLost))
+	h.requireNoState()
+	h.requireFreeRow("")
+}
+
+func TestReleaseDuringPrepareCancelsTheVote(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	h.requireReplies(h.makeCommitRequest(txn, remoteShard, "value"))
+	h.requireReplies(h.makeRelease(txn))
+	h.requireNoState()
+	h.requireSent()
+	h.requireFreeRow("")
+}
+
+func TestReadOnlyVoteIsRepeatedWithinItsEpoch(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	request := h.makeCommitRequest(txn, remoteShard, "")
+	for _, change := range []func(){func() {}, func() { h.requireFreeRow("") }, h.handOver} {
+		change()
+		h.requireReplies(request, txn.makeCommitReply(wire.OutcomeVotedYes))
+		h.requireNoState()
+	}
+}
+
+func TestReadOnlyShardVotesNoAfterAnyLossOfLocks(t *testing.T) {
+	for name, loseLocks := range map[string]func(*protocolHarness, model.TxnID){
+		"leader loss":         func(h *protocolHarness, _ model.TxnID) { h.loseLeader() },
+		"coordinator timeout": func(h *protocolHarness, _ model.TxnID) { runSweeps(h.replica.table, 2*sweepsPerTimeout) },
+		"end of retention":    func(h *protocolHarness, _ model.TxnID) { runSweeps(h.replica.table, 2*expiredRetentionSweeps) },
+		"outcome query":       func(h *protocolHarness, id model.TxnID) { h.deliver(&wire.OutcomeQuery{Txn: id}) },
+		"replaced coordinator": func(h *protocolHarness, id model.TxnID) {
+			h.deliver(&wire.LivenessReply{Coordinator: testCoordinator, Ended: []model.TxnID{id}, IsFromSuccessor: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newProtocolHarness(t)
+			txn := h.lockRow()
+			loseLocks(h, txn.id)
+			h.takeSent()
+			for range 2 {
+				h.requireFreeRow("")
+				h.requireReplies(h.makeCommitRequest(txn, remoteShard, ""), txn.makeCommitReply(model.OutcomeLockLost))
+				h.handOver()
+			}
+		})
+	}
+}

@@ -1,0 +1,109 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/edgechase/edgechase/deadlock"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+func TestCommitIsAnsweredWhenAppliedAndAppliedOnce(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	request, committed := h.makeCommitRequest(txn, localShard, "first"), txn.makeCommitReply(model.OutcomeCommitted)
+	h.requireReplies(request)
+	h.requireReplies(request)
+	h.applyProposals()
+	h.requireSent(committed)
+
+	next := h.lockRow()
+	h.deliver(h.makeCommitRequest(next, localShard, "second"))
+	h.applyProposals()
+	h.requireSent(next.makeCommitReply(model.OutcomeCommitted))
+	for _, change := range []func(){func() {}, h.handOver, func() { h.replica.SaveState() }, h.loseLeader} {
+		change()
+		h.requireReplies(request, committed)
+		h.requireNoState()
+		h.requireFreeRow("second")
+	}
+}
+
+func TestProposedCommitKeepsItsLocks(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"))
+	h.requireReplies(h.makeRelease(txn))
+	h.requireReplies(&wire.LivenessReply{Coordinator: testCoordinator, Ended: []model.TxnID{txn.id}, IsFromSuccessor: true})
+	h.requireReplies(&wire.OutcomeQuery{Txn: txn.id})
+	h.requireReplies(&wire.DecisionQuery{Txn: txn.id, Shard: remoteShard})
+	h.replica.table.victims.releaseVictim(deadlock.VictimRelease{Victim: txn.id})
+	runSweeps(h.replica.table, 2*sweepsPerTimeout)
+	h.requireHolder(txn)
+
+	h.applyProposals()
+	h.requireSent(txn.makeCommitReply(model.OutcomeCommitted))
+	h.requireReplies(&wire.OutcomeQuery{Txn: txn.id}, &wire.OutcomeReply{Txn: txn.id, Outcome: model.OutcomeCommitted})
+}
+
+func TestCommitThatIsLostWithItsLeaderFails(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	request := h.makeCommitRequest(txn, localShard, "value")
+	h.requireReplies(request)
+	h.loseLeader()
+	h.requireReplies(request, txn.makeCommitReply(model.OutcomeLockLost))
+	h.requireFreeRow("")
+}
+
+func TestOutcomeQueryPreventsLaterCommit(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	h.requireReplies(&wire.OutcomeQuery{Txn: txn.id}, &wire.OutcomeReply{Txn: txn.id, Outcome: model.OutcomeLockLost})
+	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(model.OutcomeLockLost))
+	h.requireFreeRow("")
+}
+
+func TestWriteWithoutExclusiveLockIsRefusedRepeatedly(t *testing.T) {
+	h := newProtocolHarness(t)
+	sharedRequest := h.makeFirstRequest()
+	sharedRequest.Mode = model.Shared
+	txn := h.requireGrant(sharedRequest)
+	for range 2 {
+		h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(model.OutcomeInvalidArgument))
+	}
+	h.requireReplies(h.makeRelease(txn))
+	h.requireFreeRow("")
+}
+
+func TestDecisionIsKeptUntilAcknowledged(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	request, decision := h.makeCommitRequest(txn, localShard, "value"), &wire.Decision{Txn: txn.id, IsCommitted: true}
+	request.Participants = []model.ShardID{remoteShard}
+	h.requireReplies(request)
+	h.applyProposals()
+	h.requireSent(decision, txn.makeCommitReply(model.OutcomeCommitted))
+	repeatDecisions := h.replica.table.primary.repeatDecisions
+	repeatDecisions()
+	h.requireSent()
+	for _, change := range []func(){repeatDecisions, h.handOver, h.loseLeader} {
+		change()
+		h.requireSent(decision)
+		h.requireReplies(&wire.DecisionQuery{Txn: txn.id, Shard: remoteShard}, decision)
+	}
+	for range 2 {
+		h.requireReplies(&wire.DecisionAck{Txn: txn.id, Shard: remoteShard})
+		h.requireNoState()
+	}
+}
+
+func TestAbortIsPresumedOnlyWithoutLocks(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	query := &wire.DecisionQuery{Txn: txn.id, Shard: remoteShard}
+	h.requireReplies(query)
+	runSweeps(h.replica.table, 2*sweepsPerTimeout)
+	h.requireReplies(query, &wire.Decision{Txn: txn.id, IsCommitted: false})
+	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(model.OutcomeLockLost))
+}

@@ -1,0 +1,28 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+func TestNoWaitRequestAndItsBlockerSurviveHandovers(t *testing.T) {
+	h := newProtocolHarness(t)
+	holderRequest := h.makeFirstRequest()
+	holderRequest.Label = []byte("holder")
+	holder, request := h.requireGrant(holderRequest), h.makeFirstRequest()
+	request.NoWait = true
+	query := &wire.BlockerQuery{Shard: localShard, Blocked: request.Wait, Blocker: holder.id}
+	h.requireReplies(request, query)
+	h.requireReplies(request)
+	h.handOver()
+	h.requireReplies(request, query)
+
+	failure := &wire.LockReply{
+		Wait: request.Wait, Outcome: model.OutcomeLockNotAvailable, Blocker: wire.Blocker{Txn: holder.id, Label: "holder"},
+	}
+	h.requireReplies(&wire.BlockerReply{Blocked: request.Wait, Blocker: holder.id, IsOpen: true}, failure)
+	h.handOver()
+	h.requireReplies(request, failure)
+}

@@ -1,0 +1,145 @@
+package stored
+
+import (
+	"encoding/hex"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/deadlock"
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+var (
+	sampleTxn, otherTxn = model.TxnID{Sequence: 1001, Coordinator: 2}, model.TxnID{Sequence: 1002, Coordinator: 3}
+
+	sampleShards = []model.ShardID{5, 300}
+	sampleGrants = []Grant{{Key: []byte("written"), Since: 2001, Number: 4, Mode: model.Exclusive}}
+	sampleWrites = []Write{
+		{Key: []byte("written"), Value: model.Value{Data: []byte("value"), Exists: true}},
+		{Key: []byte("deleted"), Value: model.Value{Data: []byte{}}},
+	}
+)
+
+// readGoldenEntry returns the Raft entry called name. Once a release has written an entry, its bytes never change.
+func readGoldenEntry(t *testing.T, name string) []byte {
+	t.Helper()
+	content, err := os.ReadFile("testdata/commands.golden")
+	require.NoError(t, err)
+	fields := strings.Fields(string(content))
+	require.Contains(t, fields, name)
+	entry, err := hex.DecodeString(fields[slices.Index(fields, name)+1])
+	require.NoError(t, err)
+	return entry
+}
+
+// decodeEntry returns the body of the only command of entry, or nil if that has none.
+func decodeEntry(t *testing.T, entry []byte, expectedKind Kind) (body *Body) {
+	t.Helper()
+	require.NoError(t, VisitCommands(entry, func(kind Kind, txn model.TxnID, encoded []byte) error {
+		require.Equal(t, expectedKind, kind)
+		require.Equal(t, sampleTxn, txn)
+		if len(encoded) == 0 {
+			return nil
+		}
+		body = new(Body)
+		err := codec.Unmarshal(encoded, body)
+		if len(body.Data) == 0 {
+			body.Data = nil
+		}
+		return err
+	}))
+	return body
+}
+
+func requireEncoding(t *testing.T, expected []byte, kind Kind, body *Body) {
+	t.Helper()
+	var value codec.Value
+	if body != nil {
+		value = body
+	}
+	require.Equal(t, hex.EncodeToString(expected), hex.EncodeToString(AppendCommand(nil, new(codec.Codec), kind, sampleTxn, value)))
+}
+
+func TestCommandsMatchGoldenBytes(t *testing.T) {
+	for name, command := range map[string]struct {
+		kind Kind
+		body *Body
+	}{
+		"Open":           {Open, &Body{Number: 6}},
+		"Commit":         {Commit, &Body{Shards: sampleShards, Writes: sampleWrites}},
+		"Prepare":        {Prepare, &Body{Number: 7, Shards: sampleShards[:1], Writes: sampleWrites, Grants: sampleGrants}},
+		"CommitPrepared": {CommitPrepared, nil},
+		"AbortPrepared":  {AbortPrepared, nil},
+		"ForgetDecision": {ForgetDecision, nil},
+		"Fence":          {Fence, &Body{Number: 8, Shards: sampleShards, Grants: sampleGrants}},
+		"LiftFence":      {LiftFence, nil},
+		"Certify":        {Certify, &Body{Data: []byte("certificate")}},
+		"KeepDecision":   {KeepDecision, &Body{Shards: sampleShards}},
+		"KeepEvidence":   {KeepEvidence, &Body{Number: 2005, Data: []byte("evidence")}},
+		"SetRetention": {SetRetention, &Body{Data: codec.Marshal(&Retention{
+			FirstCommitBucket: 22, CommitMarks: []AgeMark{{2006, time.Minute}}, CertificateMarks: []AgeMark{{2007, time.Hour}},
+		})}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			entry := readGoldenEntry(t, name)
+			require.Equal(t, command.body, decodeEntry(t, entry, command.kind))
+			requireEncoding(t, entry, command.kind, command.body)
+		})
+	}
+}
+
+func TestRetentionVersion1Decodes(t *testing.T) {
+	var retention RetentionV1
+	require.NoError(t, codec.Unmarshal(decodeEntry(t, readGoldenEntry(t, "SetRetentionV1"), SetRetentionV1).Data, &retention))
+	require.Equal(t, RetentionV1{FirstCommitBucket: 22}, retention)
+}
+
+// makeSampleImage returns the fields of image version 0, except for the detector's opaque state.
+func makeSampleImage() *TableImage {
+	return &TableImage{
+		Epoch: 9, LastToken: 10,
+		Txns: []Txn{
+			{
+				ID: sampleTxn, Token: 11, RankFloor: 12, Request: 13, GrantedCount: 14, Failure: model.OutcomeDeadlock,
+				Phase: PhaseFailed, IsReleased: true, Grants: sampleGrants, Certificate: []byte("certificate"),
+			},
+			{ID: otherTxn, Phase: PhasePrepared, IsEnded: true, Certificate: []byte{}},
+		},
+		Waits: []Wait{{
+			ID: model.WaitID{Txn: otherTxn, Request: 16}, Mode: model.Shared, Priority: 17, Age: 2002, RankFloor: 18,
+			Timeout: time.Second, Label: []byte("waiter"), HeldShards: sampleShards, Key: []byte("written"), Since: 2003,
+		}},
+	}
+}
+
+func requireGoldenImage(t *testing.T, name string, expected *TableImage) {
+	t.Helper()
+	image, err := ParseHandoverBody(decodeEntry(t, readGoldenEntry(t, name), Handover))
+	require.NoError(t, err)
+	image.Search = deadlock.SearchState{}
+	require.Equal(t, expected, image)
+}
+
+func TestImageVersion0Decodes(t *testing.T) {
+	requireGoldenImage(t, "HandoverVersion0", makeSampleImage())
+}
+
+func TestImageVersion1MatchesGoldenBytes(t *testing.T) {
+	image := makeSampleImage()
+	image.Watermarks = []Watermark{{LoopID: 19, HighestSerial: 20, HighestRevokedToken: 21}}
+	image.Txns[0].Label, image.Txns[0].BlockerID, image.Txns[0].BlockerLabel = "label", otherTxn, "blocker"
+	requireEncoding(t, readGoldenEntry(t, "HandoverVersion1"), Handover, MakeHandoverBody(image))
+	requireGoldenImage(t, "HandoverVersion1", image)
+}
+
+func TestLaterVersionsAreRefused(t *testing.T) {
+	_, err := ParseHandoverBody(&Body{Number: imageVersion + 1})
+	require.ErrorContains(t, err, "table image version")
+	require.ErrorContains(t, VisitCommands([]byte{commandFormatVersion + 1}, nil), "command format version")
+}
