@@ -58,3 +58,19 @@ await test("a commit on a lost stream is resolved through GetOutcome", async (co
   assert.equal(await new Transaction(openSession(context)).get("lost"), undefined);
   await assert.rejects(transaction.commit(), { outcome: Outcome.LOCK_LOST });
 });
+
+await test("an error that follows a lost lock is retried, and its writes are discarded", async (context) => {
+  const session = openSession(context);
+  let attemptCount = 0;
+  const failAfterRead = async (transaction: Transaction) => {
+    await transaction.getForUpdate("stale");
+    transaction.put("stale", "1");
+    if (++attemptCount === 1) {
+      // The lookup ends the lock.
+      await session.service.getOutcome({ txnId: transaction.id, firstWriteKey: Buffer.from("stale") });
+    }
+    throw new Error(`attempt ${attemptCount}`);
+  };
+  await assert.rejects(runTransaction(session, {}, failAfterRead), { message: "attempt 2" });
+  assert.equal(await new Transaction(session).get("stale"), undefined);
+});

@@ -3,16 +3,9 @@ import { type Deadlock, Operation, Outcome, type Reply } from "./generated/edgec
 import type { CallFields, Session } from "./session.js";
 
 const MAX_ATTEMPTS = 10;
-const RETRYABLE_OUTCOMES = new Set([
-  Outcome.DEADLOCK,
-  Outcome.LOCK_TIMEOUT,
-  Outcome.LOCK_NOT_AVAILABLE,
-  Outcome.UNAVAILABLE,
-  Outcome.LOCK_LOST,
-  Outcome.OVERLOADED,
-]);
+const RETRYABLE_OUTCOMES = new Set([Outcome.DEADLOCK, Outcome.UNAVAILABLE, Outcome.LOCK_LOST, Outcome.OVERLOADED]);
 
-export type TransactionOptions = Pick<CallFields, "label" | "priority" | "age">;
+export type TransactionOptions = Pick<CallFields, "label" | "priority" | "age" | "idleTimeoutUs">;
 export type LockOptions = Pick<CallFields, "timeoutUs" | "noWait">;
 
 /** The outcome that ended a transaction. */
@@ -78,6 +71,14 @@ export class Transaction {
     }
   }
 
+  /** Discards the writes and releases the locks. It throws unless the values read were consistent. */
+  async validateAndRollback(): Promise<void> {
+    if (this.id || this.end) {
+      this.writes.clear();
+      await this.commit();
+    }
+  }
+
   private async lockRow(operation: Operation, key: string, options?: LockOptions): Promise<string | undefined> {
     const reply = await this.runCall({ operation, keys: [Buffer.from(key)], ...options });
     if (this.end) {
@@ -110,7 +111,17 @@ export class Transaction {
   }
 }
 
-/** Runs body and commits. Retries keep the first attempt's age, and an unknown commit is never retried. */
+/** Runs body and commits. An error of body is thrown only if the reads that led to it were consistent. */
+async function runAttempt<T>(transaction: Transaction, body: (transaction: Transaction) => Promise<T>): Promise<T> {
+  const result = await body(transaction).catch(async (error: unknown) => {
+    await transaction.validateAndRollback();
+    throw error;
+  });
+  await transaction.commit();
+  return result;
+}
+
+/** Runs attempts until one commits. Retries keep the first attempt's age, and an unknown commit is never retried. */
 export async function runTransaction<T>(
   session: Session,
   options: TransactionOptions,
@@ -119,11 +130,8 @@ export async function runTransaction<T>(
   for (let attempt = 1; ; attempt++) {
     const transaction = new Transaction(session, options);
     try {
-      const result = await body(transaction);
-      await transaction.commit();
-      return result;
+      return await runAttempt(transaction, body);
     } catch (error) {
-      await transaction.rollback();
       const isRetryable = error instanceof TransactionError && RETRYABLE_OUTCOMES.has(error.outcome);
       if (!isRetryable || session.failure || attempt === MAX_ATTEMPTS) {
         throw error;
