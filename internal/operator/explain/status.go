@@ -15,8 +15,9 @@ import (
 
 const (
 	stateHealthy = "ok"
-	// recheckDelay exceeds a planned leader move, during which no node serves the shard.
-	recheckDelay = 200 * time.Millisecond
+	// maxRecheckCount times recheckDelay exceeds a planned leader move, during which no node serves the shard.
+	maxRecheckCount = 5
+	recheckDelay    = 200 * time.Millisecond
 )
 
 // NodeSummary is the state of one node.
@@ -40,7 +41,9 @@ type Status struct {
 	UnavailableShards []model.ShardID `json:"unavailable_shards"`
 	// DegradedShards serve, but have a replica that is unresponsive, lagging or recovering.
 	DegradedShards []model.ShardID `json:"degraded_shards"`
-	Nodes          []NodeSummary   `json:"nodes"`
+	// MovingShards are moving a replica to another node, which is not a problem.
+	MovingShards []model.ShardID `json:"moving_shards"`
+	Nodes        []NodeSummary   `json:"nodes"`
 }
 
 type nodeReport struct {
@@ -57,42 +60,40 @@ func queryNodeReports(ctx context.Context, client *admin.Client) []nodeResult[no
 	})
 }
 
-func markServedShards(isServed map[model.ShardID]bool, results []nodeResult[nodeReport]) {
-	for index := range results {
-		for _, shard := range results[index].value.status.ServingShards {
-			isServed[shard] = true
-		}
-	}
-}
-
-// GetStatus asks every node for its state. If all answer, a shard is unavailable only if two queries find no leader.
+// GetStatus asks every node for its state. If all answer, a shard has a problem only if repeated queries show it.
 func GetStatus(ctx context.Context, client *admin.Client) *Status {
-	results := queryNodeReports(ctx, client)
-	isServed := map[model.ShardID]bool{}
-	markServedShards(isServed, results)
 	cluster := client.GetCluster()
-	hasUnreachableNode := slices.ContainsFunc(results, func(result nodeResult[nodeReport]) bool { return result.err != nil })
-	if len(isServed) < cluster.ShardCount && !hasUnreachableNode {
-		time.Sleep(recheckDelay)
+	shards := make([]shardHealth, cluster.ShardCount)
+	var results []nodeResult[nodeReport]
+	for recheckCount := 0; ; recheckCount++ {
 		results = queryNodeReports(ctx, client)
-		markServedShards(isServed, results)
+		updateShardHealth(shards, results)
+		hasUnreachableNode := slices.ContainsFunc(results, func(result nodeResult[nodeReport]) bool { return result.err != nil })
+		if hasUnreachableNode || recheckCount == maxRecheckCount || !slices.ContainsFunc(shards, shardHealth.hasProblem) {
+			break
+		}
+		time.Sleep(recheckDelay)
 	}
 	status := &Status{
 		ShardCount: cluster.ShardCount, Problems: []string{},
-		UnavailableShards: []model.ShardID{}, DegradedShards: []model.ShardID{},
+		UnavailableShards: []model.ShardID{}, DegradedShards: []model.ShardID{}, MovingShards: []model.ShardID{},
 	}
+	status.classifyShards(shards)
 	for index := range results {
 		status.addNode(cluster.Nodes[index].AdminAddress, &results[index])
 	}
-	status.classifyShards(results, isServed)
 	status.IsHealthy = len(status.Problems) == 0
 	return status
 }
 
 func (s *Status) addNode(address string, result *nodeResult[nodeReport]) {
 	node := &result.value.status
+	isRecovering := slices.ContainsFunc(result.value.replicas, func(replica replication.ReplicaStatus) bool {
+		return replica.IsRecovering &&
+			(slices.Contains(s.DegradedShards, replica.Shard) || slices.Contains(s.UnavailableShards, replica.Shard))
+	})
 	summary := NodeSummary{
-		Node: result.node, Address: address, State: getNodeState(node), Leaders: len(node.ServingShards),
+		Node: result.node, Address: address, State: getNodeState(node, isRecovering), Leaders: len(node.ServingShards),
 		Replicas: len(result.value.replicas), Recovering: node.RecoveringReplicas,
 		OpenTransactions: node.Stats.OpenTransactions, Waiters: node.Stats.Waiters,
 	}
@@ -105,7 +106,7 @@ func (s *Status) addNode(address string, result *nodeResult[nodeReport]) {
 	s.Nodes = append(s.Nodes, summary)
 }
 
-func getNodeState(node *admin.NodeStatus) string {
+func getNodeState(node *admin.NodeStatus, isRecovering bool) string {
 	switch {
 	case node.RaftLog.IsFull || node.Rows.IsFull || node.IsEventLogFull:
 		return "disk-full"
@@ -113,7 +114,7 @@ func getNodeState(node *admin.NodeStatus) string {
 		return "disk-stalled"
 	case node.IsDraining:
 		return "draining"
-	case node.RecoveringReplicas > 0:
+	case isRecovering:
 		return "recovering"
 	case node.IsOverloaded:
 		return "overloaded"
@@ -124,20 +125,16 @@ func getNodeState(node *admin.NodeStatus) string {
 	}
 }
 
-func (s *Status) classifyShards(results []nodeResult[nodeReport], isServed map[model.ShardID]bool) {
-	isDegraded := map[model.ShardID]bool{}
-	for index := range results {
-		for _, replica := range results[index].value.replicas {
-			if replica.IsRecovering || len(replica.LaggingNodes) > 0 {
-				isDegraded[replica.Shard] = true
-			}
-		}
-	}
-	for shard := range model.ShardID(s.ShardCount) {
-		if !isServed[shard] {
+func (s *Status) classifyShards(shards []shardHealth) {
+	for index, health := range shards {
+		shard := model.ShardID(index)
+		if !health.isServed {
 			s.UnavailableShards = append(s.UnavailableShards, shard)
-		} else if isDegraded[shard] {
+		} else if !health.isReplicated {
 			s.DegradedShards = append(s.DegradedShards, shard)
+		}
+		if health.isMoving {
+			s.MovingShards = append(s.MovingShards, shard)
 		}
 	}
 	if len(s.UnavailableShards) > 0 {
@@ -175,6 +172,9 @@ func (s *Status) WriteText(output io.Writer) error {
 			node.Replicas, node.Recovering, node.OpenTransactions, node.Waiters)
 	}
 	fmt.Fprintf(t, "\n%s\n", s.FormatSummary())
+	if len(s.MovingShards) > 0 {
+		fmt.Fprintf(t, "  %d shards are moving a replica\n", len(s.MovingShards))
+	}
 	for _, problem := range s.Problems {
 		fmt.Fprintf(t, "  %s\n", problem)
 	}

@@ -13,23 +13,61 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/operator/explain"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
-func TestShardIsUnavailableOnlyIfTwoQueriesFindNoLeader(t *testing.T) {
-	var queryCount atomic.Int32
-	// The node serves shard 1 at the first query, and shard 2 at the second.
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var reply any
-		if !strings.HasSuffix(request.URL.Path, "/replicas") {
-			reply = &admin.NodeStatus{ServingShards: []model.ShardID{model.ShardID(queryCount.Add(1))}}
-		}
-		assert.NoError(t, json.NewEncoder(writer).Encode(reply))
-	}))
-	defer server.Close()
-	client, err := admin.NewClient(config.New([]config.Node{{ID: 1, AdminAddress: server.Listener.Addr().String()}}, 3))
-	require.NoError(t, err)
+// fakeNode serves servingShards[i] at query i, and the last element at later queries.
+type fakeNode struct {
+	servingShards [][]model.ShardID
+	replicas      []replication.ReplicaStatus
+	queryCount    atomic.Int32
+}
 
-	require.Equal(t, []model.ShardID{0}, explain.GetStatus(t.Context(), client).UnavailableShards)
+func getFakeStatus(t *testing.T, shardCount int, nodes ...*fakeNode) *explain.Status {
+	cluster := config.New(nil, shardCount)
+	for index, node := range nodes {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			var reply any = node.replicas
+			if !strings.HasSuffix(request.URL.Path, "/replicas") {
+				reply = &admin.NodeStatus{ServingShards: node.servingShards[min(int(node.queryCount.Add(1)), len(node.servingShards))-1]}
+			}
+			assert.NoError(t, json.NewEncoder(writer).Encode(reply))
+		}))
+		defer server.Close()
+		cluster.Nodes = append(cluster.Nodes, config.Node{ID: model.NodeID(index + 1), AdminAddress: server.Listener.Addr().String()})
+	}
+	client, err := admin.NewClient(cluster)
+	require.NoError(t, err)
+	return explain.GetStatus(t.Context(), client)
+}
+
+func TestShardIsUnavailableOnlyIfNoQueryFindsLeader(t *testing.T) {
+	status := getFakeStatus(t, 3, &fakeNode{servingShards: [][]model.ShardID{{1}, {}, {2}}})
+	require.Equal(t, []model.ShardID{0}, status.UnavailableShards)
+}
+
+func TestAdditionalReplicaOfMoveIsNoProblem(t *testing.T) {
+	type nodes = []model.NodeID
+	for name, test := range map[string]struct {
+		voters, laggingNodes nodes
+		isHealthy            bool
+	}{
+		"learner catches up":              {nodes{1, 3, 4}, nodes{2}, true},
+		"fourth voter recovers":           {nodes{1, 2, 3, 4}, nil, true},
+		"voter lags during the move":      {nodes{1, 3, 4}, nodes{2, 3}, false},
+		"voter recovers outside any move": {nodes{1, 2, 3}, nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			leader := &fakeNode{servingShards: [][]model.ShardID{{0}}, replicas: []replication.ReplicaStatus{
+				{Role: replication.RoleLeader, Voters: test.voters, Desired: nodes{1, 2, 3}, LaggingNodes: test.laggingNodes},
+			}}
+			recovering := &fakeNode{servingShards: [][]model.ShardID{{}}, replicas: []replication.ReplicaStatus{{IsRecovering: true}}}
+			status := getFakeStatus(t, 1, leader, recovering)
+			require.Equal(t, test.isHealthy, status.IsHealthy, status.Problems)
+			require.Equal(t, test.isHealthy, status.Nodes[1].State == "ok")
+		})
+	}
 }

@@ -1,0 +1,59 @@
+package explain
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
+)
+
+// shardHealth is the best state of a shard in a series of queries. During a planned
+// leader move, one query can find no leader, or one that has not yet heard from its followers.
+type shardHealth struct {
+	isServed bool
+	// isReplicated means that as many voters are up to date as the shard has outside a move.
+	isReplicated bool
+	isMoving     bool
+}
+
+func (h shardHealth) hasProblem() bool { return !h.isServed || !h.isReplicated }
+
+// updateShardHealth merges one query of all nodes into shards, which is indexed by shard.
+func updateShardHealth(shards []shardHealth, results []nodeResult[nodeReport]) {
+	isServed := map[model.ShardID]bool{}
+	leaders := map[model.ShardID]replication.ReplicaStatus{}
+	recoveringNodes := map[model.ShardID][]model.NodeID{}
+	for index := range results {
+		result := &results[index]
+		for _, shard := range result.value.status.ServingShards {
+			isServed[shard] = true
+		}
+		for _, replica := range result.value.replicas {
+			if replica.IsRecovering {
+				recoveringNodes[replica.Shard] = append(recoveringNodes[replica.Shard], result.node)
+			}
+			if replica.Role == replication.RoleLeader && replica.Term >= leaders[replica.Shard].Term {
+				leaders[replica.Shard] = replica
+			}
+		}
+	}
+	for shard := range model.ShardID(len(shards)) {
+		health := &shards[shard]
+		health.isServed = health.isServed || isServed[shard]
+		if leader, hasLeader := leaders[shard]; hasLeader {
+			health.isReplicated = health.isReplicated || hasEnoughVoters(&leader, recoveringNodes[shard])
+			health.isMoving = !slices.Equal(slices.Sorted(slices.Values(leader.Voters)), slices.Sorted(slices.Values(leader.Desired)))
+		}
+	}
+}
+
+// hasEnoughVoters ignores the additional replica of a move, whose predecessor votes until it has caught up.
+func hasEnoughVoters(leader *replication.ReplicaStatus, recoveringNodes []model.NodeID) bool {
+	currentCount := 0
+	for _, voter := range leader.Voters {
+		if !slices.Contains(leader.LaggingNodes, voter) && !slices.Contains(recoveringNodes, voter) {
+			currentCount++
+		}
+	}
+	return currentCount >= min(len(leader.Voters), len(leader.Desired))
+}
