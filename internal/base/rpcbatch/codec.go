@@ -20,7 +20,7 @@ const (
 // Sending it transfers ownership of the bytes.
 type Message []byte
 
-// Codec is gRPC's protobuf codec, extended to send and receive *Message.
+// Codec is gRPC's protobuf codec, extended to send and receive *Message, and to send a mem.Buffer.
 type Codec struct{ encoding.CodecV2 }
 
 // NewCodec returns the codec for both ends of a connection.
@@ -28,10 +28,14 @@ func NewCodec() Codec { return Codec{encoding.GetCodecV2(proto.Name)} }
 
 // Marshal implements encoding.CodecV2.
 func (c Codec) Marshal(value any) (mem.BufferSlice, error) {
-	if message, isEncoded := value.(*Message); isEncoded {
-		return mem.BufferSlice{mem.SliceBuffer(*message)}, nil
+	switch encoded := value.(type) {
+	case *Message:
+		return mem.BufferSlice{mem.SliceBuffer(*encoded)}, nil
+	case mem.Buffer:
+		return mem.BufferSlice{encoded}, nil
+	default:
+		return c.CodecV2.Marshal(value)
 	}
-	return c.CodecV2.Marshal(value)
 }
 
 // Unmarshal implements encoding.CodecV2. A *Message receives newly allocated bytes.

@@ -44,6 +44,7 @@ type lockCall struct {
 	valueBytes   int32
 	mode         model.Mode
 	noWait       bool
+	deferral     deferral
 
 	// The remaining fields describe the pending request.
 	delivery delivery
@@ -128,6 +129,9 @@ func (d *lockDriver) startRequest(txn *transaction) {
 // sendRequest sends or repeats the pending request, or its withdrawal. Without a route it
 // waits for HandleRouteReady. A request that one epoch may have queued never goes to another.
 func (d *lockDriver) sendRequest(txn *transaction) {
+	if txn.call.deferral == deferralQueued {
+		return
+	}
 	l, id := &txn.call, model.WaitID{Txn: txn.id, Request: txn.nextRequest}
 	epoch := d.routes.GetEpoch(l.shard)
 	if epoch == 0 || txn.mayBeQueued() && epoch != l.epoch {
@@ -256,9 +260,11 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	txn.nextRequest += uint32(len(reply.Values))
 	l.grantedCount += int32(len(reply.Values))
 	values := reply.Values
+	for _, value := range values {
+		l.valueBytes += int32(len(value.Data))
+	}
 	if l.values != nil {
 		for index, value := range reply.Values {
-			l.valueBytes += int32(len(value.Data))
 			l.values[remainingKeys[index].callerIndex] = model.Value{Data: slices.Clone(value.Data), Exists: value.Exists}
 		}
 		values = l.values
@@ -270,6 +276,8 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 		d.txns.fail(txn, makeReadLimitEnding())
 	case len(reply.Values) < len(remainingKeys):
 		d.requestNextKeys(txn)
+	case txn.session.reads.shouldDefer(l):
+		txn.session.reads.deferCall(txn)
 	default:
 		txn.becomeIdle()
 		if txn.idleTimeout > 0 {

@@ -16,6 +16,7 @@ type Session struct {
 	coordinator *Coordinator
 	send        func(*pb.Reply)
 	txns        map[uint64]*transaction // by handle; nil once closed
+	reads       deferredReads
 }
 
 // OpenSession starts a session. send must encode or copy each reply before it returns.

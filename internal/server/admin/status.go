@@ -34,6 +34,8 @@ type NodeStatus struct {
 	IsOverloaded   bool `json:"overloaded"`
 	// IsConfigOutdated is set while the configuration file has an older node list than the node.
 	IsConfigOutdated bool `json:"config_outdated"`
+	// UnreadReplyBytes is the memory that clients occupy by not having read their replies.
+	UnreadReplyBytes int64 `json:"unread_reply_bytes"`
 	// QuarantineCount is the number of damaged copies of storage that await an operator.
 	QuarantineCount int `json:"quarantines"`
 

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc/peer"
 )
 
 // checksPerTimeout silent checks close a connection. Counting checks, and not
@@ -66,4 +68,18 @@ func (c *watchedConnection) Read(buffer []byte) (int, error) {
 func (c *watchedConnection) Close() error {
 	c.cancel()
 	return c.Conn.Close()
+}
+
+// connectionAddress carries a connection to its streams, to which gRPC exposes only addresses.
+type connectionAddress struct {
+	net.Addr
+	connection *watchedConnection
+}
+
+func (c *watchedConnection) RemoteAddr() net.Addr { return connectionAddress{c.Conn.RemoteAddr(), c} }
+
+// findConnection returns the connection of the stream with the context ctx.
+func findConnection(ctx context.Context) *watchedConnection {
+	client, _ := peer.FromContext(ctx)
+	return client.Addr.(connectionAddress).connection
 }

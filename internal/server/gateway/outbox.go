@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,86 +17,170 @@ import (
 const (
 	// backpressureBytes of unsent replies stop a session from starting new calls.
 	backpressureBytes = 4 << 20
-	// maxUnsentBytes of unsent replies end a session. Only calls that were already
-	// in progress can take it there.
-	maxUnsentBytes = 256 << 20
+	// stallTimeout without progress makes a session's blocked requests count as part of its backlog.
+	stallTimeout = 2 * time.Second
 )
 
-var errSlowReader = status.Errorf(codes.ResourceExhausted, "session has more than %d bytes of unread replies", maxUnsentBytes)
+var errSlowReader = status.Errorf(codes.ResourceExhausted,
+	"the node has more than %d bytes of unread replies, and this session has not read for the longest", maxUnreadBytes)
 
 // outbox passes encoded responses from the loop, which never blocks on it, to the sender.
+// It charges them to the node's budget until gRPC has written them.
 type outbox struct {
-	flushed wakeup.Signal
-	sent    wakeup.Signal
+	budget     *replyBudget
+	connection *watchedConnection
+	endSession func(cause error)
+	flushed    wakeup.Signal
+	sent       wakeup.Signal
 
-	mutex        sync.Mutex
-	queue        rpcbatch.Queue
+	mutex sync.Mutex
+	queue rpcbatch.Queue
+	// sendingBytes have left the queue and have not been passed to gRPC.
 	sendingBytes int
-	isClosed     bool
+	// transportBytes are held by gRPC, even after the session, until the client reads them or the connection closes.
+	transportBytes int
+	// inputBytes is the most that the requests occupy which wait for space.
+	inputBytes int
+	usage      usage
+	isClosed   bool
 }
 
-func newOutbox() *outbox {
-	return &outbox{flushed: wakeup.NewSignal(), sent: wakeup.NewSignal()}
+func newOutbox(budget *replyBudget, connection *watchedConnection, endSession func(error)) *outbox {
+	o := &outbox{budget: budget, connection: connection, endSession: endSession, flushed: wakeup.NewSignal(), sent: wakeup.NewSignal()}
+	o.usage.outbox = o
+	return o
 }
 
-func (o *outbox) addReply(reply *pb.Reply) error {
+// applyChange runs change under the mutex, and adjusts the charge to the new byte counts.
+func (o *outbox) applyChange(change func()) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.queue.GetByteCount()+o.sendingBytes > maxUnsentBytes {
-		return errSlowReader
+	change()
+	if o.usage.isAbandoned {
+		o.queue, o.sendingBytes, o.inputBytes = rpcbatch.Queue{}, 0, 0
 	}
-	o.queue.AppendElement(reply)
-	return nil
+	byteCount := o.queue.GetByteCount() + o.sendingBytes + o.transportBytes + o.inputBytes
+	byteCount -= byteCount % chargeUnitBytes
+	if o.usage.isAbandoned && o.connection.lifetime.Err() != nil {
+		byteCount = 0
+	}
+	switch {
+	case byteCount == o.usage.byteCount:
+		return
+	case byteCount == 0:
+		o.budget.outboxes.Delete(o)
+	case o.usage.byteCount == 0:
+		o.budget.outboxes.Store(o, nil)
+		o.usage.progressTime = time.Now()
+	case byteCount < o.usage.byteCount:
+		o.usage.progressTime = time.Now()
+	}
+	o.budget.chargedBytes.Add(int64(byteCount - o.usage.byteCount))
+	o.usage.byteCount = byteCount
+}
+
+func (o *outbox) getUsage() usage {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.usage
+}
+
+func (o *outbox) addReply(reply *pb.Reply) {
+	o.applyChange(func() { o.queue.AppendElement(reply) })
+	o.budget.enforceLimit()
 }
 
 func (o *outbox) addFields(response *pb.SessionResponse) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.queue.AppendFields(response)
+	o.applyChange(func() { o.queue.AppendFields(response) })
 }
 
 // close makes the sender return after it has sent what is queued.
-func (o *outbox) close() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.isClosed = true
+func (o *outbox) close() { o.applyChange(func() { o.isClosed = true }) }
+
+// abandon discards the queued replies and all later ones.
+func (o *outbox) abandon() { o.applyChange(func() { o.usage.isAbandoned = true }) }
+
+// evict ends the session or, if it has ended, the connection. It does not block.
+func (o *outbox) evict() {
+	if o.getUsage().isAbandoned {
+		o.connection.cancel()
+		go func() { _ = o.connection.Close() }()
+	}
+	o.endSession(errSlowReader)
+	o.abandon()
 }
 
 func (o *outbox) wakeSender() { o.flushed.Notify() }
 
-func (o *outbox) hasSpace() bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.queue.GetByteCount()+o.sendingBytes < backpressureBytes
+// isCongested reports whether both the node and this session have a backlog of replies.
+func (o *outbox) isCongested() bool {
+	return o.budget.isCongested() && o.getBacklogBytes() >= chargeUnitBytes
 }
 
-func (o *outbox) waitForSpace(ctx context.Context) error {
-	for !o.hasSpace() {
-		if err := o.sent.Wait(ctx); err != nil {
-			return err
+func (o *outbox) getBacklogBytes() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.queue.GetByteCount() + o.sendingBytes + o.transportBytes
+}
+
+// waitForSpace blocks the receiver, which holds a request of requestBytes, while the client is behind.
+func (o *outbox) waitForSpace(ctx context.Context, requestBytes int) error {
+	for o.getBacklogBytes() >= backpressureBytes || o.isCongested() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-o.sent:
+		case <-time.After(stallTimeout):
+			o.applyChange(func() { o.inputBytes = requestBytes + rpcbatch.StreamWindowBytes })
+			o.budget.enforceLimit()
+			if err := o.sent.Wait(ctx); err != nil {
+				return err
+			}
+			o.applyChange(func() { o.inputBytes = 0 })
 		}
 	}
 	return nil
 }
 
-// sendUntilClosed sends the queue at each wakeSender. It returns io.EOF after close.
-func (o *outbox) sendUntilClosed(ctx context.Context, stream rpcbatch.Sender) error {
+// sendUntilClosed sends the queue at each wakeSender, and then calls afterSend. It returns io.EOF after close.
+func (o *outbox) sendUntilClosed(ctx context.Context, stream rpcbatch.Sender, afterSend func()) error {
 	var messages []rpcbatch.Message
 	for isClosed := false; !isClosed; {
 		if err := o.flushed.Wait(ctx); err != nil {
 			return err
 		}
-		o.mutex.Lock()
-		o.sendingBytes, isClosed = o.queue.GetByteCount(), o.isClosed
-		messages = o.queue.TakeMessages(messages[:0])
-		o.mutex.Unlock()
-		if err := rpcbatch.SendMessages(stream, messages); err != nil {
-			return err
+		o.applyChange(func() {
+			o.sendingBytes, isClosed = o.queue.GetByteCount(), o.isClosed
+			messages = o.queue.TakeMessages(messages[:0])
+		})
+		for index := range messages {
+			if err := o.sendMessage(stream, &messages[index]); err != nil {
+				return err
+			}
+			messages[index] = nil
+			o.sent.Notify()
 		}
-		o.mutex.Lock()
-		o.sendingBytes = 0
-		o.mutex.Unlock()
-		o.sent.Notify()
+		afterSend()
 	}
 	return io.EOF
+}
+
+// sendMessage keeps a large message charged, because SendMsg returns before it is written.
+// gRPC's own limit covers the small ones.
+func (o *outbox) sendMessage(stream rpcbatch.Sender, message *rpcbatch.Message) error {
+	byteCount := len(*message)
+	if byteCount < chargeUnitBytes {
+		o.applyChange(func() { o.sendingBytes -= byteCount })
+		return stream.SendMsg(message)
+	}
+	o.applyChange(func() {
+		o.sendingBytes -= byteCount
+		o.transportBytes += byteCount
+	})
+	release := sync.OnceFunc(func() {
+		o.applyChange(func() { o.transportBytes -= byteCount })
+		o.sent.Notify()
+		o.wakeSender()
+	})
+	return stream.SendMsg(newNotifyingBuffer(*message, release))
 }

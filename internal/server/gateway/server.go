@@ -112,6 +112,9 @@ func (s *Server) Serve(listener net.Listener) error {
 // Stop closes all connections, which rolls back their open transactions.
 func (s *Server) Stop() { s.grpcServer.Stop() }
 
+// GetUnreadBytes returns the memory that clients occupy by not having read their replies.
+func (s *Server) GetUnreadBytes() int64 { return s.service.budget.chargedBytes.Load() }
+
 // Drain tells clients to begin new transactions on other nodes, reports
 // NOT_SERVING to health checks, and waits until no transaction is open.
 func (s *Server) Drain(ctx context.Context) error {

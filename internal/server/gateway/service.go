@@ -17,6 +17,7 @@ type storeService struct {
 
 	options  Options
 	sessions *registry
+	budget   replyBudget
 }
 
 // Session runs one stream until either end closes it.
@@ -24,7 +25,7 @@ func (s *storeService) Session(stream pb.StoreService_SessionServer) error {
 	client, _ := peer.FromContext(stream.Context())
 	address := client.Addr.String()
 	session := s.sessions.add(address, func(loopIndex int) *session {
-		return openSession(stream, &s.options, loopIndex)
+		return openSession(stream, &s.options, &s.budget, loopIndex)
 	})
 	defer s.sessions.remove(session)
 	err := session.run()

@@ -42,6 +42,9 @@ type session struct {
 
 	flush          func() // flushReplies, bound once
 	isFlushPending atomic.Bool
+	// mayHaveDeferredReads makes the sender post resumeReads. It is set before
+	// the backlog is examined, so that the end of that backlog cannot go unnoticed.
+	mayHaveDeferredReads atomic.Bool
 
 	// The loop owns the remaining fields.
 	transactions  *coordinator.Session // nil once closed
@@ -49,23 +52,26 @@ type session struct {
 	isInputClosed bool
 }
 
-func openSession(stream grpc.ServerStream, options *Options, loopIndex int) *session {
+func openSession(stream grpc.ServerStream, options *Options, budget *replyBudget, loopIndex int) *session {
 	s := &session{
 		stream:      stream,
 		options:     options,
 		loop:        options.Loops[loopIndex],
 		postedBytes: semaphore.NewWeighted(maxPostedBytes),
-		outbox:      newOutbox(),
 	}
 	s.ctx, s.end = context.WithCancelCause(stream.Context())
+	s.outbox = newOutbox(budget, findConnection(s.ctx), s.end)
 	s.flush = s.flushReplies
-	s.loop.Post(func() { s.transactions = s.loop.Coordinator().OpenSession(s.queueReply) })
+	s.loop.Post(func() {
+		s.transactions = s.loop.Coordinator().OpenSession(s.queueReply)
+		s.transactions.DeferReadsWhile(s.checkCongestion)
+	})
 	return s
 }
 
 // run returns the stream's status when the session has ended.
 func (s *session) run() error {
-	go func() { s.end(s.outbox.sendUntilClosed(s.ctx, s.stream)) }()
+	go func() { s.end(s.outbox.sendUntilClosed(s.ctx, s.stream, s.scheduleResume)) }()
 	go func() {
 		if err := s.receiveRequests(); !errors.Is(err, io.EOF) {
 			s.end(err)
@@ -74,6 +80,7 @@ func (s *session) run() error {
 		s.loop.Post(s.closeInput)
 	}()
 	<-s.ctx.Done()
+	s.outbox.abandon()
 	s.loop.Post(s.closeTransactions)
 	if err := context.Cause(s.ctx); !errors.Is(err, io.EOF) {
 		return err
@@ -91,6 +98,13 @@ func (s *session) announceDrain() {
 func (s *session) flushReplies() {
 	s.isFlushPending.Store(false)
 	s.outbox.wakeSender()
+}
+
+// scheduleResume runs on the sender whenever the backlog may have shrunk.
+func (s *session) scheduleResume() {
+	if s.mayHaveDeferredReads.Load() {
+		s.loop.Post(s.resumeReads)
+	}
 }
 
 func (s *session) receiveRequests() error {
@@ -112,7 +126,7 @@ func (s *session) postRequest(request rpcbatch.Message) error {
 	byteCount := 0
 	_, err := request.VisitElements(func(element []byte) error {
 		if len(calls) == maxBatchCalls {
-			if err := s.postCalls(calls, byteCount); err != nil {
+			if err := s.postCalls(calls, byteCount, len(request)); err != nil {
 				return err
 			}
 			calls, byteCount = nil, 0
@@ -129,13 +143,13 @@ func (s *session) postRequest(request rpcbatch.Message) error {
 	if err != nil {
 		return err
 	}
-	return s.postCalls(calls, byteCount)
+	return s.postCalls(calls, byteCount, len(request))
 }
 
 // postCalls blocks while the loop or the client is behind, which lets HTTP/2 flow
 // control slow the client down.
-func (s *session) postCalls(calls []*pb.Call, byteCount int) error {
-	if err := s.outbox.waitForSpace(s.ctx); err != nil {
+func (s *session) postCalls(calls []*pb.Call, byteCount, requestBytes int) error {
+	if err := s.outbox.waitForSpace(s.ctx, requestBytes); err != nil {
 		return err
 	}
 	weight := int64(min(byteCount+(len(calls)+1)*callOverheadBytes, maxPostedBytes))
@@ -179,10 +193,20 @@ func (s *session) answerPing() {
 
 func (s *session) queueReply(reply *pb.Reply) {
 	s.pendingCount--
-	if err := s.outbox.addReply(reply); err != nil {
-		s.end(err)
-	}
+	s.outbox.addReply(reply)
 	s.scheduleFlush()
+}
+
+func (s *session) checkCongestion() bool {
+	if !s.outbox.budget.isCongested() {
+		return false
+	}
+	s.mayHaveDeferredReads.Store(true)
+	return s.outbox.isCongested()
+}
+
+func (s *session) resumeReads() {
+	s.mayHaveDeferredReads.Store(s.transactions != nil && s.transactions.ResumeReads())
 }
 
 func (s *session) scheduleFlush() {

@@ -41,6 +41,7 @@ func (s *server) CompleteStatus(status *admin.NodeStatus) {
 	status.IsConfigOutdated = s.isConfigOutdated.Load()
 	status.IsOverloaded = s.group.IsOverloaded()
 	status.TLS, status.ClientExpiry = s.tlsStatus.Load(), s.gateway.GetClientExpiry()
+	status.UnreadReplyBytes = s.gateway.GetUnreadBytes()
 	status.Links = s.links.GetStats()
 	status.RaftLog = s.raftLog.GetStats()
 	status.IsEventLogFull = s.events.IsDiskFull()
