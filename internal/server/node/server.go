@@ -58,6 +58,8 @@ type server struct {
 	loops    []*engineLoop
 	links    *transport.Transport
 	gateway  *gateway.Server
+
+	clockGate *clockGate
 }
 
 func (s *server) start() error {
@@ -128,17 +130,19 @@ func (s *server) openEventLog() (err error) {
 }
 
 func (s *server) createEngines() (err error) {
+	s.clockGate = newClockGate(len(s.group.Loops))
 	for index, loop := range s.group.Loops {
 		created := &engineLoop{Loop: loop, cluster: *s.options.Cluster}
 		if created.Engine, err = engine.New(engine.Options{
-			Context:      loop.Context,
-			Cluster:      &created.cluster,
-			Log:          s.raftLog.NewHandle(loop.Post),
-			Store:        s.rows.NewHandle(loop.Post),
-			Registry:     s.registry,
-			Events:       s.events.NewSink(index, loop.Post),
-			IsOverloaded: s.group.IsOverloaded,
-			Override:     s.options.Override,
+			Context:       loop.Context,
+			Cluster:       &created.cluster,
+			Log:           s.raftLog.NewHandle(loop.Post),
+			Store:         s.rows.NewHandle(loop.Post),
+			Registry:      s.registry,
+			Events:        s.events.NewSink(index, loop.Post),
+			IsOverloaded:  s.group.IsOverloaded,
+			Override:      s.options.Override,
+			OnClusterTime: s.clockGate.markLoopReady,
 		}); err != nil {
 			return fmt.Errorf("load replicas: %w", err)
 		}
@@ -187,7 +191,8 @@ func (s *server) startGateway() error {
 		options.Loops = append(options.Loops, loop)
 	}
 	s.gateway = gateway.NewServer(options)
-	return s.servePort(s.addresses.ClientAddress, s.gateway.Serve, s.gateway.Stop)
+	s.addCleanup(s.clockGate.open) // runs after gateway.Stop, so that Serve returns at once
+	return s.servePort(s.addresses.ClientAddress, s.clockGate.delayServe(s.gateway.Serve), s.gateway.Stop)
 }
 
 func (s *server) startAdmin() error {
