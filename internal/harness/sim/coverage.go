@@ -105,7 +105,7 @@ func (o *lockOracle) countRaces(table *trueTable, record *eventlog.Record) {
 		}
 	case eventlog.TableClose:
 		o.coverage.incrementIf(followsUnpin, counterDeferredCloses)
-		o.coverage.incrementIf(record.Outcome == model.OutcomeOpen && table.lastAbort.sink == table.leader &&
+		o.coverage.incrementIf(record.Outcome == eventlog.OutcomeHandedOver && table.lastAbort.sink == table.leader &&
 			!table.lastAbort.isDurable(), counterMovedVictims)
 	case eventlog.Abort:
 		table.lastAbort = recordLocation{table.leader, record.Timestamp}

@@ -100,7 +100,7 @@ func (o *lockOracle) applyRecord(table *trueTable, record *eventlog.Record) {
 	switch record.Type {
 	case eventlog.TableClose:
 		table.leader = nil
-		if record.Outcome != model.OutcomeOpen {
+		if record.Outcome != eventlog.OutcomeHandedOver {
 			o.endEpoch(table)
 		}
 	case eventlog.Wait:
