@@ -37,14 +37,16 @@ func (p *testProposal) Code(c *codec.Codec) {
 
 type testState struct {
 	index, digest uint64
-	rowSum        uint64 // equals the sum of all rows
+	expectedRows  [testRowCount]uint64
 	last          testProposal
 }
 
 func (s *testState) Code(c *codec.Codec) {
 	codec.Int(c, &s.index)
 	codec.Int(c, &s.digest)
-	codec.Int(c, &s.rowSum)
+	for key := range s.expectedRows {
+		codec.Int(c, &s.expectedRows[key])
+	}
 	s.last.Code(c)
 }
 
@@ -72,11 +74,15 @@ func (m *testMachine) checkInvariant(isSatisfied bool, violation string) {
 	}
 }
 
-func (m *testMachine) readRow(key byte) uint64 {
-	if value, _ := m.rows.ReadCached(string([]byte{key})); value.Exists {
-		return binary.LittleEndian.Uint64(value.Data)
+// checkRow does not make latent damage known.
+func (m *testMachine) checkRow(key byte) (isReadable bool) {
+	var actual uint64
+	value, isReadable := m.rows.ReadCached(string([]byte{key}))
+	if value.Exists {
+		actual = binary.LittleEndian.Uint64(value.Data)
 	}
-	return 0
+	m.checkInvariant(!isReadable || actual == m.state.expectedRows[key], "a row does not match the state")
+	return isReadable
 }
 
 func (m *testMachine) Apply(index uint64, data []byte) {
@@ -93,7 +99,10 @@ func (m *testMachine) Apply(index uint64, data []byte) {
 	m.oracle.digests[index], m.oracle.lastIndex = state.digest, max(m.oracle.lastIndex, index)
 
 	key := byte(index % testRowCount)
-	state.rowSum += state.digest - m.readRow(key)
+	if !m.checkRow(key) && m.leadership != nil { // only a leader's reads find damage
+		m.rows.Read(string([]byte{key}), func(model.Value, error) {})
+	}
+	state.expectedRows[key] = state.digest
 	m.rows.Write([]byte{key}, model.Value{Exists: true, Data: binary.LittleEndian.AppendUint64(nil, state.digest)})
 }
 
@@ -101,11 +110,10 @@ func (m *testMachine) SaveState() []byte { return codec.Marshal(&m.state) }
 
 func (m *testMachine) RestoreState(state []byte) error {
 	err := codec.Unmarshal(state, &m.state)
-	var rowSum uint64
+	m.checkInvariant(err == nil, "corrupt state")
 	for key := range byte(testRowCount) {
-		rowSum += m.readRow(key)
+		m.checkRow(key)
 	}
-	m.checkInvariant(err == nil && rowSum == m.state.rowSum, "restored rows do not match the restored state")
 	return err
 }
 

@@ -26,9 +26,9 @@ type Override struct {
 	AcceptDataLoss bool
 }
 
-// DataLossExplanation tells an operator what ReplicaStatus.IsDataLost means.
-const DataLossExplanation = "too many replicas have lost committed data; restore their data directories, " +
-	"check that cluster.yaml is current, or restart their nodes with --unsafe-accept-data-loss"
+// ErrDataLost tells an operator what ReplicaStatus.IsDataLost means.
+var ErrDataLost = errors.New("too many replicas have lost committed data; restore their data directories, " +
+	"check that cluster.yaml is current, or restart their nodes with --unsafe-accept-data-loss")
 
 func (o *Override) validate(self model.NodeID) error {
 	if o.isLost(self) {

@@ -11,11 +11,12 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-var seedCount = flag.Uint64("seeds", 60, "number of seeds that TestRandomFaults runs")
+var seedCount = flag.Uint64("seeds", 60, "number of seeds that each random test runs")
 
-// faultInjector keeps to the fault model: one damaged disk at a time, and no other restriction.
+// faultInjector keeps to the fault model: one damaged replica per shard at a time, and no other restriction.
 type faultInjector struct {
 	*testCluster
+	diskFaults   []func(*testNode)
 	backups      map[model.NodeID]testDisk
 	damagedNode  *testNode
 	memberships  []membership // the newest of each shard
@@ -58,6 +59,9 @@ func (f *faultInjector) isRepaired(node *testNode) bool {
 
 // damageDisk replaces the log, the rows or both with a backup or an empty disk.
 func (f *faultInjector) damageDisk(node *testNode) {
+	if f.hasDefects() {
+		return
+	}
 	if f.damagedNode != nil && !f.isRepaired(f.damagedNode) {
 		node = f.damagedNode
 	}
@@ -72,6 +76,44 @@ func (f *faultInjector) damageDisk(node *testNode) {
 	}
 	node.restartWithDisk(choices[f.random.IntN(len(choices))].clone())
 	f.damagedNode = node
+}
+
+// damageAllNodes gives each shard a defect on its own random node.
+func (f *faultInjector) damageAllNodes() {
+	if !f.hasDefects() && (f.damagedNode == nil || f.isRepaired(f.damagedNode)) {
+		f.injectDefects(1)
+	}
+}
+
+func (f *faultInjector) injectDefects(replicasPerShard int) {
+	for shard := range model.ShardID(len(f.shards)) {
+		voters := f.memberships[shard].Voters
+		for _, index := range f.random.Perm(len(voters))[:min(replicasPerShard, len(voters)-1)] {
+			node := f.getNode(voters[index])
+			if f.random.IntN(2) == 0 {
+				node.disk.rows.DamageRows(shard, f.random)
+				continue
+			}
+			f.crashNode(node)
+			if replicasPerShard == 1 && f.random.IntN(2) == 0 {
+				node.disk.log.DamageLog(shard, f.random)
+			} else {
+				node.disk.rows.DamageCheckpoint(shard)
+			}
+			node.start()
+		}
+	}
+}
+
+func (c *testCluster) hasDefects() bool {
+	for _, node := range c.nodes {
+		for shard := range model.ShardID(len(c.shards)) {
+			if node.disk.rows.HasDamage(shard) || node.disk.log.HasDamage(shard) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (f *faultInjector) changeReplicas() {
@@ -96,6 +138,7 @@ func (f *faultInjector) healAll() {
 			node.start()
 		}
 		node.host.SetDraining(false)
+		node.disk.rows.Scrub()
 		node.resume()
 	}
 }
@@ -107,8 +150,6 @@ func (f *faultInjector) injectFault() {
 		f.healAll, f.healAll, f.healAll, f.healAll, f.changeReplicas, f.changeReplicas,
 		func() { f.crashNode(node) },
 		func() { f.restartNode(node) },
-		func() { f.damageDisk(node) },
-		func() { f.damageDisk(node) },
 		func() { f.backups[node.id] = node.disk.clone() },
 		func() { f.isolateNode(node.id) },
 		func() { f.cutLinks[link{node.id, other.id}] = true },
@@ -127,13 +168,15 @@ func (f *faultInjector) injectFault() {
 			}
 		},
 	}
+	for _, injectDiskFault := range f.diskFaults {
+		faults = append(faults, func() { injectDiskFault(node) })
+	}
 	faults[f.random.IntN(len(faults))]()
 }
 
-// runRandomFaults returns the statistics of all Hosts of the run.
-func runRandomFaults(t *testing.T, seed uint64) Stats {
+func newFaultInjector(t *testing.T, seed uint64) *faultInjector {
 	t.Helper()
-	const nodeCount, shardCount, faultCount = 6, 3, 80
+	const nodeCount, shardCount = 6, 3
 	c := newTestCluster(t, seed, 2+int(seed%4), shardCount)
 	for len(c.nodes) < nodeCount {
 		c.addNode()
@@ -143,25 +186,82 @@ func runRandomFaults(t *testing.T, seed uint64) Stats {
 		c.networkJitter = c.drawDuration(60 * time.Millisecond)
 	}
 	f := &faultInjector{testCluster: c, backups: map[model.NodeID]testDisk{}, memberships: make([]membership, shardCount)}
+	f.diskFaults = []func(*testNode){f.damageDisk, f.damageDisk, func(*testNode) { f.damageAllNodes() }}
+	return f
+}
+
+// runFaults heals all faults before it returns.
+func (f *faultInjector) runFaults(faultCount int) {
 	for range faultCount {
-		c.runFor(c.drawDuration(2 * time.Second >> c.random.IntN(6)))
+		f.runFor(f.drawDuration(2 * time.Second >> f.random.IntN(6)))
 		f.injectFault()
 	}
-	c.lossRate = 0
+	f.lossRate = 0
 	f.healAll()
-	c.requireConvergence()
-	stats := c.sumStats()
+}
+
+// runRandomFaults returns the statistics of all Hosts of the run.
+func runRandomFaults(t *testing.T, seed uint64) Stats {
+	t.Helper()
+	f := newFaultInjector(t, seed)
+	f.runFaults(80)
+	f.requireConvergence()
+	require.False(t, f.hasDefects())
+	stats := f.sumStats()
 	stats.Add(&f.stoppedStats)
 	return stats
 }
 
-func TestRandomFaults(t *testing.T) {
+func runSeeds(t *testing.T, runSeed func(t *testing.T, seed uint64)) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed)
+			runSeed(t, seed)
 		})
 	}
+}
+
+func TestRandomFaults(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
+}
+
+func TestRandomDamageToAllButOneReplicaLosesNothing(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		f := newFaultInjector(t, seed)
+		f.lossRate = 0
+		for range 3 {
+			f.requireConvergence()
+			f.runFor(f.drawDuration(4 * time.Second))
+			f.updateMemberships()
+			f.injectDefects(MaxReplicaCount)
+			for range 4 {
+				f.runFor(f.drawDuration(300 * time.Millisecond))
+				f.restartNode(f.drawNode())
+			}
+			f.healAll()
+		}
+		f.requireConvergence()
+		require.False(t, f.hasDefects())
+	})
+}
+
+// The oracle fails the test if a shard continues without a committed entry.
+func TestRandomWipesBeyondTheFaultModelLoseNothingSilently(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		f := newFaultInjector(t, seed)
+		f.waitUntil(10*time.Second, func() bool { return len(f.getNode(1).disk.registry) == len(f.shards) })
+		f.diskFaults = []func(*testNode){func(*testNode) {
+			for range 1 + f.random.IntN(4) {
+				node, empty := f.drawNode(), newTestDisk()
+				if node.id == 1 { // the one witness that is never lost
+					empty.registry = node.disk.registry
+				}
+				node.restartWithDisk(empty)
+			}
+		}}
+		f.runFaults(40)
+		f.runFor(5 * time.Second)
+	})
 }
 
 func TestRandomFaultsAreDeterministicAndReachAllMechanisms(t *testing.T) {

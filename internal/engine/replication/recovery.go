@@ -92,8 +92,8 @@ func (r *recovery) runTick() {
 	}
 	r.refusedTicks++
 	if r.refusedTicks == r.env.electionTicks {
-		r.env.context.Logger.Error("shard is stopped: "+DataLossExplanation,
-			"shard", r.log.state.shard, "voters", r.log.state.newestMembership.Voters)
+		r.env.context.Logger.Error("shard is stopped",
+			"shard", r.log.state.shard, "voters", r.log.state.newestMembership.Voters, "error", ErrDataLost)
 	}
 }
 

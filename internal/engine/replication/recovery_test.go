@@ -37,7 +37,7 @@ func TestDamagedFollowerDoesNotElectAStaleReplica(t *testing.T) {
 	}
 }
 
-func TestReplicaBelowItsFloorRefusesAStaleCandidate(t *testing.T) {
+func TestReplicaBehindItsTargetRefusesAStaleCandidate(t *testing.T) {
 	c := newSettledCluster(t, 1, 3, 1)
 	c.cutLinks[link{1, 3}] = true
 	c.runFor(2 * time.Second)

@@ -35,8 +35,12 @@ func (l *replicaLog) isEmpty() bool { return l.memory.getLastPosition() == getIn
 
 // restore sets the log to the applied position and those stored entries that continue it.
 func (l *replicaLog) restore(applied position, members membership, entries []raftpb.Entry) {
-	l.memory = memoryLog{base: applied, entries: entries}
-	if len(entries) > 0 && entries[0].Index != applied.Index+1 {
+	switch {
+	case len(entries) == 0 || entries[0].Index == applied.Index+1:
+		l.memory = memoryLog{base: applied, entries: entries}
+	case entries[0].Index == l.state.truncated.Index+1:
+		l.memory = memoryLog{base: l.state.truncated, entries: entries}
+	default:
 		l.memory = memoryLog{base: getEntryPosition(&entries[0]), entries: entries[1:]}
 	}
 	l.memory.sizeBytes = sumEntryBytes(l.memory.entries)

@@ -46,7 +46,7 @@ type ReplicaStatus struct {
 	AwaitedNodes []model.NodeID `json:"awaited_nodes,omitempty"`
 	// IsDamaged is set from the discovery of damage to the replica's rows or log until a peer has replaced the data.
 	IsDamaged bool `json:"damaged"`
-	// IsDataLost means that the replica keeps its shard stopped, for the reason in DataLossExplanation.
+	// IsDataLost means that the replica keeps its shard stopped, for the reason in ErrDataLost.
 	IsDataLost bool `json:"data_lost"`
 }
 

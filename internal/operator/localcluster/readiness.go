@@ -2,10 +2,12 @@ package localcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
@@ -16,7 +18,7 @@ const (
 )
 
 // WaitUntilReady waits until every shard is served and no running node has a recovering
-// replica. It fails if a node exits unexpectedly meanwhile. No node may be paused.
+// replica. It fails if a node exits unexpectedly meanwhile, or a shard has lost its data. No node may be paused.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	return c.pollReadiness(ctx, len(c.ListUnexpectedExits()))
 }
@@ -35,8 +37,8 @@ func (c *Cluster) pollReadiness(ctx context.Context, exitCount int) error {
 			return err
 		}
 		err := c.checkReadiness(ctx, client)
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, replication.ErrDataLost) {
+			return err
 		}
 		if reason == nil || ctx.Err() == nil {
 			reason = err
@@ -49,8 +51,9 @@ func (c *Cluster) pollReadiness(ctx context.Context, exitCount int) error {
 	}
 }
 
-// checkReadiness returns the first reason why the cluster is not ready.
+// checkReadiness returns a reason why the cluster is not ready.
 func (c *Cluster) checkReadiness(ctx context.Context, client *admin.Client) error {
+	var recoveryError error
 	isServed := make([]bool, c.Config.ShardCount)
 	for _, id := range c.ListNodeIDs() {
 		if !c.IsNodeRunning(id) {
@@ -60,15 +63,18 @@ func (c *Cluster) checkReadiness(ctx context.Context, client *admin.Client) erro
 		if err != nil {
 			return err
 		}
+		if stoppedCount := status.Replication.DataLostReplicas; stoppedCount > 0 {
+			return fmt.Errorf("node %d has %d stopped shards: %w", id, stoppedCount, replication.ErrDataLost)
+		}
 		if status.RecoveringReplicas > 0 {
-			return fmt.Errorf("node %d has %d recovering replicas", id, status.RecoveringReplicas)
+			recoveryError = fmt.Errorf("node %d has %d recovering replicas", id, status.RecoveringReplicas)
 		}
 		for _, shard := range status.ServingShards {
 			isServed[shard] = true
 		}
 	}
-	if shard := slices.Index(isServed, false); shard >= 0 {
+	if shard := slices.Index(isServed, false); shard >= 0 && recoveryError == nil {
 		return fmt.Errorf("no node serves shard %d", shard)
 	}
-	return nil
+	return recoveryError
 }

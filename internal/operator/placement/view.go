@@ -32,7 +32,7 @@ type shardView struct {
 	// ReplicaStatus is that of the leader with the highest term. Its Leader is 0 if there is none.
 	replication.ReplicaStatus
 	isServed bool
-	// recoveredNodes have a replica that is not recovering.
+	// recoveredNodes have a replica that is neither recovering nor damaged.
 	recoveredNodes []model.NodeID
 }
 
@@ -68,7 +68,7 @@ func (v *View) addReplicas(node *nodeView) {
 			continue // checkCompatibility reports a node of another cluster
 		}
 		shard := &v.shards[replica.Shard]
-		if !replica.IsRecovering {
+		if !replica.IsRecovering && !replica.IsDamaged {
 			shard.recoveredNodes = append(shard.recoveredNodes, node.ID)
 		}
 		if replica.Role == replication.RoleLeader && replica.Term > shard.Term {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
 )
 
@@ -149,6 +150,8 @@ func (s *Server) checkReadiness(request *http.Request) (string, error) {
 		return "", err
 	case status.IsDraining:
 		return "", errors.New("node is draining")
+	case status.Replication.DataLostReplicas > 0:
+		return "", fmt.Errorf("%d shards are stopped: %w", status.Replication.DataLostReplicas, replication.ErrDataLost)
 	case status.RecoveringReplicas > 0:
 		return "", fmt.Errorf("%d replicas are recovering", status.RecoveringReplicas)
 	case status.LeaderlessReplicas > 0:

@@ -1,0 +1,70 @@
+package replication
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Existing data directories hold these bytes. Add cases for a new version, and change none.
+const (
+	goldenMembership = "03ac02" + "03010203" + "0104" + "03040102"
+	goldenStateV1    = "01" + "0502ad02" + goldenMembership
+	goldenStateV2    = "02" + "0502ad02" + goldenMembership + "02c801" + "01"
+	goldenCheckpoint = "01" + "04ad02" + goldenMembership + "057374617465"
+	goldenEntryData  = "080010001800220d" + goldenMembership
+)
+
+func newGoldenMembership() membership {
+	return membership{
+		Position: position{Term: 3, Index: 300},
+		Voters:   []model.NodeID{1, 2, 3}, Learners: []model.NodeID{4}, Desired: []model.NodeID{4, 1, 2},
+	}
+}
+
+func decodeHex(t *testing.T, text string) []byte {
+	t.Helper()
+	data, err := hex.DecodeString(text)
+	require.NoError(t, err)
+	return data
+}
+
+func TestStateMatchesGoldenBytes(t *testing.T) {
+	expected := durableState{
+		hardState:        raftpb.HardState{Term: 5, Vote: 2, Commit: 301},
+		newestMembership: newGoldenMembership(), truncated: getInitialPosition(),
+	}
+	decoded := durableState{lost: getUnknownPosition()}
+	require.NoError(t, decodeState(decodeHex(t, goldenStateV1), &decoded))
+	require.Equal(t, expected, decoded)
+
+	expected.truncated, expected.lost = position{Term: 2, Index: 200}, getUnknownPosition()
+	require.NoError(t, decodeState(decodeHex(t, goldenStateV2), &decoded))
+	require.Equal(t, expected, decoded)
+	require.Equal(t, goldenStateV2, hex.EncodeToString(encodeState(&expected)))
+}
+
+func TestCheckpointMatchesGoldenBytes(t *testing.T) {
+	expected := checkpoint{applied: position{Term: 4, Index: 301}, membership: newGoldenMembership(), machineState: []byte("state")}
+	var decoded checkpoint
+	require.NoError(t, decodeCheckpoint(decodeHex(t, goldenCheckpoint), &decoded))
+	require.Equal(t, expected, decoded)
+	require.Equal(t, goldenCheckpoint, hex.EncodeToString(encodeCheckpoint(&expected)))
+}
+
+func TestMembershipEntryMatchesGoldenBytes(t *testing.T) {
+	expected := newGoldenMembership()
+	entry := raftpb.Entry{Type: raftpb.EntryConfChange, Data: decodeHex(t, goldenEntryData)}
+	require.Equal(t, entry, encodeMembershipEntry(&expected))
+	entry.Term, entry.Index = expected.Position.Term, expected.Position.Index
+	require.Equal(t, &expected, decodeMembershipEntry(&entry))
+}
+
+func TestUnknownFormatVersionIsRefused(t *testing.T) {
+	require.ErrorContains(t, decodeState([]byte{stateVersion + 1}, new(durableState)), "format version")
+	require.ErrorContains(t, decodeCheckpoint([]byte{checkpointVersion + 1}, new(checkpoint)), "format version")
+}
