@@ -91,14 +91,16 @@ func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 }
 
 // handleOutcomeQuery stays silent while the commit is in the log; the asker repeats its query.
-func (p *commitPrimary) handleOutcomeQuery(id model.TxnID, node model.NodeID, route wire.Route) {
+// It is also silent during a wait, because a coordinator repeats a first request that was lost.
+func (p *commitPrimary) handleOutcomeQuery(query wire.OutcomeQuery, node model.NodeID, route wire.Route) {
+	id := query.Txn
 	if txn := p.txns.find(id); txn != nil && !txn.State.isEnded() {
-		if txn.State.hasProposedWrites() {
+		if txn.State.hasProposedWrites() || txn.Wait != nil {
 			return
 		}
 		p.releaser.revokeTxn(txn)
 	}
 	p.findCommit(id, func(outcome model.Outcome) {
-		p.env.context.Send(node, route, &wire.OutcomeReply{Txn: id, Outcome: outcome})
+		p.env.context.Send(node, route, &wire.OutcomeReply{Txn: id, Number: query.Number, Shard: p.env.shard, Outcome: outcome})
 	})
 }

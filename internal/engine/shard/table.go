@@ -123,7 +123,7 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(c, payload, new(wire.DecisionQuery), t.primary.handleDecisionQuery)
 	case wire.KindOutcomeQuery:
 		return wire.Handle(c, payload, new(wire.OutcomeQuery), func(query *wire.OutcomeQuery) {
-			t.primary.handleOutcomeQuery(query.Txn, from, wire.Route(envelope.SourceLoop))
+			t.primary.handleOutcomeQuery(*query, from, wire.Route(envelope.SourceLoop))
 		})
 	case wire.KindShardDetection:
 		return wire.Handle(c, payload, new(wire.ShardDetection), func(detection *wire.ShardDetection) {

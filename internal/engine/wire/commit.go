@@ -82,25 +82,33 @@ func (m *DecisionQuery) Code(c *codec.Codec) {
 	codec.Int(c, &m.Shard)
 }
 
-// OutcomeQuery asks the primary whether a transaction committed, and ends it if it has not begun to.
+// OutcomeQuery asks a shard whether it committed a transaction as its primary. The shard
+// ends the transaction's locks, unless it has begun to commit there.
 type OutcomeQuery struct {
 	Txn model.TxnID
+	// Number distinguishes the sender's queries.
+	Number model.Timestamp
 }
 
 // Code implements codec.Value.
 func (m *OutcomeQuery) Code(c *codec.Codec) {
 	m.Txn.Code(c)
+	codec.Fixed64(c, &m.Number)
 }
 
-// OutcomeReply answers an OutcomeQuery.
+// OutcomeReply is the answer of Shard to the OutcomeQuery with Txn and Number.
 type OutcomeReply struct {
 	Txn     model.TxnID
+	Number  model.Timestamp
+	Shard   model.ShardID
 	Outcome model.Outcome
 }
 
 // Code implements codec.Value.
 func (m *OutcomeReply) Code(c *codec.Codec) {
 	m.Txn.Code(c)
+	codec.Fixed64(c, &m.Number)
+	codec.Int(c, &m.Shard)
 	codec.Int(c, &m.Outcome)
 }
 
