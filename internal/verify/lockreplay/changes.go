@@ -84,10 +84,18 @@ type lockVertex struct {
 	key   string
 
 	holds []*holdEdge
+	// successors is parallel to holds. It spares a search three cache misses per holder.
+	successors []successor
 	// searchID is that of the last search that reached the lock.
 	searchID uint64
 	// originHold is set during a search whose origin holds the lock.
 	originHold *holdEdge
+}
+
+// successor is a copy of two fields of a holder's wait, or zero if it has none.
+type successor struct {
+	lock     *lockVertex
+	sequence int64
 }
 
 // lockRequest is the content of a Wait or Grant record.

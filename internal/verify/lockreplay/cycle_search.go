@@ -9,7 +9,7 @@ const holderStride = 2654435761
 // waits after it, or nil. isUsable, if not nil, further restricts those waits.
 func (g *waitGraph) findCycle(closing *waitEdge, isUsable func(*waitEdge) bool) []dependency {
 	canFollow := func(wait *waitEdge) bool {
-		return wait.sequence <= closing.sequence && !wait.lock.table.superseded.IsSet() && (isUsable == nil || isUsable(wait))
+		return !wait.lock.table.superseded.IsSet() && (isUsable == nil || isUsable(wait))
 	}
 	origin := closing.owner
 	if origin == nil || len(origin.holds) == 0 || !canFollow(closing) {
@@ -37,18 +37,22 @@ func (g *waitGraph) findWaitForOrigin(origin *txnVertex, canFollow func(*waitEdg
 	g.searchQueue = append(g.searchQueue[:0], origin)
 	for index := 0; index < len(g.searchQueue); index++ {
 		wait := g.searchQueue[index].wait
-		holds := wait.lock.holds
+		successors := wait.lock.successors
 		// The order differs between searches. Otherwise all cycles would share
 		// one holder, and each abort would repeat the search for all of them.
-		for offset := range uint64(len(holds)) {
-			hold := holds[(g.searchID%holderStride+offset)*holderStride%uint64(len(holds))]
-			next := hold.owner.wait
-			if next == nil || next == wait || next.lock.originHold == nil && next.lock.searchID == g.searchID || !canFollow(next) {
+		for offset := range uint64(len(successors)) {
+			holdIndex := (g.searchID%holderStride + offset) * holderStride % uint64(len(successors))
+			next := successors[holdIndex]
+			if next.lock == nil || next.sequence > origin.wait.sequence || next.lock.originHold == nil && next.lock.searchID == g.searchID {
+				continue
+			}
+			hold := wait.lock.holds[holdIndex]
+			if hold.owner == wait.owner || !canFollow(hold.owner.wait) {
 				continue
 			}
 			hold.owner.reachedBy = dependency{wait, hold}
 			if next.lock.originHold != nil {
-				return next
+				return hold.owner.wait
 			}
 			next.lock.searchID = g.searchID
 			g.searchQueue = append(g.searchQueue, hold.owner)

@@ -125,7 +125,8 @@ func (g *waitGraph) addWait(owner *txnVertex, wait *waitEdge, at source.Instant)
 		g.removeWait(previous, at, endedByFault)
 	}
 	g.report.Waits++
-	owner.wait, wait.owner, wait.sequence = wait, owner, g.report.Waits
+	wait.owner, wait.sequence = owner, g.report.Waits
+	owner.setWait(wait)
 	g.waiterCount++
 	g.report.PeakWaiters = max(g.report.PeakWaiters, g.waiterCount)
 	g.trackCycle(wait)
@@ -137,7 +138,8 @@ func (g *waitGraph) removeWait(wait *waitEdge, at source.Instant, cause endCause
 	}
 	broken := g.breakCycles(wait, nil, at)
 	g.waiterCount--
-	wait.owner.wait, wait.cycles = nil, nil
+	wait.owner.setWait(nil)
+	wait.cycles = nil
 	wait.ended, wait.owner = at, nil
 	g.replaceCycles(broken, at, cause)
 }
@@ -146,6 +148,7 @@ func (g *waitGraph) addHold(owner *txnVertex, hold *holdEdge) {
 	hold.owner, hold.index, hold.ownerIndex = owner, len(hold.lock.holds), len(owner.holds)
 	owner.holds = append(owner.holds, hold)
 	hold.lock.holds = append(hold.lock.holds, hold)
+	hold.lock.successors = append(hold.lock.successors, owner.getSuccessor())
 }
 
 func (g *waitGraph) removeHold(hold *holdEdge, at source.Instant, cause endCause) {
@@ -153,6 +156,7 @@ func (g *waitGraph) removeHold(hold *holdEdge, at source.Instant, cause endCause
 	if hold.owner.wait != nil {
 		broken = g.breakCycles(hold.owner.wait, hold, at)
 	}
+	replaceWithLast(&hold.lock.successors, hold.index)
 	replaceWithLast(&hold.lock.holds, hold.index).index = hold.index
 	replaceWithLast(&hold.owner.holds, hold.ownerIndex).ownerIndex = hold.ownerIndex
 	hold.ended, hold.owner = at, nil
@@ -160,11 +164,11 @@ func (g *waitGraph) removeHold(hold *holdEdge, at source.Instant, cause endCause
 }
 
 // replaceWithLast removes the element at index, and returns the one that was last.
-func replaceWithLast(holds *[]*holdEdge, index int) *holdEdge {
-	lastIndex := len(*holds) - 1
-	last := (*holds)[lastIndex]
-	(*holds)[index] = last
-	*holds = slices.Delete(*holds, lastIndex, lastIndex+1)
+func replaceWithLast[T any](values *[]T, index int) T {
+	lastIndex := len(*values) - 1
+	last := (*values)[lastIndex]
+	(*values)[index] = last
+	*values = slices.Delete(*values, lastIndex, lastIndex+1)
 	return last
 }
 

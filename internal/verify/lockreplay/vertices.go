@@ -23,6 +23,21 @@ func (v *txnVertex) getWait() *waitEdge {
 	return v.wait
 }
 
+// setWait replaces the pending wait of v. wait may be nil.
+func (v *txnVertex) setWait(wait *waitEdge) {
+	v.wait = wait
+	for _, hold := range v.holds {
+		hold.lock.successors[hold.index] = v.getSuccessor()
+	}
+}
+
+func (v *txnVertex) getSuccessor() successor {
+	if v.wait == nil {
+		return successor{}
+	}
+	return successor{v.wait.lock, v.wait.sequence}
+}
+
 // findHold returns the grant of lock to v, or nil. v may be nil.
 func (v *txnVertex) findHold(lock *lockVertex) *holdEdge {
 	if v == nil {
