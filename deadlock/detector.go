@@ -1,9 +1,18 @@
 package deadlock
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
+)
+
+const (
+	// maxBatchSize is the most holders, waits or keys that one message or one callback handles.
+	maxBatchSize = 1024
+	// yieldDelay lets the host handle its pending input before a callback runs.
+	yieldDelay = time.Nanosecond
 )
 
 // Detector detects and resolves the deadlocks that involve one shard.
@@ -11,100 +20,98 @@ type Detector struct {
 	host    Host
 	options Options
 
+	// This shard's part of the graph.
 	vertices map[string]*vertex
 	waits    map[TxnID]*waitState
-	// locations caches where holders wait, so that probes can skip their coordinators.
-	locations map[TxnID]waitLocation
-	// liveLocationCount is the size of locations after the last eviction.
-	liveLocationCount int
 
+	// Probes.
+	locations       locationCache
+	retainedBudgets map[string]lockBudgets
+	repair          repairState
+
+	// sweeps started here. sweptVertices has those of vertices that have reported to any sweep, by number.
+	sweeps        map[sweepID]*sweep
+	sweptVertices map[uint32]*vertex
+	// clockOffset converts Environment.Now to the clock of Wait.QueuedAt.
+	clockOffset time.Duration
+
+	// Resolution.
 	pinSets    map[AttemptID]*pinSet
 	pinnedTxns map[TxnID]*pinnedTxn
 	attempts   map[AttemptID]*resolution
 	fences     map[TxnID]*fence
 
-	// lastNumber numbers vertices and attempts. Its random start separates lock tables of one shard.
+	// lastNumber numbers vertices, sweeps and attempts. Its random start separates lock tables of one shard.
 	lastNumber   uint64
 	holderBuffer []TxnID
+	keyBuffer    []string
 	isRestoring  bool
 	isClosed     bool
 	onClosed     func()
 }
 
-// vertex is a contended lock.
-type vertex struct {
-	id   vertexID
-	key  string
-	rank Rank
-	// highestOriginRank is the largest originRank among the probes sent from here. A probe at
-	// or below it may have been here before, on a cycle that excludes its origin.
-	highestOriginRank Rank
-	waiterCount       int
-	holderCount       int // at the last probe
-	upgraders         []*waitState
-	failureCount      uint8
-	returnCount       uint8 // since the last probe with roleClearing
-
-	isLaunchScheduled       bool
-	isLiftedByJump          bool
-	isUpgradeCheckScheduled bool
-}
-
-// waitState is a Wait whose Floor rises with each probe that arrives through it.
-type waitState struct {
-	Wait
-	vertex   *vertex
-	segments []pathSegment
-	jump     []member
-	// resolutions have this wait as their victim.
-	resolutions []*resolution
-	fences      fenceRequests
-	// isDecisionDeferred is set while only pins for other victims keep this wait from being aborted.
-	// New ones are then refused: a resolution that can never finish must not starve this one.
-	isDecisionDeferred bool
-	isSyncStarted      bool
-}
-
-// NewDetector returns the Detector of an empty lock table.
-func NewDetector(host Host, options Options) *Detector {
+// NewDetector returns the Detector of an empty lock table, or an error if host is nil or options are invalid.
+func NewDetector(host Host, options Options) (*Detector, error) {
+	if host == nil {
+		return nil, errors.New("deadlock: host is nil")
+	}
+	if err := options.validate(); err != nil {
+		return nil, fmt.Errorf("deadlock: %w", err)
+	}
 	d := &Detector{
-		host:       host,
-		options:    options,
-		vertices:   map[string]*vertex{},
-		waits:      map[TxnID]*waitState{},
-		locations:  map[TxnID]waitLocation{},
-		pinSets:    map[AttemptID]*pinSet{},
-		pinnedTxns: map[TxnID]*pinnedTxn{},
-		attempts:   map[AttemptID]*resolution{},
-		fences:     map[TxnID]*fence{},
-		lastNumber: options.Random.Uint64(),
+		host:            host,
+		options:         options,
+		vertices:        map[string]*vertex{},
+		waits:           map[TxnID]*waitState{},
+		locations:       locationCache{entries: map[TxnID]waitLocation{}},
+		retainedBudgets: map[string]lockBudgets{},
+		sweeps:          map[sweepID]*sweep{},
+		sweptVertices:   map[uint32]*vertex{},
+		pinSets:         map[AttemptID]*pinSet{},
+		pinnedTxns:      map[TxnID]*pinnedTxn{},
+		attempts:        map[AttemptID]*resolution{},
+		fences:          map[TxnID]*fence{},
+		lastNumber:      options.Random.Uint64(),
 	}
 	if options.RepairInterval > 0 {
 		d.repairPeriodically()
 	}
-	return d
+	return d, nil
 }
 
-// AddWait reports a request that is now queued.
+// AddWait reports a request that is now queued. It panics if the transaction already has a wait on this shard.
 func (d *Detector) AddWait(description Wait) {
+	assertInvariant(d.waits[description.ID.Txn] == nil, "AddWait is called before RemoveWait for the transaction's previous wait")
 	lock := d.vertices[description.Key]
 	if lock == nil {
-		d.lastNumber++
-		lock = &vertex{id: vertexID{shard: d.options.Shard, number: uint32(d.lastNumber)}, key: description.Key}
+		lock = &vertex{
+			id:      vertexID{shard: d.options.Shard, number: uint32(d.takeNumber())},
+			key:     description.Key,
+			budgets: d.retainedBudgets[description.Key],
+		}
 		d.vertices[lock.key] = lock
 	}
-	lock.waiterCount++
-	wait := &waitState{Wait: description, vertex: lock}
+	wait := lock.addWait(description)
 	d.waits[wait.ID.Txn] = wait
+	d.clockOffset = time.Duration(wait.QueuedAt) - d.host.Now()
 	if !d.isRestoring {
 		d.restoreRankOrder(wait, d.options.LaunchDelay)
 		if wait.Floor > 0 { // The transaction is also waited for. The host may record the wait after this call.
-			d.schedule(coalescingDelay, func() { d.syncEdgeRecords(wait) })
+			d.schedule(yieldDelay, func() { d.syncEdgeRecords(wait) })
 		}
 	}
 	if wait.IsUpgrade {
-		d.addUpgrader(lock, wait)
+		d.addUpgrader(wait)
 	}
+}
+
+// GetGrantFloor returns the floor to send with a grant of key to a request that was never passed to AddWait.
+// It is positive if that request passes a queued one, whose probe the new holder has missed.
+func (d *Detector) GetGrantFloor(key string) Rank {
+	if lock := d.vertices[key]; lock != nil {
+		return lock.rank
+	}
+	return 0
 }
 
 // RaiseFloor reports a repeated request for a queued wait. A coordinator repeats
@@ -127,9 +134,10 @@ func (d *Detector) GetWait(txn TxnID) (Wait, bool) {
 // GetWaitCount returns the number of pending waits.
 func (d *Detector) GetWaitCount() int { return len(d.waits) }
 
-// GetEntryCount returns the size of all the Detector's tables. It falls to zero once the host has no locks.
+// GetEntryCount returns the size of all the Detector's tables. It falls to zero soon after the host's last lock ends.
 func (d *Detector) GetEntryCount() int {
-	return len(d.vertices) + len(d.waits) + len(d.locations) + len(d.pinSets) + len(d.pinnedTxns) + len(d.attempts) + len(d.fences)
+	return len(d.vertices) + len(d.waits) + len(d.locations.entries) + len(d.retainedBudgets) + len(d.sweeps) +
+		len(d.sweptVertices) + len(d.pinSets) + len(d.pinnedTxns) + len(d.attempts) + len(d.fences)
 }
 
 // RemoveWait reports that the wait of txn has ended. It returns the floor to send with a grant.
@@ -143,14 +151,15 @@ func (d *Detector) RemoveWait(txn TxnID) Rank {
 		d.finishResolution(wait.resolutions[0], true)
 	}
 	lock := wait.vertex
-	lock.upgraders = deleteElement(lock.upgraders, wait)
-	lock.waiterCount--
-	if lock.waiterCount > 0 {
+	lock.removeWait(wait)
+	if lock.isContended() {
 		return max(wait.Floor, lock.rank)
 	}
+	d.retainBudgets(lock)
 	delete(d.vertices, lock.key)
+	delete(d.sweptVertices, lock.id.number)
 	if len(d.vertices) == 0 {
-		clear(d.locations)
+		clear(d.locations.entries)
 	}
 	return wait.Floor
 }
@@ -162,26 +171,6 @@ func (d *Detector) HandleMessage(message Message) {
 	}
 }
 
-// Repair probes again from every contended lock. Call it after messages from this
-// shard may have been lost. Each probe stops after one edge unless one was.
-func (d *Detector) Repair() {
-	clear(d.locations)
-	for _, key := range slices.Sorted(maps.Keys(d.vertices)) {
-		d.launchProbe(d.vertices[key])
-	}
-}
-
-// RepairShard is Repair for the case that only messages to shard may have been lost.
-func (d *Detector) RepairShard(shard ShardID) {
-	isAffected := shard == d.options.Shard
-	for _, location := range d.locations {
-		isAffected = isAffected || location.shard == shard
-	}
-	if isAffected {
-		d.Repair()
-	}
-}
-
 // Close stops detection, and calls done, possibly at once, when no pin remains.
 // Until then the host must keep its waits and grants, and should deliver unpin messages.
 // A second call replaces done.
@@ -189,6 +178,9 @@ func (d *Detector) Close(done func()) {
 	d.isClosed, d.onClosed = true, done
 	for _, attempt := range slices.SortedFunc(maps.Keys(d.attempts), compareAttempts) {
 		d.finishResolution(d.attempts[attempt], false)
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(d.sweeps), compareSweeps) {
+		d.sweeps[id].cancel()
 	}
 	d.finishCloseIfUnpinned()
 }
@@ -198,13 +190,6 @@ func (d *Detector) finishCloseIfUnpinned() {
 		d.onClosed = nil
 		done()
 	}
-}
-
-func (d *Detector) repairPeriodically() {
-	d.schedule(d.options.RepairInterval, func() {
-		d.Repair()
-		d.repairPeriodically()
-	})
 }
 
 // schedule runs callback after delay unless the Detector has closed.
@@ -225,6 +210,28 @@ func (d *Detector) findWait(id WaitID) *waitState {
 		return wait
 	}
 	return nil
+}
+
+func (d *Detector) isPending(wait *waitState) bool { return d.waits[wait.ID.Txn] == wait }
+
+func (d *Detector) takeNumber() uint64 {
+	d.lastNumber++
+	return d.lastNumber
+}
+
+// assertInvariant panics with the description of a violation unless isSatisfied. No message can cause one.
+func assertInvariant(isSatisfied bool, violation string) {
+	if !isSatisfied {
+		panic("deadlock: " + violation)
+	}
+}
+
+// takeBatch removes and returns the first maxBatchSize elements of queue, or all of them.
+func takeBatch[T any](queue *[]T) []T {
+	count := min(len(*queue), maxBatchSize)
+	batch := (*queue)[:count:count]
+	*queue = (*queue)[count:]
+	return batch
 }
 
 func (d *Detector) hasLease() bool { return d.host.Now() < d.host.GetLeaseExpiry() }

@@ -7,13 +7,16 @@ const maxEarlySyncHolders = 8
 // probe's traversal. Callers pass only waits that may be in a cycle: one that merely extends a chain or a
 // queue costs no sync. See journal/resolution.md.
 func (d *Detector) syncEdgeRecords(wait *waitState) {
-	if wait.isSyncStarted || wait.vertex.holderCount > maxEarlySyncHolders || d.findWait(wait.ID) != wait {
+	if wait.isSyncStarted || wait.vertex.holderCount > maxEarlySyncHolders || !d.isPending(wait) {
 		return
 	}
 	wait.isSyncStarted = true
+	holders := d.listHolders(wait.vertex)
+	if len(holders) > maxEarlySyncHolders {
+		return
+	}
 	var lastRecord Timestamp
-	d.holderBuffer = d.host.AppendHolders(d.holderBuffer[:0], wait.Key)
-	for _, holder := range d.holderBuffer {
+	for _, holder := range holders {
 		if edge, exists := d.host.DescribeEdge(wait.ID, holder); exists {
 			lastRecord = max(lastRecord, edge.WaitedAt, edge.GrantedAt)
 		}

@@ -1,7 +1,6 @@
 package deadlock_test
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -20,9 +19,9 @@ type syncRecorder struct {
 	synced   []deadlock.Timestamp
 }
 
-func newSyncRecorder() *syncRecorder {
+func newSyncRecorder(t *testing.T) *syncRecorder {
 	host := new(syncRecorder)
-	host.detector = deadlock.NewDetector(host, deadlock.Options{Random: rand.New(rand.NewPCG(1, 1)), PinDuration: time.Second})
+	host.detector = newDetector(t, host)
 	return host
 }
 
@@ -68,7 +67,7 @@ func (h *syncRecorder) addWait(waiter, holder byte) {
 }
 
 func TestEdgesAreSyncedEarlyOnlyOnceAChainCloses(t *testing.T) {
-	host := newSyncRecorder()
+	host := newSyncRecorder(t)
 	host.addWait(1, 3)
 	host.addWait(2, 1)
 	require.Empty(t, host.synced)

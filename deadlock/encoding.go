@@ -31,6 +31,10 @@ const (
 	kindReleaseNotice
 	kindLockLoss
 	kindJump
+	kindSweepRequest
+	kindSweepReport
+	kindSweepEnd
+	kindRoutedProbe
 )
 
 var bodyConstructors = [...]func() messageBody{
@@ -49,6 +53,10 @@ var bodyConstructors = [...]func() messageBody{
 	kindReleaseNotice: func() messageBody { return new(releaseNotice) },
 	kindLockLoss:      func() messageBody { return new(lockLoss) },
 	kindJump:          func() messageBody { return new(jump) },
+	kindSweepRequest:  func() messageBody { return new(sweepRequest) },
+	kindSweepReport:   func() messageBody { return new(sweepReport) },
+	kindSweepEnd:      func() messageBody { return new(sweepEnd) },
+	kindRoutedProbe:   func() messageBody { return new(routedProbe) },
 }
 
 func (*probe) getKind() messageKind         { return kindProbe }
@@ -66,6 +74,10 @@ func (*VictimRelease) getKind() messageKind { return kindVictimRelease }
 func (*releaseNotice) getKind() messageKind { return kindReleaseNotice }
 func (*lockLoss) getKind() messageKind      { return kindLockLoss }
 func (*jump) getKind() messageKind          { return kindJump }
+func (*sweepRequest) getKind() messageKind  { return kindSweepRequest }
+func (*sweepReport) getKind() messageKind   { return kindSweepReport }
+func (*sweepEnd) getKind() messageKind      { return kindSweepEnd }
+func (*routedProbe) getKind() messageKind   { return kindRoutedProbe }
 
 // AppendBinary appends the encoding of the message to buffer.
 func (m *Message) AppendBinary(buffer []byte) ([]byte, error) {
@@ -128,6 +140,7 @@ func (p *probe) code(c *codec.Codec) {
 	codec.Int(c, &p.hopCount)
 	codec.Int(c, &p.route)
 	codec.Int(c, &p.role)
+	codec.Bool(c, &p.isBranched)
 }
 
 func (l *waitLocation) code(c *codec.Codec) {
@@ -143,7 +156,6 @@ func (t *trace) code(c *codec.Codec) {
 
 func (n *candidate) code(c *codec.Codec) {
 	codec.Slice(c, &n.members, codeMember)
-	codec.Fixed64(c, &n.rank)
 }
 
 func (r *rejection) code(c *codec.Codec) {

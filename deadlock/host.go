@@ -1,9 +1,6 @@
 package deadlock
 
-import (
-	"math/rand/v2"
-	"time"
-)
+import "time"
 
 // Host is what a Detector needs from its shard.
 type Host interface {
@@ -32,6 +29,8 @@ type Environment interface {
 type LockTable interface {
 	// AppendHolders appends the transactions that hold key.
 	AppendHolders(holders []TxnID, key string) []TxnID
+	// AppendHeldKeys appends the keys that txn holds on this shard.
+	AppendHeldKeys(keys []string, txn TxnID) []string
 	// HoldsLocks reports whether txn holds any lock on this shard.
 	HoldsLocks(txn TxnID) bool
 	// DescribeEdge reports whether waiter is queued on a lock that holder holds in a conflicting mode.
@@ -82,31 +81,10 @@ type Wait struct {
 	IsUpgrade bool
 	// Age is the begin time of the transaction's first attempt, in nanoseconds.
 	Age Timestamp
-	// QueuedAt is the time in nanoseconds, on a clock that is roughly comparable between shards. It only affects ranks.
+	// QueuedAt is the time in nanoseconds, on a clock that is roughly comparable between shards. It only affects cost.
 	QueuedAt Timestamp
 	// Floor is Transaction.Floor when the request was sent.
 	Floor Rank
 	// HeldShards lists every shard where the transaction holds a lock, each once.
 	HeldShards []ShardID
-}
-
-// Options configures a Detector.
-type Options struct {
-	Shard ShardID
-	// Random must be seeded differently for each Detector, also across restarts.
-	Random *rand.Rand
-	// PinDuration is the longest that a pin can defer a cancel, timeout or release.
-	// It must exceed the round trip between shards.
-	PinDuration time.Duration
-	// MaxClockDrift bounds the relative difference between the rates of two shards' clocks.
-	MaxClockDrift float64
-	Ranks         RankPolicy
-	// LaunchDelay postpones the probe of a new wait. It saves the probes of waits that end
-	// sooner, but adds itself to every cycle's lifetime, so it is off by default. Set it where
-	// messages cost more than delay. See journal/detector-ranks.md.
-	LaunchDelay time.Duration
-	// RepairInterval, if positive, calls Repair periodically. It makes detection survive
-	// silent message loss, at up to two messages per contended lock and period, so it is off by
-	// default. Set it if the transport cannot report loss. See journal/detector-ranks.md.
-	RepairInterval time.Duration
 }

@@ -64,7 +64,7 @@ func (w *waitState) deleteJumpThrough(txn TxnID) {
 func (d *Detector) rebuildJump(wait *waitState) {
 	if wait.jump != nil {
 		wait.jump = nil
-		d.raiseAndLaunch(wait, wait.Floor, coalescingDelay)
+		d.raiseAndLaunch(wait, wait.Floor, yieldDelay)
 	}
 }
 

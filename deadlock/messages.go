@@ -19,10 +19,14 @@ func (m *Message) GetTxn() TxnID {
 	return TxnID{}
 }
 
-// IsProbe reports whether the message is a probe, for statistics.
+// IsProbe reports whether the message belongs to the search for cycles, as opposed to their resolution.
+// A host may let all other messages overtake these.
 func (m *Message) IsProbe() bool {
-	_, isProbe := m.body.(*probe)
-	return isProbe
+	switch m.body.(type) {
+	case *probe, *waitLocation, *trace, *jump, *sweepRequest, *sweepReport, *sweepEnd, *routedProbe:
+		return true
+	}
+	return false
 }
 
 // IsUnpin reports whether the message ends pins. A closed Detector ignores all others.
@@ -68,6 +72,8 @@ type probe struct {
 	hopCount   uint32
 	route      probeRoute
 	role       probeRole
+	// isBranched is set once the probe has left a lock with several holders. Only such locks let cycles overlap.
+	isBranched bool
 }
 
 type probeRoute uint8
@@ -96,10 +102,9 @@ type trace struct {
 // candidate is a suspected cycle on its way to the resolver. The last member waits at the origin.
 type candidate struct {
 	members []member
-	rank    Rank
 }
 
-// rejection tells an origin that the candidate that returned through wait was dropped.
+// rejection says that the candidate that returned through wait, or the routedProbe that started there, was dropped.
 type rejection struct {
 	wait WaitID
 }

@@ -1,7 +1,6 @@
 package deadlock
 
 import (
-	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/seededbug"
@@ -10,13 +9,15 @@ import (
 // pinSet is this shard's promise to one attempt.
 type pinSet struct {
 	*pinRequest
-	pinnedAt time.Duration
-	duration time.Duration
+	// otherWaits has the pinned waits other than the victim's.
+	otherWaits []*waitState
+	pinnedAt   time.Duration
+	duration   time.Duration
 }
 
 // pinnedTxn is a transaction whose wait or grants are pinned.
 type pinnedTxn struct {
-	pinSets []*pinSet
+	pinCount int
 	// deferred holds the actions that wait for the pins to end. While there is one,
 	// new pins are refused, so that none is deferred for more than one pin duration.
 	deferred []func()
@@ -64,8 +65,12 @@ func (p *pinRequest) deliver(d *Detector) {
 	d.pinSets[p.attempt] = set
 	var lastRecord Timestamp
 	for index, claim := range p.edges {
-		d.pinTxn(claim.waiter.Txn, set)
-		d.pinTxn(claim.holder, set)
+		d.pinTxn(claim.waiter.Txn)
+		d.pinTxn(claim.holder)
+		if wait := d.findWait(claim.waiter); claim.waiter.Txn != p.victim {
+			wait.otherVictimPinCount++
+			set.otherWaits = append(set.otherWaits, wait)
+		}
 		d.host.RecordPin(p.attempt, claim.waiter, claim.holder, duration)
 		reply.edges[index].Records = d.exportPinRecords()
 		lastRecord = max(lastRecord, reply.edges[index].WaitedAt, reply.edges[index].GrantedAt)
@@ -119,19 +124,20 @@ func (d *Detector) findShortcut(request *pinRequest) (edgeClaim, bool) {
 	return edgeClaim{}, false
 }
 
-func (d *Detector) pinTxn(txn TxnID, set *pinSet) {
+func (d *Detector) pinTxn(txn TxnID) {
 	pinned := d.pinnedTxns[txn]
 	if pinned == nil {
 		pinned = &pinnedTxn{}
 		d.pinnedTxns[txn] = pinned
 	}
-	pinned.pinSets = append(pinned.pinSets, set)
+	pinned.pinCount++
 }
 
-func (d *Detector) unpinTxn(txn TxnID, set *pinSet) {
+func (d *Detector) unpinTxn(txn TxnID) {
 	pinned := d.pinnedTxns[txn]
-	pinned.pinSets = deleteElement(pinned.pinSets, set)
-	if len(pinned.pinSets) == 0 {
+	assertInvariant(pinned != nil, "a pin ends twice")
+	pinned.pinCount--
+	if pinned.pinCount == 0 {
 		delete(d.pinnedTxns, txn)
 		for _, action := range pinned.deferred {
 			action()
@@ -149,9 +155,12 @@ func (d *Detector) removePinSet(set *pinSet, isBroken bool) {
 	delete(d.pinSets, set.attempt)
 	elapsed := d.host.Now() - set.pinnedAt
 	d.host.RecordUnpin(set.attempt, elapsed, elapsed >= set.duration)
+	for _, wait := range set.otherWaits {
+		wait.otherVictimPinCount--
+	}
 	for _, claim := range set.edges {
-		d.unpinTxn(claim.waiter.Txn, set)
-		d.unpinTxn(claim.holder, set)
+		d.unpinTxn(claim.waiter.Txn)
+		d.unpinTxn(claim.holder)
 	}
 	for _, claim := range set.edges {
 		if wait := d.findWait(claim.waiter); wait != nil {
@@ -168,12 +177,4 @@ func (d *Detector) removePinSet(set *pinSet, isBroken bool) {
 func (d *Detector) hasDeferredAction(txn TxnID) bool {
 	pinned := d.pinnedTxns[txn]
 	return pinned != nil && len(pinned.deferred) > 0
-}
-
-func (d *Detector) isPinnedForOtherVictim(wait WaitID) bool {
-	pinned := d.pinnedTxns[wait.Txn]
-	return pinned != nil && slices.ContainsFunc(pinned.pinSets, func(set *pinSet) bool {
-		return set.victim != wait.Txn && !seededbug.IsActive(seededbug.TwoVictims) &&
-			slices.ContainsFunc(set.edges, func(claim edgeClaim) bool { return claim.waiter == wait })
-	})
 }

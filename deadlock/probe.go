@@ -1,27 +1,21 @@
 package deadlock
 
-import (
-	"maps"
-	"time"
-)
+import "time"
 
 const (
 	// maxPathMembers bounds the size of a probe. A full path stays behind as a segment.
 	maxPathMembers = 8
 
-	// minEvictionSize is the size up to which Detector.locations is never searched for released holders.
-	minEvictionSize = 16
 	// candidateTimeout, plus candidateTimeoutPerHop for each member, is how long an
 	// origin waits for the outcome of a candidate cycle before it probes again.
 	candidateTimeout       = 200 * time.Millisecond
 	candidateTimeoutPerHop = 250 * time.Microsecond
-	// coalescingDelay merges the launches that one batch of messages causes.
-	coalescingDelay = time.Nanosecond
 )
 
 // restoreRankOrder lifts the wait's lock above the wait's floor, if it is not, and probes from there.
+// For a presumed victim, it is called again when the presumption ends.
 func (d *Detector) restoreRankOrder(wait *waitState, delay time.Duration) {
-	if wait.Floor >= wait.vertex.rank {
+	if wait.Floor >= wait.vertex.rank && !d.isPresumedVictim(wait) {
 		d.raiseAndLaunch(wait, wait.Floor, delay)
 	}
 }
@@ -35,7 +29,7 @@ func (d *Detector) raiseAndLaunch(wait *waitState, floor Rank, delay time.Durati
 		lock.isLaunchScheduled = true
 		d.schedule(delay, func() {
 			lock.isLaunchScheduled = false
-			if lock.waiterCount > 0 {
+			if lock.isContended() {
 				d.launchProbe(lock)
 			}
 		})
@@ -43,33 +37,14 @@ func (d *Detector) raiseAndLaunch(wait *waitState, floor Rank, delay time.Durati
 }
 
 func (d *Detector) launchProbe(lock *vertex) {
-	d.forwardProbe(lock, probe{origin: lock.id, source: lock.id, originRank: lock.rank, role: lock.takeLaunchRole()})
+	if d.admitFanOut(lock) {
+		d.fanOut(lock, lock.makeProbe())
+	}
 }
 
-// forwardProbe sends a copy of template along every edge that may leave lock, its source.
-func (d *Detector) forwardProbe(lock *vertex, template probe) {
-	lock.highestOriginRank = template.originRank
-	template.route = routeViaCoordinator
-	d.holderBuffer = d.host.AppendHolders(d.holderBuffer[:0], lock.key)
-	lock.holderCount = len(d.holderBuffer)
-	for _, holder := range d.holderBuffer {
-		location, isKnown := d.locations[holder]
-		if wait := d.waits[holder]; wait != nil {
-			if wait.vertex == lock {
-				continue // An upgrader; see resolveUpgraders.
-			}
-			location, isKnown = waitLocation{wait: wait.ID, shard: d.options.Shard}, true
-		}
-		next := template
-		template.role = max(template.role, roleTrailing)
-		if isKnown {
-			next.target, next.route = location.wait, routeDirect
-			d.send(location.shard, &next)
-		} else {
-			next.target = WaitID{Txn: holder}
-			d.host.SendToCoordinator(Message{&next})
-		}
-	}
+// makeProbe returns a probe whose origin is v.
+func (v *vertex) makeProbe() probe {
+	return probe{origin: v.id, source: v.id, originRank: v.rank, role: v.takeLaunchRole()}
 }
 
 func (p *probe) copyWithRoute(route probeRoute) *probe {
@@ -80,7 +55,7 @@ func (p *probe) copyWithRoute(route probeRoute) *probe {
 
 func (p *probe) deliver(d *Detector) {
 	if p.route == routeBackToSource {
-		delete(d.locations, p.target.Txn)
+		delete(d.locations.entries, p.target.Txn)
 		d.host.SendToCoordinator(Message{p.copyWithRoute(routeViaCoordinator)})
 		return
 	}
@@ -99,7 +74,7 @@ func (p *probe) deliver(d *Detector) {
 	if isReturn && p.path.hasPrevious && wait.Floor == rank {
 		return // Nested jumps that end here each return a copy of the probe.
 	}
-	if !isReturn && (lock.rank > rank || lock.highestOriginRank >= p.originRank) {
+	if !isReturn && (lock.rank > rank || lock.highestOriginRank >= p.originRank || d.isPresumedVictim(wait)) {
 		d.stopProbe(p, wait)
 		return
 	}
@@ -110,15 +85,38 @@ func (p *probe) deliver(d *Detector) {
 	next.hopCount++
 	next.path = d.extendPath(p.path, wait)
 	if isReturn {
-		lock.returnCount = min(lock.returnCount+1, maxJumpingReturns)
-		d.scheduleRetry(wait, candidateTimeout+time.Duration(next.hopCount)*candidateTimeoutPerHop)
-		d.continueTrace(&trace{originRank: p.originRank, path: next.path})
+		d.handleReturn(&next, wait)
 		return
 	}
 	if p.hasDoubledPath() {
 		d.offerJump(p, wait)
 	}
 	d.liftAndForward(wait, next, rank)
+}
+
+// handleReturn declares the cycle of p, which has returned to its origin through wait. If branched probes keep
+// returning, the lock is on overlapping cycles, and a sweep breaks those with fewer victims than one probe for each.
+func (d *Detector) handleReturn(p *probe, wait *waitState) {
+	lock := wait.vertex
+	if p.isBranched {
+		if lock.branchedReturnCount >= p.getMaxBranchedReturns() {
+			d.suspendProbes(lock)
+			lock.rank = max(lock.rank, chooseNextRank(wait.Floor, d.options.Random))
+			return
+		}
+		lock.branchedReturnCount++
+	}
+	lock.returnCount = min(lock.returnCount+1, maxJumpingReturns)
+	d.scheduleRetry(wait, candidateTimeout+time.Duration(p.hopCount)*candidateTimeoutPerHop)
+	d.continueTrace(&trace{originRank: p.originRank, path: p.path})
+}
+
+// getMaxBranchedReturns is higher for a long cycle, because a sweep takes no jumps.
+func (p *probe) getMaxBranchedReturns() uint8 {
+	if p.path.hasPrevious {
+		return 2
+	}
+	return 1
 }
 
 // stopProbe ends a probe that cannot lift the lock of wait.
@@ -144,6 +142,9 @@ func (d *Detector) liftAndForward(wait *waitState, next probe, arrivalRank Rank)
 	}
 	lock.rank = next.getRank()
 	lock.isLiftedByJump = next.route == routeJump
+	if !d.admitFanOut(lock) {
+		return
+	}
 	if next.role == roleClearing {
 		wait.jump = nil
 	}
@@ -155,20 +156,7 @@ func (d *Detector) liftAndForward(wait *waitState, next probe, arrivalRank Rank)
 		d.takeJump(wait, next)
 		next.role = roleTrailing
 	}
-	d.forwardProbe(lock, next)
-}
-
-// deliver also evicts the entries of released holders, in amortized constant time.
-// Evicting each at its release would cost every transaction a lookup.
-func (l *waitLocation) deliver(d *Detector) {
-	if len(d.vertices) == 0 {
-		return
-	}
-	d.locations[l.wait.Txn] = *l
-	if len(d.locations) > 2*d.liveLocationCount+minEvictionSize {
-		maps.DeleteFunc(d.locations, func(holder TxnID, _ waitLocation) bool { return !d.host.HoldsLocks(holder) })
-		d.liveLocationCount = len(d.locations)
-	}
+	d.fanOut(lock, next)
 }
 
 func (d *Detector) describeMember(wait *waitState) member {

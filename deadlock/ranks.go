@@ -1,5 +1,7 @@
 package deadlock
 
+import "math/rand/v2"
+
 // Rank orders contended locks. Zero is below the rank of every lock.
 type Rank uint64
 
@@ -26,11 +28,15 @@ const (
 	maxTimeRankedHops = 2
 )
 
+// chooseNextRank returns a rank just above floor. It is random because a probe's rank identifies its path segments.
+func chooseNextRank(floor Rank, random *rand.Rand) Rank {
+	return floor + 1 + Rank(random.Uint64N(maxTieBreaker))
+}
+
 // chooseRank returns a rank above floor for the lock of wait.
 func (d *Detector) chooseRank(floor Rank, wait *Wait) Rank {
 	if floor < firstRandomRank && d.options.Ranks == RankAdaptively {
-		return max(floor+1+Rank(d.options.Random.Uint64N(maxTieBreaker)),
-			firstRandomRank-Rank(min(wait.QueuedAt, firstRandomRank)))
+		return max(chooseNextRank(floor, d.options.Random), firstRandomRank-Rank(min(wait.QueuedAt, firstRandomRank)))
 	}
 	return max(floor, firstRandomRank) + 1 + Rank(d.options.Random.Uint64N(maxRankStep))
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 )
 
 const (
@@ -18,9 +20,7 @@ const (
 type resolution struct {
 	victim *waitState
 	// members starts with the victim. Each waits for the next, cyclically.
-	members []member
-	// rank is above the rank of every lock of the cycle, or zero if no probe found it.
-	rank         Rank
+	members      []member
 	attemptCount int
 
 	// The remaining fields describe the current attempt.
@@ -44,8 +44,8 @@ func compareMembers(left, right member) int {
 func compareAttempts(left, right AttemptID) int { return cmp.Compare(left.Number, right.Number) }
 
 // submitCandidate passes a cycle to the shard where its victim waits.
-func (d *Detector) submitCandidate(members []member, rank Rank) {
-	message := &candidate{members: members, rank: rank}
+func (d *Detector) submitCandidate(members []member) {
+	message := &candidate{members: members}
 	if resolver := slices.MinFunc(members, compareMembers).shard; resolver != d.options.Shard {
 		d.send(resolver, message)
 	} else {
@@ -70,7 +70,10 @@ func (n *candidate) deliver(d *Detector) {
 			return
 		}
 	}
-	r := &resolution{victim: victim, members: members, rank: n.rank, edges: make([]CertificateEdge, len(members))}
+	r := &resolution{victim: victim, members: members, edges: make([]CertificateEdge, len(members))}
+	if len(victim.resolutions) == 0 {
+		d.presumeVictim(victim)
+	}
 	victim.resolutions = append(victim.resolutions, r)
 	d.startAttempt(r)
 }
@@ -131,9 +134,19 @@ func (d *Detector) endAttempt(r *resolution, isBroken bool) {
 }
 
 func (d *Detector) finishResolution(r *resolution, isBroken bool) {
-	r.victim.resolutions = deleteElement(r.victim.resolutions, r)
-	r.victim.isDecisionDeferred = r.victim.isDecisionDeferred && len(r.victim.resolutions) > 0
+	victim := r.victim
+	victim.resolutions = deleteElement(victim.resolutions, r)
+	victim.isDecisionDeferred = victim.isDecisionDeferred && len(victim.resolutions) > 0
 	d.endAttempt(r, isBroken)
+	if isBroken {
+		return
+	}
+	if victim.IsUpgrade {
+		d.retryUpgrader(victim)
+	}
+	if d.isPresumedVictim(victim) {
+		d.retryDetection(victim.ID, false)
+	}
 }
 
 func (p *pinReply) deliver(d *Detector) {
@@ -169,7 +182,7 @@ func (s *shortcut) deliver(d *Detector) {
 	last := slices.IndexFunc(r.members, func(m member) bool { return m.wait == s.edge.waiter })
 	if first >= 0 && last >= 0 {
 		rotated := slices.Concat(r.members[first:], r.members[:first])
-		d.submitCandidate(rotated[:(last-first+count)%count+1], r.rank)
+		d.submitCandidate(rotated[:(last-first+count)%count+1])
 	}
 }
 
@@ -186,15 +199,17 @@ func (d *Detector) decideIfReady(victim *waitState) {
 	if index < 0 || !victim.hasAllFences() {
 		return
 	}
-	victim.isDecisionDeferred = d.isPinnedForOtherVictim(victim.ID)
+	victim.isDecisionDeferred = victim.otherVictimPinCount > 0 && !seededbug.IsActive(seededbug.TwoVictims)
 	if victim.isDecisionDeferred {
 		return
 	}
 	r := victim.resolutions[index]
+	assertInvariant(r.edges[0].Waiter == victim.ID && d.isPending(victim), "the victim is not the pending first waiter of its cycle")
 	// Abort calls RemoveWait, which must not unpin before the releases are sent.
 	resolutions := victim.resolutions
 	victim.resolutions = nil
 	d.host.Abort(&Certificate{Attempt: r.attempt, PinnedFor: now - r.sentAt, Edges: r.edges}, victim.HeldShards)
+	assertInvariant(!d.isPending(victim), "LockTable.Abort returned without a call of RemoveWait for the victim")
 
 	release := &VictimRelease{Victim: victim.ID.Txn, Survivor: r.members[len(r.members)-1].wait}
 	for _, edge := range r.edges {
@@ -205,11 +220,6 @@ func (d *Detector) decideIfReady(victim *waitState) {
 	}
 	for _, ended := range resolutions {
 		d.endAttempt(ended, true)
-	}
-	// Other waiters of the victim's lock may be in cycles with the same holder. A probe
-	// from this lock returns through all of them at once, instead of one per probe.
-	if victim.vertex.waiterCount > 0 && r.rank > 0 {
-		d.raiseAndLaunch(victim, r.rank, coalescingDelay)
 	}
 }
 

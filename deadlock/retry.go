@@ -28,6 +28,9 @@ func (d *Detector) retryDetection(id WaitID, isBroken bool) {
 		return
 	}
 	if !isBroken {
+		if len(wait.resolutions) == 0 {
+			wait.presumedVictimUntil = 0
+		}
 		d.rebuildJump(wait)
 	}
 	if wait.Floor < wait.vertex.rank {
@@ -36,7 +39,7 @@ func (d *Detector) retryDetection(id WaitID, isBroken bool) {
 	lock := wait.vertex
 	if isBroken {
 		lock.failureCount = 0
-		d.restoreRankOrder(wait, coalescingDelay)
+		d.restoreRankOrder(wait, yieldDelay)
 		return
 	}
 	d.scheduleRetry(wait, minRetryDelay<<lock.failureCount)
@@ -45,7 +48,7 @@ func (d *Detector) retryDetection(id WaitID, isBroken bool) {
 
 func (d *Detector) scheduleRetry(wait *waitState, delay time.Duration) {
 	d.schedule(delay, func() {
-		if d.findWait(wait.ID) == wait {
+		if d.isPending(wait) {
 			d.restoreRankOrder(wait, 0)
 		}
 	})

@@ -1,7 +1,6 @@
 package deadlock_test
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -23,8 +22,10 @@ func (*sharedLockHost) SendToCoordinator(deadlock.Message) {}
 
 func (h *sharedLockHost) SendToShard(deadlock.ShardID, deadlock.Message) { h.messageCount++ }
 
-func (h *sharedLockHost) Schedule(_ time.Duration, callback func()) {
-	h.timers = append(h.timers, callback)
+func (h *sharedLockHost) Schedule(delay time.Duration, callback func()) {
+	if delay == time.Millisecond { // the pairing interval
+		h.timers = append(h.timers, callback)
+	}
 }
 
 func (h *sharedLockHost) AppendHolders(holders []deadlock.TxnID, _ string) []deadlock.TxnID {
@@ -42,13 +43,13 @@ func TestBurstOfUpgradersCostsLinearWork(t *testing.T) {
 	for sequence := range uint64(upgraderCount) {
 		host.holders = append(host.holders, deadlock.TxnID{Sequence: sequence})
 	}
-	detector := deadlock.NewDetector(host, deadlock.Options{Random: rand.New(rand.NewPCG(1, 1))})
+	detector := newDetector(t, host)
 	for _, txn := range host.holders {
 		detector.AddWait(deadlock.Wait{ID: deadlock.WaitID{Txn: txn, Request: 2}, Key: "row", IsUpgrade: true, Floor: 1})
 	}
 	require.Less(t, host.messageCount, upgraderCount/10, "each arrival paired all upgraders")
-	for _, callback := range host.timers {
-		callback()
+	for ; len(host.timers) > 0; host.timers = host.timers[1:] {
+		host.timers[0]()
 	}
 	require.GreaterOrEqual(t, host.messageCount, upgraderCount-1, "the periodic check left an upgrader without a pin request")
 	require.LessOrEqual(t, host.edgeCount, upgraderCount)

@@ -35,7 +35,7 @@ func (d *Detector) continueTrace(t *trace) {
 	case t.isForJump:
 		d.sendJump(t.path.members)
 	default:
-		d.submitCandidate(t.path.members, t.originRank+Rank(len(t.path.members)))
+		d.submitCandidate(t.path.members)
 	}
 }
 

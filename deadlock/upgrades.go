@@ -5,37 +5,77 @@ import (
 	"time"
 )
 
-// maxImmediateUpgraders is how many upgraders of one lock are paired on arrival. Further
-// ones wait for the periodic check, since each call of resolveUpgraders visits all of them.
-const maxImmediateUpgraders = 16
+const (
+	// Upgraders that arrive within pairingInterval of a pairing share the next one. Otherwise
+	// each of a series of ever better upgraders would be aborted only after the one before it.
+	pairingInterval = time.Millisecond
+	// maxPairsPerInterval keeps the resolutions of one lock from occupying its host.
+	maxPairsPerInterval = 256
+)
 
-func (d *Detector) addUpgrader(lock *vertex, wait *waitState) {
-	lock.upgraders = append(lock.upgraders, wait)
-	if len(lock.upgraders) <= maxImmediateUpgraders {
-		d.resolveUpgraders(lock)
+// upgraders finds the cycles that need no probe: any two upgraders of one lock. Each is
+// the best one, or is in losers, or is the victim of a resolution that adds it again if it fails.
+// Both fields may name waits that have ended.
+type upgraders struct {
+	best               *waitState
+	losers             []*waitState
+	isPairingScheduled bool
+}
+
+func (d *Detector) addUpgrader(wait *waitState) {
+	u := &wait.vertex.upgraders
+	d.rankUpgrader(u, wait)
+	if !u.isPairingScheduled {
+		d.pairUpgraders(u)
 	}
 }
 
-// resolveUpgraders handles the cycles that need no probe: any two upgraders of one lock.
-// The best upgrader is paired with each of the others, and all pairs are resolved together.
-func (d *Detector) resolveUpgraders(lock *vertex) {
-	if len(lock.upgraders) < 2 {
-		return
+// retryUpgrader runs when a resolution with the victim wait has failed.
+func (d *Detector) retryUpgrader(wait *waitState) {
+	if u := &wait.vertex.upgraders; u.best != wait {
+		d.rankUpgrader(u, wait)
+		d.schedulePairing(u)
 	}
-	best := slices.MaxFunc(lock.upgraders, func(left, right *waitState) int {
-		return compareMembers(d.describeMember(left), d.describeMember(right))
-	})
-	for _, upgrader := range lock.upgraders {
-		if upgrader != best && len(upgrader.resolutions) == 0 {
-			d.submitCandidate([]member{d.describeMember(upgrader), d.describeMember(best)}, 0)
+}
+
+func (d *Detector) rankUpgrader(u *upgraders, wait *waitState) {
+	if u.best == nil || compareMembers(d.describeMember(wait), d.describeMember(u.best)) > 0 {
+		u.best, wait = wait, u.best
+	}
+	if wait != nil && wait != u.best {
+		u.losers = append(u.losers, wait)
+	}
+}
+
+// pairUpgraders resolves the cycle of each loser with the best upgrader.
+func (d *Detector) pairUpgraders(u *upgraders) {
+	if u.best != nil && !d.isPending(u.best) {
+		remaining := slices.DeleteFunc(u.losers, func(wait *waitState) bool { return !d.isPending(wait) })
+		u.best, u.losers = nil, nil
+		for _, wait := range remaining {
+			d.rankUpgrader(u, wait)
 		}
 	}
-	if !lock.isUpgradeCheckScheduled {
-		const upgradeCheckInterval = 5 * time.Millisecond
-		lock.isUpgradeCheckScheduled = true
-		d.schedule(upgradeCheckInterval, func() {
-			lock.isUpgradeCheckScheduled = false
-			d.resolveUpgraders(lock)
+	if len(u.losers) == 0 {
+		return
+	}
+	count := min(len(u.losers), maxPairsPerInterval)
+	for _, loser := range u.losers[:count] {
+		if d.isPending(loser) && loser != u.best {
+			d.submitCandidate([]member{d.describeMember(loser), d.describeMember(u.best)})
+		}
+	}
+	clear(u.losers[:count])
+	u.losers = u.losers[count:]
+	d.schedulePairing(u)
+}
+
+func (d *Detector) schedulePairing(u *upgraders) {
+	if !u.isPairingScheduled {
+		u.isPairingScheduled = true
+		d.schedule(pairingInterval, func() {
+			u.isPairingScheduled = false
+			d.pairUpgraders(u)
 		})
 	}
 }

@@ -15,6 +15,11 @@ func (m *Manager) AppendHolders(holders []deadlock.TxnID, key string) []deadlock
 	return holders
 }
 
+// AppendHeldKeys implements deadlock.Host.
+func (m *Manager) AppendHeldKeys(keys []string, txn deadlock.TxnID) []string {
+	return append(keys, m.listHeldKeys(txn)...)
+}
+
 // HoldsLocks implements deadlock.Host.
 func (m *Manager) HoldsLocks(txn deadlock.TxnID) bool { return len(m.listHeldKeys(txn)) > 0 }
 

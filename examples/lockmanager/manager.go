@@ -46,12 +46,15 @@ type Manager struct {
 	queues   map[string][]request
 }
 
-// New starts a shard with no locks and the fences of disk.
+// New starts a shard with no locks and the fences of disk. It panics if options are invalid.
 func New(environment Environment, options deadlock.Options, disk *Disk) *Manager {
 	m := &Manager{
 		Environment: environment, options: options, disk: disk, holders: map[string]request{}, queues: map[string][]request{},
 	}
-	m.detector = deadlock.NewDetector(m, options)
+	var err error
+	if m.detector, err = deadlock.NewDetector(m, options); err != nil {
+		panic(err)
+	}
 	for _, saved := range slices.Clone(disk.fences) {
 		m.detector.RestoreFence(saved.victim, saved.shards)
 	}

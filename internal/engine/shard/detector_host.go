@@ -10,7 +10,8 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
-func makeDetectorOptions(env *environment) deadlock.Options {
+func newDetector(t *table) *deadlock.Detector {
+	env := t.env
 	options := deadlock.Options{
 		Shard:          env.shard,
 		Random:         env.context.Random,
@@ -22,7 +23,11 @@ func makeDetectorOptions(env *environment) deadlock.Options {
 	if env.cluster.Detector.Ranks == config.RanksRandom {
 		options.Ranks = deadlock.RankRandomly
 	}
-	return options
+	detector, err := deadlock.NewDetector(detectorHost{t}, options)
+	if err != nil {
+		panic(err) // The configuration's validation is stricter.
+	}
+	return detector
 }
 
 // detectorHost implements deadlock.Host on a table.
@@ -59,6 +64,15 @@ func (h detectorHost) AppendHolders(holders []model.TxnID, key string) []model.T
 		}
 	}
 	return holders
+}
+
+func (h detectorHost) AppendHeldKeys(keys []string, id model.TxnID) []string {
+	if txn := h.table.txns.find(id); holdsLocks(txn) {
+		for _, grant := range txn.Grants {
+			keys = append(keys, grant.GetKey())
+		}
+	}
+	return keys
 }
 
 func (h detectorHost) HoldsLocks(id model.TxnID) bool { return holdsLocks(h.table.txns.find(id)) }

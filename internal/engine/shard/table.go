@@ -54,7 +54,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	locks, txns := locktable.New[txnState](), &txnRegistry{byID: map[model.TxnID]*transaction{}, watermarks: watermarks{}}
 	t := &table{replica: r, env: env, epoch: epoch, openTerm: r.term, openIndex: openIndex, locks: locks, txns: txns}
-	t.detector = deadlock.NewDetector(detectorHost{t}, makeDetectorOptions(env))
+	t.detector = newDetector(t)
 	t.proposer = &proposer{env: env, group: r.group}
 	t.replier = &lockReplier{env: env, rows: r.rows, pacer: &set.pacer}
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier}

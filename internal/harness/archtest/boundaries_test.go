@@ -13,7 +13,8 @@ import (
 
 // deterministicPackages are the state machines, and the libraries that they call.
 var deterministicPackages = []string{
-	"./deadlock", "./internal/base/codec", "./internal/engine/coordinator", "./internal/engine", "./internal/engine/locktable",
+	"./deadlock", "./deadlock/internal/acyclic",
+	"./internal/base/codec", "./internal/engine/coordinator", "./internal/engine", "./internal/engine/locktable",
 	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/routing", "./internal/engine/shard",
 	"./internal/engine/shard/stored", "./internal/storage", "./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
 }
@@ -99,7 +100,7 @@ func TestVerifySharesOnlyFormatsWithTheStore(t *testing.T) {
 }
 
 func TestPublicPackagesDoNotDependOnTheServer(t *testing.T) {
-	detectorPackages := []string{"./deadlock", "./internal/base/codec", "./internal/base/seededbug"}
+	detectorPackages := []string{"./deadlock", "./deadlock/internal/acyclic", "./internal/base/codec", "./internal/base/seededbug"}
 	assert.Subset(t, detectorPackages, listDependencies(t, "./deadlock"))
 	clientPackages := []string{
 		"./client", "./api/edgechase/v1",

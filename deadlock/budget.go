@@ -1,0 +1,65 @@
+package deadlock
+
+import "time"
+
+// These constants give the message bound of docs/architecture.md. In any interval of length t, a lock
+// does something that costs c at most (t+budgetWindow)/c times, rounded up.
+const (
+	budgetWindow = 100 * time.Millisecond
+	// singleFanOutCost leaves room for the O(log n) probes that cross each lock of a chain of n.
+	singleFanOutCost = budgetWindow / 32
+	sharedFanOutCost = budgetWindow / 4
+	minReportCost    = budgetWindow / 8
+	// costPerEntry, for each holder or wait, takes over on locks with thousands of them.
+	costPerEntry = 10 * time.Microsecond
+)
+
+// budget is a token bucket, stored as the time at which it is full again.
+type budget struct {
+	fullAt time.Duration
+}
+
+// getDelay returns how long the next expense must wait.
+func (b *budget) getDelay(now time.Duration) time.Duration {
+	return max(b.fullAt-budgetWindow+time.Nanosecond-now, 0)
+}
+
+// addExpense caps the debt at one expense. The probe with which a lock resumes does not wait for the budget.
+func (b *budget) addExpense(now, cost time.Duration) {
+	b.fullAt = min(max(b.fullAt, now), now+budgetWindow) + cost
+}
+
+// lockBudgets limits the search traffic of one lock.
+type lockBudgets struct {
+	fanOuts, reports budget
+}
+
+func getFanOutCost(holderCount int) time.Duration {
+	if holderCount <= 1 {
+		return singleFanOutCost
+	}
+	return max(sharedFanOutCost, time.Duration(holderCount)*costPerEntry)
+}
+
+// getReportCost is at most budgetWindow, so that a sweep waits no longer than that for a report.
+func getReportCost(entryCount int) time.Duration {
+	return min(max(minReportCost, time.Duration(entryCount)*costPerEntry), budgetWindow)
+}
+
+// retainBudgets keeps the budgets of a widely shared lock that has lost its last waiter until they are full.
+// Otherwise a writer that repeatedly waits and cancels would cause a probe to every holder each time.
+func (d *Detector) retainBudgets(lock *vertex) {
+	const minHolderCount = 8
+	if lock.holderCount < minHolderCount {
+		return
+	}
+	key, budgets := lock.key, lock.budgets
+	if delay := max(budgets.fanOuts.fullAt, budgets.reports.fullAt) - d.host.Now(); delay > 0 {
+		d.retainedBudgets[key] = budgets
+		d.schedule(delay, func() {
+			if d.retainedBudgets[key] == budgets {
+				delete(d.retainedBudgets, key)
+			}
+		})
+	}
+}

@@ -1,0 +1,111 @@
+package deadlock
+
+import "time"
+
+const (
+	// maxSweepJitter spreads the sweeps of locks that are suspended together, so that the first claims the others.
+	maxSweepJitter = 2 * time.Millisecond
+	// claimTimeout is how long a lock waits for the end of a sweep whose origin is slow or has failed.
+	claimTimeout = 250 * time.Millisecond
+)
+
+// suspension is a lock's state toward sweeps.
+//
+//	probing --over budget, or on several cycles--> suspended --at pausedUntil, unless needsSweep--> probing
+//	                                                |      ^
+//	                                                +------+ at pausedUntil, if needsSweep: starts a sweep
+//
+// A suspended lock still rises above each probe that arrives, but sends none. It launches one when it
+// resumes, so a sweep that fails or plans wrongly can delay the detection of a cycle, and cannot prevent it.
+type suspension struct {
+	isSuspended bool
+	// needsSweep is set if the lock has withheld a probe since it last reported to a sweep.
+	needsSweep bool
+	// claim is the sweep that the lock is part of, if isClaimed is set and pausedUntil has not passed.
+	isClaimed bool
+	claim     sweepID
+	// pausedUntil is the end of the claim, or of the cooldown after it.
+	pausedUntil time.Duration
+	// timerNumber identifies the only valid timer of scheduleResumption.
+	timerNumber uint32
+}
+
+// suspendProbes records that lock withholds a probe.
+func (d *Detector) suspendProbes(lock *vertex) {
+	lock.suspension.needsSweep = true
+	d.deferLaunch(lock)
+}
+
+// deferLaunch has lock launch a probe at the end of its pause.
+func (d *Detector) deferLaunch(lock *vertex) {
+	if !lock.suspension.isSuspended {
+		lock.suspension.isSuspended = true
+		d.scheduleResumption(lock)
+	}
+}
+
+func (d *Detector) scheduleResumption(lock *vertex) {
+	s := &lock.suspension
+	s.timerNumber++
+	timerNumber := s.timerNumber
+	jitter := time.Duration(1 + d.options.Random.Int64N(int64(maxSweepJitter)))
+	d.schedule(max(s.pausedUntil-d.host.Now(), 0)+jitter, func() {
+		if s.timerNumber == timerNumber && lock.isContended() {
+			d.resumeOrSweep(lock)
+		}
+	})
+}
+
+func (d *Detector) resumeOrSweep(lock *vertex) {
+	s := &lock.suspension
+	assertInvariant(s.isSuspended, "a lock that is not suspended has a resumption timer")
+	switch {
+	case d.host.Now() < s.pausedUntil:
+		d.scheduleResumption(lock)
+	case s.needsSweep:
+		d.startSweep(lock)
+		d.scheduleResumption(lock)
+	default:
+		s.isSuspended, lock.branchedReturnCount = false, 0
+		d.fanOut(lock, lock.makeProbe())
+	}
+}
+
+// findClaim returns the sweep that lock is part of.
+func (d *Detector) findClaim(lock *vertex) (claim sweepID, exists bool) {
+	s := &lock.suspension
+	return s.claim, s.isClaimed && d.host.Now() < s.pausedUntil
+}
+
+// claimLock makes lock part of the sweep id. A sweep that loses its origin is canceled,
+// because the one that takes the origin reaches all of its locks.
+func (d *Detector) claimLock(lock *vertex, id sweepID) {
+	if claim, exists := d.findClaim(lock); exists {
+		assertInvariant(id.isOlderThan(claim), "a sweep takes a lock from an older sweep")
+		if loser := d.sweeps[claim]; loser != nil && loser.origin == lock {
+			loser.cancel()
+		}
+	}
+	s := &lock.suspension
+	s.isClaimed, s.claim, s.pausedUntil = true, id, d.host.Now()+claimTimeout
+}
+
+// deliver applies the ranks even after a claim has expired, since raising a rank is always safe.
+func (e *sweepEnd) deliver(d *Detector) {
+	for _, planned := range e.locks {
+		lock := d.sweptVertices[planned.number]
+		if lock == nil {
+			continue
+		}
+		if s := &lock.suspension; s.isClaimed && s.claim == e.sweep {
+			s.isClaimed, s.pausedUntil = false, d.host.Now()+min(e.cooldown, maxCooldown)
+			if s.isSuspended {
+				d.scheduleResumption(lock)
+			}
+		}
+		if planned.rank > lock.rank {
+			lock.rank = planned.rank
+			d.deferLaunch(lock)
+		}
+	}
+}

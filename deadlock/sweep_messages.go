@@ -1,0 +1,122 @@
+package deadlock
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+)
+
+// sweepID names a sweep. Of two sweeps that reach one lock, the older gets it.
+type sweepID struct {
+	// startedAt is on the clock of Wait.QueuedAt.
+	startedAt Timestamp
+	shard     ShardID
+	number    uint32
+}
+
+func compareSweeps(left, right sweepID) int {
+	return cmp.Or(cmp.Compare(left.startedAt, right.startedAt), cmp.Compare(left.shard, right.shard), cmp.Compare(left.number, right.number))
+}
+
+func (id sweepID) isOlderThan(other sweepID) bool { return compareSweeps(id, other) < 0 }
+
+// sweepRequest follows edges backward: it asks for the contended locks that the given waiters hold on a shard.
+type sweepRequest struct {
+	sweep   sweepID
+	waiters []TxnID
+}
+
+// sweepReport is one part of the answer to a sweepRequest.
+type sweepReport struct {
+	sweep  sweepID
+	shard  ShardID
+	locks  []reportedLock
+	isLast bool
+	// hasOmittedLock is set if a lock was left out because an older sweep has claimed it.
+	hasOmittedLock bool
+}
+
+// rankedLock is a vertex of the shard that sends or receives the message.
+type rankedLock struct {
+	number uint32
+	rank   Rank
+}
+
+// reportedLock describes a lock. A large one continues in the following reports.
+type reportedLock struct {
+	rankedLock
+	isContinuation bool
+	holders        []TxnID
+	waits          []reportedWait
+}
+
+type reportedWait struct {
+	member
+	heldShards []ShardID
+	// isCompatible is set if the wait conflicts with no holder, so that only queue order blocks it.
+	isCompatible bool
+}
+
+// sweepEnd ends the claims of a sweep on one shard, and raises the locks to their planned ranks.
+type sweepEnd struct {
+	sweep sweepID
+	// cooldown is how long the locks neither start a sweep nor resume.
+	cooldown time.Duration
+	locks    []rankedLock
+}
+
+// routedProbe follows a planned cycle from its victim, members[0], back to that victim.
+type routedProbe struct {
+	members []member
+	// index is the member whose wait the probe is sent to, or len(members) for the return.
+	index uint32
+}
+
+func codeSweepID(c *codec.Codec, id *sweepID) {
+	codec.Fixed64(c, &id.startedAt)
+	codec.Int(c, &id.shard)
+	codec.Fixed32(c, &id.number)
+}
+
+func (r *sweepRequest) code(c *codec.Codec) {
+	codeSweepID(c, &r.sweep)
+	codec.Slice(c, &r.waiters, codec.Struct)
+}
+
+func (r *sweepReport) code(c *codec.Codec) {
+	codeSweepID(c, &r.sweep)
+	codec.Int(c, &r.shard)
+	codec.Slice(c, &r.locks, codeReportedLock)
+	codec.Bool(c, &r.isLast)
+	codec.Bool(c, &r.hasOmittedLock)
+}
+
+func codeRankedLock(c *codec.Codec, lock *rankedLock) {
+	codec.Fixed32(c, &lock.number)
+	codec.Fixed64(c, &lock.rank)
+}
+
+func codeReportedLock(c *codec.Codec, lock *reportedLock) {
+	codeRankedLock(c, &lock.rankedLock)
+	codec.Bool(c, &lock.isContinuation)
+	codec.Slice(c, &lock.holders, codec.Struct)
+	codec.Slice(c, &lock.waits, codeReportedWait)
+}
+
+func codeReportedWait(c *codec.Codec, wait *reportedWait) {
+	codeMember(c, &wait.member)
+	codec.Slice(c, &wait.heldShards, codec.Int)
+	codec.Bool(c, &wait.isCompatible)
+}
+
+func (e *sweepEnd) code(c *codec.Codec) {
+	codeSweepID(c, &e.sweep)
+	codec.Int(c, &e.cooldown)
+	codec.Slice(c, &e.locks, codeRankedLock)
+}
+
+func (p *routedProbe) code(c *codec.Codec) {
+	codec.Slice(c, &p.members, codeMember)
+	codec.Int(c, &p.index)
+}

@@ -1,0 +1,82 @@
+package deadlock
+
+import "time"
+
+// vertex is a contended lock.
+type vertex struct {
+	id  vertexID
+	key string
+	// waits is in no particular order. The vertex is deleted with its last wait.
+	waits       []*waitState
+	holderCount int // at the last listHolders
+
+	// rank only rises. After each rise the lock probes its holders: at once, after a scheduled
+	// launch, or when its suspension ends. Without that probe a cycle could seem to rise all the way round.
+	rank Rank
+	// highestOriginRank is the largest originRank among the probes sent from here. A probe at
+	// or below it may have been here before, on a cycle that excludes its origin.
+	highestOriginRank Rank
+	isLaunchScheduled bool
+	isLiftedByJump    bool
+	failureCount      uint8 // of consecutive candidates that returned here
+	returnCount       uint8 // since the last probe with roleClearing
+	// branchedReturnCount counts the branched probes that have returned since the last suspension.
+	branchedReturnCount uint8
+
+	budgets    lockBudgets
+	suspension suspension
+	upgraders  upgraders
+}
+
+// waitState is a Wait whose Floor rises with each probe that arrives through it.
+type waitState struct {
+	Wait
+	vertex *vertex
+	index  int // in vertex.waits
+
+	segments      []pathSegment
+	jump          []member
+	isSyncStarted bool
+
+	// resolutions have this wait as their victim.
+	resolutions []*resolution
+	fences      fenceRequests
+	// presumedVictimUntil is when the search stops treating this wait as ended; see presumeVictim.
+	presumedVictimUntil time.Duration
+	// otherVictimPinCount counts the pins of this wait for resolutions with another victim. While it is
+	// positive this wait is not aborted, or their cycles could lose two members.
+	otherVictimPinCount int
+	// isDecisionDeferred is set while only those pins keep this wait from being aborted.
+	// New ones are then refused: a resolution that can never finish must not starve this one.
+	isDecisionDeferred bool
+}
+
+func (v *vertex) isContended() bool { return len(v.waits) > 0 }
+
+func (v *vertex) addWait(description Wait) *waitState {
+	wait := &waitState{Wait: description, vertex: v, index: len(v.waits)}
+	v.waits = append(v.waits, wait)
+	return wait
+}
+
+func (v *vertex) removeWait(wait *waitState) {
+	assertInvariant(v.waits[wait.index] == wait, "a wait is not at its index in its vertex")
+	lastIndex := len(v.waits) - 1
+	last := v.waits[lastIndex]
+	v.waits[wait.index], last.index = last, wait.index
+	v.waits[lastIndex] = nil
+	v.waits = v.waits[:lastIndex]
+}
+
+// listHolders returns the holders of lock, in a buffer that the next call overwrites.
+func (d *Detector) listHolders(lock *vertex) []TxnID {
+	d.holderBuffer = d.host.AppendHolders(d.holderBuffer[:0], lock.key)
+	lock.holderCount = len(d.holderBuffer)
+	return d.holderBuffer
+}
+
+// listHeldKeys returns the keys that txn holds on this shard, in a buffer that the next call overwrites.
+func (d *Detector) listHeldKeys(txn TxnID) []string {
+	d.keyBuffer = d.host.AppendHeldKeys(d.keyBuffer[:0], txn)
+	return d.keyBuffer
+}
