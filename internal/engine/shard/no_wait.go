@@ -19,9 +19,10 @@ const blockerQueryTimeout = model.LimitGracePeriod / 2
 // blocker is open. A deferred request is in no queue: it delays nobody and cannot become a victim. Its own
 // coordinator ends it after model.LimitGracePeriod. See journal/no-wait.md.
 type noWaitChecker struct {
-	env     *environment
-	locks   *lockTable
-	replier *lockReplier
+	env       *environment
+	locks     *lockTable
+	replier   *lockReplier
+	isServing func() bool
 	// grantFreeKeys is lockAcquirer.grantFreeKeys.
 	grantFreeKeys func(txn *transaction, keys [][]byte, mode model.Mode) bool
 
@@ -84,7 +85,7 @@ func (c *noWaitChecker) queryNextBlocker(request *deferredRequest) {
 	if request.blocker == nil {
 		return
 	}
-	request.queryTimer = c.env.context.Schedule(blockerQueryTimeout, func() { c.reportConflict(request) })
+	request.queryTimer = c.env.context.Schedule(blockerQueryTimeout, func() { c.handleQueryTimeout(request) })
 	c.env.context.SendToCoordinator(request.blocker.ID.Coordinator,
 		&wire.BlockerQuery{Shard: c.env.shard, Blocked: getLastRequestID(request.txn), Blocker: request.blocker.ID})
 }
@@ -97,10 +98,24 @@ func (c *noWaitChecker) handleReply(reply *wire.BlockerReply) {
 		c.reportConflict(request)
 	default:
 		request.blocker.State.hasEndedAtCoordinator = true
-		request.blocker = nil
-		request.queryTimer.Stop()
-		c.env.markDirty()
+		c.cancelQuery(request)
 	}
+}
+
+// handleQueryTimeout asks again if the table does not serve, because the reply may then have been redirected.
+func (c *noWaitChecker) handleQueryTimeout(request *deferredRequest) {
+	if c.isServing() {
+		c.reportConflict(request)
+	} else {
+		c.cancelQuery(request)
+	}
+}
+
+// cancelQuery makes the next flush look for a blocker again.
+func (c *noWaitChecker) cancelQuery(request *deferredRequest) {
+	request.blocker = nil
+	request.queryTimer.Stop()
+	c.env.markDirty()
 }
 
 // reportConflict is correct even if the blocker has left the row by now: it was open when it blocked the request.

@@ -26,3 +26,13 @@ func TestNoWaitRequestAndItsBlockerSurviveHandovers(t *testing.T) {
 	h.handOver()
 	h.requireReplies(request, failure)
 }
+
+func TestNoWaitRequestDoesNotFailWhileRepliesAreRedirected(t *testing.T) {
+	h := newProtocolHarness(t)
+	holder, request := h.lockRow(), h.makeFirstRequest()
+	request.NoWait = true
+	h.requireReplies(request, &wire.BlockerQuery{Shard: localShard, Blocked: request.Wait, Blocker: holder.id})
+	h.replica.BeginHandover(peerNode, false)
+	h.advanceTime(blockerQueryTimeout)
+	h.requireSent()
+}

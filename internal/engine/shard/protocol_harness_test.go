@@ -68,12 +68,17 @@ func openMemoryRows() storage.Rows {
 
 // loseLeader discards the unapplied proposals, and opens a table in the next term.
 func (h *protocolHarness) loseLeader() {
-	term, context := h.replica.term+1, h.replica.context
+	term := h.replica.term + 1
 	h.replica.StopLeading()
 	h.group.proposals = nil
 	h.replica.StartLeading(term)
 	h.applyProposals()
-	context.SetTime(context.Now()+h.replica.cluster.Timers.Lease, 1)
+	h.advanceTime(h.replica.cluster.Timers.Lease)
+}
+
+func (h *protocolHarness) advanceTime(duration time.Duration) {
+	context := h.replica.context
+	context.SetTime(context.Now()+duration, 1)
 	context.RunTimers()
 }
 

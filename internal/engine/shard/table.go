@@ -62,7 +62,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, isOverloaded: t.isOverloaded,
 	}
 	t.noWait = &noWaitChecker{
-		env: env, locks: locks, replier: t.replier, grantFreeKeys: t.acquirer.grantFreeKeys,
+		env: env, locks: locks, replier: t.replier, grantFreeKeys: t.acquirer.grantFreeKeys, isServing: r.isServing,
 		byTxn: map[model.TxnID]*deferredRequest{},
 	}
 	t.acquirer.noWait = t.noWait

@@ -18,6 +18,7 @@ func TestHealthyCluster(t *testing.T) {
 	}{
 		{"CommitAndRollback", testCommitAndRollback},
 		{"WaitLimits", testWaitLimits},
+		{"NoWaitAfterOwnEnd", testNoWaitAfterOwnEnd},
 		{"Cancel", testCancel},
 		{"Upgrade", testUpgrade},
 		{"SizeLimits", testSizeLimits},

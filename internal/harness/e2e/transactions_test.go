@@ -50,6 +50,23 @@ func testWaitLimits(t *testing.T, f *fixture) {
 	require.NoError(t, holder.Commit(t.Context()))
 }
 
+func testNoWaitAfterOwnEnd(t *testing.T, f *fixture) {
+	keys := []string{"{1}no-wait", "{2}no-wait"}
+	for round := range 100 {
+		// The first key is the one that the previous transaction releases last.
+		keys[0], keys[1] = keys[1], keys[0]
+		txn := f.store.Begin(client.TxnOptions{})
+		for _, key := range keys {
+			require.NoError(t, txn.Put(t.Context(), key, nil, client.WithNoWait()), "round %d", round)
+		}
+		if round%3 == 0 {
+			txn.Rollback(t.Context())
+		} else {
+			require.NoError(t, txn.Commit(t.Context()))
+		}
+	}
+}
+
 func testCancel(t *testing.T, f *fixture) {
 	holder := beginWriter(t, f.store, "holder", "cancel/held")
 	waiter := beginWriter(t, f.store, "waiter", "cancel/other")

@@ -112,6 +112,9 @@ func (a *attempt) handleReply(received *reply) {
 		a.Txn, a.age = received.txn, received.age
 	}
 	a.CertificateID, a.Cycle = received.certificateID, received.cycle
+	if received.outcome == model.OutcomeLockNotAvailable {
+		a.checkNoWaitConflict(received.holder)
+	}
 	switch {
 	case received.outcome == model.OutcomeUnknown:
 		a.lookUpOutcome()
@@ -152,6 +155,7 @@ func (a *attempt) end(outcome model.Outcome) {
 		}
 	}
 	a.openAttempts = deleteElement(a.openAttempts, a)
+	a.attemptEndTimes[a.Txn] = a.EndTime
 	a.rows.checkEnd(a)
 	a.checkOutcome()
 	if a.recording != nil {

@@ -23,6 +23,7 @@ type reply struct {
 	txn           model.TxnID
 	age           uint64
 	values        []model.Value
+	holder        model.TxnID
 	certificateID string
 	cycle         []model.TxnID
 }
@@ -30,7 +31,7 @@ type reply struct {
 func copyReply(source *pb.Reply) *reply {
 	r := &reply{
 		outcome: model.Outcome(source.GetOutcome()), txn: parseTxnID(source.GetTxnId()), age: source.GetAge(),
-		certificateID: source.GetDeadlock().GetCertificateId(),
+		certificateID: source.GetDeadlock().GetCertificateId(), holder: parseTxnID(source.GetConflict().GetHolderTxnId()),
 	}
 	for _, row := range source.GetRows() {
 		r.values = append(r.values, model.Value{Data: slices.Clone(row.GetValue()), Exists: row.GetExists()})

@@ -33,6 +33,8 @@ type world struct {
 	costs   *costOracle
 	// openAttempts have not learned their outcome.
 	openAttempts []*attempt
+	// attemptEndTimes has Attempt.EndTime of the others.
+	attemptEndTimes map[model.TxnID]int64
 
 	violations []Violation
 	coverage   Coverage
@@ -44,6 +46,7 @@ type world struct {
 func newWorld(p plan, random randomSource, options Options) *world {
 	w := &world{
 		plan: p, random: random, cluster: config.NewDefault(), coverage: Coverage{}, digest: xxhash.New(), trace: options.Trace,
+		attemptEndTimes: map[model.TxnID]int64{},
 	}
 	w.cluster.ShardCount = p.shardCount
 	w.cluster.InitialNodeCount = p.nodeCount

@@ -24,7 +24,7 @@ const (
 	// The TableOpen at the start of a segment is itself Carried.
 	TableOpen Type = iota + 1
 	// TableClose (Term, Epoch, Voters, Outcome): the leader stops. OutcomeLockLost ends all
-	// waits and unprepared grants. OutcomeOpen offers the table to the next leader.
+	// waits and unprepared grants. OutcomeHandedOver offers the table to the next leader.
 	TableClose
 	// Wait (Txn, Request, Key, Mode, Priority, Age): a request joins the queue, at
 	// the tail, or ahead of all non-upgrades if it is an upgrade.
@@ -35,7 +35,7 @@ const (
 	// Withdraw (Txn, Request, Outcome): a wait ends without a grant, and not for a deadlock.
 	Withdraw
 	// Release (Txn, Outcome): all grants of Txn on this shard end. OutcomeCommitted
-	// means that its writes here took effect, OutcomeOpen that a commit validated
+	// means that its writes here took effect, OutcomeValidated that a commit validated
 	// a shard without writes, and OutcomeLockLost may also mean that the coordinator
 	// is silent or has forgotten Txn.
 	Release

@@ -206,7 +206,7 @@ func (p *shardPartition) checkRestatement(entry *txnEntry, e *event) {
 
 func (p *shardPartition) closeTable(table *lockTable, e *event) {
 	table.owner = nil
-	if e.outcome != model.OutcomeOpen {
+	if e.outcome != eventlog.OutcomeHandedOver {
 		entries := p.listEntries(table, nil)
 		p.checkLockLoss(entries, e)
 		for _, entry := range entries {

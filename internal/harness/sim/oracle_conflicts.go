@@ -1,0 +1,20 @@
+package sim
+
+import (
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify"
+)
+
+// checkNoWaitConflict checks the holder that a LOCK_NOT_AVAILABLE reply names. Unless a fault
+// silenced the holder's coordinator, its client must not have known its outcome before the call.
+func (a *attempt) checkNoWaitConflict(holder model.TxnID) {
+	endTime, hasEnded := a.attemptEndTimes[holder]
+	switch {
+	case holder == model.TxnID{}:
+		a.reportViolation(verify.P9, "the no-wait conflict of %s names no holder", a.Txn)
+	case a.plan.mode == ModeUnreliable || a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime):
+	case hasEnded && endTime < a.Locks[len(a.Locks)-1].StartTime:
+		a.reportViolation(verify.P9, "the no-wait call of %s conflicted with %s, which had ended before the call", a.Txn, holder)
+	}
+}
