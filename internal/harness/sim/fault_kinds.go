@@ -7,7 +7,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
-	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
 
 type faultKind struct {
@@ -33,6 +32,9 @@ var faultKinds = []faultKind{
 	{"power-loss", false, (*faultInjector).crashAllNodes},
 	{"empty-disk", false, (*faultInjector).emptyDisk},
 	{"old-disk", false, (*faultInjector).rollBackDisk},
+	{"damaged-rows", false, (*faultInjector).damageRows},
+	{"damaged-files", false, (*faultInjector).damageFiles},
+	{"missing-disks", false, (*faultInjector).detachDisks},
 	{"slow-disk", false, (*faultInjector).slowDownDisk},
 	{"stalled-disk", false, (*faultInjector).stallDisk},
 }
@@ -143,59 +145,4 @@ func (f *faultInjector) crashAllNodes(*node) ([]*node, func()) {
 			n.startProcess()
 		}
 	}
-}
-
-func (f *faultInjector) emptyDisk(target *node) ([]*node, func()) {
-	return f.replaceDisk(target, memstore.NewDisk())
-}
-
-// rollBackDisk restores the backup of target, and takes new backups of some nodes.
-func (f *faultInjector) rollBackDisk(target *node) ([]*node, func()) {
-	restored := target.backup.Clone()
-	for _, n := range f.nodes {
-		if f.random.drawBool(50) {
-			n.backup = n.disk.Clone()
-		}
-	}
-	return f.replaceDisk(target, restored)
-}
-
-// replaceDisk keeps to the fault model of package replication: one damaged disk at a time.
-func (f *faultInjector) replaceDisk(target *node, replacement *memstore.Disk) ([]*node, func()) {
-	if len(f.nodes) < 3 || f.damagedNode != nil && f.damagedNode != target && !f.isRepaired(f.damagedNode) {
-		return nil, nil
-	}
-	affected, heal := f.crashNode(target)
-	target.disk, f.damagedNode = replacement, target
-	clear(target.registry)
-	return affected, heal
-}
-
-// isRepaired reports whether damaged has a recovered replica of each shard of which any node thinks it a member.
-func (f *faultInjector) isRepaired(damaged *node) bool {
-	if slices.ContainsFunc(f.nodes, func(n *node) bool { return !n.isRunning() }) {
-		return false
-	}
-	var required, recovered []model.ShardID
-	for l := range f.listLoops {
-		for _, status := range l.engine.Replication().GetReplicaStatuses() {
-			if slices.Contains(status.Voters, damaged.id) || slices.Contains(status.Learners, damaged.id) {
-				required = append(required, status.Shard)
-			}
-			if l.node == damaged && !status.IsRecovering {
-				recovered = append(recovered, status.Shard)
-			}
-		}
-	}
-	return !slices.ContainsFunc(required, func(shard model.ShardID) bool { return !slices.Contains(recovered, shard) })
-}
-
-func (f *faultInjector) slowDownDisk(target *node) ([]*node, func()) {
-	target.extraDiskLatency = f.random.drawLogUniform(20*time.Millisecond, 500*time.Millisecond)
-	return []*node{target}, func() { target.extraDiskLatency = 0 }
-}
-
-func (f *faultInjector) stallDisk(target *node) ([]*node, func()) {
-	target.setDiskStalled(true)
-	return []*node{target}, func() { target.setDiskStalled(false) }
 }

@@ -41,7 +41,8 @@ type faultInjector struct {
 	activeCount int
 	healTime    time.Duration // when the last fault ended; 0 if none has
 	// damagedNode is the last node whose disk was emptied or rolled back.
-	damagedNode *node
+	damagedNode      *node
+	areDisksDetached bool
 }
 
 // startInjection injects a random subset of the mode's kinds of faults. All have healed by endTime.

@@ -74,6 +74,9 @@ func (w *world) readAllKeys() {
 
 // findLeak describes state that an idle cluster must not have, or returns "".
 func (w *world) findLeak() string {
+	if w.faults.hasDefects() {
+		return "a disk has unrepaired damage"
+	}
 	for shard, table := range w.locks.tables {
 		if table.countEntries()+len(table.fences) > 0 {
 			return fmt.Sprintf("shard %d has %d waits and grants, and %d fences", shard, table.countEntries(), len(table.fences))
