@@ -39,6 +39,8 @@ type Status struct {
 	Problems          []string        `json:"problems"`
 	ShardCount        int             `json:"shard_count"`
 	UnavailableShards []model.ShardID `json:"unavailable_shards"`
+	// DataLostShards are stopped until an operator acts; see replication.ErrDataLost.
+	DataLostShards []model.ShardID `json:"data_lost_shards"`
 	// DegradedShards serve, but have a replica that is unresponsive, lagging or recovering.
 	DegradedShards []model.ShardID `json:"degraded_shards"`
 	// MovingShards are moving a replica to another node, which is not a problem.
@@ -79,6 +81,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 		UnavailableShards: []model.ShardID{}, DegradedShards: []model.ShardID{}, MovingShards: []model.ShardID{},
 	}
 	status.classifyShards(shards)
+	status.addDataLostShards(results)
 	for index := range results {
 		status.addNode(cluster.Nodes[index].AdminAddress, &results[index])
 	}
@@ -112,6 +115,8 @@ func getNodeState(node *admin.NodeStatus, isRecovering bool) string {
 		return "disk-full"
 	case node.Replication.StalledLoops > 0:
 		return "disk-stalled"
+	case node.Replication.DataLostReplicas > 0:
+		return "data-lost"
 	case node.IsDraining:
 		return "draining"
 	case isRecovering:
@@ -143,6 +148,22 @@ func (s *Status) classifyShards(shards []shardHealth) {
 	if len(s.DegradedShards) > 0 {
 		s.Problems = append(s.Problems, fmt.Sprintf("%d of %d shards have an unresponsive, lagging or recovering replica",
 			len(s.DegradedShards), s.ShardCount))
+	}
+}
+
+func (s *Status) addDataLostShards(results []nodeResult[nodeReport]) {
+	shards := []model.ShardID{}
+	for index := range results {
+		for _, replica := range results[index].value.replicas {
+			if replica.IsDataLost {
+				shards = append(shards, replica.Shard)
+			}
+		}
+	}
+	slices.Sort(shards)
+	s.DataLostShards = slices.Compact(shards)
+	if len(shards) > 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf("stopped shards: %s: %v", formatShards(s.DataLostShards), replication.ErrDataLost))
 	}
 }
 
