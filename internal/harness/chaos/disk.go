@@ -68,13 +68,11 @@ func (i *injector) restartWithArchive(ctx context.Context, fault plannedFault, c
 	})
 }
 
-// corruptFiles inverts one byte in each of one to three random files of the Raft log and the rows.
-// It skips table files: a node finds their damage only when it reads the block, which
-// could be after the next disk fault has damaged a second replica.
+// corruptFiles damages random files of the Raft log and the rows.
 func corruptFiles(directory string, random *rand.Rand) error {
 	var paths []string
 	collectPath := func(path string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() && info.Size() > 0 && filepath.Ext(path) != ".sst" {
+		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 			paths = append(paths, path)
 		}
 		return err
@@ -84,6 +82,11 @@ func corruptFiles(directory string, random *rand.Rand) error {
 			return err
 		}
 	}
+	return corruptRandomFiles(paths, random)
+}
+
+// corruptRandomFiles inverts one byte in each of one to three of paths.
+func corruptRandomFiles(paths []string, random *rand.Rand) error {
 	for _, path := range shuffleCopy(random, paths)[:min(1+random.IntN(3), len(paths))] {
 		if err := corruptFile(path, random); err != nil {
 			return err

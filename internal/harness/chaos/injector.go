@@ -66,6 +66,11 @@ func (i *injector) runRound(ctx, loadContext context.Context, round []plannedFau
 	if err := i.waitUntilRecovered(ctx); err != nil {
 		return err
 	}
+	if kind := round[0].kind; kind == CorruptDisk || kind == LatentDamage {
+		if err := i.waitUntilRepaired(ctx); err != nil {
+			return err
+		}
+	}
 	last := &i.results[len(i.results)-1]
 	last.ReplicaRecovery = roundUpToMilliseconds(time.Since(time.UnixMicro(last.EndTime)))
 	return nil
@@ -85,6 +90,8 @@ func (i *injector) injectFault(ctx context.Context, fault plannedFault) error {
 		return i.injectDiskFault(ctx, fault)
 	case fault.kind.isWriteFault():
 		return i.injectWriteFault(ctx, fault)
+	case fault.kind == LatentDamage:
+		return i.injectLatentDamage(ctx, fault)
 	case fault.kind == ClientKill:
 		return i.injectClientKill(ctx, fault)
 	case fault.kind == Pause:

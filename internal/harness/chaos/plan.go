@@ -24,6 +24,7 @@ const (
 	EmptyDisk        Kind = "empty-disk"
 	OldDisk          Kind = "old-disk"
 	CorruptDisk      Kind = "corrupt-disk"
+	LatentDamage     Kind = "latent-damage"
 	ClientKill       Kind = "client-kill"
 	SlowDisk         Kind = "slow-disk"
 	StalledDisk      Kind = "stalled-disk"
@@ -32,7 +33,7 @@ const (
 
 // AllKinds lists the kinds that "all" selects.
 var AllKinds = []Kind{
-	Kill, KillAll, Pause, Partition, OneWayPartition, PartialPartition, EmptyDisk, OldDisk, CorruptDisk, ClientKill,
+	Kill, KillAll, Pause, Partition, OneWayPartition, PartialPartition, EmptyDisk, OldDisk, CorruptDisk, LatentDamage, ClientKill,
 }
 
 // WriteKinds lists the kinds that delay or fail the writes of a running node. They must be named, because they
@@ -72,7 +73,7 @@ func (k Kind) isNetworkFault() bool {
 // getMinNodeCount returns the smallest cluster with a link to cut, or in which one disk is a minority.
 func (k Kind) getMinNodeCount() int {
 	switch {
-	case k.isDiskFault(), k.isWriteFault():
+	case k.isDiskFault(), k.isWriteFault(), k == LatentDamage:
 		return 3
 	case k.isNetworkFault():
 		return 2
@@ -150,7 +151,7 @@ func (p *planner) drawNodes(kind Kind, candidates []model.NodeID) []model.NodeID
 	switch kind {
 	case ClientKill:
 		return nil
-	case KillAll:
+	case KillAll, LatentDamage:
 		return candidates
 	case PartialPartition:
 		return candidates[:2]

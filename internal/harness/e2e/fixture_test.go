@@ -37,7 +37,7 @@ func startFixture(t *testing.T, shardCount int, configure ...func(*config.Cluste
 }
 
 func startFixtureIn(t *testing.T, directory string, shardCount int, configure ...func(*config.Cluster)) *fixture {
-	f := &fixture{Cluster: clustertest.StartCluster(t, localcluster.Options{
+	return connectFixture(t, clustertest.StartCluster(t, localcluster.Options{
 		Directory: directory, NodeCount: 3, ShardCount: shardCount, TLS: true,
 		Configure: func(cluster *config.Cluster) {
 			cluster.Limits.EventLoops = loopCount
@@ -45,7 +45,11 @@ func startFixtureIn(t *testing.T, directory string, shardCount int, configure ..
 				edit(cluster)
 			}
 		},
-	})}
+	}))
+}
+
+func connectFixture(t *testing.T, cluster *localcluster.Cluster) *fixture {
+	f := &fixture{Cluster: cluster}
 	var err error
 	f.admin, err = admin.NewClient(f.Config)
 	require.NoError(t, err)

@@ -2,7 +2,6 @@ package rowstore
 
 import (
 	"context"
-	"errors"
 	"io"
 	"slices"
 
@@ -61,15 +60,8 @@ func (s *Store) verifyFile(ctx context.Context, scrubber *diskio.Scrubber, path 
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(scrubbedFile{File: file, reader: scrubber.NewReader(ctx, file)})
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(ctx, readable, s.pebbleOptions.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	scrubbed := scrubbedFile{File: file, reader: scrubber.NewReader(ctx, file)}
+	return readTable(ctx, scrubbed, s.pebbleOptions.MakeReaderOptions(), (*sstable.Reader).ValidateBlockChecksums)
 }
 
 func (s *Store) verifyShard(shard model.ShardID) error {

@@ -1,0 +1,170 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/operator/localcluster"
+	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
+	"github.com/edgechase/edgechase/internal/server/admin"
+	"github.com/edgechase/edgechase/internal/storage/storagetest"
+)
+
+const (
+	storedRowsPerShard = 12 // in three blocks
+	tablePattern       = "rows/*.sst"
+	segmentPattern     = "raft/*.wal"
+)
+
+// damageFixture is a cluster in which each node has checkpointed the same rows.
+type damageFixture struct {
+	*fixture
+	keys, values []string
+}
+
+func makeStoredKey(shard, number int) string { return fmt.Sprintf("{%d}row%02d", shard, number) }
+
+func makeStoredValue(key string) string { return fmt.Sprintf("%-1000s", "value of "+key) }
+
+func startDamageFixture(t *testing.T, nodeCount, shardCount int) *damageFixture {
+	f := &damageFixture{fixture: connectFixture(t, clustertest.StartCluster(t, localcluster.Options{
+		NodeCount: nodeCount, ShardCount: shardCount,
+		Configure: func(cluster *config.Cluster) { cluster.Limits.EventLoops, cluster.Limits.RaftLogMiB = loopCount, 16 },
+	}))}
+	for index := range shardCount * storedRowsPerShard {
+		key := makeStoredKey(index/storedRowsPerShard, index%storedRowsPerShard)
+		f.keys, f.values = append(f.keys, key), append(f.values, makeStoredValue(key))
+	}
+	f.putRows(t, makeStoredValue, f.keys...)
+	// A full log makes all shards checkpoint.
+	for range f.Config.Limits.RaftLogMiB {
+		f.putRows(t, func(string) string { return strings.Repeat("x", model.MaxValueBytes) }, fmt.Sprintf("{%d}filler", shardCount-1))
+	}
+	for _, node := range f.ListNodeIDs() {
+		f.waitForStatus(t, node, func(status *admin.NodeStatus) bool { return int(status.Replication.Checkpoints) >= shardCount })
+	}
+	return f
+}
+
+func (f *damageFixture) putRows(t *testing.T, makeValue func(key string) string, keys ...string) {
+	require.NoError(t, f.store.RunTransaction(t.Context(), client.TxnOptions{}, func(txn *client.Txn) (err error) {
+		for index := 0; index < len(keys) && err == nil; index++ {
+			err = txn.Put(t.Context(), keys[index], []byte(makeValue(keys[index])))
+		}
+		return err
+	}))
+}
+
+func (f *damageFixture) waitForStatus(t *testing.T, node model.NodeID, isExpected func(*admin.NodeStatus) bool) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		status, err := f.admin.GetNodeStatus(t.Context(), node)
+		return err == nil && isExpected(&status)
+	}, testTimeout, pollInterval, "node %d", node)
+}
+
+func (f *damageFixture) damageRow(t *testing.T, node model.NodeID, pattern, key string) (path string) {
+	return storagetest.FlipBitInMatch(t, filepath.Join(f.GetNodeDirectory(node), pattern), []byte(makeStoredValue(key)))
+}
+
+// requireRepair waits until each node has found and repaired damage, and reads all rows.
+func (f *damageFixture) requireRepair(t *testing.T) {
+	for _, node := range f.ListNodeIDs() {
+		f.waitForStatus(t, node, func(status *admin.NodeStatus) bool {
+			return int(status.Rows.DamageCount)+status.QuarantineCount > 0
+		})
+		f.waitForStatus(t, node, func(status *admin.NodeStatus) bool { return status.Replication.DamagedReplicas == 0 })
+	}
+	require.NoError(t, f.WaitUntilReady(t.Context()))
+	require.Equal(t, f.values, f.readValues(t, f.keys...))
+}
+
+func TestEveryRowSurvivesDamageOnAllNodes(t *testing.T) {
+	t.Parallel()
+	f := startDamageFixture(t, 3, 48)
+	// Node n leads shard n-1.
+	damageTable := func(t *testing.T, node model.NodeID) string {
+		return f.damageRow(t, node, tablePattern, makeStoredKey(int(node)-1, 0))
+	}
+	for _, test := range []struct {
+		name       string
+		damageNode func(*testing.T, model.NodeID)
+	}{
+		{"table", func(t *testing.T, node model.NodeID) { damageTable(t, node) }},
+		{"missing table, manifest and identity", func(t *testing.T, node model.NodeID) {
+			require.NoError(t, os.Remove(damageTable(t, node)))
+			storagetest.FlipBitInMatch(t, filepath.Join(f.GetNodeDirectory(node), "rows/MANIFEST-*"), []byte("leveldb"))
+			storagetest.FlipBitInMatch(t, filepath.Join(f.GetNodeDirectory(node), "identity.json"), []byte(f.Config.ClusterID))
+		}},
+		{"log", func(t *testing.T, node model.NodeID) {
+			f.damageRow(t, node, segmentPattern, f.keys[len(f.keys)-int(node)])
+		}},
+		{"two tables and a whole row store", func(t *testing.T, node model.NodeID) {
+			if path := damageTable(t, node); node == 1 {
+				require.NoError(t, os.RemoveAll(filepath.Dir(path)))
+			}
+		}},
+	} {
+		require.True(t, t.Run(test.name, func(t *testing.T) {
+			for _, node := range f.ListNodeIDs() {
+				key := makeStoredKey(int(node), len(f.keys)) // is only in the logs
+				f.keys, f.values = append(f.keys, key), append(f.values, makeStoredValue(key))
+				f.putRows(t, makeStoredValue, key)
+				require.NoError(t, f.WaitUntilReady(t.Context()))
+			}
+			require.NoError(t, f.StopNodes(f.ListNodeIDs()...))
+			for _, node := range f.ListNodeIDs() {
+				test.damageNode(t, node)
+			}
+			require.NoError(t, f.StartNodes(f.ListNodeIDs()...))
+			f.requireRepair(t)
+		}))
+	}
+}
+
+func TestSoleCopyServesItsIntactRowsAndReportsDamage(t *testing.T) {
+	t.Parallel()
+	f := startDamageFixture(t, 1, 4)
+	require.NoError(t, f.StopNodes(1))
+	path := f.damageRow(t, 1, tablePattern, f.keys[0])
+	require.NoError(t, f.StartNodes(1))
+	f.waitForStatus(t, 1, func(status *admin.NodeStatus) bool {
+		return status.Replication.DamagedReplicas == 1 && len(status.ServingShards) == f.Config.ShardCount
+	})
+
+	const firstIntactIndex = storedRowsPerShard / 2
+	require.Equal(t, f.values[firstIntactIndex:], f.readValues(t, f.keys[firstIntactIndex:]...))
+	_, err := f.store.Begin(client.TxnOptions{}).Get(t.Context(), f.keys[0])
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	f.putRows(t, makeStoredValue, f.keys[firstIntactIndex])
+	status := clustertest.RunCommand(t, "status", "--config", f.ConfigPath)
+	require.Equal(t, 1, status.ExitStatus)
+	require.Contains(t, status.Stdout+status.Stderr, "shards without an undamaged replica: 0")
+
+	// The file is still in use, so an operator can restore it.
+	require.NoError(t, f.StopNodes(1))
+	storagetest.FlipBitInMatch(t, path, slices.Concat([]byte{f.values[0][0] ^ 1}, []byte(f.values[0][1:])))
+	require.NoError(t, f.StartAllNodes(t.Context()))
+	require.Equal(t, f.values, f.readValues(t, f.keys...))
+}
+
+func TestSecondProcessIsRefusedAfterPIDFileIsDeleted(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, localcluster.Options{NodeCount: 1, ShardCount: 1})
+	directory := cluster.GetNodeDirectory(1)
+	for _, name := range []string{"node.pid", "rows/LOCK"} {
+		require.NoError(t, os.Remove(filepath.Join(directory, name)))
+	}
+	result := clustertest.RunCommand(t, "node", "--config", cluster.ConfigPath, "--id", "1", "--data-dir", directory)
+	require.Contains(t, result.Stderr, "in use by another process")
+	require.NoFileExists(t, filepath.Join(directory, "node.pid"))
+}
