@@ -92,6 +92,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has given up its leaderships because its disk is slow."
+      - alert: EdgechaseReplicaDamaged
+        expr: edgechase_raft_damaged_replicas > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged replicas that no peer has repaired. 'edgechase status' names the shards."
+      - alert: EdgechaseDiskDamage
+        expr: edgechase_disk_damage_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage in {{ $labels.store }} since its start. Check the disk."
       - alert: EdgechaseStorageQuarantined
         expr: edgechase_quarantines > 0
         labels: {severity: warning}

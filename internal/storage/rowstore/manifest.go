@@ -143,7 +143,9 @@ func (s *Store) repairManifest() (*manifestCopy, error) {
 		return nil, fmt.Errorf("%w: manifest %q and its mirror are missing or unreadable", storage.ErrCorrupt, name)
 	}
 	if worse.validBytes < better.validBytes {
-		s.options.Logger.Warn("rewriting a copy of the manifest", "file", worse.name, "source", better.name)
+		if isMirrorNew := worse.name != name && len(worse.content) == 0; !isMirrorNew {
+			s.options.Logger.Warn("rewriting an incomplete or damaged copy of the manifest", "file", worse.name, "source", better.name)
+		}
 		if err := s.directory.replaceFile(worse.name, better.content); err != nil {
 			return nil, err
 		}
