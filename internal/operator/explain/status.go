@@ -45,7 +45,9 @@ type Status struct {
 	DegradedShards []model.ShardID `json:"degraded_shards"`
 	// MovingShards are moving a replica to another node, which is not a problem.
 	MovingShards []model.ShardID `json:"moving_shards"`
-	Nodes        []NodeSummary   `json:"nodes"`
+	// DamagedShards have a damaged replica, and no undamaged one on a reachable node.
+	DamagedShards []model.ShardID `json:"damaged_shards"`
+	Nodes         []NodeSummary   `json:"nodes"`
 }
 
 type nodeReport struct {
@@ -85,6 +87,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 	for index := range results {
 		status.addNode(cluster.Nodes[index].AdminAddress, &results[index])
 	}
+	status.addDamage(results)
 	status.IsHealthy = len(status.Problems) == 0
 	return status
 }
@@ -117,6 +120,8 @@ func getNodeState(node *admin.NodeStatus, isRecovering bool) string {
 		return "disk-stalled"
 	case node.Replication.DataLostReplicas > 0:
 		return "data-lost"
+	case node.Replication.DamagedReplicas > 0:
+		return "damaged"
 	case node.IsDraining:
 		return "draining"
 	case isRecovering:

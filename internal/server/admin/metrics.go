@@ -140,6 +140,7 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	w.writeGauge("raft_leaders", "Replicas that lead their shard.", float64(stats.Leaders))
 	w.writeGauge("raft_recovering_replicas",
 		"Replicas that have not caught up since the start.", float64(stats.RecoveringReplicas))
+	w.writeGauge("raft_damaged_replicas", "Replicas with unrepaired damage to their rows or log.", float64(stats.DamagedReplicas))
 	w.writeGauge("raft_slow_replicas", "Replicas that do not lead because the disk is slow.", float64(stats.SlowReplicas))
 	w.writeGauge("raft_leaderless_replicas", "Replicas that know no leader.", float64(status.LeaderlessReplicas))
 	w.writeGauge("raft_degraded_shards", "Led shards with an unresponsive or lagging follower.", float64(status.DegradedShards))
@@ -190,6 +191,8 @@ func (w metricWriter) writeDiskMetrics(stats *diskio.Stats, diskBytes int64) {
 	w.writeCounter("disk_written_bytes_total", "Bytes written and synced, compactions excluded.", stats.WrittenBytes)
 	w.writeGauge("disk_stall_seconds", "Age of the sync in progress.", stats.StallDuration.Seconds())
 	w.writeDiskFull(stats.IsFull)
+	w.writeCounter("disk_scrubs_total", "Completed verifications of all files.", stats.ScrubCount)
+	w.writeCounter("disk_damage_total", "Replicas or log segments found damaged.", stats.DamageCount)
 	buckets := map[float64]uint64{}
 	for index, bound := range diskio.SyncBucketBounds {
 		buckets[bound.Seconds()] = stats.SyncBuckets[index]

@@ -38,7 +38,7 @@ func (d *damageRegistry) raiseDamage(shard model.ShardID, damage storage.Damage,
 	d.mutex.Unlock()
 	if damage > previous {
 		d.monitor.CountDamage()
-		d.logger.Error("rows are damaged", "shard", shard, "is_checkpoint_lost", damage == storage.DamageTotal, "error", cause.Error())
+		d.logger.Error("cannot read stored rows", "shard", shard, "error", cause.Error())
 	}
 }
 
