@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
@@ -123,6 +124,9 @@ func (t *Txn) sendLockRequest(ctx context.Context, request *request, firstKey st
 func (t *Txn) sendFirstRequest(ctx context.Context, request *request, firstKey string) error {
 	defer request.release()
 	call := &request.call
+	if t.options.DeadlineHint.IsZero() {
+		t.options.DeadlineHint, _ = ctx.Deadline()
+	}
 	t.setBeginFields(call)
 	return t.client.pool.waitForRoutes(ctx, func(routes *routes) bool {
 		t.setLimit(call)
@@ -140,6 +144,9 @@ func (t *Txn) setBeginFields(call *pb.Call) {
 	call.Priority = uint32(t.options.Priority)
 	call.Age = t.options.Age
 	call.IdleTimeoutUs = encodeTimeout(t.options.IdleTimeout)
+	if hint := t.options.DeadlineHint; !hint.IsZero() {
+		call.DeadlineUs = encodeTimeout(max(time.Until(hint), 1))
+	}
 }
 
 // sendRequest sends a later call, and releases request. An error means that it was not sent.

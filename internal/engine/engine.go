@@ -43,6 +43,7 @@ type Engine struct {
 	shards      *shard.Set
 	replication *replication.Host
 	clockSync   *clockSync
+	probes      probeQueue
 	codec       codec.Codec
 	leaderInfo  wire.LeaderInfo
 }
@@ -53,6 +54,7 @@ func New(options Options) (*Engine, error) {
 	context, cluster := options.Context, options.Cluster
 	// After a clock step, the wall clock alone could order new records before those of the last run.
 	context.RestartClock(options.Events.GetRecoveredTimestamp())
+	e.probes = probeQueue{context: context, deliver: e.dispatchMessage}
 	e.router = routing.New(context, cluster, func(id model.ShardID) {
 		e.coordinator.HandleRouteReady(id)
 		e.shards.HandleRouteReady(id)
@@ -78,6 +80,13 @@ func New(options Options) (*Engine, error) {
 
 // Deliver processes one message. It does not retain the payload. An error means that the message was malformed.
 func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
+	if envelope.IsProbe() {
+		return e.probes.addProbe(from, envelope)
+	}
+	return e.dispatchMessage(from, envelope)
+}
+
+func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) error {
 	switch kind := envelope.Kind; {
 	case kind >= wire.FirstReplicationKind:
 		return e.replication.Deliver(from, envelope)
@@ -122,6 +131,7 @@ func (e *Engine) HandleLinkReset(peer model.NodeID) {
 
 // Flush ends a loop iteration.
 func (e *Engine) Flush() {
+	e.probes.finishIteration()
 	e.shards.Flush()
 	e.replication.Flush()
 	for e.shards.Flush() { // applied entries can release locks and add proposals

@@ -2,12 +2,14 @@ package engine
 
 import (
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/shard"
 )
 
 // Stats has the counters and gauges of one or more engines.
 type Stats struct {
 	shard.Stats
+	Admission admission.Stats `json:"admission"`
 	// DetectorMessages counts probes, repair and resolution, also within one node or shard.
 	DetectorMessages uint64 `json:"detector_messages"`
 	DetectorBytes    uint64 `json:"detector_bytes"`
@@ -22,6 +24,7 @@ func (e *Engine) GetStats() Stats {
 	shards, coordinator := e.shards.GetStats(), e.coordinator.GetStats()
 	return Stats{
 		Stats:            shards,
+		Admission:        coordinator.Admission,
 		DetectorMessages: shards.Detection.Messages + coordinator.Detection.Messages,
 		DetectorBytes:    shards.Detection.Bytes + coordinator.Detection.Bytes,
 		Probes:           shards.Detection.Probes + coordinator.Detection.Probes,
@@ -33,6 +36,7 @@ func (e *Engine) GetStats() Stats {
 // Add merges other into s.
 func (s *Stats) Add(other *Stats) {
 	s.Stats.Add(&other.Stats)
+	s.Admission.Add(other.Admission)
 	s.DetectorMessages += other.DetectorMessages
 	s.DetectorBytes += other.DetectorBytes
 	s.Probes += other.Probes

@@ -366,7 +366,7 @@ type Call struct {
 	// Chosen by the client, and unique among the transactions of this stream.
 	Handle    uint64    `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	Operation Operation `protobuf:"varint,2,opt,name=operation,proto3,enum=edgechase.v1.Operation" json:"operation,omitempty"`
-	// Set on the first call of a transaction, with label, priority, age and idle_timeout_us.
+	// Set on the first call of a transaction, with label, priority, age, idle_timeout_us and deadline_us.
 	Begin bool `protobuf:"varint,3,opt,name=begin,proto3" json:"begin,omitempty"`
 	// Shown in deadlock reports. At most 256 bytes.
 	Label string `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
@@ -377,6 +377,9 @@ type Call struct {
 	// Limit on the time from a reply to the transaction's next call, after which the
 	// transaction ends as CANCELED. 0 is unbounded.
 	IdleTimeoutUs uint64 `protobuf:"varint,11,opt,name=idle_timeout_us,json=idleTimeoutUs,proto3" json:"idle_timeout_us,omitempty"`
+	// The time from now after which the client will cancel the transaction, or 0. It ends nothing.
+	// A first lock that could only be granted too close to it goes to a later transaction first.
+	DeadlineUs uint64 `protobuf:"varint,12,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
 	// Rows to lock, each 1 to 1,024 bytes. They are acquired in order of shard, then key.
 	Keys [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Limit on the call's waiting time, after which the outcome is LOCK_TIMEOUT. 0 is unbounded.
@@ -466,6 +469,13 @@ func (x *Call) GetAge() uint64 {
 func (x *Call) GetIdleTimeoutUs() uint64 {
 	if x != nil {
 		return x.IdleTimeoutUs
+	}
+	return 0
+}
+
+func (x *Call) GetDeadlineUs() uint64 {
+	if x != nil {
+		return x.DeadlineUs
 	}
 	return 0
 }
@@ -1070,7 +1080,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"shardCount\x12%\n" +
 	"\x0eserving_shards\x18\x03 \x03(\rR\rservingShards\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xd0\x02\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xf1\x02\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x125\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x17.edgechase.v1.OperationR\toperation\x12\x14\n" +
@@ -1078,7 +1088,9 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05label\x18\x04 \x01(\tR\x05label\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\rR\bpriority\x12\x10\n" +
 	"\x03age\x18\x06 \x01(\x06R\x03age\x12&\n" +
-	"\x0fidle_timeout_us\x18\v \x01(\x04R\ridleTimeoutUs\x12\x12\n" +
+	"\x0fidle_timeout_us\x18\v \x01(\x04R\ridleTimeoutUs\x12\x1f\n" +
+	"\vdeadline_us\x18\f \x01(\x04R\n" +
+	"deadlineUs\x12\x12\n" +
 	"\x04keys\x18\a \x03(\fR\x04keys\x12\x1d\n" +
 	"\n" +
 	"timeout_us\x18\b \x01(\x04R\ttimeoutUs\x12\x17\n" +

@@ -106,6 +106,7 @@ func (m *Call) CloneVT() *Call {
 	r.Priority = m.Priority
 	r.Age = m.Age
 	r.IdleTimeoutUs = m.IdleTimeoutUs
+	r.DeadlineUs = m.DeadlineUs
 	r.TimeoutUs = m.TimeoutUs
 	r.NoWait = m.NoWait
 	if rhs := m.Keys; rhs != nil {
@@ -538,6 +539,11 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeadlineUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineUs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.IdleTimeoutUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdleTimeoutUs))
@@ -1279,6 +1285,9 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.IdleTimeoutUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdleTimeoutUs))
+	}
+	if m.DeadlineUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2175,6 +2184,25 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IdleTimeoutUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineUs", wireType)
+			}
+			m.DeadlineUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4158,6 +4186,25 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IdleTimeoutUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineUs", wireType)
+			}
+			m.DeadlineUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

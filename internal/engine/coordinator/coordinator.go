@@ -18,6 +18,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -39,6 +40,7 @@ type Options struct {
 type Stats struct {
 	Outcomes  [model.OutcomeCount]uint64
 	Detection wire.DetectionTraffic
+	Admission admission.Stats
 }
 
 // Coordinator runs the transactions of one event loop.
@@ -55,6 +57,7 @@ type Coordinator struct {
 	// Reused buffers. Nothing in them outlives one call.
 	codec       codec.Codec
 	lockReply   wire.LockReply
+	waitNotice  wire.WaitNotice
 	commitReply wire.CommitReply
 	replyBuffer replyBuffer
 }
@@ -73,7 +76,7 @@ func New(options Options) *Coordinator {
 		Options: options,
 		routes:  routes,
 		txns:    txns,
-		locks:   lockDriver{context: context, routes: routes, txns: txns},
+		locks:   lockDriver{context: context, routes: routes, txns: txns, gates: admission.NewController(context)},
 		commits: commitDriver{routes: routes, txns: txns},
 		lookups: map[model.TxnID]*outcomeLookup{},
 	}
@@ -84,7 +87,7 @@ func (c *Coordinator) GetOpenCount() int { return c.txns.getCount() }
 
 // GetStats returns the current counters.
 func (c *Coordinator) GetStats() Stats {
-	return Stats{Outcomes: c.txns.outcomeCounts, Detection: c.detection}
+	return Stats{Outcomes: c.txns.outcomeCounts, Detection: c.detection, Admission: c.locks.gates.GetStats()}
 }
 
 // Deliver processes a message from a shard.
@@ -92,6 +95,8 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	switch payload := envelope.Payload; envelope.Kind {
 	case wire.KindLockReply:
 		return wire.Handle(&c.codec, payload, &c.lockReply, c.locks.handleReply)
+	case wire.KindWaitNotice:
+		return wire.Handle(&c.codec, payload, &c.waitNotice, c.locks.handleWaitNotice)
 	case wire.KindCommitReply:
 		return wire.Handle(&c.codec, payload, &c.commitReply, c.commits.handleReply)
 	case wire.KindOutcomeReply:

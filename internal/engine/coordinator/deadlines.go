@@ -31,6 +31,8 @@ func (c *Coordinator) scheduleExpiry(txn *transaction) {
 func (c *Coordinator) expireIfDue(txn *transaction) {
 	switch delay := c.Context.Now() - txn.expiry; {
 	case txn.expiry == 0 || delay < 0:
+	case txn.isDelayed():
+		c.locks.expireDelayedCall(txn)
 	case txn.hasLockCall():
 		c.locks.expireCall(txn)
 	case txn.isCommitting():

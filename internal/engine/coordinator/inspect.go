@@ -15,6 +15,8 @@ const (
 	StateIdle       TxnState = "idle"
 	StateLocking    TxnState = "locking"
 	StateCommitting TxnState = "committing"
+	// StateDelayed waits for admission control, before its first lock request.
+	StateDelayed TxnState = "delayed"
 	// StateEnded is also the state of an ID that the coordinator never issued.
 	StateEnded TxnState = "ended"
 )
@@ -39,9 +41,12 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 		ID: id, State: StateIdle, Label: txn.label, Priority: txn.priority,
 		OpenSeconds: time.Duration(uint64(c.Context.NextTimestamp()) - id.Sequence).Seconds(),
 	}
-	if txn.hasLockCall() {
+	switch {
+	case txn.isDelayed():
+		description.State = StateDelayed
+	case txn.hasLockCall():
 		description.State = StateLocking
-	} else if txn.isCommitting() {
+	case txn.isCommitting():
 		description.State = StateCommitting
 	}
 	for index := range txn.participants {

@@ -9,6 +9,7 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -20,6 +21,7 @@ type lockDriver struct {
 	context *loop.Context
 	routes  shardRoutes
 	txns    *txnTable
+	gates   *admission.Controller
 	request wire.LockRequest // a reused buffer
 }
 
@@ -96,9 +98,17 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call, mode model.Mode)
 		l.deadline = d.context.Now() + timeout
 	}
 	txn.lockCount += int32(len(keys))
+	if len(txn.participants) == 0 {
+		d.admitFirstCall(txn)
+	} else {
+		d.startLocking(txn)
+	}
+	return ending{}
+}
+
+func (d *lockDriver) startLocking(txn *transaction) {
 	txn.becomeLocking()
 	d.requestNextKeys(txn)
-	return ending{}
 }
 
 // requestNextKeys gives each shard request its own grace period, because a limit applies to
@@ -155,12 +165,15 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 	request := &d.request
 	*request = wire.LockRequest{
 		Serial: d.txns.nextSerial(), Wait: id, Epoch: epoch,
-		Mode: l.mode, Priority: txn.priority, NoWait: l.noWait, Age: txn.age,
+		Mode: l.mode, Priority: txn.priority, NoWait: l.noWait, Age: txn.age, HoldsQueuedRow: txn.ticket.HoldsQueuedRow(),
 		Floor: txn.detection.Floor, IsAdmitted: id.Request > 1 || l.delivery == deliveryRepeated,
 		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
 	}
 	if l.deadline != 0 {
 		request.Timeout = max(l.deadline-d.context.Now(), 1)
+	}
+	if txn.deadline != 0 {
+		request.TimeToDeadline = max(txn.deadline-d.context.Now(), 1)
 	}
 	for index := range txn.participants {
 		held := &txn.participants[index]
@@ -187,7 +200,7 @@ func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
 		txn.becomeWithdrawing(outcome)
 		txn.limitExpiry(d.context.Now() + model.LimitGracePeriod)
 		d.sendRequest(txn)
-	case txn.isLocking(), txn.isIdle():
+	case txn.isLocking(), txn.isDelayed(), txn.isIdle():
 		d.txns.fail(txn, ending{outcome: outcome})
 	}
 }
@@ -257,6 +270,7 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 		txn.participants = append(txn.participants, participant{shard: l.shard, token: reply.Token})
 	}
 	txn.detection.EndWait(reply.Floor)
+	txn.ticket.ReportGrant(reply.HasQueue)
 	txn.nextRequest += uint32(len(reply.Values))
 	l.grantedCount += int32(len(reply.Values))
 	values := reply.Values

@@ -58,10 +58,16 @@ func (s *Session) HandleCall(call *pb.Call) {
 			priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge()),
 			idleTimeout: convertTimeout(call.GetIdleTimeoutUs()),
 		}
+		if remaining := convertTimeout(call.GetDeadlineUs()); remaining > 0 {
+			txn.deadline = c.Context.Now() + remaining
+		}
 		s.txns[txn.handle] = txn
 		c.txns.add(txn, c.Context.NextTimestamp())
 		c.scheduleCheck()
 		s.startCall(txn, call)
+		if txn.isDelayed() {
+			c.scheduleExpiry(txn)
+		}
 	case txn.hasEnded():
 		s.sendEnding(txn, ending{outcome: txn.outcome, detail: txn.endDetail})
 	case txn.hasPendingCall():

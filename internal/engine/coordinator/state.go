@@ -16,12 +16,14 @@ import (
 //	           | commit              all but the primary have answered
 //	           +--------> preparing -----------------------------------> deciding
 //
-// Every state leads to ended, which is final.
+// A first lock call may pass through delayed on its way to locking. Every state leads to ended, which is final.
 type state uint8
 
 const (
 	// stateIdle waits for the client's next call.
 	stateIdle state = iota
+	// stateDelayed waits for admission control, before the first lock request.
+	stateDelayed
 	// stateLocking waits for a shard to grant a lock request.
 	stateLocking
 	// stateWithdrawing waits for a shard to end a lock request. Only that shard knows whether
@@ -36,10 +38,11 @@ const (
 )
 
 func (s state) String() string {
-	return [...]string{"idle", "locking", "withdrawing", "preparing", "deciding", "ended"}[s]
+	return [...]string{"idle", "delayed", "locking", "withdrawing", "preparing", "deciding", "ended"}[s]
 }
 
 func (t *transaction) isIdle() bool        { return t.state == stateIdle }
+func (t *transaction) isDelayed() bool     { return t.state == stateDelayed }
 func (t *transaction) isLocking() bool     { return t.state == stateLocking }
 func (t *transaction) isWithdrawing() bool { return t.state == stateWithdrawing }
 func (t *transaction) isPreparing() bool   { return t.state == statePreparing }
@@ -49,7 +52,9 @@ func (t *transaction) hasLockCall() bool   { return t.isLocking() || t.isWithdra
 func (t *transaction) isCommitting() bool  { return t.isPreparing() || t.isDeciding() }
 
 // hasPendingCall reports whether the client waits for a reply.
-func (t *transaction) hasPendingCall() bool { return t.hasLockCall() || t.isCommitting() }
+func (t *transaction) hasPendingCall() bool {
+	return t.isDelayed() || t.hasLockCall() || t.isCommitting()
+}
 
 // mayBeQueued reports whether a shard may have received the pending lock request.
 func (t *transaction) mayBeQueued() bool { return t.hasLockCall() && t.call.delivery != deliveryUnsent }
@@ -63,7 +68,12 @@ func (t *transaction) mayHaveCommitted() bool {
 	return primary.isCommitSent && !primary.hasAnswered()
 }
 
-func (t *transaction) becomeLocking() { t.setState(stateLocking, t.isIdle()) }
+// becomeDelayed requires that the transaction holds no lock, so that it blocks nobody (P9).
+func (t *transaction) becomeDelayed() {
+	t.setState(stateDelayed, t.isIdle() && len(t.participants) == 0)
+}
+
+func (t *transaction) becomeLocking() { t.setState(stateLocking, t.isIdle() || t.isDelayed()) }
 
 func (t *transaction) becomeIdle() { t.setState(stateIdle, t.isLocking()) }
 

@@ -14,7 +14,7 @@ func TestOnlyListedTransitionsAreValid(t *testing.T) {
 		transition func(*transaction)
 		validFrom  []state
 	}{
-		"locking":     {(*transaction).becomeLocking, []state{stateIdle}},
+		"locking":     {(*transaction).becomeLocking, []state{stateIdle, stateDelayed}},
 		"idle":        {(*transaction).becomeIdle, []state{stateLocking}},
 		"withdrawing": {func(txn *transaction) { txn.becomeWithdrawing(model.OutcomeCanceled) }, []state{stateLocking}},
 		"preparing":   {(*transaction).becomePreparing, []state{stateIdle}},

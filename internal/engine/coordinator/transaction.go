@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/admission"
 )
 
 // transaction is one attempt. state.go has its lifecycle.
@@ -19,6 +20,8 @@ type transaction struct {
 	// expiry, unless it is 0, is when a limit of the caller ends the pending call or the idle period.
 	// setState clears it after each, so that it cannot end a later one that has no limit (P9).
 	expiry time.Duration
+	// deadline, unless it is 0, is when the caller will give up. It only affects the order of a queue.
+	deadline time.Duration
 	// endDetail explains outcome.
 	endDetail string
 	priority  uint8
@@ -42,6 +45,7 @@ type transaction struct {
 	// call is valid while hasLockCall.
 	call      lockCall
 	detection deadlock.Transaction
+	ticket    admission.Ticket
 
 	// participants has every shard that has granted a lock. Lock requests list them, so that
 	// a resolver can fence all of a victim's rows (P7).

@@ -87,4 +87,5 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	if hasPendingCall {
 		txn.session.sendEnding(txn, end)
 	}
+	txn.ticket.ReportEnd(end.outcome == model.OutcomeCommitted)
 }

@@ -21,7 +21,7 @@ func (t *Table[T]) FindBlocker(txn *Txn[T], key string, mode model.Mode, isEligi
 	if isUpgrade := l.findGrant(txn) != nil; isUpgrade {
 		return nil
 	}
-	for wait := l.head; wait != nil && wait.Txn != txn; wait = wait.next {
+	for wait := l.getHead(); wait != nil && wait.Txn != txn; wait = wait.next {
 		if areConflicting(wait.Mode, mode) && isEligible(wait.Txn) {
 			return cmp.Or(holder, wait).Txn
 		}

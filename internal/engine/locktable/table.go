@@ -1,12 +1,14 @@
 // Package locktable keeps the shared and exclusive row locks of one shard.
 //
-// Queues are first in, first out, except that upgrades go ahead of other requests.
+// Queues are first in, first out within each Class.
 // A request waits if it conflicts with a holder or if anything is queued ahead of it.
 // The package only does the bookkeeping: its caller decides when locks may be granted
 // and released, and records each step.
 package locktable
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 )
@@ -32,22 +34,25 @@ type Txn[T any] struct {
 type Request[T any] struct {
 	Txn *Txn[T]
 	// Since is for the caller: the Timestamp of the wait or grant record.
-	Since     model.Timestamp
+	Since model.Timestamp
+	// Deadline, unless it is 0, is the time of GrantWaiters at which the transaction will be given up.
+	Deadline  time.Duration
 	Number    uint32
 	Mode      model.Mode
 	IsUpgrade bool
 
+	class          Class
 	lock           *lock[T]
 	holderIndex    int
 	previous, next *Request[T]
 }
 
 type lock[T any] struct {
-	key         string
-	holders     []*Request[T]
-	head, tail  *Request[T]
-	waiterCount int32
-	isChanged   bool
+	key     string
+	holders []*Request[T]
+	// queue is nil until the first wait.
+	queue     *waitQueue[T]
+	isChanged bool
 
 	// Most locks only ever have one request, which shares the lock's allocation.
 	inlineHolders [1]*Request[T]
@@ -107,7 +112,7 @@ func (t *Table[T]) TryAcquire(txn *Txn[T], key []byte, mode model.Mode, number u
 	if held != nil && held.Mode >= mode {
 		return held
 	}
-	if !l.isCompatible(txn, mode) || held == nil && l.head != nil {
+	if !l.isCompatible(txn, mode) || held == nil && l.getHead() != nil {
 		return nil
 	}
 	return l.grant(&Request[T]{Txn: txn, Number: number, Mode: mode, IsUpgrade: held != nil, lock: l})
@@ -144,9 +149,9 @@ func (t *Table[T]) Release(txn *Txn[T]) {
 
 func (t *Table[T]) markChanged(l *lock[T]) {
 	switch {
-	case l.head == nil && len(l.holders) == 0:
+	case l.getHead() == nil && len(l.holders) == 0:
 		delete(t.locks, l.key)
-	case l.head != nil && !l.isChanged:
+	case l.getHead() != nil && !l.isChanged:
 		l.isChanged = true
 		t.changed = append(t.changed, l)
 	}

@@ -16,12 +16,12 @@ func requestLock(table *Table[string], txn *testTxn, key string, mode model.Mode
 	if table.TryAcquire(txn, []byte(key), mode, 1) != nil {
 		return true
 	}
-	table.Enqueue(txn, []byte(key), mode, 1)
+	table.Enqueue(txn, []byte(key), mode, 1, ClassHolder)
 	return false
 }
 
 func collectGrants(table *Table[string]) (names []string) {
-	table.GrantWaiters(func(grant *Request[string]) { names = append(names, grant.Txn.State) })
+	table.GrantWaiters(0, func(grant *Request[string]) { names = append(names, grant.Txn.State) })
 	return names
 }
 
@@ -95,7 +95,7 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 		for _, l := range table.locks {
 			hasWriter := slices.ContainsFunc(l.holders, func(grant *Request[string]) bool { return grant.Mode == model.Exclusive })
 			require.False(t, hasWriter && len(l.holders) > 1, "conflicting grants")
-			require.False(t, l.head != nil && l.isCompatible(l.head.Txn, l.head.Mode), "grantable wait left in the queue")
+			require.False(t, l.getHead() != nil && l.isCompatible(l.getHead().Txn, l.getHead().Mode), "grantable wait left in the queue")
 		}
 	}
 	for index := range txns {

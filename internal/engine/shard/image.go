@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/locktable"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -121,7 +122,7 @@ func (t *table) restoreImage(image *stored.TableImage) {
 			t.waits.enqueue(txn, &wire.LockRequest{
 				Wait: saved.ID, Mode: saved.Mode, Priority: saved.Priority, Age: saved.Age, Floor: saved.RankFloor,
 				Timeout: saved.Timeout, HeldShards: saved.HeldShards, Keys: [][]byte{saved.Key},
-			}).Since = saved.Since
+			}, locktable.ClassHolder).Since = saved.Since // One class keeps the saved order.
 		}
 	})
 	t.restoredAt = t.recordContent(false)

@@ -143,5 +143,8 @@ func (r *lockReplier) sendValues(txn *transaction, values []model.Value) {
 		r.sendRefusal(getLastRequestID(txn), model.OutcomeLockLost)
 		return
 	}
-	r.send(wire.LockReply{Wait: getLastRequestID(txn), Token: txn.State.token, Floor: txn.State.request.rankFloor, Values: values})
+	request := &txn.State.request
+	r.send(wire.LockReply{
+		Wait: getLastRequestID(txn), Token: txn.State.token, Floor: request.rankFloor, HasQueue: request.hasQueue, Values: values,
+	})
 }

@@ -61,8 +61,7 @@ func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest)
 		txn.State.deferRequest()
 		a.noWait.addRequest(txn, request)
 	default:
-		wait := a.waits.enqueue(txn, request)
-		wait.Since = a.env.recorder.append(makeWaitRecord(wait, request.Priority, request.Age))
+		a.waits.startWait(txn, request)
 	}
 }
 

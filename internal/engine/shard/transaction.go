@@ -50,6 +50,8 @@ type lastRequest struct {
 	number       uint32
 	grantedCount uint16
 	failure      model.Outcome
+	// hasQueue is wire.LockReply.HasQueue. A handover loses it.
+	hasQueue bool
 }
 
 type waitDetails struct {

@@ -6,6 +6,7 @@ import (
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/locktable"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
@@ -19,11 +20,28 @@ type waitManager struct {
 	replier  *lockReplier
 }
 
+// startWait queues, records and reports a new request.
+func (m *waitManager) startWait(txn *transaction, request *wire.LockRequest) {
+	class := locktable.ClassHolder
+	if request.HoldsQueuedRow {
+		class = locktable.ClassQueueBlocker
+	} else if len(request.HeldShards) == 0 {
+		class = locktable.ClassEntrant
+	}
+	wait := m.enqueue(txn, request, class)
+	wait.Since = m.env.recorder.append(makeWaitRecord(wait, request.Priority, request.Age))
+	m.env.context.SendToCoordinator(txn.ID.Coordinator, &wire.WaitNotice{Wait: request.Wait, IsFirstEntrant: wait.IsFirstEntrant()})
+	m.env.markDirty() // A reader that has passed a writer may be grantable.
+}
+
 // enqueue makes txn wait for the first key of request. The caller records the wait.
-func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest) *lockRequest {
+func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class locktable.Class) *lockRequest {
 	details := new(waitDetails)
 	txn.State.startWait(details)
-	wait := m.locks.Enqueue(txn, request.Keys[0], request.Mode, request.Wait.Request)
+	wait := m.locks.Enqueue(txn, request.Keys[0], request.Mode, request.Wait.Request, class)
+	if request.TimeToDeadline > 0 {
+		wait.Deadline = m.env.context.Now() + request.TimeToDeadline
+	}
 	if request.Timeout > 0 {
 		details.deadline = m.env.context.Now() + request.Timeout
 		details.timer = m.env.context.Schedule(request.Timeout, func() {
@@ -57,7 +75,7 @@ func (m *waitManager) promote(wait *lockRequest) {
 }
 
 // grantWaiters must be called under the lease.
-func (m *waitManager) grantWaiters() { m.locks.GrantWaiters(m.finishWait) }
+func (m *waitManager) grantWaiters() { m.locks.GrantWaiters(m.env.context.Now(), m.finishWait) }
 
 func (m *waitManager) grantOutOfOrder(wait *lockRequest) {
 	if grant := m.locks.GrantIfCompatible(wait); grant != nil {
@@ -71,6 +89,7 @@ func (m *waitManager) finishWait(grant *lockRequest) {
 	m.env.recorder.recordGrant(grant)
 	m.stopTracking(grant.Txn)
 	grant.Txn.State.finishWait()
+	grant.Txn.State.request.hasQueue = grant.HasWaiters()
 	m.replier.sendGrant(grant.Txn, [][]byte{[]byte(grant.GetKey())})
 }
 

@@ -25,6 +25,7 @@ const (
 	KindCoordinatorDetection
 	KindRepeatRequest
 	KindBlockerQuery
+	KindWaitNotice
 )
 
 // Kinds of messages to routers, and to the engine itself.

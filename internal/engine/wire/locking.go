@@ -22,12 +22,16 @@ type LockRequest struct {
 	NoWait   bool
 	// IsAdmitted exempts the request from overload refusal.
 	IsAdmitted bool
-	Age        model.Timestamp
-	Floor      deadlock.Rank
-	Timeout    time.Duration
-	Label      []byte
-	HeldShards []model.ShardID
-	Keys       [][]byte
+	// HoldsQueuedRow means that others have queued for a row of the transaction.
+	HoldsQueuedRow bool
+	// TimeToDeadline, unless it is 0, is the time after which the caller gives up the whole transaction.
+	TimeToDeadline time.Duration
+	Age            model.Timestamp
+	Floor          deadlock.Rank
+	Timeout        time.Duration
+	Label          []byte
+	HeldShards     []model.ShardID
+	Keys           [][]byte
 }
 
 // Code implements codec.Value.
@@ -40,6 +44,8 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.Int(c, &m.Priority)
 	codec.Bool(c, &m.NoWait)
 	codec.Bool(c, &m.IsAdmitted)
+	codec.Bool(c, &m.HoldsQueuedRow)
+	codec.Int(c, &m.TimeToDeadline)
 	codec.Fixed64(c, &m.Age)
 	codec.Int(c, &m.Floor)
 	codec.Int(c, &m.Timeout)
@@ -60,6 +66,8 @@ type LockReply struct {
 	Floor       deadlock.Rank
 	Values      []model.Value
 	Certificate []byte
+	// HasQueue means that the request was granted from a queue in which others remain.
+	HasQueue bool
 	// Blocker is set with OutcomeLockTimeout and OutcomeLockNotAvailable.
 	Blocker Blocker
 }
@@ -72,7 +80,24 @@ func (m *LockReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.Floor)
 	codec.ReusedSlice(c, &m.Values, codec.Struct)
 	codec.Bytes(c, &m.Certificate)
+	codec.Bool(c, &m.HasQueue)
 	m.Blocker.Code(c)
+}
+
+// WaitNotice tells a coordinator's admission control that a request is queued. It may be lost.
+type WaitNotice struct {
+	Wait model.WaitID
+	// IsFirstEntrant means that no other transaction without locks is in the queue.
+	IsFirstEntrant bool
+}
+
+// Kind implements Message.
+func (*WaitNotice) Kind() Kind { return KindWaitNotice }
+
+// Code implements codec.Value.
+func (m *WaitNotice) Code(c *codec.Codec) {
+	m.Wait.Code(c)
+	codec.Bool(c, &m.IsFirstEntrant)
 }
 
 // Withdrawal asks a shard to end a request with Outcome. The answer is a LockReply.
@@ -130,24 +155,4 @@ func (m *LivenessReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.Coordinator)
 	codec.ReusedSlice(c, &m.Ended, codec.Struct)
 	codec.Bool(c, &m.IsFromSuccessor)
-}
-
-// ShardDetection carries a detector message to a shard.
-type ShardDetection struct{ deadlock.Message }
-
-// CoordinatorDetection carries a detector message to a coordinator.
-type CoordinatorDetection struct{ deadlock.Message }
-
-// DetectionTraffic counts sent detector messages, including those that stay on one node.
-type DetectionTraffic struct {
-	Messages, Probes, Bytes uint64
-}
-
-// Count adds a message of size bytes.
-func (t *DetectionTraffic) Count(message deadlock.Message, size int) {
-	t.Messages++
-	t.Bytes += uint64(size)
-	if message.IsProbe() {
-		t.Probes++
-	}
 }

@@ -15,13 +15,14 @@ import (
 var deterministicPackages = []string{
 	"./deadlock", "./deadlock/internal/acyclic",
 	"./internal/base/codec", "./internal/engine/coordinator", "./internal/engine", "./internal/engine/locktable",
+	"./internal/engine/admission",
 	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/routing", "./internal/engine/shard",
 	"./internal/engine/shard/stored", "./internal/storage", "./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
 }
 
 // deterministicReferences match the other imported names that deterministicPackages may use.
 var deterministicReferences = []string{
-	`(bytes|cmp|container/\w+|encoding/\w+|errors|iter|maps|math|math/bits|reflect|slices|strconv|strings|unicode/utf8|unsafe)\.\w+`,
+	`(bytes|cmp|container/\w+|encoding/\w+|errors|iter|maps|math|math/bits|reflect|slices|strconv|strings|unicode(/utf8)?|unsafe)\.\w+`,
 	`fmt\.(Append|Errorf|Sprint|Sscan)\w*`,
 	`time\.(Duration|(Nano|Micro|Milli)second|Second|Minute|Hour)`,
 	`math/rand/v2\.Rand`, `log/slog\.Logger`, `log\.New`, `io\.Discard`,

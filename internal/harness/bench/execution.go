@@ -71,7 +71,11 @@ func (e *execution) cancelLockCall() {
 
 func (e *execution) startAttempt(age uint64) {
 	e.record.reset(&e.transaction, e.loop.clock.getUnixMicro(), e.handleFinalRead != nil)
-	e.txn.Begin(client.TxnOptions{Label: e.transaction.ID, Priority: e.transaction.Priority, Age: age})
+	options := client.TxnOptions{Label: e.transaction.ID, Priority: e.transaction.Priority, Age: age}
+	if e.transaction.Deadline > 0 {
+		options.DeadlineHint = e.loop.clock.origin.Add(e.transaction.Start + e.transaction.Deadline)
+	}
+	e.txn.Begin(options)
 	e.steps, e.reachedBarrierCount = e.transaction.Steps, 0
 	e.runSteps()
 }

@@ -21,7 +21,7 @@ func (m message) decodePayload() wire.Message {
 		new(wire.LockRequest), new(wire.Withdrawal), new(wire.Release), new(wire.LivenessReply), new(wire.CommitRequest),
 		new(wire.Decision), new(wire.DecisionAck), new(wire.DecisionQuery), new(wire.OutcomeQuery), new(wire.ShardDetection),
 		new(wire.LeaderQuery), new(wire.LockReply), new(wire.CommitReply), new(wire.OutcomeReply), new(wire.LivenessQuery),
-		new(wire.CoordinatorDetection), new(wire.LeaderInfo), new(wire.Redirect),
+		new(wire.CoordinatorDetection), new(wire.LeaderInfo), new(wire.Redirect), new(wire.WaitNotice),
 		new(wire.RepeatRequest), new(wire.BlockerQuery), new(wire.BlockerReply), new(wire.ClockReading),
 	} {
 		if payload.Kind() == m.Kind && codec.Unmarshal(m.Payload, payload) == nil {

@@ -1,0 +1,82 @@
+package admission
+
+// activity is what an admitted transaction does. An entrant is a waiter that holds no lock.
+type activity uint8
+
+const (
+	// activityNone is before the admission and after the end.
+	activityNone activity = iota
+	// activityRunning includes requests in flight, the client's own time and the commit.
+	activityRunning
+	// activityFirstEntrant counts each row once, so that a long queue does not look like many locked rows.
+	activityFirstEntrant
+	activityLaterEntrant
+	activityBlockedHolder
+	// activityBlockingQueue is a blocked holder that had already reached the head of a queue, which now stands still.
+	// In a healthy queue or chain, a transaction finishes once its turn has come.
+	activityBlockingQueue
+	activityCount
+)
+
+// census counts the admitted transactions of one gate by activity.
+type census struct {
+	counts      [activityCount]int
+	exemptCount int
+	// recentQueueBlockers counts those in activityBlockingQueue since the current generation, and since the previous one.
+	// Older ones wait for a slow holder, and must not keep the gate closed for the rest of the table.
+	recentQueueBlockers [2]int
+	generation          uint32
+	// firstConflictShare is the share of recent first requests that had to wait.
+	firstConflictShare float64
+}
+
+func (c *census) count(ticket *Ticket, delta int) {
+	c.counts[ticket.activity] += delta
+	if ticket.isExempt {
+		c.exemptCount += delta
+	}
+	if age := c.generation - ticket.generation; ticket.activity == activityBlockingQueue && age < 2 {
+		c.recentQueueBlockers[age] += delta
+	}
+}
+
+func (c *census) startGeneration() {
+	c.generation++
+	c.recentQueueBlockers = [2]int{0, c.recentQueueBlockers[0]}
+}
+
+func (c *census) countQueueBlockers() int { return c.recentQueueBlockers[0] + c.recentQueueBlockers[1] }
+
+func (c *census) countBlockedHolders() int {
+	return c.counts[activityBlockedHolder] + c.counts[activityBlockingQueue]
+}
+
+// countLimited returns the number of transactions that count toward the gate's limit.
+func (c *census) countLimited() int {
+	entrantCount := c.counts[activityFirstEntrant] + c.counts[activityLaterEntrant]
+	return c.counts[activityRunning] + c.countBlockedHolders() + entrantCount - c.exemptCount
+}
+
+// recordFirstRequest takes the activity that followed a shard's first answer to a transaction.
+// Joining other entrants is weak evidence, and none while holders run: one hot row gives the same result.
+func (c *census) recordFirstRequest(result activity) {
+	const sampleWeight = 1.0 / 32
+	c.firstConflictShare *= 1 - sampleWeight
+	if result == activityFirstEntrant {
+		c.firstConflictShare += sampleWeight
+	} else if result == activityLaterEntrant && c.hasManyBlockedHolders() {
+		c.firstConflictShare += sampleWeight / 2
+	}
+}
+
+// hasManyLockedRows reports whether entrants wait on a tenth as many rows as there are holders.
+func (c *census) hasManyLockedRows() bool {
+	return c.counts[activityFirstEntrant] > 2+(c.counts[activityRunning]+c.countBlockedHolders())/10
+}
+
+// isTableFilling reports whether a large part of the table is locked. First requests are a sample of its rows.
+func (c *census) isTableFilling() bool { return c.firstConflictShare > 0.2 && c.hasManyLockedRows() }
+
+func (c *census) hasManyBlockedHolders() bool {
+	return c.countBlockedHolders() > c.counts[activityRunning]/2
+}

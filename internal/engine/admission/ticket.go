@@ -1,0 +1,104 @@
+package admission
+
+import (
+	"container/heap"
+	"time"
+)
+
+// Ticket follows one transaction through its gate. Waits and grants may be reported only after its admission.
+type Ticket struct {
+	gate *gate
+	// delay is set while the transaction waits at the gate.
+	delay *delay
+	// runTime is the time in activityRunning before activitySince.
+	runTime, activitySince time.Duration
+	// generation is census.generation at the start of activityBlockingQueue.
+	generation uint32
+	activity   activity
+	// holdsQueuedRow is set once a row was granted while others remained in its queue.
+	holdsQueuedRow bool
+	// isExempt is set while the transaction does not count toward the gate's limit.
+	isExempt bool
+	// isAnswered is set once a shard has granted or queued the first request.
+	isAnswered bool
+}
+
+// Admit lets the transaction pass a gate that TryAdmit found closed.
+func (t *Ticket) Admit() {
+	t.setActivity(activityRunning)
+	t.gate.lastAdmission = t.activitySince
+}
+
+// Delay calls start once the gate admits the transaction. A smaller age is admitted first.
+func (t *Ticket) Delay(age uint64, start func()) {
+	t.delay = &delay{ticket: t, age: age, since: t.gate.clock.Now(), start: start}
+	heap.Push(&t.gate.delayed, t.delay)
+	t.gate.stats.DelayedTransactions++
+}
+
+// IsDelayed reports whether the transaction waits at its gate.
+func (t *Ticket) IsDelayed() bool { return t.delay != nil }
+
+// HoldsQueuedRow reports whether others are known to have queued for a row of the transaction.
+func (t *Ticket) HoldsQueuedRow() bool { return t.holdsQueuedRow }
+
+// ReportWait reports that a shard has queued the transaction's request.
+// isFirstEntrant means that no other transaction without locks is in that queue.
+func (t *Ticket) ReportWait(holdsLocks, isFirstEntrant bool) {
+	switch {
+	case t.activity != activityRunning:
+		return
+	case t.holdsQueuedRow:
+		t.setActivity(activityBlockingQueue)
+	case holdsLocks:
+		t.setActivity(activityBlockedHolder)
+	case isFirstEntrant:
+		t.setActivity(activityFirstEntrant)
+	default:
+		t.setActivity(activityLaterEntrant)
+	}
+	t.recordAnswer()
+	t.gate.handleWait()
+}
+
+func (t *Ticket) recordAnswer() {
+	if !t.isAnswered {
+		t.isAnswered = true
+		t.gate.census.recordFirstRequest(t.activity)
+	}
+}
+
+// ReportGrant reports a grant. hasQueue means that others still wait for the row.
+func (t *Ticket) ReportGrant(hasQueue bool) {
+	t.holdsQueuedRow = t.holdsQueuedRow || hasQueue
+	if t.activity != activityRunning {
+		t.setActivity(activityRunning)
+	}
+	t.recordAnswer()
+}
+
+// ReportEnd reports the end of the transaction. It may admit others.
+func (t *Ticket) ReportEnd(isCommitted bool) {
+	if t.IsDelayed() {
+		t.gate.removeDelay(t.delay)
+	}
+	if t.activity == activityNone {
+		return
+	}
+	t.setActivity(activityNone)
+	if isCommitted {
+		t.gate.recordCommit(t.runTime)
+	}
+	t.gate.admitDelayed()
+}
+
+func (t *Ticket) setActivity(next activity) {
+	now, census := t.gate.clock.Now(), &t.gate.census
+	if t.activity == activityRunning {
+		t.runTime += now - t.activitySince
+	}
+	census.count(t, -1)
+	t.activity, t.activitySince, t.generation = next, now, census.generation
+	t.isExempt = (next == activityFirstEntrant || next == activityLaterEntrant) && !census.hasManyBlockedHolders()
+	census.count(t, 1)
+}

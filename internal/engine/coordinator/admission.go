@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// admitFirstCall sends the first lock request of txn once the gate of its table lets it pass.
+// A no-wait call passes at once, because it must be answered promptly and does not queue.
+func (d *lockDriver) admitFirstCall(txn *transaction) {
+	l := &txn.call
+	switch {
+	case d.gates.TryAdmit(&txn.ticket, l.getPendingKey()):
+		d.startLocking(txn)
+	case l.noWait:
+		txn.ticket.Admit()
+		d.startLocking(txn)
+	default:
+		txn.becomeDelayed()
+		txn.expiry = l.deadline
+		txn.ticket.Delay(uint64(txn.age), func() { d.startLocking(txn) })
+	}
+}
+
+func (d *lockDriver) handleWaitNotice(notice *wire.WaitNotice) {
+	if txn := d.findPendingRequest(notice.Wait); txn != nil {
+		txn.ticket.ReportWait(len(txn.participants) > 0, notice.IsFirstEntrant)
+	}
+}
+
+func (d *lockDriver) expireDelayedCall(txn *transaction) {
+	d.txns.fail(txn, ending{
+		outcome:  model.OutcomeLockTimeout,
+		detail:   "admission control delayed the first lock, because the key's table is congested",
+		conflict: &pb.LockConflict{Key: txn.call.getPendingKey()},
+	})
+}

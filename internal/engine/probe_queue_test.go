@@ -1,0 +1,30 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+func TestProbesBeyondTheShareWaitInOrder(t *testing.T) {
+	var delivered, expected []byte
+	queue := probeQueue{context: new(loop.Context), deliver: func(_ model.NodeID, envelope wire.Envelope) error {
+		delivered = append(delivered, envelope.Payload[0])
+		return nil
+	}}
+	reusedPayload := []byte{0}
+	for index := range 2 * maxProbesPerIteration {
+		reusedPayload[0], expected = byte(index), append(expected, byte(index))
+		require.NoError(t, queue.addProbe(1, wire.Envelope{Payload: reusedPayload}))
+	}
+	queue.finishIteration()
+	require.Equal(t, expected[:maxProbesPerIteration], delivered)
+	require.Equal(t, time.Nanosecond, queue.context.GetNextDeadline())
+	queue.finishIteration()
+	require.Equal(t, expected, delivered)
+}
