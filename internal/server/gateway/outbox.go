@@ -29,12 +29,14 @@ var errSlowReader = status.Errorf(codes.ResourceExhausted,
 type outbox struct {
 	budget     *replyBudget
 	connection *watchedConnection
-	endSession func(cause error)
 	flushed    wakeup.Signal
 	sent       wakeup.Signal
 
 	mutex sync.Mutex
-	queue rpcbatch.Queue
+	// endSession references the stream, so abandon clears it. Otherwise the cleanup
+	// of a notifying buffer would reference that buffer, and neither would be collected.
+	endSession func(cause error)
+	queue      rpcbatch.Queue
 	// sendingBytes have left the queue and have not been passed to gRPC.
 	sendingBytes int
 	// transportBytes are held by gRPC, even after the session, until the client reads them or the connection closes.
@@ -98,15 +100,20 @@ func (o *outbox) addFields(response *pb.SessionResponse) {
 func (o *outbox) close() { o.applyChange(func() { o.isClosed = true }) }
 
 // abandon discards the queued replies and all later ones.
-func (o *outbox) abandon() { o.applyChange(func() { o.usage.isAbandoned = true }) }
+func (o *outbox) abandon() {
+	o.applyChange(func() { o.usage.isAbandoned, o.endSession = true, nil })
+}
 
 // evict ends the session or, if it has ended, the connection. It does not block.
 func (o *outbox) evict() {
-	if o.getUsage().isAbandoned {
-		o.connection.cancel()
-		go func() { _ = o.connection.Close() }()
-	}
-	o.endSession(errSlowReader)
+	o.applyChange(func() {
+		if o.usage.isAbandoned {
+			o.connection.cancel()
+			go func() { _ = o.connection.Close() }()
+		} else {
+			o.endSession(errSlowReader)
+		}
+	})
 	o.abandon()
 }
 

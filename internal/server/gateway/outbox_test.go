@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,4 +82,18 @@ func TestRequestsOfStalledSessionAreCharged(t *testing.T) {
 		require.Error(t, replies.waitForSpace(ctx, 0))
 		require.ErrorIs(t, context.Cause(ctx), errSlowReader)
 	})
+}
+
+func TestRepliesThatGRPCNeverFreesAreCollected(t *testing.T) {
+	budget, stream := new(replyBudget), new(retainingSender)
+	replies := newOutbox(budget, newWatchedConnection(nil), func(error) { runtime.KeepAlive(stream) })
+	replies.addReply(&pb.Reply{Rows: []*pb.Row{{Value: make([]byte, chargeUnitBytes)}}})
+	replies.close()
+	replies.wakeSender()
+	require.ErrorIs(t, replies.sendUntilClosed(t.Context(), stream, func() {}), io.EOF)
+	replies.abandon()
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return budget.chargedBytes.Load() == 0
+	}, 10*time.Second, time.Millisecond)
 }
