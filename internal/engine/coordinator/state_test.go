@@ -14,14 +14,15 @@ func TestOnlyListedTransitionsAreValid(t *testing.T) {
 		transition func(*transaction)
 		validFrom  []state
 	}{
-		"locking":     {(*transaction).becomeLocking, []state{stateIdle, stateDelayed}},
-		"idle":        {(*transaction).becomeIdle, []state{stateLocking}},
-		"withdrawing": {func(txn *transaction) { txn.becomeWithdrawing(model.OutcomeCanceled) }, []state{stateLocking}},
-		"preparing":   {(*transaction).becomePreparing, []state{stateIdle}},
-		"deciding":    {(*transaction).becomeDeciding, []state{statePreparing}},
+		"locking":             {(*transaction).becomeLocking, []state{stateIdle, stateDelayed}},
+		"idle":                {(*transaction).becomeIdle, []state{stateLocking}},
+		"delayed with a lock": {(*transaction).becomeDelayed, nil},
+		"withdrawing":         {func(txn *transaction) { txn.becomeWithdrawing(model.OutcomeCanceled) }, []state{stateLocking}},
+		"preparing":           {(*transaction).becomePreparing, []state{stateIdle}},
+		"deciding":            {(*transaction).becomeDeciding, []state{statePreparing}},
 		"failed": {
 			func(txn *transaction) { txn.becomeEnded(model.OutcomeLockLost) },
-			[]state{stateIdle, stateLocking, stateWithdrawing, statePreparing, stateDeciding},
+			[]state{stateIdle, stateDelayed, stateLocking, stateWithdrawing, statePreparing, stateDeciding},
 		},
 		"committed without the primary's answer": {func(txn *transaction) { txn.becomeEnded(model.OutcomeCommitted) }, nil},
 	} {
