@@ -50,7 +50,7 @@ type Coordinator struct {
 	txns       *txnTable
 	locks      lockDriver
 	commits    commitDriver
-	lookups    map[model.TxnID]*outcomeLookup
+	lookups    lookupDriver
 	checkTimer *timers.Timer
 	detection  wire.DetectionTraffic
 
@@ -78,7 +78,7 @@ func New(options Options) *Coordinator {
 		txns:    txns,
 		locks:   lockDriver{context: context, routes: routes, txns: txns, gates: admission.NewController(context)},
 		commits: commitDriver{routes: routes, txns: txns},
-		lookups: map[model.TxnID]*outcomeLookup{},
+		lookups: lookupDriver{context: context, routes: routes, byQuery: map[model.Timestamp]*outcomeLookup{}},
 	}
 }
 
@@ -100,7 +100,7 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	case wire.KindCommitReply:
 		return wire.Handle(&c.codec, payload, &c.commitReply, c.commits.handleReply)
 	case wire.KindOutcomeReply:
-		return wire.Handle(&c.codec, payload, new(wire.OutcomeReply), c.handleOutcomeReply)
+		return wire.Handle(&c.codec, payload, new(wire.OutcomeReply), c.lookups.handleReply)
 	case wire.KindCoordinatorDetection:
 		return wire.Handle(&c.codec, payload, new(wire.CoordinatorDetection), c.handleDetection)
 	case wire.KindLivenessQuery:

@@ -1,48 +1,149 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// outcomeLookup is a pending query to a transaction's primary.
-type outcomeLookup struct {
-	callbacks []func(model.Outcome)
+const (
+	// queryInterval is the period at which unanswered outcome queries are repeated.
+	queryInterval = 100 * time.Millisecond
+	// maxScanQueries limits the queries that a loop sends per queryInterval in rounds to all shards.
+	maxScanQueries = 8192
+)
+
+// LookupRequest names a transaction of any coordinator.
+type LookupRequest struct {
+	Txn model.TxnID
+	// FirstWriteKey selects the shard that is asked first. No result relies on its being right.
+	FirstWriteKey string
+	// IsKeyShardOnly prevents queries to the other shards.
+	IsKeyShardOnly bool
 }
 
-// LookUpOutcome passes done the outcome of a commit by any coordinator: OutcomeCommitted,
-// OutcomeLockLost if it has not committed and never will, or OutcomeUnknown.
-func (c *Coordinator) LookUpOutcome(txn model.TxnID, firstWriteKey string, done func(model.Outcome)) {
-	if lookup := c.lookups[txn]; lookup != nil {
-		lookup.callbacks = append(lookup.callbacks, done)
+// LookupResult answers a LookupRequest.
+type LookupResult struct {
+	// Outcome is OutcomeCommitted, OutcomeLockLost if the transaction has written nothing and never will, or OutcomeUnknown.
+	Outcome model.Outcome
+	// IsFirstWriteExcluded means that it has not committed with FirstWriteKey as its first write, and never will.
+	IsFirstWriteExcluded bool
+}
+
+// LookUpOutcome passes done the result of request. It ends the transaction, unless that has begun to commit.
+func (c *Coordinator) LookUpOutcome(request LookupRequest, done func(LookupResult)) {
+	lookup := &outcomeLookup{request: request, done: done, deadline: c.Context.Now() + c.Cluster.Timers.Unavailable}
+	c.lookups.startRound(lookup, roundKeyShard)
+}
+
+// lookupRound is one step of a lookup. Only the primary records a commit, and no shard can
+// tell whether it is the primary of a transaction that it does not know.
+type lookupRound uint8
+
+const (
+	// roundKeyShard finds the commit if the key is right.
+	roundKeyShard lookupRound = iota
+	// roundEnding asks all shards. Afterwards, the transaction has lost a lock or begun to commit.
+	roundEnding
+	// roundConfirming asks all shards again, because during roundEnding an open transaction
+	// could still lock a row on a shard that had answered, and commit there.
+	roundConfirming
+)
+
+type outcomeLookup struct {
+	request       LookupRequest
+	done          func(LookupResult)
+	deadline      time.Duration
+	round         lookupRound
+	pendingShards []model.ShardID
+	// hasUnknownAnswer means that a shard no longer has, or could not read, the records of that time.
+	hasUnknownAnswer bool
+}
+
+func (l *outcomeLookup) finish(outcome model.Outcome) {
+	l.done(LookupResult{Outcome: outcome, IsFirstWriteExcluded: l.round != roundKeyShard && outcome != model.OutcomeCommitted})
+}
+
+// lookupDriver runs outcome lookups.
+type lookupDriver struct {
+	context *loop.Context
+	routes  shardRoutes
+	// byQuery has each lookup under a number that is new for each round, so no reply counts for another round or key.
+	byQuery map[model.Timestamp]*outcomeLookup
+	// scanQueryCount is the part of maxScanQueries that has been used since scanPeriodStart.
+	scanQueryCount  int
+	scanPeriodStart time.Duration
+}
+
+func (d *lookupDriver) startRound(lookup *outcomeLookup, round lookupRound) {
+	lookup.round = round
+	if round == roundKeyShard {
+		lookup.pendingShards = []model.ShardID{d.routes.findShard([]byte(lookup.request.FirstWriteKey))}
+	} else {
+		for shard := range model.ShardID(d.routes.cluster.ShardCount) {
+			lookup.pendingShards = append(lookup.pendingShards, shard)
+		}
+	}
+	number := d.context.NextTimestamp()
+	d.byQuery[number] = lookup
+	d.sendQueries(number)
+}
+
+func (d *lookupDriver) sendQueries(number model.Timestamp) {
+	switch lookup := d.byQuery[number]; {
+	case lookup == nil:
+	case d.context.Now() > lookup.deadline:
+		delete(d.byQuery, number)
+		lookup.finish(model.OutcomeUnknown)
+	default:
+		query := &wire.OutcomeQuery{Txn: lookup.request.Txn, Number: number}
+		for _, shard := range lookup.pendingShards {
+			if d.routes.confirmRoute(shard) && (lookup.round == roundKeyShard || d.admitScanQuery()) {
+				d.routes.Send(shard, query)
+			}
+		}
+		d.context.Schedule(queryInterval, func() { d.sendQueries(number) })
+	}
+}
+
+func (d *lookupDriver) admitScanQuery() bool {
+	if now := d.context.Now(); now-d.scanPeriodStart >= queryInterval {
+		d.scanPeriodStart, d.scanQueryCount = now, 0
+	}
+	d.scanQueryCount++
+	return d.scanQueryCount <= maxScanQueries
+}
+
+func (d *lookupDriver) handleReply(reply *wire.OutcomeReply) {
+	lookup := d.byQuery[reply.Number]
+	if lookup == nil || lookup.request.Txn != reply.Txn {
 		return
 	}
-	lookup := &outcomeLookup{callbacks: []func(model.Outcome){done}}
-	c.lookups[txn] = lookup
-	c.queryOutcome(txn, model.FindShard(firstWriteKey, c.Cluster.ShardCount), lookup, 0)
-}
-
-func (c *Coordinator) queryOutcome(txn model.TxnID, primary model.ShardID, lookup *outcomeLookup, elapsed time.Duration) {
-	const queryInterval = 100 * time.Millisecond
-	switch {
-	case c.lookups[txn] != lookup:
-	case elapsed > c.Cluster.Timers.Unavailable:
-		c.handleOutcomeReply(&wire.OutcomeReply{Txn: txn, Outcome: model.OutcomeUnknown})
-	default:
-		if c.routes.confirmRoute(primary) {
-			c.Router.Send(primary, &wire.OutcomeQuery{Txn: txn})
-		}
-		c.Context.Schedule(queryInterval, func() { c.queryOutcome(txn, primary, lookup, elapsed+queryInterval) })
+	d.routes.MarkAlive(reply.Shard)
+	if index, isPending := slices.BinarySearch(lookup.pendingShards, reply.Shard); isPending {
+		lookup.pendingShards = slices.Delete(lookup.pendingShards, index, index+1)
 	}
-}
-
-func (c *Coordinator) handleOutcomeReply(reply *wire.OutcomeReply) {
-	if lookup := c.lookups[reply.Txn]; lookup != nil {
-		delete(c.lookups, reply.Txn)
-		for _, callback := range lookup.callbacks {
-			callback(reply.Outcome)
-		}
+	isCommitted := reply.Outcome == model.OutcomeCommitted
+	lookup.hasUnknownAnswer = lookup.hasUnknownAnswer || reply.Outcome == model.OutcomeUnknown
+	if !isCommitted && len(lookup.pendingShards) > 0 {
+		return
+	}
+	delete(d.byQuery, reply.Number)
+	switch {
+	case isCommitted:
+		lookup.finish(model.OutcomeCommitted)
+	case lookup.hasUnknownAnswer:
+		lookup.finish(model.OutcomeUnknown)
+	case lookup.request.IsKeyShardOnly:
+		lookup.done(LookupResult{Outcome: model.OutcomeUnknown, IsFirstWriteExcluded: true})
+	case lookup.round == roundKeyShard:
+		d.startRound(lookup, roundEnding)
+	case lookup.round == roundEnding:
+		d.startRound(lookup, roundConfirming)
+	default:
+		lookup.finish(model.OutcomeLockLost)
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -111,6 +112,7 @@ func (a *attempt) disconnect() {
 }
 
 // lookUpOutcome asks random nodes until one knows whether the attempt has committed.
+// Half of the lookups have a random key.
 func (a *attempt) lookUpOutcome() {
 	if !a.connect(drawElement(a.random, a.nodes)) {
 		const reconnectDelay = 100 * time.Millisecond
@@ -118,8 +120,16 @@ func (a *attempt) lookUpOutcome() {
 		return
 	}
 	c := a.connection
+	request := coordinator.LookupRequest{Txn: a.Txn, FirstWriteKey: a.Writes[0].Key, IsKeyShardOnly: a.random.drawBool(50)}
+	if !request.IsKeyShardOnly {
+		request.FirstWriteKey = strconv.Itoa(a.random.Int())
+	}
 	c.loop.postAfter(c.latency, func() {
-		c.loop.engine.Coordinator().LookUpOutcome(a.Txn, a.Writes[0].Key, func(outcome model.Outcome) {
+		c.loop.engine.Coordinator().LookUpOutcome(request, func(result coordinator.LookupResult) {
+			outcome := result.Outcome
+			if request.IsKeyShardOnly && result.IsFirstWriteExcluded {
+				outcome = model.OutcomeLockLost
+			}
 			a.coverage[getLookupCounter(outcome)]++
 			a.scheduleReply(c, &reply{outcome: outcome})
 		})

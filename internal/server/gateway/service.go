@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/coordinator"
 )
 
 // storeService implements pb.StoreServiceServer.
@@ -47,11 +48,13 @@ func (s *storeService) GetOutcome(ctx context.Context, request *pb.GetOutcomeReq
 			"first_write_key has %d bytes, expected 1 to %d", len(key), model.MaxKeyBytes)
 	}
 	loop := s.options.Loops[txn.Sequence%uint64(len(s.options.Loops))]
-	outcome, err := queryLoop(ctx, loop, func(done func(model.Outcome)) {
-		loop.Coordinator().LookUpOutcome(txn, key, done)
+	result, err := queryLoop(ctx, loop, func(done func(coordinator.LookupResult)) {
+		loop.Coordinator().LookUpOutcome(coordinator.LookupRequest{Txn: txn, FirstWriteKey: key, IsKeyShardOnly: request.KeyShardOnly}, done)
 	})
 	if err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	return &pb.GetOutcomeResponse{Outcome: pb.Outcome(outcome), ClusterId: s.options.ClusterID}, nil
+	return &pb.GetOutcomeResponse{
+		Outcome: pb.Outcome(result.Outcome), FirstWriteExcluded: result.IsFirstWriteExcluded, ClusterId: s.options.ClusterID,
+	}, nil
 }

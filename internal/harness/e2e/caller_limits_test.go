@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// With two nodes paused there is no failover, and timers.unavailable exceeds testTimeout. So only the limits can end the calls.
+func TestLimitsEndCallsWhileNodesArePaused(t *testing.T) {
+	const limit = 100 * time.Millisecond
+	f := startFaultFixture(t, func(cluster *config.Cluster) { cluster.Timers.Unavailable = 2 * testTimeout })
+	lockWith := func(option client.LockOption) func(*client.Txn, context.Context) error {
+		return func(txn *client.Txn, ctx context.Context) error { return txn.Delete(ctx, "{0}other", option) }
+	}
+	var checks []func()
+	for _, coordinator := range []model.NodeID{1, 3} {
+		store := f.connectTo(t, f.getAddress(coordinator))
+		for _, test := range []struct {
+			call     func(*client.Txn, context.Context) error
+			deadline time.Duration
+			expected []error
+		}{
+			{lockWith(client.WithLockTimeout(limit)), time.Hour, []error{client.ErrUnavailable, client.ErrLockTimeout}},
+			{lockWith(client.WithNoWait()), time.Hour, []error{client.ErrUnavailable}},
+			{lockWith(client.LockOption{}), limit, []error{client.ErrCanceled}},
+			{(*client.Txn).Commit, limit, []error{client.ErrCanceled}},
+		} {
+			txn := beginReader(t, store, keysByNode[0])
+			checks = append(checks, func() {
+				ctx, cancel := context.WithTimeout(t.Context(), test.deadline)
+				defer cancel()
+				err := startCall(t, func() error { return test.call(txn, ctx) })()
+				require.True(t, slices.ContainsFunc(test.expected, func(expected error) bool { return errors.Is(err, expected) }),
+					"error is %v, expected one of %v", err, test.expected)
+			})
+		}
+	}
+	require.NoError(t, f.PauseNodes(1, 2))
+	for _, check := range checks {
+		check()
+	}
+	require.NoError(t, f.ResumeNodes(1, 2))
+}
