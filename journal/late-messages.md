@@ -34,7 +34,14 @@ a replaced process may only have been paused.
 
 A victim's release now also skips a transaction with proposed writes, and the state machine panics on such a release.
 
+## Cost
+
+`BenchmarkLockAndCommit`, 20 alternating runs on a busy machine: a median of 2.81 µs before (1.9-3.3) and 2.82 µs after (2.3-3.5),
+which includes the split of the table and a label per transaction. Both make 5 allocations, of 441 and 374 bytes in all.
+
 ## Limits
 
 A revocation makes older transactions of the same event loop lose a repeated vote. That needs a fault, and is safe. The vote is
 also lost with its epoch. `spec/commit.pml` has a failing variant for each rule.
+
+A redirect of a request's only copy proves that no shard has queued it. That relies on the transport delivering a frame at most once.

@@ -57,6 +57,8 @@ type lockCall struct {
 	shard        model.ShardID
 	// epoch is the lock table that may have queued the request, unless it is unsent.
 	epoch uint64
+	// serial is that of the last copy. A repeated redirect of an earlier one says nothing about it.
+	serial wire.Serial
 }
 
 type callKey struct {
@@ -162,9 +164,10 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 		return
 	}
 
+	l.serial = d.txns.nextSerial()
 	request := &d.request
 	*request = wire.LockRequest{
-		Serial: d.txns.nextSerial(), Wait: id, Epoch: epoch,
+		Serial: l.serial, Wait: id, Epoch: epoch,
 		Mode: l.mode, Priority: txn.priority, NoWait: l.noWait, Age: txn.age, HoldsQueuedRow: txn.ticket.HoldsQueuedRow(),
 		Floor: txn.detection.Floor, IsAdmitted: id.Request > 1 || l.delivery == deliveryRepeated,
 		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
@@ -218,7 +221,7 @@ func (d *lockDriver) findPendingRequest(id model.WaitID) *transaction {
 func (d *lockDriver) handleRedirect(request *wire.LockRequest) {
 	switch txn := d.findPendingRequest(request.Wait); {
 	case txn == nil:
-	case txn.call.delivery == deliverySentOnce:
+	case txn.call.delivery == deliverySentOnce && request.Serial == txn.call.serial:
 		d.startRequest(txn)
 	default:
 		d.sendRequest(txn)
