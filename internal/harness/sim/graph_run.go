@@ -56,7 +56,6 @@ func RunGraph(graph GraphCase, options Options) GraphResult {
 func (w *world) runGraph(graph *GraphCase) {
 	defer w.reportPanic()
 	w.startCluster()
-	w.costs.checkBoundPeriodically()
 	members := graph.Build(w.random.Rand)
 	attempts := w.acquireSharedRows(members, graph.AgeOrder)
 	spread := time.Duration(graph.SpreadMicroseconds) * time.Microsecond

@@ -109,6 +109,7 @@ func (w *world) startCluster() {
 	}
 	if w.plan.mode != ModeUnreliable {
 		w.locks.checkCyclesPeriodically()
+		w.costs.checkBoundPeriodically()
 	}
 }
 
