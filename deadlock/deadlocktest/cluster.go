@@ -1,9 +1,6 @@
-// Package deadlocktest checks that a lock manager keeps the duties of a deadlock.Host.
-// It runs the lock manager's shards on a simulated clock and network, and plays their coordinators.
 package deadlocktest
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,33 +8,6 @@ import (
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/timers"
 )
-
-// Shard is one shard of the lock manager under test.
-type Shard interface {
-	// Lock requests request.Key in exclusive mode.
-	Lock(request deadlock.Wait)
-	// Release ends the wait and the locks of txn.
-	Release(txn deadlock.TxnID)
-	// HandleMessage passes message to the shard's Detector.
-	HandleMessage(message deadlock.Message)
-	// Restart returns the shard as it would be after a crash, with only its durable state.
-	Restart(environment Environment) Shard
-
-	HoldsLocks(txn deadlock.TxnID) bool
-	DescribeEdge(waiter deadlock.WaitID, holder deadlock.TxnID) (deadlock.CertificateEdge, bool)
-}
-
-// Environment connects a Shard to the simulation.
-type Environment interface {
-	deadlock.Environment
-	// ReportGrant answers Shard.Lock. floor is the result of Detector.RemoveWait, or zero.
-	ReportGrant(id deadlock.WaitID, floor deadlock.Rank)
-	// ReportDeadlock answers the Shard.Lock call of a victim.
-	ReportDeadlock(certificate *deadlock.Certificate)
-}
-
-// Factory returns an empty Shard whose Detector has options.
-type Factory func(environment Environment, options deadlock.Options) Shard
 
 // HopDelay is the delay of every message, unless Cluster.ExtraDelays adds to it.
 const HopDelay = 250 * time.Microsecond
@@ -60,6 +30,7 @@ type Cluster struct {
 	events       timers.Queue
 	txns         []*Txn
 	environments []*environment
+	oracle       oracle
 }
 
 // Txn is a simulated transaction.
@@ -76,11 +47,22 @@ type Txn struct {
 	waitShard  deadlock.ShardID
 	heldShards []deadlock.ShardID
 	isEnded    bool
+	// onWaitEnd, if set, runs when a grant or a timeout has reached the coordinator.
+	onWaitEnd func()
+}
+
+func (t *Txn) endWait(floor deadlock.Rank) {
+	t.IsWaiting = false
+	t.detection.EndWait(floor)
+	if t.onWaitEnd != nil {
+		t.onWaitEnd()
+	}
 }
 
 // NewCluster returns shardCount empty shards.
 func NewCluster(factory Factory, shardCount int, seed uint64) *Cluster {
 	c := &Cluster{ExtraDelays: map[deadlock.ShardID]time.Duration{}, now: time.Hour}
+	c.oracle = newOracle(c)
 	for shard := range deadlock.ShardID(shardCount) {
 		options := deadlock.Options{
 			Shard: shard, Random: rand.New(rand.NewPCG(seed, uint64(shard))), PinDuration: 250 * time.Millisecond,
@@ -100,17 +82,50 @@ func (c *Cluster) Begin(priority uint8) *Txn {
 	return txn
 }
 
-// Lock sends an exclusive lock request.
+// Lock sends an exclusive lock request, which is an upgrade if txn shares key.
 func (c *Cluster) Lock(txn *Txn, shard deadlock.ShardID, key string) {
-	txn.LastRequest = deadlock.WaitID{Txn: txn.ID, Request: txn.LastRequest.Request + 1}
-	txn.waitShard, txn.IsWaiting = shard, true
-	txn.detection.BeginWait(txn.LastRequest, shard)
-	request := deadlock.Wait{
-		ID: txn.LastRequest, Key: key, Priority: txn.priority, Age: txn.Age, QueuedAt: deadlock.Timestamp(c.now),
-		Floor: txn.detection.Floor, HeldShards: slices.Clone(txn.heldShards),
-	}
-	c.callShard(shard, func(target Shard) { target.Lock(request) })
+	c.sendRequest(txn, rowID{shard, key}, deadlock.Exclusive)
 }
+
+// LockShared sends a shared lock request. It panics unless the shard is a SharedShard.
+func (c *Cluster) LockShared(txn *Txn, shard deadlock.ShardID, key string) {
+	c.sendRequest(txn, rowID{shard, key}, deadlock.Shared)
+}
+
+func (c *Cluster) sendRequest(txn *Txn, row rowID, mode deadlock.Mode) {
+	txn.LastRequest = deadlock.WaitID{Txn: txn.ID, Request: txn.LastRequest.Request + 1}
+	txn.waitShard, txn.IsWaiting = row.shard, true
+	txn.detection.BeginWait(txn.LastRequest, row.shard)
+	request := deadlock.Wait{
+		ID: txn.LastRequest, Key: row.key, Priority: txn.priority, Age: txn.Age, QueuedAt: deadlock.Timestamp(c.now),
+		Floor: txn.detection.Floor, HeldShards: slices.Clone(txn.heldShards), IsUpgrade: c.oracle.findGrant(row, txn) != nil,
+	}
+	c.callShard(row.shard, func(target Shard) {
+		c.oracle.waits[request.ID] = &lockEntry{txn: txn, row: row, mode: mode}
+		if mode == deadlock.Shared {
+			sharedTarget, _ := target.(SharedShard)
+			sharedTarget.LockShared(request)
+		} else {
+			target.Lock(request)
+		}
+	})
+}
+
+// ExpireWait makes the last request of txn time out, if it is still queued when the message
+// arrives. txn keeps its locks. It panics unless the shard is a TimeoutShard.
+func (c *Cluster) ExpireWait(txn *Txn) {
+	id, shard := txn.LastRequest, txn.waitShard
+	c.callShard(shard, func(target Shard) {
+		timeoutTarget, _ := target.(TimeoutShard)
+		timeoutTarget.ExpireWait(id, func(floor deadlock.Rank) {
+			delete(c.oracle.waits, id)
+			c.environments[shard].callCoordinator(id.Txn, func(txn *Txn) { txn.endWait(floor) })
+		})
+	})
+}
+
+// Err returns the oracle's first finding: a false or wrongly chosen victim, or a conflicting or unfenced grant.
+func (c *Cluster) Err() error { return c.oracle.err }
 
 // End ends txn, whether or not it waits.
 func (c *Cluster) End(txn *Txn) {
@@ -122,6 +137,7 @@ func (c *Cluster) End(txn *Txn) {
 
 // Restart crashes and restarts shard. Its successor serves at once, so no pin may be in use.
 func (c *Cluster) Restart(shard deadlock.ShardID) {
+	c.oracle.removeVolatileEntries(shard)
 	c.environments[shard].isCrashed = true
 	c.environments[shard] = &environment{cluster: c}
 	c.Shards[shard] = c.Shards[shard].Restart(c.environments[shard])
@@ -164,59 +180,4 @@ func (c *Cluster) sendToShard(shard deadlock.ShardID, message deadlock.Message) 
 	if decoded, isDelivered := c.transmit(message); isDelivered {
 		c.callShard(shard, func(target Shard) { target.HandleMessage(decoded) })
 	}
-}
-
-// environment is the Environment of one incarnation of a shard.
-type environment struct {
-	cluster   *Cluster
-	isCrashed bool
-}
-
-func (e *environment) Now() time.Duration { return e.cluster.now }
-
-func (*environment) GetLeaseExpiry() time.Duration { return math.MaxInt64 }
-
-func (e *environment) Schedule(delay time.Duration, callback func()) {
-	e.cluster.schedule(delay, func() {
-		if !e.isCrashed {
-			callback()
-		}
-	})
-}
-
-func (e *environment) SendToShard(shard deadlock.ShardID, message deadlock.Message) {
-	e.cluster.sendToShard(shard, message)
-}
-
-func (e *environment) callCoordinator(id deadlock.TxnID, call func(*Txn)) {
-	e.cluster.schedule(HopDelay, func() {
-		if txn := e.cluster.txns[id.Sequence]; !txn.isEnded {
-			call(txn)
-		}
-	})
-}
-
-func (e *environment) SendToCoordinator(message deadlock.Message) {
-	if decoded, isDelivered := e.cluster.transmit(message); isDelivered {
-		e.callCoordinator(decoded.GetTxn(), func(txn *Txn) {
-			if txn.detection.HandleMessage(decoded, e.cluster.sendToShard) {
-				e.cluster.End(txn)
-			}
-		})
-	}
-}
-
-func (e *environment) ReportGrant(id deadlock.WaitID, floor deadlock.Rank) {
-	e.callCoordinator(id.Txn, func(txn *Txn) {
-		txn.IsWaiting = false
-		txn.detection.EndWait(floor)
-		if !slices.Contains(txn.heldShards, txn.waitShard) {
-			txn.heldShards = append(txn.heldShards, txn.waitShard)
-		}
-	})
-}
-
-func (e *environment) ReportDeadlock(certificate *deadlock.Certificate) {
-	e.cluster.Certificates = append(e.cluster.Certificates, certificate)
-	e.callCoordinator(certificate.Edges[0].Waiter.Txn, e.cluster.End)
 }

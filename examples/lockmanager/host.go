@@ -9,54 +9,65 @@ import (
 
 // AppendHolders implements deadlock.Host.
 func (m *Manager) AppendHolders(holders []deadlock.TxnID, key string) []deadlock.TxnID {
-	if grant, isHeld := m.holders[key]; isHeld {
-		return append(holders, grant.id.Txn)
+	for _, grant := range m.holders[key] {
+		holders = append(holders, grant.id.Txn)
 	}
 	return holders
 }
 
 // AppendHeldKeys implements deadlock.Host.
 func (m *Manager) AppendHeldKeys(keys []string, txn deadlock.TxnID) []string {
-	return append(keys, m.listHeldKeys(txn)...)
+	return append(keys, m.heldKeys[txn]...)
 }
 
 // HoldsLocks implements deadlock.Host.
-func (m *Manager) HoldsLocks(txn deadlock.TxnID) bool { return len(m.listHeldKeys(txn)) > 0 }
+func (m *Manager) HoldsLocks(txn deadlock.TxnID) bool { return len(m.heldKeys[txn]) > 0 }
 
 // DescribeEdge implements deadlock.Host.
 func (m *Manager) DescribeEdge(waiter deadlock.WaitID, holder deadlock.TxnID) (deadlock.CertificateEdge, bool) {
-	wait, _ := m.detector.GetWait(waiter.Txn)
-	grant, queue := m.holders[wait.Key], m.queues[wait.Key]
-	index := slices.IndexFunc(queue, func(queued request) bool { return queued.id == waiter })
-	if index < 0 || grant.id.Txn != holder {
+	description, _ := m.detector.GetWait(waiter.Txn)
+	wait, grant := m.findWait(waiter), m.holders.findRequest(description.Key, holder)
+	if wait == nil || grant == nil || !wait.conflictsWith(grant) {
 		return deadlock.CertificateEdge{}, false
 	}
 	return deadlock.CertificateEdge{
-		Waiter: waiter, Priority: wait.Priority, Age: wait.Age, Shard: m.options.Shard, Key: wait.Key,
-		WaitMode: deadlock.Exclusive, WaitedAt: queue[index].since,
-		GrantRequest: grant.id.Request, GrantMode: deadlock.Exclusive, GrantedAt: grant.since,
+		Waiter: waiter, Priority: description.Priority, Age: description.Age, Shard: m.options.Shard, Key: wait.key,
+		WaitMode: wait.mode, WaitedAt: wait.since,
+		GrantRequest: grant.id.Request, GrantMode: grant.mode, GrantedAt: grant.since,
 	}, true
 }
 
-// GrantOutOfOrder implements deadlock.Host. With exclusive locks only, queue order alone blocks nobody.
-func (*Manager) GrantOutOfOrder(deadlock.WaitID) {}
+// GrantOutOfOrder implements deadlock.Host.
+func (m *Manager) GrantOutOfOrder(waiter deadlock.WaitID) {
+	if wait := m.findWait(waiter); wait != nil && m.isCompatible(wait) {
+		m.grantWait(wait)
+	}
+}
 
-// CommitFence implements deadlock.Host.
+// CommitFence implements deadlock.Host. A fence for a later wait of the transaction replaces the earlier one.
 func (m *Manager) CommitFence(victim deadlock.WaitID, shards []deadlock.ShardID, done func()) {
-	m.disk.fences = append(m.disk.fences, fence{victim, shards, m.listHeldKeys(victim.Txn)})
+	added := fence{victim: victim, shards: shards}
+	for _, key := range m.heldKeys[victim.Txn] {
+		added.grants = append(added.grants, m.holders.findRequest(key, victim.Txn))
+	}
+	m.disk.removeFence(victim.Txn)
+	m.disk.fences = append(m.disk.fences, added)
 	done()
 }
 
 // LiftFence implements deadlock.Host.
 func (m *Manager) LiftFence(txn deadlock.TxnID) {
-	var keys []string
-	m.disk.fences = slices.DeleteFunc(m.disk.fences, func(f fence) bool {
-		if f.victim.Txn == txn {
-			keys = append(keys, f.keys...)
-		}
-		return f.victim.Txn == txn
-	})
-	m.grantWaiters(keys)
+	for _, grant := range m.disk.removeFence(txn).grants {
+		m.grantWaiters(grant.key)
+	}
+}
+
+func (d *Disk) removeFence(txn deadlock.TxnID) (removed fence) {
+	if index := slices.IndexFunc(d.fences, func(f fence) bool { return f.victim.Txn == txn }); index >= 0 {
+		removed = d.fences[index]
+		d.fences = slices.Delete(d.fences, index, index+1)
+	}
+	return removed
 }
 
 // Abort implements deadlock.Host.
@@ -65,7 +76,7 @@ func (m *Manager) Abort(certificate *deadlock.Certificate, _ []deadlock.ShardID)
 	certificate.ID = deadlock.CertificateID{
 		Shard: m.options.Shard, DecidedAt: m.appendRecord("abort %v for %v", victim, certificate.Attempt),
 	}
-	m.withdraw(victim.Txn)
+	m.withdrawWait(victim.Txn)
 	m.ReportDeadlock(certificate)
 }
 

@@ -1,10 +1,9 @@
-// Package lockmanager puts package deadlock on a minimal lock manager: exclusive
-// locks, FIFO queues, and in-memory values instead of a disk.
+// Package lockmanager puts package deadlock on a minimal lock manager: shared and exclusive
+// locks, FIFO queues in which upgrades go first, and in-memory values instead of a disk.
 package lockmanager
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/edgechase/edgechase/deadlock"
@@ -27,97 +26,133 @@ type Disk struct {
 type fence struct {
 	victim deadlock.WaitID
 	shards []deadlock.ShardID
-	keys   []string
-}
-
-// request is a wait or a grant.
-type request struct {
-	id    deadlock.WaitID
-	since deadlock.Timestamp
+	grants []*request
 }
 
 // Manager is one shard. Use it from one goroutine.
 type Manager struct {
 	Environment
-	options  deadlock.Options
-	disk     *Disk
-	detector *deadlock.Detector
-	holders  map[string]request
-	queues   map[string][]request
+	options         deadlock.Options
+	disk            *Disk
+	detector        *deadlock.Detector
+	holders, queues requestLists
+	heldKeys        map[deadlock.TxnID][]string
 }
 
 // New starts a shard with no locks and the fences of disk. It panics if options are invalid.
 func New(environment Environment, options deadlock.Options, disk *Disk) *Manager {
-	m := &Manager{
-		Environment: environment, options: options, disk: disk, holders: map[string]request{}, queues: map[string][]request{},
-	}
-	var err error
-	if m.detector, err = deadlock.NewDetector(m, options); err != nil {
-		panic(err)
-	}
-	for _, saved := range slices.Clone(disk.fences) {
-		m.detector.RestoreFence(saved.victim, saved.shards)
-	}
+	m := &Manager{Environment: environment, options: options, disk: disk}
+	m.startDetector(m)
 	return m
 }
 
-// Lock grants or queues a request for a key that the transaction does not hold.
-func (m *Manager) Lock(wait deadlock.Wait) {
-	if m.isFree(wait.Key) {
-		m.grant(wait.Key, wait.ID)
+func (m *Manager) startDetector(host deadlock.Host) {
+	m.holders, m.queues, m.heldKeys = requestLists{}, requestLists{}, map[deadlock.TxnID][]string{}
+	var err error
+	if m.detector, err = deadlock.NewDetector(host, m.options); err != nil {
+		panic(err)
+	}
+	for _, saved := range slices.Clone(m.disk.fences) {
+		m.detector.RestoreFence(saved.victim, saved.shards)
+	}
+}
+
+// Lock grants or queues an exclusive request, for a key that the transaction shares or does not hold.
+func (m *Manager) Lock(wait deadlock.Wait) { m.requestLock(wait, deadlock.Exclusive) }
+
+// LockShared grants or queues a shared request, for a key that the transaction does not hold.
+func (m *Manager) LockShared(wait deadlock.Wait) { m.requestLock(wait, deadlock.Shared) }
+
+func (m *Manager) requestLock(wait deadlock.Wait, mode deadlock.Mode) {
+	added := &request{id: wait.ID, key: wait.Key, mode: mode}
+	queueIndex := len(m.queues[wait.Key])
+	if wait.IsUpgrade {
+		queueIndex = 0 // A queued writer waits for the upgrader's shared lock.
+	}
+	if queueIndex == 0 && m.isCompatible(added) {
+		m.grantLock(added, m.detector.GetGrantFloor(wait.Key))
 		return
 	}
-	m.queues[wait.Key] = append(m.queues[wait.Key], request{wait.ID, m.appendRecord("wait %v %q", wait.ID, wait.Key)})
+	added.since = m.appendRecord("wait %v %q %v", wait.ID, wait.Key, mode)
+	m.queues[wait.Key] = slices.Insert(m.queues[wait.Key], queueIndex, added)
 	m.detector.AddWait(wait)
+}
+
+// ExpireWait withdraws the wait id, once no resolution relies on it, and passes its floor to done.
+// It does nothing if the wait has ended by then.
+func (m *Manager) ExpireWait(id deadlock.WaitID, done func(floor deadlock.Rank)) {
+	m.detector.RunWhenUnpinned(id.Txn, func() {
+		if m.findWait(id) != nil {
+			done(m.withdrawWait(id.Txn))
+		}
+	})
 }
 
 // Release ends the wait and the locks of txn, once no resolution relies on them.
 func (m *Manager) Release(txn deadlock.TxnID) {
 	m.detector.RunWhenUnpinned(txn, func() {
-		m.withdraw(txn)
-		keys := m.listHeldKeys(txn)
-		for _, key := range keys {
-			delete(m.holders, key)
-		}
-		m.appendRecord("release %v", txn)
+		m.withdrawWait(txn)
+		m.releaseLocks(txn)
 		m.detector.ReportRelease(txn)
-		m.grantWaiters(keys)
 	})
 }
 
 // HandleMessage processes a detector message.
 func (m *Manager) HandleMessage(message deadlock.Message) { m.detector.HandleMessage(message) }
 
-func (m *Manager) isFree(key string) bool {
-	_, isHeld := m.holders[key]
-	return !isHeld && !slices.ContainsFunc(m.disk.fences, func(f fence) bool { return slices.Contains(f.keys, key) })
+func (m *Manager) findWait(id deadlock.WaitID) *request {
+	if wait, isWaiting := m.detector.GetWait(id.Txn); isWaiting && wait.ID == id {
+		return m.queues.findRequest(wait.Key, id.Txn)
+	}
+	return nil
 }
 
-func (m *Manager) grant(key string, id deadlock.WaitID) {
-	m.holders[key] = request{id, m.appendRecord("grant %v %q", id, key)}
-	m.ReportGrant(id, m.detector.RemoveWait(id.Txn))
+func (m *Manager) isCompatible(wait *request) bool {
+	return !slices.ContainsFunc(m.holders[wait.key], wait.conflictsWith) &&
+		!slices.ContainsFunc(m.disk.fences, func(f fence) bool { return slices.ContainsFunc(f.grants, wait.conflictsWith) })
 }
 
-func (m *Manager) grantWaiters(keys []string) {
-	for _, key := range keys {
-		if queue := m.queues[key]; len(queue) > 0 && m.isFree(key) {
-			m.queues[key] = queue[1:]
-			m.grant(key, queue[0].id)
-		}
+func (m *Manager) grantLock(grant *request, floor deadlock.Rank) {
+	if txn := grant.id.Txn; slices.Contains(m.heldKeys[txn], grant.key) {
+		m.holders.removeRequest(grant.key, txn)
+	} else {
+		m.heldKeys[txn] = append(m.heldKeys[txn], grant.key)
+	}
+	grant.since = m.appendRecord("grant %v %q %v", grant.id, grant.key, grant.mode)
+	m.holders[grant.key] = append(m.holders[grant.key], grant)
+	m.ReportGrant(grant.id, floor)
+}
+
+func (m *Manager) grantWait(wait *request) {
+	m.queues.removeRequest(wait.key, wait.id.Txn)
+	m.grantLock(wait, m.detector.RemoveWait(wait.id.Txn))
+}
+
+func (m *Manager) grantWaiters(key string) {
+	for len(m.queues[key]) > 0 && m.isCompatible(m.queues[key][0]) {
+		m.grantWait(m.queues[key][0])
 	}
 }
 
-func (m *Manager) withdraw(txn deadlock.TxnID) {
+func (m *Manager) withdrawWait(txn deadlock.TxnID) (floor deadlock.Rank) {
 	if wait, isWaiting := m.detector.GetWait(txn); isWaiting {
-		m.queues[wait.Key] = slices.DeleteFunc(m.queues[wait.Key], func(queued request) bool { return queued.id == wait.ID })
-		m.detector.RemoveWait(txn)
+		m.queues.removeRequest(wait.Key, txn)
+		floor = m.detector.RemoveWait(txn)
+		m.grantWaiters(wait.Key)
 	}
+	return floor
 }
 
-func (m *Manager) listHeldKeys(txn deadlock.TxnID) []string {
-	keys := slices.DeleteFunc(slices.Collect(maps.Keys(m.holders)), func(key string) bool { return m.holders[key].id.Txn != txn })
-	slices.Sort(keys)
-	return keys
+func (m *Manager) releaseLocks(txn deadlock.TxnID) {
+	keys := m.heldKeys[txn]
+	delete(m.heldKeys, txn)
+	for _, key := range keys {
+		m.holders.removeRequest(key, txn)
+	}
+	m.appendRecord("release %v", txn)
+	for _, key := range keys {
+		m.grantWaiters(key)
+	}
 }
 
 func (m *Manager) appendRecord(format string, arguments ...any) deadlock.Timestamp {

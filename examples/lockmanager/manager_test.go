@@ -3,6 +3,8 @@ package lockmanager
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/deadlock/deadlocktest"
 )
@@ -17,4 +19,14 @@ func TestConformance(t *testing.T) {
 	deadlocktest.RunConformance(t, func(environment deadlocktest.Environment, options deadlock.Options) deadlocktest.Shard {
 		return restartableManager{New(environment, options, new(Disk))}
 	})
+}
+
+// exclusiveShard hides the optional methods of a Shard.
+type exclusiveShard struct{ deadlocktest.Shard }
+
+func TestConformanceNeedsNoOptionalFeature(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, deadlocktest.CheckConformance(func(environment deadlocktest.Environment, options deadlock.Options) deadlocktest.Shard {
+		return exclusiveShard{restartableManager{New(environment, options, new(Disk))}}
+	}))
 }

@@ -36,12 +36,12 @@ func TestDenseGraphKeepsTheMessageBound(t *testing.T) {
 func TestOracleReportsMessagesAboveTheBound(t *testing.T) {
 	p := makeLocalNetworkPlan(scriptNodeCount, scriptNodeCount)
 	s := &script{t: t, world: newWorld(p, newRandomSource(1), Options{})}
-	s.cluster.Detector.RepairInterval = time.Millisecond // The plan, which would exempt it, has none.
+	s.cluster.Detector.RepairInterval = 100 * time.Millisecond // The plan, which would exempt it, has none.
 	s.startCluster()
 	s.beginHolding(0, exclusive, "{0}a")
 	s.beginHolding(0, exclusive, "{1}b").lockAndCommit("{0}a")
-	s.runFor(time.Second)
-	require.Len(t, s.violations, 1)
+	s.runFor(20 * time.Second)
+	require.Len(t, s.violations, 1, "cost %+v", s.costs.measureCost())
 	require.Equal(t, MessageBound, s.violations[0].Promise)
 }
 
