@@ -9,6 +9,7 @@ const (
 	// singleFanOutCost leaves room for the O(log n) probes that cross each lock of a chain of n.
 	singleFanOutCost = budgetWindow / 32
 	sharedFanOutCost = budgetWindow / 4
+	wideFanOutCost   = budgetWindow / 2
 	minReportCost    = budgetWindow / 8
 	// costPerEntry, for each holder or wait, takes over on locks with thousands of them.
 	costPerEntry = 10 * time.Microsecond
@@ -24,21 +25,21 @@ func (b *budget) getDelay(now time.Duration) time.Duration {
 	return max(b.fullAt-budgetWindow+time.Nanosecond-now, 0)
 }
 
-// addExpense caps the debt at one expense. The probe with which a lock resumes does not wait for the budget.
-func (b *budget) addExpense(now, cost time.Duration) {
-	b.fullAt = min(max(b.fullAt, now), now+budgetWindow) + cost
-}
+func (b *budget) addExpense(now, cost time.Duration) { b.fullAt = max(b.fullAt, now) + cost }
 
 // lockBudgets limits the search traffic of one lock.
 type lockBudgets struct {
 	fanOuts, reports budget
 }
 
-func getFanOutCost(holderCount int) time.Duration {
-	if holderCount <= 1 {
-		return singleFanOutCost
+func (v *vertex) getFanOutCost() time.Duration {
+	switch {
+	case v.isWidelyShared():
+		return max(wideFanOutCost, time.Duration(v.holderCount)*costPerEntry)
+	case v.holderCount > 1:
+		return sharedFanOutCost
 	}
-	return max(sharedFanOutCost, time.Duration(holderCount)*costPerEntry)
+	return singleFanOutCost
 }
 
 // getReportCost is at most budgetWindow, so that a sweep waits no longer than that for a report.
@@ -49,8 +50,7 @@ func getReportCost(entryCount int) time.Duration {
 // retainBudgets keeps the budgets of a widely shared lock that has lost its last waiter until they are full.
 // Otherwise a writer that repeatedly waits and cancels would cause a probe to every holder each time.
 func (d *Detector) retainBudgets(lock *vertex) {
-	const minHolderCount = 8
-	if lock.holderCount < minHolderCount {
+	if !lock.isWidelyShared() {
 		return
 	}
 	key, budgets := lock.key, lock.budgets

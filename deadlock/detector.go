@@ -39,6 +39,7 @@ type Detector struct {
 	pinSets    map[AttemptID]*pinSet
 	pinnedTxns map[TxnID]*pinnedTxn
 	attempts   map[AttemptID]*resolution
+	queue      resolutionQueue
 	fences     map[TxnID]*fence
 
 	// lastNumber numbers vertices, sweeps and attempts. Its random start separates lock tables of one shard.
@@ -140,7 +141,8 @@ func (d *Detector) GetEntryCount() int {
 		len(d.sweptVertices) + len(d.pinSets) + len(d.pinnedTxns) + len(d.attempts) + len(d.fences)
 }
 
-// RemoveWait reports that the wait of txn has ended. It returns the floor to send with a grant.
+// RemoveWait reports that the wait of txn has ended. It returns the floor to send with
+// the grant, or with any other answer after which the transaction may continue.
 func (d *Detector) RemoveWait(txn TxnID) Rank {
 	wait := d.waits[txn]
 	if wait == nil {

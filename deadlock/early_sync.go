@@ -1,19 +1,16 @@
 package deadlock
 
-// maxEarlySyncHolders keeps the cost of a lock with many holders and many waiters from being their product.
-const maxEarlySyncHolders = 8
-
 // syncEdgeRecords starts the sync that a pin of wait would need, so that it overlaps the rest of the
 // probe's traversal. Callers pass only waits that may be in a cycle: one that merely extends a chain or a
 // queue costs no sync. See journal/resolution.md.
 func (d *Detector) syncEdgeRecords(wait *waitState) {
-	if wait.isSyncStarted || wait.vertex.holderCount > maxEarlySyncHolders || !d.isPending(wait) {
+	if wait.isSyncStarted || wait.vertex.isWidelyShared() || !d.isPending(wait) {
 		return
 	}
 	wait.isSyncStarted = true
 	holders := d.listHolders(wait.vertex)
-	if len(holders) > maxEarlySyncHolders {
-		return
+	if wait.vertex.isWidelyShared() {
+		return // The cost would be the product of its holders and its waiters.
 	}
 	var lastRecord Timestamp
 	for _, holder := range holders {

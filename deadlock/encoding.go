@@ -141,6 +141,7 @@ func (p *probe) code(c *codec.Codec) {
 	codec.Int(c, &p.route)
 	codec.Int(c, &p.role)
 	codec.Bool(c, &p.isBranched)
+	codec.Bool(c, &p.needsLocation)
 }
 
 func (l *waitLocation) code(c *codec.Codec) {

@@ -5,8 +5,13 @@ import (
 	"slices"
 )
 
-// minEvictionSize is the size up to which a locationCache is never searched for released holders.
-const minEvictionSize = 16
+const (
+	// minHopsForLocation is the path length from which a lock asks where its holders wait.
+	// Edges that far down a chain are probed repeatedly, which repays the extra message.
+	minHopsForLocation = 2
+	// minEvictionSize is the size up to which a locationCache is never searched for released holders.
+	minEvictionSize = 16
+)
 
 // locationCache says where holders wait, so that probes can skip their coordinators.
 type locationCache struct {
@@ -48,7 +53,7 @@ func (d *Detector) admitFanOut(lock *vertex) bool {
 // fanOut is probeHolders at the expense of the lock's budget.
 func (d *Detector) fanOut(lock *vertex, template probe) {
 	d.probeHolders(lock, template)
-	lock.budgets.fanOuts.addExpense(d.host.Now(), getFanOutCost(lock.holderCount))
+	lock.budgets.fanOuts.addExpense(d.host.Now(), lock.getFanOutCost())
 }
 
 // probeHolders sends a copy of template along every edge that may leave lock, its source.
@@ -58,6 +63,7 @@ func (d *Detector) probeHolders(lock *vertex, template probe) {
 	lock.highestOriginRank = template.originRank
 	holders := d.listHolders(lock)
 	template.isBranched = template.isBranched || len(holders) > 1
+	template.needsLocation = template.hopCount >= minHopsForLocation && !lock.isWidelyShared()
 	if len(holders) > maxBatchSize {
 		holders = slices.Clone(holders)
 	}

@@ -74,6 +74,8 @@ type probe struct {
 	role       probeRole
 	// isBranched is set once the probe has left a lock with several holders. Only such locks let cycles overlap.
 	isBranched bool
+	// needsLocation asks the coordinator to tell source where the holder waits.
+	needsLocation bool
 }
 
 type probeRoute uint8

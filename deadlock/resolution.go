@@ -22,9 +22,12 @@ type resolution struct {
 	// members starts with the victim. Each waits for the next, cyclically.
 	members      []member
 	attemptCount int
+	// isPaced is set if each attempt goes through the resolutionQueue, and isQueued while it waits there.
+	isPaced, isQueued bool
 
 	// The remaining fields describe the current attempt.
 	attempt       AttemptID
+	round         uint64 // of the resolutionQueue, if isPaced is set
 	sentAt        time.Duration
 	pinDuration   time.Duration // the shortest that any shard promised
 	shards        []ShardID
@@ -54,40 +57,55 @@ func (d *Detector) submitCandidate(members []member) {
 }
 
 func (n *candidate) deliver(d *Detector) {
-	if len(n.members) < 2 || hasRepeatedMember(n.members) {
-		d.rejectCandidate(n.members)
-		return
-	}
-	victimIndex := slices.Index(n.members, slices.MinFunc(n.members, compareMembers))
-	victim := d.findWait(n.members[victimIndex].wait)
-	if victim == nil || len(victim.resolutions) == maxResolutionsPerVictim {
-		d.rejectCandidate(n.members)
-		return
-	}
-	members := slices.Concat(n.members[victimIndex:], n.members[:victimIndex])
-	for _, existing := range victim.resolutions {
-		if slices.Equal(existing.members, members) {
-			return
+	if r := d.addResolution(n.members); r != nil {
+		if len(r.victim.resolutions) == 1 {
+			d.presumeVictim(r.victim)
 		}
+		d.startAttempt(r)
 	}
-	r := &resolution{victim: victim, members: members, edges: make([]CertificateEdge, len(members))}
-	if len(victim.resolutions) == 0 {
-		d.presumeVictim(victim)
+}
+
+// submitBulkCandidate is submitCandidate for a cycle that may be one of thousands.
+func (d *Detector) submitBulkCandidate(members []member) {
+	if slices.MinFunc(members, compareMembers).shard != d.options.Shard {
+		d.submitCandidate(members)
+	} else if r := d.addResolution(members); r != nil {
+		r.isPaced = true
+		d.queueResolution(r)
 	}
+}
+
+// addResolution returns nil if cycle is stale or is already being resolved.
+func (d *Detector) addResolution(cycle []member) *resolution {
+	if len(cycle) < 2 || hasRepeatedMember(cycle) {
+		d.rejectCandidate(cycle)
+		return nil
+	}
+	victimIndex := slices.Index(cycle, slices.MinFunc(cycle, compareMembers))
+	victim := d.findWait(cycle[victimIndex].wait)
+	if victim == nil || len(victim.resolutions) == maxResolutionsPerVictim {
+		d.rejectCandidate(cycle)
+		return nil
+	}
+	members := slices.Concat(cycle[victimIndex:], cycle[:victimIndex])
+	if slices.ContainsFunc(victim.resolutions, func(r *resolution) bool { return slices.Equal(r.members, members) }) {
+		return nil
+	}
+	r := &resolution{victim: victim, members: members}
 	victim.resolutions = append(victim.resolutions, r)
-	d.startAttempt(r)
+	return r
 }
 
 // startAttempt requests all pins, and all missing fences, in parallel.
 func (d *Detector) startAttempt(r *resolution) {
-	d.lastNumber++
-	attempt := AttemptID{Resolver: d.options.Shard, Number: d.lastNumber}
+	attempt := AttemptID{Resolver: d.options.Shard, Number: d.takeNumber()}
 	d.attempts[attempt] = r
 	r.attemptCount++
 	r.attempt = attempt
 	r.sentAt = d.host.Now()
 	r.pinDuration = d.options.PinDuration
 	r.shards = nil
+	r.edges = make([]CertificateEdge, len(r.members))
 
 	d.requestFences(r.victim)
 	var memberTxns []TxnID
@@ -115,21 +133,35 @@ func (d *Detector) startAttempt(r *resolution) {
 }
 
 func (d *Detector) expireAttempt(attempt AttemptID) {
-	switch r := d.attempts[attempt]; {
-	case r == nil:
-	case r.attemptCount == maxAttempts:
+	r := d.attempts[attempt]
+	if r == nil {
+		return
+	}
+	d.queue.lastExpiredAttempt = attempt
+	if r.attemptCount == maxAttempts {
 		d.finishResolution(r, false)
-	default:
-		d.endAttempt(r, false)
+		return
+	}
+	d.endAttempt(r, false)
+	if r.isPaced {
+		d.queueResolution(r)
+	} else {
 		d.startAttempt(r)
 	}
 }
 
 func (d *Detector) endAttempt(r *resolution, isBroken bool) {
+	if r.isQueued {
+		r.isQueued = false
+		return
+	}
 	delete(d.attempts, r.attempt)
 	message := &unpin{attempt: r.attempt, isBroken: isBroken}
 	for _, shard := range r.shards {
 		d.send(shard, message)
+	}
+	if r.isPaced {
+		d.finishQueuedAttempt(r)
 	}
 }
 
@@ -151,6 +183,9 @@ func (d *Detector) finishResolution(r *resolution, isBroken bool) {
 
 func (p *pinReply) deliver(d *Detector) {
 	r := d.attempts[p.attempt]
+	if r == nil && p.attempt.Number <= d.queue.lastExpiredAttempt.Number || r != nil && d.host.Now()-r.sentAt > d.options.PinDuration/2 {
+		d.queue.hasLateReply = true
+	}
 	if r == nil || !slices.Contains(r.pendingShards, p.shard) {
 		return
 	}
@@ -194,7 +229,7 @@ func (d *Detector) decideIfReady(victim *waitState) {
 	index := slices.IndexFunc(victim.resolutions, func(r *resolution) bool {
 		// Each pin began after sentAt, so it lasts at least this long on this clock.
 		validFor := time.Duration(float64(r.pinDuration) * (1 - d.options.MaxClockDrift))
-		return len(r.pendingShards) == 0 && now-r.sentAt < validFor
+		return !r.isQueued && len(r.pendingShards) == 0 && now-r.sentAt < validFor
 	})
 	if index < 0 || !victim.hasAllFences() {
 		return

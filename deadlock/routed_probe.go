@@ -41,7 +41,7 @@ func (p *routedProbe) deliver(d *Detector) {
 // handleRoutedReturn declares the cycle of p, which has returned to wait.
 func (d *Detector) handleRoutedReturn(p *routedProbe, wait *waitState) {
 	if _, hasConflict := d.host.DescribeEdge(wait.ID, p.members[1].wait.Txn); hasConflict {
-		d.submitCandidate(p.members)
+		d.submitBulkCandidate(p.members)
 		return
 	}
 	d.host.GrantOutOfOrder(wait.ID)
@@ -55,7 +55,7 @@ func (d *Detector) isHolder(txn TxnID, wait *waitState) bool {
 }
 
 // presumeVictim makes probes and sweeps ignore wait, because every cycle through it is about to be broken.
-// The presumption ends when the resolution fails, or after a timeout: a resolution
+// The presumption ends when the resolution fails, or at a timeout from its start: a resolution
 // that waits for an unreachable shard must not hide another cycle through the same wait.
 func (d *Detector) presumeVictim(wait *waitState) {
 	if !d.isPresumedVictim(wait) {
@@ -65,5 +65,6 @@ func (d *Detector) presumeVictim(wait *waitState) {
 }
 
 func (d *Detector) isPresumedVictim(wait *waitState) bool {
-	return wait.presumedVictimUntil != 0 && d.host.Now() < wait.presumedVictimUntil
+	return wait.presumedVictimUntil != 0 && d.host.Now() < wait.presumedVictimUntil ||
+		slices.ContainsFunc(wait.resolutions, func(r *resolution) bool { return r.isQueued && r.attemptCount == 0 })
 }

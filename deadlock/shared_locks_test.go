@@ -1,31 +1,58 @@
 package deadlock_test
 
 import (
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/deadlock"
+	"github.com/edgechase/edgechase/internal/base/timers"
 )
 
-// sharedLockHost has one lock with many holders. It counts calls, and delivers no message.
+var pinnedVictimPattern = regexp.MustCompile(`pinRequest.* victim:\{(.*?)\}`)
+
+// sharedLockHost has one lock with many holders. It counts calls, and delivers only sweep messages.
 type sharedLockHost struct {
 	deadlock.Host
-	holders                 []deadlock.TxnID
-	timers                  []func()
-	edgeCount, messageCount int
+	detector *deadlock.Detector
+	holders  []deadlock.TxnID
+	now      time.Duration
+	timers   timers.Queue
+
+	edgeCount, probeCount int
+	// maxProbeBatch is the most probes that one callback has sent.
+	maxProbeBatch int
+	pinnedVictims map[string]bool
 }
 
-func (*sharedLockHost) Now() time.Duration                 { return time.Hour }
-func (*sharedLockHost) SendToCoordinator(deadlock.Message) {}
+func newSharedLockHost(t *testing.T, holderCount uint64) *sharedLockHost {
+	host := &sharedLockHost{now: time.Hour, pinnedVictims: map[string]bool{}}
+	for sequence := range holderCount {
+		host.holders = append(host.holders, deadlock.TxnID{Sequence: sequence})
+	}
+	host.detector = newDetector(t, host)
+	return host
+}
 
-func (h *sharedLockHost) SendToShard(deadlock.ShardID, deadlock.Message) { h.messageCount++ }
+func (h *sharedLockHost) Now() time.Duration                 { return h.now }
+func (h *sharedLockHost) SendToCoordinator(deadlock.Message) { h.probeCount++ }
+
+func (h *sharedLockHost) SendToShard(_ deadlock.ShardID, message deadlock.Message) {
+	if message.IsProbe() {
+		h.Schedule(time.Microsecond, func() { h.detector.HandleMessage(message) })
+	} else if match := pinnedVictimPattern.FindStringSubmatch(message.String()); match != nil {
+		h.pinnedVictims[match[1]] = true
+	}
+}
 
 func (h *sharedLockHost) Schedule(delay time.Duration, callback func()) {
-	if delay == time.Millisecond { // the pairing interval
-		h.timers = append(h.timers, callback)
-	}
+	h.timers.Schedule(h.now+delay, func() {
+		earlierCount := h.probeCount
+		callback()
+		h.maxProbeBatch = max(h.maxProbeBatch, h.probeCount-earlierCount)
+	})
 }
 
 func (h *sharedLockHost) AppendHolders(holders []deadlock.TxnID, _ string) []deadlock.TxnID {
@@ -37,20 +64,65 @@ func (h *sharedLockHost) DescribeEdge(deadlock.WaitID, deadlock.TxnID) (deadlock
 	return deadlock.CertificateEdge{}, false
 }
 
+func (h *sharedLockHost) runFor(duration time.Duration) {
+	end := h.now + duration
+	for h.timers.GetNextDeadline() <= end {
+		h.now = h.timers.GetNextDeadline()
+		h.timers.Run(h.now)
+	}
+	h.now = end
+}
+
+// addWait queues a request whose floor forces the lock to rise.
+func (h *sharedLockHost) addWait(txn deadlock.TxnID, isUpgrade bool) {
+	h.Schedule(0, func() {
+		h.detector.AddWait(deadlock.Wait{
+			ID: deadlock.WaitID{Txn: txn, Request: 2}, Key: "row", IsUpgrade: isUpgrade,
+			QueuedAt: deadlock.Timestamp(h.now), Floor: h.detector.GetGrantFloor("row"),
+		})
+	})
+}
+
+// No pin request is answered, so this also shows that unfinished resolutions do not block the others.
 func TestBurstOfUpgradersCostsLinearWork(t *testing.T) {
 	const upgraderCount = 1000
-	host := new(sharedLockHost)
-	for sequence := range uint64(upgraderCount) {
-		host.holders = append(host.holders, deadlock.TxnID{Sequence: sequence})
-	}
-	detector := newDetector(t, host)
+	host := newSharedLockHost(t, upgraderCount)
 	for _, txn := range host.holders {
-		detector.AddWait(deadlock.Wait{ID: deadlock.WaitID{Txn: txn, Request: 2}, Key: "row", IsUpgrade: true, Floor: 1})
+		host.addWait(txn, true)
 	}
-	require.Less(t, host.messageCount, upgraderCount/10, "each arrival paired all upgraders")
-	for ; len(host.timers) > 0; host.timers = host.timers[1:] {
-		host.timers[0]()
-	}
-	require.GreaterOrEqual(t, host.messageCount, upgraderCount-1, "the periodic check left an upgrader without a pin request")
+	host.runFor(10 * time.Millisecond)
+	require.LessOrEqual(t, len(host.pinnedVictims), upgraderCount/8, "resolutions are not paced")
+	host.runFor(5 * makeValidOptions().PinDuration)
+	require.Equal(t, upgraderCount-1, len(host.pinnedVictims))
 	require.LessOrEqual(t, host.edgeCount, upgraderCount)
+	require.LessOrEqual(t, host.probeCount, 2*upgraderCount)
+}
+
+func TestProbesOfOneLockStayWithinTheirBound(t *testing.T) {
+	const holderCount, eventCount, eventInterval = 3000, 1000, time.Millisecond
+	// The budget allows 2 fan-outs at once and 20 per second. Repair runs at most 20 times per second.
+	const maxFanOuts = 22
+	for name, injectEvent := range map[string]func(*sharedLockHost, deadlock.TxnID){
+		"new waits": func(host *sharedLockHost, txn deadlock.TxnID) { host.addWait(txn, false) },
+		"canceled waits": func(host *sharedLockHost, txn deadlock.TxnID) {
+			host.detector.RemoveWait(deadlock.TxnID{Sequence: txn.Sequence - 1})
+			host.addWait(txn, false)
+		},
+		"repairs": func(host *sharedLockHost, _ deadlock.TxnID) { host.detector.Repair() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			host := newSharedLockHost(t, holderCount)
+			host.addWait(deadlock.TxnID{Sequence: holderCount}, false)
+			for index := range uint64(eventCount) {
+				host.runFor(eventInterval)
+				injectEvent(host, deadlock.TxnID{Sequence: holderCount + 1 + index})
+			}
+			require.LessOrEqual(t, host.probeCount, maxFanOuts*holderCount)
+			require.LessOrEqual(t, host.maxProbeBatch, 1024)
+
+			earlierCount := host.probeCount
+			host.runFor(time.Minute)
+			require.Equal(t, holderCount, host.probeCount-earlierCount, "the last event needs exactly one fan-out")
+		})
+	}
 }

@@ -6,14 +6,14 @@ const (
 	// maxSweepJitter spreads the sweeps of locks that are suspended together, so that the first claims the others.
 	maxSweepJitter = 2 * time.Millisecond
 	// claimTimeout is how long a lock waits for the end of a sweep whose origin is slow or has failed.
-	claimTimeout = 250 * time.Millisecond
+	claimTimeout = 500 * time.Millisecond
 )
 
 // suspension is a lock's state toward sweeps.
 //
-//	probing --over budget, or on several cycles--> suspended --at pausedUntil, unless needsSweep--> probing
-//	                                                |      ^
-//	                                                +------+ at pausedUntil, if needsSweep: starts a sweep
+//	probing ---- over budget, or on several cycles ----> suspended --+ at pausedUntil, otherwise:
+//	probing <-- at pausedUntil, if within budget and --- suspended <-+ starts a sweep
+//	            needsSweep is not set
 //
 // A suspended lock still rises above each probe that arrives, but sends none. It launches one when it
 // resumes, so a sweep that fails or plans wrongly can delay the detection of a cycle, and cannot prevent it.
@@ -62,7 +62,7 @@ func (d *Detector) resumeOrSweep(lock *vertex) {
 	switch {
 	case d.host.Now() < s.pausedUntil:
 		d.scheduleResumption(lock)
-	case s.needsSweep:
+	case s.needsSweep || lock.budgets.fanOuts.getDelay(d.host.Now()) > 0:
 		d.startSweep(lock)
 		d.scheduleResumption(lock)
 	default:
@@ -100,6 +100,7 @@ func (e *sweepEnd) deliver(d *Detector) {
 		if s := &lock.suspension; s.isClaimed && s.claim == e.sweep {
 			s.isClaimed, s.pausedUntil = false, d.host.Now()+min(e.cooldown, maxCooldown)
 			if s.isSuspended {
+				s.needsSweep = s.needsSweep || e.isCanceled
 				d.scheduleResumption(lock)
 			}
 		}

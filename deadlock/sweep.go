@@ -3,14 +3,18 @@ package deadlock
 import "time"
 
 const (
-	// A sweep that is still collecting plans with what it has after firstPlanDelay, and then at doubling intervals
-	// of up to claimTimeout. So neither a long chain nor an unreachable shard delays the cycles near the origin.
-	firstPlanDelay = 16 * time.Millisecond
+	// A sweep that is still collecting considers a plan of what it has at these doubling intervals.
+	// So neither a long chain nor an unreachable shard delays the cycles near the origin for long.
+	minCheckInterval = 16 * time.Millisecond
+	maxCheckInterval = 128 * time.Millisecond
+	// maxMergeAge is the age up to which a sweep takes over younger ones. Without a limit it might never end.
+	maxMergeAge = claimTimeout / 2
 
 	// The cooldown after a sweep grows with its graph, which bounds the share of time that sweeps take.
-	minCooldown      = 2 * time.Millisecond
-	maxCooldown      = 250 * time.Millisecond
-	cooldownPerEntry = 4 * time.Microsecond
+	minCooldown        = 2 * time.Millisecond
+	maxCooldown        = 250 * time.Millisecond
+	cooldownPerEntry   = 2 * time.Microsecond
+	cooldownPerRequest = 10 * time.Microsecond
 )
 
 // sweep collects the locks from which its origin can be reached, which include those of every
@@ -20,11 +24,14 @@ type sweep struct {
 	id       sweepID
 	origin   *vertex
 	graph    sweptGraph
+	// canMerge is false if the origin's last claim expired. That sweep may be unreachable from here.
+	canMerge bool
 
 	// unsent has an entry for each shard with an unanswered request: the waiters for its next request.
-	unsent         map[ShardID][]TxnID
-	lastReportAt   time.Duration
-	hasOmittedLock bool
+	unsent           map[ShardID][]TxnID
+	lastReportAt     time.Duration
+	requestCount     int
+	peakAwaitedCount int // the largest size of unsent
 
 	// plan is the latest plan, or nil. isPlanStale is set if a lock has been reported since it began.
 	plan        *plan
@@ -41,29 +48,56 @@ func (d *Detector) startSweep(origin *vertex) {
 		graph:        newSweptGraph(),
 		unsent:       map[ShardID][]TxnID{d.options.Shard: nil},
 		lastReportAt: now,
+		canMerge:     !origin.suspension.isClaimed,
 	}
 	d.sweeps[s.id] = s
-	s.scheduleCheck(firstPlanDelay)
+	s.scheduleCheck(minCheckInterval)
 	(&sweepReporter{detector: d, sweep: s.id, locks: []*vertex{origin}}).sendReports()
 }
 
 func (s *sweep) isRunning() bool { return s.detector.sweeps[s.id] == s }
 
+func (s *sweep) isCollecting() bool { return len(s.unsent) > 0 }
+
+// getSweepAge is exact only for a sweep of this shard.
+func (d *Detector) getSweepAge(id sweepID) time.Duration {
+	return max(d.host.Now()+d.clockOffset-time.Duration(id.startedAt), 0)
+}
+
 func (r *sweepReport) deliver(d *Detector) {
-	if s := d.sweeps[r.sweep]; s != nil {
-		s.addReport(r)
-	} else if len(r.locks) > 0 {
-		end := &sweepEnd{sweep: r.sweep, cooldown: firstPlanDelay}
-		for _, lock := range r.locks {
-			end.locks = append(end.locks, lock.rankedLock)
-		}
-		d.send(r.shard, end)
+	s := d.sweeps[r.sweep]
+	if s == nil || !s.isCollecting() || r.isUnsolicited && d.getSweepAge(s.id) > maxMergeAge {
+		d.refuseReport(r)
+		return
+	}
+	s.addReport(r)
+}
+
+func (d *Detector) refuseReport(report *sweepReport) {
+	end := d.makeCancellation(report.sweep)
+	for _, lock := range report.locks {
+		end.locks = append(end.locks, lock.rankedLock)
+	}
+	if len(end.locks) > 0 {
+		d.send(report.shard, &end)
+	}
+}
+
+// makeCancellation leaves the sweep that replaces id the time to claim its locks.
+func (d *Detector) makeCancellation(id sweepID) sweepEnd {
+	return sweepEnd{sweep: id, isCanceled: true, cooldown: minCooldown + 2*d.getSweepAge(id)}
+}
+
+// mergeInto reports the origin to older, which cancels s. One plan then covers the locks of both.
+func (s *sweep) mergeInto(older sweepID) {
+	d := s.detector
+	if claim, exists := d.findClaim(s.origin); exists && claim == s.id && s.canMerge {
+		(&sweepReporter{detector: d, sweep: older, isUnsolicited: true, locks: []*vertex{s.origin}}).sendReports()
 	}
 }
 
 func (s *sweep) addReport(report *sweepReport) {
 	s.lastReportAt = s.detector.host.Now()
-	s.hasOmittedLock = s.hasOmittedLock || report.hasOmittedLock
 	s.isPlanStale = s.isPlanStale || len(report.locks) > 0
 	var idleShards []ShardID
 	if _, isAwaited := s.unsent[report.shard]; isAwaited && report.isLast {
@@ -80,10 +114,16 @@ func (s *sweep) addReport(report *sweepReport) {
 			}
 		})
 	}
+	if report.hasOlderSweep {
+		if s.mergeInto(report.olderSweep); !s.isRunning() {
+			return
+		}
+	}
+	s.peakAwaitedCount = max(s.peakAwaitedCount, len(s.unsent))
 	for _, shard := range idleShards {
 		s.sendNextRequest(shard)
 	}
-	if len(s.unsent) == 0 {
+	if !s.isCollecting() {
 		s.planOrFinish()
 	}
 }
@@ -95,6 +135,7 @@ func (s *sweep) sendNextRequest(shard ShardID) {
 		delete(s.unsent, shard)
 		return
 	}
+	s.requestCount++
 	s.detector.send(shard, &sweepRequest{sweep: s.id, waiters: takeBatch(&waiters)})
 	s.unsent[shard] = waiters
 }
@@ -109,8 +150,11 @@ func (s *sweep) scheduleCheck(delay time.Duration) {
 		if d.host.Now()-s.lastReportAt > d.options.PinDuration+budgetWindow {
 			clear(s.unsent)
 		}
-		s.scheduleCheck(min(2*delay, claimTimeout))
-		s.planOrFinish()
+		s.scheduleCheck(min(2*delay, maxCheckInterval))
+		// While most shards are still answering, a plan would see only a sample, and choose more victims.
+		if len(s.unsent) <= (s.peakAwaitedCount+1)/2 || delay == maxCheckInterval {
+			s.planOrFinish()
+		}
 	})
 }
 
@@ -121,7 +165,7 @@ func (s *sweep) planOrFinish() {
 	case s.isPlanStale:
 		s.plan, s.isPlanning, s.isPlanStale = newPlan(&s.graph), true, false
 		s.continuePlan()
-	case len(s.unsent) == 0:
+	case !s.isCollecting():
 		s.finish()
 	}
 }
@@ -135,7 +179,7 @@ func (s *sweep) continuePlan() {
 	})
 	if s.isPlanning {
 		s.detector.schedule(yieldDelay, s.continuePlan)
-	} else if len(s.unsent) == 0 {
+	} else if !s.isCollecting() {
 		s.planOrFinish()
 	}
 }
@@ -144,17 +188,14 @@ func (s *sweep) finish() {
 	if s.plan != nil {
 		s.plan.raiseRanks(s.graph.locks, s.detector.options.Random)
 	}
-	// The ranks may be out of order with those of the omitted locks. One more sweep corrects all of them at once.
-	if state := &s.origin.suspension; s.hasOmittedLock && state.isSuspended {
-		state.needsSweep = true
-	}
-	s.releaseLocks(minCooldown + time.Duration(s.graph.entryCount)*cooldownPerEntry)
+	cooldown := minCooldown + time.Duration(s.graph.entryCount)*cooldownPerEntry + time.Duration(s.requestCount)*cooldownPerRequest
+	s.releaseLocks(sweepEnd{sweep: s.id, cooldown: cooldown})
 }
 
-// cancel ends the sweep without ranks. The cooldown lets the sweep that replaces it claim its locks.
-func (s *sweep) cancel() { s.releaseLocks(firstPlanDelay) }
+func (s *sweep) cancel() { s.releaseLocks(s.detector.makeCancellation(s.id)) }
 
-func (s *sweep) releaseLocks(cooldown time.Duration) {
+// releaseLocks ends the sweep, and sends each shard a copy of template with its locks.
+func (s *sweep) releaseLocks(template sweepEnd) {
 	assertInvariant(s.isRunning(), "a sweep ends twice")
 	delete(s.detector.sweeps, s.id)
 	var shards []ShardID
@@ -166,6 +207,8 @@ func (s *sweep) releaseLocks(cooldown time.Duration) {
 		locks[lock.shard] = append(locks[lock.shard], lock.rankedLock)
 	}
 	for _, shard := range shards {
-		s.detector.send(shard, &sweepEnd{sweep: s.id, cooldown: cooldown, locks: locks[shard]})
+		end := template
+		end.locks = locks[shard]
+		s.detector.send(shard, &end)
 	}
 }

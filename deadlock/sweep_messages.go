@@ -33,8 +33,11 @@ type sweepReport struct {
 	shard  ShardID
 	locks  []reportedLock
 	isLast bool
-	// hasOmittedLock is set if a lock was left out because an older sweep has claimed it.
-	hasOmittedLock bool
+	// isUnsolicited is set if the report answers no request, and offers the origin of a younger sweep.
+	isUnsolicited bool
+	// olderSweep, if hasOlderSweep is set, has claimed a lock that the report therefore omits.
+	hasOlderSweep bool
+	olderSweep    sweepID
 }
 
 // rankedLock is a vertex of the shard that sends or receives the message.
@@ -64,6 +67,8 @@ type sweepEnd struct {
 	// cooldown is how long the locks neither start a sweep nor resume.
 	cooldown time.Duration
 	locks    []rankedLock
+	// isCanceled is set if no complete plan has covered the locks.
+	isCanceled bool
 }
 
 // routedProbe follows a planned cycle from its victim, members[0], back to that victim.
@@ -89,7 +94,11 @@ func (r *sweepReport) code(c *codec.Codec) {
 	codec.Int(c, &r.shard)
 	codec.Slice(c, &r.locks, codeReportedLock)
 	codec.Bool(c, &r.isLast)
-	codec.Bool(c, &r.hasOmittedLock)
+	codec.Bool(c, &r.isUnsolicited)
+	codec.Bool(c, &r.hasOlderSweep)
+	if r.hasOlderSweep {
+		codeSweepID(c, &r.olderSweep)
+	}
 }
 
 func codeRankedLock(c *codec.Codec, lock *rankedLock) {
@@ -114,6 +123,7 @@ func (e *sweepEnd) code(c *codec.Codec) {
 	codeSweepID(c, &e.sweep)
 	codec.Int(c, &e.cooldown)
 	codec.Slice(c, &e.locks, codeRankedLock)
+	codec.Bool(c, &e.isCanceled)
 }
 
 func (p *routedProbe) code(c *codec.Codec) {

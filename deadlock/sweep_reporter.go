@@ -7,8 +7,9 @@ import (
 
 // sweepReporter answers one sweepRequest, with one sweepReport for each batch of work.
 type sweepReporter struct {
-	detector *Detector
-	sweep    sweepID
+	detector      *Detector
+	sweep         sweepID
+	isUnsolicited bool
 	// The work that remains, from last to first: the locks of waiters, then locks, then the rest of current.
 	waiters []TxnID
 	locks   []*vertex
@@ -27,9 +28,9 @@ func (r *sweepRequest) deliver(d *Detector) {
 
 func (r *sweepReporter) sendReports() {
 	d := r.detector
-	report := &sweepReport{sweep: r.sweep, shard: d.options.Shard}
+	report := &sweepReport{sweep: r.sweep, shard: d.options.Shard, isUnsolicited: r.isUnsolicited}
 	delay := r.fillReport(report)
-	if report.isLast || report.hasOmittedLock || len(report.locks) > 0 {
+	if report.isLast || report.hasOlderSweep || len(report.locks) > 0 {
 		d.send(r.sweep.shard, report)
 	}
 	if !report.isLast {
@@ -74,7 +75,7 @@ func (r *sweepReporter) claimNextLock(report *sweepReport) {
 	switch claim, isClaimed := r.detector.findClaim(lock); {
 	case claim == r.sweep:
 	case isClaimed && claim.isOlderThan(r.sweep):
-		report.hasOmittedLock = true
+		report.hasOlderSweep, report.olderSweep = true, claim
 	default:
 		r.detector.claimLock(lock, r.sweep)
 		r.current, r.isStarted = lock, false
@@ -84,7 +85,6 @@ func (r *sweepReporter) claimNextLock(report *sweepReport) {
 func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int) {
 	d, lock := r.detector, r.current
 	if !lock.isContended() || lock.suspension.claim != r.sweep { // Either may have changed since the last batch.
-		report.hasOmittedLock = report.hasOmittedLock || lock.isContended()
 		r.current = nil
 		return 0
 	}

@@ -2,10 +2,6 @@ package deadlock
 
 import "github.com/edgechase/edgechase/internal/base/seededbug"
 
-// minHopsForLocation is the path length from which a coordinator tells the probe's source where the
-// holder waits. Edges that far down a chain are probed repeatedly, which repays the extra message.
-const minHopsForLocation = 2
-
 // Transaction is the detector state that a coordinator keeps for one transaction attempt.
 // The zero value is a transaction that has made no request.
 type Transaction struct {
@@ -20,8 +16,8 @@ func (t *Transaction) BeginWait(id WaitID, shard ShardID) {
 	t.location, t.isWaiting = waitLocation{wait: id, shard: shard}, true
 }
 
-// EndWait notes that the request is no longer pending. floor is the result of
-// Detector.RemoveWait if the request was granted from a queue, and otherwise zero.
+// EndWait notes that the request is no longer pending. floor is the result of Detector.RemoveWait if the
+// request was queued, even if it then timed out, and of Detector.GetGrantFloor if it was granted at once.
 func (t *Transaction) EndWait(floor Rank) {
 	t.Floor, t.isWaiting = max(t.Floor, floor), false
 }
@@ -39,7 +35,7 @@ func (t *Transaction) HandleMessage(message Message, sendToShard func(ShardID, M
 			next := *body
 			next.target = t.location.wait
 			sendToShard(t.location.shard, Message{&next})
-			if body.hopCount >= minHopsForLocation {
+			if body.needsLocation {
 				sendToShard(body.source.shard, Message{new(t.location)})
 			}
 		}

@@ -5,13 +5,9 @@ import (
 	"time"
 )
 
-const (
-	// Upgraders that arrive within pairingInterval of a pairing share the next one. Otherwise
-	// each of a series of ever better upgraders would be aborted only after the one before it.
-	pairingInterval = time.Millisecond
-	// maxPairsPerInterval keeps the resolutions of one lock from occupying its host.
-	maxPairsPerInterval = 256
-)
+// Upgraders that arrive within pairingInterval of a pairing share the next one. Otherwise
+// each of a series of ever better upgraders would be aborted only after the one before it.
+const pairingInterval = time.Millisecond
 
 // upgraders finds the cycles that need no probe: any two upgraders of one lock. Each is
 // the best one, or is in losers, or is the victim of a resolution that adds it again if it fails.
@@ -59,14 +55,13 @@ func (d *Detector) pairUpgraders(u *upgraders) {
 	if len(u.losers) == 0 {
 		return
 	}
-	count := min(len(u.losers), maxPairsPerInterval)
-	for _, loser := range u.losers[:count] {
+	losers := takeBatch(&u.losers)
+	for _, loser := range losers {
 		if d.isPending(loser) && loser != u.best {
-			d.submitCandidate([]member{d.describeMember(loser), d.describeMember(u.best)})
+			d.submitBulkCandidate([]member{d.describeMember(loser), d.describeMember(u.best)})
 		}
 	}
-	clear(u.losers[:count])
-	u.losers = u.losers[count:]
+	clear(losers)
 	d.schedulePairing(u)
 }
 

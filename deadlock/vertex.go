@@ -2,6 +2,9 @@ package deadlock
 
 import "time"
 
+// maxNarrowHolders is the largest number of holders for which work per holder counts as constant.
+const maxNarrowHolders = 8
+
 // vertex is a contended lock.
 type vertex struct {
 	id  vertexID
@@ -52,6 +55,8 @@ type waitState struct {
 }
 
 func (v *vertex) isContended() bool { return len(v.waits) > 0 }
+
+func (v *vertex) isWidelyShared() bool { return v.holderCount > maxNarrowHolders }
 
 func (v *vertex) addWait(description Wait) *waitState {
 	wait := &waitState{Wait: description, vertex: v, index: len(v.waits)}

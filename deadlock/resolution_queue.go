@@ -1,0 +1,90 @@
+package deadlock
+
+const (
+	// A backlog is resolved in backlogRoundCount rounds, of at least minRoundSize resolutions.
+	backlogRoundCount = 8
+	minRoundSize      = 4
+)
+
+// resolutionQueue paces the resolutions that arrive in bulk, from a plan or from the upgraders of a lock. If
+// they all began at once, their messages would queue for longer than their pins last, and none would finish.
+type resolutionQueue struct {
+	// waiting may contain resolutions that have ended, whose isQueued is false.
+	waiting []*resolution
+	// peakLength is the largest length of waiting since it was last empty at a tick.
+	peakLength int
+	// runningCount is the number of attempts that began in the current round and have not ended. Attempts of
+	// earlier rounds do not count, so that those which wait for an unreachable shard cannot block the queue.
+	runningCount int
+	round        uint64
+	// hasLateReply is set if a pin reply since the last tick took more than half of PinDuration. Unlike
+	// a missing reply, that shows congestion. Each such tick halves the round size, and each other tick doubles it.
+	hasLateReply bool
+	halvingCount int
+	// lastExpiredAttempt identifies the late replies to attempts that have been forgotten.
+	lastExpiredAttempt AttemptID
+	isTickScheduled    bool
+}
+
+func (q *resolutionQueue) getRoundSize() int {
+	return min(max(q.peakLength/backlogRoundCount, minRoundSize), maxBatchSize) >> q.halvingCount
+}
+
+func (d *Detector) queueResolution(r *resolution) {
+	q := &d.queue
+	r.isQueued = true
+	q.waiting = append(q.waiting, r)
+	q.peakLength = max(q.peakLength, len(q.waiting))
+	d.scheduleQueueTick()
+	d.startQueuedResolutions()
+}
+
+func (d *Detector) startQueuedResolutions() {
+	for q := &d.queue; len(q.waiting) > 0 && q.runningCount < q.getRoundSize() && !d.isClosed; {
+		r := q.waiting[0]
+		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		if !r.isQueued || !d.isPending(r.victim) {
+			continue
+		}
+		r.isQueued, r.round = false, q.round
+		q.runningCount++
+		if r.attemptCount == 0 {
+			d.presumeVictim(r.victim)
+		}
+		d.startAttempt(r)
+	}
+}
+
+// finishQueuedAttempt runs at the end of each attempt that startQueuedResolutions began.
+func (d *Detector) finishQueuedAttempt(r *resolution) {
+	if q := &d.queue; r.round == q.round {
+		assertInvariant(q.runningCount > 0, "a queued attempt ends twice")
+		q.runningCount--
+		d.startQueuedResolutions()
+	}
+}
+
+func (d *Detector) scheduleQueueTick() {
+	if !d.queue.isTickScheduled {
+		d.queue.isTickScheduled = true
+		d.schedule(d.options.PinDuration/2, d.handleQueueTick)
+	}
+}
+
+func (d *Detector) handleQueueTick() {
+	q := &d.queue
+	switch {
+	case !q.hasLateReply:
+		q.round++
+		q.runningCount, q.halvingCount = 0, max(q.halvingCount-1, 0)
+	case q.getRoundSize() > 1:
+		q.halvingCount++
+	}
+	q.hasLateReply, q.isTickScheduled = false, false
+	if len(q.waiting) == 0 {
+		q.waiting, q.peakLength, q.halvingCount = nil, 0, 0
+		return
+	}
+	d.scheduleQueueTick()
+	d.startQueuedResolutions()
+}
