@@ -16,7 +16,7 @@ func requestLock(table *Table[string], txn *testTxn, key string, mode model.Mode
 	if table.TryAcquire(txn, []byte(key), mode, 1) != nil {
 		return true
 	}
-	table.Enqueue(txn, []byte(key), mode, 1, ClassHolder)
+	table.Enqueue(txn, []byte(key), mode, 1, ClassQueueBlocker+Class(txn.ID.Sequence%3))
 	return false
 }
 
@@ -82,6 +82,7 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 		case random.IntN(4) == 0:
 			endTxn(txn)
 		case txn.Wait == nil:
+			txn.ID.Sequence = random.Uint64() // selects the class
 			requestLock(table, txn, string(rune('k'+random.IntN(3))), model.Mode(1+random.IntN(2)))
 		case random.IntN(2) == 0:
 			table.Promote(txn.Wait)

@@ -1,0 +1,126 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/engine/loop"
+)
+
+type fixture struct {
+	*Controller
+	context *loop.Context
+	// admittedAges lists the delayed transactions in the order of their admission.
+	admittedAges []uint64
+}
+
+func newFixture() *fixture {
+	context := new(loop.Context)
+	context.SetTime(time.Second, 1)
+	return &fixture{Controller: NewController(context), context: context}
+}
+
+func (f *fixture) runFor(duration time.Duration) {
+	for range duration / time.Millisecond {
+		f.context.SetTime(f.context.Now()+time.Millisecond, 1)
+		f.context.RunTimers()
+	}
+}
+
+// startTxns calls script for each of count transactions on key, once it is admitted. Later ones are older.
+func (f *fixture) startTxns(count int, key string, script func(*Ticket)) (tickets []*Ticket) {
+	for index := range count {
+		ticket, age := new(Ticket), uint64(count-index)
+		tickets = append(tickets, ticket)
+		if f.TryAdmit(ticket, []byte(key)) {
+			script(ticket)
+			continue
+		}
+		ticket.Delay(age, func() {
+			f.admittedAges = append(f.admittedAges, age)
+			script(ticket)
+		})
+	}
+	return tickets
+}
+
+func holdAndWait(ticket *Ticket) {
+	ticket.ReportGrant(false)
+	ticket.ReportWait(true, false)
+}
+
+func blockQueue(ticket *Ticket) {
+	ticket.ReportGrant(true)
+	ticket.ReportWait(true, false)
+}
+
+func (f *fixture) commitLater(ticket *Ticket) {
+	ticket.ReportGrant(false)
+	f.context.Schedule(5*time.Millisecond, func() { ticket.ReportEnd(true) })
+}
+
+// fillTable offers 1,000 transactions that all block, half of them at their first lock.
+func (f *fixture) fillTable() []*Ticket {
+	isEntrant := false
+	return f.startTxns(1000, "slot/1", func(ticket *Ticket) {
+		if isEntrant = !isEntrant; isEntrant {
+			ticket.ReportWait(false, true)
+		} else {
+			holdAndWait(ticket)
+		}
+	})
+}
+
+func TestQueuesAndChainsAreNotDelayed(t *testing.T) {
+	f := newFixture()
+	for range 50 {
+		f.startTxns(300, "slot/1", holdAndWait)
+		f.startTxns(1, "slot/1", func(ticket *Ticket) { ticket.ReportWait(false, true) })
+		f.startTxns(300, "slot/1", func(ticket *Ticket) { ticket.ReportWait(false, false) })
+		f.startTxns(1, "slot/1", blockQueue)
+		f.startTxns(100, "slot/1", func(ticket *Ticket) { ticket.ReportGrant(false) })
+		f.runFor(100 * time.Millisecond)
+	}
+	require.Zero(t, f.GetStats())
+}
+
+func TestFillingTableAdmitsOnlyTheOldestAtTheMinimumRate(t *testing.T) {
+	f := newFixture()
+	f.fillTable()
+	f.runFor(time.Second)
+	require.Equal(t, []uint64{1, 2, 3}, f.admittedAges)
+	require.Greater(t, f.GetStats().DelayedTransactions, uint64(950))
+	require.True(t, f.TryAdmit(new(Ticket), []byte("account/1")), "another table")
+}
+
+func TestGateOpensOnceTheTableHasDrained(t *testing.T) {
+	f := newFixture()
+	for _, ticket := range f.fillTable() {
+		ticket.ReportEnd(false)
+	}
+	f.runFor(2 * time.Second)
+	f.startTxns(10_000, "slot/1", f.commitLater)
+	require.Zero(t, f.GetStats().DelayedTransactions)
+}
+
+func TestQueueBlockersCloseTheGateOnlyWhileTheyAreRecent(t *testing.T) {
+	f := newFixture()
+	f.startTxns(20, "slot/1", blockQueue)
+	f.runFor(100 * time.Millisecond)
+	f.startTxns(1000, "slot/1", f.commitLater)
+	f.runFor(100 * time.Millisecond)
+	require.Greater(t, f.GetStats().DelayedTransactions, uint64(950))
+	f.runFor(2 * time.Second)
+	require.Zero(t, f.GetStats().DelayedTransactions)
+}
+
+func TestTableNameIsTheFirstWord(t *testing.T) {
+	for key, expected := range map[string]string{
+		"slot/17": "slot", "{17}slot": "slot", "{ship-4}:open_slot:2": "open_slot", "user12:name": "user",
+		"{user12}": "user", "17": "", "größe.1": "größe", "\xff\x00": "", "a}b": "a",
+	} {
+		require.Equal(t, expected, string(getTableName([]byte(key))), key)
+	}
+}
