@@ -23,10 +23,7 @@ func (t *Table[T]) Enqueue(txn *Txn[T], key []byte, mode model.Mode, number uint
 		wait.class = classUpgrade
 	}
 	txn.Wait = wait
-	l.queue.addArrival(wait)
-	if wait.IsQueueHead() && l.isCompatible(txn, mode) {
-		t.markChanged(l)
-	}
+	t.addArrival(wait)
 	return wait
 }
 
@@ -47,6 +44,23 @@ func (t *Table[T]) Promote(wait *Request[T]) bool {
 	wait.lock.queue.moveToFront(wait, ClassQueueBlocker)
 	t.markChanged(wait.lock)
 	return true
+}
+
+// MarkAsQueueBlocker moves wait to the end of ClassQueueBlocker, unless it is in that class or ahead of it.
+func (t *Table[T]) MarkAsQueueBlocker(wait *Request[T]) {
+	if wait.class <= ClassQueueBlocker {
+		return
+	}
+	wait.lock.queue.remove(wait)
+	wait.class = ClassQueueBlocker
+	t.addArrival(wait)
+}
+
+func (t *Table[T]) addArrival(wait *Request[T]) {
+	wait.lock.queue.addArrival(wait)
+	if wait.IsQueueHead() && wait.lock.canGrantHead() {
+		t.markChanged(wait.lock)
+	}
 }
 
 // GrantIfCompatible grants wait wherever it is in its queue, or returns nil if it conflicts with a holder.

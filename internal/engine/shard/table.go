@@ -128,6 +128,7 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 	case wire.KindShardDetection:
 		return wire.Handle(c, payload, new(wire.ShardDetection), func(detection *wire.ShardDetection) {
 			t.detector.HandleMessage(detection.Message)
+			t.waits.handleProbe(detection.GetTxn())
 		})
 	default:
 		return fmt.Errorf("unknown message kind %d", envelope.Kind)

@@ -23,7 +23,7 @@ type waitManager struct {
 // startWait queues, records and reports a new request.
 func (m *waitManager) startWait(txn *transaction, request *wire.LockRequest) {
 	class := locktable.ClassHolder
-	if request.HoldsQueuedRow {
+	if request.Floor > 0 { // Only a lock with waiters raises its holders' floors.
 		class = locktable.ClassQueueBlocker
 	} else if len(request.HeldShards) == 0 {
 		class = locktable.ClassEntrant
@@ -65,6 +65,14 @@ func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class
 
 func (m *waitManager) raiseRankFloor(wait model.WaitID, floor deadlock.Rank) {
 	m.detector.RaiseFloor(wait, floor)
+}
+
+// handleProbe learns from a probe for id that somebody waits for that transaction.
+func (m *waitManager) handleProbe(id model.TxnID) {
+	if txn := m.txns.find(id); txn != nil && txn.Wait != nil {
+		m.locks.MarkAsQueueBlocker(txn.Wait)
+		m.env.markDirty()
+	}
 }
 
 // promote moves wait ahead of all requests except upgrades.

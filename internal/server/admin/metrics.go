@@ -106,6 +106,7 @@ func (w metricWriter) writeTransactionMetrics(stats *engine.Stats) {
 			"Transactions that ended on this coordinator.", stats.Outcomes[outcome])
 	}
 	w.writeGauge("open_transactions", "Transactions open on this coordinator.", float64(stats.OpenTransactions))
+	w.writeGauge("delayed_transactions", "Transactions whose first lock waits for admission.", float64(stats.Admission.DelayedTransactions))
 	w.writeGauge("prepared_transactions", "Prepared transactions that await a decision.", float64(stats.PreparedTransactions))
 	w.writeCounter("lock_waits_total", "Lock requests that had to wait.", stats.WaitCount)
 	w.writeGauge("lock_waiters", "Lock requests that are waiting.", float64(stats.Waiters))
