@@ -293,3 +293,20 @@ func TestDamagedTableOfSeveralShardsIsRepairedShardByShard(t *testing.T) {
 		require.Empty(t, store.listDamagedShards(t))
 	}
 }
+
+func TestSplitTableSurvivesRestartAndCompaction(t *testing.T) {
+	t.Parallel()
+	options := createStoreWithSharedTable(t)
+	require.NoError(t, openTestStore(t, options, vfs.Default).shared.Close())
+	store := openScrubbedStore(t, options, vfs.Default)
+	for shard := range filledShardCount {
+		replica, _ := store.OpenReplica(shard)
+		store.commitVersion(replica, 1)
+	}
+	require.NoError(t, store.shared.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	require.Empty(t, store.listDamagedShards(t))
+	for _, table := range store.shared.listTables() {
+		require.False(t, table.Virtual)
+		require.Equal(t, parseShard(table.Smallest.UserKey), parseShard(table.Largest.UserKey))
+	}
+}

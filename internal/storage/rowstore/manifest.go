@@ -107,7 +107,7 @@ func skipRecord(records *record.Reader) error {
 	return err
 }
 
-// findManifestName returns the name of the current manifest, or of the newest one if its marker is missing, or "".
+// findManifestName returns the name of the current manifest, or of the newest one if its marker is missing.
 func findManifestName(markedName string, fileNames []string) (newest string) {
 	for _, name := range fileNames {
 		name = strings.TrimPrefix(name, mirrorPrefix)
@@ -115,7 +115,7 @@ func findManifestName(markedName string, fileNames []string) (newest string) {
 			newest = name
 		}
 	}
-	return cmp.Or(markedName, newest)
+	return cmp.Or(markedName, newest, manifestPrefix+"000001")
 }
 
 // repairManifest gives both copies of the manifest the content of the better one, which it
@@ -125,10 +125,6 @@ func (s *Store) repairManifest() (*manifestCopy, error) {
 	markedName, markerError := atomicfs.ReadMarker(s.directory.fileSystem, s.directory.path, manifestMarker)
 	if err := errors.Join(listError, markerError); err != nil {
 		return nil, err
-	}
-	hasTables := slices.ContainsFunc(fileNames, func(name string) bool { return strings.HasSuffix(name, ".sst") })
-	if markedName == "" && !hasTables {
-		return nil, nil //nolint:nilnil // A new directory is not an error.
 	}
 	name := findManifestName(markedName, fileNames)
 	better, primaryError := s.directory.readManifest(name)
@@ -140,6 +136,9 @@ func (s *Store) repairManifest() (*manifestCopy, error) {
 		better, worse = worse, better
 	}
 	if better.validBytes == 0 {
+		if markedName == "" && !slices.ContainsFunc(fileNames, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
+			return nil, nil //nolint:nilnil // A new directory is not an error.
+		}
 		return nil, fmt.Errorf("%w: manifest %q and its mirror are missing or unreadable", storage.ErrCorrupt, name)
 	}
 	if worse.validBytes < better.validBytes {

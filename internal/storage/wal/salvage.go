@@ -134,5 +134,7 @@ func (s *salvage) encodeSegment(header segmentHeader) []byte {
 	for id, shard := range s.shards {
 		data = batch{oldestSequence: header.sequence, records: shard.appendRecords(nil, id)}.appendTo(data, header.salt)
 	}
+	// Even a log without shards needs a batch which says that no older segment is missing.
+	data = batch{oldestSequence: header.sequence}.appendTo(data, header.salt)
 	return append(data, make([]byte, max(diskio.RoundUpToBlock(len(data)), int(header.size))-len(data))...)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -165,6 +166,46 @@ func TestLossIsUnknownWithoutLaterSummary(t *testing.T) {
 	require.Equal(t, storage.LogLoss{Term: math.MaxUint64, Index: math.MaxUint64}, log.GetLoss(0))
 	require.Zero(t, log.GetLoss(2))
 	require.NoError(t, log.shared.Close())
+}
+
+func TestLogWithoutAnyBatchOpensEmpty(t *testing.T) {
+	t.Parallel()
+	options := makeOptions(t)
+	require.NoError(t, writeThreeBatches(t, options).shared.Close())
+	require.NoError(t, os.Remove(formatPath(options.Directory, 0, segmentSuffix)))
+	log := openSalvagedLog(t, options)
+	_, entries := log.Recover(0)
+	require.Empty(t, entries)
+	require.NoError(t, log.shared.Close())
+}
+
+func TestUnreadableBlockCostsOnlyItsBatches(t *testing.T) {
+	t.Parallel()
+	header := segmentHeader{salt: 0x0123456789abcdef}
+	content := header.appendTo(nil)
+	for range 6 { // Batch n lies in blocks n and n+1.
+		content = batch{records: bytes.Repeat([]byte{'x'}, diskio.BlockBytes)}.appendTo(content, header.salt)
+	}
+	for block, expectedCount := range []int{0, 4, 4, 4, 4, 4, 5} {
+		var found readableSegment
+		data := make([]byte, len(content))
+		found.parseContent(data, readBlocks(failingReader{bytes.NewReader(content), int64(block * diskio.BlockBytes)}, data))
+		require.Len(t, found.batches, expectedCount, "block %d", block)
+		hasGap := slices.ContainsFunc(found.batches, func(next locatedBatch) bool { return next.followsGap })
+		require.True(t, hasGap || found.isEndDamaged, "block %d", block)
+	}
+}
+
+type failingReader struct {
+	*bytes.Reader
+	failingOffset int64
+}
+
+func (r failingReader) ReadAt(data []byte, offset int64) (int, error) {
+	if offset == r.failingOffset {
+		return 0, syscall.EIO
+	}
+	return r.Reader.ReadAt(data, offset)
 }
 
 func TestScrubReleasesDamagedSegment(t *testing.T) {
