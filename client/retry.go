@@ -44,6 +44,7 @@ func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body fu
 		err := txn.runAttempt(ctx, body)
 		if errors.Is(txn.err, ErrTxnDone) {
 			schedule.creditServedAttempt()
+			return err
 		}
 		if !txn.shouldRetry() {
 			return err
