@@ -1,4 +1,4 @@
-# shellcheck shell=bash
+#!/usr/bin/env bash
 # Functions for scripts that run one local cluster at a time. Source this file.
 
 cluster_pid=
