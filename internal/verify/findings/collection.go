@@ -109,8 +109,10 @@ func (c *Collection) listFindings(selected severity, e *Evidence) ([]report.Find
 		}
 		counts[f.Promise]++
 		if counts[f.Promise] <= maxListedFindings {
-			listed = append(listed,
-				report.Finding{Promise: f.Promise, Message: f.Message, Transactions: append([]model.TxnID{}, f.Transactions...), Records: e.formatRecords(f.Transactions)})
+			listed = append(listed, report.Finding{
+				Promise: f.Promise, Message: f.Message,
+				Transactions: append([]model.TxnID{}, f.Transactions...), Records: e.formatRecords(f.Transactions),
+			})
 		}
 	}
 	for class, count := range c.omittedCounts {

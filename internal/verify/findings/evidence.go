@@ -28,8 +28,10 @@ type Evidence struct {
 }
 
 type txnEvidence struct {
-	Records  []NodeRecord
-	attempts []string
+	records []NodeRecord // in Timestamp order
+	// FirstGrants has the Timestamp of the first grant on each shard.
+	FirstGrants map[model.ShardID]model.Timestamp
+	attempts    []string
 }
 
 // NodeRecord is a record and the node that wrote it.
@@ -40,7 +42,7 @@ type NodeRecord struct {
 
 // HasRecord reports whether a record of txn satisfies matches.
 func (e *Evidence) HasRecord(txn model.TxnID, matches func(NodeRecord) bool) bool {
-	return slices.ContainsFunc(e.Transactions[txn].Records, matches)
+	return slices.ContainsFunc(e.Transactions[txn].records, matches)
 }
 
 func (c *Collection) collectEvidence(ctx context.Context, input *source.Input) (*Evidence, error) {
@@ -49,7 +51,7 @@ func (c *Collection) collectEvidence(ctx context.Context, input *source.Input) (
 	}
 	for _, f := range c.kept {
 		for _, txn := range f.Transactions {
-			e.Transactions[txn] = new(txnEvidence)
+			e.Transactions[txn] = &txnEvidence{FirstGrants: make(map[model.ShardID]model.Timestamp)}
 		}
 		if f.Key != "" {
 			e.ExclusiveGrants[f.Key] = make(map[model.TxnID]model.Timestamp)
@@ -60,6 +62,9 @@ func (c *Collection) collectEvidence(ctx context.Context, input *source.Input) (
 	}
 	if err := input.ScanRecords(ctx, e.addRecord); err != nil {
 		return nil, err
+	}
+	for _, txn := range e.Transactions {
+		slices.SortFunc(txn.records, compareRecords)
 	}
 	return e, input.ScanAttempts(ctx, e.addAttempt)
 }
@@ -80,7 +85,10 @@ func (e *Evidence) addRecord(origin *source.Stream, record *eventlog.Record) {
 	}
 	if target != nil {
 		record.Key = strings.Clone(record.Key)
-		target.Records = append(target.Records, NodeRecord{*record, origin.Node})
+		target.records = append(target.records, NodeRecord{*record, origin.Node})
+		if first, exists := target.FirstGrants[record.Shard]; record.Type == eventlog.Grant && (!exists || record.Timestamp < first) {
+			target.FirstGrants[record.Shard] = record.Timestamp
+		}
 	}
 }
 
@@ -105,13 +113,12 @@ func (e *Evidence) formatRecords(transactions []model.TxnID) []string {
 	var attempts []string
 	for index, txn := range transactions {
 		if len(records) < maxRecordsPerFinding && !slices.Contains(transactions[:index], txn) {
-			records = append(records, e.Transactions[txn].Records...)
+			own := e.Transactions[txn].records
+			records = append(records, own[:min(len(own), maxRecordsPerFinding)]...)
 			attempts = append(attempts, e.Transactions[txn].attempts...)
 		}
 	}
-	slices.SortFunc(records, func(a, b NodeRecord) int {
-		return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.node, b.node))
-	})
+	slices.SortFunc(records, compareRecords)
 	lines := []string{}
 	for _, record := range records[:min(len(records), maxRecordsPerFinding)] {
 		lines = append(lines, fmt.Sprintf("node=%d %s", record.node, &record.Record))
@@ -123,4 +130,8 @@ func (e *Evidence) formatRecords(transactions []model.TxnID) []string {
 		}
 	}
 	return lines
+}
+
+func compareRecords(a, b NodeRecord) int {
+	return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.node, b.node))
 }

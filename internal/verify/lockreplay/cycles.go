@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/clocks"
 	"github.com/edgechase/edgechase/internal/verify/findings"
 	"github.com/edgechase/edgechase/internal/verify/report"
@@ -176,14 +175,15 @@ func (g *waitGraph) reportIfLate(steps []dependency, members survey.Scope, perio
 		return
 	}
 	closing.isReportedLate = true
-	f := findings.NewViolation(report.P3, listMembers(steps), "a cycle of %d transactions, closed by %s on shard %d at timestamp %d, lasted at least %s while its members were reachable",
+	f := findings.NewViolation(report.P3, listMembers(steps),
+		"a cycle of %d transactions, closed by %s on shard %d at timestamp %d, lasted at least %s while its members were reachable",
 		len(steps), closing.txn, closing.lock.table.Shard, closing.since,
 		time.Duration(min(reachableTime, end.Time-period.Start)))
 	f.Review = func(f *findings.Finding, e *findings.Evidence) {
 		for _, txn := range f.Transactions {
-			for _, record := range e.Transactions[txn].Records {
-				if record.Type == eventlog.Grant && record.Timestamp < end.Timestamp {
-					members.AddShard(record.Shard)
+			for shard, grantedAt := range e.Transactions[txn].FirstGrants {
+				if grantedAt < end.Timestamp {
+					members.AddShard(shard)
 				}
 			}
 		}

@@ -70,11 +70,11 @@ func (s *Survey) FindRetainedStart() (start model.Timestamp) {
 
 func (s *Survey) findLosses() {
 	for _, path := range s.Input.UnreadablePaths {
-		s.addLoss(steady.TimestampRange{First: 0, Last: steady.MaxTimestamp}, "segment %q has no valid header", path)
+		s.addLoss(steady.TimestampRange{Last: steady.MaxTimestamp}, "segment %q has no valid header", path)
 	}
 	for _, p := range s.Input.Processes {
 		if loopCount := p.Streams[0].Segments[0].LoopCount; len(p.Streams) < loopCount {
-			s.addLoss(steady.TimestampRange{First: 0, Last: p.Successor.GetFirstTimestamp()},
+			s.addLoss(steady.TimestampRange{Last: p.Successor.GetFirstTimestamp()},
 				"node %d, incarnation %016x: the logs of %d of %d event loops are missing",
 				p.Node, p.Incarnation, loopCount-len(p.Streams), loopCount)
 		}
@@ -132,7 +132,8 @@ func (s *Survey) findMissingProcesses() {
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(missing)) {
-		s.addLoss(steady.TimestampRange{First: 0, Last: firstLogged[node].GetFirstTimestamp()}, "node %d: the event log of one of its runs is missing", node)
+		s.addLoss(steady.TimestampRange{Last: firstLogged[node].GetFirstTimestamp()},
+			"node %d: the event log of one of its runs is missing", node)
 	}
 }
 
@@ -145,6 +146,7 @@ func (s *Survey) findUnloggedShards(shardCount int) {
 		}
 	}
 	if missingCount > 0 {
-		s.addLoss(steady.TimestampRange{First: 0, Last: steady.MaxTimestamp}, "%d of %d shards have no lock table in any event log", missingCount, shardCount)
+		s.addLoss(steady.TimestampRange{Last: steady.MaxTimestamp},
+			"%d of %d shards have no lock table in any event log", missingCount, shardCount)
 	}
 }
