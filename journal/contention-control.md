@@ -1,0 +1,65 @@
+# Contention control
+
+## Problem
+
+On 300e835, three random locks on 10,000 rows gave 39,000 commits/s with 1,000 clients and 440 with 10,000, and a stall or
+burst left a table collapsed for good. Gollard's healthy traffic has 60,000 waiters, so the textbook rule (close a gate
+while blocked holders outnumber running ones) would throttle it. P9 forbids aborting a holder.
+
+The figures below, unless marked real, come from a throwaway queueing model: 20 gates, 2 ms round trips, 8 ms commits,
+an ideal detector, one seed. Its later runs used the real `admission` package.
+
+## Finding a signal
+
+Closed loops at a fixed concurrency N. "Blocked again" is the share of the time after a transaction's first granted wait that it spends in further waits.
+
+| Load | N | Commits/s | Victims per commit | Blocked | Blocked again |
+|---|---|---|---|---|---|
+| 3 of 10,000 rows | 1,280 | 57,777 | 0.00% | 37% | 20% |
+| | 2,000 | 16,942 | 0.03% | 87% | 75% |
+| | 10,000 | 157 | 6% | 100% | 100% |
+| The same, sorted | 10,000 | 103,978 | 0 | 85% | 46% |
+| 3 rows, Zipf 0.7 | 320 | 6,771 | 0.00% | 59% | 4% |
+| | 2,000 | 2,436 | 0.14% | 97% | 93% |
+| 5% hold for 1 s, 100,000 rows | 10,000 | 35,404 | 0.00% | 77% | 53% |
+
+Victims are useless as a signal: goodput has lost 70% before they reach 0.03%. The blocked share is 37% at one load's optimum and
+over 85% at another's. Blocking *again* separates them, and is zero in a queue or a chain.
+
+## Gates tried
+
+| Design | Result |
+|---|---|
+| Limit from the blocked-again time of finished transactions | Failed. With 10,000 clients it engaged, but stayed at about 150/s: **a full table does not drain**, even with the gate shut. With 2,000 it never engaged (13,000/s). Samples arrive only when transactions end, which is what stops. |
+| Shards send a notice per wait; limit from instantaneous counts; onset also when entrants wait on many rows | About 40,000/s at a target ratio of 0.1, and 55,000 at 0.04, from 2,000 to 60,000 clients. Sorted locking loses 20% against no gate. |
+| Weighting a blocker by the square root of its queue | No gain. |
+| Onset from the entrant count alone | False positive: 20,000 healthy txn/s fell to 1,300 beside short queues and short chains behind 3 s holders. |
+| Onset also needs 20% of recent first requests to open an entry queue | Fixes that, but a stall then filled the table (3,726 victims against 357): rows that already have an entrant gave no evidence. |
+| The same, and joining entrants counts while many holders are blocked | At full weight the stall is caught (459 victims), but the healthy mix dipped to 12,600/s. Half weight is kept. |
+
+Waiting entrants do not count toward the limit unless many holders are blocked. Otherwise one healthy queue would use up a table's limit.
+A controller per table, on one node, was rejected without building it: it would pool samples and allow a limit below one per loop,
+but needs reports from every loop and a failure protocol.
+
+## Queue order matters more than the gate on skewed tables
+
+Zipf 0.7 at 15,000/s, hottest row held for 5 s, with 0.6 ms round trips. The real cluster with the first row's design never recovered (9,626/s).
+
+| Class 2 is | Commits/s in the seconds after the stall | Victims |
+|---|---|---|
+| Granted a row while others stayed queued | 5,777, 3,181, 3,464, 5,516; 60,000 delayed after 12 s | 156 |
+| The same without a gate | 12,436 falling to 7,819 | 263 |
+| Holds a row with 4 or more waiters now | 8,539, 5,872, 8,380, 8,675 | 159 |
+| Five levels by queue length | 9,295, 6,211, 8,366, 9,213 | 149 |
+| **Has had any waiter, as a probe shows** | 11,743, 30,236, 17,470, 15,399 | 15 |
+
+The wrong guess was that long queues matter most. A holder with one waiter is often the link through which a long queue
+waits. The detector's first probe along each edge already carries exactly that bit, so the rule costs no message. It also
+raised the uniform case from about 55,000/s to 63,000. Letting a passed class advance after 2 arrivals instead of 16 collapsed the
+skewed case; 64 and 256 gained nothing under the final rule.
+
+## Deadlines
+
+A lock timeout does not collapse a row, because a granted wait keeps it. A context deadline does: every grant comes just before the
+cancel. Late entrants are moved to the back rather than failed, so no new outcome exists and an idle row still serves them.
+Real: 84 commits/s on a row with 10 ms holds, against 0-2.
