@@ -39,9 +39,6 @@ func (t *Ticket) Delay(age uint64, start func()) {
 // IsDelayed reports whether the transaction waits at its gate.
 func (t *Ticket) IsDelayed() bool { return t.delay != nil }
 
-// HoldsQueuedRow reports whether others are known to have queued for a row of the transaction.
-func (t *Ticket) HoldsQueuedRow() bool { return t.holdsQueuedRow }
-
 // ReportWait reports that a shard has queued the transaction's request.
 // isFirstEntrant means that no other transaction without locks is in that queue.
 func (t *Ticket) ReportWait(holdsLocks, isFirstEntrant bool) {

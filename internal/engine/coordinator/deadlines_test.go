@@ -56,6 +56,15 @@ func TestLimitEndsCallToSilentShard(t *testing.T) {
 	}
 }
 
+func TestVictimWithReleasedLocksWaitsForItsDeadlock(t *testing.T) {
+	c := newTestCoordinator()
+	txn := beginTestTxn(c, makeBeginCall("key"))
+	c.locks.abort(txn, model.OutcomeLockLost)
+	advanceBy(c, 2*model.LimitGracePeriod)
+	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Outcome: model.OutcomeDeadlock})
+	require.Equal(t, model.OutcomeDeadlock, txn.outcome)
+}
+
 func TestNoWaitCallContinuesWhileShardsAnswer(t *testing.T) {
 	c, call := newTestCoordinator(), makeBeginCall("{0}key")
 	call.Keys, call.NoWait = append(call.Keys, []byte("{1}key")), true

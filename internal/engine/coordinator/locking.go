@@ -167,7 +167,7 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 	request := &d.request
 	*request = wire.LockRequest{
 		Serial: l.serial, Wait: id, Epoch: epoch,
-		Mode: l.mode, Priority: txn.priority, NoWait: l.noWait, Age: txn.age, HoldsQueuedRow: txn.ticket.HoldsQueuedRow(),
+		Mode: l.mode, Priority: txn.priority, NoWait: l.noWait, Age: txn.age,
 		Floor: txn.detection.Floor, IsAdmitted: id.Request > 1 || l.delivery == deliveryRepeated,
 		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
 	}
@@ -200,7 +200,9 @@ func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
 	switch {
 	case txn.isLocking() && txn.mayBeQueued():
 		txn.becomeWithdrawing(outcome)
-		txn.limitExpiry(d.context.Now() + model.LimitGracePeriod)
+		if outcome == model.OutcomeCanceled { // A victim also loses its locks, and must wait for its DEADLOCK.
+			txn.limitExpiry(d.context.Now() + model.LimitGracePeriod)
+		}
 		d.sendRequest(txn)
 	case txn.isLocking(), txn.isDelayed(), txn.isIdle():
 		d.txns.fail(txn, ending{outcome: outcome})

@@ -22,8 +22,6 @@ type LockRequest struct {
 	NoWait   bool
 	// IsAdmitted exempts the request from overload refusal.
 	IsAdmitted bool
-	// HoldsQueuedRow means that others have queued for a row of the transaction.
-	HoldsQueuedRow bool
 	// TimeToDeadline, unless it is 0, is the time after which the caller gives up the whole transaction.
 	TimeToDeadline time.Duration
 	Age            model.Timestamp
@@ -44,7 +42,6 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.Int(c, &m.Priority)
 	codec.Bool(c, &m.NoWait)
 	codec.Bool(c, &m.IsAdmitted)
-	codec.Bool(c, &m.HoldsQueuedRow)
 	codec.Int(c, &m.TimeToDeadline)
 	codec.Fixed64(c, &m.Age)
 	codec.Int(c, &m.Floor)
