@@ -1062,6 +1062,89 @@ func (x *GetOutcomeResponse) GetClusterId() string {
 	return ""
 }
 
+// ListLeadersRequest has no parameters.
+type ListLeadersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLeadersRequest) Reset() {
+	*x = ListLeadersRequest{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLeadersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLeadersRequest) ProtoMessage() {}
+
+func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLeadersRequest.ProtoReflect.Descriptor instead.
+func (*ListLeadersRequest) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
+}
+
+// ListLeadersResponse is a routing hint, which may be out of date.
+type ListLeadersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By shard, the client_address of its leader. It is empty if the node knows none.
+	ClientAddresses []string `protobuf:"bytes,1,rep,name=client_addresses,json=clientAddresses,proto3" json:"client_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ListLeadersResponse) Reset() {
+	*x = ListLeadersResponse{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLeadersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLeadersResponse) ProtoMessage() {}
+
+func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLeadersResponse.ProtoReflect.Descriptor instead.
+func (*ListLeadersResponse) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListLeadersResponse) GetClientAddresses() []string {
+	if x != nil {
+		return x.ClientAddresses
+	}
+	return nil
+}
+
 var File_edgechase_v1_store_proto protoreflect.FileDescriptor
 
 const file_edgechase_v1_store_proto_rawDesc = "" +
@@ -1135,7 +1218,10 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome\x120\n" +
 	"\x14first_write_excluded\x18\x02 \x01(\bR\x12firstWriteExcluded\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId*\xa3\x01\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x14\n" +
+	"\x12ListLeadersRequest\"@\n" +
+	"\x13ListLeadersResponse\x12)\n" +
+	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses*\xa3\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OPERATION_LOCK_SHARED\x10\x01\x12\x1c\n" +
@@ -1156,11 +1242,12 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x12OUTCOME_OVERLOADED\x10\t\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\n" +
 	"\x12\x1c\n" +
-	"\x18OUTCOME_INVALID_ARGUMENT\x10\v2\xab\x01\n" +
+	"\x18OUTCOME_INVALID_ARGUMENT\x10\v2\xff\x01\n" +
 	"\fStoreService\x12J\n" +
 	"\aSession\x12\x1c.edgechase.v1.SessionRequest\x1a\x1d.edgechase.v1.SessionResponse(\x010\x01\x12O\n" +
 	"\n" +
-	"GetOutcome\x12\x1f.edgechase.v1.GetOutcomeRequest\x1a .edgechase.v1.GetOutcomeResponseB=Z;github.com/edgechase/edgechase/api/edgechase/v1;edgechasev1b\x06proto3"
+	"GetOutcome\x12\x1f.edgechase.v1.GetOutcomeRequest\x1a .edgechase.v1.GetOutcomeResponse\x12R\n" +
+	"\vListLeaders\x12 .edgechase.v1.ListLeadersRequest\x1a!.edgechase.v1.ListLeadersResponseB=Z;github.com/edgechase/edgechase/api/edgechase/v1;edgechasev1b\x06proto3"
 
 var (
 	file_edgechase_v1_store_proto_rawDescOnce sync.Once
@@ -1175,22 +1262,24 @@ func file_edgechase_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_edgechase_v1_store_proto_goTypes = []any{
-	(Operation)(0),             // 0: edgechase.v1.Operation
-	(Outcome)(0),               // 1: edgechase.v1.Outcome
-	(*SessionRequest)(nil),     // 2: edgechase.v1.SessionRequest
-	(*SessionResponse)(nil),    // 3: edgechase.v1.SessionResponse
-	(*Placement)(nil),          // 4: edgechase.v1.Placement
-	(*Call)(nil),               // 5: edgechase.v1.Call
-	(*Write)(nil),              // 6: edgechase.v1.Write
-	(*Reply)(nil),              // 7: edgechase.v1.Reply
-	(*LockConflict)(nil),       // 8: edgechase.v1.LockConflict
-	(*Row)(nil),                // 9: edgechase.v1.Row
-	(*Deadlock)(nil),           // 10: edgechase.v1.Deadlock
-	(*CycleMember)(nil),        // 11: edgechase.v1.CycleMember
-	(*GetOutcomeRequest)(nil),  // 12: edgechase.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil), // 13: edgechase.v1.GetOutcomeResponse
+	(Operation)(0),              // 0: edgechase.v1.Operation
+	(Outcome)(0),                // 1: edgechase.v1.Outcome
+	(*SessionRequest)(nil),      // 2: edgechase.v1.SessionRequest
+	(*SessionResponse)(nil),     // 3: edgechase.v1.SessionResponse
+	(*Placement)(nil),           // 4: edgechase.v1.Placement
+	(*Call)(nil),                // 5: edgechase.v1.Call
+	(*Write)(nil),               // 6: edgechase.v1.Write
+	(*Reply)(nil),               // 7: edgechase.v1.Reply
+	(*LockConflict)(nil),        // 8: edgechase.v1.LockConflict
+	(*Row)(nil),                 // 9: edgechase.v1.Row
+	(*Deadlock)(nil),            // 10: edgechase.v1.Deadlock
+	(*CycleMember)(nil),         // 11: edgechase.v1.CycleMember
+	(*GetOutcomeRequest)(nil),   // 12: edgechase.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),  // 13: edgechase.v1.GetOutcomeResponse
+	(*ListLeadersRequest)(nil),  // 14: edgechase.v1.ListLeadersRequest
+	(*ListLeadersResponse)(nil), // 15: edgechase.v1.ListLeadersResponse
 }
 var file_edgechase_v1_store_proto_depIdxs = []int32{
 	5,  // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
@@ -1206,10 +1295,12 @@ var file_edgechase_v1_store_proto_depIdxs = []int32{
 	1,  // 10: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
 	2,  // 11: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
 	12, // 12: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
-	3,  // 13: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
-	13, // 14: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
+	14, // 13: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
+	3,  // 14: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
+	13, // 15: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
+	15, // 16: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1226,7 +1317,7 @@ func file_edgechase_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgechase_v1_store_proto_rawDesc), len(file_edgechase_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	StoreService_Session_FullMethodName    = "/edgechase.v1.StoreService/Session"
-	StoreService_GetOutcome_FullMethodName = "/edgechase.v1.StoreService/GetOutcome"
+	StoreService_Session_FullMethodName     = "/edgechase.v1.StoreService/Session"
+	StoreService_GetOutcome_FullMethodName  = "/edgechase.v1.StoreService/GetOutcome"
+	StoreService_ListLeaders_FullMethodName = "/edgechase.v1.StoreService/ListLeaders"
 )
 
 // StoreServiceClient is the client API for StoreService service.
@@ -35,6 +36,8 @@ type StoreServiceClient interface {
 	// GetOutcome settles a commit whose reply was lost. If the transaction has not
 	// committed, the call ensures that it never will.
 	GetOutcome(ctx context.Context, in *GetOutcomeRequest, opts ...grpc.CallOption) (*GetOutcomeResponse, error)
+	// ListLeaders tells a client of a large cluster which nodes are worth a connection.
+	ListLeaders(ctx context.Context, in *ListLeadersRequest, opts ...grpc.CallOption) (*ListLeadersResponse, error)
 }
 
 type storeServiceClient struct {
@@ -68,6 +71,16 @@ func (c *storeServiceClient) GetOutcome(ctx context.Context, in *GetOutcomeReque
 	return out, nil
 }
 
+func (c *storeServiceClient) ListLeaders(ctx context.Context, in *ListLeadersRequest, opts ...grpc.CallOption) (*ListLeadersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListLeadersResponse)
+	err := c.cc.Invoke(ctx, StoreService_ListLeaders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreServiceServer is the server API for StoreService service.
 // All implementations must embed UnimplementedStoreServiceServer
 // for forward compatibility.
@@ -80,6 +93,8 @@ type StoreServiceServer interface {
 	// GetOutcome settles a commit whose reply was lost. If the transaction has not
 	// committed, the call ensures that it never will.
 	GetOutcome(context.Context, *GetOutcomeRequest) (*GetOutcomeResponse, error)
+	// ListLeaders tells a client of a large cluster which nodes are worth a connection.
+	ListLeaders(context.Context, *ListLeadersRequest) (*ListLeadersResponse, error)
 	mustEmbedUnimplementedStoreServiceServer()
 }
 
@@ -95,6 +110,9 @@ func (UnimplementedStoreServiceServer) Session(grpc.BidiStreamingServer[SessionR
 }
 func (UnimplementedStoreServiceServer) GetOutcome(context.Context, *GetOutcomeRequest) (*GetOutcomeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetOutcome not implemented")
+}
+func (UnimplementedStoreServiceServer) ListLeaders(context.Context, *ListLeadersRequest) (*ListLeadersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListLeaders not implemented")
 }
 func (UnimplementedStoreServiceServer) mustEmbedUnimplementedStoreServiceServer() {}
 func (UnimplementedStoreServiceServer) testEmbeddedByValue()                      {}
@@ -142,6 +160,24 @@ func _StoreService_GetOutcome_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreService_ListLeaders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListLeadersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).ListLeaders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_ListLeaders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).ListLeaders(ctx, req.(*ListLeadersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StoreService_ServiceDesc is the grpc.ServiceDesc for StoreService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -152,6 +188,10 @@ var StoreService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetOutcome",
 			Handler:    _StoreService_GetOutcome_Handler,
+		},
+		{
+			MethodName: "ListLeaders",
+			Handler:    _StoreService_ListLeaders_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

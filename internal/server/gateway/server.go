@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
@@ -45,6 +46,8 @@ type Loop interface {
 	Coordinator() *coordinator.Coordinator
 	// GetServingShards returns the shards that the loop leads.
 	GetServingShards() []model.ShardID
+	// ListLeaderHints returns the probable leader of each shard.
+	ListLeaderHints() []model.NodeID
 }
 
 // Options configure a Server.
@@ -52,6 +55,8 @@ type Options struct {
 	Loops      []Loop
 	ClusterID  string
 	ShardCount int
+	// GetCluster returns the configuration with the current node list.
+	GetCluster func() *config.Cluster
 	// TLS is nil for plaintext.
 	TLS *tls.Config
 	// SessionTimeout is a client's silence after which its transactions end.

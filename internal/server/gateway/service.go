@@ -58,3 +58,18 @@ func (s *storeService) GetOutcome(ctx context.Context, request *pb.GetOutcomeReq
 		Outcome: pb.Outcome(result.Outcome), FirstWriteExcluded: result.IsFirstWriteExcluded, ClusterId: s.options.ClusterID,
 	}, nil
 }
+
+// ListLeaders returns the leaders that this node knows, without asking any other node.
+func (s *storeService) ListLeaders(ctx context.Context, _ *pb.ListLeadersRequest) (*pb.ListLeadersResponse, error) {
+	loop := s.options.Loops[0]
+	leaders, err := queryLoop(ctx, loop, func(done func([]model.NodeID)) { done(loop.ListLeaderHints()) })
+	if err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	cluster, response := s.options.GetCluster(), new(pb.ListLeadersResponse)
+	for _, leader := range leaders {
+		node, _ := cluster.FindNode(leader)
+		response.ClientAddresses = append(response.ClientAddresses, node.ClientAddress)
+	}
+	return response, nil
+}

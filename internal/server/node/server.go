@@ -184,7 +184,7 @@ func (s *server) startGateway() error {
 	cluster := s.options.Cluster
 	serverTLS := pki.AllowRoles(s.peerTLS, pki.RoleClient, pki.RoleOperator)
 	options := gateway.Options{
-		ClusterID: cluster.ClusterID, ShardCount: cluster.ShardCount,
+		ClusterID: cluster.ClusterID, ShardCount: cluster.ShardCount, GetCluster: s.GetCluster,
 		TLS: serverTLS, SessionTimeout: cluster.Timers.Session, Logger: s.options.Logger,
 	}
 	for _, loop := range s.loops {
