@@ -22,8 +22,10 @@ type Cluster struct {
 	ClusterID  string `yaml:"cluster_id"`
 	ShardCount int    `yaml:"shards"`
 	// InitialNodeCount is the number of nodes at creation. It fixes the first placement of replicas.
-	InitialNodeCount int    `yaml:"initial_nodes"`
-	Nodes            []Node `yaml:"nodes"`
+	InitialNodeCount int `yaml:"initial_nodes"`
+	// InitialZones is the zone of each initial node at creation, or empty if they had none. It also fixes that placement.
+	InitialZones []string `yaml:"initial_zones,omitempty,flow"`
+	Nodes        []Node   `yaml:"nodes"`
 	// Revision counts the changes to Nodes. A node accepts only a list with a higher revision from an operator.
 	Revision uint64 `yaml:"revision,omitempty"`
 	// HighestNodeID keeps the ID of a removed node from being assigned again.
@@ -45,6 +47,8 @@ type Node struct {
 	AdminAddress  string       `yaml:"admin_address"`
 	// ListenHost, if set, is bound instead of the hosts of the three addresses.
 	ListenHost string `yaml:"listen_host,omitempty"`
+	// Zone names the nodes that can fail together. A shard's replicas go to different zones.
+	Zone string `yaml:"zone,omitempty"`
 	// IsDrained excludes the node when replicas are rebalanced.
 	IsDrained bool `yaml:"drained,omitempty"`
 }
@@ -64,6 +68,8 @@ type Timers struct {
 	Coordinator time.Duration `yaml:"coordinator"`
 	// Session is a client's silence after which its transactions end.
 	Session time.Duration `yaml:"session"`
+	// Rebuild is a replica's silence after which it is rebuilt on another node; 0 means never.
+	Rebuild time.Duration `yaml:"rebuild"`
 }
 
 // Limits bound the resources of each node.
@@ -110,6 +116,7 @@ func NewDefault() *Cluster {
 			Unavailable: 5 * time.Second,
 			Coordinator: 2 * time.Second,
 			Session:     10 * time.Second,
+			Rebuild:     5 * time.Minute,
 		},
 		Limits: Limits{
 			MaxOpenTransactions:  200_000,
@@ -121,20 +128,4 @@ func NewDefault() *Cluster {
 		},
 		Detector: Detector{Ranks: RanksAdaptive, SurvivorFirst: true},
 	}
-}
-
-// GetInitialReplicas returns the nodes that host shard when the cluster is created:
-// three, or all if there are fewer. The first is the preferred leader. Leaders are
-// spread evenly, and so are the followers of each node's shards.
-func (c *Cluster) GetInitialReplicas(shard model.ShardID) []model.NodeID {
-	nodeCount := c.InitialNodeCount
-	replicas := []model.NodeID{model.NodeID(int(shard)%nodeCount + 1)}
-	for follower := range min(ReplicationFactor, nodeCount) - 1 {
-		offset := 1 + (int(shard)/nodeCount+follower)%(nodeCount-1)
-		if nodeCount > c.ShardCount {
-			offset = (follower + 1) * max(nodeCount/ReplicationFactor, 1)
-		}
-		replicas = append(replicas, model.NodeID((int(shard)+offset)%nodeCount+1))
-	}
-	return replicas
 }

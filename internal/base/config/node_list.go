@@ -62,7 +62,7 @@ func (c *Cluster) GetHighestNodeID() model.NodeID {
 }
 
 // HasInitialNodeList reports whether the node list is the one with which the cluster was created.
-// Replicas leave their initial nodes only after it has changed.
+// An operator moves replicas only after it has changed.
 func (c *Cluster) HasInitialNodeList() bool {
 	return c.Revision == 0 && len(c.Nodes) == c.InitialNodeCount && int(c.GetHighestNodeID()) == c.InitialNodeCount &&
 		!slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.IsDrained })

@@ -31,6 +31,7 @@ func New(nodes []Node, shardCount int) *Cluster {
 	cluster.ClusterID = strings.ToLower(rand.Text())
 	cluster.ShardCount = shardCount
 	cluster.InitialNodeCount = len(nodes)
+	cluster.InitialZones = listZones(nodes)
 	cluster.Nodes = nodes
 	return cluster
 }

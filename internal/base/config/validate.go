@@ -19,15 +19,17 @@ const (
 	MaxBreakTime = 2 * time.Second
 )
 
-var clusterIDPattern = regexp.MustCompile(`^[\w.-]{1,64}$`)
+const nameSyntax = "1 to 64 letters, digits, '.', '_' or '-'"
+
+var namePattern = regexp.MustCompile(`^[\w.-]{1,64}$`)
 
 // Validate returns an error that names the first invalid field, or nil.
 func (c *Cluster) Validate() error {
 	if c.Version != Version {
 		return fmt.Errorf("version is %d; this build reads version %d", c.Version, Version)
 	}
-	if !clusterIDPattern.MatchString(c.ClusterID) {
-		return fmt.Errorf("cluster_id is %.80q; expected 1 to 64 letters, digits, '.', '_' or '-'", c.ClusterID)
+	if !namePattern.MatchString(c.ClusterID) {
+		return fmt.Errorf("cluster_id is %.80q; expected %s", c.ClusterID, nameSyntax)
 	}
 	return cmp.Or(
 		checkRange("shards", c.ShardCount, 1, MaxShardCount),
@@ -35,6 +37,7 @@ func (c *Cluster) Validate() error {
 		c.validateNodes(),
 		checkRange("initial_nodes", c.InitialNodeCount, 1, model.MaxNodeID),
 		checkRange("highest_node_id", c.HighestNodeID, 0, model.MaxNodeID),
+		c.validateZones(),
 		c.Timers.validate(),
 		c.Limits.validate(),
 		c.Detector.validate(&c.Timers),
@@ -123,6 +126,7 @@ func (t *Timers) validate() error {
 			"below 2 x timers.election, a short delay releases the locks of a live coordinator (P9)"),
 		checkRange("timers.session", t.Session, time.Second, maxTimeout,
 			"a short delay must not end the transactions of a live client (P9)"),
+		checkRange("timers.rebuild", cmp.Or(t.Rebuild, time.Second), time.Second, 30*24*time.Hour, "or 0s for never"),
 	)
 }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -48,7 +49,10 @@ func openDataDirectory(path string, cluster *config.Cluster, node model.NodeID) 
 	d := &dataDirectory{
 		path: path, lock: flock.New(path, flock.SetFlag(os.O_RDONLY)), pidLock: flock.New(filepath.Join(path, PIDFileName)),
 	}
-	if err := d.prepare(identity{dataFormatVersion, cluster.ClusterID, node, cluster.ShardCount, cluster.InitialNodeCount}); err != nil {
+	if err := d.prepare(identity{
+		FormatVersion: dataFormatVersion, ClusterID: cluster.ClusterID, Node: node, ShardCount: cluster.ShardCount,
+		InitialNodes: cluster.InitialNodeCount, InitialZones: strings.Join(cluster.InitialZones, ","),
+	}); err != nil {
 		return nil, errors.Join(err, d.close())
 	}
 	return d, nil

@@ -43,7 +43,7 @@ func TestForeignDataDirectoryIsRefused(t *testing.T) {
 		_, err = openDataDirectory(path, other, 1)
 		require.ErrorIs(t, err, ErrForeignDirectory)
 	}
-	require.NoError(t, directory.saveIdentity(identity{dataFormatVersion + 1, cluster.ClusterID, 1, 4, cluster.InitialNodeCount}))
+	require.NoError(t, directory.saveIdentity(identity{dataFormatVersion + 1, cluster.ClusterID, 1, 4, cluster.InitialNodeCount, ""}))
 	_, err = openDataDirectory(path, cluster, 1)
 	require.ErrorIs(t, err, ErrForeignDirectory)
 	require.NoError(t, os.Remove(directory.getPath(identityBackupName)))

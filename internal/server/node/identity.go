@@ -29,6 +29,7 @@ type identity struct {
 	Node          model.NodeID `json:"node"`
 	ShardCount    int          `json:"shards"`
 	InitialNodes  int          `json:"initial_nodes"`
+	InitialZones  string       `json:"initial_zones,omitempty"` // comma-separated
 }
 
 func appendChecksumLine(line []byte) []byte {

@@ -1,0 +1,89 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// AssignZones gives the nodes the zones in rotation.
+func AssignZones(nodes []Node, zones []string) error {
+	if len(zones) > len(nodes) {
+		return fmt.Errorf("%d zones are listed for %d nodes", len(zones), len(nodes))
+	}
+	for index := 0; len(zones) > 0 && index < len(nodes); index++ {
+		nodes[index].Zone = zones[index%len(zones)]
+	}
+	return nil
+}
+
+// listZones returns the zone of each node, or nil if the nodes have no zones.
+func listZones(nodes []Node) (zones []string) {
+	for _, node := range nodes {
+		if node.Zone != "" {
+			zones = append(zones, node.Zone)
+		}
+	}
+	return zones
+}
+
+func (c *Cluster) validateZones() error {
+	hasZones := listZones(c.Nodes) != nil
+	for index, node := range c.Nodes {
+		if hasZones && !namePattern.MatchString(node.Zone) {
+			return fmt.Errorf("nodes[%d].zone is %.80q; expected %s, on all nodes or on none", index, node.Zone, nameSyntax)
+		}
+	}
+	if count := len(c.InitialZones); count != 0 && count != c.InitialNodeCount {
+		return fmt.Errorf("initial_zones has %d entries; expected none, or one for each of the %d initial_nodes", count, c.InitialNodeCount)
+	}
+	return nil
+}
+
+// ZoneMap decides whether a shard's replicas are in as many zones as possible. A cluster without zones has one zone.
+type ZoneMap struct {
+	zoneIndexes []int // by node ID; 0 for a node that is not listed
+	// ActiveZoneCount is the number of zones with a node that is not drained.
+	ActiveZoneCount int
+}
+
+// NewZoneMap returns the ZoneMap of a node list.
+func NewZoneMap(nodes []Node) *ZoneMap {
+	m := &ZoneMap{zoneIndexes: make([]int, NodeList{Nodes: nodes}.getHighestNodeID()+1)}
+	indexes, activeZones := map[string]int{}, map[string]bool{}
+	for _, node := range nodes {
+		if indexes[node.Zone] == 0 {
+			indexes[node.Zone] = len(indexes) + 1
+		}
+		m.zoneIndexes[node.ID] = indexes[node.Zone]
+		if !node.IsDrained {
+			activeZones[node.Zone] = true
+		}
+	}
+	m.ActiveZoneCount = len(activeZones)
+	return m
+}
+
+func (m *ZoneMap) getZoneIndex(node model.NodeID) int {
+	if int(node) >= len(m.zoneIndexes) {
+		return 0
+	}
+	return m.zoneIndexes[node]
+}
+
+// SharesZone reports whether one of others is in the zone of node.
+func (m *ZoneMap) SharesZone(node model.NodeID, others []model.NodeID) bool {
+	return slices.ContainsFunc(others, func(other model.NodeID) bool { return m.getZoneIndex(other) == m.getZoneIndex(node) })
+}
+
+// CountMissingZones returns how many more zones a shard with these replicas should be in.
+func (m *ZoneMap) CountMissingZones(replicas []model.NodeID) int {
+	missingCount := min(ReplicationFactor, m.ActiveZoneCount)
+	for index, node := range replicas {
+		if !m.SharesZone(node, replicas[:index]) {
+			missingCount--
+		}
+	}
+	return max(missingCount, 0)
+}
