@@ -2,9 +2,10 @@
  * The timer arithmetic of pins and leases, with explicit clocks: P1 and P6.
  *
  * A resolver pins one remote edge, in up to two attempts. The edge's leader renews its
- * lease, steps down or hands over, and a successor is elected at any time. Any delay
- * or pause can separate two steps. The clocks of the resolver and of the leader can
- * each lose DRIFT ticks against the other clocks.
+ * lease, steps down or hands over, and a successor is elected at any time. One voter is in
+ * the quorums of both; it can restart, and its vote says how long the lease may still last.
+ * Any delay or pause can separate two steps. The clocks of the resolver and of the leader
+ * can each lose DRIFT ticks against the other clocks.
  */
 #include "common.h"
 
@@ -19,7 +20,17 @@
 #ifdef BUG_NO_LEASE_WAIT
 #define LEASE_WAIT 0
 #else
-#define LEASE_WAIT LEASE
+#define LEASE_WAIT reported_remainder
+#endif
+#ifdef BUG_RESTART_FORGETS_LEASE
+#define REMAINDER_AFTER_RESTART 0
+#else
+#define REMAINDER_AFTER_RESTART LEASE
+#endif
+#ifdef BUG_REMAINDER_FROM_PRE_VOTE
+#define CAN_ACKNOWLEDGE (!is_successor_elected)
+#else
+#define CAN_ACKNOWLEDGE (!has_voted)
 #endif
 
 #define COUNT_DOWN(timer) timer = (timer > 0 -> timer - 1 : 0)
@@ -44,6 +55,11 @@ byte leader_lost_ticks;
 bool is_table_open = true;
 bool has_edge = true;
 bool is_handed_over;
+
+/* Voter. */
+byte voter_remainder;
+bool has_voted;
+byte reported_remainder;
 
 /* Successor. Once its table is open, the edge is lost or can end at any time. */
 bool is_successor_elected;
@@ -71,6 +87,7 @@ inline advance_time(is_resolver_ticking, is_leader_ticking) {
 		COUNT_DOWN(pin_remaining[1])
 	:: else -> leader_lost_ticks++
 	fi;
+	COUNT_DOWN(voter_remainder);
 	COUNT_DOWN(wait_remaining)
 }
 
@@ -128,8 +145,6 @@ active proctype run_resolver() {
 active proctype run_leader() {
 	do
 	:: ACTION(heartbeat == IDLE && is_table_open, heartbeat = SENT)
-	/* Quorums intersect, so no quorum acknowledges the old term after the election. */
-	:: ACTION(heartbeat == SENT && !is_successor_elected, heartbeat = ACKNOWLEDGED)
 	:: ACTION(heartbeat == ACKNOWLEDGED, renew_lease())
 	:: ACTION(CAN_PIN(0), pin_edge(0))
 	:: ACTION(CAN_PIN(1), pin_edge(1))
@@ -140,8 +155,21 @@ active proctype run_leader() {
 	od
 }
 
+active proctype run_voter() {
+end:
+	do
+	:: ACTION(heartbeat == SENT && CAN_ACKNOWLEDGE, heartbeat = ACKNOWLEDGED; voter_remainder = LEASE)
+	:: ACTION(!has_voted, voter_remainder = REMAINDER_AFTER_RESTART)
+	:: ACTION(!has_voted, has_voted = true; reported_remainder = voter_remainder; voter_remainder = 0)
+	od
+}
+
 active proctype run_successor() {
-	ACTION(true, is_successor_elected = true; wait_remaining = (is_handed_over -> 0 : LEASE_WAIT));
+	ACTION(has_voted,
+		is_successor_elected = true;
+		wait_remaining = (is_handed_over -> 0 : LEASE_WAIT);
+		reported_remainder = 0;
+		WHEN(wait_remaining == 0 && is_table_open && acknowledged_duration[0] > 0, REACH(election_without_lease_wait)));
 	ACTION(wait_remaining == 0,
 		is_successor_open = true;
 		WHEN(is_handed_over && lease_remaining > 0, REACH(handover_without_lease_wait)));

@@ -55,9 +55,11 @@ type Group interface {
 	// proposals are applied in order and without gaps: if one cannot be, the term ends.
 	// A proposal during a leadership transfer aborts the transfer or waits for its end.
 	Propose(data []byte)
-	// GetLeaseExpiry returns the monotonic time until which no other replica can have been
-	// leader for Timers.Lease, allowing for clock drift; 0 if this replica does not lead.
+	// GetLeaseExpiry returns a monotonic time that is before the GetEarlierLeaseExpiry of
+	// every later leader, allowing for clock drift; 0 if this replica does not lead.
 	GetLeaseExpiry() time.Duration
+	// GetEarlierLeaseExpiry returns, on a leader, a monotonic time by which the leases of all earlier terms have ended.
+	GetEarlierLeaseExpiry() time.Duration
 	// GetLeader returns the current term and its leader, or node 0 if that is unknown.
 	GetLeader() (node model.NodeID, term uint64)
 	// GetReplicaNodes returns the nodes of the current voters. The caller must not modify the slice.

@@ -37,7 +37,8 @@ type election struct {
 	role   raft.StateType
 	leader model.NodeID
 
-	silentTicks      int // since the last message from a leader
+	silentTicks      int           // since the last message from a leader
+	lastContactTime  time.Duration // of that message
 	nextCampaignTick int
 	backoffExponent  int    // grows with each candidacy that follows another
 	voteSync         uint64 // sequence number of the sync that makes the last vote durable
@@ -62,7 +63,7 @@ func (e *election) recordRole(role raft.StateType, leader model.NodeID) {
 
 func (e *election) recordLeaderContact(term uint64) {
 	if term >= e.log.getTerm() {
-		e.silentTicks = 0
+		e.silentTicks, e.lastContactTime = 0, e.env.context.Now()
 		e.nextCampaignTick = 0
 		e.backoffExponent = 0
 	}
@@ -95,12 +96,18 @@ func (e *election) acceptsLeadership() bool {
 		e.log.getCommitIndex() <= e.log.applied.Index+maxUnappliedEntries
 }
 
-func (e *election) isCampaignDue() bool {
+// getTimeoutRemainder reports whether a campaign is due before the next tick, and the time until then.
+// Only that last interval is measured by the clock, so a pause of this node cannot expire the timeout.
+func (e *election) getTimeoutRemainder() (remainder time.Duration, isDue bool) {
 	timeoutTicks := e.env.electionTicks
 	if e.env.isDraining || e.isSlowerThanLeader || e.getDamage() != storage.DamageNone {
 		timeoutTicks += fallbackDelayTicks
 	}
-	return e.silentTicks > timeoutTicks && e.env.tickCount >= e.nextCampaignTick && e.canCampaign()
+	if e.silentTicks == timeoutTicks {
+		timeout := time.Duration(timeoutTicks) * e.env.cluster.Timers.Heartbeat
+		remainder = max(e.lastContactTime+timeout-e.env.context.Now(), 0)
+	}
+	return remainder, e.silentTicks >= timeoutTicks && e.env.tickCount >= e.nextCampaignTick && e.canCampaign()
 }
 
 // runTick runs on a replica that does not lead.
@@ -125,16 +132,21 @@ func (e *election) expireLeader() {
 	e.scheduleCampaign()
 }
 
-// scheduleCampaign starts a pre-vote if one is due, after a delay that favors the preferred leader.
+// scheduleCampaign starts a pre-vote if one is due, after a delay for each preferred replica other than the silent leader.
 func (e *election) scheduleCampaign() {
-	if !e.isCampaignDue() || e.campaignTimer.IsPending() {
+	remainder, isDue := e.getTimeoutRemainder()
+	if !isDue || e.campaignTimer.IsPending() {
 		return
+	}
+	rank := e.log.membership.getPreference(e.env.self)
+	if e.log.membership.getPreference(e.leader) < rank {
+		rank--
 	}
 	context, step := e.env.context, e.env.cluster.Timers.Heartbeat/3
 	jitter := 1 + time.Duration(context.Random.Int64N(int64(step/2)))
-	e.campaignTimer = context.Schedule(step*time.Duration(e.log.membership.getPreference(e.env.self))+jitter, func() {
+	e.campaignTimer = context.Schedule(remainder+step*time.Duration(rank)+jitter, func() {
 		e.flush()
-		if e.isCampaignDue() {
+		if remainder, isDue := e.getTimeoutRemainder(); isDue && remainder == 0 {
 			e.isYielding, e.wasYielding = false, e.isYielding
 			e.raft.StartPreVote(e.log.applied.Index)
 		}

@@ -77,7 +77,11 @@ func TestFailover(t *testing.T) {
 					c := newSettledCluster(t, seed, 3, 18)
 					c.networkDelay = delay
 					injectFault(c)
-					return c.waitUntil(2*time.Second, func() bool { return c.areShardsServingWithout(c.getNode(1)) })
+					timeout := 700*time.Millisecond + 20*delay
+					if name == "inbound" { // the followers hear the leader until it steps down
+						timeout += 700 * time.Millisecond
+					}
+					return c.waitUntil(timeout, func() bool { return c.areShardsServingWithout(c.getNode(1)) })
 				})
 			})
 		}

@@ -24,7 +24,7 @@ type shardOracle struct {
 // observedTerm is one term of one leader, in cluster time.
 type observedTerm struct {
 	term        uint64
-	openTime    time.Duration // one lease duration after the election
+	openTime    time.Duration // the end of the wait for earlier leases
 	leaseExpiry time.Duration
 }
 
@@ -120,7 +120,7 @@ func (m *testMachine) RestoreState(state []byte) error {
 func (m *testMachine) StartLeading(term uint64) {
 	m.checkInvariant(m.leadership == nil, "StartLeading without StopLeading")
 	n := m.node
-	m.leadership = &observedTerm{term: term, openTime: n.convertToClusterTime(n.context.Now() + n.cluster.config.Timers.Lease)}
+	m.leadership = &observedTerm{term: term, openTime: n.convertToClusterTime(max(n.context.Now(), m.group.GetEarlierLeaseExpiry()))}
 	m.proposalCount = 0
 	for _, other := range m.oracle.leaderships {
 		m.checkInvariant(other.term != term, "two leaders in one term")
@@ -153,7 +153,7 @@ func (m *testMachine) proposeEntry() {
 	m.group.Propose(codec.Marshal(&testProposal{m.leadership.term, m.proposalCount}))
 }
 
-// isServing reports whether the machine has waited one lease, holds its own, and has committed in its term.
+// isServing reports whether the machine has waited for earlier leases, holds its own, and has committed in its term.
 func (m *testMachine) isServing() bool {
 	now := m.node.cluster.now
 	return m.leadership != nil && m.leadership.openTime <= now && now < m.leadership.leaseExpiry && m.state.last.term == m.leadership.term

@@ -25,7 +25,8 @@ type raftDriver struct {
 
 	// leadership is nil unless the last handled Ready made this replica the leader.
 	// It is replaced in each term, so that no lease or proposal outlives its term.
-	leadership *leadership
+	leadership    *leadership
+	earlierLeases leaseBound
 }
 
 // start starts or restarts Raft, as a follower.
@@ -34,6 +35,7 @@ func (d *raftDriver) start() {
 	if state := d.log.state; d.log.isMembershipCommitUnknown() {
 		state.hardState.Commit = state.newestMembership.Position.Index
 	}
+	d.earlierLeases.assumeRenewal()
 	d.raft.Start(d.log.applied.Index)
 	d.election.recordRole(raft.StateFollower, 0)
 }
@@ -62,6 +64,7 @@ func (d *raftDriver) stopLeading() {
 	}
 	d.leadership.snapshots.cancelAll()
 	d.leadership = nil
+	d.earlierLeases.assumeRenewal()
 	if d.applier.hasRows {
 		d.applier.machine.StopLeading()
 	}
@@ -77,17 +80,20 @@ func (d *raftDriver) stepDown() {
 }
 
 // handleMessage handles a message from the current incarnation of a peer.
-func (d *raftDriver) handleMessage(message *raftpb.Message, heartbeat *heartbeatFields) {
+func (d *raftDriver) handleMessage(received *raftMessage) {
 	if !d.raft.IsRunning() || d.env.syncs.isStalled() {
 		return
 	}
+	message, heartbeat := &received.Message, &received.Heartbeat
 	isAdmitted := true
 	switch message.Type {
 	case raftpb.MsgAppResp:
 		isAdmitted = !d.log.isExcludedFromQuorum(message)
 	case raftpb.MsgApp:
+		d.earlierLeases.assumeRenewal()
 		d.election.recordLeaderContact(message.Term)
 	case raftpb.MsgHeartbeat:
+		d.earlierLeases.assumeRenewal()
 		d.election.recordHeartbeat(message.Term, heartbeat.DiskLatency)
 		d.log.replicatedIndex = heartbeat.ReplicatedIndex
 	case raftpb.MsgHeartbeatResp:
@@ -96,6 +102,9 @@ func (d *raftDriver) handleMessage(message *raftpb.Message, heartbeat *heartbeat
 			isAdmitted = d.leadership.followers.handleHeartbeatResponse(model.NodeID(message.From), sendTime, heartbeat)
 		}
 	default:
+		if message.Type == raftpb.MsgVoteResp {
+			d.earlierLeases.extendBy(received.LeaseRemainder)
+		}
 		d.flush()
 		isAdmitted = d.raft.IsRunning() && d.election.admitMessage(message)
 	}
@@ -179,6 +188,7 @@ func (d *raftDriver) scheduleResponses(responses []raftpb.Message) {
 func (d *raftDriver) routeResponse(response *raftpb.Message) {
 	response.From = uint64(d.env.self)
 	if response.To != response.From {
+		d.env.outbound.LeaseRemainder = d.earlierLeases.getRemainder()
 		d.peers.sendRaftMessage(response)
 	} else if !d.log.isExcludedFromQuorum(response) {
 		d.raft.Step(response)

@@ -49,6 +49,8 @@ type raftMessage struct {
 	Cookie    uint64
 	Message   raftpb.Message
 	Heartbeat heartbeatFields // only in MsgHeartbeat and MsgHeartbeatResp
+	// LeaseRemainder, only in MsgVoteResp, is the time until the voter's leaseBound expires.
+	LeaseRemainder time.Duration
 	// entryBuffer backs the Entries of all messages decoded since releaseEntries.
 	entryBuffer []raftpb.Entry
 }
@@ -70,6 +72,9 @@ func (m *raftMessage) Code(c *codec.Codec) {
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
 		codec.Bytes(c, &message.Context)
 		m.Heartbeat.Code(c)
+	case raftpb.MsgVoteResp:
+		codec.Bool(c, &message.Reject)
+		codec.Int(c, &m.LeaseRemainder)
 	default:
 		codec.Bool(c, &message.Reject)
 		codec.Int(c, &message.RejectHint)

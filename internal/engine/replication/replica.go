@@ -64,7 +64,7 @@ func newReplica(given replicaDependencies) *replica {
 	r.peers = peerSet{env: env, state: given.state, incarnation: env.generateID()}
 	r.driver = raftDriver{
 		env: env, raft: r.raft, log: log, peers: peers, applier: &r.applier, election: &r.election, recovery: &r.recovery,
-		snapshots: given.snapshots, learnMembership: given.learnMembership,
+		snapshots: given.snapshots, learnMembership: given.learnMembership, earlierLeases: leaseBound{env: env},
 	}
 	r.applier = applier{env: env, log: log, rows: given.rows, onMembership: r.driver.applyMembership, onResume: r.markTouched}
 	r.election = election{

@@ -22,6 +22,8 @@ func (fakeGroup) Propose([]byte) {}
 
 func (fakeGroup) GetLeaseExpiry() time.Duration { return time.Hour }
 
+func (fakeGroup) GetEarlierLeaseExpiry() time.Duration { return 0 }
+
 func (fakeGroup) GetLeader() (model.NodeID, uint64) { return 1, 1 }
 
 func (fakeGroup) GetReplicaNodes() []model.NodeID { return nil }

@@ -31,7 +31,6 @@ type replica struct {
 
 	// term is 0 unless this replica leads.
 	term           uint64
-	electedAt      time.Duration
 	openTimer      *timers.Timer
 	handoverTarget model.NodeID
 	table          *table
@@ -41,7 +40,7 @@ type replica struct {
 
 // StartLeading implements replication.StateMachine.
 func (r *replica) StartLeading(term uint64) {
-	r.term, r.electedAt = term, r.context.Now()
+	r.term = term
 	r.proposeOpen()
 }
 
@@ -105,7 +104,7 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
 		r.openTable(index, image)
 		return nil
 	}
-	delay := max(r.electedAt+r.cluster.Timers.Lease-r.context.Now(), 1)
+	delay := max(r.group.GetEarlierLeaseExpiry()-r.context.Now(), 1)
 	r.openTimer = r.context.Schedule(delay, func() { r.openTable(index, r.makeRecoveryImage()) })
 	return nil
 }
