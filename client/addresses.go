@@ -26,11 +26,15 @@ func (c *Client) SetAddresses(addresses []string) error {
 // reloadAddresses follows the node list at path until ctx ends. A file that is
 // invalid, older than current or of another cluster changes nothing.
 func (c *Client) reloadAddresses(ctx context.Context, path string, current *config.Cluster) {
+	var watcher config.FileWatcher
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(configReloadInterval):
+		}
+		if !watcher.HasChanged(path) {
+			continue
 		}
 		loaded, err := config.Load(path)
 		if err == nil && loaded.ClusterID == current.ClusterID && loaded.GetNodeList().CheckNotOlder(current.GetNodeList()) == nil {

@@ -47,6 +47,7 @@ type connection struct {
 	isReady atomic.Bool
 
 	hasResponded atomic.Bool // since the last health check
+	wasChosen    atomic.Bool // for a transaction, since the last health check
 	isRetiring   atomic.Bool // takes no new transactions, and closes after the last one
 	health       health
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,6 +25,8 @@ type fakeNode struct {
 	intercept func(call *pb.Call, reply *pb.Reply) *pb.Reply
 	outcome   atomic.Int32 // answer of GetOutcome
 	clusterID string
+	// leaders has the leader of each shard. If it is empty, there is one shard, whose leader is unknown.
+	leaders []*fakeNode
 
 	address     string
 	server      *grpc.Server
@@ -31,6 +34,7 @@ type fakeNode struct {
 	isDraining  atomic.Bool
 	beginCount  atomic.Uint64
 	streamCount atomic.Int64
+	pingCount   atomic.Uint64
 }
 
 // start serves on a free port, or again on the previous one.
@@ -66,7 +70,11 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 	defer n.pause.RUnlock()
 	response := &pb.SessionResponse{Draining: n.isDraining.Load()}
 	if len(request.Calls) == 0 {
-		response.Placement = &pb.Placement{LoopCount: 1, ShardCount: 1, ClusterId: n.clusterID}
+		response.Placement = &pb.Placement{LoopCount: 1, ShardCount: uint32(max(len(n.leaders), 1)), ClusterId: n.clusterID}
+		if shard := slices.Index(n.leaders, n); shard >= 0 {
+			response.Placement.ServingShards = []uint32{uint32(shard)}
+		}
+		n.pingCount.Add(1)
 	}
 	for _, call := range request.Calls {
 		if reply := n.answerCall(call); reply != nil {
@@ -99,6 +107,14 @@ func (n *fakeNode) answerCall(call *pb.Call) *pb.Reply {
 
 func (n *fakeNode) GetOutcome(context.Context, *pb.GetOutcomeRequest) (*pb.GetOutcomeResponse, error) {
 	return &pb.GetOutcomeResponse{Outcome: pb.Outcome(n.outcome.Load()), ClusterId: n.clusterID}, nil
+}
+
+func (n *fakeNode) ListLeaders(context.Context, *pb.ListLeadersRequest) (*pb.ListLeadersResponse, error) {
+	response := new(pb.ListLeadersResponse)
+	for _, leader := range n.leaders {
+		response.ClientAddresses = append(response.ClientAddresses, leader.address)
+	}
+	return response, nil
 }
 
 func connectToFakes(t testing.TB, options client.Options, nodes ...*fakeNode) *client.Client {

@@ -7,12 +7,14 @@ import (
 )
 
 const (
-	// checkInterval is the period of health checks. A node that was silent for one is pinged.
+	// checkInterval is the period of health checks. A node with open transactions that was silent for one is pinged.
 	checkInterval = 125 * time.Millisecond
 	// suspectTimeout is a node's silence after which new transactions begin elsewhere.
 	suspectTimeout = 5 * checkInterval
-	// placementInterval is the period at which all streams are pinged for their shards.
+	// placementInterval is the period at which all streams of a connection in use are pinged for their shards.
 	placementInterval = 8 * checkInterval
+	// idlePingInterval replaces both periods for a connection that is not in use.
+	idlePingInterval = 15 * time.Second
 	// retireDelay lets a transaction that has just chosen a retiring connection begin on it.
 	retireDelay = 2 * checkInterval
 )
@@ -22,9 +24,15 @@ var errRetired = errors.New("connection was drained")
 // health is owned by the pool's goroutine. Its durations count checks, not elapsed
 // time, so a pause of this process does not count against the nodes.
 type health struct {
-	age      time.Duration
-	silence  time.Duration
-	idleTime time.Duration // retiring without transactions
+	age time.Duration
+	// silence grows only while isResponseDue, because nothing makes an idle node respond.
+	silence        time.Duration
+	isResponseDue  bool
+	openTime       time.Duration // since the last check without an open transaction
+	unusedTime     time.Duration // since the last transaction
+	placementAge   time.Duration
+	needsPlacement bool
+	idleTime       time.Duration // retiring without transactions
 	// isUnlisted retires the connection, unless its address is listed again before it closes.
 	isUnlisted bool
 	// isSuperseded is set once the address has been given to a connection with a renewed certificate.
@@ -34,9 +42,11 @@ type health struct {
 // checkHealth runs every checkInterval.
 func (c *connection) checkHealth(nodeTimeout time.Duration) {
 	c.health.age += checkInterval
-	c.health.silence += checkInterval
+	c.measureUse()
 	if c.hasResponded.Swap(false) {
-		c.health.silence = 0
+		c.health.silence, c.health.isResponseDue = 0, false
+	} else if c.health.isResponseDue || c.health.unusedTime == 0 || !c.isReady.Load() {
+		c.health.silence += checkInterval
 	}
 	if c.health.silence >= nodeTimeout {
 		c.close(fmt.Errorf("no response for %v", nodeTimeout))
@@ -47,11 +57,28 @@ func (c *connection) checkHealth(nodeTimeout time.Duration) {
 	}
 }
 
+func (c *connection) measureUse() {
+	c.health.openTime += checkInterval
+	if !c.isReady.Load() || c.countOpenTransactions() == 0 {
+		c.health.openTime = 0
+	}
+	c.health.unusedTime += checkInterval
+	if c.wasChosen.Swap(false) || c.health.openTime > 0 {
+		c.health.unusedTime, c.health.needsPlacement = 0, true
+	}
+}
+
 func (c *connection) sendPings() {
-	for index, stream := range c.streams {
-		if c.health.age%placementInterval == 0 || index == 0 && c.health.silence > 0 {
-			stream.sendPing()
-		}
+	var pinged []*stream
+	c.health.placementAge += checkInterval
+	if c.health.placementAge >= idlePingInterval || c.health.placementAge >= placementInterval && c.health.needsPlacement {
+		pinged, c.health.placementAge, c.health.needsPlacement = c.streams, 0, false
+	} else if c.health.silence > 0 {
+		pinged = c.streams[:1]
+	}
+	for _, stream := range pinged {
+		c.health.isResponseDue = true
+		stream.sendPing()
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	defaultMaxNodes       = 32
+	defaultMaxNodes       = 512
 	defaultNodeTimeout    = 5 * time.Second
 	defaultOutcomeTimeout = 10 * time.Second
 )
@@ -28,9 +28,14 @@ type Options struct {
 	ClusterID string
 	// TLS is nil for plaintext.
 	TLS *tls.Config
-	// MaxNodes is the number of nodes, chosen at random, on which transactions begin.
-	// The other addresses replace nodes that fail. The default is 32.
+	// MaxNodes limits the nodes on which transactions begin. A client starts with up to 8, adds the leaders
+	// of the shards that it keeps using, and closes idle connections except one. The default is 512.
 	MaxNodes int
+	// KeepConnections dials all leaders, a few at a time, before any transaction needs them, and closes no
+	// idle connection. That saves a network hop per call in the first seconds of a load. It is off because
+	// each connection costs a node CPU time. Turn it on for a few clients whose load starts abruptly.
+	// See journal/client-connections.md.
+	KeepConnections bool
 	// NodeTimeout is a node's silence after which its open transactions end, and the
 	// longest time that a new transaction waits for a usable node. It does not limit
 	// lock waits. The default is 5 s.

@@ -22,7 +22,7 @@ type idleAddress struct {
 	retryTime time.Time
 }
 
-// pool keeps up to Options.MaxNodes healthy connections, and at most one per address.
+// pool keeps connections to the nodes that transactions need, at least one, and at most one per address.
 // Its goroutine publishes them as routes, which transactions read without a lock.
 type pool struct {
 	ctx        context.Context
@@ -42,6 +42,8 @@ type pool struct {
 	connections   []*connection
 	idleAddresses []idleAddress // in order of retryTime
 	lastFailure   string
+	demand        demandTracker
+	lastOpenTime  time.Time   // when a connection had open transactions at two successive checks
 	connectionTLS *tls.Config // of the connections that are not superseded
 }
 
@@ -58,18 +60,18 @@ func (p *pool) run() {
 	p.goroutines.Go(p.followCertificate)
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
-	for {
+	for minCount := min(initialConnectionCount, p.options.MaxNodes); ; minCount = p.getMinConnectionCount() {
 		p.applyNextAddresses()
 		p.removeEndedConnections()
 		p.supersedeConnections()
-		p.adjustConnectionCount()
+		p.retireSurplusConnections()
+		p.dialAnyNodes(minCount)
 		close(p.routes.Swap(p.buildRoutes()).replaced)
 		select {
 		case <-p.changed:
 		case <-ticker.C:
-			for _, connection := range p.connections {
-				connection.checkHealth(p.options.NodeTimeout)
-			}
+			p.checkConnections()
+			p.followDemand()
 		case <-p.ctx.Done():
 			return
 		}
@@ -89,25 +91,12 @@ func (p *pool) removeEndedConnections() {
 	})
 }
 
-// adjustConnectionCount replaces unhealthy connections, and retires the replacement
-// of one that has recovered.
-func (p *pool) adjustConnectionCount() {
-	healthyCount := 0
+func (p *pool) checkConnections() {
 	for _, connection := range p.connections {
-		if !connection.isHealthy() {
-			continue
+		connection.checkHealth(p.options.NodeTimeout)
+		if connection.health.openTime > checkInterval {
+			p.lastOpenTime = time.Now()
 		}
-		healthyCount++
-		if healthyCount > p.options.MaxNodes {
-			connection.isRetiring.Store(true)
-		}
-	}
-	for ; healthyCount < p.options.MaxNodes && len(p.idleAddresses) > 0; healthyCount++ {
-		if time.Now().Before(p.idleAddresses[0].retryTime) {
-			return
-		}
-		p.startConnection(p.idleAddresses[0].address)
-		p.idleAddresses = p.idleAddresses[1:]
 	}
 }
 
@@ -131,6 +120,10 @@ func (p *pool) buildRoutes() *routes {
 		default:
 			built.isConnecting = true
 		}
+	}
+	if len(built.streams) > 0 {
+		built.leaders = make([]*stream, built.streams[0].placement.Load().ShardCount)
+		built.misses = p.demand.getMissCounts(len(built.leaders))
 	}
 	if !p.options.DisableShardAffinity {
 		built.indexLeaders()

@@ -12,6 +12,7 @@ type routes struct {
 	// leaders has, by shard, the stream whose event loop leads it, or nil. It is only
 	// a hint: every stream serves every key.
 	leaders      []*stream
+	misses       missCounts // as long as leaders
 	isConnecting bool
 	lastFailure  string
 	// replaced is closed when a newer snapshot has been published.
@@ -20,11 +21,7 @@ type routes struct {
 
 func (r *routes) indexLeaders() {
 	for _, leader := range r.streams {
-		placement := leader.placement.Load()
-		if r.leaders == nil {
-			r.leaders = make([]*stream, placement.ShardCount)
-		}
-		for _, shard := range placement.ServingShards {
+		for _, shard := range leader.placement.Load().ServingShards {
 			if int(shard) < len(r.leaders) {
 				r.leaders[shard] = leader
 			}
@@ -33,13 +30,30 @@ func (r *routes) indexLeaders() {
 }
 
 // chooseStream returns the stream for a transaction whose first key is key, or nil.
-func (r *routes) chooseStream(key string) *stream {
+func (r *routes) chooseStream(key string) (chosen *stream) {
 	if len(r.leaders) > 0 {
-		if leader := r.leaders[model.FindShard(key, len(r.leaders))]; leader != nil {
-			return leader
+		shard := model.FindShard(key, len(r.leaders))
+		if chosen = r.leaders[shard]; chosen == nil {
+			r.misses.addMiss(int(shard))
 		}
 	}
-	return r.chooseRandomStream()
+	if chosen == nil {
+		chosen = r.chooseRandomStream()
+	}
+	// The load keeps the cache line shared between the cores that begin transactions.
+	if chosen != nil && !chosen.connection.wasChosen.Load() {
+		chosen.connection.wasChosen.Store(true)
+	}
+	return chosen
+}
+
+// addMissesForAllShards counts as if a transaction had begun on each shard.
+func (r *routes) addMissesForAllShards() {
+	for shard, leader := range r.leaders {
+		if leader == nil {
+			r.misses.addMiss(shard)
+		}
+	}
 }
 
 // chooseRandomStream returns nil if no node is usable.

@@ -55,7 +55,7 @@ func connectCluster(ctx context.Context, cluster *config.Cluster, maxNodes int) 
 	}
 	connected, err := client.Connect(ctx, client.Options{
 		Addresses: cluster.ListClientAddresses(), ClusterID: cluster.ClusterID, TLS: tlsConfig,
-		MaxNodes: maxNodes, NodeTimeout: cluster.Timers.Unavailable,
+		MaxNodes: maxNodes, KeepConnections: true, NodeTimeout: cluster.Timers.Unavailable,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)

@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"log/slog"
-	"os"
 	"reflect"
 	"time"
 
@@ -15,24 +14,16 @@ const configPollInterval = 500 * time.Millisecond
 
 // configWatcher reloads the node list of a configuration file.
 type configWatcher struct {
-	path     string
-	logger   *slog.Logger
-	cluster  *config.Cluster // replaced, never modified
-	lastInfo os.FileInfo
+	path    string
+	logger  *slog.Logger
+	cluster *config.Cluster // replaced, never modified
+	file    config.FileWatcher
 	// isFileOutdated is set while the file has an older node list than cluster.
 	isFileOutdated bool
 }
 
 // hasFileChanged reports whether the file differs from that of the previous call.
-func (w *configWatcher) hasFileChanged() bool {
-	info, err := os.Stat(w.path)
-	if err != nil {
-		return false
-	}
-	last := w.lastInfo
-	w.lastInfo = info
-	return last == nil || !os.SameFile(last, info) || !last.ModTime().Equal(info.ModTime()) || last.Size() != info.Size()
-}
+func (w *configWatcher) hasFileChanged() bool { return w.file.HasChanged(w.path) }
 
 // reloadNodes reads the file, and reports whether the node list has changed.
 // An invalid file or an older node list leaves the configuration as it was.
