@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxBatchSize is the most holders, waits or keys that one message or one callback handles.
-	maxBatchSize = 1024
+	maxBatchSize = 256
 	// yieldDelay lets the host handle its pending input before a callback runs.
 	yieldDelay = time.Nanosecond
 )
@@ -29,7 +29,7 @@ type Detector struct {
 	retainedBudgets map[string]lockBudgets
 	repair          repairState
 
-	// sweeps started here. sweptVertices has those of vertices that have reported to any sweep, by number.
+	// sweeps started here. sweptVertices has those of vertices that any sweep has claimed, by number.
 	sweeps        map[sweepID]*sweep
 	sweptVertices map[uint32]*vertex
 	// clockOffset converts Environment.Now to the clock of Wait.QueuedAt.

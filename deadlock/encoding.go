@@ -35,49 +35,55 @@ const (
 	kindSweepReport
 	kindSweepEnd
 	kindRoutedProbe
+	kindSweepOffer
+	kindSweepOfferReply
 )
 
 var bodyConstructors = [...]func() messageBody{
-	kindProbe:         func() messageBody { return new(probe) },
-	kindWaitLocation:  func() messageBody { return new(waitLocation) },
-	kindTrace:         func() messageBody { return new(trace) },
-	kindCandidate:     func() messageBody { return new(candidate) },
-	kindRejection:     func() messageBody { return new(rejection) },
-	kindPinRequest:    func() messageBody { return new(pinRequest) },
-	kindPinReply:      func() messageBody { return new(pinReply) },
-	kindShortcut:      func() messageBody { return new(shortcut) },
-	kindUnpin:         func() messageBody { return new(unpin) },
-	kindFenceRequest:  func() messageBody { return new(fenceRequest) },
-	kindFenceReply:    func() messageBody { return new(fenceReply) },
-	kindVictimRelease: func() messageBody { return new(VictimRelease) },
-	kindReleaseNotice: func() messageBody { return new(releaseNotice) },
-	kindLockLoss:      func() messageBody { return new(lockLoss) },
-	kindJump:          func() messageBody { return new(jump) },
-	kindSweepRequest:  func() messageBody { return new(sweepRequest) },
-	kindSweepReport:   func() messageBody { return new(sweepReport) },
-	kindSweepEnd:      func() messageBody { return new(sweepEnd) },
-	kindRoutedProbe:   func() messageBody { return new(routedProbe) },
+	kindProbe:           func() messageBody { return new(probe) },
+	kindWaitLocation:    func() messageBody { return new(waitLocation) },
+	kindTrace:           func() messageBody { return new(trace) },
+	kindCandidate:       func() messageBody { return new(candidate) },
+	kindRejection:       func() messageBody { return new(rejection) },
+	kindPinRequest:      func() messageBody { return new(pinRequest) },
+	kindPinReply:        func() messageBody { return new(pinReply) },
+	kindShortcut:        func() messageBody { return new(shortcut) },
+	kindUnpin:           func() messageBody { return new(unpin) },
+	kindFenceRequest:    func() messageBody { return new(fenceRequest) },
+	kindFenceReply:      func() messageBody { return new(fenceReply) },
+	kindVictimRelease:   func() messageBody { return new(VictimRelease) },
+	kindReleaseNotice:   func() messageBody { return new(releaseNotice) },
+	kindLockLoss:        func() messageBody { return new(lockLoss) },
+	kindJump:            func() messageBody { return new(jump) },
+	kindSweepRequest:    func() messageBody { return new(sweepRequest) },
+	kindSweepReport:     func() messageBody { return new(sweepReport) },
+	kindSweepEnd:        func() messageBody { return new(sweepEnd) },
+	kindRoutedProbe:     func() messageBody { return new(routedProbe) },
+	kindSweepOffer:      func() messageBody { return new(sweepOffer) },
+	kindSweepOfferReply: func() messageBody { return new(sweepOfferReply) },
 }
 
-func (*probe) getKind() messageKind         { return kindProbe }
-func (*waitLocation) getKind() messageKind  { return kindWaitLocation }
-func (*trace) getKind() messageKind         { return kindTrace }
-func (*candidate) getKind() messageKind     { return kindCandidate }
-func (*rejection) getKind() messageKind     { return kindRejection }
-func (*pinRequest) getKind() messageKind    { return kindPinRequest }
-func (*pinReply) getKind() messageKind      { return kindPinReply }
-func (*shortcut) getKind() messageKind      { return kindShortcut }
-func (*unpin) getKind() messageKind         { return kindUnpin }
-func (*fenceRequest) getKind() messageKind  { return kindFenceRequest }
-func (*fenceReply) getKind() messageKind    { return kindFenceReply }
-func (*VictimRelease) getKind() messageKind { return kindVictimRelease }
-func (*releaseNotice) getKind() messageKind { return kindReleaseNotice }
-func (*lockLoss) getKind() messageKind      { return kindLockLoss }
-func (*jump) getKind() messageKind          { return kindJump }
-func (*sweepRequest) getKind() messageKind  { return kindSweepRequest }
-func (*sweepReport) getKind() messageKind   { return kindSweepReport }
-func (*sweepEnd) getKind() messageKind      { return kindSweepEnd }
-func (*routedProbe) getKind() messageKind   { return kindRoutedProbe }
+func (*probe) getKind() messageKind           { return kindProbe }
+func (*waitLocation) getKind() messageKind    { return kindWaitLocation }
+func (*trace) getKind() messageKind           { return kindTrace }
+func (*candidate) getKind() messageKind       { return kindCandidate }
+func (*rejection) getKind() messageKind       { return kindRejection }
+func (*pinRequest) getKind() messageKind      { return kindPinRequest }
+func (*pinReply) getKind() messageKind        { return kindPinReply }
+func (*shortcut) getKind() messageKind        { return kindShortcut }
+func (*unpin) getKind() messageKind           { return kindUnpin }
+func (*fenceRequest) getKind() messageKind    { return kindFenceRequest }
+func (*fenceReply) getKind() messageKind      { return kindFenceReply }
+func (*VictimRelease) getKind() messageKind   { return kindVictimRelease }
+func (*releaseNotice) getKind() messageKind   { return kindReleaseNotice }
+func (*lockLoss) getKind() messageKind        { return kindLockLoss }
+func (*jump) getKind() messageKind            { return kindJump }
+func (*sweepRequest) getKind() messageKind    { return kindSweepRequest }
+func (*sweepReport) getKind() messageKind     { return kindSweepReport }
+func (*sweepEnd) getKind() messageKind        { return kindSweepEnd }
+func (*routedProbe) getKind() messageKind     { return kindRoutedProbe }
+func (*sweepOffer) getKind() messageKind      { return kindSweepOffer }
+func (*sweepOfferReply) getKind() messageKind { return kindSweepOfferReply }
 
 // AppendBinary appends the encoding of the message to buffer.
 func (m *Message) AppendBinary(buffer []byte) ([]byte, error) {

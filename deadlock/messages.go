@@ -23,7 +23,7 @@ func (m *Message) GetTxn() TxnID {
 // A host may let all other messages overtake these.
 func (m *Message) IsProbe() bool {
 	switch m.body.(type) {
-	case *probe, *waitLocation, *trace, *jump, *sweepRequest, *sweepReport, *sweepEnd, *routedProbe:
+	case *probe, *waitLocation, *trace, *jump, *sweepRequest, *sweepReport, *sweepOffer, *sweepOfferReply, *sweepEnd, *routedProbe:
 		return true
 	}
 	return false

@@ -182,10 +182,8 @@ func (d *Detector) finishResolution(r *resolution, isBroken bool) {
 }
 
 func (p *pinReply) deliver(d *Detector) {
+	d.observePinReply(p.attempt)
 	r := d.attempts[p.attempt]
-	if r == nil && p.attempt.Number <= d.queue.lastExpiredAttempt.Number || r != nil && d.host.Now()-r.sentAt > d.options.PinDuration/2 {
-		d.queue.hasLateReply = true
-	}
 	if r == nil || !slices.Contains(r.pendingShards, p.shard) {
 		return
 	}

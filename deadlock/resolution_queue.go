@@ -1,9 +1,10 @@
 package deadlock
 
 const (
-	// A backlog is resolved in backlogRoundCount rounds, of at least minRoundSize resolutions.
+	// A backlog is resolved in backlogRoundCount rounds, within the limits on their size.
 	backlogRoundCount = 8
 	minRoundSize      = 4
+	maxRoundSize      = 1024
 )
 
 // resolutionQueue paces the resolutions that arrive in bulk, from a plan or from the upgraders of a lock. If
@@ -17,9 +18,10 @@ type resolutionQueue struct {
 	// earlier rounds do not count, so that those which wait for an unreachable shard cannot block the queue.
 	runningCount int
 	round        uint64
-	// hasLateReply is set if a pin reply since the last tick took more than half of PinDuration. Unlike
-	// a missing reply, that shows congestion. Each such tick halves the round size, and each other tick doubles it.
-	hasLateReply bool
+	// Unlike a missing pin reply, a delayed one shows congestion. hasSlowReply is set if one since the last tick took over
+	// half of PinDuration, which prolongs the round. hasLateReply is set if one came after its attempt had expired.
+	hasSlowReply, hasLateReply bool
+	// halvingCount rises at each tick with a late reply, and falls at each tick without a slow one.
 	halvingCount int
 	// lastExpiredAttempt identifies the late replies to attempts that have been forgotten.
 	lastExpiredAttempt AttemptID
@@ -27,7 +29,7 @@ type resolutionQueue struct {
 }
 
 func (q *resolutionQueue) getRoundSize() int {
-	return min(max(q.peakLength/backlogRoundCount, minRoundSize), maxBatchSize) >> q.halvingCount
+	return min(max(q.peakLength/backlogRoundCount, minRoundSize), maxRoundSize) >> q.halvingCount
 }
 
 func (d *Detector) queueResolution(r *resolution) {
@@ -55,6 +57,16 @@ func (d *Detector) startQueuedResolutions() {
 	}
 }
 
+// observePinReply notes the delay of a reply to attempt.
+func (d *Detector) observePinReply(attempt AttemptID) {
+	q := &d.queue
+	if r := d.attempts[attempt]; r != nil {
+		q.hasSlowReply = q.hasSlowReply || d.host.Now()-r.sentAt > d.options.PinDuration/2
+	} else if attempt.Number <= q.lastExpiredAttempt.Number {
+		q.hasSlowReply, q.hasLateReply = true, true
+	}
+}
+
 // finishQueuedAttempt runs at the end of each attempt that startQueuedResolutions began.
 func (d *Detector) finishQueuedAttempt(r *resolution) {
 	if q := &d.queue; r.round == q.round {
@@ -74,13 +86,13 @@ func (d *Detector) scheduleQueueTick() {
 func (d *Detector) handleQueueTick() {
 	q := &d.queue
 	switch {
-	case !q.hasLateReply:
+	case !q.hasSlowReply:
 		q.round++
 		q.runningCount, q.halvingCount = 0, max(q.halvingCount-1, 0)
-	case q.getRoundSize() > 1:
+	case q.hasLateReply && q.getRoundSize() > 1:
 		q.halvingCount++
 	}
-	q.hasLateReply, q.isTickScheduled = false, false
+	q.hasSlowReply, q.hasLateReply, q.isTickScheduled = false, false, false
 	if len(q.waiting) == 0 {
 		q.waiting, q.peakLength, q.halvingCount = nil, 0, 0
 		return

@@ -118,7 +118,7 @@ func TestProbesOfOneLockStayWithinTheirBound(t *testing.T) {
 				injectEvent(host, deadlock.TxnID{Sequence: holderCount + 1 + index})
 			}
 			require.LessOrEqual(t, host.probeCount, maxFanOuts*holderCount)
-			require.LessOrEqual(t, host.maxProbeBatch, 1024)
+			require.LessOrEqual(t, host.maxProbeBatch, 256)
 
 			earlierCount := host.probeCount
 			host.runFor(time.Minute)

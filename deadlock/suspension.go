@@ -5,7 +5,7 @@ import "time"
 const (
 	// maxSweepJitter spreads the sweeps of locks that are suspended together, so that the first claims the others.
 	maxSweepJitter = 2 * time.Millisecond
-	// claimTimeout is how long a lock waits for the end of a sweep whose origin is slow or has failed.
+	// claimTimeout is how long a lock waits for the end of a sweep whose shard is slow or has failed.
 	claimTimeout = 500 * time.Millisecond
 )
 
@@ -77,15 +77,15 @@ func (d *Detector) findClaim(lock *vertex) (claim sweepID, exists bool) {
 	return s.claim, s.isClaimed && d.host.Now() < s.pausedUntil
 }
 
-// claimLock makes lock part of the sweep id. A sweep that loses its origin is canceled,
-// because the one that takes the origin reaches all of its locks.
+// claimLock makes lock part of the sweep id.
 func (d *Detector) claimLock(lock *vertex, id sweepID) {
 	if claim, exists := d.findClaim(lock); exists {
 		assertInvariant(id.isOlderThan(claim), "a sweep takes a lock from an older sweep")
-		if loser := d.sweeps[claim]; loser != nil && loser.origin == lock {
-			loser.cancel()
+		if younger := d.sweeps[claim]; younger != nil { // It runs ahead of id, so it would not find its claims.
+			younger.offerRoots(id)
 		}
 	}
+	d.sweptVertices[lock.id.number] = lock
 	s := &lock.suspension
 	s.isClaimed, s.claim, s.pausedUntil = true, id, d.host.Now()+claimTimeout
 }
@@ -100,7 +100,6 @@ func (e *sweepEnd) deliver(d *Detector) {
 		if s := &lock.suspension; s.isClaimed && s.claim == e.sweep {
 			s.isClaimed, s.pausedUntil = false, d.host.Now()+min(e.cooldown, maxCooldown)
 			if s.isSuspended {
-				s.needsSweep = s.needsSweep || e.isCanceled
 				d.scheduleResumption(lock)
 			}
 		}

@@ -4,34 +4,29 @@ import "time"
 
 const (
 	// A sweep that is still collecting considers a plan of what it has at these doubling intervals.
-	// So neither a long chain nor an unreachable shard delays the cycles near the origin for long.
+	// So neither a long chain nor an unreachable shard delays the cycles near a root for long.
 	minCheckInterval = 16 * time.Millisecond
 	maxCheckInterval = 128 * time.Millisecond
-	// maxMergeAge is the age up to which a sweep takes over younger ones. Without a limit it might never end.
-	maxMergeAge = claimTimeout / 2
 
-	// The cooldown after a sweep grows with its graph, which bounds the share of time that sweeps take.
+	// The cooldown after a sweep grows with its cost, which bounds the share of time that sweeps take.
 	minCooldown        = 2 * time.Millisecond
 	maxCooldown        = 250 * time.Millisecond
 	cooldownPerEntry   = 2 * time.Microsecond
 	cooldownPerRequest = 10 * time.Microsecond
 )
 
-// sweep collects the locks from which its origin can be reached, which include those of every
-// cycle through the origin. It runs on the origin's shard, and is discarded after its last plan.
+// sweep collects the locks from which its roots can be reached, which include those of every cycle
+// through a root. It runs on the shard of its first root, and is discarded after its last plan.
 type sweep struct {
 	detector *Detector
 	id       sweepID
-	origin   *vertex
-	graph    sweptGraph
-	// canMerge is false if the origin's last claim expired. That sweep may be unreachable from here.
-	canMerge bool
+	// roots are the lock that started the sweep, and those that started the sweeps that it has taken over.
+	roots []vertexID
+	offer mergeOffer
 
-	// unsent has an entry for each shard with an unanswered request: the waiters for its next request.
-	unsent           map[ShardID][]TxnID
-	lastReportAt     time.Duration
-	requestCount     int
-	peakAwaitedCount int // the largest size of unsent
+	requests     requestBatcher
+	lastReportAt time.Duration
+	graph        sweptGraph
 
 	// plan is the latest plan, or nil. isPlanStale is set if a lock has been reported since it began.
 	plan        *plan
@@ -39,105 +34,76 @@ type sweep struct {
 	isPlanStale bool
 }
 
-func (d *Detector) startSweep(origin *vertex) {
+func (d *Detector) startSweep(root *vertex) {
 	now := d.host.Now()
 	s := &sweep{
 		detector:     d,
 		id:           sweepID{startedAt: Timestamp(now + d.clockOffset), shard: d.options.Shard, number: uint32(d.takeNumber())},
-		origin:       origin,
-		graph:        newSweptGraph(),
-		unsent:       map[ShardID][]TxnID{d.options.Shard: nil},
+		roots:        []vertexID{root.id},
+		requests:     requestBatcher{unsent: map[ShardID]*sweepRequest{d.options.Shard: {}}},
 		lastReportAt: now,
-		canMerge:     !origin.suspension.isClaimed,
+		graph:        newSweptGraph(),
 	}
 	d.sweeps[s.id] = s
 	s.scheduleCheck(minCheckInterval)
-	(&sweepReporter{detector: d, sweep: s.id, locks: []*vertex{origin}}).sendReports()
+	(&sweepReporter{detector: d, sweep: s.id, locks: []*vertex{root}}).sendReports()
 }
 
 func (s *sweep) isRunning() bool { return s.detector.sweeps[s.id] == s }
 
-func (s *sweep) isCollecting() bool { return len(s.unsent) > 0 }
+// isCollecting never becomes true again once it is false.
+func (s *sweep) isCollecting() bool { return len(s.requests.unsent) > 0 }
 
-// getSweepAge is exact only for a sweep of this shard.
-func (d *Detector) getSweepAge(id sweepID) time.Duration {
-	return max(d.host.Now()+d.clockOffset-time.Duration(id.startedAt), 0)
+func (s *sweep) addRoot(root vertexID) {
+	s.roots = append(s.roots, root)
+	if _, isReported := s.graph.vertices[root]; !isReported {
+		request := s.requests.getNextRequest(root.shard)
+		request.roots = append(request.roots, root.number)
+	}
 }
 
 func (r *sweepReport) deliver(d *Detector) {
-	s := d.sweeps[r.sweep]
-	if s == nil || !s.isCollecting() || r.isUnsolicited && d.getSweepAge(s.id) > maxMergeAge {
-		d.refuseReport(r)
-		return
-	}
-	s.addReport(r)
-}
-
-func (d *Detector) refuseReport(report *sweepReport) {
-	end := d.makeCancellation(report.sweep)
-	for _, lock := range report.locks {
-		end.locks = append(end.locks, lock.rankedLock)
-	}
-	if len(end.locks) > 0 {
-		d.send(report.shard, &end)
-	}
-}
-
-// makeCancellation leaves the sweep that replaces id the time to claim its locks.
-func (d *Detector) makeCancellation(id sweepID) sweepEnd {
-	return sweepEnd{sweep: id, isCanceled: true, cooldown: minCooldown + 2*d.getSweepAge(id)}
-}
-
-// mergeInto reports the origin to older, which cancels s. One plan then covers the locks of both.
-func (s *sweep) mergeInto(older sweepID) {
-	d := s.detector
-	if claim, exists := d.findClaim(s.origin); exists && claim == s.id && s.canMerge {
-		(&sweepReporter{detector: d, sweep: older, isUnsolicited: true, locks: []*vertex{s.origin}}).sendReports()
+	if s := d.sweeps[r.sweep]; s != nil && s.isCollecting() {
+		s.addReport(r)
+	} else if len(r.locks) > 0 {
+		end := &sweepEnd{sweep: r.sweep, cooldown: d.getMergeTimeout(r.sweep)}
+		for _, lock := range r.locks {
+			end.locks = append(end.locks, lock.rankedLock)
+		}
+		d.send(r.shard, end)
 	}
 }
 
 func (s *sweep) addReport(report *sweepReport) {
 	s.lastReportAt = s.detector.host.Now()
-	s.isPlanStale = s.isPlanStale || len(report.locks) > 0
-	var idleShards []ShardID
-	if _, isAwaited := s.unsent[report.shard]; isAwaited && report.isLast {
-		idleShards = append(idleShards, report.shard)
-	}
 	for index := range report.locks {
-		s.graph.addLock(report.shard, &report.locks[index], func(wait *reportedWait) {
-			for _, shard := range wait.heldShards {
-				waiters, isAwaited := s.unsent[shard]
-				if !isAwaited {
-					idleShards = append(idleShards, shard)
-				}
-				s.unsent[shard] = append(waiters, wait.wait.Txn)
-			}
-		})
+		s.isPlanStale = true
+		s.graph.addLock(report.shard, &report.locks[index], s.requestHeldLocks)
+	}
+	if report.isLast {
+		s.requests.markAnswered(report.shard)
 	}
 	if report.hasOlderSweep {
-		if s.mergeInto(report.olderSweep); !s.isRunning() {
-			return
-		}
+		s.offerRoots(report.olderSweep)
 	}
-	s.peakAwaitedCount = max(s.peakAwaitedCount, len(s.unsent))
-	for _, shard := range idleShards {
-		s.sendNextRequest(shard)
-	}
-	if !s.isCollecting() {
-		s.planOrFinish()
+	s.continueCollecting()
+}
+
+func (s *sweep) requestHeldLocks(waiter *reportedWait) {
+	for _, shard := range waiter.heldShards {
+		request := s.requests.getNextRequest(shard)
+		request.waiters = append(request.waiters, waiter.wait.Txn)
 	}
 }
 
-// sendNextRequest keeps one request in flight for each shard, so that the waiters found meanwhile share the next.
-func (s *sweep) sendNextRequest(shard ShardID) {
-	waiters := s.unsent[shard]
-	if len(waiters) == 0 {
-		delete(s.unsent, shard)
+func (s *sweep) continueCollecting() {
+	if s.offer.isPending {
 		return
 	}
-	s.requestCount++
-	s.detector.send(shard, &sweepRequest{sweep: s.id, waiters: takeBatch(&waiters)})
-	s.unsent[shard] = waiters
+	s.requests.sendRequests(s.id, s.detector.send)
+	if !s.isCollecting() {
+		s.planOrFinish()
+	}
 }
 
 func (s *sweep) scheduleCheck(delay time.Duration) {
@@ -146,13 +112,17 @@ func (s *sweep) scheduleCheck(delay time.Duration) {
 		if !s.isRunning() {
 			return
 		}
+		s.scheduleCheck(min(2*delay, maxCheckInterval))
+		if s.offer.isPending {
+			s.lastReportAt = d.host.Now()
+			return
+		}
 		// PinDuration exceeds a round trip, and a report waits at most budgetWindow for its budget.
 		if d.host.Now()-s.lastReportAt > d.options.PinDuration+budgetWindow {
-			clear(s.unsent)
+			clear(s.requests.unsent)
 		}
-		s.scheduleCheck(min(2*delay, maxCheckInterval))
 		// While most shards are still answering, a plan would see only a sample, and choose more victims.
-		if len(s.unsent) <= (s.peakAwaitedCount+1)/2 || delay == maxCheckInterval {
+		if s.requests.hasNarrowed() || delay == maxCheckInterval {
 			s.planOrFinish()
 		}
 	})
@@ -188,14 +158,14 @@ func (s *sweep) finish() {
 	if s.plan != nil {
 		s.plan.raiseRanks(s.graph.locks, s.detector.options.Random)
 	}
-	cooldown := minCooldown + time.Duration(s.graph.entryCount)*cooldownPerEntry + time.Duration(s.requestCount)*cooldownPerRequest
-	s.releaseLocks(sweepEnd{sweep: s.id, cooldown: cooldown})
+	s.releaseLocks(minCooldown + time.Duration(s.graph.entryCount)*cooldownPerEntry +
+		time.Duration(s.requests.sentCount)*cooldownPerRequest)
 }
 
-func (s *sweep) cancel() { s.releaseLocks(s.detector.makeCancellation(s.id)) }
+// cancel leaves the sweep that replaces s the time to claim its locks.
+func (s *sweep) cancel() { s.releaseLocks(s.detector.getMergeTimeout(s.id)) }
 
-// releaseLocks ends the sweep, and sends each shard a copy of template with its locks.
-func (s *sweep) releaseLocks(template sweepEnd) {
+func (s *sweep) releaseLocks(cooldown time.Duration) {
 	assertInvariant(s.isRunning(), "a sweep ends twice")
 	delete(s.detector.sweeps, s.id)
 	var shards []ShardID
@@ -207,8 +177,6 @@ func (s *sweep) releaseLocks(template sweepEnd) {
 		locks[lock.shard] = append(locks[lock.shard], lock.rankedLock)
 	}
 	for _, shard := range shards {
-		end := template
-		end.locks = locks[shard]
-		s.detector.send(shard, &end)
+		s.detector.send(shard, &sweepEnd{sweep: s.id, cooldown: cooldown, locks: locks[shard]})
 	}
 }

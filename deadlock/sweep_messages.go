@@ -25,6 +25,8 @@ func (id sweepID) isOlderThan(other sweepID) bool { return compareSweeps(id, oth
 type sweepRequest struct {
 	sweep   sweepID
 	waiters []TxnID
+	// roots are the numbers of further vertices to report.
+	roots []uint32
 }
 
 // sweepReport is one part of the answer to a sweepRequest.
@@ -33,8 +35,6 @@ type sweepReport struct {
 	shard  ShardID
 	locks  []reportedLock
 	isLast bool
-	// isUnsolicited is set if the report answers no request, and offers the origin of a younger sweep.
-	isUnsolicited bool
 	// olderSweep, if hasOlderSweep is set, has claimed a lock that the report therefore omits.
 	hasOlderSweep bool
 	olderSweep    sweepID
@@ -67,8 +67,18 @@ type sweepEnd struct {
 	// cooldown is how long the locks neither start a sweep nor resume.
 	cooldown time.Duration
 	locks    []rankedLock
-	// isCanceled is set if no complete plan has covered the locks.
-	isCanceled bool
+}
+
+// sweepOffer asks older to take over the roots of younger.
+type sweepOffer struct {
+	older, younger sweepID
+	roots          []vertexID
+}
+
+// sweepOfferReply answers a sweepOffer. acceptedCount is the number of its roots, or zero for a refusal.
+type sweepOfferReply struct {
+	older, younger sweepID
+	acceptedCount  uint32
 }
 
 // routedProbe follows a planned cycle from its victim, members[0], back to that victim.
@@ -87,6 +97,7 @@ func codeSweepID(c *codec.Codec, id *sweepID) {
 func (r *sweepRequest) code(c *codec.Codec) {
 	codeSweepID(c, &r.sweep)
 	codec.Slice(c, &r.waiters, codec.Struct)
+	codec.Slice(c, &r.roots, codec.Fixed32)
 }
 
 func (r *sweepReport) code(c *codec.Codec) {
@@ -94,7 +105,6 @@ func (r *sweepReport) code(c *codec.Codec) {
 	codec.Int(c, &r.shard)
 	codec.Slice(c, &r.locks, codeReportedLock)
 	codec.Bool(c, &r.isLast)
-	codec.Bool(c, &r.isUnsolicited)
 	codec.Bool(c, &r.hasOlderSweep)
 	if r.hasOlderSweep {
 		codeSweepID(c, &r.olderSweep)
@@ -123,7 +133,18 @@ func (e *sweepEnd) code(c *codec.Codec) {
 	codeSweepID(c, &e.sweep)
 	codec.Int(c, &e.cooldown)
 	codec.Slice(c, &e.locks, codeRankedLock)
-	codec.Bool(c, &e.isCanceled)
+}
+
+func (o *sweepOffer) code(c *codec.Codec) {
+	codeSweepID(c, &o.older)
+	codeSweepID(c, &o.younger)
+	codec.Slice(c, &o.roots, func(c *codec.Codec, root *vertexID) { root.code(c) })
+}
+
+func (r *sweepOfferReply) code(c *codec.Codec) {
+	codeSweepID(c, &r.older)
+	codeSweepID(c, &r.younger)
+	codec.Int(c, &r.acceptedCount)
 }
 
 func (p *routedProbe) code(c *codec.Codec) {

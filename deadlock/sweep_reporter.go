@@ -7,9 +7,8 @@ import (
 
 // sweepReporter answers one sweepRequest, with one sweepReport for each batch of work.
 type sweepReporter struct {
-	detector      *Detector
-	sweep         sweepID
-	isUnsolicited bool
+	detector *Detector
+	sweep    sweepID
 	// The work that remains, from last to first: the locks of waiters, then locks, then the rest of current.
 	waiters []TxnID
 	locks   []*vertex
@@ -23,12 +22,18 @@ type sweepReporter struct {
 }
 
 func (r *sweepRequest) deliver(d *Detector) {
-	(&sweepReporter{detector: d, sweep: r.sweep, waiters: r.waiters}).sendReports()
+	reporter := &sweepReporter{detector: d, sweep: r.sweep, waiters: r.waiters}
+	for _, number := range r.roots {
+		if lock := d.sweptVertices[number]; lock != nil {
+			reporter.locks = append(reporter.locks, lock)
+		}
+	}
+	reporter.sendReports()
 }
 
 func (r *sweepReporter) sendReports() {
 	d := r.detector
-	report := &sweepReport{sweep: r.sweep, shard: d.options.Shard, isUnsolicited: r.isUnsolicited}
+	report := &sweepReport{sweep: r.sweep, shard: d.options.Shard}
 	delay := r.fillReport(report)
 	if report.isLast || report.hasOlderSweep || len(report.locks) > 0 {
 		d.send(r.sweep.shard, report)
@@ -73,7 +78,7 @@ func (r *sweepReporter) claimNextLock(report *sweepReport) {
 	lock := r.locks[0]
 	r.locks = r.locks[1:]
 	switch claim, isClaimed := r.detector.findClaim(lock); {
-	case claim == r.sweep:
+	case claim == r.sweep || !lock.isContended():
 	case isClaimed && claim.isOlderThan(r.sweep):
 		report.hasOlderSweep, report.olderSweep = true, claim
 	default:
@@ -85,6 +90,9 @@ func (r *sweepReporter) claimNextLock(report *sweepReport) {
 func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int) {
 	d, lock := r.detector, r.current
 	if !lock.isContended() || lock.suspension.claim != r.sweep { // Either may have changed since the last batch.
+		if lock.isContended() && lock.suspension.claim.isOlderThan(r.sweep) {
+			report.hasOlderSweep, report.olderSweep = true, lock.suspension.claim
+		}
 		r.current = nil
 		return 0
 	}
@@ -117,5 +125,4 @@ func (r *sweepReporter) startCurrentLock() {
 	}
 	lock.budgets.reports.addExpense(d.host.Now(), getReportCost(len(r.holders)+len(r.waits)))
 	lock.suspension.needsSweep = false
-	d.sweptVertices[lock.id.number] = lock
 }

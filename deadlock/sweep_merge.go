@@ -1,0 +1,79 @@
+package deadlock
+
+import (
+	"slices"
+	"time"
+)
+
+// maxMergeAge is the age up to which a sweep takes over younger ones. Without a limit it might never end.
+const maxMergeAge = claimTimeout / 2
+
+// mergeOffer is a sweep's attempt to pass its roots to an older sweep that it has met, so that one plan covers both.
+//
+// A sweep ends early only after a running, older one has accepted all of its roots. So the oldest always
+// finishes, and no root is dropped. Sweeps that yielded to a mere claim could cancel each other forever.
+type mergeOffer struct {
+	target sweepID
+	// isPending stops the sweep's requests and plans until the answer or a timeout.
+	isPending bool
+}
+
+// offerRoots is called when the sweep finds a lock that older has claimed.
+func (s *sweep) offerRoots(older sweepID) {
+	if !s.offer.isPending && s.offer.target != older && s.isCollecting() {
+		s.sendOffer(older)
+	}
+}
+
+func (s *sweep) sendOffer(older sweepID) {
+	d := s.detector
+	s.offer = mergeOffer{target: older, isPending: true}
+	d.send(older.shard, &sweepOffer{older: older, younger: s.id, roots: slices.Clone(s.roots)})
+	d.schedule(d.getMergeTimeout(s.id), func() {
+		if s.isRunning() {
+			s.withdrawOffer(older)
+		}
+	})
+}
+
+// getMergeTimeout allows for a few round trips. The age of the sweep id includes at least one.
+func (d *Detector) getMergeTimeout(id sweepID) time.Duration {
+	return min(minCheckInterval+4*d.getSweepAge(id), maxCooldown)
+}
+
+// getSweepAge is exact only for a sweep of this shard.
+func (d *Detector) getSweepAge(id sweepID) time.Duration {
+	return max(d.host.Now()+d.clockOffset-time.Duration(id.startedAt), 0)
+}
+
+// withdrawOffer continues the sweep without the locks that older has claimed.
+func (s *sweep) withdrawOffer(older sweepID) {
+	if s.offer.isPending && s.offer.target == older {
+		s.offer.isPending = false
+		s.continueCollecting()
+	}
+}
+
+func (o *sweepOffer) deliver(d *Detector) {
+	reply := &sweepOfferReply{older: o.older, younger: o.younger}
+	if s := d.sweeps[o.older]; s != nil && s.isCollecting() && d.getSweepAge(s.id) < maxMergeAge {
+		for _, root := range o.roots {
+			s.addRoot(root)
+		}
+		reply.acceptedCount = uint32(len(o.roots))
+		s.continueCollecting()
+	}
+	d.send(o.younger.shard, reply)
+}
+
+func (r *sweepOfferReply) deliver(d *Detector) {
+	switch s := d.sweeps[r.younger]; {
+	case s == nil:
+	case r.acceptedCount == 0:
+		s.withdrawOffer(r.older)
+	case int(r.acceptedCount) < len(s.roots): // It has accepted an offer since it made its own.
+		s.sendOffer(r.older)
+	default:
+		s.cancel()
+	}
+}
