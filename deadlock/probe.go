@@ -74,7 +74,7 @@ func (p *probe) deliver(d *Detector) {
 	if isReturn && p.path.hasPrevious && wait.Floor == rank {
 		return // Nested jumps that end here each return a copy of the probe.
 	}
-	if !isReturn && (lock.rank > rank || lock.highestOriginRank >= p.originRank || d.isPresumedVictim(wait)) {
+	if d.isPresumedVictim(wait) || !isReturn && (lock.rank > rank || lock.highestOriginRank >= p.originRank) {
 		d.stopProbe(p, wait)
 		return
 	}
