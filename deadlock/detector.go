@@ -36,11 +36,10 @@ type Detector struct {
 	clockOffset time.Duration
 
 	// Resolution.
-	pinSets    map[AttemptID]*pinSet
-	pinnedTxns map[TxnID]*pinnedTxn
-	attempts   map[AttemptID]*resolution
-	queue      resolutionQueue
-	fences     map[TxnID]*fence
+	pins     pinTable
+	attempts map[AttemptID]*resolution
+	queue    resolutionQueue
+	fences   map[TxnID]*fence
 
 	// lastNumber numbers vertices, sweeps and attempts. Its random start separates lock tables of one shard.
 	lastNumber   uint64
@@ -68,12 +67,12 @@ func NewDetector(host Host, options Options) (*Detector, error) {
 		retainedBudgets: map[string]lockBudgets{},
 		sweeps:          map[sweepID]*sweep{},
 		sweptVertices:   map[uint32]*vertex{},
-		pinSets:         map[AttemptID]*pinSet{},
-		pinnedTxns:      map[TxnID]*pinnedTxn{},
+		pins:            pinTable{sets: map[AttemptID]*pinSet{}, txns: map[TxnID]*pinnedTxn{}},
 		attempts:        map[AttemptID]*resolution{},
 		fences:          map[TxnID]*fence{},
 		lastNumber:      options.Random.Uint64(),
 	}
+	d.queue = resolutionQueue{tickInterval: options.PinDuration / 2, schedule: d.schedule, start: d.startQueuedAttempt}
 	if options.RepairInterval > 0 {
 		d.repairPeriodically()
 	}
@@ -107,7 +106,7 @@ func (d *Detector) AddWait(description Wait) {
 }
 
 // GetGrantFloor returns the floor to send with a grant of key to a request that was never passed to AddWait.
-// It is positive if that request passes a queued one, whose probe the new holder has missed.
+// The new holder has missed the lock's probes. A host that never grants past a queue need not call it.
 func (d *Detector) GetGrantFloor(key string) Rank {
 	if lock := d.vertices[key]; lock != nil {
 		return lock.rank
@@ -138,7 +137,7 @@ func (d *Detector) GetWaitCount() int { return len(d.waits) }
 // GetEntryCount returns the size of all the Detector's tables. It falls to zero soon after the host's last lock ends.
 func (d *Detector) GetEntryCount() int {
 	return len(d.vertices) + len(d.waits) + len(d.locations.entries) + len(d.retainedBudgets) + len(d.sweeps) +
-		len(d.sweptVertices) + len(d.pinSets) + len(d.pinnedTxns) + len(d.attempts) + len(d.fences)
+		len(d.sweptVertices) + len(d.pins.sets) + len(d.pins.txns) + len(d.attempts) + len(d.fences)
 }
 
 // RemoveWait reports that the wait of txn has ended. It returns the floor to send with
@@ -188,7 +187,7 @@ func (d *Detector) Close(done func()) {
 }
 
 func (d *Detector) finishCloseIfUnpinned() {
-	if done := d.onClosed; done != nil && len(d.pinSets) == 0 {
+	if done := d.onClosed; done != nil && len(d.pins.sets) == 0 {
 		d.onClosed = nil
 		done()
 	}

@@ -16,9 +16,13 @@
 //
 // Vertices are contended locks, with an edge from L to M when a holder of L waits on M.
 // Every vertex has a rank, and every edge either rises in rank or has a probe on its
-// way. A probe stops at a lock of higher rank and lifts any other above itself. A cycle
-// cannot rise all the way round, so some probe returns to its origin. Ranks affect
-// only cost and delay.
+// way or owed. A probe stops at a lock of higher rank and lifts any other above itself.
+// A cycle cannot rise all the way round, so some probe returns to its origin.
+//
+// Each lock has a budget of probes, which bounds the messages per edge and second on any
+// graph. A lock that exceeds it, or that is on overlapping cycles, starts a sweep. The sweep
+// follows edges backward, plans a small set of victims, and sends a probe round each planned
+// cycle. Ranks, budgets and plans affect only cost, delay and which cycle is found first.
 //
 // # Resolution
 //
@@ -31,9 +35,10 @@
 //
 // # Duties of a host
 //
-//  1. Call [Detector.AddWait] when a request is queued and [Detector.RemoveWait] when
-//     it leaves the queue. Send [Transaction.Floor] with each request, and pass the
-//     result of RemoveWait to [Transaction.EndWait] with the grant.
+//  1. Call [Detector.AddWait] when a request is queued and [Detector.RemoveWait] when it
+//     leaves the queue. Send [Transaction.Floor] with each request, and pass a floor to
+//     [Transaction.EndWait] with each answer: the result of RemoveWait after a wait, even one
+//     that timed out, and of [Detector.GetGrantFloor] after a grant that passed the queue.
 //  2. End a wait without a grant, or release locks, only inside [Detector.RunWhenUnpinned].
 //  3. Call [Detector.ReportRelease] after releasing a transaction's locks.
 //  4. Before giving up the lock table, call [Detector.Close] and wait for it. A successor

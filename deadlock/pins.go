@@ -1,38 +1,17 @@
 package deadlock
 
-import (
-	"time"
-
-	"github.com/edgechase/edgechase/internal/base/seededbug"
-)
-
-// pinSet is this shard's promise to one attempt.
-type pinSet struct {
-	*pinRequest
-	// otherWaits has the pinned waits other than the victim's.
-	otherWaits []*waitState
-	pinnedAt   time.Duration
-	duration   time.Duration
-}
-
-// pinnedTxn is a transaction whose wait or grants are pinned.
-type pinnedTxn struct {
-	pinCount int
-	// deferred holds the actions that wait for the pins to end. While there is one,
-	// new pins are refused, so that none is deferred for more than one pin duration.
-	deferred []func()
-}
+import "github.com/edgechase/edgechase/internal/base/seededbug"
 
 // IsPinned reports whether RunWhenUnpinned would defer an action for txn.
 func (d *Detector) IsPinned(txn TxnID) bool {
-	return d.pinnedTxns[txn] != nil && !seededbug.IsActive(seededbug.NoPin)
+	return d.pins.txns[txn] != nil && !seededbug.IsActive(seededbug.NoPin)
 }
 
 // RunWhenUnpinned runs action, which may end the wait or the grants of txn, now or as soon
 // as no resolution relies on them. By then txn may have been aborted as a victim.
 func (d *Detector) RunWhenUnpinned(txn TxnID, action func()) {
 	if d.IsPinned(txn) {
-		pinned := d.pinnedTxns[txn]
+		pinned := d.pins.txns[txn]
 		pinned.deferred = append(pinned.deferred, action)
 	} else {
 		action()
@@ -40,7 +19,7 @@ func (d *Detector) RunWhenUnpinned(txn TxnID, action func()) {
 }
 
 func (p *pinRequest) deliver(d *Detector) {
-	if d.pinSets[p.attempt] != nil {
+	if d.pins.sets[p.attempt] != nil {
 		return
 	}
 	now := d.host.Now()
@@ -62,26 +41,23 @@ func (p *pinRequest) deliver(d *Detector) {
 	}
 
 	set := &pinSet{pinRequest: p, pinnedAt: now, duration: duration}
-	d.pinSets[p.attempt] = set
 	var lastRecord Timestamp
 	for index, claim := range p.edges {
-		d.pinTxn(claim.waiter.Txn)
-		d.pinTxn(claim.holder)
-		if wait := d.findWait(claim.waiter); claim.waiter.Txn != p.victim {
-			wait.otherVictimPinCount++
-			set.otherWaits = append(set.otherWaits, wait)
+		if claim.waiter.Txn != p.victim {
+			set.otherWaits = append(set.otherWaits, d.findWait(claim.waiter))
 		}
 		d.host.RecordPin(p.attempt, claim.waiter, claim.holder, duration)
 		reply.edges[index].Records = d.exportPinRecords()
 		lastRecord = max(lastRecord, reply.edges[index].WaitedAt, reply.edges[index].GrantedAt)
 	}
+	d.pins.addSet(set)
 	d.host.Schedule(duration, func() {
-		if d.pinSets[p.attempt] == set {
+		if d.pins.containsSet(set) {
 			d.removePinSet(set, false)
 		}
 	})
 	d.host.SyncRecords(lastRecord, func() {
-		if d.pinSets[p.attempt] == set {
+		if d.pins.containsSet(set) {
 			d.send(p.attempt.Resolver, reply)
 		}
 	})
@@ -94,7 +70,7 @@ func (d *Detector) checkEdges(request *pinRequest) []CertificateEdge {
 	for _, claim := range request.edges {
 		wait := d.findWait(claim.waiter)
 		if wait == nil || wait.isDecisionDeferred && request.victim != wait.ID.Txn ||
-			d.hasDeferredAction(claim.waiter.Txn) || d.hasDeferredAction(claim.holder) {
+			d.pins.hasDeferredAction(claim.waiter.Txn) || d.pins.hasDeferredAction(claim.holder) {
 			return nil
 		}
 		edge, exists := d.host.DescribeEdge(claim.waiter, claim.holder)
@@ -124,44 +100,16 @@ func (d *Detector) findShortcut(request *pinRequest) (edgeClaim, bool) {
 	return edgeClaim{}, false
 }
 
-func (d *Detector) pinTxn(txn TxnID) {
-	pinned := d.pinnedTxns[txn]
-	if pinned == nil {
-		pinned = &pinnedTxn{}
-		d.pinnedTxns[txn] = pinned
-	}
-	pinned.pinCount++
-}
-
-func (d *Detector) unpinTxn(txn TxnID) {
-	pinned := d.pinnedTxns[txn]
-	assertInvariant(pinned != nil, "a pin ends twice")
-	pinned.pinCount--
-	if pinned.pinCount == 0 {
-		delete(d.pinnedTxns, txn)
-		for _, action := range pinned.deferred {
-			action()
-		}
-	}
-}
-
 func (u *unpin) deliver(d *Detector) {
-	if set := d.pinSets[u.attempt]; set != nil {
+	if set := d.pins.sets[u.attempt]; set != nil {
 		d.removePinSet(set, u.isBroken)
 	}
 }
 
 func (d *Detector) removePinSet(set *pinSet, isBroken bool) {
-	delete(d.pinSets, set.attempt)
 	elapsed := d.host.Now() - set.pinnedAt
 	d.host.RecordUnpin(set.attempt, elapsed, elapsed >= set.duration)
-	for _, wait := range set.otherWaits {
-		wait.otherVictimPinCount--
-	}
-	for _, claim := range set.edges {
-		d.unpinTxn(claim.waiter.Txn)
-		d.unpinTxn(claim.holder)
-	}
+	d.pins.removeSet(set)
 	for _, claim := range set.edges {
 		if wait := d.findWait(claim.waiter); wait != nil {
 			if isBroken {
@@ -172,9 +120,4 @@ func (d *Detector) removePinSet(set *pinSet, isBroken bool) {
 		}
 	}
 	d.finishCloseIfUnpinned()
-}
-
-func (d *Detector) hasDeferredAction(txn TxnID) bool {
-	pinned := d.pinnedTxns[txn]
-	return pinned != nil && len(pinned.deferred) > 0
 }

@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	maxResolutionsPerVictim = 16
 	// maxAttempts bounds the rounds of pins for one candidate. Detection then starts again.
 	maxAttempts = 4
 	// maxShortcutMembers is the longest cycle that is searched for a shorter one among its members.
@@ -46,54 +45,17 @@ func compareMembers(left, right member) int {
 
 func compareAttempts(left, right AttemptID) int { return cmp.Compare(left.Number, right.Number) }
 
-// submitCandidate passes a cycle to the shard where its victim waits.
-func (d *Detector) submitCandidate(members []member) {
-	message := &candidate{members: members}
-	if resolver := slices.MinFunc(members, compareMembers).shard; resolver != d.options.Shard {
-		d.send(resolver, message)
-	} else {
-		message.deliver(d)
+// startQueuedAttempt implements resolutionQueue.start.
+func (d *Detector) startQueuedAttempt(r *resolution) (isStarted bool) {
+	if d.isClosed || !d.isPending(r.victim) {
+		return false
 	}
-}
-
-func (n *candidate) deliver(d *Detector) {
-	if r := d.addResolution(n.members); r != nil {
-		if len(r.victim.resolutions) == 1 {
-			d.presumeVictim(r.victim)
-		}
-		d.startAttempt(r)
+	r.isQueued = false
+	if r.attemptCount == 0 {
+		d.presumeVictim(r.victim)
 	}
-}
-
-// submitBulkCandidate is submitCandidate for a cycle that may be one of thousands.
-func (d *Detector) submitBulkCandidate(members []member) {
-	if slices.MinFunc(members, compareMembers).shard != d.options.Shard {
-		d.submitCandidate(members)
-	} else if r := d.addResolution(members); r != nil {
-		r.isPaced = true
-		d.queueResolution(r)
-	}
-}
-
-// addResolution returns nil if cycle is stale or is already being resolved.
-func (d *Detector) addResolution(cycle []member) *resolution {
-	if len(cycle) < 2 || hasRepeatedMember(cycle) {
-		d.rejectCandidate(cycle)
-		return nil
-	}
-	victimIndex := slices.Index(cycle, slices.MinFunc(cycle, compareMembers))
-	victim := d.findWait(cycle[victimIndex].wait)
-	if victim == nil || len(victim.resolutions) == maxResolutionsPerVictim {
-		d.rejectCandidate(cycle)
-		return nil
-	}
-	members := slices.Concat(cycle[victimIndex:], cycle[:victimIndex])
-	if slices.ContainsFunc(victim.resolutions, func(r *resolution) bool { return slices.Equal(r.members, members) }) {
-		return nil
-	}
-	r := &resolution{victim: victim, members: members}
-	victim.resolutions = append(victim.resolutions, r)
-	return r
+	d.startAttempt(r)
+	return true
 }
 
 // startAttempt requests all pins, and all missing fences, in parallel.
@@ -144,7 +106,7 @@ func (d *Detector) expireAttempt(attempt AttemptID) {
 	}
 	d.endAttempt(r, false)
 	if r.isPaced {
-		d.queueResolution(r)
+		d.queue.addResolution(r)
 	} else {
 		d.startAttempt(r)
 	}
@@ -161,7 +123,7 @@ func (d *Detector) endAttempt(r *resolution, isBroken bool) {
 		d.send(shard, message)
 	}
 	if r.isPaced {
-		d.finishQueuedAttempt(r)
+		d.queue.finishAttempt(r)
 	}
 }
 
@@ -182,8 +144,8 @@ func (d *Detector) finishResolution(r *resolution, isBroken bool) {
 }
 
 func (p *pinReply) deliver(d *Detector) {
-	d.observePinReply(p.attempt)
 	r := d.attempts[p.attempt]
+	d.queue.observePinReply(p.attempt, r, d.host.Now())
 	if r == nil || !slices.Contains(r.pendingShards, p.shard) {
 		return
 	}

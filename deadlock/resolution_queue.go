@@ -1,5 +1,7 @@
 package deadlock
 
+import "time"
+
 const (
 	// A backlog is resolved in backlogRoundCount rounds, within the limits on their size.
 	backlogRoundCount = 8
@@ -10,6 +12,11 @@ const (
 // resolutionQueue paces the resolutions that arrive in bulk, from a plan or from the upgraders of a lock. If
 // they all began at once, their messages would queue for longer than their pins last, and none would finish.
 type resolutionQueue struct {
+	tickInterval time.Duration
+	schedule     func(delay time.Duration, callback func())
+	// start begins an attempt, unless its resolution is about to end.
+	start func(*resolution) (isStarted bool)
+
 	// waiting may contain resolutions that have ended, whose isQueued is false.
 	waiting []*resolution
 	// peakLength is the largest length of waiting since it was last empty at a tick.
@@ -19,7 +26,7 @@ type resolutionQueue struct {
 	runningCount int
 	round        uint64
 	// Unlike a missing pin reply, a delayed one shows congestion. hasSlowReply is set if one since the last tick took over
-	// half of PinDuration, which prolongs the round. hasLateReply is set if one came after its attempt had expired.
+	// tickInterval, which prolongs the round. hasLateReply is set if one came after its attempt had expired.
 	hasSlowReply, hasLateReply bool
 	// halvingCount rises at each tick with a late reply, and falls at each tick without a slow one.
 	halvingCount int
@@ -32,59 +39,51 @@ func (q *resolutionQueue) getRoundSize() int {
 	return min(max(q.peakLength/backlogRoundCount, minRoundSize), maxRoundSize) >> q.halvingCount
 }
 
-func (d *Detector) queueResolution(r *resolution) {
-	q := &d.queue
+func (q *resolutionQueue) addResolution(r *resolution) {
 	r.isQueued = true
 	q.waiting = append(q.waiting, r)
 	q.peakLength = max(q.peakLength, len(q.waiting))
-	d.scheduleQueueTick()
-	d.startQueuedResolutions()
+	q.scheduleTick()
+	q.startAttempts()
 }
 
-func (d *Detector) startQueuedResolutions() {
-	for q := &d.queue; len(q.waiting) > 0 && q.runningCount < q.getRoundSize() && !d.isClosed; {
+func (q *resolutionQueue) startAttempts() {
+	for len(q.waiting) > 0 && q.runningCount < q.getRoundSize() {
 		r := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
-		if !r.isQueued || !d.isPending(r.victim) {
-			continue
+		if r.isQueued && q.start(r) {
+			r.round = q.round
+			q.runningCount++
 		}
-		r.isQueued, r.round = false, q.round
-		q.runningCount++
-		if r.attemptCount == 0 {
-			d.presumeVictim(r.victim)
-		}
-		d.startAttempt(r)
 	}
 }
 
-// observePinReply notes the delay of a reply to attempt.
-func (d *Detector) observePinReply(attempt AttemptID) {
-	q := &d.queue
-	if r := d.attempts[attempt]; r != nil {
-		q.hasSlowReply = q.hasSlowReply || d.host.Now()-r.sentAt > d.options.PinDuration/2
+// finishAttempt runs at the end of each attempt that the queue has started.
+func (q *resolutionQueue) finishAttempt(r *resolution) {
+	if r.round == q.round {
+		assertInvariant(q.runningCount > 0, "a queued attempt ends twice")
+		q.runningCount--
+		q.startAttempts()
+	}
+}
+
+// observePinReply notes a reply to attempt at time now. r is its resolution, or nil if the attempt has ended.
+func (q *resolutionQueue) observePinReply(attempt AttemptID, r *resolution, now time.Duration) {
+	if r != nil {
+		q.hasSlowReply = q.hasSlowReply || now-r.sentAt > q.tickInterval
 	} else if attempt.Number <= q.lastExpiredAttempt.Number {
 		q.hasSlowReply, q.hasLateReply = true, true
 	}
 }
 
-// finishQueuedAttempt runs at the end of each attempt that startQueuedResolutions began.
-func (d *Detector) finishQueuedAttempt(r *resolution) {
-	if q := &d.queue; r.round == q.round {
-		assertInvariant(q.runningCount > 0, "a queued attempt ends twice")
-		q.runningCount--
-		d.startQueuedResolutions()
+func (q *resolutionQueue) scheduleTick() {
+	if !q.isTickScheduled {
+		q.isTickScheduled = true
+		q.schedule(q.tickInterval, q.handleTick)
 	}
 }
 
-func (d *Detector) scheduleQueueTick() {
-	if !d.queue.isTickScheduled {
-		d.queue.isTickScheduled = true
-		d.schedule(d.options.PinDuration/2, d.handleQueueTick)
-	}
-}
-
-func (d *Detector) handleQueueTick() {
-	q := &d.queue
+func (q *resolutionQueue) handleTick() {
 	switch {
 	case !q.hasSlowReply:
 		q.round++
@@ -97,6 +96,6 @@ func (d *Detector) handleQueueTick() {
 		q.waiting, q.peakLength, q.halvingCount = nil, 0, 0
 		return
 	}
-	d.scheduleQueueTick()
-	d.startQueuedResolutions()
+	q.scheduleTick()
+	q.startAttempts()
 }

@@ -1,17 +1,10 @@
 package deadlock
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
-const (
-	// maxRoutedHops bounds the delay and the bytes of a routedProbe. On a longer cycle it
-	// skips members at regular intervals, as a jump does. The pins check every edge.
-	maxRoutedHops = 16
-	// presumedVictimTimeout is how long the search ignores a wait that is about to be aborted.
-	presumedVictimTimeout = 250 * time.Millisecond
-)
+// maxRoutedHops bounds the delay and the bytes of a routedProbe. On a longer cycle it
+// skips members at regular intervals, as a jump does. The pins check every edge.
+const maxRoutedHops = 16
 
 func (p *routedProbe) deliver(d *Detector) {
 	count, index := len(p.members), int(p.index)
@@ -52,19 +45,4 @@ func (d *Detector) handleRoutedReturn(p *routedProbe, wait *waitState) {
 func (d *Detector) isHolder(txn TxnID, wait *waitState) bool {
 	_, hasConflict := d.host.DescribeEdge(wait.ID, txn)
 	return hasConflict || slices.Contains(d.listHeldKeys(txn), wait.Key)
-}
-
-// presumeVictim makes probes and sweeps ignore wait, because every cycle through it is about to be broken.
-// The presumption ends when the resolution fails, or at a timeout from its start: a resolution
-// that waits for an unreachable shard must not hide another cycle through the same wait.
-func (d *Detector) presumeVictim(wait *waitState) {
-	if !d.isPresumedVictim(wait) {
-		wait.presumedVictimUntil = d.host.Now() + presumedVictimTimeout
-		d.scheduleRetry(wait, presumedVictimTimeout)
-	}
-}
-
-func (d *Detector) isPresumedVictim(wait *waitState) bool {
-	return wait.presumedVictimUntil != 0 && d.host.Now() < wait.presumedVictimUntil ||
-		slices.ContainsFunc(wait.resolutions, func(r *resolution) bool { return r.isQueued && r.attemptCount == 0 })
 }
