@@ -64,6 +64,9 @@ func (o *Options) Validate() error {
 			return fmt.Errorf("fault %s requires at least %d nodes, not %d", kind, kind.getMinNodeCount(), nodeCount)
 		}
 	}
+	if slices.Contains(o.Kinds, SlowDial) && nodeCount > maxSlowDialNodes {
+		return fmt.Errorf("fault %s allows at most %d nodes, not %d", SlowDial, maxSlowDialNodes, nodeCount)
+	}
 	if _, err := os.Stat(filepath.Join(o.Cluster.Directory, config.FileName)); err == nil {
 		return fmt.Errorf("%s already holds a cluster; faults destroy data, so choose a new directory", o.Cluster.Directory)
 	}
@@ -137,8 +140,11 @@ func (i *injector) insertProxies() error {
 	if !slices.ContainsFunc(i.options.Kinds, Kind.isNetworkFault) {
 		return nil
 	}
+	if slices.Contains(i.options.Kinds, SlowDial) {
+		i.network.tunnels = new(tunnelSet)
+	}
 	for _, id := range i.cluster.ListNodeIDs() {
-		proxied, err := i.network.buildNodeConfig(i.cluster.Config, id)
+		proxied, err := i.network.buildNodeConfig(i.cluster.Config, id, i.options.getLastProxiedNode())
 		if err != nil {
 			return err
 		}

@@ -84,6 +84,10 @@ func (i *injector) waitUntilRecovered(ctx context.Context) error {
 
 func (i *injector) injectFault(ctx context.Context, fault plannedFault) error {
 	switch {
+	case fault.kind == SlowDial:
+		return i.runFault(ctx, fault, func() error { i.network.tunnels.closeIdleTunnels(); return nil }, func() error { return nil })
+	case fault.kind == CutLink:
+		return i.injectCutLink(ctx, fault)
 	case fault.kind.isNetworkFault():
 		return i.injectPartition(ctx, fault)
 	case fault.kind.isDiskFault():
@@ -110,7 +114,7 @@ func (i *injector) runFault(ctx context.Context, fault plannedFault, begin, heal
 	var measurement sync.WaitGroup
 	var isHealed atomic.Bool
 	// With overlap, a shard's wait can be due to the other fault. A partial partition deposes no leader.
-	if !i.options.Overlap && fault.kind != PartialPartition && fault.kind != ClientKill {
+	if !i.options.Overlap && !slices.Contains([]Kind{PartialPartition, CutLink, SlowDial, ClientKill}, fault.kind) {
 		measurementContext, cancel := context.WithTimeout(ctx, fault.duration+recoveryTimeout)
 		defer cancel()
 		measurement.Go(func() { result.Failover = i.measureFailover(measurementContext, fault.nodes, &isHealed) })
@@ -136,7 +140,7 @@ func (i *injector) runFault(ctx context.Context, fault plannedFault, begin, heal
 
 // mustBeMasked reports whether fault may neither delay a cycle of the load nor end one of its transactions.
 func (i *injector) mustBeMasked(fault plannedFault) bool {
-	return fault.kind == ClientKill ||
+	return fault.kind == ClientKill || fault.kind == SlowDial || fault.kind == CutLink && !i.options.Overlap ||
 		fault.kind.isWriteFault() && !i.options.Overlap && fault.duration < i.cluster.Config.Timers.DiskStall
 }
 
@@ -189,6 +193,10 @@ func (i *injector) injectPartition(ctx context.Context, fault plannedFault) erro
 	if fault.kind != OneWayPartition {
 		directions = append(directions, listDirections(outside, inside)...)
 	}
+	return i.injectCut(ctx, fault, directions)
+}
+
+func (i *injector) injectCut(ctx context.Context, fault plannedFault, directions []direction) error {
 	resetsConnections := fault.random.IntN(2) == 0
 	return i.runFault(ctx, fault,
 		func() error { i.network.cutDirections(directions); return nil },

@@ -11,9 +11,17 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// maxProxiedNodeID is the last node that can be partitioned. Each link with
+// maxProxiedNodeID is the last node that can be partitioned without SlowDial. Each link with
 // one of these nodes at an end needs two listeners, so their count stays linear.
 const maxProxiedNodeID = 12
+
+// getLastProxiedNode returns the last node that can be partitioned.
+func (o *Options) getLastProxiedNode() model.NodeID {
+	if slices.Contains(o.Kinds, SlowDial) {
+		return maxSlowDialNodes
+	}
+	return maxProxiedNodeID
+}
 
 // direction is one direction of the traffic between two nodes, whichever of them dialed.
 type direction struct{ from, to model.NodeID }
@@ -28,6 +36,7 @@ type network struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	tunnels    *tunnelSet // nil unless dials are slow
 
 	mutex       sync.Mutex
 	changed     *sync.Cond
@@ -62,12 +71,12 @@ func (n *network) cancelAndWake(cancel context.CancelFunc) {
 }
 
 // buildNodeConfig returns a copy of cluster in which node from reaches its peers through new proxies.
-func (n *network) buildNodeConfig(cluster *config.Cluster, from model.NodeID) (_ *config.Cluster, err error) {
+func (n *network) buildNodeConfig(cluster *config.Cluster, from, lastProxied model.NodeID) (_ *config.Cluster, err error) {
 	proxied := *cluster
 	proxied.Nodes = slices.Clone(cluster.Nodes)
 	for index := range proxied.Nodes {
 		peer := &proxied.Nodes[index]
-		if peer.ID == from || min(peer.ID, from) > maxProxiedNodeID {
+		if peer.ID == from || min(peer.ID, from) > lastProxied {
 			continue
 		}
 		if peer.PeerAddress, err = n.startProxy(direction{from, peer.ID}, peer.PeerAddress); err != nil {
@@ -143,8 +152,11 @@ func (n *network) forwardBytes(connection *proxiedConnection, traffic direction,
 	}
 }
 
-// waitUntilUncut blocks while any of directions is cut, and reports whether connection is still open.
+// waitUntilUncut blocks while any of directions is cut or has no tunnel, and reports whether connection is still open.
 func (n *network) waitUntilUncut(connection *proxiedConnection, directions ...direction) bool {
+	if n.tunnels != nil {
+		n.tunnels.waitForSetup(connection.lifetime, connection.dialed)
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for connection.lifetime.Err() == nil {

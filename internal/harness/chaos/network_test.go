@@ -89,3 +89,15 @@ func TestDialDuringCutIsNeitherRefusedNorForwarded(t *testing.T) {
 	_, err = listener.Accept()
 	assert.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
+
+func TestTunnelSetupsSlowEachOtherAndRepeatAfterIdleTime(t *testing.T) {
+	tunnels, now := new(tunnelSet), time.Now()
+	start := now.Add(-time.Minute)
+	assert.Equal(t, tunnelSetupTime, tunnels.useTunnel(direction{1, 2}, start))
+	assert.Equal(t, tunnelSetupTime, tunnels.useTunnel(direction{3, 4}, start))
+	assert.Equal(t, tunnelSetupTime+2*delayPerConcurrentSetup, tunnels.useTunnel(direction{2, 3}, start))
+	assert.Zero(t, tunnels.useTunnel(direction{2, 1}, now))
+	tunnels.closeIdleTunnels()
+	assert.Zero(t, tunnels.useTunnel(direction{1, 2}, now))
+	assert.Equal(t, tunnelSetupTime, tunnels.useTunnel(direction{4, 3}, now))
+}

@@ -21,6 +21,8 @@ const (
 	Partition        Kind = "partition"
 	OneWayPartition  Kind = "one-way-partition"
 	PartialPartition Kind = "partial-partition"
+	CutLink          Kind = "cut-link"
+	SlowDial         Kind = "slow-dial"
 	EmptyDisk        Kind = "empty-disk"
 	OldDisk          Kind = "old-disk"
 	CorruptDisk      Kind = "corrupt-disk"
@@ -33,15 +35,16 @@ const (
 
 // AllKinds lists the kinds that "all" selects.
 var AllKinds = []Kind{
-	Kill, KillAll, Pause, Partition, OneWayPartition, PartialPartition, EmptyDisk, OldDisk, CorruptDisk, LatentDamage, ClientKill,
+	Kill, KillAll, Pause, Partition, OneWayPartition, PartialPartition, CutLink,
+	EmptyDisk, OldDisk, CorruptDisk, LatentDamage, ClientKill,
 }
 
 // WriteKinds lists the kinds that delay or fail the writes of a running node. They must be named, because they
 // need Linux and pass every write through this process. Name them to test handovers; see journal/slow-disks.md.
 var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
 
-// KnownKinds lists every kind of fault.
-var KnownKinds = slices.Concat(AllKinds, WriteKinds)
+// KnownKinds lists every kind of fault. SlowDial must be named, because it delays the dials of the whole run.
+var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds)
 
 // ParseKinds parses fault names. "all" stands for AllKinds, and a repeated name is injected more often.
 func ParseKinds(names []string) ([]Kind, error) {
@@ -67,13 +70,13 @@ func (k Kind) isDiskFault() bool { return k == EmptyDisk || k == OldDisk || k ==
 func (k Kind) isWriteFault() bool { return slices.Contains(WriteKinds, k) }
 
 func (k Kind) isNetworkFault() bool {
-	return k == Partition || k == OneWayPartition || k == PartialPartition
+	return k == Partition || k == OneWayPartition || k == PartialPartition || k == CutLink || k == SlowDial
 }
 
 // getMinNodeCount returns the smallest cluster with a link to cut, or in which one disk is a minority.
 func (k Kind) getMinNodeCount() int {
 	switch {
-	case k.isDiskFault(), k.isWriteFault(), k == LatentDamage:
+	case k.isDiskFault(), k.isWriteFault(), k == LatentDamage, k == CutLink:
 		return 3
 	case k.isNetworkFault():
 		return 2
@@ -146,13 +149,18 @@ func (p *planner) planFault(kind Kind, candidates []model.NodeID) plannedFault {
 func (p *planner) drawNodes(kind Kind, candidates []model.NodeID) []model.NodeID {
 	candidates = shuffleCopy(p.random, candidates)
 	if kind.isNetworkFault() {
-		candidates = slices.DeleteFunc(candidates, func(id model.NodeID) bool { return id > maxProxiedNodeID })
+		candidates = slices.DeleteFunc(candidates, func(id model.NodeID) bool { return id > p.options.getLastProxiedNode() })
 	}
 	switch kind {
-	case ClientKill:
+	case ClientKill, SlowDial:
 		return nil
 	case KillAll, LatentDamage:
 		return candidates
+	case CutLink:
+		if p.random.IntN(3) == 0 {
+			return candidates[:min(len(candidates), maxLineNodes)]
+		}
+		return candidates[:2]
 	case PartialPartition:
 		return candidates[:2]
 	case Partition:
