@@ -13,12 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/pki"
 )
 
-const (
-	dialTimeout      = time.Second
-	handshakeTimeout = 5 * time.Second
-	// keepAliveInterval lets the kernel end idle connections to machines that lost power.
-	keepAliveInterval = time.Minute
-)
+const handshakeTimeout = 5 * time.Second
 
 // errRedundantDial ends a handshake because the link works again without it.
 var errRedundantDial = errors.New("link has a working connection")
@@ -35,34 +30,12 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 	}
 }
 
-// startDial returns false if the peer has no address. The caller holds mutex.
-func (l *link) startDial() bool {
-	t, address := l.transport, l.getAddress()
-	l.health.hasDialed, l.health.dialTicks = true, 0
-	if address == "" {
-		return false
-	}
-	progressCount := l.health.progressCount
-	t.goroutines.Go(func() {
-		dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAliveInterval}
-		dialed, err := dialer.DialContext(t.lifetime, "tcp", address)
-		if err != nil {
-			t.options.Logger.Debug("cannot dial peer", "peer", l.peer, "error", err)
-			return
-		}
-		t.runSocket(dialed, func(opened *socket) error { return l.serveDialedSocket(opened, progressCount) })
-	})
-	return true
-}
-
 // runSocket calls serve, which returns the handshake's error, and closes tcp.
 func (t *Transport) runSocket(tcp net.Conn, serve func(*socket) error) {
-	opened, err := newSocket(t.lifetime, tcp)
-	if err == nil {
-		_ = opened.SetDeadline(time.Now().Add(handshakeTimeout))
-		err = serve(opened)
-		_ = opened.Close()
-	}
+	opened := newSocket(t.lifetime, tcp)
+	_ = opened.SetDeadline(time.Now().Add(handshakeTimeout))
+	err := serve(opened)
+	_ = opened.Close()
 	if isRefusal(err) {
 		t.counters.refusedHandshakes.Add(1)
 		t.options.Logger.Warn("peer handshake refused", "address", tcp.RemoteAddr().String(), "error", err)
@@ -97,8 +70,7 @@ func (t *Transport) serveAcceptedSocket(accepted *socket) error {
 		_ = writeHello(candidate.stream, local) // lets the dialer log the mismatch too
 		return err
 	}
-	link := t.getLink(remote.From, remote.Lane)
-	earlierIncarnation := link.getPeerIncarnation()
+	sendTime := time.Now()
 	if err := writeHello(candidate.stream, local); err != nil {
 		return err
 	}
@@ -106,37 +78,24 @@ func (t *Transport) serveAcceptedSocket(accepted *socket) error {
 	if _, err := io.ReadFull(candidate.stream, confirmation[:]); err != nil {
 		return err
 	}
-	_ = accepted.SetDeadline(time.Time{})
-	link.serveConnection(candidate, earlierIncarnation)
+	candidate.health.setRoundTrip(time.Since(sendTime))
+	t.serveConnection(candidate)
 	return nil
 }
 
-func (l *link) serveDialedSocket(dialed *socket, progressCount uint64) error {
-	candidate := &connection{socket: dialed, stream: dialed}
-	earlierIncarnation := l.getPeerIncarnation()
-	l.addPendingHandshakes(1)
-	err := l.runDialerHandshake(candidate, progressCount)
-	l.addPendingHandshakes(-1)
-	if err == nil {
-		_ = dialed.SetDeadline(time.Time{})
-		l.serveConnection(candidate, earlierIncarnation)
-	}
-	return err
-}
-
-func (l *link) runDialerHandshake(candidate *connection, progressCount uint64) error {
-	t := l.transport
+// runDialerHandshake returns errRedundantDial as soon as isNeeded returns false.
+func (t *Transport) runDialerHandshake(l *link, candidate *connection, isNeeded func() bool) error {
 	if err := readGreeting(candidate.socket, t.options.TLS != nil); err != nil {
 		return err
 	}
 	// A peer that resumes after a pause is spared the TLS handshakes of the dials that accumulated.
-	if !l.needsConnection(progressCount) {
+	if !isNeeded() {
 		return errRedundantDial
 	}
 	if t.options.TLS != nil {
 		candidate.stream = tls.Client(candidate.socket, pki.Refresh(t.options.TLS))
 	}
-	local := t.makeHello(l.peer, l.lane)
+	local, sendTime := t.makeHello(l.peer, l.lane), time.Now()
 	if err := writeHello(candidate.stream, local); err != nil {
 		return err
 	}
@@ -147,9 +106,10 @@ func (l *link) runDialerHandshake(candidate *connection, progressCount uint64) e
 	if err := t.identifyPeer(candidate, local, remote); err != nil {
 		return err
 	}
-	if !l.needsConnection(progressCount) {
+	if !isNeeded() {
 		return errRedundantDial
 	}
+	candidate.health.setRoundTrip(time.Since(sendTime))
 	_, err = candidate.stream.Write([]byte{1})
 	return err
 }
@@ -159,6 +119,7 @@ func (t *Transport) identifyPeer(candidate *connection, local, remote hello) err
 	if err := checkHello(local, remote); err != nil {
 		return err
 	}
+	candidate.peer, candidate.lane = remote.From, remote.Lane
 	candidate.peerIncarnation, candidate.generation = remote.Incarnation, remote.Generation
 	if local.From < remote.From {
 		candidate.generation = local.Generation
@@ -172,18 +133,4 @@ func (t *Transport) identifyPeer(candidate *connection, local, remote hello) err
 		return fmt.Errorf("peer claims to be node %d but has the certificate of node %d", remote.From, certified)
 	}
 	return err
-}
-
-func (l *link) addPendingHandshakes(delta int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.health.pendingHandshakes += delta
-}
-
-// needsConnection reports whether a dial that began at progressCount is still useful. Testing only for a
-// current stall would let overlapping dials on a slow path replace each other before any data arrives.
-func (l *link) needsConnection(progressCount uint64) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.connection == nil || l.health.progressCount == progressCount
 }

@@ -54,10 +54,7 @@ func TestLateHandshakeCannotReplaceNewerConnection(t *testing.T) {
 	second.waitForEvent(t, 1)
 	link := second.getLink(1, wire.LaneMain)
 	olderGeneration := &connection{peerIncarnation: first.incarnation, generation: 1}
-	require.False(t, link.installConnection(olderGeneration, first.incarnation))
-	olderIncarnation := &connection{peerIncarnation: first.incarnation + 1, generation: 1000}
-	require.False(t, link.installConnection(olderIncarnation, 0))
-	require.False(t, link.deliverRecord(olderGeneration, record{sequence: 2, frame: make([]byte, 8)}))
+	require.False(t, link.installConnection(olderGeneration))
 	require.Equal(t, []uint64{1}, second.getEvents())
 }
 

@@ -1,220 +1,160 @@
 package transport
 
 import (
-	"crypto/tls"
-	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// link is the state of one peer and lane. It outlives connections.
+// link is the end-to-end state of one peer and lane. It outlives connections and paths.
 type link struct {
 	transport *Transport
 	peer      model.NodeID
 	lane      wire.Lane
+	direct    atomic.Pointer[connection] // nil while there is none
+	// packetCount is the number of packets with frames, in both directions, since the last tick.
+	packetCount atomic.Int32
+	usage       linkUsage
+	dial        dialState
 
 	// deliveryMutex serializes Handler calls across connections. It is locked before mutex.
 	deliveryMutex sync.Mutex
-	// isDelivering and hasPartialRecord show that input arrives although no new record can be acknowledged.
-	isDelivering, hasPartialRecord atomic.Bool
 
-	mutex            sync.Mutex
-	connection       *connection // nil while disconnected
-	generation       uint64      // of the last installed connection
-	peerIncarnation  uint64      // 0 before the first connection
-	queue            sendQueue
-	isWriting        bool   // a goroutine is in flushQueue
-	isResetPending   bool   // frames were dropped, and the Handler has not been told
+	mutex sync.Mutex
+	// peerIncarnation is 0 before the first contact. No frame is sent until then,
+	// because a retransmission could deliver it to two incarnations.
+	peerIncarnation  uint64
 	receivedSequence uint64 // highest received from peerIncarnation
-	health           linkHealth
+	// acknowledgmentTarget is the connection of the last received frame, or nil if that has been acknowledged.
+	acknowledgmentTarget *connection
+	queue                sendQueue
+	isWriting            bool // a goroutine is in flushQueue
+	isResetPending       bool // frames were dropped, and the Handler has not been told
+	// path has carried all frames in flight. The peer discards a frame that overtakes another, so a new path repeats them.
+	path      path
+	flowLabel uint32
+	// isPathUnconfirmed limits the frames in flight to about one batch until the next
+	// acknowledgment, so that a search for a path does not repeat a long queue.
+	isPathUnconfirmed bool
+	timeouts          linkTimeouts
 }
 
-// connection is a socket after its handshake.
-type connection struct {
-	socket          *socket
-	stream          net.Conn // socket, or TLS over it
-	generation      uint64
-	peerIncarnation uint64
+// isBackbone reports whether the link keeps a direct connection even without traffic.
+func (l *link) isBackbone() bool {
+	return l.lane == wire.LaneMain && l.transport.peers.Load().isNeighbor(l.peer)
 }
-
-func newLink(transport *Transport, peer model.NodeID, lane wire.Lane) *link {
-	return &link{transport: transport, peer: peer, lane: lane}
-}
-
-// getAddress returns the peer's address, or "" if it is not in the configuration.
-func (l *link) getAddress() string { return (*l.transport.addresses.Load())[l.peer] }
 
 // enqueueFrame reports whether the caller must schedule flushQueue.
 func (l *link) enqueueFrame(frame []byte) (needsFlush bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queue.getSize()+len(frame) > l.transport.options.MaxQueueBytes {
-		l.dropQueue("send queue is full")
+		l.dropOverflow("send queue is full")
 		return false
 	}
 	needsFlush = !l.queue.hasUnwritten()
-	l.queue.pushFrame(frame, l.receivedSequence)
-	l.health.acknowledgmentTicks = 0
-	if l.connection == nil && !l.health.hasDialed {
-		l.startDial()
-	}
+	l.queue.pushFrame(frame)
 	return needsFlush
 }
 
-// flushQueue writes the unwritten records, unless another goroutine is about to.
+// flushQueue writes the unwritten frames, unless another goroutine is about to.
 func (l *link) flushQueue() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for !l.isWriting && l.connection != nil && l.queue.hasUnwritten() {
-		current, records := l.connection, l.queue.takeUnwritten()
-		l.isWriting = true
+	if l.isWriting || l.queue.getSize() == 0 {
+		return
+	}
+	if best := l.findPath(); best != l.path {
+		l.restartTransmission(best)
+	}
+	for l.canWrite() {
+		current, outgoing := l.path, l.makePacket(kindFrames)
+		if l.isPathUnconfirmed {
+			outgoing.kind = kindPoll
+		}
+		outgoing.sequence, outgoing.payload = l.queue.takeBatch()
+		l.acknowledgmentTarget, l.isWriting = nil, true
 		l.mutex.Unlock()
-		l.writeRecords(current, records)
+		l.packetCount.Add(1)
+		current.sendPacket(&outgoing)
 		l.mutex.Lock()
 		l.isWriting = false
 		l.queue.compactBuffer()
 	}
 }
 
-// writeRecords writes records atomically. A failure ends the connection's receiveRecords.
-func (l *link) writeRecords(target *connection, records []byte) {
-	l.transport.counters.writes.Add(1)
-	l.transport.counters.sentBytes.Add(uint64(len(records)))
-	if _, err := target.stream.Write(records); err != nil {
-		_ = target.socket.Close()
+// resumeOn moves the link to its new direct connection.
+func (l *link) resumeOn(installed *connection) {
+	l.mutex.Lock()
+	if l.peerIncarnation != 0 {
+		sendReply(installed, l.makePacket(kindAcknowledgment))
+	}
+	l.mutex.Unlock()
+	l.flushQueue()
+}
+
+// sendPacket allows one hop more than expected, with which a relay avoids a connection that has just failed.
+func (p path) sendPacket(outgoing *packet) {
+	outgoing.hopLimit = p.remainingHops + 1
+	p.connection.writePacket(outgoing)
+}
+
+// The remaining methods require that the caller holds mutex.
+
+func (l *link) canWrite() bool {
+	isWindowFull := l.isPathUnconfirmed && l.queue.getInFlightBytes() >= maxBatchBytes/2
+	return l.queue.hasUnwritten() && l.path.connection != nil && l.peerIncarnation != 0 && !isWindowFull
+}
+
+func (l *link) findPath() path {
+	direct := l.direct.Load()
+	// Bulk frames delay others on a shared connection, so they wait for their own if the peer can be dialed.
+	if direct.isWorking() || l.lane == wire.LaneBulk && l.transport.findConnection(l.peer).isWorking() {
+		return path{connection: direct}
+	}
+	if relayed := l.transport.routes.findPath(l.peer, l.flowLabel, nil); relayed.connection != nil {
+		return relayed
+	}
+	return path{connection: direct} // which may be merely slow
+}
+
+// restartTransmission schedules all queued frames for next.
+func (l *link) restartTransmission(next path) {
+	if l.queue.getInFlightBytes() > 0 {
+		l.transport.counters.retransmissions.Add(1)
+	}
+	l.queue.markUnwritten()
+	l.path, l.timeouts.transmissionTicks = next, 0
+	l.isPathUnconfirmed = true
+	if next.connection != nil && !l.canWrite() {
+		next.sendPacket(new(l.makePacket(kindPoll))) // asks for the peer's incarnation
 	}
 }
 
-// dropQueue replaces all queued frames by a loss notice. The caller holds mutex.
+func (l *link) makePacket(kind packetKind) packet {
+	return packet{
+		kind: kind, lane: l.lane, source: l.transport.options.Node, destination: l.peer,
+		sourceIncarnation: l.transport.incarnation, destinationIncarnation: l.peerIncarnation, acknowledged: l.receivedSequence,
+	}
+}
+
+// dropQueue replaces all queued frames by a loss notice.
 func (l *link) dropQueue(reason string) {
 	if !l.isResetPending {
 		l.transport.options.Logger.Warn("resetting peer link", "peer", l.peer, "lane", l.lane, "reason", reason)
 	}
-	l.closeConnection()
 	l.queue.removeAll()
-	l.queue.pushFrame(nil, l.receivedSequence)
+	l.queue.pushFrame(nil)
 	l.isResetPending = true
-	l.health.stallTicks = 0
+	l.timeouts.retentionTicks = 0
 }
 
-// closeConnection requires that the caller holds mutex.
-func (l *link) closeConnection() {
-	if l.connection != nil {
-		// Close waits for the socket's reader to be scheduled, and the caller may be an event loop.
-		go func(closed *socket) { _ = closed.Close() }(l.connection.socket)
-		l.connection = nil
+// dropOverflow is dropQueue that also frees the copies of the frames in the direct connection's backlog.
+func (l *link) dropOverflow(reason string) {
+	l.dropQueue(reason)
+	if direct := l.direct.Load(); direct != nil {
+		direct.closeSocket()
 	}
-}
-
-func (l *link) getPeerIncarnation() uint64 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.peerIncarnation
-}
-
-// installConnection makes candidate current, unless a newer connection was installed.
-// earlierIncarnation is getPeerIncarnation from before the peer's last handshake
-// message was requested: any incarnation installed since then may be the newer one.
-func (l *link) installConnection(candidate *connection, earlierIncarnation uint64) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	switch l.peerIncarnation {
-	case 0:
-	case candidate.peerIncarnation:
-		if candidate.generation <= l.generation {
-			return false
-		}
-	case earlierIncarnation:
-		l.receivedSequence = 0
-		l.dropQueue("peer restarted")
-	default:
-		return false
-	}
-	l.closeConnection()
-	l.connection = candidate
-	l.generation = candidate.generation
-	l.peerIncarnation = candidate.peerIncarnation
-	l.queue.markUnwritten()
-	l.health.recordProgress()
-	l.health.acknowledgmentTicks = acknowledgmentDelayTicks
-	l.transport.counters.connections.Add(1)
-	return true
-}
-
-// serveConnection installs candidate and receives from it until it fails or is replaced.
-func (l *link) serveConnection(candidate *connection, earlierIncarnation uint64) {
-	if !l.installConnection(candidate, earlierIncarnation) {
-		return
-	}
-	if secured, usesTLS := candidate.stream.(*tls.Conn); usesTLS {
-		// The link continues without loss on a new connection, if the peer has renewed its certificate.
-		expiry := pki.GetPeerExpiry(secured.ConnectionState())
-		defer time.AfterFunc(time.Until(expiry), func() { _ = candidate.socket.Close() }).Stop()
-	}
-	l.sendDueAcknowledgment()
-	l.flushQueue()
-	err := l.receiveRecords(candidate)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.connection == candidate {
-		l.connection = nil
-		l.transport.options.Logger.Debug("peer connection ended", "peer", l.peer, "lane", l.lane, "error", err)
-	}
-}
-
-func (l *link) receiveRecords(source *connection) (err error) {
-	reader := recordReader{source: source.stream, reportPartialRecord: func() { l.hasPartialRecord.Store(true) }}
-	// The first, empty record delivers a pending reset without waiting for the peer.
-	for next := (record{}); err == nil && l.deliverRecord(source, next); {
-		next, err = reader.readRecord()
-	}
-	return err
-}
-
-// deliverRecord passes received to the Handler. It returns false if source was replaced.
-func (l *link) deliverRecord(source *connection, received record) bool {
-	l.deliveryMutex.Lock()
-	defer l.deliveryMutex.Unlock()
-
-	l.mutex.Lock()
-	if l.connection != source {
-		l.mutex.Unlock()
-		return false
-	}
-	isNew := l.applyHeader(received)
-	isReset := l.isResetPending || isNew && len(received.frame) == 0
-	l.isResetPending = false
-	l.mutex.Unlock()
-
-	l.isDelivering.Store(true)
-	defer l.isDelivering.Store(false)
-	if isReset && l.lane == wire.LaneMain {
-		l.transport.counters.resets.Add(1)
-		l.transport.options.Handler.HandleReset(l.peer)
-	}
-	if isNew && len(received.frame) > 0 {
-		l.transport.options.Handler.HandleFrame(l.peer, received.frame)
-	}
-	return true
-}
-
-// applyHeader reports whether received has a new sequence number. The caller holds mutex.
-func (l *link) applyHeader(received record) (isNew bool) {
-	if l.queue.removeThrough(received.acknowledged) || received.sequence == 0 {
-		l.health.recordProgress()
-	}
-	if !l.isWriting {
-		l.queue.compactBuffer()
-	}
-	if received.sequence != 0 {
-		l.health.acknowledgmentTicks = max(l.health.acknowledgmentTicks, 1)
-	}
-	isNew = received.sequence > l.receivedSequence
-	l.receivedSequence = max(l.receivedSequence, received.sequence)
-	return isNew
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"sync"
 	"syscall"
@@ -15,8 +14,8 @@ const maxBacklogBytes = 2 * MaxFrameBytes
 // accept at once are left to a goroutine, so the common case wakes no other thread.
 type socket struct {
 	net.Conn
-	raw        syscall.RawConn
-	stopClosed func() bool // cancels the close at the end of the transport's lifetime
+	raw        syscall.RawConn // nil if Conn is not TCP
+	stopClosed func() bool     // cancels the close at the end of the transport's lifetime
 
 	mutex      sync.Mutex
 	backlog    []byte
@@ -27,27 +26,20 @@ type socket struct {
 }
 
 // newSocket takes ownership of connection, and closes it when lifetime ends.
-func newSocket(lifetime context.Context, connection net.Conn) (*socket, error) {
-	tcp, isTCP := connection.(*net.TCPConn)
-	if !isTCP {
-		_ = connection.Close()
-		return nil, fmt.Errorf("connection has type %T, expected TCP", connection)
+func newSocket(lifetime context.Context, connection net.Conn) *socket {
+	s := &socket{Conn: connection, stopClosed: context.AfterFunc(lifetime, func() { _ = connection.Close() })}
+	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		s.raw, _ = tcp.SyscallConn()
+		// Without lingering, the kernel does not retransmit the data of a closed connection.
+		_ = tcp.SetLinger(0)
 	}
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		_ = connection.Close()
-		return nil, err
-	}
-	// Without lingering, the kernel does not retransmit the data of a closed connection.
-	_ = tcp.SetLinger(0)
-	s := &socket{Conn: tcp, raw: raw, stopClosed: context.AfterFunc(lifetime, func() { _ = tcp.Close() })}
 	s.writeOnce = func(descriptor uintptr) {
 		// After an error, drainBacklog repeats the write and handles the result.
 		if count, err := syscall.Write(int(descriptor), s.unwritten); err == nil {
 			s.unwritten = s.unwritten[count:]
 		}
 	}
-	return s, nil
+	return s
 }
 
 // Write sends or buffers all of data.
@@ -55,13 +47,15 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	rest := data
-	if !s.isDraining {
+	if !s.isDraining && s.raw != nil {
 		s.unwritten = data
 		err := s.raw.Control(s.writeOnce)
 		rest, s.unwritten = s.unwritten, nil
 		if err != nil || len(rest) == 0 {
 			return len(data) - len(rest), err
 		}
+	}
+	if !s.isDraining {
 		s.isDraining = true
 		go s.drainBacklog()
 	}
@@ -71,6 +65,12 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	s.backlog = append(s.backlog, rest...)
 	return len(data), nil
+}
+
+func (s *socket) getBacklogBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.backlog)
 }
 
 func (s *socket) drainBacklog() {

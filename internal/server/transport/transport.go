@@ -1,8 +1,8 @@
-// Package transport carries frames between nodes, in order and at most once, over
-// one TCP connection per node pair and lane.
+// Package transport carries frames between nodes, in order and at most once.
 //
-// A frame stays queued until the peer acknowledges it, so a stalled or broken
-// connection is replaced without loss. Frames are lost only when a peer restarts,
+// A link joins two nodes end to end, and keeps each frame until the peer acknowledges it. Its packets
+// take a direct connection if one works, and otherwise a path over the connections of the backbone,
+// so delivery never waits for a dial. Frames are lost only when a peer restarts,
 // stays unreachable, or lets its queue overflow. Both ends then get
 // Handler.HandleReset once the link works again. See docs/wire-protocol.md.
 package transport
@@ -15,6 +15,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -42,6 +43,8 @@ type Options struct {
 	// MaxQueueBytes limits the unacknowledged frames of one link; 0 selects MaxFrameBytes.
 	// All links together may queue four times as much.
 	MaxQueueBytes int
+	// Dial opens a connection to a peer address; nil selects TCP.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Transport is the set of links of one node. Its methods are safe for concurrent use.
@@ -49,7 +52,8 @@ type Transport struct {
 	options     Options
 	incarnation uint64
 	generation  atomic.Uint64 // of the last hello sent
-	addresses   atomic.Pointer[map[model.NodeID]string]
+	peers       atomic.Pointer[peerList]
+	routes      *routeTable
 	counters    counters
 
 	linkTable  [model.MaxNodeID + 1][wire.LaneCount]atomic.Pointer[link]
@@ -67,10 +71,15 @@ func New(listener net.Listener, options Options) *Transport {
 	if options.MaxQueueBytes == 0 {
 		options.MaxQueueBytes = MaxFrameBytes
 	}
-	t := &Transport{options: options, incarnation: rand.Uint64() | 1}
+	if options.Dial == nil {
+		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	t := &Transport{options: options, incarnation: max(rand.Uint64(), 1)}
+	t.routes = newRouteTable(options.Node, t.incarnation, &t.peers)
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.SetPeers(options.Cluster.Nodes)
 	t.goroutines.Go(func() { t.acceptConnections(listener) })
+	t.goroutines.Go(func() { t.routes.advertiseChanges(t.lifetime) })
 	t.goroutines.Go(func() {
 		t.monitorLinks()
 		_ = listener.Close()
@@ -80,11 +89,26 @@ func New(listener net.Listener, options Options) *Transport {
 
 // SetPeers replaces the peer addresses. Working connections are kept.
 func (t *Transport) SetPeers(nodes []config.Node) {
-	addresses := make(map[model.NodeID]string, len(nodes))
-	for _, node := range nodes {
-		addresses[node.ID] = node.PeerAddress
+	updated := newPeerList(t.options.Cluster, t.options.Node, nodes)
+	if previous := t.peers.Swap(updated); previous != nil {
+		for _, node := range nodes {
+			if previous.getAddress(node.ID) == "" {
+				t.routes.liveness.restartDowntime(node.ID)
+			}
+		}
 	}
-	t.addresses.Store(&addresses)
+	for _, index := range rand.Perm(len(nodes)) { // so that the nodes of a new cluster do not all dial the same one
+		if updated.isNeighbor(nodes[index].ID) {
+			t.getLink(nodes[index].ID, wire.LaneMain)
+		}
+	}
+	t.routes.requestUpdate()
+}
+
+// GetDowntime returns 0 if a path of working connections leads to node, and otherwise for how long none has.
+// That excludes pauses of this process, and the time before its start or before node was listed.
+func (t *Transport) GetDowntime(node model.NodeID) time.Duration {
+	return t.routes.liveness.getDowntime(node)
 }
 
 // Send queues a copy of frame, which must not be empty, until the next Flush. It never blocks.
@@ -124,7 +148,7 @@ func (t *Transport) getLink(peer model.NodeID, lane wire.Lane) *link {
 	if slot.Load() == nil {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		if slot.CompareAndSwap(nil, newLink(t, peer, lane)) {
+		if slot.CompareAndSwap(nil, &link{transport: t, peer: peer, lane: lane}) {
 			t.links = append(t.links, slot.Load())
 		}
 	}

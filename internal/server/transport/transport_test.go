@@ -70,18 +70,6 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 	}
 }
 
-func TestLinksAreLazyAndSilentWhenIdle(t *testing.T) {
-	t.Parallel()
-	first, second := new(testNetwork).startNodePair(t, false)
-	time.Sleep(3 * tickInterval)
-	require.Zero(t, first.GetStats())
-	first.sendFrame(2, 1, 0)
-	waitUntil(t, func() bool { return first.GetStats().QueuedBytes == 0 })
-	expected := []Stats{first.GetStats(), second.GetStats()}
-	time.Sleep(2 * redialTicks * tickInterval)
-	require.Equal(t, expected, []Stats{first.GetStats(), second.GetStats()})
-}
-
 func TestSilentConnectionIsReplacedWithoutLoss(t *testing.T) {
 	t.Parallel()
 	var network testNetwork
@@ -104,7 +92,7 @@ func TestFramesForUnreachablePeerAreDroppedAndBothEndsReset(t *testing.T) {
 	network.isRefusing.Store(true)
 	first, second := network.startNodePair(t, false)
 	first.sendFrame(2, 1, 0)
-	waitUntil(t, func() bool { return first.GetStats().QueuedBytes == recordHeaderBytes })
+	waitUntil(t, func() bool { return first.GetStats().QueuedBytes == frameLengthBytes })
 	require.Empty(t, first.getEvents(), "the reset must wait until the link works")
 	network.isRefusing.Store(false)
 	first.waitForEvent(t, resetEvent)
@@ -164,7 +152,7 @@ func TestQueueOverflowResetsBeforeEachGap(t *testing.T) {
 	second.mutex.Lock()
 	for _, number := range listNumbersThrough(200) {
 		first.sendFrame(2, number, 1<<10)
-		require.LessOrEqual(t, first.GetStats().QueuedBytes, maxQueueBytes+recordHeaderBytes)
+		require.LessOrEqual(t, first.GetStats().QueuedBytes, maxQueueBytes+frameLengthBytes)
 	}
 	second.mutex.Unlock()
 	first.waitForEvent(t, resetEvent)

@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// rerouteTicks without a receipt move a connection's traffic to other paths. Receipts
+	// are delayed by up to one tick, and the sum must be well below the election timeout.
+	rerouteTicks = 3
+	// A long round trip and each late receipt extend that, together by up to maxToleranceTicks, because
+	// rerouting adds load to a saturated node. One late receipt expires per toleranceDecayTicks.
+	maxToleranceTicks   = 3
+	toleranceDecayTicks = 100
+	// redialTicks without a receipt start the search for a new connection,
+	// because TCP's own retransmissions back off for up to minutes.
+	redialTicks = 6
+	// closeTicks without a receipt close a connection.
+	closeTicks = 100
+)
+
+// connectionHealth detects that a connection has stopped working in either direction.
+type connectionHealth struct {
+	// The counts are of packets with needsReceipt: written, confirmed by the peer, read, and confirmed to the peer.
+	writtenCount, confirmedCount, readCount, reportedCount atomic.Uint32
+	// isDelivering and hasPartialPacket show that input arrives although readCount does not advance.
+	isDelivering, hasPartialPacket atomic.Bool
+	isPeerBusy                     atomic.Bool
+	isStalled                      atomic.Bool
+
+	// The remaining fields belong to the monitor goroutine. The previous counts are those of the last tick.
+	previousConfirmedCount, previousReadCount uint32
+	stallTicks                                int // since the last receipt, while one is outstanding
+	silentTicks                               int // since a receipt was last outstanding
+	roundTripTicks, lateReceiptCount          int
+}
+
+func (h *connectionHealth) setRoundTrip(roundTrip time.Duration) {
+	h.roundTripTicks = int(roundTrip.Round(tickInterval) / tickInterval)
+}
+
+// recordWrite returns the receiptCount of the packet.
+func (h *connectionHealth) recordWrite(kind packetKind) uint32 {
+	if kind.needsReceipt() {
+		h.writtenCount.Add(1)
+	}
+	readCount := h.readCount.Load()
+	h.reportedCount.Store(readCount)
+	return readCount
+}
+
+func (h *connectionHealth) recordRead(received *packet) {
+	h.confirmedCount.Store(received.receiptCount)
+	if received.kind.needsReceipt() {
+		h.readCount.Add(1)
+	} else if received.kind == kindBusy {
+		h.isPeerBusy.Store(true)
+	}
+}
+
+// advanceTimeouts updates isStalled. It reports whether a long frame or backpressure, which are not stalls, delay receipts.
+func (h *connectionHealth) advanceTimeouts(tick int64) (isBusy bool) {
+	confirmedCount, isPeerBusy := h.confirmedCount.Load(), h.isPeerBusy.Swap(false)
+	isReaderBlocked := h.isDelivering.Load() && h.readCount.Load() == h.previousReadCount
+	switch {
+	case confirmedCount != h.previousConfirmedCount || isPeerBusy:
+		if h.isStalled.Load() {
+			h.lateReceiptCount = min(h.lateReceiptCount+1, maxToleranceTicks)
+		}
+		h.previousConfirmedCount, h.stallTicks, h.silentTicks = confirmedCount, 0, 0
+		h.isStalled.Store(false)
+	case confirmedCount == h.writtenCount.Load():
+		h.silentTicks++
+	case !isReaderBlocked:
+		h.stallTicks, h.silentTicks = h.stallTicks+1, 0
+		if h.stallTicks >= rerouteTicks+min(h.roundTripTicks+h.lateReceiptCount, maxToleranceTicks) {
+			h.isStalled.Store(true)
+		}
+	}
+	if tick%toleranceDecayTicks == 0 {
+		h.lateReceiptCount = max(h.lateReceiptCount-1, 0)
+	}
+	return isPeerBusy || isReaderBlocked
+}
+
+// takeDuePacket returns the kind of packet, if any, that this tick must write.
+func (h *connectionHealth) takeDuePacket(needsKeepAlive bool) (kind packetKind, isDue bool) {
+	readCount := h.readCount.Load()
+	isBusy := (h.hasPartialPacket.Swap(false) || h.isDelivering.Load()) && readCount == h.previousReadCount
+	h.previousReadCount = readCount
+	switch {
+	case isBusy:
+		return kindBusy, true
+	case needsKeepAlive:
+		return kindKeepAlive, true
+	default:
+		return kindReceipt, readCount != h.reportedCount.Load()
+	}
+}

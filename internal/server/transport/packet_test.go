@@ -1,0 +1,32 @@
+package transport
+
+import (
+	"bytes"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func appendPacket(buffer []byte, p packet) []byte {
+	return append(appendHeader(buffer, &p), p.payload...)
+}
+
+func FuzzPacketReader(f *testing.F) {
+	first := appendPacket(nil, packet{source: 1, destination: 2, sequence: 1, payload: appendFrame(nil, []byte("frame"))})
+	f.Add(appendPacket(first, packet{kind: kindDistances, payload: make([]byte, 3*initialReadBufferBytes)}))
+	f.Add(bytes.Repeat([]byte{0xff}, packetHeaderBytes))
+	f.Add(bytes.Repeat([]byte{0x0f}, packetHeaderBytes))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		reader := packetReader{source: iotest.HalfReader(bytes.NewReader(data)), reportPartialPacket: func() {}}
+		var encoded []byte
+		for next, err := reader.readPacket(); err == nil; next, err = reader.readPacket() {
+			encoded = appendPacket(encoded, next)
+			require.True(t, bytes.Contains(next.payload, new(link).acceptFrames(next.sequence, next.payload)))
+		}
+		require.True(t, bytes.HasPrefix(data, encoded))
+		_, unreadSize, _ := parsePacket(data[len(encoded):])
+		require.Zero(t, unreadSize)
+		require.LessOrEqual(t, len(reader.buffer), max(2*len(data), initialReadBufferBytes))
+	})
+}
