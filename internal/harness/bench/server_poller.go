@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -12,8 +11,8 @@ import (
 )
 
 const (
-	// pollTimeout keeps a paused node from delaying the next sample.
-	pollTimeout = 800 * time.Millisecond
+	// maxIntervalSeconds is the interval above which a part other than the first does not poll at all.
+	maxIntervalSeconds = 10
 	// maxPollsPerSecond makes a large cluster's samples less frequent. It applies to
 	// the first part of a load, and to all other parts together.
 	maxPollsPerSecond = 100
@@ -57,14 +56,16 @@ type serverPoller struct {
 	intervalSeconds int
 }
 
-// newServerPoller returns a poller without nodes if cluster is nil.
+// newServerPoller returns a poller without nodes if cluster is nil, or too large for all parts to poll.
 func newServerPoller(cluster *config.Cluster, part trace.Part) (*serverPoller, error) {
 	if cluster == nil {
 		return &serverPoller{intervalSeconds: 1}, nil
 	}
 	pollCount := len(cluster.Nodes)
 	if part.Index() > 0 {
-		pollCount *= part.Count() - 1
+		if pollCount *= part.Count() - 1; pollCount > maxPollsPerSecond*maxIntervalSeconds {
+			return &serverPoller{intervalSeconds: 1}, nil
+		}
 	}
 	adminClient, err := admin.NewClient(cluster)
 	return &serverPoller{
@@ -81,13 +82,15 @@ func (p *serverPoller) sampleGauges(ctx context.Context, second int) ServerGauge
 }
 
 func (p *serverPoller) pollNodes(ctx context.Context) {
-	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
+	if p.client == nil {
+		return
+	}
+	client := p.client.WithFailFast()
 	statuses := make([]*admin.NodeStatus, len(p.nodes))
 	var requests sync.WaitGroup
 	for index, node := range p.nodes {
 		requests.Go(func() {
-			if status, err := p.client.GetNodeStatus(pollContext, node.ID); err == nil {
+			if status, err := client.GetNodeStatus(ctx, node.ID); err == nil {
 				statuses[index] = &status
 			}
 		})

@@ -3,12 +3,10 @@ package explain
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -37,10 +35,10 @@ func (s certificateSource) getPreference() uint64 {
 }
 
 // findSources returns the replicas of each shard, the most current first.
-func findSources(ctx context.Context, client *admin.Client) (sources map[model.ShardID][]certificateSource, firstError error) {
-	sources = map[model.ShardID][]certificateSource{}
-	for _, result := range queryNodeReports(ctx, client) {
-		firstError = cmp.Or(firstError, result.err)
+func findSources(ctx context.Context, client *admin.Client) (map[model.ShardID][]certificateSource, error) {
+	results := queryNodeReports(ctx, client)
+	sources := map[model.ShardID][]certificateSource{}
+	for _, result := range results {
 		for _, replica := range result.value.replicas {
 			_, isServing := slices.BinarySearch(result.value.status.ServingShards, replica.Shard)
 			sources[replica.Shard] = append(sources[replica.Shard],
@@ -52,7 +50,7 @@ func findSources(ctx context.Context, client *admin.Client) (sources map[model.S
 			return cmp.Compare(right.getPreference(), left.getPreference())
 		})
 	}
-	return sources, firstError
+	return sources, joinNodeErrors(results)
 }
 
 // certificateCursor reads the matching certificates of one shard, newest first.
@@ -73,8 +71,8 @@ func (c *certificateCursor) isComplete() bool { return c.query.End <= c.query.St
 func (c *certificateCursor) canAdvance() bool { return !c.isComplete() && len(c.sources) > 0 }
 
 // fillBuffers reads one page for each cursor whose buffer is under half full, with one call per node where possible.
-// A cursor drops each replica that fails. Nodes in timedOutNodes are skipped, so that each costs a search one timeout.
-func fillBuffers(ctx context.Context, client *admin.Client, cursors []*certificateCursor, timedOutNodes *sync.Map) {
+// A cursor drops each replica that fails.
+func fillBuffers(ctx context.Context, client *admin.Client, cursors []*certificateCursor) {
 	for _, cursor := range cursors {
 		cursor.needsPage = len(cursor.buffer) < cursor.query.ScanCount/2
 	}
@@ -89,26 +87,18 @@ func fillBuffers(ctx context.Context, client *admin.Client, cursors []*certifica
 		if len(batches) == 0 {
 			return
 		}
-		runParallel(len(batches), func(index int) { readPages(ctx, client, batches[index], timedOutNodes) })
+		runParallel(len(batches), func(index int) { readPages(ctx, client, batches[index]) })
 	}
 }
 
 // readPages makes one call for cursors, whose first sources are on the same node.
-func readPages(ctx context.Context, client *admin.Client, cursors []*certificateCursor, timedOutNodes *sync.Map) {
+func readPages(ctx context.Context, client *admin.Client, cursors []*certificateCursor) {
 	node := cursors[0].sources[0].node
 	queries := make([]admin.CertificateQuery, len(cursors))
 	for index, cursor := range cursors {
 		queries[index] = cursor.query
 	}
-	var pages []admin.CertificatePage
-	stored, _ := timedOutNodes.Load(node)
-	err, hasTimedOut := stored.(error)
-	if !hasTimedOut {
-		pages, err = client.ScanCertificates(ctx, node, queries)
-	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		timedOutNodes.Store(node, err)
-	}
+	pages, err := client.ScanCertificates(ctx, node, queries)
 	if err == nil {
 		cursors = cursors[:len(pages)]
 	}

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/engine/shard"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
+
+// shortcutTimeout is how long GetChain waits to learn that it need not read the lock tables.
+const shortcutTimeout = 100 * time.Millisecond
 
 // Chain is a transaction and everything that it waits for.
 type Chain struct {
@@ -40,8 +44,11 @@ type ChainWait struct {
 // GetChain follows the waits from transaction id. Unless its coordinator says that it does not wait, it
 // reads all lock tables in parallel, so the number of round trips does not depend on the chain's depth.
 func GetChain(ctx context.Context, client *admin.Client, id model.TxnID) *Chain {
+	client = client.WithFailFast()
 	graph, coverage, txns := new(waitGraph), Coverage{}, txnSet{}
-	if txn := txns.addTxn(id); txns.describeTxns(ctx, client) != nil || txn.State == coordinator.StateLocking {
+	shortcutContext, cancel := context.WithTimeout(ctx, shortcutTimeout)
+	defer cancel()
+	if txn := txns.addTxn(id); txns.describeTxns(shortcutContext, client) != nil || txn.State == coordinator.StateLocking {
 		graph, coverage = readWaitGraph(ctx, client)
 	}
 	chain := graph.followWaits(id, txns)
@@ -99,7 +106,7 @@ func (c *Chain) WriteText(output io.Writer) error {
 	t := newTable(output)
 	fmt.Fprintf(t, "Transaction: %s\n", c.Txn)
 	if len(c.Txn.HeldShards) > 0 {
-		fmt.Fprintf(t, "Holds locks on shards: %s\n", formatShards(slices.Sorted(slices.Values(c.Txn.HeldShards))))
+		fmt.Fprintf(t, "Holds locks on shards: %s\n", formatRanges(slices.Sorted(slices.Values(c.Txn.HeldShards))))
 	}
 	if len(c.Waits) == 0 {
 		fmt.Fprintln(t, "No wait found.")

@@ -3,20 +3,14 @@
 package explain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"time"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
+	"sync"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/server/admin"
-)
-
-const (
-	maxConcurrentNodes = 64
-	// nodeTimeout is how long a node may delay a query of all nodes.
-	nodeTimeout = 3 * time.Second
 )
 
 // nodeResult is one node's answer, or the reason that it has none.
@@ -33,8 +27,6 @@ func queryNodes[T any](
 	nodes := client.GetCluster().Nodes
 	results := make([]nodeResult[T], len(nodes))
 	runParallel(len(nodes), func(index int) {
-		ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-		defer cancel()
 		value, err := query(ctx, nodes[index].ID)
 		results[index] = nodeResult[T]{nodes[index].ID, value, err}
 	})
@@ -42,15 +34,26 @@ func queryNodes[T any](
 }
 
 func runParallel(taskCount int, runTask func(index int)) {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentNodes)
+	var tasks sync.WaitGroup
 	for index := range taskCount {
-		group.Go(func() error {
-			runTask(index)
-			return nil
-		})
+		tasks.Go(func() { runTask(index) })
 	}
-	_ = group.Wait()
+	tasks.Wait()
+}
+
+// joinNodeErrors returns an error with the first failure in results and the IDs of all failed nodes, or nil.
+func joinNodeErrors[T any](results []nodeResult[T]) (firstError error) {
+	var failedNodes []model.NodeID
+	for index := range results {
+		if result := &results[index]; result.err != nil {
+			failedNodes, firstError = append(failedNodes, result.node), cmp.Or(firstError, result.err)
+		}
+	}
+	if len(failedNodes) <= 1 {
+		return firstError
+	}
+	slices.Sort(failedNodes)
+	return fmt.Errorf("no answer from nodes %s; %w", formatRanges(failedNodes), firstError)
 }
 
 // newShardsError returns an error that lists the shards with problem, or nil if there are none.
@@ -58,5 +61,5 @@ func newShardsError(problem string, shards []model.ShardID) error {
 	if len(shards) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s: %s", problem, formatShards(shards))
+	return fmt.Errorf("%s: %s", problem, formatRanges(shards))
 }

@@ -45,6 +45,7 @@ type RootBlocker struct {
 
 // GetContention reads all lock tables. Each list in the result has at most limit entries.
 func GetContention(ctx context.Context, client *admin.Client, limit int) *Contention {
+	client = client.WithFailFast()
 	graph, coverage := readWaitGraph(ctx, client)
 	txns := txnSet{}
 	contention := graph.summarizeContention(limit, txns)

@@ -19,7 +19,7 @@ func (s *Status) addDamage(results []nodeResult[nodeReport]) {
 			}
 		}
 		if len(shards) > 0 {
-			s.Problems = append(s.Problems, fmt.Sprintf("node %d has damaged replicas of shards: %s", results[index].node, formatShards(shards)))
+			s.Problems = append(s.Problems, fmt.Sprintf("node %d has damaged replicas of shards: %s", results[index].node, formatRanges(shards)))
 		}
 	}
 	s.DamagedShards = []model.ShardID{}
@@ -29,6 +29,6 @@ func (s *Status) addDamage(results []nodeResult[nodeReport]) {
 		}
 	}
 	if len(s.DamagedShards) > 0 {
-		s.Problems = append(s.Problems, "shards without an undamaged replica: "+formatShards(s.DamagedShards))
+		s.Problems = append(s.Problems, "shards without an undamaged replica: "+formatRanges(s.DamagedShards))
 	}
 }

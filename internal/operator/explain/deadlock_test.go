@@ -28,5 +28,5 @@ func TestDOTEscapesLabels(t *testing.T) {
 }
 
 func TestShardsAreFormattedAsRanges(t *testing.T) {
-	require.Equal(t, "0-2,7,9-10", formatShards([]model.ShardID{0, 1, 2, 7, 9, 10}))
+	require.Equal(t, "0-2,7,9-10", formatRanges([]model.ShardID{0, 1, 2, 7, 9, 10}))
 }

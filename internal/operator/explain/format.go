@@ -64,16 +64,16 @@ func EncodeJSON(value any) ([]byte, error) {
 	return escaped, err
 }
 
-// formatShards returns sorted shards as ranges, such as "0-2,7".
-func formatShards(shards []model.ShardID) string {
+// formatRanges returns sorted ids as ranges, such as "0-2,7".
+func formatRanges[ID model.ShardID | model.NodeID](ids []ID) string {
 	var ranges []string
-	for start, end := 0, 0; start < len(shards); start = end + 1 {
-		for end = start; end+1 < len(shards) && shards[end+1] == shards[end]+1; {
+	for start, end := 0, 0; start < len(ids); start = end + 1 {
+		for end = start; end+1 < len(ids) && ids[end+1] == ids[end]+1; {
 			end++
 		}
-		text := fmt.Sprint(shards[start])
+		text := fmt.Sprint(ids[start])
 		if end > start {
-			text += fmt.Sprint("-", shards[end])
+			text += fmt.Sprint("-", ids[end])
 		}
 		ranges = append(ranges, text)
 	}

@@ -56,11 +56,11 @@ type waitEdge struct {
 }
 
 func readWaitGraph(ctx context.Context, client *admin.Client) (*waitGraph, Coverage) {
-	var coverage Coverage
+	results := queryNodes(ctx, client, client.ListLocks)
+	coverage := Coverage{nodeError: joinNodeErrors(results)}
 	var pages []shard.LockPage
-	for _, result := range queryNodes(ctx, client, client.ListLocks) {
+	for _, result := range results {
 		pages = append(pages, result.value...)
-		coverage.nodeError = cmp.Or(coverage.nodeError, result.err)
 	}
 	isRead := map[model.ShardID]bool{}
 	for _, page := range pages {

@@ -8,9 +8,9 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
@@ -30,33 +30,33 @@ type Search struct {
 	// ReportProgress, if not nil, is told the time back to which all shards have been read.
 	ReportProgress func(time.Time)
 
-	client        *admin.Client
-	sources       map[model.ShardID][]certificateSource
-	timedOutNodes sync.Map
-	unreadShards  map[model.ShardID]bool
-	staleShards   map[model.ShardID]bool
-	firstError    error
+	client       *admin.Client
+	sources      map[model.ShardID][]certificateSource
+	unreadShards map[model.ShardID]bool
+	staleShards  map[model.ShardID]bool
+	firstError   error
 }
 
-// NewSearch locates the replicas. If some node responds, it waits up to leaderTimeout for all shards to serve.
+// NewSearch locates the replicas. It waits up to leaderTimeout for the shards that can elect a leader.
 func NewSearch(ctx context.Context, client *admin.Client, leaderTimeout time.Duration) *Search {
+	client = client.WithFailFast()
 	s := &Search{client: client, unreadShards: map[model.ShardID]bool{}, staleShards: map[model.ShardID]bool{}}
 	for deadline := time.Now().Add(leaderTimeout); ; time.Sleep(leaderPollInterval) {
 		isLastAttempt := !time.Now().Before(deadline)
 		s.sources, s.firstError = findSources(ctx, client)
-		if isLastAttempt || len(s.sources) == 0 || s.hasAllLeaders() {
+		if isLastAttempt || !s.isAwaitingElection() {
 			return s
 		}
 	}
 }
 
-func (s *Search) hasAllLeaders() bool {
+func (s *Search) isAwaitingElection() bool {
 	for _, replicas := range s.sources {
-		if !replicas[0].isServing {
-			return false
+		if !replicas[0].isServing && 2*len(replicas) > min(config.ReplicationFactor, len(s.client.GetCluster().Nodes)) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // Err returns an error that names the shards whose certificates may be missing from the results.
@@ -148,7 +148,7 @@ func (s *Search) mergeCursors(ctx context.Context, cursors []*certificateCursor)
 
 // advanceCursors returns the exclusive upper bound of the certificates that remain to be read, or 0.
 func (s *Search) advanceCursors(ctx context.Context, cursors []*certificateCursor) (unreadEnd model.Timestamp) {
-	fillBuffers(ctx, s.client, cursors, &s.timedOutNodes)
+	fillBuffers(ctx, s.client, cursors)
 	for _, cursor := range cursors {
 		s.firstError = cmp.Or(s.firstError, cursor.err)
 		if cursor.isPossiblyStale {

@@ -66,6 +66,7 @@ func queryNodeReports(ctx context.Context, client *admin.Client) []nodeResult[no
 
 // GetStatus asks every node for its state. If all answer, a shard has a problem only if repeated queries show it.
 func GetStatus(ctx context.Context, client *admin.Client) *Status {
+	client = client.WithFailFast()
 	cluster := client.GetCluster()
 	shards := make([]shardHealth, cluster.ShardCount)
 	var results []nodeResult[nodeReport]
@@ -84,6 +85,9 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 	}
 	status.classifyShards(shards)
 	status.addDataLostShards(results)
+	if err := joinNodeErrors(results); err != nil {
+		status.Problems = append(status.Problems, err.Error())
+	}
 	for index := range results {
 		status.addNode(cluster.Nodes[index].AdminAddress, &results[index])
 	}
@@ -105,7 +109,6 @@ func (s *Status) addNode(address string, result *nodeResult[nodeReport]) {
 	}
 	if result.err != nil {
 		summary.State = "unreachable"
-		s.Problems = append(s.Problems, result.err.Error())
 	} else if summary.State != stateHealthy {
 		s.Problems = append(s.Problems, fmt.Sprintf("node %d: %s", result.node, summary.State))
 	}
@@ -148,7 +151,7 @@ func (s *Status) classifyShards(shards []shardHealth) {
 		}
 	}
 	if len(s.UnavailableShards) > 0 {
-		s.Problems = append(s.Problems, "unavailable shards: "+formatShards(s.UnavailableShards))
+		s.Problems = append(s.Problems, "unavailable shards: "+formatRanges(s.UnavailableShards))
 	}
 	if len(s.DegradedShards) > 0 {
 		s.Problems = append(s.Problems, fmt.Sprintf("%d of %d shards have an unresponsive, lagging or recovering replica",
@@ -168,7 +171,7 @@ func (s *Status) addDataLostShards(results []nodeResult[nodeReport]) {
 	slices.Sort(shards)
 	s.DataLostShards = slices.Compact(shards)
 	if len(shards) > 0 {
-		s.Problems = append(s.Problems, fmt.Sprintf("stopped shards: %s: %v", formatShards(s.DataLostShards), replication.ErrDataLost))
+		s.Problems = append(s.Problems, fmt.Sprintf("stopped shards: %s: %v", formatRanges(s.DataLostShards), replication.ErrDataLost))
 	}
 }
 

@@ -1,7 +1,6 @@
 package explain
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -55,7 +54,7 @@ func (s txnSet) addTxns(ids []model.TxnID) []*Txn {
 	return txns
 }
 
-func (s txnSet) describeTxns(ctx context.Context, client *admin.Client) (firstError error) {
+func (s txnSet) describeTxns(ctx context.Context, client *admin.Client) error {
 	idsByNode := map[model.NodeID][]model.TxnID{}
 	for id := range s {
 		node, _ := model.SplitCoordinatorID(id.Coordinator)
@@ -65,10 +64,9 @@ func (s txnSet) describeTxns(ctx context.Context, client *admin.Client) (firstEr
 		return client.DescribeTxns(ctx, node, idsByNode[node])
 	})
 	for _, result := range results {
-		firstError = cmp.Or(firstError, result.err)
 		for _, description := range result.value {
 			*s.addTxn(description.ID) = Txn(description)
 		}
 	}
-	return firstError
+	return joinNodeErrors(results)
 }

@@ -24,7 +24,11 @@ func newServerTLS(nodeTLS *tls.Config) *tls.Config {
 	}
 	serverTLS := pki.AllowRoles(nodeTLS, readerRoles...)
 	serverTLS.ClientAuth = tls.VerifyClientCertIfGiven
-	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return pki.Refresh(serverTLS), nil }}
+	serverTLS.NextProtos = []string{"h2", "http/1.1"}
+	return &tls.Config{
+		NextProtos:         serverTLS.NextProtos,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return pki.Refresh(serverTLS), nil },
+	}
 }
 
 // requireRole refuses a TLS request without an unexpired certificate of an allowed role, and closes its connection.

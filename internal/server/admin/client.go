@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"sync"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -24,6 +26,10 @@ type Client struct {
 	cluster    *config.Cluster
 	scheme     string
 	httpClient *http.Client
+	// proxies is nil if each node is called directly.
+	proxies *proxySelector
+	// silentNodes has the error of each node that did not respond. It is nil unless the client comes from WithFailFast.
+	silentNodes *sync.Map
 }
 
 // NewClient returns a client that authenticates with the cluster's operator certificate, if it uses TLS.
@@ -43,10 +49,11 @@ func NewClient(cluster *config.Cluster) (*Client, error) {
 
 // NewClientWithTLS returns a client that authenticates with clientTLS, which is nil for plaintext.
 func NewClientWithTLS(cluster *config.Cluster, clientTLS *tls.Config) *Client {
-	client := &Client{cluster: cluster, scheme: "http", httpClient: &http.Client{
-		Transport: newTransport(clientTLS),
-		Timeout:   requestTimeout,
-	}}
+	usesProxy := len(cluster.Nodes) > maxDirectNodes
+	client := &Client{cluster: cluster, scheme: "http", httpClient: &http.Client{Transport: newTransport(clientTLS, usesProxy)}}
+	if usesProxy {
+		client.proxies = new(proxySelector)
+	}
 	if clientTLS != nil {
 		client.scheme = "https"
 	}
@@ -65,32 +72,85 @@ func (c *Client) GetNodeStatus(ctx context.Context, node model.NodeID) (status N
 	return status, err
 }
 
-// callNode sends body to path on the admin port of node id, and decodes the response into result.
+// apiCall is a request for node, which another node may forward.
+type apiCall struct {
+	node         model.NodeID
+	method, path string
+	body         []byte
+}
+
+// callNode sends body to path on node id, and decodes the response into result.
 func (c *Client) callNode(ctx context.Context, id model.NodeID, method, path string, body []byte, result any) error {
 	node, isFound := c.cluster.FindNode(id)
 	if !isFound {
 		return fmt.Errorf("node %d is not in the configuration", id)
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.scheme+"://"+node.AdminAddress+path, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	response, err := c.httpClient.Do(request)
+	answer, err := c.routeCall(ctx, node, apiCall{id, method, path, body})
 	if err != nil {
 		return fmt.Errorf("node %d: %w", id, err)
 	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		return fmt.Errorf("node %d: HTTP status %d: %q", id, response.StatusCode, bytes.TrimSpace(message))
-	}
 	if binaryResult, isBinary := result.(*binaryBody); isBinary {
-		*binaryResult, err = io.ReadAll(response.Body)
-	} else {
-		err = json.NewDecoder(response.Body).Decode(result)
-	}
-	if err != nil {
+		*binaryResult = answer
+	} else if err := json.Unmarshal(answer, result); err != nil {
 		return fmt.Errorf("node %d: decode %s: %w", id, path, err)
 	}
 	return nil
+}
+
+// routeCall sends call to receiver or to the proxy, unless its node is known to be silent.
+func (c *Client) routeCall(ctx context.Context, receiver config.Node, call apiCall) (answer []byte, err error) {
+	if c.silentNodes != nil {
+		if stored, isSilent := c.silentNodes.Load(call.node); isSilent {
+			return nil, stored.(noResponseError)
+		}
+	}
+	if c.proxies != nil {
+		if receiver, err = c.getProxy(ctx); err != nil {
+			return nil, err
+		}
+	}
+	answer, err = c.exchange(ctx, receiver, call)
+	if silence, isSilent := errors.AsType[noResponseError](err); isSilent && c.silentNodes != nil {
+		c.silentNodes.Store(call.node, silence)
+		return nil, silence
+	}
+	return answer, err
+}
+
+// exchange makes one HTTP request to the admin port of receiver, and returns the body of a successful response.
+func (c *Client) exchange(ctx context.Context, receiver config.Node, call apiCall) ([]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errTimeout)
+	defer cancel()
+	// A proxy measures the silence itself, so that the queue of a thousand calls to it does not count.
+	ctx, silence := startSilenceTimer(ctx, c.silentNodes != nil && c.proxies == nil)
+	defer silence.stop()
+	url := c.scheme + "://" + receiver.AdminAddress + call.path
+	request, err := http.NewRequestWithContext(silence.traceRequest(ctx), call.method, url, bytes.NewReader(call.body))
+	if err != nil {
+		return nil, err
+	}
+	if c.proxies != nil {
+		request.Header.Set(targetNodeHeader, fmt.Sprint(call.node))
+	}
+	if c.silentNodes != nil {
+		request.Header.Set(failFastHeader, "1")
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	defer response.Body.Close()
+	return readResponse(response)
+}
+
+func readResponse(response *http.Response) ([]byte, error) {
+	if response.StatusCode == http.StatusOK {
+		return io.ReadAll(response.Body)
+	}
+	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	description := fmt.Sprintf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(message))
+	if response.StatusCode == http.StatusGatewayTimeout {
+		return nil, noResponseError(description)
+	}
+	return nil, errors.New(description)
 }

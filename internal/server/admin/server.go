@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
@@ -30,6 +31,8 @@ const (
 	requestTimeout  = 5 * time.Second
 	idleTimeout     = 2 * time.Minute
 	maxRequestBytes = 1 << 20
+	// maxConcurrentStreams lets a few reports call all nodes at once through one connection.
+	maxConcurrentStreams = 4 * int(model.MaxNodeID)
 )
 
 // Node is the running node that a Server reports on.
@@ -44,12 +47,18 @@ type Node interface {
 	GetCluster() *config.Cluster
 	// GetConfigPath returns the file from which the node reloads its node list.
 	GetConfigPath() string
+	// GetID returns the node's ID.
+	GetID() model.NodeID
+	// CallPeer is peercall.Endpoint.Call, which reaches ServePeerCall on peer.
+	CallPeer(ctx context.Context, peer model.NodeID, request []byte, onAcknowledged func()) ([]byte, error)
 }
 
 // Server serves the admin port of one node.
 type Server struct {
 	node       Node
 	httpServer *http.Server
+	// peerRouter serves forwarded requests, whose roles the forwarding node has checked.
+	peerRouter http.ServeMux
 	logger     *slog.Logger
 	// inspections limits the concurrent requests that read locks, transactions or certificates.
 	inspections     *semaphore.Weighted
@@ -71,7 +80,12 @@ func NewServer(node Node, page http.Handler, nodeTLS *tls.Config, logger *slog.L
 		ReadHeaderTimeout: requestTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		Protocols:         new(http.Protocols),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams},
 	}
+	s.httpServer.Protocols.SetHTTP1(true)
+	s.httpServer.Protocols.SetHTTP2(true)
+	s.httpServer.Protocols.SetUnencryptedHTTP2(true)
 	return s
 }
 
@@ -85,23 +99,42 @@ func (s *Server) newRouter(page http.Handler) *http.ServeMux {
 
 func (s *Server) newAuthenticatedRouter(page http.Handler) *http.ServeMux {
 	router := http.NewServeMux()
-	router.Handle("GET "+nodeStatusPath, serveResult(func(request *http.Request) (*NodeStatus, error) {
-		return s.collectStatus(request.Context())
-	}))
-	router.Handle("GET "+replicasPath, serveResult(s.listReplicas))
-	router.Handle("POST "+locksPath, serveInspection(s, s.listLocks))
-	router.Handle("POST "+certificatesPath, serveInspection(s, s.scanCertificates))
-	router.Handle("POST "+describeTxnsPath, serveInspection(s, s.describeTxns))
-	router.Handle("POST "+cancelTxnPath, requireOperator(serveQuery(s.cancelTxn)))
-	router.Handle("GET "+placementPath, serveResult(s.getPlacement))
-	router.Handle("POST "+moveShardPath, requireOperator(serveQuery(s.moveShard)))
-	router.Handle("POST "+nodeListPath, requireOperator(serveQuery(s.saveNodeList)))
+	for pattern, handler := range s.listQueryHandlers() {
+		s.peerRouter.Handle(pattern, handler)
+		router.Handle(pattern, s.forwardToTarget(handler))
+	}
+	for pattern, handler := range s.listCommandHandlers() {
+		s.peerRouter.Handle(pattern, handler)
+		router.Handle(pattern, requireOperator(s.forwardToTarget(handler)))
+	}
+	router.Handle("GET "+proxyCheckPath, serveResult(s.checkProxy))
 	router.Handle("GET /", page)
 	router.Handle("GET /metrics", newMetricsHandler(s.collectStatus))
 	router.HandleFunc("GET /debug/pprof/", pprof.Index)
 	router.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	router.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	return router
+}
+
+// listQueryHandlers returns the endpoints of the API that change nothing, by pattern.
+func (s *Server) listQueryHandlers() map[string]http.Handler {
+	return map[string]http.Handler{
+		"GET " + nodeStatusPath:    serveResult(func(request *http.Request) (*NodeStatus, error) { return s.collectStatus(request.Context()) }),
+		"GET " + replicasPath:      serveResult(s.listReplicas),
+		"GET " + placementPath:     serveResult(s.getPlacement),
+		"POST " + locksPath:        serveInspection(s, s.listLocks),
+		"POST " + certificatesPath: serveInspection(s, s.scanCertificates),
+		"POST " + describeTxnsPath: serveInspection(s, s.describeTxns),
+	}
+}
+
+// listCommandHandlers returns the other endpoints of the API.
+func (s *Server) listCommandHandlers() map[string]http.Handler {
+	return map[string]http.Handler{
+		"POST " + cancelTxnPath: serveQuery(s.cancelTxn),
+		"POST " + moveShardPath: serveQuery(s.moveShard),
+		"POST " + nodeListPath:  serveQuery(s.saveNodeList),
+	}
 }
 
 // Serve accepts connections until Stop.

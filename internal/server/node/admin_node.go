@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/server/admin"
@@ -14,6 +15,9 @@ import (
 
 // GetCluster implements admin.Node.
 func (s *server) GetCluster() *config.Cluster { return s.cluster.Load() }
+
+// GetID implements admin.Node.
+func (s *server) GetID() model.NodeID { return s.options.Node }
 
 // GetConfigPath implements admin.Node.
 func (s *server) GetConfigPath() string { return s.options.ConfigPath }

@@ -17,6 +17,7 @@ import (
 	"github.com/edgechase/edgechase/internal/server/dashboard"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
 	"github.com/edgechase/edgechase/internal/server/gateway"
+	"github.com/edgechase/edgechase/internal/server/peercall"
 	"github.com/edgechase/edgechase/internal/server/transport"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
@@ -60,6 +61,7 @@ type server struct {
 	gateway  *gateway.Server
 
 	clockGate *clockGate
+	peerCalls peercall.Endpoint
 }
 
 func (s *server) start() error {
@@ -167,7 +169,8 @@ func (s *server) startLoops() error {
 		return err
 	}
 	s.links = transport.New(listener, transport.Options{
-		Cluster: s.options.Cluster, Node: s.options.Node, Handler: s.group, Logger: s.options.Logger, TLS: s.peerTLS,
+		Cluster: s.options.Cluster, Node: s.options.Node, Handler: frameDemultiplexer{s.group, &s.peerCalls},
+		Logger: s.options.Logger, TLS: s.peerTLS,
 	})
 	s.addCleanup(s.links.Close)
 	s.updatePeers(s.options.Cluster)
@@ -196,8 +199,9 @@ func (s *server) startGateway() error {
 }
 
 func (s *server) startAdmin() error {
-	page := dashboard.NewHandler(func() *admin.Client { return admin.NewClientWithTLS(s.GetCluster(), s.peerTLS) })
+	page := dashboard.NewHandler(func() *admin.Client { return admin.NewPeerClient(s, s.peerTLS) })
 	adminServer := admin.NewServer(s, page, s.peerTLS, s.options.Logger)
+	s.startPeerCalls(adminServer.ServePeerCall)
 	return s.servePort(s.addresses.AdminAddress, adminServer.Serve, adminServer.Stop)
 }
 
