@@ -13,17 +13,20 @@ const maxPeerFences = 4
 type fenceRequests struct {
 	// durableShards is a subset of Wait.HeldShards.
 	durableShards map[ShardID]bool
+	// isIntentPending is set from IntentKeeper.CommitIntent until its completion.
+	isIntentRequested, isIntentPending bool
 }
 
-// hasAllFences reports whether the decision needs no further fence. One
+// hasAllFences reports whether the decision needs no further fence or intent. One
 // shard releases all of a transaction's locks in one step, and needs none.
 func (w *waitState) hasAllFences() bool {
-	return len(w.HeldShards) < 2 || len(w.fences.durableShards) == len(w.HeldShards)
+	return !w.fences.isIntentPending && (len(w.HeldShards) < 2 || len(w.fences.durableShards) == len(w.HeldShards))
 }
 
 // requestFences asks for each fence that victim still needs.
 func (d *Detector) requestFences(victim *waitState) {
-	if victim.hasAllFences() {
+	d.requestIntent(victim)
+	if len(victim.HeldShards) < 2 {
 		return
 	}
 	collector := []ShardID{chooseCollector(victim.ID.Txn, victim.HeldShards)}

@@ -80,6 +80,7 @@ func New(options Options) (*Engine, error) {
 
 // Deliver processes one message. It does not retain the payload. An error means that the message was malformed.
 func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
+	e.coordinator.ObserveMessage(from)
 	if envelope.IsProbe() {
 		return e.probes.addProbe(from, envelope)
 	}

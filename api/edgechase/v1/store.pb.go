@@ -40,6 +40,9 @@ const (
 	// call still gets exactly one reply. If that reply was a grant already on its
 	// way, the transaction has ended nevertheless.
 	Operation_OPERATION_CANCEL Operation = 5
+	// Only Call.resume, for a transaction that had no call in progress. It has no reply: the next
+	// call may follow at once, and gets the outcome if the resume has failed.
+	Operation_OPERATION_RESUME Operation = 6
 )
 
 // Enum value maps for Operation.
@@ -51,6 +54,7 @@ var (
 		3: "OPERATION_COMMIT",
 		4: "OPERATION_ROLLBACK",
 		5: "OPERATION_CANCEL",
+		6: "OPERATION_RESUME",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":    0,
@@ -59,6 +63,7 @@ var (
 		"OPERATION_COMMIT":         3,
 		"OPERATION_ROLLBACK":       4,
 		"OPERATION_CANCEL":         5,
+		"OPERATION_RESUME":         6,
 	}
 )
 
@@ -297,7 +302,12 @@ type Placement struct {
 	// The shards that this stream's event loop leads.
 	ServingShards []uint32 `protobuf:"varint,3,rep,packed,name=serving_shards,json=servingShards,proto3" json:"serving_shards,omitempty"`
 	// The node's cluster_id. Compare it, in case another cluster has taken over the address.
-	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The cluster's clock, in nanoseconds, for Call.first_sent_at. It is 0 if the node cannot resume transactions.
+	Timestamp uint64 `protobuf:"fixed64,10,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The node hears no other node. Resume this stream's transactions elsewhere, if another node is usable.
+	// When this becomes true, a stream with open transactions gets a placement without a ping.
+	Isolated      bool `protobuf:"varint,11,opt,name=isolated,proto3" json:"isolated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +370,20 @@ func (x *Placement) GetClusterId() string {
 	return ""
 }
 
+func (x *Placement) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Placement) GetIsolated() bool {
+	if x != nil {
+		return x.Isolated
+	}
+	return false
+}
+
 // Call is one step of a transaction. A transaction has one call in progress at a time.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -389,7 +413,15 @@ type Call struct {
 	// End with LOCK_NOT_AVAILABLE instead of waiting.
 	NoWait bool `protobuf:"varint,9,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	// Writes of a commit. The transaction must hold each key in exclusive mode.
-	Writes        []*Write `protobuf:"bytes,10,rep,name=writes,proto3" json:"writes,omitempty"`
+	Writes []*Write `protobuf:"bytes,10,rep,name=writes,proto3" json:"writes,omitempty"`
+	// With begin: return Reply.resume_state, so that the transaction can outlive this node.
+	Resumable bool `protobuf:"varint,13,opt,name=resumable,proto3" json:"resumable,omitempty"`
+	// With begin and the transaction's label, priority and age: continue it on this stream.
+	// If a call was in progress, this call must repeat it. Otherwise use OPERATION_RESUME.
+	Resume *Resume `protobuf:"bytes,14,opt,name=resume,proto3" json:"resume,omitempty"`
+	// For a lock call that is repeated after a failure: when it was first sent, on the clock of
+	// Placement.timestamp. The call keeps that position in its row's queue.
+	FirstSentAt   uint64 `protobuf:"fixed64,15,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +540,91 @@ func (x *Call) GetWrites() []*Write {
 	return nil
 }
 
+func (x *Call) GetResumable() bool {
+	if x != nil {
+		return x.Resumable
+	}
+	return false
+}
+
+func (x *Call) GetResume() *Resume {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+func (x *Call) GetFirstSentAt() uint64 {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return 0
+}
+
+// Resume moves a transaction from a failed node. Ignore that node's later replies, and
+// do not resume after a rollback or cancel has been sent.
+type Resume struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	TxnId string                 `protobuf:"bytes,1,opt,name=txn_id,json=txnId,proto3" json:"txn_id,omitempty"`
+	// 1 for the transaction's first resume, and higher for each later one. At most 255.
+	Generation uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Reply.resume_state of all its replies, concatenated in order.
+	State         []byte `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resume) Reset() {
+	*x = Resume{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resume) ProtoMessage() {}
+
+func (x *Resume) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resume.ProtoReflect.Descriptor instead.
+func (*Resume) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Resume) GetTxnId() string {
+	if x != nil {
+		return x.TxnId
+	}
+	return ""
+}
+
+func (x *Resume) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Resume) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 // Write replaces or deletes one row.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -521,7 +638,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +650,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +663,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Write) GetKey() []byte {
@@ -585,14 +702,16 @@ type Reply struct {
 	// Set with OUTCOME_DEADLOCK.
 	Deadlock *Deadlock `protobuf:"bytes,7,opt,name=deadlock,proto3" json:"deadlock,omitempty"`
 	// Set with OUTCOME_LOCK_TIMEOUT and OUTCOME_LOCK_NOT_AVAILABLE.
-	Conflict      *LockConflict `protobuf:"bytes,8,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	Conflict *LockConflict `protobuf:"bytes,8,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// Opaque. Set with rows if the transaction is resumable; see Resume.state.
+	ResumeState   []byte `protobuf:"bytes,9,opt,name=resume_state,json=resumeState,proto3" json:"resume_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +723,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +736,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetHandle() uint64 {
@@ -676,6 +795,13 @@ func (x *Reply) GetConflict() *LockConflict {
 	return nil
 }
 
+func (x *Reply) GetResumeState() []byte {
+	if x != nil {
+		return x.ResumeState
+	}
+	return nil
+}
+
 // LockConflict describes the row that a lock call did not get.
 type LockConflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -690,7 +816,7 @@ type LockConflict struct {
 
 func (x *LockConflict) Reset() {
 	*x = LockConflict{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +828,7 @@ func (x *LockConflict) String() string {
 func (*LockConflict) ProtoMessage() {}
 
 func (x *LockConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +841,7 @@ func (x *LockConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockConflict.ProtoReflect.Descriptor instead.
 func (*LockConflict) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LockConflict) GetKey() []byte {
@@ -750,7 +876,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +888,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +901,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Row) GetValue() []byte {
@@ -804,7 +930,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +942,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +955,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Deadlock) GetCertificateId() string {
@@ -861,7 +987,7 @@ type CycleMember struct {
 
 func (x *CycleMember) Reset() {
 	*x = CycleMember{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +999,7 @@ func (x *CycleMember) String() string {
 func (*CycleMember) ProtoMessage() {}
 
 func (x *CycleMember) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1012,7 @@ func (x *CycleMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleMember.ProtoReflect.Descriptor instead.
 func (*CycleMember) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CycleMember) GetTxnId() string {
@@ -947,7 +1073,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1085,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1098,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetOutcomeRequest) GetTxnId() string {
@@ -1013,7 +1139,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1151,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1164,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -1071,7 +1197,7 @@ type ListLeadersRequest struct {
 
 func (x *ListLeadersRequest) Reset() {
 	*x = ListLeadersRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1209,7 @@ func (x *ListLeadersRequest) String() string {
 func (*ListLeadersRequest) ProtoMessage() {}
 
 func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1222,7 @@ func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ListLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 // ListLeadersResponse is a routing hint, which may be out of date.
@@ -1110,7 +1236,7 @@ type ListLeadersResponse struct {
 
 func (x *ListLeadersResponse) Reset() {
 	*x = ListLeadersResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1248,7 @@ func (x *ListLeadersResponse) String() string {
 func (*ListLeadersResponse) ProtoMessage() {}
 
 func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1261,7 @@ func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ListLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListLeadersResponse) GetClientAddresses() []string {
@@ -1155,7 +1281,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.edgechase.v1.ReplyR\areplies\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x125\n" +
-	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\"\x91\x01\n" +
+	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\"\xcb\x01\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x01 \x01(\rR\tloopCount\x12\x1f\n" +
@@ -1163,7 +1289,10 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"shardCount\x12%\n" +
 	"\x0eserving_shards\x18\x03 \x03(\rR\rservingShards\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xf1\x02\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12\x1c\n" +
+	"\ttimestamp\x18\n" +
+	" \x01(\x06R\ttimestamp\x12\x1a\n" +
+	"\bisolated\x18\v \x01(\bR\bisolated\"\xe1\x03\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x125\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x17.edgechase.v1.OperationR\toperation\x12\x14\n" +
@@ -1179,11 +1308,20 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"timeout_us\x18\b \x01(\x04R\ttimeoutUs\x12\x17\n" +
 	"\ano_wait\x18\t \x01(\bR\x06noWait\x12+\n" +
 	"\x06writes\x18\n" +
-	" \x03(\v2\x13.edgechase.v1.WriteR\x06writes\"G\n" +
+	" \x03(\v2\x13.edgechase.v1.WriteR\x06writes\x12\x1c\n" +
+	"\tresumable\x18\r \x01(\bR\tresumable\x12,\n" +
+	"\x06resume\x18\x0e \x01(\v2\x14.edgechase.v1.ResumeR\x06resume\x12\"\n" +
+	"\rfirst_sent_at\x18\x0f \x01(\x06R\vfirstSentAt\"U\n" +
+	"\x06Resume\x12\x15\n" +
+	"\x06txn_id\x18\x01 \x01(\tR\x05txnId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\fR\x05state\"G\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xa4\x02\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xc7\x02\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome\x12\x15\n" +
@@ -1192,7 +1330,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x04rows\x18\x05 \x03(\v2\x11.edgechase.v1.RowR\x04rows\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x122\n" +
 	"\bdeadlock\x18\a \x01(\v2\x16.edgechase.v1.DeadlockR\bdeadlock\x126\n" +
-	"\bconflict\x18\b \x01(\v2\x1a.edgechase.v1.LockConflictR\bconflict\"g\n" +
+	"\bconflict\x18\b \x01(\v2\x1a.edgechase.v1.LockConflictR\bconflict\x12!\n" +
+	"\fresume_state\x18\t \x01(\fR\vresumeState\"g\n" +
 	"\fLockConflict\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\"\n" +
 	"\rholder_txn_id\x18\x02 \x01(\tR\vholderTxnId\x12!\n" +
@@ -1221,14 +1360,15 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x14\n" +
 	"\x12ListLeadersRequest\"@\n" +
 	"\x13ListLeadersResponse\x12)\n" +
-	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses*\xa3\x01\n" +
+	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses*\xb9\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OPERATION_LOCK_SHARED\x10\x01\x12\x1c\n" +
 	"\x18OPERATION_LOCK_EXCLUSIVE\x10\x02\x12\x14\n" +
 	"\x10OPERATION_COMMIT\x10\x03\x12\x16\n" +
 	"\x12OPERATION_ROLLBACK\x10\x04\x12\x14\n" +
-	"\x10OPERATION_CANCEL\x10\x05*\xb3\x02\n" +
+	"\x10OPERATION_CANCEL\x10\x05\x12\x14\n" +
+	"\x10OPERATION_RESUME\x10\x06*\xb3\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x17\n" +
@@ -1262,7 +1402,7 @@ func file_edgechase_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_edgechase_v1_store_proto_goTypes = []any{
 	(Operation)(0),              // 0: edgechase.v1.Operation
 	(Outcome)(0),                // 1: edgechase.v1.Outcome
@@ -1270,40 +1410,42 @@ var file_edgechase_v1_store_proto_goTypes = []any{
 	(*SessionResponse)(nil),     // 3: edgechase.v1.SessionResponse
 	(*Placement)(nil),           // 4: edgechase.v1.Placement
 	(*Call)(nil),                // 5: edgechase.v1.Call
-	(*Write)(nil),               // 6: edgechase.v1.Write
-	(*Reply)(nil),               // 7: edgechase.v1.Reply
-	(*LockConflict)(nil),        // 8: edgechase.v1.LockConflict
-	(*Row)(nil),                 // 9: edgechase.v1.Row
-	(*Deadlock)(nil),            // 10: edgechase.v1.Deadlock
-	(*CycleMember)(nil),         // 11: edgechase.v1.CycleMember
-	(*GetOutcomeRequest)(nil),   // 12: edgechase.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),  // 13: edgechase.v1.GetOutcomeResponse
-	(*ListLeadersRequest)(nil),  // 14: edgechase.v1.ListLeadersRequest
-	(*ListLeadersResponse)(nil), // 15: edgechase.v1.ListLeadersResponse
+	(*Resume)(nil),              // 6: edgechase.v1.Resume
+	(*Write)(nil),               // 7: edgechase.v1.Write
+	(*Reply)(nil),               // 8: edgechase.v1.Reply
+	(*LockConflict)(nil),        // 9: edgechase.v1.LockConflict
+	(*Row)(nil),                 // 10: edgechase.v1.Row
+	(*Deadlock)(nil),            // 11: edgechase.v1.Deadlock
+	(*CycleMember)(nil),         // 12: edgechase.v1.CycleMember
+	(*GetOutcomeRequest)(nil),   // 13: edgechase.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),  // 14: edgechase.v1.GetOutcomeResponse
+	(*ListLeadersRequest)(nil),  // 15: edgechase.v1.ListLeadersRequest
+	(*ListLeadersResponse)(nil), // 16: edgechase.v1.ListLeadersResponse
 }
 var file_edgechase_v1_store_proto_depIdxs = []int32{
 	5,  // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
-	7,  // 1: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
+	8,  // 1: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
 	4,  // 2: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
 	0,  // 3: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
-	6,  // 4: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
-	1,  // 5: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
-	9,  // 6: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
-	10, // 7: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
-	8,  // 8: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
-	11, // 9: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
-	1,  // 10: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
-	2,  // 11: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
-	12, // 12: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
-	14, // 13: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
-	3,  // 14: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
-	13, // 15: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
-	15, // 16: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 4: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
+	6,  // 5: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
+	1,  // 6: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
+	10, // 7: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
+	11, // 8: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
+	9,  // 9: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
+	12, // 10: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
+	1,  // 11: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
+	2,  // 12: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
+	13, // 13: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
+	15, // 14: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
+	3,  // 15: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
+	14, // 16: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
+	16, // 17: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_edgechase_v1_store_proto_init() }
@@ -1317,7 +1459,7 @@ func file_edgechase_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgechase_v1_store_proto_rawDesc), len(file_edgechase_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

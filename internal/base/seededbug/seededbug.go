@@ -19,6 +19,13 @@ const (
 	TimeoutAsDeadlock     Bug = "timeout-as-deadlock"     // P8: LOCK_TIMEOUT is reported as DEADLOCK
 	UnavailableAsDeadlock Bug = "unavailable-as-deadlock" // P8: UNAVAILABLE is reported as DEADLOCK
 	SlowTxnKilled         Bug = "slow-txn-killed"         // P9: shards expire locks of live coordinators
+
+	NoIntent            Bug = "no-intent"              // P4: a victim whose resolver failed may wait again
+	ReclaimGrantedRow   Bug = "reclaim-granted-row"    // P6: a lock is reclaimed after another transaction has held the row
+	ReclaimFromAnyEpoch Bug = "reclaim-from-any-epoch" // P6: a lock is reclaimed after two leader changes
+	ReclaimRevoked      Bug = "reclaim-revoked"        // P6: a lock that the previous leader released is reclaimed
+	ReclaimAfterLookup  Bug = "reclaim-after-lookup"   // P5: a lock is reclaimed after a lookup answered "not committed"
+	ObeyOldOwner        Bug = "obey-old-owner"         // P5: a replaced coordinator can release locks
 )
 
 // SelectValue returns wrong if bug is active, and otherwise correct.

@@ -8,12 +8,13 @@ import (
 
 // admitFirstCall sends the first lock request of txn once the gate of its table lets it pass.
 // A no-wait call passes at once, because it must be answered promptly and does not queue.
+// So does a call that a failure has interrupted, which would otherwise lose its queue position.
 func (d *lockDriver) admitFirstCall(txn *transaction) {
 	l := &txn.call
 	switch {
 	case d.gates.TryAdmit(&txn.ticket, l.getPendingKey()):
 		d.startLocking(txn)
-	case l.noWait:
+	case l.noWait || l.queuedAt != 0:
 		txn.ticket.Admit()
 		d.startLocking(txn)
 	default:
@@ -25,6 +26,7 @@ func (d *lockDriver) admitFirstCall(txn *transaction) {
 
 func (d *lockDriver) handleWaitNotice(notice *wire.WaitNotice) {
 	if txn := d.findPendingRequest(notice.Wait); txn != nil {
+		txn.call.queuedAt = notice.QueuedAt
 		txn.ticket.ReportWait(len(txn.participants) > 0, notice.IsFirstEntrant)
 	}
 }

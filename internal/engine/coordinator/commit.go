@@ -88,7 +88,7 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 	for index := range txn.participants {
 		held := &txn.participants[index]
 		*request = wire.CommitRequest{
-			Serial: d.txns.nextSerial(), Txn: txn.id, Token: held.token, Primary: txn.primary,
+			Serial: d.txns.nextSerial(), Txn: txn.id, Owner: txn.owner, Token: held.token, Primary: txn.primary,
 			Participants: request.Participants[:0], Writes: request.Writes[:0],
 		}
 		for writeIndex, write := range writes {
@@ -191,7 +191,7 @@ func (d *commitDriver) findUnreachable(txn *transaction) (unreachable *participa
 
 func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	txn := d.txns.find(reply.Txn)
-	if txn == nil || reply.Outcome >= model.OutcomeCount {
+	if txn == nil || txn.owner != reply.Owner || reply.Outcome >= model.OutcomeCount {
 		return
 	}
 	held := txn.findParticipant(reply.Shard)

@@ -1,6 +1,6 @@
 // Package coordinator runs client transactions: it sends their lock requests, forwards
-// probes to where they wait, and drives their commits. Its state is volatile; shards
-// finish or abort its transactions if it dies.
+// probes to where they wait, and drives their commits. Its state is volatile. If it dies,
+// clients resume their transactions on another coordinator, or shards finish or abort them.
 //
 // Requests are sent once, and again only after a link reset or a route change.
 // Shards treat a repeated request as the same request.
@@ -51,6 +51,9 @@ type Coordinator struct {
 	locks      lockDriver
 	commits    commitDriver
 	lookups    lookupDriver
+	claims     claimDriver
+	resumes    resumeDriver
+	peers      peerMonitor
 	checkTimer *timers.Timer
 	detection  wire.DetectionTraffic
 
@@ -70,9 +73,10 @@ func New(options Options) *Coordinator {
 		router:        options.Router,
 		coordinatorID: model.MakeCoordinatorID(context.Node, context.LoopIndex, context.Random.Uint32()),
 		bySequence:    map[uint64]*transaction{},
+		resumed:       map[model.TxnID]*transaction{},
 		lastSerial:    wire.Serial(context.NextTimestamp()),
 	}
-	return &Coordinator{
+	c := &Coordinator{
 		Options: options,
 		routes:  routes,
 		txns:    txns,
@@ -80,6 +84,10 @@ func New(options Options) *Coordinator {
 		commits: commitDriver{routes: routes, txns: txns},
 		lookups: lookupDriver{context: context, routes: routes, byQuery: map[model.Timestamp]*outcomeLookup{}},
 	}
+	c.claims = claimDriver{routes: routes, txns: txns, locks: &c.locks}
+	c.resumes = resumeDriver{context: context, routes: routes, txns: txns, claims: &c.claims}
+	c.peers = peerMonitor{context: context, cluster: options.Cluster}
+	return c
 }
 
 // GetOpenCount returns the number of transactions that have not ended.
@@ -99,6 +107,8 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&c.codec, payload, &c.waitNotice, c.locks.handleWaitNotice)
 	case wire.KindCommitReply:
 		return wire.Handle(&c.codec, payload, &c.commitReply, c.commits.handleReply)
+	case wire.KindClaimReply:
+		return wire.Handle(&c.codec, payload, new(wire.ClaimReply), c.handleClaimReply)
 	case wire.KindOutcomeReply:
 		return wire.Handle(&c.codec, payload, new(wire.OutcomeReply), c.lookups.handleReply)
 	case wire.KindCoordinatorDetection:
@@ -130,6 +140,11 @@ func (c *Coordinator) HandleLinkReset(peer model.NodeID) {
 
 func (c *Coordinator) repeatRequests(isAffected func(model.ShardID) bool) {
 	for txn := range c.txns.listTxns {
+		if txn.isResuming() {
+			c.resumes.sendClaims(txn, isAffected)
+			continue
+		}
+		c.claims.reclaimLocks(txn, isAffected)
 		if txn.hasLockCall() && isAffected(txn.call.shard) {
 			c.locks.sendRequest(txn)
 		} else if txn.isCommitting() {
@@ -141,6 +156,17 @@ func (c *Coordinator) repeatRequests(isAffected func(model.ShardID) bool) {
 // HandleRedirectedRequest processes a lock request that a node returned unprocessed.
 func (c *Coordinator) HandleRedirectedRequest(request *wire.LockRequest) {
 	c.locks.handleRedirect(request)
+}
+
+func (c *Coordinator) handleClaimReply(reply *wire.ClaimReply) {
+	c.Router.MarkAlive(reply.Shard)
+	switch txn := c.txns.find(reply.Txn); {
+	case txn == nil || txn.owner != reply.Owner:
+	case txn.isResuming():
+		c.resumes.handleReply(txn, reply)
+	default:
+		c.claims.handleReply(txn, reply)
+	}
 }
 
 func (c *Coordinator) handleDetection(detection *wire.CoordinatorDetection) {
@@ -157,11 +183,17 @@ func (c *Coordinator) sendDetection(shard model.ShardID, message deadlock.Messag
 func (c *Coordinator) scheduleCheck() {
 	if !c.checkTimer.IsPending() && c.txns.getCount() > 0 {
 		c.checkTimer = c.Context.Schedule(checkInterval, c.checkPendingRequests)
+		c.peers.start(c.txns)
 	}
 }
 
 func (c *Coordinator) checkPendingRequests() {
 	for txn := range c.txns.listTxns {
+		if txn.isResuming() {
+			c.resumes.checkResume(txn)
+		} else {
+			c.claims.reclaimLocks(txn, selectAllShards)
+		}
 		if txn.hasLockCall() {
 			c.locks.checkCall(txn)
 		} else if txn.isCommitting() {

@@ -20,6 +20,12 @@ func (t *transaction) limitExpiry(expiry time.Duration) {
 	}
 }
 
+func (t *transaction) startIdlePeriod(now time.Duration) {
+	if t.idleTimeout > 0 {
+		t.expiry = now + t.idleTimeout
+	}
+}
+
 // scheduleExpiry starts a timer if txn expires before the next check. A call that
 // is answered in time therefore costs no timer.
 func (c *Coordinator) scheduleExpiry(txn *transaction) {
@@ -31,6 +37,8 @@ func (c *Coordinator) scheduleExpiry(txn *transaction) {
 func (c *Coordinator) expireIfDue(txn *transaction) {
 	switch delay := c.Context.Now() - txn.expiry; {
 	case txn.expiry == 0 || delay < 0:
+	case txn.isResuming():
+		c.txns.failResume(txn, ending{outcome: model.OutcomeUnavailable, detail: "the resume did not finish within the call's limit"})
 	case txn.isDelayed():
 		c.locks.expireDelayedCall(txn)
 	case txn.hasLockCall():
@@ -52,7 +60,7 @@ func (d *lockDriver) expireCall(txn *transaction) {
 	l := &txn.call
 	end := ending{outcome: model.OutcomeUnavailable, detail: fmt.Sprintf(
 		"shard %d did not answer the request for key %q within the call's limit", l.shard, l.getPendingKey())}
-	switch mayBeVictim := txn.mayBeQueued() && len(txn.participants) > 0; {
+	switch mayBeVictim := (txn.mayBeQueued() || txn.mayHaveLostWait) && len(txn.participants) > 0; {
 	case txn.isWithdrawing():
 		end.outcome = l.withdrawalOutcome
 	case !l.noWait && !mayBeVictim:

@@ -44,6 +44,8 @@ func (d *lockDriver) handleReply(reply *wire.LockReply) {
 	switch reply.Outcome {
 	case wire.OutcomeGranted:
 		d.handleGrant(txn, reply)
+	case wire.OutcomeNotOwner:
+		d.txns.finish(txn, makeNotOwnerEnding())
 	case model.OutcomeLockLost:
 		d.handleLostWait(txn)
 	case model.OutcomeLockTimeout, model.OutcomeLockNotAvailable:
@@ -69,9 +71,11 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	if len(reply.Values) == 0 || len(reply.Values) > len(remainingKeys) {
 		return
 	}
-	if txn.findParticipant(l.shard) == nil {
-		txn.participants = append(txn.participants, participant{shard: l.shard, token: reply.Token})
+	txn.addParticipant(l.shard, reply.Token, l.epoch)
+	for _, key := range remainingKeys[:len(reply.Values)] {
+		txn.grants.appendGrant(loggedGrant{key: l.getKey(key), mode: l.mode, token: reply.Token, epoch: l.epoch})
 	}
+	l.queuedAt, txn.mayHaveLostWait = 0, false
 	txn.detection.EndWait(reply.Floor)
 	txn.ticket.ReportGrant(reply.HasQueue)
 	txn.nextRequest += uint32(len(reply.Values))
@@ -97,9 +101,7 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 		txn.session.reads.deferCall(txn)
 	default:
 		txn.becomeIdle()
-		if txn.idleTimeout > 0 {
-			txn.expiry = d.context.Now() + txn.idleTimeout
-		}
+		txn.startIdlePeriod(d.context.Now())
 		l.values = nil
 		txn.session.sendRows(txn, values)
 	}

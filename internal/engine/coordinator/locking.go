@@ -51,13 +51,13 @@ type lockCall struct {
 	delivery delivery
 	// withdrawalOutcome is the outcome that stateWithdrawing asks the shard for.
 	withdrawalOutcome model.Outcome
-	// isEpochStale is set by the first check that finds a later epoch.
-	isEpochStale bool
-	shard        model.ShardID
+	shard             model.ShardID
 	// epoch is the lock table that may have queued the request, unless it is unsent.
 	epoch uint64
 	// serial is that of the last copy. A repeated redirect of an earlier one says nothing about it.
 	serial wire.Serial
+	// queuedAt, unless it is 0, is the queue position that a replacement of the request keeps.
+	queuedAt model.Timestamp
 }
 
 type callKey struct {
@@ -81,6 +81,7 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call, mode model.Mode)
 	}
 	l := &txn.call
 	*l = lockCall{keys: l.keys[:0], keyBytes: l.keyBytes[:0], mode: mode, noWait: call.GetNoWait()}
+	l.queuedAt = model.Timestamp(call.GetFirstSentAt())
 	for index, key := range keys {
 		if end := checkKey("keys", index, key); end.outcome != model.OutcomeOpen {
 			return end
@@ -128,7 +129,6 @@ func (d *lockDriver) startRequest(txn *transaction) {
 	l := &txn.call
 	l.shard = l.keys[l.grantedCount].shard
 	l.delivery = deliveryUnsent
-	l.isEpochStale = false
 	txn.detection.EndWait(0)
 	if txn.isWithdrawing() {
 		d.txns.fail(txn, ending{outcome: l.withdrawalOutcome})
@@ -138,18 +138,19 @@ func (d *lockDriver) startRequest(txn *transaction) {
 }
 
 // sendRequest sends or repeats the pending request, or its withdrawal. Without a route it
-// waits for HandleRouteReady. A request that one epoch may have queued never goes to another.
+// waits for HandleRouteReady. A request that one epoch may have queued goes to a later one under a new number.
 func (d *lockDriver) sendRequest(txn *transaction) {
 	if txn.call.deferral == deferralQueued {
 		return
 	}
 	l, id := &txn.call, model.WaitID{Txn: txn.id, Request: txn.nextRequest}
 	epoch := d.routes.GetEpoch(l.shard)
-	if epoch == 0 || txn.mayBeQueued() && epoch != l.epoch {
+	if epoch == 0 || txn.mayBeQueued() && epoch < l.epoch {
 		d.routes.Watch(l.shard)
-		if epoch != 0 && len(txn.participants) == 0 {
-			d.handleLostWait(txn)
-		}
+		return
+	}
+	if txn.mayBeQueued() && epoch > l.epoch {
+		d.replaceRequest(txn)
 		return
 	}
 	l.epoch = epoch
@@ -159,16 +160,16 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 		l.delivery = deliverySentOnce
 	}
 	if txn.isWithdrawing() {
-		d.routes.Send(l.shard, &wire.Withdrawal{Serial: d.txns.nextSerial(), Wait: id, Outcome: l.withdrawalOutcome})
+		d.routes.Send(l.shard, &wire.Withdrawal{Serial: d.txns.nextSerial(), Wait: id, Owner: txn.owner, Outcome: l.withdrawalOutcome})
 		return
 	}
 
 	l.serial = d.txns.nextSerial()
 	request := &d.request
 	*request = wire.LockRequest{
-		Serial: l.serial, Wait: id, Epoch: epoch,
+		Serial: l.serial, Wait: id, Epoch: epoch, Owner: txn.owner, QueuedAt: l.queuedAt, IsRequeued: txn.mayHaveLostWait,
 		Mode: l.mode, Priority: txn.priority, NoWait: l.noWait, Age: txn.age,
-		Floor: txn.detection.Floor, IsAdmitted: id.Request > 1 || l.delivery == deliveryRepeated,
+		Floor: txn.detection.Floor, IsAdmitted: id.Request > 1 || l.delivery == deliveryRepeated || l.queuedAt != 0,
 		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
 	}
 	if l.deadline != 0 {
@@ -204,34 +205,37 @@ func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
 			txn.limitExpiry(d.context.Now() + model.LimitGracePeriod)
 		}
 		d.sendRequest(txn)
+	case txn.isResuming():
+		d.txns.failResume(txn, ending{outcome: outcome})
 	case txn.isLocking(), txn.isDelayed(), txn.isIdle():
 		d.txns.fail(txn, ending{outcome: outcome})
 	}
 }
 
-// handleLostWait ends a transaction whose wait was lost with its lock table, since it may have been a
-// victim. One that holds no lock was in no cycle, and asks again under a new request number.
+// handleLostWait handles a shard's refusal of the pending request. A transaction that holds no lock has lost nothing, and asks again.
 func (d *lockDriver) handleLostWait(txn *transaction) {
-	const maxRestarts = 3
-	if len(txn.participants) > 0 || txn.nextRequest > maxRestarts*maxKeysPerRequest {
+	if len(txn.participants) > 0 {
 		d.txns.fail(txn, ending{outcome: cmp.Or(txn.call.withdrawalOutcome, model.OutcomeLockLost)})
+	} else {
+		d.replaceRequest(txn)
+	}
+}
+
+// replaceRequest asks again under a new number, so that no late reply to the lost request counts.
+// The shard refuses if the transaction may have been a victim.
+func (d *lockDriver) replaceRequest(txn *transaction) {
+	const maxReplacements = 256
+	if txn.nextRequest-txn.owner.GetFirstRequest() > maxReplacements*maxKeysPerRequest {
+		d.txns.fail(txn, ending{outcome: model.OutcomeLockLost})
 		return
 	}
 	txn.nextRequest += maxKeysPerRequest
+	txn.mayHaveLostWait = true
 	d.startRequest(txn)
 }
 
 func (d *lockDriver) checkCall(txn *transaction) {
-	l := &txn.call
-	isReachable := d.routes.confirmRoute(l.shard)
-	switch {
-	case d.routes.trackReachability(txn, isReachable):
-		d.txns.fail(txn, makeUnavailable(l.shard))
-	case !isReachable || !txn.mayBeQueued() || l.epoch == d.routes.GetEpoch(l.shard):
-	case l.isEpochStale:
-		d.handleLostWait(txn)
-	default:
-		// A redirect, which would show that the old leader never queued the request, gets one more interval.
-		l.isEpochStale = true
+	if shard := txn.call.shard; d.routes.trackReachability(txn, d.routes.confirmRoute(shard)) {
+		d.txns.fail(txn, makeUnavailable(shard))
 	}
 }

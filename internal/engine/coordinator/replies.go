@@ -38,6 +38,9 @@ func (s *Session) sendRows(txn *transaction, values []model.Value) {
 		buffer.rows = append(buffer.rows, new(pb.Row))
 	}
 	reply := s.startReply(txn)
+	if txn.isResumable {
+		reply.ResumeState = txn.grants.takeUnsent()
+	}
 	reply.Rows = buffer.rows[:len(values)]
 	for index, row := range reply.GetRows() {
 		row.Value, row.Exists = values[index].Data, values[index].Exists

@@ -11,12 +11,16 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// resumeLimitFactor lets resumed transactions, which already hold locks, exceed Limits.MaxOpenTransactions.
+const resumeLimitFactor = 2
+
 // Session is the transactions of one client stream.
 type Session struct {
 	coordinator *Coordinator
 	send        func(*pb.Reply)
 	txns        map[uint64]*transaction // by handle; nil once closed
 	reads       deferredReads
+	onIsolation func()
 }
 
 // OpenSession starts a session. send must encode or copy each reply before it returns.
@@ -48,26 +52,9 @@ func (s *Session) HandleCall(call *pb.Call) {
 			}
 		}
 	case txn == nil:
-		if end := s.checkBegin(call); end.outcome != model.OutcomeOpen {
-			c.txns.outcomeCounts[end.outcome]++
-			s.sendRefusal(call, end)
-			return
-		}
-		txn = &transaction{
-			session: s, handle: call.GetHandle(), label: call.GetLabel(),
-			priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge()),
-			idleTimeout: convertTimeout(call.GetIdleTimeoutUs()),
-		}
-		if remaining := convertTimeout(call.GetDeadlineUs()); remaining > 0 {
-			txn.deadline = c.Context.Now() + remaining
-		}
-		s.txns[txn.handle] = txn
-		c.txns.add(txn, c.Context.NextTimestamp())
-		c.scheduleCheck()
-		s.startCall(txn, call)
-		if txn.isDelayed() {
-			c.scheduleExpiry(txn)
-		}
+		s.beginTxn(call)
+	case call.GetOperation() == pb.Operation_OPERATION_RESUME:
+		c.locks.abort(txn, model.OutcomeCanceled) // The handle is in use, and the call has no reply.
 	case txn.hasEnded():
 		s.sendEnding(txn, ending{outcome: txn.outcome, detail: txn.endDetail})
 	case txn.hasPendingCall():
@@ -76,8 +63,53 @@ func (s *Session) HandleCall(call *pb.Call) {
 		c.locks.abort(txn, model.OutcomeCanceled)
 	case call.GetBegin():
 		s.endIdle(txn, makeInvalid("begin is set, but handle %d is in use", txn.handle))
+	case txn.isResuming():
+		c.resumes.deferCall(txn, call)
 	default:
 		s.startCall(txn, call)
+	}
+}
+
+func (s *Session) beginTxn(call *pb.Call) {
+	c := s.coordinator
+	if end := s.checkBegin(call); end.outcome != model.OutcomeOpen {
+		s.refuseBegin(call, end)
+		return
+	}
+	txn := &transaction{
+		session: s, handle: call.GetHandle(), label: call.GetLabel(),
+		priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge()),
+		idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), isResumable: call.GetResumable() || call.GetResume() != nil,
+	}
+	if remaining := convertTimeout(call.GetDeadlineUs()); remaining > 0 {
+		txn.deadline = c.Context.Now() + remaining
+	}
+	s.txns[txn.handle] = txn
+	if call.GetResume() == nil {
+		c.txns.add(txn, c.Context.NextTimestamp())
+		s.startCall(txn, call)
+	} else if end := c.resumes.startResume(txn, call); end.outcome != model.OutcomeOpen {
+		delete(s.txns, txn.handle)
+		s.refuseBegin(call, end)
+	}
+	c.scheduleCheck()
+	if txn.isDelayed() {
+		c.scheduleExpiry(txn)
+	}
+}
+
+// refuseBegin answers a first call that opens no transaction. OPERATION_RESUME has no reply, so the next call gets end.
+func (s *Session) refuseBegin(call *pb.Call, end ending) {
+	if isRepeatedCommit(call) {
+		end.outcome = model.OutcomeUnknown
+	}
+	s.coordinator.txns.outcomeCounts[end.outcome]++
+	if call.GetOperation() != pb.Operation_OPERATION_RESUME {
+		s.sendRefusal(call, end)
+	} else if !s.isAtTxnLimit(resumeLimitFactor + 1) {
+		refused := &transaction{session: s, handle: call.GetHandle(), isIDSent: true, endDetail: end.detail}
+		refused.becomeEnded(end.outcome)
+		s.txns[refused.handle] = refused
 	}
 }
 
@@ -92,17 +124,23 @@ func (s *Session) checkBegin(call *pb.Call) ending {
 		return makeInvalid("label %q is not valid UTF-8", call.GetLabel())
 	case call.GetPriority() > math.MaxUint8:
 		return makeInvalid("priority is %d; the limit is %d", call.GetPriority(), math.MaxUint8)
-	case s.isAtTxnLimit() || c.IsOverloaded() || c.commits.window.isBacklogged():
+	case call.GetResume() != nil:
+		if s.isAtTxnLimit(resumeLimitFactor) {
+			return ending{outcome: model.OutcomeUnavailable, detail: "the node has too many open transactions to resume another"}
+		}
+	case call.GetOperation() == pb.Operation_OPERATION_RESUME:
+		return makeInvalid("operation is RESUME, but resume is not set")
+	case s.isAtTxnLimit(1) || c.IsOverloaded() && call.GetFirstSentAt() == 0 || c.commits.window.isBacklogged():
 		return ending{outcome: model.OutcomeOverloaded}
 	}
 	return ending{}
 }
 
-// isAtTxnLimit reports whether the loop has its share of Limits.MaxOpenTransactions.
+// isAtTxnLimit reports whether the loop has factor times its share of Limits.MaxOpenTransactions.
 // The session's count also includes ended transactions whose outcome the client has not read.
-func (s *Session) isAtTxnLimit() bool {
+func (s *Session) isAtTxnLimit(factor int) bool {
 	c := s.coordinator
-	return max(c.txns.getCount(), len(s.txns))*c.Context.LoopCount >= c.Cluster.Limits.MaxOpenTransactions
+	return max(c.txns.getCount(), len(s.txns))*c.Context.LoopCount >= factor*c.Cluster.Limits.MaxOpenTransactions
 }
 
 func (s *Session) startCall(txn *transaction, call *pb.Call) {

@@ -16,6 +16,7 @@ import (
 //	           | commit              all but the primary have answered
 //	           +--------> preparing -----------------------------------> deciding
 //
+// A resumed transaction passes through resuming on its way to idle.
 // A first lock call may pass through delayed on its way to locking. Every state leads to ended, which is final.
 type state uint8
 
@@ -33,12 +34,14 @@ const (
 	statePreparing
 	// stateDeciding waits for the primary, whose Raft entry is the decision.
 	stateDeciding
+	// stateResuming waits for the shards to accept this coordinator as the owner.
+	stateResuming
 	// stateEnded has an outcome, which the client may not have read yet.
 	stateEnded
 )
 
 func (s state) String() string {
-	return [...]string{"idle", "delayed", "locking", "withdrawing", "preparing", "deciding", "ended"}[s]
+	return [...]string{"idle", "delayed", "locking", "withdrawing", "preparing", "deciding", "resuming", "ended"}[s]
 }
 
 func (t *transaction) isIdle() bool        { return t.state == stateIdle }
@@ -47,13 +50,14 @@ func (t *transaction) isLocking() bool     { return t.state == stateLocking }
 func (t *transaction) isWithdrawing() bool { return t.state == stateWithdrawing }
 func (t *transaction) isPreparing() bool   { return t.state == statePreparing }
 func (t *transaction) isDeciding() bool    { return t.state == stateDeciding }
+func (t *transaction) isResuming() bool    { return t.state == stateResuming }
 func (t *transaction) hasEnded() bool      { return t.state == stateEnded }
 func (t *transaction) hasLockCall() bool   { return t.isLocking() || t.isWithdrawing() }
 func (t *transaction) isCommitting() bool  { return t.isPreparing() || t.isDeciding() }
 
 // hasPendingCall reports whether the client waits for a reply.
 func (t *transaction) hasPendingCall() bool {
-	return t.isDelayed() || t.hasLockCall() || t.isCommitting()
+	return t.isDelayed() || t.hasLockCall() || t.isCommitting() || t.isResuming() && t.resumption.call != nil
 }
 
 // mayBeQueued reports whether a shard may have received the pending lock request.
@@ -75,7 +79,12 @@ func (t *transaction) becomeDelayed() {
 
 func (t *transaction) becomeLocking() { t.setState(stateLocking, t.isIdle() || t.isDelayed()) }
 
-func (t *transaction) becomeIdle() { t.setState(stateIdle, t.isLocking()) }
+func (t *transaction) becomeIdle() { t.setState(stateIdle, t.isLocking() || t.isResuming()) }
+
+func (t *transaction) becomeResuming(progress *resumption) {
+	t.resumption = progress
+	t.setState(stateResuming, t.isIdle() && t.owner.Generation > 0)
+}
 
 func (t *transaction) becomeWithdrawing(requested model.Outcome) {
 	t.setState(stateWithdrawing, t.isLocking() && t.mayBeQueued())
@@ -103,6 +112,9 @@ func (t *transaction) becomeEnded(outcome model.Outcome) {
 
 // isCommitComplete reports whether no shard remains to be asked before the transaction is committed.
 func (t *transaction) isCommitComplete() bool {
+	if t.isResuming() {
+		return t.resumption.primary != noPrimary
+	}
 	if t.isIdle() {
 		return len(t.participants) == 0
 	}

@@ -11,6 +11,7 @@ import (
 // transaction is one attempt. state.go has its lifecycle.
 type transaction struct {
 	id      model.TxnID
+	owner   model.Owner
 	session *Session
 	handle  uint64
 	label   string
@@ -31,6 +32,10 @@ type transaction struct {
 	outcome model.Outcome
 	// isIDSent is set once a reply has carried the ID.
 	isIDSent bool
+	// isResumable means that the client keeps a copy of grants, and may resume the transaction on another node.
+	isResumable bool
+	// mayHaveLostWait is set until the next grant if an earlier request for the pending key may have been queued.
+	mayHaveLostWait bool
 	// overlappingCallCount is the number of calls that the client made, wrongly, during the pending one.
 	overlappingCallCount uint32
 	// unreachableChecks counts the consecutive checks at which the pending call had no route.
@@ -51,6 +56,9 @@ type transaction struct {
 	// a resolver can fence all of a victim's rows (P7).
 	participants       []participant
 	inlineParticipants [2]participant
+	grants             grantLog
+	// resumption is valid while isResuming.
+	resumption *resumption
 	// primary and window are valid while isCommitting.
 	primary model.ShardID
 	window  windowEntry
@@ -60,6 +68,8 @@ type transaction struct {
 type participant struct {
 	// token is from the shard's first grant. Later requests present it, so a lost lock is noticed.
 	token uint64
+	// epoch is the last in which the shard has confirmed the locks. A later one needs a claim.
+	epoch uint64
 	// commitRequest is the encoded request, from the start of the commit until the shard has answered it.
 	commitRequest []byte
 	shard         model.ShardID
@@ -68,6 +78,15 @@ type participant struct {
 }
 
 func (p *participant) hasAnswered() bool { return p.commitRequest == nil }
+
+// addParticipant notes that shard has confirmed locks of the transaction in epoch.
+func (t *transaction) addParticipant(shard model.ShardID, token, epoch uint64) {
+	if held := t.findParticipant(shard); held != nil {
+		held.epoch = max(held.epoch, epoch)
+	} else {
+		t.participants = append(t.participants, participant{shard: shard, token: token, epoch: epoch})
+	}
+}
 
 func (t *transaction) findParticipant(shard model.ShardID) *participant {
 	for index := range t.participants {

@@ -14,10 +14,13 @@ type txnTable struct {
 	router        *routing.Router
 	coordinatorID uint32
 	bySequence    map[uint64]*transaction
+	// resumed has the transactions that began on another coordinator, or in an earlier session.
+	resumed map[model.TxnID]*transaction
 	// list has the same transactions, in a deterministic order.
 	list          []*transaction
 	outcomeCounts [model.OutcomeCount]uint64
 	lastSerial    wire.Serial
+	grantLogs     grantLogPool
 }
 
 func (t *txnTable) nextSerial() wire.Serial {
@@ -30,18 +33,28 @@ func (t *txnTable) add(txn *transaction, begin model.Timestamp) {
 	if txn.age == 0 {
 		txn.age = begin
 	}
-	txn.nextRequest = 1
+	txn.grants = t.grantLogs.takeLog()
 	txn.participants = txn.inlineParticipants[:0]
-	txn.listIndex = int32(len(t.list))
 	t.bySequence[txn.id.Sequence] = txn
+	t.appendToList(txn)
+}
+
+func (t *txnTable) addResumed(txn *transaction) {
+	t.resumed[txn.id] = txn
+	t.appendToList(txn)
+}
+
+func (t *txnTable) appendToList(txn *transaction) {
+	txn.nextRequest = txn.owner.GetFirstRequest()
+	txn.listIndex = int32(len(t.list))
 	t.list = append(t.list, txn)
 }
 
 func (t *txnTable) find(id model.TxnID) *transaction {
-	if id.Coordinator != t.coordinatorID {
-		return nil
+	if txn := t.bySequence[id.Sequence]; txn != nil && id.Coordinator == t.coordinatorID {
+		return txn
 	}
-	return t.bySequence[id.Sequence]
+	return t.resumed[id]
 }
 
 func (t *txnTable) getCount() int { return len(t.list) }
@@ -57,17 +70,25 @@ func (t *txnTable) listTxns(yield func(*transaction) bool) {
 
 // fail ends a transaction that has not committed and never will, and releases its locks.
 func (t *txnTable) fail(txn *transaction, end ending) {
+	t.sendReleases(txn, end.outcome)
+	t.finish(txn, end)
+}
+
+func (t *txnTable) sendReleases(txn *transaction, outcome model.Outcome) {
 	if txn.mayHaveCommitted() {
-		panic(fmt.Sprintf("transaction %s: release as %s while its primary may commit", txn.id, end.outcome))
+		panic(fmt.Sprintf("transaction %s: release as %s while its primary may commit", txn.id, outcome))
 	}
-	release := &wire.Release{Serial: t.nextSerial(), Txn: txn.id, Outcome: end.outcome}
+	release := &wire.Release{
+		Serial: t.nextSerial(), Txn: txn.id, Owner: txn.owner, Outcome: outcome,
+		// A client knows of its own rollback, and the resolver refuses the resume of a victim.
+		MayBeResumed: txn.isResumable && len(txn.participants) > 0 && outcome != model.OutcomeRolledBack && outcome != model.OutcomeDeadlock,
+	}
 	for index := range txn.participants {
 		t.router.Send(txn.participants[index].shard, release)
 	}
 	if txn.mayBeQueued() && txn.findParticipant(txn.call.shard) == nil {
 		t.router.Send(txn.call.shard, release)
 	}
-	t.finish(txn, end)
 }
 
 // finish removes txn and answers its pending call, if it has one.
@@ -81,7 +102,12 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	t.list[txn.listIndex], last.listIndex = last, txn.listIndex
 	t.list[lastIndex] = nil
 	t.list = t.list[:lastIndex]
-	delete(t.bySequence, txn.id.Sequence)
+	if txn.owner.Generation == 0 {
+		delete(t.bySequence, txn.id.Sequence)
+	} else {
+		delete(t.resumed, txn.id)
+	}
+	t.grantLogs.releaseLog(&txn.grants)
 	t.outcomeCounts[end.outcome]++
 
 	if hasPendingCall {

@@ -56,6 +56,17 @@ func (t *Table[T]) MarkAsQueueBlocker(wait *Request[T]) {
 	t.addArrival(wait)
 }
 
+// MoveAhead moves wait ahead of the directly preceding waits of its class for which isLater returns true.
+func (t *Table[T]) MoveAhead(wait *Request[T], isLater func(*Request[T]) bool) {
+	previous := wait.previous
+	for previous != nil && previous.class == wait.class && isLater(previous) {
+		previous = previous.previous
+	}
+	wait.lock.queue.remove(wait)
+	wait.lock.queue.insertAfter(previous, wait)
+	t.markChanged(wait.lock)
+}
+
 func (t *Table[T]) addArrival(wait *Request[T]) {
 	wait.lock.queue.addArrival(wait)
 	if wait.IsQueueHead() && wait.lock.canGrantHead() {

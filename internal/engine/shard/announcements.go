@@ -17,7 +17,7 @@ const (
 // A shard's first term has no predecessor to replace.
 func (r *replica) announceLeader() {
 	const lastInitialIndex = 16
-	if r.table.openIndex <= lastInitialIndex && r.cluster.GetInitialReplicas(r.id)[0] == r.context.Node {
+	if r.set.getLeaderInfo(r.id).OpenIndex <= lastInitialIndex && r.cluster.GetInitialReplicas(r.id)[0] == r.context.Node {
 		return
 	}
 	r.sendAnnouncements(r.cluster.Nodes)
@@ -28,9 +28,9 @@ func (r *replica) sendAnnouncements(nodes []config.Node) {
 	for _, node := range nodes[:batchSize] {
 		r.context.Send(node.ID, wire.RouteAllLoops, &info)
 	}
-	if announced := r.table; batchSize < len(nodes) {
+	if batchSize < len(nodes) {
 		r.context.Schedule(announcementInterval, func() {
-			if announced.env.isCurrent {
+			if r.set.getLeaderInfo(r.id).OpenIndex == info.OpenIndex {
 				r.sendAnnouncements(nodes[batchSize:])
 			}
 		})

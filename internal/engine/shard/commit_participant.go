@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -25,27 +26,29 @@ type commitParticipant struct {
 }
 
 func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest) {
-	id := request.Txn
-	p.txns.watermarks.observeSerial(id.Coordinator, request.Serial)
+	id, owner := request.Txn, request.Owner
+	p.txns.watermarks.observeSerial(owner.GetCoordinator(id), request.Serial)
 	isPrimary := request.Primary == p.env.shard && len(request.Writes) > 0
 	switch txn := p.txns.find(id); {
+	case txn != nil && txn.State.owner != owner && !txn.State.isReleased():
+		p.env.sendCommitReply(id, owner, wire.OutcomeNotOwner)
 	case txn != nil && txn.State.isLiveIn(phasePrepared):
-		p.env.sendCommitReply(id, wire.OutcomeVotedYes)
+		p.env.sendCommitReply(id, owner, wire.OutcomeVotedYes)
 	case txn != nil && txn.State.hasProposedWrites() && !txn.State.isEnded():
 		// The reply follows when the command is applied.
-	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, request.Token):
-		p.env.sendCommitReply(id, wire.OutcomeVotedYes)
+	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token):
+		p.env.sendCommitReply(id, owner, wire.OutcomeVotedYes)
 	case !canContinue(txn, request.Token) && isPrimary:
-		p.primary.repeatCommitReply(id)
+		p.primary.repeatCommitReply(id, owner)
 	case !canContinue(txn, request.Token):
-		p.env.sendCommitReply(id, model.OutcomeLockLost)
+		p.env.sendCommitReply(id, owner, model.OutcomeLockLost)
 	case !p.holdsExclusively(txn, request.Writes):
 		// The transaction stays until its coordinator's release, so that a repeated request gets the same answer.
-		p.env.sendCommitReply(id, model.OutcomeInvalidArgument)
+		p.env.sendCommitReply(id, owner, model.OutcomeInvalidArgument)
 	case len(request.Writes) == 0:
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
 		p.releaser.endTxn(txn, eventlog.OutcomeValidated)
-		p.env.sendCommitReply(id, wire.OutcomeVotedYes)
+		p.env.sendCommitReply(id, owner, wire.OutcomeVotedYes)
 	case isPrimary:
 		p.primary.startCommit(txn, request)
 	default:
@@ -69,6 +72,7 @@ func (p *commitParticipant) startPrepare(txn *transaction, request *wire.CommitR
 		Shards: []model.ShardID{request.Primary},
 		Writes: p.env.buffers.convertWrites(request.Writes),
 		Grants: makeGrantImages(txn),
+		Data:   stored.EncodeOwner(txn.State.owner),
 	}
 	p.proposer.propose(stored.Prepare, txn.ID, &p.env.buffers.proposedBody)
 }
@@ -77,17 +81,21 @@ func (p *commitParticipant) finishPrepare(id model.TxnID) {
 	if txn := p.txns.find(id); txn != nil && txn.State.isLiveIn(phasePreparing) {
 		txn.State.finishPrepare()
 		p.env.recorder.append(eventlog.Record{Type: eventlog.Prepare, Txn: id})
-		p.env.sendCommitReply(id, wire.OutcomeVotedYes)
+		p.env.sendCommitReply(id, txn.State.owner, wire.OutcomeVotedYes)
 	}
 }
 
 // handleRelease ignores a transaction in phaseCommitting, whose proposed command decides its outcome.
 func (p *commitParticipant) handleRelease(release *wire.Release) {
-	p.txns.watermarks.observeSerial(release.Txn.Coordinator, release.Serial)
+	p.txns.watermarks.observeSerial(release.Owner.GetCoordinator(release.Txn), release.Serial)
 	switch txn := p.txns.find(release.Txn); {
 	case txn == nil:
+		p.primary.reclaims.closeTxn(release.Txn)
+	case txn.State.owner != release.Owner && !seededbug.IsActive(seededbug.ObeyOldOwner):
 	case txn.State.hasProposedPrepare():
 		p.abortPrepared(txn, release.Outcome)
+	case release.MayBeResumed:
+		p.releaser.endWhenRevoked(txn, release.Outcome)
 	default:
 		p.releaser.endUnlessCommitting(txn, release.Outcome)
 	}

@@ -15,6 +15,7 @@ type commitPrimary struct {
 	state      *replicatedState
 	proposer   *proposer
 	releaser   *lockReleaser
+	reclaims   *reclaimPeriod
 	findCommit func(txn model.TxnID, done func(model.Outcome))
 
 	// unacknowledged has the replicated decisions that some participants have not confirmed.
@@ -34,14 +35,16 @@ func (p *commitPrimary) startCommit(txn *transaction, request *wire.CommitReques
 }
 
 func (p *commitPrimary) finishCommit(id model.TxnID) {
-	p.releaser.endTxn(p.txns.find(id), model.OutcomeCommitted)
+	txn := p.txns.find(id)
+	p.releaser.endTxn(txn, model.OutcomeCommitted)
 	p.announceDecision(id)
-	p.env.sendCommitReply(id, model.OutcomeCommitted)
+	p.env.sendCommitReply(id, txn.State.owner, model.OutcomeCommitted)
 }
 
 // repeatCommitReply answers the commit request of a transaction that has no locks here.
-func (p *commitPrimary) repeatCommitReply(id model.TxnID) {
-	p.findCommit(id, func(outcome model.Outcome) { p.env.sendCommitReply(id, outcome) })
+func (p *commitPrimary) repeatCommitReply(id model.TxnID, owner model.Owner) {
+	p.reclaims.closeTxn(id)
+	p.findCommit(id, func(outcome model.Outcome) { p.env.sendCommitReply(id, owner, outcome) })
 }
 
 // announceDecision tells the participants of a committed transaction, if it has any.
@@ -86,6 +89,7 @@ func (p *commitPrimary) handleDecisionAck(ack *wire.DecisionAck) {
 func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	isCommitted := p.state.decisions[query.Txn] != nil
 	if txn := p.txns.find(query.Txn); isCommitted || txn == nil || txn.State.isReleased() {
+		p.reclaims.closeTxn(query.Txn)
 		p.env.router.Send(query.Shard, &wire.Decision{Txn: query.Txn, Shard: p.env.shard, IsCommitted: isCommitted})
 	}
 }
@@ -98,8 +102,10 @@ func (p *commitPrimary) handleOutcomeQuery(query wire.OutcomeQuery, node model.N
 		if txn.State.hasProposedWrites() || txn.Wait != nil {
 			return
 		}
-		p.releaser.revokeTxn(txn)
+		p.releaser.revokeTxn(txn, func() { p.handleOutcomeQuery(query, node, route) })
+		return
 	}
+	p.reclaims.closeTxn(id)
 	p.findCommit(id, func(outcome model.Outcome) {
 		p.env.context.Send(node, route, &wire.OutcomeReply{Txn: id, Number: query.Number, Shard: p.env.shard, Outcome: outcome})
 	})

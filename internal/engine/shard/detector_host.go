@@ -6,6 +6,8 @@ import (
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
@@ -53,8 +55,21 @@ func (h detectorHost) SendToShard(shard model.ShardID, message deadlock.Message)
 
 func (h detectorHost) SendToCoordinator(message deadlock.Message) {
 	env := h.table.env
-	size := env.context.SendToCoordinator(message.GetTxn().Coordinator, &wire.CoordinatorDetection{Message: message})
+	size := env.context.SendToCoordinator(h.findCoordinator(message.GetTxn()), &wire.CoordinatorDetection{Message: message})
 	env.stats.Detection.Count(message, size)
+}
+
+func (h detectorHost) findCoordinator(id model.TxnID) uint32 {
+	if txn := h.table.txns.find(id); txn != nil && !txn.State.isEnded() {
+		return getCoordinator(txn)
+	}
+	return h.table.replica.state.restrictions.byTxn[id].owner.GetCoordinator(id)
+}
+
+// CommitIntent implements deadlock.IntentKeeper.
+func (h detectorHost) CommitIntent(victim model.TxnID, done func()) {
+	kind := seededbug.SelectValue(seededbug.NoIntent, stored.Revoke, stored.SetOwner)
+	h.table.restrictor.propose(kind, victim, h.table.txns.find(victim).State.owner, done)
 }
 
 func (h detectorHost) AppendHolders(holders []model.TxnID, key string) []model.TxnID {

@@ -5,14 +5,17 @@
 // Each calls only those on lower lines, and txnState is the state machine that they all drive.
 //
 //	livenessSweeper                  finds failed coordinators and lost messages
+//	claimKeeper                      restores locks of the previous epoch; changes owners
 //	commitParticipant, victimKeeper  prepares and validates; aborts and fences victims
 //	commitPrimary                    decides commits and answers queries about them
 //	lockAcquirer, lockReleaser       handles lock requests; ends locks
 //	waitManager, noWaitChecker       queues, grants and withdraws waits; decides blocked no-wait requests
+//	reclaimPeriod, restrictor        track and replicate what may not be reclaimed
 //	lockReplier, proposer, recorder  output: lock replies, Raft entries, event records
 //
 // Ordering rules:
 //   - A leader grants, pins, validates and answers only under its lease, with its table open.
 //   - A commit or prepare is acknowledged only after its Raft entry is applied.
+//   - A lock that its coordinator or client may still claim is released only after a stored.Revoke command is applied.
 //   - A deadlock is reported only after its certificate is applied and its abort record is durable.
 package shard

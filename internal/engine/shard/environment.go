@@ -61,7 +61,7 @@ func (b *buffers) convertWrites(writes []wire.RowWrite) []stored.Write {
 	return b.writes
 }
 
-func (e *environment) sendCommitReply(txn model.TxnID, outcome model.Outcome) {
-	e.buffers.commitReply = wire.CommitReply{Txn: txn, Shard: e.shard, Outcome: outcome}
-	e.context.SendToCoordinator(txn.Coordinator, &e.buffers.commitReply)
+func (e *environment) sendCommitReply(txn model.TxnID, owner model.Owner, outcome model.Outcome) {
+	e.buffers.commitReply = wire.CommitReply{Txn: txn, Owner: owner, Shard: e.shard, Outcome: outcome}
+	e.context.SendToCoordinator(owner.GetCoordinator(txn), &e.buffers.commitReply)
 }

@@ -33,7 +33,7 @@ func makeGrantImages(txn *transaction) []stored.Grant {
 func makeTxnImage(txn *transaction) stored.Txn {
 	state, request, blocker := &txn.State, &txn.State.request, txn.State.getBlocker()
 	return stored.Txn{
-		ID: txn.ID, Token: state.token,
+		ID: txn.ID, Token: state.token, Owner: state.owner,
 		RankFloor: request.rankFloor, Request: request.number, GrantedCount: request.grantedCount, Failure: request.failure,
 		Phase: storedPhases[state.phase], IsReleased: state.isReleased(), IsEnded: state.isEnded(),
 		Grants: makeGrantImages(txn), Certificate: state.getCertificate(),
@@ -43,7 +43,7 @@ func makeTxnImage(txn *transaction) stored.Txn {
 
 func restoreTxnState(saved *stored.Txn, isFenced bool) txnState {
 	state := txnState{
-		token: saved.Token, label: saved.Label, phase: restoredPhases[saved.Phase], isFenced: isFenced,
+		token: saved.Token, owner: saved.Owner, label: saved.Label, phase: restoredPhases[saved.Phase], isFenced: isFenced,
 		request: lastRequest{
 			rankFloor: saved.RankFloor, number: saved.Request, grantedCount: saved.GrantedCount, failure: saved.Failure,
 		},
@@ -95,8 +95,9 @@ func (r *replica) makeRecoveryImage() *stored.TableImage {
 	image := &stored.TableImage{Epoch: r.term, LastToken: r.term << tokenEpochShift}
 	for _, id := range sortTxnIDs(r.state.prepared) {
 		body := r.buffers.decodeBody(r.state.prepared[id])
-		image.Txns = append(image.Txns,
-			stored.Txn{ID: id, Token: body.Number, Phase: stored.PhasePrepared, Grants: slices.Clone(body.Grants)})
+		image.Txns = append(image.Txns, stored.Txn{
+			ID: id, Owner: stored.DecodeOwner(body.Data), Token: body.Number, Phase: stored.PhasePrepared, Grants: slices.Clone(body.Grants),
+		})
 	}
 	for _, id := range sortTxnIDs(r.state.fences) {
 		if r.state.prepared[id] == nil {
@@ -121,7 +122,7 @@ func (t *table) restoreImage(image *stored.TableImage) {
 			txn.State.label = string(saved.Label) // Image version 0 has no other label.
 			t.waits.enqueue(txn, &wire.LockRequest{
 				Wait: saved.ID, Mode: saved.Mode, Priority: saved.Priority, Age: saved.Age, Floor: saved.RankFloor,
-				Timeout: saved.Timeout, HeldShards: saved.HeldShards, Keys: [][]byte{saved.Key},
+				Timeout: saved.Timeout, HeldShards: saved.HeldShards, Keys: [][]byte{saved.Key}, QueuedAt: saved.Since,
 			}, locktable.ClassHolder).Since = saved.Since // One class keeps the saved order.
 		}
 	})

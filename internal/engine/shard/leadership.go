@@ -33,6 +33,7 @@ type replica struct {
 	term           uint64
 	openTimer      *timers.Timer
 	handoverTarget model.NodeID
+	opening        *opening
 	table          *table
 	// deposedTable is the table of an ended term that still has pins.
 	deposedTable *table
@@ -48,6 +49,7 @@ func (r *replica) StartLeading(term uint64) {
 func (r *replica) StopLeading() {
 	r.term, r.handoverTarget = 0, 0
 	r.openTimer.Stop()
+	r.cancelOpening()
 	if t := r.table; t != nil {
 		r.detachTable()
 		r.deposedTable = t
@@ -79,7 +81,6 @@ func (r *replica) openTable(openIndex uint64, image *stored.TableImage) {
 	}
 	r.table.sweeper.start()
 	r.markDirty()
-	r.announceLeader()
 }
 
 // detachTable stops the table from receiving messages and applied commands.
@@ -91,21 +92,25 @@ func (r *replica) detachTable() {
 // handleOpenApplied opens the table of a leader, which has now applied all entries of earlier terms. A handover
 // shows that the previous table is closed. Otherwise that table may serve until its lease ends.
 func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
+	previousEpoch := r.state.epoch
+	if handover == nil {
+		r.state.epoch = term
+	}
 	if term != r.term {
 		return nil
 	}
-	index := r.appliedIndex
 	if handover != nil {
 		image, err := stored.ParseHandoverBody(r.buffers.decodeBody(handover))
 		if err != nil {
 			return err
 		}
 		r.set.stats.Handovers++
-		r.openTable(index, image)
+		r.openTable(r.appliedIndex, image)
+		r.announceLeader()
 		return nil
 	}
 	delay := max(r.group.GetEarlierLeaseExpiry()-r.context.Now(), 1)
-	r.openTimer = r.context.Schedule(delay, func() { r.openTable(index, r.makeRecoveryImage()) })
+	r.startOpening(previousEpoch, delay)
 	return nil
 }
 

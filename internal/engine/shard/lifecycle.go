@@ -140,6 +140,12 @@ func (s *txnState) finishWait() {
 	s.request.grantedCount = 1
 }
 
+// dropWait ends the wait of an earlier owner.
+func (s *txnState) dropWait() {
+	s.assertTransition("dropWait", s.phase == phaseWaiting)
+	s.phase, s.waiting = phaseIdle, nil
+}
+
 func (s *txnState) becomeVictim(certificate []byte) {
 	s.assertTransition("becomeVictim", s.phase == phaseWaiting)
 	s.phase, s.waiting = phaseCertifying, nil

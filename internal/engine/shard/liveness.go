@@ -61,7 +61,7 @@ func (s *livenessSweeper) queryCoordinators() {
 	byCoordinator := map[uint32][]model.TxnID{}
 	var expired []*transaction
 	for _, txn := range s.txns.list {
-		state, coordinator := &txn.State, txn.ID.Coordinator
+		state, coordinator := &txn.State, getCoordinator(txn)
 		if state.isEnded() {
 			continue
 		}
@@ -84,7 +84,8 @@ func (s *livenessSweeper) queryCoordinators() {
 	silentSweeps := make(map[uint32]int, len(byCoordinator))
 	for _, coordinator := range slices.Sorted(maps.Keys(byCoordinator)) {
 		silentSweeps[coordinator] = s.silentSweeps[coordinator] + 1
-		s.env.context.SendToCoordinator(coordinator, &wire.LivenessQuery{Shard: s.env.shard, Txns: byCoordinator[coordinator]})
+		s.env.context.SendToCoordinator(coordinator,
+			&wire.LivenessQuery{Coordinator: coordinator, Shard: s.env.shard, Txns: byCoordinator[coordinator]})
 	}
 	s.silentSweeps = silentSweeps
 }
@@ -102,7 +103,15 @@ func (s *livenessSweeper) expireTxn(txn *transaction) {
 	switch state := &txn.State; {
 	case state.hasProposedWrites():
 	case state.sweepCount >= expiredRetentionSweeps:
-		s.releaser.revokeTxn(txn)
+		s.releaser.revokeTxn(txn, func() {})
+	default:
+		s.releaser.restrictor.runWhenRevoked(txn, func() { s.releaseExpiredTxn(txn) })
+	}
+}
+
+func (s *livenessSweeper) releaseExpiredTxn(txn *transaction) {
+	switch state := &txn.State; {
+	case state.hasProposedWrites():
 	case state.getCertificate() != nil:
 		s.releaser.releaseWhenUnpinned(txn, model.OutcomeDeadlock)
 	default:
@@ -115,11 +124,11 @@ func (s *livenessSweeper) handleReply(reply *wire.LivenessReply) {
 	delete(s.silentSweeps, reply.Coordinator)
 	for _, id := range reply.Ended {
 		switch txn := s.txns.find(id); {
-		case txn == nil:
-		case reply.IsFromSuccessor:
-			s.releaser.revokeTxn(txn)
+		case txn == nil || getCoordinator(txn) != reply.Coordinator || txn.State.hasProposedWrites():
+		case reply.IsFromSuccessor || txn.State.owner.Generation > 0: // The reply may precede a resume on the same coordinator.
+			s.releaser.revokeTxn(txn, func() {})
 		default:
-			s.releaser.endUnlessCommitting(txn, model.OutcomeLockLost)
+			s.releaser.endWhenRevoked(txn, model.OutcomeLockLost)
 		}
 	}
 }

@@ -16,14 +16,14 @@ type lockReplier struct {
 	pacer *readPacer
 }
 
-func (r *lockReplier) send(reply wire.LockReply) {
+func (r *lockReplier) send(owner model.Owner, reply wire.LockReply) {
 	r.env.buffers.lockReply = reply
-	r.env.context.SendToCoordinator(reply.Wait.Txn.Coordinator, &r.env.buffers.lockReply)
+	r.env.context.SendToCoordinator(owner.GetCoordinator(reply.Wait.Txn), &r.env.buffers.lockReply)
 }
 
 // sendRefusal answers a request without changing its transaction, which need not exist.
-func (r *lockReplier) sendRefusal(id model.WaitID, outcome model.Outcome) {
-	r.send(wire.LockReply{Wait: id, Outcome: outcome})
+func (r *lockReplier) sendRefusal(id model.WaitID, owner model.Owner, outcome model.Outcome) {
+	r.send(owner, wire.LockReply{Wait: id, Outcome: outcome})
 }
 
 // failRequest ends the last request of txn, which must not be queued, with outcome.
@@ -34,7 +34,7 @@ func (r *lockReplier) failRequest(txn *transaction, outcome model.Outcome) {
 
 // sendFailure answers the last request of a transaction in phaseFailed.
 func (r *lockReplier) sendFailure(txn *transaction) {
-	r.send(wire.LockReply{
+	r.send(txn.State.owner, wire.LockReply{
 		Wait: getLastRequestID(txn), Outcome: txn.State.request.failure,
 		Certificate: txn.State.getCertificate(), Blocker: txn.State.getBlocker(),
 	})
@@ -130,7 +130,7 @@ func (r *lockReplier) resumeRead(read *grantRead) bool {
 		return false
 	}
 	if read.txn.State.isReleased() {
-		r.sendRefusal(getLastRequestID(read.txn), model.OutcomeLockLost)
+		r.sendRefusal(getLastRequestID(read.txn), read.txn.State.owner, model.OutcomeLockLost)
 		return false
 	}
 	read.isResumed = true
@@ -140,11 +140,11 @@ func (r *lockReplier) resumeRead(read *grantRead) bool {
 
 func (r *lockReplier) sendValues(txn *transaction, values []model.Value) {
 	if txn.State.isReleased() {
-		r.sendRefusal(getLastRequestID(txn), model.OutcomeLockLost)
+		r.sendRefusal(getLastRequestID(txn), txn.State.owner, model.OutcomeLockLost)
 		return
 	}
 	request := &txn.State.request
-	r.send(wire.LockReply{
+	r.send(txn.State.owner, wire.LockReply{
 		Wait: getLastRequestID(txn), Token: txn.State.token, Floor: request.rankFloor, HasQueue: request.hasQueue, Values: values,
 	})
 }

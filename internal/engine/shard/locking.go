@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -15,6 +16,8 @@ type lockAcquirer struct {
 	waits        *waitManager
 	noWait       *noWaitChecker
 	replier      *lockReplier
+	reclaims     *reclaimPeriod
+	restrictions *restrictionSet
 	isOverloaded func() bool
 }
 
@@ -24,21 +27,25 @@ func isWellFormed(request *wire.LockRequest) bool {
 }
 
 func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
-	id := request.Wait
-	highestSerial := a.txns.watermarks.observeSerial(id.Txn.Coordinator, request.Serial)
+	id, coordinator := request.Wait, request.Owner.GetCoordinator(request.Wait.Txn)
+	highestSerial := a.txns.watermarks.observeSerial(coordinator, request.Serial)
 	switch txn := a.txns.find(id.Txn); {
 	case !isWellFormed(request):
-		a.replier.sendRefusal(id, model.OutcomeInvalidArgument)
+		a.replier.sendRefusal(id, request.Owner, model.OutcomeInvalidArgument)
 	case txn == nil && request.Token == 0 && request.Serial <= highestSerial:
-		a.env.context.SendToCoordinator(id.Txn.Coordinator, &wire.RepeatRequest{Wait: id, HighestSerial: highestSerial})
+		a.env.context.SendToCoordinator(coordinator, &wire.RepeatRequest{Wait: id, HighestSerial: highestSerial})
 	case txn == nil && request.Token == 0:
 		a.admitTxn(request)
+	case txn != nil && txn.State.owner != request.Owner:
+		a.replier.sendRefusal(id, request.Owner, getWrongOwnerOutcome(txn))
+	case txn != nil && txn.State.request.number < request.Owner.GetFirstRequest() && request.Owner.Generation > 0:
+		a.handleFirstRequestOfOwner(txn, request)
 	case txn != nil && id.Request < txn.State.request.number:
 		// The coordinator has received the reply, or it would not have sent a later request.
 	case txn != nil && id.Request == txn.State.request.number:
 		a.repeatReply(txn, request)
 	case !canContinue(txn, request.Token):
-		a.replier.sendRefusal(id, model.OutcomeLockLost)
+		a.replier.sendRefusal(id, request.Owner, model.OutcomeLockLost)
 	default:
 		a.acquireLocks(txn, request)
 	}
@@ -46,15 +53,50 @@ func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
 
 // admitTxn handles the first request of a transaction on this shard.
 func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
-	if !request.IsAdmitted && a.isOverloaded() {
-		a.replier.sendRefusal(request.Wait, model.OutcomeOverloaded)
-		return
+	id, owner := request.Wait, request.Owner
+	mayBeVictim := request.IsRequeued && len(request.HeldShards) > 0
+	switch {
+	case a.restrictions.isReplaced(id.Txn, owner):
+		a.replier.sendRefusal(id, owner, wire.OutcomeNotOwner)
+	case mayBeVictim && a.restrictions.mayBeRevoked(id.Txn):
+		a.replier.sendRefusal(id, owner, model.OutcomeLockLost)
+	case !request.IsAdmitted && a.isOverloaded():
+		a.replier.sendRefusal(id, owner, model.OutcomeOverloaded)
+	default:
+		a.acquireLocks(a.txns.create(id.Txn, owner, string(request.Label)), request)
 	}
-	a.acquireLocks(a.txns.create(request.Wait.Txn, string(request.Label)), request)
+}
+
+// handleFirstRequestOfOwner replaces the wait of an earlier owner. The new one knows the token only if there was a grant.
+func (a *lockAcquirer) handleFirstRequestOfOwner(txn *transaction, request *wire.LockRequest) {
+	if txn.State.isLiveIn(phaseWaiting) {
+		if detector := a.waits.detector; detector.IsPinned(txn.ID) {
+			repeat := &wire.RepeatRequest{Wait: request.Wait}
+			detector.RunWhenUnpinned(txn.ID, func() { a.env.context.SendToCoordinator(getCoordinator(txn), repeat) })
+			return
+		}
+		a.waits.dropReplacedWait(txn)
+	}
+	if canContinue(txn, cmp.Or(request.Token, txn.State.token)) {
+		a.acquireLocks(txn, request)
+	} else {
+		a.replier.sendRefusal(request.Wait, request.Owner, model.OutcomeLockLost)
+	}
+}
+
+// getWrongOwnerOutcome returns the answer to a coordinator other than the owner of txn. A restored fence has no owner.
+func getWrongOwnerOutcome(txn *transaction) model.Outcome {
+	if txn.State.isReleased() {
+		return model.OutcomeLockLost
+	}
+	return wire.OutcomeNotOwner
 }
 
 func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest) {
 	txn.State.startRequest(request.Wait.Request)
+	if request.QueuedAt != 0 {
+		a.reclaims.reserveRow(request)
+	}
 	switch {
 	case a.grantFreeKeys(txn, request.Keys, request.Mode):
 	case request.NoWait:
@@ -77,6 +119,7 @@ func (a *lockAcquirer) grantFreeKeys(txn *transaction, keys [][]byte, mode model
 		}
 		if grant.Number == number {
 			a.env.recorder.recordGrant(grant)
+			a.reclaims.observeGrant(grant)
 		}
 		count++
 	}

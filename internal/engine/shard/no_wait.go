@@ -86,7 +86,7 @@ func (c *noWaitChecker) queryNextBlocker(request *deferredRequest) {
 		return
 	}
 	request.queryTimer = c.env.context.Schedule(blockerQueryTimeout, func() { c.handleQueryTimeout(request) })
-	c.env.context.SendToCoordinator(request.blocker.ID.Coordinator,
+	c.env.context.SendToCoordinator(getCoordinator(request.blocker),
 		&wire.BlockerQuery{Shard: c.env.shard, Blocked: getLastRequestID(request.txn), Blocker: request.blocker.ID})
 }
 
@@ -94,7 +94,7 @@ func (c *noWaitChecker) handleReply(reply *wire.BlockerReply) {
 	switch request := c.byTxn[reply.Blocked.Txn]; {
 	case request == nil || getLastRequestID(request.txn) != reply.Blocked:
 	case request.blocker == nil || request.blocker.ID != reply.Blocker:
-	case reply.IsOpen:
+	case reply.IsOpen || request.blocker.State.owner.Generation > 0: // The reply may be from an earlier owner.
 		c.reportConflict(request)
 	default:
 		request.blocker.State.hasEndedAtCoordinator = true

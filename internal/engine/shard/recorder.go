@@ -33,6 +33,12 @@ func (r *recorder) recordGrant(grant *lockRequest) {
 	grant.Since = r.append(makeRequestRecord(eventlog.Grant, grant))
 }
 
+func (r *recorder) recordReclaim(grant *lockRequest) {
+	record := makeRequestRecord(eventlog.Grant, grant)
+	record.Outcome = eventlog.OutcomeReclaimed
+	grant.Since = r.append(record)
+}
+
 // recordCarried restates a record that was first written at since.
 func (r *recorder) recordCarried(record eventlog.Record, since model.Timestamp) {
 	record.Carried, record.Since = true, since

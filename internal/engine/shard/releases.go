@@ -17,6 +17,7 @@ type lockReleaser struct {
 	detector      *deadlock.Detector
 	waits         *waitManager
 	largeReleases *releaseQueue
+	restrictor    *restrictor
 
 	// queuedCount is the number of this table's entries in largeReleases. Their transactions
 	// may have left txns, so a handover must wait for them, or its image would be inconsistent.
@@ -30,10 +31,19 @@ func (r *lockReleaser) endUnlessCommitting(txn *transaction, outcome model.Outco
 	}
 }
 
-// revokeTxn is endUnlessCommitting without a message from the transaction's coordinator, which may still ask for a vote.
-func (r *lockReleaser) revokeTxn(txn *transaction) {
-	r.txns.watermarks.recordRevocation(txn)
-	r.endUnlessCommitting(txn, model.OutcomeLockLost)
+// endWhenRevoked is endUnlessCommitting for a transaction whose client may still claim its locks.
+func (r *lockReleaser) endWhenRevoked(txn *transaction, outcome model.Outcome) {
+	r.restrictor.runWhenRevoked(txn, func() { r.endUnlessCommitting(txn, outcome) })
+}
+
+// revokeTxn is endWhenRevoked without a message from the transaction's coordinator, which may still ask for a vote.
+// It then calls done, unless the owner has changed.
+func (r *lockReleaser) revokeTxn(txn *transaction, done func()) {
+	r.restrictor.runWhenRevoked(txn, func() {
+		r.txns.watermarks.recordRevocation(txn)
+		r.endUnlessCommitting(txn, model.OutcomeLockLost)
+		done()
+	})
 }
 
 // endTxn ends the wait and the locks of txn, and removes it. Unless txn has proposed writes, the cause must be a message

@@ -65,6 +65,10 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	switch {
 	case envelope.Kind == wire.KindLeaderQuery:
 		s.options.Context.Send(from, source, new(s.getLeaderInfo(shard)))
+	case r != nil && envelope.Kind == wire.KindClaim && (r.opening != nil || r.isServing()):
+		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Claim), r.receiveClaim)
+	case r != nil && r.opening != nil:
+		r.opening.deferMessage(from, envelope)
 	case r != nil && r.isServing():
 		return r.table.deliver(from, envelope)
 	case r == nil || !r.deliverUnpin(envelope):
@@ -140,6 +144,8 @@ func (s *Set) getLeaderInfo(shard model.ShardID) wire.LeaderInfo {
 	info.Replicas = r.group.GetReplicaNodes()
 	if r.isServing() {
 		info.Epoch, info.OpenIndex = r.table.epoch, r.table.openIndex
+	} else if r.opening != nil {
+		info.Epoch, info.OpenIndex = r.term, r.opening.index
 	}
 	return info
 }

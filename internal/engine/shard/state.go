@@ -22,6 +22,9 @@ type replicatedState struct {
 	fences    map[model.TxnID][]byte
 	handover  []byte
 	retention stored.Retention
+	// epoch is that of the last lock table that may have opened, or 0.
+	epoch        uint64
+	restrictions restrictionSet
 	// recentCommits has the commits that are not yet in system records.
 	recentCommits []model.TxnID
 }
@@ -31,6 +34,8 @@ func newReplicatedState() replicatedState {
 		prepared:  map[model.TxnID][]byte{},
 		decisions: map[model.TxnID][]byte{},
 		fences:    map[model.TxnID][]byte{},
+
+		restrictions: restrictionSet{byTxn: map[model.TxnID]restriction{}},
 	}
 }
 
@@ -80,6 +85,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		writeRows(r.rows, r.buffers.decodeBody(state.prepared[txn]).Writes)
 		delete(state.prepared, txn)
 	case stored.AbortPrepared:
+		state.restrictions.add(txn, restriction{isRevoked: true})
 		delete(state.prepared, txn)
 	case stored.KeepDecision:
 		state.decisions[txn] = body
@@ -87,8 +93,15 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		delete(state.decisions, txn)
 	case stored.Fence:
 		state.fences[txn] = body
+		state.restrictions.add(txn, restriction{isRevoked: true})
 	case stored.LiftFence:
 		delete(state.fences, txn)
+	case stored.Revoke, stored.SetOwner:
+		state.restrictions.add(txn, restriction{owner: stored.DecodeOwner(r.buffers.decodeBody(body).Data), isRevoked: kind == stored.Revoke})
+	case stored.SetEpoch:
+		state.epoch = r.buffers.decodeBody(body).Number
+	case stored.SetClaimFloor:
+		state.restrictions.floor = r.buffers.decodeBody(body).Number
 	case stored.Certify:
 		return r.storeCertificate(r.buffers.decodeBody(body).Data)
 	case stored.KeepEvidence:
@@ -123,6 +136,9 @@ func (r *replica) SaveState() []byte {
 	appendAll(stored.Prepare, r.state.prepared)
 	appendAll(stored.KeepDecision, r.state.decisions)
 	appendAll(stored.Fence, r.state.fences)
+	r.state.restrictions.dropExpired(r.context.NextTimestamp())
+	batch = r.state.restrictions.appendCommands(batch, &r.buffers.codec)
+	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetEpoch, model.TxnID{}, &stored.Body{Number: r.state.epoch})
 	if r.state.handover != nil {
 		appendAll(stored.Handover, map[model.TxnID][]byte{{}: r.state.handover})
 	}

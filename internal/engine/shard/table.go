@@ -43,6 +43,8 @@ type table struct {
 	participant *commitParticipant
 	victims     *victimKeeper
 	sweeper     *livenessSweeper
+	restrictor  *restrictor
+	claims      *claimKeeper
 }
 
 // newTable returns an empty table for the current term of r.
@@ -56,10 +58,13 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t := &table{replica: r, env: env, epoch: epoch, openTerm: r.term, openIndex: openIndex, locks: locks, txns: txns}
 	t.detector = newDetector(t)
 	t.proposer = &proposer{env: env, group: r.group}
+	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
+	reclaims := &reclaimPeriod{env: env, locks: locks}
 	t.replier = &lockReplier{env: env, rows: r.rows, pacer: &set.pacer}
-	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier}
+	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	t.acquirer = &lockAcquirer{
 		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, isOverloaded: t.isOverloaded,
+		reclaims: reclaims, restrictions: &r.state.restrictions,
 	}
 	t.noWait = &noWaitChecker{
 		env: env, locks: locks, replier: t.replier, grantFreeKeys: t.acquirer.grantFreeKeys, isServing: r.isServing,
@@ -68,10 +73,11 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.acquirer.noWait = t.noWait
 	t.releaser = &lockReleaser{
 		env: env, locks: locks, txns: txns, detector: t.detector, waits: t.waits, largeReleases: &set.largeReleases,
+		restrictor: t.restrictor,
 	}
 	t.primary = &commitPrimary{
 		env: env, txns: txns, state: &r.state, proposer: t.proposer, releaser: t.releaser, findCommit: r.findCommit,
-		unacknowledged: map[model.TxnID]*pendingDecision{},
+		reclaims: reclaims, unacknowledged: map[model.TxnID]*pendingDecision{},
 	}
 	t.participant = &commitParticipant{
 		env: env, locks: locks, txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, releaser: t.releaser,
@@ -83,6 +89,9 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.sweeper = &livenessSweeper{
 		env: env, txns: txns, releaser: t.releaser, primary: t.primary, participant: t.participant, isServing: r.isServing,
+	}
+	t.claims = &claimKeeper{
+		env: env, txns: txns, detector: t.detector, waits: t.waits, period: reclaims, restrictor: t.restrictor, sendReply: r.sendClaimReply,
 	}
 	return t
 }
@@ -146,6 +155,8 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 		t.participant.finishCommitPrepared(txn)
 	case stored.Fence, stored.Certify:
 		t.victims.finishCommand()
+	case stored.Revoke, stored.SetOwner:
+		t.restrictor.finishCommand()
 	default:
 	}
 }
@@ -167,7 +178,7 @@ func (t *table) flush() {
 	}
 }
 
-// close records the end of the table. Unless outcome is eventlog.OutcomeHandedOver, its waiters are told.
+// close records the end of the table. Coordinators repeat its waits to the next one.
 func (t *table) close(outcome model.Outcome) {
 	t.env.recorder.append(eventlog.Record{
 		Type: eventlog.TableClose, Term: t.openTerm, Epoch: t.epoch, Voters: t.replica.group.GetReplicaNodes(), Outcome: outcome,
@@ -175,9 +186,6 @@ func (t *table) close(outcome model.Outcome) {
 	for _, txn := range t.txns.list {
 		if txn.Wait != nil {
 			txn.State.waiting.timer.Stop()
-			if outcome != eventlog.OutcomeHandedOver {
-				t.replier.sendRefusal(getLastRequestID(txn), outcome)
-			}
 		}
 	}
 }

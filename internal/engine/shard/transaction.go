@@ -26,6 +26,8 @@ type txnState struct {
 	token   uint64
 	label   string
 	request lastRequest
+	// owner is the only coordinator whose messages count. A replaced one could otherwise release or commit.
+	owner model.Owner
 
 	// Only the transitions in lifecycle.go change phase, status, isFenced and waiting.
 	phase    txnPhase
@@ -55,6 +57,8 @@ type lastRequest struct {
 }
 
 type waitDetails struct {
+	// queuedAt is when the request, or the one that it replaces, was first queued.
+	queuedAt model.Timestamp
 	deadline time.Duration // 0 if unbounded
 	timer    *timers.Timer
 }
@@ -93,6 +97,8 @@ func (s *txnState) getBlocker() wire.Blocker {
 	return *s.blocker
 }
 
+func getCoordinator(txn *transaction) uint32 { return txn.State.owner.GetCoordinator(txn.ID) }
+
 func getLastRequestID(txn *transaction) model.WaitID {
 	return model.WaitID{Txn: txn.ID, Request: txn.State.request.number}
 }
@@ -118,18 +124,18 @@ func (r *txnRegistry) findWait(id model.WaitID) *lockRequest {
 
 // wasEndedByCoordinator reports whether a transaction kept the locks of token until a message of its own coordinator
 // ended it. If that coordinator still waits for a vote, the message was an earlier copy of its commit request.
-func (r *txnRegistry) wasEndedByCoordinator(id model.TxnID, token uint64) bool {
+func (r *txnRegistry) wasEndedByCoordinator(id model.TxnID, owner model.Owner, token uint64) bool {
 	if txn := r.find(id); txn != nil && !txn.State.isEnded() {
 		return false
 	}
 	isFromThisEpoch := token>>tokenEpochShift == r.lastToken>>tokenEpochShift && token <= r.lastToken
-	return isFromThisEpoch && !r.watermarks.mayBeRevoked(id, token)
+	return isFromThisEpoch && !r.watermarks.mayBeRevoked(owner.GetCoordinator(id), token)
 }
 
 // create adds an idle transaction with a new token.
-func (r *txnRegistry) create(id model.TxnID, label string) *transaction {
+func (r *txnRegistry) create(id model.TxnID, owner model.Owner, label string) *transaction {
 	r.lastToken++
-	return r.add(id, txnState{token: r.lastToken, label: label})
+	return r.add(id, txnState{token: r.lastToken, label: label, owner: owner})
 }
 
 func (r *txnRegistry) add(id model.TxnID, state txnState) *transaction {

@@ -126,6 +126,7 @@ func (k *victimKeeper) releaseVictim(release deadlock.VictimRelease) {
 			k.waits.promote(wait)
 		}
 	}
+	k.releaser.restrictor.revokeLazily(victim) // It cannot commit, but its claim could displace that of the next holder.
 	k.releaser.releaseWhenUnpinned(victim, model.OutcomeDeadlock)
 }
 

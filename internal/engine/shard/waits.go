@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/edgechase/edgechase/deadlock"
@@ -18,6 +19,7 @@ type waitManager struct {
 	txns     *txnRegistry
 	detector *deadlock.Detector
 	replier  *lockReplier
+	reclaims *reclaimPeriod
 }
 
 // startWait queues, records and reports a new request.
@@ -29,14 +31,19 @@ func (m *waitManager) startWait(txn *transaction, request *wire.LockRequest) {
 		class = locktable.ClassEntrant
 	}
 	wait := m.enqueue(txn, request, class)
+	if request.QueuedAt != 0 {
+		m.locks.MoveAhead(wait, func(other *lockRequest) bool { return other.Txn.State.waiting.queuedAt > request.QueuedAt })
+	}
 	wait.Since = m.env.recorder.append(makeWaitRecord(wait, request.Priority, request.Age))
-	m.env.context.SendToCoordinator(txn.ID.Coordinator, &wire.WaitNotice{Wait: request.Wait, IsFirstEntrant: wait.IsFirstEntrant()})
+	m.env.context.SendToCoordinator(getCoordinator(txn),
+		&wire.WaitNotice{Wait: request.Wait, QueuedAt: txn.State.waiting.queuedAt, IsFirstEntrant: wait.IsFirstEntrant()})
 	m.env.markDirty() // A reader that has passed a writer may be grantable.
 }
 
 // enqueue makes txn wait for the first key of request. The caller records the wait.
 func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class locktable.Class) *lockRequest {
-	details := new(waitDetails)
+	now := m.env.context.NextTimestamp()
+	details := &waitDetails{queuedAt: cmp.Or(request.QueuedAt, now)}
 	txn.State.startWait(details)
 	wait := m.locks.Enqueue(txn, request.Keys[0], request.Mode, request.Wait.Request, class)
 	if request.TimeToDeadline > 0 {
@@ -56,7 +63,7 @@ func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class
 		Priority:   request.Priority,
 		IsUpgrade:  wait.IsUpgrade,
 		Age:        request.Age,
-		QueuedAt:   m.env.context.NextTimestamp(),
+		QueuedAt:   now,
 		Floor:      request.Floor,
 		HeldShards: slices.Clone(request.HeldShards),
 	})
@@ -95,6 +102,7 @@ func (m *waitManager) grantOutOfOrder(wait *lockRequest) {
 // finishWait records and reports the grant of a queued request.
 func (m *waitManager) finishWait(grant *lockRequest) {
 	m.env.recorder.recordGrant(grant)
+	m.reclaims.observeGrant(grant)
 	m.stopTracking(grant.Txn)
 	grant.Txn.State.finishWait()
 	grant.Txn.State.request.hasQueue = grant.HasWaiters()
@@ -108,15 +116,17 @@ func (m *waitManager) stopTracking(txn *transaction) {
 }
 
 func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
-	m.txns.watermarks.observeSerial(withdrawal.Wait.Txn.Coordinator, withdrawal.Serial)
+	m.txns.watermarks.observeSerial(withdrawal.Owner.GetCoordinator(withdrawal.Wait.Txn), withdrawal.Serial)
 	switch txn := m.txns.find(withdrawal.Wait.Txn); {
+	case txn != nil && txn.State.owner != withdrawal.Owner:
+		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, getWrongOwnerOutcome(txn))
 	case txn == nil || txn.State.phase == phaseIdle:
-		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Outcome)
+		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
 	case txn.State.phase == phaseWaiting:
 		m.withdrawWhenUnpinned(txn, withdrawal.Outcome)
 	case withdrawal.Wait.Request > txn.State.request.number:
 		// A later request than the one that failed here was lost or refused, and is not pending either.
-		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Outcome)
+		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
 	case txn.State.phase == phaseDeferred:
 		m.replier.failRequest(txn, withdrawal.Outcome)
 	case txn.State.phase == phaseFailed:
@@ -141,6 +151,13 @@ func (m *waitManager) withdraw(txn *transaction, outcome model.Outcome) {
 	}
 	m.dequeue(txn)
 	m.replier.failRequest(txn, outcome)
+}
+
+// dropReplacedWait ends the unpinned wait of an earlier owner without a reply. The transaction continues.
+func (m *waitManager) dropReplacedWait(txn *transaction) {
+	m.env.recorder.append(eventlog.Record{Type: eventlog.Withdraw, Txn: txn.ID, Request: txn.Wait.Number, Outcome: model.OutcomeLockLost})
+	m.dequeue(txn)
+	txn.State.dropWait()
 }
 
 // findBlocker prefers an open transaction to one whose rows are fenced or about to be freed.

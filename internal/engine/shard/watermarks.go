@@ -35,12 +35,12 @@ func (w watermarks) observeSerial(coordinator uint32, serial wire.Serial) (previ
 }
 
 func (w watermarks) recordRevocation(txn *transaction) {
-	watermark := w.findOrAdd(txn.ID.Coordinator)
+	watermark := w.findOrAdd(getCoordinator(txn))
 	watermark.HighestRevokedToken = max(watermark.HighestRevokedToken, txn.State.token)
 }
 
-func (w watermarks) mayBeRevoked(id model.TxnID, token uint64) bool {
-	return token <= w.findOrAdd(id.Coordinator).HighestRevokedToken
+func (w watermarks) mayBeRevoked(coordinator uint32, token uint64) bool {
+	return token <= w.findOrAdd(coordinator).HighestRevokedToken
 }
 
 func (w watermarks) makeImages() (images []stored.Watermark) {

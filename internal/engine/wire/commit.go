@@ -10,6 +10,7 @@ import (
 type CommitRequest struct {
 	Serial  Serial
 	Txn     model.TxnID
+	Owner   model.Owner
 	Token   uint64
 	Primary model.ShardID
 	// Participants lists the prepared shards in the request to Primary.
@@ -21,6 +22,7 @@ type CommitRequest struct {
 func (m *CommitRequest) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Serial)
 	m.Txn.Code(c)
+	m.Owner.Code(c)
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.Primary)
 	codec.ReusedSlice(c, &m.Participants, codec.Int)
@@ -33,6 +35,7 @@ const OutcomeVotedYes model.Outcome = 0
 // CommitReply answers a CommitRequest.
 type CommitReply struct {
 	Txn     model.TxnID
+	Owner   model.Owner
 	Shard   model.ShardID
 	Outcome model.Outcome
 }
@@ -40,6 +43,7 @@ type CommitReply struct {
 // Code implements codec.Value.
 func (m *CommitReply) Code(c *codec.Codec) {
 	m.Txn.Code(c)
+	m.Owner.Code(c)
 	codec.Int(c, &m.Shard)
 	codec.Int(c, &m.Outcome)
 }

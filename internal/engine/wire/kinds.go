@@ -14,6 +14,7 @@ const (
 	KindShardDetection
 	KindLeaderQuery
 	KindBlockerReply
+	KindClaim
 )
 
 // Kinds of messages to coordinators.
@@ -26,6 +27,7 @@ const (
 	KindRepeatRequest
 	KindBlockerQuery
 	KindWaitNotice
+	KindClaimReply
 )
 
 // Kinds of messages to routers, and to the engine itself.

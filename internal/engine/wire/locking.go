@@ -13,6 +13,7 @@ import (
 type LockRequest struct {
 	Serial Serial
 	Wait   model.WaitID
+	Owner  model.Owner
 	// Epoch is the lock table that the request is meant for.
 	Epoch uint64
 	// Token is LockReply.Token of an earlier grant on this shard, or 0.
@@ -22,6 +23,10 @@ type LockRequest struct {
 	NoWait   bool
 	// IsAdmitted exempts the request from overload refusal.
 	IsAdmitted bool
+	// IsRequeued means that an earlier epoch may have queued the request, and aborted the transaction.
+	IsRequeued bool
+	// QueuedAt, unless it is 0, is the queue position of an earlier wait that the request replaces.
+	QueuedAt model.Timestamp
 	// TimeToDeadline, unless it is 0, is the time after which the caller gives up the whole transaction.
 	TimeToDeadline time.Duration
 	Age            model.Timestamp
@@ -36,12 +41,15 @@ type LockRequest struct {
 func (m *LockRequest) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Serial)
 	m.Wait.Code(c)
+	m.Owner.Code(c)
 	codec.Int(c, &m.Epoch)
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.Mode)
 	codec.Int(c, &m.Priority)
 	codec.Bool(c, &m.NoWait)
 	codec.Bool(c, &m.IsAdmitted)
+	codec.Bool(c, &m.IsRequeued)
+	codec.Int(c, &m.QueuedAt)
 	codec.Int(c, &m.TimeToDeadline)
 	codec.Fixed64(c, &m.Age)
 	codec.Int(c, &m.Floor)
@@ -81,11 +89,13 @@ func (m *LockReply) Code(c *codec.Codec) {
 	m.Blocker.Code(c)
 }
 
-// WaitNotice tells a coordinator's admission control that a request is queued. It may be lost.
+// WaitNotice tells a coordinator that a request is queued. It may be lost.
 type WaitNotice struct {
 	Wait model.WaitID
 	// IsFirstEntrant means that no other transaction without locks is in the queue.
 	IsFirstEntrant bool
+	// QueuedAt orders the wait among those of its class, also after a failover.
+	QueuedAt model.Timestamp
 }
 
 // Kind implements Message.
@@ -95,11 +105,13 @@ func (*WaitNotice) Kind() Kind { return KindWaitNotice }
 func (m *WaitNotice) Code(c *codec.Codec) {
 	m.Wait.Code(c)
 	codec.Bool(c, &m.IsFirstEntrant)
+	codec.Fixed64(c, &m.QueuedAt)
 }
 
 // Withdrawal asks a shard to end a request with Outcome. The answer is a LockReply.
 type Withdrawal struct {
 	Serial  Serial
+	Owner   model.Owner
 	Wait    model.WaitID
 	Outcome model.Outcome
 }
@@ -107,6 +119,7 @@ type Withdrawal struct {
 // Code implements codec.Value.
 func (m *Withdrawal) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Serial)
+	m.Owner.Code(c)
 	m.Wait.Code(c)
 	codec.Int(c, &m.Outcome)
 }
@@ -114,25 +127,32 @@ func (m *Withdrawal) Code(c *codec.Codec) {
 // Release says that a transaction has ended and will never commit.
 type Release struct {
 	Serial  Serial
+	Owner   model.Owner
 	Txn     model.TxnID
 	Outcome model.Outcome
+	// MayBeResumed means that the client may not learn of the end, and then tries to resume the transaction.
+	MayBeResumed bool
 }
 
 // Code implements codec.Value.
 func (m *Release) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Serial)
+	m.Owner.Code(c)
 	m.Txn.Code(c)
 	codec.Int(c, &m.Outcome)
+	codec.Bool(c, &m.MayBeResumed)
 }
 
-// LivenessQuery asks a coordinator about transactions that have been on Shard for a while.
+// LivenessQuery asks Coordinator about transactions that have been on Shard for a while.
 type LivenessQuery struct {
-	Shard model.ShardID
-	Txns  []model.TxnID
+	Coordinator uint32
+	Shard       model.ShardID
+	Txns        []model.TxnID
 }
 
 // Code implements codec.Value.
 func (m *LivenessQuery) Code(c *codec.Codec) {
+	codec.Int(c, &m.Coordinator)
 	codec.Int(c, &m.Shard)
 	codec.ReusedSlice(c, &m.Txns, codec.Struct)
 }

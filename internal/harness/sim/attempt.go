@@ -36,6 +36,7 @@ type attempt struct {
 	isCanceled  bool
 	cancelTimer *timers.Timer
 	accesses    rowAccesses
+	resume      resumeState
 }
 
 // beginAttempt returns an attempt that connects to coordinatorNode at its first step.
@@ -80,6 +81,7 @@ func (a *attempt) startCall() {
 		a.end(model.OutcomeUnavailable)
 		return
 	}
+	call.Resumable, a.resume.pendingCall = a.resume.isResumable, call
 	a.sendCall(call)
 }
 
@@ -111,6 +113,7 @@ func (a *attempt) handleReply(received *reply) {
 	if received.txn != (model.TxnID{}) {
 		a.Txn, a.age = received.txn, received.age
 	}
+	a.resume.state, a.resume.pendingCall = append(a.resume.state, received.resumeState...), nil
 	a.CertificateID, a.Cycle = received.certificateID, received.cycle
 	if received.outcome == model.OutcomeLockNotAvailable {
 		a.checkNoWaitConflict(received.holder)

@@ -16,6 +16,7 @@ type connection struct {
 	session  *coordinator.Session
 	latency  time.Duration
 	isClosed bool
+	isLookup bool
 }
 
 // reply is a copy of a pb.Reply, which the coordinator reuses.
@@ -27,12 +28,14 @@ type reply struct {
 	holder        model.TxnID
 	certificateID string
 	cycle         []model.TxnID
+	resumeState   []byte
 }
 
 func copyReply(source *pb.Reply) *reply {
 	r := &reply{
 		outcome: model.Outcome(source.GetOutcome()), txn: parseTxnID(source.GetTxnId()), age: source.GetAge(),
 		certificateID: source.GetDeadlock().GetCertificateId(), holder: parseTxnID(source.GetConflict().GetHolderTxnId()),
+		resumeState: slices.Clone(source.GetResumeState()),
 	}
 	for _, row := range source.GetRows() {
 		r.values = append(r.values, model.Value{Data: slices.Clone(row.GetValue()), Exists: row.GetExists()})
@@ -103,6 +106,9 @@ func (a *attempt) disconnect() {
 	c.isClosed = true
 	c.loop.postAfter(a.random.drawLatency(c.latency), c.session.Close)
 	a.schedule(a.random.drawDuration(c.latency), func() {
+		if a.tryResume() {
+			return
+		}
 		if len(a.Writes) > 0 {
 			a.lookUpOutcome()
 		} else {
@@ -120,6 +126,7 @@ func (a *attempt) lookUpOutcome() {
 		return
 	}
 	c := a.connection
+	c.isLookup = true
 	request := coordinator.LookupRequest{Txn: a.Txn, FirstWriteKey: a.Writes[0].Key, IsKeyShardOnly: a.random.drawBool(50)}
 	if !request.IsKeyShardOnly {
 		request.FirstWriteKey = strconv.Itoa(a.random.Int())

@@ -37,6 +37,10 @@ var (
 	counterRecoveredFences      = declareCounter("failover: fence restored")
 	counterRecoveredPrepares    = declareCounter("failover: prepared transaction restored")
 	counterDeposedLeaderRecords = declareCounter("failover: old leader ran after the new epoch opened")
+	counterReclaimedLocks       = declareCounter("failover: lock reclaimed")
+	counterResumedCommits       = declareCounter("resume: the transaction committed")
+	counterResumedVictims       = declareCounter("resume: the transaction was a victim")
+	counterResumedCommitCalls   = declareCounter("resume: a commit was in flight")
 	counterMovedWaits           = declareCounter("handover: wait moved")
 	counterMovedFences          = declareCounter("handover: fence moved")
 	counterMovedPrepares        = declareCounter("handover: prepared transaction moved")
@@ -140,6 +144,8 @@ func (o *lockOracle) countAbort(v *victim, waits []*lockEntry) {
 
 func (a *attempt) countOutcome(isVictim bool) {
 	a.coverage[getOutcomeCounter(a.Outcome)]++
+	a.coverage.incrementIf(a.resume.generation > 0 && a.Outcome == model.OutcomeCommitted, counterResumedCommits)
+	a.coverage.incrementIf(a.resume.generation > 0 && isVictim, counterResumedVictims)
 	a.coverage.incrementIf(isVictim && a.isCanceled, counterCanceledVictims)
 	a.coverage.incrementIf(isVictim && !a.isCanceled && a.Outcome != model.OutcomeDeadlock, counterUnreportedVictims)
 }

@@ -23,6 +23,7 @@ func (m message) decodePayload() wire.Message {
 		new(wire.LeaderQuery), new(wire.LockReply), new(wire.CommitReply), new(wire.OutcomeReply), new(wire.LivenessQuery),
 		new(wire.CoordinatorDetection), new(wire.LeaderInfo), new(wire.Redirect), new(wire.WaitNotice),
 		new(wire.RepeatRequest), new(wire.BlockerQuery), new(wire.BlockerReply), new(wire.ClockReading),
+		new(wire.Claim), new(wire.ClaimReply),
 	} {
 		if payload.Kind() == m.Kind && codec.Unmarshal(m.Payload, payload) == nil {
 			return payload

@@ -17,6 +17,7 @@ type lockOracle struct {
 	// holdingVictims still hold locks on some shard.
 	holdingVictims []*victim
 	restatement    restatement
+	reclaims       reclaimOracle
 }
 
 // restatement is a run of Carried records, which must list exactly the entries of table.
@@ -28,6 +29,7 @@ type restatement struct {
 
 func newLockOracle(w *world) *lockOracle {
 	o := &lockOracle{world: w, victims: map[model.TxnID]*victim{}}
+	o.reclaims = reclaimOracle{grantsByKey: map[string][]lockEntry{}, validatedTxns: map[model.TxnID]bool{}}
 	for range w.plan.shardCount {
 		table := &trueTable{}
 		table.removeAllEntries()
@@ -50,6 +52,7 @@ func (o *lockOracle) observeRecord(sink *eventSink, record *eventlog.Record) {
 		o.applyCarriedRecord(table, record)
 	default:
 		o.countRaces(table, record)
+		o.checkReclaims(table, record)
 		o.applyRecord(table, record)
 	}
 }

@@ -56,6 +56,9 @@ func (c *client) scheduleTransaction() {
 func (c *client) runAttempt(steps []step, priority uint8, age uint64, remainingRetries int) {
 	a := c.beginAttempt(drawElement(c.random, c.nodes), priority)
 	a.age = age
+	if c.plan.mode != ModeHealthy && c.random.drawBool(resumablePercent) {
+		a.enableResume()
+	}
 	a.onEnd = func() {
 		if a.Outcome == model.OutcomeDeadlock && remainingRetries > 0 && c.now < c.endTime {
 			c.runAttempt(steps, priority, a.age, remainingRetries-1)

@@ -65,6 +65,7 @@ func openSession(stream grpc.ServerStream, options *Options, budget *replyBudget
 	s.loop.Post(func() {
 		s.transactions = s.loop.Coordinator().OpenSession(s.queueReply)
 		s.transactions.DeferReadsWhile(s.checkCongestion)
+		s.transactions.NotifyOnIsolation(s.answerPing)
 	})
 	return s
 }
@@ -172,7 +173,7 @@ func (s *session) handleCalls(calls []*pb.Call) {
 		s.answerPing()
 	}
 	for _, call := range calls {
-		if call.Operation != pb.Operation_OPERATION_CANCEL {
+		if call.Operation != pb.Operation_OPERATION_CANCEL && call.Operation != pb.Operation_OPERATION_RESUME {
 			s.pendingCount++
 		}
 		s.transactions.HandleCall(call)
@@ -183,6 +184,7 @@ func (s *session) handleCalls(calls []*pb.Call) {
 func (s *session) answerPing() {
 	placement := &pb.Placement{
 		LoopCount: uint32(len(s.options.Loops)), ShardCount: uint32(s.options.ShardCount), ClusterId: s.options.ClusterID,
+		Timestamp: uint64(s.loop.Coordinator().Context.NextTimestamp()), Isolated: s.loop.Coordinator().IsIsolated(),
 	}
 	for _, shard := range s.loop.GetServingShards() {
 		placement.ServingShards = append(placement.ServingShards, uint32(shard))

@@ -8,4 +8,9 @@ const (
 	OutcomeValidated model.Outcome = 0
 	// OutcomeHandedOver, in a TableClose record, means that the table is offered to the next leader.
 	OutcomeHandedOver model.Outcome = 0
+	// OutcomeReclaimed, in a Grant record, means that the transaction held the lock when the previous epoch ended.
+	OutcomeReclaimed model.Outcome = 1
 )
+
+// IsReclaim reports whether the record restores a lock of the previous epoch.
+func (r *Record) IsReclaim() bool { return r.Type == Grant && r.Outcome == OutcomeReclaimed }

@@ -31,6 +31,9 @@ func (r *Record) String() string {
 	if r.Carried {
 		text += " carried"
 	}
+	if r.IsReclaim() {
+		text += " reclaimed"
+	}
 	if r.Since != 0 {
 		text += fmt.Sprintf(" since=%d", r.Since)
 	}

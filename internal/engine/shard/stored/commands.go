@@ -30,7 +30,7 @@ const (
 	Handover Kind = 2
 	// Commit (Writes, Shards: prepared participants) is the commit point of a transaction.
 	Commit Kind = 3
-	// Prepare (Number: token, Shards: the primary, Grants, Writes) replicates locks and writes.
+	// Prepare (Number: token, Shards: the primary, Grants, Writes, Data: owner) replicates locks and writes.
 	Prepare Kind = 4
 	// CommitPrepared and AbortPrepared end a prepared transaction.
 	CommitPrepared Kind = 5
@@ -49,6 +49,13 @@ const (
 	KeepEvidence Kind = 13
 	// SetRetention (Data: Retention) occurs only in saved states.
 	SetRetention Kind = 14
+	// Revoke (Data: owner) says that no later epoch may restore the transaction's locks or queue its wait.
+	Revoke Kind = 15
+	// SetOwner (Data: owner) says that the transaction's earlier owners are replaced.
+	SetOwner Kind = 16
+	// SetEpoch (Number: epoch) and SetClaimFloor (Number: TxnID.Sequence) occur only in saved states.
+	SetEpoch      Kind = 17
+	SetClaimFloor Kind = 18
 )
 
 // Body has the fields of all command kinds. An unused field takes one byte.

@@ -9,8 +9,9 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// imageVersion is the Body.Number of a Handover command. Version 0 has no watermarks, labels or blockers.
-const imageVersion = 1
+// imageVersion is the Body.Number of a Handover command. Version 0 has no watermarks, labels or blockers,
+// and version 1 no owners.
+const imageVersion = 2
 
 // TableImage is the content with which a lock table opens.
 type TableImage struct {
@@ -100,6 +101,7 @@ type Txn struct {
 	// BlockerID and BlockerLabel name the holder that caused Failure, if any.
 	BlockerID    model.TxnID
 	BlockerLabel string
+	Owner        model.Owner
 }
 
 func (t *Txn) code(c *codec.Codec, version uint64) {
@@ -118,6 +120,9 @@ func (t *Txn) code(c *codec.Codec, version uint64) {
 		codec.String(c, &t.Label)
 		t.BlockerID.Code(c)
 		codec.String(c, &t.BlockerLabel)
+	}
+	if version >= 2 {
+		t.Owner.Code(c)
 	}
 }
 

@@ -1,0 +1,21 @@
+package deadlock
+
+// IntentKeeper is an optional part of Host, for hosts that queue a wait again after the loss of its lock table.
+type IntentKeeper interface {
+	// CommitIntent calls done, after it has returned, once no successor of this lock table
+	// would queue a request of victim. The Detector aborts victim only after that.
+	CommitIntent(victim TxnID, done func())
+}
+
+// requestIntent runs in parallel with the pins and fences of the first resolution of victim.
+func (d *Detector) requestIntent(victim *waitState) {
+	keeper, isKeeper := d.host.(IntentKeeper)
+	if !isKeeper || victim.fences.isIntentRequested {
+		return
+	}
+	victim.fences.isIntentRequested, victim.fences.isIntentPending = true, true
+	keeper.CommitIntent(victim.ID.Txn, func() {
+		victim.fences.isIntentPending = false
+		d.decideIfReady(victim)
+	})
+}

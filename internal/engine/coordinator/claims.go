@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// claimDriver reclaims a transaction's locks from each shard that has opened a new epoch.
+//
+// The transaction does not wait for the reply. A claim precedes its other requests on the link,
+// and a shard that has not restored the locks answers those with LOCK_LOST.
+type claimDriver struct {
+	routes shardRoutes
+	txns   *txnTable
+	locks  *lockDriver
+}
+
+// reclaimLocks sends, or repeats, the claims that txn needs.
+func (d *claimDriver) reclaimLocks(txn *transaction, isSelected func(model.ShardID) bool) {
+	for index := range txn.participants {
+		held := &txn.participants[index]
+		hasVoted := txn.isCommitting() && held.hasAnswered()
+		if isSelected(held.shard) && d.routes.GetEpoch(held.shard) > held.epoch && !hasVoted {
+			d.sendClaim(txn, held.shard,
+				&wire.Claim{IsCommitting: held.isCommitSent, MayHaveCommitted: held.isCommitSent && held.shard == txn.primary})
+		}
+	}
+}
+
+// sendClaim completes claim and sends it. The route of shard must be ready.
+func (d *claimDriver) sendClaim(txn *transaction, shard model.ShardID, claim *wire.Claim) {
+	claim.Txn, claim.Owner, claim.Label, claim.Epoch = txn.id, txn.owner, txn.label, d.routes.GetEpoch(shard)
+	if held := txn.findParticipant(shard); held != nil {
+		claim.Token = held.token
+		if !txn.grants.hasOverflowed { // No shard restores locks of epoch 0.
+			claim.HeldEpoch = held.epoch
+			txn.grants.visitGrants(func(grant loggedGrant) {
+				if grant.token == held.token && d.routes.findShard(grant.key) == shard {
+					claim.Grants = append(claim.Grants, wire.ClaimedGrant{Key: string(grant.key), Mode: grant.mode})
+				}
+			})
+		}
+	}
+	d.routes.Send(shard, claim)
+}
+
+// handleReply leaves a committing transaction to the replies to its commit requests.
+func (d *claimDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
+	switch held := txn.findParticipant(reply.Shard); {
+	case held == nil:
+	case reply.Outcome == wire.OutcomeClaimed:
+		held.epoch = max(held.epoch, reply.Epoch)
+	case txn.isCommitting():
+	case reply.Outcome == wire.OutcomeNotOwner:
+		d.txns.finish(txn, makeNotOwnerEnding())
+	case txn.isIdle():
+		d.txns.fail(txn, makeRefusedClaimEnding(reply.Shard))
+	default:
+		d.locks.abort(txn, model.OutcomeLockLost)
+	}
+}
+
+func selectAllShards(model.ShardID) bool { return true }
+
+func deleteShard(shards []model.ShardID, deleted model.ShardID) []model.ShardID {
+	return slices.DeleteFunc(shards, func(shard model.ShardID) bool { return shard == deleted })
+}
+
+func makeNotOwnerEnding() ending {
+	return ending{outcome: model.OutcomeLockLost, detail: "the transaction was resumed on another node"}
+}
+
+func makeRefusedClaimEnding(shard model.ShardID) ending {
+	return ending{outcome: model.OutcomeLockLost, detail: fmt.Sprintf("shard %d could not restore the transaction after a failure", shard)}
+}

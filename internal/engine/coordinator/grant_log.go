@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"encoding/binary"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+const (
+	// maxGrantLogBytes bounds a claim. A transaction with more does not survive a failure.
+	maxGrantLogBytes = 1 << 20
+	// overflowMarker ends a grantLog that omits later grants.
+	overflowMarker = 0
+	// maxPooledLogBytes and maxPooledLogs bound the memory of a grantLogPool.
+	maxPooledLogBytes = 256
+	maxPooledLogs     = 4096
+)
+
+// loggedGrant is one lock that a transaction was granted.
+type loggedGrant struct {
+	key          []byte
+	mode         model.Mode
+	token, epoch uint64
+}
+
+// grantLog lists a transaction's grants, for claims. Clients keep a copy of encoded as their resume state.
+type grantLog struct {
+	// encoded has, for each grant, a mode byte, the token, epoch and key length as varints, and the key.
+	encoded []byte
+	// sentBytes is the prefix of encoded that the client has received.
+	sentBytes     int32
+	hasOverflowed bool
+}
+
+func (l *grantLog) appendGrant(grant loggedGrant) {
+	switch {
+	case l.hasOverflowed:
+	case len(l.encoded)+len(grant.key) > maxGrantLogBytes:
+		l.encoded, l.hasOverflowed = append(l.encoded, overflowMarker), true
+	default:
+		l.encoded = append(l.encoded, byte(grant.mode))
+		for _, number := range [...]uint64{grant.token, grant.epoch, uint64(len(grant.key))} {
+			l.encoded = binary.AppendUvarint(l.encoded, number)
+		}
+		l.encoded = append(l.encoded, grant.key...)
+	}
+}
+
+// takeUnsent returns the bytes for the next reply.
+func (l *grantLog) takeUnsent() []byte {
+	unsent := l.encoded[l.sentBytes:]
+	l.sentBytes = int32(len(l.encoded))
+	return unsent
+}
+
+// visitGrants passes each grant to visit. It returns false if the log has overflowed or is malformed.
+func (l *grantLog) visitGrants(visit func(loggedGrant)) (isComplete bool) {
+	for rest := l.encoded; len(rest) > 0; {
+		grant, keyBytes := loggedGrant{mode: model.Mode(rest[0])}, uint64(0)
+		rest = rest[1:]
+		for _, number := range [...]*uint64{&grant.token, &grant.epoch, &keyBytes} {
+			var size int
+			if *number, size = binary.Uvarint(rest); *number == 0 {
+				return false
+			}
+			rest = rest[size:]
+		}
+		if grant.mode != model.Shared && grant.mode != model.Exclusive || keyBytes > uint64(min(len(rest), model.MaxKeyBytes)) {
+			return false
+		}
+		grant.key, rest = rest[:keyBytes], rest[keyBytes:]
+		visit(grant)
+	}
+	return true
+}
+
+// grantLogPool reuses the buffers of ended transactions.
+type grantLogPool [][]byte
+
+func (p *grantLogPool) takeLog() grantLog {
+	lastIndex := len(*p) - 1
+	if lastIndex < 0 {
+		return grantLog{encoded: make([]byte, 0, maxPooledLogBytes/2)}
+	}
+	buffer := (*p)[lastIndex]
+	*p = (*p)[:lastIndex]
+	return grantLog{encoded: buffer}
+}
+
+func (p *grantLogPool) releaseLog(log *grantLog) {
+	if cap(log.encoded) <= maxPooledLogBytes && len(*p) < maxPooledLogs {
+		*p = append(*p, log.encoded[:0])
+	}
+	*log = grantLog{}
+}

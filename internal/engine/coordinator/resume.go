@@ -1,0 +1,197 @@
+package coordinator
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// maxIDClockLead is how far the Timestamp in a resumed ID may be ahead of this node's.
+const maxIDClockLead = time.Minute
+
+// resumption is the progress of a transaction in stateResuming.
+type resumption struct {
+	// call, unless it is nil, arrived at callTime and starts when every shard has accepted the claim.
+	call     *pb.Call
+	callTime time.Duration
+	// pendingShards have not accepted yet. They include all that the interrupted call may have reached,
+	// because there the transaction may hold further locks, wait, or have been aborted as a victim.
+	pendingShards []model.ShardID
+	// keepsWait is set if the interrupted call locks keys of a single shard.
+	keepsWait bool
+	// isCommit is set if the interrupted call is a commit, and primary is then its primary or noPrimary.
+	isCommit bool
+	primary  model.ShardID
+}
+
+// resumeDriver takes over a transaction from another coordinator, with the grantLog that its client has kept.
+type resumeDriver struct {
+	context *loop.Context
+	routes  shardRoutes
+	txns    *txnTable
+	claims  *claimDriver
+}
+
+// startResume adds txn to the table in stateResuming, or returns why it cannot.
+func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
+	if end := d.restoreIdentity(txn, call.GetResume()); end.outcome != model.OutcomeOpen {
+		return end
+	}
+	firstKey, isComplete := d.restoreGrants(txn, call.GetResume().GetState())
+	if !isComplete {
+		return ending{outcome: model.OutcomeLockLost, detail: "resume.state is empty or malformed, or the transaction's keys exceed 1 MiB"}
+	}
+	txn.becomeResuming(d.planClaims(txn, call))
+	d.txns.addResumed(txn)
+	if !d.claims.locks.gates.TryAdmit(&txn.ticket, firstKey) {
+		txn.ticket.Admit()
+	}
+	if call.GetOperation() != pb.Operation_OPERATION_RESUME {
+		d.deferCall(txn, call)
+	}
+	d.sendClaims(txn, selectAllShards)
+	return ending{}
+}
+
+func (d *resumeDriver) restoreIdentity(txn *transaction, resume *pb.Resume) ending {
+	switch err := txn.id.UnmarshalText([]byte(resume.GetTxnId())); {
+	case err != nil || txn.id.Sequence > uint64(d.context.NextTimestamp())+uint64(maxIDClockLead):
+		return makeInvalid("resume.txn_id %.32q is not the ID of a transaction", resume.GetTxnId())
+	case resume.GetGeneration() == 0 || resume.GetGeneration() > math.MaxUint8:
+		return makeInvalid("resume.generation is %d; it must be 1 to %d", resume.GetGeneration(), math.MaxUint8)
+	case txn.age == 0:
+		return makeInvalid("age is 0, but a resume needs the age of the first reply")
+	case d.txns.find(txn.id) != nil:
+		return ending{outcome: model.OutcomeLockLost, detail: "the transaction is still open on another stream of this node"}
+	}
+	txn.owner = model.Owner{Generation: uint8(resume.GetGeneration()), Coordinator: d.txns.coordinatorID}
+	return ending{}
+}
+
+func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (firstKey []byte, isComplete bool) {
+	if len(state) > 2*maxGrantLogBytes {
+		return nil, false
+	}
+	txn.grants = grantLog{encoded: slices.Clone(state), sentBytes: int32(len(state))}
+	isComplete = txn.grants.visitGrants(func(grant loggedGrant) {
+		if txn.lockCount++; firstKey == nil {
+			firstKey = grant.key
+		}
+		txn.addParticipant(d.routes.findShard(grant.key), grant.token, grant.epoch)
+	})
+	return firstKey, isComplete && firstKey != nil && txn.lockCount <= 2*model.MaxTxnLocks
+}
+
+func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
+	r := &resumption{primary: noPrimary, isCommit: call.GetOperation() == pb.Operation_OPERATION_COMMIT}
+	for _, key := range call.GetKeys() {
+		r.pendingShards = append(r.pendingShards, d.routes.findShard(key))
+	}
+	r.keepsWait = len(r.pendingShards) > 0 && slices.Min(r.pendingShards) == slices.Max(r.pendingShards)
+	for index := range txn.participants {
+		r.pendingShards = append(r.pendingShards, txn.participants[index].shard)
+	}
+	slices.Sort(r.pendingShards)
+	r.pendingShards = slices.Compact(r.pendingShards)
+	if isRepeatedCommit(call) {
+		r.primary = d.routes.findShard(call.GetWrites()[0].GetKey())
+	}
+	return r
+}
+
+// isRepeatedCommit reports whether an earlier owner may have committed the writes of call.
+func isRepeatedCommit(call *pb.Call) bool {
+	return call.GetResume() != nil && call.GetOperation() == pb.Operation_OPERATION_COMMIT && len(call.GetWrites()) > 0
+}
+
+func (d *resumeDriver) deferCall(txn *transaction, call *pb.Call) {
+	r := txn.resumption
+	r.call, r.callTime = proto.CloneOf(call), d.context.Now()
+	if call.GetNoWait() || call.GetTimeoutUs() > 0 {
+		txn.expiry = r.callTime + convertTimeout(call.GetTimeoutUs()) + model.LimitGracePeriod
+	}
+}
+
+// sendClaims asks the primary of an interrupted commit first. Until that has accepted,
+// the earlier owner may commit, and the other shards may have applied its writes and released.
+func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardID) bool) {
+	r := txn.resumption
+	shards := r.pendingShards
+	if slices.Contains(shards, r.primary) {
+		shards = []model.ShardID{r.primary}
+	}
+	for _, shard := range shards {
+		if isSelected(shard) && d.routes.confirmRoute(shard) {
+			d.claims.sendClaim(txn, shard, &wire.Claim{KeepsWait: r.keepsWait, IsCommitting: r.isCommit, MayHaveCommitted: shard == r.primary})
+		}
+	}
+}
+
+func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
+	r := txn.resumption
+	switch {
+	case !slices.Contains(r.pendingShards, reply.Shard):
+		return
+	case reply.Outcome == model.OutcomeCommitted:
+		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
+		return
+	case reply.Outcome != wire.OutcomeClaimed:
+		d.txns.failResume(txn, makeRefusedClaimEnding(reply.Shard))
+		return
+	}
+	r.pendingShards = deleteShard(r.pendingShards, reply.Shard)
+	if reply.Token != 0 {
+		txn.addParticipant(reply.Shard, reply.Token, reply.Epoch)
+	}
+	if reply.QueuedAt != 0 && r.call != nil {
+		r.call.FirstSentAt = uint64(reply.QueuedAt)
+	}
+	if len(r.pendingShards) == 0 {
+		d.finishResume(txn)
+	} else if reply.Shard == r.primary {
+		d.sendClaims(txn, selectAllShards)
+	}
+}
+
+func (d *resumeDriver) finishResume(txn *transaction) {
+	call, elapsed := txn.resumption.call, d.context.Now()-txn.resumption.callTime
+	txn.mayHaveLostWait = txn.resumption.keepsWait
+	txn.becomeIdle()
+	txn.resumption = nil
+	d.claims.reclaimLocks(txn, selectAllShards)
+	if call == nil {
+		txn.startIdlePeriod(d.context.Now())
+		return
+	}
+	if call.GetTimeoutUs() > 0 {
+		call.TimeoutUs -= min(uint64(elapsed.Microseconds()), call.GetTimeoutUs()-1)
+	}
+	txn.session.startCall(txn, call)
+}
+
+// checkResume repeats the unanswered claims, and times out a resume for which a shard has been unreachable.
+func (d *resumeDriver) checkResume(txn *transaction) {
+	shards := txn.resumption.pendingShards
+	index := slices.IndexFunc(shards, func(shard model.ShardID) bool { return !d.routes.confirmRoute(shard) })
+	if d.routes.trackReachability(txn, index < 0) {
+		d.txns.failResume(txn, makeUnavailable(shards[index]))
+	} else {
+		d.sendClaims(txn, selectAllShards)
+	}
+}
+
+// failResume ends a transaction in stateResuming. Only a lookup can tell the outcome of an interrupted commit.
+func (t *txnTable) failResume(txn *transaction, end ending) {
+	t.sendReleases(txn, end.outcome)
+	if txn.resumption.primary != noPrimary {
+		end.outcome = model.OutcomeUnknown
+	}
+	t.finish(txn, end)
+}

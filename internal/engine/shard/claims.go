@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/deadlock"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// claimKeeper lets a transaction continue in a new epoch, under a new owner, or both. Every step may be repeated.
+type claimKeeper struct {
+	env        *environment
+	txns       *txnRegistry
+	detector   *deadlock.Detector
+	waits      *waitManager
+	period     *reclaimPeriod
+	restrictor *restrictor
+	sendReply  func(*wire.Claim, wire.ClaimReply)
+}
+
+func (k *claimKeeper) handleClaim(claim *wire.Claim) {
+	restrictions := k.restrictor.set
+	if restrictions.isReplaced(claim.Txn, claim.Owner) {
+		k.sendReply(claim, wire.ClaimReply{Outcome: wire.OutcomeNotOwner})
+		return
+	}
+	mayBeRevoked := restrictions.mayBeRevoked(claim.Txn) && !seededbug.IsActive(seededbug.ReclaimRevoked)
+	if claim.Token != 0 && k.txns.find(claim.Txn) == nil && !mayBeRevoked && k.period.canRestore(claim) {
+		// The token is kept, because the locks were never anyone else's. Requests that follow the claim need not wait for its reply.
+		txn := k.txns.add(claim.Txn, txnState{token: claim.Token, label: claim.Label, owner: claim.Owner})
+		k.period.restoreGrants(txn, claim)
+		k.probeOwner(txn)
+	}
+	if claim.Owner.Generation > restrictions.byTxn[claim.Txn].owner.Generation {
+		// Otherwise an earlier owner could reclaim the locks from the next leader, and commit a second time.
+		k.restrictor.propose(stored.SetOwner, claim.Txn, claim.Owner, func() { k.answerClaim(claim) })
+	} else {
+		k.answerClaim(claim)
+	}
+}
+
+func (k *claimKeeper) answerClaim(claim *wire.Claim) {
+	switch txn := k.txns.find(claim.Txn); {
+	case !k.env.isCurrent:
+	case txn == nil && claim.Token == 0 && !k.restrictor.set.mayBeRevoked(claim.Txn):
+		k.sendReply(claim, wire.ClaimReply{})
+	case txn == nil || !mayBeOpen(txn) || claim.Token != 0 && claim.Token != txn.State.token:
+		k.sendReply(claim, wire.ClaimReply{Outcome: model.OutcomeLockLost})
+	case txn.State.owner == claim.Owner:
+		k.sendReply(claim, describeClaimedTxn(txn))
+	case txn.State.owner.Generation >= claim.Owner.Generation:
+		k.sendReply(claim, wire.ClaimReply{Outcome: wire.OutcomeNotOwner})
+	default:
+		k.changeOwner(txn, claim)
+	}
+}
+
+func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
+	mustWithdraw := txn.Wait != nil && !claim.KeepsWait
+	switch phase := txn.State.phase; {
+	case phase == phaseCommitting:
+		// The coordinator repeats the claim, and that finds the commit.
+	case phase != phaseIdle && phase != phaseWaiting:
+		// A prepare record names its owner, whose release the next leader would obey.
+		k.sendReply(claim, wire.ClaimReply{Outcome: model.OutcomeLockLost})
+	case mustWithdraw && k.detector.IsPinned(txn.ID):
+		k.detector.RunWhenUnpinned(txn.ID, func() { k.answerClaim(claim) })
+	default:
+		reply := describeClaimedTxn(txn)
+		txn.State.owner, txn.State.sweepCount = claim.Owner, 0
+		if mustWithdraw {
+			k.waits.dropReplacedWait(txn)
+		}
+		k.probeOwner(txn)
+		k.sendReply(claim, reply)
+	}
+}
+
+// probeOwner repeats the probes of the contended locks of txn, which its owner may not have received.
+func (k *claimKeeper) probeOwner(txn *transaction) {
+	if slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) {
+		k.detector.Repair()
+	}
+}
+
+func describeClaimedTxn(txn *transaction) (reply wire.ClaimReply) {
+	if len(txn.Grants) > 0 {
+		reply.Token = txn.State.token
+	}
+	if txn.Wait != nil {
+		reply.QueuedAt = txn.State.waiting.queuedAt
+	}
+	return reply
+}

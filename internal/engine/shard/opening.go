@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// minOpeningDuration is the time that coordinators get to learn of a new epoch and claim their locks before it grants any.
+const minOpeningDuration = 100 * time.Millisecond
+
+// opening is a new epoch between its stored.Open command and its table. Routes already lead to it, and it keeps
+// what arrives. Its duration bounds its size: coordinators send each request once, and wait for the reply.
+type opening struct {
+	index, previousEpoch uint64
+	claims               []*wire.Claim
+	messages             []deferredMessage
+}
+
+type deferredMessage struct {
+	from     model.NodeID
+	envelope wire.Envelope
+}
+
+func (o *opening) deferMessage(from model.NodeID, envelope wire.Envelope) {
+	envelope.Payload = slices.Clone(envelope.Payload)
+	o.messages = append(o.messages, deferredMessage{from, envelope})
+}
+
+// startOpening opens a new epoch after leaseWait at the earliest.
+func (r *replica) startOpening(previousEpoch uint64, leaseWait time.Duration) {
+	r.opening = &opening{index: r.appliedIndex, previousEpoch: previousEpoch}
+	if previousEpoch != 0 {
+		leaseWait = max(leaseWait, minOpeningDuration)
+	}
+	r.openTimer = r.context.Schedule(leaseWait, r.finishOpening)
+	r.announceLeader()
+}
+
+// finishOpening handles the claims before all other messages. Those of committing transactions come
+// last, because one that was validated has released its rows, possibly to another claimant.
+func (r *replica) finishOpening() {
+	finished := r.opening
+	r.opening = nil
+	r.openTable(finished.index, r.makeRecoveryImage())
+	if finished.previousEpoch != 0 {
+		r.table.claims.period.start(finished.previousEpoch)
+	}
+	for _, isCommitting := range []bool{false, true} {
+		for _, claim := range finished.claims {
+			if claim.IsCommitting == isCommitting {
+				r.passClaim(claim)
+			}
+		}
+	}
+	r.deliverDeferred(finished.messages)
+}
+
+// cancelOpening redirects the deferred messages.
+func (r *replica) cancelOpening() {
+	if canceled := r.opening; canceled != nil {
+		r.opening = nil
+		r.deliverDeferred(canceled.messages)
+	}
+}
+
+func (r *replica) deliverDeferred(messages []deferredMessage) {
+	for _, message := range messages {
+		if err := r.set.Deliver(message.from, message.envelope); err != nil {
+			r.context.Logger.Warn("dropped a malformed message", "shard", r.id, "peer", message.from, "error", err)
+		}
+	}
+}
+
+// receiveClaim first excludes that the transaction has committed here, or it could commit twice.
+func (r *replica) receiveClaim(claim *wire.Claim) {
+	if !claim.MayHaveCommitted {
+		r.passClaim(claim)
+		return
+	}
+	r.findCommit(claim.Txn, func(outcome model.Outcome) {
+		if outcome == model.OutcomeLockLost {
+			r.passClaim(claim)
+		} else {
+			r.sendClaimReply(claim, wire.ClaimReply{Outcome: outcome})
+		}
+	})
+}
+
+// passClaim drops a claim for another epoch. Coordinators repeat claims until they are answered.
+func (r *replica) passClaim(claim *wire.Claim) {
+	if r.opening != nil {
+		r.opening.claims = append(r.opening.claims, claim)
+	} else if r.isServing() && r.table.epoch == claim.Epoch {
+		r.table.claims.handleClaim(claim)
+	}
+}
+
+func (r *replica) sendClaimReply(claim *wire.Claim, reply wire.ClaimReply) {
+	reply.Txn, reply.Owner, reply.Shard, reply.Epoch = claim.Txn, claim.Owner, r.id, claim.Epoch
+	r.context.SendToCoordinator(claim.Owner.GetCoordinator(claim.Txn), &reply)
+}

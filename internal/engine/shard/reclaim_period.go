@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+const (
+	// reclaimDuration is how long a new epoch accepts claims for the locks of the previous one.
+	reclaimDuration = 5 * time.Second
+	// reservationDuration covers a client's detection of a silent coordinator, and its resume on another.
+	reservationDuration = 700 * time.Millisecond
+)
+
+// reclaimPeriod is what a new epoch tracks so that it restores only locks that nobody else has been granted since.
+// Comparing values instead would let two transactions hold conflicting locks, as their clients see it, and both commit (P6).
+// Its maps are nil outside the period. A handover ends it.
+type reclaimPeriod struct {
+	env   *environment
+	locks *lockTable
+
+	previousEpoch uint64
+	// failureTime is a Timestamp at which the previous leader probably still served.
+	failureTime model.Timestamp
+	// grantedModes has the strongest mode in which this epoch has granted each row, or 0 for one that was only reclaimed.
+	grantedModes map[string]model.Mode
+	// closedTxns may not reclaim: they have done so, have ended, or were reported as not committed.
+	closedTxns map[model.TxnID]bool
+	// reservations has a placeholder holder for each row whose waiters have returned before its holder.
+	reservations map[string]*transaction
+}
+
+func (p *reclaimPeriod) start(previousEpoch uint64) {
+	context := p.env.context
+	p.previousEpoch = previousEpoch
+	p.failureTime = context.NextTimestamp() - model.Timestamp(2*p.env.cluster.Timers.Election+p.env.cluster.Timers.Lease)
+	p.grantedModes, p.closedTxns, p.reservations = map[string]model.Mode{}, map[model.TxnID]bool{}, map[string]*transaction{}
+	context.Schedule(reservationDuration, func() {
+		for _, key := range slices.Sorted(maps.Keys(p.reservations)) {
+			p.endReservation(key)
+		}
+		p.reservations = nil
+	})
+	context.Schedule(reclaimDuration, func() { p.grantedModes, p.closedTxns = nil, nil })
+}
+
+func (p *reclaimPeriod) observeGrant(grant *lockRequest) {
+	if p.grantedModes != nil {
+		p.raiseGrantedMode(grant.GetKey(), grant.Mode)
+	}
+}
+
+func (p *reclaimPeriod) raiseGrantedMode(key string, mode model.Mode) {
+	p.grantedModes[key] = max(p.grantedModes[key], mode)
+}
+
+func (p *reclaimPeriod) closeTxn(id model.TxnID) {
+	if p.closedTxns != nil {
+		p.closedTxns[id] = true
+	}
+}
+
+// reserveRow keeps the row of a returning wait closed, so that the holder that blocked it can still reclaim it.
+// A recent first request may only have been sent to the failed node, and then has no such holder.
+func (p *reclaimPeriod) reserveRow(request *wire.LockRequest) {
+	if p.reservations == nil || len(request.HeldShards) == 0 && request.QueuedAt > p.failureTime && !request.IsRequeued {
+		return
+	}
+	key := string(request.Keys[0])
+	if _, wasHeld := p.grantedModes[key]; !wasHeld && len(p.locks.GetHolders(key)) == 0 {
+		p.reservations[key] = &transaction{State: txnState{status: statusEnded}}
+		p.locks.Restore(p.reservations[key], key, model.Exclusive, 0)
+	}
+}
+
+func (p *reclaimPeriod) endReservation(key string) {
+	if placeholder := p.reservations[key]; placeholder != nil {
+		delete(p.reservations, key)
+		p.locks.Release(placeholder)
+		p.env.markDirty()
+	}
+}
+
+func (p *reclaimPeriod) canRestore(claim *wire.Claim) bool {
+	isFromPreviousEpoch := claim.HeldEpoch == p.previousEpoch || seededbug.IsActive(seededbug.ReclaimFromAnyEpoch)
+	isClosed := p.closedTxns[claim.Txn] && !seededbug.IsActive(seededbug.ReclaimAfterLookup)
+	return p.grantedModes != nil && isFromPreviousEpoch && !isClosed && !slices.ContainsFunc(claim.Grants, p.isTaken)
+}
+
+// isTaken also finds the prepared locks, fences and reclaimed locks that conflict with claimed.
+func (p *reclaimPeriod) isTaken(claimed wire.ClaimedGrant) bool {
+	mode := seededbug.SelectValue(seededbug.ReclaimGrantedRow, p.grantedModes[claimed.Key], 0)
+	if holders := p.locks.GetHolders(claimed.Key); len(holders) > 0 && p.reservations[claimed.Key] == nil {
+		mode = max(mode, holders[0].Mode)
+	}
+	return mode != 0 && max(mode, claimed.Mode) == model.Exclusive
+}
+
+// restoreGrants requires canRestore.
+func (p *reclaimPeriod) restoreGrants(txn *transaction, claim *wire.Claim) {
+	p.closeTxn(txn.ID)
+	for index, claimed := range claim.Grants {
+		p.endReservation(claimed.Key)
+		p.raiseGrantedMode(claimed.Key, 0)
+		if held := p.locks.FindGrant(txn, []byte(claimed.Key)); held != nil {
+			held.Mode = max(held.Mode, claimed.Mode)
+		} else {
+			p.locks.Restore(txn, claimed.Key, claimed.Mode, uint32(index+1))
+		}
+	}
+	for _, grant := range txn.Grants {
+		p.env.recorder.recordReclaim(grant)
+	}
+}

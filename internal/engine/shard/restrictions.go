@@ -1,0 +1,124 @@
+package shard
+
+import (
+	"maps"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+)
+
+const (
+	// Above minRestrictionCount, a checkpoint drops the restrictions of transactions older than restrictionRetention.
+	minRestrictionCount  = 256
+	restrictionRetention = 2 * time.Minute
+	// At maxRestrictionCount, the older half is dropped.
+	maxRestrictionCount = 1 << 16
+)
+
+// restriction limits who may continue one transaction.
+type restriction struct {
+	owner     model.Owner
+	isRevoked bool
+}
+
+// restrictionSet is the replicated list of exceptions to the rule that a coordinator may reclaim its locks.
+// Grants are not replicated, so a leader must add one before it ends a lock that a coordinator or client may still claim.
+type restrictionSet struct {
+	byTxn map[model.TxnID]restriction
+	// floor is the highest TxnID.Sequence whose restriction may have been dropped. Each replica advances its own.
+	floor uint64
+}
+
+func (s *restrictionSet) add(id model.TxnID, added restriction) {
+	merged := s.byTxn[id]
+	merged.isRevoked = merged.isRevoked || added.isRevoked
+	if added.owner.Generation > merged.owner.Generation {
+		merged.owner = added.owner
+	}
+	if len(s.byTxn) >= maxRestrictionCount {
+		s.dropThrough(sortTxnIDs(s.byTxn)[maxRestrictionCount/2].Sequence)
+	}
+	s.byTxn[id] = merged
+}
+
+func (s *restrictionSet) dropThrough(sequence uint64) {
+	maps.DeleteFunc(s.byTxn, func(id model.TxnID, _ restriction) bool {
+		if id.Sequence > sequence {
+			return false
+		}
+		s.floor = max(s.floor, id.Sequence)
+		return true
+	})
+}
+
+func (s *restrictionSet) dropExpired(now model.Timestamp) {
+	if retention := model.Timestamp(restrictionRetention); len(s.byTxn) > minRestrictionCount && now > retention {
+		s.dropThrough(uint64(now - retention))
+	}
+}
+
+func (s *restrictionSet) mayBeRevoked(id model.TxnID) bool {
+	return s.byTxn[id].isRevoked || id.Sequence <= s.floor
+}
+
+func (s *restrictionSet) isReplaced(id model.TxnID, owner model.Owner) bool {
+	return s.byTxn[id].owner.Generation > owner.Generation
+}
+
+// appendCommands appends the commands that rebuild the set.
+func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
+	body := &stored.Body{Number: s.floor}
+	batch = stored.AppendCommand(batch, c, stored.SetClaimFloor, model.TxnID{}, body)
+	for _, id := range sortTxnIDs(s.byTxn) {
+		kind, saved := stored.SetOwner, s.byTxn[id]
+		if saved.isRevoked {
+			kind = stored.Revoke
+		}
+		*body = stored.Body{Data: stored.EncodeOwner(saved.owner)}
+		batch = stored.AppendCommand(batch, c, kind, id, body)
+	}
+	return batch
+}
+
+// restrictor adds to the restrictionSet through the Raft log.
+type restrictor struct {
+	set      *restrictionSet
+	proposer *proposer
+	// onApplied has one callback for each unapplied stored.Revoke and stored.SetOwner command, in order.
+	onApplied []func()
+}
+
+func (r *restrictor) propose(kind stored.Kind, id model.TxnID, owner model.Owner, done func()) {
+	r.onApplied = append(r.onApplied, done)
+	r.proposer.propose(kind, id, &stored.Body{Data: stored.EncodeOwner(owner)})
+}
+
+func (r *restrictor) finishCommand() {
+	callback := r.onApplied[0]
+	r.onApplied = r.onApplied[1:]
+	callback()
+}
+
+// revokeLazily revokes txn before any later command of this table takes effect.
+func (r *restrictor) revokeLazily(txn *transaction) {
+	if !r.set.byTxn[txn.ID].isRevoked {
+		r.onApplied = append(r.onApplied, func() {})
+		r.proposer.proposeLazily(stored.Revoke, txn.ID, &stored.Body{})
+	}
+}
+
+// runWhenRevoked runs release once no later epoch can restore the locks of txn. It does not if the owner has changed by then.
+func (r *restrictor) runWhenRevoked(txn *transaction, release func()) {
+	if txn.State.isReleased() || r.set.byTxn[txn.ID].isRevoked {
+		release()
+		return
+	}
+	owner := txn.State.owner
+	r.propose(stored.Revoke, txn.ID, owner, func() {
+		if txn.State.owner == owner {
+			release()
+		}
+	})
+}

@@ -1,0 +1,88 @@
+package wire
+
+import (
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Claim asks the lock table of Epoch to continue a transaction under Owner. If the table does
+// not have the transaction, it restores Grants from the previous epoch.
+type Claim struct {
+	Txn   model.TxnID
+	Owner model.Owner
+	Epoch uint64
+	// Token is 0 if no grant on this shard is known. Otherwise HeldEpoch is the last epoch known to have had Grants.
+	Token     uint64
+	HeldEpoch uint64
+	// KeepsWait leaves an earlier owner's wait in its queue, until the next lock request replaces it.
+	KeepsWait bool
+	// IsCommitting means that the previous epoch may have released Grants for a commit request.
+	IsCommitting bool
+	// MayHaveCommitted means that this shard is the primary, and may have received the commit request.
+	MayHaveCommitted bool
+	Label            string
+	Grants           []ClaimedGrant
+}
+
+// Kind implements Message.
+func (*Claim) Kind() Kind { return KindClaim }
+
+// Code implements codec.Value.
+func (m *Claim) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	m.Owner.Code(c)
+	codec.Int(c, &m.Epoch)
+	codec.Int(c, &m.Token)
+	codec.Int(c, &m.HeldEpoch)
+	codec.Bool(c, &m.KeepsWait)
+	codec.Bool(c, &m.IsCommitting)
+	codec.Bool(c, &m.MayHaveCommitted)
+	codec.String(c, &m.Label)
+	codec.Slice(c, &m.Grants, codec.Struct)
+}
+
+// ClaimedGrant is one lock of a Claim. A key may occur several times.
+type ClaimedGrant struct {
+	Key  string
+	Mode model.Mode
+}
+
+// Code implements codec.Value.
+func (g *ClaimedGrant) Code(c *codec.Codec) {
+	codec.String(c, &g.Key)
+	codec.Int(c, &g.Mode)
+}
+
+const (
+	// OutcomeClaimed is the ClaimReply.Outcome of a transaction that continues.
+	OutcomeClaimed model.Outcome = 0
+	// OutcomeNotOwner answers any request of a coordinator that does not own the transaction. It must release nothing.
+	OutcomeNotOwner = model.OutcomeUnknown
+)
+
+// ClaimReply answers the Claim of Owner to Epoch of Shard.
+type ClaimReply struct {
+	Txn     model.TxnID
+	Owner   model.Owner
+	Shard   model.ShardID
+	Epoch   uint64
+	Outcome model.Outcome
+	// Token is 0 if the transaction holds no lock on Shard.
+	Token uint64
+	// QueuedAt is the queue position of its wait on Shard, or 0.
+	QueuedAt model.Timestamp
+}
+
+// Kind implements Message.
+func (*ClaimReply) Kind() Kind { return KindClaimReply }
+
+// Code implements codec.Value.
+func (m *ClaimReply) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	m.Owner.Code(c)
+	codec.Int(c, &m.Shard)
+	codec.Int(c, &m.Epoch)
+	codec.Int(c, &m.Outcome)
+	codec.Int(c, &m.Token)
+	codec.Int(c, &m.QueuedAt)
+}

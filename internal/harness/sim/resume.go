@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+const (
+	resumablePercent = 75
+	maxResumeCount   = 8
+	// maxSuspectDelay is the longest time that a client takes to notice a paused or isolated node.
+	maxSuspectDelay = 700 * time.Millisecond
+)
+
+// resumeState is what a client keeps so that it can move an attempt to another node.
+type resumeState struct {
+	isResumable bool
+	state       []byte
+	generation  uint32
+	// pendingCall is the call in progress, or nil.
+	pendingCall *pb.Call
+}
+
+// enableResume has the attempt leave each node that crashes, pauses or reports its isolation.
+func (a *attempt) enableResume() {
+	a.resume.isResumable = true
+	a.schedule(a.random.drawLogUniform(maxSuspectDelay/16, maxSuspectDelay), func() {
+		if a.hasEnded() {
+			return
+		}
+		if c := a.connection; c != nil && !c.isClosed && (c.loop.isPaused || c.loop.engine.Coordinator().IsIsolated()) && a.tryResume() {
+			c.loop.postAfter(a.random.drawDuration(a.cluster.Timers.Coordinator), c.session.Close)
+		}
+		a.enableResume()
+	})
+}
+
+// tryResume moves the attempt to a random other node, and reports whether it could.
+func (a *attempt) tryResume() bool {
+	r := &a.resume
+	if !r.isResumable || a.connection.isLookup || a.isCanceled || a.Finish == history.FinishRollback || r.generation == maxResumeCount {
+		return false
+	}
+	targets := slices.DeleteFunc(slices.Clone(a.nodes), func(n *node) bool { return n == a.connection.loop.node || !n.acceptsClients() })
+	if len(targets) > 0 {
+		a.resumeOn(drawElement(a.random, targets))
+	}
+	return len(targets) > 0
+}
+
+// resumeOn leaves the previous session open, and ignores its replies. An attempt without locks begins again.
+func (a *attempt) resumeOn(target *node) {
+	r := &a.resume
+	a.connection.isClosed = true
+	a.connect(target)
+	call := &pb.Call{Operation: pb.Operation_OPERATION_RESUME}
+	if r.pendingCall != nil {
+		call = proto.CloneOf(r.pendingCall)
+		call.FirstSentAt = uint64(a.Locks[len(a.Locks)-1].StartTime) * uint64(time.Microsecond)
+	}
+	call.Begin, call.Priority, call.Age = true, uint32(a.Priority), a.age
+	r.generation++
+	if len(r.state) > 0 {
+		call.Resume = &pb.Resume{TxnId: a.Txn.String(), Generation: r.generation, State: r.state}
+		a.coverage.incrementIf(call.GetOperation() == pb.Operation_OPERATION_COMMIT, counterResumedCommitCalls)
+	}
+	a.sendCall(call)
+}
