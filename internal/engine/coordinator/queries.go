@@ -5,14 +5,12 @@ import (
 )
 
 func (t *txnTable) answerLivenessQuery(query *wire.LivenessQuery) *wire.LivenessReply {
-	reply := &wire.LivenessReply{Serial: t.nextSerial()}
+	reply := &wire.LivenessReply{Serial: t.nextSerial(), Coordinator: query.Coordinator, IsFromSuccessor: query.Coordinator != t.coordinatorID}
 	for _, id := range query.Txns {
-		reply.Coordinator = id.Coordinator
 		if t.find(id) == nil {
 			reply.Ended = append(reply.Ended, id)
 		}
 	}
-	reply.IsFromSuccessor = reply.Coordinator != t.coordinatorID
 	return reply
 }
 

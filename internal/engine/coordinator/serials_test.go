@@ -8,7 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-func TestRepeatedRedirectDoesNotMoveRequestToNewEpoch(t *testing.T) {
+func TestRepeatedRedirectDoesNotHideLostWaitFromNewEpoch(t *testing.T) {
 	c := newTestCoordinator()
 	txn := beginTestTxn(c, makeBeginCall("{1}held"))
 	grantRequest(c, txn)
@@ -21,7 +21,8 @@ func TestRepeatedRedirectDoesNotMoveRequestToNewEpoch(t *testing.T) {
 	// The second copy may have become a victim in epoch 1.
 	c.Router.HandleLeaderInfo(3, &wire.LeaderInfo{Shard: 0, Epoch: 2, OpenIndex: 1})
 	c.HandleRedirectedRequest(&redirected)
-	require.EqualValues(t, 1, txn.call.epoch)
+	require.True(t, c.locks.request.IsRequeued)
+	require.Greater(t, c.locks.request.Wait.Request, redirected.Wait.Request)
 }
 
 func TestRepeatedRequestExceedsSerialOfPreviousIncarnation(t *testing.T) {

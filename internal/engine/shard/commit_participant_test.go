@@ -97,6 +97,7 @@ func TestReadOnlyShardVotesNoAfterAnyLossOfLocks(t *testing.T) {
 			h := newProtocolHarness(t)
 			txn := h.lockRow()
 			loseLocks(h, txn.id)
+			h.applyProposals()
 			h.takeSent()
 			for range 2 {
 				h.requireFreeRow("")

@@ -59,7 +59,9 @@ func TestCommitThatIsLostWithItsLeaderFails(t *testing.T) {
 func TestOutcomeQueryPreventsLaterCommit(t *testing.T) {
 	h := newProtocolHarness(t)
 	txn := h.lockRow()
-	h.requireReplies(&wire.OutcomeQuery{Txn: txn.id}, &wire.OutcomeReply{Txn: txn.id, Outcome: model.OutcomeLockLost})
+	h.requireReplies(&wire.OutcomeQuery{Txn: txn.id})
+	h.applyProposals()
+	h.requireSent(&wire.OutcomeReply{Txn: txn.id, Outcome: model.OutcomeLockLost})
 	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(model.OutcomeLockLost))
 	h.requireFreeRow("")
 }

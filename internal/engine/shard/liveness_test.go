@@ -17,9 +17,9 @@ func TestTransactionBegunAfterHealIsNotExpired(t *testing.T) {
 	require.False(t, host.HoldsLocks(beforePartition), "the silent coordinator was not expired")
 
 	afterHeal := lockRows(lockTable, 1)
-	lockTable.sweeper.queryCoordinators()
+	runSweeps(lockTable, 1)
 	require.True(t, host.HoldsLocks(afterHeal), "expired before any query could reach its coordinator")
-	lockTable.sweeper.queryCoordinators()
+	runSweeps(lockTable, 1)
 	require.False(t, host.HoldsLocks(afterHeal), "not expired although the query was unanswered")
 }
 
@@ -51,6 +51,16 @@ func captureMessage(t *testing.T, lockTable *table, message wire.Message, action
 func runSweeps(lockTable *table, sweepCount int) {
 	for range sweepCount {
 		lockTable.sweeper.queryCoordinators()
+		applyBatch(lockTable)
+	}
+}
+
+// applyBatch applies the commands that the table has not proposed yet.
+func applyBatch(lockTable *table) {
+	if p := lockTable.proposer; len(p.batch) > 0 {
+		entry := p.batch
+		p.batch, p.unappliedBytes = nil, p.unappliedBytes+len(entry)
+		lockTable.replica.Apply(lockTable.replica.appliedIndex+1, entry)
 	}
 }
 

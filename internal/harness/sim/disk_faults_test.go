@@ -107,7 +107,8 @@ func TestLeaderWithStalledEventLogStepsDownIfHandoverIsRefused(t *testing.T) {
 		first, second := s.closePair()
 		s.runFor(s.plan.timers.DiskStall + 2*time.Second)
 		s.waitUntil("a new epoch", func() bool { return s.locks.tables[0].epoch > epoch })
-		s.requireOutcome(model.OutcomeLockLost, first, second)
+		s.requireOutcome(model.OutcomeDeadlock, first)
+		s.requireOutcome(model.OutcomeCommitted, second)
 
 		victim, _ := s.closePair()
 		s.requireOutcome(model.OutcomeDeadlock, victim)

@@ -93,9 +93,12 @@ func TestRace03PinnedLeaderLosesItsTerm(t *testing.T) {
 	runScript(t, func(s *script) {
 		victim, survivor, replies := s.withholdPinReply()
 		heal, epoch := s.startFault(isolateNode, 1), s.locks.tables[0].epoch
+		claims := s.withholdMessages(anyNode, anyNode, "wire.Claim ")
 		s.waitUntil("a new epoch", func() bool { return s.locks.tables[0].epoch > epoch })
 		replies.deliverMessages()
-		s.requireOutcome(model.OutcomeLockLost, survivor, victim)
+		s.requireOutcome(model.OutcomeCommitted, survivor)
+		s.requireOutcome(model.OutcomeLockLost, victim)
+		claims.deliverMessages()
 		s.requireVictimCount(0)
 		heal()
 	})

@@ -18,6 +18,7 @@ import (
 var (
 	sampleTxn, otherTxn = model.TxnID{Sequence: 1001, Coordinator: 2}, model.TxnID{Sequence: 1002, Coordinator: 3}
 
+	sampleOwner  = model.Owner{Coordinator: 23, Generation: 24}
 	sampleShards = []model.ShardID{5, 300}
 	sampleGrants = []Grant{{Key: []byte("written"), Since: 2001, Number: 4, Mode: model.Exclusive}}
 	sampleWrites = []Write{
@@ -82,6 +83,10 @@ func TestCommandsMatchGoldenBytes(t *testing.T) {
 		"Certify":        {Certify, &Body{Data: []byte("certificate")}},
 		"KeepDecision":   {KeepDecision, &Body{Shards: sampleShards}},
 		"KeepEvidence":   {KeepEvidence, &Body{Number: 2005, Data: []byte("evidence")}},
+		"Revoke":         {Revoke, &Body{}},
+		"SetOwner":       {SetOwner, &Body{Data: EncodeOwner(sampleOwner)}},
+		"SetEpoch":       {SetEpoch, &Body{Number: 25}},
+		"SetClaimFloor":  {SetClaimFloor, &Body{Number: 26}},
 		"SetRetention": {SetRetention, &Body{Data: codec.Marshal(&Retention{
 			FirstCommitBucket: 22, CommitMarks: []AgeMark{{2006, time.Minute}}, CertificateMarks: []AgeMark{{2007, time.Hour}},
 		})}},
@@ -130,12 +135,14 @@ func TestImageVersion0Decodes(t *testing.T) {
 	requireGoldenImage(t, "HandoverVersion0", makeSampleImage())
 }
 
-func TestImageVersion1MatchesGoldenBytes(t *testing.T) {
+func TestImageVersions1And2MatchGoldenBytes(t *testing.T) {
 	image := makeSampleImage()
 	image.Watermarks = []Watermark{{LoopID: 19, HighestSerial: 20, HighestRevokedToken: 21}}
 	image.Txns[0].Label, image.Txns[0].BlockerID, image.Txns[0].BlockerLabel = "label", otherTxn, "blocker"
-	requireEncoding(t, readGoldenEntry(t, "HandoverVersion1"), Handover, MakeHandoverBody(image))
 	requireGoldenImage(t, "HandoverVersion1", image)
+	image.Txns[0].Owner = sampleOwner
+	requireEncoding(t, readGoldenEntry(t, "HandoverVersion2"), Handover, MakeHandoverBody(image))
+	requireGoldenImage(t, "HandoverVersion2", image)
 }
 
 func TestLaterVersionsAreRefused(t *testing.T) {
