@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
@@ -113,7 +111,7 @@ func isRepeatedCommit(call *pb.Call) bool {
 
 func (d *resumeDriver) deferCall(txn *transaction, call *pb.Call) {
 	r := txn.resumption
-	r.call, r.callTime = proto.CloneOf(call), d.context.Now()
+	r.call, r.callTime = call.CloneVT(), d.context.Now()
 	if call.GetNoWait() || call.GetTimeoutUs() > 0 {
 		txn.expiry = r.callTime + convertTimeout(call.GetTimeoutUs()) + model.LimitGracePeriod
 	}

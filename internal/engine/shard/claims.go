@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
@@ -32,7 +30,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		// The token is kept, because the locks were never anyone else's. Requests that follow the claim need not wait for its reply.
 		txn := k.txns.add(claim.Txn, txnState{token: claim.Token, label: claim.Label, owner: claim.Owner})
 		k.period.restoreGrants(txn, claim)
-		k.probeOwner(txn)
+		k.waits.probeOwner(txn)
 	}
 	if claim.Owner.Generation > restrictions.byTxn[claim.Txn].owner.Generation {
 		// Otherwise an earlier owner could reclaim the locks from the next leader, and commit a second time.
@@ -74,15 +72,8 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 		if mustWithdraw {
 			k.waits.dropReplacedWait(txn)
 		}
-		k.probeOwner(txn)
+		k.waits.probeOwner(txn)
 		k.sendReply(claim, reply)
-	}
-}
-
-// probeOwner repeats the probes of the contended locks of txn, which its owner may not have received.
-func (k *claimKeeper) probeOwner(txn *transaction) {
-	if slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) {
-		k.detector.Repair()
 	}
 }
 

@@ -78,6 +78,7 @@ func (a *lockAcquirer) handleFirstRequestOfOwner(txn *transaction, request *wire
 		a.waits.dropReplacedWait(txn)
 	}
 	if canContinue(txn, cmp.Or(request.Token, txn.State.token)) {
+		a.waits.probeOwner(txn) // A grant of the replaced wait carried a floor.
 		a.acquireLocks(txn, request)
 	} else {
 		a.replier.sendRefusal(request.Wait, request.Owner, model.OutcomeLockLost)

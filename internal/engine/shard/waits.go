@@ -160,6 +160,13 @@ func (m *waitManager) dropReplacedWait(txn *transaction) {
 	txn.State.dropWait()
 }
 
+// probeOwner repeats the probes of the contended locks of txn, which its owner may not have received.
+func (m *waitManager) probeOwner(txn *transaction) {
+	if slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) {
+		m.detector.Repair()
+	}
+}
+
 // findBlocker prefers an open transaction to one whose rows are fenced or about to be freed.
 func (m *waitManager) findBlocker(wait *lockRequest) *transaction {
 	if blocker := m.locks.FindBlocker(wait.Txn, wait.GetKey(), wait.Mode, mayBeOpen); blocker != nil {

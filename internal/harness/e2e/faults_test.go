@@ -32,14 +32,14 @@ func (f *fixture) requireAllValues(t *testing.T, expected string) {
 	require.Equal(t, []string{expected, expected, expected}, f.readValues(t, keysByNode...))
 }
 
-func TestKilledNodeLosesLocksButNoCommit(t *testing.T) {
+func TestKilledNodeEndsOnlyTransactionsThatCannotResume(t *testing.T) {
 	f := startFaultFixture(t)
 	require.NoError(t, beginWriter(t, f.store, "committed", keysByNode...).Commit(t.Context()))
 	withoutCoordinator := beginWriter(t, f.connectTo(t, f.getAddress(1)), "lost", keysByNode[2])
-	withoutLeader := beginWriter(t, f.connectTo(t, f.getAddress(2)), "lost", keysByNode[:2]...)
+	withoutLeader := beginWriter(t, f.connectTo(t, f.getAddress(2)), "reclaimed", keysByNode[:2]...)
 	require.NoError(t, f.KillNodes(1))
-	require.ErrorIs(t, withoutLeader.Commit(t.Context()), client.ErrLockLost)
-	f.requireAllValues(t, "committed")
+	require.NoError(t, withoutLeader.Commit(t.Context()))
+	require.Equal(t, []string{"reclaimed", "reclaimed", "committed"}, f.readValues(t, keysByNode...))
 	require.ErrorIs(t, withoutCoordinator.Commit(t.Context()), client.ErrLockLost)
 }
 

@@ -25,7 +25,8 @@ func TestErrorFromInconsistentReadsIsRetried(t *testing.T) {
 			return err
 		}
 		if attemptCount++; attemptCount == 1 {
-			require.NoError(t, f.KillNodes(1))
+			_, err := f.store.LookUpOutcome(ctx, txn.ID(), keysByNode[0]) // This ends the lock.
+			require.NoError(t, err)
 			f.requireAllValues(t, "old")
 			require.NoError(t, beginWriter(t, f.store, "new", keysByNode...).Commit(ctx))
 		}

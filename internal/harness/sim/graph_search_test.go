@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"cmp"
+	"maps"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +17,8 @@ func TestGraphSearchFindsNoViolation(t *testing.T) {
 	summary := SearchGraphs(t.Context(), GraphSearch{
 		Seed: 1, RunCount: 3 * generationSize, WorkerCount: min(runtime.GOMAXPROCS(0), 4), OnFailure: func(err error) { t.Error(err) },
 	})
-	worst := summary.Worst["messages/random/healthy"]
+	worst := slices.MaxFunc(slices.Collect(maps.Values(summary.Worst)),
+		func(left, right GraphResult) int { return cmp.Compare(left.Cost.Victims, right.Cost.Victims) })
 	require.Positive(t, worst.Cost.Victims)
 	parsed, err := ParseGraphCase(worst.Case.String())
 	require.NoError(t, err)

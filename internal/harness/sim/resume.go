@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
@@ -60,7 +58,7 @@ func (a *attempt) resumeOn(target *node) {
 	a.connect(target)
 	call := &pb.Call{Operation: pb.Operation_OPERATION_RESUME}
 	if r.pendingCall != nil {
-		call = proto.CloneOf(r.pendingCall)
+		call = r.pendingCall.CloneVT()
 		call.FirstSentAt = uint64(a.Locks[len(a.Locks)-1].StartTime) * uint64(time.Microsecond)
 	}
 	call.Begin, call.Priority, call.Age = true, uint32(a.Priority), a.age
