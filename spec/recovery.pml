@@ -1,5 +1,6 @@
 /*
  * Raft with three voters that restart with a current, old or empty disk: P5, P6 and liveness.
+ * After the first commit, any number of disks may be empty at once; the group must then stop rather than lose a commit.
  *
  * Each leader appends one entry, so a log is a set of terms, and the larger of two
  * bit masks is the more up-to-date log. A replica's last broadcast stays in the network,
@@ -26,10 +27,12 @@
 
 mtype = { QUERYING, FOLLOWER, CANDIDATE, LEADER, VOTE, APPEND };
 
-typedef RaftState { byte term; byte vote = NO_REPLICA; byte entries };
-#define COPY(target, source) target.term = source.term; target.vote = source.vote; target.entries = source.entries
-#define CLEAR(target) target.term = 0; target.vote = NO_REPLICA; target.entries = 0
-#define IS_EQUAL(left, right) (left.term == right.term && left.vote == right.vote && left.entries == right.entries)
+typedef RaftState { byte term; byte vote = NO_REPLICA; byte entries; bool is_lost };
+#define COPY(target, source) target.term = source.term; target.vote = source.vote; target.entries = source.entries; \
+	target.is_lost = source.is_lost
+#define CLEAR(target) target.term = 0; target.vote = NO_REPLICA; target.entries = 0; target.is_lost = false
+#define IS_EQUAL(left, right) (left.term == right.term && left.vote == right.vote && left.entries == right.entries \
+	&& left.is_lost == right.is_lost)
 
 RaftState memory[3];
 RaftState disk[3];
@@ -45,11 +48,14 @@ byte witnesses[3];        /* indexes of the peers that have answered this round 
 bool is_second_round[3];
 byte reported_term[3];
 byte reported_entries[6]; /* by 2 * replica + peer index */
-byte log_floor[3];
+byte reported_losses[3];  /* indexes of the peers that reported is_lost */
+byte catch_up_target[3];
 
 byte restart_count;
 byte power_loss_count;
-byte damaged_replica = NO_REPLICA; /* has lost durable state and has not durably caught up */
+byte damaged_replicas; /* have lost durable state and have not durably caught up */
+bool is_rolled_back;   /* replica 0 is damaged, and cannot tell */
+bool may_stop;         /* two replicas have been damaged at once */
 
 /* History variables. */
 byte elected_terms;
@@ -57,8 +63,8 @@ byte committed_entries;
 
 #define HAS_REMAINING_FAULTS (restart_count < RESTARTS || power_loss_count < POWER_LOSSES)
 #define BEST_REPORT(self) MAX(reported_entries[2 * self], reported_entries[2 * self + 1])
-#define IS_RECOVERING(self) (role[self] == QUERYING || log_floor[self] != 0)
-#define ACCEPTS_LOG(self, candidate_entries) (candidate_entries >= MAX(memory[self].entries, log_floor[self]))
+#define IS_RECOVERING(self) (role[self] == QUERYING || catch_up_target[self] != 0)
+#define ACCEPTS_LOG(self, candidate_entries) (candidate_entries >= MAX(memory[self].entries, catch_up_target[self]))
 #define IS_ELECTABLE(self) (!IS_RECOVERING(self) && (ACCEPTS_LOG(PEER(self, 0), memory[self].entries) || ACCEPTS_LOG(PEER(self, 1), memory[self].entries)))
 #define IS_AVAILABLE (role[0] != QUERYING && role[1] != QUERYING && role[2] != QUERYING \
 	&& (IS_ELECTABLE(0) || IS_ELECTABLE(1) || IS_ELECTABLE(2)))
@@ -68,7 +74,7 @@ byte committed_entries;
 
 /* Merges states that differ only in variables that no later step reads. */
 inline clear_fault_state() {
-	WHEN(restart_count == RESTARTS, CLEAR(backup); damaged_replica = NO_REPLICA);
+	WHEN(restart_count == RESTARTS, CLEAR(backup); damaged_replicas = 0; is_rolled_back = false);
 	WHEN(!HAS_REMAINING_FAULTS, CLEAR(disk[0]); CLEAR(disk[1]); CLEAR(disk[2]))
 }
 
@@ -80,7 +86,7 @@ inline restart_replica(replica) {
 	witnesses[replica] = 0;
 	is_second_round[replica] = false;
 	reported_term[replica] = 0;
-	clear_floor(replica)
+	clear_reports(replica)
 }
 
 inline restart_alone(replica) {
@@ -93,24 +99,26 @@ inline restart_with_damage(replica) {
 	WHEN(!IS_SUBSET(committed_entries & memory[replica].entries, disk[replica].entries), REACH(disk_loses_committed_entry));
 	WHEN(role[1] == LEADER && responders[1] == BIT(replica) && replica != 1 && disk[replica].entries < memory[1].entries,
 		REACH(rollback_before_leader_sync));
-	damaged_replica = replica;
+	INSERT(damaged_replicas, replica);
+	WHEN(HAS_QUORUM(damaged_replicas), may_stop = true);
 	restart_alone(replica)
 }
 
 /* By symmetry, the first replica to restart is replica 0. */
 #define CAN_RESTART (restart_count < RESTARTS && (restart_count > 0 || self == 0))
-#ifdef BUG_TWO_DAMAGED_DISKS
-#define CAN_DAMAGE CAN_RESTART
+#ifdef BUG_OLD_AND_EMPTY_DISK
+#define CAN_EMPTY CAN_RESTART
 #else
-#define CAN_DAMAGE (CAN_RESTART && (damaged_replica == NO_REPLICA || damaged_replica == self))
+#define CAN_EMPTY (CAN_RESTART && (IS_SUBSET(damaged_replicas, BIT(self)) || committed_entries != 0 && !is_rolled_back))
 #endif
+#define CAN_ROLL_BACK (CAN_RESTART && self == 0 && IS_SUBSET(damaged_replicas, BIT(0)))
 
 proctype run_faults(byte self) {
 end:	do
 	:: ACTION(CAN_RESTART, restart_alone(self))
-	:: ACTION(CAN_DAMAGE, CLEAR(disk[self]); restart_with_damage(self))
+	:: ACTION(CAN_EMPTY, CLEAR(disk[self]); disk[self].is_lost = true; restart_with_damage(self))
 #ifndef NO_BACKUP
-	:: ACTION(CAN_DAMAGE && self == 0, COPY(disk[0], backup); restart_with_damage(0))
+	:: ACTION(CAN_ROLL_BACK, COPY(disk[0], backup); is_rolled_back = true; restart_with_damage(0))
 	:: ACTION(CAN_RESTART && self == 0 && !IS_EQUAL(backup, disk[0]), COPY(backup, disk[0]))
 #endif
 	:: ACTION(power_loss_count < POWER_LOSSES && self == 0,
@@ -131,5 +139,6 @@ init {
 		}
 	}
 end:	/* Once no query can change anything, every replica has joined and one can win an election. */
-	ACTION(IS_RECOVERY_IDLE(0) && IS_RECOVERY_IDLE(1) && IS_RECOVERY_IDLE(2) && !IS_AVAILABLE, REQUIRE(liveness, false))
+	ACTION(IS_RECOVERY_IDLE(0) && IS_RECOVERY_IDLE(1) && IS_RECOVERY_IDLE(2) && !IS_AVAILABLE,
+		REQUIRE(liveness, may_stop); REACH(group_stops_after_data_loss))
 }

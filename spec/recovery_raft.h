@@ -41,7 +41,7 @@ inline sync_disk() {
 	SEND_RESPONSE(1);
 	SEND_RESPONSE(2);
 	held_response[self] = 0;
-	WHEN(damaged_replica == self && !IS_RECOVERING(self), damaged_replica = NO_REPLICA)
+	WHEN(!IS_RECOVERING(self), REMOVE(damaged_replicas, self); is_rolled_back = is_rolled_back && self != 0)
 }
 
 proctype run_replica(byte self) {
@@ -51,7 +51,7 @@ end:	do
 	:: ACTION(role[self] == LEADER && HAS_QUORUM(responders[self]) && !IS_SUBSET(memory[self].entries, committed_entries),
 		commit_log())
 	:: ACTION(HAS_REMAINING_FAULTS && !IS_EQUAL(disk[self], memory[self]) || held_response[self] != 0
-			|| damaged_replica == self && !IS_RECOVERING(self),
+			|| CONTAINS(damaged_replicas, self) && !IS_RECOVERING(self),
 		sync_disk())
 	od
 }
@@ -77,7 +77,7 @@ end:	do
 	:: ACTION(IS_DELIVERABLE && broadcast[sender].term > memory[self].term, raise_term(broadcast[sender].term))
 	:: ACTION(IS_CURRENT(VOTE) && ACCEPTS_LOG(self, broadcast[sender].entries)
 			&& (memory[self].vote == NO_REPLICA || memory[self].vote == sender && IS_AWAITED(CANDIDATE)),
-		WHEN(log_floor[self] != 0, REACH(vote_before_catch_up));
+		WHEN(catch_up_target[self] != 0, REACH(vote_before_catch_up));
 		memory[self].vote = sender; held_response[self] = VOTE)
 	:: ACTION(IS_CURRENT(APPEND) && (!IS_SUBSET(broadcast[sender].entries, memory[self].entries) || IS_AWAITED(LEADER)),
 		WHEN(role[sender] == QUERYING, REACH(append_from_old_incarnation));

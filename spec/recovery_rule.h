@@ -1,7 +1,8 @@
-/* Part of recovery.pml: the rule of internal/engine/replication/recovery.go and session.go. */
+/* Part of recovery.pml: the rule of internal/engine/replication/recovery.go, survey.go and peers.go. */
 
-inline clear_floor(replica) {
-	log_floor[replica] = 0;
+inline clear_reports(replica) {
+	catch_up_target[replica] = 0;
+	reported_losses[replica] = 0;
 	reported_entries[2 * replica] = 0;
 	reported_entries[2 * replica + 1] = 0
 }
@@ -12,7 +13,7 @@ inline drop_old_messages() {
 }
 
 inline check_catch_up() {
-	WHEN(memory[self].entries >= log_floor[self], clear_floor(self))
+	WHEN(memory[self].entries >= catch_up_target[self], clear_reports(self); memory[self].is_lost = false)
 }
 
 #ifdef BUG_REPORT_DURABLE_LOG
@@ -39,35 +40,61 @@ inline check_catch_up() {
 #define HAS_ALL_REPORTS(self) (witnesses[self] == 3)
 #endif
 
+/* The registry is relied on only after two replicas were damaged at once, so it hides no other defect. */
+#ifdef BUG_NO_REGISTRY
+#define IS_REGISTERED false
+#else
+#define IS_REGISTERED (may_stop && committed_entries != 0)
+#endif
+#ifdef BUG_JOIN_LOST_QUORUM
+#define IS_IN_LOST_QUORUM(self) false
+#else
+#define IS_IN_LOST_QUORUM(self) (memory[self].is_lost && reported_losses[self] != 0 && MAX(memory[self].term, reported_term[self]) != 0)
+#endif
+#define IS_REFUSED(self) (IS_IN_LOST_QUORUM(self) || memory[self].entries == 0 && BEST_REPORT(self) == 0 && IS_REGISTERED)
+
 #define CAN_QUERY(self, index) (role[self] == QUERYING && !CONTAINS(witnesses[self], index) && CAN_ANSWER(self, index))
+#define HAS_SURVEY(self) (role[self] == QUERYING && HAS_ALL_REPORTS(self) && IS_LAST_ROUND(self))
 #ifdef BUG_NO_RECOVERY_RULE
 #define CAN_JOIN(self) (role[self] == QUERYING)
 #else
-#define CAN_JOIN(self) (role[self] == QUERYING && HAS_ALL_REPORTS(self) && IS_LAST_ROUND(self))
+#define CAN_JOIN(self) (HAS_SURVEY(self) && !IS_REFUSED(self))
 #endif
-#ifdef BUG_FIXED_FLOOR
-#define HAS_NEW_REPORT(self, index) false
+#if defined(BUG_FIXED_TARGET)
+#define CAN_LOWER_TARGET(self) false
+#elif defined(BUG_LOWER_REFUSED_TARGET)
+#define CAN_LOWER_TARGET(self) true
 #else
-#define HAS_NEW_REPORT(self, index) (log_floor[self] != 0 && reported_entries[2 * self + index] != REPORT(self, index))
+#define CAN_LOWER_TARGET(self) (!IS_REFUSED(self))
 #endif
+#define HAS_NEW_REPORT(self, index) ((catch_up_target[self] != 0 || HAS_SURVEY(self) && IS_REFUSED(self)) \
+	&& (reported_entries[2 * self + index] != REPORT(self, index) \
+		|| CONTAINS(reported_losses[self], index) != memory[PEER(self, index)].is_lost))
 #define IS_RECOVERY_IDLE(self) (!(CAN_QUERY(self, 0) || CAN_QUERY(self, 1) || CAN_JOIN(self) \
 	|| HAS_NEW_REPORT(self, 0) || HAS_NEW_REPORT(self, 1)))
 
-/* The peer resets its session, forgets this replica's match index, and reports. */
+inline record_report(index) {
+	reported_entries[2 * self + index] = REPORT(self, index);
+	REMOVE(reported_losses[self], index);
+	WHEN(memory[PEER(self, index)].is_lost, INSERT(reported_losses[self], index))
+}
+
+/* The peer replaces its cookie, forgets this replica's match index, and reports. */
 inline query_peer(index) {
 	INSERT(witnesses[self], index);
 	WHEN(role[PEER(self, index)] == LEADER, REMOVE(responders[PEER(self, index)], self));
 	reported_term[self] = MAX(reported_term[self], memory[PEER(self, index)].term);
 	if
-	:: IS_LAST_ROUND(self) -> reported_entries[2 * self + index] = REPORT(self, index)
+	:: IS_LAST_ROUND(self) -> record_report(index)
 	:: else -> WHEN(HAS_ALL_REPORTS(self), is_second_round[self] = true; witnesses[self] = 0; drop_old_messages())
 	fi
 }
 
 inline repeat_query(index) {
-	reported_entries[2 * self + index] = REPORT(self, index);
-	WHEN(BEST_REPORT(self) < log_floor[self], log_floor[self] = BEST_REPORT(self); REACH(floor_lowered));
-	check_catch_up()
+	record_report(index);
+	WHEN(CAN_LOWER_TARGET(self) && BEST_REPORT(self) < catch_up_target[self],
+		catch_up_target[self] = BEST_REPORT(self); REACH(target_lowered));
+	WHEN(role[self] != QUERYING, check_catch_up())
 }
 
 inline join_group() {
@@ -80,8 +107,8 @@ inline join_group() {
 #elif !defined(BUG_VOTE_IN_REPORTED_TERM)
 	memory[self].vote = self;
 #endif
-#ifndef BUG_NO_FLOOR
-	log_floor[self] = BEST_REPORT(self);
+#ifndef BUG_NO_TARGET
+	catch_up_target[self] = BEST_REPORT(self);
 #endif
 	check_catch_up();
 	witnesses[self] = 0;

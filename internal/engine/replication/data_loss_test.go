@@ -148,3 +148,13 @@ func TestFormerMemberRevealsTheLossOfAMovedShard(t *testing.T) {
 	c.requireStoppedForDataLoss()
 	c.acceptDataLoss()
 }
+
+func TestOutdatedRemovalDoesNotHideAWipedVoter(t *testing.T) {
+	c := newMovedCluster(t)
+	outdated := c.getNode(4).host.slots[0].state.newestMembership
+	c.moveAllShards(4, 5, 1)
+	c.requireConvergence()
+	c.restartAfter(wipeMachine, 1, 5)
+	c.getNode(1).host.slots[0].learnMembership(&outdated)
+	c.requireStoppedForDataLoss()
+}

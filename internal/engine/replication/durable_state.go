@@ -63,6 +63,19 @@ func (s *durableState) resetLog(base position) {
 	s.syncs.requestSync()
 }
 
+// refersToEntries reports whether a truncation or a loss of entries is recorded.
+func (s *durableState) refersToEntries() bool {
+	return s.truncated != getInitialPosition() || s.log.GetLoss(s.shard) != storage.LogLoss{}
+}
+
+// forgetEntries empties the log of a removed member. The loss counts as unknown, because
+// a node with an emptied disk may act on an outdated removal, and be a voter again.
+func (s *durableState) forgetEntries() {
+	s.hardState.Commit, s.lost = 0, getUnknownPosition()
+	s.resetLog(getInitialPosition())
+	s.log.ClearLoss(s.shard)
+}
+
 // truncateLog requires a durable checkpoint at or after last.
 func (s *durableState) truncateLog(last position) {
 	if last.Index > s.truncated.Index {

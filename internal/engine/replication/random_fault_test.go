@@ -206,7 +206,7 @@ func runRandomFaults(t *testing.T, seed uint64) Stats {
 	f := newFaultInjector(t, seed)
 	f.runFaults(80)
 	f.requireConvergence()
-	require.False(t, f.hasDefects())
+	require.False(t, f.hasDefects(), f.formatStatuses())
 	stats := f.sumStats()
 	stats.Add(&f.stoppedStats)
 	return stats
@@ -241,7 +241,7 @@ func TestRandomDamageToAllButOneReplicaLosesNothing(t *testing.T) {
 			f.healAll()
 		}
 		f.requireConvergence()
-		require.False(t, f.hasDefects())
+		require.False(t, f.hasDefects(), f.formatStatuses())
 	})
 }
 

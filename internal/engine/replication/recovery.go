@@ -114,10 +114,7 @@ func (r *recovery) evaluateReports() {
 		r.startCollecting(reports)
 		return
 	}
-	mayLoseCommits := reports.isInLostQuorum(r.env.self)
-	if reports.isEmpty() {
-		mayLoseCommits = r.registry.Contains(r.log.state.shard)
-	}
+	mayLoseCommits := reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard)
 	r.isRefused = mayLoseCommits && !r.override.AcceptDataLoss
 	switch {
 	case r.isRefused:

@@ -67,7 +67,7 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 	}
 	hasRows := err == nil && s.rows.GetDamage() != storage.DamageTotal
 	if !s.isMember() {
-		if err == nil && (metadata != nil || !hasRows) {
+		if err == nil && (metadata != nil || !hasRows || len(entries) > 0 || s.state.refersToEntries()) {
 			s.destroyReplica()
 		}
 		return err
@@ -89,9 +89,7 @@ func (s *slot) destroyReplica() {
 		s.replica = nil
 		s.replicas.open = slices.DeleteFunc(s.replicas.open, func(other *replica) bool { return other == r })
 	}
-	s.state.hardState.Commit = 0
-	s.state.resetLog(getInitialPosition())
-	s.state.clearLoss()
+	s.state.forgetEntries()
 	s.isDestroying = true
 	s.rows.Destroy(func() { s.isDestroying = false })
 }

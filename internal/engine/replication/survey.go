@@ -9,7 +9,7 @@ import (
 // survey is the state of a group according to one complete round of reports.
 type survey struct {
 	voters    []model.NodeID // of the newest committed membership
-	term      uint64         // the highest reported
+	term      uint64         // the highest of any witness and the replica itself
 	hasLeader bool
 	// logs omits learners. They cannot campaign, so no voter might ever reach their logs.
 	logs []voterLog
@@ -46,6 +46,8 @@ func (s *survey) hasLostEntries(node model.NodeID) bool {
 }
 
 // isInLostQuorum reports whether node and enough others have lost entries to have committed one of them.
+// Before a group's first election, a voter without any state may merely be starting for the first time.
 func (s *survey) isInLostQuorum(node model.NodeID) bool {
-	return s.hasLostEntries(node) && hasQuorum(s.voters, s.hasLostEntries)
+	hadElection := s.term > getInitialPosition().Term
+	return hadElection && s.hasLostEntries(node) && hasQuorum(s.voters, s.hasLostEntries)
 }

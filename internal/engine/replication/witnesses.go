@@ -133,7 +133,7 @@ func (w *witnessSet) isRoundComplete(override *Override) bool {
 // buildSurvey combines the reports of the current round with this replica's own state.
 func (w *witnessSet) buildSurvey() *survey {
 	state := w.log.state
-	result := &survey{voters: state.newestMembership.Voters}
+	result := &survey{voters: state.newestMembership.Voters, term: state.hardState.Term}
 	result.addLog(w.env.self, w.log.memory.getLastPosition(), state.lost)
 	for _, node := range w.listNodes() {
 		if answer := w.peers.get(node).report; w.hasReported(node) {
