@@ -91,6 +91,7 @@ inline query_peer(index) {
 }
 
 inline repeat_query(index) {
+	WHEN(role[self] == QUERYING, reported_term[self] = MAX(reported_term[self], memory[PEER(self, index)].term));
 	record_report(index);
 	WHEN(CAN_LOWER_TARGET(self) && BEST_REPORT(self) < catch_up_target[self],
 		catch_up_target[self] = BEST_REPORT(self); REACH(target_lowered));

@@ -3,7 +3,6 @@ package replication
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -30,9 +29,6 @@ type peerSet struct {
 	incarnation uint64
 	round       queryRound
 	known       []*peer
-	// inlinePeers and inlinePointers back the first elements of known, which saves two cache misses per message.
-	inlinePointers [config.ReplicationFactor - 1]*peer
-	inlinePeers    [config.ReplicationFactor - 1]peer
 	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.
 	isClosed bool
 }
@@ -49,16 +45,10 @@ func (p *peerSet) find(node model.NodeID) *peer {
 // get returns the peer on node, which it adds if necessary.
 func (p *peerSet) get(node model.NodeID) *peer {
 	remote := p.find(node)
-	if remote != nil {
-		return remote
+	if remote == nil {
+		remote = &peer{node: node, incomingCookie: p.env.generateID()}
+		p.known = append(p.known, remote)
 	}
-	if count := len(p.known); count < len(p.inlinePeers) {
-		remote, p.known = &p.inlinePeers[count], p.inlinePointers[:count]
-	} else {
-		remote = new(peer)
-	}
-	*remote = peer{node: node, incomingCookie: p.env.generateID()}
-	p.known = append(p.known, remote)
 	return remote
 }
 

@@ -45,6 +45,7 @@ func (s *snapshotSender) isSending() bool {
 func (s *snapshotSender) enqueue(node model.NodeID) {
 	switch {
 	case s.findTransfer(node) != nil:
+	case !s.log.membership.hasMember(node): // its silence is not counted, so the transfer would block others until its timeout
 	case !s.followers.get(node).isResponsive() || s.applier.getDamage() != storage.DamageNone:
 		s.raft.ReportSnapshotEnd(node)
 	default:

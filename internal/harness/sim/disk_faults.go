@@ -33,7 +33,10 @@ func (f *faultInjector) replaceDisk(target *node, replacement *memstore.Disk) ([
 	affected, heal := f.crashNode(target)
 	target.disk, f.damagedNode = replacement, target
 	clear(target.registry)
-	return affected, heal
+	return affected, func() {
+		heal()
+		f.scrubUntilRepaired() // a backup can hold latent damage
+	}
 }
 
 // areDisksIntactExcept ignores an unrepaired replacement of the disk of excepted, which may be nil.
