@@ -14,6 +14,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards have no serving leader."
+      - alert: EdgechaseDataLost
+        expr: edgechase_raft_data_lost_replicas > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.instance }} are stopped because they have lost data. Run 'edgechase status'."
       - alert: EdgechaseShardsDegraded
         expr: sum by (job) (edgechase_raft_degraded_shards) > 0
         for: 10m

@@ -23,7 +23,7 @@ newest committed membership that it hears of, and of any later membership in a r
 1. **Revoke.** X queries every witness. A witness always answers, even while it recovers itself. On a new incarnation it
    replaces X's session token, which drops the old incarnation's messages, and as leader sets X's match index to 0.
 2. **Collect.** Once all have answered, X queries them again for their terms and in-memory last positions.
-3. X adopts the highest term and casts no vote in it. The best log of a committed voter is its *floor*.
+3. X adopts the highest term and casts no vote in it. The best log of a committed voter is its *floor* (now `recovery.target` in the code).
 4. X runs Raft. Below the floor it does not campaign, and votes only for logs at or above the floor. It keeps querying
    and lowers the floor to later reports, because a reported tail may have been unsynced and lost.
 
@@ -51,7 +51,7 @@ The assumption is that at most one replica per shard is between losing data and 
 The price: with one replica dead, restarting another stops the shard. `Override.LostNodes` skips a witness and so trusts
 the local disk. `Override.ForceQuorum` makes the best survivor the only voter. Both are off because they can undo commits.
 
-A group can be new only while the configuration has its initial node list; see [operations.md](operations.md).
+When a group may be new, and what happens beyond the assumption, is in [lost-data.md](lost-data.md).
 
 ## Wrong guesses
 

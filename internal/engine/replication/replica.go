@@ -61,7 +61,7 @@ func newReplica(given replicaDependencies) *replica {
 	log, peers := &r.log, &r.peers
 	r.raft = raftnode.New(env.self, raftStorage{log}, r.markTouched)
 	r.log = replicaLog{state: given.state}
-	r.peers = peerSet{env: env, state: given.state, incarnation: env.generateID()}
+	r.peers = peerSet{env: env, state: given.state, incarnation: env.generateID(), round: roundRevoke}
 	r.driver = raftDriver{
 		env: env, raft: r.raft, log: log, peers: peers, applier: &r.applier, election: &r.election, recovery: &r.recovery,
 		snapshots: given.snapshots, learnMembership: given.learnMembership, earlierLeases: leaseBound{env: env},

@@ -143,6 +143,7 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 		"Replicas that have not caught up since the start.", float64(stats.RecoveringReplicas))
 	w.writeGauge("raft_damaged_replicas", "Replicas with unrepaired damage to their rows or log.", float64(stats.DamagedReplicas))
 	w.writeGauge("raft_slow_replicas", "Replicas that do not lead because the disk is slow.", float64(stats.SlowReplicas))
+	w.writeGauge("raft_data_lost_replicas", "Replicas whose shard is stopped because it has lost data.", float64(stats.DataLostReplicas))
 	w.writeGauge("raft_leaderless_replicas", "Replicas that know no leader.", float64(status.LeaderlessReplicas))
 	w.writeGauge("raft_degraded_shards", "Led shards with an unresponsive or lagging follower.", float64(status.DegradedShards))
 	w.writeGauge("raft_memory_log_bytes", "Size of the log entries held in memory.", float64(stats.MemoryLogBytes))

@@ -23,7 +23,7 @@ import (
 const (
 	// registryFileName is the shardRegistry's file in the data directory.
 	registryFileName = "created_shards.json"
-	// RegistryCopyDirectoryName, beside the configuration file, holds copies that outlive the data directories.
+	// RegistryCopyDirectoryName is beside the configuration file, so its copies outlive the data directories.
 	RegistryCopyDirectoryName = "created_shards"
 
 	registryFormatVersion = 1

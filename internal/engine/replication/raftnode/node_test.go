@@ -80,8 +80,9 @@ func (f *fixture) deliver(from uint64, message raftpb.Message) (sent []raftpb.Me
 	return f.flush()
 }
 
-func (f *fixture) acknowledge(from, index uint64) {
-	f.deliver(from, raftpb.Message{Type: raftpb.MsgAppResp, Index: index})
+// acknowledgeIndex delivers an acknowledgment from member 2.
+func (f *fixture) acknowledgeIndex(index uint64) {
+	f.deliver(2, raftpb.Message{Type: raftpb.MsgAppResp, Index: index})
 }
 
 func (f *fixture) getMatchIndexes() map[model.NodeID]uint64 {
@@ -111,7 +112,7 @@ func TestRecyclingChangesNoMessage(t *testing.T) {
 	recycling, plain := newLeader(t), newLeader(t)
 	plain.node.buffers = &readyBuffers{messages: new([]raftpb.Message), responses: new([]raftpb.Message), entries: new([]raftpb.Entry)}
 	proposeBatch := func(f *fixture, size int) []raftpb.Message {
-		f.acknowledge(2, f.getMatchIndexes()[1])
+		f.acknowledgeIndex(f.getMatchIndexes()[1])
 		f.node.Propose(slices.Repeat([]raftpb.Entry{{Data: []byte{byte(size)}}}, size))
 		f.node.SendHeartbeats()
 		return f.flush()
@@ -132,7 +133,7 @@ func TestHeartbeatResponseRepeatsTheContext(t *testing.T) {
 
 func TestStepDownKeepsTheTermAndVote(t *testing.T) {
 	f := newLeader(t)
-	f.acknowledge(2, baseIndex+1)
+	f.acknowledgeIndex(baseIndex+1)
 	f.node.StepDown()
 	require.Equal(t, raft.SoftState{RaftState: raft.StateFollower}, f.getStatus().SoftState)
 	require.Equal(t, raftpb.HardState{Term: leaderTerm, Vote: 1, Commit: baseIndex + 1}, f.getStatus().HardState)
@@ -141,13 +142,13 @@ func TestStepDownKeepsTheTermAndVote(t *testing.T) {
 func TestResetProgressForgetsAcknowledgmentsAndCommitsNothing(t *testing.T) {
 	f := newLeader(t)
 	f.node.ChangeMember(3, raftpb.ConfChangeRemoveNode) // without member 2, the leader alone would be a quorum
-	f.acknowledge(2, baseIndex+1)
+	f.acknowledgeIndex(baseIndex+1)
 	f.node.Propose([]raftpb.Entry{{Data: []byte("x")}})
 	f.flush()
 	f.node.ResetProgress(2, raftpb.ConfChangeAddNode)
 	require.Equal(t, map[model.NodeID]uint64{1: baseIndex + 2, 2: 0}, f.getMatchIndexes())
 	require.EqualValues(t, baseIndex+1, f.getStatus().Commit)
-	f.acknowledge(2, baseIndex+2)
+	f.acknowledgeIndex(baseIndex+2)
 	require.EqualValues(t, baseIndex+2, f.getStatus().Commit)
 }
 
@@ -165,7 +166,7 @@ func TestCampaignWaitsForACommittedMembershipEntry(t *testing.T) {
 
 func TestUnreachableMemberGetsItsEntriesAgain(t *testing.T) {
 	f := newLeader(t)
-	f.acknowledge(2, baseIndex+1)
+	f.acknowledgeIndex(baseIndex+1)
 	f.node.Propose([]raftpb.Entry{{Data: []byte("x")}})
 	lost := f.flush()
 	f.node.ReportUnreachable(2)
