@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
 
@@ -120,4 +121,14 @@ func TestDamagedLogsAreRefilledFromALogThatHoldsTheLostEntries(t *testing.T) {
 	c.restartAfter(damageLog, 1, 2)
 	require.EqualValues(t, 2, c.sumStats().DamagedReplicas)
 	c.requireRepair()
+}
+
+func TestLateDamageReportOfARemovedMemberStartsNoSnapshot(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.moveAllShards(1, 2)
+	leader := c.getNode(1)
+	followers := &leader.host.findReplica(0).driver.leadership.followers
+	followers.handleHeartbeatResponse(3, leader.context.Now(), &heartbeatFields{Damage: storage.DamagePartial})
+	c.runFor(time.Second)
+	require.Zero(t, c.sumStats().SnapshotBytesSent)
 }
