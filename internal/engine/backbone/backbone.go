@@ -57,10 +57,10 @@ func (g Graph) ListNeighbors(node model.NodeID) (neighbors []model.NodeID) {
 	return neighbors
 }
 
-// ListGroup returns the other members of the group of node in dimension.
+// ListGroup returns the group of node in dimension, including node.
 func (g Graph) ListGroup(node model.NodeID, dimension int) (members []model.NodeID) {
 	for index := range g.nodes {
-		if other := g.nodes[index].ID; other != node && g.isSameGroup(node, other, dimension) {
+		if other := g.nodes[index].ID; g.isSameGroup(node, other, dimension) {
 			members = append(members, other)
 		}
 	}

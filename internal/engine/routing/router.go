@@ -6,6 +6,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/backbone"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -28,11 +30,6 @@ const (
 	// ticksBeforeRepeat is the interval of queries to a node that has not answered over an intact link.
 	ticksBeforeRepeat = 10
 	maxQueuedBytes    = 256 << 10
-
-	// Searches ask the same searchWindowNodes non-replicas for ticksPerSearchWindow, because
-	// each further node costs a link. See journal/many-nodes.md.
-	searchWindowNodes    = 16
-	ticksPerSearchWindow = 64
 )
 
 // Router sends messages to shards.
@@ -43,6 +40,8 @@ type Router struct {
 	routes  []route
 	watched []model.ShardID
 	timer   *timers.Timer
+	// searchNodes has the backbone neighbors that searches ask next. All searches of a tick ask the first, and so share a frame.
+	searchNodes []model.NodeID
 }
 
 type route struct {
@@ -131,6 +130,11 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 	if int(info.Shard) >= len(r.routes) {
 		return
 	}
+	if info.NeedsForwarding {
+		r.forwardAnnouncement(*info)
+		return
+	}
+	from = cmp.Or(info.Announcer, from)
 	route := &r.routes[info.Shard]
 	route.removePendingQuery(from)
 	if len(info.Replicas) > 0 && info.Term >= route.replicaTerm {
@@ -191,6 +195,9 @@ func (r *Router) scheduleTick() {
 }
 
 func (r *Router) checkWatchedRoutes() {
+	if len(r.searchNodes) > 0 {
+		r.searchNodes = r.searchNodes[1:]
+	}
 	r.watched = slices.DeleteFunc(r.watched, func(shard model.ShardID) bool {
 		route := &r.routes[shard]
 		route.unusedTicks++
@@ -218,7 +225,7 @@ func (r *Router) checkWatchedRoutes() {
 	}
 }
 
-// searchForLeader asks the known replicas and, in case all have been replaced, one other node in turn.
+// searchForLeader asks the known replicas and, in case all have been replaced, one neighbor in turn.
 func (r *Router) searchForLeader(shard model.ShardID, route *route) {
 	if route.leader == 0 && len(route.unanswered) > 0 && route.silentTicks < ticksBeforeQuery {
 		return // The first query may be waiting for a new link.
@@ -227,18 +234,13 @@ func (r *Router) searchForLeader(shard model.ShardID, route *route) {
 	for _, node := range route.replicas {
 		r.sendQuery(node, shard)
 	}
-	other := r.chooseSearchNode(shard, route.silentTicks)
-	if route.silentTicks >= ticksBeforeQuery && !slices.Contains(route.replicas, other) {
-		r.sendQuery(other, shard)
+	if route.silentTicks < ticksBeforeQuery {
+		return
 	}
-}
-
-// chooseSearchNode returns every node for some value of silentTicks.
-func (r *Router) chooseSearchNode(shard model.ShardID, silentTicks int) model.NodeID {
-	nodes := r.cluster.Nodes
-	windowSize := min(len(nodes), searchWindowNodes)
-	windowStart := (int(r.context.Node) + silentTicks/ticksPerSearchWindow) * windowSize
-	return nodes[(windowStart+(int(shard)+silentTicks)%windowSize)%len(nodes)].ID
+	if len(r.searchNodes) == 0 {
+		r.searchNodes = append(backbone.New(r.cluster.Nodes).ListNeighbors(r.context.Node), r.context.Node)
+	}
+	r.sendQuery(r.searchNodes[0], shard)
 }
 
 func (r *Router) sendQuery(node model.NodeID, shard model.ShardID) {

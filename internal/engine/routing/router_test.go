@@ -1,13 +1,17 @@
 package routing
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/backbone"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -39,13 +43,55 @@ func TestFirstLookupQueriesOnlyThePreferredLeader(t *testing.T) {
 	require.Equal(t, map[model.NodeID]int{1: 1}, countQueries(newTestRouter(1000), ticksBeforeQuery-1))
 }
 
-func TestShortSearchQueriesFewNodes(t *testing.T) {
-	require.LessOrEqual(t, len(countQueries(newTestRouter(1000), ticksPerSearchWindow-1)), config.ReplicationFactor+searchWindowNodes)
+func TestSearchQueriesOnlyReplicasAndNeighbors(t *testing.T) {
+	for _, nodeCount := range []int{5, 16, 1000} {
+		router := newTestRouter(nodeCount)
+		expected := append(backbone.New(router.cluster.Nodes).ListNeighbors(1), router.cluster.GetInitialReplicas(0)...)
+		slices.Sort(expected)
+		require.Equal(t, slices.Compact(expected), slices.Sorted(maps.Keys(countQueries(router, 2000))))
+	}
 }
 
-func TestLongSearchQueriesEveryNode(t *testing.T) {
-	for _, nodeCount := range []int{5, 11, 17, 64, 1000} {
-		require.Len(t, countQueries(newTestRouter(nodeCount), (nodeCount/searchWindowNodes+1)*ticksPerSearchWindow), nodeCount)
+func TestAnnouncementReachesAllNodesThroughNeighborsDespiteAFailedForwarder(t *testing.T) {
+	const nodeCount, leader = 940, 500
+	cluster := newTestRouter(nodeCount).cluster
+	failedNode := backbone.New(cluster.Nodes).ListForwarders(leader, 0)[0]
+	routers, receivers := map[model.NodeID]*Router{}, map[model.NodeID]map[model.NodeID]bool{}
+	for _, node := range cluster.Nodes {
+		if node.ID != failedNode {
+			routers[node.ID] = New(&loop.Context{Node: node.ID, LoopCount: 1}, cluster, func(model.ShardID) {})
+			receivers[node.ID] = map[model.NodeID]bool{}
+		}
+	}
+	routers[leader].AnnounceLeader(func() wire.LeaderInfo { return wire.LeaderInfo{Epoch: 2, OpenIndex: 20} })
+	for range 2 {
+		for from, sender := range routers {
+			sender.context.DrainFrames(func(to model.NodeID, _ wire.Lane, frame []byte) {
+				receivers[from][to] = true
+				if to != failedNode {
+					deliverLeaderInfos(t, from, routers[to], frame)
+				}
+			})
+		}
+		for _, router := range routers {
+			router.context.SetTime(router.context.Now()+time.Millisecond, 0)
+			router.context.RunTimers()
+		}
+	}
+	for node, router := range routers {
+		require.EqualValues(t, leader, router.GetLeader(0), "node %d", node)
+		require.LessOrEqual(t, len(receivers[node]), 70)
+	}
+}
+
+// deliverLeaderInfos passes the messages of frame to receiver after one millisecond.
+func deliverLeaderInfos(t *testing.T, from model.NodeID, receiver *Router, frame []byte) {
+	_, envelopes, err := wire.ParseFrame(frame, nil)
+	require.NoError(t, err)
+	for _, envelope := range envelopes {
+		info := new(wire.LeaderInfo)
+		require.NoError(t, codec.Unmarshal(envelope.Payload, info))
+		receiver.context.Schedule(time.Millisecond, func() { receiver.HandleLeaderInfo(from, info) })
 	}
 }
 

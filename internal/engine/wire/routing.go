@@ -21,6 +21,11 @@ type LeaderInfo struct {
 	Epoch     uint64
 	OpenIndex uint64
 	Replicas  []model.NodeID
+	// Announcer, unless 0, counts as the sender. It is set in announcements that spread over the backbone.
+	Announcer model.NodeID
+	// NeedsForwarding asks the receiver to pass the announcement to its backbone group in Dimension.
+	NeedsForwarding bool
+	Dimension       uint8
 }
 
 // Code implements codec.Value.
@@ -31,6 +36,9 @@ func (m *LeaderInfo) Code(c *codec.Codec) {
 	codec.Int(c, &m.Epoch)
 	codec.Int(c, &m.OpenIndex)
 	codec.ReusedSlice(c, &m.Replicas, codec.Int)
+	codec.Int(c, &m.Announcer)
+	codec.Bool(c, &m.NeedsForwarding)
+	codec.Int(c, &m.Dimension)
 }
 
 // Redirect returns a message to its sender unprocessed, because this node does not serve the shard.

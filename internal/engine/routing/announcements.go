@@ -1,0 +1,58 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/engine/backbone"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// In a sparse backbone, a search asks only neighbors. So announcements repeat, with exponential backoff, in case all have missed one.
+const (
+	minAnnouncementInterval = 4 * time.Second
+	maxAnnouncementInterval = time.Minute
+)
+
+// AnnounceLeader tells the routers of all nodes that this one serves a shard. getInfo returns its current view of that shard.
+func (r *Router) AnnounceLeader(getInfo func() wire.LeaderInfo) {
+	info := getInfo()
+	if !backbone.New(r.cluster.Nodes).IsFullMesh() {
+		r.sendToForwarders(info)
+		r.scheduleAnnouncement(getInfo, info, minAnnouncementInterval)
+		return
+	}
+	for _, node := range r.cluster.Nodes {
+		r.context.Send(node.ID, wire.RouteAllLoops, &info)
+	}
+}
+
+// scheduleAnnouncement repeats first until its term ends or a newer lock table is announced.
+func (r *Router) scheduleAnnouncement(getInfo func() wire.LeaderInfo, first wire.LeaderInfo, delay time.Duration) {
+	r.context.Schedule(delay, func() {
+		current := getInfo()
+		if current.OpenIndex == first.OpenIndex {
+			r.sendToForwarders(current)
+		}
+		if current.Term == first.Term && current.OpenIndex <= first.OpenIndex {
+			r.scheduleAnnouncement(getInfo, first, min(2*delay, maxAnnouncementInterval))
+		}
+	})
+}
+
+// sendToForwarders reaches each node through one forwarder per dimension, so one failed forwarder delays none.
+func (r *Router) sendToForwarders(info wire.LeaderInfo) {
+	info.Announcer, info.NeedsForwarding = r.context.Node, true
+	for dimension := range backbone.DimensionCount {
+		info.Dimension = uint8(dimension)
+		for _, forwarder := range backbone.New(r.cluster.Nodes).ListForwarders(r.context.Node, dimension) {
+			r.context.Send(forwarder, wire.Route(info.Shard), &info)
+		}
+	}
+}
+
+func (r *Router) forwardAnnouncement(info wire.LeaderInfo) {
+	info.NeedsForwarding = false
+	for _, node := range backbone.New(r.cluster.Nodes).ListGroup(r.context.Node, int(info.Dimension)) {
+		r.context.Send(node, wire.RouteAllLoops, &info)
+	}
+}
