@@ -31,7 +31,7 @@ func New(nodes []Node, shardCount int) *Cluster {
 	cluster.ClusterID = strings.ToLower(rand.Text())
 	cluster.ShardCount = shardCount
 	cluster.InitialNodeCount = len(nodes)
-	cluster.InitialZones = listZones(nodes)
+	cluster.InitialZones = ListZones(nodes)
 	cluster.Nodes = nodes
 	return cluster
 }

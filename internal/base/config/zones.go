@@ -18,8 +18,8 @@ func AssignZones(nodes []Node, zones []string) error {
 	return nil
 }
 
-// listZones returns the zone of each node, or nil if the nodes have no zones.
-func listZones(nodes []Node) (zones []string) {
+// ListZones returns the zone of each node, or nil if the nodes have no zones.
+func ListZones(nodes []Node) (zones []string) {
 	for _, node := range nodes {
 		if node.Zone != "" {
 			zones = append(zones, node.Zone)
@@ -29,7 +29,7 @@ func listZones(nodes []Node) (zones []string) {
 }
 
 func (c *Cluster) validateZones() error {
-	hasZones := listZones(c.Nodes) != nil
+	hasZones := ListZones(c.Nodes) != nil
 	for index, node := range c.Nodes {
 		if hasZones && !namePattern.MatchString(node.Zone) {
 			return fmt.Errorf("nodes[%d].zone is %.80q; expected %s, on all nodes or on none", index, node.Zone, nameSyntax)
@@ -48,11 +48,11 @@ type ZoneMap struct {
 	ActiveZoneCount int
 }
 
-// NewZoneMap returns the ZoneMap of a node list.
-func NewZoneMap(nodes []Node) *ZoneMap {
-	m := &ZoneMap{zoneIndexes: make([]int, NodeList{Nodes: nodes}.getHighestNodeID()+1)}
+// BuildZoneMap returns the ZoneMap of the current node list.
+func (c *Cluster) BuildZoneMap() *ZoneMap {
+	m := &ZoneMap{zoneIndexes: make([]int, c.GetHighestNodeID()+1)}
 	indexes, activeZones := map[string]int{}, map[string]bool{}
-	for _, node := range nodes {
+	for _, node := range c.Nodes {
 		if indexes[node.Zone] == 0 {
 			indexes[node.Zone] = len(indexes) + 1
 		}

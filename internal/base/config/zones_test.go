@@ -30,7 +30,7 @@ func TestInitialReplicasAreInDifferentZones(t *testing.T) {
 	} {
 		cluster := newZonedCluster(t, test.nodeCount, test.zones)
 		require.NoError(t, cluster.Validate())
-		zones, replicaCounts := NewZoneMap(cluster.Nodes), make([]int, test.nodeCount)
+		zones, replicaCounts := cluster.BuildZoneMap(), make([]int, test.nodeCount)
 		for shard := range model.ShardID(cluster.ShardCount) {
 			replicas := cluster.GetInitialReplicas(shard)
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(replicas))), min(ReplicationFactor, test.nodeCount), test)
@@ -57,11 +57,11 @@ func TestInitialReplicasNeverChange(t *testing.T) {
 }
 
 func TestCountMissingZonesIgnoresDrainedZones(t *testing.T) {
-	nodes := newZonedCluster(t, 5, "aaabc").Nodes
-	require.Equal(t, 2, NewZoneMap(nodes).CountMissingZones([]model.NodeID{1, 2, 3}))
-	require.Equal(t, 1, NewZoneMap(nodes).CountMissingZones([]model.NodeID{1, 4, 2}))
-	nodes[4].IsDrained = true
-	require.Zero(t, NewZoneMap(nodes).CountMissingZones([]model.NodeID{1, 4, 2}))
+	cluster := newZonedCluster(t, 5, "aaabc")
+	require.Equal(t, 2, cluster.BuildZoneMap().CountMissingZones([]model.NodeID{1, 2, 3}))
+	require.Equal(t, 1, cluster.BuildZoneMap().CountMissingZones([]model.NodeID{1, 4, 2}))
+	cluster.Nodes[4].IsDrained = true
+	require.Zero(t, cluster.BuildZoneMap().CountMissingZones([]model.NodeID{1, 4, 2}))
 }
 
 func TestInvalidZonesAreRefused(t *testing.T) {

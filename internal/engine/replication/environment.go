@@ -36,6 +36,10 @@ func (e *environment) sendMessage(node model.NodeID, shard model.ShardID, messag
 	e.context.Send(node, wire.Route(shard), message)
 }
 
+func (e *environment) getRebuildTicks() int {
+	return int(e.cluster.Timers.Rebuild / e.cluster.Timers.Heartbeat)
+}
+
 func (e *environment) getReportedLatency() diskLatency { return e.disk.getReportedLatency(e.tickCount) }
 
 // assertInvariant stops the process, because a replica with a broken invariant could lose commits.

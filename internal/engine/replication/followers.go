@@ -74,6 +74,16 @@ func (s *followerSet) selectNodes(nodes []model.NodeID, isSelected func(*followe
 	return selected
 }
 
+// findAbsentVoter returns the first voter that has been silent for more than maxResponseTicks, or 0.
+func (s *followerSet) findAbsentVoter() model.NodeID {
+	for _, node := range s.log.membership.Voters {
+		if node != s.env.self && s.get(node).unresponsiveTicks > maxResponseTicks {
+			return node
+		}
+	}
+	return 0
+}
+
 // handleHeartbeatResponse handles a response of this term, and reports whether the library is to see it too.
 // That is once per follower and tick: the library repeats a full append for each response, and a follower
 // that returns from a pause or a partition sends dozens at once.

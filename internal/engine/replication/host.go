@@ -99,6 +99,10 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		})
 	case kindCreatedShards:
 		return decodeAndHandle(from, envelope.Payload, h.gossip.handleCreatedShards)
+	case kindTargetQuery:
+		return decodeAndHandle(from, envelope.Payload, target.handleTargetQuery)
+	case kindTargetOffer:
+		return decodeAndHandle(from, envelope.Payload, target.handleTargetOffer)
 	default:
 		return fmt.Errorf("unknown replication message kind %d", envelope.Kind)
 	}
@@ -170,6 +174,7 @@ func (h *Host) runTick() {
 	h.env.logShareBytes = maxNodeLogBytes / h.env.context.LoopCount / max(len(h.replicas.open), 1)
 	h.sampleDiskLatency()
 	h.Flush()
+	h.runRebuilds()
 	for _, r := range slices.Clone(h.replicas.open) {
 		r.runTick()
 	}

@@ -19,6 +19,7 @@ type leadership struct {
 	followers       followerSet
 	reconfiguration reconfiguration
 	handovers       handoverPlanner
+	rebuilder       rebuilder
 	snapshots       snapshotSender
 }
 
@@ -38,6 +39,9 @@ func newLeadership(
 	}
 	l.handovers = handoverPlanner{
 		env: env, log: log, applier: applier, followers: &l.followers, transfer: &l.transfer, reconfiguration: &l.reconfiguration,
+	}
+	l.rebuilder = rebuilder{
+		env: env, log: log, followers: &l.followers, reconfiguration: &l.reconfiguration, lastZoneCheckTick: env.tickCount,
 	}
 	l.snapshots = snapshotSender{
 		env: env, raft: node, log: log, peers: peers, applier: applier, followers: &l.followers, scheduler: scheduler,
@@ -59,6 +63,7 @@ func (l *leadership) isEveryCopyLost() bool {
 }
 
 func (l *leadership) runTick() {
+	l.peers.absentVoter = l.followers.findAbsentVoter()
 	l.raft.SendHeartbeats()
 	l.transfer.runTick()
 	if !l.transfer.isActive() {

@@ -15,6 +15,8 @@ const (
 	kindSnapshotChunk
 	kindSnapshotReply
 	kindCreatedShards
+	kindTargetQuery
+	kindTargetOffer
 )
 
 // controlMessage is a pointer to a message other than raftMessage.

@@ -29,6 +29,8 @@ type peerSet struct {
 	incarnation uint64
 	round       queryRound
 	known       []*peer
+	// absentVoter is a voter that does not answer the leader, or 0. Heartbeats carry it to the followers.
+	absentVoter model.NodeID
 	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.
 	isClosed bool
 }
@@ -98,7 +100,9 @@ func (p *peerSet) sendToAll(nodes []model.NodeID, message *raftpb.Message) {
 
 func (p *peerSet) sendHeartbeat(message *raftpb.Message, replicatedIndex uint64) {
 	setSendTime(message, p.env.context.Now())
-	p.env.outbound.Heartbeat = heartbeatFields{DiskLatency: p.env.getReportedLatency(), ReplicatedIndex: replicatedIndex}
+	p.env.outbound.Heartbeat = heartbeatFields{
+		DiskLatency: p.env.getReportedLatency(), ReplicatedIndex: replicatedIndex, AbsentVoter: p.absentVoter,
+	}
 	p.sendRaftMessage(message)
 }
 

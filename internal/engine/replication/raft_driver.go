@@ -96,6 +96,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 		d.earlierLeases.assumeRenewal()
 		d.election.recordHeartbeat(message.Term, heartbeat.DiskLatency)
 		d.log.replicatedIndex = heartbeat.ReplicatedIndex
+		d.peers.absentVoter = heartbeat.AbsentVoter
 	case raftpb.MsgHeartbeatResp:
 		sendTime := takeSendTime(message)
 		if d.leadership != nil && message.Term == d.log.getTerm() {

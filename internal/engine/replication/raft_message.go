@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -31,6 +32,7 @@ type heartbeatFields struct {
 	DiskLatency diskLatency
 	// ReplicatedIndex, from the leader, is held by all members.
 	ReplicatedIndex uint64
+	AbsentVoter     model.NodeID // see peerSet.absentVoter
 	// AcceptsLeadership and Damage describe the follower.
 	AcceptsLeadership bool
 	Damage            storage.Damage
@@ -40,6 +42,7 @@ func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.Int(c, &f.DiskLatency.median)
 	codec.Int(c, &f.DiskLatency.peak)
 	codec.Int(c, &f.ReplicatedIndex)
+	codec.Int(c, &f.AbsentVoter)
 	codec.Bool(c, &f.AcceptsLeadership)
 	codec.Int(c, &f.Damage)
 }

@@ -15,6 +15,7 @@ type Stats struct {
 	SnapshotBytesSent  uint64 `json:"snapshot_bytes_sent"`
 	SnapshotsInstalled uint64 `json:"snapshots_installed"`
 	MembershipChanges  uint64 `json:"membership_changes"`
+	RebuildsStarted    uint64 `json:"rebuilds_started"`
 
 	Replicas           uint64 `json:"replicas"`
 	Leaders            uint64 `json:"leaders"`
@@ -24,6 +25,7 @@ type Stats struct {
 	SlowReplicas       uint64 `json:"slow_replicas"`      // followers whose disk is much slower than their leader's
 	DamagedReplicas    uint64 `json:"damaged_replicas"`   // see ReplicaStatus.IsDamaged
 	DataLostReplicas   uint64 `json:"data_lost_replicas"` // see ReplicaStatus.IsDataLost
+	CriticalReplicas   uint64 `json:"critical_replicas"`  // see ReplicaStatus.IsCritical
 }
 
 func (s *Stats) listFields() []*uint64 {
@@ -31,7 +33,7 @@ func (s *Stats) listFields() []*uint64 {
 		&s.ElectionsStarted, &s.ElectionsWon, &s.StepDowns, &s.HandoversStarted, &s.EntriesProposed, &s.EntriesApplied,
 		&s.MessagesSent, &s.Syncs, &s.Checkpoints, &s.SnapshotsSent, &s.SnapshotBytesSent, &s.SnapshotsInstalled,
 		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops, &s.SlowReplicas,
-		&s.DamagedReplicas, &s.DataLostReplicas,
+		&s.DamagedReplicas, &s.DataLostReplicas, &s.RebuildsStarted, &s.CriticalReplicas,
 	}
 }
 
@@ -62,6 +64,7 @@ func (h *Host) GetStats() Stats {
 		incrementIf(isRecovering(r), &stats.RecoveringReplicas)
 		incrementIf(isDamaged(r), &stats.DamagedReplicas)
 		incrementIf(isDataLost(r), &stats.DataLostReplicas)
+		incrementIf(isCritical(r), &stats.CriticalReplicas)
 	}
 	return stats
 }

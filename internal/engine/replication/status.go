@@ -48,6 +48,10 @@ type ReplicaStatus struct {
 	IsDamaged bool `json:"damaged"`
 	// IsDataLost means that the replica keeps its shard stopped, for the reason in ErrDataLost.
 	IsDataLost bool `json:"data_lost"`
+	// IsCritical means that stopping this replica stops its shard.
+	IsCritical bool `json:"critical"`
+	// AbsentVoter is a voter that does not answer the leader, or 0.
+	AbsentVoter model.NodeID `json:"absent_voter,omitempty"`
 }
 
 // GetReplicaStatuses returns the status of each replica, in shard order.
@@ -69,6 +73,7 @@ func buildStatus(r *replica) ReplicaStatus {
 		LastIndex: r.log.memory.getLastIndex(), CommitIndex: r.log.getCommitIndex(),
 		AppliedIndex: r.log.applied.Index, CheckpointIndex: r.checkpointer.durable.Index,
 		IsRecovering: isRecovering(r), IsDamaged: isDamaged(r), IsDataLost: isDataLost(r),
+		IsCritical: isCritical(r), AbsentVoter: r.peers.absentVoter,
 	}
 	if leader := r.driver.leadership; leader != nil {
 		followers := &leader.followers

@@ -54,6 +54,7 @@ var (
 	counterRotations            = declareCounter("event log: rotated")
 	counterSnapshots            = declareCounter("replication: snapshot installed")
 	counterMembershipChanges    = declareCounter("replication: membership change applied")
+	counterRebuilds             = declareCounter("replication: replica rebuilt on another node")
 	counterUnavailableReplies   = declareCounter("reply: a shard was unavailable")
 	counterUnknownReplies       = declareCounter("reply: a commit's outcome was unknown")
 	counterVerifiedRuns         = declareCounter("run: also checked by verify")
@@ -91,6 +92,7 @@ func (c Coverage) addEngineStats(stopped *engine.Engine) {
 	replicationStats := stopped.Replication().GetStats()
 	c[counterSnapshots] += replicationStats.SnapshotsInstalled
 	c[counterMembershipChanges] += replicationStats.MembershipChanges
+	c[counterRebuilds] += replicationStats.RebuildsStarted
 	c[counterOutOfOrderGrants] += stopped.GetStats().OutOfOrderGrants
 }
 

@@ -26,6 +26,7 @@ type plan struct {
 	duration   time.Duration
 	nodeCount  int
 	shardCount int
+	zones      []string // given to the nodes in rotation
 	// maxLoopCount bounds the event loop count, which is drawn at each start of a node.
 	maxLoopCount int
 	detector     config.Detector
@@ -106,6 +107,12 @@ func drawPlan(random randomSource) plan {
 	}
 	p.timers = drawTimers(random, p.networkLatency+p.diskLatency+p.schedulingLatency)
 	p.workload = drawWorkload(random, p.networkLatency)
+	if random.drawBool(40) {
+		p.timers.Rebuild = time.Second
+	}
+	if p.nodeCount >= config.ReplicationFactor && random.drawBool(40) {
+		p.zones = []string{"a", "b", "c"}
+	}
 	return p
 }
 

@@ -57,6 +57,7 @@ func newWorld(p plan, random randomSource, options Options) *world {
 		w.cluster.Nodes = append(w.cluster.Nodes, config.Node{ID: id})
 		w.nodes = append(w.nodes, newNode(w, id))
 	}
+	w.assignZones()
 	w.network = newNetwork(w)
 	w.faults = &faultInjector{world: w}
 	w.locks = newLockOracle(w)
@@ -66,6 +67,13 @@ func newWorld(p plan, random randomSource, options Options) *world {
 		w.recording = &verify.Recording{ShardCount: p.shardCount, HasAlignedClocks: !p.keepsClockSteps}
 	}
 	return w
+}
+
+func (w *world) assignZones() {
+	if err := config.AssignZones(w.cluster.Nodes, w.plan.zones); err != nil {
+		panic(err)
+	}
+	w.cluster.InitialZones = config.ListZones(w.cluster.Nodes)
 }
 
 func (w *world) schedule(delay time.Duration, callback func()) *timers.Timer {

@@ -1,0 +1,112 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+const (
+	// maxConcurrentRebuilds bounds the shards that a Host leads and that search for a target or copy a replica.
+	maxConcurrentRebuilds = 2
+	// searchIntervalTicks lets a Host's last rebuild reach its target before the next search reads the replica counts.
+	searchIntervalTicks = 4
+	// maxCopySilenceTicks is a target's silence after which its copy no longer counts toward that bound.
+	maxCopySilenceTicks = 50
+	// searchesPerRebuildDelay is how often per Timers.Rebuild a search without a result is repeated.
+	searchesPerRebuildDelay = 10
+)
+
+// rebuilder replaces a desired replica that has been silent for Timers.Rebuild, or that shares a zone needlessly.
+// It only changes the desired replicas. A wrong suspicion therefore costs a copy and never a commit:
+// reconfiguration needs a quorum, and removes a voter only after its replacement has caught up.
+type rebuilder struct {
+	env             *environment
+	log             *replicaLog
+	followers       *followerSet
+	reconfiguration *reconfiguration
+
+	search            *targetSearch // nil unless a search is in progress
+	nextSearchTick    int
+	lastZoneCheckTick int
+}
+
+// isActive also counts an operator's move, which uses the same disks and links.
+func (r *rebuilder) isActive() bool {
+	members := &r.log.membership
+	return r.search != nil || !r.reconfiguration.isIdle() || slices.ContainsFunc(members.Desired, func(node model.NodeID) bool {
+		return !slices.Contains(members.Voters, node) && r.followers.get(node).unresponsiveTicks < maxCopySilenceTicks
+	})
+}
+
+func (r *rebuilder) isSilent(f *follower) bool { return f.unresponsiveTicks > r.env.getRebuildTicks() }
+
+// startSearch reports whether a replica is due for replacement and has candidates.
+func (r *rebuilder) startSearch() (isStarted bool) {
+	env, members := r.env, &r.log.membership
+	if env.getRebuildTicks() == 0 || env.tickCount < r.nextSearchTick || r.isActive() {
+		return false
+	}
+	if silentNodes := r.followers.selectNodes(members.Desired, r.isSilent); silentNodes != nil {
+		r.search = newTargetSearch(env, members, silentNodes[0], reasonSilent)
+		r.nextSearchTick = env.tickCount + env.getRebuildTicks()/searchesPerRebuildDelay
+	} else if env.tickCount >= r.lastZoneCheckTick+env.getRebuildTicks() {
+		r.lastZoneCheckTick = env.tickCount
+		if node := findZoneDuplicate(env.cluster.BuildZoneMap(), members.Desired); node != 0 {
+			r.search = newTargetSearch(env, members, node, reasonSharedZone)
+		}
+	}
+	r.advanceSearch()
+	return r.search != nil
+}
+
+// findZoneDuplicate returns the least preferred replica that should move to another zone, or 0.
+func findZoneDuplicate(zones *config.ZoneMap, desired []model.NodeID) model.NodeID {
+	for index, node := range slices.Backward(desired) {
+		if zones.SharesZone(node, desired[:index]) && zones.CountMissingZones(desired) > 0 {
+			return node
+		}
+	}
+	return 0
+}
+
+// advanceSearch runs once per tick.
+func (r *rebuilder) advanceSearch() {
+	search, members := r.search, &r.log.membership
+	switch {
+	case search == nil:
+	case members.Position != search.membershipPosition || !r.reconfiguration.isIdle(),
+		search.reason == reasonSilent && !r.isSilent(r.followers.get(search.source)):
+		r.search = nil
+	case !search.isComplete():
+		search.sendQueries(r.log.state.shard)
+	default:
+		r.search = nil
+		if target := search.selectTarget(); target != 0 {
+			r.env.stats.RebuildsStarted++
+			r.env.context.Logger.Info("rebuilding a replica on another node",
+				"shard", r.log.state.shard, "source", search.source, "target", target, "reason", search.reason)
+			r.reconfiguration.requested = addNode(removeNode(members.Desired, search.source), target)
+		}
+	}
+}
+
+// runRebuilds advances the searches of the Host's leaders, and starts at most one.
+func (h *Host) runRebuilds() {
+	activeCount := 0
+	for _, r := range h.replicas.open {
+		if leader := r.driver.leadership; leader != nil && leader.rebuilder.isActive() {
+			leader.rebuilder.advanceSearch()
+			activeCount++
+		}
+	}
+	if activeCount >= maxConcurrentRebuilds || (h.env.tickCount+int(h.env.self))%searchIntervalTicks != 0 {
+		return
+	}
+	for _, r := range h.replicas.open {
+		if leader := r.driver.leadership; leader != nil && leader.rebuilder.startSearch() {
+			return
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// isCritical reports whether the replica's shard has a leader, and would have no responsive quorum without the replica.
+func isCritical(r *replica) bool {
+	voters := r.log.membership.Voters
+	isRemaining := func(node model.NodeID) bool { return node != r.env.self && node != r.peers.absentVoter }
+	return r.election.leader != 0 && slices.Contains(voters, r.env.self) && !hasQuorum(voters, isRemaining)
+}
+
+// CheckStop returns an error if stopping the node with these replicas would stop a shard.
+func CheckStop(replicas []ReplicaStatus) error {
+	var shards []model.ShardID
+	var absentVoters []model.NodeID
+	for index := range replicas {
+		if replica := &replicas[index]; replica.IsCritical {
+			shards, absentVoters = append(shards, replica.Shard), append(absentVoters, replica.AbsentVoter)
+		}
+	}
+	if shards == nil {
+		return nil
+	}
+	message := fmt.Sprintf("stopping this node stops %d shards (first: shard %d)", len(shards), slices.Min(shards))
+	slices.Sort(absentVoters)
+	if nodes := removeNode(slices.Compact(absentVoters), 0); len(nodes) > 0 {
+		message += fmt.Sprintf(", and after a restart they stay stopped until nodes %v run", nodes)
+	}
+	return errors.New(message)
+}
