@@ -181,6 +181,9 @@ func newFaultInjector(t *testing.T, seed uint64) *faultInjector {
 	for len(c.nodes) < nodeCount {
 		c.addNode()
 	}
+	if seed%3 == 0 {
+		c.config.Timers.Rebuild = time.Second
+	}
 	if c.random.IntN(3) > 0 {
 		c.lossRate, c.duplicationRate = c.random.Float64()*0.1, c.random.Float64()*0.1
 		c.networkJitter = c.drawDuration(60 * time.Millisecond)
@@ -272,7 +275,7 @@ func TestRandomFaultsAreDeterministicAndReachAllMechanisms(t *testing.T) {
 		sum.Add(&stats)
 	}
 	require.NotContains(t, []uint64{
-		sum.StepDowns, sum.HandoversStarted, sum.Checkpoints, sum.SnapshotsInstalled, sum.MembershipChanges,
+		sum.StepDowns, sum.HandoversStarted, sum.Checkpoints, sum.SnapshotsInstalled, sum.MembershipChanges, sum.RebuildsStarted,
 	}, uint64(0))
 	t.Logf("%+v", sum)
 }

@@ -80,7 +80,8 @@ func (w *witnessSet) listAwaitedNodes() []model.NodeID {
 	return slices.DeleteFunc(w.listNodes(), w.hasReported)
 }
 
-// mayHaveMoved reports whether the shard's membership may differ from its initial one.
+// mayHaveMoved reports whether the shard is known to have moved, or an operator may have moved it. A rebuild
+// needs no new node list. Its former members rely on the observers' registries, and on notifyFormerInitialNodes.
 func (w *witnessSet) mayHaveMoved() bool {
 	return !w.log.state.newestMembership.isInitial() || !w.env.cluster.HasInitialNodeList()
 }

@@ -67,6 +67,10 @@ func (o *Options) Validate() error {
 	if slices.Contains(o.Kinds, SlowDial) && nodeCount > maxSlowDialNodes {
 		return fmt.Errorf("fault %s allows at most %d nodes, not %d", SlowDial, maxSlowDialNodes, nodeCount)
 	}
+	zoneCount := len(slices.Compact(slices.Sorted(slices.Values(o.Cluster.Zones))))
+	if slices.Contains(o.Kinds, KillZone) && zoneCount < config.ReplicationFactor {
+		return fmt.Errorf("fault %s requires at least %d different --zones, not %d", KillZone, config.ReplicationFactor, zoneCount)
+	}
 	if _, err := os.Stat(filepath.Join(o.Cluster.Directory, config.FileName)); err == nil {
 		return fmt.Errorf("%s already holds a cluster; faults destroy data, so choose a new directory", o.Cluster.Directory)
 	}

@@ -98,6 +98,8 @@ func (i *injector) injectFault(ctx context.Context, fault plannedFault) error {
 		return i.injectLatentDamage(ctx, fault)
 	case fault.kind == ClientKill:
 		return i.injectClientKill(ctx, fault)
+	case fault.kind == KillZone && len(i.listAvailableShards(fault.nodes)) < i.cluster.Config.ShardCount:
+		return errors.New("the zone holds the majority of a shard's replicas")
 	case fault.kind == Pause:
 		return i.runFault(ctx, fault,
 			func() error { return i.cluster.PauseNodes(fault.nodes...) },

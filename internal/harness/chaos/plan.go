@@ -17,6 +17,7 @@ type Kind string
 const (
 	Kill             Kind = "kill"
 	KillAll          Kind = "kill-all"
+	KillZone         Kind = "kill-zone"
 	Pause            Kind = "pause"
 	Partition        Kind = "partition"
 	OneWayPartition  Kind = "one-way-partition"
@@ -43,8 +44,8 @@ var AllKinds = []Kind{
 // need Linux and pass every write through this process. Name them to test handovers; see journal/slow-disks.md.
 var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
 
-// KnownKinds lists every kind of fault. SlowDial must be named, because it delays the dials of the whole run.
-var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds)
+// KnownKinds lists every kind of fault. KillZone must be named, because it needs zones. SlowDial must be named, because it delays the dials of the whole run.
+var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, []Kind{KillZone})
 
 // ParseKinds parses fault names. "all" stands for AllKinds, and a repeated name is injected more often.
 func ParseKinds(names []string) ([]Kind, error) {
@@ -161,6 +162,9 @@ func (p *planner) drawNodes(kind Kind, candidates []model.NodeID) []model.NodeID
 			return candidates[:min(len(candidates), maxLineNodes)]
 		}
 		return candidates[:2]
+	case KillZone:
+		zone := p.getZone(candidates[0])
+		return slices.DeleteFunc(candidates, func(id model.NodeID) bool { return p.getZone(id) != zone })
 	case PartialPartition:
 		return candidates[:2]
 	case Partition:
@@ -168,6 +172,11 @@ func (p *planner) drawNodes(kind Kind, candidates []model.NodeID) []model.NodeID
 	default:
 		return candidates[:1]
 	}
+}
+
+func (p *planner) getZone(id model.NodeID) string {
+	zones := p.options.Cluster.Zones
+	return zones[int(id-1)%len(zones)]
 }
 
 func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {

@@ -8,5 +8,5 @@ func newClusterCommand() *cobra.Command {
 	return newCommandGroup("cluster", "Run a local cluster, prepare one for several machines, or change its nodes",
 		newClusterUpCommand(), newClusterInitCommand(), newIssueCertificateCommand(), newClusterCheckCommand(),
 		newAddNodeCommand(), newDrainCommand(), newRemoveNodeCommand(), newReplaceNodeCommand(),
-		newRebalanceCommand(), newWaitCommand())
+		newRebalanceCommand(), newWaitCommand(), newCheckStopCommand())
 }

@@ -14,6 +14,7 @@ import (
 
 type clusterInitFlags struct {
 	hosts           []string
+	zones           []string
 	shardCount      int
 	outputDirectory string
 	listenHost      string
@@ -34,6 +35,7 @@ PORT, PORT+1 and PORT+2. PORT defaults to %d, or for a repeated HOST to the next
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.hosts, "hosts", nil, "comma-separated host of each node")
+	registerZonesFlag(command, &options.zones)
 	flags.IntVar(&options.shardCount, "shards", config.DefaultShardCount, "number of shards; it cannot change later")
 	flags.StringVar(&options.outputDirectory, "output-dir", "", "directory for cluster.yaml and the certificates")
 	flags.StringVar(&options.listenHost, "listen-host", "", "host that each node binds instead of its own, such as 0.0.0.0")
@@ -53,6 +55,9 @@ func (f *clusterInitFlags) buildConfig() (*config.Cluster, error) {
 	nodes, err := config.ParseHosts(f.hosts)
 	if err != nil {
 		return nil, fmt.Errorf("--hosts: %w", err)
+	}
+	if err := config.AssignZones(nodes, f.zones); err != nil {
+		return nil, fmt.Errorf("--zones: %w", err)
 	}
 	for index := range nodes {
 		nodes[index].ListenHost = f.listenHost

@@ -13,7 +13,8 @@ func newRebalanceCommand() *cobra.Command {
 		Use:   "rebalance --config FILE",
 		Short: "Spread replicas and leaders evenly",
 		Long: `Moves as few replicas and leaders as it can to spread them evenly over the nodes that are not drained,
-which must all run. A replica is deleted only after its replacement has caught up. No transaction ends.`,
+which must all run, and each shard over different zones.
+A replica is deleted only after its replacement has caught up. No transaction ends.`,
 	}
 	bindMoveOperation(command, func(ctx context.Context, operator *placement.Operator) (*placement.View, string, error) {
 		view, err := operator.Rebalance(ctx)

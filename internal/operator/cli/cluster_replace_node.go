@@ -24,7 +24,7 @@ The new machine starts with an empty data directory. The old one must never star
 		if err == nil {
 			err = operator.ReplaceNode(ctx, node)
 		}
-		return nil, fmt.Sprintf(`node %d is now at %s: start it with a copy of the configuration, then run "cluster wait"`,
+		return nil, fmt.Sprintf(`node %d is now at %s: start it with a copy of the configuration, then run "cluster rebalance"`,
 			node.ID, node.PeerAddress), err
 	})
 	return command

@@ -18,6 +18,7 @@ func registerLocalClusterFlags(command *cobra.Command, options *localcluster.Opt
 		fmt.Sprintf("number of node processes (default %d for a new cluster)", localcluster.DefaultNodeCount))
 	flags.IntVar(&options.ShardCount, "shards", 0,
 		fmt.Sprintf("number of shards (default %d for a new cluster)", config.DefaultShardCount))
+	registerZonesFlag(command, &options.Zones)
 	// TLS keeps out other users of the machine. It is off because it costs CPU and the ports are
 	// on loopback; turn it on for a shared machine. See journal/local-cluster-and-chaos.md.
 	flags.BoolVar(&options.TLS, "tls", false, "issue certificates and require mutual TLS on all ports")
@@ -28,6 +29,11 @@ func registerLocalClusterFlags(command *cobra.Command, options *localcluster.Opt
 		}
 		return nil
 	}
+}
+
+func registerZonesFlag(command *cobra.Command, zones *[]string) {
+	command.Flags().StringSliceVar(zones, "zones", nil,
+		"comma-separated zone of each node; a shorter `LIST` repeats. A shard's replicas go to different zones")
 }
 
 // classifyLocalClusterError marks an error in the flags or in cluster.yaml as a usage error.

@@ -75,6 +75,7 @@ type machineFlags struct {
 	id         uint32
 	host       string
 	listenHost string
+	zone       string
 }
 
 func (f *machineFlags) register(command *cobra.Command, idUsage string) {
@@ -82,6 +83,7 @@ func (f *machineFlags) register(command *cobra.Command, idUsage string) {
 	command.Flags().StringVar(&f.host, "host", "",
 		fmt.Sprintf("`HOST[:PORT]` of the machine; it uses PORT (default %d) and the next two ports", config.DefaultBasePort))
 	command.Flags().StringVar(&f.listenHost, "listen-host", "", "host that the node binds instead of its own, such as 0.0.0.0")
+	command.Flags().StringVar(&f.zone, "zone", "", "zone of the machine, if the nodes have zones; a replaced node otherwise keeps its own")
 	requireFlags(command, "host")
 }
 
@@ -90,7 +92,7 @@ func (f *machineFlags) buildNode() (config.Node, error) {
 	if err != nil {
 		return config.Node{}, usageError{fmt.Errorf("--host: %w", err)}
 	}
-	nodes[0].ID, nodes[0].ListenHost = model.NodeID(f.id), f.listenHost
+	nodes[0].ID, nodes[0].ListenHost, nodes[0].Zone = model.NodeID(f.id), f.listenHost, f.zone
 	return nodes[0], nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/admin"
@@ -31,6 +32,7 @@ type NodeSummary struct {
 	Recovering       int    `json:"recovering_replicas"`
 	OpenTransactions uint64 `json:"open_transactions"`
 	Waiters          uint64 `json:"waiters"`
+	Zone             string `json:"zone,omitempty"`
 }
 
 // Status is the health of a cluster.
@@ -47,7 +49,11 @@ type Status struct {
 	MovingShards []model.ShardID `json:"moving_shards"`
 	// DamagedShards have a damaged replica, and no undamaged one on a reachable node.
 	DamagedShards []model.ShardID `json:"damaged_shards"`
-	Nodes         []NodeSummary   `json:"nodes"`
+	// SharedZoneShards have their replicas in fewer zones than they could.
+	SharedZoneShards []model.ShardID `json:"shared_zone_shards"`
+	// CriticalNodes cannot stop or restart without stopping a shard.
+	CriticalNodes []model.NodeID `json:"critical_nodes"`
+	Nodes         []NodeSummary  `json:"nodes"`
 }
 
 type nodeReport struct {
@@ -80,7 +86,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 		time.Sleep(recheckDelay)
 	}
 	status := &Status{
-		ShardCount: cluster.ShardCount, Problems: []string{},
+		ShardCount: cluster.ShardCount, Problems: []string{}, CriticalNodes: []model.NodeID{},
 		UnavailableShards: []model.ShardID{}, DegradedShards: []model.ShardID{}, MovingShards: []model.ShardID{},
 	}
 	status.classifyShards(shards)
@@ -89,21 +95,25 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 		status.Problems = append(status.Problems, err.Error())
 	}
 	for index := range results {
-		status.addNode(cluster.Nodes[index].AdminAddress, &results[index])
+		status.addNode(&cluster.Nodes[index], &results[index])
 	}
 	status.addDamage(results)
+	if status.SharedZoneShards = listSharedZoneShards(cluster, collectVoters(results)); len(status.SharedZoneShards) > 0 {
+		status.Problems = append(status.Problems, describeSharedZones(status.SharedZoneShards))
+	}
 	status.IsHealthy = len(status.Problems) == 0
 	return status
 }
 
-func (s *Status) addNode(address string, result *nodeResult[nodeReport]) {
+func (s *Status) addNode(listed *config.Node, result *nodeResult[nodeReport]) {
 	node := &result.value.status
 	isRecovering := slices.ContainsFunc(result.value.replicas, func(replica replication.ReplicaStatus) bool {
 		return replica.IsRecovering &&
 			(slices.Contains(s.DegradedShards, replica.Shard) || slices.Contains(s.UnavailableShards, replica.Shard))
 	})
 	summary := NodeSummary{
-		Node: result.node, Address: address, State: getNodeState(node, isRecovering), Leaders: len(node.ServingShards),
+		Node: result.node, Address: listed.AdminAddress, Zone: listed.Zone,
+		State: getNodeState(node, isRecovering), Leaders: len(node.ServingShards),
 		Replicas: len(result.value.replicas), Recovering: node.RecoveringReplicas,
 		OpenTransactions: node.Stats.OpenTransactions, Waiters: node.Stats.Waiters,
 	}
@@ -111,6 +121,9 @@ func (s *Status) addNode(address string, result *nodeResult[nodeReport]) {
 		summary.State = "unreachable"
 	} else if summary.State != stateHealthy {
 		s.Problems = append(s.Problems, fmt.Sprintf("node %d: %s", result.node, summary.State))
+	}
+	if node.Replication.CriticalReplicas > 0 {
+		s.CriticalNodes = append(s.CriticalNodes, result.node)
 	}
 	s.Nodes = append(s.Nodes, summary)
 }
@@ -203,6 +216,10 @@ func (s *Status) WriteText(output io.Writer) error {
 	fmt.Fprintf(t, "\n%s\n", s.FormatSummary())
 	if len(s.MovingShards) > 0 {
 		fmt.Fprintf(t, "  %d shards are moving a replica\n", len(s.MovingShards))
+	}
+	if len(s.CriticalNodes) > 0 {
+		fmt.Fprintf(t, "  stopping or restarting any of these nodes stops shards: %s\n",
+			formatRanges(slices.Sorted(slices.Values(s.CriticalNodes))))
 	}
 	for _, problem := range s.Problems {
 		fmt.Fprintf(t, "  %s\n", problem)

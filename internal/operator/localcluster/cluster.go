@@ -32,6 +32,8 @@ type Options struct {
 	// NodeCount and ShardCount must match a reopened cluster. Zero means the existing value or the default.
 	NodeCount  int
 	ShardCount int
+	// Zones are given to the nodes in rotation. Unless empty, they must match a reopened cluster.
+	Zones []string
 	// TLS issues certificates, so that all ports require mutual TLS.
 	TLS bool
 	// Configure, if set, edits the configuration of a new cluster before it is saved.

@@ -44,11 +44,14 @@ func (c *Cluster) prepareDirectory() error {
 
 func (c *Cluster) matchOptions() error {
 	nodeCount, shardCount := len(c.Config.Nodes), c.Config.ShardCount
+	zonedNodes := slices.Clone(c.Config.Nodes)
 	switch {
 	case cmp.Or(c.options.NodeCount, nodeCount) != nodeCount:
 		return fmt.Errorf("%s has %d nodes, not %d", c.ConfigPath, nodeCount, c.options.NodeCount)
 	case cmp.Or(c.options.ShardCount, shardCount) != shardCount:
 		return fmt.Errorf("%s has %d shards, not %d", c.ConfigPath, shardCount, c.options.ShardCount)
+	case config.AssignZones(zonedNodes, c.options.Zones) != nil || !slices.Equal(zonedNodes, c.Config.Nodes):
+		return fmt.Errorf("%s has zones %v, not %v", c.ConfigPath, config.ListZones(c.Config.Nodes), c.options.Zones)
 	case c.options.TLS && c.Config.CertificateDirectory == "":
 		return fmt.Errorf("%s was created without TLS", c.ConfigPath)
 	}
@@ -65,6 +68,9 @@ func (c *Cluster) createConfig() (err error) {
 		if nodes[index], err = c.allocatePorts(model.NodeID(index + 1)); err != nil {
 			return err
 		}
+	}
+	if err := config.AssignZones(nodes, c.options.Zones); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
 	c.Config = config.New(nodes, cmp.Or(c.options.ShardCount, config.DefaultShardCount))
 	scaleLimits(&c.Config.Limits, nodeCount)

@@ -37,11 +37,16 @@ type fixture struct {
 	operatorConfigPath string
 }
 
-func startFixture(t *testing.T, nodeCount int) *fixture {
+func startFixture(t *testing.T, nodeCount int, edits ...func(*config.Cluster)) *fixture {
 	t.Parallel()
 	cluster, err := localcluster.Open(localcluster.Options{
 		Executable: clustertest.BuildBinary(t), Directory: t.TempDir(), NodeCount: nodeCount, ShardCount: shardCount, TLS: true,
-		Configure: func(cluster *config.Cluster) { cluster.Limits.EventLoops = 2 },
+		Configure: func(cluster *config.Cluster) {
+			cluster.Limits.EventLoops = 2
+			for _, edit := range edits {
+				edit(cluster)
+			}
+		},
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

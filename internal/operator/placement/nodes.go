@@ -11,6 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 )
 
 // AddNode issues the certificate of node and adds it to the node list. An ID of 0 selects the ID of
@@ -59,6 +60,7 @@ func (o *Operator) ReplaceNode(ctx context.Context, replacement config.Node) err
 	nodes, err := o.editNodes(ids, func(node *config.Node) {
 		replacement.IsDrained = node.IsDrained
 		replacement.ListenHost = cmp.Or(replacement.ListenHost, node.ListenHost)
+		replacement.Zone = cmp.Or(replacement.Zone, node.Zone)
 		*node = replacement
 	})
 	if err != nil {
@@ -101,6 +103,19 @@ func (o *Operator) RemoveNodes(ctx context.Context, ids []model.NodeID) (*View, 
 	return o.WaitUntilHealthy(ctx)
 }
 
+// CheckStop returns an error if stopping or restarting node id would stop a shard.
+func (o *Operator) CheckStop(ctx context.Context, id model.NodeID) error {
+	if _, isListed := o.cluster.FindNode(id); !isListed {
+		return o.newUnlistedNodeError(id)
+	}
+	placement, err := o.client.GetPlacement(ctx, id)
+	return cmp.Or(err, replication.CheckStop(placement.Replicas))
+}
+
+func (o *Operator) newUnlistedNodeError(id model.NodeID) error {
+	return fmt.Errorf("%w: %s does not list node %d", ErrInvalidRequest, o.options.ConfigPath, id)
+}
+
 func (o *Operator) isRemoved(id model.NodeID) bool {
 	_, isListed := o.cluster.FindNode(id)
 	return !isListed && id <= o.cluster.GetHighestNodeID()
@@ -112,7 +127,7 @@ func (o *Operator) editNodes(ids []model.NodeID, edit func(*config.Node)) ([]con
 	for _, id := range ids {
 		index := slices.IndexFunc(nodes, func(node config.Node) bool { return node.ID == id })
 		if index < 0 {
-			return nil, fmt.Errorf("%w: %s does not list node %d", ErrInvalidRequest, o.options.ConfigPath, id)
+			return nil, o.newUnlistedNodeError(id)
 		}
 		edit(&nodes[index])
 	}
@@ -126,9 +141,13 @@ func (o *Operator) validateNodes(nodes []config.Node) error {
 	return nil
 }
 
-// publishNodes writes nodes to the operator's file and distributes them. It refuses to
-// overwrite a list that view shows to have diverged from the operator's.
 func (o *Operator) publishNodes(ctx context.Context, view *View, nodes []config.Node) error {
+	return o.publishList(ctx, view, o.cluster.ReviseNodes(nodes).GetNodeList())
+}
+
+// publishList writes list to the operator's file and distributes them. It refuses to
+// overwrite a list that view shows to have diverged from the operator's.
+func (o *Operator) publishList(ctx context.Context, view *View, list config.NodeList) error {
 	digest := o.cluster.GetNodeList().ComputeDigest()
 	for _, node := range view.nodes {
 		if node.err == nil && node.placement.Revision == o.cluster.Revision && node.placement.NodeListDigest != digest {
@@ -136,7 +155,7 @@ func (o *Operator) publishNodes(ctx context.Context, view *View, nodes []config.
 				node.ID, o.options.ConfigPath, o.cluster.Revision)
 		}
 	}
-	if list := o.cluster.ReviseNodes(nodes).GetNodeList(); list.Revision != o.cluster.Revision {
+	if list.Revision != o.cluster.Revision {
 		if err := config.SaveNodeList(o.options.ConfigPath, list); err != nil {
 			return err
 		}

@@ -14,35 +14,59 @@ import (
 // Assignment lists, by shard, the nodes of the replicas. The first is the preferred leader.
 type Assignment [][]model.NodeID
 
-// Plan returns an assignment to nodes, which must not be empty, in which their replica counts differ by at
-// most one and their leader counts as little as those replicas allow. It keeps what it can of current.
-func Plan(current Assignment, nodes []model.NodeID) Assignment {
-	p := planner{current: current, planned: make(Assignment, len(current)), nodes: nodes}
+// Plan returns an assignment to the nodes of cluster that are not drained, which must exist. Each shard is in
+// as many zones as possible. The nodes' replica counts differ as little as the zones allow, and their
+// leader counts as little as those replicas allow. It keeps what it can of current.
+func Plan(current Assignment, cluster *config.Cluster) Assignment {
+	p := planner{
+		current: current, planned: make(Assignment, len(current)), nodes: listActiveNodes(cluster), zones: cluster.BuildZoneMap(),
+	}
+	p.replicasPerShard = min(config.ReplicationFactor, len(p.nodes))
 	p.keepReplicas()
 	p.addMissingReplicas()
-	for p.reassignNewReplicas() {
-	}
-	p.balanceReplicas()
+	p.balanceReplicas(costOfNewReplica)
+	p.moveReplicasDirectly()
+	p.balanceReplicas(costOfLeader)
 	p.chooseLeaders()
-	for p.improveLeaderBalance() {
-	}
+	p.balanceLeaders()
 	return p.planned
 }
+
+// The cost of moving a planned replica. A new one is copied in any case, and a leader also needs a handover.
+const (
+	costOfNewReplica = iota
+	costOfFollower
+	costOfLeader
+)
 
 type planner struct {
 	current, planned            Assignment
 	nodes                       []model.NodeID
+	zones                       *config.ZoneMap
+	replicasPerShard            int
 	replicaCounts, leaderCounts nodeCounts
 }
 
 func (p *planner) keepReplicas() {
 	for shard, replicas := range p.current {
 		for _, node := range replicas {
-			if slices.Contains(p.nodes, node) && len(p.planned[shard]) < config.ReplicationFactor {
+			if slices.Contains(p.nodes, node) && p.canJoin(node, p.planned[shard]) {
 				p.addReplica(shard, node)
 			}
 		}
 	}
+}
+
+// canJoin reports whether replicas and node leave enough further replicas for the zones that they lack.
+func (p *planner) canJoin(node model.NodeID, replicas []model.NodeID) bool {
+	joined := append(append(make([]model.NodeID, 0, config.ReplicationFactor+1), replicas...), node)
+	return !slices.Contains(replicas, node) && len(joined)+p.zones.CountMissingZones(joined) <= p.replicasPerShard
+}
+
+// listTargets returns the nodes that can replace source in shard, or join it if source is 0.
+func (p *planner) listTargets(shard int, source model.NodeID) []model.NodeID {
+	remaining := subtractNodes(p.planned[shard], []model.NodeID{source})
+	return slices.DeleteFunc(slices.Clone(p.nodes), func(node model.NodeID) bool { return !p.canJoin(node, remaining) })
 }
 
 func (p *planner) addReplica(shard int, node model.NodeID) {
@@ -52,8 +76,8 @@ func (p *planner) addReplica(shard int, node model.NodeID) {
 
 func (p *planner) addMissingReplicas() {
 	for shard := range p.planned {
-		for len(p.planned[shard]) < min(config.ReplicationFactor, len(p.nodes)) {
-			p.addReplica(shard, slices.MinFunc(p.listOtherNodes(shard), p.replicaCounts.compareNodes))
+		for len(p.planned[shard]) < p.replicasPerShard {
+			p.addReplica(shard, slices.MinFunc(p.listTargets(shard, 0), p.replicaCounts.compareNodes))
 		}
 	}
 }
@@ -64,54 +88,60 @@ func (p *planner) moveReplica(shard int, source, target model.NodeID) {
 	p.replicaCounts[target]++
 }
 
-// reassignNewReplicas improves the balance with the replicas that are copied in any case, and reports whether it could.
-func (p *planner) reassignNewReplicas() bool {
-	newShards := map[model.NodeID][]int{}
-	for shard, replicas := range p.planned {
-		for _, node := range subtractNodes(replicas, p.current[shard]) {
-			newShards[node] = append(newShards[node], shard)
+func (p *planner) getMoveCost(shard int, source model.NodeID) int {
+	switch slices.Index(p.current[shard], source) {
+	case -1:
+		return costOfNewReplica
+	case 0:
+		return costOfLeader
+	default:
+		return costOfFollower
+	}
+}
+
+// balanceReplicas moves only the replicas that cost at most maxCost.
+func (p *planner) balanceReplicas(maxCost int) {
+	listMovableShards := func() shardsByNode {
+		shards := shardsByNode{}
+		for cost := range maxCost + 1 {
+			for shard, replicas := range p.planned {
+				for _, node := range replicas {
+					if p.getMoveCost(shard, node) == cost {
+						shards[node] = append(shards[node], shard)
+					}
+				}
+			}
 		}
+		return shards
 	}
 	replicas := balancer{
-		counts: &p.replicaCounts, movableShards: newShards, listTargets: p.listOtherNodes, moveShard: p.moveReplica,
+		counts: &p.replicaCounts, listMovableShards: listMovableShards, listTargets: p.listTargets, moveShard: p.moveReplica,
 	}
-	return replicas.improveBalance(p.nodes)
+	replicas.balanceNodes(p.nodes)
 }
 
-func (p *planner) listOtherNodes(shard int) []model.NodeID {
-	return subtractNodes(p.nodes, p.planned[shard])
-}
-
-func (p *planner) balanceReplicas() {
+// moveReplicasDirectly moves replicas from the node with the most to the one with the fewest, while the zones allow it.
+// That is much faster than a search for paths, and reaches the balance in a cluster without zones.
+func (p *planner) moveReplicasDirectly() {
 	for {
 		source, target := slices.MaxFunc(p.nodes,
 			p.replicaCounts.compareNodes), slices.MinFunc(p.nodes, p.replicaCounts.compareNodes)
-		if p.replicaCounts.compareNodes(source, target) <= 1 {
+		shard, isFound := p.findCheapestMove(source, target)
+		if !isFound || p.replicaCounts.compareNodes(source, target) <= 1 {
 			return
 		}
-		p.moveReplica(p.findCheapestMove(source, target), source, target)
+		p.moveReplica(shard, source, target)
 	}
 }
 
-// findCheapestMove returns a shard that is planned on source and not on target. One exists, because source has more.
-func (p *planner) findCheapestMove(source, target model.NodeID) int {
-	const costOfCopy, costOfHandover = 2, 1
-	bestShard, bestCost := 0, costOfCopy+costOfHandover+1
+func (p *planner) findCheapestMove(source, target model.NodeID) (bestShard int, isFound bool) {
 	for shard, replicas := range p.planned {
-		if !slices.Contains(replicas, source) || slices.Contains(replicas, target) {
-			continue
-		}
-		cost := 0
-		if index := slices.Index(p.current[shard], source); index == 0 {
-			cost = costOfCopy + costOfHandover
-		} else if index > 0 {
-			cost = costOfCopy
-		}
-		if cost < bestCost {
-			bestShard, bestCost = shard, cost
+		if slices.Contains(replicas, source) && p.canJoin(target, subtractNodes(replicas, []model.NodeID{source})) &&
+			(!isFound || p.getMoveCost(shard, source) < p.getMoveCost(bestShard, source)) {
+			bestShard, isFound = shard, true
 		}
 	}
-	return bestShard
+	return bestShard, isFound
 }
 
 // chooseLeaders keeps each leader whose replica remains, and replaces the others.
@@ -136,9 +166,8 @@ func (p *planner) setLeader(shard int, node model.NodeID) {
 	replicas[0] = node
 }
 
-// improveLeaderBalance moves one leadership to a node with at least two fewer, and reports whether it could.
-func (p *planner) improveLeaderBalance() bool {
-	ledShards := map[model.NodeID][]int{}
+func (p *planner) listLedShards() shardsByNode {
+	ledShards := shardsByNode{}
 	for _, isNew := range []bool{true, false} { // changing a new leader costs no further handover
 		for shard, replicas := range p.planned {
 			if p.hasNewLeader(shard) == isNew {
@@ -146,12 +175,16 @@ func (p *planner) improveLeaderBalance() bool {
 			}
 		}
 	}
+	return ledShards
+}
+
+func (p *planner) balanceLeaders() {
 	leaders := balancer{
-		counts: &p.leaderCounts, movableShards: ledShards,
-		listTargets: func(shard int) []model.NodeID { return p.planned[shard] },
+		counts: &p.leaderCounts, listMovableShards: p.listLedShards,
+		listTargets: func(shard int, _ model.NodeID) []model.NodeID { return p.planned[shard] },
 		moveShard:   func(shard int, _, target model.NodeID) { p.setLeader(shard, target) },
 	}
-	return leaders.improveBalance(p.nodes)
+	leaders.balanceNodes(p.nodes)
 }
 
 // subtractNodes returns a copy of nodes without those in excluded.

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/config"
-	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // Rebalance spreads replicas and leaders evenly over the nodes that are not drained.
@@ -18,7 +17,8 @@ func (o *Operator) Rebalance(ctx context.Context) (*View, error) {
 
 // rebalanceOnto makes nodes the node list, if that is safe, and moves the shards to match it.
 func (o *Operator) rebalanceOnto(ctx context.Context, nodes []config.Node) (*View, error) {
-	activeNodes := listActiveNodes(o.cluster.ReviseNodes(nodes))
+	revised := o.cluster.ReviseNodes(nodes)
+	activeNodes := listActiveNodes(revised)
 	view, err := o.requirePrecondition(ctx,
 		func(view *View) error { return cmp.Or(view.checkNodesRun(activeNodes), view.checkLeaders()) })
 	if err != nil {
@@ -29,10 +29,15 @@ func (o *Operator) rebalanceOnto(ctx context.Context, nodes []config.Node) (*Vie
 	}); err != nil {
 		return nil, fmt.Errorf("%w: with %d active nodes, %w; add a node first", ErrInvalidRequest, len(activeNodes), err)
 	}
-	if err := o.publishNodes(ctx, view, nodes); err != nil {
+	current := view.getDesiredAssignment() // keeps the moves of an interrupted run
+	planned, list := Plan(current, revised), revised.GetNodeList()
+	if revised.HasInitialNodeList() && !slices.EqualFunc(planned, current, slices.Equal) {
+		list.Revision++ // nodes refuse an operator's moves under the initial node list
+	}
+	if err := o.publishList(ctx, view, list); err != nil {
 		return nil, err
 	}
-	planned := o.planMoves(view, activeNodes)
+	o.printPlan(view, planned)
 	isFinished := make([]bool, len(planned))
 	if _, err := o.pollCluster(ctx,
 		func(view *View) error { return o.advanceMoves(ctx, view, planned, isFinished) }); err != nil {
@@ -41,15 +46,15 @@ func (o *Operator) rebalanceOnto(ctx context.Context, nodes []config.Node) (*Vie
 	return o.WaitUntilHealthy(ctx)
 }
 
-// planMoves starts from the desired replicas, so that the moves of an interrupted run are kept.
-func (o *Operator) planMoves(view *View, activeNodes []model.NodeID) Assignment {
-	planned := make(Assignment, len(view.shards))
-	for shard := range view.shards {
-		planned[shard] = view.shards[shard].Desired
+func (v *View) getDesiredAssignment() Assignment {
+	assignment := make(Assignment, len(v.shards))
+	for shard := range v.shards {
+		assignment[shard] = v.shards[shard].Desired
 	}
-	if !o.cluster.HasInitialNodeList() {
-		planned = Plan(planned, activeNodes)
-	}
+	return assignment
+}
+
+func (o *Operator) printPlan(view *View, planned Assignment) {
 	copyCount, handoverCount := 0, 0
 	for shard, replicas := range planned {
 		copyCount += len(subtractNodes(replicas, view.shards[shard].Voters))
@@ -58,7 +63,6 @@ func (o *Operator) planMoves(view *View, activeNodes []model.NodeID) Assignment 
 		}
 	}
 	o.printProgress("plan: copy %d replicas and move %d leaders", copyCount, handoverCount)
-	return planned
 }
 
 // advanceMoves requests the moves of the first unfinished shards. It returns nil once all are finished.
@@ -72,7 +76,8 @@ func (o *Operator) advanceMoves(ctx context.Context, view *View, planned Assignm
 			continue
 		}
 		unfinishedCount++
-		if unfinishedCount <= o.options.MaxConcurrentMoves && shard.Leader != 0 && !slices.Equal(shard.Desired, desired) {
+		isDue := unfinishedCount <= o.options.MaxConcurrentMoves && shard.Leader != 0 && !slices.Equal(shard.Desired, desired)
+		if isDue && view.checkNodesRun(desired) == nil { // a move to a dead node would undo the leader's rebuild
 			lastFailure = cmp.Or(o.client.MoveShard(ctx, shard.Leader, shard.Shard, desired), lastFailure)
 		}
 	}

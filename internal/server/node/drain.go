@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
 )
 
@@ -55,6 +56,7 @@ func (s *server) drain() error {
 	// The margin lets the last poll complete, so that the error can say what remains.
 	ctx, cancel := context.WithDeadline(context.Background(), deadline.Add(drainStallTimeout))
 	defer cancel()
+	s.logStoppedShards(ctx)
 	gatewayResult := make(chan error, 1)
 	go func() { gatewayResult <- s.gateway.Drain(ctx) }()
 
@@ -76,6 +78,18 @@ func (s *server) drain() error {
 		time.Sleep(drainPollInterval)
 	}
 	return <-s.failures
+}
+
+func (s *server) logStoppedShards(ctx context.Context) {
+	var replicas []replication.ReplicaStatus
+	if s.VisitEngines(ctx, func(_ *eventloop.Loop, loopEngine *engine.Engine) {
+		replicas = append(replicas, loopEngine.Replication().GetReplicaStatuses()...)
+	}) != nil {
+		return // drainLeaders reports the error
+	}
+	if err := replication.CheckStop(replicas); err != nil {
+		s.options.Logger.Warn("shards have no majority without this node", "reason", err)
+	}
 }
 
 func (s *server) logDrainEnd(ledShardCount, openCount int) {
