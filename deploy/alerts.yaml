@@ -7,7 +7,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is down. Restart no other node until it is back or replaced."
+          summary: "{{ $labels.instance }} is down. Run 'edgechase cluster check-stop' before you restart another node."
       - alert: EdgechaseShardsUnavailable
         expr: max by (job) (edgechase_configured_shards) - sum by (job) (edgechase_serving_shards) > 0
         for: 30s

@@ -44,7 +44,8 @@ var AllKinds = []Kind{
 // need Linux and pass every write through this process. Name them to test handovers; see journal/slow-disks.md.
 var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
 
-// KnownKinds lists every kind of fault. KillZone must be named, because it needs zones. SlowDial must be named, because it delays the dials of the whole run.
+// KnownKinds lists every kind of fault. KillZone must be named, because it needs zones.
+// SlowDial must be named, because it delays the dials of the whole run.
 var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, []Kind{KillZone})
 
 // ParseKinds parses fault names. "all" stands for AllKinds, and a repeated name is injected more often.
