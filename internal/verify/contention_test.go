@@ -36,6 +36,21 @@ func TestElectionProvesNoFault(t *testing.T) {
 	requireFindings(t, s.checkRecording(t), nil, nil)
 }
 
+func TestPauseExplainsTableThatClosesLongAfterTheFailover(t *testing.T) {
+	for pausedNode, expected := range map[model.NodeID][]Promise{2: nil, 1: {P9}} {
+		s := newScenario(nil)
+		s.grantLock(s.beginTxn(1), "{1}a", model.Shared)
+		s.advanceTime(time.Minute)
+		s.runFault("pause", time.Second, pausedNode)
+		s.openEpoch(1, 3)
+		s.runFault("pause", 7*time.Second, pausedNode)
+		s.leaders[1] = 2
+		s.epochs[1]--
+		s.appendRecord(eventlog.Record{Type: eventlog.TableClose, Shard: 1, Outcome: model.OutcomeLockLost})
+		requireFindings(t, s.checkRecording(t), expected, nil)
+	}
+}
+
 // BenchmarkDenseGraph has transactions share some rows and wait for one more. Their waits then end in random order.
 func BenchmarkDenseGraph(b *testing.B) {
 	for _, size := range []struct{ txnCount, rowCount int }{{10_000, 1000}, {60_000, 1000}, {40_000, 1}} {

@@ -208,7 +208,7 @@ func (p *shardPartition) closeTable(table *lockTable, e *event) {
 	table.owner = nil
 	if e.outcome != eventlog.OutcomeHandedOver {
 		entries := p.listEntries(table, nil)
-		p.checkLockLoss(entries, e)
+		p.checkLockLoss(table, entries, e)
 		for _, entry := range entries {
 			p.endWait(entry, e, endedByFault)
 			p.releaseGrants(entry, e, endedByFault, func(*grant) bool { return !entry.isPrepared })
@@ -267,9 +267,12 @@ func (p *shardPartition) checkLeadership(table *lockTable, e *event) {
 }
 
 // checkLockLoss checks P9 without a history: only a fault may end a table that has unprepared grants.
-func (p *shardPartition) checkLockLoss(entries []*txnEntry, e *event) {
+func (p *shardPartition) checkLockLoss(table *lockTable, entries []*txnEntry, e *event) {
 	index := slices.IndexFunc(entries, func(entry *txnEntry) bool { return len(entry.grants) > 0 && !entry.isPrepared })
 	period := steady.Interval{Start: e.Time - survey.RecoveryMargin, End: e.GetLatestTime()}
+	if table.superseded.IsSet() { // a paused leader records the loss only when it resumes
+		period.Start = min(period.Start, table.superseded.Time-survey.RecoveryMargin)
+	}
 	var members survey.Scope
 	members.AddShard(e.shard)
 	if index < 0 || p.survey.Faults.IsAffected(members, period) {
