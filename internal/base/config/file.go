@@ -97,8 +97,13 @@ func (c *Cluster) Save(path string) error {
 	if relative, err := filepath.Rel(directory, c.CertificateDirectory); err == nil && filepath.IsLocal(relative) {
 		saved.CertificateDirectory = relative
 	}
+	var document, defaults yaml.Node
+	if err := errors.Join(document.Encode(saved), defaults.Encode(NewDefault())); err != nil {
+		return err
+	}
+	removeLaterDefaults(&document, &defaults)
 	var content bytes.Buffer
-	if err := saved.WriteYAML(&content); err != nil {
+	if err := encodeYAML(&content, &document); err != nil {
 		return err
 	}
 	return replaceFile(path, content.Bytes())
