@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -49,6 +51,21 @@ func TestReopenKeepsEditsAndReplacesTakenPorts(t *testing.T) {
 	assert.Equal(t, edited.Nodes[1], reopened.Nodes[1])
 	reopened.Nodes = edited.Nodes
 	assert.Equal(t, edited, reopened)
+}
+
+func TestReopenKeepsPortsOfRunningNodeWithoutPIDFile(t *testing.T) {
+	directory := t.TempDir()
+	created, _ := openAndClose(t, localcluster.Options{Directory: directory, NodeCount: 1})
+	listener, err := net.Listen("tcp", created.Nodes[0].ClientAddress)
+	require.NoError(t, err)
+	defer listener.Close()
+	lock := flock.New(filepath.Join(directory, "node1"), flock.SetFlag(os.O_RDONLY))
+	require.NoError(t, os.Mkdir(lock.Path(), 0o700))
+	require.NoError(t, lock.Lock())
+	defer lock.Close()
+
+	reopened, _ := openAndClose(t, localcluster.Options{Directory: directory})
+	assert.Equal(t, created, reopened)
 }
 
 func TestOpenRefusesDirectoryInUseOrOtherOptions(t *testing.T) {

@@ -71,7 +71,7 @@ func (c *Cluster) reserveConfiguredPorts() (err error) {
 	isChanged := false
 	for index, node := range c.Config.Nodes {
 		blockPort, isAllocated := findBlock(node)
-		if !isAllocated || c.findRunningPID(node.ID) != 0 || !errors.Is(c.reserveBlock(blockPort), syscall.EADDRINUSE) {
+		if !isAllocated || isLocked(c.GetNodeDirectory(node.ID)) || !errors.Is(c.reserveBlock(blockPort), syscall.EADDRINUSE) {
 			continue
 		}
 		if c.Config.Nodes[index], err = c.allocatePorts(node.ID); err != nil {

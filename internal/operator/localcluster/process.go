@@ -56,7 +56,7 @@ func (c *Cluster) StartNodes(ids ...model.NodeID) error {
 func (c *Cluster) startNode(id model.NodeID) (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.processes[id] != nil || c.findRunningPID(id) != 0 {
+	if c.processes[id] != nil || isLocked(c.GetNodeDirectory(id)) {
 		return nil
 	}
 	logFile, err := os.OpenFile(c.GetLogPath(id), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

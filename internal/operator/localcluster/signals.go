@@ -89,6 +89,13 @@ func (c *Cluster) IsNodeRunning(id model.NodeID) bool {
 	return c.findChild(id) != nil || c.findRunningPID(id) != 0
 }
 
+// isLocked reports whether a process has an exclusive lock on path. A node locks its directory, even without node.pid.
+func isLocked(path string) bool {
+	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
+	isFree, err := lock.TryRLock()
+	return errors.Join(err, lock.Close()) == nil && !isFree
+}
+
 func (c *Cluster) findChild(id model.NodeID) *process {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -99,8 +106,7 @@ func (c *Cluster) findChild(id model.NodeID) *process {
 // A running node locks that file, so a stale and possibly reused ID is never returned.
 func (c *Cluster) findRunningPID(id model.NodeID) int {
 	path := filepath.Join(c.GetNodeDirectory(id), node.PIDFileName)
-	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
-	if isStale, err := lock.TryRLock(); errors.Join(err, lock.Close()) != nil || isStale {
+	if !isLocked(path) {
 		return 0
 	}
 	content, err := os.ReadFile(path)
