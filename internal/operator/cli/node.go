@@ -58,8 +58,8 @@ func (f *nodeFlags) completeOptions() (err error) {
 	if options.Cluster, err = config.Load(options.ConfigPath); err != nil {
 		return err
 	}
-	switch _, isFound := options.Cluster.FindNode(options.Node); {
-	case !isFound:
+	switch {
+	case !options.IsListed():
 		return fmt.Errorf("--id %d is not a node of %s", options.Node, options.ConfigPath)
 	case options.DataDirectory == "":
 		return errors.New("--data-dir must not be empty")

@@ -48,6 +48,17 @@ func readRecordedNodeList(directory *dataDirectory) (config.NodeList, error) {
 	return record.List, nil
 }
 
+// IsListed reports whether the node is in the configuration's node list, or in a newer one that it has recorded.
+func (o *Options) IsListed() bool {
+	cluster := *o.Cluster
+	recorded, _ := readRecordedNodeList(&dataDirectory{path: o.DataDirectory}) // selectNewestNodeList logs the error
+	if _, isFound := cluster.FindNode(o.Node); !isFound && cluster.GetNodeList().CheckNotOlder(recorded) != nil {
+		cluster.SetNodeList(recorded)
+	}
+	_, isFound := cluster.FindNode(o.Node)
+	return isFound
+}
+
 // selectNewestNodeList returns cluster with the newer of its own node list and the recorded one, and records that list.
 func selectNewestNodeList(directory *dataDirectory, cluster *config.Cluster, logger *slog.Logger) (*config.Cluster, error) {
 	recorded, err := readRecordedNodeList(directory)

@@ -26,7 +26,10 @@ func TestStartSelectsNewestUndamagedNodeList(t *testing.T) {
 	revised := extended.ReviseNodes(nodes[1:])
 
 	requireSelection(initial, initial)
+	added := Options{Cluster: initial, Node: 3, DataDirectory: directory.path}
+	require.False(t, added.IsListed())
 	requireSelection(&extended, &extended)
+	require.True(t, added.IsListed())
 	requireSelection(initial, &extended)
 	requireSelection(revised, revised)
 	requireSelection(&extended, revised)
