@@ -31,7 +31,10 @@ func (t *AsyncTxn) sendLock(keys []string, mode LockMode) {
 	} else if !t.sendFirstCall(&request.call, keys[0]) {
 		t.waitForNode(slices.Clone(keys), mode)
 	}
-	t.state.watchdog.setStream(t.state.stream)
+	if bound := t.state.stream; bound != nil {
+		t.state.watchdog.setStream(bound)
+		t.state.resume.callTime = bound.clock.getTime()
+	}
 }
 
 func checkKeys(keys []string) error {
@@ -52,15 +55,23 @@ func (t *AsyncTxn) sendFirstCall(call *pb.Call, firstKey string) bool {
 		return false
 	}
 	t.state.setBeginFields(call)
-	call.Handle = t.pipeline.allocateHandle(t)
-	if !chosen.sendCall(call) {
-		t.pipeline.freeHandle(call.Handle)
+	if !t.sendWithNewHandle(chosen, call) {
 		return false
 	}
-	chosen.openCount.Add(1)
+	t.keepCall(call)
 	t.state.stream = chosen
 	t.state.handle = call.Handle
 	t.awaited = call.Operation
+	return true
+}
+
+func (t *AsyncTxn) sendWithNewHandle(target *stream, call *pb.Call) (isSent bool) {
+	call.Handle = t.pipeline.allocateHandle(t)
+	if !target.sendCall(call) {
+		t.pipeline.freeHandle(call.Handle)
+		return false
+	}
+	target.openCount.Add(1)
 	return true
 }
 

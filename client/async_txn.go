@@ -39,7 +39,10 @@ type AsyncTxn struct {
 	firstWriteKey string
 	// stopWaiting is set while the first Lock waits for a usable node.
 	stopWaiting context.CancelFunc
-	state       Txn
+	// encodedCall is the awaited call. isCallUnsent means that its stream had already failed.
+	encodedCall  []byte
+	isCallUnsent bool
+	state        Txn
 }
 
 // NewTxn returns a reusable transaction. Call Begin before each attempt.
@@ -53,6 +56,7 @@ func (t *AsyncTxn) Begin(options TxnOptions) {
 		panic("client: AsyncTxn.Begin called before the previous attempt ended")
 	}
 	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
+	t.state.resume.state, t.state.resume.generation, t.isCallUnsent = t.state.resume.state[:0], 0, false
 }
 
 // ID is as for Txn.
@@ -112,7 +116,9 @@ func (t *AsyncTxn) checkWrites(writes []Write) error {
 
 func (t *AsyncTxn) sendCall(call *pb.Call) {
 	call.Handle = t.state.handle
-	if t.state.stream.sendCall(call) {
+	t.keepCall(call)
+	t.isCallUnsent = !t.state.stream.sendCall(call)
+	if !t.isCallUnsent || t.canResume() {
 		t.awaited = call.Operation
 	} else {
 		t.postEnd(t.state.stream.connection.makeLossError(ErrLockLost))
@@ -142,6 +148,7 @@ func (t *AsyncTxn) handleCommitReply(reply *pb.Reply) {
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
 		t.end(nil)
 	case isOutcomeUnknown(reply) && t.firstWriteKey != "":
+		t.state.resume.disable()
 		go func() { t.postEnd(t.state.resolveCommit(context.Background(), t.firstWriteKey)) }()
 	default:
 		t.end(t.state.makeCommitError(reply))
@@ -165,6 +172,9 @@ func (t *AsyncTxn) end(err error) {
 	t.state.stopWatchdog()
 	if t.state.stream != nil {
 		t.pipeline.freeHandle(t.state.handle)
+	}
+	if cap(t.encodedCall) > maxRetainedCallBytes {
+		t.encodedCall = nil
 	}
 	_ = t.state.end(cmp.Or(err, ErrTxnDone))
 	t.handler(nil, err)

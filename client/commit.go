@@ -26,6 +26,8 @@ func (t *Txn) commitRows(ctx context.Context, rows []heldRow) error {
 	if err := t.checkOpen(ctx); err != nil {
 		return err
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if t.stream != nil {
 		if err := t.runCommit(ctx, rows); err != nil {
 			return t.end(err)
@@ -46,28 +48,41 @@ func (t *Txn) Rollback(ctx context.Context) {
 		_ = t.ValidateAndRollback(ctx) // RunTransaction reads the result from t.err.
 		return
 	}
-	if t.stream != nil && t.sendRequest(newRequest(pb.Operation_OPERATION_ROLLBACK)) == nil {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.resume.disable()
+	if t.stream != nil && t.sendRequest(ctx, newRequest(pb.Operation_OPERATION_ROLLBACK)) == nil {
 		t.waitForFinish(ctx).ReturnToVTPool()
 	}
 	_ = t.end(ErrTxnDone)
 }
 
-func (t *Txn) runCommit(ctx context.Context, rows []heldRow) error {
-	request := newRequest(pb.Operation_OPERATION_COMMIT)
+func newCommitRequest(ctx context.Context, rows []heldRow) (request *request, firstWriteKey string) {
+	request = newRequest(pb.Operation_OPERATION_COMMIT)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		request.call.TimeoutUs = encodeTimeout(max(time.Until(deadline), 1))
 	}
-	var firstWriteKey string
 	for index := range rows {
 		if held := &rows[index]; held.isWritten {
 			request.addWrite(held.key, held.row)
 			firstWriteKey = cmp.Or(firstWriteKey, held.key)
 		}
 	}
-	if err := t.sendRequest(request); err != nil {
+	return request, firstWriteKey
+}
+
+func (t *Txn) runCommit(ctx context.Context, rows []heldRow) error {
+	request, firstWriteKey := newCommitRequest(ctx, rows)
+	if err := t.sendRequest(ctx, request); err != nil {
 		return err
 	}
 	reply := t.waitForFinish(ctx)
+	for reply == nil {
+		if request, _ = newCommitRequest(ctx, rows); !t.resumeWith(ctx, request) {
+			break
+		}
+		reply = t.waitForFinish(ctx)
+	}
 	defer reply.ReturnToVTPool()
 	switch {
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -49,6 +50,7 @@ type connection struct {
 	hasResponded atomic.Bool // since the last health check
 	wasChosen    atomic.Bool // for a transaction, since the last health check
 	isRetiring   atomic.Bool // takes no new transactions, and closes after the last one
+	isEvacuated  atomic.Bool // its streams count as failed, although it is still open
 	health       health
 }
 
@@ -109,7 +111,8 @@ func (c *connection) addStreams(count int) error {
 			return err
 		}
 		_ = session.Send(&pb.SessionRequest{}) // The receive below reports the cause of a failure.
-		c.streams = append(c.streams, &stream{connection: c, session: session, pending: map[uint64]replyChannel{}})
+		c.streams = append(c.streams,
+			&stream{connection: c, session: session, pending: map[uint64]replyChannel{}, txns: map[uint64]*Txn{}})
 	}
 	for _, stream := range c.streams {
 		for stream.placement.Load() == nil {
@@ -149,7 +152,7 @@ func (c *connection) countOpenTransactions() (openCount int64) {
 
 // describeFailure returns the address and the cause of a connection that has ended.
 func (c *connection) describeFailure() string {
-	return fmt.Sprintf("node %s: %v", c.address, context.Cause(c.ctx))
+	return fmt.Sprintf("node %s: %v", c.address, cmp.Or(context.Cause(c.ctx), errEvacuated))
 }
 
 // makeLossError returns the error of a transaction whose connection has ended.

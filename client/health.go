@@ -88,7 +88,7 @@ func (c *connection) closeIfRetired() {
 		return
 	}
 	c.health.idleTime += checkInterval
-	if c.health.idleTime >= retireDelay {
+	if c.health.idleTime >= evacuatedCloseDelay || c.health.idleTime >= retireDelay && !c.isEvacuated.Load() {
 		c.close(errRetired)
 	}
 }

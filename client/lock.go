@@ -19,6 +19,8 @@ func (t *Txn) acquireLocks(ctx context.Context, keys []string, mode LockMode, op
 	); err != nil {
 		return err
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if mode == Exclusive {
 		t.held.markUpgrades(keys)
 	}
@@ -46,7 +48,15 @@ func (t *Txn) runLockCall(ctx context.Context, keys []string, mode LockMode) err
 		return t.end(err)
 	}
 	t.watchdog.setStream(t.stream)
+	t.resume.callTime = t.stream.clock.getTime()
 	reply, canceledErr := t.waitForLockReply(ctx)
+	for reply == nil && canceledErr == nil {
+		if !t.resumeWith(ctx, newLockRequest(keys, mode)) {
+			canceledErr = t.getContextError(ctx)
+			break
+		}
+		reply, canceledErr = t.waitForLockReply(ctx)
+	}
 	defer reply.ReturnToVTPool()
 	if err := t.applyLockReply(reply, len(keys), canceledErr); err != nil {
 		return t.end(err)
@@ -108,6 +118,7 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 		t.stream.sendCancel(t.handle)
 		return fmt.Errorf("%w: reply has %d rows for %d keys", ErrUnavailable, len(reply.Rows), keyCount)
 	default:
+		t.resume.addReply(reply)
 		return nil
 	}
 }
@@ -117,7 +128,7 @@ func (t *Txn) sendLockRequest(ctx context.Context, request *request, firstKey st
 		return t.sendFirstRequest(ctx, request, firstKey)
 	}
 	t.setLimit(&request.call)
-	return t.sendRequest(request)
+	return t.sendRequest(ctx, request)
 }
 
 // sendFirstRequest binds the transaction to a stream, and releases request.
@@ -139,7 +150,7 @@ func (t *Txn) sendFirstRequest(ctx context.Context, request *request, firstKey s
 }
 
 func (t *Txn) setBeginFields(call *pb.Call) {
-	call.Begin = true
+	call.Begin, call.Resumable = true, true
 	call.Label = t.options.Label
 	call.Priority = uint32(t.options.Priority)
 	call.Age = t.options.Age
@@ -150,16 +161,17 @@ func (t *Txn) setBeginFields(call *pb.Call) {
 }
 
 // sendRequest sends a later call, and releases request. An error means that it was not sent.
-func (t *Txn) sendRequest(request *request) error {
+func (t *Txn) sendRequest(ctx context.Context, request *request) error {
 	defer request.release()
-	request.call.Handle = t.handle
-	if !t.sendCall(t.stream, &request.call) {
-		return t.stream.connection.makeLossError(ErrLockLost)
+	for request.call.Handle = t.handle; !t.sendCall(t.stream, &request.call); request.call.Handle = t.handle {
+		if !t.resumeWith(ctx, newRequest(pb.Operation_OPERATION_RESUME)) {
+			return cmp.Or(t.getContextError(ctx), t.stream.connection.makeLossError(ErrLockLost))
+		}
 	}
 	return nil
 }
 
 func (t *Txn) sendCall(stream *stream, call *pb.Call) (isSent bool) {
 	t.replies, _ = replyChannelPool.Get().(replyChannel)
-	return stream.sendAwaitedCall(call, t.replies)
+	return stream.sendAwaitedCall(call, t)
 }

@@ -36,8 +36,8 @@ type Options struct {
 	// each connection costs a node CPU time. Turn it on for a few clients whose load starts abruptly.
 	// See journal/client-connections.md.
 	KeepConnections bool
-	// NodeTimeout is a node's silence after which its open transactions end, and the
-	// longest time that a new transaction waits for a usable node. It does not limit
+	// NodeTimeout is a node's silence after which its connection is closed, and the
+	// longest time that a new or resuming transaction waits for a usable node. It does not limit
 	// lock waits. The default is 5 s.
 	NodeTimeout time.Duration
 	// OutcomeTimeout limits the lookup of a commit whose reply was lost. The default is 10 s.

@@ -121,7 +121,13 @@ func (p *Pipeline) deliverReply(encoded []byte) {
 func (p *Pipeline) failCalls(ended *stream) {
 	p.deliverReplies()
 	for slot := range p.slots {
-		if txn := p.slots[slot]; txn.isAwaitingReply() && txn.state.stream == ended {
+		switch txn := p.slots[slot]; {
+		case txn == nil || txn.state.stream != ended:
+		case !txn.isAwaitingReply():
+			txn.state.resume.disable()
+		case txn.isCallUnsent:
+			txn.abandon(ended.connection.makeLossError(ErrLockLost))
+		default:
 			txn.handleReply(nil)
 		}
 	}

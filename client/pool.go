@@ -43,6 +43,7 @@ type pool struct {
 	idleAddresses []idleAddress // in order of retryTime
 	lastFailure   string
 	demand        demandTracker
+	evacuator     evacuator
 	lastOpenTime  time.Time   // when a connection had open transactions at two successive checks
 	connectionTLS *tls.Config // of the connections that are not superseded
 }
@@ -64,6 +65,7 @@ func (p *pool) run() {
 		p.applyNextAddresses()
 		p.removeEndedConnections()
 		p.supersedeConnections()
+		p.evacuator.evacuateSuspects(p.connections)
 		p.retireSurplusConnections()
 		p.dialAnyNodes(minCount)
 		close(p.routes.Swap(p.buildRoutes()).replaced)

@@ -20,16 +20,18 @@ type stream struct {
 	openCount     atomic.Int64 // transactions that have begun and not ended
 	isPingDue     atomic.Bool
 	responseCount atomic.Uint64
+	clock         clusterClock
 
 	mutex      sync.Mutex
 	queue      rpcbatch.Queue
 	pending    map[uint64]replyChannel // by handle; nil once the stream has ended
+	txns       map[uint64]*Txn         // the open ones that belong to no pipeline, by handle
 	lastHandle uint64
 }
 
-// sendAwaitedCall queues a call whose reply goes to replies, after assigning a handle if it begins a transaction.
+// sendAwaitedCall queues a call whose reply goes to txn.replies, after assigning a handle if it is the first.
 // It returns false if the stream has ended.
-func (s *stream) sendAwaitedCall(call *pb.Call, replies replyChannel) bool {
+func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
 	s.mutex.Lock()
 	if s.pending == nil {
 		s.mutex.Unlock()
@@ -39,8 +41,11 @@ func (s *stream) sendAwaitedCall(call *pb.Call, replies replyChannel) bool {
 		s.lastHandle++
 		call.Handle = s.lastHandle
 		s.openCount.Add(1)
+		s.txns[call.Handle] = txn
 	}
-	s.pending[call.Handle] = replies
+	if call.Operation != pb.Operation_OPERATION_RESUME {
+		s.pending[call.Handle] = txn.replies
+	}
 	wasEmpty := s.queue.GetByteCount() == 0
 	s.queue.AppendElement(call)
 	s.mutex.Unlock()
@@ -50,7 +55,16 @@ func (s *stream) sendAwaitedCall(call *pb.Call, replies replyChannel) bool {
 	return true
 }
 
-// sendCancel queues a cancel, which has no reply of its own.
+func (s *stream) removeTxn(txn *Txn) {
+	s.openCount.Add(-1)
+	if isAsync := txn.handle>>(slotBits+sequenceBits) != 0; !isAsync {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.txns, txn.handle)
+	}
+}
+
+// sendCancel queues a cancel, which has no reply of its own. An evacuated connection still sends it.
 func (s *stream) sendCancel(handle uint64) {
 	s.sendCall(&pb.Call{Handle: handle, Operation: pb.Operation_OPERATION_CANCEL})
 }
@@ -64,7 +78,7 @@ func (s *stream) sendPing() {
 func (s *stream) sendCall(call *pb.Call) bool {
 	s.mutex.Lock()
 	isOpen, wasEmpty := s.pending != nil, s.queue.GetByteCount() == 0
-	if isOpen {
+	if isOpen || call.Operation == pb.Operation_OPERATION_CANCEL {
 		s.queue.AppendElement(call)
 	}
 	s.mutex.Unlock()
@@ -136,23 +150,27 @@ func (s *stream) applyStatus(response *pb.SessionResponse) error {
 		if err := s.connection.identity.checkID(placement.ClusterId); err != nil {
 			return err
 		}
-		if previous := s.placement.Swap(placement); !slices.Equal(previous.GetServingShards(), placement.ServingShards) {
+		s.clock.addSample(placement.Timestamp)
+		if previous := s.placement.Swap(placement); placement.Isolated || !slices.Equal(previous.GetServingShards(), placement.ServingShards) {
 			s.connection.changed.Notify()
 		}
 	}
 	return nil
 }
 
-// failRequests ends the pending requests without a reply, and refuses later ones.
+// failRequests ends the pending requests without a reply, refuses later ones, and has the transactions resumed.
 func (s *stream) failRequests() {
 	s.mutex.Lock()
-	pending := s.pending
-	s.pending = nil
+	pending, txns := s.pending, s.txns
+	s.pending, s.txns = nil, nil
 	s.mutex.Unlock()
 	for _, replies := range pending {
 		replies <- nil
 	}
+	for _, txn := range txns {
+		go txn.resumeBetweenCalls(txn.client.pool.ctx, s)
+	}
 	for _, pipeline := range s.connection.pipelines.list() {
-		pipeline.post(func() { pipeline.failCalls(s) })
+		pipeline.post(func() { pipeline.resumeTxns(s) })
 	}
 }

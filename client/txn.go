@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 )
 
 // Txn is one attempt of a transaction. It is not safe for concurrent use: to
@@ -12,6 +13,9 @@ import (
 type Txn struct {
 	client  *Client
 	options TxnOptions
+	// mutex excludes resumeBetweenCalls. Each method that uses stream or writes options holds it until it returns.
+	mutex  sync.Mutex
+	resume resumeState
 	// stream and handle are set by the first call that is sent.
 	stream *stream
 	handle uint64
@@ -180,6 +184,8 @@ func (t *Txn) checkOpen(ctx context.Context) error {
 	if err == nil {
 		return nil
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	t.sendCancel()
 	return t.end(err)
 }
@@ -193,7 +199,7 @@ func (t *Txn) sendCancel() {
 // end records and returns the error of all later calls.
 func (t *Txn) end(err error) error {
 	if t.stream != nil {
-		t.stream.openCount.Add(-1)
+		t.stream.removeTxn(t)
 		t.stream = nil
 	}
 	if t.stopRelease != nil {

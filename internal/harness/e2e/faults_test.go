@@ -45,9 +45,9 @@ func TestKilledNodeEndsOnlyTransactionsThatCannotResume(t *testing.T) {
 
 func TestClientLeavesPausedNode(t *testing.T) {
 	f := startFaultFixture(t)
-	txn := beginWriter(t, f.store, "lost", keysByNode...)
+	txn := beginWriter(t, f.store, "resumed", keysByNode...)
 	require.NoError(t, f.PauseNodes(1))
-	require.ErrorIs(t, txn.Commit(t.Context()), client.ErrLockLost)
+	require.NoError(t, txn.Commit(t.Context()))
 	require.NoError(t, beginWriter(t, f.store, "committed", keysByNode...).Commit(t.Context()))
 	// Node 1 now receives the first commit, which must have no effect.
 	require.NoError(t, f.ResumeNodes(1))

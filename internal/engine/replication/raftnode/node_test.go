@@ -133,7 +133,7 @@ func TestHeartbeatResponseRepeatsTheContext(t *testing.T) {
 
 func TestStepDownKeepsTheTermAndVote(t *testing.T) {
 	f := newLeader(t)
-	f.acknowledgeIndex(baseIndex+1)
+	f.acknowledgeIndex(baseIndex + 1)
 	f.node.StepDown()
 	require.Equal(t, raft.SoftState{RaftState: raft.StateFollower}, f.getStatus().SoftState)
 	require.Equal(t, raftpb.HardState{Term: leaderTerm, Vote: 1, Commit: baseIndex + 1}, f.getStatus().HardState)
@@ -142,13 +142,13 @@ func TestStepDownKeepsTheTermAndVote(t *testing.T) {
 func TestResetProgressForgetsAcknowledgmentsAndCommitsNothing(t *testing.T) {
 	f := newLeader(t)
 	f.node.ChangeMember(3, raftpb.ConfChangeRemoveNode) // without member 2, the leader alone would be a quorum
-	f.acknowledgeIndex(baseIndex+1)
+	f.acknowledgeIndex(baseIndex + 1)
 	f.node.Propose([]raftpb.Entry{{Data: []byte("x")}})
 	f.flush()
 	f.node.ResetProgress(2, raftpb.ConfChangeAddNode)
 	require.Equal(t, map[model.NodeID]uint64{1: baseIndex + 2, 2: 0}, f.getMatchIndexes())
 	require.EqualValues(t, baseIndex+1, f.getStatus().Commit)
-	f.acknowledgeIndex(baseIndex+2)
+	f.acknowledgeIndex(baseIndex + 2)
 	require.EqualValues(t, baseIndex+2, f.getStatus().Commit)
 }
 
@@ -166,7 +166,7 @@ func TestCampaignWaitsForACommittedMembershipEntry(t *testing.T) {
 
 func TestUnreachableMemberGetsItsEntriesAgain(t *testing.T) {
 	f := newLeader(t)
-	f.acknowledgeIndex(baseIndex+1)
+	f.acknowledgeIndex(baseIndex + 1)
 	f.node.Propose([]raftpb.Entry{{Data: []byte("x")}})
 	lost := f.flush()
 	f.node.ReportUnreachable(2)

@@ -1,0 +1,61 @@
+package client
+
+import (
+	"slices"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+)
+
+// maxRetainedCallBytes is the largest copy of a call that an AsyncTxn reuses for its next attempt.
+const maxRetainedCallBytes = 4 << 10
+
+// keepCall copies call for a resume, because the caller may reuse its keys and values.
+func (t *AsyncTxn) keepCall(call *pb.Call) {
+	size := call.SizeVT()
+	t.encodedCall = slices.Grow(t.encodedCall[:0], size)[:size]
+	_, _ = call.MarshalToSizedBufferVT(t.encodedCall) // It cannot fail with a buffer of that size.
+}
+
+// resumeTxns moves the transactions of a failed stream, and waits for a usable node if there is none.
+func (p *Pipeline) resumeTxns(failed *stream) {
+	p.deliverReplies()
+	pool := p.client.pool
+	for _, txn := range p.slots {
+		if txn == nil || txn.state.stream != failed || !txn.canResume() || txn.resume() {
+			continue
+		}
+		go func() {
+			if pool.waitForRoutes(pool.ctx, func(routes *routes) bool { return routes.chooseResumeStream() != nil }) == nil {
+				p.post(func() { p.resumeTxns(failed) })
+			} else {
+				p.post(func() { p.failCalls(failed) })
+			}
+		}()
+		return
+	}
+	p.failCalls(failed)
+}
+
+func (t *AsyncTxn) canResume() bool {
+	return t.state.canResume() && !t.isCanceled && t.awaited != pb.Operation_OPERATION_ROLLBACK
+}
+
+// resume repeats the call in progress, if there is one, on another node. It returns false if none is usable.
+func (t *AsyncTxn) resume() (isSent bool) {
+	target := t.state.client.pool.routes.Load().chooseResumeStream()
+	if target == nil {
+		return false
+	}
+	call := &pb.Call{Operation: pb.Operation_OPERATION_RESUME}
+	if t.isAwaitingReply() {
+		_ = call.UnmarshalVTUnsafe(t.encodedCall) // keepCall has encoded it.
+	}
+	t.state.setResumeFields(call)
+	if !t.sendWithNewHandle(target, call) {
+		return false
+	}
+	t.pipeline.freeHandle(t.state.handle)
+	t.state.replaceStream(target, call.Handle)
+	t.isCallUnsent = false
+	return true
+}

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// evacuatedCloseDelay lets the resumes reach the shards first. A node that is only slow
+// would otherwise release the locks when the connection closes.
+const evacuatedCloseDelay = 2 * time.Second
+
+var errEvacuated = errors.New("the node is silent or isolated")
+
+// evacuator moves transactions off nodes that are silent or isolated, before the shards expire them.
+// Neither sign is proof of a failure, and none is needed: shards obey only a transaction's latest node.
+type evacuator struct {
+	// silenceTimeout doubles while evacuations follow each other, because a slow network then causes the silence.
+	silenceTimeout time.Duration
+	lastTime       time.Time
+}
+
+func (e *evacuator) evacuateSuspects(connections []*connection) {
+	if time.Since(e.lastTime) > 2*e.silenceTimeout {
+		e.silenceTimeout = suspectTimeout
+	}
+	silenceTimeout := e.silenceTimeout
+	for _, c := range connections {
+		if !c.isReady.Load() || c.isEvacuated.Load() || !c.streams[0].supportsResume() {
+			continue
+		}
+		isSilent := c.health.silence >= silenceTimeout && c.countOpenTransactions() > 0
+		if (isSilent || c.isIsolated()) && slices.ContainsFunc(connections, (*connection).acceptsResumes) {
+			c.evacuate()
+			if isSilent {
+				e.silenceTimeout, e.lastTime = 2*silenceTimeout, time.Now()
+			}
+		}
+	}
+}
+
+func (c *connection) evacuate() {
+	c.isEvacuated.Store(true)
+	c.isRetiring.Store(true)
+	for _, stream := range c.streams {
+		stream.failRequests()
+	}
+}
+
+func (c *connection) isIsolated() bool {
+	return slices.ContainsFunc(c.streams, func(s *stream) bool { return s.placement.Load().Isolated })
+}
+
+func (c *connection) acceptsResumes() bool {
+	return c.isReady.Load() && c.isHealthy() && !c.isIsolated()
+}
+
+func (s *stream) supportsResume() bool { return s.placement.Load().Timestamp != 0 }
+
+// chooseResumeStream returns a random stream that has not failed since the snapshot, or nil.
+func (r *routes) chooseResumeStream() (chosen *stream) {
+	usableCount := 0
+	for _, candidate := range r.streams {
+		if candidate.connection.ctx.Err() == nil && !candidate.connection.isEvacuated.Load() && candidate.supportsResume() {
+			if usableCount++; rand.IntN(usableCount) == 0 {
+				chosen = candidate
+			}
+		}
+	}
+	return chosen
+}
+
+var processStart = time.Now()
+
+// clusterClock estimates pb.Placement.Timestamp from the monotonic clock. An error only affects queue order after a failure.
+type clusterClock struct{ offset atomic.Int64 }
+
+// addSample follows lower samples slowly, because a delayed response causes one.
+func (c *clusterClock) addSample(timestamp uint64) {
+	const smoothingSampleCount = 16
+	sample, offset := int64(timestamp)-int64(time.Since(processStart)), c.offset.Load()
+	c.offset.Store(max(sample, offset-(offset-sample)/smoothingSampleCount))
+}
+
+func (c *clusterClock) getTime() uint64 {
+	return uint64(c.offset.Load() + int64(time.Since(processStart)))
+}
