@@ -111,7 +111,8 @@ func (l *link) canWrite() bool {
 func (l *link) findPath() path {
 	direct := l.direct.Load()
 	// Bulk frames delay others on a shared connection, so they wait for their own if the peer can be dialed.
-	if direct.isWorking() || l.lane == wire.LaneBulk && l.transport.findConnection(l.peer).isWorking() {
+	hasBulkFrames := l.lane == wire.LaneBulk && l.queue.getSize() > frameLengthBytes
+	if direct.isWorking() || hasBulkFrames && l.transport.findConnection(l.peer).isWorking() {
 		return path{connection: direct}
 	}
 	if relayed := l.transport.routes.findPath(l.peer, l.flowLabel, nil); relayed.connection != nil {

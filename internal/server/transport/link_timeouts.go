@@ -44,7 +44,7 @@ func (l *link) hasPeerRestarted() bool {
 	if l.peerIncarnation == 0 {
 		return false
 	}
-	if direct := l.direct.Load(); direct.isWorking() && direct.peerIncarnation != l.peerIncarnation {
+	if direct := l.transport.findConnection(l.peer); direct.isWorking() && direct.peerIncarnation != l.peerIncarnation {
 		return true
 	}
 	entry := l.transport.routes.liveness.getEntry(l.peer)
