@@ -41,6 +41,16 @@ Waiting entrants do not count toward the limit unless many holders are blocked. 
 A controller per table, on one node, was rejected without building it: it would pool samples and allow a limit below one per loop,
 but needs reports from every loop and a failure protocol.
 
+### Slow start
+
+Twenty reads and a write at Zipf 0.99 show no conflict until the first transaction reaches its 21st lock. Real: 801 commits/s with 100 clients,
+156 with 2,000 and none with 60,000, because the whole burst was inside by then. No signal can help, so growth above the recent peak is now limited unconditionally.
+In the model, 60,000 clients then commit as much as 100 (about 1,050/s), and a load with 30 ms of think time per lock starts at 9,300/s instead of
+collapsing for 4 s. The healthy mixes wait 20-40 µs per transaction on average, all of it in the first moments.
+
+Counting a blocked holder as 0.02, 0.3 or 1 runner gave about 61,000, 57,000 and 49,000 commits/s on 10,000 rows, and a mean delay at the gate of
+90-150, 35-82 and 8-11 ms after the skewed stall below. 0.3 is kept.
+
 ## Queue order matters more than the gate on skewed tables
 
 Zipf 0.7 at 15,000/s, hottest row held for 5 s, with 0.6 ms round trips. The real cluster with the first row's design never recovered (9,626/s).

@@ -16,7 +16,7 @@ const (
 	// targetBlockersPerRunner is the ratio of queue blockers to running transactions at which congestion is 1.
 	targetBlockersPerRunner = 0.04
 	// blockedHolderWeight lets other blocked holders count as runners, since a few of many will block a queue by chance.
-	blockedHolderWeight = 0.02
+	blockedHolderWeight = 0.3
 	// An open gate starts to limit above onsetCongestion, with more than onsetBlockers queue blockers.
 	onsetCongestion = 4
 	onsetBlockers   = 2
@@ -39,8 +39,9 @@ type gate struct {
 	clock  Clock
 	stats  *Stats
 	census census
-	// limit is 0 while the gate is open. delayed is then empty.
+	// limit is 0 while the gate is open. Only slowStart then delays transactions.
 	limit         float64
+	slowStart     slowStart
 	delayed       delayQueue
 	lastAdmission time.Duration
 
@@ -49,7 +50,7 @@ type gate struct {
 	commitsSinceTick int
 	generationStart  time.Duration
 	idleTicks        int
-	isTickScheduled  bool
+	isTicking        bool
 	meanBlockerCount float64
 	meanRunnerCount  float64
 }
@@ -57,7 +58,10 @@ type gate struct {
 func (g *gate) isLimiting() bool { return g.limit > 0 }
 
 func (g *gate) hasCapacity() bool {
-	return !g.isLimiting() || float64(g.census.countLimited()+1) <= g.limit || g.clock.Now()-g.lastAdmission > maxAdmissionInterval
+	if !g.isLimiting() {
+		return g.slowStart.hasCapacity(g.census.countLimited(), g.clock.Now())
+	}
+	return float64(g.census.countLimited()+1) <= g.limit || g.clock.Now()-g.lastAdmission > maxAdmissionInterval
 }
 
 func (g *gate) admitDelayed() {
@@ -92,10 +96,12 @@ func (g *gate) getRoundTime() time.Duration {
 
 // handleWait starts to limit at once, and not at the next tick, because a burst can fill a table in one.
 func (g *gate) handleWait() {
-	if g.census.isTableFilling() {
+	isBurstCongested := len(g.delayed) > 0 && isOnset(float64(g.census.countQueueBlockers()), g.countRunners())
+	if isBurstCongested || g.census.isTableFilling() {
 		g.startLimiting()
 	}
-	g.scheduleTick()
+	g.admitDelayed()
+	g.startTicks()
 }
 
 func (g *gate) startLimiting() {
@@ -104,29 +110,50 @@ func (g *gate) startLimiting() {
 	}
 }
 
-func (g *gate) scheduleTick() {
-	if !g.isTickScheduled && (g.isLimiting() || g.census.countQueueBlockers() > 0) {
-		g.isTickScheduled = true
+func (g *gate) needsTicks() bool {
+	return g.isLimiting() || len(g.delayed) > 0 || g.census.countQueueBlockers() > 0
+}
+
+func (g *gate) startTicks() {
+	if !g.isTicking && g.needsTicks() {
+		g.isTicking, g.meanBlockerCount, g.meanRunnerCount = true, 0, g.countRunners()
 		g.clock.Schedule(tickInterval, g.runTick)
 	}
 }
 
 func (g *gate) runTick() {
-	congestion := g.measureCongestion()
-	if congestion > onsetCongestion && g.meanBlockerCount > onsetBlockers {
+	g.sampleCensus()
+	if isOnset(g.meanBlockerCount, g.meanRunnerCount) {
 		g.startLimiting()
 	}
 	if g.isLimiting() {
-		g.adjustLimit(congestion)
+		g.adjustLimit(computeCongestion(g.meanBlockerCount, g.meanRunnerCount))
 		g.openIfIdle()
-		g.admitDelayed()
+	} else if len(g.delayed) > 0 {
+		g.slowStart.raiseLimit()
 	}
-	g.isTickScheduled, g.commitsSinceTick = false, 0
-	g.scheduleTick()
+	g.admitDelayed()
+	g.isTicking, g.commitsSinceTick = g.needsTicks(), 0
+	if g.isTicking {
+		g.clock.Schedule(tickInterval, g.runTick)
+	}
 }
 
-// measureCongestion returns the ratio of queue blockers to runners, relative to its target and averaged over about two rounds.
-func (g *gate) measureCongestion() float64 {
+// computeCongestion returns the ratio of queue blockers to runners, relative to its target.
+func computeCongestion(blockerCount, runnerCount float64) float64 {
+	return blockerCount / (runnerCount + 1) / targetBlockersPerRunner
+}
+
+func isOnset(blockerCount, runnerCount float64) bool {
+	return blockerCount > onsetBlockers && computeCongestion(blockerCount, runnerCount) > onsetCongestion
+}
+
+func (g *gate) countRunners() float64 {
+	return float64(g.census.counts[activityRunning]) + blockedHolderWeight*float64(g.census.countBlockedHolders())
+}
+
+// sampleCensus updates the means, which cover about two rounds.
+func (g *gate) sampleCensus() {
 	roundTime := g.getRoundTime()
 	if now := g.clock.Now(); now-g.generationStart > roundsPerGeneration*roundTime {
 		g.generationStart = now
@@ -134,10 +161,8 @@ func (g *gate) measureCongestion() float64 {
 	}
 	const minSampleWeight = 0.1
 	weight := max(float64(tickInterval)/float64(2*roundTime), minSampleWeight)
-	runnerCount := float64(g.census.counts[activityRunning]) + blockedHolderWeight*float64(g.census.countBlockedHolders())
 	g.meanBlockerCount += weight * (float64(g.census.countQueueBlockers()) - g.meanBlockerCount)
-	g.meanRunnerCount += weight * (runnerCount - g.meanRunnerCount)
-	return g.meanBlockerCount / (g.meanRunnerCount + 1) / targetBlockersPerRunner
+	g.meanRunnerCount += weight * (g.countRunners() - g.meanRunnerCount)
 }
 
 func (g *gate) adjustLimit(congestion float64) {

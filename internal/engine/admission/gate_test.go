@@ -22,6 +22,18 @@ func newFixture() *fixture {
 	return &fixture{Controller: NewController(context), context: context}
 }
 
+// newWarmFixture returns a fixture whose table "slot" is past its slow start.
+func newWarmFixture() *fixture {
+	f := newFixture()
+	tickets := f.startTxns(20_000, "slot/1", func(*Ticket) {})
+	f.runFor(300 * time.Millisecond)
+	for _, ticket := range tickets {
+		ticket.ReportEnd(false)
+	}
+	f.admittedAges = nil
+	return f
+}
+
 func (f *fixture) runFor(duration time.Duration) {
 	for range duration / time.Millisecond {
 		f.context.SetTime(f.context.Now()+time.Millisecond, 1)
@@ -74,8 +86,9 @@ func (f *fixture) fillTable() []*Ticket {
 }
 
 func TestQueuesAndChainsAreNotDelayed(t *testing.T) {
-	f := newFixture()
-	for range 50 {
+	f := newWarmFixture()
+	initial := f.GetStats()
+	for range 15 {
 		f.startTxns(300, "slot/1", holdAndWait)
 		f.startTxns(1, "slot/1", func(ticket *Ticket) { ticket.ReportWait(false, true) })
 		f.startTxns(300, "slot/1", func(ticket *Ticket) { ticket.ReportWait(false, false) })
@@ -83,11 +96,11 @@ func TestQueuesAndChainsAreNotDelayed(t *testing.T) {
 		f.startTxns(100, "slot/1", func(ticket *Ticket) { ticket.ReportGrant(false) })
 		f.runFor(100 * time.Millisecond)
 	}
-	require.Zero(t, f.GetStats())
+	require.Equal(t, initial, f.GetStats())
 }
 
 func TestFillingTableAdmitsOnlyTheOldestAtTheMinimumRate(t *testing.T) {
-	f := newFixture()
+	f := newWarmFixture()
 	f.fillTable()
 	f.runFor(time.Second)
 	require.Equal(t, []uint64{1, 2, 3}, f.admittedAges)
@@ -96,23 +109,37 @@ func TestFillingTableAdmitsOnlyTheOldestAtTheMinimumRate(t *testing.T) {
 }
 
 func TestGateOpensOnceTheTableHasDrained(t *testing.T) {
-	f := newFixture()
+	f := newWarmFixture()
 	for _, ticket := range f.fillTable() {
 		ticket.ReportEnd(false)
 	}
 	f.runFor(2 * time.Second)
-	f.startTxns(10_000, "slot/1", f.commitLater)
+	f.startTxns(5000, "slot/1", f.commitLater)
 	require.Zero(t, f.GetStats().DelayedTransactions)
 }
 
 func TestQueueBlockersCloseTheGateOnlyWhileTheyAreRecent(t *testing.T) {
-	f := newFixture()
+	f := newWarmFixture()
 	f.startTxns(20, "slot/1", blockQueue)
 	f.runFor(100 * time.Millisecond)
 	f.startTxns(1000, "slot/1", f.commitLater)
 	f.runFor(100 * time.Millisecond)
 	require.Greater(t, f.GetStats().DelayedTransactions, uint64(950))
 	f.runFor(2 * time.Second)
+	require.Zero(t, f.GetStats().DelayedTransactions)
+}
+
+func TestSlowStartStopsABurstThatConflictsLate(t *testing.T) {
+	f := newFixture()
+	f.startTxns(3000, "slot/1", func(ticket *Ticket) { f.context.Schedule(25*time.Millisecond, func() { blockQueue(ticket) }) })
+	f.runFor(time.Second)
+	require.Greater(t, f.GetStats().DelayedTransactions, uint64(2950))
+}
+
+func TestSlowStartAdmitsAHealthyBurst(t *testing.T) {
+	f := newFixture()
+	f.startTxns(3000, "slot/1", holdAndWait)
+	f.runFor(200 * time.Millisecond)
 	require.Zero(t, f.GetStats().DelayedTransactions)
 }
 

@@ -34,6 +34,7 @@ func (t *Ticket) Delay(age uint64, start func()) {
 	t.delay = &delay{ticket: t, age: age, since: t.gate.clock.Now(), start: start}
 	heap.Push(&t.gate.delayed, t.delay)
 	t.gate.stats.DelayedTransactions++
+	t.gate.startTicks()
 }
 
 // IsDelayed reports whether the transaction waits at its gate.

@@ -41,11 +41,13 @@ func makeBeginCall(key string) *pb.Call {
 	return &pb.Call{Handle: 1, Begin: true, Operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, Keys: [][]byte{[]byte(key)}}
 }
 
-// beginTestTxn makes call in a new session.
+// beginTestTxn makes call in a new session, and waits for its admission.
 func beginTestTxn(c *Coordinator, call *pb.Call) *transaction {
 	session := c.OpenSession(func(*pb.Reply) {})
 	session.HandleCall(call)
-	return session.txns[call.GetHandle()]
+	txn := session.txns[call.GetHandle()]
+	advanceUntil(c, func() bool { return txn == nil || !txn.isDelayed() })
+	return txn
 }
 
 // grantRequest grants the pending request of txn, which has one key.
