@@ -64,6 +64,28 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses new transactions. Reduce the load or add nodes."
+      - alert: EdgechaseLongLockWait
+        expr: max by (job) (edgechase_oldest_lock_wait_seconds) > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "A lock call has waited for {{ $value | humanizeDuration }}. Run 'edgechase txn list --sort blocking'."
+      - alert: EdgechaseIdleTransaction
+        expr: max by (job) (edgechase_longest_idle_seconds) > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "A transaction has held locks without a call for {{ $value | humanizeDuration }}. Run 'edgechase txn list --sort idle'."
+      - alert: EdgechaseSlowCommits
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(edgechase_commit_seconds_bucket[2m]))) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of commits take more than 250 ms. Check disk syncs, links and CPU."
+      - alert: EdgechaseAdmissionDelayed
+        expr: max by (job) (edgechase_oldest_admission_delay_seconds) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A congested table keeps delaying new transactions. Run 'edgechase locks top'."
       - alert: EdgechaseOldFence
         expr: edgechase_oldest_fence_seconds > 10
         labels: {severity: critical}

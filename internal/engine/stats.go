@@ -3,13 +3,17 @@ package engine
 import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
+	"github.com/edgechase/edgechase/internal/engine/coordinator"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/shard"
 )
 
 // Stats has the counters and gauges of one or more engines.
 type Stats struct {
 	shard.Stats
-	Admission admission.Stats `json:"admission"`
+	Admission       admission.Stats     `json:"admission"`
+	CommitLatencies loop.Histogram      `json:"commit_latencies"`
+	MaxAges         coordinator.MaxAges `json:"max_ages"`
 	// DetectorMessages counts probes, repair and resolution, also within one node or shard.
 	DetectorMessages uint64 `json:"detector_messages"`
 	DetectorBytes    uint64 `json:"detector_bytes"`
@@ -21,15 +25,17 @@ type Stats struct {
 
 // GetStats returns the current counters and gauges.
 func (e *Engine) GetStats() Stats {
-	shards, coordinator := e.shards.GetStats(), e.coordinator.GetStats()
+	shards, transactions := e.shards.GetStats(), e.coordinator.GetStats()
 	return Stats{
 		Stats:            shards,
-		Admission:        coordinator.Admission,
-		DetectorMessages: shards.Detection.Messages + coordinator.Detection.Messages,
-		DetectorBytes:    shards.Detection.Bytes + coordinator.Detection.Bytes,
-		Probes:           shards.Detection.Probes + coordinator.Detection.Probes,
+		Admission:        transactions.Admission,
+		CommitLatencies:  transactions.CommitLatencies,
+		MaxAges:          transactions.MaxAges,
+		DetectorMessages: shards.Detection.Messages + transactions.Detection.Messages,
+		DetectorBytes:    shards.Detection.Bytes + transactions.Detection.Bytes,
+		Probes:           shards.Detection.Probes + transactions.Detection.Probes,
 		OpenTransactions: uint64(e.coordinator.GetOpenCount()),
-		Outcomes:         coordinator.Outcomes,
+		Outcomes:         transactions.Outcomes,
 	}
 }
 
@@ -37,6 +43,8 @@ func (e *Engine) GetStats() Stats {
 func (s *Stats) Add(other *Stats) {
 	s.Stats.Add(&other.Stats)
 	s.Admission.Add(other.Admission)
+	s.CommitLatencies.Add(&other.CommitLatencies)
+	s.MaxAges.Add(other.MaxAges)
 	s.DetectorMessages += other.DetectorMessages
 	s.DetectorBytes += other.DetectorBytes
 	s.Probes += other.Probes

@@ -41,6 +41,9 @@ type Stats struct {
 	Outcomes  [model.OutcomeCount]uint64
 	Detection wire.DetectionTraffic
 	Admission admission.Stats
+	// CommitLatencies run from a commit call until its reply, with any outcome.
+	CommitLatencies loop.Histogram
+	MaxAges         MaxAges
 }
 
 // Coordinator runs the transactions of one event loop.
@@ -55,6 +58,7 @@ type Coordinator struct {
 	resumes    resumeDriver
 	peers      peerMonitor
 	checkTimer *timers.Timer
+	maxAges    MaxAges // at the last check
 	detection  wire.DetectionTraffic
 
 	// Reused buffers. Nothing in them outlives one call.
@@ -70,6 +74,7 @@ func New(options Options) *Coordinator {
 	context := options.Context
 	routes := shardRoutes{Router: options.Router, cluster: options.Cluster}
 	txns := &txnTable{
+		context:       context,
 		router:        options.Router,
 		coordinatorID: model.MakeCoordinatorID(context.Node, context.LoopIndex, context.Random.Uint32()),
 		bySequence:    map[uint64]*transaction{},
@@ -95,7 +100,10 @@ func (c *Coordinator) GetOpenCount() int { return c.txns.getCount() }
 
 // GetStats returns the current counters.
 func (c *Coordinator) GetStats() Stats {
-	return Stats{Outcomes: c.txns.outcomeCounts, Detection: c.detection, Admission: c.locks.gates.GetStats()}
+	return Stats{
+		Outcomes: c.txns.outcomeCounts, Detection: c.detection, Admission: c.locks.gates.GetStats(),
+		CommitLatencies: c.txns.commitLatencies, MaxAges: c.maxAges,
+	}
 }
 
 // Deliver processes a message from a shard.
@@ -188,6 +196,7 @@ func (c *Coordinator) scheduleCheck() {
 }
 
 func (c *Coordinator) checkPendingRequests() {
+	c.maxAges = MaxAges{}
 	for txn := range c.txns.listTxns {
 		if txn.isResuming() {
 			c.resumes.checkResume(txn)
@@ -200,6 +209,7 @@ func (c *Coordinator) checkPendingRequests() {
 			c.commits.checkCommit(txn)
 		}
 		c.scheduleExpiry(txn)
+		c.maxAges.addTxn(txn, c.Context.Now())
 	}
 	c.scheduleCheck()
 }

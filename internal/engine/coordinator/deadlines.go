@@ -21,6 +21,7 @@ func (t *transaction) limitExpiry(expiry time.Duration) {
 }
 
 func (t *transaction) startIdlePeriod(now time.Duration) {
+	t.periodStart = now
 	if t.idleTimeout > 0 {
 		t.expiry = now + t.idleTimeout
 	}

@@ -17,17 +17,25 @@ const (
 	StateCommitting TxnState = "committing"
 	// StateDelayed waits for admission control, before its first lock request.
 	StateDelayed TxnState = "delayed"
+	// StateResuming has moved here from another coordinator, and waits for its shards to accept that.
+	StateResuming TxnState = "resuming"
 	// StateEnded is also the state of an ID that the coordinator never issued.
 	StateEnded TxnState = "ended"
 )
 
 // TxnDescription is a coordinator's view of one transaction. In StateEnded, only ID and State are set.
 type TxnDescription struct {
-	ID          model.TxnID     `json:"txn_id"`
-	State       TxnState        `json:"state"`
-	Label       string          `json:"label"`
-	Priority    uint8           `json:"priority"`
-	OpenSeconds float64         `json:"open_seconds"`
+	ID          model.TxnID `json:"txn_id"`
+	State       TxnState    `json:"state"`
+	Label       string      `json:"label"`
+	Priority    uint8       `json:"priority"`
+	OpenSeconds float64     `json:"open_seconds"`
+	// StateSeconds is the duration of the pending call or of the idle period.
+	StateSeconds float64 `json:"state_seconds"`
+	// Node coordinates the transaction. After a resume it may differ from the node in ID.
+	Node model.NodeID `json:"node"`
+	// ResumeCount tells the current coordinator from an earlier one that still has the transaction.
+	ResumeCount uint32          `json:"resume_count"`
 	HeldShards  []model.ShardID `json:"held_shards,omitempty"`
 }
 
@@ -39,9 +47,13 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 	}
 	description := TxnDescription{
 		ID: id, State: StateIdle, Label: txn.label, Priority: txn.priority,
-		OpenSeconds: time.Duration(uint64(c.Context.NextTimestamp()) - id.Sequence).Seconds(),
+		OpenSeconds:  time.Duration(uint64(c.Context.NextTimestamp()) - id.Sequence).Seconds(),
+		StateSeconds: (c.Context.Now() - txn.periodStart).Seconds(),
+		Node:         c.Context.Node, ResumeCount: uint32(txn.owner.Generation),
 	}
 	switch {
+	case txn.isResuming():
+		description.State = StateResuming
 	case txn.isDelayed():
 		description.State = StateDelayed
 	case txn.hasLockCall():

@@ -77,7 +77,7 @@ func (s *Session) beginTxn(call *pb.Call) {
 		return
 	}
 	txn := &transaction{
-		session: s, handle: call.GetHandle(), label: call.GetLabel(),
+		session: s, handle: call.GetHandle(), label: call.GetLabel(), periodStart: c.Context.Now(),
 		priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge()),
 		idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), isResumable: call.GetResumable() || call.GetResume() != nil,
 	}
@@ -145,7 +145,7 @@ func (s *Session) isAtTxnLimit(factor int) bool {
 
 func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	var end ending
-	txn.unreachableChecks = 0
+	txn.unreachableChecks, txn.periodStart = 0, s.coordinator.Context.Now()
 	switch call.GetOperation() {
 	case pb.Operation_OPERATION_LOCK_SHARED:
 		end = s.coordinator.locks.startCall(txn, call, model.Shared)

@@ -23,6 +23,8 @@ type transaction struct {
 	expiry time.Duration
 	// deadline, unless it is 0, is when the caller will give up. It only affects the order of a queue.
 	deadline time.Duration
+	// periodStart is when the pending call or the idle period began. It only serves statistics.
+	periodStart time.Duration
 	// endDetail explains outcome.
 	endDetail string
 	priority  uint8

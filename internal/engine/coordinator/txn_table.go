@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -11,16 +12,18 @@ import (
 // txnTable holds each transaction from its begin to its end. Shards are told that an ID
 // which is not in the table has ended, and then release its unprepared locks.
 type txnTable struct {
+	context       *loop.Context
 	router        *routing.Router
 	coordinatorID uint32
 	bySequence    map[uint64]*transaction
 	// resumed has the transactions that began on another coordinator, or in an earlier session.
 	resumed map[model.TxnID]*transaction
 	// list has the same transactions, in a deterministic order.
-	list          []*transaction
-	outcomeCounts [model.OutcomeCount]uint64
-	lastSerial    wire.Serial
-	grantLogs     grantLogPool
+	list            []*transaction
+	outcomeCounts   [model.OutcomeCount]uint64
+	commitLatencies loop.Histogram
+	lastSerial      wire.Serial
+	grantLogs       grantLogPool
 }
 
 func (t *txnTable) nextSerial() wire.Serial {
@@ -94,6 +97,9 @@ func (t *txnTable) sendReleases(txn *transaction, outcome model.Outcome) {
 // finish removes txn and answers its pending call, if it has one.
 func (t *txnTable) finish(txn *transaction, end ending) {
 	hasPendingCall := txn.hasPendingCall()
+	if txn.isCommitting() {
+		t.commitLatencies.Observe(t.context.Now() - txn.periodStart)
+	}
 	txn.becomeEnded(end.outcome)
 	txn.endDetail = end.detail
 

@@ -94,6 +94,6 @@ func (r *lockReleaser) freeRowsNow(txn *transaction) {
 	r.locks.Release(txn)
 	r.env.markDirty()
 	if victim := txn.State.victim; victim != nil && victim.cycleClosedAt != 0 {
-		r.env.stats.CycleLifetimes.observe(time.Duration(r.env.context.NextTimestamp() - victim.cycleClosedAt))
+		r.env.stats.CycleLifetimes.Observe(time.Duration(r.env.context.NextTimestamp() - victim.cycleClosedAt))
 	}
 }

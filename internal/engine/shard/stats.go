@@ -1,41 +1,22 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// LifetimeBounds are the upper bounds of the buckets of a LifetimeHistogram.
-var LifetimeBounds = [...]time.Duration{
-	time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond,
-	50 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second,
-}
-
-// LifetimeHistogram counts cycles by the time from their closing wait until the row that
-// the victim held in the cycle was grantable.
-type LifetimeHistogram struct {
-	// Counts is not cumulative. Its last element counts lifetimes above every bound.
-	Counts [len(LifetimeBounds) + 1]uint64 `json:"counts"`
-	Sum    time.Duration                   `json:"sum_ns"`
-}
-
-func (h *LifetimeHistogram) observe(lifetime time.Duration) {
-	index, _ := slices.BinarySearch(LifetimeBounds[:], lifetime)
-	h.Counts[index]++
-	h.Sum += lifetime
-}
-
 // Stats has the counters and gauges of a Set.
 type Stats struct {
-	WaitCount        uint64                `json:"wait_count"`
-	DeadlockAborts   uint64                `json:"deadlock_aborts"`
-	OutOfOrderGrants uint64                `json:"out_of_order_grants"`
-	ExpiredPins      uint64                `json:"expired_pins"`
-	Handovers        uint64                `json:"handovers"`
-	CycleLifetimes   LifetimeHistogram     `json:"cycle_lifetimes"`
-	Detection        wire.DetectionTraffic `json:"-"`
+	WaitCount        uint64 `json:"wait_count"`
+	DeadlockAborts   uint64 `json:"deadlock_aborts"`
+	OutOfOrderGrants uint64 `json:"out_of_order_grants"`
+	ExpiredPins      uint64 `json:"expired_pins"`
+	Handovers        uint64 `json:"handovers"`
+	// CycleLifetimes run from a cycle's closing wait until the row that the victim held in the cycle was grantable.
+	CycleLifetimes loop.Histogram        `json:"cycle_lifetimes"`
+	Detection      wire.DetectionTraffic `json:"-"`
 
 	Waiters uint64 `json:"waiters"`
 	// Fences and OldestFence cover the fences that block rows after their transaction's release.
@@ -51,10 +32,7 @@ func (s *Stats) Add(other *Stats) {
 	s.OutOfOrderGrants += other.OutOfOrderGrants
 	s.ExpiredPins += other.ExpiredPins
 	s.Handovers += other.Handovers
-	for index, count := range other.CycleLifetimes.Counts {
-		s.CycleLifetimes.Counts[index] += count
-	}
-	s.CycleLifetimes.Sum += other.CycleLifetimes.Sum
+	s.CycleLifetimes.Add(&other.CycleLifetimes)
 	s.Waiters += other.Waiters
 	s.Fences += other.Fences
 	s.OldestFence = max(s.OldestFence, other.OldestFence)

@@ -13,7 +13,7 @@ import (
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newCommandGroup("txn", "Inspect or cancel an open transaction", newTxnShowCommand(), newTxnCancelCommand())
+		return newCommandGroup("txn", "List, inspect or cancel open transactions", newTxnListCommand(), newTxnShowCommand(), newTxnCancelCommand())
 	})
 }
 
@@ -44,7 +44,7 @@ func newTxnCancelCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		switch result, err := client.CancelTxn(command.Context(), id); {
+		switch result, err := explain.CancelTxn(command.Context(), client, id); {
 		case err != nil:
 			return fmt.Errorf("the cancel of transaction %s is not confirmed: %w", id, err)
 		case !result.WasOpen:

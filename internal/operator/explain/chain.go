@@ -48,7 +48,8 @@ func GetChain(ctx context.Context, client *admin.Client, id model.TxnID) *Chain 
 	graph, coverage, txns := new(waitGraph), Coverage{}, txnSet{}
 	shortcutContext, cancel := context.WithTimeout(ctx, shortcutTimeout)
 	defer cancel()
-	if txn := txns.addTxn(id); txns.describeTxns(shortcutContext, client) != nil || txn.State == coordinator.StateLocking {
+	if txn := txns.addTxn(id); txns.describeTxns(shortcutContext, client) != nil ||
+		shortcutContext.Err() != nil || txn.State == coordinator.StateLocking {
 		graph, coverage = readWaitGraph(ctx, client)
 	}
 	chain := graph.followWaits(id, txns)

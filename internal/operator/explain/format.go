@@ -16,6 +16,9 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// UnknownValue is shown for a value that no node has reported.
+const UnknownValue = "-"
+
 // Row identifies a row in a report.
 type Row struct {
 	Shard model.ShardID `json:"shard"`

@@ -1,8 +1,11 @@
 package explain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
@@ -11,6 +14,9 @@ import (
 
 // stateUnknown is the state of a transaction whose coordinator did not respond.
 const stateUnknown coordinator.TxnState = "unknown"
+
+// maxSearchedTxns bounds the IDs that a search for resumed transactions sends to all nodes together.
+const maxSearchedTxns = 100_000
 
 // Txn is a transaction in a report.
 type Txn coordinator.TxnDescription
@@ -54,19 +60,56 @@ func (s txnSet) addTxns(ids []model.TxnID) []*Txn {
 	return txns
 }
 
+// describeTxns asks the node that each ID names. A transaction that is not open there may have been
+// resumed elsewhere, so it then asks all nodes for the oldest of those.
 func (s txnSet) describeTxns(ctx context.Context, client *admin.Client) error {
 	idsByNode := map[model.NodeID][]model.TxnID{}
 	for id := range s {
 		node, _ := model.SplitCoordinatorID(id.Coordinator)
 		idsByNode[node] = append(idsByNode[node], id)
+		*s[id] = Txn{ID: id, State: stateUnknown}
 	}
-	results := queryNodes(ctx, client, func(ctx context.Context, node model.NodeID) ([]coordinator.TxnDescription, error) {
-		return client.DescribeTxns(ctx, node, idsByNode[node])
-	})
-	for _, result := range results {
-		for _, description := range result.value {
-			*s.addTxn(description.ID) = Txn(description)
+	results := s.askNodes(ctx, client, func(node model.NodeID) []model.TxnID { return idsByNode[node] })
+	missing := slices.DeleteFunc(slices.SortedFunc(maps.Keys(s), model.TxnID.Compare), s.isDescribed)
+	s.askNodes(ctx, client, func(model.NodeID) []model.TxnID { return missing[:min(len(missing), maxSearchedTxns/len(results))] })
+	for index := range results {
+		result := &results[index]
+		notFound := slices.DeleteFunc(idsByNode[result.node], s.isDescribed)
+		if len(notFound) == 0 {
+			result.err = nil
+		}
+		for _, id := range notFound {
+			if result.err == nil {
+				s[id].State = coordinator.StateEnded
+			}
 		}
 	}
 	return joinNodeErrors(results)
+}
+
+func (s txnSet) isDescribed(id model.TxnID) bool { return s[id].State != stateUnknown }
+
+// askNodes keeps, for each transaction that is open, the description from its latest coordinator.
+func (s txnSet) askNodes(
+	ctx context.Context, client *admin.Client, listIDs func(model.NodeID) []model.TxnID,
+) []nodeResult[[]coordinator.TxnDescription] {
+	results := queryNodes(ctx, client, func(ctx context.Context, node model.NodeID) ([]coordinator.TxnDescription, error) {
+		return client.DescribeTxns(ctx, node, listIDs(node))
+	})
+	for _, result := range results {
+		for _, description := range result.value {
+			if txn := s.addTxn(description.ID); description.ResumeCount >= txn.ResumeCount {
+				*txn = Txn(description)
+			}
+		}
+	}
+	return results
+}
+
+// CancelTxn finds the current coordinator of id, and cancels the transaction there.
+func CancelTxn(ctx context.Context, client *admin.Client, id model.TxnID) (admin.CancelResult, error) {
+	txns := txnSet{}
+	txns.askNodes(ctx, client.WithFailFast(), func(model.NodeID) []model.TxnID { return []model.TxnID{id} })
+	origin, _ := model.SplitCoordinatorID(id.Coordinator)
+	return client.CancelTxn(ctx, cmp.Or(txns.addTxn(id).Node, origin), id)
 }

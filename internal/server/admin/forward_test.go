@@ -44,12 +44,12 @@ func TestLargeClusterNeedsOnlyOneAdminPort(t *testing.T) {
 			require.Equal(t, model.NodeID(9), status.Node)
 
 			txn := model.TxnID{Coordinator: model.MakeCoordinatorID(9, 0, 0)}
-			_, err = operator.CancelTxn(t.Context(), txn)
+			_, err = operator.CancelTxn(t.Context(), 9, txn)
 			require.NoError(t, err)
 			if hasTLS {
 				monitorTLS, err := pki.LoadClientTLS(cluster.Config, pki.RoleMonitor)
 				require.NoError(t, err)
-				_, err = admin.NewClientWithTLS(&restricted, monitorTLS).CancelTxn(t.Context(), txn)
+				_, err = admin.NewClientWithTLS(&restricted, monitorTLS).CancelTxn(t.Context(), 9, txn)
 				require.ErrorContains(t, err, "HTTP status 403")
 			}
 		})

@@ -10,10 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
-	"github.com/edgechase/edgechase/internal/engine/shard"
 	"github.com/edgechase/edgechase/internal/server/transport"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
@@ -100,18 +98,6 @@ func (w metricWriter) writeFlag(name, help string, isSet bool) {
 	w.writeGauge(name, help, value)
 }
 
-func (w metricWriter) writeTransactionMetrics(stats *engine.Stats) {
-	for outcome := model.OutcomeCommitted; outcome < model.OutcomeCount; outcome++ {
-		w.withLabel("outcome", outcome.String()).writeCounter("transactions_total",
-			"Transactions that ended on this coordinator.", stats.Outcomes[outcome])
-	}
-	w.writeGauge("open_transactions", "Transactions open on this coordinator.", float64(stats.OpenTransactions))
-	w.writeGauge("delayed_transactions", "Transactions whose first lock waits for admission.", float64(stats.Admission.DelayedTransactions))
-	w.writeGauge("prepared_transactions", "Prepared transactions that await a decision.", float64(stats.PreparedTransactions))
-	w.writeCounter("lock_waits_total", "Lock requests that had to wait.", stats.WaitCount)
-	w.writeGauge("lock_waiters", "Lock requests that are waiting.", float64(stats.Waiters))
-}
-
 func (w metricWriter) writeDetectorMetrics(stats *engine.Stats) {
 	w.writeCounter("deadlock_aborts_total", "Deadlock victims decided on this node.", stats.DeadlockAborts)
 	w.writeCounter("out_of_order_grants_total", "Cycles broken without a victim by reordering a queue.", stats.OutOfOrderGrants)
@@ -121,16 +107,8 @@ func (w metricWriter) writeDetectorMetrics(stats *engine.Stats) {
 	w.writeCounter("expired_pins_total", "Pins that expired before their resolution ended.", stats.ExpiredPins)
 	w.writeGauge("fences", "Fences that block the rows of a released transaction.", float64(stats.Fences))
 	w.writeGauge("oldest_fence_seconds", "Age of the oldest fence that blocks rows.", stats.OldestFence.Seconds())
-
-	lifetimes, buckets, count := &stats.CycleLifetimes, map[float64]uint64{}, uint64(0)
-	for index, bucketCount := range lifetimes.Counts {
-		count += bucketCount
-		if index < len(shard.LifetimeBounds) {
-			buckets[shard.LifetimeBounds[index].Seconds()] = count
-		}
-	}
-	w.output <- prometheus.MustNewConstHistogram(w.describeMetric("cycle_lifetime_seconds",
-		"Time from a cycle's closing wait until the victim's row in it was grantable."), count, lifetimes.Sum.Seconds(), buckets)
+	w.writeHistogram("cycle_lifetime_seconds",
+		"Time from a cycle's closing wait until the victim's row in it was grantable.", &stats.CycleLifetimes)
 }
 
 func (w metricWriter) writeRaftMetrics(status *NodeStatus) {

@@ -124,6 +124,7 @@ func (s *Server) listQueryHandlers() map[string]http.Handler {
 		"GET " + placementPath:     serveResult(s.getPlacement),
 		"POST " + locksPath:        serveInspection(s, s.listLocks),
 		"POST " + certificatesPath: serveInspection(s, s.scanCertificates),
+		"POST " + listTxnsPath:     serveInspection(s, s.listTxns),
 		"POST " + describeTxnsPath: serveInspection(s, s.describeTxns),
 	}
 }

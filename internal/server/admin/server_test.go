@@ -69,6 +69,20 @@ func TestAdminPort(t *testing.T) {
 			return txn.Put(t.Context(), "key", []byte("value"))
 		}))
 		checkMetrics(t, waitForPage(t, "/metrics", "edgechase_transactions_total{outcome=\"COMMITTED\"} 1\n"))
+		waitForPage(t, "/metrics", "edgechase_commit_seconds_count 1\n")
+
+		holder, waiter, granted := store.Begin(client.TxnOptions{}), store.Begin(client.TxnOptions{}), make(chan error)
+		require.NoError(t, holder.Delete(t.Context(), "key"))
+		go func() { granted <- waiter.Delete(t.Context(), "key") }()
+		require.Eventually(t, func() bool {
+			page, _ := fetchPage(cluster, operatorTLS, "/metrics")
+			return len(regexp.MustCompile(`\nedgechase_(oldest_lock_wait|longest_idle)_seconds [1-9][\d.]*\b`).FindAllString(page, -1)) == 2
+		}, 30*time.Second, 20*time.Millisecond)
+		holder.Rollback(t.Context())
+		require.NoError(t, <-granted)
+		waiter.Rollback(t.Context())
+		waitForPage(t, "/metrics", "edgechase_oldest_lock_wait_seconds 0\n")
+		waitForPage(t, "/metrics", "edgechase_longest_idle_seconds 0\n")
 	})
 
 	t.Run("node without peers is healthy but not ready", func(t *testing.T) {

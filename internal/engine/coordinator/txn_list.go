@@ -1,0 +1,41 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// MaxListedTxns is the largest TxnQuery.Limit. It bounds the time that ListTxns occupies the event loop.
+const MaxListedTxns = 1000
+
+// TxnQuery selects the Limit oldest open transactions whose label contains Label.
+type TxnQuery struct {
+	Label string `json:"label"`
+	Limit int    `json:"limit"`
+	// IsIdleOnly selects those that have been idle for the longest instead.
+	IsIdleOnly bool `json:"idle_only"`
+}
+
+// ListTxns describes the transactions that query selects.
+func (c *Coordinator) ListTxns(query TxnQuery) (descriptions []TxnDescription) {
+	compareTxns := func(left, right *transaction) int { return left.id.Compare(right.id) }
+	if query.IsIdleOnly {
+		compareTxns = func(left, right *transaction) int { return cmp.Compare(left.periodStart, right.periodStart) }
+	}
+	limit := min(max(query.Limit, 1), MaxListedTxns)
+	var selected []*transaction
+	for _, txn := range c.txns.list {
+		if len(selected) == limit && compareTxns(txn, selected[limit-1]) >= 0 {
+			continue
+		}
+		if (txn.isIdle() || !query.IsIdleOnly) && strings.Contains(txn.label, query.Label) {
+			index, _ := slices.BinarySearchFunc(selected, txn, compareTxns)
+			selected = slices.Insert(selected[:min(len(selected), limit-1)], index, txn)
+		}
+	}
+	for _, txn := range selected {
+		descriptions = append(descriptions, c.DescribeTxn(txn.id))
+	}
+	return descriptions
+}

@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+)
+
+func (w metricWriter) writeTransactionMetrics(stats *engine.Stats) {
+	for outcome := model.OutcomeCommitted; outcome < model.OutcomeCount; outcome++ {
+		w.withLabel("outcome", outcome.String()).writeCounter("transactions_total",
+			"Transactions that ended on this coordinator.", stats.Outcomes[outcome])
+	}
+	w.writeGauge("open_transactions", "Transactions open on this coordinator.", float64(stats.OpenTransactions))
+	w.writeGauge("delayed_transactions", "Transactions whose first lock waits for admission.", float64(stats.Admission.DelayedTransactions))
+	w.writeGauge("prepared_transactions", "Prepared transactions that await a decision.", float64(stats.PreparedTransactions))
+	w.writeCounter("lock_waits_total", "Lock requests that had to wait.", stats.WaitCount)
+	w.writeGauge("lock_waiters", "Lock requests that are waiting.", float64(stats.Waiters))
+	w.writeGauge("oldest_lock_wait_seconds", "Age of the oldest pending lock call on this coordinator.", stats.MaxAges.LockCall.Seconds())
+	w.writeGauge("longest_idle_seconds", "Longest time for which an open transaction has made no call.", stats.MaxAges.Idle.Seconds())
+	w.writeGauge("oldest_admission_delay_seconds", "Age of the oldest call that waits for admission.", stats.MaxAges.Delay.Seconds())
+	w.writeValue("admission_delay_seconds_total", "Time that admitted transactions have waited for admission.",
+		prometheus.CounterValue, stats.Admission.AdmissionDelay.Seconds())
+	w.writeHistogram("commit_seconds", "Time from a commit call until its reply, with any outcome.", &stats.CommitLatencies)
+}
+
+func (w metricWriter) writeHistogram(name, help string, histogram *loop.Histogram) {
+	buckets, count := map[float64]uint64{}, uint64(0)
+	for index, bucketCount := range histogram.Counts {
+		count += bucketCount
+		if index < len(loop.HistogramBounds) {
+			buckets[loop.HistogramBounds[index].Seconds()] = count
+		}
+	}
+	w.output <- prometheus.MustNewConstHistogram(w.describeMetric(name, help), count, histogram.Sum.Seconds(), buckets)
+}
