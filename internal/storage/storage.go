@@ -24,7 +24,7 @@ type Log interface {
 	// ClearLoss buffers the end of the shard's loss.
 	ClearLoss(shard model.ShardID)
 	// Append buffers state, unless it is nil, and entries, which replace all
-	// stored entries from entries[0].Index on. It copies its arguments.
+	// stored entries from entries[0].Index on, atomically. It copies its arguments.
 	Append(shard model.ShardID, state []byte, entries []raftpb.Entry)
 	// Reset buffers the removal of all of the shard's entries, and replaces its state.
 	Reset(shard model.ShardID, state []byte)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -50,6 +51,9 @@ func (d *lockDriver) handleReply(reply *wire.LockReply) {
 		d.handleLostWait(txn)
 	case model.OutcomeLockTimeout, model.OutcomeLockNotAvailable:
 		d.txns.fail(txn, makeConflictEnding(reply, txn.call.getPendingKey()))
+	case model.OutcomeUnavailable: // a shard has no other cause for this outcome
+		d.txns.fail(txn, ending{outcome: reply.Outcome, detail: fmt.Sprintf(
+			"shard %d cannot read key %q, or a later key of the call: its rows are damaged", txn.call.shard, txn.call.getPendingKey())})
 	case model.OutcomeInvalidArgument:
 		d.txns.fail(txn, makeReadLimitEnding())
 	default:

@@ -10,6 +10,8 @@ const (
 	maxReplicaLogBytes = 64 << 20
 	// snapshotRetentionTicks is the time that a follower has to catch up from the log after a snapshot.
 	snapshotRetentionTicks = 30
+	// relocationTicks is the least interval between two relocations of a replica's entries.
+	relocationTicks = 30
 )
 
 // checkpoint is the replicated state besides the rows, as of one entry.
@@ -31,6 +33,7 @@ type checkpointer struct {
 	isWriting bool
 	// retentionExpiryTick ends the larger memory limit that lets a replica continue from a snapshot.
 	retentionExpiryTick int
+	nextRelocationTick  int
 }
 
 // recordDurable records the checkpoint that was loaded or imported.
@@ -46,6 +49,7 @@ func (c *checkpointer) scheduleNext() {
 // runRound must not run while a snapshot is installed, which may move durable back.
 func (c *checkpointer) runRound() {
 	if !c.applier.hasRows {
+		c.relocateEntries()
 		return
 	}
 	reclaimIndex := c.log.state.getReclaimIndex()
@@ -81,9 +85,27 @@ func (c *checkpointer) truncateDiskLog(isNearLimit bool) {
 	}
 }
 
+// relocateEntries appends the entries of a replica that cannot checkpoint again, once the log is near its size limit.
+// Segments are released oldest first, so these entries would otherwise retain all later ones of every shard.
+func (c *checkpointer) relocateEntries() {
+	state, memory := c.log.state, &c.log.memory
+	if state.getReclaimIndex() == 0 || c.env.tickCount < c.nextRelocationTick {
+		return
+	}
+	isBaseCheckpointed := c.applier.hasRows && memory.base.Index <= c.durable.Index
+	if c.log.hasUnusableEntries || memory.base.Index > state.truncated.Index && !isBaseCheckpointed {
+		return // some entries are only on disk
+	}
+	c.nextRelocationTick = c.env.tickCount + relocationTicks
+	state.appendEntries(memory.entries, false)
+	state.truncateLog(memory.base)
+}
+
 // trimMemoryLog drops the applied entries that all members hold, and more if the log exceeds its share of memory.
 func (c *checkpointer) trimMemoryLog(isSendingSnapshot, isReceivingSnapshot bool) {
-	if isSendingSnapshot || isReceivingSnapshot {
+	// A sole copy without rows gets no more entries, and needs all its own for relocateEntries.
+	isStopped := !c.applier.hasRows && len(c.log.membership.Voters) == 1
+	if isSendingSnapshot || isReceivingSnapshot || isStopped {
 		c.retentionExpiryTick = c.env.tickCount + snapshotRetentionTicks
 	}
 	maxBytes := maxReplicaLogBytes
@@ -91,7 +113,7 @@ func (c *checkpointer) trimMemoryLog(isSendingSnapshot, isReceivingSnapshot bool
 		maxBytes = min(maxBytes, c.env.logShareBytes)
 	}
 	obsoleteIndex := c.log.replicatedIndex
-	if isReceivingSnapshot {
+	if isReceivingSnapshot || !c.applier.hasRows {
 		obsoleteIndex = 0 // a damaged replica applies the entries after the snapshot again
 	}
 	c.log.memory.discardPrefix(obsoleteIndex, c.log.applied.Index, maxBytes)

@@ -179,8 +179,12 @@ func (h *Host) runTick() {
 		r.runTick()
 	}
 	for index := h.env.tickCount % checkpointRoundTicks; index < len(h.replicas.open); index += checkpointRoundTicks {
-		if r := h.replicas.open[index]; r.phase == replicaRunning {
+		switch r := h.replicas.open[index]; r.phase {
+		case replicaRunning:
 			r.checkpointer.runRound()
+		case replicaQuerying:
+			r.checkpointer.relocateEntries()
+		case replicaInstalling, replicaClosed:
 		}
 	}
 	h.startHandovers()

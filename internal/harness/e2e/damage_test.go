@@ -145,6 +145,8 @@ func TestSoleCopyServesItsIntactRowsAndReportsDamage(t *testing.T) {
 	require.Equal(t, f.values[firstIntactIndex:], f.readValues(t, f.keys[firstIntactIndex:]...))
 	_, err := f.store.Begin(client.TxnOptions{}).Get(t.Context(), f.keys[0])
 	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, "damaged")
+	require.ErrorContains(t, err, f.keys[0])
 	f.putRows(t, makeStoredValue, f.keys[firstIntactIndex])
 	status := clustertest.RunCommand(t, "status", "--config", f.ConfigPath)
 	require.Equal(t, 1, status.ExitStatus)
@@ -155,6 +157,35 @@ func TestSoleCopyServesItsIntactRowsAndReportsDamage(t *testing.T) {
 	storagetest.FlipBitInMatch(t, path, slices.Concat([]byte{f.values[0][0] ^ 1}, []byte(f.values[0][1:])))
 	require.NoError(t, f.StartAllNodes(t.Context()))
 	require.Equal(t, f.values, f.readValues(t, f.keys...))
+}
+
+func TestStoppedShardKeepsItsEntriesWithoutGrowingTheLog(t *testing.T) {
+	t.Parallel()
+	f := startDamageFixture(t, 1, 2)
+	loggedKey := makeStoredKey(0, storedRowsPerShard)
+	f.putRows(t, makeStoredValue, loggedKey)
+	require.NoError(t, f.KillNodes(1))
+	path := f.damageRow(t, 1, tablePattern, f.keys[0])
+	backupPath := filepath.Join(f.Directory, "table")
+	require.NoError(t, os.Rename(path, backupPath))
+	require.NoError(t, f.StartNodes(1))
+
+	putFiller := func() {
+		f.putRows(t, func(string) string { return strings.Repeat("x", model.MaxValueBytes) }, "{1}filler")
+	}
+	for range 3 * f.Config.Limits.RaftLogMiB {
+		putFiller()
+	}
+	require.Eventually(t, func() bool { // Each segment holds about one filler.
+		putFiller()
+		segments, err := filepath.Glob(filepath.Join(f.GetNodeDirectory(1), segmentPattern))
+		return err == nil && len(segments) < 2*int(f.Config.Limits.RaftLogMiB)
+	}, testTimeout, 100*pollInterval)
+
+	require.NoError(t, f.KillNodes(1))
+	require.NoError(t, os.Rename(backupPath, path))
+	require.NoError(t, f.StartNodes(1))
+	require.Equal(t, []string{makeStoredValue(loggedKey)}, f.readValues(t, loggedKey))
 }
 
 func TestSecondProcessIsRefusedAfterPIDFileIsDeleted(t *testing.T) {
