@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -55,6 +56,22 @@ func (t *Txn) releaseWhenRunEnds() {
 		stream, handle := t.stream, t.handle
 		t.stopRelease = context.AfterFunc(t.runContext, func() { stream.sendCancel(handle) })
 	}
+}
+
+// waitForRoutes is pool.waitForRoutes, but also ends with the context of RunTransaction.
+func (t *Txn) waitForRoutes(ctx context.Context, accept func(*routes) bool) error {
+	if accept(t.client.pool.routes.Load()) {
+		return nil
+	}
+	waitContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if t.runContext != nil {
+		defer context.AfterFunc(t.runContext, cancel)()
+	}
+	if err := t.client.pool.waitForRoutes(waitContext, accept); err != nil {
+		return cmp.Or(t.getContextError(ctx), err)
+	}
+	return nil
 }
 
 // mayFollowCancel reports whether a cancel can cause outcome. A call that the cancel has overtaken is invalid.

@@ -139,7 +139,7 @@ func (t *Txn) sendFirstRequest(ctx context.Context, request *request, firstKey s
 		t.options.DeadlineHint, _ = ctx.Deadline()
 	}
 	t.setBeginFields(call)
-	return t.client.pool.waitForRoutes(ctx, func(routes *routes) bool {
+	return t.waitForRoutes(ctx, func(routes *routes) bool {
 		t.setLimit(call)
 		if stream := routes.chooseStream(firstKey); stream != nil && t.sendCall(stream, call) {
 			t.stream, t.handle = stream, call.Handle

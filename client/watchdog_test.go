@@ -38,6 +38,11 @@ func TestLimitsEndCallsWhileTheNodeIsPaused(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), testLimit)
 		require.ErrorIs(t, putRow(ctx, store, client.TxnOptions{}), context.DeadlineExceeded)
 		cancel()
+		ctx, cancel = context.WithTimeout(t.Context(), testLimit)
+		require.ErrorIs(t, store.RunTransaction(ctx, client.TxnOptions{}, func(txn *client.Txn) error {
+			return txn.Delete(t.Context(), "key")
+		}), context.DeadlineExceeded)
+		cancel()
 		require.ErrorIs(t, limited.waitForResult(), client.ErrUnavailable)
 		require.ErrorIs(t, canceled.waitForResult(), client.ErrCanceled)
 	}
