@@ -29,9 +29,7 @@ func (c *checker) isOutcomeJustified(a *attempt) bool {
 	case overloaded:
 		return !a.Calls[0].isGranted()
 	default:
-		const gracePeriod = 260 * time.Millisecond
-		isOverdue := a.Outcome == unavailable && (call.IsNoWait || call.Timeout > 0) && hasExpired(call.Timeout+gracePeriod)
-		return isOverdue || a.hasFaultOutcome() && (a.IsDisconnected || c.isInFaultWindow(a))
+		return a.hasFaultOutcome() && (a.IsDisconnected || c.isInFaultWindow(a))
 	}
 }
 
