@@ -25,6 +25,9 @@ type Ticket struct {
 
 // Admit lets the transaction pass a gate that TryAdmit found closed.
 func (t *Ticket) Admit() {
+	if t.IsDelayed() {
+		t.gate.removeDelay(t.delay)
+	}
 	t.setActivity(activityRunning)
 	t.gate.lastAdmission = t.activitySince
 }

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -31,10 +29,8 @@ func (d *lockDriver) handleWaitNotice(notice *wire.WaitNotice) {
 	}
 }
 
+// expireDelayedCall sends the request at its timeout, so that the caller gets a free row or the name of the holder.
 func (d *lockDriver) expireDelayedCall(txn *transaction) {
-	d.txns.fail(txn, ending{
-		outcome:  model.OutcomeLockTimeout,
-		detail:   "admission control delayed the first lock, because the key's table is congested",
-		conflict: &pb.LockConflict{Key: txn.call.getPendingKey()},
-	})
+	txn.ticket.Admit()
+	d.startLocking(txn)
 }

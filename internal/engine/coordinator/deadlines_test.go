@@ -111,3 +111,20 @@ func TestPauseOfTheCoordinatorIsNotIdleTime(t *testing.T) {
 	c.Context.SetTime(c.Context.Now()+time.Second, 1)
 	require.Greater(t, advanceUntil(c, txn.hasEnded), checkInterval)
 }
+
+func TestDelayedCallGetsFreeRowAtItsTimeout(t *testing.T) {
+	c := newTestCoordinator()
+	session := c.OpenSession(func(*pb.Reply) {})
+	const callCount = 500
+	for handle := range uint64(callCount) {
+		call := makeBeginCall("key")
+		call.Handle, call.TimeoutUs = handle+1, 1
+		session.HandleCall(call)
+	}
+	txn := session.txns[callCount]
+	require.True(t, txn.isDelayed())
+	advanceBy(c, time.Millisecond)
+	require.True(t, txn.mayBeQueued())
+	grantRequest(c, txn)
+	require.False(t, txn.hasLockCall() || txn.hasEnded())
+}

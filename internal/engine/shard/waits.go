@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -51,10 +52,7 @@ func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class
 	}
 	if request.Timeout > 0 {
 		details.deadline = m.env.context.Now() + request.Timeout
-		details.timer = m.env.context.Schedule(request.Timeout, func() {
-			m.withdrawWhenUnpinned(txn,
-				seededbug.SelectValue(seededbug.TimeoutAsDeadlock, model.OutcomeLockTimeout, model.OutcomeDeadlock))
-		})
+		details.timer = m.env.context.Schedule(request.Timeout, func() { m.expireWait(txn) })
 	}
 	m.env.stats.WaitCount++
 	m.detector.AddWait(deadlock.Wait{
@@ -68,6 +66,16 @@ func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class
 		HeldShards: slices.Clone(request.HeldShards),
 	})
 	return wait
+}
+
+// expireWait ends a wait at its timeout. If the row has just become free, the next flush grants it instead.
+func (m *waitManager) expireWait(txn *transaction) {
+	const maxGrantDelay = 100 * time.Millisecond // a table without a lease grants nothing
+	if details := txn.State.waiting; m.findBlocker(txn.Wait) == nil && m.env.context.Now() < details.deadline+maxGrantDelay {
+		details.timer = m.env.context.Schedule(time.Millisecond, func() { m.expireWait(txn) })
+		return
+	}
+	m.withdrawWhenUnpinned(txn, seededbug.SelectValue(seededbug.TimeoutAsDeadlock, model.OutcomeLockTimeout, model.OutcomeDeadlock))
 }
 
 func (m *waitManager) raiseRankFloor(wait model.WaitID, floor deadlock.Rank) {
