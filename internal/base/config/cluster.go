@@ -53,7 +53,7 @@ type Node struct {
 	IsDrained bool `yaml:"drained,omitempty"`
 }
 
-// Timers must be equal on all nodes.
+// Timers other than Rebuild must be equal on all nodes.
 type Timers struct {
 	Heartbeat time.Duration `yaml:"heartbeat"`
 	// Election is the least silence after which a follower campaigns.

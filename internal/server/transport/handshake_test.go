@@ -20,6 +20,7 @@ func TestHandshakeRefusesMismatchedDialer(t *testing.T) {
 	require.NoError(t, err)
 	for name, adjust := range map[string]func(*Options){
 		"cluster ID":                  func(options *Options) { options.Cluster.ClusterID = "other" },
+		"initial zones":               func(options *Options) { options.Cluster.InitialZones = []string{"a", "b", "c"} },
 		"shard count":                 func(options *Options) { options.Cluster.ShardCount++ },
 		"timers":                      func(options *Options) { options.Cluster.Timers.Session++ },
 		"certificate of another node": func(options *Options) { options.Node = 3 },
@@ -88,4 +89,14 @@ func FuzzHandshake(f *testing.F) {
 		require.NoError(t, writeHello(encoded, remote))
 		require.True(t, bytes.HasPrefix(data, encoded.Bytes()))
 	})
+}
+
+func TestHelloAcceptsAnotherRebuildTimer(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, false)
+	changed := *cluster
+	changed.Timers.Rebuild = 0
+	local, remote := &Transport{options: Options{Cluster: cluster, Node: 1}}, &Transport{options: Options{Cluster: &changed, Node: 2}}
+	remote.incarnation = 1
+	require.NoError(t, checkHello(local.makeHello(2, wire.LaneMain), remote.makeHello(1, wire.LaneMain)))
 }

@@ -54,9 +54,11 @@ type hello struct {
 
 func (t *Transport) makeHello(peer model.NodeID, lane wire.Lane) hello {
 	cluster := t.options.Cluster
-	timers, _ := binary.Append(nil, binary.LittleEndian, cluster.Timers)
+	sharedTimers := cluster.Timers
+	sharedTimers.Rebuild = 0 // affects no safety rule, so a rolling restart may change it
+	timers, _ := binary.Append(nil, binary.LittleEndian, sharedTimers)
 	return hello{
-		ClusterHash: xxhash.Sum64String(cluster.ClusterID),
+		ClusterHash: xxhash.Sum64String(fmt.Sprint(cluster.ClusterID, cluster.InitialZones)),
 		TimersHash:  xxhash.Sum64(timers),
 		ShardCount:  uint32(cluster.ShardCount),
 		From:        t.options.Node,
@@ -80,7 +82,7 @@ func readHello(source io.Reader) (remote hello, err error) {
 func checkHello(local, remote hello) error {
 	switch {
 	case remote.ClusterHash != local.ClusterHash:
-		return fmt.Errorf("node %d has a different cluster_id", remote.From)
+		return fmt.Errorf("node %d has a different cluster_id or initial_zones", remote.From)
 	case remote.ShardCount != local.ShardCount:
 		return fmt.Errorf("node %d has %d shards, expected %d", remote.From, remote.ShardCount, local.ShardCount)
 	case remote.TimersHash != local.TimersHash:
