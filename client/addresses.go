@@ -23,21 +23,16 @@ func (c *Client) SetAddresses(addresses []string) error {
 	return nil
 }
 
-// reloadAddresses follows the node list at path until ctx ends. A file that is
-// invalid, older than current or of another cluster changes nothing.
+// reloadAddresses follows the node list at path until ctx ends.
 func (c *Client) reloadAddresses(ctx context.Context, path string, current *config.Cluster) {
-	var watcher config.FileWatcher
+	follower := config.NewFollower(path, current)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(configReloadInterval):
 		}
-		if !watcher.HasChanged(path) {
-			continue
-		}
-		loaded, err := config.Load(path)
-		if err == nil && loaded.ClusterID == current.ClusterID && loaded.GetNodeList().CheckNotOlder(current.GetNodeList()) == nil {
+		if loaded := follower.GetCluster(); loaded != current {
 			current = loaded
 			c.pool.setAddresses(current.ListClientAddresses())
 		}

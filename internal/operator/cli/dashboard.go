@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/server/admin"
 	"github.com/edgechase/edgechase/internal/server/dashboard"
 )
@@ -32,7 +33,8 @@ func newDashboardCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		page := dashboard.NewHandler(func() *admin.Client { return client })
+		follower := config.NewFollower(command.Flag("config").Value.String(), client.GetCluster())
+		page := dashboard.NewHandler(client, follower.GetCluster)
 		server := &http.Server{
 			Handler: admin.RequireKnownHost(client.GetCluster, page), ReadHeaderTimeout: dashboardHeaderTimeout,
 		}

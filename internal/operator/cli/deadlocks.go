@@ -51,19 +51,9 @@ func requireNonEmpty(value string) error {
 
 func bindTimeFlag(target *model.Timestamp) func(text string) error {
 	return func(text string) (err error) {
-		*target, err = parseFilterTime(text)
+		*target, err = explain.ParseTime(text)
 		return err
 	}
-}
-
-func parseFilterTime(text string) (model.Timestamp, error) {
-	instant, err := time.Parse(time.RFC3339, text)
-	if duration, durationError := time.ParseDuration(text); durationError == nil && duration >= 0 {
-		instant = time.Now().Add(-duration)
-	} else if err != nil {
-		return 0, errors.New("expected an RFC 3339 time such as 2030-01-02T15:04:05Z, or a duration such as 15m or 48h")
-	}
-	return model.Timestamp(max(instant.Sub(time.Unix(0, 0)), 0)), nil // Sub saturates, unlike UnixNano.
 }
 
 // startSearch returns a search that reports its progress on standard error if it takes long.

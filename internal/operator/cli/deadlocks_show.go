@@ -74,6 +74,6 @@ func selectDeadlockFinder(arguments []string, filter admin.CertificateFilter) (d
 		return nil, fmt.Errorf("ID %q is neither a certificate ID (<shard>-<16 hexadecimal digits>) nor a transaction ID (24 hexadecimal digits)", arguments[0])
 	}
 	return func(ctx context.Context, search *explain.Search) *explain.Deadlock {
-		return search.FindVictim(ctx, txn)
+		return search.FindMember(ctx, txn, true)
 	}, nil
 }

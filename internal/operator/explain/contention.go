@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/server/admin"
@@ -45,10 +46,21 @@ type RootBlocker struct {
 
 // GetContention reads all lock tables. Each list in the result has at most limit entries.
 func GetContention(ctx context.Context, client *admin.Client, limit int) *Contention {
+	return analyzeLocks(ctx, client, func(graph *waitGraph, txns txnSet) *Contention { return graph.summarizeContention(limit, txns) })
+}
+
+// FindHotRows is GetContention with only the HotRows whose key contains text.
+func FindHotRows(ctx context.Context, client *admin.Client, text string, limit int) *Contention {
+	return analyzeLocks(ctx, client, func(graph *waitGraph, txns txnSet) *Contention {
+		return &Contention{HotRows: graph.listHotRows(text, limit, txns)}
+	})
+}
+
+func analyzeLocks(ctx context.Context, client *admin.Client, summarize func(*waitGraph, txnSet) *Contention) *Contention {
 	client = client.WithFailFast()
 	graph, coverage := readWaitGraph(ctx, client)
 	txns := txnSet{}
-	contention := graph.summarizeContention(limit, txns)
+	contention := summarize(graph, txns)
 	coverage.coordinatorError = txns.describeTxns(ctx, client)
 	contention.Coverage = coverage
 	return contention
@@ -58,14 +70,14 @@ func (g *waitGraph) summarizeContention(limit int, txns txnSet) *Contention {
 	roots := g.listRootBlockers()
 	chains := slices.DeleteFunc(slices.Clone(roots), func(root RootBlocker) bool { return root.Depth == 1 })
 	return &Contention{
-		WaiterCount: len(g.waits), RowCount: len(g.locks), RootBlockerCount: len(roots), HotRows: g.listHotRows(limit, txns),
+		WaiterCount: len(g.waits), RowCount: len(g.locks), RootBlockerCount: len(roots), HotRows: g.listHotRows("", limit, txns),
 		RootBlockers:  selectTopRoots(roots, limit, txns, func(root RootBlocker) int { return root.BlockedCount }),
 		DeepestChains: selectTopRoots(chains, limit, txns, func(root RootBlocker) int { return root.Depth }),
 	}
 }
 
-func (g *waitGraph) listHotRows(limit int, txns txnSet) []HotRow {
-	locks := slices.Clone(g.locks)
+func (g *waitGraph) listHotRows(keyPart string, limit int, txns txnSet) []HotRow {
+	locks := slices.DeleteFunc(slices.Clone(g.locks), func(lock *lockVertex) bool { return !strings.Contains(lock.Key, keyPart) })
 	slices.SortFunc(locks, func(left, right *lockVertex) int { return cmp.Compare(right.waiterCount, left.waiterCount) })
 	if len(locks) > limit { // Most locks have one waiter, and ordering those by age would dominate the cost.
 		minWaiterCount := locks[limit-1].waiterCount
@@ -112,8 +124,16 @@ func selectTopRoots(roots []RootBlocker, limit int, txns txnSet, getScore func(R
 
 // FormatSummary returns the totals in one line.
 func (c *Contention) FormatSummary() string {
-	return fmt.Sprintf("Waiting transactions: %d. Contended rows: %d. Root blockers: %d.",
+	summary := fmt.Sprintf("Waiting transactions: %d. Contended rows: %d. Root blockers: %d.",
 		c.WaiterCount, c.RowCount, c.RootBlockerCount)
+	switch {
+	case len(c.UnreadShards) == 0:
+		return summary
+	case c.hasReadShard:
+		return fmt.Sprintf("%s These totals omit %d shards.", summary, len(c.UnreadShards))
+	default:
+		return "Waiting transactions: unknown. No shard could be read."
+	}
 }
 
 // WriteText writes the report for a terminal.

@@ -29,11 +29,14 @@ func (d *Deadlock) WriteSummary(output io.Writer) error {
 	return t.Flush()
 }
 
+// FormatDecisionTime returns DecisionSeconds in milliseconds, with the unit.
+func (d *Deadlock) FormatDecisionTime() string { return fmt.Sprintf("%.1f ms", 1000*d.DecisionSeconds) }
+
 // WriteText writes the victim, the members, and each edge with its records.
 func (d *Deadlock) WriteText(output io.Writer) error {
 	t := newTable(output)
-	fmt.Fprintf(t, "Deadlock %s at %s, decided %.1f ms after the cycle closed\n",
-		d.ID, FormatTime(d.Time), 1000*d.DecisionSeconds)
+	fmt.Fprintf(t, "Deadlock %s at %s, decided %s after the cycle closed\n",
+		d.ID, FormatTime(d.Time), d.FormatDecisionTime())
 	fmt.Fprintf(t, "Victim: %s %s\nReason: %s\n\n", d.Victim, QuoteText(d.Members[0].Label), d.Reason)
 	t.writeRow("MEMBER", "TRANSACTION", "LABEL", "PRIORITY", "FIRST ATTEMPT")
 	for index, member := range d.Members {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -16,8 +17,8 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// UnknownValue is shown for a value that no node has reported.
-const UnknownValue = "-"
+// unknownValue is shown for a value that no node has reported.
+const unknownValue = "-"
 
 // Row identifies a row in a report.
 type Row struct {
@@ -85,6 +86,17 @@ func formatRanges[ID model.ShardID | model.NodeID](ids []ID) string {
 
 // FormatTime returns instant in RFC 3339 form, in UTC, with milliseconds.
 func FormatTime(instant time.Time) string { return instant.UTC().Format("2006-01-02T15:04:05.000Z") }
+
+// ParseTime accepts an RFC 3339 time, or a duration before now.
+func ParseTime(text string) (model.Timestamp, error) {
+	instant, err := time.Parse(time.RFC3339, text)
+	if duration, durationError := time.ParseDuration(text); durationError == nil && duration >= 0 {
+		instant = time.Now().Add(-duration)
+	} else if err != nil {
+		return 0, errors.New("expected an RFC 3339 time such as 2030-01-02T15:04:05Z, or a duration such as 15m or 48h")
+	}
+	return model.Timestamp(max(instant.Sub(time.Unix(0, 0)), 0)), nil // Sub saturates, unlike UnixNano.
+}
 
 // FormatSeconds returns a duration rounded to milliseconds.
 func FormatSeconds(seconds float64) string {

@@ -17,6 +17,7 @@ import (
 type Coverage struct {
 	UnreadShards []model.ShardID `json:"unread_shards,omitempty"`
 	nodeError    error
+	hasReadShard bool
 	// coordinatorError is set if a listed transaction could not be described.
 	coordinatorError error
 }
@@ -62,6 +63,7 @@ func readWaitGraph(ctx context.Context, client *admin.Client) (*waitGraph, Cover
 	for _, result := range results {
 		pages = append(pages, result.value...)
 	}
+	coverage.hasReadShard = len(pages) > 0
 	isRead := map[model.ShardID]bool{}
 	for _, page := range pages {
 		isRead[page.Shard] = true

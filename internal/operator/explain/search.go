@@ -22,13 +22,17 @@ const (
 	leaderPollInterval = 100 * time.Millisecond
 )
 
-// victimWindows are the ends of the periods after a transaction's begin that FindVictim searches in turn.
-var victimWindows = []time.Duration{10 * time.Second, 5 * time.Minute, time.Hour, math.MaxInt64}
+// memberWindows are the ends of the periods after a transaction's begin that FindMember searches in turn.
+var memberWindows = []time.Duration{10 * time.Second, 5 * time.Minute, time.Hour, math.MaxInt64}
 
 // Search reads the certificates of a cluster. Check Err after using its results.
 type Search struct {
 	// ReportProgress, if not nil, is told the time back to which all shards have been read.
 	ReportProgress func(time.Time)
+	// Deadline, unless it is zero, ends a listing after the round of reads in which it passes.
+	// UnreadEnd is then the End of a filter that continues the listing.
+	Deadline  time.Time
+	UnreadEnd model.Timestamp
 
 	client       *admin.Client
 	sources      map[model.ShardID][]certificateSource
@@ -91,11 +95,11 @@ func (s *Search) FindCertificate(ctx context.Context, id model.CertificateID) *D
 	return getFirst(s.mergeCursors(ctx, []*certificateCursor{cursor}))
 }
 
-// FindVictim returns the deadlock that aborted txn, or nil. It searches forward
-// from the transaction's begin, so an old victim costs no more than a recent one.
-func (s *Search) FindVictim(ctx context.Context, txn model.TxnID) *Deadlock {
-	filter := admin.CertificateFilter{Txn: &txn, IsVictimOnly: true}
-	for _, window := range victimWindows {
+// FindMember returns a deadlock with txn, which must be the victim if isVictimOnly is set, or nil. It searches forward
+// from the transaction's begin, so an old transaction costs no more than a recent one.
+func (s *Search) FindMember(ctx context.Context, txn model.TxnID, isVictimOnly bool) *Deadlock {
+	filter := admin.CertificateFilter{Txn: &txn, IsVictimOnly: isVictimOnly}
+	for _, window := range memberWindows {
 		filter.Start = filter.End
 		filter.End = model.Timestamp(txn.Sequence) + model.Timestamp(window)
 		if deadlock := s.FindNewest(ctx, filter); deadlock != nil {
@@ -119,7 +123,7 @@ func getFirst(deadlocks iter.Seq[*Deadlock]) *Deadlock {
 
 func (s *Search) newCursor(shard model.ShardID, filter admin.CertificateFilter) *certificateCursor {
 	query := admin.CertificateQuery{CertificateFilter: filter, Shard: shard, ScanCount: firstScanCount}
-	if filter.Txn != nil || filter.Label != "" || len(filter.Key) > 0 {
+	if filter.Txn != nil || filter.Label != "" || len(filter.Key) > 0 || len(filter.Text) > 0 {
 		query.ScanCount = firstFilteredScanCount
 	}
 	return &certificateCursor{query: query, sources: s.sources[shard]}
@@ -137,6 +141,10 @@ func (s *Search) mergeCursors(ctx context.Context, cursors []*certificateCursor)
 				}
 			}
 			if unreadEnd == 0 {
+				return
+			}
+			if !s.Deadline.IsZero() && time.Now().After(s.Deadline) {
+				s.UnreadEnd = unreadEnd
 				return
 			}
 			if s.ReportProgress != nil {

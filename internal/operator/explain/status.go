@@ -15,25 +15,10 @@ import (
 )
 
 const (
-	stateHealthy = "ok"
 	// maxRecheckCount times recheckDelay exceeds a planned leader move, during which no node serves the shard.
 	maxRecheckCount = 5
 	recheckDelay    = 200 * time.Millisecond
 )
-
-// NodeSummary is the state of one node.
-type NodeSummary struct {
-	Node    model.NodeID `json:"node"`
-	Address string       `json:"admin_address"`
-	// State is "ok", or the node's most serious problem.
-	State            string `json:"state"`
-	Leaders          int    `json:"leaders"`
-	Replicas         int    `json:"replicas"`
-	Recovering       int    `json:"recovering_replicas"`
-	OpenTransactions uint64 `json:"open_transactions"`
-	Waiters          uint64 `json:"waiters"`
-	Zone             string `json:"zone,omitempty"`
-}
 
 // Status is the health of a cluster.
 type Status struct {
@@ -89,6 +74,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 		ShardCount: cluster.ShardCount, Problems: []string{}, CriticalNodes: []model.NodeID{},
 		UnavailableShards: []model.ShardID{}, DegradedShards: []model.ShardID{}, MovingShards: []model.ShardID{},
 	}
+	status.checkRevision(cluster.Revision, results)
 	status.classifyShards(shards)
 	status.addDataLostShards(results)
 	if err := joinNodeErrors(results); err != nil {
@@ -113,12 +99,14 @@ func (s *Status) addNode(listed *config.Node, result *nodeResult[nodeReport]) {
 	})
 	summary := NodeSummary{
 		Node: result.node, Address: listed.AdminAddress, Zone: listed.Zone,
-		State: getNodeState(node, isRecovering), Leaders: len(node.ServingShards),
-		Replicas: len(result.value.replicas), Recovering: node.RecoveringReplicas,
-		OpenTransactions: node.Stats.OpenTransactions, Waiters: node.Stats.Waiters,
+		State: getNodeState(node, isRecovering), NodeCounts: &NodeCounts{
+			Leaders:  len(node.ServingShards),
+			Replicas: len(result.value.replicas), Recovering: node.RecoveringReplicas,
+			OpenTransactions: node.Stats.OpenTransactions, Waiters: node.Stats.Waiters,
+		},
 	}
 	if result.err != nil {
-		summary.State = "unreachable"
+		summary.State, summary.NodeCounts = "unreachable", nil
 	} else if summary.State != stateHealthy {
 		s.Problems = append(s.Problems, fmt.Sprintf("node %d: %s", result.node, summary.State))
 	}
@@ -128,26 +116,15 @@ func (s *Status) addNode(listed *config.Node, result *nodeResult[nodeReport]) {
 	s.Nodes = append(s.Nodes, summary)
 }
 
-func getNodeState(node *admin.NodeStatus, isRecovering bool) string {
-	switch {
-	case node.RaftLog.IsFull || node.Rows.IsFull || node.IsEventLogFull:
-		return "disk-full"
-	case node.Replication.StalledLoops > 0:
-		return "disk-stalled"
-	case node.Replication.DataLostReplicas > 0:
-		return "data-lost"
-	case node.Replication.DamagedReplicas > 0:
-		return "damaged"
-	case node.IsDraining:
-		return "draining"
-	case isRecovering:
-		return "recovering"
-	case node.IsOverloaded:
-		return "overloaded"
-	case node.Replication.SlowReplicas > 0:
-		return "disk-slow"
-	default:
-		return stateHealthy
+// checkRevision explains why the shards of nodes that the caller does not know appear unavailable.
+func (s *Status) checkRevision(revision uint64, results []nodeResult[nodeReport]) {
+	for index := range results {
+		if result := &results[index]; result.value.status.Revision > revision {
+			s.Problems = append(s.Problems, fmt.Sprintf(
+				"this report may omit nodes: its configuration has revision %d, but node %d has revision %d; use a copy of that node's file",
+				revision, result.node, result.value.status.Revision))
+			return
+		}
 	}
 }
 
@@ -190,6 +167,9 @@ func (s *Status) addDataLostShards(results []nodeResult[nodeReport]) {
 
 // FormatSummary returns the health and the number of serving shards in one line.
 func (s *Status) FormatSummary() string {
+	if !slices.ContainsFunc(s.Nodes, func(node NodeSummary) bool { return node.NodeCounts != nil }) {
+		return "unhealthy: no node answered"
+	}
 	health := "healthy"
 	if !s.IsHealthy {
 		health = "unhealthy"
@@ -210,8 +190,7 @@ func (s *Status) WriteText(output io.Writer) error {
 	t := newTable(output)
 	t.writeRow("NODE", "ADDRESS", "STATE", "LEADERS", "REPLICAS", "RECOVERING", "TRANSACTIONS", "WAITERS")
 	for _, node := range s.Nodes {
-		t.writeRow(node.Node, node.Address, node.State, node.Leaders,
-			node.Replicas, node.Recovering, node.OpenTransactions, node.Waiters)
+		t.writeRow(append([]any{node.Node, node.Address, node.State}, node.FormatCounts()...)...)
 	}
 	fmt.Fprintf(t, "\n%s\n", s.FormatSummary())
 	if len(s.MovingShards) > 0 {

@@ -21,9 +21,12 @@ const maxSearchedTxns = 100_000
 // Txn is a transaction in a report.
 type Txn coordinator.TxnDescription
 
+// IsOpen reports whether a coordinator has described the transaction. Otherwise only ID and State are set.
+func (t *Txn) IsOpen() bool { return t.State != coordinator.StateEnded && t.State != stateUnknown }
+
 // String returns the ID, label, state and age of the transaction.
 func (t *Txn) String() string {
-	if t.State == coordinator.StateEnded || t.State == stateUnknown {
+	if !t.IsOpen() {
 		return fmt.Sprintf("%s (%s)", t.ID, t.State)
 	}
 	return fmt.Sprintf("%s %s (%s, open %s)", t.ID, QuoteText(t.Label), t.State, FormatSeconds(t.OpenSeconds))

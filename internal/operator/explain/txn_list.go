@@ -85,10 +85,10 @@ func ListBlockingTxns(ctx context.Context, client *admin.Client, label string, l
 	return &TxnList{txns, coverage}
 }
 
-// FormatColumns returns the label, the state, and the times in that state and since the begin.
-func (t *Txn) FormatColumns() [4]string {
-	if t.State == coordinator.StateEnded || t.State == stateUnknown {
-		return [...]string{UnknownValue, string(t.State), UnknownValue, UnknownValue}
+// formatColumns returns the label, the state, and the times in that state and since the begin.
+func (t *Txn) formatColumns() [4]string {
+	if !t.IsOpen() {
+		return [...]string{unknownValue, string(t.State), unknownValue, unknownValue}
 	}
 	return [...]string{QuoteText(t.Label), string(t.State), FormatSeconds(t.StateSeconds), FormatSeconds(t.OpenSeconds)}
 }
@@ -102,7 +102,7 @@ func (l *TxnList) WriteText(output io.Writer) error {
 		t.writeRow("TRANSACTION", "LABEL", "STATE", "FOR", "OPEN", "BLOCKS")
 	}
 	for _, txn := range l.Txns {
-		columns := txn.FormatColumns()
+		columns := txn.formatColumns()
 		t.writeRow(txn.ID, strings.Join(columns[:], "\t"), txn.BlockedCount)
 	}
 	return t.Flush()

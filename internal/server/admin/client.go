@@ -24,6 +24,7 @@ const maxErrorBytes = 1 << 10
 // Client calls the admin ports of a cluster's nodes. It is safe for concurrent use.
 type Client struct {
 	cluster    *config.Cluster
+	clientTLS  *tls.Config
 	scheme     string
 	httpClient *http.Client
 	// proxies is nil if each node is called directly.
@@ -50,12 +51,21 @@ func NewClient(cluster *config.Cluster) (*Client, error) {
 // NewClientWithTLS returns a client that authenticates with clientTLS, which is nil for plaintext.
 func NewClientWithTLS(cluster *config.Cluster, clientTLS *tls.Config) *Client {
 	usesProxy := len(cluster.Nodes) > maxDirectNodes
-	client := &Client{cluster: cluster, scheme: "http", httpClient: &http.Client{Transport: newTransport(clientTLS, usesProxy)}}
+	client := &Client{cluster: cluster, clientTLS: clientTLS, scheme: "http", httpClient: &http.Client{Transport: newTransport(clientTLS, usesProxy)}}
 	if usesProxy {
 		client.proxies = new(proxySelector)
 	}
 	if clientTLS != nil {
 		client.scheme = "https"
+	}
+	return client
+}
+
+// WithCluster returns a client of another node list, with the credentials and the proxy of c.
+func (c *Client) WithCluster(cluster *config.Cluster) *Client {
+	client := NewClientWithTLS(cluster, c.clientTLS)
+	if client.proxies != nil && c.proxies != nil {
+		client.proxies.proxy, _ = c.proxies.getLastProxy()
 	}
 	return client
 }

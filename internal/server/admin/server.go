@@ -64,6 +64,7 @@ type Server struct {
 	inspections     *semaphore.Weighted
 	certificateRate *rate.Limiter
 	configFileMutex sync.Mutex
+	activity        activityRecorder
 }
 
 // NewServer returns a server that is ready for Serve. page serves GET requests for all other paths.
@@ -122,6 +123,7 @@ func (s *Server) listQueryHandlers() map[string]http.Handler {
 		"GET " + nodeStatusPath:    serveResult(func(request *http.Request) (*NodeStatus, error) { return s.collectStatus(request.Context()) }),
 		"GET " + replicasPath:      serveResult(s.listReplicas),
 		"GET " + placementPath:     serveResult(s.getPlacement),
+		"GET " + activityPath:      serveResult(func(*http.Request) ([]ActivitySample, error) { return s.activity.listSamples(), nil }),
 		"POST " + locksPath:        serveInspection(s, s.listLocks),
 		"POST " + certificatesPath: serveInspection(s, s.scanCertificates),
 		"POST " + listTxnsPath:     serveInspection(s, s.listTxns),
@@ -140,6 +142,9 @@ func (s *Server) listCommandHandlers() map[string]http.Handler {
 
 // Serve accepts connections until Stop.
 func (s *Server) Serve(listener net.Listener) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go s.activity.run(ctx, s.node)
 	if s.httpServer.TLSConfig != nil {
 		listener = tls.NewListener(listener, s.httpServer.TLSConfig)
 	}

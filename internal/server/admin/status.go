@@ -23,6 +23,8 @@ import (
 type NodeStatus struct {
 	Node       model.NodeID `json:"node"`
 	ShardCount int          `json:"shard_count"`
+	// Revision is that of the node list.
+	Revision uint64 `json:"revision"`
 	// ServingShards are led by this node, with an open lock table.
 	ServingShards      []model.ShardID `json:"serving_shards"`
 	RecoveringReplicas int             `json:"recovering_replicas"`
@@ -61,7 +63,8 @@ type NodeStatus struct {
 }
 
 func (s *Server) collectStatus(ctx context.Context) (*NodeStatus, error) {
-	status := &NodeStatus{ShardCount: s.node.GetCluster().ShardCount, ServingShards: []model.ShardID{}}
+	cluster := s.node.GetCluster()
+	status := &NodeStatus{ShardCount: cluster.ShardCount, Revision: cluster.Revision, ServingShards: []model.ShardID{}}
 	err := s.node.VisitEngines(ctx, func(loop *eventloop.Loop, loopEngine *engine.Engine) {
 		status.ServingShards = append(status.ServingShards, loopEngine.GetServingShards()...)
 		status.Loops = append(status.Loops, loop.GetStats())

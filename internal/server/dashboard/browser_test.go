@@ -3,43 +3,123 @@
 package dashboard_test
 
 import (
-	"flag"
-	"os"
-	"os/exec"
-	"strings"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/operator/explain/explaintest"
+	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
-var (
-	browserPath    = flag.String("browser", "chromium", "Chromium or Chrome executable")
-	screenshotPath = flag.String("screenshot", "", "write a PNG of the page to this file")
-)
+func TestBrowserSearchesAndFollowsLinks(t *testing.T) {
+	t.Parallel()
+	f, cycle := startContendedCluster(t, false)
+	b := startBrowser(t)
+	b.runActions(chromedp.Navigate(getBaseURL(f)))
+	checkDocument(t, b.evaluateScript("document.documentElement.outerHTML"))
+	require.Equal(t, "edgechase", b.evaluateScript("document.title"))
+	b.waitForText("#trends", `Waiting transactions\s+9 now`)
+	b.checkLayout("overview")
 
-// runBrowser returns the output of a headless browser, and requires an empty
-// console, which is where it reports policy violations and malformed SVG.
-func runBrowser(t *testing.T, arguments ...string) string {
-	arguments = append(arguments, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--enable-logging=stderr", "--user-data-dir="+t.TempDir())
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox") // Chromium refuses to start its sandbox as root.
-	}
-	var log strings.Builder
-	command := exec.CommandContext(t.Context(), *browserPath, arguments...)
-	command.Stderr = &log
-	output, err := command.Output()
-	require.NoError(t, err, log.String())
-	require.NotContains(t, log.String(), ":CONSOLE")
-	return string(output)
+	b.runActions(chromedp.SendKeys("input[type=search]", "link\r", chromedp.ByQuery))
+	b.waitForText("#transactions", `link-3 \(locking`)
+	b.checkLayout("search")
+	b.evaluateScript("document.querySelector('#transactions tbody tr:last-child a').click()")
+	b.waitForText("#transaction", `Root blockers\s+\w+ link-0 \(idle`)
+	b.checkLayout("transaction")
+
+	b.runActions(chromedp.Navigate(getBaseURL(f)), chromedp.Click("article h3 a", chromedp.ByQuery))
+	b.waitForText("#members", cycle.Cycle[11].TxnID)
+	require.Equal(t, getBaseURL(f)+"deadlock?id="+cycle.CertificateID, b.evaluateScript("location"))
+	b.checkLayout("deadlock")
 }
 
-func TestPageInBrowser(t *testing.T) {
-	url := "http://" + startContendedCluster(t, false).Config.Nodes[0].AdminAddress
-	document := runBrowser(t, "--dump-dom", url)
-	checkDocument(t, document)
-	require.Contains(t, document, "<title>edgechase</title>")
-	if *screenshotPath != "" {
-		runBrowser(t, "--screenshot="+*screenshotPath, "--window-size=1280,1300", url)
+func TestBrowserShowsOutageAndKeepsLists(t *testing.T) {
+	t.Parallel()
+	f, cycle := startContendedCluster(t, false)
+	b := startBrowser(t)
+	b.runActions(chromedp.Navigate(getBaseURL(f) + "#deadlocks"))
+	b.evaluateScript("getSelection().selectAllChildren(document.querySelector('article h3 code'))")
+	const positionScript = "document.querySelector('article').getBoundingClientRect().top"
+	var initialPosition, position float64
+	b.runActions(chromedp.Evaluate(positionScript, &initialPosition))
+	_ = f.MakeDeadlock(t, []string{"newer", "newer"}, []string{"a", "b"})
+
+	require.NoError(t, f.KillNodes(2, 3))
+	b.waitForText("#health", "unhealthy: 0 of 6")
+	require.Equal(t, cycle.CertificateID, b.evaluateScript("getSelection()"))
+	b.runActions(chromedp.Evaluate(positionScript, &position))
+	require.InDelta(t, initialPosition, position, 2)
+	require.Equal(t, "0", b.evaluateScript("document.querySelector('#health').getBoundingClientRect().top"))
+
+	require.NoError(t, f.PauseNodes(1))
+	b.waitForText("#health", "health unknown")
+	b.checkLayout("server-paused")
+	require.NoError(t, f.KillNodes(1))
+	require.NoError(t, f.StartNodes(1))
+	b.waitForText("#nodes", `1\s+recovering`)
+	b.evaluateScript("document.querySelector('a.reload').click()")
+	b.waitForText("#locks", "Waiting transactions: unknown")
+	b.checkLayout("recovering")
+}
+
+func TestBrowserShowsNodeStates(t *testing.T) {
+	t.Parallel()
+	f, b := explaintest.StartFixture(t, false), startBrowser(t)
+	for state, editStatus := range map[string]func(*admin.NodeStatus){
+		"disk-full":    func(status *admin.NodeStatus) { status.RaftLog.IsFull = true },
+		"disk-stalled": func(status *admin.NodeStatus) { status.Replication.StalledLoops = 1 },
+		"disk-slow":    func(status *admin.NodeStatus) { status.Replication.SlowReplicas = 1 },
+		"damaged":      func(status *admin.NodeStatus) { status.Replication.DamagedReplicas = 1 },
+	} {
+		b.runActions(chromedp.Navigate(startDashboardCommand(t, startStatusEditor(t, f, editStatus))))
+		b.waitForText("#health .problem", "unhealthy")
+		b.waitForText("#nodes tbody tr", `^2\s+`+state)
+		b.checkLayout(state)
 	}
+
+	store, err := client.Connect(t.Context(), client.Options{Addresses: []string{f.Config.Nodes[2].ClientAddress}})
+	require.NoError(t, err)
+	require.NoError(t, store.Begin(client.TxnOptions{}).Delete(t.Context(), "key"))
+	stopped := make(chan error, 1)
+	go func() { stopped <- f.StopNodes(3) }()
+	f.WaitForOutput(t, "node 3: draining", "status")
+	b.runActions(chromedp.Navigate(getBaseURL(f)))
+	b.waitForText("#problems", "node 3: draining")
+	b.checkLayout("draining")
+	store.Close()
+	require.NoError(t, <-stopped)
+}
+
+// startStatusEditor returns a configuration in which a proxy applies editStatus to the status of node 2.
+func startStatusEditor(t *testing.T, f *explaintest.Fixture, editStatus func(*admin.NodeStatus)) (configPath string) {
+	adminClient, err := admin.NewClient(f.Config)
+	require.NoError(t, err)
+	router := http.NewServeMux()
+	router.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: f.Config.Nodes[1].AdminAddress}))
+	router.HandleFunc("/api/v1/node", func(writer http.ResponseWriter, request *http.Request) {
+		if status, err := adminClient.GetNodeStatus(request.Context(), 2); request.Context().Err() == nil && assert.NoError(t, err) {
+			editStatus(&status)
+			assert.NoError(t, json.NewEncoder(writer).Encode(&status))
+		}
+	})
+	proxy := httptest.NewServer(router)
+	t.Cleanup(proxy.Close)
+	edited := *f.Config
+	edited.Nodes = slices.Clone(edited.Nodes)
+	edited.Nodes[1].AdminAddress = proxy.Listener.Addr().String()
+	configPath = filepath.Join(t.TempDir(), config.FileName)
+	require.NoError(t, edited.Save(configPath))
+	return configPath
 }

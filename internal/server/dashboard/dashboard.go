@@ -1,4 +1,4 @@
-// Package dashboard serves a read-only page with a cluster's health, hot rows and recent deadlocks.
+// Package dashboard serves read-only pages with a cluster's health, contention and deadlocks.
 package dashboard
 
 import (
@@ -8,52 +8,74 @@ import (
 	"html/template"
 	"net/http"
 	"sync"
-	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/operator/explain"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
 const (
-	// cacheDuration bounds the load on the cluster, whatever the number of viewers.
-	cacheDuration = 5 * time.Second
-	rowLimit      = 8
-	deadlockLimit = 6
+	// maxConcurrentQueries bounds the load of the pages that are not cached, whatever the number of viewers.
+	maxConcurrentQueries = 2
+	// maxShortTextRunes is the length at which a list abbreviates a key or label.
+	maxShortTextRunes = 64
 
-	contentSecurityPolicy = "default-src 'none'; style-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+	contentSecurityPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; img-src data:; " +
+		"base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
 )
 
-//go:embed page.html dashboard.css
+//go:embed templates static
 var assets embed.FS
 
-var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMap{
+var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"quoteText": explain.QuoteText, "formatTime": explain.FormatTime, "formatSeconds": explain.FormatSeconds,
-	"formatTxns": explain.FormatTxns, "layOutCycle": layOutCycle,
-}).ParseFS(assets, "page.html"))
+	"layOutCycle": layOutCycle, "shortenText": shortenText, "increment": func(index int) int { return index + 1 },
+}).ParseFS(assets, "templates/*.html"))
 
-// pageData is the input of pageTemplate.
-type pageData struct {
-	Time            time.Time
-	Status          *explain.Status
-	Contention      *explain.Contention
-	ContentionError error
-	Deadlocks       []*explain.Deadlock
-	DeadlockError   error
+// shortenText is explain.QuoteText without the middle of a long result.
+func shortenText(text string) string {
+	quoted := []rune(explain.QuoteText(text))
+	if len(quoted) <= maxShortTextRunes {
+		return string(quoted)
+	}
+	return string(quoted[:maxShortTextRunes/2]) + "…" + string(quoted[len(quoted)-maxShortTextRunes/2:])
 }
 
-type pageCache struct {
-	getClient func() *admin.Client
-
-	mutex      sync.Mutex
-	page       []byte
-	renderTime time.Time
+// page is a response before it is rendered.
+type page struct {
+	statusCode   int
+	templateName string
+	data         any
 }
 
-// NewHandler serves the page at "/". getClient returns a client of the cluster's current nodes.
-func NewHandler(getClient func() *admin.Client) http.Handler {
+// errorData is the input of the template "error".
+type errorData struct {
+	Title string
+	Error error
+}
+
+type site struct {
+	getCluster func() *config.Cluster
+	queries    *semaphore.Weighted
+	health     cache[*healthData]
+	lists      cache[*listData]
+
+	clientMutex sync.Mutex
+	client      *admin.Client
+}
+
+// NewHandler serves the pages from "/". It uses the credentials of client with the node list of getCluster, which
+// returns the same pointer until that changes. All links are relative, so a reverse proxy may add a path prefix.
+func NewHandler(client *admin.Client, getCluster func() *config.Cluster) http.Handler {
+	s := &site{client: client, getCluster: getCluster, queries: semaphore.NewWeighted(maxConcurrentQueries)}
 	router := http.NewServeMux()
-	router.Handle("GET /{$}", &pageCache{getClient: getClient})
-	router.Handle("GET /dashboard.css", http.FileServerFS(assets))
+	router.Handle("GET /{$}", s.servePage(s.buildOverview))
+	router.Handle("GET /live", s.servePage(s.buildLiveSections))
+	router.Handle("GET /search", s.servePage(s.limitConcurrency(buildSearchPage)))
+	router.Handle("GET /deadlock", s.servePage(s.limitConcurrency(buildDeadlockPage)))
+	router.Handle("GET /static/{file}", http.FileServerFS(assets))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
@@ -62,47 +84,39 @@ func NewHandler(getClient func() *admin.Client) http.Handler {
 	})
 }
 
-func (c *pageCache) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	// Other viewers share the result, so this viewer's disconnection must not cancel it.
-	page, err := c.getPage(context.WithoutCancel(request.Context()))
-	if err != nil {
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
-		return
+// getClient returns a client of the current nodes for one page. Calls of getCluster do not overlap.
+func (s *site) getClient() *admin.Client {
+	s.clientMutex.Lock()
+	defer s.clientMutex.Unlock()
+	if cluster := s.getCluster(); cluster != s.client.GetCluster() {
+		s.client.Close()
+		s.client = s.client.WithCluster(cluster)
 	}
-	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-	_, _ = writer.Write(page)
+	return s.client.WithFailFast()
 }
 
-func (c *pageCache) getPage(ctx context.Context) ([]byte, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Since(c.renderTime) >= cacheDuration {
-		client := c.getClient()
-		defer client.Close()
-		var page bytes.Buffer
-		if err := pageTemplate.Execute(&page, collectPageData(ctx, client)); err != nil {
-			return nil, err
+type pageBuilder func(ctx context.Context, client *admin.Client, request *http.Request) page
+
+func (s *site) servePage(buildPage pageBuilder) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		built := buildPage(request.Context(), s.getClient(), request)
+		var body bytes.Buffer
+		if err := templates.ExecuteTemplate(&body, built.templateName, built.data); err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
 		}
-		c.page, c.renderTime = page.Bytes(), time.Now()
+		writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+		writer.WriteHeader(built.statusCode)
+		_, _ = body.WriteTo(writer)
 	}
-	return c.page, nil
 }
 
-// collectPageData runs its queries in parallel, so that an unresponsive node costs one timeout.
-func collectPageData(ctx context.Context, client *admin.Client) *pageData {
-	data := &pageData{Time: time.Now()}
-	var queries sync.WaitGroup
-	queries.Go(func() { data.Status = explain.GetStatus(ctx, client) })
-	queries.Go(func() { data.Contention = explain.GetContention(ctx, client, rowLimit) })
-	search := explain.NewSearch(ctx, client, 0)
-	for deadlock := range search.ListDeadlocks(ctx, admin.CertificateFilter{End: explain.MaxTimestamp}) {
-		data.Deadlocks = append(data.Deadlocks, deadlock)
-		if len(data.Deadlocks) == deadlockLimit {
-			break
+func (s *site) limitConcurrency(buildPage pageBuilder) pageBuilder {
+	return func(ctx context.Context, client *admin.Client, request *http.Request) page {
+		if err := s.queries.Acquire(ctx, 1); err != nil {
+			return page{http.StatusServiceUnavailable, "error", errorData{"Canceled", err}}
 		}
+		defer s.queries.Release(1)
+		return buildPage(ctx, client, request)
 	}
-
-	queries.Wait()
-	data.ContentionError, data.DeadlockError = data.Contention.Err(), search.Err()
-	return data
 }

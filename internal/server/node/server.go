@@ -199,7 +199,7 @@ func (s *server) startGateway() error {
 }
 
 func (s *server) startAdmin() error {
-	page := dashboard.NewHandler(func() *admin.Client { return admin.NewPeerClient(s, s.peerTLS) })
+	page := dashboard.NewHandler(admin.NewPeerClient(s, s.peerTLS), s.GetCluster)
 	adminServer := admin.NewServer(s, page, s.peerTLS, s.options.Logger)
 	s.startPeerCalls(adminServer.ServePeerCall)
 	return s.servePort(s.addresses.AdminAddress, adminServer.Serve, adminServer.Stop)

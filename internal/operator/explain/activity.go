@@ -1,0 +1,25 @@
+package explain
+
+import (
+	"context"
+
+	"github.com/edgechase/edgechase/internal/server/admin"
+)
+
+// GetActivity returns the sums of all nodes' samples, newest first. The error names the nodes that they omit.
+// Samples are matched by age, so wrong wall clocks do not matter.
+func GetActivity(ctx context.Context, client *admin.Client) (sums []admin.ActivitySample, _ error) {
+	client = client.WithFailFast()
+	results := queryNodes(ctx, client, client.ListActivity)
+	for _, result := range results {
+		for age, sample := range result.value {
+			if age == len(sums) {
+				sums = append(sums, admin.ActivitySample{})
+			}
+			for series, value := range sample {
+				sums[age][series] += value
+			}
+		}
+	}
+	return sums, joinNodeErrors(results)
+}

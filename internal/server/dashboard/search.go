@@ -1,0 +1,143 @@
+package dashboard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/coordinator"
+	"github.com/edgechase/edgechase/internal/operator/explain"
+	"github.com/edgechase/edgechase/internal/server/admin"
+)
+
+const (
+	searchLimit = 20
+	// searchDuration is the time after which a search stops reading certificates, and offers a link that continues it.
+	searchDuration = 750 * time.Millisecond
+)
+
+var errNotRetained = errors.New("no certificate has this ID; it may be older than limits.certificate_retention")
+
+// deadlockList is the input of the template "deadlocks".
+type deadlockList struct {
+	Query     string
+	Deadlocks []*explain.Deadlock
+	// NextBefore is the parameter "before" that continues the list. It is empty if the list is complete.
+	NextBefore string
+	Error      error
+}
+
+func startSearch(ctx context.Context, client *admin.Client) *explain.Search {
+	deadline := time.Now().Add(searchDuration)
+	search := explain.NewSearch(ctx, client, 0)
+	search.Deadline = deadline
+	return search
+}
+
+func listDeadlocks(ctx context.Context, client *admin.Client, filter admin.CertificateFilter, limit int) (list deadlockList) {
+	search := startSearch(ctx, client)
+	var nextEnd model.Timestamp
+	for deadlock := range search.ListDeadlocks(ctx, filter) {
+		// A page never ends between two deadlocks with the same timestamp, which the next page would skip.
+		if count := len(list.Deadlocks); count >= limit && deadlock.AbortRecord < list.Deadlocks[count-1].AbortRecord {
+			nextEnd = list.Deadlocks[count-1].AbortRecord
+			break
+		}
+		list.Deadlocks = append(list.Deadlocks, deadlock)
+	}
+	if nextEnd = cmp.Or(nextEnd, search.UnreadEnd); nextEnd != 0 {
+		list.NextBefore = time.Unix(0, int64(nextEnd)).UTC().Format(time.RFC3339Nano)
+	}
+	list.Error = search.Err()
+	return list
+}
+
+// buildSearchPage treats the parameter q as a certificate ID, a transaction ID, or a part of a label or key.
+func buildSearchPage(ctx context.Context, client *admin.Client, request *http.Request) page {
+	query, before := strings.TrimSpace(request.FormValue("q")), strings.TrimSpace(request.FormValue("before"))
+	if id, err := model.ParseCertificateID(query); err == nil {
+		return findDeadlock(ctx, client, id)
+	}
+	if txn := new(model.TxnID); txn.UnmarshalText([]byte(query)) == nil {
+		return findTxn(ctx, client, *txn)
+	}
+	filter, err := parseFilter(query, before)
+	if err != nil {
+		return page{http.StatusBadRequest, "error", errorData{"Invalid search", err}}
+	}
+	data := struct {
+		Query, Before string
+		Txns          *explain.TxnList
+		Contention    *explain.Contention
+		Deadlocks     deadlockList
+	}{Query: query, Before: before}
+	var queries sync.WaitGroup
+	if text := string(filter.Text); text != "" && before == "" {
+		queries.Go(func() {
+			data.Txns = explain.ListTxns(ctx, client, coordinator.TxnQuery{Label: text, Limit: searchLimit})
+		})
+		queries.Go(func() { data.Contention = explain.FindHotRows(ctx, client, text, searchLimit) })
+	}
+	data.Deadlocks = listDeadlocks(ctx, client, filter, searchLimit)
+	data.Deadlocks.Query = query
+	queries.Wait()
+	return page{http.StatusOK, "search", data}
+}
+
+func parseFilter(query, before string) (filter admin.CertificateFilter, err error) {
+	text := explain.UnquoteText(query)
+	filter = admin.CertificateFilter{End: explain.MaxTimestamp, Text: []byte(text), IsTextExact: text != query}
+	if len(text) > model.MaxKeyBytes {
+		return filter, fmt.Errorf("the search text has %d bytes, and the longest key %d", len(text), model.MaxKeyBytes)
+	}
+	if before != "" {
+		if filter.End, err = explain.ParseTime(before); err != nil {
+			return filter, fmt.Errorf("before is %.80q: %w", before, err)
+		}
+	}
+	return filter, nil
+}
+
+func findTxn(ctx context.Context, client *admin.Client, id model.TxnID) page {
+	var data struct {
+		Chain *explain.Chain
+		// Deadlock has the transaction as a member.
+		Deadlock           *explain.Deadlock
+		DeadlockError      error
+		IsSearchIncomplete bool
+	}
+	var query sync.WaitGroup
+	query.Go(func() { data.Chain = explain.GetChain(ctx, client, id) })
+	search := startSearch(ctx, client)
+	if data.Deadlock = search.FindMember(ctx, id, false); data.Deadlock == nil {
+		data.DeadlockError, data.IsSearchIncomplete = search.Err(), search.UnreadEnd != 0
+	}
+	query.Wait()
+	return page{http.StatusOK, "txn", data}
+}
+
+func buildDeadlockPage(ctx context.Context, client *admin.Client, request *http.Request) page {
+	id, err := model.ParseCertificateID(request.FormValue("id"))
+	if err != nil {
+		return page{http.StatusBadRequest, "error", errorData{"Invalid deadlock ID", err}}
+	}
+	return findDeadlock(ctx, client, id)
+}
+
+func findDeadlock(ctx context.Context, client *admin.Client, id model.CertificateID) page {
+	search := explain.NewSearch(ctx, client, 0)
+	switch deadlock := search.FindCertificate(ctx, id); {
+	case deadlock != nil:
+		return page{http.StatusOK, "deadlock", deadlock}
+	case search.Err() != nil:
+		return page{http.StatusServiceUnavailable, "error", errorData{fmt.Sprintf("Could not read deadlock %s", id), search.Err()}}
+	default:
+		return page{http.StatusNotFound, "error", errorData{fmt.Sprintf("Deadlock %s not found", id), errNotRetained}}
+	}
+}
