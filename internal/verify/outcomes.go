@@ -10,6 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/verify/findings"
 	"github.com/edgechase/edgechase/internal/verify/history"
 	"github.com/edgechase/edgechase/internal/verify/lockreplay"
+	"github.com/edgechase/edgechase/internal/verify/report"
 	"github.com/edgechase/edgechase/internal/verify/source"
 	"github.com/edgechase/edgechase/internal/verify/steady"
 	"github.com/edgechase/edgechase/internal/verify/survey"
@@ -20,11 +21,13 @@ type outcomeChecker struct {
 	survey   *survey.Survey
 	replay   *lockreplay.Replay
 	findings *findings.Collection
+	survival []report.FaultSurvival
 	// lostCertificateCount becomes TornTails.Certificates.
 	lostCertificateCount atomic.Int64
 }
 
 func (c *outcomeChecker) checkAttempt(file *source.HistoryFile, attempt *history.Attempt) {
+	countSurvival(c.survival, attempt, c.survey.Clocks.GetHostClock(file).Shift/steady.Microsecond)
 	if f := c.checkOutcome(attempt, file); f != nil {
 		c.findings.AddAt(steady.ConvertToTimestamp(attempt.EndTime*steady.Microsecond+c.survey.Clocks.GetHostClock(file).Shift), f)
 	}

@@ -103,7 +103,7 @@ func (v *verifier) runPasses(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	outcomes := &outcomeChecker{survey: logs, replay: replay, findings: found}
+	outcomes := &outcomeChecker{survey: logs, replay: replay, findings: found, survival: result.Survival}
 	if err := serializability.ReplayHistories(ctx, serializability.Options{
 		Survey: logs, Findings: found, Report: result, MaxKeysPerPass: v.maxKeysPerPass, VisitAttempt: outcomes.checkAttempt,
 	}); err != nil {
@@ -125,6 +125,10 @@ func newReport(logs *survey.Survey) *Report {
 	}
 	if len(logs.Input.Histories) == 0 {
 		result.NotChecked = []Promise{P5, P8, P9}
+		return result
+	}
+	for _, fault := range logs.Input.ScheduledFaults {
+		result.Survival = append(result.Survival, report.FaultSurvival{Fault: fault})
 	}
 	return result
 }

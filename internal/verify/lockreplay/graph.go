@@ -89,6 +89,7 @@ func (g *waitGraph) prefetchEdges(changes []change) {
 func (g *waitGraph) applyChange(c *change) {
 	switch c.kind {
 	case waitStarted:
+		g.checkReturningVictim(c.wait, c.Instant)
 		g.addWait(c.vertex, c.wait, c.Instant)
 	case waitEnded:
 		g.removeWait(c.wait, c.Instant, c.cause)

@@ -243,7 +243,10 @@ func (p *shardPartition) applyGrant(entry *txnEntry, e *event) {
 	}
 	p.checkLeadership(table, e)
 	p.checkVictimRow(table, e)
-	p.survey.Clocks.ObserveGrant(e.txn, e.key, e.Instant)
+	p.checkReclaim(table, e)
+	if !e.isReclaim() {
+		p.survey.Clocks.ObserveGrant(e.txn, e.key, e.Instant)
+	}
 }
 
 // checkConflicts checks P6 for a new grant.

@@ -47,6 +47,8 @@ type lockTable struct {
 	// superseded is the TableOpen of the next epoch.
 	superseded source.Instant
 	locks      map[uint64]*rowLock // by rowHash
+	// earlyGrants has the strongest mode granted for each rowHash, until maxReclaimDelay after a failover.
+	earlyGrants map[uint64]model.Mode
 	// lastChange is the latest record of a transaction that was not Carried.
 	lastChange source.Instant
 
@@ -167,6 +169,9 @@ func (p *shardPartition) openTable(e *event) {
 	table.owner, table.generation = e.Stream, table.generation+1
 	table.mustMatch = e.isCarried && p.survey.IsRecorded(id, e.Timestamp-1)
 	if shard.newest == nil || shard.newest.vertex.Epoch < id.Epoch {
+		if shard.newest != nil {
+			table.earlyGrants = make(map[uint64]model.Mode)
+		}
 		shard.newest = table
 	}
 	for _, older := range shard.tables {

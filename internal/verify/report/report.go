@@ -77,7 +77,9 @@ type Report struct {
 	ScheduledFaults int `json:"scheduled_faults"`
 	// InferredFaults are evident from the logs and absent from the schedule.
 	InferredFaults []history.Fault `json:"inferred_faults"`
-	TornTails      TornTails       `json:"torn_tails"`
+	// Survival has one entry per scheduled fault, if there is a history.
+	Survival  []FaultSurvival `json:"survival,omitempty"`
+	TornTails TornTails       `json:"torn_tails"`
 	// ClockSkew is the largest difference between two processes' clocks that causal order revealed.
 	ClockSkew float64 `json:"clock_skew_ms"`
 }

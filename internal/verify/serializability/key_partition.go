@@ -230,7 +230,9 @@ func (p *keyPartition) reportWrongRead(previous model.TxnID, read access) {
 		"%s committed after %s, but did not read the value that it left in key %q", read.txn, previous, read.key)
 	f.Key = read.key
 	f.Review = func(f *findings.Finding, e *findings.Evidence) {
-		isGrantOfKey := func(r findings.NodeRecord) bool { return r.Type == eventlog.Grant && r.Key == read.key && !r.Carried }
+		isGrantOfKey := func(r findings.NodeRecord) bool {
+			return r.Type == eventlog.Grant && r.Key == read.key && !r.Carried && !r.IsReclaim()
+		}
 		for _, timestamp := range e.ExclusiveGrants[read.key] {
 			if !e.HasRecord(previous, func(r findings.NodeRecord) bool { return isGrantOfKey(r) && r.Timestamp > timestamp }) &&
 				!e.HasRecord(read.txn, func(r findings.NodeRecord) bool { return isGrantOfKey(r) && r.Timestamp < timestamp }) {

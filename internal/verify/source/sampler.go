@@ -31,6 +31,6 @@ func (s *txnSampler) addRecord(record *eventlog.Record) {
 
 // IsSampledRequest reports whether record is a wait or grant that can link two clocks.
 func IsSampledRequest(record *eventlog.Record) bool {
-	return (record.Type == eventlog.Grant || record.Type == eventlog.Wait) && !record.Carried &&
+	return (record.Type == eventlog.Grant || record.Type == eventlog.Wait) && !record.Carried && !record.IsReclaim() &&
 		record.Request <= MaxSampledRequest
 }

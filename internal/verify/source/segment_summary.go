@@ -68,7 +68,7 @@ func (s *Segment) buildSummary() (err error) {
 
 func (s *segmentSummary) summarizeRecord(record *eventlog.Record) {
 	switch {
-	case record.Type == eventlog.Grant && !record.Carried:
+	case record.Type == eventlog.Grant && !record.Carried && !record.IsReclaim():
 		s.observeActivity(GetCoordinatorNode(record.Txn), model.Timestamp(record.Txn.Sequence))
 	case record.Type == eventlog.TableOpen || record.Type == eventlog.TableClose:
 		s.TableRecords = append(s.TableRecords, *record)
