@@ -22,6 +22,7 @@ typedef Shard {
 	byte epoch;
 	bool is_revoked;
 	byte min_owner;
+	byte restored_epoch;
 	/* In the leader's memory, unless the entry is PREPARED. */
 	byte entry = HELD;
 	byte owner;
@@ -84,13 +85,13 @@ inline report_abort() {
 #endif
 }
 
-inline restore_locks(o, s) {
+inline restore_locks(o, s, is_reply_delivered) {
 	if
 	:: shards[s].entry == ABSENT && !shards[s].is_revoked && !shards[s].is_claim_closed &&
 #ifdef BUG_RECLAIM_FROM_ANY_EPOCH
 		owners[o].held_epoch[s] < shards[s].epoch &&
 #else
-		owners[o].held_epoch[s] + 1 == shards[s].epoch &&
+		MAX(owners[o].held_epoch[s], shards[s].restored_epoch) + 1 == shards[s].epoch &&
 #endif
 #ifndef BUG_RECLAIM_GRANTED_ROW
 		!shards[s].is_row_granted &&
@@ -98,7 +99,8 @@ inline restore_locks(o, s) {
 #ifndef BUG_RECLAIM_AFTER_COMMIT
 		!(s == PRIMARY && is_committed) &&
 #endif
-		true -> shards[s].entry = HELD; shards[s].owner = o; shards[s].is_claim_closed = true
+		true -> shards[s].entry = HELD; shards[s].owner = o; shards[s].is_claim_closed = true;
+		WHEN(is_reply_delivered, shards[s].restored_epoch = shards[s].epoch)
 	:: else
 	fi
 }
@@ -107,8 +109,8 @@ inline claim(o, s, is_reply_delivered) {
 #ifndef BUG_UNREPLICATED_OWNER
 	shards[s].min_owner = o;
 #endif
-	restore_locks(o, s);
-	WHEN(shards[s].entry == HELD && shards[s].owner < o, shards[s].owner = o);
+	restore_locks(o, s, is_reply_delivered);
+	WHEN(shards[s].entry != ABSENT && shards[s].owner < o, shards[s].owner = o);
 	WHEN(is_reply_delivered && shards[s].entry != ABSENT && shards[s].owner == o,
 		owners[o].held_epoch[s] = shards[s].epoch; owners[o].is_confirmed[s] = true)
 }

@@ -8,9 +8,12 @@ import (
 	"github.com/edgechase/edgechase/internal/verify/report"
 )
 
-// countSurvival adds attempt to the counts of each fault that it overlaps. It is safe for concurrent use.
+// countSurvival adds attempt to the counts of each fault that it overlaps. A loss counts only for the last of them.
+// It is safe for concurrent use.
 // clockShift, in microseconds, converts the attempt's times to those of the schedule.
 func countSurvival(faults []report.FaultSurvival, attempt *history.Attempt, clockShift int64) {
+	var lastCount *report.SurvivalCount
+	var lastStart int64
 	for index := range faults {
 		fault := &faults[index]
 		start, count := fault.StartTime-clockShift, &fault.Open
@@ -23,9 +26,14 @@ func countSurvival(faults []report.FaultSurvival, attempt *history.Attempt, cloc
 			count = &fault.Committing
 		}
 		atomic.AddInt64(&count.Total, 1)
+		if fault.StartTime >= lastStart {
+			lastCount, lastStart = count, fault.StartTime
+		}
+	}
+	if lastCount != nil {
 		switch attempt.Outcome {
 		case model.OutcomeLockLost, model.OutcomeUnavailable, model.OutcomeOverloaded, model.OutcomeUnknown:
-			atomic.AddInt64(&count.Lost, 1)
+			atomic.AddInt64(&lastCount.Lost, 1)
 		default:
 		}
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -22,12 +23,31 @@ type claimDriver struct {
 func (d *claimDriver) reclaimLocks(txn *transaction, isSelected func(model.ShardID) bool) {
 	for index := range txn.participants {
 		held := &txn.participants[index]
-		hasVoted := txn.isCommitting() && held.hasAnswered()
-		if isSelected(held.shard) && d.routes.GetEpoch(held.shard) > held.epoch && !hasVoted {
+		if isSelected(held.shard) && d.needsClaim(txn, held) {
 			d.sendClaim(txn, held.shard,
 				&wire.Claim{IsCommitting: held.isCommitSent, MayHaveCommitted: held.isCommitSent && held.shard == txn.primary})
 		}
 	}
+}
+
+func (d *claimDriver) needsClaim(txn *transaction, held *participant) bool {
+	hasVoted := txn.isCommitting() && held.hasAnswered()
+	return d.routes.GetEpoch(held.shard) > held.epoch && !hasVoted
+}
+
+func (d *claimDriver) checkClaims(txn *transaction) {
+	if !slices.ContainsFunc(txn.participants, func(held participant) bool { return d.needsClaim(txn, &held) }) {
+		txn.claimChecks = 0
+	} else if txn.countClaimCheck() {
+		d.reclaimLocks(txn, selectAllShards)
+	}
+}
+
+// countClaimCheck reports whether the unanswered claims are due to be repeated. Without
+// the exponential backoff, repetitions keep an overloaded cluster overloaded.
+func (t *transaction) countClaimCheck() (isDue bool) {
+	t.claimChecks++
+	return t.claimChecks > 1 && bits.OnesCount16(t.claimChecks) == 1
 }
 
 // sendClaim completes claim and sends it. The route of shard must be ready.

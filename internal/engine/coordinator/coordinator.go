@@ -11,6 +11,7 @@ package coordinator
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
@@ -138,16 +139,16 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 
 // HandleRouteReady sends the requests that shard has not received or may have lost.
 func (c *Coordinator) HandleRouteReady(shard model.ShardID) {
-	c.repeatRequests(func(candidate model.ShardID) bool { return candidate == shard })
+	c.repeatRequests(getShardBit(shard), func(candidate model.ShardID) bool { return candidate == shard })
 }
 
 // HandleLinkReset repeats the pending requests to shards that peer leads.
 func (c *Coordinator) HandleLinkReset(peer model.NodeID) {
-	c.repeatRequests(func(shard model.ShardID) bool { return c.Router.GetLeader(shard) == peer })
+	c.repeatRequests(math.MaxUint64, func(shard model.ShardID) bool { return c.Router.GetLeader(shard) == peer })
 }
 
-func (c *Coordinator) repeatRequests(isAffected func(model.ShardID) bool) {
-	for txn := range c.txns.listTxns {
+func (c *Coordinator) repeatRequests(shardMask uint64, isAffected func(model.ShardID) bool) {
+	for txn := range c.txns.listTxnsOn(shardMask) {
 		if txn.isResuming() {
 			c.resumes.sendClaims(txn, isAffected)
 			continue
@@ -201,7 +202,7 @@ func (c *Coordinator) checkPendingRequests() {
 		if txn.isResuming() {
 			c.resumes.checkResume(txn)
 		} else {
-			c.claims.reclaimLocks(txn, selectAllShards)
+			c.claims.checkClaims(txn)
 		}
 		if txn.hasLockCall() {
 			c.locks.checkCall(txn)

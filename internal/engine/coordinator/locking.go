@@ -89,6 +89,7 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call, mode model.Mode)
 		start := len(l.keyBytes)
 		l.keyBytes = append(l.keyBytes, key...)
 		l.keys = append(l.keys, callKey{int32(start), int32(len(l.keyBytes)), int32(index), d.routes.findShard(key)})
+		d.txns.addShard(txn, l.keys[index].shard)
 	}
 	if len(keys) > 1 {
 		l.values = make([]model.Value, len(keys))
@@ -169,7 +170,7 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 	*request = wire.LockRequest{
 		Serial: l.serial, Wait: id, Epoch: epoch, Owner: txn.owner, QueuedAt: l.queuedAt, IsRequeued: txn.mayHaveLostWait,
 		Mode: l.mode, Priority: txn.priority, NoWait: l.noWait, Age: txn.age,
-		Floor: txn.detection.Floor, IsAdmitted: id.Request > 1 || l.delivery == deliveryRepeated || l.queuedAt != 0,
+		Floor: txn.detection.Floor, IsAdmitted: id.Request > 1 || l.delivery == deliveryRepeated,
 		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
 	}
 	if l.deadline != 0 {

@@ -48,6 +48,9 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	}
 	txn.becomeResuming(d.planClaims(txn, call))
 	d.txns.addResumed(txn)
+	for _, shard := range txn.resumption.pendingShards {
+		d.txns.addShard(txn, shard)
+	}
 	if !d.claims.locks.gates.TryAdmit(&txn.ticket, firstKey) {
 		txn.ticket.Admit()
 	}
@@ -180,7 +183,7 @@ func (d *resumeDriver) checkResume(txn *transaction) {
 	index := slices.IndexFunc(shards, func(shard model.ShardID) bool { return !d.routes.confirmRoute(shard) })
 	if d.routes.trackReachability(txn, index < 0) {
 		d.txns.failResume(txn, makeUnavailable(shards[index]))
-	} else {
+	} else if txn.countClaimCheck() {
 		d.sendClaims(txn, selectAllShards)
 	}
 }

@@ -42,6 +42,8 @@ type transaction struct {
 	overlappingCallCount uint32
 	// unreachableChecks counts the consecutive checks at which the pending call had no route.
 	unreachableChecks int32
+	// claimChecks counts the consecutive checks at which a claim was unanswered.
+	claimChecks uint16
 	// listIndex is the index in txnTable.list, until stateEnded.
 	listIndex int32
 

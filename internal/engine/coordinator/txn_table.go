@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
@@ -19,7 +20,10 @@ type txnTable struct {
 	// resumed has the transactions that began on another coordinator, or in an earlier session.
 	resumed map[model.TxnID]*transaction
 	// list has the same transactions, in a deterministic order.
-	list            []*transaction
+	list []*transaction
+	// shardMasks is parallel to list, and has getShardBit of each shard that the transaction uses. A failed node
+	// changes the routes of many shards at once, and visiting every transaction for each would stall the loop.
+	shardMasks      []uint64
 	outcomeCounts   [model.OutcomeCount]uint64
 	commitLatencies loop.Histogram
 	lastSerial      wire.Serial
@@ -50,7 +54,24 @@ func (t *txnTable) addResumed(txn *transaction) {
 func (t *txnTable) appendToList(txn *transaction) {
 	txn.nextRequest = txn.owner.GetFirstRequest()
 	txn.listIndex = int32(len(t.list))
-	t.list = append(t.list, txn)
+	t.list, t.shardMasks = append(t.list, txn), append(t.shardMasks, 0)
+}
+
+func getShardBit(shard model.ShardID) uint64 { return 1 << (shard % 64) }
+
+func (t *txnTable) addShard(txn *transaction, shard model.ShardID) {
+	t.shardMasks[txn.listIndex] |= getShardBit(shard)
+}
+
+// listTxnsOn is listTxns without most of the transactions that use no shard of shardMask.
+func (t *txnTable) listTxnsOn(shardMask uint64) iter.Seq[*transaction] {
+	return func(yield func(*transaction) bool) {
+		for index := len(t.list) - 1; index >= 0; index-- {
+			if t.shardMasks[index]&shardMask != 0 && !yield(t.list[index]) {
+				return
+			}
+		}
+	}
 }
 
 func (t *txnTable) find(id model.TxnID) *transaction {
@@ -107,7 +128,8 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	last := t.list[lastIndex]
 	t.list[txn.listIndex], last.listIndex = last, txn.listIndex
 	t.list[lastIndex] = nil
-	t.list = t.list[:lastIndex]
+	t.shardMasks[txn.listIndex] = t.shardMasks[lastIndex]
+	t.list, t.shardMasks = t.list[:lastIndex], t.shardMasks[:lastIndex]
 	if txn.owner.Generation == 0 {
 		delete(t.bySequence, txn.id.Sequence)
 	} else {

@@ -26,10 +26,14 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		return
 	}
 	mayBeRevoked := restrictions.mayBeRevoked(claim.Txn) && !seededbug.IsActive(seededbug.ReclaimRevoked)
+	if claim.HeldEpoch != 0 {
+		claim.HeldEpoch = max(claim.HeldEpoch, restrictions.byTxn[claim.Txn].restoredEpoch)
+	}
 	if claim.Token != 0 && k.txns.find(claim.Txn) == nil && !mayBeRevoked && k.period.canRestore(claim) {
 		// The token is kept, because the locks were never anyone else's. Requests that follow the claim need not wait for its reply.
 		txn := k.txns.add(claim.Txn, txnState{token: claim.Token, label: claim.Label, owner: claim.Owner})
 		k.period.restoreGrants(txn, claim)
+		k.restrictor.proposeLazily(stored.SetOwner, txn.ID, &stored.Body{Number: claim.Epoch})
 		k.waits.probeOwner(txn)
 	}
 	if claim.Owner.Generation > restrictions.byTxn[claim.Txn].owner.Generation {
@@ -59,10 +63,9 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 	mustWithdraw := txn.Wait != nil && !claim.KeepsWait
 	switch phase := txn.State.phase; {
-	case phase == phaseCommitting:
-		// The coordinator repeats the claim, and that finds the commit.
-	case phase != phaseIdle && phase != phaseWaiting:
-		// A prepare record names its owner, whose release the next leader would obey.
+	case phase == phaseCommitting || phase == phasePreparing:
+		// The coordinator repeats the claim, after the command has been applied.
+	case phase == phaseDeferred || phase == phasePrepared && !claim.IsCommitting:
 		k.sendReply(claim, wire.ClaimReply{Outcome: model.OutcomeLockLost})
 	case mustWithdraw && k.detector.IsPinned(txn.ID):
 		k.detector.RunWhenUnpinned(txn.ID, func() { k.answerClaim(claim) })

@@ -88,7 +88,8 @@ func (p *commitPrimary) handleDecisionAck(ack *wire.DecisionAck) {
 // applied it, and a transaction without locks here can never commit.
 func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	isCommitted := p.state.decisions[query.Txn] != nil
-	if txn := p.txns.find(query.Txn); isCommitted || txn == nil || txn.State.isReleased() {
+	if txn := p.txns.find(query.Txn); isCommitted || txn == nil && !p.reclaims.isClaimExpected(query.Txn) ||
+		txn != nil && txn.State.isReleased() {
 		p.reclaims.closeTxn(query.Txn)
 		p.env.router.Send(query.Shard, &wire.Decision{Txn: query.Txn, Shard: p.env.shard, IsCommitted: isCommitted})
 	}

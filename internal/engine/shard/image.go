@@ -96,7 +96,8 @@ func (r *replica) makeRecoveryImage() *stored.TableImage {
 	for _, id := range sortTxnIDs(r.state.prepared) {
 		body := r.buffers.decodeBody(r.state.prepared[id])
 		image.Txns = append(image.Txns, stored.Txn{
-			ID: id, Owner: stored.DecodeOwner(body.Data), Token: body.Number, Phase: stored.PhasePrepared, Grants: slices.Clone(body.Grants),
+			ID: id, Owner: r.state.restrictions.getLatestOwner(id, stored.DecodeOwner(body.Data)),
+			Token: body.Number, Phase: stored.PhasePrepared, Grants: slices.Clone(body.Grants),
 		})
 	}
 	for _, id := range sortTxnIDs(r.state.fences) {

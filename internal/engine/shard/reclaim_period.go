@@ -65,6 +65,11 @@ func (p *reclaimPeriod) closeTxn(id model.TxnID) {
 	}
 }
 
+// isClaimExpected reports whether the client of a transaction that is not in the table may just be resuming it.
+func (p *reclaimPeriod) isClaimExpected(id model.TxnID) bool {
+	return p.reservations != nil && !p.closedTxns[id]
+}
+
 // reserveRow keeps the row of a returning wait closed, so that the holder that blocked it can still reclaim it.
 // A recent first request may only have been sent to the failed node, and then has no such holder.
 func (p *reclaimPeriod) reserveRow(request *wire.LockRequest) {

@@ -21,12 +21,16 @@ const (
 type restriction struct {
 	owner     model.Owner
 	isRevoked bool
+	// restoredEpoch is the last that restored the locks, or 0. A client knows only the epoch of each grant.
+	restoredEpoch uint64
 }
 
 // restrictionSet is the replicated list of exceptions to the rule that a coordinator may reclaim its locks.
 // Grants are not replicated, so a leader must add one before it ends a lock that a coordinator or client may still claim.
 type restrictionSet struct {
 	byTxn map[model.TxnID]restriction
+	// prepared is replicatedState.prepared. Those restrictions are never dropped, because they have the current owner.
+	prepared map[model.TxnID][]byte
 	// floor is the highest TxnID.Sequence whose restriction may have been dropped. Each replica advances its own.
 	floor uint64
 }
@@ -34,9 +38,8 @@ type restrictionSet struct {
 func (s *restrictionSet) add(id model.TxnID, added restriction) {
 	merged := s.byTxn[id]
 	merged.isRevoked = merged.isRevoked || added.isRevoked
-	if added.owner.Generation > merged.owner.Generation {
-		merged.owner = added.owner
-	}
+	merged.restoredEpoch = max(merged.restoredEpoch, added.restoredEpoch)
+	merged.owner = s.getLatestOwner(id, added.owner)
 	if len(s.byTxn) >= maxRestrictionCount {
 		s.dropThrough(sortTxnIDs(s.byTxn)[maxRestrictionCount/2].Sequence)
 	}
@@ -45,7 +48,7 @@ func (s *restrictionSet) add(id model.TxnID, added restriction) {
 
 func (s *restrictionSet) dropThrough(sequence uint64) {
 	maps.DeleteFunc(s.byTxn, func(id model.TxnID, _ restriction) bool {
-		if id.Sequence > sequence {
+		if id.Sequence > sequence || s.prepared[id] != nil {
 			return false
 		}
 		s.floor = max(s.floor, id.Sequence)
@@ -67,6 +70,13 @@ func (s *restrictionSet) isReplaced(id model.TxnID, owner model.Owner) bool {
 	return s.byTxn[id].owner.Generation > owner.Generation
 }
 
+func (s *restrictionSet) getLatestOwner(id model.TxnID, known model.Owner) model.Owner {
+	if s.isReplaced(id, known) {
+		return s.byTxn[id].owner
+	}
+	return known
+}
+
 // appendCommands appends the commands that rebuild the set.
 func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 	body := &stored.Body{Number: s.floor}
@@ -76,7 +86,7 @@ func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 		if saved.isRevoked {
 			kind = stored.Revoke
 		}
-		*body = stored.Body{Data: stored.EncodeOwner(saved.owner)}
+		*body = stored.Body{Number: saved.restoredEpoch, Data: stored.EncodeOwner(saved.owner)}
 		batch = stored.AppendCommand(batch, c, kind, id, body)
 	}
 	return batch
@@ -95,6 +105,11 @@ func (r *restrictor) propose(kind stored.Kind, id model.TxnID, owner model.Owner
 	r.proposer.propose(kind, id, &stored.Body{Data: stored.EncodeOwner(owner)})
 }
 
+func (r *restrictor) proposeLazily(kind stored.Kind, id model.TxnID, body *stored.Body) {
+	r.onApplied = append(r.onApplied, func() {})
+	r.proposer.proposeLazily(kind, id, body)
+}
+
 func (r *restrictor) finishCommand() {
 	callback := r.onApplied[0]
 	r.onApplied = r.onApplied[1:]
@@ -104,8 +119,7 @@ func (r *restrictor) finishCommand() {
 // revokeLazily revokes txn before any later command of this table takes effect.
 func (r *restrictor) revokeLazily(txn *transaction) {
 	if !r.set.byTxn[txn.ID].isRevoked {
-		r.onApplied = append(r.onApplied, func() {})
-		r.proposer.proposeLazily(stored.Revoke, txn.ID, &stored.Body{})
+		r.proposeLazily(stored.Revoke, txn.ID, &stored.Body{})
 	}
 }
 

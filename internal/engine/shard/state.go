@@ -30,12 +30,13 @@ type replicatedState struct {
 }
 
 func newReplicatedState() replicatedState {
+	prepared := map[model.TxnID][]byte{}
 	return replicatedState{
-		prepared:  map[model.TxnID][]byte{},
+		prepared:  prepared,
 		decisions: map[model.TxnID][]byte{},
 		fences:    map[model.TxnID][]byte{},
 
-		restrictions: restrictionSet{byTxn: map[model.TxnID]restriction{}},
+		restrictions: restrictionSet{byTxn: map[model.TxnID]restriction{}, prepared: prepared},
 	}
 }
 
@@ -97,7 +98,9 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.LiftFence:
 		delete(state.fences, txn)
 	case stored.Revoke, stored.SetOwner:
-		state.restrictions.add(txn, restriction{owner: stored.DecodeOwner(r.buffers.decodeBody(body).Data), isRevoked: kind == stored.Revoke})
+		decoded := r.buffers.decodeBody(body)
+		state.restrictions.add(txn,
+			restriction{owner: stored.DecodeOwner(decoded.Data), restoredEpoch: decoded.Number, isRevoked: kind == stored.Revoke})
 	case stored.SetEpoch:
 		state.epoch = r.buffers.decodeBody(body).Number
 	case stored.SetClaimFloor:

@@ -40,8 +40,8 @@ func TestSearchAndPermanentURLs(t *testing.T) {
 		longKey:                              {2, "LLL (idle for"},
 		"link-2":                             {0, "link-2 (locking for"},
 		cycle.CertificateID:                  {0, "Deadlock " + cycle.CertificateID},
-		cycle.Cycle[0].TxnID:               {1, "was the victim of this deadlock"},
-		cycle.Cycle[9].TxnID:               {1, "survived this deadlock"},
+		cycle.Cycle[0].TxnID:                 {1, "was the victim of this deadlock"},
+		cycle.Cycle[9].TxnID:                 {1, "survived this deadlock"},
 		deepestWaiter.String():               {0, "link-0 (idle for"},
 	} {
 		text, elementCounts := parseDocument(t, fetchPage(t, base+"search?q="+url.QueryEscape(query), nil))

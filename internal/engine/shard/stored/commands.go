@@ -51,7 +51,7 @@ const (
 	SetRetention Kind = 14
 	// Revoke (Data: owner) says that no later epoch may restore the transaction's locks or queue its wait.
 	Revoke Kind = 15
-	// SetOwner (Data: owner) says that the transaction's earlier owners are replaced.
+	// SetOwner (Data: owner, Number: the epoch that restored its locks, or 0) replaces a transaction's earlier owners.
 	SetOwner Kind = 16
 	// SetEpoch (Number: epoch) and SetClaimFloor (Number: TxnID.Sequence) occur only in saved states.
 	SetEpoch      Kind = 17
