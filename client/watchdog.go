@@ -14,8 +14,7 @@ const (
 	// passed. It exceeds the node's own grace period, because the node's answer is more exact.
 	replyGracePeriod = model.LimitGracePeriod + 15*time.Millisecond
 	// pingTimeout is the last part of replyGracePeriod, in which the node must respond to a ping.
-	// It is nearly all of it, because an overloaded node that misses it counts as paused.
-	pingTimeout = 250 * time.Millisecond
+	pingTimeout = 150 * time.Millisecond
 )
 
 var (

@@ -22,8 +22,9 @@ never `LOCK_TIMEOUT`. A 100 ms limit on 5 nodes and 400 shards, with one node st
 - **No timer per call at the coordinator.** The existing 250 ms check starts one only for a call that will expire before the next check.
 - **Neither period is a fixed deadline for the whole call.** That would fail a no-wait call for free rows on 400 shards. The coordinator
   restarts its period at each grant, and the client gives up only if a ping is also unanswered.
-- **Cost.** A node that is 260 ms slow looks like a paused one, so `verify` accepts `UNAVAILABLE` without a fault for a call that has
-  outlasted its own limit by that much. The simulator's oracle has no such exception.
+- **Cost.** A node that is 260 ms slow looks like a paused one. `verify` and the audit first accepted such an `UNAVAILABLE` without a fault,
+  which would also have passed a shard that ignores limits. They report it as P9 again. With 6,000 callers, three nodes and the client on
+  10, 2 and 1 cores, it ended 0 of 1.3 million, 1 of 536,000 and 3% of the limited calls. A ping timeout of 250 ms instead of 150 did not help.
 
 ## Retries and idle limits
 
