@@ -57,6 +57,9 @@ func (c *checkpointer) runRound() {
 	switch {
 	case c.log.applied == c.durable:
 		c.scheduleNext() // keeps idle replicas staggered
+		if reclaimIndex > c.log.getCommitIndex() { // entries stay uncommitted while the shard lacks a quorum
+			c.relocateEntries()
+		}
 	case c.isWriting:
 	case c.env.tickCount >= c.nextTick, c.applier.rows.GetDirtyBytes() >= maxDirtyBytes, reclaimIndex > c.durable.Index:
 		c.startCheckpoint()
@@ -97,7 +100,7 @@ func (c *checkpointer) relocateEntries() {
 		return // some entries are only on disk
 	}
 	c.nextRelocationTick = c.env.tickCount + relocationTicks
-	state.appendEntries(memory.entries, false)
+	state.appendEntries(memory.getEntriesAfter(max(memory.base.Index, state.truncated.Index)), false)
 	state.truncateLog(memory.base)
 }
 

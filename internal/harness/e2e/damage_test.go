@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,11 +37,15 @@ func makeStoredKey(shard, number int) string { return fmt.Sprintf("{%d}row%02d",
 
 func makeStoredValue(key string) string { return fmt.Sprintf("%-1000s", "value of "+key) }
 
-func startDamageFixture(t *testing.T, nodeCount, shardCount int) *damageFixture {
-	f := &damageFixture{fixture: connectFixture(t, clustertest.StartCluster(t, localcluster.Options{
+func startSmallLogFixture(t *testing.T, nodeCount, shardCount int) *damageFixture {
+	return &damageFixture{fixture: connectFixture(t, clustertest.StartCluster(t, localcluster.Options{
 		NodeCount: nodeCount, ShardCount: shardCount,
 		Configure: func(cluster *config.Cluster) { cluster.Limits.EventLoops, cluster.Limits.RaftLogMiB = loopCount, 16 },
 	}))}
+}
+
+func startDamageFixture(t *testing.T, nodeCount, shardCount int) *damageFixture {
+	f := startSmallLogFixture(t, nodeCount, shardCount)
 	for index := range shardCount * storedRowsPerShard {
 		key := makeStoredKey(index/storedRowsPerShard, index%storedRowsPerShard)
 		f.keys, f.values = append(f.keys, key), append(f.values, makeStoredValue(key))
@@ -159,6 +165,30 @@ func TestSoleCopyServesItsIntactRowsAndReportsDamage(t *testing.T) {
 	require.Equal(t, f.values, f.readValues(t, f.keys...))
 }
 
+// requireBoundedLog overwrites key until node has released most of the segments, each of which holds about one write.
+func (f *damageFixture) requireBoundedLog(t *testing.T, node model.NodeID, key string) {
+	makeValue := func(string) string { return strings.Repeat("x", model.MaxValueBytes) }
+	for range 3 * f.Config.Limits.RaftLogMiB {
+		f.putRows(t, makeValue, key)
+	}
+	require.Eventually(t, func() bool {
+		f.putRows(t, makeValue, key)
+		segments, err := filepath.Glob(filepath.Join(f.GetNodeDirectory(node), segmentPattern))
+		return err == nil && len(segments) < 2*int(f.Config.Limits.RaftLogMiB)
+	}, testTimeout, 100*pollInterval)
+}
+
+func TestUncommittedEntryWithoutQuorumDoesNotGrowTheLog(t *testing.T) {
+	t.Parallel()
+	f := startSmallLogFixture(t, 4, 2) // Shard 0 is on nodes 1 to 3, and shard 1 on nodes 2 to 4.
+	txn := beginWriter(t, f.connectTo(t, f.getAddress(2)), "uncommitted", "{1}row")
+	require.NoError(t, f.KillNodes(3, 4))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.Error(t, txn.Commit(ctx))
+	f.requireBoundedLog(t, 2, "{0}filler")
+}
+
 func TestStoppedShardKeepsItsEntriesWithoutGrowingTheLog(t *testing.T) {
 	t.Parallel()
 	f := startDamageFixture(t, 1, 2)
@@ -170,17 +200,7 @@ func TestStoppedShardKeepsItsEntriesWithoutGrowingTheLog(t *testing.T) {
 	require.NoError(t, os.Rename(path, backupPath))
 	require.NoError(t, f.StartNodes(1))
 
-	putFiller := func() {
-		f.putRows(t, func(string) string { return strings.Repeat("x", model.MaxValueBytes) }, "{1}filler")
-	}
-	for range 3 * f.Config.Limits.RaftLogMiB {
-		putFiller()
-	}
-	require.Eventually(t, func() bool { // Each segment holds about one filler.
-		putFiller()
-		segments, err := filepath.Glob(filepath.Join(f.GetNodeDirectory(1), segmentPattern))
-		return err == nil && len(segments) < 2*int(f.Config.Limits.RaftLogMiB)
-	}, testTimeout, 100*pollInterval)
+	f.requireBoundedLog(t, 1, "{1}filler")
 
 	require.NoError(t, f.KillNodes(1))
 	require.NoError(t, os.Rename(backupPath, path))
