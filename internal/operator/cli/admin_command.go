@@ -10,6 +10,9 @@ import (
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
+// nodesPerCore is the number of nodes whose answers a command decodes on one core.
+const nodesPerCore = 250
+
 // bindAdminClient adds --config to command, and makes it call run with a client of that cluster's admin ports.
 func bindAdminClient(command *cobra.Command, run func(client *admin.Client, arguments []string) error) {
 	var configPath string
@@ -21,6 +24,7 @@ func bindAdminClient(command *cobra.Command, run func(client *admin.Client, argu
 		if err != nil {
 			return usageError{err}
 		}
+		runtime.GOMAXPROCS(min(1+len(cluster.Nodes)/nodesPerCore, runtime.NumCPU()))
 		client, err := admin.NewClient(cluster)
 		if err != nil {
 			return usageError{err}

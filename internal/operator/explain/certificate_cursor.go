@@ -36,11 +36,11 @@ func (s certificateSource) getPreference() uint64 {
 
 // findSources returns the replicas of each shard, the most current first.
 func findSources(ctx context.Context, client *admin.Client) (map[model.ShardID][]certificateSource, error) {
-	results := queryNodeReports(ctx, client)
+	results := queryNodes(ctx, client, client.GetNodeReport)
 	sources := map[model.ShardID][]certificateSource{}
 	for _, result := range results {
-		for _, replica := range result.value.replicas {
-			_, isServing := slices.BinarySearch(result.value.status.ServingShards, replica.Shard)
+		for _, replica := range result.value.Replicas {
+			_, isServing := slices.BinarySearch(result.value.Status.ServingShards, replica.Shard)
 			sources[replica.Shard] = append(sources[replica.Shard],
 				certificateSource{result.node, replica.AppliedIndex, isServing})
 		}

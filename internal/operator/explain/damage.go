@@ -4,14 +4,15 @@ import (
 	"fmt"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
 // addDamage names the damaged replicas of each node, and the shards that have no other.
-func (s *Status) addDamage(results []nodeResult[nodeReport]) {
+func (s *Status) addDamage(results []nodeResult[admin.NodeReport]) {
 	hasDamagedReplica, hasIntactReplica := map[model.ShardID]bool{}, map[model.ShardID]bool{}
 	for index := range results {
 		var shards []model.ShardID
-		for _, replica := range results[index].value.replicas {
+		for _, replica := range results[index].value.Replicas {
 			if replica.IsDamaged {
 				shards, hasDamagedReplica[replica.Shard] = append(shards, replica.Shard), true
 			} else {

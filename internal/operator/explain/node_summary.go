@@ -5,7 +5,10 @@ import (
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
-const stateHealthy = "ok"
+const (
+	stateHealthy     = "ok"
+	stateUnreachable = "unreachable"
+)
 
 // NodeSummary is the state of one node.
 type NodeSummary struct {
@@ -14,8 +17,8 @@ type NodeSummary struct {
 	// State is "ok", or the node's most serious problem.
 	State string `json:"state"`
 	Zone  string `json:"zone,omitempty"`
-	// NodeCounts is nil for an unreachable node.
-	*NodeCounts
+	// NodeCounts has no meaning for an unreachable node.
+	NodeCounts
 }
 
 // NodeCounts are the gauges of a NodeSummary.
@@ -32,7 +35,7 @@ func (n NodeSummary) IsHealthy() bool { return n.State == stateHealthy }
 
 // FormatCounts returns the fields of NodeCounts in their order.
 func (n NodeSummary) FormatCounts() []any {
-	if n.NodeCounts == nil {
+	if n.State == stateUnreachable {
 		return []any{unknownValue, unknownValue, unknownValue, unknownValue, unknownValue}
 	}
 	return []any{n.Leaders, n.Replicas, n.Recovering, n.OpenTransactions, n.Waiters}

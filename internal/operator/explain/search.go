@@ -45,7 +45,7 @@ type Search struct {
 func NewSearch(ctx context.Context, client *admin.Client, leaderTimeout time.Duration) *Search {
 	client = client.WithFailFast()
 	s := &Search{client: client, unreadShards: map[model.ShardID]bool{}, staleShards: map[model.ShardID]bool{}}
-	for deadline := time.Now().Add(leaderTimeout); ; time.Sleep(leaderPollInterval) {
+	for deadline := time.Now().Add(leaderTimeout); ; time.Sleep(client.ScalePollInterval(leaderPollInterval)) {
 		isLastAttempt := !time.Now().Before(deadline)
 		s.sources, s.firstError = findSources(ctx, client)
 		if isLastAttempt || !s.isAwaitingElection() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
 // shardHealth is the best state of a shard in a series of queries. During a planned
@@ -19,16 +20,16 @@ type shardHealth struct {
 func (h shardHealth) hasProblem() bool { return !h.isServed || !h.isReplicated }
 
 // updateShardHealth merges one query of all nodes into shards, which is indexed by shard.
-func updateShardHealth(shards []shardHealth, results []nodeResult[nodeReport]) {
+func updateShardHealth(shards []shardHealth, results []nodeResult[admin.NodeReport]) {
 	isServed := map[model.ShardID]bool{}
 	leaders := map[model.ShardID]replication.ReplicaStatus{}
 	recoveringNodes := map[model.ShardID][]model.NodeID{}
 	for index := range results {
 		result := &results[index]
-		for _, shard := range result.value.status.ServingShards {
+		for _, shard := range result.value.Status.ServingShards {
 			isServed[shard] = true
 		}
-		for _, replica := range result.value.replicas {
+		for _, replica := range result.value.Replicas {
 			if replica.IsRecovering {
 				recoveringNodes[replica.Shard] = append(recoveringNodes[replica.Shard], result.node)
 			}

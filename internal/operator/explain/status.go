@@ -41,30 +41,16 @@ type Status struct {
 	Nodes         []NodeSummary  `json:"nodes"`
 }
 
-type nodeReport struct {
-	status   admin.NodeStatus
-	replicas []replication.ReplicaStatus
-}
-
-func queryNodeReports(ctx context.Context, client *admin.Client) []nodeResult[nodeReport] {
-	return queryNodes(ctx, client, func(ctx context.Context, node model.NodeID) (report nodeReport, err error) {
-		if report.status, err = client.GetNodeStatus(ctx, node); err == nil {
-			report.replicas, err = client.ListReplicas(ctx, node)
-		}
-		return report, err
-	})
-}
-
 // GetStatus asks every node for its state. If all answer, a shard has a problem only if repeated queries show it.
 func GetStatus(ctx context.Context, client *admin.Client) *Status {
 	client = client.WithFailFast()
 	cluster := client.GetCluster()
 	shards := make([]shardHealth, cluster.ShardCount)
-	var results []nodeResult[nodeReport]
+	var results []nodeResult[admin.NodeReport]
 	for recheckCount := 0; ; recheckCount++ {
-		results = queryNodeReports(ctx, client)
+		results = queryNodes(ctx, client, client.GetNodeReport)
 		updateShardHealth(shards, results)
-		hasUnreachableNode := slices.ContainsFunc(results, func(result nodeResult[nodeReport]) bool { return result.err != nil })
+		hasUnreachableNode := slices.ContainsFunc(results, func(result nodeResult[admin.NodeReport]) bool { return result.err != nil })
 		if hasUnreachableNode || recheckCount == maxRecheckCount || !slices.ContainsFunc(shards, shardHealth.hasProblem) {
 			break
 		}
@@ -91,22 +77,22 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 	return status
 }
 
-func (s *Status) addNode(listed *config.Node, result *nodeResult[nodeReport]) {
-	node := &result.value.status
-	isRecovering := slices.ContainsFunc(result.value.replicas, func(replica replication.ReplicaStatus) bool {
+func (s *Status) addNode(listed *config.Node, result *nodeResult[admin.NodeReport]) {
+	node := &result.value.Status
+	isRecovering := slices.ContainsFunc(result.value.Replicas, func(replica replication.ReplicaStatus) bool {
 		return replica.IsRecovering &&
 			(slices.Contains(s.DegradedShards, replica.Shard) || slices.Contains(s.UnavailableShards, replica.Shard))
 	})
 	summary := NodeSummary{
 		Node: result.node, Address: listed.AdminAddress, Zone: listed.Zone,
-		State: getNodeState(node, isRecovering), NodeCounts: &NodeCounts{
+		State: getNodeState(node, isRecovering), NodeCounts: NodeCounts{
 			Leaders:  len(node.ServingShards),
-			Replicas: len(result.value.replicas), Recovering: node.RecoveringReplicas,
+			Replicas: len(result.value.Replicas), Recovering: node.RecoveringReplicas,
 			OpenTransactions: node.Stats.OpenTransactions, Waiters: node.Stats.Waiters,
 		},
 	}
 	if result.err != nil {
-		summary.State, summary.NodeCounts = "unreachable", nil
+		summary.State = stateUnreachable
 	} else if summary.State != stateHealthy {
 		s.Problems = append(s.Problems, fmt.Sprintf("node %d: %s", result.node, summary.State))
 	}
@@ -117,12 +103,12 @@ func (s *Status) addNode(listed *config.Node, result *nodeResult[nodeReport]) {
 }
 
 // checkRevision explains why the shards of nodes that the caller does not know appear unavailable.
-func (s *Status) checkRevision(revision uint64, results []nodeResult[nodeReport]) {
+func (s *Status) checkRevision(revision uint64, results []nodeResult[admin.NodeReport]) {
 	for index := range results {
-		if result := &results[index]; result.value.status.Revision > revision {
+		if result := &results[index]; result.value.Status.Revision > revision {
 			s.Problems = append(s.Problems, fmt.Sprintf(
 				"this report may omit nodes: its configuration has revision %d, but node %d has revision %d; use a copy of that node's file",
-				revision, result.node, result.value.status.Revision))
+				revision, result.node, result.value.Status.Revision))
 			return
 		}
 	}
@@ -149,10 +135,10 @@ func (s *Status) classifyShards(shards []shardHealth) {
 	}
 }
 
-func (s *Status) addDataLostShards(results []nodeResult[nodeReport]) {
+func (s *Status) addDataLostShards(results []nodeResult[admin.NodeReport]) {
 	shards := []model.ShardID{}
 	for index := range results {
-		for _, replica := range results[index].value.replicas {
+		for _, replica := range results[index].value.Replicas {
 			if replica.IsDataLost {
 				shards = append(shards, replica.Shard)
 			}
@@ -167,7 +153,7 @@ func (s *Status) addDataLostShards(results []nodeResult[nodeReport]) {
 
 // FormatSummary returns the health and the number of serving shards in one line.
 func (s *Status) FormatSummary() string {
-	if !slices.ContainsFunc(s.Nodes, func(node NodeSummary) bool { return node.NodeCounts != nil }) {
+	if !slices.ContainsFunc(s.Nodes, func(node NodeSummary) bool { return node.State != stateUnreachable }) {
 		return "unhealthy: no node answered"
 	}
 	health := "healthy"

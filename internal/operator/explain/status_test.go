@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -28,11 +27,9 @@ type fakeNode struct {
 func getFakeStatus(t *testing.T, shardCount int, nodes ...*fakeNode) *explain.Status {
 	cluster := config.New(nil, shardCount)
 	for index, node := range nodes {
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			var reply any = node.replicas
-			if !strings.HasSuffix(request.URL.Path, "/replicas") {
-				reply = &admin.NodeStatus{ServingShards: node.servingShards[min(int(node.queryCount.Add(1)), len(node.servingShards))-1]}
-			}
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			reply := admin.NodeReport{Replicas: node.replicas}
+			reply.Status.ServingShards = node.servingShards[min(int(node.queryCount.Add(1)), len(node.servingShards))-1]
 			assert.NoError(t, json.NewEncoder(writer).Encode(reply))
 		}))
 		defer server.Close()

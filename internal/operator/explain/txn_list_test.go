@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/operator/explain"
 	"github.com/edgechase/edgechase/internal/operator/explain/explaintest"
 )
@@ -43,4 +44,19 @@ func TestTxnList(t *testing.T) {
 	require.NoError(t, f.PauseNodes(3))
 	defer func() { require.NoError(t, f.ResumeNodes(3)) }()
 	require.Contains(t, f.RunCommand(t, 1, "txn", "list").Stderr, "node 3: no response for 500ms")
+}
+
+func TestCommandsFindResumedTransaction(t *testing.T) {
+	t.Parallel()
+	f := explaintest.StartFixture(t, false)
+	members, results := f.MakeChain(t, 1)
+	id := members[1].ID()
+	f.WaitForOutput(t, "Root blocker", "txn", "show", id)
+	origin := explaintest.RunJSON[explain.Chain](t, f, "txn", "show", id).Txn.Node
+	require.NoError(t, f.KillNodes(origin))
+	f.WaitForOutput(t, "link-1 (locking", "txn", "show", id)
+	f.WaitForOutput(t, "unhealthy: 6 of 6 shards serve", "status")
+	require.NotEqual(t, origin, explaintest.RunJSON[explain.Chain](t, f, "txn", "show", id).Txn.Node)
+	f.RunCommand(t, 0, "txn", "cancel", id)
+	require.ErrorIs(t, <-results[1], client.ErrCanceled)
 }

@@ -23,7 +23,7 @@ func CheckZones(ctx context.Context, cluster *config.Cluster) error {
 	var voters map[model.ShardID][]model.NodeID
 	if client, err := admin.NewClient(cluster); err == nil { // a node's machine has no operator certificate
 		defer client.Close()
-		voters = collectVoters(queryNodeReports(ctx, client.WithFailFast()))
+		voters = collectVoters(queryNodes(ctx, client, client.WithFailFast().GetNodeReport))
 	}
 	prefix := ""
 	if len(voters) == 0 {
@@ -39,10 +39,10 @@ func CheckZones(ctx context.Context, cluster *config.Cluster) error {
 }
 
 // collectVoters returns each shard's voters according to the replica that has applied the most.
-func collectVoters(results []nodeResult[nodeReport]) map[model.ShardID][]model.NodeID {
+func collectVoters(results []nodeResult[admin.NodeReport]) map[model.ShardID][]model.NodeID {
 	voters, appliedIndexes := map[model.ShardID][]model.NodeID{}, map[model.ShardID]uint64{}
 	for index := range results {
-		for _, replica := range results[index].value.replicas {
+		for _, replica := range results[index].value.Replicas {
 			if replica.Role != replication.RoleLearner && replica.AppliedIndex >= appliedIndexes[replica.Shard] {
 				voters[replica.Shard], appliedIndexes[replica.Shard] = replica.Voters, replica.AppliedIndex
 			}

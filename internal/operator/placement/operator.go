@@ -63,10 +63,14 @@ func (o *Operator) printProgress(format string, arguments ...any) {
 
 // pollCluster fetches views until check returns nil. It prints the errors of check as progress.
 func (o *Operator) pollCluster(ctx context.Context, check func(*View) error) (*View, error) {
+	return o.pollViews(ctx, func() *View { return fetchView(ctx, o.client) }, check)
+}
+
+func (o *Operator) pollViews(ctx context.Context, getView func() *View, check func(*View) error) (*View, error) {
 	progress := rate.Sometimes{Interval: progressInterval}
 	var reason error
 	for {
-		view := fetchView(ctx, o.client)
+		view := getView()
 		if ctx.Err() != nil {
 			return nil, errors.Join(reason, context.Cause(ctx))
 		}
@@ -78,7 +82,7 @@ func (o *Operator) pollCluster(ctx context.Context, check func(*View) error) (*V
 			return view, nil
 		}
 		progress.Do(func() { o.printProgress("waiting: %v", reason) })
-		time.Sleep(pollInterval)
+		time.Sleep(o.client.ScalePollInterval(pollInterval))
 	}
 }
 
@@ -117,7 +121,7 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) (*View, error) {
 	replicaCount := min(config.ReplicationFactor, len(activeNodes))
 	// Under load some follower is always a heartbeat behind, so shards need not be caught up in the same view.
 	wasCaughtUp := make([]bool, o.cluster.ShardCount)
-	return o.pollCluster(ctx, func(view *View) error {
+	return o.pollViews(ctx, func() *View { return fetchView(ctx, o.client.WithFailFast()) }, func(view *View) error {
 		if err := cmp.Or(
 			o.updateStaleNodes(ctx, view),
 			view.checkNodesRun(activeNodes),

@@ -13,8 +13,6 @@ import (
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
-const maxConcurrentNodeCalls = 64
-
 // View is the state of a cluster according to one call to each node.
 type View struct {
 	cluster *config.Cluster
@@ -55,7 +53,6 @@ func fetchView(ctx context.Context, client *admin.Client) *View {
 // callNodes runs call for all nodes concurrently, and returns the first error.
 func (v *View) callNodes(call func(*nodeView) error) error {
 	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentNodeCalls)
 	for index := range v.nodes {
 		calls.Go(func() error { return call(&v.nodes[index]) })
 	}

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -72,6 +73,12 @@ func (c *Client) WithCluster(cluster *config.Cluster) *Client {
 
 // GetCluster returns the configuration, which the caller must not modify.
 func (c *Client) GetCluster() *config.Cluster { return c.cluster }
+
+// ScalePollInterval lengthens the interval between two queries of all nodes for a large cluster.
+// More frequent ones would count as sustained traffic, for which the proxy dials each node.
+func (c *Client) ScalePollInterval(interval time.Duration) time.Duration {
+	return max(interval, time.Duration(len(c.cluster.Nodes))*time.Millisecond)
+}
 
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }

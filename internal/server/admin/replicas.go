@@ -10,12 +10,30 @@ import (
 	"github.com/edgechase/edgechase/internal/server/eventloop"
 )
 
-const replicasPath = "/api/v1/replicas"
+const (
+	replicasPath   = "/api/v1/replicas"
+	nodeReportPath = "/api/v1/report"
+)
 
-// ListReplicas returns the status of every replica on node.
-func (c *Client) ListReplicas(ctx context.Context, node model.NodeID) (replicas []replication.ReplicaStatus, err error) {
-	err = c.callNode(ctx, node, http.MethodGet, replicasPath, nil, &replicas)
-	return replicas, err
+// NodeReport combines two answers, which halves the calls of a query of all nodes.
+type NodeReport struct {
+	Status   NodeStatus                  `json:"status"`
+	Replicas []replication.ReplicaStatus `json:"replicas"`
+}
+
+// GetNodeReport returns the status of node and of every replica on it.
+func (c *Client) GetNodeReport(ctx context.Context, node model.NodeID) (report NodeReport, err error) {
+	err = c.callNode(ctx, node, http.MethodGet, nodeReportPath, nil, &report)
+	return report, err
+}
+
+func (s *Server) buildNodeReport(request *http.Request) (*NodeReport, error) {
+	status, err := s.collectStatus(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	replicas, err := s.listReplicas(request)
+	return &NodeReport{*status, replicas}, err
 }
 
 func (s *Server) listReplicas(request *http.Request) ([]replication.ReplicaStatus, error) {

@@ -122,6 +122,7 @@ func (s *Server) listQueryHandlers() map[string]http.Handler {
 	return map[string]http.Handler{
 		"GET " + nodeStatusPath:    serveResult(func(request *http.Request) (*NodeStatus, error) { return s.collectStatus(request.Context()) }),
 		"GET " + replicasPath:      serveResult(s.listReplicas),
+		"GET " + nodeReportPath:    serveResult(s.buildNodeReport),
 		"GET " + placementPath:     serveResult(s.getPlacement),
 		"GET " + activityPath:      serveResult(func(*http.Request) ([]ActivitySample, error) { return s.activity.listSamples(), nil }),
 		"POST " + locksPath:        serveInspection(s, s.listLocks),

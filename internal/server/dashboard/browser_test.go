@@ -108,10 +108,10 @@ func startStatusEditor(t *testing.T, f *explaintest.Fixture, editStatus func(*ad
 	require.NoError(t, err)
 	router := http.NewServeMux()
 	router.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: f.Config.Nodes[1].AdminAddress}))
-	router.HandleFunc("/api/v1/node", func(writer http.ResponseWriter, request *http.Request) {
-		if status, err := adminClient.GetNodeStatus(request.Context(), 2); request.Context().Err() == nil && assert.NoError(t, err) {
-			editStatus(&status)
-			assert.NoError(t, json.NewEncoder(writer).Encode(&status))
+	router.HandleFunc("/api/v1/report", func(writer http.ResponseWriter, request *http.Request) {
+		if report, err := adminClient.GetNodeReport(request.Context(), 2); request.Context().Err() == nil && assert.NoError(t, err) {
+			editStatus(&report.Status)
+			assert.NoError(t, json.NewEncoder(writer).Encode(&report))
 		}
 	})
 	proxy := httptest.NewServer(router)
