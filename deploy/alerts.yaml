@@ -97,6 +97,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} stalled peer links."
+      - alert: EdgechaseNeighborsMissing
+        expr: edgechase_missing_neighbors > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no direct connection to {{ $value }} of its neighbors."
       - alert: EdgechaseHandshakesRefused
         expr: rate(edgechase_link_refused_handshakes_total[1m]) > 0
         for: 2m

@@ -138,7 +138,14 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 
 func (w metricWriter) writeLinkMetrics(stats *transport.Stats) {
 	w.writeGauge("connected_links", "Peer links that work.", float64(stats.ConnectedLinks))
-	w.writeGauge("stalled_links", "Peer links without a connection or with overdue acknowledgments.", float64(stats.StalledLinks))
+	w.writeGauge("stalled_links", "Peer links with overdue acknowledgments.", float64(stats.StalledLinks))
+	w.writeGauge("relayed_links", "Peer links that work through other nodes.", float64(stats.RelayedLinks))
+	w.writeGauge("peer_connections", "Open connections to peers.", float64(stats.OpenConnections))
+	w.writeGauge("missing_neighbors", "Backbone neighbors without a working connection.", float64(stats.MissingNeighbors))
+	w.writeGauge("unreachable_nodes", "Listed nodes to which no path leads.", float64(len(stats.UnreachableNodes)))
+	w.writeCounter("link_forwarded_packets_total", "Packets relayed for other nodes.", stats.ForwardedPackets)
+	w.writeCounter("link_retransmissions_total", "Times that a link repeated its unacknowledged frames.", stats.Retransmissions)
+	w.writeCounter("link_dials_total", "Attempts to connect to a peer.", stats.Dials)
 	w.writeGauge("link_queued_bytes", "Size of the frames that peers have not acknowledged.", float64(stats.QueuedBytes))
 	w.writeCounter("link_writes_total", "Writes to peer sockets.", stats.Writes)
 	w.writeCounter("link_sent_bytes_total", "Bytes written to peers, before encryption.", stats.SentBytes)
