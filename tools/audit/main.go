@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,7 +49,11 @@ func newRecordCommand() *cobra.Command {
 	flags.DurationVar(&options.maxHoldTime, "max-hold", 15*time.Second, "longest sleep of a slow lock holder")
 	flags.DurationVar(&options.completionTimeout, "completion-timeout",
 		3*time.Minute, "limit on the remaining transactions and the final read")
-	flags.IntVar(&options.scale, "scale", 1, "multiplier of the worker count")
+	options.scale = 1
+	flags.Func("scale", "multiply the worker count by `N` (default 1)", func(text string) (err error) {
+		options.scale, err = strconv.Atoi(text) // IntVar reads zero-padded values as octal.
+		return err
+	})
 	return command
 }
 
