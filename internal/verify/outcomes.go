@@ -49,9 +49,6 @@ func (c *outcomeChecker) checkOutcome(attempt *history.Attempt, file *source.His
 	case model.OutcomeDeadlock:
 		return c.checkDeadlockOutcome(attempt, victim)
 	case model.OutcomeUnavailable, model.OutcomeLockLost, model.OutcomeUnknown:
-		if attempt.Outcome == model.OutcomeUnavailable && slices.ContainsFunc(attempt.Locks, isOverdue) {
-			return nil
-		}
 		return c.checkFaultOutcome(attempt, file)
 	case model.OutcomeCanceled: // a canceled call returns before it can learn that it is a victim
 		if !slices.ContainsFunc(attempt.Locks, func(call history.LockCall) bool { return call.Canceled }) &&
@@ -91,18 +88,7 @@ func checkRequestedOutcome(attempt *history.Attempt) *findings.Finding {
 }
 
 func hasTimedOut(call history.LockCall) bool {
-	return call.Timeout > 0 && hasFailedAfter(call, call.Timeout)
-}
-
-// isOverdue reports whether call had no answer within the client's own limit and the grace period.
-// The limit then ends it as UNAVAILABLE, because a slow node cannot be told from a paused one.
-func isOverdue(call history.LockCall) bool {
-	grace := model.LimitGracePeriod.Microseconds()
-	return call.NoWait && hasFailedAfter(call, grace) || call.Timeout > 0 && hasFailedAfter(call, call.Timeout+grace)
-}
-
-func hasFailedAfter(call history.LockCall, microseconds int64) bool {
-	return !call.Granted && float64(call.EndTime-call.StartTime+1) >= float64(microseconds)*(1-config.MaxClockDrift)
+	return !call.Granted && call.Timeout > 0 && float64(call.EndTime-call.StartTime+1) >= float64(call.Timeout)*(1-config.MaxClockDrift)
 }
 
 func (c *outcomeChecker) checkFaultOutcome(attempt *history.Attempt, file *source.HistoryFile) *findings.Finding {

@@ -2,24 +2,22 @@ package verify
 
 import (
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/require"
-
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
-func TestCallIsOverdueOnlyAfterItsLimitAndTheGracePeriod(t *testing.T) {
-	for _, test := range []struct {
-		call     history.LockCall
-		expected bool
-	}{
-		{history.LockCall{EndTime: 9_000_000}, false},
-		{history.LockCall{NoWait: true, EndTime: 200_000}, false},
-		{history.LockCall{NoWait: true, EndTime: 260_000}, true},
-		{history.LockCall{Timeout: 100_000, EndTime: 300_000}, false},
-		{history.LockCall{Timeout: 100_000, EndTime: 360_000}, true},
-		{history.LockCall{Timeout: 100_000, EndTime: 360_000, Granted: true}, false},
-	} {
-		require.Equal(t, test.expected, isOverdue(test.call), "%+v", test.call)
+func TestUnansweredCallWithLimitNeedsFault(t *testing.T) {
+	for faultKind, expected := range map[string][]Promise{"pause": nil, "clock-step": {P9}} {
+		for _, call := range []history.LockCall{{NoWait: true}, {Timeout: 100_000}} {
+			s := newScenario(nil)
+			txn := s.beginTxn(1)
+			s.runFault(faultKind, time.Second, 1)
+			call.Key, call.Mode, call.StartTime, call.EndTime = "{1}a", model.Shared, txn.StartTime, s.getClientTime()
+			txn.Locks = append(txn.Locks, call)
+			s.reportOutcome(txn, model.OutcomeUnavailable)
+			requireFindings(t, s.checkRecording(t), expected, nil)
+		}
 	}
 }
