@@ -109,7 +109,7 @@ func NewDefault() *Cluster {
 		Version: Version,
 		Timers: Timers{
 			Heartbeat:   100 * time.Millisecond,
-			Election:    600 * time.Millisecond,
+			Election:    500 * time.Millisecond,
 			Lease:       400 * time.Millisecond,
 			Pin:         250 * time.Millisecond,
 			DiskStall:   5 * time.Second,
