@@ -42,6 +42,8 @@ type ReplicaStatus struct {
 	SlowNodes []model.NodeID `json:"slow_nodes,omitempty"`
 	// IsRecovering is set from a start until the replica durably holds all that it may have acknowledged before.
 	IsRecovering bool `json:"recovering"`
+	// IsVoter follows the newest known membership, which a recovering replica may not have applied.
+	IsVoter bool `json:"voter"`
 	// AwaitedNodes are the nodes whose reports a recovering replica lacks.
 	AwaitedNodes []model.NodeID `json:"awaited_nodes,omitempty"`
 	// IsDamaged is set from the discovery of damage to the replica's rows or log until a peer has replaced the data.
@@ -73,7 +75,7 @@ func buildStatus(r *replica) ReplicaStatus {
 		LastIndex: r.log.memory.getLastIndex(), CommitIndex: r.log.getCommitIndex(),
 		AppliedIndex: r.log.applied.Index, CheckpointIndex: r.checkpointer.durable.Index,
 		IsRecovering: isRecovering(r), IsDamaged: isDamaged(r), IsDataLost: isDataLost(r),
-		IsCritical: isCritical(r), AbsentVoter: r.peers.absentVoter,
+		IsVoter: slices.Contains(r.log.state.newestMembership.Voters, r.env.self), IsCritical: isCritical(r), AbsentVoter: r.peers.absentVoter,
 	}
 	if leader := r.driver.leadership; leader != nil {
 		followers := &leader.followers

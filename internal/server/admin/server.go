@@ -192,10 +192,10 @@ func (s *Server) checkReadiness(request *http.Request) (string, error) {
 		return "", errors.New("node is draining")
 	case status.Replication.DataLostReplicas > 0:
 		return "", fmt.Errorf("%d shards are stopped: %w", status.Replication.DataLostReplicas, replication.ErrDataLost)
-	case status.RecoveringReplicas > 0:
-		return "", fmt.Errorf("%d replicas are recovering", status.RecoveringReplicas)
-	case status.LeaderlessReplicas > 0:
-		return "", fmt.Errorf("%d replicas have no leader", status.LeaderlessReplicas)
+	case status.unreadyVoters.recoveringCount > 0:
+		return "", fmt.Errorf("%d replicas are recovering", status.unreadyVoters.recoveringCount)
+	case status.unreadyVoters.leaderlessCount > 0:
+		return "", fmt.Errorf("%d replicas have no leader", status.unreadyVoters.leaderlessCount)
 	}
 	return "ok", nil
 }

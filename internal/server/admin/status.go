@@ -28,6 +28,7 @@ type NodeStatus struct {
 	// ServingShards are led by this node, with an open lock table.
 	ServingShards      []model.ShardID `json:"serving_shards"`
 	RecoveringReplicas int             `json:"recovering_replicas"`
+	unreadyVoters      unreadyVoters
 	// LeaderlessReplicas know no leader of their shard.
 	LeaderlessReplicas int `json:"leaderless_replicas"`
 	// DegradedShards are led by this node, and have an unresponsive or lagging follower.
@@ -62,6 +63,19 @@ type NodeStatus struct {
 	Rows           rowstore.Stats    `json:"rows"`
 }
 
+// unreadyVoters counts the replicas that fail /readyz. Learners do not, because every planned move has one.
+type unreadyVoters struct{ recoveringCount, leaderlessCount int }
+
+func (u *unreadyVoters) addReplica(replica *replication.ReplicaStatus) {
+	switch {
+	case !replica.IsVoter:
+	case replica.IsRecovering:
+		u.recoveringCount++
+	case replica.Leader == 0:
+		u.leaderlessCount++
+	}
+}
+
 func (s *Server) collectStatus(ctx context.Context) (*NodeStatus, error) {
 	cluster := s.node.GetCluster()
 	status := &NodeStatus{ShardCount: cluster.ShardCount, Revision: cluster.Revision, ServingShards: []model.ShardID{}}
@@ -74,6 +88,7 @@ func (s *Server) collectStatus(ctx context.Context) (*NodeStatus, error) {
 			if replica.Leader == 0 {
 				status.LeaderlessReplicas++
 			}
+			status.unreadyVoters.addReplica(&replica)
 			if len(replica.LaggingNodes) > 0 {
 				status.DegradedShards++
 			}
