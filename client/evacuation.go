@@ -12,6 +12,9 @@ import (
 // would otherwise release the locks when the connection closes.
 const evacuatedCloseDelay = 2 * time.Second
 
+// minEvacuationSilence is about the election timeout, so that the resumes arrive before new leaders grant the rows to others.
+const minEvacuationSilence = 3 * checkInterval
+
 var errEvacuated = errors.New("the node is silent or isolated")
 
 // evacuator moves transactions off nodes that are silent or isolated, before the shards expire them.
@@ -23,8 +26,8 @@ type evacuator struct {
 }
 
 func (e *evacuator) evacuateSuspects(connections []*connection) {
-	if time.Since(e.lastTime) > 2*e.silenceTimeout {
-		e.silenceTimeout = suspectTimeout
+	if time.Since(e.lastTime) > 2*max(e.silenceTimeout, suspectTimeout) {
+		e.silenceTimeout = minEvacuationSilence
 	}
 	silenceTimeout := e.silenceTimeout
 	for _, c := range connections {

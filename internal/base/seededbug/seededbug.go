@@ -25,6 +25,7 @@ const (
 	ReclaimFromAnyEpoch Bug = "reclaim-from-any-epoch" // P6: a lock is reclaimed after two leader changes
 	ReclaimRevoked      Bug = "reclaim-revoked"        // P6: a lock that the previous leader released is reclaimed
 	ReclaimAfterLookup  Bug = "reclaim-after-lookup"   // P5: a lock is reclaimed after a lookup answered "not committed"
+	ReclaimAfterCommit  Bug = "reclaim-after-commit"   // P5: a committed transaction reclaims its locks, and commits again
 	ObeyOldOwner        Bug = "obey-old-owner"         // P5: a replaced coordinator can release locks
 )
 

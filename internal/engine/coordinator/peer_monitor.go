@@ -13,7 +13,7 @@ import (
 // Silence is counted in checks, so that a pause of this node does not look like isolation.
 const (
 	peerCheckInterval    = 100 * time.Millisecond
-	checksBeforeQuery    = 2
+	checksBeforeQuery    = 1
 	checksBeforeIsolated = 5
 	queriedPeerCount     = 4
 )

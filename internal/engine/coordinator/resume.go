@@ -150,6 +150,8 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	r.pendingShards = deleteShard(r.pendingShards, reply.Shard)
 	if reply.Token != 0 {
 		txn.addParticipant(reply.Shard, reply.Token, reply.Epoch)
+	} else {
+		txn.participants = slices.DeleteFunc(txn.participants, func(held participant) bool { return held.shard == reply.Shard })
 	}
 	if reply.QueuedAt != 0 && r.call != nil {
 		r.call.FirstSentAt = uint64(reply.QueuedAt)

@@ -56,7 +56,7 @@ func (c *checkpointer) runRound() {
 	c.truncateDiskLog(reclaimIndex > 0)
 	switch {
 	case c.log.applied == c.durable:
-		c.scheduleNext() // keeps idle replicas staggered
+		c.scheduleNext()                           // keeps idle replicas staggered
 		if reclaimIndex > c.log.getCommitIndex() { // entries stay uncommitted while the shard lacks a quorum
 			c.relocateEntries()
 		}

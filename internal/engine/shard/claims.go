@@ -47,7 +47,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	switch txn := k.txns.find(claim.Txn); {
 	case !k.env.isCurrent:
-	case txn == nil && claim.Token == 0 && !k.restrictor.set.mayBeRevoked(claim.Txn):
+	case txn == nil && (claim.Token == 0 || mayBeValidated(claim)) && !k.restrictor.set.mayBeRevoked(claim.Txn):
 		k.sendReply(claim, wire.ClaimReply{})
 	case txn == nil || !mayBeOpen(txn) || claim.Token != 0 && claim.Token != txn.State.token:
 		k.sendReply(claim, wire.ClaimReply{Outcome: model.OutcomeLockLost})
@@ -58,6 +58,12 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	default:
 		k.changeOwner(txn, claim)
 	}
+}
+
+// mayBeValidated reports whether this epoch has had the locks of a commit that it does not decide. Without a
+// revocation, only a commit request without writes can have ended them, and the shard has then voted yes.
+func mayBeValidated(claim *wire.Claim) bool {
+	return claim.IsCommitting && !claim.MayHaveCommitted && claim.HeldEpoch == claim.Epoch && claim.Owner.Generation > 0
 }
 
 func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {

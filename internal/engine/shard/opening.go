@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -76,7 +77,7 @@ func (r *replica) deliverDeferred(messages []deferredMessage) {
 
 // receiveClaim first excludes that the transaction has committed here, or it could commit twice.
 func (r *replica) receiveClaim(claim *wire.Claim) {
-	if !claim.MayHaveCommitted {
+	if !claim.MayHaveCommitted || seededbug.IsActive(seededbug.ReclaimAfterCommit) {
 		r.passClaim(claim)
 		return
 	}

@@ -81,7 +81,7 @@ func (a *attempt) startCall() {
 		a.end(model.OutcomeUnavailable)
 		return
 	}
-	call.Resumable, a.resume.pendingCall = a.resume.isResumable, call
+	call.Resumable, a.resume.pendingCall = !a.resume.isUnsupported, call
 	a.sendCall(call)
 }
 

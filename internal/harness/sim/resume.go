@@ -17,16 +17,17 @@ const (
 
 // resumeState is what a client keeps so that it can move an attempt to another node.
 type resumeState struct {
-	isResumable bool
-	state       []byte
-	generation  uint32
+	// isUnsupported is set for a client that does not ask for state. isAutomatic is set if faults, not a script, move the attempt.
+	isUnsupported, isAutomatic bool
+	state                      []byte
+	generation                 uint32
 	// pendingCall is the call in progress, or nil.
 	pendingCall *pb.Call
 }
 
 // enableResume has the attempt leave each node that crashes, pauses or reports its isolation.
 func (a *attempt) enableResume() {
-	a.resume.isResumable = true
+	a.resume.isAutomatic = true
 	a.schedule(a.random.drawLogUniform(maxSuspectDelay/16, maxSuspectDelay), func() {
 		if a.hasEnded() {
 			return
@@ -41,7 +42,7 @@ func (a *attempt) enableResume() {
 // tryResume moves the attempt to a random other node, and reports whether it could.
 func (a *attempt) tryResume() bool {
 	r := &a.resume
-	if !r.isResumable || a.connection.isLookup || a.isCanceled || a.Finish == history.FinishRollback || r.generation == maxResumeCount {
+	if !r.isAutomatic || a.connection.isLookup || a.isCanceled || a.Finish == history.FinishRollback || r.generation == maxResumeCount {
 		return false
 	}
 	targets := slices.DeleteFunc(slices.Clone(a.nodes), func(n *node) bool { return n == a.connection.loop.node || !n.acceptsClients() })

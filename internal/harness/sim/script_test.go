@@ -39,29 +39,35 @@ type script struct {
 	*world
 	t            *testing.T
 	interceptors []*interceptor
+	// hasSeededBug leaves wrong outcomes to the oracle and verify.
+	hasSeededBug bool
 }
 
 func runScript(t *testing.T, body func(*script), configurations ...func(*world)) {
 	t.Parallel()
 	for seed := range *scriptSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			options := Options{Verify: true}
-			if *isScriptTraced {
-				options.Trace = t.Output()
-			}
-			s := &script{t: t, world: newWorld(makeLocalNetworkPlan(scriptNodeCount, scriptNodeCount), newRandomSource(seed), options)}
-			for _, configure := range configurations {
-				configure(s.world)
-			}
-			s.network.intercept = s.interceptMessage
-			s.startCluster()
-			body(s)
-			s.checkFinalState()
-			result := s.collectResult()
+			result := collectScriptResult(t, seed, body, configurations...)
 			require.Empty(t, result.Violations)
 			require.NoError(t, result.Report.Err())
 		})
 	}
+}
+
+func collectScriptResult(t *testing.T, seed uint64, body func(*script), configurations ...func(*world)) Result {
+	options := Options{Verify: true}
+	if *isScriptTraced {
+		options.Trace = t.Output()
+	}
+	s := &script{t: t, world: newWorld(makeLocalNetworkPlan(scriptNodeCount, scriptNodeCount), newRandomSource(seed), options)}
+	for _, configure := range configurations {
+		configure(s.world)
+	}
+	s.network.intercept = s.interceptMessage
+	s.startCluster()
+	body(s)
+	s.checkFinalState()
+	return s.collectResult()
 }
 
 // interceptor collects the messages from one node to another whose description contains text.
@@ -132,7 +138,9 @@ func (s *script) requireOutcome(expected model.Outcome, attempts ...*attempt) {
 		return !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.hasEnded() })
 	})
 	for _, a := range attempts {
-		require.Equal(s.t, expected.String(), a.Outcome.String())
+		if !s.hasSeededBug {
+			require.Equal(s.t, expected.String(), a.Outcome.String())
+		}
 	}
 }
 

@@ -11,6 +11,34 @@ import (
 	"github.com/edgechase/edgechase/internal/verify"
 )
 
+// These bugs need a rare interleaving, so each has a script. TestSurvivalRaces runs it without the bug.
+func TestSeededBugsInSurvivalAreDetected(t *testing.T) {
+	for _, testCase := range []struct {
+		bug     seededbug.Bug
+		promise verify.Promise
+		body    func(*script)
+	}{
+		{seededbug.NoIntent, verify.P4, runResolverCrashAfterDecision},
+		{seededbug.ReclaimGrantedRow, verify.P6, runLateClaimAfterAnotherCommit},
+		{seededbug.ReclaimFromAnyEpoch, verify.P6, runClaimAfterTwoFailovers},
+		{seededbug.ReclaimRevoked, verify.P6, runClaimOfExpiredLock},
+		{seededbug.ReclaimAfterLookup, verify.P5, runClaimAfterLookup},
+		{seededbug.ReclaimAfterCommit, verify.P5, runFailoverAfterCommit},
+		{seededbug.ObeyOldOwner, verify.P5, runReleaseAfterResumedPrepare},
+	} {
+		t.Run(string(testCase.bug), func(t *testing.T) {
+			seededbug.SetActive(testCase.bug)
+			defer seededbug.SetActive("")
+			result := collectScriptResult(t, 0, func(s *script) {
+				s.hasSeededBug = true
+				testCase.body(s)
+			})
+			require.NotEmpty(t, result.Violations)
+			require.Positive(t, result.Report.ViolationCounts[testCase.promise], "verify reports %v", result.Report.ViolationCounts)
+		})
+	}
+}
+
 // TestSeededBugsAreDetected searches for a run in which verify reports the bug's promise and the
 // oracle also fails, and requires that the same seed passes without the bug.
 func TestSeededBugsAreDetected(t *testing.T) {

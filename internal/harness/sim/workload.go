@@ -58,6 +58,8 @@ func (c *client) runAttempt(steps []step, priority uint8, age uint64, remainingR
 	a.age = age
 	if c.plan.mode != ModeHealthy && c.random.drawBool(resumablePercent) {
 		a.enableResume()
+	} else {
+		a.resume.isUnsupported = true
 	}
 	a.onEnd = func() {
 		if a.Outcome == model.OutcomeDeadlock && remainingRetries > 0 && c.now < c.endTime {

@@ -1,0 +1,238 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/coordinator"
+)
+
+const (
+	// resumeNode has no replica of shards 0 to 2.
+	resumeNode = model.NodeID(6)
+	claimText  = "wire.Claim "
+)
+
+var survivalScripts = map[string]func(*script){
+	"WaitersKeepTheirOrder":               runFailoverWithQueue,
+	"RepeatedRequestRetakesNoLostLock":    runLateClaimAfterAnotherCommit,
+	"VictimOfCrashedResolverStaysAborted": runResolverCrashAfterDecision,
+	"ExpiredLockIsNotReclaimed":           runClaimOfExpiredLock,
+	"OnlyTheLaterHolderReclaims":          runClaimsOfTwoHolders,
+	"LockIsNotReclaimedAfterTwoEpochs":    runClaimAfterTwoFailovers,
+	"LookupPreventsReclaim":               runClaimAfterLookup,
+	"ReplacedCoordinatorHasNoEffect":      runWakeAfterResume,
+	"ResumedCommitAppliesOnce":            runResumesDuringCommit,
+	"CommitIsNotRepeatedAfterFailover":    runFailoverAfterCommit,
+	"ReplacedCoordinatorAbortsNoPrepare":  runReleaseAfterResumedPrepare,
+	"ResumeAfterExpiryFails":              runResumeAfterExpiry,
+	"PinnedEdgeChangesOwner":              runResumeWhilePinned,
+}
+
+func TestSurvivalRaces(t *testing.T) {
+	t.Parallel()
+	for name, body := range survivalScripts {
+		t.Run(name, func(t *testing.T) { runScript(t, body) })
+	}
+}
+
+// failOver crashes the leader of shard, and waits for the next epoch.
+func (s *script) failOver(shard model.ShardID) (restart func()) {
+	table := s.locks.tables[shard]
+	epoch, restart := table.epoch, s.startFault((*faultInjector).crashNode, table.leader.id)
+	s.waitUntil("a new epoch", func() bool { return table.epoch > epoch })
+	return restart
+}
+
+// overwriteRow commits a write of key through resumeNode.
+func (s *script) overwriteRow(key string) {
+	writer := s.beginAttempt(s.getNode(resumeNode), 0)
+	writer.lockAndCommit(key)
+	s.requireOutcome(model.OutcomeCommitted, writer)
+}
+
+func (s *script) requireCommitOutcome(expected model.Outcome, a *attempt) {
+	s.t.Helper()
+	a.commitAfter(settleTime)
+	s.requireOutcome(expected, a)
+}
+
+// expireCoordinator pauses coordinatorNode until the shards have released its locks.
+func (s *script) expireCoordinator() (resume func()) {
+	resume = s.startFault((*faultInjector).pauseNode, coordinatorNode)
+	s.runFor(2 * s.cluster.Timers.Coordinator)
+	return resume
+}
+
+func runFailoverWithQueue(s *script) {
+	queue := []*attempt{s.beginHolding(0, exclusive, "{0}a")}
+	for index := range 6 {
+		waiter := s.beginAttempt(s.getNode(coordinatorNode-model.NodeID(index%3)), 0)
+		s.acquireLocks(waiter, exclusive, fmt.Sprintf("{%d}own", index))
+		waiter.lockAndCommit("{0}a")
+		s.runFor(settleTime)
+		queue = append(queue, waiter)
+	}
+	defer s.failOver(0)()
+	queue[0].commitAfter(settleTime)
+	s.requireOutcome(model.OutcomeCommitted, queue...)
+	for index, waiter := range queue[1:] {
+		require.Greater(s.t, waiter.FinishTime, queue[index].FinishTime)
+	}
+}
+
+func runLateClaimAfterAnotherCommit(s *script) {
+	requests := s.observeMessages(coordinatorNode, anyNode, "LockRequest")
+	holder, claims := s.beginHolding(0, exclusive, "{0}a"), s.withholdMessages(anyNode, anyNode, claimText)
+	defer s.failOver(0)()
+	s.overwriteRow("{0}a")
+	requests.messages[0].to = s.locks.tables[0].leader.id
+	requests.deliverMessages()
+	claims.deliverMessages()
+	s.requireCommitOutcome(model.OutcomeLockLost, holder)
+}
+
+func runResolverCrashAfterDecision(s *script) {
+	s.withholdMessages(2, anyNode, "VictimRelease")
+	s.withholdMessages(2, anyNode, "DEADLOCK")
+	victim, survivor := s.closePair()
+	s.waitForAbort()
+	s.runFor(settleTime)
+	s.interceptors = nil
+	defer s.failOver(1)()
+	s.requireOutcome(model.OutcomeCommitted, survivor)
+	s.requireOutcome(model.OutcomeLockLost, victim)
+	s.requireVictimCount(1)
+}
+
+func runClaimOfExpiredLock(s *script) {
+	holder := s.beginHolding(0, exclusive, "{0}a")
+	resume := s.expireCoordinator()
+	s.overwriteRow("{0}a")
+	defer s.failOver(0)()
+	resume()
+	s.requireCommitOutcome(model.OutcomeLockLost, holder)
+}
+
+func runClaimsOfTwoHolders(s *script) {
+	earlier := s.beginHolding(0, exclusive, "{0}a")
+	resume, later := s.expireCoordinator(), s.beginAttempt(s.getNode(resumeNode), 0)
+	s.acquireLocks(later, exclusive, "{0}a")
+	laterClaims := s.withholdMessages(resumeNode, anyNode, claimText)
+	defer s.failOver(0)()
+	resume()
+	s.requireCommitOutcome(model.OutcomeLockLost, earlier)
+	laterClaims.deliverMessages()
+	s.requireCommitOutcome(model.OutcomeCommitted, later)
+}
+
+func runClaimAfterTwoFailovers(s *script) {
+	holder, claims := s.beginHolding(0, exclusive, "{0}a"), s.withholdMessages(anyNode, anyNode, claimText)
+	s.failOver(0)()
+	s.overwriteRow("{0}a")
+	s.runFor(8 * time.Second)
+	defer s.failOver(0)()
+	claims.deliverMessages()
+	s.requireCommitOutcome(model.OutcomeLockLost, holder)
+}
+
+func runClaimAfterLookup(s *script) {
+	holder := s.beginHolding(0, exclusive, "{0}a")
+	claims, commits := s.withholdMessages(anyNode, anyNode, claimText), s.withholdMessages(anyNode, anyNode, "CommitRequest")
+	defer s.failOver(0)()
+	holder.commitAfter(0)
+	commits.waitForMessages(1)
+	holder.connection.isClosed = true
+	l, request := s.getNode(resumeNode).loops[0], coordinator.LookupRequest{Txn: holder.Txn, FirstWriteKey: "{0}a", IsKeyShardOnly: true}
+	l.post(func() {
+		l.engine.Coordinator().LookUpOutcome(request, func(result coordinator.LookupResult) {
+			require.True(s.t, result.IsFirstWriteExcluded)
+			holder.end(model.OutcomeLockLost)
+		})
+	})
+	s.requireOutcome(model.OutcomeLockLost, holder)
+	claims.deliverMessages()
+	s.runFor(settleTime)
+	commits.deliverMessages() // The final read finds a write.
+}
+
+func runWakeAfterResume(s *script) {
+	a := s.beginHolding(0, exclusive, "{0}a", "{1}b")
+	previous, wake := a.connection, s.startFault((*faultInjector).pauseNode, coordinatorNode)
+	a.addSteps(step{operation: exclusive, keys: []string{"{2}c"}})
+	s.runFor(settleTime)
+	a.resumeOn(s.getNode(resumeNode))
+	s.waitUntil("a grant", a.isGranted)
+	requests := s.withholdMessages(coordinatorNode, 3, "")
+	wake()
+	previous.loop.post(previous.session.Close)
+	s.observeMessages(coordinatorNode, anyNode, "wire.Release").waitForMessages(2)
+	requests.deliverMessages()
+	s.requireCommitOutcome(model.OutcomeCommitted, a)
+}
+
+// runResumesDuringCommit interrupts a commit with a primary, a written and a read-only shard at each of its messages.
+func runResumesDuringCommit(s *script) {
+	for _, link := range [][2]model.NodeID{
+		{coordinatorNode, anyNode}, {coordinatorNode, 2}, {3, coordinatorNode}, {coordinatorNode, 1}, {1, coordinatorNode},
+	} {
+		a := s.beginHolding(0, exclusive, "{0}a", "{1}b")
+		s.acquireLocks(a, shared, "{2}c")
+		messages := s.withholdMessages(link[0], link[1], "wire.CommitRe")
+		a.commitAfter(0)
+		s.runFor(settleTime)
+		a.resumeOn(s.getNode(resumeNode))
+		s.requireOutcome(model.OutcomeCommitted, a)
+		s.overwriteRow("{1}b")
+		messages.deliverMessages()
+	}
+}
+
+func runFailoverAfterCommit(s *script) {
+	a, replies := s.beginHolding(0, exclusive, "{0}a"), s.withholdMessages(1, coordinatorNode, "CommitReply")
+	a.commitAfter(0)
+	replies.waitForMessages(1)
+	s.overwriteRow("{0}a")
+	defer s.failOver(0)()
+	replies.removeInterceptor()
+	s.requireOutcome(model.OutcomeCommitted, a)
+}
+
+func runReleaseAfterResumedPrepare(s *script) {
+	a := s.beginHolding(0, exclusive, "{0}a", "{1}b")
+	previous, decisions := a.connection, s.withholdMessages(resumeNode, 1, "CommitRequest")
+	a.resumeOn(s.getNode(resumeNode))
+	a.commitAfter(0)
+	decisions.waitForMessages(1)
+	releases := s.withholdMessages(coordinatorNode, 1, "wire.Release")
+	previous.loop.post(previous.session.Close)
+	s.runFor(settleTime)
+	decisions.deliverMessages()
+	s.requireOutcome(model.OutcomeCommitted, a)
+	releases.deliverMessages()
+}
+
+func runResumeAfterExpiry(s *script) {
+	a := s.beginHolding(0, exclusive, "{0}a")
+	defer s.expireCoordinator()()
+	previous := a.connection
+	a.resumeOn(s.getNode(resumeNode))
+	s.requireCommitOutcome(model.OutcomeLockLost, a)
+	previous.loop.post(previous.session.Close)
+}
+
+func runResumeWhilePinned(s *script) {
+	victim, survivor, replies := s.withholdPinReply()
+	previous := survivor.connection
+	survivor.resumeOn(s.getNode(resumeNode))
+	s.runFor(settleTime)
+	replies.deliverMessages()
+	s.requireOutcome(model.OutcomeDeadlock, victim)
+	s.requireOutcome(model.OutcomeCommitted, survivor)
+	s.requireVictimCount(1)
+	previous.loop.post(previous.session.Close)
+}
