@@ -14,7 +14,7 @@ const (
 	// placementInterval is the period at which all streams of a connection in use are pinged for their shards.
 	placementInterval = 8 * checkInterval
 	// idlePingInterval replaces both periods for a connection that is not in use.
-	idlePingInterval = 15 * time.Second
+	idlePingInterval = 25 * time.Second
 	// retireDelay lets a transaction that has just chosen a retiring connection begin on it.
 	retireDelay = 2 * checkInterval
 )

@@ -14,6 +14,9 @@ import (
 // time, keeps a pause of this node or a step of its clock from expiring clients.
 const checksPerTimeout = 10
 
+// checkOrigin aligns the checks of all connections, so that they share one wakeup of the process.
+var checkOrigin = time.Now()
+
 // livenessListener closes each accepted connection that receives nothing for timeout.
 type livenessListener struct {
 	net.Listener
@@ -45,8 +48,9 @@ func (l livenessListener) Accept() (net.Conn, error) {
 }
 
 func (l livenessListener) closeWhenSilent(connection *watchedConnection) {
+	interval := l.timeout / checksPerTimeout
 	for silentChecks := 0; silentChecks < checksPerTimeout; {
-		time.Sleep(l.timeout / checksPerTimeout)
+		time.Sleep(interval - time.Since(checkOrigin)%interval)
 		if connection.lifetime.Err() != nil {
 			return
 		}

@@ -25,8 +25,10 @@ import (
 )
 
 const (
-	// keepaliveInterval is a client's silence after which it gets an HTTP/2 ping.
-	keepaliveInterval = time.Second
+	// pingsPerTimeout HTTP/2 pings go to a silent client per Options.SessionTimeout. They are most of an idle client's cost.
+	pingsPerTimeout = 3
+	// minClientPingInterval is the shortest period of HTTP/2 pings that a client may use.
+	minClientPingInterval = 500 * time.Millisecond
 	// keepaliveTimeout leaves expiry to livenessListener. gRPC compares wall clock readings,
 	// so after a backward step it would close connections that are busy.
 	keepaliveTimeout = 24 * 24 * time.Hour
@@ -79,7 +81,7 @@ func NewServer(options Options) *Server {
 		health:      health.NewServer(),
 		service:     &storeService{options: options, sessions: newRegistry(len(options.Loops))},
 	}
-	serverOptions := makeServerOptions()
+	serverOptions := makeServerOptions(options.SessionTimeout)
 	if options.TLS != nil {
 		server.credentials.TransportCredentials = credentials.NewTLS(options.TLS)
 		serverOptions = append(serverOptions, grpc.Creds(server.credentials))
@@ -92,7 +94,7 @@ func NewServer(options Options) *Server {
 	return server
 }
 
-func makeServerOptions() []grpc.ServerOption {
+func makeServerOptions(sessionTimeout time.Duration) []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(rpcbatch.NewCodec()),
 		grpc.MaxRecvMsgSize(model.MaxMessageBytes),
@@ -100,10 +102,10 @@ func makeServerOptions() []grpc.ServerOption {
 		grpc.StaticStreamWindowSize(rpcbatch.StreamWindowBytes),
 		grpc.StaticConnWindowSize(rpcbatch.ConnectionWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{
-			Time:    keepaliveInterval,
+			Time:    sessionTimeout / pingsPerTimeout,
 			Timeout: keepaliveTimeout,
 		}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
 	}
 }
