@@ -157,3 +157,18 @@ func TestResolutionWithoutItsFenceDoesNotStarveAnotherVictim(t *testing.T) {
 		fenceRequests.deliverMessages()
 	})
 }
+
+func TestDecisionWaitsForPinOfAnotherVictim(t *testing.T) { runScript(t, runOverlappingResolutions) }
+
+func runOverlappingResolutions(s *script) {
+	first, survivor := s.beginHolding(0, shared, "{1}s"), s.beginHolding(2, shared, "{1}s")
+	second, replies := s.beginHolding(1, exclusive, "{0}a", "{2}b"), s.withholdMessages(2, 1, "pinReply")
+	second.lockAndCommit("{1}s")
+	first.lockAndCommit("{0}a")
+	replies.waitForMessages(1)
+	survivor.lockAndCommit("{2}b")
+	s.runFor(2 * settleTime)
+	replies.deliverMessages()
+	s.requireOutcome(model.OutcomeDeadlock, first, second)
+	s.requireOutcome(model.OutcomeCommitted, survivor)
+}

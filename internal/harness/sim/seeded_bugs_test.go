@@ -11,13 +11,14 @@ import (
 	"github.com/edgechase/edgechase/internal/verify"
 )
 
-// These bugs need a rare interleaving, so each has a script. TestSurvivalRaces runs it without the bug.
-func TestSeededBugsInSurvivalAreDetected(t *testing.T) {
+// These bugs need a rare interleaving, so each has a script. Another test runs it without the bug.
+func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 	for _, testCase := range []struct {
 		bug     seededbug.Bug
 		promise verify.Promise
 		body    func(*script)
 	}{
+		{seededbug.TwoVictims, verify.P4, runOverlappingResolutions},
 		{seededbug.NoIntent, verify.P4, runResolverCrashAfterDecision},
 		{seededbug.ReclaimGrantedRow, verify.P6, runLateClaimAfterAnotherCommit},
 		{seededbug.ReclaimFromAnyEpoch, verify.P6, runClaimAfterTwoFailovers},
@@ -51,7 +52,6 @@ func TestSeededBugsAreDetected(t *testing.T) {
 		{seededbug.NoPin, verify.P1, ModeHealthy},
 		{seededbug.MissingRecord, verify.P2, ModeHealthy},
 		{seededbug.DroppedProbes, verify.P3, ModeHealthy},
-		{seededbug.TwoVictims, verify.P4, ModeHealthy},
 		{seededbug.AckBeforeSync, verify.P5, ModeFaults},
 		{seededbug.LostWrite, verify.P5, ModeHealthy},
 		{seededbug.ConflictingGrant, verify.P6, ModeHealthy},

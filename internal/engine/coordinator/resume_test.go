@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+func TestInvalidResumeIsReportedAtTheNextCall(t *testing.T) {
+	var grants grantLog
+	grants.appendGrant(loggedGrant{key: []byte("{0}key"), mode: model.Exclusive, token: 1, epoch: 1})
+	state, id := grants.encoded, model.TxnID{Sequence: 1}.String()
+	for _, test := range []struct {
+		resume         *pb.Resume
+		expectedDetail string
+	}{
+		{&pb.Resume{TxnId: "wrong", Generation: 1, State: state}, "resume.txn_id"},
+		{&pb.Resume{TxnId: model.TxnID{Sequence: 1 << 63}.String(), Generation: 1, State: state}, "resume.txn_id"},
+		{&pb.Resume{TxnId: id, State: state}, "resume.generation"},
+		{&pb.Resume{TxnId: id, Generation: 256, State: state}, "resume.generation"},
+		{&pb.Resume{TxnId: id, Generation: 1}, "resume.state"},
+		{&pb.Resume{TxnId: id, Generation: 1, State: state[:len(state)-1]}, "resume.state"},
+		{&pb.Resume{TxnId: id, Generation: 1, State: append(state, overflowMarker)}, "resume.state"},
+	} {
+		var replies []*pb.Reply
+		c := newTestCoordinator()
+		session := c.OpenSession(func(reply *pb.Reply) { replies = append(replies, reply.CloneVT()) })
+		call := &pb.Call{Operation: pb.Operation_OPERATION_RESUME, Begin: true, Age: 1, Resume: test.resume}
+		session.HandleCall(call)
+		require.Empty(t, replies)
+		session.HandleCall(&pb.Call{Operation: pb.Operation_OPERATION_COMMIT})
+		require.Contains(t, replies[0].GetDetail(), test.expectedDetail)
+
+		// The earlier node may have committed, so no refusal may deny that.
+		call.Operation, call.Writes = pb.Operation_OPERATION_COMMIT, []*pb.Write{{Key: []byte("{0}key")}}
+		session.HandleCall(call)
+		require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, replies[1].GetOutcome())
+		require.Zero(t, c.GetOpenCount())
+	}
+}
