@@ -8,11 +8,12 @@ import (
 	"time"
 )
 
+// Long jobs run in batches of well under a millisecond, with yieldDelay between them for the host's other input.
 const (
-	// maxBatchSize is the most holders, waits or keys that one message or one callback handles.
-	maxBatchSize = 256
-	// yieldDelay lets the host handle its pending input before a callback runs.
-	yieldDelay = time.Nanosecond
+	maxMessagesPerBatch = 256
+	// maxEntriesPerBatch counts the holders, waits and keys that are only looked up or copied.
+	maxEntriesPerBatch = 2048
+	yieldDelay         = time.Nanosecond
 )
 
 // Detector detects and resolves the deadlocks that involve one shard.
@@ -91,9 +92,9 @@ func (d *Detector) AddWait(description Wait) {
 		}
 		d.vertices[lock.key] = lock
 	}
-	wait := lock.addWait(description)
+	wait := lock.addWait(description, d.host.Now())
 	d.waits[wait.ID.Txn] = wait
-	d.clockOffset = time.Duration(wait.QueuedAt) - d.host.Now()
+	d.clockOffset = time.Duration(wait.QueuedAt) - wait.addedAt
 	if !d.isRestoring {
 		d.restoreRankOrder(wait, d.options.LaunchDelay)
 		if wait.Floor > 0 { // The transaction is also waited for. The host may record the wait after this call.
@@ -227,9 +228,9 @@ func assertInvariant(isSatisfied bool, violation string) {
 	}
 }
 
-// takeBatch removes and returns the first maxBatchSize elements of queue, or all of them.
-func takeBatch[T any](queue *[]T) []T {
-	count := min(len(*queue), maxBatchSize)
+// takeBatch removes and returns the first maxCount elements of queue, or all of them.
+func takeBatch[T any](queue *[]T, maxCount int) []T {
+	count := min(len(*queue), maxCount)
 	batch := (*queue)[:count:count]
 	*queue = (*queue)[count:]
 	return batch

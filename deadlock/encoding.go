@@ -35,6 +35,7 @@ const (
 	kindSweepReport
 	kindSweepEnd
 	kindRoutedProbe
+	kindPlannedGrants
 	kindSweepOffer
 	kindSweepOfferReply
 )
@@ -59,6 +60,7 @@ var bodyConstructors = [...]func() messageBody{
 	kindSweepReport:     func() messageBody { return new(sweepReport) },
 	kindSweepEnd:        func() messageBody { return new(sweepEnd) },
 	kindRoutedProbe:     func() messageBody { return new(routedProbe) },
+	kindPlannedGrants:   func() messageBody { return new(plannedGrants) },
 	kindSweepOffer:      func() messageBody { return new(sweepOffer) },
 	kindSweepOfferReply: func() messageBody { return new(sweepOfferReply) },
 }
@@ -82,6 +84,7 @@ func (*sweepRequest) getKind() messageKind    { return kindSweepRequest }
 func (*sweepReport) getKind() messageKind     { return kindSweepReport }
 func (*sweepEnd) getKind() messageKind        { return kindSweepEnd }
 func (*routedProbe) getKind() messageKind     { return kindRoutedProbe }
+func (*plannedGrants) getKind() messageKind   { return kindPlannedGrants }
 func (*sweepOffer) getKind() messageKind      { return kindSweepOffer }
 func (*sweepOfferReply) getKind() messageKind { return kindSweepOfferReply }
 

@@ -64,14 +64,14 @@ func (d *Detector) probeHolders(lock *vertex, template probe) {
 	holders := d.listHolders(lock)
 	template.isBranched = template.isBranched || len(holders) > 1
 	template.needsLocation = template.hopCount >= minHopsForLocation && !lock.isWidelyShared()
-	if len(holders) > maxBatchSize {
+	if len(holders) > maxMessagesPerBatch {
 		holders = slices.Clone(holders)
 	}
 	d.sendProbes(lock, template, holders)
 }
 
 func (d *Detector) sendProbes(lock *vertex, template probe, holders []TxnID) {
-	for _, holder := range takeBatch(&holders) {
+	for _, holder := range takeBatch(&holders, maxMessagesPerBatch) {
 		location, isKnown := d.locations.entries[holder]
 		if wait := d.waits[holder]; wait != nil {
 			if wait.vertex == lock {

@@ -23,7 +23,8 @@ func (m *Message) GetTxn() TxnID {
 // A host may let all other messages overtake these.
 func (m *Message) IsProbe() bool {
 	switch m.body.(type) {
-	case *probe, *waitLocation, *trace, *jump, *sweepRequest, *sweepReport, *sweepOffer, *sweepOfferReply, *sweepEnd, *routedProbe:
+	case *probe, *waitLocation, *trace, *jump,
+		*sweepRequest, *sweepReport, *sweepOffer, *sweepOfferReply, *sweepEnd, *routedProbe, *plannedGrants:
 		return true
 	}
 	return false

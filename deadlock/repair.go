@@ -37,7 +37,7 @@ func (d *Detector) RepairShard(shard ShardID) {
 
 // repairLocks probes from the locks of keys. It leaves their budgets alone, so that a repair causes no sweep.
 func (d *Detector) repairLocks(keys []string) {
-	for workCount := 0; len(keys) > 0 && workCount < maxBatchSize; keys = keys[1:] {
+	for workCount := 0; len(keys) > 0 && workCount < maxMessagesPerBatch; keys = keys[1:] {
 		workCount++
 		if lock := d.vertices[keys[0]]; lock != nil && !lock.suspension.isSuspended {
 			d.probeHolders(lock, lock.makeProbe())

@@ -1,7 +1,5 @@
 package deadlock
 
-import "slices"
-
 // maxRoutedHops bounds the delay and the bytes of a routedProbe. On a longer cycle it
 // skips members at regular intervals, as a jump does. The pins check every edge.
 const maxRoutedHops = 16
@@ -16,12 +14,12 @@ func (p *routedProbe) deliver(d *Detector) {
 	if wait != nil && index == 0 && d.isPresumedVictim(wait) {
 		return // Another plan or probe has chosen the same victim.
 	}
-	if wait == nil || !d.isHolder(holder, wait) {
+	if wait == nil || !d.hasConflict(wait, holder) {
 		d.send(victim.shard, &rejection{wait: victim.wait})
 		return
 	}
 	if index == count {
-		d.handleRoutedReturn(p, wait)
+		d.submitBulkCandidate(p.members)
 		return
 	}
 	if index == 0 {
@@ -31,18 +29,7 @@ func (p *routedProbe) deliver(d *Detector) {
 	d.send(p.members[nextIndex%count].shard, &routedProbe{members: p.members, index: uint32(nextIndex)})
 }
 
-// handleRoutedReturn declares the cycle of p, which has returned to wait.
-func (d *Detector) handleRoutedReturn(p *routedProbe, wait *waitState) {
-	if _, hasConflict := d.host.DescribeEdge(wait.ID, p.members[1].wait.Txn); hasConflict {
-		d.submitBulkCandidate(p.members)
-		return
-	}
-	d.host.GrantOutOfOrder(wait.ID)
-	d.retryDetection(wait.ID, false)
-}
-
-// isHolder reports whether txn holds the lock of wait, in any mode.
-func (d *Detector) isHolder(txn TxnID, wait *waitState) bool {
-	_, hasConflict := d.host.DescribeEdge(wait.ID, txn)
-	return hasConflict || slices.Contains(d.listHeldKeys(txn), wait.Key)
+func (d *Detector) hasConflict(wait *waitState, holder TxnID) bool {
+	_, exists := d.host.DescribeEdge(wait.ID, holder)
+	return exists
 }

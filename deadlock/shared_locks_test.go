@@ -59,6 +59,8 @@ func (h *sharedLockHost) AppendHolders(holders []deadlock.TxnID, _ string) []dea
 	return append(holders, h.holders...)
 }
 
+func (*sharedLockHost) HoldsLocks(deadlock.TxnID) bool { return true }
+
 func (h *sharedLockHost) DescribeEdge(deadlock.WaitID, deadlock.TxnID) (deadlock.CertificateEdge, bool) {
 	h.edgeCount++
 	return deadlock.CertificateEdge{}, false

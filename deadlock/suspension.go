@@ -1,12 +1,17 @@
 package deadlock
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// maxSweepJitter spreads the sweeps of locks that are suspended together, so that the first claims the others.
 	maxSweepJitter = 2 * time.Millisecond
 	// claimTimeout is how long a lock waits for the end of a sweep whose shard is slow or has failed.
 	claimTimeout = 500 * time.Millisecond
+	// maxOpenSweeps bounds suspension.openSweeps, since the end of a sweep can be lost.
+	maxOpenSweeps = 32
 )
 
 // suspension is a lock's state toward sweeps.
@@ -24,10 +29,17 @@ type suspension struct {
 	// claim is the sweep that the lock is part of, if isClaimed is set and pausedUntil has not passed.
 	isClaimed bool
 	claim     sweepID
+	// openSweeps have claimed the lock and have not ended. None may claim it again after losing it: a slow
+	// sweep would then never end, and would keep taking the lock from the sweeps that have current data.
+	openSweeps []sweepID
 	// pausedUntil is the end of the claim, or of the cooldown after it.
 	pausedUntil time.Duration
 	// timerNumber identifies the only valid timer of scheduleResumption.
 	timerNumber uint32
+}
+
+func (s *suspension) wasClaimedBy(id sweepID) bool {
+	return s.claim == id || slices.Contains(s.openSweeps, id)
 }
 
 // suspendProbes records that lock withholds a probe.
@@ -88,6 +100,7 @@ func (d *Detector) claimLock(lock *vertex, id sweepID) {
 	d.sweptVertices[lock.id.number] = lock
 	s := &lock.suspension
 	s.isClaimed, s.claim, s.pausedUntil = true, id, d.host.Now()+claimTimeout
+	s.openSweeps = append(s.openSweeps[max(len(s.openSweeps)+1-maxOpenSweeps, 0):], id)
 }
 
 // deliver applies the ranks even after a claim has expired, since raising a rank is always safe.
@@ -97,7 +110,9 @@ func (e *sweepEnd) deliver(d *Detector) {
 		if lock == nil {
 			continue
 		}
-		if s := &lock.suspension; s.isClaimed && s.claim == e.sweep {
+		s := &lock.suspension
+		s.openSweeps = deleteElement(s.openSweeps, e.sweep)
+		if s.isClaimed && s.claim == e.sweep {
 			s.isClaimed, s.pausedUntil = false, d.host.Now()+min(e.cooldown, maxCooldown)
 			if s.isSuspended {
 				d.scheduleResumption(lock)

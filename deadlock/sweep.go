@@ -18,8 +18,9 @@ const (
 // sweep collects the locks from which its roots can be reached, which include those of every cycle
 // through a root. It runs on the shard of its first root, and is discarded after its last plan.
 type sweep struct {
-	detector *Detector
-	id       sweepID
+	detector  *Detector
+	id        sweepID
+	startedAt time.Duration
 	// roots are the lock that started the sweep, and those that started the sweeps that it has taken over.
 	roots []vertexID
 	offer mergeOffer
@@ -39,6 +40,7 @@ func (d *Detector) startSweep(root *vertex) {
 	s := &sweep{
 		detector:     d,
 		id:           sweepID{startedAt: Timestamp(now + d.clockOffset), shard: d.options.Shard, number: uint32(d.takeNumber())},
+		startedAt:    now,
 		roots:        []vertexID{root.id},
 		requests:     requestBatcher{unsent: map[ShardID]*sweepRequest{d.options.Shard: {}}},
 		lastReportAt: now,
@@ -100,10 +102,16 @@ func (s *sweep) continueCollecting() {
 	if s.offer.isPending {
 		return
 	}
-	s.requests.sendRequests(s.id, s.detector.send)
+	s.requests.sendRequests(s.id, s.getMinWaitAge(), s.detector.send)
 	if !s.isCollecting() {
 		s.planOrFinish()
 	}
+}
+
+// getMinWaitAge limits the sweep to the waits that began before it stopped accepting roots.
+// Otherwise a graph that changes faster than the sweep advances would keep it collecting forever.
+func (s *sweep) getMinWaitAge() time.Duration {
+	return max(s.detector.host.Now()-s.startedAt-maxMergeAge, 0)
 }
 
 func (s *sweep) scheduleCheck(delay time.Duration) {
@@ -144,9 +152,7 @@ func (s *sweep) continuePlan() {
 	if !s.isRunning() {
 		return
 	}
-	s.isPlanning = !s.plan.chooseVictims(func(cycle []member) {
-		s.detector.send(cycle[0].shard, &routedProbe{members: cycle})
-	})
+	s.isPlanning = !s.plan.chooseVictims(s.detector.send)
 	if s.isPlanning {
 		s.detector.schedule(yieldDelay, s.continuePlan)
 	} else if !s.isCollecting() {

@@ -18,9 +18,6 @@ type sweptGraph struct {
 type sweptLock struct {
 	rankedLock
 	shard ShardID
-	// isRepeated is set once the lock reports a second time, after another sweep has had it.
-	// Such reports are ignored, or a sweep of a changing graph might never end.
-	isRepeated bool
 }
 
 // sweptTxn stands for the edges from each of held to awaited.
@@ -46,9 +43,6 @@ func (g *sweptGraph) addLock(shard ShardID, report *reportedLock, onNewWaiter fu
 		lock = acyclic.Vertex(len(g.locks))
 		g.vertices[id] = lock
 		g.locks = append(g.locks, sweptLock{rankedLock: report.rankedLock, shard: shard})
-	} else if !report.isContinuation || g.locks[lock].isRepeated {
-		g.locks[lock].isRepeated = true
-		return
 	}
 	g.entryCount += len(report.holders) + len(report.waits)
 	for _, holder := range report.holders {

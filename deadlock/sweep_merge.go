@@ -13,21 +13,25 @@ const maxMergeAge = claimTimeout / 2
 // A sweep ends early only after a running, older one has accepted all of its roots. So the oldest always
 // finishes, and no root is dropped. Sweeps that yielded to a mere claim could cancel each other forever.
 type mergeOffer struct {
-	target sweepID
+	target         sweepID
+	earlierTargets []sweepID
 	// isPending stops the sweep's requests and plans until the answer or a timeout.
 	isPending bool
 }
 
-// offerRoots is called when the sweep finds a lock that older has claimed.
+// offerRoots is called when the sweep finds a lock that older has claimed. Each offer
+// costs a round trip, so none is repeated, and none goes to a sweep that is too old to accept it.
 func (s *sweep) offerRoots(older sweepID) {
-	if !s.offer.isPending && s.offer.target != older && s.isCollecting() {
+	if s.isCollecting() && !s.offer.isPending && !slices.Contains(s.offer.earlierTargets, older) &&
+		s.detector.getSweepAge(older) < maxMergeAge {
+		s.offer.earlierTargets = append(s.offer.earlierTargets, older)
 		s.sendOffer(older)
 	}
 }
 
 func (s *sweep) sendOffer(older sweepID) {
 	d := s.detector
-	s.offer = mergeOffer{target: older, isPending: true}
+	s.offer.target, s.offer.isPending = older, true
 	d.send(older.shard, &sweepOffer{older: older, younger: s.id, roots: slices.Clone(s.roots)})
 	d.schedule(d.getMergeTimeout(s.id), func() {
 		if s.isRunning() {
@@ -41,7 +45,7 @@ func (d *Detector) getMergeTimeout(id sweepID) time.Duration {
 	return min(minCheckInterval+4*d.getSweepAge(id), maxCooldown)
 }
 
-// getSweepAge is exact only for a sweep of this shard.
+// getSweepAge is an estimate, because the clocks of shards differ.
 func (d *Detector) getSweepAge(id sweepID) time.Duration {
 	return max(d.host.Now()+d.clockOffset-time.Duration(id.startedAt), 0)
 }
@@ -56,7 +60,7 @@ func (s *sweep) withdrawOffer(older sweepID) {
 
 func (o *sweepOffer) deliver(d *Detector) {
 	reply := &sweepOfferReply{older: o.older, younger: o.younger}
-	if s := d.sweeps[o.older]; s != nil && s.isCollecting() && d.getSweepAge(s.id) < maxMergeAge {
+	if s := d.sweeps[o.older]; s != nil && s.isCollecting() && s.getMinWaitAge() == 0 {
 		for _, root := range o.roots {
 			s.addRoot(root)
 		}

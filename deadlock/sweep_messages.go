@@ -25,6 +25,8 @@ func (id sweepID) isOlderThan(other sweepID) bool { return compareSweeps(id, oth
 type sweepRequest struct {
 	sweep   sweepID
 	waiters []TxnID
+	// minWaitAge excludes recent waits from the report; see sweep.getMinWaitAge.
+	minWaitAge time.Duration
 	// roots are the numbers of further vertices to report.
 	roots []uint32
 }
@@ -49,9 +51,8 @@ type rankedLock struct {
 // reportedLock describes a lock. A large one continues in the following reports.
 type reportedLock struct {
 	rankedLock
-	isContinuation bool
-	holders        []TxnID
-	waits          []reportedWait
+	holders []TxnID
+	waits   []reportedWait
 }
 
 type reportedWait struct {
@@ -81,6 +82,11 @@ type sweepOfferReply struct {
 	acceptedCount  uint32
 }
 
+// plannedGrants lists waits that close a cycle only through queue order. Granting them aborts nobody, so it needs no probe.
+type plannedGrants struct {
+	waits []WaitID
+}
+
 // routedProbe follows a planned cycle from its victim, members[0], back to that victim.
 type routedProbe struct {
 	members []member
@@ -97,6 +103,7 @@ func codeSweepID(c *codec.Codec, id *sweepID) {
 func (r *sweepRequest) code(c *codec.Codec) {
 	codeSweepID(c, &r.sweep)
 	codec.Slice(c, &r.waiters, codec.Struct)
+	codec.Int(c, &r.minWaitAge)
 	codec.Slice(c, &r.roots, codec.Fixed32)
 }
 
@@ -118,7 +125,6 @@ func codeRankedLock(c *codec.Codec, lock *rankedLock) {
 
 func codeReportedLock(c *codec.Codec, lock *reportedLock) {
 	codeRankedLock(c, &lock.rankedLock)
-	codec.Bool(c, &lock.isContinuation)
 	codec.Slice(c, &lock.holders, codec.Struct)
 	codec.Slice(c, &lock.waits, codeReportedWait)
 }
@@ -146,6 +152,8 @@ func (r *sweepOfferReply) code(c *codec.Codec) {
 	codeSweepID(c, &r.younger)
 	codec.Int(c, &r.acceptedCount)
 }
+
+func (g *plannedGrants) code(c *codec.Codec) { codec.Slice(c, &g.waits, codec.Struct) }
 
 func (p *routedProbe) code(c *codec.Codec) {
 	codec.Slice(c, &p.members, codeMember)

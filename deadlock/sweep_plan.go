@@ -2,6 +2,7 @@ package deadlock
 
 import (
 	"container/heap"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -36,28 +37,47 @@ func newPlan(graph *sweptGraph) *plan {
 	return p
 }
 
-// chooseVictims does one batch of work. It calls onVictim with each cycle, whose first member is the victim.
-func (p *plan) chooseVictims(onVictim func(cycle []member)) (isDone bool) {
+// chooseVictims does one batch of work, and sends the messages that end the cycles which it finds.
+func (p *plan) chooseVictims(send func(ShardID, messageBody)) (isDone bool) {
+	grants := map[ShardID][]WaitID{}
 	for stepLimit := p.kept.GetStepCount() + maxPlanSteps; len(p.remaining) > 0 && p.kept.GetStepCount() < stepLimit; {
 		txn := p.remaining[0]
 		heap.Pop(&p.remaining)
 		stepLimit -= stepsPerWaiter + len(txn.held)
-		p.sources = p.sources[:0]
-		for _, lock := range txn.held {
-			if lock != txn.awaited && int(lock) < p.lockCount { // An upgrader does not wait for itself.
-				p.sources = append(p.sources, lock)
-			}
-		}
-		if cycle := p.kept.AddArcs(p.sources, txn.awaited, txn); cycle != nil {
-			txn.isVictim = true
-			members := make([]member, len(cycle))
-			for index := range cycle {
-				members[index] = cycle[index].member
-			}
-			onVictim(members)
+		cycle := p.keepUnlessCyclic(txn)
+		txn.isVictim = cycle != nil
+		if txn.isVictim && txn.isCompatible {
+			grants[txn.shard] = append(grants[txn.shard], txn.wait)
+		} else if txn.isVictim {
+			send(txn.shard, &routedProbe{members: cycle})
 		}
 	}
+	for _, shard := range slices.Sorted(maps.Keys(grants)) {
+		send(shard, &plannedGrants{waits: grants[shard]})
+	}
 	return len(p.remaining) == 0
+}
+
+// keepUnlessCyclic returns nil, or the cycle that txn closes, starting with txn.
+func (p *plan) keepUnlessCyclic(txn *sweptTxn) (cycle []member) {
+	p.sources = p.sources[:0]
+	for _, lock := range txn.held {
+		if lock != txn.awaited && int(lock) < p.lockCount { // An upgrader does not wait for itself.
+			p.sources = append(p.sources, lock)
+		}
+	}
+	for _, next := range p.kept.AddArcs(p.sources, txn.awaited, txn) {
+		cycle = append(cycle, next.member)
+	}
+	return cycle
+}
+
+func (g *plannedGrants) deliver(d *Detector) {
+	for _, id := range g.waits {
+		if d.findWait(id) != nil {
+			d.host.GrantOutOfOrder(id)
+		}
+	}
 }
 
 // raiseRanks makes every kept edge rise in rank, so that each lock's next probe stops after one edge.

@@ -9,6 +9,8 @@ import (
 type sweepReporter struct {
 	detector *Detector
 	sweep    sweepID
+	// cutoff, unless zero, excludes the waits that were added after it.
+	cutoff time.Duration
 	// The work that remains, from last to first: the locks of waiters, then locks, then the rest of current.
 	waiters []TxnID
 	locks   []*vertex
@@ -23,6 +25,9 @@ type sweepReporter struct {
 
 func (r *sweepRequest) deliver(d *Detector) {
 	reporter := &sweepReporter{detector: d, sweep: r.sweep, waiters: r.waiters}
+	if r.minWaitAge > 0 {
+		reporter.cutoff = d.host.Now() - r.minWaitAge
+	}
 	for _, number := range r.roots {
 		if lock := d.sweptVertices[number]; lock != nil {
 			reporter.locks = append(reporter.locks, lock)
@@ -45,7 +50,7 @@ func (r *sweepReporter) sendReports() {
 
 // fillReport does one batch of work, and returns the delay before the next.
 func (r *sweepReporter) fillReport(report *sweepReport) time.Duration {
-	for workCount := 0; workCount < maxBatchSize && !report.isLast; workCount++ {
+	for workCount := 0; workCount < maxEntriesPerBatch && !report.isLast; workCount++ {
 		switch {
 		case r.current != nil:
 			if delay := r.current.budgets.reports.getDelay(r.detector.host.Now()); delay > 0 && !r.isStarted {
@@ -67,7 +72,7 @@ func (r *sweepReporter) findLocksOfNextWaiter() (keyCount int) {
 	keys := r.detector.listHeldKeys(r.waiters[0])
 	r.waiters = r.waiters[1:]
 	for _, key := range keys {
-		if lock := r.detector.vertices[key]; lock != nil && lock.suspension.claim != r.sweep {
+		if lock := r.detector.vertices[key]; lock != nil && !lock.suspension.wasClaimedBy(r.sweep) {
 			r.locks = append(r.locks, lock)
 		}
 	}
@@ -78,7 +83,7 @@ func (r *sweepReporter) claimNextLock(report *sweepReport) {
 	lock := r.locks[0]
 	r.locks = r.locks[1:]
 	switch claim, isClaimed := r.detector.findClaim(lock); {
-	case claim == r.sweep || !lock.isContended():
+	case lock.suspension.wasClaimedBy(r.sweep) || !lock.isContended():
 	case isClaimed && claim.isOlderThan(r.sweep):
 		report.hasOlderSweep, report.olderSweep = true, claim
 	default:
@@ -96,18 +101,21 @@ func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int
 		r.current = nil
 		return 0
 	}
-	described := reportedLock{rankedLock: rankedLock{number: lock.id.number, rank: lock.rank}, isContinuation: r.isStarted}
+	described := reportedLock{rankedLock: rankedLock{number: lock.id.number, rank: lock.rank}}
 	if !r.isStarted {
 		r.startCurrentLock()
 	}
-	described.holders = takeBatch(&r.holders)
-	waits := takeBatch(&r.waits)
+	if len(r.waits) > 0 && !d.host.HoldsLocks(r.firstHolder) { // It has ended since the last batch.
+		r.chooseFirstHolder(d.listHolders(lock))
+	}
+	described.holders = takeBatch(&r.holders, maxEntriesPerBatch/2)
+	waits := takeBatch(&r.waits, maxEntriesPerBatch/2)
 	for _, wait := range waits {
-		// A transaction that holds no lock is the target of no edge.
-		if len(wait.HeldShards) > 0 && d.isPending(wait) && !d.isPresumedVictim(wait) {
-			_, hasConflict := d.host.DescribeEdge(wait.ID, r.firstHolder)
-			described.waits = append(described.waits,
-				reportedWait{member: d.describeMember(wait), heldShards: wait.HeldShards, isCompatible: !hasConflict && !wait.IsUpgrade})
+		if r.isReported(wait) {
+			described.waits = append(described.waits, reportedWait{
+				member: d.describeMember(wait), heldShards: wait.HeldShards,
+				isCompatible: !wait.IsUpgrade && !d.hasConflict(wait, r.firstHolder),
+			})
 		}
 	}
 	report.locks = append(report.locks, described)
@@ -117,12 +125,22 @@ func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int
 	return len(described.holders) + len(waits)
 }
 
+// isReported excludes a transaction that holds no lock, because no edge leads to its wait.
+func (r *sweepReporter) isReported(wait *waitState) bool {
+	d := r.detector
+	return len(wait.HeldShards) > 0 && (r.cutoff == 0 || wait.addedAt <= r.cutoff) && d.isPending(wait) && !d.isPresumedVictim(wait)
+}
+
 func (r *sweepReporter) startCurrentLock() {
 	d, lock := r.detector, r.current
 	r.isStarted, r.holders, r.waits = true, slices.Clone(d.listHolders(lock)), slices.Clone(lock.waits)
-	if len(r.holders) > 0 {
-		r.firstHolder = r.holders[0]
-	}
+	r.chooseFirstHolder(r.holders)
 	lock.budgets.reports.addExpense(d.host.Now(), getReportCost(len(r.holders)+len(r.waits)))
-	lock.suspension.needsSweep = false
+	lock.suspension.needsSweep = lock.suspension.needsSweep && r.cutoff != 0
+}
+
+func (r *sweepReporter) chooseFirstHolder(holders []TxnID) {
+	if len(holders) > 0 {
+		r.firstHolder = holders[0]
+	}
 }

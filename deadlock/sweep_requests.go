@@ -1,5 +1,10 @@
 package deadlock
 
+import "time"
+
+// maxRequestSize is large because the rest waits for a round trip. The receiver works through a request in batches.
+const maxRequestSize = 1 << 14
+
 // requestBatcher keeps at most one request of a sweep in flight to each shard,
 // so that all the waiters that are found meanwhile share the next one.
 type requestBatcher struct {
@@ -26,7 +31,7 @@ func (b *requestBatcher) getNextRequest(shard ShardID) *sweepRequest {
 func (b *requestBatcher) markAnswered(shard ShardID) { b.idleShards = append(b.idleShards, shard) }
 
 // sendRequests calls send for each idle shard that has something to report, and forgets the others.
-func (b *requestBatcher) sendRequests(id sweepID, send func(ShardID, messageBody)) {
+func (b *requestBatcher) sendRequests(id sweepID, minWaitAge time.Duration, send func(ShardID, messageBody)) {
 	for _, shard := range b.idleShards {
 		next := b.unsent[shard]
 		if next == nil || len(next.waiters)+len(next.roots) == 0 {
@@ -34,7 +39,10 @@ func (b *requestBatcher) sendRequests(id sweepID, send func(ShardID, messageBody
 			continue
 		}
 		b.sentCount++
-		send(shard, &sweepRequest{sweep: id, waiters: takeBatch(&next.waiters), roots: takeBatch(&next.roots)})
+		send(shard, &sweepRequest{
+			sweep: id, minWaitAge: minWaitAge,
+			waiters: takeBatch(&next.waiters, maxRequestSize), roots: takeBatch(&next.roots, maxRequestSize),
+		})
 	}
 	b.idleShards = b.idleShards[:0]
 }

@@ -55,7 +55,7 @@ func (d *Detector) pairUpgraders(u *upgraders) {
 	if len(u.losers) == 0 {
 		return
 	}
-	losers := takeBatch(&u.losers)
+	losers := takeBatch(&u.losers, maxMessagesPerBatch)
 	for _, loser := range losers {
 		if d.isPending(loser) && loser != u.best {
 			d.submitBulkCandidate([]member{d.describeMember(loser), d.describeMember(u.best)})

@@ -34,8 +34,9 @@ type vertex struct {
 // waitState is a Wait whose Floor rises with each probe that arrives through it.
 type waitState struct {
 	Wait
-	vertex *vertex
-	index  int // in vertex.waits
+	vertex  *vertex
+	index   int // in vertex.waits
+	addedAt time.Duration
 
 	segments      []pathSegment
 	jump          []member
@@ -58,8 +59,8 @@ func (v *vertex) isContended() bool { return len(v.waits) > 0 }
 
 func (v *vertex) isWidelyShared() bool { return v.holderCount > maxNarrowHolders }
 
-func (v *vertex) addWait(description Wait) *waitState {
-	wait := &waitState{Wait: description, vertex: v, index: len(v.waits)}
+func (v *vertex) addWait(description Wait, now time.Duration) *waitState {
+	wait := &waitState{Wait: description, vertex: v, index: len(v.waits), addedAt: now}
 	v.waits = append(v.waits, wait)
 	return wait
 }
