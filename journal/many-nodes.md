@@ -4,6 +4,8 @@
 txn/s, but 34 nodes in the first and 4 in the second lost most of their links. No safety promise was violated, and the final read
 was missing in both. More than 260 nodes remain unproven.
 
+The [backbone](backbone.md) has since replaced the redial budgets, search windows and paced announcements below.
+
 Machines, network and commands are those of [separate-machines.md](separate-machines.md), with `bench --max-nodes 400`, 40 s of
 `gollard` at 120,000 txn/s, and a warm-up with `uniform` that opens the links. Each part of the load has its own hot rows, so 40 or
 60 generators contend less on them than two do. Every row is one run.

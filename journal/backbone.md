@@ -1,0 +1,70 @@
+# A sparse backbone, and links that any node relays
+
+## Problem
+
+A frame needed a direct connection. A heal within 2 s therefore needed fast redials to hundreds of peers, and on a network with slow
+tunnel setup those redials were the storm that failed [both runs on 1,000 machines](many-nodes.md). On 7 machines, one cut link
+ended 39,822 attempts. Three rounds of tuning the redials had only moved the failure.
+
+## Options
+
+Only the chosen ones were built. The figures in this table are calculated for 940 nodes.
+
+| Decision | Chosen | Rejected |
+|---|---|---|
+| Routing | Distance vectors: 2 kB per neighbor and change, at most about 500 packets/s per node. They also give liveness. | Two fixed relays cannot serve a line of 7. Flooded link state sends each node about 58,000 messages per partition. |
+| Groups | IDs modulo 31 and 32, which spreads the relays over all nodes. | With rows of consecutive IDs, the 400 leaders would relay almost all traffic between leaders. |
+| Failure detection | Receipts per connection, separate from a link's acknowledgments. | Input alone misses a one-way cut. End-to-end acknowledgments cannot tell which hop has failed. |
+| Reordering | The receiver discards frames after a gap, and a new path repeats all unacknowledged ones. | A reorder buffer is more state, and helps only while paths change. |
+| Restarts | A new incarnation must repeat the one that it replaces. | Ordering incarnations by clock or disk fails after a clock step or an old disk. |
+| Handover of an unreachable leader | No mechanism. With relays, a leader is reachable wherever a follower that it reaches is. | Reports from coordinators. |
+
+## Results
+
+The production transport on a simulated clock, with 1,000 nodes and hops of 2 ms. The first packet of a pair takes 500 ms, plus 50 ms
+per concurrent setup at either end. That model is a guess from the failed runs. From 3 s after the start, 400 nodes each send one frame
+a second to the other 399. 300e835 got a dial hook and the in-memory socket for this test. One run each:
+
+| | 300e835 | Backbone |
+|---|---|---|
+| Of the first 638,400 frames, delivered by 1 s after the last | 37,826; 28,592 resets | All, within 44 ms; no reset |
+| Frames within each side, from the start of a half-and-half partition | Not run | All, within 334 ms |
+| 159,600 frames, from 1 s after the heal | Not run | All, within 4 ms |
+
+With 7 simulated nodes, the longest delay was 154 ms for one cut link, and 212 ms when only a line remained.
+
+`chaos` with `gollard`, on 10 cores of a busy machine. "Direct" is the commit before the backbone. One run each:
+
+| Fault | Direct | Backbone |
+|---|---|---|
+| `cut-link`, 7 nodes, 15,000 txn/s | 3 cuts: 742 P9 and 6 P3 violations | 9 cuts: passes; longest cycle 232 ms |
+| `cut-link` with TLS, 10,000 txn/s, 11 cuts with 3 lines of 7 | Not run | Passes; no election; 205 ms |
+| `slow-dial`, 36 nodes | Passes, with a cycle of 1,808 ms | Passes, with partitions, a kill and pauses added |
+| `slow-dial`, 48 nodes | 5 P3 and 2 P9 violations; 4,221 ms | Passes; 169 ms |
+| `slow-dial`, 64 nodes | Did not finish; the proxies ran out of descriptors | Passes; 438 ms |
+
+| Cost | Direct | Backbone |
+|---|---|---|
+| `BenchmarkRoundTrip` on one core, three alternating runs, µs | 19.4-20.3 | 19.0-20.5 |
+| Transport's share of a node's profile, 5 nodes at 40,000 txn/s | 9.3% | 9.1% |
+| CPU per commit there, three alternating runs, µs | 129, 132, 132 | 121, 145, 143 |
+| Both clusters at once on the same cores, 5 nodes at 8,000 txn/s, µs | 410, 423, 456, 448 | 445, 422, 384, 471 |
+| The same with 30 nodes at 500 txn/s: µs; one node's writes per second | 5,400; 267 | 5,780; 349 |
+
+The machine's load average was 40-140, so the whole-cluster figures cannot resolve 3%. In overloaded pairs of runs, the median commit
+latency differed by large factors, more often against the backbone: 41 and 5 ms with 5 nodes, and 116 and 2 ms with 40. Those did not
+recur at lower rates: 6.0-11.4 and 6.5-7.3 ms with 5 nodes, and 2.4 ms for both with 30. They were not explained.
+
+## What failed
+
+- A new connection first repeated the whole queue. Through a proxy that closes after 150 kB, with TLS, the test's frames then never all arrived.
+  Each new path now starts with one batch, and waits for its acknowledgment.
+- A path with a round trip of 1.2 s got a reset. The drop timeout now includes the round trip of the handshake.
+- The race detector aborts in the simulated tests with an internal assertion, so it runs only those with real sockets.
+
+## Limits
+
+- A node that is not a neighbor sees a restart in 12 bits of the incarnation. Once in 4,096 restarts, its idle link resets only at the next frame.
+- A half-and-half partition removes both forwarders of an announcement for about a quarter of the nodes. They find the leader by their search.
+- A replica whose voters are all empty, in a cluster whose node list has changed, still asks every node, as safety requires. An outcome
+  lookup with a wrong key asks every shard. Both are relayed, as are clock readings and the observers of a new shard.
