@@ -42,8 +42,10 @@ type connection struct {
 	pipelines *pipelineSet
 	identity  *clusterIdentity
 
-	// service and streams are constant once isReady is set.
+	// The services and streams are constant once isReady is set.
 	service pb.StoreServiceClient
+	pb.SnapshotServiceClient
+	pb.RestoreServiceClient
 	streams []*stream
 	isReady atomic.Bool
 
@@ -64,6 +66,7 @@ func (c *connection) run(tlsConfig *tls.Config) {
 	}
 	defer func() { _ = channel.Close() }()
 	c.service = pb.NewStoreServiceClient(channel)
+	c.SnapshotServiceClient, c.RestoreServiceClient = pb.NewSnapshotServiceClient(channel), pb.NewRestoreServiceClient(channel)
 	if err := c.openStreams(); err != nil {
 		c.close(err)
 		return

@@ -13,6 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/shard"
+	"github.com/edgechase/edgechase/internal/engine/snapshot"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -42,6 +43,7 @@ type Engine struct {
 	coordinator *coordinator.Coordinator
 	shards      *shard.Set
 	replication *replication.Host
+	snapshots   *snapshot.Driver
 	clockSync   *clockSync
 	probes      probeQueue
 	codec       codec.Codec
@@ -58,7 +60,9 @@ func New(options Options) (*Engine, error) {
 	e.router = routing.New(context, cluster, func(id model.ShardID) {
 		e.coordinator.HandleRouteReady(id)
 		e.shards.HandleRouteReady(id)
+		e.snapshots.HandleRouteReady(id)
 	})
+	e.snapshots = snapshot.NewDriver(context, cluster, e.router)
 	e.coordinator = coordinator.New(coordinator.Options{
 		Context: context, Cluster: cluster, Router: e.router, IsOverloaded: options.IsOverloaded,
 	})
@@ -101,6 +105,8 @@ func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) erro
 		return wire.Handle(&e.codec, envelope.Payload, new(wire.ClockReading), func(reading *wire.ClockReading) {
 			e.clockSync.handleReading(from, envelope.SourceLoop, reading)
 		})
+	case kind == wire.KindCallReply:
+		return wire.Handle(&e.codec, envelope.Payload, new(wire.CallReply), e.snapshots.HandleReply)
 	case kind == wire.KindRedirect:
 		return e.handleRedirect(from, envelope.Payload)
 	default:
@@ -146,6 +152,9 @@ func (e *Engine) GetServingShards() []model.ShardID { return e.shards.GetServing
 
 // Coordinator returns the loop's coordinator.
 func (e *Engine) Coordinator() *coordinator.Coordinator { return e.coordinator }
+
+// Snapshots returns the loop's driver of snapshots and restores.
+func (e *Engine) Snapshots() *snapshot.Driver { return e.snapshots }
 
 // Shards returns the loop's shard replicas.
 func (e *Engine) Shards() *shard.Set { return e.shards }

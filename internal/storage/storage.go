@@ -55,6 +55,10 @@ type Rows interface {
 	Read(key string, done func(model.Value, error))
 	// Write replaces or deletes a row.
 	Write(key []byte, value model.Value)
+	// OpenRowView returns the user rows as of the call.
+	OpenRowView() RowView
+	// GetDirtyBytes returns the size of the writes since the last Replica.Checkpoint call.
+	GetDirtyBytes() int
 
 	// PutRecord stores a system record.
 	PutRecord(key, value []byte)
@@ -76,8 +80,6 @@ type Replica interface {
 	// GetDamage returns the damage that reads, compactions and the scrub have found. It is cheap enough to poll.
 	// It is set before a read fails, and is DamageNone again when Import.Commit or Destroy calls done.
 	GetDamage() Damage
-	// GetDirtyBytes returns the size of the writes since the last Checkpoint call.
-	GetDirtyBytes() int
 	// Checkpoint atomically makes all earlier writes and metadata durable, and no later write.
 	// Checkpoint, Import.Commit and Destroy take effect in call order.
 	Checkpoint(metadata []byte, done func())

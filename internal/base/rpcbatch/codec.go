@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
 
 // HTTP/2 flow control windows. Static sizes turn off gRPC's bandwidth estimation,
@@ -33,6 +35,9 @@ func (c Codec) Marshal(value any) (mem.BufferSlice, error) {
 		return mem.BufferSlice{mem.SliceBuffer(*encoded)}, nil
 	case mem.Buffer:
 		return mem.BufferSlice{encoded}, nil
+	case interface{ MarshalVT() ([]byte, error) }:
+		data, err := encoded.MarshalVT()
+		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	default:
 		return c.CodecV2.Marshal(value)
 	}
@@ -43,6 +48,9 @@ func (c Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if message, isEncoded := value.(*Message); isEncoded {
 		*message = data.Materialize()
 		return nil
+	}
+	if page, isPage := value.(*pb.ScanRowsResponse); isPage {
+		return page.UnmarshalVT(data.Materialize())
 	}
 	return c.CodecV2.Unmarshal(data, value)
 }

@@ -27,6 +27,10 @@ const (
 	ReclaimAfterLookup  Bug = "reclaim-after-lookup"   // P5: a lock is reclaimed after a lookup answered "not committed"
 	ReclaimAfterCommit  Bug = "reclaim-after-commit"   // P5: a committed transaction reclaims its locks, and commits again
 	ObeyOldOwner        Bug = "obey-old-owner"         // P5: a replaced coordinator can release locks
+
+	TornSnapshot    Bug = "torn-snapshot"     // P5: a snapshot omits the commits that were in progress at its cut
+	NoCommitHold    Bug = "no-commit-hold"    // P5: a commit starts although a snapshot has been told that it waits
+	ReclaimAfterCut Bug = "reclaim-after-cut" // P5: a lock is reclaimed after a snapshot that did not know of it
 )
 
 // SelectValue returns wrong if bug is active, and otherwise correct.

@@ -136,7 +136,7 @@ func (t *transaction) hasAwaitedParticipant() bool {
 
 // sendRequests sends the awaited requests to the shards that isSelected accepts, or to all if it is nil.
 func (d *commitDriver) sendRequests(txn *transaction, isSelected func(model.ShardID) bool) {
-	if txn.window.isWaiting() {
+	if txn.window.isWaiting() || !txn.order.tryPass() {
 		return
 	}
 	for index := range txn.participants {

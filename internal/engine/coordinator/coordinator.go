@@ -57,6 +57,7 @@ type Coordinator struct {
 	lookups    lookupDriver
 	claims     claimDriver
 	resumes    resumeDriver
+	holds      commitHolder
 	peers      peerMonitor
 	checkTimer *timers.Timer
 	maxAges    MaxAges // at the last check
@@ -92,6 +93,7 @@ func New(options Options) *Coordinator {
 	}
 	c.claims = claimDriver{routes: routes, txns: txns, locks: &c.locks}
 	c.resumes = resumeDriver{context: context, routes: routes, txns: txns, claims: &c.claims}
+	c.holds = commitHolder{context: context, txns: txns, commits: &c.commits, holds: map[holdKey]commitHold{}}
 	c.peers = peerMonitor{context: context, cluster: options.Cluster}
 	return c
 }
@@ -130,6 +132,8 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&c.codec, payload, new(wire.BlockerQuery), func(query *wire.BlockerQuery) {
 			c.Context.Send(from, wire.Route(query.Shard), c.txns.answerBlockerQuery(query))
 		})
+	case wire.KindCommitHold:
+		return wire.Handle(&c.codec, payload, new(wire.CommitHold), func(hold *wire.CommitHold) { c.holds.handleHold(from, hold) })
 	case wire.KindRepeatRequest:
 		return wire.Handle(&c.codec, payload, new(wire.RepeatRequest), c.locks.handleRepeatRequest)
 	default:

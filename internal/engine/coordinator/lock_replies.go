@@ -54,6 +54,8 @@ func (d *lockDriver) handleReply(reply *wire.LockReply) {
 	case model.OutcomeUnavailable: // a shard has no other cause for this outcome
 		d.txns.fail(txn, ending{outcome: reply.Outcome, detail: fmt.Sprintf(
 			"shard %d cannot read key %q, or a later key of the call: its rows are damaged", txn.call.shard, txn.call.getPendingKey())})
+	case wire.OutcomeRestoring:
+		d.txns.fail(txn, ending{outcome: model.OutcomeUnavailable, detail: model.DescribeIncompleteRestore(txn.call.shard)})
 	case model.OutcomeInvalidArgument:
 		d.txns.fail(txn, makeReadLimitEnding())
 	default:

@@ -51,6 +51,7 @@ type transaction struct {
 	// a late reply cannot match a later request.
 	nextRequest uint32
 	lockCount   int32
+	order       orderPoint
 	// call is valid while hasLockCall.
 	call      lockCall
 	detection deadlock.Transaction

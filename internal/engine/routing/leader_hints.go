@@ -12,3 +12,12 @@ func (r *Router) ListLeaderHints() []model.NodeID {
 	}
 	return leaders
 }
+
+// ListReplicaHints returns the last known leader of shard, if any, followed by all its last known replicas.
+func (r *Router) ListReplicaHints(shard model.ShardID) (nodes []model.NodeID) {
+	route := &r.routes[shard]
+	if route.leader != 0 {
+		nodes = append(nodes, route.leader)
+	}
+	return append(nodes, route.replicas...)
+}

@@ -78,6 +78,7 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 	default:
 		reply := describeClaimedTxn(txn)
 		txn.State.owner, txn.State.sweepCount = claim.Owner, 0
+		k.env.ownerChangeCount++
 		if mustWithdraw {
 			k.waits.dropReplacedWait(txn)
 		}

@@ -25,6 +25,7 @@ type replica struct {
 	group          replication.Group
 	rows           storage.Rows
 	state          replicatedState
+	views          snapshotViews
 	appliedIndex   uint64
 	lastExpiryPass time.Duration
 	isDirty        bool
@@ -63,6 +64,7 @@ func (r *replica) StopLeading() {
 // Close implements replication.StateMachine.
 func (r *replica) Close() {
 	r.StopLeading()
+	r.views.closeAll()
 	r.set.replicas[r.id] = nil
 }
 

@@ -18,6 +18,7 @@ type lockAcquirer struct {
 	replier      *lockReplier
 	reclaims     *reclaimPeriod
 	restrictions *restrictionSet
+	restores     *restoreKeeper
 	isOverloaded func() bool
 }
 
@@ -60,6 +61,8 @@ func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
 		a.replier.sendRefusal(id, owner, wire.OutcomeNotOwner)
 	case mayBeVictim && a.restrictions.mayBeRevoked(id.Txn):
 		a.replier.sendRefusal(id, owner, model.OutcomeLockLost)
+	case a.restores.isIncomplete():
+		a.replier.sendRefusal(id, owner, wire.OutcomeRestoring)
 	case !request.IsAdmitted && a.isOverloaded():
 		a.replier.sendRefusal(id, owner, model.OutcomeOverloaded)
 	default:

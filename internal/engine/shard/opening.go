@@ -25,9 +25,13 @@ type deferredMessage struct {
 	envelope wire.Envelope
 }
 
-func (o *opening) deferMessage(from model.NodeID, envelope wire.Envelope) {
+func makeDeferredMessage(from model.NodeID, envelope wire.Envelope) deferredMessage {
 	envelope.Payload = slices.Clone(envelope.Payload)
-	o.messages = append(o.messages, deferredMessage{from, envelope})
+	return deferredMessage{from, envelope}
+}
+
+func (o *opening) deferMessage(from model.NodeID, envelope wire.Envelope) {
+	o.messages = append(o.messages, makeDeferredMessage(from, envelope))
 }
 
 // startOpening opens a new epoch after leaseWait at the earliest.

@@ -46,8 +46,10 @@ func (p *reclaimPeriod) start(previousEpoch uint64) {
 		}
 		p.reservations = nil
 	})
-	context.Schedule(reclaimDuration, func() { p.grantedModes, p.closedTxns = nil, nil })
+	context.Schedule(reclaimDuration, p.refuseClaims)
 }
+
+func (p *reclaimPeriod) refuseClaims() { p.grantedModes, p.closedTxns = nil, nil }
 
 func (p *reclaimPeriod) observeGrant(grant *lockRequest) {
 	if p.grantedModes != nil {

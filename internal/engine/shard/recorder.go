@@ -14,6 +14,7 @@ type recorder struct {
 	sink    eventlog.Sink
 	// lastRecord keeps the argument of sink.Append off the heap.
 	lastRecord eventlog.Record
+	grantCount uint64
 }
 
 // append adds the shard and the time to record, appends it and returns its Timestamp.
@@ -30,10 +31,12 @@ func (r *recorder) append(record eventlog.Record) model.Timestamp {
 }
 
 func (r *recorder) recordGrant(grant *lockRequest) {
+	r.grantCount++
 	grant.Since = r.append(makeRequestRecord(eventlog.Grant, grant))
 }
 
 func (r *recorder) recordReclaim(grant *lockRequest) {
+	r.grantCount++
 	record := makeRequestRecord(eventlog.Grant, grant)
 	record.Outcome = eventlog.OutcomeReclaimed
 	grant.Since = r.append(record)

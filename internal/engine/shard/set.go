@@ -50,6 +50,7 @@ func (s *Set) AddReplica(shard model.ShardID, group replication.Group, rows stor
 		set: s, context: context, cluster: s.options.Cluster, buffers: &s.buffers,
 		recorder: &recorder{shard: shard, context: context, sink: s.options.Events},
 		id:       shard, group: group, rows: rows, state: newReplicatedState(), lastExpiryPass: context.Now(),
+		views: snapshotViews{context: context, rows: rows},
 	}
 	s.replicas[shard] = r
 	return r
@@ -65,6 +66,10 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	switch {
 	case envelope.Kind == wire.KindLeaderQuery:
 		s.options.Context.Send(from, source, new(s.getLeaderInfo(shard)))
+	case envelope.Kind == wire.KindSnapshotRead:
+		return s.deliverSnapshotRead(r, from, envelope)
+	case r != nil && r.table != nil && r.table.snapshots.mustDefer(envelope):
+		r.table.snapshots.holds.deferMessage(from, envelope)
 	case r != nil && envelope.Kind == wire.KindClaim && (r.opening != nil || r.isServing()):
 		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Claim), r.receiveClaim)
 	case r != nil && r.opening != nil:

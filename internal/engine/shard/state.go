@@ -25,6 +25,7 @@ type replicatedState struct {
 	// epoch is that of the last lock table that may have opened, or 0.
 	epoch        uint64
 	restrictions restrictionSet
+	restore      model.RestoreState
 	// recentCommits has the commits that are not yet in system records.
 	recentCommits []model.TxnID
 }
@@ -75,7 +76,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		r.handleHandoverApplied()
 	case stored.Commit:
 		commit := r.buffers.decodeBody(body)
-		writeRows(r.rows, commit.Writes)
+		r.applyWrites(txn, commit.Writes)
 		state.recentCommits = append(state.recentCommits, txn)
 		if len(commit.Shards) > 0 {
 			state.decisions[txn] = body
@@ -83,7 +84,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.Prepare:
 		state.prepared[txn] = body
 	case stored.CommitPrepared:
-		writeRows(r.rows, r.buffers.decodeBody(state.prepared[txn]).Writes)
+		r.applyWrites(txn, r.buffers.decodeBody(state.prepared[txn]).Writes)
 		delete(state.prepared, txn)
 	case stored.AbortPrepared:
 		state.restrictions.add(txn, restriction{isRevoked: true})
@@ -105,6 +106,10 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		state.epoch = r.buffers.decodeBody(body).Number
 	case stored.SetClaimFloor:
 		state.restrictions.floor = r.buffers.decodeBody(body).Number
+	case stored.CutSnapshot, stored.SealSnapshot, stored.RenewSnapshot, stored.CloseSnapshot:
+		return r.applySnapshotCommand(kind, txn, body)
+	case stored.Restore, stored.SetRestoreState:
+		return r.applyRestoreCommand(kind, body)
 	case stored.Certify:
 		return r.storeCertificate(r.buffers.decodeBody(body).Data)
 	case stored.KeepEvidence:
@@ -117,6 +122,11 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		return errors.New("unknown kind")
 	}
 	return nil
+}
+
+func (r *replica) applyWrites(txn model.TxnID, writes []stored.Write) {
+	writeRows(r.rows, writes)
+	r.views.observeCommit(txn, writes)
 }
 
 func writeRows(rows storage.Rows, writes []stored.Write) {
@@ -142,6 +152,9 @@ func (r *replica) SaveState() []byte {
 	r.state.restrictions.dropExpired(r.context.NextTimestamp())
 	batch = r.state.restrictions.appendCommands(batch, &r.buffers.codec)
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetEpoch, model.TxnID{}, &stored.Body{Number: r.state.epoch})
+	if r.state.restore.Phase != model.RestoreNone {
+		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetRestoreState, model.TxnID{}, &stored.RestoreStep{State: r.state.restore})
+	}
 	if r.state.handover != nil {
 		appendAll(stored.Handover, map[model.TxnID][]byte{{}: r.state.handover})
 	}
@@ -150,6 +163,7 @@ func (r *replica) SaveState() []byte {
 
 // RestoreState implements replication.StateMachine.
 func (r *replica) RestoreState(saved []byte) error {
+	r.views.closeAll()
 	r.state = newReplicatedState()
 	return stored.VisitCommands(slices.Clone(saved), r.applyCommand)
 }

@@ -23,6 +23,10 @@ type Stats struct {
 	Fences               uint64        `json:"fences"`
 	OldestFence          time.Duration `json:"oldest_fence_ns"`
 	PreparedTransactions uint64        `json:"prepared_transactions"`
+	// SnapshotViews counts each open snapshot once per replica.
+	SnapshotViews uint64 `json:"snapshot_views"`
+	// RestoringShards counts the leaders whose restore is incomplete.
+	RestoringShards uint64 `json:"restoring_shards"`
 }
 
 // Add merges other into s.
@@ -37,12 +41,22 @@ func (s *Stats) Add(other *Stats) {
 	s.Fences += other.Fences
 	s.OldestFence = max(s.OldestFence, other.OldestFence)
 	s.PreparedTransactions += other.PreparedTransactions
+	s.SnapshotViews += other.SnapshotViews
+	s.RestoringShards += other.RestoringShards
 }
 
 // GetStats returns the current counters and gauges.
 func (s *Set) GetStats() Stats {
 	stats := s.stats
+	for _, r := range s.replicas {
+		if r != nil {
+			stats.SnapshotViews += uint64(len(r.views.byID))
+		}
+	}
 	for t := range s.listTables {
+		if t.restores.isIncomplete() {
+			stats.RestoringShards++
+		}
 		stats.Waiters += uint64(t.detector.GetWaitCount())
 		stats.PreparedTransactions += uint64(len(t.replica.state.prepared))
 		for id, fence := range t.victims.fences {

@@ -45,6 +45,8 @@ type table struct {
 	sweeper     *livenessSweeper
 	restrictor  *restrictor
 	claims      *claimKeeper
+	restores    *restoreKeeper
+	snapshots   *snapshotCutter
 }
 
 // newTable returns an empty table for the current term of r.
@@ -62,9 +64,10 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	reclaims := &reclaimPeriod{env: env, locks: locks}
 	t.replier = &lockReplier{env: env, rows: r.rows, pacer: &set.pacer}
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
+	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims}
 	t.acquirer = &lockAcquirer{
 		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, isOverloaded: t.isOverloaded,
-		reclaims: reclaims, restrictions: &r.state.restrictions,
+		reclaims: reclaims, restrictions: &r.state.restrictions, restores: t.restores,
 	}
 	t.noWait = &noWaitChecker{
 		env: env, locks: locks, replier: t.replier, grantFreeKeys: t.acquirer.grantFreeKeys, isServing: r.isServing,
@@ -93,6 +96,10 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.claims = &claimKeeper{
 		env: env, txns: txns, detector: t.detector, waits: t.waits, period: reclaims, restrictor: t.restrictor, sendReply: r.sendClaimReply,
 	}
+	t.snapshots = &snapshotCutter{
+		env: env, proposer: t.proposer, reclaims: reclaims, restores: t.restores, views: &r.views, flushTable: t.flush,
+	}
+	t.snapshots.holds = &holdKeeper{env: env, txns: txns, onAnswered: t.snapshots.handleAnsweredHold, deliverDeferred: r.deliverDeferred}
 	return t
 }
 
@@ -134,6 +141,16 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(c, payload, new(wire.OutcomeQuery), func(query *wire.OutcomeQuery) {
 			t.primary.handleOutcomeQuery(*query, from, wire.Route(envelope.SourceLoop))
 		})
+	case wire.KindSnapshotControl:
+		return wire.Handle(c, payload, new(wire.SnapshotControl), func(request *wire.SnapshotControl) {
+			t.snapshots.handleControl(makeCaller(t.env.context, from, envelope, request.Call), request)
+		})
+	case wire.KindCommitHoldReply:
+		return wire.Handle(c, payload, new(wire.CommitHoldReply), t.snapshots.holds.handleReply)
+	case wire.KindRestoreRequest:
+		return wire.Handle(c, payload, new(wire.RestoreRequest), func(request *wire.RestoreRequest) {
+			t.restores.handleRequest(makeCaller(t.env.context, from, envelope, request.Call), request)
+		})
 	case wire.KindShardDetection:
 		return wire.Handle(c, payload, new(wire.ShardDetection), func(detection *wire.ShardDetection) {
 			t.detector.HandleMessage(detection.Message)
@@ -157,6 +174,10 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 		t.victims.finishCommand()
 	case stored.Revoke, stored.SetOwner:
 		t.restrictor.finishCommand()
+	case stored.CutSnapshot, stored.SealSnapshot:
+		t.snapshots.finishCommand(kind, txn)
+	case stored.Restore:
+		t.restores.finishCommand()
 	default:
 	}
 }
@@ -165,12 +186,14 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 func (t *table) flush() {
 	switch {
 	case !t.locks.HasGrantableWaiters() && !t.noWait.hasRequests():
+	case t.snapshots.holds.blockingHold != nil:
 	case t.replica.isServing():
 		t.waits.grantWaiters()
 		t.noWait.retryRequests()
 	case !t.leaseTimer.IsPending():
 		t.leaseTimer = t.env.context.Schedule(leasePollInterval, t.env.markDirty)
 	}
+	t.snapshots.sealCuts()
 	if t.handover.isDetectorClosed {
 		t.continueHandover()
 	} else {

@@ -15,6 +15,10 @@ const (
 	KindLeaderQuery
 	KindBlockerReply
 	KindClaim
+	KindSnapshotControl
+	KindCommitHoldReply
+	KindSnapshotRead
+	KindRestoreRequest
 )
 
 // Kinds of messages to coordinators.
@@ -28,6 +32,7 @@ const (
 	KindBlockerQuery
 	KindWaitNotice
 	KindClaimReply
+	KindCommitHold
 )
 
 // Kinds of messages to routers, and to the engine itself.
@@ -35,6 +40,7 @@ const (
 	KindLeaderInfo Kind = iota + FirstRouterKind
 	KindRedirect
 	KindClockReading
+	KindCallReply
 )
 
 // The first kind of each range.

@@ -42,7 +42,7 @@ func readCommitTimeline(historyPath string) (commitTimeline, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if attempt.Outcome == model.OutcomeCommitted && !attempt.IsFinalRead {
+		if attempt.Outcome == model.OutcomeCommitted && attempt.Finish == history.FinishCommit && !attempt.IsFinalRead {
 			timeline[findBucket(attempt.EndTime)]++
 		}
 	}

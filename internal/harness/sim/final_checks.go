@@ -29,6 +29,7 @@ func (w *world) checkFinalState() {
 		return
 	}
 	w.readAllKeys()
+	w.checkSnapshots()
 	w.checkStoredEvidence()
 	if !w.pollUntil(cleanupTimeout, func() bool { return w.findLeak() == "" }) {
 		w.reportViolation(Liveness, "%s after the last transaction, %s", cleanupTimeout, w.findLeak())
@@ -84,6 +85,7 @@ func (w *world) findLeak() string {
 	}
 	for l := range w.listLoops {
 		openCount, entryCount := l.engine.Coordinator().GetOpenCount(), l.engine.Shards().CountTransactionEntries()
+		entryCount += int(l.engine.GetStats().SnapshotViews)
 		recoveringCount := int(l.engine.Replication().GetStats().RecoveringReplicas)
 		if openCount+entryCount+recoveringCount > 0 {
 			return fmt.Sprintf("node %d has %d open transactions, %d entries in shard tables and %d recovering replicas",

@@ -17,6 +17,9 @@ type rowOracle struct {
 	versions []*version
 	// latest has each key's newest version that is known to be committed.
 	latest map[string]*version
+	// initial has the absent version of each key.
+	initial   map[string]*version
+	committed []*attempt
 }
 
 // version is one value of one key.
@@ -37,11 +40,14 @@ type rowAccesses struct {
 	isCommitted bool
 }
 
-func newRowOracle(w *world) *rowOracle { return &rowOracle{world: w, latest: map[string]*version{}} }
+func newRowOracle(w *world) *rowOracle {
+	return &rowOracle{world: w, latest: map[string]*version{}, initial: map[string]*version{}}
+}
 
 func (o *rowOracle) beginRead(a *attempt, key string) {
 	if o.latest[key] == nil {
 		o.latest[key] = &version{key: key}
+		o.initial[key] = o.latest[key]
 	}
 	a.accesses.reads = append(a.accesses.reads, o.latest[key])
 }
@@ -100,6 +106,7 @@ func (o *rowOracle) markCommitted(a *attempt) {
 		return
 	}
 	a.accesses.isCommitted = true
+	o.committed = append(o.committed, a)
 	for _, read := range a.accesses.reads {
 		if read.lastReader == nil || read.lastReader.accesses.commitTime < a.accesses.commitTime {
 			read.lastReader = a

@@ -47,6 +47,8 @@ type plan struct {
 	duplicatePercent, reorderPercent int
 
 	workload workloadPlan
+	// snapshotInterval, unless it is 0, is the mean time between two snapshots.
+	snapshotInterval time.Duration
 }
 
 // workloadPlan is the parameters of the clients.
@@ -112,6 +114,9 @@ func drawPlan(random randomSource) plan {
 	}
 	if p.nodeCount >= config.ReplicationFactor && random.drawBool(40) {
 		p.zones = []string{"a", "b", "c"}
+	}
+	if random.drawBool(40) {
+		p.snapshotInterval = random.drawLogUniform(30*time.Millisecond, 300*time.Millisecond)
 	}
 	return p
 }

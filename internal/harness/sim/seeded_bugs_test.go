@@ -54,6 +54,8 @@ func TestSeededBugsAreDetected(t *testing.T) {
 		{seededbug.DroppedProbes, verify.P3, ModeHealthy},
 		{seededbug.AckBeforeSync, verify.P5, ModeFaults},
 		{seededbug.LostWrite, verify.P5, ModeHealthy},
+		{seededbug.TornSnapshot, verify.P5, ModeHealthy},
+		{seededbug.NoCommitHold, verify.P5, ModeHealthy},
 		{seededbug.ConflictingGrant, verify.P6, ModeHealthy},
 		{seededbug.EarlyRegrant, verify.P7, ModeHealthy},
 		{seededbug.TimeoutAsDeadlock, verify.P8, ModeHealthy},

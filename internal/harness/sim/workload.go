@@ -27,6 +27,7 @@ func (w *world) startWorkload(endTime time.Duration) {
 	for index := range keys {
 		keys[index] = fmt.Sprintf("{%d}k%d", w.random.IntN(w.plan.shardCount), index)
 	}
+	w.startSnapshots(keys, endTime)
 	ringKeys := keys[workload.keyCount:]
 	for index, key := range ringKeys {
 		(&client{w, workload, endTime, []string{key, ringKeys[(index+1)%len(ringKeys)]}, true}).scheduleTransaction()

@@ -36,6 +36,9 @@ type world struct {
 	// attemptEndTimes has Attempt.EndTime of the others.
 	attemptEndTimes map[model.TxnID]int64
 
+	// snapshots have read at least one shard.
+	snapshots []*snapshotReader
+
 	violations []Violation
 	coverage   Coverage
 	digest     *xxhash.Digest

@@ -36,6 +36,8 @@ type Status struct {
 	DamagedShards []model.ShardID `json:"damaged_shards"`
 	// SharedZoneShards have their replicas in fewer zones than they could.
 	SharedZoneShards []model.ShardID `json:"shared_zone_shards"`
+	// RestoringShardCount is the number of shards that refuse clients until a restore or import finishes.
+	RestoringShardCount int `json:"restoring_shard_count"`
 	// CriticalNodes cannot stop or restart without stopping a shard.
 	CriticalNodes []model.NodeID `json:"critical_nodes"`
 	Nodes         []NodeSummary  `json:"nodes"`
@@ -70,6 +72,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 		status.addNode(&cluster.Nodes[index], &results[index])
 	}
 	status.addDamage(results)
+	status.addIncompleteRestore(results)
 	if status.SharedZoneShards = listSharedZoneShards(cluster, collectVoters(results)); len(status.SharedZoneShards) > 0 {
 		status.Problems = append(status.Problems, describeSharedZones(status.SharedZoneShards))
 	}
@@ -160,7 +163,7 @@ func (s *Status) FormatSummary() string {
 	if !s.IsHealthy {
 		health = "unhealthy"
 	}
-	return fmt.Sprintf("%s: %d of %d shards serve", health, s.ShardCount-len(s.UnavailableShards), s.ShardCount)
+	return fmt.Sprintf("%s: %d of %d shards serve", health, max(s.ShardCount-len(s.UnavailableShards)-s.RestoringShardCount, 0), s.ShardCount)
 }
 
 // Err returns an error if the cluster is unhealthy.

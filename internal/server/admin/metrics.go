@@ -105,6 +105,8 @@ func (w metricWriter) writeDetectorMetrics(stats *engine.Stats) {
 	w.writeCounter("detector_messages_total", "Detector messages sent, repair and resolution included.", stats.DetectorMessages)
 	w.writeCounter("detector_sent_bytes_total", "Size of the detector messages sent.", stats.DetectorBytes)
 	w.writeCounter("expired_pins_total", "Pins that expired before their resolution ended.", stats.ExpiredPins)
+	w.writeGauge("snapshot_views", "Open snapshots, counted once for each replica on this node.", float64(stats.SnapshotViews))
+	w.writeGauge("restoring_shards", "Shards led by this node whose restore or import has not finished.", float64(stats.RestoringShards))
 	w.writeGauge("fences", "Fences that block the rows of a released transaction.", float64(stats.Fences))
 	w.writeGauge("oldest_fence_seconds", "Age of the oldest fence that blocks rows.", stats.OldestFence.Seconds())
 	w.writeHistogram("cycle_lifetime_seconds",

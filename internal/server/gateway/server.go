@@ -22,6 +22,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
+	"github.com/edgechase/edgechase/internal/engine/snapshot"
 )
 
 const (
@@ -46,6 +47,8 @@ type Loop interface {
 	AfterFlush(callback func())
 	// Coordinator returns the loop's transaction coordinator.
 	Coordinator() *coordinator.Coordinator
+	// Snapshots returns the loop's driver of snapshots and restores.
+	Snapshots() *snapshot.Driver
 	// GetServingShards returns the shards that the loop leads.
 	GetServingShards() []model.ShardID
 	// ListLeaderHints returns the probable leader of each shard.
@@ -88,6 +91,8 @@ func NewServer(options Options) *Server {
 	}
 	server.grpcServer = grpc.NewServer(serverOptions...)
 	pb.RegisterStoreServiceServer(server.grpcServer, server.service)
+	pb.RegisterSnapshotServiceServer(server.grpcServer, &snapshotService{options: &options})
+	pb.RegisterRestoreServiceServer(server.grpcServer, &restoreService{options: &options})
 	server.health.SetServingStatus(pb.StoreService_ServiceDesc.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
 	grpc_health_v1.RegisterHealthServer(server.grpcServer, server.health)
 	reflection.Register(server.grpcServer)

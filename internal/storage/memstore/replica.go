@@ -69,10 +69,14 @@ func (r *replica) Read(key string, done func(model.Value, error)) {
 
 func (r *replica) Write(key []byte, value model.Value) {
 	r.dirtyBytes += 1 + len(key) + len(value.Data)
+	r.writeRow(key, value)
+}
+
+func (c content) writeRow(key []byte, value model.Value) {
 	if value.Exists {
-		r.rows[string(key)] = bytes.Clone(value.Data)
+		c.rows[string(key)] = bytes.Clone(value.Data)
 	} else {
-		delete(r.rows, string(key))
+		delete(c.rows, string(key))
 	}
 }
 

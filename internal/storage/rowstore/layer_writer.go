@@ -76,16 +76,9 @@ func (w *layerWriter) isInBounds(space byte, key []byte) bool {
 
 // removeDeleted returns the sorted items that no later deletion covers.
 func removeDeleted(entries *arena, items []sortItem, deletions []deletion) []sortItem {
-	findIndex := func(bound []byte) int {
-		index, _ := slices.BinarySearchFunc(items, bound, func(item sortItem, bound []byte) int {
-			key, _ := entries.getEntry(item.entry)
-			return bytes.Compare(key, bound)
-		})
-		return index
-	}
 	const deletedDigit = digitBytes + 2 // No key has this digit.
 	for _, deleted := range deletions {
-		covered := items[findIndex(deleted.start):findIndex(deleted.end)]
+		covered := items[entries.findItem(items, deleted.start):entries.findItem(items, deleted.end)]
 		for index := range covered {
 			if covered[index].entry < deleted.limit {
 				covered[index].digit = deletedDigit

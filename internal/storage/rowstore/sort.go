@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -83,4 +84,13 @@ func distributeByByte(source, target []sortItem, shift int) {
 		target[*offset] = item
 		*offset++
 	}
+}
+
+// findItem returns the index of the first of the sorted items whose key is not less than bound.
+func (a *arena) findItem(items []sortItem, bound []byte) int {
+	index, _ := slices.BinarySearchFunc(items, bound, func(item sortItem, bound []byte) int {
+		key, _ := a.getEntry(item.entry)
+		return bytes.Compare(key, bound)
+	})
+	return index
 }

@@ -16,6 +16,7 @@ type attemptJSON struct {
 	StartTime     int64         `json:"start_us"`
 	Locks         []lockJSON    `json:"locks,omitempty"`
 	Writes        []writeJSON   `json:"writes,omitempty"`
+	Reads         []writeJSON   `json:"reads,omitempty"`
 	Finish        string        `json:"finish,omitempty"`
 	FinishTime    int64         `json:"finish_us,omitempty"`
 	EndTime       int64         `json:"end_us"`
@@ -59,6 +60,9 @@ func (a *Attempt) MarshalJSON() ([]byte, error) {
 	}
 	for _, write := range a.Writes {
 		form.Writes = append(form.Writes, writeJSON{Key: escapeBytes(write.Key), Value: escapeValue(write.Value)})
+	}
+	for _, read := range a.Reads {
+		form.Reads = append(form.Reads, writeJSON{Key: escapeBytes(read.Key), Value: escapeValue(read.Value)})
 	}
 	return json.Marshal(form)
 }

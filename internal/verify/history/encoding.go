@@ -6,8 +6,9 @@ import "github.com/edgechase/edgechase/internal/base/codec"
 // checksums. The stream holds varint-prefixed records: the Header, then the attempts,
 // then an empty record that marks a complete file.
 const (
-	fileMagic     = "EDGECHASE-HISTORY"
-	formatVersion = 1
+	fileMagic = "EDGECHASE-HISTORY"
+	// formatVersion 1 has no snapshots.
+	formatVersion = 2
 
 	// maxRecordBytes bounds the allocation that a damaged length prefix can cause.
 	maxRecordBytes = 64 << 20
@@ -17,6 +18,7 @@ const (
 const (
 	FinishCommit   = "commit"
 	FinishRollback = "rollback"
+	FinishSnapshot = "snapshot"
 )
 
 // Header identifies the run that a history file records.
@@ -62,6 +64,11 @@ func (a *Attempt) Code(c *codec.Codec) {
 	codec.String(c, &a.CertificateID)
 	codec.Slice(c, &a.Cycle, codec.Struct)
 	codec.Bool(c, &a.IsFinalRead)
+	if a.Finish == FinishSnapshot {
+		codec.Slice(c, &a.Reads, codec.Struct)
+	} else {
+		a.Reads = nil
+	}
 }
 
 func (l *LockCall) code(c *codec.Codec, baseTime int64) {

@@ -48,8 +48,8 @@ func NewReader(input io.Reader) (*Reader, error) {
 	if string(prefix[:len(fileMagic)]) != fileMagic {
 		return nil, fmt.Errorf("not a history file: it does not start with %q", fileMagic)
 	}
-	if version := prefix[len(fileMagic)]; version != formatVersion {
-		return nil, fmt.Errorf("history has format version %d; expected %d", version, formatVersion)
+	if version := prefix[len(fileMagic)]; version < 1 || version > formatVersion {
+		return nil, fmt.Errorf("history has format version %d; expected 1 to %d", version, formatVersion)
 	}
 	reader := &Reader{input: eofTracker{Reader: input}}
 	reader.stream = s2.NewReader(&reader.input)

@@ -24,6 +24,8 @@ type Attempt struct {
 	Cycle         []model.TxnID
 	// IsFinalRead marks the reads of written keys that follow the load.
 	IsFinalRead bool
+	// Reads has the rows that a snapshot returned. Its Finish is FinishSnapshot, and its begin call lasted from StartTime to FinishTime.
+	Reads []model.Write
 }
 
 // LockCall is one key of one lock call.

@@ -73,6 +73,8 @@ type Report struct {
 	Outcomes map[string]int64 `json:"outcomes"`
 	// KeysReadBack is the number of keys whose last acknowledged write was read afterwards.
 	KeysReadBack int64 `json:"keys_read_back"`
+	// Snapshots is the number of snapshots whose reads were checked.
+	Snapshots int64 `json:"snapshots"`
 
 	ScheduledFaults int `json:"scheduled_faults"`
 	// InferredFaults are evident from the logs and absent from the schedule.

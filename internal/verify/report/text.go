@@ -18,6 +18,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.Attempts > 0 {
 		fmt.Fprintf(text, "attempts: %d (%s), keys read back: %d\n", r.Attempts, formatCounts(r.Outcomes), r.KeysReadBack)
 	}
+	if r.Snapshots > 0 {
+		fmt.Fprintf(text, "snapshots checked: %d\n", r.Snapshots)
+	}
 	inferred := make(map[string]int)
 	for _, f := range r.InferredFaults {
 		inferred[f.Kind]++

@@ -24,6 +24,7 @@ const (
 	accessWrite
 	// accessPossibleWrite belongs to a commit whose outcome neither the client nor the logs know.
 	accessPossibleWrite
+	accessSnapshotRead
 )
 
 func getReadKind(mode model.Mode) accessKind {
@@ -36,12 +37,14 @@ func getReadKind(mode model.Mode) accessKind {
 // access is one read or write of a transaction that called commit at commitTime.
 type access struct {
 	commitTime int64
-	grantTime  int64 // when the client received the lock
+	replyTime  int64 // when the client received the lock or, for a write, the outcome
 	keyHash    uint64
 	valueHash  uint64
 	txn        model.TxnID
 	key        string
 	kind       accessKind
+	// snapshot is set for accessSnapshotRead, whose commitTime is the end of the begin call.
+	snapshot *snapshotState
 }
 
 func hashValue(value model.Value) uint64 {
@@ -72,8 +75,9 @@ type keyPartition struct {
 	order     []accessOrder
 	watermark int64
 
-	rowIndexes map[uint64]int
-	rows       []rowState
+	rowIndexes     map[uint64]int
+	rows           []rowState
+	recentVersions map[uint64][]recentVersion
 	// possibleWrites holds, by key hash, the writes with unknown outcome since the last committed access.
 	possibleWrites            map[uint64][]access
 	writtenCount, unreadCount int64
@@ -90,6 +94,7 @@ func newKeyPartition(replay *historyReplay) *keyPartition {
 		replay:         replay,
 		rowIndexes:     make(map[uint64]int, keyCount),
 		rows:           make([]rowState, 0, keyCount+keyCount/8),
+		recentVersions: make(map[uint64][]recentVersion),
 		possibleWrites: make(map[uint64][]access),
 	}
 }
@@ -125,12 +130,16 @@ func (p *keyPartition) applyAccess(a *access) {
 		p.rows = append(p.rows, rowState{})
 	}
 	switch row := &p.rows[index]; a.kind {
+	case accessSnapshotRead:
+		p.checkSnapshotRead(row, a)
 	case accessPossibleWrite:
+		p.trackWrite(row, a)
 		row.hasPossibleWrites = true
 		// Only a transaction's last write of a key can become visible.
 		earlier := slices.DeleteFunc(p.possibleWrites[a.keyHash], func(other access) bool { return other.txn == a.txn })
 		p.possibleWrites[a.keyHash] = slices.Concat(earlier, []access{*a})
 	case accessWrite:
+		p.trackWrite(row, a)
 		p.applyWrite(row, a)
 	default:
 		p.checkLockOverlap(row, a)
@@ -253,9 +262,9 @@ func (p *keyPartition) checkLockOverlap(row *rowState, read *access) {
 		conflictTime, row.lastExclusiveTime = row.lastReadTime, read.commitTime
 	}
 	row.lastReadTime = read.commitTime
-	if read.grantTime < conflictTime && conflictTime < read.commitTime && p.replay.options.Survey.Input.HostCount == 1 {
+	if read.replyTime < conflictTime && conflictTime < read.commitTime && p.replay.options.Survey.Input.HostCount == 1 {
 		p.replay.options.Findings.AddAt(steady.ConvertToTimestamp(read.commitTime), findings.NewViolation(report.P6, []model.TxnID{read.txn, row.source},
 			"%s received its lock on key %q %s before a conflicting holder called commit, and both committed",
-			read.txn, read.key, time.Duration(conflictTime-read.grantTime)))
+			read.txn, read.key, time.Duration(conflictTime-read.replyTime)))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -51,6 +52,7 @@ type historyReplay struct {
 	// Each pass replays its share of the keys. The first also checks the outcomes.
 	passIndex, passCount uint64
 	unreadKeyCount       int64
+	snapshotCount        atomic.Int64
 	outcomeCounts        [model.OutcomeCount + 1]int64
 }
 
@@ -86,6 +88,7 @@ func ReplayHistories(ctx context.Context, options Options) error {
 			options.Report.Outcomes[model.Outcome(outcome).String()] = count
 		}
 	}
+	options.Report.Snapshots = r.snapshotCount.Load()
 	if r.unreadKeyCount > 0 {
 		r.options.Findings.Add(findings.NewUnverified(report.P5, nil, "the last committed write of %d keys was never read back", r.unreadKeyCount))
 	}
@@ -148,6 +151,10 @@ func (r *historyReplay) decodeBatch(ctx context.Context, batchIndex int, batch *
 			if r.passIndex > 0 {
 				return
 			}
+			if attempt.Finish == history.FinishSnapshot {
+				r.snapshotCount.Add(1)
+				return
+			}
 			output.outcomeCounts[min(attempt.Outcome, model.OutcomeCount)]++
 			r.options.VisitAttempt(file, attempt)
 		}))
@@ -156,18 +163,26 @@ func (r *historyReplay) decodeBatch(ctx context.Context, batchIndex int, batch *
 
 // appendAccesses adds the reads and writes of attempt, unless it certainly did not commit.
 func (r *historyReplay) appendAccesses(output *[parallel.PartitionCount][]access, attempt *history.Attempt, clock *clocks.HostClock) {
-	if attempt.Finish != history.FinishCommit ||
-		attempt.Outcome != model.OutcomeCommitted && attempt.Outcome != model.OutcomeUnknown {
+	mayHaveCommitted := attempt.Outcome == model.OutcomeCommitted || attempt.Outcome == model.OutcomeUnknown
+	if attempt.Finish != history.FinishSnapshot && (attempt.Finish != history.FinishCommit || !mayHaveCommitted) {
 		return
 	}
 	commitTime := clock.ConvertTime(attempt.FinishTime * steady.Microsecond)
-	appendAccess := func(kind accessKind, key string, value model.Value, grantTime int64) {
+	var snapshot *snapshotState
+	if attempt.Finish == history.FinishSnapshot {
+		snapshot = r.newSnapshotState(attempt, commitTime)
+		commitTime = snapshot.endTime
+	}
+	appendAccess := func(kind accessKind, key string, value model.Value, replyTime int64) {
 		keyHash := xxhash.Sum64String(key)
 		if keyHash/parallel.PartitionCount%r.passCount != r.passIndex {
 			return
 		}
 		run := &output[keyHash%parallel.PartitionCount]
-		*run = append(*run, access{commitTime, grantTime, keyHash, hashValue(value), attempt.Txn, key, kind})
+		*run = append(*run, access{commitTime, replyTime, keyHash, hashValue(value), attempt.Txn, key, kind, snapshot})
+	}
+	for _, read := range attempt.Reads {
+		appendAccess(accessSnapshotRead, read.Key, read.Value, commitTime)
 	}
 	writeKind := accessPossibleWrite
 	if attempt.Outcome == model.OutcomeCommitted || r.options.Survey.Clients.IsLoggedAsCommitted(attempt.Txn) {
@@ -180,7 +195,7 @@ func (r *historyReplay) appendAccesses(output *[parallel.PartitionCount][]access
 		}
 	}
 	for _, write := range attempt.Writes {
-		appendAccess(writeKind, write.Key, write.Value, commitTime)
+		appendAccess(writeKind, write.Key, write.Value, commitTime+(attempt.EndTime-attempt.FinishTime)*steady.Microsecond)
 	}
 }
 

@@ -29,6 +29,9 @@ type historySurvey struct {
 	unacknowledged map[model.TxnID]*atomic.Bool
 	// sampledKeys holds the key hashes that are multiples of keySampleStride.
 	sampledKeys map[uint64]bool
+	// SnapshotKeys holds the hashes of the keys that snapshots read.
+	SnapshotKeys             map[uint64]bool
+	MaxSnapshotBeginDuration int64
 }
 
 func (s *historySurvey) MarkCommitted(txn model.TxnID) {
@@ -45,6 +48,7 @@ func (s *historySurvey) IsLoggedAsCommitted(txn model.TxnID) bool {
 
 func (s *Survey) surveyHistories(ctx context.Context) error {
 	s.Clients = &historySurvey{unacknowledged: make(map[model.TxnID]*atomic.Bool), sampledKeys: make(map[uint64]bool)}
+	s.Clients.SnapshotKeys = make(map[uint64]bool)
 	histories := s.Input.Histories
 	return parallel.RunTasks(ctx, len(histories), func(index int) error { return s.surveyHistory(ctx, histories[index]) })
 }
@@ -57,11 +61,17 @@ type chunkSummary struct {
 	earliestFinishTime int64
 	unacknowledged     []model.TxnID
 	sampledKeys        []uint64
+	snapshotKeys       []uint64
+	maxBeginDuration   int64
 	clock              *clocks.AttemptSummary
 }
 
 func (c *chunkSummary) addAttempt(attempt *history.Attempt) {
 	c.clock.AddAttempt(attempt)
+	for _, read := range attempt.Reads {
+		c.snapshotKeys = append(c.snapshotKeys, xxhash.Sum64String(read.Key))
+		c.maxBeginDuration = max(c.maxBeginDuration, (attempt.FinishTime-attempt.StartTime)*steady.Microsecond)
+	}
 	if attempt.Finish != history.FinishCommit {
 		return
 	}
@@ -81,6 +91,10 @@ func (s *historySurvey) mergeSummary(summary *chunkSummary) {
 	for _, txn := range summary.unacknowledged {
 		s.unacknowledged[txn] = new(atomic.Bool)
 	}
+	for _, keyHash := range summary.snapshotKeys {
+		s.SnapshotKeys[keyHash] = true
+	}
+	s.MaxSnapshotBeginDuration = max(s.MaxSnapshotBeginDuration, summary.maxBeginDuration)
 	for _, keyHash := range summary.sampledKeys {
 		s.sampledKeys[keyHash] = true
 	}

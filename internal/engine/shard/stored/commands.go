@@ -56,6 +56,15 @@ const (
 	// SetEpoch (Number: epoch) and SetClaimFloor (Number: TxnID.Sequence) occur only in saved states.
 	SetEpoch      Kind = 17
 	SetClaimFloor Kind = 18
+	// CutSnapshot (a Cut instead of a Body) pins the rows for the snapshot that the TxnID names, and SealSnapshot makes them readable.
+	CutSnapshot  Kind = 19
+	SealSnapshot Kind = 20
+	// RenewSnapshot restarts the timeout of a snapshot, and CloseSnapshot ends it.
+	RenewSnapshot Kind = 21
+	CloseSnapshot Kind = 22
+	// Restore (a RestoreStep instead of a Body) advances a restore or loads rows. SetRestoreState (the same) occurs only in saved states.
+	Restore         Kind = 23
+	SetRestoreState Kind = 24
 )
 
 // Body has the fields of all command kinds. An unused field takes one byte.

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+const (
+	defaultSnapshotIdleTimeout = time.Minute
+	maxSnapshotIdleTimeout     = time.Hour
+	// A read renews its snapshot at most renewalsPerTimeout times per idle timeout.
+	renewalsPerTimeout = 8
+)
+
+// ErrSnapshotExpired means that a snapshot was idle for too long, was closed, or was lost with all replicas of a shard.
+// Its earlier reads remain right. Begin another snapshot, and read all again.
+var ErrSnapshotExpired = errors.New("SNAPSHOT_EXPIRED")
+
+// SnapshotOptions configure a snapshot.
+type SnapshotOptions struct {
+	// Prefix limits the snapshot to the keys that start with it. With a {tag} at its start,
+	// the snapshot needs only one shard, and is much cheaper to begin.
+	Prefix string
+	// IdleTimeout is the time without a read after which the snapshot may expire: 1 s to 1 h. The default is 1 minute.
+	IdleTimeout time.Duration
+}
+
+// Snapshot is a read-only transaction on the rows of one instant. It takes no lock, waits
+// for none, and has no size limit. It is safe for concurrent use.
+type Snapshot struct {
+	client     *Client
+	token      []byte
+	shardCount int
+	// homeShard selects the node for the calls that concern the whole snapshot.
+	homeShard model.ShardID
+	renewals  rate.Sometimes
+	isClosed  atomic.Bool
+}
+
+// BeginSnapshot opens a snapshot that has every commit acknowledged before the call.
+// ctx applies to this call only. The caller must close the snapshot.
+func (c *Client) BeginSnapshot(ctx context.Context, options SnapshotOptions) (*Snapshot, error) {
+	idleTimeout := cmp.Or(options.IdleTimeout, defaultSnapshotIdleTimeout)
+	if idleTimeout < time.Second || idleTimeout > maxSnapshotIdleTimeout {
+		return nil, &LimitError{fmt.Sprintf("SnapshotOptions.IdleTimeout is %v, expected 1s to %v", idleTimeout, maxSnapshotIdleTimeout)}
+	}
+	shards := model.ListPrefixShards(options.Prefix, max(len(c.pool.routes.Load().leaders), 1))
+	snapshot := &Snapshot{client: c, homeShard: shards[rand.IntN(len(shards))]}
+	snapshot.renewals.Interval = idleTimeout / renewalsPerTimeout
+	snapshot.renewals.Do(func() {})
+	response, err := callShard(ctx, c, snapshot.homeShard, (*connection).BeginSnapshot, &pb.BeginSnapshotRequest{
+		Prefix: []byte(options.Prefix), TimeoutUs: encodeTimeout(idleTimeout + 2*snapshot.renewals.Interval),
+	})
+	if err != nil {
+		return nil, err
+	}
+	snapshot.token, snapshot.shardCount = response.Snapshot, int(response.ShardCount)
+	return snapshot, nil
+}
+
+// Close frees the snapshot. It may be repeated. If no node answers at once, the snapshot is left to expire.
+func (s *Snapshot) Close() {
+	if !s.isClosed.Swap(true) {
+		ctx, cancel := context.WithTimeout(s.client.pool.ctx, suspectTimeout)
+		defer cancel()
+		_, _ = callShard(ctx, s.client, s.homeShard, (*connection).EndSnapshot, &pb.EndSnapshotRequest{Snapshot: s.token})
+	}
+}
+
+// startRead renews the snapshot if that is due. If renewals fail, a later read reports the expiry.
+func (s *Snapshot) startRead() error {
+	if s.isClosed.Load() {
+		return fmt.Errorf("%w: the snapshot is closed", ErrSnapshotExpired)
+	}
+	s.renewals.Do(func() {
+		go func() {
+			_, _ = callShard(s.client.pool.ctx, s.client, s.homeShard, (*connection).RenewSnapshot, &pb.RenewSnapshotRequest{Snapshot: s.token})
+		}()
+	})
+	return nil
+}
+
+// Get reads one row.
+func (s *Snapshot) Get(ctx context.Context, key string) (Row, error) {
+	rows, err := s.GetMany(ctx, []string{key})
+	if err != nil {
+		return Row{}, err
+	}
+	return rows[0], nil
+}
+
+// GetMany reads up to MaxTxnLocks rows of up to MaxReadBytes, and returns them in the order of keys.
+func (s *Snapshot) GetMany(ctx context.Context, keys []string) ([]Row, error) {
+	if err := s.startRead(); err != nil || len(keys) == 0 {
+		return nil, err
+	}
+	request := &pb.GetRowsRequest{Snapshot: s.token}
+	for _, key := range keys {
+		if err := cmp.Or(checkKey(key), checkLimit("key count", len(keys), MaxTxnLocks)); err != nil {
+			return nil, err
+		}
+		request.Keys = append(request.Keys, []byte(key))
+	}
+	response, err := callShard(ctx, s.client, model.FindShard(keys[0], s.shardCount), (*connection).GetRows, request)
+	if err != nil {
+		return nil, err
+	}
+	rowsByKey, rows := map[string]Row{}, make([]Row, len(keys))
+	for _, row := range response.Rows {
+		rowsByKey[string(row.Key)] = Row{Value: row.Value, Exists: true}
+	}
+	for index, key := range keys {
+		rows[index] = rowsByKey[key].clone()
+	}
+	return rows, nil
+}

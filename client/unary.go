@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Limits of a call outside a session, as multiples of Options.NodeTimeout.
+const (
+	unaryAttemptTimeouts = 3
+	unaryTotalTimeouts   = 6
+)
+
+// unaryMethod is a method expression of a generated gRPC client.
+type unaryMethod[Request, Response any] func(*connection, context.Context, Request, ...grpc.CallOption) (Response, error)
+
+// callShard makes a call that is safe to repeat, first on the node that leads shard, and after a fault on any.
+func callShard[Request, Response any](
+	ctx context.Context, c *Client, shard model.ShardID, method unaryMethod[Request, Response], request Request,
+) (response Response, err error) {
+	deadline, shardKey := time.Now().Add(unaryTotalTimeouts*c.options.NodeTimeout), fmt.Sprintf("{%d}", shard)
+	for attempt := 1; ; attempt++ {
+		var chosen *stream
+		if err := c.pool.waitForRoutes(ctx, func(routes *routes) bool {
+			if chosen = routes.chooseStream(shardKey); attempt > 1 {
+				chosen = routes.chooseRandomStream()
+			}
+			return chosen != nil && c.pool.ctx.Err() == nil
+		}); err != nil {
+			return response, err
+		}
+		attemptContext, finishAttempt := chosen.startUnaryCall(ctx, unaryAttemptTimeouts*c.options.NodeTimeout)
+		response, err = method(chosen.connection, attemptContext, request)
+		finishAttempt()
+		isTransient, converted := convertStatus(status.Convert(err))
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return response, makeContextError(ctx)
+		case !isTransient || time.Now().After(deadline):
+			return response, converted
+		}
+		if err := waitForBackoff(ctx, faultBackoff, attempt); err != nil {
+			return response, err
+		}
+	}
+}
+
+// startUnaryCall counts a call as an open transaction, so that the connection is kept and checked. The call ends with the connection.
+func (s *stream) startUnaryCall(ctx context.Context, timeout time.Duration) (callContext context.Context, finish func()) {
+	callContext, cancel := context.WithTimeout(ctx, timeout)
+	stop := context.AfterFunc(s.connection.ctx, cancel)
+	s.openCount.Add(1)
+	return callContext, func() {
+		s.openCount.Add(-1)
+		stop()
+		cancel()
+	}
+}
+
+func convertStatus(result *status.Status) (isTransient bool, err error) {
+	cause := ErrUnavailable
+	switch result.Code() {
+	case codes.OK:
+		return false, nil
+	case codes.NotFound:
+		cause = ErrSnapshotExpired
+	case codes.InvalidArgument, codes.Unimplemented:
+		cause = ErrInvalidArgument
+	case codes.FailedPrecondition:
+		cause = errShardRefused
+	case codes.DataLoss:
+	case codes.ResourceExhausted:
+		cause, isTransient = ErrOverloaded, true
+	default:
+		isTransient = true
+	}
+	return isTransient, fmt.Errorf("%w: %s", cause, result.Message())
+}
+
+// errShardRefused means that a shard was reachable, but is in a restore or cannot begin one.
+var errShardRefused = fmt.Errorf("%w", ErrUnavailable)

@@ -1,0 +1,80 @@
+package model
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+)
+
+// RowList is a sequence of rows, each a length-prefixed key and value. It moves many rows without an allocation
+// for each. The encoding is part of stored formats.
+type RowList []byte
+
+// AppendRow returns the list with one more row.
+func (l RowList) AppendRow(key, value []byte) RowList {
+	l = append(binary.AppendUvarint(l, uint64(len(key))), key...)
+	return append(binary.AppendUvarint(l, uint64(len(value))), value...)
+}
+
+// ListRows yields the keys and values, which alias l. It stops at a truncated row.
+func (l RowList) ListRows(yield func(key, value []byte) bool) {
+	for len(l) > 0 {
+		key, rest := l.cutField()
+		value, rest := rest.cutField()
+		if value == nil || !yield(key, value) {
+			return
+		}
+		l = rest
+	}
+}
+
+// cutField returns nil for a truncated field.
+func (l RowList) cutField() (field []byte, rest RowList) {
+	length, size := binary.Uvarint(l)
+	if size <= 0 || length > uint64(len(l)-size) {
+		return nil, nil
+	}
+	return l[size:][:length:length], l[size:][length:]
+}
+
+// ListPrefixShards returns the shards that can have keys with prefix: one if it starts with a whole "{tag}", and otherwise all.
+func ListPrefixShards(prefix string, shardCount int) (shards []ShardID) {
+	if strings.HasPrefix(prefix, "{") && strings.Contains(prefix, "}") {
+		return []ShardID{FindShard(prefix, shardCount)}
+	}
+	for shard := range ShardID(shardCount) {
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
+// CountRows returns the number of rows that ListRows yields.
+func (l RowList) CountRows() (rowCount int) {
+	for range l.ListRows {
+		rowCount++
+	}
+	return rowCount
+}
+
+// IsComplete reports whether the list has no truncated row.
+func (l RowList) IsComplete() bool {
+	for len(l) > 0 {
+		var value []byte
+		_, l = l.cutField()
+		if value, l = l.cutField(); value == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// CheckRow returns an error if key or value is outside the limits on client input.
+func CheckRow(key, value []byte) error {
+	if len(key) == 0 || len(key) > MaxKeyBytes {
+		return fmt.Errorf("key has %d bytes; it must have 1 to %d", len(key), MaxKeyBytes)
+	}
+	if len(value) > MaxValueBytes {
+		return fmt.Errorf("the value of key %.64q has %d bytes; the limit is %d", string(key), len(value), MaxValueBytes)
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// maxReservationDelay is the longest wait for a wire.StepReserve.
+const maxReservationDelay = 2 * time.Second
+
+// snapshotCutter opens snapshots on a leader. See package snapshot for the protocol.
+type snapshotCutter struct {
+	env      *environment
+	holds    *holdKeeper
+	proposer *proposer
+	reclaims *reclaimPeriod
+	restores *restoreKeeper
+	views    *snapshotViews
+	// flushTable grants the free locks. Otherwise a sequence of holds could starve their waiters.
+	flushTable func()
+
+	// cuts has each snapshot from the end of its hold until its stored.SealSnapshot command is applied.
+	cuts []*snapshotCut
+	// reservedUntil is the end of the last interval that a wire.StepReserve got.
+	reservedUntil time.Duration
+}
+
+type snapshotCut struct {
+	id     wire.SnapshotID
+	caller caller
+	hold   model.Timestamp
+	// owners has the included transactions that may still propose writes, with their owners at the cut.
+	owners                       map[*transaction]model.Owner
+	expiry                       time.Duration
+	isCutApplied, isSealProposed bool
+}
+
+// mustDefer reports whether a message has to wait for a hold or a cut.
+func (c *snapshotCutter) mustDefer(envelope wire.Envelope) bool {
+	hold, decoder := c.holds.blockingHold, &c.env.buffers.codec
+	switch {
+	case hold == nil && len(c.cuts) == 0, envelope.Kind == wire.KindCommitHoldReply:
+		return false
+	case envelope.Kind == wire.KindSnapshotControl:
+		var request wire.SnapshotControl
+		return hold != nil && decoder.Decode(envelope.Payload, &request) == nil &&
+			(request.Step == wire.StepHold || request.Step == wire.StepHoldAndCut)
+	case hold == nil && envelope.Kind == wire.KindDecision:
+		// A decision writes its rows before its command is applied, which would put them in the view of an unapplied cut.
+		var decision wire.Decision
+		return decoder.Decode(envelope.Payload, &decision) == nil && slices.ContainsFunc(c.cuts, func(cut *snapshotCut) bool {
+			_, isIncluded := cut.owners[c.holds.txns.find(decision.Txn)]
+			return !cut.isCutApplied && !isIncluded
+		})
+	default:
+		return hold != nil
+	}
+}
+
+func (c *snapshotCutter) handleControl(from caller, request *wire.SnapshotControl) {
+	switch hold := c.holds.findHold(request.Snapshot); request.Step {
+	case wire.StepProbe, wire.StepHold, wire.StepHoldAndCut:
+		if status := c.checkOpening(); status != wire.StatusOK {
+			from.sendStatus(status)
+			return
+		}
+		c.flushTable()
+		c.holds.startHold(from, request)
+	case wire.StepCut:
+		if hold != nil && hold.number == request.Hold {
+			c.cutSnapshot(from, hold)
+		} else {
+			from.sendStatus(wire.StatusRetry)
+		}
+	case wire.StepRenew:
+		c.proposer.proposeLazily(stored.RenewSnapshot, request.Snapshot, nil)
+		from.sendStatus(wire.StatusOK)
+	case wire.StepClose:
+		if hold != nil {
+			c.holds.endHold(hold)
+		} else {
+			c.closeSnapshot(request.Snapshot)
+		}
+	case wire.StepReserve:
+		c.reserveInterval(from, request.Duration)
+	}
+}
+
+func (c *snapshotCutter) checkOpening() wire.CallStatus {
+	switch {
+	case c.restores.isIncomplete():
+		return wire.StatusRestoring
+	case len(c.views.byID)+len(c.cuts) >= maxOpenSnapshots:
+		return wire.StatusOverloaded
+	case c.reclaims.reservations != nil: // A cut would cost the holders that are still returning their locks.
+		return wire.StatusRetry
+	default:
+		return wire.StatusOK
+	}
+}
+
+func (c *snapshotCutter) reserveInterval(from caller, duration time.Duration) {
+	delay := max(c.reservedUntil-c.env.context.Now(), 1)
+	if delay > maxReservationDelay {
+		from.sendStatus(wire.StatusOverloaded)
+		return
+	}
+	c.reservedUntil = c.env.context.Now() + delay + duration
+	c.env.context.Schedule(delay, func() { from.sendStatus(wire.StatusOK) })
+}
+
+func (c *snapshotCutter) handleAnsweredHold(hold *snapshotHold) {
+	if hold.request.Step == wire.StepHoldAndCut {
+		hold.request.Snapshot.Sequence = uint64(hold.number)
+		c.cutSnapshot(hold.caller, hold)
+		return
+	}
+	hold.caller.sendReply(wire.CallReply{Hold: hold.number})
+	if hold.isProbe() {
+		c.holds.endHold(hold)
+	}
+}
+
+// cutSnapshot proposes the cut before it ends hold. So every earlier write in the log
+// belongs to the snapshot, and of the later ones exactly those of the hold's ordered transactions.
+func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
+	defer c.holds.endHold(hold)
+	if !c.holds.isIntact(hold) {
+		from.sendStatus(wire.StatusRetry)
+		return
+	}
+	if !seededbug.IsActive(seededbug.ReclaimAfterCut) {
+		c.reclaims.refuseClaims() // A holder of the previous epoch may be ordered, and nobody was asked about it.
+	}
+	body := &stored.Cut{Timeout: hold.request.Timeout}
+	cut := &snapshotCut{
+		id: hold.request.Snapshot, caller: from, hold: hold.number,
+		owners: map[*transaction]model.Owner{}, expiry: c.env.context.Now() + body.Timeout,
+	}
+	for _, txn := range hold.orderedTxns {
+		cut.owners[txn] = txn.State.owner
+		body.IncludedTxns = append(body.IncludedTxns, txn.ID)
+	}
+	c.cuts = append(c.cuts, cut)
+	c.proposer.propose(stored.CutSnapshot, cut.id, body)
+}
+
+// sealCuts runs in each flush, and so after every end of a transaction.
+func (c *snapshotCutter) sealCuts() {
+	for _, cut := range slices.Backward(c.cuts) {
+		// A coordinator does not tell a transaction that it has lost from one that has committed. If that is resumed,
+		// it gets its order point only later.
+		hasFailed := c.env.context.Now() > cut.expiry
+		maps.DeleteFunc(cut.owners, func(txn *transaction, owner model.Owner) bool {
+			hasFailed = hasFailed || txn.State.owner != owner
+			return txn.State.status != statusLive || txn.State.phase == phaseCommitting
+		})
+		if hasFailed {
+			cut.caller.sendStatus(wire.StatusRetry)
+			c.closeSnapshot(cut.id)
+		} else if len(cut.owners) == 0 && !cut.isSealProposed {
+			cut.isSealProposed = true
+			c.proposer.propose(stored.SealSnapshot, cut.id, nil)
+		}
+	}
+}
+
+func (c *snapshotCutter) finishCommand(kind stored.Kind, id wire.SnapshotID) {
+	if index := slices.IndexFunc(c.cuts, func(cut *snapshotCut) bool { return cut.id == id }); index >= 0 {
+		if c.cuts[index].isCutApplied = true; kind == stored.SealSnapshot {
+			c.cuts[index].caller.sendReply(wire.CallReply{Hold: c.cuts[index].hold})
+			c.cuts = slices.Delete(c.cuts, index, index+1)
+		}
+	}
+	if kind == stored.CutSnapshot && len(c.holds.deferred) > 0 {
+		c.env.context.Schedule(1, c.holds.resumeDelivery) // The rest of this entry must be applied first.
+	}
+}
+
+func (c *snapshotCutter) closeSnapshot(id wire.SnapshotID) {
+	c.cuts = slices.DeleteFunc(c.cuts, func(cut *snapshotCut) bool { return cut.id == id })
+	c.proposer.proposeLazily(stored.CloseSnapshot, id, nil)
+}

@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// maxOpenSnapshots bounds the row views of one replica.
+const maxOpenSnapshots = 256
+
+// snapshotViews has a replica's rows for each open snapshot. Every replica builds the same view from the log, and
+// none saves it. So a snapshot lasts as long as one replica that applied its commands keeps running.
+type snapshotViews struct {
+	context *loop.Context
+	rows    storage.Rows
+	byID    map[wire.SnapshotID]*snapshotView
+	// unsealed has the views between their stored.CutSnapshot and stored.SealSnapshot commands.
+	unsealed []*snapshotView
+}
+
+type snapshotView struct {
+	rows storage.RowView
+	// includedTxns precede the snapshot, but may write after its cut.
+	includedTxns map[model.TxnID]bool
+	isSealed     bool
+	timeout      time.Duration
+	expiryTimer  *timers.Timer
+}
+
+func (v *snapshotViews) openView(id wire.SnapshotID, cut *stored.Cut) {
+	if v.byID == nil {
+		v.byID = map[wire.SnapshotID]*snapshotView{}
+	}
+	view := &snapshotView{rows: v.rows.OpenRowView(), includedTxns: map[model.TxnID]bool{}, timeout: cut.Timeout}
+	for _, txn := range cut.IncludedTxns {
+		view.includedTxns[txn] = true
+	}
+	v.closeView(id)
+	v.byID[id], v.unsealed = view, append(v.unsealed, view)
+	v.renewView(id)
+}
+
+// observeCommit adds the writes of txn to the views that include it.
+func (v *snapshotViews) observeCommit(txn model.TxnID, writes []stored.Write) {
+	for _, view := range v.unsealed {
+		if view.includedTxns[txn] && !seededbug.IsActive(seededbug.TornSnapshot) {
+			for _, write := range writes {
+				view.rows.Write(write.Key, write.Value)
+			}
+		}
+	}
+}
+
+func (v *snapshotViews) sealView(id wire.SnapshotID) {
+	if view := v.byID[id]; view != nil {
+		view.isSealed, view.includedTxns = true, nil
+		v.unsealed = slices.DeleteFunc(v.unsealed, func(other *snapshotView) bool { return other == view })
+	}
+}
+
+func (v *snapshotViews) renewView(id wire.SnapshotID) {
+	if view := v.byID[id]; view != nil {
+		view.expiryTimer.Stop()
+		view.expiryTimer = v.context.Schedule(view.timeout, func() { v.closeView(id) })
+	}
+}
+
+func (v *snapshotViews) closeView(id wire.SnapshotID) {
+	if view := v.byID[id]; view != nil {
+		v.sealView(id)
+		view.expiryTimer.Stop()
+		view.rows.Close()
+		delete(v.byID, id)
+	}
+}
+
+func (v *snapshotViews) closeAll() {
+	for _, id := range sortTxnIDs(v.byID) {
+		v.closeView(id)
+	}
+}
+
+// handleRead needs no lease, because a sealed view never changes.
+func (v *snapshotViews) handleRead(from caller, request *wire.SnapshotRead) {
+	view := v.byID[request.Snapshot]
+	if view == nil || !view.isSealed {
+		from.sendStatus(wire.StatusMissing)
+		return
+	}
+	limit := storage.PageLimit{RowCount: request.MaxRows, ByteCount: request.MaxBytes}
+	view.rows.ReadRanges(makeKeyRanges(request), limit, func(page storage.RowPage, err error) {
+		if err != nil {
+			from.sendStatus(wire.StatusDamaged)
+		} else {
+			from.sendReply(wire.CallReply{Rows: page.Rows, HasMore: page.HasMore})
+		}
+	})
+}
+
+// makeKeyRanges returns ranges that do not alias request.
+func makeKeyRanges(request *wire.SnapshotRead) (ranges []storage.KeyRange) {
+	for _, key := range request.Keys {
+		successor := slices.Concat(key, []byte{0})
+		ranges = append(ranges, storage.KeyRange{Start: successor[:len(key)], End: successor})
+	}
+	if ranges != nil {
+		return ranges
+	}
+	start := slices.MaxFunc([][]byte{slices.Clone(request.Prefix), slices.Concat(request.StartAfter, []byte{0})}, bytes.Compare)
+	// The end is longer than any key, so it follows all that have the prefix.
+	padding := bytes.Repeat([]byte{math.MaxUint8}, max(model.MaxKeyBytes-len(request.Prefix), 0)+1)
+	return []storage.KeyRange{{Start: start, End: slices.Concat(request.Prefix, padding)}}
+}
+
+func (r *replica) applySnapshotCommand(kind stored.Kind, id wire.SnapshotID, body []byte) error {
+	switch kind {
+	case stored.CutSnapshot:
+		var cut stored.Cut
+		if err := r.buffers.codec.Decode(body, &cut); err != nil {
+			return err
+		}
+		r.views.openView(id, &cut)
+	case stored.SealSnapshot:
+		r.views.sealView(id)
+	case stored.RenewSnapshot:
+		r.views.renewView(id)
+	default:
+		r.views.closeView(id)
+	}
+	return nil
+}
+
+// deliverSnapshotRead accepts a nil r.
+func (s *Set) deliverSnapshotRead(r *replica, from model.NodeID, envelope wire.Envelope) error {
+	return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.SnapshotRead), func(request *wire.SnapshotRead) {
+		if sender := makeCaller(s.options.Context, from, envelope, request.Call); r == nil {
+			sender.sendStatus(wire.StatusMissing)
+		} else {
+			r.views.handleRead(sender, request)
+		}
+	})
+}

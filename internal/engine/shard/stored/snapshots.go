@@ -1,0 +1,34 @@
+package stored
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Cut is the body of a CutSnapshot command.
+type Cut struct {
+	// Timeout is how long a replica keeps the snapshot without a RenewSnapshot command.
+	Timeout time.Duration
+	// IncludedTxns are the transactions whose writes belong to the snapshot, although they follow this command.
+	IncludedTxns []model.TxnID
+}
+
+// Code implements codec.Value.
+func (b *Cut) Code(c *codec.Codec) {
+	codec.Int(c, &b.Timeout)
+	codec.Slice(c, &b.IncludedTxns, codec.Struct)
+}
+
+// RestoreStep is the body of the Restore and SetRestoreState commands.
+type RestoreStep struct {
+	State model.RestoreState
+	Rows  model.RowList
+}
+
+// Code implements codec.Value.
+func (b *RestoreStep) Code(c *codec.Codec) {
+	b.State.Code(c)
+	codec.Bytes(c, (*[]byte)(&b.Rows))
+}

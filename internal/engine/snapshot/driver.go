@@ -1,0 +1,172 @@
+// Package snapshot opens and reads snapshots, and passes on the requests of a restore. It keeps nothing
+// between calls, so any event loop of any node serves any snapshot.
+//
+// A transaction is ordered when it has all its locks and sends its first commit request. A snapshot has the
+// transactions that were ordered before one real instant, which the opener creates:
+//
+//	opener          shard                                   coordinators of the exclusive holders
+//	  |--- hold ---->| grants nothing  ------ hold -------->| order no more of these
+//	  |<-------------|<------------- which are not ordered -|
+//	(the instant: every shard has answered)
+//	  |--- cut ----->| logs the cut; grants again -- end -->|
+//	  |<-------------| logs the seal once the ordered ones have ended
+//
+// Each replica pins its rows at the cut, and adds the writes of the ordered holders until the seal. A hold
+// ends by itself, and any doubt fails the attempt instead of a transaction. See spec/snapshots.pml.
+package snapshot
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/routing"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+const (
+	// repeatInterval is the time after which an unanswered call goes to the leader again, or to another replica.
+	repeatInterval = time.Second
+	// routePollInterval is the period at which a call checks for a new route.
+	routePollInterval = 100 * time.Millisecond
+)
+
+// Failure is the refusal or the silence of a shard.
+type Failure struct {
+	Shard  model.ShardID
+	Status wire.CallStatus
+}
+
+// Driver makes the snapshot and restore calls of one event loop. Each callback runs once, on that loop.
+// A reply is valid only during its callback.
+type Driver struct {
+	context *loop.Context
+	cluster *config.Cluster
+	router  *routing.Router
+	// calls has the unanswered calls of each shard, oldest first.
+	calls map[model.ShardID][]*call
+	byID  map[wire.CallID]*call
+}
+
+// call is a request that waits for its reply.
+type call struct {
+	id    wire.CallID
+	shard model.ShardID
+	// poll sends the request if that is due. It runs at the start, every routePollInterval, and when the route is ready.
+	poll   func()
+	handle func(*wire.CallReply)
+	timer  *timers.Timer
+}
+
+// NewDriver returns a Driver without calls.
+func NewDriver(context *loop.Context, cluster *config.Cluster, router *routing.Router) *Driver {
+	return &Driver{context: context, cluster: cluster, router: router, calls: map[model.ShardID][]*call{}, byID: map[wire.CallID]*call{}}
+}
+
+// HandleReply passes reply to its call, unless that has ended.
+func (d *Driver) HandleReply(reply *wire.CallReply) {
+	if pending := d.byID[reply.Call]; pending != nil {
+		pending.handle(reply)
+	}
+}
+
+// HandleRouteReady sends the requests that waited for a leader of shard.
+func (d *Driver) HandleRouteReady(shard model.ShardID) {
+	for _, pending := range slices.Clone(d.calls[shard]) {
+		pending.poll()
+	}
+}
+
+// startCall passes started.handle wire.StatusSilent after timeout. It must then call endCall.
+func (d *Driver) startCall(started *call, timeout time.Duration) {
+	d.byID[started.id], d.calls[started.shard] = started, append(d.calls[started.shard], started)
+	d.pollCall(started, timeout)
+}
+
+func (d *Driver) pollCall(pending *call, remaining time.Duration) {
+	if remaining <= 0 {
+		pending.handle(&wire.CallReply{Status: wire.StatusSilent})
+		return
+	}
+	pending.timer = d.context.Schedule(min(remaining, routePollInterval), func() { d.pollCall(pending, remaining-routePollInterval) })
+	d.router.Watch(pending.shard)
+	pending.poll()
+}
+
+func (d *Driver) endCall(ended *call) {
+	ended.timer.Stop()
+	delete(d.byID, ended.id)
+	d.calls[ended.shard] = slices.DeleteFunc(d.calls[ended.shard], func(other *call) bool { return other == ended })
+}
+
+// leaderCall describes a request for the leader of a shard.
+type leaderCall struct {
+	id      wire.CallID
+	shard   model.ShardID
+	request wire.Message
+	timeout time.Duration
+	// isRepeatable allows further copies of the request.
+	isRepeatable bool
+}
+
+func (d *Driver) callLeader(options leaderCall, done func(*wire.CallReply)) {
+	pending := &call{id: options.id, shard: options.shard}
+	var sentAt time.Duration
+	pending.poll = func() {
+		isDue := sentAt == 0 || options.isRepeatable && d.context.Now()-sentAt >= repeatInterval
+		if isDue && d.router.GetEpoch(options.shard) != 0 {
+			sentAt = d.context.Now()
+			d.router.Send(options.shard, options.request)
+		}
+	}
+	pending.handle = func(reply *wire.CallReply) {
+		d.endCall(pending)
+		done(reply)
+	}
+	d.startCall(pending, options.timeout)
+}
+
+// Restore passes done the reply of shard to request, which it retains until then. Rows are sent only once.
+func (d *Driver) Restore(shard model.ShardID, request wire.RestoreRequest, done func(*wire.CallReply)) {
+	request.Call = d.context.NextTimestamp()
+	d.callLeader(leaderCall{request.Call, shard, &request, d.cluster.Timers.Unavailable, len(request.Rows) == 0}, done)
+}
+
+// Renew restarts the timeout of a snapshot on shards. It does not tell whether the snapshot is still open.
+func (d *Driver) Renew(id wire.SnapshotID, shards []model.ShardID, done func(*Failure)) {
+	d.callAll(shards, wire.SnapshotControl{Snapshot: id, Step: wire.StepRenew}, holdNumbers{}, d.cluster.Timers.Unavailable, done)
+}
+
+// Close ends a snapshot on shards. Where the message is lost, the snapshot expires.
+func (d *Driver) Close(id wire.SnapshotID, shards []model.ShardID) {
+	for _, shard := range shards {
+		d.router.Send(shard, &wire.SnapshotControl{Snapshot: id, Step: wire.StepClose})
+	}
+}
+
+// holdNumbers carries wire.CallReply.Hold of each shard from one step to the next.
+type holdNumbers map[model.ShardID]model.Timestamp
+
+// callAll passes done the first failure, or nil once all shards have taken the step.
+func (d *Driver) callAll(
+	shards []model.ShardID, request wire.SnapshotControl, holds holdNumbers, timeout time.Duration, done func(*Failure),
+) {
+	remainingCount := len(shards)
+	for _, shard := range shards {
+		request.Call, request.Hold = d.context.NextTimestamp(), holds[shard]
+		d.callLeader(leaderCall{request.Call, shard, new(request), timeout, request.Step == wire.StepRenew}, func(reply *wire.CallReply) {
+			holds[shard] = reply.Hold
+			switch remainingCount--; {
+			case remainingCount < 0:
+			case reply.Status != wire.StatusOK:
+				remainingCount = 0
+				done(&Failure{shard, reply.Status})
+			case remainingCount == 0:
+				done(nil)
+			}
+		})
+	}
+}

@@ -1,0 +1,103 @@
+package snapshot
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+const (
+	// firstHoldDuration limits the first attempt's hold. It doubles with each hold that fails.
+	firstHoldDuration = 32 * time.Millisecond
+	// maxHoldDuration must exceed two round trips. It is also the most that a hold adds to the lifetime of a cycle.
+	maxHoldDuration = 512 * time.Millisecond
+	// clusterHoldInterval is the least time between two holds of all shards, so that transactions get most of the time.
+	clusterHoldInterval = 50 * time.Millisecond
+	probeTimeout        = time.Second
+	// retryDelay grows by twice the duration of a failed hold, so that such holds take a third of the time at most.
+	retryDelay = 50 * time.Millisecond
+)
+
+// opening is the attempts to open one snapshot.
+type opening struct {
+	driver       *Driver
+	shards       []model.ShardID
+	timeout      time.Duration
+	deadline     time.Duration
+	holdDuration time.Duration
+	done         func(wire.SnapshotID, *Failure)
+}
+
+// Open opens a snapshot of shards, which expires after timeout without a renewal.
+func (d *Driver) Open(shards []model.ShardID, timeout time.Duration, done func(wire.SnapshotID, *Failure)) {
+	started := &opening{
+		driver: d, shards: shards, timeout: timeout, done: done,
+		deadline: d.context.Now() + d.cluster.Timers.Unavailable, holdDuration: firstHoldDuration,
+	}
+	started.startAttempt(false)
+}
+
+// startAttempt probes before it holds, so that an unreachable node makes only the snapshot wait.
+// The first attempt on one shard saves that round trip.
+func (o *opening) startAttempt(isRetry bool) {
+	steps := []wire.SnapshotStep{wire.StepReserve, wire.StepProbe, wire.StepHold, wire.StepCut}
+	if len(o.shards) == 1 {
+		if steps = []wire.SnapshotStep{wire.StepProbe, wire.StepHoldAndCut}; !isRetry {
+			steps = steps[1:]
+		}
+	}
+	context := o.driver.context
+	opener := model.MakeCoordinatorID(context.Node, context.LoopIndex, context.Random.Uint32())
+	o.runSteps(wire.SnapshotID{Sequence: uint64(context.NextTimestamp()), Coordinator: opener}, steps, holdNumbers{})
+}
+
+func (o *opening) runSteps(id wire.SnapshotID, steps []wire.SnapshotStep, holds holdNumbers) {
+	if len(steps) == 0 {
+		o.done(id, nil)
+		return
+	}
+	request := wire.SnapshotControl{Snapshot: id, Step: steps[0], Duration: o.holdDuration, Timeout: o.timeout}
+	shards, timeout := o.shards, o.driver.cluster.Timers.Unavailable/2
+	switch request.Step {
+	case wire.StepReserve:
+		shards, request.Duration = shards[:1], clusterHoldInterval
+	case wire.StepProbe:
+		timeout, request.Duration = probeTimeout, probeTimeout
+	case wire.StepHold:
+		timeout = 2 * o.holdDuration
+	default:
+	}
+	startTime := o.driver.context.Now()
+	o.driver.callAll(shards, request, holds, timeout, func(failure *Failure) {
+		if failure != nil {
+			o.failAttempt(&request, failure)
+			return
+		}
+		if request.Step == wire.StepProbe {
+			o.raiseHoldDuration(2 * (o.driver.context.Now() - startTime))
+		} else if request.Step == wire.StepHoldAndCut {
+			id.Sequence = uint64(holds[shards[0]])
+		}
+		o.runSteps(id, steps[1:], holds)
+	})
+}
+
+func (o *opening) raiseHoldDuration(duration time.Duration) {
+	o.holdDuration = min(max(o.holdDuration, duration), maxHoldDuration)
+}
+
+func (o *opening) failAttempt(request *wire.SnapshotControl, failure *Failure) {
+	delay := retryDelay
+	if request.Step != wire.StepReserve && request.Step != wire.StepProbe {
+		o.driver.Close(request.Snapshot, o.shards)
+		delay += 2 * o.holdDuration
+		o.raiseHoldDuration(2 * o.holdDuration)
+	}
+	isTransient := failure.Status == wire.StatusRetry || failure.Status == wire.StatusSilent
+	if isTransient && o.driver.context.Now() < o.deadline {
+		o.driver.context.Schedule(delay, func() { o.startAttempt(true) })
+	} else {
+		o.done(wire.SnapshotID{}, failure)
+	}
+}

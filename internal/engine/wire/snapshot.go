@@ -1,0 +1,183 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// CallID matches a CallReply with its request. It is a Timestamp of the caller.
+type CallID = model.Timestamp
+
+// SnapshotID names one attempt to open a snapshot, by its event loop and that loop's Timestamp.
+type SnapshotID = model.TxnID
+
+// SnapshotStep is what a SnapshotControl asks for.
+type SnapshotStep uint8
+
+// Steps.
+const (
+	// StepProbe checks that StepHold would succeed, and delays no transaction.
+	StepProbe SnapshotStep = iota
+	// StepHold stops the shard's grants and its exclusive holders' commits, for Duration at most.
+	StepHold
+	// StepCut ends the hold and opens the snapshot. It is answered once the snapshot can be read.
+	StepCut
+	// StepHoldAndCut is both, for a snapshot of this shard only. CallReply.Hold replaces the Sequence
+	// of its ID, so that a late copy of the request cannot give that ID another content.
+	StepHoldAndCut
+	// StepRenew restarts the snapshot's Timeout.
+	StepRenew
+	// StepClose ends the hold or the snapshot. It has no reply.
+	StepClose
+	// StepReserve reserves the next free interval of Duration, and is answered when that starts.
+	StepReserve
+)
+
+// SnapshotControl asks the leader of a shard for one step of a snapshot.
+type SnapshotControl struct {
+	Call     CallID
+	Snapshot SnapshotID
+	Step     SnapshotStep
+	Duration time.Duration
+	// Hold is CallReply.Hold of the StepHold that a StepCut ends. A late copy of either must not cut at another instant.
+	Hold model.Timestamp
+	// Timeout is how long the snapshot lasts without a renewal.
+	Timeout time.Duration
+}
+
+// Kind implements Message.
+func (*SnapshotControl) Kind() Kind { return KindSnapshotControl }
+
+// Code implements codec.Value.
+func (m *SnapshotControl) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Call)
+	m.Snapshot.Code(c)
+	codec.Int(c, &m.Step)
+	codec.Int(c, &m.Duration)
+	codec.Fixed64(c, &m.Hold)
+	codec.Int(c, &m.Timeout)
+}
+
+// CommitHold asks Coordinator which of Txns have sent no commit request, and to send none for those during Duration.
+type CommitHold struct {
+	Coordinator uint32
+	Shard       model.ShardID
+	// Number distinguishes the holds of Shard.
+	Number   model.Timestamp
+	Duration time.Duration
+	// IsEnded ends the hold with Number early, and needs no reply.
+	IsEnded bool
+	Txns    []model.TxnID
+}
+
+// Kind implements Message.
+func (*CommitHold) Kind() Kind { return KindCommitHold }
+
+// Code implements codec.Value.
+func (m *CommitHold) Code(c *codec.Codec) {
+	codec.Fixed32(c, &m.Coordinator)
+	codec.Int(c, &m.Shard)
+	codec.Fixed64(c, &m.Number)
+	codec.Int(c, &m.Duration)
+	codec.Bool(c, &m.IsEnded)
+	codec.Slice(c, &m.Txns, codec.Struct)
+}
+
+// CommitHoldReply is the CommitHold that it answers, with only the transactions that are now held.
+type CommitHoldReply struct{ CommitHold }
+
+// Kind implements Message.
+func (*CommitHoldReply) Kind() Kind { return KindCommitHoldReply }
+
+// SnapshotRead asks any replica for the existing rows among Keys or, without Keys,
+// for the first rows that start with Prefix and follow StartAfter.
+type SnapshotRead struct {
+	Call               CallID
+	Snapshot           SnapshotID
+	Keys               [][]byte
+	Prefix, StartAfter []byte
+	// MaxRows and MaxBytes are a storage.PageLimit.
+	MaxRows, MaxBytes int
+}
+
+// Kind implements Message.
+func (*SnapshotRead) Kind() Kind { return KindSnapshotRead }
+
+// Code implements codec.Value.
+func (m *SnapshotRead) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Call)
+	m.Snapshot.Code(c)
+	codec.Slice(c, &m.Keys, codec.Bytes)
+	codec.Bytes(c, &m.Prefix)
+	codec.Bytes(c, &m.StartAfter)
+	codec.Int(c, &m.MaxRows)
+	codec.Int(c, &m.MaxBytes)
+}
+
+// RestoreRequest asks the leader of a shard to advance to State, if that follows its own, and then to write Rows
+// if it is in State. Without Rows, the reply also says whether the shard has any.
+type RestoreRequest struct {
+	Call  CallID
+	State model.RestoreState
+	Rows  model.RowList
+}
+
+// Kind implements Message.
+func (*RestoreRequest) Kind() Kind { return KindRestoreRequest }
+
+// Code implements codec.Value.
+func (m *RestoreRequest) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Call)
+	m.State.Code(c)
+	codec.Bytes(c, (*[]byte)(&m.Rows))
+}
+
+// OutcomeRestoring is the LockReply.Outcome of a shard whose restore is incomplete.
+const OutcomeRestoring = model.OutcomeCommitted
+
+// CallStatus is the result of a call.
+type CallStatus uint8
+
+// Statuses.
+const (
+	StatusOK CallStatus = iota
+	// StatusRetry means that a later attempt may succeed.
+	StatusRetry
+	// StatusMissing means that the replica does not have the snapshot.
+	StatusMissing
+	StatusDamaged
+	StatusOverloaded
+	// StatusRestoring means that the shard's restore is incomplete.
+	StatusRestoring
+	// StatusInUse means that the shard has open transactions, so no restore can start.
+	StatusInUse
+	// StatusSilent is never sent. It stands for a reply that has not arrived in time.
+	StatusSilent
+)
+
+// CallReply answers a SnapshotControl, a SnapshotRead or a RestoreRequest.
+type CallReply struct {
+	Call   CallID
+	Status CallStatus
+	Rows   model.RowList
+	// HasMore means that the shard has matching rows after Rows.
+	HasMore bool
+	Restore model.RestoreState
+	// Hold is the number of the hold that a SnapshotControl started.
+	Hold model.Timestamp
+}
+
+// Kind implements Message.
+func (*CallReply) Kind() Kind { return KindCallReply }
+
+// Code implements codec.Value.
+func (m *CallReply) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Call)
+	codec.Int(c, &m.Status)
+	codec.Bytes(c, (*[]byte)(&m.Rows))
+	codec.Bool(c, &m.HasMore)
+	m.Restore.Code(c)
+	codec.Fixed64(c, &m.Hold)
+}

@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/snapshot"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+const simulatedSnapshotTimeout = 3 * time.Second
+
+var (
+	counterClusterSnapshots  = declareCounter("snapshot: all shards read")
+	counterTagSnapshots      = declareCounter("snapshot: one tag read")
+	counterSurvivedSnapshots = declareCounter("snapshot: read completely despite a fault")
+	counterMissingSnapshots  = declareCounter("snapshot: expired or lost")
+)
+
+// snapshotReader is the client side of one snapshot. It stops if a node fails during its call.
+type snapshotReader struct {
+	*world
+	history.Attempt
+	id        wire.SnapshotID
+	shards    []model.ShardID
+	keys      []string
+	beginTime time.Duration
+	isRenewed bool
+}
+
+func (w *world) startSnapshots(keys []string, endTime time.Duration) {
+	if interval := w.plan.snapshotInterval; interval > 0 {
+		delay := w.random.drawDuration(2 * interval)
+		if burst := w.plan.workload.burstInterval; w.random.drawBool(70) { // Commits follow the start of a burst.
+			delay += burst - (w.now+delay)%burst + w.random.drawDuration(32*(w.plan.networkLatency+w.plan.diskLatency))
+		}
+		w.schedule(delay, func() {
+			if w.now < endTime {
+				prefix := drawElement(w.random, []string{"", fmt.Sprintf("{%d}", w.random.IntN(w.plan.shardCount))})
+				w.beginSnapshot(drawElement(w.random, w.nodes), prefix, keys)
+				w.startSnapshots(keys, endTime)
+			}
+		})
+	}
+}
+
+// beginSnapshot opens a snapshot on opener, and reads those of keys that are on its shards.
+func (w *world) beginSnapshot(opener *node, prefix string, keys []string) *snapshotReader {
+	r := &snapshotReader{world: w, shards: model.ListPrefixShards(prefix, w.plan.shardCount), keys: keys, beginTime: w.now}
+	r.StartTime, r.Finish, r.isRenewed = w.getUnixMicroseconds(), history.FinishSnapshot, w.random.drawBool(90)
+	r.callDriver(opener, w.plan.networkLatency, func(driver *snapshot.Driver) {
+		driver.Open(r.shards, simulatedSnapshotTimeout, func(id wire.SnapshotID, failure *snapshot.Failure) {
+			if r.id, r.FinishTime = id, w.getUnixMicroseconds(); failure != nil {
+				r.checkFailure(failure.Status)
+			} else {
+				r.readPage(0, "", map[string][]byte{})
+			}
+		})
+	})
+	return r
+}
+
+func (r *snapshotReader) callDriver(target *node, delay time.Duration, call func(*snapshot.Driver)) {
+	if target.acceptsClients() {
+		l := drawElement(r.random, target.loops)
+		l.postAfter(delay, func() { call(l.engine.Snapshots()) })
+	}
+}
+
+// checkFailure requires a cause, so a snapshot that an idle holder blocks is a violation.
+func (r *snapshotReader) checkFailure(status wire.CallStatus) {
+	r.tracef("snapshot %s fails with status %d", r.id, status)
+	r.coverage.incrementIf(status == wire.StatusMissing, counterMissingSnapshots)
+	isExplained := status == wire.StatusOverloaded || status == wire.StatusMissing && !r.isRenewed
+	if !isExplained && r.plan.mode != ModeUnreliable && !r.faults.hasFaultSince(r.beginTime-config.MaxBreakTime) {
+		r.reportViolation(Liveness, "the snapshot begun at %s failed with status %d without a fault", r.beginTime, status)
+	}
+}
+
+// readPage reads r.shards[shardIndex] by key or in short pages, each on a random node. rows has the earlier pages.
+func (r *snapshotReader) readPage(shardIndex int, startAfter string, rows map[string][]byte) {
+	shard := r.shards[shardIndex]
+	keys := slices.DeleteFunc(slices.Clone(r.keys), func(key string) bool { return model.FindShard(key, r.plan.shardCount) != shard })
+	request := wire.SnapshotRead{Snapshot: r.id, StartAfter: []byte(startAfter), MaxRows: r.random.drawInt(1, 12), MaxBytes: math.MaxInt32}
+	if r.random.drawBool(30) {
+		for _, key := range keys {
+			request.Keys, request.MaxRows = append(request.Keys, []byte(key)), len(keys)
+		}
+	}
+	delay := r.random.drawLogUniform(r.plan.networkLatency, 500*time.Millisecond)
+	r.callDriver(drawElement(r.random, r.nodes), delay, func(driver *snapshot.Driver) {
+		if r.isRenewed {
+			driver.Renew(r.id, r.shards, func(*snapshot.Failure) {})
+		}
+		driver.Read(shard, request, func(reply *wire.CallReply) {
+			for key, value := range reply.Rows.ListRows {
+				startAfter, rows[string(key)] = string(key), slices.Clone(value)
+			}
+			switch {
+			case reply.Status != wire.StatusOK:
+				r.checkFailure(reply.Status)
+			case reply.HasMore:
+				r.readPage(shardIndex, startAfter, rows)
+			default:
+				r.recordReads(keys, rows)
+				r.finishShard(shardIndex, driver)
+			}
+		})
+	})
+}
+
+func (r *snapshotReader) recordReads(keys []string, rows map[string][]byte) {
+	if r.EndTime == 0 {
+		r.snapshots = append(r.snapshots, r)
+	}
+	r.EndTime = r.getUnixMicroseconds()
+	for _, key := range keys {
+		r.Reads = append(r.Reads, model.Write{Key: key, Value: model.Value{Data: rows[key], Exists: rows[key] != nil}})
+		r.tracef("snapshot %s reads %q = %q", r.id, key, rows[key])
+	}
+}
+
+func (r *snapshotReader) finishShard(shardIndex int, driver *snapshot.Driver) {
+	if shardIndex+1 < len(r.shards) {
+		r.readPage(shardIndex+1, "", map[string][]byte{})
+		return
+	}
+	r.Outcome = model.OutcomeCommitted
+	r.coverage.incrementIf(len(r.shards) > 1, counterClusterSnapshots)
+	r.coverage.incrementIf(len(r.shards) < r.plan.shardCount, counterTagSnapshots)
+	r.coverage.incrementIf(r.plan.mode == ModeFaults && r.faults.hasFaultSince(r.beginTime), counterSurvivedSnapshots)
+	if r.random.drawBool(80) {
+		driver.Close(r.id, r.shards)
+	}
+}

@@ -1,0 +1,46 @@
+package storage
+
+import (
+	"bytes"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// RowView is the rows of a replica at one instant. It costs later writes nothing, but keeps the memory and the files
+// of that instant. It must not be read after Close, Import.Commit or Destroy. Reads may overlap, and Close does not end them.
+type RowView interface {
+	// ReadRanges passes done the rows of ranges, in the order of the ranges and then of their keys.
+	// It retains ranges until then. The callee owns the page.
+	ReadRanges(ranges []KeyRange, limit PageLimit, done func(RowPage, error))
+	// Write changes a row of this view only. It must precede the first read.
+	Write(key []byte, value model.Value)
+	Close()
+}
+
+// KeyRange is the keys in [Start, End).
+type KeyRange struct{ Start, End []byte }
+
+// Contains reports whether key is in the range.
+func (r KeyRange) Contains(key []byte) bool {
+	return bytes.Compare(key, r.Start) >= 0 && bytes.Compare(key, r.End) < 0
+}
+
+// PageLimit ends a page at RowCount rows, or with the row that reaches ByteCount. Both are positive.
+type PageLimit struct{ RowCount, ByteCount int }
+
+// RowPage is the result of RowView.ReadRanges.
+type RowPage struct {
+	Rows     model.RowList
+	RowCount int
+	// HasMore means that the limit has excluded a row.
+	HasMore bool
+}
+
+// AddRow appends a row if limit allows, and reports whether it did.
+func (p *RowPage) AddRow(key, value []byte, limit PageLimit) bool {
+	if p.HasMore = p.RowCount >= limit.RowCount || len(p.Rows) >= limit.ByteCount; !p.HasMore {
+		p.Rows = p.Rows.AppendRow(key, value)
+		p.RowCount++
+	}
+	return !p.HasMore
+}

@@ -1,0 +1,175 @@
+package rowstore
+
+import (
+	"bytes"
+	"cmp"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/chunk"
+)
+
+// rowView implements storage.RowView. Like a view, it pins the database's state with an iterator and shares
+// the pages of the dirty layers. Each read has its own clone of the iterator.
+type rowView struct {
+	replica *replica
+	// referenceCount counts the owner and the reads in progress. Only the loop uses it.
+	referenceCount int
+
+	mutex    sync.Mutex
+	iterator *pebble.Iterator
+	// layers are ordered from the oldest. The last has the view's own writes.
+	layers []arena
+	// sortedLayers has the newest entry of each key of each layer. It is nil until the second read.
+	sortedLayers [][]sortItem
+	wasRead      bool
+}
+
+func (r *replica) OpenRowView() storage.RowView {
+	opened := &rowView{replica: r, referenceCount: 1}
+	for _, dirty := range r.layers {
+		opened.layers = append(opened.layers, dirty.rows.sharePages())
+	}
+	opened.layers = append(opened.layers, arena{})
+	opened.iterator, _ = r.store.database.NewIter(&pebble.IterOptions{ // It does no I/O, and has no failure.
+		LowerBound: makeKey(r.shard, chunk.RowSpace, nil), UpperBound: makeKey(r.shard, chunk.RecordSpace, nil),
+	})
+	r.store.resources.Store(opened, nil)
+	return opened
+}
+
+func (v *rowView) Write(key []byte, value model.Value) {
+	v.layers[len(v.layers)-1].appendEntry(key, value)
+}
+
+func (v *rowView) ReadRanges(ranges []storage.KeyRange, limit storage.PageLimit, done func(storage.RowPage, error)) {
+	var page storage.RowPage
+	v.referenceCount++
+	v.replica.runScan(func() (err error) {
+		page, err = v.readPage(ranges, limit)
+		return err
+	}, func(err error) {
+		v.Close()
+		if err != nil {
+			page = storage.RowPage{}
+		}
+		done(page, err)
+	})
+}
+
+func (v *rowView) readPage(ranges []storage.KeyRange, limit storage.PageLimit) (page storage.RowPage, err error) {
+	v.mutex.Lock()
+	dirty := dirtyCursor{layers: v.layers, sortedLayers: v.sortLayers(ranges)}
+	stored, err := v.iterator.Clone(pebble.CloneOptions{})
+	v.mutex.Unlock()
+	if err != nil {
+		return page, err
+	}
+	for _, keys := range ranges {
+		if page.HasMore || err != nil || bytes.Compare(keys.Start, keys.End) >= 0 {
+			continue
+		}
+		stored.SetBounds(makeKey(v.replica.shard, chunk.RowSpace, keys.Start), makeKey(v.replica.shard, chunk.RowSpace, keys.End))
+		dirty.seekRange(keys)
+		err = mergeRows(stored, &dirty, func(key, value []byte) bool { return page.AddRow(key, value, limit) })
+	}
+	return page, cmp.Or(err, stored.Close())
+}
+
+// sortLayers sorts only the range of a first read, because most views serve one short scan.
+func (v *rowView) sortLayers(ranges []storage.KeyRange) (sortedLayers [][]sortItem) {
+	if v.sortedLayers != nil {
+		return v.sortedLayers
+	}
+	isComplete := v.wasRead || len(ranges) != 1
+	for index := range v.layers {
+		var items []sortItem
+		for entry, key := range v.layers[index].listKeys(0) {
+			if isComplete || ranges[0].Contains(key) {
+				items = append(items, sortItem{entry: entry})
+			}
+		}
+		sortedLayers = append(sortedLayers, v.layers[index].sortEntries(items))
+	}
+	if v.wasRead = true; isComplete {
+		v.sortedLayers = sortedLayers
+	}
+	return sortedLayers
+}
+
+// mergeRows passes visit the rows of stored, as changed by dirty, until it returns false.
+func mergeRows(stored *pebble.Iterator, dirty *dirtyCursor, visit func(key, value []byte) bool) (err error) {
+	for stored.First(); stored.Valid() || dirty.key != nil && stored.Error() == nil; {
+		key, value, order := dirty.key, dirty.value, 1
+		if stored.Valid() {
+			if order = -1; dirty.key != nil {
+				order = bytes.Compare(stored.Key()[keyPrefixBytes:], dirty.key)
+			}
+		}
+		if order < 0 {
+			key, value.Exists = stored.Key()[keyPrefixBytes:], true
+			value.Data, err = stored.ValueAndErr()
+		}
+		if err != nil || value.Exists && !visit(key, value.Data) {
+			return err
+		}
+		if order <= 0 {
+			stored.Next()
+		}
+		if order >= 0 {
+			dirty.advance()
+		}
+	}
+	return stored.Error()
+}
+
+func (v *rowView) Close() {
+	if v.referenceCount--; v.referenceCount == 0 {
+		v.replica.store.startGoroutine(v.release)
+	}
+}
+
+func (v *rowView) release() error {
+	v.replica.store.resources.Delete(v)
+	return v.iterator.Close()
+}
+
+// dirtyCursor visits the newest entry of each key of several sorted layers, in key order.
+type dirtyCursor struct {
+	layers       []arena
+	sortedLayers [][]sortItem
+	remaining    [][]sortItem
+	// key is nil after the last entry.
+	key   []byte
+	value model.Value
+}
+
+func (c *dirtyCursor) seekRange(keys storage.KeyRange) {
+	c.remaining = c.remaining[:0]
+	for index, items := range c.sortedLayers {
+		entries := &c.layers[index]
+		c.remaining = append(c.remaining, items[entries.findItem(items, keys.Start):entries.findItem(items, keys.End)])
+	}
+	c.key = nil
+	c.advance()
+}
+
+func (c *dirtyCursor) advance() {
+	previousKey := c.key
+	c.key = nil
+	for index := range c.remaining {
+		for items := &c.remaining[index]; len(*items) > 0; *items = (*items)[1:] {
+			key, value := c.layers[index].getEntry((*items)[0].entry)
+			if bytes.Equal(key, previousKey) {
+				continue
+			}
+			if c.key == nil || bytes.Compare(key, c.key) <= 0 {
+				c.key, c.value = key, value
+			}
+			break
+		}
+	}
+}
