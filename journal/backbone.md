@@ -53,7 +53,9 @@ With 7 simulated nodes, the longest delay was 154 ms for one cut link, and 212 m
 
 The machine's load average was 40-140, so the whole-cluster figures cannot resolve 3%. In overloaded pairs of runs, the median commit
 latency differed by large factors, more often against the backbone: 41 and 5 ms with 5 nodes, and 116 and 2 ms with 40. Those did not
-recur at lower rates: 6.0-11.4 and 6.5-7.3 ms with 5 nodes, and 2.4 ms for both with 30. They were not explained.
+recur at lower rates: 6.0-11.4 and 6.5-7.3 ms with 5 nodes, and 2.4 ms for both with 30. Nor did they recur in two runs in which two 40-node clusters
+saturated the same cores at once: 26-32 ms against 25-30 ms, with 3-7% more CPU, and 9-16 retransmissions on the sampled node.
+So rerouting did not feed on itself there, and other load on the machine is the probable cause.
 
 ## What failed
 
