@@ -40,6 +40,8 @@ typedef Owner {
 Shard shards[2];
 Owner owners[2];
 byte failover_count;
+/* The next leader of OTHER keeps an intent only in memory. */
+bool has_witnessed_intent, has_witness_restarted;
 bool is_resumed, is_commit_called, has_old_owner_commit;
 
 /* For the properties only. */
@@ -57,6 +59,10 @@ bool was_row_taken[2], is_victim, is_reported_aborted, is_committed, is_applied,
 inline fail_over(s) {
 	failover_count++;
 	shards[s].epoch++;
+	WHEN(s == OTHER && has_witnessed_intent, shards[s].is_revoked = true);
+#ifndef BUG_TRUST_RESTARTED_WITNESS
+	WHEN(s == OTHER && has_witness_restarted, shards[s].is_revoked = true);
+#endif
 	WHEN(shards[s].entry == HELD, shards[s].entry = ABSENT);
 	shards[s].is_row_granted = false;
 	shards[s].is_claim_closed = false
@@ -72,8 +78,9 @@ inline revoke(s) {
 inline abort_as_victim() {
 	is_victim = true;
 	shards[OTHER].entry = ABSENT;
+	shards[OTHER].is_claim_closed = true;
 #ifndef BUG_NO_INTENT
-	shards[OTHER].is_revoked = true
+	has_witnessed_intent = true
 #endif
 }
 
@@ -160,6 +167,7 @@ end:
 	SHARD_ACTIONS(OTHER)
 	OWNER_ACTIONS(0)
 	OWNER_ACTIONS(1)
+	:: ACTION(has_witnessed_intent, has_witnessed_intent = false; has_witness_restarted = true)
 	:: ACTION(!is_resumed, is_resumed = true)
 	:: ACTION(!is_commit_called, is_commit_called = true; has_old_owner_commit = !is_resumed)
 	:: ACTION(!is_commit_called && shards[OTHER].entry == HELD, abort_as_victim())

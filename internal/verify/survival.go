@@ -31,6 +31,9 @@ func countSurvival(faults []report.FaultSurvival, attempt *history.Attempt, cloc
 		}
 	}
 	if lastCount != nil {
+		if attempt.Outcome == model.OutcomeOverloaded {
+			atomic.AddInt64(&lastCount.Refused, 1)
+		}
 		switch attempt.Outcome {
 		case model.OutcomeLockLost, model.OutcomeUnavailable, model.OutcomeOverloaded, model.OutcomeUnknown:
 			atomic.AddInt64(&lastCount.Lost, 1)

@@ -20,13 +20,14 @@ const (
 	UnavailableAsDeadlock Bug = "unavailable-as-deadlock" // P8: UNAVAILABLE is reported as DEADLOCK
 	SlowTxnKilled         Bug = "slow-txn-killed"         // P9: shards expire locks of live coordinators
 
-	NoIntent            Bug = "no-intent"              // P4: a victim whose resolver failed may wait again
-	ReclaimGrantedRow   Bug = "reclaim-granted-row"    // P6: a lock is reclaimed after another transaction has held the row
-	ReclaimFromAnyEpoch Bug = "reclaim-from-any-epoch" // P6: a lock is reclaimed after two leader changes
-	ReclaimRevoked      Bug = "reclaim-revoked"        // P6: a lock that the previous leader released is reclaimed
-	ReclaimAfterLookup  Bug = "reclaim-after-lookup"   // P5: a lock is reclaimed after a lookup answered "not committed"
-	ReclaimAfterCommit  Bug = "reclaim-after-commit"   // P5: a committed transaction reclaims its locks, and commits again
-	ObeyOldOwner        Bug = "obey-old-owner"         // P5: a replaced coordinator can release locks
+	NoIntent              Bug = "no-intent"               // P4: a victim whose resolver failed may wait again
+	TrustRestartedWitness Bug = "trust-restarted-witness" // P4: a replica that may have forgotten an intent lets a victim wait again
+	ReclaimGrantedRow     Bug = "reclaim-granted-row"     // P6: a lock is reclaimed after another transaction has held the row
+	ReclaimFromAnyEpoch   Bug = "reclaim-from-any-epoch"  // P6: a lock is reclaimed after two leader changes
+	ReclaimRevoked        Bug = "reclaim-revoked"         // P6: a lock that the previous leader released is reclaimed
+	ReclaimAfterLookup    Bug = "reclaim-after-lookup"    // P5: a lock is reclaimed after a lookup answered "not committed"
+	ReclaimAfterCommit    Bug = "reclaim-after-commit"    // P5: a committed transaction reclaims its locks, and commits again
+	ObeyOldOwner          Bug = "obey-old-owner"          // P5: a replaced coordinator can release locks
 
 	TornSnapshot    Bug = "torn-snapshot"     // P5: a snapshot omits the commits that were in progress at its cut
 	NoCommitHold    Bug = "no-commit-hold"    // P5: a commit starts although a snapshot has been told that it waits

@@ -17,5 +17,6 @@ func (t *txnTable) answerLivenessQuery(query *wire.LivenessQuery) *wire.Liveness
 // answerBlockerQuery counts a withdrawing transaction as ended, because a client that cancels does not wait for the reply.
 func (t *txnTable) answerBlockerQuery(query *wire.BlockerQuery) *wire.BlockerReply {
 	txn := t.find(query.Blocker)
-	return &wire.BlockerReply{Blocked: query.Blocked, Blocker: query.Blocker, IsOpen: txn != nil && !txn.isWithdrawing()}
+	mayBeResumed := txn == nil && query.Blocker.Coordinator != t.coordinatorID // No release is then on its way.
+	return &wire.BlockerReply{Blocked: query.Blocked, Blocker: query.Blocker, IsOpen: mayBeResumed || txn != nil && !txn.isWithdrawing()}
 }

@@ -6,8 +6,6 @@ import (
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/seededbug"
-	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
@@ -68,8 +66,8 @@ func (h detectorHost) findCoordinator(id model.TxnID) uint32 {
 
 // CommitIntent implements deadlock.IntentKeeper.
 func (h detectorHost) CommitIntent(victim model.TxnID, done func()) {
-	kind := seededbug.SelectValue(seededbug.NoIntent, stored.Revoke, stored.SetOwner)
-	h.table.restrictor.propose(kind, victim, h.table.txns.find(victim).State.owner, done)
+	wait, _ := h.table.detector.GetWait(victim)
+	h.table.intents.commitIntent(h.table.txns.find(victim), len(wait.HeldShards) > 1, done)
 }
 
 func (h detectorHost) AppendHolders(holders []model.TxnID, key string) []model.TxnID {

@@ -21,6 +21,8 @@ const (
 type restriction struct {
 	owner     model.Owner
 	isRevoked bool
+	// hasIntent is an isRevoked that only this replica may know of.
+	hasIntent bool
 	// restoredEpoch is the last that restored the locks, or 0. A client knows only the epoch of each grant.
 	restoredEpoch uint64
 }
@@ -31,13 +33,14 @@ type restrictionSet struct {
 	byTxn map[model.TxnID]restriction
 	// prepared is replicatedState.prepared. Those restrictions are never dropped, because they have the current owner.
 	prepared map[model.TxnID][]byte
-	// floor is the highest TxnID.Sequence whose restriction may have been dropped. Each replica advances its own.
+	// floor is the highest TxnID.Sequence whose restriction may have been dropped or missed. Each replica advances its own.
 	floor uint64
 }
 
 func (s *restrictionSet) add(id model.TxnID, added restriction) {
 	merged := s.byTxn[id]
 	merged.isRevoked = merged.isRevoked || added.isRevoked
+	merged.hasIntent = merged.hasIntent || added.hasIntent
 	merged.restoredEpoch = max(merged.restoredEpoch, added.restoredEpoch)
 	merged.owner = s.getLatestOwner(id, added.owner)
 	if len(s.byTxn) >= maxRestrictionCount {
@@ -63,7 +66,7 @@ func (s *restrictionSet) dropExpired(now model.Timestamp) {
 }
 
 func (s *restrictionSet) mayBeRevoked(id model.TxnID) bool {
-	return s.byTxn[id].isRevoked || id.Sequence <= s.floor
+	return s.byTxn[id].isRevoked || s.byTxn[id].hasIntent || id.Sequence <= s.floor
 }
 
 func (s *restrictionSet) isReplaced(id model.TxnID, owner model.Owner) bool {
@@ -83,7 +86,7 @@ func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 	batch = stored.AppendCommand(batch, c, stored.SetClaimFloor, model.TxnID{}, body)
 	for _, id := range sortTxnIDs(s.byTxn) {
 		kind, saved := stored.SetOwner, s.byTxn[id]
-		if saved.isRevoked {
+		if saved.isRevoked || saved.hasIntent {
 			kind = stored.Revoke
 		}
 		*body = stored.Body{Number: saved.restoredEpoch, Data: stored.EncodeOwner(saved.owner)}
@@ -105,8 +108,8 @@ func (r *restrictor) propose(kind stored.Kind, id model.TxnID, owner model.Owner
 	r.proposer.propose(kind, id, &stored.Body{Data: stored.EncodeOwner(owner)})
 }
 
-func (r *restrictor) proposeLazily(kind stored.Kind, id model.TxnID, body *stored.Body) {
-	r.onApplied = append(r.onApplied, func() {})
+func (r *restrictor) proposeLazily(kind stored.Kind, id model.TxnID, body *stored.Body, done func()) {
+	r.onApplied = append(r.onApplied, done)
 	r.proposer.proposeLazily(kind, id, body)
 }
 
@@ -119,7 +122,7 @@ func (r *restrictor) finishCommand() {
 // revokeLazily revokes txn before any later command of this table takes effect.
 func (r *restrictor) revokeLazily(txn *transaction) {
 	if !r.set.byTxn[txn.ID].isRevoked {
-		r.proposeLazily(stored.Revoke, txn.ID, &stored.Body{})
+		r.proposeLazily(stored.Revoke, txn.ID, &stored.Body{}, func() {})
 	}
 }
 

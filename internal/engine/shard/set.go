@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -70,6 +71,8 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return s.deliverSnapshotRead(r, from, envelope)
 	case r != nil && r.table != nil && r.table.snapshots.mustDefer(envelope):
 		r.table.snapshots.holds.deferMessage(from, envelope)
+	case r != nil && envelope.Kind == wire.KindIntent:
+		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Intent), func(intent *wire.Intent) { r.witnessIntent(from, intent) })
 	case r != nil && envelope.Kind == wire.KindClaim && (r.opening != nil || r.isServing()):
 		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Claim), r.receiveClaim)
 	case r != nil && r.opening != nil:
@@ -108,6 +111,9 @@ func (s *Set) Flush() bool {
 func (s *Set) HandleLinkReset(peer model.NodeID) {
 	for t := range s.listTables {
 		t.detector.Repair()
+		if slices.Contains(t.replica.group.GetReplicaNodes(), peer) {
+			t.intents.clearWitnesses()
+		}
 		s.options.Context.Send(peer, wire.RouteAllLoops, new(s.getLeaderInfo(t.env.shard)))
 	}
 }

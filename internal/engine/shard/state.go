@@ -25,7 +25,10 @@ type replicatedState struct {
 	// epoch is that of the last lock table that may have opened, or 0.
 	epoch        uint64
 	restrictions restrictionSet
-	restore      model.RestoreState
+	witnesses    stored.Witnesses
+	// witnessID is not replicated. It is random, and ends with the intents in restrictions, at a restart or a snapshot.
+	witnessID uint64
+	restore   model.RestoreState
 	// recentCommits has the commits that are not yet in system records.
 	recentCommits []model.TxnID
 }
@@ -70,6 +73,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.Open:
 		handover := state.handover
 		state.handover = nil
+		state.endWitnesses(handover == nil)
 		return r.handleOpenApplied(r.buffers.decodeBody(body).Number, handover)
 	case stored.Handover:
 		state.handover = body
@@ -102,6 +106,8 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		decoded := r.buffers.decodeBody(body)
 		state.restrictions.add(txn,
 			restriction{owner: stored.DecodeOwner(decoded.Data), restoredEpoch: decoded.Number, isRevoked: kind == stored.Revoke})
+	case stored.SetWitnesses:
+		return codec.Unmarshal(r.buffers.decodeBody(body).Data, &state.witnesses)
 	case stored.SetEpoch:
 		state.epoch = r.buffers.decodeBody(body).Number
 	case stored.SetClaimFloor:
@@ -155,6 +161,7 @@ func (r *replica) SaveState() []byte {
 	if r.state.restore.Phase != model.RestoreNone {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetRestoreState, model.TxnID{}, &stored.RestoreStep{State: r.state.restore})
 	}
+	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetWitnesses, model.TxnID{}, &stored.Body{Data: codec.Marshal(&r.state.witnesses)})
 	if r.state.handover != nil {
 		appendAll(stored.Handover, map[model.TxnID][]byte{{}: r.state.handover})
 	}

@@ -45,6 +45,7 @@ type table struct {
 	sweeper     *livenessSweeper
 	restrictor  *restrictor
 	claims      *claimKeeper
+	intents     *intentKeeper
 	restores    *restoreKeeper
 	snapshots   *snapshotCutter
 }
@@ -93,6 +94,10 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.sweeper = &livenessSweeper{
 		env: env, txns: txns, releaser: t.releaser, primary: t.primary, participant: t.participant, isServing: r.isServing,
 	}
+	t.intents = &intentKeeper{
+		env: env, state: &r.state, restrictor: t.restrictor, getReplicaNodes: r.group.GetReplicaNodes,
+		pending: map[model.TxnID]*pendingIntent{},
+	}
 	t.claims = &claimKeeper{
 		env: env, txns: txns, detector: t.detector, waits: t.waits, period: reclaims, restrictor: t.restrictor, sendReply: r.sendClaimReply,
 	}
@@ -131,6 +136,8 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(c, payload, new(wire.LivenessReply), t.sweeper.handleReply)
 	case wire.KindBlockerReply:
 		return wire.Handle(c, payload, new(wire.BlockerReply), t.noWait.handleReply)
+	case wire.KindIntentAck:
+		return wire.Handle(c, payload, new(wire.IntentAck), t.intents.handleAck)
 	case wire.KindDecision:
 		return wire.Handle(c, payload, new(wire.Decision), t.participant.handleDecision)
 	case wire.KindDecisionAck:
@@ -172,6 +179,8 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 		t.participant.finishCommitPrepared(txn)
 	case stored.Fence, stored.Certify:
 		t.victims.finishCommand()
+	case stored.SetWitnesses:
+		t.intents.proposedIDs = nil
 	case stored.Revoke, stored.SetOwner:
 		t.restrictor.finishCommand()
 	case stored.CutSnapshot, stored.SealSnapshot:

@@ -24,7 +24,9 @@ type Kind uint8
 const FirstReplicationKind Kind = 128
 
 // IsUrgent reports whether a message of this kind may be on the critical path of a cycle's resolution.
-func (k Kind) IsUrgent() bool { return k == KindShardDetection || k == KindCoordinatorDetection }
+func (k Kind) IsUrgent() bool {
+	return k == KindShardDetection || k == KindCoordinatorDetection || k == KindIntent || k == KindIntentAck
+}
 
 // Message is a payload with a Kind.
 type Message interface {

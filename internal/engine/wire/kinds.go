@@ -15,6 +15,8 @@ const (
 	KindLeaderQuery
 	KindBlockerReply
 	KindClaim
+	KindIntent
+	KindIntentAck
 	KindSnapshotControl
 	KindCommitHoldReply
 	KindSnapshotRead

@@ -19,6 +19,7 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 		body    func(*script)
 	}{
 		{seededbug.TwoVictims, verify.P4, runOverlappingResolutions},
+		{seededbug.TrustRestartedWitness, verify.P4, runWitnessRestart},
 		{seededbug.NoIntent, verify.P4, runResolverCrashAfterDecision},
 		{seededbug.ReclaimGrantedRow, verify.P6, runLateClaimAfterAnotherCommit},
 		{seededbug.ReclaimFromAnyEpoch, verify.P6, runClaimAfterTwoFailovers},

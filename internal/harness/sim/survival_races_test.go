@@ -29,6 +29,8 @@ var survivalScripts = map[string]func(*script){
 	"ResumedCommitAppliesOnce":            runResumesDuringCommit,
 	"CommitIsNotRepeatedAfterFailover":    runFailoverAfterCommit,
 	"ReplacedCoordinatorAbortsNoPrepare":  runReleaseAfterResumedPrepare,
+	"WitnessRefusesVictim":                func(s *script) { s.crashAfterWitnessedDecision(2) },
+	"RestartedWitnessRefusesVictim":       runWitnessRestart,
 	"ResumeAfterExpiryFails":              runResumeAfterExpiry,
 	"PinnedEdgeChangesOwner":              runResumeWhilePinned,
 }
@@ -107,6 +109,31 @@ func runResolverCrashAfterDecision(s *script) {
 	s.requireOutcome(model.OutcomeCommitted, survivor)
 	s.requireOutcome(model.OutcomeLockLost, victim)
 	s.requireVictimCount(1)
+}
+
+func runWitnessRestart(s *script) { s.crashAfterWitnessedDecision(2, 3, 4) }
+
+// crashAfterWitnessedDecision restarts replicas of the resolver while the victim's intent is in no Raft log.
+func (s *script) crashAfterWitnessedDecision(nodes ...model.NodeID) {
+	for range 2 { // These resolutions list the witnesses, and find them responsive.
+		_, survivor := s.closePair()
+		s.requireOutcome(model.OutcomeCommitted, survivor)
+	}
+	s.runFor(time.Second)
+	victim, _, replies := s.withholdPinReply()
+	s.runFor(settleTime / 4)
+	releases, heal := s.withholdMessages(2, anyNode, "VictimRelease"), s.startFault(isolateNode, 2)
+	replies.deliverMessages()
+	s.waitUntil("a durable abort record", func() bool {
+		return s.locks.victims[victim.Txn] != nil && s.locks.victims[victim.Txn].evidence.isDurable()
+	})
+	for _, node := range nodes {
+		s.startFault((*faultInjector).crashNode, node)()
+	}
+	heal()
+	s.runFor(settleTime)
+	releases.removeInterceptor()
+	s.requireOutcome(model.OutcomeLockLost, victim)
 }
 
 func runClaimOfExpiredLock(s *script) {

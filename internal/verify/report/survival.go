@@ -21,6 +21,8 @@ type FaultSurvival struct {
 type SurvivalCount struct {
 	Total int64 `json:"total"`
 	Lost  int64 `json:"lost"`
+	// Refused is the part of Lost that ended as OVERLOADED, before any lock.
+	Refused int64 `json:"refused"`
 }
 
 // String returns the lost and total counts, and the share that survived.

@@ -56,6 +56,8 @@ const (
 	// SetEpoch (Number: epoch) and SetClaimFloor (Number: TxnID.Sequence) occur only in saved states.
 	SetEpoch      Kind = 17
 	SetClaimFloor Kind = 18
+	// SetWitnesses (Data: Witnesses) lasts until the next Open.
+	SetWitnesses Kind = 25
 	// CutSnapshot (a Cut instead of a Body) pins the rows for the snapshot that the TxnID names, and SealSnapshot makes them readable.
 	CutSnapshot  Kind = 19
 	SealSnapshot Kind = 20

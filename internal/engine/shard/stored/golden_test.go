@@ -85,6 +85,7 @@ func TestCommandsMatchGoldenBytes(t *testing.T) {
 		"KeepEvidence":   {KeepEvidence, &Body{Number: 2005, Data: []byte("evidence")}},
 		"Revoke":         {Revoke, &Body{}},
 		"SetOwner":       {SetOwner, &Body{Data: EncodeOwner(sampleOwner)}},
+		"SetWitnesses":   {SetWitnesses, &Body{Data: codec.Marshal(&Witnesses{MaxSequence: 27, IDs: []uint64{28}})}},
 		"SetEpoch":       {SetEpoch, &Body{Number: 25}},
 		"SetClaimFloor":  {SetClaimFloor, &Body{Number: 26}},
 		"SetRetention": {SetRetention, &Body{Data: codec.Marshal(&Retention{

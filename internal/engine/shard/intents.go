@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// witnessPeriod is how far stored.Witnesses.MaxSequence is ahead of the leader's Timestamp. It affects no promise.
+const witnessPeriod = uint64(10 * time.Second)
+
+// intentKeeper makes sure, before a victim's abort, that no later epoch lets it wait again.
+//
+// An intent is complete when its stored.Revoke command is applied, or when every replica has it in memory.
+// The second takes a round trip, like the pins, and no sync. See journal/surviving-transactions.md.
+type intentKeeper struct {
+	env             *environment
+	state           *replicatedState
+	restrictor      *restrictor
+	getReplicaNodes func() []model.NodeID
+
+	// pending has the intents whose command is not applied.
+	pending map[model.TxnID]*pendingIntent
+	// proposedIDs is set while a stored.SetWitnesses command is not applied. The next leader may find either list.
+	proposedIDs []uint64
+	// areWitnessesResponsive means that they completed the last intent, so the next command can wait for the certificate's entry.
+	areWitnessesResponsive bool
+}
+
+type pendingIntent struct {
+	witnessIDs []uint64
+	done       func() // nil once called
+}
+
+// commitIntent asks no witness for a victim that needs fences, since those take a Raft round anyway.
+func (k *intentKeeper) commitIntent(victim *transaction, needsFences bool, done func()) {
+	id, kind := victim.ID, seededbug.SelectValue(seededbug.NoIntent, stored.Revoke, stored.SetOwner)
+	if needsFences || seededbug.IsActive(seededbug.NoIntent) {
+		k.restrictor.propose(kind, id, victim.State.owner, done)
+		return
+	}
+	intent := &pendingIntent{done: done}
+	k.pending[id] = intent
+	onApplied := func() {
+		delete(k.pending, id)
+		k.completeIntent(intent, false)
+	}
+	if k.areWitnessesResponsive && id.Sequence <= k.state.witnesses.MaxSequence {
+		k.restrictor.proposeLazily(kind, id, &stored.Body{Data: stored.EncodeOwner(victim.State.owner)}, onApplied)
+	} else {
+		k.restrictor.propose(kind, id, victim.State.owner, onApplied)
+	}
+	for _, node := range k.getReplicaNodes() {
+		k.env.context.Send(node, wire.Route(k.env.shard), &wire.Intent{Victim: id, Epoch: k.state.epoch})
+	}
+}
+
+func (k *intentKeeper) completeIntent(intent *pendingIntent, isWitnessed bool) {
+	if done := intent.done; done != nil {
+		intent.done, k.areWitnessesResponsive = nil, isWitnessed
+		done()
+	}
+}
+
+func (k *intentKeeper) handleAck(ack *wire.IntentAck) {
+	intent, listed := k.pending[ack.Victim], &k.state.witnesses
+	if intent == nil || slices.Contains(intent.witnessIDs, ack.WitnessID) {
+		return
+	}
+	intent.witnessIDs = append(intent.witnessIDs, ack.WitnessID)
+	isMissing := func(id uint64) bool { return !slices.Contains(intent.witnessIDs, id) }
+	if ack.Victim.Sequence <= listed.MaxSequence && !slices.ContainsFunc(listed.IDs, isMissing) && !slices.ContainsFunc(k.proposedIDs, isMissing) {
+		k.completeIntent(intent, true)
+	}
+	if len(intent.witnessIDs) == len(k.getReplicaNodes()) && k.proposedIDs == nil {
+		k.renewWitnesses(slices.Sorted(slices.Values(intent.witnessIDs)))
+	}
+}
+
+// renewWitnesses may replace the list, because the commands of all earlier intents precede the new one in the log.
+func (k *intentKeeper) renewWitnesses(ids []uint64) {
+	now, listed := uint64(k.env.context.NextTimestamp()), &k.state.witnesses
+	if listed.MaxSequence < now+witnessPeriod/2 || !slices.Equal(listed.IDs, ids) {
+		k.proposeWitnesses(&stored.Witnesses{MaxSequence: now + witnessPeriod, IDs: ids})
+	}
+}
+
+// clearWitnesses runs when a replica may have restarted. As the next leader, it would otherwise refuse all claims.
+func (k *intentKeeper) clearWitnesses() {
+	if k.state.witnesses.MaxSequence != 0 && k.proposedIDs == nil {
+		k.proposeWitnesses(&stored.Witnesses{IDs: []uint64{}})
+	}
+}
+
+func (k *intentKeeper) proposeWitnesses(witnesses *stored.Witnesses) {
+	k.proposedIDs = witnesses.IDs
+	k.restrictor.proposer.proposeLazily(stored.SetWitnesses, model.TxnID{}, &stored.Body{Data: codec.Marshal(witnesses)})
+}
+
+// witnessIntent ignores the intent of an epoch whose end this replica has applied, and may have checkpointed.
+func (r *replica) witnessIntent(leader model.NodeID, intent *wire.Intent) {
+	if intent.Epoch == r.state.epoch {
+		r.state.restrictions.add(intent.Victim, restriction{hasIntent: true})
+		r.context.Send(leader, wire.Route(r.id), &wire.IntentAck{Victim: intent.Victim, WitnessID: r.getWitnessID()})
+	}
+}
+
+func (r *replica) getWitnessID() uint64 {
+	if r.state.witnessID == 0 {
+		r.state.witnessID = r.context.Random.Uint64() | 1
+	}
+	return r.state.witnessID
+}
+
+// endWitnesses runs at each stored.Open. A replica that is not listed may have missed an
+// intent of a lost table, so it treats every transaction that could have had one as revoked.
+func (s *replicatedState) endWitnesses(isTableLost bool) {
+	if isTableLost && !slices.Contains(s.witnesses.IDs, s.witnessID) && !seededbug.IsActive(seededbug.TrustRestartedWitness) {
+		s.restrictions.floor = max(s.restrictions.floor, s.witnesses.MaxSequence)
+	}
+	s.witnesses = stored.Witnesses{}
+}
