@@ -123,6 +123,7 @@ func (s *script) crashAfterWitnessedDecision(nodes ...model.NodeID) {
 	victim, _, replies := s.withholdPinReply()
 	s.runFor(settleTime / 4)
 	releases, heal := s.withholdMessages(2, anyNode, "VictimRelease"), s.startFault(isolateNode, 2)
+	s.getNode(2).disk.SetStalled(true) // The event log still syncs.
 	replies.deliverMessages()
 	s.waitUntil("a durable abort record", func() bool {
 		return s.locks.victims[victim.Txn] != nil && s.locks.victims[victim.Txn].evidence.isDurable()
