@@ -10,10 +10,15 @@ const (
 	singleFanOutCost = budgetWindow / 32
 	sharedFanOutCost = budgetWindow / 4
 	wideFanOutCost   = budgetWindow / 2
+	maxWideHolders   = 128
 	minReportCost    = budgetWindow / 8
 	// costPerEntry, for each holder or wait, takes over on locks with thousands of them.
 	costPerEntry = 10 * time.Microsecond
 )
+
+// maxSharedFanOuts limits a lock with several holders between two suspensions, however slowly it sends.
+// An overloaded host could otherwise stay within every rate, and never start a sweep.
+const maxSharedFanOuts = 8
 
 // budget is a token bucket, stored as the time at which it is full again.
 type budget struct {
@@ -34,8 +39,10 @@ type lockBudgets struct {
 
 func (v *vertex) getFanOutCost() time.Duration {
 	switch {
+	case v.holderCount > maxWideHolders:
+		return max(budgetWindow, time.Duration(v.holderCount)*costPerEntry)
 	case v.isWidelyShared():
-		return max(wideFanOutCost, time.Duration(v.holderCount)*costPerEntry)
+		return wideFanOutCost
 	case v.holderCount > 1:
 		return sharedFanOutCost
 	}

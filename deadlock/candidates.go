@@ -24,7 +24,7 @@ func (d *Detector) submitCandidate(members []member) {
 func (n *candidate) deliver(d *Detector) {
 	if r := d.addResolution(n.members); r != nil {
 		if len(r.victim.resolutions) == 1 {
-			d.presumeVictim(r.victim)
+			d.presumeVictim(r.victim, 0)
 		}
 		d.startAttempt(r)
 	}
@@ -64,10 +64,10 @@ func (d *Detector) addResolution(cycle []member) *resolution {
 // presumeVictim makes probes and sweeps ignore wait, because every cycle through it is about to be broken.
 // The presumption ends when the resolution fails, or at a timeout from its start: a resolution
 // that waits for an unreachable shard must not hide another cycle through the same wait.
-func (d *Detector) presumeVictim(wait *waitState) {
+func (d *Detector) presumeVictim(wait *waitState, extraTime time.Duration) {
 	if !d.isPresumedVictim(wait) {
-		wait.presumedVictimUntil = d.host.Now() + presumedVictimTimeout
-		d.scheduleRetry(wait, presumedVictimTimeout)
+		wait.presumedVictimUntil = d.host.Now() + presumedVictimTimeout + extraTime
+		d.scheduleRetry(wait, presumedVictimTimeout+extraTime)
 	}
 }
 

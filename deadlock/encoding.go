@@ -38,6 +38,7 @@ const (
 	kindPlannedGrants
 	kindSweepOffer
 	kindSweepOfferReply
+	kindClaimRenewal
 )
 
 var bodyConstructors = [...]func() messageBody{
@@ -63,6 +64,7 @@ var bodyConstructors = [...]func() messageBody{
 	kindPlannedGrants:   func() messageBody { return new(plannedGrants) },
 	kindSweepOffer:      func() messageBody { return new(sweepOffer) },
 	kindSweepOfferReply: func() messageBody { return new(sweepOfferReply) },
+	kindClaimRenewal:    func() messageBody { return new(claimRenewal) },
 }
 
 func (*probe) getKind() messageKind           { return kindProbe }
@@ -87,6 +89,7 @@ func (*routedProbe) getKind() messageKind     { return kindRoutedProbe }
 func (*plannedGrants) getKind() messageKind   { return kindPlannedGrants }
 func (*sweepOffer) getKind() messageKind      { return kindSweepOffer }
 func (*sweepOfferReply) getKind() messageKind { return kindSweepOfferReply }
+func (*claimRenewal) getKind() messageKind    { return kindClaimRenewal }
 
 // AppendBinary appends the encoding of the message to buffer.
 func (m *Message) AppendBinary(buffer []byte) ([]byte, error) {

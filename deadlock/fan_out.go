@@ -43,7 +43,7 @@ func (l *waitLocation) deliver(d *Detector) {
 
 // admitFanOut reports whether lock may probe its holders now. If not, it suspends lock.
 func (d *Detector) admitFanOut(lock *vertex) bool {
-	if lock.suspension.isSuspended || lock.budgets.fanOuts.getDelay(d.host.Now()) > 0 {
+	if lock.suspension.isSuspended || lock.sharedFanOutCount >= maxSharedFanOuts || lock.budgets.fanOuts.getDelay(d.host.Now()) > 0 {
 		d.suspendProbes(lock)
 		return false
 	}
@@ -54,6 +54,9 @@ func (d *Detector) admitFanOut(lock *vertex) bool {
 func (d *Detector) fanOut(lock *vertex, template probe) {
 	d.probeHolders(lock, template)
 	lock.budgets.fanOuts.addExpense(d.host.Now(), lock.getFanOutCost())
+	if lock.holderCount > 1 {
+		lock.sharedFanOutCount++
+	}
 }
 
 // probeHolders sends a copy of template along every edge that may leave lock, its source.

@@ -52,7 +52,7 @@ func (d *Detector) startQueuedAttempt(r *resolution) (isStarted bool) {
 	}
 	r.isQueued = false
 	if r.attemptCount == 0 {
-		d.presumeVictim(r.victim)
+		d.presumeVictim(r.victim, 0)
 	}
 	d.startAttempt(r)
 	return true

@@ -23,7 +23,7 @@ func (p *routedProbe) deliver(d *Detector) {
 		return
 	}
 	if index == 0 {
-		d.presumeVictim(wait)
+		d.presumeVictim(wait, min(p.expectedDelay, maxExpectedDuration))
 	}
 	nextIndex := min(index+(count+maxRoutedHops-1)/maxRoutedHops, count)
 	d.send(p.members[nextIndex%count].shard, &routedProbe{members: p.members, index: uint32(nextIndex)})

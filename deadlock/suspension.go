@@ -10,6 +10,9 @@ const (
 	maxSweepJitter = 2 * time.Millisecond
 	// claimTimeout is how long a lock waits for the end of a sweep whose shard is slow or has failed.
 	claimTimeout = 500 * time.Millisecond
+	// maxSweepAttempts is how often a widely shared lock sweeps in vain before it resumes anyway. Sweeps
+	// time out behind a backlog of probes, and resuming at once would add to that backlog.
+	maxSweepAttempts = 4
 	// maxOpenSweeps bounds suspension.openSweeps, since the end of a sweep can be lost.
 	maxOpenSweeps = 32
 )
@@ -18,7 +21,7 @@ const (
 //
 //	probing ---- over budget, or on several cycles ----> suspended --+ at pausedUntil, otherwise:
 //	probing <-- at pausedUntil, if within budget and --- suspended <-+ starts a sweep
-//	            needsSweep is not set
+//	            no further sweep is needed
 //
 // A suspended lock still rises above each probe that arrives, but sends none. It launches one when it
 // resumes, so a sweep that fails or plans wrongly can delay the detection of a cycle, and cannot prevent it.
@@ -26,6 +29,8 @@ type suspension struct {
 	isSuspended bool
 	// needsSweep is set if the lock has withheld a probe since it last reported to a sweep.
 	needsSweep bool
+	// remainingAttempts is positive until a sweep of the lock is complete, or maxSweepAttempts have been made.
+	remainingAttempts int8
 	// claim is the sweep that the lock is part of, if isClaimed is set and pausedUntil has not passed.
 	isClaimed bool
 	claim     sweepID
@@ -45,6 +50,9 @@ func (s *suspension) wasClaimedBy(id sweepID) bool {
 // suspendProbes records that lock withholds a probe.
 func (d *Detector) suspendProbes(lock *vertex) {
 	lock.suspension.needsSweep = true
+	if lock.isWidelyShared() {
+		lock.suspension.remainingAttempts = maxSweepAttempts
+	}
 	d.deferLaunch(lock)
 }
 
@@ -74,11 +82,12 @@ func (d *Detector) resumeOrSweep(lock *vertex) {
 	switch {
 	case d.host.Now() < s.pausedUntil:
 		d.scheduleResumption(lock)
-	case s.needsSweep || lock.budgets.fanOuts.getDelay(d.host.Now()) > 0:
+	case s.needsSweep || s.remainingAttempts > 0 || lock.budgets.fanOuts.getDelay(d.host.Now()) > 0:
+		s.remainingAttempts = max(s.remainingAttempts-1, 0)
 		d.startSweep(lock)
 		d.scheduleResumption(lock)
 	default:
-		s.isSuspended, lock.branchedReturnCount = false, 0
+		s.isSuspended, lock.branchedReturnCount, lock.sharedFanOutCount = false, 0, 0
 		d.fanOut(lock, lock.makeProbe())
 	}
 }
@@ -103,6 +112,14 @@ func (d *Detector) claimLock(lock *vertex, id sweepID) {
 	s.openSweeps = append(s.openSweeps[max(len(s.openSweeps)+1-maxOpenSweeps, 0):], id)
 }
 
+func (r *claimRenewal) deliver(d *Detector) {
+	for _, claimed := range r.locks {
+		if lock := d.sweptVertices[claimed.number]; lock != nil && lock.suspension.isClaimed && lock.suspension.claim == r.sweep {
+			lock.suspension.pausedUntil = d.host.Now() + claimTimeout
+		}
+	}
+}
+
 // deliver applies the ranks even after a claim has expired, since raising a rank is always safe.
 func (e *sweepEnd) deliver(d *Detector) {
 	for _, planned := range e.locks {
@@ -112,6 +129,9 @@ func (e *sweepEnd) deliver(d *Detector) {
 		}
 		s := &lock.suspension
 		s.openSweeps = deleteElement(s.openSweeps, e.sweep)
+		if e.isComplete {
+			s.remainingAttempts = 0
+		}
 		if s.isClaimed && s.claim == e.sweep {
 			s.isClaimed, s.pausedUntil = false, d.host.Now()+min(e.cooldown, maxCooldown)
 			if s.isSuspended {

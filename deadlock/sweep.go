@@ -25,9 +25,11 @@ type sweep struct {
 	roots []vertexID
 	offer mergeOffer
 
-	requests     requestBatcher
-	lastReportAt time.Duration
-	graph        sweptGraph
+	requests        requestBatcher
+	exhaustedShards map[ShardID]bool
+	lastReportAt    time.Duration
+	hasTimedOut     bool
+	graph           sweptGraph
 
 	// plan is the latest plan, or nil. isPlanStale is set if a lock has been reported since it began.
 	plan        *plan
@@ -38,13 +40,14 @@ type sweep struct {
 func (d *Detector) startSweep(root *vertex) {
 	now := d.host.Now()
 	s := &sweep{
-		detector:     d,
-		id:           sweepID{startedAt: Timestamp(now + d.clockOffset), shard: d.options.Shard, number: uint32(d.takeNumber())},
-		startedAt:    now,
-		roots:        []vertexID{root.id},
-		requests:     requestBatcher{unsent: map[ShardID]*sweepRequest{d.options.Shard: {}}},
-		lastReportAt: now,
-		graph:        newSweptGraph(),
+		detector:        d,
+		id:              sweepID{startedAt: Timestamp(now + d.clockOffset), shard: d.options.Shard, number: uint32(d.takeNumber())},
+		startedAt:       now,
+		roots:           []vertexID{root.id},
+		requests:        requestBatcher{unsent: map[ShardID]*sweepRequest{d.options.Shard: {}}},
+		exhaustedShards: map[ShardID]bool{},
+		lastReportAt:    now,
+		graph:           newSweptGraph(),
 	}
 	d.sweeps[s.id] = s
 	s.scheduleCheck(minCheckInterval)
@@ -85,6 +88,10 @@ func (s *sweep) addReport(report *sweepReport) {
 	if report.isLast {
 		s.requests.markAnswered(report.shard)
 	}
+	if report.isExhaustive {
+		s.exhaustedShards[report.shard] = true
+		s.requests.getNextRequest(report.shard).waiters = nil
+	}
 	if report.hasOlderSweep {
 		s.offerRoots(report.olderSweep)
 	}
@@ -93,8 +100,10 @@ func (s *sweep) addReport(report *sweepReport) {
 
 func (s *sweep) requestHeldLocks(waiter *reportedWait) {
 	for _, shard := range waiter.heldShards {
-		request := s.requests.getNextRequest(shard)
-		request.waiters = append(request.waiters, waiter.wait.Txn)
+		if !s.exhaustedShards[shard] {
+			request := s.requests.getNextRequest(shard)
+			request.waiters = append(request.waiters, waiter.wait.Txn)
+		}
 	}
 }
 
@@ -114,26 +123,37 @@ func (s *sweep) getMinWaitAge() time.Duration {
 	return max(s.detector.host.Now()-s.startedAt-maxMergeAge, 0)
 }
 
-func (s *sweep) scheduleCheck(delay time.Duration) {
-	d := s.detector
-	d.schedule(delay, func() {
-		if !s.isRunning() {
-			return
-		}
-		s.scheduleCheck(min(2*delay, maxCheckInterval))
-		if s.offer.isPending {
-			s.lastReportAt = d.host.Now()
-			return
-		}
-		// PinDuration exceeds a round trip, and a report waits at most budgetWindow for its budget.
-		if d.host.Now()-s.lastReportAt > d.options.PinDuration+budgetWindow {
-			clear(s.requests.unsent)
-		}
-		// While most shards are still answering, a plan would see only a sample, and choose more victims.
-		if s.requests.hasNarrowed() || delay == maxCheckInterval {
-			s.planOrFinish()
+func (s *sweep) scheduleCheck(interval time.Duration) {
+	s.detector.schedule(interval, func() {
+		if s.isRunning() {
+			s.scheduleCheck(min(2*interval, maxCheckInterval))
+			s.checkProgress(interval)
 		}
 	})
+}
+
+func (s *sweep) checkProgress(interval time.Duration) {
+	d := s.detector
+	now := d.host.Now()
+	age, silence := now-s.startedAt, now-s.lastReportAt
+	if age > maxCheckInterval && age < s.graph.getExpectedDuration() {
+		for shard, locks := range s.graph.listShards {
+			d.send(shard, &claimRenewal{sweep: s.id, locks: locks})
+		}
+	}
+	if s.offer.isPending {
+		s.lastReportAt = now
+		return
+	}
+	// PinDuration exceeds a round trip, and a report waits at most budgetWindow for its budget.
+	if s.isCollecting() && silence > d.options.PinDuration+budgetWindow {
+		s.hasTimedOut = true
+		clear(s.requests.unsent)
+	}
+	// While most shards are still answering, a plan would see only a sample, and choose more victims.
+	if s.requests.hasNarrowed() || silence >= interval || age > claimTimeout {
+		s.planOrFinish()
+	}
 }
 
 // planOrFinish plans if the graph has grown, and otherwise ends a sweep that awaits no report.
@@ -164,25 +184,17 @@ func (s *sweep) finish() {
 	if s.plan != nil {
 		s.plan.raiseRanks(s.graph.locks, s.detector.options.Random)
 	}
-	s.releaseLocks(minCooldown + time.Duration(s.graph.entryCount)*cooldownPerEntry +
-		time.Duration(s.requests.sentCount)*cooldownPerRequest)
+	cooldown := minCooldown + time.Duration(s.graph.entryCount)*cooldownPerEntry + time.Duration(s.requests.sentCount)*cooldownPerRequest
+	s.releaseLocks(cooldown, !s.hasTimedOut)
 }
 
 // cancel leaves the sweep that replaces s the time to claim its locks.
-func (s *sweep) cancel() { s.releaseLocks(s.detector.getMergeTimeout(s.id)) }
+func (s *sweep) cancel() { s.releaseLocks(s.detector.getMergeTimeout(s.id), false) }
 
-func (s *sweep) releaseLocks(cooldown time.Duration) {
+func (s *sweep) releaseLocks(cooldown time.Duration, isComplete bool) {
 	assertInvariant(s.isRunning(), "a sweep ends twice")
 	delete(s.detector.sweeps, s.id)
-	var shards []ShardID
-	locks := map[ShardID][]rankedLock{}
-	for _, lock := range s.graph.locks {
-		if locks[lock.shard] == nil {
-			shards = append(shards, lock.shard)
-		}
-		locks[lock.shard] = append(locks[lock.shard], lock.rankedLock)
-	}
-	for _, shard := range shards {
-		s.detector.send(shard, &sweepEnd{sweep: s.id, cooldown: cooldown, locks: locks[shard]})
+	for shard, locks := range s.graph.listShards {
+		s.detector.send(shard, &sweepEnd{sweep: s.id, cooldown: cooldown, locks: locks, isComplete: isComplete})
 	}
 }

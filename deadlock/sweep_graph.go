@@ -1,6 +1,16 @@
 package deadlock
 
-import "github.com/edgechase/edgechase/deadlock/internal/acyclic"
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/deadlock/internal/acyclic"
+)
+
+// The timeouts for a large graph grow with its size. Repeating work that is only slow would slow it further.
+const (
+	expectedDurationPerEntry = 4 * time.Microsecond
+	maxExpectedDuration      = time.Second
+)
 
 // sweptGraph joins the holders and the waits in a sweep's reports into edges.
 // The reports were made at different times, so its cycles are only hints.
@@ -33,6 +43,27 @@ type sweptTxn struct {
 
 func newSweptGraph() sweptGraph {
 	return sweptGraph{vertices: map[vertexID]acyclic.Vertex{}, txns: map[TxnID]*sweptTxn{}}
+}
+
+func (g *sweptGraph) getExpectedDuration() time.Duration {
+	return min(time.Duration(g.entryCount)*expectedDurationPerEntry, maxExpectedDuration)
+}
+
+// listShards yields each shard that has reported locks, with those locks.
+func (g *sweptGraph) listShards(yield func(ShardID, []rankedLock) bool) {
+	var shards []ShardID
+	locks := map[ShardID][]rankedLock{}
+	for _, lock := range g.locks {
+		if locks[lock.shard] == nil {
+			shards = append(shards, lock.shard)
+		}
+		locks[lock.shard] = append(locks[lock.shard], lock.rankedLock)
+	}
+	for _, shard := range shards {
+		if !yield(shard, locks[shard]) {
+			return
+		}
+	}
 }
 
 // addLock adds a report of shard, and calls onNewWaiter for the first reported wait of each transaction.

@@ -37,6 +37,8 @@ type sweepReport struct {
 	shard  ShardID
 	locks  []reportedLock
 	isLast bool
+	// isExhaustive is set if the sweep has claimed every contended lock of the shard, and need not ask it again.
+	isExhaustive bool
 	// olderSweep, if hasOlderSweep is set, has claimed a lock that the report therefore omits.
 	hasOlderSweep bool
 	olderSweep    sweepID
@@ -68,6 +70,14 @@ type sweepEnd struct {
 	// cooldown is how long the locks neither start a sweep nor resume.
 	cooldown time.Duration
 	locks    []rankedLock
+	// isComplete is set if every request of the sweep was answered.
+	isComplete bool
+}
+
+// claimRenewal restarts the claimTimeout of locks. It must not wait behind probes.
+type claimRenewal struct {
+	sweep sweepID
+	locks []rankedLock
 }
 
 // sweepOffer asks older to take over the roots of younger.
@@ -92,6 +102,8 @@ type routedProbe struct {
 	members []member
 	// index is the member whose wait the probe is sent to, or len(members) for the return.
 	index uint32
+	// expectedDelay is how long the other probes and resolutions of its plan may delay it.
+	expectedDelay time.Duration
 }
 
 func codeSweepID(c *codec.Codec, id *sweepID) {
@@ -112,6 +124,7 @@ func (r *sweepReport) code(c *codec.Codec) {
 	codec.Int(c, &r.shard)
 	codec.Slice(c, &r.locks, codeReportedLock)
 	codec.Bool(c, &r.isLast)
+	codec.Bool(c, &r.isExhaustive)
 	codec.Bool(c, &r.hasOlderSweep)
 	if r.hasOlderSweep {
 		codeSweepID(c, &r.olderSweep)
@@ -139,6 +152,12 @@ func (e *sweepEnd) code(c *codec.Codec) {
 	codeSweepID(c, &e.sweep)
 	codec.Int(c, &e.cooldown)
 	codec.Slice(c, &e.locks, codeRankedLock)
+	codec.Bool(c, &e.isComplete)
+}
+
+func (r *claimRenewal) code(c *codec.Codec) {
+	codeSweepID(c, &r.sweep)
+	codec.Slice(c, &r.locks, codeRankedLock)
 }
 
 func (o *sweepOffer) code(c *codec.Codec) {
@@ -158,4 +177,5 @@ func (g *plannedGrants) code(c *codec.Codec) { codec.Slice(c, &g.waits, codec.St
 func (p *routedProbe) code(c *codec.Codec) {
 	codec.Slice(c, &p.members, codeMember)
 	codec.Int(c, &p.index)
+	codec.Int(c, &p.expectedDelay)
 }

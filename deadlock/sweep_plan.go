@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/deadlock/internal/acyclic"
 )
@@ -23,15 +24,17 @@ type plan struct {
 	remaining bestFirstHeap
 	kept      *acyclic.Graph[*sweptTxn]
 	// lockCount excludes the locks that are reported while the plan is made.
-	lockCount int
-	sources   []acyclic.Vertex
+	lockCount     int
+	expectedDelay time.Duration
+	sources       []acyclic.Vertex
 }
 
 func newPlan(graph *sweptGraph) *plan {
 	p := &plan{
-		remaining: slices.DeleteFunc(slices.Clone(graph.waiters), func(txn *sweptTxn) bool { return txn.isVictim }),
-		kept:      acyclic.NewGraph[*sweptTxn](len(graph.locks)),
-		lockCount: len(graph.locks),
+		remaining:     slices.DeleteFunc(slices.Clone(graph.waiters), func(txn *sweptTxn) bool { return txn.isVictim }),
+		kept:          acyclic.NewGraph[*sweptTxn](len(graph.locks)),
+		lockCount:     len(graph.locks),
+		expectedDelay: graph.getExpectedDuration(),
 	}
 	heap.Init(&p.remaining)
 	return p
@@ -49,7 +52,7 @@ func (p *plan) chooseVictims(send func(ShardID, messageBody)) (isDone bool) {
 		if txn.isVictim && txn.isCompatible {
 			grants[txn.shard] = append(grants[txn.shard], txn.wait)
 		} else if txn.isVictim {
-			send(txn.shard, &routedProbe{members: cycle})
+			send(txn.shard, &routedProbe{members: cycle, expectedDelay: p.expectedDelay})
 		}
 	}
 	for _, shard := range slices.Sorted(maps.Keys(grants)) {

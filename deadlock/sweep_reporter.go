@@ -40,12 +40,22 @@ func (r *sweepReporter) sendReports() {
 	d := r.detector
 	report := &sweepReport{sweep: r.sweep, shard: d.options.Shard}
 	delay := r.fillReport(report)
+	report.isExhaustive = report.isLast && r.hasClaimedAllLocks()
 	if report.isLast || report.hasOlderSweep || len(report.locks) > 0 {
 		d.send(r.sweep.shard, report)
 	}
 	if !report.isLast {
 		d.schedule(delay, r.sendReports)
 	}
+}
+
+func (r *sweepReporter) hasClaimedAllLocks() bool {
+	for _, lock := range r.detector.vertices {
+		if !lock.suspension.wasClaimedBy(r.sweep) {
+			return false
+		}
+	}
+	return true
 }
 
 // fillReport does one batch of work, and returns the delay before the next.

@@ -47,5 +47,5 @@ func (b *requestBatcher) sendRequests(id sweepID, minWaitAge time.Duration, send
 	b.idleShards = b.idleShards[:0]
 }
 
-// hasNarrowed reports whether at least half of the shards have finished answering.
-func (b *requestBatcher) hasNarrowed() bool { return len(b.unsent) <= (b.peakShardCount+1)/2 }
+// hasNarrowed reports whether three quarters of the shards have finished answering.
+func (b *requestBatcher) hasNarrowed() bool { return len(b.unsent) <= (b.peakShardCount+3)/4 }

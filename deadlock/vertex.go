@@ -25,6 +25,7 @@ type vertex struct {
 	returnCount       uint8 // since the last probe with roleClearing
 	// branchedReturnCount counts the branched probes that have returned since the last suspension.
 	branchedReturnCount uint8
+	sharedFanOutCount   uint8 // since the last suspension
 
 	budgets    lockBudgets
 	suspension suspension

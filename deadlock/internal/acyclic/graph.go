@@ -21,6 +21,8 @@ type Graph[L any] struct {
 	// connected has the source and target of each arc. Parallel arcs would only slow the searches down.
 	connected         map[[2]Vertex]struct{}
 	forward, backward search[L]
+	// callCount varies the arc that a search follows first. Otherwise most cycles would share the earliest arcs.
+	callCount int
 }
 
 // NewGraph returns a graph without arcs. Arcs from a higher Vertex to a lower one are the cheapest to add.
@@ -43,6 +45,7 @@ func (g *Graph[L]) GetStepCount() int { return g.forward.stepCount + g.backward.
 // AddArcs adds an arc from each of sources to target, which must not be among them, and returns nil. If that
 // would close a cycle, it adds none, and returns label followed by the labels of a path from target to a source.
 func (g *Graph[L]) AddArcs(sources []Vertex, target Vertex, label L) (cycle []L) {
+	g.callCount++
 	g.forward.reset()
 	g.backward.reset()
 	low, high := g.positions[target], g.positions[target]
@@ -82,7 +85,9 @@ func (g *Graph[L]) findCommonVertex(low, high int32) (Vertex, bool) {
 			active, other = other, active
 		}
 		vertex := active.takeNextVertex()
-		for _, next := range active.arcs[vertex] {
+		arcs := active.arcs[vertex]
+		for index := range arcs {
+			next := arcs[(index+g.callCount)%len(arcs)]
 			if position := g.positions[next.end]; position < low || position > high || active.isVisited[next.end] {
 				continue
 			}
