@@ -39,6 +39,8 @@ type Options struct {
 	// DrainTimeout, if positive, abandons the transactions that are open that long after the last arrival.
 	DrainTimeout time.Duration
 
+	Snapshots SnapshotOptions
+
 	ResultsPath, HistoryPath string
 	// Progress, if not nil, receives one line per second.
 	Progress io.Writer
@@ -166,6 +168,7 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	}
 	startCPU := readProcessCPU()
 	stopMonitor := r.startMonitor(ctx, servers)
+	stopSnapshots := r.startSnapshots(ctx)
 	err = r.dispatchAll(ctx, source)
 	r.drainTransactions()
 	summary.Timeline = stopMonitor()
@@ -178,6 +181,8 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	servers.pollNodes(ctx)
 	summary.Server = servers.summarize(summary.Timeline)
 	r.target.addToSummary(&summary)
+	stopSnapshots()
+	summary.Snapshots = r.recorder.snapshots.summarize()
 	if ctx.Err() == nil && !r.options.SkipFinalRead {
 		summary.FinalRead = r.readWrittenRows(ctx)
 	}

@@ -13,7 +13,8 @@ import (
 type recorder struct {
 	mutex      sync.Mutex
 	statistics *statistics
-	graphs     *graphRecorder // nil unless the workload forms graphs
+	graphs     *graphRecorder      // nil unless the workload forms graphs
+	snapshots  *snapshotStatistics // nil unless the load has snapshots
 	recent     progress
 	files      []*outputFile
 	results    *resultsWriter
@@ -91,8 +92,15 @@ func (r *recorder) addAttemptLocked(finished *record) {
 	if !finished.IsFinalRead {
 		r.statistics.addAttempt(finished)
 	}
+	if r.snapshots != nil {
+		r.snapshots.addWrites(finished)
+	}
+	r.appendHistory(&finished.Attempt)
+}
+
+func (r *recorder) appendHistory(attempt *history.Attempt) {
 	if r.history != nil && r.historyErr == nil {
-		r.historyErr = r.history.Append(&finished.Attempt)
+		r.historyErr = r.history.Append(attempt)
 	}
 }
 

@@ -52,6 +52,7 @@ type Summary struct {
 
 	Graph     *GraphSummary    `json:"graph,omitempty"`
 	Recovery  *Recovery        `json:"recovery,omitempty"`
+	Snapshots *SnapshotSummary `json:"snapshots,omitempty"`
 	FinalRead *FinalRead       `json:"final_read,omitempty"`
 	Server    *ServerSummary   `json:"server,omitempty"`
 	Postgres  *PostgresSummary `json:"postgres,omitempty"`
@@ -126,6 +127,9 @@ func (s *Summary) evaluate(options *Options, isInterrupted bool) {
 	}
 	if s.FinalRead != nil {
 		s.evaluateFinalRead(options.Trace == nil)
+	}
+	if s.Snapshots != nil {
+		s.evaluateSnapshots(options)
 	}
 	s.OK = len(s.Failures) == 0
 }

@@ -44,6 +44,10 @@ func (s *Summary) WriteText(output io.Writer) error {
 		writeRow("balances", "%d rows read in %.1f s, %d mismatched; net change %d",
 			read.Rows, read.Seconds, read.MismatchedRows, s.NetDelta)
 	}
+	if snapshots := s.Snapshots; snapshots != nil {
+		writeRow("snapshots", "%d sums of up to %d rows, from %d to %d; %d listings; %d failed",
+			snapshots.Sums.Count, snapshots.MaxRows, snapshots.MinSum, snapshots.MaxSum, snapshots.Listings.Count, snapshots.Failed)
+	}
 	s.writeLatencyTable(&text)
 	for _, warning := range s.Warnings {
 		writeRow("warning", "%s", warning)
@@ -100,6 +104,10 @@ func (s *Summary) writeLatencyTable(text *strings.Builder) {
 	writeRow("lock call", s.Latency.Lock)
 	writeRow("commit call", s.Latency.Commit)
 	writeRow("deadlock wait", s.Latency.DeadlockWait)
+	if s.Snapshots != nil {
+		writeRow("snapshot sum", s.Snapshots.Sums)
+		writeRow("listing", s.Snapshots.Listings)
+	}
 	writeRow("schedule lag", s.ScheduleLag)
 	text.WriteByte('\n')
 }

@@ -48,6 +48,8 @@ func (f *loadFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.options.HistoryPath, "history", "", "record every call and reply in `FILE`, for verify")
 	flags.IntVar(&f.options.Workload.ClientCount, "clients", 0, "run a closed loop of `N` clients, summed over all parts, instead of --rate")
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 0, "abandon transactions that are open this long after the last arrival (default: never)")
+	flags.DurationVar(&f.options.Snapshots.SumInterval, "snapshot-interval", 0, "also sum all rows in a snapshot at this interval (default: never)")
+	flags.Float64Var(&f.options.Snapshots.ListingRate, "listing-rate", 0, "also list 100 rows of one tag in this many snapshots per second")
 	command.MarkFlagsMutuallyExclusive("clients", "rate")
 	for _, name := range []string{"workload", "rate", "clients", "param"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
@@ -60,6 +62,11 @@ func (f *loadFlags) validate() error { return f.validateForShards(1) }
 func (f *loadFlags) validateForShards(shardCount int) error {
 	if f.options.DrainTimeout < 0 {
 		return usageError{fmt.Errorf("--drain-timeout %v is negative", f.options.DrainTimeout)}
+	}
+	const maxListingRate = 100_000
+	if snapshots := f.options.Snapshots; snapshots.SumInterval < 0 || !(snapshots.ListingRate >= 0 && snapshots.ListingRate <= maxListingRate) {
+		return usageError{fmt.Errorf("--snapshot-interval %v must not be negative, and --listing-rate %v must be 0 to %d",
+			snapshots.SumInterval, snapshots.ListingRate, maxListingRate)}
 	}
 	var sourceErr error
 	if f.tracePath == "" {
@@ -121,6 +128,8 @@ func (f *loadFlags) run(command *cobra.Command, cluster *config.Cluster) (bench.
 	shardCount := config.DefaultShardCount
 	if cluster != nil {
 		shardCount = cluster.ShardCount
+	} else if f.options.Snapshots != (bench.SnapshotOptions{}) {
+		return bench.Summary{}, usageError{errors.New("--snapshot-interval and --listing-rate require --config")}
 	}
 	if err := f.validateForShards(shardCount); err != nil {
 		return bench.Summary{}, err

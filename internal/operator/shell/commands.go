@@ -34,6 +34,8 @@ func listCommands() []command {
 		{"lock", "KEY...", 1, math.MaxInt, (*Shell).runLock, "read rows under exclusive locks"},
 		{"put", "KEY VALUE", 2, 2, (*Shell).runPut, "lock and write a row"},
 		{"delete", "KEY", 1, 1, (*Shell).runDelete, "lock and delete a row"},
+		{"snapshot", "[PREFIX]", 0, 1, (*Shell).runSnapshot, "start a read-only transaction, in which get and scan take no locks"},
+		{"scan", "[PREFIX [LIMIT [AFTER]]]", 0, 3, (*Shell).runScan, "list rows in key order, from a snapshot"},
 		{"commit", "", 0, 0, (*Shell).runCommit, "apply the writes and release the locks"},
 		{"rollback", "", 0, 0, (*Shell).runRollback, "discard the writes and release the locks"},
 		{"timeout", "DURATION|nowait|none", 1, 1, (*Shell).runTimeout, "limit the lock waits of later commands"},
@@ -55,6 +57,9 @@ Put a word with spaces or escapes in double quotes: put note "two\nlines".`)
 }
 
 func (s *Shell) runBegin(_ context.Context, arguments []string) error {
+	if s.snapshot != nil {
+		return errReadOnly
+	}
 	if s.txn != nil && s.txn.Err() == nil {
 		return fmt.Errorf("%w: a transaction is already open", ErrInvalidCommand)
 	}
@@ -74,6 +79,11 @@ func (s *Shell) runBegin(_ context.Context, arguments []string) error {
 }
 
 func (s *Shell) runGet(ctx context.Context, keys []string) error {
+	if s.snapshot != nil {
+		rows, err := s.snapshot.GetMany(ctx, keys)
+		s.printValues(keys, rows)
+		return err
+	}
 	return s.printRows(ctx, keys, func(txn *client.Txn) ([]client.Row, error) {
 		return txn.GetMany(ctx, keys, s.lockOption)
 	})
@@ -98,6 +108,9 @@ func (s *Shell) runDelete(ctx context.Context, arguments []string) error {
 }
 
 func (s *Shell) runCommit(ctx context.Context, _ []string) error {
+	if s.endSnapshot() {
+		return s.reportSuccess("OK", nil)
+	}
 	if s.txn == nil {
 		return errNoTransaction
 	}
@@ -107,6 +120,9 @@ func (s *Shell) runCommit(ctx context.Context, _ []string) error {
 }
 
 func (s *Shell) runRollback(ctx context.Context, _ []string) error {
+	if s.endSnapshot() {
+		return s.reportSuccess("OK", nil)
+	}
 	if s.txn == nil {
 		return errNoTransaction
 	}
@@ -133,6 +149,9 @@ func (s *Shell) runQuit(context.Context, []string) error { return errQuit }
 
 // runInTransaction runs body in the current transaction, or in one of its own.
 func (s *Shell) runInTransaction(ctx context.Context, body func(*client.Txn) error) error {
+	if s.snapshot != nil {
+		return errReadOnly
+	}
 	if s.txn != nil {
 		return body(s.txn)
 	}
@@ -147,15 +166,21 @@ func (s *Shell) printRows(ctx context.Context, keys []string, read func(*client.
 	}); err != nil {
 		return err
 	}
+	s.printValues(keys, rows)
+	return nil
+}
+
+func (s *Shell) printValues(keys []string, rows []client.Row) {
 	for index, row := range rows {
 		if row.Exists {
-			fmt.Fprintf(s.output, "%q = %q\n", keys[index], row.Value)
+			s.printRow(keys[index], row.Value)
 		} else {
 			fmt.Fprintf(s.output, "%q does not exist\n", keys[index])
 		}
 	}
-	return nil
 }
+
+func (s *Shell) printRow(key string, value []byte) { fmt.Fprintf(s.output, "%q = %q\n", key, value) }
 
 // reportSuccess prints message if err is nil, and returns err.
 func (s *Shell) reportSuccess(message string, err error) error {

@@ -27,7 +27,9 @@ type Shell struct {
 	output io.Writer
 	// txn is nil outside begin and commit or rollback. A transaction that has failed
 	// stays here, so that its remaining commands do not commit on their own.
-	txn        *client.Txn
+	txn *client.Txn
+	// snapshot is nil unless one is open instead of a transaction.
+	snapshot   *client.Snapshot
 	lockOption client.LockOption
 }
 
@@ -37,6 +39,8 @@ func New(store *client.Client, output io.Writer) *Shell { return &Shell{store: s
 // formatPrompt returns a prompt that shows the state of the transaction.
 func (s *Shell) formatPrompt() string {
 	switch {
+	case s.snapshot != nil:
+		return "edgechase (snapshot)> "
 	case s.txn == nil:
 		return "edgechase> "
 	case s.txn.Err() != nil:
@@ -69,6 +73,7 @@ func (s *Shell) runLine(ctx context.Context, line string) error {
 
 // Close rolls back a transaction that is still open.
 func (s *Shell) Close(ctx context.Context) {
+	s.endSnapshot()
 	if s.txn != nil {
 		s.txn.Rollback(ctx)
 		s.txn = nil

@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+const (
+	// listedRowCount is the page size of a listing.
+	listedRowCount = 100
+	// sampleDelay lets the commits that overlap a snapshot's begin end, so that their keys are among those that it records.
+	sampleDelay = 10 * time.Millisecond
+)
+
+// SnapshotOptions add snapshots to a load.
+type SnapshotOptions struct {
+	// SumInterval, if positive, is the least time between the starts of two sums of all rows. One runs at a time.
+	SumInterval time.Duration
+	// ListingRate is the number of snapshots per second that each list rows of one recently written tag.
+	ListingRate float64
+}
+
+// snapshotLoad runs snapshots beside the transactions.
+type snapshotLoad struct {
+	store    *client.Client
+	clock    clock
+	recorder *recorder
+}
+
+// startSnapshots returns a function that waits for the snapshots in progress.
+func (r *runner) startSnapshots(ctx context.Context) (stop func()) {
+	cluster, isCluster := r.target.(clusterTarget)
+	options := r.options.Snapshots
+	if !isCluster || options == (SnapshotOptions{}) {
+		return func() {}
+	}
+	r.recorder.snapshots = newSnapshotStatistics()
+	load := &snapshotLoad{store: cluster.client, clock: r.clock, recorder: r.recorder}
+	arrivals, endArrivals := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	repeat := func(interval time.Duration, run func()) {
+		for ticks := time.Tick(interval); arrivals.Err() == nil; {
+			select {
+			case <-ticks:
+				if r.clock.getElapsed() > 0 {
+					run()
+				}
+			case <-arrivals.Done():
+			}
+		}
+	}
+	running.Go(func() { repeat(options.SumInterval, func() { load.runSnapshot(ctx, "", load.sumRows) }) })
+	if options.ListingRate > 0 {
+		running.Go(func() {
+			repeat(time.Duration(float64(time.Second)/options.ListingRate), func() { running.Go(func() { load.runListing(ctx) }) })
+		})
+	}
+	return func() {
+		endArrivals()
+		running.Wait()
+	}
+}
+
+// snapshotRecord is one snapshot.
+type snapshotRecord struct {
+	history.Attempt
+	prefix        string
+	rowCount, sum int64
+	err           error
+}
+
+func (l *snapshotLoad) runSnapshot(ctx context.Context, prefix string, read func(context.Context, *client.Snapshot, *snapshotRecord) error) {
+	finished := &snapshotRecord{prefix: prefix}
+	finished.Attempt = history.Attempt{Label: prefix, Finish: history.FinishSnapshot, StartTime: l.clock.getUnixMicro()}
+	snapshot, err := l.store.BeginSnapshot(ctx, client.SnapshotOptions{Prefix: prefix})
+	if finished.FinishTime = l.clock.getUnixMicro(); err == nil {
+		defer snapshot.Close()
+		err = read(ctx, snapshot, finished)
+	}
+	finished.EndTime, finished.Outcome, finished.err = l.clock.getUnixMicro(), model.OutcomeCommitted, err
+	if err != nil {
+		finished.Outcome = model.OutcomeUnavailable
+	}
+	l.recorder.addSnapshot(finished)
+}
+
+// sumRows scans all rows. It records those of recently written keys, from point reads and from the scan.
+func (l *snapshotLoad) sumRows(ctx context.Context, snapshot *client.Snapshot, result *snapshotRecord) error {
+	time.Sleep(sampleDelay)
+	keys, scanned := l.recorder.listRecentKeys(recentKeyCount), map[string]model.Value{}
+	rows, err := snapshot.GetMany(ctx, keys)
+	if err != nil {
+		return err
+	}
+	for index, row := range rows {
+		scanned[keys[index]] = model.Value{}
+		result.Reads = append(result.Reads, model.Write{Key: keys[index], Value: model.Value{Data: row.Value, Exists: row.Exists}})
+	}
+	for row, err := range snapshot.Scan(ctx, "") {
+		if err != nil {
+			return err
+		}
+		balance, _ := strconv.ParseInt(string(row.Value), 10, 64) // Another application's row counts as 0.
+		result.rowCount, result.sum = result.rowCount+1, result.sum+balance
+		if _, isSampled := scanned[row.Key]; isSampled {
+			scanned[row.Key] = model.Value{Data: row.Value, Exists: true}
+		}
+	}
+	for key, value := range scanned {
+		result.Reads = append(result.Reads, model.Write{Key: key, Value: value})
+	}
+	return nil
+}
+
+func (l *snapshotLoad) runListing(ctx context.Context) {
+	const candidateCount = 16
+	keys := l.recorder.listRecentKeys(candidateCount)
+	if len(keys) == 0 {
+		return
+	}
+	tag, _, isClosed := strings.Cut(keys[rand.IntN(len(keys))], "}")
+	if !isClosed || !strings.HasPrefix(tag, "{") {
+		return
+	}
+	l.runSnapshot(ctx, tag+"}", func(ctx context.Context, snapshot *client.Snapshot, result *snapshotRecord) error {
+		rows, _, err := snapshot.ScanPage(ctx, result.prefix, "", listedRowCount)
+		for _, row := range rows {
+			result.Reads = append(result.Reads, model.Write{Key: row.Key, Value: model.Value{Data: row.Value, Exists: true}})
+		}
+		return err
+	})
+}

@@ -1,0 +1,119 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// snapshotIdleTimeout allows for a slow disk or a paused reader of the output.
+const snapshotIdleTimeout = 5 * time.Minute
+
+// Backup writes a snapshot of all rows to directory, which must be new, empty or an incomplete backup.
+func Backup(ctx context.Context, store *client.Client, clusterID, directory string, progress *Progress) (Totals, error) {
+	lock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	if err := prepareDirectory(directory, lock); err != nil {
+		return Totals{}, InputError{err}
+	}
+	content := &manifest{FormatVersion: formatVersion, ClusterID: clusterID}
+	if err := writeRowFiles(ctx, store, directory, content, progress); err != nil {
+		return Totals{}, errors.Join(fmt.Errorf("no backup was written: %w", err), removeRowFiles(directory))
+	}
+	return content.Totals, writeManifest(directory, content)
+}
+
+func prepareDirectory(directory string, lock *flock.Flock) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if isLocked, err := lock.TryLock(); !isLocked {
+		return cmp.Or(err, fmt.Errorf("another backup is writing to %s", directory))
+	}
+	return removeRowFiles(directory)
+}
+
+// removeRowFiles removes nothing from a directory that has any other file.
+func removeRowFiles(directory string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		var index int
+		if _, err := fmt.Sscanf(entry.Name(), rowFileFormat, &index); err != nil || entry.Name() != fmt.Sprintf(rowFileFormat, index) {
+			return fmt.Errorf("%s is not empty: it has %s", directory, entry.Name())
+		}
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+	}
+	return err
+}
+
+func writeRowFiles(ctx context.Context, store *client.Client, directory string, content *manifest, progress *Progress) error {
+	snapshot, err := store.BeginSnapshot(ctx, client.SnapshotOptions{IdleTimeout: snapshotIdleTimeout})
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	progress.startStep("writing rows")
+	content.SnapshotTime, content.Files = time.Now().UTC(), make([]Totals, snapshot.ShardCount())
+	err = runForEachFile(ctx, len(content.Files), func(ctx context.Context, shard int) (err error) {
+		content.Files[shard], err = writeShard(ctx, snapshot, shard, directory, progress)
+		return err
+	})
+	content.Totals = sumTotals(content.Files)
+	return err
+}
+
+func writeShard(ctx context.Context, snapshot *client.Snapshot, shard int, directory string, progress *Progress) (Totals, error) {
+	writer, err := createRowFile(directory, shard)
+	if err != nil {
+		return Totals{}, err
+	}
+	defer writer.file.Close()
+	for row, err := range snapshot.ScanShard(ctx, "", shard) {
+		if err == nil {
+			err = cmp.Or(writer.writeRow([]byte(row.Key), row.Value), progress.reportRow(ctx, writer.RowCount))
+		}
+		if err != nil {
+			return Totals{}, err
+		}
+	}
+	return writer.Totals, cmp.Or(writer.finish(), writer.file.Sync())
+}
+
+// Restore checks the whole backup in directory, and then loads it into an empty cluster.
+func Restore(ctx context.Context, store *client.Client, directory string, progress *Progress) (Totals, error) {
+	content, err := readManifest(directory)
+	if err != nil {
+		return Totals{}, InputError{err}
+	}
+	files := &rowFiles{directory: directory, expected: content.Files, progress: progress}
+	progress.startStep(fmt.Sprintf("checking %d rows", content.Totals.RowCount))
+	if err := runForEachFile(ctx, len(files.expected), func(ctx context.Context, index int) error {
+		return files.readFile(ctx, index, model.CheckRow)
+	}); err != nil {
+		return Totals{}, cmp.Or(context.Cause(ctx), error(InputError{err}))
+	}
+	return loadRowFiles(ctx, store, files)
+}
+
+func loadRowFiles(ctx context.Context, store *client.Client, files *rowFiles) (Totals, error) {
+	totals := sumTotals(files.expected)
+	files.progress.startStep(fmt.Sprintf("loading %d rows", totals.RowCount))
+	err := store.Restore(ctx, uint64(totals.Checksum), func(addRow func(key, value []byte) error) error {
+		return runForEachFile(ctx, len(files.expected), func(ctx context.Context, index int) error { return files.readFile(ctx, index, addRow) })
+	})
+	if err != nil && !errors.Is(err, client.ErrClusterInUse) {
+		err = fmt.Errorf("%w; the cluster may refuse clients until this command is repeated with the same input", err)
+	}
+	return totals, err
+}

@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	manifestName  = "manifest.json"
+	formatVersion = 1
+)
+
+// manifest is written last, so a directory without one is an incomplete backup.
+type manifest struct {
+	FormatVersion int       `json:"edgechase_backup"`
+	ClusterID     string    `json:"cluster_id"`
+	SnapshotTime  time.Time `json:"snapshot_time"`
+	// Totals is the sum of Files, which reveals a lost or changed element.
+	Totals Totals   `json:"totals"`
+	Files  []Totals `json:"files"`
+}
+
+func sumTotals(parts []Totals) (sum Totals) {
+	for _, part := range parts {
+		sum.add(part)
+	}
+	return sum
+}
+
+func writeManifest(directory string, content *manifest) error {
+	return WriteFileAtomically(filepath.Join(directory, manifestName), func(output io.Writer) error {
+		encoder := json.NewEncoder(output)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(content)
+	})
+}
+
+// WriteFileAtomically durably replaces path with the output of write, or leaves it unchanged.
+func WriteFileAtomically(path string, write func(io.Writer) error) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return InputError{err}
+	}
+	defer directory.Close()
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()), renameio.WithPermissions(0o600))
+	if err != nil {
+		return InputError{err}
+	}
+	if err := write(file); err != nil {
+		return errors.Join(err, file.Cleanup())
+	}
+	return cmp.Or(file.CloseAtomicallyReplace(), directory.Sync(), file.Cleanup())
+}
+
+func readManifest(directory string) (*manifest, error) {
+	if _, err := os.Stat(directory); err != nil {
+		return nil, err
+	}
+	path, content := filepath.Join(directory, manifestName), new(manifest)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a complete backup: it has no %s, which a backup writes last", directory, manifestName)
+	} else if err != nil {
+		return nil, err
+	}
+	switch err := json.Unmarshal(encoded, content); {
+	case err != nil:
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	case content.FormatVersion != formatVersion:
+		return nil, fmt.Errorf("%s has format version %d, expected %d", path, content.FormatVersion, formatVersion)
+	case len(content.Files) == 0 || sumTotals(content.Files) != content.Totals:
+		return nil, fmt.Errorf("%s is damaged: its %d files have %v, expected %v", path, len(content.Files), sumTotals(content.Files), content.Totals)
+	}
+	return content, nil
+}

@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+)
+
+// progressBatchRows is the number of rows between two updates of a Progress by one goroutine.
+const progressBatchRows = 4096
+
+// Progress writes the current step and its row count once a second.
+type Progress struct {
+	step     atomic.Pointer[string]
+	rowCount atomic.Int64
+}
+
+// StartProgress reports to output until stop is called.
+func StartProgress(output io.Writer) (progress *Progress, stop func()) {
+	progress = new(Progress)
+	progress.startStep("starting")
+	stopped, start := make(chan struct{}), time.Now()
+	go func() {
+		for ticks := time.Tick(time.Second); ; {
+			select {
+			case <-stopped:
+				return
+			case <-ticks:
+				fmt.Fprintf(output, "%4.0f s  %s: %d done\n", time.Since(start).Seconds(), *progress.step.Load(), progress.rowCount.Load())
+			}
+		}
+	}()
+	return progress, func() { stopped <- struct{}{} }
+}
+
+func (p *Progress) startStep(step string) {
+	p.step.Store(&step)
+	p.rowCount.Store(0)
+}
+
+// reportRow takes the number of a goroutine's latest row, from 1. It returns an error once ctx has ended.
+func (p *Progress) reportRow(ctx context.Context, rowNumber int64) error {
+	if rowNumber%progressBatchRows != 0 {
+		return nil
+	}
+	p.rowCount.Add(progressBatchRows)
+	return context.Cause(ctx)
+}

@@ -1,0 +1,58 @@
+// Package backup copies all rows of a cluster to and from files: a directory of checksummed row files, or JSON Lines.
+// Input is checked completely before the cluster is changed. docs/backup.md describes both formats.
+package backup
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Checksum is the sum of the XXH64 hashes of rows in the encoding of model.RowList, so it does not depend on their order.
+type Checksum uint64
+
+// MarshalText returns 16 hexadecimal digits, because JSON tools round large numbers.
+func (c Checksum) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%016x", uint64(c)), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (c *Checksum) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseUint(string(text), 16, 64)
+	if *c = Checksum(value); err != nil {
+		return fmt.Errorf("checksum %.32q is not 16 hexadecimal digits", text)
+	}
+	return nil
+}
+
+// Totals identifies a set of rows.
+type Totals struct {
+	RowCount int64    `json:"row_count"`
+	Checksum Checksum `json:"checksum"`
+}
+
+func (t Totals) String() string {
+	return fmt.Sprintf("%d rows with checksum %016x", t.RowCount, uint64(t.Checksum))
+}
+
+func (t *Totals) add(other Totals) {
+	t.RowCount += other.RowCount
+	t.Checksum += other.Checksum
+}
+
+// rowCounter computes the Totals of rows.
+type rowCounter struct {
+	Totals
+	encoded model.RowList
+}
+
+func (c *rowCounter) countRow(key, value []byte) {
+	c.encoded = c.encoded[:0].AppendRow(key, value)
+	c.add(Totals{RowCount: 1, Checksum: Checksum(xxhash.Sum64(c.encoded))})
+}
+
+// InputError refuses a file or a directory before the cluster is changed.
+type InputError struct{ error }
+
+func (e InputError) Unwrap() error { return e.error }

@@ -1,0 +1,76 @@
+package storage_test
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/storagetest"
+)
+
+// openView is a row view and its expected rows.
+type openView struct {
+	storage.RowView
+	rows map[string]string
+}
+
+func (c *replicaChecker) openView() openView {
+	// No client can write the empty key.
+	delete(c.current.rows, "")
+	c.replica.Write(nil, model.Value{})
+	view := openView{c.replica.OpenRowView(), maps.Clone(c.current.rows)}
+	added, deleted := "a"+c.generateKey(4), "a"+c.generateKey(2)
+	view.Write([]byte(added), model.Value{Data: []byte("added"), Exists: true})
+	view.Write([]byte(deleted), model.Value{})
+	view.rows[added] = "added"
+	delete(view.rows, deleted)
+	return view
+}
+
+func (c *replicaChecker) checkView(view openView) {
+	var ranges []storage.KeyRange
+	var expected, actual [][2]string
+	for range 1 + c.random.IntN(2) {
+		start, end := max(c.generateKey(3), "\x00"), c.generateKey(3)
+		ranges = append(ranges, storage.KeyRange{Start: []byte(start), End: []byte(end)})
+		for _, key := range slices.Sorted(maps.Keys(view.rows)) {
+			if start <= key && key < end {
+				expected = append(expected, [2]string{key, view.rows[key]})
+			}
+		}
+	}
+	limit := storage.PageLimit{RowCount: 1 + c.random.IntN(200), ByteCount: math.MaxInt}
+	c.pendingCount++
+	view.ReadRanges(ranges, limit, func(page storage.RowPage, err error) {
+		require.NoError(c.t, err)
+		c.pendingCount--
+		for key, value := range page.Rows.ListRows {
+			actual = append(actual, [2]string{string(key), string(value)})
+		}
+		require.Equal(c.t, expected[:min(len(expected), limit.RowCount)], actual)
+		require.Equal(c.t, len(expected) > limit.RowCount, page.HasMore)
+	})
+}
+
+func TestRowViewIgnoresLaterWritesAndCheckpoints(t *testing.T) {
+	runOnAllDisks(t, func(t *testing.T, disk testDisk, loop *storagetest.Loop) {
+		c := &replicaChecker{t: t, loop: loop, random: rand.New(rand.NewPCG(5, 5)), current: replicaModel{}.clone()}
+		c.replica, _ = disk.openStore().OpenReplica(3)
+		for range 12 {
+			view := c.openView()
+			for operation := range 600 {
+				if c.applyRandomOperation(); operation%20 == 19 {
+					c.checkView(view)
+				}
+			}
+			view.Close()
+		}
+		loop.RunUntil(func() bool { return c.pendingCount == 0 })
+	})
+}
