@@ -69,8 +69,7 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		s.options.Context.Send(from, source, new(s.getLeaderInfo(shard)))
 	case envelope.Kind == wire.KindSnapshotRead:
 		return s.deliverSnapshotRead(r, from, envelope)
-	case r != nil && r.table != nil && r.table.snapshots.mustDefer(envelope):
-		r.table.snapshots.holds.deferMessage(from, envelope)
+	case r != nil && r.table != nil && r.table.snapshots.tryDefer(from, envelope):
 	case r != nil && envelope.Kind == wire.KindIntent:
 		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Intent), func(intent *wire.Intent) { r.witnessIntent(from, intent) })
 	case r != nil && envelope.Kind == wire.KindClaim && (r.opening != nil || r.isServing()):

@@ -41,32 +41,10 @@ type snapshotCut struct {
 	isCutApplied, isSealProposed bool
 }
 
-// mustDefer reports whether a message has to wait for a hold or a cut.
-func (c *snapshotCutter) mustDefer(envelope wire.Envelope) bool {
-	hold, decoder := c.holds.blockingHold, &c.env.buffers.codec
-	switch {
-	case hold == nil && len(c.cuts) == 0, envelope.Kind == wire.KindCommitHoldReply:
-		return false
-	case envelope.Kind == wire.KindSnapshotControl:
-		var request wire.SnapshotControl
-		return hold != nil && decoder.Decode(envelope.Payload, &request) == nil &&
-			(request.Step == wire.StepHold || request.Step == wire.StepHoldAndCut)
-	case hold == nil && envelope.Kind == wire.KindDecision:
-		// A decision writes its rows before its command is applied, which would put them in the view of an unapplied cut.
-		var decision wire.Decision
-		return decoder.Decode(envelope.Payload, &decision) == nil && slices.ContainsFunc(c.cuts, func(cut *snapshotCut) bool {
-			_, isIncluded := cut.owners[c.holds.txns.find(decision.Txn)]
-			return !cut.isCutApplied && !isIncluded
-		})
-	default:
-		return hold != nil
-	}
-}
-
 func (c *snapshotCutter) handleControl(from caller, request *wire.SnapshotControl) {
 	switch hold := c.holds.findHold(request.Snapshot); request.Step {
 	case wire.StepProbe, wire.StepHold, wire.StepHoldAndCut:
-		if status := c.checkOpening(); status != wire.StatusOK {
+		if status := c.checkOpening(request.Step); status != wire.StatusOK {
 			from.sendStatus(status)
 			return
 		}
@@ -92,13 +70,15 @@ func (c *snapshotCutter) handleControl(from caller, request *wire.SnapshotContro
 	}
 }
 
-func (c *snapshotCutter) checkOpening() wire.CallStatus {
+func (c *snapshotCutter) checkOpening(step wire.SnapshotStep) wire.CallStatus {
 	switch {
 	case c.restores.isIncomplete():
 		return wire.StatusRestoring
 	case len(c.views.byID)+len(c.cuts) >= maxOpenSnapshots:
 		return wire.StatusOverloaded
 	case c.reclaims.reservations != nil: // A cut would cost the holders that are still returning their locks.
+		return wire.StatusRetry
+	case !c.holds.canStart(step):
 		return wire.StatusRetry
 	default:
 		return wire.StatusOK

@@ -11,16 +11,25 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
+const (
+	// holdBudgetFactor is the least ratio of all time to the time in which a table is held.
+	holdBudgetFactor = 4
+	// holdBudgetBurst is how far holds may run ahead of that budget.
+	holdBudgetBurst = 50 * time.Millisecond
+)
+
 // snapshotHold is one question to the coordinators of a table's exclusive holders: which have passed their order point?
 // Unless it is a probe, the answer stays true until it ends: the table grants nothing, and the others do not pass theirs.
 type snapshotHold struct {
-	request wire.SnapshotControl
-	caller  caller
-	number  model.Timestamp
-	expiry  time.Duration
-	timer   *timers.Timer
+	request           wire.SnapshotControl
+	caller            caller
+	number            model.Timestamp
+	startTime, expiry time.Duration
+	timer             *timers.Timer
 	// changeCount is countHolderChanges at the start. Timers and applied commands can still cause a change.
 	changeCount uint64
+	// deferredTxns have a deferred lock request. A probe that overtook it would find no wait, and be lost.
+	deferredTxns map[model.TxnID]bool
 	// orderedTxns has the exclusive holders that no coordinator has reported as held.
 	orderedTxns                          []*transaction
 	silentCoordinators, heldCoordinators []uint32
@@ -28,7 +37,7 @@ type snapshotHold struct {
 
 func (h *snapshotHold) isProbe() bool { return h.request.Step == wire.StepProbe }
 
-// holdKeeper runs the holds of a table. While a hold lasts, the table's messages wait here, in order.
+// holdKeeper runs the holds of a table. While a hold lasts, most of the table's messages wait here, in order.
 type holdKeeper struct {
 	env  *environment
 	txns *txnRegistry
@@ -40,6 +49,17 @@ type holdKeeper struct {
 	// blockingHold is the one of holds that is not a probe, or nil. Its duration bounds deferred.
 	blockingHold *snapshotHold
 	deferred     []deferredMessage
+	// busyUntil is when the ended holds will have been paid for at holdBudgetFactor.
+	busyUntil time.Duration
+}
+
+// canStart gives holds of all shards a larger burst, so that those of one tag cannot starve them.
+func (k *holdKeeper) canStart(step wire.SnapshotStep) bool {
+	burst := 2 * holdBudgetBurst
+	if step == wire.StepHoldAndCut {
+		burst = holdBudgetBurst
+	}
+	return (step == wire.StepProbe || k.blockingHold == nil) && k.busyUntil-k.env.context.Now() <= burst
 }
 
 // mayWrite reports whether txn can write a row of this shard without another grant, in a command not yet proposed.
@@ -59,6 +79,7 @@ func (k *holdKeeper) startHold(from caller, request *wire.SnapshotControl) {
 	query := wire.CommitHold{Shard: k.env.shard, Number: hold.number}
 	if k.holds = append(k.holds, hold); !hold.isProbe() {
 		k.blockingHold, query.Duration = hold, request.Duration
+		hold.startTime, hold.deferredTxns = k.env.context.Now(), map[model.TxnID]bool{}
 	}
 	byCoordinator := map[uint32][]model.TxnID{}
 	for _, txn := range k.txns.list {
@@ -131,11 +152,8 @@ func (k *holdKeeper) endHold(hold *snapshotHold) {
 		k.env.context.SendToCoordinator(coordinator, &wire.CommitHold{Shard: k.env.shard, Number: hold.number, IsEnded: true})
 	}
 	k.blockingHold = nil
+	k.busyUntil = max(k.busyUntil, hold.startTime) + holdBudgetFactor*(min(k.env.context.Now(), hold.expiry)-hold.startTime)
 	k.resumeDelivery()
-}
-
-func (k *holdKeeper) deferMessage(from model.NodeID, envelope wire.Envelope) {
-	k.deferred = append(k.deferred, makeDeferredMessage(from, envelope))
 }
 
 func (k *holdKeeper) resumeDelivery() {

@@ -8,15 +8,13 @@ import (
 )
 
 const (
-	// firstHoldDuration limits the first attempt's hold. It doubles with each hold that fails.
+	// firstHoldDuration limits the first attempt's hold. A slower probe or hold raises it.
 	firstHoldDuration = 32 * time.Millisecond
 	// maxHoldDuration must exceed two round trips. It is also the most that a hold adds to the lifetime of a cycle.
 	maxHoldDuration = 512 * time.Millisecond
 	// clusterHoldInterval is the least time between two holds of all shards, so that transactions get most of the time.
 	clusterHoldInterval = 50 * time.Millisecond
 	probeTimeout        = time.Second
-	// retryDelay grows by twice the duration of a failed hold, so that such holds take a third of the time at most.
-	retryDelay = 50 * time.Millisecond
 )
 
 // opening is the attempts to open one snapshot.
@@ -61,7 +59,7 @@ func (o *opening) runSteps(id wire.SnapshotID, steps []wire.SnapshotStep, holds 
 	shards, timeout := o.shards, o.driver.cluster.Timers.Unavailable/2
 	switch request.Step {
 	case wire.StepReserve:
-		shards, request.Duration = shards[:1], clusterHoldInterval
+		shards, request.Duration = shards[:1], max(clusterHoldInterval, o.holdDuration)
 	case wire.StepProbe:
 		timeout, request.Duration = probeTimeout, probeTimeout
 	case wire.StepHold:
@@ -70,33 +68,29 @@ func (o *opening) runSteps(id wire.SnapshotID, steps []wire.SnapshotStep, holds 
 	}
 	startTime := o.driver.context.Now()
 	o.driver.callAll(shards, request, holds, timeout, func(failure *Failure) {
+		// A hold must last until the slowest shard has answered, and the cut has arrived.
+		isHold := request.Step == wire.StepHold || request.Step == wire.StepHoldAndCut
+		if request.Step == wire.StepProbe && failure == nil || isHold {
+			o.holdDuration = min(max(o.holdDuration, 2*(o.driver.context.Now()-startTime)), maxHoldDuration)
+		}
 		if failure != nil {
 			o.failAttempt(&request, failure)
 			return
 		}
-		if request.Step == wire.StepProbe {
-			o.raiseHoldDuration(2 * (o.driver.context.Now() - startTime))
-		} else if request.Step == wire.StepHoldAndCut {
+		if request.Step == wire.StepHoldAndCut {
 			id.Sequence = uint64(holds[shards[0]])
 		}
 		o.runSteps(id, steps[1:], holds)
 	})
 }
 
-func (o *opening) raiseHoldDuration(duration time.Duration) {
-	o.holdDuration = min(max(o.holdDuration, duration), maxHoldDuration)
-}
-
 func (o *opening) failAttempt(request *wire.SnapshotControl, failure *Failure) {
-	delay := retryDelay
 	if request.Step != wire.StepReserve && request.Step != wire.StepProbe {
 		o.driver.Close(request.Snapshot, o.shards)
-		delay += 2 * o.holdDuration
-		o.raiseHoldDuration(2 * o.holdDuration)
 	}
 	isTransient := failure.Status == wire.StatusRetry || failure.Status == wire.StatusSilent
 	if isTransient && o.driver.context.Now() < o.deadline {
-		o.driver.context.Schedule(delay, func() { o.startAttempt(true) })
+		o.driver.context.Schedule(o.holdDuration, func() { o.startAttempt(true) })
 	} else {
 		o.done(wire.SnapshotID{}, failure)
 	}

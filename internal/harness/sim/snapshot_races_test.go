@@ -87,3 +87,38 @@ func TestCommitDoesNotStartBetweenTheHoldsOfTwoShards(t *testing.T) {
 		s.requireOutcome(model.OutcomeCommitted, holder)
 	})
 }
+
+// sendHold makes shard 1 hold for duration, as for an opener that has failed since.
+func (s *script) sendHold(duration time.Duration) {
+	l := s.getNode(5).loops[0]
+	l.post(func() { l.context.Send(2, 1, &wire.SnapshotControl{Step: wire.StepHold, Duration: duration}) })
+}
+
+func TestHoldDoesNotDelayDetectionOrResolution(t *testing.T) {
+	runScript(t, func(s *script) {
+		closingRequest := s.withholdMessages(coordinatorNode, 1, "HeldShards:[1]")
+		victim, survivor := s.closePair()
+		s.sendHold(10 * settleTime)
+		s.runFor(settleTime)
+		s.requireVictimCount(0)
+		closingRequest.deliverMessages()
+		s.runFor(settleTime)
+		require.Equal(s.t, model.OutcomeDeadlock, victim.Outcome)
+		s.requireOutcome(model.OutcomeCommitted, survivor)
+	})
+}
+
+func TestHoldsLeaveMostOfTheTimeToTransactions(t *testing.T) {
+	runScript(t, func(s *script) {
+		const roundCount = 50
+		undelayedCount := 0
+		for range roundCount {
+			s.sendHold(5 * settleTime)
+			s.runFor(5 * time.Millisecond)
+			if s.beginWaiting("{1}b").Outcome == model.OutcomeCommitted {
+				undelayedCount++
+			}
+		}
+		require.Greater(s.t, undelayedCount, roundCount/2)
+	})
+}
