@@ -102,6 +102,17 @@ func (k *intentKeeper) proposeWitnesses(witnesses *stored.Witnesses) {
 	k.restrictor.proposer.proposeLazily(stored.SetWitnesses, model.TxnID{}, &stored.Body{Data: codec.Marshal(witnesses)})
 }
 
+// settleIntents replicates what a new epoch's leader knows of earlier intents, so that the other replicas need no longer refuse claims.
+func (k *intentKeeper) settleIntents() {
+	restrictions := &k.state.restrictions
+	for _, id := range sortTxnIDs(restrictions.byTxn) {
+		if known := restrictions.byTxn[id]; known.hasIntent && !known.isRevoked {
+			k.restrictor.proposeLazily(stored.Revoke, id, &stored.Body{}, func() {})
+		}
+	}
+	k.restrictor.proposer.proposeLazily(stored.SettleIntents, model.TxnID{}, &stored.Body{Number: max(restrictions.floor, restrictions.unsettledFloor)})
+}
+
 // witnessIntent ignores the intent of an epoch whose end this replica has applied, and may have checkpointed.
 func (r *replica) witnessIntent(leader model.NodeID, intent *wire.Intent) {
 	if intent.Epoch == r.state.epoch {
@@ -121,7 +132,7 @@ func (r *replica) getWitnessID() uint64 {
 // intent of a lost table, so it treats every transaction that could have had one as revoked.
 func (s *replicatedState) endWitnesses(isTableLost bool) {
 	if isTableLost && !slices.Contains(s.witnesses.IDs, s.witnessID) && !seededbug.IsActive(seededbug.TrustRestartedWitness) {
-		s.restrictions.floor = max(s.restrictions.floor, s.witnesses.MaxSequence)
+		s.restrictions.unsettledFloor = max(s.restrictions.unsettledFloor, s.witnesses.MaxSequence)
 	}
 	s.witnesses = stored.Witnesses{}
 }

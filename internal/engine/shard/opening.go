@@ -51,6 +51,7 @@ func (r *replica) finishOpening() {
 	r.opening = nil
 	r.openTable(finished.index, r.makeRecoveryImage())
 	if finished.previousEpoch != 0 {
+		r.table.intents.settleIntents()
 		r.table.claims.period.start(finished.previousEpoch)
 	}
 	for _, isCommitting := range []bool{false, true} {

@@ -33,8 +33,10 @@ type restrictionSet struct {
 	byTxn map[model.TxnID]restriction
 	// prepared is replicatedState.prepared. Those restrictions are never dropped, because they have the current owner.
 	prepared map[model.TxnID][]byte
-	// floor is the highest TxnID.Sequence whose restriction may have been dropped or missed. Each replica advances its own.
+	// floor is the highest TxnID.Sequence whose restriction may have been dropped. Each replica advances its own.
 	floor uint64
+	// unsettledFloor is the same for intents that this replica may have missed, until stored.SettleIntents.
+	unsettledFloor uint64
 }
 
 func (s *restrictionSet) add(id model.TxnID, added restriction) {
@@ -66,7 +68,7 @@ func (s *restrictionSet) dropExpired(now model.Timestamp) {
 }
 
 func (s *restrictionSet) mayBeRevoked(id model.TxnID) bool {
-	return s.byTxn[id].isRevoked || s.byTxn[id].hasIntent || id.Sequence <= s.floor
+	return s.byTxn[id].isRevoked || s.byTxn[id].hasIntent || id.Sequence <= max(s.floor, s.unsettledFloor)
 }
 
 func (s *restrictionSet) isReplaced(id model.TxnID, owner model.Owner) bool {
@@ -86,11 +88,14 @@ func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 	batch = stored.AppendCommand(batch, c, stored.SetClaimFloor, model.TxnID{}, body)
 	for _, id := range sortTxnIDs(s.byTxn) {
 		kind, saved := stored.SetOwner, s.byTxn[id]
-		if saved.isRevoked || saved.hasIntent {
+		if saved.isRevoked {
 			kind = stored.Revoke
 		}
 		*body = stored.Body{Number: saved.restoredEpoch, Data: stored.EncodeOwner(saved.owner)}
 		batch = stored.AppendCommand(batch, c, kind, id, body)
+		if saved.hasIntent && !saved.isRevoked {
+			batch = stored.AppendCommand(batch, c, stored.KeepIntent, id, nil)
+		}
 	}
 	return batch
 }

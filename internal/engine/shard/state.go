@@ -106,7 +106,12 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		decoded := r.buffers.decodeBody(body)
 		state.restrictions.add(txn,
 			restriction{owner: stored.DecodeOwner(decoded.Data), restoredEpoch: decoded.Number, isRevoked: kind == stored.Revoke})
+	case stored.KeepIntent:
+		state.restrictions.add(txn, restriction{hasIntent: true})
+	case stored.SettleIntents:
+		state.restrictions.floor, state.restrictions.unsettledFloor = max(state.restrictions.floor, r.buffers.decodeBody(body).Number), 0
 	case stored.SetWitnesses:
+		state.restrictions.unsettledFloor = r.buffers.decodeBody(body).Number
 		return codec.Unmarshal(r.buffers.decodeBody(body).Data, &state.witnesses)
 	case stored.SetEpoch:
 		state.epoch = r.buffers.decodeBody(body).Number
@@ -161,7 +166,8 @@ func (r *replica) SaveState() []byte {
 	if r.state.restore.Phase != model.RestoreNone {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetRestoreState, model.TxnID{}, &stored.RestoreStep{State: r.state.restore})
 	}
-	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetWitnesses, model.TxnID{}, &stored.Body{Data: codec.Marshal(&r.state.witnesses)})
+	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetWitnesses, model.TxnID{},
+		&stored.Body{Number: r.state.restrictions.unsettledFloor, Data: codec.Marshal(&r.state.witnesses)})
 	if r.state.handover != nil {
 		appendAll(stored.Handover, map[model.TxnID][]byte{{}: r.state.handover})
 	}

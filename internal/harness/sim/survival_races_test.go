@@ -31,6 +31,7 @@ var survivalScripts = map[string]func(*script){
 	"ReplacedCoordinatorAbortsNoPrepare":  runReleaseAfterResumedPrepare,
 	"WitnessRefusesVictim":                func(s *script) { s.crashAfterWitnessedDecision(2) },
 	"RestartedWitnessRefusesVictim":       runWitnessRestart,
+	"RestartedLeaderAcceptsClaims":        runFailoverToRestartedLeader,
 	"ResumeAfterExpiryFails":              runResumeAfterExpiry,
 	"PinnedEdgeChangesOwner":              runResumeWhilePinned,
 }
@@ -128,6 +129,7 @@ func (s *script) crashAfterWitnessedDecision(nodes ...model.NodeID) {
 	s.waitUntil("a durable abort record", func() bool {
 		return s.locks.victims[victim.Txn] != nil && s.locks.victims[victim.Txn].evidence.isDurable()
 	})
+	s.getNode(2).disk.Crash(nil) // None of its unsynced writes remain.
 	for _, node := range nodes {
 		s.startFault((*faultInjector).crashNode, node)()
 	}
@@ -135,6 +137,17 @@ func (s *script) crashAfterWitnessedDecision(nodes ...model.NodeID) {
 	s.runFor(settleTime)
 	releases.removeInterceptor()
 	s.requireOutcome(model.OutcomeLockLost, victim)
+}
+
+func runFailoverToRestartedLeader(s *script) {
+	_, survivor := s.closePair()
+	s.requireOutcome(model.OutcomeCommitted, survivor)
+	holder := s.beginHolding(0, exclusive, "{1}b")
+	for range 3 {
+		s.runFor(time.Second)
+		s.failOver(1)()
+	}
+	s.requireCommitOutcome(model.OutcomeCommitted, holder)
 }
 
 func runClaimOfExpiredLock(s *script) {

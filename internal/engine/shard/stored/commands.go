@@ -56,8 +56,13 @@ const (
 	// SetEpoch (Number: epoch) and SetClaimFloor (Number: TxnID.Sequence) occur only in saved states.
 	SetEpoch      Kind = 17
 	SetClaimFloor Kind = 18
-	// SetWitnesses (Data: Witnesses) lasts until the next Open.
+	// SetWitnesses (Data: Witnesses) lasts until the next Open. In a saved state, Number is
+	// the highest TxnID.Sequence whose intent the replica may have missed.
 	SetWitnesses Kind = 25
+	// SettleIntents (Number: TxnID.Sequence) says that each earlier intent for a higher sequence has a Revoke.
+	SettleIntents Kind = 40
+	// KeepIntent occurs only in saved states.
+	KeepIntent Kind = 41
 	// CutSnapshot (a Cut instead of a Body) pins the rows for the snapshot that the TxnID names, and SealSnapshot makes them readable.
 	CutSnapshot  Kind = 19
 	SealSnapshot Kind = 20
