@@ -3,11 +3,7 @@ package shard
 import "github.com/edgechase/edgechase/internal/engine/wire"
 
 // announceLeader tells every node that this one serves, so that none waits for a timeout on a stale route.
-// A shard's first term has no predecessor to replace.
+// Coordinators of idle transactions learn only from this that they must reclaim their locks.
 func (r *replica) announceLeader() {
-	const lastInitialIndex = 16
-	getInfo := func() wire.LeaderInfo { return r.set.getLeaderInfo(r.id) }
-	if getInfo().OpenIndex > lastInitialIndex || r.cluster.GetInitialReplicas(r.id)[0] != r.context.Node {
-		r.set.options.Router.AnnounceLeader(getInfo)
-	}
+	r.set.options.Router.AnnounceLeader(func() wire.LeaderInfo { return r.set.getLeaderInfo(r.id) })
 }

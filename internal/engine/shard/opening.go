@@ -41,7 +41,9 @@ func (r *replica) startOpening(previousEpoch uint64, leaseWait time.Duration) {
 		leaseWait = max(leaseWait, minOpeningDuration)
 	}
 	r.openTimer = r.context.Schedule(leaseWait, r.finishOpening)
-	r.announceLeader()
+	if previousEpoch != 0 || r.cluster.GetInitialReplicas(r.id)[0] != r.context.Node { // Routers first ask the initial leader.
+		r.announceLeader()
+	}
 }
 
 // finishOpening handles the claims before all other messages. Those of committing transactions come
