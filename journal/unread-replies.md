@@ -27,5 +27,9 @@ All figures are one run on 3 nodes and 12 shards, with 1 MiB rows, next to a Go 
 - gRPC does not free every buffer, so a runtime cleanup also releases the charge. Its first version reached the buffer
   through the stream's context, which made it uncollectable: 2,000 streams left 2,043 MB live, against 519 MB after the fix.
 
+**Slow receivers.** The shard's fixed 256 MiB/s exceeded what a build with `-race` could process, and the end-to-end test got `LOCK_LOST`
+in 2 of 2 runs. Any lower rate would only move that threshold. Receivers now return a marker, and a loop has at most 2 MiB unconfirmed.
+The test then passed. The cost: large reads get 2 MiB per round trip and loop, and a receiver below 10 MiB/s still falls behind.
+
 **Remaining.** Reads that are later discarded still pass the shard's pacer in order, so the 4,000 above delayed another client's
 large read by up to 5.3 s. Connections and partly received requests are bounded only one by one.

@@ -107,6 +107,8 @@ func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) erro
 		})
 	case kind == wire.KindCallReply:
 		return wire.Handle(&e.codec, envelope.Payload, new(wire.CallReply), e.snapshots.HandleReply)
+	case kind == wire.KindReplyMarker:
+		return e.shards.DeliverReplyMarker(from, envelope)
 	case kind == wire.KindRedirect:
 		return e.handleRedirect(from, envelope.Payload)
 	default:

@@ -147,4 +147,5 @@ func (r *lockReplier) sendValues(txn *transaction, values []model.Value) {
 	r.send(txn.State.owner, wire.LockReply{
 		Wait: getLastRequestID(txn), Token: txn.State.token, Floor: request.rankFloor, HasQueue: request.hasQueue, Values: values,
 	})
+	r.pacer.window.addReply(r.env.context, getCoordinator(txn), values)
 }

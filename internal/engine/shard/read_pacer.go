@@ -23,7 +23,8 @@ type readPacer struct {
 	// busyUntil is when the replies sent so far would have ended at pacedBytesPerSecond.
 	busyUntil time.Duration
 	// queue has a timer for resumeReads exactly while it is not empty.
-	queue []deferredRead
+	queue  []deferredRead
+	window replyWindow
 }
 
 type deferredRead struct {
@@ -34,8 +35,10 @@ type deferredRead struct {
 
 // canSend reports whether a reply with byteCount bytes of values may be sent now.
 func (p *readPacer) canSend(byteCount int) bool {
-	return byteCount <= maxUnpacedBytes || len(p.queue) == 0 && p.getDelay() <= 0
+	return byteCount <= maxUnpacedBytes || len(p.queue) == 0 && p.hasCapacity()
 }
+
+func (p *readPacer) hasCapacity() bool { return p.getDelay() <= 0 && p.window.isOpen(p.context.Now()) }
 
 func (p *readPacer) getDelay() time.Duration { return p.busyUntil - pacingBurst - p.context.Now() }
 
@@ -57,7 +60,7 @@ func (p *readPacer) scheduleResume() {
 }
 
 func (p *readPacer) resumeReads() {
-	for len(p.queue) > 0 && p.getDelay() <= 0 {
+	for len(p.queue) > 0 && p.hasCapacity() {
 		if read := p.queue[0]; read.resume() {
 			p.addSentBytes(read.byteCount)
 		}

@@ -43,6 +43,7 @@ const (
 	KindRedirect
 	KindClockReading
 	KindCallReply
+	KindReplyMarker
 )
 
 // The first kind of each range.
