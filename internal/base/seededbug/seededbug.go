@@ -29,9 +29,12 @@ const (
 	ReclaimAfterCommit    Bug = "reclaim-after-commit"    // P5: a committed transaction reclaims its locks, and commits again
 	ObeyOldOwner          Bug = "obey-old-owner"          // P5: a replaced coordinator can release locks
 
-	TornSnapshot    Bug = "torn-snapshot"     // P5: a snapshot omits the commits that were in progress at its cut
-	NoCommitHold    Bug = "no-commit-hold"    // P5: a commit starts although a snapshot has been told that it waits
-	ReclaimAfterCut Bug = "reclaim-after-cut" // P5: a lock is reclaimed after a snapshot that did not know of it
+	TornSnapshot      Bug = "torn-snapshot"        // P5: a snapshot omits the commits that were in progress at its cut
+	NoCommitHold      Bug = "no-commit-hold"       // P5: a commit starts although a snapshot has been told that it waits
+	ReclaimAfterCut   Bug = "reclaim-after-cut"    // P5: a lock is reclaimed after a snapshot that did not know of it
+	HiddenEarlyWrite  Bug = "hidden-early-write"   // P5: after an early release, the next holder reads the previous value
+	EarlyReadOnlyVote Bug = "early-read-only-vote" // P5: reads are confirmed before their values are durable
+	ReclaimLostRead   Bug = "reclaim-lost-read"    // P5: a lock is reclaimed although the value that was read is lost
 )
 
 // SelectValue returns wrong if bug is active, and otherwise correct.

@@ -59,6 +59,7 @@ func (d *claimDriver) sendClaim(txn *transaction, shard model.ShardID, claim *wi
 			claim.HeldEpoch = held.epoch
 			txn.grants.visitGrants(func(grant loggedGrant) {
 				if grant.token == held.token && d.routes.findShard(grant.key) == shard {
+					claim.Dependency = max(claim.Dependency, grant.dependency)
 					claim.Grants = append(claim.Grants, wire.ClaimedGrant{Key: string(grant.key), Mode: grant.mode})
 				}
 			})

@@ -21,11 +21,13 @@ type loggedGrant struct {
 	key          []byte
 	mode         model.Mode
 	token, epoch uint64
+	// dependency is wire.LockReply.Dependency.
+	dependency uint64
 }
 
 // grantLog lists a transaction's grants, for claims. Clients keep a copy of encoded as their resume state.
 type grantLog struct {
-	// encoded has, for each grant, a mode byte, the token, epoch and key length as varints, and the key.
+	// encoded has, for each grant, a mode byte, the token, epoch, dependency and key length as varints, and the key.
 	encoded []byte
 	// sentBytes is the prefix of encoded that the client has received.
 	sentBytes     int32
@@ -39,7 +41,7 @@ func (l *grantLog) appendGrant(grant loggedGrant) {
 		l.encoded, l.hasOverflowed = append(l.encoded, overflowMarker), true
 	default:
 		l.encoded = append(l.encoded, byte(grant.mode))
-		for _, number := range [...]uint64{grant.token, grant.epoch, uint64(len(grant.key))} {
+		for _, number := range [...]uint64{grant.token, grant.epoch, grant.dependency, uint64(len(grant.key))} {
 			l.encoded = binary.AppendUvarint(l.encoded, number)
 		}
 		l.encoded = append(l.encoded, grant.key...)
@@ -58,9 +60,9 @@ func (l *grantLog) visitGrants(visit func(loggedGrant)) (isComplete bool) {
 	for rest := l.encoded; len(rest) > 0; {
 		grant, keyBytes := loggedGrant{mode: model.Mode(rest[0])}, uint64(0)
 		rest = rest[1:]
-		for _, number := range [...]*uint64{&grant.token, &grant.epoch, &keyBytes} {
+		for _, number := range [...]*uint64{&grant.token, &grant.epoch, &grant.dependency, &keyBytes} {
 			var size int
-			if *number, size = binary.Uvarint(rest); *number == 0 {
+			if *number, size = binary.Uvarint(rest); size <= 0 || *number == 0 && number != &grant.dependency {
 				return false
 			}
 			rest = rest[size:]

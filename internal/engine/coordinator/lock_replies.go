@@ -79,7 +79,7 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	}
 	txn.addParticipant(l.shard, reply.Token, l.epoch)
 	for _, key := range remainingKeys[:len(reply.Values)] {
-		txn.grants.appendGrant(loggedGrant{key: l.getKey(key), mode: l.mode, token: reply.Token, epoch: l.epoch})
+		txn.grants.appendGrant(loggedGrant{key: l.getKey(key), mode: l.mode, token: reply.Token, epoch: l.epoch, dependency: reply.Dependency})
 	}
 	l.queuedAt, txn.mayHaveLostWait = 0, false
 	txn.detection.EndWait(reply.Floor)

@@ -83,6 +83,14 @@ func (t *Table[T]) GetHolders(key string) []*Request[T] {
 	return nil
 }
 
+// GetUnqueuedHolders is GetHolders, except that it returns nil if any request waits for key.
+func (t *Table[T]) GetUnqueuedHolders(key []byte) []*Request[T] {
+	if l := t.locks[string(key)]; l != nil && l.getHead() == nil {
+		return l.holders
+	}
+	return nil
+}
+
 // FindGrant returns the grant of key to txn, or nil.
 func (t *Table[T]) FindGrant(txn *Txn[T], key []byte) *Request[T] {
 	if l := t.locks[string(key)]; l != nil {

@@ -19,6 +19,7 @@ type commitParticipant struct {
 	proposer *proposer
 	releaser *lockReleaser
 	primary  *commitPrimary
+	commits  *commitSequence
 
 	// unappliedCommits has the primary of each transaction whose stored.CommitPrepared is proposed but not applied.
 	// An earlier acknowledgment would let the primary forget a decision that this shard's next leader still needs.
@@ -37,7 +38,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest) {
 	case txn != nil && txn.State.hasProposedWrites() && !txn.State.isEnded():
 		// The reply follows when the command is applied.
 	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token):
-		p.env.sendCommitReply(id, owner, wire.OutcomeVotedYes)
+		p.confirmReads(id, owner, p.commits.lastReleased) // The dependency was removed with the transaction.
 	case !canContinue(txn, request.Token) && isPrimary:
 		p.primary.repeatCommitReply(id, owner)
 	case !canContinue(txn, request.Token):
@@ -48,11 +49,20 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest) {
 	case len(request.Writes) == 0:
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
 		p.releaser.endTxn(txn, eventlog.OutcomeValidated)
-		p.env.sendCommitReply(id, owner, wire.OutcomeVotedYes)
+		p.confirmReads(id, owner, txn.State.dependency)
 	case isPrimary:
 		p.primary.startCommit(txn, request)
 	default:
 		p.startPrepare(txn, request)
+	}
+}
+
+// confirmReads votes yes for a transaction without writes, once the commits up to dependency are durable.
+func (p *commitParticipant) confirmReads(id model.TxnID, owner model.Owner, dependency uint64) {
+	if p.commits.isApplied(dependency) || seededbug.IsActive(seededbug.EarlyReadOnlyVote) {
+		p.env.sendCommitReply(id, owner, wire.OutcomeVotedYes)
+	} else {
+		p.commits.addWaiter(dependency, func() { p.env.sendCommitReply(id, owner, wire.OutcomeVotedYes) })
 	}
 }
 

@@ -15,6 +15,7 @@ type commitPrimary struct {
 	state      *replicatedState
 	proposer   *proposer
 	releaser   *lockReleaser
+	early      *earlyReleaser
 	reclaims   *reclaimPeriod
 	findCommit func(txn model.TxnID, done func(model.Outcome))
 
@@ -31,11 +32,12 @@ type pendingDecision struct {
 func (p *commitPrimary) startCommit(txn *transaction, request *wire.CommitRequest) {
 	txn.State.startCommit()
 	p.env.buffers.proposedBody = stored.Body{Shards: request.Participants, Writes: p.env.buffers.convertWrites(request.Writes)}
-	p.proposer.propose(stored.Commit, txn.ID, &p.env.buffers.proposedBody)
+	p.early.proposeCommit(txn, &p.env.buffers.proposedBody)
 }
 
 func (p *commitPrimary) finishCommit(id model.TxnID) {
 	txn := p.txns.find(id)
+	p.early.finishCommit(txn)
 	p.releaser.endTxn(txn, model.OutcomeCommitted)
 	p.announceDecision(id)
 	p.env.sendCommitReply(id, txn.State.owner, model.OutcomeCommitted)

@@ -10,12 +10,14 @@
 //	commitPrimary                    decides commits and answers queries about them
 //	lockAcquirer, lockReleaser       handles lock requests; ends locks
 //	waitManager, noWaitChecker       queues, grants and withdraws waits; decides blocked no-wait requests
+//	earlyReleaser, commitSequence    pass rows on when their commit is proposed; track who depends on it
 //	reclaimPeriod, restrictor        track and replicate what may not be reclaimed
 //	lockReplier, proposer, recorder  output: lock replies, Raft entries, event records
 //
 // Ordering rules:
 //   - A leader grants, pins, validates and answers only under its lease, with its table open.
 //   - A commit or prepare is acknowledged only after its Raft entry is applied.
+//   - Reads are confirmed only after the commits that wrote their values are applied.
 //   - A lock that its coordinator or client may still claim is released only after a stored.Revoke command is applied.
 //   - A deadlock is reported only after its certificate is applied and its abort record is durable.
 package shard

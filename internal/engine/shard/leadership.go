@@ -94,7 +94,8 @@ func (r *replica) detachTable() {
 // handleOpenApplied opens the table of a leader, which has now applied all entries of earlier terms. A handover
 // shows that the previous table is closed. Otherwise that table may serve until its lease ends.
 func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
-	previousEpoch := r.state.epoch
+	previous := endedEpoch{number: r.state.epoch, lastCommit: r.state.lastCommit}
+	r.state.lastCommit = max(r.state.lastCommit, term<<tokenEpochShift)
 	if handover == nil {
 		r.state.epoch = term
 	}
@@ -112,7 +113,7 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
 		return nil
 	}
 	delay := max(r.group.GetEarlierLeaseExpiry()-r.context.Now(), 1)
-	r.startOpening(previousEpoch, delay)
+	r.startOpening(previous, delay)
 	return nil
 }
 

@@ -59,6 +59,7 @@ func runSweeps(lockTable *table, sweepCount int) {
 func applyBatch(lockTable *table) {
 	if p := lockTable.proposer; len(p.batch) > 0 {
 		entry := p.batch
+		p.unappliedEntries = append(p.unappliedEntries, entry)
 		p.batch, p.unappliedBytes = nil, p.unappliedBytes+len(entry)
 		lockTable.replica.Apply(lockTable.replica.appliedIndex+1, entry)
 	}

@@ -11,9 +11,10 @@ import (
 
 // lockReplier answers lock requests, and reads the granted rows.
 type lockReplier struct {
-	env   *environment
-	rows  storage.Rows
-	pacer *readPacer
+	env     *environment
+	rows    storage.Rows
+	pacer   *readPacer
+	commits *commitSequence
 }
 
 func (r *lockReplier) send(owner model.Owner, reply wire.LockReply) {
@@ -45,8 +46,12 @@ func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
 	buffers := r.env.buffers
 	buffers.values, buffers.valueBytes = buffers.values[:0], buffers.valueBytes[:0]
 	for _, key := range keys {
-		// ReadCached does not retain its argument, so the key needs no copy.
-		value, isCached := r.rows.ReadCached(unsafe.String(unsafe.SliceData(key), len(key)))
+		// Neither read retains its argument, so the key needs no copy.
+		keyText := unsafe.String(unsafe.SliceData(key), len(key))
+		value, isCached := r.commits.readUnapplied(txn, keyText)
+		if !isCached {
+			value, isCached = r.rows.ReadCached(keyText)
+		}
 		const maxReusedValueBytes = 64 << 10
 		byteCount := len(buffers.valueBytes) + len(value.Data)
 		if !isCached || byteCount > maxReusedValueBytes || !r.pacer.canSend(byteCount) {
@@ -92,7 +97,7 @@ func (r *lockReplier) startRead(read *grantRead) {
 	read.remainingCount = len(read.keys)
 	read.byteCount = 0
 	for index, key := range read.keys {
-		r.rows.Read(key, func(value model.Value, err error) {
+		r.readRow(read.txn, key, func(value model.Value, err error) {
 			read.hasFailed = read.hasFailed || err != nil
 			read.byteCount += len(value.Data)
 			if read.byteCount > model.MaxReadBytes || !read.isResumed && !r.pacer.canSend(read.byteCount) {
@@ -105,6 +110,14 @@ func (r *lockReplier) startRead(read *grantRead) {
 				r.finishRead(read)
 			}
 		})
+	}
+}
+
+func (r *lockReplier) readRow(reader *transaction, key string, done func(model.Value, error)) {
+	if value, isUnapplied := r.commits.readUnapplied(reader, key); isUnapplied {
+		done(value, nil)
+	} else {
+		r.rows.Read(key, done)
 	}
 }
 
@@ -146,6 +159,7 @@ func (r *lockReplier) sendValues(txn *transaction, values []model.Value) {
 	request := &txn.State.request
 	r.send(txn.State.owner, wire.LockReply{
 		Wait: getLastRequestID(txn), Token: txn.State.token, Floor: request.rankFloor, HasQueue: request.hasQueue, Values: values,
+		Dependency: txn.State.dependency,
 	})
 	r.pacer.window.addReply(r.env.context, getCoordinator(txn), values)
 }

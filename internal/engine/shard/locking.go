@@ -15,6 +15,7 @@ type lockAcquirer struct {
 	txns         *txnRegistry
 	waits        *waitManager
 	noWait       *noWaitChecker
+	early        *earlyReleaser
 	replier      *lockReplier
 	reclaims     *reclaimPeriod
 	restrictions *restrictionSet
@@ -118,6 +119,9 @@ func (a *lockAcquirer) grantFreeKeys(txn *transaction, keys [][]byte, mode model
 	for _, key := range keys {
 		number := txn.State.request.number + uint32(count)
 		grant := a.locks.TryAcquire(txn, key, mode, number)
+		if grant == nil && a.early.releaseHolders(key) {
+			grant = a.locks.TryAcquire(txn, key, mode, number)
+		}
 		if grant == nil {
 			break
 		}

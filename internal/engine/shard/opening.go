@@ -15,9 +15,15 @@ const minOpeningDuration = 100 * time.Millisecond
 // opening is a new epoch between its stored.Open command and its table. Routes already lead to it, and it keeps
 // what arrives. Its duration bounds its size: coordinators send each request once, and wait for the reply.
 type opening struct {
-	index, previousEpoch uint64
-	claims               []*wire.Claim
-	messages             []deferredMessage
+	index    uint64
+	previous endedEpoch
+	claims   []*wire.Claim
+	messages []deferredMessage
+}
+
+// endedEpoch is what the log says of the epoch before an opening. number is 0 if there was none.
+type endedEpoch struct {
+	number, lastCommit uint64
 }
 
 type deferredMessage struct {
@@ -35,13 +41,13 @@ func (o *opening) deferMessage(from model.NodeID, envelope wire.Envelope) {
 }
 
 // startOpening opens a new epoch after leaseWait at the earliest.
-func (r *replica) startOpening(previousEpoch uint64, leaseWait time.Duration) {
-	r.opening = &opening{index: r.appliedIndex, previousEpoch: previousEpoch}
-	if previousEpoch != 0 {
+func (r *replica) startOpening(previous endedEpoch, leaseWait time.Duration) {
+	r.opening = &opening{index: r.appliedIndex, previous: previous}
+	if previous.number != 0 {
 		leaseWait = max(leaseWait, minOpeningDuration)
 	}
 	r.openTimer = r.context.Schedule(leaseWait, r.finishOpening)
-	if previousEpoch != 0 || r.cluster.GetInitialReplicas(r.id)[0] != r.context.Node { // Routers first ask the initial leader.
+	if previous.number != 0 || r.cluster.GetInitialReplicas(r.id)[0] != r.context.Node { // Routers first ask the initial leader.
 		r.announceLeader()
 	}
 }
@@ -52,9 +58,9 @@ func (r *replica) finishOpening() {
 	finished := r.opening
 	r.opening = nil
 	r.openTable(finished.index, r.makeRecoveryImage())
-	if finished.previousEpoch != 0 {
+	if finished.previous.number != 0 {
 		r.table.intents.settleIntents()
-		r.table.claims.period.start(finished.previousEpoch)
+		r.table.claims.period.start(finished.previous)
 	}
 	for _, isCommitting := range []bool{false, true} {
 		for _, claim := range finished.claims {

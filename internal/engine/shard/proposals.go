@@ -29,6 +29,9 @@ type proposer struct {
 	timer    *timers.Timer
 	// unappliedBytes is the size of the entries that have been proposed but not applied.
 	unappliedBytes int
+	// unappliedEntries has those entries. With batch, they continue a stream in which appliedBytes precede them.
+	unappliedEntries [][]byte
+	appliedBytes     int
 }
 
 // propose buffers a command for this iteration's entry. body may be nil.
@@ -59,7 +62,9 @@ func (p *proposer) flush() {
 func (p *proposer) proposeBatch() {
 	if len(p.batch) > 0 && p.env.isCurrent {
 		p.unappliedBytes += len(p.batch)
-		p.group.Propose(slices.Clone(p.batch))
+		entry := slices.Clone(p.batch)
+		p.unappliedEntries = append(p.unappliedEntries, entry)
+		p.group.Propose(entry)
 	}
 	p.batch, p.isUrgent = p.batch[:0], false
 }
@@ -67,5 +72,23 @@ func (p *proposer) proposeBatch() {
 // finishEntry reports that one of the proposed entries has been applied.
 func (p *proposer) finishEntry(entry []byte) {
 	p.unappliedBytes -= len(entry)
+	p.appliedBytes += len(entry)
+	p.unappliedEntries = slices.Delete(p.unappliedEntries, 0, 1)
 	p.env.markDirty()
+}
+
+// getNextOffset returns the position of the next command in the stream of all entries.
+func (p *proposer) getNextOffset() int { return p.appliedBytes + p.unappliedBytes + len(p.batch) }
+
+// findBody returns the body of the unapplied command at offset.
+func (p *proposer) findBody(offset int) []byte {
+	offset -= p.appliedBytes
+	if offset >= p.unappliedBytes {
+		return stored.GetBody(p.batch, offset-p.unappliedBytes)
+	}
+	index := 0
+	for ; offset >= len(p.unappliedEntries[index]); index++ {
+		offset -= len(p.unappliedEntries[index])
+	}
+	return stored.GetBody(p.unappliedEntries[index], offset)
 }

@@ -24,7 +24,7 @@ type reclaimPeriod struct {
 	env   *environment
 	locks *lockTable
 
-	previousEpoch uint64
+	previous endedEpoch
 	// failureTime is a Timestamp at which the previous leader probably still served.
 	failureTime model.Timestamp
 	// grantedModes has the strongest mode in which this epoch has granted each row, or 0 for one that was only reclaimed.
@@ -35,9 +35,9 @@ type reclaimPeriod struct {
 	reservations map[string]*transaction
 }
 
-func (p *reclaimPeriod) start(previousEpoch uint64) {
+func (p *reclaimPeriod) start(previous endedEpoch) {
 	context := p.env.context
-	p.previousEpoch = previousEpoch
+	p.previous = previous
 	p.failureTime = context.NextTimestamp() - model.Timestamp(2*p.env.cluster.Timers.Election+p.env.cluster.Timers.Lease)
 	p.grantedModes, p.closedTxns, p.reservations = map[string]model.Mode{}, map[model.TxnID]bool{}, map[string]*transaction{}
 	context.Schedule(reservationDuration, func() {
@@ -94,7 +94,10 @@ func (p *reclaimPeriod) endReservation(key string) {
 }
 
 func (p *reclaimPeriod) canRestore(claim *wire.Claim) bool {
-	isFromPreviousEpoch := claim.HeldEpoch == p.previousEpoch || seededbug.IsActive(seededbug.ReclaimFromAnyEpoch)
+	if hasReadLostWrite := claim.Dependency > p.previous.lastCommit; hasReadLostWrite && !seededbug.IsActive(seededbug.ReclaimLostRead) {
+		return false
+	}
+	isFromPreviousEpoch := claim.HeldEpoch == p.previous.number || seededbug.IsActive(seededbug.ReclaimFromAnyEpoch)
 	isClosed := p.closedTxns[claim.Txn] && !seededbug.IsActive(seededbug.ReclaimAfterLookup)
 	return p.grantedModes != nil && isFromPreviousEpoch && !isClosed && !slices.ContainsFunc(claim.Grants, p.isTaken)
 }

@@ -29,6 +29,9 @@ type replicatedState struct {
 	// witnessID is not replicated. It is random, and ends with the intents in restrictions, at a restart or a snapshot.
 	witnessID uint64
 	restore   model.RestoreState
+	// lastCommit numbers the last stored.Commit command. Like a token, it has the term of the table
+	// in its high bits, so a number that a leader gave to a lost command is never used again.
+	lastCommit uint64
 	// recentCommits has the commits that are not yet in system records.
 	recentCommits []model.TxnID
 }
@@ -61,6 +64,7 @@ func (r *replica) Apply(index uint64, data []byte) {
 	}
 	if author != nil {
 		author.proposer.finishEntry(data)
+		author.commits.runWaiters()
 	}
 	if len(r.state.recentCommits) >= maxRecentCommits {
 		r.storeRecentCommits()
@@ -82,6 +86,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		commit := r.buffers.decodeBody(body)
 		r.applyWrites(txn, commit.Writes)
 		state.recentCommits = append(state.recentCommits, txn)
+		state.lastCommit++
 		if len(commit.Shards) > 0 {
 			state.decisions[txn] = body
 		}
@@ -113,6 +118,8 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.SetWitnesses:
 		state.restrictions.unsettledFloor = r.buffers.decodeBody(body).Number
 		return codec.Unmarshal(r.buffers.decodeBody(body).Data, &state.witnesses)
+	case stored.SetLastCommit:
+		state.lastCommit = r.buffers.decodeBody(body).Number
 	case stored.SetEpoch:
 		state.epoch = r.buffers.decodeBody(body).Number
 	case stored.SetClaimFloor:
@@ -168,6 +175,7 @@ func (r *replica) SaveState() []byte {
 	}
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetWitnesses, model.TxnID{},
 		&stored.Body{Number: r.state.restrictions.unsettledFloor, Data: codec.Marshal(&r.state.witnesses)})
+	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLastCommit, model.TxnID{}, &stored.Body{Number: r.state.lastCommit})
 	if r.state.handover != nil {
 		appendAll(stored.Handover, map[model.TxnID][]byte{{}: r.state.handover})
 	}

@@ -80,7 +80,7 @@ func (s *Set) CountTransactionEntries() (count int) {
 		if t := r.getRecordedTable(); t != nil {
 			count += len(t.txns.list) + len(t.victims.fences) + len(t.victims.onApplied) +
 				len(t.primary.unacknowledged) + len(t.participant.unappliedCommits) + len(t.sweeper.silentSweeps) +
-				t.locks.GetLockCount() + t.detector.GetEntryCount()
+				len(t.commits.writes) + len(t.commits.waiters) + t.locks.GetLockCount() + t.detector.GetEntryCount()
 		}
 	}
 	return count

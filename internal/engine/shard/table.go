@@ -34,6 +34,7 @@ type table struct {
 	detector *deadlock.Detector
 
 	proposer    *proposer
+	commits     *commitSequence
 	replier     *lockReplier
 	waits       *waitManager
 	acquirer    *lockAcquirer
@@ -63,12 +64,14 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.proposer = &proposer{env: env, group: r.group}
 	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
 	reclaims := &reclaimPeriod{env: env, locks: locks}
-	t.replier = &lockReplier{env: env, rows: r.rows, pacer: &set.pacer}
+	t.commits = newCommitSequence(&r.state)
+	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits}
+	t.replier = &lockReplier{env: env, rows: r.rows, pacer: &set.pacer, commits: t.commits}
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims}
 	t.acquirer = &lockAcquirer{
 		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, isOverloaded: t.isOverloaded,
-		reclaims: reclaims, restrictions: &r.state.restrictions, restores: t.restores,
+		reclaims: reclaims, restrictions: &r.state.restrictions, restores: t.restores, early: early,
 	}
 	t.noWait = &noWaitChecker{
 		env: env, locks: locks, replier: t.replier, grantFreeKeys: t.acquirer.grantFreeKeys, isServing: r.isServing,
@@ -81,11 +84,11 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.primary = &commitPrimary{
 		env: env, txns: txns, state: &r.state, proposer: t.proposer, releaser: t.releaser, findCommit: r.findCommit,
-		reclaims: reclaims, unacknowledged: map[model.TxnID]*pendingDecision{},
+		early: early, reclaims: reclaims, unacknowledged: map[model.TxnID]*pendingDecision{},
 	}
 	t.participant = &commitParticipant{
 		env: env, locks: locks, txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, releaser: t.releaser,
-		primary: t.primary, unappliedCommits: map[model.TxnID]model.ShardID{},
+		commits: t.commits, primary: t.primary, unappliedCommits: map[model.TxnID]model.ShardID{},
 	}
 	t.victims = &victimKeeper{
 		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,

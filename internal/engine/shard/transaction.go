@@ -28,6 +28,10 @@ type txnState struct {
 	request lastRequest
 	// owner is the only coordinator whose messages count. A replaced one could otherwise release or commit.
 	owner model.Owner
+	// dependency is the highest commit whose write the transaction read before it was applied, or 0. See commitSequence.
+	dependency uint64
+	// commit is valid in phaseCommitting.
+	commit proposedCommit
 
 	// Only the transitions in lifecycle.go change phase, status, isFenced and waiting.
 	phase    txnPhase

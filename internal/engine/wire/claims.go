@@ -14,6 +14,8 @@ type Claim struct {
 	// Token is 0 if no grant on this shard is known. Otherwise HeldEpoch is the last epoch known to have had Grants.
 	Token     uint64
 	HeldEpoch uint64
+	// Dependency is the highest LockReply.Dependency of Grants. They are not restored if that commit was lost.
+	Dependency uint64
 	// KeepsWait leaves an earlier owner's wait in its queue, until the next lock request replaces it.
 	KeepsWait bool
 	// IsCommitting means that the previous epoch may have released Grants for a commit request.
@@ -34,6 +36,7 @@ func (m *Claim) Code(c *codec.Codec) {
 	codec.Int(c, &m.Epoch)
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.HeldEpoch)
+	codec.Int(c, &m.Dependency)
 	codec.Bool(c, &m.KeepsWait)
 	codec.Bool(c, &m.IsCommitting)
 	codec.Bool(c, &m.MayHaveCommitted)

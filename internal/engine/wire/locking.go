@@ -73,6 +73,8 @@ type LockReply struct {
 	Certificate []byte
 	// HasQueue means that the request was granted from a queue in which others remain.
 	HasQueue bool
+	// Dependency, unless it is 0, numbers the shard's last commit whose write the transaction has read before it was durable.
+	Dependency uint64
 	// Blocker is set with OutcomeLockTimeout and OutcomeLockNotAvailable.
 	Blocker Blocker
 }
@@ -86,6 +88,7 @@ func (m *LockReply) Code(c *codec.Codec) {
 	codec.ReusedSlice(c, &m.Values, codec.Struct)
 	codec.Bytes(c, &m.Certificate)
 	codec.Bool(c, &m.HasQueue)
+	codec.Int(c, &m.Dependency)
 	m.Blocker.Code(c)
 }
 

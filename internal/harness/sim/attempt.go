@@ -35,8 +35,10 @@ type attempt struct {
 	isBusy      bool
 	isCanceled  bool
 	cancelTimer *timers.Timer
-	accesses    rowAccesses
-	resume      resumeState
+	// serialInstant is the position of a commit in the serial order.
+	serialInstant int64
+	readVersions  []*version
+	resume        resumeState
 }
 
 // beginAttempt returns an attempt that connects to coordinatorNode at its first step.
@@ -96,7 +98,7 @@ func (a *attempt) prepareLockCall(call *pb.Call, current *step) {
 	for _, lock.Key = range current.keys {
 		call.Keys = append(call.Keys, []byte(lock.Key))
 		a.Locks = append(a.Locks, lock)
-		a.rows.beginRead(a, lock.Key)
+		a.rows.addKey(lock.Key)
 	}
 	if current.cancelDelay > 0 {
 		a.cancelTimer = a.schedule(current.cancelDelay, a.cancelCall)
@@ -138,7 +140,6 @@ func (a *attempt) handleGrant(values []model.Value) {
 		lock.Granted = true
 		lock.Value = values[index-firstIndex]
 		lock.EndTime = a.getUnixMicroseconds()
-		a.rows.checkRead(a, index)
 	}
 	a.steps, a.isBusy = a.steps[1:], false
 	a.addSteps()
@@ -159,7 +160,7 @@ func (a *attempt) end(outcome model.Outcome) {
 	}
 	a.openAttempts = deleteElement(a.openAttempts, a)
 	a.attemptEndTimes[a.Txn] = a.EndTime
-	a.rows.checkEnd(a)
+	a.rows.ended = append(a.rows.ended, a)
 	a.checkOutcome()
 	if a.recording != nil {
 		a.recording.Attempts = append(a.recording.Attempts, a.Attempt)

@@ -38,6 +38,8 @@ var (
 	counterRecoveredPrepares    = declareCounter("failover: prepared transaction restored")
 	counterDeposedLeaderRecords = declareCounter("failover: old leader ran after the new epoch opened")
 	counterReclaimedLocks       = declareCounter("failover: lock reclaimed")
+	counterEarlyReleases        = declareCounter("early release: all")
+	counterLostReads            = declareCounter("early release: a write was read and then lost")
 	counterResumedCommits       = declareCounter("resume: the transaction committed")
 	counterResumedVictims       = declareCounter("resume: the transaction was a victim")
 	counterResumedCommitCalls   = declareCounter("resume: a commit was in flight")

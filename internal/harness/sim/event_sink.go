@@ -53,6 +53,7 @@ func (s *eventSink) Append(record *eventlog.Record) {
 		s.tracef("node %d records %s", s.id, record)
 	}
 	s.locks.observeRecord(s, record)
+	s.rows.observeRecord(record)
 	s.faults.observeRecord(s.node, record)
 }
 

@@ -23,6 +23,7 @@ var triggers = []trigger{
 	{recordType: eventlog.Unpin}, {recordType: eventlog.Prepare}, {recordType: eventlog.Release},
 	{recordType: eventlog.TableOpen}, {recordType: eventlog.TableClose},
 	{recordType: eventlog.Pin, kindName: "pause"},
+	{recordType: eventlog.Release, kindName: "partition"},
 	{recordType: eventlog.Pin, kindName: "crash"},
 	{recordType: eventlog.Abort, kindName: "stalled-disk"},
 	{recordType: eventlog.Pin, kindName: "stalled-disk", isLong: true},

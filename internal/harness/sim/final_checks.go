@@ -29,6 +29,7 @@ func (w *world) checkFinalState() {
 		return
 	}
 	w.readAllKeys()
+	w.rows.checkAttempts()
 	w.checkSnapshots()
 	w.checkStoredEvidence()
 	if !w.pollUntil(cleanupTimeout, func() bool { return w.findLeak() == "" }) {
@@ -60,7 +61,7 @@ func (w *world) waitForAttempts() bool {
 
 // readAllKeys lets the row oracle see that every acknowledged write is readable.
 func (w *world) readAllKeys() {
-	keys := slices.Sorted(maps.Keys(w.rows.latest))
+	keys := slices.Sorted(maps.Keys(w.rows.versions))
 	for shard := range w.plan.shardCount {
 		keys = append(keys, fmt.Sprintf("{%d}unused", shard))
 	}

@@ -10,7 +10,7 @@ import (
 type reclaimOracle struct {
 	// grantsByKey has every grant of each key, in order.
 	grantsByKey map[string][]lockEntry
-	// validatedTxns held all their locks at their commit call. A later reclaim only repeats a vote.
+	// validatedTxns held all their locks at their commit call. A later reclaim only repeats a vote or a lost proposal.
 	validatedTxns map[model.TxnID]bool
 }
 
@@ -22,7 +22,7 @@ func (o *lockOracle) checkReclaims(table *trueTable, record *eventlog.Record) {
 			o.reportViolation(verify.P4, "victim %s waits again, for key %q", record.Txn, record.Key)
 		}
 	case eventlog.Release:
-		if record.Outcome == eventlog.OutcomeValidated {
+		if record.Outcome == eventlog.OutcomeValidated || record.Outcome == eventlog.OutcomeProposed {
 			o.reclaims.validatedTxns[record.Txn] = true
 		}
 	case eventlog.Grant:

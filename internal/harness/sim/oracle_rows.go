@@ -1,133 +1,129 @@
 package sim
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify"
+	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
-// rowOracle checks P5 from calls and replies alone. Every write has a unique value, and replaces a value
-// that its transaction has read. Committed transactions must be serializable in the order of their commit calls.
+// rowOracle checks P5. When every outcome is known, it executes the committed transactions one at a time,
+// each at an instant at which it held all its locks, and compares what they read. Every write has a unique value.
 type rowOracle struct {
 	*world
-	// versions is indexed by value.
-	versions []*version
-	// latest has each key's newest version that is known to be committed.
-	latest map[string]*version
-	// initial has the absent version of each key.
-	initial   map[string]*version
-	committed []*attempt
+	// versions has the values of each key that was ever requested, from the absent row on.
+	versions map[string][]*version
+	ended    []*attempt
+	// earlyReleases has the transactions whose writes were readable before they were durable.
+	earlyReleases map[model.TxnID]bool
+	// lastInstant numbers events in true order, also within one reading of the clock.
+	lastInstant int64
 }
 
-// version is one value of one key.
+// version is one committed value of a key.
 type version struct {
-	key    string
-	number int      // 0 for the absent row, then consecutive
-	writer *attempt // nil for the absent row
-	// overwriter and lastReader are committed. lastReader has the latest commit call.
-	overwriter, lastReader *attempt
-}
-
-// rowAccesses is the oracle's state for one attempt.
-type rowAccesses struct {
-	// reads is parallel to Attempt.Locks. Until the grant, it has the oldest version that the call may return.
-	reads       []*version
-	writes      []*version
-	commitTime  time.Duration
-	isCommitted bool
+	value model.Value
+	// writer is nil for the absent row, and overwriter for the last version.
+	writer, overwriter *attempt
 }
 
 func newRowOracle(w *world) *rowOracle {
-	return &rowOracle{world: w, latest: map[string]*version{}, initial: map[string]*version{}}
+	return &rowOracle{world: w, versions: map[string][]*version{}, earlyReleases: map[model.TxnID]bool{}}
 }
 
-func (o *rowOracle) beginRead(a *attempt, key string) {
-	if o.latest[key] == nil {
-		o.latest[key] = &version{key: key}
-		o.initial[key] = o.latest[key]
-	}
-	a.accesses.reads = append(a.accesses.reads, o.latest[key])
+func (o *rowOracle) nextInstant() int64 {
+	o.lastInstant++
+	return o.lastInstant
 }
 
-// checkRead checks the value of a.Locks[index].
-func (o *rowOracle) checkRead(a *attempt, index int) {
-	lock, oldest := &a.Locks[index], a.accesses.reads[index]
-	if !lock.Value.Exists && oldest.writer == nil {
-		return
+func (o *rowOracle) makeUniqueValue() model.Value {
+	return model.Value{Data: strconv.AppendInt(nil, o.nextInstant(), 10), Exists: true}
+}
+
+func (o *rowOracle) addKey(key string) {
+	if o.versions[key] == nil {
+		o.versions[key] = []*version{{}}
 	}
-	valueIndex, err := strconv.Atoi(string(lock.Value.Data))
-	if err != nil || o.versions[valueIndex].key != lock.Key || o.versions[valueIndex].number < oldest.number {
-		o.reportViolation(verify.P5,
-			"%s read value %q of key %q; expected version %d, which was committed before the call, or a later one",
-			a.Txn, lock.Value.Data, lock.Key, oldest.number)
-		return
+}
+
+func (o *rowOracle) observeRecord(record *eventlog.Record) {
+	if record.Type == eventlog.Release && record.Outcome == eventlog.OutcomeProposed {
+		o.earlyReleases[record.Txn] = true
+		o.coverage[counterEarlyReleases]++
 	}
-	a.accesses.reads[index] = o.versions[valueIndex]
-	o.markCommitted(o.versions[valueIndex].writer)
 }
 
 // beginCommit returns a write for each key that a holds in exclusive mode.
 func (o *rowOracle) beginCommit(a *attempt) (writes []model.Write) {
-	a.accesses.commitTime = o.now
-	for index, lock := range a.Locks {
-		if lock.Mode == model.Exclusive && a.accesses.findWrite(lock.Key) == nil {
-			value := model.Value{Data: strconv.AppendInt(nil, int64(len(o.versions)), 10), Exists: true}
-			written := &version{key: lock.Key, number: a.accesses.reads[index].number + 1, writer: a}
-			writes = append(writes, model.Write{Key: lock.Key, Value: value})
-			o.versions = append(o.versions, written)
-			a.accesses.writes = append(a.accesses.writes, written)
+	a.serialInstant = o.nextInstant()
+	for _, lock := range a.Locks {
+		if lock.Mode == model.Exclusive && !slices.ContainsFunc(writes, func(write model.Write) bool { return write.Key == lock.Key }) {
+			writes = append(writes, model.Write{Key: lock.Key, Value: o.makeUniqueValue()})
 		}
 	}
 	return writes
 }
 
-func (r *rowAccesses) findWrite(key string) *version {
-	if index := slices.IndexFunc(r.writes, func(written *version) bool { return written.key == key }); index >= 0 {
-		return r.writes[index]
-	}
-	return nil
-}
-
-func (o *rowOracle) checkEnd(a *attempt) {
-	if a.Outcome == model.OutcomeCommitted || a.accesses.isCommitted {
-		o.markCommitted(a)
-	}
-}
-
-// markCommitted runs when a commit is acknowledged or one of its writes is read. From then on all must be visible.
-func (o *rowOracle) markCommitted(a *attempt) {
-	if a.hasEnded() && a.Outcome != model.OutcomeCommitted {
-		o.reportViolation(verify.P5, "%s ended as %s, but one of its writes was read", a.Txn, a.Outcome)
-	}
-	if a.accesses.isCommitted {
-		return
-	}
-	a.accesses.isCommitted = true
-	o.committed = append(o.committed, a)
-	for _, read := range a.accesses.reads {
-		if read.lastReader == nil || read.lastReader.accesses.commitTime < a.accesses.commitTime {
-			read.lastReader = a
+// checkAttempts must run once, after all attempts have ended.
+func (o *rowOracle) checkAttempts() {
+	slices.SortStableFunc(o.ended, func(left, right *attempt) int { return cmp.Compare(left.serialInstant, right.serialInstant) })
+	hasLostWrite := map[string]bool{}
+	for _, a := range o.ended {
+		if a.Outcome == model.OutcomeCommitted {
+			o.executeAttempt(a)
 		}
-		if written := a.accesses.findWrite(read.key); written != nil {
-			o.replaceVersion(read, written)
+		for _, write := range a.Writes {
+			hasLostWrite[write.Key] = hasLostWrite[write.Key] || a.Outcome != model.OutcomeCommitted && o.earlyReleases[a.Txn]
 		}
-		if read.overwriter != nil && read.overwriter.accesses.commitTime < read.lastReader.accesses.commitTime {
-			o.reportViolation(verify.P5, "%s committed with version %d of key %q, which the earlier commit of %s had replaced",
-				read.lastReader.Txn, read.number, read.key, read.overwriter.Txn)
+	}
+	for _, a := range o.ended {
+		for index := range a.Locks {
+			if lock := &a.Locks[index]; lock.Granted {
+				o.checkFreshness(a, lock, hasLostWrite[lock.Key])
+			}
 		}
 	}
 }
 
-func (o *rowOracle) replaceVersion(read, written *version) {
-	if read.overwriter != nil && read.overwriter != written.writer || read.number+1 != written.number {
-		o.reportViolation(verify.P5, "%s committed, but another transaction also replaced version %d of key %q",
-			written.writer.Txn, read.number, read.key)
+func (o *rowOracle) getLatest(key string) *version { return o.versions[key][len(o.versions[key])-1] }
+
+func (o *rowOracle) executeAttempt(a *attempt) {
+	for _, lock := range a.Locks {
+		a.readVersions = append(a.readVersions, o.getLatest(lock.Key))
+		if expected := o.getLatest(lock.Key).value; lock.Granted && !areValuesEqual(lock.Value, expected) {
+			o.reportViolation(verify.P5, "%s ended as %s with value %q of key %q; expected %q",
+				a.Txn, a.Outcome, lock.Value.Data, lock.Key, expected.Data)
+		}
 	}
-	read.overwriter = written.writer
-	if written.number > o.latest[read.key].number {
-		o.latest[read.key] = written
+	for _, write := range a.Writes {
+		o.getLatest(write.Key).overwriter = a
+		o.versions[write.Key] = append(o.versions[write.Key], &version{value: write.Value, writer: a})
 	}
+}
+
+// checkFreshness also covers transactions that did not commit. They may have read a write that a leader change then lost.
+func (o *rowOracle) checkFreshness(a *attempt, lock *history.LockCall, hasLostWrite bool) {
+	isReplaced := false
+	for _, candidate := range slices.Backward(o.versions[lock.Key]) {
+		if areValuesEqual(candidate.value, lock.Value) {
+			if isReplaced {
+				o.reportViolation(verify.P5, "%s read value %q of key %q, which was replaced before the call", a.Txn, lock.Value.Data, lock.Key)
+			}
+			return
+		}
+		isReplaced = isReplaced || candidate.writer != nil && candidate.writer.EndTime < lock.StartTime
+	}
+	o.coverage[counterLostReads]++
+	if !hasLostWrite {
+		o.reportViolation(verify.P5, "%s read value %q of key %q, which no transaction committed", a.Txn, lock.Value.Data, lock.Key)
+	}
+}
+
+func areValuesEqual(left, right model.Value) bool {
+	return left.Exists == right.Exists && bytes.Equal(left.Data, right.Data)
 }

@@ -3,8 +3,8 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strconv"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/verify"
 )
 
@@ -24,18 +24,20 @@ func (w *world) checkSnapshots() {
 func (o *rowOracle) findAnomaly(reader *snapshotReader) string {
 	var visible, later []*attempt
 	for _, read := range reader.Reads {
-		seen := o.initial[read.Key]
-		if index, err := strconv.Atoi(string(read.Value.Data)); err == nil {
-			if seen = o.versions[index]; seen.key != read.Key || !seen.writer.accesses.isCommitted {
-				return fmt.Sprintf("read value %d of key %q, which was not committed", index, read.Key)
-			}
-			visible = append(visible, seen.writer)
+		o.addKey(read.Key)
+		index := slices.IndexFunc(o.versions[read.Key], func(v *version) bool { return areValuesEqual(v.value, read.Value) })
+		if index < 0 {
+			return fmt.Sprintf("read value %q of key %q, which was not committed", read.Value.Data, read.Key)
 		}
-		if seen != nil && seen.overwriter != nil && !slices.Contains(later, seen.overwriter) {
+		seen := o.versions[read.Key][index]
+		visible = append(visible, seen.writer)
+		if seen.overwriter != nil && !slices.Contains(later, seen.overwriter) {
 			later = append(later, seen.overwriter)
 		}
 	}
-	candidates := slices.DeleteFunc(slices.Clone(o.committed), func(a *attempt) bool { return a.StartTime > reader.FinishTime })
+	candidates := slices.DeleteFunc(slices.Clone(o.ended), func(a *attempt) bool {
+		return a.Outcome != model.OutcomeCommitted || a.StartTime > reader.FinishTime
+	})
 	for index := 0; index < len(later); index++ {
 		current := later[index]
 		if slices.Contains(visible, current) || current.EndTime < reader.StartTime {
@@ -57,6 +59,6 @@ func mustPrecede(first, second *attempt) bool {
 	if first.EndTime < second.StartTime || second.EndTime < first.StartTime {
 		return first.EndTime < second.StartTime
 	}
-	return slices.ContainsFunc(first.accesses.reads, func(read *version) bool { return read.overwriter == second }) ||
-		slices.ContainsFunc(second.accesses.reads, func(read *version) bool { return read.writer == first })
+	return slices.ContainsFunc(first.readVersions, func(read *version) bool { return read.overwriter == second }) ||
+		slices.ContainsFunc(second.readVersions, func(read *version) bool { return read.writer == first })
 }

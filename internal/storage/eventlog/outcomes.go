@@ -6,6 +6,9 @@ import "github.com/edgechase/edgechase/internal/base/model"
 const (
 	// OutcomeValidated, in a Release record, means that a commit checked the locks and had no writes on the shard.
 	OutcomeValidated model.Outcome = 0
+	// OutcomeProposed, in a Release record, means that the commit is in the leader's log, and may still be lost.
+	// A second Release, with OutcomeCommitted, follows if that leader applies it.
+	OutcomeProposed = model.OutcomeUnknown
 	// OutcomeHandedOver, in a TableClose record, means that the table is offered to the next leader.
 	OutcomeHandedOver model.Outcome = 0
 	// OutcomeReclaimed, in a Grant record, means that the transaction held the lock when the previous epoch ended.

@@ -72,6 +72,8 @@ const (
 	// Restore (a RestoreStep instead of a Body) advances a restore or loads rows. SetRestoreState (the same) occurs only in saved states.
 	Restore         Kind = 23
 	SetRestoreState Kind = 24
+	// SetLastCommit (Number: the position of the last Commit) occurs only in saved states.
+	SetLastCommit Kind = 30
 )
 
 // Body has the fields of all command kinds. An unused field takes one byte.
@@ -139,6 +141,13 @@ func AppendCommand(batch []byte, c *codec.Codec, kind Kind, txn model.TxnID, bod
 		binary.LittleEndian.PutUint32(batch[start-4:], uint32(len(batch)-start))
 	}
 	return batch
+}
+
+// GetBody returns the body of the command that was appended when batch had offset bytes.
+func GetBody(batch []byte, offset int) []byte {
+	const versionBytes = 1
+	start := max(offset, versionBytes) + commandHeaderBytes
+	return batch[start : start+int(binary.LittleEndian.Uint32(batch[start-4:]))]
 }
 
 // VisitCommands passes each command of batch to visit. Bodies alias batch.
