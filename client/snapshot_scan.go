@@ -13,15 +13,17 @@ import (
 )
 
 const (
-	// scanPageBytes keeps one page from occupying a node for more than about a millisecond.
-	scanPageBytes = 128 << 10
+	// maxScanPageBytes keeps one page from occupying a node for more than a few milliseconds.
+	maxScanPageBytes = 256 << 10
 	// scanBufferBytes is divided among the shards of a Scan, each of which buffers two pages.
 	scanBufferBytes = 16 << 20
+	// maxPageDoublings limits the growth of the pages of a shard that supplies a long run of rows, as those of one tag are.
+	maxPageDoublings = 4
 	// maxParallelPages bounds the load that one Scan puts on the cluster.
 	maxParallelPages = 4
 )
 
-// KeyValue is a row that exists. The caller owns Value.
+// KeyValue is a row that exists. The caller owns Value, which keeps the memory of its whole page.
 type KeyValue struct {
 	Key   string
 	Value []byte
@@ -65,7 +67,7 @@ func (s *Snapshot) readPage(ctx context.Context, shard model.ShardID, request *p
 	}
 	page := scanPage{rows: make([]KeyValue, len(response.Rows)), hasMore: response.HasMore}
 	for index, row := range response.Rows {
-		page.rows[index], request.StartAfter = KeyValue{Key: string(row.Key), Value: row.Value}, row.Key
+		page.rows[index], request.StartAfter = KeyValue{Key: string(row.Key), Value: slices.Clip(row.Value)}, row.Key
 		page.byteCount += len(row.Key) + len(row.Value)
 	}
 	return page
@@ -90,11 +92,9 @@ func (s *Snapshot) scanShards(ctx context.Context, prefix string, shards []model
 		defer cancel()
 		cursors, slots := make(cursorHeap, len(shards)), make(chan struct{}, maxParallelPages)
 		for index, shard := range shards {
-			request := &pb.ScanRowsRequest{
-				Snapshot: s.token, Prefix: []byte(prefix), Shard: new(uint32(shard)),
-				MaxBytes: uint32(min(scanBufferBytes/2/len(shards), scanPageBytes)),
-			}
-			cursors[index] = startCursor(func() scanPage {
+			request := &pb.ScanRowsRequest{Snapshot: s.token, Prefix: []byte(prefix), Shard: new(uint32(shard))}
+			cursors[index] = startCursor(func(doublingCount int) scanPage {
+				request.MaxBytes = uint32(min(scanBufferBytes/2/len(shards)<<doublingCount, maxScanPageBytes))
 				slots <- struct{}{}
 				defer func() { <-slots }()
 				return s.readPage(ctx, shard, request)
@@ -109,23 +109,26 @@ func (s *Snapshot) scanShards(ctx context.Context, prefix string, shards []model
 // shardCursor has the unread rows of one page, and reads the next page ahead.
 type shardCursor struct {
 	scanPage
-	read     func() scanPage
+	read     func(doublingCount int) scanPage
 	nextPage chan scanPage
+	// doublingCount grows with each page, and is reset by a row of another shard.
+	doublingCount int
 }
 
-func startCursor(read func() scanPage) *shardCursor {
+func startCursor(read func(doublingCount int) scanPage) *shardCursor {
 	cursor := &shardCursor{scanPage: scanPage{hasMore: true}, read: read, nextPage: make(chan scanPage, 1)}
-	go cursor.readAhead()
+	go cursor.readAhead(0)
 	return cursor
 }
 
-func (c *shardCursor) readAhead() { c.nextPage <- c.read() }
+func (c *shardCursor) readAhead(doublingCount int) { c.nextPage <- c.read(doublingCount) }
 
 // refill leaves rows empty only after the last page or an error.
 func (c *shardCursor) refill() error {
 	if len(c.rows) == 0 && c.hasMore {
 		if c.scanPage = <-c.nextPage; c.hasMore {
-			go c.readAhead()
+			go c.readAhead(c.doublingCount)
+			c.doublingCount = min(c.doublingCount+2, maxPageDoublings)
 		}
 	}
 	return c.err
@@ -164,7 +167,9 @@ func (h *cursorHeap) mergeRows(visit func(KeyValue) bool) error {
 		case len(first.rows) == 0:
 			heap.Pop(h)
 		default:
-			heap.Fix(h, 0)
+			if heap.Fix(h, 0); (*h)[0] != first {
+				first.doublingCount = 0
+			}
 		}
 	}
 	return nil

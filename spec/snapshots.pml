@@ -28,7 +28,7 @@ mtype = { IDLE, HOLDING, CUT, SEALED, FAILED };
 mtype phase[2] = IDLE;
 bool has_begun, has_all_answers, has_leader_changed;
 byte answered_shards;
-hidden byte index, before;
+hidden byte step, before;
 
 #ifdef BUG_GRANT_DURING_HOLD
 #define MAY_GRANT(shard) true
@@ -114,8 +114,8 @@ inline finish_on_shard(txn, shard) {
 /* before becomes the set of transactions that must precede the snapshot. */
 inline check_snapshot() {
 	before = acknowledged_at_begin | view[0] | view[1];
-	for (index : 0 .. TXN_COUNT * TXN_COUNT - 1) {
-		WHEN(CONTAINS(before, index % TXN_COUNT), before = before | predecessors[index % TXN_COUNT])
+	for (step : 0 .. TXN_COUNT * TXN_COUNT - 1) {
+		WHEN(CONTAINS(before, step % TXN_COUNT), before = before | predecessors[step % TXN_COUNT])
 	}
 	REQUIRE(P5, HAS_ALL_WRITES(0) && HAS_ALL_WRITES(1))
 }

@@ -43,14 +43,14 @@ func (c Codec) Marshal(value any) (mem.BufferSlice, error) {
 	}
 }
 
-// Unmarshal implements encoding.CodecV2. A *Message receives newly allocated bytes.
+// Unmarshal implements encoding.CodecV2. A *Message receives newly allocated bytes, which the rows of a page share.
 func (c Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if message, isEncoded := value.(*Message); isEncoded {
 		*message = data.Materialize()
 		return nil
 	}
 	if page, isPage := value.(*pb.ScanRowsResponse); isPage {
-		return page.UnmarshalVT(data.Materialize())
+		return page.UnmarshalVTUnsafe(data.Materialize())
 	}
 	return c.CodecV2.Unmarshal(data, value)
 }
