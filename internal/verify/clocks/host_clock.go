@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/verify/history"
 	"github.com/edgechase/edgechase/internal/verify/source"
@@ -107,17 +108,45 @@ func (c *Alignment) EstimateOffsets() (isComplete bool) {
 				steady.NarrowBounds(offsetBounds, key.periodIndex, steady.Interval{Start: own.Start - reference.End, End: own.End - reference.Start})
 			}
 		}
-		for _, periodIndex := range slices.Sorted(maps.Keys(offsetBounds)) {
-			bound := offsetBounds[periodIndex]
-			clock.offsets = append(clock.offsets,
-				clockOffset{periodIndex*samplePeriod + samplePeriod/2, (bound.Start + bound.End) / 2})
-		}
+		clock.offsets = chooseOffsets(offsetBounds)
 		isComplete = isComplete && len(clock.offsets) > 0
 	}
 	return isComplete
 }
 
-// ConvertTime returns time on the first host's clock. Interpolation keeps the mapping monotonic.
+// chooseOffsets starts at the narrowest bounds, and derives each other period's offset from its neighbor's.
+func chooseOffsets(boundsByPeriod map[int64]steady.Interval) []clockOffset {
+	periods := slices.Sorted(maps.Keys(boundsByPeriod))
+	if len(periods) == 0 {
+		return nil
+	}
+	bestPeriod := slices.MinFunc(periods, func(a, b int64) int {
+		return cmp.Compare(boundsByPeriod[a].GetDuration(), boundsByPeriod[b].GetDuration())
+	})
+	best, bestIndex := boundsByPeriod[bestPeriod], slices.Index(periods, bestPeriod)
+	offsets := make([]clockOffset, len(periods))
+	for index, period := range periods {
+		offsets[index] = clockOffset{period*samplePeriod + samplePeriod/2, (boundsByPeriod[period].Start + boundsByPeriod[period].End) / 2}
+	}
+	for _, step := range []int{-1, 1} {
+		for index := bestIndex + step; 0 <= index && index < len(periods); index += step {
+			offsets[index].limitChange(offsets[index-step], orderBounds(boundsByPeriod[periods[index]]), orderBounds(best).GetDuration())
+		}
+	}
+	return offsets
+}
+
+// limitChange moves an offset with wide bounds as near to neighbor as those allow. Under overload even a period's shortest
+// call takes seconds, nearly all in one direction, so their midpoint is wrong by seconds. No offset changes faster than clocks drift.
+func (o *clockOffset) limitChange(neighbor clockOffset, bounds steady.Interval, narrowestDuration int64) {
+	if bounds.GetDuration() > 2*narrowestDuration {
+		o.offset = min(max(neighbor.offset, bounds.Start), bounds.End)
+	}
+	maxChange := int64(config.MaxClockDrift * float64(max(o.time-neighbor.time, neighbor.time-o.time)))
+	o.offset = min(max(o.offset, neighbor.offset-maxChange), neighbor.offset+maxChange)
+}
+
+// ConvertTime returns time on the first host's clock. Interpolation and limitChange keep the mapping monotonic.
 func (c *HostClock) ConvertTime(time int64) int64 {
 	if len(c.offsets) == 0 {
 		return time
