@@ -120,7 +120,7 @@ func (s *sweep) continueCollecting() {
 // getMinWaitAge limits the sweep to the waits that began before it stopped accepting roots.
 // Otherwise a graph that changes faster than the sweep advances would keep it collecting forever.
 func (s *sweep) getMinWaitAge() time.Duration {
-	return max(s.detector.host.Now()-s.startedAt-maxMergeAge, 0)
+	return max(s.detector.host.Now()-s.startedAt-s.getMaxMergeAge(), 0)
 }
 
 func (s *sweep) scheduleCheck(interval time.Duration) {
@@ -151,7 +151,7 @@ func (s *sweep) checkProgress(interval time.Duration) {
 		clear(s.requests.unsent)
 	}
 	// While most shards are still answering, a plan would see only a sample, and choose more victims.
-	if s.requests.hasNarrowed() || silence >= interval || age > claimTimeout {
+	if s.requests.hasNarrowed() || silence >= interval || age > max(claimTimeout, s.graph.getExpectedDuration()) {
 		s.planOrFinish()
 	}
 }

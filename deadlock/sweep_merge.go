@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// maxMergeAge is the age up to which a sweep takes over younger ones. Without a limit it might never end.
-const maxMergeAge = claimTimeout / 2
-
 // mergeOffer is a sweep's attempt to pass its roots to an older sweep that it has met, so that one plan covers both.
 //
 // A sweep ends early only after a running, older one has accepted all of its roots. So the oldest always
@@ -19,11 +16,16 @@ type mergeOffer struct {
 	isPending bool
 }
 
+// getMaxMergeAge returns the age up to which s takes over younger sweeps. Without a limit it might never end.
+func (s *sweep) getMaxMergeAge() time.Duration {
+	return max(claimTimeout/2, s.graph.getExpectedDuration())
+}
+
 // offerRoots is called when the sweep finds a lock that older has claimed. Each offer
 // costs a round trip, so none is repeated, and none goes to a sweep that is too old to accept it.
 func (s *sweep) offerRoots(older sweepID) {
 	if s.isCollecting() && !s.offer.isPending && !slices.Contains(s.offer.earlierTargets, older) &&
-		s.detector.getSweepAge(older) < maxMergeAge {
+		s.detector.getSweepAge(older) < maxExpectedDuration {
 		s.offer.earlierTargets = append(s.offer.earlierTargets, older)
 		s.sendOffer(older)
 	}
