@@ -35,6 +35,7 @@ const (
 	HiddenEarlyWrite  Bug = "hidden-early-write"   // P5: after an early release, the next holder reads the previous value
 	EarlyReadOnlyVote Bug = "early-read-only-vote" // P5: reads are confirmed before their values are durable
 	ReclaimLostRead   Bug = "reclaim-lost-read"    // P5: a lock is reclaimed although the value that was read is lost
+	KeepTriedLocks    Bug = "keep-tried-locks"     // P9: a parallel call waits without returning its later locks
 )
 
 // SelectValue returns wrong if bug is active, and otherwise correct.

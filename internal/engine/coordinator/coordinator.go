@@ -158,9 +158,12 @@ func (c *Coordinator) repeatRequests(shardMask uint64, isAffected func(model.Sha
 			continue
 		}
 		c.claims.reclaimLocks(txn, isAffected)
-		if txn.hasLockCall() && isAffected(txn.call.shard) {
+		switch {
+		case txn.isTrying():
+			c.locks.sendTries(txn, isAffected)
+		case txn.hasLockCall() && isAffected(txn.call.shard):
 			c.locks.sendRequest(txn)
-		} else if txn.isCommitting() {
+		case txn.isCommitting():
 			c.commits.repeatRequests(txn, isAffected)
 		}
 	}

@@ -50,8 +50,11 @@ func beginTestTxn(c *Coordinator, call *pb.Call) *transaction {
 	return txn
 }
 
-// grantRequest grants the pending request of txn, which has one key.
+// grantRequest grants the pending request of txn, which has one key. In a round, shard 1 reports a conflict.
 func grantRequest(c *Coordinator, txn *transaction) {
+	if txn.isTrying() {
+		c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Shard: 1})
+	}
 	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Token: 1, Values: []model.Value{{}}})
 }
 

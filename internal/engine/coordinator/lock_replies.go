@@ -21,6 +21,8 @@ func (d *lockDriver) findPendingRequest(id model.WaitID) *transaction {
 // its only copy, no shard has queued it, and it may go to any epoch.
 func (d *lockDriver) handleRedirect(request *wire.LockRequest) {
 	switch txn := d.findPendingRequest(request.Wait); {
+	case txn == nil && len(request.Keys) > 0:
+		d.repeatTry(request.Wait, d.routes.findShard(request.Keys[0]))
 	case txn == nil:
 	case txn.call.delivery == deliverySentOnce && request.Serial == txn.call.serial:
 		d.startRequest(txn)
@@ -30,30 +32,44 @@ func (d *lockDriver) handleRedirect(request *wire.LockRequest) {
 }
 
 func (d *lockDriver) handleRepeatRequest(request *wire.RepeatRequest) {
+	d.txns.lastSerial = max(d.txns.lastSerial, request.HighestSerial)
 	if txn := d.findPendingRequest(request.Wait); txn != nil {
-		d.txns.lastSerial = max(d.txns.lastSerial, request.HighestSerial)
 		d.sendRequest(txn)
+	} else {
+		d.repeatTry(request.Wait, request.Shard)
 	}
 }
 
 func (d *lockDriver) handleReply(reply *wire.LockReply) {
+	if reply.Outcome >= model.OutcomeCount {
+		return
+	}
 	txn := d.findPendingRequest(reply.Wait)
-	if txn == nil || reply.Outcome >= model.OutcomeCount {
+	if txn == nil {
+		d.handleTryReply(reply)
 		return
 	}
 	d.routes.MarkAlive(txn.call.shard)
 	switch reply.Outcome {
 	case wire.OutcomeGranted:
 		d.handleGrant(txn, reply)
-	case wire.OutcomeNotOwner:
-		d.txns.finish(txn, makeNotOwnerEnding())
 	case model.OutcomeLockLost:
 		d.handleLostWait(txn)
+	default:
+		d.handleFailure(txn, reply, txn.call.getPendingKey())
+	}
+}
+
+// handleFailure ends txn with the outcome of its request that starts with key.
+func (d *lockDriver) handleFailure(txn *transaction, reply *wire.LockReply, key []byte) {
+	switch reply.Outcome {
+	case wire.OutcomeNotOwner:
+		d.txns.finish(txn, makeNotOwnerEnding())
 	case model.OutcomeLockTimeout, model.OutcomeLockNotAvailable:
-		d.txns.fail(txn, makeConflictEnding(reply, txn.call.getPendingKey()))
+		d.txns.fail(txn, makeConflictEnding(reply, key))
 	case model.OutcomeUnavailable: // a shard has no other cause for this outcome
 		d.txns.fail(txn, ending{outcome: reply.Outcome, detail: fmt.Sprintf(
-			"shard %d cannot read key %q, or a later key of the call: its rows are damaged", txn.call.shard, txn.call.getPendingKey())})
+			"shard %d cannot read key %q, or a later key of the call: its rows are damaged", reply.Shard, key)})
 	case wire.OutcomeRestoring:
 		d.txns.fail(txn, ending{outcome: model.OutcomeUnavailable, detail: model.DescribeIncompleteRestore(txn.call.shard)})
 	case model.OutcomeInvalidArgument:
@@ -73,35 +89,66 @@ func makeReadLimitEnding() ending {
 
 func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	l := &txn.call
-	remainingKeys := l.keys[l.grantedCount:]
+	remainingKeys := l.keys[l.grantedCount:l.targetCount]
 	if len(reply.Values) == 0 || len(reply.Values) > len(remainingKeys) {
 		return
 	}
-	txn.addParticipant(l.shard, reply.Token, l.epoch)
-	for _, key := range remainingKeys[:len(reply.Values)] {
-		txn.grants.appendGrant(loggedGrant{key: l.getKey(key), mode: l.mode, token: reply.Token, epoch: l.epoch, dependency: reply.Dependency})
-	}
-	l.queuedAt, txn.mayHaveLostWait = 0, false
+	l.storeValues(remainingKeys, reply.Values)
 	txn.detection.EndWait(reply.Floor)
-	txn.ticket.ReportGrant(reply.HasQueue)
-	txn.nextRequest += uint32(len(reply.Values))
-	l.grantedCount += int32(len(reply.Values))
-	values := reply.Values
-	for _, value := range values {
-		l.valueBytes += int32(len(value.Data))
+	txn.keepGrant(makeShardGrant(reply, l.epoch))
+	if l.values == nil {
+		d.continueCall(txn, reply.Values)
+	} else {
+		d.continueCall(txn, l.values)
 	}
-	if l.values != nil {
-		for index, value := range reply.Values {
-			l.values[remainingKeys[index].callerIndex] = model.Value{Data: slices.Clone(value.Data), Exists: value.Exists}
+}
+
+// storeValues keeps the values of the leading keys for the reply, and returns their size.
+func (l *lockCall) storeValues(keys []callKey, values []model.Value) (byteCount int32) {
+	for index, value := range values {
+		byteCount += int32(len(value.Data))
+		if l.values != nil {
+			l.values[keys[index].callerIndex] = model.Value{Data: slices.Clone(value.Data), Exists: value.Exists}
 		}
-		values = l.values
 	}
+	l.valueBytes += byteCount
+	return byteCount
+}
+
+// shardGrant is a wire.LockReply that grants keyCount keys in epoch, without their values.
+type shardGrant struct {
+	token, epoch, dependency uint64
+	keyCount                 int32
+	hasQueue                 bool
+}
+
+func makeShardGrant(reply *wire.LockReply, epoch uint64) shardGrant {
+	return shardGrant{reply.Token, epoch, reply.Dependency, int32(len(reply.Values)), reply.HasQueue}
+}
+
+// keepGrant adds the next keys of the call to the transaction's locks.
+func (t *transaction) keepGrant(grant shardGrant) {
+	l := &t.call
+	keys := l.keys[l.grantedCount:][:grant.keyCount]
+	t.addParticipant(keys[0].shard, grant.token, grant.epoch)
+	for _, key := range keys {
+		t.grants.appendGrant(loggedGrant{l.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency})
+	}
+	l.queuedAt, l.isNextKeyBlocked, t.mayHaveLostWait = 0, false, false
+	t.ticket.ReportGrant(grant.hasQueue)
+	t.nextRequest += uint32(grant.keyCount)
+	l.grantedCount += grant.keyCount
+}
+
+// continueCall follows a grant or a round. values answers the call if it is complete.
+func (d *lockDriver) continueCall(txn *transaction, values []model.Value) {
+	l := &txn.call
 	switch {
 	case txn.isWithdrawing():
 		d.txns.fail(txn, ending{outcome: l.withdrawalOutcome})
 	case l.valueBytes > model.MaxReadBytes:
 		d.txns.fail(txn, makeReadLimitEnding())
-	case len(reply.Values) < len(remainingKeys):
+	case l.grantedCount < l.targetCount:
 		d.requestNextKeys(txn)
 	case txn.session.reads.shouldDefer(l):
 		txn.session.reads.deferCall(txn)

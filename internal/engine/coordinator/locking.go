@@ -34,18 +34,25 @@ const (
 	deliveryRepeated
 )
 
-// lockCall is a client call that acquires keys, one shard request at a time.
+// lockCall is a client call that acquires keys in order, with one shard request or one tryRound at a time.
 type lockCall struct {
-	// keys is in canonical order. The first grantedCount are held.
+	// keys is in the order of acquisition. The first grantedCount are held, of the targetCount that the next step needs.
 	keys         []callKey
 	keyBytes     []byte
 	values       []model.Value // in the caller's order; nil for a call with one key
 	deadline     time.Duration // 0 if unbounded
 	grantedCount int32
+	targetCount  int32
 	valueBytes   int32
-	mode         model.Mode
 	noWait       bool
 	deferral     deferral
+
+	// round is nil unless one is in progress. Rounds have asked for keys up to triedCount.
+	round            *tryRound
+	triedCount       int32
+	tryConflictCount uint8
+	// isNextKeyBlocked is set from a round's conflict until the next grant.
+	isNextKeyBlocked bool
 
 	// The remaining fields describe the pending request.
 	delivery delivery
@@ -64,6 +71,7 @@ type callKey struct {
 	start, end  int32 // in keyBytes
 	callerIndex int32
 	shard       model.ShardID
+	mode        model.Mode
 }
 
 func (l *lockCall) getKey(key callKey) []byte { return l.keyBytes[key.start:key.end] }
@@ -80,7 +88,7 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call, mode model.Mode)
 		return makeInvalid("transaction requests %d locks; the limit is %d", total, model.MaxTxnLocks)
 	}
 	l := &txn.call
-	*l = lockCall{keys: l.keys[:0], keyBytes: l.keyBytes[:0], mode: mode, noWait: call.GetNoWait()}
+	*l = lockCall{keys: l.keys[:0], keyBytes: l.keyBytes[:0], noWait: call.GetNoWait()}
 	l.queuedAt = model.Timestamp(call.GetFirstSentAt())
 	for index, key := range keys {
 		if end := checkKey("keys", index, key); end.outcome != model.OutcomeOpen {
@@ -88,7 +96,7 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call, mode model.Mode)
 		}
 		start := len(l.keyBytes)
 		l.keyBytes = append(l.keyBytes, key...)
-		l.keys = append(l.keys, callKey{int32(start), int32(len(l.keyBytes)), int32(index), d.routes.findShard(key)})
+		l.keys = append(l.keys, callKey{int32(start), int32(len(l.keyBytes)), int32(index), d.routes.findShard(key), mode})
 		d.txns.addShard(txn, l.keys[index].shard)
 	}
 	if len(keys) > 1 {
@@ -100,6 +108,7 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call, mode model.Mode)
 	if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {
 		l.deadline = d.context.Now() + timeout
 	}
+	l.targetCount = int32(len(keys))
 	txn.lockCount += int32(len(keys))
 	if len(txn.participants) == 0 {
 		d.admitFirstCall(txn)
@@ -122,7 +131,9 @@ func (d *lockDriver) requestNextKeys(txn *transaction) {
 	} else if l.deadline != 0 {
 		txn.expiry = max(l.deadline, d.context.Now()) + model.LimitGracePeriod
 	}
-	d.startRequest(txn)
+	if txn.call.isNextKeyBlocked || !d.startRound(txn) {
+		d.startRequest(txn)
+	}
 }
 
 // startRequest requests the next keys as a request that no shard has seen.
@@ -165,14 +176,10 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 		return
 	}
 
-	l.serial = d.txns.nextSerial()
-	request := &d.request
-	*request = wire.LockRequest{
-		Serial: l.serial, Wait: id, Epoch: epoch, Owner: txn.owner, QueuedAt: l.queuedAt, IsRequeued: txn.mayHaveLostWait,
-		Mode: l.mode, Priority: txn.priority, NoWait: l.noWait, Age: txn.age,
-		Floor: txn.detection.Floor, IsAdmitted: id.Request > 1 || l.delivery == deliveryRepeated,
-		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
-	}
+	request := d.makeRequest(txn, getRequestKeys(l.keys[l.grantedCount:l.targetCount]), epoch)
+	l.serial = request.Serial
+	request.QueuedAt, request.IsRequeued, request.NoWait = l.queuedAt, txn.mayHaveLostWait, l.noWait
+	request.IsAdmitted = request.IsAdmitted || l.delivery == deliveryRepeated
 	if l.deadline != 0 {
 		request.Timeout = max(l.deadline-d.context.Now(), 1)
 	}
@@ -180,20 +187,36 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 		request.TimeToDeadline = max(txn.deadline-d.context.Now(), 1)
 	}
 	for index := range txn.participants {
-		held := &txn.participants[index]
-		request.HeldShards = append(request.HeldShards, held.shard)
-		if held.shard == l.shard {
-			request.Token = held.token
-		}
-	}
-	for _, key := range l.keys[l.grantedCount:] {
-		if key.shard != l.shard || len(request.Keys) == maxKeysPerRequest {
-			break
-		}
-		request.Keys = append(request.Keys, l.getKey(key))
+		request.HeldShards = append(request.HeldShards, txn.participants[index].shard)
 	}
 	txn.detection.BeginWait(id, l.shard)
 	d.routes.Send(l.shard, request)
+}
+
+// makeRequest returns the reused request for keys, without the fields that only a wait needs.
+func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64) *wire.LockRequest {
+	request := &d.request
+	*request = wire.LockRequest{
+		Serial: d.txns.nextSerial(), Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Epoch: epoch, Owner: txn.owner,
+		Mode: keys[0].mode, Priority: txn.priority, Age: txn.age, Floor: txn.detection.Floor, IsAdmitted: txn.nextRequest > 1,
+		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
+	}
+	if held := txn.findParticipant(keys[0].shard); held != nil {
+		request.Token = held.token
+	}
+	for _, key := range keys {
+		request.Keys = append(request.Keys, txn.call.getKey(key))
+	}
+	return request
+}
+
+// getRequestKeys returns the leading keys that one request can carry.
+func getRequestKeys(keys []callKey) []callKey {
+	count := 1
+	for count < min(len(keys), maxKeysPerRequest) && keys[count].shard == keys[0].shard && keys[count].mode == keys[0].mode {
+		count++
+	}
+	return keys[:count]
 }
 
 // abort ends txn, unless it has begun to commit or is already ending. A request that a shard may
@@ -236,7 +259,11 @@ func (d *lockDriver) replaceRequest(txn *transaction) {
 }
 
 func (d *lockDriver) checkCall(txn *transaction) {
-	if shard := txn.call.shard; d.routes.trackReachability(txn, d.routes.confirmRoute(shard)) {
+	shard, isUnreachable := txn.call.shard, !d.routes.confirmRoute(txn.call.shard)
+	if txn.isTrying() {
+		shard, isUnreachable = d.findUnreachableTry(txn.call.round)
+	}
+	if d.routes.trackReachability(txn, !isUnreachable) {
 		d.txns.fail(txn, makeUnavailable(shard))
 	}
 }

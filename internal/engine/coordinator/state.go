@@ -60,6 +60,9 @@ func (t *transaction) hasPendingCall() bool {
 	return t.isDelayed() || t.hasLockCall() || t.isCommitting() || t.isResuming() && t.resumption.call != nil
 }
 
+// isTrying reports whether the lock call is in a tryRound. It is then queued nowhere.
+func (t *transaction) isTrying() bool { return t.isLocking() && t.call.round != nil }
+
 // mayBeQueued reports whether a shard may have received the pending lock request.
 func (t *transaction) mayBeQueued() bool { return t.hasLockCall() && t.call.delivery != deliveryUnsent }
 

@@ -110,6 +110,9 @@ func (t *txnTable) sendReleases(txn *transaction, outcome model.Outcome) {
 	for index := range txn.participants {
 		t.router.Send(txn.participants[index].shard, release)
 	}
+	for _, shard := range txn.listTriedShards() {
+		t.router.Send(shard, release)
+	}
 	if txn.mayBeQueued() && txn.findParticipant(txn.call.shard) == nil {
 		t.router.Send(txn.call.shard, release)
 	}

@@ -18,6 +18,7 @@ type lockReplier struct {
 }
 
 func (r *lockReplier) send(owner model.Owner, reply wire.LockReply) {
+	reply.Shard = r.env.shard
 	r.env.buffers.lockReply = reply
 	r.env.context.SendToCoordinator(owner.GetCoordinator(reply.Wait.Txn), &r.env.buffers.lockReply)
 }

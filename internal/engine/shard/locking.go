@@ -6,6 +6,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // lockAcquirer decides whether each lock request is new, and then grants, queues or refuses it.
@@ -35,7 +36,7 @@ func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
 	case !isWellFormed(request):
 		a.replier.sendRefusal(id, request.Owner, model.OutcomeInvalidArgument)
 	case txn == nil && request.Token == 0 && request.Serial <= highestSerial:
-		a.env.context.SendToCoordinator(coordinator, &wire.RepeatRequest{Wait: id, HighestSerial: highestSerial})
+		a.env.context.SendToCoordinator(coordinator, &wire.RepeatRequest{Wait: id, Shard: a.env.shard, HighestSerial: highestSerial})
 	case txn == nil && request.Token == 0:
 		a.admitTxn(request)
 	case txn != nil && txn.State.owner != request.Owner:
@@ -46,8 +47,12 @@ func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
 		// The coordinator has received the reply, or it would not have sent a later request.
 	case txn != nil && id.Request == txn.State.request.number:
 		a.repeatReply(txn, request)
+	case request.Token == 0 && len(txn.Grants) == 0 && txn.State.isLiveIn(phaseIdle): // A try has left it without a lock.
+		a.acquireLocks(txn, request)
 	case !canContinue(txn, request.Token):
 		a.replier.sendRefusal(id, request.Owner, model.OutcomeLockLost)
+	case request.Action == wire.ActionReturn:
+		a.returnLocks(txn, request)
 	default:
 		a.acquireLocks(txn, request)
 	}
@@ -74,9 +79,7 @@ func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
 // handleFirstRequestOfOwner replaces the wait of an earlier owner. The new one knows the token only if there was a grant.
 func (a *lockAcquirer) handleFirstRequestOfOwner(txn *transaction, request *wire.LockRequest) {
 	if txn.State.isLiveIn(phaseWaiting) {
-		if detector := a.waits.detector; detector.IsPinned(txn.ID) {
-			repeat := &wire.RepeatRequest{Wait: request.Wait}
-			detector.RunWhenUnpinned(txn.ID, func() { a.env.context.SendToCoordinator(getCoordinator(txn), repeat) })
+		if a.deferWhilePinned(txn, request) {
 			return
 		}
 		a.waits.dropReplacedWait(txn)
@@ -89,6 +92,28 @@ func (a *lockAcquirer) handleFirstRequestOfOwner(txn *transaction, request *wire
 	}
 }
 
+// deferWhilePinned reports whether txn is pinned, and if so has its coordinator repeat request when that ends.
+func (a *lockAcquirer) deferWhilePinned(txn *transaction, request *wire.LockRequest) (isDeferred bool) {
+	if !a.waits.detector.IsPinned(txn.ID) {
+		return false
+	}
+	repeat := &wire.RepeatRequest{Wait: request.Wait, Shard: a.env.shard}
+	a.waits.detector.RunWhenUnpinned(txn.ID, func() { a.env.context.SendToCoordinator(getCoordinator(txn), repeat) })
+	return true
+}
+
+// returnLocks undoes a try. No wait has listed this shard as held, so txn has no fence.
+func (a *lockAcquirer) returnLocks(txn *transaction, request *wire.LockRequest) {
+	if a.deferWhilePinned(txn, request) {
+		return
+	}
+	txn.State.startRequest(request.Wait.Request)
+	a.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Outcome: eventlog.OutcomeReturned})
+	a.locks.Release(txn)
+	a.env.markDirty()
+	a.replier.sendGrant(txn, nil)
+}
+
 // getWrongOwnerOutcome returns the answer to a coordinator other than the owner of txn. A restored fence has no owner.
 func getWrongOwnerOutcome(txn *transaction) model.Outcome {
 	if txn.State.isReleased() {
@@ -99,11 +124,14 @@ func getWrongOwnerOutcome(txn *transaction) model.Outcome {
 
 func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest) {
 	txn.State.startRequest(request.Wait.Request)
+	txn.State.request.isTry = request.Action == wire.ActionTry
 	if request.QueuedAt != 0 {
 		a.reclaims.reserveRow(request)
 	}
 	switch {
 	case a.grantFreeKeys(txn, request.Keys, request.Mode):
+	case txn.State.request.isTry:
+		a.replier.sendGrant(txn, nil)
 	case request.NoWait:
 		txn.State.deferRequest()
 		a.noWait.addRequest(txn, request)
@@ -116,8 +144,12 @@ func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest)
 // It does nothing and returns false if there are none.
 func (a *lockAcquirer) grantFreeKeys(txn *transaction, keys [][]byte, mode model.Mode) bool {
 	var count uint16
+	startedAt := a.env.recorder.lastRecord.Timestamp // A key may be repeated.
 	for _, key := range keys {
-		number := txn.State.request.number + uint32(count)
+		number := txn.State.request.number
+		if !txn.State.request.isTry {
+			number += uint32(count)
+		}
 		grant := a.locks.TryAcquire(txn, key, mode, number)
 		if grant == nil && a.early.releaseHolders(key) {
 			grant = a.locks.TryAcquire(txn, key, mode, number)
@@ -125,7 +157,7 @@ func (a *lockAcquirer) grantFreeKeys(txn *transaction, keys [][]byte, mode model
 		if grant == nil {
 			break
 		}
-		if grant.Number == number {
+		if grant.Number == number && grant.Since <= startedAt {
 			a.env.recorder.recordGrant(grant)
 			a.reclaims.observeGrant(grant)
 		}

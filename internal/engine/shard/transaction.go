@@ -58,6 +58,8 @@ type lastRequest struct {
 	failure      model.Outcome
 	// hasQueue is wire.LockReply.HasQueue. A handover loses it.
 	hasQueue bool
+	// isTry gives all grants the same number, because a higher number in a record must mean a later grant.
+	isTry bool
 }
 
 type waitDetails struct {

@@ -8,6 +8,18 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// LockAction is what a LockRequest asks for.
+type LockAction uint8
+
+// Lock actions.
+const (
+	ActionAcquire LockAction = iota
+	// ActionTry never waits, and may be granted no key. All its keys have the same request number.
+	ActionTry
+	// ActionReturn releases all locks of the transaction, which continues. The reply grants no key.
+	ActionReturn
+)
+
 // LockRequest asks a shard for Keys, in order. They take consecutive request numbers from Wait.
 // The shard grants as many as it can at once, and waits only for the first.
 type LockRequest struct {
@@ -18,6 +30,7 @@ type LockRequest struct {
 	Epoch uint64
 	// Token is LockReply.Token of an earlier grant on this shard, or 0.
 	Token    uint64
+	Action   LockAction
 	Mode     model.Mode
 	Priority uint8
 	NoWait   bool
@@ -44,6 +57,7 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	m.Owner.Code(c)
 	codec.Int(c, &m.Epoch)
 	codec.Int(c, &m.Token)
+	codec.Int(c, &m.Action)
 	codec.Int(c, &m.Mode)
 	codec.Int(c, &m.Priority)
 	codec.Bool(c, &m.NoWait)
@@ -65,6 +79,7 @@ const OutcomeGranted model.Outcome = 0
 // LockReply grants the first len(Values) keys of a request, or ends it with Outcome.
 type LockReply struct {
 	Wait    model.WaitID
+	Shard   model.ShardID
 	Outcome model.Outcome
 	// Token names the transaction's uninterrupted tenure of locks on the shard.
 	Token       uint64
@@ -82,6 +97,7 @@ type LockReply struct {
 // Code implements codec.Value.
 func (m *LockReply) Code(c *codec.Codec) {
 	m.Wait.Code(c)
+	codec.Int(c, &m.Shard)
 	codec.Int(c, &m.Outcome)
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.Floor)

@@ -16,6 +16,7 @@ type Serial uint64
 // repeats it with a Serial above HighestSerial, which may be from a previous incarnation.
 type RepeatRequest struct {
 	Wait          model.WaitID
+	Shard         model.ShardID
 	HighestSerial Serial
 }
 
@@ -25,5 +26,6 @@ func (*RepeatRequest) Kind() Kind { return KindRepeatRequest }
 // Code implements codec.Value.
 func (m *RepeatRequest) Code(c *codec.Codec) {
 	m.Wait.Code(c)
+	codec.Int(c, &m.Shard)
 	codec.Fixed64(c, &m.HighestSerial)
 }

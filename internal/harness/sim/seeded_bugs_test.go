@@ -57,10 +57,14 @@ func TestSeededBugsAreDetected(t *testing.T) {
 		{seededbug.LostWrite, verify.P5, ModeHealthy},
 		{seededbug.TornSnapshot, verify.P5, ModeHealthy},
 		{seededbug.NoCommitHold, verify.P5, ModeHealthy},
+		{seededbug.HiddenEarlyWrite, verify.P5, ModeHealthy},
+		{seededbug.EarlyReadOnlyVote, verify.P5, ModeFaults},
+		{seededbug.ReclaimLostRead, verify.P5, ModeFaults},
 		{seededbug.ConflictingGrant, verify.P6, ModeHealthy},
 		{seededbug.EarlyRegrant, verify.P7, ModeHealthy},
 		{seededbug.TimeoutAsDeadlock, verify.P8, ModeHealthy},
 		{seededbug.UnavailableAsDeadlock, verify.P8, ModeFaults},
+		{seededbug.KeepTriedLocks, verify.P9, ModeHealthy},
 		{seededbug.SlowTxnKilled, verify.P9, ModeHealthy},
 	} {
 		t.Run(string(testCase.bug), func(t *testing.T) {

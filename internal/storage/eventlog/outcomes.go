@@ -9,6 +9,8 @@ const (
 	// OutcomeProposed, in a Release record, means that the commit is in the leader's log, and may still be lost.
 	// A second Release, with OutcomeCommitted, follows if that leader applies it.
 	OutcomeProposed = model.OutcomeUnknown
+	// OutcomeReturned, in a Release record, means that a parallel call found a conflict on an earlier key, and continues.
+	OutcomeReturned = model.OutcomeLockNotAvailable
 	// OutcomeHandedOver, in a TableClose record, means that the table is offered to the next leader.
 	OutcomeHandedOver model.Outcome = 0
 	// OutcomeReclaimed, in a Grant record, means that the transaction held the lock when the previous epoch ended.
