@@ -90,6 +90,7 @@ func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	if envelope.IsProbe() {
 		return e.probes.addProbe(from, envelope)
 	}
+	e.probes.countOtherMessage()
 	return e.dispatchMessage(from, envelope)
 }
 

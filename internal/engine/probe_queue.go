@@ -9,8 +9,9 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// maxProbesPerIteration takes well under a millisecond.
-const maxProbesPerIteration = 128
+// An iteration delivers up to baseProbeShare probes, which take well under a millisecond, and one more for
+// each of its other messages. With a fixed share, the long iterations of a busy loop would starve the search.
+const baseProbeShare = 128
 
 // probeQueue gives the search for cycles a bounded share of each loop iteration. Probes beyond it wait here, and not in
 // the loop's input, where they would delay Raft, pins, fences and releases, and count as overload. A probe can be
@@ -19,8 +20,8 @@ type probeQueue struct {
 	context *loop.Context
 	deliver func(from model.NodeID, envelope wire.Envelope) error
 	queued  []queuedProbe
-	// deliveredCount counts this iteration's probes.
-	deliveredCount int
+	// deliveredCount and otherCount count this iteration's probes and other messages.
+	deliveredCount, otherCount int
 }
 
 type queuedProbe struct {
@@ -28,8 +29,12 @@ type queuedProbe struct {
 	envelope wire.Envelope
 }
 
+func (q *probeQueue) countOtherMessage() { q.otherCount++ }
+
+func (q *probeQueue) getRemainingShare() int { return baseProbeShare + q.otherCount - q.deliveredCount }
+
 func (q *probeQueue) addProbe(from model.NodeID, envelope wire.Envelope) error {
-	if len(q.queued) == 0 && q.deliveredCount < maxProbesPerIteration {
+	if len(q.queued) == 0 && q.getRemainingShare() > 0 {
 		q.deliveredCount++
 		return q.deliver(from, envelope)
 	}
@@ -40,14 +45,14 @@ func (q *probeQueue) addProbe(from model.NodeID, envelope wire.Envelope) error {
 
 // finishIteration delivers queued probes until the iteration has had its share.
 func (q *probeQueue) finishIteration() {
-	count := min(len(q.queued), maxProbesPerIteration-q.deliveredCount)
+	count := min(len(q.queued), q.getRemainingShare())
 	for _, probe := range q.queued[:count] {
 		if err := q.deliver(probe.from, probe.envelope); err != nil {
 			q.context.Logger.Error("discarding malformed probe", "peer", probe.from, "error", err)
 		}
 	}
 	clear(q.queued[:count])
-	q.queued, q.deliveredCount = q.queued[count:], 0
+	q.queued, q.deliveredCount, q.otherCount = q.queued[count:], 0, 0
 	if len(q.queued) > 0 {
 		q.context.Schedule(time.Nanosecond, func() {}) // starts another iteration
 	}

@@ -18,12 +18,13 @@ func TestProbesBeyondTheShareWaitInOrder(t *testing.T) {
 		return nil
 	}}
 	reusedPayload := []byte{0}
-	for index := range 2 * maxProbesPerIteration {
+	for index := range 2 * baseProbeShare {
 		reusedPayload[0], expected = byte(index), append(expected, byte(index))
 		require.NoError(t, queue.addProbe(1, wire.Envelope{Payload: reusedPayload}))
 	}
+	queue.countOtherMessage()
 	queue.finishIteration()
-	require.Equal(t, expected[:maxProbesPerIteration], delivered)
+	require.Equal(t, expected[:baseProbeShare+1], delivered)
 	require.Equal(t, time.Nanosecond, queue.context.GetNextDeadline())
 	queue.finishIteration()
 	require.Equal(t, expected, delivered)

@@ -65,6 +65,12 @@ func (w *world) readAllKeys() {
 	for shard := range w.plan.shardCount {
 		keys = append(keys, fmt.Sprintf("{%d}unused", shard))
 	}
+	for batch := range slices.Chunk(keys, model.MaxTxnLocks) {
+		w.readKeys(batch)
+	}
+}
+
+func (w *world) readKeys(keys []string) {
 	reader := w.beginAttempt(drawElement(w.random, w.nodes), 0)
 	reader.IsFinalRead = true
 	reader.addSteps(step{operation: pb.Operation_OPERATION_LOCK_SHARED, keys: keys},

@@ -1,0 +1,69 @@
+# Bounding the detector on dense graphs
+
+## Problem
+
+Ranked probes cost O(log n) per wait while each lock has one holder. A shared lock multiplies them, each second arrival launches again, and one
+flood of a component yields only a few victims. In load A, N transactions each share 5 of K rows and then lock a sixth. At 300e835, 300 on 50
+cost 8,500 messages per edge and violated P3, and 2,000 on 200 committed nothing in 15 s. An edge is one held row of one waiter.
+
+## Designs
+
+| Design | Result |
+|---|---|
+| Budget only: the final code with sweeps disabled, in `deadlocktest` | 300 on 50 had 94 of about 223 victims after 5 s, at 172 messages per edge. A ring of 300 rows with 4 holders each had lost 60, and was not finished. |
+| The same with sweeps | 6 ms and 15 messages per edge. The ring lost 4, in 50 ms. |
+| Forward sweep: a flood through the coordinators, with one report per edge. Modelled only. | 18 to 45 messages per edge. Every dead end must answer, which hosts do not do for an ended transaction. |
+| **Backward sweep** | About 13 per edge on real processes, resolution included. |
+
+A wait already lists the shards where its transaction holds locks. So a backward sweep needs no coordinator, batches by shard, and ends when each request
+has its reply. It costs hosts one method, `AppendHeldKeys`. Its weakness is that it can only raise ranks, so a sweep of the upstream half of an
+acyclic graph disturbs the downstream half.
+
+The planner keeps a dynamic topological order (Pearce and Kelly), and searches from both ends: 94 steps per waiter for 20,000 on 1,000.
+
+### Sweeps that meet
+
+All locks of a dense graph are suspended within milliseconds, so this rule decided most of the cost.
+
+| Rule | Commit | Result |
+|---|---|---|
+| The younger omits the older's locks, plans, and tries again | d99270d | Partial sweeps repeated each other. 51 of 1,792 searched graphs exceeded 50 messages per edge; one layered graph had 1,672 sweeps. |
+| The younger reports its lock to the older, and ends | 32b2f71 | That graph had 186 sweeps and 5.4 messages per edge. But the older had often ended too, and its remaining requests canceled further sweeps: **2 of 1,280 graphs violated P3.** |
+| **The younger ends once the older has accepted its roots** | 88bc439 | Those two took 62 and 45 ms. In 3,200 more graphs, the worst had 30 messages per edge; the longest cycle lasted 519 ms, or 965 ms with faults. |
+
+Merged sweeps also advance in parallel. A ring of 3,000 rows with 4 holders each takes 111 ms at 0.25 ms a hop, where one sweep would take 1.5 s.
+
+### Overload
+
+Every timeout that repeats work became a feedback loop once a hop took 100 ms. Runs on 10 cores of an oversubscribed machine showed these first.
+
+| Observation | Change |
+|---|---|
+| 10,000 on 1,000: 24,020 expired attempts for 8,491 victims, and 5.1 s. 40,000 upgraders caused 80 elections. | Bulk resolutions run in eight rounds. With merging: 1,452 expiries and 1.9 s; no election. |
+| 10,000 clients on skewed rows, without admission: sweeps found new waits faster than they advanced, and lasted 8 s. Cycles lasted 6 s. | A sweep ignores late waits, and claims a lock only once. Readers that only queue order blocks are granted in batches, not by a probe each. With the next row: 1.8 s. |
+| 60,000 on 1,000 on a starved host: claims expired behind the probe backlog, locks resumed, and only 312 victims were aborted in 7 s. | A widely shared lock resumes after a complete sweep, or four failed ones. A count limits fan-outs as well as the rate, and large sweeps renew their claims. A similar host then aborted 50,020 in 9 s. |
+
+A congestion window for resolutions was rejected on paper. It cannot tell an unreachable shard or a slow disk from overload, and would let either
+delay other cycles. A fixed number of rounds bounds that delay.
+
+Wrong guesses:
+
+- *The probe with which a lock resumes can be free, because sweeps are limited.* A ring that formed over one second then cost 62 messages per edge. With that probe inside the budget, 21.
+- *A rate is a bound.* It is, but 20 fan-outs a second on 300,000 edges is more than five nodes can process.
+
+### Jumps stay
+
+Sequential hops until the victim's report, for rings that close at once; medians of five seeds:
+
+| Members | With jumps | Without |
+|---|---|---|
+| 300 | 83 | 347 |
+| 1,000 | 128 | 1,134 |
+
+Merged sweeps might match jumps, but only if every long chain started them, which would collect healthy chains at one shard. That was not built.
+Sweeps did replace the launch after each abort, and the rank that candidates carried for it.
+
+## Known limits
+
+- Up to two cycles of a hub are broken by ordinary probes before its sweep starts, so it can cost three victims where one suffices.
+- A sweep's shard need not be a member of the cycles that it plans. If it cannot reach one of their shards, those cycles wait for its claims to end.
