@@ -9,3 +9,6 @@ import "syscall"
 func newProcessAttributes() *syscall.SysProcAttr {
 	return nil
 }
+
+// waitUntilSuspended does not wait, because this platform has no waitid.
+func waitUntilSuspended(int) {}

@@ -19,9 +19,17 @@ import (
 // stopTimeout is how long a node may take to exit after a signal.
 const stopTimeout = time.Minute
 
-// PauseNodes suspends the nodes with SIGSTOP.
+// PauseNodes suspends the nodes with SIGSTOP, and waits until the signal has taken effect.
 func (c *Cluster) PauseNodes(ids ...model.NodeID) error {
-	return c.signalNodes(ids, syscall.SIGSTOP)
+	if err := c.signalNodes(ids, syscall.SIGSTOP); err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if child := c.findChild(id); child != nil {
+			waitUntilSuspended(child.command.Process.Pid)
+		}
+	}
+	return nil
 }
 
 // ResumeNodes undoes PauseNodes.
