@@ -7,7 +7,10 @@ import (
 )
 
 // group implements Group.
-type group struct{ driver *raftDriver }
+type group struct {
+	driver   *raftDriver
+	registry ShardRegistry
+}
 
 func (g group) Propose(data []byte) {
 	if leader := g.driver.leadership; leader != nil {
@@ -15,8 +18,9 @@ func (g group) Propose(data []byte) {
 	}
 }
 
+// GetLeaseExpiry keeps a new shard from serving until its existence is on disk. A wipe could otherwise follow unnoticed.
 func (g group) GetLeaseExpiry() time.Duration {
-	if leader := g.driver.leadership; leader != nil && g.driver.applier.hasRows {
+	if leader := g.driver.leadership; leader != nil && g.driver.applier.hasRows && g.registry.IsRecorded(g.driver.log.state.shard) {
 		return leader.followers.getLeaseExpiry()
 	}
 	return 0

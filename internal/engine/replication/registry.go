@@ -11,6 +11,8 @@ import (
 // Such a shard never starts empty. All Hosts of a node share one, which should outlive the node's log and rows.
 type ShardRegistry interface {
 	Contains(shard model.ShardID) bool
+	// IsRecorded reports whether the write that followed Add has ended.
+	IsRecorded(shard model.ShardID) bool
 	// Add must not block. It is called repeatedly for the same shard.
 	Add(shard model.ShardID)
 }
@@ -20,6 +22,9 @@ type MemoryRegistry map[model.ShardID]bool
 
 // Contains implements ShardRegistry.
 func (m MemoryRegistry) Contains(shard model.ShardID) bool { return m[shard] }
+
+// IsRecorded implements ShardRegistry.
+func (m MemoryRegistry) IsRecorded(shard model.ShardID) bool { return m[shard] }
 
 // Add implements ShardRegistry.
 func (m MemoryRegistry) Add(shard model.ShardID) { m[shard] = true }

@@ -77,7 +77,7 @@ func newReplica(given replicaDependencies) *replica {
 	}
 	r.checkpointer = checkpointer{env: env, log: log, applier: &r.applier}
 	r.receiver = snapshotReceiver{env: env, shard: given.state.shard, scheduler: given.snapshots, rows: given.rows, target: r}
-	r.applier.machine = given.options.NewStateMachine(given.state.shard, group{&r.driver}, given.rows)
+	r.applier.machine = given.options.NewStateMachine(given.state.shard, group{&r.driver, given.options.Registry}, given.rows)
 	return r
 }
 

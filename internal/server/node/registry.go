@@ -37,9 +37,9 @@ type registryRecord struct {
 
 // shardRegistry is a replication.ShardRegistry that a goroutine writes to disk after each change.
 type shardRegistry struct {
-	isCreated []atomic.Bool // indexed by shard
-	paths     []string
-	logger    *slog.Logger
+	isCreated, isRecorded []atomic.Bool // indexed by shard
+	paths                 []string
+	logger                *slog.Logger
 
 	changes    wakeup.Signal
 	stopWriter context.CancelFunc
@@ -52,8 +52,8 @@ func openShardRegistry(options *Options) *shardRegistry {
 	primaryPath := filepath.Join(options.DataDirectory, registryFileName)
 	copyPath := filepath.Join(filepath.Dir(options.ConfigPath), RegistryCopyDirectoryName, copyName)
 	r := &shardRegistry{
-		isCreated: make([]atomic.Bool, options.Cluster.ShardCount), paths: []string{primaryPath, copyPath},
-		logger: options.Logger, changes: wakeup.NewSignal(),
+		isCreated: make([]atomic.Bool, options.Cluster.ShardCount), isRecorded: make([]atomic.Bool, options.Cluster.ShardCount),
+		paths: []string{primaryPath, copyPath}, logger: options.Logger, changes: wakeup.NewSignal(),
 	}
 	if !r.loadFile(primaryPath) && wasDirectoryUsed(options.DataDirectory) {
 		r.addAll()
@@ -83,6 +83,9 @@ func wasDirectoryUsed(path string) (wasUsed bool) {
 
 // Contains implements replication.ShardRegistry.
 func (r *shardRegistry) Contains(shard model.ShardID) bool { return r.isCreated[shard].Load() }
+
+// IsRecorded implements replication.ShardRegistry.
+func (r *shardRegistry) IsRecorded(shard model.ShardID) bool { return r.isRecorded[shard].Load() }
 
 // Add implements replication.ShardRegistry.
 func (r *shardRegistry) Add(shard model.ShardID) {
@@ -129,6 +132,9 @@ func (r *shardRegistry) writeFiles() {
 		if err := writeJSONFile(path, record); err != nil {
 			r.logger.Warn("cannot record the created shards, which protects them from starting empty", "path", path, "error", err)
 		}
+	}
+	for _, shard := range record.Shards {
+		r.isRecorded[shard].Store(true)
 	}
 }
 
