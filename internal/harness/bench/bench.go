@@ -24,8 +24,9 @@ import (
 
 // Options describe one run.
 type Options struct {
-	// Cluster is the target. If it is nil, the target is the server that Postgres names.
+	// Cluster is the target. If it is nil, the target is External, or else the server that Postgres names.
 	Cluster  *config.Cluster
+	External ExternalStore
 	Postgres PostgresOptions
 	// MaxNodes is client.Options.MaxNodes.
 	MaxNodes uint16

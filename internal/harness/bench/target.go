@@ -40,10 +40,14 @@ type lockLimit struct {
 }
 
 func openTarget(ctx context.Context, options *Options) (target, error) {
-	if options.Cluster == nil {
+	switch {
+	case options.Cluster != nil:
+		return connectCluster(ctx, options.Cluster, int(options.MaxNodes))
+	case options.External != nil:
+		return externalTarget{ctx, options.External}, nil
+	default:
 		return connectPostgres(ctx, options.Postgres)
 	}
-	return connectCluster(ctx, options.Cluster, int(options.MaxNodes))
 }
 
 type clusterTarget struct{ client *client.Client }

@@ -117,6 +117,20 @@ func addUniform(g *Generator, p *parameters) {
 	g.addStream(stream{name: "transfer", share: 1, isPoisson: true, build: newTransfers(g, p).build})
 }
 
+// addHotAccount locks the hot row last. The rows of the second shard are used in rotation, so that they are rarely contended.
+func addHotAccount(g *Generator, p *parameters) {
+	shardRowCount := newTransfers(g, p).shardRowCount
+	hasSecondShard := p.getInt("shards", 1, 1, 2) == 2
+	g.addStream(stream{name: "update", share: 1, isPoisson: true, build: func(s *scenario) {
+		if hasSecondShard {
+			index := 1 + s.number/s.part.Count()%(shardRowCount-1)
+			s.addLock(s.makeTableKey(s.findTableRow(1%s.shardCount, index)), model.Exclusive)
+		}
+		s.addLock(s.makeTableKey(s.findTableRow(0, 0)), model.Exclusive)
+		s.emitUpdate(0)
+	}})
+}
+
 // addLoad adds balance to every row of the table once, in single-shard batches.
 func addLoad(g *Generator, p *parameters) {
 	rowCount := p.getInt("rows", defaultRowCount, 1, maxRowCount)
