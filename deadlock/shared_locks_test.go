@@ -21,14 +21,17 @@ type sharedLockHost struct {
 	now      time.Duration
 	timers   timers.Queue
 
-	edgeCount, probeCount int
+	// sweepDelay is the delay of each sweep message.
+	sweepDelay time.Duration
+
+	edgeCount, probeCount, sweepMessageCount int
 	// maxProbeBatch is the most probes that one callback has sent.
 	maxProbeBatch int
 	pinnedVictims map[string]bool
 }
 
 func newSharedLockHost(t *testing.T, holderCount uint64) *sharedLockHost {
-	host := &sharedLockHost{now: time.Hour, pinnedVictims: map[string]bool{}}
+	host := &sharedLockHost{now: time.Hour, sweepDelay: time.Microsecond, pinnedVictims: map[string]bool{}}
 	for sequence := range holderCount {
 		host.holders = append(host.holders, deadlock.TxnID{Sequence: sequence})
 	}
@@ -41,7 +44,8 @@ func (h *sharedLockHost) SendToCoordinator(deadlock.Message) { h.probeCount++ }
 
 func (h *sharedLockHost) SendToShard(_ deadlock.ShardID, message deadlock.Message) {
 	if message.IsProbe() {
-		h.Schedule(time.Microsecond, func() { h.detector.HandleMessage(message) })
+		h.sweepMessageCount++
+		h.Schedule(h.sweepDelay, func() { h.detector.HandleMessage(message) })
 	} else if match := pinnedVictimPattern.FindStringSubmatch(message.String()); match != nil {
 		h.pinnedVictims[match[1]] = true
 	}
@@ -102,7 +106,7 @@ func TestBurstOfUpgradersCostsLinearWork(t *testing.T) {
 
 func TestProbesOfOneLockStayWithinTheirBound(t *testing.T) {
 	const holderCount, eventCount, eventInterval = 3000, 1000, time.Millisecond
-	// The budget allows 2 fan-outs at once and 20 per second. Repair runs at most 20 times per second.
+	// The budget allows 10 fan-outs per second, and Repair 20.
 	const maxFanOuts = 22
 	for name, injectEvent := range map[string]func(*sharedLockHost, deadlock.TxnID){
 		"new waits": func(host *sharedLockHost, txn deadlock.TxnID) { host.addWait(txn, false) },
@@ -127,4 +131,27 @@ func TestProbesOfOneLockStayWithinTheirBound(t *testing.T) {
 			require.Equal(t, holderCount, host.probeCount-earlierCount, "the last event needs exactly one fan-out")
 		})
 	}
+}
+
+func TestLockThatStaysWithinItsRateStillSweeps(t *testing.T) {
+	const holderCount = 100
+	host := newSharedLockHost(t, holderCount)
+	for index := range uint64(9) {
+		require.Zero(t, host.sweepMessageCount)
+		host.addWait(deadlock.TxnID{Sequence: holderCount + index}, false)
+		host.runFor(time.Second)
+	}
+	require.Positive(t, host.sweepMessageCount)
+}
+
+func TestLockResumesLateIfItsSweepsTimeOut(t *testing.T) {
+	const holderCount = 200
+	host := newSharedLockHost(t, holderCount)
+	host.sweepDelay = time.Hour
+	host.addWait(deadlock.TxnID{Sequence: holderCount}, false)
+	host.addWait(deadlock.TxnID{Sequence: holderCount + 1}, false)
+	host.runFor(1500 * time.Millisecond)
+	require.Equal(t, holderCount, host.probeCount, "the lock added probes to the backlog")
+	host.runFor(time.Minute)
+	require.Equal(t, 2*holderCount, host.probeCount, "the lock did not send the probe that it had withheld")
 }
