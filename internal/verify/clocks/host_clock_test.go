@@ -27,7 +27,7 @@ func TestSlowCallsDoNotMoveAHostsOffset(t *testing.T) {
 	host := makeHost(trueOffset, slowRequest, fast, slowRequest, slowReply, fast)
 	alignment := &Alignment{hosts: []*HostClock{makeHost(0, fast, fast, fast, fast, fast), host}}
 	require.True(t, alignment.EstimateOffsets())
-	for time := int64(9 * samplePeriod); time < 16*samplePeriod; time += 100 * millisecond {
+	for time := 9 * samplePeriod; time < 16*samplePeriod; time += 100 * millisecond {
 		require.Equal(t, time+trueOffset, host.ConvertTime(time))
 	}
 }
