@@ -12,9 +12,10 @@ const (
 )
 
 // submitCandidate passes a cycle to the shard where its victim waits.
-func (d *Detector) submitCandidate(members []member) {
-	message := &candidate{members: members}
-	if resolver := slices.MinFunc(members, compareMembers).shard; resolver != d.options.Shard {
+func (d *Detector) submitCandidate(members []member) { d.routeCandidate(&candidate{members: members}) }
+
+func (d *Detector) routeCandidate(message *candidate) {
+	if resolver := slices.MinFunc(message.members, compareMembers).shard; resolver != d.options.Shard {
 		d.send(resolver, message)
 	} else {
 		message.deliver(d)
@@ -25,6 +26,9 @@ func (n *candidate) deliver(d *Detector) {
 	if r := d.addResolution(n.members); r != nil {
 		if len(r.victim.resolutions) == 1 {
 			d.presumeVictim(r.victim, 0)
+		}
+		if n.fencedWait == r.victim.ID && r.victim.fences.nextRequestAt == 0 {
+			d.postponeFenceRequests(r.victim)
 		}
 		d.startAttempt(r)
 	}

@@ -154,6 +154,7 @@ func (p *probe) code(c *codec.Codec) {
 	codec.Int(c, &p.role)
 	codec.Bool(c, &p.isBranched)
 	codec.Bool(c, &p.needsLocation)
+	codec.Optional(c, &p.hint)
 }
 
 func (l *waitLocation) code(c *codec.Codec) {
@@ -169,6 +170,7 @@ func (t *trace) code(c *codec.Codec) {
 
 func (n *candidate) code(c *codec.Codec) {
 	codec.Slice(c, &n.members, codeMember)
+	n.fencedWait.Code(c)
 }
 
 func (r *rejection) code(c *codec.Codec) {

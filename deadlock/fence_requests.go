@@ -3,6 +3,7 @@ package deadlock
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // maxPeerFences is the largest number of a victim's shards that tell each other of their
@@ -13,6 +14,8 @@ const maxPeerFences = 4
 type fenceRequests struct {
 	// durableShards is a subset of Wait.HeldShards.
 	durableShards map[ShardID]bool
+	// nextRequestAt is the earliest time at which the resolver requests the missing fences.
+	nextRequestAt time.Duration
 	// isIntentPending is set from IntentKeeper.CommitIntent until its completion.
 	isIntentRequested, isIntentPending bool
 }
@@ -23,19 +26,29 @@ func (w *waitState) hasAllFences() bool {
 	return !w.fences.isIntentPending && (len(w.HeldShards) < 2 || len(w.fences.durableShards) == len(w.HeldShards))
 }
 
-// requestFences asks for each fence that victim still needs.
+// requestFences asks for each fence that victim still needs, unless a recent request may still be answered.
 func (d *Detector) requestFences(victim *waitState) {
 	d.requestIntent(victim)
-	if len(victim.HeldShards) < 2 {
-		return
+	if len(victim.HeldShards) > 1 && d.host.Now() >= victim.fences.nextRequestAt {
+		d.postponeFenceRequests(victim)
+		d.sendFenceRequests(waitLocation{wait: victim.ID, shard: d.options.Shard}, victim.HeldShards, victim.fences.durableShards)
 	}
-	collector := []ShardID{chooseCollector(victim.ID.Txn, victim.HeldShards)}
-	for _, shard := range victim.HeldShards {
-		if victim.fences.durableShards[shard] {
+}
+
+// postponeFenceRequests lasts less than an attempt, so the attempt after an expired one can repeat lost requests.
+func (d *Detector) postponeFenceRequests(victim *waitState) {
+	victim.fences.nextRequestAt = d.host.Now() + d.options.PinDuration/2
+}
+
+// sendFenceRequests asks each of heldShards, except durableShards, for a fence. They reply to the shard of victim.
+func (d *Detector) sendFenceRequests(victim waitLocation, heldShards []ShardID, durableShards map[ShardID]bool) {
+	collector := []ShardID{chooseCollector(victim.wait.Txn, heldShards)}
+	for _, shard := range heldShards {
+		if durableShards[shard] {
 			continue
 		}
-		request := &fenceRequest{victim: waitLocation{wait: victim.ID, shard: d.options.Shard}, shards: victim.HeldShards}
-		if len(victim.HeldShards) > maxPeerFences && shard != collector[0] {
+		request := &fenceRequest{victim: victim, shards: heldShards}
+		if len(heldShards) > maxPeerFences && shard != collector[0] {
 			request.shards = collector
 		}
 		d.send(shard, request)

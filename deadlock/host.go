@@ -87,4 +87,6 @@ type Wait struct {
 	Floor Rank
 	// HeldShards lists every shard where the transaction holds a lock, each once.
 	HeldShards []ShardID
+	// Hint is Transaction.Hint when the request was sent. A host may omit it, which costs a cycle up to two hops.
+	Hint *Hint
 }

@@ -77,6 +77,7 @@ type probe struct {
 	isBranched bool
 	// needsLocation asks the coordinator to tell source where the holder waits.
 	needsLocation bool
+	hint          *Hint // may be nil
 }
 
 type probeRoute uint8
@@ -105,6 +106,8 @@ type trace struct {
 // candidate is a suspected cycle on its way to the resolver. The last member waits at the origin.
 type candidate struct {
 	members []member
+	// fencedWait, unless it is zero, is a wait whose fences were requested while the probe traveled.
+	fencedWait WaitID
 }
 
 // rejection says that the candidate that returned through wait, or the routedProbe that started there, was dropped.

@@ -24,21 +24,23 @@ func (d *Detector) raiseAndLaunch(wait *waitState, floor Rank, delay time.Durati
 	lock := wait.vertex
 	lock.rank = d.chooseRank(max(floor, lock.rank), &wait.Wait)
 	if delay == 0 {
-		d.launchProbe(lock)
+		d.launchProbe(wait)
 	} else if !lock.isLaunchScheduled {
 		lock.isLaunchScheduled = true
 		d.schedule(delay, func() {
 			lock.isLaunchScheduled = false
 			if lock.isContended() {
-				d.launchProbe(lock)
+				d.launchProbe(wait)
 			}
 		})
 	}
 }
 
-func (d *Detector) launchProbe(lock *vertex) {
-	if d.admitFanOut(lock) {
-		d.fanOut(lock, lock.makeProbe())
+func (d *Detector) launchProbe(initiator *waitState) {
+	if lock := initiator.vertex; d.admitFanOut(lock) {
+		launched := lock.makeProbe()
+		launched.hint = d.startHint(initiator)
+		d.fanOut(lock, launched)
 	}
 }
 
@@ -108,7 +110,11 @@ func (d *Detector) handleReturn(p *probe, wait *waitState) {
 	}
 	lock.returnCount = min(lock.returnCount+1, maxJumpingReturns)
 	d.scheduleRetry(wait, candidateTimeout+time.Duration(p.hopCount)*candidateTimeoutPerHop)
-	d.continueTrace(&trace{originRank: p.originRank, path: p.path})
+	if p.path.hasPrevious {
+		d.continueTrace(&trace{originRank: p.originRank, path: p.path})
+	} else {
+		d.routeCandidate(&candidate{members: p.path.members, fencedWait: p.hint.getFencedWait()})
+	}
 }
 
 // getMaxBranchedReturns is higher for a long cycle, because a sweep takes no jumps.
@@ -151,7 +157,9 @@ func (d *Detector) liftAndForward(wait *waitState, next probe, arrivalRank Rank)
 	canJump := len(wait.jump) > 0
 	if canJump || len(next.path.members) >= maxPathMembers {
 		d.storeSegment(wait, &next)
+		next.hint = nil // A long cycle gains little, and a jump skips members.
 	}
+	next.hint = d.extendHint(next.hint, wait)
 	if canJump {
 		d.takeJump(wait, next)
 		next.role = roleTrailing

@@ -1,12 +1,18 @@
 package deadlock
 
-import "github.com/edgechase/edgechase/internal/base/seededbug"
+import (
+	"cmp"
+
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+)
 
 // Transaction is the detector state that a coordinator keeps for one transaction attempt.
 // The zero value is a transaction that has made no request.
 type Transaction struct {
 	// Floor is the highest rank heard from the locks that the transaction holds.
-	Floor     Rank
+	Floor Rank
+	// Hint, unless it is nil, describes a wait for one of those locks.
+	Hint      *Hint
 	location  waitLocation
 	isWaiting bool
 }
@@ -31,6 +37,7 @@ func (t *Transaction) HandleMessage(message Message, sendToShard func(ShardID, M
 		return true
 	case *probe:
 		t.Floor = max(t.Floor, body.getRank())
+		t.Hint = cmp.Or(body.hint, t.Hint)
 		if t.isWaiting && !seededbug.IsActive(seededbug.DroppedProbes) {
 			next := *body
 			next.target = t.location.wait

@@ -98,7 +98,8 @@ func (c *Cluster) sendRequest(txn *Txn, row rowID, mode deadlock.Mode) {
 	txn.detection.BeginWait(txn.LastRequest, row.shard)
 	request := deadlock.Wait{
 		ID: txn.LastRequest, Key: row.key, Priority: txn.priority, Age: txn.Age, QueuedAt: deadlock.Timestamp(c.now),
-		Floor: txn.detection.Floor, HeldShards: slices.Clone(txn.heldShards), IsUpgrade: c.oracle.findGrant(row, txn) != nil,
+		Floor: txn.detection.Floor, Hint: txn.detection.Hint,
+		HeldShards: slices.Clone(txn.heldShards), IsUpgrade: c.oracle.findGrant(row, txn) != nil,
 	}
 	c.callShard(row.shard, func(target Shard) {
 		c.oracle.waits[request.ID] = &lockEntry{txn: txn, row: row, mode: mode}

@@ -176,6 +176,24 @@ func Struct[T any, P interface {
 	P(value).Code(c)
 }
 
+// Optional codes a pointer that may be nil. Decoding allocates a new value.
+func Optional[T any, P interface {
+	*T
+	Value
+}](c *Codec, value *P) {
+	exists := *value != nil
+	Bool(c, &exists)
+	if c.decoding {
+		*value = nil
+		if exists {
+			*value = new(T)
+		}
+	}
+	if exists {
+		(*value).Code(c)
+	}
+}
+
 // Remainder codes all remaining bytes, with no length. The decoded slice aliases the input.
 func Remainder(c *Codec, value *[]byte) {
 	if c.decoding {

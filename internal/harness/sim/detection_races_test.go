@@ -59,9 +59,12 @@ func loseProbeWhileReadersLeave(t *testing.T, from, to model.NodeID) {
 	runScript(t, func(s *script) {
 		const departureInterval = 100 * time.Millisecond
 		readers := s.beginReaders(40, "{0}r")
-		victim, writer := readers[0], s.beginHolding(1, exclusive, "{1}b")
+		// With only two members, the writer's hint would let its probe skip the coordinator.
+		victim, middle, writer := readers[0], s.beginHolding(1, exclusive, "{1}b"), s.beginHolding(1, exclusive, "{2}c")
 		probes := s.withholdMessages(from, to, "probe")
 		victim.lockAndCommit("{1}b")
+		s.runFor(settleTime)
+		middle.lockAndCommit("{2}c")
 		s.runFor(settleTime)
 		writer.lockAndCommit("{0}r")
 		for index, reader := range readers[1:] {

@@ -1,0 +1,93 @@
+package deadlock
+
+import "github.com/edgechase/edgechase/internal/base/codec"
+
+// Hint summarizes the path of a probe, so that the shard of a cycle's last edge can predict the cycle before
+// the probe returns. It starts the victim's fences then, and sends the probe straight to its origin.
+//
+// A Hint never declares a cycle or pins an edge. A stale one costs two messages, or a fence on a transaction
+// that survives. It is opaque and immutable. See journal/cycle-hops.md.
+type Hint struct {
+	// initiator is the wait that launched the probe. It waits, directly or not, for the transaction that the probe reaches.
+	initiator waitLocation
+	// victim is the first in the victim order among initiator and the members of the path.
+	victim member
+	// victimShards is the whole Wait.HeldShards of victim, or nil. A fence with a part of that list would lift too early.
+	victimShards       []ShardID
+	areFencesRequested bool
+}
+
+// startHint returns the Hint for a probe that wait launches, or nil if wait cannot be in a cycle.
+func (d *Detector) startHint(wait *waitState) *Hint {
+	if len(wait.HeldShards) == 0 || !d.isPending(wait) {
+		return nil
+	}
+	initiator := d.describeMember(wait).waitLocation
+	received := wait.Hint
+	wait.Hint = nil
+	if received == nil || !d.hasConflict(wait, received.initiator.wait.Txn) {
+		return d.makeHint(initiator, wait)
+	}
+	hint := *d.extendHint(received, wait)
+	hint.initiator = initiator
+	return &hint
+}
+
+func (d *Detector) makeHint(initiator waitLocation, victim *waitState) *Hint {
+	hint := &Hint{initiator: initiator, victim: d.describeMember(victim)}
+	if count := len(victim.HeldShards); count > 1 && count <= maxPeerFences {
+		hint.victimShards = victim.HeldShards
+	}
+	return hint
+}
+
+// extendHint returns the Hint of a path that continues through wait, and prepares the resolution of the cycle that
+// wait closes with it, if any. hint may be nil.
+func (d *Detector) extendHint(hint *Hint, wait *waitState) *Hint {
+	if hint == nil {
+		return nil
+	}
+	if compareMembers(d.describeMember(wait), hint.victim) < 0 {
+		hint = d.makeHint(hint.initiator, wait)
+	}
+	if !d.hasConflict(wait, hint.initiator.wait.Txn) {
+		return hint
+	}
+	// An existing entry must stay: RepairShard needs it for the probes that were sent there.
+	if _, isCached := d.locations.entries[hint.initiator.wait.Txn]; !isCached && hint.initiator.shard != d.options.Shard {
+		hint.initiator.deliver(d)
+	}
+	if hint.areFencesRequested || len(hint.victimShards) == 0 {
+		return hint
+	}
+	if hint.victim.shard != d.options.Shard {
+		d.sendFenceRequests(hint.victim.waitLocation, hint.victimShards, nil)
+	} else if victim := d.findWait(hint.victim.wait); victim != nil {
+		d.requestFences(victim)
+	}
+	return &Hint{initiator: hint.initiator, victim: hint.victim, areFencesRequested: true}
+}
+
+// getFencedWait returns the wait whose fences have been requested, or the zero WaitID. h may be nil.
+func (h *Hint) getFencedWait() WaitID {
+	if h == nil || !h.areFencesRequested {
+		return WaitID{}
+	}
+	return h.victim.wait
+}
+
+// AppendBinary appends the encoding of the hint to buffer.
+func (h *Hint) AppendBinary(buffer []byte) ([]byte, error) {
+	return new(codec.Codec).Append(buffer, h), nil
+}
+
+// UnmarshalBinary decodes the output of AppendBinary. It does not retain data.
+func (h *Hint) UnmarshalBinary(data []byte) error { return codec.Unmarshal(data, h) }
+
+// Code embeds the value in edgechase's own binary formats. Other hosts do not need it.
+func (h *Hint) Code(c *codec.Codec) {
+	h.initiator.code(c)
+	codeMember(c, &h.victim)
+	codec.Slice(c, &h.victimShards, codec.Int)
+	codec.Bool(c, &h.areFencesRequested)
+}
