@@ -102,6 +102,13 @@ func (m *Message) UnmarshalBinary(data []byte) error { return codec.Unmarshal(da
 // String describes the message for debugging.
 func (m *Message) String() string { return fmt.Sprintf("%T%+v", m.body, m.body) }
 
+// String includes the hint's fields instead of its address, which differs between runs.
+func (p *probe) String() string {
+	fields := *p
+	fields.hint = nil
+	return fmt.Sprintf("&%+v %+v", fields, p.hint)
+}
+
 // Code embeds the value in edgechase's own binary formats. Other hosts do not need it.
 func (m *Message) Code(c *codec.Codec) {
 	var kind messageKind

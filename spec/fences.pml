@@ -3,8 +3,8 @@
  *
  * The transaction locks any rows, waits, and can be granted that wait, lock more rows and
  * wait again. Either wait can make it a victim. Rows 0 and 3 are on shard 0, row 1 on shard 1
- * and row 2 on shard 2. Pins are omitted, which only adds behaviors. A message stays in
- * the network, to arrive at any leader, any number of times.
+ * and row 2 on shard 2. Pins are omitted, which only adds behaviors. Any wait's fences can be requested,
+ * with or without a cycle, as a hint does. A message stays in the network, to arrive at any leader, any number of times.
  */
 #include "common.h"
 
@@ -85,8 +85,19 @@ bool is_regranted;
 #define CAN_CONFIRM (IS_SERVING(shard) && LOCAL(held_rows) == 0)
 #endif
 
-/* With COLLECTOR, only the lowest of a wait's shards hears from all, and the others lift after it. */
+#ifdef BUG_HINT_TRUNCATES_SHARDS
+#define FENCE_SHARDS (SHARDS_OF(rows_at_wait[fence_request[shard] - 1]) & 3)
+#else
 #define FENCE_SHARDS SHARDS_OF(rows_at_wait[fence_request[shard] - 1])
+#endif
+
+#ifdef BUG_COUNT_FENCE_OF_STALE_HINT
+#define IS_CURRENT(wait) true
+#else
+#define IS_CURRENT(wait) (wait + 1 == wait_count)
+#endif
+
+/* With COLLECTOR, only the lowest of a wait's shards hears from all, and the others lift after it. */
 #ifdef COLLECTOR
 #define COLLECTOR_SHARD (CONTAINS(FENCE_SHARDS, 0) -> 0 : 1)
 #ifdef BUG_FOLLOW_FENCED_COLLECTOR
@@ -158,7 +169,7 @@ end:	do
 		SET_LOCAL(fenced_rows, held_rows);
 		fence_request[shard] = wait + 1)
 	:: ACTION(IS_REQUESTED(wait) && IS_SERVING(shard) && IS_COVERED(wait) && CAN_ACKNOWLEDGE
-			&& transaction == WAITING && wait + 1 == wait_count && !CONTAINS(fence_acknowledgments, shard),
+			&& transaction == WAITING && IS_CURRENT(wait) && !CONTAINS(fence_acknowledgments, shard),
 		INSERT(fence_acknowledgments, shard))
 	od
 }

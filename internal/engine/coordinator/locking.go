@@ -198,7 +198,7 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 	request := &d.request
 	*request = wire.LockRequest{
 		Serial: d.txns.nextSerial(), Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Epoch: epoch, Owner: txn.owner,
-		Mode: keys[0].mode, Priority: txn.priority, Age: txn.age, Floor: txn.detection.Floor, IsAdmitted: txn.nextRequest > 1,
+		Mode: keys[0].mode, Priority: txn.priority, Age: txn.age, Floor: txn.detection.Floor, Hint: txn.detection.Hint, IsAdmitted: txn.nextRequest > 1,
 		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
 	}
 	if held := txn.findParticipant(keys[0].shard); held != nil {

@@ -63,6 +63,7 @@ func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class
 		Age:        request.Age,
 		QueuedAt:   now,
 		Floor:      request.Floor,
+		Hint:       request.Hint,
 		HeldShards: slices.Clone(request.HeldShards),
 	})
 	return wait

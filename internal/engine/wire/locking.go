@@ -44,6 +44,7 @@ type LockRequest struct {
 	TimeToDeadline time.Duration
 	Age            model.Timestamp
 	Floor          deadlock.Rank
+	Hint           *deadlock.Hint
 	Timeout        time.Duration
 	Label          []byte
 	HeldShards     []model.ShardID
@@ -67,6 +68,7 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.Int(c, &m.TimeToDeadline)
 	codec.Fixed64(c, &m.Age)
 	codec.Int(c, &m.Floor)
+	codec.Optional(c, &m.Hint)
 	codec.Int(c, &m.Timeout)
 	codec.Bytes(c, &m.Label)
 	codec.ReusedSlice(c, &m.HeldShards, codec.Int)
