@@ -44,7 +44,9 @@ func (c *Alignment) AnchorClocks(ctx context.Context) error {
 		return err
 	}
 	clocks := c.listClocks()
-	c.anchorReference(clocks)
+	reference := c.anchorReference(clocks)
+	c.checkScheduleClock(reference)
+	c.groupConfirmedClocks(reference)
 	for _, root := range clocks {
 		if root.Group == nil {
 			anchorGroup(c.buildGroup(root))
@@ -103,10 +105,9 @@ func (c *Alignment) buildGroup(root *steady.Anchor) (members []*steady.Anchor) {
 }
 
 // anchorReference takes the first client host as the reference, or else the median of the best-linked process's group.
-func (c *Alignment) anchorReference(clocks []*steady.Anchor) {
+func (c *Alignment) anchorReference(clocks []*steady.Anchor) (group *steady.Anchor) {
 	if len(c.hosts) > 0 {
-		c.checkScheduleClock(c.buildGroup(&c.hosts[0].Anchor)[0])
-		return
+		return c.buildGroup(&c.hosts[0].Anchor)[0]
 	}
 	members := c.buildGroup(slices.MaxFunc(clocks,
 		func(a, b *steady.Anchor) int { return cmp.Compare(len(a.Links), len(b.Links)) }))
@@ -115,7 +116,7 @@ func (c *Alignment) anchorReference(clocks []*steady.Anchor) {
 	for _, member := range members {
 		member.Shift -= medianShift
 	}
-	c.checkScheduleClock(members[0].Group)
+	return members[0].Group
 }
 
 // checkScheduleClock reports a fault schedule that may be timed on the nodes' clocks and not on the reference clock.

@@ -24,9 +24,12 @@ type HostClock struct {
 	samples map[sampleSlot]*clockSample
 	// offsets are ordered by time. There are none for the first host.
 	offsets []clockOffset
+	// maxError is the error of ConvertTime where no sample bounds it. It is 0 for the first host.
+	maxError int64
 }
 
-type clockOffset struct{ time, offset int64 }
+// clockOffset is the estimate for one samplePeriod. The true offset is within maxError of it.
+type clockOffset struct{ time, offset, maxError int64 }
 
 // sampleSlot groups the calls of which only the shortest is kept.
 type sampleSlot struct {
@@ -97,21 +100,44 @@ func (c *HostClock) computeBounds() map[processPeriod]steady.Interval {
 	return bounds
 }
 
-// EstimateOffsets runs after the log replay. It reports whether every host has an estimate.
+// EstimateOffsets runs after the log replay. It reports whether every host's error is at most GetMaxHostError.
 func (c *Alignment) EstimateOffsets() (isComplete bool) {
-	referenceBounds := c.hosts[0].computeBounds()
+	reference := c.hosts[0]
+	referenceBounds := reference.computeBounds()
 	isComplete = true
 	for _, clock := range c.hosts[1:] {
-		offsetBounds := make(map[int64]steady.Interval)
-		for key, own := range clock.computeBounds() {
-			if reference, exists := referenceBounds[key]; exists {
-				steady.NarrowBounds(offsetBounds, key.periodIndex, steady.Interval{Start: own.Start - reference.End, End: own.End - reference.Start})
+		clock.maxError = c.GetMaxHostError()
+		ownBounds, offsetBounds := clock.computeBounds(), make(map[int64]steady.Interval)
+		for key, own := range ownBounds {
+			if known, exists := referenceBounds[key]; exists {
+				steady.NarrowBounds(offsetBounds, key.periodIndex, subtractBounds(own, known))
 			}
 		}
-		clock.offsets = chooseOffsets(offsetBounds)
-		isComplete = isComplete && len(clock.offsets) > 0
+		maps.DeleteFunc(offsetBounds, func(_ int64, bounds steady.Interval) bool { return bounds.GetDuration() > clock.maxError })
+		if clock.offsets = chooseOffsets(offsetBounds); len(clock.offsets) == 0 {
+			clock.offsets = []clockOffset{{offset: clock.Shift - reference.Shift, maxError: clock.maxError}}
+			isComplete = isComplete && clock.Group == reference.Group
+		}
+		// In a large cluster, a later host may share a process with this one but none with the first.
+		for key, own := range ownBounds {
+			if offset, exists := offsetBounds[key.periodIndex]; exists {
+				steady.NarrowBounds(referenceBounds, key, subtractBounds(own, orderBounds(offset)))
+			}
+		}
 	}
 	return isComplete
+}
+
+// GetMaxHostError returns the largest result of GetError: two hosts may each differ from the nodes by the tolerance.
+func (c *Alignment) GetMaxHostError() int64 {
+	if len(c.hosts) == 1 {
+		return 0
+	}
+	return 2 * c.input.ClockTolerance
+}
+
+func subtractBounds(a, b steady.Interval) steady.Interval {
+	return steady.Interval{Start: a.Start - b.End, End: a.End - b.Start}
 }
 
 // chooseOffsets starts at the narrowest bounds, and derives each other period's offset from its neighbor's.
@@ -126,12 +152,17 @@ func chooseOffsets(boundsByPeriod map[int64]steady.Interval) []clockOffset {
 	best, bestIndex := boundsByPeriod[bestPeriod], slices.Index(periods, bestPeriod)
 	offsets := make([]clockOffset, len(periods))
 	for index, period := range periods {
-		offsets[index] = clockOffset{period*samplePeriod + samplePeriod/2, (boundsByPeriod[period].Start + boundsByPeriod[period].End) / 2}
+		offsets[index] = clockOffset{time: period*samplePeriod + samplePeriod/2, offset: (boundsByPeriod[period].Start + boundsByPeriod[period].End) / 2}
 	}
 	for _, step := range []int{-1, 1} {
 		for index := bestIndex + step; 0 <= index && index < len(periods); index += step {
 			offsets[index].limitChange(offsets[index-step], orderBounds(boundsByPeriod[periods[index]]), orderBounds(best).GetDuration())
 		}
+	}
+	for index, period := range periods {
+		// The width of the bounds is the slack for the drift within a period.
+		offset, bounds := &offsets[index], orderBounds(boundsByPeriod[period])
+		offset.maxError = max(offset.offset, bounds.End) - min(offset.offset, bounds.Start)
 	}
 	return offsets
 }
@@ -151,10 +182,27 @@ func (c *HostClock) ConvertTime(time int64) int64 {
 	if len(c.offsets) == 0 {
 		return time
 	}
-	index, _ := slices.BinarySearchFunc(c.offsets, time, func(o clockOffset, time int64) int { return cmp.Compare(o.time, time) })
-	before, after := c.offsets[max(index-1, 0)], c.offsets[min(index, len(c.offsets)-1)]
+	before, after := c.findOffsets(time)
 	if before == after {
 		return time + before.offset
 	}
 	return time + before.offset + int64(float64(after.offset-before.offset)*float64(time-before.time)/float64(after.time-before.time))
+}
+
+// GetError returns how far ConvertTime(time) may be from the reading of the first host's clock.
+func (c *HostClock) GetError(time int64) int64 {
+	if len(c.offsets) == 0 {
+		return 0
+	}
+	before, after := c.findOffsets(time)
+	if max(time, after.time)-min(time, before.time) > samplePeriod {
+		return c.maxError
+	}
+	return min(c.maxError, max(before.maxError, after.maxError)+max(after.offset-before.offset, before.offset-after.offset))
+}
+
+// findOffsets returns the estimates around time, or the nearest one twice.
+func (c *HostClock) findOffsets(time int64) (before, after clockOffset) {
+	index, _ := slices.BinarySearchFunc(c.offsets, time, func(o clockOffset, time int64) int { return cmp.Compare(o.time, time) })
+	return c.offsets[max(index-1, 0)], c.offsets[min(index, len(c.offsets)-1)]
 }

@@ -25,7 +25,7 @@ func TestSlowCallsDoNotMoveAHostsOffset(t *testing.T) {
 	}
 	fast, slowRequest, slowReply := [2]int64{millisecond, millisecond}, [2]int64{9 * steady.Second, 0}, [2]int64{0, 9 * steady.Second}
 	host := makeHost(trueOffset, slowRequest, fast, slowRequest, slowReply, fast)
-	alignment := &Alignment{hosts: []*HostClock{makeHost(0, fast, fast, fast, fast, fast), host}}
+	alignment := &Alignment{input: &source.Input{ClockTolerance: 100 * millisecond}, hosts: []*HostClock{makeHost(0, fast, fast, fast, fast, fast), host}}
 	require.True(t, alignment.EstimateOffsets())
 	for time := 9 * samplePeriod; time < 16*samplePeriod; time += 100 * millisecond {
 		require.Equal(t, time+trueOffset, host.ConvertTime(time))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
+	"github.com/edgechase/edgechase/internal/verify/clocks"
 	"github.com/edgechase/edgechase/internal/verify/findings"
 	"github.com/edgechase/edgechase/internal/verify/parallel"
 	"github.com/edgechase/edgechase/internal/verify/report"
@@ -45,6 +46,9 @@ type access struct {
 	kind       accessKind
 	// snapshot is set for accessSnapshotRead, whose commitTime is the end of the begin call.
 	snapshot *snapshotState
+	// host timed the access. Its times are exact among those of that host, and otherwise within clockError.
+	host       *clocks.HostClock
+	clockError int64
 }
 
 func hashValue(value model.Value) uint64 {
@@ -73,6 +77,7 @@ type keyPartition struct {
 	replay    *historyReplay
 	pending   []access
 	order     []accessOrder
+	sorted    []access // the buffer of sortByKey
 	watermark int64
 
 	rowIndexes     map[uint64]int
@@ -105,6 +110,10 @@ func (p *keyPartition) replayBefore(watermark int64) {
 		return
 	}
 	p.watermark, p.order = watermark, p.order[:0]
+	if maxHostError := p.replay.options.Survey.Clocks.GetMaxHostError(); maxHostError > 0 {
+		p.replayByKey(watermark, 2*maxHostError)
+		return
+	}
 	for index := range p.pending {
 		if commitTime := p.pending[index].commitTime; commitTime < watermark {
 			p.order = append(p.order, accessOrder{commitTime, index})

@@ -168,6 +168,7 @@ func (r *historyReplay) appendAccesses(output *[parallel.PartitionCount][]access
 		return
 	}
 	commitTime := clock.ConvertTime(attempt.FinishTime * steady.Microsecond)
+	clockError := clock.GetError(attempt.FinishTime * steady.Microsecond)
 	var snapshot *snapshotState
 	if attempt.Finish == history.FinishSnapshot {
 		snapshot = r.newSnapshotState(attempt, commitTime)
@@ -179,7 +180,7 @@ func (r *historyReplay) appendAccesses(output *[parallel.PartitionCount][]access
 			return
 		}
 		run := &output[keyHash%parallel.PartitionCount]
-		*run = append(*run, access{commitTime, replyTime, keyHash, hashValue(value), attempt.Txn, key, kind, snapshot})
+		*run = append(*run, access{commitTime, replyTime, keyHash, hashValue(value), attempt.Txn, key, kind, snapshot, clock, clockError})
 	}
 	for _, read := range attempt.Reads {
 		appendAccess(accessSnapshotRead, read.Key, read.Value, commitTime)

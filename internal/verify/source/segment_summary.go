@@ -27,7 +27,9 @@ type segmentSummary struct {
 	closeTime         int64
 	IsOutOfOrder      bool
 	SampledTimestamps []model.Timestamp
-	TableRecords      []eventlog.Record // TableOpen and TableClose
+	// SampledReadings has the clock reading of each of SampledTimestamps.
+	SampledReadings []int64
+	TableRecords    []eventlog.Record // TableOpen and TableClose
 	// CertifyPeriods holds, by shard, the clock readings of the first and the last Certify record.
 	CertifyPeriods map[model.ShardID]steady.Interval
 	// TimestampOffsets is the range of the records' Timestamps minus their clock readings.
@@ -59,6 +61,7 @@ func (s *Segment) buildSummary() (err error) {
 		s.RecordCount++
 		if s.RecordCount%SampleStride == 0 {
 			s.SampledTimestamps = append(s.SampledTimestamps, record.Timestamp)
+			s.SampledReadings = append(s.SampledReadings, current.reading)
 		}
 		s.summarizeRecord(record)
 		s.Sampler.addRecord(record)
