@@ -46,7 +46,7 @@ func (q *waitQueue[T]) findLastBefore(class Class) (last *Request[T]) {
 // addArrival inserts wait at the end of its class.
 func (q *waitQueue[T]) addArrival(wait *Request[T]) {
 	q.insertAfter(q.findLastBefore(wait.class+1), wait)
-	for passed := max(wait.class+1, ClassHolder); passed <= ClassEntrant; passed++ {
+	for passed := max(wait.class+1, ClassHolder); passed < classCount; passed++ {
 		if q.tails[passed] == nil {
 			continue
 		}
@@ -64,6 +64,7 @@ func (q *waitQueue[T]) advanceFirst(class Class) {
 	first := previous.next
 	q.remove(first)
 	first.class--
+	first.Deadline = 0 // A deadline ends no wait, so it could otherwise defer this one forever.
 	q.insertAfter(previous, first)
 }
 

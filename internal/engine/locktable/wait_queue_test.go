@@ -62,3 +62,14 @@ func TestEntrantNearItsDeadlineIsGrantedLast(t *testing.T) {
 		now += holdTime
 	}
 }
+
+func TestEntrantThatOutlivesItsDeadlineDoesNotStarve(t *testing.T) {
+	table, _ := buildQueue(model.Exclusive)
+	enqueueWriter(table, "late entrant", ClassEntrant).Deadline = time.Second
+	var holders []string
+	for range maxPassCount + 2 {
+		enqueueWriter(table, "other", ClassEntrant)
+		holders = append(holders, passRow(table, 2*time.Second))
+	}
+	require.Equal(t, maxPassCount+1, slices.Index(holders, "late entrant"))
+}
