@@ -18,6 +18,9 @@ const (
 	activityCount
 )
 
+// sampleWeight is the weight of one transaction in census.firstConflictShare.
+const sampleWeight = 1.0 / 32
+
 // census counts the admitted transactions of one gate by activity.
 type census struct {
 	counts      [activityCount]int
@@ -28,6 +31,10 @@ type census struct {
 	generation          uint32
 	// firstConflictShare is the share of recent first requests that had to wait.
 	firstConflictShare float64
+	// entryWaitCounts has, by the hash of the key, the blocked holders that wait for their first row of another table.
+	// They are that table's entrants. Without them, a private first row would hide every sign that it is filling.
+	entryWaitCounts map[uint64]int
+	entryWaitTotal  int
 }
 
 func (c *census) count(ticket *Ticket, delta int) {
@@ -37,6 +44,19 @@ func (c *census) count(ticket *Ticket, delta int) {
 	}
 	if age := c.generation - ticket.generation; ticket.activity == activityBlockingQueue && age < 2 {
 		c.recentQueueBlockers[age] += delta
+	}
+	if ticket.entryKeyHash != 0 {
+		c.countEntryWait(ticket.entryKeyHash, delta)
+	}
+}
+
+func (c *census) countEntryWait(keyHash uint64, delta int) {
+	if c.entryWaitCounts == nil {
+		c.entryWaitCounts = map[uint64]int{}
+	}
+	c.entryWaitTotal += delta
+	if c.entryWaitCounts[keyHash] += delta; c.entryWaitCounts[keyHash] == 0 {
+		delete(c.entryWaitCounts, keyHash)
 	}
 }
 
@@ -60,7 +80,6 @@ func (c *census) countLimited() int {
 // recordFirstRequest takes the activity that followed a shard's first answer to a transaction.
 // Joining other entrants is weak evidence, and none while holders run: one hot row gives the same result.
 func (c *census) recordFirstRequest(result activity) {
-	const sampleWeight = 1.0 / 32
 	c.firstConflictShare *= 1 - sampleWeight
 	if result == activityFirstEntrant {
 		c.firstConflictShare += sampleWeight
@@ -69,9 +88,29 @@ func (c *census) recordFirstRequest(result activity) {
 	}
 }
 
+// recordEntryWait is recordFirstRequest for a counted entry wait, whose transaction was granted its first request.
+func (c *census) recordEntryWait(keyHash uint64) {
+	switch {
+	case !c.hasManyBlockedInsideTables():
+	case c.entryWaitCounts[keyHash] == 1:
+		c.firstConflictShare += sampleWeight
+	default:
+		c.firstConflictShare += sampleWeight / 2
+	}
+}
+
+// hasManyBlockedInsideTables distinguishes a table that is filling from one whose rows only have queues.
+func (c *census) hasManyBlockedInsideTables() bool {
+	return c.countBlockedHolders()-c.entryWaitTotal > c.counts[activityRunning]/2
+}
+
 // hasManyLockedRows reports whether entrants wait on a tenth as many rows as there are holders.
 func (c *census) hasManyLockedRows() bool {
-	return c.counts[activityFirstEntrant] > 2+(c.counts[activityRunning]+c.countBlockedHolders())/10
+	rowCount := c.counts[activityFirstEntrant]
+	if c.hasManyBlockedInsideTables() {
+		rowCount += len(c.entryWaitCounts)
+	}
+	return rowCount > 2+(c.counts[activityRunning]+c.countBlockedHolders()-c.entryWaitTotal)/10
 }
 
 // isTableFilling reports whether a large part of the table is locked. First requests are a sample of its rows.

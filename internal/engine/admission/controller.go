@@ -9,17 +9,10 @@
 package admission
 
 import (
-	"bytes"
 	"time"
-	"unicode"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/edgechase/edgechase/internal/base/timers"
 )
-
-// gateCount bounds the memory for any number of table names. Two tables with the same hash share a gate.
-const gateCount = 1024
 
 // Clock is the event loop's time.
 type Clock interface {
@@ -43,9 +36,10 @@ func (s *Stats) Add(other Stats) {
 
 // Controller has the gates of one event loop.
 type Controller struct {
-	clock Clock
-	gates [gateCount]*gate
-	stats Stats
+	clock  Clock
+	tables tableIndex
+	gates  [sharedGateIndex + 1]*gate
+	stats  Stats
 }
 
 // NewController returns a Controller whose gates are all open.
@@ -57,7 +51,7 @@ func (c *Controller) GetStats() Stats { return c.stats }
 // TryAdmit reports whether the transaction with the unused ticket may request firstKey now.
 // Otherwise the caller must call Delay or Admit on ticket.
 func (c *Controller) TryAdmit(ticket *Ticket, firstKey []byte) bool {
-	index := xxhash.Sum64(getTableName(firstKey)) % gateCount
+	index := c.tables.chooseGate(firstKey, c.clock.Now())
 	if c.gates[index] == nil {
 		c.gates[index] = &gate{clock: c.clock, stats: &c.stats}
 	}
@@ -67,18 +61,4 @@ func (c *Controller) TryAdmit(ticket *Ticket, firstKey []byte) bool {
 	}
 	ticket.Admit()
 	return true
-}
-
-// getTableName returns the first word of key, after its {tag}: letters, underscores and hyphens.
-func getTableName(key []byte) []byte {
-	if tag, rest, isClosed := bytes.Cut(key, []byte("}")); isClosed && key[0] == '{' {
-		if key = rest; len(rest) == 0 {
-			key = tag
-		}
-	}
-	key = bytes.TrimLeftFunc(key, unicode.IsPunct)
-	if end := bytes.IndexFunc(key, func(r rune) bool { return !unicode.IsLetter(r) && r != '_' && r != '-' }); end >= 0 {
-		return key[:end]
-	}
-	return key
 }

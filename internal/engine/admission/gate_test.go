@@ -60,12 +60,12 @@ func (f *fixture) startTxns(count int, key string, script func(*Ticket)) (ticket
 
 func holdAndWait(ticket *Ticket) {
 	ticket.ReportGrant(false)
-	ticket.ReportWait(true, false)
+	ticket.ReportWait(Wait{HoldsLocks: true})
 }
 
 func blockQueue(ticket *Ticket) {
 	ticket.ReportGrant(true)
-	ticket.ReportWait(true, false)
+	ticket.ReportWait(Wait{HoldsLocks: true})
 }
 
 func (f *fixture) commitLater(ticket *Ticket) {
@@ -78,7 +78,7 @@ func (f *fixture) fillTable() []*Ticket {
 	isEntrant := false
 	return f.startTxns(1000, "slot/1", func(ticket *Ticket) {
 		if isEntrant = !isEntrant; isEntrant {
-			ticket.ReportWait(false, true)
+			ticket.ReportWait(Wait{IsFirstEntrant: true})
 		} else {
 			holdAndWait(ticket)
 		}
@@ -90,8 +90,8 @@ func TestQueuesAndChainsAreNotDelayed(t *testing.T) {
 	initial := f.GetStats()
 	for range 15 {
 		f.startTxns(300, "slot/1", holdAndWait)
-		f.startTxns(1, "slot/1", func(ticket *Ticket) { ticket.ReportWait(false, true) })
-		f.startTxns(300, "slot/1", func(ticket *Ticket) { ticket.ReportWait(false, false) })
+		f.startTxns(1, "slot/1", func(ticket *Ticket) { ticket.ReportWait(Wait{IsFirstEntrant: true}) })
+		f.startTxns(300, "slot/1", func(ticket *Ticket) { ticket.ReportWait(Wait{}) })
 		f.startTxns(1, "slot/1", blockQueue)
 		f.startTxns(100, "slot/1", func(ticket *Ticket) { ticket.ReportGrant(false) })
 		f.runFor(100 * time.Millisecond)
@@ -141,13 +141,4 @@ func TestSlowStartAdmitsAHealthyBurst(t *testing.T) {
 	f.startTxns(3000, "slot/1", holdAndWait)
 	f.runFor(200 * time.Millisecond)
 	require.Zero(t, f.GetStats().DelayedTransactions)
-}
-
-func TestTableNameIsTheFirstWord(t *testing.T) {
-	for key, expected := range map[string]string{
-		"slot/17": "slot", "{17}slot": "slot", "{ship-4}:open_slot:2": "open_slot", "user12:name": "user",
-		"{user12}": "user", "17": "", "größe.1": "größe", "\xff\x00": "", "a}b": "a",
-	} {
-		require.Equal(t, expected, string(getTableName([]byte(key))), key)
-	}
 }

@@ -3,6 +3,8 @@ package admission
 import (
 	"container/heap"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Ticket follows one transaction through its gate. Waits and grants may be reported only after its admission.
@@ -12,6 +14,8 @@ type Ticket struct {
 	delay *delay
 	// runTime is the time in activityRunning before activitySince.
 	runTime, activitySince time.Duration
+	// entryKeyHash is the hash of the awaited key during an entry wait, and otherwise 0.
+	entryKeyHash uint64
 	// generation is census.generation at the start of activityBlockingQueue.
 	generation uint32
 	activity   activity
@@ -21,6 +25,8 @@ type Ticket struct {
 	isExempt bool
 	// isAnswered is set once a shard has granted or queued the first request.
 	isAnswered bool
+	// hasWaited limits the transaction to one conflict in census.firstConflictShare.
+	hasWaited bool
 }
 
 // Admit lets the transaction pass a gate that TryAdmit found closed.
@@ -43,23 +49,43 @@ func (t *Ticket) Delay(age uint64, start func()) {
 // IsDelayed reports whether the transaction waits at its gate.
 func (t *Ticket) IsDelayed() bool { return t.delay != nil }
 
+// Wait describes a request that a shard has queued.
+type Wait struct {
+	HoldsLocks bool
+	// IsFirstEntrant means that no other transaction without locks is in the queue.
+	IsFirstEntrant bool
+	// EntryKey is the requested key if the transaction holds locks, but none in that key's table. Otherwise it is nil.
+	EntryKey []byte
+}
+
 // ReportWait reports that a shard has queued the transaction's request.
-// isFirstEntrant means that no other transaction without locks is in that queue.
-func (t *Ticket) ReportWait(holdsLocks, isFirstEntrant bool) {
+func (t *Ticket) ReportWait(wait Wait) {
 	switch {
 	case t.activity != activityRunning:
 		return
 	case t.holdsQueuedRow:
 		t.setActivity(activityBlockingQueue)
-	case holdsLocks:
+	case wait.HoldsLocks:
 		t.setActivity(activityBlockedHolder)
-	case isFirstEntrant:
+	case wait.IsFirstEntrant:
 		t.setActivity(activityFirstEntrant)
 	default:
 		t.setActivity(activityLaterEntrant)
 	}
 	t.recordAnswer()
+	if wait.EntryKey != nil {
+		t.startEntryWait(wait.EntryKey)
+	}
+	t.hasWaited = true
 	t.gate.handleWait()
+}
+
+func (t *Ticket) startEntryWait(key []byte) {
+	t.entryKeyHash = xxhash.Sum64(key) | 1
+	t.gate.census.countEntryWait(t.entryKeyHash, 1)
+	if !t.hasWaited {
+		t.gate.census.recordEntryWait(t.entryKeyHash)
+	}
 }
 
 func (t *Ticket) recordAnswer() {
@@ -99,7 +125,7 @@ func (t *Ticket) setActivity(next activity) {
 		t.runTime += now - t.activitySince
 	}
 	census.count(t, -1)
-	t.activity, t.activitySince, t.generation = next, now, census.generation
+	t.activity, t.activitySince, t.generation, t.entryKeyHash = next, now, census.generation, 0
 	t.isExempt = (next == activityFirstEntrant || next == activityLaterEntrant) && !census.hasManyBlockedHolders()
 	census.count(t, 1)
 }

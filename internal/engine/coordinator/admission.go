@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -25,8 +26,24 @@ func (d *lockDriver) admitFirstCall(txn *transaction) {
 func (d *lockDriver) handleWaitNotice(notice *wire.WaitNotice) {
 	if txn := d.findPendingRequest(notice.Wait); txn != nil {
 		txn.call.queuedAt = notice.QueuedAt
-		txn.ticket.ReportWait(len(txn.participants) > 0, notice.IsFirstEntrant)
+		txn.ticket.ReportWait(describeWait(txn, notice))
 	}
+}
+
+func describeWait(txn *transaction, notice *wire.WaitNotice) admission.Wait {
+	wait := admission.Wait{HoldsLocks: len(txn.participants) > 0, IsFirstEntrant: notice.IsFirstEntrant}
+	if key := txn.call.getPendingKey(); wait.HoldsLocks && !holdsRowOfTable(txn, key) {
+		wait.EntryKey = key
+	}
+	return wait
+}
+
+// holdsRowOfTable reads only the first grants, so that a wait takes constant time in a transaction of any size.
+func holdsRowOfTable(txn *transaction, key []byte) (isFound bool) {
+	const maxScannedBytes = 2048
+	firstGrants := grantLog{encoded: txn.grants.encoded[:min(len(txn.grants.encoded), maxScannedBytes)]}
+	firstGrants.visitGrants(func(grant loggedGrant) { isFound = isFound || admission.IsSameTable(grant.key, key) })
+	return isFound
 }
 
 // expireDelayedCall sends the request at its timeout, so that the caller gets a free row or the name of the holder.

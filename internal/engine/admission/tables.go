@@ -1,0 +1,117 @@
+package admission
+
+import (
+	"bytes"
+	"math/bits"
+	"time"
+	"unicode"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// namedGateCount bounds the memory for any number of table names. Two tables with the same hash share a gate.
+	namedGateCount = 1024
+	// sharedGateIndex is the gate of the keys that name no table.
+	sharedGateIndex = namedGateCount
+
+	// A name is confirmed as a table's once about minTableKeys different keys have begun with it.
+	minTableKeys = 8
+	// More than maxUnconfirmedNames in one namePeriod are taken for identifiers of entities, and not for small tables.
+	maxUnconfirmedNames = 16
+	namePeriod          = 10 * time.Second
+
+	// A key that begins with minHexDigits hexadecimal digits, as a UUID does, names no table.
+	minHexDigits = 8
+)
+
+// tableIndex assigns keys to gates. Keys such as "alice/balance" begin with an identifier.
+// With a gate for each, no gate would see enough transactions to limit them.
+type tableIndex struct {
+	names            [namedGateCount]observedName
+	unconfirmedCount int
+	periodStart      time.Duration
+}
+
+// observedName is a first word of recent keys.
+type observedName struct {
+	hash uint64
+	// keyBits has one bit set for each key's hash. It is 0 in an unused entry.
+	keyBits        uint64
+	isSeenInPeriod bool
+}
+
+func (n *observedName) isConfirmed() bool { return bits.OnesCount64(n.keyBits) >= minTableKeys }
+
+// chooseGate returns the index of the gate for a transaction whose first lock is on key.
+func (t *tableIndex) chooseGate(key []byte, now time.Duration) uint64 {
+	if now-t.periodStart > namePeriod {
+		t.startPeriod(now)
+	}
+	word := getTableName(key)
+	if len(word) == 0 {
+		return sharedGateIndex
+	}
+	hash := xxhash.Sum64(word)
+	index := hash % namedGateCount
+	name := &t.names[index]
+	if !name.isConfirmed() {
+		t.recordKey(name, hash, key)
+	}
+	if name.isConfirmed() && name.hash == hash {
+		name.isSeenInPeriod = true
+	} else if t.unconfirmedCount > maxUnconfirmedNames {
+		return sharedGateIndex
+	}
+	return index
+}
+
+// recordKey counts key in the unconfirmed entry name, from which it evicts any name with another hash.
+func (t *tableIndex) recordKey(name *observedName, hash uint64, key []byte) {
+	if name.keyBits == 0 {
+		t.unconfirmedCount++
+	}
+	if name.hash != hash {
+		*name = observedName{hash: hash}
+	}
+	name.keyBits |= 1 << (xxhash.Sum64(key) % 64)
+	if name.isConfirmed() {
+		t.unconfirmedCount--
+	}
+}
+
+// startPeriod keeps only the confirmed names that are still in use.
+func (t *tableIndex) startPeriod(now time.Duration) {
+	t.periodStart, t.unconfirmedCount = now, 0
+	for index := range t.names {
+		if name := &t.names[index]; name.isSeenInPeriod {
+			name.isSeenInPeriod = false
+		} else {
+			*name = observedName{}
+		}
+	}
+}
+
+// IsSameTable reports whether two keys have the same first word.
+func IsSameTable(leftKey, rightKey []byte) bool {
+	return bytes.Equal(getTableName(leftKey), getTableName(rightKey))
+}
+
+// getTableName returns the first word of key, after its {tag}: letters, underscores and hyphens.
+func getTableName(key []byte) []byte {
+	if tag, rest, isClosed := bytes.Cut(key, []byte("}")); isClosed && key[0] == '{' {
+		if key = rest; len(rest) == 0 {
+			key = tag
+		}
+	}
+	key = bytes.TrimLeftFunc(key, unicode.IsPunct)
+	if len(key) >= minHexDigits && !bytes.ContainsFunc(key[:minHexDigits], isNotHexDigit) {
+		return nil
+	}
+	if end := bytes.IndexFunc(key, func(r rune) bool { return !unicode.IsLetter(r) && r != '_' && r != '-' }); end >= 0 {
+		return key[:end]
+	}
+	return key
+}
+
+func isNotHexDigit(r rune) bool { return !unicode.Is(unicode.ASCII_Hex_Digit, r) }
