@@ -51,8 +51,19 @@ func checkSlowChain(factory Factory) error {
 	for index, txn := range txns[1:] {
 		c.LockRow(txn, index)
 	}
+	c.offerStaleGrant(txns[1])
 	c.RunFor(time.Minute)
 	return cmp.Or(c.endInOrder(txns...), c.checkVictims())
+}
+
+// offerStaleGrant calls GrantOutOfOrder for the blocked request of txn, as a Detector does after an outdated plan.
+func (c *Cluster) offerStaleGrant(txn *Txn) {
+	id := txn.LastRequest
+	c.callShard(txn.waitShard, func(target Shard) {
+		if table, isExposed := target.(deadlock.LockTable); isExposed {
+			table.GrantOutOfOrder(id)
+		}
+	})
 }
 
 // endInOrder requires that each of txns is granted its request once those before it have ended.

@@ -64,6 +64,8 @@ func checkFenceRestart(c *Cluster, mode deadlock.Mode, restartedShard int) error
 		return err
 	}
 	c.Restart(deadlock.ShardID(restartedShard))
-	c.lockAndSettle(laterTxn, restartedShard, deadlock.Exclusive)
+	c.LockRow(laterTxn, restartedShard)
+	c.offerStaleGrant(laterTxn)
+	c.RunFor(breakDeadline)
 	return cmp.Or(c.Err(), checkAnswered(laterTxn))
 }

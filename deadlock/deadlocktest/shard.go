@@ -3,7 +3,8 @@
 // An oracle with its own table of waits and grants judges each grant and abort as it is reported.
 //
 // Implement [Shard], and also [SharedShard] and [TimeoutShard] if the lock manager has those
-// features, and call [RunConformance]. The durability of records and leases is not checked.
+// features, and call [RunConformance]. GrantOutOfOrder is checked fully only if the Shard is also the [deadlock.LockTable].
+// The checks expect exclusive requests to be granted in arrival order. The durability of records and leases is not checked.
 package deadlocktest
 
 import "github.com/edgechase/edgechase/deadlock"

@@ -14,25 +14,27 @@ import (
 type defect string
 
 const (
-	edgeIgnoresHolder  defect = "DescribeEdge ignores the holder"
-	edgeIgnoresModes   defect = "DescribeEdge ignores the modes"
-	edgeIgnoresRequest defect = "DescribeEdge ignores the request number"
-	oneHolderListed    defect = "AppendHolders lists one holder"
-	noHeldKeys         defect = "AppendHeldKeys lists nothing"
-	cancelIgnoresPins  defect = "a cancel ignores pins"
-	releaseIgnoresPins defect = "a release ignores pins"
-	timeoutIgnoresPins defect = "a timeout ignores pins"
-	releaseUnreported  defect = "ReportRelease is not called"
-	grantLacksFloor    defect = "a grant carries no floor"
-	bypassLacksFloor   defect = "a reader passes a queued writer without a floor"
-	timeoutLacksFloor  defect = "a timeout carries no floor"
-	noOutOfOrderGrant  defect = "GrantOutOfOrder does nothing"
-	upgradeQueuedLast  defect = "an upgrade queues behind writers"
-	upgradeNeverWaits  defect = "an upgrade ignores other readers"
-	fenceBlocksNothing defect = "a fence blocks nothing"
-	fenceOmitsShared   defect = "a fence omits shared locks"
-	fenceIsVolatile    defect = "a restart loses fences"
-	fenceNeverLifts    defect = "LiftFence does nothing"
+	edgeIgnoresHolder   defect = "DescribeEdge ignores the holder"
+	edgeIgnoresModes    defect = "DescribeEdge ignores the modes"
+	edgeIgnoresRequest  defect = "DescribeEdge ignores the request number"
+	oneHolderListed     defect = "AppendHolders lists one holder"
+	noHeldKeys          defect = "AppendHeldKeys lists nothing"
+	cancelIgnoresPins   defect = "a cancel ignores pins"
+	releaseIgnoresPins  defect = "a release ignores pins"
+	timeoutIgnoresPins  defect = "a timeout ignores pins"
+	releaseUnreported   defect = "ReportRelease is not called"
+	grantLacksFloor     defect = "a grant carries no floor"
+	bypassLacksFloor    defect = "a reader passes a queued writer without a floor"
+	timeoutLacksFloor   defect = "a timeout carries no floor"
+	noOutOfOrderGrant   defect = "GrantOutOfOrder does nothing"
+	outOfOrderConflicts defect = "GrantOutOfOrder ignores holders"
+	outOfOrderUnfenced  defect = "GrantOutOfOrder ignores fences"
+	upgradeQueuedLast   defect = "an upgrade queues behind writers"
+	upgradeNeverWaits   defect = "an upgrade ignores other readers"
+	fenceBlocksNothing  defect = "a fence blocks nothing"
+	fenceOmitsShared    defect = "a fence omits shared locks"
+	fenceIsVolatile     defect = "a restart loses fences"
+	fenceNeverLifts     defect = "LiftFence does nothing"
 )
 
 // variantHost is a Manager with at most one defect.
@@ -147,7 +149,11 @@ func (h variantHost) DescribeEdge(waiter deadlock.WaitID, holder deadlock.TxnID)
 }
 
 func (h variantHost) GrantOutOfOrder(waiter deadlock.WaitID) {
-	if h.defect != noOutOfOrderGrant {
+	switch wait := h.findWait(waiter); {
+	case wait == nil || h.defect == noOutOfOrderGrant:
+	case h.defect == outOfOrderConflicts && len(h.holders[wait.key]) > 0, h.defect == outOfOrderUnfenced && len(h.holders[wait.key]) == 0:
+		h.grantWait(wait)
+	default:
 		h.Manager.GrantOutOfOrder(waiter)
 	}
 }
@@ -174,25 +180,27 @@ func TestHostThatPrefersReadersConforms(t *testing.T) {
 func TestConformanceRejectsWrongHosts(t *testing.T) {
 	t.Parallel()
 	for wrongBehavior, expectedError := range map[defect]string{
-		edgeIgnoresHolder:  "DescribeEdge",
-		edgeIgnoresModes:   "DescribeEdge",
-		edgeIgnoresRequest: "DescribeEdge",
-		oneHolderListed:    "SharedLocks",
-		noHeldKeys:         "AppendHeldKeys",
-		cancelIgnoresPins:  "PinsDeferRelease: .*false victim",
-		releaseIgnoresPins: "PinsDeferRelease: .*false victim",
-		timeoutIgnoresPins: "PinsDeferTimeout: .*false victim",
-		releaseUnreported:  "Fences.*still waits",
-		grantLacksFloor:    "GrantCarriesFloor",
-		bypassLacksFloor:   "ReaderBehindQueuedWriter",
-		timeoutLacksFloor:  "TimeoutCarriesFloor",
-		noOutOfOrderGrant:  "ReaderBehindQueuedWriter: .*still waits",
-		upgradeQueuedLast:  "Upgrades",
-		upgradeNeverWaits:  "conflicting grant",
-		fenceBlocksNothing: "Fences.*unfenced grant",
-		fenceOmitsShared:   "FencesCoverSharedLocks: .*unfenced grant",
-		fenceIsVolatile:    "FencesSurviveRestart: .*unfenced grant",
-		fenceNeverLifts:    "Fences.*still waits",
+		edgeIgnoresHolder:   "DescribeEdge",
+		edgeIgnoresModes:    "DescribeEdge",
+		edgeIgnoresRequest:  "DescribeEdge",
+		oneHolderListed:     "SharedLocks",
+		noHeldKeys:          "AppendHeldKeys",
+		cancelIgnoresPins:   "PinsDeferRelease: .*false victim",
+		releaseIgnoresPins:  "PinsDeferRelease: .*false victim",
+		timeoutIgnoresPins:  "PinsDeferTimeout: .*false victim",
+		releaseUnreported:   "Fences.*still waits",
+		grantLacksFloor:     "GrantCarriesFloor",
+		bypassLacksFloor:    "ReaderBehindQueuedWriter",
+		timeoutLacksFloor:   "TimeoutCarriesFloor",
+		noOutOfOrderGrant:   "ReaderBehindQueuedWriter: .*still waits",
+		outOfOrderConflicts: "conflicting grant",
+		outOfOrderUnfenced:  "Fences.*unfenced grant",
+		upgradeQueuedLast:   "Upgrades",
+		upgradeNeverWaits:   "conflicting grant",
+		fenceBlocksNothing:  "Fences.*unfenced grant",
+		fenceOmitsShared:    "FencesCoverSharedLocks: .*unfenced grant",
+		fenceIsVolatile:     "FencesSurviveRestart: .*unfenced grant",
+		fenceNeverLifts:     "Fences.*still waits",
 	} {
 		t.Run(string(wrongBehavior), func(t *testing.T) {
 			err := deadlocktest.CheckConformance(variantHost{defect: wrongBehavior}.startShard)
