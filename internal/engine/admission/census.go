@@ -34,7 +34,8 @@ type census struct {
 	// entryWaitCounts has, by the hash of the key, the blocked holders that wait for their first row of another table.
 	// They are that table's entrants. Without them, a private first row would hide every sign that it is filling.
 	entryWaitCounts map[uint64]int
-	entryWaitTotal  int
+	// insideWaitCount counts the waits that are InsideLaterTable.
+	insideWaitCount int
 }
 
 func (c *census) count(ticket *Ticket, delta int) {
@@ -45,18 +46,21 @@ func (c *census) count(ticket *Ticket, delta int) {
 	if age := c.generation - ticket.generation; ticket.activity == activityBlockingQueue && age < 2 {
 		c.recentQueueBlockers[age] += delta
 	}
-	if ticket.entryKeyHash != 0 {
-		c.countEntryWait(ticket.entryKeyHash, delta)
+	if ticket.waitPosition != InFirstTable {
+		c.countLaterTableWait(ticket, delta)
 	}
 }
 
-func (c *census) countEntryWait(keyHash uint64, delta int) {
+func (c *census) countLaterTableWait(ticket *Ticket, delta int) {
+	if ticket.waitPosition == InsideLaterTable {
+		c.insideWaitCount += delta
+		return
+	}
 	if c.entryWaitCounts == nil {
 		c.entryWaitCounts = map[uint64]int{}
 	}
-	c.entryWaitTotal += delta
-	if c.entryWaitCounts[keyHash] += delta; c.entryWaitCounts[keyHash] == 0 {
-		delete(c.entryWaitCounts, keyHash)
+	if c.entryWaitCounts[ticket.waitKeyHash] += delta; c.entryWaitCounts[ticket.waitKeyHash] == 0 {
+		delete(c.entryWaitCounts, ticket.waitKeyHash)
 	}
 }
 
@@ -99,9 +103,9 @@ func (c *census) recordEntryWait(keyHash uint64) {
 	}
 }
 
-// hasManyBlockedInsideTables distinguishes a table that is filling from one whose rows only have queues.
+// hasManyBlockedInsideTables distinguishes a table that is filling from one whose rows only have queues or chains.
 func (c *census) hasManyBlockedInsideTables() bool {
-	return c.countBlockedHolders()-c.entryWaitTotal > c.counts[activityRunning]/2
+	return c.insideWaitCount > c.counts[activityRunning]/2
 }
 
 // hasManyLockedRows reports whether entrants wait on a tenth as many rows as there are holders.
@@ -110,7 +114,7 @@ func (c *census) hasManyLockedRows() bool {
 	if c.hasManyBlockedInsideTables() {
 		rowCount += len(c.entryWaitCounts)
 	}
-	return rowCount > 2+(c.counts[activityRunning]+c.countBlockedHolders()-c.entryWaitTotal)/10
+	return rowCount > 2+(c.counts[activityRunning]+c.countBlockedHolders())/10
 }
 
 // isTableFilling reports whether a large part of the table is locked. First requests are a sample of its rows.

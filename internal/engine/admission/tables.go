@@ -48,7 +48,7 @@ func (t *tableIndex) chooseGate(key []byte, now time.Duration) uint64 {
 	if now-t.periodStart > namePeriod {
 		t.startPeriod(now)
 	}
-	word := getTableName(key)
+	word, _ := cutTableName(key)
 	if len(word) == 0 {
 		return sharedGateIndex
 	}
@@ -92,26 +92,38 @@ func (t *tableIndex) startPeriod(now time.Duration) {
 	}
 }
 
-// IsSameTable reports whether two keys have the same first word.
-func IsSameTable(leftKey, rightKey []byte) bool {
-	return bytes.Equal(getTableName(leftKey), getTableName(rightKey))
+// FindLaterTable returns the name of key's table, unless that is the table of firstKey. A common first
+// word may be a namespace, as in "shop:order:1" and "shop:stock:2", so the second words then decide.
+func FindLaterTable(firstKey, key []byte) (name []byte, exists bool) {
+	firstName, firstRest := cutTableName(firstKey)
+	name, rest := cutTableName(key)
+	if bytes.Equal(firstName, name) {
+		firstName, _ = cutWord(firstRest)
+		name, _ = cutWord(rest)
+	}
+	return name, !bytes.Equal(firstName, name)
 }
 
-// getTableName returns the first word of key, after its {tag}: letters, underscores and hyphens.
-func getTableName(key []byte) []byte {
-	if tag, rest, isClosed := bytes.Cut(key, []byte("}")); isClosed && key[0] == '{' {
-		if key = rest; len(rest) == 0 {
+// cutTableName returns the first word of key, after its {tag}.
+func cutTableName(key []byte) (name, rest []byte) {
+	if tag, afterTag, isClosed := bytes.Cut(key, []byte("}")); isClosed && key[0] == '{' {
+		if key = afterTag; len(afterTag) == 0 {
 			key = tag
 		}
 	}
-	key = bytes.TrimLeftFunc(key, unicode.IsPunct)
-	if len(key) >= minHexDigits && !bytes.ContainsFunc(key[:minHexDigits], isNotHexDigit) {
-		return nil
+	return cutWord(key)
+}
+
+// cutWord skips punctuation, and returns the letters, underscores and hyphens that follow.
+func cutWord(text []byte) (word, rest []byte) {
+	text = bytes.TrimLeftFunc(text, unicode.IsPunct)
+	if len(text) >= minHexDigits && !bytes.ContainsFunc(text[:minHexDigits], isNotHexDigit) {
+		return nil, nil
 	}
-	if end := bytes.IndexFunc(key, func(r rune) bool { return !unicode.IsLetter(r) && r != '_' && r != '-' }); end >= 0 {
-		return key[:end]
+	if end := bytes.IndexFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && r != '_' && r != '-' }); end >= 0 {
+		return text[:end], text[end:]
 	}
-	return key
+	return text, nil
 }
 
 func isNotHexDigit(r rune) bool { return !unicode.Is(unicode.ASCII_Hex_Digit, r) }

@@ -14,7 +14,8 @@ func TestTableNameIsTheFirstWord(t *testing.T) {
 		"{user12}": "user", "17": "", "größe.1": "größe", "\xff\x00": "", "a}b": "a",
 		"fa3e4567-e89b-12d3-a456-426614174000": "", "{7}DEADBEEF-E89B": "", "feed/1234": "feed", "facade1": "facade",
 	} {
-		require.Equal(t, expected, string(getTableName([]byte(key))), key)
+		name, _ := cutTableName([]byte(key))
+		require.Equal(t, expected, string(name), key)
 	}
 }
 

@@ -14,11 +14,12 @@ type Ticket struct {
 	delay *delay
 	// runTime is the time in activityRunning before activitySince.
 	runTime, activitySince time.Duration
-	// entryKeyHash is the hash of the awaited key during an entry wait, and otherwise 0.
-	entryKeyHash uint64
+	// waitKeyHash is valid unless waitPosition is InFirstTable, as it also is between waits.
+	waitKeyHash uint64
 	// generation is census.generation at the start of activityBlockingQueue.
-	generation uint32
-	activity   activity
+	generation   uint32
+	activity     activity
+	waitPosition Position
 	// holdsQueuedRow is set once a row was granted while others remained in its queue.
 	holdsQueuedRow bool
 	// isExempt is set while the transaction does not count toward the gate's limit.
@@ -54,9 +55,21 @@ type Wait struct {
 	HoldsLocks bool
 	// IsFirstEntrant means that no other transaction without locks is in the queue.
 	IsFirstEntrant bool
-	// EntryKey is the requested key if the transaction holds locks, but none in that key's table. Otherwise it is nil.
-	EntryKey []byte
+	Key            []byte
+	Position       Position
 }
+
+// Position says how the table of a requested key relates to the transaction's locks.
+type Position uint8
+
+const (
+	// InFirstTable is a request in the table of the transaction's first lock.
+	InFirstTable Position = iota
+	// EnteringLaterTable is the first request in any other table. Its wait is an entry wait.
+	EnteringLaterTable
+	// InsideLaterTable is a further request in such a table.
+	InsideLaterTable
+)
 
 // ReportWait reports that a shard has queued the transaction's request.
 func (t *Ticket) ReportWait(wait Wait) {
@@ -73,18 +86,18 @@ func (t *Ticket) ReportWait(wait Wait) {
 		t.setActivity(activityLaterEntrant)
 	}
 	t.recordAnswer()
-	if wait.EntryKey != nil {
-		t.startEntryWait(wait.EntryKey)
+	if wait.Position != InFirstTable {
+		t.startLaterTableWait(wait)
 	}
 	t.hasWaited = true
 	t.gate.handleWait()
 }
 
-func (t *Ticket) startEntryWait(key []byte) {
-	t.entryKeyHash = xxhash.Sum64(key) | 1
-	t.gate.census.countEntryWait(t.entryKeyHash, 1)
-	if !t.hasWaited {
-		t.gate.census.recordEntryWait(t.entryKeyHash)
+func (t *Ticket) startLaterTableWait(wait Wait) {
+	t.waitPosition, t.waitKeyHash = wait.Position, xxhash.Sum64(wait.Key)
+	t.gate.census.countLaterTableWait(t, 1)
+	if wait.Position == EnteringLaterTable && !t.hasWaited {
+		t.gate.census.recordEntryWait(t.waitKeyHash)
 	}
 }
 
@@ -125,7 +138,7 @@ func (t *Ticket) setActivity(next activity) {
 		t.runTime += now - t.activitySince
 	}
 	census.count(t, -1)
-	t.activity, t.activitySince, t.generation, t.entryKeyHash = next, now, census.generation, 0
+	t.activity, t.activitySince, t.generation, t.waitPosition = next, now, census.generation, InFirstTable
 	t.isExempt = (next == activityFirstEntrant || next == activityLaterEntrant) && !census.hasManyBlockedHolders()
 	census.count(t, 1)
 }

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"bytes"
+
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -26,24 +28,31 @@ func (d *lockDriver) admitFirstCall(txn *transaction) {
 func (d *lockDriver) handleWaitNotice(notice *wire.WaitNotice) {
 	if txn := d.findPendingRequest(notice.Wait); txn != nil {
 		txn.call.queuedAt = notice.QueuedAt
-		txn.ticket.ReportWait(describeWait(txn, notice))
+		key := txn.call.getPendingKey()
+		txn.ticket.ReportWait(admission.Wait{
+			HoldsLocks: len(txn.participants) > 0, IsFirstEntrant: notice.IsFirstEntrant, Key: key, Position: findPosition(txn, key),
+		})
 	}
 }
 
-func describeWait(txn *transaction, notice *wire.WaitNotice) admission.Wait {
-	wait := admission.Wait{HoldsLocks: len(txn.participants) > 0, IsFirstEntrant: notice.IsFirstEntrant}
-	if key := txn.call.getPendingKey(); wait.HoldsLocks && !holdsRowOfTable(txn, key) {
-		wait.EntryKey = key
-	}
-	return wait
-}
-
-// holdsRowOfTable reads only the first grants, so that a wait takes constant time in a transaction of any size.
-func holdsRowOfTable(txn *transaction, key []byte) (isFound bool) {
+// findPosition reads only the first grants, so that a wait takes constant time in a transaction of any size.
+func findPosition(txn *transaction, key []byte) (position admission.Position) {
 	const maxScannedBytes = 2048
 	firstGrants := grantLog{encoded: txn.grants.encoded[:min(len(txn.grants.encoded), maxScannedBytes)]}
-	firstGrants.visitGrants(func(grant loggedGrant) { isFound = isFound || admission.IsSameTable(grant.key, key) })
-	return isFound
+	var firstKey, table []byte
+	firstGrants.visitGrants(func(grant loggedGrant) {
+		if firstKey == nil {
+			firstKey = grant.key
+			if name, isLater := admission.FindLaterTable(firstKey, key); isLater {
+				table, position = name, admission.EnteringLaterTable
+			}
+		} else if position == admission.EnteringLaterTable {
+			if name, isLater := admission.FindLaterTable(firstKey, grant.key); isLater && bytes.Equal(name, table) {
+				position = admission.InsideLaterTable
+			}
+		}
+	})
+	return position
 }
 
 // expireDelayedCall sends the request at its timeout, so that the caller gets a free row or the name of the holder.

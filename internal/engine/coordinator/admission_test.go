@@ -11,22 +11,23 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// offerOrders begins one transaction per 10 ms, and returns how many remain delayed. Each locks a private row
-// and then countStockRows(index) rows of another table, and waits for the last of them.
-func offerOrders(orderCount int, countStockRows func(index int) int) (delayedCount uint64) {
+// offerWaiters begins one transaction per 10 ms, and returns how many of 300 remain delayed. They take their
+// keys from keyPrefixes in turn, and each waits for its last key.
+func offerWaiters(keyPrefixes ...[]string) (delayedCount uint64) {
 	c := newTestCoordinator()
-	for index := range orderCount {
+	for index := range 300 {
+		prefixes := keyPrefixes[index%len(keyPrefixes)]
 		start := c.Context.Now()
 		advanceUntil(c, func() bool { return c.Context.Now() > start })
 		session := c.OpenSession(func(*pb.Reply) {})
-		session.HandleCall(makeBeginCall(fmt.Sprint("order/", index)))
+		session.HandleCall(makeBeginCall(fmt.Sprint(prefixes[0], index)))
 		txn := session.txns[1]
 		if txn.isDelayed() {
 			continue
 		}
-		for rowIndex := range countStockRows(index) {
+		for _, prefix := range prefixes[1:] {
 			grantRequest(c, txn)
-			call := makeBeginCall(fmt.Sprintf("stock/%d/%d", index, rowIndex))
+			call := makeBeginCall(fmt.Sprint(prefix, index))
 			call.Begin = false
 			session.HandleCall(call)
 		}
@@ -36,9 +37,13 @@ func offerOrders(orderCount int, countStockRows func(index int) int) (delayedCou
 }
 
 func TestPrivateFirstRowDoesNotHideAFillingTable(t *testing.T) {
-	require.Greater(t, offerOrders(300, func(index int) int { return 1 + index%2 }), uint64(200))
+	for _, namespace := range []string{"", "shop:"} {
+		prefixes := []string{namespace + "order/", namespace + "stock/1/", namespace + "stock/2/"}
+		require.Greater(t, offerWaiters(prefixes[:2], prefixes), uint64(200), "namespace %q", namespace)
+	}
 }
 
-func TestQueuesBehindAPrivateFirstRowAreNotDelayed(t *testing.T) {
-	require.Zero(t, offerOrders(300, func(int) int { return 1 }))
+func TestQueuesAndChainsAcrossTablesAreNotDelayed(t *testing.T) {
+	require.Zero(t, offerWaiters([]string{"order/", "stock/"}, []string{"order/1/", "order/2/"}))
+	require.Zero(t, offerWaiters([]string{"order/", "stock/1/", "stock/2/"}))
 }
