@@ -25,7 +25,7 @@ func newFixture() *fixture {
 // newWarmFixture returns a fixture whose table "slot" is past its slow start.
 func newWarmFixture() *fixture {
 	f := newFixture()
-	tickets := f.startTxns(20_000, "slot/1", func(*Ticket) {})
+	tickets := f.startTxns(20_000, func(*Ticket) {})
 	f.runFor(300 * time.Millisecond)
 	for _, ticket := range tickets {
 		ticket.ReportEnd(false)
@@ -41,12 +41,12 @@ func (f *fixture) runFor(duration time.Duration) {
 	}
 }
 
-// startTxns calls script for each of count transactions on key, once it is admitted. Later ones are older.
-func (f *fixture) startTxns(count int, key string, script func(*Ticket)) (tickets []*Ticket) {
+// startTxns calls script for each of count transactions on the table "slot", once it is admitted. Later ones are older.
+func (f *fixture) startTxns(count int, script func(*Ticket)) (tickets []*Ticket) {
 	for index := range count {
 		ticket, age := new(Ticket), uint64(count-index)
 		tickets = append(tickets, ticket)
-		if f.TryAdmit(ticket, []byte(key)) {
+		if f.TryAdmit(ticket, []byte("slot/1")) {
 			script(ticket)
 			continue
 		}
@@ -76,7 +76,7 @@ func (f *fixture) commitLater(ticket *Ticket) {
 // fillTable offers 1,000 transactions that all block, half of them at their first lock.
 func (f *fixture) fillTable() []*Ticket {
 	isEntrant := false
-	return f.startTxns(1000, "slot/1", func(ticket *Ticket) {
+	return f.startTxns(1000, func(ticket *Ticket) {
 		if isEntrant = !isEntrant; isEntrant {
 			ticket.ReportWait(Wait{IsFirstEntrant: true})
 		} else {
@@ -89,11 +89,11 @@ func TestQueuesAndChainsAreNotDelayed(t *testing.T) {
 	f := newWarmFixture()
 	initial := f.GetStats()
 	for range 15 {
-		f.startTxns(300, "slot/1", holdAndWait)
-		f.startTxns(1, "slot/1", func(ticket *Ticket) { ticket.ReportWait(Wait{IsFirstEntrant: true}) })
-		f.startTxns(300, "slot/1", func(ticket *Ticket) { ticket.ReportWait(Wait{}) })
-		f.startTxns(1, "slot/1", blockQueue)
-		f.startTxns(100, "slot/1", func(ticket *Ticket) { ticket.ReportGrant(false) })
+		f.startTxns(300, holdAndWait)
+		f.startTxns(1, func(ticket *Ticket) { ticket.ReportWait(Wait{IsFirstEntrant: true}) })
+		f.startTxns(300, func(ticket *Ticket) { ticket.ReportWait(Wait{}) })
+		f.startTxns(1, blockQueue)
+		f.startTxns(100, func(ticket *Ticket) { ticket.ReportGrant(false) })
 		f.runFor(100 * time.Millisecond)
 	}
 	require.Equal(t, initial, f.GetStats())
@@ -114,15 +114,15 @@ func TestGateOpensOnceTheTableHasDrained(t *testing.T) {
 		ticket.ReportEnd(false)
 	}
 	f.runFor(2 * time.Second)
-	f.startTxns(5000, "slot/1", f.commitLater)
+	f.startTxns(5000, f.commitLater)
 	require.Zero(t, f.GetStats().DelayedTransactions)
 }
 
 func TestQueueBlockersCloseTheGateOnlyWhileTheyAreRecent(t *testing.T) {
 	f := newWarmFixture()
-	f.startTxns(20, "slot/1", blockQueue)
+	f.startTxns(20, blockQueue)
 	f.runFor(100 * time.Millisecond)
-	f.startTxns(1000, "slot/1", f.commitLater)
+	f.startTxns(1000, f.commitLater)
 	f.runFor(100 * time.Millisecond)
 	require.Greater(t, f.GetStats().DelayedTransactions, uint64(950))
 	f.runFor(2 * time.Second)
@@ -131,14 +131,14 @@ func TestQueueBlockersCloseTheGateOnlyWhileTheyAreRecent(t *testing.T) {
 
 func TestSlowStartStopsABurstThatConflictsLate(t *testing.T) {
 	f := newFixture()
-	f.startTxns(3000, "slot/1", func(ticket *Ticket) { f.context.Schedule(25*time.Millisecond, func() { blockQueue(ticket) }) })
+	f.startTxns(3000, func(ticket *Ticket) { f.context.Schedule(25*time.Millisecond, func() { blockQueue(ticket) }) })
 	f.runFor(time.Second)
 	require.Greater(t, f.GetStats().DelayedTransactions, uint64(2950))
 }
 
 func TestSlowStartAdmitsAHealthyBurst(t *testing.T) {
 	f := newFixture()
-	f.startTxns(3000, "slot/1", holdAndWait)
+	f.startTxns(3000, holdAndWait)
 	f.runFor(200 * time.Millisecond)
 	require.Zero(t, f.GetStats().DelayedTransactions)
 }
