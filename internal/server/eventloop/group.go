@@ -32,6 +32,8 @@ type Network interface {
 	Flush()
 	// FlushLink is Flush for one peer and lane.
 	FlushLink(peer model.NodeID, lane wire.Lane)
+	// GetQueueDelay returns how long packets wait outside the process.
+	GetQueueDelay() time.Duration
 }
 
 // Group is the set of event loops of one node.
@@ -85,8 +87,10 @@ func (g *Group) Stop() {
 // FindLoop returns the index of the loop for route.
 func (g *Group) FindLoop(route wire.Route) int { return g.Loops[0].Context.FindLoop(route) }
 
-// IsOverloaded reports whether any loop has a standing queue.
-func (g *Group) IsOverloaded() bool { return g.overloadedLoops.Load() > 0 }
+// IsOverloaded reports whether any loop, or the network, has a standing queue.
+func (g *Group) IsOverloaded() bool {
+	return g.overloadedLoops.Load() > 0 || g.network != nil && g.network.GetQueueDelay() > maxNetworkQueueDelay
+}
 
 // HandleFrame queues a peer's frame. It blocks while a destination's inbox is full.
 func (g *Group) HandleFrame(peer model.NodeID, frame []byte) { g.routeFrame(peer, frame, nil) }

@@ -29,6 +29,7 @@ func (*textMessage) Kind() wire.Kind { return 1 }
 
 // recorder is a StateMachine and a Network that records its calls.
 type recorder struct {
+	queueDelay atomic.Int64
 	events     []string
 	flushCount atomic.Int32
 }
@@ -47,6 +48,8 @@ func (r *recorder) Send(peer model.NodeID, _ wire.Lane, _ []byte) {
 }
 
 func (r *recorder) Flush() { r.flushCount.Add(1) }
+
+func (r *recorder) GetQueueDelay() time.Duration { return time.Duration(r.queueDelay.Load()) }
 
 func (r *recorder) FlushLink(peer model.NodeID, _ wire.Lane) {
 	r.events = append(r.events, fmt.Sprintf("flush to %d", peer))

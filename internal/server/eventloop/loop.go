@@ -59,6 +59,7 @@ type Loop struct {
 	hasSentToSelf bool // selfInbox is not empty
 
 	lastTimeUpdate   time.Duration // by readQueueClock
+	lastWakeTime     time.Duration // by readQueueClock, while iterations are paced
 	urgentWriteCount int           // in this iteration
 	timersHeldUntil  time.Duration // the end of the grace period by readQueueClock, or 0
 	overload         overloadDetector
@@ -135,6 +136,7 @@ func (l *Loop) waitForWork(timer *time.Timer) bool {
 	case <-l.group.stopping:
 		return false
 	}
+	l.paceIteration()
 	l.recordDelay(readQueueClock(), 0)
 	return true
 }

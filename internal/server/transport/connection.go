@@ -114,9 +114,14 @@ func (t *Transport) receivePackets(source *connection) error {
 			return err
 		}
 		source.health.recordRead(&received)
+		source.socket.ticksSinceRead.Store(0)
 		switch {
 		case received.kind == kindDistances:
 			t.routes.handleAdvertisement(source, &received)
+		case received.kind == kindPing:
+			source.writePacket(&packet{kind: kindPong, sequence: received.sequence})
+		case received.kind == kindPong:
+			t.congestion.recordRoundTrip(source, time.Since(t.startTime)-time.Duration(received.sequence))
 		case !received.kind.isEndToEnd() || received.source == t.options.Node:
 		case received.destination == t.options.Node:
 			source.health.isDelivering.Store(true)

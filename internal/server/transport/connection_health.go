@@ -18,12 +18,19 @@ const (
 	redialTicks = 6
 	// closeTicks without a receipt close a connection.
 	closeTicks = 100
+	// lazyTicks extends the timeouts for kindLazyFrames. It exceeds the default interval of liveness queries.
+	lazyTicks = 11
 )
 
 // connectionHealth detects that a connection has stopped working in either direction.
 type connectionHealth struct {
 	// The counts are of packets with needsReceipt: written, confirmed by the peer, read, and confirmed to the peer.
 	writtenCount, confirmedCount, readCount, reportedCount atomic.Uint32
+	// promptWrittenCount and promptReadCount are the counts as of the last packet other than kindLazyFrames.
+	promptWrittenCount, promptReadCount atomic.Uint32
+	// unreportedTicks is the age of the oldest packet whose receipt has not been written.
+	unreportedTicks atomic.Int32
+	baseRoundTrip   time.Duration // belongs to congestionMeter
 	// isDelivering and hasPartialPacket show that input arrives although readCount does not advance.
 	isDelivering, hasPartialPacket atomic.Bool
 	isPeerBusy                     atomic.Bool
@@ -32,19 +39,31 @@ type connectionHealth struct {
 	// The remaining fields belong to the monitor goroutine. The previous counts are those of the last tick.
 	previousConfirmedCount, previousReadCount uint32
 	stallTicks                                int // since the last receipt, while one is outstanding
+	lazyWaitTicks                             int // precede stallTicks while only receipts of kindLazyFrames are outstanding
 	silentTicks                               int // since a receipt was last outstanding
 	roundTripTicks, lateReceiptCount          int
 }
 
 func (h *connectionHealth) setRoundTrip(roundTrip time.Duration) {
+	h.baseRoundTrip = roundTrip
 	h.roundTripTicks = int(roundTrip.Round(tickInterval) / tickInterval)
 }
+
+func countPacket(kind packetKind, count, promptCount *atomic.Uint32) {
+	if updated := count.Add(1); kind != kindLazyFrames {
+		promptCount.Store(updated)
+	}
+}
+
+// isCountAhead compares two counts that may have wrapped around.
+func isCountAhead(count, reference uint32) bool { return int32(count-reference) > 0 }
 
 // recordWrite returns the receiptCount of the packet.
 func (h *connectionHealth) recordWrite(kind packetKind) uint32 {
 	if kind.needsReceipt() {
-		h.writtenCount.Add(1)
+		countPacket(kind, &h.writtenCount, &h.promptWrittenCount)
 	}
+	h.unreportedTicks.Store(0)
 	readCount := h.readCount.Load()
 	h.reportedCount.Store(readCount)
 	return readCount
@@ -53,7 +72,7 @@ func (h *connectionHealth) recordWrite(kind packetKind) uint32 {
 func (h *connectionHealth) recordRead(received *packet) {
 	h.confirmedCount.Store(received.receiptCount)
 	if received.kind.needsReceipt() {
-		h.readCount.Add(1)
+		countPacket(received.kind, &h.readCount, &h.promptReadCount)
 	} else if received.kind == kindBusy {
 		h.isPeerBusy.Store(true)
 	}
@@ -68,10 +87,12 @@ func (h *connectionHealth) advanceTimeouts(tick int64) (isBusy bool) {
 		if h.isStalled.Load() {
 			h.lateReceiptCount = min(h.lateReceiptCount+1, maxToleranceTicks)
 		}
-		h.previousConfirmedCount, h.stallTicks, h.silentTicks = confirmedCount, 0, 0
+		h.previousConfirmedCount, h.stallTicks, h.silentTicks, h.lazyWaitTicks = confirmedCount, 0, 0, 0
 		h.isStalled.Store(false)
 	case confirmedCount == h.writtenCount.Load():
 		h.silentTicks++
+	case h.lazyWaitTicks < lazyTicks && !isCountAhead(h.promptWrittenCount.Load(), confirmedCount):
+		h.lazyWaitTicks++
 	case !isReaderBlocked:
 		h.stallTicks, h.silentTicks = h.stallTicks+1, 0
 		if h.stallTicks >= rerouteTicks+min(h.roundTripTicks+h.lateReceiptCount, maxToleranceTicks) {
@@ -94,7 +115,9 @@ func (h *connectionHealth) takeDuePacket(needsKeepAlive bool) (kind packetKind, 
 		return kindBusy, true
 	case needsKeepAlive:
 		return kindKeepAlive, true
+	case readCount == h.reportedCount.Load():
+		return kindReceipt, false
 	default:
-		return kindReceipt, readCount != h.reportedCount.Load()
+		return kindReceipt, h.unreportedTicks.Add(1) > lazyTicks || isCountAhead(h.promptReadCount.Load(), h.reportedCount.Load())
 	}
 }

@@ -29,9 +29,11 @@ type link struct {
 	receivedSequence uint64 // highest received from peerIncarnation
 	// acknowledgmentTarget is the connection of the last received frame, or nil if that has been acknowledged.
 	acknowledgmentTarget *connection
-	queue                sendQueue
-	isWriting            bool // a goroutine is in flushQueue
-	isResetPending       bool // frames were dropped, and the Handler has not been told
+	// acknowledgmentDelayTicks remain until that acknowledgment needs a packet of its own.
+	acknowledgmentDelayTicks int
+	queue                    sendQueue
+	isWriting                bool // a goroutine is in flushQueue
+	isResetPending           bool // frames were dropped, and the Handler has not been told
 	// path has carried all frames in flight. The peer discards a frame that overtakes another, so a new path repeats them.
 	path      path
 	flowLabel uint32
@@ -44,6 +46,12 @@ type link struct {
 // isBackbone reports whether the link keeps a direct connection even without traffic.
 func (l *link) isBackbone() bool {
 	return l.lane == wire.LaneMain && l.transport.peers.Load().isNeighbor(l.peer)
+}
+
+// isLazy reports whether the link sends kindLazyFrames. A node has hundreds of such links, with few frames on each.
+func (l *link) isLazy() bool {
+	peers := l.transport.peers.Load()
+	return l.lane == wire.LaneMain && !peers.isFullMesh && !peers.isNeighbor(l.peer)
 }
 
 // enqueueFrame reports whether the caller must schedule flushQueue.
@@ -73,6 +81,8 @@ func (l *link) flushQueue() {
 		current, outgoing := l.path, l.makePacket(kindFrames)
 		if l.isPathUnconfirmed {
 			outgoing.kind = kindPoll
+		} else if l.isLazy() {
+			outgoing.kind = kindLazyFrames
 		}
 		outgoing.sequence, outgoing.payload = l.queue.takeBatch()
 		l.acknowledgmentTarget, l.isWriting = nil, true

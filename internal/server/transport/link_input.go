@@ -48,7 +48,7 @@ func (l *link) applyPacket(source *connection, received *packet) (input linkInpu
 	}
 	if len(received.payload) > 0 {
 		input.newFrames = l.acceptFrames(received.sequence, received.payload)
-		l.acknowledgmentTarget = source
+		l.scheduleAcknowledgment(source, received.kind)
 		l.packetCount.Add(1)
 	}
 	if received.kind == kindPoll {
@@ -108,6 +108,15 @@ func (l *link) exchangeIncarnations(source *connection, received *packet) {
 	if received.sourceIncarnation != l.peerIncarnation {
 		sendReply(source, l.makePacket(kindPoll))
 	}
+}
+
+func (l *link) scheduleAcknowledgment(source *connection, kind packetKind) {
+	if kind != kindLazyFrames {
+		l.acknowledgmentDelayTicks = 0
+	} else if l.acknowledgmentTarget == nil {
+		l.acknowledgmentDelayTicks = lazyTicks
+	}
+	l.acknowledgmentTarget = source
 }
 
 // sendDueAcknowledgment acknowledges the received frames, unless a sent frame has done so.

@@ -25,7 +25,11 @@ type linkTimeouts struct {
 // runTick sends what is due. isDirectBusy is the result of connectionHealth.advanceTimeouts.
 func (l *link) runTick(isDirectBusy bool) (queuedBytes int) {
 	l.mutex.Lock()
-	l.sendDueAcknowledgment()
+	if l.acknowledgmentDelayTicks > 0 {
+		l.acknowledgmentDelayTicks--
+	} else {
+		l.sendDueAcknowledgment()
+	}
 	if isDirectBusy || l.queue.getSize() == 0 && !l.hasPeerRestarted() {
 		l.timeouts = linkTimeouts{}
 	} else {
@@ -63,6 +67,9 @@ func (l *link) advanceTimeouts() {
 	}
 	if l.transport.routes.liveness.isReachable(l.peer) || l.dial.pendingHandshakes.Load() > 0 {
 		dropLimit = slowPeerDropTicks
+	}
+	if l.isLazy() && !l.isPathUnconfirmed && l.queue.getSize() > 0 {
+		retransmissionLimit += lazyTicks
 	}
 	extraTicks := l.queue.getOldestFrameBytes() / bytesPerExtraTick
 	if l.timeouts.retentionTicks >= dropLimit+extraTicks && l.queue.getSize() > 0 {

@@ -60,6 +60,7 @@ func (t *Transport) checkLinks(dials *dialer, tick int64) {
 		queuedBytes := l.runTick(direct != nil && l.checkConnection(direct, tick))
 		if direct != nil {
 			l.sendDuePacket(direct) // after runTick, whose acknowledgment also carries the receipt
+			direct.socket.keepAcksDelayed()
 		}
 		dials.considerLink(l, queuedBytes > 0)
 		totalBytes += queuedBytes
@@ -68,6 +69,7 @@ func (t *Transport) checkLinks(dials *dialer, tick int64) {
 		}
 	}
 	dials.finishTick()
+	t.sendDuePing()
 	if totalBytes > totalQueueFactor*t.options.MaxQueueBytes {
 		largest.mutex.Lock()
 		defer largest.mutex.Unlock()

@@ -27,6 +27,8 @@ type packetKind uint8
 // Kinds between the two ends of a link, which other nodes may forward.
 const (
 	kindFrames packetKind = iota
+	// kindLazyFrames is kindFrames whose acknowledgment and receipts may wait lazyTicks for a packet that carries them.
+	kindLazyFrames
 	// kindPoll is kindFrames, possibly without a frame, that is acknowledged at once.
 	kindPoll
 	kindAcknowledgment
@@ -43,13 +45,16 @@ const (
 	kindReceipt
 	// kindBusy shows that input arrives although receiptCount cannot advance.
 	kindBusy
+	// kindPing is answered at once by a kindPong with the same sequence.
+	kindPing
+	kindPong
 	kindCount
 )
 
 func (k packetKind) isEndToEnd() bool { return k <= kindIncarnation }
 
 func (k packetKind) needsReceipt() bool {
-	return k != kindAcknowledgment && k != kindReceipt && k != kindBusy
+	return k != kindAcknowledgment && k < kindReceipt
 }
 
 // packet is the unit of an established connection.

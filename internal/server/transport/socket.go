@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -16,6 +17,8 @@ type socket struct {
 	net.Conn
 	raw        syscall.RawConn // nil if Conn is not TCP
 	stopClosed func() bool     // cancels the close at the end of the transport's lifetime
+
+	ticksSinceRead atomic.Int64
 
 	mutex      sync.Mutex
 	backlog    []byte
@@ -65,6 +68,14 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	s.backlog = append(s.backlog, rest...)
 	return len(data), nil
+}
+
+// keepAcksDelayed runs on each tick. TCP's delayed acknowledgment of the last read times out 40 to 200 ms after it.
+func (s *socket) keepAcksDelayed() {
+	const earlyTicks, lateTicks = 2, 5
+	if ticks := s.ticksSinceRead.Add(1); s.raw != nil && (ticks == earlyTicks || ticks == lateTicks) {
+		_ = s.raw.Control(disableQuickAck)
+	}
 }
 
 func (s *socket) getBacklogBytes() int {

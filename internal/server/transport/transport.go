@@ -55,6 +55,8 @@ type Transport struct {
 	peers       atomic.Pointer[peerList]
 	routes      *routeTable
 	counters    counters
+	congestion  congestionMeter
+	startTime   time.Time
 
 	linkTable  [model.MaxNodeID + 1][wire.LaneCount]atomic.Pointer[link]
 	mutex      sync.Mutex
@@ -74,7 +76,7 @@ func New(listener net.Listener, options Options) *Transport {
 	if options.Dial == nil {
 		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
-	t := &Transport{options: options, incarnation: max(rand.Uint64(), 1)}
+	t := &Transport{options: options, incarnation: max(rand.Uint64(), 1), startTime: time.Now()}
 	t.routes = newRouteTable(options.Node, t.incarnation, &t.peers)
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.SetPeers(options.Cluster.Nodes)
