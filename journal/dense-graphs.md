@@ -63,6 +63,22 @@ Sequential hops until the victim's report, for rings that close at once; medians
 Merged sweeps might match jumps, but only if every long chain started them, which would collect healthy chains at one shard. That was not built.
 Sweeps did replace the launch after each abort, and the rank that candidates carried for it.
 
+## Results
+
+Five nodes and 400 shards on 32 cores at adbfffb; three runs with new seeds. The first three sizes had not been run before. No run had an election or a `LOCK_LOST`.
+
+| Load | Longest cycle, ms | Messages per edge | Victims above the greedy plan |
+|---|---|---|---|
+| 340 on 47 | 29-36 | 12 | 2-8% |
+| 2,200 on 190 | 99-219 | 12-13 | 2-5% |
+| 11,000 on 900 | 454-824 | 13-15 | 0-2% |
+| 40,000 on 1,000 | 1,512-1,841 | 11-12 | 0-2% |
+| 60,000 on 1,000 | **2,208-2,574** | 11-12 | 0-1% |
+| 40,000 upgraders of one row | 1,702-1,949 | | |
+
+Resolution now limits the large rows, at 25,000 to 30,000 victims a second, each with five fences and a certificate. The upgraders
+all wait on one event loop, whose profile is flat; they took 1.45 s at 32b2f71.
+
 ## Known limits
 
 - Up to two cycles of a hub are broken by ordinary probes before its sweep starts, so it can cost three victims where one suffices.
