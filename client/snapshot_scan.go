@@ -65,10 +65,19 @@ func (s *Snapshot) readPage(ctx context.Context, shard model.ShardID, request *p
 	if err != nil {
 		return scanPage{err: err}
 	}
-	page := scanPage{rows: make([]KeyValue, len(response.Rows)), hasMore: response.HasMore}
-	for index, row := range response.Rows {
-		page.rows[index], request.StartAfter = KeyValue{Key: string(row.Key), Value: slices.Clip(row.Value)}, row.Key
-		page.byteCount += len(row.Key) + len(row.Value)
+	packedRows := model.RowList(response.PackedRows)
+	page := scanPage{rows: make([]KeyValue, 0, len(response.Rows)+packedRows.CountRows()), hasMore: response.HasMore}
+	addRow := func(key, value []byte) bool {
+		if len(value) == 0 {
+			value = nil
+		}
+		page.rows, request.StartAfter = append(page.rows, KeyValue{Key: string(key), Value: value}), key
+		page.byteCount += len(key) + len(value)
+		return true
+	}
+	packedRows.ListRows(addRow)
+	for _, row := range response.Rows {
+		addRow(row.Key, row.Value)
 	}
 	return page
 }
@@ -92,7 +101,7 @@ func (s *Snapshot) scanShards(ctx context.Context, prefix string, shards []model
 		defer cancel()
 		cursors, slots := make(cursorHeap, len(shards)), make(chan struct{}, maxParallelPages)
 		for index, shard := range shards {
-			request := &pb.ScanRowsRequest{Snapshot: s.token, Prefix: []byte(prefix), Shard: new(uint32(shard))}
+			request := &pb.ScanRowsRequest{Snapshot: s.token, Prefix: []byte(prefix), Shard: new(uint32(shard)), Packed: true}
 			cursors[index] = startCursor(func(doublingCount int) scanPage {
 				request.MaxBytes = uint32(min(scanBufferBytes/2/len(shards)<<doublingCount, maxScanPageBytes))
 				slots <- struct{}{}

@@ -16,7 +16,7 @@ trap 'stop_cluster; rm -rf "$directory"' EXIT
 start_cluster "$edgechase" "$directory" --nodes 5 --shards 400
 seq 0 9999999 | awk '{ printf "{\"key\":\"{%d}account/%d\",\"value\":\"1000\"}\n", $1 % 400, $1 }' |
 	"$edgechase" import "${config[@]}" --input -
-for snapshot_flag in --listing-rate=0 --snapshot-interval=1s --listing-rate=200 --listing-rate=0; do
+for snapshot_flag in --listing-rate=0 --snapshot-interval=1s --listing-rate=0 --listing-rate=200; do
 	echo "== $snapshot_flag"
 	start_time=$(date -u +%FT%T.%NZ)
 	"$edgechase" bench "${config[@]}" --rate "$1" --duration "${DURATION:-15s}" --param table=account --seed "$RANDOM" "$snapshot_flag" |

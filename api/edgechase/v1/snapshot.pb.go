@@ -295,7 +295,9 @@ type ScanRowsRequest struct {
 	// The page ends with the row that reaches this size. 0, and anything larger, means 1 MiB.
 	MaxBytes uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Selects the rows of one shard. Reading shard by shard is the fastest way to read many rows.
-	Shard         *uint32 `protobuf:"varint,6,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Shard *uint32 `protobuf:"varint,6,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	// With shard: return packed_rows instead of rows, which takes both sides less CPU time.
+	Packed        bool `protobuf:"varint,7,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,11 +374,20 @@ func (x *ScanRowsRequest) GetShard() uint32 {
 	return 0
 }
 
+func (x *ScanRowsRequest) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
 // ScanRowsResponse is one page. It may be shorter than the limits, but is not empty if has_more is set.
 type ScanRowsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []*KeyValue            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Rows    []*KeyValue            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	HasMore bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// For each row, the varint length and the bytes of its key, and then of its value.
+	PackedRows    []byte `protobuf:"bytes,3,opt,name=packed_rows,json=packedRows,proto3" json:"packed_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +434,13 @@ func (x *ScanRowsResponse) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *ScanRowsResponse) GetPackedRows() []byte {
+	if x != nil {
+		return x.PackedRows
+	}
+	return nil
 }
 
 // RenewSnapshotRequest names a snapshot.
@@ -609,7 +627,7 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"=\n" +
 	"\x0fGetRowsResponse\x12*\n" +
-	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\"\xc3\x01\n" +
+	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\"\xdb\x01\n" +
 	"\x0fScanRowsRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1f\n" +
@@ -617,11 +635,14 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"startAfter\x12\x19\n" +
 	"\bmax_rows\x18\x04 \x01(\rR\amaxRows\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x19\n" +
-	"\x05shard\x18\x06 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
-	"\x06_shard\"Y\n" +
+	"\x05shard\x18\x06 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x16\n" +
+	"\x06packed\x18\a \x01(\bR\x06packedB\b\n" +
+	"\x06_shard\"z\n" +
 	"\x10ScanRowsResponse\x12*\n" +
 	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"2\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1f\n" +
+	"\vpacked_rows\x18\x03 \x01(\fR\n" +
+	"packedRows\"2\n" +
 	"\x14RenewSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\"\x17\n" +
 	"\x15RenewSnapshotResponse\"0\n" +

@@ -7,8 +7,6 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
-
-	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
 
 // HTTP/2 flow control windows. Static sizes turn off gRPC's bandwidth estimation,
@@ -43,14 +41,11 @@ func (c Codec) Marshal(value any) (mem.BufferSlice, error) {
 	}
 }
 
-// Unmarshal implements encoding.CodecV2. A *Message receives newly allocated bytes, which the rows of a page share.
+// Unmarshal implements encoding.CodecV2. A *Message receives newly allocated bytes.
 func (c Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if message, isEncoded := value.(*Message); isEncoded {
 		*message = data.Materialize()
 		return nil
-	}
-	if page, isPage := value.(*pb.ScanRowsResponse); isPage {
-		return page.UnmarshalVTUnsafe(data.Materialize())
 	}
 	return c.CodecV2.Unmarshal(data, value)
 }

@@ -119,6 +119,10 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 		c.reclaims.refuseClaims() // A holder of the previous epoch may be ordered, and nobody was asked about it.
 	}
 	body := &stored.Cut{Timeout: hold.request.Timeout}
+	if hold.request.Step == wire.StepHoldAndCut && len(hold.orderedTxns) == 0 && !c.hasUnappliedCommit(hold.request.Prefix) {
+		c.openAtOnce(from, hold, body)
+		return
+	}
 	cut := &snapshotCut{
 		id: hold.request.Snapshot, caller: from, hold: hold.number,
 		owners: map[*transaction]model.Owner{}, expiry: c.env.context.Now() + body.Timeout,
@@ -129,6 +133,23 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 	}
 	c.cuts = append(c.cuts, cut)
 	c.proposer.propose(stored.CutSnapshot, cut.id, body)
+}
+
+// hasUnappliedCommit counts a commit whose locks were released early, because its keys are not known here.
+func (c *snapshotCutter) hasUnappliedCommit(prefix string) bool {
+	return slices.ContainsFunc(c.holds.txns.list, func(txn *transaction) bool {
+		return txn.State.isLiveIn(phaseCommitting) && (len(txn.Grants) == 0 || holdsPrefixExclusively(txn, prefix))
+	})
+}
+
+// openAtOnce saves the Raft round if no row of the snapshot can change before its cut is applied. The followers get their views later.
+func (c *snapshotCutter) openAtOnce(from caller, hold *snapshotHold, body *stored.Cut) {
+	id := hold.request.Snapshot
+	c.views.openView(id, body)
+	c.views.sealView(id)
+	c.proposer.proposeLazily(stored.CutSnapshot, id, body)
+	c.proposer.proposeLazily(stored.SealSnapshot, id, nil)
+	from.sendReply(wire.CallReply{Hold: hold.number})
 }
 
 // sealCuts runs in each flush, and so after every end of a transaction.

@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
@@ -62,11 +63,16 @@ func (k *holdKeeper) canStart(step wire.SnapshotStep) bool {
 	return (step == wire.StepProbe || k.blockingHold == nil) && k.busyUntil-k.env.context.Now() <= burst
 }
 
-// mayWrite reports whether txn can write a row of this shard without another grant, in a command not yet proposed.
-func mayWrite(txn *transaction) bool {
+// mayWrite reports whether txn can write a row with prefix without another grant, in a command not yet proposed.
+func mayWrite(txn *transaction, prefix string) bool {
 	state := &txn.State
-	return (state.isLiveIn(phaseIdle) || state.status == statusLive && state.hasProposedPrepare()) &&
-		slices.ContainsFunc(txn.Grants, func(grant *lockRequest) bool { return grant.Mode == model.Exclusive })
+	return (state.isLiveIn(phaseIdle) || state.status == statusLive && state.hasProposedPrepare()) && holdsPrefixExclusively(txn, prefix)
+}
+
+func holdsPrefixExclusively(txn *transaction, prefix string) bool {
+	return slices.ContainsFunc(txn.Grants, func(grant *lockRequest) bool {
+		return grant.Mode == model.Exclusive && strings.HasPrefix(grant.GetKey(), prefix)
+	})
 }
 
 // countHolderChanges counts the events that add a holder, or a coordinator, that a hold has not asked.
@@ -83,7 +89,7 @@ func (k *holdKeeper) startHold(from caller, request *wire.SnapshotControl) {
 	}
 	byCoordinator := map[uint32][]model.TxnID{}
 	for _, txn := range k.txns.list {
-		if mayWrite(txn) {
+		if mayWrite(txn, request.Prefix) {
 			hold.orderedTxns = append(hold.orderedTxns, txn)
 			byCoordinator[getCoordinator(txn)] = append(byCoordinator[getCoordinator(txn)], txn.ID)
 		}

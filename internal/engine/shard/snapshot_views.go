@@ -40,12 +40,13 @@ type snapshotView struct {
 func (v *snapshotViews) openView(id wire.SnapshotID, cut *stored.Cut) {
 	if v.byID == nil {
 		v.byID = map[wire.SnapshotID]*snapshotView{}
+	} else if v.byID[id] != nil {
+		return // The leader has opened it at once.
 	}
 	view := &snapshotView{rows: v.rows.OpenRowView(), includedTxns: map[model.TxnID]bool{}, timeout: cut.Timeout}
 	for _, txn := range cut.IncludedTxns {
 		view.includedTxns[txn] = true
 	}
-	v.closeView(id)
 	v.byID[id], v.unsealed = view, append(v.unsealed, view)
 	v.renewView(id)
 }

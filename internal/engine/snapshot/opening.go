@@ -20,6 +20,7 @@ const (
 // opening is the attempts to open one snapshot.
 type opening struct {
 	driver       *Driver
+	prefix       string
 	shards       []model.ShardID
 	timeout      time.Duration
 	deadline     time.Duration
@@ -27,10 +28,10 @@ type opening struct {
 	done         func(wire.SnapshotID, *Failure)
 }
 
-// Open opens a snapshot of shards, which expires after timeout without a renewal.
-func (d *Driver) Open(shards []model.ShardID, timeout time.Duration, done func(wire.SnapshotID, *Failure)) {
+// Open opens a snapshot of the keys with prefix, which expires after timeout without a renewal.
+func (d *Driver) Open(prefix string, timeout time.Duration, done func(wire.SnapshotID, *Failure)) {
 	started := &opening{
-		driver: d, shards: shards, timeout: timeout, done: done,
+		driver: d, prefix: prefix, shards: model.ListPrefixShards(prefix, d.cluster.ShardCount), timeout: timeout, done: done,
 		deadline: d.context.Now() + d.cluster.Timers.Unavailable, holdDuration: firstHoldDuration,
 	}
 	started.startAttempt(false)
@@ -55,7 +56,7 @@ func (o *opening) runSteps(id wire.SnapshotID, steps []wire.SnapshotStep, holds 
 		o.done(id, nil)
 		return
 	}
-	request := wire.SnapshotControl{Snapshot: id, Step: steps[0], Duration: o.holdDuration, Timeout: o.timeout}
+	request := wire.SnapshotControl{Snapshot: id, Step: steps[0], Duration: o.holdDuration, Timeout: o.timeout, Prefix: o.prefix}
 	shards, timeout := o.shards, o.driver.cluster.Timers.Unavailable/2
 	switch request.Step {
 	case wire.StepReserve:

@@ -41,6 +41,8 @@ type SnapshotControl struct {
 	Snapshot SnapshotID
 	Step     SnapshotStep
 	Duration time.Duration
+	// Prefix selects the rows that will be read. Transactions that write no such row are not waited for.
+	Prefix string
 	// Hold is CallReply.Hold of the StepHold that a StepCut ends. A late copy of either must not cut at another instant.
 	Hold model.Timestamp
 	// Timeout is how long the snapshot lasts without a renewal.
@@ -58,6 +60,7 @@ func (m *SnapshotControl) Code(c *codec.Codec) {
 	codec.Int(c, &m.Duration)
 	codec.Fixed64(c, &m.Hold)
 	codec.Int(c, &m.Timeout)
+	codec.String(c, &m.Prefix)
 }
 
 // CommitHold asks Coordinator which of Txns have sent no commit request, and to send none for those during Duration.

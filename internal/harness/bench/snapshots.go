@@ -24,7 +24,7 @@ const (
 type SnapshotOptions struct {
 	// SumInterval, if positive, is the least time between the starts of two sums of all rows. One runs at a time.
 	SumInterval time.Duration
-	// ListingRate is the number of snapshots per second that each list rows of one recently written tag.
+	// ListingRate is the number of snapshots per second that each list the rows near a recently written key, within its tag.
 	ListingRate float64
 }
 
@@ -121,16 +121,17 @@ func (l *snapshotLoad) sumRows(ctx context.Context, snapshot *client.Snapshot, r
 }
 
 func (l *snapshotLoad) runListing(ctx context.Context) {
-	const candidateCount = 16
+	// Without its last 5 bytes, the key of an account selects about 250 rows of 400 shards.
+	const candidateCount, omittedKeyBytes = 16, 5
 	keys := l.recorder.listRecentKeys(candidateCount)
 	if len(keys) == 0 {
 		return
 	}
-	tag, _, isClosed := strings.Cut(keys[rand.IntN(len(keys))], "}")
+	tag, name, isClosed := strings.Cut(keys[rand.IntN(len(keys))], "}")
 	if !isClosed || !strings.HasPrefix(tag, "{") {
 		return
 	}
-	l.runSnapshot(ctx, tag+"}", func(ctx context.Context, snapshot *client.Snapshot, result *snapshotRecord) error {
+	l.runSnapshot(ctx, tag+"}"+name[:max(len(name)-omittedKeyBytes, 0)], func(ctx context.Context, snapshot *client.Snapshot, result *snapshotRecord) error {
 		rows, _, err := snapshot.ScanPage(ctx, result.prefix, "", listedRowCount)
 		for _, row := range rows {
 			result.Reads = append(result.Reads, model.Write{Key: row.Key, Value: model.Value{Data: row.Value, Exists: true}})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
@@ -27,6 +28,7 @@ type snapshotReader struct {
 	*world
 	history.Attempt
 	id        wire.SnapshotID
+	prefix    string
 	shards    []model.ShardID
 	keys      []string
 	beginTime time.Duration
@@ -41,7 +43,7 @@ func (w *world) startSnapshots(keys []string, endTime time.Duration) {
 		}
 		w.schedule(delay, func() {
 			if w.now < endTime {
-				prefix := drawElement(w.random, []string{"", fmt.Sprintf("{%d}", w.random.IntN(w.plan.shardCount))})
+				prefix := drawElement(w.random, []string{"", "", fmt.Sprintf("{%d}", w.random.IntN(w.plan.shardCount)), drawElement(w.random, keys)})
 				w.beginSnapshot(drawElement(w.random, w.nodes), prefix, keys)
 				w.startSnapshots(keys, endTime)
 			}
@@ -49,14 +51,15 @@ func (w *world) startSnapshots(keys []string, endTime time.Duration) {
 	}
 }
 
-// beginSnapshot opens a snapshot on opener, and reads those of keys that are on its shards.
+// beginSnapshot opens a snapshot on opener, and reads those of keys that have prefix.
 func (w *world) beginSnapshot(opener *node, prefix string, keys []string) *snapshotReader {
-	r := &snapshotReader{world: w, shards: model.ListPrefixShards(prefix, w.plan.shardCount), keys: keys, beginTime: w.now}
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !strings.HasPrefix(key, prefix) })
+	r := &snapshotReader{world: w, prefix: prefix, shards: model.ListPrefixShards(prefix, w.plan.shardCount), keys: keys, beginTime: w.now}
 	r.StartTime, r.Finish, r.isRenewed = w.getUnixMicroseconds(), history.FinishSnapshot, w.random.drawBool(90)
 	r.callDriver(opener, w.plan.networkLatency, func(driver *snapshot.Driver) {
-		driver.Open(r.shards, simulatedSnapshotTimeout, func(id wire.SnapshotID, failure *snapshot.Failure) {
+		driver.Open(prefix, simulatedSnapshotTimeout, func(id wire.SnapshotID, failure *snapshot.Failure) {
 			if r.id, r.FinishTime = id, w.getUnixMicroseconds(); failure != nil {
-				r.checkFailure(failure.Status)
+				r.checkFailure(failure.Shard, failure.Status)
 			} else {
 				r.readPage(0, "", map[string][]byte{})
 			}
@@ -73,20 +76,42 @@ func (r *snapshotReader) callDriver(target *node, delay time.Duration, call func
 }
 
 // checkFailure requires a cause, so a snapshot that an idle holder blocks is a violation.
-func (r *snapshotReader) checkFailure(status wire.CallStatus) {
+func (r *snapshotReader) checkFailure(shard model.ShardID, status wire.CallStatus) {
 	r.tracef("snapshot %s fails with status %d", r.id, status)
 	r.coverage.incrementIf(status == wire.StatusMissing, counterMissingSnapshots)
-	isExplained := status == wire.StatusOverloaded || status == wire.StatusMissing && !r.isRenewed
+	isExplained := status == wire.StatusOverloaded || status == wire.StatusMissing && (!r.isRenewed || r.haveAllReplicasMoved(shard))
 	if !isExplained && r.plan.mode != ModeUnreliable && !r.faults.hasFaultSince(r.beginTime-config.MaxBreakTime) {
 		r.reportViolation(Liveness, "the snapshot begun at %s failed with status %d without a fault", r.beginTime, status)
 	}
+}
+
+// replicaMove is an accepted request to move a shard.
+type replicaMove struct {
+	time  time.Duration
+	shard model.ShardID
+	nodes []model.NodeID
+}
+
+// haveAllReplicasMoved reports whether each node that had the shard's rows at the snapshot's begin has been told to drop them.
+func (r *snapshotReader) haveAllReplicasMoved(shard model.ShardID) bool {
+	remaining := r.cluster.GetInitialReplicas(shard)
+	for _, move := range r.replicaMoves {
+		if move.shard == shard && move.time < r.beginTime-config.MaxBreakTime {
+			remaining = move.nodes
+		} else if move.shard == shard {
+			remaining = slices.DeleteFunc(slices.Clone(remaining), func(node model.NodeID) bool { return !slices.Contains(move.nodes, node) })
+		}
+	}
+	return len(remaining) == 0
 }
 
 // readPage reads r.shards[shardIndex] by key or in short pages, each on a random node. rows has the earlier pages.
 func (r *snapshotReader) readPage(shardIndex int, startAfter string, rows map[string][]byte) {
 	shard := r.shards[shardIndex]
 	keys := slices.DeleteFunc(slices.Clone(r.keys), func(key string) bool { return model.FindShard(key, r.plan.shardCount) != shard })
-	request := wire.SnapshotRead{Snapshot: r.id, StartAfter: []byte(startAfter), MaxRows: r.random.drawInt(1, 12), MaxBytes: math.MaxInt32}
+	request := wire.SnapshotRead{
+		Snapshot: r.id, Prefix: []byte(r.prefix), StartAfter: []byte(startAfter), MaxRows: r.random.drawInt(1, 12), MaxBytes: math.MaxInt32,
+	}
 	if r.random.drawBool(30) {
 		for _, key := range keys {
 			request.Keys, request.MaxRows = append(request.Keys, []byte(key)), len(keys)
@@ -103,7 +128,7 @@ func (r *snapshotReader) readPage(shardIndex int, startAfter string, rows map[st
 			}
 			switch {
 			case reply.Status != wire.StatusOK:
-				r.checkFailure(reply.Status)
+				r.checkFailure(shard, reply.Status)
 			case reply.HasMore:
 				r.readPage(shardIndex, startAfter, rows)
 			default:

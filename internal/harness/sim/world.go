@@ -37,7 +37,8 @@ type world struct {
 	attemptEndTimes map[model.TxnID]int64
 
 	// snapshots have read at least one shard.
-	snapshots []*snapshotReader
+	snapshots    []*snapshotReader
+	replicaMoves []replicaMove
 
 	violations []Violation
 	coverage   Coverage

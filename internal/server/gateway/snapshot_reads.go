@@ -25,20 +25,27 @@ const (
 	maxParallelReads = 16
 )
 
-// readShard returns one page of shard.
-func (s *snapshotService) readShard(ctx context.Context, shard model.ShardID, request wire.SnapshotRead) (*pb.ScanRowsResponse, error) {
-	var rows model.RowList
+func (s *snapshotService) readPackedPage(ctx context.Context, shard model.ShardID, request wire.SnapshotRead) (*pb.ScanRowsResponse, error) {
 	page := new(pb.ScanRowsResponse)
 	if err := callDriver(ctx, s.options, func(driver *snapshot.Driver, done func(error)) {
 		driver.Read(shard, request, func(reply *wire.CallReply) {
-			rows, page.HasMore = slices.Clone(reply.Rows), reply.HasMore
+			page.PackedRows, page.HasMore = slices.Clone(reply.Rows), reply.HasMore
 			done(convertFailure(&snapshot.Failure{Shard: shard, Status: reply.Status}))
 		})
 	}); err != nil {
 		return nil, err
 	}
+	return page, nil
+}
+
+func (s *snapshotService) readShard(ctx context.Context, shard model.ShardID, request wire.SnapshotRead) (*pb.ScanRowsResponse, error) {
+	page, err := s.readPackedPage(ctx, shard, request)
+	if err != nil {
+		return nil, err
+	}
+	rows := model.RowList(page.PackedRows)
 	messages := make([]pb.KeyValue, rows.CountRows())
-	page.Rows = make([]*pb.KeyValue, 0, len(messages))
+	page.PackedRows, page.Rows = nil, make([]*pb.KeyValue, 0, len(messages))
 	for key, value := range rows.ListRows {
 		row := &messages[len(page.Rows)]
 		row.Key, row.Value, page.Rows = key, value, append(page.Rows, row)
@@ -134,6 +141,10 @@ func (s *snapshotService) ScanRows(ctx context.Context, request *pb.ScanRowsRequ
 	switch shards := model.ListPrefixShards(string(request.Prefix), s.options.ShardCount); {
 	case request.Shard != nil && !slices.Contains(shards, model.ShardID(*request.Shard)):
 		return nil, status.Errorf(codes.InvalidArgument, "shard is %d, expected %d to %d", *request.Shard, shards[0], shards[len(shards)-1])
+	case request.Packed && request.Shard == nil:
+		return nil, status.Error(codes.InvalidArgument, "packed is set, but shard is not")
+	case request.Packed:
+		return s.readPackedPage(ctx, model.ShardID(*request.Shard), read)
 	case request.Shard != nil:
 		return s.readShard(ctx, model.ShardID(*request.Shard), read)
 	case len(shards) == 1:

@@ -82,7 +82,7 @@ func convertFailure(failure *snapshot.Failure) error {
 		return nil
 	case wire.StatusMissing:
 		return status.Errorf(codes.NotFound,
-			"shard %d no longer has the snapshot: its timeout passed, it was closed, or the shard's reachable replicas restarted", shard)
+			"shard %d no longer has the snapshot: its timeout passed, it was closed, or the shard's reachable replicas have all restarted or moved", shard)
 	case wire.StatusDamaged:
 		return status.Errorf(codes.DataLoss, "shard %d has damaged rows, and no reachable replica can read them", shard)
 	case wire.StatusOverloaded:
@@ -108,7 +108,7 @@ func (s *snapshotService) BeginSnapshot(ctx context.Context, request *pb.BeginSn
 	}
 	token, shards := snapshotToken{prefix: request.Prefix}, model.ListPrefixShards(string(request.Prefix), s.options.ShardCount)
 	if err := callDriver(ctx, s.options, func(driver *snapshot.Driver, done func(error)) {
-		driver.Open(shards, time.Duration(microseconds)*time.Microsecond, func(id wire.SnapshotID, failure *snapshot.Failure) {
+		driver.Open(string(request.Prefix), time.Duration(microseconds)*time.Microsecond, func(id wire.SnapshotID, failure *snapshot.Failure) {
 			if token.id = id; failure == nil && ctx.Err() != nil {
 				driver.Close(id, shards)
 			}
