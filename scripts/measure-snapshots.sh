@@ -2,7 +2,7 @@
 # Fills a new local cluster with 10 million accounts. It then runs the gollard workload alone, beside sums of all
 # rows, and beside listings of one tag, and verifies each run.
 #
-# Usage: [EDGECHASE=BINARY] [DURATION=15s] scripts/measure-snapshots.sh RATE
+# Usage: [EDGECHASE=BINARY] [DURATION=15s] scripts/measure-snapshots.sh RATE [BENCH_FLAGS...]
 set -euo pipefail
 
 edgechase=${EDGECHASE:-./edgechase}
@@ -19,7 +19,7 @@ seq 0 9999999 | awk '{ printf "{\"key\":\"{%d}account/%d\",\"value\":\"1000\"}\n
 for snapshot_flag in --listing-rate=0 --snapshot-interval=1s --listing-rate=0 --listing-rate=200; do
 	echo "== $snapshot_flag"
 	start_time=$(date -u +%FT%T.%NZ)
-	"$edgechase" bench "${config[@]}" --rate "$1" --duration "${DURATION:-15s}" --param table=account --seed "$RANDOM" "$snapshot_flag" |
+	"$edgechase" bench "${config[@]}" --rate "$@" --duration "${DURATION:-15s}" --param table=account --seed "$RANDOM" "$snapshot_flag" |
 		grep -E '^(commit call|snapshot|listing|server CPU|FAILED)' | tr -s ' '
 	"$edgechase" verify --data-dir "$directory/data" --since "$start_time" --json | jq -c '{ok, cycles: .cycle_lifetime_ms.all}'
 done

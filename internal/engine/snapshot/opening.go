@@ -10,8 +10,8 @@ import (
 const (
 	// firstHoldDuration limits the first attempt's hold. A slower probe or hold raises it.
 	firstHoldDuration = 32 * time.Millisecond
-	// maxHoldDuration must exceed two round trips. It is also the most that a hold adds to the lifetime of a cycle.
-	maxHoldDuration = 512 * time.Millisecond
+	// holdsPerCoordinatorTimeout limits a hold, which defers liveness replies, so that it expires no coordinator (P9).
+	holdsPerCoordinatorTimeout = 4
 	// clusterHoldInterval is the least time between two holds of all shards, so that transactions get most of the time.
 	clusterHoldInterval = 50 * time.Millisecond
 	probeTimeout        = time.Second
@@ -32,9 +32,14 @@ type opening struct {
 func (d *Driver) Open(prefix string, timeout time.Duration, done func(wire.SnapshotID, *Failure)) {
 	started := &opening{
 		driver: d, prefix: prefix, shards: model.ListPrefixShards(prefix, d.cluster.ShardCount), timeout: timeout, done: done,
-		deadline: d.context.Now() + d.cluster.Timers.Unavailable, holdDuration: firstHoldDuration,
+		deadline: d.context.Now() + d.cluster.Timers.Unavailable,
 	}
+	started.raiseHoldDuration(firstHoldDuration)
 	started.startAttempt(false)
+}
+
+func (o *opening) raiseHoldDuration(duration time.Duration) {
+	o.holdDuration = min(max(o.holdDuration, duration), o.driver.cluster.Timers.Coordinator/holdsPerCoordinatorTimeout)
 }
 
 // startAttempt probes before it holds, so that an unreachable node makes only the snapshot wait.
@@ -72,7 +77,7 @@ func (o *opening) runSteps(id wire.SnapshotID, steps []wire.SnapshotStep, holds 
 		// A hold must last until the slowest shard has answered, and the cut has arrived.
 		isHold := request.Step == wire.StepHold || request.Step == wire.StepHoldAndCut
 		if request.Step == wire.StepProbe && failure == nil || isHold {
-			o.holdDuration = min(max(o.holdDuration, 2*(o.driver.context.Now()-startTime)), maxHoldDuration)
+			o.raiseHoldDuration(2 * (o.driver.context.Now() - startTime))
 		}
 		if failure != nil {
 			o.failAttempt(&request, failure)

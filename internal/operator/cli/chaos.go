@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/edgechase/edgechase/internal/harness/chaos"
 )
@@ -82,11 +83,13 @@ func (f *chaosFlags) completeOptions(command *cobra.Command) (err error) {
 
 // listLoadArguments returns the load flags that were given, for the bench command.
 func (f *chaosFlags) listLoadArguments(command *cobra.Command) (arguments []string) {
-	for _, name := range []string{"workload", "rate", "clients", "drain-timeout", "duration", "seed", "part", "trace", "start-at", "results"} {
-		if flag := command.Flag(name); flag.Changed {
-			arguments = append(arguments, "--"+name, flag.Value.String())
+	var loadCommand cobra.Command
+	new(loadFlags).register(&loadCommand)
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if loadCommand.Flag(flag.Name) != nil && flag.Name != "param" && flag.Name != "history" {
+			arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
 		}
-	}
+	})
 	for name, value := range f.load.options.Workload.Parameters {
 		arguments = append(arguments, "--param", name+"="+value)
 	}
