@@ -29,7 +29,9 @@ const (
 	ticksBeforeIdle = 30
 	// ticksBeforeRepeat is the interval of queries to a node that has not answered over an intact link.
 	ticksBeforeRepeat = 10
-	maxQueuedBytes    = 256 << 10
+	// maxUnwatchedAcks in a row cause no query. A DecisionAck gets no reply, and is requested again if it is lost.
+	maxUnwatchedAcks = 3
+	maxQueuedBytes   = 256 << 10
 )
 
 // Router sends messages to shards.
@@ -49,11 +51,12 @@ type route struct {
 	isReady   bool
 	isWatched bool
 	// isAwaited is set from a send until the next sign of life.
-	isAwaited   bool
-	silentTicks int
-	unusedTicks int
-	epoch       uint64
-	openIndex   uint64
+	isAwaited         bool
+	silentTicks       int
+	unusedTicks       int
+	unwatchedAckCount int
+	epoch             uint64
+	openIndex         uint64
 	// suggested is the last node that another named as leader, and that has been asked since.
 	suggested model.NodeID
 	// unanswered has the nodes with a pending query. More queries would only add to their congestion.
@@ -87,8 +90,12 @@ func (r *Router) Send(shard model.ShardID, message wire.Message) int {
 	if int(shard) >= len(r.routes) {
 		return 0
 	}
-	r.Watch(shard)
 	route := &r.routes[shard]
+	if message.Kind() == wire.KindDecisionAck && route.isReady && route.unwatchedAckCount < maxUnwatchedAcks {
+		route.unwatchedAckCount++
+	} else {
+		r.Watch(shard)
+	}
 	if route.isReady {
 		return r.context.SendOnLane(route.leader, wire.LaneMain, wire.Route(shard), message)
 	}
@@ -121,7 +128,8 @@ func (r *Router) Watch(shard model.ShardID) {
 // MarkAlive notes a message from the leader of shard.
 func (r *Router) MarkAlive(shard model.ShardID) {
 	if int(shard) < len(r.routes) && r.routes[shard].isReady {
-		r.routes[shard].isAwaited, r.routes[shard].silentTicks = false, 0
+		route := &r.routes[shard]
+		route.isAwaited, route.silentTicks, route.unwatchedAckCount = false, 0, 0
 	}
 }
 
