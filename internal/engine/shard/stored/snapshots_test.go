@@ -1,6 +1,13 @@
 package stored
 
-import "github.com/stretchr/testify/require"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
 
 func TestSnapshotAndRestoreBodiesMatchGoldenBytes(t *testing.T) {
 	require.Equal(t, "\x05\x01"+string(codec.Marshal(&sampleTxn)), string(codec.Marshal(&Cut{Timeout: 5, IncludedTxns: []model.TxnID{sampleTxn}})))
