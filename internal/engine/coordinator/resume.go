@@ -143,7 +143,7 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	case reply.Outcome == model.OutcomeCommitted:
 		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
 		return
-	case reply.Outcome != wire.OutcomeClaimed:
+	case reply.Outcome != wire.OutcomeClaimed, reply.Token == 0 && d.hasWritesOn(r, reply.Shard):
 		d.txns.failResume(txn, makeRefusedClaimEnding(reply.Shard))
 		return
 	}
@@ -161,6 +161,11 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	} else if reply.Shard == r.primary {
 		d.sendClaims(txn, selectAllShards)
 	}
+}
+
+// hasWritesOn reports whether the interrupted commit writes to shard. That shard has ended the locks only if it has aborted.
+func (d *resumeDriver) hasWritesOn(r *resumption, shard model.ShardID) bool {
+	return r.isCommit && slices.ContainsFunc(r.call.GetWrites(), func(write *pb.Write) bool { return d.routes.findShard(write.GetKey()) == shard })
 }
 
 func (d *resumeDriver) finishResume(txn *transaction) {

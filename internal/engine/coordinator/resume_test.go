@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 func TestInvalidResumeIsReportedAtTheNextCall(t *testing.T) {
@@ -40,4 +41,21 @@ func TestInvalidResumeIsReportedAtTheNextCall(t *testing.T) {
 		require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, replies[1].GetOutcome())
 		require.Zero(t, c.GetOpenCount())
 	}
+}
+
+func TestResumedCommitWhoseWrittenShardHasAbortedIsNotInvalid(t *testing.T) {
+	var grants grantLog
+	id, call := model.TxnID{Sequence: 1}, &pb.Call{Operation: pb.Operation_OPERATION_COMMIT, Begin: true, Age: 1}
+	for _, key := range []string{"{0}key", "{1}key"} {
+		grants.appendGrant(loggedGrant{key: []byte(key), mode: model.Exclusive, token: 1, epoch: 1})
+		call.Writes = append(call.Writes, &pb.Write{Key: []byte(key)})
+	}
+	call.Resume = &pb.Resume{TxnId: id.String(), Generation: 1, State: grants.encoded}
+	var outcome pb.Outcome
+	c := newTestCoordinator()
+	c.OpenSession(func(reply *pb.Reply) { outcome = reply.GetOutcome() }).HandleCall(call)
+	owner := c.txns.find(id).owner
+	c.handleClaimReply(&wire.ClaimReply{Txn: id, Owner: owner, Shard: 0, Epoch: 1, Token: 1})
+	c.handleClaimReply(&wire.ClaimReply{Txn: id, Owner: owner, Shard: 1, Epoch: 1})
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, outcome)
 }
