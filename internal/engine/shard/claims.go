@@ -6,6 +6,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // claimKeeper lets a transaction continue in a new epoch, under a new owner, or both. Every step may be repeated.
@@ -24,6 +25,9 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	if restrictions.isReplaced(claim.Txn, claim.Owner) {
 		k.sendReply(claim, wire.ClaimReply{Outcome: wire.OutcomeNotOwner})
 		return
+	}
+	if claim.Owner.Generation > 0 {
+		k.env.recorder.append(eventlog.Record{Type: eventlog.Resume, Txn: claim.Txn, Request: claim.Owner.Coordinator})
 	}
 	mayBeRevoked := restrictions.mayBeRevoked(claim.Txn) && !seededbug.IsActive(seededbug.ReclaimRevoked)
 	if claim.HeldEpoch != 0 {

@@ -78,7 +78,7 @@ func (d *recordDecoder) decodeRecord(record *Record) bool {
 		d.shard = model.ShardID(d.readUvarint32())
 	}
 	*record = Record{}
-	record.Type, record.Shard = Type(tag&typeMask), d.shard
+	record.Type, record.Shard = Type((tag-1)&typeMask+1), d.shard
 	record.Timestamp = d.timestamp
 	record.WallTime = d.wallTime
 	record.Monotonic = d.monotonic

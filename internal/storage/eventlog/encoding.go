@@ -10,7 +10,7 @@ import (
 
 // The first byte of a record is its Type and these flags.
 const (
-	typeMask      = 0x0f
+	typeMask      = 0x0f // No Type is 0, so 0 stands for 16.
 	flagSameTxn   = 0x10 // Txn is that of the previous compact record
 	flagSameShard = 0x20
 	flagNextTick  = 0x40 // Timestamp is the previous one plus 1, and the clock readings are unchanged
@@ -94,7 +94,7 @@ func (r *generalFields) codeOptionalFields(c *codec.Codec) {
 
 // appendRecord appends the encoding of record to buffer.
 func (s *deltaState) appendRecord(buffer []byte, record *Record) []byte {
-	tagIndex, tag := len(buffer), byte(record.Type)
+	tagIndex, tag := len(buffer), byte(record.Type)&typeMask
 	buffer = append(buffer, 0)
 	if record.Timestamp == s.timestamp+1 && record.WallTime == s.wallTime && record.Monotonic == s.monotonic {
 		tag |= flagNextTick

@@ -65,6 +65,8 @@ const (
 	Promote
 	// Cancel (Txn): an operator asked the coordinator on this loop to cancel Txn. Shard is 0.
 	Cancel
+	// Resume (Txn, Request): the coordinator whose ID is Request claims Txn from an earlier one.
+	Resume
 )
 
 // Record is one event.

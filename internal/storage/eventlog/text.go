@@ -3,16 +3,18 @@ package eventlog
 import (
 	"fmt"
 	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 var typeNames = [...]string{
 	TableOpen: "table_open", TableClose: "table_close", Wait: "wait", Grant: "grant", Withdraw: "withdraw",
 	Release: "release", Prepare: "prepare", Pin: "pin", Unpin: "unpin", Abort: "abort", Fence: "fence",
-	Unfence: "unfence", Certify: "certify", Promote: "promote", Cancel: "cancel",
+	Unfence: "unfence", Certify: "certify", Promote: "promote", Cancel: "cancel", Resume: "resume",
 }
 
 // This fails to compile if a Type does not fit in the first byte of a record.
-const _ = uint(typeMask + 1 - len(typeNames))
+const _ = uint(typeMask + 2 - len(typeNames))
 
 func (t Type) isDefined() bool { return t != 0 && int(t) < len(typeNames) }
 
@@ -69,6 +71,9 @@ func (r *Record) formatFields() string {
 			return "certificate=none"
 		}
 		return fmt.Sprintf("certificate=%s edges=%s", r.Certificate.ID, r.formatEdges())
+	case Resume:
+		node, _ := model.SplitCoordinatorID(r.Request)
+		return fmt.Sprintf("txn=%s coordinator_node=%d", r.Txn, node)
 	case Promote:
 		return request
 	default:

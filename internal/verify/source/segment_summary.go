@@ -18,6 +18,12 @@ type clockReadings struct {
 	reading   int64 // from getClockReading
 }
 
+// Resume is the content of a Resume record.
+type Resume struct {
+	Txn  model.TxnID
+	Node model.NodeID
+}
+
 // segmentSummary is what the survey keeps of one segment.
 type segmentSummary struct {
 	// RecordCount also limits the replay, in case a running node extends the file.
@@ -37,6 +43,7 @@ type segmentSummary struct {
 	Sampler          txnSampler
 	// CanceledTxns are those with a Cancel record.
 	CanceledTxns []model.TxnID
+	Resumes      []Resume
 	// FirstActivity holds, by node, the earliest Timestamp at which it is known to have run.
 	FirstActivity []model.Timestamp
 }
@@ -75,6 +82,9 @@ func (s *segmentSummary) summarizeRecord(record *eventlog.Record) {
 		s.observeActivity(GetCoordinatorNode(record.Txn), model.Timestamp(record.Txn.Sequence))
 	case record.Type == eventlog.TableOpen || record.Type == eventlog.TableClose:
 		s.TableRecords = append(s.TableRecords, *record)
+	case record.Type == eventlog.Resume:
+		node, _ := model.SplitCoordinatorID(record.Request)
+		s.Resumes = append(s.Resumes, Resume{record.Txn, node})
 	case record.Type == eventlog.Cancel:
 		s.CanceledTxns = append(s.CanceledTxns, record.Txn)
 	case record.Type == eventlog.Certify && record.Certificate != nil:

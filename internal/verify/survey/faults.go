@@ -56,14 +56,13 @@ type faultModel struct {
 type Scope struct {
 	Nodes  []model.NodeID
 	Shards []model.ShardID
-	// earliestBegin is the Timestamp at which the oldest transaction began, or 0.
-	earliestBegin int64
+	txns   []model.TxnID
 }
 
-// AddCoordinator adds the node that coordinates txn.
+// AddCoordinator adds the node on which txn began, and those on which it was resumed.
 func (s *Scope) AddCoordinator(txn model.TxnID) {
 	s.Nodes = appendUnique(s.Nodes, source.GetCoordinatorNode(txn))
-	s.earliestBegin = min(cmp.Or(s.earliestBegin, steady.MaxTime), int64(txn.Sequence))
+	s.txns = append(s.txns, txn)
 }
 
 // AddShard adds shard.
@@ -113,12 +112,15 @@ func (m *faultModel) findOutages(members Scope, period steady.Interval) (outages
 			outages = append(outages, outage)
 		}
 	}
-	resumeTime := m.findEarliestResume(members)
+	coordinators := slices.Clip(members.Nodes)
+	for _, txn := range members.txns {
+		coordinators = append(coordinators, m.survey.laterCoordinators[txn]...)
+	}
 	for _, f := range m.faults {
 		if !f.quorumOutage.Widen(m.clockTolerance).Overlaps(period) {
 			continue
 		}
-		if slices.ContainsFunc(members.Nodes, f.affectsNode) || resumeTime <= min(f.End, period.End) {
+		if slices.ContainsFunc(coordinators, f.affectsNode) {
 			addOutage(f.Widen(m.clockTolerance))
 		}
 		for _, shard := range members.Shards {
@@ -126,18 +128,6 @@ func (m *faultModel) findOutages(members Scope, period steady.Interval) (outages
 		}
 	}
 	return outages
-}
-
-// findEarliestResume returns when a fault may first have moved a transaction of members to another coordinator.
-// No record names that node, so any later fault may affect it.
-func (m *faultModel) findEarliestResume(members Scope) int64 {
-	earliest := int64(2 * steady.MaxTime)
-	for _, f := range m.faults {
-		if members.earliestBegin <= f.End+m.clockTolerance && slices.ContainsFunc(members.Nodes, f.affectsNode) {
-			earliest = min(earliest, f.Start)
-		}
-	}
-	return earliest
 }
 
 func (m *faultModel) IsAffected(members Scope, period steady.Interval) bool {

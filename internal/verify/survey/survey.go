@@ -25,6 +25,8 @@ type Survey struct {
 	losses []loss
 	// CanceledTxns were canceled by an operator.
 	CanceledTxns map[model.TxnID]bool
+	// laterCoordinators has the nodes on which each transaction was resumed.
+	laterCoordinators map[model.TxnID][]model.NodeID
 	// horizon is the Timestamp up to which the logs of running nodes are complete.
 	horizon model.Timestamp
 	// End is the record, or clean close, with the latest steady time.
@@ -58,11 +60,14 @@ func ReadInput(ctx context.Context, input *source.Input, found *findings.Collect
 }
 
 func (s *Survey) mergeSegmentSummaries() {
-	s.CanceledTxns = make(map[model.TxnID]bool)
+	s.CanceledTxns, s.laterCoordinators = make(map[model.TxnID]bool), make(map[model.TxnID][]model.NodeID)
 	for _, summary := range s.Input.ListSegments() {
 		s.RecordCount += summary.RecordCount
 		for _, txn := range summary.CanceledTxns {
 			s.CanceledTxns[txn] = true
+		}
+		for _, resume := range summary.Resumes {
+			s.laterCoordinators[resume.Txn] = appendUnique(s.laterCoordinators[resume.Txn], resume.Node)
 		}
 		if summary.IsOutOfOrder {
 			s.findings.Add(findings.NewViolation(report.P2, nil, "the records of segment %q are not in timestamp order", summary.Path))
