@@ -30,7 +30,7 @@ func checkEachFault(t *testing.T, kinds []Kind, extraFlags string) {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()
-			arguments := append(strings.Fields("chaos --nodes 3 --shards 9 --seed 1 --json --rate 300 --duration 2s "+
+			arguments := append(strings.Fields("chaos --nodes 3 --shards 9 --seed 1 --json --rate 300 --duration 2s --snapshot-interval 200ms --listing-rate 10 "+
 				"--param hold=300ms,mean_wait=20ms,depth=10,cycle_share=0.05 --fault-interval 400ms --fault-duration 2s "+extraFlags),
 				"--faults", string(kind), "--data-dir", directory)
 			result := clustertest.RunCommand(t, arguments...)
@@ -42,6 +42,7 @@ func checkEachFault(t *testing.T, kinds []Kind, extraFlags string) {
 			assert.Positive(t, report.Kinds[string(kind)].Count)
 			assert.Positive(t, report.DeadlockAborts)
 			assert.Positive(t, report.KeysReadBack)
+			assert.Positive(t, report.Snapshots)
 			assert.Equal(t, 2, clustertest.RunCommand(t, arguments...).ExitStatus, "an existing cluster must be refused")
 		})
 	}

@@ -31,7 +31,7 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, progress
 	if err != nil {
 		return Totals{}, err
 	}
-	defer os.RemoveAll(directory)
+	defer func() { _ = os.RemoveAll(directory) }()
 	files := &rowFiles{directory: directory, progress: progress}
 	progress.startStep("reading rows")
 	if err := writePartitions(ctx, input, files); err != nil {
