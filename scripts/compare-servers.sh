@@ -36,13 +36,13 @@ run_mongodb_command() {
 	"$peerbench" mongodb-admin "mongodb://127.0.0.1:$1/?directConnection=true" "$(jq -cn "$2")"
 }
 
-# start_replica_set NAME ROLE_FLAG FIRST_PORT starts three members.
+# start_replica_set NAME ROLE_FLAG FIRST_PORT starts three members. They share a machine, so each gets 2 applier threads, not 16.
 start_replica_set() {
 	local member_port
 	for member_port in $(seq "$3" $(($3 + 2))); do
 		mkdir "$directory/$member_port"
 		start_process mongod "$2" --replSet "$1" --port "$member_port" --dbpath "$directory/$member_port" \
-			--wiredTigerCacheSizeGB 1 --oplogSize 1024 "${mongodb_flags[@]}"
+			--wiredTigerCacheSizeGB 1 --oplogSize 1024 --setParameter replWriterThreadCount=2 "${mongodb_flags[@]}"
 	done
 	wait_until run_mongodb_command "$3" "{replSetInitiate: {_id: \"$1\", members: [range(3) | {_id: ., host: \"127.0.0.1:\\($3 + .)\"}]}}"
 }
@@ -52,8 +52,9 @@ start_mongodb() {
 	local shard_count=${MONGODB_SHARDS:-2} index collection='"edgechase.balances"'
 	local mongodb_flags=(--bind_ip 127.0.0.1 --nounixsocket --quiet --slowms 60000 --networkMessageCompressors disabled
 		--setParameter diagnosticDataCollectionEnabled=false)
-	export GLIBC_TUNABLES=glibc.pthread.rseq=0 # Enables the per-CPU caches of its allocator.
-	stop_signal=KILL                           # An orderly shutdown takes 15 s.
+	# This enables the allocator's per-CPU caches, with which MongoDB does not start on Linux 6.19 or later.
+	printf '6.19\n%s\n' "$(uname -r)" | sort --version-sort --check=quiet || export GLIBC_TUNABLES=glibc.pthread.rseq=0
+	stop_signal=KILL # An orderly shutdown takes 15 s.
 	start_replica_set config --configsvr $((port + 1))
 	for ((index = 0; index < shard_count; index++)); do
 		start_replica_set "shard$index" --shardsvr $((port + 4 + 3 * index))

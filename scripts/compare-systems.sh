@@ -120,11 +120,10 @@ measure_cpu() {
 
 # measure_rings CONDITION SIZE [FLAGS...] runs 10 rings a second, or fewer if they are long. Aborted members are retried.
 measure_rings() {
-	local history=$directory/rings.history
-	local load=(interactive $(($2 + 40)) --workload rings --param "size=$2" --param "table=rings$2"
-		--rate $(($2 < 10 ? $2 * 10 : 100)) --duration "$((load_seconds - 1))s" --history "$history")
-	run_bench "${load[@]}" # Creates the rows.
-	run_bench "${load[@]}"
+	local history=$directory/rings.history rate=$(($2 < 10 ? $2 * 10 : 100))
+	local load=(interactive $(($2 + 40)) --workload rings --param "size=$2" --param "table=rings$2" "${@:3}")
+	run_bench "${load[@]}" --rate $((rate * load_seconds)) --duration 1s # Creates the rows.
+	run_bench "${load[@]}" --rate "$rate" --duration "${load_seconds}s" --history "$history"
 	"$edgechase" history "$history" | jq -rs --arg name "$target $1 $2-cycle" '
 		def summarize: map(. / 100 | round / 10) | sort | "p50 \(.[length / 2 | floor]) max \(.[-1]) ms";
 		# A ring closes when the last of its members first requests its second row.
@@ -145,6 +144,7 @@ measure_cycles() {
 	for size in ${RING_SIZES-2 6 50}; do
 		measure_rings idle "$size"
 	done
+	measure_rings late-close 2 --param close_delay=20ms
 }
 
 # measure_queued_cycles must be the last measure, because it leaves 300 waiters on a row. MongoDB has no waiters.
