@@ -42,6 +42,8 @@ type Store interface {
 	// OpenReplica returns the shard's data as of its last durable checkpoint or
 	// import, and the metadata stored with it; nil if there was none.
 	OpenReplica(shard model.ShardID) (replica Replica, metadata []byte)
+	// HasSpaceForReplica reports whether the disk is far enough from full to take another replica.
+	HasSpaceForReplica() bool
 }
 
 // Rows is the data of one replica: user rows, and ordered system records in a

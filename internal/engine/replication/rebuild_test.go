@@ -85,6 +85,16 @@ func TestRebuildStaysInTheZoneOfTheDeadNode(t *testing.T) {
 	require.EqualValues(t, 12, c.getNode(4).host.GetStats().Replicas)
 }
 
+func TestNodeWithoutFreeSpaceGetsNoReplica(t *testing.T) {
+	c := newRebuildingCluster(t, "aaaa", 1)
+	c.getNode(4).disk.rows.IsNearlyFull = true
+	c.getNode(3).crash()
+	c.runFor(3 * rebuildDelay)
+	require.Zero(t, c.sumStats().RebuildsStarted)
+	c.getNode(4).disk.rows.IsNearlyFull = false
+	c.waitUntilReplaced(3)
+}
+
 func TestLostZoneIsReplacedAndUsedAgainAfterItsReturn(t *testing.T) {
 	c := newRebuildingCluster(t, "abcabc", 12)
 	c.getNode(1).crash()

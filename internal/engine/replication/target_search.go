@@ -92,7 +92,8 @@ func (s *targetSearch) selectTarget() model.NodeID {
 // handleTargetQuery answers only if this node can take a replica.
 func (s *slot) handleTargetQuery(from model.NodeID, _ *targetQuery) {
 	env := s.env
-	if node, isListed := env.cluster.FindNode(env.self); isListed && !node.IsDrained && !env.isDraining && !env.syncs.isStalled() {
+	isDiskUsable := !env.syncs.isStalled() && s.options.Store.HasSpaceForReplica()
+	if node, isListed := env.cluster.FindNode(env.self); isListed && !node.IsDrained && !env.isDraining && isDiskUsable {
 		env.sendMessage(from, s.shard, &targetOffer{ReplicaCount: len(s.replicas.open) * env.context.LoopCount})
 	}
 }

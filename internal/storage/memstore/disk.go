@@ -26,6 +26,9 @@ type Options struct {
 
 // Disk is the durable state of one node. It outlives the node's processes.
 type Disk struct {
+	// IsNearlyFull only affects Handle.HasSpaceForReplica.
+	IsNearlyFull bool
+
 	logs          map[model.ShardID]*shardLog
 	images        map[model.ShardID]image
 	defects       map[model.ShardID]*defects
@@ -137,3 +140,6 @@ func (h *Handle) scheduleCompletion(queue *completionQueue) {
 		}
 	})
 }
+
+// HasSpaceForReplica implements storage.Store.
+func (h *Handle) HasSpaceForReplica() bool { return !h.disk.IsNearlyFull }

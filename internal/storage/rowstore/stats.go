@@ -3,6 +3,8 @@ package rowstore
 import (
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
@@ -28,10 +30,19 @@ func (s *Store) GetStats() Stats {
 	}
 }
 
+// HasSpaceForReplica keeps a reserve for the logs, and a part of the store's size for compactions and the copies in progress.
+func (h *handle) HasSpaceForReplica() bool {
+	const reserveBytes, sizeDivisor = 1 << 30, 4
+	return h.store.freeBytes.Load() >= reserveBytes+h.store.diskBytes.Load()/sizeDivisor
+}
+
 // sampleMetrics blocks for as long as a write of the manifest does.
 func (s *Store) sampleMetrics() {
 	metrics := s.database.Metrics()
 	s.diskBytes.Store(int64(metrics.DiskSpaceUsage()))
+	if usage, err := vfs.Default.GetDiskUsage(s.options.Directory); err == nil { // Otherwise the last sample stays.
+		s.freeBytes.Store(int64(usage.AvailBytes))
+	}
 	s.compactedBytes.Store(metrics.Total().TableBytesCompacted)
 	s.compactionLimiter.SetLimit(computeCompactionRate(int(metrics.Levels[0].Sublevels)))
 }

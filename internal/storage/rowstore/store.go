@@ -51,6 +51,7 @@ type Store struct {
 
 	damage                   damageRegistry
 	diskBytes                atomic.Int64
+	freeBytes                atomic.Int64
 	compactedBytes           atomic.Uint64
 	monitor                  diskio.Monitor
 	isRunning                atomic.Bool
