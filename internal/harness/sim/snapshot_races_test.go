@@ -58,20 +58,20 @@ func TestSnapshotWaitsForACommitThatPrecedesAnAcknowledgedOne(t *testing.T) {
 	})
 }
 
-func TestNoLockIsReclaimedAfterASnapshot(t *testing.T) {
-	runScript(t, func(s *script) {
-		first, request := s.overwriteReleasedRead()
-		claims := s.withholdMessages(coordinatorNode, anyNode, "*wire.Claim ")
-		heal := s.startFault((*faultInjector).crashNode, 2)
-		claims.waitForMessages(1)
-		heal()
-		s.runFor(time.Second)
-		s.requireSnapshot(s.beginSnapshot(s.getNode(5), "", snapshotKeys), "{0}a")
-		claims.deliverMessages()
-		s.runFor(settleTime)
-		request.deliverMessages()
-		s.requireOutcome(model.OutcomeLockLost, first)
-	})
+func TestNoLockIsReclaimedAfterASnapshot(t *testing.T) { runScript(t, runClaimAfterSnapshot) }
+
+func runClaimAfterSnapshot(s *script) {
+	first, request := s.overwriteReleasedRead()
+	claims := s.withholdMessages(coordinatorNode, anyNode, "*wire.Claim ")
+	heal := s.startFault((*faultInjector).crashNode, 2)
+	claims.waitForMessages(1)
+	heal()
+	s.runFor(time.Second)
+	s.requireSnapshot(s.beginSnapshot(s.getNode(5), "", snapshotKeys), "{0}a")
+	claims.deliverMessages()
+	s.runFor(settleTime)
+	request.deliverMessages()
+	s.requireOutcome(model.OutcomeLockLost, first)
 }
 
 func TestCommitDoesNotStartBetweenTheHoldsOfTwoShards(t *testing.T) {
