@@ -4,6 +4,10 @@ package deadlock
 // skips members at regular intervals, as a jump does. The pins check every edge.
 const maxRoutedHops = 16
 
+// maxEarlyFenceDelay is the expectedDelay of the largest plan whose fences overlap its
+// probes. Those of a larger one wait for the resolutionQueue, which paces them.
+const maxEarlyFenceDelay = 64 * expectedDurationPerEntry
+
 func (p *routedProbe) deliver(d *Detector) {
 	count, index := len(p.members), int(p.index)
 	if count < 2 || index > count {
@@ -24,6 +28,9 @@ func (p *routedProbe) deliver(d *Detector) {
 	}
 	if index == 0 {
 		d.presumeVictim(wait, min(p.expectedDelay, maxExpectedDuration))
+		if len(wait.HeldShards) > 1 && p.expectedDelay <= maxEarlyFenceDelay {
+			d.requestFences(wait)
+		}
 	}
 	nextIndex := min(index+(count+maxRoutedHops-1)/maxRoutedHops, count)
 	d.send(p.members[nextIndex%count].shard, &routedProbe{members: p.members, index: uint32(nextIndex)})

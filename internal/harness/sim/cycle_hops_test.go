@@ -135,3 +135,23 @@ func TestResolverRepeatsALostEarlyFenceRequest(t *testing.T) {
 		s.requireOutcome(model.OutcomeCommitted, survivor)
 	}, useOneFastLoop)
 }
+
+func TestSmallPlanFencesItsVictimsBeforeTheirProbesReturn(t *testing.T) {
+	runScript(t, func(s *script) {
+		returns := s.withholdMessages(anyNode, anyNode, "index:2 expectedDelay")
+		writer, readers := s.beginHolding(1, exclusive, "{0}m"), s.beginReaders(6, "{1}r")
+		for _, reader := range readers {
+			s.acquireLocks(reader, shared, "{2}r", "{3}r", "{4}r", "{5}r") // too many shards for a hint
+			reader.lockAndCommit("{0}m")
+		}
+		s.runFor(settleTime)
+		writer.lockAndCommit("{1}r")
+		returns.waitForMessages(len(readers) - maxUnplannedVictims)
+		s.runFor(settleTime)
+		require.Len(s.t, s.locks.tables[2].fences, len(returns.messages))
+		s.requireVictimCount(len(readers) - len(returns.messages))
+		returns.deliverMessages()
+		s.requireOutcome(model.OutcomeDeadlock, readers...)
+		s.requireOutcome(model.OutcomeCommitted, writer)
+	})
+}
