@@ -34,6 +34,25 @@ Fences now end when the pins do: the return, the candidate and the pins also tak
 A sweep's victim gets its fences when its probe starts, which overlaps two of their four hops with that probe's lap. Plans of more than 64
 holders and waits do not, because thousands of fences would bypass the resolution queue.
 
+## Real processes
+
+adbfffb against 3215152, three alternated runs on an otherwise idle 32-core machine; `verify` passed on all. The first two rows have seven nodes and 100 shards
+behind a TCP proxy that adds 4.6 ms to each round trip. The last has five nodes and 400 shards on loopback.
+
+| | Lifetime p50, ms: before; after | p99 | Decide p50 | Messages per wait | Bytes per wait | CPU per commit, µs |
+|---|---|---|---|---|---|---|
+| `gollard`, 10,000/s | 22.8-23.6; **18.3-20.0** | 58-63; 50-65 | 11.7-11.9; 6.6-7.3 | 1.97-2.07; 1.87-2.03 | 123-140; 164-180 | 1,354-1,384; 1,358-1,395 |
+| Fenced simultaneous rings of 2 | 24.6-24.9; **19.6-20.0** | 41-43; 37-38 | 11.7-12.0; 7.2-7.8 | 7.18; 6.87 | 449; 497 | |
+| `gollard`, 120,000/s | 5.8-12.8; 4.7-6.2 | 27-89; 21-29 | 3.9-8.1; 3.0-3.9 | 2.11-2.90; 2.06-2.12 | 152-273; 201-214 | 167-176; 173-174 |
+
+The rings' two release hops take 5.5 ms, so they last 3.6 real round trips, or 4.3 times the added delay. Hints add about a third to the detector's bytes.
+
+At peak the ranges overlap, and follow the time that the virtual CPUs waited for their host (2 to 35 s). The p99 target of 8 ms is missed, and fewer hops cannot meet it:
+a hop takes about 0.3 ms there, while deciding has a p99 of 11-17 ms. That phase waits for Raft and event log syncs on a disk that five nodes share; it was not profiled again.
+
+The sweeps' early fences were not timed. Sweeps found 16% of the victims in one instrumented run, on an overloaded machine, and took about five times as long to detect
+a fenced cycle as probes did. They are therefore the likely cause of the detect p99 of 35-46 ms behind the proxy.
+
 ## Not built
 
 | Option | Gain | Why not |
