@@ -73,3 +73,37 @@ skewed case; 64 and 256 gained nothing under the final rule.
 A lock timeout does not collapse a row, because a granted wait keeps it. A context deadline does: every grant comes just before the
 cancel. Late entrants are moved to the back rather than failed, so no new outcome exists and an idle row still serves them.
 Real: 84 commits/s on a row with 10 ms holds, against 0-2.
+
+A late entrant first stayed last for good. A deadline hint ends no wait, so it starved while the row had any other waiter. It now advances like the other classes.
+
+## Loads that broke the gate's assumptions
+
+An independent check changed only the keys of two loads. *Stall* is 5 reads and a write on 1,200 rows at 2,500/s, with one row held for 3 s.
+*Burst* is 12,000 clients that lock 3 of 8,000 rows. Real commits/s, one run each:
+
+| Variant | Before | After | Cause |
+|---|---|---|---|
+| Stall, a private `order/N` row first | About 60, no recovery | Recovers in 1 s | No first request ever waited, so there was no entrant. |
+| Stall, UUID keys | About 100, no recovery | Recovers in 1 s | `a`, `fe`, `bdc` were tables, each with too few samples. |
+| Burst, keys `name@example.com/balance` | 200 | 17,000 | A gate per row. |
+| Burst, keys `cus_XYZ` | 110 | 20,000 | The same. |
+
+Waits for the first row of a later table are not simply counted as entrants: entrants are exempt from the limit, which would remove the gate from two tables
+locked in opposite orders. They are evidence only while others are blocked *after* a grant there. Counting any other blocked holder instead
+let chains across two tables close the gate. Sampling by lock position would also cover a private first row in the contended table itself. It was not
+built, because chains whose members take different numbers of locks look the same.
+
+Giving a name a gate only after 8 distinct keys would put all small tables behind one gate, and on a large cluster every table is small for one loop.
+So unconfirmed names share a gate only while there are many.
+
+### Think times
+
+Growth of 40% per 10 ms assumes that conflicts show within a few ticks. Model, 12,000 clients at once, commits/s in the eighth second:
+
+| Longest step while locks are being taken | Private row and 3 of 8,000, 10 ms per lock | The same, 30 ms | 5 reads and a write on 1,000, 10 ms | The same, 30 ms |
+|---|---|---|---|---|
+| 10 ms | 43 | 19 | 87 | 39 |
+| 50 ms | 10,433 | 100 | 1,209 | 130 |
+| **100 ms** | 15,026 | 7,316 | 1,117 | 67 |
+
+The third load's best is about 1,200, and the fourth is not rescued. The healthy mixes' mean delay rose from 22-37 µs to 29-58 µs.

@@ -130,7 +130,7 @@ func (g *gate) runTick() {
 		g.adjustLimit(computeCongestion(g.meanBlockerCount, g.meanRunnerCount))
 		g.openIfIdle()
 	} else if len(g.delayed) > 0 {
-		g.slowStart.raiseLimit()
+		g.slowStart.raiseLimit(g.clock.Now(), g.getRoundTime())
 	}
 	g.admitDelayed()
 	g.isTicking, g.commitsSinceTick = g.needsTicks(), 0

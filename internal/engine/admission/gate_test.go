@@ -142,3 +142,26 @@ func TestSlowStartAdmitsAHealthyBurst(t *testing.T) {
 	f.runFor(200 * time.Millisecond)
 	require.Zero(t, f.GetStats().DelayedTransactions)
 }
+
+func TestSlowStartStopsABurstWithThinkTimes(t *testing.T) {
+	const lockCount, thinkTime = 25, 8 * time.Millisecond
+	f := newFixture()
+	f.startTxns(3000, func(ticket *Ticket) {
+		for index := range time.Duration(lockCount) {
+			f.context.Schedule(index*thinkTime, func() { ticket.ReportGrant(false) })
+		}
+		f.context.Schedule(lockCount*thinkTime, func() { blockQueue(ticket) })
+	})
+	f.runFor(time.Second)
+	require.Greater(t, f.GetStats().DelayedTransactions, uint64(2950))
+}
+
+func TestSlowStartAdmitsABarrierWhoseMembersTakeSeveralLocks(t *testing.T) {
+	f := newFixture()
+	f.startTxns(3000, func(ticket *Ticket) {
+		ticket.ReportGrant(false)
+		f.context.Schedule(2*time.Millisecond, func() { ticket.ReportGrant(false) })
+	})
+	f.runFor(400 * time.Millisecond)
+	require.Zero(t, f.GetStats().DelayedTransactions)
+}

@@ -4,16 +4,18 @@ import "time"
 
 const (
 	minSlowStartLimit = 8
-	// slowStartGrowthPerTick admits a burst of any size about as fast as an event loop can start it.
-	slowStartGrowthPerTick = 1.4
-	slowStartHalfLife      = 2 * time.Second
+	// slowStartGrowth, once per tick, admits a burst of any size about as fast as an event loop can start it.
+	slowStartGrowth   = 1.4
+	slowStartHalfLife = 2 * time.Second
 )
 
 // slowStart bounds how fast the number of transactions at an open gate can rise above its recent peak. Transactions
 // that read first conflict only at their last lock, and a whole burst would have been admitted by then.
 type slowStart struct {
-	limit     int
-	lastDecay time.Duration
+	limit                int
+	lastDecay, lastRaise time.Duration
+	// lastFurtherGrant is when a transaction that held a lock was last granted another without a wait.
+	lastFurtherGrant time.Duration
 }
 
 func (s *slowStart) hasCapacity(admittedCount int, now time.Duration) bool {
@@ -23,4 +25,10 @@ func (s *slowStart) hasCapacity(admittedCount int, now time.Duration) bool {
 	return admittedCount < s.limit
 }
 
-func (s *slowStart) raiseLimit() { s.limit = int(float64(s.limit) * slowStartGrowthPerTick) }
+// raiseLimit runs at each tick with a delayed transaction. While the admitted ones are still taking locks, their conflicts
+// show only after about roundTime, so the limit rises once in that time. Members of a barrier or chain have stopped taking locks.
+func (s *slowStart) raiseLimit(now, roundTime time.Duration) {
+	if now-s.lastFurtherGrant >= tickInterval || now-s.lastRaise >= roundTime {
+		s.limit, s.lastRaise = int(float64(s.limit)*slowStartGrowth), now
+	}
+}

@@ -110,6 +110,9 @@ func (t *Ticket) recordAnswer() {
 
 // ReportGrant reports a grant. hasQueue means that others still wait for the row.
 func (t *Ticket) ReportGrant(hasQueue bool) {
+	if t.isAnswered && t.activity == activityRunning {
+		t.gate.slowStart.lastFurtherGrant = t.gate.clock.Now()
+	}
 	t.holdsQueuedRow = t.holdsQueuedRow || hasQueue
 	if t.activity != activityRunning {
 		t.setActivity(activityRunning)
