@@ -107,3 +107,5 @@ Growth of 40% per 10 ms assumes that conflicts show within a few ticks. Model, 1
 | **100 ms** | 15,026 | 7,316 | 1,117 | 67 |
 
 The third load's best is about 1,200, and the fourth is not rescued. The healthy mixes' mean delay rose from 22-37 µs to 29-58 µs.
+Real: 6,000 clients with 5 reads, a write and 20 ms per lock went from about 100 commits/s and 4,105 victims to about 800 after 4 s, and 80 victims.
+The burst with a private first row went from 120 to 14,000, but still collapsed in a run where the machine was short of CPU.
