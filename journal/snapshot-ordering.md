@@ -35,3 +35,6 @@ with an error, once all replicas of a shard have restarted or moved. The simulat
   10 million rows took 26.5 s. Growing the pages within one shard's run gave 7.5 and 11.8 s (one run each).
 - **Waiting for all of a shard's commits.** At that load a listing took 12.8 ms in the median, two commit calls. It now waits only for writers of its prefix,
   and without any it needs no Raft round.
+  That gave 6.7 ms for a prefix of about 250 rows (p99 45 ms, beside commit calls of 8.6 ms), which still misses the 5 ms target.
+- **Calling a resuming transaction not ordered.** Its previous owner may have released a read, so a snapshot had a successor of a commit that it lacked.
+  The model has no resume and missed it; the simulator found it. A coordinator now does not answer while a listed transaction resumes.

@@ -53,10 +53,14 @@ func (h *commitHolder) handleHold(from model.NodeID, request *wire.CommitHold) {
 	if _, isRepeated := h.holds[key]; isRepeated {
 		return
 	}
+	// Only the previous owner knew whether a resuming transaction is ordered. Without a reply, the snapshot tries again.
+	if slices.ContainsFunc(request.Txns, h.isResuming) {
+		return
+	}
 	var held []*transaction
 	request.Txns = slices.DeleteFunc(request.Txns, func(id model.TxnID) bool {
 		txn := h.txns.find(id)
-		if txn == nil || txn.order.isPassed {
+		if txn == nil || txn.order.isPassed || txn.isCommitting() && txn.order.tryPass() { // A resumed commit may be in the commitWindow.
 			return true
 		}
 		held = append(held, txn)
@@ -69,6 +73,11 @@ func (h *commitHolder) handleHold(from model.NodeID, request *wire.CommitHold) {
 		h.holds[key] = commitHold{held, h.context.Schedule(request.Duration, func() { h.endHold(key) })}
 	}
 	h.context.Send(from, wire.Route(request.Shard), &wire.CommitHoldReply{CommitHold: *request})
+}
+
+func (h *commitHolder) isResuming(id model.TxnID) bool {
+	txn := h.txns.find(id)
+	return txn != nil && txn.isResuming()
 }
 
 func (h *commitHolder) endHold(key holdKey) {

@@ -122,3 +122,25 @@ func TestHoldsLeaveMostOfTheTimeToTransactions(t *testing.T) {
 		require.Greater(s.t, undelayedCount, roundCount/2)
 	})
 }
+
+func TestSnapshotWaitsForAResumedCommitThatHasReleasedARead(t *testing.T) {
+	runScript(t, func(s *script) {
+		first := s.beginAttempt(s.getNode(coordinatorNode), 0)
+		first.enableResume()
+		s.waitUntil("the coordinator to accept clients", s.getNode(coordinatorNode).acceptsClients)
+		s.acquireLocks(first, shared, "{0}a")
+		s.acquireLocks(first, exclusive, "{1}b")
+		request := s.withholdMessages(coordinatorNode, anyNode, "route 1 *wire.CommitRequest")
+		first.commitAfter(0)
+		s.requireOutcome(model.OutcomeCommitted, s.beginWaiting("{0}a"))
+		claimReply := s.withholdMessages(2, 6, "*wire.ClaimReply")
+		first.resumeOn(s.getNode(6))
+		claimReply.waitForMessages(1)
+		reader := s.beginSnapshot(s.getNode(5), "", snapshotKeys)
+		s.runFor(settleTime)
+		claimReply.deliverMessages()
+		s.requireOutcome(model.OutcomeCommitted, first)
+		request.deliverMessages()
+		s.requireSnapshot(reader, snapshotKeys...)
+	})
+}
