@@ -109,12 +109,24 @@ func (p *Pipeline) deliverReply(encoded []byte) {
 	if !txn.isAwaitingReply() || txn.state.handle != handle {
 		return
 	}
-	p.reply.ResetVT()
-	if err := p.reply.UnmarshalVTUnsafe(encoded); err != nil {
+	reply, err := p.decodeReply(encoded)
+	if err != nil {
 		txn.state.stream.connection.close(fmt.Errorf("malformed reply: %w", err))
 		return
 	}
-	txn.handleReply(&p.reply)
+	txn.handleReply(reply)
+}
+
+// decodeReply returns a reply that points into encoded, unless it reports a failure. The
+// application may keep the error that is made from that, and later replies overwrite encoded.
+func (p *Pipeline) decodeReply(encoded []byte) (*pb.Reply, error) {
+	p.reply.ResetVT()
+	err := p.reply.UnmarshalVTUnsafe(encoded)
+	if outcome := p.reply.Outcome; outcome == pb.Outcome_OUTCOME_UNSPECIFIED || outcome == pb.Outcome_OUTCOME_COMMITTED {
+		return &p.reply, err
+	}
+	failure := new(pb.Reply)
+	return failure, failure.UnmarshalVT(encoded)
 }
 
 // failCalls ends the calls whose replies were lost with ended.

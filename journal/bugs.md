@@ -54,3 +54,4 @@
 | A node did not start after `corrupt-disk`, 56 minutes into a soak | Pebble's options file has no checksum, and a changed byte in one of two checked names is a plain error. The unit test sampled eight offsets. | `chaos`, seed 41, at b02381d | The file is removed before each start |
 | When an empty node joined at peak, two healthy nodes lost 15 shards (P9) | Two event loops stalled for over 600 ms, probably beside up to 20 snapshot exports each | Independent check of ad744dd | Exports are limited ([replica-recovery.md](replica-recovery.md#snapshot-exports-that-stalled-their-senders)) |
 | `status` exits with 1 for a lagging replica just after a planned leader move | A new leader learns only at a later tick that its followers are current | The same check | **Open** |
+| `verify` reported P2 violations on a starved host: a `DEADLOCK` error named a garbled certificate | The strings in an `AsyncTxn`'s error pointed into the pipeline's reused buffer, also in the first release. Reading the store and `verify` for a cause found nothing; the finding's text named it at once. | `dense-60000-on-1000` (103 findings) and a soak (56) | A failure reply is decoded into its own memory |
