@@ -36,13 +36,13 @@ run_mongodb_command() {
 	"$peerbench" mongodb-admin "mongodb://127.0.0.1:$1/?directConnection=true" "$(jq -cn "$2")"
 }
 
-# start_replica_set NAME ROLE_FLAG FIRST_PORT starts three members. They share a machine, so each gets 2 applier threads, not 16.
+# start_replica_set NAME ROLE_FLAG FIRST_PORT starts three members.
 start_replica_set() {
 	local member_port
 	for member_port in $(seq "$3" $(($3 + 2))); do
 		mkdir "$directory/$member_port"
 		start_process mongod "$2" --replSet "$1" --port "$member_port" --dbpath "$directory/$member_port" \
-			--wiredTigerCacheSizeGB 1 --oplogSize 1024 --setParameter replWriterThreadCount=2 "${mongodb_flags[@]}"
+			--wiredTigerCacheSizeGB 1 --oplogSize 1024 "${mongodb_flags[@]}"
 	done
 	wait_until run_mongodb_command "$3" "{replSetInitiate: {_id: \"$1\", members: [range(3) | {_id: ., host: \"127.0.0.1:\\($3 + .)\"}]}}"
 }
