@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -11,25 +10,43 @@ import (
 
 // Lock acquires or upgrades the locks on distinct keys, and reads their committed rows.
 func (t *AsyncTxn) Lock(keys []string, mode LockMode, option LockOption) {
-	if option.isLimited() {
-		t.state.watchdog = startWatchdog(option, t.postExpiry)
-	}
-	t.sendLock(keys, mode)
+	t.startLock(keys, newLockRequest(keys, mode), option)
 }
 
-func (t *AsyncTxn) sendLock(keys []string, mode LockMode) {
+// LockInOrder is Lock with one mode for each key. It acquires the locks in the order of keys.
+func (t *AsyncTxn) LockInOrder(keys []string, modes []LockMode, option LockOption) {
+	request := newLockRequest(keys, Shared)
+	request.call.Operation = pb.Operation_OPERATION_LOCK_IN_ORDER
+	for _, mode := range modes {
+		request.call.Exclusive = append(request.call.Exclusive, mode == Exclusive)
+	}
+	t.startLock(keys, request, option)
+}
+
+func (t *AsyncTxn) startLock(keys []string, request *request, option LockOption) {
+	defer request.release()
 	if err := cmp.Or(t.state.err, t.getCanceledError(), checkKeys(keys)); err != nil {
 		t.postEnd(err)
 		return
 	}
-	request := newLockRequest(keys, mode)
-	defer request.release()
-	t.state.setLimit(&request.call)
 	t.keyCount = len(keys)
+	t.startLockingCall(&request.call, keys[0], option)
+}
+
+// startLockingCall sends a call that takes locks. If it is the first, routingKey selects the node.
+func (t *AsyncTxn) startLockingCall(call *pb.Call, routingKey string, option LockOption) {
+	if option.isLimited() {
+		t.state.watchdog = startWatchdog(option, t.postExpiry)
+	}
+	t.sendLockingCall(call, routingKey)
+}
+
+func (t *AsyncTxn) sendLockingCall(call *pb.Call, routingKey string) {
+	t.state.setLimit(call)
 	if t.state.stream != nil {
-		t.sendCall(&request.call)
-	} else if !t.sendFirstCall(&request.call, keys[0]) {
-		t.waitForNode(slices.Clone(keys), mode)
+		t.sendCall(call)
+	} else if !t.sendFirstCall(call, routingKey) {
+		t.waitForNode(call.CloneVT(), routingKey)
 	}
 	if bound := t.state.stream; bound != nil {
 		t.state.watchdog.setStream(bound)
@@ -60,7 +77,7 @@ func (t *AsyncTxn) sendFirstCall(call *pb.Call, firstKey string) bool {
 	}
 	t.keepCall(call)
 	t.state.stream = chosen
-	t.state.handle = call.Handle
+	t.state.handle, t.state.reservedSequence = call.Handle, call.TxnSequence
 	t.awaited = call.Operation
 	return true
 }
@@ -75,13 +92,13 @@ func (t *AsyncTxn) sendWithNewHandle(target *stream, call *pb.Call) (isSent bool
 	return true
 }
 
-// waitForNode starts a goroutine, and repeats the first Lock once that has found a usable node.
-func (t *AsyncTxn) waitForNode(keys []string, mode LockMode) {
+// waitForNode starts a goroutine, and repeats the first call once that has found a usable node.
+func (t *AsyncTxn) waitForNode(call *pb.Call, routingKey string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	t.stopWaiting = cancel
 	go func() {
 		err := t.pipeline.client.pool.waitForRoutes(ctx, func(routes *routes) bool {
-			chosen := routes.chooseStream(keys[0])
+			chosen := routes.chooseStream(routingKey)
 			return chosen != nil && chosen.connection.ctx.Err() == nil
 		})
 		t.pipeline.post(func() {
@@ -92,7 +109,7 @@ func (t *AsyncTxn) waitForNode(keys []string, mode LockMode) {
 			if err != nil {
 				t.end(err)
 			} else {
-				t.sendLock(keys, mode)
+				t.sendLockingCall(call, routingKey)
 			}
 		})
 	}()
@@ -117,7 +134,7 @@ func (t *AsyncTxn) Cancel() {
 		time.AfterFunc(replyGracePeriod, func() {
 			t.pipeline.post(func() {
 				if t.isAwaitingGrant() && t.state.handle == handle {
-					t.abandon(ErrCanceled)
+					t.abandonCall(ErrCanceled)
 				}
 			})
 		})
@@ -128,13 +145,23 @@ func (t *AsyncTxn) Cancel() {
 func (t *AsyncTxn) postExpiry(expired *watchdog) {
 	t.pipeline.post(func() {
 		if t.state.watchdog == expired && (t.isAwaitingGrant() || t.stopWaiting != nil) {
-			t.abandon(errNoAnswer)
+			t.abandonCall(errNoAnswer)
 		}
 	})
 }
 
+// abandonCall ends an unanswered call with err, unless it may have committed.
+func (t *AsyncTxn) abandonCall(err error) {
+	if t.awaited == pb.Operation_OPERATION_COMMIT_STEPS && t.firstWriteKey != "" {
+		t.handleReply(nil)
+	} else {
+		t.abandon(err)
+	}
+}
+
 func (t *AsyncTxn) isAwaitingGrant() bool {
-	return t.awaited == pb.Operation_OPERATION_LOCK_SHARED || t.awaited == pb.Operation_OPERATION_LOCK_EXCLUSIVE
+	return t.awaited == pb.Operation_OPERATION_LOCK_SHARED || t.awaited == pb.Operation_OPERATION_LOCK_EXCLUSIVE ||
+		t.awaited == pb.Operation_OPERATION_LOCK_IN_ORDER || t.awaited == pb.Operation_OPERATION_COMMIT_STEPS
 }
 
 func (t *AsyncTxn) handleLockReply(reply *pb.Reply) {
@@ -143,10 +170,18 @@ func (t *AsyncTxn) handleLockReply(reply *pb.Reply) {
 		t.end(err)
 		return
 	}
-	rows := t.pipeline.rows[:0]
+	t.handler(t.pipeline.convertRows(reply), nil)
+}
+
+// convertRows returns the rows of reply in a reused slice, or nil if it has none.
+func (p *Pipeline) convertRows(reply *pb.Reply) []Row {
+	if len(reply.Rows) == 0 {
+		return nil
+	}
+	rows := p.rows[:0]
 	for _, row := range reply.Rows {
 		rows = append(rows, Row{Value: row.Value, Exists: row.Exists})
 	}
-	t.pipeline.rows = rows
-	t.handler(rows, nil)
+	p.rows = rows
+	return rows
 }

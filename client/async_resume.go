@@ -37,7 +37,8 @@ func (p *Pipeline) resumeTxns(failed *stream) {
 }
 
 func (t *AsyncTxn) canResume() bool {
-	return t.state.canResume() && !t.isCanceled && t.awaited != pb.Operation_OPERATION_ROLLBACK
+	mayHaveRunSteps := t.awaited == pb.Operation_OPERATION_COMMIT_STEPS && !t.isCallUnsent
+	return !mayHaveRunSteps && t.state.canResume() && !t.isCanceled && t.awaited != pb.Operation_OPERATION_ROLLBACK
 }
 
 // resume repeats the call in progress, if there is one, on another node. It returns false if none is usable.

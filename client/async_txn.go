@@ -24,7 +24,7 @@ type Write struct {
 
 // ResultHandler receives the result of each Lock, Commit and Rollback of an AsyncTxn, on the
 // pipeline's loop and never during the call itself. Any error ends the transaction. rows
-// answers a Lock in the order of its keys, and is valid only until the handler returns.
+// answers a Lock or CommitSteps in the order of its keys or steps, and is valid only until the handler returns.
 type ResultHandler func(rows []Row, err error)
 
 // AsyncTxn runs one transaction attempt after another, without blocking. It has one call in
@@ -57,6 +57,7 @@ func (t *AsyncTxn) Begin(options TxnOptions) {
 	}
 	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
 	t.state.resume.state, t.state.resume.generation, t.isCallUnsent = t.state.resume.state[:0], 0, false
+	t.state.lockPoint, t.state.contendedKey, t.state.isProvisional = 0, t.state.contendedKey[:0], false
 }
 
 // ID is as for Txn.
@@ -65,6 +66,10 @@ func (t *AsyncTxn) ID() string { return t.state.ID() }
 // Age is as for Txn.
 func (t *AsyncTxn) Age() uint64 { return t.state.Age() }
 
+// LockPoint returns a cluster time at which the attempt held all its locks. Conflicting transactions
+// that commit are serialized in that order. It is 0 after a CommitSteps that returned no rows.
+func (t *AsyncTxn) LockPoint() uint64 { return t.state.lockPoint }
+
 // Commit applies writes, whose keys must be locked exclusively. A lost reply is resolved as by Txn.Commit.
 // Without writes, it validates the reads like Txn.ValidateAndRollback.
 func (t *AsyncTxn) Commit(writes []Write) {
@@ -72,14 +77,18 @@ func (t *AsyncTxn) Commit(writes []Write) {
 		t.postEnd(err)
 		return
 	}
-	request := newRequest(pb.Operation_OPERATION_COMMIT)
+	request := t.newCommitRequest(writes)
 	defer request.release()
+	t.sendCall(&request.call)
+}
+
+func (t *AsyncTxn) newCommitRequest(writes []Write) *request {
+	request := newRequest(pb.Operation_OPERATION_COMMIT)
 	t.firstWriteKey = ""
 	for _, write := range writes {
-		t.firstWriteKey = cmp.Or(t.firstWriteKey, write.Key)
-		request.addWrite(write.Key, write.Row)
+		t.firstWriteKey = request.addCommitWrite(write.Key, write.Row, t.firstWriteKey, t.state.contendedKey)
 	}
-	t.sendCall(&request.call)
+	return request
 }
 
 // Rollback releases the locks. Its result is never an error, and does not show that the rows
@@ -136,6 +145,8 @@ func (t *AsyncTxn) handleReply(reply *pb.Reply) {
 	switch operation {
 	case pb.Operation_OPERATION_COMMIT:
 		t.handleCommitReply(reply)
+	case pb.Operation_OPERATION_COMMIT_STEPS:
+		t.handleStepsReply(reply)
 	case pb.Operation_OPERATION_ROLLBACK:
 		t.end(nil)
 	default:
@@ -146,7 +157,7 @@ func (t *AsyncTxn) handleReply(reply *pb.Reply) {
 func (t *AsyncTxn) handleCommitReply(reply *pb.Reply) {
 	switch {
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
-		t.end(nil)
+		t.endWithRows(t.pipeline.convertRows(reply), nil)
 	case isOutcomeUnknown(reply) && t.firstWriteKey != "":
 		t.state.resume.disable()
 		go func() { t.postEnd(t.state.resolveCommit(context.Background(), t.firstWriteKey)) }()
@@ -168,7 +179,9 @@ func (t *AsyncTxn) abandon(err error) {
 	t.end(err)
 }
 
-func (t *AsyncTxn) end(err error) {
+func (t *AsyncTxn) end(err error) { t.endWithRows(nil, err) }
+
+func (t *AsyncTxn) endWithRows(rows []Row, err error) {
 	t.state.stopWatchdog()
 	if t.state.stream != nil {
 		t.pipeline.freeHandle(t.state.handle)
@@ -177,5 +190,5 @@ func (t *AsyncTxn) end(err error) {
 		t.encodedCall = nil
 	}
 	_ = t.state.end(cmp.Or(err, ErrTxnDone))
-	t.handler(nil, err)
+	t.handler(rows, err)
 }

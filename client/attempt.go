@@ -26,6 +26,8 @@ func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error)
 	err = body(t)
 	hasReturned = true
 	switch {
+	case t.hasCommittedSteps:
+		return err
 	case err == nil:
 		return t.Commit(ctx)
 	case t.err == nil && t.lockCount == 0:
@@ -39,14 +41,18 @@ func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error)
 
 // chooseError returns bodyErr, or the error that ended the transaction before its reads were validated.
 func (t *Txn) chooseError(ctx context.Context, bodyErr error) error {
-	isValidated := errors.Is(t.err, ErrTxnDone)
+	isValidated := t.isValidated()
 	reportsFailure := errors.Is(bodyErr, t.err) || errors.Is(bodyErr, ctx.Err())
-	// One row is consistent in itself, and a conflict is as valid a result as a row.
-	followsConflict := isConflict(t.err) && t.lockCount <= 1
+	// One durable row is consistent in itself, and a conflict is as valid a result as a row.
+	followsConflict := isConflict(t.err) && t.lockCount <= 1 && !t.isProvisional
 	if isValidated || reportsFailure || followsConflict {
 		return bodyErr
 	}
 	return t.err
+}
+
+func (t *Txn) isValidated() bool {
+	return errors.Is(t.err, ErrTxnDone) || errors.Is(t.err, ErrConditionFailed)
 }
 
 // releaseWhenRunEnds cancels the transaction when the context of RunTransaction

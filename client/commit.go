@@ -57,28 +57,27 @@ func (t *Txn) Rollback(ctx context.Context) {
 	_ = t.end(ErrTxnDone)
 }
 
-func newCommitRequest(ctx context.Context, rows []heldRow) (request *request, firstWriteKey string) {
+func (t *Txn) newCommitRequest(ctx context.Context, rows []heldRow) (request *request, firstWriteKey string) {
 	request = newRequest(pb.Operation_OPERATION_COMMIT)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		request.call.TimeoutUs = encodeTimeout(max(time.Until(deadline), 1))
 	}
 	for index := range rows {
 		if held := &rows[index]; held.isWritten {
-			request.addWrite(held.key, held.row)
-			firstWriteKey = cmp.Or(firstWriteKey, held.key)
+			firstWriteKey = request.addCommitWrite(held.key, held.row, firstWriteKey, t.contendedKey)
 		}
 	}
 	return request, firstWriteKey
 }
 
 func (t *Txn) runCommit(ctx context.Context, rows []heldRow) error {
-	request, firstWriteKey := newCommitRequest(ctx, rows)
+	request, firstWriteKey := t.newCommitRequest(ctx, rows)
 	if err := t.sendRequest(ctx, request); err != nil {
 		return err
 	}
 	reply := t.waitForFinish(ctx)
 	for reply == nil {
-		if request, _ = newCommitRequest(ctx, rows); !t.resumeWith(ctx, request) {
+		if request, _ = t.newCommitRequest(ctx, rows); !t.resumeWith(ctx, request) {
 			break
 		}
 		reply = t.waitForFinish(ctx)

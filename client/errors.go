@@ -38,6 +38,8 @@ var (
 	ErrOutcomeUnknown error = outcomeError(model.OutcomeUnknown)
 	// ErrInvalidArgument means that a call was malformed or over a limit; see LimitError.
 	ErrInvalidArgument error = outcomeError(model.OutcomeInvalidArgument)
+	// ErrConditionFailed means that a step of a pipelined call failed; see ConditionError.
+	ErrConditionFailed error = outcomeError(model.OutcomeConditionFailed)
 )
 
 var (
@@ -154,6 +156,9 @@ func makeReplyError(reply *pb.Reply) error {
 			})
 		}
 		return err
+	}
+	if reply.Outcome == pb.Outcome_OUTCOME_CONDITION_FAILED && len(reply.Rows) > 0 {
+		return makeConditionError(reply)
 	}
 	if reply.Detail == "" {
 		return outcomeError(reply.Outcome)

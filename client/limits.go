@@ -17,6 +17,8 @@ const (
 	MaxTxnLocks = 10_000
 	// MaxTxnWriteBytes is the largest total size of the keys and values that a transaction writes.
 	MaxTxnWriteBytes = 4 << 20
+	// MaxStepBytes is the largest total size of the keys and values in the steps of one call.
+	MaxStepBytes = 8 << 20
 	// MaxReadBytes is the largest total size of the values that one call fetches.
 	// Only the node can check it, so exceeding it ends the transaction.
 	MaxReadBytes = 4 << 20

@@ -24,14 +24,19 @@ func (t *Txn) acquireLocks(ctx context.Context, keys []string, mode LockMode, op
 	if mode == Exclusive {
 		t.held.markUpgrades(keys)
 	}
+	return t.runWithLimit(ctx, options, func(limited context.Context) error { return t.runLockCall(limited, keys, mode) })
+}
+
+// runWithLimit runs a call that takes locks, with a context that ends if the node is silent after the call's limit.
+func (t *Txn) runWithLimit(ctx context.Context, options []LockOption, runCall func(context.Context) error) error {
 	limit := mergeLockOptions(options)
 	if !limit.isLimited() {
-		return t.runLockCall(ctx, keys, mode)
+		return runCall(ctx)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	t.watchdog = startWatchdog(limit, func(*watchdog) { cancel(errWatchdogExpired) })
-	err := t.runLockCall(ctx, keys, mode)
+	err := runCall(ctx)
 	isOverdue := t.stopWatchdog()
 	t.hasReachedLockLimit = isConflict(err) || isOverdue && errors.Is(err, ErrUnavailable)
 	return err
@@ -103,9 +108,7 @@ func (t *Txn) waitForLockReply(ctx context.Context) (reply *pb.Reply, canceledEr
 // applyLockReply returns the result of a call for keyCount keys. reply is nil if it was
 // lost, and canceledErr is nil unless a cancel has been sent.
 func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) error {
-	if reply.GetTxnId() != "" {
-		t.id, t.options.Age = strings.Clone(reply.TxnId), cmp.Or(reply.Age, t.options.Age)
-	}
+	t.applyIdentity(reply)
 	outcome := reply.GetOutcome()
 	switch {
 	case canceledErr != nil && (outcome == pb.Outcome_OUTCOME_UNSPECIFIED || mayFollowCancel(outcome)):
@@ -119,7 +122,17 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 		return fmt.Errorf("%w: reply has %d rows for %d keys", ErrUnavailable, len(reply.Rows), keyCount)
 	default:
 		t.resume.addReply(reply)
+		t.lockPoint, t.isProvisional = reply.LockPoint, t.isProvisional || reply.Provisional
+		if len(reply.ContendedKey) > 0 {
+			t.contendedKey = append(t.contendedKey[:0], reply.ContendedKey...)
+		}
 		return nil
+	}
+}
+
+func (t *Txn) applyIdentity(reply *pb.Reply) {
+	if reply.GetTxnId() != "" {
+		t.id, t.options.Age = strings.Clone(reply.TxnId), cmp.Or(reply.Age, t.options.Age)
 	}
 }
 
@@ -142,7 +155,7 @@ func (t *Txn) sendFirstRequest(ctx context.Context, request *request, firstKey s
 	return t.waitForRoutes(ctx, func(routes *routes) bool {
 		t.setLimit(call)
 		if stream := routes.chooseStream(firstKey); stream != nil && t.sendCall(stream, call) {
-			t.stream, t.handle = stream, call.Handle
+			t.stream, t.handle, t.reservedSequence = stream, call.Handle, call.TxnSequence
 			t.releaseWhenRunEnds()
 		}
 		return t.stream != nil

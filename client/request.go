@@ -35,6 +35,24 @@ func (r *request) copyKey(key string) []byte {
 	return r.keyBuffer[start:]
 }
 
+// moveLastWriteToFront makes the shard of the last write the primary, which releases its rows first.
+func (r *request) moveLastWriteToFront() {
+	writes := r.call.Writes
+	last := writes[len(writes)-1]
+	copy(writes[1:], writes)
+	writes[0] = last
+}
+
+// addCommitWrite is addWrite that puts the first write of contendedKey first. It returns the key of the first write.
+func (r *request) addCommitWrite(key string, row Row, firstKey string, contendedKey []byte) string {
+	r.addWrite(key, row)
+	if firstKey == "" || key != firstKey && key == string(contendedKey) {
+		r.moveLastWriteToFront()
+		return key
+	}
+	return firstKey
+}
+
 // addWrite reuses the Write messages that ResetVT leaves in the slice's capacity.
 func (r *request) addWrite(key string, row Row) {
 	index := len(r.call.Writes)

@@ -19,7 +19,7 @@ const (
 )
 
 // RunTransaction runs body in a transaction and commits it if body returns nil.
-// body must not call Commit. When ctx ends, the locks are released at once.
+// body must not call Commit, but may end with CommitSteps. When ctx ends, the locks are released at once.
 //
 // If body fails or panics, its writes are discarded and its reads are validated. If
 // a lock was lost, the reads may be inconsistent, so ErrLockLost replaces the error
@@ -42,7 +42,7 @@ func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body fu
 		txn := c.Begin(options)
 		txn.exclusiveKeys = exclusiveKeys
 		err := txn.runAttempt(ctx, body)
-		if errors.Is(txn.err, ErrTxnDone) {
+		if txn.isValidated() {
 			schedule.creditServedAttempt()
 			return err
 		}

@@ -22,18 +22,19 @@ type stream struct {
 	responseCount atomic.Uint64
 	clock         clusterClock
 
-	mutex      sync.Mutex
-	queue      rpcbatch.Queue
-	pending    map[uint64]replyChannel // by handle; nil once the stream has ended
-	txns       map[uint64]*Txn         // the open ones that belong to no pipeline, by handle
-	lastHandle uint64
+	mutex        sync.Mutex
+	queue        rpcbatch.Queue
+	pending      map[uint64]replyChannel // by handle; nil once the stream has ended
+	txns         map[uint64]*Txn         // the open ones that belong to no pipeline, by handle
+	lastHandle   uint64
+	lastSequence uint64 // of a reserved ID
 }
 
 // sendAwaitedCall queues a call whose reply goes to txn.replies, after assigning a handle if it is the first.
 // It returns false if the stream has ended.
 func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
 	s.mutex.Lock()
-	if s.pending == nil {
+	if s.pending == nil || !s.assignID(call) {
 		s.mutex.Unlock()
 		return false
 	}
@@ -77,7 +78,7 @@ func (s *stream) sendPing() {
 // sendCall queues a call for which no goroutine waits. It returns false if the stream has ended.
 func (s *stream) sendCall(call *pb.Call) bool {
 	s.mutex.Lock()
-	isOpen, wasEmpty := s.pending != nil, s.queue.GetByteCount() == 0
+	isOpen, wasEmpty := s.pending != nil && s.assignID(call), s.queue.GetByteCount() == 0
 	if isOpen || call.Operation == pb.Operation_OPERATION_CANCEL {
 		s.queue.AppendElement(call)
 	}

@@ -20,6 +20,13 @@ type Txn struct {
 	stream *stream
 	handle uint64
 	id     string
+	// reservedSequence is pb.Call.TxnSequence of the first call.
+	reservedSequence uint64
+	// lockPoint, contendedKey and isProvisional are the latest values of those fields of pb.Reply.
+	lockPoint         uint64
+	contendedKey      []byte
+	isProvisional     bool
+	hasCommittedSteps bool
 	// replies is set while a call is pending.
 	replies replyChannel
 	// err is set when the transaction ends, and is returned by all later calls.

@@ -72,6 +72,8 @@ func checkRequestedOutcome(attempt *history.Attempt) *findings.Finding {
 	switch outcome := attempt.Outcome; {
 	case outcome == model.OutcomeCommitted && attempt.Finish != history.FinishCommit:
 		return newOutcomeViolation(P8, attempt, "the client did not call commit")
+	case outcome == model.OutcomeConditionFailed && !attempt.IsPipelined:
+		return newOutcomeViolation(P8, attempt, "the client sent no condition")
 	case outcome == model.OutcomeRolledBack && attempt.Finish != history.FinishRollback:
 		return newOutcomeViolation(P9, attempt, "the client did not call rollback")
 	case outcome == model.OutcomeOverloaded && hasCall(func(call history.LockCall) bool { return call.Granted }):

@@ -43,18 +43,26 @@ const (
 	// Only Call.resume, for a transaction that had no call in progress. It has no reply: the next
 	// call may follow at once, and gets the outcome if the resume has failed.
 	Operation_OPERATION_RESUME Operation = 6
+	// Lock and read keys in the given order, each in its mode of Call.exclusive.
+	Operation_OPERATION_LOCK_IN_ORDER Operation = 10
+	// Lock the rows of steps in order, run the steps, and commit their writes together with Call.writes.
+	// If the reply is lost, do not resume or repeat the call: pass the key of its last PUT, DELETE or ADD
+	// step or, without one, of the first of Call.writes, to GetOutcome.
+	Operation_OPERATION_COMMIT_STEPS Operation = 11
 )
 
 // Enum value maps for Operation.
 var (
 	Operation_name = map[int32]string{
-		0: "OPERATION_UNSPECIFIED",
-		1: "OPERATION_LOCK_SHARED",
-		2: "OPERATION_LOCK_EXCLUSIVE",
-		3: "OPERATION_COMMIT",
-		4: "OPERATION_ROLLBACK",
-		5: "OPERATION_CANCEL",
-		6: "OPERATION_RESUME",
+		0:  "OPERATION_UNSPECIFIED",
+		1:  "OPERATION_LOCK_SHARED",
+		2:  "OPERATION_LOCK_EXCLUSIVE",
+		3:  "OPERATION_COMMIT",
+		4:  "OPERATION_ROLLBACK",
+		5:  "OPERATION_CANCEL",
+		6:  "OPERATION_RESUME",
+		10: "OPERATION_LOCK_IN_ORDER",
+		11: "OPERATION_COMMIT_STEPS",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":    0,
@@ -64,6 +72,8 @@ var (
 		"OPERATION_ROLLBACK":       4,
 		"OPERATION_CANCEL":         5,
 		"OPERATION_RESUME":         6,
+		"OPERATION_LOCK_IN_ORDER":  10,
+		"OPERATION_COMMIT_STEPS":   11,
 	}
 )
 
@@ -94,6 +104,75 @@ func (Operation) EnumDescriptor() ([]byte, []int) {
 	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{0}
 }
 
+// StepKind is what a step does. READ and EXPECT lock in shared mode, and the others in exclusive mode.
+type StepKind int32
+
+const (
+	StepKind_STEP_KIND_UNSPECIFIED     StepKind = 0
+	StepKind_STEP_KIND_READ            StepKind = 1
+	StepKind_STEP_KIND_READ_FOR_UPDATE StepKind = 2
+	StepKind_STEP_KIND_PUT             StepKind = 3
+	StepKind_STEP_KIND_DELETE          StepKind = 4
+	// Fail unless the row exists and has Step.value.
+	StepKind_STEP_KIND_EXPECT StepKind = 5
+	// Fail if the row exists.
+	StepKind_STEP_KIND_EXPECT_ABSENT StepKind = 6
+	// Add Step.delta to a decimal int64, which is 0 for an absent row. Fail if
+	// the row has another value, or the sum overflows or is outside its bounds.
+	StepKind_STEP_KIND_ADD StepKind = 7
+)
+
+// Enum value maps for StepKind.
+var (
+	StepKind_name = map[int32]string{
+		0: "STEP_KIND_UNSPECIFIED",
+		1: "STEP_KIND_READ",
+		2: "STEP_KIND_READ_FOR_UPDATE",
+		3: "STEP_KIND_PUT",
+		4: "STEP_KIND_DELETE",
+		5: "STEP_KIND_EXPECT",
+		6: "STEP_KIND_EXPECT_ABSENT",
+		7: "STEP_KIND_ADD",
+	}
+	StepKind_value = map[string]int32{
+		"STEP_KIND_UNSPECIFIED":     0,
+		"STEP_KIND_READ":            1,
+		"STEP_KIND_READ_FOR_UPDATE": 2,
+		"STEP_KIND_PUT":             3,
+		"STEP_KIND_DELETE":          4,
+		"STEP_KIND_EXPECT":          5,
+		"STEP_KIND_EXPECT_ABSENT":   6,
+		"STEP_KIND_ADD":             7,
+	}
+)
+
+func (x StepKind) Enum() *StepKind {
+	p := new(StepKind)
+	*p = x
+	return p
+}
+
+func (x StepKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StepKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgechase_v1_store_proto_enumTypes[1].Descriptor()
+}
+
+func (StepKind) Type() protoreflect.EnumType {
+	return &file_edgechase_v1_store_proto_enumTypes[1]
+}
+
+func (x StepKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StepKind.Descriptor instead.
+func (StepKind) EnumDescriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
+}
+
 // Outcome says how a transaction ended.
 type Outcome int32
 
@@ -120,6 +199,8 @@ const (
 	Outcome_OUTCOME_UNKNOWN Outcome = 10
 	// The call was malformed or over a limit. Nothing was committed.
 	Outcome_OUTCOME_INVALID_ARGUMENT Outcome = 11
+	// A step failed on consistent, durable rows. Nothing was committed.
+	Outcome_OUTCOME_CONDITION_FAILED Outcome = 12
 )
 
 // Enum value maps for Outcome.
@@ -137,6 +218,7 @@ var (
 		9:  "OUTCOME_OVERLOADED",
 		10: "OUTCOME_UNKNOWN",
 		11: "OUTCOME_INVALID_ARGUMENT",
+		12: "OUTCOME_CONDITION_FAILED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":        0,
@@ -151,6 +233,7 @@ var (
 		"OUTCOME_OVERLOADED":         9,
 		"OUTCOME_UNKNOWN":            10,
 		"OUTCOME_INVALID_ARGUMENT":   11,
+		"OUTCOME_CONDITION_FAILED":   12,
 	}
 )
 
@@ -165,11 +248,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgechase_v1_store_proto_enumTypes[1].Descriptor()
+	return file_edgechase_v1_store_proto_enumTypes[2].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_edgechase_v1_store_proto_enumTypes[1]
+	return &file_edgechase_v1_store_proto_enumTypes[2]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -178,7 +261,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{2}
 }
 
 // SessionRequest is a batch of calls, which are started in order. A request
@@ -307,7 +390,9 @@ type Placement struct {
 	Timestamp uint64 `protobuf:"fixed64,10,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The node hears no other node. Resume this stream's transactions elsewhere, if another node is usable.
 	// When this becomes true, a stream with open transactions gets a placement without a ping.
-	Isolated      bool `protobuf:"varint,11,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	Isolated bool `protobuf:"varint,11,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	// IDs for this stream's transactions that begin with OPERATION_COMMIT_STEPS.
+	ReservedIds   *ReservedIDs `protobuf:"bytes,20,opt,name=reserved_ids,json=reservedIds,proto3" json:"reserved_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +469,76 @@ func (x *Placement) GetIsolated() bool {
 	return false
 }
 
+func (x *Placement) GetReservedIds() *ReservedIDs {
+	if x != nil {
+		return x.ReservedIds
+	}
+	return nil
+}
+
+// ReservedIDs lets a client know a transaction's ID before its first reply, which may be lost. Use the sequence
+// numbers in increasing order, from the latest range. A ping gets a new one once a quarter is used or it is a second old.
+// The ID is coordinator as 8 hexadecimal digits, followed by the sequence number as 16.
+type ReservedIDs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Coordinator   uint32                 `protobuf:"fixed32,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	FirstSequence uint64                 `protobuf:"fixed64,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReservedIDs) Reset() {
+	*x = ReservedIDs{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReservedIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReservedIDs) ProtoMessage() {}
+
+func (x *ReservedIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReservedIDs.ProtoReflect.Descriptor instead.
+func (*ReservedIDs) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReservedIDs) GetCoordinator() uint32 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
+}
+
+func (x *ReservedIDs) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *ReservedIDs) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // Call is one step of a transaction. A transaction has one call in progress at a time.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -421,14 +576,20 @@ type Call struct {
 	Resume *Resume `protobuf:"bytes,14,opt,name=resume,proto3" json:"resume,omitempty"`
 	// For a lock call that is repeated after a failure: when it was first sent, on the clock of
 	// Placement.timestamp. The call keeps that position in its row's queue.
-	FirstSentAt   uint64 `protobuf:"fixed64,15,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	FirstSentAt uint64 `protobuf:"fixed64,15,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	// For OPERATION_LOCK_IN_ORDER, one mode for each of keys.
+	Exclusive []bool `protobuf:"varint,20,rep,packed,name=exclusive,proto3" json:"exclusive,omitempty"`
+	// For OPERATION_COMMIT_STEPS. timeout_us and no_wait apply to their locks.
+	Steps []*Step `protobuf:"bytes,21,rep,name=steps,proto3" json:"steps,omitempty"`
+	// With begin: a sequence number of Placement.reserved_ids, or 0 for any ID.
+	TxnSequence   uint64 `protobuf:"fixed64,22,opt,name=txn_sequence,json=txnSequence,proto3" json:"txn_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +601,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +614,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Call) GetHandle() uint64 {
@@ -561,6 +722,113 @@ func (x *Call) GetFirstSentAt() uint64 {
 	return 0
 }
 
+func (x *Call) GetExclusive() []bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return nil
+}
+
+func (x *Call) GetSteps() []*Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Call) GetTxnSequence() uint64 {
+	if x != nil {
+		return x.TxnSequence
+	}
+	return 0
+}
+
+// Step is one action on one row. It sees Call.writes and the earlier steps.
+// A row is locked at its first step, in the strongest mode that any step needs.
+type Step struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          StepKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=edgechase.v1.StepKind" json:"kind,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Delta         int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	Minimum       *int64                 `protobuf:"zigzag64,5,opt,name=minimum,proto3,oneof" json:"minimum,omitempty"`
+	Maximum       *int64                 `protobuf:"zigzag64,6,opt,name=maximum,proto3,oneof" json:"maximum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Step) GetKind() StepKind {
+	if x != nil {
+		return x.Kind
+	}
+	return StepKind_STEP_KIND_UNSPECIFIED
+}
+
+func (x *Step) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Step) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Step) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
+}
+
+func (x *Step) GetMinimum() int64 {
+	if x != nil && x.Minimum != nil {
+		return *x.Minimum
+	}
+	return 0
+}
+
+func (x *Step) GetMaximum() int64 {
+	if x != nil && x.Maximum != nil {
+		return *x.Maximum
+	}
+	return 0
+}
+
 // Resume moves a transaction from a failed node. Ignore that node's later replies, and
 // do not resume after a rollback or cancel has been sent.
 type Resume struct {
@@ -576,7 +844,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +856,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +869,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Resume) GetTxnId() string {
@@ -638,7 +906,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +918,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +931,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Write) GetKey() []byte {
@@ -695,7 +963,8 @@ type Reply struct {
 	// The attempt's ID, 24 hexadecimal digits. Set, with age, on the first reply.
 	TxnId string `protobuf:"bytes,3,opt,name=txn_id,json=txnId,proto3" json:"txn_id,omitempty"`
 	Age   uint64 `protobuf:"fixed64,4,opt,name=age,proto3" json:"age,omitempty"`
-	// The committed values of Call.keys, in the same order.
+	// The values of Call.keys, in the same order. For OPERATION_COMMIT_STEPS, each step's row after that step,
+	// without the value for a PUT or a successful EXPECT. With OUTCOME_CONDITION_FAILED, the last is the failed step's.
 	Rows []*Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Explains an error outcome to a person. It may be empty.
 	Detail string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -704,14 +973,21 @@ type Reply struct {
 	// Set with OUTCOME_LOCK_TIMEOUT and OUTCOME_LOCK_NOT_AVAILABLE.
 	Conflict *LockConflict `protobuf:"bytes,8,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// Opaque. Set with rows if the transaction is resumable; see Resume.state.
-	ResumeState   []byte `protobuf:"bytes,9,opt,name=resume_state,json=resumeState,proto3" json:"resume_state,omitempty"`
+	ResumeState []byte `protobuf:"bytes,9,opt,name=resume_state,json=resumeState,proto3" json:"resume_state,omitempty"`
+	// Set with rows: a time of the cluster's clock at which the transaction held all its locks so far.
+	// The last of these orders it after every committed transaction that held a conflicting lock earlier.
+	LockPoint uint64 `protobuf:"fixed64,20,opt,name=lock_point,json=lockPoint,proto3" json:"lock_point,omitempty"`
+	// A key of the call that is in demand. A commit holds the row of its first write for the shortest time.
+	ContendedKey []byte `protobuf:"bytes,21,opt,name=contended_key,json=contendedKey,proto3" json:"contended_key,omitempty"`
+	// A value read so far may be from a commit that is not yet durable. If a failure loses that, this transaction cannot commit.
+	Provisional   bool `protobuf:"varint,22,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +999,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +1012,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reply) GetHandle() uint64 {
@@ -802,6 +1078,27 @@ func (x *Reply) GetResumeState() []byte {
 	return nil
 }
 
+func (x *Reply) GetLockPoint() uint64 {
+	if x != nil {
+		return x.LockPoint
+	}
+	return 0
+}
+
+func (x *Reply) GetContendedKey() []byte {
+	if x != nil {
+		return x.ContendedKey
+	}
+	return nil
+}
+
+func (x *Reply) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
 // LockConflict describes the row that a lock call did not get.
 type LockConflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -816,7 +1113,7 @@ type LockConflict struct {
 
 func (x *LockConflict) Reset() {
 	*x = LockConflict{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1125,7 @@ func (x *LockConflict) String() string {
 func (*LockConflict) ProtoMessage() {}
 
 func (x *LockConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1138,7 @@ func (x *LockConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockConflict.ProtoReflect.Descriptor instead.
 func (*LockConflict) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LockConflict) GetKey() []byte {
@@ -876,7 +1173,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1185,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1198,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Row) GetValue() []byte {
@@ -930,7 +1227,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1239,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1252,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Deadlock) GetCertificateId() string {
@@ -987,7 +1284,7 @@ type CycleMember struct {
 
 func (x *CycleMember) Reset() {
 	*x = CycleMember{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1296,7 @@ func (x *CycleMember) String() string {
 func (*CycleMember) ProtoMessage() {}
 
 func (x *CycleMember) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1309,7 @@ func (x *CycleMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleMember.ProtoReflect.Descriptor instead.
 func (*CycleMember) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CycleMember) GetTxnId() string {
@@ -1073,7 +1370,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1382,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1395,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetOutcomeRequest) GetTxnId() string {
@@ -1139,7 +1436,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1448,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1461,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -1197,7 +1494,7 @@ type ListLeadersRequest struct {
 
 func (x *ListLeadersRequest) Reset() {
 	*x = ListLeadersRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1506,7 @@ func (x *ListLeadersRequest) String() string {
 func (*ListLeadersRequest) ProtoMessage() {}
 
 func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1519,7 @@ func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ListLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 // ListLeadersResponse is a routing hint, which may be out of date.
@@ -1236,7 +1533,7 @@ type ListLeadersResponse struct {
 
 func (x *ListLeadersResponse) Reset() {
 	*x = ListLeadersResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1545,7 @@ func (x *ListLeadersResponse) String() string {
 func (*ListLeadersResponse) ProtoMessage() {}
 
 func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1558,7 @@ func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ListLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListLeadersResponse) GetClientAddresses() []string {
@@ -1281,7 +1578,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.edgechase.v1.ReplyR\areplies\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x125\n" +
-	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\"\xcb\x01\n" +
+	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\"\x89\x02\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x01 \x01(\rR\tloopCount\x12\x1f\n" +
@@ -1292,7 +1589,12 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12\x1c\n" +
 	"\ttimestamp\x18\n" +
 	" \x01(\x06R\ttimestamp\x12\x1a\n" +
-	"\bisolated\x18\v \x01(\bR\bisolated\"\xe1\x03\n" +
+	"\bisolated\x18\v \x01(\bR\bisolated\x12<\n" +
+	"\freserved_ids\x18\x14 \x01(\v2\x19.edgechase.v1.ReservedIDsR\vreservedIds\"l\n" +
+	"\vReservedIDs\x12 \n" +
+	"\vcoordinator\x18\x01 \x01(\aR\vcoordinator\x12%\n" +
+	"\x0efirst_sequence\x18\x02 \x01(\x06R\rfirstSequence\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xcc\x04\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x125\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x17.edgechase.v1.OperationR\toperation\x12\x14\n" +
@@ -1311,7 +1613,21 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	" \x03(\v2\x13.edgechase.v1.WriteR\x06writes\x12\x1c\n" +
 	"\tresumable\x18\r \x01(\bR\tresumable\x12,\n" +
 	"\x06resume\x18\x0e \x01(\v2\x14.edgechase.v1.ResumeR\x06resume\x12\"\n" +
-	"\rfirst_sent_at\x18\x0f \x01(\x06R\vfirstSentAt\"U\n" +
+	"\rfirst_sent_at\x18\x0f \x01(\x06R\vfirstSentAt\x12\x1c\n" +
+	"\texclusive\x18\x14 \x03(\bR\texclusive\x12(\n" +
+	"\x05steps\x18\x15 \x03(\v2\x12.edgechase.v1.StepR\x05steps\x12!\n" +
+	"\ftxn_sequence\x18\x16 \x01(\x06R\vtxnSequence\"\xc6\x01\n" +
+	"\x04Step\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.edgechase.v1.StepKindR\x04kind\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
+	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x1d\n" +
+	"\aminimum\x18\x05 \x01(\x12H\x00R\aminimum\x88\x01\x01\x12\x1d\n" +
+	"\amaximum\x18\x06 \x01(\x12H\x01R\amaximum\x88\x01\x01B\n" +
+	"\n" +
+	"\b_minimumB\n" +
+	"\n" +
+	"\b_maximum\"U\n" +
 	"\x06Resume\x12\x15\n" +
 	"\x06txn_id\x18\x01 \x01(\tR\x05txnId\x12\x1e\n" +
 	"\n" +
@@ -1321,7 +1637,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xc7\x02\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xad\x03\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome\x12\x15\n" +
@@ -1331,7 +1647,11 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x122\n" +
 	"\bdeadlock\x18\a \x01(\v2\x16.edgechase.v1.DeadlockR\bdeadlock\x126\n" +
 	"\bconflict\x18\b \x01(\v2\x1a.edgechase.v1.LockConflictR\bconflict\x12!\n" +
-	"\fresume_state\x18\t \x01(\fR\vresumeState\"g\n" +
+	"\fresume_state\x18\t \x01(\fR\vresumeState\x12\x1d\n" +
+	"\n" +
+	"lock_point\x18\x14 \x01(\x06R\tlockPoint\x12#\n" +
+	"\rcontended_key\x18\x15 \x01(\fR\fcontendedKey\x12 \n" +
+	"\vprovisional\x18\x16 \x01(\bR\vprovisional\"g\n" +
 	"\fLockConflict\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\"\n" +
 	"\rholder_txn_id\x18\x02 \x01(\tR\vholderTxnId\x12!\n" +
@@ -1360,7 +1680,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x14\n" +
 	"\x12ListLeadersRequest\"@\n" +
 	"\x13ListLeadersResponse\x12)\n" +
-	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses*\xb9\x01\n" +
+	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses*\xf2\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OPERATION_LOCK_SHARED\x10\x01\x12\x1c\n" +
@@ -1368,7 +1688,19 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x10OPERATION_COMMIT\x10\x03\x12\x16\n" +
 	"\x12OPERATION_ROLLBACK\x10\x04\x12\x14\n" +
 	"\x10OPERATION_CANCEL\x10\x05\x12\x14\n" +
-	"\x10OPERATION_RESUME\x10\x06*\xb3\x02\n" +
+	"\x10OPERATION_RESUME\x10\x06\x12\x1b\n" +
+	"\x17OPERATION_LOCK_IN_ORDER\x10\n" +
+	"\x12\x1a\n" +
+	"\x16OPERATION_COMMIT_STEPS\x10\v*\xc7\x01\n" +
+	"\bStepKind\x12\x19\n" +
+	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eSTEP_KIND_READ\x10\x01\x12\x1d\n" +
+	"\x19STEP_KIND_READ_FOR_UPDATE\x10\x02\x12\x11\n" +
+	"\rSTEP_KIND_PUT\x10\x03\x12\x14\n" +
+	"\x10STEP_KIND_DELETE\x10\x04\x12\x14\n" +
+	"\x10STEP_KIND_EXPECT\x10\x05\x12\x1b\n" +
+	"\x17STEP_KIND_EXPECT_ABSENT\x10\x06\x12\x11\n" +
+	"\rSTEP_KIND_ADD\x10\a*\xd1\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x17\n" +
@@ -1382,7 +1714,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x12OUTCOME_OVERLOADED\x10\t\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\n" +
 	"\x12\x1c\n" +
-	"\x18OUTCOME_INVALID_ARGUMENT\x10\v2\xff\x01\n" +
+	"\x18OUTCOME_INVALID_ARGUMENT\x10\v\x12\x1c\n" +
+	"\x18OUTCOME_CONDITION_FAILED\x10\f2\xff\x01\n" +
 	"\fStoreService\x12J\n" +
 	"\aSession\x12\x1c.edgechase.v1.SessionRequest\x1a\x1d.edgechase.v1.SessionResponse(\x010\x01\x12O\n" +
 	"\n" +
@@ -1401,51 +1734,57 @@ func file_edgechase_v1_store_proto_rawDescGZIP() []byte {
 	return file_edgechase_v1_store_proto_rawDescData
 }
 
-var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_edgechase_v1_store_proto_goTypes = []any{
 	(Operation)(0),              // 0: edgechase.v1.Operation
-	(Outcome)(0),                // 1: edgechase.v1.Outcome
-	(*SessionRequest)(nil),      // 2: edgechase.v1.SessionRequest
-	(*SessionResponse)(nil),     // 3: edgechase.v1.SessionResponse
-	(*Placement)(nil),           // 4: edgechase.v1.Placement
-	(*Call)(nil),                // 5: edgechase.v1.Call
-	(*Resume)(nil),              // 6: edgechase.v1.Resume
-	(*Write)(nil),               // 7: edgechase.v1.Write
-	(*Reply)(nil),               // 8: edgechase.v1.Reply
-	(*LockConflict)(nil),        // 9: edgechase.v1.LockConflict
-	(*Row)(nil),                 // 10: edgechase.v1.Row
-	(*Deadlock)(nil),            // 11: edgechase.v1.Deadlock
-	(*CycleMember)(nil),         // 12: edgechase.v1.CycleMember
-	(*GetOutcomeRequest)(nil),   // 13: edgechase.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),  // 14: edgechase.v1.GetOutcomeResponse
-	(*ListLeadersRequest)(nil),  // 15: edgechase.v1.ListLeadersRequest
-	(*ListLeadersResponse)(nil), // 16: edgechase.v1.ListLeadersResponse
+	(StepKind)(0),               // 1: edgechase.v1.StepKind
+	(Outcome)(0),                // 2: edgechase.v1.Outcome
+	(*SessionRequest)(nil),      // 3: edgechase.v1.SessionRequest
+	(*SessionResponse)(nil),     // 4: edgechase.v1.SessionResponse
+	(*Placement)(nil),           // 5: edgechase.v1.Placement
+	(*ReservedIDs)(nil),         // 6: edgechase.v1.ReservedIDs
+	(*Call)(nil),                // 7: edgechase.v1.Call
+	(*Step)(nil),                // 8: edgechase.v1.Step
+	(*Resume)(nil),              // 9: edgechase.v1.Resume
+	(*Write)(nil),               // 10: edgechase.v1.Write
+	(*Reply)(nil),               // 11: edgechase.v1.Reply
+	(*LockConflict)(nil),        // 12: edgechase.v1.LockConflict
+	(*Row)(nil),                 // 13: edgechase.v1.Row
+	(*Deadlock)(nil),            // 14: edgechase.v1.Deadlock
+	(*CycleMember)(nil),         // 15: edgechase.v1.CycleMember
+	(*GetOutcomeRequest)(nil),   // 16: edgechase.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),  // 17: edgechase.v1.GetOutcomeResponse
+	(*ListLeadersRequest)(nil),  // 18: edgechase.v1.ListLeadersRequest
+	(*ListLeadersResponse)(nil), // 19: edgechase.v1.ListLeadersResponse
 }
 var file_edgechase_v1_store_proto_depIdxs = []int32{
-	5,  // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
-	8,  // 1: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
-	4,  // 2: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
-	0,  // 3: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
-	7,  // 4: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
-	6,  // 5: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
-	1,  // 6: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
-	10, // 7: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
-	11, // 8: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
-	9,  // 9: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
-	12, // 10: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
-	1,  // 11: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
-	2,  // 12: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
-	13, // 13: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
-	15, // 14: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
-	3,  // 15: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
-	14, // 16: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
-	16, // 17: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
+	11, // 1: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
+	5,  // 2: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
+	6,  // 3: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
+	0,  // 4: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
+	10, // 5: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
+	9,  // 6: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
+	8,  // 7: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
+	1,  // 8: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
+	2,  // 9: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
+	13, // 10: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
+	14, // 11: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
+	12, // 12: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
+	15, // 13: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
+	2,  // 14: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
+	3,  // 15: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
+	16, // 16: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
+	18, // 17: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
+	4,  // 18: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
+	17, // 19: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
+	19, // 20: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_edgechase_v1_store_proto_init() }
@@ -1453,13 +1792,14 @@ func file_edgechase_v1_store_proto_init() {
 	if File_edgechase_v1_store_proto != nil {
 		return
 	}
+	file_edgechase_v1_store_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgechase_v1_store_proto_rawDesc), len(file_edgechase_v1_store_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   15,
+			NumEnums:      3,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

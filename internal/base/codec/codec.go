@@ -53,6 +53,9 @@ func Unmarshal(data []byte, value Value) error { return new(Codec).Decode(data, 
 // IsDecoding reports whether this is a decoding pass.
 func (c *Codec) IsDecoding() bool { return c.decoding }
 
+// IsAtEnd reports whether a decoding pass has consumed all its input.
+func (c *Codec) IsAtEnd() bool { return c.decoding && len(c.buffer) == 0 }
+
 // Fail makes the decoding pass return ErrMalformed.
 func (c *Codec) Fail() { c.failed, c.buffer = true, nil }
 

@@ -24,6 +24,7 @@ const (
 	OutcomeOverloaded
 	OutcomeUnknown
 	OutcomeInvalidArgument
+	OutcomeConditionFailed
 
 	// OutcomeCount is the number of outcome codes.
 	OutcomeCount
@@ -31,7 +32,7 @@ const (
 
 var outcomeNames = [OutcomeCount]string{
 	"OPEN", "COMMITTED", "ROLLED_BACK", "DEADLOCK", "LOCK_TIMEOUT", "LOCK_NOT_AVAILABLE",
-	"CANCELED", "UNAVAILABLE", "LOCK_LOST", "OVERLOADED", "OUTCOME_UNKNOWN", "INVALID_ARGUMENT",
+	"CANCELED", "UNAVAILABLE", "LOCK_LOST", "OVERLOADED", "OUTCOME_UNKNOWN", "INVALID_ARGUMENT", "CONDITION_FAILED",
 }
 
 // String returns the code as results files, logs and metrics spell it.

@@ -36,6 +36,7 @@ const (
 	EarlyReadOnlyVote Bug = "early-read-only-vote" // P5: reads are confirmed before their values are durable
 	ReclaimLostRead   Bug = "reclaim-lost-read"    // P5: a lock is reclaimed although the value that was read is lost
 	KeepTriedLocks    Bug = "keep-tried-locks"     // P9: a parallel call waits without returning its later locks
+	NoRefusal         Bug = "no-refusal"           // P5: a pipelined call commits after a lookup answered "not committed"
 )
 
 // SelectValue returns wrong if bug is active, and otherwise correct.

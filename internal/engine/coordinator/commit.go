@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"math"
+	"slices"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -17,6 +18,8 @@ type commitDriver struct {
 	routes shardRoutes
 	txns   *txnTable
 	window commitWindow
+	// onPreparedAhead continues a transaction in statePreparingAhead that has all its votes.
+	onPreparedAhead func(*transaction)
 
 	// Reused buffers. Nothing in them outlives one call.
 	codec       codec.Codec
@@ -28,6 +31,14 @@ type commitDriver struct {
 // startCommit begins two-phase commit. The shard of the first write is the primary: it commits
 // last, and its Raft entry is the decision. With one shard that is the only step.
 func (d *commitDriver) startCommit(txn *transaction, writes []*pb.Write) ending {
+	if txn.primary = noPrimary; len(writes) > 0 {
+		txn.primary = d.routes.findShard(writes[0].GetKey())
+	}
+	return d.commitWrites(txn, writes)
+}
+
+// commitWrites is startCommit with txn.primary already chosen. writes includes any that were prepared ahead.
+func (d *commitDriver) commitWrites(txn *transaction, writes []*pb.Write) ending {
 	writeBytes, end := d.assignWrites(txn, writes)
 	if end.outcome != model.OutcomeOpen {
 		return end
@@ -35,86 +46,37 @@ func (d *commitDriver) startCommit(txn *transaction, writes []*pb.Write) ending 
 	if len(txn.participants) == 0 {
 		return ending{outcome: model.OutcomeCommitted}
 	}
-	txn.primary = noPrimary
-	if len(writes) > 0 {
-		txn.primary = d.writeShards[0]
-	}
-	d.encodeRequests(txn, writes, writeBytes)
 	txn.becomePreparing()
+	writeBytes = d.encodeRequests(txn, writes, writeBytes)
 	if !txn.hasAwaitedParticipant() {
 		txn.becomeDeciding()
 	}
+	d.startRequests(txn, writeBytes)
+	return ending{}
+}
+
+// prepareAhead has the shards of writes prepare them, except for the primary. The transaction then takes more locks there.
+func (d *commitDriver) prepareAhead(txn *transaction, writes []*pb.Write) ending {
+	writeBytes, end := d.assignWrites(txn, writes)
+	if end.outcome != model.OutcomeOpen {
+		return end
+	}
+	for index := range txn.participants {
+		held := &txn.participants[index]
+		held.isPreparedAhead = held.hasWrites && held.shard != txn.primary
+	}
+	txn.becomePreparingAhead()
+	d.startRequests(txn, d.encodeRequests(txn, writes, writeBytes))
+	return ending{}
+}
+
+func (d *commitDriver) startRequests(txn *transaction, writeBytes int) {
 	if writeBytes <= maxSmallCommitBytes {
 		d.sendRequests(txn, nil)
 	} else {
 		txn.window.writeBytes = int32(writeBytes)
 		d.enterWindow(txn)
 	}
-	return ending{}
-}
-
-// assignWrites validates writes, stores their shards in d.writeShards and returns their size.
-func (d *commitDriver) assignWrites(txn *transaction, writes []*pb.Write) (writeBytes int, end ending) {
-	if len(writes) > model.MaxTxnLocks {
-		return 0, makeInvalid("commit has %d writes; the limit is %d", len(writes), model.MaxTxnLocks)
-	}
-	d.writeShards = d.writeShards[:0]
-	for index, write := range writes {
-		if end := checkKey("writes", index, write.GetKey()); end.outcome != model.OutcomeOpen {
-			return 0, end
-		}
-		if size := len(write.GetValue()); size > model.MaxValueBytes {
-			return 0, makeInvalid("writes[%d]: value has %d bytes; the limit is %d", index, size, model.MaxValueBytes)
-		}
-		held := txn.findParticipant(d.routes.findShard(write.GetKey()))
-		if held == nil {
-			return 0, makeInvalid("writes[%d]: key %q is not locked in exclusive mode", index, write.GetKey())
-		}
-		held.hasWrites = true
-		d.writeShards = append(d.writeShards, held.shard)
-		writeBytes += len(write.GetKey()) + len(write.GetValue())
-	}
-	if writeBytes > model.MaxTxnWriteBytes {
-		return 0, makeInvalid("writes have %d bytes; the limit is %d", writeBytes, model.MaxTxnWriteBytes)
-	}
-	return writeBytes, ending{}
-}
-
-// encodeRequests stores each participant's request, all in one allocation.
-func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writeBytes int) {
-	const bytesPerRequest, bytesPerWrite = 32, 4
-	buffer := make([]byte, 0, writeBytes+bytesPerWrite*len(writes)+bytesPerRequest*len(txn.participants))
-	request := &d.request
-	for index := range txn.participants {
-		held := &txn.participants[index]
-		*request = wire.CommitRequest{
-			Serial: d.txns.nextSerial(), Txn: txn.id, Owner: txn.owner, Token: held.token, Primary: txn.primary,
-			Participants: request.Participants[:0], Writes: request.Writes[:0],
-		}
-		for writeIndex, write := range writes {
-			if d.writeShards[writeIndex] == held.shard {
-				request.Writes = append(request.Writes, convertWrite(write))
-			}
-		}
-		if held.shard == txn.primary {
-			for _, other := range txn.participants {
-				if other.hasWrites && other.shard != txn.primary {
-					request.Participants = append(request.Participants, other.shard)
-				}
-			}
-		}
-		start := len(buffer)
-		buffer = d.codec.Append(buffer, request)
-		held.commitRequest = buffer[start:]
-		clear(request.Writes)
-	}
-}
-
-func convertWrite(write *pb.Write) wire.RowWrite {
-	if write.GetDelete() {
-		return wire.RowWrite{Key: write.GetKey()}
-	}
-	return wire.RowWrite{Key: write.GetKey(), Value: model.Value{Data: write.GetValue(), Exists: true}}
 }
 
 // isAwaited reports whether the current step of the commit waits for held.
@@ -122,7 +84,7 @@ func (t *transaction) isAwaited(held *participant) bool {
 	if held.shard == t.primary {
 		return t.isDeciding() && !held.hasAnswered()
 	}
-	return t.isPreparing() && !held.hasAnswered()
+	return (t.isPreparing() || t.isPreparingAhead()) && !held.hasAnswered()
 }
 
 func (t *transaction) hasAwaitedParticipant() bool {
@@ -136,7 +98,7 @@ func (t *transaction) hasAwaitedParticipant() bool {
 
 // sendRequests sends the awaited requests to the shards that isSelected accepts, or to all if it is nil.
 func (d *commitDriver) sendRequests(txn *transaction, isSelected func(model.ShardID) bool) {
-	if txn.window.isWaiting() || !txn.order.tryPass() {
+	if txn.window.isWaiting() || !txn.isPreparingAhead() && !txn.order.tryPass() {
 		return
 	}
 	for index := range txn.participants {
@@ -208,6 +170,14 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	case reply.Outcome != wire.OutcomeVotedYes:
 		d.txns.fail(txn, ending{outcome: reply.Outcome})
 	case txn.hasAwaitedParticipant():
+	case txn.isPreparingAhead():
+		if txn.window.position != windowOutside {
+			d.moveInWindow(txn, windowOutside)
+		}
+		d.onPreparedAhead(txn)
+	case txn.program != nil && txn.program.failure != "":
+		txn.participants = slices.DeleteFunc(txn.participants, func(other participant) bool { return !other.isPreparedAhead })
+		d.txns.fail(txn, ending{outcome: model.OutcomeConditionFailed, detail: txn.program.failure})
 	case txn.primary == noPrimary:
 		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
 	default:

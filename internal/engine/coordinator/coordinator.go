@@ -55,6 +55,7 @@ type Coordinator struct {
 	locks      lockDriver
 	commits    commitDriver
 	lookups    lookupDriver
+	pipelines  pipelineDriver
 	claims     claimDriver
 	resumes    resumeDriver
 	holds      commitHolder
@@ -91,6 +92,8 @@ func New(options Options) *Coordinator {
 		commits: commitDriver{routes: routes, txns: txns},
 		lookups: lookupDriver{context: context, routes: routes, byQuery: map[model.Timestamp]*outcomeLookup{}},
 	}
+	c.pipelines = pipelineDriver{txns: txns, locks: &c.locks, commits: &c.commits}
+	c.locks.pipelines, c.commits.onPreparedAhead = &c.pipelines, c.pipelines.finishPrepare
 	c.claims = claimDriver{routes: routes, txns: txns, locks: &c.locks}
 	c.resumes = resumeDriver{context: context, routes: routes, txns: txns, claims: &c.claims}
 	c.holds = commitHolder{context: context, txns: txns, commits: &c.commits, holds: map[holdKey]commitHold{}}
@@ -163,7 +166,7 @@ func (c *Coordinator) repeatRequests(shardMask uint64, isAffected func(model.Sha
 			c.locks.sendTries(txn, isAffected)
 		case txn.hasLockCall() && isAffected(txn.call.shard):
 			c.locks.sendRequest(txn)
-		case txn.isCommitting():
+		case txn.hasCommitRequests():
 			c.commits.repeatRequests(txn, isAffected)
 		}
 	}
@@ -213,7 +216,7 @@ func (c *Coordinator) checkPendingRequests() {
 		}
 		if txn.hasLockCall() {
 			c.locks.checkCall(txn)
-		} else if txn.isCommitting() {
+		} else if txn.hasCommitRequests() {
 			c.commits.checkCommit(txn)
 		}
 		c.scheduleExpiry(txn)

@@ -56,7 +56,7 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 		description.State = StateResuming
 	case txn.isDelayed():
 		description.State = StateDelayed
-	case txn.hasLockCall():
+	case txn.hasLockCall(), txn.isPreparingAhead():
 		description.State = StateLocking
 	case txn.isCommitting():
 		description.State = StateCommitting

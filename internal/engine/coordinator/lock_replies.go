@@ -135,6 +135,10 @@ func (t *transaction) keepGrant(grant shardGrant) {
 		t.grants.appendGrant(loggedGrant{l.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency})
 	}
 	l.queuedAt, l.isNextKeyBlocked, t.mayHaveLostWait = 0, false, false
+	if grant.hasQueue || grant.dependency > 0 && !t.hasDependency {
+		l.contendedKey = keys[0]
+	}
+	t.hasDependency = t.hasDependency || grant.dependency > 0
 	t.ticket.ReportGrant(grant.hasQueue)
 	t.nextRequest += uint32(grant.keyCount)
 	l.grantedCount += grant.keyCount
@@ -150,6 +154,8 @@ func (d *lockDriver) continueCall(txn *transaction, values []model.Value) {
 		d.txns.fail(txn, makeReadLimitEnding())
 	case l.grantedCount < l.targetCount:
 		d.requestNextKeys(txn)
+	case txn.program != nil:
+		d.pipelines.continueCall(txn, values)
 	case txn.session.reads.shouldDefer(l):
 		txn.session.reads.deferCall(txn)
 	default:

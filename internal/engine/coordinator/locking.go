@@ -17,11 +17,12 @@ const maxKeysPerRequest = 256
 
 // lockDriver runs lock calls: it moves transactions from stateIdle through stateLocking and stateWithdrawing.
 type lockDriver struct {
-	context *loop.Context
-	routes  shardRoutes
-	txns    *txnTable
-	gates   *admission.Controller
-	request wire.LockRequest // a reused buffer
+	context   *loop.Context
+	routes    shardRoutes
+	txns      *txnTable
+	gates     *admission.Controller
+	pipelines *pipelineDriver
+	request   wire.LockRequest // a reused buffer
 }
 
 // delivery says how many copies of a lock request have been sent.
@@ -46,6 +47,9 @@ type lockCall struct {
 	valueBytes   int32
 	noWait       bool
 	deferral     deferral
+
+	// contendedKey is pb.Reply.ContendedKey.
+	contendedKey callKey
 
 	// round is nil unless one is in progress. Rounds have asked for keys up to triedCount.
 	round            *tryRound
@@ -79,48 +83,76 @@ func (l *lockCall) getKey(key callKey) []byte { return l.keyBytes[key.start:key.
 // getPendingKey returns the one key for which the pending request can wait.
 func (l *lockCall) getPendingKey() []byte { return l.getKey(l.keys[l.grantedCount]) }
 
-func (d *lockDriver) startCall(txn *transaction, call *pb.Call, mode model.Mode) ending {
-	keys := call.GetKeys()
+// startCall starts one of the three lock operations.
+func (d *lockDriver) startCall(txn *transaction, call *pb.Call) ending {
+	keys, isInOrder := call.GetKeys(), call.GetOperation() == pb.Operation_OPERATION_LOCK_IN_ORDER
 	if len(keys) == 0 {
 		return makeInvalid("keys is empty")
 	}
-	if total := int(txn.lockCount) + len(keys); total > model.MaxTxnLocks {
-		return makeInvalid("transaction requests %d locks; the limit is %d", total, model.MaxTxnLocks)
+	if isInOrder && len(call.GetExclusive()) != len(keys) {
+		return makeInvalid("exclusive has %d elements for %d keys", len(call.GetExclusive()), len(keys))
 	}
-	l := &txn.call
-	*l = lockCall{keys: l.keys[:0], keyBytes: l.keyBytes[:0], noWait: call.GetNoWait()}
-	l.queuedAt = model.Timestamp(call.GetFirstSentAt())
+	if end := d.resetCall(txn, call, len(keys)); end.outcome != model.OutcomeOpen {
+		return end
+	}
 	for index, key := range keys {
 		if end := checkKey("keys", index, key); end.outcome != model.OutcomeOpen {
 			return end
 		}
-		start := len(l.keyBytes)
-		l.keyBytes = append(l.keyBytes, key...)
-		l.keys = append(l.keys, callKey{int32(start), int32(len(l.keyBytes)), int32(index), d.routes.findShard(key), mode})
-		d.txns.addShard(txn, l.keys[index].shard)
+		mode := model.Shared
+		if call.GetOperation() == pb.Operation_OPERATION_LOCK_EXCLUSIVE || isInOrder && call.GetExclusive()[index] {
+			mode = model.Exclusive
+		}
+		d.addKey(txn, key, mode)
 	}
-	if len(keys) > 1 {
-		l.values = make([]model.Value, len(keys))
+	if l := &txn.call; len(keys) > 1 && !isInOrder {
 		slices.SortFunc(l.keys, func(left, right callKey) int {
 			return cmp.Or(cmp.Compare(left.shard, right.shard), bytes.Compare(l.getKey(left), l.getKey(right)))
 		})
 	}
+	d.admitCall(txn)
+	return ending{}
+}
+
+// resetCall prepares txn.call for keyCount calls of addKey.
+func (d *lockDriver) resetCall(txn *transaction, call *pb.Call, keyCount int) ending {
+	if total := int(txn.lockCount) + keyCount; total > model.MaxTxnLocks {
+		return makeInvalid("transaction requests %d locks; the limit is %d", total, model.MaxTxnLocks)
+	}
+	l := &txn.call
+	*l = lockCall{
+		keys: slices.Grow(l.keys[:0], keyCount), keyBytes: l.keyBytes[:0], targetCount: int32(keyCount),
+		noWait: call.GetNoWait(), queuedAt: model.Timestamp(call.GetFirstSentAt()),
+	}
+	if keyCount > 1 || txn.program != nil { // Otherwise the reply is sent while the grant's frame is valid.
+		l.values = make([]model.Value, keyCount)
+	}
 	if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {
 		l.deadline = d.context.Now() + timeout
 	}
-	l.targetCount = int32(len(keys))
-	txn.lockCount += int32(len(keys))
+	txn.lockCount += int32(keyCount)
+	return ending{}
+}
+
+func (d *lockDriver) addKey(txn *transaction, key []byte, mode model.Mode) {
+	l, shard := &txn.call, d.routes.findShard(key)
+	start := len(l.keyBytes)
+	l.keyBytes = append(l.keyBytes, key...)
+	l.keys = append(l.keys, callKey{int32(start), int32(len(l.keyBytes)), int32(len(l.keys)), shard, mode})
+	d.txns.addShard(txn, shard)
+}
+
+func (d *lockDriver) admitCall(txn *transaction) {
 	if len(txn.participants) == 0 {
 		d.admitFirstCall(txn)
 	} else {
 		d.startLocking(txn)
 	}
-	return ending{}
 }
 
 func (d *lockDriver) startLocking(txn *transaction) {
 	txn.becomeLocking()
-	d.requestNextKeys(txn)
+	d.continueCall(txn, nil)
 }
 
 // requestNextKeys gives each shard request its own grace period, because a limit applies to
@@ -229,6 +261,8 @@ func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
 			txn.limitExpiry(d.context.Now() + model.LimitGracePeriod)
 		}
 		d.sendRequest(txn)
+	case txn.isPreparingAhead():
+		d.pipelines.commits.abandonCommit(txn, ending{outcome: outcome})
 	case txn.isResuming():
 		d.txns.failResume(txn, ending{outcome: outcome})
 	case txn.isLocking(), txn.isDelayed(), txn.isIdle():

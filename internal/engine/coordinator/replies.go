@@ -33,15 +33,20 @@ func (s *Session) startReply(txn *transaction) *pb.Reply {
 }
 
 func (s *Session) sendRows(txn *transaction, values []model.Value) {
-	buffer := &s.coordinator.replyBuffer
-	for len(buffer.rows) < len(values) {
-		buffer.rows = append(buffer.rows, new(pb.Row))
-	}
 	reply := s.startReply(txn)
 	if txn.isResumable {
 		reply.ResumeState = txn.grants.takeUnsent()
 	}
-	reply.Rows = buffer.rows[:len(values)]
+	reply.ContendedKey, reply.Provisional = txn.call.getKey(txn.call.contendedKey), txn.hasDependency
+	s.sendWithRows(reply, values, s.coordinator.Context.NextTimestamp())
+}
+
+func (s *Session) sendWithRows(reply *pb.Reply, values []model.Value, lockPoint model.Timestamp) {
+	buffer := &s.coordinator.replyBuffer
+	for len(buffer.rows) < len(values) {
+		buffer.rows = append(buffer.rows, new(pb.Row))
+	}
+	reply.Rows, reply.LockPoint = buffer.rows[:len(values)], uint64(lockPoint)
 	for index, row := range reply.GetRows() {
 		row.Value, row.Exists = values[index].Data, values[index].Exists
 	}
@@ -60,7 +65,11 @@ func (s *Session) sendEnding(txn *transaction, end ending) {
 	if end.certificate != nil {
 		reply.Deadlock = describeDeadlock(end.certificate)
 	}
-	s.send(reply)
+	if txn.program != nil && (end.outcome == model.OutcomeCommitted || end.outcome == model.OutcomeConditionFailed) {
+		s.sendWithRows(reply, txn.program.results, txn.lockPoint)
+	} else {
+		s.send(reply)
+	}
 	for range txn.overlappingCallCount {
 		s.sendRefusal(&pb.Call{Handle: txn.handle}, makeInvalid("handle %d already had a call in progress", txn.handle))
 	}

@@ -20,6 +20,7 @@ type Session struct {
 	send        func(*pb.Reply)
 	txns        map[uint64]*transaction // by handle; nil once closed
 	reads       deferredReads
+	reserved    reservedIDs
 	onIsolation func()
 }
 
@@ -86,7 +87,7 @@ func (s *Session) beginTxn(call *pb.Call) {
 	}
 	s.txns[txn.handle] = txn
 	if call.GetResume() == nil {
-		c.txns.add(txn, c.Context.NextTimestamp())
+		c.txns.add(txn, call.GetTxnSequence())
 		s.startCall(txn, call)
 	} else if end := c.resumes.startResume(txn, call); end.outcome != model.OutcomeOpen {
 		delete(s.txns, txn.handle)
@@ -115,7 +116,9 @@ func (s *Session) refuseBegin(call *pb.Call, end ending) {
 
 func (s *Session) checkBegin(call *pb.Call) ending {
 	c := s.coordinator
-	switch {
+	switch end := s.reserved.takeSequence(call.GetTxnSequence()); {
+	case end.outcome != model.OutcomeOpen:
+		return end
 	case !call.GetBegin():
 		return makeInvalid("handle %d has no open transaction, and begin is not set", call.GetHandle())
 	case len(call.GetLabel()) > model.MaxLabelBytes:
@@ -147,10 +150,10 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	var end ending
 	txn.unreachableChecks, txn.periodStart = 0, s.coordinator.Context.Now()
 	switch call.GetOperation() {
-	case pb.Operation_OPERATION_LOCK_SHARED:
-		end = s.coordinator.locks.startCall(txn, call, model.Shared)
-	case pb.Operation_OPERATION_LOCK_EXCLUSIVE:
-		end = s.coordinator.locks.startCall(txn, call, model.Exclusive)
+	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER:
+		end = s.coordinator.locks.startCall(txn, call)
+	case pb.Operation_OPERATION_COMMIT_STEPS:
+		end = s.coordinator.pipelines.startCall(txn, call)
 	case pb.Operation_OPERATION_COMMIT:
 		end = s.coordinator.commits.startCommit(txn, call.GetWrites())
 		if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {

@@ -16,6 +16,7 @@ import (
 //	           | commit              all but the primary have answered
 //	           +--------> preparing -----------------------------------> deciding
 //
+// A pipelined call goes from locking to preparing. Before its last lock, it may pass through preparingAhead.
 // A resumed transaction passes through resuming on its way to idle.
 // A first lock call may pass through delayed on its way to locking. Every state leads to ended, which is final.
 type state uint8
@@ -36,12 +37,14 @@ const (
 	stateDeciding
 	// stateResuming waits for the shards to accept this coordinator as the owner.
 	stateResuming
+	// statePreparingAhead waits for the prepares of a pipelined call that has yet to lock its last rows.
+	statePreparingAhead
 	// stateEnded has an outcome, which the client may not have read yet.
 	stateEnded
 )
 
 func (s state) String() string {
-	return [...]string{"idle", "delayed", "locking", "withdrawing", "preparing", "deciding", "resuming", "ended"}[s]
+	return [...]string{"idle", "delayed", "locking", "withdrawing", "preparing", "deciding", "resuming", "preparingAhead", "ended"}[s]
 }
 
 func (t *transaction) isIdle() bool        { return t.state == stateIdle }
@@ -55,9 +58,14 @@ func (t *transaction) hasEnded() bool      { return t.state == stateEnded }
 func (t *transaction) hasLockCall() bool   { return t.isLocking() || t.isWithdrawing() }
 func (t *transaction) isCommitting() bool  { return t.isPreparing() || t.isDeciding() }
 
+func (t *transaction) isPreparingAhead() bool { return t.state == statePreparingAhead }
+
+// hasCommitRequests reports whether the transaction waits for replies to commit requests.
+func (t *transaction) hasCommitRequests() bool { return t.isCommitting() || t.isPreparingAhead() }
+
 // hasPendingCall reports whether the client waits for a reply.
 func (t *transaction) hasPendingCall() bool {
-	return t.isDelayed() || t.hasLockCall() || t.isCommitting() || t.isResuming() && t.resumption.call != nil
+	return t.isDelayed() || t.hasLockCall() || t.hasCommitRequests() || t.isResuming() && t.resumption.call != nil
 }
 
 // isTrying reports whether the lock call is in a tryRound. It is then queued nowhere.
@@ -80,7 +88,9 @@ func (t *transaction) becomeDelayed() {
 	t.setState(stateDelayed, t.isIdle() && len(t.participants) == 0)
 }
 
-func (t *transaction) becomeLocking() { t.setState(stateLocking, t.isIdle() || t.isDelayed()) }
+func (t *transaction) becomeLocking() {
+	t.setState(stateLocking, t.isIdle() || t.isDelayed() || t.isPreparingAhead() && !t.hasAwaitedParticipant())
+}
 
 func (t *transaction) becomeIdle() { t.setState(stateIdle, t.isLocking() || t.isResuming()) }
 
@@ -95,7 +105,13 @@ func (t *transaction) becomeWithdrawing(requested model.Outcome) {
 }
 
 func (t *transaction) becomePreparing() {
-	t.setState(statePreparing, t.isIdle() && len(t.participants) > 0)
+	t.setState(statePreparing, (t.isIdle() || t.isLocking() && t.program != nil) && len(t.participants) > 0)
+	t.expiry = 0 // The limit of a pipelined call applies to its locks.
+}
+
+func (t *transaction) becomePreparingAhead() {
+	t.setState(statePreparingAhead, t.isLocking() && t.program != nil)
+	t.expiry = 0
 }
 
 // becomeDeciding requires every other participant's answer. Without it, the primary could commit

@@ -14,7 +14,7 @@ func TestOnlyListedTransitionsAreValid(t *testing.T) {
 		transition func(*transaction)
 		validFrom  []state
 	}{
-		"locking":             {(*transaction).becomeLocking, []state{stateIdle, stateDelayed}},
+		"locking":             {(*transaction).becomeLocking, []state{stateIdle, stateDelayed, statePreparingAhead}},
 		"idle":                {(*transaction).becomeIdle, []state{stateLocking}},
 		"delayed with a lock": {(*transaction).becomeDelayed, nil},
 		"withdrawing":         {func(txn *transaction) { txn.becomeWithdrawing(model.OutcomeCanceled) }, []state{stateLocking}},
@@ -22,7 +22,7 @@ func TestOnlyListedTransitionsAreValid(t *testing.T) {
 		"deciding":            {(*transaction).becomeDeciding, []state{statePreparing}},
 		"failed": {
 			func(txn *transaction) { txn.becomeEnded(model.OutcomeLockLost) },
-			[]state{stateIdle, stateDelayed, stateLocking, stateWithdrawing, statePreparing, stateDeciding},
+			[]state{stateIdle, stateDelayed, stateLocking, stateWithdrawing, statePreparing, stateDeciding, statePreparingAhead},
 		},
 		"committed without the primary's answer": {func(txn *transaction) { txn.becomeEnded(model.OutcomeCommitted) }, nil},
 	} {

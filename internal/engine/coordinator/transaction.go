@@ -36,6 +36,8 @@ type transaction struct {
 	isIDSent bool
 	// isResumable means that the client keeps a copy of grants, and may resume the transaction on another node.
 	isResumable bool
+	// hasDependency is pb.Reply.Provisional.
+	hasDependency bool
 	// mayHaveLostWait is set until the next grant if an earlier request for the pending key may have been queued.
 	mayHaveLostWait bool
 	// overlappingCallCount is the number of calls that the client made, wrongly, during the pending one.
@@ -64,7 +66,10 @@ type transaction struct {
 	grants             grantLog
 	// resumption is valid while isResuming.
 	resumption *resumption
-	// primary and window are valid while isCommitting.
+	// program is set for a pipelined call, and lockPoint once that has all its locks.
+	program   *stepProgram
+	lockPoint model.Timestamp
+	// primary and window are valid while isCommitting, and during a pipelined call.
 	primary model.ShardID
 	window  windowEntry
 }
@@ -80,6 +85,8 @@ type participant struct {
 	shard         model.ShardID
 	hasWrites     bool
 	isCommitSent  bool
+	// isPreparedAhead means that a pipelined call has sent the shard its writes before the last lock.
+	isPreparedAhead bool
 }
 
 func (p *participant) hasAnswered() bool { return p.commitRequest == nil }

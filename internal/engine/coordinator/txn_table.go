@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 
@@ -28,6 +29,7 @@ type txnTable struct {
 	commitLatencies loop.Histogram
 	lastSerial      wire.Serial
 	grantLogs       grantLogPool
+	programs        programPool
 }
 
 func (t *txnTable) nextSerial() wire.Serial {
@@ -35,8 +37,9 @@ func (t *txnTable) nextSerial() wire.Serial {
 	return t.lastSerial
 }
 
-func (t *txnTable) add(txn *transaction, begin model.Timestamp) {
-	txn.id = model.TxnID{Sequence: uint64(begin), Coordinator: t.coordinatorID}
+func (t *txnTable) add(txn *transaction, reservedSequence uint64) {
+	begin := t.context.NextTimestamp()
+	txn.id = model.TxnID{Sequence: cmp.Or(reservedSequence, uint64(begin)), Coordinator: t.coordinatorID}
 	if txn.age == 0 {
 		txn.age = begin
 	}
@@ -104,8 +107,9 @@ func (t *txnTable) sendReleases(txn *transaction, outcome model.Outcome) {
 	}
 	release := &wire.Release{
 		Serial: t.nextSerial(), Txn: txn.id, Owner: txn.owner, Outcome: outcome,
-		// A client knows of its own rollback, and the resolver refuses the resume of a victim.
-		MayBeResumed: txn.isResumable && len(txn.participants) > 0 && outcome != model.OutcomeRolledBack && outcome != model.OutcomeDeadlock,
+		// A client knows of its own rollback and never resumes a pipelined call, and the resolver refuses the resume of a victim.
+		MayBeResumed: txn.isResumable && txn.program == nil && len(txn.participants) > 0 &&
+			outcome != model.OutcomeRolledBack && outcome != model.OutcomeDeadlock,
 	}
 	for index := range txn.participants {
 		t.router.Send(txn.participants[index].shard, release)
@@ -144,5 +148,7 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	if hasPendingCall {
 		txn.session.sendEnding(txn, end)
 	}
-	txn.ticket.ReportEnd(end.outcome == model.OutcomeCommitted)
+	t.programs.releaseProgram(txn.program)
+	txn.program = nil
+	txn.ticket.ReportEnd(end.outcome == model.OutcomeCommitted || end.outcome == model.OutcomeConditionFailed)
 }

@@ -24,6 +24,8 @@ type commitParticipant struct {
 	// unappliedCommits has the primary of each transaction whose stored.CommitPrepared is proposed but not applied.
 	// An earlier acknowledgment would let the primary forget a decision that this shard's next leader still needs.
 	unappliedCommits map[model.TxnID]model.ShardID
+	// unappliedAborts has the outcome of each possible victim that keeps its locks until its stored.AbortPrepared is applied.
+	unappliedAborts map[model.TxnID]model.Outcome
 }
 
 func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest) {
@@ -41,7 +43,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest) {
 		p.confirmReads(id, owner, p.commits.lastReleased) // The dependency was removed with the transaction.
 	case !canContinue(txn, request.Token) && isPrimary:
 		p.primary.repeatCommitReply(id, owner)
-	case !canContinue(txn, request.Token):
+	case !canContinue(txn, request.Token), request.IsPipelined && p.state.refusals.contains(id):
 		p.env.sendCommitReply(id, owner, model.OutcomeLockLost)
 	case !p.holdsExclusively(txn, request.Writes):
 		// The transaction stays until its coordinator's release, so that a repeated request gets the same answer.
@@ -112,9 +114,9 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 }
 
 // queryDecision asks the primary of a prepared transaction for its decision.
-func (p *commitParticipant) queryDecision(id model.TxnID) {
+func (p *commitParticipant) queryDecision(id model.TxnID, isAbandoned bool) {
 	primary := p.env.buffers.decodeBody(p.state.prepared[id]).Shards[0]
-	p.env.router.Send(primary, &wire.DecisionQuery{Txn: id, Shard: p.env.shard})
+	p.env.router.Send(primary, &wire.DecisionQuery{Txn: id, Shard: p.env.shard, HasCoordinator: !isAbandoned})
 }
 
 func (p *commitParticipant) handleDecision(decision *wire.Decision) {
@@ -146,11 +148,23 @@ func (p *commitParticipant) finishCommitPrepared(id model.TxnID) {
 	delete(p.unappliedCommits, id)
 }
 
-// abortPrepared releases at once. Later commands on these rows follow the abort in the log,
-// and a successor that does not see it asks the primary.
+// abortPrepared releases at once. Later commands on these rows follow the abort in the log, and a successor that does not
+// see it asks the primary. A possible victim waits for the log instead, or that successor would give it its locks back (P7).
 func (p *commitParticipant) abortPrepared(txn *transaction, outcome model.Outcome) {
-	if !txn.State.isEnded() {
+	switch _, isProposed := p.unappliedAborts[txn.ID]; {
+	case txn.State.isEnded() || isProposed:
+	case outcome == model.OutcomeDeadlock || txn.State.isFenced:
+		p.unappliedAborts[txn.ID], txn.State.hasEndedAtCoordinator = outcome, true
+		p.proposer.propose(stored.AbortPrepared, txn.ID, nil)
+	default:
 		p.proposer.proposeLazily(stored.AbortPrepared, txn.ID, nil)
 		p.releaser.endTxn(txn, outcome)
+	}
+}
+
+func (p *commitParticipant) finishAbortPrepared(id model.TxnID) {
+	if outcome, isHeld := p.unappliedAborts[id]; isHeld {
+		delete(p.unappliedAborts, id)
+		p.releaser.endTxn(p.txns.find(id), outcome)
 	}
 }

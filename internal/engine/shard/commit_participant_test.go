@@ -25,8 +25,8 @@ func TestPreparedTransactionWaitsForItsPrimary(t *testing.T) {
 	for _, changeLeader := range []func(){h.handOver, h.loseLeader} {
 		changeLeader()
 		runSweeps(h.replica.table, 1)
-		h.requireSent(&wire.DecisionQuery{Txn: txn.id, Shard: localShard})
-		h.requireReplies(&wire.LivenessReply{Coordinator: testCoordinator, Ended: []model.TxnID{txn.id}})
+		h.requireSent(&wire.DecisionQuery{Txn: txn.id, Shard: localShard, HasCoordinator: true})
+		h.requireReplies(&wire.LivenessReply{Coordinator: testCoordinator, Ended: []model.TxnID{txn.id}}, &wire.DecisionQuery{Txn: txn.id})
 		h.requireReplies(request, txn.makeCommitReply(wire.OutcomeVotedYes))
 		h.requireHolder(txn)
 	}

@@ -86,14 +86,15 @@ func (p *commitPrimary) handleDecisionAck(ack *wire.DecisionAck) {
 	}
 }
 
-// handleDecisionQuery presumes an abort: a commit is remembered until every participant has
-// applied it, and a transaction without locks here can never commit.
+// handleDecisionQuery presumes an abort: a commit is remembered until every participant has applied it, and a refused
+// transaction without locks here can never commit. One whose coordinator still runs it may not have arrived yet.
 func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
-	isCommitted := p.state.decisions[query.Txn] != nil
-	if txn := p.txns.find(query.Txn); isCommitted || txn == nil && !p.reclaims.isClaimExpected(query.Txn) ||
-		txn != nil && txn.State.isReleased() {
-		p.reclaims.closeTxn(query.Txn)
-		p.env.router.Send(query.Shard, &wire.Decision{Txn: query.Txn, Shard: p.env.shard, IsCommitted: isCommitted})
+	id := query.Txn
+	txn, isCommitted := p.txns.find(id), p.state.decisions[id] != nil
+	hasNoLocks := txn == nil && !p.reclaims.isClaimExpected(id) || txn != nil && txn.State.isReleased()
+	if isCommitted || hasNoLocks && !query.HasCoordinator && p.ensureRefusal(id, func() { p.handleDecisionQuery(query) }) {
+		p.reclaims.closeTxn(id)
+		p.env.router.Send(query.Shard, &wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: isCommitted})
 	}
 }
 
@@ -109,6 +110,9 @@ func (p *commitPrimary) handleOutcomeQuery(query wire.OutcomeQuery, node model.N
 		return
 	}
 	p.reclaims.closeTxn(id)
+	if !p.ensureRefusal(id, func() { p.handleOutcomeQuery(query, node, route) }) {
+		return
+	}
 	p.findCommit(id, func(outcome model.Outcome) {
 		p.env.context.Send(node, route, &wire.OutcomeReply{Txn: id, Number: query.Number, Shard: p.env.shard, Outcome: outcome})
 	})

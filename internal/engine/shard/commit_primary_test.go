@@ -43,7 +43,9 @@ func TestProposedCommitKeepsItsLocks(t *testing.T) {
 
 	h.applyProposals()
 	h.requireSent(txn.makeCommitReply(model.OutcomeCommitted))
-	h.requireReplies(&wire.OutcomeQuery{Txn: txn.id}, &wire.OutcomeReply{Txn: txn.id, Outcome: model.OutcomeCommitted})
+	h.requireReplies(&wire.OutcomeQuery{Txn: txn.id})
+	h.applyProposals()
+	h.requireSent(&wire.OutcomeReply{Txn: txn.id, Outcome: model.OutcomeCommitted})
 }
 
 func TestCommitThatIsLostWithItsLeaderFails(t *testing.T) {
@@ -106,6 +108,8 @@ func TestAbortIsPresumedOnlyWithoutLocks(t *testing.T) {
 	query := &wire.DecisionQuery{Txn: txn.id, Shard: remoteShard}
 	h.requireReplies(query)
 	runSweeps(h.replica.table, 2*sweepsPerTimeout)
-	h.requireReplies(query, &wire.Decision{Txn: txn.id, IsCommitted: false})
+	h.requireReplies(query)
+	h.applyProposals()
+	h.requireSent(&wire.Decision{Txn: txn.id, IsCommitted: false})
 	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(model.OutcomeLockLost))
 }

@@ -74,7 +74,7 @@ func (s *livenessSweeper) queryCoordinators() {
 			byCoordinator[coordinator] = append(byCoordinator[coordinator], txn.ID)
 		}
 		if state.sweepCount > 0 && state.phase == phasePrepared {
-			s.participant.queryDecision(txn.ID)
+			s.participant.queryDecision(txn.ID, isSilent)
 		}
 		state.countSweep(isSilent)
 	}
@@ -124,7 +124,10 @@ func (s *livenessSweeper) handleReply(reply *wire.LivenessReply) {
 	delete(s.silentSweeps, reply.Coordinator)
 	for _, id := range reply.Ended {
 		switch txn := s.txns.find(id); {
-		case txn == nil || getCoordinator(txn) != reply.Coordinator || txn.State.hasProposedWrites():
+		case txn == nil || getCoordinator(txn) != reply.Coordinator:
+		case txn.State.isLiveIn(phasePrepared):
+			s.participant.queryDecision(id, true)
+		case txn.State.hasProposedWrites():
 		case reply.IsFromSuccessor || txn.State.owner.Generation > 0: // The reply may precede a resume on the same coordinator.
 			s.releaser.revokeTxn(txn, func() {})
 		default:

@@ -25,6 +25,7 @@ type replicatedState struct {
 	// epoch is that of the last lock table that may have opened, or 0.
 	epoch        uint64
 	restrictions restrictionSet
+	refusals     refusalSet
 	witnesses    stored.Witnesses
 	// witnessID is not replicated. It is random, and ends with the intents in restrictions, at a restart or a snapshot.
 	witnessID uint64
@@ -43,6 +44,7 @@ func newReplicatedState() replicatedState {
 		decisions: map[model.TxnID][]byte{},
 		fences:    map[model.TxnID][]byte{},
 
+		refusals:     newRefusalSet(),
 		restrictions: restrictionSet{byTxn: map[model.TxnID]restriction{}, prepared: prepared},
 	}
 }
@@ -118,6 +120,8 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.SetWitnesses:
 		state.restrictions.unsettledFloor = r.buffers.decodeBody(body).Number
 		return codec.Unmarshal(r.buffers.decodeBody(body).Data, &state.witnesses)
+	case stored.Refuse, stored.SetRefusalFloor:
+		state.refusals.applyCommand(kind, txn)
 	case stored.SetLastCommit:
 		state.lastCommit = r.buffers.decodeBody(body).Number
 	case stored.SetEpoch:
@@ -169,6 +173,7 @@ func (r *replica) SaveState() []byte {
 	appendAll(stored.Fence, r.state.fences)
 	r.state.restrictions.dropExpired(r.context.NextTimestamp())
 	batch = r.state.restrictions.appendCommands(batch, &r.buffers.codec)
+	batch = r.state.refusals.appendCommands(batch, &r.buffers.codec, r.context.NextTimestamp())
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetEpoch, model.TxnID{}, &stored.Body{Number: r.state.epoch})
 	if r.state.restore.Phase != model.RestoreNone {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetRestoreState, model.TxnID{}, &stored.RestoreStep{State: r.state.restore})

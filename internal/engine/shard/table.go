@@ -89,10 +89,11 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.participant = &commitParticipant{
 		env: env, locks: locks, txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, releaser: t.releaser,
 		commits: t.commits, primary: t.primary, unappliedCommits: map[model.TxnID]model.ShardID{},
+		unappliedAborts: map[model.TxnID]model.Outcome{},
 	}
 	t.victims = &victimKeeper{
 		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,
-		fences: map[model.TxnID]fenceDetails{},
+		participant: t.participant, fences: map[model.TxnID]fenceDetails{},
 	}
 	t.sweeper = &livenessSweeper{
 		env: env, txns: txns, releaser: t.releaser, primary: t.primary, participant: t.participant, isServing: r.isServing,
@@ -184,7 +185,9 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 		t.victims.finishCommand()
 	case stored.SetWitnesses:
 		t.intents.proposedIDs = nil
-	case stored.Revoke, stored.SetOwner:
+	case stored.AbortPrepared:
+		t.participant.finishAbortPrepared(txn)
+	case stored.Revoke, stored.SetOwner, stored.Refuse:
 		t.restrictor.finishCommand()
 	case stored.CutSnapshot, stored.SealSnapshot:
 		t.snapshots.finishCommand(kind, txn)

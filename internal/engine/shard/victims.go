@@ -12,12 +12,13 @@ import (
 
 // victimKeeper carries out the detector's decisions: it fences, aborts, certifies and releases victims.
 type victimKeeper struct {
-	env      *environment
-	txns     *txnRegistry
-	waits    *waitManager
-	replier  *lockReplier
-	proposer *proposer
-	releaser *lockReleaser
+	env         *environment
+	txns        *txnRegistry
+	waits       *waitManager
+	replier     *lockReplier
+	proposer    *proposer
+	releaser    *lockReleaser
+	participant *commitParticipant
 
 	// fences has exactly the transactions with txnState.isFenced.
 	fences map[model.TxnID]fenceDetails
@@ -117,7 +118,7 @@ func (k *victimKeeper) adoptUnreportedVictim(victim *transaction) {
 
 func (k *victimKeeper) releaseVictim(release deadlock.VictimRelease) {
 	victim := k.txns.find(release.Victim)
-	if !holdsLocks(victim) || victim.State.hasProposedWrites() {
+	if !holdsLocks(victim) || victim.State.phase == phaseCommitting {
 		return
 	}
 	if wait := k.txns.findWait(release.Survivor); wait != nil {
@@ -125,6 +126,10 @@ func (k *victimKeeper) releaseVictim(release deadlock.VictimRelease) {
 		if k.env.cluster.Detector.SurvivorFirst {
 			k.waits.promote(wait)
 		}
+	}
+	if victim.State.hasProposedPrepare() { // A pipelined call prepares before its last wait.
+		k.participant.abortPrepared(victim, model.OutcomeDeadlock)
+		return
 	}
 	k.releaser.restrictor.revokeLazily(victim) // It cannot commit, but its claim could displace that of the next holder.
 	k.releaser.releaseWhenUnpinned(victim, model.OutcomeDeadlock)

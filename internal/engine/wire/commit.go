@@ -13,6 +13,8 @@ type CommitRequest struct {
 	Owner   model.Owner
 	Token   uint64
 	Primary model.ShardID
+	// IsPipelined means that the transaction may have reached this shard after a query about it.
+	IsPipelined bool
 	// Participants lists the prepared shards in the request to Primary.
 	Participants []model.ShardID
 	Writes       []RowWrite
@@ -25,6 +27,7 @@ func (m *CommitRequest) Code(c *codec.Codec) {
 	m.Owner.Code(c)
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.Primary)
+	codec.Bool(c, &m.IsPipelined)
 	codec.ReusedSlice(c, &m.Participants, codec.Int)
 	codec.ReusedSlice(c, &m.Writes, codec.Struct)
 }
@@ -78,12 +81,15 @@ func (m *DecisionAck) Code(c *codec.Codec) {
 type DecisionQuery struct {
 	Txn   model.TxnID
 	Shard model.ShardID
+	// HasCoordinator means that the coordinator still runs Txn, so that only a commit is reported.
+	HasCoordinator bool
 }
 
 // Code implements codec.Value.
 func (m *DecisionQuery) Code(c *codec.Codec) {
 	m.Txn.Code(c)
 	codec.Int(c, &m.Shard)
+	codec.Bool(c, &m.HasCoordinator)
 }
 
 // OutcomeQuery asks a shard whether it committed a transaction as its primary. The shard

@@ -30,6 +30,8 @@ type Options struct {
 	Postgres PostgresOptions
 	// MaxNodes is client.Options.MaxNodes.
 	MaxNodes uint16
+	// Pipeline sends the steps that no sleep or barrier separates as one call.
+	Pipeline bool
 
 	Workload workload.Options
 	// Trace, if not nil, replaces Workload.

@@ -38,9 +38,11 @@ type eventLoop struct {
 	// newStartCount and finishedExecutions reach the shared state once per iteration.
 	newStartCount      int64
 	finishedExecutions []*execution
-	// keys and writes are scratch space for one call.
+	// keys, writes, modes and steps are scratch space for one call.
 	keys   []string
 	writes []client.Write
+	modes  []client.LockMode
+	steps  []client.Step
 	// executions are all that the loop has created, running or idle.
 	executions []*execution
 	// idleExecutions is a stack, so that the one with the most cached state runs next.

@@ -13,8 +13,10 @@ import (
 
 // execution is the state machine that runs the attempts of one transaction.
 type execution struct {
-	loop        *eventLoop
-	txn         targetTxn
+	loop *eventLoop
+	txn  targetTxn
+	// pipelined is txn if Options.Pipeline is set and txn supports it, and otherwise nil.
+	pipelined   PipelinedTxn
 	transaction trace.Transaction
 	// steps and barriers[reachedBarrierCount:] are those that the attempt has yet to reach.
 	steps               []trace.Step
@@ -38,6 +40,9 @@ type execution struct {
 func (e *execution) start(transaction *trace.Transaction, handleFinalRead finalReadHandler) {
 	e.transaction = *transaction
 	e.handleFinalRead = handleFinalRead
+	if e.loop.options.Pipeline {
+		e.pipelined, _ = e.txn.(PipelinedTxn)
+	}
 	e.attempts = e.attempts[:0]
 	e.barriers = e.loop.barriers.addMember(transaction)
 	e.isAbandoned, e.deadlineTimer = e.loop.isDrainExpired && handleFinalRead == nil, nil
@@ -95,7 +100,8 @@ func (e *execution) runSteps() {
 func (e *execution) startStep() (isComplete bool) {
 	step := &e.steps[0]
 	if step.Op == trace.OpLock {
-		return e.startLock()
+		isPipelined := e.pipelined != nil && e.handleFinalRead == nil && e.startPipelinedCall()
+		return !isPipelined && e.startLock()
 	}
 	e.steps = e.steps[1:]
 	switch step.Op {
@@ -143,7 +149,7 @@ func (e *execution) reportArrival(reached *barrier) {
 
 func (e *execution) startLock() (isHeld bool) {
 	first, steps := &e.steps[0], e.steps[:1]
-	if e.transaction.BatchLocks {
+	if e.transaction.BatchLocks && (e.pipelined == nil || e.handleFinalRead != nil || countPipelinedSteps(steps) == 0) {
 		steps = e.steps[:countBatchableLocks(e.steps)]
 	}
 	e.steps = e.steps[len(steps):]
@@ -182,16 +188,22 @@ func countBatchableLocks(steps []trace.Step) int {
 }
 
 func (e *execution) startCommit() {
+	if e.pipelined == nil {
+		e.loop.ledger.applyChanges(e.record.changes)
+	}
+	e.record.Finish, e.record.FinishTime = history.FinishCommit, e.loop.clock.getUnixMicro()
+	e.txn.Commit(e.encodeWrites())
+}
+
+func (e *execution) encodeWrites() []client.Write {
 	attempt := &e.record
-	e.loop.ledger.applyChanges(attempt.changes)
 	attempt.encodeWrites()
 	e.loop.writes = e.loop.writes[:0]
 	for _, write := range attempt.Writes {
 		e.loop.writes = append(e.loop.writes,
 			client.Write{Key: write.Key, Row: client.Row{Value: write.Value.Data, Exists: true}})
 	}
-	attempt.Finish, attempt.FinishTime = history.FinishCommit, e.loop.clock.getUnixMicro()
-	e.txn.Commit(e.loop.writes)
+	return e.loop.writes
 }
 
 // startRollback ends the attempt. cause is nil unless a step was invalid.
@@ -209,10 +221,26 @@ func (e *execution) handleResult(rows []client.Row, err error) {
 		e.handleLockResult(rows, err)
 	case e.record.Finish == history.FinishRollback:
 		e.finishAttempt(model.OutcomeRolledBack, e.record.err)
-	case err == nil:
-		e.finishAttempt(model.OutcomeCommitted, nil)
+	case e.record.IsPipelined:
+		e.handlePipelinedResult(rows, err)
 	default:
-		e.loop.ledger.revertChanges(e.record.changes, errors.Is(err, client.ErrOutcomeUnknown))
+		e.finishCommit(err)
+	}
+}
+
+func (e *execution) finishCommit(err error) {
+	if txn, hasLockPoint := e.txn.(PipelinedTxn); hasLockPoint {
+		e.record.LockPoint = int64(txn.LockPoint())
+	}
+	isUnknown := errors.Is(err, client.ErrOutcomeUnknown)
+	if e.pipelined != nil && (err == nil || isUnknown) {
+		e.loop.ledger.applyEndedCommit(&e.record, isUnknown, e.loop.clock.getUnixMicro())
+	} else if e.pipelined == nil && err != nil {
+		e.loop.ledger.revertChanges(e.record.changes, isUnknown)
+	}
+	if err == nil {
+		e.finishAttempt(model.OutcomeCommitted, nil)
+	} else {
 		e.finishAttempt(model.Outcome(client.GetOutcome(err)), err)
 	}
 }

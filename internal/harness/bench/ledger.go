@@ -32,6 +32,8 @@ type ledgerShard struct {
 	expectedValues map[uint64]int64
 	// isUncertain marks rows written by a commit whose outcome is unknown.
 	isUncertain map[uint64]bool
+	// baselines is used only by applyEndedCommit.
+	baselines map[uint64]baseline
 	// keys holds every key after its 2-byte length.
 	keys []byte
 }
@@ -40,6 +42,7 @@ func newLedger(shardCount int) *ledger {
 	created := &ledger{shards: make([]ledgerShard, shardCount), maxRowCount: maxLedgerRows}
 	for index := range created.shards {
 		created.shards[index].expectedValues = map[uint64]int64{}
+		created.shards[index].baselines = map[uint64]baseline{}
 		created.shards[index].isUncertain = map[uint64]bool{}
 	}
 	return created
@@ -54,14 +57,46 @@ func (l *ledger) lockShard(key string) (shard *ledgerShard, hash uint64) {
 func (l *ledger) applyChanges(changes []change) {
 	for _, changed := range changes {
 		shard, hash := l.lockShard(changed.key)
-		switch value, isTracked := shard.expectedValues[hash]; {
-		case isTracked:
-			shard.expectedValues[hash] = value + changed.newValue - changed.oldValue
-		case l.rowCount.Add(1) <= l.maxRowCount:
-			shard.expectedValues[hash] = changed.newValue
-			shard.keys = append(binary.LittleEndian.AppendUint16(shard.keys, uint16(len(changed.key))), changed.key...)
-		default:
-			l.untrackedWriteCount.Add(1)
+		l.applyChange(shard, hash, changed)
+		shard.mutex.Unlock()
+	}
+}
+
+func (l *ledger) applyChange(shard *ledgerShard, hash uint64, changed change) (isApplied bool) {
+	switch value, isTracked := shard.expectedValues[hash]; {
+	case isTracked:
+		shard.expectedValues[hash] = value + changed.newValue - changed.oldValue
+	case l.rowCount.Add(1) <= l.maxRowCount:
+		shard.expectedValues[hash] = changed.newValue
+		shard.keys = append(binary.LittleEndian.AppendUint16(shard.keys, uint16(len(changed.key))), changed.key...)
+	default:
+		l.untrackedWriteCount.Add(1)
+		return false
+	}
+	return true
+}
+
+// baseline is the earliest known commit to a row. firstEndTime is when any commit to it first ended.
+type baseline struct {
+	lockPoint, oldValue, firstEndTime int64
+}
+
+// applyEndedCommit replaces applyChanges in a pipelined run, which learns a row's value only from the reply to its commit.
+// Replies arrive in any order, so the run's first writer is the one with the earliest lock point. A commit
+// without a reply has none, and makes the row uncertain unless another commit had ended before it was sent.
+func (l *ledger) applyEndedCommit(attempt *record, isOutcomeUnknown bool, now int64) {
+	for _, changed := range attempt.changes {
+		shard, hash := l.lockShard(changed.key)
+		first, exists := shard.baselines[hash]
+		switch {
+		case !l.applyChange(shard, hash, changed):
+		case isOutcomeUnknown, attempt.LockPoint == 0 && (!exists || attempt.FinishTime <= first.firstEndTime):
+			shard.isUncertain[hash] = true
+		case !exists:
+			shard.baselines[hash] = baseline{attempt.LockPoint, changed.oldValue, now}
+		case attempt.LockPoint != 0 && attempt.LockPoint < first.lockPoint:
+			shard.expectedValues[hash] += changed.oldValue - first.oldValue
+			shard.baselines[hash] = baseline{attempt.LockPoint, changed.oldValue, first.firstEndTime}
 		}
 		shard.mutex.Unlock()
 	}

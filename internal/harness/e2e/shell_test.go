@@ -30,6 +30,11 @@ func testShellScripts(t *testing.T, f *fixture) {
 		{"begin shell 1\nput a \"x\\x1b\"\ncommit\nget a b\n", "OK\nOK\nCOMMITTED\n\"a\" = \"x\\x1b\"\n\"b\" does not exist\n", 0},
 		{"delete\ta\r\n# comment\r\n\r\nlock a", "OK\n\"a\" does not exist\n", 0},
 		{"begin\r\nput a 1\r\nput a\r\ncommit\r\n", "OK\nOK\nROLLED_BACK\nedgechase: line 3: invalid command: expected \"put KEY VALUE\"\n", 2},
+		{
+			"add n 1\npipeline\nexpect m\nput m x\nadd n -1 0\ncommit\nadd n -1 0\n",
+			"\"n\" = \"1\"\nCOMMITTED\nOK\nQUEUED\nQUEUED\nQUEUED\n\"n\" = \"0\"\nCOMMITTED\n" +
+				"edgechase: line 7: CONDITION_FAILED: steps[0]: key \"n\" would be -1, below the minimum of 0\n", 1,
+		},
 		{"timeout nowait\nget held\n", "OK\nedgechase: line 2: LOCK_NOT_AVAILABLE: " + conflict + "\n", 1},
 	} {
 		command, output := f.startShell(t, test.script)

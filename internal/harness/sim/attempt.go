@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -18,6 +20,9 @@ type step struct {
 	// cancelDelay, if positive, cancels the call if it is still pending by then.
 	cancelDelay time.Duration
 	noWait      bool
+	// sharedKeys are the keys of an ordered or pipelined call that it does not lock in exclusive mode.
+	sharedKeys   []string
+	hasCondition bool
 }
 
 // attempt is the client side of one transaction attempt.
@@ -37,8 +42,12 @@ type attempt struct {
 	cancelTimer *timers.Timer
 	// serialInstant is the position of a commit in the serial order.
 	serialInstant int64
-	readVersions  []*version
-	resume        resumeState
+	// primaryKey is the key for an outcome lookup. bufferedWriteCount of Writes precede those of steps.
+	primaryKey         string
+	bufferedWriteCount int
+	pipeline           pipelinedCall
+	readVersions       []*version
+	resume             resumeState
 }
 
 // beginAttempt returns an attempt that connects to coordinatorNode at its first step.
@@ -68,12 +77,10 @@ func (a *attempt) startCall() {
 	call := &pb.Call{Operation: current.operation, Begin: len(a.Locks) == 0, Priority: uint32(a.Priority), Age: a.age}
 	switch current.operation {
 	case pb.Operation_OPERATION_COMMIT:
-		a.Finish = history.FinishCommit
-		a.FinishTime = a.getUnixMicroseconds()
-		a.Writes = a.rows.beginCommit(a)
-		for _, write := range a.Writes {
-			call.Writes = append(call.Writes, &pb.Write{Key: []byte(write.Key), Value: write.Value.Data})
-		}
+		a.prepareCommitCall(call)
+	case pb.Operation_OPERATION_COMMIT_STEPS:
+		a.LockPoint = 0
+		a.preparePipelinedCall(call, current)
 	case pb.Operation_OPERATION_ROLLBACK:
 		a.Finish, a.FinishTime = history.FinishRollback, a.getUnixMicroseconds()
 	default:
@@ -83,20 +90,32 @@ func (a *attempt) startCall() {
 		a.end(model.OutcomeUnavailable)
 		return
 	}
+	if call.GetBegin() && a.IsPipelined {
+		a.reserveID(call)
+	}
 	call.Resumable, a.resume.pendingCall = !a.resume.isUnsupported, call
 	a.sendCall(call)
 }
 
+func (a *attempt) prepareCommitCall(call *pb.Call) {
+	a.Finish, a.FinishTime, a.Writes = history.FinishCommit, a.getUnixMicroseconds(), a.rows.beginCommit(a)
+	for _, write := range a.Writes {
+		call.Writes = append(call.Writes, &pb.Write{Key: []byte(write.Key), Value: write.Value.Data})
+		a.primaryKey = cmp.Or(a.primaryKey, write.Key)
+	}
+}
+
 func (a *attempt) prepareLockCall(call *pb.Call, current *step) {
 	lock := history.LockCall{
-		Mode: model.Shared, Timeout: current.timeout.Microseconds(), NoWait: current.noWait, StartTime: a.getUnixMicroseconds(),
-	}
-	if current.operation == pb.Operation_OPERATION_LOCK_EXCLUSIVE {
-		lock.Mode = model.Exclusive
+		Timeout: current.timeout.Microseconds(), NoWait: current.noWait, StartTime: a.getUnixMicroseconds(),
 	}
 	call.TimeoutUs, call.NoWait = uint64(lock.Timeout), lock.NoWait
 	for _, lock.Key = range current.keys {
-		call.Keys = append(call.Keys, []byte(lock.Key))
+		lock.Mode = model.Exclusive
+		if current.operation == pb.Operation_OPERATION_LOCK_SHARED || slices.Contains(current.sharedKeys, lock.Key) {
+			lock.Mode = model.Shared
+		}
+		call.Keys, call.Exclusive = append(call.Keys, []byte(lock.Key)), append(call.Exclusive, lock.Mode == model.Exclusive)
 		a.Locks = append(a.Locks, lock)
 		a.rows.addKey(lock.Key)
 	}
@@ -117,6 +136,13 @@ func (a *attempt) handleReply(received *reply) {
 	}
 	a.resume.state, a.resume.pendingCall = append(a.resume.state, received.resumeState...), nil
 	a.CertificateID, a.Cycle = received.certificateID, received.cycle
+	a.LockPoint = cmp.Or(received.lockPoint, a.LockPoint)
+	if a.IsPipelined && received.lockPoint != 0 {
+		a.handlePipelinedRows(received.values)
+	}
+	if received.outcome == model.OutcomeConditionFailed {
+		a.Writes, a.pipeline.deltas = nil, nil
+	}
 	if received.outcome == model.OutcomeLockNotAvailable {
 		a.checkNoWaitConflict(received.holder)
 	}

@@ -29,13 +29,14 @@ type reply struct {
 	certificateID string
 	cycle         []model.TxnID
 	resumeState   []byte
+	lockPoint     int64
 }
 
 func copyReply(source *pb.Reply) *reply {
 	r := &reply{
 		outcome: model.Outcome(source.GetOutcome()), txn: parseTxnID(source.GetTxnId()), age: source.GetAge(),
 		certificateID: source.GetDeadlock().GetCertificateId(), holder: parseTxnID(source.GetConflict().GetHolderTxnId()),
-		resumeState: slices.Clone(source.GetResumeState()),
+		resumeState: slices.Clone(source.GetResumeState()), lockPoint: int64(source.GetLockPoint()),
 	}
 	for _, row := range source.GetRows() {
 		r.values = append(r.values, model.Value{Data: slices.Clone(row.GetValue()), Exists: row.GetExists()})
@@ -120,6 +121,7 @@ func (a *attempt) disconnect() {
 // lookUpOutcome asks random nodes until one knows whether the attempt has committed.
 // Half of the lookups have a random key.
 func (a *attempt) lookUpOutcome() {
+	a.cancelTimer.Stop()
 	if !a.connect(drawElement(a.random, a.nodes)) {
 		const reconnectDelay = 100 * time.Millisecond
 		a.schedule(reconnectDelay, a.lookUpOutcome)
@@ -127,7 +129,7 @@ func (a *attempt) lookUpOutcome() {
 	}
 	c := a.connection
 	c.isLookup = true
-	request := coordinator.LookupRequest{Txn: a.Txn, FirstWriteKey: a.Writes[0].Key, IsKeyShardOnly: a.random.drawBool(50)}
+	request := coordinator.LookupRequest{Txn: a.Txn, FirstWriteKey: a.primaryKey, IsKeyShardOnly: a.random.drawBool(50)}
 	if !request.IsKeyShardOnly {
 		request.FirstWriteKey = strconv.Itoa(a.random.Int())
 	}

@@ -40,6 +40,9 @@ var (
 	counterReclaimedLocks       = declareCounter("failover: lock reclaimed")
 	counterEarlyReleases        = declareCounter("early release: all")
 	counterLostReads            = declareCounter("early release: a write was read and then lost")
+	counterPreparedVictims      = declareCounter("pipeline: a prepared transaction was a victim")
+	counterLookedUpPipelines    = declareCounter("pipeline: a lookup found the commit")
+	counterReturnedLocks        = declareCounter("try: locks returned after a conflict")
 	counterResumedCommits       = declareCounter("resume: the transaction committed")
 	counterResumedVictims       = declareCounter("resume: the transaction was a victim")
 	counterResumedCommitCalls   = declareCounter("resume: a commit was in flight")
@@ -74,6 +77,7 @@ func (c Coverage) ListUnreached() []Counter {
 	for outcome := model.OutcomeCommitted; outcome <= model.OutcomeOverloaded; outcome++ {
 		required = append(required, getOutcomeCounter(outcome))
 	}
+	required = append(required, getOutcomeCounter(model.OutcomeConditionFailed))
 	required = append(required, getLookupCounter(model.OutcomeCommitted), getLookupCounter(model.OutcomeLockLost))
 	return slices.DeleteFunc(required, func(counter Counter) bool { return c[counter] > 0 })
 }
@@ -115,9 +119,13 @@ func (o *lockOracle) countRaces(table *trueTable, record *eventlog.Record) {
 		o.coverage.incrementIf(followsUnpin, counterDeferredCloses)
 		o.coverage.incrementIf(record.Outcome == eventlog.OutcomeHandedOver && table.lastAbort.sink == table.leader &&
 			!table.lastAbort.isDurable(), counterMovedVictims)
+	case eventlog.Prepare:
+		o.preparedTxns[record.Txn] = true
 	case eventlog.Abort:
+		o.coverage.incrementIf(o.preparedTxns[record.Txn], counterPreparedVictims)
 		table.lastAbort = recordLocation{table.leader, record.Timestamp}
 	case eventlog.Release:
+		o.coverage.incrementIf(record.Outcome == eventlog.OutcomeReturned && o.plan.workload.noWaitPercent == 0, counterReturnedLocks)
 		o.coverage.incrementIf(record.Outcome == model.OutcomeCommitted && table.fences[record.Txn], counterFencedCommits)
 	case eventlog.Promote:
 		o.coverage[counterPromotions]++
@@ -148,6 +156,7 @@ func (o *lockOracle) countAbort(v *victim, waits []*lockEntry) {
 
 func (a *attempt) countOutcome(isVictim bool) {
 	a.coverage[getOutcomeCounter(a.Outcome)]++
+	a.coverage.incrementIf(a.IsPipelined && a.LockPoint == 0 && a.Outcome == model.OutcomeCommitted, counterLookedUpPipelines)
 	a.coverage.incrementIf(a.resume.generation > 0 && a.Outcome == model.OutcomeCommitted, counterResumedCommits)
 	a.coverage.incrementIf(a.resume.generation > 0 && isVictim, counterResumedVictims)
 	a.coverage.incrementIf(isVictim && a.isCanceled, counterCanceledVictims)

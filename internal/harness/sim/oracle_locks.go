@@ -18,6 +18,7 @@ type lockOracle struct {
 	holdingVictims []*victim
 	restatement    restatement
 	reclaims       reclaimOracle
+	preparedTxns   map[model.TxnID]bool // for coverage only
 }
 
 // restatement is a run of Carried records, which must list exactly the entries of table.
@@ -28,7 +29,7 @@ type restatement struct {
 }
 
 func newLockOracle(w *world) *lockOracle {
-	o := &lockOracle{world: w, victims: map[model.TxnID]*victim{}}
+	o := &lockOracle{world: w, victims: map[model.TxnID]*victim{}, preparedTxns: map[model.TxnID]bool{}}
 	o.reclaims = reclaimOracle{grantsByKey: map[string][]lockEntry{}, validatedTxns: map[model.TxnID]bool{}}
 	for range w.plan.shardCount {
 		table := &trueTable{}

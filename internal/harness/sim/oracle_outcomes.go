@@ -36,6 +36,8 @@ func (a *attempt) isOutcomeRequested() bool {
 	switch last := &a.Locks[len(a.Locks)-1]; a.Outcome {
 	case model.OutcomeCommitted:
 		return a.Finish == history.FinishCommit
+	case model.OutcomeConditionFailed:
+		return a.pipeline.absentKey != ""
 	case model.OutcomeRolledBack:
 		return a.Finish == history.FinishRollback
 	case model.OutcomeCanceled:

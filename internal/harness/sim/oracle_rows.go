@@ -21,6 +21,8 @@ type rowOracle struct {
 	ended    []*attempt
 	// earlyReleases has the transactions whose writes were readable before they were durable.
 	earlyReleases map[model.TxnID]bool
+	// lastGrants has the instant of each transaction's last new lock.
+	lastGrants map[model.TxnID]int64
 	// lastInstant numbers events in true order, also within one reading of the clock.
 	lastInstant int64
 }
@@ -33,7 +35,7 @@ type version struct {
 }
 
 func newRowOracle(w *world) *rowOracle {
-	return &rowOracle{world: w, versions: map[string][]*version{}, earlyReleases: map[model.TxnID]bool{}}
+	return &rowOracle{world: w, versions: map[string][]*version{}, earlyReleases: map[model.TxnID]bool{}, lastGrants: map[model.TxnID]int64{}}
 }
 
 func (o *rowOracle) nextInstant() int64 {
@@ -52,6 +54,9 @@ func (o *rowOracle) addKey(key string) {
 }
 
 func (o *rowOracle) observeRecord(record *eventlog.Record) {
+	if record.Type == eventlog.Grant && !record.Carried && !record.IsReclaim() {
+		o.lastGrants[record.Txn] = o.nextInstant()
+	}
 	if record.Type == eventlog.Release && record.Outcome == eventlog.OutcomeProposed {
 		o.earlyReleases[record.Txn] = true
 		o.coverage[counterEarlyReleases]++
@@ -71,10 +76,15 @@ func (o *rowOracle) beginCommit(a *attempt) (writes []model.Write) {
 
 // checkAttempts must run once, after all attempts have ended.
 func (o *rowOracle) checkAttempts() {
+	for _, a := range o.ended {
+		if a.IsPipelined {
+			a.serialInstant = max(a.serialInstant, o.lastGrants[a.Txn])
+		}
+	}
 	slices.SortStableFunc(o.ended, func(left, right *attempt) int { return cmp.Compare(left.serialInstant, right.serialInstant) })
 	hasLostWrite := map[string]bool{}
 	for _, a := range o.ended {
-		if a.Outcome == model.OutcomeCommitted {
+		if a.Outcome == model.OutcomeCommitted || a.Outcome == model.OutcomeConditionFailed {
 			o.executeAttempt(a)
 		}
 		for _, write := range a.Writes {
@@ -100,7 +110,12 @@ func (o *rowOracle) executeAttempt(a *attempt) {
 				a.Txn, a.Outcome, lock.Value.Data, lock.Key, expected.Data)
 		}
 	}
-	for _, write := range a.Writes {
+	if key := a.pipeline.absentKey; key != "" && o.getLatest(key).value.Exists == (a.Outcome == model.OutcomeCommitted) {
+		o.reportViolation(verify.P5, "%s ended as %s, which its condition on key %q contradicts", a.Txn, a.Outcome, key)
+	}
+	for index := range a.Writes {
+		write := &a.Writes[index]
+		a.applyDelta(write.Key, o.getLatest(write.Key).value)
 		o.getLatest(write.Key).overwriter = a
 		o.versions[write.Key] = append(o.versions[write.Key], &version{value: write.Value, writer: a})
 	}

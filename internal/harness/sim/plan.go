@@ -62,6 +62,7 @@ type workloadPlan struct {
 
 	sharedPercent, upgradePercent, multiKeyPercent int
 	timeoutPercent, cancelPercent, noWaitPercent   int
+	pipelinePercent                                int
 	rollbackPercent, priorityPercent               int
 	hasSlowHolders                                 bool
 }
@@ -156,7 +157,7 @@ func drawWorkload(random randomSource, networkLatency time.Duration) workloadPla
 
 		sharedPercent: random.drawPercent(80), upgradePercent: random.drawPercent(40), multiKeyPercent: random.drawPercent(50),
 		timeoutPercent: random.drawPercent(40), cancelPercent: random.drawPercent(40), noWaitPercent: random.drawPercent(10),
-		rollbackPercent: random.drawPercent(30), priorityPercent: random.drawPercent(50),
+		rollbackPercent: random.drawPercent(30), priorityPercent: random.drawPercent(50), pipelinePercent: random.drawPercent(100),
 		hasSlowHolders: random.drawBool(20),
 	}
 	w.keyCount = random.drawInt(2, 2*w.clientCount)

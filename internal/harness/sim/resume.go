@@ -42,7 +42,8 @@ func (a *attempt) enableResume() {
 // tryResume moves the attempt to a random other node, and reports whether it could.
 func (a *attempt) tryResume() bool {
 	r := &a.resume
-	if !r.isAutomatic || a.connection.isLookup || a.isCanceled || a.Finish == history.FinishRollback || r.generation == maxResumeCount {
+	if !r.isAutomatic || a.connection.isLookup || a.isCanceled || a.IsPipelined ||
+		a.Finish == history.FinishRollback || r.generation == maxResumeCount {
 		return false
 	}
 	targets := slices.DeleteFunc(slices.Clone(a.nodes), func(n *node) bool { return n == a.connection.loop.node || !n.acceptsClients() })

@@ -20,6 +20,7 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 	}{
 		{seededbug.TwoVictims, verify.P4, runOverlappingResolutions},
 		{seededbug.TrustRestartedWitness, verify.P4, runWitnessRestart},
+		{seededbug.NoRefusal, verify.P5, runLastLockAfterPresumedAbort},
 		{seededbug.NoIntent, verify.P4, runResolverCrashAfterDecision},
 		{seededbug.ReclaimGrantedRow, verify.P6, runLateClaimAfterAnotherCommit},
 		{seededbug.ReclaimFromAnyEpoch, verify.P6, runClaimAfterTwoFailovers},

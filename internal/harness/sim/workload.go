@@ -96,6 +96,9 @@ func (c *client) drawSteps() []step {
 	if c.hasSlowHolders && c.random.IntN(transactionsPerSlowHolder) == 0 {
 		last.delay = c.random.drawLogUniform(time.Second, c.cluster.Timers.Session+time.Second)
 	}
+	if last.operation == pb.Operation_OPERATION_COMMIT && len(steps) > 0 && c.random.drawBool(c.pipelinePercent) {
+		return c.convertToPipelined(append(steps, last))
+	}
 	return append(steps, last)
 }
 
@@ -112,6 +115,9 @@ func (c *client) drawLockStep(earlier []step) step {
 	}
 	for c.random.drawBool(c.multiKeyPercent) {
 		next.keys = append(next.keys, drawElement(c.random, c.keys))
+	}
+	if len(next.keys) > 1 && c.random.drawBool(c.pipelinePercent) {
+		next.operation, next.sharedKeys = pb.Operation_OPERATION_LOCK_IN_ORDER, []string{drawElement(c.random, next.keys)}
 	}
 	if c.random.drawBool(c.timeoutPercent) {
 		next.timeout = c.drawRacingDelay()

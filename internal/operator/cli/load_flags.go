@@ -47,6 +47,7 @@ func (f *loadFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.options.ResultsPath, "results", "", "write one JSON line per transaction to `FILE`")
 	flags.StringVar(&f.options.HistoryPath, "history", "", "record every call and reply in `FILE`, for verify")
 	flags.IntVar(&f.options.Workload.ClientCount, "clients", 0, "run a closed loop of `N` clients, summed over all parts, instead of --rate")
+	flags.BoolVar(&f.options.Pipeline, "pipeline", false, "send the steps that no sleep or barrier separates as one call, the commit included")
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 0, "abandon transactions that are open this long after the last arrival (default: never)")
 	flags.DurationVar(&f.options.Snapshots.SumInterval, "snapshot-interval", 0, "also sum all rows in a snapshot at this interval (default: never)")
 	flags.Float64Var(&f.options.Snapshots.ListingRate, "listing-rate", 0, "also list 100 rows of one tag in this many snapshots per second")
@@ -128,8 +129,8 @@ func (f *loadFlags) run(command *cobra.Command, cluster *config.Cluster) (bench.
 	shardCount := config.DefaultShardCount
 	if cluster != nil {
 		shardCount = cluster.ShardCount
-	} else if f.options.Snapshots != (bench.SnapshotOptions{}) {
-		return bench.Summary{}, usageError{errors.New("--snapshot-interval and --listing-rate require --config")}
+	} else if f.options.Snapshots != (bench.SnapshotOptions{}) || f.options.Pipeline {
+		return bench.Summary{}, usageError{errors.New("--pipeline, --snapshot-interval and --listing-rate require --config")}
 	}
 	if err := f.validateForShards(shardCount); err != nil {
 		return bench.Summary{}, err

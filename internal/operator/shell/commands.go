@@ -34,6 +34,9 @@ func listCommands() []command {
 		{"lock", "KEY...", 1, math.MaxInt, (*Shell).runLock, "read rows under exclusive locks"},
 		{"put", "KEY VALUE", 2, 2, (*Shell).runPut, "lock and write a row"},
 		{"delete", "KEY", 1, 1, (*Shell).runDelete, "lock and delete a row"},
+		{"add", "KEY DELTA [MIN [MAX]]", 2, 4, (*Shell).runAdd, "add to a decimal integer, unless the sum is out of bounds"},
+		{"expect", "KEY [VALUE]", 1, 2, (*Shell).runExpect, "fail unless the row has VALUE or, without VALUE, is absent"},
+		{"pipeline", "", 0, 0, (*Shell).runPipeline, "queue the next commands, and send them with commit in one call"},
 		{"snapshot", "[PREFIX]", 0, 1, (*Shell).runSnapshot, "start a read-only transaction, in which get and scan take no locks"},
 		{"scan", "[PREFIX [LIMIT [AFTER]]]", 0, 3, (*Shell).runScan, "list rows in key order, from a snapshot"},
 		{"commit", "", 0, 0, (*Shell).runCommit, "apply the writes and release the locks"},
@@ -74,11 +77,15 @@ func (s *Shell) runBegin(_ context.Context, arguments []string) error {
 		}
 		options.Priority = uint8(priority)
 	}
+	s.forgetTxn()
 	s.txn = s.store.Begin(options)
 	return s.reportSuccess("OK", nil)
 }
 
 func (s *Shell) runGet(ctx context.Context, keys []string) error {
+	if s.isPipelining {
+		return s.queueReads(keys, client.Read)
+	}
 	if s.snapshot != nil {
 		rows, err := s.snapshot.GetMany(ctx, keys)
 		s.printValues(keys, rows)
@@ -90,18 +97,27 @@ func (s *Shell) runGet(ctx context.Context, keys []string) error {
 }
 
 func (s *Shell) runLock(ctx context.Context, keys []string) error {
+	if s.isPipelining {
+		return s.queueReads(keys, client.ReadForUpdate)
+	}
 	return s.printRows(ctx, keys, func(txn *client.Txn) ([]client.Row, error) {
 		return txn.GetManyForUpdate(ctx, keys, s.lockOption)
 	})
 }
 
 func (s *Shell) runPut(ctx context.Context, arguments []string) error {
+	if s.isPipelining {
+		return s.queueSteps(client.Put(arguments[0], []byte(arguments[1])))
+	}
 	return s.reportSuccess("OK", s.runInTransaction(ctx, func(txn *client.Txn) error {
 		return txn.Put(ctx, arguments[0], []byte(arguments[1]), s.lockOption)
 	}))
 }
 
 func (s *Shell) runDelete(ctx context.Context, arguments []string) error {
+	if s.isPipelining {
+		return s.queueSteps(client.Delete(arguments[0]))
+	}
 	return s.reportSuccess("OK", s.runInTransaction(ctx, func(txn *client.Txn) error {
 		return txn.Delete(ctx, arguments[0], s.lockOption)
 	}))
@@ -114,9 +130,11 @@ func (s *Shell) runCommit(ctx context.Context, _ []string) error {
 	if s.txn == nil {
 		return errNoTransaction
 	}
-	err := s.txn.Commit(ctx)
-	s.txn = nil
-	return s.reportSuccess("COMMITTED", err)
+	defer s.forgetTxn()
+	if len(s.steps) > 0 {
+		return s.commitSteps(ctx, s.txn, s.steps)
+	}
+	return s.reportSuccess("COMMITTED", s.txn.Commit(ctx))
 }
 
 func (s *Shell) runRollback(ctx context.Context, _ []string) error {

@@ -28,6 +28,9 @@ type Shell struct {
 	// txn is nil outside begin and commit or rollback. A transaction that has failed
 	// stays here, so that its remaining commands do not commit on their own.
 	txn *client.Txn
+	// isPipelining means that commands are queued in steps until the commit of txn.
+	isPipelining bool
+	steps        []client.Step
 	// snapshot is nil unless one is open instead of a transaction.
 	snapshot   *client.Snapshot
 	lockOption client.LockOption
@@ -45,6 +48,8 @@ func (s *Shell) formatPrompt() string {
 		return "edgechase> "
 	case s.txn.Err() != nil:
 		return "edgechase (aborted)> "
+	case s.isPipelining:
+		return "edgechase (pipeline)> "
 	case s.txn.ID() == "":
 		return "edgechase (open)> "
 	default:
@@ -76,7 +81,7 @@ func (s *Shell) Close(ctx context.Context) {
 	s.endSnapshot()
 	if s.txn != nil {
 		s.txn.Rollback(ctx)
-		s.txn = nil
+		s.forgetTxn()
 		fmt.Fprintln(s.output, "ROLLED_BACK")
 	}
 }

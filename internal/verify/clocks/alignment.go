@@ -55,7 +55,7 @@ func (c *Alignment) NewAttemptSummary() *AttemptSummary {
 
 // AddAttempt adds attempt to the summary.
 func (s *AttemptSummary) AddAttempt(attempt *history.Attempt) {
-	if beginTime := int64(attempt.Txn.Sequence); beginTime != 0 {
+	if beginTime := int64(attempt.Txn.Sequence); beginTime != 0 && !attempt.IsPipelined { // A reserved ID predates its call.
 		s.maxTimestampError = max(s.maxTimestampError, attempt.StartTime*steady.Microsecond-beginTime, beginTime-attempt.EndTime*steady.Microsecond)
 	}
 	if s.samples != nil {

@@ -18,6 +18,8 @@ type attemptJSON struct {
 	Writes        []writeJSON   `json:"writes,omitempty"`
 	Reads         []writeJSON   `json:"reads,omitempty"`
 	Finish        string        `json:"finish,omitempty"`
+	IsPipelined   bool          `json:"pipelined,omitempty"`
+	LockPoint     int64         `json:"lock_point,omitempty"`
 	FinishTime    int64         `json:"finish_us,omitempty"`
 	EndTime       int64         `json:"end_us"`
 	Outcome       string        `json:"outcome"`
@@ -49,7 +51,7 @@ func (a *Attempt) MarshalJSON() ([]byte, error) {
 	form := attemptJSON{
 		Txn: a.Txn, Label: a.Label, Priority: a.Priority, StartTime: a.StartTime,
 		Finish: a.Finish, FinishTime: a.FinishTime, EndTime: a.EndTime, Outcome: a.Outcome.String(),
-		CertificateID: a.CertificateID, Cycle: a.Cycle, IsFinalRead: a.IsFinalRead,
+		CertificateID: a.CertificateID, Cycle: a.Cycle, IsFinalRead: a.IsFinalRead, IsPipelined: a.IsPipelined, LockPoint: a.LockPoint,
 	}
 	for _, call := range a.Locks {
 		form.Locks = append(form.Locks, lockJSON{

@@ -7,7 +7,7 @@ import "github.com/edgechase/edgechase/internal/base/codec"
 // then an empty record that marks a complete file.
 const (
 	fileMagic = "EDGECHASE-HISTORY"
-	// formatVersion 1 has no snapshots.
+	// formatVersion 1 has no snapshots or lock points.
 	formatVersion = 2
 
 	// maxRecordBytes bounds the allocation that a damaged length prefix can cause.
@@ -69,6 +69,12 @@ func (a *Attempt) Code(c *codec.Codec) {
 	} else {
 		a.Reads = nil
 	}
+	if isVersion1 := c.IsAtEnd(); isVersion1 {
+		a.IsPipelined, a.LockPoint = false, 0
+		return
+	}
+	codec.Bool(c, &a.IsPipelined)
+	codec.Fixed64(c, &a.LockPoint)
 }
 
 func (l *LockCall) code(c *codec.Codec, baseTime int64) {

@@ -24,6 +24,10 @@ type Attempt struct {
 	Cycle         []model.TxnID
 	// IsFinalRead marks the reads of written keys that follow the load.
 	IsFinalRead bool
+	// IsPipelined means that the commit call also took locks. If its reply was lost, LockPoint is 0 and Writes has only keys.
+	IsPipelined bool
+	// LockPoint is Reply.lock_point of the last call that took locks, or 0.
+	LockPoint int64
 	// Reads has the rows that a snapshot returned. Its Finish is FinishSnapshot, and its begin call lasted from StartTime to FinishTime.
 	Reads []model.Write
 }

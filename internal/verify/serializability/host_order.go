@@ -52,7 +52,7 @@ func (p *keyPartition) sortByKey() {
 		p.order = append(p.order, accessOrder{p.pending[index].commitTime, index})
 	}
 	slices.SortFunc(p.order, func(a, b accessOrder) int {
-		return cmp.Or(cmp.Compare(p.pending[a.index].keyHash, p.pending[b.index].keyHash), cmp.Compare(a.commitTime, b.commitTime), a.index-b.index)
+		return cmp.Or(cmp.Compare(p.pending[a.index].keyHash, p.pending[b.index].keyHash), cmp.Compare(a.position, b.position), a.index-b.index)
 	})
 	p.sorted = p.sorted[:0]
 	for _, next := range p.order {

@@ -37,6 +37,7 @@ func getReadKind(mode model.Mode) accessKind {
 
 // access is one read or write of a transaction that called commit at commitTime.
 type access struct {
+	position   int64 // in the serialOrder
 	commitTime int64
 	replyTime  int64 // when the client received the lock or, for a write, the outcome
 	keyHash    uint64
@@ -80,55 +81,57 @@ type keyPartition struct {
 	sorted    []access // the buffer of sortByKey
 	watermark int64
 
-	rowIndexes     map[uint64]int
-	rows           []rowState
-	recentVersions map[uint64][]recentVersion
+	rowIndexes      map[uint64]int
+	rows            []rowState
+	recentVersions  map[uint64][]recentVersion
+	unorderedWrites map[uint64][]unorderedWrite
 	// possibleWrites holds, by key hash, the writes with unknown outcome since the last committed access.
 	possibleWrites            map[uint64][]access
 	writtenCount, unreadCount int64
 }
 
 type accessOrder struct {
-	commitTime int64
-	index      int
+	position int64
+	index    int
 }
 
 func newKeyPartition(replay *historyReplay) *keyPartition {
 	keyCount := replay.options.Survey.Clients.EstimateKeyCount() / parallel.PartitionCount / int(replay.passCount)
 	return &keyPartition{
-		replay:         replay,
-		rowIndexes:     make(map[uint64]int, keyCount),
-		rows:           make([]rowState, 0, keyCount+keyCount/8),
-		recentVersions: make(map[uint64][]recentVersion),
-		possibleWrites: make(map[uint64][]access),
+		replay:          replay,
+		rowIndexes:      make(map[uint64]int, keyCount),
+		rows:            make([]rowState, 0, keyCount+keyCount/8),
+		recentVersions:  make(map[uint64][]recentVersion),
+		unorderedWrites: make(map[uint64][]unorderedWrite),
+		possibleWrites:  make(map[uint64][]access),
 	}
 }
 
-// replayBefore executes the pending accesses whose commit call precedes watermark.
+// replayBefore executes the pending accesses whose position precedes watermark.
 func (p *keyPartition) replayBefore(watermark int64) {
 	if watermark == p.watermark {
 		return
 	}
 	p.watermark, p.order = watermark, p.order[:0]
-	if maxHostError := p.replay.options.Survey.Clocks.GetMaxHostError(); maxHostError > 0 {
+	if maxHostError := p.replay.options.Survey.Clocks.GetMaxHostError(); maxHostError > 0 && !p.replay.order.usesLockPoints {
 		p.replayByKey(watermark, 2*maxHostError)
 		return
 	}
 	for index := range p.pending {
-		if commitTime := p.pending[index].commitTime; commitTime < watermark {
-			p.order = append(p.order, accessOrder{commitTime, index})
+		if position := p.pending[index].position; position < watermark {
+			p.order = append(p.order, accessOrder{position, index})
 		}
 	}
 	slices.SortFunc(p.order, func(a, b accessOrder) int {
-		if a.commitTime != b.commitTime {
-			return cmp.Compare(a.commitTime, b.commitTime)
+		if a.position != b.position {
+			return cmp.Compare(a.position, b.position)
 		}
 		return a.index - b.index
 	})
 	for _, next := range p.order {
 		p.applyAccess(&p.pending[next.index])
 	}
-	p.pending = slices.DeleteFunc(p.pending, func(a access) bool { return a.commitTime < watermark })
+	p.pending = slices.DeleteFunc(p.pending, func(a access) bool { return a.position < watermark })
 }
 
 func (p *keyPartition) applyAccess(a *access) {
@@ -151,8 +154,9 @@ func (p *keyPartition) applyAccess(a *access) {
 		p.trackWrite(row, a)
 		p.applyWrite(row, a)
 	default:
+		previousCallTime := row.lastReadTime
 		p.checkLockOverlap(row, a)
-		p.applyRead(row, a)
+		p.applyRead(row, a, previousCallTime)
 	}
 }
 
@@ -179,13 +183,14 @@ func (p *keyPartition) applyWrite(row *rowState, write *access) {
 	row.isUnread = true
 }
 
-func (p *keyPartition) applyRead(row *rowState, read *access) {
+func (p *keyPartition) applyRead(row *rowState, read *access, previousCallTime int64) {
 	if row.isUnread {
 		row.isUnread = false
 		p.unreadCount--
 	}
 	isCurrent := !row.isKnown || row.valueHash == read.valueHash
-	if !p.resolvePossibleWrites(p.takePossibleWrites(row, read.keyHash), read, isCurrent) && !isCurrent {
+	if !p.resolvePossibleWrites(p.takePossibleWrites(row, read.keyHash), read, isCurrent) && !isCurrent &&
+		!p.observeUnorderedWrite(read, previousCallTime) {
 		p.reportWrongRead(row.source, *read)
 	}
 	if !row.isKnown || !isCurrent {
@@ -271,7 +276,7 @@ func (p *keyPartition) checkLockOverlap(row *rowState, read *access) {
 		conflictTime, row.lastExclusiveTime = row.lastReadTime, read.commitTime
 	}
 	row.lastReadTime = read.commitTime
-	if read.replyTime < conflictTime && conflictTime < read.commitTime && p.replay.options.Survey.Input.HostCount == 1 {
+	if read.replyTime < conflictTime && conflictTime != read.commitTime && p.replay.options.Survey.Input.HostCount == 1 {
 		p.replay.options.Findings.AddAt(steady.ConvertToTimestamp(read.commitTime), findings.NewViolation(report.P6, []model.TxnID{read.txn, row.source},
 			"%s received its lock on key %q %s before a conflicting holder called commit, and both committed",
 			read.txn, read.key, time.Duration(conflictTime-read.replyTime)))

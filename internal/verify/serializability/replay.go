@@ -47,6 +47,7 @@ type historyReplay struct {
 	schedule   []scheduledChunk
 	partitions [parallel.PartitionCount]*keyPartition
 	unknown    unknownCommits
+	order      serialOrder
 	// hasClockEstimates means that times from all histories are comparable.
 	hasClockEstimates bool
 	// Each pass replays its share of the keys. The first also checks the outcomes.
@@ -75,6 +76,7 @@ func ReplayHistories(ctx context.Context, options Options) error {
 		return nil
 	}
 	r := &historyReplay{options: options, hasClockEstimates: options.Survey.Clocks.EstimateOffsets()}
+	r.order = chooseSerialOrder(options.Survey)
 	r.unknown.observations = make(map[model.TxnID]observation)
 	r.passCount = 1 + uint64(options.Survey.Clients.EstimateKeyCount()/options.MaxKeysPerPass)
 	for r.passIndex = range r.passCount {
@@ -109,13 +111,14 @@ func (r *historyReplay) runPass(ctx context.Context) error {
 		}
 		defer reader.Close()
 		for _, finishTime := range file.EarliestFinishTimes {
-			r.schedule = append(r.schedule, scheduledChunk{reader, r.options.Survey.Clocks.GetHostClock(file).ConvertTime(finishTime)})
+			r.schedule = append(r.schedule, scheduledChunk{reader, r.options.Survey.Clocks.GetHostClock(file).ConvertTime(finishTime) + r.order.minLead})
 		}
 	}
 	slices.SortStableFunc(r.schedule, func(a, b scheduledChunk) int { return cmp.Compare(a.watermark, b.watermark) })
 	for index := range r.partitions {
 		r.partitions[index] = newKeyPartition(r)
 	}
+	r.assignUnorderedWrites()
 	batchCount := (len(r.schedule) + chunksPerBatch - 1) / chunksPerBatch
 	err := parallel.RunPipeline(ctx, batchCount, r.readBatch, r.decodeBatch, r.replayBatch)
 	for _, partition := range r.partitions {
@@ -163,7 +166,9 @@ func (r *historyReplay) decodeBatch(ctx context.Context, batchIndex int, batch *
 
 // appendAccesses adds the reads and writes of attempt, unless it certainly did not commit.
 func (r *historyReplay) appendAccesses(output *[parallel.PartitionCount][]access, attempt *history.Attempt, clock *clocks.HostClock) {
-	mayHaveCommitted := attempt.Outcome == model.OutcomeCommitted || attempt.Outcome == model.OutcomeUnknown
+	isValidated := attempt.Outcome == model.OutcomeCommitted || attempt.Outcome == model.OutcomeConditionFailed
+	isUnordered := attempt.IsPipelined && attempt.LockPoint == 0
+	mayHaveCommitted := (isValidated || attempt.Outcome == model.OutcomeUnknown) && !isUnordered
 	if attempt.Finish != history.FinishSnapshot && (attempt.Finish != history.FinishCommit || !mayHaveCommitted) {
 		return
 	}
@@ -174,19 +179,20 @@ func (r *historyReplay) appendAccesses(output *[parallel.PartitionCount][]access
 		snapshot = r.newSnapshotState(attempt, commitTime)
 		commitTime = snapshot.endTime
 	}
+	position := r.order.getPosition(attempt, commitTime)
 	appendAccess := func(kind accessKind, key string, value model.Value, replyTime int64) {
 		keyHash := xxhash.Sum64String(key)
 		if keyHash/parallel.PartitionCount%r.passCount != r.passIndex {
 			return
 		}
 		run := &output[keyHash%parallel.PartitionCount]
-		*run = append(*run, access{commitTime, replyTime, keyHash, hashValue(value), attempt.Txn, key, kind, snapshot, clock, clockError})
+		*run = append(*run, access{position, commitTime, replyTime, keyHash, hashValue(value), attempt.Txn, key, kind, snapshot, clock, clockError})
 	}
 	for _, read := range attempt.Reads {
 		appendAccess(accessSnapshotRead, read.Key, read.Value, commitTime)
 	}
 	writeKind := accessPossibleWrite
-	if attempt.Outcome == model.OutcomeCommitted || r.options.Survey.Clients.IsLoggedAsCommitted(attempt.Txn) {
+	if isValidated || r.options.Survey.Clients.IsLoggedAsCommitted(attempt.Txn) {
 		writeKind = accessWrite
 		for index := range slices.Backward(attempt.Locks) { // an upgrade comes before its shared lock
 			if call := &attempt.Locks[index]; call.Granted {

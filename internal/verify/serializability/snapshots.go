@@ -58,7 +58,7 @@ func (p *keyPartition) trackWrite(row *rowState, write *access) {
 		return
 	}
 	versions := p.getVersions(row, write.keyHash)
-	horizon := write.commitTime - clients.MaxSnapshotBeginDuration - 2*p.replay.getClockError()
+	horizon := write.commitTime - clients.MaxSnapshotBeginDuration - 2*p.replay.getClockError() - (p.replay.order.maxLead - p.replay.order.minLead)
 	for index := 1; index < len(versions) && versions[index].endTime < horizon; index++ {
 		if versions[index].isCertain {
 			versions, index = versions[index:], 0
@@ -82,6 +82,12 @@ func (p *keyPartition) getVersions(row *rowState, keyHash uint64) []recentVersio
 // checkSnapshotRead runs after all commits that were called before the snapshot's begin returned.
 func (p *keyPartition) checkSnapshotRead(row *rowState, read *access) {
 	snapshot, versions := read.snapshot, p.getVersions(row, read.keyHash)
+	if laterIndex := slices.IndexFunc(versions, func(v recentVersion) bool { return v.callTime > snapshot.endTime }); laterIndex > 0 {
+		versions = versions[:laterIndex]
+	}
+	if slices.ContainsFunc(p.unorderedWrites[read.keyHash], func(w unorderedWrite) bool { return w.overlaps(versions[0].callTime, snapshot.endTime) }) {
+		return
+	}
 	firstMatch, lastMatch := -1, -1
 	for index, candidate := range slices.Backward(versions) {
 		if candidate.isAnyValue || candidate.valueHash == read.valueHash {

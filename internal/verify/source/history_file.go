@@ -27,6 +27,8 @@ type HistoryFile struct {
 	IsTruncated bool
 	// EarliestFinishTimes holds, for each chunk, the earliest commit call in it or in a later chunk.
 	EarliestFinishTimes []int64
+	// MinLockPointLead and MaxLockPointLead bound the nanoseconds from a commit call to its attempt's lock point.
+	MinLockPointLead, MaxLockPointLead int64
 }
 
 // HistoryReader reads one history file from its start.

@@ -28,7 +28,9 @@ type historySurvey struct {
 	// COMMITTED. The log replay sets the flag of those that committed.
 	unacknowledged map[model.TxnID]*atomic.Bool
 	// sampledKeys holds the key hashes that are multiples of keySampleStride.
-	sampledKeys map[uint64]bool
+	sampledKeys        map[uint64]bool
+	HasPipelinedCommit bool
+	UnorderedWrites    []UnorderedWrite
 	// SnapshotKeys holds the hashes of the keys that snapshots read.
 	SnapshotKeys             map[uint64]bool
 	MaxSnapshotBeginDuration int64
@@ -61,6 +63,7 @@ type chunkSummary struct {
 	earliestFinishTime int64
 	unacknowledged     []model.TxnID
 	sampledKeys        []uint64
+	lockPoints         lockPointSummary
 	snapshotKeys       []uint64
 	maxBeginDuration   int64
 	clock              *clocks.AttemptSummary
@@ -76,6 +79,7 @@ func (c *chunkSummary) addAttempt(attempt *history.Attempt) {
 		return
 	}
 	c.earliestFinishTime = min(c.earliestFinishTime, attempt.FinishTime*steady.Microsecond)
+	c.lockPoints.addCommit(attempt)
 	if attempt.Outcome != model.OutcomeCommitted {
 		c.unacknowledged = append(c.unacknowledged, attempt.Txn)
 	}
@@ -109,6 +113,7 @@ func (s *Survey) surveyHistory(ctx context.Context, file *source.HistoryFile) er
 		defer s.Clients.mutex.Unlock()
 		earliestByChunk[index] = summary.earliestFinishTime
 		s.Clients.mergeSummary(&summary)
+		s.Clients.mergeLockPoints(file, &summary.lockPoints)
 		s.Clocks.MergeAttempts(file, summary.clock)
 		return err
 	})

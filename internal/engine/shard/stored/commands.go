@@ -74,6 +74,10 @@ const (
 	SetRestoreState Kind = 24
 	// SetLastCommit (Number: the position of the last Commit) occurs only in saved states.
 	SetLastCommit Kind = 30
+	// Refuse says that no pipelined commit of the transaction may follow.
+	Refuse Kind = 31
+	// SetRefusalFloor refuses all transactions up to TxnID.Sequence. It occurs only in saved states.
+	SetRefusalFloor Kind = 32
 )
 
 // Body has the fields of all command kinds. An unused field takes one byte.

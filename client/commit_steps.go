@@ -1,0 +1,101 @@
+package client
+
+import (
+	"cmp"
+	"context"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+)
+
+// RunSteps runs steps as one transaction, in one round trip. It retries like RunTransaction. See Txn.CommitSteps.
+func (c *Client) RunSteps(ctx context.Context, options TxnOptions, steps ...Step) (rows []Row, err error) {
+	err = c.RunTransaction(ctx, options, func(txn *Txn) (err error) {
+		rows, err = txn.CommitSteps(ctx, steps)
+		return err
+	})
+	return rows, err
+}
+
+// CommitSteps locks the rows of steps, runs the steps and commits, all in one round trip. It returns each
+// step's row after that step, without the value of a Put or an Expect. If a step fails, the error is
+// a *ConditionError. Other errors are those of a lock call and of Commit. If the reply was lost and
+// a lookup found the commit, both results are nil.
+//
+// Rows are locked in the order of their first steps. Write the busiest row in the last
+// step: it is then locked for microseconds, and not for a round trip.
+func (t *Txn) CommitSteps(ctx context.Context, steps []Step, options ...LockOption) (rows []Row, err error) {
+	if err := cmp.Or(t.checkOpen(ctx), t.options.validate(), checkSteps(steps)); err != nil {
+		return nil, err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range steps {
+		if kind := steps[index].Kind; kind != StepRead && kind != StepExpect && kind != StepExpectAbsent {
+			t.held.markUpgrades([]string{steps[index].Key})
+		}
+	}
+	err = t.runWithLimit(ctx, options, func(limited context.Context) (err error) {
+		rows, err = t.runStepsCall(ctx, limited, steps)
+		return err
+	})
+	t.hasCommittedSteps = err == nil
+	_ = t.end(cmp.Or(err, ErrTxnDone))
+	return rows, err
+}
+
+// runStepsCall waits for the reply until limited ends, and for the lookup of a lost one until ctx ends.
+func (t *Txn) runStepsCall(ctx, limited context.Context, steps []Step) ([]Row, error) {
+	request, primaryKey := t.newCommitRequest(ctx, t.held.rows)
+	primaryKey = cmp.Or(request.addSteps(steps), primaryKey)
+	if err := t.sendLockRequest(limited, request, cmp.Or(primaryKey, steps[0].Key)); err != nil {
+		return nil, err
+	}
+	t.watchdog.setStream(t.stream)
+	reply, canceledErr := t.waitForLockReply(limited)
+	defer reply.ReturnToVTPool()
+	switch t.applyIdentity(reply); {
+	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
+		rows := make([]Row, len(reply.Rows))
+		for index, row := range reply.Rows {
+			rows[index] = Row{Value: row.Value, Exists: row.Exists}.clone()
+		}
+		return rows, nil
+	case isOutcomeUnknown(reply) && primaryKey != "":
+		t.abandonSteps()
+		return nil, t.resolveCommit(ctx, primaryKey)
+	case canceledErr != nil && (reply == nil || mayFollowCancel(reply.Outcome)):
+		return nil, canceledErr
+	default:
+		return nil, t.makeCommitError(reply)
+	}
+}
+
+// abandonSteps prepares the lookup of a pipelined call. That has no answer while the call still waits for a lock.
+func (t *Txn) abandonSteps() {
+	t.sendCancel()
+	if t.id == "" {
+		t.id = t.stream.formatReservedID(t.reservedSequence)
+	}
+}
+
+// CommitSteps is Txn.CommitSteps, with writes as for Commit. Its result ends the transaction.
+func (t *AsyncTxn) CommitSteps(writes []Write, steps []Step, option LockOption) {
+	if err := cmp.Or(t.state.err, t.getCanceledError(), t.checkWrites(writes), checkSteps(steps)); err != nil {
+		t.postEnd(err)
+		return
+	}
+	request := t.newCommitRequest(writes)
+	defer request.release()
+	t.firstWriteKey = cmp.Or(request.addSteps(steps), t.firstWriteKey)
+	t.startLockingCall(&request.call, cmp.Or(t.firstWriteKey, steps[0].Key), option)
+}
+
+func (t *AsyncTxn) handleStepsReply(reply *pb.Reply) {
+	t.state.stopWatchdog()
+	t.state.applyIdentity(reply)
+	t.state.lockPoint = reply.GetLockPoint()
+	if isOutcomeUnknown(reply) {
+		t.state.abandonSteps()
+	}
+	t.handleCommitReply(reply)
+}

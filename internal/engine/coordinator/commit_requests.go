@@ -1,0 +1,76 @@
+package coordinator
+
+import (
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// assignWrites validates writes, stores their shards in d.writeShards and returns their size.
+func (d *commitDriver) assignWrites(txn *transaction, writes []*pb.Write) (writeBytes int, end ending) {
+	if len(writes) > model.MaxTxnLocks {
+		return 0, makeInvalid("commit has %d writes; the limit is %d", len(writes), model.MaxTxnLocks)
+	}
+	d.writeShards = d.writeShards[:0]
+	for index, write := range writes {
+		if end := checkKey("writes", index, write.GetKey()); end.outcome != model.OutcomeOpen {
+			return 0, end
+		}
+		if size := len(write.GetValue()); size > model.MaxValueBytes {
+			return 0, makeInvalid("writes[%d]: value has %d bytes; the limit is %d", index, size, model.MaxValueBytes)
+		}
+		held := txn.findParticipant(d.routes.findShard(write.GetKey()))
+		if held == nil {
+			return 0, makeInvalid("writes[%d]: key %q is not locked in exclusive mode", index, write.GetKey())
+		}
+		held.hasWrites = true
+		d.writeShards = append(d.writeShards, held.shard)
+		writeBytes += len(write.GetKey()) + len(write.GetValue())
+	}
+	if writeBytes > model.MaxTxnWriteBytes {
+		return 0, makeInvalid("writes have %d bytes; the limit is %d", writeBytes, model.MaxTxnWriteBytes)
+	}
+	return writeBytes, ending{}
+}
+
+// encodeRequests stores the requests of the current state, all in one allocation, and returns the size of their writes.
+func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writeBytes int) (encodedBytes int) {
+	const bytesPerRequest, bytesPerWrite = 32, 4
+	buffer := make([]byte, 0, writeBytes+bytesPerWrite*len(writes)+bytesPerRequest*len(txn.participants))
+	request := &d.request
+	for index := range txn.participants {
+		held := &txn.participants[index]
+		if held.isPreparedAhead != txn.isPreparingAhead() {
+			continue
+		}
+		*request = wire.CommitRequest{
+			Serial: d.txns.nextSerial(), Txn: txn.id, Owner: txn.owner, Token: held.token, Primary: txn.primary,
+			IsPipelined: txn.program != nil, Participants: request.Participants[:0], Writes: request.Writes[:0],
+		}
+		for writeIndex, write := range writes {
+			if d.writeShards[writeIndex] == held.shard {
+				request.Writes = append(request.Writes, convertWrite(write))
+				encodedBytes += len(write.GetKey()) + len(write.GetValue())
+			}
+		}
+		if held.shard == txn.primary {
+			for _, other := range txn.participants {
+				if other.hasWrites && other.shard != txn.primary {
+					request.Participants = append(request.Participants, other.shard)
+				}
+			}
+		}
+		start := len(buffer)
+		buffer = d.codec.Append(buffer, request)
+		held.commitRequest = buffer[start:]
+		clear(request.Writes)
+	}
+	return encodedBytes
+}
+
+func convertWrite(write *pb.Write) wire.RowWrite {
+	if write.GetDelete() {
+		return wire.RowWrite{Key: write.GetKey()}
+	}
+	return wire.RowWrite{Key: write.GetKey(), Value: model.Value{Data: write.GetValue(), Exists: true}}
+}

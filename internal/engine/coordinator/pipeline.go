@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"slices"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// maxPooledPrograms and maxPooledProgramBytes bound the memory of a programPool.
+const (
+	maxPooledPrograms     = 4096
+	maxPooledProgramBytes = 512
+)
+
+// pipelineDriver runs a call that locks rows, runs steps on them and commits.
+//
+// The shards see ordinary lock and commit requests, in one new order: if the last rows are on the primary, the other written
+// shards prepare before those rows are requested. They are then held only for one exchange between this coordinator and the
+// primary, which clients place on the same event loop. A prepare releases nothing, so locking stays two-phase; read-only
+// shards vote after the last grant. See journal/pipelined-calls.md.
+type pipelineDriver struct {
+	txns    *txnTable
+	locks   *lockDriver
+	commits *commitDriver
+
+	// Reused buffers. Nothing in them outlives one call.
+	writes, stepWrites []*pb.Write
+}
+
+func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
+	if end := checkSteps(call.GetSteps()); end.outcome != model.OutcomeOpen {
+		return end
+	}
+	p := d.txns.programs.takeProgram()
+	p.loadCall(call)
+	txn.program = p
+	if end := d.locks.resetCall(txn, call, len(p.rows)); end.outcome != model.OutcomeOpen {
+		return end
+	}
+	for index := range p.rows {
+		d.locks.addKey(txn, p.rows[index].key, p.rows[index].mode)
+	}
+	if txn.primary = noPrimary; p.primaryKey != nil {
+		txn.primary = d.locks.routes.findShard(p.primaryKey)
+		txn.call.targetCount = d.countKeysBeforePrepare(txn)
+	}
+	d.locks.admitCall(txn)
+	return ending{}
+}
+
+// countKeysBeforePrepare returns the index of the call's last run of keys on the primary, or
+// the number of all keys if no other shard has a write to prepare.
+func (d *pipelineDriver) countKeysBeforePrepare(txn *transaction) int32 {
+	p, keys := txn.program, txn.call.keys
+	hasOtherWrite := slices.ContainsFunc(p.call.GetWrites(),
+		func(write *pb.Write) bool { return d.locks.routes.findShard(write.GetKey()) != txn.primary })
+	for index, step := range p.call.GetSteps() {
+		hasOtherWrite = hasOtherWrite || isWriteStep(step.GetKind()) && keys[p.rowIndexes[index]].shard != txn.primary
+	}
+	count := len(keys)
+	for hasOtherWrite && count > 0 && keys[count-1].shard == txn.primary {
+		count--
+	}
+	return int32(count)
+}
+
+// continueCall runs when the call has its first targetCount keys, whose values lead values.
+func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
+	p, grantedCount := txn.program, int(txn.call.grantedCount)
+	hasSkipped := p.runSteps(values[:grantedCount])
+	var end ending
+	switch {
+	case hasSkipped && p.failure != "": // An earlier step may fail too.
+		d.lockRemainingKeys(txn)
+	case hasSkipped:
+		end = d.commits.prepareAhead(txn, d.collectWrites(p, grantedCount))
+	case p.countResultBytes() > model.MaxReadBytes:
+		end = makeReadLimitEnding()
+	case p.failure != "": // The failure is reported once a commit without writes has validated the rows.
+		txn.primary, txn.lockPoint = noPrimary, d.locks.context.NextTimestamp()
+		end = d.commits.commitWrites(txn, nil)
+	default:
+		txn.lockPoint = d.locks.context.NextTimestamp()
+		end = d.commits.commitWrites(txn, d.collectWrites(p, grantedCount))
+	}
+	for _, write := range d.stepWrites[:min(grantedCount, len(d.stepWrites))] {
+		write.Key, write.Value = nil, nil
+	}
+	clear(d.writes)
+	if end.outcome != model.OutcomeOpen {
+		d.txns.fail(txn, end)
+	}
+}
+
+// finishPrepare continues a call whose other written shards have all prepared.
+func (d *pipelineDriver) finishPrepare(txn *transaction) {
+	txn.becomeLocking()
+	d.lockRemainingKeys(txn)
+}
+
+func (d *pipelineDriver) lockRemainingKeys(txn *transaction) {
+	txn.call.targetCount = int32(len(txn.call.keys))
+	d.locks.requestNextKeys(txn)
+}
+
+// collectWrites returns the writes to the first rowCount rows of p, and the buffered ones to keys without a step.
+func (d *pipelineDriver) collectWrites(p *stepProgram, rowCount int) []*pb.Write {
+	for len(d.stepWrites) < rowCount {
+		d.stepWrites = append(d.stepWrites, new(pb.Write))
+	}
+	d.writes = d.writes[:0]
+	for _, write := range p.call.GetWrites() {
+		if p.findRow(write.GetKey()) < 0 {
+			d.writes = append(d.writes, write)
+		}
+	}
+	for index, write := range d.stepWrites[:rowCount] {
+		if row := &p.rows[index]; row.isWritten {
+			write.Key, write.Value, write.Delete = row.key, row.value.Data, !row.value.Exists
+			d.writes = append(d.writes, write)
+		}
+	}
+	return d.writes
+}
+
+// programPool reuses the programs of ended transactions.
+type programPool []*stepProgram
+
+func (p *programPool) takeProgram() *stepProgram {
+	lastIndex := len(*p) - 1
+	if lastIndex < 0 {
+		return new(stepProgram)
+	}
+	program := (*p)[lastIndex]
+	*p = slices.Delete(*p, lastIndex, lastIndex+1)
+	return program
+}
+
+// releaseProgram accepts nil.
+func (p *programPool) releaseProgram(program *stepProgram) {
+	if program != nil && cap(program.encoded) <= maxPooledProgramBytes && len(*p) < maxPooledPrograms {
+		clear(program.rows)
+		clear(program.results[:cap(program.results)])
+		*p = append(*p, program)
+	}
+}

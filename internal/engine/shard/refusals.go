@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+)
+
+// refusalSet has the transactions that this shard has reported as not committed while it did not have them.
+//
+// An interactive transaction has a token of its primary before anyone asks, and cannot commit without it. A pipelined one
+// may still be on its way to its last lock, so its commit checks this set. Only faults add to it. It is separate from the
+// other restrictions, whose floor rises with every deadlock and would end slow transactions (P9).
+type refusalSet struct{ txns restrictionSet }
+
+func newRefusalSet() refusalSet {
+	return refusalSet{restrictionSet{byTxn: map[model.TxnID]restriction{}}}
+}
+
+func (s *refusalSet) contains(id model.TxnID) bool { return s.txns.mayBeRevoked(id) }
+
+func (s *refusalSet) applyCommand(kind stored.Kind, id model.TxnID) {
+	if kind == stored.SetRefusalFloor {
+		s.txns.floor = id.Sequence
+	} else {
+		s.txns.add(id, restriction{isRevoked: true})
+	}
+}
+
+// appendCommands drops the expired refusals, and appends the commands that rebuild the set.
+func (s *refusalSet) appendCommands(batch []byte, c *codec.Codec, now model.Timestamp) []byte {
+	s.txns.dropExpired(now)
+	batch = stored.AppendCommand(batch, c, stored.SetRefusalFloor, model.TxnID{Sequence: s.txns.floor}, nil)
+	for _, id := range sortTxnIDs(s.txns.byTxn) {
+		batch = stored.AppendCommand(batch, c, stored.Refuse, id, nil)
+	}
+	return batch
+}
+
+// ensureRefusal reports whether id is refused. If not, it proposes the refusal, and calls retry once that is applied.
+func (p *commitPrimary) ensureRefusal(id model.TxnID, retry func()) (isRefused bool) {
+	if p.state.refusals.contains(id) || seededbug.IsActive(seededbug.NoRefusal) {
+		return true
+	}
+	p.releaser.restrictor.propose(stored.Refuse, id, model.Owner{}, retry)
+	return false
+}

@@ -1,0 +1,122 @@
+package bench
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/trace"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+// PipelinedTxn has the further methods of client.AsyncTxn that Options.Pipeline needs.
+type PipelinedTxn interface {
+	LockInOrder(keys []string, modes []client.LockMode, option client.LockOption)
+	CommitSteps(writes []client.Write, steps []client.Step, option client.LockOption)
+	LockPoint() uint64
+}
+
+// countPipelinedSteps counts the leading locks and adds. A lock with a limit needs a call of its own.
+func countPipelinedSteps(steps []trace.Step) int {
+	return slices.IndexFunc(steps, func(step trace.Step) bool {
+		return step.Op != trace.OpAdd && (step.Op != trace.OpLock || step.Duration > 0 || step.CancelAfter > 0)
+	})
+}
+
+// startPipelinedCall sends the leading locks and adds as one call, with a commit that follows them.
+// It returns false if they need no lock.
+func (e *execution) startPipelinedCall() (isStarted bool) {
+	attempt, now := &e.record, e.loop.clock.getUnixMicro()
+	steps, firstIndex := e.steps[:countPipelinedSteps(e.steps)], len(attempt.Locks)
+	for index := range steps {
+		if step := &steps[index]; step.Op == trace.OpLock {
+			attempt.addPipelinedLock(step, now)
+		}
+	}
+	calls := attempt.Locks[firstIndex:]
+	if e.keyCount = len(calls); e.keyCount == 0 {
+		return false
+	}
+	e.cancelTimer, e.isCallCanceled = nil, false
+	if e.steps[len(steps)].Op == trace.OpCommit {
+		e.startPipelinedCommit(calls, steps)
+		return true
+	}
+	// The steps remain. Their locks are then held, and their adds are computed here.
+	e.loop.keys, e.loop.modes = e.loop.keys[:0], e.loop.modes[:0]
+	for index := range calls {
+		e.loop.keys, e.loop.modes = append(e.loop.keys, calls[index].Key), append(e.loop.modes, client.LockMode(calls[index].Mode))
+	}
+	e.pipelined.LockInOrder(e.loop.keys, e.loop.modes, client.LockOption{})
+	return true
+}
+
+// addPipelinedLock records the lock of step, unless it is held. One call locks a row once, in its strongest mode.
+func (r *record) addPipelinedLock(step *trace.Step, now int64) {
+	switch call := r.findLock(step.Key); {
+	case call != nil && call.Mode >= step.Mode:
+	case call != nil && !call.Granted:
+		call.Mode = step.Mode
+	default:
+		r.Locks = append(r.Locks, history.LockCall{Key: step.Key, Mode: step.Mode, StartTime: now})
+	}
+}
+
+// startPipelinedCommit reads the rows of calls before any add, for the history. The adds to the row that is locked last come last.
+func (e *execution) startPipelinedCommit(calls []history.LockCall, steps []trace.Step) {
+	attempt, sent := &e.record, e.loop.steps[:0]
+	attempt.Finish, attempt.FinishTime, attempt.IsPipelined = history.FinishCommit, calls[0].StartTime, true
+	for index := range calls {
+		kind := client.StepRead
+		if calls[index].Mode == model.Exclusive {
+			kind = client.StepReadForUpdate
+		}
+		sent = append(sent, client.Step{Kind: kind, Key: calls[index].Key})
+	}
+	for index := range calls {
+		for stepIndex := range steps {
+			if step := &steps[stepIndex]; step.Op == trace.OpAdd && step.Key == calls[index].Key {
+				sent = append(sent, client.Add(step.Key, step.Delta))
+			}
+		}
+	}
+	e.loop.steps = sent
+	if err := e.applyAdds(false); err != nil {
+		e.keyCount, attempt.IsPipelined, attempt.Locks = 0, false, attempt.Locks[:len(attempt.Locks)-len(calls)]
+		e.startRollback(err)
+		return
+	}
+	e.pipelined.CommitSteps(e.encodeWrites(), sent, client.LockOption{})
+}
+
+// applyAdds records the adds before the commit: those to the rows of the call in progress if isOfCall, and otherwise the rest.
+func (e *execution) applyAdds(isOfCall bool) error {
+	calls := e.record.Locks[len(e.record.Locks)-e.keyCount:]
+	isFirstCall := len(calls) == len(e.record.Locks)
+	for index := range e.steps {
+		step := &e.steps[index]
+		hasKey := func(call history.LockCall) bool { return call.Key == step.Key }
+		if step.Op == trace.OpAdd && isOfCall == (isFirstCall || slices.ContainsFunc(calls, hasKey)) {
+			if err := e.record.addDelta(step.Key, step.Delta); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// handlePipelinedResult computes the writes from the rows that were read, so that later reads check the node's sums.
+func (e *execution) handlePipelinedResult(rows []client.Row, err error) {
+	attempt := &e.record
+	attempt.finishLockCalls(e.keyCount, rows[:min(e.keyCount, len(rows))], e.loop.clock.getUnixMicro(), e.isCallCanceled || errors.Is(err, client.ErrClosed))
+	_ = e.applyAdds(true) // The node has checked the same sums.
+	e.keyCount, attempt.Writes = 0, attempt.Writes[:0]
+	attempt.encodeWrites()
+	if errors.Is(err, client.ErrConditionFailed) { // Without Options.Pipeline, an invalid add is rolled back.
+		attempt.Finish, attempt.Writes = history.FinishRollback, nil
+		e.finishAttempt(model.OutcomeRolledBack, err)
+		return
+	}
+	e.finishCommit(err)
+}

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// deltaShift keeps sums of unique deltas apart from the unique values of puts.
+const deltaShift = 24
+
+// pipelinedCall is what the row oracle needs to execute a pipelined call itself.
+type pipelinedCall struct {
+	// deltas has the keys that get an add. Their elements of Attempt.Writes have no value until the reply.
+	deltas map[string]int64
+	// absentKey, unless it is empty, must not exist.
+	absentKey string
+}
+
+// preparePipelinedCall reads the keys of current, and writes those that are not in its sharedKeys.
+func (a *attempt) preparePipelinedCall(call *pb.Call, current *step) {
+	a.prepareCommitCall(call)
+	a.IsPipelined, a.pipeline.deltas = true, map[string]int64{}
+	a.prepareLockCall(call, current)
+	call.Keys, call.Exclusive = nil, nil
+	locks := a.Locks[len(a.Locks)-len(current.keys):]
+	for _, lock := range locks {
+		call.Steps = append(call.Steps, &pb.Step{Kind: pb.StepKind_STEP_KIND_READ, Key: []byte(lock.Key)})
+	}
+	if key := drawElement(a.random, locks).Key; current.hasCondition && a.findWrite(key) == nil {
+		a.pipeline.absentKey = key
+		call.Steps = append(call.Steps, &pb.Step{Kind: pb.StepKind_STEP_KIND_EXPECT_ABSENT, Key: []byte(key)})
+	}
+	a.bufferedWriteCount = len(a.Writes)
+	for _, lock := range locks {
+		if lock.Mode == model.Exclusive && a.findWrite(lock.Key) == nil {
+			call.Steps, a.primaryKey = append(call.Steps, a.addWriteStep(lock.Key)), lock.Key
+		}
+	}
+}
+
+func (a *attempt) addWriteStep(key string) *pb.Step {
+	if a.random.drawBool(50) {
+		a.Writes, a.pipeline.deltas[key] = append(a.Writes, model.Write{Key: key}), a.rows.nextInstant()<<deltaShift
+		return &pb.Step{Kind: pb.StepKind_STEP_KIND_ADD, Key: []byte(key), Delta: a.pipeline.deltas[key]}
+	}
+	value := a.rows.makeUniqueValue()
+	a.Writes = append(a.Writes, model.Write{Key: key, Value: value})
+	return &pb.Step{Kind: pb.StepKind_STEP_KIND_PUT, Key: []byte(key), Value: value.Data}
+}
+
+func (a *attempt) findWrite(key string) *model.Write {
+	if index := slices.IndexFunc(a.Writes, func(write model.Write) bool { return write.Key == key }); index >= 0 {
+		return &a.Writes[index]
+	}
+	return nil
+}
+
+// reserveID gives a first call that commits the ID with which its outcome can be looked up.
+func (a *attempt) reserveID(call *pb.Call) {
+	reserved := a.connection.session.ReserveIDs()
+	call.TxnSequence = reserved.GetFirstSequence()
+	a.Txn = model.TxnID{Sequence: reserved.GetFirstSequence(), Coordinator: reserved.GetCoordinator()}
+}
+
+// handlePipelinedRows records the stored values that the leading read steps returned.
+func (a *attempt) handlePipelinedRows(values []model.Value) {
+	for index := range a.steps[0].keys {
+		lock := &a.Locks[len(a.Locks)-len(a.steps[0].keys)+index]
+		if !slices.ContainsFunc(a.Writes[:a.bufferedWriteCount], func(write model.Write) bool { return write.Key == lock.Key }) {
+			lock.Granted, lock.Value, lock.EndTime = true, values[index], a.getUnixMicroseconds()
+			a.applyDelta(lock.Key, lock.Value)
+		}
+	}
+}
+
+// applyDelta completes the write of key, if that is an add.
+func (a *attempt) applyDelta(key string, stored model.Value) {
+	if delta, isAdd := a.pipeline.deltas[key]; isAdd {
+		number, _ := strconv.ParseInt(string(stored.Data), 10, 64)
+		a.findWrite(key).Value = model.Value{Data: strconv.AppendInt(nil, number+delta, 10), Exists: true}
+	}
+}
+
+// convertToPipelined merges some last lock steps, or all, with the commit that follows them.
+func (c *client) convertToPipelined(steps []step) []step {
+	firstIndex := c.random.IntN(2) * c.random.IntN(len(steps)-1)
+	merged := steps[firstIndex]
+	merged.operation, merged.keys, merged.hasCondition = pb.Operation_OPERATION_COMMIT_STEPS, nil, c.random.drawBool(15)
+	for _, lock := range steps[firstIndex : len(steps)-1] {
+		merged.keys = append(merged.keys, lock.keys...)
+		if lock.operation == pb.Operation_OPERATION_LOCK_SHARED {
+			merged.sharedKeys = slices.Concat(merged.sharedKeys, lock.keys)
+		}
+	}
+	return append(steps[:firstIndex], merged)
+}
