@@ -30,8 +30,6 @@ type Options struct {
 	Events   eventlog.Sink
 	// IsOverloaded is asked before each new transaction is admitted.
 	IsOverloaded func() bool
-	// ReleasesEarly is shard.Options.ReleasesEarly.
-	ReleasesEarly bool
 	// Override is empty except in disaster recovery.
 	Override replication.Override
 	// OnClusterTime, if not nil, is called once Context.HasClusterTime. No transaction may begin before:
@@ -70,7 +68,7 @@ func New(options Options) (*Engine, error) {
 	})
 	events := startEventLogMonitor(options)
 	e.shards = shard.NewSet(shard.Options{
-		Context: context, Cluster: cluster, Router: e.router, Events: events, IsOverloaded: options.IsOverloaded, ReleasesEarly: options.ReleasesEarly,
+		Context: context, Cluster: cluster, Router: e.router, Events: events, IsOverloaded: options.IsOverloaded,
 	})
 	var err error
 	e.replication, err = replication.NewHost(replication.Options{

@@ -19,12 +19,11 @@ const maxEarlyReleaseHolders = 8
 // and no dependency crosses shards. The transaction stays live in phaseCommitting, without grants, so that no query
 // presumes its abort. A transaction that blocks nobody keeps its locks, and costs nothing. See journal/early-release.md.
 type earlyReleaser struct {
-	env       *environment
-	locks     *lockTable
-	detector  *deadlock.Detector
-	proposer  *proposer
-	commits   *commitSequence
-	isEnabled bool
+	env      *environment
+	locks    *lockTable
+	detector *deadlock.Detector
+	proposer *proposer
+	commits  *commitSequence
 }
 
 // proposeCommit proposes the stored.Commit command of txn, and releases its locks if others wait for one.
@@ -51,9 +50,6 @@ func (r *earlyReleaser) releaseHolders(key []byte) (hasReleased bool) {
 
 // releaseLocks leaves a pinned, fenced or large transaction to the lockReleaser.
 func (r *earlyReleaser) releaseLocks(txn *transaction) (isReleased bool) {
-	if !r.isEnabled {
-		return false
-	}
 	state := &txn.State
 	if !state.isLiveIn(phaseCommitting) || state.isFenced || r.detector.IsPinned(txn.ID) || len(txn.Grants) > maxImmediateReleaseLocks {
 		return false

@@ -21,8 +21,6 @@ type Options struct {
 	Router       *routing.Router
 	Events       eventlog.Sink
 	IsOverloaded func() bool
-	// ReleasesEarly enables the earlyReleaser. Only the simulator sets it so far.
-	ReleasesEarly bool
 }
 
 // Set is the shard replicas of one event loop.

@@ -65,7 +65,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
 	reclaims := &reclaimPeriod{env: env, locks: locks}
 	t.commits = newCommitSequence(&r.state)
-	early := &earlyReleaser{env: env, isEnabled: set.options.ReleasesEarly, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits}
+	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits}
 	t.replier = &lockReplier{env: env, rows: r.rows, pacer: &set.pacer, commits: t.commits}
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims}

@@ -53,8 +53,7 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	})
 	var err error
 	l.engine, err = engine.New(engine.Options{
-		ReleasesEarly: true,
-		Context:       l.context, Cluster: n.cluster, Log: handle, Store: handle, Registry: n.registry, Events: l.sink,
+		Context: l.context, Cluster: n.cluster, Log: handle, Store: handle, Registry: n.registry, Events: l.sink,
 		IsOverloaded: func() bool { return n.isOverloaded },
 	})
 	if err != nil {
