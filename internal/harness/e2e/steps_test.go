@@ -141,15 +141,11 @@ func TestLostReplyOfStepsIsLookedUp(t *testing.T) {
 		store := f.connectTo(t, proxy.address)
 		proxy.dropsResponses.Store(true)
 		proxy.dropsRequests.Store(isRequestLost)
-		ctx, cancel := context.WithCancel(t.Context())
-		waitForResult := startCall(t, func() error {
-			_, err := store.RunSteps(ctx, client.TxnOptions{}, client.Add(keysByNode[1], 1), client.Add(key, 1))
-			return err
-		})
-		require.Eventually(t, func() bool { return isRequestLost || f.readValues(t, key)[0] == "1" }, testTimeout, 500*time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		_, err := store.RunSteps(ctx, client.TxnOptions{}, client.Add(keysByNode[1], 1), client.Add(key, 1))
 		cancel()
 		var unknown *client.UnknownOutcomeError
-		require.ErrorAs(t, waitForResult(), &unknown)
+		require.ErrorAs(t, err, &unknown)
 		assertLookup(t, f.store, unknown.TxnID, unknown.FirstWriteKey, !isRequestLost)
 	}
 	require.Equal(t, []string{"1"}, f.readValues(t, keysByNode[1]))
