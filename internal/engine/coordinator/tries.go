@@ -30,6 +30,9 @@ type lockTry struct {
 	grant      shardGrant
 	valueBytes int32
 	isPending  bool
+	// hasEpochEnded means that a later epoch was announced. The earlier leader may keep a grant until its lease
+	// ends (P7), so the try is returned: the later one answers only after that.
+	hasEpochEnded bool
 }
 
 func (t *lockTry) getShard() model.ShardID { return t.keys[0].shard }
@@ -84,8 +87,8 @@ func (d *lockDriver) sendTries(txn *transaction, isSelected func(model.ShardID) 
 		try := &round.tries[index]
 		switch shard := try.getShard(); {
 		case !isSelected(shard):
-		case try.grant.epoch != 0 && d.routes.GetEpoch(shard) > try.grant.epoch:
-			try.grant.keyCount = 0
+		case !round.isReturning && try.grant.epoch != 0 && d.routes.GetEpoch(shard) > try.grant.epoch:
+			try.grant.keyCount, try.hasEpochEnded = 0, true
 			round.markAnswered(try)
 		case !try.isPending:
 		case d.routes.GetEpoch(shard) < max(try.grant.epoch, 1):
@@ -104,7 +107,7 @@ func (d *lockDriver) sendTry(txn *transaction, try *lockTry) {
 	request.Action = wire.ActionTry
 	request.IsAdmitted = request.IsAdmitted || isRepeated || try != &round.tries[0]
 	if round.isReturning {
-		request.Action, request.Token, request.Keys = wire.ActionReturn, try.grant.token, request.Keys[:1]
+		request.Action, request.Token, request.Keys = wire.ActionReturn, max(try.grant.token, 1), request.Keys[:1] // Token 0 would add txn.
 	}
 	d.routes.Send(try.getShard(), request)
 }
@@ -129,7 +132,7 @@ func (d *lockDriver) handleTryReply(reply *wire.LockReply) {
 		return
 	}
 	d.routes.MarkAlive(reply.Shard)
-	if reply.Outcome != wire.OutcomeGranted {
+	if isLossReturned := txn.call.round.isReturning && reply.Outcome == model.OutcomeLockLost; reply.Outcome != wire.OutcomeGranted && !isLossReturned {
 		d.handleFailure(txn, reply, txn.call.getKey(try.keys[0]))
 		return
 	}
@@ -169,9 +172,9 @@ func (d *lockDriver) keepLeadingGrants(txn *transaction) {
 			l.valueBytes -= try.valueBytes
 		}
 		switch {
-		case try.grant.keyCount == 0:
-		case !hasConflict:
+		case try.grant.keyCount > 0 && !hasConflict:
 			txn.keepGrant(try.grant)
+		case try.grant.keyCount == 0 && (!try.hasEpochEnded || txn.findParticipant(try.getShard()) != nil):
 		case !seededbug.IsActive(seededbug.KeepTriedLocks):
 			try.isPending = true
 			l.round.pendingCount++
