@@ -104,6 +104,9 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 	case txn == nil:
 		p.primary.reclaims.closeTxn(release.Txn)
 	case txn.State.owner != release.Owner && !seededbug.IsActive(seededbug.ObeyOldOwner):
+	case txn.State.hasProposedPrepare() && release.MayBeResumed:
+		// A later owner could commit the prepare on a successor that lacks the abort, after others have read its rows.
+		p.abortWhenApplied(txn, release.Outcome)
 	case txn.State.hasProposedPrepare():
 		p.abortPrepared(txn, release.Outcome)
 	case release.MayBeResumed:
@@ -154,11 +157,18 @@ func (p *commitParticipant) abortPrepared(txn *transaction, outcome model.Outcom
 	switch _, isProposed := p.unappliedAborts[txn.ID]; {
 	case txn.State.isEnded() || isProposed:
 	case outcome == model.OutcomeDeadlock || txn.State.isFenced:
-		p.unappliedAborts[txn.ID], txn.State.hasEndedAtCoordinator = outcome, true
-		p.proposer.propose(stored.AbortPrepared, txn.ID, nil)
+		p.abortWhenApplied(txn, outcome)
 	default:
 		p.proposer.proposeLazily(stored.AbortPrepared, txn.ID, nil)
 		p.releaser.endTxn(txn, outcome)
+	}
+}
+
+// abortWhenApplied keeps the locks of a prepared transaction until its stored.AbortPrepared is applied.
+func (p *commitParticipant) abortWhenApplied(txn *transaction, outcome model.Outcome) {
+	if _, isProposed := p.unappliedAborts[txn.ID]; !isProposed && !txn.State.isEnded() {
+		p.unappliedAborts[txn.ID], txn.State.hasEndedAtCoordinator = outcome, true
+		p.proposer.propose(stored.AbortPrepared, txn.ID, nil)
 	}
 }
 

@@ -29,6 +29,7 @@ var survivalScripts = map[string]func(*script){
 	"ResumedCommitAppliesOnce":            runResumesDuringCommit,
 	"CommitIsNotRepeatedAfterFailover":    runFailoverAfterCommit,
 	"ReplacedCoordinatorAbortsNoPrepare":  runReleaseAfterResumedPrepare,
+	"AbortedPrepareIsNotResumed":          runResumeAfterLostAbort,
 	"WitnessRefusesVictim":                func(s *script) { s.crashAfterWitnessedDecision(2) },
 	"RestartedWitnessRefusesVictim":       runWitnessRestart,
 	"RestartedLeaderAcceptsClaims":        runFailoverToRestartedLeader,
@@ -255,6 +256,37 @@ func runReleaseAfterResumedPrepare(s *script) {
 	decisions.deliverMessages()
 	s.requireOutcome(model.OutcomeCommitted, a)
 	releases.deliverMessages()
+}
+
+// runResumeAfterLostAbort has a replaced coordinator abort a prepare on a leader that then fails before it replicates that.
+// Meanwhile another transaction tries to read the prepared row and to write one that the first has only read.
+func runResumeAfterLostAbort(s *script) {
+	a := s.beginHolding(0, exclusive, "{0}a", "{1}b")
+	s.acquireLocks(a, shared, "{4}c")
+	votes, releases := s.withholdMessages(2, coordinatorNode, "CommitReply"), s.withholdMessages(coordinatorNode, anyNode, "wire.Release")
+	a.commitAfter(0)
+	s.waitUntil("the commit call", func() bool { return a.resume.pendingCall != nil })
+	a.resume.pendingCall.TimeoutUs = 1
+	votes.waitForMessages(1)
+	a.resume.pendingCall.TimeoutUs = 0 // Only the first coordinator abandons the commit.
+	claims := s.withholdMessages(resumeNode, 2, claimText)
+	a.resumeOn(s.getNode(resumeNode))
+	other := s.beginAttempt(s.getNode(resumeNode), 0)
+	s.acquireLocks(other, exclusive, "{4}c")
+	other.addSteps(step{operation: shared, keys: []string{"{1}b"}})
+	other.commitAfter(0)
+	releases.waitForMessages(3)
+	heal := s.startFault(func(f *faultInjector, leader *node) ([]*node, func()) {
+		healFirst, healSecond := f.network.cutLink(leader, s.getNode(3)), f.network.cutLink(leader, s.getNode(4))
+		return []*node{leader}, func() { healFirst(); healSecond() }
+	}, 2)
+	releases.deliverMessages()
+	s.runFor(2 * settleTime)
+	defer s.failOver(1)()
+	heal()
+	claims.removeInterceptor()
+	votes.removeInterceptor()
+	s.requireOutcome(model.OutcomeCommitted, a, other)
 }
 
 func runResumeAfterExpiry(s *script) {
