@@ -45,6 +45,9 @@ faults 5 and 12 s later lost 10% and 2%.
 | At 30,000 txn/s, above capacity, the cluster never recovered | Not profiled. Claims were repeated every 250 ms, restarted calls bypassed overload refusal, and each route change visited every transaction | With all three changed, the same fault schedule recovers |
 | An idle holder missed an epoch | A shard with a short log was not announced when its initial leader returned | Only the first epoch is unannounced |
 | 564 false P5 violations on 270 machines | Inferred from three samples: `verify` took the midpoint of a slow call as a host's clock offset, and that host's time ran backwards | Wide bounds only limit the offset |
+| Still false P5 violations with 100 hosts and requests that take 10-20 ms longer than replies | An offset's error exceeds the time between two holders of a hot row | Within that error, each key takes the order that explains its reads |
+| A script committed a write after a later transaction had read the old row (P5) | The replaced coordinator aborted a prepare lazily, that leader failed, and the new owner committed the recovered prepare | Such an abort is applied before the release |
+| A node that receives but cannot send lost 245 of 1,644 and 229 of 1,544 | Any message counted as contact | Only answers count: 1 of 1,647 and 0 of 1,582 |
 
 ## Result
 

@@ -84,7 +84,7 @@ func New(options Options) (*Engine, error) {
 
 // Deliver processes one message. It does not retain the payload. An error means that the message was malformed.
 func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
-	e.coordinator.ObserveMessage(from)
+	e.coordinator.ObserveMessage(from, envelope.Kind)
 	if envelope.IsProbe() {
 		return e.probes.addProbe(from, envelope)
 	}
@@ -104,6 +104,9 @@ func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) erro
 		})
 	case kind == wire.KindClockReading:
 		return wire.Handle(&e.codec, envelope.Payload, new(wire.ClockReading), func(reading *wire.ClockReading) {
+			if !reading.IsQuery && from != e.coordinator.Context.Node {
+				e.coordinator.ObserveAnswer()
+			}
 			e.clockSync.handleReading(from, envelope.SourceLoop, reading)
 		})
 	case kind == wire.KindCallReply:

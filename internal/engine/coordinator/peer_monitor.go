@@ -15,43 +15,71 @@ const (
 	peerCheckInterval    = 100 * time.Millisecond
 	checksBeforeQuery    = 1
 	checksBeforeIsolated = 5
-	queriedPeerCount     = 4
+	// firstAnswerChecks allows for a long round trip after an idle period. Later queries overlap, so their answers arrive steadily.
+	firstAnswerChecks = 5
+	queriedPeerCount  = 4
 )
 
 // peerMonitor notices that no other node answers while transactions are open. Their clients
 // can then resume them elsewhere, before the shards expire this coordinator.
 type peerMonitor struct {
-	context      *loop.Context
-	cluster      *config.Cluster
-	timer        *timers.Timer
-	silentChecks int
+	context *loop.Context
+	cluster *config.Cluster
+	timer   *timers.Timer
+	// silentChecks counts from the last message, and unansweredChecks from the last answer.
+	// A node that cannot send still receives messages.
+	silentChecks, unansweredChecks int
+	// lastSender runs, and has a link to this node.
+	lastSender model.NodeID
+	// hasReply means that a transaction's request was answered since the last check, so that no query is needed.
+	hasReply bool
 }
 
-// ObserveMessage reports that the event loop has received a message from node.
-func (c *Coordinator) ObserveMessage(node model.NodeID) {
-	if node != c.Context.Node {
-		c.peers.silentChecks = 0
+// ObserveMessage reports that the event loop has received a message of kind from node.
+func (c *Coordinator) ObserveMessage(node model.NodeID, kind wire.Kind) {
+	if m := &c.peers; node != c.Context.Node {
+		m.silentChecks, m.lastSender = 0, node
+		if kind == wire.KindCommitReply || kind == wire.KindWaitNotice {
+			m.unansweredChecks, m.hasReply = 0, true
+		}
 	}
 }
 
-// IsIsolated reports whether all other nodes have been silent for about half a second.
-func (c *Coordinator) IsIsolated() bool { return c.peers.silentChecks >= checksBeforeIsolated }
+// ObserveAnswer reports that another node has answered a clock query of this event loop.
+func (c *Coordinator) ObserveAnswer() { c.peers.unansweredChecks = min(c.peers.unansweredChecks, 0) }
+
+// IsIsolated reports whether no other node has answered for about half a second.
+func (c *Coordinator) IsIsolated() bool { return c.peers.isIsolated() }
+
+func (m *peerMonitor) isIsolated() bool {
+	return max(m.silentChecks, m.unansweredChecks) >= checksBeforeIsolated
+}
 
 // NotifyOnIsolation has notify called when IsIsolated becomes true while the session has open transactions.
 func (s *Session) NotifyOnIsolation(notify func()) { s.onIsolation = notify }
 
 func (m *peerMonitor) start(txns *txnTable) {
 	if !m.timer.IsPending() && txns.getCount() > 0 && len(m.cluster.Nodes) > 1 {
-		m.timer = m.context.Schedule(peerCheckInterval, func() { m.checkPeers(txns) })
+		m.unansweredChecks = -firstAnswerChecks
+		m.scheduleCheck(txns)
 	}
 }
 
+func (m *peerMonitor) scheduleCheck(txns *txnTable) {
+	m.timer = m.context.Schedule(peerCheckInterval, func() { m.checkPeers(txns) })
+}
+
 func (m *peerMonitor) checkPeers(txns *txnTable) {
+	wasIsolated := m.isIsolated()
 	m.silentChecks++
+	m.unansweredChecks++
 	if m.silentChecks > checksBeforeQuery {
 		m.queryPeers()
+	} else if !m.hasReply && m.lastSender != 0 {
+		m.queryNode(m.lastSender)
 	}
-	if m.silentChecks == checksBeforeIsolated {
+	m.hasReply = false
+	if m.isIsolated() && !wasIsolated {
 		isNotified := map[*Session]bool{}
 		for txn := range txns.listTxns {
 			if session := txn.session; session.onIsolation != nil && !isNotified[session] {
@@ -60,13 +88,22 @@ func (m *peerMonitor) checkPeers(txns *txnTable) {
 			}
 		}
 	}
-	m.start(txns)
+	if txns.getCount() > 0 || m.isIsolated() {
+		m.scheduleCheck(txns)
+	}
 }
 
-// queryPeers always asks the same nodes, because each may need a new link. Any node answers a leader query.
+// queryPeers always asks the same nodes, because each may need a new link.
 func (m *peerMonitor) queryPeers() {
 	nodes := m.cluster.Nodes
 	for offset := range min(len(nodes), queriedPeerCount) {
-		m.context.Send(nodes[(int(m.context.Node)+offset)%len(nodes)].ID, 0, &wire.LeaderQuery{})
+		m.queryNode(nodes[(int(m.context.Node)+offset)%len(nodes)].ID)
+	}
+}
+
+// queryNode asks for a clock reading, which no node sends unasked.
+func (m *peerMonitor) queryNode(node model.NodeID) {
+	if node != m.context.Node {
+		m.context.Send(node, wire.Route(m.context.LoopIndex), &wire.ClockReading{WallTime: m.context.WallTime(), IsQuery: true})
 	}
 }
