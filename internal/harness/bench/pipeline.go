@@ -25,8 +25,11 @@ func countPipelinedSteps(steps []trace.Step) int {
 }
 
 // startPipelinedCall sends the leading locks and adds as one call, with a commit that follows them.
-// It returns false if they need no lock.
+// It returns false if the first lock is held or has a limit.
 func (e *execution) startPipelinedCall() (isStarted bool) {
+	if held := e.record.findLock(e.steps[0].Key); held != nil && held.Mode >= e.steps[0].Mode {
+		return false
+	}
 	attempt, now := &e.record, e.loop.clock.getUnixMicro()
 	steps, firstIndex := e.steps[:countPipelinedSteps(e.steps)], len(attempt.Locks)
 	for index := range steps {
