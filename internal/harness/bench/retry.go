@@ -13,6 +13,10 @@ const (
 	faultBackoff        = 50 * time.Millisecond
 	maxBackoff          = time.Second
 	maxBackoffDoublings = 10
+
+	// A refusal costs a saturated node packets too. The load generator has no retry budget, so it waits longer instead.
+	overloadBackoff    = 500 * time.Millisecond
+	maxOverloadBackoff = 4 * time.Second
 )
 
 // scheduleRetry follows an attempt that has ended with a retryable code.
@@ -35,10 +39,12 @@ func (e *execution) strengthenUpgradedLocks() {
 }
 
 func drawBackoff(outcome model.Outcome, attemptCount int) time.Duration {
-	delay := conflictBackoff
-	if isFaultOutcome(outcome) {
+	delay, maxDelay := conflictBackoff, maxBackoff
+	if outcome == model.OutcomeOverloaded {
+		delay, maxDelay = overloadBackoff, maxOverloadBackoff
+	} else if isFaultOutcome(outcome) {
 		delay = faultBackoff
 	}
-	delay = min(delay<<min(attemptCount-1, maxBackoffDoublings), maxBackoff)
+	delay = min(delay<<min(attemptCount-1, maxBackoffDoublings), maxDelay)
 	return delay/2 + rand.N(delay/2)
 }
