@@ -16,9 +16,17 @@ const (
 	costPerEntry = 10 * time.Microsecond
 )
 
-// maxSharedFanOuts limits a lock with several holders between two suspensions, however slowly it sends.
+// getMaxSharedFanOuts limits a lock with several holders between two suspensions, however slowly it sends.
 // An overloaded host could otherwise stay within every rate, and never start a sweep.
-const maxSharedFanOuts = 8
+func (v *vertex) getMaxSharedFanOuts() uint8 {
+	switch {
+	case v.holderCount > maxWideHolders:
+		return 1
+	case v.isWidelyShared():
+		return 3
+	}
+	return 8
+}
 
 // budget is a token bucket, stored as the time at which it is full again.
 type budget struct {

@@ -1,6 +1,9 @@
 package deadlock
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 const (
 	// A backlog is resolved in backlogRoundCount rounds, within the limits on their size.
@@ -28,7 +31,8 @@ type resolutionQueue struct {
 	// Unlike a missing pin reply, a delayed one shows congestion. hasSlowReply is set if one since the last tick took over
 	// tickInterval, which prolongs the round. hasLateReply is set if one came after its attempt had expired.
 	hasSlowReply, hasLateReply bool
-	// halvingCount rises at each tick with a late reply, and falls at each tick without a slow one.
+	// halvingCount rises at each tick with a late reply, and falls at each tick without a slow one. It can reduce a round
+	// to nothing, and outlasts the backlog: one attempt from each of many shards can be too much for their shared CPU.
 	halvingCount int
 	// lastExpiredAttempt identifies the late replies to attempts that have been forgotten.
 	lastExpiredAttempt AttemptID
@@ -88,14 +92,15 @@ func (q *resolutionQueue) handleTick() {
 	case !q.hasSlowReply:
 		q.round++
 		q.runningCount, q.halvingCount = 0, max(q.halvingCount-1, 0)
-	case q.hasLateReply && q.getRoundSize() > 1:
+	case q.hasLateReply && q.getRoundSize() > 0:
 		q.halvingCount++
 	}
 	q.hasSlowReply, q.hasLateReply, q.isTickScheduled = false, false, false
 	if len(q.waiting) == 0 {
-		q.waiting, q.peakLength, q.halvingCount = nil, 0, 0
-		return
+		q.waiting, q.peakLength, q.halvingCount = nil, 0, min(q.halvingCount, bits.Len(minRoundSize))
 	}
-	q.scheduleTick()
-	q.startAttempts()
+	if len(q.waiting) > 0 || q.runningCount > 0 || q.halvingCount > 0 {
+		q.scheduleTick()
+		q.startAttempts()
+	}
 }

@@ -136,7 +136,7 @@ func TestProbesOfOneLockStayWithinTheirBound(t *testing.T) {
 func TestLockThatStaysWithinItsRateStillSweeps(t *testing.T) {
 	const holderCount = 100
 	host := newSharedLockHost(t, holderCount)
-	for index := range uint64(9) {
+	for index := range uint64(4) {
 		require.Zero(t, host.sweepMessageCount)
 		host.addWait(deadlock.TxnID{Sequence: holderCount + index}, false)
 		host.runFor(time.Second)

@@ -108,14 +108,19 @@ func (d *Detector) claimLock(lock *vertex, id sweepID) {
 	}
 	d.sweptVertices[lock.id.number] = lock
 	s := &lock.suspension
-	s.isClaimed, s.claim, s.pausedUntil = true, id, d.host.Now()+claimTimeout
+	s.isClaimed, s.claim, s.pausedUntil = true, id, d.getClaimExpiry(id)
 	s.openSweeps = append(s.openSweeps[max(len(s.openSweeps)+1-maxOpenSweeps, 0):], id)
+}
+
+// getClaimExpiry allows more time for a sweep that has been slow so far.
+func (d *Detector) getClaimExpiry(id sweepID) time.Duration {
+	return d.host.Now() + claimTimeout + min(d.getSweepAge(id), claimTimeout)
 }
 
 func (r *claimRenewal) deliver(d *Detector) {
 	for _, claimed := range r.locks {
 		if lock := d.sweptVertices[claimed.number]; lock != nil && lock.suspension.isClaimed && lock.suspension.claim == r.sweep {
-			lock.suspension.pausedUntil = d.host.Now() + claimTimeout
+			lock.suspension.pausedUntil = d.getClaimExpiry(r.sweep)
 		}
 	}
 }

@@ -21,6 +21,7 @@ type sweep struct {
 	detector  *Detector
 	id        sweepID
 	startedAt time.Duration
+	renewedAt time.Duration // of its claims
 	// roots are the lock that started the sweep, and those that started the sweeps that it has taken over.
 	roots []vertexID
 	offer mergeOffer
@@ -43,8 +44,9 @@ func (d *Detector) startSweep(root *vertex) {
 		detector:        d,
 		id:              sweepID{startedAt: Timestamp(now + d.clockOffset), shard: d.options.Shard, number: uint32(d.takeNumber())},
 		startedAt:       now,
+		renewedAt:       now,
 		roots:           []vertexID{root.id},
-		requests:        requestBatcher{unsent: map[ShardID]*sweepRequest{d.options.Shard: {}}},
+		requests:        requestBatcher{unsent: map[ShardID]*sweepRequest{d.options.Shard: {}}, sentAt: map[ShardID]time.Duration{}},
 		exhaustedShards: map[ShardID]bool{},
 		lastReportAt:    now,
 		graph:           newSweptGraph(),
@@ -86,7 +88,7 @@ func (s *sweep) addReport(report *sweepReport) {
 		s.graph.addLock(report.shard, &report.locks[index], s.requestHeldLocks)
 	}
 	if report.isLast {
-		s.requests.markAnswered(report.shard)
+		s.requests.markAnswered(report.shard, s.lastReportAt)
 	}
 	if report.isExhaustive {
 		s.exhaustedShards[report.shard] = true
@@ -111,7 +113,7 @@ func (s *sweep) continueCollecting() {
 	if s.offer.isPending {
 		return
 	}
-	s.requests.sendRequests(s.id, s.getMinWaitAge(), s.detector.send)
+	s.requests.sendRequests(s.id, s.detector.host.Now(), s.getMinWaitAge(), s.detector.send)
 	if !s.isCollecting() {
 		s.planOrFinish()
 	}
@@ -136,7 +138,11 @@ func (s *sweep) checkProgress(interval time.Duration) {
 	d := s.detector
 	now := d.host.Now()
 	age, silence := now-s.startedAt, now-s.lastReportAt
-	if age > maxCheckInterval && age < s.graph.getExpectedDuration() {
+	// A sweep that most shards still owe a report is slow because the cluster is. If its claims
+	// expired, each of its suspended locks would start another sweep, which slows the cluster further.
+	isSlow := s.isPlanning || !s.requests.hasNarrowed()
+	if now-s.renewedAt > claimTimeout/3 && (isSlow || age < s.graph.getExpectedDuration()) {
+		s.renewedAt = now
 		for shard, locks := range s.graph.listShards {
 			d.send(shard, &claimRenewal{sweep: s.id, locks: locks})
 		}
@@ -146,12 +152,12 @@ func (s *sweep) checkProgress(interval time.Duration) {
 		return
 	}
 	// PinDuration exceeds a round trip, and a report waits at most budgetWindow for its budget.
-	if s.isCollecting() && silence > d.options.PinDuration+budgetWindow {
+	if s.isCollecting() && silence > d.options.PinDuration+budgetWindow+s.requests.getCongestionDelay() {
 		s.hasTimedOut = true
 		clear(s.requests.unsent)
 	}
 	// While most shards are still answering, a plan would see only a sample, and choose more victims.
-	if s.requests.hasNarrowed() || silence >= interval || age > max(claimTimeout, s.graph.getExpectedDuration()) {
+	if s.requests.hasNarrowed() || silence >= interval || age > max(claimTimeout, s.getMaxMergeAge()) {
 		s.planOrFinish()
 	}
 }

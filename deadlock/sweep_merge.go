@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// mergeRoundTrips is about how many round trips it takes to collect a dense graph.
+const mergeRoundTrips = 8
+
 // mergeOffer is a sweep's attempt to pass its roots to an older sweep that it has met, so that one plan covers both.
 //
 // A sweep ends early only after a running, older one has accepted all of its roots. So the oldest always
@@ -18,14 +21,14 @@ type mergeOffer struct {
 
 // getMaxMergeAge returns the age up to which s takes over younger sweeps. Without a limit it might never end.
 func (s *sweep) getMaxMergeAge() time.Duration {
-	return max(claimTimeout/2, s.graph.getExpectedDuration())
+	return max(claimTimeout/2, s.graph.getExpectedDuration(), mergeRoundTrips*s.requests.getCongestionDelay())
 }
 
 // offerRoots is called when the sweep finds a lock that older has claimed. Each offer
 // costs a round trip, so none is repeated, and none goes to a sweep that is too old to accept it.
 func (s *sweep) offerRoots(older sweepID) {
 	if s.isCollecting() && !s.offer.isPending && !slices.Contains(s.offer.earlierTargets, older) &&
-		s.detector.getSweepAge(older) < maxExpectedDuration {
+		s.detector.getSweepAge(older) < mergeRoundTrips*maxCongestionDelay {
 		s.offer.earlierTargets = append(s.offer.earlierTargets, older)
 		s.sendOffer(older)
 	}
@@ -35,7 +38,7 @@ func (s *sweep) sendOffer(older sweepID) {
 	d := s.detector
 	s.offer.target, s.offer.isPending = older, true
 	d.send(older.shard, &sweepOffer{older: older, younger: s.id, roots: slices.Clone(s.roots)})
-	d.schedule(d.getMergeTimeout(s.id), func() {
+	d.schedule(d.getMergeTimeout(s.id)+2*s.requests.getCongestionDelay(), func() {
 		if s.isRunning() {
 			s.withdrawOffer(older)
 		}

@@ -5,6 +5,8 @@ import "time"
 // maxRequestSize is large because the rest waits for a round trip. The receiver works through a request in batches.
 const maxRequestSize = 1 << 14
 
+const maxCongestionDelay = 500 * time.Millisecond
+
 // requestBatcher keeps at most one request of a sweep in flight to each shard,
 // so that all the waiters that are found meanwhile share the next one.
 type requestBatcher struct {
@@ -15,6 +17,9 @@ type requestBatcher struct {
 	// peakShardCount is the largest size of unsent.
 	peakShardCount int
 	sentCount      int
+	// sentAt has the time of the last request to each shard.
+	sentAt           map[ShardID]time.Duration
+	longestRoundTrip time.Duration
 }
 
 // getNextRequest returns the request to shard that is still being filled.
@@ -28,10 +33,21 @@ func (b *requestBatcher) getNextRequest(shard ShardID) *sweepRequest {
 	return request
 }
 
-func (b *requestBatcher) markAnswered(shard ShardID) { b.idleShards = append(b.idleShards, shard) }
+func (b *requestBatcher) markAnswered(shard ShardID, now time.Duration) {
+	b.idleShards = append(b.idleShards, shard)
+	if sentAt, isSent := b.sentAt[shard]; isSent {
+		b.longestRoundTrip = max(b.longestRoundTrip, now-sentAt)
+	}
+}
+
+// getCongestionDelay returns the part of the longest round trip that a wait for a report's budget cannot explain.
+// An unreachable shard does not add to it, so timeouts that grow with it still detect a failure as soon.
+func (b *requestBatcher) getCongestionDelay() time.Duration {
+	return min(max(b.longestRoundTrip-budgetWindow, 0), maxCongestionDelay)
+}
 
 // sendRequests calls send for each idle shard that has something to report, and forgets the others.
-func (b *requestBatcher) sendRequests(id sweepID, minWaitAge time.Duration, send func(ShardID, messageBody)) {
+func (b *requestBatcher) sendRequests(id sweepID, now, minWaitAge time.Duration, send func(ShardID, messageBody)) {
 	for _, shard := range b.idleShards {
 		next := b.unsent[shard]
 		if next == nil || len(next.waiters)+len(next.roots) == 0 {
@@ -39,6 +55,7 @@ func (b *requestBatcher) sendRequests(id sweepID, minWaitAge time.Duration, send
 			continue
 		}
 		b.sentCount++
+		b.sentAt[shard] = now
 		send(shard, &sweepRequest{
 			sweep: id, minWaitAge: minWaitAge,
 			waiters: takeBatch(&next.waiters, maxRequestSize), roots: takeBatch(&next.roots, maxRequestSize),
