@@ -105,3 +105,15 @@ func TestQueryIsRepeatedAfterAnswerResetOrTimeout(t *testing.T) {
 
 	require.Equal(t, allNodes, countQueries(router, 1))
 }
+
+func TestOnlyRepeatedDecisionAcksCauseAQuery(t *testing.T) {
+	router := newTestRouter(3)
+	router.onReady = func(model.ShardID) {}
+	router.HandleLeaderInfo(2, &wire.LeaderInfo{Epoch: 1})
+	for range maxUnwatchedAcks {
+		router.Send(0, new(wire.DecisionAck))
+	}
+	require.Empty(t, router.watched)
+	router.Send(0, new(wire.DecisionAck))
+	require.Len(t, router.watched, 1)
+}
