@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Sourced by compare-systems.sh. Each start_TARGET function starts temporary servers in $directory, and sets url and forms.
+# It also sets hot_clients and peak_clients to closed-loop client counts near the target's highest rate.
 # shellcheck disable=SC2034,SC2154 # The variables belong to compare-systems.sh.
 
 # start_process COMMAND... runs COMMAND in the background until the enclosing subshell exits.
@@ -19,7 +20,7 @@ wait_until() {
 start_edgechase() {
 	start_process "$edgechase" cluster up --nodes "${EDGECHASE_NODES:-5}" --shards 400 --data-dir "$directory/data"
 	wait_until grep '^ready' "$directory/output"
-	url=$directory/data/cluster.yaml forms=(pipelined interactive)
+	url=$directory/data/cluster.yaml forms=(pipelined interactive) hot_clients=512 peak_clients=4096
 }
 
 start_postgres() {
@@ -28,7 +29,7 @@ start_postgres() {
 	start_process postgres -D "$directory/data" -p "$port" -k "$directory" -N 400 \
 		-c shared_buffers=1GB -c max_wal_size=8GB -c "deadlock_timeout=${target#postgres-}"
 	wait_until grep 'ready to accept' "$directory/output"
-	url="postgres://bench@127.0.0.1:$port/postgres?sslmode=disable" forms=(pipelined interactive)
+	url="postgres://bench@127.0.0.1:$port/postgres?sslmode=disable" forms=(pipelined interactive) hot_clients=4 peak_clients=128
 }
 
 # run_mongodb_command PORT JQ_EXPRESSION
@@ -45,6 +46,7 @@ start_replica_set() {
 			--wiredTigerCacheSizeGB 1 --oplogSize 1024 "${mongodb_flags[@]}"
 	done
 	wait_until run_mongodb_command "$3" "{replSetInitiate: {_id: \"$1\", members: [range(3) | {_id: ., host: \"127.0.0.1:\\($3 + .)\"}]}}"
+	wait_until run_mongodb_command "$3" '{replSetStepUp: 1}' # Saves the election timeout.
 }
 
 # start_mongodb gives shard N the documents whose _id starts with a digit that equals N modulo the shard count.
@@ -73,7 +75,7 @@ start_mongodb() {
 		run_mongodb_command "$port" "{moveChunk: $collection, find: {_id: \"$index\"}, to: \"shard$((index % shard_count))\"}"
 	done
 	# Retryable writes would add a session record to each $inc.
-	url="mongodb://127.0.0.1:$port/?retryWrites=false" forms=(pipelined interactive optimistic)
+	url="mongodb://127.0.0.1:$port/?retryWrites=false" forms=(pipelined interactive optimistic) hot_clients=16 peak_clients=64
 }
 
 # start_cockroach splits the table at the keys' shard tags: 400 ranges of 3 replicas on 5 nodes, as in edgechase.
@@ -99,5 +101,5 @@ start_cockroach() {
 	SQL
 	echo "$target: ranges by leaseholder:" "$(cockroach sql --format csv \
 		-e 'SELECT count(*) FROM [SHOW RANGES FROM TABLE edgechase_bench] GROUP BY lease_holder' | tail -n +2 | xargs)"
-	url="postgres://root@$COCKROACH_HOST/defaultdb?sslmode=disable" forms=(interactive)
+	url="postgres://root@$COCKROACH_HOST/defaultdb?sslmode=disable" forms=(interactive) hot_clients=4 peak_clients=128
 }

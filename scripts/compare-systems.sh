@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the same loads on edgechase and other systems, checks the balances after each, and prints one line per load.
-# docs/comparison.md describes the method. Requires Linux, jq, and each target's programs on PATH:
+# docs/comparison.md describes the method. Requires Linux, jq, ss, and each target's programs on PATH:
 # initdb, postgres and psql; mongod and mongos; or cockroach.
 #
 # Usage: scripts/compare-systems.sh [TARGET...]
@@ -13,8 +13,8 @@
 #   MEASURES         any of "cycles hot_row cpu queued_cycles" (default: the first three)
 #   FORMS            any of "pipelined interactive optimistic" (default: all that the target has)
 #   RING_SIZES       members of a cycle (default "2 6 50")
-#   HOT_CLIENTS      closed-loop clients of the hot row (default "4 128")
-#   PEAK_CLIENTS     closed-loop clients that find the highest rate (default: the best that were found for the target)
+#   HOT_CLIENTS      closed-loop clients of the hot row (default: by target)
+#   PEAK_CLIENTS     closed-loop clients that find the highest rate (default: by target)
 #   RATES            transactions per second in the CPU runs (default "1000 5000 20000")
 #   LOAD_SECONDS     the length of a load, whose first second is not measured (default 5)
 #   EDGECHASE_NODES  nodes of the edgechase cluster (default 5)
@@ -93,7 +93,7 @@ measure_hot_row() {
 	local form shard_count client_count
 	for form in "${forms[@]}"; do
 		for shard_count in 1 2; do
-			for client_count in ${HOT_CLIENTS-4 128}; do
+			for client_count in ${HOT_CLIENTS:-$hot_clients}; do
 				measure_load "hot row, shards=$shard_count, clients=$client_count" "$form" "$client_count" \
 					--workload hot-account --param "shards=$shard_count" --clients "$client_count"
 			done
@@ -103,12 +103,10 @@ measure_hot_row() {
 
 # measure_cpu runs gollard's transfers, at each rate that the target sustains. The closed loop has no hot set.
 measure_cpu() {
-	local form rate client_count highest_rate default_client_counts=128
-	[[ $target != edgechase ]] || default_client_counts="2048 8192"
-	[[ $target != mongodb ]] || default_client_counts=64
+	local form rate client_count highest_rate
 	for form in "${forms[@]}"; do
 		highest_rate=0
-		for client_count in ${PEAK_CLIENTS:-$default_client_counts}; do
+		for client_count in ${PEAK_CLIENTS:-$peak_clients}; do
 			measure_load "clients=$client_count" "$form" "$client_count" --workload uniform --clients "$client_count"
 			highest_rate=$(jq "[.median_commits_per_second, $highest_rate] | max" "$directory/summary.json")
 		done
@@ -159,6 +157,10 @@ measure_queued_cycles() {
 	kill -0 "${process_ids[-1]}" # The queue must have outlasted the cycles.
 }
 
+if [[ $(ss --no-header --listening --tcp "sport >= :$port and sport < :$((port + 40))") ]]; then
+	echo "a port from $port to $((port + 39)) is in use; set PORT" >&2
+	exit 2
+fi
 (($# > 0)) || set -- edgechase postgres-1s postgres-1ms mongodb
 for target in "$@"; do (
 	directory=$(mktemp -d) process_ids=() stop_signal=TERM
