@@ -65,3 +65,16 @@ func TestDependentReclaimsItsLockOnlyIfTheCommitSurvived(t *testing.T) {
 		require.Equal(t, hasSurvived, holdsLocks(h.replica.table.txns.find(dependent.id)))
 	}
 }
+
+func TestCommitsOfAHotRowShareEntries(t *testing.T) {
+	const commitCount = 50
+	h := newProtocolHarness(t)
+	for range commitCount {
+		h.requireReplies(h.makeCommitRequest(h.lockRow(), localShard, "value"))
+	}
+	firstIndex := h.replica.appliedIndex
+	h.applyProposals()
+	require.Len(t, h.takeSent(), commitCount)
+	require.Less(t, h.replica.appliedIndex-firstIndex, uint64(10))
+	h.requireNoState()
+}

@@ -211,9 +211,16 @@ func (t *table) flush() {
 	t.snapshots.sealCuts()
 	if t.handover.isDetectorClosed {
 		t.continueHandover()
-	} else {
+	} else if !t.isBatchingCommits() {
 		t.proposer.flush()
 	}
+}
+
+// isBatchingCommits delays the next entry of a hot row until an earlier one is applied. The row passes on once per
+// flush, and an entry for each commit would cost more than the commit itself. See journal/early-release.md.
+func (t *table) isBatchingCommits() bool {
+	const maxUnappliedEntries = 4
+	return len(t.proposer.unappliedEntries) >= maxUnappliedEntries && !t.commits.isApplied(t.commits.lastReleased)
 }
 
 // close records the end of the table. Coordinators repeat its waits to the next one.
