@@ -37,16 +37,7 @@ only. A placeholder voter keeps the quorum from shrinking in between.
 
 ## Why it is safe
 
-The assumption is that at most one replica per shard is between losing data and durably reaching its floor.
-
-- **Votes.** A candidate that holds an old vote of X reports that term or a later one, or has restarted and so dropped
-  the vote. If it won first, another voter reports the term in round 2. X votes only in later terms.
-- **Entries.** After round 1 no leader counts an old acknowledgment. Whatever such acknowledgments committed is durable
-  on another voter by then, so the best log of round 2 contains it, and X supports no log below that.
-- **Leases.** A lease needs only that a quorum was still in the leader's term at the heartbeat's send time. A later
-  leader is then elected after that time, and waits one lease. X never returns to a term below one that it helped elect.
-  No replica promises to withhold votes, so restarts and transfers cannot void a lease. Memberships change by one voter
-  at a time, so consecutive quorums intersect.
+The argument is in [docs/safety.md](../docs/safety.md#a-replica-with-an-old-or-empty-disk).
 
 The price: with one replica dead, restarting another stops the shard. `Override.LostNodes` skips a witness and so trusts
 the local disk. `Override.ForceQuorum` makes the best survivor the only voter. Both are off because they can undo commits.

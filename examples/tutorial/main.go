@@ -1,0 +1,155 @@
+// Command tutorial is the booking service of docs/tutorial.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/edgechase/edgechase/client"
+)
+
+const (
+	voyage   = "42"
+	slotsKey = "slots/" + voyage
+)
+
+func formatBalanceKey(customer string) string { return "{" + customer + "}balance" }
+
+type booking struct {
+	customer  string
+	id, price int
+}
+
+func (b booking) formatKey(table string) string {
+	return fmt.Sprintf("{%s}%s/%04d", b.customer, table, b.id)
+}
+
+var errInsufficientFunds = errors.New("insufficient funds")
+
+// payBooking records b and deducts b.price from the customer's balance. It is idempotent.
+func payBooking(ctx context.Context, store *client.Client, b booking) error {
+	balanceKey, bookingKey := formatBalanceKey(b.customer), b.formatKey("booking")
+	return store.RunTransaction(ctx, client.TxnOptions{Label: "pay " + bookingKey}, func(txn *client.Txn) error {
+		rows, err := txn.GetManyForUpdate(ctx, []string{balanceKey, bookingKey})
+		if err != nil || rows[1].Exists {
+			return err
+		}
+		balance, err := strconv.Atoi(string(rows[0].Value))
+		if err != nil {
+			return fmt.Errorf("parse %s: %w", balanceKey, err)
+		}
+		if balance < b.price {
+			return errInsufficientFunds
+		}
+		if err := txn.Put(ctx, balanceKey, []byte(strconv.Itoa(balance-b.price))); err != nil {
+			return err
+		}
+		return txn.Put(ctx, bookingKey, []byte(strconv.Itoa(b.price)))
+	})
+}
+
+var errSoldOut = errors.New("the voyage is sold out")
+
+// assignSlot gives b one slot of the voyage. It is idempotent.
+func assignSlot(ctx context.Context, store *client.Client, b booking) error {
+	key := b.formatKey("assignment")
+	_, err := store.RunSteps(ctx, client.TxnOptions{Label: "assign " + key},
+		client.ExpectAbsent(key),
+		client.Put(key, []byte(voyage)),
+		client.Add(slotsKey, -1).WithMinimum(0),
+	)
+	if failure, ok := errors.AsType[*client.ConditionError](err); ok {
+		if failure.StepIndex == 0 {
+			return nil // b already has a slot.
+		}
+		return errSoldOut
+	}
+	return err
+}
+
+func printReport(ctx context.Context, store *client.Client) error {
+	snapshot, err := store.BeginSnapshot(ctx, client.SnapshotOptions{})
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+
+	counts, sums := map[string]int{}, map[string]int{}
+	for row, err := range snapshot.Scan(ctx, "{") { // The prefix selects all tagged rows.
+		if err != nil {
+			return err
+		}
+		value, err := strconv.Atoi(string(row.Value))
+		if err != nil {
+			return fmt.Errorf("parse %s: %w", row.Key, err)
+		}
+		_, untaggedKey, _ := strings.Cut(row.Key, "}")
+		table, _, _ := strings.Cut(untaggedKey, "/")
+		counts[table]++
+		sums[table] += value
+	}
+	slots, err := snapshot.Get(ctx, slotsKey)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%d bookings paid %d, and the balances are %d\n", counts["booking"], sums["booking"], sums["balance"])
+	fmt.Printf("%d slots are assigned, and %s are free\n", counts["assignment"], slots.Value)
+	return nil
+}
+
+func createInitialRows(ctx context.Context, store *client.Client) error {
+	_, err := store.RunSteps(ctx, client.TxnOptions{Label: "setup"},
+		client.ExpectAbsent(slotsKey),
+		client.Put(slotsKey, []byte("25")),
+		client.Put(formatBalanceKey("acme"), []byte("5000")),
+		client.Put(formatBalanceKey("globex"), []byte("5000")),
+	)
+	if errors.Is(err, client.ErrConditionFailed) {
+		return nil // An earlier run created the rows.
+	}
+	return err
+}
+
+func runBookings(ctx context.Context, configPath string) error {
+	store, err := client.ConnectConfig(ctx, configPath)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	if err := createInitialRows(ctx, store); err != nil {
+		return err
+	}
+
+	customers := []string{"acme", "globex"}
+	failures := make([]error, 40)
+	var group sync.WaitGroup
+	for id := range failures {
+		group.Go(func() {
+			b := booking{customer: customers[id%2], id: id, price: 100}
+			if err := payBooking(ctx, store, b); err != nil {
+				failures[id] = err
+			} else if err := assignSlot(ctx, store, b); !errors.Is(err, errSoldOut) {
+				failures[id] = err // After errSoldOut, b remains paid, for a later voyage.
+			}
+		})
+	}
+	group.Wait()
+	if err := errors.Join(failures...); err != nil {
+		return err
+	}
+	return printReport(ctx, store)
+}
+
+func main() {
+	configPath := flag.String("config", "data/cluster.yaml", "path of cluster.yaml")
+	flag.Parse()
+	if err := runBookings(context.Background(), *configPath); err != nil {
+		log.Fatal(err)
+	}
+}
