@@ -29,10 +29,10 @@ func (c *Coordinator) OpenSession(send func(*pb.Reply)) *Session {
 	return &Session{coordinator: c, send: send, txns: map[uint64]*transaction{}}
 }
 
-// Close ends the session's transactions, except for those that are committing. No reply follows.
+// Close ends the session's transactions, except for those that are committing. No reply or isolation notice follows.
 func (s *Session) Close() {
 	txns := s.txns
-	s.txns, s.send = nil, func(*pb.Reply) {}
+	s.txns, s.send, s.onIsolation = nil, func(*pb.Reply) {}, nil
 	for _, handle := range slices.Sorted(maps.Keys(txns)) {
 		s.coordinator.locks.abort(txns[handle], model.OutcomeCanceled)
 	}
