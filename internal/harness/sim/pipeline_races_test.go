@@ -44,3 +44,24 @@ func runLastLockAfterPresumedAbort(s *script) {
 func TestCallCannotCommitAfterItsAbortWasPresumed(t *testing.T) {
 	runScript(t, runLastLockAfterPresumedAbort)
 }
+
+// runReadOfLostCommit cuts the leader of shard 0 off from its followers, but not from the coordinator.
+func runReadOfLostCommit(s *script) {
+	writer := s.beginHolding(0, exclusive, "{0}a")
+	reader := s.beginAttempt(s.getNode(coordinatorNode), 0)
+	reader.addSteps(step{operation: shared, keys: []string{"{0}a"}})
+	reader.commitAfter(0)
+	s.runFor(settleTime)
+	isolated := []*node{s.getNode(1), s.getNode(coordinatorNode)}
+	heal := s.faults.trackFault("scripted", isolated, s.network.partitionNodes(isolated...))
+	writer.commitAfter(0)
+	s.waitUntil("the early grant", reader.isGranted)
+
+	successor := s.beginAttempt(s.getNode(5), 0)
+	successor.lockAndCommit("{0}a")
+	s.requireOutcome(model.OutcomeCommitted, successor)
+	heal()
+	s.requireOutcome(model.OutcomeLockLost, writer, reader)
+}
+
+func TestReaderOfALostCommitCannotCommit(t *testing.T) { runScript(t, runReadOfLostCommit) }

@@ -20,6 +20,7 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 	}{
 		{seededbug.TwoVictims, verify.P4, runOverlappingResolutions},
 		{seededbug.TrustRestartedWitness, verify.P4, runWitnessRestart},
+		{seededbug.EarlyReadOnlyVote, verify.P5, runReadOfLostCommit},
 		{seededbug.NoRefusal, verify.P5, runLastLockAfterPresumedAbort},
 		{seededbug.NoIntent, verify.P4, runResolverCrashAfterDecision},
 		{seededbug.ReclaimGrantedRow, verify.P6, runLateClaimAfterAnotherCommit},
@@ -59,7 +60,6 @@ func TestSeededBugsAreDetected(t *testing.T) {
 		{seededbug.TornSnapshot, verify.P5, ModeHealthy},
 		{seededbug.NoCommitHold, verify.P5, ModeHealthy},
 		{seededbug.HiddenEarlyWrite, verify.P5, ModeHealthy},
-		{seededbug.EarlyReadOnlyVote, verify.P5, ModeFaults},
 		{seededbug.ReclaimLostRead, verify.P5, ModeFaults},
 		{seededbug.ConflictingGrant, verify.P6, ModeHealthy},
 		{seededbug.EarlyRegrant, verify.P7, ModeHealthy},
