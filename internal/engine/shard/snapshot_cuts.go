@@ -119,7 +119,7 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 		c.reclaims.refuseClaims() // A holder of the previous epoch may be ordered, and nobody was asked about it.
 	}
 	body := &stored.Cut{Timeout: hold.request.Timeout}
-	if hold.request.Step == wire.StepHoldAndCut && len(hold.orderedTxns) == 0 && !c.hasUnappliedCommit(hold.request.Prefix) {
+	if hold.request.Step == wire.StepHoldAndCut && len(hold.orderedTxns) == 0 && !c.hasUnappliedWrites(hold.request.Prefix) {
 		c.openAtOnce(from, hold, body)
 		return
 	}
@@ -135,10 +135,11 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 	c.proposer.propose(stored.CutSnapshot, cut.id, body)
 }
 
-// hasUnappliedCommit counts a commit whose locks were released early, because its keys are not known here.
-func (c *snapshotCutter) hasUnappliedCommit(prefix string) bool {
+// hasUnappliedWrites counts a commit whose locks were released early, because its keys are not known here. It also counts
+// a prepare that is not ordered: its decision could put rows into a checkpoint from which a replica then applies the cut.
+func (c *snapshotCutter) hasUnappliedWrites(prefix string) bool {
 	return slices.ContainsFunc(c.holds.txns.list, func(txn *transaction) bool {
-		return txn.State.isLiveIn(phaseCommitting) && (len(txn.Grants) == 0 || holdsPrefixExclusively(txn, prefix))
+		return txn.State.status == statusLive && txn.State.hasProposedWrites() && (len(txn.Grants) == 0 || holdsPrefixExclusively(txn, prefix))
 	})
 }
 
