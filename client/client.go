@@ -19,7 +19,7 @@ import (
 type Client struct {
 	options     Options
 	pool        *pool
-	retryBudget *retryBudget
+	retryBudget *RetryBudget
 	unresolved  unresolvedCommits
 	cancel      context.CancelCauseFunc
 	goroutines  sync.WaitGroup

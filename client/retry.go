@@ -43,7 +43,7 @@ func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body fu
 		txn.exclusiveKeys = exclusiveKeys
 		err := txn.runAttempt(ctx, body)
 		if txn.isValidated() {
-			schedule.creditServedAttempt()
+			c.retryBudget.CreditServedAttempt(schedule.isCharged)
 			return err
 		}
 		if !txn.shouldRetry() {
@@ -65,7 +65,7 @@ func (t *Txn) shouldRetry() bool {
 
 // retrySchedule decides when one call of RunTransaction makes its next attempt.
 type retrySchedule struct {
-	budget               *retryBudget
+	budget               *RetryBudget
 	attempt, maxAttempts int
 	hasRetriedFault      bool
 	// isCharged means that the budget paid for the current attempt.
@@ -84,19 +84,11 @@ func (s *retrySchedule) waitForRetry(ctx context.Context, cause error) (isRetrie
 			return false, err
 		}
 		s.attempt++
-		if isExempt || s.budget.chargeRetry() {
+		if isExempt || s.budget.ChargeRetry() {
 			return true, nil
 		}
 	}
 	return false, nil
-}
-
-func (s *retrySchedule) creditServedAttempt() {
-	if s.isCharged {
-		s.budget.addCredits(creditsPerServedRetry)
-	} else {
-		s.budget.addCredits(creditsPerServedAttempt)
-	}
 }
 
 func chooseBackoff(err error) time.Duration {

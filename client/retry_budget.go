@@ -19,25 +19,38 @@ const (
 	maxCredits              = maxRetryBurst * creditsPerRetry
 )
 
-// retryBudget limits a client's retries in proportion to the attempts that the
+// RetryBudget limits a client's retries in proportion to the attempts that the
 // cluster serves, so that they cannot multiply the load on a cluster that serves few.
-type retryBudget struct {
+// RunTransaction applies it. It is safe for concurrent use.
+type RetryBudget struct {
 	minimum *rate.Limiter
 	credits atomic.Int64
 }
 
-func newRetryBudget() *retryBudget {
-	return &retryBudget{minimum: rate.NewLimiter(minRetriesPerSecond, maxRetryBurst)}
+func newRetryBudget() *RetryBudget {
+	return &RetryBudget{minimum: rate.NewLimiter(minRetriesPerSecond, maxRetryBurst)}
 }
 
-func (b *retryBudget) addCredits(credits int64) {
+func (b *RetryBudget) addCredits(credits int64) {
 	if b.credits.Load() < maxCredits {
 		b.credits.Add(credits)
 	}
 }
 
-// chargeRetry reports whether the budget allows one more retry.
-func (b *retryBudget) chargeRetry() bool {
+// RetryBudget returns the budget for retry loops around Begin or an AsyncTxn.
+func (c *Client) RetryBudget() *RetryBudget { return c.retryBudget }
+
+// CreditServedAttempt records an attempt that the cluster served. isCharged means that ChargeRetry allowed it.
+func (b *RetryBudget) CreditServedAttempt(isCharged bool) {
+	if isCharged {
+		b.addCredits(creditsPerServedRetry)
+	} else {
+		b.addCredits(creditsPerServedAttempt)
+	}
+}
+
+// ChargeRetry reports whether the budget allows one more retry. Otherwise the caller backs off again.
+func (b *RetryBudget) ChargeRetry() bool {
 	if b.credits.Add(-creditsPerRetry) >= 0 {
 		return true
 	}

@@ -31,6 +31,9 @@ type execution struct {
 	deadlineTimer *timers.Timer
 	// isAbandoned makes the attempt roll back at its next step, and prevents a retry.
 	isAbandoned bool
+	// isRetryCharged means that the retry budget paid for the attempt. Skipped retries count as attempts.
+	isRetryCharged    bool
+	skippedRetryCount int
 
 	handleFinalRead finalReadHandler
 	attempts        []attemptResult
@@ -43,7 +46,7 @@ func (e *execution) start(transaction *trace.Transaction, handleFinalRead finalR
 	if e.loop.options.Pipeline {
 		e.pipelined, _ = e.txn.(PipelinedTxn)
 	}
-	e.attempts = e.attempts[:0]
+	e.attempts, e.skippedRetryCount, e.isRetryCharged = e.attempts[:0], 0, false
 	e.barriers = e.loop.barriers.addMember(transaction)
 	e.isAbandoned, e.deadlineTimer = e.loop.isDrainExpired && handleFinalRead == nil, nil
 	if transaction.Deadline > 0 {
@@ -261,6 +264,7 @@ func (e *execution) finishAttempt(outcome model.Outcome, err error) {
 	attempt := &e.record
 	attempt.Outcome, attempt.EndTime = outcome, e.loop.clock.getUnixMicro()
 	attempt.setResult(e.txn.ID(), err)
+	e.creditRetryBudget()
 	for _, unreached := range e.barriers[e.reachedBarrierCount:] {
 		e.reportArrival(unreached)
 	}
@@ -270,7 +274,7 @@ func (e *execution) finishAttempt(outcome model.Outcome, err error) {
 	e.attempts = append(e.attempts, attemptResult{attempt.Txn, outcome, attempt.StartTime, attempt.EndTime})
 	// Only the final read uses no-wait calls, and it handles their conflicts itself.
 	isRetryable := client.IsRetryable(err) && outcome != model.OutcomeLockNotAvailable
-	if !isRetryable || e.isAbandoned || len(e.attempts) >= e.transaction.MaxAttempts {
+	if !isRetryable || e.isAbandoned || e.countUsedAttempts() >= e.transaction.MaxAttempts {
 		attempt.isAbandoned = e.isAbandoned && outcome != model.OutcomeCommitted
 		attempt.isOutOfAttempts = isRetryable && !e.isAbandoned && len(e.attempts) > 1
 		e.finishTransaction()

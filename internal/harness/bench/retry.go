@@ -14,7 +14,7 @@ const (
 	maxBackoff          = time.Second
 	maxBackoffDoublings = 10
 
-	// A refusal costs a saturated node packets too. The load generator has no retry budget, so it waits longer instead.
+	// An overload lasts as long as its backlog, which is longer than a failover.
 	overloadBackoff    = 500 * time.Millisecond
 	maxOverloadBackoff = 4 * time.Second
 )
@@ -24,7 +24,29 @@ func (e *execution) scheduleRetry() {
 	if e.transaction.RetryExclusive && e.record.Outcome == model.OutcomeDeadlock {
 		e.strengthenUpgradedLocks()
 	}
-	e.runAfter(drawBackoff(e.record.Outcome, len(e.attempts)), func() { e.startAttempt(e.txn.Age()) })
+	e.runAfter(drawBackoff(e.record.Outcome, e.countUsedAttempts()), e.startRetry)
+}
+
+func (e *execution) countUsedAttempts() int { return len(e.attempts) + e.skippedRetryCount }
+
+// startRetry skips a retry after a refusal if it exceeds the client's budget. The last
+// attempt always runs, because the transaction's result is that of an attempt.
+func (e *execution) startRetry() {
+	cluster, hasBudget := e.loop.target.(clusterTarget)
+	isLast := e.isAbandoned || e.loop.isInterrupted || e.countUsedAttempts()+1 >= e.transaction.MaxAttempts
+	e.isRetryCharged = hasBudget && e.record.Outcome == model.OutcomeOverloaded && e.handleFinalRead == nil && !isLast
+	if e.isRetryCharged && !cluster.client.RetryBudget().ChargeRetry() {
+		e.skippedRetryCount++
+		e.scheduleRetry()
+		return
+	}
+	e.startAttempt(e.txn.Age())
+}
+
+func (e *execution) creditRetryBudget() {
+	if cluster, hasBudget := e.loop.target.(clusterTarget); hasBudget && !isFaultOutcome(e.record.Outcome) {
+		cluster.client.RetryBudget().CreditServedAttempt(e.isRetryCharged)
+	}
 }
 
 // strengthenUpgradedLocks gives each shared lock step the mode of the attempt's last request for its row.

@@ -238,3 +238,19 @@ func TestFrameOvertakesBacklogOfClientInput(t *testing.T) {
 	runUntilIdle(loop)
 	require.Equal(t, []string{"call 0", "probe from 2", "call 1", "call 2"}, machine.events)
 }
+
+func TestRefusalsAreLimitedOnlyByMaxInputTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group, _, _ := newManualGroup(1)
+		loop, processedCount := group.Loops[0], 0
+		for range 100 {
+			loop.PostClientInput(func() {
+				processedCount++
+				time.Sleep(maxClientTime)
+				loop.ReportRefusedShare(1)
+			})
+		}
+		loop.runIteration()
+		require.EqualValues(t, maxInputTime/maxClientTime, processedCount)
+	})
+}

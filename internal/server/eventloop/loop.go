@@ -51,8 +51,9 @@ type Loop struct {
 	envelopes []wire.Envelope
 	stats     Stats
 
-	clientInbox *inbox
-	clientBatch inputBatch
+	clientInbox  *inbox
+	clientBatch  inputBatch
+	refusedShare float64 // of the client input in progress
 
 	selfInbox     *inbox
 	selfBatch     inputBatch
@@ -164,7 +165,7 @@ func (l *Loop) runIteration() {
 		l.expediteMessages()
 		l.processInputs(&l.batch, inputDeadline)
 		if l.batch.isProcessed() && !l.clientBatch.isProcessed() {
-			l.processInputs(&l.clientBatch, readQueueClock()+maxClientTime)
+			l.processClientInputs()
 		}
 		l.runTimers()
 		l.machine.Flush()
@@ -207,6 +208,23 @@ func (l *Loop) processInputs(batch *inputBatch, deadline time.Duration) {
 		}
 	}
 }
+
+// processClientInputs does not charge refusals to maxClientTime, because they cause no messages. Otherwise a busy loop
+// would refuse more slowly than calls arrive, and those of admitted transactions would wait behind a growing queue.
+func (l *Loop) processClientInputs() {
+	start := readQueueClock()
+	for now, chargedTime := start, time.Duration(0); !l.clientBatch.isProcessed() && chargedTime < maxClientTime && now-start < maxInputTime; {
+		l.refusedShare = 0
+		l.processInput(l.clientBatch.takeInput())
+		l.expediteMessages()
+		previous := now
+		now = l.updateStaleTime()
+		chargedTime += time.Duration(float64(now-previous) * (1 - l.refusedShare))
+	}
+}
+
+// ReportRefusedShare tells the loop which share of the calls in the current client input were refused.
+func (l *Loop) ReportRefusedShare(share float64) { l.refusedShare = share }
 
 func (l *Loop) processInput(next input, frame []byte) {
 	if next.callback != nil {

@@ -49,6 +49,7 @@ type session struct {
 	// The loop owns the remaining fields.
 	transactions  *coordinator.Session // nil once closed
 	pendingCount  int                  // calls without a reply yet
+	refusedCount  int                  // in the current handleCalls
 	isInputClosed bool
 }
 
@@ -172,12 +173,16 @@ func (s *session) handleCalls(calls []*pb.Call) {
 	if len(calls) == 0 {
 		s.answerPing()
 	}
+	s.refusedCount = 0
 	for _, call := range calls {
 		if call.Operation != pb.Operation_OPERATION_CANCEL && call.Operation != pb.Operation_OPERATION_RESUME {
 			s.pendingCount++
 		}
 		s.transactions.HandleCall(call)
 		call.ReturnToVTPool()
+	}
+	if s.refusedCount > 0 {
+		s.loop.ReportRefusedShare(float64(s.refusedCount) / float64(len(calls)))
 	}
 }
 
@@ -196,6 +201,9 @@ func (s *session) answerPing() {
 
 func (s *session) queueReply(reply *pb.Reply) {
 	s.pendingCount--
+	if reply.GetOutcome() == pb.Outcome_OUTCOME_OVERLOADED {
+		s.refusedCount++
+	}
 	s.outbox.addReply(reply)
 	s.scheduleFlush()
 }
