@@ -49,10 +49,7 @@ func startFixture(t *testing.T, nodeCount int, edits ...func(*config.Cluster)) *
 		},
 	})
 	require.NoError(t, err)
-	t.Cleanup(func() {
-		assert.Empty(t, cluster.ListUnexpectedExits())
-		assert.NoError(t, cluster.Close())
-	})
+	clustertest.RegisterCleanup(t, cluster)
 	f := &fixture{Cluster: cluster, t: t, operatorConfigPath: filepath.Join(cluster.Directory, "operator.yaml")}
 	require.NoError(t, cluster.Config.Save(f.operatorConfigPath))
 	for _, id := range f.ListNodeIDs() {

@@ -54,8 +54,7 @@ func BuildBinary(t testing.TB) string {
 	return path
 }
 
-// StartCluster returns a ready cluster, by default in a temporary directory. It stops
-// the cluster when the test ends, and fails the test if a node exited unexpectedly.
+// StartCluster returns a ready cluster, by default in a temporary directory. It calls RegisterCleanup.
 func StartCluster(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
 	if options.Executable == "" {
@@ -66,11 +65,29 @@ func StartCluster(t testing.TB, options localcluster.Options) *localcluster.Clus
 	}
 	cluster, err := localcluster.Start(t.Context(), options)
 	require.NoError(t, err)
+	RegisterCleanup(t, cluster)
+	return cluster
+}
+
+// RegisterCleanup stops cluster when the test ends, and fails the test if a node exited
+// unexpectedly. A failed test prints the end of each node's log.
+func RegisterCleanup(t testing.TB, cluster *localcluster.Cluster) {
 	t.Cleanup(func() {
 		assert.Empty(t, cluster.ListUnexpectedExits())
+		if t.Failed() {
+			printNodeLogs(t, cluster)
+		}
 		assert.NoError(t, cluster.Close())
 	})
-	return cluster
+}
+
+func printNodeLogs(t testing.TB, cluster *localcluster.Cluster) {
+	const maxLogBytes = 4 << 10
+	for _, id := range cluster.ListNodeIDs() {
+		if content, err := os.ReadFile(cluster.GetLogPath(id)); err == nil {
+			t.Logf("end of the log of node %d:\n%s", id, content[max(0, len(content)-maxLogBytes):])
+		}
+	}
 }
 
 // CommandResult is the output of a finished command.
