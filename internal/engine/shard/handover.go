@@ -34,12 +34,7 @@ func (r *replica) BeginHandover(target model.NodeID, isDiskSlow bool) {
 	if !r.hasLeasedTable() {
 		return
 	}
-	// The lower bound avoids encoding a table that is far too large.
-	sizeBytes := t.locks.GetLockCount() * minGrantImageBytes
-	if sizeBytes <= maxHandoverBytes {
-		sizeBytes = len(stored.MakeHandoverBody(t.makeImage()).Data)
-	}
-	if sizeBytes > maxHandoverBytes {
+	if sizeBytes := t.measureImage(); sizeBytes > maxHandoverBytes {
 		r.context.Logger.Warn("leader move waits for the lock table to shrink",
 			"shard", r.id, "bytes", sizeBytes, "max_bytes", maxHandoverBytes)
 		return
@@ -49,6 +44,22 @@ func (r *replica) BeginHandover(target model.NodeID, isDiskSlow bool) {
 		t.handover.isDetectorClosed = true
 		r.markDirty()
 	})
+}
+
+// measureImage returns the encoded size of the table in bytes, or a lower bound that exceeds maxHandoverBytes.
+// Encoding an oversized table at each attempt could stall the loop until the leader loses its lease.
+func (t *table) measureImage() (sizeBytes int) {
+	if minBytes := t.locks.GetLockCount() * minGrantImageBytes; minBytes > maxHandoverBytes {
+		return minBytes
+	}
+	for _, txn := range t.txns.list {
+		for _, grant := range txn.Grants {
+			if sizeBytes += max(minGrantImageBytes, len(grant.GetKey())); sizeBytes > maxHandoverBytes {
+				return sizeBytes
+			}
+		}
+	}
+	return len(stored.MakeHandoverBody(t.makeImage()).Data)
 }
 
 // continueHandover proposes the table's image once nothing else is in progress. It depends
