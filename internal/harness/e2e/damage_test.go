@@ -15,6 +15,7 @@ import (
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/operator/localcluster"
 	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
 	"github.com/edgechase/edgechase/internal/server/admin"
@@ -51,12 +52,25 @@ func startDamageFixture(t *testing.T, nodeCount, shardCount int) *damageFixture 
 		f.keys, f.values = append(f.keys, key), append(f.values, makeStoredValue(key))
 	}
 	f.putRows(t, makeStoredValue, f.keys...)
+	commitIndexes := make([]uint64, shardCount)
+	for _, node := range f.ListNodeIDs() {
+		placement, err := f.admin.GetPlacement(t.Context(), node)
+		require.NoError(t, err)
+		for _, replica := range placement.Replicas {
+			commitIndexes[replica.Shard] = max(commitIndexes[replica.Shard], replica.CommitIndex)
+		}
+	}
 	// A full log makes all shards checkpoint.
 	for range f.Config.Limits.RaftLogMiB {
 		f.putRows(t, func(string) string { return strings.Repeat("x", model.MaxValueBytes) }, fmt.Sprintf("{%d}filler", shardCount-1))
 	}
 	for _, node := range f.ListNodeIDs() {
-		f.waitForStatus(t, node, func(status *admin.NodeStatus) bool { return int(status.Replication.Checkpoints) >= shardCount })
+		require.Eventually(t, func() bool {
+			placement, err := f.admin.GetPlacement(t.Context(), node)
+			return err == nil && !slices.ContainsFunc(placement.Replicas, func(replica replication.ReplicaStatus) bool {
+				return replica.CheckpointIndex < commitIndexes[replica.Shard]
+			})
+		}, testTimeout, pollInterval, "node %d has rows that no checkpoint contains", node)
 	}
 	return f
 }

@@ -15,6 +15,7 @@ import (
 // The replies total 600 MiB, which exceeds what a node may hold.
 func TestUnreadRepliesAreBoundedAndDeliveredLater(t *testing.T) {
 	const sessionCount, callCount = 4, 150
+	const expectedBytes, toleranceBytes = 128 << 20, 32 << 20
 	f := startFixture(t, 2)
 	large := bytes.Repeat([]byte("v"), client.MaxValueBytes)
 	writer := beginWriter(t, f.store, "small", "{0}small")
@@ -27,19 +28,22 @@ func TestUnreadRepliesAreBoundedAndDeliveredLater(t *testing.T) {
 		request.Calls = append(request.Calls, call)
 	}
 	var sessions []pb.StoreService_SessionClient
+	var unreadBytes int64
+	f.store = f.connectTo(t, f.getAddress(1))
 	for range sessionCount {
 		session := f.openSession(t)
 		require.NoError(t, session.Send(&request))
 		sessions = append(sessions, session)
-	}
-	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.OpenTransactions == sessionCount*callCount })
+		f.waitForStats(t, func(stats *engine.Stats) bool { return int(stats.OpenTransactions) == len(sessions)*callCount })
 
-	// The shard answers large reads in order, so this one follows all of the above.
-	f.store = f.connectTo(t, f.getAddress(1))
-	require.Len(t, f.readValues(t, "{0}small", "{1}large")[1], len(large))
-	status, err := f.admin.GetNodeStatus(t.Context(), 1)
-	require.NoError(t, err)
-	require.InDelta(t, 128<<20, status.UnreadReplyBytes, 32<<20)
+		// The shard answers large reads in order, so this one follows those that it has queued.
+		require.Len(t, f.readValues(t, "{0}small", "{1}large")[1], len(large))
+		status, err := f.admin.GetNodeStatus(t.Context(), 1)
+		require.NoError(t, err)
+		unreadBytes = status.UnreadReplyBytes
+		require.LessOrEqual(t, unreadBytes, int64(expectedBytes+toleranceBytes))
+	}
+	require.InDelta(t, expectedBytes, unreadBytes, toleranceBytes)
 
 	for _, session := range sessions {
 		for _, reply := range receiveReplies(t, session, callCount) {

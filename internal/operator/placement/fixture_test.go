@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -218,5 +219,9 @@ func (f *fixture) startWithFlags(id model.NodeID, flags ...string) (stopNode fun
 		return clustertest.CommandResult{Stderr: log.String(), ExitStatus: command.ProcessState.ExitCode()}
 	})
 	f.t.Cleanup(func() { stopNode() })
+	require.Eventually(f.t, func() bool {
+		connection, err := new(net.Dialer).DialContext(f.t.Context(), "tcp", f.Config.Nodes[id-1].ClientAddress)
+		return err == nil && connection.Close() == nil
+	}, testTimeout, 50*time.Millisecond, "node %d does not listen for clients", id)
 	return stopNode
 }

@@ -165,9 +165,14 @@ func TestExpiredDrainTimeoutIsAnError(t *testing.T) {
 	require.NoError(t, f.StopNodes(1))
 	stopNode := f.startWithFlags(1, "--drain-timeout", "500ms")
 	f.operate("wait")
-	txn := f.beginWriter(f.connectTo(1), "aborted")
+	store := f.connectTo(1)
+	txn := f.beginWriter(store, "aborted")
 	result := stopNode()
 	require.Contains(t, result.Stderr, "drain timeout of 500ms expired: aborting 1 open transactions")
 	require.Equal(t, 1, result.ExitStatus)
-	require.True(t, client.IsRetryable(txn.Commit(t.Context())))
+	// A commit that is sent before the client notices the closed connection has an unknown outcome.
+	require.ErrorIs(t, store.Begin(client.TxnOptions{}).Delete(t.Context(), "probe"), client.ErrUnavailable)
+	err := txn.Commit(t.Context())
+	require.True(t, client.IsRetryable(err), "Commit returned %v", err)
+	f.requireValue(f.connectTo(2), "")
 }
