@@ -63,12 +63,14 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 
 func (d *resumeDriver) restoreIdentity(txn *transaction, resume *pb.Resume) ending {
 	switch err := txn.id.UnmarshalText([]byte(resume.GetTxnId())); {
-	case err != nil || txn.id.Sequence > uint64(d.context.NextTimestamp())+uint64(maxIDClockLead):
+	case err != nil:
 		return makeInvalid("resume.txn_id %.32q is not the ID of a transaction", resume.GetTxnId())
 	case resume.GetGeneration() == 0 || resume.GetGeneration() > math.MaxUint8:
 		return makeInvalid("resume.generation is %d; it must be 1 to %d", resume.GetGeneration(), math.MaxUint8)
 	case txn.age == 0:
 		return makeInvalid("age is 0, but a resume needs the age of the first reply")
+	case txn.id.Sequence > uint64(d.context.NextTimestamp())+uint64(maxIDClockLead):
+		return ending{outcome: model.OutcomeLockLost, detail: "the timestamp in resume.txn_id is over a minute ahead of this node's clock"}
 	case d.txns.find(txn.id) != nil:
 		return ending{outcome: model.OutcomeLockLost, detail: "the transaction is still open on another stream of this node"}
 	}

@@ -59,3 +59,12 @@ func TestResumedCommitWhoseWrittenShardHasAbortedIsNotInvalid(t *testing.T) {
 	c.handleClaimReply(&wire.ClaimReply{Txn: id, Owner: owner, Shard: 1, Epoch: 1})
 	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, outcome)
 }
+
+func TestResumeFromANodeWithAWrongClockIsRetryable(t *testing.T) {
+	var outcome pb.Outcome
+	newTestCoordinator().OpenSession(func(reply *pb.Reply) { outcome = reply.GetOutcome() }).HandleCall(&pb.Call{
+		Operation: pb.Operation_OPERATION_COMMIT, Begin: true, Age: 1,
+		Resume: &pb.Resume{TxnId: model.TxnID{Sequence: 1 << 63}.String(), Generation: 1},
+	})
+	require.Equal(t, pb.Outcome_OUTCOME_LOCK_LOST, outcome)
+}
