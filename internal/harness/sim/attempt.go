@@ -40,6 +40,8 @@ type attempt struct {
 	isBusy      bool
 	isCanceled  bool
 	cancelTimer *timers.Timer
+	// isCancelDelivered is set once the coordinator has handled the cancel.
+	isCancelDelivered bool
 	// serialInstant is the position of a commit in the serial order.
 	serialInstant int64
 	// primaryKey is the key for an outcome lookup. bufferedWriteCount of Writes precede those of steps.
@@ -130,6 +132,13 @@ func (a *attempt) cancelCall() {
 	a.sendCall(&pb.Call{Operation: pb.Operation_OPERATION_CANCEL})
 }
 
+func (a *attempt) recordCancelDelivery() {
+	a.isCancelDelivered = true
+	if _, hasEndTime := a.attemptEndTimes[a.Txn]; a.hasEnded() && !hasEndTime {
+		a.attemptEndTimes[a.Txn] = a.getUnixMicroseconds()
+	}
+}
+
 func (a *attempt) handleReply(received *reply) {
 	if received.txn != (model.TxnID{}) {
 		a.Txn, a.age = received.txn, received.age
@@ -153,6 +162,9 @@ func (a *attempt) handleReply(received *reply) {
 		a.end(received.outcome)
 	case a.isCanceled:
 		a.end(model.OutcomeCanceled)
+		if !a.isCancelDelivered { // The grant has crossed the cancel, so the transaction is still open.
+			delete(a.attemptEndTimes, a.Txn)
+		}
 	default:
 		a.handleGrant(received.values)
 	}

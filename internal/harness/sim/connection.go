@@ -95,7 +95,12 @@ func (a *attempt) sendCall(call *pb.Call) {
 	if a.trace != nil {
 		a.tracef("client %s calls %s %q on node %d", a.Txn, call.GetOperation(), call.GetKeys(), c.loop.id)
 	}
-	c.loop.postAfter(c.latency, func() { c.session.HandleCall(call) })
+	c.loop.postAfter(c.latency, func() {
+		c.session.HandleCall(call)
+		if call.GetOperation() == pb.Operation_OPERATION_CANCEL {
+			a.recordCancelDelivery()
+		}
+	})
 }
 
 // disconnect loses the replies in flight. The node may notice it later than the client.
