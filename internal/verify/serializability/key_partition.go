@@ -194,6 +194,7 @@ func (p *keyPartition) applyRead(row *rowState, read *access, previousCallTime i
 		p.reportWrongRead(row.source, *read)
 	}
 	if !row.isKnown || !isCurrent {
+		p.keepInitialVersion(row, read.keyHash)
 		row.valueHash = read.valueHash
 		row.source = read.txn
 		row.isKnown = true

@@ -72,6 +72,13 @@ func (p *keyPartition) trackWrite(row *rowState, write *access) {
 	})
 }
 
+// keepInitialVersion must precede a read's change of row. The read may show an unordered write that follows a pending snapshot.
+func (p *keyPartition) keepInitialVersion(row *rowState, keyHash uint64) {
+	if len(p.unorderedWrites[keyHash]) > 0 && p.replay.options.Survey.Clients.SnapshotKeys[keyHash] {
+		p.recentVersions[keyHash] = p.getVersions(row, keyHash)
+	}
+}
+
 func (p *keyPartition) getVersions(row *rowState, keyHash uint64) []recentVersion {
 	if versions := p.recentVersions[keyHash]; versions != nil {
 		return versions
