@@ -109,3 +109,27 @@ Growth of 40% per 10 ms assumes that conflicts show within a few ticks. Model, 1
 The third load's best is about 1,200, and the fourth is not rescued. The healthy mixes' mean delay rose from 22-37 µs to 29-58 µs.
 Real: 6,000 clients with 5 reads, a write and 20 ms per lock went from about 100 commits/s and 4,105 victims to about 800 after 4 s, and 80 victims.
 The burst with a private first row went from 120 to 14,000, but still collapsed in a run where the machine was short of CPU.
+
+## Results on real processes
+
+On a quiet 32-core host, at e3e19ac: 53,314, 57,982 and 59,259 commits/s on 10,000 rows with 1,000, 10,000 and 60,000 clients. At 0892fd8,
+`gollard` kept 98.6-99.8% beside the two stalls and 10,000 random-order clients, and the read-write stall recovered in 8 s beside it. The skewed stall did not: with
+the latency of a loaded cluster its hottest row is probably offered more than it can serve.
+
+The full table in docs/performance.md is from 6280059, on a host whose CPUs waited 43-493 s per run instead of 0-17. It is much worse
+beside `gollard`, and how much of that is the host and how much the code in between is unknown. One cause is certain to exist: work for a contended table
+(plans, pins, certificates) counts as event loop overload, and overload refuses every table. Refusing by table is not built.
+
+Short cycles are slower than in 300e835. Alternated at e24b76b: an idle 2-cycle takes 1.25-1.31 ms against 0.85-0.89. At 0ffc1a0, which has the gate, sweeps and
+stored evidence but no lock reclaim, the peak figures were still level (three alternated runs each):
+
+| | 300e835 | 0ffc1a0 |
+|---|---|---|
+| CPU per commit, µs | 155-159 | 158-163 |
+| 2-6 members, p50 / p99, ms | 1.72-1.98 / 6.9-15.7 | 1.77-2.13 / 7.5-10.1 |
+| Commit call p99, ms | 13.1-23.4 | 13.8-16.6 |
+
+## Two failed hours
+
+`scripts/soak.sh` passed for 150 s with 38 faults. Two attempts at an hour did not finish. The first, at 6c4e3fa, ran on a host that took over half the CPU and was
+stopped after 9 minutes. The second, at 4031174 on 8 dedicated cores, collapsed for good after 210 s; see [retry-storms.md](retry-storms.md).
