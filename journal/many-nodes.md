@@ -1,10 +1,11 @@
 # Many nodes
 
-200 processes, 100 machines and 260 machines pass `verify`. **Both runs on 1,000 machines fail P3 and P9.** They carried about 118,000
+200 processes, 100 machines and 260 machines pass `verify`. **All three runs on 1,000 machines fail P3 and P9.** The first two carried about 118,000
 txn/s, but 34 nodes in the first and 4 in the second lost most of their links. No safety promise was violated, and the final read
 was missing in both. More than 260 nodes remain unproven.
 
-The [backbone](backbone.md) has since replaced the redial budgets, search windows and paced announcements below.
+The [backbone](backbone.md) has since replaced the redial budgets, search windows and paced announcements below. With it,
+[the third run](#the-third-run-on-1000-machines) kept its links and finished its final read, but had 61 P3 and 2 P9 violations with faults.
 
 Machines, network and commands are those of [separate-machines.md](separate-machines.md), with `bench --max-nodes 400`, 40 s of
 `gollard` at 120,000 txn/s, and a warm-up with `uniform` that opens the links. Each part of the load has its own hot rows, so 40 or
@@ -141,3 +142,69 @@ that was in use, total dials fell from 200 to about 40 a second, and the used li
 But a link whose only frame was a lost probe is also idle, and only its reset repeats that probe. An independent review healed such a link
 beside 160 peers that were still failing: the reset took up to 3.0 s instead of 0.6. That is a measured delay by unrelated failures, which P3
 forbids, against a gain that only 1,000 machines could show. A safe version needs the transport to know which frames may be lost without a reset.
+
+## The rehearsal on 270 servers (78d4523)
+
+120 two-core leaders, 150 one-core followers and 24 generators ran 36,000 txn/s, the same 300 per shard as at peak. The rate held
+for 80 s, through a power loss of three leaders and a pause. At the half-and-half partition it fell to 9,500-14,000 commits/s for
+5 s, and needed 12 s to return to the offered rate. The one-core followers that took over had too little CPU: a leader's machine used 1.41 cores
+at the median, of which the node process had 0.47.
+
+**`verify` failed** with 1,980 P3 and 1,625 P9. It listed them as unverified, for an uncertain clock offset, but 881 cycles were unbroken
+and the longest lasted 22 s, so we count them as violations. An earlier run on those machines had 8,721 P3, 2,972 P9, and the 564 P5
+reports discussed in [surviving-transactions.md](surviving-transactions.md). The third 1,000-machine run therefore used no one-core machines.
+
+## Survival on seven machines (b47b235)
+
+Seven servers and three generators of 8 cores ran `gollard` at 120,000 txn/s for 88 s with `max_attempts=1`. `verify --clock-tolerance 250ms`
+passed, with 10.2 million commits, 119,966 victims, 65 `LOCK_LOST` and no `UNAVAILABLE`. One link was cut from 22 to 42 s, and was not declared as a fault.
+
+| Attempts lost / total | Open | Committing | Begun during the fault |
+|---|---|---|---|
+| Pause of 2 s | 29 / 114,817 | 1 / 2,743 | 23,167 / 240,161 |
+| Isolation of 5 s | 51 / 55,092 | 1 / 3,442 | 35,510 / 600,819 |
+| Power loss, 8 s until the node listened again | **73 / 57,964** | 5 / 3,068 | 61,606 / 1,011,421 |
+
+**The power loss misses the 99.9% target,** with 99.874%. All but 65 of the run's lost attempts were `OVERLOADED`: 248,970, of which about half began outside
+these three faults. The median machine was 79% busy. The median 2-6 member cycle took 29 ms, or 5.7 round trips of 5.1 ms.
+
+## The third run on 1,000 machines
+
+900 servers and 100 generators of two cores ran 260160d. (One server was confined to two cores of the 8-core machine that ran `verify`.) The nodes
+started about 30 s before the load, with no warm-up. `gollard` then ran at 120,000 txn/s for 175 s, with retries. All 21,008,503 transactions
+committed, and the final read covered 11.0 million keys.
+
+**`verify --clock-tolerance 250ms` failed with 61 P3 and 2 P9 violations.** Nothing was unverified, and no safety promise was violated.
+
+| Period, s | Event | Commits/s, thousands | 2-6 members: p50 / p99, ms | Longest listed cycle, s | Listed cycles over 2 s |
+|---|---|---|---|---|---|
+| 0-10 | Cold start | 92-117 | 50 / 239 | 0.7 | 0 |
+| 10-134 | No fault | 111-127 | 26 / 148 | 1.3 | 0 |
+| 134-148 | Ten leaders lose power, and listen again after 11 s | 106-127 | 29 / 226 | 1.5 | 0 |
+| 148-160 | One leader pauses for 3 s | 112-128 | 27 / 157 | 0.8 | 0 |
+| 160-164 | 450/450 partition, with 50 generators on each side | 34-52 | 9 / 91 | 4.5 | 1 |
+| 164-166 | Heal | 63-217 | 299 / 1,541 | 4.2 | 22 |
+| 166-168 | Backlog; leaderships return | 151-197 | 157 / 1,396 | 3.5 | 24 |
+| 168-171 | Backlog | 126-188 | 88 / 545 | 1.7 | 0 |
+
+No link was reset in the first 130 s of the load, so the failure of the first two runs did not recur. A leader had
+435 peer connections (at most 437), and a follower 65 (66). [performance.md](../docs/performance.md#separate-machines) has CPU, memory, survival and the operator commands.
+
+**P3.** The nine listed cycles that were open at the heal ended within 0.77 s of it. But 46 that closed in the next 3 s lasted over 2 s,
+and the last of them ended 5.5 s after the heal. `--lifetimes` omits cycles that ended without a victim, of which the longest lasted 5.4 s.
+They probably account for the other 15 violations, but `verify` prints only three examples, so their times are unknown. It also counted one cycle as unbroken.
+
+The probable cause is CPU saturation. Leaders' machines used 1.5 of their 2 cores at the offered rate, and the backlog raised the rate by up to 80%.
+3,468 of the 4,068 logged overload warnings came between 160 and 170 s. In the three examples, the first pin for the cycle came 0.3-1.4 s after it
+closed, and two needed repeated attempts. All three also overlapped a leadership's return, about 3 s after the heal. Not tried: delaying
+that return while nodes are overloaded, and admitting the backlog more slowly.
+
+**P9.** Two victims got `LOCK_LOST` instead of `DEADLOCK`, 7 s after the power loss, which affected none of their shards. `status` had reported their
+coordinator, node 54, as overloaded 4 s earlier, for an unknown reason. Each client resumed its transaction on another node, and the original request
+was aborted 11 and 250 ms later. This suggests that a resumed transaction does not learn of the abort of a request from before the resume. It has not been reproduced.
+
+**The median lifetime misses its target of 5 round trips.** It was 27.1 ms in the first 134 s, and a UDP echo between leaders took 3.72 ms (p99 30),
+which gives 7.3. The second run's 11 ms is not comparable: its leaders had three cores, and its load had a third as many victims per commit.
+
+Starting the machines took 11 minutes and 372 core-hours, and copying the binary to them about 2 minutes more. 76 core-hours
+remain, which is too few for another run.
