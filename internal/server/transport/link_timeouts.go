@@ -11,7 +11,7 @@ const (
 	// dropTicks plus dropRoundTrips without an acknowledgment drop the queue for an unreachable peer.
 	dropTicks      = 20
 	dropRoundTrips = 4
-	// slowPeerDropTicks applies while a path exists, or the peer's kernel accepts connections and its process is silent.
+	// slowPeerDropTicks replaces dropTicks while a path exists, or the peer's kernel accepts connections and its process is silent.
 	slowPeerDropTicks = 100
 )
 
@@ -61,12 +61,12 @@ func (l *link) advanceTimeouts() {
 	l.timeouts.transmissionTicks++
 	l.timeouts.retentionTicks++
 	retransmissionLimit, dropLimit := retransmissionTicks, dropTicks
+	if l.transport.routes.liveness.isReachable(l.peer) || l.dial.pendingHandshakes.Load() > 0 {
+		dropLimit = slowPeerDropTicks
+	}
 	if direct := l.direct.Load(); direct != nil && direct == l.path.connection {
 		retransmissionLimit = directRetransmissionTicks + direct.health.roundTripTicks
 		dropLimit += dropRoundTrips * direct.health.roundTripTicks
-	}
-	if l.transport.routes.liveness.isReachable(l.peer) || l.dial.pendingHandshakes.Load() > 0 {
-		dropLimit = slowPeerDropTicks
 	}
 	if l.isLazy() && !l.isPathUnconfirmed && l.queue.getSize() > 0 {
 		retransmissionLimit += lazyTicks
