@@ -90,7 +90,10 @@ func New(options Options) *Coordinator {
 		txns:    txns,
 		locks:   lockDriver{context: context, routes: routes, txns: txns, gates: admission.NewController(context)},
 		commits: commitDriver{routes: routes, txns: txns},
-		lookups: lookupDriver{context: context, routes: routes, byQuery: map[model.Timestamp]*outcomeLookup{}},
+		lookups: lookupDriver{
+			context: context, routes: routes,
+			byQuery: map[model.Timestamp]*outcomeLookup{}, scans: map[model.TxnID]*outcomeLookup{},
+		},
 	}
 	c.pipelines = pipelineDriver{txns: txns, locks: &c.locks, commits: &c.commits}
 	c.locks.pipelines, c.commits.onPreparedAhead = &c.pipelines, c.pipelines.finishPrepare

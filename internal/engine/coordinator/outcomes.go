@@ -61,10 +61,8 @@ type outcomeLookup struct {
 	pendingShards []model.ShardID
 	// hasUnknownAnswer means that a shard no longer has, or could not read, the records of that time.
 	hasUnknownAnswer bool
-}
-
-func (l *outcomeLookup) finish(outcome model.Outcome) {
-	l.done(LookupResult{Outcome: outcome, IsFirstWriteExcluded: l.round != roundKeyShard && outcome != model.OutcomeCommitted})
+	// joined has the other lookups of the transaction that share this one's rounds to all shards.
+	joined []*outcomeLookup
 }
 
 // lookupDriver runs outcome lookups.
@@ -73,9 +71,32 @@ type lookupDriver struct {
 	routes  shardRoutes
 	// byQuery has each lookup under a number that is new for each round, so no reply counts for another round or key.
 	byQuery map[model.Timestamp]*outcomeLookup
+	// scans has the one lookup of each transaction that asks all shards. Its result does not depend on the key.
+	scans map[model.TxnID]*outcomeLookup
 	// scanQueryCount is the part of maxScanQueries that has been used since scanPeriodStart.
 	scanQueryCount  int
 	scanPeriodStart time.Duration
+}
+
+func (d *lookupDriver) startOrJoinScan(lookup *outcomeLookup) {
+	if scan := d.scans[lookup.request.Txn]; scan != nil {
+		scan.joined = append(scan.joined, lookup)
+		return
+	}
+	d.scans[lookup.request.Txn] = lookup
+	d.startRound(lookup, roundEnding)
+}
+
+func (d *lookupDriver) finishLookup(lookup *outcomeLookup, outcome model.Outcome) {
+	isScan := lookup.round != roundKeyShard
+	if isScan {
+		delete(d.scans, lookup.request.Txn)
+	}
+	result := LookupResult{Outcome: outcome, IsFirstWriteExcluded: isScan && outcome != model.OutcomeCommitted}
+	lookup.done(result)
+	for _, other := range lookup.joined {
+		other.done(result)
+	}
 }
 
 func (d *lookupDriver) startRound(lookup *outcomeLookup, round lookupRound) {
@@ -97,7 +118,7 @@ func (d *lookupDriver) sendQueries(number model.Timestamp) {
 	case lookup == nil:
 	case d.context.Now() > lookup.deadline:
 		delete(d.byQuery, number)
-		lookup.finish(model.OutcomeUnknown)
+		d.finishLookup(lookup, model.OutcomeUnknown)
 	default:
 		query := &wire.OutcomeQuery{Txn: lookup.request.Txn, Number: number}
 		for _, shard := range lookup.pendingShards {
@@ -134,16 +155,16 @@ func (d *lookupDriver) handleReply(reply *wire.OutcomeReply) {
 	delete(d.byQuery, reply.Number)
 	switch {
 	case isCommitted:
-		lookup.finish(model.OutcomeCommitted)
+		d.finishLookup(lookup, model.OutcomeCommitted)
 	case lookup.hasUnknownAnswer:
-		lookup.finish(model.OutcomeUnknown)
+		d.finishLookup(lookup, model.OutcomeUnknown)
 	case lookup.request.IsKeyShardOnly:
 		lookup.done(LookupResult{Outcome: model.OutcomeUnknown, IsFirstWriteExcluded: true})
 	case lookup.round == roundKeyShard:
-		d.startRound(lookup, roundEnding)
+		d.startOrJoinScan(lookup)
 	case lookup.round == roundEnding:
 		d.startRound(lookup, roundConfirming)
 	default:
-		lookup.finish(model.OutcomeLockLost)
+		d.finishLookup(lookup, model.OutcomeLockLost)
 	}
 }
