@@ -97,8 +97,8 @@ func scaleLimits(limits *config.Limits, nodeCount int) {
 	}
 }
 
-// AddNode appends a node with free ports to cluster.yaml and does not start it.
-func (c *Cluster) AddNode() (config.Node, error) {
+// PrepareNode reserves ports and issues a certificate for the next node ID. It does not change cluster.yaml.
+func (c *Cluster) PrepareNode() (config.Node, error) {
 	node, err := c.allocatePorts(slices.Max(c.ListNodeIDs()) + 1)
 	if err != nil {
 		return node, err
@@ -111,6 +111,15 @@ func (c *Cluster) AddNode() (config.Node, error) {
 		if _, err := authority.IssueNodeCertificate(node); err != nil {
 			return node, err
 		}
+	}
+	return node, nil
+}
+
+// AddNode appends a prepared node to cluster.yaml and does not start it.
+func (c *Cluster) AddNode() (config.Node, error) {
+	node, err := c.PrepareNode()
+	if err != nil {
+		return node, err
 	}
 	c.Config.Nodes = append(c.Config.Nodes, node)
 	return node, c.Config.Save(c.ConfigPath)

@@ -128,12 +128,11 @@ func TestPageWithTLS(t *testing.T) {
 func TestDashboardCommandFollowsAddedNode(t *testing.T) {
 	t.Parallel()
 	f := explaintest.StartFixture(t, false)
-	original, outdatedPath := *f.Config, filepath.Join(t.TempDir(), "outdated.yaml")
+	outdatedPath := filepath.Join(t.TempDir(), "outdated.yaml")
 	require.NoError(t, f.Config.Save(outdatedPath))
 	url := startDashboardCommand(t, f.ConfigPath)
-	added, err := f.AddNode()
+	added, err := f.PrepareNode()
 	require.NoError(t, err)
-	require.NoError(t, original.Save(f.ConfigPath)) // AddNode only serves to reserve ports.
 	f.RunCommand(t, 0, "cluster", "add-node", "--host", added.PeerAddress)
 	require.NoError(t, f.StartNodes(added.ID))
 	f.RunCommand(t, 0, "cluster", "rebalance")
