@@ -21,6 +21,7 @@ typedef Shard {
 	/* Replicated. */
 	byte epoch;
 	bool is_revoked;
+	bool may_lack_intent;
 	byte min_owner;
 	byte restored_epoch;
 	/* In the leader's memory, unless the entry is PREPARED. */
@@ -42,6 +43,7 @@ Owner owners[2];
 byte failover_count;
 /* The next leader of OTHER keeps an intent only in memory. */
 bool has_witnessed_intent, has_witness_restarted;
+bool has_lock_call; /* unanswered, on OTHER */
 bool is_resumed, is_commit_called, has_old_owner_commit;
 
 /* For the properties only. */
@@ -61,7 +63,7 @@ inline fail_over(s) {
 	shards[s].epoch++;
 	WHEN(s == OTHER && has_witnessed_intent, shards[s].is_revoked = true);
 #ifndef BUG_TRUST_RESTARTED_WITNESS
-	WHEN(s == OTHER && has_witness_restarted, shards[s].is_revoked = true);
+	WHEN(s == OTHER && has_witness_restarted, shards[s].may_lack_intent = true);
 #endif
 	WHEN(shards[s].entry == HELD, shards[s].entry = ABSENT);
 	shards[s].is_row_granted = false;
@@ -95,6 +97,7 @@ inline report_abort() {
 inline restore_locks(o, s, is_reply_delivered) {
 	if
 	:: shards[s].entry == ABSENT && !shards[s].is_revoked && !shards[s].is_claim_closed &&
+		!(shards[s].may_lack_intent && has_lock_call) &&
 #ifdef BUG_RECLAIM_FROM_ANY_EPOCH
 		owners[o].held_epoch[s] < shards[s].epoch &&
 #else
@@ -169,8 +172,9 @@ end:
 	OWNER_ACTIONS(1)
 	:: ACTION(has_witnessed_intent, has_witnessed_intent = false; has_witness_restarted = true)
 	:: ACTION(!is_resumed, is_resumed = true)
-	:: ACTION(!is_commit_called, is_commit_called = true; has_old_owner_commit = !is_resumed)
-	:: ACTION(!is_commit_called && shards[OTHER].entry == HELD, abort_as_victim())
+	:: ACTION(!is_commit_called && shards[OTHER].entry == HELD, has_lock_call = !has_lock_call)
+	:: ACTION(!is_commit_called && !has_lock_call, is_commit_called = true; has_old_owner_commit = !is_resumed)
+	:: ACTION(has_lock_call && shards[OTHER].entry == HELD, abort_as_victim())
 	:: ACTION(shards[PRIMARY].entry == ABSENT && !is_committed, report_abort())
 	:: ACTION(shards[OTHER].entry == PREPARED && is_reported_aborted, revoke(OTHER))
 	:: ACTION(shards[OTHER].entry == PREPARED && is_committed, is_applied = true; shards[OTHER].entry = ABSENT)

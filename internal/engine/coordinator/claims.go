@@ -24,8 +24,10 @@ func (d *claimDriver) reclaimLocks(txn *transaction, isSelected func(model.Shard
 	for index := range txn.participants {
 		held := &txn.participants[index]
 		if isSelected(held.shard) && d.needsClaim(txn, held) {
-			d.sendClaim(txn, held.shard,
-				&wire.Claim{IsCommitting: held.isCommitSent, MayHaveCommitted: held.isCommitSent && held.shard == txn.primary})
+			d.sendClaim(txn, held.shard, &wire.Claim{
+				MayBeVictim:  txn.hasLockCall() && txn.call.shard == held.shard,
+				IsCommitting: held.isCommitSent, MayHaveCommitted: held.isCommitSent && held.shard == txn.primary,
+			})
 		}
 	}
 }

@@ -22,12 +22,14 @@ type resumption struct {
 	// pendingShards have not accepted yet. They include all that the interrupted call may have reached,
 	// because there the transaction may hold further locks, wait, or have been aborted as a victim.
 	pendingShards []model.ShardID
-	// keepsWait is set if the interrupted call locks keys of a single shard.
-	keepsWait bool
+	// callShards has the shards of the keys that the interrupted call locks, each once.
+	callShards []model.ShardID
 	// isCommit is set if the interrupted call is a commit, and primary is then its primary or noPrimary.
 	isCommit bool
 	primary  model.ShardID
 }
+
+func (r *resumption) keepsWait() bool { return len(r.callShards) == 1 }
 
 // resumeDriver takes over a transaction from another coordinator, with the grantLog that its client has kept.
 type resumeDriver struct {
@@ -95,9 +97,11 @@ func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (firstKey [
 func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
 	r := &resumption{primary: noPrimary, isCommit: call.GetOperation() == pb.Operation_OPERATION_COMMIT}
 	for _, key := range call.GetKeys() {
-		r.pendingShards = append(r.pendingShards, d.routes.findShard(key))
+		r.callShards = append(r.callShards, d.routes.findShard(key))
 	}
-	r.keepsWait = len(r.pendingShards) > 0 && slices.Min(r.pendingShards) == slices.Max(r.pendingShards)
+	slices.Sort(r.callShards)
+	r.callShards = slices.Compact(r.callShards)
+	r.pendingShards = slices.Clone(r.callShards)
 	for index := range txn.participants {
 		r.pendingShards = append(r.pendingShards, txn.participants[index].shard)
 	}
@@ -132,7 +136,10 @@ func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardI
 	}
 	for _, shard := range shards {
 		if isSelected(shard) && d.routes.confirmRoute(shard) {
-			d.claims.sendClaim(txn, shard, &wire.Claim{KeepsWait: r.keepsWait, IsCommitting: r.isCommit, MayHaveCommitted: shard == r.primary})
+			d.claims.sendClaim(txn, shard, &wire.Claim{
+				KeepsWait: r.keepsWait(), MayBeVictim: slices.Contains(r.callShards, shard),
+				IsCommitting: r.isCommit, MayHaveCommitted: shard == r.primary,
+			})
 		}
 	}
 }
@@ -172,7 +179,7 @@ func (d *resumeDriver) hasWritesOn(r *resumption, shard model.ShardID) bool {
 
 func (d *resumeDriver) finishResume(txn *transaction) {
 	call, elapsed := txn.resumption.call, d.context.Now()-txn.resumption.callTime
-	txn.mayHaveLostWait = txn.resumption.keepsWait
+	txn.mayHaveLostWait = txn.resumption.keepsWait()
 	txn.becomeIdle()
 	txn.resumption = nil
 	d.claims.reclaimLocks(txn, selectAllShards)

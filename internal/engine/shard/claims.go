@@ -29,7 +29,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	if claim.Owner.Generation > 0 {
 		k.env.recorder.append(eventlog.Record{Type: eventlog.Resume, Txn: claim.Txn, Request: claim.Owner.Coordinator})
 	}
-	mayBeRevoked := restrictions.mayBeRevoked(claim.Txn) && !seededbug.IsActive(seededbug.ReclaimRevoked)
+	mayBeRevoked := restrictions.mustRefuse(claim.Txn, claim.MayBeVictim) && !seededbug.IsActive(seededbug.ReclaimRevoked)
 	if claim.HeldEpoch != 0 {
 		claim.HeldEpoch = max(claim.HeldEpoch, restrictions.byTxn[claim.Txn].restoredEpoch)
 	}
@@ -51,7 +51,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	switch txn := k.txns.find(claim.Txn); {
 	case !k.env.isCurrent:
-	case txn == nil && (claim.Token == 0 || mayBeValidated(claim)) && !k.restrictor.set.mayBeRevoked(claim.Txn):
+	case txn == nil && (claim.Token == 0 || mayBeValidated(claim)) && !k.restrictor.set.mustRefuse(claim.Txn, claim.MayBeVictim):
 		k.sendReply(claim, wire.ClaimReply{})
 	case txn == nil || !mayBeOpen(txn) || claim.Token != 0 && claim.Token != txn.State.token:
 		k.sendReply(claim, wire.ClaimReply{Outcome: model.OutcomeLockLost})

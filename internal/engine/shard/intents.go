@@ -11,8 +11,11 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// witnessPeriod is how far stored.Witnesses.MaxSequence is ahead of the leader's Timestamp. It affects no promise.
-const witnessPeriod = uint64(10 * time.Second)
+const (
+	// witnessPeriod is how far stored.Witnesses.MaxSequence is ahead of the leader's Timestamp. It affects no promise.
+	witnessPeriod        = uint64(10 * time.Second)
+	witnessCheckInterval = time.Second
+)
 
 // intentKeeper makes sure, before a victim's abort, that no later epoch lets it wait again.
 //
@@ -24,11 +27,11 @@ type intentKeeper struct {
 	restrictor      *restrictor
 	getReplicaNodes func() []model.NodeID
 
-	// pending has the intents whose command is not applied.
+	// pending has the intents whose command is not applied, and the last query under the zero ID.
 	pending map[model.TxnID]*pendingIntent
 	// proposedIDs is set while a stored.SetWitnesses command is not applied. The next leader may find either list.
 	proposedIDs []uint64
-	// areWitnessesResponsive means that they completed the last intent, so the next command can wait for the certificate's entry.
+	// areWitnessesResponsive means that they completed the last intent or query, so the next command can wait for the certificate's entry.
 	areWitnessesResponsive bool
 }
 
@@ -55,9 +58,25 @@ func (k *intentKeeper) commitIntent(victim *transaction, needsFences bool, done 
 	} else {
 		k.restrictor.propose(kind, id, victim.State.owner, onApplied)
 	}
+	k.sendIntent(id)
+}
+
+func (k *intentKeeper) sendIntent(victim model.TxnID) {
 	for _, node := range k.getReplicaNodes() {
-		k.env.context.Send(node, wire.Route(k.env.shard), &wire.Intent{Victim: id, Epoch: k.state.epoch})
+		k.env.context.Send(node, wire.Route(k.env.shard), &wire.Intent{Victim: victim, Epoch: k.state.epoch})
 	}
+}
+
+// queryWitnesses renews the list before a victim needs it.
+func (k *intentKeeper) queryWitnesses() {
+	if k.isListExpiring() {
+		k.pending[model.TxnID{}] = &pendingIntent{}
+		k.sendIntent(model.TxnID{})
+	}
+}
+
+func (k *intentKeeper) isListExpiring() bool {
+	return k.state.witnesses.MaxSequence < uint64(k.env.context.NextTimestamp())+witnessPeriod/2
 }
 
 func (k *intentKeeper) completeIntent(intent *pendingIntent, isWitnessed bool) {
@@ -78,19 +97,19 @@ func (k *intentKeeper) handleAck(ack *wire.IntentAck) {
 		k.completeIntent(intent, true)
 	}
 	if len(intent.witnessIDs) == len(k.getReplicaNodes()) && k.proposedIDs == nil {
+		k.areWitnessesResponsive = k.areWitnessesResponsive || ack.Victim == model.TxnID{}
 		k.renewWitnesses(slices.Sorted(slices.Values(intent.witnessIDs)))
 	}
 }
 
 // renewWitnesses may replace the list, because the commands of all earlier intents precede the new one in the log.
 func (k *intentKeeper) renewWitnesses(ids []uint64) {
-	now, listed := uint64(k.env.context.NextTimestamp()), &k.state.witnesses
-	if listed.MaxSequence < now+witnessPeriod/2 || !slices.Equal(listed.IDs, ids) {
-		k.proposeWitnesses(&stored.Witnesses{MaxSequence: now + witnessPeriod, IDs: ids})
+	if k.isListExpiring() || !slices.Equal(k.state.witnesses.IDs, ids) {
+		k.proposeWitnesses(&stored.Witnesses{MaxSequence: uint64(k.env.context.NextTimestamp()) + witnessPeriod, IDs: ids})
 	}
 }
 
-// clearWitnesses runs when a replica may have restarted. As the next leader, it would otherwise refuse all claims.
+// clearWitnesses runs when a replica may have restarted. As the next leader, it would otherwise refuse all waiters.
 func (k *intentKeeper) clearWitnesses() {
 	if k.state.witnesses.MaxSequence != 0 && k.proposedIDs == nil {
 		k.proposeWitnesses(&stored.Witnesses{IDs: []uint64{}})
@@ -113,12 +132,29 @@ func (k *intentKeeper) settleIntents() {
 	k.restrictor.proposer.proposeLazily(stored.SettleIntents, model.TxnID{}, &stored.Body{Number: max(restrictions.floor, restrictions.unsettledFloor)})
 }
 
+// handleIntent takes one victim as a sign of more. All shards that the loop leads then list
+// their witnesses, because the first victim of each would otherwise wait for a Raft round.
+func (s *Set) handleIntent(r *replica, leader model.NodeID, intent *wire.Intent) {
+	r.witnessIntent(leader, intent)
+	if now := s.options.Context.Now(); !intent.IsQuery() && now >= s.nextWitnessCheck {
+		s.nextWitnessCheck = now + witnessCheckInterval
+		for t := range s.listTables {
+			if t.replica.isServing() {
+				t.intents.queryWitnesses()
+			}
+		}
+	}
+}
+
 // witnessIntent ignores the intent of an epoch whose end this replica has applied, and may have checkpointed.
 func (r *replica) witnessIntent(leader model.NodeID, intent *wire.Intent) {
-	if intent.Epoch == r.state.epoch {
-		r.state.restrictions.add(intent.Victim, restriction{hasIntent: true})
-		r.context.Send(leader, wire.Route(r.id), &wire.IntentAck{Victim: intent.Victim, WitnessID: r.getWitnessID()})
+	if intent.Epoch != r.state.epoch {
+		return
 	}
+	if !intent.IsQuery() {
+		r.state.restrictions.add(intent.Victim, restriction{hasIntent: true})
+	}
+	r.context.Send(leader, wire.Route(r.id), &wire.IntentAck{Victim: intent.Victim, WitnessID: r.getWitnessID()})
 }
 
 func (r *replica) getWitnessID() uint64 {

@@ -65,7 +65,7 @@ func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
 	switch {
 	case a.restrictions.isReplaced(id.Txn, owner):
 		a.replier.sendRefusal(id, owner, wire.OutcomeNotOwner)
-	case mayBeVictim && a.restrictions.mayBeRevoked(id.Txn):
+	case mayBeVictim && a.restrictions.mustRefuse(id.Txn, mayBeVictim):
 		a.replier.sendRefusal(id, owner, model.OutcomeLockLost)
 	case a.restores.isIncomplete():
 		a.replier.sendRefusal(id, owner, wire.OutcomeRestoring)

@@ -37,6 +37,8 @@ type restrictionSet struct {
 	floor uint64
 	// unsettledFloor is the same for intents that this replica may have missed, until stored.SettleIntents.
 	unsettledFloor uint64
+	// intentFloor is the same for intents that the leader who settled them may have missed.
+	intentFloor uint64
 }
 
 func (s *restrictionSet) add(id model.TxnID, added restriction) {
@@ -68,7 +70,13 @@ func (s *restrictionSet) dropExpired(now model.Timestamp) {
 }
 
 func (s *restrictionSet) mayBeRevoked(id model.TxnID) bool {
-	return s.byTxn[id].isRevoked || s.byTxn[id].hasIntent || id.Sequence <= max(s.floor, s.unsettledFloor)
+	return s.byTxn[id].isRevoked || s.byTxn[id].hasIntent || id.Sequence <= s.floor
+}
+
+// mustRefuse also covers the intents that may have been missed. Those matter only if the transaction has
+// an unanswered request on this shard: a resolver aborts only its own waiters, and grants them nothing afterwards.
+func (s *restrictionSet) mustRefuse(id model.TxnID, mayBeVictim bool) bool {
+	return s.mayBeRevoked(id) || mayBeVictim && id.Sequence <= max(s.unsettledFloor, s.intentFloor)
 }
 
 func (s *restrictionSet) isReplaced(id model.TxnID, owner model.Owner) bool {
@@ -86,6 +94,9 @@ func (s *restrictionSet) getLatestOwner(id model.TxnID, known model.Owner) model
 func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 	body := &stored.Body{Number: s.floor}
 	batch = stored.AppendCommand(batch, c, stored.SetClaimFloor, model.TxnID{}, body)
+	if s.intentFloor != 0 {
+		batch = stored.AppendCommand(batch, c, stored.SettleIntents, model.TxnID{}, &stored.Body{Number: s.intentFloor})
+	}
 	for _, id := range sortTxnIDs(s.byTxn) {
 		kind, saved := stored.SetOwner, s.byTxn[id]
 		if saved.isRevoked {

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -28,6 +29,8 @@ type Set struct {
 	options  Options
 	replicas []*replica // indexed by shard; nil if not hosted here
 	dirty    []*replica
+	// nextWitnessCheck is the earliest time at which an intent makes the tables check their lists of witnesses.
+	nextWitnessCheck time.Duration
 
 	// The replicas share the remaining fields.
 	stats         Stats
@@ -71,7 +74,7 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return s.deliverSnapshotRead(r, from, envelope)
 	case r != nil && r.table != nil && r.table.snapshots.tryDefer(from, envelope):
 	case r != nil && envelope.Kind == wire.KindIntent:
-		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Intent), func(intent *wire.Intent) { r.witnessIntent(from, intent) })
+		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Intent), func(intent *wire.Intent) { s.handleIntent(r, from, intent) })
 	case r != nil && envelope.Kind == wire.KindClaim && (r.opening != nil || r.isServing()):
 		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Claim), r.receiveClaim)
 	case r != nil && r.opening != nil:

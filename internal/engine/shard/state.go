@@ -116,7 +116,8 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.KeepIntent:
 		state.restrictions.add(txn, restriction{hasIntent: true})
 	case stored.SettleIntents:
-		state.restrictions.floor, state.restrictions.unsettledFloor = max(state.restrictions.floor, r.buffers.decodeBody(body).Number), 0
+		state.restrictions.intentFloor = max(state.restrictions.intentFloor, r.buffers.decodeBody(body).Number)
+		state.restrictions.unsettledFloor = 0
 	case stored.SetWitnesses:
 		state.restrictions.unsettledFloor = r.buffers.decodeBody(body).Number
 		return codec.Unmarshal(r.buffers.decodeBody(body).Data, &state.witnesses)

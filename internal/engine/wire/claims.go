@@ -18,6 +18,8 @@ type Claim struct {
 	Dependency uint64
 	// KeepsWait leaves an earlier owner's wait in its queue, until the next lock request replaces it.
 	KeepsWait bool
+	// MayBeVictim means that an unanswered lock call may have waited on this shard.
+	MayBeVictim bool
 	// IsCommitting means that the previous epoch may have released Grants for a commit request.
 	IsCommitting bool
 	// MayHaveCommitted means that this shard is the primary, and may have received the commit request.
@@ -38,6 +40,7 @@ func (m *Claim) Code(c *codec.Codec) {
 	codec.Int(c, &m.HeldEpoch)
 	codec.Int(c, &m.Dependency)
 	codec.Bool(c, &m.KeepsWait)
+	codec.Bool(c, &m.MayBeVictim)
 	codec.Bool(c, &m.IsCommitting)
 	codec.Bool(c, &m.MayHaveCommitted)
 	codec.String(c, &m.Label)

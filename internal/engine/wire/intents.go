@@ -11,6 +11,9 @@ type Intent struct {
 	Epoch  uint64
 }
 
+// IsQuery reports whether the message has no Victim, and only asks for an IntentAck.
+func (m *Intent) IsQuery() bool { return m.Victim == model.TxnID{} }
+
 // Kind implements Message.
 func (*Intent) Kind() Kind { return KindIntent }
 

@@ -32,6 +32,7 @@ var survivalScripts = map[string]func(*script){
 	"AbortedPrepareIsNotResumed":          runResumeAfterLostAbort,
 	"WitnessRefusesVictim":                func(s *script) { s.crashAfterWitnessedDecision(2) },
 	"RestartedWitnessRefusesVictim":       runWitnessRestart,
+	"RestartedWitnessAcceptsIdleHolder":   runWitnessRestartWithIdleHolder,
 	"RestartedLeaderAcceptsClaims":        runFailoverToRestartedLeader,
 	"ResumeAfterExpiryFails":              runResumeAfterExpiry,
 	"PinnedEdgeChangesOwner":              runResumeWhilePinned,
@@ -42,6 +43,10 @@ func TestSurvivalRaces(t *testing.T) {
 	for name, body := range survivalScripts {
 		t.Run(name, func(t *testing.T) { runScript(t, body) })
 	}
+}
+
+func TestFirstVictimOfShardNeedsNoRaftRoundAfterAnotherDeadlock(t *testing.T) {
+	runScript(t, runFirstVictimWithStalledRaftLogs, useOneFastLoop)
 }
 
 // failOver crashes the leader of shard, and waits for the next epoch.
@@ -114,6 +119,31 @@ func runResolverCrashAfterDecision(s *script) {
 }
 
 func runWitnessRestart(s *script) { s.crashAfterWitnessedDecision(2, 3, 4) }
+
+func runWitnessRestartWithIdleHolder(s *script) {
+	holder := s.beginHolding(0, exclusive, "{1}idle")
+	runWitnessRestart(s)
+	s.requireCommitOutcome(model.OutcomeCommitted, holder)
+}
+
+func runFirstVictimWithStalledRaftLogs(s *script) {
+	_, survivor := s.closePair()
+	s.requireOutcome(model.OutcomeCommitted, survivor)
+	victim, survivor := s.beginHolding(0, exclusive, "{0}a"), s.beginHolding(1, exclusive, "{2}c")
+	victim.lockAndCommit("{2}c")
+	s.runFor(time.Second)
+	setStalled := func(isStalled bool) {
+		for _, node := range s.cluster.GetInitialReplicas(2) {
+			s.getNode(node).disk.SetStalled(isStalled) // The event log still syncs.
+		}
+	}
+	setStalled(true)
+	survivor.lockAndCommit("{0}a")
+	s.runFor(settleTime)
+	s.requireVictimCount(2)
+	setStalled(false)
+	s.requireOutcome(model.OutcomeDeadlock, victim)
+}
 
 // crashAfterWitnessedDecision restarts replicas of the resolver while the victim's intent is in no Raft log.
 func (s *script) crashAfterWitnessedDecision(nodes ...model.NodeID) {
