@@ -45,6 +45,9 @@ func (s *Session) HandleCall(call *pb.Call) {
 	}
 	c, txn := s.coordinator, s.txns[call.GetHandle()]
 	switch {
+	case txn != nil && txn.victimLookup.hasStarted():
+		c.txns.victimLookups.finishLookup(txn)
+		s.HandleCall(call)
 	case call.GetOperation() == pb.Operation_OPERATION_CANCEL:
 		if txn != nil {
 			c.locks.abort(txn, model.OutcomeCanceled)

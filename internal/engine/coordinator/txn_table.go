@@ -30,6 +30,7 @@ type txnTable struct {
 	lastSerial      wire.Serial
 	grantLogs       grantLogPool
 	programs        programPool
+	victimLookups   victimLookupDriver
 }
 
 func (t *txnTable) nextSerial() wire.Serial {
@@ -124,7 +125,7 @@ func (t *txnTable) sendReleases(txn *transaction, outcome model.Outcome) {
 
 // finish removes txn and answers its pending call, if it has one.
 func (t *txnTable) finish(txn *transaction, end ending) {
-	hasPendingCall := txn.hasPendingCall()
+	hasPendingCall, expiry := txn.hasPendingCall(), txn.expiry
 	if txn.isCommitting() {
 		t.commitLatencies.Observe(t.context.Now() - txn.periodStart)
 	}
@@ -143,9 +144,10 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 		delete(t.resumed, txn.id)
 	}
 	t.grantLogs.releaseLog(&txn.grants)
-	t.outcomeCounts[end.outcome]++
 
-	if hasPendingCall {
+	if txn.victimLookup != nil && end.outcome == model.OutcomeLockLost {
+		t.victimLookups.startLookup(txn, expiry)
+	} else if t.outcomeCounts[end.outcome]++; hasPendingCall {
 		txn.session.sendEnding(txn, end)
 	}
 	t.programs.releaseProgram(txn.program)

@@ -66,7 +66,7 @@ func (t *table) measureImage() (sizeBytes int) {
 // on the local disk only through the abort records of unreported deadlocks.
 func (t *table) continueHandover() {
 	t.proposer.proposeBatch()
-	isWaitingForDisk := t.victims.unreportedCount > 0 && !t.handover.isDiskSlow
+	isWaitingForDisk := len(t.victims.unreported) > 0 && !t.handover.isDiskSlow
 	if t.proposer.unappliedBytes > 0 || t.releaser.queuedCount > 0 || isWaitingForDisk {
 		return
 	}

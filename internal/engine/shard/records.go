@@ -80,12 +80,13 @@ func (r *replica) findCommit(txn model.TxnID, done func(model.Outcome)) {
 		})
 }
 
-func (r *replica) storeCertificate(encoded []byte) error {
+func (r *replica) storeCertificate(victim model.TxnID, encoded []byte) error {
 	var certificate model.Certificate
 	if err := codec.Unmarshal(encoded, &certificate); err != nil {
 		return err
 	}
 	r.rows.PutRecord(makeRecordKey(certificatePrefix, uint64(certificate.ID.DecidedAt)), encoded)
+	r.state.restrictions.add(victim, restriction{abortedAt: certificate.ID.DecidedAt})
 	r.recorder.append(eventlog.Record{Type: eventlog.Certify, Certificate: &certificate})
 	return nil
 }

@@ -25,6 +25,8 @@ type restriction struct {
 	hasIntent bool
 	// restoredEpoch is the last that restored the locks, or 0. A client knows only the epoch of each grant.
 	restoredEpoch uint64
+	// abortedAt, unless it is 0, locates the certificate of a victim of this shard. Checkpoints omit it.
+	abortedAt model.Timestamp
 }
 
 // restrictionSet is the replicated list of exceptions to the rule that a coordinator may reclaim its locks.
@@ -46,6 +48,7 @@ func (s *restrictionSet) add(id model.TxnID, added restriction) {
 	merged.isRevoked = merged.isRevoked || added.isRevoked
 	merged.hasIntent = merged.hasIntent || added.hasIntent
 	merged.restoredEpoch = max(merged.restoredEpoch, added.restoredEpoch)
+	merged.abortedAt = max(merged.abortedAt, added.abortedAt)
 	merged.owner = s.getLatestOwner(id, added.owner)
 	if len(s.byTxn) >= maxRestrictionCount {
 		s.dropThrough(sortTxnIDs(s.byTxn)[maxRestrictionCount/2].Sequence)

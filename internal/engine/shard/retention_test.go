@@ -25,7 +25,7 @@ func TestWrongClockDoesNotChangeRetention(t *testing.T) {
 		h.applyCommits(testOutcomeRetention)
 		lastCommit, decidedAt := h.commits[len(h.commits)-1], h.context.NextTimestamp()
 		h.storeEvidence(&stored.Body{Number: uint64(decidedAt), Data: []byte{1}})
-		require.NoError(t, h.storeCertificate(codec.Marshal(&model.Certificate{ID: model.CertificateID{DecidedAt: decidedAt}})))
+		require.NoError(t, h.storeCertificate(model.TxnID{}, codec.Marshal(&model.Certificate{ID: model.CertificateID{DecidedAt: decidedAt}})))
 
 		h.clockStep = clockStep
 		h.applyCommits(testOutcomeRetention)

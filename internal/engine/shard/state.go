@@ -134,7 +134,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.Restore, stored.SetRestoreState:
 		return r.applyRestoreCommand(kind, body)
 	case stored.Certify:
-		return r.storeCertificate(r.buffers.decodeBody(body).Data)
+		return r.storeCertificate(txn, r.buffers.decodeBody(body).Data)
 	case stored.KeepEvidence:
 		r.storeEvidence(r.buffers.decodeBody(body))
 	case stored.SetRetentionV1:

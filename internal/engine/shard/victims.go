@@ -24,8 +24,8 @@ type victimKeeper struct {
 	fences map[model.TxnID]fenceDetails
 	// onApplied has one callback for each unapplied stored.Fence and stored.Certify command, in order.
 	onApplied []func()
-	// unreportedCount is the number of this table's aborts whose certificate or record is not yet durable.
-	unreportedCount int
+	// unreported has this table's victims whose certificate or abort record is not yet durable.
+	unreported map[model.TxnID]bool
 }
 
 type fenceDetails struct {
@@ -91,12 +91,12 @@ func (k *victimKeeper) abort(certificate *model.Certificate, heldShards []model.
 
 // reportWhenDurable replicates the certificate of victim and syncs its abort record, and then reports the deadlock.
 func (k *victimKeeper) reportWhenDurable(victim *transaction, decidedAt model.Timestamp) {
-	k.unreportedCount++
+	k.unreported[victim.ID] = true
 	pendingWrites := 2
 	finishWrite := func() {
 		pendingWrites--
 		if pendingWrites == 0 {
-			k.unreportedCount--
+			delete(k.unreported, victim.ID)
 			k.replier.failRequest(victim, model.OutcomeDeadlock)
 			k.env.markDirty()
 		}

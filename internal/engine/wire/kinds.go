@@ -21,6 +21,7 @@ const (
 	KindCommitHoldReply
 	KindSnapshotRead
 	KindRestoreRequest
+	KindVictimQuery
 )
 
 // Kinds of messages to coordinators.
@@ -35,6 +36,7 @@ const (
 	KindWaitNotice
 	KindClaimReply
 	KindCommitHold
+	KindVictimReply
 )
 
 // Kinds of messages to routers, and to the engine itself.

@@ -1,0 +1,96 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// victimLookup decides whether a lock call that a resume interrupted ends as DEADLOCK instead of LOCK_LOST (P9).
+// A resolver reports a deadlock only to the request that it aborts, which may be that of an earlier owner.
+type victimLookup struct {
+	// pendingShards have keys of the call, and have not denied an abort.
+	pendingShards []model.ShardID
+	// number is 0 until the lookup starts.
+	number   model.Timestamp
+	deadline time.Duration
+}
+
+// victimLookupDriver delays the reply of an ended transaction until its victimLookup has finished.
+type victimLookupDriver struct {
+	context  *loop.Context
+	routes   shardRoutes
+	txns     *txnTable
+	byNumber map[model.Timestamp]*transaction
+}
+
+// startLookup must follow the loss of a lock, so that its queries follow the abort that may have caused it.
+// expiry, unless it is 0, is that of the call.
+func (d *victimLookupDriver) startLookup(txn *transaction, expiry time.Duration) {
+	lookup := txn.victimLookup
+	lookup.number, lookup.deadline = d.context.NextTimestamp(), d.context.Now()+d.routes.cluster.Timers.Unavailable
+	if expiry != 0 {
+		lookup.deadline = min(lookup.deadline, expiry)
+	}
+	d.byNumber[lookup.number] = txn
+	d.context.Schedule(1, func() { d.sendQueries(lookup.number) })
+}
+
+func (d *victimLookupDriver) sendQueries(number model.Timestamp) {
+	txn := d.byNumber[number]
+	if txn == nil {
+		return
+	}
+	remaining := txn.victimLookup.deadline - d.context.Now()
+	if remaining <= 0 {
+		d.finishLookup(txn)
+		return
+	}
+	for _, shard := range txn.victimLookup.pendingShards {
+		if d.routes.confirmRoute(shard) {
+			d.routes.Send(shard, &wire.VictimQuery{Txn: txn.id, Coordinator: d.txns.coordinatorID, Number: number})
+		}
+	}
+	d.context.Schedule(min(queryInterval, remaining), func() { d.sendQueries(number) })
+}
+
+func (d *victimLookupDriver) handleReply(reply *wire.VictimReply) {
+	d.routes.MarkAlive(reply.Shard)
+	txn := d.byNumber[reply.Number]
+	if txn == nil {
+		return
+	}
+	lookup := txn.victimLookup
+	lookup.pendingShards = deleteShard(lookup.pendingShards, reply.Shard)
+	if certificate := new(model.Certificate); codec.Unmarshal(reply.Certificate, certificate) == nil {
+		d.sendEnding(txn, ending{outcome: model.OutcomeDeadlock, certificate: certificate})
+	} else if len(lookup.pendingShards) == 0 {
+		d.finishLookup(txn)
+	}
+}
+
+// finishLookup reports the outcome with which txn ended.
+func (d *victimLookupDriver) finishLookup(txn *transaction) {
+	d.sendEnding(txn, ending{outcome: txn.outcome, detail: txn.endDetail})
+}
+
+func (d *victimLookupDriver) sendEnding(txn *transaction, end ending) {
+	delete(d.byNumber, txn.victimLookup.number)
+	d.txns.outcomeCounts[end.outcome]++
+	txn.session.sendEnding(txn, end)
+}
+
+// newVictimLookup returns nil if callShards is empty.
+func newVictimLookup(callShards []model.ShardID) *victimLookup {
+	if len(callShards) == 0 {
+		return nil
+	}
+	return &victimLookup{pendingShards: slices.Clone(callShards)}
+}
+
+// hasStarted accepts nil.
+func (l *victimLookup) hasStarted() bool { return l != nil && l.number != 0 }

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// In each script, a client leaves a coordinator that is only slow. The oracle then excuses no outcome but DEADLOCK.
+var resumedVictimScripts = map[string]func(*script){
+	"AbortFollowsResume":            runAbortAfterResume,
+	"HeldShardRefusesClaim":         func(s *script) { s.abortBeforeClaimTo(1) },
+	"ResolverRefusesClaim":          func(s *script) { s.abortBeforeClaimTo(2) },
+	"AbortRecordIsNotYetDurable":    runResumeWhileCertifying,
+	"PreviousCoordinatorGotReply":   func(s *script) { s.resumeAfterReportedAbort(func() {}) },
+	"ResolverHasMovedSinceItsAbort": runResumeAfterResolverMove,
+}
+
+func TestResumedVictimGetsDeadlock(t *testing.T) {
+	t.Parallel()
+	for name, body := range resumedVictimScripts {
+		t.Run(name, func(t *testing.T) { runScript(t, body) })
+	}
+}
+
+// abortDuringResume delivers the last pin reply after the victim's resume, and then runs afterAbort.
+func (s *script) abortDuringResume(afterAbort func()) {
+	victim, survivor, replies := s.withholdPinReply()
+	previous := victim.connection
+	victim.resumeOn(s.getNode(resumeNode))
+	s.runFor(settleTime)
+	replies.deliverMessages()
+	s.runFor(settleTime)
+	afterAbort()
+	s.requireOutcome(model.OutcomeDeadlock, victim)
+	s.requireOutcome(model.OutcomeCommitted, survivor)
+	previous.loop.post(previous.session.Close)
+}
+
+func runAbortAfterResume(s *script) { s.abortDuringResume(func() {}) }
+
+func (s *script) abortBeforeClaimTo(leader model.NodeID) {
+	s.abortDuringResume(s.withholdMessages(resumeNode, leader, claimText).deliverMessages)
+}
+
+func runResumeWhileCertifying(s *script) {
+	victim, _, replies := s.withholdPinReply()
+	s.runFor(settleTime)
+	heal := s.startFault((*faultInjector).stallDisk, 2)
+	replies.deliverMessages()
+	s.waitForAbort()
+	victim.resumeOn(s.getNode(resumeNode))
+	s.runFor(4 * settleTime)
+	heal()
+	s.requireOutcome(model.OutcomeDeadlock, victim)
+}
+
+// resumeAfterReportedAbort loses the reply between the victim's first coordinator and its client.
+func (s *script) resumeAfterReportedAbort(beforeResume func()) {
+	victim, survivor, replies := s.withholdPinReply()
+	victim.connection.isClosed = true
+	replies.deliverMessages()
+	s.requireOutcome(model.OutcomeCommitted, survivor)
+	s.runFor(settleTime)
+	beforeResume()
+	victim.resumeOn(s.getNode(resumeNode))
+	s.requireOutcome(model.OutcomeDeadlock, victim)
+}
+
+func runResumeAfterResolverMove(s *script) {
+	var endDrain func()
+	s.resumeAfterReportedAbort(func() {
+		_, endDrain = s.faults.drainNode(s.getNode(2))
+		s.waitUntil("a leader move", func() bool { leader := s.locks.tables[1].leader; return leader != nil && leader.id != 2 })
+	})
+	endDrain()
+}
