@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
@@ -18,8 +19,8 @@ func (c *Client) RunSteps(ctx context.Context, options TxnOptions, steps ...Step
 
 // CommitSteps locks the rows of steps, runs the steps and commits, all in one round trip. It returns each
 // step's row after that step, without the value of a Put or an Expect. If a step fails, the error is
-// a *ConditionError. Other errors are those of a lock call and of Commit. If the reply was lost and
-// a lookup found the commit, both results are nil.
+// a *ConditionError. Other errors are those of a lock call and of Commit, and ErrRowsLost.
+// If its node fails before the commit, a call that is the transaction's first continues on another node.
 //
 // Rows are locked in the order of their first steps. Write the busiest row in the last
 // step: it is then locked for microseconds, and not for a round trip.
@@ -35,24 +36,38 @@ func (t *Txn) CommitSteps(ctx context.Context, steps []Step, options ...LockOpti
 		}
 	}
 	err = t.runWithLimit(ctx, options, func(limited context.Context) (err error) {
-		rows, err = t.runStepsCall(ctx, limited, steps)
+		rows, err = t.runStepsCall(ctx, limited, steps, 0)
 		return err
 	})
-	t.hasCommittedSteps = err == nil
-	_ = t.end(cmp.Or(err, ErrTxnDone))
+	if t.hasCommittedSteps = err == nil || errors.Is(err, ErrRowsLost); !t.hasCommittedSteps {
+		return nil, t.end(err)
+	}
+	_ = t.end(ErrTxnDone)
 	return rows, err
 }
 
 // runStepsCall waits for the reply until limited ends, and for the lookup of a lost one until ctx ends.
-func (t *Txn) runStepsCall(ctx, limited context.Context, steps []Step) ([]Row, error) {
+func (t *Txn) runStepsCall(ctx, limited context.Context, steps []Step, firstSentAt uint64) ([]Row, error) {
 	request, primaryKey := t.newCommitRequest(ctx, t.held.rows)
 	primaryKey = cmp.Or(request.addSteps(steps), primaryKey)
+	request.call.FirstSentAt = firstSentAt
 	if err := t.sendLockRequest(limited, request, cmp.Or(primaryKey, steps[0].Key)); err != nil {
 		return nil, err
 	}
 	t.watchdog.setStream(t.stream)
+	firstSentAt = cmp.Or(firstSentAt, t.stream.clock.getTime())
 	reply, canceledErr := t.waitForLockReply(limited)
 	defer reply.ReturnToVTPool()
+	rows, err := t.applyStepsReply(ctx, reply, steps, primaryKey, canceledErr)
+	if reply == nil && IsRetryable(err) && t.canBeginAgain() && t.getContextError(limited) == nil && !t.watchdog.hasReachedLimit() {
+		t.prepareNewBegin()
+		return t.runStepsCall(ctx, limited, steps, firstSentAt)
+	}
+	return rows, err
+}
+
+// applyStepsReply takes reply and canceledErr as applyLockReply does.
+func (t *Txn) applyStepsReply(ctx context.Context, reply *pb.Reply, steps []Step, primaryKey string, canceledErr error) ([]Row, error) {
 	switch t.applyIdentity(reply); {
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
 		rows := make([]Row, len(reply.Rows))
@@ -62,19 +77,13 @@ func (t *Txn) runStepsCall(ctx, limited context.Context, steps []Step) ([]Row, e
 		return rows, nil
 	case isOutcomeUnknown(reply) && primaryKey != "":
 		t.abandonSteps()
-		return nil, t.resolveCommit(ctx, primaryKey)
+		sent := new(request)
+		sent.addSteps(steps)
+		return t.resolveSteps(ctx, primaryKey, sent.call.Steps)
 	case canceledErr != nil && (reply == nil || mayFollowCancel(reply.Outcome)):
 		return nil, canceledErr
 	default:
 		return nil, t.makeCommitError(reply)
-	}
-}
-
-// abandonSteps prepares the lookup of a pipelined call. That has no answer while the call still waits for a lock.
-func (t *Txn) abandonSteps() {
-	t.sendCancel()
-	if t.id == "" {
-		t.id = t.stream.formatReservedID(t.reservedSequence)
 	}
 }
 
@@ -91,11 +100,11 @@ func (t *AsyncTxn) CommitSteps(writes []Write, steps []Step, option LockOption) 
 }
 
 func (t *AsyncTxn) handleStepsReply(reply *pb.Reply) {
-	t.state.stopWatchdog()
 	t.state.applyIdentity(reply)
 	t.state.lockPoint = reply.GetLockPoint()
 	if isOutcomeUnknown(reply) {
-		t.state.abandonSteps()
+		t.handleLostSteps(reply)
+	} else {
+		t.handleCommitReply(reply)
 	}
-	t.handleCommitReply(reply)
 }

@@ -77,6 +77,10 @@ func (w *watchdog) getRemainingLimit() LockOption {
 	return remaining
 }
 
+func (w *watchdog) hasReachedLimit() bool {
+	return w != nil && time.Since(w.start) >= w.limit.getMaxWait()
+}
+
 // stop reports whether the call has outlasted its limit.
 func (w *watchdog) stop() (isOverdue bool) {
 	if w == nil {

@@ -121,5 +121,8 @@ func (e *execution) handlePipelinedResult(rows []client.Row, err error) {
 		e.finishAttempt(model.OutcomeRolledBack, err)
 		return
 	}
+	if errors.Is(err, client.ErrRowsLost) {
+		err = nil
+	}
 	e.finishCommit(err)
 }

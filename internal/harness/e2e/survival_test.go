@@ -57,21 +57,28 @@ func TestHolderAndWaitersSurviveInOrder(t *testing.T) {
 	})
 }
 
+// startPipeline returns a pipeline, and the queue of its event loop.
+func startPipeline(t *testing.T, store *client.Client) (*client.Pipeline, chan<- func()) {
+	callbacks := make(chan func(), 100)
+	go func() {
+		for {
+			select {
+			case callback := <-callbacks:
+				callback()
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+	pipeline, err := store.NewPipeline(func(callback func()) { callbacks <- callback })
+	require.NoError(t, err)
+	return pipeline, callbacks
+}
+
 func TestAsyncTransactionsSurvive(t *testing.T) {
 	runWithNodeFailure(t, func(t *testing.T, f *fixture, failNode func()) {
-		callbacks, results := make(chan func(), 100), make(chan error, 100)
-		go func() {
-			for {
-				select {
-				case callback := <-callbacks:
-					callback()
-				case <-t.Context().Done():
-					return
-				}
-			}
-		}()
-		pipeline, err := f.store.NewPipeline(func(callback func()) { callbacks <- callback })
-		require.NoError(t, err)
+		pipeline, callbacks := startPipeline(t, f.store)
+		results := make(chan error, 100)
 		runCall := func(resultCount int, call func()) {
 			callbacks <- call
 			for range resultCount {

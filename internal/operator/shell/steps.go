@@ -2,6 +2,7 @@ package shell
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -75,8 +76,9 @@ func (s *Shell) commitSteps(ctx context.Context, txn *client.Txn, steps []client
 			s.printValues([]string{steps[index].Key}, rows[index:index+1])
 		}
 	}
-	if err == nil && rows == nil {
+	if errors.Is(err, client.ErrRowsLost) {
 		fmt.Fprintln(s.output, "the reply with the rows was lost")
+		err = nil
 	}
 	return s.reportSuccess("COMMITTED", err)
 }

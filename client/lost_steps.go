@@ -1,0 +1,85 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+)
+
+// ErrRowsLost means that a pipelined call has committed, but that the rows which it read or added to were lost with its
+// reply. The error is also an *UnknownOutcomeError, so that a caller which handles only that does not repeat the call.
+var ErrRowsLost = errors.New("the transaction committed, but the reply with its rows was lost")
+
+type rowsLostError struct{ unknown UnknownOutcomeError }
+
+func (e *rowsLostError) Error() string {
+	return fmt.Sprintf("%v (transaction %s)", ErrRowsLost, e.unknown.TxnID)
+}
+
+func (e *rowsLostError) Unwrap() []error { return []error{ErrRowsLost, &e.unknown} }
+
+// abandonSteps prepares the lookup of a pipelined call. That has no answer while the call still waits for a lock.
+func (t *Txn) abandonSteps() {
+	t.sendCancel()
+	if t.id == "" {
+		t.id = t.stream.formatReservedID(t.reservedSequence)
+	}
+}
+
+// resolveSteps returns the result of a pipelined call with writes whose outcome no reply has reported.
+func (t *Txn) resolveSteps(ctx context.Context, primaryKey string, steps []*pb.Step) ([]Row, error) {
+	if err := t.resolveCommit(ctx, primaryKey); err != nil {
+		return nil, err
+	}
+	rows := make([]Row, len(steps))
+	for index, step := range steps {
+		switch StepKind(step.Kind) {
+		case StepPut, StepExpect:
+			rows[index].Exists = true
+		case StepDelete, StepExpectAbsent:
+		default:
+			return nil, &rowsLostError{UnknownOutcomeError{TxnID: t.id, FirstWriteKey: primaryKey}}
+		}
+	}
+	return rows, nil
+}
+
+// canBeginAgain reports whether a lost call that has not committed may be repeated as a new
+// transaction. That requires it to be the first, so that the caller has seen no row.
+func (t *Txn) canBeginAgain() bool { return len(t.resume.state) == 0 && t.canResume() }
+
+// prepareNewBegin makes the next call begin a transaction with a new ID.
+func (t *Txn) prepareNewBegin() {
+	_ = t.end(nil)
+	t.id = ""
+	t.resume.generation++
+}
+
+// handleLostSteps resolves a pipelined call without a known outcome, and repeats it if canBeginAgain.
+func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
+	call, limit, generation := new(pb.Call), t.state.watchdog, t.state.resume.generation
+	_ = call.UnmarshalVT(t.encodedCall) // keepCall has encoded it.
+	canBeginAgain, lossErr := reply == nil && t.state.canBeginAgain(), t.state.makeCommitError(reply)
+	t.state.stopWatchdog()
+	t.state.abandonSteps()
+	t.state.resume.disable()
+	go func() {
+		rows, err := []Row(nil), lossErr
+		if t.firstWriteKey != "" {
+			rows, err = t.state.resolveSteps(context.Background(), t.firstWriteKey, call.Steps)
+		}
+		t.pipeline.post(func() {
+			if !canBeginAgain || !IsRetryable(err) || t.isCanceled || limit.hasReachedLimit() {
+				t.endWithRows(rows, err)
+				return
+			}
+			t.state.resume.generation, call.FirstSentAt = generation, t.state.resume.callTime
+			t.pipeline.freeHandle(t.state.handle)
+			t.state.prepareNewBegin()
+			t.startLockingCall(call, cmp.Or(t.firstWriteKey, string(call.Steps[0].Key)), limit.getRemainingLimit())
+		})
+	}()
+}
