@@ -27,7 +27,7 @@ func (n *candidate) deliver(d *Detector) {
 		if len(r.victim.resolutions) == 1 {
 			d.presumeVictim(r.victim, 0)
 		}
-		if n.fencedWait == r.victim.ID && r.victim.fences.nextRequestAt == 0 {
+		if fences := &r.victim.fences; n.fencedWait == r.victim.ID && fences.nextRequestAt == 0 && !fences.mayHaveMissedReplies {
 			d.postponeFenceRequests(r.victim)
 		}
 		d.startAttempt(r)

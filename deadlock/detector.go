@@ -95,7 +95,9 @@ func (d *Detector) AddWait(description Wait) {
 	wait := lock.addWait(description, d.host.Now())
 	d.waits[wait.ID.Txn] = wait
 	d.clockOffset = time.Duration(wait.QueuedAt) - wait.addedAt
-	if !d.isRestoring {
+	if d.isRestoring {
+		wait.fences.mayHaveMissedReplies = true
+	} else {
 		d.restoreRankOrder(wait, d.options.LaunchDelay)
 		if wait.Floor > 0 { // The transaction is also waited for. The host may record the wait after this call.
 			d.schedule(yieldDelay, func() { d.syncEdgeRecords(wait) })

@@ -16,6 +16,8 @@ type fenceRequests struct {
 	durableShards map[ShardID]bool
 	// nextRequestAt is the earliest time at which the resolver requests the missing fences.
 	nextRequestAt time.Duration
+	// mayHaveMissedReplies is set for a moved wait. The replies to requests that a Hint caused may have gone to the old lock table.
+	mayHaveMissedReplies bool
 	// isIntentPending is set from IntentKeeper.CommitIntent until its completion.
 	isIntentRequested, isIntentPending bool
 }

@@ -56,7 +56,7 @@ func (f *faultInjector) changeReplicas(*node) ([]*node, func()) {
 		l.post(func() {
 			if err := l.engine.Replication().ChangeReplicas(shard, desired); err == nil {
 				f.tracef("shard %d moves to nodes %v", shard, desired)
-				f.replicaMoves = append(f.replicaMoves, replicaMove{f.now, shard, desired})
+				f.replicas.observeMoveRequest(shard)
 			} else if !errors.Is(err, replication.ErrNotLeader) {
 				f.reportViolation(Internal, "%v", err)
 			}

@@ -91,3 +91,25 @@ func TestRace14NewLeaderConfirmsNoReleaseDuringTheOldLease(t *testing.T) {
 		resume()
 	}, useLongLease)
 }
+
+func TestMovedResolverRequestsFencesWhoseRepliesItsPredecessorGot(t *testing.T) {
+	runScript(t, func(s *script) {
+		_, earlierSurvivor := s.closePair("{4}c") // New routes cause repair probes, which have no hint.
+		s.requireOutcome(model.OutcomeCommitted, earlierSurvivor)
+		candidates, replies := s.withholdMessages(anyNode, anyNode, "candidate"), s.observeMessages(anyNode, 2, "fenceReply")
+		victim, survivor := s.closePair("{4}c")
+		candidates.waitForMessages(1)
+		replies.waitForMessages(2)
+		probes := s.withholdMessages(anyNode, anyNode, "deadlock.probe")
+		oldLeader := s.locks.tables[1].leader
+		s.getNode(2).setDraining(true)
+		s.waitUntil("a new leader", func() bool { return s.locks.tables[1].leader != oldLeader && s.countServingShards() == scriptNodeCount })
+		candidates.deliverMessages()
+		s.runFor(settleTime)
+		s.requireVictimCount(2)
+		probes.deliverMessages()
+		s.getNode(2).setDraining(false)
+		s.requireOutcome(model.OutcomeDeadlock, victim)
+		s.requireOutcome(model.OutcomeCommitted, survivor)
+	})
+}

@@ -109,5 +109,9 @@ func (n *node) setDraining(isDraining bool) {
 }
 
 func (n *node) drawDiskLatency() time.Duration {
-	return n.random.drawLatency(n.plan.diskLatency) + n.extraDiskLatency
+	latency := n.random.drawLatency(n.plan.diskLatency) + n.extraDiskLatency
+	if n.extraDiskLatency > 0 {
+		n.costs.slowDiskEndTime = max(n.costs.slowDiskEndTime, n.now+latency)
+	}
+	return latency
 }

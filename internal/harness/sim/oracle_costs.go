@@ -33,6 +33,8 @@ type costOracle struct {
 	// intervalStartCount is the message count at the first measurement after the last fault.
 	intervalStartCount uint64
 	measurementTime    time.Duration
+	// slowDiskEndTime is when the last operation that a slow disk has delayed completes, which can be after the fault's end.
+	slowDiskEndTime time.Duration
 }
 
 // checkBoundPeriodically does not apply to periodic repair, whose cost grows with time.
@@ -49,7 +51,7 @@ func (o *costOracle) measureCost() DetectionCost {
 	for l := range o.listLoops {
 		messageCount += l.engine.GetStats().DetectorMessages
 	}
-	if o.faults.hasFaultSince(o.measurementTime) {
+	if o.faults.hasFaultSince(o.measurementTime) || o.measurementTime < o.slowDiskEndTime {
 		o.intervalStartCount = messageCount
 	}
 	o.measurementTime = o.now

@@ -79,30 +79,11 @@ func (r *snapshotReader) callDriver(target *node, delay time.Duration, call func
 func (r *snapshotReader) checkFailure(shard model.ShardID, status wire.CallStatus) {
 	r.tracef("snapshot %s fails with status %d", r.id, status)
 	r.coverage.incrementIf(status == wire.StatusMissing, counterMissingSnapshots)
-	isExplained := status == wire.StatusOverloaded || status == wire.StatusMissing && (!r.isRenewed || r.haveAllReplicasMoved(shard))
+	isExplained := status == wire.StatusOverloaded ||
+		status == wire.StatusMissing && (!r.isRenewed || r.replicas.haveAllReplicasMoved(shard, r.beginTime))
 	if !isExplained && r.plan.mode != ModeUnreliable && !r.faults.hasFaultSince(r.beginTime-config.MaxBreakTime) {
 		r.reportViolation(Liveness, "the snapshot begun at %s failed with status %d without a fault", r.beginTime, status)
 	}
-}
-
-// replicaMove is an accepted request to move a shard.
-type replicaMove struct {
-	time  time.Duration
-	shard model.ShardID
-	nodes []model.NodeID
-}
-
-// haveAllReplicasMoved reports whether each node that had the shard's rows at the snapshot's begin has been told to drop them.
-func (r *snapshotReader) haveAllReplicasMoved(shard model.ShardID) bool {
-	remaining := r.cluster.GetInitialReplicas(shard)
-	for _, move := range r.replicaMoves {
-		if move.shard == shard && move.time < r.beginTime-config.MaxBreakTime {
-			remaining = move.nodes
-		} else if move.shard == shard {
-			remaining = slices.DeleteFunc(slices.Clone(remaining), func(node model.NodeID) bool { return !slices.Contains(move.nodes, node) })
-		}
-	}
-	return len(remaining) == 0
 }
 
 // readPage reads r.shards[shardIndex] by key or in short pages, each on a random node. rows has the earlier pages.

@@ -25,20 +25,20 @@ type world struct {
 	now     time.Duration // true time, which no node can read
 	events  timers.Queue
 
-	nodes   []*node
-	network *network
-	faults  *faultInjector
-	locks   *lockOracle
-	rows    *rowOracle
-	costs   *costOracle
+	nodes    []*node
+	network  *network
+	faults   *faultInjector
+	locks    *lockOracle
+	rows     *rowOracle
+	costs    *costOracle
+	replicas *replicaOracle
 	// openAttempts have not learned their outcome.
 	openAttempts []*attempt
 	// attemptEndTimes has Attempt.EndTime of the others.
 	attemptEndTimes map[model.TxnID]int64
 
 	// snapshots have read at least one shard.
-	snapshots    []*snapshotReader
-	replicaMoves []replicaMove
+	snapshots []*snapshotReader
 
 	violations []Violation
 	coverage   Coverage
@@ -67,6 +67,7 @@ func newWorld(p plan, random randomSource, options Options) *world {
 	w.locks = newLockOracle(w)
 	w.rows = newRowOracle(w)
 	w.costs = &costOracle{world: w}
+	w.replicas = &replicaOracle{world: w, absenceTimes: map[model.ShardID]map[model.NodeID]time.Duration{}}
 	if options.Verify && p.mode != ModeUnreliable {
 		w.recording = &verify.Recording{ShardCount: p.shardCount, HasAlignedClocks: !p.keepsClockSteps}
 	}
