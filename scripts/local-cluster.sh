@@ -2,9 +2,26 @@
 # Functions for scripts that run one local cluster at a time. Source this file.
 
 cluster_pid=
+proxy_pid=
 
 # start_cluster BINARY DIRECTORY FLAGS... returns when the cluster in DIRECTORY/data is ready.
+# ROUND_TRIP, such as 2ms, is added to all its peer and client connections by DELAY_PROXY (default bin/delayproxy).
 start_cluster() {
+	local config=$2/data/cluster.yaml
+	if [[ -n ${ROUND_TRIP:-} ]]; then
+		if [[ ! -e $config ]]; then
+			start_nodes "$@"
+			stop_cluster
+			sed -i -E -e 's/((peer|client)_address: )127.0.0.1/\1127.0.0.2/' \
+				-e 's/^( *)admin_address:.*/&\n\1listen_host: 127.0.0.1/' "$config"
+		fi
+		"${DELAY_PROXY:-bin/delayproxy}" -config "$config" -round-trip "$ROUND_TRIP" &
+		proxy_pid=$!
+	fi
+	start_nodes "$@"
+}
+
+start_nodes() {
 	local binary=$1 cluster_directory=$2
 	shift 2
 	: >"$cluster_directory/cluster.out"
@@ -12,6 +29,7 @@ start_cluster() {
 	cluster_pid=$!
 	until grep -q '^ready' "$cluster_directory/cluster.out"; do
 		kill -0 "$cluster_pid"
+		[[ -z $proxy_pid ]] || kill -0 "$proxy_pid"
 		sleep 0.1
 	done
 }
@@ -22,5 +40,10 @@ stop_cluster() {
 	if [[ -n $pid ]]; then
 		kill "$pid"
 		wait "$pid"
+	fi
+	if [[ -n $proxy_pid ]]; then
+		kill "$proxy_pid" || true
+		wait "$proxy_pid" || true
+		proxy_pid=
 	fi
 }

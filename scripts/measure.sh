@@ -7,6 +7,7 @@
 #   EDGECHASE       the binary (default ./edgechase)
 #   CLUSTER_FLAGS   flags for "cluster up" (default "--nodes 5 --shards 400")
 #   CONFIG_EDIT     a sed script to apply to cluster.yaml before the run
+#   ROUND_TRIP      a delay, such as 2ms, for all connections; needs "go build -o bin/ ./tools/delayproxy"
 #   SECOND_LOAD     flags of a second bench that runs at the same time
 #   SIDE_COMMAND    a command that runs at the same time, with the path of cluster.yaml as its last argument
 #   VERIFY_FLAGS    flags for "verify"
