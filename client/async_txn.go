@@ -127,6 +127,7 @@ func (t *AsyncTxn) sendCall(call *pb.Call) {
 	call.Handle = t.state.handle
 	t.keepCall(call)
 	t.isCallUnsent = !t.state.stream.sendCall(call)
+	t.state.stream.connection.pacer.expediteHolder(&t.state)
 	if !t.isCallUnsent || t.canResume() {
 		t.awaited = call.Operation
 	} else {

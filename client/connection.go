@@ -8,9 +8,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -19,15 +17,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
-)
-
-// A token bucket paces the writes of a connection. At a low rate each call is sent
-// at once; at a high rate calls share system calls. See journal/client-stream.md.
-const (
-	flushInterval = 500 * time.Microsecond
-	flushBurst    = 64
-	// minPacedTransactions exempts a connection with too few transactions to form batches.
-	minPacedTransactions = 16
 )
 
 // connection is one TCP connection to a node, with a stream for each of the node's
@@ -42,10 +31,11 @@ type connection struct {
 	pipelines *pipelineSet
 	identity  *clusterIdentity
 
-	// The services and streams are constant once isReady is set.
+	// The services, pacer and streams are constant once isReady is set.
 	service pb.StoreServiceClient
 	pb.SnapshotServiceClient
 	pb.RestoreServiceClient
+	pacer   *writePacer
 	streams []*stream
 	isReady atomic.Bool
 
@@ -65,7 +55,7 @@ func (c *connection) run(tlsConfig *tls.Config) {
 		return
 	}
 	defer func() { _ = channel.Close() }()
-	c.service = pb.NewStoreServiceClient(channel)
+	c.service, c.pacer = pb.NewStoreServiceClient(channel), newWritePacer()
 	c.SnapshotServiceClient, c.RestoreServiceClient = pb.NewSnapshotServiceClient(channel), pb.NewRestoreServiceClient(channel)
 	if err := c.openStreams(); err != nil {
 		c.close(err)
@@ -130,11 +120,10 @@ func (c *connection) addStreams(count int) error {
 // sendRequests writes the queues of all streams together, until the connection ends.
 // A failed send ends its stream, whose receiver then reports the cause.
 func (c *connection) sendRequests() {
-	limiter := rate.NewLimiter(rate.Every(flushInterval), flushBurst)
 	var messages []rpcbatch.Message
 	for c.queued.Wait(c.ctx) == nil {
 		if c.countOpenTransactions() >= minPacedTransactions {
-			time.Sleep(limiter.Reserve().Delay())
+			c.pacer.waitForToken()
 			c.queued.Clear()
 		}
 		for _, stream := range c.streams {

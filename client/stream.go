@@ -50,6 +50,7 @@ func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
 	wasEmpty := s.queue.GetByteCount() == 0
 	s.queue.AppendElement(call)
 	s.mutex.Unlock()
+	s.connection.pacer.expediteHolder(txn)
 	if wasEmpty {
 		s.connection.queued.Notify()
 	}

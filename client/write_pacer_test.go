@@ -1,0 +1,27 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOnlyCallsOfContendedHoldersBypassPacing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := newWritePacer()
+		measureWrites := func(txn *Txn, count int) time.Duration {
+			start := time.Now()
+			for range count {
+				pacer.expediteHolder(txn)
+				pacer.waitForToken()
+			}
+			return time.Since(start).Round(time.Microsecond)
+		}
+		if elapsed := measureWrites(&Txn{contendedKey: []byte("hot")}, 10*flushBurst); elapsed != 0 {
+			t.Errorf("the writes of a contended holder took %v; expected no delay", elapsed)
+		}
+		if elapsed := measureWrites(&Txn{}, 10); elapsed != 10*flushInterval {
+			t.Errorf("10 later writes took %v; expected %v", elapsed, 10*flushInterval)
+		}
+	})
+}
