@@ -21,7 +21,7 @@ func offerWaiters(keyPrefixes ...[]string) (delayedCount uint64) {
 		advanceUntil(c, func() bool { return c.Context.Now() > start })
 		session := c.OpenSession(func(*pb.Reply) {})
 		session.HandleCall(makeBeginCall(fmt.Sprint(prefixes[0], index)))
-		txn := session.txns[1]
+		txn := session.txns.Get(1)
 		if txn.isDelayed() {
 			continue
 		}

@@ -80,7 +80,6 @@ func New(options Options) *Coordinator {
 		context:       context,
 		router:        options.Router,
 		coordinatorID: model.MakeCoordinatorID(context.Node, context.LoopIndex, context.Random.Uint32()),
-		bySequence:    map[uint64]*transaction{},
 		resumed:       map[model.TxnID]*transaction{},
 		lastSerial:    wire.Serial(context.NextTimestamp()),
 	}

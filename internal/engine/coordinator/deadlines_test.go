@@ -121,7 +121,7 @@ func TestDelayedCallGetsFreeRowAtItsTimeout(t *testing.T) {
 		call.Handle, call.TimeoutUs = handle+1, 1
 		session.HandleCall(call)
 	}
-	txn := session.txns[callCount]
+	txn := session.txns.Get(callCount)
 	require.True(t, txn.isDelayed())
 	advanceBy(c, time.Millisecond)
 	require.True(t, txn.mayBeQueued())

@@ -18,7 +18,7 @@ func TestDeferredReadsResumeInOrderWithinWindow(t *testing.T) {
 	session.DeferReadsWhile(func() bool { return isCongested })
 	grantAll := func() {
 		for handle := range uint64(4) {
-			if txn := session.txns[handle]; txn != nil {
+			if txn := session.txns.Get(handle); txn != nil {
 				c.locks.handleReply(&wire.LockReply{
 					Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Token: 1,
 					Values: []model.Value{{Data: make([]byte, resumeWindowBytes/2)}},

@@ -45,7 +45,7 @@ func makeBeginCall(key string) *pb.Call {
 func beginTestTxn(c *Coordinator, call *pb.Call) *transaction {
 	session := c.OpenSession(func(*pb.Reply) {})
 	session.HandleCall(call)
-	txn := session.txns[call.GetHandle()]
+	txn := session.txns.Get(call.GetHandle())
 	advanceUntil(c, func() bool { return txn == nil || !txn.isDelayed() })
 	return txn
 }

@@ -59,7 +59,7 @@ func (s *Session) sendWithRows(reply *pb.Reply, values []model.Value, lockPoint 
 
 // sendEnding reports the outcome of txn and frees its handle.
 func (s *Session) sendEnding(txn *transaction, end ending) {
-	delete(s.txns, txn.handle)
+	s.txns.Delete(txn.handle)
 	reply := s.startReply(txn)
 	reply.Outcome, reply.Detail = pb.Outcome(end.outcome), end.detail
 	reply.Conflict = end.conflict

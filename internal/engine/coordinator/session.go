@@ -2,12 +2,12 @@ package coordinator
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"unicode/utf8"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -18,7 +18,8 @@ const resumeLimitFactor = 2
 type Session struct {
 	coordinator *Coordinator
 	send        func(*pb.Reply)
-	txns        map[uint64]*transaction // by handle; nil once closed
+	txns        flatmap.Map[uint64, *transaction] // by handle
+	isClosed    bool
 	reads       deferredReads
 	reserved    reservedIDs
 	onIsolation func()
@@ -26,24 +27,25 @@ type Session struct {
 
 // OpenSession starts a session. send must encode or copy each reply before it returns.
 func (c *Coordinator) OpenSession(send func(*pb.Reply)) *Session {
-	return &Session{coordinator: c, send: send, txns: map[uint64]*transaction{}}
+	return &Session{coordinator: c, send: send}
 }
 
 // Close ends the session's transactions, except for those that are committing. No reply or isolation notice follows.
 func (s *Session) Close() {
 	txns := s.txns
-	s.txns, s.send, s.onIsolation = nil, func(*pb.Reply) {}, nil
-	for _, handle := range slices.Sorted(maps.Keys(txns)) {
-		s.coordinator.locks.abort(txns[handle], model.OutcomeCanceled)
+	s.txns = flatmap.Map[uint64, *transaction]{}
+	s.isClosed, s.send, s.onIsolation = true, func(*pb.Reply) {}, nil
+	for _, handle := range slices.Sorted(txns.Keys) {
+		s.coordinator.locks.abort(txns.Get(handle), model.OutcomeCanceled)
 	}
 }
 
 // HandleCall starts call. It retains only the label.
 func (s *Session) HandleCall(call *pb.Call) {
-	if s.txns == nil {
+	if s.isClosed {
 		return
 	}
-	c, txn := s.coordinator, s.txns[call.GetHandle()]
+	c, txn := s.coordinator, s.txns.Get(call.GetHandle())
 	switch {
 	case txn != nil && txn.victimLookup.hasStarted():
 		c.txns.victimLookups.finishLookup(txn)
@@ -52,7 +54,7 @@ func (s *Session) HandleCall(call *pb.Call) {
 		if txn != nil {
 			c.locks.abort(txn, model.OutcomeCanceled)
 			if txn.hasEnded() {
-				delete(s.txns, txn.handle)
+				s.txns.Delete(txn.handle)
 			}
 		}
 	case txn == nil:
@@ -88,12 +90,12 @@ func (s *Session) beginTxn(call *pb.Call) {
 	if remaining := convertTimeout(call.GetDeadlineUs()); remaining > 0 {
 		txn.deadline = c.Context.Now() + remaining
 	}
-	s.txns[txn.handle] = txn
+	s.txns.Set(txn.handle, txn)
 	if call.GetResume() == nil {
 		c.txns.add(txn, call.GetTxnSequence())
 		s.startCall(txn, call)
 	} else if end := c.resumes.startResume(txn, call); end.outcome != model.OutcomeOpen {
-		delete(s.txns, txn.handle)
+		s.txns.Delete(txn.handle)
 		s.refuseBegin(call, end)
 	}
 	c.scheduleCheck()
@@ -113,7 +115,7 @@ func (s *Session) refuseBegin(call *pb.Call, end ending) {
 	} else if !s.isAtTxnLimit(resumeLimitFactor + 1) {
 		refused := &transaction{session: s, handle: call.GetHandle(), isIDSent: true, endDetail: end.detail}
 		refused.becomeEnded(end.outcome)
-		s.txns[refused.handle] = refused
+		s.txns.Set(refused.handle, refused)
 	}
 }
 
@@ -146,7 +148,7 @@ func (s *Session) checkBegin(call *pb.Call) ending {
 // The session's count also includes ended transactions whose outcome the client has not read.
 func (s *Session) isAtTxnLimit(factor int) bool {
 	c := s.coordinator
-	return max(c.txns.getCount(), len(s.txns))*c.Context.LoopCount >= factor*c.Cluster.Limits.MaxOpenTransactions
+	return max(c.txns.getCount(), s.txns.Len())*c.Context.LoopCount >= factor*c.Cluster.Limits.MaxOpenTransactions
 }
 
 func (s *Session) startCall(txn *transaction, call *pb.Call) {

@@ -55,9 +55,12 @@ type transaction struct {
 	lockCount   int32
 	order       orderPoint
 	// call is valid while hasLockCall.
-	call      lockCall
-	detection deadlock.Transaction
-	ticket    admission.Ticket
+	call lockCall
+	// inlineKeys and inlineKeyBytes back the keys of a short call.
+	inlineKeys     [1]callKey
+	inlineKeyBytes [24]byte
+	detection      deadlock.Transaction
+	ticket         admission.Ticket
 
 	// participants has every shard that has granted a lock. Lock requests list them, so that
 	// a resolver can fence all of a victim's rows (P7).

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
@@ -17,7 +18,7 @@ type txnTable struct {
 	context       *loop.Context
 	router        *routing.Router
 	coordinatorID uint32
-	bySequence    map[uint64]*transaction
+	bySequence    flatmap.Map[uint64, *transaction]
 	// resumed has the transactions that began on another coordinator, or in an earlier session.
 	resumed map[model.TxnID]*transaction
 	// list has the same transactions, in a deterministic order.
@@ -46,7 +47,8 @@ func (t *txnTable) add(txn *transaction, reservedSequence uint64) {
 	}
 	txn.grants = t.grantLogs.takeLog()
 	txn.participants = txn.inlineParticipants[:0]
-	t.bySequence[txn.id.Sequence] = txn
+	txn.call.keys, txn.call.keyBytes = txn.inlineKeys[:0], txn.inlineKeyBytes[:0]
+	t.bySequence.Set(txn.id.Sequence, txn)
 	t.appendToList(txn)
 }
 
@@ -79,7 +81,7 @@ func (t *txnTable) listTxnsOn(shardMask uint64) iter.Seq[*transaction] {
 }
 
 func (t *txnTable) find(id model.TxnID) *transaction {
-	if txn := t.bySequence[id.Sequence]; txn != nil && id.Coordinator == t.coordinatorID {
+	if txn := t.bySequence.Get(id.Sequence); txn != nil && id.Coordinator == t.coordinatorID {
 		return txn
 	}
 	return t.resumed[id]
@@ -139,7 +141,7 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	t.shardMasks[txn.listIndex] = t.shardMasks[lastIndex]
 	t.list, t.shardMasks = t.list[:lastIndex], t.shardMasks[:lastIndex]
 	if txn.owner.Generation == 0 {
-		delete(t.bySequence, txn.id.Sequence)
+		t.bySequence.Delete(txn.id.Sequence)
 	} else {
 		delete(t.resumed, txn.id)
 	}

@@ -10,10 +10,9 @@ import (
 // Enqueue queues a request that TryAcquire refused, and stores it in txn.Wait.
 func (t *Table[T]) Enqueue(txn *Txn[T], key []byte, mode model.Mode, number uint32, class Class) *Request[T] {
 	assert(txn.Wait == nil, "Enqueue: txn already waits")
-	l := t.locks[string(key)]
+	l := t.findLock(key)
 	if l == nil {
-		l = &lock[T]{key: string(key)}
-		t.locks[l.key] = l
+		l = t.addLock(viewKey(key))
 	}
 	if l.queue == nil {
 		l.queue = new(waitQueue[T])

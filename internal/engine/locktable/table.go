@@ -7,15 +7,18 @@
 package locktable
 
 import (
+	"strings"
 	"time"
+	"unsafe"
 
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 )
 
 // Table is the locks of one shard. T is the caller's state for each transaction.
 type Table[T any] struct {
-	locks map[string]*lock[T]
+	locks flatmap.Map[string, *lock[T]]
 	// changed lists the locks whose first waiter may have become grantable.
 	changed []*lock[T]
 }
@@ -57,6 +60,8 @@ type lock[T any] struct {
 	// Most locks only ever have one request, which shares the lock's allocation.
 	inlineHolders [1]*Request[T]
 	firstRequest  Request[T]
+	// inlineKey backs a short key. It never changes, because the callers of GetKey may retain the string.
+	inlineKey [32]byte
 }
 
 // assert stops the process, because a table with a broken invariant could grant conflicting locks.
@@ -67,17 +72,17 @@ func assert(condition bool, violation string) {
 }
 
 // New returns an empty table.
-func New[T any]() *Table[T] { return &Table[T]{locks: map[string]*lock[T]{}} }
+func New[T any]() *Table[T] { return new(Table[T]) }
 
 // GetLockCount returns the number of rows that have a holder or a waiter.
-func (t *Table[T]) GetLockCount() int { return len(t.locks) }
+func (t *Table[T]) GetLockCount() int { return t.locks.Len() }
 
 // GetKey returns the key of the requested row.
 func (r *Request[T]) GetKey() string { return r.lock.key }
 
 // GetHolders returns the grants of key, valid until the table changes.
 func (t *Table[T]) GetHolders(key string) []*Request[T] {
-	if l := t.locks[key]; l != nil {
+	if l := t.locks.Get(key); l != nil {
 		return l.holders
 	}
 	return nil
@@ -85,7 +90,7 @@ func (t *Table[T]) GetHolders(key string) []*Request[T] {
 
 // GetUnqueuedHolders is GetHolders, except that it returns nil if any request waits for key.
 func (t *Table[T]) GetUnqueuedHolders(key []byte) []*Request[T] {
-	if l := t.locks[string(key)]; l != nil && l.getHead() == nil {
+	if l := t.findLock(key); l != nil && l.getHead() == nil {
 		return l.holders
 	}
 	return nil
@@ -93,7 +98,7 @@ func (t *Table[T]) GetUnqueuedHolders(key []byte) []*Request[T] {
 
 // FindGrant returns the grant of key to txn, or nil.
 func (t *Table[T]) FindGrant(txn *Txn[T], key []byte) *Request[T] {
-	if l := t.locks[string(key)]; l != nil {
+	if l := t.findLock(key); l != nil {
 		return l.findGrant(txn)
 	}
 	return nil
@@ -112,9 +117,9 @@ func (r *Request[T]) FindBlockingGrant(holder *Txn[T]) *Request[T] {
 // If txn already holds key in at least mode, it returns that earlier grant.
 func (t *Table[T]) TryAcquire(txn *Txn[T], key []byte, mode model.Mode, number uint32) *Request[T] {
 	assert(txn.Wait == nil, "TryAcquire: txn already waits")
-	l := t.locks[string(key)]
+	l := t.findLock(key)
 	if l == nil {
-		return t.Restore(txn, string(key), mode, number)
+		return t.addLock(viewKey(key)).grantFirst(txn, mode, number)
 	}
 	held := l.findGrant(txn)
 	if held != nil && held.Mode >= mode {
@@ -128,13 +133,32 @@ func (t *Table[T]) TryAcquire(txn *Txn[T], key []byte, mode model.Mode, number u
 
 // Restore adds a grant of key, which txn does not hold, without checking for conflicts.
 func (t *Table[T]) Restore(txn *Txn[T], key string, mode model.Mode, number uint32) *Request[T] {
-	if l := t.locks[key]; l != nil {
+	if l := t.locks.Get(key); l != nil {
 		return l.grant(&Request[T]{Txn: txn, Number: number, Mode: mode, lock: l})
 	}
-	l := &lock[T]{key: key}
+	return t.addLock(key).grantFirst(txn, mode, number)
+}
+
+// viewKey converts key without a copy, for a callee that does not retain it.
+func viewKey(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
+
+func (t *Table[T]) findLock(key []byte) *lock[T] { return t.locks.Get(viewKey(key)) }
+
+// addLock adds a lock without holders. It does not retain key.
+func (t *Table[T]) addLock(key string) *lock[T] {
+	l := new(lock[T])
 	l.holders = l.inlineHolders[:0]
+	if len(key) <= len(l.inlineKey) {
+		l.key = viewKey(append(l.inlineKey[:0], key...))
+	} else {
+		l.key = strings.Clone(key)
+	}
+	t.locks.Set(l.key, l)
+	return l
+}
+
+func (l *lock[T]) grantFirst(txn *Txn[T], mode model.Mode, number uint32) *Request[T] {
 	l.firstRequest = Request[T]{Txn: txn, Number: number, Mode: mode, lock: l}
-	t.locks[key] = l
 	return l.grant(&l.firstRequest)
 }
 
@@ -158,7 +182,7 @@ func (t *Table[T]) Release(txn *Txn[T]) {
 func (t *Table[T]) markChanged(l *lock[T]) {
 	switch {
 	case l.getHead() == nil && len(l.holders) == 0:
-		delete(t.locks, l.key)
+		t.locks.Delete(l.key)
 	case l.getHead() != nil && !l.isChanged:
 		l.isChanged = true
 		t.changed = append(t.changed, l)

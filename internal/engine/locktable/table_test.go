@@ -93,7 +93,8 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 			continue
 		}
 		collectGrants(table)
-		for _, l := range table.locks {
+		for key := range table.locks.Keys {
+			l := table.locks.Get(key)
 			hasWriter := slices.ContainsFunc(l.holders, func(grant *Request[string]) bool { return grant.Mode == model.Exclusive })
 			require.False(t, hasWriter && len(l.holders) > 1, "conflicting grants")
 			require.False(t, l.getHead() != nil && l.isCompatible(l.getHead().Txn, l.getHead().Mode), "grantable wait left in the queue")
@@ -102,5 +103,5 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 	for index := range txns {
 		endTxn(&txns[index])
 	}
-	require.Empty(t, table.locks)
+	require.Zero(t, table.GetLockCount())
 }

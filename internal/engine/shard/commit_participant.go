@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
@@ -23,7 +24,7 @@ type commitParticipant struct {
 
 	// unappliedCommits has the primary of each transaction whose stored.CommitPrepared is proposed but not applied.
 	// An earlier acknowledgment would let the primary forget a decision that this shard's next leader still needs.
-	unappliedCommits map[model.TxnID]model.ShardID
+	unappliedCommits flatmap.Map[model.TxnID, model.ShardID]
 	// unappliedAborts has the outcome of each possible victim that keeps its locks until its stored.AbortPrepared is applied.
 	unappliedAborts map[model.TxnID]model.Outcome
 }
@@ -118,14 +119,14 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 
 // queryDecision asks the primary of a prepared transaction for its decision.
 func (p *commitParticipant) queryDecision(id model.TxnID, isAbandoned bool) {
-	primary := p.env.buffers.decodeBody(p.state.prepared[id]).Shards[0]
+	primary := p.env.buffers.decodeBody(p.state.prepared.Get(id)).Shards[0]
 	p.env.router.Send(primary, &wire.DecisionQuery{Txn: id, Shard: p.env.shard, HasCoordinator: !isAbandoned})
 }
 
 func (p *commitParticipant) handleDecision(decision *wire.Decision) {
 	txn := p.txns.find(decision.Txn)
 	isPrepared := txn != nil && txn.State.isLiveIn(phasePrepared)
-	_, isCommitUnapplied := p.unappliedCommits[decision.Txn]
+	_, isCommitUnapplied := p.unappliedCommits.Lookup(decision.Txn)
 	switch {
 	case isPrepared && decision.IsCommitted:
 		p.commitPrepared(txn, decision.Shard)
@@ -140,15 +141,15 @@ func (p *commitParticipant) handleDecision(decision *wire.Decision) {
 // the decision are both durable, so a successor that does not see the command reaches the same rows. Applying
 // it repeats the writes, which is harmless, because every later write to these rows follows it in the log.
 func (p *commitParticipant) commitPrepared(txn *transaction, primary model.ShardID) {
-	writeRows(p.rows, p.env.buffers.decodeBody(p.state.prepared[txn.ID]).Writes)
-	p.unappliedCommits[txn.ID] = primary
+	writeRows(p.rows, p.env.buffers.decodeBody(p.state.prepared.Get(txn.ID)).Writes)
+	p.unappliedCommits.Set(txn.ID, primary)
 	p.proposer.proposeLazily(stored.CommitPrepared, txn.ID, nil)
 	p.releaser.endTxn(txn, model.OutcomeCommitted)
 }
 
 func (p *commitParticipant) finishCommitPrepared(id model.TxnID) {
-	p.env.router.Send(p.unappliedCommits[id], &wire.DecisionAck{Txn: id, Shard: p.env.shard})
-	delete(p.unappliedCommits, id)
+	p.env.router.Send(p.unappliedCommits.Get(id), &wire.DecisionAck{Txn: id, Shard: p.env.shard})
+	p.unappliedCommits.Delete(id)
 }
 
 // abortPrepared releases at once. Later commands on these rows follow the abort in the log, and a successor that does not

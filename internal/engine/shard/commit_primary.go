@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -20,7 +21,7 @@ type commitPrimary struct {
 	findCommit func(txn model.TxnID, done func(model.Outcome))
 
 	// unacknowledged has the replicated decisions that some participants have not confirmed.
-	unacknowledged map[model.TxnID]*pendingDecision
+	unacknowledged flatmap.Map[model.TxnID, *pendingDecision]
 }
 
 type pendingDecision struct {
@@ -51,22 +52,22 @@ func (p *commitPrimary) repeatCommitReply(id model.TxnID, owner model.Owner) {
 
 // announceDecision tells the participants of a committed transaction, if it has any.
 func (p *commitPrimary) announceDecision(id model.TxnID) {
-	if body := p.state.decisions[id]; body != nil {
-		p.unacknowledged[id] = &pendingDecision{participants: slices.Clone(p.env.buffers.decodeBody(body).Shards)}
+	if body := p.state.decisions.Get(id); body != nil {
+		p.unacknowledged.Set(id, &pendingDecision{participants: slices.Clone(p.env.buffers.decodeBody(body).Shards)})
 		p.sendDecision(id)
 	}
 }
 
 func (p *commitPrimary) sendDecision(id model.TxnID) {
 	decision := &wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: true}
-	for _, participant := range p.unacknowledged[id].participants {
+	for _, participant := range p.unacknowledged.Get(id).participants {
 		p.env.router.Send(participant, decision)
 	}
 }
 
 func (p *commitPrimary) repeatDecisions() {
-	for _, id := range sortTxnIDs(p.unacknowledged) {
-		pending := p.unacknowledged[id]
+	for _, id := range collectSortedIDs(p.unacknowledged.Keys) {
+		pending := p.unacknowledged.Get(id)
 		if pending.isSwept {
 			p.sendDecision(id)
 		}
@@ -75,13 +76,13 @@ func (p *commitPrimary) repeatDecisions() {
 }
 
 func (p *commitPrimary) handleDecisionAck(ack *wire.DecisionAck) {
-	pending := p.unacknowledged[ack.Txn]
+	pending := p.unacknowledged.Get(ack.Txn)
 	if pending == nil {
 		return
 	}
 	pending.participants = slices.DeleteFunc(pending.participants, func(shard model.ShardID) bool { return shard == ack.Shard })
 	if len(pending.participants) == 0 {
-		delete(p.unacknowledged, ack.Txn)
+		p.unacknowledged.Delete(ack.Txn)
 		p.proposer.proposeLazily(stored.ForgetDecision, ack.Txn, nil)
 	}
 }
@@ -90,7 +91,7 @@ func (p *commitPrimary) handleDecisionAck(ack *wire.DecisionAck) {
 // transaction without locks here can never commit. One whose coordinator still runs it may not have arrived yet.
 func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	id := query.Txn
-	txn, isCommitted := p.txns.find(id), p.state.decisions[id] != nil
+	txn, isCommitted := p.txns.find(id), p.state.decisions.Get(id) != nil
 	hasNoLocks := txn == nil && !p.reclaims.isClaimExpected(id) || txn != nil && txn.State.isReleased()
 	if isCommitted || hasNoLocks && !query.HasCoordinator && p.ensureRefusal(id, func() { p.handleDecisionQuery(query) }) {
 		p.reclaims.closeTxn(id)

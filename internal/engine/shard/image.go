@@ -93,15 +93,15 @@ func (t *table) makeImage() *stored.TableImage {
 // makeRecoveryImage returns what survives the loss of a leader: prepared locks and fenced rows.
 func (r *replica) makeRecoveryImage() *stored.TableImage {
 	image := &stored.TableImage{Epoch: r.term, LastToken: r.term << tokenEpochShift}
-	for _, id := range sortTxnIDs(r.state.prepared) {
-		body := r.buffers.decodeBody(r.state.prepared[id])
+	for _, id := range collectSortedIDs(r.state.prepared.Keys) {
+		body := r.buffers.decodeBody(r.state.prepared.Get(id))
 		image.Txns = append(image.Txns, stored.Txn{
 			ID: id, Owner: r.state.restrictions.getLatestOwner(id, stored.DecodeOwner(body.Data)),
 			Token: body.Number, Phase: stored.PhasePrepared, Grants: slices.Clone(body.Grants),
 		})
 	}
 	for _, id := range sortTxnIDs(r.state.fences) {
-		if r.state.prepared[id] == nil {
+		if r.state.prepared.Get(id) == nil {
 			grants := slices.Clone(r.buffers.decodeBody(r.state.fences[id]).Grants)
 			image.Txns = append(image.Txns, stored.Txn{ID: id, IsReleased: true, IsEnded: true, Grants: grants})
 		}

@@ -78,7 +78,7 @@ func (r *replica) proposeCommand(kind stored.Kind, body *stored.Body) {
 func (r *replica) openTable(openIndex uint64, image *stored.TableImage) {
 	r.table = newTable(r, openIndex, image.Epoch)
 	r.table.restoreImage(image)
-	for _, txn := range sortTxnIDs(r.state.decisions) {
+	for _, txn := range collectSortedIDs(r.state.decisions.Keys) {
 		r.table.primary.announceDecision(txn)
 	}
 	r.table.sweeper.start()

@@ -34,7 +34,7 @@ type restriction struct {
 type restrictionSet struct {
 	byTxn map[model.TxnID]restriction
 	// prepared is replicatedState.prepared. Those restrictions are never dropped, because they have the current owner.
-	prepared map[model.TxnID][]byte
+	prepared *commandBodies
 	// floor is the highest TxnID.Sequence whose restriction may have been dropped. Each replica advances its own.
 	floor uint64
 	// unsettledFloor is the same for intents that this replica may have missed, until stored.SettleIntents.
@@ -58,7 +58,7 @@ func (s *restrictionSet) add(id model.TxnID, added restriction) {
 
 func (s *restrictionSet) dropThrough(sequence uint64) {
 	maps.DeleteFunc(s.byTxn, func(id model.TxnID, _ restriction) bool {
-		if id.Sequence > sequence || s.prepared[id] != nil {
+		if id.Sequence > sequence || s.prepared != nil && s.prepared.Get(id) != nil {
 			return false
 		}
 		s.floor = max(s.floor, id.Sequence)

@@ -3,22 +3,26 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
+type commandBodies = flatmap.Map[model.TxnID, []byte]
+
 // replicatedState is what a replica knows besides its rows. Values are encoded command
 // bodies, which a follower seldom needs to decode.
 type replicatedState struct {
-	prepared map[model.TxnID][]byte
+	prepared *commandBodies
 	// decisions has the commits whose participants may not all have applied them.
-	decisions map[model.TxnID][]byte
+	decisions commandBodies
 	fences    map[model.TxnID][]byte
 	handover  []byte
 	retention stored.Retention
@@ -38,11 +42,10 @@ type replicatedState struct {
 }
 
 func newReplicatedState() replicatedState {
-	prepared := map[model.TxnID][]byte{}
+	prepared := new(commandBodies)
 	return replicatedState{
-		prepared:  prepared,
-		decisions: map[model.TxnID][]byte{},
-		fences:    map[model.TxnID][]byte{},
+		prepared: prepared,
+		fences:   map[model.TxnID][]byte{},
 
 		refusals:     newRefusalSet(),
 		restrictions: restrictionSet{byTxn: map[model.TxnID]restriction{}, prepared: prepared},
@@ -90,20 +93,20 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		state.recentCommits = append(state.recentCommits, txn)
 		state.lastCommit++
 		if len(commit.Shards) > 0 {
-			state.decisions[txn] = body
+			state.decisions.Set(txn, body)
 		}
 	case stored.Prepare:
-		state.prepared[txn] = body
+		state.prepared.Set(txn, body)
 	case stored.CommitPrepared:
-		r.applyWrites(txn, r.buffers.decodeBody(state.prepared[txn]).Writes)
-		delete(state.prepared, txn)
+		r.applyWrites(txn, r.buffers.decodeBody(state.prepared.Get(txn)).Writes)
+		state.prepared.Delete(txn)
 	case stored.AbortPrepared:
 		state.restrictions.add(txn, restriction{isRevoked: true})
-		delete(state.prepared, txn)
+		state.prepared.Delete(txn)
 	case stored.KeepDecision:
-		state.decisions[txn] = body
+		state.decisions.Set(txn, body)
 	case stored.ForgetDecision:
-		delete(state.decisions, txn)
+		state.decisions.Delete(txn)
 	case stored.Fence:
 		state.fences[txn] = body
 		state.restrictions.add(txn, restriction{isRevoked: true})
@@ -164,14 +167,18 @@ func (r *replica) SaveState() []byte {
 	r.deleteExpiredRecords()
 	batch := stored.AppendCommand(nil, &r.buffers.codec, stored.SetRetention,
 		model.TxnID{}, &stored.Body{Data: codec.Marshal(&r.state.retention)})
-	appendAll := func(kind stored.Kind, bodies map[model.TxnID][]byte) {
-		for _, txn := range sortTxnIDs(bodies) {
-			batch = stored.AppendCommand(batch, &r.buffers.codec, kind, txn, new(stored.EncodedBody(bodies[txn])))
-		}
+	appendBody := func(kind stored.Kind, txn model.TxnID, body []byte) {
+		batch = stored.AppendCommand(batch, &r.buffers.codec, kind, txn, new(stored.EncodedBody(body)))
 	}
-	appendAll(stored.Prepare, r.state.prepared)
-	appendAll(stored.KeepDecision, r.state.decisions)
-	appendAll(stored.Fence, r.state.fences)
+	for _, txn := range collectSortedIDs(r.state.prepared.Keys) {
+		appendBody(stored.Prepare, txn, r.state.prepared.Get(txn))
+	}
+	for _, txn := range collectSortedIDs(r.state.decisions.Keys) {
+		appendBody(stored.KeepDecision, txn, r.state.decisions.Get(txn))
+	}
+	for _, txn := range sortTxnIDs(r.state.fences) {
+		appendBody(stored.Fence, txn, r.state.fences[txn])
+	}
 	r.state.restrictions.dropExpired(r.context.NextTimestamp())
 	batch = r.state.restrictions.appendCommands(batch, &r.buffers.codec)
 	batch = r.state.refusals.appendCommands(batch, &r.buffers.codec, r.context.NextTimestamp())
@@ -183,7 +190,7 @@ func (r *replica) SaveState() []byte {
 		&stored.Body{Number: r.state.restrictions.unsettledFloor, Data: codec.Marshal(&r.state.witnesses)})
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLastCommit, model.TxnID{}, &stored.Body{Number: r.state.lastCommit})
 	if r.state.handover != nil {
-		appendAll(stored.Handover, map[model.TxnID][]byte{{}: r.state.handover})
+		appendBody(stored.Handover, model.TxnID{}, r.state.handover)
 	}
 	return batch
 }
@@ -196,5 +203,9 @@ func (r *replica) RestoreState(saved []byte) error {
 }
 
 func sortTxnIDs[V any](byTxn map[model.TxnID]V) []model.TxnID {
-	return slices.SortedFunc(maps.Keys(byTxn), model.TxnID.Compare)
+	return collectSortedIDs(maps.Keys(byTxn))
+}
+
+func collectSortedIDs(ids iter.Seq[model.TxnID]) []model.TxnID {
+	return slices.SortedFunc(ids, model.TxnID.Compare)
 }

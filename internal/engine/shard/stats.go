@@ -58,7 +58,7 @@ func (s *Set) GetStats() Stats {
 			stats.RestoringShards++
 		}
 		stats.Waiters += uint64(t.detector.GetWaitCount())
-		stats.PreparedTransactions += uint64(len(t.replica.state.prepared))
+		stats.PreparedTransactions += uint64(t.replica.state.prepared.Len())
 		for id, fence := range t.victims.fences {
 			if t.txns.find(id).State.isReleased() {
 				stats.Fences++
@@ -76,10 +76,10 @@ func (s *Set) CountTransactionEntries() (count int) {
 		if r == nil {
 			continue
 		}
-		count += len(r.state.prepared) + len(r.state.decisions) + len(r.state.fences)
+		count += r.state.prepared.Len() + r.state.decisions.Len() + len(r.state.fences)
 		if t := r.getRecordedTable(); t != nil {
 			count += len(t.txns.list) + len(t.victims.fences) + len(t.victims.onApplied) +
-				len(t.primary.unacknowledged) + len(t.participant.unappliedCommits) + len(t.sweeper.silentSweeps) +
+				t.primary.unacknowledged.Len() + t.participant.unappliedCommits.Len() + len(t.sweeper.silentSweeps) +
 				len(t.commits.writes) + len(t.commits.waiters) + t.locks.GetLockCount() + t.detector.GetEntryCount()
 		}
 	}

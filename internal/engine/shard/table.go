@@ -58,7 +58,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 		shard: r.id, context: r.context, cluster: r.cluster, router: set.options.Router,
 		stats: &set.stats, buffers: r.buffers, recorder: r.recorder, markDirty: r.markDirty, isCurrent: true,
 	}
-	locks, txns := locktable.New[txnState](), &txnRegistry{byID: map[model.TxnID]*transaction{}, watermarks: watermarks{}}
+	locks, txns := locktable.New[txnState](), new(txnRegistry)
 	t := &table{replica: r, env: env, epoch: epoch, openTerm: r.term, openIndex: openIndex, locks: locks, txns: txns}
 	t.detector = newDetector(t)
 	t.proposer = &proposer{env: env, group: r.group}
@@ -84,12 +84,11 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.primary = &commitPrimary{
 		env: env, txns: txns, state: &r.state, proposer: t.proposer, releaser: t.releaser, findCommit: r.findCommit,
-		early: early, reclaims: reclaims, unacknowledged: map[model.TxnID]*pendingDecision{},
+		early: early, reclaims: reclaims,
 	}
 	t.participant = &commitParticipant{
 		env: env, locks: locks, txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, releaser: t.releaser,
-		commits: t.commits, primary: t.primary, unappliedCommits: map[model.TxnID]model.ShardID{},
-		unappliedAborts: map[model.TxnID]model.Outcome{},
+		commits: t.commits, primary: t.primary, unappliedAborts: map[model.TxnID]model.Outcome{},
 	}
 	t.victims = &victimKeeper{
 		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,

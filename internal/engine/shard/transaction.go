@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/locktable"
@@ -111,14 +112,14 @@ func getLastRequestID(txn *transaction) model.WaitID {
 
 // txnRegistry has the transactions of one table.
 type txnRegistry struct {
-	byID       map[model.TxnID]*transaction
+	byID       flatmap.Map[model.TxnID, *transaction]
 	list       []*transaction // the same transactions, in a deterministic order
 	lastToken  uint64
 	watermarks watermarks
 }
 
 // find returns nil if the table has no such transaction.
-func (r *txnRegistry) find(id model.TxnID) *transaction { return r.byID[id] }
+func (r *txnRegistry) find(id model.TxnID) *transaction { return r.byID.Get(id) }
 
 // findWait returns nil unless the request id is queued.
 func (r *txnRegistry) findWait(id model.WaitID) *lockRequest {
@@ -147,7 +148,7 @@ func (r *txnRegistry) create(id model.TxnID, owner model.Owner, label string) *t
 func (r *txnRegistry) add(id model.TxnID, state txnState) *transaction {
 	txn := &transaction{ID: id, State: state}
 	txn.State.listIndex = int32(len(r.list))
-	r.byID[id] = txn
+	r.byID.Set(id, txn)
 	r.list = append(r.list, txn)
 	return txn
 }
@@ -160,7 +161,7 @@ func (r *txnRegistry) removeIfDone(txn *transaction) {
 		r.list[state.listIndex], last.State.listIndex = last, state.listIndex
 		r.list[lastIndex], state.listIndex = nil, -1
 		r.list = r.list[:lastIndex]
-		delete(r.byID, txn.ID)
+		r.byID.Delete(txn.ID)
 	}
 }
 

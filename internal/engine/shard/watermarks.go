@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -13,45 +13,47 @@ import (
 // about one has no effect and gets the original answer. It has one entry for each event loop that has used the
 // shard, across that loop's restarts. A handover carries it. A new epoch starts without it, because lock
 // requests and tokens name their epoch. See journal/late-messages.md.
-type watermarks map[uint32]*stored.Watermark
+type watermarks struct {
+	byLoop flatmap.Map[uint32, stored.Watermark]
+}
 
-func (w watermarks) findOrAdd(coordinator uint32) *stored.Watermark {
+// getWatermark returns a copy, which is zero except for its LoopID if the loop of coordinator has none.
+func (w *watermarks) getWatermark(coordinator uint32) stored.Watermark {
 	node, loopIndex := model.SplitCoordinatorID(coordinator)
 	loopID := model.MakeCoordinatorID(node, int(loopIndex), 0)
-	watermark := w[loopID]
-	if watermark == nil {
-		watermark = &stored.Watermark{LoopID: loopID}
-		w[loopID] = watermark
-	}
+	watermark := w.byLoop.Get(loopID)
+	watermark.LoopID = loopID
 	return watermark
 }
 
 // observeSerial notes a message of coordinator. It returns the highest serial among the previous ones.
-func (w watermarks) observeSerial(coordinator uint32, serial wire.Serial) (previous wire.Serial) {
-	watermark := w.findOrAdd(coordinator)
+func (w *watermarks) observeSerial(coordinator uint32, serial wire.Serial) (previous wire.Serial) {
+	watermark := w.getWatermark(coordinator)
 	previous = wire.Serial(watermark.HighestSerial)
 	watermark.HighestSerial = uint64(max(previous, serial))
+	w.byLoop.Set(watermark.LoopID, watermark)
 	return previous
 }
 
-func (w watermarks) recordRevocation(txn *transaction) {
-	watermark := w.findOrAdd(getCoordinator(txn))
+func (w *watermarks) recordRevocation(txn *transaction) {
+	watermark := w.getWatermark(getCoordinator(txn))
 	watermark.HighestRevokedToken = max(watermark.HighestRevokedToken, txn.State.token)
+	w.byLoop.Set(watermark.LoopID, watermark)
 }
 
-func (w watermarks) mayBeRevoked(coordinator uint32, token uint64) bool {
-	return token <= w.findOrAdd(coordinator).HighestRevokedToken
+func (w *watermarks) mayBeRevoked(coordinator uint32, token uint64) bool {
+	return token <= w.getWatermark(coordinator).HighestRevokedToken
 }
 
-func (w watermarks) makeImages() (images []stored.Watermark) {
-	for _, loopID := range slices.Sorted(maps.Keys(w)) {
-		images = append(images, *w[loopID])
+func (w *watermarks) makeImages() (images []stored.Watermark) {
+	for _, loopID := range slices.Sorted(w.byLoop.Keys) {
+		images = append(images, w.byLoop.Get(loopID))
 	}
 	return images
 }
 
-func (w watermarks) restoreImages(images []stored.Watermark) {
+func (w *watermarks) restoreImages(images []stored.Watermark) {
 	for _, image := range images {
-		w[image.LoopID] = &image
+		w.byLoop.Set(image.LoopID, image)
 	}
 }

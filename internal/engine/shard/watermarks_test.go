@@ -45,6 +45,6 @@ func TestRestartsOfACoordinatorShareOneWatermark(t *testing.T) {
 		previous := marks.observeSerial(model.MakeCoordinatorID(peerNode, 0, incarnation), wire.Serial(incarnation+1))
 		require.EqualValues(t, incarnation, previous)
 	}
-	require.Len(t, marks, 1)
+	require.Len(t, marks.makeImages(), 1)
 	require.Zero(t, marks.observeSerial(model.MakeCoordinatorID(peerNode, 1, 0), 1))
 }

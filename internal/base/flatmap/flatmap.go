@@ -1,0 +1,117 @@
+// Package flatmap is a hash map for state that is seldom in the processor's cache.
+//
+// A lookup in a built-in map follows four pointers, each of which can be a cache miss.
+// A Map is embedded in its owner, and a lookup follows one. See journal/cpu-per-commit.md.
+package flatmap
+
+import "hash/maphash"
+
+const (
+	minSlotCount = 8
+	// A Map shrinks when it has more than maxSlotsPerEntry slots for each entry, so that a burst does not leave it sparse.
+	maxSlotsPerEntry = 16
+	// maxIdleSlotCount is the size up to which a Map never shrinks, so that ordinary variation allocates nothing.
+	maxIdleSlotCount = 64
+	// usedFlag is set in the hash of every key.
+	usedFlag = 1 << 63
+)
+
+// hashSeed is random, so clients cannot choose keys that collide.
+var hashSeed = maphash.MakeSeed()
+
+// Map is a hash table with linear probing. The zero value is empty. A copy shares its slots, so only one of the two may be used.
+type Map[K comparable, V any] struct {
+	// slots has a length of 0 or a power of two. At least a quarter are empty, so every probe sequence ends.
+	slots      []slot[K, V]
+	entryCount int
+}
+
+type slot[K comparable, V any] struct {
+	hash  uint64 // 0 if the slot is empty
+	key   K
+	value V
+}
+
+func hashKey[K comparable](key K) uint64 { return maphash.Comparable(hashSeed, key) | usedFlag }
+
+// Len returns the number of entries.
+func (m *Map[K, V]) Len() int { return m.entryCount }
+
+// Get returns the value of key, or the zero value.
+func (m *Map[K, V]) Get(key K) V {
+	value, _ := m.Lookup(key)
+	return value
+}
+
+// Lookup is Get that also reports whether key is present. It does not retain key.
+func (m *Map[K, V]) Lookup(key K) (value V, isFound bool) {
+	if m.entryCount == 0 {
+		return value, false
+	}
+	found := &m.slots[m.findSlot(hashKey(key), key)]
+	return found.value, found.hash != 0
+}
+
+// Set adds or replaces the entry of key.
+func (m *Map[K, V]) Set(key K, value V) {
+	if 4*m.entryCount >= 3*len(m.slots) {
+		m.resizeSlots(max(2*len(m.slots), minSlotCount))
+	}
+	hash := hashKey(key)
+	found := &m.slots[m.findSlot(hash, key)]
+	if found.hash == 0 {
+		m.entryCount++
+	}
+	*found = slot[K, V]{hash, key, value}
+}
+
+// Delete removes the entry of key, if there is one.
+func (m *Map[K, V]) Delete(key K) {
+	if m.entryCount == 0 {
+		return
+	}
+	emptyIndex, mask := m.findSlot(hashKey(key), key), uint64(len(m.slots)-1)
+	if m.slots[emptyIndex].hash == 0 {
+		return
+	}
+	// Each later entry whose probe sequence crosses the empty slot moves into it.
+	for index := (emptyIndex + 1) & mask; m.slots[index].hash != 0; index = (index + 1) & mask {
+		if (index-m.slots[index].hash)&mask >= (index-emptyIndex)&mask {
+			m.slots[emptyIndex], emptyIndex = m.slots[index], index
+		}
+	}
+	m.slots[emptyIndex] = slot[K, V]{}
+	m.entryCount--
+	if len(m.slots) > max(maxSlotsPerEntry*m.entryCount, maxIdleSlotCount) {
+		m.resizeSlots(len(m.slots) / 2)
+	}
+}
+
+// Keys yields the keys in an order that differs between processes. The Map must not change meanwhile.
+func (m *Map[K, V]) Keys(yield func(K) bool) {
+	for index := range m.slots {
+		if used := &m.slots[index]; used.hash != 0 && !yield(used.key) {
+			return
+		}
+	}
+}
+
+// findSlot returns the index of the slot of key, or of the empty slot where key belongs.
+func (m *Map[K, V]) findSlot(hash uint64, key K) uint64 {
+	mask := uint64(len(m.slots) - 1)
+	for index := hash & mask; ; index = (index + 1) & mask {
+		if candidate := &m.slots[index]; candidate.hash == 0 || candidate.hash == hash && candidate.key == key {
+			return index
+		}
+	}
+}
+
+func (m *Map[K, V]) resizeSlots(slotCount int) {
+	oldSlots := m.slots
+	m.slots = make([]slot[K, V], slotCount)
+	for _, used := range oldSlots {
+		if used.hash != 0 {
+			m.slots[m.findSlot(used.hash, used.key)] = used
+		}
+	}
+}
