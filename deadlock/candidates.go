@@ -9,6 +9,8 @@ const (
 	maxResolutionsPerVictim = 16
 	// presumedVictimTimeout is how long the search ignores a wait that is about to be aborted.
 	presumedVictimTimeout = 250 * time.Millisecond
+	// bulkVictimTimeout replaces it in a bulk resolution, whose pins follow its fences.
+	bulkVictimTimeout = 2 * presumedVictimTimeout
 )
 
 // submitCandidate passes a cycle to the shard where its victim waits.
@@ -23,55 +25,66 @@ func (d *Detector) routeCandidate(message *candidate) {
 }
 
 func (n *candidate) deliver(d *Detector) {
-	if r := d.addResolution(n.members); r != nil {
-		if len(r.victim.resolutions) == 1 {
-			d.presumeVictim(r.victim, 0)
-		}
-		if fences := &r.victim.fences; n.fencedWait == r.victim.ID && fences.nextRequestAt == 0 && !fences.mayHaveMissedReplies {
-			d.postponeFenceRequests(r.victim)
-		}
-		d.startAttempt(r)
+	if victim := d.findWait(n.fencedWait); victim != nil && victim.fences.nextRequestAt == 0 && !victim.fences.mayHaveMissedReplies {
+		d.postponeFenceRequests(victim)
+	}
+	d.declareCycle(n.members, bulkFlag{})
+}
+
+// declareCycle starts or continues the resolution of a cycle whose probe has returned, and whose victim waits here.
+func (d *Detector) declareCycle(cycle []member, flag bulkFlag) {
+	if r, isNew := d.addResolution(cycle); isNew {
+		d.startResolution(r, flag)
+	} else if r != nil && r.needsProbe {
+		r.needsProbe = false
+		d.requestPinsIfReady(r)
 	}
 }
 
-// submitBulkCandidate is submitCandidate for a cycle that may be one of thousands.
-func (d *Detector) submitBulkCandidate(members []member) {
-	if slices.MinFunc(members, compareMembers).shard != d.options.Shard {
-		d.submitCandidate(members)
-	} else if r := d.addResolution(members); r != nil {
-		r.isPaced = true
+func (d *Detector) startResolution(r *resolution, flag bulkFlag) {
+	r.bulkFlag = flag
+	if r.isBulk {
 		d.queue.addResolution(r)
+		return
 	}
+	if len(r.victim.resolutions) == 1 {
+		d.presumeVictim(r.victim, presumedVictimTimeout)
+	}
+	d.startAttempt(r)
 }
 
-// addResolution returns nil if cycle is stale or is already being resolved.
-func (d *Detector) addResolution(cycle []member) *resolution {
+// addResolution returns the resolution of cycle, which may exist already, or nil if cycle is stale.
+func (d *Detector) addResolution(cycle []member) (r *resolution, isNew bool) {
 	if len(cycle) < 2 || hasRepeatedMember(cycle) {
 		d.rejectCandidate(cycle)
-		return nil
+		return nil, false
 	}
 	victimIndex := slices.Index(cycle, slices.MinFunc(cycle, compareMembers))
 	victim := d.findWait(cycle[victimIndex].wait)
 	if victim == nil || len(victim.resolutions) == maxResolutionsPerVictim {
 		d.rejectCandidate(cycle)
-		return nil
+		return nil, false
 	}
-	members := slices.Concat(cycle[victimIndex:], cycle[:victimIndex])
-	if slices.ContainsFunc(victim.resolutions, func(r *resolution) bool { return slices.Equal(r.members, members) }) {
-		return nil
+	if victimIndex > 0 {
+		cycle = slices.Concat(cycle[victimIndex:], cycle[:victimIndex])
 	}
-	r := &resolution{victim: victim, members: members}
+	for _, existing := range victim.resolutions {
+		if slices.Equal(existing.members, cycle) {
+			return existing, false
+		}
+	}
+	r = &resolution{victim: victim, members: cycle}
 	victim.resolutions = append(victim.resolutions, r)
-	return r
+	return r, true
 }
 
 // presumeVictim makes probes and sweeps ignore wait, because every cycle through it is about to be broken.
 // The presumption ends when the resolution fails, or at a timeout from its start: a resolution
 // that waits for an unreachable shard must not hide another cycle through the same wait.
-func (d *Detector) presumeVictim(wait *waitState, extraTime time.Duration) {
+func (d *Detector) presumeVictim(wait *waitState, timeout time.Duration) {
 	if !d.isPresumedVictim(wait) {
-		wait.presumedVictimUntil = d.host.Now() + presumedVictimTimeout + extraTime
-		d.scheduleRetry(wait, presumedVictimTimeout+extraTime)
+		wait.presumedVictimUntil = d.host.Now() + timeout
+		d.scheduleRetry(wait, timeout)
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 	kindUnpin
 	kindFenceRequest
 	kindFenceReply
-	kindVictimRelease
+	kindReleaseRequest
 	kindReleaseNotice
 	kindLockLoss
 	kindJump
@@ -39,6 +39,7 @@ const (
 	kindSweepOffer
 	kindSweepOfferReply
 	kindClaimRenewal
+	kindPlannedCycle
 )
 
 var bodyConstructors = [...]func() messageBody{
@@ -53,7 +54,7 @@ var bodyConstructors = [...]func() messageBody{
 	kindUnpin:           func() messageBody { return new(unpin) },
 	kindFenceRequest:    func() messageBody { return new(fenceRequest) },
 	kindFenceReply:      func() messageBody { return new(fenceReply) },
-	kindVictimRelease:   func() messageBody { return new(VictimRelease) },
+	kindReleaseRequest:  func() messageBody { return new(releaseRequest) },
 	kindReleaseNotice:   func() messageBody { return new(releaseNotice) },
 	kindLockLoss:        func() messageBody { return new(lockLoss) },
 	kindJump:            func() messageBody { return new(jump) },
@@ -65,6 +66,7 @@ var bodyConstructors = [...]func() messageBody{
 	kindSweepOffer:      func() messageBody { return new(sweepOffer) },
 	kindSweepOfferReply: func() messageBody { return new(sweepOfferReply) },
 	kindClaimRenewal:    func() messageBody { return new(claimRenewal) },
+	kindPlannedCycle:    func() messageBody { return new(plannedCycle) },
 }
 
 func (*probe) getKind() messageKind           { return kindProbe }
@@ -78,7 +80,7 @@ func (*shortcut) getKind() messageKind        { return kindShortcut }
 func (*unpin) getKind() messageKind           { return kindUnpin }
 func (*fenceRequest) getKind() messageKind    { return kindFenceRequest }
 func (*fenceReply) getKind() messageKind      { return kindFenceReply }
-func (*VictimRelease) getKind() messageKind   { return kindVictimRelease }
+func (*releaseRequest) getKind() messageKind  { return kindReleaseRequest }
 func (*releaseNotice) getKind() messageKind   { return kindReleaseNotice }
 func (*lockLoss) getKind() messageKind        { return kindLockLoss }
 func (*jump) getKind() messageKind            { return kindJump }
@@ -90,6 +92,7 @@ func (*plannedGrants) getKind() messageKind   { return kindPlannedGrants }
 func (*sweepOffer) getKind() messageKind      { return kindSweepOffer }
 func (*sweepOfferReply) getKind() messageKind { return kindSweepOfferReply }
 func (*claimRenewal) getKind() messageKind    { return kindClaimRenewal }
+func (*plannedCycle) getKind() messageKind    { return kindPlannedCycle }
 
 // AppendBinary appends the encoding of the message to buffer.
 func (m *Message) AppendBinary(buffer []byte) ([]byte, error) {
@@ -124,6 +127,9 @@ func (m *Message) Code(c *codec.Codec) {
 		m.body = bodyConstructors[kind]()
 	}
 	m.body.code(c)
+	if body, hasFlag := m.body.(flaggedBody); hasFlag {
+		codec.Bool(c, &body.getBulkFlag().isBulk)
+	}
 }
 
 func (id *vertexID) code(c *codec.Codec) {
@@ -213,7 +219,7 @@ func (r *fenceRequest) code(c *codec.Codec) {
 	codec.Slice(c, &r.shards, codec.Int)
 }
 
-func (r *VictimRelease) code(c *codec.Codec) {
+func (r *releaseRequest) code(c *codec.Codec) {
 	r.Victim.Code(c)
 	r.Survivor.Code(c)
 	codec.Fixed64(c, &r.ClosedAt)

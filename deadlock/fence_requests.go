@@ -29,11 +29,11 @@ func (w *waitState) hasAllFences() bool {
 }
 
 // requestFences asks for each fence that victim still needs, unless a recent request may still be answered.
-func (d *Detector) requestFences(victim *waitState) {
+func (d *Detector) requestFences(victim *waitState, flag bulkFlag) {
 	d.requestIntent(victim)
 	if len(victim.HeldShards) > 1 && d.host.Now() >= victim.fences.nextRequestAt {
 		d.postponeFenceRequests(victim)
-		d.sendFenceRequests(waitLocation{wait: victim.ID, shard: d.options.Shard}, victim.HeldShards, victim.fences.durableShards)
+		d.sendFenceRequests(waitLocation{wait: victim.ID, shard: d.options.Shard}, victim.HeldShards, victim.fences.durableShards, flag)
 	}
 }
 
@@ -43,13 +43,13 @@ func (d *Detector) postponeFenceRequests(victim *waitState) {
 }
 
 // sendFenceRequests asks each of heldShards, except durableShards, for a fence. They reply to the shard of victim.
-func (d *Detector) sendFenceRequests(victim waitLocation, heldShards []ShardID, durableShards map[ShardID]bool) {
+func (d *Detector) sendFenceRequests(victim waitLocation, heldShards []ShardID, durableShards map[ShardID]bool, flag bulkFlag) {
 	collector := []ShardID{chooseCollector(victim.wait.Txn, heldShards)}
 	for _, shard := range heldShards {
 		if durableShards[shard] {
 			continue
 		}
-		request := &fenceRequest{victim: victim, shards: heldShards}
+		request := &fenceRequest{bulkFlag: flag, victim: victim, shards: heldShards}
 		if len(heldShards) > maxPeerFences && shard != collector[0] {
 			request.shards = collector
 		}
@@ -75,5 +75,14 @@ func (f *fenceReply) deliver(d *Detector) {
 		victim.fences.durableShards = map[ShardID]bool{}
 	}
 	victim.fences.durableShards[f.shard] = true
-	d.decideIfReady(victim)
+	d.continueIfFenced(victim)
+}
+
+func (d *Detector) continueIfFenced(victim *waitState) {
+	if victim.hasAllFences() {
+		for _, r := range victim.resolutions {
+			d.requestPinsIfReady(r)
+		}
+		d.decideIfReady(victim)
+	}
 }

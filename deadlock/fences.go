@@ -6,7 +6,7 @@ import (
 )
 
 // A fence whose transaction has released its locks here polls the other shards at these intervals.
-// Only a fence with fencePeer starts at the minimum, since the others are many.
+// Only an urgent fence with fencePeer starts at the minimum, since the others are many.
 const (
 	minFencePollInterval = 10 * time.Millisecond
 	maxFencePollInterval = 200 * time.Millisecond
@@ -29,6 +29,7 @@ const (
 // A fence is never canceled. If its resolution fails, the transaction lives on and the fence
 // blocks only what its locks block anyway, so there is no cancel to lose or to reorder.
 type fence struct {
+	bulkFlag
 	// request is the wait for which shards was taken. A later wait holds locks on a superset.
 	request uint32
 	// shards lists the transaction's shards, or only the collector; see getRole.
@@ -63,9 +64,9 @@ func (d *Detector) ReportRelease(txn TxnID) {
 		return
 	}
 	if f.getRole() != fenceCollector {
-		d.sendReleaseNotices(txn, f.shards, noticeAnnouncement)
+		d.sendReleaseNotices(txn, f.shards, noticeAnnouncement, f.bulkFlag)
 	}
-	if f.getRole() == fencePeer {
+	if f.getRole() == fencePeer && !f.isBulk {
 		d.pollFence(txn, f, minFencePollInterval)
 	} else {
 		d.pollFence(txn, f, maxFencePollInterval)
@@ -85,7 +86,7 @@ func (r *fenceRequest) deliver(d *Detector) {
 		d.host.SendToCoordinator(Message{&lockLoss{txn: victim.Txn}})
 		return
 	}
-	reply := &fenceReply{waitLocation{wait: victim, shard: d.options.Shard}}
+	reply := &fenceReply{r.bulkFlag, waitLocation{wait: victim, shard: d.options.Shard}}
 	if f := d.fences[victim.Txn]; f != nil && f.request >= victim.Request {
 		if f.isDurable {
 			d.send(r.victim.shard, reply)
@@ -93,6 +94,7 @@ func (r *fenceRequest) deliver(d *Detector) {
 		return
 	}
 	f := d.addFence(victim, r.shards)
+	f.bulkFlag = r.bulkFlag
 	d.host.CommitFence(victim, r.shards, func() {
 		f.isDurable = true
 		d.send(r.victim.shard, reply)
@@ -101,11 +103,11 @@ func (r *fenceRequest) deliver(d *Detector) {
 
 // sendReleaseNotices tells shards that txn holds nothing here. Without a lease
 // this shard cannot know that, because a successor may have restored prepared locks.
-func (d *Detector) sendReleaseNotices(txn TxnID, shards []ShardID, purpose noticePurpose) {
+func (d *Detector) sendReleaseNotices(txn TxnID, shards []ShardID, purpose noticePurpose, flag bulkFlag) {
 	if !d.hasLease() {
 		return
 	}
-	notice := &releaseNotice{txn: txn, shard: d.options.Shard, purpose: purpose, isFenced: d.fences[txn] != nil}
+	notice := &releaseNotice{bulkFlag: flag, txn: txn, shard: d.options.Shard, purpose: purpose, isFenced: d.fences[txn] != nil}
 	for _, shard := range shards {
 		if shard != d.options.Shard {
 			d.send(shard, notice)
@@ -118,7 +120,7 @@ func (n *releaseNotice) deliver(d *Detector) {
 	// A shard with a fence sends its own notice, so it need not answer an announcement.
 	needsReply := n.purpose == noticeQuery || n.purpose == noticeAnnouncement && f == nil
 	if needsReply && !d.host.HoldsLocks(n.txn) {
-		d.sendReleaseNotices(n.txn, []ShardID{n.shard}, noticeReply)
+		d.sendReleaseNotices(n.txn, []ShardID{n.shard}, noticeReply, n.bulkFlag)
 	}
 	// A victim's collector had a durable fence before the decision, so it has none only after every shard has released.
 	if f != nil && (f.getRole() != fenceDependent || !n.isFenced) {
@@ -134,7 +136,7 @@ func (d *Detector) confirmRelease(txn TxnID, f *fence, shard ShardID) {
 	delete(d.fences, txn)
 	d.host.LiftFence(txn)
 	if f.getRole() == fenceCollector {
-		d.sendReleaseNotices(txn, f.shards, noticeReply)
+		d.sendReleaseNotices(txn, f.shards, noticeReply, f.bulkFlag)
 	}
 }
 
@@ -143,7 +145,7 @@ func (d *Detector) confirmRelease(txn TxnID, f *fence, shard ShardID) {
 func (d *Detector) pollFence(txn TxnID, f *fence, interval time.Duration) {
 	d.schedule(interval, func() {
 		if d.fences[txn] == f {
-			d.sendReleaseNotices(txn, f.unconfirmed, noticeQuery)
+			d.sendReleaseNotices(txn, f.unconfirmed, noticeQuery, f.bulkFlag)
 			d.host.SendToCoordinator(Message{&lockLoss{txn: txn}})
 			d.pollFence(txn, f, min(2*interval, maxFencePollInterval))
 		}

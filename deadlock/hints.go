@@ -61,9 +61,9 @@ func (d *Detector) extendHint(hint *Hint, wait *waitState) *Hint {
 		return hint
 	}
 	if hint.victim.shard != d.options.Shard {
-		d.sendFenceRequests(hint.victim.waitLocation, hint.victimShards, nil)
+		d.sendFenceRequests(hint.victim.waitLocation, hint.victimShards, nil, bulkFlag{})
 	} else if victim := d.findWait(hint.victim.wait); victim != nil {
-		d.requestFences(victim)
+		d.requestFences(victim, bulkFlag{})
 	}
 	return &Hint{initiator: hint.initiator, victim: hint.victim, areFencesRequested: true}
 }

@@ -16,6 +16,6 @@ func (d *Detector) requestIntent(victim *waitState) {
 	victim.fences.isIntentRequested, victim.fences.isIntentPending = true, true
 	keeper.CommitIntent(victim.ID.Txn, func() {
 		victim.fences.isIntentPending = false
-		d.decideIfReady(victim)
+		d.continueIfFenced(victim)
 	})
 }

@@ -24,11 +24,29 @@ func (m *Message) GetTxn() TxnID {
 func (m *Message) IsProbe() bool {
 	switch m.body.(type) {
 	case *probe, *waitLocation, *trace, *jump,
-		*sweepRequest, *sweepReport, *sweepOffer, *sweepOfferReply, *sweepEnd, *routedProbe, *plannedGrants:
+		*sweepRequest, *sweepReport, *sweepOffer, *sweepOfferReply, *sweepEnd, *plannedCycle, *routedProbe, *plannedGrants:
 		return true
 	}
 	return false
 }
+
+// IsBulk reports whether the message serves one of many cycles that are resolved together. Throughput
+// matters more for these than delay, so a host may batch them, and let all other messages overtake them.
+func (m *Message) IsBulk() bool {
+	body, hasFlag := m.body.(flaggedBody)
+	return hasFlag && body.getBulkFlag().isBulk
+}
+
+// bulkFlag is part of each message for which Message.IsBulk can be true. A reply copies that of its request.
+type bulkFlag struct {
+	isBulk bool
+}
+
+type flaggedBody interface {
+	getBulkFlag() *bulkFlag
+}
+
+func (f *bulkFlag) getBulkFlag() *bulkFlag { return f }
 
 // IsUnpin reports whether the message ends pins. A closed Detector ignores all others.
 func (m *Message) IsUnpin() bool {
@@ -123,6 +141,7 @@ type edgeClaim struct {
 
 // pinRequest lists a cycle's edges on one shard. members is set for cycles that may have a shortcut.
 type pinRequest struct {
+	bulkFlag
 	attempt AttemptID
 	victim  TxnID
 	edges   []edgeClaim
@@ -131,6 +150,7 @@ type pinRequest struct {
 
 // pinReply has the evidence for each requested edge, or no edges for a refusal.
 type pinReply struct {
+	bulkFlag
 	attempt  AttemptID
 	shard    ShardID
 	duration time.Duration
@@ -145,19 +165,28 @@ type shortcut struct {
 
 // unpin ends an attempt. isBroken is set if the victim's wait has ended.
 type unpin struct {
+	bulkFlag
 	attempt  AttemptID
 	isBroken bool
 }
 
 // fenceRequest asks for a fence until victim holds nothing on any shard. shards becomes fence.shards.
 type fenceRequest struct {
+	bulkFlag
 	victim waitLocation
 	shards []ShardID
 }
 
 // fenceReply says that the fence for wait is durable on shard.
 type fenceReply struct {
+	bulkFlag
 	waitLocation
+}
+
+// releaseRequest carries a VictimRelease.
+type releaseRequest struct {
+	bulkFlag
+	VictimRelease
 }
 
 type noticePurpose uint8
@@ -170,6 +199,7 @@ const (
 
 // releaseNotice says that txn holds nothing on shard.
 type releaseNotice struct {
+	bulkFlag
 	txn     TxnID
 	shard   ShardID
 	purpose noticePurpose

@@ -24,7 +24,7 @@ func (p *pinRequest) deliver(d *Detector) {
 	}
 	now := d.host.Now()
 	duration := min(d.options.PinDuration, d.host.GetLeaseExpiry()-now)
-	reply := &pinReply{attempt: p.attempt, shard: d.options.Shard, duration: max(duration, 0)}
+	reply := &pinReply{bulkFlag: p.bulkFlag, attempt: p.attempt, shard: d.options.Shard, duration: max(duration, 0)}
 	if duration > 0 {
 		reply.edges = d.checkEdges(p)
 	}

@@ -17,30 +17,35 @@ const (
 
 // resolution is the resolver's state for one candidate cycle.
 type resolution struct {
+	bulkFlag
 	victim *waitState
 	// members starts with the victim. Each waits for the next, cyclically.
 	members      []member
 	attemptCount int
-	// isPaced is set if each attempt goes through the resolutionQueue, and isQueued while it waits there.
-	isPaced, isQueued bool
+	// isQueued is set while a bulk resolution waits in the resolutionQueue, as it does before each attempt.
+	isQueued bool
+	// needsProbe is set for a planned cycle until a probe has gone round it. No pin is requested before.
+	needsProbe bool
 
 	// The remaining fields describe the current attempt.
 	attempt       AttemptID
-	round         uint64 // of the resolutionQueue, if isPaced is set
-	sentAt        time.Duration
+	round         uint64        // of the resolutionQueue, if isBulk is set
+	sentAt        time.Duration // of the pin requests, and until then of the probe and the fence requests
 	pinDuration   time.Duration // the shortest that any shard promised
-	shards        []ShardID
+	shards        []ShardID     // empty until the pins are requested
 	pendingShards []ShardID
 	edges         []CertificateEdge
 }
 
 // compareMembers is the total order whose minimum is the victim.
 func compareMembers(left, right member) int {
-	return cmp.Or(
-		cmp.Compare(left.priority, right.priority),
-		cmp.Compare(right.age, left.age),
-		right.wait.Txn.Compare(left.wait.Txn),
-	)
+	switch {
+	case left.priority != right.priority:
+		return cmp.Compare(left.priority, right.priority)
+	case left.age != right.age:
+		return cmp.Compare(right.age, left.age)
+	}
+	return right.wait.Txn.Compare(left.wait.Txn)
 }
 
 func compareAttempts(left, right AttemptID) int { return cmp.Compare(left.Number, right.Number) }
@@ -52,13 +57,13 @@ func (d *Detector) startQueuedAttempt(r *resolution) (isStarted bool) {
 	}
 	r.isQueued = false
 	if r.attemptCount == 0 {
-		d.presumeVictim(r.victim, 0)
+		d.presumeVictim(r.victim, bulkVictimTimeout)
 	}
 	d.startAttempt(r)
 	return true
 }
 
-// startAttempt requests all pins, and all missing fences, in parallel.
+// startAttempt requests all missing fences, in parallel with the probe of a planned cycle or with the pins.
 func (d *Detector) startAttempt(r *resolution) {
 	attempt := AttemptID{Resolver: d.options.Shard, Number: d.takeNumber()}
 	d.attempts[attempt] = r
@@ -66,10 +71,24 @@ func (d *Detector) startAttempt(r *resolution) {
 	r.attempt = attempt
 	r.sentAt = d.host.Now()
 	r.pinDuration = d.options.PinDuration
-	r.shards = nil
-	r.edges = make([]CertificateEdge, len(r.members))
+	r.shards, r.pendingShards = nil, nil
 
-	d.requestFences(r.victim)
+	d.requestFences(r.victim, r.bulkFlag)
+	if r.needsProbe {
+		d.sendRoutedProbe(routedProbe{bulkFlag: r.bulkFlag, members: r.members})
+	}
+	d.requestPinsIfReady(r)
+	d.scheduleExpiry(attempt, d.options.PinDuration)
+}
+
+// requestPinsIfReady lets a bulk resolution wait for its fences, which can queue for longer than a pin lasts.
+func (d *Detector) requestPinsIfReady(r *resolution) {
+	if r.isQueued || r.needsProbe || len(r.shards) > 0 || r.isBulk && !r.victim.hasAllFences() {
+		return
+	}
+	d.queue.observeReply(r, d.host.Now())
+	r.sentAt = d.host.Now()
+	r.edges = make([]CertificateEdge, len(r.members))
 	var memberTxns []TxnID
 	if count := len(r.members); count > 2 && count <= maxShortcutMembers {
 		for _, member := range r.members {
@@ -80,7 +99,7 @@ func (d *Detector) startAttempt(r *resolution) {
 	for index, member := range r.members {
 		request := requests[member.shard]
 		if request == nil {
-			request = &pinRequest{attempt: attempt, victim: r.victim.ID.Txn, members: memberTxns}
+			request = &pinRequest{bulkFlag: r.bulkFlag, attempt: r.attempt, victim: r.victim.ID.Txn, members: memberTxns}
 			requests[member.shard] = request
 			r.shards = append(r.shards, member.shard)
 		}
@@ -91,12 +110,19 @@ func (d *Detector) startAttempt(r *resolution) {
 	for _, shard := range r.shards {
 		d.send(shard, requests[shard])
 	}
-	d.schedule(d.options.PinDuration, func() { d.expireAttempt(attempt) })
+}
+
+func (d *Detector) scheduleExpiry(attempt AttemptID, delay time.Duration) {
+	d.host.Schedule(delay, func() { d.expireAttempt(attempt) }) // Close ends all attempts.
 }
 
 func (d *Detector) expireAttempt(attempt AttemptID) {
 	r := d.attempts[attempt]
 	if r == nil {
+		return
+	}
+	if remaining := r.sentAt + d.options.PinDuration - d.host.Now(); remaining > 0 {
+		d.scheduleExpiry(attempt, remaining)
 		return
 	}
 	d.queue.lastExpiredAttempt = attempt
@@ -105,7 +131,7 @@ func (d *Detector) expireAttempt(attempt AttemptID) {
 		return
 	}
 	d.endAttempt(r, false)
-	if r.isPaced {
+	if r.isBulk {
 		d.queue.addResolution(r)
 	} else {
 		d.startAttempt(r)
@@ -118,11 +144,11 @@ func (d *Detector) endAttempt(r *resolution, isBroken bool) {
 		return
 	}
 	delete(d.attempts, r.attempt)
-	message := &unpin{attempt: r.attempt, isBroken: isBroken}
+	message := &unpin{bulkFlag: r.bulkFlag, attempt: r.attempt, isBroken: isBroken}
 	for _, shard := range r.shards {
 		d.send(shard, message)
 	}
-	if r.isPaced {
+	if r.isBulk {
 		d.queue.finishAttempt(r)
 	}
 }
@@ -189,7 +215,7 @@ func (d *Detector) decideIfReady(victim *waitState) {
 	index := slices.IndexFunc(victim.resolutions, func(r *resolution) bool {
 		// Each pin began after sentAt, so it lasts at least this long on this clock.
 		validFor := time.Duration(float64(r.pinDuration) * (1 - d.options.MaxClockDrift))
-		return !r.isQueued && len(r.pendingShards) == 0 && now-r.sentAt < validFor
+		return !r.isQueued && len(r.shards) > 0 && len(r.pendingShards) == 0 && now-r.sentAt < validFor
 	})
 	if index < 0 || !victim.hasAllFences() {
 		return
@@ -206,7 +232,7 @@ func (d *Detector) decideIfReady(victim *waitState) {
 	d.host.Abort(&Certificate{Attempt: r.attempt, PinnedFor: now - r.sentAt, Edges: r.edges}, victim.HeldShards)
 	assertInvariant(!d.isPending(victim), "LockTable.Abort returned without a call of RemoveWait for the victim")
 
-	release := &VictimRelease{Victim: victim.ID.Txn, Survivor: r.members[len(r.members)-1].wait}
+	release := &releaseRequest{r.bulkFlag, VictimRelease{Victim: victim.ID.Txn, Survivor: r.members[len(r.members)-1].wait}}
 	for _, edge := range r.edges {
 		release.ClosedAt = max(release.ClosedAt, edge.WaitedAt)
 	}
@@ -218,4 +244,4 @@ func (d *Detector) decideIfReady(victim *waitState) {
 	}
 }
 
-func (r *VictimRelease) deliver(d *Detector) { d.host.ReleaseVictim(*r) }
+func (r *releaseRequest) deliver(d *Detector) { d.host.ReleaseVictim(r.VictimRelease) }

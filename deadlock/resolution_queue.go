@@ -10,6 +10,8 @@ const (
 	backlogRoundCount = 8
 	minRoundSize      = 4
 	maxRoundSize      = 1024
+	// maxUrgentVictims is the size of a plan, or of a backlog of upgraders, beyond which resolutions use bulk messages.
+	maxUrgentVictims = 32
 )
 
 // resolutionQueue paces the resolutions that arrive in bulk, from a plan or from the upgraders of a lock. If
@@ -71,10 +73,14 @@ func (q *resolutionQueue) finishAttempt(r *resolution) {
 	}
 }
 
+func (q *resolutionQueue) observeReply(r *resolution, now time.Duration) {
+	q.hasSlowReply = q.hasSlowReply || now-r.sentAt > q.tickInterval
+}
+
 // observePinReply notes a reply to attempt at time now. r is its resolution, or nil if the attempt has ended.
 func (q *resolutionQueue) observePinReply(attempt AttemptID, r *resolution, now time.Duration) {
 	if r != nil {
-		q.hasSlowReply = q.hasSlowReply || now-r.sentAt > q.tickInterval
+		q.observeReply(r, now)
 	} else if attempt.Number <= q.lastExpiredAttempt.Number {
 		q.hasSlowReply, q.hasLateReply = true, true
 	}

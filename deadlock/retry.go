@@ -1,6 +1,7 @@
 package deadlock
 
 import (
+	"slices"
 	"time"
 )
 
@@ -18,7 +19,14 @@ func (d *Detector) rejectCandidate(members []member) {
 	}
 }
 
-func (r *rejection) deliver(d *Detector) { d.retryDetection(r.wait, false) }
+func (r *rejection) deliver(d *Detector) {
+	if wait := d.findWait(r.wait); wait != nil {
+		if index := slices.IndexFunc(wait.resolutions, func(planned *resolution) bool { return planned.needsProbe }); index >= 0 {
+			d.finishResolution(wait.resolutions[index], false)
+		}
+	}
+	d.retryDetection(r.wait, false)
+}
 
 // retryDetection runs when a candidate has ended. The edge by which its probe returned is still
 // out of rank order, and may be part of another cycle.

@@ -4,9 +4,25 @@ package deadlock
 // skips members at regular intervals, as a jump does. The pins check every edge.
 const maxRoutedHops = 16
 
-// maxEarlyFenceDelay is the expectedDelay of the largest plan whose fences overlap its
-// probes. Those of a larger one wait for the resolutionQueue, which paces them.
-const maxEarlyFenceDelay = 64 * expectedDurationPerEntry
+func (p *plannedCycle) deliver(d *Detector) {
+	if len(p.members) == 0 {
+		return
+	}
+	if victim := d.findWait(p.members[0].wait); victim == nil || d.isPresumedVictim(victim) {
+		return // Another plan or probe has chosen the same victim.
+	}
+	if r, isNew := d.addResolution(p.members); isNew {
+		r.needsProbe = true
+		d.startResolution(r, p.bulkFlag)
+	}
+}
+
+// sendRoutedProbe sends p to the next member that it checks.
+func (d *Detector) sendRoutedProbe(p routedProbe) {
+	count := uint32(len(p.members))
+	p.index = min(p.index+(count+maxRoutedHops-1)/maxRoutedHops, count)
+	d.send(p.members[p.index%count].shard, &p)
+}
 
 func (p *routedProbe) deliver(d *Detector) {
 	count, index := len(p.members), int(p.index)
@@ -14,26 +30,14 @@ func (p *routedProbe) deliver(d *Detector) {
 		return
 	}
 	victim, holder := p.members[0], p.members[(index+1)%count].wait.Txn
-	wait := d.findWait(p.members[index%count].wait)
-	if wait != nil && index == 0 && d.isPresumedVictim(wait) {
-		return // Another plan or probe has chosen the same victim.
-	}
-	if wait == nil || !d.hasConflict(wait, holder) {
+	switch wait := d.findWait(p.members[index%count].wait); {
+	case wait == nil || !d.hasConflict(wait, holder):
 		d.send(victim.shard, &rejection{wait: victim.wait})
-		return
+	case index == count:
+		d.declareCycle(p.members, p.bulkFlag)
+	default:
+		d.sendRoutedProbe(*p)
 	}
-	if index == count {
-		d.submitBulkCandidate(p.members)
-		return
-	}
-	if index == 0 {
-		d.presumeVictim(wait, min(p.expectedDelay, maxExpectedDuration))
-		if len(wait.HeldShards) > 1 && p.expectedDelay <= maxEarlyFenceDelay {
-			d.requestFences(wait)
-		}
-	}
-	nextIndex := min(index+(count+maxRoutedHops-1)/maxRoutedHops, count)
-	d.send(p.members[nextIndex%count].shard, &routedProbe{members: p.members, index: uint32(nextIndex)})
 }
 
 func (d *Detector) hasConflict(wait *waitState, holder TxnID) bool {

@@ -12,37 +12,38 @@ const (
 	maxExpectedDuration      = time.Second
 )
 
-// sweptGraph joins the holders and the waits in a sweep's reports into edges.
+// sweptGraph has the holders and the waits of a sweep's reports. Only a plan joins them, because most sweeps merge first.
 // The reports were made at different times, so its cycles are only hints.
 type sweptGraph struct {
 	// locks is in the order of discovery, and is indexed by acyclic.Vertex.
 	locks    []sweptLock
 	vertices map[vertexID]acyclic.Vertex
-	txns     map[TxnID]*sweptTxn
-	// waiters has those of txns whose wait has been reported.
-	waiters []*sweptTxn
+	// waiters has the first reported wait of each transaction, at the index that waiterIndexes gives.
+	waiters       []sweptWaiter
+	waiterIndexes map[TxnID]waiterIndex
 	// entryCount is the number of reported holders and waits.
 	entryCount int
 }
 
 type sweptLock struct {
 	rankedLock
-	shard ShardID
+	shard   ShardID
+	holders []TxnID
 }
 
-// sweptTxn stands for the edges from each of held to awaited.
-type sweptTxn struct {
+type waiterIndex int32
+
+// sweptWaiter stands for the edges to awaited from each lock that its transaction holds.
+type sweptWaiter struct {
 	member
-	held         []acyclic.Vertex
 	awaited      acyclic.Vertex
-	isWaiting    bool
 	isCompatible bool
 	// isVictim is set once a plan has chosen the transaction, so that later plans leave it out.
 	isVictim bool
 }
 
 func newSweptGraph() sweptGraph {
-	return sweptGraph{vertices: map[vertexID]acyclic.Vertex{}, txns: map[TxnID]*sweptTxn{}}
+	return sweptGraph{vertices: map[vertexID]acyclic.Vertex{}, waiterIndexes: map[TxnID]waiterIndex{}}
 }
 
 func (g *sweptGraph) getExpectedDuration() time.Duration {
@@ -76,25 +77,13 @@ func (g *sweptGraph) addLock(shard ShardID, report *reportedLock, onNewWaiter fu
 		g.locks = append(g.locks, sweptLock{rankedLock: report.rankedLock, shard: shard})
 	}
 	g.entryCount += len(report.holders) + len(report.waits)
-	for _, holder := range report.holders {
-		txn := g.findOrAddTxn(holder)
-		txn.held = append(txn.held, lock)
-	}
+	g.locks[lock].holders = append(g.locks[lock].holders, report.holders...)
 	for index := range report.waits {
 		wait := &report.waits[index]
-		if txn := g.findOrAddTxn(wait.wait.Txn); !txn.isWaiting {
-			txn.member, txn.awaited, txn.isWaiting, txn.isCompatible = wait.member, lock, true, wait.isCompatible
-			g.waiters = append(g.waiters, txn)
+		if _, exists := g.waiterIndexes[wait.wait.Txn]; !exists {
+			g.waiterIndexes[wait.wait.Txn] = waiterIndex(len(g.waiters))
+			g.waiters = append(g.waiters, sweptWaiter{member: wait.member, awaited: lock, isCompatible: wait.isCompatible})
 			onNewWaiter(wait)
 		}
 	}
-}
-
-func (g *sweptGraph) findOrAddTxn(id TxnID) *sweptTxn {
-	txn := g.txns[id]
-	if txn == nil {
-		txn = new(sweptTxn)
-		g.txns[id] = txn
-	}
-	return txn
 }

@@ -97,13 +97,18 @@ type plannedGrants struct {
 	waits []WaitID
 }
 
+// plannedCycle asks the shard of its victim, members[0], to send a routedProbe.
+type plannedCycle struct {
+	bulkFlag
+	members []member
+}
+
 // routedProbe follows a planned cycle from its victim, members[0], back to that victim.
 type routedProbe struct {
-	members []member
+	bulkFlag
 	// index is the member whose wait the probe is sent to, or len(members) for the return.
-	index uint32
-	// expectedDelay is how long the other probes and resolutions of its plan may delay it.
-	expectedDelay time.Duration
+	index   uint32
+	members []member
 }
 
 func codeSweepID(c *codec.Codec, id *sweepID) {
@@ -174,8 +179,9 @@ func (r *sweepOfferReply) code(c *codec.Codec) {
 
 func (g *plannedGrants) code(c *codec.Codec) { codec.Slice(c, &g.waits, codec.Struct) }
 
+func (p *plannedCycle) code(c *codec.Codec) { codec.Slice(c, &p.members, codeMember) }
+
 func (p *routedProbe) code(c *codec.Codec) {
 	codec.Slice(c, &p.members, codeMember)
 	codec.Int(c, &p.index)
-	codec.Int(c, &p.expectedDelay)
 }

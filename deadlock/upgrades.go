@@ -56,9 +56,10 @@ func (d *Detector) pairUpgraders(u *upgraders) {
 		return
 	}
 	losers := takeBatch(&u.losers, maxMessagesPerBatch)
+	flag := bulkFlag{isBulk: len(losers)+len(d.attempts)+d.queue.peakLength > maxUrgentVictims}
 	for _, loser := range losers {
 		if d.isPending(loser) && loser != u.best {
-			d.submitBulkCandidate([]member{d.describeMember(loser), d.describeMember(u.best)})
+			d.declareCycle([]member{d.describeMember(loser), d.describeMember(u.best)}, flag)
 		}
 	}
 	clear(losers)

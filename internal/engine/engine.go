@@ -46,6 +46,7 @@ type Engine struct {
 	snapshots   *snapshot.Driver
 	clockSync   *clockSync
 	probes      probeQueue
+	bulk        bulkQueue
 	codec       codec.Codec
 	leaderInfo  wire.LeaderInfo
 }
@@ -57,6 +58,7 @@ func New(options Options) (*Engine, error) {
 	// After a clock step, the wall clock alone could order new records before those of the last run.
 	context.RestartClock(options.Events.GetRecoveredTimestamp())
 	e.probes = probeQueue{context: context, deliver: e.dispatchMessage}
+	e.bulk = bulkQueue{context: context, deliver: e.dispatchMessage, batches: map[wire.Route]*messageQueue{}}
 	e.router = routing.New(context, cluster, func(id model.ShardID) {
 		e.coordinator.HandleRouteReady(id)
 		e.shards.HandleRouteReady(id)
@@ -85,6 +87,10 @@ func New(options Options) (*Engine, error) {
 // Deliver processes one message. It does not retain the payload. An error means that the message was malformed.
 func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	e.coordinator.ObserveMessage(from, envelope.Kind)
+	if envelope.IsBulk() {
+		e.bulk.addMessage(from, envelope)
+		return nil
+	}
 	if envelope.IsProbe() {
 		return e.probes.addProbe(from, envelope)
 	}
@@ -144,6 +150,7 @@ func (e *Engine) HandleLinkReset(peer model.NodeID) {
 
 // Flush ends a loop iteration.
 func (e *Engine) Flush() {
+	e.bulk.finishIteration(e.probes.otherCount)
 	e.probes.finishIteration()
 	e.shards.Flush()
 	e.replication.Flush()

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -18,15 +17,10 @@ const baseProbeShare = 128
 // overtaken, but overtakes nothing: it must not arrive before the lock request that it follows.
 type probeQueue struct {
 	context *loop.Context
-	deliver func(from model.NodeID, envelope wire.Envelope) error
-	queued  []queuedProbe
+	deliver messageHandler
+	queued  messageQueue
 	// deliveredCount and otherCount count this iteration's probes and other messages.
 	deliveredCount, otherCount int
-}
-
-type queuedProbe struct {
-	from     model.NodeID
-	envelope wire.Envelope
 }
 
 func (q *probeQueue) countOtherMessage() { q.otherCount++ }
@@ -34,26 +28,19 @@ func (q *probeQueue) countOtherMessage() { q.otherCount++ }
 func (q *probeQueue) getRemainingShare() int { return baseProbeShare + q.otherCount - q.deliveredCount }
 
 func (q *probeQueue) addProbe(from model.NodeID, envelope wire.Envelope) error {
-	if len(q.queued) == 0 && q.getRemainingShare() > 0 {
+	if q.queued.isEmpty() && q.getRemainingShare() > 0 {
 		q.deliveredCount++
 		return q.deliver(from, envelope)
 	}
-	envelope.Payload = slices.Clone(envelope.Payload)
-	q.queued = append(q.queued, queuedProbe{from, envelope})
+	q.queued.addMessage(from, envelope)
 	return nil
 }
 
 // finishIteration delivers queued probes until the iteration has had its share.
 func (q *probeQueue) finishIteration() {
-	count := min(len(q.queued), q.getRemainingShare())
-	for _, probe := range q.queued[:count] {
-		if err := q.deliver(probe.from, probe.envelope); err != nil {
-			q.context.Logger.Error("discarding malformed probe", "peer", probe.from, "error", err)
-		}
-	}
-	clear(q.queued[:count])
-	q.queued, q.deliveredCount, q.otherCount = q.queued[count:], 0, 0
-	if len(q.queued) > 0 {
+	q.queued.deliverMessages(q.context, q.getRemainingShare(), q.deliver)
+	q.deliveredCount, q.otherCount = 0, 0
+	if !q.queued.isEmpty() {
 		q.context.Schedule(time.Nanosecond, func() {}) // starts another iteration
 	}
 }

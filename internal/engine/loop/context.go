@@ -82,7 +82,8 @@ func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route
 		c.dirtyFrames = append(c.dirtyFrames, index)
 	}
 	c.frames[index] = wire.AppendEnvelope(frame, &c.codec, route, uint8(c.LoopIndex), message)
-	if message.Kind().IsUrgent() {
+	sent := wire.Envelope{Kind: message.Kind(), Payload: c.frames[index][len(frame)+wire.EnvelopeHeaderBytes:]}
+	if sent.Kind.IsUrgent() && !sent.IsBulk() {
 		c.urgentFrames = append(c.urgentFrames, index)
 	}
 	return len(c.frames[index]) - len(frame)

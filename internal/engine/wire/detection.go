@@ -17,15 +17,32 @@ type CoordinatorDetection struct{ deadlock.Message }
 // Code implements codec.Value.
 func (m *CoordinatorDetection) Code(c *codec.Codec) { codeDetection(c, &m.Message) }
 
+// The first byte of a detector message lets its receiver queue it without decoding it.
+const (
+	flagProbe uint8 = 1 << iota
+	flagBulk
+)
+
 func codeDetection(c *codec.Codec, message *deadlock.Message) {
-	isProbe := !c.IsDecoding() && message.IsProbe()
-	codec.Bool(c, &isProbe)
+	var flags uint8
+	if message.IsProbe() {
+		flags |= flagProbe
+	}
+	if message.IsBulk() {
+		flags |= flagBulk
+	}
+	codec.Int(c, &flags)
 	message.Code(c)
 }
 
 // IsProbe is deadlock.Message.IsProbe for a message that is not decoded.
-func (e Envelope) IsProbe() bool {
-	return (e.Kind == KindShardDetection || e.Kind == KindCoordinatorDetection) && len(e.Payload) > 0 && e.Payload[0] != 0
+func (e Envelope) IsProbe() bool { return e.hasDetectionFlag(flagProbe) }
+
+// IsBulk is deadlock.Message.IsBulk for a message that is not decoded.
+func (e Envelope) IsBulk() bool { return e.hasDetectionFlag(flagBulk) }
+
+func (e Envelope) hasDetectionFlag(flag uint8) bool {
+	return (e.Kind == KindShardDetection || e.Kind == KindCoordinatorDetection) && len(e.Payload) > 0 && e.Payload[0]&flag != 0
 }
 
 // DetectionTraffic counts sent detector messages, including those that stay on one node.

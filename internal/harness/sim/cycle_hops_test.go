@@ -138,7 +138,7 @@ func TestResolverRepeatsALostEarlyFenceRequest(t *testing.T) {
 
 func TestSmallPlanFencesItsVictimsBeforeTheirProbesReturn(t *testing.T) {
 	runScript(t, func(s *script) {
-		returns := s.withholdMessages(anyNode, anyNode, "index:2 expectedDelay")
+		returns := s.withholdMessages(anyNode, anyNode, "index:2 members")
 		writer, readers := s.beginHolding(1, exclusive, "{0}m"), s.beginReaders(6, "{1}r")
 		for _, reader := range readers {
 			s.acquireLocks(reader, shared, "{2}r", "{3}r", "{4}r", "{5}r") // too many shards for a hint

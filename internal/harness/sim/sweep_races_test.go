@@ -25,7 +25,7 @@ func (s *script) closeHub(otherWriterKeys ...string) (writer *attempt, readers [
 
 func TestPlannedVictimIsAbortedOnlyAfterItsProbeReturns(t *testing.T) {
 	runScript(t, func(s *script) {
-		returns := s.withholdMessages(anyNode, anyNode, "index:2 expectedDelay")
+		returns := s.withholdMessages(anyNode, anyNode, "index:2 members")
 		writer, readers := s.closeHub()
 		returns.waitForMessages(len(readers) - maxUnplannedVictims)
 		s.runFor(settleTime)
@@ -37,7 +37,7 @@ func TestPlannedVictimIsAbortedOnlyAfterItsProbeReturns(t *testing.T) {
 }
 
 func TestStalePlanAbortsNobody(t *testing.T) {
-	for name, text := range map[string]string{"before the probe": "routedProbe", "before its return": "index:2 expectedDelay"} {
+	for name, text := range map[string]string{"before the probe": "routedProbe", "before its return": "index:2 members"} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
 				probes := s.withholdMessages(anyNode, anyNode, text)
