@@ -112,6 +112,8 @@ func (s *livenessSweeper) expireTxn(txn *transaction) {
 func (s *livenessSweeper) releaseExpiredTxn(txn *transaction) {
 	switch state := &txn.State; {
 	case state.hasProposedWrites():
+	case s.releaser.detector.IsPinned(txn.ID): // It stays live, and may propose its writes before the pin ends.
+		s.releaser.detector.RunWhenUnpinned(txn.ID, func() { s.releaseExpiredTxn(txn) })
 	case state.getCertificate() != nil:
 		s.releaser.releaseWhenUnpinned(txn, model.OutcomeDeadlock)
 	default:

@@ -172,3 +172,32 @@ func runOverlappingResolutions(s *script) {
 	s.requireOutcome(model.OutcomeDeadlock, first, second)
 	s.requireOutcome(model.OutcomeCommitted, survivor)
 }
+
+func TestExpiryThatAPinDeferredSparesACommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		holder, canceled := s.beginHolding(0, exclusive, "{0}a"), s.beginHolding(1, exclusive, "{1}b")
+		waiter := s.beginAttempt(s.getNode(resumeNode), 1)
+		s.acquireLocks(waiter, exclusive, "{2}c")
+		pins := s.withholdMessages(anyNode, 1, "pinRequest")
+		waiter.lockAndCommit("{0}a")
+		canceled.lockAndCommit("{2}c")
+		holder.addSteps(step{operation: shared, keys: []string{"{1}b"}})
+		pins.waitForMessages(1)
+		canceled.cancelCall()
+		s.waitUntil("the holder's grant", holder.isGranted)
+
+		// The sweep after four unanswered ones expires the holder, which the late request has pinned by then.
+		replies := s.withholdMessages(coordinatorNode, 1, "LivenessReply")
+		defer s.faults.trackFault("scripted", []*node{s.getNode(1), s.getNode(coordinatorNode)}, replies.deliverMessages)()
+		s.runUntil(2*s.cluster.Timers.Coordinator, func() bool { return len(replies.messages) == 4 })
+		s.runFor(s.cluster.Timers.Coordinator/4 - settleTime)
+		pins.deliverMessages()
+		s.runFor(s.cluster.Timers.Pin - settleTime)
+
+		s.setRaftLogsStalled(0, true)
+		holder.commitAfter(0)
+		s.runFor(2 * settleTime)
+		s.setRaftLogsStalled(0, false)
+		s.requireOutcome(model.OutcomeCommitted, holder, waiter)
+	})
+}

@@ -126,22 +126,24 @@ func runWitnessRestartWithIdleHolder(s *script) {
 	s.requireCommitOutcome(model.OutcomeCommitted, holder)
 }
 
+// setRaftLogsStalled stalls the Raft logs on the nodes of shard. Their event logs still sync.
+func (s *script) setRaftLogsStalled(shard model.ShardID, isStalled bool) {
+	for _, node := range s.cluster.GetInitialReplicas(shard) {
+		s.getNode(node).disk.SetStalled(isStalled)
+	}
+}
+
 func runFirstVictimWithStalledRaftLogs(s *script) {
 	_, survivor := s.closePair()
 	s.requireOutcome(model.OutcomeCommitted, survivor)
 	victim, survivor := s.beginHolding(0, exclusive, "{0}a"), s.beginHolding(1, exclusive, "{2}c")
 	victim.lockAndCommit("{2}c")
 	s.runFor(time.Second)
-	setStalled := func(isStalled bool) {
-		for _, node := range s.cluster.GetInitialReplicas(2) {
-			s.getNode(node).disk.SetStalled(isStalled) // The event log still syncs.
-		}
-	}
-	setStalled(true)
+	s.setRaftLogsStalled(2, true)
 	survivor.lockAndCommit("{0}a")
 	s.runFor(settleTime)
 	s.requireVictimCount(2)
-	setStalled(false)
+	s.setRaftLogsStalled(2, false)
 	s.requireOutcome(model.OutcomeDeadlock, victim)
 }
 
