@@ -10,7 +10,7 @@ import (
 // refusalSet has the transactions that this shard has reported as not committed while it did not have them.
 //
 // An interactive transaction has a token of its primary before anyone asks, and cannot commit without it. A pipelined one
-// may still be on its way to its last lock, so its commit checks this set. Only faults add to it. It is separate from the
+// may still be on its way to its last lock, so its commit checks this set. Only faults and lookups add to it. It is separate from the
 // other restrictions, whose floor rises with every deadlock and would end slow transactions (P9).
 type refusalSet struct{ txns restrictionSet }
 
@@ -39,8 +39,9 @@ func (s *refusalSet) appendCommands(batch []byte, c *codec.Codec, now model.Time
 }
 
 // ensureRefusal reports whether id is refused. If not, it proposes the refusal, and calls retry once that is applied.
+// The floor does not count, because that of the next leader may be lower.
 func (p *commitPrimary) ensureRefusal(id model.TxnID, retry func()) (isRefused bool) {
-	if p.state.refusals.contains(id) || seededbug.IsActive(seededbug.NoRefusal) {
+	if p.state.refusals.txns.byTxn[id].isRevoked || seededbug.IsActive(seededbug.NoRefusal) {
 		return true
 	}
 	p.releaser.restrictor.propose(stored.Refuse, id, model.Owner{}, retry)

@@ -1,0 +1,27 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+func TestRefusalBindsASuccessorWithALowerFloor(t *testing.T) {
+	h := newProtocolHarness(t)
+	request := h.makeFirstRequest()
+	id, floor := request.Wait.Txn, &h.replica.state.refusals.txns.floor
+	*floor = id.Sequence // Only this replica has dropped the refusal of a younger transaction.
+	h.deliver(&wire.DecisionQuery{Txn: id, Shard: remoteShard})
+	h.applyProposals()
+	h.requireSent(&wire.Decision{Txn: id, IsCommitted: false})
+
+	*floor = 0
+	h.handOver()
+	txn := h.requireGrant(request)
+	commit := h.makeCommitRequest(txn, localShard, "value")
+	commit.IsPipelined = true
+	h.deliver(commit)
+	h.applyProposals()
+	h.requireSent(txn.makeCommitReply(model.OutcomeLockLost))
+}
