@@ -57,6 +57,9 @@ type route struct {
 	unwatchedAckCount int
 	epoch             uint64
 	openIndex         uint64
+	// earlierLeaseExpiry is when the leaders of lower epochs have stopped serving. Until then the route must not
+	// return to one: it could grant a lock that a claim to epoch lacks, under the token that this claim restores.
+	earlierLeaseExpiry time.Duration
 	// suggested is the last node that another named as leader, and that has been asked since.
 	suggested model.NodeID
 	// unanswered has the nodes with a pending query. More queries would only add to their congestion.
@@ -156,7 +159,11 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 			route.suggested = info.Leader
 			r.sendQuery(info.Leader, info.Shard)
 		}
+	case info.Epoch < route.epoch && r.context.Now() < route.earlierLeaseExpiry:
 	case !route.isReady || info.OpenIndex > route.openIndex:
+		if info.Epoch > route.epoch {
+			route.earlierLeaseExpiry = r.context.Now() + r.cluster.Timers.Lease
+		}
 		route.leader = from
 		route.epoch = info.Epoch
 		route.openIndex = info.OpenIndex
