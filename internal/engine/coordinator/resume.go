@@ -11,8 +11,10 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// maxIDClockLead is how far the Timestamp in a resumed ID may be ahead of this node's.
-const maxIDClockLead = time.Minute
+// isFutureID reports whether the Timestamp in an ID from a client is over a minute ahead of this node's.
+func isFutureID(context *loop.Context, id model.TxnID) bool {
+	return id.Sequence > uint64(context.NextTimestamp())+uint64(time.Minute)
+}
 
 // resumption is the progress of a transaction in stateResuming.
 type resumption struct {
@@ -71,7 +73,7 @@ func (d *resumeDriver) restoreIdentity(txn *transaction, resume *pb.Resume) endi
 		return makeInvalid("resume.generation is %d; it must be 1 to %d", resume.GetGeneration(), math.MaxUint8)
 	case txn.age == 0:
 		return makeInvalid("age is 0, but a resume needs the age of the first reply")
-	case txn.id.Sequence > uint64(d.context.NextTimestamp())+uint64(maxIDClockLead):
+	case isFutureID(d.context, txn.id):
 		return ending{outcome: model.OutcomeLockLost, detail: "the timestamp in resume.txn_id is over a minute ahead of this node's clock"}
 	case d.txns.find(txn.id) != nil:
 		return ending{outcome: model.OutcomeLockLost, detail: "the transaction is still open on another stream of this node"}
