@@ -42,7 +42,7 @@ func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error)
 // chooseError returns bodyErr, or the error that ended the transaction before its reads were validated.
 func (t *Txn) chooseError(ctx context.Context, bodyErr error) error {
 	isValidated := t.isValidated()
-	reportsFailure := errors.Is(bodyErr, t.err) || errors.Is(bodyErr, ctx.Err())
+	reportsFailure := errors.Is(bodyErr, t.err) || errors.Is(bodyErr, ctx.Err()) && !errors.Is(t.err, ErrOutcomeUnknown)
 	// One durable row is consistent in itself, and a conflict is as valid a result as a row.
 	followsConflict := isConflict(t.err) && t.lockCount <= 1 && !t.isProvisional
 	if isValidated || reportsFailure || followsConflict {

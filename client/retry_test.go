@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -74,4 +76,22 @@ func TestRetryReadsUpgradedKeysInExclusiveMode(t *testing.T) {
 	for _, expected := range []string{"LOCK_EXCLUSIVE [a]", "LOCK_EXCLUSIVE [c]", "LOCK_SHARED [b]", "COMMIT []"} {
 		require.Equal(t, "OPERATION_"+expected, <-calls)
 	}
+}
+
+func TestContextErrorOfTheBodyDoesNotHideAnUnknownOutcome(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	node := &fakeNode{intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+		if call.Begin {
+			return reply
+		}
+		cancel()
+		return nil
+	}}
+	err := connectToFakes(t, client.Options{}, node).RunTransaction(ctx, client.TxnOptions{}, func(txn *client.Txn) error {
+		require.NoError(t, txn.Delete(ctx, "a"))
+		_, err := txn.CommitSteps(ctx, []client.Step{client.Add("b", 1)})
+		return cmp.Or(ctx.Err(), err)
+	})
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 }
