@@ -112,7 +112,7 @@ func TestShortcutReplacesAllLostNeighbors(t *testing.T) {
 	})
 }
 
-func TestStoppedNodeHasDowntimeAndItsRestartResetsIdleLink(t *testing.T) {
+func TestStoppedNodeIsUnreachableAndItsRestartResetsIdleLink(t *testing.T) {
 	for _, downtime := range []time.Duration{0, 10 * time.Second} {
 		t.Run(fmt.Sprint(downtime), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -120,14 +120,16 @@ func TestStoppedNodeHasDowntimeAndItsRestartResetsIdleLink(t *testing.T) {
 				sendFrames(pair, time.Second, time.Second)
 				cluster.assertLosslessDelivery(2 * tickInterval)
 				pair[1].Close()
-				time.Sleep(downtime)
-				assert.InDelta(t, downtime, pair[0].GetDowntime(3), float64(time.Second))
-				assert.Zero(t, pair[0].GetDowntime(4))
+				for range downtime / time.Second {
+					time.Sleep(time.Second)
+					assert.False(t, pair[0].routes.distances.isReachable(3))
+				}
+				assert.True(t, pair[0].routes.distances.isReachable(4))
 				for cluster.startNode(3); makeEntry(pair[1].incarnation).matchesIncarnation(cluster.nodes[2].incarnation); cluster.startNode(3) {
 					cluster.nodes[2].Close() // only a frame would reveal this restart
 				}
 				time.Sleep(time.Second)
-				assert.Zero(t, pair[0].GetDowntime(3))
+				assert.True(t, pair[0].routes.distances.isReachable(3))
 				assert.Equal(t, 2, cluster.takeSummary().resetCount)
 			})
 		})

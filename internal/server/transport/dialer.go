@@ -64,7 +64,7 @@ func (d *dialer) beginTick(tick int64) {
 }
 
 func (d *dialer) considerLink(l *link, hasQueuedFrames bool) {
-	state, isReachable := &l.dial, d.transport.routes.liveness.isReachable(l.peer)
+	state, isReachable := &l.dial, d.transport.routes.distances.isReachable(l.peer)
 	if isReachable != state.wasReachable {
 		state.nextTick, state.backoffTicks, state.wasReachable = 0, 0, isReachable
 	}

@@ -3,7 +3,6 @@ package transport
 import (
 	"encoding/binary"
 	"sync/atomic"
-	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -68,38 +67,6 @@ func (s *sharedVector) loadVector() distanceVector {
 	return nil
 }
 
-// livenessTable has this node's own distances, and the time since which each other node has had none.
-type livenessTable struct {
-	distances sharedVector
-	tickCount atomic.Int64
-	lossTicks [model.MaxNodeID + 1]atomic.Int64
-}
-
-func (t *livenessTable) getEntry(node model.NodeID) distanceEntry {
-	return t.distances.loadVector().getEntry(node)
-}
-
-func (t *livenessTable) isReachable(node model.NodeID) bool {
-	return t.getEntry(node) != unreachableEntry
-}
-
-func (t *livenessTable) restartDowntime(node model.NodeID) {
-	t.lossTicks[node].Store(t.tickCount.Load())
-}
-
-func (t *livenessTable) setDistances(updated distanceVector) {
-	for node := range t.distances.loadVector().getLength() {
-		if t.isReachable(node) && updated.getEntry(node) == unreachableEntry {
-			t.restartDowntime(node)
-		}
-	}
-	t.distances.storeVector(updated)
-}
-
-func (t *livenessTable) getDowntime(node model.NodeID) time.Duration {
-	if t.isReachable(node) {
-		return 0
-	}
-	lossTick := t.lossTicks[node].Load()
-	return time.Duration(t.tickCount.Load()-lossTick+1) * tickInterval
+func (s *sharedVector) isReachable(node model.NodeID) bool {
+	return s.loadVector().getEntry(node) != unreachableEntry
 }

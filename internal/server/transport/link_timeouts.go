@@ -51,7 +51,7 @@ func (l *link) hasPeerRestarted() bool {
 	if direct := l.transport.findConnection(l.peer); direct.isWorking() && direct.peerIncarnation != l.peerIncarnation {
 		return true
 	}
-	entry := l.transport.routes.liveness.getEntry(l.peer)
+	entry := l.transport.routes.distances.loadVector().getEntry(l.peer)
 	return entry != unreachableEntry && !entry.matchesIncarnation(l.peerIncarnation)
 }
 
@@ -61,7 +61,7 @@ func (l *link) advanceTimeouts() {
 	l.timeouts.transmissionTicks++
 	l.timeouts.retentionTicks++
 	retransmissionLimit, dropLimit := retransmissionTicks, dropTicks
-	if l.transport.routes.liveness.isReachable(l.peer) || l.dial.pendingHandshakes.Load() > 0 {
+	if l.transport.routes.distances.isReachable(l.peer) || l.dial.pendingHandshakes.Load() > 0 {
 		dropLimit = slowPeerDropTicks
 	}
 	if direct := l.direct.Load(); direct != nil && direct == l.path.connection {

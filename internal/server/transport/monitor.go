@@ -37,8 +37,8 @@ func (t *Transport) monitorLinks() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	dials := &dialer{transport: t}
-	for {
-		t.checkLinks(dials, t.routes.liveness.tickCount.Add(1))
+	for tick := int64(1); ; tick++ {
+		t.checkLinks(dials, tick)
 		select {
 		case <-t.lifetime.Done():
 			return
@@ -89,7 +89,7 @@ func (l *link) updateUsage(tick int64) {
 	if packetCount > 0 || direct == nil {
 		l.usage.unusedTicks = 0
 	}
-	if l.lane != wire.LaneMain || !direct.isWorking() || l.transport.routes.liveness.isReachable(l.peer) {
+	if l.lane != wire.LaneMain || !direct.isWorking() || l.transport.routes.distances.isReachable(l.peer) {
 		l.usage.unroutedTicks = 0
 	}
 }

@@ -22,7 +22,7 @@ type routeTable struct {
 	incarnation uint64
 	peers       *atomic.Pointer[peerList]
 	hashSeed    maphash.Seed
-	liveness    livenessTable
+	distances   sharedVector // this node's own
 	updates     wakeup.Signal
 
 	edgeMutex sync.Mutex                    // serializes the writers of edges
@@ -45,7 +45,7 @@ type advertisement struct {
 func newRouteTable(self model.NodeID, incarnation uint64, peers *atomic.Pointer[peerList]) *routeTable {
 	r := &routeTable{self: self, incarnation: incarnation, peers: peers, hashSeed: maphash.MakeSeed(), updates: wakeup.NewSignal()}
 	r.edges.Store(new([]*connection))
-	r.liveness.setDistances(distanceVector{}.lowerEntry(self, makeEntry(incarnation)))
+	r.distances.storeVector(distanceVector{}.lowerEntry(self, makeEntry(incarnation)))
 	return r
 }
 
@@ -113,7 +113,7 @@ func (r *routeTable) requestUpdate() { r.updates.Notify() }
 func (r *routeTable) advertiseChanges(lifetime context.Context) {
 	for lifetime.Err() == nil && r.updates.Wait(lifetime) == nil {
 		distances, peers, edges := r.computeDistances(), r.peers.Load(), *r.edges.Load()
-		r.liveness.setDistances(distances)
+		r.distances.storeVector(distances)
 		// A node that has lost most of its neighbors may depend on its other edges.
 		needsAllEdges := 2*r.countMissingNeighbors() > peers.neighborCount
 		delay := time.Duration(len(edges)) * advertisementInterval / 4 // bounds the rate of computeDistances

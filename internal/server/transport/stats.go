@@ -49,7 +49,7 @@ func (t *Transport) GetStats() Stats {
 	}
 	peers := t.peers.Load()
 	for node := range model.NodeID(len(peers.entries)) {
-		if peers.getAddress(node) != "" && !t.routes.liveness.isReachable(node) {
+		if peers.getAddress(node) != "" && !t.routes.distances.isReachable(node) {
 			stats.UnreachableNodes = append(stats.UnreachableNodes, node)
 		}
 	}
@@ -70,7 +70,7 @@ func (s *Stats) addLink(l *link, isListed bool) {
 	if isStalled && isListed {
 		s.StalledLinks++
 	}
-	if !isStalled && l.peerIncarnation != 0 && l.transport.routes.liveness.isReachable(l.peer) {
+	if !isStalled && l.peerIncarnation != 0 && l.transport.routes.distances.isReachable(l.peer) {
 		s.ConnectedLinks++
 		if !l.direct.Load().isWorking() && !l.transport.findConnection(l.peer).isWorking() {
 			s.RelayedLinks++

@@ -92,25 +92,13 @@ func New(listener net.Listener, options Options) *Transport {
 // SetPeers replaces the peer addresses. Working connections are kept.
 func (t *Transport) SetPeers(nodes []config.Node) {
 	updated := newPeerList(t.options.Cluster, t.options.Node, nodes)
-	if previous := t.peers.Swap(updated); previous != nil {
-		for _, node := range nodes {
-			if previous.getAddress(node.ID) == "" {
-				t.routes.liveness.restartDowntime(node.ID)
-			}
-		}
-	}
+	t.peers.Store(updated)
 	for _, index := range rand.Perm(len(nodes)) { // so that the nodes of a new cluster do not all dial the same one
 		if updated.isNeighbor(nodes[index].ID) {
 			t.getLink(nodes[index].ID, wire.LaneMain)
 		}
 	}
 	t.routes.requestUpdate()
-}
-
-// GetDowntime returns 0 if a path of working connections leads to node, and otherwise for how long none has.
-// That excludes pauses of this process, and the time before its start or before node was listed.
-func (t *Transport) GetDowntime(node model.NodeID) time.Duration {
-	return t.routes.liveness.getDowntime(node)
 }
 
 // Send queues a copy of frame, which must not be empty, until the next Flush. It never blocks.
