@@ -1,10 +1,6 @@
 package model
 
-import (
-	"encoding/binary"
-	"fmt"
-	"strings"
-)
+import "encoding/binary"
 
 // RowList is a sequence of rows, each a length-prefixed key and value. It moves many rows without an allocation
 // for each. The encoding is part of stored formats.
@@ -37,17 +33,6 @@ func (l RowList) cutField() (field []byte, rest RowList) {
 	return l[size:][:length:length], l[size:][length:]
 }
 
-// ListPrefixShards returns the shards that can have keys with prefix: one if it starts with a whole "{tag}", and otherwise all.
-func ListPrefixShards(prefix string, shardCount int) (shards []ShardID) {
-	if strings.HasPrefix(prefix, "{") && strings.Contains(prefix, "}") {
-		return []ShardID{FindShard(prefix, shardCount)}
-	}
-	for shard := range ShardID(shardCount) {
-		shards = append(shards, shard)
-	}
-	return shards
-}
-
 // CountRows returns the number of rows that ListRows yields.
 func (l RowList) CountRows() (rowCount int) {
 	for range l.ListRows {
@@ -66,15 +51,4 @@ func (l RowList) IsComplete() bool {
 		}
 	}
 	return true
-}
-
-// CheckRow returns an error if key or value is outside the limits on client input.
-func CheckRow(key, value []byte) error {
-	if len(key) == 0 || len(key) > MaxKeyBytes {
-		return fmt.Errorf("key has %d bytes; it must have 1 to %d", len(key), MaxKeyBytes)
-	}
-	if len(value) > MaxValueBytes {
-		return fmt.Errorf("the value of key %.64q has %d bytes; the limit is %d", string(key), len(value), MaxValueBytes)
-	}
-	return nil
 }

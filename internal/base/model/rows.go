@@ -1,9 +1,7 @@
 package model
 
 import (
-	"strings"
-
-	"github.com/cespare/xxhash/v2"
+	"fmt"
 
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -53,27 +51,13 @@ func (w *Write) Code(c *codec.Codec) {
 	w.Value.Code(c)
 }
 
-// FindShard returns the shard of key. If key starts with "{tag}", only the tag
-// counts: a decimal tag n selects shard n mod shardCount, and any other tag is hashed.
-func FindShard(key string, shardCount int) ShardID {
-	if strings.HasPrefix(key, "{") {
-		if tag, _, closed := strings.Cut(key[1:], "}"); closed {
-			if shard, isDecimal := reduceDecimal(tag, shardCount); isDecimal {
-				return shard
-			}
-			key = tag
-		}
+// CheckRow returns an error if key or value is outside the limits on client input.
+func CheckRow(key, value []byte) error {
+	if len(key) == 0 || len(key) > MaxKeyBytes {
+		return fmt.Errorf("key has %d bytes; it must have 1 to %d", len(key), MaxKeyBytes)
 	}
-	return ShardID(xxhash.Sum64String(key) % uint64(shardCount))
-}
-
-// reduceDecimal returns digits mod modulus for a decimal number of any length.
-func reduceDecimal(digits string, modulus int) (remainder ShardID, isDecimal bool) {
-	for _, digit := range []byte(digits) {
-		if digit < '0' || digit > '9' {
-			return 0, false
-		}
-		remainder = (remainder*10 + ShardID(digit-'0')) % ShardID(modulus)
+	if len(value) > MaxValueBytes {
+		return fmt.Errorf("the value of key %.64q has %d bytes; the limit is %d", string(key), len(value), MaxValueBytes)
 	}
-	return remainder, digits != ""
+	return nil
 }

@@ -5,8 +5,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/storage"
-	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 const (
@@ -114,35 +112,4 @@ func (l *LockLister) addLock(wait *lockRequest) (index int) {
 
 func makeLockEntry(request *lockRequest) LockEntry {
 	return LockEntry{Txn: request.Txn.ID, Mode: request.Mode, Since: request.Since}
-}
-
-// ScanCertificates passes done the newest limit certificates that shard decided in [start, end), newest
-// first. It reports whether the shard has a replica here; if it has none, done is not called.
-func (s *Set) ScanCertificates(shard model.ShardID, start, end model.Timestamp, limit int, done func([]storage.Record, error)) bool {
-	return s.scanRecords(shard, certificatePrefix, start, end, limit, done)
-}
-
-// ScanEvidence is ScanCertificates for the eventlog.Evidence of those certificates.
-func (s *Set) ScanEvidence(shard model.ShardID, start, end model.Timestamp, limit int, done func([]storage.Record, error)) bool {
-	return s.scanRecords(shard, evidencePrefix, start, end, limit, done)
-}
-
-func (s *Set) scanRecords(
-	shard model.ShardID, prefix byte, start, end model.Timestamp, limit int, done func([]storage.Record, error),
-) bool {
-	r := s.replicas[shard]
-	if r != nil {
-		r.rows.ScanRecords(makeRecordKey(prefix, uint64(start)), makeRecordKey(prefix, uint64(end)), limit, true, done)
-	}
-	return r != nil
-}
-
-// RecordCancel logs an operator's request to cancel txn, and calls done once the record is durable.
-func (s *Set) RecordCancel(txn model.TxnID, done func()) {
-	record := &eventlog.Record{
-		Type: eventlog.Cancel, Txn: txn, Timestamp: s.options.Context.NextTimestamp(),
-		WallTime: s.options.Context.WallTime(), Monotonic: s.options.Context.Now(),
-	}
-	s.options.Events.Append(record)
-	s.options.Events.Sync(record.Timestamp, done)
 }

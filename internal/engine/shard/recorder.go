@@ -100,3 +100,13 @@ func (t *table) recordContent(isNewSegment bool) model.Timestamp {
 	}
 	return events.lastRecord.Timestamp
 }
+
+// RecordCancel logs an operator's request to cancel txn, and calls done once the record is durable.
+func (s *Set) RecordCancel(txn model.TxnID, done func()) {
+	record := &eventlog.Record{
+		Type: eventlog.Cancel, Txn: txn, Timestamp: s.options.Context.NextTimestamp(),
+		WallTime: s.options.Context.WallTime(), Monotonic: s.options.Context.Now(),
+	}
+	s.options.Events.Append(record)
+	s.options.Events.Sync(record.Timestamp, done)
+}

@@ -94,3 +94,24 @@ func (r *replica) storeCertificate(victim model.TxnID, encoded []byte) error {
 func (r *replica) storeEvidence(body *stored.Body) {
 	r.rows.PutRecord(makeRecordKey(evidencePrefix, body.Number), body.Data)
 }
+
+// ScanCertificates passes done the newest limit certificates that shard decided in [start, end), newest
+// first. It reports whether the shard has a replica here; if it has none, done is not called.
+func (s *Set) ScanCertificates(shard model.ShardID, start, end model.Timestamp, limit int, done func([]storage.Record, error)) bool {
+	return s.scanRecords(shard, certificatePrefix, start, end, limit, done)
+}
+
+// ScanEvidence is ScanCertificates for the eventlog.Evidence of those certificates.
+func (s *Set) ScanEvidence(shard model.ShardID, start, end model.Timestamp, limit int, done func([]storage.Record, error)) bool {
+	return s.scanRecords(shard, evidencePrefix, start, end, limit, done)
+}
+
+func (s *Set) scanRecords(
+	shard model.ShardID, prefix byte, start, end model.Timestamp, limit int, done func([]storage.Record, error),
+) bool {
+	r := s.replicas[shard]
+	if r != nil {
+		r.rows.ScanRecords(makeRecordKey(prefix, uint64(start)), makeRecordKey(prefix, uint64(end)), limit, true, done)
+	}
+	return r != nil
+}
