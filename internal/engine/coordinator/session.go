@@ -9,6 +9,7 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 )
 
 // resumeLimitFactor lets resumed transactions, which already hold locks, exceed Limits.MaxOpenTransactions.
@@ -45,7 +46,7 @@ func (s *Session) HandleCall(call *pb.Call) {
 	if s.isClosed {
 		return
 	}
-	c, txn := s.coordinator, s.txns.Get(call.GetHandle())
+	c, txn := s.coordinator, prefetch.LoadObject(s.txns.Get(call.GetHandle()))
 	switch {
 	case txn != nil && txn.victimLookup.hasStarted():
 		c.txns.victimLookups.finishLookup(txn)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -81,7 +82,7 @@ func (t *txnTable) listTxnsOn(shardMask uint64) iter.Seq[*transaction] {
 }
 
 func (t *txnTable) find(id model.TxnID) *transaction {
-	if txn := t.bySequence.Get(id.Sequence); txn != nil && id.Coordinator == t.coordinatorID {
+	if txn := prefetch.LoadObject(t.bySequence.Get(id.Sequence)); txn != nil && id.Coordinator == t.coordinatorID {
 		return txn
 	}
 	return t.resumed[id]

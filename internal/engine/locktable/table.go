@@ -13,6 +13,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 )
 
@@ -142,7 +143,9 @@ func (t *Table[T]) Restore(txn *Txn[T], key string, mode model.Mode, number uint
 // viewKey converts key without a copy, for a callee that does not retain it.
 func viewKey(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
-func (t *Table[T]) findLock(key []byte) *lock[T] { return t.locks.Get(viewKey(key)) }
+func (t *Table[T]) findLock(key []byte) *lock[T] {
+	return prefetch.LoadObject(t.locks.Get(viewKey(key)))
+}
 
 // addLock adds a lock without holders. It does not retain key.
 func (t *Table[T]) addLock(key string) *lock[T] {
@@ -166,7 +169,7 @@ func (l *lock[T]) grantFirst(txn *Txn[T], mode model.Mode, number uint32) *Reque
 func (t *Table[T]) Release(txn *Txn[T]) {
 	assert(txn.Wait == nil, "Release: txn still waits")
 	for _, grant := range txn.Grants {
-		l := grant.lock
+		l := prefetch.LoadObject(grant.lock)
 		assert(l.holders[grant.holderIndex] == grant, "Release: grant is not at its holderIndex")
 		lastIndex := len(l.holders) - 1
 		last := l.holders[lastIndex]

@@ -9,9 +9,10 @@ import (
 
 // environment is the node-level state that all replicas of a Host read.
 type environment struct {
-	context *loop.Context
-	cluster *config.Cluster
-	self    model.NodeID
+	workingSets workingSets
+	context     *loop.Context
+	cluster     *config.Cluster
+	self        model.NodeID
 
 	// tickCount counts heartbeat intervals. Timeouts are measured in ticks, which
 	// are skipped during a pause, so a paused node suspects no peer on waking.

@@ -14,6 +14,7 @@ type group struct {
 
 func (g group) Propose(data []byte) {
 	if leader := g.driver.leadership; leader != nil {
+		g.driver.env.workingSets.prefetchReplica(g.driver.log.state.shard)
 		leader.proposals.add(data)
 	}
 }

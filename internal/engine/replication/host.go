@@ -53,7 +53,7 @@ func NewHost(options Options) (*Host, error) {
 	}
 	h := &Host{options: options, slots: make([]*slot, options.Cluster.ShardCount)}
 	h.env = environment{
-		context: context, cluster: options.Cluster, self: context.Node,
+		context: context, cluster: options.Cluster, self: context.Node, workingSets: make(workingSets, options.Cluster.ShardCount),
 		electionTicks: int((timers.Election + timers.Heartbeat - 1) / timers.Heartbeat),
 	}
 	h.env.syncs.initialize(context, options.Log, int(timers.DiskStall/timers.Heartbeat))
@@ -79,6 +79,7 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	}
 	switch envelope.Kind {
 	case kindRaft:
+		h.env.workingSets.prefetchReplica(model.ShardID(envelope.Route))
 		return h.deliverRaftMessage(target, from, envelope.Payload)
 	case kindQuery:
 		return decodeAndHandle(from, envelope.Payload, target.handleQuery)

@@ -153,6 +153,7 @@ func (r *replica) finishInstall(received *checkpoint) {
 func (r *replica) close() {
 	assertInvariant(r.phase != replicaClosed, "a replica is closed once")
 	r.phase = replicaClosed
+	r.env.workingSets[r.log.state.shard] = nil
 	r.driver.stop()
 	r.receiver.abort()
 	r.peers.isClosed = true
@@ -172,6 +173,7 @@ func (r *replica) runTick() {
 	r.receiver.runTick()
 	r.recovery.runTick()
 	r.applier.logDamageChange()
+	r.updateWorkingSet()
 	if r.phase != replicaRunning {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -14,6 +15,7 @@ type acknowledgment struct {
 	sender          *raftDriver
 	to, term, index uint64
 	messageType     raftpb.MessageType
+	workingSet      []prefetch.Region // of sender
 }
 
 // syncQueue shares each Log.Sync among all groups of a Host, and detects a stalled disk.
@@ -53,7 +55,7 @@ func (q *syncQueue) isStalled() bool { return q.waitingTicks > q.stallTicks || q
 
 // sendAfterSync holds message back until all that has been appended so far is durable.
 func (q *syncQueue) sendAfterSync(sender *raftDriver, message *raftpb.Message) {
-	q.batch = append(q.batch, acknowledgment{sender, message.To, message.Term, message.Index, message.Type})
+	q.batch = append(q.batch, acknowledgment{sender, message.To, message.Term, message.Index, message.Type, sender.env.workingSets[sender.log.state.shard]})
 	q.isRequested = true
 }
 
@@ -78,6 +80,7 @@ func (q *syncQueue) completeBatch() {
 	q.completedCount++
 	q.waitingTicks = 0
 	for _, held := range batch {
+		prefetch.LoadRegions(held.workingSet)
 		held.sender.routeResponse(&raftpb.Message{Type: held.messageType, To: held.to, Term: held.term, Index: held.index})
 	}
 	if len(q.free) < maxFreeBatches {

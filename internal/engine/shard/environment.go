@@ -6,6 +6,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
@@ -47,6 +48,7 @@ type buffers struct {
 // decodeBody decodes a replicated command body. The body is checksummed and was
 // written by this code, so failure means that the replica cannot continue correctly.
 func (b *buffers) decodeBody(body []byte) *stored.Body {
+	prefetch.LoadSlice(body)
 	if err := b.codec.Decode(body, &b.decodedBody); err != nil {
 		panic(fmt.Errorf("replicated command body: %w", err))
 	}

@@ -77,6 +77,7 @@ func (r *replica) proposeCommand(kind stored.Kind, body *stored.Body) {
 
 func (r *replica) openTable(openIndex uint64, image *stored.TableImage) {
 	r.table = newTable(r, openIndex, image.Epoch)
+	r.set.workingSets[r.id] = r.table.listWorkingSet()
 	r.table.restoreImage(image)
 	for _, txn := range collectSortedIDs(r.state.decisions.Keys) {
 		r.table.primary.announceDecision(txn)
@@ -88,7 +89,7 @@ func (r *replica) openTable(openIndex uint64, image *stored.TableImage) {
 // detachTable stops the table from receiving messages and applied commands.
 func (r *replica) detachTable() {
 	r.table.env.isCurrent = false
-	r.table = nil
+	r.table, r.set.workingSets[r.id] = nil, nil
 }
 
 // handleOpenApplied opens the table of a leader, which has now applied all entries of earlier terms. A handover

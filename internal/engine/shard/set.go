@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/routing"
@@ -29,6 +30,8 @@ type Set struct {
 	options  Options
 	replicas []*replica // indexed by shard; nil if not hosted here
 	dirty    []*replica
+	// workingSets is indexed by shard, and is empty for one without a table.
+	workingSets [][]prefetch.Region
 	// nextWitnessCheck is the earliest time at which an intent makes the tables check their lists of witnesses.
 	nextWitnessCheck time.Duration
 
@@ -43,6 +46,7 @@ type Set struct {
 func NewSet(options Options) *Set {
 	return &Set{
 		options: options, replicas: make([]*replica, options.Cluster.ShardCount),
+		workingSets:   make([][]prefetch.Region, options.Cluster.ShardCount),
 		largeReleases: releaseQueue{context: options.Context}, pacer: readPacer{context: options.Context},
 	}
 }
@@ -66,6 +70,7 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	if int(shard) >= len(s.replicas) {
 		return fmt.Errorf("message for shard %d of %d", shard, len(s.replicas))
 	}
+	prefetch.LoadRegions(s.workingSets[shard])
 	r := s.replicas[shard]
 	switch {
 	case envelope.Kind == wire.KindLeaderQuery:

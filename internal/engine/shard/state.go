@@ -10,6 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -54,6 +55,10 @@ func newReplicatedState() replicatedState {
 
 // Apply implements replication.StateMachine.
 func (r *replica) Apply(index uint64, data []byte) {
+	prefetch.LoadSlice(data)
+	prefetch.LoadObject(r)
+	prefetch.LoadObject(r.state.prepared)
+	prefetch.LoadRegions(r.set.workingSets[r.id])
 	r.appliedIndex = index
 	// A table opens after its stored.Open command, so every later entry is one of its own proposals.
 	author := r.table

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 )
 
 const (
@@ -48,6 +49,7 @@ func (b *inputBatch) takeInput() (next input, frame []byte) {
 	b.nextInput++
 	if next.callback == nil {
 		frame, b.nextFrame = b.frames[b.nextFrame:next.frameEnd], next.frameEnd
+		prefetch.LoadSlice(frame)
 	}
 	return next, frame
 }

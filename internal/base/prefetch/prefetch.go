@@ -1,0 +1,47 @@
+// Package prefetch asks the processor to load memory before it is used. It changes no result.
+//
+// An event loop visits each of its shards every few milliseconds, so their state is seldom cached. Code that
+// follows pointers waits for one miss at a time, while prefetched misses overlap. See journal/cpu-per-commit.md.
+package prefetch
+
+import "unsafe"
+
+// maxSliceBytes bounds LoadSlice. The processor continues a longer sequential read by itself.
+const maxSliceBytes = 1 << 10
+
+// Region is a range of memory. It keeps that memory from being collected.
+type Region struct {
+	start     unsafe.Pointer
+	sizeBytes uintptr
+}
+
+// MakeRegion returns the memory of *object.
+func MakeRegion[T any](object *T) Region {
+	return Region{unsafe.Pointer(object), unsafe.Sizeof(*object)}
+}
+
+// MakeRawRegion is MakeRegion for an object whose type cannot be named.
+func MakeRawRegion(start unsafe.Pointer, sizeBytes uintptr) Region { return Region{start, sizeBytes} }
+
+// LoadRegions prefetches regions.
+func LoadRegions(regions []Region) {
+	LoadSlice(regions)
+	for _, region := range regions {
+		loadLines(region.start, region.sizeBytes)
+	}
+}
+
+// LoadObject prefetches *object, unless object is nil, and returns object.
+func LoadObject[T any](object *T) *T {
+	if object != nil {
+		loadLines(unsafe.Pointer(object), unsafe.Sizeof(*object))
+	}
+	return object
+}
+
+// LoadSlice prefetches the leading elements.
+func LoadSlice[T any](elements []T) {
+	if len(elements) > 0 {
+		loadLines(unsafe.Pointer(&elements[0]), min(uintptr(len(elements))*unsafe.Sizeof(elements[0]), maxSliceBytes))
+	}
+}
