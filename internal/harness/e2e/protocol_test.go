@@ -82,12 +82,13 @@ func testInvalidCalls(t *testing.T, f *fixture) {
 }
 
 func testInvalidMessages(t *testing.T, f *fixture) {
-	for expectedCode, message := range map[codes.Code]rpcbatch.Message{
-		codes.InvalidArgument:   {0x0a, 0x7f},
-		codes.ResourceExhausted: make([]byte, model.MaxMessageBytes+1),
+	for message, expectedCode := range map[string]codes.Code{
+		"\x0a\x7f":     codes.InvalidArgument, // a truncated request
+		"\x0a\x01\x08": codes.InvalidArgument, // a truncated call
+		strings.Repeat("\x00", model.MaxMessageBytes+1): codes.ResourceExhausted,
 	} {
 		session := f.openSession(t)
-		require.NoError(t, session.SendMsg(&message))
+		require.NoError(t, session.SendMsg(new(rpcbatch.Message(message))))
 		_, err := session.Recv()
 		require.Equal(t, expectedCode, status.Code(err), err)
 	}

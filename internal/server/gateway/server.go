@@ -1,5 +1,5 @@
 // Package gateway is the gRPC server of a node. It binds each session stream to
-// one event loop, and keeps decoding and socket I/O off that loop.
+// one event loop, and keeps socket I/O off that loop.
 package gateway
 
 import (

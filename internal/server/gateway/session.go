@@ -4,33 +4,17 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 )
 
-const (
-	// maxPostedBytes bounds the calls that are decoded but not yet handled by the loop.
-	// A larger call is posted alone.
-	maxPostedBytes = 1 << 20
-	// callOverheadBytes is the approximate size of a decoded call without its data.
-	callOverheadBytes = 256
-	// maxBatchCalls is the largest number of calls in one Post, which the loop cannot interrupt.
-	maxBatchCalls = 64
-	// typicalCallBytes sizes the first allocation of a batch.
-	typicalCallBytes = 32
-)
-
 // session connects one stream to the coordinator of one loop. A receiver goroutine
-// decodes and posts calls, the loop encodes replies, and a sender goroutine writes them.
+// posts calls, the loop decodes them and encodes replies, and a sender goroutine writes them.
 type session struct {
 	stream      grpc.ServerStream
 	options     *Options
@@ -109,83 +93,7 @@ func (s *session) scheduleResume() {
 	}
 }
 
-func (s *session) receiveRequests() error {
-	var request rpcbatch.Message
-	for {
-		if err := s.stream.RecvMsg(&request); err != nil {
-			return err
-		}
-		if err := s.postRequest(request); err != nil {
-			// If the session has ended, this status is discarded.
-			return status.Errorf(codes.InvalidArgument, "malformed SessionRequest: %v", err)
-		}
-	}
-}
-
-// postRequest decodes request and posts it to the loop in batches.
-func (s *session) postRequest(request rpcbatch.Message) error {
-	calls := make([]*pb.Call, 0, min(len(request)/typicalCallBytes+1, maxBatchCalls))
-	byteCount := 0
-	_, err := request.VisitElements(func(element []byte) error {
-		if len(calls) == maxBatchCalls {
-			if err := s.postCalls(calls, byteCount, len(request)); err != nil {
-				return err
-			}
-			calls, byteCount = nil, 0
-		}
-		call := pb.CallFromVTPool()
-		if err := call.UnmarshalVTUnsafe(element); err != nil {
-			return err
-		}
-		call.Label = strings.Clone(call.Label) // The transaction keeps it, and must not retain the request.
-		calls = append(calls, call)
-		byteCount += len(element)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return s.postCalls(calls, byteCount, len(request))
-}
-
-// postCalls blocks while the loop or the client is behind, which lets HTTP/2 flow
-// control slow the client down.
-func (s *session) postCalls(calls []*pb.Call, byteCount, requestBytes int) error {
-	if err := s.outbox.waitForSpace(s.ctx, requestBytes); err != nil {
-		return err
-	}
-	weight := int64(min(byteCount+(len(calls)+1)*callOverheadBytes, maxPostedBytes))
-	if err := s.postedBytes.Acquire(s.ctx, weight); err != nil {
-		return err
-	}
-	s.loop.Post(func() {
-		s.handleCalls(calls)
-		s.postedBytes.Release(weight)
-	})
-	return nil
-}
-
-// handleCalls and the methods below run on the loop.
-func (s *session) handleCalls(calls []*pb.Call) {
-	if s.transactions == nil {
-		return
-	}
-	if len(calls) == 0 {
-		s.answerPing()
-	}
-	s.refusedCount = 0
-	for _, call := range calls {
-		if call.Operation != pb.Operation_OPERATION_CANCEL && call.Operation != pb.Operation_OPERATION_RESUME {
-			s.pendingCount++
-		}
-		s.transactions.HandleCall(call)
-		call.ReturnToVTPool()
-	}
-	if s.refusedCount > 0 {
-		s.loop.ReportRefusedShare(float64(s.refusedCount) / float64(len(calls)))
-	}
-}
-
+// answerPing and the methods below run on the loop.
 func (s *session) answerPing() {
 	placement := &pb.Placement{
 		LoopCount: uint32(len(s.options.Loops)), ShardCount: uint32(s.options.ShardCount), ClusterId: s.options.ClusterID,
@@ -236,6 +144,8 @@ func (s *session) closeInput() {
 }
 
 func (s *session) closeTransactions() {
-	s.transactions.Close()
-	s.transactions = nil
+	if s.transactions != nil {
+		s.transactions.Close()
+		s.transactions = nil
+	}
 }

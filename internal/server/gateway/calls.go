@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
+	"github.com/edgechase/edgechase/internal/base/rpcbatch"
+)
+
+const (
+	// maxPostedBytes bounds the calls that are posted but not yet handled by the loop.
+	// A larger call is posted alone.
+	maxPostedBytes = 1 << 20
+	// callOverheadBytes is the approximate size of a decoded call without its data.
+	callOverheadBytes = 256
+	// maxBatchCalls is the largest number of calls in one Post, which the loop cannot interrupt.
+	maxBatchCalls = 64
+	// typicalCallBytes sizes the first allocation of a batch.
+	typicalCallBytes = 32
+	// maxLoopDecodedBytes is the largest call that the loop decodes. For a small one, that is faster than
+	// to read the objects that another core has built. A large one would delay the loop.
+	maxLoopDecodedBytes = 1 << 10
+)
+
+// postedCall is a call on its way to the loop.
+type postedCall struct {
+	encoded []byte
+	decoded *pb.Call // nil until decodeCall
+}
+
+// decodeCall does nothing after its first success.
+func (c *postedCall) decodeCall() error {
+	if c.decoded != nil {
+		return nil
+	}
+	call := pb.CallFromVTPool()
+	if err := call.UnmarshalVTUnsafe(c.encoded); err != nil {
+		return err
+	}
+	call.Label = strings.Clone(call.Label) // The transaction keeps it, and must not retain the request.
+	c.decoded = call
+	return nil
+}
+
+func makeMalformedError(cause error) error {
+	return status.Errorf(codes.InvalidArgument, "malformed SessionRequest: %v", cause)
+}
+
+func (s *session) receiveRequests() error {
+	var request rpcbatch.Message
+	for {
+		if err := s.stream.RecvMsg(&request); err != nil {
+			return err
+		}
+		if err := s.postRequest(request); err != nil {
+			// If the session has ended, this status is discarded.
+			return makeMalformedError(err)
+		}
+	}
+}
+
+// postRequest posts the calls of request to the loop in batches.
+func (s *session) postRequest(request rpcbatch.Message) error {
+	calls := make([]postedCall, 0, min(len(request)/typicalCallBytes+1, maxBatchCalls))
+	byteCount := 0
+	_, err := request.VisitElements(func(element []byte) error {
+		if len(calls) == maxBatchCalls {
+			if err := s.postCalls(calls, byteCount, len(request)); err != nil {
+				return err
+			}
+			calls, byteCount = nil, 0
+		}
+		call := postedCall{encoded: element}
+		if len(element) > maxLoopDecodedBytes {
+			if err := call.decodeCall(); err != nil {
+				return err
+			}
+		}
+		calls = append(calls, call)
+		byteCount += len(element)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.postCalls(calls, byteCount, len(request))
+}
+
+// postCalls blocks while the loop or the client is behind, which lets HTTP/2 flow
+// control slow the client down.
+func (s *session) postCalls(calls []postedCall, byteCount, requestBytes int) error {
+	if err := s.outbox.waitForSpace(s.ctx, requestBytes); err != nil {
+		return err
+	}
+	weight := int64(min(byteCount+(len(calls)+1)*callOverheadBytes, maxPostedBytes))
+	if err := s.postedBytes.Acquire(s.ctx, weight); err != nil {
+		return err
+	}
+	s.loop.Post(func() {
+		s.handleCalls(calls)
+		s.postedBytes.Release(weight)
+	})
+	return nil
+}
+
+// handleCalls runs on the loop.
+func (s *session) handleCalls(calls []postedCall) {
+	if s.transactions == nil {
+		return
+	}
+	if len(calls) == 0 {
+		s.answerPing()
+	}
+	s.refusedCount = 0
+	for _, posted := range calls {
+		prefetch.LoadSlice(posted.encoded)
+	}
+	for _, posted := range calls {
+		if err := posted.decodeCall(); err != nil {
+			s.end(makeMalformedError(err))
+			s.closeTransactions() // A later call, such as a commit, may depend on this one.
+			return
+		}
+		call := posted.decoded
+		if call.Operation != pb.Operation_OPERATION_CANCEL && call.Operation != pb.Operation_OPERATION_RESUME {
+			s.pendingCount++
+		}
+		s.transactions.HandleCall(call)
+		call.ReturnToVTPool()
+	}
+	if s.refusedCount > 0 {
+		s.loop.ReportRefusedShare(float64(s.refusedCount) / float64(len(calls)))
+	}
+}
