@@ -5,6 +5,8 @@
 // prevented. Each event loop has one gate per table, which sees only that loop's transactions. A gate is open until its
 // census shows a sign of thrashing that long queues and chains lack. It then limits the number of admitted transactions.
 //
+// It also charges overload to the tables that cause it: see Shedder.
+//
 // journal/contention-control.md has the measurements behind the constants.
 package admission
 
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 )
 
 // Clock is the event loop's time.
@@ -36,29 +39,60 @@ func (s *Stats) Add(other Stats) {
 
 // Controller has the gates of one event loop.
 type Controller struct {
-	clock  Clock
-	tables tableIndex
-	gates  [sharedGateIndex + 1]*gate
-	stats  Stats
+	clock   Clock
+	shedder *Shedder
+	gates   [sharedGateIndex + 1]*gate
+	stats   Stats
 }
 
 // NewController returns a Controller whose gates are all open.
-func NewController(clock Clock) *Controller { return &Controller{clock: clock} }
+func NewController(clock Clock, getLoad func() loop.Load) *Controller {
+	return &Controller{clock: clock, shedder: NewShedder(clock, getLoad)}
+}
 
 // GetStats returns the current counters and gauges.
 func (c *Controller) GetStats() Stats { return c.stats }
 
-// TryAdmit reports whether the transaction with the unused ticket may request firstKey now.
-// Otherwise the caller must call Delay or Admit on ticket.
-func (c *Controller) TryAdmit(ticket *Ticket, firstKey []byte) bool {
-	index := c.tables.chooseGate(firstKey, c.clock.Now())
-	if c.gates[index] == nil {
-		c.gates[index] = &gate{clock: c.clock, stats: &c.stats}
+// Decision is the result of RequestAdmission.
+type Decision uint8
+
+const (
+	// Admitted lets the transaction request its first lock.
+	Admitted Decision = iota
+	// MustWait requires a call of Delay or Admit on the ticket.
+	MustWait
+	// Refused means that the transaction must end as OVERLOADED.
+	Refused
+)
+
+// RequestAdmission decides whether the transaction with the unused ticket may request firstKey now. The loop can open freeTxnCount more
+// transactions. A gate delays no more than that, or its backlog would reach the loop's limit, which refuses all tables.
+func (c *Controller) RequestAdmission(ticket *Ticket, firstKey []byte, freeTxnCount int) Decision {
+	index, isRefused := c.shedder.recordArrival(firstKey)
+	if isRefused {
+		return Refused
 	}
-	ticket.gate = c.gates[index]
-	if len(ticket.gate.delayed) > 0 || !ticket.gate.hasCapacity() {
-		return false
+	ticket.gate = c.getGate(index)
+	switch delayedCount := len(ticket.gate.delayed); {
+	case delayedCount == 0 && ticket.gate.hasCapacity():
+		ticket.Admit()
+		return Admitted
+	case delayedCount > freeTxnCount || ticket.gate.pacer.isExhausted(c.clock.Now()):
+		return Refused
+	default:
+		return MustWait
 	}
+}
+
+// AdmitHolder counts a resumed transaction, which already holds firstKey.
+func (c *Controller) AdmitHolder(ticket *Ticket, firstKey []byte) {
+	ticket.gate = c.getGate(c.shedder.tables.chooseGate(firstKey, c.clock.Now()))
 	ticket.Admit()
-	return true
+}
+
+func (c *Controller) getGate(index uint64) *gate {
+	if c.gates[index] == nil {
+		c.gates[index] = &gate{clock: c.clock, stats: &c.stats, pacer: surgePacer{demand: &c.shedder.demands[index], getLoad: c.shedder.getLoad}}
+	}
+	return c.gates[index]
 }

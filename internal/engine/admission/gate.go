@@ -42,6 +42,7 @@ type gate struct {
 	// limit is 0 while the gate is open. Only slowStart then delays transactions.
 	limit         float64
 	slowStart     slowStart
+	pacer         surgePacer
 	delayed       delayQueue
 	lastAdmission time.Duration
 
@@ -129,7 +130,7 @@ func (g *gate) runTick() {
 	if g.isLimiting() {
 		g.adjustLimit(computeCongestion(g.meanBlockerCount, g.meanRunnerCount))
 		g.openIfIdle()
-	} else if len(g.delayed) > 0 {
+	} else if len(g.delayed) > 0 && !g.pacer.tryPause(g.clock.Now()) {
 		g.slowStart.raiseLimit(g.clock.Now(), g.getRoundTime())
 	}
 	g.admitDelayed()

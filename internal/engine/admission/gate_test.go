@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 type fixture struct {
 	*Controller
 	context *loop.Context
+	load    loop.Load
 	// admittedAges lists the delayed transactions in the order of their admission.
 	admittedAges []uint64
 }
@@ -19,7 +21,9 @@ type fixture struct {
 func newFixture() *fixture {
 	context := new(loop.Context)
 	context.SetTime(time.Second, 1)
-	return &fixture{Controller: NewController(context), context: context}
+	f := &fixture{context: context}
+	f.Controller = NewController(context, func() loop.Load { return f.load })
+	return f
 }
 
 // newWarmFixture returns a fixture whose table "slot" is past its slow start.
@@ -46,7 +50,7 @@ func (f *fixture) startTxns(count int, script func(*Ticket)) (tickets []*Ticket)
 	for index := range count {
 		ticket, age := new(Ticket), uint64(count-index)
 		tickets = append(tickets, ticket)
-		if f.TryAdmit(ticket, []byte("slot/1")) {
+		if f.RequestAdmission(ticket, []byte("slot/1"), math.MaxInt) == Admitted {
 			script(ticket)
 			continue
 		}
@@ -105,7 +109,7 @@ func TestFillingTableAdmitsOnlyTheOldestAtTheMinimumRate(t *testing.T) {
 	f.runFor(time.Second)
 	require.Equal(t, []uint64{1, 2, 3}, f.admittedAges)
 	require.Greater(t, f.GetStats().DelayedTransactions, uint64(950))
-	require.True(t, f.TryAdmit(new(Ticket), []byte("account/1")), "another table")
+	require.Equal(t, Admitted, f.RequestAdmission(new(Ticket), []byte("account/1"), math.MaxInt), "another table")
 }
 
 func TestGateOpensOnceTheTableHasDrained(t *testing.T) {

@@ -30,7 +30,7 @@ type Ticket struct {
 	hasWaited bool
 }
 
-// Admit lets the transaction pass a gate that TryAdmit found closed.
+// Admit lets the transaction pass a gate that RequestAdmission found closed.
 func (t *Ticket) Admit() {
 	if t.IsDelayed() {
 		t.gate.removeDelay(t.delay)

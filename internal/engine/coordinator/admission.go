@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -12,9 +13,12 @@ import (
 // So does a call that a failure has interrupted, which would otherwise lose its queue position.
 func (d *lockDriver) admitFirstCall(txn *transaction) {
 	l := &txn.call
-	switch {
-	case d.gates.TryAdmit(&txn.ticket, l.getPendingKey()):
+	freeTxnCount := d.routes.cluster.Limits.MaxOpenTransactions/d.context.LoopCount - d.txns.getCount()
+	switch decision := d.gates.RequestAdmission(&txn.ticket, l.getPendingKey(), max(freeTxnCount, 0)); {
+	case decision == admission.Admitted:
 		d.startLocking(txn)
+	case decision == admission.Refused:
+		d.txns.fail(txn, ending{outcome: model.OutcomeOverloaded})
 	case l.noWait || l.queuedAt != 0:
 		txn.ticket.Admit()
 		d.startLocking(txn)

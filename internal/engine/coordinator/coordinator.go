@@ -31,10 +31,10 @@ const checkInterval = 250 * time.Millisecond
 
 // Options are the dependencies of a Coordinator.
 type Options struct {
-	Context      *loop.Context
-	Cluster      *config.Cluster
-	Router       *routing.Router
-	IsOverloaded func() bool
+	Context *loop.Context
+	Cluster *config.Cluster
+	Router  *routing.Router
+	GetLoad func() loop.Load
 }
 
 // Stats has the counters of a Coordinator.
@@ -87,7 +87,7 @@ func New(options Options) *Coordinator {
 		Options: options,
 		routes:  routes,
 		txns:    txns,
-		locks:   lockDriver{context: context, routes: routes, txns: txns, gates: admission.NewController(context)},
+		locks:   lockDriver{context: context, routes: routes, txns: txns, gates: admission.NewController(context, options.GetLoad)},
 		commits: commitDriver{routes: routes, txns: txns},
 		lookups: lookupDriver{
 			context: context, routes: routes,

@@ -55,9 +55,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	for _, shard := range txn.resumption.pendingShards {
 		d.txns.addShard(txn, shard)
 	}
-	if !d.claims.locks.gates.TryAdmit(&txn.ticket, firstKey) {
-		txn.ticket.Admit()
-	}
+	d.claims.locks.gates.AdmitHolder(&txn.ticket, firstKey)
 	if call.GetOperation() != pb.Operation_OPERATION_RESUME {
 		d.deferCall(txn, call)
 	}

@@ -139,7 +139,7 @@ func (s *Session) checkBegin(call *pb.Call) ending {
 		}
 	case call.GetOperation() == pb.Operation_OPERATION_RESUME:
 		return makeInvalid("operation is RESUME, but resume is not set")
-	case s.isAtTxnLimit(1) || c.IsOverloaded() || c.commits.window.isBacklogged():
+	case s.isAtTxnLimit(1) || c.commits.window.isBacklogged():
 		return ending{outcome: model.OutcomeOverloaded}
 	}
 	return ending{}

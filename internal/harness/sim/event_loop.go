@@ -54,7 +54,7 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	var err error
 	l.engine, err = engine.New(engine.Options{
 		Context: l.context, Cluster: n.cluster, Log: handle, Store: handle, Registry: n.registry, Events: l.sink,
-		IsOverloaded: func() bool { return n.isOverloaded },
+		GetLoad: func() loop.Load { return n.load },
 	})
 	if err != nil {
 		panic(err)

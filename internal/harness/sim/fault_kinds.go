@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 )
 
@@ -75,8 +76,8 @@ func (f *faultInjector) stepClock(target *node) ([]*node, func()) {
 }
 
 func (f *faultInjector) overloadNode(target *node) ([]*node, func()) {
-	target.isOverloaded = true
-	return []*node{target}, func() { target.isOverloaded = false }
+	target.load = loop.LoadSaturated
+	return []*node{target}, func() { target.load = loop.LoadNormal }
 }
 
 func (f *faultInjector) delayFrames(target *node) ([]*node, func()) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
@@ -21,8 +22,9 @@ type node struct {
 	// recoveredTimestamp is that of the last event record that has survived a crash.
 	recoveredTimestamp model.Timestamp
 
-	isPaused, isDiskStalled, isOverloaded bool
-	extraDiskLatency, extraSendLatency    time.Duration
+	isPaused, isDiskStalled            bool
+	load                               loop.Load
+	extraDiskLatency, extraSendLatency time.Duration
 }
 
 func newNode(w *world, id model.NodeID) *node {

@@ -88,8 +88,10 @@ func (g *Group) Stop() {
 func (g *Group) FindLoop(route wire.Route) int { return g.Loops[0].Context.FindLoop(route) }
 
 // IsOverloaded reports whether any loop, or the network, has a standing queue.
-func (g *Group) IsOverloaded() bool {
-	return g.overloadedLoops.Load() > 0 || g.network != nil && g.network.GetQueueDelay() > maxNetworkQueueDelay
+func (g *Group) IsOverloaded() bool { return g.overloadedLoops.Load() > 0 || g.isNetworkSaturated() }
+
+func (g *Group) isNetworkSaturated() bool {
+	return g.network != nil && g.network.GetQueueDelay() > maxNetworkQueueDelay
 }
 
 // HandleFrame queues a peer's frame. It blocks while a destination's inbox is full.

@@ -64,7 +64,7 @@ type Loop struct {
 	urgentWriteCount int           // in this iteration
 	timersHeldUntil  time.Duration // the end of the grace period by readQueueClock, or 0
 	overload         overloadDetector
-	isOverloaded     bool
+	load             loop.Load // from overload, without that of other loops
 }
 
 func newLoop(group *Group, index, loopCount, initialNodeCount int) *Loop {
@@ -261,17 +261,5 @@ func (l *Loop) sendFrame(node model.NodeID, lane wire.Lane, frame []byte) {
 		l.group.network.Send(node, lane, frame)
 	} else {
 		l.group.routeFrame(node, frame, l)
-	}
-}
-
-func (l *Loop) recordDelay(now, delay time.Duration) {
-	wasOverloaded := l.isOverloaded
-	l.isOverloaded = l.overload.recordIteration(now, delay)
-	switch {
-	case l.isOverloaded && !wasOverloaded:
-		l.group.overloadedLoops.Add(1)
-		l.group.logger.Warn("event loop is overloaded", "loop", l.Context.LoopIndex, "delay", delay)
-	case wasOverloaded && !l.isOverloaded:
-		l.group.overloadedLoops.Add(-1)
 	}
 }

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/engine/loop"
 )
 
-// recordDelays returns the detector's results for iterations that end interval apart.
+// recordDelays returns whether the load is at least excessive after each iteration. They end interval apart.
 func recordDelays(detector *overloadDetector, interval time.Duration, delays ...time.Duration) (results []bool) {
 	for _, delay := range delays {
-		results = append(results, detector.recordIteration(detector.lastIteration+interval, delay))
+		results = append(results, detector.recordIteration(detector.lastIteration+interval, delay) >= loop.LoadExcessive)
 	}
 	return results
 }
@@ -41,6 +43,24 @@ func TestStandingQueueIsOverloadUntilItDrains(t *testing.T) {
 	// On a saturated machine the inbox is intermittently empty, because its producers wait for a core.
 	mostlyHigh := []time.Duration{2 * onsetDelay, 2 * onsetDelay, 2 * onsetDelay, 0}
 	require.Contains(t, recordDelays(&detector, maxInputTime, slices.Repeat(mostlyHigh, 100)...), true)
-	require.Equal(t, []bool{true, false}, recordDelays(&detector, maxInputTime, onsetDelay, episodeDelay))
+	require.Equal(t, []bool{true, false}, recordDelays(&detector, maxInputTime, onsetDelay, queuedDelay))
 	require.Equal(t, []bool{false, false}, recordDelays(&detector, episodeDuration, 0, 2*onsetDelay), "the episode has ended")
+}
+
+func TestLoadRisesByLevelsAndSaturationEndsFirst(t *testing.T) {
+	var detector overloadDetector
+	for _, step := range []struct {
+		delay, duration time.Duration
+		expected        loop.Load
+	}{
+		{2 * onsetDelay, onsetDuration / 2, loop.LoadQueued},
+		{2 * onsetDelay, time.Second, loop.LoadExcessive},
+		{2 * onsetDelay, time.Second, loop.LoadSaturated},
+		{onsetDelay, 2 * time.Second, loop.LoadExcessive},
+		{2 * onsetDelay, time.Second, loop.LoadExcessive},
+		{queuedDelay, 0, loop.LoadNormal},
+	} {
+		recordDelays(&detector, maxInputTime, slices.Repeat([]time.Duration{step.delay}, int(step.duration/maxInputTime))...)
+		require.Equal(t, step.expected, detector.recordIteration(detector.lastIteration, step.delay), "%+v", step)
+	}
 }
