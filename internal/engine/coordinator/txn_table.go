@@ -73,7 +73,7 @@ func (t *txnTable) addShard(txn *transaction, shard model.ShardID) {
 // listTxnsOn is listTxns without most of the transactions that use no shard of shardMask.
 func (t *txnTable) listTxnsOn(shardMask uint64) iter.Seq[*transaction] {
 	return func(yield func(*transaction) bool) {
-		for index := len(t.list) - 1; index >= 0; index-- {
+		for index := len(t.list) - 1; index >= 0; index = min(index, len(t.list)) - 1 {
 			if t.shardMasks[index]&shardMask != 0 && !yield(t.list[index]) {
 				return
 			}
@@ -90,9 +90,10 @@ func (t *txnTable) find(id model.TxnID) *transaction {
 
 func (t *txnTable) getCount() int { return len(t.list) }
 
-// listTxns yields every open transaction. The caller may end the one that it was given.
+// listTxns yields every open transaction. The caller may end the one that it was given. That can admit
+// an invalid call, which then ends too, in which case another transaction may be yielded twice.
 func (t *txnTable) listTxns(yield func(*transaction) bool) {
-	for index := len(t.list) - 1; index >= 0; index-- {
+	for index := len(t.list) - 1; index >= 0; index = min(index, len(t.list)) - 1 {
 		if !yield(t.list[index]) {
 			return
 		}
