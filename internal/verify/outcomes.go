@@ -96,6 +96,7 @@ func hasTimedOut(call history.LockCall) bool {
 func (c *outcomeChecker) checkFaultOutcome(attempt *history.Attempt, file *source.HistoryFile) *findings.Finding {
 	var members survey.Scope
 	members.AddCoordinator(attempt.Txn)
+	c.survey.AddLostWriters(&members, attempt.Txn)
 	for index := range attempt.Locks {
 		members.AddShard(model.FindShard(attempt.Locks[index].Key, file.Header.ShardCount))
 	}

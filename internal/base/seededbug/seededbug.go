@@ -37,6 +37,9 @@ const (
 	ReclaimLostRead   Bug = "reclaim-lost-read"    // P5: a lock is reclaimed although the value that was read is lost
 	KeepTriedLocks    Bug = "keep-tried-locks"     // P9: a parallel call waits without returning its later locks
 	NoRefusal         Bug = "no-refusal"           // P5: a pipelined call commits after a lookup answered "not committed"
+
+	CommitBeforePredecessor Bug = "commit-before-predecessor" // P5: the reader of a staged write commits without waiting for it
+	ReclaimStagedRead       Bug = "reclaim-staged-read"       // P5: a lock is reclaimed although the value that was read was only staged
 )
 
 // SelectValue returns wrong if bug is active, and otherwise correct.

@@ -52,6 +52,7 @@ func (d *commitDriver) commitWrites(txn *transaction, writes []*pb.Write) ending
 		txn.becomeDeciding()
 	}
 	d.startRequests(txn, writeBytes)
+	d.stageCommit(txn, writes)
 	return ending{}
 }
 

@@ -54,6 +54,7 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 			}
 		}
 		if held.shard == txn.primary {
+			request.Staging = chooseStaging(txn, len(writes), writeBytes)
 			for _, other := range txn.participants {
 				if other.hasWrites && other.shard != txn.primary {
 					request.Participants = append(request.Participants, other.shard)

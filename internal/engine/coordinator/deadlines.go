@@ -72,5 +72,9 @@ func (d *lockDriver) expireCall(txn *transaction) {
 
 // expireCommit ends a commit that has not finished within the caller's limit and the grace period.
 func (d *commitDriver) expireCommit(txn *transaction) {
+	if txn.isStaged {
+		txn.detachCommit()
+		return
+	}
 	d.abandonCommit(txn, ending{outcome: model.OutcomeUnavailable, detail: "a shard did not answer within the commit's limit"})
 }

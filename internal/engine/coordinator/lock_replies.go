@@ -137,6 +137,7 @@ func (t *transaction) keepGrant(grant shardGrant) {
 	l.queuedAt, l.isNextKeyBlocked, t.mayHaveLostWait = 0, false, false
 	if grant.hasQueue || grant.dependency > 0 && !t.hasDependency {
 		l.contendedKey = keys[0]
+		t.findParticipant(keys[0].shard).isContended = true
 	}
 	t.hasDependency = t.hasDependency || grant.dependency > 0
 	t.ticket.ReportGrant(grant.hasQueue)

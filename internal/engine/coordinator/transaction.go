@@ -38,6 +38,8 @@ type transaction struct {
 	isResumable bool
 	// hasDependency is pb.Reply.Provisional.
 	hasDependency bool
+	// isStaged means that others may have read the writes of the pending commit. See stageCommit.
+	isStaged bool
 	// mayHaveLostWait is set until the next grant if an earlier request for the pending key may have been queued.
 	mayHaveLostWait bool
 	// overlappingCallCount is the number of calls that the client made, wrongly, during the pending one.
@@ -90,6 +92,8 @@ type participant struct {
 	shard         model.ShardID
 	hasWrites     bool
 	isCommitSent  bool
+	// isContended means that a grant came from a queue, or with a value that was not yet durable.
+	isContended bool
 	// isPreparedAhead means that a pipelined call has sent the shard its writes before the last lock.
 	isPreparedAhead bool
 }

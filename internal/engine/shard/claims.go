@@ -75,7 +75,7 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 	switch phase := txn.State.phase; {
 	case phase == phaseCommitting || phase == phasePreparing:
 		// The coordinator repeats the claim, after the command has been applied.
-	case phase == phaseDeferred || phase == phasePrepared && !claim.IsCommitting:
+	case phase == phaseDeferred || (phase == phasePrepared || phase == phaseStaged) && !claim.IsCommitting:
 		k.sendReply(claim, wire.ClaimReply{Outcome: model.OutcomeLockLost})
 	case mustWithdraw && k.detector.IsPinned(txn.ID):
 		k.detector.RunWhenUnpinned(txn.ID, func() { k.answerClaim(claim) })

@@ -21,6 +21,7 @@ type commitParticipant struct {
 	releaser *lockReleaser
 	primary  *commitPrimary
 	commits  *commitSequence
+	stager   *commitStager
 
 	// unappliedCommits has the primary of each transaction whose stored.CommitPrepared is proposed but not applied.
 	// An earlier acknowledgment would let the primary forget a decision that this shard's next leader still needs.
@@ -29,11 +30,16 @@ type commitParticipant struct {
 	unappliedAborts map[model.TxnID]model.Outcome
 }
 
-func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest) {
+// handleCommitRequest calls deferRequest if the request has to be delivered again, after the staged commits that it depends on.
+func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, deferRequest func(*transaction)) {
 	id, owner := request.Txn, request.Owner
 	p.txns.watermarks.observeSerial(owner.GetCoordinator(id), request.Serial)
 	isPrimary := request.Primary == p.env.shard && len(request.Writes) > 0
 	switch txn := p.txns.find(id); {
+	case request.Staging == wire.StagingOnly:
+		if canContinue(txn, request.Token) && txn.State.owner == owner && p.holdsExclusively(txn, request.Writes) {
+			p.primary.early.stageCommit(txn, request)
+		}
 	case txn != nil && txn.State.owner != owner && !txn.State.isReleased():
 		p.env.sendCommitReply(id, owner, wire.OutcomeNotOwner)
 	case txn != nil && txn.State.isLiveIn(phasePrepared):
@@ -42,17 +48,24 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest) {
 		// The reply follows when the command is applied.
 	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token):
 		p.confirmReads(id, owner, p.commits.lastReleased) // The dependency was removed with the transaction.
-	case !canContinue(txn, request.Token) && isPrimary:
+	case !canCommit(txn, request.Token) && isPrimary:
 		p.primary.repeatCommitReply(id, owner)
-	case !canContinue(txn, request.Token), request.IsPipelined && p.state.refusals.contains(id):
+	case !canCommit(txn, request.Token), request.IsPipelined && p.state.refusals.contains(id):
 		p.env.sendCommitReply(id, owner, model.OutcomeLockLost)
-	case !p.holdsExclusively(txn, request.Writes):
+	case txn.State.predecessors.contains((*stagedCommit).isLost):
+		p.stager.refuseCommit(id, owner)
+	case !p.holdsExclusively(txn, request.Writes) && !p.stager.hasStaged(txn, request.Writes), txn.State.phase == phaseStaged && !isPrimary:
 		// The transaction stays until its coordinator's release, so that a repeated request gets the same answer.
 		p.env.sendCommitReply(id, owner, model.OutcomeInvalidArgument)
+	case txn.State.predecessors.contains((*stagedCommit).isPending) && !seededbug.IsActive(seededbug.CommitBeforePredecessor):
+		deferRequest(txn)
+		if request.Staging == wire.StagingAllowed && txn.State.phase == phaseIdle {
+			p.primary.early.stageCommit(txn, request)
+		}
 	case len(request.Writes) == 0:
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
 		p.releaser.endTxn(txn, eventlog.OutcomeValidated)
-		p.confirmReads(id, owner, txn.State.dependency)
+		p.confirmReads(id, owner, txn.State.getDependency())
 	case isPrimary:
 		p.primary.startCommit(txn, request)
 	default:

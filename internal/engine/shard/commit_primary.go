@@ -31,7 +31,6 @@ type pendingDecision struct {
 }
 
 func (p *commitPrimary) startCommit(txn *transaction, request *wire.CommitRequest) {
-	txn.State.startCommit()
 	p.env.buffers.proposedBody = stored.Body{Shards: request.Participants, Writes: p.env.buffers.convertWrites(request.Writes)}
 	p.early.proposeCommit(txn, &p.env.buffers.proposedBody)
 }
@@ -99,12 +98,12 @@ func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	}
 }
 
-// handleOutcomeQuery stays silent while the commit is in the log; the asker repeats its query.
+// handleOutcomeQuery stays silent while the commit is staged or in the log; the asker repeats its query.
 // It is also silent during a wait, because a coordinator repeats a first request that was lost.
 func (p *commitPrimary) handleOutcomeQuery(query wire.OutcomeQuery, node model.NodeID, route wire.Route) {
 	id := query.Txn
 	if txn := p.txns.find(id); txn != nil && !txn.State.isEnded() {
-		if txn.State.hasProposedWrites() || txn.Wait != nil {
+		if txn.State.hasProposedWrites() || txn.State.isLiveIn(phaseStaged) || txn.Wait != nil {
 			return
 		}
 		p.releaser.revokeTxn(txn, func() { p.handleOutcomeQuery(query, node, route) })

@@ -7,16 +7,17 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // maxEarlyReleaseHolders bounds the holders that one blocked request examines.
 const maxEarlyReleaseHolders = 8
 
-// earlyReleaser passes contended rows on when their commit is proposed, one Raft round before it is applied.
+// earlyReleaser passes contended rows on when their commit is proposed or staged, one or two Raft rounds before it is applied.
 //
-// Only the primary does so. All other shards have voted by then, so only the loss of this leader's log can undo the commit,
-// and no dependency crosses shards. The transaction stays live in phaseCommitting, without grants, so that no query
+// Only the primary does so. It decides the commit, so it learns the fate of every write that it has exposed without
+// asking another shard. The transaction stays live, without grants, so that no query
 // presumes its abort. A transaction that blocks nobody keeps its locks, and costs nothing. See journal/early-release.md.
 type earlyReleaser struct {
 	env      *environment
@@ -24,15 +25,31 @@ type earlyReleaser struct {
 	detector *deadlock.Detector
 	proposer *proposer
 	commits  *commitSequence
+	stager   *commitStager
 }
 
 // proposeCommit proposes the stored.Commit command of txn, and releases its locks if others wait for one.
 func (r *earlyReleaser) proposeCommit(txn *transaction, body *stored.Body) {
 	r.commits.lastProposed++
+	wasStaged := txn.State.phase == phaseStaged
+	txn.State.startCommit()
 	txn.State.commit = proposedCommit{number: r.commits.lastProposed, offset: r.proposer.getNextOffset()}
 	r.proposer.propose(stored.Commit, txn.ID, body)
-	if slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) {
+	if wasStaged {
+		r.commits.exposeWrites(txn.State.commit.number, body.Writes)
+		r.stager.settleCommit(txn, txn.State.commit.number)
+	} else if slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) {
 		r.releaseLocks(txn)
+	}
+}
+
+// stageCommit releases the locks of an idle transaction that cannot propose its writes yet, if others wait for one.
+func (r *earlyReleaser) stageCommit(txn *transaction, request *wire.CommitRequest) {
+	if r.canRelease(txn) && r.stager.hasSpace() && slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) &&
+		!txn.State.predecessors.contains((*stagedCommit).isLost) {
+		txn.State.stageCommit()
+		r.stager.addCommit(txn, request)
+		r.freeRows(txn)
 	}
 }
 
@@ -48,19 +65,27 @@ func (r *earlyReleaser) releaseHolders(key []byte) (hasReleased bool) {
 	return hasReleased
 }
 
-// releaseLocks leaves a pinned, fenced or large transaction to the lockReleaser.
+// canRelease leaves a pinned, fenced or large transaction to the lockReleaser.
+func (r *earlyReleaser) canRelease(txn *transaction) bool {
+	return !txn.State.isFenced && !r.detector.IsPinned(txn.ID) && len(txn.Grants) <= maxImmediateReleaseLocks
+}
+
 func (r *earlyReleaser) releaseLocks(txn *transaction) (isReleased bool) {
 	state := &txn.State
-	if !state.isLiveIn(phaseCommitting) || state.isFenced || r.detector.IsPinned(txn.ID) || len(txn.Grants) > maxImmediateReleaseLocks {
+	if !state.isLiveIn(phaseCommitting) || !r.canRelease(txn) {
 		return false
 	}
 	if !seededbug.IsActive(seededbug.HiddenEarlyWrite) {
 		r.commits.exposeWrites(state.commit.number, r.findWrites(txn))
 	}
+	r.freeRows(txn)
+	return true
+}
+
+func (r *earlyReleaser) freeRows(txn *transaction) {
 	r.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Outcome: eventlog.OutcomeProposed})
 	r.locks.Release(txn)
 	r.env.markDirty()
-	return true
 }
 
 // finishCommit reports that the commit of txn has been applied.

@@ -39,6 +39,10 @@ func (r *replica) BeginHandover(target model.NodeID, isDiskSlow bool) {
 			"shard", r.id, "bytes", sizeBytes, "max_bytes", maxHandoverBytes)
 		return
 	}
+	if t.stager.getEntryCount() > 0 {
+		t.stager.startHandover = func() { r.BeginHandover(target, isDiskSlow) }
+		return
+	}
 	r.handoverTarget = target
 	t.detector.Close(func() {
 		t.handover.isDetectorClosed = true
@@ -70,10 +74,21 @@ func (t *table) continueHandover() {
 	if t.proposer.unappliedBytes > 0 || t.releaser.queuedCount > 0 || isWaitingForDisk {
 		return
 	}
+	t.invalidateLostReaders()
 	body := stored.MakeHandoverBody(t.makeImage())
 	t.close(eventlog.OutcomeHandedOver)
 	t.replica.detachTable()
 	t.replica.proposeCommand(stored.Handover, body)
+}
+
+// invalidateLostReaders replaces the tokens of those who have read a lost staged commit, because an image has no predecessors (P5).
+func (t *table) invalidateLostReaders() {
+	for _, txn := range t.txns.list {
+		if txn.State.predecessors.contains((*stagedCommit).isLost) {
+			t.txns.lastToken++
+			txn.State.token = t.txns.lastToken
+		}
+	}
 }
 
 func (r *replica) handleHandoverApplied() {

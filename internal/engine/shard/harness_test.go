@@ -38,6 +38,8 @@ func (discardingSink) Append(*eventlog.Record) {}
 
 func (discardingSink) IsBacklogged() bool { return false }
 
+func (discardingSink) Sync(_ model.Timestamp, done func()) { done() }
+
 func openTestTable() *table {
 	context := &loop.Context{Node: 1, LoopCount: 1, Random: rand.New(rand.NewPCG(1, 1))}
 	context.SetTime(time.Second, 1)

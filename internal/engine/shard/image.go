@@ -11,7 +11,7 @@ import (
 
 var storedPhases = [...]stored.Phase{
 	phaseIdle: stored.PhaseLocking, phaseWaiting: stored.PhaseLocking, phaseCertifying: stored.PhaseCertifying,
-	phaseFailed: stored.PhaseFailed, phaseCommitting: stored.PhaseCommitting,
+	phaseFailed: stored.PhaseFailed, phaseCommitting: stored.PhaseCommitting, phaseStaged: stored.PhaseLocking,
 	phasePreparing: stored.PhasePreparing, phasePrepared: stored.PhasePrepared, phaseDeferred: stored.PhaseDeferred,
 }
 

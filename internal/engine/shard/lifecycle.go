@@ -10,6 +10,8 @@ import (
 //
 //	          startCommit
 //	      +----------------> committing
+//	      |   stageCommit        ^ startCommit
+//	      +----------------> staged
 //	      |   startPrepare             finishPrepare
 //	      +----------------> preparing -------------> prepared
 //	      |    startWait               becomeVictim
@@ -37,6 +39,8 @@ const (
 	phaseCommitting
 	phasePreparing
 	phasePrepared
+	// phaseStaged has passed its rows on, and waits for the commit request. See commitStager.
+	phaseStaged
 )
 
 // txnStatus says whether a transaction has its locks, and whether its coordinator may still need
@@ -62,6 +66,7 @@ func (p txnPhase) String() string {
 	return [...]string{
 		phaseIdle: "idle", phaseWaiting: "waiting", phaseCertifying: "certifying", phaseFailed: "failed",
 		phaseCommitting: "committing", phasePreparing: "preparing", phasePrepared: "prepared", phaseDeferred: "deferred",
+		phaseStaged: "staged",
 	}[p]
 }
 
@@ -92,6 +97,11 @@ func (s *txnState) isRemovable() bool { return s.status == statusEnded && !s.isF
 // canContinue reports whether txn, which may be nil, is idle and has every lock that it was granted under token.
 func canContinue(txn *transaction, token uint64) bool {
 	return txn != nil && txn.State.token == token && txn.State.isLiveIn(phaseIdle)
+}
+
+// canCommit is canContinue that also accepts a staged transaction.
+func canCommit(txn *transaction, token uint64) bool {
+	return canContinue(txn, token) || txn != nil && txn.State.token == token && txn.State.isLiveIn(phaseStaged)
 }
 
 // mayBeOpen reports whether nothing on this shard shows that the locks of txn have ended or are about to.
@@ -153,13 +163,18 @@ func (s *txnState) becomeVictim(certificate []byte) {
 }
 
 func (s *txnState) failRequest(failure model.Outcome) {
-	s.assertTransition("failRequest", s.phase != phaseFailed && !s.hasProposedWrites())
+	s.assertTransition("failRequest", s.phase != phaseFailed && s.phase != phaseStaged && !s.hasProposedWrites())
 	s.phase, s.waiting = phaseFailed, nil
 	s.request.failure = failure
 }
 
+func (s *txnState) stageCommit() {
+	s.assertTransition("stageCommit", s.isLiveIn(phaseIdle))
+	s.phase = phaseStaged
+}
+
 func (s *txnState) startCommit() {
-	s.assertTransition("startCommit", s.isLiveIn(phaseIdle))
+	s.assertTransition("startCommit", s.isLiveIn(phaseIdle) || s.isLiveIn(phaseStaged))
 	s.phase = phaseCommitting
 }
 

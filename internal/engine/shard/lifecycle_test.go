@@ -22,7 +22,8 @@ func TestTransitionsFollowTheDiagram(t *testing.T) {
 		"startWait":     {func(s *txnState) { s.startWait(nil) }, []txnPhase{phaseIdle}, phaseWaiting},
 		"finishWait":    {(*txnState).finishWait, []txnPhase{phaseWaiting}, phaseIdle},
 		"becomeVictim":  {func(s *txnState) { s.becomeVictim(nil) }, []txnPhase{phaseWaiting}, phaseCertifying},
-		"startCommit":   {(*txnState).startCommit, []txnPhase{phaseIdle}, phaseCommitting},
+		"startCommit":   {(*txnState).startCommit, []txnPhase{phaseIdle, phaseStaged}, phaseCommitting},
+		"stageCommit":   {(*txnState).stageCommit, []txnPhase{phaseIdle}, phaseStaged},
 		"startPrepare":  {(*txnState).startPrepare, []txnPhase{phaseIdle}, phasePreparing},
 		"finishPrepare": {(*txnState).finishPrepare, []txnPhase{phasePreparing}, phasePrepared},
 		"failRequest": {

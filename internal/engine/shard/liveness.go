@@ -129,7 +129,7 @@ func (s *livenessSweeper) handleReply(reply *wire.LivenessReply) {
 		case txn == nil || getCoordinator(txn) != reply.Coordinator:
 		case txn.State.isLiveIn(phasePrepared):
 			s.participant.queryDecision(id, true)
-		case txn.State.hasProposedWrites():
+		case txn.State.hasProposedWrites(), txn.State.hasDeferredCommit && txn.State.phase == phaseStaged:
 		case reply.IsFromSuccessor || txn.State.owner.Generation > 0: // The reply may precede a resume on the same coordinator.
 			s.releaser.revokeTxn(txn, func() {})
 		default:

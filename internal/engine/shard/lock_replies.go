@@ -15,6 +15,7 @@ type lockReplier struct {
 	rows    storage.Rows
 	pacer   *readPacer
 	commits *commitSequence
+	stager  *commitStager
 }
 
 func (r *lockReplier) send(owner model.Owner, reply wire.LockReply) {
@@ -49,7 +50,7 @@ func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
 	for _, key := range keys {
 		// Neither read retains its argument, so the key needs no copy.
 		keyText := unsafe.String(unsafe.SliceData(key), len(key))
-		value, isCached := r.commits.readUnapplied(txn, keyText)
+		value, isCached := r.readUnapplied(txn, keyText)
 		if !isCached {
 			value, isCached = r.rows.ReadCached(keyText)
 		}
@@ -114,8 +115,15 @@ func (r *lockReplier) startRead(read *grantRead) {
 	}
 }
 
+func (r *lockReplier) readUnapplied(reader *transaction, key string) (value model.Value, exists bool) {
+	if value, exists = r.stager.readStaged(reader, key); exists {
+		return value, true
+	}
+	return r.commits.readUnapplied(reader, key)
+}
+
 func (r *lockReplier) readRow(reader *transaction, key string, done func(model.Value, error)) {
-	if value, isUnapplied := r.commits.readUnapplied(reader, key); isUnapplied {
+	if value, isUnapplied := r.readUnapplied(reader, key); isUnapplied {
 		done(value, nil)
 	} else {
 		r.rows.Read(key, done)
@@ -160,7 +168,7 @@ func (r *lockReplier) sendValues(txn *transaction, values []model.Value) {
 	request := &txn.State.request
 	r.send(txn.State.owner, wire.LockReply{
 		Wait: getLastRequestID(txn), Token: txn.State.token, Floor: request.rankFloor, HasQueue: request.hasQueue, Values: values,
-		Dependency: txn.State.dependency,
+		Dependency: txn.State.getDependency(),
 	})
 	r.pacer.window.addReply(r.env.context, getCoordinator(txn), values)
 }

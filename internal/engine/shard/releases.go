@@ -18,6 +18,7 @@ type lockReleaser struct {
 	waits         *waitManager
 	largeReleases *releaseQueue
 	restrictor    *restrictor
+	stager        *commitStager
 
 	// queuedCount is the number of this table's entries in largeReleases. Their transactions
 	// may have left txns, so a handover must wait for them, or its image would be inconsistent.
@@ -63,6 +64,9 @@ func (r *lockReleaser) releaseWhenUnpinned(txn *transaction, outcome model.Outco
 	}
 	if state := &txn.State; !state.isReleased() {
 		state.releaseLocks()
+		if state.phase == phaseStaged {
+			r.stager.settleCommit(txn, 0)
+		}
 		if len(txn.Grants) > 0 {
 			r.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Outcome: outcome})
 		}

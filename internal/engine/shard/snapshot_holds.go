@@ -66,7 +66,8 @@ func (k *holdKeeper) canStart(step wire.SnapshotStep) bool {
 // mayWrite reports whether txn can write a row with prefix without another grant, in a command not yet proposed.
 func mayWrite(txn *transaction, prefix string) bool {
 	state := &txn.State
-	return (state.isLiveIn(phaseIdle) || state.status == statusLive && state.hasProposedPrepare()) && holdsPrefixExclusively(txn, prefix)
+	return state.isLiveIn(phaseStaged) ||
+		(state.isLiveIn(phaseIdle) || state.status == statusLive && state.hasProposedPrepare()) && holdsPrefixExclusively(txn, prefix)
 }
 
 func holdsPrefixExclusively(txn *transaction, prefix string) bool {

@@ -80,7 +80,7 @@ func (s *Set) CountTransactionEntries() (count int) {
 		if t := r.getRecordedTable(); t != nil {
 			count += len(t.txns.list) + len(t.victims.fences) + len(t.victims.onApplied) +
 				t.primary.unacknowledged.Len() + t.participant.unappliedCommits.Len() + len(t.sweeper.silentSweeps) +
-				len(t.commits.writes) + len(t.commits.waiters) + t.locks.GetLockCount() + t.detector.GetEntryCount()
+				len(t.commits.writes) + len(t.commits.waiters) + t.stager.getEntryCount() + t.locks.GetLockCount() + t.detector.GetEntryCount()
 		}
 	}
 	return count

@@ -35,6 +35,7 @@ type table struct {
 
 	proposer    *proposer
 	commits     *commitSequence
+	stager      *commitStager
 	replier     *lockReplier
 	waits       *waitManager
 	acquirer    *lockAcquirer
@@ -65,8 +66,9 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
 	reclaims := &reclaimPeriod{env: env, locks: locks}
 	t.commits = newCommitSequence(&r.state)
-	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits}
-	t.replier = &lockReplier{env: env, rows: r.rows, pacer: &set.pacer, commits: t.commits}
+	t.stager = &commitStager{env: env, txns: txns}
+	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits, stager: t.stager}
+	t.replier = &lockReplier{env: env, rows: r.rows, pacer: &set.pacer, commits: t.commits, stager: t.stager}
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims}
 	t.acquirer = &lockAcquirer{
@@ -80,7 +82,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.acquirer.noWait = t.noWait
 	t.releaser = &lockReleaser{
 		env: env, locks: locks, txns: txns, detector: t.detector, waits: t.waits, largeReleases: &set.largeReleases,
-		restrictor: t.restrictor,
+		restrictor: t.restrictor, stager: t.stager,
 	}
 	t.primary = &commitPrimary{
 		env: env, txns: txns, state: &r.state, proposer: t.proposer, releaser: t.releaser, findCommit: r.findCommit,
@@ -88,7 +90,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.participant = &commitParticipant{
 		env: env, locks: locks, txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, releaser: t.releaser,
-		commits: t.commits, primary: t.primary, unappliedAborts: map[model.TxnID]model.Outcome{},
+		commits: t.commits, stager: t.stager, primary: t.primary, unappliedAborts: map[model.TxnID]model.Outcome{},
 	}
 	t.victims = &victimKeeper{
 		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,
@@ -130,7 +132,9 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 			}
 		})
 	case wire.KindCommitRequest:
-		return wire.Handle(c, payload, &t.env.buffers.commitRequest, t.participant.handleCommitRequest)
+		return wire.Handle(c, payload, &t.env.buffers.commitRequest, func(request *wire.CommitRequest) {
+			t.participant.handleCommitRequest(request, func(txn *transaction) { t.stager.deferRequest(txn, makeDeferredMessage(from, envelope)) })
+		})
 	case wire.KindWithdrawal:
 		return wire.Handle(c, payload, new(wire.Withdrawal), t.waits.handleWithdrawal)
 	case wire.KindRelease:
@@ -198,6 +202,7 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 
 // flush grants the locks that have become free and proposes buffered commands.
 func (t *table) flush() {
+	t.continueStagedCommits()
 	switch {
 	case !t.locks.HasGrantableWaiters() && !t.noWait.hasRequests():
 	case t.snapshots.holds.blockingHold != nil:

@@ -32,6 +32,8 @@ type txnState struct {
 	owner model.Owner
 	// dependency is the highest commit whose write the transaction read before it was applied, or 0. See commitSequence.
 	dependency uint64
+	// predecessors must all be proposed before the transaction votes or proposes. Otherwise it could commit without them (P5).
+	predecessors *predecessorList
 	// commit is valid in phaseCommitting.
 	commit proposedCommit
 
@@ -41,6 +43,8 @@ type txnState struct {
 	isFenced bool
 	// hasEndedAtCoordinator is set if a blocker query found that the release or the decision is on its way.
 	hasEndedAtCoordinator bool
+	// hasDeferredCommit is set while commitStager.deferred has a request of the transaction.
+	hasDeferredCommit bool
 	// sweepCount is the number of liveness sweeps that have seen the transaction, as limited by countSweep.
 	sweepCount uint16
 	// listIndex is the index in txnRegistry.list, or -1 after the removal.

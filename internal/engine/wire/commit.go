@@ -5,6 +5,18 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// Staging says whether a primary may release the locks of a commit before it proposes it.
+type Staging uint8
+
+// Values of Staging.
+const (
+	StagingForbidden Staging = iota
+	// StagingAllowed applies while the commit waits for a staged one whose write it has read.
+	StagingAllowed
+	// StagingOnly precedes the other shards' votes. The request commits nothing, has no reply, may be lost, and lists all shards in Participants.
+	StagingOnly
+)
+
 // CommitRequest has a shard check that the transaction still holds its locks, and then commit
 // (on Primary), prepare (elsewhere) or, if there are no Writes, release.
 type CommitRequest struct {
@@ -15,6 +27,7 @@ type CommitRequest struct {
 	Primary model.ShardID
 	// IsPipelined means that the transaction may have reached this shard after a query about it.
 	IsPipelined bool
+	Staging     Staging
 	// Participants lists the prepared shards in the request to Primary.
 	Participants []model.ShardID
 	Writes       []RowWrite
@@ -28,6 +41,7 @@ func (m *CommitRequest) Code(c *codec.Codec) {
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.Primary)
 	codec.Bool(c, &m.IsPipelined)
+	codec.Int(c, &m.Staging)
 	codec.ReusedSlice(c, &m.Participants, codec.Int)
 	codec.ReusedSlice(c, &m.Writes, codec.Struct)
 }

@@ -40,6 +40,7 @@ var (
 	counterReclaimedLocks       = declareCounter("failover: lock reclaimed")
 	counterEarlyReleases        = declareCounter("early release: all")
 	counterLostReads            = declareCounter("early release: a write was read and then lost")
+	counterLostStagedReads      = declareCounter("early release: a staged commit was read and then aborted")
 	counterPreparedVictims      = declareCounter("pipeline: a prepared transaction was a victim")
 	counterLookedUpPipelines    = declareCounter("pipeline: a lookup found the commit")
 	counterReturnedLocks        = declareCounter("try: locks returned after a conflict")
@@ -127,6 +128,8 @@ func (o *lockOracle) countRaces(table *trueTable, record *eventlog.Record) {
 	case eventlog.Release:
 		o.coverage.incrementIf(record.Outcome == eventlog.OutcomeReturned && o.plan.workload.noWaitPercent == 0, counterReturnedLocks)
 		o.coverage.incrementIf(record.Outcome == model.OutcomeCommitted && table.fences[record.Txn], counterFencedCommits)
+	case eventlog.Cancel:
+		o.coverage.incrementIf(record.IsLostRead(), counterLostStagedReads)
 	case eventlog.Promote:
 		o.coverage[counterPromotions]++
 	default:

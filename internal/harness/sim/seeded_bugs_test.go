@@ -21,6 +21,8 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 		{seededbug.TwoVictims, verify.P4, runOverlappingResolutions},
 		{seededbug.TrustRestartedWitness, verify.P4, runWitnessRestart},
 		{seededbug.EarlyReadOnlyVote, verify.P5, runReadOfLostCommit},
+		{seededbug.CommitBeforePredecessor, verify.P5, runLostStagedCommit},
+		{seededbug.ReclaimStagedRead, verify.P5, runFailoverAfterStaging},
 		{seededbug.NoRefusal, verify.P5, runLastLockAfterPresumedAbort},
 		{seededbug.NoIntent, verify.P4, runResolverCrashAfterDecision},
 		{seededbug.ReclaimGrantedRow, verify.P6, runLateClaimAfterAnotherCommit},

@@ -64,6 +64,7 @@ const (
 	// Promote (Txn, Request): a wait moves ahead of all non-upgrades in its queue.
 	Promote
 	// Cancel (Txn): an operator asked the coordinator on this loop to cancel Txn. Shard is 0.
+	// With OutcomeLockLost (Txn, Holder, Shards): Txn has read a staged write of Holder, which used Shards and is lost.
 	Cancel
 	// Resume (Txn, Request): the coordinator whose ID is Request claims Txn from an earlier one.
 	Resume

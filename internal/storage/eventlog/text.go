@@ -45,6 +45,9 @@ func (r *Record) String() string {
 func (r *Record) formatFields() string {
 	request := fmt.Sprintf("txn=%s request=%d", r.Txn, r.Request)
 	attempt := fmt.Sprintf("attempt=%d/%d duration=%s", r.Attempt.Resolver, r.Attempt.Number, r.Duration)
+	if r.IsLostRead() {
+		return fmt.Sprintf("txn=%s lost_writer=%s shards=%v", r.Txn, r.Holder, r.Shards)
+	}
 	switch r.Type {
 	case TableOpen:
 		return fmt.Sprintf("term=%d epoch=%d voters=%v", r.Term, r.Epoch, r.Voters)

@@ -44,6 +44,7 @@ type segmentSummary struct {
 	// CanceledTxns are those with a Cancel record.
 	CanceledTxns []model.TxnID
 	Resumes      []Resume
+	LostReads    []eventlog.Record
 	// FirstActivity holds, by node, the earliest Timestamp at which it is known to have run.
 	FirstActivity []model.Timestamp
 }
@@ -85,6 +86,8 @@ func (s *segmentSummary) summarizeRecord(record *eventlog.Record) {
 	case record.Type == eventlog.Resume:
 		node, _ := model.SplitCoordinatorID(record.Request)
 		s.Resumes = append(s.Resumes, Resume{record.Txn, node})
+	case record.IsLostRead():
+		s.LostReads = append(s.LostReads, *record)
 	case record.Type == eventlog.Cancel:
 		s.CanceledTxns = append(s.CanceledTxns, record.Txn)
 	case record.Type == eventlog.Certify && record.Certificate != nil:

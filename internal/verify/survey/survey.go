@@ -3,9 +3,11 @@ package survey
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/clocks"
 	"github.com/edgechase/edgechase/internal/verify/findings"
 	"github.com/edgechase/edgechase/internal/verify/report"
@@ -27,6 +29,8 @@ type Survey struct {
 	CanceledTxns map[model.TxnID]bool
 	// laterCoordinators has the nodes on which each transaction was resumed.
 	laterCoordinators map[model.TxnID][]model.NodeID
+	// lostReads has the records of each transaction that read a staged commit which was then lost.
+	lostReads map[model.TxnID][]eventlog.Record
 	// horizon is the Timestamp up to which the logs of running nodes are complete.
 	horizon model.Timestamp
 	// End is the record, or clean close, with the latest steady time.
@@ -61,6 +65,7 @@ func ReadInput(ctx context.Context, input *source.Input, found *findings.Collect
 
 func (s *Survey) mergeSegmentSummaries() {
 	s.CanceledTxns, s.laterCoordinators = make(map[model.TxnID]bool), make(map[model.TxnID][]model.NodeID)
+	s.lostReads = make(map[model.TxnID][]eventlog.Record)
 	for _, summary := range s.Input.ListSegments() {
 		s.RecordCount += summary.RecordCount
 		for _, txn := range summary.CanceledTxns {
@@ -69,8 +74,25 @@ func (s *Survey) mergeSegmentSummaries() {
 		for _, resume := range summary.Resumes {
 			s.laterCoordinators[resume.Txn] = appendUnique(s.laterCoordinators[resume.Txn], resume.Node)
 		}
+		for _, record := range summary.LostReads {
+			s.lostReads[record.Txn] = append(s.lostReads[record.Txn], record)
+		}
 		if summary.IsOutOfOrder {
 			s.findings.Add(findings.NewViolation(report.P2, nil, "the records of segment %q are not in timestamp order", summary.Path))
+		}
+	}
+}
+
+// AddLostWriters adds the coordinators and shards of the lost commits that reader depends on, directly or not, to members.
+func (s *Survey) AddLostWriters(members *Scope, reader model.TxnID) {
+	for _, record := range s.lostReads[reader] {
+		isVisited := slices.Contains(members.txns, record.Holder)
+		members.AddCoordinator(record.Holder)
+		for _, shard := range record.Shards {
+			members.AddShard(shard)
+		}
+		if !isVisited {
+			s.AddLostWriters(members, record.Holder)
 		}
 	}
 }

@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// maxStagedLocks bounds the locks and the writes of a staged commit.
+const maxStagedLocks = 32
+
+// chooseStaging excludes a commit that needs the commitWindow, which its own readers could fill while they wait for it.
+func chooseStaging(txn *transaction, writeCount, writeBytes int) wire.Staging {
+	if writeBytes > maxSmallCommitBytes || max(int(txn.lockCount), writeCount) > maxStagedLocks {
+		return wire.StagingForbidden
+	}
+	return wire.StagingAllowed
+}
+
+// stageCommit lets a contended primary pass its rows on while the other shards vote. Their next holders cannot commit
+// without txn, so from here on only a fault may abort it (P9): it is ordered, its writes are valid, and it outlives its limit.
+func (d *commitDriver) stageCommit(txn *transaction, writes []*pb.Write) {
+	primary := txn.findParticipant(txn.primary)
+	if primary == nil || !primary.isContended || !txn.isPreparing() || !txn.order.isPassed || txn.owner.Generation > 0 {
+		return
+	}
+	request := &d.request
+	if d.codec.Decode(primary.commitRequest, request) == nil && request.Staging == wire.StagingAllowed &&
+		txn.grants.coversWrites(writes) && d.findUnreachable(txn) == nil {
+		txn.isStaged, request.Staging, request.Participants = true, wire.StagingOnly, request.Participants[:0]
+		for index := range txn.participants {
+			request.Participants = append(request.Participants, txn.participants[index].shard)
+		}
+		d.routes.Send(txn.primary, request)
+	}
+	clear(request.Writes)
+}
+
+// coversWrites reports whether the log has an exclusive grant for each of writes.
+func (l *grantLog) coversWrites(writes []*pb.Write) bool {
+	return !slices.ContainsFunc(writes, func(write *pb.Write) bool {
+		isCovered := false
+		l.visitGrants(func(grant loggedGrant) {
+			isCovered = isCovered || grant.mode == model.Exclusive && bytes.Equal(grant.key, write.GetKey())
+		})
+		return !isCovered
+	})
+}
+
+// detachCommit answers the commit call with OUTCOME_UNKNOWN. The commit continues, as after the end of its session.
+func (t *transaction) detachCommit() {
+	t.session.sendEnding(t, ending{outcome: model.OutcomeUnknown})
+	t.session, t.expiry = t.session.coordinator.OpenSession(nil), 0
+	t.session.Close()
+}

@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// startTwoShardCommit locks {0}hot and {1}cold, and commits a write of the first with secondWrite.
+func startTwoShardCommit(c *Coordinator, hasQueue bool, secondWrite *pb.Write) *transaction {
+	txn := beginTestTxn(c, makeBeginCall("{1}cold"))
+	grantRequest(c, txn)
+	txn.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, Keys: [][]byte{[]byte("{0}hot")}})
+	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Token: 1, Values: []model.Value{{}}, HasQueue: hasQueue})
+	txn.session.HandleCall(&pb.Call{
+		Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, TimeoutUs: testLimitMicroseconds, Writes: []*pb.Write{{Key: []byte("{0}hot")}, secondWrite},
+	})
+	return txn
+}
+
+func TestOnlySmallValidCommitsOfContendedRowsAreStaged(t *testing.T) {
+	isStaged := func(hasQueue bool, key string, valueBytes int) bool {
+		return startTwoShardCommit(newTestCoordinator(), hasQueue, &pb.Write{Key: []byte(key), Value: make([]byte, valueBytes)}).isStaged
+	}
+	require.True(t, isStaged(true, "{1}cold", 1))
+	require.False(t, isStaged(false, "{1}cold", 1))
+	require.False(t, isStaged(true, "{1}unlocked", 1))
+	require.False(t, isStaged(true, "{1}cold", maxSmallCommitBytes))
+}
+
+func TestStagedCommitOutlivesItsLimit(t *testing.T) {
+	c := newTestCoordinator()
+	txn := startTwoShardCommit(c, true, &pb.Write{Key: []byte("{1}cold")})
+	var outcomes []pb.Outcome
+	txn.session.send = func(reply *pb.Reply) { outcomes = append(outcomes, reply.GetOutcome()) }
+	advanceBy(c, testLimit+model.LimitGracePeriod+20*time.Millisecond)
+	c.commits.handleReply(&wire.CommitReply{Txn: txn.id, Shard: 1, Outcome: wire.OutcomeVotedYes})
+	c.commits.handleReply(&wire.CommitReply{Txn: txn.id, Shard: 0, Outcome: model.OutcomeCommitted})
+	require.Equal(t, model.OutcomeCommitted, txn.outcome)
+	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_UNKNOWN}, outcomes)
+}

@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// passRow queues a transaction behind holder, which then sends a commit request. It returns the next holder, or nil if that still waits.
+func (h *protocolHarness) passRow(holder *grantedTxn, value string, staging wire.Staging) *grantedTxn {
+	next := &grantedTxn{request: h.makeFirstRequest()}
+	next.id = next.request.Wait.Txn
+	h.deliver(next.request)
+	h.takeSent()
+	request := h.makeCommitRequest(holder, localShard, value)
+	request.Staging = staging
+	h.deliver(request)
+	sent := h.takeSent()
+	if len(sent) == 0 {
+		return nil
+	}
+	require.NoError(h.t, codec.Unmarshal(sent[0].Payload, &next.grant))
+	require.Equal(h.t, value, string(next.grant.Values[0].Data))
+	return next
+}
+
+// stageTwoCommits returns a writer without its votes, a second writer that waits only for the first, and the row's holder.
+func (h *protocolHarness) stageTwoCommits() (first, second, holder *grantedTxn) {
+	first = h.lockRow()
+	second = h.passRow(first, "first", wire.StagingOnly)
+	holder = h.passRow(second, "second", wire.StagingAllowed)
+	require.Empty(h.t, h.group.proposals)
+	return first, second, holder
+}
+
+func TestStagedCommitsAreProposedInOrder(t *testing.T) {
+	h := newProtocolHarness(t)
+	first, second, reader := h.stageTwoCommits()
+	h.requireReplies(h.makeCommitRequest(reader, remoteShard, ""))
+	h.requireReplies(&wire.DecisionQuery{Txn: first.id, Shard: remoteShard})
+	h.requireReplies(&wire.OutcomeQuery{Txn: first.id})
+	h.applyProposals()
+	h.requireReplies(h.makeCommitRequest(first, localShard, "other"), first.makeCommitReply(model.OutcomeInvalidArgument))
+	h.requireReplies(h.makeCommitRequest(first, localShard, "first"))
+	h.applyProposals()
+	h.requireSent(first.makeCommitReply(model.OutcomeCommitted), second.makeCommitReply(model.OutcomeCommitted),
+		reader.makeCommitReply(wire.OutcomeVotedYes))
+	h.requireFreeRow("second")
+	h.requireNoState()
+}
+
+func TestReadersOfALostStagedCommitAreRefused(t *testing.T) {
+	for _, isMoved := range []bool{false, true} {
+		h := newProtocolHarness(t)
+		first := h.lockRow()
+		second := h.passRow(first, "first", wire.StagingOnly)
+		reader := h.passRow(second, "second", wire.StagingOnly)
+		h.requireReplies(h.makeRelease(first))
+		if isMoved {
+			h.handOver()
+		}
+		h.requireReplies(h.makeCommitRequest(second, localShard, "second"), second.makeCommitReply(model.OutcomeLockLost))
+		h.requireReplies(h.makeCommitRequest(reader, remoteShard, ""), reader.makeCommitReply(model.OutcomeLockLost))
+		h.requireReplies(h.makeRelease(reader))
+		h.requireFreeRow("")
+		h.requireReplies(h.makeRelease(second))
+		h.requireNoState()
+	}
+}
+
+func TestLossOfAStagedCommitExposesTheEarlierOne(t *testing.T) {
+	h := newProtocolHarness(t)
+	_, second, reader := h.stageTwoCommits()
+	h.requireReplies(h.makeRelease(second))
+	h.requireReplies(h.makeRelease(reader))
+	h.requireFreeRow("first")
+}
+
+func TestStagingStopsAtItsLimit(t *testing.T) {
+	h := newProtocolHarness(t)
+	holder := h.lockRow()
+	for range maxStagedCommits {
+		holder = h.passRow(holder, "value", wire.StagingOnly)
+		require.NotNil(t, holder)
+	}
+	require.Nil(t, h.passRow(holder, "value", wire.StagingOnly))
+	h.requireHolder(holder)
+}
+
+func TestHandoverWaitsForStagedCommits(t *testing.T) {
+	h := newProtocolHarness(t)
+	first, second, holder := h.stageTwoCommits()
+	h.replica.BeginHandover(peerNode, false)
+	h.applyProposals()
+	require.Nil(t, h.passRow(holder, "third", wire.StagingOnly))
+	h.requireReplies(h.makeCommitRequest(first, localShard, "first"))
+	h.applyProposals()
+	h.requireSent(first.makeCommitReply(model.OutcomeCommitted), second.makeCommitReply(model.OutcomeCommitted))
+	require.Nil(t, h.replica.table)
+}
