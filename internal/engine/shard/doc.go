@@ -5,12 +5,15 @@
 // Each calls only those on lower lines, and txnState is the state machine that they all drive.
 //
 //	livenessSweeper                  finds failed coordinators and lost messages
+//	snapshotCutter, restoreKeeper    opens snapshots, with a holdKeeper; loads the rows of a restore
+//	intentKeeper                     keeps a victim from waiting again in a later epoch
 //	claimKeeper                      restores locks of the previous epoch; changes owners
 //	commitParticipant, victimKeeper  prepares and validates; aborts and fences victims
 //	commitPrimary                    decides commits and answers queries about them
 //	lockAcquirer, lockReleaser       handles lock requests; ends locks
 //	waitManager, noWaitChecker       queues, grants and withdraws waits; decides blocked no-wait requests
 //	earlyReleaser, commitSequence    pass rows on when their commit is proposed; track who depends on it
+//	commitStager                     keeps the writes that were passed on before their proposal
 //	reclaimPeriod, restrictor        track and replicate what may not be reclaimed
 //	lockReplier, proposer, recorder  output: lock replies, Raft entries, event records
 //
@@ -18,6 +21,7 @@
 //   - A leader grants, pins, validates and answers only under its lease, with its table open.
 //   - A commit or prepare is acknowledged only after its Raft entry is applied.
 //   - Reads are confirmed only after the commits that wrote their values are applied.
-//   - A lock that its coordinator or client may still claim is released only after a stored.Revoke command is applied.
+//   - A lock that its coordinator or client may still claim is released only after a stored.Revoke command is applied,
+//     unless its transaction is committing or a victim.
 //   - A deadlock is reported only after its certificate is applied and its abort record is durable.
 package shard
