@@ -21,7 +21,7 @@ const (
 func (v *vertex) getMaxSharedFanOuts() uint8 {
 	switch {
 	case v.holderCount > maxWideHolders:
-		return 1
+		return 0 // A sweep costs less, and may show that most holders are victims.
 	case v.isWidelyShared():
 		return 3
 	}

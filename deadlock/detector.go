@@ -105,6 +105,8 @@ func (d *Detector) AddWait(description Wait) {
 	}
 	if wait.IsUpgrade {
 		d.addUpgrader(wait)
+	} else if lock.suspension.isSuspended && lock.isWidelyShared() && len(wait.HeldShards) > 0 {
+		lock.suspension.needsSweep = true
 	}
 }
 

@@ -43,6 +43,9 @@ func (l *waitLocation) deliver(d *Detector) {
 
 // admitFanOut reports whether lock may probe its holders now. If not, it suspends lock.
 func (d *Detector) admitFanOut(lock *vertex) bool {
+	if lock.holderCount == 0 {
+		d.listHolders(lock)
+	}
 	if lock.suspension.isSuspended || lock.sharedFanOutCount >= lock.getMaxSharedFanOuts() || lock.budgets.fanOuts.getDelay(d.host.Now()) > 0 {
 		d.suspendProbes(lock)
 		return false

@@ -163,6 +163,8 @@ func (d *Detector) finishResolution(r *resolution, isBroken bool) {
 	}
 	if victim.IsUpgrade {
 		d.retryUpgrader(victim)
+	} else if r.isBulk && victim.vertex.suspension.isSuspended {
+		victim.vertex.suspension.needsSweep = true
 	}
 	if d.isPresumedVictim(victim) {
 		d.retryDetection(victim.ID, false)

@@ -7,8 +7,8 @@ import (
 
 const (
 	// A backlog is resolved in backlogRoundCount rounds, within the limits on their size.
-	backlogRoundCount = 8
-	minRoundSize      = 4
+	backlogRoundCount = 4
+	minRoundSize      = 16
 	maxRoundSize      = 1024
 	// maxUrgentVictims is the size of a plan, or of a backlog of upgraders, beyond which resolutions use bulk messages.
 	maxUrgentVictims = 32

@@ -13,6 +13,9 @@ const (
 	// maxSweepAttempts is how often a widely shared lock sweeps in vain before it resumes anyway. Sweeps
 	// time out behind a backlog of probes, and resuming at once would add to that backlog.
 	maxSweepAttempts = 4
+	// A widely shared lock postpones its resumption during bulk resolutions, because most of its holders are about to leave.
+	resumptionPostponement = 50 * time.Millisecond
+	maxPostponements = 16
 	// maxOpenSweeps bounds suspension.openSweeps, since the end of a sweep can be lost.
 	maxOpenSweeps = 32
 )
@@ -27,10 +30,11 @@ const (
 // resumes, so a sweep that fails or plans wrongly can delay the detection of a cycle, and cannot prevent it.
 type suspension struct {
 	isSuspended bool
-	// needsSweep is set if the lock has withheld a probe since it last reported to a sweep.
+	// needsSweep is set if the lock has withheld a probe, or is widely shared and has gained an edge, since it last reported to a sweep.
 	needsSweep bool
 	// remainingAttempts is positive until a sweep of the lock is complete, or maxSweepAttempts have been made.
 	remainingAttempts int8
+	postponementCount uint8
 	// claim is the sweep that the lock is part of, if isClaimed is set and pausedUntil has not passed.
 	isClaimed bool
 	claim     sweepID
@@ -86,8 +90,12 @@ func (d *Detector) resumeOrSweep(lock *vertex) {
 		s.remainingAttempts = max(s.remainingAttempts-1, 0)
 		d.startSweep(lock)
 		d.scheduleResumption(lock)
+	case lock.isWidelyShared() && d.queue.runningCount > 0 && s.postponementCount < maxPostponements:
+		s.postponementCount++
+		s.pausedUntil = d.host.Now() + resumptionPostponement
+		d.scheduleResumption(lock)
 	default:
-		s.isSuspended, lock.branchedReturnCount, lock.sharedFanOutCount = false, 0, 0
+		s.isSuspended, s.postponementCount, lock.branchedReturnCount, lock.sharedFanOutCount = false, 0, 0, 0
 		d.fanOut(lock, lock.makeProbe())
 	}
 }

@@ -11,7 +11,7 @@ const (
 	// The cooldown after a sweep grows with its cost, which bounds the share of time that sweeps take.
 	minCooldown        = 2 * time.Millisecond
 	maxCooldown        = 250 * time.Millisecond
-	cooldownPerEntry   = 2 * time.Microsecond
+	cooldownPerEntry   = 250 * time.Nanosecond
 	cooldownPerRequest = 10 * time.Microsecond
 )
 
