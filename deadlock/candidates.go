@@ -84,7 +84,7 @@ func (d *Detector) addResolution(cycle []member) (r *resolution, isNew bool) {
 func (d *Detector) presumeVictim(wait *waitState, timeout time.Duration) {
 	if !d.isPresumedVictim(wait) {
 		wait.presumedVictimUntil = d.host.Now() + timeout
-		d.scheduleRetry(wait, timeout)
+		wait.presumptionTimer = d.timeouts.startTimeout(timeout, func() { d.retryIfPending(wait) })
 	}
 }
 

@@ -41,6 +41,7 @@ type Detector struct {
 	attempts map[AttemptID]*resolution
 	queue    resolutionQueue
 	fences   map[TxnID]*fence
+	timeouts timeoutQueue
 
 	// lastNumber numbers vertices, sweeps and attempts. Its random start separates lock tables of one shard.
 	lastNumber   uint64
@@ -71,6 +72,7 @@ func NewDetector(host Host, options Options) (*Detector, error) {
 		pins:            pinTable{sets: map[AttemptID]*pinSet{}, txns: map[TxnID]*pinnedTxn{}},
 		attempts:        map[AttemptID]*resolution{},
 		fences:          map[TxnID]*fence{},
+		timeouts:        timeoutQueue{host: host},
 		lastNumber:      options.Random.Uint64(),
 	}
 	d.queue = resolutionQueue{tickInterval: options.PinDuration / 2, schedule: d.schedule, start: d.startQueuedAttempt}
@@ -153,6 +155,8 @@ func (d *Detector) RemoveWait(txn TxnID) Rank {
 		return 0
 	}
 	delete(d.waits, txn)
+	wait.hasEnded = true
+	wait.presumptionTimer.Stop()
 	for len(wait.resolutions) > 0 {
 		d.finishResolution(wait.resolutions[0], true)
 	}
@@ -217,8 +221,6 @@ func (d *Detector) findWait(id WaitID) *waitState {
 	}
 	return nil
 }
-
-func (d *Detector) isPending(wait *waitState) bool { return d.waits[wait.ID.Txn] == wait }
 
 func (d *Detector) takeNumber() uint64 {
 	d.lastNumber++

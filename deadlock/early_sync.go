@@ -4,7 +4,7 @@ package deadlock
 // probe's traversal. Callers pass only waits that may be in a cycle: one that merely extends a chain or a
 // queue costs no sync. See journal/resolution.md.
 func (d *Detector) syncEdgeRecords(wait *waitState) {
-	if wait.isSyncStarted || wait.vertex.isWidelyShared() || !d.isPending(wait) {
+	if wait.isSyncStarted || wait.vertex.isWidelyShared() || !wait.isPending() {
 		return
 	}
 	wait.isSyncStarted = true

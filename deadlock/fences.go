@@ -3,6 +3,8 @@ package deadlock
 import (
 	"slices"
 	"time"
+
+	"github.com/edgechase/edgechase/internal/base/timers"
 )
 
 // A fence whose transaction has released its locks here polls the other shards at these intervals.
@@ -36,6 +38,7 @@ type fence struct {
 	shards      []ShardID
 	unconfirmed []ShardID
 	isDurable   bool
+	pollTimer   *timers.Timer
 }
 
 func (f *fence) getRole() fenceRole {
@@ -134,6 +137,7 @@ func (d *Detector) confirmRelease(txn TxnID, f *fence, shard ShardID) {
 		return
 	}
 	delete(d.fences, txn)
+	f.pollTimer.Stop()
 	d.host.LiftFence(txn)
 	if f.getRole() == fenceCollector {
 		d.sendReleaseNotices(txn, f.shards, noticeReply, f.bulkFlag)
@@ -143,8 +147,8 @@ func (d *Detector) confirmRelease(txn TxnID, f *fence, shard ShardID) {
 // pollFence repeats lost notices. It also has the coordinator end the transaction:
 // a fence without a grant is no edge, so a cycle through it would go undetected.
 func (d *Detector) pollFence(txn TxnID, f *fence, interval time.Duration) {
-	d.schedule(interval, func() {
-		if d.fences[txn] == f {
+	f.pollTimer = d.timeouts.startTimeout(interval, func() {
+		if !d.isClosed && d.fences[txn] == f {
 			d.sendReleaseNotices(txn, f.unconfirmed, noticeQuery, f.bulkFlag)
 			d.host.SendToCoordinator(Message{&lockLoss{txn: txn}})
 			d.pollFence(txn, f, min(2*interval, maxFencePollInterval))

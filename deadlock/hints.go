@@ -19,7 +19,7 @@ type Hint struct {
 
 // startHint returns the Hint for a probe that wait launches, or nil if wait cannot be in a cycle.
 func (d *Detector) startHint(wait *waitState) *Hint {
-	if len(wait.HeldShards) == 0 || !d.isPending(wait) {
+	if len(wait.HeldShards) == 0 || !wait.isPending() {
 		return nil
 	}
 	initiator := d.describeMember(wait).waitLocation

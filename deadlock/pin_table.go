@@ -1,6 +1,10 @@
 package deadlock
 
-import "time"
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/timers"
+)
 
 // pinTable has the promises that this shard has made to resolvers, and the actions that they defer.
 type pinTable struct {
@@ -13,9 +17,10 @@ type pinTable struct {
 type pinSet struct {
 	*pinRequest
 	// otherWaits has the pinned waits other than the victim's.
-	otherWaits []*waitState
-	pinnedAt   time.Duration
-	duration   time.Duration
+	otherWaits  []*waitState
+	pinnedAt    time.Duration
+	duration    time.Duration
+	expiryTimer *timers.Timer
 }
 
 // pinnedTxn is a transaction whose wait or grants are pinned.
@@ -42,6 +47,7 @@ func (t *pinTable) addSet(set *pinSet) {
 func (t *pinTable) removeSet(set *pinSet) {
 	assertInvariant(t.containsSet(set), "a pin set ends twice")
 	delete(t.sets, set.attempt)
+	set.expiryTimer.Stop()
 	for _, wait := range set.otherWaits {
 		wait.otherVictimPinCount--
 	}

@@ -51,11 +51,7 @@ func (p *pinRequest) deliver(d *Detector) {
 		lastRecord = max(lastRecord, reply.edges[index].WaitedAt, reply.edges[index].GrantedAt)
 	}
 	d.pins.addSet(set)
-	d.host.Schedule(duration, func() {
-		if d.pins.containsSet(set) {
-			d.removePinSet(set, false)
-		}
-	})
+	set.expiryTimer = d.timeouts.startTimeout(duration, func() { d.removePinSet(set, false) })
 	d.host.SyncRecords(lastRecord, func() {
 		if d.pins.containsSet(set) {
 			d.send(p.attempt.Resolver, reply)

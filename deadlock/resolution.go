@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/base/timers"
 )
 
 const (
@@ -31,6 +32,7 @@ type resolution struct {
 	attempt       AttemptID
 	round         uint64        // of the resolutionQueue, if isBulk is set
 	sentAt        time.Duration // of the pin requests, and until then of the probe and the fence requests
+	expiryTimer   *timers.Timer
 	pinDuration   time.Duration // the shortest that any shard promised
 	shards        []ShardID     // empty until the pins are requested
 	pendingShards []ShardID
@@ -52,7 +54,7 @@ func compareAttempts(left, right AttemptID) int { return cmp.Compare(left.Number
 
 // startQueuedAttempt implements resolutionQueue.start.
 func (d *Detector) startQueuedAttempt(r *resolution) (isStarted bool) {
-	if d.isClosed || !d.isPending(r.victim) {
+	if d.isClosed || !r.victim.isPending() {
 		return false
 	}
 	r.isQueued = false
@@ -78,7 +80,7 @@ func (d *Detector) startAttempt(r *resolution) {
 		d.sendRoutedProbe(routedProbe{bulkFlag: r.bulkFlag, members: r.members})
 	}
 	d.requestPinsIfReady(r)
-	d.scheduleExpiry(attempt, d.options.PinDuration)
+	d.scheduleExpiry(r, d.options.PinDuration)
 }
 
 // requestPinsIfReady lets a bulk resolution wait for its fences, which can queue for longer than a pin lasts.
@@ -112,20 +114,16 @@ func (d *Detector) requestPinsIfReady(r *resolution) {
 	}
 }
 
-func (d *Detector) scheduleExpiry(attempt AttemptID, delay time.Duration) {
-	d.host.Schedule(delay, func() { d.expireAttempt(attempt) }) // Close ends all attempts.
+func (d *Detector) scheduleExpiry(r *resolution, delay time.Duration) {
+	r.expiryTimer = d.timeouts.startTimeout(delay, func() { d.expireAttempt(r) })
 }
 
-func (d *Detector) expireAttempt(attempt AttemptID) {
-	r := d.attempts[attempt]
-	if r == nil {
-		return
-	}
+func (d *Detector) expireAttempt(r *resolution) {
 	if remaining := r.sentAt + d.options.PinDuration - d.host.Now(); remaining > 0 {
-		d.scheduleExpiry(attempt, remaining)
+		d.scheduleExpiry(r, remaining)
 		return
 	}
-	d.queue.lastExpiredAttempt = attempt
+	d.queue.lastExpiredAttempt = r.attempt
 	if r.attemptCount == maxAttempts {
 		d.finishResolution(r, false)
 		return
@@ -144,6 +142,7 @@ func (d *Detector) endAttempt(r *resolution, isBroken bool) {
 		return
 	}
 	delete(d.attempts, r.attempt)
+	r.expiryTimer.Stop()
 	message := &unpin{bulkFlag: r.bulkFlag, attempt: r.attempt, isBroken: isBroken}
 	for _, shard := range r.shards {
 		d.send(shard, message)
@@ -227,12 +226,12 @@ func (d *Detector) decideIfReady(victim *waitState) {
 		return
 	}
 	r := victim.resolutions[index]
-	assertInvariant(r.edges[0].Waiter == victim.ID && d.isPending(victim), "the victim is not the pending first waiter of its cycle")
+	assertInvariant(r.edges[0].Waiter == victim.ID && victim.isPending(), "the victim is not the pending first waiter of its cycle")
 	// Abort calls RemoveWait, which must not unpin before the releases are sent.
 	resolutions := victim.resolutions
 	victim.resolutions = nil
 	d.host.Abort(&Certificate{Attempt: r.attempt, PinnedFor: now - r.sentAt, Edges: r.edges}, victim.HeldShards)
-	assertInvariant(!d.isPending(victim), "LockTable.Abort returned without a call of RemoveWait for the victim")
+	assertInvariant(!victim.isPending(), "LockTable.Abort returned without a call of RemoveWait for the victim")
 
 	release := &releaseRequest{r.bulkFlag, VictimRelease{Victim: victim.ID.Txn, Survivor: r.members[len(r.members)-1].wait}}
 	for _, edge := range r.edges {

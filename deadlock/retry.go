@@ -55,9 +55,11 @@ func (d *Detector) retryDetection(id WaitID, isBroken bool) {
 }
 
 func (d *Detector) scheduleRetry(wait *waitState, delay time.Duration) {
-	d.schedule(delay, func() {
-		if d.isPending(wait) {
-			d.restoreRankOrder(wait, 0)
-		}
-	})
+	d.host.Schedule(delay, func() { d.retryIfPending(wait) })
+}
+
+func (d *Detector) retryIfPending(wait *waitState) {
+	if !d.isClosed && wait.isPending() {
+		d.restoreRankOrder(wait, 0)
+	}
 }

@@ -15,7 +15,7 @@ const (
 	maxSweepAttempts = 4
 	// A widely shared lock postpones its resumption during bulk resolutions, because most of its holders are about to leave.
 	resumptionPostponement = 50 * time.Millisecond
-	maxPostponements = 16
+	maxPostponements       = 16
 	// maxOpenSweeps bounds suspension.openSweeps, since the end of a sweep can be lost.
 	maxOpenSweeps = 32
 )

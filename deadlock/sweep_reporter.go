@@ -138,7 +138,7 @@ func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int
 // isReported excludes a transaction that holds no lock, because no edge leads to its wait.
 func (r *sweepReporter) isReported(wait *waitState) bool {
 	d := r.detector
-	return len(wait.HeldShards) > 0 && (r.cutoff == 0 || wait.addedAt <= r.cutoff) && d.isPending(wait) && !d.isPresumedVictim(wait)
+	return len(wait.HeldShards) > 0 && (r.cutoff == 0 || wait.addedAt <= r.cutoff) && wait.isPending() && !d.isPresumedVictim(wait)
 }
 
 func (r *sweepReporter) startCurrentLock() {

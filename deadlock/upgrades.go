@@ -45,8 +45,8 @@ func (d *Detector) rankUpgrader(u *upgraders, wait *waitState) {
 
 // pairUpgraders resolves the cycle of each loser with the best upgrader.
 func (d *Detector) pairUpgraders(u *upgraders) {
-	if u.best != nil && !d.isPending(u.best) {
-		remaining := slices.DeleteFunc(u.losers, func(wait *waitState) bool { return !d.isPending(wait) })
+	if u.best != nil && !u.best.isPending() {
+		remaining := slices.DeleteFunc(u.losers, func(wait *waitState) bool { return !wait.isPending() })
 		u.best, u.losers = nil, nil
 		for _, wait := range remaining {
 			d.rankUpgrader(u, wait)
@@ -58,7 +58,7 @@ func (d *Detector) pairUpgraders(u *upgraders) {
 	losers := takeBatch(&u.losers, maxMessagesPerBatch)
 	flag := bulkFlag{isBulk: len(losers)+len(d.attempts)+d.queue.peakLength > maxUrgentVictims}
 	for _, loser := range losers {
-		if d.isPending(loser) && loser != u.best {
+		if loser.isPending() && loser != u.best {
 			d.declareCycle([]member{d.describeMember(loser), d.describeMember(u.best)}, flag)
 		}
 	}

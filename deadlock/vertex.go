@@ -1,6 +1,10 @@
 package deadlock
 
-import "time"
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/timers"
+)
 
 // maxNarrowHolders is the largest number of holders for which work per holder counts as constant.
 const maxNarrowHolders = 8
@@ -38,6 +42,8 @@ type waitState struct {
 	vertex  *vertex
 	index   int // in vertex.waits
 	addedAt time.Duration
+	// hasEnded is set once the wait has left Detector.waits.
+	hasEnded bool
 
 	segments      []pathSegment
 	jump          []member
@@ -48,6 +54,7 @@ type waitState struct {
 	fences      fenceRequests
 	// presumedVictimUntil is when the search stops treating this wait as ended; see presumeVictim.
 	presumedVictimUntil time.Duration
+	presumptionTimer    *timers.Timer
 	// otherVictimPinCount counts the pins of this wait for resolutions with another victim. While it is
 	// positive this wait is not aborted, or their cycles could lose two members.
 	otherVictimPinCount int
@@ -55,6 +62,8 @@ type waitState struct {
 	// New ones are then refused: a resolution that can never finish must not starve this one.
 	isDecisionDeferred bool
 }
+
+func (w *waitState) isPending() bool { return !w.hasEnded }
 
 func (v *vertex) isContended() bool { return len(v.waits) > 0 }
 
