@@ -60,7 +60,6 @@ func (d *Detector) sendFenceRequests(victim waitLocation, heldShards []ShardID, 
 // chooseCollector returns the first of shards in an order that is fixed for txn. Fences of several
 // waits can coexist, and each depends on an earlier shard, so they never depend on each other in a cycle.
 func chooseCollector(txn TxnID, shards []ShardID) ShardID {
-	const hashMultiplier = 0x9E3779B97F4A7C15 // odd, so distinct shards never tie
 	return slices.MinFunc(shards, func(left, right ShardID) int {
 		return cmp.Compare((txn.Sequence+uint64(left))*hashMultiplier, (txn.Sequence+uint64(right))*hashMultiplier)
 	})

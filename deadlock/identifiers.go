@@ -20,7 +20,11 @@ type TxnID struct {
 	Coordinator uint32
 }
 
-const txnIDBytes = 12
+const (
+	txnIDBytes = 12
+	// hashMultiplier is odd, so distinct factors have distinct products.
+	hashMultiplier = 0x9E3779B97F4A7C15
+)
 
 // Compare orders IDs by Sequence, then by Coordinator.
 func (id TxnID) Compare(other TxnID) int {

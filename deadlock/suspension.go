@@ -41,6 +41,8 @@ type suspension struct {
 	// openSweeps have claimed the lock and have not ended. None may claim it again after losing it: a slow
 	// sweep would then never end, and would keep taking the lock from the sweeps that have current data.
 	openSweeps []sweepID
+	// reportedAt is when the lock last listed its waits for claim, or zero.
+	reportedAt time.Duration
 	// pausedUntil is the end of the claim, or of the cooldown after it.
 	pausedUntil time.Duration
 	// timerNumber identifies the only valid timer of scheduleResumption.
@@ -116,7 +118,7 @@ func (d *Detector) claimLock(lock *vertex, id sweepID) {
 	}
 	d.sweptVertices[lock.id.number] = lock
 	s := &lock.suspension
-	s.isClaimed, s.claim, s.pausedUntil = true, id, d.getClaimExpiry(id)
+	s.isClaimed, s.claim, s.reportedAt, s.pausedUntil = true, id, 0, d.getClaimExpiry(id)
 	s.openSweeps = append(s.openSweeps[max(len(s.openSweeps)+1-maxOpenSweeps, 0):], id)
 }
 

@@ -8,6 +8,11 @@ const (
 	minCheckInterval = 16 * time.Millisecond
 	maxCheckInterval = 128 * time.Millisecond
 
+	// A sweep of over minRefreshEntries asks its locks for their new waits before it plans, and again while
+	// that adds over 1/refreshGrowthDivisor. A plan of a graph that is still forming would soon need another.
+	minRefreshEntries    = 1024
+	refreshGrowthDivisor = 16
+
 	// The cooldown after a sweep grows with its cost, which bounds the share of time that sweeps take.
 	minCooldown        = 2 * time.Millisecond
 	maxCooldown        = 250 * time.Millisecond
@@ -31,6 +36,8 @@ type sweep struct {
 	lastReportAt    time.Duration
 	hasTimedOut     bool
 	graph           sweptGraph
+	// refreshedWaiterCount is the size of graph.waiters at the last refreshLocks.
+	refreshedWaiterCount int
 
 	// plan is the latest plan, or nil. isPlanStale is set if a lock has been reported since it began.
 	plan        *plan
@@ -58,7 +65,7 @@ func (d *Detector) startSweep(root *vertex) {
 
 func (s *sweep) isRunning() bool { return s.detector.sweeps[s.id] == s }
 
-// isCollecting never becomes true again once it is false.
+// isCollecting, once false, stays false during a plan. Only refreshLocks changes it.
 func (s *sweep) isCollecting() bool { return len(s.requests.unsent) > 0 }
 
 func (s *sweep) addRoot(root vertexID) {
@@ -166,12 +173,28 @@ func (s *sweep) checkProgress(interval time.Duration) {
 func (s *sweep) planOrFinish() {
 	switch {
 	case s.isPlanning:
+	case s.needsRefresh():
+		s.refreshLocks()
 	case s.isPlanStale:
 		s.plan, s.isPlanning, s.isPlanStale = newPlan(&s.graph), true, false
 		s.continuePlan()
 	case !s.isCollecting():
 		s.finish()
 	}
+}
+
+func (s *sweep) needsRefresh() bool {
+	hasGrown := len(s.graph.waiters)-s.refreshedWaiterCount > len(s.graph.waiters)/refreshGrowthDivisor
+	return hasGrown && s.graph.entryCount > minRefreshEntries && !s.hasTimedOut && s.detector.host.Now()-s.startedAt < min(claimTimeout, s.getMaxMergeAge())
+}
+
+func (s *sweep) refreshLocks() {
+	s.refreshedWaiterCount = len(s.graph.waiters)
+	for _, lock := range s.graph.locks {
+		request := s.requests.getNextRequest(lock.shard)
+		request.roots = append(request.roots, lock.number)
+	}
+	s.continueCollecting()
 }
 
 func (s *sweep) continuePlan() {

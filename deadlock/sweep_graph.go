@@ -18,9 +18,9 @@ type sweptGraph struct {
 	// locks is in the order of discovery, and is indexed by acyclic.Vertex.
 	locks    []sweptLock
 	vertices map[vertexID]acyclic.Vertex
-	// waiters has the first reported wait of each transaction, at the index that waiterIndexes gives.
+	// waiters has the first reported wait of each transaction, at the index that waiterIndexes gives for its hashTxnID.
 	waiters       []sweptWaiter
-	waiterIndexes map[TxnID]waiterIndex
+	waiterIndexes map[uint64]waiterIndex
 	// entryCount is the number of reported holders and waits.
 	entryCount int
 }
@@ -43,7 +43,7 @@ type sweptWaiter struct {
 }
 
 func newSweptGraph() sweptGraph {
-	return sweptGraph{vertices: map[vertexID]acyclic.Vertex{}, waiterIndexes: map[TxnID]waiterIndex{}}
+	return sweptGraph{vertices: map[vertexID]acyclic.Vertex{}, waiterIndexes: map[uint64]waiterIndex{}}
 }
 
 func (g *sweptGraph) getExpectedDuration() time.Duration {
@@ -77,13 +77,17 @@ func (g *sweptGraph) addLock(shard ShardID, report *reportedLock, onNewWaiter fu
 		g.locks = append(g.locks, sweptLock{rankedLock: report.rankedLock, shard: shard})
 	}
 	g.entryCount += len(report.holders) + len(report.waits)
+	g.locks[lock].rank = max(g.locks[lock].rank, report.rank)
 	g.locks[lock].holders = append(g.locks[lock].holders, report.holders...)
 	for index := range report.waits {
 		wait := &report.waits[index]
-		if _, exists := g.waiterIndexes[wait.wait.Txn]; !exists {
-			g.waiterIndexes[wait.wait.Txn] = waiterIndex(len(g.waiters))
+		if _, exists := g.waiterIndexes[hashTxnID(wait.wait.Txn)]; !exists {
+			g.waiterIndexes[hashTxnID(wait.wait.Txn)] = waiterIndex(len(g.waiters))
 			g.waiters = append(g.waiters, sweptWaiter{member: wait.member, awaited: lock, isCompatible: wait.isCompatible})
 			onNewWaiter(wait)
 		}
 	}
 }
+
+// hashTxnID halves the cost of a lookup. A collision would only make a plan wrong, which its probes detect.
+func hashTxnID(id TxnID) uint64 { return id.Sequence + uint64(id.Coordinator)*hashMultiplier }

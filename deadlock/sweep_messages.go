@@ -27,7 +27,7 @@ type sweepRequest struct {
 	waiters []TxnID
 	// minWaitAge excludes recent waits from the report; see sweep.getMinWaitAge.
 	minWaitAge time.Duration
-	// roots are the numbers of further vertices to report.
+	// roots are the numbers of further vertices to report. Of one that the sweep has already, only new waits are reported.
 	roots []uint32
 }
 

@@ -7,8 +7,9 @@ import (
 
 // sweepReporter answers one sweepRequest, with one sweepReport for each batch of work.
 type sweepReporter struct {
-	detector *Detector
-	sweep    sweepID
+	detector  *Detector
+	sweep     sweepID
+	startedAt time.Duration
 	// cutoff, unless zero, excludes the waits that were added after it.
 	cutoff time.Duration
 	// The work that remains, from last to first: the locks of waiters, then locks, then the rest of current.
@@ -17,14 +18,14 @@ type sweepReporter struct {
 	current *vertex
 	holders []TxnID
 	waits   []*waitState
-	// firstHolder is any holder of current. All holders have the same mode.
-	firstHolder TxnID
+	// minAddedAt excludes the waits of current that an earlier request has reported.
+	minAddedAt time.Duration
 	// isStarted is set once holders and waits have been taken from current.
 	isStarted bool
 }
 
 func (r *sweepRequest) deliver(d *Detector) {
-	reporter := &sweepReporter{detector: d, sweep: r.sweep, waiters: r.waiters}
+	reporter := &sweepReporter{detector: d, sweep: r.sweep, startedAt: d.host.Now(), waiters: r.waiters}
 	if r.minWaitAge > 0 {
 		reporter.cutoff = d.host.Now() - r.minWaitAge
 	}
@@ -63,7 +64,7 @@ func (r *sweepReporter) fillReport(report *sweepReport) time.Duration {
 	for workCount := 0; workCount < maxEntriesPerBatch && !report.isLast; workCount++ {
 		switch {
 		case r.current != nil:
-			if delay := r.current.budgets.reports.getDelay(r.detector.host.Now()); delay > 0 && !r.isStarted {
+			if delay := r.current.budgets.reports.getDelay(r.detector.host.Now()); delay > 0 && r.current.suspension.reportedAt == 0 {
 				return delay
 			}
 			workCount += r.describeCurrentLock(report)
@@ -93,12 +94,17 @@ func (r *sweepReporter) claimNextLock(report *sweepReport) {
 	lock := r.locks[0]
 	r.locks = r.locks[1:]
 	switch claim, isClaimed := r.detector.findClaim(lock); {
+	case isClaimed && claim == r.sweep && lock.suspension.reportedAt != 0 && lock.suspension.reportedAt < r.startedAt:
+		r.current, r.isStarted = lock, false
 	case lock.suspension.wasClaimedBy(r.sweep) || !lock.isContended():
 	case isClaimed && claim.isOlderThan(r.sweep):
 		report.hasOlderSweep, report.olderSweep = true, claim
 	default:
 		r.detector.claimLock(lock, r.sweep)
 		r.current, r.isStarted = lock, false
+		if len(r.waiters) > 0 && r.hasClaimedAllLocks() {
+			r.waiters = nil
+		}
 	}
 }
 
@@ -115,8 +121,8 @@ func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int
 	if !r.isStarted {
 		r.startCurrentLock()
 	}
-	if len(r.waits) > 0 && !d.host.HoldsLocks(r.firstHolder) { // It has ended since the last batch.
-		r.chooseFirstHolder(d.listHolders(lock))
+	if len(r.waits) > 0 && !d.host.HoldsLocks(lock.firstHolder) { // It has ended since the last batch.
+		d.listHolders(lock)
 	}
 	described.holders = takeBatch(&r.holders, maxEntriesPerBatch/2)
 	waits := takeBatch(&r.waits, maxEntriesPerBatch/2)
@@ -124,7 +130,7 @@ func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int
 		if r.isReported(wait) {
 			described.waits = append(described.waits, reportedWait{
 				member: d.describeMember(wait), heldShards: wait.HeldShards,
-				isCompatible: !wait.IsUpgrade && !d.hasConflict(wait, r.firstHolder),
+				isCompatible: !wait.IsUpgrade && !d.hasConflict(wait, lock.firstHolder),
 			})
 		}
 	}
@@ -137,20 +143,17 @@ func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int
 
 // isReported excludes a transaction that holds no lock, because no edge leads to its wait.
 func (r *sweepReporter) isReported(wait *waitState) bool {
-	d := r.detector
-	return len(wait.HeldShards) > 0 && (r.cutoff == 0 || wait.addedAt <= r.cutoff) && wait.isPending() && !d.isPresumedVictim(wait)
+	isInInterval := wait.addedAt >= r.minAddedAt && (r.cutoff == 0 || wait.addedAt <= r.cutoff)
+	return isInInterval && len(wait.HeldShards) > 0 && wait.isPending() && !r.detector.isPresumedVictim(wait)
 }
 
 func (r *sweepReporter) startCurrentLock() {
 	d, lock := r.detector, r.current
-	r.isStarted, r.holders, r.waits = true, slices.Clone(d.listHolders(lock)), slices.Clone(lock.waits)
-	r.chooseFirstHolder(r.holders)
-	lock.budgets.reports.addExpense(d.host.Now(), getReportCost(len(r.holders)+len(r.waits)))
-	lock.suspension.needsSweep = lock.suspension.needsSweep && r.cutoff != 0
-}
-
-func (r *sweepReporter) chooseFirstHolder(holders []TxnID) {
-	if len(holders) > 0 {
-		r.firstHolder = holders[0]
+	s := &lock.suspension
+	r.isStarted, r.holders, r.waits, r.minAddedAt = true, nil, slices.Clone(lock.waits), s.reportedAt
+	if s.reportedAt == 0 {
+		r.holders = slices.Clone(d.listHolders(lock))
+		lock.budgets.reports.addExpense(d.host.Now(), getReportCost(len(r.holders)+len(r.waits)))
 	}
+	s.needsSweep, s.reportedAt = s.needsSweep && r.cutoff != 0, d.host.Now()
 }

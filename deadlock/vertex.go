@@ -14,8 +14,10 @@ type vertex struct {
 	id  vertexID
 	key string
 	// waits is in no particular order. The vertex is deleted with its last wait.
-	waits       []*waitState
-	holderCount int // at the last listHolders
+	waits []*waitState
+	// holderCount and firstHolder are from the last listHolders. All holders have the same mode.
+	holderCount int
+	firstHolder TxnID
 
 	// rank only rises. After each rise the lock probes its holders: at once, after a scheduled
 	// launch, or when its suspension ends. Without that probe a cycle could seem to rise all the way round.
@@ -88,6 +90,9 @@ func (v *vertex) removeWait(wait *waitState) {
 func (d *Detector) listHolders(lock *vertex) []TxnID {
 	d.holderBuffer = d.host.AppendHolders(d.holderBuffer[:0], lock.key)
 	lock.holderCount = len(d.holderBuffer)
+	if lock.holderCount > 0 {
+		lock.firstHolder = d.holderBuffer[0]
+	}
 	return d.holderBuffer
 }
 
