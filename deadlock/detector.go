@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 )
 
 // Long jobs run in batches of well under a millisecond, with yieldDelay between them for the host's other input.
@@ -23,7 +25,7 @@ type Detector struct {
 
 	// This shard's part of the graph.
 	vertices map[string]*vertex
-	waits    map[TxnID]*waitState
+	waits    flatmap.Map[TxnID, *waitState]
 
 	// Probes.
 	locations       locationCache
@@ -40,8 +42,9 @@ type Detector struct {
 	pins     pinTable
 	attempts map[AttemptID]*resolution
 	queue    resolutionQueue
-	fences   map[TxnID]*fence
+	fences   flatmap.Map[TxnID, *fence]
 	timeouts timeoutQueue
+	local    localMessages
 
 	// lastNumber numbers vertices, sweeps and attempts. Its random start separates lock tables of one shard.
 	lastNumber   uint64
@@ -64,14 +67,12 @@ func NewDetector(host Host, options Options) (*Detector, error) {
 		host:            host,
 		options:         options,
 		vertices:        map[string]*vertex{},
-		waits:           map[TxnID]*waitState{},
 		locations:       locationCache{entries: map[TxnID]waitLocation{}},
 		retainedBudgets: map[string]lockBudgets{},
 		sweeps:          map[sweepID]*sweep{},
 		sweptVertices:   map[uint32]*vertex{},
-		pins:            pinTable{sets: map[AttemptID]*pinSet{}, txns: map[TxnID]*pinnedTxn{}},
+		pins:            pinTable{sets: map[AttemptID]*pinSet{}},
 		attempts:        map[AttemptID]*resolution{},
-		fences:          map[TxnID]*fence{},
 		timeouts:        timeoutQueue{host: host},
 		lastNumber:      options.Random.Uint64(),
 	}
@@ -84,7 +85,7 @@ func NewDetector(host Host, options Options) (*Detector, error) {
 
 // AddWait reports a request that is now queued. It panics if the transaction already has a wait on this shard.
 func (d *Detector) AddWait(description Wait) {
-	assertInvariant(d.waits[description.ID.Txn] == nil, "AddWait is called before RemoveWait for the transaction's previous wait")
+	assertInvariant(d.waits.Get(description.ID.Txn) == nil, "AddWait is called before RemoveWait for the transaction's previous wait")
 	lock := d.vertices[description.Key]
 	if lock == nil {
 		lock = &vertex{
@@ -95,7 +96,7 @@ func (d *Detector) AddWait(description Wait) {
 		d.vertices[lock.key] = lock
 	}
 	wait := lock.addWait(description, d.host.Now())
-	d.waits[wait.ID.Txn] = wait
+	d.waits.Set(wait.ID.Txn, wait)
 	d.clockOffset = time.Duration(wait.QueuedAt) - wait.addedAt
 	if d.isRestoring {
 		wait.fences.mayHaveMissedReplies = true
@@ -132,29 +133,29 @@ func (d *Detector) RaiseFloor(id WaitID, floor Rank) {
 
 // GetWait returns the pending wait of txn with its current Floor, for a host that moves its lock table.
 func (d *Detector) GetWait(txn TxnID) (Wait, bool) {
-	if wait := d.waits[txn]; wait != nil {
+	if wait := d.waits.Get(txn); wait != nil {
 		return wait.Wait, true
 	}
 	return Wait{}, false
 }
 
 // GetWaitCount returns the number of pending waits.
-func (d *Detector) GetWaitCount() int { return len(d.waits) }
+func (d *Detector) GetWaitCount() int { return d.waits.Len() }
 
 // GetEntryCount returns the size of all the Detector's tables. It falls to zero soon after the host's last lock ends.
 func (d *Detector) GetEntryCount() int {
-	return len(d.vertices) + len(d.waits) + len(d.locations.entries) + len(d.retainedBudgets) + len(d.sweeps) +
-		len(d.sweptVertices) + len(d.pins.sets) + len(d.pins.txns) + len(d.attempts) + len(d.fences)
+	return len(d.vertices) + d.waits.Len() + len(d.locations.entries) + len(d.retainedBudgets) + len(d.sweeps) +
+		len(d.sweptVertices) + len(d.pins.sets) + d.pins.txns.Len() + len(d.attempts) + d.fences.Len()
 }
 
 // RemoveWait reports that the wait of txn has ended. It returns the floor to send with
 // the grant, or with any other answer after which the transaction may continue.
 func (d *Detector) RemoveWait(txn TxnID) Rank {
-	wait := d.waits[txn]
+	wait := d.waits.Get(txn)
 	if wait == nil {
 		return 0
 	}
-	delete(d.waits, txn)
+	d.waits.Delete(txn)
 	wait.hasEnded = true
 	wait.presumptionTimer.Stop()
 	for len(wait.resolutions) > 0 {
@@ -172,13 +173,6 @@ func (d *Detector) RemoveWait(txn TxnID) Rank {
 		clear(d.locations.entries)
 	}
 	return wait.Floor
-}
-
-// HandleMessage processes a message from Environment.SendToShard or Transaction.HandleMessage.
-func (d *Detector) HandleMessage(message Message) {
-	if message.body != nil && (!d.isClosed || message.IsUnpin()) {
-		message.body.deliver(d)
-	}
 }
 
 // Close stops detection, and calls done, possibly at once, when no pin remains.
@@ -211,12 +205,8 @@ func (d *Detector) schedule(delay time.Duration, callback func()) {
 	})
 }
 
-func (d *Detector) send(shard ShardID, body messageBody) {
-	d.host.SendToShard(shard, Message{body})
-}
-
 func (d *Detector) findWait(id WaitID) *waitState {
-	if wait := d.waits[id.Txn]; wait != nil && wait.ID == id {
+	if wait := d.waits.Get(id.Txn); wait != nil && wait.ID == id {
 		return wait
 	}
 	return nil

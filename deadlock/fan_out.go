@@ -79,7 +79,7 @@ func (d *Detector) probeHolders(lock *vertex, template probe) {
 func (d *Detector) sendProbes(lock *vertex, template probe, holders []TxnID) {
 	for _, holder := range takeBatch(&holders, maxMessagesPerBatch) {
 		location, isKnown := d.locations.entries[holder]
-		if wait := d.waits[holder]; wait != nil {
+		if wait := d.waits.Get(holder); wait != nil {
 			if wait.vertex == lock {
 				continue // See upgraders.
 			}

@@ -62,7 +62,7 @@ func (d *Detector) RestoreFence(victim WaitID, shards []ShardID) {
 
 // ReportRelease reports that txn no longer holds locks on this shard. It is optional if txn has no fence here.
 func (d *Detector) ReportRelease(txn TxnID) {
-	f := d.fences[txn]
+	f := d.fences.Get(txn)
 	if f == nil {
 		return
 	}
@@ -79,7 +79,7 @@ func (d *Detector) ReportRelease(txn TxnID) {
 
 func (d *Detector) addFence(victim WaitID, shards []ShardID) *fence {
 	f := &fence{request: victim.Request, shards: shards, unconfirmed: slices.Clone(shards)}
-	d.fences[victim.Txn] = f
+	d.fences.Set(victim.Txn, f)
 	return f
 }
 
@@ -90,7 +90,7 @@ func (r *fenceRequest) deliver(d *Detector) {
 		return
 	}
 	reply := &fenceReply{r.bulkFlag, waitLocation{wait: victim, shard: d.options.Shard}}
-	if f := d.fences[victim.Txn]; f != nil && f.request >= victim.Request {
+	if f := d.fences.Get(victim.Txn); f != nil && f.request >= victim.Request {
 		if f.isDurable {
 			d.send(r.victim.shard, reply)
 		}
@@ -110,7 +110,7 @@ func (d *Detector) sendReleaseNotices(txn TxnID, shards []ShardID, purpose notic
 	if !d.hasLease() {
 		return
 	}
-	notice := &releaseNotice{bulkFlag: flag, txn: txn, shard: d.options.Shard, purpose: purpose, isFenced: d.fences[txn] != nil}
+	notice := &releaseNotice{bulkFlag: flag, txn: txn, shard: d.options.Shard, purpose: purpose, isFenced: d.fences.Get(txn) != nil}
 	for _, shard := range shards {
 		if shard != d.options.Shard {
 			d.send(shard, notice)
@@ -119,7 +119,7 @@ func (d *Detector) sendReleaseNotices(txn TxnID, shards []ShardID, purpose notic
 }
 
 func (n *releaseNotice) deliver(d *Detector) {
-	f := d.fences[n.txn]
+	f := d.fences.Get(n.txn)
 	// A shard with a fence sends its own notice, so it need not answer an announcement.
 	needsReply := n.purpose == noticeQuery || n.purpose == noticeAnnouncement && f == nil
 	if needsReply && !d.host.HoldsLocks(n.txn) {
@@ -136,7 +136,7 @@ func (d *Detector) confirmRelease(txn TxnID, f *fence, shard ShardID) {
 	if len(f.unconfirmed) > 0 {
 		return
 	}
-	delete(d.fences, txn)
+	d.fences.Delete(txn)
 	f.pollTimer.Stop()
 	d.host.LiftFence(txn)
 	if f.getRole() == fenceCollector {
@@ -148,7 +148,7 @@ func (d *Detector) confirmRelease(txn TxnID, f *fence, shard ShardID) {
 // a fence without a grant is no edge, so a cycle through it would go undetected.
 func (d *Detector) pollFence(txn TxnID, f *fence, interval time.Duration) {
 	f.pollTimer = d.timeouts.startTimeout(interval, func() {
-		if !d.isClosed && d.fences[txn] == f {
+		if !d.isClosed && d.fences.Get(txn) == f {
 			d.sendReleaseNotices(txn, f.unconfirmed, noticeQuery, f.bulkFlag)
 			d.host.SendToCoordinator(Message{&lockLoss{txn: txn}})
 			d.pollFence(txn, f, min(2*interval, maxFencePollInterval))

@@ -3,6 +3,7 @@ package deadlock
 import (
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/timers"
 )
 
@@ -10,7 +11,7 @@ import (
 type pinTable struct {
 	sets map[AttemptID]*pinSet
 	// txns has exactly the waiters and holders of the edges of sets.
-	txns map[TxnID]*pinnedTxn
+	txns flatmap.Map[TxnID, *pinnedTxn]
 }
 
 // pinSet is this shard's promise to one attempt.
@@ -60,19 +61,19 @@ func (t *pinTable) removeSet(set *pinSet) {
 func (t *pinTable) containsSet(set *pinSet) bool { return t.sets[set.attempt] == set }
 
 func (t *pinTable) pinTxn(txn TxnID) {
-	pinned := t.txns[txn]
+	pinned := t.txns.Get(txn)
 	if pinned == nil {
 		pinned = &pinnedTxn{}
-		t.txns[txn] = pinned
+		t.txns.Set(txn, pinned)
 	}
 	pinned.pinCount++
 }
 
 func (t *pinTable) unpinTxn(txn TxnID) {
-	pinned := t.txns[txn]
+	pinned := t.txns.Get(txn)
 	pinned.pinCount--
 	if pinned.pinCount == 0 {
-		delete(t.txns, txn)
+		t.txns.Delete(txn)
 		for _, action := range pinned.deferred {
 			action()
 		}
@@ -80,6 +81,6 @@ func (t *pinTable) unpinTxn(txn TxnID) {
 }
 
 func (t *pinTable) hasDeferredAction(txn TxnID) bool {
-	pinned := t.txns[txn]
+	pinned := t.txns.Get(txn)
 	return pinned != nil && len(pinned.deferred) > 0
 }

@@ -4,14 +4,14 @@ import "github.com/edgechase/edgechase/internal/base/seededbug"
 
 // IsPinned reports whether RunWhenUnpinned would defer an action for txn.
 func (d *Detector) IsPinned(txn TxnID) bool {
-	return d.pins.txns[txn] != nil && !seededbug.IsActive(seededbug.NoPin)
+	return d.pins.txns.Get(txn) != nil && !seededbug.IsActive(seededbug.NoPin)
 }
 
 // RunWhenUnpinned runs action, which may end the wait or the grants of txn, now or as soon
 // as no resolution relies on them. By then txn may have been aborted as a victim.
 func (d *Detector) RunWhenUnpinned(txn TxnID, action func()) {
 	if d.IsPinned(txn) {
-		pinned := d.pins.txns[txn]
+		pinned := d.pins.txns.Get(txn)
 		pinned.deferred = append(pinned.deferred, action)
 	} else {
 		action()

@@ -1,7 +1,6 @@
 package deadlock
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -24,8 +23,8 @@ type savedWait struct {
 
 // GetSearchState returns the state for RestoreWaits.
 func (d *Detector) GetSearchState() (state SearchState) {
-	for _, txn := range slices.SortedFunc(maps.Keys(d.waits), TxnID.Compare) {
-		wait := d.waits[txn]
+	for _, txn := range slices.SortedFunc(d.waits.Keys, TxnID.Compare) {
+		wait := d.waits.Get(txn)
 		lock := wait.vertex
 		state.waits = append(state.waits,
 			savedWait{wait.ID, lock.id, lock.rank, lock.highestOriginRank, slices.Clone(wait.segments)})
@@ -48,8 +47,8 @@ func (d *Detector) RestoreWaits(state SearchState, addWaits func()) {
 			wait.segments = saved.segments
 		}
 	}
-	for _, txn := range slices.SortedFunc(maps.Keys(d.waits), TxnID.Compare) {
-		d.restoreRankOrder(d.waits[txn], 0)
+	for _, txn := range slices.SortedFunc(d.waits.Keys, TxnID.Compare) {
+		d.restoreRankOrder(d.waits.Get(txn), 0)
 	}
 	d.Repair() // replaces the launches that were scheduled before the move
 }

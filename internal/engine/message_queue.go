@@ -11,7 +11,7 @@ import (
 )
 
 // maxRetainedQueueBytes bounds the capacity that an empty messageQueue keeps.
-const maxRetainedQueueBytes = 64 << 10
+const maxRetainedQueueBytes = 256 << 10
 
 type messageHandler func(from model.NodeID, envelope wire.Envelope) error
 

@@ -49,7 +49,9 @@ func (s *restrictionSet) add(id model.TxnID, added restriction) {
 	merged.hasIntent = merged.hasIntent || added.hasIntent
 	merged.restoredEpoch = max(merged.restoredEpoch, added.restoredEpoch)
 	merged.abortedAt = max(merged.abortedAt, added.abortedAt)
-	merged.owner = s.getLatestOwner(id, added.owner)
+	if added.owner.Generation >= merged.owner.Generation {
+		merged.owner = added.owner
+	}
 	if len(s.byTxn) >= maxRestrictionCount {
 		s.dropThrough(sortTxnIDs(s.byTxn)[maxRestrictionCount/2].Sequence)
 	}

@@ -102,7 +102,10 @@ func TestVerifySharesOnlyFormatsWithTheStore(t *testing.T) {
 }
 
 func TestPublicPackagesDoNotDependOnTheServer(t *testing.T) {
-	detectorPackages := []string{"./deadlock", "./deadlock/internal/acyclic", "./internal/base/codec", "./internal/base/seededbug"}
+	detectorPackages := []string{
+		"./deadlock", "./deadlock/internal/acyclic",
+		"./internal/base/codec", "./internal/base/flatmap", "./internal/base/seededbug", "./internal/base/timers",
+	}
 	assert.Subset(t, detectorPackages, listDependencies(t, "./deadlock"))
 	clientPackages := []string{
 		"./client", "./api/edgechase/v1",
