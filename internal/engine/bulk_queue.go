@@ -11,7 +11,7 @@ import (
 // The values are discussed in journal/bulk-resolutions.md.
 const (
 	// An iteration delivers up to baseBulkShare bulk messages, and one more for each of its other messages.
-	baseBulkShare = 256
+	baseBulkShare = 128
 	// bulkDelay is how long messages accumulate in a queue that was empty.
 	bulkDelay = time.Millisecond
 )
