@@ -85,10 +85,10 @@ func (d *Detector) startAttempt(r *resolution) {
 
 // requestPinsIfReady lets a bulk resolution wait for its fences, which can queue for longer than a pin lasts.
 func (d *Detector) requestPinsIfReady(r *resolution) {
+	d.queue.observeReply(r, d.host.Now())
 	if r.isQueued || r.needsProbe || len(r.shards) > 0 || r.isBulk && !r.victim.hasAllFences() {
 		return
 	}
-	d.queue.observeReply(r, d.host.Now())
 	r.sentAt = d.host.Now()
 	r.edges = make([]CertificateEdge, len(r.members))
 	var memberTxns []TxnID
@@ -172,8 +172,12 @@ func (d *Detector) finishResolution(r *resolution, isBroken bool) {
 
 func (p *pinReply) deliver(d *Detector) {
 	r := d.attempts[p.attempt]
-	d.queue.observePinReply(p.attempt, r, d.host.Now())
-	if r == nil || !slices.Contains(r.pendingShards, p.shard) {
+	if r == nil {
+		d.queue.observeUnexpectedReply(p.attempt)
+		return
+	}
+	d.queue.observeReply(r, d.host.Now())
+	if !slices.Contains(r.pendingShards, p.shard) {
 		return
 	}
 	edges := p.edges

@@ -9,7 +9,10 @@ const (
 	// A backlog is resolved in backlogRoundCount rounds, within the limits on their size.
 	backlogRoundCount = 4
 	minRoundSize      = 16
-	maxRoundSize      = 1024
+	maxRoundSize      = 4096
+	// A tick, and the end of an attempt, start at most this many, so that a large round begins over several turns of the host.
+	maxStartsPerTick = 1024
+	maxStartsPerEnd  = 2
 	// maxUrgentVictims is the size of a plan, or of a backlog of upgraders, beyond which resolutions use bulk messages.
 	maxUrgentVictims = 32
 )
@@ -30,7 +33,7 @@ type resolutionQueue struct {
 	// earlier rounds do not count, so that those which wait for an unreachable shard cannot block the queue.
 	runningCount int
 	round        uint64
-	// Unlike a missing pin reply, a delayed one shows congestion. hasSlowReply is set if one since the last tick took over
+	// Unlike a missing reply, a delayed one shows congestion. hasSlowReply is set if one since the last tick took over
 	// tickInterval, which prolongs the round. hasLateReply is set if one came after its attempt had expired.
 	hasSlowReply, hasLateReply bool
 	// halvingCount rises at each tick with a late reply, and falls at each tick without a slow one. It can reduce a round
@@ -50,16 +53,17 @@ func (q *resolutionQueue) addResolution(r *resolution) {
 	q.waiting = append(q.waiting, r)
 	q.peakLength = max(q.peakLength, len(q.waiting))
 	q.scheduleTick()
-	q.startAttempts()
+	q.startAttempts(1)
 }
 
-func (q *resolutionQueue) startAttempts() {
-	for len(q.waiting) > 0 && q.runningCount < q.getRoundSize() {
+func (q *resolutionQueue) startAttempts(maxCount int) {
+	for maxCount > 0 && len(q.waiting) > 0 && q.runningCount < q.getRoundSize() {
 		r := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		if r.isQueued && q.start(r) {
 			r.round = q.round
 			q.runningCount++
+			maxCount--
 		}
 	}
 }
@@ -69,19 +73,22 @@ func (q *resolutionQueue) finishAttempt(r *resolution) {
 	if r.round == q.round {
 		assertInvariant(q.runningCount > 0, "a queued attempt ends twice")
 		q.runningCount--
-		q.startAttempts()
+		q.startAttempts(maxStartsPerEnd)
 	}
 }
 
+// observeReply notes that r has got a pin reply, its last fence or its probe.
 func (q *resolutionQueue) observeReply(r *resolution, now time.Duration) {
-	q.hasSlowReply = q.hasSlowReply || now-r.sentAt > q.tickInterval
+	if !r.isQueued {
+		q.hasSlowReply = q.hasSlowReply || now-r.sentAt > q.tickInterval
+	} else if r.attemptCount > 0 {
+		q.hasSlowReply, q.hasLateReply = true, true
+	}
 }
 
-// observePinReply notes a reply to attempt at time now. r is its resolution, or nil if the attempt has ended.
-func (q *resolutionQueue) observePinReply(attempt AttemptID, r *resolution, now time.Duration) {
-	if r != nil {
-		q.observeReply(r, now)
-	} else if attempt.Number <= q.lastExpiredAttempt.Number {
+// observeUnexpectedReply notes a pin reply to an attempt that has ended.
+func (q *resolutionQueue) observeUnexpectedReply(attempt AttemptID) {
+	if attempt.Number <= q.lastExpiredAttempt.Number {
 		q.hasSlowReply, q.hasLateReply = true, true
 	}
 }
@@ -107,6 +114,6 @@ func (q *resolutionQueue) handleTick() {
 	}
 	if len(q.waiting) > 0 || q.runningCount > 0 || q.halvingCount > 0 {
 		q.scheduleTick()
-		q.startAttempts()
+		q.startAttempts(maxStartsPerTick)
 	}
 }

@@ -14,7 +14,7 @@ func TestQueueStartsNoAttemptWhilePinRepliesStayLate(t *testing.T) {
 		start:    func(*resolution) bool { startCount++; return true },
 	}
 	for range minRoundSize {
-		queue.observePinReply(AttemptID{}, nil, 0)
+		queue.observeUnexpectedReply(AttemptID{})
 		queue.handleTick()
 	}
 	queue.addResolution(new(resolution))

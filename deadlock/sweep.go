@@ -1,6 +1,9 @@
 package deadlock
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A sweep that is still collecting considers a plan of what it has at these doubling intervals.
@@ -35,7 +38,9 @@ type sweep struct {
 	exhaustedShards map[ShardID]bool
 	lastReportAt    time.Duration
 	hasTimedOut     bool
-	graph           sweptGraph
+	// hasYieldedClaims is set once the sweep has released all locks but its first root.
+	hasYieldedClaims bool
+	graph            sweptGraph
 	// refreshedWaiterCount is the size of graph.waiters at the last refreshLocks.
 	refreshedWaiterCount int
 
@@ -163,9 +168,23 @@ func (s *sweep) checkProgress(interval time.Duration) {
 		s.hasTimedOut = true
 		clear(s.requests.unsent)
 	}
+	isWaitingForFew := s.isCollecting() && !isSlow && !s.isPlanStale
+	if isWaitingForFew && !s.hasYieldedClaims && silence > budgetWindow+s.requests.longestRoundTrip {
+		s.yieldClaims()
+	}
 	// While most shards are still answering, a plan would see only a sample, and choose more victims.
 	if s.requests.hasNarrowed() || silence >= interval || age > max(claimTimeout, s.getMaxMergeAge()) {
 		s.planOrFinish()
+	}
+}
+
+// yieldClaims lets other sweeps and probes find the cycles that a silent shard hides from s, or that have closed since.
+// The first root stays claimed, or its next sweep could take the same locks again before they have had their turn.
+func (s *sweep) yieldClaims() {
+	s.hasYieldedClaims = true
+	for shard, locks := range s.graph.listShards {
+		locks = slices.DeleteFunc(locks, func(lock rankedLock) bool { return s.roots[0] == vertexID{shard, lock.number} })
+		s.detector.send(shard, &sweepEnd{sweep: s.id, cooldown: s.getCooldown(), locks: locks})
 	}
 }
 
@@ -213,8 +232,11 @@ func (s *sweep) finish() {
 	if s.plan != nil {
 		s.plan.raiseRanks(s.graph.locks, s.detector.options.Random)
 	}
-	cooldown := minCooldown + time.Duration(s.graph.entryCount)*cooldownPerEntry + time.Duration(s.requests.sentCount)*cooldownPerRequest
-	s.releaseLocks(cooldown, !s.hasTimedOut)
+	s.releaseLocks(s.getCooldown(), !s.hasTimedOut)
+}
+
+func (s *sweep) getCooldown() time.Duration {
+	return minCooldown + time.Duration(s.graph.entryCount)*cooldownPerEntry + time.Duration(s.requests.sentCount)*cooldownPerRequest
 }
 
 // cancel leaves the sweep that replaces s the time to claim its locks.

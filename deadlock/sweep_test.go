@@ -83,7 +83,7 @@ func TestHubOfManyCyclesCostsFewVictims(t *testing.T) {
 	txns := formGraph(cluster, members, ageOrder)
 	cluster.RunFor(20 * time.Millisecond)
 	requireNoCycle(t, members, txns)
-	require.LessOrEqual(t, len(cluster.Certificates), 3)
+	require.Len(t, cluster.Certificates, 1)
 }
 
 func TestWideRingCostsFewVictims(t *testing.T) {
@@ -125,7 +125,7 @@ func TestUnchangedGraphCausesNoMessages(t *testing.T) {
 
 // No loss is reported here, so only the sweeps' own timeouts and the rank invariant can repair it.
 func TestCyclesAreBrokenAfterSweepMessagesAreLost(t *testing.T) {
-	for _, kind := range []string{"sweepRequest", "sweepReport", "sweepOffer", "sweepOfferReply", "sweepEnd", "routedProbe"} {
+	for _, kind := range []string{"sweepRequest", "sweepReport", "sweepOffer", "sweepOfferReply", "sweepEnd", "plannedCycle", "routedProbe"} {
 		t.Run(kind, func(t *testing.T) {
 			cluster, lostCount := newCluster(1, keepDefaults), 0
 			cluster.IsLost = func(message deadlock.Message) bool {
@@ -164,4 +164,25 @@ func TestDenseGroupIsBrokenAcrossASlowNetwork(t *testing.T) {
 		t.Logf("round trip %s: last abort after %s, %d messages", 2*hopDelay, lastAbortTime, cluster.MessageCount)
 		requireNoCycle(t, members, txns)
 	}
+}
+
+func TestBulkResolutionsRequestPinsOnlyAfterTheirFences(t *testing.T) {
+	cluster, counts := newCluster(1, keepDefaults), map[string]int{}
+	cluster.IsLost = func(message deadlock.Message) bool {
+		kind, _, _ := strings.Cut(message.String(), "&")
+		if message.IsBulk() {
+			counts[kind]++
+		}
+		return kind == "*deadlock.fenceReply"
+	}
+	spec := denseGroup
+	spec.Degree = 12 // Every member then holds locks on several shards.
+	members, txns := formRandomGraph(cluster, spec, 1)
+	cluster.RunFor(100 * time.Millisecond)
+	require.Positive(t, counts["*deadlock.fenceReply"])
+	require.Zero(t, counts["*deadlock.pinRequest"])
+	cluster.IsLost = nil
+	cluster.RunFor(time.Second)
+	requireNoCycle(t, members, txns)
+	require.NoError(t, cluster.Err())
 }

@@ -1,0 +1,115 @@
+package deadlock
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/timers"
+)
+
+// scriptedHost has no lock table. It keeps the messages that a Detector sends.
+type scriptedHost struct {
+	Host
+	now        time.Duration
+	timers     timers.Queue
+	timerCount int
+	sent       map[ShardID][]messageBody
+}
+
+func (h *scriptedHost) Now() time.Duration { return h.now }
+
+func (h *scriptedHost) Schedule(delay time.Duration, callback func()) {
+	h.timerCount++
+	h.timers.Schedule(h.now+delay, callback)
+}
+
+func (h *scriptedHost) SendToShard(shard ShardID, message Message) {
+	h.sent[shard] = append(h.sent[shard], message.body)
+}
+
+func (h *scriptedHost) runFor(duration time.Duration) {
+	end := h.now + duration
+	for h.timers.GetNextDeadline() <= end {
+		h.now = h.timers.GetNextDeadline()
+		h.timers.Run(h.now)
+	}
+	h.now = end
+}
+
+// startScriptedSweep returns a sweep whose root is lock 0 of shard 0, and that has no report yet.
+func startScriptedSweep(t *testing.T) (*scriptedHost, *sweep) {
+	host := &scriptedHost{now: time.Hour, sent: map[ShardID][]messageBody{}}
+	d, err := NewDetector(host, Options{Random: rand.New(rand.NewPCG(1, 0)), PinDuration: 250 * time.Millisecond})
+	require.NoError(t, err)
+	d.startSweep(new(vertex))
+	report, _ := host.sent[0][0].(*sweepReport)
+	return host, d.sweeps[report.sweep]
+}
+
+// reportLock reports lock 0 of shard with new waiters, which hold locks on heldShards.
+func (s *sweep) reportLock(shard ShardID, waiterCount int, heldShards ...ShardID) {
+	waits := make([]reportedWait, waiterCount)
+	for index := range waits {
+		waits[index].wait.Txn.Sequence, waits[index].heldShards = uint64(len(s.graph.waiters)+index), heldShards
+	}
+	s.addReport(&sweepReport{shard: shard, isLast: true, locks: []reportedLock{{waits: waits}}})
+}
+
+func TestSweepYieldsItsClaimsWhileOneShardIsSilent(t *testing.T) {
+	const answeringShard, silentShard = 1, 2
+	host, s := startScriptedSweep(t)
+	s.reportLock(0, 1, answeringShard, silentShard)
+	s.reportLock(answeringShard, 1)
+	countReleasedLocks := func(shard ShardID) (count int) {
+		for _, body := range host.sent[shard] {
+			if end, isEnd := body.(*sweepEnd); isEnd {
+				count += len(end.locks)
+			}
+		}
+		return count
+	}
+	host.runFor(budgetWindow)
+	require.Zero(t, countReleasedLocks(answeringShard))
+	host.runFor(minCheckInterval)
+	require.Equal(t, 1, countReleasedLocks(answeringShard))
+	require.Zero(t, countReleasedLocks(0))
+	require.True(t, s.isRunning() && s.isCollecting())
+}
+
+func TestLargeSweepPlansOnlyAfterItsGraphHasStoppedGrowing(t *testing.T) {
+	_, s := startScriptedSweep(t)
+	for range 3 {
+		s.reportLock(0, 2*minRefreshEntries)
+		require.Nil(t, s.plan)
+		require.True(t, s.isCollecting())
+	}
+	s.reportLock(0, 1)
+	require.NotNil(t, s.plan)
+}
+
+func TestSweepOfAGraphThatKeepsGrowingStillPlans(t *testing.T) {
+	host, s := startScriptedSweep(t)
+	for s.plan == nil {
+		require.Less(t, host.now-s.startedAt, claimTimeout)
+		host.now += budgetWindow / 2
+		s.reportLock(0, 2*minRefreshEntries)
+	}
+}
+
+func TestStoppedTimeoutsShareOneHostTimer(t *testing.T) {
+	host := &scriptedHost{now: time.Hour}
+	queue := timeoutQueue{host: host}
+	var elapsed []time.Duration
+	recordTime := func() { elapsed = append(elapsed, host.now-time.Hour) }
+	for range 100 {
+		queue.startTimeout(2*time.Second, recordTime).Stop()
+	}
+	queue.startTimeout(3*time.Second, recordTime)
+	queue.startTimeout(time.Second, func() { queue.startTimeout(time.Millisecond, recordTime) })
+	host.runFor(time.Minute)
+	require.Equal(t, []time.Duration{time.Second + time.Millisecond, 3 * time.Second}, elapsed)
+	require.Equal(t, 4, host.timerCount)
+}
