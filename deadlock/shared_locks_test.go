@@ -151,7 +151,7 @@ func TestLockResumesLateIfItsSweepsTimeOut(t *testing.T) {
 	host.addWait(deadlock.TxnID{Sequence: holderCount}, false)
 	host.addWait(deadlock.TxnID{Sequence: holderCount + 1}, false)
 	host.runFor(1500 * time.Millisecond)
-	require.Equal(t, holderCount, host.probeCount, "the lock added probes to the backlog")
+	require.Zero(t, host.probeCount, "the lock added probes to the backlog")
 	host.runFor(time.Minute)
-	require.Equal(t, 2*holderCount, host.probeCount, "the lock did not send the probe that it had withheld")
+	require.Equal(t, holderCount, host.probeCount, "the lock did not send the probe that it had withheld")
 }

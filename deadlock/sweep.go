@@ -202,9 +202,11 @@ func (s *sweep) planOrFinish() {
 	}
 }
 
+// needsRefresh lets a partial plan wait for another check only if that is short compared with its resolutions.
 func (s *sweep) needsRefresh() bool {
 	hasGrown := len(s.graph.waiters)-s.refreshedWaiterCount > len(s.graph.waiters)/refreshGrowthDivisor
-	return hasGrown && s.graph.entryCount > minRefreshEntries && !s.hasTimedOut && s.detector.host.Now()-s.startedAt < min(claimTimeout, s.getMaxMergeAge())
+	isLarge := s.graph.entryCount > minRefreshEntries && (!s.isCollecting() || s.graph.getExpectedDuration() > maxCheckInterval)
+	return hasGrown && isLarge && !s.hasTimedOut && s.detector.host.Now()-s.startedAt < min(claimTimeout, s.getMaxMergeAge())
 }
 
 func (s *sweep) refreshLocks() {
