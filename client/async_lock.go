@@ -38,7 +38,7 @@ func (t *AsyncTxn) startLockingCall(call *pb.Call, routingKey string, option Loc
 	if option.isLimited() {
 		t.state.watchdog = startWatchdog(option, t.postExpiry)
 	}
-	t.sendLockingCall(call, routingKey)
+	t.sendLockingCall(call, cmp.Or(t.state.options.RoutingKey, routingKey))
 }
 
 func (t *AsyncTxn) sendLockingCall(call *pb.Call, routingKey string) {

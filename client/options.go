@@ -114,6 +114,9 @@ type TxnOptions struct {
 	// DeadlineHint is when the caller will give up. It ends nothing, but a busy row then goes first to
 	// transactions that can still finish. The default is the deadline of the first call's context.
 	DeadlineHint time.Time
+	// RoutingKey, unless it is empty, makes the transaction begin on the leader of that key instead of its first.
+	// Name the busiest row if it is not locked first: that halves the time for which it is held.
+	RoutingKey string
 }
 
 func (o *TxnOptions) validate() error {

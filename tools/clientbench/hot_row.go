@@ -21,18 +21,30 @@ type hotRowCase struct {
 }
 
 func (b *benchmark) measureInteractiveRow(ctx context.Context) error {
-	for _, size := range []struct{ shardCount, paddingBytes int }{{1, 0}, {2, 0}, {1, 64 << 10}} {
-		padding := bytes.Repeat([]byte{' '}, size.paddingBytes)
+	for _, variant := range []struct {
+		name                     string
+		shardCount, paddingBytes int
+		isRouted                 bool
+	}{
+		{"blocking-interactive", 1, 0, false},
+		{"blocking-interactive", 2, 0, false},
+		{"blocking-routed", 2, 0, true},
+		{"blocking-64KiB", 1, 64 << 10, false},
+	} {
+		padding := bytes.Repeat([]byte{' '}, variant.paddingBytes)
 		incrementRows := func(keys []string) error {
-			return b.store.RunTransaction(ctx, client.TxnOptions{}, func(txn *client.Txn) (err error) {
+			var options client.TxnOptions
+			if variant.isRouted {
+				options.RoutingKey = keys[len(keys)-1]
+			}
+			return b.store.RunTransaction(ctx, options, func(txn *client.Txn) (err error) {
 				for index := 0; err == nil && index < len(keys); index++ {
 					err = incrementRow(ctx, txn, keys[index], padding)
 				}
 				return err
 			})
 		}
-		name := fmt.Sprintf("blocking-interactive padding_bytes=%d", size.paddingBytes)
-		if err := b.measureHotRow(ctx, hotRowCase{name, size.shardCount, 64, incrementRows}); err != nil {
+		if err := b.measureHotRow(ctx, hotRowCase{variant.name, variant.shardCount, 64, incrementRows}); err != nil {
 			return err
 		}
 	}
