@@ -14,6 +14,9 @@ import (
 const (
 	// maxRounds bounds how many times in a row the loop processes what it sent to itself.
 	maxRounds = 4
+	// An iteration may exceed maxRounds until maxExtraRoundsTime after its start. A pipelined hot row
+	// passes on once per round, and its commits would otherwise share too few writes.
+	maxExtraRoundsTime = 400 * time.Microsecond
 	// maxInputTime bounds the input that one iteration processes, so that heartbeats,
 	// replies and overload detection do not wait for the end of a backlog.
 	maxInputTime = 2 * time.Millisecond
@@ -153,7 +156,7 @@ func (l *Loop) runIteration() {
 	l.urgentWriteCount = 0
 	start := readQueueClock()
 	oldestArrival, inputDeadline := start, start+maxInputTime
-	for range maxRounds {
+	for round := 0; round < maxRounds || readQueueClock()-start < maxExtraRoundsTime; round++ {
 		if l.batch.isProcessed() {
 			l.inbox.swapBatch(&l.batch)
 		}
