@@ -46,7 +46,7 @@ measure_peak() {
 	run_bench "$1" --workload gollard --param hot_rate=100 --rate "${PEAK_RATE:-120000}" --duration "${seconds}s" \
 		--results "$directory/results" | jq -j --arg form "$1" --argjson seconds "$seconds" '"peak-\($form)",
 			" waiters_in_thousands=\([.timeline[:$seconds][].waiters / 1000 | round] | join(","))",
-			" commit_p99_ms=\(.latency_ms.commit.p99) cpu_us=\(.server.cpu_us_per_commit | round)",
+			" lock_p50_ms=\(.latency_ms.lock.p50) commit_p99_ms=\(.latency_ms.commit.p99) cpu_us=\(.server.cpu_us_per_commit | round)",
 			" refused=\(.outcomes.OVERLOADED // 0) lag_p99_ms=\(.schedule_lag_ms.p99)"'
 	awk -F '"(start|end)_us":' '/^\{"id":"transfer/ { counts[int(($NF - $2) / 1000) + 1]++; total++ }
 		END { while (covered < 0.99 * total) covered += counts[++limit]; print " short_p99_ms=" limit }' "$directory/results"

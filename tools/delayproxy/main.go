@@ -10,8 +10,10 @@ import (
 	"fmt"
 	"log"
 	"net"
-	"syscall"
+	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 )
@@ -74,12 +76,20 @@ func forwardBytes(source, target net.Conn, delay time.Duration) {
 	}
 }
 
+// writeChunks waits on a timerfd. time.Sleep rounds up to a millisecond in an idle process, and nanosleep occupies a thread.
 func writeChunks(target net.Conn, chunks <-chan chunk) {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK)
+	if err != nil {
+		log.Fatalf("create a timerfd: %v", err)
+	}
+	timer := os.NewFile(uintptr(descriptor), "timerfd")
+	defer timer.Close()
 	defer target.Close()
+	var expirationCount [8]byte
 	for next := range chunks {
-		// time.Sleep rounds up to a millisecond in an idle process.
-		for remaining := time.Until(next.dueTime); remaining > 0; remaining = time.Until(next.dueTime) {
-			_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(remaining))), nil)
+		remaining := time.Until(next.dueTime)
+		if remaining > 0 && unix.TimerfdSettime(descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(remaining))}, nil) == nil {
+			_, _ = timer.Read(expirationCount[:])
 		}
 		_, _ = target.Write(next.data) // After a failure, the read of the other direction ends the connection.
 	}
