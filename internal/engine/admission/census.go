@@ -12,7 +12,7 @@ const (
 	activityFirstEntrant
 	activityLaterEntrant
 	activityBlockedHolder
-	// activityBlockingQueue is a blocked holder that had already reached the head of a queue, which now stands still.
+	// activityBlockingQueue is a blocked holder behind which a queue stands still: one that it headed, or one reported as stalled.
 	// In a healthy queue or chain, a transaction finishes once its turn has come.
 	activityBlockingQueue
 	activityCount
@@ -31,6 +31,8 @@ type census struct {
 	generation          uint32
 	// firstConflictShare is the share of recent first requests that had to wait.
 	firstConflictShare float64
+	// waiterShare is the share of recent transactions that had to wait for any lock.
+	waiterShare float64
 	// entryWaitCounts has, by the hash of the key, the blocked holders that wait for their first row of another table.
 	// They are that table's entrants. Without them, a private first row would hide every sign that it is filling.
 	entryWaitCounts map[uint64]int
@@ -84,6 +86,7 @@ func (c *census) countLimited() int {
 // recordFirstRequest takes the activity that followed a shard's first answer to a transaction.
 // Joining other entrants is weak evidence, and none while holders run: one hot row gives the same result.
 func (c *census) recordFirstRequest(result activity) {
+	c.waiterShare *= 1 - sampleWeight
 	c.firstConflictShare *= 1 - sampleWeight
 	if result == activityFirstEntrant {
 		c.firstConflictShare += sampleWeight
@@ -119,6 +122,9 @@ func (c *census) hasManyLockedRows() bool {
 
 // isTableFilling reports whether a large part of the table is locked. First requests are a sample of its rows.
 func (c *census) isTableFilling() bool { return c.firstConflictShare > 0.2 && c.hasManyLockedRows() }
+
+// areWaitsCommon distinguishes the stalled queues of a filling table from those around a few hot rows, which queue order resolves.
+func (c *census) areWaitsCommon() bool { return c.waiterShare > 0.35 }
 
 func (c *census) hasManyBlockedHolders() bool {
 	return c.countBlockedHolders() > c.counts[activityRunning]/2

@@ -26,7 +26,7 @@ type Ticket struct {
 	isExempt bool
 	// isAnswered is set once a shard has granted or queued the first request.
 	isAnswered bool
-	// hasWaited limits the transaction to one conflict in census.firstConflictShare.
+	// hasWaited limits the transaction to one conflict in each share of the census.
 	hasWaited bool
 }
 
@@ -89,8 +89,19 @@ func (t *Ticket) ReportWait(wait Wait) {
 	if wait.Position != InFirstTable {
 		t.startLaterTableWait(wait)
 	}
-	t.hasWaited = true
+	if !t.hasWaited {
+		t.hasWaited = true
+		t.gate.census.waiterShare += sampleWeight
+	}
 	t.gate.handleWait()
+}
+
+// ReportStalledQueue reports that a stalled queue waits for the transaction, directly or through other blocked holders.
+func (t *Ticket) ReportStalledQueue() {
+	if (t.activity == activityBlockedHolder || t.activity == activityBlockingQueue) && t.gate.census.areWaitsCommon() {
+		t.setActivity(activityBlockingQueue)
+		t.gate.handleWait()
+	}
 }
 
 func (t *Ticket) startLaterTableWait(wait Wait) {

@@ -40,7 +40,7 @@ func (t *Table[T]) Promote(wait *Request[T]) bool {
 	if wait.previous == nil || wait.previous.IsUpgrade {
 		return false
 	}
-	wait.lock.queue.moveToFront(wait, ClassQueueBlocker)
+	wait.lock.queue.moveToFront(wait, classPromoted)
 	t.markChanged(wait.lock)
 	return true
 }

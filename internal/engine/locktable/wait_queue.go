@@ -2,13 +2,15 @@ package locktable
 
 import "time"
 
-// Class orders the waits of one lock. Within a class, they are first in, first out.
+// Class orders the waits of one lock. Within a class, they are first in, first out, except for Promote and Expedite.
 type Class uint8
 
 // Classes, from first to last. The more others a transaction may block, the sooner it should finish.
 // See journal/contention-control.md.
 const (
 	classUpgrade Class = iota
+	// classPromoted is a wait that Expedite must not pass.
+	classPromoted
 	// ClassQueueBlocker is a transaction that holds a row for which others have queued.
 	ClassQueueBlocker
 	// ClassHolder is any other transaction that holds a lock.
@@ -31,6 +33,10 @@ type waitQueue[T any] struct {
 	passCounts [classCount]uint8
 	// meanHoldTime is the mean time between grants, of which lastGrantTime is the latest, or 0.
 	meanHoldTime, lastGrantTime time.Duration
+	// stallStart is the latest of the first wait, the last grant and the last stall that DetectStall reported.
+	stallStart time.Duration
+	// expediteCount counts toward maxPassCount, at which the oldest queue blocker is promoted.
+	expediteCount int
 }
 
 // findLastBefore returns the last wait of the classes ahead of class, or nil.
@@ -46,7 +52,12 @@ func (q *waitQueue[T]) findLastBefore(class Class) (last *Request[T]) {
 // addArrival inserts wait at the end of its class.
 func (q *waitQueue[T]) addArrival(wait *Request[T]) {
 	q.insertAfter(q.findLastBefore(wait.class+1), wait)
-	for passed := max(wait.class+1, ClassHolder); passed < classCount; passed++ {
+	q.countPass(wait.class)
+}
+
+// countPass records that a wait of class has passed those of all later classes.
+func (q *waitQueue[T]) countPass(class Class) {
+	for passed := max(class+1, ClassHolder); passed < classCount; passed++ {
 		if q.tails[passed] == nil {
 			continue
 		}
@@ -84,7 +95,7 @@ func (q *waitQueue[T]) deferLateEntrants(now time.Duration) {
 		holdTime := min(now-q.lastGrantTime, 4*q.meanHoldTime+time.Millisecond)
 		q.meanHoldTime += (holdTime - q.meanHoldTime) / sampleCount
 	}
-	q.lastGrantTime = now
+	q.lastGrantTime, q.stallStart = now, now
 	for q.head.class == ClassEntrant && q.head.Deadline != 0 && q.head.Deadline < now+2*q.meanHoldTime {
 		q.moveToFront(q.head, classLate)
 	}
