@@ -35,15 +35,15 @@ start_nodes() {
 }
 
 stop_cluster() {
-	local pid=$cluster_pid
+	local pid=$cluster_pid status=0
 	cluster_pid=
 	if [[ -n $pid ]]; then
-		kill "$pid"
-		wait "$pid"
+		{ kill "$pid" && wait "$pid"; } || status=$?
 	fi
 	if [[ -n $proxy_pid ]]; then
 		kill "$proxy_pid" || true
 		wait "$proxy_pid" || true
 		proxy_pid=
 	fi
+	return "$status"
 }

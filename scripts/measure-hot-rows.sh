@@ -28,7 +28,7 @@ source "$(dirname "$0")/local-cluster.sh"
 # run_bench FORM FLAGS... prints the summary. It fails unless every written row has the expected balance.
 run_bench() {
 	[[ $1 == interactive ]] || set -- "$@" --pipeline
-	"$edgechase" bench --config "$config" --json --seed "$RANDOM" "${@:2}" 2>"$directory/bench.log" ||
+	"$edgechase" bench --config "$config" --json --seed "$RANDOM" --drain-timeout 15s "${@:2}" 2>"$directory/bench.log" ||
 		{ tail -n 3 "$directory/bench.log" >&2 && false; }
 }
 
@@ -47,7 +47,7 @@ measure_peak() {
 		--results "$directory/results" | jq -j --arg form "$1" --argjson seconds "$seconds" '"peak-\($form)",
 			" waiters_in_thousands=\([.timeline[:$seconds][].waiters / 1000 | round] | join(","))",
 			" lock_p50_ms=\(.latency_ms.lock.p50) commit_p99_ms=\(.latency_ms.commit.p99) cpu_us=\(.server.cpu_us_per_commit | round)",
-			" refused=\(.outcomes.OVERLOADED // 0) lag_p99_ms=\(.schedule_lag_ms.p99)"'
+			" refused=\(.outcomes.OVERLOADED // 0) abandoned=\(.abandoned) lag_p99_ms=\(.schedule_lag_ms.p99)"'
 	awk -F '"(start|end)_us":' '/^\{"id":"transfer/ { counts[int(($NF - $2) / 1000) + 1]++; total++ }
 		END { while (covered < 0.99 * total) covered += counts[++limit]; print " short_p99_ms=" limit }' "$directory/results"
 }
