@@ -18,6 +18,7 @@ func (d *lockDriver) admitFirstCall(txn *transaction) {
 	case decision == admission.Admitted:
 		d.startLocking(txn)
 	case decision == admission.Refused:
+		txn.becomeDelayed() // Only a transaction with a pending call is answered when it ends.
 		d.txns.fail(txn, ending{outcome: model.OutcomeOverloaded})
 	case l.noWait || l.queuedAt != 0:
 		txn.ticket.Admit()
