@@ -16,6 +16,9 @@ func adviseHugePages(heapBytes uint64) {
 	}
 	// The kernel refuses a mapping that is larger than its memory.
 	memoryBytes := float64(system.Totalram) * float64(system.Unit)
-	_ = unix.Madvise(allocateUntouched(int(min(heapBytes, uint64(memoryBytes/4)))), unix.MADV_HUGEPAGE)
+	region := allocateUntouched(int(min(heapBytes, uint64(memoryBytes/4))))
+	_ = unix.Madvise(region, unix.MADV_HUGEPAGE)
+	prefaulter := newHeapPrefaulter(region)
 	runtime.GC()
+	go prefaulter.run()
 }
