@@ -97,7 +97,7 @@ func New(options Options) *Coordinator {
 	c.pipelines = pipelineDriver{txns: txns, locks: &c.locks, commits: &c.commits}
 	c.locks.pipelines, c.commits.onPreparedAhead = &c.pipelines, c.pipelines.finishPrepare
 	c.claims = claimDriver{routes: routes, txns: txns, locks: &c.locks}
-	c.resumes = resumeDriver{context: context, routes: routes, txns: txns, claims: &c.claims}
+	c.resumes = resumeDriver{context: context, routes: routes, txns: txns, claims: &c.claims, commits: &c.commits}
 	c.holds = commitHolder{context: context, txns: txns, commits: &c.commits, holds: map[holdKey]commitHold{}}
 	txns.victimLookups = victimLookupDriver{context: context, routes: routes, txns: txns, byNumber: map[model.Timestamp]*transaction{}}
 	c.peers = peerMonitor{context: context, cluster: options.Cluster}
@@ -126,8 +126,8 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&c.codec, payload, &c.commitReply, c.commits.handleReply)
 	case wire.KindClaimReply:
 		return wire.Handle(&c.codec, payload, new(wire.ClaimReply), c.handleClaimReply)
-	case wire.KindVictimReply:
-		return wire.Handle(&c.codec, payload, new(wire.VictimReply), c.txns.victimLookups.handleReply)
+	case wire.KindFailureReply:
+		return wire.Handle(&c.codec, payload, new(wire.FailureReply), c.txns.victimLookups.handleReply)
 	case wire.KindOutcomeReply:
 		return wire.Handle(&c.codec, payload, new(wire.OutcomeReply), c.lookups.handleReply)
 	case wire.KindCoordinatorDetection:

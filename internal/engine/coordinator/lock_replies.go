@@ -62,24 +62,30 @@ func (d *lockDriver) handleReply(reply *wire.LockReply) {
 
 // handleFailure ends txn with the outcome of its request that starts with key.
 func (d *lockDriver) handleFailure(txn *transaction, reply *wire.LockReply, key []byte) {
-	switch reply.Outcome {
-	case wire.OutcomeNotOwner:
+	if reply.Outcome == wire.OutcomeNotOwner {
 		d.txns.finish(txn, makeNotOwnerEnding())
+	} else {
+		d.txns.fail(txn, makeFailureEnding(reply, key))
+	}
+}
+
+func makeFailureEnding(reply *wire.LockReply, key []byte) ending {
+	switch reply.Outcome {
 	case model.OutcomeLockTimeout, model.OutcomeLockNotAvailable:
-		d.txns.fail(txn, makeConflictEnding(reply, key))
+		return makeConflictEnding(reply, key)
 	case model.OutcomeUnavailable: // a shard has no other cause for this outcome
-		d.txns.fail(txn, ending{outcome: reply.Outcome, detail: fmt.Sprintf(
-			"shard %d cannot read key %q, or a later key of the call: its rows are damaged", reply.Shard, key)})
+		return ending{outcome: reply.Outcome, detail: fmt.Sprintf(
+			"shard %d cannot read key %q, or a later key of the call: its rows are damaged", reply.Shard, key)}
 	case wire.OutcomeRestoring:
-		d.txns.fail(txn, ending{outcome: model.OutcomeUnavailable, detail: model.DescribeIncompleteRestore(txn.call.shard)})
+		return ending{outcome: model.OutcomeUnavailable, detail: model.DescribeIncompleteRestore(reply.Shard)}
 	case model.OutcomeInvalidArgument:
-		d.txns.fail(txn, makeReadLimitEnding())
+		return makeReadLimitEnding()
 	default:
 		end := ending{outcome: reply.Outcome}
 		if certificate := new(model.Certificate); codec.Unmarshal(reply.Certificate, certificate) == nil {
 			end.certificate = certificate
 		}
-		d.txns.fail(txn, end)
+		return end
 	}
 }
 

@@ -39,6 +39,7 @@ type resumeDriver struct {
 	routes  shardRoutes
 	txns    *txnTable
 	claims  *claimDriver
+	commits *commitDriver
 }
 
 // startResume adds txn to the table in stateResuming, or returns why it cannot.
@@ -49,6 +50,9 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	firstKey, isComplete := d.restoreGrants(txn, call.GetResume().GetState())
 	if !isComplete {
 		return ending{outcome: model.OutcomeLockLost, detail: "resume.state is empty or malformed, or the transaction's keys exceed 1 MiB"}
+	}
+	if previous := d.txns.find(txn.id); previous != nil {
+		d.endPreviousOwner(previous)
 	}
 	txn.becomeResuming(d.planClaims(txn, call))
 	d.txns.addResumed(txn)
@@ -63,6 +67,16 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	return ending{}
 }
 
+// endPreviousOwner removes an earlier generation of a transaction that returns to this coordinator. It releases nothing.
+func (d *resumeDriver) endPreviousOwner(previous *transaction) {
+	end := makeNotOwnerEnding()
+	if previous.isCommitting() || previous.isResuming() && previous.resumption.isCommit {
+		end.outcome = model.OutcomeUnknown
+	}
+	d.txns.finish(previous, end)
+	d.commits.leaveWindowIfEnded(previous)
+}
+
 func (d *resumeDriver) restoreIdentity(txn *transaction, resume *pb.Resume) ending {
 	switch err := txn.id.UnmarshalText([]byte(resume.GetTxnId())); {
 	case err != nil:
@@ -73,8 +87,8 @@ func (d *resumeDriver) restoreIdentity(txn *transaction, resume *pb.Resume) endi
 		return makeInvalid("age is 0, but a resume needs the age of the first reply")
 	case isFutureID(d.context, txn.id):
 		return ending{outcome: model.OutcomeLockLost, detail: "the timestamp in resume.txn_id is over a minute ahead of this node's clock"}
-	case d.txns.find(txn.id) != nil:
-		return ending{outcome: model.OutcomeLockLost, detail: "the transaction is still open on another stream of this node"}
+	case d.txns.find(txn.id) != nil && uint32(d.txns.find(txn.id).owner.Generation) >= resume.GetGeneration():
+		return ending{outcome: model.OutcomeLockLost, detail: "the transaction is open on another stream of this node, with at least resume.generation"}
 	}
 	txn.owner = model.Owner{Generation: uint8(resume.GetGeneration()), Coordinator: d.txns.coordinatorID}
 	return ending{}
@@ -158,6 +172,7 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 		return
 	}
 	r.pendingShards = deleteShard(r.pendingShards, reply.Shard)
+	txn.detection.EndWait(reply.Floor)
 	if reply.Token != 0 {
 		txn.addParticipant(reply.Shard, reply.Token, reply.Epoch)
 	} else {
@@ -207,6 +222,9 @@ func (d *resumeDriver) checkResume(txn *transaction) {
 
 // failResume ends a transaction in stateResuming. Only a lookup can tell the outcome of an interrupted commit.
 func (t *txnTable) failResume(txn *transaction, end ending) {
+	for _, shard := range txn.resumption.callShards { // The interrupted call may hold or await a lock there.
+		txn.addParticipant(shard, 0, 0)
+	}
 	t.sendReleases(txn, end.outcome)
 	if txn.resumption.primary != noPrimary {
 		end.outcome = model.OutcomeUnknown

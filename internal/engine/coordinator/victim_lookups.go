@@ -4,16 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// victimLookup decides whether a lock call that a resume interrupted ends as DEADLOCK instead of LOCK_LOST (P9).
-// A resolver reports a deadlock only to the request that it aborts, which may be that of an earlier owner.
+// victimLookup finds the cause of LOCK_LOST in a lock call that a resume interrupted (P9).
+// A shard reports a deadlock or a conflict only to the request that it ends, which may be that of an earlier owner.
 type victimLookup struct {
-	// pendingShards have keys of the call, and have not denied an abort.
+	// pendingShards have keys of the call, and have not denied a failure.
 	pendingShards []model.ShardID
 	// number is 0 until the lookup starts.
 	number   model.Timestamp
@@ -47,18 +46,18 @@ func (d *victimLookupDriver) sendQueries(number model.Timestamp) {
 	}
 	remaining := txn.victimLookup.deadline - d.context.Now()
 	if remaining <= 0 {
-		d.finishLookup(txn)
+		d.reportLockLoss(txn)
 		return
 	}
 	for _, shard := range txn.victimLookup.pendingShards {
 		if d.routes.confirmRoute(shard) {
-			d.routes.Send(shard, &wire.VictimQuery{Txn: txn.id, Coordinator: d.txns.coordinatorID, Number: number})
+			d.routes.Send(shard, &wire.FailureQuery{Txn: txn.id, Coordinator: d.txns.coordinatorID, Number: number})
 		}
 	}
 	d.context.Schedule(min(queryInterval, remaining), func() { d.sendQueries(number) })
 }
 
-func (d *victimLookupDriver) handleReply(reply *wire.VictimReply) {
+func (d *victimLookupDriver) handleReply(reply *wire.FailureReply) {
 	d.routes.MarkAlive(reply.Shard)
 	txn := d.byNumber[reply.Number]
 	if txn == nil {
@@ -66,15 +65,20 @@ func (d *victimLookupDriver) handleReply(reply *wire.VictimReply) {
 	}
 	lookup := txn.victimLookup
 	lookup.pendingShards = deleteShard(lookup.pendingShards, reply.Shard)
-	if certificate := new(model.Certificate); codec.Unmarshal(reply.Certificate, certificate) == nil {
-		d.sendEnding(txn, ending{outcome: model.OutcomeDeadlock, certificate: certificate})
+	if reply.Outcome != model.OutcomeOpen && reply.Outcome < model.OutcomeCount {
+		failure := &wire.LockReply{Outcome: reply.Outcome, Certificate: reply.Certificate, Blocker: reply.Blocker}
+		d.sendEnding(txn, makeFailureEnding(failure, []byte(reply.Key)))
 	} else if len(lookup.pendingShards) == 0 {
-		d.finishLookup(txn)
+		d.reportLockLoss(txn)
 	}
 }
 
-// finishLookup reports the outcome with which txn ended.
+// finishLookup ends the lookup of a call that its client has canceled.
 func (d *victimLookupDriver) finishLookup(txn *transaction) {
+	d.sendEnding(txn, ending{outcome: model.OutcomeCanceled})
+}
+
+func (d *victimLookupDriver) reportLockLoss(txn *transaction) {
 	d.sendEnding(txn, ending{outcome: txn.outcome, detail: txn.endDetail})
 }
 

@@ -75,7 +75,7 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 	switch phase := txn.State.phase; {
 	case phase == phaseCommitting || phase == phasePreparing:
 		// The coordinator repeats the claim, after the command has been applied.
-	case phase == phaseDeferred || (phase == phasePrepared || phase == phaseStaged) && !claim.IsCommitting:
+	case (phase == phasePrepared || phase == phaseStaged) && !claim.IsCommitting:
 		k.sendReply(claim, wire.ClaimReply{Outcome: model.OutcomeLockLost})
 	case mustWithdraw && k.detector.IsPinned(txn.ID):
 		k.detector.RunWhenUnpinned(txn.ID, func() { k.answerClaim(claim) })
@@ -85,6 +85,11 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 		k.env.ownerChangeCount++
 		if mustWithdraw {
 			k.waits.dropReplacedWait(txn)
+			reply.Floor = txn.State.request.rankFloor
+		}
+		if phase == phaseDeferred {
+			txn.State.grantKeys(0)
+			k.env.markDirty()
 		}
 		k.waits.probeOwner(txn)
 		k.sendReply(claim, reply)
@@ -92,6 +97,7 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 }
 
 func describeClaimedTxn(txn *transaction) (reply wire.ClaimReply) {
+	reply.Floor = txn.State.request.rankFloor
 	if len(txn.Grants) > 0 {
 		reply.Token = txn.State.token
 	}

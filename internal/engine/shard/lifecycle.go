@@ -123,7 +123,7 @@ func (s *txnState) panicOnTransition(name string) {
 
 func (s *txnState) startRequest(number uint32) {
 	s.assertTransition("startRequest", s.isLiveIn(phaseIdle) && number > s.request.number)
-	s.request = lastRequest{number: number}
+	s.request = lastRequest{number: number, rankFloor: s.request.rankFloor}
 }
 
 // grantKeys answers the last request without a wait.

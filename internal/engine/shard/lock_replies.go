@@ -16,6 +16,8 @@ type lockReplier struct {
 	pacer   *readPacer
 	commits *commitSequence
 	stager  *commitStager
+	// conflicts has the results of failWithConflict for conflictRetention. A handover loses them.
+	conflicts map[model.TxnID]*wire.FailureReply
 }
 
 func (r *lockReplier) send(owner model.Owner, reply wire.LockReply) {

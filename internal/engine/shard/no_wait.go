@@ -32,9 +32,10 @@ type noWaitChecker struct {
 }
 
 type deferredRequest struct {
-	txn  *transaction
-	keys [][]byte
-	mode model.Mode
+	txn    *transaction
+	number uint32
+	keys   [][]byte
+	mode   model.Mode
 	// blocker is set, and queryTimer pending, while a query about it is unanswered.
 	blocker    *transaction
 	queryTimer *timers.Timer
@@ -42,10 +43,14 @@ type deferredRequest struct {
 
 // addRequest takes the request of a transaction in phaseDeferred, which may be a repeated one.
 func (c *noWaitChecker) addRequest(txn *transaction, request *wire.LockRequest) {
-	if c.byTxn[txn.ID] != nil {
-		return
+	if previous := c.byTxn[txn.ID]; previous != nil {
+		if previous.number == request.Wait.Request {
+			return
+		}
+		previous.queryTimer.Stop() // It is from an earlier owner.
+		c.requests = slices.DeleteFunc(c.requests, func(other *deferredRequest) bool { return other == previous })
 	}
-	deferred := &deferredRequest{txn: txn, mode: request.Mode}
+	deferred := &deferredRequest{txn: txn, number: request.Wait.Request, mode: request.Mode}
 	for _, key := range request.Keys {
 		deferred.keys = append(deferred.keys, slices.Clone(key))
 	}
@@ -121,8 +126,7 @@ func (c *noWaitChecker) cancelQuery(request *deferredRequest) {
 // reportConflict is correct even if the blocker has left the row by now: it was open when it blocked the request.
 func (c *noWaitChecker) reportConflict(request *deferredRequest) {
 	if c.env.isCurrent && request.txn.State.phase == phaseDeferred {
-		request.txn.State.setBlocker(request.blocker)
-		c.replier.failRequest(request.txn, model.OutcomeLockNotAvailable)
+		c.replier.failWithConflict(request.txn, model.OutcomeLockNotAvailable, string(request.keys[0]), request.blocker)
 		c.env.markDirty()
 	}
 }

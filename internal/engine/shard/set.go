@@ -75,8 +75,8 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	switch {
 	case envelope.Kind == wire.KindLeaderQuery:
 		s.options.Context.Send(from, source, new(s.getLeaderInfo(shard)))
-	case envelope.Kind == wire.KindVictimQuery:
-		return s.deliverVictimQuery(r, from, envelope)
+	case envelope.Kind == wire.KindFailureQuery:
+		return s.deliverFailureQuery(r, from, envelope)
 	case envelope.Kind == wire.KindSnapshotRead:
 		return s.deliverSnapshotRead(r, from, envelope)
 	case r != nil && r.table != nil && r.table.snapshots.tryDefer(from, envelope):

@@ -58,6 +58,7 @@ type txnState struct {
 
 // lastRequest is what is needed to repeat the reply to a transaction's last lock request.
 type lastRequest struct {
+	// rankFloor includes probes that went straight to a wait. It must reach each later owner, or a cycle could stay undetected (P3).
 	rankFloor    deadlock.Rank
 	number       uint32
 	grantedCount uint16

@@ -25,6 +25,7 @@ type waitManager struct {
 
 // startWait queues, records and reports a new request.
 func (m *waitManager) startWait(txn *transaction, request *wire.LockRequest) {
+	request.Floor = max(request.Floor, txn.State.request.rankFloor)
 	class := locktable.ClassHolder
 	if request.Floor > 0 { // Only a lock with waiters raises its holders' floors.
 		class = locktable.ClassQueueBlocker
@@ -156,7 +157,10 @@ func (m *waitManager) withdrawWhenUnpinned(txn *transaction, outcome model.Outco
 func (m *waitManager) withdraw(txn *transaction, outcome model.Outcome) {
 	m.env.recorder.append(eventlog.Record{Type: eventlog.Withdraw, Txn: txn.ID, Request: txn.Wait.Number, Outcome: outcome})
 	if outcome == model.OutcomeLockTimeout {
-		txn.State.setBlocker(m.findBlocker(txn.Wait))
+		key, blocker := txn.Wait.GetKey(), m.findBlocker(txn.Wait)
+		m.dequeue(txn)
+		m.replier.failWithConflict(txn, outcome, key, blocker)
+		return
 	}
 	m.dequeue(txn)
 	m.replier.failRequest(txn, outcome)
@@ -165,8 +169,10 @@ func (m *waitManager) withdraw(txn *transaction, outcome model.Outcome) {
 // dropReplacedWait ends the unpinned wait of an earlier owner without a reply. The transaction continues.
 func (m *waitManager) dropReplacedWait(txn *transaction) {
 	m.env.recorder.append(eventlog.Record{Type: eventlog.Withdraw, Txn: txn.ID, Request: txn.Wait.Number, Outcome: model.OutcomeLockLost})
+	replaced, _ := m.detector.GetWait(txn.ID)
 	m.dequeue(txn)
 	txn.State.dropWait()
+	txn.State.request.rankFloor = replaced.Floor
 }
 
 // probeOwner repeats the probes of the contended locks of txn, which its owner may not have received.

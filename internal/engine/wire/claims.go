@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -77,6 +78,8 @@ type ClaimReply struct {
 	Token uint64
 	// QueuedAt is the queue position of its wait on Shard, or 0.
 	QueuedAt model.Timestamp
+	// Floor is LockReply.Floor for the waits of earlier owners that have ended on Shard.
+	Floor deadlock.Rank
 }
 
 // Kind implements Message.
@@ -91,4 +94,5 @@ func (m *ClaimReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.Outcome)
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.QueuedAt)
+	codec.Int(c, &m.Floor)
 }

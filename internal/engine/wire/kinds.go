@@ -21,7 +21,7 @@ const (
 	KindCommitHoldReply
 	KindSnapshotRead
 	KindRestoreRequest
-	KindVictimQuery
+	KindFailureQuery
 )
 
 // Kinds of messages to coordinators.
@@ -36,7 +36,7 @@ const (
 	KindWaitNotice
 	KindClaimReply
 	KindCommitHold
-	KindVictimReply
+	KindFailureReply
 )
 
 // Kinds of messages to routers, and to the engine itself.

@@ -14,7 +14,7 @@ func makeEmptyMessages() []Message {
 		new(LockRequest), new(LockReply), new(Withdrawal), new(Release), new(LivenessQuery), new(LivenessReply),
 		new(CommitRequest), new(CommitReply), new(Decision), new(DecisionAck), new(DecisionQuery), new(OutcomeQuery),
 		new(OutcomeReply), new(LeaderQuery), new(LeaderInfo), new(Redirect), new(WaitNotice), new(ShardDetection), new(CoordinatorDetection),
-		new(RepeatRequest), new(BlockerQuery), new(BlockerReply), new(ClockReading), new(Claim), new(ClaimReply), new(VictimQuery), new(VictimReply),
+		new(RepeatRequest), new(BlockerQuery), new(BlockerReply), new(ClockReading), new(Claim), new(ClaimReply), new(FailureQuery), new(FailureReply),
 		new(ReplyMarker),
 		new(Intent), new(IntentAck),
 		new(SnapshotControl), new(CommitHold), new(CommitHoldReply), new(SnapshotRead), new(RestoreRequest), new(CallReply),

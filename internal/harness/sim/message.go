@@ -23,7 +23,7 @@ func (m message) decodePayload() wire.Message {
 		new(wire.LeaderQuery), new(wire.LockReply), new(wire.CommitReply), new(wire.OutcomeReply), new(wire.LivenessQuery),
 		new(wire.CoordinatorDetection), new(wire.LeaderInfo), new(wire.Redirect), new(wire.WaitNotice),
 		new(wire.RepeatRequest), new(wire.BlockerQuery), new(wire.BlockerReply), new(wire.ClockReading),
-		new(wire.Claim), new(wire.ClaimReply), new(wire.Intent), new(wire.IntentAck), new(wire.VictimQuery), new(wire.VictimReply),
+		new(wire.Claim), new(wire.ClaimReply), new(wire.Intent), new(wire.IntentAck), new(wire.FailureQuery), new(wire.FailureReply),
 		new(wire.SnapshotControl), new(wire.CommitHold), new(wire.CommitHoldReply), new(wire.SnapshotRead), new(wire.CallReply),
 	} {
 		if payload.Kind() == m.Kind && codec.Unmarshal(m.Payload, payload) == nil {

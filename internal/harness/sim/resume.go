@@ -39,6 +39,19 @@ func (a *attempt) enableResume() {
 	})
 }
 
+// evacuateHealthyNode has clients leave a node that is only slow.
+func (f *faultInjector) evacuateHealthyNode(target *node) ([]*node, func()) {
+	for _, a := range f.openAttempts {
+		if c := a.connection; c != nil && !c.isClosed && c.loop.node == target && a.tryResume() {
+			if len(a.resume.state) == 0 {
+				c.loop.postAfter(c.latency, c.session.Close) // A client cancels the attempt that it begins again.
+			}
+			c.loop.postAfter(a.cluster.Timers.Coordinator, c.session.Close)
+		}
+	}
+	return []*node{target}, func() {}
+}
+
 // tryResume moves the attempt to a random other node, and reports whether it could.
 func (a *attempt) tryResume() bool {
 	r := &a.resume

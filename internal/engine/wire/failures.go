@@ -1,0 +1,51 @@
+package wire
+
+import (
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// FailureQuery asks whether a shard has ended a lock request of Txn with a deadlock or a conflict. Coordinator repeats it until it gets a FailureReply.
+type FailureQuery struct {
+	Txn         model.TxnID
+	Coordinator uint32
+	Number      model.Timestamp
+	// IsForwarded means that the leader has passed the query to the earlier leader that made the abort.
+	IsForwarded bool
+}
+
+// Kind implements Message.
+func (*FailureQuery) Kind() Kind { return KindFailureQuery }
+
+// Code implements codec.Value.
+func (m *FailureQuery) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	codec.Int(c, &m.Coordinator)
+	codec.Int(c, &m.Number)
+	codec.Bool(c, &m.IsForwarded)
+}
+
+// FailureReply answers the FailureQuery with Number.
+type FailureReply struct {
+	Number model.Timestamp
+	Shard  model.ShardID
+	// Outcome is OutcomeOpen if Shard knows of no failure. The other fields are as in LockReply.
+	Outcome     model.Outcome
+	Certificate []byte
+	Key         string
+	Blocker     Blocker
+}
+
+// Kind implements Message.
+func (*FailureReply) Kind() Kind { return KindFailureReply }
+
+// Code implements codec.Value.
+func (m *FailureReply) Code(c *codec.Codec) {
+	codec.Int(c, &m.Number)
+	codec.Int(c, &m.Shard)
+	codec.Int(c, &m.Outcome)
+	codec.Bytes(c, &m.Certificate)
+	codec.String(c, &m.Key)
+	m.Blocker.Txn.Code(c)
+	codec.String(c, &m.Blocker.Label)
+}
