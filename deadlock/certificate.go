@@ -86,8 +86,7 @@ type CertificateEdge struct {
 
 // Code embeds the value in edgechase's own binary formats. Other hosts do not need it.
 func (t *Certificate) Code(c *codec.Codec) {
-	codec.Int(c, &t.ID.Shard)
-	codec.Fixed64(c, &t.ID.DecidedAt)
+	t.ID.Code(c)
 	t.Attempt.Code(c)
 	codec.Fixed64(c, &t.WallTime)
 	codec.Int(c, &t.PinnedFor)
@@ -109,4 +108,10 @@ func (e *CertificateEdge) Code(c *codec.Codec) {
 	codec.Int(c, &e.GrantRequest)
 	codec.Int(c, &e.GrantMode)
 	codec.Fixed64(c, &e.GrantedAt)
+}
+
+// Code embeds the value in edgechase's own binary formats. Other hosts do not need it.
+func (id *CertificateID) Code(c *codec.Codec) {
+	codec.Int(c, &id.Shard)
+	codec.Fixed64(c, &id.DecidedAt)
 }

@@ -62,7 +62,7 @@ func (p *pinRequest) deliver(d *Detector) {
 // checkEdges returns the evidence for the requested edges, or nil if one of them cannot be pinned.
 // A wait that only queue order blocks is granted, which ends its cycle without a victim.
 func (d *Detector) checkEdges(request *pinRequest) []CertificateEdge {
-	var edges []CertificateEdge
+	edges := make([]CertificateEdge, 0, len(request.edges))
 	for _, claim := range request.edges {
 		wait := d.findWait(claim.waiter)
 		if wait == nil || wait.isDecisionDeferred && request.victim != wait.ID.Txn ||

@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -14,6 +15,9 @@ const (
 	baseBulkShare = 128
 	// bulkDelay is how long messages accumulate in a queue that was empty.
 	bulkDelay = time.Millisecond
+	// The share doubles once messages have arrived for escalationDelay without a gap of maxBurstGap, because of the time limit of P3.
+	escalationDelay = config.MaxBreakTime / 4
+	maxBurstGap     = 250 * time.Millisecond
 )
 
 // bulkQueue gives mass resolutions a bounded share of each loop iteration, so that they delay no other cycle or transaction.
@@ -25,11 +29,18 @@ type bulkQueue struct {
 	// turns has exactly the batches that are not empty, in the order of delivery.
 	turns   []*messageQueue
 	startAt time.Duration
+
+	burstStartedAt, lastArrivalAt time.Duration
 }
 
 func (q *bulkQueue) addMessage(from model.NodeID, envelope wire.Envelope) {
+	now := q.context.Now()
+	if q.lastArrivalAt == 0 || now-q.lastArrivalAt > maxBurstGap {
+		q.burstStartedAt = now
+	}
+	q.lastArrivalAt = now
 	if len(q.turns) == 0 {
-		q.startAt = q.context.Now() + bulkDelay
+		q.startAt = now + bulkDelay
 		q.context.Schedule(bulkDelay, func() {}) // starts an iteration
 	}
 	batch := q.batches[envelope.Route]
@@ -48,7 +59,11 @@ func (q *bulkQueue) finishIteration(otherCount int) {
 	if q.context.Now() < q.startAt {
 		return
 	}
-	for share := baseBulkShare + otherCount; share > 0 && len(q.turns) > 0; {
+	share := baseBulkShare + otherCount
+	if q.lastArrivalAt-q.burstStartedAt > escalationDelay {
+		share *= 2
+	}
+	for share > 0 && len(q.turns) > 0 {
 		batch := q.turns[0]
 		q.turns = q.turns[1:]
 		share -= batch.deliverMessages(q.context, share, q.deliver)

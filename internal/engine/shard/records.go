@@ -80,14 +80,25 @@ func (r *replica) findCommit(txn model.TxnID, done func(model.Outcome)) {
 		})
 }
 
+// certificateHeader decodes only the ID of a model.Certificate.
+type certificateHeader struct {
+	ID        model.CertificateID
+	remainder []byte
+}
+
+func (h *certificateHeader) Code(c *codec.Codec) {
+	h.ID.Code(c)
+	codec.Remainder(c, &h.remainder)
+}
+
 func (r *replica) storeCertificate(victim model.TxnID, encoded []byte) error {
-	var certificate model.Certificate
-	if err := codec.Unmarshal(encoded, &certificate); err != nil {
+	var certificate certificateHeader
+	if err := r.buffers.codec.Decode(encoded, &certificate); err != nil {
 		return err
 	}
 	r.rows.PutRecord(makeRecordKey(certificatePrefix, uint64(certificate.ID.DecidedAt)), encoded)
 	r.state.restrictions.add(victim, restriction{abortedAt: certificate.ID.DecidedAt})
-	r.recorder.append(eventlog.Record{Type: eventlog.Certify, Certificate: &certificate})
+	r.recorder.append(eventlog.Record{Type: eventlog.Certify, EncodedCertificate: &encoded})
 	return nil
 }
 

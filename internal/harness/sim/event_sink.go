@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -47,6 +48,12 @@ func (s *eventSink) Append(record *eventlog.Record) {
 	if s.recording != nil {
 		kept := *record
 		kept.Cycle, kept.Shards = slices.Clone(record.Cycle), slices.Clone(record.Shards)
+		if record.EncodedCertificate != nil {
+			kept.Certificate, kept.EncodedCertificate = new(model.Certificate), nil
+			if err := codec.Unmarshal(*record.EncodedCertificate, kept.Certificate); err != nil {
+				s.reportViolation(Internal, "decode a certificate of shard %d: %v", record.Shard, err)
+			}
+		}
 		s.stream.Records = append(s.stream.Records, kept)
 	}
 	if s.trace != nil && record.Type != eventlog.Certify {

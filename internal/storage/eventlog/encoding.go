@@ -74,7 +74,7 @@ func (r *generalFields) Code(c *codec.Codec) {
 func (r *generalFields) codeOptionalFields(c *codec.Codec) {
 	const certificateBit, votersBit = 1, 2
 	var mask uint8
-	if r.Certificate != nil {
+	if r.Certificate != nil || r.EncodedCertificate != nil {
 		mask |= certificateBit
 	}
 	if len(r.Voters) > 0 {
@@ -84,7 +84,9 @@ func (r *generalFields) codeOptionalFields(c *codec.Codec) {
 	if mask&votersBit != 0 {
 		codec.Slice(c, &r.Voters, codec.Int)
 	}
-	if mask&certificateBit != 0 {
+	if r.EncodedCertificate != nil {
+		codec.Remainder(c, r.EncodedCertificate)
+	} else if mask&certificateBit != 0 {
 		if r.Certificate == nil {
 			r.Certificate = new(model.Certificate)
 		}

@@ -99,6 +99,8 @@ type Record struct {
 	Cycle       []model.WaitID
 	Shards      []model.ShardID
 	Certificate *model.Certificate
+	// EncodedCertificate can replace Certificate in an argument of Sink.Append. It is read back as Certificate.
+	EncodedCertificate *[]byte
 }
 
 // Sink is an event loop's handle on its stream. No method blocks, and callbacks run on the loop.
