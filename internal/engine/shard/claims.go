@@ -98,7 +98,7 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 
 func describeClaimedTxn(txn *transaction) (reply wire.ClaimReply) {
 	reply.Floor = txn.State.request.rankFloor
-	if len(txn.Grants) > 0 {
+	if len(txn.Grants) > 0 || txn.State.phase == phaseStaged {
 		reply.Token = txn.State.token
 	}
 	if txn.Wait != nil {

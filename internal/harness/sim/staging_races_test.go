@@ -65,3 +65,13 @@ func runFailoverAfterStaging(s *script) {
 func TestReaderOfAStagedCommitCannotReclaimItsLock(t *testing.T) {
 	runScript(t, runFailoverAfterStaging)
 }
+
+func TestStagedCommitAndItsReaderSurviveAResume(t *testing.T) {
+	runScript(t, func(s *script) {
+		writer, reader, prepare := s.stageCommit()
+		reader.commitAfter(0)
+		writer.resumeOn(s.getNode(5))
+		s.requireOutcome(model.OutcomeCommitted, writer, reader)
+		prepare.deliverMessages()
+	})
+}
