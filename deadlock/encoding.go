@@ -138,7 +138,7 @@ func (id *vertexID) code(c *codec.Codec) {
 }
 
 func (p *probePath) code(c *codec.Codec) {
-	codec.Slice(c, &p.members, codeMember)
+	codeMembers(c, &p.members)
 	codec.Bool(c, &p.hasPrevious)
 	if p.hasPrevious {
 		p.previous.code(c)
@@ -147,8 +147,48 @@ func (p *probePath) code(c *codec.Codec) {
 
 func codeMember(c *codec.Codec, m *member) {
 	m.code(c)
+	m.codeVictimOrder(c)
+}
+
+// codeVictimOrder takes two bytes for a first attempt, if the host's TxnID.Sequence is its begin time.
+func (m *member) codeVictimOrder(c *codec.Codec) {
 	codec.Int(c, &m.priority)
-	codec.Fixed64(c, &m.age)
+	codeDifference(c, &m.age, Timestamp(m.wait.Txn.Sequence))
+}
+
+func codeMembers(c *codec.Codec, members *[]member) {
+	var previous TxnID
+	codec.Slice(c, members, func(c *codec.Codec, m *member) {
+		codeDifference(c, &m.wait.Txn.Sequence, previous.Sequence)
+		codeDifference(c, &m.wait.Txn.Coordinator, previous.Coordinator)
+		codec.Int(c, &m.wait.Request)
+		codec.Int(c, &m.shard)
+		m.codeVictimOrder(c)
+		previous = m.wait.Txn
+	})
+}
+
+// codeDifference omits the high bits that value shares with base.
+func codeDifference[T ~uint32 | ~uint64](c *codec.Codec, value *T, base T) {
+	difference := *value ^ base
+	if codec.Int(c, &difference); c.IsDecoding() {
+		*value = difference ^ base
+	}
+}
+
+// codeFlags codes up to seven booleans as one byte.
+func codeFlags(c *codec.Codec, flags ...*bool) {
+	var bits uint8
+	for index, flag := range flags {
+		if *flag {
+			bits |= 1 << index
+		}
+	}
+	if codec.Int(c, &bits); c.IsDecoding() {
+		for index, flag := range flags {
+			*flag = bits&(1<<index) != 0
+		}
+	}
 }
 
 func codeEdgeClaim(c *codec.Codec, claim *edgeClaim) {
@@ -157,16 +197,20 @@ func codeEdgeClaim(c *codec.Codec, claim *edgeClaim) {
 }
 
 func (p *probe) code(c *codec.Codec) {
+	isAtOrigin := p.source == p.origin
+	codeFlags(c, &isAtOrigin, &p.isBranched, &p.needsLocation)
 	p.origin.code(c)
-	p.source.code(c)
+	if !isAtOrigin {
+		p.source.code(c)
+	} else if c.IsDecoding() {
+		p.source = p.origin
+	}
 	codec.Fixed64(c, &p.originRank)
 	p.target.Code(c)
 	p.path.code(c)
 	codec.Int(c, &p.hopCount)
 	codec.Int(c, &p.route)
 	codec.Int(c, &p.role)
-	codec.Bool(c, &p.isBranched)
-	codec.Bool(c, &p.needsLocation)
 	codec.Optional(c, &p.hint)
 }
 
@@ -182,7 +226,7 @@ func (t *trace) code(c *codec.Codec) {
 }
 
 func (n *candidate) code(c *codec.Codec) {
-	codec.Slice(c, &n.members, codeMember)
+	codeMembers(c, &n.members)
 	n.fencedWait.Code(c)
 }
 
@@ -238,5 +282,5 @@ func (l *lockLoss) code(c *codec.Codec) {
 
 func (j *jump) code(c *codec.Codec) {
 	j.wait.Code(c)
-	codec.Slice(c, &j.members, codeMember)
+	codeMembers(c, &j.members)
 }

@@ -86,8 +86,13 @@ func (h *Hint) UnmarshalBinary(data []byte) error { return codec.Unmarshal(data,
 
 // Code embeds the value in edgechase's own binary formats. Other hosts do not need it.
 func (h *Hint) Code(c *codec.Codec) {
-	h.initiator.code(c)
+	isInitiatorVictim := h.initiator == h.victim.waitLocation
+	codeFlags(c, &isInitiatorVictim, &h.areFencesRequested)
 	codeMember(c, &h.victim)
+	if !isInitiatorVictim {
+		h.initiator.code(c)
+	} else if c.IsDecoding() {
+		h.initiator = h.victim.waitLocation
+	}
 	codec.Slice(c, &h.victimShards, codec.Int)
-	codec.Bool(c, &h.areFencesRequested)
 }
