@@ -55,6 +55,12 @@ func (p *probe) copyWithRoute(route probeRoute) *probe {
 	return &next
 }
 
+// HasTarget is false for a probe whose wait is not queued. Any other message may overtake lock requests.
+func (d *Detector) HasTarget(message Message) bool {
+	p, isProbe := message.body.(*probe)
+	return !isProbe || d.findWait(p.target) != nil
+}
+
 func (p *probe) deliver(d *Detector) {
 	if p.route == routeBackToSource {
 		delete(d.locations.entries, p.target.Txn)

@@ -99,6 +99,18 @@ func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	return e.dispatchMessage(from, envelope)
 }
 
+// CanDeliverEarly reports whether an urgent message may overtake all undelivered ones.
+func (e *Engine) CanDeliverEarly(envelope wire.Envelope) bool {
+	switch {
+	case envelope.Kind >= wire.FirstReplicationKind:
+		return e.replication.CanDeliverEarly(envelope)
+	case envelope.Kind == wire.KindShardDetection && envelope.IsProbe():
+		return e.shards.HasProbeTarget(envelope)
+	default:
+		return true
+	}
+}
+
 func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) error {
 	switch kind := envelope.Kind; {
 	case kind >= wire.FirstReplicationKind:
@@ -159,6 +171,7 @@ func (e *Engine) Flush() {
 		e.replication.Flush()
 	}
 	e.shards.FlushEvents()
+	e.coordinator.Context.NeedsEarlyFlush = false
 }
 
 // GetServingShards returns the shards whose lock table this loop serves.

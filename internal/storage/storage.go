@@ -32,6 +32,8 @@ type Log interface {
 	Truncate(shard model.ShardID, index uint64)
 	// Sync calls done once all that this handle has buffered is durable. Callbacks run in order.
 	Sync(done func())
+	// ExpediteSync makes the next Sync start without waiting for a larger batch.
+	ExpediteSync()
 	// GetReclaimIndex returns the index through which the shard must be truncated
 	// for the log to return under its size limit, or 0.
 	GetReclaimIndex(shard model.ShardID) uint64

@@ -5,7 +5,7 @@
 //	collect inputs (frames, client requests, disk completions)
 //	context.SetTime(...)            // read the clocks after the inputs arrived
 //	context.ObserveTimestamp(...)   // per frame, then engine.Deliver per envelope
-//	context.DrainUrgentFrames(send) // optional, after any input
+//	context.DrainUrgentFrames(send) // optional, after any input, as is engine.Flush
 //	context.RunTimers()
 //	engine.Flush()
 //	context.DrainFrames(send)       // includes frames addressed to this node
@@ -32,6 +32,8 @@ type Context struct {
 	RoutePeriod int
 	Random      *rand.Rand
 	Logger      *slog.Logger
+	// NeedsEarlyFlush is set by an input whose urgent work continues in the engine's Flush, which clears it.
+	NeedsEarlyFlush bool
 
 	clock
 	timers timers.Queue
@@ -83,7 +85,7 @@ func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route
 	}
 	c.frames[index] = wire.AppendEnvelope(frame, &c.codec, route, uint8(c.LoopIndex), message)
 	sent := wire.Envelope{Kind: message.Kind(), Payload: c.frames[index][len(frame)+wire.EnvelopeHeaderBytes:]}
-	if sent.Kind.IsUrgent() && !sent.IsBulk() {
+	if sent.IsUrgent() {
 		c.urgentFrames = append(c.urgentFrames, index)
 	}
 	return len(c.frames[index]) - len(frame)

@@ -55,6 +55,8 @@ type Group interface {
 	// proposals are applied in order and without gaps: if one cannot be, the term ends.
 	// A proposal during a leadership transfer aborts the transfer or waits for its end.
 	Propose(data []byte)
+	// ExpediteProposals exempts the unsent proposals from the batching delays of messages and log syncs, on all replicas.
+	ExpediteProposals()
 	// GetLeaseExpiry returns a monotonic time that is before the GetEarlierLeaseExpiry of
 	// every later leader, allowing for clock drift; 0 if this replica does not lead.
 	GetLeaseExpiry() time.Duration

@@ -19,6 +19,12 @@ func (g group) Propose(data []byte) {
 	}
 }
 
+func (g group) ExpediteProposals() {
+	if leader := g.driver.leadership; leader != nil {
+		leader.proposals.isUrgent = true
+	}
+}
+
 // GetLeaseExpiry keeps a new shard from serving until its existence is on disk. A wipe could otherwise follow unnoticed.
 func (g group) GetLeaseExpiry() time.Duration {
 	if leader := g.driver.leadership; leader != nil && g.driver.applier.hasRows && g.registry.IsRecorded(g.driver.log.state.shard) {

@@ -78,9 +78,9 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return fmt.Errorf("unexpected replication message from node %d for shard %d", from, envelope.Route)
 	}
 	switch envelope.Kind {
-	case kindRaft:
+	case kindRaft, kindUrgentRaft:
 		h.env.workingSets.prefetchReplica(model.ShardID(envelope.Route))
-		return h.deliverRaftMessage(target, from, envelope.Payload)
+		return h.deliverRaftMessage(target, from, envelope)
 	case kindQuery:
 		return decodeAndHandle(from, envelope.Payload, target.handleQuery)
 	case kindReport:
@@ -109,9 +109,20 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	}
 }
 
-func (h *Host) deliverRaftMessage(target *slot, from model.NodeID, payload []byte) error {
-	h.inbound.Message = raftpb.Message{}
-	if h.decoder.Decode(payload, &h.inbound) != nil || !h.inbound.isValid() {
+// CanDeliverEarly reports whether an urgent message may overtake others. Raft is safe in any
+// order, but rejects an append that leaves a gap, after which the leader stops pipelining.
+func (h *Host) CanDeliverEarly(envelope wire.Envelope) bool {
+	r := h.findReplica(model.ShardID(envelope.Route))
+	return r != nil && h.decodeRaftMessage(envelope) && h.inbound.Message.Index <= max(r.driver.log.memory.getLastIndex(), r.driver.lastReceivedIndex)
+}
+
+func (h *Host) decodeRaftMessage(envelope wire.Envelope) (isValid bool) {
+	h.inbound.Message, h.inbound.isUrgent = raftpb.Message{}, envelope.Kind == kindUrgentRaft
+	return h.decoder.Decode(envelope.Payload, &h.inbound) == nil && h.inbound.isValid()
+}
+
+func (h *Host) deliverRaftMessage(target *slot, from model.NodeID, envelope wire.Envelope) error {
+	if !h.decodeRaftMessage(envelope) {
 		return codec.ErrMalformed
 	}
 	message := &h.inbound.Message

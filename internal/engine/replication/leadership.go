@@ -27,7 +27,7 @@ func newLeadership(
 	env *environment, node *raftnode.Node, log *replicaLog, peers *peerSet, applier *applier, scheduler *snapshotScheduler,
 ) *leadership {
 	l := &leadership{env: env, raft: node, log: log, peers: peers, applier: applier}
-	l.proposals = proposalQueue{env: env, raft: node, log: log}
+	l.proposals = proposalQueue{env: env, raft: node, log: log, peers: peers}
 	if pending := log.findPendingMembership(log.memory.getLastIndex()); pending != nil {
 		l.proposals.barrierIndex = pending.Position.Index
 	}

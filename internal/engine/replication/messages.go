@@ -17,6 +17,8 @@ const (
 	kindCreatedShards
 	kindTargetQuery
 	kindTargetOffer
+
+	kindUrgentRaft = wire.UrgentReplicationKind
 )
 
 // controlMessage is a pointer to a message other than raftMessage.

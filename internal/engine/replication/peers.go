@@ -31,6 +31,8 @@ type peerSet struct {
 	known       []*peer
 	// absentVoter is a voter that does not answer the leader, or 0. Heartbeats carry it to the followers.
 	absentVoter model.NodeID
+	// urgentIndex is that of the last entry of the last expedited append, or 0. It affects only latency.
+	urgentIndex uint64
 	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.
 	isClosed bool
 }
@@ -85,9 +87,14 @@ func (p *peerSet) sendRaftMessage(message *raftpb.Message) {
 		p.sendQueryOncePerTick(receiver)
 	default:
 		outbound := &p.env.outbound
-		outbound.Cookie, outbound.Message = receiver.outgoingCookie, *message
+		outbound.Cookie, outbound.Message, outbound.isUrgent = receiver.outgoingCookie, *message, p.isUrgent(message)
 		p.env.sendMessage(receiver.node, p.state.shard, outbound)
 	}
+}
+
+// isUrgent reports whether message is an expedited append or its response.
+func (p *peerSet) isUrgent(message *raftpb.Message) bool {
+	return getLastIndex(message) == p.urgentIndex && (len(message.Entries) > 0 || message.Type == raftpb.MsgAppResp)
 }
 
 // sendToAll sends message to nodes other than this one, in the current term.

@@ -10,11 +10,13 @@ import (
 
 // proposalQueue buffers a leader's proposals, so that each flush sends them as one message.
 type proposalQueue struct {
-	env  *environment
-	raft *raftnode.Node
-	log  *replicaLog
+	env   *environment
+	raft  *raftnode.Node
+	log   *replicaLog
+	peers *peerSet
 
-	entries []raftpb.Entry
+	entries  []raftpb.Entry
+	isUrgent bool
 	// barrierIndex is that of the last membership entry. Proposals wait until it is applied, so
 	// that whoever holds an entry knows which voters committed it, and can name them in a report.
 	barrierIndex uint64
@@ -40,6 +42,9 @@ func (q *proposalQueue) submit() {
 	}
 	if entryCount == 0 || q.log.applied.Index < q.barrierIndex {
 		return
+	}
+	if q.isUrgent {
+		q.peers.urgentIndex, q.isUrgent = q.log.memory.getLastIndex()+uint64(entryCount), false
 	}
 	q.env.stats.EntriesProposed += uint64(entryCount)
 	q.raft.Propose(q.entries[:entryCount])

@@ -27,6 +27,8 @@ type raftDriver struct {
 	// It is replaced in each term, so that no lease or proposal outlives its term.
 	leadership    *leadership
 	earlierLeases leaseBound
+	// lastReceivedIndex ends the last append, whose entries reach log only at the next flush.
+	lastReceivedIndex uint64
 }
 
 // start starts or restarts Raft, as a follower.
@@ -92,6 +94,9 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 	case raftpb.MsgApp:
 		d.earlierLeases.assumeRenewal()
 		d.election.recordLeaderContact(message.Term)
+		if d.lastReceivedIndex = getLastIndex(message); received.isUrgent {
+			d.peers.urgentIndex = d.lastReceivedIndex
+		}
 	case raftpb.MsgHeartbeat:
 		d.earlierLeases.assumeRenewal()
 		d.election.recordHeartbeat(message.Term, heartbeat.DiskLatency)
@@ -111,6 +116,9 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 	}
 	if isAdmitted {
 		d.raft.Step(message)
+	}
+	if received.isUrgent {
+		d.env.context.NeedsEarlyFlush = true
 	}
 }
 
@@ -193,6 +201,9 @@ func (d *raftDriver) routeResponse(response *raftpb.Message) {
 		d.peers.sendRaftMessage(response)
 	} else if !d.log.isExcludedFromQuorum(response) {
 		d.raft.Step(response)
+		if d.peers.isUrgent(response) {
+			d.env.context.NeedsEarlyFlush = true
+		}
 	}
 }
 

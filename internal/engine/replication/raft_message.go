@@ -54,11 +54,22 @@ type raftMessage struct {
 	Heartbeat heartbeatFields // only in MsgHeartbeat and MsgHeartbeatResp
 	// LeaseRemainder, only in MsgVoteResp, is the time until the voter's leaseBound expires.
 	LeaseRemainder time.Duration
+	isUrgent       bool // encoded as the kind
 	// entryBuffer backs the Entries of all messages decoded since releaseEntries.
 	entryBuffer []raftpb.Entry
 }
 
-func (*raftMessage) Kind() wire.Kind { return kindRaft }
+func (m *raftMessage) Kind() wire.Kind {
+	if m.isUrgent {
+		return kindUrgentRaft
+	}
+	return kindRaft
+}
+
+// getLastIndex returns the last index that an append contains or that its response confirms.
+func getLastIndex(message *raftpb.Message) uint64 {
+	return message.Index + uint64(len(message.Entries))
+}
 
 // Code implements codec.Value. Message must be zero before decoding.
 func (m *raftMessage) Code(c *codec.Codec) {

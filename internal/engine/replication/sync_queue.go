@@ -57,6 +57,9 @@ func (q *syncQueue) isStalled() bool { return q.waitingTicks > q.stallTicks || q
 func (q *syncQueue) sendAfterSync(sender *raftDriver, message *raftpb.Message) {
 	q.batch = append(q.batch, acknowledgment{sender, message.To, message.Term, message.Index, message.Type, sender.env.workingSets[sender.log.state.shard]})
 	q.isRequested = true
+	if sender.peers.isUrgent(message) {
+		q.log.ExpediteSync()
+	}
 }
 
 func (q *syncQueue) submitBatch() {

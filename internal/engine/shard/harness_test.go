@@ -20,6 +20,8 @@ type fakeGroup struct{ replication.Group }
 
 func (fakeGroup) Propose([]byte) {}
 
+func (fakeGroup) ExpediteProposals() {}
+
 func (fakeGroup) GetLeaseExpiry() time.Duration { return time.Hour }
 
 func (fakeGroup) GetEarlierLeaseExpiry() time.Duration { return 0 }

@@ -15,6 +15,7 @@ const (
 	// witnessPeriod is how far stored.Witnesses.MaxSequence is ahead of the leader's Timestamp. It affects no promise.
 	witnessPeriod        = uint64(10 * time.Second)
 	witnessCheckInterval = time.Second
+	minBurstIntents      = 4
 )
 
 // intentKeeper makes sure, before a victim's abort, that no later epoch lets it wait again.
@@ -40,10 +41,10 @@ type pendingIntent struct {
 	done       func() // nil once called
 }
 
-// commitIntent asks no witness for a victim that needs fences, since those take a Raft round anyway.
+// commitIntent asks no witness for a burst of victims that need fences. Those share a Raft round, and wait for one anyway.
 func (k *intentKeeper) commitIntent(victim *transaction, needsFences bool, done func()) {
 	id, kind := victim.ID, seededbug.SelectValue(seededbug.NoIntent, stored.Revoke, stored.SetOwner)
-	if needsFences || seededbug.IsActive(seededbug.NoIntent) {
+	if needsFences && len(k.pending) >= minBurstIntents || seededbug.IsActive(seededbug.NoIntent) {
 		k.restrictor.propose(kind, id, victim.State.owner, done)
 		return
 	}
@@ -53,10 +54,9 @@ func (k *intentKeeper) commitIntent(victim *transaction, needsFences bool, done 
 		delete(k.pending, id)
 		k.completeIntent(intent, false)
 	}
-	if k.areWitnessesResponsive && id.Sequence <= k.state.witnesses.MaxSequence {
-		k.restrictor.proposeLazily(kind, id, &stored.Body{Data: stored.EncodeOwner(victim.State.owner)}, onApplied)
-	} else {
-		k.restrictor.propose(kind, id, victim.State.owner, onApplied)
+	k.restrictor.proposeLazily(kind, id, &stored.Body{Data: stored.EncodeOwner(victim.State.owner)}, onApplied)
+	if !k.areWitnessesResponsive || id.Sequence > k.state.witnesses.MaxSequence {
+		k.restrictor.proposer.expediteBatch()
 	}
 	k.sendIntent(id)
 }

@@ -24,9 +24,9 @@ type proposer struct {
 	group replication.Group
 
 	batch []byte
-	// isUrgent is set if a reply waits for a command in batch.
-	isUrgent bool
-	timer    *timers.Timer
+	// isAwaited is set if a reply waits for a command in batch, and isUrgent if the abort of a victim does.
+	isAwaited, isUrgent bool
+	timer               *timers.Timer
 	// unappliedBytes is the size of the entries that have been proposed but not applied.
 	unappliedBytes int
 	// unappliedEntries has those entries. With batch, they continue a stream in which appliedBytes precede them.
@@ -36,7 +36,7 @@ type proposer struct {
 
 // propose buffers a command for this iteration's entry. body may be nil.
 func (p *proposer) propose(kind stored.Kind, txn model.TxnID, body codec.Value) {
-	p.isUrgent = true
+	p.isAwaited = true
 	p.proposeLazily(kind, txn, body)
 }
 
@@ -50,9 +50,14 @@ func (p *proposer) proposeLazily(kind stored.Kind, txn model.TxnID, body codec.V
 	}
 }
 
+// expediteBatch replicates the buffered commands without any batching delay.
+func (p *proposer) expediteBatch() {
+	p.isAwaited, p.isUrgent, p.env.context.NeedsEarlyFlush = true, true, true
+}
+
 // flush ends an iteration.
 func (p *proposer) flush() {
-	if p.isUrgent {
+	if p.isAwaited {
 		p.proposeBatch()
 	} else if len(p.batch) > 0 && !p.timer.IsPending() {
 		p.timer = p.env.context.Schedule(maxLazyProposalDelay, p.proposeBatch)
@@ -65,8 +70,11 @@ func (p *proposer) proposeBatch() {
 		entry := slices.Clone(p.batch)
 		p.unappliedEntries = append(p.unappliedEntries, entry)
 		p.group.Propose(entry)
+		if p.isUrgent {
+			p.group.ExpediteProposals()
+		}
 	}
-	p.batch, p.isUrgent = p.batch[:0], false
+	p.batch, p.isAwaited, p.isUrgent = p.batch[:0], false, false
 }
 
 // finishEntry reports that one of the proposed entries has been applied.

@@ -94,6 +94,17 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	return nil
 }
 
+// HasProbeTarget reports whether the wait that a probe names, if any, is queued.
+// A probe that overtook the lock request of that wait would be lost, and its cycle with it.
+func (s *Set) HasProbeTarget(envelope wire.Envelope) bool {
+	if int(envelope.Route) >= len(s.replicas) {
+		return false
+	}
+	var detection wire.ShardDetection
+	r := s.replicas[envelope.Route]
+	return r != nil && r.isServing() && s.buffers.codec.Decode(envelope.Payload, &detection) == nil && r.table.detector.HasTarget(detection.Message)
+}
+
 func (s *Set) redirect(from model.NodeID, envelope wire.Envelope) {
 	s.options.Context.Send(from, wire.Route(envelope.SourceLoop), &wire.Redirect{
 		Info:    s.getLeaderInfo(model.ShardID(envelope.Route)),

@@ -46,6 +46,7 @@ func (k *victimKeeper) commitFence(victim model.WaitID, shards []model.ShardID, 
 	k.onApplied = append(k.onApplied, done)
 	k.proposer.propose(stored.Fence, txn.ID,
 		&stored.Body{Number: uint64(victim.Request), Shards: shards, Grants: makeGrantImages(txn)})
+	k.proposer.expediteBatch()
 }
 
 func (k *victimKeeper) trackFence(id model.TxnID, shards []model.ShardID, isCarried bool) {

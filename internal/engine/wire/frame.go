@@ -20,12 +20,21 @@ const Version = 3
 // Kind identifies a message type.
 type Kind uint8
 
-// FirstReplicationKind starts the range of kinds that package replication defines.
-const FirstReplicationKind Kind = 128
+const (
+	// FirstReplicationKind starts the range of kinds that package replication defines.
+	FirstReplicationKind Kind = 128
+	// UrgentReplicationKind is the only urgent kind in that range.
+	UrgentReplicationKind Kind = 255
+)
 
-// IsUrgent reports whether a message of this kind may be on the critical path of a cycle's resolution.
-func (k Kind) IsUrgent() bool {
-	return k == KindShardDetection || k == KindCoordinatorDetection || k == KindIntent || k == KindIntentAck
+// IsUrgent reports whether the message may be on the critical path of a cycle's resolution.
+func (e Envelope) IsUrgent() bool {
+	switch e.Kind {
+	case KindShardDetection, KindCoordinatorDetection:
+		return !e.IsBulk()
+	default:
+		return e.Kind == KindIntent || e.Kind == KindIntentAck || e.Kind == UrgentReplicationKind
+	}
 }
 
 // Message is a payload with a Kind.

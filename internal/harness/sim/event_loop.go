@@ -134,23 +134,42 @@ func (l *eventLoop) runIteration() {
 const maxInputsPerIteration = 64
 
 func (l *eventLoop) processInputs() {
-	count := 0
+	count := l.deliverUrgentMessages()
 	for ; count < min(len(l.inbox), maxInputsPerIteration); count++ {
-		next := l.inbox[count]
-		if next.callback != nil {
+		if next := l.inbox[count]; next.callback != nil {
 			next.callback()
-			continue
-		}
-		if l.trace != nil && next.message.Kind < wire.FirstReplicationKind {
-			l.tracef("  message %s", next.message)
-		}
-		l.context.ObserveTimestamp(next.message.timestamp)
-		if err := l.engine.Deliver(next.message.from, next.message.Envelope); err != nil {
-			l.reportViolation(Internal, "message %s was refused: %v", next.message, err)
+		} else {
+			l.deliverMessage(next.message)
 		}
 	}
 	l.inbox, l.busyUntil = l.inbox[count:], l.now+time.Duration(count)*l.plan.inputCost
 	if len(l.inbox) > 0 {
 		l.wakeUpAt(l.busyUntil)
+	}
+}
+
+// maxOvertakenInputs bounds the search for urgent messages in a backlog.
+const maxOvertakenInputs = 4 * maxInputsPerIteration
+
+// deliverUrgentMessages delivers the messages that may overtake other input, and moves them to the start of the inbox.
+func (l *eventLoop) deliverUrgentMessages() (count int) {
+	for index := 0; index < min(len(l.inbox), maxOvertakenInputs) && count < maxInputsPerIteration/2; index++ {
+		if next := l.inbox[index]; next.callback == nil && next.message.IsUrgent() && l.engine.CanDeliverEarly(next.message.Envelope) {
+			copy(l.inbox[count+1:], l.inbox[count:index])
+			l.inbox[count] = next
+			count++
+			l.deliverMessage(next.message)
+		}
+	}
+	return count
+}
+
+func (l *eventLoop) deliverMessage(next message) {
+	if l.trace != nil && next.Kind < wire.FirstReplicationKind {
+		l.tracef("  message %s", next)
+	}
+	l.context.ObserveTimestamp(next.timestamp)
+	if err := l.engine.Deliver(next.from, next.Envelope); err != nil {
+		l.reportViolation(Internal, "message %s was refused: %v", next, err)
 	}
 }

@@ -21,6 +21,8 @@ const maxFlushInterval = 600 * time.Microsecond
 type StateMachine interface {
 	// Deliver returns an error if envelope is malformed.
 	Deliver(from model.NodeID, envelope wire.Envelope) error
+	// CanDeliverEarly reports whether an urgent message may overtake all undelivered ones.
+	CanDeliverEarly(envelope wire.Envelope) bool
 	HandleLinkReset(peer model.NodeID)
 	Flush()
 }

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -34,10 +35,15 @@ type recorder struct {
 	flushCount atomic.Int32
 }
 
+// CanDeliverEarly treats each probe as one whose lock request is undelivered.
+func (*recorder) CanDeliverEarly(envelope wire.Envelope) bool {
+	return !bytes.Contains(envelope.Payload, []byte("probe"))
+}
+
 func (r *recorder) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	var text textMessage
 	err := codec.Unmarshal(envelope.Payload, &text)
-	r.events = append(r.events, fmt.Sprintf("%s from %d", text, from))
+	r.events = append(r.events, fmt.Sprintf("%s from %d", bytes.TrimSpace([]byte(text)), from))
 	return err
 }
 

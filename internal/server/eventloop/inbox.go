@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -67,6 +68,10 @@ func (b *inputBatch) clearInputs() {
 type inbox struct {
 	// wakeUp gets one value for the first input after a successful beginSleep.
 	wakeUp chan struct{}
+	// urgent, unless it is nil, gets a copy of each urgent message, under mutex and therefore in the same order.
+	urgent *inbox
+	// hasInput can be polled without mutex.
+	hasInput atomic.Bool
 
 	mutex      sync.Mutex
 	hasSpace   sync.Cond
@@ -93,13 +98,25 @@ func (b *inbox) pushFrame(routed *routedFrame, loopIndex int, mayBlock bool) {
 	for mayBlock && len(b.batch.frames) >= maxInboxBytes {
 		b.hasSpace.Wait()
 	}
-	b.batch.frames = routed.appendFrame(b.batch.frames, loopIndex)
+	if b.urgent != nil && routed.urgentLoops&(1<<loopIndex) != 0 {
+		b.urgent.mutex.Lock()
+		b.urgent.isSleeping = false // The original wakes the loop.
+		b.urgent.pushFrameAndUnlock(routed, loopIndex, true)
+	}
+	b.pushFrameAndUnlock(routed, loopIndex, false)
+}
+
+func (b *inbox) pushFrameAndUnlock(routed *routedFrame, loopIndex int, isUrgentOnly bool) {
+	b.batch.frames = routed.appendFrame(b.batch.frames, loopIndex, isUrgentOnly)
 	b.pushAndUnlock(input{from: routed.from, frameEnd: len(b.batch.frames)})
 }
 
 func (b *inbox) pushAndUnlock(next input) {
 	next.arrival = readQueueClock()
 	b.batch.inputs = append(b.batch.inputs, next)
+	if len(b.batch.inputs) == 1 {
+		b.hasInput.Store(true)
+	}
 	if b.isClosed {
 		b.batch.clearInputs()
 	}
@@ -120,6 +137,7 @@ func (b *inbox) swapBatch(processed *inputBatch) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.batch, *processed = *processed, b.batch
+	b.hasInput.Store(false)
 	processed.swapTime = readQueueClock()
 	b.isSleeping = false
 	b.hasSpace.Broadcast()

@@ -42,7 +42,7 @@ type Stats struct {
 	MalformedMessages uint64        `json:"malformed_messages"`
 }
 
-// Loop drives one StateMachine. Only Post, PostClientInput and Call are safe outside its goroutine.
+// Loop drives one StateMachine. Only Call and the Post methods are safe outside its goroutine.
 type Loop struct {
 	// Context is the state machine's view of this loop.
 	Context *loop.Context
@@ -58,16 +58,17 @@ type Loop struct {
 	clientBatch  inputBatch
 	refusedShare float64 // of the client input in progress
 
+	urgent urgentQueue
+
 	selfInbox     *inbox
 	selfBatch     inputBatch
 	hasSentToSelf bool // selfInbox is not empty
 
-	lastTimeUpdate   time.Duration // by readQueueClock
-	lastWakeTime     time.Duration // by readQueueClock, while iterations are paced
-	urgentWriteCount int           // in this iteration
-	timersHeldUntil  time.Duration // the end of the grace period by readQueueClock, or 0
-	overload         overloadDetector
-	load             loop.Load // from overload, without that of other loops
+	lastTimeUpdate  time.Duration // by readQueueClock
+	lastWakeTime    time.Duration // by readQueueClock, while iterations are paced
+	timersHeldUntil time.Duration // the end of the grace period by readQueueClock, or 0
+	overload        overloadDetector
+	load            loop.Load // from overload, without that of other loops
 }
 
 func newLoop(group *Group, index, loopCount, initialNodeCount int) *Loop {
@@ -80,6 +81,7 @@ func newLoop(group *Group, index, loopCount, initialNodeCount int) *Loop {
 		Logger:      group.logger,
 	}}
 	l.clientInbox = &inbox{wakeUp: l.inbox.wakeUp}
+	l.inbox.urgent = &inbox{wakeUp: l.inbox.wakeUp}
 	l.updateTime()
 	return l
 }
@@ -148,12 +150,12 @@ func (l *Loop) waitForWork(timer *time.Timer) bool {
 // beginSleep reports whether no input is left, in which case the next one signals the wakeUp of both inboxes.
 func (l *Loop) beginSleep() bool {
 	return !l.hasSentToSelf && l.batch.isProcessed() && l.clientBatch.isProcessed() &&
-		l.inbox.beginSleep() && l.clientInbox.beginSleep()
+		l.inbox.beginSleep() && l.inbox.urgent.beginSleep() && l.clientInbox.beginSleep()
 }
 
 func (l *Loop) runIteration() {
 	l.group.runningLoops.Add(1)
-	l.urgentWriteCount = 0
+	l.urgent.usage = urgentUsage{}
 	start := readQueueClock()
 	oldestArrival, inputDeadline := start, start+maxInputTime
 	for round := 0; round < maxRounds || readQueueClock()-start < maxExtraRoundsTime; round++ {
@@ -204,7 +206,7 @@ func (l *Loop) updateStaleTime() time.Duration {
 // processInputs processes at least one input of batch, if there is any, and keeps the time of Context fresh.
 func (l *Loop) processInputs(batch *inputBatch, deadline time.Duration) {
 	for !batch.isProcessed() {
-		l.processInput(batch.takeInput())
+		l.processInput(batch, l.selectOriginal)
 		l.expediteMessages()
 		if l.updateStaleTime() >= deadline {
 			return
@@ -218,7 +220,7 @@ func (l *Loop) processClientInputs() {
 	start := readQueueClock()
 	for now, chargedTime := start, time.Duration(0); !l.clientBatch.isProcessed() && chargedTime < maxClientTime && now-start < maxInputTime; {
 		l.refusedShare = 0
-		l.processInput(l.clientBatch.takeInput())
+		l.processInput(&l.clientBatch, nil)
 		l.expediteMessages()
 		previous := now
 		now = l.updateStaleTime()
@@ -229,19 +231,23 @@ func (l *Loop) processClientInputs() {
 // ReportRefusedShare tells the loop which share of the calls in the current client input were refused.
 func (l *Loop) ReportRefusedShare(share float64) { l.refusedShare = share }
 
-func (l *Loop) processInput(next input, frame []byte) {
-	if next.callback != nil {
+// processInput processes the next input of batch. Unless selectUrgent is nil, it is asked once for each urgent message.
+func (l *Loop) processInput(batch *inputBatch, selectUrgent func(wire.Envelope) bool) {
+	if next, frame := batch.takeInput(); next.callback != nil {
 		next.callback()
 	} else {
-		l.deliverFrame(next.from, frame)
+		l.deliverFrame(next.from, frame, selectUrgent)
 	}
 }
 
-func (l *Loop) deliverFrame(from model.NodeID, frame []byte) {
+func (l *Loop) deliverFrame(from model.NodeID, frame []byte, selectUrgent func(wire.Envelope) bool) {
 	var timestamp model.Timestamp
 	timestamp, l.envelopes, _ = wire.ParseFrame(frame, l.envelopes[:0]) // routeFrame has validated it
 	l.Context.ObserveTimestamp(timestamp)
 	for _, envelope := range l.envelopes {
+		if envelope.IsUrgent() && selectUrgent != nil && !selectUrgent(envelope) {
+			continue
+		}
 		if err := l.machine.Deliver(from, envelope); err != nil {
 			l.stats.MalformedMessages++
 			l.group.logger.Error("discarding malformed message", "peer", from, "kind", envelope.Kind, "error", err)

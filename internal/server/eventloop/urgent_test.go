@@ -1,11 +1,13 @@
 package eventloop
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -13,6 +15,56 @@ import (
 type urgentMessage struct{ textMessage }
 
 func (*urgentMessage) Kind() wire.Kind { return wire.KindShardDetection }
+
+// Code starts with a text whose length, as the first byte, has no flag of a detector message set.
+func (m *urgentMessage) Code(c *codec.Codec) {
+	new(textMessage(fmt.Sprintf("%8s", m.textMessage))).Code(c)
+}
+
+// receiveUrgentFrame queues one frame from peerNode.
+func receiveUrgentFrame(group *Group, texts ...textMessage) {
+	frame := make([]byte, wire.FrameHeaderBytes)
+	for _, text := range texts {
+		frame = wire.AppendEnvelope(frame, new(codec.Codec), 0, 0, &urgentMessage{text})
+	}
+	group.HandleFrame(peerNode, frame)
+}
+
+func TestUrgentInputOvertakesABacklogUnlessTheMachineRefuses(t *testing.T) {
+	group, machines, _ := newManualGroup(1)
+	loop, machine := group.Loops[0], machines[0]
+	loop.Post(func() {
+		receiveUrgentFrame(group, "probe", "pin")
+		group.HandleFrame(peerNode, makeFrame(0, "release", 0))
+		loop.PostUrgent(func() { machine.events = append(machine.events, "synced") })
+	})
+	group.HandleFrame(peerNode, makeFrame(0, "request", 0))
+	runUntilIdle(loop)
+	require.Equal(t, []string{"pin from 2", "synced", "request from 2", "probe from 2", "release from 2"}, machine.events)
+}
+
+func TestBurstOfUrgentMessagesKeepsItsOrderAndStarvesNoOtherInput(t *testing.T) {
+	group, machines, _ := newManualGroup(1)
+	loop := group.Loops[0]
+	loop.Post(func() {
+		loop.urgent.usage = urgentUsage{} // as in a new iteration
+		receiveUrgentFrame(group, "unpin")
+	})
+	group.HandleFrame(peerNode, makeFrame(0, "request", 0))
+	receiveUrgentFrame(group, slices.Repeat([]textMessage{"pin"}, maxEarlyDeliveries+1)...)
+	runUntilIdle(loop)
+	require.Equal(t, []string{"request from 2", "pin from 2", "unpin from 2"}, machines[0].events[maxEarlyDeliveries:])
+}
+
+func TestEarlyFlushesOfOneIterationAreBounded(t *testing.T) {
+	group, machines, _ := newManualGroup(1)
+	loop := group.Loops[0]
+	loop.Context.NeedsEarlyFlush = true
+	for range maxEarlyFlushes + 1 {
+		loop.expediteMessages()
+	}
+	require.EqualValues(t, maxEarlyFlushes, machines[0].flushCount.Load())
+}
 
 func TestUrgentFrameIsWrittenBeforeTheNextInput(t *testing.T) {
 	group, _, network := newManualGroup(1)

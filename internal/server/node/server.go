@@ -138,10 +138,10 @@ func (s *server) createEngines() (err error) {
 		if created.Engine, err = engine.New(engine.Options{
 			Context:       loop.Context,
 			Cluster:       &created.cluster,
-			Log:           s.raftLog.NewHandle(loop.Post),
+			Log:           s.raftLog.NewHandle(loop.PostUrgent),
 			Store:         s.rows.NewHandle(loop.Post),
 			Registry:      s.registry,
-			Events:        s.events.NewSink(index, loop.Post),
+			Events:        s.events.NewSink(index, loop.PostUrgent),
 			GetLoad:       loop.GetLoad,
 			Override:      s.options.Override,
 			OnClusterTime: s.clockGate.markLoopReady,

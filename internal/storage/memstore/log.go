@@ -97,3 +97,6 @@ func (h *Handle) GetReclaimIndex(shard model.ShardID) uint64 {
 	}
 	return 0
 }
+
+// ExpediteSync implements storage.Log. This log never waits for a batch.
+func (*Handle) ExpediteSync() {}

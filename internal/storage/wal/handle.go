@@ -17,6 +17,7 @@ type handle struct {
 	notify    func()
 	records   []byte
 	callbacks []func()
+	isUrgent  bool // until the next Sync
 	// durableCount is the number of leading callbacks whose records are durable.
 	durableCount atomic.Int64
 }
@@ -72,6 +73,8 @@ func (h *handle) Sync(done func()) {
 	h.submitRecords(h)
 }
 
+func (h *handle) ExpediteSync() { h.isUrgent = true }
+
 func (h *handle) GetReclaimIndex(shard model.ShardID) uint64 {
 	return (*h.log.writer.reclaimIndexes.Load())[shard]
 }
@@ -83,6 +86,10 @@ func (h *handle) submitRecords(waiter *handle) {
 	log.pending.records = append(log.pending.records, h.records...)
 	if waiter != nil {
 		log.pending.waiters = append(log.pending.waiters, waiter)
+	}
+	if waiter != nil && h.isUrgent {
+		h.isUrgent = false
+		log.pacer.interrupt.Notify()
 	}
 	log.mutex.Unlock()
 	h.records = resetBuffer(h.records)

@@ -54,6 +54,7 @@ type Log struct {
 	goroutines  errgroup.Group
 	cancelScrub context.CancelFunc
 	wake        wakeup.Signal
+	pacer       pacer
 	logger      *slog.Logger
 	losses      map[model.ShardID]storage.LogLoss // immutable
 
@@ -115,6 +116,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 			targetBytes: options.MaxBytes / 4 * 3,
 		},
 		wake:      wakeup.NewSignal(),
+		pacer:     newPacer(),
 		recovered: map[model.ShardID]recoveredShard{},
 		losses:    map[model.ShardID]storage.LogLoss{},
 		logger:    cmp.Or(options.Logger, slog.Default()),
@@ -171,12 +173,12 @@ func (l *Log) startGoroutine(options Options, run func() error) {
 func (l *Log) runWriter() error {
 	defer close(l.writer.allocator.wake)
 	var current submission
-	var limiter pacer
 	isSummaryScheduled := false
 	for !current.isLast {
 		<-l.wake
 		l.mutex.Lock()
 		current, l.pending = l.pending, submission{records: resetBuffer(current.records), waiters: current.waiters[:0]}
+		l.pacer.clearInterrupt()
 		l.mutex.Unlock()
 		if len(current.records) > 0 || current.needsSummary {
 			if err := l.writer.writeBatch(current.records, current.needsSummary); err != nil {
@@ -197,7 +199,7 @@ func (l *Log) runWriter() error {
 			isSummaryScheduled = true
 			time.AfterFunc(summaryDelay, l.requestSummary)
 		}
-		limiter.waitForToken(len(current.records))
+		l.pacer.waitForToken(len(current.records))
 	}
 	// After a final summary, damage to the last records cannot be mistaken for a torn write.
 	return l.writer.writeBatch(nil, true)
