@@ -166,7 +166,9 @@ func (l *Loop) runIteration() {
 			l.clientInbox.swapBatch(&l.clientBatch)
 		}
 		oldestArrival = min(oldestArrival, l.batch.getNextArrival(), l.clientBatch.getNextArrival())
-		l.updateTime()
+		if round == 0 || !l.batch.isProcessed() || !l.clientBatch.isProcessed() {
+			l.updateTime()
+		}
 		l.expediteMessages()
 		l.processInputs(&l.batch, inputDeadline)
 		if l.batch.isProcessed() && !l.clientBatch.isProcessed() {
