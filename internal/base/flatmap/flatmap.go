@@ -4,7 +4,11 @@
 // A Map is embedded in its owner, and a lookup follows one. See journal/cpu-per-commit.md.
 package flatmap
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+
+	"github.com/edgechase/edgechase/internal/base/prefetch"
+)
 
 const (
 	minSlotCount = 8
@@ -50,6 +54,13 @@ func (m *Map[K, V]) Lookup(key K) (value V, isFound bool) {
 	}
 	found := &m.slots[m.findSlot(hashKey(key), key)]
 	return found.value, found.hash != 0
+}
+
+// Prefetch starts to load the slot of key, so that a later access does not wait for it.
+func (m *Map[K, V]) Prefetch(key K) {
+	if len(m.slots) > 0 {
+		prefetch.LoadObject(&m.slots[hashKey(key)&uint64(len(m.slots)-1)])
+	}
 }
 
 // Set adds or replaces the entry of key.

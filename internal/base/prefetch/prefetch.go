@@ -4,7 +4,10 @@
 // follows pointers waits for one miss at a time, while prefetched misses overlap. See journal/cpu-per-commit.md.
 package prefetch
 
-import "unsafe"
+import (
+	"reflect"
+	"unsafe"
+)
 
 // maxSliceBytes bounds LoadSlice. The processor continues a longer sequential read by itself.
 const maxSliceBytes = 1 << 10
@@ -20,8 +23,17 @@ func MakeRegion[T any](object *T) Region {
 	return Region{unsafe.Pointer(object), unsafe.Sizeof(*object)}
 }
 
-// MakeRawRegion is MakeRegion for an object whose type cannot be named.
-func MakeRawRegion(start unsafe.Pointer, sizeBytes uintptr) Region { return Region{start, sizeBytes} }
+// MakeDynamicRegion is MakeRegion for a pointer whose type cannot be named, or for the header of a map. Other values have no region.
+func MakeDynamicRegion(value reflect.Value) Region {
+	switch value.Kind() {
+	case reflect.Pointer:
+		return Region{value.UnsafePointer(), value.Type().Elem().Size()}
+	case reflect.Map:
+		return Region{value.UnsafePointer(), 1}
+	default:
+		return Region{}
+	}
+}
 
 // LoadRegions prefetches regions.
 func LoadRegions(regions []Region) {
@@ -43,5 +55,13 @@ func LoadObject[T any](object *T) *T {
 func LoadSlice[T any](elements []T) {
 	if len(elements) > 0 {
 		loadLines(unsafe.Pointer(&elements[0]), min(uintptr(len(elements))*unsafe.Sizeof(elements[0]), maxSliceBytes))
+	}
+}
+
+// LoadAhead serves a loop over objects that is at index, and whose index changes by step.
+func LoadAhead[T any](objects []*T, index, step int) {
+	const distance = 4
+	if index += distance * step; index >= 0 && index < len(objects) {
+		LoadObject(objects[index])
 	}
 }

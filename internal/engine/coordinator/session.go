@@ -41,12 +41,22 @@ func (s *Session) Close() {
 	}
 }
 
+// PrefetchTxns is a hint that calls are about to be handled. It overlaps their cache misses.
+func (s *Session) PrefetchTxns(calls []*pb.Call) {
+	for _, call := range calls {
+		s.txns.Prefetch(call.GetHandle())
+	}
+	for _, call := range calls {
+		prefetch.LoadObject(s.txns.Get(call.GetHandle()))
+	}
+}
+
 // HandleCall starts call. It retains only the label.
 func (s *Session) HandleCall(call *pb.Call) {
 	if s.isClosed {
 		return
 	}
-	c, txn := s.coordinator, prefetch.LoadObject(s.txns.Get(call.GetHandle()))
+	c, txn := s.coordinator, s.txns.Get(call.GetHandle())
 	switch {
 	case txn != nil && txn.victimLookup.hasStarted():
 		c.txns.victimLookups.finishLookup(txn)
@@ -154,6 +164,9 @@ func (s *Session) isAtTxnLimit(factor int) bool {
 
 func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	var end ending
+	// The reply of a shard on this loop is handled right after the current batch of calls.
+	s.coordinator.txns.bySequence.Prefetch(txn.id.Sequence)
+	prefetch.LoadSlice(txn.grants.encoded[len(txn.grants.encoded):cap(txn.grants.encoded)])
 	txn.unreachableChecks, txn.periodStart = 0, s.coordinator.Context.Now()
 	switch call.GetOperation() {
 	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER:

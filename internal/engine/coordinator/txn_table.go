@@ -94,6 +94,7 @@ func (t *txnTable) getCount() int { return len(t.list) }
 // an invalid call, which then ends too, in which case another transaction may be yielded twice.
 func (t *txnTable) listTxns(yield func(*transaction) bool) {
 	for index := len(t.list) - 1; index >= 0; index = min(index, len(t.list)) - 1 {
+		prefetch.LoadAhead(t.list, index, -1)
 		if !yield(t.list[index]) {
 			return
 		}

@@ -17,6 +17,9 @@ import (
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 )
 
+// maxScannedGrants is the number of grants up to which a scan is faster than a lookup.
+const maxScannedGrants = 4
+
 // Table is the locks of one shard. T is the caller's state for each transaction.
 type Table[T any] struct {
 	locks flatmap.Map[string, *lock[T]]
@@ -99,7 +102,14 @@ func (t *Table[T]) GetUnqueuedHolders(key []byte) []*Request[T] {
 
 // FindGrant returns the grant of key to txn, or nil.
 func (t *Table[T]) FindGrant(txn *Txn[T], key []byte) *Request[T] {
-	if l := t.findLock(key); l != nil {
+	if len(txn.Grants) <= maxScannedGrants {
+		txn.prefetchGrants()
+		for _, grant := range txn.Grants {
+			if grant.lock.key == string(key) {
+				return grant
+			}
+		}
+	} else if l := t.findLock(key); l != nil {
 		return l.findGrant(txn)
 	}
 	return nil
@@ -147,6 +157,21 @@ func (t *Table[T]) findLock(key []byte) *lock[T] {
 	return prefetch.LoadObject(t.locks.Get(viewKey(key)))
 }
 
+// PrefetchLock is a hint that key is about to be requested.
+func (t *Table[T]) PrefetchLock(key []byte) { t.locks.Prefetch(viewKey(key)) }
+
+// prefetchGrants starts to load the leading grants and their locks, and returns those grants.
+func (t *Txn[T]) prefetchGrants() []*Request[T] {
+	grants := t.Grants[:min(len(t.Grants), maxScannedGrants)]
+	for _, grant := range grants {
+		prefetch.LoadObject(grant)
+	}
+	for _, grant := range grants {
+		prefetch.LoadObject(grant.lock)
+	}
+	return grants
+}
+
 // addLock adds a lock without holders. It does not retain key.
 func (t *Table[T]) addLock(key string) *lock[T] {
 	l := new(lock[T])
@@ -168,8 +193,11 @@ func (l *lock[T]) grantFirst(txn *Txn[T], mode model.Mode, number uint32) *Reque
 // Release removes all grants of txn. Waiters are granted by the next GrantWaiters.
 func (t *Table[T]) Release(txn *Txn[T]) {
 	assert(txn.Wait == nil, "Release: txn still waits")
+	for _, grant := range txn.prefetchGrants() {
+		t.locks.Prefetch(grant.lock.key)
+	}
 	for _, grant := range txn.Grants {
-		l := prefetch.LoadObject(grant.lock)
+		l := grant.lock
 		assert(l.holders[grant.holderIndex] == grant, "Release: grant is not at its holderIndex")
 		lastIndex := len(l.holders) - 1
 		last := l.holders[lastIndex]

@@ -16,6 +16,10 @@ type memoryLog struct {
 	base      position // precedes entries[0]; always committed
 	entries   []raftpb.Entry
 	sizeBytes int
+	// lastAppended is the last entry of the latest appendEntries, or zero. It saves most readers of a term a cache miss.
+	lastAppended position
+	// termStartIndex, unless lastAppended is zero, is an index from which all entries have its term.
+	termStartIndex uint64
 }
 
 func (l *memoryLog) getLastIndex() uint64 { return l.base.Index + uint64(len(l.entries)) }
@@ -42,6 +46,11 @@ func (l *memoryLog) appendEntries(entries []raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
+	last := getEntryPosition(&entries[len(entries)-1])
+	if last.Term != l.lastAppended.Term || entries[0].Index != l.lastAppended.Index+1 {
+		l.termStartIndex = last.Index
+	}
+	l.lastAppended = last
 	keptCount := entries[0].Index - l.base.Index - 1
 	l.sizeBytes += sumEntryBytes(entries) - sumEntryBytes(l.entries[keptCount:])
 	l.entries = append(l.entries[:keptCount], entries...)
@@ -90,6 +99,8 @@ func (l *memoryLog) getTerm(index uint64) (uint64, error) {
 		return l.base.Term, nil
 	case index > l.getLastIndex():
 		return 0, raft.ErrUnavailable
+	case l.lastAppended.Term != 0 && index >= l.termStartIndex:
+		return l.lastAppended.Term, nil
 	default:
 		return l.entries[index-l.base.Index-1].Term, nil
 	}

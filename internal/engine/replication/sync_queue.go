@@ -82,8 +82,10 @@ func (q *syncQueue) completeBatch() {
 	q.timer.RecordCompletion(q.context.Now())
 	q.completedCount++
 	q.waitingTicks = 0
-	for _, held := range batch {
-		prefetch.LoadRegions(held.workingSet)
+	for index, held := range batch {
+		if index+1 < len(batch) {
+			prefetch.LoadRegions(batch[index+1].workingSet)
+		}
 		held.sender.routeResponse(&raftpb.Message{Type: held.messageType, To: held.to, Term: held.term, Index: held.index})
 	}
 	if len(q.free) < maxFreeBatches {

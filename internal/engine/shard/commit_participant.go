@@ -33,6 +33,7 @@ type commitParticipant struct {
 // handleCommitRequest calls deferRequest if the request has to be delivered again, after the staged commits that it depends on.
 func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, deferRequest func(*transaction)) {
 	id, owner := request.Txn, request.Owner
+	p.txns.prefetchTxn(id, owner)
 	p.txns.watermarks.observeSerial(owner.GetCoordinator(id), request.Serial)
 	isPrimary := request.Primary == p.env.shard && len(request.Writes) > 0
 	switch txn := p.txns.find(id); {

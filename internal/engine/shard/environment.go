@@ -43,6 +43,8 @@ type buffers struct {
 	writes        []stored.Write
 	values        []model.Value
 	valueBytes    []byte
+
+	prefetchedKeys [8][]byte
 }
 
 // decodeBody decodes a replicated command body. The body is checksummed and was

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -60,7 +61,8 @@ func (s *livenessSweeper) scheduleSweep(delay time.Duration) {
 func (s *livenessSweeper) queryCoordinators() {
 	byCoordinator := map[uint32][]model.TxnID{}
 	var expired []*transaction
-	for _, txn := range s.txns.list {
+	for index, txn := range s.txns.list {
+		prefetch.LoadAhead(s.txns.list, index, 1)
 		state, coordinator := &txn.State, getCoordinator(txn)
 		if state.isEnded() {
 			continue

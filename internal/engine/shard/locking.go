@@ -30,6 +30,7 @@ func isWellFormed(request *wire.LockRequest) bool {
 }
 
 func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
+	a.prefetchRequest(request)
 	id, coordinator := request.Wait, request.Owner.GetCoordinator(request.Wait.Txn)
 	highestSerial := a.txns.watermarks.observeSerial(coordinator, request.Serial)
 	switch txn := a.txns.find(id.Txn); {

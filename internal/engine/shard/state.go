@@ -156,6 +156,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 }
 
 func (r *replica) applyWrites(txn model.TxnID, writes []stored.Write) {
+	r.prefetchWrites(txn, writes)
 	writeRows(r.rows, writes)
 	r.views.observeCommit(txn, writes)
 }

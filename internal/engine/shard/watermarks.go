@@ -17,10 +17,15 @@ type watermarks struct {
 	byLoop flatmap.Map[uint32, stored.Watermark]
 }
 
+// getLoopID returns coordinator without its incarnation.
+func getLoopID(coordinator uint32) uint32 {
+	node, loopIndex := model.SplitCoordinatorID(coordinator)
+	return model.MakeCoordinatorID(node, int(loopIndex), 0)
+}
+
 // getWatermark returns a copy, which is zero except for its LoopID if the loop of coordinator has none.
 func (w *watermarks) getWatermark(coordinator uint32) stored.Watermark {
-	node, loopIndex := model.SplitCoordinatorID(coordinator)
-	loopID := model.MakeCoordinatorID(node, int(loopIndex), 0)
+	loopID := getLoopID(coordinator)
 	watermark := w.byLoop.Get(loopID)
 	watermark.LoopID = loopID
 	return watermark

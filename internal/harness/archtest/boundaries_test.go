@@ -104,7 +104,7 @@ func TestVerifySharesOnlyFormatsWithTheStore(t *testing.T) {
 func TestPublicPackagesDoNotDependOnTheServer(t *testing.T) {
 	detectorPackages := []string{
 		"./deadlock", "./deadlock/internal/acyclic",
-		"./internal/base/codec", "./internal/base/flatmap", "./internal/base/seededbug", "./internal/base/timers",
+		"./internal/base/codec", "./internal/base/flatmap", "./internal/base/prefetch", "./internal/base/seededbug", "./internal/base/timers",
 	}
 	assert.Subset(t, detectorPackages, listDependencies(t, "./deadlock"))
 	clientPackages := []string{

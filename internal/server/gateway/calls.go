@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -19,6 +20,8 @@ const (
 	callOverheadBytes = 256
 	// maxBatchCalls is the largest number of calls in one Post, which the loop cannot interrupt.
 	maxBatchCalls = 64
+	// maxGroupCalls are decoded together, so that the cache misses of their transactions overlap.
+	maxGroupCalls = 8
 	// typicalCallBytes sizes the first allocation of a batch.
 	typicalCallBytes = 32
 	// maxLoopDecodedBytes is the largest call that the loop decodes. For a small one, that is faster than
@@ -119,20 +122,34 @@ func (s *session) handleCalls(calls []postedCall) {
 	for _, posted := range calls {
 		prefetch.LoadSlice(posted.encoded)
 	}
-	for _, posted := range calls {
-		if err := posted.decodeCall(); err != nil {
+	for group := range slices.Chunk(calls, maxGroupCalls) {
+		if err := s.handleGroup(group); err != nil {
 			s.end(makeMalformedError(err))
-			s.closeTransactions() // A later call, such as a commit, may depend on this one.
+			s.closeTransactions() // A later call, such as a commit, may depend on the malformed one.
 			return
 		}
-		call := posted.decoded
+	}
+	if s.refusedCount > 0 {
+		s.loop.ReportRefusedShare(float64(s.refusedCount) / float64(len(calls)))
+	}
+}
+
+// handleGroup handles all calls of group, or none if one is malformed.
+func (s *session) handleGroup(group []postedCall) error {
+	calls := make([]*pb.Call, 0, maxGroupCalls)
+	for _, posted := range group {
+		if err := posted.decodeCall(); err != nil {
+			return err
+		}
+		calls = append(calls, posted.decoded)
+	}
+	s.transactions.PrefetchTxns(calls)
+	for _, call := range calls {
 		if call.Operation != pb.Operation_OPERATION_CANCEL && call.Operation != pb.Operation_OPERATION_RESUME {
 			s.pendingCount++
 		}
 		s.transactions.HandleCall(call)
 		call.ReturnToVTPool()
 	}
-	if s.refusedCount > 0 {
-		s.loop.ReportRefusedShare(float64(s.refusedCount) / float64(len(calls)))
-	}
+	return nil
 }

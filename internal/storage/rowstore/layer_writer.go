@@ -54,7 +54,9 @@ func (w *layerWriter) writeEntries(output sink, space byte, entries *arena, dele
 			items = append(items, sortItem{entry: entry})
 		}
 	}
-	for _, item := range removeDeleted(entries, entries.sortEntries(items), deletions) {
+	items = removeDeleted(entries, entries.sortEntries(items), deletions)
+	for index, item := range items {
+		entries.prefetchAhead(items, index)
 		key, value := entries.getEntry(item.entry)
 		w.key = appendKey(w.key[:0], w.shard, space, key)
 		if value.Exists {

@@ -26,6 +26,7 @@ func (a *arena) sortEntries(items []sortItem) []sortItem {
 // sortFromOffset sorts items whose keys are equal before offset, and makes items with equal keys identical.
 func (a *arena) sortFromOffset(items, scratch []sortItem, offset int) {
 	for index := range items {
+		a.prefetchAhead(items, index)
 		key, _ := a.getEntry(items[index].entry)
 		var digit [digitBytes + 1]byte
 		digit[digitBytes] = byte(copy(digit[:], key[offset:]))
