@@ -6,12 +6,17 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // maxApplyBytes bounds the backlog that one replica applies per loop iteration,
 // so that the replay after a restart does not delay heartbeats.
 const maxApplyBytes = 32 << 10
+
+// followerBatchEntries is the backlog that a follower collects between ticks, so that those entries share their cache misses.
+const followerBatchEntries = 32
 
 // applier applies committed entries to a replica's state machine and rows.
 type applier struct {
@@ -29,6 +34,9 @@ type applier struct {
 	isDeferred   bool
 	isClosed     bool
 	loggedDamage storage.Damage
+	// isBatching is set from an append until the next other message or tick. A replica thus never
+	// campaigns or leads while it is set. It does not delay a membership, which changes the quorum.
+	isBatching bool
 }
 
 // restoreMachine sets the state machine to the checkpoint that the rows hold.
@@ -70,12 +78,38 @@ func (a *applier) logDamageChange() {
 	}
 }
 
-func (a *applier) canApply() bool {
+func (a *applier) hasBacklog() bool {
 	return a.log.applied.Index < a.log.getCommitIndex() && !a.isDeferred && !a.isClosed
 }
 
+// canApply is hasBacklog, except that it lets a follower's batch grow.
+func (a *applier) canApply() bool {
+	return a.hasBacklog() &&
+		(!a.isBatching || len(a.log.pendingMemberships) > 0 || a.log.getCommitIndex() >= a.log.applied.Index+followerBatchEntries)
+}
+
+// observeMessage must precede the handling of each Raft message. leader is 0 if it is unknown.
+func (a *applier) observeMessage(message *raftpb.Message, leader model.NodeID) {
+	if message.Type == raftpb.MsgApp && message.From == uint64(leader) {
+		a.isBatching = true
+	} else {
+		a.endBatch()
+	}
+}
+
+func (a *applier) endBatch() {
+	if a.isBatching {
+		a.isBatching = false
+		a.onResume()
+	}
+}
+
 func (a *applier) applyCommitted() {
-	for appliedBytes := 0; a.canApply(); {
+	backlog := a.log.memory.getEntriesAfter(a.log.applied.Index)[:a.log.getCommitIndex()-a.log.applied.Index]
+	for index := range min(len(backlog), followerBatchEntries) {
+		prefetch.LoadSlice(backlog[index].Data)
+	}
+	for appliedBytes := 0; a.hasBacklog(); {
 		if appliedBytes >= maxApplyBytes {
 			a.deferToNextIteration()
 			return

@@ -129,6 +129,7 @@ func (h *Host) deliverRaftMessage(target *slot, from model.NodeID, envelope wire
 	if r := target.replica; r != nil && r.peers.isCookieValid(from, h.inbound.Cookie) {
 		message.From, message.To = uint64(from), uint64(h.env.self)
 		copyMessageData(message)
+		r.applier.observeMessage(message, r.election.leader)
 		r.driver.handleMessage(&h.inbound)
 	} else if message.Type != raftpb.MsgApp && message.Type != raftpb.MsgAppResp {
 		// The remaining types are periodic, which limits the rate of rejections.

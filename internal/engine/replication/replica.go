@@ -173,6 +173,7 @@ func (r *replica) runTick() {
 	r.receiver.runTick()
 	r.recovery.runTick()
 	r.applier.logDamageChange()
+	r.applier.endBatch()
 	r.updateWorkingSet()
 	if r.phase != replicaRunning {
 		return
