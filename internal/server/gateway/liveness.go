@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc/peer"
+
+	"github.com/edgechase/edgechase/internal/base/rawcall"
 )
 
 // checksPerTimeout silent checks close a connection. Counting checks, and not
@@ -42,7 +44,7 @@ func (l livenessListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection := newWatchedConnection(accepted)
+	connection := newWatchedConnection(rawcall.NewConnection(accepted))
 	go l.closeWhenSilent(connection)
 	return connection, nil
 }

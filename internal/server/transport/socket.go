@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/edgechase/edgechase/internal/base/rawcall"
 )
 
 // maxBacklogBytes exceeds a full send queue with its TLS overhead.
@@ -14,7 +16,7 @@ const maxBacklogBytes = 2 * MaxFrameBytes
 // socket is a TCP connection whose Write never blocks. Bytes that the kernel does not
 // accept at once are left to a goroutine, so the common case wakes no other thread.
 type socket struct {
-	net.Conn
+	*rawcall.Connection
 	raw        syscall.RawConn // nil if Conn is not TCP
 	stopClosed func() bool     // cancels the close at the end of the transport's lifetime
 
@@ -23,24 +25,15 @@ type socket struct {
 	mutex      sync.Mutex
 	backlog    []byte
 	isDraining bool
-	// unwritten is the argument and result of writeOnce, which is allocated only once.
-	unwritten []byte
-	writeOnce func(descriptor uintptr)
 }
 
 // newSocket takes ownership of connection, and closes it when lifetime ends.
 func newSocket(lifetime context.Context, connection net.Conn) *socket {
-	s := &socket{Conn: connection, stopClosed: context.AfterFunc(lifetime, func() { _ = connection.Close() })}
+	s := &socket{Connection: rawcall.NewConnection(connection), stopClosed: context.AfterFunc(lifetime, func() { _ = connection.Close() })}
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
 		s.raw, _ = tcp.SyscallConn()
 		// Without lingering, the kernel does not retransmit the data of a closed connection.
 		_ = tcp.SetLinger(0)
-	}
-	s.writeOnce = func(descriptor uintptr) {
-		// After an error, drainBacklog repeats the write and handles the result.
-		if count, err := syscall.Write(int(descriptor), s.unwritten); err == nil {
-			s.unwritten = s.unwritten[count:]
-		}
 	}
 	return s
 }
@@ -50,15 +43,11 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	rest := data
-	if !s.isDraining && s.raw != nil {
-		s.unwritten = data
-		err := s.raw.Control(s.writeOnce)
-		rest, s.unwritten = s.unwritten, nil
-		if err != nil || len(rest) == 0 {
-			return len(data) - len(rest), err
-		}
-	}
 	if !s.isDraining {
+		// After an error, drainBacklog repeats the write and closes the socket.
+		if rest = data[s.TryWrite(data):]; len(rest) == 0 {
+			return len(data), nil
+		}
 		s.isDraining = true
 		go s.drainBacklog()
 	}
@@ -93,7 +82,7 @@ func (s *socket) drainBacklog() {
 		if len(backlog) == 0 {
 			return
 		}
-		if _, err := s.Conn.Write(backlog); err != nil {
+		if _, err := s.Connection.Write(backlog); err != nil {
 			_ = s.Close()
 		}
 	}
@@ -102,5 +91,5 @@ func (s *socket) drainBacklog() {
 // Close discards unsent data and closes the connection.
 func (s *socket) Close() error {
 	s.stopClosed()
-	return s.Conn.Close()
+	return s.Connection.Close()
 }

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/edgechase/edgechase/internal/base/rawcall"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
@@ -20,6 +21,5 @@ func openSegmentFile(path string) (*os.File, error) {
 
 // writeDurably writes and syncs blocks, whose address, length and offset are multiples of diskio.BlockBytes.
 func writeDurably(file *os.File, blocks []byte, offset int64) error {
-	_, err := file.WriteAt(blocks, offset)
-	return err
+	return rawcall.WriteAt(file, blocks, offset)
 }

@@ -1,0 +1,25 @@
+//go:build !linux
+
+package rawcall
+
+import (
+	"os"
+	"syscall"
+)
+
+// WriteAt is file.WriteAt.
+func WriteAt(file *os.File, data []byte, offset int64) error {
+	_, err := file.WriteAt(data, offset)
+	return err
+}
+
+// SyncData makes the content of file durable.
+func SyncData(file File) error { return file.SyncData() }
+
+func readSocket(descriptor uintptr, buffer []byte) (int, error) {
+	return syscall.Read(int(descriptor), buffer)
+}
+
+func writeSocket(descriptor uintptr, data []byte) (int, error) {
+	return syscall.Write(int(descriptor), data)
+}
