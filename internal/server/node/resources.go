@@ -34,6 +34,9 @@ func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
 	coreCount := computeCoreShare(cluster, node, hostCoreCount)
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(max(coreCount, minProcessorCount))
+		if coreCount > minProcessorCount {
+			go scaleProcessors(coreCount)
+		}
 	}
 	if os.Getenv("GOGC") == "" {
 		setGCPercent(gcPercent)
