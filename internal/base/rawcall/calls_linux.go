@@ -4,6 +4,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxRawWriteBytes bounds the time for which a write delays a stop of all goroutines.
@@ -31,7 +33,7 @@ func callBlocking(number, descriptor, address, size, offset uintptr) (uintptr, s
 
 // WriteAt is file.WriteAt for a file that was opened with O_DSYNC.
 func WriteAt(file *os.File, data []byte, offset int64) error {
-	if hasWideRegisters := unsafe.Sizeof(uintptr(0)) == unsafe.Sizeof(offset); hasWideRegisters {
+	if hasWideRegisters := unsafe.Sizeof(uintptr(0)) == unsafe.Sizeof(offset); hasWideRegisters && isHandoffEnabled.Load() {
 		count, errno := callBlocking(syscall.SYS_PWRITE64, file.Fd(), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), uintptr(offset))
 		if errno == 0 {
 			data, offset = data[count:], offset+int64(count)
@@ -45,13 +47,22 @@ func WriteAt(file *os.File, data []byte, offset int64) error {
 
 // SyncData makes the content of file durable.
 func SyncData(file File) error {
-	for {
+	for isHandoffEnabled.Load() {
 		if _, errno := callBlocking(syscall.SYS_FDATASYNC, file.Fd(), 0, 0, 0); errno == 0 {
 			return nil
 		} else if errno != syscall.EINTR {
 			return os.NewSyscallError("fdatasync", errno)
 		}
 	}
+	return file.SyncData()
+}
+
+// ReadClock is unix.ClockGettime.
+func ReadClock(clockID int32, reading *unix.Timespec) error {
+	if _, _, errno := syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, uintptr(clockID), uintptr(unsafe.Pointer(reading)), 0); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 func readSocket(descriptor uintptr, buffer []byte) (int, error) {

@@ -5,6 +5,8 @@ package rawcall
 import (
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // WriteAt is file.WriteAt.
@@ -15,6 +17,11 @@ func WriteAt(file *os.File, data []byte, offset int64) error {
 
 // SyncData makes the content of file durable.
 func SyncData(file File) error { return file.SyncData() }
+
+// ReadClock is unix.ClockGettime.
+func ReadClock(clockID int32, reading *unix.Timespec) error {
+	return unix.ClockGettime(clockID, reading)
+}
 
 func readSocket(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Read(int(descriptor), buffer)

@@ -15,6 +15,11 @@ import (
 	"golang.org/x/net/nettest"
 )
 
+func TestMain(m *testing.M) {
+	SetProcessorHandoff(true)
+	m.Run()
+}
+
 func connectPair() (local, remote net.Conn, stop func(), err error) {
 	listener, err := nettest.NewLocalListener("tcp")
 	if err != nil {

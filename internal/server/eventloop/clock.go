@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/edgechase/edgechase/internal/base/rawcall"
 )
 
 var queueClockOrigin = time.Now()
@@ -15,7 +17,7 @@ func readQueueClock() time.Duration { return time.Since(queueClockOrigin) }
 // readClock returns the time of a monotonic clock that counts suspension, as leases and pins require.
 func readClock() time.Duration {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(monotonicClockID, &reading); err != nil {
+	if err := rawcall.ReadClock(monotonicClockID, &reading); err != nil {
 		panic(fmt.Errorf("read monotonic clock: %w", err))
 	}
 	return time.Duration(reading.Nano())

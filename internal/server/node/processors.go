@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/edgechase/edgechase/internal/base/rawcall"
 )
 
 // The values are discussed in journal/cpu-per-commit.md.
@@ -16,9 +18,8 @@ const (
 	// steadySampleCount samples, none above maxBurstFactor times the new count, precede a reduction.
 	steadySampleCount = 6
 	maxBurstFactor    = 1.15
-	// A reduction leaves the processors at most targetUtilization busy, before its own saving. It ends outside the other two bounds.
+	// A reduction leaves the processors at most targetUtilization busy, before its own saving. It ends above maxUtilization.
 	targetUtilization = 0.95
-	minUtilization    = 0.45
 	maxUtilization    = 0.96
 	// maxSampleLateness shows a shortage of processors even if the host withholds the CPU time that would.
 	maxSampleLateness = 4 * time.Millisecond
@@ -41,7 +42,9 @@ func scaleProcessors(maxCount int) {
 		time.Sleep(interval)
 		elapsed := time.Since(start)
 		usedCores := float64(readCPUTime()-startCPUTime) / float64(elapsed)
-		runtime.GOMAXPROCS(scaler.addSample(usedCores, elapsed-interval))
+		count := scaler.addSample(usedCores, elapsed-interval)
+		runtime.GOMAXPROCS(count)
+		rawcall.SetProcessorHandoff(count > minProcessorCount && count < maxCount)
 		if interval = usageSampleInterval; usedCores < minScaledCores {
 			interval = idleSampleInterval
 		}
@@ -56,16 +59,14 @@ func readCPUTime() time.Duration {
 
 // addSample returns the number of processors to use next.
 func (s *processorScaler) addSample(usedCores float64, lateness time.Duration) int {
-	utilization, isReduced := usedCores/float64(s.currentCount), s.currentCount < s.maxCount
-	switch {
-	case usedCores < minScaledCores, lateness > maxSampleLateness, isReduced && (utilization < minUtilization || utilization > maxUtilization):
+	if usedCores < minScaledCores || usedCores > maxUtilization*float64(s.currentCount) || lateness > maxSampleLateness {
 		s.setCount(s.maxCount)
-	case !isReduced:
-		s.sampleCount++
-		s.sumCores, s.peakCores = s.sumCores+usedCores, max(s.peakCores, usedCores)
-		if s.sampleCount == steadySampleCount {
-			s.setCount(int(math.Ceil(max(s.sumCores/steadySampleCount/targetUtilization, s.peakCores/maxBurstFactor))))
-		}
+		return s.currentCount
+	}
+	s.sampleCount++
+	s.sumCores, s.peakCores = s.sumCores+usedCores, max(s.peakCores, usedCores)
+	if s.sampleCount == steadySampleCount {
+		s.setCount(int(math.Ceil(max(s.sumCores/steadySampleCount/targetUtilization, s.peakCores/maxBurstFactor))))
 	}
 	return s.currentCount
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/rawcall"
 )
 
-// diskFileSystem is vfs.Default, with syncs that leave their processor to other goroutines at once.
+// diskFileSystem is vfs.Default, with the syncs of rawcall.
 type diskFileSystem struct{ vfs.FS }
 
 type diskFile struct{ vfs.File }
