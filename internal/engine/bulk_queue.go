@@ -13,11 +13,13 @@ import (
 const (
 	// An iteration delivers up to baseBulkShare bulk messages, and one more for each of its other messages.
 	baseBulkShare = 128
-	// bulkDelay is how long messages accumulate in a queue that was empty.
-	bulkDelay = time.Millisecond
-	// The share doubles once messages have arrived for escalationDelay without a gap of maxBurstGap, because of the time limit of P3.
-	escalationDelay = config.MaxBreakTime / 4
-	maxBurstGap     = 250 * time.Millisecond
+	// A burst is a series of bulk messages without a gap of maxBurstGap.
+	maxBurstGap = 250 * time.Millisecond
+	// From batchingAge of a burst on, messages accumulate for bulkDelay in a queue that was empty.
+	batchingAge = 50 * time.Millisecond
+	bulkDelay   = time.Millisecond
+	// From escalationAge on, the share is doubled, because of the time limit of P3.
+	escalationAge = config.MaxBreakTime / 4
 )
 
 // bulkQueue gives mass resolutions a bounded share of each loop iteration, so that they delay no other cycle or transaction.
@@ -39,7 +41,7 @@ func (q *bulkQueue) addMessage(from model.NodeID, envelope wire.Envelope) {
 		q.burstStartedAt = now
 	}
 	q.lastArrivalAt = now
-	if len(q.turns) == 0 {
+	if len(q.turns) == 0 && now-q.burstStartedAt >= batchingAge {
 		q.startAt = now + bulkDelay
 		q.context.Schedule(bulkDelay, func() {}) // starts an iteration
 	}
@@ -60,7 +62,7 @@ func (q *bulkQueue) finishIteration(otherCount int) {
 		return
 	}
 	share := baseBulkShare + otherCount
-	if q.lastArrivalAt-q.burstStartedAt > escalationDelay {
+	if q.lastArrivalAt-q.burstStartedAt > escalationAge {
 		share *= 2
 	}
 	for share > 0 && len(q.turns) > 0 {

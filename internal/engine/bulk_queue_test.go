@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,14 +30,32 @@ func TestBulkMessagesAreDeliveredByShardWithinTheShare(t *testing.T) {
 			queue.addMessage(300, envelope)
 		}
 	}
-	queue.finishIteration(0)
-	require.Empty(t, delivered)
-	require.Equal(t, bulkDelay, queue.context.GetNextDeadline())
-
-	queue.context.SetTime(bulkDelay, 0)
 	queue.finishIteration(1)
 	require.Len(t, delivered, baseBulkShare+1)
 	queue.finishIteration(messageCount)
 	expected := slices.Concat(sent[firstRoute][:baseBulkShare+1], sent[secondRoute], sent[firstRoute][baseBulkShare+1:])
 	require.Equal(t, expected, delivered)
+}
+
+func TestOnlyALongBurstIsBatchedAndGetsALargerShare(t *testing.T) {
+	deliveredCount := 0
+	queue := bulkQueue{context: new(loop.Context), batches: map[wire.Route]*messageQueue{}}
+	queue.deliver = func(model.NodeID, wire.Envelope) error { deliveredCount++; return nil }
+	runIteration := func(delay time.Duration, messageCount int) int {
+		queue.context.SetTime(queue.context.Now()+delay, 0)
+		for range messageCount {
+			queue.addMessage(1, wire.Envelope{})
+		}
+		deliveredCount = 0
+		queue.finishIteration(0)
+		return deliveredCount
+	}
+	require.Equal(t, 1, runIteration(time.Hour, 1))
+	for range escalationAge / batchingAge {
+		require.Zero(t, runIteration(batchingAge, 1))
+		require.Equal(t, 1, runIteration(bulkDelay, 0))
+	}
+	require.Zero(t, runIteration(0, 3*baseBulkShare))
+	require.Equal(t, 2*baseBulkShare, runIteration(bulkDelay, 0))
+	require.Equal(t, baseBulkShare, runIteration(time.Hour, 3*baseBulkShare))
 }
