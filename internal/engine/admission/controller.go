@@ -77,7 +77,7 @@ func (c *Controller) RequestAdmission(ticket *Ticket, firstKey []byte, freeTxnCo
 	case delayedCount == 0 && ticket.gate.hasCapacity():
 		ticket.Admit()
 		return Admitted
-	case delayedCount > freeTxnCount || ticket.gate.pacer.isExhausted(c.clock.Now()):
+	case delayedCount > freeTxnCount || ticket.gate.pacer.isExhausted(c.clock.Now()) && delayedCount > ticket.gate.census.counts[activityRunning]:
 		return Refused
 	default:
 		return MustWait

@@ -59,10 +59,11 @@ type gate struct {
 func (g *gate) isLimiting() bool { return g.limit > 0 }
 
 func (g *gate) hasCapacity() bool {
+	isOverdue := g.clock.Now()-g.lastAdmission > maxAdmissionInterval
 	if !g.isLimiting() {
-		return g.slowStart.hasCapacity(g.census.countLimited(), g.clock.Now())
+		return g.slowStart.hasCapacity(g.census.countLimited(), g.clock.Now()) || isOverdue
 	}
-	return float64(g.census.countLimited()+1) <= g.limit || g.clock.Now()-g.lastAdmission > maxAdmissionInterval
+	return float64(g.census.countLimited()+1) <= g.limit || isOverdue
 }
 
 func (g *gate) admitDelayed() {
@@ -79,6 +80,9 @@ func (g *gate) removeDelay(removed *delay) {
 	heap.Remove(&g.delayed, removed.index)
 	removed.ticket.delay = nil
 	g.stats.DelayedTransactions--
+	if len(g.delayed) == 0 {
+		g.pacer.endBacklog()
+	}
 }
 
 func (g *gate) recordCommit(runTime time.Duration) {
@@ -130,13 +134,21 @@ func (g *gate) runTick() {
 	if g.isLimiting() {
 		g.adjustLimit(computeCongestion(g.meanBlockerCount, g.meanRunnerCount))
 		g.openIfIdle()
-	} else if len(g.delayed) > 0 && !g.pacer.tryPause(g.clock.Now()) {
-		g.slowStart.raiseLimit(g.clock.Now(), g.getRoundTime())
+	} else if len(g.delayed) > 0 {
+		g.adjustSlowStart()
 	}
 	g.admitDelayed()
 	g.isTicking, g.commitsSinceTick = g.needsTicks(), 0
 	if g.isTicking {
 		g.clock.Schedule(tickInterval, g.runTick)
+	}
+}
+
+func (g *gate) adjustSlowStart() {
+	if now := g.clock.Now(); g.pacer.shouldThrottle(now, len(g.delayed)) {
+		g.slowStart.lowerLimit(g.census.countLimited(), now)
+	} else {
+		g.slowStart.raiseLimit(g.census.countLimited(), now, g.getRoundTime())
 	}
 }
 

@@ -47,7 +47,7 @@ func (d *demand) recordArrival(now time.Duration) {
 	d.arrivalCount++
 }
 
-// isSurging describes the time of the latest arrival, so it stays true while the backlog of a burst drains.
+// isSurging describes the time of the latest arrival.
 func (d *demand) isSurging() bool {
 	return d.recentRate+float64(d.arrivalCount)/recentRateTimeConstant.Seconds() > surgeFactor*d.usualRate+minSurgeRate
 }

@@ -59,6 +59,16 @@ func TestBurstWaitsAtItsGateWhileTheLoopIsBehind(t *testing.T) {
 	require.Zero(t, f.GetStats().DelayedTransactions)
 }
 
+func TestBacklogOfABurstStaysPacedWithoutRefusals(t *testing.T) {
+	f := newSteadyFixture(loop.LoadQueued)
+	f.offerLoad(500*time.Millisecond, map[string]int{"burst": 40})
+	for range 40 {
+		require.Empty(t, f.offerLoad(time.Millisecond, map[string]int{"burst": 1}))
+		f.runFor(100 * time.Millisecond)
+	}
+	require.InDelta(t, 13_000, f.GetStats().DelayedTransactions, 1000, "minSlowStartLimit run at a time")
+}
+
 func TestLastingSurgeIsRefusedBeyondWhatTheLoopServes(t *testing.T) {
 	f, arrivalCounts := newSteadyFixture(loop.LoadQueued), map[string]int{"steady": 6, "surge": 50}
 	refusalCounts := f.offerLoad(2*time.Second, arrivalCounts)
