@@ -40,6 +40,13 @@ func (d *lockDriver) handleWaitNotice(notice *wire.WaitNotice) {
 	}
 }
 
+func (d *lockDriver) handleStallNotice(notice *wire.StallNotice) {
+	if txn := d.txns.find(notice.Txn); txn != nil && txn.mayBeQueued() {
+		d.routes.Send(txn.call.shard, &wire.ExpediteRequest{StallNotice: *notice})
+		txn.ticket.ReportStalledQueue()
+	}
+}
+
 // findPosition reads only the first grants, so that a wait takes constant time in a transaction of any size.
 func findPosition(txn *transaction, key []byte) (position admission.Position) {
 	const maxScannedBytes = 2048

@@ -8,6 +8,8 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/admission"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -46,4 +48,18 @@ func TestPrivateFirstRowDoesNotHideAFillingTable(t *testing.T) {
 func TestQueuesAndChainsAcrossTablesAreNotDelayed(t *testing.T) {
 	require.Zero(t, offerWaiters([]string{"order/", "stock/"}, []string{"order/1/", "order/2/"}))
 	require.Zero(t, offerWaiters([]string{"order/", "stock/1/", "stock/2/"}))
+}
+
+func TestRefusedFirstCallIsAnswered(t *testing.T) {
+	c := newTestCoordinator()
+	c.locks.gates = admission.NewController(c.Context, func() loop.Load { return loop.LoadSaturated })
+	var outcomes []pb.Outcome
+	session := c.OpenSession(func(reply *pb.Reply) { outcomes = append(outcomes, reply.GetOutcome()) })
+	session.HandleCall(makeBeginCall("row"))
+	session.HandleCall(&pb.Call{
+		Handle: 1, Begin: true, Operation: pb.Operation_OPERATION_COMMIT_STEPS,
+		Steps: []*pb.Step{{Kind: pb.StepKind_STEP_KIND_PUT, Key: []byte("row")}},
+	})
+	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_OVERLOADED, pb.Outcome_OUTCOME_OVERLOADED}, outcomes)
+	require.Zero(t, c.GetOpenCount())
 }

@@ -120,6 +120,8 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	switch payload := envelope.Payload; envelope.Kind {
 	case wire.KindLockReply:
 		return wire.Handle(&c.codec, payload, &c.lockReply, c.locks.handleReply)
+	case wire.KindStallNotice:
+		return wire.Handle(&c.codec, payload, new(wire.StallNotice), c.locks.handleStallNotice)
 	case wire.KindWaitNotice:
 		return wire.Handle(&c.codec, payload, &c.waitNotice, c.locks.handleWaitNotice)
 	case wire.KindCommitReply:

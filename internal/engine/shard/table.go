@@ -143,6 +143,8 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(c, payload, &t.env.buffers.release, t.participant.handleRelease)
 	case wire.KindLivenessReply:
 		return wire.Handle(c, payload, new(wire.LivenessReply), t.sweeper.handleReply)
+	case wire.KindExpediteRequest:
+		return wire.Handle(c, payload, new(wire.ExpediteRequest), t.waits.handleExpediteRequest)
 	case wire.KindBlockerReply:
 		return wire.Handle(c, payload, new(wire.BlockerReply), t.noWait.handleReply)
 	case wire.KindIntentAck:

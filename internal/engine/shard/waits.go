@@ -39,6 +39,9 @@ func (m *waitManager) startWait(txn *transaction, request *wire.LockRequest) {
 	wait.Since = m.env.recorder.append(makeWaitRecord(wait, request.Priority, request.Age))
 	m.env.context.SendToCoordinator(getCoordinator(txn),
 		&wire.WaitNotice{Wait: request.Wait, QueuedAt: txn.State.waiting.queuedAt, IsFirstEntrant: wait.IsFirstEntrant()})
+	if wait.DetectStall(m.env.context.Now()) {
+		m.sendStallNotice(wait, 0)
+	}
 	m.env.markDirty() // A reader that has passed a writer may be grantable.
 }
 

@@ -22,6 +22,7 @@ const (
 	KindSnapshotRead
 	KindRestoreRequest
 	KindFailureQuery
+	KindExpediteRequest
 )
 
 // Kinds of messages to coordinators.
@@ -37,6 +38,7 @@ const (
 	KindClaimReply
 	KindCommitHold
 	KindFailureReply
+	KindStallNotice
 )
 
 // Kinds of messages to routers, and to the engine itself.
