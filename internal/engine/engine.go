@@ -70,8 +70,7 @@ func New(options Options) (*Engine, error) {
 	})
 	events := startEventLogMonitor(options)
 	e.shards = shard.NewSet(shard.Options{
-		Context: context, Cluster: cluster, Router: e.router, Events: events,
-		IsOverloaded: func() bool { return options.GetLoad() >= loop.LoadExcessive },
+		Context: context, Cluster: cluster, Router: e.router, Events: events, GetLoad: options.GetLoad,
 	})
 	var err error
 	e.replication, err = replication.NewHost(replication.Options{

@@ -5,9 +5,9 @@ import "time"
 const (
 	minSlowStartLimit = 8
 	// slowStartGrowth, once per tick, admits a burst of any size about as fast as an event loop can start it.
-	slowStartGrowth   = 1.4
+	slowStartGrowth = 1.4
 	// throttledShare of the admitted transactions is the limit after a throttled tick.
-	throttledShare = 0.95
+	throttledShare    = 0.95
 	slowStartHalfLife = 2 * time.Second
 )
 

@@ -21,7 +21,7 @@ type lockAcquirer struct {
 	reclaims     *reclaimPeriod
 	restrictions *restrictionSet
 	restores     *restoreKeeper
-	isOverloaded func() bool
+	shouldRefuse func(firstKey []byte) bool
 }
 
 func isWellFormed(request *wire.LockRequest) bool {
@@ -70,7 +70,7 @@ func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
 		a.replier.sendRefusal(id, owner, model.OutcomeLockLost)
 	case a.restores.isIncomplete():
 		a.replier.sendRefusal(id, owner, wire.OutcomeRestoring)
-	case !request.IsAdmitted && a.isOverloaded():
+	case !request.IsAdmitted && a.shouldRefuse(request.Keys[0]):
 		a.replier.sendRefusal(id, owner, model.OutcomeOverloaded)
 	default:
 		a.acquireLocks(a.txns.create(id.Txn, owner, string(request.Label)), request)

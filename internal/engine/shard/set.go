@@ -8,6 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
+	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/routing"
@@ -18,11 +19,11 @@ import (
 
 // Options are the dependencies of a Set.
 type Options struct {
-	Context      *loop.Context
-	Cluster      *config.Cluster
-	Router       *routing.Router
-	Events       eventlog.Sink
-	IsOverloaded func() bool
+	Context *loop.Context
+	Cluster *config.Cluster
+	Router  *routing.Router
+	Events  eventlog.Sink
+	GetLoad func() loop.Load
 }
 
 // Set is the shard replicas of one event loop.
@@ -39,6 +40,7 @@ type Set struct {
 	stats         Stats
 	largeReleases releaseQueue
 	pacer         readPacer
+	shedder       *admission.Shedder
 	buffers       buffers
 }
 
@@ -48,6 +50,7 @@ func NewSet(options Options) *Set {
 		options: options, replicas: make([]*replica, options.Cluster.ShardCount),
 		workingSets:   make([][]prefetch.Region, options.Cluster.ShardCount),
 		largeReleases: releaseQueue{context: options.Context}, pacer: readPacer{context: options.Context},
+		shedder: admission.NewShedder(options.Context, options.GetLoad),
 	}
 }
 

@@ -74,7 +74,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims}
 	t.acquirer = &lockAcquirer{
-		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, isOverloaded: t.isOverloaded,
+		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, shouldRefuse: t.shouldRefuse,
 		reclaims: reclaims, restrictions: &r.state.restrictions, restores: t.restores, early: early,
 	}
 	t.noWait = &noWaitChecker{
@@ -115,11 +115,11 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	return t
 }
 
-// isOverloaded reports whether the shard refuses transactions that hold no lock.
-func (t *table) isOverloaded() bool {
+// shouldRefuse reports whether the shard is too loaded for a transaction that holds no lock, and requests firstKey.
+func (t *table) shouldRefuse(firstKey []byte) bool {
 	const maxUnappliedBytes, maxLockedRows = 32 << 20, 1 << 20
 	return t.proposer.unappliedBytes > maxUnappliedBytes || t.locks.GetLockCount() > maxLockedRows ||
-		t.replica.set.options.IsOverloaded()
+		t.replica.set.shedder.ShouldRefuse(firstKey)
 }
 
 func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
