@@ -40,7 +40,7 @@ func TestGoodputRecoversAfterAStalledHolder(t *testing.T) {
 	for name, load := range map[string]modelLoad{
 		"reads and a write":            {rate: 600, rowCount: 500, readCount: 5, writeCount: 1, roundTrip: 5 * time.Millisecond},
 		"a private first row":          {rate: 1000, rowCount: 1000, privateRowCount: 1, writeCount: 4, roundTrip: 4 * time.Millisecond},
-		"hot rows over their capacity": {rate: 2500, rowCount: 100_000, skew: 0.7, writeCount: 3, roundTrip: 17 * time.Millisecond},
+		"hot rows over their capacity": {rate: 15_000, rowCount: 1_000_000, skew: 0.7, writeCount: 3, roundTrip: 7 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newClusterModel(1, loopCount, load.roundTrip)
