@@ -10,8 +10,20 @@ import (
 
 // admitFirstCall sends the first lock request of txn once the gate of its table lets it pass.
 // A no-wait call passes at once, because it must be answered promptly and does not queue.
-// So does a call that a failure has interrupted, which would otherwise lose its queue position.
+// So does a call that a failure has interrupted, which would otherwise lose its queue position. Overload does not refuse it.
 func (d *lockDriver) admitFirstCall(txn *transaction) {
+	l := &txn.call
+	if l.queuedAt != 0 {
+		d.gates.AdmitHolder(&txn.ticket, l.getPendingKey())
+		d.startLocking(txn)
+		return
+	}
+	if !d.backlog.tryDelay(txn) {
+		d.requestAdmission(txn)
+	}
+}
+
+func (d *lockDriver) requestAdmission(txn *transaction) {
 	l := &txn.call
 	freeTxnCount := d.routes.cluster.Limits.MaxOpenTransactions/d.context.LoopCount - d.txns.getCount()
 	switch decision := d.gates.RequestAdmission(&txn.ticket, l.getPendingKey(), max(freeTxnCount, 0)); {
@@ -20,7 +32,7 @@ func (d *lockDriver) admitFirstCall(txn *transaction) {
 	case decision == admission.Refused:
 		txn.becomeDelayed() // Only a transaction with a pending call is answered when it ends.
 		d.txns.fail(txn, ending{outcome: model.OutcomeOverloaded})
-	case l.noWait || l.queuedAt != 0:
+	case l.noWait:
 		txn.ticket.Admit()
 		d.startLocking(txn)
 	default:

@@ -21,6 +21,8 @@ func offerWaiters(keyPrefixes ...[]string) (delayedCount uint64) {
 		prefixes := keyPrefixes[index%len(keyPrefixes)]
 		start := c.Context.Now()
 		advanceUntil(c, func() bool { return c.Context.Now() > start })
+		c.Router.MarkAlive(0)
+		c.Router.MarkAlive(1)
 		session := c.OpenSession(func(*pb.Reply) {})
 		session.HandleCall(makeBeginCall(fmt.Sprint(prefixes[0], index)))
 		txn := session.txns.Get(1)

@@ -100,6 +100,7 @@ func New(options Options) *Coordinator {
 	c.resumes = resumeDriver{context: context, routes: routes, txns: txns, claims: &c.claims, commits: &c.commits}
 	c.holds = commitHolder{context: context, txns: txns, commits: &c.commits, holds: map[holdKey]commitHold{}}
 	txns.victimLookups = victimLookupDriver{context: context, routes: routes, txns: txns, byNumber: map[model.Timestamp]*transaction{}}
+	c.locks.backlog = backlogPacer{context: context, locks: &c.locks}
 	c.peers = peerMonitor{context: context, cluster: options.Cluster}
 	return c
 }
@@ -169,6 +170,8 @@ func (c *Coordinator) repeatRequests(shardMask uint64, isAffected func(model.Sha
 		}
 		c.claims.reclaimLocks(txn, isAffected)
 		switch {
+		case txn.isAwaitingRoute() && isAffected(txn.call.shard):
+			c.locks.backlog.addTxn(txn)
 		case txn.isTrying():
 			c.locks.sendTries(txn, isAffected)
 		case txn.hasLockCall() && isAffected(txn.call.shard):
@@ -221,7 +224,7 @@ func (c *Coordinator) checkPendingRequests() {
 		} else {
 			c.claims.checkClaims(txn)
 		}
-		if txn.hasLockCall() {
+		if txn.hasLockCall() || txn.isAwaitingRoute() {
 			c.locks.checkCall(txn)
 		} else if txn.hasCommitRequests() {
 			c.commits.checkCommit(txn)

@@ -30,6 +30,8 @@ type lockCall struct {
 	noWait       bool
 	deferral     deferral
 
+	// isAwaitingRoute is set from backlogPacer.tryDelay until shard has a route.
+	isAwaitingRoute bool
 	// contendedKey is pb.Reply.ContendedKey.
 	contendedKey callKey
 

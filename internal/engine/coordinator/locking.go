@@ -21,6 +21,7 @@ type lockDriver struct {
 	txns      *txnTable
 	gates     *admission.Controller
 	pipelines *pipelineDriver
+	backlog   backlogPacer
 	request   wire.LockRequest // a reused buffer
 }
 
@@ -152,7 +153,7 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 	request := d.makeRequest(txn, getRequestKeys(l.keys[l.grantedCount:l.targetCount]), epoch)
 	l.serial = request.Serial
 	request.QueuedAt, request.IsRequeued, request.NoWait = l.queuedAt, txn.mayHaveLostWait, l.noWait
-	request.IsAdmitted = request.IsAdmitted || l.delivery == deliveryRepeated
+	request.IsAdmitted = request.IsAdmitted || l.delivery == deliveryRepeated || l.queuedAt != 0
 	if l.deadline != 0 {
 		request.Timeout = max(l.deadline-d.context.Now(), 1)
 	}

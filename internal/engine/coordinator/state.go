@@ -85,7 +85,7 @@ func (t *transaction) mayHaveCommitted() bool {
 
 // becomeDelayed requires that the transaction holds no lock, so that it blocks nobody (P9).
 func (t *transaction) becomeDelayed() {
-	t.setState(stateDelayed, t.isIdle() && len(t.participants) == 0)
+	t.setState(stateDelayed, (t.isIdle() || t.isDelayed()) && len(t.participants) == 0)
 }
 
 func (t *transaction) becomeLocking() {

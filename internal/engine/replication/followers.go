@@ -13,6 +13,13 @@ import (
 // maxResponseTicks is the silence after which a follower is unfit for a handover or a promotion.
 const maxResponseTicks = 3
 
+// A long round trip slows follower.healthyTicks. A leadership's return stops the shard's detection for several round trips,
+// so it should not coincide with the backlog after a fault. It is not prevented, because it may be what ends the congestion.
+const (
+	congestedRoundTrip           = 30 * time.Millisecond
+	congestedTicksPerHealthyTick = 3
+)
+
 // follower is what a leader knows about another member in the current term.
 type follower struct {
 	node                 model.NodeID
@@ -132,7 +139,9 @@ func (s *followerSet) runTick() {
 		if !f.isResponsive() || !f.acceptsLeadership {
 			f.eligibleTicks = 0
 		}
-		f.healthyTicks++
+		if f.peakRoundTrip < congestedRoundTrip || s.env.tickCount%congestedTicksPerHealthyTick == 0 {
+			f.healthyTicks++
+		}
 		if f.eligibleTicks == 0 || s.hasDegradedDisk(f) {
 			f.healthyTicks = 0
 		}
