@@ -60,7 +60,8 @@ func (p *proposer) flush() {
 	if p.isAwaited {
 		p.proposeBatch()
 	} else if len(p.batch) > 0 && !p.timer.IsPending() {
-		p.timer = p.env.context.Schedule(maxLazyProposalDelay, p.proposeBatch)
+		// All shards of a node use the same deadlines, so that their entries share packets and syncs.
+		p.timer = p.env.context.Schedule(maxLazyProposalDelay-p.env.context.Now()%maxLazyProposalDelay, p.proposeBatch)
 	}
 }
 
