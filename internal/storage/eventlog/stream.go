@@ -17,6 +17,9 @@ const (
 	syncDelay = 500 * time.Millisecond
 )
 
+// writeOrigin aligns the writes of all streams, so that they share one wake-up of the process.
+var writeOrigin = time.Now()
+
 type submitAction uint8
 
 const (
@@ -28,7 +31,8 @@ const (
 // stream is the goroutine that writes one event loop's segments. It sets no timer while idle.
 type stream struct {
 	writer       *Writer
-	wakeup       chan struct{}
+	wakeup       chan struct{} // for a sync
+	writeTimer   *time.Timer
 	notifySynced func()
 
 	requestedTimestamp atomic.Uint64
@@ -57,7 +61,7 @@ type submission struct {
 func (s *stream) submitRecords(records []byte, lastTimestamp model.Timestamp, action submitAction) {
 	s.backlogBytes.Add(int64(len(records)))
 	s.mutex.Lock()
-	needsWakeup := len(s.pending.records) == 0 || action == submitSync
+	wasEmpty := len(s.pending.records) == 0
 	s.pending.records = append(s.pending.records, records...)
 	s.pending.lastTimestamp = lastTimestamp
 	s.pending.needsSync = s.pending.needsSync || action == submitSync
@@ -66,18 +70,14 @@ func (s *stream) submitRecords(records []byte, lastTimestamp model.Timestamp, ac
 		s.pending.records = nil
 	}
 	s.mutex.Unlock()
-	if needsWakeup {
+	if action == submitSync {
 		select {
 		case s.wakeup <- struct{}{}:
 		default:
 		}
+	} else if wasEmpty {
+		s.writeTimer.Reset(writeDelay - time.Since(writeOrigin).Abs()%writeDelay)
 	}
-}
-
-func (s *stream) hasSyncRequest() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.pending.needsSync
 }
 
 func (s *stream) run() (err error) {
@@ -91,17 +91,13 @@ func (s *stream) run() (err error) {
 }
 
 func (s *stream) writeUntilClosed() (err error) {
-	var writeDue, syncDue <-chan time.Time
+	var syncDue <-chan time.Time
 	for err == nil {
 		select {
 		case <-s.wakeup:
-			if s.hasSyncRequest() {
-				err = s.writePending()
-			} else if writeDue == nil {
-				writeDue = time.After(writeDelay)
-			}
-		case <-writeDue:
-			writeDue, err = nil, s.writePending()
+			err = s.writePending()
+		case <-s.writeTimer.C:
+			err = s.writePending()
 		case <-syncDue:
 			err = s.syncFile()
 		case <-s.writer.closing:

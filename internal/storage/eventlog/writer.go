@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -121,7 +122,8 @@ func (w *Writer) listExistingSegments() error {
 func (w *Writer) NewSink(loopIndex int, post func(func())) Sink {
 	s := &sink{segmentBytes: w.segmentBytes, rotationBytes: w.segmentBytes}
 	s.stream = &stream{
-		writer: w,
+		writeTimer: time.NewTimer(math.MaxInt64),
+		writer:     w,
 		header: Header{
 			StreamID:  StreamID{Node: w.options.Node, Incarnation: w.incarnation, LoopIndex: loopIndex},
 			ClusterID: w.options.ClusterID,
