@@ -82,6 +82,7 @@ func (g *Group) Stop() {
 	for _, loop := range g.Loops {
 		loop.inbox.close()
 		loop.clientInbox.close()
+		loop.inbox.wakeUp.Notify()
 	}
 	g.goroutines.Wait()
 }

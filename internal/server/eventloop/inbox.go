@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
+	"github.com/edgechase/edgechase/internal/base/wakeup"
 )
 
 const (
@@ -67,7 +68,7 @@ func (b *inputBatch) clearInputs() {
 // two batches, so steady traffic allocates nothing.
 type inbox struct {
 	// wakeUp gets one value for the first input after a successful beginSleep.
-	wakeUp chan struct{}
+	wakeUp wakeup.Signal
 	// urgent, unless it is nil, gets a copy of each urgent message, under mutex and therefore in the same order.
 	urgent *inbox
 	// hasInput can be polled without mutex.
@@ -81,7 +82,7 @@ type inbox struct {
 }
 
 func newInbox() *inbox {
-	box := &inbox{wakeUp: make(chan struct{}, 1)}
+	box := &inbox{wakeUp: wakeup.NewSignal()}
 	box.hasSpace.L = &box.mutex
 	return box
 }
@@ -124,10 +125,7 @@ func (b *inbox) pushAndUnlock(next input) {
 	b.isSleeping = false
 	b.mutex.Unlock()
 	if wasSleeping {
-		select {
-		case b.wakeUp <- struct{}{}:
-		default:
-		}
+		b.wakeUp.Notify()
 	}
 }
 

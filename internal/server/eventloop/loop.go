@@ -122,25 +122,26 @@ func (l *Loop) AfterFlush(callback func()) {
 func (l *Loop) GetStats() Stats { return l.stats }
 
 func (l *Loop) run() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	timer := newWakeUpTimer(l.inbox.wakeUp)
+	defer timer.timer.Stop()
 	for isRunning := true; isRunning; isRunning = l.waitForWork(timer) {
 		l.runIteration()
 	}
 }
 
 // waitForWork sleeps until an input arrives or a timer is due. It returns false once the group stops.
-func (l *Loop) waitForWork(timer *time.Timer) bool {
+func (l *Loop) waitForWork(timer *wakeUpTimer) bool {
 	if !l.beginSleep() {
 		return true
 	}
 	l.recordDelay(readQueueClock(), 0)
-	timer.Reset(max(l.Context.GetNextDeadline()-l.Context.Now(), l.timersHeldUntil-readQueueClock()))
+	now := l.Context.Now()
+	timer.setDeadline(now, max(l.Context.GetNextDeadline(), now+l.timersHeldUntil-readQueueClock()))
+	<-l.inbox.wakeUp
 	select {
-	case <-l.inbox.wakeUp:
-	case <-timer.C:
 	case <-l.group.stopping:
 		return false
+	default:
 	}
 	l.paceIteration()
 	l.recordDelay(readQueueClock(), 0)
