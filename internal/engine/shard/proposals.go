@@ -14,6 +14,8 @@ import (
 const (
 	// maxLazyProposalDelay is how long a command that nobody waits for may wait for an entry to share.
 	maxLazyProposalDelay = 50 * time.Millisecond
+	// Deadlines are multiples of lazyProposalInterval, so that the entries of all shards share packets and syncs.
+	lazyProposalInterval = 10 * time.Millisecond
 	// maxBatchBytes is the size at which buffered commands are proposed before the flush.
 	maxBatchBytes = 256 << 10
 )
@@ -27,6 +29,7 @@ type proposer struct {
 	// isAwaited is set if a reply waits for a command in batch, and isUrgent if the abort of a victim does.
 	isAwaited, isUrgent bool
 	timer               *timers.Timer
+	deadline            time.Duration // of batch
 	// unappliedBytes is the size of the entries that have been proposed but not applied.
 	unappliedBytes int
 	// unappliedEntries has those entries. With batch, they continue a stream in which appliedBytes precede them.
@@ -42,6 +45,9 @@ func (p *proposer) propose(kind stored.Kind, txn model.TxnID, body codec.Value) 
 
 // proposeLazily buffers a command for the next entry, which comes within maxLazyProposalDelay.
 func (p *proposer) proposeLazily(kind stored.Kind, txn model.TxnID, body codec.Value) {
+	if len(p.batch) == 0 {
+		p.deadline = (p.env.context.Now() + maxLazyProposalDelay).Truncate(lazyProposalInterval)
+	}
 	p.batch = stored.AppendCommand(p.batch, &p.env.buffers.codec, kind, txn, body)
 	p.env.markDirty()
 	if len(p.batch) >= maxBatchBytes {
@@ -57,11 +63,10 @@ func (p *proposer) expediteBatch() {
 
 // flush ends an iteration.
 func (p *proposer) flush() {
-	if p.isAwaited {
+	if delay := p.deadline - p.env.context.Now(); p.isAwaited || delay <= 0 {
 		p.proposeBatch()
 	} else if len(p.batch) > 0 && !p.timer.IsPending() {
-		// All shards of a node use the same deadlines, so that their entries share packets and syncs.
-		p.timer = p.env.context.Schedule(maxLazyProposalDelay-p.env.context.Now()%maxLazyProposalDelay, p.proposeBatch)
+		p.timer = p.env.context.Schedule(delay, p.flush)
 	}
 }
 

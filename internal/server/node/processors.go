@@ -66,7 +66,11 @@ func (s *processorScaler) addSample(usedCores float64, lateness time.Duration) i
 	s.sampleCount++
 	s.sumCores, s.peakCores = s.sumCores+usedCores, max(s.peakCores, usedCores)
 	if s.sampleCount == steadySampleCount {
-		s.setCount(int(math.Ceil(max(s.sumCores/steadySampleCount/targetUtilization, s.peakCores/maxBurstFactor))))
+		count := int(math.Ceil(max(s.sumCores/steadySampleCount/targetUtilization, s.peakCores/maxBurstFactor)))
+		if 2*count > s.maxCount { // Busy event loops would delay the readers of urgent messages.
+			count = s.maxCount
+		}
+		s.setCount(count)
 	}
 	return s.currentCount
 }

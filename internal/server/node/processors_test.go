@@ -18,7 +18,7 @@ func TestProcessorScalerReducesOnlyForASteadyLoad(t *testing.T) {
 		"low load":         {repeatSample(0.8), 2},
 		"medium load":      {repeatSample(3.6), 4},
 		"full load":        {repeatSample(7.9), 8},
-		"bursts":           {[]float64{1, 1, 7, 1, 1, 1}, 7},
+		"bursts":           {[]float64{1, 1, 7, 1, 1, 1}, 8},
 		"own saving":       {append(repeatSample(3.6), repeatSample(3.2)...), 4},
 		"saturation":       {append(repeatSample(1.5), 2), 8},
 		"end of the load":  {append(repeatSample(1.5), 0.1), 8},
