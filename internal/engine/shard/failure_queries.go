@@ -8,7 +8,7 @@ import (
 )
 
 // deliverFailureQuery accepts a nil r. It is silent until the deadlock may be reported.
-func (s *Set) deliverFailureQuery(r *replica, from model.NodeID, envelope wire.Envelope) error {
+func (s *Set) deliverFailureQuery(r *replica, _ model.NodeID, envelope wire.Envelope) error {
 	return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.FailureQuery), func(query *wire.FailureQuery) {
 		sendReply := func(reply wire.FailureReply) {
 			reply.Number, reply.Shard = query.Number, model.ShardID(envelope.Route)
@@ -27,7 +27,7 @@ func (s *Set) deliverFailureQuery(r *replica, from model.NodeID, envelope wire.E
 	})
 }
 
-// reportCertificate leaves the reply to the node that made the abort, because only that knows when the abort record is
+// reportCertificate leaves the reply to the process that made the abort, because only that knows when the abort record is
 // durable (P2). If the epoch of the abort has ended, that node has failed, and the reply has no certificate.
 func (r *replica) reportCertificate(query *wire.FailureQuery, sendReply func(wire.FailureReply)) {
 	abortedAt := r.state.restrictions.byTxn[query.Txn].abortedAt
@@ -38,6 +38,8 @@ func (r *replica) reportCertificate(query *wire.FailureQuery, sendReply func(wir
 		} else if node := certificate.Edges[0].Node; node != r.context.Node {
 			query.IsForwarded = true
 			r.context.Send(node, wire.Route(r.id), query)
+		} else if !r.recorder.hasAppendedAbort(abortedAt) {
+			sendReply(wire.FailureReply{})
 		} else {
 			r.recorder.sink.Sync(abortedAt, func() { sendReply(wire.FailureReply{Outcome: model.OutcomeDeadlock, Certificate: records[0].Value}) })
 		}

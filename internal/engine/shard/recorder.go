@@ -15,6 +15,8 @@ type recorder struct {
 	// lastRecord keeps the argument of sink.Append off the heap.
 	lastRecord eventlog.Record
 	grantCount uint64
+	// firstAbortAt is 0 until the first abort record. A sync does not cover earlier aborts, which a restart may have lost (P2).
+	firstAbortAt model.Timestamp
 }
 
 // append adds the shard and the time to record, appends it and returns its Timestamp.
@@ -27,7 +29,15 @@ func (r *recorder) append(record eventlog.Record) model.Timestamp {
 	if !seededbug.IsActive(seededbug.MissingRecord) || record.Type != eventlog.Wait {
 		r.sink.Append(&r.lastRecord)
 	}
+	if record.Type == eventlog.Abort && r.firstAbortAt == 0 {
+		r.firstAbortAt = r.lastRecord.Timestamp
+	}
 	return r.lastRecord.Timestamp
+}
+
+// hasAppendedAbort reports whether this node's abort at abortedAt was made by the current process.
+func (r *recorder) hasAppendedAbort(abortedAt model.Timestamp) bool {
+	return r.firstAbortAt != 0 && abortedAt >= r.firstAbortAt
 }
 
 func (r *recorder) recordGrant(grant *lockRequest) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -74,4 +75,24 @@ func runResumeAfterResolverMove(s *script) {
 		s.waitUntil("a leader move", func() bool { leader := s.locks.tables[1].leader; return leader != nil && leader.id != 2 })
 	})
 	endDrain()
+}
+
+func TestRestartedResolverReportsNoAbortWhoseRecordItLost(t *testing.T) {
+	runScript(t, func(s *script) {
+		replies := s.withholdMessages(1, 2, "pinReply")
+		victim, survivor := s.closePair("{1}c")
+		replies.waitForMessages(1)
+		s.runFor(settleTime)
+		resumeDisk := s.startFault((*faultInjector).stallDisk, 2)
+		replies.deliverMessages()
+		s.requireOutcome(model.OutcomeCommitted, survivor)
+		s.waitUntil("a handover", func() bool { return s.isLeader(3, 1) })
+		restart := s.startFault((*faultInjector).crashNode, 2)
+		resumeDisk()
+		restart()
+		s.runFor(time.Second)
+		victim.resumeOn(s.getNode(resumeNode))
+		s.runFor(s.plan.timers.DiskStall)
+		s.requireOutcome(model.OutcomeLockLost, victim)
+	})
 }
