@@ -20,8 +20,9 @@ func throttleDisk(_ *faultInjector, target *node) ([]*node, func()) {
 	return []*node{target}, func() { target.extraDiskLatency = 0 }
 }
 
-func (s *script) isLeader(id model.NodeID, shard model.ShardID) bool {
-	leader := s.locks.tables[shard].leader
+// leadsResolver reports whether node id leads shard 1, the resolver of closePair.
+func (s *script) leadsResolver(id model.NodeID) bool {
+	leader := s.locks.tables[1].leader
 	return leader != nil && leader.id == id
 }
 
@@ -40,10 +41,10 @@ func TestCycleOnFailingDiskEndsAfterHandover(t *testing.T) {
 				s.requireOutcome(model.OutcomeDeadlock, victim)
 				s.requireOutcome(model.OutcomeCommitted, survivor)
 				s.runFor(2 * s.plan.timers.DiskStall)
-				require.True(s.t, s.isLeader(3, 1))
+				require.True(s.t, s.leadsResolver(3))
 
 				heal()
-				require.True(s.t, s.runUntil(20*time.Second, func() bool { return s.isLeader(2, 1) }), "the leader did not return")
+				require.True(s.t, s.runUntil(20*time.Second, func() bool { return s.leadsResolver(2) }), "the leader did not return")
 				holder.commitAfter(0)
 				s.requireOutcome(model.OutcomeCommitted, holder, waiter)
 			})
@@ -62,7 +63,7 @@ func TestHandoverDoesNotWaitForStalledAbortRecord(t *testing.T) {
 				heal := s.startFault((*faultInjector).stallDisk, 2)
 				replies.deliverMessages()
 				s.requireOutcome(model.OutcomeCommitted, survivor)
-				s.waitUntil("a handover", func() bool { return s.isLeader(3, 1) })
+				s.waitUntil("a handover", func() bool { return s.leadsResolver(3) })
 				holder.commitAfter(0)
 				s.requireOutcome(model.OutcomeCommitted, holder)
 				s.requireWaiting(victim)

@@ -86,7 +86,7 @@ func TestRestartedResolverReportsNoAbortWhoseRecordItLost(t *testing.T) {
 		resumeDisk := s.startFault((*faultInjector).stallDisk, 2)
 		replies.deliverMessages()
 		s.requireOutcome(model.OutcomeCommitted, survivor)
-		s.waitUntil("a handover", func() bool { return s.isLeader(3, 1) })
+		s.waitUntil("a handover", func() bool { return s.leadsResolver(3) })
 		restart := s.startFault((*faultInjector).crashNode, 2)
 		resumeDisk()
 		restart()
