@@ -8,8 +8,8 @@ import (
 // These limits apply to one iteration, so that a burst of detector messages is still
 // batched, and cannot starve other input. See journal/urgent-messages.md.
 const (
-	maxUrgentWrites    = 8
-	maxEarlyDeliveries = 64
+	maxUrgentWrites    = 32
+	maxEarlyDeliveries = 512
 	maxEarlyFlushes    = 4
 )
 

@@ -1,19 +1,20 @@
+//go:build !race && (amd64 || arm64)
+
 package node
 
 import (
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
 	hugePageBytes    = 2 << 20
 	prefaultInterval = 50 * time.Millisecond
-	// The mapped memory leads the heap by the allocations of prefaultLeadIntervals, up to maxPrefaultLeadBytes.
-	prefaultLeadIntervals = 8
-	maxPrefaultLeadBytes  = 48 << 20
+	// The mapped memory leads the heap by the allocations of prefaultLeadIntervals, up to the collector's goal. Mapping thus
+	// ends before a collection, whose pauses would wait for it, and an idle node maps nothing.
+	prefaultLeadIntervals = 16
 )
 
 // heapPrefaulter maps the memory that a growing heap is about to use. In a virtual machine, the first write to
@@ -28,41 +29,53 @@ func newHeapPrefaulter(region []byte) heapPrefaulter {
 	return heapPrefaulter{uintptr(unsafe.Pointer(unsafe.SliceData(region))), int64(len(region))}
 }
 
-// run returns only if the kernel refuses, as it does before Linux 5.14.
+// run lasts as long as the process.
 func (p heapPrefaulter) run() {
-	outsideBytes, previousTotalBytes := readHeapUsage()
+	previous := readHeapUsage()
+	outsideBytes, mappedBytes := previous.usedBytes, int64(0)
 	for range time.Tick(prefaultInterval) {
-		usedBytes, totalBytes := readHeapUsage()
-		leadBytes := min(prefaultLeadIntervals*(totalBytes-previousTotalBytes), maxPrefaultLeadBytes)
-		previousTotalBytes = totalBytes
-		if p.mapPages(max(usedBytes-outsideBytes, 0), leadBytes) != nil {
-			return
-		}
+		current := readHeapUsage()
+		start := max(current.usedBytes-outsideBytes, mappedBytes, 0)
+		// This falls with the load, because the runtime then returns free pages to the kernel.
+		mappedBytes = min(current.usedBytes+prefaultLeadIntervals*(current.allocatedBytes-previous.allocatedBytes), current.goalBytes) - outsideBytes
+		mappedBytes -= mappedBytes % hugePageBytes
+		p.mapPages(start, mappedBytes)
+		previous = current
 	}
 }
 
-// mapPages changes no content. It maps one huge page per system call, because each blocks the process's calls of mmap.
-func (p heapPrefaulter) mapPages(offset, byteCount int64) error {
-	offset -= offset % hugePageBytes
-	for end := min(offset+byteCount, p.sizeBytes); offset+hugePageBytes <= end; offset += hugePageBytes {
-		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, p.startAddress+uintptr(offset), hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
-			return errno
-		}
+// mapPages avoids MADV_POPULATE_WRITE, which blocks the runtime's calls of mmap, and with them all goroutines.
+func (p heapPrefaulter) mapPages(start, end int64) {
+	for offset := start - start%hugePageBytes; offset < min(end, p.sizeBytes); offset += hugePageBytes {
+		touchPage(p.startAddress + uintptr(offset))
 	}
-	return nil
 }
 
-// readHeapUsage returns the size of the heap's spans that are in use, and of all allocations since the start of the process.
-func readHeapUsage() (usedBytes, totalBytes int64) {
+// touchPage causes a write fault. Its atomic addition of zero changes no object that the runtime may have put at address.
+// The function has no safe point, at which the collector would reject a pointer to free memory.
+//
+//go:nosplit
+//go:noinline
+func touchPage(address uintptr) { atomic.AddUint32((*uint32)(unsafe.Add(nil, address)), 0) }
+
+type heapUsage struct {
+	usedBytes, goalBytes int64
+	allocatedBytes       int64 // since the start of the process
+}
+
+// readHeapUsage returns the heap's sizes. usedBytes includes the free slots of used spans.
+func readHeapUsage() heapUsage {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"},
+		{Name: "/gc/heap/goal:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/stacks:bytes"},
 	}
 	metrics.Read(samples)
-	for _, sample := range samples[1:] {
-		usedBytes += int64(sample.Value.Uint64())
+	usage := heapUsage{allocatedBytes: int64(samples[0].Value.Uint64()), goalBytes: int64(samples[1].Value.Uint64())}
+	for _, sample := range samples[2:] {
+		usage.usedBytes += int64(sample.Value.Uint64())
 	}
-	return usedBytes, int64(samples[0].Value.Uint64())
+	return usage
 }
