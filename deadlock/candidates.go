@@ -9,8 +9,6 @@ const (
 	maxResolutionsPerVictim = 16
 	// presumedVictimTimeout is how long the search ignores a wait that is about to be aborted.
 	presumedVictimTimeout = 250 * time.Millisecond
-	// bulkVictimTimeout replaces it in a bulk resolution, whose pins follow its fences.
-	bulkVictimTimeout = 2 * presumedVictimTimeout
 )
 
 // submitCandidate passes a cycle to the shard where its victim waits.
@@ -36,7 +34,18 @@ func (d *Detector) declareCycle(cycle []member, flag bulkFlag) {
 	if r, isNew := d.addResolution(cycle); isNew {
 		d.startResolution(r, flag)
 	} else if r != nil && r.needsProbe {
-		r.needsProbe = false
+		d.continueAfterProbe(r)
+	}
+}
+
+func (d *Detector) continueAfterProbe(r *resolution) {
+	d.queue.observeReply(r, d.host.Now(), min(len(r.members), maxRoutedHops))
+	r.needsProbe = false
+	if !r.isQueued {
+		r.sentAt = d.host.Now()
+		if !r.isFencedEarly {
+			d.requestFences(r.victim, r.bulkFlag)
+		}
 		d.requestPinsIfReady(r)
 	}
 }
@@ -48,7 +57,7 @@ func (d *Detector) startResolution(r *resolution, flag bulkFlag) {
 		return
 	}
 	if len(r.victim.resolutions) == 1 {
-		d.presumeVictim(r.victim, presumedVictimTimeout)
+		d.presumeVictim(r.victim)
 	}
 	d.startAttempt(r)
 }
@@ -81,14 +90,15 @@ func (d *Detector) addResolution(cycle []member) (r *resolution, isNew bool) {
 // presumeVictim makes probes and sweeps ignore wait, because every cycle through it is about to be broken.
 // The presumption ends when the resolution fails, or at a timeout from its start: a resolution
 // that waits for an unreachable shard must not hide another cycle through the same wait.
-func (d *Detector) presumeVictim(wait *waitState, timeout time.Duration) {
+func (d *Detector) presumeVictim(wait *waitState) {
 	if !d.isPresumedVictim(wait) {
-		wait.presumedVictimUntil = d.host.Now() + timeout
-		wait.presumptionTimer = d.timeouts.startTimeout(timeout, func() { d.retryIfPending(wait) })
+		wait.presumedVictimUntil = d.host.Now() + presumedVictimTimeout
+		wait.presumptionTimer = d.timeouts.startTimeout(presumedVictimTimeout, func() { d.retryIfPending(wait) })
 	}
 }
 
+// isPresumedVictim also holds for the victim of a bulk resolution until an attempt expires.
 func (d *Detector) isPresumedVictim(wait *waitState) bool {
 	return wait.presumedVictimUntil != 0 && d.host.Now() < wait.presumedVictimUntil ||
-		slices.ContainsFunc(wait.resolutions, func(r *resolution) bool { return r.isQueued && r.attemptCount == 0 })
+		slices.ContainsFunc(wait.resolutions, func(r *resolution) bool { return r.isBulk && !r.hasExpired })
 }

@@ -74,6 +74,9 @@ func (f *fenceReply) deliver(d *Detector) {
 		victim.fences.durableShards = map[ShardID]bool{}
 	}
 	victim.fences.durableShards[f.shard] = true
+	for _, r := range victim.resolutions {
+		d.queue.observeReply(r, d.host.Now(), roundTripHops)
+	}
 	d.continueIfFenced(victim)
 }
 

@@ -26,12 +26,14 @@ type resolution struct {
 	// isQueued is set while a bulk resolution waits in the resolutionQueue, as it does before each attempt.
 	isQueued bool
 	// needsProbe is set for a planned cycle until a probe has gone round it. No pin is requested before.
-	needsProbe bool
+	needsProbe    bool
+	isFencedEarly bool // see plannedCycle
+	hasExpired    bool // in any attempt
 
 	// The remaining fields describe the current attempt.
 	attempt       AttemptID
 	round         uint64        // of the resolutionQueue, if isBulk is set
-	sentAt        time.Duration // of the pin requests, and until then of the probe and the fence requests
+	sentAt        time.Duration // of the latest step: the probe, the fence requests or the pin requests
 	expiryTimer   *timers.Timer
 	pinDuration   time.Duration // the shortest that any shard promised
 	shards        []ShardID     // empty until the pins are requested
@@ -58,14 +60,11 @@ func (d *Detector) startQueuedAttempt(r *resolution) (isStarted bool) {
 		return false
 	}
 	r.isQueued = false
-	if r.attemptCount == 0 {
-		d.presumeVictim(r.victim, bulkVictimTimeout)
-	}
 	d.startAttempt(r)
 	return true
 }
 
-// startAttempt requests all missing fences, in parallel with the probe of a planned cycle or with the pins.
+// startAttempt sends the probe of a planned cycle, and requests the fences and pins that need not wait for it.
 func (d *Detector) startAttempt(r *resolution) {
 	attempt := AttemptID{Resolver: d.options.Shard, Number: d.takeNumber()}
 	d.attempts[attempt] = r
@@ -75,7 +74,9 @@ func (d *Detector) startAttempt(r *resolution) {
 	r.pinDuration = d.options.PinDuration
 	r.shards, r.pendingShards = nil, nil
 
-	d.requestFences(r.victim, r.bulkFlag)
+	if !r.needsProbe || r.isFencedEarly {
+		d.requestFences(r.victim, r.bulkFlag)
+	}
 	if r.needsProbe {
 		d.sendRoutedProbe(routedProbe{bulkFlag: r.bulkFlag, members: r.members})
 	}
@@ -85,7 +86,6 @@ func (d *Detector) startAttempt(r *resolution) {
 
 // requestPinsIfReady lets a bulk resolution wait for its fences, which can queue for longer than a pin lasts.
 func (d *Detector) requestPinsIfReady(r *resolution) {
-	d.queue.observeReply(r, d.host.Now())
 	if r.isQueued || r.needsProbe || len(r.shards) > 0 || r.isBulk && !r.victim.hasAllFences() {
 		return
 	}
@@ -123,7 +123,11 @@ func (d *Detector) expireAttempt(r *resolution) {
 		d.scheduleExpiry(r, remaining)
 		return
 	}
-	d.queue.lastExpiredAttempt = r.attempt
+	if r.needsProbe && d.host.Now()-r.sentAt < d.queue.getProbeTimeout() {
+		d.scheduleExpiry(r, d.options.PinDuration)
+		return
+	}
+	d.queue.lastExpiredAttempt, r.hasExpired = r.attempt, true
 	if r.attemptCount == maxAttempts {
 		d.finishResolution(r, false)
 		return
@@ -131,6 +135,7 @@ func (d *Detector) expireAttempt(r *resolution) {
 	d.endAttempt(r, false)
 	if r.isBulk {
 		d.queue.addResolution(r)
+		d.restoreRankOrder(r.victim, 0)
 	} else {
 		d.startAttempt(r)
 	}
@@ -165,7 +170,7 @@ func (d *Detector) finishResolution(r *resolution, isBroken bool) {
 	} else if r.isBulk && victim.vertex.suspension.isSuspended {
 		victim.vertex.suspension.needsSweep = true
 	}
-	if d.isPresumedVictim(victim) {
+	if r.isBulk || d.isPresumedVictim(victim) {
 		d.retryDetection(victim.ID, false)
 	}
 }
@@ -176,7 +181,7 @@ func (p *pinReply) deliver(d *Detector) {
 		d.queue.observeUnexpectedReply(p.attempt)
 		return
 	}
-	d.queue.observeReply(r, d.host.Now())
+	d.queue.observeReply(r, d.host.Now(), roundTripHops)
 	if !slices.Contains(r.pendingShards, p.shard) {
 		return
 	}

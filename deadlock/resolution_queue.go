@@ -13,6 +13,12 @@ const (
 	// A tick, and the end of an attempt, start at most this many, so that a large round begins over several turns of the host.
 	maxStartsPerTick = 1024
 	maxStartsPerEnd  = 2
+	// A queue counts as congested for congestedTickCount ticks after a slow reply.
+	congestedTickCount = 4
+	// A routedProbe is repeated after probeTimeout, or during congestion after maxProbeTimeout.
+	probeTimeout    = 500 * time.Millisecond
+	maxProbeTimeout = 8 * time.Second
+	roundTripHops   = 2
 	// maxUrgentVictims is the size of a plan, or of a backlog of upgraders, beyond which resolutions use bulk messages.
 	maxUrgentVictims = 32
 )
@@ -40,12 +46,24 @@ type resolutionQueue struct {
 	// to nothing, and outlasts the backlog: one attempt from each of many shards can be too much for their shared CPU.
 	halvingCount int
 	// lastExpiredAttempt identifies the late replies to attempts that have been forgotten.
-	lastExpiredAttempt AttemptID
-	isTickScheduled    bool
+	lastExpiredAttempt      AttemptID
+	remainingCongestedTicks int
+	isTickScheduled         bool
 }
 
 func (q *resolutionQueue) getRoundSize() int {
 	return min(max(q.peakLength/backlogRoundCount, minRoundSize), maxRoundSize) >> q.halvingCount
+}
+
+func (q *resolutionQueue) isCongested() bool {
+	return (q.hasSlowReply || q.remainingCongestedTicks > 0) && q.runningCount+len(q.waiting) > 0
+}
+
+func (q *resolutionQueue) getProbeTimeout() time.Duration {
+	if q.isCongested() {
+		return maxProbeTimeout
+	}
+	return probeTimeout
 }
 
 func (q *resolutionQueue) addResolution(r *resolution) {
@@ -77,10 +95,13 @@ func (q *resolutionQueue) finishAttempt(r *resolution) {
 	}
 }
 
-// observeReply notes that r has got a pin reply, its last fence or its probe.
-func (q *resolutionQueue) observeReply(r *resolution, now time.Duration) {
+// observeReply notes that r has got a reply, or its probe, after hopCount hops.
+func (q *resolutionQueue) observeReply(r *resolution, now time.Duration, hopCount int) {
+	if !r.isBulk {
+		return
+	}
 	if !r.isQueued {
-		q.hasSlowReply = q.hasSlowReply || now-r.sentAt > q.tickInterval
+		q.hasSlowReply = q.hasSlowReply || now-r.sentAt > q.tickInterval*time.Duration(hopCount)/roundTripHops
 	} else if r.attemptCount > 0 {
 		q.hasSlowReply, q.hasLateReply = true, true
 	}
@@ -102,17 +123,23 @@ func (q *resolutionQueue) scheduleTick() {
 
 func (q *resolutionQueue) handleTick() {
 	switch {
-	case !q.hasSlowReply:
+	case q.hasSlowReply:
+		q.remainingCongestedTicks = congestedTickCount
+		if q.hasLateReply && q.getRoundSize() > 0 {
+			q.halvingCount++
+		}
+	case q.remainingCongestedTicks > 0:
+		q.remainingCongestedTicks--
+		q.halvingCount = max(q.halvingCount-1, 0)
+	default:
 		q.round++
 		q.runningCount, q.halvingCount = 0, max(q.halvingCount-1, 0)
-	case q.hasLateReply && q.getRoundSize() > 0:
-		q.halvingCount++
 	}
 	q.hasSlowReply, q.hasLateReply, q.isTickScheduled = false, false, false
 	if len(q.waiting) == 0 {
 		q.waiting, q.peakLength, q.halvingCount = nil, 0, min(q.halvingCount, bits.Len(minRoundSize))
 	}
-	if len(q.waiting) > 0 || q.runningCount > 0 || q.halvingCount > 0 {
+	if len(q.waiting) > 0 || q.runningCount > 0 || q.halvingCount > 0 || q.remainingCongestedTicks > 0 {
 		q.scheduleTick()
 		q.startAttempts(maxStartsPerTick)
 	}

@@ -88,6 +88,9 @@ func (d *Detector) resumeOrSweep(lock *vertex) {
 	switch {
 	case d.host.Now() < s.pausedUntil:
 		d.scheduleResumption(lock)
+	case lock.isWidelyShared() && d.queue.isCongested(): // A sweep or probes would only add to the backlog.
+		s.pausedUntil = d.host.Now() + resumptionPostponement
+		d.scheduleResumption(lock)
 	case s.needsSweep || s.remainingAttempts > 0 || lock.budgets.fanOuts.getDelay(d.host.Now()) > 0:
 		s.remainingAttempts = max(s.remainingAttempts-1, 0)
 		d.startSweep(lock)

@@ -101,6 +101,8 @@ type plannedGrants struct {
 type plannedCycle struct {
 	bulkFlag
 	members []member
+	// isFencedEarly has the victim's fences requested with the probe, instead of at its return.
+	isFencedEarly bool
 }
 
 // routedProbe follows a planned cycle from its victim, members[0], back to that victim.
@@ -179,7 +181,10 @@ func (r *sweepOfferReply) code(c *codec.Codec) {
 
 func (g *plannedGrants) code(c *codec.Codec) { codec.Slice(c, &g.waits, codec.Struct) }
 
-func (p *plannedCycle) code(c *codec.Codec) { codec.Slice(c, &p.members, codeMember) }
+func (p *plannedCycle) code(c *codec.Codec) {
+	codec.Slice(c, &p.members, codeMember)
+	codec.Bool(c, &p.isFencedEarly)
+}
 
 func (p *routedProbe) code(c *codec.Codec) {
 	codec.Slice(c, &p.members, codeMember)

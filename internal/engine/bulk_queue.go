@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -23,14 +24,12 @@ const (
 )
 
 // bulkQueue gives mass resolutions a bounded share of each loop iteration, so that they delay no other cycle or transaction.
-// It delivers their messages shard by shard, so a shard's fences share a Raft entry, and its tables stay in the CPU cache.
 type bulkQueue struct {
 	context *loop.Context
 	deliver messageHandler
-	batches map[wire.Route]*messageQueue
-	// turns has exactly the batches that are not empty, in the order of delivery.
-	turns   []*messageQueue
-	startAt time.Duration
+	// probes wait for all of resolutions. Each probe that returns causes more of those, whose pins must not expire in a backlog.
+	resolutions, probes shardBatches
+	startAt             time.Duration
 
 	burstStartedAt, lastArrivalAt time.Duration
 }
@@ -41,20 +40,18 @@ func (q *bulkQueue) addMessage(from model.NodeID, envelope wire.Envelope) {
 		q.burstStartedAt = now
 	}
 	q.lastArrivalAt = now
-	if len(q.turns) == 0 && now-q.burstStartedAt >= batchingAge {
+	if q.isEmpty() && now-q.burstStartedAt >= batchingAge {
 		q.startAt = now + bulkDelay
 		q.context.Schedule(bulkDelay, func() {}) // starts an iteration
 	}
-	batch := q.batches[envelope.Route]
-	if batch == nil {
-		batch = new(messageQueue)
-		q.batches[envelope.Route] = batch
+	if envelope.IsProbe() {
+		q.probes.addMessage(from, envelope)
+	} else {
+		q.resolutions.addMessage(from, envelope)
 	}
-	if batch.isEmpty() {
-		q.turns = append(q.turns, batch)
-	}
-	batch.addMessage(from, envelope)
 }
+
+func (q *bulkQueue) isEmpty() bool { return len(q.resolutions.turns)+len(q.probes.turns) == 0 }
 
 // finishIteration delivers the share of an iteration that has had otherCount other messages.
 func (q *bulkQueue) finishIteration(otherCount int) {
@@ -65,15 +62,40 @@ func (q *bulkQueue) finishIteration(otherCount int) {
 	if q.lastArrivalAt-q.burstStartedAt > escalationAge {
 		share *= 2
 	}
-	for share > 0 && len(q.turns) > 0 {
-		batch := q.turns[0]
-		q.turns = q.turns[1:]
-		share -= batch.deliverMessages(q.context, share, q.deliver)
-		if !batch.isEmpty() {
-			q.turns = append(q.turns, batch)
-		}
-	}
-	if len(q.turns) > 0 {
+	share -= q.resolutions.deliverMessages(q.context, share, q.deliver)
+	q.probes.deliverMessages(q.context, share, q.deliver)
+	if !q.isEmpty() {
 		q.context.Schedule(time.Nanosecond, func() {})
 	}
+}
+
+// shardBatches delivers messages shard by shard, so a shard's fences share a Raft entry, and its tables stay in the CPU cache.
+type shardBatches struct {
+	byRoute flatmap.Map[wire.Route, *messageQueue]
+	// turns has exactly the batches that are not empty, in the order of delivery.
+	turns []*messageQueue
+}
+
+func (b *shardBatches) addMessage(from model.NodeID, envelope wire.Envelope) {
+	batch := b.byRoute.Get(envelope.Route)
+	if batch == nil {
+		batch = new(messageQueue)
+		b.byRoute.Set(envelope.Route, batch)
+	}
+	if batch.isEmpty() {
+		b.turns = append(b.turns, batch)
+	}
+	batch.addMessage(from, envelope)
+}
+
+func (b *shardBatches) deliverMessages(context *loop.Context, maxCount int, deliver messageHandler) (count int) {
+	for count < maxCount && len(b.turns) > 0 {
+		batch := b.turns[0]
+		b.turns = b.turns[1:]
+		count += batch.deliverMessages(context, maxCount-count, deliver)
+		if !batch.isEmpty() {
+			b.turns = append(b.turns, batch)
+		}
+	}
+	return count
 }

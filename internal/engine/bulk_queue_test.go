@@ -14,7 +14,7 @@ import (
 
 func TestBulkMessagesAreDeliveredByShardWithinTheShare(t *testing.T) {
 	var delivered []wire.Envelope
-	queue := bulkQueue{context: new(loop.Context), batches: map[wire.Route]*messageQueue{}}
+	queue := bulkQueue{context: new(loop.Context)}
 	queue.deliver = func(from model.NodeID, envelope wire.Envelope) error {
 		require.Equal(t, model.NodeID(300), from)
 		envelope.Payload = slices.Clone(envelope.Payload)
@@ -25,7 +25,7 @@ func TestBulkMessagesAreDeliveredByShardWithinTheShare(t *testing.T) {
 	sent := map[wire.Route][]wire.Envelope{}
 	for index := range messageCount {
 		for _, route := range []wire.Route{firstRoute, secondRoute} {
-			envelope := wire.Envelope{Route: route, Kind: wire.KindShardDetection, SourceLoop: 2, Payload: []byte{byte(index)}}
+			envelope := wire.Envelope{Route: route, Kind: wire.KindShardDetection, SourceLoop: 2, Payload: []byte{0, byte(index)}}
 			sent[route] = append(sent[route], envelope)
 			queue.addMessage(300, envelope)
 		}
@@ -39,7 +39,7 @@ func TestBulkMessagesAreDeliveredByShardWithinTheShare(t *testing.T) {
 
 func TestOnlyALongBurstIsBatchedAndGetsALargerShare(t *testing.T) {
 	deliveredCount := 0
-	queue := bulkQueue{context: new(loop.Context), batches: map[wire.Route]*messageQueue{}}
+	queue := bulkQueue{context: new(loop.Context)}
 	queue.deliver = func(model.NodeID, wire.Envelope) error { deliveredCount++; return nil }
 	runIteration := func(delay time.Duration, messageCount int) int {
 		queue.context.SetTime(queue.context.Now()+delay, 0)
@@ -58,4 +58,23 @@ func TestOnlyALongBurstIsBatchedAndGetsALargerShare(t *testing.T) {
 	require.Zero(t, runIteration(0, 3*baseBulkShare))
 	require.Equal(t, 2*baseBulkShare, runIteration(bulkDelay, 0))
 	require.Equal(t, baseBulkShare, runIteration(time.Hour, 3*baseBulkShare))
+}
+
+func TestBulkProbesWaitForAllOtherBulkMessages(t *testing.T) {
+	probeCount := 0
+	queue := bulkQueue{context: new(loop.Context)}
+	queue.deliver = func(_ model.NodeID, envelope wire.Envelope) error {
+		if envelope.IsProbe() {
+			probeCount++
+		}
+		return nil
+	}
+	queue.addMessage(1, wire.Envelope{Kind: wire.KindShardDetection, Payload: []byte{1}})
+	for range baseBulkShare + 1 {
+		queue.addMessage(1, wire.Envelope{Route: 1})
+	}
+	queue.finishIteration(0)
+	require.Zero(t, probeCount)
+	queue.finishIteration(0)
+	require.Equal(t, 1, probeCount)
 }

@@ -58,7 +58,7 @@ func New(options Options) (*Engine, error) {
 	// After a clock step, the wall clock alone could order new records before those of the last run.
 	context.RestartClock(options.Events.GetRecoveredTimestamp())
 	e.probes = probeQueue{context: context, deliver: e.dispatchMessage}
-	e.bulk = bulkQueue{context: context, deliver: e.dispatchMessage, batches: map[wire.Route]*messageQueue{}}
+	e.bulk = bulkQueue{context: context, deliver: e.dispatchMessage}
 	e.router = routing.New(context, cluster, func(id model.ShardID) {
 		e.coordinator.HandleRouteReady(id)
 		e.shards.HandleRouteReady(id)
