@@ -8,7 +8,7 @@ import (
 const (
 	// A backlog is resolved in backlogRoundCount rounds, within the limits on their size.
 	backlogRoundCount = 8
-	minRoundSize      = 16
+	minRoundSize      = 32
 	maxRoundSize      = 4096
 	// A tick, and the end of an attempt, start at most this many, so that a large round begins over several turns of the host.
 	maxStartsPerTick = 1024

@@ -13,7 +13,8 @@ import (
 // The values are discussed in journal/bulk-resolutions.md.
 const (
 	// An iteration delivers up to baseBulkShare bulk messages, and one more for each of its other messages.
-	baseBulkShare = 128
+	baseBulkShare     = 128
+	maxExtraBulkShare = 512
 	// A burst is a series of bulk messages without a gap of maxBurstGap.
 	maxBurstGap = 250 * time.Millisecond
 	// From batchingAge of a burst on, messages accumulate for bulkDelay in a queue that was empty.
@@ -58,7 +59,7 @@ func (q *bulkQueue) finishIteration(otherCount int) {
 	if q.context.Now() < q.startAt {
 		return
 	}
-	share := baseBulkShare + otherCount
+	share := baseBulkShare + min(otherCount, maxExtraBulkShare)
 	if q.lastArrivalAt-q.burstStartedAt > escalationAge {
 		share *= 2
 	}

@@ -20,6 +20,10 @@ const (
 	// maxInputTime bounds the input that one iteration processes, so that heartbeats,
 	// replies and overload detection do not wait for the end of a backlog.
 	maxInputTime = 2 * time.Millisecond
+	// maxCatchUpTime replaces it once input has waited for catchUpDelay. Plans and bulk resolutions
+	// would otherwise take most of each iteration, until the backlog delays liveness replies beyond their timeout.
+	catchUpDelay   = 250 * time.Millisecond
+	maxCatchUpTime = 20 * time.Millisecond
 	// maxClientTime bounds the client input that follows one batch of other input. A call causes about
 	// ten times its own cost in messages, so this keeps those batches short. See journal/overload.md.
 	maxClientTime = 200 * time.Microsecond
@@ -167,6 +171,9 @@ func (l *Loop) runIteration() {
 			l.clientInbox.swapBatch(&l.clientBatch)
 		}
 		oldestArrival = min(oldestArrival, l.batch.getNextArrival(), l.clientBatch.getNextArrival())
+		if start-l.batch.getNextArrival() > catchUpDelay {
+			inputDeadline = start + maxCatchUpTime
+		}
 		if round == 0 || !l.batch.isProcessed() || !l.clientBatch.isProcessed() {
 			l.updateTime()
 		}

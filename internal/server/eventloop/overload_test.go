@@ -3,6 +3,7 @@ package eventloop
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -62,5 +63,20 @@ func TestLoadRisesByLevelsAndSaturationEndsFirst(t *testing.T) {
 	} {
 		recordDelays(&detector, maxInputTime, slices.Repeat([]time.Duration{step.delay}, int(step.duration/maxInputTime))...)
 		require.Equal(t, step.expected, detector.recordIteration(detector.lastIteration, step.delay), "%+v", step)
+	}
+}
+
+func TestOldBacklogGetsLongerIterations(t *testing.T) {
+	for age, expectedTime := range map[time.Duration]time.Duration{0: maxInputTime, 2 * catchUpDelay: maxCatchUpTime} {
+		synctest.Test(t, func(t *testing.T) {
+			group, _, _ := newManualGroup(1)
+			for range 100 {
+				group.Loops[0].Post(func() { time.Sleep(time.Millisecond) })
+			}
+			time.Sleep(age)
+			start := time.Now()
+			group.Loops[0].runIteration()
+			require.Equal(t, expectedTime, time.Since(start))
+		})
 	}
 }
