@@ -25,6 +25,8 @@ const sampleWeight = 1.0 / 32
 type census struct {
 	counts      [activityCount]int
 	exemptCount int
+	// unansweredCount counts the running transactions without Ticket.isAnswered.
+	unansweredCount int
 	// recentQueueBlockers counts those in activityBlockingQueue since the current generation, and since the previous one.
 	// Older ones wait for a slow holder, and must not keep the gate closed for the rest of the table.
 	recentQueueBlockers [2]int
@@ -42,6 +44,9 @@ type census struct {
 
 func (c *census) count(ticket *Ticket, delta int) {
 	c.counts[ticket.activity] += delta
+	if ticket.activity == activityRunning && !ticket.isAnswered {
+		c.unansweredCount += delta
+	}
 	if ticket.isExempt {
 		c.exemptCount += delta
 	}
@@ -82,6 +87,9 @@ func (c *census) countLimited() int {
 	entrantCount := c.counts[activityFirstEntrant] + c.counts[activityLaterEntrant]
 	return c.counts[activityRunning] + c.countBlockedHolders() + entrantCount - c.exemptCount
 }
+
+// lacksAnswers reports whether most transactions can show neither a conflict nor load yet, as while their shards open after a restart.
+func (c *census) lacksAnswers() bool { return 4*c.unansweredCount > 3*c.countLimited() }
 
 // recordFirstRequest takes the activity that followed a shard's first answer to a transaction.
 // Joining other entrants is weak evidence, and none while holders run: one hot row gives the same result.

@@ -87,6 +87,7 @@ func (c *Controller) RequestAdmission(ticket *Ticket, firstKey []byte, freeTxnCo
 // AdmitHolder counts a resumed transaction, which already holds firstKey.
 func (c *Controller) AdmitHolder(ticket *Ticket, firstKey []byte) {
 	ticket.gate = c.getGate(c.shedder.tables.chooseGate(firstKey, c.clock.Now()))
+	ticket.isAnswered = true
 	ticket.Admit()
 }
 

@@ -9,7 +9,8 @@ import (
 const (
 	tickInterval = 10 * time.Millisecond
 	// A round is the mean time for which a transaction runs, within tickInterval and maxRoundTime.
-	maxRoundTime = 100 * time.Millisecond
+	maxRoundTime      = 100 * time.Millisecond
+	maxRunTimeSamples = 64
 	// roundsPerGeneration is the least time for which a queue blocker counts as congestion.
 	roundsPerGeneration = 16
 
@@ -86,7 +87,6 @@ func (g *gate) removeDelay(removed *delay) {
 }
 
 func (g *gate) recordCommit(runTime time.Duration) {
-	const maxRunTimeSamples = 64
 	g.runTimeSamples = min(g.runTimeSamples+1, maxRunTimeSamples)
 	g.meanRunTime += (runTime - g.meanRunTime) / time.Duration(g.runTimeSamples)
 	g.commitsSinceTick++
@@ -147,9 +147,14 @@ func (g *gate) runTick() {
 func (g *gate) adjustSlowStart() {
 	if now := g.clock.Now(); g.pacer.shouldThrottle(now, len(g.delayed)) {
 		g.slowStart.lowerLimit(g.census.countLimited(), now)
-	} else {
+	} else if !g.isAwaitingFirstAnswers() || now-g.slowStart.lastRaise >= maxRoundTime {
 		g.slowStart.raiseLimit(g.census.countLimited(), now, g.getRoundTime())
 	}
+}
+
+// isAwaitingFirstAnswers is false for a gate in regular use, or one failed shard would delay the rest of its table.
+func (g *gate) isAwaitingFirstAnswers() bool {
+	return g.runTimeSamples < maxRunTimeSamples && g.census.lacksAnswers()
 }
 
 // computeCongestion returns the ratio of queue blockers to runners, relative to its target.

@@ -29,7 +29,7 @@ func newFixture() *fixture {
 // newWarmFixture returns a fixture whose table "slot" is past its slow start.
 func newWarmFixture() *fixture {
 	f := newFixture()
-	tickets := f.startTxns(20_000, func(*Ticket) {})
+	tickets := f.startTxns(20_000, func(ticket *Ticket) { ticket.ReportGrant(false) })
 	f.runFor(300 * time.Millisecond)
 	for _, ticket := range tickets {
 		ticket.ReportEnd(false)

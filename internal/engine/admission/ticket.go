@@ -115,6 +115,9 @@ func (t *Ticket) startLaterTableWait(wait Wait) {
 func (t *Ticket) recordAnswer() {
 	if !t.isAnswered {
 		t.isAnswered = true
+		if t.activity == activityRunning {
+			t.gate.census.unansweredCount--
+		}
 		t.gate.census.recordFirstRequest(t.activity)
 	}
 }

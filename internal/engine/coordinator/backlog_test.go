@@ -41,6 +41,9 @@ func TestBacklogDrainsOldestFirstInProportionToItsOutage(t *testing.T) {
 		c, txns := runOutage(test.txnCount, test.outage)
 		elapsed := advanceUntil(c, func() bool {
 			c.Router.MarkAlive(0)
+			for _, txn := range txns {
+				c.locks.handleWaitNotice(&wire.WaitNotice{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}})
+			}
 			sentCount := slices.IndexFunc(txns, func(txn *transaction) bool { return !txn.mayBeQueued() })
 			require.False(t, sentCount >= 0 && slices.ContainsFunc(txns[sentCount:], (*transaction).mayBeQueued), "a later request was sent first")
 			return sentCount < 0
