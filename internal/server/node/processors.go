@@ -1,7 +1,6 @@
 package node
 
 import (
-	"math"
 	"runtime"
 	"syscall"
 	"time"
@@ -11,41 +10,36 @@ import (
 
 // The values are discussed in journal/cpu-per-commit.md.
 const (
-	usageSampleInterval = 50 * time.Millisecond
-	// idleSampleInterval applies below minScaledCores, where fewer processors would save little.
-	idleSampleInterval = 500 * time.Millisecond
-	minScaledCores     = 0.7
-	// steadySampleCount samples, none above maxBurstFactor times the new count, precede a reduction.
-	steadySampleCount = 6
-	maxBurstFactor    = 1.15
-	// A reduction leaves the processors at most targetUtilization busy, before its own saving. It ends above maxUtilization.
-	targetUtilization = 0.95
-	maxUtilization    = 0.96
-	// maxSampleLateness shows a shortage of processors even if the host withholds the CPU time that would.
+	// lightProcessorCount is GOMAXPROCS under a light load. Two would save another 10% of the CPU time, but lengthen cycles.
+	lightProcessorCount = 3
+	// A load is light from lightSampleCount consecutive samples between minLightCores and maxLightCores,
+	// until one sample below minLightCores, where little is saved, or above saturatedCores.
+	lightSampleCount = 6
+	minLightCores    = 0.7
+	maxLightCores    = 2.75
+	saturatedCores   = 2.85
+	// maxSampleLateness shows a shortage of processors even if the host withholds the CPU time that would show it.
 	maxSampleLateness = 4 * time.Millisecond
+
+	usageSampleInterval = 50 * time.Millisecond
+	idleSampleInterval  = 500 * time.Millisecond // below minLightCores
 )
 
-// processorScaler chooses GOMAXPROCS. Go wakes a thread for each runnable goroutine while any processor is
-// idle, so idle processors cost up to a fifth of the CPU time of a steady load. Any other load gets all of them.
-type processorScaler struct {
-	maxCount, currentCount int
-	// The remaining fields describe the samples since the last decision.
-	sampleCount         int
-	sumCores, peakCores float64
-}
-
-// scaleProcessors runs for the lifetime of the process.
+// scaleProcessors runs for the lifetime of the process. Go wakes a thread for each runnable
+// goroutine while any processor is idle, which costs up to a sixth of the CPU time of a light load.
 func scaleProcessors(maxCount int) {
-	scaler := processorScaler{maxCount: maxCount, currentCount: maxCount}
+	var detector lightLoadDetector
 	for interval := idleSampleInterval; ; {
 		start, startCPUTime := time.Now(), readCPUTime()
 		time.Sleep(interval)
 		elapsed := time.Since(start)
-		usedCores := float64(readCPUTime()-startCPUTime) / float64(elapsed)
-		count := scaler.addSample(usedCores, elapsed-interval)
+		usedCores, count := float64(readCPUTime()-startCPUTime)/float64(elapsed), maxCount
+		if detector.addSample(usedCores, elapsed-interval) {
+			count = lightProcessorCount
+		}
 		runtime.GOMAXPROCS(count)
-		rawcall.SetProcessorHandoff(count > minProcessorCount && count < maxCount)
-		if interval = usageSampleInterval; usedCores < minScaledCores {
+		rawcall.SetProcessorHandoff(count < maxCount)
+		if interval = usageSampleInterval; usedCores < minLightCores {
 			interval = idleSampleInterval
 		}
 	}
@@ -57,24 +51,19 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// addSample returns the number of processors to use next.
-func (s *processorScaler) addSample(usedCores float64, lateness time.Duration) int {
-	if usedCores < minScaledCores || usedCores > maxUtilization*float64(s.currentCount) || lateness > maxSampleLateness {
-		s.setCount(s.maxCount)
-		return s.currentCount
-	}
-	s.sampleCount++
-	s.sumCores, s.peakCores = s.sumCores+usedCores, max(s.peakCores, usedCores)
-	if s.sampleCount == steadySampleCount {
-		count := int(math.Ceil(max(s.sumCores/steadySampleCount/targetUtilization, s.peakCores/maxBurstFactor)))
-		if 2*count > s.maxCount { // Busy event loops would delay the readers of urgent messages.
-			count = s.maxCount
-		}
-		s.setCount(count)
-	}
-	return s.currentCount
+// lightLoadDetector recognizes a steady load for which lightProcessorCount is enough.
+type lightLoadDetector struct {
+	sampleCount int
 }
 
-func (s *processorScaler) setCount(count int) {
-	*s = processorScaler{maxCount: s.maxCount, currentCount: min(max(count, minProcessorCount), s.maxCount)}
+func (d *lightLoadDetector) addSample(usedCores float64, lateness time.Duration) (isLight bool) {
+	maxCores := maxLightCores
+	if d.sampleCount == lightSampleCount {
+		maxCores = saturatedCores
+	}
+	d.sampleCount = min(d.sampleCount+1, lightSampleCount)
+	if usedCores < minLightCores || usedCores > maxCores || lateness > maxSampleLateness {
+		d.sampleCount = 0
+	}
+	return d.sampleCount == lightSampleCount
 }

@@ -7,30 +7,30 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestProcessorScalerReducesOnlyForASteadyLoad(t *testing.T) {
-	repeatSample := func(usedCores float64) []float64 { return slices.Repeat([]float64{usedCores}, steadySampleCount) }
+func TestOnlyASteadyModerateLoadIsLight(t *testing.T) {
+	repeatSample := func(usedCores float64) []float64 { return slices.Repeat([]float64{usedCores}, lightSampleCount) }
 	for name, test := range map[string]struct {
-		samples       []float64
-		expectedCount int
+		samples         []float64
+		isLightExpected bool
 	}{
-		"idle":             {repeatSample(0.1), 8},
-		"too few samples":  {repeatSample(1.5)[1:], 8},
-		"low load":         {repeatSample(0.8), 2},
-		"medium load":      {repeatSample(3.6), 4},
-		"full load":        {repeatSample(7.9), 8},
-		"bursts":           {[]float64{1, 1, 7, 1, 1, 1}, 8},
-		"own saving":       {append(repeatSample(3.6), repeatSample(3.2)...), 4},
-		"saturation":       {append(repeatSample(1.5), 2), 8},
-		"end of the load":  {append(repeatSample(1.5), 0.1), 8},
-		"fall of the load": {slices.Concat(repeatSample(5.5), repeatSample(1.5), repeatSample(1.5)), 2},
+		"idle":             {repeatSample(0.1), false},
+		"too few samples":  {repeatSample(1.5)[1:], false},
+		"steady":           {repeatSample(1.5), true},
+		"high":             {repeatSample(2.8), false},
+		"bursts":           {[]float64{1, 1, 1, 1, 5, 1, 1, 1, 1}, false},
+		"small rise":       {append(repeatSample(1.5), 2.8), true},
+		"saturation":       {append(repeatSample(1.5), 3), false},
+		"end of the load":  {append(repeatSample(1.5), 0.1), false},
+		"fall of the load": {slices.Concat(repeatSample(5.5), repeatSample(1.5)), true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			scaler, count := processorScaler{maxCount: 8, currentCount: 8}, 0
+			var detector lightLoadDetector
+			isLight := false
 			for _, usedCores := range test.samples {
-				count = scaler.addSample(usedCores, 0)
+				isLight = detector.addSample(usedCores, 0)
 			}
-			require.Equal(t, test.expectedCount, count)
-			require.Equal(t, 8, scaler.addSample(0.8*float64(count), 2*maxSampleLateness), "after a late sample")
+			require.Equal(t, test.isLightExpected, isLight)
+			require.False(t, detector.addSample(1.5, 2*maxSampleLateness), "after a late sample")
 		})
 	}
 }

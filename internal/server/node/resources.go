@@ -34,7 +34,7 @@ func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
 	coreCount := computeCoreShare(cluster, node, hostCoreCount)
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(max(coreCount, minProcessorCount))
-		if coreCount > minProcessorCount {
+		if coreCount > lightProcessorCount {
 			go scaleProcessors(coreCount)
 		}
 	}
