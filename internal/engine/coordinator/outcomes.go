@@ -35,11 +35,6 @@ type LookupResult struct {
 
 // LookUpOutcome passes done the result of request. It ends the transaction, unless that has begun to commit.
 func (c *Coordinator) LookUpOutcome(request LookupRequest, done func(LookupResult)) {
-	// Shards keep a refusal of each ID, and later only a floor. One in the future would refuse every pipelined commit.
-	if isFutureID(c.Context, request.Txn) {
-		done(LookupResult{Outcome: model.OutcomeUnknown})
-		return
-	}
 	lookup := &outcomeLookup{request: request, done: done, deadline: c.Context.Now() + c.Cluster.Timers.Unavailable}
 	c.lookups.startRound(lookup, roundKeyShard)
 }

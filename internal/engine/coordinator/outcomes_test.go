@@ -49,12 +49,3 @@ func TestLookupResultFollowsFromTheAnswers(t *testing.T) {
 		require.Equal(t, []LookupResult{test.expected}, results, name)
 	}
 }
-
-func TestLookupOfAFutureIDReachesNoShard(t *testing.T) {
-	c := newTestCoordinator()
-	var results []LookupResult
-	c.LookUpOutcome(LookupRequest{Txn: model.TxnID{Sequence: 1 << 63}, FirstWriteKey: "key"},
-		func(result LookupResult) { results = append(results, result) })
-	require.Empty(t, c.lookups.byQuery)
-	require.Equal(t, []LookupResult{{Outcome: model.OutcomeUnknown}}, results)
-}

@@ -7,6 +7,10 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 )
 
+// maxFutureRefusals keeps IDs with a future Timestamp out of the half that a full refusalSet drops.
+// Its floor would otherwise refuse every pipelined commit until that time.
+const maxFutureRefusals = maxRestrictionCount / 16
+
 // refusalSet has the transactions that this shard has reported as not committed while it did not have them.
 //
 // An interactive transaction has a token of its primary before anyone asks, and cannot commit without it. A pipelined one
@@ -44,6 +48,9 @@ func (p *commitPrimary) ensureRefusal(id model.TxnID, retry func()) (isRefused b
 	if p.state.refusals.txns.byTxn[id].isRevoked || seededbug.IsActive(seededbug.NoRefusal) {
 		return true
 	}
-	p.releaser.restrictor.propose(stored.Refuse, id, model.Owner{}, retry)
+	restrictor, isFuture := p.releaser.restrictor, id.Sequence > uint64(p.env.context.NextTimestamp())
+	if !isFuture || len(p.state.refusals.txns.byTxn)+len(restrictor.onApplied) < maxFutureRefusals {
+		restrictor.propose(stored.Refuse, id, model.Owner{}, retry)
+	}
 	return false
 }

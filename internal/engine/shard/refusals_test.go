@@ -3,6 +3,8 @@ package shard
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -24,4 +26,18 @@ func TestRefusalBindsASuccessorWithALowerFloor(t *testing.T) {
 	h.deliver(commit)
 	h.applyProposals()
 	h.requireSent(txn.makeCommitReply(model.OutcomeLockLost))
+}
+
+func TestLookupsOfFutureIDsRefuseNoOtherTransaction(t *testing.T) {
+	h := newProtocolHarness(t)
+	id := model.TxnID{Sequence: 1 << 63}
+	h.deliver(&wire.OutcomeQuery{Txn: id})
+	h.applyProposals()
+	h.requireSent(&wire.OutcomeReply{Txn: id, Outcome: model.OutcomeLockLost})
+	for range maxRestrictionCount {
+		id.Sequence++
+		h.deliver(&wire.OutcomeQuery{Txn: id})
+		h.applyProposals()
+	}
+	require.False(t, h.replica.state.refusals.contains(h.makeFirstRequest().Wait.Txn))
 }
