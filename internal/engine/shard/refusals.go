@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
@@ -10,6 +12,9 @@ import (
 // maxFutureRefusals keeps IDs with a future Timestamp out of the half that a full refusalSet drops.
 // Its floor would otherwise refuse every pipelined commit until that time.
 const maxFutureRefusals = maxRestrictionCount / 16
+
+// refusalRetention is long because the floor that replaces a dropped refusal also ends every older pipelined transaction (P9).
+const refusalRetention = 24 * time.Hour
 
 // refusalSet has the transactions that this shard has reported as not committed while it did not have them.
 //
@@ -34,7 +39,7 @@ func (s *refusalSet) applyCommand(kind stored.Kind, id model.TxnID) {
 
 // appendCommands drops the expired refusals, and appends the commands that rebuild the set.
 func (s *refusalSet) appendCommands(batch []byte, c *codec.Codec, now model.Timestamp) []byte {
-	s.txns.dropExpired(now)
+	s.txns.dropExpired(now, refusalRetention)
 	batch = stored.AppendCommand(batch, c, stored.SetRefusalFloor, model.TxnID{Sequence: s.txns.floor}, nil)
 	for _, id := range sortTxnIDs(s.txns.byTxn) {
 		batch = stored.AppendCommand(batch, c, stored.Refuse, id, nil)

@@ -2,9 +2,11 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -40,4 +42,13 @@ func TestLookupsOfFutureIDsRefuseNoOtherTransaction(t *testing.T) {
 		h.applyProposals()
 	}
 	require.False(t, h.replica.state.refusals.contains(h.makeFirstRequest().Wait.Txn))
+}
+
+func TestCheckpointAfterManyLookupsRefusesNoSlowTransaction(t *testing.T) {
+	refusals, slow := newRefusalSet(), model.TxnID{Sequence: 1}
+	for index := range uint64(10 * minRestrictionCount) {
+		refusals.txns.add(model.TxnID{Sequence: slow.Sequence + 1 + index}, restriction{isRevoked: true})
+	}
+	refusals.appendCommands(nil, new(codec.Codec), model.Timestamp(12*time.Hour))
+	require.False(t, refusals.contains(slow))
 }

@@ -68,8 +68,8 @@ func (s *restrictionSet) dropThrough(sequence uint64) {
 	})
 }
 
-func (s *restrictionSet) dropExpired(now model.Timestamp) {
-	if retention := model.Timestamp(restrictionRetention); len(s.byTxn) > minRestrictionCount && now > retention {
+func (s *restrictionSet) dropExpired(now model.Timestamp, maxAge time.Duration) {
+	if retention := model.Timestamp(maxAge); len(s.byTxn) > minRestrictionCount && now > retention {
 		s.dropThrough(uint64(now - retention))
 	}
 }

@@ -185,7 +185,7 @@ func (r *replica) SaveState() []byte {
 	for _, txn := range sortTxnIDs(r.state.fences) {
 		appendBody(stored.Fence, txn, r.state.fences[txn])
 	}
-	r.state.restrictions.dropExpired(r.context.NextTimestamp())
+	r.state.restrictions.dropExpired(r.context.NextTimestamp(), restrictionRetention)
 	batch = r.state.restrictions.appendCommands(batch, &r.buffers.codec)
 	batch = r.state.refusals.appendCommands(batch, &r.buffers.codec, r.context.NextTimestamp())
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetEpoch, model.TxnID{}, &stored.Body{Number: r.state.epoch})
