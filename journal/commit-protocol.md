@@ -38,3 +38,19 @@ commit needs only the primary, and a silent participant would turn `UNAVAILABLE`
 
 The host was busy during the first and third runs of two rounds. Against the second, one round gains about 15% of commit p99 and 2% of CPU, and
 nothing in lifetime. That upper bound does not pay for the recovery protocol here. It would be larger where a round trip dominates the commit.
+
+### With 2 ms added to each round trip
+
+The same prototype on top of [staged commits](staged-commits.md), for commits without a contended row, switched at run time in one cluster.
+`gollard` has `hot_rate=100` and `mean_wait=0s`, at 60,000 a second for 4 s; the machine was shared. Times are in ms.
+
+| | Two rounds (**current**) | One round |
+|---|---|---|
+| One client's two-shard commit call, p50 | 13.6, 14.9, 13.9 | 12.1, 10.8, 9.4 |
+| `gollard`: commit call, p99 | 36, 42, 29 | 34, 32, 27 |
+| Transaction, p50 | 32, 42, 32 | 33, 37, 31 |
+| Transaction, p99 | 122, 142, 106 | 103, 113, 96 |
+| CPU per commit, µs | 229, 212, 220 | 230, 201, 225 |
+
+The upper bound is 10-20% of a transaction's p99, and at most 12% of its median. It cannot shorten a hot row's hold, which contains no Raft round any more.
+It was not built: that is less than staging gains, and it needs the recovery protocol above.

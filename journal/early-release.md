@@ -24,7 +24,7 @@ Commits in the median second, for each of three runs:
 1,720 is 0.58 ms. The target of 4,000 needs a shorter round trip, not an earlier release.
 
 With a second shard, that shard's prepare is still inside the hold, which caps the row near 700 a second. Only a release before the votes removes it.
-That scope was not built: dependencies would leave log order, and aborts would cascade. Pipelined calls avoid it by preparing first.
+[staged-commits.md](staged-commits.md) adds that. Pipelined calls avoid it by preparing first.
 
 **Batching.** A pipelined row passes on once per flush of its event loop, and each flush proposed an entry. One core must spend at most 20 µs per commit
 for 50,000 a second. A table with an unapplied early release now keeps at most 4 entries in flight. That can delay its other commands by up to one Raft round.

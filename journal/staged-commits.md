@@ -1,0 +1,45 @@
+# Passing a hot row on before the votes
+
+**Problem.** An interactive transaction with a second shard held its hot row during that shard's prepare: 660 commits a second, against 1,650 on one shard.
+
+| Option | Why not |
+|---|---|
+| Every shard releases when it proposes its prepare | Recovery must restore stacked prepares, and a dependent's vote waits for a decision from another shard. |
+| The commit takes its place in the log, and the log waits for the votes | One late shard would stop the whole primary, its fences included (P3). |
+| **The primary stages the writes in memory, and defers their readers' commit requests** | Chosen. No disk format changes, and the shard that exposed a write also decides it. |
+
+Details that the design needed:
+
+- *A cascade must need a fault (P9).* Three client actions could abort a preparing commit: an unlocked write on another shard, its time limit, and an outcome lookup. Each is now excluded for a staged commit.
+- *Deferred requests are delivered again as messages.* The protocol already tolerates late ones, and leases and snapshot holds then need no new case.
+- *A grant cannot name a staged commit,* which has no position in the log. Reserving positions would have ordered unrelated commits behind it. Its readers lose their locks in a failover instead.
+- *A moved table has no predecessors.* The move waits for staged commits, and gives the readers of lost ones a new token. Spin shows P5 failing without that.
+- *`verify`* excused `LOCK_LOST` only by a fault of the attempt's own nodes. A record now names the lost writer. The 16 record types were taken, so it is a variant of `cancel`.
+
+I missed that a claim's reply reports no token for a transaction without grants, so every resume aborted a staged commit. That is safe, so no oracle saw it; a review did.
+
+## Gain of staging alone
+
+Five nodes and 400 shards on a shared 32-core machine, switched at run time in one cluster, three times. `gollard` with `hot_rate=100` and `mean_wait=0s`
+at 60,000 a second for 4 s, with 2 ms added to each round trip:
+
+| Transaction latency, ms | Without | With |
+|---|---|---|
+| p50 | 37, 44, 38 | 32, 42, 32 |
+| p99 | 187, 234, 144 | 122, 142, 106 |
+
+With the client of before [these changes](hot-row-rooflines.md), `hot-account` with a second shard reaches 1,040 to 1,150 a second on loopback.
+A hand-off is then one round trip from the client, through the coordinator, to the row.
+
+## Faults
+
+`chaos --nodes 3 --shards 6 --faults kill --workload hot-account --param shards=2 --clients 1000`, where every transaction waits for one row:
+
+| Calls | Kills of one node | Lost attempts per kill, of 1,000 |
+|---|---|---|
+| Interactive | 18 | 0 in 14 kills; otherwise 3, 3, 3 and 6 |
+| Pipelined | 13 | 0 in 12 kills; once 7 |
+
+Under `gollard` with `hot_rate=100` at 6,000 a second on 40 shards, with about 13 s between faults, eight kills of one node each lost at most 1 of about 3,800 attempts.
+With 1 s between faults, some kills lost up to 31%, with and without hot rows. That matches the limit for a recently restarted leader in
+[survival.md](../docs/survival.md#when-a-transaction-still-ends). `verify` passed on all these runs, and on one with `--faults all` and snapshots.
