@@ -14,3 +14,20 @@ func TestSlowStartWaitsForAnswers(t *testing.T) {
 	require.NotEmpty(t, f.admittedAges)
 	require.Less(t, len(f.admittedAges), 50)
 }
+
+func TestInterruptedBacklogDoesNotBypassItsGate(t *testing.T) {
+	countReadmitted := func(f *fixture) (count int) {
+		for count < 3000 && f.TryReadmit(new(Ticket), []byte("slot/1")) {
+			count++
+		}
+		return count
+	}
+	require.Less(t, countReadmitted(newFixture()), 50)
+	f := newFixture()
+	f.startTxns(100, f.commitLater)
+	f.runFor(time.Second)
+	require.Equal(t, 3000, countReadmitted(f))
+	f = newWarmFixture()
+	f.fillTable()
+	require.Zero(t, countReadmitted(f))
+}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
@@ -10,15 +11,12 @@ import (
 
 // admitFirstCall sends the first lock request of txn once the gate of its table lets it pass.
 // A no-wait call passes at once, because it must be answered promptly and does not queue.
-// So does a call that a failure has interrupted, which would otherwise lose its queue position. Overload does not refuse it.
+// Overload does not refuse a call that a failure has interrupted.
 func (d *lockDriver) admitFirstCall(txn *transaction) {
 	l := &txn.call
-	if l.queuedAt != 0 {
-		d.gates.AdmitHolder(&txn.ticket, l.getPendingKey())
+	if l.queuedAt != 0 && d.gates.TryReadmit(&txn.ticket, l.getPendingKey()) {
 		d.startLocking(txn)
-		return
-	}
-	if !d.backlog.tryDelay(txn) {
+	} else if !d.backlog.tryDelay(txn) {
 		d.requestAdmission(txn)
 	}
 }
@@ -29,7 +27,7 @@ func (d *lockDriver) requestAdmission(txn *transaction) {
 	switch decision := d.gates.RequestAdmission(&txn.ticket, l.getPendingKey(), max(freeTxnCount, 0)); {
 	case decision == admission.Admitted:
 		d.startLocking(txn)
-	case decision == admission.Refused:
+	case decision == admission.Refused && l.queuedAt == 0:
 		txn.becomeDelayed() // Only a transaction with a pending call is answered when it ends.
 		d.txns.fail(txn, ending{outcome: model.OutcomeOverloaded})
 	case l.noWait:
@@ -38,7 +36,7 @@ func (d *lockDriver) requestAdmission(txn *transaction) {
 	default:
 		txn.becomeDelayed()
 		txn.expiry = l.deadline
-		txn.ticket.Delay(uint64(txn.age), func() { d.startLocking(txn) })
+		txn.ticket.Delay(uint64(cmp.Or(l.queuedAt, txn.age)), func() { d.startLocking(txn) })
 	}
 }
 
