@@ -1,6 +1,7 @@
 package deadlock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -45,9 +46,10 @@ type sweep struct {
 	refreshedWaiterCount int
 
 	// plan is the latest plan, or nil. isPlanStale is set if a lock has been reported since it began.
-	plan        *plan
-	isPlanning  bool
-	isPlanStale bool
+	plan           *plan
+	isPlanning     bool
+	isPlanStale    bool
+	firstPlannedAt time.Duration
 }
 
 func (d *Detector) startSweep(root *vertex) {
@@ -195,6 +197,7 @@ func (s *sweep) planOrFinish() {
 	case s.needsRefresh():
 		s.refreshLocks()
 	case s.isPlanStale:
+		s.firstPlannedAt = cmp.Or(s.firstPlannedAt, s.detector.host.Now())
 		s.plan, s.isPlanning, s.isPlanStale = newPlan(&s.graph), true, false
 		s.continuePlan()
 	case !s.isCollecting():

@@ -24,6 +24,13 @@ func (s *sweep) getMaxMergeAge() time.Duration {
 	return max(claimTimeout/2, s.graph.getExpectedDuration(), mergeRoundTrips*s.requests.getCongestionDelay())
 }
 
+// canAcceptRoots is false once the reports and plans of s may be outdated. It does not
+// report a lock twice, so it would end the younger sweeps without finding their cycles.
+func (s *sweep) canAcceptRoots() bool {
+	hasOldPlan := s.plan != nil && s.detector.host.Now()-s.firstPlannedAt > claimTimeout
+	return s.isCollecting() && s.getMinWaitAge() == 0 && !s.hasYieldedClaims && !hasOldPlan
+}
+
 // offerRoots is called when the sweep finds a lock that older has claimed. Each offer
 // costs a round trip, so none is repeated, and none goes to a sweep that is too old to accept it.
 func (s *sweep) offerRoots(older sweepID) {
@@ -65,7 +72,7 @@ func (s *sweep) withdrawOffer(older sweepID) {
 
 func (o *sweepOffer) deliver(d *Detector) {
 	reply := &sweepOfferReply{older: o.older, younger: o.younger}
-	if s := d.sweeps[o.older]; s != nil && s.isCollecting() && s.getMinWaitAge() == 0 {
+	if s := d.sweeps[o.older]; s != nil && s.canAcceptRoots() {
 		for _, root := range o.roots {
 			s.addRoot(root)
 		}

@@ -73,10 +73,23 @@ func TestSweepYieldsItsClaimsWhileOneShardIsSilent(t *testing.T) {
 	}
 	host.runFor(budgetWindow)
 	require.Zero(t, countReleasedLocks(answeringShard))
+	require.True(t, s.canAcceptRoots())
 	host.runFor(minCheckInterval)
 	require.Equal(t, 1, countReleasedLocks(answeringShard))
 	require.Zero(t, countReleasedLocks(0))
+	require.False(t, s.canAcceptRoots())
 	require.True(t, s.isRunning() && s.isCollecting())
+}
+
+func TestSweepWithAnOldPlanAcceptsNoRoots(t *testing.T) {
+	host, s := startScriptedSweep(t)
+	s.reportLock(0, 1, 1)
+	s.requests.longestRoundTrip = time.Second // as after a partition, which extends the merge age
+	host.runFor(claimTimeout)
+	require.True(t, s.canAcceptRoots())
+	host.runFor(2 * minCheckInterval)
+	require.True(t, s.isCollecting())
+	require.False(t, s.canAcceptRoots())
 }
 
 func TestLargeSweepPlansOnlyAfterItsGraphHasStoppedGrowing(t *testing.T) {
