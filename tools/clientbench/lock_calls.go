@@ -103,7 +103,9 @@ func (b *benchmark) newAsyncTimer() (lockTimer, error) {
 		err     error
 		isReady bool
 	}
-	txn := pipeline.NewTxn(func(rows []client.Row, err error) { result.rows, result.err, result.isReady = slices.Clone(rows), err, true })
+	txn := pipeline.NewTxn(func(rows []client.Row, err error) {
+		result.rows, result.err, result.isReady = slices.Clone(rows), err, true
+	})
 	waitForResult := func() {
 		for result.isReady = false; !result.isReady; {
 			(<-callbacks)()
