@@ -70,7 +70,8 @@ type commitStager struct {
 
 	// pending is in the order of staging. Its writes are newer than all proposed ones.
 	pending []*stagedCommit
-	// deferred has at most one request of each transaction. Coordinators repeat them to the next table.
+	// deferred has at most one request of each transaction and owner; a replaced owner needs its answer too.
+	// Coordinators repeat them to the next table.
 	deferred []deferredCommit
 	// mayHaveReady is set if a commit has left pending since the last takeReadyRequests.
 	mayHaveReady bool
@@ -80,6 +81,7 @@ type commitStager struct {
 
 type deferredCommit struct {
 	txn     *transaction
+	owner   model.Owner
 	message deferredMessage
 }
 
@@ -155,10 +157,10 @@ func (s *commitStager) refuseCommit(id model.TxnID, owner model.Owner) {
 
 func (s *commitStager) deferRequest(txn *transaction, message deferredMessage) {
 	if txn.State.hasDeferredCommit {
-		s.deferred = slices.DeleteFunc(s.deferred, func(request deferredCommit) bool { return request.txn == txn })
+		s.deferred = slices.DeleteFunc(s.deferred, func(request deferredCommit) bool { return request.txn == txn && request.owner == txn.State.owner })
 	}
 	txn.State.hasDeferredCommit = true
-	s.deferred = append(s.deferred, deferredCommit{txn, message})
+	s.deferred = append(s.deferred, deferredCommit{txn, txn.State.owner, message})
 }
 
 // takeReadyRequests removes the deferred requests that have no pending predecessor. The caller delivers them again.

@@ -75,3 +75,16 @@ func TestStagedCommitAndItsReaderSurviveAResume(t *testing.T) {
 		prepare.deliverMessages()
 	})
 }
+
+// The final checks fail if the reader's first coordinator gets no answer to its deferred request.
+func TestReaderResumesWhileItsCommitIsDeferred(t *testing.T) {
+	runScript(t, func(s *script) {
+		writer, reader, prepare := s.stageCommit()
+		reader.commitAfter(0)
+		s.runFor(settleTime)
+		reader.resumeOn(s.getNode(5))
+		s.runFor(settleTime)
+		prepare.deliverMessages()
+		s.requireOutcome(model.OutcomeCommitted, writer, reader)
+	})
+}
