@@ -29,7 +29,7 @@ func (d *commitDriver) stageCommit(txn *transaction, writes []*pb.Write) {
 	}
 	request := &d.request
 	if d.codec.Decode(primary.commitRequest, request) == nil && request.Staging == wire.StagingAllowed &&
-		txn.grants.coversWrites(writes) && d.findUnreachable(txn) == nil {
+		txn.grants.coversWrites(writes) && d.findUnreachable(txn) == nil && !d.hasStagedReadElsewhere(txn) {
 		txn.isStaged, request.Staging, request.Participants = true, wire.StagingOnly, request.Participants[:0]
 		for index := range txn.participants {
 			request.Participants = append(request.Participants, txn.participants[index].shard)
@@ -37,6 +37,15 @@ func (d *commitDriver) stageCommit(txn *transaction, writes []*pb.Write) {
 		d.routes.Send(txn.primary, request)
 	}
 	clear(request.Writes)
+}
+
+// hasStagedReadElsewhere reports whether a shard other than the primary may refuse txn for a lost staged commit. If txn were
+// staged, its own readers would be lost in turn, and one fault could abort transactions on hot rows without end (P9).
+func (d *commitDriver) hasStagedReadElsewhere(txn *transaction) (exists bool) {
+	txn.grants.visitGrants(func(grant loggedGrant) {
+		exists = exists || grant.dependency == wire.UnknownDependency && d.routes.findShard(grant.key) != txn.primary
+	})
+	return exists
 }
 
 // coversWrites reports whether the log has an exclusive grant for each of writes.

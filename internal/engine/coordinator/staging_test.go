@@ -44,3 +44,22 @@ func TestStagedCommitOutlivesItsLimit(t *testing.T) {
 	require.Equal(t, model.OutcomeCommitted, txn.outcome)
 	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_UNKNOWN}, outcomes)
 }
+
+func TestReaderOfAnotherShardsStagedValueIsNotStaged(t *testing.T) {
+	for stagedIndex, expected := range []bool{true, false} {
+		c, call := newTestCoordinator(), makeBeginCall("{0}hot")
+		txn := beginTestTxn(c, call)
+		for index, next := range []*pb.Call{
+			{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{1}hot")}},
+			{Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, Writes: []*pb.Write{{Key: call.Keys[0]}}},
+		} {
+			reply := &wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Token: 1, Values: []model.Value{{}}, HasQueue: true}
+			if index == stagedIndex {
+				reply.Dependency = wire.UnknownDependency
+			}
+			c.locks.handleReply(reply)
+			txn.session.HandleCall(next)
+		}
+		require.Equal(t, expected, txn.isStaged)
+	}
+}

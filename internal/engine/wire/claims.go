@@ -96,3 +96,6 @@ func (m *ClaimReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.QueuedAt)
 	codec.Int(c, &m.Floor)
 }
+
+// UnknownDependency is the LockReply.Dependency of a staged value. It exceeds the last commit of every log, so no Claim restores that lock.
+const UnknownDependency = ^uint64(0)
