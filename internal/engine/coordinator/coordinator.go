@@ -99,7 +99,7 @@ func New(options Options) *Coordinator {
 	c.claims = claimDriver{routes: routes, txns: txns, locks: &c.locks}
 	c.resumes = resumeDriver{context: context, routes: routes, txns: txns, claims: &c.claims, commits: &c.commits}
 	c.holds = commitHolder{context: context, txns: txns, commits: &c.commits, holds: map[holdKey]commitHold{}}
-	txns.victimLookups = victimLookupDriver{context: context, routes: routes, txns: txns, byNumber: map[model.Timestamp]*transaction{}}
+	txns.failureLookups = failureLookupDriver{context: context, routes: routes, txns: txns, byNumber: map[model.Timestamp]*transaction{}}
 	c.locks.backlog = backlogPacer{context: context, locks: &c.locks}
 	c.peers = peerMonitor{context: context, cluster: options.Cluster}
 	return c
@@ -130,7 +130,7 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	case wire.KindClaimReply:
 		return wire.Handle(&c.codec, payload, new(wire.ClaimReply), c.handleClaimReply)
 	case wire.KindFailureReply:
-		return wire.Handle(&c.codec, payload, new(wire.FailureReply), c.txns.victimLookups.handleReply)
+		return wire.Handle(&c.codec, payload, new(wire.FailureReply), c.txns.failureLookups.handleReply)
 	case wire.KindOutcomeReply:
 		return wire.Handle(&c.codec, payload, new(wire.OutcomeReply), c.lookups.handleReply)
 	case wire.KindCoordinatorDetection:

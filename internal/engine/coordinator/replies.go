@@ -34,7 +34,7 @@ func (s *Session) startReply(txn *transaction) *pb.Reply {
 
 func (s *Session) sendRows(txn *transaction, values []model.Value) {
 	reply := s.startReply(txn)
-	txn.victimLookup = nil
+	txn.failureLookup = nil
 	if txn.isResumable {
 		reply.ResumeState = txn.grants.takeUnsent()
 	}

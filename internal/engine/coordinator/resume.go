@@ -116,7 +116,7 @@ func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
 	slices.Sort(r.callShards)
 	r.callShards = slices.Compact(r.callShards)
 	r.pendingShards = slices.Clone(r.callShards)
-	txn.victimLookup = newVictimLookup(r.callShards)
+	txn.failureLookup = newFailureLookup(r.callShards)
 	for index := range txn.participants {
 		r.pendingShards = append(r.pendingShards, txn.participants[index].shard)
 	}

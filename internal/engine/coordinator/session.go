@@ -58,8 +58,8 @@ func (s *Session) HandleCall(call *pb.Call) {
 	}
 	c, txn := s.coordinator, s.txns.Get(call.GetHandle())
 	switch {
-	case txn != nil && txn.victimLookup.hasStarted():
-		c.txns.victimLookups.finishLookup(txn)
+	case txn != nil && txn.failureLookup.hasStarted():
+		c.txns.failureLookups.cancelLookup(txn)
 		s.HandleCall(call)
 	case call.GetOperation() == pb.Operation_OPERATION_CANCEL:
 		if txn != nil {

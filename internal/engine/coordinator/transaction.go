@@ -71,8 +71,8 @@ type transaction struct {
 	grants             grantLog
 	// resumption is valid while isResuming.
 	resumption *resumption
-	// victimLookup is set from a resume during a lock call until that call is granted.
-	victimLookup *victimLookup
+	// failureLookup is set from a resume during a lock call until that call is granted.
+	failureLookup *failureLookup
 	// program is set for a pipelined call, and lockPoint once that has all its locks.
 	program   *stepProgram
 	lockPoint model.Timestamp

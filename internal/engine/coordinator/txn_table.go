@@ -32,7 +32,7 @@ type txnTable struct {
 	lastSerial      wire.Serial
 	grantLogs       grantLogPool
 	programs        programPool
-	victimLookups   victimLookupDriver
+	failureLookups  failureLookupDriver
 }
 
 func (t *txnTable) nextSerial() wire.Serial {
@@ -150,8 +150,8 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	}
 	t.grantLogs.releaseLog(&txn.grants)
 
-	if txn.victimLookup != nil && end.outcome == model.OutcomeLockLost {
-		t.victimLookups.startLookup(txn, expiry)
+	if txn.failureLookup != nil && end.outcome == model.OutcomeLockLost {
+		t.failureLookups.startLookup(txn, expiry)
 	} else if t.outcomeCounts[end.outcome]++; hasPendingCall {
 		txn.session.sendEnding(txn, end)
 	}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -11,12 +10,8 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
-const (
-	// maxStagedCommits bounds the writers that one late vote can take with it, and the search of each grant.
-	maxStagedCommits = 16
-	// unknownDependency exceeds the last commit of every log, so no later epoch restores a lock that was granted with it.
-	unknownDependency = math.MaxUint64
-)
+// maxStagedCommits bounds the writers that one late vote can take with it, and the search of each grant.
+const maxStagedCommits = 16
 
 // stagedCommit has the writes of a transaction whose primary has released its locks before the other shards' votes.
 type stagedCommit struct {
@@ -52,7 +47,7 @@ func (s *txnState) getDependency() uint64 {
 	dependency := s.dependency
 	for l := s.predecessors; l != nil; l = l.next {
 		if l.commit.number == 0 && !seededbug.IsActive(seededbug.ReclaimStagedRead) {
-			return unknownDependency
+			return wire.UnknownDependency
 		}
 		dependency = max(dependency, l.commit.number)
 	}

@@ -9,9 +9,9 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// victimLookup finds the cause of LOCK_LOST in a lock call that a resume interrupted (P9).
+// failureLookup finds the cause of LOCK_LOST in a lock call that a resume interrupted (P9).
 // A shard reports a deadlock or a conflict only to the request that it ends, which may be that of an earlier owner.
-type victimLookup struct {
+type failureLookup struct {
 	// pendingShards have keys of the call, and have not denied a failure.
 	pendingShards []model.ShardID
 	// number is 0 until the lookup starts.
@@ -19,8 +19,8 @@ type victimLookup struct {
 	deadline time.Duration
 }
 
-// victimLookupDriver delays the reply of an ended transaction until its victimLookup has finished.
-type victimLookupDriver struct {
+// failureLookupDriver delays the reply of an ended transaction until its failureLookup has finished.
+type failureLookupDriver struct {
 	context  *loop.Context
 	routes   shardRoutes
 	txns     *txnTable
@@ -29,8 +29,8 @@ type victimLookupDriver struct {
 
 // startLookup must follow the loss of a lock, so that its queries follow the abort that may have caused it.
 // expiry, unless it is 0, is that of the call.
-func (d *victimLookupDriver) startLookup(txn *transaction, expiry time.Duration) {
-	lookup := txn.victimLookup
+func (d *failureLookupDriver) startLookup(txn *transaction, expiry time.Duration) {
+	lookup := txn.failureLookup
 	lookup.number, lookup.deadline = d.context.NextTimestamp(), d.context.Now()+d.routes.cluster.Timers.Unavailable
 	if expiry != 0 {
 		lookup.deadline = min(lookup.deadline, expiry)
@@ -39,17 +39,17 @@ func (d *victimLookupDriver) startLookup(txn *transaction, expiry time.Duration)
 	d.context.Schedule(1, func() { d.sendQueries(lookup.number) })
 }
 
-func (d *victimLookupDriver) sendQueries(number model.Timestamp) {
+func (d *failureLookupDriver) sendQueries(number model.Timestamp) {
 	txn := d.byNumber[number]
 	if txn == nil {
 		return
 	}
-	remaining := txn.victimLookup.deadline - d.context.Now()
+	remaining := txn.failureLookup.deadline - d.context.Now()
 	if remaining <= 0 {
 		d.reportLockLoss(txn)
 		return
 	}
-	for _, shard := range txn.victimLookup.pendingShards {
+	for _, shard := range txn.failureLookup.pendingShards {
 		if d.routes.confirmRoute(shard) {
 			d.routes.Send(shard, &wire.FailureQuery{Txn: txn.id, Coordinator: d.txns.coordinatorID, Number: number})
 		}
@@ -57,13 +57,13 @@ func (d *victimLookupDriver) sendQueries(number model.Timestamp) {
 	d.context.Schedule(min(queryInterval, remaining), func() { d.sendQueries(number) })
 }
 
-func (d *victimLookupDriver) handleReply(reply *wire.FailureReply) {
+func (d *failureLookupDriver) handleReply(reply *wire.FailureReply) {
 	d.routes.MarkAlive(reply.Shard)
 	txn := d.byNumber[reply.Number]
 	if txn == nil {
 		return
 	}
-	lookup := txn.victimLookup
+	lookup := txn.failureLookup
 	lookup.pendingShards = deleteShard(lookup.pendingShards, reply.Shard)
 	if reply.Outcome != model.OutcomeOpen && reply.Outcome < model.OutcomeCount {
 		failure := &wire.LockReply{Outcome: reply.Outcome, Certificate: reply.Certificate, Blocker: reply.Blocker}
@@ -73,28 +73,28 @@ func (d *victimLookupDriver) handleReply(reply *wire.FailureReply) {
 	}
 }
 
-// finishLookup ends the lookup of a call that its client has canceled.
-func (d *victimLookupDriver) finishLookup(txn *transaction) {
+// cancelLookup ends the lookup of a call that its client has canceled.
+func (d *failureLookupDriver) cancelLookup(txn *transaction) {
 	d.sendEnding(txn, ending{outcome: model.OutcomeCanceled})
 }
 
-func (d *victimLookupDriver) reportLockLoss(txn *transaction) {
+func (d *failureLookupDriver) reportLockLoss(txn *transaction) {
 	d.sendEnding(txn, ending{outcome: txn.outcome, detail: txn.endDetail})
 }
 
-func (d *victimLookupDriver) sendEnding(txn *transaction, end ending) {
-	delete(d.byNumber, txn.victimLookup.number)
+func (d *failureLookupDriver) sendEnding(txn *transaction, end ending) {
+	delete(d.byNumber, txn.failureLookup.number)
 	d.txns.outcomeCounts[end.outcome]++
 	txn.session.sendEnding(txn, end)
 }
 
-// newVictimLookup returns nil if callShards is empty.
-func newVictimLookup(callShards []model.ShardID) *victimLookup {
+// newFailureLookup returns nil if callShards is empty.
+func newFailureLookup(callShards []model.ShardID) *failureLookup {
 	if len(callShards) == 0 {
 		return nil
 	}
-	return &victimLookup{pendingShards: slices.Clone(callShards)}
+	return &failureLookup{pendingShards: slices.Clone(callShards)}
 }
 
 // hasStarted accepts nil.
-func (l *victimLookup) hasStarted() bool { return l != nil && l.number != 0 }
+func (l *failureLookup) hasStarted() bool { return l != nil && l.number != 0 }
