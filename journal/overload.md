@@ -77,3 +77,36 @@ queue (2f342bd). A loop takes 200 µs of them after each batch of other input, i
 Throughput during the storm did not improve, and may be lower. It is about half of what the same nodes commit once the retries subside. Handling
 calls, refusals included, is only 9% of the profile, and liveness queries about 200,000 waiters are 13%. The generator, with two million open
 transactions, was itself up to 51 s behind its schedule. A retry budget in the client was not tried.
+
+## Charging overload to a table
+
+The second version refused every table. 40,000 upgraders of one row saturated one of twenty loops for 3 s, and `gollard` beside them had 94,677 attempts refused.
+On a host that was short of CPU it kept 20-68% of its goodput beside such loads. Refusing on and off at 15 ms also wastes capacity: there,
+commits fell from about 100,000/s to 76,000-94,000 once refusals began.
+
+| Option | Why not |
+|---|---|
+| Equal shares, or refusing the table with the most CPU time | `gollard` has nine tenths of the work, so it would be refused first. |
+| Timing the work of each message by table | The same result, and two clock readings per message. |
+| A longer onset alone | A burst would wait in the queues that all tables share, and a lasting overload would still refuse all. |
+
+What marks the cause is that its demand *rose*. [contention.md](../docs/contention.md#overload) has the rules. The slow start was part of the problem: it grew by 40%
+per tick whatever the load, so it handed a burst to shards that then refused it. Three versions of its response, beside peak `gollard`, one run each:
+
+| Slow start while the loop is behind | 100,000 in 0.5 s: refused attempts | 240,000/s for 8 s: `gollard`'s refused attempts, and goodput |
+|---|---|---|
+| Pauses while arrivals surge | 20,296 | 125; 84% |
+| **Shrinks 5% per tick until the backlog ends, and grows as usual in between** | 2,590 | 0; 93% |
+| The same, and grows by only 8 per tick | 0 | 4,871; 84% |
+
+The first version stopped pausing when the burst's arrivals ended, and released its backlog at once. It also failed to answer calls that the coordinator
+refused: the unit tests ended at the gate, and only a real client showed it. `gollard` had no refusal beside the burst, and none beside the upgraders with the second version.
+
+The third version was rejected. Every table surges for its first 3 s, and on a busier machine `gollard` itself was throttled then and could not catch up.
+It stayed a surge, and had 96,161 attempts refused beside the second load, against none with the second version. The figures for loads alone in docs/performance.md
+were taken with the third version, which differs only while a table is throttled.
+
+Beside a lasting overload `gollard` is hardly refused, but falls behind by up to 1.5 s. Its generator shares the saturated machine with a second one that schedules 240,000/s.
+
+One table at four times the capacity of 8 cores, with retries, is no worse for the later refusals: no election, 815,000 commits against 740,000, and a commit p99 of 0.7 s against 1.7 s.
+The newer binary also had other CPU savings.
