@@ -15,9 +15,9 @@ const (
 	stepsPerWaiter = 256
 	// stepsPerHolder accounts for finding a holder's wait.
 	stepsPerHolder = 16
-	// maxEarlyFenceWaiters is the largest graph whose fences overlap its probes. In a larger
+	// maxEarlyFenceEntries is the largest graph whose fences overlap its probes. In a larger
 	// one, a host that falls behind delays the probes, and thereby all the work that follows them.
-	maxEarlyFenceWaiters = 4096
+	maxEarlyFenceEntries = 1 << 15
 )
 
 // plan chooses victims for all cycles of a sweptGraph. It takes the waiters from best to worst, and keeps each one
@@ -56,7 +56,7 @@ func (p *plan) chooseVictims(send func(ShardID, messageBody)) (isDone bool) {
 			grants[waiter.shard] = append(grants[waiter.shard], waiter.wait)
 		} else if waiter.isVictim {
 			p.victimCount++
-			send(waiter.shard, &plannedCycle{bulkFlag{isBulk: p.victimCount > maxUrgentVictims}, cycle, len(p.graph.waiters) <= maxEarlyFenceWaiters})
+			send(waiter.shard, &plannedCycle{bulkFlag{isBulk: p.victimCount > maxUrgentVictims}, cycle, p.graph.entryCount <= maxEarlyFenceEntries})
 		}
 	}
 	for _, shard := range slices.Sorted(maps.Keys(grants)) {

@@ -77,9 +77,9 @@ Five nodes and 400 shards on 32 cores at adbfffb; three runs with new seeds. The
 | 40,000 upgraders of one row | 1,702-1,949 | | |
 
 Resolution now limits the large rows, at 25,000 to 30,000 victims a second, each with five fences and a certificate. The upgraders
-all wait on one event loop, whose profile is flat; they took 1.45 s at 32b2f71.
+all wait on one event loop, whose profile is flat; they took 1.45 s at 32b2f71. [bulk-resolutions.md](bulk-resolutions.md) continues from here.
 
 ## Known limits
 
-- Up to two cycles of a hub are broken by ordinary probes before its sweep starts, so it can cost three victims where one suffices.
+- Up to two cycles of a hub with at most 128 readers are broken by ordinary probes before its sweep starts, so it can cost three victims where one suffices.
 - A sweep's shard need not be a member of the cycles that it plans. If it cannot reach one of their shards, those cycles wait for its claims to end.

@@ -26,6 +26,13 @@ On ten cores of a shared host, 30,000 on 1,000 took 9.9 and 10.8 s with 16,400 a
 
 ## What remains
 
-- 60,000 on 1,000 still collapses on those ten cores (12 s). Routed probes and fence requests are not paced, and most pins expire.
+- 60,000 on 1,000 [still collapses](bulk-resolutions.md#too-little-cpu) on those ten cores.
 - If a sweep's shard fails, its claims last up to 1 s instead of 500 ms, if the sweep was that old.
-- A sweep still keeps its claims for about 500 ms while it waits for an unreachable shard.
+
+## Silent shards
+
+A sweep kept all its claims for about 500 ms while it waited for an unreachable shard. It now gives up all but its first root after about 100 ms.
+
+The graph search then found a violation of P3, in 1 of 1,500 graphs. After a partition, every new sweep ended by a merge for over a second, and none planned.
+A long round trip extends a sweep's merge age to 4 s, and it accepted roots that it had long since reported and planned. A sweep now
+refuses offers once it has given up its claims, or its first plan is 500 ms old. That graph then took 963 ms, and 1,500 new ones passed.
