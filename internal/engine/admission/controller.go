@@ -84,19 +84,6 @@ func (c *Controller) RequestAdmission(ticket *Ticket, firstKey []byte, freeTxnCo
 	}
 }
 
-// TryReadmit admits a first call that a failure has interrupted, unless its gate shows that the call was probably still delayed
-// on the failed node. Otherwise each failure would start that node's whole backlog at once. After false, the ticket can Delay.
-func (c *Controller) TryReadmit(ticket *Ticket, firstKey []byte) bool {
-	const maxDelayedCount, maxRunningAtNewGate = 256, 32
-	g := c.getGate(c.shedder.tables.chooseGate(firstKey, c.clock.Now()))
-	ticket.gate = g
-	if g.isLimiting() || len(g.delayed) > maxDelayedCount || g.isAwaitingFirstAnswers() && g.census.unansweredCount >= maxRunningAtNewGate {
-		return false
-	}
-	ticket.Admit()
-	return true
-}
-
 // AdmitHolder counts a resumed transaction, which already holds firstKey.
 func (c *Controller) AdmitHolder(ticket *Ticket, firstKey []byte) {
 	ticket.gate = c.getGate(c.shedder.tables.chooseGate(firstKey, c.clock.Now()))

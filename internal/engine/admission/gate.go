@@ -46,6 +46,7 @@ type gate struct {
 	pacer         surgePacer
 	delayed       delayQueue
 	lastAdmission time.Duration
+	restartEnd    time.Duration
 
 	meanRunTime      time.Duration
 	runTimeSamples   int
@@ -145,16 +146,14 @@ func (g *gate) runTick() {
 }
 
 func (g *gate) adjustSlowStart() {
+	if g.isRestarting() {
+		g.observeBacklog()
+	}
 	if now := g.clock.Now(); g.pacer.shouldThrottle(now, len(g.delayed)) {
 		g.slowStart.lowerLimit(g.census.countLimited(), now)
-	} else if !g.isAwaitingFirstAnswers() || now-g.slowStart.lastRaise >= maxRoundTime {
+	} else if now-g.slowStart.lastRaise >= g.getMinStepTime() {
 		g.slowStart.raiseLimit(g.census.countLimited(), now, g.getRoundTime())
 	}
-}
-
-// isAwaitingFirstAnswers is false for a gate in regular use, or one failed shard would delay the rest of its table.
-func (g *gate) isAwaitingFirstAnswers() bool {
-	return g.runTimeSamples < maxRunTimeSamples && g.census.lacksAnswers()
 }
 
 // computeCongestion returns the ratio of queue blockers to runners, relative to its target.

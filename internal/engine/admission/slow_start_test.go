@@ -31,3 +31,13 @@ func TestInterruptedBacklogDoesNotBypassItsGate(t *testing.T) {
 	f.fillTable()
 	require.Zero(t, countReadmitted(f))
 }
+
+func TestBacklogAtNewGateStartsInSlowSteps(t *testing.T) {
+	f := newFixture()
+	f.ReportBacklog([]byte("slot/1"))
+	f.startTxns(3000, func(ticket *Ticket) { ticket.ReportGrant(false) })
+	f.runFor(time.Second)
+	require.Less(t, len(f.admittedAges), 50)
+	f.runFor(10 * time.Second)
+	require.Zero(t, f.GetStats().DelayedTransactions)
+}

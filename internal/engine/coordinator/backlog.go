@@ -51,6 +51,9 @@ func (p *backlogPacer) addTxn(txn *transaction) {
 	outage := time.Duration(txn.unreachableChecks) * checkInterval
 	txn.call.isAwaitingRoute, txn.unreachableChecks = false, 0
 	p.finishTime = max(p.finishTime, p.context.Now()+backlogDrainFactor*(outage-maxUnpacedOutage))
+	if outage >= maxUnpacedOutage {
+		p.locks.gates.ReportBacklog(txn.call.getPendingKey())
+	}
 	if outage == 0 || txn.deadline != 0 && txn.deadline < p.finishTime {
 		p.locks.requestAdmission(txn)
 		return
