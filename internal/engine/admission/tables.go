@@ -30,7 +30,9 @@ const (
 type tableIndex struct {
 	names            [namedGateCount]observedName
 	unconfirmedCount int
-	periodStart      time.Duration
+	// unconfirmedUseCount counts the period's transactions whose name was unconfirmed.
+	unconfirmedUseCount int
+	periodStart         time.Duration
 }
 
 // observedName is a first word of recent keys.
@@ -38,6 +40,7 @@ type observedName struct {
 	hash uint64
 	// keyBits has one bit set for each key's hash. It is 0 in an unused entry.
 	keyBits        uint64
+	useCount       int // while unconfirmed
 	isSeenInPeriod bool
 }
 
@@ -60,10 +63,15 @@ func (t *tableIndex) chooseGate(key []byte, now time.Duration) uint64 {
 	}
 	if name.isConfirmed() && name.hash == hash {
 		name.isSeenInPeriod = true
-	} else if t.unconfirmedCount > maxUnconfirmedNames {
+	} else if t.unconfirmedCount > maxUnconfirmedNames && !t.isFrequent(name) {
 		return sharedGateIndex
 	}
 	return index
+}
+
+// isFrequent distinguishes a busy table of a few rows from one identifier among many.
+func (t *tableIndex) isFrequent(name *observedName) bool {
+	return name.useCount >= minTableKeys && name.useCount*maxUnconfirmedNames > t.unconfirmedUseCount
 }
 
 // recordKey counts key in the unconfirmed entry name, from which it evicts any name with another hash.
@@ -74,6 +82,8 @@ func (t *tableIndex) recordKey(name *observedName, hash uint64, key []byte) {
 	if name.hash != hash {
 		*name = observedName{hash: hash}
 	}
+	name.useCount++
+	t.unconfirmedUseCount++
 	name.keyBits |= 1 << (xxhash.Sum64(key) % 64)
 	if name.isConfirmed() {
 		t.unconfirmedCount--
@@ -82,7 +92,7 @@ func (t *tableIndex) recordKey(name *observedName, hash uint64, key []byte) {
 
 // startPeriod keeps only the confirmed names that are still in use.
 func (t *tableIndex) startPeriod(now time.Duration) {
-	t.periodStart, t.unconfirmedCount = now, 0
+	t.periodStart, t.unconfirmedCount, t.unconfirmedUseCount = now, 0, 0
 	for index := range t.names {
 		if name := &t.names[index]; name.isSeenInPeriod {
 			name.isSeenInPeriod = false

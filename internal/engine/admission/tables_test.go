@@ -49,3 +49,14 @@ func TestSmallTableRegainsItsGateAfterEntityKeysStop(t *testing.T) {
 	}
 	require.NotEqualValues(t, sharedGateIndex, tables.chooseGate([]byte("counter"), 2*namePeriod))
 }
+
+func TestBusySingleRowTableDoesNotShareTheGateOfIdentifiers(t *testing.T) {
+	var tables tableIndex
+	var identifierGate, busyGate uint64
+	for index := range 200 {
+		identifierGate = tables.chooseGate([]byte{'x', 'a' + byte(index/26), 'a' + byte(index%26)}, 0)
+		busyGate = tables.chooseGate([]byte("printer/1"), 0)
+	}
+	require.EqualValues(t, sharedGateIndex, identifierGate)
+	require.NotEqual(t, identifierGate, busyGate)
+}

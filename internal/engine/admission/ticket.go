@@ -24,6 +24,8 @@ type Ticket struct {
 	holdsQueuedRow bool
 	// isExempt is set while the transaction does not count toward the gate's limit.
 	isExempt bool
+	// isSharedWait prevents isExempt. Queued readers are granted at once, and would then all take further locks.
+	isSharedWait bool
 	// isAnswered is set once a shard has granted or queued the first request.
 	isAnswered bool
 	// hasWaited limits the transaction to one conflict in each share of the census.
@@ -55,6 +57,7 @@ type Wait struct {
 	HoldsLocks bool
 	// IsFirstEntrant means that no other transaction without locks is in the queue.
 	IsFirstEntrant bool
+	IsShared       bool
 	Key            []byte
 	Position       Position
 }
@@ -73,9 +76,11 @@ const (
 
 // ReportWait reports that a shard has queued the transaction's request.
 func (t *Ticket) ReportWait(wait Wait) {
-	switch {
-	case t.activity != activityRunning:
+	if t.activity != activityRunning {
 		return
+	}
+	t.isSharedWait = wait.IsShared
+	switch {
 	case t.holdsQueuedRow:
 		t.setActivity(activityBlockingQueue)
 	case wait.HoldsLocks:
@@ -156,6 +161,6 @@ func (t *Ticket) setActivity(next activity) {
 	}
 	census.count(t, -1)
 	t.activity, t.activitySince, t.generation, t.waitPosition = next, now, census.generation, InFirstTable
-	t.isExempt = (next == activityFirstEntrant || next == activityLaterEntrant) && !census.hasManyBlockedHolders()
+	t.isExempt = (next == activityFirstEntrant || next == activityLaterEntrant) && !t.isSharedWait && !census.hasManyBlockedHolders()
 	census.count(t, 1)
 }

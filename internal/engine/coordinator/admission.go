@@ -46,6 +46,7 @@ func (d *lockDriver) handleWaitNotice(notice *wire.WaitNotice) {
 		key := txn.call.getPendingKey()
 		txn.ticket.ReportWait(admission.Wait{
 			HoldsLocks: len(txn.participants) > 0, IsFirstEntrant: notice.IsFirstEntrant, Key: key, Position: findPosition(txn, key),
+			IsShared: txn.call.keys[txn.call.grantedCount].mode == model.Shared,
 		})
 	}
 }
