@@ -96,6 +96,10 @@ built, because chains whose members take different numbers of locks look the sam
 Giving a name a gate only after 8 distinct keys would put all small tables behind one gate, and on a large cluster every table is small for one loop.
 So unconfirmed names share a gate only while there are many.
 
+A second check found two more. Clients that first read one shared row queued behind its writer as exempt entrants, and were then granted at once: goodput fell
+from 4,911/s to 54. Queued readers now count toward the limit. And a busy one-row table shared the closed gate of 104 unconfirmed names, and committed nothing for 3 s.
+A name with over a sixteenth of such transactions now keeps its own gate.
+
 ### Think times
 
 Growth of 40% per 10 ms assumes that conflicts show within a few ticks. Model, 12,000 clients at once, commits/s in the eighth second:
@@ -116,9 +120,9 @@ On a quiet 32-core host, at e3e19ac: 53,314, 57,982 and 59,259 commits/s on 10,0
 `gollard` kept 98.6-99.8% beside the two stalls and 10,000 random-order clients, and the read-write stall recovered in 8 s beside it. The skewed stall did not: with
 the latency of a loaded cluster its hottest row is probably offered more than it can serve.
 
-The full table in docs/performance.md is from 6280059, on a host whose CPUs waited 43-493 s per run instead of 0-17. It is much worse
-beside `gollard`, and how much of that is the host and how much the code in between is unknown. One cause is certain to exist: work for a contended table
-(plans, pins, certificates) counts as event loop overload, and overload refuses every table. Refusing by table is not built.
+An earlier table in docs/performance.md was from 6280059, on a host whose CPUs waited 43-493 s per run instead of 0-17. It was much worse,
+mostly because of the host: on a quiet one, af15fc5 kept 90-98% of its best goodput in both closed loops, and `gollard` 95-99%.
+The real causes are in [overload.md](overload.md#charging-overload-to-a-table) and [stalled-queues.md](stalled-queues.md).
 
 Short cycles are slower than in 300e835. Alternated at e24b76b: an idle 2-cycle takes 1.25-1.31 ms against 0.85-0.89. At 0ffc1a0, which has the gate, sweeps and
 stored evidence but no lock reclaim, the peak figures were still level (three alternated runs each):

@@ -59,6 +59,9 @@ One run each. The UUID loads ran on 10 cores, with one row held for 3 s.
 | A private UUID and 4 of 2,500, 2,500/s | About 90/s, no recovery; 765 victims | Recovers in 1 s; 32 victims |
 | A private UUID, 5 reads and a write on 1,200, 2,000/s | About 150/s, no recovery; 3,516 victims | Recovers in 1 s; 61 victims |
 
+Two later runs of `skewed-stall` beside peak, with another seed, missed the recovery criterion. Their median seconds had 14,646 and 14,714 commits, but
+the first fell to 12,396 nine seconds after the stall and to 9,372 in its last second. Queue order postpones the decay. It cannot serve a row beyond its capacity.
+
 ## Not built: passing a closed gate on free rows
 
 The gate knows only the first key, and a free first row is exactly how a table fills. A second gate for first keys that were not seen recently would separate
