@@ -59,8 +59,8 @@ func (d *claimDriver) sendClaim(txn *transaction, shard model.ShardID, claim *wi
 		claim.Token = held.token
 		if !txn.grants.hasOverflowed { // No shard restores locks of epoch 0.
 			claim.HeldEpoch = held.epoch
-			txn.grants.visitGrants(func(grant loggedGrant) {
-				if grant.token == held.token && d.routes.findShard(grant.key) == shard {
+			txn.grants.visitShardGrants(shard, d.routes.findShard, func(grant loggedGrant) {
+				if grant.token == held.token {
 					claim.Dependency = max(claim.Dependency, grant.dependency)
 					claim.Grants = append(claim.Grants, wire.ClaimedGrant{Key: string(grant.key), Mode: grant.mode})
 				}

@@ -14,6 +14,8 @@ const (
 	// maxPooledLogBytes and maxPooledLogs bound the memory of a grantLogPool.
 	maxPooledLogBytes = 256
 	maxPooledLogs     = 4096
+	// minIndexedLogBytes exceeds maxPooledLogBytes, because a grantIndex refers to the log's buffer.
+	minIndexedLogBytes = 1 << 10
 )
 
 // loggedGrant is one lock that a transaction was granted.
@@ -32,6 +34,15 @@ type grantLog struct {
 	// sentBytes is the prefix of encoded that the client has received.
 	sentBytes     int32
 	hasOverflowed bool
+	// index is nil until the first claim from a large log.
+	index *grantIndex
+}
+
+// grantIndex groups the grants in the first indexedBytes of a log by shard. If each shard's
+// claim decoded the whole log, a few wide transactions would stall the loop for an election timeout.
+type grantIndex struct {
+	byShard      map[model.ShardID][]loggedGrant
+	indexedBytes int
 }
 
 func (l *grantLog) appendGrant(grant loggedGrant) {
@@ -74,6 +85,34 @@ func (l *grantLog) visitGrants(visit func(loggedGrant)) (isComplete bool) {
 		visit(grant)
 	}
 	return true
+}
+
+// visitShardGrants passes each grant on shard to visit.
+func (l *grantLog) visitShardGrants(shard model.ShardID, findShard func(key []byte) model.ShardID, visit func(loggedGrant)) {
+	if len(l.encoded) < minIndexedLogBytes {
+		l.visitGrants(func(grant loggedGrant) {
+			if findShard(grant.key) == shard {
+				visit(grant)
+			}
+		})
+		return
+	}
+	l.updateIndex(findShard)
+	for _, grant := range l.index.byShard[shard] {
+		visit(grant)
+	}
+}
+
+func (l *grantLog) updateIndex(findShard func(key []byte) model.ShardID) {
+	if l.index == nil {
+		l.index = &grantIndex{byShard: map[model.ShardID][]loggedGrant{}}
+	}
+	unindexed := grantLog{encoded: l.encoded[l.index.indexedBytes:]}
+	unindexed.visitGrants(func(grant loggedGrant) {
+		shard := findShard(grant.key)
+		l.index.byShard[shard] = append(l.index.byShard[shard], grant)
+	})
+	l.index.indexedBytes = len(l.encoded)
 }
 
 // grantLogPool reuses the buffers of ended transactions.
