@@ -40,7 +40,7 @@ Commits a second with 64 clients, on a shared machine, in three alternated runs 
 | The loop spins for 400 µs before it sleeps | 1,468; 1,923; 1,757 | 880; 1,343; 1,154 |
 
 Pacing was a hard limit of 2,000 a second, which a private machine now exceeds. I expected it to explain most of the gap, and was wrong.
-The others gain up to a fifth on one shard and nothing with two. All but spinning lengthen the commit call by 4-13%, and would apply at peak too, so none was kept.
+The others gain up to a quarter on one shard, and nothing consistent with two. All but spinning lengthen the median commit call by up to 13%, and would apply at peak too, so none was kept.
 
 `TxnOptions.RoutingKey` removes the hop between coordinator and row: 126-137 commits a second become 243-281 with 2 ms added. A client could instead learn
 its most contended shard. That would move all its transactions to one loop's admission gates, so it is left to the caller.
@@ -55,3 +55,15 @@ The row passes on once per round of the loop, and an iteration had four rounds. 
 
 The generator, the proxy and the nodes use 94% of the 32 cores, and the median lock call takes 12-15 ms. An interactive hold is one such round trip, so a row
 with 100 locks a second is above its capacity, and waiters grow. Pipelined calls hold the row for no round trip, and meet their target.
+
+On loopback, this load was run only on a machine that also ran builds and simulations, so the result is open. The transfers' p99 was 240 ms in one run, and 1.6 to 6.5 s
+in six later ones, in which the generator itself was 50 to 600 ms late at p99. Two such runs at 80,000 a second with 2 ms added had 4.1 and 6.2 s.
+
+## Cost at the ordinary peak
+
+`gollard` at 120,000 a second for 7 s on that shared machine, alternately with staging, unpaced holders and extra rounds disabled and enabled. The ranges overlap.
+
+| | CPU per commit, µs | Commit p99, ms | Lifetime of 2-6 members, p99, ms |
+|---|---|---|---|
+| Disabled | 172, 168, 171 | 51, 29, 41 | 44, 21, 30 |
+| Enabled | 169, 168, 158 | 27, 41, 226 | 21, 29, 234 |

@@ -17,7 +17,7 @@ Details that the design needed:
 - *`verify`* excused `LOCK_LOST` only by a fault of the attempt's own nodes. A record now names the lost writer. The 16 record types were taken, so it is a variant of `cancel`.
 
 I missed that a claim's reply reports no token for a transaction without grants, so every resume aborted a staged commit. That is safe, so no oracle saw it; a review did.
-One of 16,000 simulator seeds found a leak: a resumed reader's deferred request replaced that of its first coordinator, which then waited forever.
+One of 20,000 simulator seeds found a leak: a resumed reader's deferred request replaced that of its first coordinator, which then waited forever.
 
 ## Gain of staging alone
 
