@@ -67,3 +67,5 @@ in six later ones, in which the generator itself was 50 to 600 ms late at p99. T
 |---|---|---|---|
 | Disabled | 172, 168, 171 | 51, 29, 41 | 44, 21, 30 |
 | Enabled | 169, 168, 158 | 27, 41, 226 | 21, 29, 234 |
+
+The third enabled run outlasted its reservation of the machine, and probably overlapped another load. It was not repeated.
