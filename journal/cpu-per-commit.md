@@ -12,6 +12,8 @@ The targets are 320 µs at 5,000 txn/s, 110 µs at 120,000 (peak), and 75 µs at
 
 This 32-core virtual machine was slower than the one that gave 160 and 1,420 µs, and its speed drifted by 20% within minutes.
 Most options were therefore switched at run time, in 4 to 32 alternating windows of 0.3 to 1.4 s each. Differences below 3% are noise.
+A final comparison on a second machine gave 147-173 µs before and 135-149 after at peak, and 132-147 pipelined. Its host took one to five
+cores, which enlarges batches, so those runs rank nothing.
 The code of the options that were not kept is in the patches of commit 9ee7f5b.
 
 ## Profile and roofline
