@@ -51,7 +51,6 @@ The code of the options that were not kept is in the patches of commit 9ee7f5b.
 | The loop decodes small calls | Decoding fell from 3.6% of the profile to 1.4-1.8% |
 | Followers apply 32 entries at a time, or at a heartbeat | Applies fell from 10.2% to 6.9%, with the row prefetch. Alone, it was within the noise of the total. |
 | Raw socket calls | 1% at peak; 3-4% at 5,000/s |
-| Three processors under a light load, with the handoff before syncs | 17% at 20,000/s and 4-5% at 5,000/s, with equal mean latencies. Cycles above 5 ms at 20,000/s: 0.6% against 0.2%. |
 | Lazy proposals on a 10 ms grid | 1% at 5,000/s: 4% fewer iterations and 3% fewer packets |
 | Event log writes on one grid, without a wake-up to set the timer | None measurable; kept because it is shorter |
 | A loop resets its timer only for a new deadline | Not measured alone; the function had 1-2% |
@@ -78,6 +77,10 @@ Savings at peak partly turn into smaller batches: iterations per commit rose fro
 | `GOMAXPROCS` 1, on a busy machine: no goroutine wakes a thread | -41% | 3.7 against 2.8 | 5.7 against 3.1 |
 | `GOMAXPROCS` 2, one iteration per 2 ms | -36% | 8.2 | 2.9 |
 | `GOMAXPROCS` 1, one iteration per 10 ms | -63%, or 676 µs | 28 | 8.6 |
+
+A scaler that set `GOMAXPROCS` to 3 under a steady light load was on main, as at 4033916, and is part of the figures at the top. It saved 17% at
+20,000/s and 4-5% at 5,000/s. It was removed because cycles above 5 ms rose from 0.2% to 0.6% at 20,000/s, and lifetime is the main number.
+It also needed a `go:linkname` into the runtime around every sync of the Raft log, and gained nothing on the two-core machines of a large cluster.
 
 Wrong guesses:
 

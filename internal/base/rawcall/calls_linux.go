@@ -1,7 +1,6 @@
 package rawcall
 
 import (
-	"os"
 	"syscall"
 	"unsafe"
 
@@ -10,52 +9,6 @@ import (
 
 // maxRawWriteBytes bounds the time for which a write delays a stop of all goroutines.
 const maxRawWriteBytes = 128 << 10
-
-// The runtime keeps the next two functions and their signatures for other modules (go.dev/issue/67401).
-
-//go:linkname enterBlockingCall runtime.entersyscallblock
-func enterBlockingCall()
-
-//go:linkname exitCall runtime.exitsyscall
-func exitCall()
-
-// callBlocking passes the caller's processor on at once. Until exitCall, the stack must not grow, and no instrumentation may run.
-//
-//go:nosplit
-//go:norace
-//go:uintptrescapes
-func callBlocking(number, descriptor, address, size, offset uintptr) (uintptr, syscall.Errno) {
-	enterBlockingCall()
-	result, _, errno := syscall.RawSyscall6(number, descriptor, address, size, offset, 0, 0)
-	exitCall()
-	return result, errno
-}
-
-// WriteAt is file.WriteAt for a file that was opened with O_DSYNC.
-func WriteAt(file *os.File, data []byte, offset int64) error {
-	if hasWideRegisters := unsafe.Sizeof(uintptr(0)) == unsafe.Sizeof(offset); hasWideRegisters && isHandoffEnabled.Load() {
-		count, errno := callBlocking(syscall.SYS_PWRITE64, file.Fd(), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), uintptr(offset))
-		if errno == 0 {
-			data, offset = data[count:], offset+int64(count)
-		} else if errno != syscall.EINTR {
-			return &os.PathError{Op: "write", Path: file.Name(), Err: errno}
-		}
-	}
-	_, err := file.WriteAt(data, offset)
-	return err
-}
-
-// SyncData makes the content of file durable.
-func SyncData(file File) error {
-	for isHandoffEnabled.Load() {
-		if _, errno := callBlocking(syscall.SYS_FDATASYNC, file.Fd(), 0, 0, 0); errno == 0 {
-			return nil
-		} else if errno != syscall.EINTR {
-			return os.NewSyscallError("fdatasync", errno)
-		}
-	}
-	return file.SyncData()
-}
 
 // ReadClock is unix.ClockGettime.
 func ReadClock(clockID int32, reading *unix.Timespec) error {

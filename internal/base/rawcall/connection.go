@@ -1,7 +1,6 @@
-// Package rawcall makes system calls that tell the Go scheduler whether they block.
+// Package rawcall makes system calls that cannot block, without telling the Go scheduler.
 //
-// The scheduler otherwise finds that out by polling, every 20 µs on a busy node. A sync then
-// keeps its processor idle for up to 100 µs, and a socket call can lose its own. See journal/cpu-per-commit.md.
+// The scheduler otherwise wakes its monitor thread, and may take the caller's processor. See journal/cpu-per-commit.md.
 package rawcall
 
 import (

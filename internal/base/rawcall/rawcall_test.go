@@ -5,20 +5,12 @@ import (
 	"crypto/rand"
 	"io"
 	"net"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/nettest"
 )
-
-func TestMain(m *testing.M) {
-	SetProcessorHandoff(true)
-	m.Run()
-}
 
 func connectPair() (local, remote net.Conn, stop func(), err error) {
 	listener, err := nettest.NewLocalListener("tcp")
@@ -51,23 +43,4 @@ func TestTryWriteReturnsTheAcceptedPrefixWhenThePeerDoesNotRead(t *testing.T) {
 	received, err := io.ReadAll(remote)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(data[:acceptedCount], received))
-}
-
-func TestWriteAtWritesAtItsOffsetAndReportsErrors(t *testing.T) {
-	file, err := os.Create(filepath.Join(t.TempDir(), "file"))
-	require.NoError(t, err)
-	require.NoError(t, WriteAt(file, []byte("data"), 2))
-	require.NoError(t, file.Close())
-	require.ErrorContains(t, WriteAt(file, []byte("late"), 0), file.Name())
-	content, err := os.ReadFile(file.Name())
-	require.NoError(t, err)
-	require.Equal(t, "\x00\x00data", string(content))
-}
-
-func TestSyncDataReportsErrors(t *testing.T) {
-	file, err := vfs.Default.Create(filepath.Join(t.TempDir(), "file"), vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	require.NoError(t, SyncData(file))
-	require.NoError(t, file.Close())
-	require.Error(t, SyncData(file))
 }

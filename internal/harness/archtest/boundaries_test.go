@@ -88,7 +88,7 @@ func TestStateMachinesUseNoGoroutinesOrChannels(t *testing.T) {
 func TestVerifySharesOnlyFormatsWithTheStore(t *testing.T) {
 	allowedPackages := []string{
 		"./internal/verify", "./internal/base/codec", "./internal/base/config", "./internal/storage/eventlog", "./internal/base/model",
-		"./internal/storage/diskio", "./internal/base/rawcall", // the event log writer's syncs, and its retries on a full disk
+		"./internal/storage/diskio", // the event log writer's retries on a full disk
 	}
 	dependencies := slices.Concat(listDependencies(t, "./internal/verify"), listDependencies(t, "./internal/verify/proof"))
 	for _, dependency := range dependencies {

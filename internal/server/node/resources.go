@@ -34,9 +34,6 @@ func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
 	coreCount := computeCoreShare(cluster, node, hostCoreCount)
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(max(coreCount, minProcessorCount))
-		if coreCount > lightProcessorCount {
-			go scaleProcessors(coreCount)
-		}
 	}
 	if os.Getenv("GOGC") == "" {
 		setGCPercent(gcPercent)

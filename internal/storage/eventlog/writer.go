@@ -64,9 +64,7 @@ type finishedSegment struct {
 
 // OpenWriter creates the directory if necessary and starts a new incarnation in it.
 // It never appends to existing segments.
-func OpenWriter(options WriterOptions) (*Writer, error) {
-	return openWriter(options, diskFileSystem{vfs.Default})
-}
+func OpenWriter(options WriterOptions) (*Writer, error) { return openWriter(options, vfs.Default) }
 
 func openWriter(options WriterOptions, fileSystem vfs.FS) (*Writer, error) {
 	if options.LoopCount < 1 || options.LoopCount > model.MaxLoopCount || options.MaxBytes < 1 {

@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/edgechase/edgechase/internal/base/rawcall"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
@@ -21,5 +20,6 @@ func openSegmentFile(path string) (*os.File, error) {
 
 // writeDurably writes and syncs blocks, whose address, length and offset are multiples of diskio.BlockBytes.
 func writeDurably(file *os.File, blocks []byte, offset int64) error {
-	return rawcall.WriteAt(file, blocks, offset)
+	_, err := file.WriteAt(blocks, offset)
+	return err
 }
