@@ -49,3 +49,13 @@ any answer. A new gate now waits for answers. Applying that to all gates was rej
 
 Only restarts of all nodes and partitions, 1 s apart, keep the cluster down for most of the time. The backlog then grew to 310,000, and `verify` reported **6,167 P3 and 12 P9.** Every call that began
 again bypassed its gate, although the failed node had never admitted most of them, which gave 73,000 waiters. They now bypass it only if it has no backlog.
+
+That was not enough: the next soak had **312 P3** in 9 minutes. A restart had erased the `read-write` gate's limit, and about 2,400 transactions started on its 1,000 rows within a second. The slow start takes
+its fast steps whenever no grant came in the last 10 ms, which is usual on a slow node. A new gate with such a backlog now steps once in two transaction durations.
+
+| Only restarts of all nodes and partitions (4033916) | Duration, faults | Longest unaffected cycle, s | Result |
+|---|---|---|---|
+| 5 s apart | 3 min, 27 | 0.38 | Passes |
+| 1 s apart | 2.5 min, 39 | 1.33 | Passes, with at most 9,200 waiters |
+
+The host took up to 22% of the CPU during the failed run with 1 s, and none during this one, so not all of the difference is due to the changes.

@@ -29,6 +29,9 @@ Clients now also leave healthy nodes, as a planned event that excuses nothing.
 
 A planned leader move between a timeout and the lookup still gives `LOCK_LOST`.
 
+A later seed (1832600613 at 0e07857) refused the resume of a transaction that began 2.4 s after a restart, because witnesses were listed 10 s ahead. They are now listed for 2 s.
+In one run each, that changed neither the median 2-cycle (2.2 and 1.8 ms) nor the CPU per commit at 2,000 txn/s. Capping the floor at the new leader's clock would be unsafe, because the old leader's may have been ahead.
+
 ## Pipelined calls
 
 A call that had committed, but whose reply was lost, returned no rows and no error. Replicating the results would enlarge every commit entry, and could not

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// witnessPeriod is how far stored.Witnesses.MaxSequence is ahead of the leader's Timestamp. It affects no promise.
-	witnessPeriod        = uint64(10 * time.Second)
-	witnessCheckInterval = time.Second
+	// witnessPeriod is how far stored.Witnesses.MaxSequence is ahead of the leader's Timestamp. A restarted leader
+	// refuses the resumes of transactions that begin within it, so a longer one would outlast its fault (P9).
+	witnessPeriod        = uint64(2 * time.Second)
+	witnessCheckInterval = 250 * time.Millisecond
 	minBurstIntents      = 4
 )
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -94,5 +95,20 @@ func TestRestartedResolverReportsNoAbortWhoseRecordItLost(t *testing.T) {
 		victim.resumeOn(s.getNode(resumeNode))
 		s.runFor(s.plan.timers.DiskStall)
 		s.requireOutcome(model.OutcomeLockLost, victim)
+	})
+}
+
+func TestRestartedWitnessesAcceptALaterTransactionsResume(t *testing.T) {
+	runScript(t, func(s *script) {
+		runWitnessRestart(s)
+		s.runFor(config.MaxBreakTime)
+		a, requests := s.beginHolding(0, exclusive, "{0}c"), s.withholdMessages(coordinatorNode, anyNode, "LockRequest")
+		a.lockAndCommit("{1}d")
+		requests.waitForMessages(1)
+		previous := a.connection
+		a.resumeOn(s.getNode(resumeNode))
+		s.requireOutcome(model.OutcomeCommitted, a)
+		requests.deliverMessages()
+		previous.loop.post(previous.session.Close)
 	})
 }
