@@ -56,8 +56,22 @@ func (c *connection) isIsolated() bool {
 	return slices.ContainsFunc(c.streams, func(s *stream) bool { return s.placement.Load().Isolated })
 }
 
+// acceptsResumes is false for any connection that is due to be evacuated, so that the last usable one never is.
 func (c *connection) acceptsResumes() bool {
-	return c.isReady.Load() && c.isHealthy() && !c.isIsolated()
+	return c.isReady.Load() && c.isHealthy() && c.health.silence < minEvacuationSilence && !c.isIsolated()
+}
+
+// supersedeEvacuatedConnections lets a pool without a usable connection dial evacuated nodes again.
+// Their connections close only after their transactions have left, which needs a usable one.
+func (p *pool) supersedeEvacuatedConnections() {
+	if p.countConnections().usable > 0 {
+		return
+	}
+	for _, c := range p.connections {
+		if c.isEvacuated.Load() {
+			p.supersedeConnection(c)
+		}
+	}
 }
 
 func (s *stream) supportsResume() bool { return s.placement.Load().Timestamp != 0 }

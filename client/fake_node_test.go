@@ -27,6 +27,8 @@ type fakeNode struct {
 	clusterID string
 	// leaders has the leader of each shard. If it is empty, there is one shard, whose leader is unknown.
 	leaders []*fakeNode
+	// timestamp, unless it is 0, makes the client resume transactions.
+	timestamp uint64
 
 	address     string
 	server      *grpc.Server
@@ -70,7 +72,9 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 	defer n.pause.RUnlock()
 	response := &pb.SessionResponse{Draining: n.isDraining.Load()}
 	if len(request.Calls) == 0 {
-		response.Placement = &pb.Placement{LoopCount: 1, ShardCount: uint32(max(len(n.leaders), 1)), ClusterId: n.clusterID}
+		response.Placement = &pb.Placement{
+			LoopCount: 1, ShardCount: uint32(max(len(n.leaders), 1)), ClusterId: n.clusterID, Timestamp: n.timestamp,
+		}
 		if shard := slices.Index(n.leaders, n); shard >= 0 {
 			response.Placement.ServingShards = []uint32{uint32(shard)}
 		}

@@ -35,7 +35,7 @@ type health struct {
 	idleTime       time.Duration // retiring without transactions
 	// isUnlisted retires the connection, unless its address is listed again before it closes.
 	isUnlisted bool
-	// isSuperseded is set once the address has been given to a connection with a renewed certificate.
+	// isSuperseded is set once the address may be dialed again, although this connection is open.
 	isSuperseded bool
 }
 

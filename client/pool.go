@@ -66,6 +66,7 @@ func (p *pool) run() {
 		p.removeEndedConnections()
 		p.supersedeConnections()
 		p.evacuator.evacuateSuspects(p.connections)
+		p.supersedeEvacuatedConnections()
 		p.retireSurplusConnections()
 		p.dialAnyNodes(minCount)
 		close(p.routes.Swap(p.buildRoutes()).replaced)
@@ -91,6 +92,15 @@ func (p *pool) removeEndedConnections() {
 		}
 		return true
 	})
+}
+
+// supersedeConnection retires connection, and allows another to its address at once.
+func (p *pool) supersedeConnection(connection *connection) {
+	if !connection.health.isSuperseded && p.isListed(connection.address) {
+		p.idleAddresses = slices.Insert(p.idleAddresses, 0, idleAddress{address: connection.address})
+		connection.health.isSuperseded = true
+		connection.isRetiring.Store(true)
+	}
 }
 
 func (p *pool) checkConnections() {

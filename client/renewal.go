@@ -1,7 +1,6 @@
 package client
 
 import (
-	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/pki"
@@ -29,10 +28,6 @@ func (p *pool) supersedeConnections() {
 	}
 	p.connectionTLS = current
 	for _, connection := range p.connections {
-		if !connection.health.isSuperseded && p.isListed(connection.address) {
-			p.idleAddresses = slices.Insert(p.idleAddresses, 0, idleAddress{address: connection.address})
-			connection.health.isSuperseded = true
-			connection.isRetiring.Store(true)
-		}
+		p.supersedeConnection(connection)
 	}
 }

@@ -1,0 +1,42 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/client"
+)
+
+func TestTransactionStaysOnTheOnlyNodeDuringItsSilence(t *testing.T) {
+	t.Parallel()
+	node := &fakeNode{timestamp: 1}
+	store := connectToFakes(t, client.Options{NodeTimeout: testTimeout}, node)
+	txn := store.Begin(client.TxnOptions{})
+	require.NoError(t, txn.Delete(t.Context(), "key"))
+	node.pause.Lock()
+	time.Sleep(time.Second)
+	node.pause.Unlock()
+	require.NoError(t, txn.Commit(t.Context()))
+	require.EqualValues(t, 1, node.beginCount.Load())
+}
+
+func TestEvacuatedNodeIsDialedAgainWhenNoOtherIsUsable(t *testing.T) {
+	t.Parallel()
+	// The second node has no timestamp, so the transaction cannot leave the evacuated connection.
+	evacuated, stopped := &fakeNode{timestamp: 1}, new(fakeNode)
+	evacuated.leaders = []*fakeNode{evacuated, stopped}
+	stopped.leaders = evacuated.leaders
+	store := connectToFakes(t, client.Options{NodeTimeout: time.Hour}, evacuated, stopped)
+	for key, node := range map[string]*fakeNode{"{0}key": evacuated, "{1}key": stopped} {
+		for node.beginCount.Load() == 0 {
+			require.NoError(t, store.Begin(client.TxnOptions{}).Delete(t.Context(), key))
+		}
+	}
+	evacuated.pause.Lock()
+	time.Sleep(time.Second)
+	stopped.server.Stop()
+	evacuated.pause.Unlock()
+	waitUntilUsed(t, store, evacuated)
+}
