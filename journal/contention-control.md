@@ -97,7 +97,10 @@ Giving a name a gate only after 8 distinct keys would put all small tables behin
 So unconfirmed names share a gate only while there are many.
 
 A second check found two more. Clients that first read one shared row queued behind its writer as exempt entrants, and were then granted at once: goodput fell
-from 4,911/s to 54. Queued readers now count toward the limit. And a busy one-row table shared the closed gate of 104 unconfirmed names, and committed nothing for 3 s.
+from 4,911/s to 54. Counting queued readers toward the limit cured that run (3,000-4,300/s), but would let one healthy queue use up a limit, and does nothing at an open gate.
+A bound on the readers of that one row replaced it. In the model, eight variants with writers that hold for up to 3 s all collapsed without it, and none with it.
+
+A busy one-row table shared the closed gate of 104 unconfirmed names, and committed nothing for 3 s.
 A name with over a sixteenth of such transactions now keeps its own gate.
 
 ### Think times

@@ -13,6 +13,8 @@ package admission
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 )
@@ -72,9 +74,10 @@ func (c *Controller) RequestAdmission(ticket *Ticket, firstKey []byte, freeTxnCo
 	if isRefused {
 		return Refused
 	}
-	ticket.gate = c.getGate(index)
-	switch delayedCount := len(ticket.gate.delayed); {
-	case delayedCount == 0 && ticket.gate.hasCapacity():
+	ticket.gate, ticket.firstKeyHash = c.getGate(index), xxhash.Sum64(firstKey)
+	queue := ticket.gate.chooseQueue(ticket)
+	switch delayedCount := len(*queue); {
+	case queue == &ticket.gate.delayed && delayedCount == 0 && ticket.gate.hasCapacity():
 		ticket.Admit()
 		return Admitted
 	case delayedCount > freeTxnCount || ticket.gate.pacer.isExhausted(c.clock.Now()) && delayedCount > ticket.gate.census.counts[activityRunning]:

@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"container/heap"
+	"time"
+)
 
 // delay is a transaction that waits at a gate.
 type delay struct {
@@ -8,7 +11,13 @@ type delay struct {
 	age    uint64
 	since  time.Duration
 	start  func()
-	index  int // in the delayQueue
+	queue  *delayQueue
+	index  int // in queue
+}
+
+func (d *delay) joinQueue(queue *delayQueue) {
+	d.queue = queue
+	heap.Push(queue, d)
 }
 
 // delayQueue implements heap.Interface, with the oldest transaction first.

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/heap"
 	"math"
 	"time"
@@ -45,6 +46,7 @@ type gate struct {
 	slowStart     slowStart
 	pacer         surgePacer
 	delayed       delayQueue
+	readers       readerQueues
 	lastAdmission time.Duration
 	restartEnd    time.Duration
 
@@ -71,6 +73,11 @@ func (g *gate) hasCapacity() bool {
 func (g *gate) admitDelayed() {
 	for len(g.delayed) > 0 && g.hasCapacity() {
 		oldest := g.delayed[0]
+		if overflow := g.readers.findOverflow(oldest.ticket.firstKeyHash); overflow != nil {
+			heap.Pop(&g.delayed)
+			oldest.joinQueue(overflow)
+			continue
+		}
 		g.removeDelay(oldest)
 		g.stats.AdmissionDelay += g.clock.Now() - oldest.since
 		oldest.ticket.Admit()
@@ -78,8 +85,20 @@ func (g *gate) admitDelayed() {
 	}
 }
 
+// chooseQueue returns where ticket waits if it is delayed.
+func (g *gate) chooseQueue(ticket *Ticket) *delayQueue {
+	return cmp.Or(g.readers.findOverflow(ticket.firstKeyHash), &g.delayed)
+}
+
+func (g *gate) removeQueuedReader(keyHash uint64) {
+	for _, released := range g.readers.removeReader(keyHash) {
+		released.joinQueue(&g.delayed)
+	}
+	g.startTicks()
+}
+
 func (g *gate) removeDelay(removed *delay) {
-	heap.Remove(&g.delayed, removed.index)
+	heap.Remove(removed.queue, removed.index)
 	removed.ticket.delay = nil
 	g.stats.DelayedTransactions--
 	if len(g.delayed) == 0 {

@@ -169,14 +169,3 @@ func TestSlowStartAdmitsABarrierWhoseMembersTakeSeveralLocks(t *testing.T) {
 	f.runFor(400 * time.Millisecond)
 	require.Zero(t, f.GetStats().DelayedTransactions)
 }
-
-func TestQueuedReadersCountTowardTheLimit(t *testing.T) {
-	for _, isShared := range []bool{false, true} {
-		f := newWarmFixture()
-		for _, ticket := range f.fillTable() {
-			ticket.ReportEnd(false)
-		}
-		f.startTxns(1000, func(ticket *Ticket) { ticket.ReportWait(Wait{IsShared: isShared}) })
-		require.Equal(t, isShared, f.GetStats().DelayedTransactions > 900)
-	}
-}

@@ -85,7 +85,7 @@ func (m *clusterModel) requestLock(txn *modelTxn) {
 	}
 	wait := m.locks.Enqueue(txn, key, mode, uint32(index), class)
 	wait.Since = model.Timestamp(m.clock.Now())
-	txn.State.ticket.ReportWait(Wait{HoldsLocks: index > 0, IsFirstEntrant: wait.IsFirstEntrant()})
+	txn.State.ticket.ReportWait(Wait{HoldsLocks: index > 0, IsFirstEntrant: wait.IsFirstEntrant(), IsShared: mode == model.Shared})
 	for _, holder := range wait.GetHolders() {
 		if holder.Txn.State.hasWaiter = true; holder.Txn.Wait != nil {
 			m.locks.MarkAsQueueBlocker(holder.Txn.Wait)

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"container/heap"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,7 +14,8 @@ type Ticket struct {
 	// runTime is the time in activityRunning before activitySince.
 	runTime, activitySince time.Duration
 	// waitKeyHash is valid unless waitPosition is InFirstTable, as it also is between waits.
-	waitKeyHash uint64
+	waitKeyHash  uint64
+	firstKeyHash uint64
 	// generation is census.generation at the start of activityBlockingQueue.
 	generation   uint32
 	activity     activity
@@ -24,8 +24,8 @@ type Ticket struct {
 	holdsQueuedRow bool
 	// isExempt is set while the transaction does not count toward the gate's limit.
 	isExempt bool
-	// isSharedWait prevents isExempt. Queued readers are granted at once, and would then all take further locks.
-	isSharedWait bool
+	// isQueuedReader is set while gate.readers counts the transaction.
+	isQueuedReader bool
 	// isAnswered is set once a shard has granted or queued the first request.
 	isAnswered bool
 	// hasWaited limits the transaction to one conflict in each share of the census.
@@ -44,7 +44,7 @@ func (t *Ticket) Admit() {
 // Delay calls start once the gate admits the transaction. A smaller age is admitted first.
 func (t *Ticket) Delay(age uint64, start func()) {
 	t.delay = &delay{ticket: t, age: age, since: t.gate.clock.Now(), start: start}
-	heap.Push(&t.gate.delayed, t.delay)
+	t.delay.joinQueue(t.gate.chooseQueue(t))
 	t.gate.stats.DelayedTransactions++
 	t.gate.startTicks()
 }
@@ -76,11 +76,9 @@ const (
 
 // ReportWait reports that a shard has queued the transaction's request.
 func (t *Ticket) ReportWait(wait Wait) {
-	if t.activity != activityRunning {
-		return
-	}
-	t.isSharedWait = wait.IsShared
 	switch {
+	case t.activity != activityRunning:
+		return
 	case t.holdsQueuedRow:
 		t.setActivity(activityBlockingQueue)
 	case wait.HoldsLocks:
@@ -91,6 +89,12 @@ func (t *Ticket) ReportWait(wait Wait) {
 		t.setActivity(activityLaterEntrant)
 	}
 	t.recordAnswer()
+	if wait.HoldsLocks {
+		t.gate.readers.recordBlockedHolder(t.firstKeyHash)
+	} else if wait.IsShared {
+		t.isQueuedReader = true
+		t.gate.readers.addReader(t.firstKeyHash)
+	}
 	if wait.Position != InFirstTable {
 		t.startLaterTableWait(wait)
 	}
@@ -161,6 +165,10 @@ func (t *Ticket) setActivity(next activity) {
 	}
 	census.count(t, -1)
 	t.activity, t.activitySince, t.generation, t.waitPosition = next, now, census.generation, InFirstTable
-	t.isExempt = (next == activityFirstEntrant || next == activityLaterEntrant) && !t.isSharedWait && !census.hasManyBlockedHolders()
+	t.isExempt = (next == activityFirstEntrant || next == activityLaterEntrant) && !census.hasManyBlockedHolders()
 	census.count(t, 1)
+	if t.isQueuedReader {
+		t.isQueuedReader = false
+		t.gate.removeQueuedReader(t.firstKeyHash)
+	}
 }
