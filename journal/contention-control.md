@@ -99,9 +99,13 @@ So unconfirmed names share a gate only while there are many.
 A second check found two more. Clients that first read one shared row queued behind its writer as exempt entrants, and were then granted at once: goodput fell
 from 4,911/s to 54. Counting queued readers toward the limit cured that run (3,000-4,300/s), but would let one healthy queue use up a limit, and does nothing at an open gate.
 A bound on the readers of that one row replaced it. In the model, eight variants with writers that hold for up to 3 s all collapsed without it, and none with it.
+Real: 3,000-4,500/s, and 1,100-3,200/s with a writer that holds for 1 s.
 
 A busy one-row table shared the closed gate of 104 unconfirmed names, and committed nothing for 3 s.
-A name with over a sixteenth of such transactions now keeps its own gate.
+A name with over a sixteenth of such transactions now keeps its own gate, and that table kept 229-287 commits/s.
+
+Still open: 2,000 clients that start at once, think for 300 ms with a private row, and then lock 4 of 300 rows, commit about 150/s. All are holders before
+the first conflict, and until then look like the members of a barrier.
 
 ### Think times
 
