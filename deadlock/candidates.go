@@ -53,7 +53,7 @@ func (d *Detector) continueAfterProbe(r *resolution) {
 func (d *Detector) startResolution(r *resolution, flag bulkFlag) {
 	r.bulkFlag = flag
 	if r.isBulk {
-		d.queue.addResolution(r)
+		d.queue.addResolution(&d.backlog, r)
 		return
 	}
 	if len(r.victim.resolutions) == 1 {

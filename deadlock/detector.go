@@ -41,10 +41,13 @@ type Detector struct {
 	// Resolution.
 	pins     pinTable
 	attempts map[AttemptID]*resolution
-	queue    resolutionQueue
+	queue    *resolutionQueue // of options.Scheduler
+	backlog  resolutionBacklog
 	fences   flatmap.Map[TxnID, *fence]
 	timeouts timeoutQueue
 	local    localMessages
+	// lastExpiredAttempt identifies the late replies to attempts that have been forgotten.
+	lastExpiredAttempt AttemptID
 
 	// lastNumber numbers vertices, sweeps and attempts. Its random start separates lock tables of one shard.
 	lastNumber   uint64
@@ -63,6 +66,9 @@ func NewDetector(host Host, options Options) (*Detector, error) {
 	if err := options.validate(); err != nil {
 		return nil, fmt.Errorf("deadlock: %w", err)
 	}
+	if options.Scheduler == nil {
+		options.Scheduler = NewScheduler(host.Schedule)
+	}
 	d := &Detector{
 		host:            host,
 		options:         options,
@@ -73,10 +79,11 @@ func NewDetector(host Host, options Options) (*Detector, error) {
 		sweptVertices:   map[uint32]*vertex{},
 		pins:            pinTable{sets: map[AttemptID]*pinSet{}},
 		attempts:        map[AttemptID]*resolution{},
+		queue:           &options.Scheduler.resolutions,
 		timeouts:        timeoutQueue{host: host},
 		lastNumber:      options.Random.Uint64(),
 	}
-	d.queue = resolutionQueue{tickInterval: options.PinDuration / 2, schedule: d.schedule, start: d.startQueuedAttempt}
+	d.queue.tickInterval, d.backlog.start = options.PinDuration/2, d.startQueuedAttempt
 	if options.RepairInterval > 0 {
 		d.repairPeriodically()
 	}
@@ -230,6 +237,13 @@ func takeBatch[T any](queue *[]T, maxCount int) []T {
 	batch := (*queue)[:count:count]
 	*queue = (*queue)[count:]
 	return batch
+}
+
+// takeFirst removes and returns the first element of queue, which keeps no reference to it.
+func takeFirst[T any](queue *[]T) T {
+	first := (*queue)[0]
+	clear(takeBatch(queue, 1))
+	return first
 }
 
 func (d *Detector) hasLease() bool { return d.host.Now() < d.host.GetLeaseExpiry() }

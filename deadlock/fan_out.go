@@ -97,6 +97,6 @@ func (d *Detector) sendProbes(lock *vertex, template probe, holders []TxnID) {
 	}
 	if len(holders) > 0 {
 		nextTemplate, remaining := template, holders // Only these copies escape to the heap.
-		d.schedule(yieldDelay, func() { d.sendProbes(lock, nextTemplate, remaining) })
+		d.queueJob(1, func() { d.sendProbes(lock, nextTemplate, remaining) })
 	}
 }

@@ -86,7 +86,7 @@ func (d *Detector) addFence(victim WaitID, shards []ShardID) *fence {
 func (r *fenceRequest) deliver(d *Detector) {
 	victim := r.victim.wait
 	if !d.host.HoldsLocks(victim.Txn) {
-		d.host.SendToCoordinator(Message{&lockLoss{txn: victim.Txn}})
+		d.host.SendToCoordinator(Message{&lockLoss{r.bulkFlag, victim.Txn}})
 		return
 	}
 	reply := &fenceReply{r.bulkFlag, waitLocation{wait: victim, shard: d.options.Shard}}
@@ -150,7 +150,7 @@ func (d *Detector) pollFence(txn TxnID, f *fence, interval time.Duration) {
 	f.pollTimer = d.timeouts.startTimeout(interval, func() {
 		if !d.isClosed && d.fences.Get(txn) == f {
 			d.sendReleaseNotices(txn, f.unconfirmed, noticeQuery, f.bulkFlag)
-			d.host.SendToCoordinator(Message{&lockLoss{txn: txn}})
+			d.host.SendToCoordinator(Message{&lockLoss{f.bulkFlag, txn}})
 			d.pollFence(txn, f, min(2*interval, maxFencePollInterval))
 		}
 	})

@@ -209,6 +209,7 @@ type releaseNotice struct {
 
 // lockLoss tells a coordinator that txn no longer holds locks that it was granted.
 type lockLoss struct {
+	bulkFlag
 	txn TxnID
 }
 

@@ -33,6 +33,8 @@ type Options struct {
 	// silent message loss, at up to two messages per contended lock and period, so it is off by
 	// default. Set it if the transport cannot report loss. See journal/detector-ranks.md.
 	RepairInterval time.Duration
+	// Scheduler should be shared by all Detectors that run on one goroutine. If it is nil, the Detector has its own.
+	Scheduler *Scheduler
 }
 
 func (o *Options) validate() error {
@@ -40,6 +42,8 @@ func (o *Options) validate() error {
 	switch {
 	case o.Random == nil:
 		return errors.New("Options.Random is nil")
+	case o.Scheduler != nil && o.Scheduler.schedule == nil:
+		return errors.New("Options.Scheduler has no schedule function; pass one to NewScheduler")
 	case o.PinDuration < minPinDuration:
 		return fmt.Errorf("Options.PinDuration is %s; it must be at least %s and exceed a round trip", o.PinDuration, minPinDuration)
 	case !isDriftValid:

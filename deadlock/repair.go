@@ -45,7 +45,7 @@ func (d *Detector) repairLocks(keys []string) {
 		}
 	}
 	if len(keys) > 0 {
-		d.schedule(yieldDelay, func() { d.repairLocks(keys) })
+		d.queueJob(1, func() { d.repairLocks(keys) })
 		return
 	}
 	d.schedule(minRepairInterval, func() {

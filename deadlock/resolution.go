@@ -27,6 +27,7 @@ type resolution struct {
 	isQueued bool
 	// needsProbe is set for a planned cycle until a probe has gone round it. No pin is requested before.
 	needsProbe    bool
+	isPlanned     bool
 	isFencedEarly bool // see plannedCycle
 	hasExpired    bool // in any attempt
 
@@ -40,6 +41,9 @@ type resolution struct {
 	pendingShards []ShardID
 	edges         []CertificateEdge
 }
+
+// getWeight returns the number of shards that must fence and release the victim.
+func (r *resolution) getWeight() int { return max(len(r.victim.HeldShards), 1) }
 
 // compareMembers is the total order whose minimum is the victim.
 func compareMembers(left, right member) int {
@@ -127,14 +131,14 @@ func (d *Detector) expireAttempt(r *resolution) {
 		d.scheduleExpiry(r, d.options.PinDuration)
 		return
 	}
-	d.queue.lastExpiredAttempt, r.hasExpired = r.attempt, true
+	d.lastExpiredAttempt, r.hasExpired = r.attempt, true
 	if r.attemptCount == maxAttempts {
 		d.finishResolution(r, false)
 		return
 	}
 	d.endAttempt(r, false)
 	if r.isBulk {
-		d.queue.addResolution(r)
+		d.queue.addResolution(&d.backlog, r)
 		d.restoreRankOrder(r.victim, 0)
 	} else {
 		d.startAttempt(r)
@@ -178,7 +182,9 @@ func (d *Detector) finishResolution(r *resolution, isBroken bool) {
 func (p *pinReply) deliver(d *Detector) {
 	r := d.attempts[p.attempt]
 	if r == nil {
-		d.queue.observeUnexpectedReply(p.attempt)
+		if p.attempt.Number <= d.lastExpiredAttempt.Number {
+			d.queue.observeLateReply()
+		}
 		return
 	}
 	d.queue.observeReply(r, d.host.Now(), roundTripHops)

@@ -1,18 +1,20 @@
 package deadlock
 
-import (
-	"math/bits"
-	"time"
-)
+import "time"
 
 const (
-	// A backlog is resolved in backlogRoundCount rounds, within the limits on their size.
+	// A backlog is resolved in backlogRoundCount rounds, within the limits on their size, which is a sum of resolution.getWeight.
 	backlogRoundCount = 8
-	minRoundSize      = 32
 	maxRoundSize      = 4096
-	// A tick, and the end of an attempt, start at most this many, so that a large round begins over several turns of the host.
-	maxStartsPerTick = 1024
-	maxStartsPerEnd  = 2
+	// A round has at least minRoundSize for each Detector with a backlog, up to maxCountedBacklogs of them.
+	minRoundSize       = 64
+	maxCountedBacklogs = 16
+	// Slow replies halve a round up to maxSlowHalvings times. Late ones continue to maxHalvings, at which nothing starts.
+	maxSlowHalvings = 2
+	maxHalvings     = 7
+	// A tick, and any other event, start at most this many, so that a large round begins over several turns of the host.
+	maxStartsPerTick  = 1024
+	maxStartsPerEvent = 2
 	// A queue counts as congested for congestedTickCount ticks after a slow reply.
 	congestedTickCount = 4
 	// A routedProbe is repeated after probeTimeout, or during congestion after maxProbeTimeout.
@@ -21,42 +23,54 @@ const (
 	roundTripHops   = 2
 	// maxUrgentVictims is the size of a plan, or of a backlog of upgraders, beyond which resolutions use bulk messages.
 	maxUrgentVictims = 32
+	// maxUrgentEdges likewise limits the contended locks that the victims of a plan hold.
+	maxUrgentEdges = 512
 )
+
+// resolutionBacklog has the queued resolutions of one Detector.
+type resolutionBacklog struct {
+	// start begins an attempt, unless its resolution is about to end.
+	start func(*resolution) (isStarted bool)
+	// waiting may contain resolutions that have ended, whose isQueued is false.
+	waiting []*resolution
+}
 
 // resolutionQueue paces the resolutions that arrive in bulk, from a plan or from the upgraders of a lock. If
 // they all began at once, their messages would queue for longer than their pins last, and none would finish.
 type resolutionQueue struct {
 	tickInterval time.Duration
 	schedule     func(delay time.Duration, callback func())
-	// start begins an attempt, unless its resolution is about to end.
-	start func(*resolution) (isStarted bool)
 
-	// waiting may contain resolutions that have ended, whose isQueued is false.
-	waiting []*resolution
-	// peakLength is the largest length of waiting since it was last empty at a tick.
-	peakLength int
-	// runningCount is the number of attempts that began in the current round and have not ended. Attempts of
+	// turns has exactly the backlogs that are not empty. They take turns, so a long one does not delay the others.
+	turns []*resolutionBacklog
+	// peakWeight is the largest waitingWeight since that was last zero at a tick.
+	waitingWeight, peakWeight int
+	// peakBacklogCount is the largest length of turns in the same period.
+	peakBacklogCount int
+	// runningWeight is that of the attempts that began in the current round and have not ended. Attempts of
 	// earlier rounds do not count, so that those which wait for an unreachable shard cannot block the queue.
-	runningCount int
-	round        uint64
+	runningWeight int
+	round         uint64
 	// Unlike a missing reply, a delayed one shows congestion. hasSlowReply is set if one since the last tick took over
 	// tickInterval, which prolongs the round. hasLateReply is set if one came after its attempt had expired.
 	hasSlowReply, hasLateReply bool
 	// halvingCount rises at each tick with a late reply, and falls at each tick without a slow one. It can reduce a round
 	// to nothing, and outlasts the backlog: one attempt from each of many shards can be too much for their shared CPU.
-	halvingCount int
-	// lastExpiredAttempt identifies the late replies to attempts that have been forgotten.
-	lastExpiredAttempt      AttemptID
+	halvingCount            int
 	remainingCongestedTicks int
 	isTickScheduled         bool
 }
 
 func (q *resolutionQueue) getRoundSize() int {
-	return min(max(q.peakLength/backlogRoundCount, minRoundSize), maxRoundSize) >> q.halvingCount
+	if q.halvingCount == maxHalvings {
+		return 0
+	}
+	minSize := minRoundSize * min(q.peakBacklogCount, maxCountedBacklogs)
+	return min(max(q.peakWeight/backlogRoundCount, minSize), maxRoundSize) >> q.halvingCount
 }
 
 func (q *resolutionQueue) isCongested() bool {
-	return (q.hasSlowReply || q.remainingCongestedTicks > 0) && q.runningCount+len(q.waiting) > 0
+	return (q.hasSlowReply || q.remainingCongestedTicks > 0) && q.runningWeight+q.waitingWeight > 0
 }
 
 func (q *resolutionQueue) getProbeTimeout() time.Duration {
@@ -66,21 +80,30 @@ func (q *resolutionQueue) getProbeTimeout() time.Duration {
 	return probeTimeout
 }
 
-func (q *resolutionQueue) addResolution(r *resolution) {
+func (q *resolutionQueue) addResolution(backlog *resolutionBacklog, r *resolution) {
+	if len(backlog.waiting) == 0 {
+		q.turns = append(q.turns, backlog)
+	}
 	r.isQueued = true
-	q.waiting = append(q.waiting, r)
-	q.peakLength = max(q.peakLength, len(q.waiting))
+	backlog.waiting = append(backlog.waiting, r)
+	q.waitingWeight += r.getWeight()
+	q.peakWeight = max(q.peakWeight, q.waitingWeight)
+	q.peakBacklogCount = max(q.peakBacklogCount, len(q.turns))
 	q.scheduleTick()
-	q.startAttempts(1)
+	q.startAttempts(maxStartsPerEvent)
 }
 
 func (q *resolutionQueue) startAttempts(maxCount int) {
-	for maxCount > 0 && len(q.waiting) > 0 && q.runningCount < q.getRoundSize() {
-		r := q.waiting[0]
-		q.waiting[0], q.waiting = nil, q.waiting[1:]
-		if r.isQueued && q.start(r) {
+	for maxCount > 0 && len(q.turns) > 0 && q.runningWeight < q.getRoundSize() {
+		backlog := takeFirst(&q.turns)
+		r := takeFirst(&backlog.waiting)
+		if len(backlog.waiting) > 0 {
+			q.turns = append(q.turns, backlog)
+		}
+		q.waitingWeight -= r.getWeight()
+		if r.isQueued && backlog.start(r) {
 			r.round = q.round
-			q.runningCount++
+			q.runningWeight += r.getWeight()
 			maxCount--
 		}
 	}
@@ -89,9 +112,9 @@ func (q *resolutionQueue) startAttempts(maxCount int) {
 // finishAttempt runs at the end of each attempt that the queue has started.
 func (q *resolutionQueue) finishAttempt(r *resolution) {
 	if r.round == q.round {
-		assertInvariant(q.runningCount > 0, "a queued attempt ends twice")
-		q.runningCount--
-		q.startAttempts(maxStartsPerEnd)
+		assertInvariant(q.runningWeight > 0, "a queued attempt ends twice")
+		q.runningWeight -= r.getWeight()
+		q.startAttempts(maxStartsPerEvent)
 	}
 }
 
@@ -103,16 +126,12 @@ func (q *resolutionQueue) observeReply(r *resolution, now time.Duration, hopCoun
 	if !r.isQueued {
 		q.hasSlowReply = q.hasSlowReply || now-r.sentAt > q.tickInterval*time.Duration(hopCount)/roundTripHops
 	} else if r.attemptCount > 0 {
-		q.hasSlowReply, q.hasLateReply = true, true
+		q.observeLateReply()
 	}
 }
 
-// observeUnexpectedReply notes a pin reply to an attempt that has ended.
-func (q *resolutionQueue) observeUnexpectedReply(attempt AttemptID) {
-	if attempt.Number <= q.lastExpiredAttempt.Number {
-		q.hasSlowReply, q.hasLateReply = true, true
-	}
-}
+// observeLateReply notes a reply to an attempt that has expired.
+func (q *resolutionQueue) observeLateReply() { q.hasSlowReply, q.hasLateReply = true, true }
 
 func (q *resolutionQueue) scheduleTick() {
 	if !q.isTickScheduled {
@@ -125,7 +144,7 @@ func (q *resolutionQueue) handleTick() {
 	switch {
 	case q.hasSlowReply:
 		q.remainingCongestedTicks = congestedTickCount
-		if q.hasLateReply && q.getRoundSize() > 0 {
+		if q.halvingCount < maxSlowHalvings || q.hasLateReply && q.halvingCount < maxHalvings {
 			q.halvingCount++
 		}
 	case q.remainingCongestedTicks > 0:
@@ -133,13 +152,13 @@ func (q *resolutionQueue) handleTick() {
 		q.halvingCount = max(q.halvingCount-1, 0)
 	default:
 		q.round++
-		q.runningCount, q.halvingCount = 0, max(q.halvingCount-1, 0)
+		q.runningWeight, q.halvingCount = 0, max(q.halvingCount-1, 0)
 	}
 	q.hasSlowReply, q.hasLateReply, q.isTickScheduled = false, false, false
-	if len(q.waiting) == 0 {
-		q.waiting, q.peakLength, q.halvingCount = nil, 0, min(q.halvingCount, bits.Len(minRoundSize))
+	if q.waitingWeight == 0 {
+		q.peakWeight, q.peakBacklogCount = 0, 0
 	}
-	if len(q.waiting) > 0 || q.runningCount > 0 || q.halvingCount > 0 || q.remainingCongestedTicks > 0 {
+	if q.waitingWeight > 0 || q.runningWeight > 0 || q.halvingCount > 0 || q.remainingCongestedTicks > 0 {
 		q.scheduleTick()
 		q.startAttempts(maxStartsPerTick)
 	}

@@ -11,14 +11,14 @@ func TestQueueStartsNoAttemptWhilePinRepliesStayLate(t *testing.T) {
 	startCount := 0
 	queue := resolutionQueue{
 		schedule: func(time.Duration, func()) {},
-		start:    func(*resolution) bool { startCount++; return true },
 	}
+	backlog := &resolutionBacklog{start: func(*resolution) bool { startCount++; return true }}
 	for range minRoundSize {
-		queue.observeUnexpectedReply(AttemptID{})
+		queue.observeLateReply()
 		queue.handleTick()
 	}
-	queue.addResolution(new(resolution))
-	queue.addResolution(new(resolution))
+	queue.addResolution(backlog, makeResolution(minRoundSize))
+	queue.addResolution(backlog, makeResolution(minRoundSize))
 	require.Zero(t, startCount)
 	queue.handleTick()
 	require.Equal(t, 1, startCount, "one tick without a slow reply must restart the queue")
@@ -30,10 +30,10 @@ func TestOnlyRepliesThatAreSlowPerHopShowCongestion(t *testing.T) {
 	queue := resolutionQueue{
 		tickInterval: tickInterval,
 		schedule:     func(time.Duration, func()) {},
-		start:        func(*resolution) bool { startCount++; return true },
 	}
+	backlog := &resolutionBacklog{start: func(*resolution) bool { startCount++; return true }}
 	for range 2 * minRoundSize {
-		queue.addResolution(new(resolution))
+		queue.addResolution(backlog, makeResolution(1))
 	}
 	running := &resolution{bulkFlag: bulkFlag{isBulk: true}}
 	queue.observeReply(running, delay, maxRoutedHops)
@@ -47,4 +47,23 @@ func TestOnlyRepliesThatAreSlowPerHopShowCongestion(t *testing.T) {
 	require.Equal(t, minRoundSize, startCount)
 	queue.handleTick()
 	require.Equal(t, 2*minRoundSize, startCount)
+}
+
+func makeResolution(heldShardCount int) *resolution {
+	return &resolution{victim: &waitState{Wait: Wait{HeldShards: make([]ShardID, heldShardCount)}}}
+}
+
+func TestBacklogsShareOneRoundByHeldShards(t *testing.T) {
+	queue := resolutionQueue{schedule: func(time.Duration, func()) {}}
+	var started []*resolution
+	start := func(r *resolution) bool { started = append(started, r); return true }
+	longBacklog, shortBacklog := &resolutionBacklog{start: start}, &resolutionBacklog{start: start}
+	for range 10 {
+		queue.addResolution(longBacklog, makeResolution(minRoundSize/2))
+	}
+	require.Len(t, started, 2)
+	narrow := makeResolution(1)
+	queue.addResolution(shortBacklog, narrow)
+	require.Len(t, started, 4)
+	require.Same(t, narrow, started[3])
 }

@@ -12,7 +12,7 @@ func (p *plannedCycle) deliver(d *Detector) {
 		return // Another plan or probe has chosen the same victim.
 	}
 	if r, isNew := d.addResolution(p.members); isNew {
-		r.needsProbe, r.isFencedEarly = true, p.isFencedEarly
+		r.isPlanned, r.needsProbe, r.isFencedEarly = true, true, p.isFencedEarly
 		d.startResolution(r, p.bulkFlag)
 	}
 }

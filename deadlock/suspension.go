@@ -95,14 +95,20 @@ func (d *Detector) resumeOrSweep(lock *vertex) {
 		s.remainingAttempts = max(s.remainingAttempts-1, 0)
 		d.startSweep(lock)
 		d.scheduleResumption(lock)
-	case lock.isWidelyShared() && d.queue.runningCount > 0 && s.postponementCount < maxPostponements:
-		s.postponementCount++
+	case d.shouldPostponeProbe(lock):
+		s.postponementCount = min(s.postponementCount+1, maxPostponements)
 		s.pausedUntil = d.host.Now() + resumptionPostponement
 		d.scheduleResumption(lock)
 	default:
 		s.isSuspended, s.postponementCount, lock.branchedReturnCount, lock.sharedFanOutCount = false, 0, 0, 0
 		d.fanOut(lock, lock.makeProbe())
 	}
+}
+
+// shouldPostponeProbe exceeds maxPostponements only for a plan that has covered lock, and whose victims are still being resolved.
+func (d *Detector) shouldPostponeProbe(lock *vertex) bool {
+	return lock.isWidelyShared() && d.queue.runningWeight+d.queue.waitingWeight > 0 &&
+		(lock.suspension.postponementCount < maxPostponements || slices.ContainsFunc(lock.waits, (*waitState).isPlannedVictim))
 }
 
 // findClaim returns the sweep that lock is part of.

@@ -60,7 +60,7 @@ func (d *Detector) startSweep(root *vertex) {
 		startedAt:       now,
 		renewedAt:       now,
 		roots:           []vertexID{root.id},
-		requests:        requestBatcher{unsent: map[ShardID]*sweepRequest{d.options.Shard: {}}, sentAt: map[ShardID]time.Duration{}},
+		requests:        newRequestBatcher(d.options.Shard),
 		exhaustedShards: map[ShardID]bool{},
 		lastReportAt:    now,
 		graph:           newSweptGraph(),
@@ -165,6 +165,10 @@ func (s *sweep) checkProgress(interval time.Duration) {
 		s.lastReportAt = now
 		return
 	}
+	if s.isCollecting() && len(s.requests.idleShards) > 0 && silence > budgetWindow { // The whole window may be unreachable.
+		s.requests.window += len(s.requests.unsent)
+		s.continueCollecting()
+	}
 	// PinDuration exceeds a round trip, and a report waits at most budgetWindow for its budget.
 	if s.isCollecting() && silence > d.options.PinDuration+budgetWindow+s.requests.getCongestionDelay() {
 		s.hasTimedOut = true
@@ -227,7 +231,7 @@ func (s *sweep) continuePlan() {
 	}
 	s.isPlanning = !s.plan.chooseVictims(s.detector.send)
 	if s.isPlanning {
-		s.detector.schedule(yieldDelay, s.continuePlan)
+		s.detector.queueJob(maxBatchesPerTurn, s.continuePlan)
 	} else if !s.isCollecting() {
 		s.planOrFinish()
 	}

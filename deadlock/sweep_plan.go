@@ -30,6 +30,8 @@ type plan struct {
 	kept        *acyclic.Graph[waiterIndex]
 	victimCount int
 	sources     []acyclic.Vertex
+	// victimEdgeCount is the number of locks in graph that the victims hold.
+	victimEdgeCount int
 }
 
 func newPlan(graph *sweptGraph) *plan {
@@ -56,7 +58,9 @@ func (p *plan) chooseVictims(send func(ShardID, messageBody)) (isDone bool) {
 			grants[waiter.shard] = append(grants[waiter.shard], waiter.wait)
 		} else if waiter.isVictim {
 			p.victimCount++
-			send(waiter.shard, &plannedCycle{bulkFlag{isBulk: p.victimCount > maxUrgentVictims}, cycle, p.graph.entryCount <= maxEarlyFenceEntries})
+			flag := bulkFlag{isBulk: p.victimCount > maxUrgentVictims || p.victimEdgeCount > maxUrgentEdges}
+			p.victimEdgeCount += len(p.sources)
+			send(waiter.shard, &plannedCycle{flag, cycle, p.graph.entryCount <= maxEarlyFenceEntries})
 		}
 	}
 	for _, shard := range slices.Sorted(maps.Keys(grants)) {

@@ -1,7 +1,9 @@
 package deadlock
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -125,4 +127,20 @@ func TestStoppedTimeoutsShareOneHostTimer(t *testing.T) {
 	host.runFor(time.Minute)
 	require.Equal(t, []time.Duration{time.Second + time.Millisecond, 3 * time.Second}, elapsed)
 	require.Equal(t, 4, host.timerCount)
+}
+
+func TestSweepAsksTheLowestShardsFirst(t *testing.T) {
+	const shardCount = 100
+	host, s := startScriptedSweep(t)
+	var heldShards []ShardID
+	for shard := ShardID(shardCount); shard > 0; shard-- {
+		heldShards = append(heldShards, shard)
+	}
+	clear(host.sent)
+	s.reportLock(0, 1, heldShards...)
+	require.ElementsMatch(t, heldShards[shardCount-initialRequestWindow:], slices.Collect(maps.Keys(host.sent)))
+	s.reportLock(1, 0)
+	require.Len(t, host.sent, initialRequestWindow+1+requestWindowGrowth)
+	host.runFor(budgetWindow + minCheckInterval)
+	require.NotEmpty(t, host.sent[shardCount], "silent shards must not block the requests to the others")
 }

@@ -45,8 +45,10 @@ func (r *sweepReporter) sendReports() {
 	if report.isLast || report.hasOlderSweep || len(report.locks) > 0 {
 		d.send(r.sweep.shard, report)
 	}
-	if !report.isLast {
-		d.schedule(delay, r.sendReports)
+	if delay > 0 {
+		d.schedule(delay, func() { d.queueJob(1, r.sendReports) })
+	} else if !report.isLast {
+		d.queueJob(1, r.sendReports)
 	}
 }
 
@@ -59,7 +61,7 @@ func (r *sweepReporter) hasClaimedAllLocks() bool {
 	return true
 }
 
-// fillReport does one batch of work, and returns the delay before the next.
+// fillReport does one batch of work, and returns how long the next must wait for a lock's budget.
 func (r *sweepReporter) fillReport(report *sweepReport) time.Duration {
 	for workCount := 0; workCount < maxEntriesPerBatch && !report.isLast; workCount++ {
 		switch {
@@ -76,7 +78,7 @@ func (r *sweepReporter) fillReport(report *sweepReport) time.Duration {
 			report.isLast = true
 		}
 	}
-	return yieldDelay
+	return 0
 }
 
 func (r *sweepReporter) findLocksOfNextWaiter() (keyCount int) {

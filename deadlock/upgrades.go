@@ -56,7 +56,7 @@ func (d *Detector) pairUpgraders(u *upgraders) {
 		return
 	}
 	losers := takeBatch(&u.losers, maxMessagesPerBatch)
-	flag := bulkFlag{isBulk: len(losers)+len(d.attempts)+d.queue.peakLength > maxUrgentVictims}
+	flag := bulkFlag{isBulk: len(losers)+len(d.attempts)+len(d.backlog.waiting) > maxUrgentVictims}
 	for _, loser := range losers {
 		if loser.isPending() && loser != u.best {
 			d.declareCycle([]member{d.describeMember(loser), d.describeMember(u.best)}, flag)

@@ -1,6 +1,7 @@
 package deadlock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/timers"
@@ -66,6 +67,10 @@ type waitState struct {
 }
 
 func (w *waitState) isPending() bool { return !w.hasEnded }
+
+func (w *waitState) isPlannedVictim() bool {
+	return slices.ContainsFunc(w.resolutions, func(r *resolution) bool { return r.isPlanned && !r.hasExpired })
+}
 
 func (v *vertex) isContended() bool { return len(v.waits) > 0 }
 

@@ -12,7 +12,7 @@ import (
 
 // The values are discussed in journal/bulk-resolutions.md.
 const (
-	// An iteration delivers up to baseBulkShare bulk messages, and one more for each of its other messages.
+	// An iteration delivers up to baseBulkShare small bulk messages, and one more for each of its other messages.
 	baseBulkShare     = 128
 	maxExtraBulkShare = 512
 	// A burst is a series of bulk messages without a gap of maxBurstGap.
@@ -89,14 +89,14 @@ func (b *shardBatches) addMessage(from model.NodeID, envelope wire.Envelope) {
 	batch.addMessage(from, envelope)
 }
 
-func (b *shardBatches) deliverMessages(context *loop.Context, maxCount int, deliver messageHandler) (count int) {
-	for count < maxCount && len(b.turns) > 0 {
+func (b *shardBatches) deliverMessages(context *loop.Context, maxCost int, deliver messageHandler) (cost int) {
+	for cost < maxCost && len(b.turns) > 0 {
 		batch := b.turns[0]
 		b.turns = b.turns[1:]
-		count += batch.deliverMessages(context, maxCount-count, deliver)
+		cost += batch.deliverMessages(context, maxCost-cost, deliver)
 		if !batch.isEmpty() {
 			b.turns = append(b.turns, batch)
 		}
 	}
-	return count
+	return cost
 }

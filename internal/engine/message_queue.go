@@ -13,6 +13,9 @@ import (
 // maxRetainedQueueBytes bounds the capacity that an empty messageQueue keeps.
 const maxRetainedQueueBytes = 256 << 10
 
+// bytesPerCostUnit is the input or output that takes about as long as the delivery of a small message.
+const bytesPerCostUnit = 256
+
 type messageHandler func(from model.NodeID, envelope wire.Envelope) error
 
 // messageQueue keeps copies of messages for a later iteration, in order. Steady traffic allocates nothing.
@@ -33,19 +36,28 @@ func (q *messageQueue) addMessage(from model.NodeID, envelope wire.Envelope) {
 	q.encoded.Write(envelope.Payload)
 }
 
-// deliverMessages passes up to maxCount messages to deliver, which must not add any, and returns their number.
-func (q *messageQueue) deliverMessages(context *loop.Context, maxCount int, deliver messageHandler) (count int) {
-	for ; count < maxCount && !q.isEmpty(); count++ {
+// deliverMessages passes messages to deliver, which must not add any, until their cost reaches maxCost.
+func (q *messageQueue) deliverMessages(context *loop.Context, maxCost int, deliver messageHandler) (cost int) {
+	for cost < maxCost && !q.isEmpty() {
 		header := q.encoded.Next(queuedHeaderBytes)
 		from := model.NodeID(binary.LittleEndian.Uint32(header))
 		envelope := wire.Envelope{Route: wire.Route(binary.LittleEndian.Uint16(header[8:])), Kind: wire.Kind(header[10]), SourceLoop: header[11]}
 		envelope.Payload = slices.Clip(q.encoded.Next(int(binary.LittleEndian.Uint32(header[4:]))))
-		if err := deliver(from, envelope); err != nil {
+		messageCost, err := deliverWithCost(context, deliver, from, envelope)
+		cost += messageCost
+		if err != nil {
 			context.Logger.Error("discarding malformed detector message", "peer", from, "error", err)
 		}
 	}
 	if q.isEmpty() && q.encoded.Cap() > maxRetainedQueueBytes {
 		q.encoded = bytes.Buffer{}
 	}
-	return count
+	return cost
+}
+
+// deliverWithCost returns a cost of 1 for a small message, and more for one that is large or causes many others.
+func deliverWithCost(context *loop.Context, deliver messageHandler, from model.NodeID, envelope wire.Envelope) (cost int, err error) {
+	sentBytes := context.SentBytes
+	err = deliver(from, envelope)
+	return 1 + (len(envelope.Payload)+int(context.SentBytes-sentBytes))/bytesPerCostUnit, err
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// An iteration delivers up to baseProbeShare probes, which take well under a millisecond, and one more for
+// An iteration delivers up to baseProbeShare small probes, which take well under a millisecond, and one more for
 // each of its other messages. With a fixed share, the long iterations of a busy loop would starve the search.
 const baseProbeShare = 128
 
@@ -19,18 +19,19 @@ type probeQueue struct {
 	context *loop.Context
 	deliver messageHandler
 	queued  messageQueue
-	// deliveredCount and otherCount count this iteration's probes and other messages.
-	deliveredCount, otherCount int
+	// deliveredCost is the cost of this iteration's probes, and otherCount the number of its other messages.
+	deliveredCost, otherCount int
 }
 
 func (q *probeQueue) countOtherMessage() { q.otherCount++ }
 
-func (q *probeQueue) getRemainingShare() int { return baseProbeShare + q.otherCount - q.deliveredCount }
+func (q *probeQueue) getRemainingShare() int { return baseProbeShare + q.otherCount - q.deliveredCost }
 
 func (q *probeQueue) addProbe(from model.NodeID, envelope wire.Envelope) error {
 	if q.queued.isEmpty() && q.getRemainingShare() > 0 {
-		q.deliveredCount++
-		return q.deliver(from, envelope)
+		cost, err := deliverWithCost(q.context, q.deliver, from, envelope)
+		q.deliveredCost += cost
+		return err
 	}
 	q.queued.addMessage(from, envelope)
 	return nil
@@ -39,7 +40,7 @@ func (q *probeQueue) addProbe(from model.NodeID, envelope wire.Envelope) error {
 // finishIteration delivers queued probes until the iteration has had its share.
 func (q *probeQueue) finishIteration() {
 	q.queued.deliverMessages(q.context, q.getRemainingShare(), q.deliver)
-	q.deliveredCount, q.otherCount = 0, 0
+	q.deliveredCost, q.otherCount = 0, 0
 	if !q.queued.isEmpty() {
 		q.context.Schedule(time.Nanosecond, func() {}) // starts another iteration
 	}

@@ -29,3 +29,19 @@ func TestProbesBeyondTheShareWaitInOrder(t *testing.T) {
 	queue.finishIteration()
 	require.Equal(t, expected, delivered)
 }
+
+func TestProbeIsChargedForTheMessagesThatItCauses(t *testing.T) {
+	deliveredCount, context := 0, new(loop.Context)
+	queue := probeQueue{context: context, deliver: func(model.NodeID, wire.Envelope) error {
+		deliveredCount++
+		context.Send(1, 0, &wire.LockRequest{Keys: [][]byte{make([]byte, baseProbeShare*bytesPerCostUnit)}})
+		return nil
+	}}
+	for range 3 {
+		require.NoError(t, queue.addProbe(1, wire.Envelope{}))
+	}
+	for iteration := 1; iteration <= 3; iteration++ {
+		queue.finishIteration()
+		require.Equal(t, iteration, deliveredCount)
+	}
+}

@@ -34,6 +34,8 @@ type Context struct {
 	Logger      *slog.Logger
 	// NeedsEarlyFlush is set by an input whose urgent work continues in the engine's Flush, which clears it.
 	NeedsEarlyFlush bool
+	// SentBytes is the total size of all messages that have been sent.
+	SentBytes uint64
 
 	clock
 	timers timers.Queue
@@ -88,7 +90,9 @@ func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route
 	if sent.IsUrgent() {
 		c.urgentFrames = append(c.urgentFrames, index)
 	}
-	return len(c.frames[index]) - len(frame)
+	size := len(c.frames[index]) - len(frame)
+	c.SentBytes += uint64(size)
+	return size
 }
 
 // SendToCoordinator sends message to the event loop that runs coordinator.

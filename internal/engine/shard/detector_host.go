@@ -10,7 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
-func newDetector(t *table) *deadlock.Detector {
+func newDetector(t *table, scheduler *deadlock.Scheduler) *deadlock.Detector {
 	env := t.env
 	options := deadlock.Options{
 		Shard:          env.shard,
@@ -19,6 +19,7 @@ func newDetector(t *table) *deadlock.Detector {
 		MaxClockDrift:  config.MaxClockDrift,
 		LaunchDelay:    env.cluster.Detector.LaunchDelay,
 		RepairInterval: env.cluster.Detector.RepairInterval,
+		Scheduler:      scheduler,
 	}
 	if env.cluster.Detector.Ranks == config.RanksRandom {
 		options.Ranks = deadlock.RankRandomly

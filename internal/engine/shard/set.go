@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
@@ -39,6 +40,7 @@ type Set struct {
 	// The replicas share the remaining fields.
 	stats         Stats
 	largeReleases releaseQueue
+	scheduler     *deadlock.Scheduler
 	pacer         readPacer
 	shedder       *admission.Shedder
 	buffers       buffers
@@ -50,7 +52,8 @@ func NewSet(options Options) *Set {
 		options: options, replicas: make([]*replica, options.Cluster.ShardCount),
 		workingSets:   make([][]prefetch.Region, options.Cluster.ShardCount),
 		largeReleases: releaseQueue{context: options.Context}, pacer: readPacer{context: options.Context},
-		shedder: admission.NewShedder(options.Context, options.GetLoad),
+		scheduler: deadlock.NewScheduler(func(delay time.Duration, callback func()) { options.Context.Schedule(delay, callback) }),
+		shedder:   admission.NewShedder(options.Context, options.GetLoad),
 	}
 }
 

@@ -61,7 +61,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	locks, txns := locktable.New[txnState](), new(txnRegistry)
 	t := &table{replica: r, env: env, epoch: epoch, openTerm: r.term, openIndex: openIndex, locks: locks, txns: txns}
-	t.detector = newDetector(t)
+	t.detector = newDetector(t, set.scheduler)
 	t.proposer = &proposer{env: env, group: r.group}
 	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
 	reclaims := &reclaimPeriod{env: env, locks: locks}

@@ -1,0 +1,49 @@
+package deadlock
+
+import "time"
+
+// maxBatchesPerTurn keeps one turn of a Scheduler at a millisecond or two.
+const maxBatchesPerTurn = 8
+
+// Scheduler paces the long jobs and the bulk resolutions of the Detectors that run on one goroutine.
+// With limits for each Detector, the delay of the goroutine's other input would grow with their number.
+type Scheduler struct {
+	schedule    func(delay time.Duration, callback func())
+	resolutions resolutionQueue
+	// jobs has a timer for runTurn exactly while it is not empty.
+	jobs []job
+}
+
+// job is the next part of a long task, which costs as much as batchCount batches.
+type job struct {
+	detector   *Detector
+	batchCount int
+	run        func()
+}
+
+// NewScheduler returns a Scheduler. schedule must run callback after delay on the goroutine of its Detectors.
+func NewScheduler(schedule func(delay time.Duration, callback func())) *Scheduler {
+	return &Scheduler{schedule: schedule, resolutions: resolutionQueue{schedule: schedule}}
+}
+
+// queueJob calls run in a later turn, unless the Detector has closed.
+func (d *Detector) queueJob(batchCount int, run func()) {
+	s := d.options.Scheduler
+	s.jobs = append(s.jobs, job{detector: d, batchCount: batchCount, run: run})
+	if len(s.jobs) == 1 {
+		s.schedule(yieldDelay, s.runTurn)
+	}
+}
+
+func (s *Scheduler) runTurn() {
+	for jobCount, batchCount := len(s.jobs), 0; jobCount > 0 && batchCount < maxBatchesPerTurn; jobCount-- {
+		if next := s.jobs[0]; !next.detector.isClosed {
+			batchCount += next.batchCount
+			next.run()
+		}
+		takeFirst(&s.jobs) // only now, so that a job which queues another starts no second timer
+	}
+	if len(s.jobs) > 0 {
+		s.schedule(yieldDelay, s.runTurn)
+	}
+}
