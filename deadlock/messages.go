@@ -24,7 +24,7 @@ func (m *Message) GetTxn() TxnID {
 func (m *Message) IsProbe() bool {
 	switch m.body.(type) {
 	case *probe, *waitLocation, *trace, *jump,
-		*sweepRequest, *sweepReport, *sweepOffer, *sweepOfferReply, *sweepEnd, *routedProbe, *plannedGrants:
+		*sweepRequest, *sweepReport, *sweepEnd, *routedProbe, *plannedGrants:
 		return true
 	}
 	return false

@@ -109,7 +109,14 @@ func (s *sweep) addReport(report *sweepReport) {
 		s.requests.getNextRequest(report.shard).waiters = nil
 	}
 	if report.hasOlderSweep {
+		s.offer.overlapCount++
 		s.offerRoots(report.olderSweep)
+	} else if report.isLast && s.requests.sentCount > 0 {
+		s.requests.window += requestWindowGrowth
+	}
+	if s.isRedundant() {
+		s.cancel()
+		return
 	}
 	s.continueCollecting()
 }
@@ -166,7 +173,7 @@ func (s *sweep) checkProgress(interval time.Duration) {
 		return
 	}
 	if s.isCollecting() && len(s.requests.idleShards) > 0 && silence > budgetWindow { // The whole window may be unreachable.
-		s.requests.window += len(s.requests.unsent)
+		s.requests.window *= 2
 		s.continueCollecting()
 	}
 	// PinDuration exceeds a round trip, and a report waits at most budgetWindow for its budget.

@@ -8,15 +8,20 @@ import (
 // mergeRoundTrips is about how many round trips it takes to collect a dense graph.
 const mergeRoundTrips = 8
 
+// maxOverlapCount is the number of reports that omit an older sweep's locks at which a slow sweep ends without a merge.
+const maxOverlapCount = 32
+
 // mergeOffer is a sweep's attempt to pass its roots to an older sweep that it has met, so that one plan covers both.
 //
-// A sweep ends early only after a running, older one has accepted all of its roots. So the oldest always
+// Unless it isRedundant, a sweep ends early only after a running, older one has accepted all of its roots. So the oldest always
 // finishes, and no root is dropped. Sweeps that yielded to a mere claim could cancel each other forever.
 type mergeOffer struct {
 	target         sweepID
 	earlierTargets []sweepID
 	// isPending stops the sweep's requests and plans until the answer or a timeout.
 	isPending bool
+	// overlapCount is the number of reports that have named an older sweep.
+	overlapCount int
 }
 
 // getMaxMergeAge returns the age up to which s takes over younger sweeps. Without a limit it might never end.
@@ -29,6 +34,12 @@ func (s *sweep) getMaxMergeAge() time.Duration {
 func (s *sweep) canAcceptRoots() bool {
 	hasOldPlan := s.plan != nil && s.detector.host.Now()-s.firstPlannedAt > claimTimeout
 	return s.isCollecting() && s.getMinWaitAge() == 0 && !s.hasYieldedClaims && !hasOldPlan
+}
+
+// isRedundant reports whether s is slow, and competes with older sweeps for a large graph. They would each collect
+// all of it in turn, on a cluster that is already behind. The roots of s stay suspended, and sweep or probe again.
+func (s *sweep) isRedundant() bool {
+	return s.offer.overlapCount >= maxOverlapCount && s.requests.getCongestionDelay() > 0
 }
 
 // offerRoots is called when the sweep finds a lock that older has claimed. Each offer

@@ -80,7 +80,7 @@ type claimRenewal struct {
 	locks []rankedLock
 }
 
-// sweepOffer asks older to take over the roots of younger.
+// sweepOffer asks older to take over the roots of younger. It must not wait behind the requests that it would end.
 type sweepOffer struct {
 	older, younger sweepID
 	roots          []vertexID

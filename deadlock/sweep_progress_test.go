@@ -142,5 +142,19 @@ func TestSweepAsksTheLowestShardsFirst(t *testing.T) {
 	s.reportLock(1, 0)
 	require.Len(t, host.sent, initialRequestWindow+1+requestWindowGrowth)
 	host.runFor(budgetWindow + minCheckInterval)
-	require.NotEmpty(t, host.sent[shardCount], "silent shards must not block the requests to the others")
+	require.Len(t, host.sent, 1+2*(initialRequestWindow+requestWindowGrowth), "silent shards must not block the requests to the others")
+}
+
+func TestOnlyASlowSweepEndsAfterManyOverlaps(t *testing.T) {
+	for roundTrip, isRunning := range map[time.Duration]bool{time.Millisecond: true, 2 * budgetWindow: false} {
+		host, s := startScriptedSweep(t)
+		s.reportLock(0, 1, 1, 2)
+		host.now += roundTrip
+		s.reportLock(1, 0)
+		for range maxOverlapCount {
+			require.True(t, s.isRunning())
+			s.addReport(&sweepReport{shard: 2, hasOlderSweep: true})
+		}
+		require.Equal(t, isRunning, s.isRunning())
+	}
 }

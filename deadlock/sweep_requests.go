@@ -10,8 +10,8 @@ const maxRequestSize = 1 << 14
 
 const maxCongestionDelay = 500 * time.Millisecond
 
-// A sweep starts with initialRequestWindow requests in flight, and each answer allows requestWindowGrowth more. All sweeps
-// ask the lowest shards first, so those of one graph meet and merge before each has asked every shard.
+// A sweep starts with initialRequestWindow requests in flight, and each answer without an older sweep allows
+// requestWindowGrowth more. All sweeps ask the lowest shards first, so those of one graph meet and merge before each has asked every shard.
 const (
 	initialRequestWindow = 8
 	requestWindowGrowth  = 8
@@ -53,7 +53,6 @@ func (b *requestBatcher) getNextRequest(shard ShardID) *sweepRequest {
 func (b *requestBatcher) markAnswered(shard ShardID, now time.Duration) {
 	b.idleShards = append(b.idleShards, shard)
 	if sentAt, isSent := b.sentAt[shard]; isSent {
-		b.window += requestWindowGrowth
 		b.longestRoundTrip = max(b.longestRoundTrip, now-sentAt)
 	}
 }

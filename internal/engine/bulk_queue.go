@@ -15,6 +15,8 @@ const (
 	// An iteration delivers up to baseBulkShare small bulk messages, and one more for each of its other messages.
 	baseBulkShare     = 128
 	maxExtraBulkShare = 512
+	// sharePerLockRequest offsets scaleShare, so that a backlog of other transactions cannot delay cycles beyond P3.
+	sharePerLockRequest = 8
 	// A burst is a series of bulk messages without a gap of maxBurstGap.
 	maxBurstGap = 250 * time.Millisecond
 	// From batchingAge of a burst on, messages accumulate for bulkDelay in a queue that was empty.
@@ -32,6 +34,8 @@ type bulkQueue struct {
 	resolutions, probes shardBatches
 	startAt             time.Duration
 
+	// lockRequestCount is the number of lock requests in this iteration.
+	lockRequestCount              int
 	burstStartedAt, lastArrivalAt time.Duration
 }
 
@@ -56,15 +60,20 @@ func (q *bulkQueue) isEmpty() bool { return len(q.resolutions.turns)+len(q.probe
 
 // finishIteration delivers the share of an iteration that has had otherCount other messages.
 func (q *bulkQueue) finishIteration(otherCount int) {
+	lockRequestCount := q.lockRequestCount
+	q.lockRequestCount = 0
 	if q.context.Now() < q.startAt {
 		return
 	}
 	share := baseBulkShare + min(otherCount, maxExtraBulkShare)
+	share = min(share, scaleShare(q.context, share)+sharePerLockRequest*lockRequestCount)
 	if q.lastArrivalAt-q.burstStartedAt > escalationAge {
 		share *= 2
 	}
+	q.context.IsDeliveringBulk = true
 	share -= q.resolutions.deliverMessages(q.context, share, q.deliver)
 	q.probes.deliverMessages(q.context, share, q.deliver)
+	q.context.IsDeliveringBulk = false
 	if !q.isEmpty() {
 		q.context.Schedule(time.Nanosecond, func() {})
 	}

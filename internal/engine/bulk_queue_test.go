@@ -78,3 +78,22 @@ func TestBulkProbesWaitForAllOtherBulkMessages(t *testing.T) {
 	queue.finishIteration(0)
 	require.Equal(t, 1, probeCount)
 }
+
+func TestBulkMessagesYieldToABacklogOfOtherInput(t *testing.T) {
+	deliveredCount := 0
+	queue := bulkQueue{context: &loop.Context{InputDelay: 2 * backlogDelay}}
+	queue.deliver = func(model.NodeID, wire.Envelope) error {
+		require.True(t, queue.context.IsDeliveringBulk)
+		deliveredCount++
+		return nil
+	}
+	for range baseBulkShare {
+		queue.addMessage(1, wire.Envelope{})
+	}
+	queue.finishIteration(0)
+	require.Equal(t, baseBulkShare/backlogShareDivisor, deliveredCount)
+	queue.lockRequestCount = baseBulkShare / sharePerLockRequest
+	queue.finishIteration(0)
+	require.Equal(t, baseBulkShare, deliveredCount)
+	require.False(t, queue.context.IsDeliveringBulk)
+}

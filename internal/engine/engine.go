@@ -95,6 +95,9 @@ func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return e.probes.addProbe(from, envelope)
 	}
 	e.probes.countOtherMessage()
+	if envelope.Kind == wire.KindLockRequest {
+		e.bulk.lockRequestCount++
+	}
 	return e.dispatchMessage(from, envelope)
 }
 

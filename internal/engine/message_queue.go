@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
@@ -15,6 +16,20 @@ const maxRetainedQueueBytes = 256 << 10
 
 // bytesPerCostUnit is the input or output that takes about as long as the delivery of a small message.
 const bytesPerCostUnit = 256
+
+// Above backlogDelay of Context.InputDelay, deferred messages get only 1/backlogShareDivisor of their share.
+// Most of that input is their own Raft traffic and releases, and heartbeats and other tables wait behind it.
+const (
+	backlogDelay        = 10 * time.Millisecond
+	backlogShareDivisor = 8
+)
+
+func scaleShare(context *loop.Context, share int) int {
+	if context.InputDelay > backlogDelay {
+		return share / backlogShareDivisor
+	}
+	return share
+}
 
 type messageHandler func(from model.NodeID, envelope wire.Envelope) error
 

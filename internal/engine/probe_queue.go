@@ -25,7 +25,9 @@ type probeQueue struct {
 
 func (q *probeQueue) countOtherMessage() { q.otherCount++ }
 
-func (q *probeQueue) getRemainingShare() int { return baseProbeShare + q.otherCount - q.deliveredCost }
+func (q *probeQueue) getRemainingShare() int {
+	return scaleShare(q.context, baseProbeShare) + q.otherCount - q.deliveredCost
+}
 
 func (q *probeQueue) addProbe(from model.NodeID, envelope wire.Envelope) error {
 	if q.queued.isEmpty() && q.getRemainingShare() > 0 {

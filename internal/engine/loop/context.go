@@ -34,6 +34,10 @@ type Context struct {
 	Logger      *slog.Logger
 	// NeedsEarlyFlush is set by an input whose urgent work continues in the engine's Flush, which clears it.
 	NeedsEarlyFlush bool
+	// IsDeliveringBulk is set during the delivery of bulk messages, whose consequences must not overtake other input either.
+	IsDeliveringBulk bool
+	// InputDelay is how long the oldest unprocessed message had waited when the current round of input began.
+	InputDelay time.Duration
 	// SentBytes is the total size of all messages that have been sent.
 	SentBytes uint64
 

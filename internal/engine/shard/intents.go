@@ -45,7 +45,8 @@ type pendingIntent struct {
 // commitIntent asks no witness for a burst of victims that need fences. Those share a Raft round, and wait for one anyway.
 func (k *intentKeeper) commitIntent(victim *transaction, needsFences bool, done func()) {
 	id, kind := victim.ID, seededbug.SelectValue(seededbug.NoIntent, stored.Revoke, stored.SetOwner)
-	if needsFences && len(k.pending) >= minBurstIntents || seededbug.IsActive(seededbug.NoIntent) {
+	isBurst := len(k.pending) >= minBurstIntents || k.env.context.IsDeliveringBulk
+	if needsFences && isBurst || seededbug.IsActive(seededbug.NoIntent) {
 		k.restrictor.propose(kind, id, victim.State.owner, done)
 		return
 	}

@@ -56,9 +56,12 @@ func (p *proposer) proposeLazily(kind stored.Kind, txn model.TxnID, body codec.V
 	}
 }
 
-// expediteBatch replicates the buffered commands without any batching delay.
+// expediteBatch replicates the buffered commands without any batching delay, or for a bulk message with this iteration's entry.
 func (p *proposer) expediteBatch() {
-	p.isAwaited, p.isUrgent, p.env.context.NeedsEarlyFlush = true, true, true
+	p.isAwaited = true
+	if !p.env.context.IsDeliveringBulk {
+		p.isUrgent, p.env.context.NeedsEarlyFlush = true, true
+	}
 }
 
 // flush ends an iteration.

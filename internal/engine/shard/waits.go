@@ -33,7 +33,7 @@ func (m *waitManager) startWait(txn *transaction, request *wire.LockRequest) {
 		class = locktable.ClassEntrant
 	}
 	wait := m.enqueue(txn, request, class)
-	if request.QueuedAt != 0 {
+	if request.QueuedAt != 0 && !wait.IsUpgrade { // Only the last remaining upgrader can be granted, so their order is irrelevant.
 		m.locks.MoveAhead(wait, func(other *lockRequest) bool { return other.Txn.State.waiting.queuedAt > request.QueuedAt })
 	}
 	wait.Since = m.env.recorder.append(makeWaitRecord(wait, request.Priority, request.Age))

@@ -27,11 +27,13 @@ const (
 	UrgentReplicationKind Kind = 255
 )
 
-// IsUrgent reports whether the message may be on the critical path of a cycle's resolution.
+// IsUrgent reports whether the message should overtake a backlog, as those that resolve a cycle do.
 func (e Envelope) IsUrgent() bool {
 	switch e.Kind {
 	case KindShardDetection, KindCoordinatorDetection:
 		return !e.IsBulk()
+	case KindClockReading: // Its delay in a backlog would look like isolation.
+		return true
 	default:
 		return e.Kind == KindIntent || e.Kind == KindIntentAck || e.Kind == UrgentReplicationKind
 	}

@@ -171,7 +171,8 @@ func (l *Loop) runIteration() {
 			l.clientInbox.swapBatch(&l.clientBatch)
 		}
 		oldestArrival = min(oldestArrival, l.batch.getNextArrival(), l.clientBatch.getNextArrival())
-		if start-l.batch.getNextArrival() > catchUpDelay {
+		l.Context.InputDelay = start - l.batch.getNextArrival()
+		if l.Context.InputDelay > catchUpDelay {
 			inputDeadline = start + maxCatchUpTime
 		}
 		if round == 0 || !l.batch.isProcessed() || !l.clientBatch.isProcessed() {

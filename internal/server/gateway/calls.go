@@ -18,8 +18,9 @@ const (
 	maxPostedBytes = 1 << 20
 	// callOverheadBytes is the approximate size of a decoded call without its data.
 	callOverheadBytes = 256
-	// maxBatchCalls is the largest number of calls in one Post, which the loop cannot interrupt.
+	// maxBatchCalls and maxBatchBytes limit the calls in one Post, which the loop cannot interrupt.
 	maxBatchCalls = 64
+	maxBatchBytes = 64 << 10
 	// maxGroupCalls are decoded together, so that the cache misses of their transactions overlap.
 	maxGroupCalls = 8
 	// typicalCallBytes sizes the first allocation of a batch.
@@ -71,7 +72,7 @@ func (s *session) postRequest(request rpcbatch.Message) error {
 	calls := make([]postedCall, 0, min(len(request)/typicalCallBytes+1, maxBatchCalls))
 	byteCount := 0
 	_, err := request.VisitElements(func(element []byte) error {
-		if len(calls) == maxBatchCalls {
+		if len(calls) == maxBatchCalls || byteCount >= maxBatchBytes {
 			if err := s.postCalls(calls, byteCount, len(request)); err != nil {
 				return err
 			}
@@ -82,6 +83,7 @@ func (s *session) postRequest(request rpcbatch.Message) error {
 			if err := call.decodeCall(); err != nil {
 				return err
 			}
+			byteCount += len(call.decoded.GetKeys()) * callOverheadBytes // A key can cost the loop as much as a call.
 		}
 		calls = append(calls, call)
 		byteCount += len(element)
@@ -100,8 +102,12 @@ func (s *session) postCalls(calls []postedCall, byteCount, requestBytes int) err
 		return err
 	}
 	weight := int64(min(byteCount+(len(calls)+1)*callOverheadBytes, maxPostedBytes))
-	if err := s.postedBytes.Acquire(s.ctx, weight); err != nil {
+	if err := s.acquirePostedBytes(weight); err != nil {
 		return err
+	}
+	if len(calls) == 0 {
+		s.postPing(weight)
+		return nil
 	}
 	s.loop.Post(func() {
 		s.handleCalls(calls)
@@ -114,9 +120,6 @@ func (s *session) postCalls(calls []postedCall, byteCount, requestBytes int) err
 func (s *session) handleCalls(calls []postedCall) {
 	if s.transactions == nil {
 		return
-	}
-	if len(calls) == 0 {
-		s.answerPing()
 	}
 	s.refusedCount = 0
 	for _, posted := range calls {

@@ -39,10 +39,12 @@ const (
 	maxStreamsPerConnection = 1024
 )
 
-// Loop is one event loop of the node. Only Post may be called from other goroutines.
+// Loop is one event loop of the node. Only Post and PostUrgent may be called from other goroutines.
 type Loop interface {
 	// Post runs callback on the loop, after all that were posted before it.
 	Post(callback func())
+	// PostUrgent runs callback on the loop, ahead of those of Post.
+	PostUrgent(callback func())
 	// AfterFlush runs callback once, on any goroutine, when the node next writes to its peers.
 	AfterFlush(callback func())
 	// ReportRefusedShare reports which share of the running callback's calls ended as OVERLOADED.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -23,6 +24,8 @@ type session struct {
 	end         context.CancelCauseFunc // io.EOF is the cause of a normal end
 	postedBytes *semaphore.Weighted
 	outbox      *outbox
+	// lastBacklogNoticeTime belongs to the receiver; see acquirePostedBytes.
+	lastBacklogNoticeTime time.Time
 
 	flush          func() // flushReplies, bound once
 	isFlushPending atomic.Bool
@@ -95,6 +98,9 @@ func (s *session) scheduleResume() {
 
 // answerPing and the methods below run on the loop.
 func (s *session) answerPing() {
+	if s.transactions == nil {
+		return
+	}
 	placement := &pb.Placement{
 		LoopCount: uint32(len(s.options.Loops)), ShardCount: uint32(s.options.ShardCount), ClusterId: s.options.ClusterID,
 		Timestamp: uint64(s.loop.Coordinator().Context.NextTimestamp()), Isolated: s.loop.Coordinator().IsIsolated(),

@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"context"
+	"time"
+)
+
+// maxPingDelay is how long a ping may wait behind calls. A client takes a silent node for failed, and resumes
+// its transactions elsewhere, which multiplies the load. The loop sends the answer, so a stalled one stays silent.
+const maxPingDelay = 100 * time.Millisecond
+
+// postPing answers a ping in its turn, and also at maxPingDelay if that is earlier.
+func (s *session) postPing(weight int64) {
+	timer := time.AfterFunc(maxPingDelay, func() { s.loop.PostUrgent(s.answerPing) })
+	s.loop.Post(func() {
+		timer.Stop()
+		s.answerPing()
+		s.postedBytes.Release(weight)
+	})
+}
+
+// acquirePostedBytes sends a placement every maxPingDelay while it blocks, because a ping may be among the unread requests.
+func (s *session) acquirePostedBytes(weight int64) error {
+	for !s.postedBytes.TryAcquire(weight) {
+		if time.Since(s.lastBacklogNoticeTime) >= maxPingDelay {
+			s.lastBacklogNoticeTime = time.Now()
+			s.loop.PostUrgent(s.answerPing)
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, maxPingDelay)
+		err := s.postedBytes.Acquire(ctx, weight)
+		cancel()
+		if err == nil || s.ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
+}
