@@ -1,12 +1,10 @@
 package client
 
 import (
-	"container/heap"
 	"context"
 	"fmt"
 	"iter"
 	"math"
-	"slices"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -17,8 +15,6 @@ const (
 	maxScanPageBytes = 256 << 10
 	// scanBufferBytes is divided among the shards of a Scan, each of which buffers two pages.
 	scanBufferBytes = 16 << 20
-	// maxPageDoublings limits the growth of the pages of a shard that supplies a long run of rows, as those of one tag are.
-	maxPageDoublings = 4
 	// maxParallelPages bounds the load that one Scan puts on the cluster.
 	maxParallelPages = 4
 )
@@ -113,73 +109,4 @@ func (s *Snapshot) scanShards(ctx context.Context, prefix string, shards []model
 			yield(KeyValue{}, err)
 		}
 	}
-}
-
-// shardCursor has the unread rows of one page, and reads the next page ahead.
-type shardCursor struct {
-	scanPage
-	read     func(doublingCount int) scanPage
-	nextPage chan scanPage
-	// doublingCount grows with each page, and is reset by a row of another shard.
-	doublingCount int
-}
-
-func startCursor(read func(doublingCount int) scanPage) *shardCursor {
-	cursor := &shardCursor{scanPage: scanPage{hasMore: true}, read: read, nextPage: make(chan scanPage, 1)}
-	go cursor.readAhead(0)
-	return cursor
-}
-
-func (c *shardCursor) readAhead(doublingCount int) { c.nextPage <- c.read(doublingCount) }
-
-// refill leaves rows empty only after the last page or an error.
-func (c *shardCursor) refill() error {
-	if len(c.rows) == 0 && c.hasMore {
-		if c.scanPage = <-c.nextPage; c.hasMore {
-			go c.readAhead(c.doublingCount)
-			c.doublingCount = min(c.doublingCount+2, maxPageDoublings)
-		}
-	}
-	return c.err
-}
-
-// cursorHeap implements heap.Interface for cursors that have rows.
-type cursorHeap []*shardCursor
-
-func (h *cursorHeap) Len() int { return len(*h) }
-func (h *cursorHeap) Less(left, right int) bool {
-	return (*h)[left].rows[0].Key < (*h)[right].rows[0].Key
-}
-func (h *cursorHeap) Swap(left, right int) { (*h)[left], (*h)[right] = (*h)[right], (*h)[left] }
-func (h *cursorHeap) Push(cursor any)      { *h = append(*h, cursor.(*shardCursor)) }
-
-func (h *cursorHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
-}
-
-// mergeRows passes visit the rows of all cursors in key order, until it returns false.
-func (h *cursorHeap) mergeRows(visit func(KeyValue) bool) error {
-	for _, cursor := range *h {
-		if err := cursor.refill(); err != nil {
-			return err
-		}
-	}
-	*h = slices.DeleteFunc(*h, func(cursor *shardCursor) bool { return len(cursor.rows) == 0 })
-	for heap.Init(h); len(*h) > 0 && visit((*h)[0].rows[0]); {
-		first := (*h)[0]
-		first.rows = first.rows[1:]
-		switch err := first.refill(); {
-		case err != nil:
-			return err
-		case len(first.rows) == 0:
-			heap.Pop(h)
-		default:
-			if heap.Fix(h, 0); (*h)[0] != first {
-				first.doublingCount = 0
-			}
-		}
-	}
-	return nil
 }
