@@ -33,6 +33,8 @@ with an error, once all replicas of a shard have restarted or moved. The simulat
   stays in order, a second hold of all shards is refused, and holds have a budget.
 - **Equal pages for all shards of an ordered scan.** The rows of a tag are contiguous, so the merge read one 20 KiB page at a time. At 120,000 txn/s on 32 cores, a sum of
   10 million rows took 26.5 s. Growing the pages within one shard's run gave 7.5 and 11.8 s (one run each).
+  That still left four round trips per shard in sequence. Reading the next six shards ahead during a long run cut a sum at 60,000 txn/s from 6.0-8.0 s to 2.8-3.3 s
+  (two alternated runs each).
 - **Waiting for all of a shard's commits.** At that load a listing took 12.8 ms in the median, two commit calls. It now waits only for writers of its prefix,
   and without any it needs no Raft round.
   That gave 6.7 ms for a prefix of about 250 rows (p99 45 ms, beside commit calls of 8.6 ms), which still misses the 5 ms target.
