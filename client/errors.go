@@ -116,7 +116,7 @@ func (e *DeadlockError) Unwrap() error { return ErrDeadlock }
 type LockConflictError struct {
 	Key string
 	// HolderTxnID is a transaction that held the row or, if no open one did, was ahead in its queue.
-	// It is the argument for "edgechase txn show", and empty if the row's shard did not answer.
+	// It is the argument for "edgechase txn show", and empty if the row's shard did not answer, or the call was not admitted.
 	HolderTxnID string
 	HolderLabel string
 

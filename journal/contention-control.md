@@ -74,6 +74,11 @@ A lock timeout does not collapse a row, because a granted wait keeps it. A conte
 cancel. Late entrants are moved to the back rather than failed, so no new outcome exists and an idle row still serves them.
 Real: 84 commits/s on a row with 10 ms holds, against 0-2.
 
+A lock timeout did collapse a table: a delayed call was admitted at its timeout, to get a free row or the holder's name, so the gate only
+shifted the arrivals. With 3,000 arrivals/s, each 6 reads and 4 adds on 500 rows (ten cores, one run each), a 200 ms timeout gave 70 commits/s
+against 680 without one. Ending the call at a limiting gate gave 700 against 950. It ends as `LOCK_TIMEOUT`, because clients retry `OVERLOADED`,
+which would multiply the caller's limit. With a 300 ms context deadline, goodput varied between 100 and 380; that was not changed.
+
 A late entrant first stayed last for good. A deadline hint ends no wait, so it starved while the row had any other waiter. It now advances like the other classes.
 
 ## Loads that broke the gate's assumptions

@@ -52,6 +52,9 @@ func (t *Ticket) Delay(age uint64, start func()) {
 // IsDelayed reports whether the transaction waits at its gate.
 func (t *Ticket) IsDelayed() bool { return t.delay != nil }
 
+// IsTableCongested reports whether the gate has seen a sign of thrashing, and does not only pace a burst.
+func (t *Ticket) IsTableCongested() bool { return t.gate.isLimiting() }
+
 // Wait describes a request that a shard has queued.
 type Wait struct {
 	HoldsLocks bool

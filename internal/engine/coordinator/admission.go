@@ -3,7 +3,9 @@ package coordinator
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -79,7 +81,16 @@ func findPosition(txn *transaction, key []byte) (position admission.Position) {
 }
 
 // expireDelayedCall sends the request at its timeout, so that the caller gets a free row or the name of the holder.
+// At a congested table it ends the call instead, or calls with a timeout would all pass the gate and fill the table.
 func (d *lockDriver) expireDelayedCall(txn *transaction) {
+	if txn.ticket.IsTableCongested() {
+		key := txn.call.getPendingKey()
+		d.txns.fail(txn, ending{
+			outcome: model.OutcomeLockTimeout, conflict: &pb.LockConflict{Key: key},
+			detail: fmt.Sprintf("the request for key %q was not admitted within the lock timeout, because its table is congested", key),
+		})
+		return
+	}
 	txn.ticket.Admit()
 	d.startLocking(txn)
 }

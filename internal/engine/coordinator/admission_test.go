@@ -15,8 +15,7 @@ import (
 
 // offerWaiters begins one transaction per 10 ms, and returns how many of 300 remain delayed. They take their
 // keys from keyPrefixes in turn, and each waits for its last key.
-func offerWaiters(keyPrefixes ...[]string) (delayedCount uint64) {
-	c := newTestCoordinator()
+func offerWaiters(c *Coordinator, keyPrefixes ...[]string) (delayedCount uint64) {
 	for index := range 300 {
 		prefixes := keyPrefixes[index%len(keyPrefixes)]
 		start := c.Context.Now()
@@ -43,13 +42,13 @@ func offerWaiters(keyPrefixes ...[]string) (delayedCount uint64) {
 func TestPrivateFirstRowDoesNotHideAFillingTable(t *testing.T) {
 	for _, namespace := range []string{"", "shop:"} {
 		prefixes := []string{namespace + "order/", namespace + "stock/1/", namespace + "stock/2/"}
-		require.Greater(t, offerWaiters(prefixes[:2], prefixes), uint64(200), "namespace %q", namespace)
+		require.Greater(t, offerWaiters(newTestCoordinator(), prefixes[:2], prefixes), uint64(200), "namespace %q", namespace)
 	}
 }
 
 func TestQueuesAndChainsAcrossTablesAreNotDelayed(t *testing.T) {
-	require.Zero(t, offerWaiters([]string{"order/", "stock/"}, []string{"order/1/", "order/2/"}))
-	require.Zero(t, offerWaiters([]string{"order/", "stock/1/", "stock/2/"}))
+	require.Zero(t, offerWaiters(newTestCoordinator(), []string{"order/", "stock/"}, []string{"order/1/", "order/2/"}))
+	require.Zero(t, offerWaiters(newTestCoordinator(), []string{"order/", "stock/1/", "stock/2/"}))
 }
 
 func TestRefusedFirstCallIsAnswered(t *testing.T) {
@@ -64,4 +63,19 @@ func TestRefusedFirstCallIsAnswered(t *testing.T) {
 	})
 	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_OVERLOADED, pb.Outcome_OUTCOME_OVERLOADED}, outcomes)
 	require.Zero(t, c.GetOpenCount())
+}
+
+func TestLockTimeoutDoesNotPassTheGateOfACongestedTable(t *testing.T) {
+	c := newTestCoordinator()
+	offerWaiters(c, []string{"order/", "stock/1/"}, []string{"order/", "stock/1/", "stock/2/"})
+	var last *pb.Reply
+	session := c.OpenSession(func(reply *pb.Reply) { last = reply.CloneVT() })
+	call := makeBeginCall("order/limited")
+	call.TimeoutUs = 50_000
+	session.HandleCall(call)
+	txn := session.txns.Get(1)
+	require.True(t, txn.isDelayed())
+	advanceUntil(c, func() bool { return !txn.isDelayed() })
+	require.Equal(t, pb.Outcome_OUTCOME_LOCK_TIMEOUT, last.GetOutcome())
+	require.Equal(t, "order/limited", string(last.GetConflict().GetKey()))
 }
