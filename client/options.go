@@ -111,7 +111,7 @@ type TxnOptions struct {
 	// IdleTimeout, if positive, ends the transaction with ErrCanceled when its node gets no
 	// call for that long. Lock waits do not count, and calls for held rows do not reach the node.
 	IdleTimeout time.Duration
-	// DeadlineHint is when the caller will give up. It ends nothing, but a busy row then goes first to
+	// DeadlineHint is when the caller will time out. It ends nothing, but a busy row then goes first to
 	// transactions that can still finish. The default is the deadline of the first call's context.
 	DeadlineHint time.Time
 	// RoutingKey, unless it is empty, makes the transaction begin on the leader of that key instead of its first.

@@ -21,7 +21,7 @@ type transaction struct {
 	// expiry, unless it is 0, is when a limit of the caller ends the pending call or the idle period.
 	// setState clears it after each, so that it cannot end a later one that has no limit (P9).
 	expiry time.Duration
-	// deadline, unless it is 0, is when the caller will give up. It only affects the order of a queue.
+	// deadline, unless it is 0, is when the caller will time out. It only affects the order of a queue.
 	deadline time.Duration
 	// periodStart is when the pending call or the idle period began. It only serves statistics.
 	periodStart time.Duration

@@ -40,7 +40,7 @@ type LockRequest struct {
 	IsRequeued bool
 	// QueuedAt, unless it is 0, is the queue position of an earlier wait that the request replaces.
 	QueuedAt model.Timestamp
-	// TimeToDeadline, unless it is 0, is the time after which the caller gives up the whole transaction.
+	// TimeToDeadline, unless it is 0, is the time after which the caller cancels the whole transaction.
 	TimeToDeadline time.Duration
 	Age            model.Timestamp
 	Floor          deadlock.Rank

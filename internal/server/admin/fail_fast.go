@@ -27,7 +27,7 @@ type noResponseError string
 
 func (e noResponseError) Error() string { return string(e) }
 
-// WithFailFast returns a client for one report, which shares the connections of c. It gives up on a node after
+// WithFailFast returns a client for one report, which shares the connections of c. It stops calling a node after
 // silenceTimeout, and then fails each later call to that node at once, so that the report waits only once.
 func (c *Client) WithFailFast() *Client {
 	if c.silentNodes != nil {
