@@ -53,6 +53,10 @@ a hop takes about 0.3 ms there, while deciding has a p99 of 11-17 ms. That phase
 The sweeps' early fences were not timed. Sweeps found 16% of the victims in one instrumented run, on an overloaded machine, and took about five times as long to detect
 a fenced cycle as probes did. They are therefore the likely cause of the detect p99 of 35-46 ms behind the proxy.
 
+On seven idle machines, 750 fenced rings of 2 had a p50 of 15.1 and 13.5 ms at d5b6331, and 14.6 ms at 300e835. With median UDP round trips of 3.3, 2.9 and 3.0 ms,
+that is **4.6 round trips against 4.9; the target is 4.** Deciding fell only from 9.2 ms to 7.4-8.2, and releasing took 4.3-4.5 ms instead of 3.8.
+The gain is a third of that behind the proxy, and the reason was not found. This network's round trip has a p99 of 9 ms.
+
 ## Not built
 
 | Option | Gain | Why not |

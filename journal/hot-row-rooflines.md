@@ -59,6 +59,22 @@ with 100 locks a second is above its capacity, and waiters grow. Pipelined calls
 On loopback, this load was run only on a machine that also ran builds and simulations, so the result is open. The transfers' p99 was 240 ms in one run, and 1.6 to 6.5 s
 in six later ones, in which the generator itself was 50 to 600 ms late at p99. Two such runs at 80,000 a second with 2 ms added had 4.1 and 6.2 s.
 
+## Peak on separate machines
+
+Seven servers and three generators of 8 cores at d5b6331, two runs of 40 s for each form. **Both forms miss their p99 target.** The median server used 3.3 cores,
+and its tunnel and kernel 2 more. The UDP round trip rose from 3 ms to 7-9 ms between servers, and from 2.5 ms to 4-5 ms from a generator.
+
+| Form | Transfers: p50, p90, p95, p99, ms | CPU per commit, µs |
+|---|---|---|
+| Interactive | 91, 297, 700, 4,140; and 98, 531, 1,870, 6,002 | 210-216 |
+| Pipelined | 37, 108, 138, 234; and 35, 103, 135, 255 | 205-206 |
+
+The median interactive lock call took 11-14 ms, which again exceeds the 10 ms that a row with 100 locks a second allows. In the second run, one generator
+was 108 ms late at p99, and had a lock call of 21 ms and a transfer p99 of 8.1 s; the other two had 4.7 s.
+
+Event loops reported overload in every run, and 0.3-1.2% of the attempts were refused and retried. The pipelined tail was not profiled, so the share of
+those retries in it is unknown. The second pipelined run counted three elections, whose cause was not found.
+
 ## Cost at the ordinary peak
 
 `gollard` at 120,000 a second for 7 s on that shared machine, alternately with staging, unpaced holders and extra rounds disabled and enabled. The ranges overlap.
