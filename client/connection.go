@@ -126,12 +126,17 @@ func (c *connection) sendRequests() {
 			c.pacer.waitForToken()
 			c.queued.Clear()
 		}
+		byteCount := 0
 		for _, stream := range c.streams {
 			messages = stream.takeMessages(messages[:0])
+			for _, message := range messages {
+				byteCount += len(message)
+			}
 			if rpcbatch.SendMessages(stream.session, messages) != nil {
 				return
 			}
 		}
+		c.pacer.recordWrite(byteCount)
 	}
 }
 

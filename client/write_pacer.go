@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,6 +14,10 @@ const (
 	flushBurst    = 64
 	// minPacedTransactions exempts a connection with too few transactions to form batches.
 	minPacedTransactions = 16
+	// Above maxExpeditedBytesPerSecond, or about 30,000 calls, a connection paces all its writes. Some
+	// row is then nearly always contended, and exemptions would add a tenth to the client's CPU time.
+	maxExpeditedBytesPerSecond = 1536 << 10
+	trafficSampleInterval      = 50 * time.Millisecond
 )
 
 // writePacer is a token bucket for the writes of a connection. At a low rate each call is sent
@@ -23,16 +28,28 @@ type writePacer struct {
 	// expedited exempts the next write, which has a call of a contended row's holder.
 	// Otherwise that row would pass on at most once per flushInterval.
 	expedited wakeup.Signal
+	// isBusy reports whether the last sample exceeded maxExpeditedBytesPerSecond.
+	isBusy      atomic.Bool
+	sampleStart time.Time
+	sampleBytes int
 }
 
 func newWritePacer() *writePacer {
-	return &writePacer{rate.NewLimiter(rate.Every(flushInterval), flushBurst), time.NewTimer(0), wakeup.NewSignal()}
+	return &writePacer{limiter: rate.NewLimiter(rate.Every(flushInterval), flushBurst), timer: time.NewTimer(0), expedited: wakeup.NewSignal()}
 }
 
 // expediteHolder must follow the queueing of each call of txn.
 func (p *writePacer) expediteHolder(txn *Txn) {
-	if len(txn.contendedKey) > 0 {
+	if len(txn.contendedKey) > 0 && !p.isBusy.Load() {
 		p.expedited.Notify()
+	}
+}
+
+func (p *writePacer) recordWrite(byteCount int) {
+	p.sampleBytes += byteCount
+	if elapsed := time.Since(p.sampleStart); elapsed >= trafficSampleInterval {
+		p.isBusy.Store(float64(p.sampleBytes) > maxExpeditedBytesPerSecond*elapsed.Seconds())
+		p.sampleStart, p.sampleBytes = time.Now(), 0
 	}
 }
 

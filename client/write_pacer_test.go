@@ -25,3 +25,22 @@ func TestOnlyCallsOfContendedHoldersBypassPacing(t *testing.T) {
 		}
 	})
 }
+
+func TestContendedHoldersArePacedOnlyWhileTheConnectionIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := newWritePacer()
+		pacer.recordWrite(0)
+		for _, byteCount := range []int{2 * maxExpeditedBytesPerSecond, maxExpeditedBytesPerSecond / 2} {
+			time.Sleep(time.Second)
+			pacer.recordWrite(byteCount)
+			start := time.Now()
+			for range 2 * flushBurst {
+				pacer.expediteHolder(&Txn{contendedKey: []byte("hot")})
+				pacer.waitForToken()
+			}
+			if isPaced, isBusy := time.Since(start) > 0, byteCount > maxExpeditedBytesPerSecond; isPaced != isBusy {
+				t.Errorf("at %d bytes a second, isPaced is %t; expected %t", byteCount, isPaced, isBusy)
+			}
+		}
+	})
+}
