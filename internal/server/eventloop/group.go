@@ -14,8 +14,8 @@ import (
 )
 
 // maxFlushInterval is how long loops leave their frames and replies to a loop that is still running.
-// Urgent frames do not wait for it. See journal/urgent-messages.md.
-const maxFlushInterval = 600 * time.Microsecond
+// Urgent frames do not wait for it. See journal/peak-latency.md.
+const maxFlushInterval = time.Millisecond
 
 // StateMachine is what one Loop drives.
 type StateMachine interface {

@@ -14,7 +14,7 @@ const (
 	prefaultInterval = 50 * time.Millisecond
 	// The mapped memory leads the heap by the allocations of prefaultLeadIntervals, up to the collector's goal. Mapping thus
 	// ends before a collection, whose pauses would wait for it, and an idle node maps nothing.
-	prefaultLeadIntervals = 16
+	prefaultLeadIntervals = 5
 )
 
 // heapPrefaulter maps the memory that a growing heap is about to use. In a virtual machine, the first write to
