@@ -53,9 +53,9 @@ Each switch alone, in one run of 40 s without fences, and for the fenced victims
 
 **Bytes** (53e390f). Hints and evidence had raised the detector's bytes per wait from 120 to 200. Ages and neighboring IDs are now coded as differences.
 
-## Result
+## First result
 
-a55846b against 300e835, five alternated pairs on an otherwise idle machine; `verify` passed on all. The table is in [docs/performance.md](../docs/performance.md#peak).
+a55846b against 300e835, five alternated pairs on an otherwise idle machine; `verify` passed on all.
 Medians of lifetime, CPU and messages are within 5%. Those of commit p99 (+12%), detector bytes (+38%) and memory (+22%) are not. Part of that memory is the prefaulted lead.
 
 The medians flatter this commit. In the runs with under 3 s of steal:
@@ -66,7 +66,7 @@ The medians flatter this commit. In the runs with under 3 s of steal:
 | a55846b | 3 | 1.77-1.82 | 6.8-7.2 | 0.88-0.91 | 14.5-15.1 | 47-49 |
 
 So a quiet host still shows a gap at the median, and a disturbed one a smaller p99: 10.5 against 11.1 and 18.5, at 18-20 s of steal.
-The generator took 41.5 µs at 74a8eb8, so its extra 0.8 cores are recent. They were not bisected, and are the first thing to try next.
+The generator took 41.5 µs at 74a8eb8, so its extra 0.8 cores are recent.
 
 | Idle, p50 in ms, three alternated runs | 300e835 | a55846b |
 |---|---|---|
@@ -78,6 +78,32 @@ The generator took 41.5 µs at 74a8eb8, so its extra 0.8 cores are recent. They 
 The idle cycle of two differs only in detection, 0.37 against 0.23. An untested guess is that a hint's direct probe must first discover its route on a new cluster.
 The 1,000-ring's loss is unexplained. The fenced cycle takes 3.6 round trips as its two release hops measure them, but 4.9 times the nominal delay.
 Chains of 300 in random order cost 6.4 messages and 662 bytes per wait, against 6.2 and 765, in one run.
+
+## Second round: commit latency
+
+Most of the generator's extra time came from exempting contended rows' holders from write pacing: 55 µs against 50-51, in two alternated pairs. A busy connection now paces them too.
+More switches (patch in 2026ab4, against 64cfaf9), each as the change in one to four runs of 55-60 s. Changes below about 4% at p50 and 12% at p99 are noise.
+
+| Switch | Cycle p50, % | Commit p50, % | Commit p99, % | Kept |
+|---|---|---|---|---|
+| Contended holders are paced | -1 to -5 | -2 to +3 | -12 to +9 | Yes |
+| The shared flush is overdue after 1 ms, not 0.6 | -7 to 0 | +3 to +8 | -18 to +2 | Yes |
+| After 0.3 ms | +11 | +9 | +3 | No |
+| Raft log syncs 2.6 ms apart, not 2 | -3 to -6 | +3 to +6 | -12 to +5 | No |
+| 1.5 ms apart | +12 | +7 | 0 | No |
+| Client writes paced at 1 ms | -8 to +2 | -4 to +5 | -3 to -14 | No |
+| Followers apply each entry at once | -1 to +3 | 0 to +3 | +7 to +16 | No |
+| Event log writes off their grid | +2 to +7 | -1 to +4 | -8 to +16 | No |
+| No extra rounds in a short iteration | 0 | -3 | 0 | No |
+| The intent starts at a hint's prediction | -3 to +2 | | | No |
+| The decision ignores the intent, which is unsafe | -11 | | | No |
+
+The two rows that shorten an interval ran only on a busy machine, and might gain on a quiet one. A prefault lead of 250 ms instead of 800 returned 0.3 GiB. Without any
+prefaulting, one run still had 0.35 GiB more than the release; that part is unexplained.
+
+Four alternated pairs on a quiet host then gave the table in [docs/performance.md](../docs/performance.md#peak). Seven earlier pairs were discarded, because the host took up to 10 cores.
+Lifetime and CPU have medians within 5%. In the runs with about 1 s of steal, p50 is still 1.61-1.65 against 1.45-1.51, which matches the intent's cost.
+**Commit latency is not at parity:** p50 5.0 against 4.4, and p99 14.6 against 11.9. This round added 0.3 ms to that p50. No switch explains the rest, so the next step is to bisect on a quiet host.
 
 ## Distance to the roofline
 
@@ -93,7 +119,7 @@ The mean unfenced cycle has about 7 hops and one sync: 0.6 ms at the idle machin
 | During a node's collection, 6% | 2.5 / 6.4 / 15.8 |
 | During the generator's, 1% | 3.5 / 7.9 / 10.5 |
 
-**Both targets are missed,** at 7.2 and 11.3 ms; the second includes the unfenced half of its run. A cycle waits for the slowest of about three syncs, on one virtual disk
+**Both targets are missed,** at 6.2 and 11.3 ms; the second includes the unfenced half of its run. A cycle waits for the slowest of about three syncs, on one virtual disk
 that makes 5,000 a second for five nodes. That alone nearly uses up 4 ms. What remains:
 
 | Option | Estimated gain | Why not |
