@@ -13,7 +13,7 @@ const maxPeerFences = 4
 // fenceRequests is the resolver's record of the fences that one wait needs before it can be aborted.
 type fenceRequests struct {
 	// durableShards is a subset of Wait.HeldShards.
-	durableShards map[ShardID]bool
+	durableShards []ShardID
 	// nextRequestAt is the earliest time at which the resolver requests the missing fences.
 	nextRequestAt time.Duration
 	// mayHaveMissedReplies is set for a moved wait. The replies to requests that a Hint caused may have gone to the old lock table.
@@ -43,10 +43,10 @@ func (d *Detector) postponeFenceRequests(victim *waitState) {
 }
 
 // sendFenceRequests asks each of heldShards, except durableShards, for a fence. They reply to the shard of victim.
-func (d *Detector) sendFenceRequests(victim waitLocation, heldShards []ShardID, durableShards map[ShardID]bool, flag bulkFlag) {
+func (d *Detector) sendFenceRequests(victim waitLocation, heldShards, durableShards []ShardID, flag bulkFlag) {
 	collector := []ShardID{chooseCollector(victim.wait.Txn, heldShards)}
 	for _, shard := range heldShards {
-		if durableShards[shard] {
+		if slices.Contains(durableShards, shard) {
 			continue
 		}
 		request := &fenceRequest{bulkFlag: flag, victim: victim, shards: heldShards}
@@ -70,10 +70,9 @@ func (f *fenceReply) deliver(d *Detector) {
 	if victim == nil {
 		return
 	}
-	if victim.fences.durableShards == nil {
-		victim.fences.durableShards = map[ShardID]bool{}
+	if !slices.Contains(victim.fences.durableShards, f.shard) {
+		victim.fences.durableShards = append(victim.fences.durableShards, f.shard)
 	}
-	victim.fences.durableShards[f.shard] = true
 	for _, r := range victim.resolutions {
 		d.queue.observeReply(r, d.host.Now(), roundTripHops)
 	}

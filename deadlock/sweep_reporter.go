@@ -146,7 +146,8 @@ func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int
 // isReported excludes a transaction that holds no lock, because no edge leads to its wait.
 func (r *sweepReporter) isReported(wait *waitState) bool {
 	isInInterval := wait.addedAt >= r.minAddedAt && (r.cutoff == 0 || wait.addedAt <= r.cutoff)
-	return isInInterval && len(wait.HeldShards) > 0 && wait.isPending() && !r.detector.isPresumedVictim(wait)
+	isLosingUpgrader := wait.IsUpgrade && wait != wait.vertex.upgraders.best // It needs no plan.
+	return isInInterval && !isLosingUpgrader && len(wait.HeldShards) > 0 && wait.isPending() && !r.detector.isPresumedVictim(wait)
 }
 
 func (r *sweepReporter) startCurrentLock() {

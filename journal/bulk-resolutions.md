@@ -37,7 +37,7 @@ On ten cores the fourth row still collapsed: 2,614 victims in 12 s, and 5,179 `L
 | The planning loop gave 2 ms of each iteration to its input, and fell 2 s behind. | 20 ms once input is 250 ms old. |
 | Routes end during the backlog. Their return repeats every request, with 20% of the CPU. | **None.** Keeping a route for 2.5 s while its node sends anything left that share unchanged, and was dropped. Probably leases lapse, because heartbeats wait in the same backlog. |
 
-So the collapse remains. Of three runs with the first change, one finished; the others, which also had the second, ended after 12 s with 14,154 and 11,973 `LOCK_LOST`.
+So the collapse remained, until [loop-pacing.md](loop-pacing.md). Of three runs with the first change, one finished; the others, which also had the second, ended after 12 s with 14,154 and 11,973 `LOCK_LOST`.
 The second change has no measured gain by itself. Rounds count victims and not their shards, so victims that each hold hundreds of shards are hardly paced.
 
 A delay-based window was rejected on paper again: beside peak load, a round trip takes as long as under congestion.

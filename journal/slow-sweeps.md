@@ -26,7 +26,7 @@ On ten cores of a shared host, 30,000 on 1,000 took 9.9 and 10.8 s with 16,400 a
 
 ## What remains
 
-- 60,000 on 1,000 [still collapses](bulk-resolutions.md#too-little-cpu) on those ten cores.
+- 60,000 on 1,000 still collapsed on those ten cores; see [loop-pacing.md](loop-pacing.md).
 - If a sweep's shard fails, its claims last up to 1 s instead of 500 ms, if the sweep was that old.
 
 ## Silent shards

@@ -107,7 +107,7 @@ func (c *Context) SendToCoordinator(coordinator uint32, message wire.Message) in
 }
 
 // maxRetainedFrameBytes bounds the buffer that is kept per destination between flushes.
-const maxRetainedFrameBytes = 256 << 10
+const maxRetainedFrameBytes = 1 << 20
 
 // FrameSender sends frame to node. It must copy what it keeps.
 type FrameSender func(node model.NodeID, lane wire.Lane, frame []byte)

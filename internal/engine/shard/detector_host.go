@@ -49,7 +49,8 @@ func (h detectorHost) Schedule(delay time.Duration, callback func()) {
 
 func (h detectorHost) SendToShard(shard model.ShardID, message deadlock.Message) {
 	env := h.table.env
-	env.stats.Detection.Count(message, env.router.Send(shard, &wire.ShardDetection{Message: message}))
+	env.buffers.sentDetection.Message = message
+	env.stats.Detection.Count(message, env.router.Send(shard, &env.buffers.sentDetection))
 }
 
 func (h detectorHost) SendToCoordinator(message deadlock.Message) {

@@ -38,6 +38,7 @@ type buffers struct {
 	commitRequest wire.CommitRequest
 	commitReply   wire.CommitReply
 	release       wire.Release
+	sentDetection wire.ShardDetection
 	proposedBody  stored.Body
 	decodedBody   stored.Body
 	writes        []stored.Write
@@ -45,6 +46,12 @@ type buffers struct {
 	valueBytes    []byte
 
 	prefetchedKeys [8][]byte
+}
+
+// setProposedBody returns a pointer to a copy of body, without an allocation.
+func (b *buffers) setProposedBody(body stored.Body) *stored.Body {
+	b.proposedBody = body
+	return &b.proposedBody
 }
 
 // decodeBody decodes a replicated command body. The body is checksummed and was

@@ -54,5 +54,5 @@ func (k *victimKeeper) proposeEvidence(certificate *model.Certificate) {
 		evidence.Edges = append(evidence.Edges, certificate.Edges[index].Records)
 	}
 	k.proposer.proposeLazily(stored.KeepEvidence, evidence.Abort.Txn,
-		&stored.Body{Number: uint64(certificate.ID.DecidedAt), Data: encoder.encodeValue(evidence)})
+		k.env.buffers.setProposedBody(stored.Body{Number: uint64(certificate.ID.DecidedAt), Data: encoder.encodeValue(evidence)}))
 }

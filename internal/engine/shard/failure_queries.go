@@ -16,7 +16,7 @@ func (s *Set) deliverFailureQuery(r *replica, _ model.NodeID, envelope wire.Enve
 		}
 		switch {
 		case !query.IsForwarded && (r == nil || !r.isServing()):
-		case r != nil && r.table != nil && r.table.victims.unreported[query.Txn]:
+		case r != nil && r.table != nil && r.table.victims.unreported.Get(query.Txn):
 		case r != nil && r.table != nil && r.table.replier.conflicts[query.Txn] != nil:
 			sendReply(*r.table.replier.conflicts[query.Txn])
 		case r == nil || r.state.restrictions.byTxn[query.Txn].abortedAt == 0:

@@ -70,7 +70,7 @@ func (t *table) measureImage() (sizeBytes int) {
 // on the local disk only through the abort records of unreported deadlocks.
 func (t *table) continueHandover() {
 	t.proposer.proposeBatch()
-	isWaitingForDisk := len(t.victims.unreported) > 0 && !t.handover.isDiskSlow
+	isWaitingForDisk := t.victims.unreported.Len() > 0 && !t.handover.isDiskSlow
 	if t.proposer.unappliedBytes > 0 || t.releaser.queuedCount > 0 || isWaitingForDisk {
 		return
 	}

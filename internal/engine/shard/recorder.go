@@ -81,7 +81,7 @@ func (s *Set) FlushEvents() {
 		}
 		t := r.getRecordedTable()
 		t.recordContent(true)
-		for _, txn := range sortTxnIDs(t.victims.fences) {
+		for _, txn := range collectSortedIDs(t.victims.fences.Keys) {
 			t.victims.recordFence(txn, true)
 		}
 	}

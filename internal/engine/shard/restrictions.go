@@ -126,7 +126,7 @@ type restrictor struct {
 
 func (r *restrictor) propose(kind stored.Kind, id model.TxnID, owner model.Owner, done func()) {
 	r.onApplied = append(r.onApplied, done)
-	r.proposer.propose(kind, id, &stored.Body{Data: stored.EncodeOwner(owner)})
+	r.proposer.propose(kind, id, r.proposer.env.buffers.setProposedBody(stored.Body{Data: stored.EncodeOwner(owner)}))
 }
 
 func (r *restrictor) proposeLazily(kind stored.Kind, id model.TxnID, body *stored.Body, done func()) {

@@ -34,6 +34,8 @@ type Set struct {
 	dirty    []*replica
 	// workingSets is indexed by shard, and is empty for one without a table.
 	workingSets [][]prefetch.Region
+	// lastShard got the previous message. Within its batch of bulk messages, its working set stays in the CPU cache.
+	lastShard model.ShardID
 	// nextWitnessCheck is the earliest time at which an intent makes the tables check their lists of witnesses.
 	nextWitnessCheck time.Duration
 
@@ -76,7 +78,10 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	if int(shard) >= len(s.replicas) {
 		return fmt.Errorf("message for shard %d of %d", shard, len(s.replicas))
 	}
-	prefetch.LoadRegions(s.workingSets[shard])
+	if shard != s.lastShard || !s.options.Context.IsDeliveringBulk {
+		prefetch.LoadRegions(s.workingSets[shard])
+	}
+	s.lastShard = shard
 	r := s.replicas[shard]
 	switch {
 	case envelope.Kind == wire.KindLeaderQuery:

@@ -59,7 +59,8 @@ func (s *Set) GetStats() Stats {
 		}
 		stats.Waiters += uint64(t.detector.GetWaitCount())
 		stats.PreparedTransactions += uint64(t.replica.state.prepared.Len())
-		for id, fence := range t.victims.fences {
+		for id := range t.victims.fences.Keys {
+			fence := t.victims.fences.Get(id)
 			if t.txns.find(id).State.isReleased() {
 				stats.Fences++
 				stats.OldestFence = max(stats.OldestFence, s.options.Context.Now()-fence.since)
@@ -78,7 +79,7 @@ func (s *Set) CountTransactionEntries() (count int) {
 		}
 		count += r.state.prepared.Len() + r.state.decisions.Len() + len(r.state.fences)
 		if t := r.getRecordedTable(); t != nil {
-			count += len(t.txns.list) + len(t.victims.fences) + len(t.victims.onApplied) +
+			count += len(t.txns.list) + t.victims.fences.Len() + len(t.victims.onApplied) +
 				t.primary.unacknowledged.Len() + t.participant.unappliedCommits.Len() + len(t.sweeper.silentSweeps) +
 				len(t.commits.writes) + len(t.commits.waiters) + t.stager.getEntryCount() + t.locks.GetLockCount() + t.detector.GetEntryCount()
 		}

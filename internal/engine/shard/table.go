@@ -96,7 +96,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.victims = &victimKeeper{
 		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,
-		participant: t.participant, fences: map[model.TxnID]fenceDetails{}, unreported: map[model.TxnID]bool{},
+		participant: t.participant,
 	}
 	t.sweeper = &livenessSweeper{
 		env: env, txns: txns, releaser: t.releaser, primary: t.primary, participant: t.participant, isServing: r.isServing,

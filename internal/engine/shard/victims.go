@@ -1,10 +1,11 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
-	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -21,11 +22,11 @@ type victimKeeper struct {
 	participant *commitParticipant
 
 	// fences has exactly the transactions with txnState.isFenced.
-	fences map[model.TxnID]fenceDetails
+	fences flatmap.Map[model.TxnID, fenceDetails]
 	// onApplied has one callback for each unapplied stored.Fence and stored.Certify command, in order.
 	onApplied []func()
 	// unreported has this table's victims whose certificate or abort record is not yet durable.
-	unreported map[model.TxnID]bool
+	unreported flatmap.Map[model.TxnID, bool]
 }
 
 type fenceDetails struct {
@@ -45,24 +46,24 @@ func (k *victimKeeper) commitFence(victim model.WaitID, shards []model.ShardID, 
 	k.trackFence(txn.ID, shards, false)
 	k.onApplied = append(k.onApplied, done)
 	k.proposer.propose(stored.Fence, txn.ID,
-		&stored.Body{Number: uint64(victim.Request), Shards: shards, Grants: makeGrantImages(txn)})
+		k.env.buffers.setProposedBody(stored.Body{Number: uint64(victim.Request), Shards: shards, Grants: makeGrantImages(txn)}))
 	k.proposer.expediteBatch()
 }
 
 func (k *victimKeeper) trackFence(id model.TxnID, shards []model.ShardID, isCarried bool) {
-	k.fences[id] = fenceDetails{since: k.env.context.Now(), shards: shards}
+	k.fences.Set(id, fenceDetails{since: k.env.context.Now(), shards: shards})
 	k.recordFence(id, isCarried)
 }
 
 func (k *victimKeeper) recordFence(id model.TxnID, isCarried bool) {
-	k.env.recorder.append(eventlog.Record{Type: eventlog.Fence, Carried: isCarried, Txn: id, Shards: k.fences[id].shards})
+	k.env.recorder.append(eventlog.Record{Type: eventlog.Fence, Carried: isCarried, Txn: id, Shards: k.fences.Get(id).shards})
 }
 
 // liftFence takes effect before it is replicated. A successor that still sees the fence asks the shards again.
 func (k *victimKeeper) liftFence(id model.TxnID) {
 	txn := k.txns.find(id)
 	txn.State.liftFence()
-	delete(k.fences, id)
+	k.fences.Delete(id)
 	k.env.recorder.append(eventlog.Record{Type: eventlog.Unfence, Txn: id})
 	k.proposer.proposeLazily(stored.LiftFence, id, nil)
 	if txn.State.isReleased() {
@@ -85,25 +86,25 @@ func (k *victimKeeper) abort(certificate *model.Certificate, heldShards []model.
 	k.proposeEvidence(certificate)
 	txn := k.txns.find(cycle[0].Txn)
 	k.waits.dequeue(txn)
-	txn.State.becomeVictim(codec.Marshal(certificate))
+	txn.State.becomeVictim(slices.Clone(k.env.buffers.evidence.encodeValue(certificate)))
 	k.env.stats.DeadlockAborts++
 	k.reportWhenDurable(txn, decidedAt)
 }
 
 // reportWhenDurable replicates the certificate of victim and syncs its abort record, and then reports the deadlock.
 func (k *victimKeeper) reportWhenDurable(victim *transaction, decidedAt model.Timestamp) {
-	k.unreported[victim.ID] = true
+	k.unreported.Set(victim.ID, true)
 	pendingWrites := 2
 	finishWrite := func() {
 		pendingWrites--
 		if pendingWrites == 0 {
-			delete(k.unreported, victim.ID)
+			k.unreported.Delete(victim.ID)
 			k.replier.failRequest(victim, model.OutcomeDeadlock)
 			k.env.markDirty()
 		}
 	}
 	k.onApplied = append(k.onApplied, finishWrite)
-	k.proposer.propose(stored.Certify, victim.ID, &stored.Body{Data: victim.State.getCertificate()})
+	k.proposer.propose(stored.Certify, victim.ID, k.env.buffers.setProposedBody(stored.Body{Data: victim.State.getCertificate()}))
 	k.env.recorder.sink.Sync(decidedAt, finishWrite)
 }
 
