@@ -6,12 +6,13 @@ const (
 	// A backlog is resolved in backlogRoundCount rounds, within the limits on their size, which is a sum of resolution.getWeight.
 	backlogRoundCount = 8
 	maxRoundSize      = 4096
+	// maxUpgradeRoundSize applies without plans. Upgraders load only their own host, and a larger round outlasts a slow sync.
+	maxUpgradeRoundSize = 16384
 	// A round has at least minRoundSize for each Detector with a backlog, up to maxCountedBacklogs of them.
-	minRoundSize       = 64
-	maxCountedBacklogs = 16
-	// Slow replies halve a round up to maxSlowHalvings times. Late ones continue to maxHalvings, at which nothing starts.
-	maxSlowHalvings = 2
-	maxHalvings     = 7
+	minRoundSize       = 120
+	maxCountedBacklogs = 24
+	// Late replies halve a round up to maxHalvings times, at which nothing starts.
+	maxHalvings = 7
 	// A tick, and any other event, start at most this many, so that a large round begins over several turns of the host.
 	maxStartsPerTick  = 1024
 	maxStartsPerEvent = 2
@@ -47,6 +48,8 @@ type resolutionQueue struct {
 	waitingWeight, peakWeight int
 	// peakBacklogCount is the largest length of turns in the same period.
 	peakBacklogCount int
+	// hasPlans is set from the first planned resolution until a tick finds the queue idle.
+	hasPlans bool
 	// runningWeight is that of the attempts that began in the current round and have not ended. Attempts of
 	// earlier rounds do not count, so that those which wait for an unreachable shard cannot block the queue.
 	runningWeight int
@@ -66,7 +69,11 @@ func (q *resolutionQueue) getRoundSize() int {
 		return 0
 	}
 	minSize := minRoundSize * min(q.peakBacklogCount, maxCountedBacklogs)
-	return min(max(q.peakWeight/backlogRoundCount, minSize), maxRoundSize) >> q.halvingCount
+	maxSize := maxUpgradeRoundSize
+	if q.hasPlans {
+		maxSize = maxRoundSize
+	}
+	return min(max(q.peakWeight/backlogRoundCount, minSize), maxSize) >> q.halvingCount
 }
 
 func (q *resolutionQueue) isCongested() bool {
@@ -84,7 +91,7 @@ func (q *resolutionQueue) addResolution(backlog *resolutionBacklog, r *resolutio
 	if len(backlog.waiting) == 0 {
 		q.turns = append(q.turns, backlog)
 	}
-	r.isQueued = true
+	r.isQueued, q.hasPlans = true, q.hasPlans || r.isPlanned
 	backlog.waiting = append(backlog.waiting, r)
 	q.waitingWeight += r.getWeight()
 	q.peakWeight = max(q.peakWeight, q.waitingWeight)
@@ -141,10 +148,11 @@ func (q *resolutionQueue) scheduleTick() {
 }
 
 func (q *resolutionQueue) handleTick() {
+	q.hasPlans = q.hasPlans && q.runningWeight+q.waitingWeight > 0
 	switch {
 	case q.hasSlowReply:
 		q.remainingCongestedTicks = congestedTickCount
-		if q.halvingCount < maxSlowHalvings || q.hasLateReply && q.halvingCount < maxHalvings {
+		if q.hasLateReply && q.halvingCount < maxHalvings {
 			q.halvingCount++
 		}
 	case q.remainingCongestedTicks > 0:

@@ -67,3 +67,16 @@ func TestBacklogsShareOneRoundByHeldShards(t *testing.T) {
 	require.Len(t, started, 4)
 	require.Same(t, narrow, started[3])
 }
+
+func TestUpgradersAloneHaveLargerRounds(t *testing.T) {
+	for isPlanned, expectedSize := range map[bool]int{true: maxRoundSize, false: maxUpgradeRoundSize} {
+		queue := resolutionQueue{schedule: func(time.Duration, func()) {}}
+		backlog := &resolutionBacklog{start: func(*resolution) bool { return true }}
+		for range 2 * backlogRoundCount {
+			r := makeResolution(maxUpgradeRoundSize)
+			r.isPlanned = isPlanned
+			queue.addResolution(backlog, r)
+		}
+		require.Equal(t, expectedSize, queue.getRoundSize())
+	}
+}

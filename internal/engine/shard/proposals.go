@@ -18,6 +18,8 @@ const (
 	lazyProposalInterval = 10 * time.Millisecond
 	// maxBatchBytes is the size at which buffered commands are proposed before the flush.
 	maxBatchBytes = 256 << 10
+	// An entry with bulk fences is urgent from minUrgentBulkBytes on. Such entries are few, and each delays many victims.
+	minUrgentBulkBytes = 16 << 10
 )
 
 // proposer batches a table's commands into Raft entries, in order.
@@ -58,10 +60,10 @@ func (p *proposer) proposeLazily(kind stored.Kind, txn model.TxnID, body codec.V
 
 // expediteBatch replicates the buffered commands without any batching delay, or for a bulk message with this iteration's entry.
 func (p *proposer) expediteBatch() {
+	isBulk := p.env.context.IsDeliveringBulk
 	p.isAwaited = true
-	if !p.env.context.IsDeliveringBulk {
-		p.isUrgent, p.env.context.NeedsEarlyFlush = true, true
-	}
+	p.isUrgent = p.isUrgent || !isBulk || len(p.batch) >= minUrgentBulkBytes
+	p.env.context.NeedsEarlyFlush = p.env.context.NeedsEarlyFlush || !isBulk
 }
 
 // flush ends an iteration.
