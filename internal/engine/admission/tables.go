@@ -30,7 +30,8 @@ const (
 type tableIndex struct {
 	names            [namedGateCount]observedName
 	unconfirmedCount int
-	// unconfirmedUseCount counts the period's transactions whose name was unconfirmed.
+	// unconfirmedUseCount counts the period's transactions whose name was unconfirmed. It omits a name
+	// while that has over a quarter of them, or one hot row would make every other small table infrequent.
 	unconfirmedUseCount int
 	periodStart         time.Duration
 }
@@ -58,12 +59,12 @@ func (t *tableIndex) chooseGate(key []byte, now time.Duration) uint64 {
 	hash := xxhash.Sum64(word)
 	index := hash % namedGateCount
 	name := &t.names[index]
-	if !name.isConfirmed() {
+	if !name.isConfirmed() && (name.hash == hash || !t.isFrequent(name)) {
 		t.recordKey(name, hash, key)
 	}
 	if name.isConfirmed() && name.hash == hash {
 		name.isSeenInPeriod = true
-	} else if t.unconfirmedCount > maxUnconfirmedNames && !t.isFrequent(name) {
+	} else if t.unconfirmedCount > maxUnconfirmedNames && (name.hash != hash || !t.isFrequent(name)) {
 		return sharedGateIndex
 	}
 	return index
@@ -83,7 +84,9 @@ func (t *tableIndex) recordKey(name *observedName, hash uint64, key []byte) {
 		*name = observedName{hash: hash}
 	}
 	name.useCount++
-	t.unconfirmedUseCount++
+	if name.useCount <= max(minTableKeys, t.unconfirmedUseCount/4) {
+		t.unconfirmedUseCount++
+	}
 	name.keyBits |= 1 << (xxhash.Sum64(key) % 64)
 	if name.isConfirmed() {
 		t.unconfirmedCount--

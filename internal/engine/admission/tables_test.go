@@ -60,3 +60,18 @@ func TestBusySingleRowTableDoesNotShareTheGateOfIdentifiers(t *testing.T) {
 	require.EqualValues(t, sharedGateIndex, identifierGate)
 	require.NotEqual(t, identifierGate, busyGate)
 }
+
+func TestSmallTableKeepsItsGateBesideAMuchBusierOne(t *testing.T) {
+	var tables tableIndex
+	for range 20_000 {
+		tables.chooseGate([]byte("settings"), 0)
+	}
+	var printerGate uint64
+	for index := range 600 {
+		tables.chooseGate(makeEntityKey(index), 0)
+		if index%6 == 0 {
+			printerGate = tables.chooseGate([]byte("printer"), 0)
+		}
+	}
+	require.NotEqualValues(t, sharedGateIndex, printerGate)
+}
