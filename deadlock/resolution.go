@@ -127,7 +127,8 @@ func (d *Detector) expireAttempt(r *resolution) {
 		d.scheduleExpiry(r, remaining)
 		return
 	}
-	if r.needsProbe && d.host.Now()-r.sentAt < d.queue.getProbeTimeout() {
+	elapsed, isWaitingForFences := d.host.Now()-r.sentAt, r.isBulk && !r.needsProbe && len(r.shards) == 0
+	if r.needsProbe && elapsed < d.queue.getProbeTimeout() || isWaitingForFences && !r.isPlanned && elapsed < upgradeFenceTimeout {
 		d.scheduleExpiry(r, d.options.PinDuration)
 		return
 	}

@@ -22,6 +22,9 @@ const (
 	probeTimeout    = 500 * time.Millisecond
 	maxProbeTimeout = 8 * time.Second
 	roundTripHops   = 2
+	// upgradeFenceTimeout applies to a bulk attempt for an upgrader until it has its fences. It holds no pin
+	// before that, and an expiry after one slow sync would halve several rounds.
+	upgradeFenceTimeout = 750 * time.Millisecond
 	// maxUrgentVictims is the size of a plan, or of a backlog of upgraders, beyond which resolutions use bulk messages.
 	maxUrgentVictims = 32
 	// maxUrgentEdges likewise limits the contended locks that the victims of a plan hold.

@@ -80,3 +80,14 @@ func TestUpgradersAloneHaveLargerRounds(t *testing.T) {
 		require.Equal(t, expectedSize, queue.getRoundSize())
 	}
 }
+
+func TestBulkUpgraderRepeatsFenceRequestsAtUpgradeFenceTimeout(t *testing.T) {
+	const otherShard = 1
+	host, d := newScriptedDetector(t)
+	r := &resolution{victim: &waitState{Wait: Wait{HeldShards: []ShardID{0, otherShard}}, vertex: &vertex{rank: 1}}}
+	d.startResolution(r, bulkFlag{isBulk: true})
+	host.runFor(upgradeFenceTimeout - time.Millisecond)
+	require.Len(t, host.sent[otherShard], 1)
+	host.runFor(2 * time.Millisecond)
+	require.Len(t, host.sent[otherShard], 2)
+}

@@ -41,11 +41,16 @@ func (h *scriptedHost) runFor(duration time.Duration) {
 	h.now = end
 }
 
-// startScriptedSweep returns a sweep whose root is lock 0 of shard 0, and that has no report yet.
-func startScriptedSweep(t *testing.T) (*scriptedHost, *sweep) {
+func newScriptedDetector(t *testing.T) (*scriptedHost, *Detector) {
 	host := &scriptedHost{now: time.Hour, sent: map[ShardID][]messageBody{}}
 	d, err := NewDetector(host, Options{Random: rand.New(rand.NewPCG(1, 0)), PinDuration: 250 * time.Millisecond})
 	require.NoError(t, err)
+	return host, d
+}
+
+// startScriptedSweep returns a sweep whose root is lock 0 of shard 0, and that has no report yet.
+func startScriptedSweep(t *testing.T) (*scriptedHost, *sweep) {
+	host, d := newScriptedDetector(t)
 	d.startSweep(new(vertex))
 	report, _ := host.sent[0][0].(*sweepReport)
 	return host, d.sweeps[report.sweep]

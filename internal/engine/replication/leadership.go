@@ -64,6 +64,7 @@ func (l *leadership) isEveryCopyLost() bool {
 
 func (l *leadership) runTick() {
 	l.peers.absentVoter = l.followers.findAbsentVoter()
+	l.followers.updateWindows(l.env.tickCount < l.proposals.burstExpiryTick)
 	l.raft.SendHeartbeats()
 	l.transfer.runTick()
 	if !l.transfer.isActive() {

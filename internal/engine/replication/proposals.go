@@ -8,6 +8,13 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
 )
 
+// A burst lasts for burstTicks after an expedited entry of at least minBurstEntryBytes. The fences
+// and certificates of a mass resolution would otherwise be limited to 300 victims per round trip.
+const (
+	minBurstEntryBytes = 16 << 10
+	burstTicks         = 10
+)
+
 // proposalQueue buffers a leader's proposals, so that each flush sends them as one message.
 type proposalQueue struct {
 	env   *environment
@@ -15,8 +22,9 @@ type proposalQueue struct {
 	log   *replicaLog
 	peers *peerSet
 
-	entries  []raftpb.Entry
-	isUrgent bool
+	entries         []raftpb.Entry
+	isUrgent        bool
+	burstExpiryTick int
 	// barrierIndex is that of the last membership entry. Proposals wait until it is applied, so
 	// that whoever holds an entry knows which voters committed it, and can name them in a report.
 	barrierIndex uint64
@@ -45,6 +53,9 @@ func (q *proposalQueue) submit() {
 	}
 	if q.isUrgent {
 		q.peers.urgentIndex, q.isUrgent = q.log.memory.getLastIndex()+uint64(entryCount), false
+		if len(q.entries[entryCount-1].Data) >= minBurstEntryBytes {
+			q.burstExpiryTick = q.env.tickCount + burstTicks
+		}
 	}
 	q.env.stats.EntriesProposed += uint64(entryCount)
 	q.raft.Propose(q.entries[:entryCount])

@@ -25,6 +25,9 @@ const (
 	maxInflightBytes   = 256 << 10
 )
 
+// maxBurstInflightBytes replaces maxInflightBytes; see SetBurstWindow.
+const maxBurstInflightBytes = 4 << 20
+
 // PlaceholderID is the voter that exists only during ResetProgress. The caller drops messages to it.
 const PlaceholderID = model.MaxNodeID + 1
 
@@ -152,6 +155,17 @@ func (n *Node) VisitMatchIndexes(visit func(member model.NodeID, matchIndex uint
 	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		visit(model.NodeID(id), progress.Match)
 	})
+}
+
+// SetBurstWindow selects a leader's limit on the unacknowledged bytes for member. A new term or ResetProgress disables it.
+func (n *Node) SetBurstWindow(member model.NodeID, isEnabled bool) {
+	maxBytes := uint64(maxInflightBytes)
+	if isEnabled {
+		maxBytes = maxBurstInflightBytes
+	}
+	if progress := findField[tracker.ProgressTracker](n.raw, "raft", "trk").Progress[uint64(member)]; progress != nil {
+		*findField[uint64](progress.Inflights, "maxBytes") = maxBytes
+	}
 }
 
 // ReportUnreachable makes a leader resend the unacknowledged entries after member's next heartbeat response.

@@ -30,13 +30,13 @@ func newReadyBuffers(node *raft.RawNode) *readyBuffers {
 }
 
 // findField panics if the library's layout has changed, which fails every test of this package.
-func findField[T any](node *raft.RawNode, path ...string) *T {
-	field := reflect.ValueOf(node)
+func findField[T any](object any, path ...string) *T {
+	field := reflect.ValueOf(object)
 	for _, name := range path {
 		field = reflect.Indirect(field).FieldByName(name)
 	}
 	if expected := reflect.TypeFor[T](); field.Type() != expected {
-		panic(fmt.Sprintf("RawNode field %v has type %v, expected %v", path, field.Type(), expected))
+		panic(fmt.Sprintf("field %v of %T has type %v, expected %v", path, object, field.Type(), expected))
 	}
 	return (*T)(field.Addr().UnsafePointer())
 }
