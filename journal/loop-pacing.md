@@ -36,6 +36,31 @@ Beside peak load that gained little (2.5 s), because syncs of 100 to 200 ms halv
 The chosen code is like the last row, and took 1.8 to 2.2 s. The victims need over a second of a loop that peak load already half occupies.
 Going lower needs one fence and one certificate entry for many victims, or refusing the loop's other transactions. Neither was built.
 
+### Beside peak load
+
+The upgrades arrive within 0.4 s and need no plan. Aborts then run at 1,500 to 2,500 per 100 ms. Samples of the queues showed three limits, in this order:
+
+| Limit | Evidence | Change |
+|---|---|---|
+| Raft's 256 KiB in flight | Aborts came in groups of about 300. Attempts expired without their own shard's fence, while input was under 30 ms old. | 4 MiB during a burst, for followers that were caught up. Catch-up keeps the small window. |
+| Halved rounds | One stall expired a round, and its late replies caused up to six halvings in a row. | An upgrader waits 750 ms for its fences. |
+| The loop's CPU | A victim costs 25 to 45 µs, depending on the host's other load, with a flat profile. Peak load takes 55 to 75% of a loop, and a loop with a backlog ran for only 75 to 85% of the time. | **None.** |
+
+`scripts/measure-contention.sh --gollard 120000 SEED upgrades-40000`, before and after both changes. The host was slower for the first two seeds.
+
+| Seed | Longest cycle, s | gollard's commits, % | Its refusals, with 1.56 million commits |
+|---|---|---|---|
+| 811 | 2.84, 2.59 | 97.8, 93.1 | 19,302, 25,036 |
+| 812 | 3.81, 2.51 | 86.4, 92.6 | 27,382, 21,224 |
+| 821 | 2.39, 2.20 | 100.2, 99.8 | 18,857, 22,111 |
+| 822, after only | 1.90 | 100.5 | 9,439 |
+| 823, after only | 2.09 | 99.9 | 13,939 |
+
+So **P3 still fails at this size beside peak load**. Alone it takes 1.10 s before and 1.15 s after.
+
+A larger share of the iteration gained nothing: most fence replies wait in the inbox, and not in the bulk queue. Rounds of 4,000 to 40,000 victims
+that were never halved took 3 to 7 s, because input became older than a pin lasts. Moving the loop's other leaders away would free CPU, and was not tried.
+
 ## Wrong guesses
 
 - *Leases or liveness lapse.* The losses ended without a change to either, once clients stopped resuming.
