@@ -53,6 +53,9 @@ func Unmarshal(data []byte, value Value) error { return new(Codec).Decode(data, 
 // IsDecoding reports whether this is a decoding pass.
 func (c *Codec) IsDecoding() bool { return c.decoding }
 
+// Grow reserves capacity for byteCount more bytes in an encoding pass.
+func (c *Codec) Grow(byteCount int) { c.buffer = slices.Grow(c.buffer, byteCount) }
+
 // IsAtEnd reports whether a decoding pass has consumed all its input.
 func (c *Codec) IsAtEnd() bool { return c.decoding && len(c.buffer) == 0 }
 

@@ -34,7 +34,11 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call) ending {
 	if isInOrder && len(call.GetExclusive()) != len(keys) {
 		return makeInvalid("exclusive has %d elements for %d keys", len(call.GetExclusive()), len(keys))
 	}
-	if end := d.resetCall(txn, call, len(keys)); end.outcome != model.OutcomeOpen {
+	keyByteCount := 0
+	for _, key := range keys {
+		keyByteCount += len(key)
+	}
+	if end := d.resetCall(txn, call, len(keys), keyByteCount); end.outcome != model.OutcomeOpen {
 		return end
 	}
 	for index, key := range keys {
@@ -56,14 +60,15 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call) ending {
 	return ending{}
 }
 
-// resetCall prepares txn.call for keyCount calls of addKey.
-func (d *lockDriver) resetCall(txn *transaction, call *pb.Call, keyCount int) ending {
+// resetCall prepares txn.call for keyCount calls of addKey, whose keys have keyByteCount bytes in total.
+// Growing keyBytes key by key would let a few large calls stall the loop until clients take the node for failed.
+func (d *lockDriver) resetCall(txn *transaction, call *pb.Call, keyCount, keyByteCount int) ending {
 	if total := int(txn.lockCount) + keyCount; total > model.MaxTxnLocks {
 		return makeInvalid("transaction requests %d locks; the limit is %d", total, model.MaxTxnLocks)
 	}
 	l := &txn.call
 	*l = lockCall{
-		keys: slices.Grow(l.keys[:0], keyCount), keyBytes: l.keyBytes[:0], targetCount: int32(keyCount),
+		keys: slices.Grow(l.keys[:0], keyCount), keyBytes: slices.Grow(l.keyBytes[:0], keyByteCount), targetCount: int32(keyCount),
 		noWait: call.GetNoWait(), queuedAt: model.Timestamp(call.GetFirstSentAt()),
 	}
 	if keyCount > 1 || txn.program != nil { // Otherwise the reply is sent while the grant's frame is valid.

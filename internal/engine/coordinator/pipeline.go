@@ -35,7 +35,11 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 	p := d.txns.programs.takeProgram()
 	p.loadCall(call)
 	txn.program = p
-	if end := d.locks.resetCall(txn, call, len(p.rows)); end.outcome != model.OutcomeOpen {
+	keyByteCount := 0
+	for index := range p.rows {
+		keyByteCount += len(p.rows[index].key)
+	}
+	if end := d.locks.resetCall(txn, call, len(p.rows), keyByteCount); end.outcome != model.OutcomeOpen {
 		return end
 	}
 	for index := range p.rows {

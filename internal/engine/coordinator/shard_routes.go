@@ -3,6 +3,7 @@ package coordinator
 import (
 	"fmt"
 	"time"
+	"unsafe"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -17,7 +18,8 @@ type shardRoutes struct {
 }
 
 func (r shardRoutes) findShard(key []byte) model.ShardID {
-	return model.FindShard(string(key), r.cluster.ShardCount)
+	// FindShard does not retain its argument, so the key needs no copy.
+	return model.FindShard(unsafe.String(unsafe.SliceData(key), len(key)), r.cluster.ShardCount)
 }
 
 // confirmRoute has the router confirm the route of shard, and reports whether it is ready.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/locktable"
@@ -22,10 +23,12 @@ var restoredPhases = [...]txnPhase{
 	stored.PhaseDeferred: phaseDeferred,
 }
 
+// makeGrantImages returns images whose keys alias the strings of the lock table, and must not be modified.
 func makeGrantImages(txn *transaction) []stored.Grant {
 	images := make([]stored.Grant, len(txn.Grants))
 	for index, grant := range txn.Grants {
-		images[index] = stored.Grant{Key: []byte(grant.GetKey()), Since: grant.Since, Number: grant.Number, Mode: grant.Mode}
+		key := unsafe.Slice(unsafe.StringData(grant.GetKey()), len(grant.GetKey()))
+		images[index] = stored.Grant{Key: key, Since: grant.Since, Number: grant.Number, Mode: grant.Mode}
 	}
 	return images
 }

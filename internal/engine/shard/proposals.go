@@ -54,7 +54,6 @@ func (p *proposer) proposeLazily(kind stored.Kind, txn model.TxnID, body codec.V
 	p.env.markDirty()
 	if len(p.batch) >= maxBatchBytes {
 		p.proposeBatch()
-		p.batch = nil
 	}
 }
 
@@ -76,16 +75,25 @@ func (p *proposer) flush() {
 }
 
 func (p *proposer) proposeBatch() {
-	if len(p.batch) > 0 && p.env.isCurrent {
-		p.unappliedBytes += len(p.batch)
-		entry := slices.Clone(p.batch)
+	if entry := p.takeBatch(); len(entry) > 0 && p.env.isCurrent {
+		p.unappliedBytes += len(entry)
 		p.unappliedEntries = append(p.unappliedEntries, entry)
 		p.group.Propose(entry)
 		if p.isUrgent {
 			p.group.ExpediteProposals()
 		}
 	}
-	p.batch, p.isAwaited, p.isUrgent = p.batch[:0], false, false
+	p.isAwaited, p.isUrgent = false, false
+}
+
+// takeBatch empties batch and returns its content. A buffer of maxBatchBytes or more is not reused, and so needs no copy.
+func (p *proposer) takeBatch() (entry []byte) {
+	if len(p.batch) >= maxBatchBytes {
+		entry, p.batch = p.batch, nil
+	} else {
+		entry, p.batch = slices.Clone(p.batch), p.batch[:0]
+	}
+	return entry
 }
 
 // finishEntry reports that one of the proposed entries has been applied.

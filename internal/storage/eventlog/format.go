@@ -77,11 +77,20 @@ func parseFileName(name string) (header Header, isSegment bool) {
 }
 
 func appendBlock(buffer []byte, kind blockKind, durableBytes int64, payload []byte) []byte {
+	return append(appendBlockPrefix(buffer, kind, durableBytes, &chunkedBuffer{tail: payload}), payload...)
+}
+
+// appendBlockPrefix appends the blockHeaderBytes that precede payload.
+func appendBlockPrefix(buffer []byte, kind blockKind, durableBytes int64, payload *chunkedBuffer) []byte {
 	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint32(append(buffer, 0, 0, 0, 0), uint32(len(payload)))
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, 0, 0, 0, 0), uint32(payload.getSize()))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(durableBytes))
-	buffer = append(append(buffer, byte(kind)), payload...)
-	binary.LittleEndian.PutUint32(buffer[start:], crc32.Checksum(buffer[start+4:], checksumTable))
+	buffer = append(buffer, byte(kind))
+	checksum := crc32.Checksum(buffer[start+4:], checksumTable)
+	for _, chunk := range payload.listChunks {
+		checksum = crc32.Update(checksum, checksumTable, chunk)
+	}
+	binary.LittleEndian.PutUint32(buffer[start:], checksum)
 	return buffer
 }
 

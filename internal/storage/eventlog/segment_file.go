@@ -25,7 +25,7 @@ type segmentFile struct {
 	durableBytes   int64
 	allocatedBytes int64
 	// unsynced holds the bytes that follow durableBytes, because they must be written again after a failed sync.
-	unsynced []byte
+	unsynced chunkedBuffer
 }
 
 func createSegmentFile(writer *Writer, header *Header) (*segmentFile, error) {
@@ -44,20 +44,30 @@ func createSegmentFile(writer *Writer, header *Header) (*segmentFile, error) {
 	})
 }
 
-func (f *segmentFile) writeBlock(kind blockKind, payload []byte) error {
-	start := len(f.unsynced)
-	f.unsynced = appendBlock(f.unsynced, kind, f.durableBytes, payload)
-	return f.writer.disk.RetryWhileFull(func() error {
-		_, err := f.WriteAt(f.unsynced[start:], f.durableBytes+int64(start))
-		return err
-	})
+func (f *segmentFile) writeBlock(kind blockKind, payload *chunkedBuffer) error {
+	start := f.unsynced.getSize()
+	f.unsynced.tail = appendBlockPrefix(f.unsynced.tail, kind, f.durableBytes, payload)
+	f.unsynced.appendBuffer(payload)
+	return f.writer.disk.RetryWhileFull(func() error { return f.writeUnsynced(start) })
+}
+
+// writeUnsynced writes the bytes of unsynced from the offset start.
+func (f *segmentFile) writeUnsynced(start int) error {
+	for offset, chunk := range f.unsynced.listChunks {
+		if skippedBytes := max(start-offset, 0); skippedBytes < len(chunk) {
+			if _, err := f.WriteAt(chunk[skippedBytes:], f.durableBytes+int64(offset+skippedBytes)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (f *segmentFile) syncBlocks() error {
 	needsRewrite := false
 	err := f.writer.disk.RetryWhileFull(func() error {
 		if needsRewrite {
-			if _, err := f.WriteAt(f.unsynced, f.durableBytes); err != nil {
+			if err := f.writeUnsynced(0); err != nil {
 				return err
 			}
 		}
@@ -65,14 +75,14 @@ func (f *segmentFile) syncBlocks() error {
 		return f.SyncData()
 	})
 	if err == nil {
-		f.durableBytes += int64(len(f.unsynced))
+		f.durableBytes += int64(f.unsynced.getSize())
 		f.unsynced = recycleBuffer(f.unsynced)
 	}
 	return err
 }
 
 func (f *segmentFile) writeEnding(kind blockKind, payload []byte) error {
-	if err := f.writeBlock(kind, payload); err != nil {
+	if err := f.writeBlock(kind, &chunkedBuffer{tail: payload}); err != nil {
 		return err
 	}
 	return f.syncBlocks()
@@ -80,7 +90,7 @@ func (f *segmentFile) writeEnding(kind blockKind, payload []byte) error {
 
 // preallocateBlocks extends the file when less than a quarter of an extension is unused.
 func (f *segmentFile) preallocateBlocks() error {
-	size := f.durableBytes + int64(len(f.unsynced))
+	size := f.durableBytes + int64(f.unsynced.getSize())
 	extension := min(max(size, minPreallocationBytes), maxPreallocationBytes)
 	start := max(size, f.allocatedBytes)
 	end := min(start+extension, f.writer.segmentBytes)

@@ -2,18 +2,14 @@ package eventlog
 
 import "github.com/edgechase/edgechase/internal/base/model"
 
-const (
-	// maxBacklogBytes is more than ten seconds of one loop's records at peak load.
-	maxBacklogBytes = 32 << 20
-	// maxRetainedBufferBytes bounds each buffer that is kept for reuse after a burst.
-	maxRetainedBufferBytes = 2 << 20
-)
+// maxBacklogBytes is more than ten seconds of one loop's records at peak load.
+const maxBacklogBytes = 32 << 20
 
 // sink is the part of a stream that runs on the event loop. It encodes records.
 type sink struct {
 	stream  *stream
 	encoder deltaState
-	buffer  []byte // records that are not yet submitted to stream
+	buffer  chunkedBuffer // records that are not yet submitted to stream
 	// lastTimestamp is that of the last appended record. Unlike encoder's, it survives rotation.
 	lastTimestamp model.Timestamp
 	syncRequests  []syncRequest
@@ -32,7 +28,8 @@ type syncRequest struct {
 
 // Append implements Sink.
 func (s *sink) Append(record *Record) {
-	s.buffer = s.encoder.appendRecord(s.buffer, record)
+	s.buffer.tail = s.encoder.appendRecord(s.buffer.tail, record)
+	s.buffer.sealFullTail()
 	s.lastTimestamp = record.Timestamp
 }
 
@@ -65,7 +62,7 @@ func (s *sink) completeSyncs() {
 
 // Flush implements Sink.
 func (s *sink) Flush() (rotated bool) {
-	if len(s.buffer) > 0 {
+	if s.buffer.getSize() > 0 {
 		s.submitBuffer(submitWrite)
 	}
 	if s.rotationBytes == 0 {
@@ -89,14 +86,7 @@ func (s *sink) IsBacklogged() bool { return s.stream.backlogBytes.Load() > maxBa
 func (s *sink) GetRecoveredTimestamp() model.Timestamp { return s.stream.writer.recoveredTimestamp }
 
 func (s *sink) submitBuffer(action submitAction) {
-	s.stream.submitRecords(s.buffer, s.lastTimestamp, action)
-	s.submittedBytes += int64(len(s.buffer))
+	s.stream.submitRecords(&s.buffer, s.lastTimestamp, action)
+	s.submittedBytes += int64(s.buffer.getSize())
 	s.buffer = recycleBuffer(s.buffer)
-}
-
-func recycleBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxRetainedBufferBytes {
-		return nil
-	}
-	return buffer[:0]
 }

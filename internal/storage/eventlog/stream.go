@@ -45,29 +45,29 @@ type stream struct {
 	// The goroutine owns these fields.
 	header           Header
 	file             *segmentFile
-	spareBuffer      []byte
+	spareBuffer      chunkedBuffer
 	writtenTimestamp model.Timestamp
 }
 
 // submission is the encoded records that wait for the goroutine.
 type submission struct {
-	segmentTails  [][]byte // each ends a segment; they precede records
-	records       []byte
+	segmentTails  []chunkedBuffer // each ends a segment; they precede records
+	records       chunkedBuffer
 	lastTimestamp model.Timestamp
 	needsSync     bool
 }
 
 // submitRecords copies records into the pending submission. The event loop calls it.
-func (s *stream) submitRecords(records []byte, lastTimestamp model.Timestamp, action submitAction) {
-	s.backlogBytes.Add(int64(len(records)))
+func (s *stream) submitRecords(records *chunkedBuffer, lastTimestamp model.Timestamp, action submitAction) {
+	s.backlogBytes.Add(int64(records.getSize()))
 	s.mutex.Lock()
-	wasEmpty := len(s.pending.records) == 0
-	s.pending.records = append(s.pending.records, records...)
+	wasEmpty := s.pending.records.getSize() == 0
+	s.pending.records.appendBuffer(records)
 	s.pending.lastTimestamp = lastTimestamp
 	s.pending.needsSync = s.pending.needsSync || action == submitSync
 	if action == submitRotate {
 		s.pending.segmentTails = append(s.pending.segmentTails, s.pending.records)
-		s.pending.records = nil
+		s.pending.records = chunkedBuffer{}
 	}
 	s.mutex.Unlock()
 	if action == submitSync {
@@ -104,7 +104,7 @@ func (s *stream) writeUntilClosed() (err error) {
 			s.notifySynced = func() {}
 			return s.writePending()
 		}
-		if len(s.file.unsynced) == 0 {
+		if s.file.unsynced.getSize() == 0 {
 			syncDue = nil
 		} else if syncDue == nil {
 			syncDue = time.After(syncDelay)
@@ -119,11 +119,11 @@ func (s *stream) writePending() error {
 	s.pending = submission{records: s.spareBuffer, lastTimestamp: work.lastTimestamp}
 	s.mutex.Unlock()
 	for _, tail := range work.segmentTails {
-		if err := s.rotateSegment(tail); err != nil {
+		if err := s.rotateSegment(&tail); err != nil {
 			return err
 		}
 	}
-	if err := s.writeRecords(work.records); err != nil {
+	if err := s.writeRecords(&work.records); err != nil {
 		return err
 	}
 	s.spareBuffer, s.writtenTimestamp = recycleBuffer(work.records), work.lastTimestamp
@@ -139,11 +139,11 @@ func (s *stream) writePending() error {
 	return s.file.preallocateBlocks()
 }
 
-func (s *stream) writeRecords(records []byte) error {
-	if len(records) == 0 {
+func (s *stream) writeRecords(records *chunkedBuffer) error {
+	if records.getSize() == 0 {
 		return nil
 	}
-	defer s.backlogBytes.Add(-int64(len(records)))
+	defer s.backlogBytes.Add(-int64(records.getSize()))
 	return s.file.writeBlock(blockRecords, records)
 }
 
@@ -157,7 +157,7 @@ func (s *stream) syncFile() error {
 
 // rotateSegment makes the current segment durable before it creates the next,
 // so a crash can tear only the last segment of a stream.
-func (s *stream) rotateSegment(tail []byte) error {
+func (s *stream) rotateSegment(tail *chunkedBuffer) error {
 	previous := s.file
 	if err := s.writeRecords(tail); err != nil {
 		return err

@@ -94,6 +94,9 @@ func (b *Body) Code(c *codec.Codec) {
 	codec.Int(c, &b.Number)
 	codec.ReusedSlice(c, &b.Shards, codec.Int)
 	codec.ReusedSlice(c, &b.Writes, codec.Struct)
+	if len(b.Grants) >= minPresizedGrants && !c.IsDecoding() {
+		c.Grow(computeMaxGrantBytes(b.Grants) + len(b.Data))
+	}
 	codec.ReusedSlice(c, &b.Grants, codec.Struct)
 	codec.Bytes(c, &b.Data)
 }
@@ -130,6 +133,18 @@ func (g *Grant) Code(c *codec.Codec) {
 	codec.Fixed64(c, &g.Since)
 	codec.Int(c, &g.Number)
 	codec.Int(c, &g.Mode)
+}
+
+// minPresizedGrants or more grants are encoded into one allocation. They can have 10 MiB
+// of keys, and growing the buffer key by key would allocate and copy five times that.
+const minPresizedGrants = 64
+
+func computeMaxGrantBytes(grants []Grant) (byteCount int) {
+	const maxOverheadBytes = 20
+	for index := range grants {
+		byteCount += len(grants[index].Key) + maxOverheadBytes
+	}
+	return byteCount
 }
 
 // AppendCommand appends a command to batch, which may be empty. body may be nil.
