@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -87,7 +88,7 @@ func (m *testMachine) checkRow(key byte) (isReadable bool) {
 
 func (m *testMachine) Apply(index uint64, data []byte) {
 	var proposal testProposal
-	m.checkInvariant(codec.Unmarshal(data, &proposal) == nil, "corrupt entry")
+	m.checkInvariant(codec.Unmarshal(bytes.TrimRight(data, "\x00"), &proposal) == nil, "corrupt entry")
 	state := &m.state
 	isFirst := proposal.term > state.last.term && proposal.sequence == 1
 	m.checkInvariant(isFirst || proposal == testProposal{state.last.term, state.last.sequence + 1}, "proposals are reordered or have a gap")
@@ -148,9 +149,11 @@ func (m *testMachine) Close() {
 	delete(m.node.machines, m.shard)
 }
 
-func (m *testMachine) proposeEntry() {
+func (m *testMachine) proposeEntry() { m.proposePaddedEntry(0) }
+
+func (m *testMachine) proposePaddedEntry(paddingBytes int) {
 	m.proposalCount++
-	m.group.Propose(codec.Marshal(&testProposal{m.leadership.term, m.proposalCount}))
+	m.group.Propose(append(codec.Marshal(&testProposal{m.leadership.term, m.proposalCount}), make([]byte, paddingBytes)...))
 }
 
 // isServing reports whether the machine has waited for earlier leases, holds its own, and has committed in its term.

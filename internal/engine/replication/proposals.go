@@ -15,6 +15,9 @@ const (
 	burstTicks         = 10
 )
 
+// minLargeEntryBytes is the size from which an entry must be applied before later ones are submitted.
+const minLargeEntryBytes = 2 << 20
+
 // proposalQueue buffers a leader's proposals, so that each flush sends them as one message.
 type proposalQueue struct {
 	env   *environment
@@ -28,6 +31,9 @@ type proposalQueue struct {
 	// barrierIndex is that of the last membership entry. Proposals wait until it is applied, so
 	// that whoever holds an entry knows which voters committed it, and can name them in a report.
 	barrierIndex uint64
+	// largeEntryIndex is that of the last large entry. Appending several in one flush
+	// would stall the loop until clients take the node for failed.
+	largeEntryIndex uint64
 	// isHeld keeps the log from growing during a leaderTransfer, whose target could otherwise never
 	// hold all of it. Only the first exemptCount entries, which were proposed earlier, are submitted.
 	isHeld      bool
@@ -48,8 +54,12 @@ func (q *proposalQueue) submit() {
 	if q.isHeld {
 		entryCount = q.exemptCount
 	}
-	if entryCount == 0 || q.log.applied.Index < q.barrierIndex {
+	if entryCount == 0 || q.log.applied.Index < max(q.barrierIndex, q.largeEntryIndex) {
 		return
+	}
+	if index := slices.IndexFunc(q.entries[:entryCount], isLargeEntry); index >= 0 {
+		entryCount = index + 1
+		q.largeEntryIndex = q.log.memory.getLastIndex() + uint64(entryCount)
 	}
 	if q.isUrgent {
 		q.peers.urgentIndex, q.isUrgent = q.log.memory.getLastIndex()+uint64(entryCount), false
@@ -59,8 +69,10 @@ func (q *proposalQueue) submit() {
 	}
 	q.env.stats.EntriesProposed += uint64(entryCount)
 	q.raft.Propose(q.entries[:entryCount])
-	q.entries, q.exemptCount = slices.Delete(q.entries, 0, entryCount), 0
+	q.entries, q.exemptCount = slices.Delete(q.entries, 0, entryCount), max(q.exemptCount-entryCount, 0)
 }
+
+func isLargeEntry(entry raftpb.Entry) bool { return len(entry.Data) >= minLargeEntryBytes }
 
 // submitMembership returns the index of the new entry. No Ready may be unhandled.
 func (q *proposalQueue) submitMembership(next *membership) (index uint64) {
