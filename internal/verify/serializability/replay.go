@@ -59,7 +59,7 @@ type historyReplay struct {
 
 type scheduledChunk struct {
 	reader *source.HistoryReader
-	// watermark is at or before every commit call in this chunk and in all later ones.
+	// watermark is at or before the position of every commit and snapshot in this chunk and in all later ones.
 	watermark int64
 }
 

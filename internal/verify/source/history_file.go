@@ -25,7 +25,7 @@ type HistoryFile struct {
 	// HostIndex numbers the distinct hosts of all histories from 0.
 	HostIndex   int
 	IsTruncated bool
-	// EarliestFinishTimes holds, for each chunk, the earliest commit call in it or in a later chunk.
+	// EarliestFinishTimes holds, for each chunk, the earliest FinishTime of a commit or snapshot in it or in a later chunk.
 	EarliestFinishTimes []int64
 	// MinLockPointLead and MaxLockPointLead bound the nanoseconds from a commit call to its attempt's lock point.
 	MinLockPointLead, MaxLockPointLead int64

@@ -75,10 +75,13 @@ func (c *chunkSummary) addAttempt(attempt *history.Attempt) {
 		c.snapshotKeys = append(c.snapshotKeys, xxhash.Sum64String(read.Key))
 		c.maxBeginDuration = max(c.maxBeginDuration, (attempt.FinishTime-attempt.StartTime)*steady.Microsecond)
 	}
+	// A snapshot is recorded after its last read, but must be replayed at its begin, before its versions are dropped.
+	if attempt.Finish == history.FinishCommit || attempt.Finish == history.FinishSnapshot {
+		c.earliestFinishTime = min(c.earliestFinishTime, attempt.FinishTime*steady.Microsecond)
+	}
 	if attempt.Finish != history.FinishCommit {
 		return
 	}
-	c.earliestFinishTime = min(c.earliestFinishTime, attempt.FinishTime*steady.Microsecond)
 	c.lockPoints.addCommit(attempt)
 	if attempt.Outcome != model.OutcomeCommitted {
 		c.unacknowledged = append(c.unacknowledged, attempt.Txn)
