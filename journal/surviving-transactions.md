@@ -53,3 +53,23 @@ faults 5 and 12 s later lost 10% and 2%.
 
 At 15,000 txn/s, single crashes, pauses of 1.1-3.9 s and isolations lost 0-2 of 6,000-10,500 open transactions. A partition of
 two nodes loses about 30%: some shards keep their quorum on each side, so coordinators on the other side expire.
+
+## At peak on seven machines
+
+Unlike the figures above, these are from 50b541a on 7 servers and 3 generators of 8 cores, at 120,000 txn/s without retries. Each row is one run.
+The cells count the lost attempts among those that were open or committing.
+
+| Load | Pause | Isolation | Power loss | `verify` |
+|---|---|---|---|---|
+| Interactive | 4 of 86,603 | 6 of 88,647 | 7 of 90,143 | Passed |
+| Pipelined, with zones, dense graphs and snapshots | 6,786 of 79,865 | 7,026 of 80,884 | A zone of two: 14,650 of 77,944 | Passed |
+| Pipelined, with zones | 6,390 of 76,086 | 6,865 of 73,960 | | Passed |
+| Interactive, with zones and snapshots | 15 of 94,448 | 4 of 92,969 | | **2,306 false P5 violations** |
+
+**Pipelined calls miss the target.** `COMMIT_STEPS` is never resumed, and the client begins it again only if it was the first call. A member of a `gollard` chain
+holds a row and then waits for seconds in that call. In the third run, the paused node had coordinated 6,385 of the 6,390, and 6,359 were chain members. This is not fixed.
+
+The violations were an error in `verify`. Its watermarks ignored snapshots, so a sum that scanned for 5 s was replayed after its versions had been dropped.
+A temporary program found one consistent instant within the begin call of each of the six sums, and the same records pass now that watermarks include snapshots.
+
+In the second run, one cycle that closed just before the isolation lasted 2.8 s. `verify` excuses it, and it was not examined.
