@@ -7,9 +7,11 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/server/node"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
 )
 
@@ -37,20 +39,29 @@ func damageRowStore(directory string, isSelected func(model.ShardID) bool, rando
 
 // waitUntilRepaired waits until every node has scrubbed its rows and has no damaged replica.
 func (i *injector) waitUntilRepaired(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
+	startTime := time.Now()
 	for _, id := range i.cluster.ListNodeIDs() {
-		isScrubbed := false
-		err := pollUntil(ctx, func() bool {
-			// A status is not one instant, so the end of the scrub counts from the next one.
-			status, err := i.adminClient.GetNodeStatus(ctx, id)
-			isRepaired := isScrubbed && err == nil && status.Replication.DamagedReplicas == 0
-			isScrubbed = err == nil && status.Rows.ScrubCount > 0
-			return isRepaired
-		})
-		if err != nil {
+		if err := i.waitUntilNodeRepaired(ctx, id, startTime); err != nil {
 			return fmt.Errorf("node %d has not scrubbed and repaired its rows: %w", id, err)
 		}
 	}
 	return nil
+}
+
+// waitUntilNodeRepaired allows recoveryTimeout beyond the time that the scrub's rate limit requires for the node's rows.
+func (i *injector) waitUntilNodeRepaired(ctx context.Context, id model.NodeID, startTime time.Time) error {
+	var isScrubbed, isRepaired bool
+	timeout := recoveryTimeout
+	err := pollUntil(ctx, func() bool {
+		// A status is not one instant, so the end of the scrub counts from the next one.
+		status, err := i.adminClient.GetNodeStatus(ctx, id)
+		isRepaired = isScrubbed && err == nil && status.Replication.DamagedReplicas == 0
+		isScrubbed = err == nil && status.Rows.ScrubCount > 0
+		timeout = max(timeout, recoveryTimeout+time.Duration(status.Rows.DiskBytes/diskio.ScrubBytesPerSecond)*time.Second)
+		return isRepaired || time.Since(startTime) > timeout
+	})
+	if err == nil && !isRepaired {
+		return fmt.Errorf("timeout of %v exceeded", timeout)
+	}
+	return err
 }

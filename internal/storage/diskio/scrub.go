@@ -14,11 +14,12 @@ import (
 const (
 	// BlockBytes is the alignment that direct I/O requires.
 	BlockBytes = 4096
+	// ScrubBytesPerSecond is the read rate of one Scrubber.
+	ScrubBytesPerSecond = 4 << 20
 
 	// The values are discussed in journal/storage-damage.md.
-	scrubBytesPerSecond = 4 << 20
-	scrubWindowBytes    = 128 << 10
-	minScrubPause       = 10 * time.Second
+	scrubWindowBytes = 128 << 10
+	minScrubPause    = 10 * time.Second
 	// scrubPauseRatio is the pause after a pass, relative to the pass's duration.
 	scrubPauseRatio = 9
 )
@@ -69,7 +70,7 @@ func (m *Monitor) RunScrubs(ctx context.Context, runPass func(context.Context, *
 
 // NewScrubber returns an idle Scrubber.
 func NewScrubber() *Scrubber {
-	return &Scrubber{limiter: rate.NewLimiter(scrubBytesPerSecond, scrubWindowBytes), buffer: AllocateBlocks(scrubWindowBytes)}
+	return &Scrubber{limiter: rate.NewLimiter(ScrubBytesPerSecond, scrubWindowBytes), buffer: AllocateBlocks(scrubWindowBytes)}
 }
 
 // Sleep returns after duration, or once canceled is closed.
