@@ -56,7 +56,7 @@ The row passes on once per round of the loop, and an iteration had four rounds. 
 The generator, the proxy and the nodes use 94% of the 32 cores, and the median lock call takes 12-15 ms. An interactive hold is one such round trip, so a row
 with 100 locks a second is above its capacity, and waiters grow. Pipelined calls hold the row for no round trip, and meet their target.
 
-On loopback, this load was run only on a machine that also ran builds and simulations, so the result is open. The transfers' p99 was 240 ms in one run, and 1.6 to 6.5 s
+On loopback and a private machine, one run met the target with 56 ms. On a machine that also ran builds and simulations, the transfers' p99 was 240 ms in one run, and 1.6 to 6.5 s
 in six later ones, in which the generator itself was 50 to 600 ms late at p99. Two such runs at 80,000 a second with 2 ms added had 4.1 and 6.2 s.
 
 ## Peak on separate machines

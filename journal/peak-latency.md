@@ -101,9 +101,27 @@ More switches (patch in 2026ab4, against 64cfaf9), each as the change in one to 
 The two rows that shorten an interval ran only on a busy machine, and might gain on a quiet one. A prefault lead of 250 ms instead of 800 returned 0.3 GiB. Without any
 prefaulting, one run still had 0.35 GiB more than the release; that part is unexplained.
 
-Four alternated pairs on a quiet host then gave the table in [docs/performance.md](../docs/performance.md#peak). Seven earlier pairs were discarded, because the host took up to 10 cores.
+Four alternated pairs then ran on a quiet host. Seven earlier pairs were discarded, because the host took up to 10 cores.
 Lifetime and CPU have medians within 5%. In the runs with about 1 s of steal, p50 is still 1.61-1.65 against 1.45-1.51, which matches the intent's cost.
 **Commit latency is not at parity:** p50 5.0 against 4.4, and p99 14.6 against 11.9. This round added 0.3 ms to that p50. No switch explains the rest, so the next step is to bisect on a quiet host.
+
+## Third round: whole runs
+
+Three runs of each setting on a quiet host, as changes of constants at ccdb100. From the third row on, the shared flush is overdue after 0.6 ms.
+
+| Setting | Commit p50 | Commit p99 | CPU, µs |
+|---|---|---|---|
+| 300e835 | 4.2, 4.2, 4.9 | 11.0, 11.4, 21.8 | 153-158 |
+| Unchanged | 4.7-5.3 | 12.5-15.3 | 151-155 |
+| No early release | 4.5-5.1 | 12.0-16.4 | 155-157 |
+| Three times the ballast | 4.6 | 12.5-13.3 | 155-156 |
+| Lazy proposals off their grid | 4.5-4.7 | 12.3-13.6 | 155-156 |
+| A sync counts twice from 128 KiB, not 16 | 4.0-4.4 | 12.5-15.8 | 156-158 |
+| Five loops | 4.5-4.6 | 12.3-14.4 | 163 |
+| Three loops | 4.7-4.9 | 14.9-15.9 | 151-152 |
+
+More syncs restore the median, but nothing restores the p99. Two combinations, in six runs each on a disturbed host, had slower cycles and commits than
+300e835 at similar steal. None was kept. Six alternated pairs at 0e84fe9, none discarded, gave [the published table](../docs/performance.md#peak): commit p99 is 21% above the release's.
 
 ## Distance to the roofline
 

@@ -16,7 +16,7 @@ set for [series = 1:4] linetype series linewidth 2 pointtype 3 + 2 * series line
 set output "lifetime-by-load.svg"
 set xlabel "Offered load (thousand transactions/s)"
 set ylabel "Lifetime of 2-6 member cycles (ms)"
-plot [0:130][0:] "lifetime-by-load.csv" using ($1 / 1000):3:4:5 with yerrorlines linetype 2 title "p99, with the range of two runs", \
+plot [0:130][0:] "lifetime-by-load.csv" using ($1 / 1000):3:4:5 with yerrorlines linetype 2 title "p99, with the range of six runs at peak", \
 	"" using ($1 / 1000):2 linetype 1 title "p50", \
 	25 linecolor "gray30" dashtype 2 title "p99 target at 120,000/s"
 
