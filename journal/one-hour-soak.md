@@ -19,4 +19,7 @@ the scrub reads at 4 MiB/s. The timeout now adds that time. The interruption cos
 - Two attempts ended as `UNAVAILABLE` 3.4 and 6.2 s after the last fault. Both followed a corrupted disk on their coordinator that overlapped a pause of
   another node. Whether their shards recovered late, or `verify` ends the fault too early, is not known.
 
+At 0e84fe9, ten minutes of the same script pass with the final read (seed 60417, 124 faults), as do ten of `chaos --faults all --overlap` (seed 60418, 143 faults).
+That commit has later admission and detector fixes, but shorter runs had passed before too.
+
 Next: repeat with only `kill-all`, and with only `corrupt-disk` and `pause`, on a store of that size.
