@@ -8,12 +8,11 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
 )
 
-// A burst lasts for burstTicks after an expedited entry of at least minBurstEntryBytes. The fences
+// MinBurstEntryBytes is the size from which an expedited entry starts a burst of burstTicks. The fences
 // and certificates of a mass resolution would otherwise be limited to 300 victims per round trip.
-const (
-	minBurstEntryBytes = 16 << 10
-	burstTicks         = 10
-)
+const MinBurstEntryBytes = 16 << 10
+
+const burstTicks = 10
 
 // minLargeEntryBytes is the size from which an entry must be applied before later ones are submitted.
 const minLargeEntryBytes = 2 << 20
@@ -63,7 +62,7 @@ func (q *proposalQueue) submit() {
 	}
 	if q.isUrgent {
 		q.peers.urgentIndex, q.isUrgent = q.log.memory.getLastIndex()+uint64(entryCount), false
-		if len(q.entries[entryCount-1].Data) >= minBurstEntryBytes {
+		if len(q.entries[entryCount-1].Data) >= MinBurstEntryBytes {
 			q.burstExpiryTick = q.env.tickCount + burstTicks
 		}
 	}

@@ -33,14 +33,14 @@ func TestOnlyAnExpeditedProposalExpeditesTheSyncOfEachReplica(t *testing.T) {
 	c.requireConvergence()
 }
 
-// largeEntryCounter is a StateMachine that counts and discards entries of at least minBurstEntryBytes.
+// largeEntryCounter is a StateMachine that counts and discards entries of at least MinBurstEntryBytes.
 type largeEntryCounter struct {
 	StateMachine
 	entryCount *int
 }
 
 func (c largeEntryCounter) Apply(index uint64, data []byte) {
-	if len(data) >= minBurstEntryBytes {
+	if len(data) >= MinBurstEntryBytes {
 		*c.entryCount++
 	} else {
 		c.StateMachine.Apply(index, data)
@@ -48,7 +48,7 @@ func (c largeEntryCounter) Apply(index uint64, data []byte) {
 }
 
 func TestOnlyABurstCommitsMegabytesInOneRoundTrip(t *testing.T) {
-	const entryCount, roundTrip = (2 << 20) / minBurstEntryBytes, 100 * time.Millisecond
+	const entryCount, roundTrip = (2 << 20) / MinBurstEntryBytes, 100 * time.Millisecond
 	c := newSettledCluster(t, 1, 3, 1)
 	c.networkDelay, c.networkJitter = roundTrip/2, 0
 	appliedCounts := make([]int, len(c.nodes))
@@ -61,7 +61,7 @@ func TestOnlyABurstCommitsMegabytesInOneRoundTrip(t *testing.T) {
 		clear(appliedCounts)
 		leader.node.runInput(func() {
 			for range count {
-				leader.group.Propose(make([]byte, minBurstEntryBytes))
+				leader.group.Propose(make([]byte, MinBurstEntryBytes))
 			}
 			if isExpedited {
 				leader.group.ExpediteProposals()

@@ -18,8 +18,6 @@ const (
 	lazyProposalInterval = 10 * time.Millisecond
 	// maxBatchBytes is the size at which buffered commands are proposed before the flush.
 	maxBatchBytes = 256 << 10
-	// An entry with bulk fences is urgent from minUrgentBulkBytes on. Such entries are few, and each delays many victims.
-	minUrgentBulkBytes = 16 << 10
 )
 
 // proposer batches a table's commands into Raft entries, in order.
@@ -61,7 +59,8 @@ func (p *proposer) proposeLazily(kind stored.Kind, txn model.TxnID, body codec.V
 func (p *proposer) expediteBatch() {
 	isBulk := p.env.context.IsDeliveringBulk
 	p.isAwaited = true
-	p.isUrgent = p.isUrgent || !isBulk || len(p.batch) >= minUrgentBulkBytes
+	// Large entries of bulk fences are few, and each delays many victims.
+	p.isUrgent = p.isUrgent || !isBulk || len(p.batch) >= replication.MinBurstEntryBytes
 	p.env.context.NeedsEarlyFlush = p.env.context.NeedsEarlyFlush || !isBulk
 }
 
