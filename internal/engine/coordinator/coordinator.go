@@ -123,6 +123,8 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&c.codec, payload, &c.lockReply, c.locks.handleReply)
 	case wire.KindStallNotice:
 		return wire.Handle(&c.codec, payload, new(wire.StallNotice), c.locks.handleStallNotice)
+	case wire.KindMark:
+		return wire.Handle(&c.codec, payload, new(wire.Mark), func(*wire.Mark) {})
 	case wire.KindWaitNotice:
 		return wire.Handle(&c.codec, payload, &c.waitNotice, c.locks.handleWaitNotice)
 	case wire.KindCommitReply:

@@ -25,6 +25,7 @@ type CommitRequest struct {
 	Owner   model.Owner
 	Token   uint64
 	Primary model.ShardID
+	Class   model.Class
 	// IsPipelined means that the transaction may have reached this shard after a query about it.
 	IsPipelined bool
 	Staging     Staging
@@ -40,6 +41,7 @@ func (m *CommitRequest) Code(c *codec.Codec) {
 	m.Owner.Code(c)
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.Primary)
+	codec.Int(c, &m.Class)
 	codec.Bool(c, &m.IsPipelined)
 	codec.Int(c, &m.Staging)
 	codec.ReusedSlice(c, &m.Participants, codec.Int)

@@ -39,6 +39,7 @@ const (
 	KindCommitHold
 	KindFailureReply
 	KindStallNotice
+	KindMark
 )
 
 // Kinds of messages to routers, and to the engine itself.

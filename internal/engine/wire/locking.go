@@ -32,6 +32,7 @@ type LockRequest struct {
 	Token    uint64
 	Action   LockAction
 	Mode     model.Mode
+	Class    model.Class
 	Priority uint8
 	NoWait   bool
 	// IsAdmitted exempts the request from overload refusal.
@@ -60,6 +61,7 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.Action)
 	codec.Int(c, &m.Mode)
+	codec.Int(c, &m.Class)
 	codec.Int(c, &m.Priority)
 	codec.Bool(c, &m.NoWait)
 	codec.Bool(c, &m.IsAdmitted)

@@ -1,0 +1,5 @@
+package model
+
+// Class identifies a kind of transaction for flow control: it is a hash of the name that the client gave.
+// Each class has its own admission limiter and commit queue. Zero is the class of everything without one.
+type Class uint16

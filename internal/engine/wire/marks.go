@@ -1,0 +1,62 @@
+package wire
+
+import (
+	"math"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// TargetQueueDelay is the work that a queue for a disk, a link or a CPU may hold before its arrivals are marked.
+const TargetQueueDelay = 10 * time.Millisecond
+
+// MarkCause is the resource at which a transaction met congestion.
+type MarkCause uint8
+
+// Values of MarkCause. With CauseDisk and CauseLink, the transaction waits for byte credit.
+const (
+	CauseLocks MarkCause = iota
+	CauseCPU
+	CauseDisk
+	CauseLink
+	MarkCauseCount
+)
+
+// String returns the name that metrics and status use.
+func (c MarkCause) String() string { return [...]string{"locks", "cpu", "disk", "link"}[c] }
+
+// MarkWeight is the severity of a mark, in multiples of 1/UnitMarkWeight.
+type MarkWeight uint16
+
+// UnitMarkWeight is the weight of a lock conflict, and of a queue with TargetQueueDelay of work.
+const UnitMarkWeight MarkWeight = 16
+
+// WeighDelay returns the weight for joining a queue with delay of work. It is 0, for no mark, up to TargetQueueDelay.
+func WeighDelay(delay time.Duration) MarkWeight {
+	if delay <= TargetQueueDelay {
+		return 0
+	}
+	return MarkWeight(min(delay/(TargetQueueDelay/time.Duration(UnitMarkWeight)), math.MaxUint16))
+}
+
+// Mark tells a coordinator that Txn met congestion, so that it admits fewer transactions of that class.
+// It may be lost or repeated.
+type Mark struct {
+	Txn    model.TxnID
+	Cause  MarkCause
+	Weight MarkWeight
+	// Node has the congested resource. For CauseDisk and CauseLink it may be a follower of the sender.
+	Node model.NodeID
+}
+
+// Kind implements Message.
+func (*Mark) Kind() Kind { return KindMark }
+
+// Code implements codec.Value.
+func (m *Mark) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	codec.Int(c, &m.Cause)
+	codec.Int(c, &m.Weight)
+	codec.Int(c, &m.Node)
+}
