@@ -37,6 +37,8 @@ type Log interface {
 	// GetReclaimIndex returns the index through which the shard must be truncated
 	// for the log to return under its size limit, or 0.
 	GetReclaimIndex(shard model.ShardID) uint64
+	// GetDebt returns the log's part of the function GetDebt.
+	GetDebt() float64
 }
 
 // Store is an event loop's handle on the row store of a node.
@@ -46,6 +48,8 @@ type Store interface {
 	OpenReplica(shard model.ShardID) (replica Replica, metadata []byte)
 	// HasSpaceForReplica reports whether the disk is far enough from full to take another replica.
 	HasSpaceForReplica() bool
+	// GetDebt returns the row store's part of the function GetDebt.
+	GetDebt() float64
 }
 
 // Rows is the data of one replica: user rows, and ordered system records in a

@@ -20,6 +20,8 @@ type Options struct {
 	IsCached func() bool
 	// MaxLogEntries, if positive, is the entry count per shard above which GetReclaimIndex is not 0.
 	MaxLogEntries int
+	// MaxBacklogBytes, if positive, is the size of the disk's incomplete checkpoints at which GetDebt is 1.
+	MaxBacklogBytes int64
 	// ChunkBytes, if positive, replaces the default size of exported chunks.
 	ChunkBytes int
 }
@@ -35,6 +37,7 @@ type Disk struct {
 	isDamageKnown map[model.ShardID]bool
 	handles       []*Handle
 	isStalled     bool
+	backlogBytes  int64
 }
 
 // Handle is one event loop's storage.Log and storage.Store, until the next Crash.
@@ -91,7 +94,7 @@ func (d *Disk) Crash(random *rand.Rand) {
 			}
 		}
 	}
-	d.handles, d.isStalled = nil, false
+	d.handles, d.isStalled, d.backlogBytes = nil, false, 0
 	clear(d.isDamageKnown)
 }
 
@@ -143,3 +146,12 @@ func (h *Handle) scheduleCompletion(queue *completionQueue) {
 
 // HasSpaceForReplica implements storage.Store.
 func (h *Handle) HasSpaceForReplica() bool { return !h.disk.IsNearlyFull }
+
+// GetDebt implements storage.Log and storage.Store.
+func (h *Handle) GetDebt() float64 {
+	limit := h.options.MaxBacklogBytes
+	if limit <= 0 {
+		return 0
+	}
+	return storage.ComputeDebt(h.disk.backlogBytes, limit/2, limit)
+}

@@ -144,10 +144,13 @@ func (r *replica) replaceContent(replacement content, metadata []byte, done func
 
 // saveImage calls onDurable also if the write completes during a crash, when done is not called.
 func (r *replica) saveImage(metadata []byte, onDurable, done func()) {
+	byteCount := int64(r.dirtyBytes)
 	r.dirtyBytes = 0
+	r.handle.disk.backlogBytes += byteCount
 	durable := image{content: r.clone(), metadata: bytes.Clone(metadata)}
 	r.handle.submitOperation(&r.handle.writeQueue, func() {
 		r.handle.disk.images[r.shard] = durable
+		r.handle.disk.backlogBytes -= byteCount
 		onDurable()
 		if !r.handle.hasCrashed {
 			done()

@@ -29,6 +29,9 @@ type commit struct {
 }
 
 func (s *Store) queueCommit(next *commit) {
+	if next.layer != nil {
+		s.checkpointBacklogBytes.Add(int64(next.layer.getDirtyBytes()))
+	}
 	s.mutex.Lock()
 	s.lastCommitNumber++
 	next.number = s.lastCommitNumber
@@ -55,6 +58,7 @@ func (s *Store) runCommits() error {
 		if err := s.saveCommitNumber(group[len(group)-1].number); err != nil {
 			return err
 		}
+		s.checkpointBacklogBytes.Add(-int64(byteCount))
 		s.sampleMetrics()
 		for _, member := range group {
 			s.mutex.Lock()

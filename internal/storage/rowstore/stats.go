@@ -44,6 +44,7 @@ func (s *Store) sampleMetrics() {
 		s.freeBytes.Store(int64(usage.AvailBytes))
 	}
 	s.compactedBytes.Store(metrics.Total().TableBytesCompacted)
+	s.levelZeroDepth.Store(int64(metrics.Levels[0].Sublevels))
 	s.compactionLimiter.SetLimit(computeCompactionRate(int(metrics.Levels[0].Sublevels)))
 }
 

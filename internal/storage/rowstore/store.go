@@ -52,6 +52,8 @@ type Store struct {
 	damage                   damageRegistry
 	diskBytes                atomic.Int64
 	freeBytes                atomic.Int64
+	checkpointBacklogBytes   atomic.Int64
+	levelZeroDepth           atomic.Int64
 	compactedBytes           atomic.Uint64
 	monitor                  diskio.Monitor
 	isRunning                atomic.Bool

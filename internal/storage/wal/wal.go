@@ -110,11 +110,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 		return nil, err
 	}
 	log := &Log{
-		// The last quarter of MaxBytes is for spare files, and for growth until shards have truncated.
-		writer: &writer{
-			device: device, allocator: allocator, catalog: found.catalog, active: found.active,
-			targetBytes: options.MaxBytes / 4 * 3,
-		},
+		writer:    &writer{device: device, allocator: allocator, catalog: found.catalog, active: found.active, maxBytes: options.MaxBytes},
 		wake:      wakeup.NewSignal(),
 		pacer:     newPacer(),
 		recovered: map[model.ShardID]recoveredShard{},

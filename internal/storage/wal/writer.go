@@ -15,8 +15,8 @@ type writer struct {
 	allocator *allocator
 	catalog   *catalog
 	active    *segment
-	// targetBytes is the size of the needed segments above which shards are asked to truncate.
-	targetBytes    int64
+	// maxBytes is Options.MaxBytes. Above half of it, shards are asked to truncate.
+	maxBytes       int64
 	reclaimIndexes atomic.Pointer[map[model.ShardID]uint64]
 	// writtenSegments is a recent copy of the catalog's segments, for the scrub.
 	writtenSegments atomic.Pointer[[]writtenSegment]
@@ -78,7 +78,7 @@ func (w *writer) updateCatalog(records []byte) error {
 func (w *writer) publishUsage() {
 	w.catalog.dropObsoleteSegments()
 	w.allocator.liveBytes.Store(w.catalog.getLiveBytes())
-	indexes := w.catalog.findReclaimIndexes(w.targetBytes, w.intactSequence.Load())
+	indexes := w.catalog.findReclaimIndexes(w.maxBytes/2, w.intactSequence.Load())
 	w.reclaimIndexes.Store(&indexes)
 	segments := slices.Clone(w.catalog.segments)
 	w.writtenSegments.Store(&segments)
