@@ -70,9 +70,9 @@ run_bench() {
 # load_table creates the rows once. PostgreSQL's interactive form has its own table, which bench would fill row by row.
 load_table() {
 	[[ ! -v is_table_loaded ]] || return 0
-	run_bench "$load_form" 16 --workload load --rate 2000 --param balance=0 "${table_flags[@]}"
+	run_bench "$load_form" 16 --workload load --param value_bytes=0 --rate 2000 --param balance=0 "${table_flags[@]}"
 	if [[ $target == postgres-* ]]; then
-		run_bench interactive 1 --workload load --param rows=1 # Creates the table.
+		run_bench interactive 1 --workload load --param value_bytes=0 --param rows=1 # Creates the table.
 		psql --quiet "$url" -c "INSERT INTO edgechase_bench SELECT key::bytea, '0' FROM edgechase_balances" -c 'VACUUM ANALYZE'
 	fi
 	is_table_loaded=1
@@ -112,7 +112,7 @@ measure_cpu() {
 		done
 		for rate in ${RATES-1000 5000 20000}; do
 			((rate > highest_rate)) || measure_load "rate=$rate" "$form" 128 \
-				--workload gollard --param mean_wait=0s --param cycle_share=0 --param rebooking_share=0 --rate "$rate"
+				--workload gollard --param value_bytes=0 --param mean_wait=0s --param cycle_share=0 --param rebooking_share=0 --rate "$rate"
 		done
 	done
 }

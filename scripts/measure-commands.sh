@@ -70,6 +70,6 @@ if [[ -z ${RUN_DIRECTORY:-} ]]; then
 fi
 export RUN_DIRECTORY
 SIDE_COMMAND="$0 run-windows" VERIFY_FLAGS="--lifetimes $RUN_DIRECTORY/lifetimes.csv" "$(dirname "$0")/measure.sh" \
-	--workload gollard --rate "${RATE:-120000}" --duration "${duration_seconds}s" --seed "$RANDOM"
+	--workload gollard --param value_bytes=0 --rate "${RATE:-120000}" --duration "${duration_seconds}s" --seed "$RANDOM"
 tail -n +2 "$RUN_DIRECTORY/lifetimes.csv" | sort -t , -k 3,3gr |
 	awk -F , -v window_seconds="$window_seconds" -f "$(dirname "$0")/compare-windows.awk" "$RUN_DIRECTORY/windows.csv" -

@@ -104,7 +104,7 @@ run_case() {
 	start_cluster "${server:-$edgechase}" "$directory" "${cluster_flags[@]}"
 	if [[ -n $gollard_rate ]]; then
 		start_time=$(($(date +%s) + connect_seconds))
-		"${bench[@]}" --workload gollard --rate "$gollard_rate" --duration $((warm_up_seconds + seconds + 1))s --start-at "$start_time" \
+		"${bench[@]}" --workload gollard --param value_bytes=0 --rate "$gollard_rate" --duration $((warm_up_seconds + seconds + 1))s --start-at "$start_time" \
 			--history "$directory/gollard.history" >"$report_directory/gollard.json" 2>"$report_directory/gollard.log" &
 		gollard_pid=$!
 		history_flags+=(--history "$directory/gollard.history")

@@ -43,7 +43,7 @@ measure_hot_row() {
 # measure_peak FORM counts the transfers as the short transactions, from their first attempt to the end of their last.
 measure_peak() {
 	local seconds=${PEAK_SECONDS:-15}
-	run_bench "$1" --workload gollard --param hot_rate=100 --rate "${PEAK_RATE:-120000}" --duration "${seconds}s" \
+	run_bench "$1" --workload gollard --param value_bytes=0 --param hot_rate=100 --rate "${PEAK_RATE:-120000}" --duration "${seconds}s" \
 		--results "$directory/results" | jq -j --arg form "$1" --argjson seconds "$seconds" '"peak-\($form)",
 			" waiters_in_thousands=\([.timeline[:$seconds][].waiters / 1000 | round] | join(","))",
 			" lock_p50_ms=\(.latency_ms.lock.p50) commit_p99_ms=\(.latency_ms.commit.p99) cpu_us=\(.server.cpu_us_per_commit | round)",

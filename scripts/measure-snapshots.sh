@@ -19,7 +19,7 @@ seq 0 9999999 | awk '{ printf "{\"key\":\"{%d}account/%d\",\"value\":\"1000\"}\n
 for snapshot_flag in --listing-rate=0 --snapshot-interval=1s --listing-rate=0 --listing-rate=200; do
 	echo "== $snapshot_flag"
 	start_time=$(date -u +%FT%T.%NZ)
-	"$edgechase" bench "${config[@]}" --rate "$@" --duration "${DURATION:-15s}" --param table=account --seed "$RANDOM" "$snapshot_flag" |
+	"$edgechase" bench "${config[@]}" --rate "$@" --duration "${DURATION:-15s}" --param table=account --param value_bytes=0 --seed "$RANDOM" "$snapshot_flag" |
 		grep -E '^(commit call|snapshot|listing|server CPU|FAILED)' | tr -s ' '
 	"$edgechase" verify --data-dir "$directory/data" --since "$start_time" --json | jq -c '{ok, cycles: .cycle_lifetime_ms.all}'
 done

@@ -18,7 +18,7 @@ write_trace() {
 
 # The third colon-separated field of a line starts with the value of start_us.
 LC_ALL=C sort --merge --stable --field-separator=: --key=3,3n \
-	<(write_trace gollard 3000) \
+	<(write_trace gollard 3000 --param value_bytes=0) \
 	<(write_trace dense 100) \
 	<(write_trace read-write 200) \
 	<(write_trace read-mostly 20) \

@@ -67,6 +67,7 @@ type runner struct {
 	// generator is nil for a trace, and closedLoop for an open-loop run.
 	generator  *workload.Generator
 	closedLoop *closedLoop
+	callLimit  callLimit
 
 	_ cpu.CacheLinePad // The loops read the fields above at every step.
 	// unfinished counts the dispatched transactions that have not ended.

@@ -9,6 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
+	"github.com/edgechase/edgechase/internal/harness/document"
 	"github.com/edgechase/edgechase/internal/harness/trace"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
@@ -35,6 +36,7 @@ type eventLoop struct {
 	arrivals  []*trace.Transaction // in order of Start
 	timers    timers.Queue
 	barriers  barrierTable
+	decoder   document.Decoder
 	// newStartCount and finishedExecutions reach the shared state once per iteration.
 	newStartCount      int64
 	finishedExecutions []*execution

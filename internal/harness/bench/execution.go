@@ -38,11 +38,16 @@ type execution struct {
 	handleFinalRead finalReadHandler
 	attempts        []attemptResult
 	record          record
+	// documents holds the values of the commit in progress, or is nil.
+	documents *[]byte
 }
 
 func (e *execution) start(transaction *trace.Transaction, handleFinalRead finalReadHandler) {
 	e.transaction = *transaction
 	e.handleFinalRead = handleFinalRead
+	for index := range transaction.Steps {
+		e.loop.callLimit.observeValue(transaction.Steps[index].ValueBytes)
+	}
 	if e.loop.options.Pipeline {
 		e.pipelined, _ = e.txn.(PipelinedTxn)
 	}
@@ -109,7 +114,7 @@ func (e *execution) startStep() (isComplete bool) {
 	e.steps = e.steps[1:]
 	switch step.Op {
 	case trace.OpAdd:
-		err := e.record.addDelta(step.Key, step.Delta)
+		err := e.record.addDelta(step)
 		if err == nil {
 			return true
 		}
@@ -153,7 +158,7 @@ func (e *execution) reportArrival(reached *barrier) {
 func (e *execution) startLock() (isHeld bool) {
 	first, steps := &e.steps[0], e.steps[:1]
 	if e.transaction.BatchLocks && (e.pipelined == nil || e.handleFinalRead != nil || countPipelinedSteps(steps) == 0) {
-		steps = e.steps[:countBatchableLocks(e.steps)]
+		steps = e.loop.callLimit.truncateSteps(e.steps[:countBatchableLocks(e.steps)])
 	}
 	e.steps = e.steps[len(steps):]
 	if held := e.record.findLock(first.Key); held != nil && held.Mode >= first.Mode && len(steps) == 1 {
@@ -198,17 +203,6 @@ func (e *execution) startCommit() {
 	e.txn.Commit(e.encodeWrites())
 }
 
-func (e *execution) encodeWrites() []client.Write {
-	attempt := &e.record
-	attempt.encodeWrites()
-	e.loop.writes = e.loop.writes[:0]
-	for _, write := range attempt.Writes {
-		e.loop.writes = append(e.loop.writes,
-			client.Write{Key: write.Key, Row: client.Row{Value: write.Value.Data, Exists: true}})
-	}
-	return e.loop.writes
-}
-
 // startRollback ends the attempt. cause is nil unless a step was invalid.
 func (e *execution) startRollback(cause error) {
 	e.record.Finish = history.FinishRollback
@@ -251,7 +245,7 @@ func (e *execution) finishCommit(err error) {
 func (e *execution) handleLockResult(rows []client.Row, err error) {
 	isCanceled := e.isCallCanceled || errors.Is(err, client.ErrClosed)
 	e.cancelTimer.Stop()
-	e.record.finishLockCalls(e.keyCount, rows, e.loop.clock.getUnixMicro(), isCanceled)
+	e.finishLockCalls(rows, isCanceled)
 	e.keyCount = 0
 	if err != nil {
 		e.finishAttempt(model.Outcome(client.GetOutcome(err)), err)
@@ -263,6 +257,7 @@ func (e *execution) handleLockResult(rows []client.Row, err error) {
 func (e *execution) finishAttempt(outcome model.Outcome, err error) {
 	attempt := &e.record
 	attempt.Outcome, attempt.EndTime = outcome, e.loop.clock.getUnixMicro()
+	e.releaseDocuments()
 	attempt.setResult(e.txn.ID(), err)
 	e.creditRetryBudget()
 	for _, unreached := range e.barriers[e.reachedBarrierCount:] {

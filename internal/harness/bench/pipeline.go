@@ -31,7 +31,7 @@ func (e *execution) startPipelinedCall() (isStarted bool) {
 		return false
 	}
 	attempt, now := &e.record, e.loop.clock.getUnixMicro()
-	steps, firstIndex := e.steps[:countPipelinedSteps(e.steps)], len(attempt.Locks)
+	steps, firstIndex := e.loop.callLimit.truncateSteps(e.steps[:countPipelinedSteps(e.steps)]), len(attempt.Locks)
 	for index := range steps {
 		if step := &steps[index]; step.Op == trace.OpLock {
 			attempt.addPipelinedLock(step, now)
@@ -42,7 +42,8 @@ func (e *execution) startPipelinedCall() (isStarted bool) {
 		return false
 	}
 	e.cancelTimer, e.isCallCanceled = nil, false
-	if e.steps[len(steps)].Op == trace.OpCommit {
+	// A node can add only to a number, so the client must read a document before it can commit the next version.
+	if e.steps[len(steps)].Op == trace.OpCommit && !slices.ContainsFunc(steps, writesDocument) {
 		e.startPipelinedCommit(calls, steps)
 		return true
 	}
@@ -101,7 +102,7 @@ func (e *execution) applyAdds(isOfCall bool) error {
 		step := &e.steps[index]
 		hasKey := func(call history.LockCall) bool { return call.Key == step.Key }
 		if step.Op == trace.OpAdd && isOfCall == (isFirstCall || slices.ContainsFunc(calls, hasKey)) {
-			if err := e.record.addDelta(step.Key, step.Delta); err != nil {
+			if err := e.record.addDelta(step); err != nil {
 				return err
 			}
 		}
@@ -112,7 +113,7 @@ func (e *execution) applyAdds(isOfCall bool) error {
 // handlePipelinedResult computes the writes from the rows that were read, so that later reads check the node's sums.
 func (e *execution) handlePipelinedResult(rows []client.Row, err error) {
 	attempt := &e.record
-	attempt.finishLockCalls(e.keyCount, rows[:min(e.keyCount, len(rows))], e.loop.clock.getUnixMicro(), e.isCallCanceled || errors.Is(err, client.ErrClosed))
+	e.finishLockCalls(rows[:min(e.keyCount, len(rows))], e.isCallCanceled || errors.Is(err, client.ErrClosed))
 	_ = e.applyAdds(true) // The node has checked the same sums.
 	e.keyCount, attempt.Writes = 0, attempt.Writes[:0]
 	attempt.encodeWrites()

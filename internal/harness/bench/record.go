@@ -35,6 +35,7 @@ type record struct {
 type change struct {
 	key                string
 	oldValue, newValue int64
+	valueBytes         int // as in trace.Step
 }
 
 // attemptResult is an attempt as the results file shows it. Times are Unix microseconds.
@@ -52,15 +53,18 @@ func (r *record) reset(transaction *trace.Transaction, startTime int64, isFinalR
 	r.changes, r.valueBuffer = r.inline.changes[:0], r.inline.values[:0]
 }
 
-// finishLockCalls completes the last callCount calls. rows is empty if they failed.
-func (r *record) finishLockCalls(callCount int, rows []client.Row, endTime int64, isCanceled bool) {
-	calls := r.Locks[len(r.Locks)-callCount:]
+// finishLockCalls completes the records of the call in progress. rows is empty if it failed.
+// An intact document is recorded as its balance, which keeps the history small.
+func (e *execution) finishLockCalls(rows []client.Row, isCanceled bool) {
+	r, endTime := &e.record, e.loop.clock.getUnixMicro()
+	calls := r.Locks[len(r.Locks)-e.keyCount:]
 	for index := range calls {
 		calls[index].EndTime, calls[index].Canceled = endTime, isCanceled
 	}
 	for index, row := range rows {
 		start := len(r.valueBuffer)
-		r.valueBuffer = append(r.valueBuffer, row.Value...)
+		e.loop.callLimit.observeValue(len(row.Value))
+		r.valueBuffer = append(r.valueBuffer, e.loop.decoder.Decode(calls[index].Key, row.Value)...)
 		calls[index].Granted = true
 		calls[index].Value = model.Value{Data: r.valueBuffer[start:], Exists: row.Exists}
 	}
@@ -76,8 +80,9 @@ func (r *record) findLock(key string) *history.LockCall {
 	return nil
 }
 
-// addDelta adds delta to a locked row, on top of the attempt's earlier changes to it.
-func (r *record) addDelta(key string, delta int64) error {
+// addDelta applies an add step to a locked row, on top of the attempt's earlier changes to it.
+func (r *record) addDelta(step *trace.Step) error {
+	key, delta := step.Key, step.Delta
 	index := slices.IndexFunc(r.changes, func(c change) bool { return c.key == key })
 	if index < 0 {
 		balance, err := parseBalance(r.findLock(key))
@@ -92,6 +97,7 @@ func (r *record) addDelta(key string, delta int64) error {
 		return fmt.Errorf("row %q: %d plus delta %d overflows int64", key, value, delta)
 	}
 	r.changes[index].newValue += delta
+	r.changes[index].valueBytes = step.ValueBytes
 	return nil
 }
 
@@ -101,7 +107,7 @@ func parseBalance(call *history.LockCall) (int64, error) {
 	}
 	balance, err := strconv.ParseInt(string(call.Value.Data), 10, 64)
 	if err != nil {
-		return 0, fmt.Errorf("row %q: value %.40q is not a decimal int64", call.Key, call.Value.Data)
+		return 0, fmt.Errorf("row %q: value %.40q is not a decimal int64 or an intact document", call.Key, call.Value.Data)
 	}
 	return balance, nil
 }

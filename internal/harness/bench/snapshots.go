@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/document"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
@@ -75,6 +77,12 @@ type snapshotRecord struct {
 	prefix        string
 	rowCount, sum int64
 	err           error
+	decoder       document.Decoder
+}
+
+// addRead records a row. It copies the balance, so that the record does not retain a document.
+func (r *snapshotRecord) addRead(key string, value []byte, exists bool) {
+	r.Reads = append(r.Reads, model.Write{Key: key, Value: model.Value{Data: bytes.Clone(r.decoder.Decode(key, value)), Exists: exists}})
 }
 
 func (l *snapshotLoad) runSnapshot(ctx context.Context, prefix string, read func(context.Context, *client.Snapshot, *snapshotRecord) error) {
@@ -102,20 +110,20 @@ func (l *snapshotLoad) sumRows(ctx context.Context, snapshot *client.Snapshot, r
 	}
 	for index, row := range rows {
 		scanned[keys[index]] = model.Value{}
-		result.Reads = append(result.Reads, model.Write{Key: keys[index], Value: model.Value{Data: row.Value, Exists: row.Exists}})
+		result.addRead(keys[index], row.Value, row.Exists)
 	}
 	for row, err := range snapshot.Scan(ctx, "") {
 		if err != nil {
 			return err
 		}
-		balance, _ := strconv.ParseInt(string(row.Value), 10, 64) // Another application's row counts as 0.
+		balance, _ := strconv.ParseInt(string(result.decoder.Decode(row.Key, row.Value)), 10, 64) // Another application's row counts as 0.
 		result.rowCount, result.sum = result.rowCount+1, result.sum+balance
 		if _, isSampled := scanned[row.Key]; isSampled {
 			scanned[row.Key] = model.Value{Data: row.Value, Exists: true}
 		}
 	}
 	for key, value := range scanned {
-		result.Reads = append(result.Reads, model.Write{Key: key, Value: value})
+		result.addRead(key, value.Data, value.Exists)
 	}
 	return nil
 }
@@ -134,7 +142,7 @@ func (l *snapshotLoad) runListing(ctx context.Context) {
 	l.runSnapshot(ctx, tag+"}"+name[:max(len(name)-omittedKeyBytes, 0)], func(ctx context.Context, snapshot *client.Snapshot, result *snapshotRecord) error {
 		rows, _, err := snapshot.ScanPage(ctx, result.prefix, "", listedRowCount)
 		for _, row := range rows {
-			result.Reads = append(result.Reads, model.Write{Key: row.Key, Value: model.Value{Data: row.Value, Exists: true}})
+			result.addRead(row.Key, row.Value, true)
 		}
 		return err
 	})

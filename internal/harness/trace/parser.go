@@ -31,7 +31,7 @@ type parser struct {
 }
 
 // stepField is a bit set of the fields that a step has, apart from op.
-type stepField uint8
+type stepField uint16
 
 const (
 	fieldKey stepField = 1 << iota
@@ -42,6 +42,7 @@ const (
 	fieldDuration
 	fieldName
 	fieldParties
+	fieldValueBytes
 )
 
 func (p *parser) parseLine(line []byte) (*Transaction, error) {
@@ -158,6 +159,9 @@ func (p *parser) parseStepField(step *Step, name []byte) (field stepField, err e
 	case "delta":
 		field = fieldDelta
 		step.Delta, err = decodeInteger[int64](&p.valueDecoder, math.MinInt64, math.MaxInt64)
+	case "value_bytes":
+		field = fieldValueBytes
+		step.ValueBytes, err = decodeInteger(&p.valueDecoder, 0, model.MaxValueBytes)
 	case "parties":
 		field = fieldParties
 		step.Parties, err = decodeInteger[int32](&p.valueDecoder, 1, math.MaxInt32)

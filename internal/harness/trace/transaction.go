@@ -35,6 +35,8 @@ type Step struct {
 	// Key is the row of a lock or an add, or the name of a barrier.
 	Key   string
 	Delta int64
+	// ValueBytes, if positive, makes an add write a document of that size instead of a decimal number.
+	ValueBytes int
 	// Duration is the length of a sleep, or the timeout of a lock (0 is unbounded).
 	Duration time.Duration
 	// CancelAfter is when the client cancels a lock call; 0 is never.

@@ -9,16 +9,16 @@ import (
 )
 
 // stepFieldNames is indexed by the bit number of a stepField.
-var stepFieldNames = [...]string{"key", "mode", "timeout_us", "cancel_after_us", "delta", "duration_us", "name", "parties"}
+var stepFieldNames = [...]string{"key", "mode", "timeout_us", "cancel_after_us", "delta", "duration_us", "name", "parties", "value_bytes"}
 
 var fieldsByOp = [len(opNames)]struct{ required, optional stepField }{
 	OpLock:    {required: fieldKey | fieldMode, optional: fieldTimeout | fieldCancelAfter},
-	OpAdd:     {required: fieldKey | fieldDelta},
+	OpAdd:     {required: fieldKey | fieldDelta, optional: fieldValueBytes},
 	OpSleep:   {required: fieldDuration},
 	OpBarrier: {required: fieldName | fieldParties},
 }
 
-func (f stepField) getFirstName() string { return stepFieldNames[bits.TrailingZeros8(uint8(f))] }
+func (f stepField) getFirstName() string { return stepFieldNames[bits.TrailingZeros16(uint16(f))] }
 
 func validateStepFields(op Op, fields stepField) error {
 	if op == 0 {

@@ -67,6 +67,9 @@ func encodeStep(encoder *jx.Encoder, step *Step) {
 	case OpAdd:
 		encodeString(encoder, "key", step.Key)
 		encodeInteger(encoder, "delta", step.Delta)
+		if step.ValueBytes > 0 {
+			encodeInteger(encoder, "value_bytes", int64(step.ValueBytes))
+		}
 	case OpSleep:
 		encodeInteger(encoder, "duration_us", step.Duration.Microseconds())
 	case OpBarrier:

@@ -87,8 +87,11 @@ var (
 
 // addStreams takes the default parameters from c.
 func (c contention) addStreams(g *Generator, p *parameters) {
-	c.access.writeCount = p.getInt("writes", c.access.writeCount, 1, maxAccessCount)
+	c.access.writeCount = p.getInt("writes", c.access.writeCount, 0, maxAccessCount)
 	c.access = readAccessPattern(p, c.access)
+	if c.access.readCount+c.access.writeCount == 0 {
+		p.addError("parameters reads and writes are both 0; expected at least one lock")
+	}
 	c.hold = p.getDuration("hold", c.hold, 0)
 	c.deadline = p.getDuration("deadline", c.deadline, 0).Truncate(time.Microsecond)
 	g.addStream(stream{name: "update", share: 1, isPoisson: !p.getBool("paced", c.isPaced), build: c.build})

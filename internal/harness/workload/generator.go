@@ -17,6 +17,7 @@ type Generator struct {
 	shardCount     int
 	part           trace.Part
 	table          string
+	valueSizes     *valueSizes
 	maxAttempts    int
 	kind           kind
 	clientCount    int // of this part

@@ -12,13 +12,17 @@ const (
 // addGollard mixes independent transfers and rebookings with queues, chains and cycles.
 // The shares follow from the targets: by Little's law, waiters = rate * share of backlogs * their mean wait.
 func addGollard(g *Generator, p *parameters) {
-	rebookingShare, fencedShare := 0.05, 0.5
+	rebookingShare, fencedShare, sizes := 0.05, 0.5, bookingSizes
 	if p.getChoice("mix", "full", "planted") == "planted" {
-		rebookingShare, fencedShare = 0, 0
+		rebookingShare, fencedShare, sizes = 0, 0, valueSizes{}
 	}
+	g.valueSizes = readValueSizes(p, sizes)
 	rebookingShare = p.getFloat("rebooking_share", rebookingShare, 0, 1)
 	fencedShare = p.getFloat("fenced_share", fencedShare, 0, 1)
 	background := newTransfers(g, p)
+	if g.valueSizes.meanBytes > 0 {
+		background.sharedLockShare = 1 // A transfer then writes two documents.
+	}
 	slow := &backlog{
 		depth: p.getDepth(), buildTime: time.Second,
 		hold: p.getDuration("hold", 4*time.Second, 0), holdSpread: 0.25, endsWithRun: true,

@@ -168,6 +168,7 @@ func (s *scenario) emitUpdate(offset time.Duration) {
 
 // emitMember ends the member with a commit, and schedules it offset after the scenario's start.
 func (s *scenario) emitMember(offset time.Duration, priority uint8) {
+	s.valueSizes.assignSizes(s.member.Steps)
 	s.addStep(trace.Step{Op: trace.OpCommit})
 	s.text = appendNumbered(appendNumbered(s.text[:0], s.name, s.number), kindNames[priority], s.memberCount)
 	s.member.ID = string(s.text)

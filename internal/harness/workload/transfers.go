@@ -20,7 +20,6 @@ const (
 
 	crossShardShare = 1.0 / 3
 	settlementShare = 0.2
-	// sharedLockShare applies to the locks between a transfer's first and last.
 	sharedLockShare = 0.25
 )
 
@@ -44,6 +43,8 @@ type transfers struct {
 	// shardRowCount is the number of this part's rows on each shard.
 	shardRowCount   int
 	crossShardShare float64
+	// sharedLockShare applies to the locks between a transfer's first and last.
+	sharedLockShare float64
 	// hotShare of the transfers take their last lock in the shard's hot set: a window of
 	// hotRowCount rows that slides by its own length every hotPeriod. The holder of a hot
 	// row thus waits for nothing else, and a backlog always drains.
@@ -58,7 +59,7 @@ func newTransfers(g *Generator, p *parameters) *transfers {
 	if rowCount/partitionCount < maxTransferShards {
 		p.addError("parameter rows is %d; expected at least %d for each shard and part", rowCount, maxTransferShards)
 	}
-	return &transfers{shardRowCount: rowCount / partitionCount, crossShardShare: crossShardShare}
+	return &transfers{shardRowCount: rowCount / partitionCount, crossShardShare: crossShardShare, sharedLockShare: sharedLockShare}
 }
 
 // addHotSet sizes the hot set so that its first row is locked about hot_rate times a second.
@@ -84,7 +85,7 @@ func (t *transfers) build(s *scenario) {
 	rows := t.appendRows(s, make([]int, 0, maxTransferShards), shards)
 	for index, row := range slices.Backward(rows) {
 		mode := model.Exclusive
-		if index > 0 && index < len(rows)-1 && s.random.Float64() < sharedLockShare {
+		if index > 0 && index < len(rows)-1 && s.random.Float64() < t.sharedLockShare {
 			mode = model.Shared
 		}
 		s.addLock(s.makeTableKey(row), mode)
@@ -134,7 +135,9 @@ func addHotAccount(g *Generator, p *parameters) {
 // addLoad adds balance to every row of the table once, in single-shard batches.
 func addLoad(g *Generator, p *parameters) {
 	rowCount := p.getInt("rows", defaultRowCount, 1, maxRowCount)
-	batchSize := p.getInt("batch", 250, 1, model.MaxTxnLocks)
+	g.valueSizes = readValueSizes(p, bookingSizes)
+	const maxBatchSize, batchBytes = 250, 250_000
+	batchSize := p.getInt("batch", min(max(batchBytes/max(g.valueSizes.meanBytes, 1), 1), maxBatchSize), 1, model.MaxTxnLocks)
 	balance := int64(p.getInt("balance", maxAmount, 0, math.MaxInt32))
 	g.duration = maxDuration
 	g.addStream(stream{name: "load", share: 1, build: func(s *scenario) {

@@ -71,7 +71,7 @@ var definitions = []definition{
 	{"gollard", "bookings and settlements with a moving hot set, deep queues and chains, shared reads, and cycles", "account", scriptedKind, addGollard},
 	{"uniform", "bookings and settlements on uniformly chosen rows, which almost never wait", "uniform", independentKind, addUniform},
 	{"load", "populates the rows that gollard uses, and ignores --duration", "account", scriptedKind, addLoad},
-	{"hot-account", "updates of one row, alone or after a row of a second shard", "account", independentKind, addHotAccount},
+	{"hot-account", "updates of one row, alone or after a row of a second shard", "hotaccount", independentKind, addHotAccount},
 	{"hot-rows", "queues on one row each", "hot", scriptedKind, addHotRows},
 	{"chains", "cross-shard wait chains, built in a chosen order", "chains", scriptedKind, addChains},
 	{"slow-holders", "queues and chains behind holders that sleep, with no cycle", "slow", scriptedKind, addSlowHolders},
@@ -131,6 +131,9 @@ func (d definition) build(options Options, shardCount int, part trace.Part) (*Ge
 		maxAttempts: values.getInt("max_attempts", d.kind.getDefaultMaxAttempts(), 1, trace.MaxAttemptCount),
 	}
 	d.addStreams(generator, values)
+	if generator.valueSizes == nil {
+		generator.valueSizes = readValueSizes(values, valueSizes{})
+	}
 	return generator, values
 }
 

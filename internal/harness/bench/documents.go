@@ -1,0 +1,66 @@
+package bench
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/document"
+	"github.com/edgechase/edgechase/internal/harness/trace"
+)
+
+// documentBuffers is shared because only committing attempts need a buffer, and most open attempts wait for a lock.
+var documentBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// encodeWrites returns the writes to send, which are valid until releaseDocuments. The record keeps only their balances.
+func (e *execution) encodeWrites() []client.Write {
+	attempt := &e.record
+	attempt.encodeWrites()
+	e.loop.writes = e.loop.writes[:0]
+	for index, changed := range attempt.changes {
+		value := attempt.Writes[index].Value.Data
+		if changed.valueBytes > 0 {
+			if e.documents == nil {
+				e.documents, _ = documentBuffers.Get().(*[]byte)
+			}
+			start := len(*e.documents)
+			*e.documents = document.Append(*e.documents, changed.key, changed.newValue, changed.valueBytes)
+			value = (*e.documents)[start:]
+		}
+		e.loop.writes = append(e.loop.writes, client.Write{Key: changed.key, Row: client.Row{Value: value, Exists: true}})
+	}
+	return e.loop.writes
+}
+
+func (e *execution) releaseDocuments() {
+	if e.documents != nil {
+		*e.documents = (*e.documents)[:0]
+		documentBuffers.Put(e.documents)
+		e.documents = nil
+	}
+}
+
+func writesDocument(step trace.Step) bool { return step.ValueBytes > 0 }
+
+// callLimit keeps the values that one lock call returns within model.MaxReadBytes. It is safe for concurrent use.
+type callLimit struct{ largestValueBytes atomic.Int64 }
+
+func (l *callLimit) observeValue(sizeBytes int) {
+	for largest := l.largestValueBytes.Load(); int64(sizeBytes) > largest; largest = l.largestValueBytes.Load() {
+		l.largestValueBytes.CompareAndSwap(largest, int64(sizeBytes))
+	}
+}
+
+// truncateSteps returns the leading steps whose locks fit in one call, if no row is larger than those observed.
+func (l *callLimit) truncateSteps(steps []trace.Step) []trace.Step {
+	remainingCount := model.MaxReadBytes / max(l.largestValueBytes.Load(), 1)
+	for index := range steps {
+		if steps[index].Op == trace.OpLock {
+			if remainingCount--; remainingCount < 0 {
+				return steps[:index]
+			}
+		}
+	}
+	return steps
+}
