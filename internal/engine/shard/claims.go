@@ -37,7 +37,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		// The token is kept, because the locks were never anyone else's. Requests that follow the claim need not wait for its reply.
 		txn := k.txns.add(claim.Txn, txnState{token: claim.Token, label: claim.Label, owner: claim.Owner})
 		k.period.restoreGrants(txn, claim)
-		k.restrictor.proposeLazily(stored.SetOwner, txn.ID, &stored.Body{Number: claim.Epoch}, func() {})
+		k.restrictor.proposeLazily(stored.SetOwner, txn.ID, &stored.OwnerBody{RestoredEpoch: claim.Epoch}, func() {})
 		k.waits.probeOwner(txn)
 	}
 	if claim.Owner.Generation > restrictions.byTxn[claim.Txn].owner.Generation {

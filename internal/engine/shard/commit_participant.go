@@ -42,7 +42,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, def
 			p.primary.early.stageCommit(txn, request)
 		}
 	case txn != nil && txn.State.owner != owner && !txn.State.isReleased():
-		p.env.sendCommitReply(id, owner, wire.OutcomeNotOwner)
+		p.env.sendCommitReply(id, owner, model.OutcomeUnknown) // Only the owner learns the outcome, and may release.
 	case txn != nil && txn.State.isLiveIn(phasePrepared):
 		p.env.sendCommitReply(id, owner, wire.OutcomeVotedYes)
 	case txn != nil && txn.State.hasProposedWrites() && !txn.State.isEnded():
@@ -94,14 +94,14 @@ func (p *commitParticipant) holdsExclusively(txn *transaction, writes []wire.Row
 
 func (p *commitParticipant) startPrepare(txn *transaction, request *wire.CommitRequest) {
 	txn.State.startPrepare()
-	p.env.buffers.proposedBody = stored.Body{
-		Number: txn.State.token,
-		Shards: []model.ShardID{request.Primary},
-		Writes: p.env.buffers.convertWrites(request.Writes),
-		Grants: makeGrantImages(txn),
-		Data:   stored.EncodeOwner(txn.State.owner),
+	p.env.buffers.proposed.prepare = stored.PrepareBody{
+		Token:   txn.State.token,
+		Primary: request.Primary,
+		Writes:  p.env.buffers.convertWrites(request.Writes),
+		Grants:  makeGrantImages(txn),
+		Owner:   txn.State.owner,
 	}
-	p.proposer.propose(stored.Prepare, txn.ID, &p.env.buffers.proposedBody)
+	p.proposer.propose(stored.Prepare, txn.ID, &p.env.buffers.proposed.prepare)
 }
 
 func (p *commitParticipant) finishPrepare(id model.TxnID) {
@@ -133,7 +133,7 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 
 // queryDecision asks the primary of a prepared transaction for its decision.
 func (p *commitParticipant) queryDecision(id model.TxnID, isAbandoned bool) {
-	primary := p.env.buffers.decodeBody(p.state.prepared.Get(id)).Shards[0]
+	primary := p.env.buffers.decodePrepare(p.state.prepared.Get(id)).Primary
 	p.env.router.Send(primary, &wire.DecisionQuery{Txn: id, Shard: p.env.shard, HasCoordinator: !isAbandoned})
 }
 
@@ -155,7 +155,7 @@ func (p *commitParticipant) handleDecision(decision *wire.Decision) {
 // the decision are both durable, so a successor that does not see the command reaches the same rows. Applying
 // it repeats the writes, which is harmless, because every later write to these rows follows it in the log.
 func (p *commitParticipant) commitPrepared(txn *transaction, primary model.ShardID) {
-	writeRows(p.rows, p.env.buffers.decodeBody(p.state.prepared.Get(txn.ID)).Writes)
+	writeRows(p.rows, p.env.buffers.decodePrepare(p.state.prepared.Get(txn.ID)).Writes)
 	p.unappliedCommits.Set(txn.ID, primary)
 	p.proposer.proposeLazily(stored.CommitPrepared, txn.ID, nil)
 	p.releaser.endTxn(txn, model.OutcomeCommitted)

@@ -31,8 +31,8 @@ type pendingDecision struct {
 }
 
 func (p *commitPrimary) startCommit(txn *transaction, request *wire.CommitRequest) {
-	p.env.buffers.proposedBody = stored.Body{Shards: request.Participants, Writes: p.env.buffers.convertWrites(request.Writes)}
-	p.early.proposeCommit(txn, &p.env.buffers.proposedBody)
+	p.env.buffers.proposed.commit = stored.CommitBody{Participants: request.Participants, Writes: p.env.buffers.convertWrites(request.Writes)}
+	p.early.proposeCommit(txn, &p.env.buffers.proposed.commit)
 }
 
 func (p *commitPrimary) finishCommit(id model.TxnID) {
@@ -52,7 +52,7 @@ func (p *commitPrimary) repeatCommitReply(id model.TxnID, owner model.Owner) {
 // announceDecision tells the participants of a committed transaction, if it has any.
 func (p *commitPrimary) announceDecision(id model.TxnID) {
 	if body := p.state.decisions.Get(id); body != nil {
-		p.unacknowledged.Set(id, &pendingDecision{participants: slices.Clone(p.env.buffers.decodeBody(body).Shards)})
+		p.unacknowledged.Set(id, &pendingDecision{participants: slices.Clone(p.env.buffers.decodeCommit(body).Participants)})
 		p.sendDecision(id)
 	}
 }

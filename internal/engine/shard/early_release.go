@@ -29,7 +29,7 @@ type earlyReleaser struct {
 }
 
 // proposeCommit proposes the stored.Commit command of txn, and releases its locks if others wait for one.
-func (r *earlyReleaser) proposeCommit(txn *transaction, body *stored.Body) {
+func (r *earlyReleaser) proposeCommit(txn *transaction, body *stored.CommitBody) {
 	r.commits.lastProposed++
 	wasStaged := txn.State.phase == phaseStaged
 	txn.State.startCommit()
@@ -97,7 +97,7 @@ func (r *earlyReleaser) finishCommit(txn *transaction) {
 }
 
 func (r *earlyReleaser) findWrites(txn *transaction) []stored.Write {
-	return r.env.buffers.decodeBody(r.proposer.findBody(txn.State.commit.offset)).Writes
+	return r.env.buffers.decodeCommit(r.proposer.findBody(txn.State.commit.offset)).Writes
 }
 
 // proposedCommit locates a stored.Commit command in the commitSequence and in the proposer.

@@ -1,12 +1,9 @@
 package shard
 
 import (
-	"fmt"
-
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
@@ -39,29 +36,13 @@ type buffers struct {
 	commitReply   wire.CommitReply
 	release       wire.Release
 	sentDetection wire.ShardDetection
-	proposedBody  stored.Body
-	decodedBody   stored.Body
+	proposed      reusedBodies
+	decoded       reusedBodies
 	writes        []stored.Write
 	values        []model.Value
 	valueBytes    []byte
 
 	prefetchedKeys [8][]byte
-}
-
-// setProposedBody returns a pointer to a copy of body, without an allocation.
-func (b *buffers) setProposedBody(body stored.Body) *stored.Body {
-	b.proposedBody = body
-	return &b.proposedBody
-}
-
-// decodeBody decodes a replicated command body. The body is checksummed and was
-// written by this code, so failure means that the replica cannot continue correctly.
-func (b *buffers) decodeBody(body []byte) *stored.Body {
-	prefetch.LoadSlice(body)
-	if err := b.codec.Decode(body, &b.decodedBody); err != nil {
-		panic(fmt.Errorf("replicated command body: %w", err))
-	}
-	return &b.decodedBody
 }
 
 func (b *buffers) convertWrites(writes []wire.RowWrite) []stored.Write {

@@ -54,5 +54,5 @@ func (k *victimKeeper) proposeEvidence(certificate *model.Certificate) {
 		evidence.Edges = append(evidence.Edges, certificate.Edges[index].Records)
 	}
 	k.proposer.proposeLazily(stored.KeepEvidence, evidence.Abort.Txn,
-		k.env.buffers.setProposedBody(stored.Body{Number: uint64(certificate.ID.DecidedAt), Data: encoder.encodeValue(evidence)}))
+		setBody(&k.env.buffers.proposed.evidence, stored.EvidenceBody{DecidedAt: certificate.ID.DecidedAt, Evidence: encoder.encodeValue(evidence)}))
 }

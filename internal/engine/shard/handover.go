@@ -63,7 +63,7 @@ func (t *table) measureImage() (sizeBytes int) {
 			}
 		}
 	}
-	return len(stored.MakeHandoverBody(t.makeImage()).Data)
+	return len(stored.MakeHandoverBody(t.makeImage()).Image)
 }
 
 // continueHandover proposes the table's image once nothing else is in progress. It depends

@@ -97,15 +97,15 @@ func (t *table) makeImage() *stored.TableImage {
 func (r *replica) makeRecoveryImage() *stored.TableImage {
 	image := &stored.TableImage{Epoch: r.term, LastToken: r.term << tokenEpochShift}
 	for _, id := range collectSortedIDs(r.state.prepared.Keys) {
-		body := r.buffers.decodeBody(r.state.prepared.Get(id))
+		body := r.buffers.decodePrepare(r.state.prepared.Get(id))
 		image.Txns = append(image.Txns, stored.Txn{
-			ID: id, Owner: r.state.restrictions.getLatestOwner(id, stored.DecodeOwner(body.Data)),
-			Token: body.Number, Phase: stored.PhasePrepared, Grants: slices.Clone(body.Grants),
+			ID: id, Owner: r.state.restrictions.getLatestOwner(id, body.Owner),
+			Token: body.Token, Phase: stored.PhasePrepared, Grants: slices.Clone(body.Grants),
 		})
 	}
 	for _, id := range sortTxnIDs(r.state.fences) {
 		if r.state.prepared.Get(id) == nil {
-			grants := slices.Clone(r.buffers.decodeBody(r.state.fences[id]).Grants)
+			grants := slices.Clone(r.buffers.decodeFence(r.state.fences[id]).Grants)
 			image.Txns = append(image.Txns, stored.Txn{ID: id, IsReleased: true, IsEnded: true, Grants: grants})
 		}
 	}
@@ -132,10 +132,10 @@ func (t *table) restoreImage(image *stored.TableImage) {
 	})
 	t.restoredAt = t.recordContent(false)
 	for _, id := range sortTxnIDs(fences) {
-		body := t.env.buffers.decodeBody(fences[id])
+		body := t.env.buffers.decodeFence(fences[id])
 		shards := slices.Clone(body.Shards)
 		t.victims.trackFence(id, shards, true)
-		t.detector.RestoreFence(model.WaitID{Txn: id, Request: uint32(body.Number)}, shards)
+		t.detector.RestoreFence(model.WaitID{Txn: id, Request: body.Request}, shards)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
@@ -56,7 +55,7 @@ func (k *intentKeeper) commitIntent(victim *transaction, needsFences bool, done 
 		delete(k.pending, id)
 		k.completeIntent(intent, false)
 	}
-	k.restrictor.proposeLazily(kind, id, &stored.Body{Data: stored.EncodeOwner(victim.State.owner)}, onApplied)
+	k.restrictor.proposeLazily(kind, id, &stored.OwnerBody{Owner: victim.State.owner}, onApplied)
 	if !k.areWitnessesResponsive || id.Sequence > k.state.witnesses.MaxSequence {
 		k.restrictor.proposer.expediteBatch()
 	}
@@ -120,7 +119,7 @@ func (k *intentKeeper) clearWitnesses() {
 
 func (k *intentKeeper) proposeWitnesses(witnesses *stored.Witnesses) {
 	k.proposedIDs = witnesses.IDs
-	k.restrictor.proposer.proposeLazily(stored.SetWitnesses, model.TxnID{}, &stored.Body{Data: codec.Marshal(witnesses)})
+	k.restrictor.proposer.proposeLazily(stored.SetWitnesses, model.TxnID{}, &stored.WitnessesBody{Witnesses: *witnesses})
 }
 
 // settleIntents replicates what a new epoch's leader knows of earlier intents, so that the other replicas need no longer refuse claims.
@@ -128,10 +127,11 @@ func (k *intentKeeper) settleIntents() {
 	restrictions := &k.state.restrictions
 	for _, id := range sortTxnIDs(restrictions.byTxn) {
 		if known := restrictions.byTxn[id]; known.hasIntent && !known.isRevoked {
-			k.restrictor.proposeLazily(stored.Revoke, id, &stored.Body{}, func() {})
+			k.restrictor.proposeLazily(stored.Revoke, id, &stored.OwnerBody{}, func() {})
 		}
 	}
-	k.restrictor.proposer.proposeLazily(stored.SettleIntents, model.TxnID{}, &stored.Body{Number: max(restrictions.floor, restrictions.unsettledFloor)})
+	k.restrictor.proposer.proposeLazily(stored.SettleIntents, model.TxnID{},
+		&stored.FloorBody{Sequence: max(restrictions.floor, restrictions.unsettledFloor)})
 }
 
 // handleIntent takes one victim as a sign of more. All shards that the loop leads then list

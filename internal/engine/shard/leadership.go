@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
@@ -68,10 +69,10 @@ func (r *replica) Close() {
 	r.set.replicas[r.id] = nil
 }
 
-func (r *replica) proposeOpen() { r.proposeCommand(stored.Open, &stored.Body{Number: r.term}) }
+func (r *replica) proposeOpen() { r.proposeCommand(stored.Open, &stored.OpenBody{Term: r.term}) }
 
 // proposeCommand proposes a command of a leader that has no table.
-func (r *replica) proposeCommand(kind stored.Kind, body *stored.Body) {
+func (r *replica) proposeCommand(kind stored.Kind, body codec.Value) {
 	r.group.Propose(stored.AppendCommand(nil, &r.buffers.codec, kind, model.TxnID{}, body))
 }
 
@@ -104,7 +105,7 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
 		return nil
 	}
 	if handover != nil {
-		image, err := stored.ParseHandoverBody(r.buffers.decodeBody(handover))
+		image, err := stored.ParseHandoverBody(decodeBody(r.buffers, handover, new(stored.HandoverBody)))
 		if err != nil {
 			return err
 		}

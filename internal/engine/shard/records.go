@@ -102,8 +102,8 @@ func (r *replica) storeCertificate(victim model.TxnID, encoded []byte) error {
 	return nil
 }
 
-func (r *replica) storeEvidence(body *stored.Body) {
-	r.rows.PutRecord(makeRecordKey(evidencePrefix, body.Number), body.Data)
+func (r *replica) storeEvidence(body *stored.EvidenceBody) {
+	r.rows.PutRecord(makeRecordKey(evidencePrefix, uint64(body.DecidedAt)), body.Evidence)
 }
 
 // ScanCertificates passes done the newest limit certificates that shard decided in [start, end), newest

@@ -43,7 +43,7 @@ func (h *commitHarness) applyCommits(duration time.Duration) {
 	for range duration / time.Second {
 		txn := h.beginTxn()
 		h.commits = append(h.commits, txn)
-		h.Apply(h.appliedIndex+1, stored.AppendCommand(nil, &h.buffers.codec, stored.Commit, txn, &stored.Body{}))
+		h.Apply(h.appliedIndex+1, stored.AppendCommand(nil, &h.buffers.codec, stored.Commit, txn, &stored.CommitBody{}))
 		h.SaveState()
 	}
 }

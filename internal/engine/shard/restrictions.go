@@ -97,17 +97,17 @@ func (s *restrictionSet) getLatestOwner(id model.TxnID, known model.Owner) model
 
 // appendCommands appends the commands that rebuild the set.
 func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
-	body := &stored.Body{Number: s.floor}
-	batch = stored.AppendCommand(batch, c, stored.SetClaimFloor, model.TxnID{}, body)
+	batch = stored.AppendCommand(batch, c, stored.SetClaimFloor, model.TxnID{}, &stored.FloorBody{Sequence: s.floor})
 	if s.intentFloor != 0 {
-		batch = stored.AppendCommand(batch, c, stored.SettleIntents, model.TxnID{}, &stored.Body{Number: s.intentFloor})
+		batch = stored.AppendCommand(batch, c, stored.SettleIntents, model.TxnID{}, &stored.FloorBody{Sequence: s.intentFloor})
 	}
+	body := new(stored.OwnerBody)
 	for _, id := range sortTxnIDs(s.byTxn) {
 		kind, saved := stored.SetOwner, s.byTxn[id]
 		if saved.isRevoked {
 			kind = stored.Revoke
 		}
-		*body = stored.Body{Number: saved.restoredEpoch, Data: stored.EncodeOwner(saved.owner)}
+		*body = stored.OwnerBody{RestoredEpoch: saved.restoredEpoch, Owner: saved.owner}
 		batch = stored.AppendCommand(batch, c, kind, id, body)
 		if saved.hasIntent && !saved.isRevoked {
 			batch = stored.AppendCommand(batch, c, stored.KeepIntent, id, nil)
@@ -126,10 +126,10 @@ type restrictor struct {
 
 func (r *restrictor) propose(kind stored.Kind, id model.TxnID, owner model.Owner, done func()) {
 	r.onApplied = append(r.onApplied, done)
-	r.proposer.propose(kind, id, r.proposer.env.buffers.setProposedBody(stored.Body{Data: stored.EncodeOwner(owner)}))
+	r.proposer.propose(kind, id, setBody(&r.proposer.env.buffers.proposed.owner, stored.OwnerBody{Owner: owner}))
 }
 
-func (r *restrictor) proposeLazily(kind stored.Kind, id model.TxnID, body *stored.Body, done func()) {
+func (r *restrictor) proposeLazily(kind stored.Kind, id model.TxnID, body *stored.OwnerBody, done func()) {
 	r.onApplied = append(r.onApplied, done)
 	r.proposer.proposeLazily(kind, id, body)
 }
@@ -143,7 +143,7 @@ func (r *restrictor) finishCommand() {
 // revokeLazily revokes txn before any later command of this table takes effect.
 func (r *restrictor) revokeLazily(txn *transaction) {
 	if !r.set.byTxn[txn.ID].isRevoked {
-		r.proposeLazily(stored.Revoke, txn.ID, &stored.Body{}, func() {})
+		r.proposeLazily(stored.Revoke, txn.ID, &stored.OwnerBody{}, func() {})
 	}
 }
 

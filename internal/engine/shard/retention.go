@@ -17,8 +17,8 @@ const (
 
 // restoreRetention decodes into format, which must point at r.state.retention. It also keeps
 // new transactions out of expired buckets, in case no event log has the last Timestamp.
-func (r *replica) restoreRetention(encoded []byte, format codec.Value) error {
-	if err := codec.Unmarshal(encoded, format); err != nil {
+func (r *replica) restoreRetention(body []byte, format codec.Value) error {
+	if err := codec.Unmarshal(body, &stored.RetentionBody{Retention: format}); err != nil {
 		return err
 	}
 	r.lastExpiryPass = r.context.Now() // marks from a snapshot may be newer than this replica's last pass

@@ -24,7 +24,7 @@ func TestWrongClockDoesNotChangeRetention(t *testing.T) {
 		}
 		h.applyCommits(testOutcomeRetention)
 		lastCommit, decidedAt := h.commits[len(h.commits)-1], h.context.NextTimestamp()
-		h.storeEvidence(&stored.Body{Number: uint64(decidedAt), Data: []byte{1}})
+		h.storeEvidence(&stored.EvidenceBody{DecidedAt: decidedAt, Evidence: []byte{1}})
 		require.NoError(t, h.storeCertificate(model.TxnID{}, codec.Marshal(&model.Certificate{ID: model.CertificateID{DecidedAt: decidedAt}})))
 
 		h.clockStep = clockStep

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
@@ -88,22 +87,22 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		handover := state.handover
 		state.handover = nil
 		state.endWitnesses(handover == nil)
-		return r.handleOpenApplied(r.buffers.decodeBody(body).Number, handover)
+		return r.handleOpenApplied(decodeBody(r.buffers, body, new(stored.OpenBody)).Term, handover)
 	case stored.Handover:
 		state.handover = body
 		r.handleHandoverApplied()
 	case stored.Commit:
-		commit := r.buffers.decodeBody(body)
+		commit := r.buffers.decodeCommit(body)
 		r.applyWrites(txn, commit.Writes)
 		state.recentCommits = append(state.recentCommits, txn)
 		state.lastCommit++
-		if len(commit.Shards) > 0 {
+		if len(commit.Participants) > 0 {
 			state.decisions.Set(txn, body)
 		}
 	case stored.Prepare:
 		state.prepared.Set(txn, body)
 	case stored.CommitPrepared:
-		r.applyWrites(txn, r.buffers.decodeBody(state.prepared.Get(txn)).Writes)
+		r.applyWrites(txn, r.buffers.decodePrepare(state.prepared.Get(txn)).Writes)
 		state.prepared.Delete(txn)
 	case stored.AbortPrepared:
 		state.restrictions.add(txn, restriction{isRevoked: true})
@@ -118,37 +117,37 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.LiftFence:
 		delete(state.fences, txn)
 	case stored.Revoke, stored.SetOwner:
-		decoded := r.buffers.decodeBody(body)
+		decoded := decodeBody(r.buffers, body, &r.buffers.decoded.owner)
 		state.restrictions.add(txn,
-			restriction{owner: stored.DecodeOwner(decoded.Data), restoredEpoch: decoded.Number, isRevoked: kind == stored.Revoke})
+			restriction{owner: decoded.Owner, restoredEpoch: decoded.RestoredEpoch, isRevoked: kind == stored.Revoke})
 	case stored.KeepIntent:
 		state.restrictions.add(txn, restriction{hasIntent: true})
 	case stored.SettleIntents:
-		state.restrictions.intentFloor = max(state.restrictions.intentFloor, r.buffers.decodeBody(body).Number)
+		state.restrictions.intentFloor = max(state.restrictions.intentFloor, decodeBody(r.buffers, body, new(stored.FloorBody)).Sequence)
 		state.restrictions.unsettledFloor = 0
 	case stored.SetWitnesses:
-		state.restrictions.unsettledFloor = r.buffers.decodeBody(body).Number
-		return codec.Unmarshal(r.buffers.decodeBody(body).Data, &state.witnesses)
+		decoded := decodeBody(r.buffers, body, new(stored.WitnessesBody))
+		state.restrictions.unsettledFloor, state.witnesses = decoded.UnsettledFloor, decoded.Witnesses
 	case stored.Refuse, stored.SetRefusalFloor:
 		state.refusals.applyCommand(kind, txn)
 	case stored.SetLastCommit:
-		state.lastCommit = r.buffers.decodeBody(body).Number
+		state.lastCommit = decodeBody(r.buffers, body, new(stored.LastCommitBody)).CommitNumber
 	case stored.SetEpoch:
-		state.epoch = r.buffers.decodeBody(body).Number
+		state.epoch = decodeBody(r.buffers, body, new(stored.EpochBody)).Epoch
 	case stored.SetClaimFloor:
-		state.restrictions.floor = r.buffers.decodeBody(body).Number
+		state.restrictions.floor = decodeBody(r.buffers, body, new(stored.FloorBody)).Sequence
 	case stored.CutSnapshot, stored.SealSnapshot, stored.RenewSnapshot, stored.CloseSnapshot:
 		return r.applySnapshotCommand(kind, txn, body)
 	case stored.Restore, stored.SetRestoreState:
 		return r.applyRestoreCommand(kind, body)
 	case stored.Certify:
-		return r.storeCertificate(txn, r.buffers.decodeBody(body).Data)
+		return r.storeCertificate(txn, decodeBody(r.buffers, body, &r.buffers.decoded.certify).Certificate)
 	case stored.KeepEvidence:
-		r.storeEvidence(r.buffers.decodeBody(body))
+		r.storeEvidence(decodeBody(r.buffers, body, &r.buffers.decoded.evidence))
 	case stored.SetRetentionV1:
-		return r.restoreRetention(r.buffers.decodeBody(body).Data, (*stored.RetentionV1)(&state.retention))
+		return r.restoreRetention(body, (*stored.RetentionV1)(&state.retention))
 	case stored.SetRetention:
-		return r.restoreRetention(r.buffers.decodeBody(body).Data, &state.retention)
+		return r.restoreRetention(body, &state.retention)
 	default:
 		return errors.New("unknown kind")
 	}
@@ -172,7 +171,7 @@ func (r *replica) SaveState() []byte {
 	r.storeRecentCommits()
 	r.deleteExpiredRecords()
 	batch := stored.AppendCommand(nil, &r.buffers.codec, stored.SetRetention,
-		model.TxnID{}, &stored.Body{Data: codec.Marshal(&r.state.retention)})
+		model.TxnID{}, &stored.RetentionBody{Retention: &r.state.retention})
 	appendBody := func(kind stored.Kind, txn model.TxnID, body []byte) {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, kind, txn, new(stored.EncodedBody(body)))
 	}
@@ -188,13 +187,14 @@ func (r *replica) SaveState() []byte {
 	r.state.restrictions.dropExpired(r.context.NextTimestamp(), restrictionRetention)
 	batch = r.state.restrictions.appendCommands(batch, &r.buffers.codec)
 	batch = r.state.refusals.appendCommands(batch, &r.buffers.codec, r.context.NextTimestamp())
-	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetEpoch, model.TxnID{}, &stored.Body{Number: r.state.epoch})
+	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetEpoch, model.TxnID{}, &stored.EpochBody{Epoch: r.state.epoch})
 	if r.state.restore.Phase != model.RestoreNone {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetRestoreState, model.TxnID{}, &stored.RestoreStep{State: r.state.restore})
 	}
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetWitnesses, model.TxnID{},
-		&stored.Body{Number: r.state.restrictions.unsettledFloor, Data: codec.Marshal(&r.state.witnesses)})
-	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLastCommit, model.TxnID{}, &stored.Body{Number: r.state.lastCommit})
+		&stored.WitnessesBody{UnsettledFloor: r.state.restrictions.unsettledFloor, Witnesses: r.state.witnesses})
+	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLastCommit, model.TxnID{},
+		&stored.LastCommitBody{CommitNumber: r.state.lastCommit})
 	if r.state.handover != nil {
 		appendBody(stored.Handover, model.TxnID{}, r.state.handover)
 	}

@@ -46,7 +46,7 @@ func (k *victimKeeper) commitFence(victim model.WaitID, shards []model.ShardID, 
 	k.trackFence(txn.ID, shards, false)
 	k.onApplied = append(k.onApplied, done)
 	k.proposer.propose(stored.Fence, txn.ID,
-		k.env.buffers.setProposedBody(stored.Body{Number: uint64(victim.Request), Shards: shards, Grants: makeGrantImages(txn)}))
+		setBody(&k.env.buffers.proposed.fence, stored.FenceBody{Request: victim.Request, Shards: shards, Grants: makeGrantImages(txn)}))
 	k.proposer.expediteBatch()
 }
 
@@ -104,7 +104,8 @@ func (k *victimKeeper) reportWhenDurable(victim *transaction, decidedAt model.Ti
 		}
 	}
 	k.onApplied = append(k.onApplied, finishWrite)
-	k.proposer.propose(stored.Certify, victim.ID, k.env.buffers.setProposedBody(stored.Body{Data: victim.State.getCertificate()}))
+	k.proposer.propose(stored.Certify, victim.ID,
+		setBody(&k.env.buffers.proposed.certify, stored.CertifyBody{Certificate: victim.State.getCertificate()}))
 	k.env.recorder.sink.Sync(decidedAt, finishWrite)
 }
 

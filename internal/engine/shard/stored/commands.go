@@ -22,57 +22,56 @@ const (
 // Kind is the type of a command.
 type Kind uint8
 
-// Command kinds. Each comment names the fields of Body that the kind uses.
+// Command kinds. Parentheses name the type of the body, if the kind has one.
 const (
-	// Open (Number: term) precedes all of a leader's other commands, and consumes a handover.
+	// Open (OpenBody) precedes all of a leader's other commands, and consumes a handover.
 	Open Kind = 1
-	// Handover (Number: image version, Data: TableImage) offers the lock table to the next leader.
+	// Handover (HandoverBody) offers the lock table to the next leader.
 	Handover Kind = 2
-	// Commit (Writes, Shards: prepared participants) is the commit point of a transaction.
+	// Commit (CommitBody) is the commit point of a transaction.
 	Commit Kind = 3
-	// Prepare (Number: token, Shards: the primary, Grants, Writes, Data: owner) replicates locks and writes.
+	// Prepare (PrepareBody) replicates locks and writes.
 	Prepare Kind = 4
 	// CommitPrepared and AbortPrepared end a prepared transaction.
 	CommitPrepared Kind = 5
 	AbortPrepared  Kind = 6
 	// ForgetDecision says that every participant has applied a commit.
 	ForgetDecision Kind = 7
-	// Fence (Number: request, Shards, Grants) and LiftFence add and remove a fence.
+	// Fence (FenceBody) and LiftFence add and remove a fence.
 	Fence     Kind = 8
 	LiftFence Kind = 9
-	// Certify (Data: model.Certificate) stores a certificate.
+	// Certify (CertifyBody) stores a certificate.
 	Certify Kind = 10
-	// KeepDecision (Shards) and SetRetentionV1 (Data: RetentionV1) occur only in saved states.
+	// KeepDecision (CommitBody) and SetRetentionV1 (RetentionBody) occur only in saved states.
 	KeepDecision   Kind = 11
 	SetRetentionV1 Kind = 12
-	// KeepEvidence (Number: decision Timestamp, Data: eventlog.Evidence) stores the records for the next Certify.
+	// KeepEvidence (EvidenceBody) stores the records for the next Certify.
 	KeepEvidence Kind = 13
-	// SetRetention (Data: Retention) occurs only in saved states.
+	// SetRetention (RetentionBody) occurs only in saved states.
 	SetRetention Kind = 14
-	// Revoke (Data: owner) says that no later epoch may restore the transaction's locks or queue its wait.
+	// Revoke (OwnerBody) says that no later epoch may restore the transaction's locks or queue its wait.
 	Revoke Kind = 15
-	// SetOwner (Data: owner, Number: the epoch that restored its locks, or 0) replaces a transaction's earlier owners.
+	// SetOwner (OwnerBody) replaces a transaction's earlier owners.
 	SetOwner Kind = 16
-	// SetEpoch (Number: epoch) and SetClaimFloor (Number: TxnID.Sequence) occur only in saved states.
+	// SetEpoch (EpochBody) and SetClaimFloor (FloorBody) occur only in saved states.
 	SetEpoch      Kind = 17
 	SetClaimFloor Kind = 18
-	// SetWitnesses (Data: Witnesses) lasts until the next Open. In a saved state, Number is
-	// the highest TxnID.Sequence whose intent the replica may have missed.
+	// SetWitnesses (WitnessesBody) lasts until the next Open.
 	SetWitnesses Kind = 25
-	// SettleIntents (Number: TxnID.Sequence) says that each earlier intent for a higher sequence has a Revoke.
+	// SettleIntents (FloorBody) says that each earlier intent for a higher sequence has a Revoke.
 	SettleIntents Kind = 40
 	// KeepIntent occurs only in saved states.
 	KeepIntent Kind = 41
-	// CutSnapshot (a Cut instead of a Body) pins the rows for the snapshot that the TxnID names, and SealSnapshot makes them readable.
+	// CutSnapshot (Cut) pins the rows for the snapshot that the TxnID names, and SealSnapshot makes them readable.
 	CutSnapshot  Kind = 19
 	SealSnapshot Kind = 20
 	// RenewSnapshot restarts the timeout of a snapshot, and CloseSnapshot ends it.
 	RenewSnapshot Kind = 21
 	CloseSnapshot Kind = 22
-	// Restore (a RestoreStep instead of a Body) advances a restore or loads rows. SetRestoreState (the same) occurs only in saved states.
+	// Restore (RestoreStep) advances a restore or loads rows. SetRestoreState (the same) occurs only in saved states.
 	Restore         Kind = 23
 	SetRestoreState Kind = 24
-	// SetLastCommit (Number: the position of the last Commit) occurs only in saved states.
+	// SetLastCommit (LastCommitBody) occurs only in saved states.
 	SetLastCommit Kind = 30
 	// Refuse says that no pipelined commit of the transaction may follow.
 	Refuse Kind = 31
@@ -80,28 +79,7 @@ const (
 	SetRefusalFloor Kind = 32
 )
 
-// Body has the fields of all command kinds. An unused field takes one byte.
-type Body struct {
-	Number uint64
-	Shards []model.ShardID
-	Writes []Write
-	Grants []Grant
-	Data   []byte
-}
-
-// Code implements codec.Value.
-func (b *Body) Code(c *codec.Codec) {
-	codec.Int(c, &b.Number)
-	codec.ReusedSlice(c, &b.Shards, codec.Int)
-	codec.ReusedSlice(c, &b.Writes, codec.Struct)
-	if len(b.Grants) >= minPresizedGrants && !c.IsDecoding() {
-		c.Grow(computeMaxGrantBytes(b.Grants) + len(b.Data))
-	}
-	codec.ReusedSlice(c, &b.Grants, codec.Struct)
-	codec.Bytes(c, &b.Data)
-}
-
-// EncodedBody is a Body that has already been encoded.
+// EncodedBody is a body that has already been encoded.
 type EncodedBody []byte
 
 // Code implements codec.Value.
@@ -133,18 +111,6 @@ func (g *Grant) Code(c *codec.Codec) {
 	codec.Fixed64(c, &g.Since)
 	codec.Int(c, &g.Number)
 	codec.Int(c, &g.Mode)
-}
-
-// minPresizedGrants or more grants are encoded into one allocation. They can have 10 MiB
-// of keys, and growing the buffer key by key would allocate and copy five times that.
-const minPresizedGrants = 64
-
-func computeMaxGrantBytes(grants []Grant) (byteCount int) {
-	const maxOverheadBytes = 20
-	for index := range grants {
-		byteCount += len(grants[index].Key) + maxOverheadBytes
-	}
-	return byteCount
 }
 
 // AppendCommand appends a command to batch, which may be empty. body may be nil.

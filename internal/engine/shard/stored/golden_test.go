@@ -3,6 +3,7 @@ package stored
 import (
 	"encoding/hex"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -39,62 +40,68 @@ func readGoldenEntry(t *testing.T, name string) []byte {
 	return entry
 }
 
-// decodeEntry returns the body of the only command of entry, or nil if that has none.
-func decodeEntry(t *testing.T, entry []byte, expectedKind Kind) (body *Body) {
+// decodeEntry fills body from the only command of entry. A nil body requires that the command has none.
+func decodeEntry(t *testing.T, entry []byte, expectedKind Kind, body codec.Value) {
 	t.Helper()
 	require.NoError(t, VisitCommands(entry, func(kind Kind, txn model.TxnID, encoded []byte) error {
 		require.Equal(t, expectedKind, kind)
 		require.Equal(t, sampleTxn, txn)
-		if len(encoded) == 0 {
+		if body == nil {
+			require.Empty(t, encoded)
 			return nil
 		}
-		body = new(Body)
-		err := codec.Unmarshal(encoded, body)
-		if len(body.Data) == 0 {
-			body.Data = nil
-		}
-		return err
+		return codec.Unmarshal(encoded, body)
 	}))
-	return body
 }
 
-func requireEncoding(t *testing.T, expected []byte, kind Kind, body *Body) {
-	t.Helper()
-	var value codec.Value
-	if body != nil {
-		value = body
+// makeEmptyBody returns a zero value of the type of sample.
+func makeEmptyBody(sample codec.Value) codec.Value {
+	switch sample := sample.(type) {
+	case nil:
+		return nil
+	case *RetentionBody:
+		return &RetentionBody{makeEmptyBody(sample.Retention)}
+	default:
+		body, _ := reflect.TypeAssert[codec.Value](reflect.New(reflect.TypeOf(sample).Elem()))
+		return body
 	}
-	require.Equal(t, hex.EncodeToString(expected), hex.EncodeToString(AppendCommand(nil, new(codec.Codec), kind, sampleTxn, value)))
+}
+
+func requireEncoding(t *testing.T, expected []byte, kind Kind, body codec.Value) {
+	t.Helper()
+	require.Equal(t, hex.EncodeToString(expected), hex.EncodeToString(AppendCommand(nil, new(codec.Codec), kind, sampleTxn, body)))
 }
 
 func TestCommandsMatchGoldenBytes(t *testing.T) {
 	for name, command := range map[string]struct {
 		kind Kind
-		body *Body
+		body codec.Value
 	}{
-		"Open":           {Open, &Body{Number: 6}},
-		"Commit":         {Commit, &Body{Shards: sampleShards, Writes: sampleWrites}},
-		"Prepare":        {Prepare, &Body{Number: 7, Shards: sampleShards[:1], Writes: sampleWrites, Grants: sampleGrants}},
+		"Open":           {Open, &OpenBody{Term: 6}},
+		"Commit":         {Commit, &CommitBody{Participants: sampleShards, Writes: sampleWrites}},
+		"Prepare":        {Prepare, &PrepareBody{Token: 7, Primary: sampleShards[0], Writes: sampleWrites, Grants: sampleGrants}},
 		"CommitPrepared": {CommitPrepared, nil},
 		"AbortPrepared":  {AbortPrepared, nil},
 		"ForgetDecision": {ForgetDecision, nil},
-		"Fence":          {Fence, &Body{Number: 8, Shards: sampleShards, Grants: sampleGrants}},
+		"Fence":          {Fence, &FenceBody{Request: 8, Shards: sampleShards, Grants: sampleGrants}},
 		"LiftFence":      {LiftFence, nil},
-		"Certify":        {Certify, &Body{Data: []byte("certificate")}},
-		"KeepDecision":   {KeepDecision, &Body{Shards: sampleShards}},
-		"KeepEvidence":   {KeepEvidence, &Body{Number: 2005, Data: []byte("evidence")}},
-		"Revoke":         {Revoke, &Body{}},
-		"SetOwner":       {SetOwner, &Body{Data: EncodeOwner(sampleOwner)}},
-		"SetWitnesses":   {SetWitnesses, &Body{Data: codec.Marshal(&Witnesses{MaxSequence: 27, IDs: []uint64{28}})}},
-		"SetEpoch":       {SetEpoch, &Body{Number: 25}},
-		"SetClaimFloor":  {SetClaimFloor, &Body{Number: 26}},
-		"SetRetention": {SetRetention, &Body{Data: codec.Marshal(&Retention{
+		"Certify":        {Certify, &CertifyBody{Certificate: []byte("certificate")}},
+		"KeepDecision":   {KeepDecision, &CommitBody{Participants: sampleShards}},
+		"KeepEvidence":   {KeepEvidence, &EvidenceBody{DecidedAt: 2005, Evidence: []byte("evidence")}},
+		"Revoke":         {Revoke, &OwnerBody{}},
+		"SetOwner":       {SetOwner, &OwnerBody{Owner: sampleOwner}},
+		"SetWitnesses":   {SetWitnesses, &WitnessesBody{Witnesses: Witnesses{MaxSequence: 27, IDs: []uint64{28}}}},
+		"SetEpoch":       {SetEpoch, &EpochBody{Epoch: 25}},
+		"SetClaimFloor":  {SetClaimFloor, &FloorBody{Sequence: 26}},
+		"SetRetention": {SetRetention, &RetentionBody{&Retention{
 			FirstCommitBucket: 22, CommitMarks: []AgeMark{{2006, time.Minute}}, CertificateMarks: []AgeMark{{2007, time.Hour}},
-		})}},
+		}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			entry := readGoldenEntry(t, name)
-			require.Equal(t, command.body, decodeEntry(t, entry, command.kind))
+			decoded := makeEmptyBody(command.body)
+			decodeEntry(t, entry, command.kind, decoded)
+			require.Equal(t, command.body, decoded)
 			requireEncoding(t, entry, command.kind, command.body)
 		})
 	}
@@ -102,7 +109,7 @@ func TestCommandsMatchGoldenBytes(t *testing.T) {
 
 func TestRetentionVersion1Decodes(t *testing.T) {
 	var retention RetentionV1
-	require.NoError(t, codec.Unmarshal(decodeEntry(t, readGoldenEntry(t, "SetRetentionV1"), SetRetentionV1).Data, &retention))
+	decodeEntry(t, readGoldenEntry(t, "SetRetentionV1"), SetRetentionV1, &RetentionBody{&retention})
 	require.Equal(t, RetentionV1{FirstCommitBucket: 22}, retention)
 }
 
@@ -126,7 +133,9 @@ func makeSampleImage() *TableImage {
 
 func requireGoldenImage(t *testing.T, name string, expected *TableImage) {
 	t.Helper()
-	image, err := ParseHandoverBody(decodeEntry(t, readGoldenEntry(t, name), Handover))
+	var body HandoverBody
+	decodeEntry(t, readGoldenEntry(t, name), Handover, &body)
+	image, err := ParseHandoverBody(&body)
 	require.NoError(t, err)
 	image.Search = deadlock.SearchState{}
 	require.Equal(t, expected, image)
@@ -147,7 +156,7 @@ func TestImageVersions1And2MatchGoldenBytes(t *testing.T) {
 }
 
 func TestLaterVersionsAreRefused(t *testing.T) {
-	_, err := ParseHandoverBody(&Body{Number: imageVersion + 1})
+	_, err := ParseHandoverBody(&HandoverBody{ImageVersion: imageVersion + 1})
 	require.ErrorContains(t, err, "table image version")
 	require.ErrorContains(t, VisitCommands([]byte{commandFormatVersion + 1}, nil), "command format version")
 }

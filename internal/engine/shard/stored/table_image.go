@@ -9,7 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// imageVersion is the Body.Number of a Handover command. Version 0 has no watermarks, labels or blockers,
+// imageVersion is the current HandoverBody.ImageVersion. Version 0 has no watermarks, labels or blockers,
 // and version 1 no owners.
 const imageVersion = 2
 
@@ -24,17 +24,17 @@ type TableImage struct {
 }
 
 // MakeHandoverBody returns the body of the Handover command for image.
-func MakeHandoverBody(image *TableImage) *Body {
-	return &Body{Number: imageVersion, Data: codec.Marshal(versionedImage{image, imageVersion})}
+func MakeHandoverBody(image *TableImage) *HandoverBody {
+	return &HandoverBody{ImageVersion: imageVersion, Image: codec.Marshal(versionedImage{image, imageVersion})}
 }
 
-// ParseHandoverBody is the inverse of MakeHandoverBody, also for earlier versions. The image aliases body.Data.
-func ParseHandoverBody(body *Body) (*TableImage, error) {
-	if body.Number > imageVersion {
-		return nil, fmt.Errorf("table image version is %d, expected at most %d", body.Number, imageVersion)
+// ParseHandoverBody is the inverse of MakeHandoverBody, also for earlier versions. The image aliases body.Image.
+func ParseHandoverBody(body *HandoverBody) (*TableImage, error) {
+	if body.ImageVersion > imageVersion {
+		return nil, fmt.Errorf("table image version is %d, expected at most %d", body.ImageVersion, imageVersion)
 	}
 	image := new(TableImage)
-	return image, codec.Unmarshal(body.Data, versionedImage{image, body.Number})
+	return image, codec.Unmarshal(body.Image, versionedImage{image, body.ImageVersion})
 }
 
 type versionedImage struct {

@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+)
+
+// reusedBodies has one body of each frequent command, so that encoding and decoding do not allocate.
+type reusedBodies struct {
+	commit   stored.CommitBody
+	prepare  stored.PrepareBody
+	fence    stored.FenceBody
+	certify  stored.CertifyBody
+	evidence stored.EvidenceBody
+	owner    stored.OwnerBody
+}
+
+// setBody copies body into target, a field of reusedBodies, and returns target.
+func setBody[T any](target *T, body T) *T {
+	*target = body
+	return target
+}
+
+// decodeBody fills target from a replicated command body, and returns target. The body is checksummed
+// and was written by this code, so failure means that the replica cannot continue correctly.
+func decodeBody[T codec.Value](b *buffers, body []byte, target T) T {
+	prefetch.LoadSlice(body)
+	if err := b.codec.Decode(body, target); err != nil {
+		panic(fmt.Errorf("replicated command body: %w", err))
+	}
+	return target
+}
+
+// decodeCommit, decodePrepare and decodeFence each overwrite their previous result.
+func (b *buffers) decodeCommit(body []byte) *stored.CommitBody {
+	return decodeBody(b, body, &b.decoded.commit)
+}
+
+func (b *buffers) decodePrepare(body []byte) *stored.PrepareBody {
+	return decodeBody(b, body, &b.decoded.prepare)
+}
+
+func (b *buffers) decodeFence(body []byte) *stored.FenceBody {
+	return decodeBody(b, body, &b.decoded.fence)
+}
