@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
@@ -36,14 +37,16 @@ func AllocateBlocks(size int) []byte {
 }
 
 // IsUnreadable reports whether err, from opening or reading a file, means that the data is lost.
-// An exhausted limit or a denied permission says nothing about the data.
+// Only the listed system errors do. Any other, such as a rejected argument, an exhausted limit or a denied
+// permission, says nothing about the data. An error from no system call is about the file's content.
 func IsUnreadable(err error) bool {
-	for _, code := range []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES, syscall.EPERM} {
-		if errors.Is(err, code) {
-			return false
-		}
+	var code syscall.Errno
+	if !errors.As(err, &code) {
+		return err != nil
 	}
-	return err != nil
+	return slices.Contains([]syscall.Errno{
+		syscall.ENOENT, syscall.EISDIR, syscall.EIO, syscall.EBADMSG, syscall.EILSEQ, syscall.ENODATA, errFileSystemCorrupt,
+	}, code)
 }
 
 // Scrubber paces repeated passes over the files of one component. One goroutine uses it.
@@ -99,7 +102,7 @@ func (s *Scrubber) NewReader(ctx context.Context, file ScrubFile) io.ReaderAt {
 type scrubReader struct {
 	scrubber *Scrubber
 	canceled <-chan struct{}
-	file     io.ReaderAt
+	file     ScrubFile
 	// window is the content at windowOffset.
 	window       []byte
 	windowOffset int64
@@ -127,6 +130,12 @@ func (r *scrubReader) moveWindow(offset int64) error {
 	}
 	r.windowOffset = offset &^ (BlockBytes - 1)
 	count, err := r.file.ReadAt(r.scrubber.buffer, r.windowOffset)
+	if errors.Is(err, syscall.EINVAL) {
+		// Direct I/O rejects an unaligned read. ReadAt issues one after the last, partial block of a file,
+		// and a device's blocks may be larger than BlockBytes.
+		disableDirectIO(r.file.Fd())
+		count, err = r.file.ReadAt(r.scrubber.buffer, r.windowOffset)
+	}
 	r.window = r.scrubber.buffer[:count]
 	Sleep(r.canceled, r.scrubber.limiter.ReserveN(time.Now(), RoundUpToBlock(count)).Delay())
 	if offset < r.windowOffset+int64(count) {
