@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
+	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -32,7 +34,7 @@ var (
 	// ErrLockLost means that a leader change or a lost session ended the locks.
 	// Nothing was committed. Retryable.
 	ErrLockLost error = outcomeError(model.OutcomeLockLost)
-	// ErrOverloaded means that the transaction was refused before it took any lock. Retryable.
+	// ErrOverloaded means that the transaction was refused before it took any lock; see GetRetryAfter. Retryable.
 	ErrOverloaded error = outcomeError(model.OutcomeOverloaded)
 	// ErrOutcomeUnknown means that the commit may or may not have happened; see UnknownOutcomeError.
 	ErrOutcomeUnknown error = outcomeError(model.OutcomeUnknown)
@@ -69,6 +71,21 @@ func IsRetryable(err error) bool {
 	default:
 		return false
 	}
+}
+
+// overloadError is ErrOverloaded with the node's hint.
+type overloadError struct{ retryAfter time.Duration }
+
+func (e overloadError) Error() string {
+	return fmt.Sprintf("%v: the transaction's class has a backlog of about %v", ErrOverloaded, e.retryAfter)
+}
+
+func (e overloadError) Unwrap() error { return ErrOverloaded }
+
+// GetRetryAfter returns the expected time until the backlog that caused an ErrOverloaded has started, or 0 if that is unknown.
+func GetRetryAfter(err error) time.Duration {
+	overload, _ := errors.AsType[overloadError](err)
+	return overload.retryAfter
 }
 
 // CycleMember is one transaction of a cycle, and the row that it waited for.
@@ -159,6 +176,9 @@ func makeReplyError(reply *pb.Reply) error {
 	}
 	if reply.Outcome == pb.Outcome_OUTCOME_CONDITION_FAILED && len(reply.Rows) > 0 {
 		return makeConditionError(reply)
+	}
+	if reply.Outcome == pb.Outcome_OUTCOME_OVERLOADED && reply.RetryAfterUs > 0 {
+		return overloadError{time.Duration(min(reply.RetryAfterUs, math.MaxInt32)) * time.Microsecond}
 	}
 	if reply.Detail == "" {
 		return outcomeError(reply.Outcome)

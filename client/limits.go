@@ -13,6 +13,8 @@ const (
 	MaxValueBytes = 1 << 20
 	// MaxLabelBytes is the largest size of TxnOptions.Label.
 	MaxLabelBytes = 256
+	// MaxClassBytes is the largest size of TxnOptions.Class.
+	MaxClassBytes = 64
 	// MaxTxnLocks is the largest number of lock requests per transaction, upgrades included.
 	MaxTxnLocks = 10_000
 	// MaxTxnWriteBytes is the largest total size of the keys and values that a transaction writes.
@@ -48,12 +50,12 @@ func checkKey(key string) error {
 	return checkLimit("key size in bytes", len(key), MaxKeyBytes)
 }
 
-func checkLabel(label string) error {
-	if err := checkLimit("label size in bytes", len(label), MaxLabelBytes); err != nil {
-		return err
+func checkText(field, text string, maxBytes int) error {
+	if len(text) > maxBytes {
+		return checkLimit(field+" size in bytes", len(text), maxBytes)
 	}
-	if !utf8.ValidString(label) {
-		return &LimitError{fmt.Sprintf("label %q is not valid UTF-8", label)}
+	if !utf8.ValidString(text) {
+		return &LimitError{fmt.Sprintf("%s %q is not valid UTF-8", field, text)}
 	}
 	return nil
 }

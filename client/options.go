@@ -97,6 +97,9 @@ func (o *Options) setDefaults() {
 type TxnOptions struct {
 	// Label names the transaction in deadlock reports. It is UTF-8, at most MaxLabelBytes long.
 	Label string
+	// Class names the kind of transaction, such as "booking", in at most MaxClassBytes of UTF-8. Congestion delays only
+	// the classes that meet it, so use a few fixed names. By default, each call site is a class.
+	Class string
 	// Priority selects deadlock victims: the lowest priority, and then the youngest.
 	Priority uint8
 	// Age is Txn.Age of the previous attempt, or 0. A retry that keeps its age cannot starve.
@@ -111,8 +114,8 @@ type TxnOptions struct {
 	// IdleTimeout, if positive, ends the transaction with ErrCanceled when its node gets no
 	// call for that long. Lock waits do not count, and calls for held rows do not reach the node.
 	IdleTimeout time.Duration
-	// DeadlineHint is when the caller will time out. It ends nothing, but a busy row then goes first to
-	// transactions that can still finish. The default is the deadline of the first call's context.
+	// DeadlineHint is when the caller will time out. A transaction that congestion would delay beyond it ends with ErrOverloaded,
+	// and a busy row goes first to transactions that can still finish. The default is the deadline of the first call's context.
 	DeadlineHint time.Time
 	// RoutingKey, unless it is empty, makes the transaction begin on the leader of that key instead of its first.
 	// Name the busiest row if it is not locked first: that halves the time for which it is held.
@@ -123,7 +126,7 @@ func (o *TxnOptions) validate() error {
 	if o.IdleTimeout < 0 {
 		return &LimitError{fmt.Sprintf("TxnOptions.IdleTimeout is %v, and must not be negative", o.IdleTimeout)}
 	}
-	return checkLabel(o.Label)
+	return cmp.Or(checkText("label", o.Label, MaxLabelBytes), checkText("class", o.Class, MaxClassBytes))
 }
 
 // LockOption limits the waiting time of one call.

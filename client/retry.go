@@ -16,6 +16,8 @@ const (
 	conflictBackoff = time.Millisecond
 	faultBackoff    = 20 * time.Millisecond
 	maxBackoff      = time.Second
+	// maxRetryAfter bounds a node's hint, which assumes that a stalled holder never finishes.
+	maxRetryAfter = 5 * time.Second
 )
 
 // RunTransaction runs body in a transaction and commits it if body returns nil.
@@ -33,9 +35,10 @@ const (
 // an earlier attempt upgraded.
 //
 // All calls on a client share a retry budget, which attempts that the cluster serves
-// refill. A retry that exceeds it is skipped, and counts toward MaxAttempts. Retries
+// refill. A retry that exceeds it waits longer, and uses no attempt. Retries
 // after a deadlock, and the first after a fault, are exempt.
 func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body func(*Txn) error) error {
+	options.setDefaultClass(body)
 	schedule := retrySchedule{budget: c.retryBudget, attempt: 1, maxAttempts: cmp.Or(options.MaxAttempts, defaultMaxAttempts)}
 	var exclusiveKeys map[string]bool
 	for {
@@ -67,6 +70,7 @@ func (t *Txn) shouldRetry() bool {
 type retrySchedule struct {
 	budget               *RetryBudget
 	attempt, maxAttempts int
+	backoffCount         int
 	hasRetriedFault      bool
 	// isCharged means that the budget paid for the current attempt.
 	isCharged bool
@@ -79,16 +83,21 @@ func (s *retrySchedule) waitForRetry(ctx context.Context, cause error) (isRetrie
 	isFault := errors.Is(cause, ErrLockLost) || errors.Is(cause, ErrUnavailable)
 	isExempt := errors.Is(cause, ErrDeadlock) || isFault && !s.hasRetriedFault
 	s.isCharged, s.hasRetriedFault = !isExempt, s.hasRetriedFault || isFault
-	for s.attempt < s.maxAttempts {
-		if err := waitForBackoff(ctx, chooseBackoff(cause), s.attempt); err != nil {
+	if s.attempt >= s.maxAttempts {
+		return false, nil
+	}
+	s.attempt++
+	// Spreading the retries over the whole hint keeps the backlog from running empty before they arrive.
+	hint := rand.N(min(GetRetryAfter(cause), maxRetryAfter) + 1)
+	for ; ; hint = 0 {
+		s.backoffCount++
+		if err := sleep(ctx, max(hint, drawBackoff(chooseBackoff(cause), s.backoffCount))); err != nil {
 			return false, err
 		}
-		s.attempt++
 		if isExempt || s.budget.ChargeRetry() {
 			return true, nil
 		}
 	}
-	return false, nil
 }
 
 func chooseBackoff(err error) time.Duration {
@@ -98,12 +107,20 @@ func chooseBackoff(err error) time.Duration {
 	return conflictBackoff
 }
 
-// waitForBackoff sleeps for 50 to 100% of firstDelay, doubled for each attempt after the first.
-func waitForBackoff(ctx context.Context, firstDelay time.Duration, attempt int) error {
+// drawBackoff returns 50 to 100% of firstDelay, doubled for each attempt after the first.
+func drawBackoff(firstDelay time.Duration, attempt int) time.Duration {
 	const maxDoublings = 16
 	delay := min(firstDelay<<min(attempt-1, maxDoublings), maxBackoff)
+	return delay/2 + rand.N(delay/2)
+}
+
+func waitForBackoff(ctx context.Context, firstDelay time.Duration, attempt int) error {
+	return sleep(ctx, drawBackoff(firstDelay, attempt))
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
 	select {
-	case <-time.After(delay/2 + rand.N(delay/2)):
+	case <-time.After(duration):
 		return nil
 	case <-ctx.Done():
 		return makeContextError(ctx)

@@ -39,15 +39,27 @@ func TestRetryBudgetLimitsAttemptsThatAreNotExempt(t *testing.T) {
 	} {
 		node := newNodeWithOutcome(pb.Operation_OPERATION_LOCK_EXCLUSIVE, outcome)
 		store, start := connectToFakes(t, client.Options{}, node), time.Now()
+		ctx, cancel := context.WithCancel(t.Context())
 		var calls sync.WaitGroup
 		for range callCount {
 			calls.Go(func() {
-				assert.EqualValues(t, outcome, client.GetOutcome(putRow(t.Context(), store, client.TxnOptions{MaxAttempts: maxAttempts})))
+				attemptCount := 0
+				err := store.RunTransaction(ctx, client.TxnOptions{MaxAttempts: maxAttempts}, func(txn *client.Txn) error {
+					attemptCount++
+					return txn.Delete(ctx, "key")
+				})
+				if ctx.Err() == nil {
+					assert.EqualValues(t, outcome, client.GetOutcome(err))
+					assert.Equal(t, maxAttempts, attemptCount, "the budget ended a call without a deadline")
+				}
 			})
 		}
+		minBeginCount := min(callCount*exemptAttempts+burst, callCount*maxAttempts)
+		require.Eventually(t, func() bool { return int(node.beginCount.Load()) >= minBeginCount }, time.Minute, time.Millisecond)
+		time.Sleep(300 * time.Millisecond) // This exceeds the backoffs of maxAttempts attempts.
+		cancel()
 		calls.Wait()
 		chargedCount := int(node.beginCount.Load()) - callCount*exemptAttempts
-		require.GreaterOrEqual(t, chargedCount, min(burst, callCount*(maxAttempts-exemptAttempts)), outcome)
 		require.LessOrEqual(t, chargedCount, burst+int(time.Since(start).Seconds()*retriesPerSecond)+1, outcome)
 	}
 }

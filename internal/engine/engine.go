@@ -28,8 +28,6 @@ type Options struct {
 	Store    storage.Store
 	Registry replication.ShardRegistry
 	Events   eventlog.Sink
-	// GetLoad is asked before each new transaction is admitted.
-	GetLoad func() loop.Load
 	// Override is empty except in disaster recovery.
 	Override replication.Override
 	// OnClusterTime, if not nil, is called once Context.HasClusterTime. No transaction may begin before:
@@ -66,11 +64,11 @@ func New(options Options) (*Engine, error) {
 	})
 	e.snapshots = snapshot.NewDriver(context, cluster, e.router)
 	e.coordinator = coordinator.New(coordinator.Options{
-		Context: context, Cluster: cluster, Router: e.router, GetLoad: options.GetLoad,
+		Context: context, Cluster: cluster, Router: e.router,
 	})
 	events := startEventLogMonitor(options)
 	e.shards = shard.NewSet(shard.Options{
-		Context: context, Cluster: cluster, Router: e.router, Events: events, GetLoad: options.GetLoad,
+		Context: context, Cluster: cluster, Router: e.router, Events: events,
 	})
 	var err error
 	e.replication, err = replication.NewHost(replication.Options{

@@ -556,7 +556,8 @@ type Call struct {
 	// Limit on the time from a reply to the transaction's next call, after which the
 	// transaction ends as CANCELED. 0 is unbounded.
 	IdleTimeoutUs uint64 `protobuf:"varint,11,opt,name=idle_timeout_us,json=idleTimeoutUs,proto3" json:"idle_timeout_us,omitempty"`
-	// The time from now after which the client will cancel the transaction, or 0. It ends nothing.
+	// The time from now after which the client will cancel the transaction, or 0. If congestion would delay its start
+	// beyond that, it is refused as OVERLOADED.
 	// A first lock that could only be granted too close to it goes to a later transaction first.
 	DeadlineUs uint64 `protobuf:"varint,12,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
 	// Rows to lock, each 1 to 1,024 bytes. They are acquired in order of shard, then key.
@@ -582,7 +583,10 @@ type Call struct {
 	// For OPERATION_COMMIT_STEPS. timeout_us and no_wait apply to their locks.
 	Steps []*Step `protobuf:"bytes,21,rep,name=steps,proto3" json:"steps,omitempty"`
 	// With begin: a sequence number of Placement.reserved_ids, or 0 for any ID.
-	TxnSequence   uint64 `protobuf:"fixed64,22,opt,name=txn_sequence,json=txnSequence,proto3" json:"txn_sequence,omitempty"`
+	TxnSequence uint64 `protobuf:"fixed64,22,opt,name=txn_sequence,json=txnSequence,proto3" json:"txn_sequence,omitempty"`
+	// With begin: the kind of transaction, such as "booking", in at most 64 bytes. Congestion delays only the
+	// classes that meet it, so use a few fixed names. By default, the transactions of a stream are one class.
+	Class         string `protobuf:"bytes,30,opt,name=class,proto3" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +745,13 @@ func (x *Call) GetTxnSequence() uint64 {
 		return x.TxnSequence
 	}
 	return 0
+}
+
+func (x *Call) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
 }
 
 // Step is one action on one row. It sees Call.writes and the earlier steps.
@@ -980,7 +991,9 @@ type Reply struct {
 	// A key of the call that is in demand. A commit holds the row of its first write for the shortest time.
 	ContendedKey []byte `protobuf:"bytes,21,opt,name=contended_key,json=contendedKey,proto3" json:"contended_key,omitempty"`
 	// A value read so far may be from a commit that is not yet durable. If a failure loses that, this transaction cannot commit.
-	Provisional   bool `protobuf:"varint,22,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,22,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// With OUTCOME_OVERLOADED: the expected time until the transaction's class has no backlog, or 0 if that is unknown.
+	RetryAfterUs  uint64 `protobuf:"varint,30,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1097,6 +1110,13 @@ func (x *Reply) GetProvisional() bool {
 		return x.Provisional
 	}
 	return false
+}
+
+func (x *Reply) GetRetryAfterUs() uint64 {
+	if x != nil {
+		return x.RetryAfterUs
+	}
+	return 0
 }
 
 // LockConflict describes the row that a lock call did not get.
@@ -1594,7 +1614,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\vReservedIDs\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\aR\vcoordinator\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x06R\rfirstSequence\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xcc\x04\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xe2\x04\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x125\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x17.edgechase.v1.OperationR\toperation\x12\x14\n" +
@@ -1616,7 +1636,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\rfirst_sent_at\x18\x0f \x01(\x06R\vfirstSentAt\x12\x1c\n" +
 	"\texclusive\x18\x14 \x03(\bR\texclusive\x12(\n" +
 	"\x05steps\x18\x15 \x03(\v2\x12.edgechase.v1.StepR\x05steps\x12!\n" +
-	"\ftxn_sequence\x18\x16 \x01(\x06R\vtxnSequence\"\xc6\x01\n" +
+	"\ftxn_sequence\x18\x16 \x01(\x06R\vtxnSequence\x12\x14\n" +
+	"\x05class\x18\x1e \x01(\tR\x05class\"\xc6\x01\n" +
 	"\x04Step\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.edgechase.v1.StepKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1637,7 +1658,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xad\x03\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xd3\x03\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome\x12\x15\n" +
@@ -1651,7 +1672,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"lock_point\x18\x14 \x01(\x06R\tlockPoint\x12#\n" +
 	"\rcontended_key\x18\x15 \x01(\fR\fcontendedKey\x12 \n" +
-	"\vprovisional\x18\x16 \x01(\bR\vprovisional\"g\n" +
+	"\vprovisional\x18\x16 \x01(\bR\vprovisional\x12$\n" +
+	"\x0eretry_after_us\x18\x1e \x01(\x04R\fretryAfterUs\"g\n" +
 	"\fLockConflict\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\"\n" +
 	"\rholder_txn_id\x18\x02 \x01(\tR\vholderTxnId\x12!\n" +

@@ -12,6 +12,7 @@ const (
 	MaxKeyBytes      = 1 << 10
 	MaxValueBytes    = 1 << 20
 	MaxLabelBytes    = 256
+	MaxClassBytes    = 64
 	MaxTxnLocks      = 10_000  // lock requests per transaction, upgrades included
 	MaxTxnWriteBytes = 4 << 20 // keys and values written by one transaction
 	MaxReadBytes     = 4 << 20 // values returned by one lock call

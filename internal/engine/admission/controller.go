@@ -1,22 +1,28 @@
-// Package admission keeps a table from lock thrashing, by delaying the first lock requests of transactions.
+// Package admission decides when a transaction may request its first lock. That is the only time at which it can
+// wait without blocking others, and the only time at which it may be refused (P9).
 //
-// A table thrashes when blocked transactions hold most of its rows. Each freed row then goes to a transaction that
-// blocks in turn, and only deadlock victims leave. No holder may be aborted to end that state (P9), so it must be
-// prevented. Each event loop has one gate per table, which sees only that loop's transactions. A gate is open until its
-// census shows a sign of thrashing that long queues and chains lack. It then limits the number of admitted transactions.
-//
-// It also charges overload to the tables that cause it: see Shedder.
-//
-// journal/contention-control.md has the measurements behind the constants.
+// Each event loop has a Limiter per class of transaction, which works like TCP's congestion window with explicit
+// notification. A transaction is marked when it meets congestion: at a lock, a CPU, a disk or a link. Marks shrink
+// the window of its class, and transactions that end without one grow it. No key is parsed.
 package admission
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
-	"github.com/edgechase/edgechase/internal/engine/loop"
+)
+
+const (
+	// maxClassCount bounds the classes with limiters of their own. Each starts with an open window,
+	// so a load that is spread over any number of classes would otherwise not be limited.
+	maxClassCount = 16
+	// OverflowClassName is the class of all transactions beyond those.
+	OverflowClassName = "other"
 )
 
 // Clock is the event loop's time.
@@ -25,78 +31,89 @@ type Clock interface {
 	Schedule(delay time.Duration, callback func()) *timers.Timer
 }
 
-// Stats has the counters and gauges of a Controller.
-type Stats struct {
-	// DelayedTransactions wait at a gate now.
-	DelayedTransactions uint64 `json:"delayed_transactions"`
-	// AdmissionDelay is the total time that admitted transactions have waited at gates.
-	AdmissionDelay time.Duration `json:"admission_delay_ns"`
+// Options connect a Controller to the owner of its transactions, which have type T.
+type Options[T any] struct {
+	Clock Clock
+	// CountLoops returns the number of event loops in the cluster.
+	CountLoops func() int
+	// Start continues a delayed transaction that has been admitted.
+	Start func(T)
+	// Refuse ends a delayed transaction that can no longer meet its deadline.
+	Refuse func(T)
+	// IsWaitingForCluster reports whether a transaction waits for neither its client nor a lock.
+	IsWaitingForCluster func(T) bool
 }
 
-// Add merges other into s.
-func (s *Stats) Add(other Stats) {
-	s.DelayedTransactions += other.DelayedTransactions
-	s.AdmissionDelay += other.AdmissionDelay
+// Controller has the limiters of one event loop.
+type Controller[T any] struct {
+	options       Options[T]
+	classes       []*class[T]
+	overflow      *class[T]
+	contendedKeys contendedKeys
+	slots         slotList[T]
+	backlogBytes  int
+	counters      Counters
 }
 
-// Controller has the gates of one event loop.
-type Controller struct {
-	clock   Clock
-	shedder *Shedder
-	gates   [sharedGateIndex + 1]*gate
-	stats   Stats
+// class has the limiters of one kind of transaction.
+type class[T any] struct {
+	name    string
+	id      model.Class
+	lastUse time.Duration
+	// contended admits the transactions whose first key is in contendedKeys, and regular the others.
+	// Lock contention then delays few bystanders, even in a program with only one class.
+	regular, contended Limiter[T]
 }
 
-// NewController returns a Controller whose gates are all open.
-func NewController(clock Clock, getLoad func() loop.Load) *Controller {
-	return &Controller{clock: clock, shedder: NewShedder(clock, getLoad)}
+// NewController returns a Controller without classes.
+func NewController[T any](options Options[T]) *Controller[T] {
+	c := &Controller[T]{options: options}
+	c.overflow = c.newClass(OverflowClassName)
+	return c
 }
 
-// GetStats returns the current counters and gauges.
-func (c *Controller) GetStats() Stats { return c.stats }
-
-// Decision is the result of RequestAdmission.
-type Decision uint8
-
-const (
-	// Admitted lets the transaction request its first lock.
-	Admitted Decision = iota
-	// MustWait requires a call of Delay or Admit on the ticket.
-	MustWait
-	// Refused means that the transaction must end as OVERLOADED.
-	Refused
-)
-
-// RequestAdmission decides whether the transaction with the unused ticket may request firstKey now. The loop can open freeTxnCount more
-// transactions. A gate delays no more than that, or its backlog would reach the loop's limit, which refuses all tables.
-func (c *Controller) RequestAdmission(ticket *Ticket, firstKey []byte, freeTxnCount int) Decision {
-	index, isRefused := c.shedder.recordArrival(firstKey)
-	if isRefused {
-		return Refused
+// SelectLimiter returns the limiter for a transaction that begins with firstKey. It retains neither argument.
+func (c *Controller[T]) SelectLimiter(className string, firstKey []byte) *Limiter[T] {
+	selected, now := c.findOrAddClass(className), c.options.Clock.Now()
+	selected.lastUse = now
+	if c.contendedKeys.contains(hashKey(selected.id, firstKey), now) {
+		return &selected.contended
 	}
-	ticket.gate, ticket.firstKeyHash = c.getGate(index), xxhash.Sum64(firstKey)
-	queue := ticket.gate.chooseQueue(ticket)
-	switch delayedCount := len(*queue); {
-	case queue == &ticket.gate.delayed && delayedCount == 0 && ticket.gate.hasCapacity():
-		ticket.Admit()
-		return Admitted
-	case delayedCount > freeTxnCount || ticket.gate.pacer.isExhausted(c.clock.Now()) && delayedCount > ticket.gate.census.counts[activityRunning]:
-		return Refused
-	default:
-		return MustWait
-	}
+	return &selected.regular
 }
 
-// AdmitHolder counts a resumed transaction, which already holds firstKey.
-func (c *Controller) AdmitHolder(ticket *Ticket, firstKey []byte) {
-	ticket.gate = c.getGate(c.shedder.tables.chooseGate(firstKey, c.clock.Now()))
-	ticket.isAnswered = true
-	ticket.Admit()
+func (c *Controller[T]) findOrAddClass(name string) *class[T] {
+	for _, candidate := range c.classes {
+		if candidate.name == name {
+			return candidate
+		}
+	}
+	if name == OverflowClassName || len(c.classes) == maxClassCount && !c.evictIdleClass() {
+		return c.overflow
+	}
+	added := c.newClass(strings.Clone(name))
+	c.classes = append(c.classes, added)
+	return added
 }
 
-func (c *Controller) getGate(index uint64) *gate {
-	if c.gates[index] == nil {
-		c.gates[index] = &gate{clock: c.clock, stats: &c.stats, pacer: surgePacer{demand: &c.shedder.demands[index], getLoad: c.shedder.getLoad}}
+// evictIdleClass removes the idle class that was used least recently, and reports whether there was one.
+func (c *Controller[T]) evictIdleClass() bool {
+	oldestIndex := -1
+	for index, candidate := range c.classes {
+		if candidate.regular.isIdle() && candidate.contended.isIdle() && (oldestIndex < 0 || candidate.lastUse < c.classes[oldestIndex].lastUse) {
+			oldestIndex = index
+		}
 	}
-	return c.gates[index]
+	if oldestIndex >= 0 {
+		c.classes = slices.Delete(c.classes, oldestIndex, oldestIndex+1)
+	}
+	return oldestIndex >= 0
+}
+
+func (c *Controller[T]) newClass(name string) *class[T] {
+	added := &class[T]{name: name, id: model.Class(xxhash.Sum64String(name))}
+	added.regular = Limiter[T]{controller: c, class: added, window: newWindow(c.options.CountLoops())}
+	added.contended = added.regular
+	added.contended.window.size = added.contended.window.minSize
+	return added
 }

@@ -1,177 +1,160 @@
 package admission
 
 import (
+	"container/heap"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// Ticket follows one transaction through its gate. Waits and grants may be reported only after its admission.
-type Ticket struct {
-	gate *gate
-	// delay is set while the transaction waits at the gate.
-	delay *delay
-	// runTime is the time in activityRunning before activitySince.
-	runTime, activitySince time.Duration
-	// waitKeyHash is valid unless waitPosition is InFirstTable, as it also is between waits.
-	waitKeyHash  uint64
-	firstKeyHash uint64
-	// generation is census.generation at the start of activityBlockingQueue.
-	generation   uint32
-	activity     activity
-	waitPosition Position
-	// holdsQueuedRow is set once a row was granted while others remained in its queue.
-	holdsQueuedRow bool
-	// isExempt is set while the transaction does not count toward the gate's limit.
-	isExempt bool
-	// isQueuedReader is set while gate.readers counts the transaction.
-	isQueuedReader bool
-	// isAnswered is set once a shard has granted or queued the first request.
-	isAnswered bool
-	// hasWaited limits the transaction to one conflict in each share of the census.
-	hasWaited bool
-}
+// A transaction is marked at its markedWaitCount-th lock wait, or if it waits while MarkedWaiterCount others wait
+// for it. Both make waits multiply. The members of plain queues and chains do neither, however long those are.
+const (
+	markedWaitCount   = 2
+	MarkedWaiterCount = 2
+)
 
-// Admit lets the transaction pass a gate that RequestAdmission found closed.
-func (t *Ticket) Admit() {
-	if t.IsDelayed() {
-		t.gate.removeDelay(t.delay)
-	}
-	t.setActivity(activityRunning)
-	t.gate.lastAdmission = t.activitySince
-}
-
-// Delay calls start once the gate admits the transaction. A smaller age is admitted first.
-func (t *Ticket) Delay(age uint64, start func()) {
-	t.delay = &delay{ticket: t, age: age, since: t.gate.clock.Now(), start: start}
-	t.delay.joinQueue(t.gate.chooseQueue(t))
-	t.gate.stats.DelayedTransactions++
-	t.gate.startTicks()
-}
-
-// IsDelayed reports whether the transaction waits at its gate.
-func (t *Ticket) IsDelayed() bool { return t.delay != nil }
-
-// IsTableCongested reports whether the gate has seen a sign of thrashing, and does not only pace a burst.
-func (t *Ticket) IsTableCongested() bool { return t.gate.isLimiting() }
-
-// Wait describes a request that a shard has queued.
-type Wait struct {
-	HoldsLocks bool
-	// IsFirstEntrant means that no other transaction without locks is in the queue.
-	IsFirstEntrant bool
-	IsShared       bool
-	Key            []byte
-	Position       Position
-}
-
-// Position says how the table of a requested key relates to the transaction's locks.
-type Position uint8
+type ticketState uint8
 
 const (
-	// InFirstTable is a request in the table of the transaction's first lock.
-	InFirstTable Position = iota
-	// EnteringLaterTable is the first request in any other table. Its wait is an entry wait.
-	EnteringLaterTable
-	// InsideLaterTable is a further request in such a table.
-	InsideLaterTable
+	// stateUncounted precedes admission, and follows the release of the slot.
+	stateUncounted ticketState = iota
+	// stateSuspended is in the backlog, but cannot start yet.
+	stateSuspended
+	stateQueued
+	stateHasSlot
 )
 
-// ReportWait reports that a shard has queued the transaction's request.
-func (t *Ticket) ReportWait(wait Wait) {
-	switch {
-	case t.activity != activityRunning:
+// Ticket is the admission state of one transaction. It must not be copied after Open.
+type Ticket[T any] struct {
+	txn     T
+	limiter *Limiter[T]
+	// since is when the ticket joined the backlog, or got its slot.
+	since    time.Duration
+	deadline time.Duration
+	// previous, next and slotExpiry are valid in stateHasSlot.
+	previous, next *Ticket[T]
+	slotExpiry     time.Duration
+	// age and queueIndex are valid in stateQueued.
+	age        model.Timestamp
+	queueIndex int32
+	bytes      int32
+	firstKey   keyHash
+	state      ticketState
+
+	isMarked               bool
+	waitCount, waiterCount uint8
+}
+
+// Open binds the ticket to txn and its limiter. It precedes all other methods except Close.
+func (t *Ticket[T]) Open(txn T, limiter *Limiter[T], request Request) {
+	*t = Ticket[T]{
+		txn: txn, limiter: limiter, deadline: request.Deadline,
+		bytes: int32(bytesPerTransaction + bytesPerDelayedRow*request.RowCount + request.ByteCount), firstKey: hashKey(limiter.class.id, request.FirstKey),
+	}
+}
+
+// GetLimiter returns the argument of Open.
+func (t *Ticket[T]) GetLimiter() *Limiter[T] { return t.limiter }
+
+// GetClass returns the class for the transaction's requests to shards.
+func (t *Ticket[T]) GetClass() model.Class { return t.limiter.class.id }
+
+// TryAdmit takes a slot if one is free and no other transaction waits for it.
+func (t *Ticket[T]) TryAdmit() bool {
+	l := t.limiter
+	l.window.decayUnused(l.slotCount, l.getTime())
+	if !l.canAdmitArrival() {
+		return false
+	}
+	t.Admit()
+	return true
+}
+
+// Admit takes a slot, even beyond the window.
+func (t *Ticket[T]) Admit() {
+	l := t.limiter
+	if t.isInBacklog() {
+		l.controller.counters.AdmissionDelay += l.getTime() - t.since
+		t.leaveBacklog()
+	}
+	t.state, t.since = stateHasSlot, l.getTime()
+	l.slotCount++
+	l.controller.startSlotTimeout(t)
+}
+
+// Suspend charges the backlog for a transaction that cannot start before a call of Delay.
+func (t *Ticket[T]) Suspend() {
+	t.state, t.since = stateSuspended, t.limiter.getTime()
+	t.chargeBacklog(1)
+}
+
+// Delay queues the transaction. Options.Start or Options.Refuse follows, but not during this call.
+func (t *Ticket[T]) Delay(age model.Timestamp) {
+	if t.state != stateSuspended {
+		t.Suspend()
+	}
+	l := t.limiter
+	t.state, t.age = stateQueued, age
+	heap.Push(&l.queue, t)
+	l.window.decayUnused(l.slotCount, l.getTime())
+	if l.hasFreeSlot() {
+		l.pauseAdmission(1) // The suspended transactions of one shard arrive together, in any order.
+	}
+}
+
+func (t *Ticket[T]) isInBacklog() bool { return t.state == stateSuspended || t.state == stateQueued }
+
+func (t *Ticket[T]) chargeBacklog(sign int) {
+	t.limiter.backlogCount += sign
+	t.limiter.backlogBytes += sign * int(t.bytes)
+	t.limiter.controller.backlogBytes += sign * int(t.bytes)
+}
+
+func (t *Ticket[T]) leaveBacklog() {
+	if t.state == stateQueued {
+		heap.Remove(&t.limiter.queue, int(t.queueIndex))
+	}
+	t.state = stateUncounted
+	t.chargeBacklog(-1)
+}
+
+// ReportWait reports that the transaction has joined a lock's queue on node.
+func (t *Ticket[T]) ReportWait(node model.NodeID) {
+	t.waitCount = min(t.waitCount+1, markedWaitCount)
+	if t.waitCount == markedWaitCount || t.waiterCount == MarkedWaiterCount {
+		t.Mark(Bottleneck{wire.CauseLocks, node}, wire.UnitMarkWeight)
+	}
+}
+
+// ReportWaiter reports that another transaction has begun to wait for a lock of this one on node.
+func (t *Ticket[T]) ReportWaiter(node model.NodeID, isWaiting bool) {
+	t.waiterCount = min(t.waiterCount+1, MarkedWaiterCount)
+	if isWaiting && t.waiterCount == MarkedWaiterCount {
+		t.Mark(Bottleneck{wire.CauseLocks, node}, wire.UnitMarkWeight)
+	}
+}
+
+// Mark shrinks the window. Only the transaction's first mark with a positive weight counts.
+func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
+	if t.isMarked || weight == 0 {
 		return
-	case t.holdsQueuedRow:
-		t.setActivity(activityBlockingQueue)
-	case wait.HoldsLocks:
-		t.setActivity(activityBlockedHolder)
-	case wait.IsFirstEntrant:
-		t.setActivity(activityFirstEntrant)
-	default:
-		t.setActivity(activityLaterEntrant)
 	}
-	t.recordAnswer()
-	if wait.HoldsLocks {
-		t.gate.readers.recordBlockedHolder(t.firstKeyHash)
-	} else if wait.IsShared {
-		t.isQueuedReader = true
-		t.gate.readers.addReader(t.firstKeyHash)
-	}
-	if wait.Position != InFirstTable {
-		t.startLaterTableWait(wait)
-	}
-	if !t.hasWaited {
-		t.hasWaited = true
-		t.gate.census.waiterShare += sampleWeight
-	}
-	t.gate.handleWait()
-}
-
-// ReportStalledQueue reports that a stalled queue waits for the transaction, directly or through other blocked holders.
-func (t *Ticket) ReportStalledQueue() {
-	if (t.activity == activityBlockedHolder || t.activity == activityBlockingQueue) && t.gate.census.areWaitsCommon() {
-		t.setActivity(activityBlockingQueue)
-		t.gate.handleWait()
+	l := t.limiter
+	t.isMarked, l.bottleneck = true, bottleneck
+	l.controller.counters.Marks[bottleneck.Resource]++
+	l.window.shrink(float64(weight)/float64(wire.UnitMarkWeight), l.getTime())
+	if bottleneck.Resource == wire.CauseLocks {
+		l.controller.contendedKeys.add(t.firstKey, l.getTime())
 	}
 }
 
-func (t *Ticket) startLaterTableWait(wait Wait) {
-	t.waitPosition, t.waitKeyHash = wait.Position, xxhash.Sum64(wait.Key)
-	t.gate.census.countLaterTableWait(t, 1)
-	if wait.Position == EnteringLaterTable && !t.hasWaited {
-		t.gate.census.recordEntryWait(t.waitKeyHash)
-	}
-}
-
-func (t *Ticket) recordAnswer() {
-	if !t.isAnswered {
-		t.isAnswered = true
-		if t.activity == activityRunning {
-			t.gate.census.unansweredCount--
-		}
-		t.gate.census.recordFirstRequest(t.activity)
-	}
-}
-
-// ReportGrant reports a grant. hasQueue means that others still wait for the row.
-func (t *Ticket) ReportGrant(hasQueue bool) {
-	if t.isAnswered && t.activity == activityRunning {
-		t.gate.slowStart.lastFurtherGrant = t.gate.clock.Now()
-	}
-	t.holdsQueuedRow = t.holdsQueuedRow || hasQueue
-	if t.activity != activityRunning {
-		t.setActivity(activityRunning)
-	}
-	t.recordAnswer()
-}
-
-// ReportEnd reports the end of the transaction. It may admit others.
-func (t *Ticket) ReportEnd(isCommitted bool) {
-	if t.IsDelayed() {
-		t.gate.removeDelay(t.delay)
-	}
-	if t.activity == activityNone {
-		return
-	}
-	t.setActivity(activityNone)
-	if isCommitted {
-		t.gate.recordCommit(t.runTime)
-	}
-	t.gate.admitDelayed()
-}
-
-func (t *Ticket) setActivity(next activity) {
-	now, census := t.gate.clock.Now(), &t.gate.census
-	if t.activity == activityRunning {
-		t.runTime += now - t.activitySince
-	}
-	census.count(t, -1)
-	t.activity, t.activitySince, t.generation, t.waitPosition = next, now, census.generation, InFirstTable
-	t.isExempt = (next == activityFirstEntrant || next == activityLaterEntrant) && !census.hasManyBlockedHolders()
-	census.count(t, 1)
-	if t.isQueuedReader {
-		t.isQueuedReader = false
-		t.gate.removeQueuedReader(t.firstKeyHash)
+// Close follows the end of the transaction. isServed means that it ended as its client asked.
+func (t *Ticket[T]) Close(isServed bool) {
+	if t.isInBacklog() {
+		t.leaveBacklog()
+	} else if t.state == stateHasSlot {
+		t.limiter.releaseSlot(t, isServed)
 	}
 }

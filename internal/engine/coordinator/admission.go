@@ -1,96 +1,159 @@
 package coordinator
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
+	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// admitFirstCall sends the first lock request of txn once the gate of its table lets it pass.
-// A no-wait call passes at once, because it must be answered promptly and does not queue.
-// Overload does not refuse a call that a failure has interrupted.
-func (d *lockDriver) admitFirstCall(txn *transaction) {
-	l := &txn.call
-	if l.queuedAt != 0 && d.gates.TryReadmit(&txn.ticket, l.getPendingKey()) {
-		d.startLocking(txn)
-	} else if !d.backlog.tryDelay(txn) {
-		d.requestAdmission(txn)
-	}
+type limiter = admission.Limiter[*transaction]
+
+// admitter moves a first lock call through stateDelayed, and passes marks to the limiter of its class.
+type admitter struct {
+	context  *loop.Context
+	routes   shardRoutes
+	txns     *txnTable
+	locks    *lockDriver
+	limiters *admission.Controller[*transaction]
+	cpu      admission.CPUMarker
 }
 
-func (d *lockDriver) requestAdmission(txn *transaction) {
+func newAdmitter(locks *lockDriver) *admitter {
+	a := &admitter{context: locks.context, routes: locks.routes, txns: locks.txns, locks: locks}
+	a.limiters = admission.NewController(admission.Options[*transaction]{
+		Clock:               a.context,
+		CountLoops:          func() int { return len(a.routes.cluster.Nodes) * a.context.LoopCount },
+		Start:               a.startTxn,
+		Refuse:              func(txn *transaction) { a.txns.fail(txn, makeOverloadedEnding(txn.ticket.GetLimiter())) },
+		IsWaitingForCluster: (*transaction).isWaitingForCluster,
+	})
+	return a
+}
+
+func describeFirstCall(call *pb.Call, now time.Duration) admission.Request {
+	request := admission.Request{NoWait: call.GetNoWait()}
+	request.RowCount, request.ByteCount = measureCall(call)
+	if keys, steps := call.GetKeys(), call.GetSteps(); len(keys) > 0 {
+		request.FirstKey = keys[0]
+	} else if len(steps) > 0 {
+		request.FirstKey = steps[0].GetKey()
+	}
+	if remaining := convertTimeout(call.GetDeadlineUs()); remaining > 0 {
+		request.Deadline = now + remaining
+	}
+	return request
+}
+
+// measureCall returns the number of keys in call, and the size of its keys and values.
+func measureCall(call *pb.Call) (rowCount, byteCount int) {
+	for _, key := range call.GetKeys() {
+		byteCount += len(key)
+	}
+	for _, step := range call.GetSteps() {
+		byteCount += len(step.GetKey()) + len(step.GetValue())
+	}
+	for _, write := range call.GetWrites() {
+		byteCount += len(write.GetKey()) + len(write.GetValue())
+	}
+	return len(call.GetKeys()) + len(call.GetSteps()) + len(call.GetWrites()), byteCount
+}
+
+// shouldRefuse runs before anything is allocated for call. It spares a transaction that a failure has interrupted.
+func (a *admitter) shouldRefuse(call *pb.Call, selected *limiter, request admission.Request) bool {
+	freeTxnCount := a.routes.cluster.Limits.MaxOpenTransactions/a.context.LoopCount - a.txns.getCount()
+	return call.GetResume() == nil && call.GetFirstSentAt() == 0 && selected.ShouldRefuse(request, max(freeTxnCount, 0))
+}
+
+func makeOverloadedEnding(refuser *limiter) ending {
+	return ending{outcome: model.OutcomeOverloaded, retryAfter: refuser.EstimateDelay()}
+}
+
+// admitFirstCall starts or delays txn. A call without a limit first waits for the route
+// of its shard, so that one unreachable shard does not occupy the slots of its class.
+func (a *admitter) admitFirstCall(txn *transaction) {
 	l := &txn.call
-	freeTxnCount := d.routes.cluster.Limits.MaxOpenTransactions/d.context.LoopCount - d.txns.getCount()
-	switch decision := d.gates.RequestAdmission(&txn.ticket, l.getPendingKey(), max(freeTxnCount, 0)); {
-	case decision == admission.Admitted:
-		d.startLocking(txn)
-	case decision == admission.Refused && l.queuedAt == 0:
-		txn.becomeDelayed() // Only a transaction with a pending call is answered when it ends.
-		d.txns.fail(txn, ending{outcome: model.OutcomeOverloaded})
+	switch l.shard = l.keys[0].shard; {
+	case a.routes.GetEpoch(l.shard) == 0 && !l.noWait && l.deadline == 0:
+		txn.becomeDelayed()
+		txn.ticket.Suspend()
+		l.isAwaitingRoute = true
+		a.routes.Watch(l.shard)
+	case txn.ticket.TryAdmit():
+		a.startTxn(txn)
 	case l.noWait:
 		txn.ticket.Admit()
-		d.startLocking(txn)
+		a.startTxn(txn)
 	default:
 		txn.becomeDelayed()
 		txn.expiry = l.deadline
-		txn.ticket.Delay(uint64(cmp.Or(l.queuedAt, txn.age)), func() { d.startLocking(txn) })
+		queueTicket(txn)
 	}
 }
 
-func (d *lockDriver) handleWaitNotice(notice *wire.WaitNotice) {
-	if txn := d.findPendingRequest(notice.Wait); txn != nil {
-		txn.call.queuedAt = notice.QueuedAt
-		key := txn.call.getPendingKey()
-		txn.ticket.ReportWait(admission.Wait{
-			HoldsLocks: len(txn.participants) > 0, IsFirstEntrant: notice.IsFirstEntrant, Key: key, Position: findPosition(txn, key),
-			IsShared: txn.call.keys[txn.call.grantedCount].mode == model.Shared,
-		})
+func queueTicket(txn *transaction) { txn.ticket.Delay(cmp.Or(txn.call.queuedAt, txn.age)) }
+
+func (t *transaction) isAwaitingRoute() bool { return t.isDelayed() && t.call.isAwaitingRoute }
+
+// handleRouteReady continues a transaction that isAwaitingRoute.
+func (a *admitter) handleRouteReady(txn *transaction) {
+	if a.routes.GetEpoch(txn.call.shard) != 0 {
+		txn.call.isAwaitingRoute, txn.unreachableChecks = false, 0
+		queueTicket(txn)
 	}
 }
 
-func (d *lockDriver) handleStallNotice(notice *wire.StallNotice) {
-	if txn := d.txns.find(notice.Txn); txn != nil && txn.mayBeQueued() {
-		d.routes.Send(txn.call.shard, &wire.ExpediteRequest{StallNotice: *notice})
-		txn.ticket.ReportStalledQueue()
-	}
+func (a *admitter) startTxn(txn *transaction) {
+	weight := a.cpu.DrawWeight(txn.ticket.GetClass(), a.context.QueueDelay(), a.context.Now(), a.context.Random)
+	txn.ticket.Mark(admission.Bottleneck{Resource: wire.CauseCPU, Node: a.context.Node}, weight)
+	a.locks.startLocking(txn)
 }
 
-// findPosition reads only the first grants, so that a wait takes constant time in a transaction of any size.
-func findPosition(txn *transaction, key []byte) (position admission.Position) {
-	const maxScannedBytes = 2048
-	firstGrants := grantLog{encoded: txn.grants.encoded[:min(len(txn.grants.encoded), maxScannedBytes)]}
-	var firstKey, table []byte
-	firstGrants.visitGrants(func(grant loggedGrant) {
-		if firstKey == nil {
-			firstKey = grant.key
-			if name, isLater := admission.FindLaterTable(firstKey, key); isLater {
-				table, position = name, admission.EnteringLaterTable
-			}
-		} else if position == admission.EnteringLaterTable {
-			if name, isLater := admission.FindLaterTable(firstKey, grant.key); isLater && bytes.Equal(name, table) {
-				position = admission.InsideLaterTable
-			}
-		}
-	})
-	return position
+func (a *admitter) chargeCall(txn *transaction, call *pb.Call) {
+	rowCount, byteCount := measureCall(call)
+	a.cpu.Charge(txn.ticket.GetClass(), rowCount, byteCount)
 }
 
 // expireDelayedCall sends the request at its timeout, so that the caller gets a free row or the name of the holder.
-// At a congested table it ends the call instead, or calls with a timeout would all pass the gate and fill the table.
-func (d *lockDriver) expireDelayedCall(txn *transaction) {
-	if txn.ticket.IsTableCongested() {
+// In a congested class it ends the call instead, or all calls with a timeout would pass the limiter.
+func (a *admitter) expireDelayedCall(txn *transaction) {
+	if txn.ticket.GetLimiter().IsCongested() {
 		key := txn.call.getPendingKey()
-		d.txns.fail(txn, ending{
+		a.txns.fail(txn, ending{
 			outcome: model.OutcomeLockTimeout, conflict: &pb.LockConflict{Key: key},
-			detail: fmt.Sprintf("the request for key %q was not admitted within the lock timeout, because its table is congested", key),
+			detail: fmt.Sprintf("the request for key %q was not admitted within the lock timeout, because its class is congested", key),
 		})
 		return
 	}
 	txn.ticket.Admit()
-	d.startLocking(txn)
+	a.startTxn(txn)
+}
+
+func (a *admitter) handleMark(mark *wire.Mark) {
+	if txn := a.txns.find(mark.Txn); txn != nil && mark.Cause < wire.MarkCauseCount {
+		txn.ticket.Mark(admission.Bottleneck{Resource: mark.Cause, Node: mark.Node}, mark.Weight)
+	}
+}
+
+func (a *admitter) handleWaiterNotice(from model.NodeID, notice *wire.WaiterNotice) {
+	if txn := a.txns.find(notice.Txn); txn != nil {
+		txn.ticket.ReportWaiter(from, txn.isWaitingForLock())
+	}
+}
+
+func (t *transaction) isWaitingForLock() bool { return t.hasLockCall() && t.call.hasWaitNotice }
+
+// isWaitingForCluster excludes a read that is deferred because its client does not read replies.
+func (t *transaction) isWaitingForCluster() bool {
+	return t.hasPendingCall() && !t.isWaitingForLock() && t.call.deferral != deferralQueued
+}
+
+// isServed reports whether a transaction with outcome ran until its client ended it.
+func isServed(outcome model.Outcome) bool {
+	return outcome == model.OutcomeCommitted || outcome == model.OutcomeRolledBack || outcome == model.OutcomeConditionFailed
 }

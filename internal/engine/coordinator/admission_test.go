@@ -2,80 +2,148 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
-	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// offerWaiters begins one transaction per 10 ms, and returns how many of 300 remain delayed. They take their
-// keys from keyPrefixes in turn, and each waits for its last key.
-func offerWaiters(c *Coordinator, keyPrefixes ...[]string) (delayedCount uint64) {
-	for index := range 300 {
-		prefixes := keyPrefixes[index%len(keyPrefixes)]
-		start := c.Context.Now()
-		advanceUntil(c, func() bool { return c.Context.Now() > start })
+// admissionClient begins transactions of one class, and keeps the last reply to any of them.
+type admissionClient struct {
+	session    *Session
+	class      string
+	lastHandle uint64
+	lastReply  *pb.Reply
+}
+
+func newAdmissionClient(c *Coordinator, class string) *admissionClient {
+	client := &admissionClient{class: class}
+	client.session = c.OpenSession(func(reply *pb.Reply) { client.lastReply = reply.CloneVT() })
+	return client
+}
+
+// beginTxn completes call as a first call on shard 0. It returns nil after a refusal.
+func (c *admissionClient) beginTxn(call *pb.Call) *transaction {
+	c.lastHandle++
+	call.Handle, call.Begin, call.Class = c.lastHandle, true, c.class
+	if call.GetOperation() == pb.Operation_OPERATION_UNSPECIFIED {
+		call.Operation, call.Keys = pb.Operation_OPERATION_LOCK_EXCLUSIVE, [][]byte{fmt.Append(nil, "{0}row/", c.lastHandle)}
+	}
+	c.session.HandleCall(call)
+	return c.session.txns.Get(c.lastHandle)
+}
+
+// fillWindow returns the admitted transactions, and then one that is delayed.
+func (c *admissionClient) fillWindow() (txns []*transaction) {
+	for len(txns) == 0 || !txns[len(txns)-1].isDelayed() {
+		txns = append(txns, c.beginTxn(new(pb.Call)))
+	}
+	return txns
+}
+
+func (c *admissionClient) congestClass() {
+	for _, txn := range c.fillWindow() {
+		c.session.coordinator.admitter.handleMark(&wire.Mark{Txn: txn.id, Cause: wire.CauseDisk, Weight: wire.UnitMarkWeight, Node: 3})
+	}
+}
+
+func advanceWithLiveShard(c *Coordinator, duration time.Duration) {
+	end := c.Context.Now() + duration
+	advanceUntil(c, func() bool {
 		c.Router.MarkAlive(0)
-		c.Router.MarkAlive(1)
-		session := c.OpenSession(func(*pb.Reply) {})
-		session.HandleCall(makeBeginCall(fmt.Sprint(prefixes[0], index)))
-		txn := session.txns.Get(1)
-		if txn.isDelayed() {
-			continue
-		}
-		for _, prefix := range prefixes[1:] {
-			grantRequest(c, txn)
-			call := makeBeginCall(fmt.Sprint(prefix, index))
-			call.Begin = false
-			session.HandleCall(call)
-		}
-		c.locks.handleWaitNotice(&wire.WaitNotice{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}})
-	}
-	return c.locks.gates.GetStats().DelayedTransactions
-}
-
-func TestPrivateFirstRowDoesNotHideAFillingTable(t *testing.T) {
-	for _, namespace := range []string{"", "shop:"} {
-		prefixes := []string{namespace + "order/", namespace + "stock/1/", namespace + "stock/2/"}
-		require.Greater(t, offerWaiters(newTestCoordinator(), prefixes[:2], prefixes), uint64(200), "namespace %q", namespace)
-	}
-}
-
-func TestQueuesAndChainsAcrossTablesAreNotDelayed(t *testing.T) {
-	require.Zero(t, offerWaiters(newTestCoordinator(), []string{"order/", "stock/"}, []string{"order/1/", "order/2/"}))
-	require.Zero(t, offerWaiters(newTestCoordinator(), []string{"order/", "stock/1/", "stock/2/"}))
-}
-
-func TestRefusedFirstCallIsAnswered(t *testing.T) {
-	c := newTestCoordinator()
-	c.locks.gates = admission.NewController(c.Context, func() loop.Load { return loop.LoadSaturated })
-	var outcomes []pb.Outcome
-	session := c.OpenSession(func(reply *pb.Reply) { outcomes = append(outcomes, reply.GetOutcome()) })
-	session.HandleCall(makeBeginCall("row"))
-	session.HandleCall(&pb.Call{
-		Handle: 1, Begin: true, Operation: pb.Operation_OPERATION_COMMIT_STEPS,
-		Steps: []*pb.Step{{Kind: pb.StepKind_STEP_KIND_PUT, Key: []byte("row")}},
+		return c.Context.Now() >= end
 	})
-	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_OVERLOADED, pb.Outcome_OUTCOME_OVERLOADED}, outcomes)
-	require.Zero(t, c.GetOpenCount())
 }
 
-func TestLockTimeoutDoesNotPassTheGateOfACongestedTable(t *testing.T) {
+func reportWaits(c *Coordinator, txns []*transaction) {
+	for _, txn := range txns {
+		c.locks.handleWaitNotice(2, &wire.WaitNotice{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, QueuedAt: 1})
+	}
+}
+
+func TestBurstWithoutMarksIsNotRefused(t *testing.T) {
 	c := newTestCoordinator()
-	offerWaiters(c, []string{"order/", "stock/1/"}, []string{"order/", "stock/1/", "stock/2/"})
-	var last *pb.Reply
-	session := c.OpenSession(func(reply *pb.Reply) { last = reply.CloneVT() })
-	call := makeBeginCall("order/limited")
-	call.TimeoutUs = 50_000
-	session.HandleCall(call)
-	txn := session.txns.Get(1)
-	require.True(t, txn.isDelayed())
-	advanceUntil(c, func() bool { return !txn.isDelayed() })
-	require.Equal(t, pb.Outcome_OUTCOME_LOCK_TIMEOUT, last.GetOutcome())
-	require.Equal(t, "order/limited", string(last.GetConflict().GetKey()))
+	client := newAdmissionClient(c, "booking")
+	client.fillWindow()
+	require.True(t, client.beginTxn(&pb.Call{NoWait: true}).mayBeQueued())
+	require.True(t, client.beginTxn(&pb.Call{DeadlineUs: 1}).isDelayed())
+	limited := client.beginTxn(&pb.Call{TimeoutUs: 50_000})
+	advanceWithLiveShard(c, 60*time.Millisecond)
+	require.True(t, limited.mayBeQueued())
+}
+
+func TestCongestionAffectsOnlyItsClass(t *testing.T) {
+	c := newTestCoordinator()
+	client := newAdmissionClient(c, "booking")
+	client.congestClass()
+	require.Equal(t, []admission.DelayedClass{
+		{Name: "booking", DelayedTransactions: 1, Bottleneck: admission.Bottleneck{Resource: wire.CauseDisk, Node: 3}},
+	}, c.GetStats().Admission.DelayedClasses)
+	require.True(t, newAdmissionClient(c, "transfer").beginTxn(&pb.Call{NoWait: true}).mayBeQueued())
+
+	require.Nil(t, client.beginTxn(&pb.Call{NoWait: true}))
+	require.Equal(t, pb.Outcome_OUTCOME_OVERLOADED, client.lastReply.GetOutcome())
+	require.NotNil(t, client.beginTxn(&pb.Call{NoWait: true, FirstSentAt: 1}), "a call that a failure has interrupted")
+
+	client.beginTxn(&pb.Call{TimeoutUs: 50_000})
+	advanceWithLiveShard(c, 60*time.Millisecond)
+	require.Equal(t, pb.Outcome_OUTCOME_LOCK_TIMEOUT, client.lastReply.GetOutcome())
+	require.Equal(t, fmt.Sprint("{0}row/", client.lastHandle), string(client.lastReply.GetConflict().GetKey()))
+}
+
+func TestOnlyALockWaitReleasesTheSlotAtItsTimeout(t *testing.T) {
+	c := newTestCoordinator()
+	txns := newAdmissionClient(c, "booking").fillWindow()
+	advanceWithLiveShard(c, time.Second)
+	require.True(t, txns[len(txns)-1].isDelayed(), "the shard has answered no request")
+	reportWaits(c, txns)
+	advanceWithLiveShard(c, time.Second)
+	require.True(t, txns[len(txns)-1].mayBeQueued())
+}
+
+func TestBacklogIsBoundedInBytes(t *testing.T) {
+	c := newTestCoordinator()
+	client, value := newAdmissionClient(c, "import"), make([]byte, model.MaxValueBytes)
+	reportWaits(c, client.fillWindow())
+	advanceWithLiveShard(c, time.Second)
+	client.fillWindow()
+	delayedCount := 0
+	for ; delayedCount < 100; delayedCount++ {
+		steps := []*pb.Step{{Kind: pb.StepKind_STEP_KIND_PUT, Key: []byte("{0}row"), Value: value}}
+		if client.beginTxn(&pb.Call{Operation: pb.Operation_OPERATION_COMMIT_STEPS, Steps: steps}) == nil {
+			break
+		}
+	}
+	require.Equal(t, 64, delayedCount)
+	require.Equal(t, pb.Outcome_OUTCOME_OVERLOADED, client.lastReply.GetOutcome())
+	require.Positive(t, client.lastReply.GetRetryAfterUs())
+	other := newAdmissionClient(c, "booking")
+	other.fillWindow()
+	require.True(t, other.beginTxn(new(pb.Call)).isDelayed())
+}
+
+func TestBacklogOfAnOutageStartsGraduallyAndOldestFirst(t *testing.T) {
+	c := newTestCoordinator()
+	c.Router.HandleLeaderInfo(2, &wire.LeaderInfo{Shard: 0})
+	client, txns := newAdmissionClient(c, "booking"), make([]*transaction, 1000)
+	for index := range txns {
+		txns[index] = client.beginTxn(new(pb.Call))
+	}
+	advanceWithLiveShard(c, 2*time.Second)
+	c.Router.HandleLeaderInfo(2, &wire.LeaderInfo{Shard: 0, Epoch: 2})
+	advanceWithLiveShard(c, time.Second)
+	sentCount := slices.IndexFunc(txns, (*transaction).isDelayed)
+	require.InDelta(t, 50, sentCount, 10)
+	require.False(t, slices.ContainsFunc(txns[sentCount:], (*transaction).mayBeQueued), "a later request was sent first")
+	require.Less(t, advanceUntil(c, func() bool {
+		c.Router.MarkAlive(0)
+		reportWaits(c, txns)
+		return !slices.ContainsFunc(txns, (*transaction).isDelayed)
+	}), 2*time.Second)
 }

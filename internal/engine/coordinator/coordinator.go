@@ -34,7 +34,6 @@ type Options struct {
 	Context *loop.Context
 	Cluster *config.Cluster
 	Router  *routing.Router
-	GetLoad func() loop.Load
 }
 
 // Stats has the counters of a Coordinator.
@@ -50,26 +49,30 @@ type Stats struct {
 // Coordinator runs the transactions of one event loop.
 type Coordinator struct {
 	Options
-	routes     shardRoutes
-	txns       *txnTable
-	locks      lockDriver
-	commits    commitDriver
-	lookups    lookupDriver
-	pipelines  pipelineDriver
-	claims     claimDriver
-	resumes    resumeDriver
-	holds      commitHolder
-	peers      peerMonitor
-	checkTimer *timers.Timer
-	maxAges    MaxAges // at the last check
-	detection  wire.DetectionTraffic
+	routes       shardRoutes
+	txns         *txnTable
+	admitter     *admitter
+	locks        lockDriver
+	commits      commitDriver
+	lookups      lookupDriver
+	pipelines    pipelineDriver
+	claims       claimDriver
+	resumes      resumeDriver
+	holds        commitHolder
+	peers        peerMonitor
+	checkTimer   *timers.Timer
+	maxAges      MaxAges // at the last check
+	detection    wire.DetectionTraffic
+	sessionCount uint64
 
 	// Reused buffers. Nothing in them outlives one call.
-	codec       codec.Codec
-	lockReply   wire.LockReply
-	waitNotice  wire.WaitNotice
-	commitReply wire.CommitReply
-	replyBuffer replyBuffer
+	codec        codec.Codec
+	lockReply    wire.LockReply
+	waitNotice   wire.WaitNotice
+	waiterNotice wire.WaiterNotice
+	mark         wire.Mark
+	commitReply  wire.CommitReply
+	replyBuffer  replyBuffer
 }
 
 // New returns a Coordinator with a new incarnation.
@@ -87,7 +90,7 @@ func New(options Options) *Coordinator {
 		Options: options,
 		routes:  routes,
 		txns:    txns,
-		locks:   lockDriver{context: context, routes: routes, txns: txns, gates: admission.NewController(context, options.GetLoad)},
+		locks:   lockDriver{context: context, routes: routes, txns: txns},
 		commits: commitDriver{routes: routes, txns: txns},
 		lookups: lookupDriver{
 			context: context, routes: routes,
@@ -100,7 +103,8 @@ func New(options Options) *Coordinator {
 	c.resumes = resumeDriver{context: context, routes: routes, txns: txns, claims: &c.claims, commits: &c.commits}
 	c.holds = commitHolder{context: context, txns: txns, commits: &c.commits, holds: map[holdKey]commitHold{}}
 	txns.failureLookups = failureLookupDriver{context: context, routes: routes, txns: txns, byNumber: map[model.Timestamp]*transaction{}}
-	c.locks.backlog = backlogPacer{context: context, locks: &c.locks}
+	c.admitter = newAdmitter(&c.locks)
+	c.locks.admitter = c.admitter
 	c.peers = peerMonitor{context: context, cluster: options.Cluster}
 	return c
 }
@@ -111,7 +115,7 @@ func (c *Coordinator) GetOpenCount() int { return c.txns.getCount() }
 // GetStats returns the current counters.
 func (c *Coordinator) GetStats() Stats {
 	return Stats{
-		Outcomes: c.txns.outcomeCounts, Detection: c.detection, Admission: c.locks.gates.GetStats(),
+		Outcomes: c.txns.outcomeCounts, Detection: c.detection, Admission: c.admitter.limiters.GetStats(),
 		CommitLatencies: c.txns.commitLatencies, MaxAges: c.maxAges,
 	}
 }
@@ -124,9 +128,11 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	case wire.KindStallNotice:
 		return wire.Handle(&c.codec, payload, new(wire.StallNotice), c.locks.handleStallNotice)
 	case wire.KindMark:
-		return wire.Handle(&c.codec, payload, new(wire.Mark), func(*wire.Mark) {})
+		return wire.Handle(&c.codec, payload, &c.mark, c.admitter.handleMark)
+	case wire.KindWaiterNotice:
+		return wire.Handle(&c.codec, payload, &c.waiterNotice, func(notice *wire.WaiterNotice) { c.admitter.handleWaiterNotice(from, notice) })
 	case wire.KindWaitNotice:
-		return wire.Handle(&c.codec, payload, &c.waitNotice, c.locks.handleWaitNotice)
+		return wire.Handle(&c.codec, payload, &c.waitNotice, func(notice *wire.WaitNotice) { c.locks.handleWaitNotice(from, notice) })
 	case wire.KindCommitReply:
 		return wire.Handle(&c.codec, payload, &c.commitReply, c.commits.handleReply)
 	case wire.KindClaimReply:
@@ -173,7 +179,7 @@ func (c *Coordinator) repeatRequests(shardMask uint64, isAffected func(model.Sha
 		c.claims.reclaimLocks(txn, isAffected)
 		switch {
 		case txn.isAwaitingRoute() && isAffected(txn.call.shard):
-			c.locks.backlog.addTxn(txn)
+			c.admitter.handleRouteReady(txn)
 		case txn.isTrying():
 			c.locks.sendTries(txn, isAffected)
 		case txn.hasLockCall() && isAffected(txn.call.shard):

@@ -41,7 +41,7 @@ func (c *Coordinator) expireIfDue(txn *transaction) {
 	case txn.isResuming():
 		c.txns.failResume(txn, ending{outcome: model.OutcomeUnavailable, detail: "the resume did not finish within the call's limit"})
 	case txn.isDelayed():
-		c.locks.expireDelayedCall(txn)
+		c.admitter.expireDelayedCall(txn)
 	case txn.hasLockCall():
 		c.locks.expireCall(txn)
 	case txn.isCommitting():

@@ -20,7 +20,7 @@ func newTestCoordinator() *Coordinator {
 	cluster.ShardCount, cluster.InitialNodeCount, cluster.Nodes = 2, 3, []config.Node{{ID: 1}, {ID: 2}, {ID: 3}}
 	var c *Coordinator
 	router := routing.New(context, cluster, func(shard model.ShardID) { c.HandleRouteReady(shard) })
-	c = New(Options{Context: context, Cluster: cluster, Router: router, GetLoad: func() loop.Load { return loop.LoadNormal }})
+	c = New(Options{Context: context, Cluster: cluster, Router: router})
 	router.HandleLeaderInfo(2, &wire.LeaderInfo{Shard: 0, Epoch: 1})
 	router.HandleLeaderInfo(3, &wire.LeaderInfo{Shard: 1, Epoch: 1})
 	return c

@@ -30,7 +30,7 @@ type lockCall struct {
 	noWait       bool
 	deferral     deferral
 
-	// isAwaitingRoute is set from backlogPacer.tryDelay until shard has a route.
+	// isAwaitingRoute is set while a first call is delayed because shard has no route.
 	isAwaitingRoute bool
 	// contendedKey is pb.Reply.ContendedKey.
 	contendedKey callKey
@@ -44,6 +44,8 @@ type lockCall struct {
 
 	// The remaining fields describe the pending request.
 	delivery delivery
+	// hasWaitNotice means that the shard has queued the request.
+	hasWaitNotice bool
 	// withdrawalOutcome is the outcome that stateWithdrawing asks the shard for.
 	withdrawalOutcome model.Outcome
 	shard             model.ShardID

@@ -40,6 +40,23 @@ func (d *lockDriver) handleRepeatRequest(request *wire.RepeatRequest) {
 	}
 }
 
+func (d *lockDriver) handleWaitNotice(from model.NodeID, notice *wire.WaitNotice) {
+	txn := d.findPendingRequest(notice.Wait)
+	if txn == nil {
+		return
+	}
+	if txn.call.queuedAt == 0 { // Otherwise the same wait continues after a failure.
+		txn.ticket.ReportWait(from)
+	}
+	txn.call.queuedAt, txn.call.hasWaitNotice = notice.QueuedAt, true
+}
+
+func (d *lockDriver) handleStallNotice(notice *wire.StallNotice) {
+	if txn := d.txns.find(notice.Txn); txn != nil && txn.mayBeQueued() {
+		d.routes.Send(txn.call.shard, &wire.ExpediteRequest{StallNotice: *notice})
+	}
+}
+
 func (d *lockDriver) handleReply(reply *wire.LockReply) {
 	if reply.Outcome >= model.OutcomeCount {
 		return
@@ -146,7 +163,7 @@ func (t *transaction) keepGrant(grant shardGrant) {
 		t.findParticipant(keys[0].shard).isContended = true
 	}
 	t.hasDependency = t.hasDependency || grant.dependency > 0
-	t.ticket.ReportGrant(grant.hasQueue)
+	l.hasWaitNotice = false
 	t.nextRequest += uint32(grant.keyCount)
 	l.grantedCount += grant.keyCount
 }

@@ -7,7 +7,6 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -19,9 +18,8 @@ type lockDriver struct {
 	context   *loop.Context
 	routes    shardRoutes
 	txns      *txnTable
-	gates     *admission.Controller
+	admitter  *admitter
 	pipelines *pipelineDriver
-	backlog   backlogPacer
 	request   wire.LockRequest // a reused buffer
 }
 
@@ -91,7 +89,7 @@ func (d *lockDriver) addKey(txn *transaction, key []byte, mode model.Mode) {
 
 func (d *lockDriver) admitCall(txn *transaction) {
 	if len(txn.participants) == 0 {
-		d.admitFirstCall(txn)
+		d.admitter.admitFirstCall(txn)
 	} else {
 		d.startLocking(txn)
 	}
@@ -119,7 +117,7 @@ func (d *lockDriver) requestNextKeys(txn *transaction) {
 func (d *lockDriver) startRequest(txn *transaction) {
 	l := &txn.call
 	l.shard = l.keys[l.grantedCount].shard
-	l.delivery = deliveryUnsent
+	l.delivery, l.hasWaitNotice = deliveryUnsent, false
 	txn.detection.EndWait(0)
 	if txn.isWithdrawing() {
 		d.txns.fail(txn, ending{outcome: l.withdrawalOutcome})
@@ -177,7 +175,8 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 	request := &d.request
 	*request = wire.LockRequest{
 		Serial: d.txns.nextSerial(), Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Epoch: epoch, Owner: txn.owner,
-		Mode: keys[0].mode, Priority: txn.priority, Age: txn.age, Floor: txn.detection.Floor, Hint: txn.detection.Hint, IsAdmitted: txn.nextRequest > 1,
+		Class: txn.ticket.GetClass(), IsAdmitted: txn.nextRequest > 1,
+		Mode: keys[0].mode, Priority: txn.priority, Age: txn.age, Floor: txn.detection.Floor, Hint: txn.detection.Hint,
 		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
 	}
 	if held := txn.findParticipant(keys[0].shard); held != nil {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -14,6 +15,7 @@ type ending struct {
 	detail      string
 	certificate *model.Certificate
 	conflict    *pb.LockConflict
+	retryAfter  time.Duration
 }
 
 // replyBuffer holds the reused messages of a reply.
@@ -62,7 +64,7 @@ func (s *Session) sendEnding(txn *transaction, end ending) {
 	s.txns.Delete(txn.handle)
 	reply := s.startReply(txn)
 	reply.Outcome, reply.Detail = pb.Outcome(end.outcome), end.detail
-	reply.Conflict = end.conflict
+	reply.Conflict, reply.RetryAfterUs = end.conflict, uint64(end.retryAfter.Microseconds())
 	if end.certificate != nil {
 		reply.Deadlock = describeDeadlock(end.certificate)
 	}
@@ -79,7 +81,7 @@ func (s *Session) sendEnding(txn *transaction, end ending) {
 // sendRefusal answers a call that belongs to no transaction.
 func (s *Session) sendRefusal(call *pb.Call, end ending) {
 	reply := &s.coordinator.replyBuffer.reply
-	*reply = pb.Reply{Handle: call.GetHandle(), Outcome: pb.Outcome(end.outcome), Detail: end.detail}
+	*reply = pb.Reply{Handle: call.GetHandle(), Outcome: pb.Outcome(end.outcome), Detail: end.detail, RetryAfterUs: uint64(end.retryAfter.Microseconds())}
 	s.send(reply)
 }
 

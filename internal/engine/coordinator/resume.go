@@ -47,8 +47,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	if end := d.restoreIdentity(txn, call.GetResume()); end.outcome != model.OutcomeOpen {
 		return end
 	}
-	firstKey, isComplete := d.restoreGrants(txn, call.GetResume().GetState())
-	if !isComplete {
+	if !d.restoreGrants(txn, call.GetResume().GetState()) {
 		return ending{outcome: model.OutcomeLockLost, detail: "resume.state is empty or malformed, or the transaction's keys exceed 1 MiB"}
 	}
 	if previous := d.txns.find(txn.id); previous != nil {
@@ -59,7 +58,6 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	for _, shard := range txn.resumption.pendingShards {
 		d.txns.addShard(txn, shard)
 	}
-	d.claims.locks.gates.AdmitHolder(&txn.ticket, firstKey)
 	if call.GetOperation() != pb.Operation_OPERATION_RESUME {
 		d.deferCall(txn, call)
 	}
@@ -94,18 +92,16 @@ func (d *resumeDriver) restoreIdentity(txn *transaction, resume *pb.Resume) endi
 	return ending{}
 }
 
-func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (firstKey []byte, isComplete bool) {
+func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (isComplete bool) {
 	if len(state) > 2*maxGrantLogBytes {
-		return nil, false
+		return false
 	}
 	txn.grants = grantLog{encoded: slices.Clone(state), sentBytes: int32(len(state))}
 	isComplete = txn.grants.visitGrants(func(grant loggedGrant) {
-		if txn.lockCount++; firstKey == nil {
-			firstKey = grant.key
-		}
+		txn.lockCount++
 		txn.addParticipant(d.routes.findShard(grant.key), grant.token, grant.epoch)
 	})
-	return firstKey, isComplete && firstKey != nil && txn.lockCount <= 2*model.MaxTxnLocks
+	return isComplete && txn.lockCount > 0 && txn.lockCount <= 2*model.MaxTxnLocks
 }
 
 func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -24,11 +25,14 @@ type Session struct {
 	reads       deferredReads
 	reserved    reservedIDs
 	onIsolation func()
+	// defaultClass is the class of the transactions that name none.
+	defaultClass string
 }
 
 // OpenSession starts a session. send must encode or copy each reply before it returns.
 func (c *Coordinator) OpenSession(send func(*pb.Reply)) *Session {
-	return &Session{coordinator: c, send: send}
+	c.sessionCount++
+	return &Session{coordinator: c, send: send, defaultClass: fmt.Sprintf("stream %d.%d.%d", c.Context.Node, c.Context.LoopIndex, c.sessionCount)}
 }
 
 // Close ends the session's transactions, except for those that are committing. No reply or isolation notice follows.
@@ -93,14 +97,18 @@ func (s *Session) beginTxn(call *pb.Call) {
 		s.refuseBegin(call, end)
 		return
 	}
+	request := describeFirstCall(call, c.Context.Now())
+	limiter := c.admitter.limiters.SelectLimiter(cmp.Or(call.GetClass(), s.defaultClass), request.FirstKey)
+	if c.admitter.shouldRefuse(call, limiter, request) {
+		s.refuseBegin(call, makeOverloadedEnding(limiter))
+		return
+	}
 	txn := &transaction{
-		session: s, handle: call.GetHandle(), label: call.GetLabel(), periodStart: c.Context.Now(),
+		deadline: request.Deadline, session: s, handle: call.GetHandle(), label: call.GetLabel(), periodStart: c.Context.Now(),
 		priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge()),
 		idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), isResumable: call.GetResumable() || call.GetResume() != nil,
 	}
-	if remaining := convertTimeout(call.GetDeadlineUs()); remaining > 0 {
-		txn.deadline = c.Context.Now() + remaining
-	}
+	txn.ticket.Open(txn, limiter, request)
 	s.txns.Set(txn.handle, txn)
 	if call.GetResume() == nil {
 		c.txns.add(txn, call.GetTxnSequence())
@@ -141,6 +149,10 @@ func (s *Session) checkBegin(call *pb.Call) ending {
 		return makeInvalid("label has %d bytes; the limit is %d", len(call.GetLabel()), model.MaxLabelBytes)
 	case !utf8.ValidString(call.GetLabel()):
 		return makeInvalid("label %q is not valid UTF-8", call.GetLabel())
+	case len(call.GetClass()) > model.MaxClassBytes:
+		return makeInvalid("class has %d bytes; the limit is %d", len(call.GetClass()), model.MaxClassBytes)
+	case !utf8.ValidString(call.GetClass()):
+		return makeInvalid("class %q is not valid UTF-8", call.GetClass())
 	case call.GetPriority() > math.MaxUint8:
 		return makeInvalid("priority is %d; the limit is %d", call.GetPriority(), math.MaxUint8)
 	case call.GetResume() != nil:
@@ -168,6 +180,7 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	s.coordinator.txns.bySequence.Prefetch(txn.id.Sequence)
 	prefetch.LoadSlice(txn.grants.encoded[len(txn.grants.encoded):cap(txn.grants.encoded)])
 	txn.unreachableChecks, txn.periodStart = 0, s.coordinator.Context.Now()
+	s.coordinator.admitter.chargeCall(txn, call)
 	switch call.GetOperation() {
 	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER:
 		end = s.coordinator.locks.startCall(txn, call)

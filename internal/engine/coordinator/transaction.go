@@ -62,7 +62,7 @@ type transaction struct {
 	inlineKeys     [1]callKey
 	inlineKeyBytes [24]byte
 	detection      deadlock.Transaction
-	ticket         admission.Ticket
+	ticket         admission.Ticket[*transaction]
 
 	// participants has every shard that has granted a lock. Lock requests list them, so that
 	// a resolver can fence all of a victim's rows (P7).

@@ -157,5 +157,5 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	}
 	t.programs.releaseProgram(txn.program)
 	txn.program = nil
-	txn.ticket.ReportEnd(end.outcome == model.OutcomeCommitted || end.outcome == model.OutcomeConditionFailed)
+	txn.ticket.Close(isServed(end.outcome))
 }

@@ -16,8 +16,8 @@ func TestIterationContinuesAfterAnEndAdmitsAnInvalidCall(t *testing.T) {
 		call.Handle++
 	}
 	session.HandleCall(&pb.Call{Handle: call.GetHandle(), Operation: pb.Operation_OPERATION_CANCEL})
-	// A no-wait call passes the closed gate, so only the second end admits the next call.
-	beginTestTxn(c, &pb.Call{Handle: 1, Begin: true, NoWait: true, Operation: call.GetOperation(), Keys: call.GetKeys()})
+	// A no-wait call passes the full window, so only the second end admits the next call.
+	session.HandleCall(&pb.Call{Handle: call.GetHandle() + 1, Begin: true, NoWait: true, Operation: call.GetOperation(), Keys: call.GetKeys()})
 	session.HandleCall(&pb.Call{
 		Handle: call.GetHandle(), Begin: true, Operation: pb.Operation_OPERATION_COMMIT_STEPS,
 		Writes: []*pb.Write{{Key: []byte("{1}unlocked")}}, Steps: []*pb.Step{{Kind: pb.StepKind_STEP_KIND_PUT, Key: []byte("{0}key")}},

@@ -112,6 +112,15 @@ func (r *Request[T]) GetQueueHead() *Request[T] { return r.lock.getHead() }
 // HasWaiters reports whether any request is queued on the request's lock.
 func (r *Request[T]) HasWaiters() bool { return r.lock.getHead() != nil }
 
+// IsQueueLongerThan reports whether more than length requests are queued on the request's lock.
+func (r *Request[T]) IsQueueLongerThan(length int) bool {
+	wait := r.lock.getHead()
+	for ; wait != nil && length > 0; length-- {
+		wait = wait.next
+	}
+	return wait != nil
+}
+
 // GetHolders returns the grants of the request's lock, valid until the table changes.
 func (r *Request[T]) GetHolders() []*Request[T] { return r.lock.holders }
 

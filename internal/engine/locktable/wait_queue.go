@@ -137,6 +137,3 @@ func (q *waitQueue[T]) remove(wait *Request[T]) {
 }
 
 func (r *Request[T]) isFirstOfClass() bool { return r.previous == nil || r.previous.class != r.class }
-
-// IsFirstEntrant reports whether the wait is in ClassEntrant, with no other ahead of it.
-func (r *Request[T]) IsFirstEntrant() bool { return r.class == ClassEntrant && r.isFirstOfClass() }

@@ -23,9 +23,9 @@ func passRow(table *Table[string], now time.Duration) (name string) {
 
 func TestClassesAreGrantedInOrder(t *testing.T) {
 	table, _ := buildQueue(model.Exclusive)
-	require.True(t, enqueueWriter(table, "entrant 1", ClassEntrant).IsFirstEntrant())
-	require.False(t, enqueueWriter(table, "holder 1", ClassHolder).IsFirstEntrant())
-	require.False(t, enqueueWriter(table, "entrant 2", ClassEntrant).IsFirstEntrant())
+	enqueueWriter(table, "entrant 1", ClassEntrant)
+	enqueueWriter(table, "holder 1", ClassHolder)
+	enqueueWriter(table, "entrant 2", ClassEntrant)
 	enqueueWriter(table, "holder 2", ClassHolder)
 	enqueueWriter(table, "blocker", ClassQueueBlocker)
 	for _, expected := range []string{"blocker", "holder 1", "holder 2", "entrant 1", "entrant 2"} {

@@ -38,6 +38,8 @@ type Context struct {
 	IsDeliveringBulk bool
 	// InputDelay is how long the oldest unprocessed message had waited when the current round of input began.
 	InputDelay time.Duration
+	// OtherDelay is the longer of the delays of client calls, and of this node's packets outside the process.
+	OtherDelay time.Duration
 	// SentBytes is the total size of all messages that have been sent.
 	SentBytes uint64
 
@@ -49,6 +51,9 @@ type Context struct {
 	// dirtyFrames and urgentFrames index frames. They may repeat an index, or name a drained frame.
 	dirtyFrames, urgentFrames []int
 }
+
+// QueueDelay returns how long input waits for this loop.
+func (c *Context) QueueDelay() time.Duration { return max(c.InputDelay, c.OtherDelay) }
 
 // Schedule runs callback on this loop after delay, which must be positive.
 func (c *Context) Schedule(delay time.Duration, callback func()) *timers.Timer {

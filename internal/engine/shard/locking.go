@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
@@ -21,7 +22,8 @@ type lockAcquirer struct {
 	reclaims     *reclaimPeriod
 	restrictions *restrictionSet
 	restores     *restoreKeeper
-	shouldRefuse func(firstKey []byte) bool
+	cpu          *admission.CPUMarker
+	isFull       func() bool
 }
 
 func isWellFormed(request *wire.LockRequest) bool {
@@ -70,9 +72,10 @@ func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
 		a.replier.sendRefusal(id, owner, model.OutcomeLockLost)
 	case a.restores.isIncomplete():
 		a.replier.sendRefusal(id, owner, wire.OutcomeRestoring)
-	case !request.IsAdmitted && a.shouldRefuse(request.Keys[0]):
+	case !request.IsAdmitted && a.isFull():
 		a.replier.sendRefusal(id, owner, model.OutcomeOverloaded)
 	default:
+		a.markIfOverloaded(request)
 		a.acquireLocks(a.txns.create(id.Txn, owner, string(request.Label)), request)
 	}
 }
@@ -125,6 +128,7 @@ func getWrongOwnerOutcome(txn *transaction) model.Outcome {
 
 func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest) {
 	txn.State.startRequest(request.Wait.Request)
+	a.cpu.Charge(request.Class, len(request.Keys), 0)
 	txn.State.request.isTry = request.Action == wire.ActionTry
 	if request.QueuedAt != 0 {
 		a.reclaims.reserveRow(request)
@@ -175,6 +179,7 @@ func (a *lockAcquirer) repeatReply(txn *transaction, request *wire.LockRequest) 
 	switch txn.State.phase {
 	case phaseWaiting:
 		a.waits.raiseRankFloor(request.Wait, request.Floor)
+		a.waits.sendWaitNotice(txn)
 	case phaseDeferred:
 		a.noWait.addRequest(txn, request)
 	case phaseFailed:

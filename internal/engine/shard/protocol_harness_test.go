@@ -52,7 +52,7 @@ func newProtocolHarness(t *testing.T) *protocolHarness {
 	router := routing.New(context, cluster, func(model.ShardID) {})
 	router.HandleLeaderInfo(peerNode, &wire.LeaderInfo{Shard: remoteShard, Epoch: 1})
 	set := NewSet(Options{
-		Context: context, Cluster: cluster, Router: router, Events: discardingSink{}, GetLoad: func() loop.Load { return loop.LoadNormal },
+		Context: context, Cluster: cluster, Router: router, Events: discardingSink{},
 	})
 	h := &protocolHarness{t: t, group: new(bufferingGroup)}
 	set.AddReplica(localShard, h.group, openMemoryRows())

@@ -24,7 +24,6 @@ type Options struct {
 	Cluster *config.Cluster
 	Router  *routing.Router
 	Events  eventlog.Sink
-	GetLoad func() loop.Load
 }
 
 // Set is the shard replicas of one event loop.
@@ -44,7 +43,7 @@ type Set struct {
 	largeReleases releaseQueue
 	scheduler     *deadlock.Scheduler
 	pacer         readPacer
-	shedder       *admission.Shedder
+	cpu           admission.CPUMarker
 	buffers       buffers
 }
 
@@ -55,7 +54,6 @@ func NewSet(options Options) *Set {
 		workingSets:   make([][]prefetch.Region, options.Cluster.ShardCount),
 		largeReleases: releaseQueue{context: options.Context}, pacer: readPacer{context: options.Context},
 		scheduler: deadlock.NewScheduler(func(delay time.Duration, callback func()) { options.Context.Schedule(delay, callback) }),
-		shedder:   admission.NewShedder(options.Context, options.GetLoad),
 	}
 }
 

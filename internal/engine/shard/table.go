@@ -74,7 +74,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims}
 	t.acquirer = &lockAcquirer{
-		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, shouldRefuse: t.shouldRefuse,
+		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, cpu: &set.cpu, isFull: t.isFull,
 		reclaims: reclaims, restrictions: &r.state.restrictions, restores: t.restores, early: early,
 	}
 	t.noWait = &noWaitChecker{
@@ -115,11 +115,10 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	return t
 }
 
-// shouldRefuse reports whether the shard is too loaded for a transaction that holds no lock, and requests firstKey.
-func (t *table) shouldRefuse(firstKey []byte) bool {
+// isFull reports whether the shard lacks the memory for a transaction that holds no lock.
+func (t *table) isFull() bool {
 	const maxUnappliedBytes, maxLockedRows = 32 << 20, 1 << 20
-	return t.proposer.unappliedBytes > maxUnappliedBytes || t.locks.GetLockCount() > maxLockedRows ||
-		t.replica.set.shedder.ShouldRefuse(firstKey)
+	return t.proposer.unappliedBytes > maxUnappliedBytes || t.locks.GetLockCount() > maxLockedRows
 }
 
 func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {

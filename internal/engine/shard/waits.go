@@ -37,8 +37,8 @@ func (m *waitManager) startWait(txn *transaction, request *wire.LockRequest) {
 		m.locks.MoveAhead(wait, func(other *lockRequest) bool { return other.Txn.State.waiting.queuedAt > request.QueuedAt })
 	}
 	wait.Since = m.env.recorder.append(makeWaitRecord(wait, request.Priority, request.Age))
-	m.env.context.SendToCoordinator(getCoordinator(txn),
-		&wire.WaitNotice{Wait: request.Wait, QueuedAt: txn.State.waiting.queuedAt, IsFirstEntrant: wait.IsFirstEntrant()})
+	m.sendWaitNotice(txn)
+	m.sendWaiterNotices(wait)
 	if wait.DetectStall(m.env.context.Now()) {
 		m.sendStallNotice(wait, 0)
 	}

@@ -40,6 +40,7 @@ const (
 	KindFailureReply
 	KindStallNotice
 	KindMark
+	KindWaiterNotice
 )
 
 // Kinds of messages to routers, and to the engine itself.

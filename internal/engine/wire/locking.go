@@ -35,7 +35,7 @@ type LockRequest struct {
 	Class    model.Class
 	Priority uint8
 	NoWait   bool
-	// IsAdmitted exempts the request from overload refusal.
+	// IsAdmitted means that a full lock table may not refuse the request.
 	IsAdmitted bool
 	// IsRequeued means that an earlier epoch may have queued the request, and aborted the transaction.
 	IsRequeued bool
@@ -115,8 +115,6 @@ func (m *LockReply) Code(c *codec.Codec) {
 // WaitNotice tells a coordinator that a request is queued. It may be lost.
 type WaitNotice struct {
 	Wait model.WaitID
-	// IsFirstEntrant means that no other transaction without locks is in the queue.
-	IsFirstEntrant bool
 	// QueuedAt orders the wait among those of its class, also after a failover.
 	QueuedAt model.Timestamp
 }
@@ -127,7 +125,6 @@ func (*WaitNotice) Kind() Kind { return KindWaitNotice }
 // Code implements codec.Value.
 func (m *WaitNotice) Code(c *codec.Codec) {
 	m.Wait.Code(c)
-	codec.Bool(c, &m.IsFirstEntrant)
 	codec.Fixed64(c, &m.QueuedAt)
 }
 

@@ -60,3 +60,12 @@ func (m *Mark) Code(c *codec.Codec) {
 	codec.Int(c, &m.Weight)
 	codec.Int(c, &m.Node)
 }
+
+// WaiterNotice tells a coordinator that one more transaction waits for a lock of Txn. It may be lost.
+type WaiterNotice struct{ Txn model.TxnID }
+
+// Kind implements Message.
+func (*WaiterNotice) Kind() Kind { return KindWaiterNotice }
+
+// Code implements codec.Value.
+func (m *WaiterNotice) Code(c *codec.Codec) { m.Txn.Code(c) }

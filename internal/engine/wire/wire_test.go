@@ -18,7 +18,7 @@ func makeEmptyMessages() []Message {
 		new(ReplyMarker),
 		new(Intent), new(IntentAck),
 		new(SnapshotControl), new(CommitHold), new(CommitHoldReply), new(SnapshotRead), new(RestoreRequest), new(CallReply),
-		new(StallNotice), new(ExpediteRequest), new(Mark),
+		new(StallNotice), new(ExpediteRequest), new(Mark), new(WaiterNotice),
 	}
 }
 

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -84,7 +85,7 @@ func (e *execution) cancelLockCall() {
 
 func (e *execution) startAttempt(age uint64) {
 	e.record.reset(&e.transaction, e.loop.clock.getUnixMicro(), e.handleFinalRead != nil)
-	options := client.TxnOptions{Label: e.transaction.ID, Priority: e.transaction.Priority, Age: age}
+	options := client.TxnOptions{Label: e.transaction.ID, Class: cmp.Or(e.transaction.Class, "bench"), Priority: e.transaction.Priority, Age: age}
 	if e.transaction.Deadline > 0 {
 		options.DeadlineHint = e.loop.clock.origin.Add(e.transaction.Start + e.transaction.Deadline)
 	}

@@ -54,7 +54,6 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	var err error
 	l.engine, err = engine.New(engine.Options{
 		Context: l.context, Cluster: n.cluster, Log: handle, Store: handle, Registry: n.registry, Events: l.sink,
-		GetLoad: func() loop.Load { return n.load },
 	})
 	if err != nil {
 		panic(err)
@@ -111,6 +110,7 @@ func (l *eventLoop) runIteration() {
 		return
 	}
 	l.updateTime()
+	l.context.OtherDelay = l.queueDelay
 	if l.skipsNextInput {
 		l.skipsNextInput = false
 		l.wakeUp()

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 type faultKind struct {
@@ -77,8 +77,8 @@ func (f *faultInjector) stepClock(target *node) ([]*node, func()) {
 }
 
 func (f *faultInjector) overloadNode(target *node) ([]*node, func()) {
-	target.load = loop.LoadSaturated
-	return []*node{target}, func() { target.load = loop.LoadNormal }
+	target.queueDelay = 2 * wire.TargetQueueDelay
+	return []*node{target}, func() { target.queueDelay = 0 }
 }
 
 func (f *faultInjector) delayFrames(target *node) ([]*node, func()) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
@@ -23,7 +22,7 @@ type node struct {
 	recoveredTimestamp model.Timestamp
 
 	isPaused, isDiskStalled            bool
-	load                               loop.Load
+	queueDelay                         time.Duration
 	extraDiskLatency, extraSendLatency time.Duration
 }
 

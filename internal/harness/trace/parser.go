@@ -93,6 +93,8 @@ func (p *parser) parseTransactionField(name []byte) (err error) {
 	switch string(name) {
 	case "id":
 		transaction.ID, err = p.decodeString(model.MaxLabelBytes)
+	case "class":
+		transaction.Class, err = p.decodeString(model.MaxClassBytes)
 	case "start_us":
 		transaction.Start, err = p.decodeMicroseconds()
 	case "priority":
@@ -113,7 +115,7 @@ func (p *parser) parseTransactionField(name []byte) (err error) {
 			err = p.Arr(p.parseStep)
 		}
 	default:
-		err = errors.New("unknown field; expected id, start_us, priority, max_attempts, deadline_us, " +
+		err = errors.New("unknown field; expected id, class, start_us, priority, max_attempts, deadline_us, " +
 			"batch_locks, retry_barriers, retry_exclusive or steps")
 	}
 	return err

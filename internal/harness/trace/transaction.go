@@ -46,6 +46,8 @@ type Step struct {
 // Transaction is one line of a trace.
 type Transaction struct {
 	ID string
+	// Class is client.TxnOptions.Class. All transactions without one share a class.
+	Class string
 	// Start is the arrival time from the start of the run.
 	Start       time.Duration
 	Priority    uint8

@@ -39,6 +39,10 @@ func encodeTransaction(encoder *jx.Encoder, transaction *Transaction) {
 	if transaction.Deadline > 0 {
 		encodeInteger(encoder, "deadline_us", transaction.Deadline.Microseconds())
 	}
+	if transaction.Class != "" {
+		encoder.FieldStart("class")
+		encoder.Str(transaction.Class)
+	}
 	encodeIfTrue(encoder, "batch_locks", transaction.BatchLocks)
 	encodeIfTrue(encoder, "retry_barriers", transaction.RetryBarriers)
 	encodeIfTrue(encoder, "retry_exclusive", transaction.RetryExclusive)

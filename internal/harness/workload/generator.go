@@ -11,12 +11,15 @@ import (
 
 // Generator is a trace.Source that merges the streams of a workload.
 type Generator struct {
-	random         *rand.Rand
-	rate           float64 // of this part
-	duration       time.Duration
-	shardCount     int
-	part           trace.Part
-	table          string
+	random     *rand.Rand
+	rate       float64 // of this part
+	duration   time.Duration
+	shardCount int
+	part       trace.Part
+	table      string
+	// class is that of all streams if hasOneClass, and otherwise their prefix.
+	class          string
+	hasOneClass    bool
 	valueSizes     *valueSizes
 	maxAttempts    int
 	kind           kind
@@ -31,7 +34,7 @@ type Generator struct {
 
 // stream starts scenarios of one kind. The first starts at time zero.
 type stream struct {
-	name string
+	name, class string
 	// share is the stream's fraction of the workload's transactions.
 	share float64
 	// isPoisson draws exponential intervals between scenarios; otherwise they are regular.
@@ -46,6 +49,9 @@ type stream struct {
 }
 
 func (g *Generator) addStream(added stream) {
+	if added.class = g.class; !g.hasOneClass {
+		added.class += "/" + added.name
+	}
 	if added.share > 0 {
 		g.streams = append(g.streams, &added)
 	}

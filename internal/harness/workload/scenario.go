@@ -30,8 +30,8 @@ const (
 // scenario builds the transactions of one group, one at a time.
 type scenario struct {
 	*Generator
-	name  string
-	start time.Duration
+	name, class string
+	start       time.Duration
 	// number is unique among the stream's scenarios in all parts. slot names the private rows.
 	number, slot int
 	memberCount  int
@@ -42,7 +42,7 @@ type scenario struct {
 
 func (s *scenario) reset(generator *Generator, source *stream) {
 	s.Generator = generator
-	s.name = source.name
+	s.name, s.class = source.name, source.class
 	s.start = source.nextStart
 	s.memberCount = 0
 	s.number = source.scenarioCount*s.part.Count() + s.part.Index()
@@ -171,7 +171,7 @@ func (s *scenario) emitMember(offset time.Duration, priority uint8) {
 	s.valueSizes.assignSizes(s.member.Steps)
 	s.addStep(trace.Step{Op: trace.OpCommit})
 	s.text = appendNumbered(appendNumbered(s.text[:0], s.name, s.number), kindNames[priority], s.memberCount)
-	s.member.ID = string(s.text)
+	s.member.ID, s.member.Class = string(s.text), s.class
 	s.member.Start = (s.start + offset).Truncate(time.Microsecond)
 	s.member.Priority, s.member.MaxAttempts = priority, s.maxAttempts
 	heap.Push(&s.pending, s.member.Clone())

@@ -126,6 +126,8 @@ func (d definition) build(options Options, shardCount int, part trace.Part) (*Ge
 		shardCount:  shardCount,
 		part:        part,
 		kind:        d.kind,
+		class:       d.name,
+		hasOneClass: values.getBool("one_class", false),
 		clientCount: (options.ClientCount + part.Index()) / part.Count(),
 		table:       values.getTable(d.table + strconv.FormatUint(options.Seed, 10)),
 		maxAttempts: values.getInt("max_attempts", d.kind.getDefaultMaxAttempts(), 1, trace.MaxAttemptCount),

@@ -1,5 +1,5 @@
 // Package eventloop runs a node's state machines on goroutines with real clocks.
-// It routes frames to their loops, and detects overload from queueing delay.
+// It routes frames to their loops, and measures their queueing delay.
 package eventloop
 
 import (
@@ -43,15 +43,14 @@ type Group struct {
 	// Loops is indexed by loop index.
 	Loops []*Loop
 
-	node            model.NodeID
-	logger          *slog.Logger
-	network         Network
-	routedFrames    sync.Pool
-	overloadedLoops atomic.Int32
-	runningLoops    atomic.Int32 // in an iteration
-	lastFlush       atomic.Int64 // of network, by readQueueClock
-	stopping        chan struct{}
-	goroutines      sync.WaitGroup
+	node         model.NodeID
+	logger       *slog.Logger
+	network      Network
+	routedFrames sync.Pool
+	runningLoops atomic.Int32 // in an iteration
+	lastFlush    atomic.Int64 // of network, by readQueueClock
+	stopping     chan struct{}
+	goroutines   sync.WaitGroup
 
 	flushMutex sync.Mutex // guards afterFlush
 	afterFlush []func()
@@ -89,13 +88,6 @@ func (g *Group) Stop() {
 
 // FindLoop returns the index of the loop for route.
 func (g *Group) FindLoop(route wire.Route) int { return g.Loops[0].Context.FindLoop(route) }
-
-// IsOverloaded reports whether any loop, or the network, has a standing queue.
-func (g *Group) IsOverloaded() bool { return g.overloadedLoops.Load() > 0 || g.isNetworkSaturated() }
-
-func (g *Group) isNetworkSaturated() bool {
-	return g.network != nil && g.network.GetQueueDelay() > maxNetworkQueueDelay
-}
 
 // HandleFrame queues a peer's frame. It blocks while a destination's inbox is full.
 func (g *Group) HandleFrame(peer model.NodeID, frame []byte) { g.routeFrame(peer, frame, nil) }

@@ -190,7 +190,7 @@ func TestFullInboxBlocksOnlyPeers(t *testing.T) {
 	})
 }
 
-func TestRunningLoopFiresTimersDetectsOverloadAndStops(t *testing.T) {
+func TestRunningLoopFiresTimersMeasuresQueueDelayAndStops(t *testing.T) {
 	group := NewGroup(localNode, 2, 1, slog.New(slog.DiscardHandler))
 	group.Start(new(recorder), []StateMachine{new(recorder), new(recorder)})
 	loop, isLoaded := group.Loops[1], true
@@ -198,13 +198,17 @@ func TestRunningLoopFiresTimersDetectsOverloadAndStops(t *testing.T) {
 	runSlowInput = func() {
 		if isLoaded {
 			loop.Post(runSlowInput)
-			time.Sleep(onsetDelay)
+			time.Sleep(2 * wire.TargetQueueDelay)
 		}
 	}
 	loop.Post(func() { loop.Context.Schedule(time.Millisecond, runSlowInput) })
-	require.Eventually(t, group.IsOverloaded, testTimeout, time.Millisecond)
+	hasQueue := func() (isLate bool) {
+		_ = loop.Call(t.Context(), func() { isLate = loop.Context.QueueDelay() > wire.TargetQueueDelay })
+		return isLate
+	}
+	require.Eventually(t, hasQueue, testTimeout, time.Millisecond)
 	require.NoError(t, loop.Call(t.Context(), func() { isLoaded = false }))
-	require.Eventually(t, func() bool { return !group.IsOverloaded() }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return !hasQueue() }, testTimeout, time.Millisecond)
 	group.Stop()
 	require.ErrorIs(t, loop.Call(t.Context(), func() {}), ErrStopped)
 }

@@ -17,8 +17,8 @@ const (
 	// An iteration may exceed maxRounds until maxExtraRoundsTime after its start. A pipelined hot row
 	// passes on once per round, and its commits would otherwise share too few writes.
 	maxExtraRoundsTime = 400 * time.Microsecond
-	// maxInputTime bounds the input that one iteration processes, so that heartbeats,
-	// replies and overload detection do not wait for the end of a backlog.
+	// maxInputTime bounds the input that one iteration processes, so that heartbeats
+	// and replies do not wait for the end of a backlog.
 	maxInputTime = 2 * time.Millisecond
 	// maxCatchUpTime replaces it once input has waited for catchUpDelay. Plans and bulk resolutions
 	// would otherwise take most of each iteration, until the backlog delays liveness replies beyond their timeout.
@@ -71,8 +71,6 @@ type Loop struct {
 	lastTimeUpdate  time.Duration // by readQueueClock
 	lastWakeTime    time.Duration // by readQueueClock, while iterations are paced
 	timersHeldUntil time.Duration // the end of the grace period by readQueueClock, or 0
-	overload        overloadDetector
-	load            loop.Load // from overload, without that of other loops
 }
 
 func newLoop(group *Group, index, loopCount, initialNodeCount int) *Loop {
@@ -138,7 +136,6 @@ func (l *Loop) waitForWork(timer *wakeUpTimer) bool {
 	if !l.beginSleep() {
 		return true
 	}
-	l.recordDelay(readQueueClock(), 0)
 	now := l.Context.Now()
 	timer.setDeadline(now, max(l.Context.GetNextDeadline(), now+l.timersHeldUntil-readQueueClock()))
 	<-l.inbox.wakeUp
@@ -148,7 +145,6 @@ func (l *Loop) waitForWork(timer *wakeUpTimer) bool {
 	default:
 	}
 	l.paceIteration()
-	l.recordDelay(readQueueClock(), 0)
 	return true
 }
 
@@ -162,7 +158,7 @@ func (l *Loop) runIteration() {
 	l.group.runningLoops.Add(1)
 	l.urgent.usage = urgentUsage{}
 	start := readQueueClock()
-	oldestArrival, inputDeadline := start, start+maxInputTime
+	inputDeadline := start + maxInputTime
 	for round := 0; round < maxRounds || readQueueClock()-start < maxExtraRoundsTime; round++ {
 		if l.batch.isProcessed() {
 			l.inbox.swapBatch(&l.batch)
@@ -170,7 +166,7 @@ func (l *Loop) runIteration() {
 		if l.clientBatch.isProcessed() {
 			l.clientInbox.swapBatch(&l.clientBatch)
 		}
-		oldestArrival = min(oldestArrival, l.batch.getNextArrival(), l.clientBatch.getNextArrival())
+		l.Context.OtherDelay = max(start-l.clientBatch.getNextArrival(), l.group.network.GetQueueDelay())
 		l.Context.InputDelay = start - l.batch.getNextArrival()
 		if l.Context.InputDelay > catchUpDelay {
 			inputDeadline = start + maxCatchUpTime
@@ -196,7 +192,6 @@ func (l *Loop) runIteration() {
 	end := l.updateStaleTime()
 	l.stats.Iterations++
 	l.stats.BusyTime += end - start
-	l.recordDelay(end, end-oldestArrival)
 }
 
 func (l *Loop) updateTime() {

@@ -8,8 +8,6 @@ const (
 	pacingDivisor     = 2
 	minPacingInterval = time.Millisecond
 	maxPacingInterval = 10 * time.Millisecond
-	// maxNetworkQueueDelay is the queue delay above which the node is overloaded.
-	maxNetworkQueueDelay = 25 * time.Millisecond
 )
 
 // paceIteration lets input accumulate while packets queue outside the process, so that more of it shares each packet and sync.

@@ -8,15 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestNetworkQueueDelayPacesIterationsAndThenCountsAsOverload(t *testing.T) {
+func TestNetworkQueueDelayPacesIterationsAndCountsAsQueueDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, step := range []struct {
 			queueDelay, expectedInterval time.Duration
-			isOverloaded                 bool
 		}{
-			{time.Millisecond, 0, false},
-			{8 * time.Millisecond, 4 * time.Millisecond, false},
-			{time.Second, maxPacingInterval, true},
+			{time.Millisecond, 0},
+			{8 * time.Millisecond, 4 * time.Millisecond},
+			{time.Second, maxPacingInterval},
 		} {
 			group, _, network := newManualGroup(1)
 			network.queueDelay.Store(int64(step.queueDelay))
@@ -24,7 +23,8 @@ func TestNetworkQueueDelayPacesIterationsAndThenCountsAsOverload(t *testing.T) {
 			group.Loops[0].lastWakeTime = start
 			group.Loops[0].paceIteration()
 			require.Equal(t, step.expectedInterval, readQueueClock()-start)
-			require.Equal(t, step.isOverloaded, group.IsOverloaded())
+			group.Loops[0].runIteration()
+			require.Equal(t, step.queueDelay, group.Loops[0].Context.QueueDelay())
 		}
 	})
 }

@@ -43,7 +43,7 @@ func (s *server) CompleteStatus(status *admin.NodeStatus) {
 	status.Node = s.options.Node
 	status.IsDraining = s.isDraining.Load()
 	status.IsConfigOutdated = s.isConfigOutdated.Load()
-	status.IsOverloaded = s.group.IsOverloaded()
+	status.IsOverloaded = status.Stats.Admission.IsOverloaded()
 	status.TLS, status.ClientExpiry = s.tlsStatus.Load(), s.gateway.GetClientExpiry()
 	status.UnreadReplyBytes = s.gateway.GetUnreadBytes()
 	status.Links = s.links.GetStats()

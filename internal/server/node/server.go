@@ -142,7 +142,6 @@ func (s *server) createEngines() (err error) {
 			Store:         s.rows.NewHandle(loop.Post),
 			Registry:      s.registry,
 			Events:        s.events.NewSink(index, loop.PostUrgent),
-			GetLoad:       loop.GetLoad,
 			Override:      s.options.Override,
 			OnClusterTime: s.clockGate.markLoopReady,
 		}); err != nil {

@@ -1,0 +1,109 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/timers"
+)
+
+const (
+	// maxBacklogBytes bounds the memory of one loop's delayed transactions. A limiter may use
+	// as much as remains free, which is half if it is alone, so that others always find space.
+	maxBacklogBytes = 128 << 20
+	// A delayed transaction takes this memory besides its keys and values.
+	bytesPerTransaction, bytesPerDelayedRow = 1 << 10, 256
+	slotTimeSampleCount                     = 16
+)
+
+// Limiter admits the transactions of one class, oldest first, while its window has a free slot.
+type Limiter[T any] struct {
+	controller *Controller[T]
+	class      *class[T]
+	window     window
+	slotCount  int
+	// meanSlotTime is a moving average of the time for which a transaction has a slot.
+	meanSlotTime time.Duration
+	// pause is pending while nothing may be admitted.
+	pause *timers.Timer
+	queue delayQueue[T]
+	// The backlog is the tickets in queue, and the suspended ones.
+	backlogCount, backlogBytes int
+	// bottleneck is that of the last mark.
+	bottleneck Bottleneck
+}
+
+// Request describes the first call of a transaction.
+type Request struct {
+	FirstKey []byte
+	// The call names RowCount rows, whose keys and values have ByteCount bytes.
+	RowCount, ByteCount int
+	// Deadline, unless it is 0, is when the caller cancels the transaction.
+	Deadline time.Duration
+	NoWait   bool
+}
+
+// IsCongested reports whether marks limit the window. Otherwise it only smooths a burst.
+func (l *Limiter[T]) IsCongested() bool { return l.window.isCongested(l.getTime()) }
+
+// ShouldRefuse reports whether request must end as OVERLOADED. The loop can open freeTxnCount more transactions.
+func (l *Limiter[T]) ShouldRefuse(request Request, freeTxnCount int) bool {
+	if l.backlogBytes > maxBacklogBytes-l.controller.backlogBytes || l.backlogCount > freeTxnCount {
+		return true
+	}
+	return l.IsCongested() && !l.canAdmitArrival() && (request.NoWait || l.missesDeadline(request.Deadline, l.EstimateDelay()))
+}
+
+// EstimateDelay returns how long a new transaction would be delayed if the window stayed as it is.
+func (l *Limiter[T]) EstimateDelay() time.Duration {
+	return time.Duration(float64(l.backlogCount+1) * float64(l.meanSlotTime) / l.window.size)
+}
+
+func (l *Limiter[T]) missesDeadline(deadline, delay time.Duration) bool {
+	return deadline != 0 && l.getTime()+delay+l.meanSlotTime > deadline
+}
+
+func (l *Limiter[T]) getTime() time.Duration { return l.controller.options.Clock.Now() }
+
+func (l *Limiter[T]) isIdle() bool {
+	return l.slotCount == 0 && l.backlogCount == 0 && !l.IsCongested()
+}
+
+func (l *Limiter[T]) hasFreeSlot() bool {
+	return l.window.hasFreeSlot(l.slotCount) && !l.pause.IsPending()
+}
+
+func (l *Limiter[T]) canAdmitArrival() bool { return len(l.queue) == 0 && l.hasFreeSlot() }
+
+// admitDelayed is reentrant: Options.Start may end a transaction.
+func (l *Limiter[T]) admitDelayed() {
+	for len(l.queue) > 0 && l.hasFreeSlot() {
+		if oldest := l.queue[0]; l.IsCongested() && l.missesDeadline(oldest.deadline, 0) {
+			oldest.leaveBacklog()
+			l.controller.options.Refuse(oldest.txn)
+		} else {
+			oldest.Admit()
+			l.controller.options.Start(oldest.txn)
+		}
+	}
+}
+
+func (l *Limiter[T]) pauseAdmission(duration time.Duration) {
+	if duration > 0 && !l.pause.IsPending() {
+		l.pause = l.controller.options.Clock.Schedule(duration, l.admitDelayed)
+	}
+}
+
+// releaseSlot grows the window if the transaction has shown that the cluster can serve it.
+func (l *Limiter[T]) releaseSlot(ticket *Ticket[T], isServed bool) {
+	now := l.getTime()
+	if isServed && !ticket.isMarked {
+		l.window.grow(l.slotCount, now)
+	}
+	l.controller.slots.remove(ticket)
+	ticket.state = stateUncounted
+	l.slotCount--
+	slotTime := now - ticket.since
+	l.meanSlotTime += (slotTime - l.meanSlotTime) / slotTimeSampleCount
+	l.pauseAdmission(l.window.getPause(slotTime))
+	l.admitDelayed()
+}

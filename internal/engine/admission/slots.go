@@ -1,0 +1,65 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/timers"
+)
+
+// slotTimeout is when a transaction that waits for its client or for a lock stops counting against its window.
+// Slow clients and long queues then keep their rate, and a holder whose client waits for a delayed transaction cannot block it forever.
+var slotTimeout = 250 * time.Millisecond
+
+// slotList links the tickets that have a slot, in order of slotExpiry, so that they share one timer.
+type slotList[T any] struct {
+	head, tail *Ticket[T]
+	timer      *timers.Timer
+}
+
+func (s *slotList[T]) append(ticket *Ticket[T]) {
+	if ticket.previous = s.tail; s.tail == nil {
+		s.head = ticket
+	} else {
+		s.tail.next = ticket
+	}
+	s.tail = ticket
+}
+
+func (s *slotList[T]) remove(ticket *Ticket[T]) {
+	if ticket.previous == nil {
+		s.head = ticket.next
+	} else {
+		ticket.previous.next = ticket.next
+	}
+	if ticket.next == nil {
+		s.tail = ticket.previous
+	} else {
+		ticket.next.previous = ticket.previous
+	}
+	ticket.previous, ticket.next = nil, nil
+}
+
+func (c *Controller[T]) startSlotTimeout(ticket *Ticket[T]) {
+	ticket.slotExpiry = c.options.Clock.Now() + slotTimeout
+	c.slots.append(ticket)
+	c.scheduleSlotExpiry()
+}
+
+func (c *Controller[T]) scheduleSlotExpiry() {
+	if clock := c.options.Clock; c.slots.head != nil && !c.slots.timer.IsPending() {
+		c.slots.timer = clock.Schedule(max(c.slots.head.slotExpiry-clock.Now(), 1), c.expireSlots)
+	}
+}
+
+// expireSlots keeps the slots of transactions that wait for credit, a route or an election. More of them would only add to that wait.
+func (c *Controller[T]) expireSlots() {
+	for c.slots.head != nil && c.slots.head.slotExpiry <= c.options.Clock.Now() {
+		if ticket := c.slots.head; c.options.IsWaitingForCluster(ticket.txn) {
+			c.slots.remove(ticket)
+			c.startSlotTimeout(ticket)
+		} else {
+			ticket.limiter.releaseSlot(ticket, true)
+		}
+	}
+	c.scheduleSlotExpiry()
+}

@@ -1,0 +1,94 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// Bottleneck is a congested resource. Node is 0 if there is none.
+type Bottleneck struct {
+	Resource wire.MarkCause `json:"resource"`
+	Node     model.NodeID   `json:"node"`
+}
+
+// Counters only increase.
+type Counters struct {
+	// AdmissionDelay is the total time for which admitted transactions were delayed.
+	AdmissionDelay time.Duration `json:"admission_delay_ns"`
+	// Marks counts the marked transactions by wire.MarkCause.
+	Marks [wire.MarkCauseCount]uint64 `json:"marks"`
+}
+
+// DelayedClass is a class with delayed transactions.
+type DelayedClass struct {
+	Name                string `json:"name"`
+	DelayedTransactions uint64 `json:"delayed_transactions"`
+	// Bottleneck is zero for a burst that has met no congestion, or that waits for a shard's leader.
+	Bottleneck Bottleneck `json:"bottleneck,omitzero"`
+}
+
+// Stats has the counters and gauges of one or more Controllers.
+type Stats struct {
+	Counters
+	DelayedTransactions uint64 `json:"delayed_transactions"`
+	// DelayedClasses has the class with the most delayed transactions first.
+	DelayedClasses []DelayedClass `json:"delayed_classes,omitempty"`
+}
+
+// Add merges other into s.
+func (s *Stats) Add(other Stats) {
+	s.AdmissionDelay += other.AdmissionDelay
+	for cause, count := range other.Marks {
+		s.Marks[cause] += count
+	}
+	for _, delayed := range other.DelayedClasses {
+		s.addDelayedClass(delayed)
+	}
+}
+
+// addDelayedClass keeps the bottleneck that delays more transactions.
+func (s *Stats) addDelayedClass(added DelayedClass) {
+	s.DelayedTransactions += added.DelayedTransactions
+	if index := slices.IndexFunc(s.DelayedClasses, func(c DelayedClass) bool { return c.Name == added.Name }); index < 0 {
+		s.DelayedClasses = append(s.DelayedClasses, added)
+	} else {
+		merged := &s.DelayedClasses[index]
+		if merged.Bottleneck.Node == 0 || added.Bottleneck.Node != 0 && added.DelayedTransactions > merged.DelayedTransactions {
+			merged.Bottleneck = added.Bottleneck
+		}
+		merged.DelayedTransactions += added.DelayedTransactions
+	}
+	slices.SortStableFunc(s.DelayedClasses, func(left, right DelayedClass) int {
+		return cmp.Compare(right.DelayedTransactions, left.DelayedTransactions)
+	})
+}
+
+// IsOverloaded reports whether transactions are delayed for a CPU, a disk or a link.
+func (s *Stats) IsOverloaded() bool {
+	return slices.ContainsFunc(s.DelayedClasses, func(c DelayedClass) bool { return c.Bottleneck.Resource != wire.CauseLocks })
+}
+
+// GetStats returns the current counters and gauges.
+func (c *Controller[T]) GetStats() Stats {
+	stats := Stats{Counters: c.counters}
+	for _, listed := range append(slices.Clip(c.classes), c.overflow) {
+		listed.regular.addBacklogTo(&stats)
+		listed.contended.addBacklogTo(&stats)
+	}
+	return stats
+}
+
+func (l *Limiter[T]) addBacklogTo(stats *Stats) {
+	if l.backlogCount == 0 {
+		return
+	}
+	delayed := DelayedClass{Name: l.class.name, DelayedTransactions: uint64(l.backlogCount)}
+	if l.IsCongested() {
+		delayed.Bottleneck = l.bottleneck
+	}
+	stats.addDelayedClass(delayed)
+}

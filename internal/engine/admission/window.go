@@ -1,0 +1,76 @@
+package admission
+
+import "time"
+
+var (
+	// The windows of one class start with a sum of initialWindowSum over all loops, and keep at least
+	// minWindowSum. Rows and disks are shared by all loops, so constants per loop would overload a large cluster.
+	initialWindowSum = 160.0
+	minWindowSum     = 20.0
+	// minHeadroom keeps random arrivals from being delayed on a loop that has few of them.
+	minHeadroom = 4.0
+
+	// A congested window is stable when one transaction in six is marked.
+	decreasePerMark = 0.5
+	congestedGrowth = 0.1
+	// slowStartGrowth doubles a window each time that its transactions have all ended.
+	slowStartGrowth = 1.0
+
+	// A window is congested while over congestedMarkShare of about its last markSampleCount
+	// transactions were marked, until congestionMemory after the last mark.
+	congestedMarkShare = 0.02
+	markSampleCount    = 64.0
+	congestionMemory   = time.Second
+)
+
+// window is the number of transactions that a Limiter runs at once. Below 1, it is the share of time for which it runs one.
+type window struct {
+	size, minSize float64
+	// headroom is how far size may exceed twice its use. An unused window would admit a whole burst at once.
+	headroom      float64
+	markShare     float64
+	congestionEnd time.Duration
+	lastDecay     time.Duration
+}
+
+func newWindow(loopCount int) window {
+	initialSize := initialWindowSum / float64(loopCount)
+	return window{size: initialSize, minSize: min(minWindowSum/float64(loopCount), 1), headroom: max(initialSize, minHeadroom)}
+}
+
+func (w *window) hasFreeSlot(slotCount int) bool { return float64(slotCount+1) <= max(w.size, 1) }
+
+func (w *window) isCongested(now time.Duration) bool {
+	return now < w.congestionEnd && w.markShare > congestedMarkShare
+}
+
+func (w *window) getMaxSize(slotCount int) float64 { return 2*float64(slotCount) + w.headroom }
+
+func (w *window) shrink(weight float64, now time.Duration) {
+	w.size = max(w.size-weight*decreasePerMark*min(w.size, 1), w.minSize)
+	w.markShare += (1 - w.markShare) * min(weight/markSampleCount, 1)
+	w.congestionEnd = now + congestionMemory
+}
+
+// grow follows an unmarked transaction, which is one of slotCount.
+func (w *window) grow(slotCount int, now time.Duration) {
+	growth := slowStartGrowth
+	if w.isCongested(now) {
+		growth = congestedGrowth
+	}
+	w.size = max(w.size, min(w.size+growth*min(w.size, 1), w.getMaxSize(slotCount)))
+	w.markShare -= w.markShare / markSampleCount
+}
+
+// decayUnused removes the unused part gradually, because the transactions of one disk sync all end together.
+func (w *window) decayUnused(slotCount int, now time.Duration) {
+	if excess := w.size - w.getMaxSize(slotCount); excess > 0 {
+		w.size -= excess * min(float64(now-w.lastDecay)/float64(slotTimeout), 1)
+	}
+	w.lastDecay = now
+}
+
+// getPause returns how long the slot stays empty after it was used for slotTime.
+func (w *window) getPause(slotTime time.Duration) time.Duration {
+	return min(time.Duration(float64(slotTime)*max(1/w.size-1, 0)), congestionMemory)
+}

@@ -1,0 +1,34 @@
+package shard
+
+import (
+	"github.com/edgechase/edgechase/internal/engine/admission"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// maxNotifiedHolders bounds the messages for one wait on a widely shared row.
+const maxNotifiedHolders = 64
+
+// sendWaitNotice is repeated with the request, because a transaction keeps its admission slot until a notice arrives.
+func (m *waitManager) sendWaitNotice(txn *transaction) {
+	m.env.context.SendToCoordinator(getCoordinator(txn), &wire.WaitNotice{Wait: getLastRequestID(txn), QueuedAt: txn.State.waiting.queuedAt})
+}
+
+// sendWaiterNotices reports the new wait to the holders that may yet wait themselves, unless earlier waits suffice for a mark.
+func (m *waitManager) sendWaiterNotices(wait *lockRequest) {
+	if wait.IsQueueLongerThan(admission.MarkedWaiterCount) {
+		return
+	}
+	holders := wait.GetHolders()
+	for _, grant := range holders[:min(len(holders), maxNotifiedHolders)] {
+		if holder := grant.Txn; holder != wait.Txn && mayBeOpen(holder) {
+			m.env.context.SendToCoordinator(getCoordinator(holder), &wire.WaiterNotice{Txn: holder.ID})
+		}
+	}
+}
+
+func (a *lockAcquirer) markIfOverloaded(request *wire.LockRequest) {
+	context, id := a.env.context, request.Wait.Txn
+	if weight := a.cpu.DrawWeight(request.Class, context.QueueDelay(), context.Now(), context.Random); weight > 0 {
+		context.SendToCoordinator(request.Owner.GetCoordinator(id), &wire.Mark{Txn: id, Cause: wire.CauseCPU, Weight: weight, Node: context.Node})
+	}
+}
