@@ -85,7 +85,13 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A congested table keeps delaying new transactions. Run 'edgechase locks top'."
+          summary: "New transactions keep being delayed. Run 'edgechase status' for their classes and what limits them."
+      - alert: EdgechaseResourceSaturated
+        expr: sum by (job, resource, limiting_node) (max_over_time(edgechase_class_delayed_transactions{resource=~"cpu|disk|link"}[2m])) > 100
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.resource }} of node {{ $labels.limiting_node }} keeps delaying new transactions. Reduce the load or add capacity."
       - alert: EdgechaseOldFence
         expr: edgechase_oldest_fence_seconds > 10
         labels: {severity: critical}

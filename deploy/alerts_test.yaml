@@ -24,6 +24,7 @@ tests:
       - {series: 'edgechase_commit_seconds_bucket{le="0.5"}', values: 0+1000x90}
       - {series: 'edgechase_commit_seconds_bucket{le="+Inf"}', values: 0+1000x90}
       - {series: edgechase_oldest_admission_delay_seconds, values: 0.5x30 2x60}
+      - {series: 'edgechase_class_delayed_transactions{class="booking",resource="disk",limiting_node="3"}', values: 100x30 101x60}
       - {series: edgechase_oldest_fence_seconds, values: 1x30 11x60}
       - {series: edgechase_stalled_links, values: 0x30 1x60}
       - {series: edgechase_link_refused_handshakes_total, values: 7x30 8+1x60}
@@ -61,6 +62,7 @@ tests:
           - {labels: '{alertname="EdgechaseIdleTransaction"}', value: 1}
           - {labels: '{alertname="EdgechaseSlowCommits"}', value: 1}
           - {labels: '{alertname="EdgechaseAdmissionDelayed"}', value: 1}
+          - {labels: '{alertname="EdgechaseResourceSaturated"}', value: 1}
           - {labels: '{alertname="EdgechaseOldFence"}', value: 1}
           - {labels: '{alertname="EdgechaseLinksStalled"}', value: 1}
           - {labels: '{alertname="EdgechaseHandshakesRefused"}', value: 1}

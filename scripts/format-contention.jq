@@ -32,6 +32,7 @@ def format_gollard:
     ($load[]
       | if .graph then .graph | format_graph else format_goodput end,
         (.recovery // empty | "recovery_s=\(.seconds // "never")"),
+        (.latency_ms.streams.bystander // empty | "bystander_p99_ms=\(.p99 | round_tenths)"),
         "abandoned=\(.abandoned)"),
     ($gollard[] | format_gollard)
   ]

@@ -36,6 +36,10 @@ list_cases() {
 	echo "upgrades-40000 5 --workload upgrades --rate 1 --param upgraders=40000,readers=0,max_attempts=1"
 	echo "hub-1000 5 --workload hub --rate 1"
 	echo "orders-4000 10 --workload orders --clients 4000"
+	echo "held-fee-row 22 --workload held-fee-row --rate 2000"
+	echo "settlements 10 --workload settlements --rate 2000"
+	echo "tenant-orders 14 --workload tenant-orders --rate 4000"
+	echo "hot-row-reads 10 --workload hot-row-reads --rate 2000"
 	echo "uniform-burst 10 --workload random-order --rate 500 --param rows=10000000,burst=500ms,burst_at=1s,burst_rate=200000"
 	echo "uniform-overload 8 --workload uniform --rate 240000 --param max_attempts=1 --allow-faults"
 }

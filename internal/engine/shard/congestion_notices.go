@@ -14,13 +14,14 @@ func (m *waitManager) sendWaitNotice(txn *transaction) {
 }
 
 // sendWaiterNotices reports the new wait to the holders that may yet wait themselves, unless earlier waits suffice for a mark.
+// An upgrade counts for its own transaction too, so that two upgraders of one row are marked.
 func (m *waitManager) sendWaiterNotices(wait *lockRequest) {
 	if wait.IsQueueLongerThan(admission.MarkedWaiterCount) {
 		return
 	}
 	holders := wait.GetHolders()
 	for _, grant := range holders[:min(len(holders), maxNotifiedHolders)] {
-		if holder := grant.Txn; holder != wait.Txn && mayBeOpen(holder) {
+		if holder := grant.Txn; mayBeOpen(holder) {
 			m.env.context.SendToCoordinator(getCoordinator(holder), &wire.WaiterNotice{Txn: holder.ID})
 		}
 	}

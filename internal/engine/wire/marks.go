@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -23,8 +25,23 @@ const (
 	MarkCauseCount
 )
 
+var markCauseNames = [MarkCauseCount]string{"locks", "cpu", "disk", "link"}
+
 // String returns the name that metrics and status use.
-func (c MarkCause) String() string { return [...]string{"locks", "cpu", "disk", "link"}[c] }
+func (c MarkCause) String() string { return markCauseNames[c] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (c MarkCause) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *MarkCause) UnmarshalText(text []byte) error {
+	index := slices.Index(markCauseNames[:], string(text))
+	if index < 0 {
+		return fmt.Errorf("resource %q is not one of %v", text, markCauseNames)
+	}
+	*c = MarkCause(index)
+	return nil
+}
 
 // MarkWeight is the severity of a mark, in multiples of 1/UnitMarkWeight.
 type MarkWeight uint16

@@ -70,6 +70,7 @@ type statistics struct {
 	firstInvalidText string
 
 	transactions, locks, commits, deadlockWaits, lag histogram
+	streams                                          streamLatencies
 }
 
 func newStatistics(origin int64) *statistics {
@@ -121,6 +122,7 @@ func (s *statistics) addTransaction(last *record, attempts []attemptResult, sche
 	s.maxAttemptCount = max(s.maxAttemptCount, len(attempts))
 	scheduledTime := s.origin + scheduledStart.Microseconds()
 	s.transactions.add(last.EndTime - scheduledTime)
+	s.streams.addTransaction(last.Label, last.EndTime-scheduledTime)
 	s.lag.add(attempts[0].startTime - scheduledTime)
 	return time.Duration(attempts[0].startTime-scheduledTime) * time.Microsecond
 }
@@ -138,7 +140,7 @@ func (s *statistics) addToSummary(summary *Summary) {
 	summary.ScheduleLag = s.lag.summarize()
 	summary.Latency = Latencies{
 		Transaction: s.transactions.summarize(), Lock: s.locks.summarize(),
-		Commit: s.commits.summarize(), DeadlockWait: s.deadlockWaits.summarize(),
+		Commit: s.commits.summarize(), DeadlockWait: s.deadlockWaits.summarize(), Streams: s.streams.summarize(),
 	}
 	var loadedSeconds []uint64
 	for index := range summary.Timeline {

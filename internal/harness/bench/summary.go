@@ -67,6 +67,8 @@ type Latencies struct {
 	Commit      Distribution `json:"commit"`
 	// DeadlockWait covers the lock calls that ended as DEADLOCK.
 	DeadlockWait Distribution `json:"deadlock_wait"`
+	// Streams divides Transaction by the part of the ID before its first digit.
+	Streams map[string]Distribution `json:"streams,omitempty"`
 }
 
 // Distribution gives percentiles in milliseconds.

@@ -95,28 +95,32 @@ func (c contention) addStreams(g *Generator, p *parameters) {
 	c.hold = p.getDuration("hold", c.hold, 0)
 	c.deadline = p.getDuration("deadline", c.deadline, 0).Truncate(time.Microsecond)
 	g.addStream(stream{name: "update", share: 1, isPoisson: !p.getBool("paced", c.isPaced), build: c.build})
-	c.addStall(g, p)
+	addStall(g, p, c.stall, func(s *scenario) string { return s.makePartKey(0) })
 	c.addBurst(g, p)
 }
 
-func (c contention) build(s *scenario) {
-	readRows, writtenRows := c.access.drawRows(s.random)
+func (a accessPattern) addLocks(s *scenario, makeKey func(row int) string) {
+	readRows, writtenRows := a.drawRows(s.random)
 	for _, row := range readRows {
-		s.addLock(s.makePartKey(row), model.Shared)
+		s.addLock(makeKey(row), model.Shared)
 	}
 	for _, row := range writtenRows {
-		s.addLock(s.makePartKey(row), model.Exclusive)
+		s.addLock(makeKey(row), model.Exclusive)
 	}
+}
+
+func (c contention) build(s *scenario) {
+	c.access.addLocks(s, s.makePartKey)
 	s.addSleep(c.hold)
 	s.member.Deadline, s.member.RetryExclusive = c.deadline, true
 	s.emitUpdate(0)
 }
 
-func (c contention) addStall(g *Generator, p *parameters) {
-	stall, start := p.getDuration("stall", c.stall, 0), p.getDuration("stall_at", defaultDisturbanceStart, 0)
+func addStall(g *Generator, p *parameters, defaultStall time.Duration, makeKey func(*scenario) string) {
+	stall, start := p.getDuration("stall", defaultStall, 0), p.getDuration("stall_at", defaultDisturbanceStart, 0)
 	g.addDisturbance(stall, stream{name: "stall", share: 1, nextStart: start, build: func(s *scenario) {
 		if s.start == start {
-			s.addLock(s.makePartKey(0), model.Exclusive)
+			s.addLock(makeKey(s), model.Exclusive)
 			s.addSleep(stall)
 			s.emitUpdate(0)
 		}

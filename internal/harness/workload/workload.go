@@ -88,6 +88,10 @@ var definitions = []definition{
 	{"skewed", "three writes on a skewed table, whose hottest row has a stalled holder", "skewed", independentKind, skewedDefaults.addStreams},
 	{"deadlines", "holders of one row that abandon their transaction at a deadline", "deadlines", independentKind, deadlinesDefaults.addStreams},
 	{"counter", "a read and then a write of one row", "counter", independentKind, counterDefaults.addStreams},
+	{"held-fee-row", "bookings that need one of a few fee rows, one of which is stalled, beside bystanders", "fees", scriptedKind, addHeldFeeRow},
+	{"settlements", "slow settlements that lock a small table in sorted order, beside bystanders", "settle", scriptedKind, addSlowSettlements},
+	{"tenant-orders", "read-write, after the insert of an order under a tenant's name", "tenants", scriptedKind, addTenantOrders},
+	{"hot-row-reads", "writers that hold another row and overload a hot one, beside bystanders that read it", "hotread", scriptedKind, addHotRowReads},
 	{"orders", "the locks of TPC-C's five transactions", "orders", independentKind, addOrders},
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
@@ -41,6 +42,8 @@ type Status struct {
 	// CriticalNodes cannot stop or restart without stopping a shard.
 	CriticalNodes []model.NodeID `json:"critical_nodes"`
 	Nodes         []NodeSummary  `json:"nodes"`
+	// DelayedClasses have transactions that wait for admission.
+	DelayedClasses []admission.DelayedClass `json:"delayed_classes"`
 }
 
 // GetStatus asks every node for its state. If all answer, a shard has a problem only if repeated queries show it.
@@ -72,6 +75,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 		status.addNode(&cluster.Nodes[index], &results[index])
 	}
 	status.addDamage(results)
+	status.DelayedClasses = listDelayedClasses(results)
 	status.addIncompleteRestore(results)
 	if status.SharedZoneShards = listSharedZoneShards(cluster, collectVoters(results)); len(status.SharedZoneShards) > 0 {
 		status.Problems = append(status.Problems, describeSharedZones(status.SharedZoneShards))
@@ -189,8 +193,8 @@ func (s *Status) WriteText(output io.Writer) error {
 		fmt.Fprintf(t, "  stopping or restarting any of these nodes stops shards: %s\n",
 			formatRanges(slices.Sorted(slices.Values(s.CriticalNodes))))
 	}
-	for _, problem := range s.Problems {
-		fmt.Fprintf(t, "  %s\n", problem)
+	for _, line := range slices.Concat(s.Problems, s.DescribeDelayedClasses()) {
+		fmt.Fprintf(t, "  %s\n", line)
 	}
 	return t.Flush()
 }

@@ -161,7 +161,7 @@ func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
 	w.writeFlag("draining", "1 while the node is shutting down.", status.IsDraining)
 	w.writeFlag("config_outdated", "1 while cluster.yaml has an older node list than the node.", status.IsConfigOutdated)
 	w.writeGauge("unread_reply_bytes", "Memory held for clients that are behind in reading.", float64(status.UnreadReplyBytes))
-	w.writeFlag("overloaded", "1 while queueing delay makes the node refuse new transactions.", status.IsOverloaded)
+	w.writeFlag("overloaded", "1 while the node delays new transactions for a CPU, a disk or a link.", status.IsOverloaded)
 	w.writeGauge("quarantines", "Damaged copies of storage in the quarantine directory.", float64(status.QuarantineCount))
 	w.writeCounter("row_disk_reads_total", "Row reads that memory could not answer.", status.Rows.DiskReadCount)
 	for index, stats := range status.Loops {

@@ -1,11 +1,15 @@
 package admin
 
 import (
+	"fmt"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 func (w metricWriter) writeTransactionMetrics(stats *engine.Stats) {
@@ -23,7 +27,21 @@ func (w metricWriter) writeTransactionMetrics(stats *engine.Stats) {
 	w.writeGauge("oldest_admission_delay_seconds", "Age of the oldest call that waits for admission.", stats.MaxAges.Delay.Seconds())
 	w.writeValue("admission_delay_seconds_total", "Time that admitted transactions have waited for admission.",
 		prometheus.CounterValue, stats.Admission.AdmissionDelay.Seconds())
+	w.writeCongestionMetrics(&stats.Admission)
 	w.writeHistogram("commit_seconds", "Time from a commit call until its reply, with any outcome.", &stats.CommitLatencies)
+}
+
+func (w metricWriter) writeCongestionMetrics(stats *admission.Stats) {
+	for resource := range wire.MarkCauseCount {
+		w.withLabel("resource", resource.String()).writeCounter("admission_marks_total", "Transactions that met congestion.", stats.Marks[resource])
+	}
+	for _, class := range stats.DelayedClasses {
+		w.labels = prometheus.Labels{"class": class.Name, "resource": "", "limiting_node": ""}
+		if bottleneck := class.Bottleneck; bottleneck.Node != 0 {
+			w.labels["resource"], w.labels["limiting_node"] = bottleneck.Resource.String(), fmt.Sprint(bottleneck.Node)
+		}
+		w.writeGauge("class_delayed_transactions", "Delayed transactions of one class, and what limits it.", float64(class.DelayedTransactions))
+	}
 }
 
 func (w metricWriter) writeHistogram(name, help string, histogram *loop.Histogram) {
