@@ -41,6 +41,9 @@ type ServerSummary struct {
 	MedianWaiters           uint64  `json:"median_waiters"`
 	PeakWaiters             uint64  `json:"peak_waiters"`
 	PeakResidentBytes       uint64  `json:"peak_resident_bytes"`
+	// PeakNodeResidentBytes and PeakRaftLogBytes are the largest samples of any one node.
+	PeakNodeResidentBytes uint64 `json:"peak_node_resident_bytes"`
+	PeakRaftLogBytes      int64  `json:"peak_raft_log_bytes"`
 	// FailedPolls counts unanswered status requests. If it is not 0, the sums may be too low.
 	FailedPolls uint64 `json:"failed_polls"`
 }
@@ -114,6 +117,8 @@ func (p *serverPoller) addStatus(status *admin.NodeStatus) {
 	p.gauges.Waiters += status.Stats.Waiters
 	p.gauges.ResidentBytes += status.ResidentBytes
 	p.gauges.HeapBytes += status.HeapBytes
+	p.totals.PeakNodeResidentBytes = max(p.totals.PeakNodeResidentBytes, status.ResidentBytes)
+	p.totals.PeakRaftLogBytes = max(p.totals.PeakRaftLogBytes, status.RaftLog.DiskBytes)
 
 	previous := p.previous[status.Node]
 	p.previous[status.Node] = status

@@ -33,7 +33,8 @@ func (s *Summary) WriteText(output io.Writer) error {
 		writeRow("elections", "%d", server.Elections)
 		if len(s.Timeline) > 0 {
 			writeRow("waiters", "median %d, peak %d", server.MedianWaiters, server.PeakWaiters)
-			writeRow("server memory", "peak %d MiB resident", server.PeakResidentBytes>>20)
+			writeRow("server memory", "peak %d MiB resident, %d MiB on one node", server.PeakResidentBytes>>20, server.PeakNodeResidentBytes>>20)
+			writeRow("Raft log", "peak %d MiB on one node", server.PeakRaftLogBytes>>20)
 		}
 	}
 	if postgres := s.Postgres; postgres != nil {

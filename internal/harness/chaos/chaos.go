@@ -27,7 +27,10 @@ type Options struct {
 	// Cluster must name a directory that holds no cluster yet.
 	Cluster localcluster.Options
 	Seed    uint64
-	Kinds   []Kind
+	// Kinds may be empty.
+	Kinds []Kind
+	// LinkCaps, like Cluster.DiskCaps, hold for the whole run. They are not faults, so verify excuses nothing for them.
+	LinkCaps LinkCaps
 	// FaultInterval is the mean time from the recovery after one fault to the next fault.
 	FaultInterval    time.Duration
 	MaxFaultDuration time.Duration
@@ -67,6 +70,9 @@ func (o *Options) Validate() error {
 	if slices.Contains(o.Kinds, SlowDial) && nodeCount > maxSlowDialNodes {
 		return fmt.Errorf("fault %s allows at most %d nodes, not %d", SlowDial, maxSlowDialNodes, nodeCount)
 	}
+	if o.LinkCaps.MbitPerSecond > 0 && nodeCount > maxSlowDialNodes {
+		return fmt.Errorf("--link-mbit-s allows at most %d nodes, not %d", maxSlowDialNodes, nodeCount)
+	}
 	zoneCount := len(slices.Compact(slices.Sorted(slices.Values(o.Cluster.Zones))))
 	if slices.Contains(o.Kinds, KillZone) && zoneCount < config.ReplicationFactor {
 		return fmt.Errorf("fault %s requires at least %d different --zones, not %d", KillZone, config.ReplicationFactor, zoneCount)
@@ -94,6 +100,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, errors.Join(err, report.Err())
 	}
 	report.addFailure(report.Report.Err())
+	if len(report.Faults) == 0 && len(options.Kinds) > 0 {
+		report.addFailure(errors.New("the load ended before the first fault"))
+	}
 	report.summarizeFaults()
 	report.OK = len(report.Failures) == 0
 	return report, nil
@@ -110,6 +119,13 @@ func runCluster(ctx context.Context, options *Options, report *Report) error {
 	writes := new(writeFaults)
 	if slices.ContainsFunc(options.Kinds, Kind.isWriteFault) {
 		options.Cluster.PrepareNodeThread = writes.prepareNodeThread
+	}
+	configure := options.Cluster.Configure
+	options.Cluster.Configure = func(cluster *config.Cluster) {
+		options.LinkCaps.redirectClients(cluster)
+		if configure != nil {
+			configure(cluster)
+		}
 	}
 	cluster, err := localcluster.Open(options.Cluster)
 	if err != nil {
@@ -139,10 +155,15 @@ func runCluster(ctx context.Context, options *Options, report *Report) error {
 	return errors.Join(runLoadWithFaults(ctx, faults, report), schedule.Close())
 }
 
-// insertProxies gives each node a configuration in which its peers are behind proxies, if a fault needs them.
+// insertProxies gives each node a configuration in which its peers are behind proxies, if a fault or a cap needs them.
 func (i *injector) insertProxies() error {
-	if !slices.ContainsFunc(i.options.Kinds, Kind.isNetworkFault) {
+	caps := i.options.LinkCaps
+	if !slices.ContainsFunc(i.options.Kinds, Kind.isNetworkFault) && caps.MbitPerSecond == 0 {
 		return nil
+	}
+	i.network.links.LinkCaps = caps
+	if err := errors.Join(i.cluster.CheckSelection("--link-cap-nodes", caps.Nodes), i.network.startClientProxies(i.cluster.Config)); err != nil {
+		return err
 	}
 	if slices.Contains(i.options.Kinds, SlowDial) {
 		i.network.tunnels = new(tunnelSet)

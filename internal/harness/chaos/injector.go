@@ -38,7 +38,7 @@ type injector struct {
 // Each round ends with every replica recovered, so at most one disk is ever behind.
 func (i *injector) runRounds(ctx, loadContext context.Context) error {
 	planner := newPlanner(i.options, i.cluster.ListNodeIDs())
-	for sleepFor(loadContext, time.Until(i.options.StartAt)) == nil {
+	for len(i.options.Kinds) > 0 && sleepFor(loadContext, time.Until(i.options.StartAt)) == nil {
 		if err := i.runRound(ctx, loadContext, planner.planRound()); err != nil {
 			return err
 		}

@@ -17,6 +17,9 @@ const maxProxiedNodeID = 12
 
 // getLastProxiedNode returns the last node that can be partitioned.
 func (o *Options) getLastProxiedNode() model.NodeID {
+	if o.LinkCaps.MbitPerSecond > 0 {
+		return model.MaxNodeID
+	}
 	if slices.Contains(o.Kinds, SlowDial) {
 		return maxSlowDialNodes
 	}
@@ -37,6 +40,7 @@ type network struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	tunnels    *tunnelSet // nil unless dials are slow
+	links      cappedLinks
 
 	mutex       sync.Mutex
 	changed     *sync.Cond
@@ -88,7 +92,11 @@ func (n *network) buildNodeConfig(cluster *config.Cluster, from, lastProxied mod
 
 // startProxy returns the address that dialed.from must dial in order to reach targetAddress.
 func (n *network) startProxy(dialed direction, targetAddress string) (string, error) {
-	listener, err := net.Listen("tcp", net.JoinHostPort(config.LoopbackHost, "0"))
+	return n.startProxyAt(net.JoinHostPort(config.LoopbackHost, "0"), dialed, targetAddress)
+}
+
+func (n *network) startProxyAt(listenAddress string, dialed direction, targetAddress string) (string, error) {
+	listener, err := net.Listen("tcp", listenAddress)
 	if err != nil {
 		return "", err
 	}
@@ -141,9 +149,15 @@ func (n *network) removeConnection(connection *proxiedConnection) {
 
 func (n *network) forwardBytes(connection *proxiedConnection, traffic direction, source, target net.Conn) {
 	defer n.cancelAndWake(connection.cancel)
+	reader := io.Reader(source)
+	if n.links.hasNode(traffic.from) || n.links.hasNode(traffic.to) {
+		capped := &cappedReader{packets: make(chan queuedPacket, maxQueuedPackets)}
+		n.goroutines.Go(func() { capped.queuePackets(connection.lifetime, &n.links, traffic, source) })
+		reader = capped
+	}
 	buffer := make([]byte, 32<<10)
 	for {
-		byteCount, err := source.Read(buffer)
+		byteCount, err := reader.Read(buffer)
 		if !n.waitUntilUncut(connection, traffic) || err != nil {
 			return
 		}

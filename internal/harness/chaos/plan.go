@@ -53,12 +53,14 @@ func ParseKinds(names []string) ([]Kind, error) {
 	var kinds []Kind
 	for _, name := range names {
 		switch kind := Kind(strings.TrimSpace(name)); {
+		case kind == "none" && len(names) == 1:
+			return nil, nil
 		case kind == "all":
 			kinds = append(kinds, AllKinds...)
 		case slices.Contains(KnownKinds, kind):
 			kinds = append(kinds, kind)
 		default:
-			return nil, fmt.Errorf("unknown fault %q; expected \"all\" or any of %v", name, KnownKinds)
+			return nil, fmt.Errorf("unknown fault %q; expected \"all\" or any of %v, or only \"none\"", name, KnownKinds)
 		}
 	}
 	if len(kinds) == 0 {

@@ -89,9 +89,6 @@ func (r *Report) addUnexpectedExits(exits []localcluster.UnexpectedExit) {
 }
 
 func (r *Report) summarizeFaults() {
-	if len(r.Faults) == 0 {
-		r.addFailure(errors.New("the load ended before the first fault"))
-	}
 	r.Kinds = map[string]KindSummary{}
 	for _, fault := range r.Faults {
 		summary := r.Kinds[fault.Kind]

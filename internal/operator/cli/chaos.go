@@ -41,11 +41,13 @@ exits by itself, and a cluster that does not recover each fail the run.`,
 	registerLocalClusterFlags(command, &f.options.Cluster)
 	f.load.register(command)
 	flags := command.Flags()
-	flags.StringSliceVar(&f.faultNames, "faults", []string{"all"}, fmt.Sprintf("comma-separated `LIST` of %v", chaos.KnownKinds))
+	flags.StringSliceVar(&f.faultNames, "faults", []string{"all"}, fmt.Sprintf("comma-separated `LIST` of %v, or none", chaos.KnownKinds))
 	flags.DurationVar(&f.options.FaultInterval, "fault-interval", 2*time.Second, "mean time from a recovery to the next fault")
 	flags.DurationVar(&f.options.MaxFaultDuration, "fault-duration", 4*time.Second, "longest duration of a fault")
 	flags.DurationVar(&f.options.CompletionTimeout, "completion-timeout",
 		5*time.Minute, "fail if the load is still running this long after --duration")
+	flags.UintVar(&f.options.LinkCaps.MbitPerSecond, "link-mbit-s", 0, "cap each node's peer and client traffic at this many Mbit per second, each way")
+	flags.UintSliceVar((*[]uint)(&f.options.LinkCaps.Nodes), "link-cap-nodes", nil, "cap only the links of these node `IDs`")
 	flags.BoolVar(&f.options.Overlap, "overlap", false, "add a kill, pause or partition of other nodes to each fault")
 	flags.BoolVar(&f.isJSON, "json", false, "print the report as JSON")
 	return command

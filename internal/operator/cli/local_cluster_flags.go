@@ -22,6 +22,9 @@ func registerLocalClusterFlags(command *cobra.Command, options *localcluster.Opt
 	// TLS keeps out other users of the machine. It is off because it costs CPU and the ports are
 	// on loopback; turn it on for a shared machine. See journal/local-cluster-and-chaos.md.
 	flags.BoolVar(&options.TLS, "tls", false, "issue certificates and require mutual TLS on all ports")
+	flags.UintVar(&options.DiskCaps.MiBPerSecond, "disk-mib-s", 0, "cap each node's disk at this many MiB per second, like a cloud volume")
+	flags.UintVar(&options.DiskCaps.IOPS, "disk-iops", 0, "cap each node's disk at this many operations per second")
+	flags.UintSliceVar((*[]uint)(&options.DiskCapNodes), "disk-cap-nodes", nil, "cap only the disks of these node `IDs`")
 	requireFlags(command, "data-dir")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if flags.Changed("nodes") && options.NodeCount < 1 || flags.Changed("shards") && options.ShardCount < 1 {

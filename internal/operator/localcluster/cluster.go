@@ -15,6 +15,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
 // DefaultNodeCount is the node count of a new cluster.
@@ -36,6 +37,9 @@ type Options struct {
 	Zones []string
 	// TLS issues certificates, so that all ports require mutual TLS.
 	TLS bool
+	// DiskCaps limits the disk of each of DiskCapNodes.
+	DiskCaps     diskio.Caps
+	DiskCapNodes NodeSelection
 	// Configure, if set, edits the configuration of a new cluster before it is saved.
 	Configure func(*config.Cluster)
 	// PrepareNodeThread, if set, runs on the thread that then starts a node. The node inherits
@@ -79,7 +83,10 @@ func Open(options Options) (_ *Cluster, err error) {
 		nodeConfigPaths: map[model.NodeID]string{},
 		processes:       map[model.NodeID]*process{},
 	}
-	if err := cluster.prepareDirectory(); err != nil {
+	if err = cluster.prepareDirectory(); err == nil {
+		err = cluster.CheckSelection("--disk-cap-nodes", options.DiskCapNodes)
+	}
+	if err != nil {
 		return nil, errors.Join(err, cluster.releaseResources())
 	}
 	return cluster, nil

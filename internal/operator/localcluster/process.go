@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
 // process is one run of a node that this Cluster started.
@@ -87,8 +88,12 @@ func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 }
 
 func (c *Cluster) newNodeCommand(id model.NodeID) *exec.Cmd {
-	return c.NewCommand("node", "--config", cmp.Or(c.nodeConfigPaths[id], c.ConfigPath),
+	command := c.NewCommand("node", "--config", cmp.Or(c.nodeConfigPaths[id], c.ConfigPath),
 		"--id", fmt.Sprint(id), "--data-dir", c.GetNodeDirectory(id))
+	if caps := c.options.DiskCaps; caps != (diskio.Caps{}) && c.options.DiskCapNodes.HasNode(id) {
+		command.Args = append(command.Args, "--disk-mib-s", fmt.Sprint(caps.MiBPerSecond), "--disk-iops", fmt.Sprint(caps.IOPS))
+	}
+	return command
 }
 
 // superviseProcess starts child, sends the result to started, and records how it exits.

@@ -13,6 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
 // Options configures Run.
@@ -29,6 +30,10 @@ type Options struct {
 	Reload <-chan os.Signal
 	// Override is empty except in disaster recovery.
 	Override replication.Override
+	// DiskCaps is empty except in tests and measurements.
+	DiskCaps diskio.Caps
+
+	throttle *diskio.Throttle
 }
 
 // Run serves until ctx ends, drains, and returns nil; or it returns the error that stopped the node.
@@ -46,6 +51,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func runServer(ctx context.Context, options *Options, directory *dataDirectory) (err error) {
 	s := &server{options: *options, directory: directory, failures: make(chan error, 1)}
+	s.options.throttle = diskio.NewThrottle(options.DiskCaps)
 	defer func() { err = errors.Join(err, s.stop()) }()
 	if err := s.start(); err != nil {
 		return err

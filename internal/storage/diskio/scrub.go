@@ -51,13 +51,15 @@ func IsUnreadable(err error) bool {
 
 // Scrubber paces repeated passes over the files of one component. One goroutine uses it.
 type Scrubber struct {
-	limiter *rate.Limiter
-	buffer  []byte
+	limiter  *rate.Limiter
+	throttle *Throttle
+	buffer   []byte
 }
 
 // RunScrubs calls runPass at once and then periodically, until it fails or ctx ends.
-func (m *Monitor) RunScrubs(ctx context.Context, runPass func(context.Context, *Scrubber) error) error {
+func (m *Monitor) RunScrubs(ctx context.Context, throttle *Throttle, runPass func(context.Context, *Scrubber) error) error {
 	scrubber := NewScrubber()
+	scrubber.throttle = throttle
 	for ctx.Err() == nil {
 		start := time.Now()
 		if err := runPass(ctx, scrubber); err != nil && ctx.Err() == nil {
@@ -137,6 +139,7 @@ func (r *scrubReader) moveWindow(offset int64) error {
 		count, err = r.file.ReadAt(r.scrubber.buffer, r.windowOffset)
 	}
 	r.window = r.scrubber.buffer[:count]
+	r.scrubber.throttle.WaitForTransfer(count, 0)
 	Sleep(r.canceled, r.scrubber.limiter.ReserveN(time.Now(), RoundUpToBlock(count)).Delay())
 	if offset < r.windowOffset+int64(count) {
 		return nil

@@ -33,6 +33,8 @@ type WriterOptions struct {
 	MaxBytes int64
 	// Fatal is called, from any goroutine, after an I/O error other than a full disk.
 	Fatal func(error)
+	// Throttle is nil except in tests and measurements.
+	Throttle *diskio.Throttle
 }
 
 // Writer owns the event log directory of one node.
@@ -64,7 +66,9 @@ type finishedSegment struct {
 
 // OpenWriter creates the directory if necessary and starts a new incarnation in it.
 // It never appends to existing segments.
-func OpenWriter(options WriterOptions) (*Writer, error) { return openWriter(options, vfs.Default) }
+func OpenWriter(options WriterOptions) (*Writer, error) {
+	return openWriter(options, options.Throttle.WrapFileSystem(vfs.Default))
+}
 
 func openWriter(options WriterOptions, fileSystem vfs.FS) (*Writer, error) {
 	if options.LoopCount < 1 || options.LoopCount > model.MaxLoopCount || options.MaxBytes < 1 {

@@ -35,6 +35,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// Fatal is called, on any goroutine, with an error that must stop the node.
 	Fatal func(error)
+	// Throttle is nil except in tests and measurements.
+	Throttle *diskio.Throttle
 }
 
 // Store is the row store of one node. It is safe for concurrent use.
@@ -86,7 +88,9 @@ type resource interface{ release() error }
 
 // Open recovers or creates a store. If no copy of the manifest is
 // usable, it removes no table and returns an error that wraps storage.ErrCorrupt.
-func Open(options Options) (*Store, error) { return openOnFileSystem(options, vfs.Default) }
+func Open(options Options) (*Store, error) {
+	return openOnFileSystem(options, options.Throttle.WrapFileSystem(vfs.Default))
+}
 
 func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
@@ -115,7 +119,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		store.startGoroutine(store.runReader)
 	}
 	store.startGoroutine(store.runMetricsSampler)
-	store.startGoroutine(func() error { return store.monitor.RunScrubs(ctx, store.scrubTables) })
+	store.startGoroutine(func() error { return store.monitor.RunScrubs(ctx, options.Throttle, store.scrubTables) })
 	return store, nil
 }
 

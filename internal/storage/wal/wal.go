@@ -39,6 +39,8 @@ type Options struct {
 	// Quarantine durably moves files out of Directory, after Open has salvaged them. If it is nil, Open fails on damage.
 	Quarantine func(damage error, paths ...string) error
 	Logger     *slog.Logger
+	// Throttle is nil except in tests and measurements.
+	Throttle *diskio.Throttle
 }
 
 // Stats describes a Log.
@@ -79,10 +81,14 @@ type recoveredShard struct {
 // Open recovers or creates a log. It discards a torn final write. After any other damage,
 // it keeps what it can of each shard, and storage.Log.GetLoss reports the rest.
 func Open(options Options) (*Log, error) {
-	log, err := openOnDevice(options, &device{write: writeDurably})
+	write := func(file *os.File, blocks []byte, offset int64) error {
+		options.Throttle.WaitForTransfer(len(blocks), diskio.FlushOperations)
+		return writeDurably(file, blocks, offset)
+	}
+	log, err := openOnDevice(options, &device{write: write})
 	if errors.Is(err, storage.ErrCorrupt) && options.Quarantine != nil {
 		if err = salvageDirectory(options, err); err == nil {
-			log, err = openOnDevice(options, &device{write: writeDurably})
+			log, err = openOnDevice(options, &device{write: write})
 		}
 	}
 	if err != nil {
@@ -128,7 +134,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 	log.startGoroutine(options, func() error { return allocator.run(prepared) })
 	ctx, cancel := context.WithCancel(context.Background())
 	log.cancelScrub = cancel
-	log.startGoroutine(options, func() error { return device.RunScrubs(ctx, log.scrubSegments) })
+	log.startGoroutine(options, func() error { return device.RunScrubs(ctx, options.Throttle, log.scrubSegments) })
 	return log, nil
 }
 
