@@ -95,7 +95,6 @@ func TestClusterTarget(t *testing.T) {
 		"gollard": {"depth": "20"}, "chains": {"depth": "20", "order": "random"}, "hot-rows": {"depth": "20"}, "convoy": {"depth": "20"},
 		"dense": {"members": "12", "rows": "20", "max_attempts": "100"}, "hub": {"readers": "20", "max_attempts": "100"},
 		"wide-victims": {"held_rows": "8", "max_attempts": "100"},
-		"hot-account":  {"table": "hotaccount"}, // Its default table is that of gollard, which runs concurrently.
 		"read-mostly":  {"max_attempts": "100"}, "deadlines": {"deadline": "1m"},
 	}
 	for _, name := range workload.GetNames() {

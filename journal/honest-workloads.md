@@ -1,0 +1,33 @@
+# Realistic rows, and capped disks and links
+
+Every published figure used values of a few bytes. With 1 KB rows on disks capped at 125 MiB/s, the same rate broke promises without
+any fault, and no workload or test of the repository could show it.
+
+## Rows
+
+A row is a JSON document computed from its key, balance and size: 0.5 µs for 1,000 bytes. A reader computes it again and compares, so
+histories, `verify` and the ledger still see only balances. A test holds the DEFLATE ratio over many rows and versions between 1.75 and 2.05.
+
+Rejected without building: slices of a random pool, which a compressor would find again across rows; digests in the history, which the ledger
+cannot check; and a blind put beside a numeric row for `--pipeline`, which would change the locks. The cost of the last choice is that
+no workload sends large values in a one-call commit.
+
+## Caps
+
+The disk cap is a token bucket inside the node. Cgroups need privileges, and the seccomp filter of the write faults cannot tell a table's `write` from a socket's.
+The operations per sync are assumed, not measured on a volume: one per 256 KiB, plus one flush for overwritten blocks (both logs), or three for a file that grew.
+Row reads count as page cache hits, so the cap does not test cache misses. The link cap extends the partition proxies.
+
+## Storage debt
+
+`storage.GetDebt` is the largest of three linear ramps: log size, checkpoint backlog and level 0 depth. Their end points are reasoned, not measured.
+The log asks for checkpoints at half its limit instead of three quarters, so that a log that keeps up has no debt.
+
+## Not built: one scheduler per disk
+
+The compaction pacer, the fixed scrub rate, the log's sync pacer and unpaced checkpoints all remain. Notes from reading the code:
+
+- New log segments are filled with zeros, so a growing log writes each byte twice.
+- A checkpoint syncs two tables, a directory, both manifests and the commit number, for about 2 MiB.
+- On a FIFO device, a piece that starts during a sync delays only the next sync. So limit the bytes in flight, rather than waiting for the log to be idle.
+- A capacity that is learned from sync delays would mistake CPU contention for a full disk. Background work needs its debt's rate as a floor.
