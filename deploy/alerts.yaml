@@ -3,7 +3,7 @@ groups:
   - name: edgechase
     rules:
       - alert: EdgechaseNodeDown
-        expr: up{job="edgechase"} == 0
+        expr: up == 0 and on (job) group by (job) (present_over_time(edgechase_configured_shards[1w]))
         for: 30s
         labels: {severity: critical}
         annotations:

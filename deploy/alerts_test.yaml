@@ -5,9 +5,10 @@ tests:
   - name: no alert in 10 minutes of normal operation, and each alert in the following 20 minutes
     interval: 20s
     input_series:
-      - {series: 'up{job="edgechase"}', values: 1x30 0x60}
-      - {series: edgechase_configured_shards, values: 400x90}
-      - {series: edgechase_serving_shards, values: 400x30 399x60}
+      - {series: 'up{job="freight"}', values: 1x30 0x60}
+      - {series: 'up{job="unrelated"}', values: 0x90}
+      - {series: 'edgechase_configured_shards{job="freight"}', values: 400x90}
+      - {series: 'edgechase_serving_shards{job="freight"}', values: 400x30 399x60}
       - {series: edgechase_raft_data_lost_replicas, values: 0x30 1x60}
       - {series: edgechase_raft_degraded_shards, values: 0x30 1x60}
       - {series: edgechase_raft_recovering_replicas, values: 0x30 1x60}

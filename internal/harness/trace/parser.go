@@ -47,7 +47,7 @@ const (
 
 func (p *parser) parseLine(line []byte) (*Transaction, error) {
 	if !utf8.Valid(line) {
-		return nil, errors.New("the line is not valid UTF-8")
+		return nil, errors.New("the line is not valid UTF-8 or UTF-16")
 	}
 	p.ResetBytes(line)
 	p.transaction = Transaction{MaxAttempts: 1, Steps: p.transaction.Steps[:0]}

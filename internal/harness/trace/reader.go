@@ -11,8 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/edgechase/edgechase/internal/base/textinput"
 )
 
 const (
@@ -55,8 +54,7 @@ type barrierDeclaration struct {
 // NewReader returns the transactions of input that belong to part. Those with a barrier
 // all belong to the first part, and the rest go round robin. Other parts' lines are not parsed.
 func NewReader(input io.Reader, part Part) *Reader {
-	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(input, bufferBytes), unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(make([]byte, bufferBytes), maxLineBytes)
+	scanner := textinput.NewScanner(input, maxLineBytes)
 	return &Reader{scanner: scanner, part: part, incompleteBarriers: map[string]*barrierDeclaration{}}
 }
 

@@ -11,11 +11,9 @@ import (
 	"io"
 	"os"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/textinput"
 )
 
 const (
@@ -66,8 +64,7 @@ func writePartitions(ctx context.Context, input io.Reader, files *rowFiles) (err
 
 // readLines passes visit each row of input. It returns an InputError, or the error of visit.
 func readLines(input io.Reader, visit func(key, value []byte) error) error {
-	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(input, bufferBytes), unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(make([]byte, bufferBytes), maxLineBytes)
+	scanner := textinput.NewScanner(input, maxLineBytes)
 	var parser lineParser
 	var frames framing
 	var counter rowCounter

@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"encoding/binary"
 	"strings"
 	"testing"
+	"testing/iotest"
+	"unicode/utf16"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,6 +28,33 @@ func TestLinesAreReadExactly(t *testing.T) {
 	require.Equal(t, []string{"café 😀", "007", "\xff\x00", "", "\ufffd\\ud800", "\x80"}, fields)
 }
 
+// encodeUTF16 adds a byte order mark, and replaces each # in text by unit.
+func encodeUTF16(byteOrder binary.AppendByteOrder, text string, unit uint16) string {
+	var encoded []byte
+	for _, next := range utf16.Encode([]rune("\ufeff" + text)) {
+		if next == '#' {
+			next = unit
+		}
+		encoded = byteOrder.AppendUint16(encoded, next)
+	}
+	return string(encoded)
+}
+
+func TestValidUTF16IsReadExactly(t *testing.T) {
+	expected := strings.Repeat("é😀\ufffd", 3000)
+	for _, byteOrder := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
+		input := encodeUTF16(byteOrder, `{"key":"a","value":"`+expected+`"}`, 0)
+		var values []string
+		appendValue := func(_, value []byte) error {
+			values = append(values, string(value))
+			return nil
+		}
+		require.NoError(t, readLines(strings.NewReader(input), appendValue))
+		require.NoError(t, readLines(iotest.OneByteReader(strings.NewReader(input)), appendValue))
+		require.Equal(t, []string{expected, expected}, values)
+	}
+}
+
 func TestBadInputIsRefusedBeforeTheClusterIsUsed(t *testing.T) {
 	for _, test := range []struct{ input, expectedError string }{
 		{"", "the input is empty"},
@@ -38,6 +68,11 @@ func TestBadInputIsRefusedBeforeTheClusterIsUsed(t *testing.T) {
 		{`{"key":"a","value_base64":"*"}`, "field value_base64: illegal base64"},
 		{`{"key":"\udc80","value":"1"}`, "half of a surrogate pair"},
 		{"{\"key\":\"\xe9\",\"value\":\"1\"}", "not valid UTF-8"},
+		{encodeUTF16(binary.LittleEndian, sampleRow+`{"key":"b","value":"#"}`, 0xD800), "line 2: the line is not valid UTF-8 or UTF-16"},
+		{encodeUTF16(binary.BigEndian, `{"key":"##","value":"1"}`, 0xDC00), "not valid UTF-8 or UTF-16"},
+		{encodeUTF16(binary.BigEndian, sampleRow+"#", 0xD800), "not valid UTF-8 or UTF-16"},
+		{encodeUTF16(binary.LittleEndian, sampleRow, 0) + " ", "not valid UTF-8 or UTF-16"},
+		{"\ufeff{\"key\":\"\xe9\",\"value\":\"1\"}", "not valid UTF-8"},
 		{`{"key":"a","value":"1"}` + sampleRow, "unexpected text"},
 		{`{"key":"a","value":"` + strings.Repeat("x", model.MaxValueBytes+1) + `"}`, "the limit is 1048576"},
 		{sampleRow + `{"key_base64":"YQ==","value":"2"}`, `key "a" is on more than one line`},

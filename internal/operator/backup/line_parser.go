@@ -40,7 +40,7 @@ type field struct {
 // parseRow sets p.key and p.value.
 func (p *lineParser) parseRow(line []byte) error {
 	if !utf8.Valid(line) {
-		return errors.New("the line is not valid UTF-8; save the file as UTF-8, and use key_base64 or value_base64 for binary data")
+		return errors.New("the line is not valid UTF-8 or UTF-16; save the file as UTF-8, and use key_base64 or value_base64 for binary data")
 	}
 	p.decoder.ResetBytes(line)
 	p.key.isSet, p.value.isSet, p.fieldErr = false, false, nil

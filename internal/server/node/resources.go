@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"unsafe"
 
@@ -37,7 +38,7 @@ func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
 	}
 	if os.Getenv("GOGC") == "" {
 		setGCPercent(gcPercent)
-		ballast = allocateUntouched(coreCount * ballastBytesPerCore)
+		ballast = allocateUntouched(limitBallast(coreCount * ballastBytesPerCore))
 	}
 	if coreCount > minProcessorCount { // small nodes keep their small resident size
 		adviseHugePages(uint64(coreCount) * hugePageBytesPerCore)
@@ -49,8 +50,15 @@ func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
 func TuneGeneratorRuntime() {
 	const generatorBallastBytesPerCore = 32 << 20
 	if os.Getenv("GOGC") == "" {
-		ballast = allocateUntouched(hostCoreCount * generatorBallastBytesPerCore)
+		ballast = allocateUntouched(limitBallast(hostCoreCount * generatorBallastBytesPerCore))
 	}
+}
+
+// limitBallast keeps sizeBytes a small share of GOMEMLIMIT. The runtime counts the ballast toward
+// that limit although it is not resident, and collects continuously once the limit is reached.
+func limitBallast(sizeBytes int) int {
+	const limitDivisor = 16
+	return int(min(int64(sizeBytes), debug.SetMemoryLimit(-1)/limitDivisor))
 }
 
 // allocateUntouched returns sizeBytes of uninitialized heap memory, of which only the first page
