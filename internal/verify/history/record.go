@@ -24,7 +24,8 @@ type Attempt struct {
 	Cycle         []model.TxnID
 	// IsFinalRead marks the reads of written keys that follow the load.
 	IsFinalRead bool
-	// IsPipelined means that the commit call also took locks. If its reply was lost, LockPoint is 0 and Writes has only keys.
+	// IsPipelined means that the commit call also took locks. If its reply was lost, LockPoint is 0, and an add to a row that
+	// was not read has its delta in Writes. Each write then counts as a change, unless it has the value 0 or one that was read.
 	IsPipelined bool
 	// LockPoint is Reply.lock_point of the last call that took locks, or 0.
 	LockPoint int64

@@ -38,8 +38,10 @@ func getReadKind(mode model.Mode) accessKind {
 // access is one read or write of a transaction that called commit at commitTime.
 type access struct {
 	position   int64 // in the serialOrder
+	lockPoint  int64 // 0 if no reply had one
 	commitTime int64
 	replyTime  int64 // when the client received the lock or, for a write, the outcome
+	endTime    int64 // when the client received the outcome
 	keyHash    uint64
 	valueHash  uint64
 	txn        model.TxnID
@@ -81,10 +83,10 @@ type keyPartition struct {
 	sorted    []access // the buffer of sortByKey
 	watermark int64
 
-	rowIndexes      map[uint64]int
-	rows            []rowState
-	recentVersions  map[uint64][]recentVersion
-	unorderedWrites map[uint64][]unorderedWrite
+	rowIndexes     map[uint64]int
+	rows           []rowState
+	recentVersions map[uint64][]recentVersion
+	gaps           map[uint64]*keyGap
 	// possibleWrites holds, by key hash, the writes with unknown outcome since the last committed access.
 	possibleWrites            map[uint64][]access
 	writtenCount, unreadCount int64
@@ -98,12 +100,12 @@ type accessOrder struct {
 func newKeyPartition(replay *historyReplay) *keyPartition {
 	keyCount := replay.options.Survey.Clients.EstimateKeyCount() / parallel.PartitionCount / int(replay.passCount)
 	return &keyPartition{
-		replay:          replay,
-		rowIndexes:      make(map[uint64]int, keyCount),
-		rows:            make([]rowState, 0, keyCount+keyCount/8),
-		recentVersions:  make(map[uint64][]recentVersion),
-		unorderedWrites: make(map[uint64][]unorderedWrite),
-		possibleWrites:  make(map[uint64][]access),
+		replay:         replay,
+		rowIndexes:     make(map[uint64]int, keyCount),
+		rows:           make([]rowState, 0, keyCount+keyCount/8),
+		recentVersions: make(map[uint64][]recentVersion),
+		gaps:           make(map[uint64]*keyGap),
+		possibleWrites: make(map[uint64][]access),
 	}
 }
 
@@ -134,16 +136,24 @@ func (p *keyPartition) replayBefore(watermark int64) {
 	p.pending = slices.DeleteFunc(p.pending, func(a access) bool { return a.position < watermark })
 }
 
-func (p *keyPartition) applyAccess(a *access) {
-	index, exists := p.rowIndexes[a.keyHash]
+func (p *keyPartition) getRow(keyHash uint64) *rowState {
+	index, exists := p.rowIndexes[keyHash]
 	if !exists {
 		index = len(p.rows)
-		p.rowIndexes[a.keyHash] = index
+		p.rowIndexes[keyHash] = index
 		p.rows = append(p.rows, rowState{})
 	}
-	switch row := &p.rows[index]; a.kind {
+	return &p.rows[index]
+}
+
+func (p *keyPartition) applyAccess(a *access) {
+	switch row := p.getRow(a.keyHash); a.kind {
 	case accessSnapshotRead:
-		p.checkSnapshotRead(row, a)
+		if p.mayFollowUnorderedWrite(a) {
+			p.gaps[a.keyHash].snapshotReads = append(p.gaps[a.keyHash].snapshotReads, *a)
+		} else {
+			p.checkSnapshotRead(row, a)
+		}
 	case accessPossibleWrite:
 		p.trackWrite(row, a)
 		row.hasPossibleWrites = true
@@ -151,25 +161,24 @@ func (p *keyPartition) applyAccess(a *access) {
 		earlier := slices.DeleteFunc(p.possibleWrites[a.keyHash], func(other access) bool { return other.txn == a.txn })
 		p.possibleWrites[a.keyHash] = slices.Concat(earlier, []access{*a})
 	case accessWrite:
+		p.closeGap(row, a, false)
 		p.trackWrite(row, a)
 		p.applyWrite(row, a)
 	default:
-		previousCallTime := row.lastReadTime
 		p.checkLockOverlap(row, a)
-		p.applyRead(row, a, previousCallTime)
+		p.applyRead(row, a)
 	}
 }
 
-func (p *keyPartition) takePossibleWrites(row *rowState, keyHash uint64) (writes []access) {
+func (p *keyPartition) clearPossibleWrites(row *rowState, keyHash uint64) {
 	if row.hasPossibleWrites {
-		writes, row.hasPossibleWrites = p.possibleWrites[keyHash], false
+		row.hasPossibleWrites = false
 		delete(p.possibleWrites, keyHash)
 	}
-	return writes
 }
 
 func (p *keyPartition) applyWrite(row *rowState, write *access) {
-	p.takePossibleWrites(row, write.keyHash)
+	p.clearPossibleWrites(row, write.keyHash)
 	if !row.isWritten {
 		p.writtenCount++
 	}
@@ -183,18 +192,21 @@ func (p *keyPartition) applyWrite(row *rowState, write *access) {
 	row.isUnread = true
 }
 
-func (p *keyPartition) applyRead(row *rowState, read *access, previousCallTime int64) {
+func (p *keyPartition) applyRead(row *rowState, read *access) {
 	if row.isUnread {
 		row.isUnread = false
 		p.unreadCount--
 	}
 	isCurrent := !row.isKnown || row.valueHash == read.valueHash
-	if !p.resolvePossibleWrites(p.takePossibleWrites(row, read.keyHash), read, isCurrent) && !isCurrent &&
-		!p.observeUnorderedWrite(read, previousCallTime) {
+	needsWrite := !isCurrent
+	if row.hasPossibleWrites && p.resolvePossibleWrites(p.possibleWrites[read.keyHash], read, isCurrent) {
+		needsWrite = false
+	}
+	if !p.closeGap(row, read, needsWrite) && needsWrite {
 		p.reportWrongRead(row.source, *read)
 	}
+	p.clearPossibleWrites(row, read.keyHash)
 	if !row.isKnown || !isCurrent {
-		p.keepInitialVersion(row, read.keyHash)
 		row.valueHash = read.valueHash
 		row.source = read.txn
 		row.isKnown = true
@@ -203,6 +215,9 @@ func (p *keyPartition) applyRead(row *rowState, read *access, previousCallTime i
 
 // resolvePossibleWrites records what read proves about writes, and reports whether one of them explains its value.
 func (p *keyPartition) resolvePossibleWrites(writes []access, read *access, isCurrent bool) bool {
+	if p.mayFollowUnorderedWrite(read) { // That write may have replaced any of them.
+		return slices.ContainsFunc(writes, func(write access) bool { return write.valueHash == read.valueHash })
+	}
 	for index, write := range slices.Backward(writes) {
 		if write.valueHash != read.valueHash {
 			p.replay.observeCommit(write.txn, read.commitTime, observation{read.txn, read.key, false})

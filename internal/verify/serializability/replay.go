@@ -48,6 +48,8 @@ type historyReplay struct {
 	partitions [parallel.PartitionCount]*keyPartition
 	unknown    unknownCommits
 	order      serialOrder
+	// unorderedCommits are in the order of their calls.
+	unorderedCommits []*unorderedCommit
 	// hasClockEstimates means that times from all histories are comparable.
 	hasClockEstimates bool
 	// Each pass replays its share of the keys. The first also checks the outcomes.
@@ -79,10 +81,14 @@ func ReplayHistories(ctx context.Context, options Options) error {
 	r.order = chooseSerialOrder(options.Survey)
 	r.unknown.observations = make(map[model.TxnID]observation)
 	r.passCount = 1 + uint64(options.Survey.Clients.EstimateKeyCount()/options.MaxKeysPerPass)
+	r.collectUnorderedCommits()
 	for r.passIndex = range r.passCount {
 		if err := r.runPass(ctx); err != nil {
 			return err
 		}
+	}
+	for _, commit := range r.unorderedCommits {
+		r.checkUnorderedCommit(commit)
 	}
 	for outcome, count := range r.outcomeCounts {
 		options.Report.Attempts += count
@@ -122,10 +128,15 @@ func (r *historyReplay) runPass(ctx context.Context) error {
 	batchCount := (len(r.schedule) + chunksPerBatch - 1) / chunksPerBatch
 	err := parallel.RunPipeline(ctx, batchCount, r.readBatch, r.decodeBatch, r.replayBatch)
 	for _, partition := range r.partitions {
+		partition.closeFinalGaps()
 		r.unreadKeyCount += partition.unreadCount
 		r.options.Report.KeysReadBack += partition.writtenCount - partition.unreadCount
 	}
 	return err
+}
+
+func (r *historyReplay) isInPass(keyHash uint64) bool {
+	return keyHash/parallel.PartitionCount%r.passCount == r.passIndex
 }
 
 func (r *historyReplay) getChunks(batchIndex int) []scheduledChunk {
@@ -179,14 +190,16 @@ func (r *historyReplay) appendAccesses(output *[parallel.PartitionCount][]access
 		snapshot = r.newSnapshotState(attempt, commitTime)
 		commitTime = snapshot.endTime
 	}
-	position := r.order.getPosition(attempt, commitTime)
+	position, endTime := r.order.getPosition(attempt, commitTime), commitTime+(attempt.EndTime-attempt.FinishTime)*steady.Microsecond
 	appendAccess := func(kind accessKind, key string, value model.Value, replyTime int64) {
 		keyHash := xxhash.Sum64String(key)
-		if keyHash/parallel.PartitionCount%r.passCount != r.passIndex {
+		if !r.isInPass(keyHash) {
 			return
 		}
 		run := &output[keyHash%parallel.PartitionCount]
-		*run = append(*run, access{position, commitTime, replyTime, keyHash, hashValue(value), attempt.Txn, key, kind, snapshot, clock, clockError})
+		*run = append(*run, access{
+			position, attempt.LockPoint, commitTime, replyTime, endTime, keyHash, hashValue(value), attempt.Txn, key, kind, snapshot, clock, clockError,
+		})
 	}
 	for _, read := range attempt.Reads {
 		appendAccess(accessSnapshotRead, read.Key, read.Value, commitTime)
@@ -202,7 +215,7 @@ func (r *historyReplay) appendAccesses(output *[parallel.PartitionCount][]access
 		}
 	}
 	for _, write := range attempt.Writes {
-		appendAccess(writeKind, write.Key, write.Value, commitTime+(attempt.EndTime-attempt.FinishTime)*steady.Microsecond)
+		appendAccess(writeKind, write.Key, write.Value, endTime)
 	}
 }
 

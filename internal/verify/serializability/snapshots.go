@@ -17,7 +17,7 @@ type recentVersion struct {
 	callTime, endTime int64
 	valueHash         uint64
 	writer            model.TxnID
-	// isCertain is false for a commit with an unknown outcome. isAnyValue marks a row that nobody had read.
+	// isCertain is false for a commit with an unknown outcome. isAnyValue marks a value that nobody has read.
 	isCertain, isAnyValue bool
 }
 
@@ -72,10 +72,10 @@ func (p *keyPartition) trackWrite(row *rowState, write *access) {
 	})
 }
 
-// keepInitialVersion must precede a read's change of row. The read may show an unordered write that follows a pending snapshot.
-func (p *keyPartition) keepInitialVersion(row *rowState, keyHash uint64) {
-	if len(p.unorderedWrites[keyHash]) > 0 && p.replay.options.Survey.Clients.SnapshotKeys[keyHash] {
-		p.recentVersions[keyHash] = p.getVersions(row, keyHash)
+// trackVersion adds the result of unordered writes. It must precede the change of row.
+func (p *keyPartition) trackVersion(row *rowState, keyHash uint64, written recentVersion) {
+	if p.replay.options.Survey.Clients.SnapshotKeys[keyHash] {
+		p.recentVersions[keyHash] = append(p.getVersions(row, keyHash), written)
 	}
 }
 
@@ -92,9 +92,6 @@ func (p *keyPartition) checkSnapshotRead(row *rowState, read *access) {
 	if laterIndex := slices.IndexFunc(versions, func(v recentVersion) bool { return v.callTime > snapshot.endTime }); laterIndex > 0 {
 		versions = versions[:laterIndex]
 	}
-	if slices.ContainsFunc(p.unorderedWrites[read.keyHash], func(w unorderedWrite) bool { return w.overlaps(versions[0].callTime, snapshot.endTime) }) {
-		return
-	}
 	firstMatch, lastMatch := -1, -1
 	for index, candidate := range slices.Backward(versions) {
 		if candidate.isAnyValue || candidate.valueHash == read.valueHash {
@@ -109,8 +106,15 @@ func (p *keyPartition) checkSnapshotRead(row *rowState, read *access) {
 		return
 	}
 	for index, candidate := range versions {
-		if candidate.isCertain && candidate.endTime >= snapshot.startTime && (index <= firstMatch || index > lastMatch) {
-			p.replay.observeVersion(snapshot, candidate, observation{key: read.key, isVisible: index <= firstMatch})
+		current := observation{key: read.key, isVisible: index <= firstMatch}
+		switch {
+		case candidate.isCertain:
+			if candidate.endTime >= snapshot.startTime && (index <= firstMatch || index > lastMatch) {
+				p.replay.observeVersion(snapshot, candidate, current)
+			}
+		case candidate.writer != model.TxnID{} && (index > lastMatch || index == firstMatch && index == lastMatch):
+			candidate.endTime = steady.MaxTime // An unknown outcome is no acknowledgment.
+			p.replay.observeVersion(snapshot, candidate, current)
 		}
 	}
 }

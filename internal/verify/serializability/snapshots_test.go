@@ -19,12 +19,13 @@ func TestReadOfALaterUnorderedWriteKeepsTheVersionOfASnapshot(t *testing.T) {
 	surveyed.Clients.SnapshotKeys = map[uint64]bool{keyHash: true}
 	p := &keyPartition{
 		replay: &historyReplay{options: Options{Survey: surveyed}}, recentVersions: map[uint64][]recentVersion{},
-		unorderedWrites: map[uint64][]unorderedWrite{keyHash: {{call: steady.Interval{Start: 10, End: 20}}}},
+		gaps: map[uint64]*keyGap{keyHash: {futureWrites: []*unorderedWrite{{commit: &unorderedCommit{call: steady.Interval{Start: 10, End: 20}}}}}},
 	}
 	row := &rowState{valueHash: initialHash, isKnown: true}
-	p.applyRead(row, &access{keyHash: keyHash, valueHash: laterHash, replyTime: 30}, 0)
+	p.applyRead(row, &access{keyHash: keyHash, valueHash: laterHash, replyTime: 30, endTime: 40})
 	require.Equal(t, laterHash, row.valueHash)
-	require.Equal(t, []recentVersion{{valueHash: initialHash}}, p.getVersions(row, keyHash))
+	require.Equal(t, []recentVersion{{valueHash: initialHash}, {callTime: 10, endTime: 20, valueHash: laterHash, isCertain: true}},
+		p.getVersions(row, keyHash))
 }
 
 func allocateValue[T any](pointer **T) { *pointer = new(T) }

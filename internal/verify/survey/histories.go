@@ -30,7 +30,7 @@ type historySurvey struct {
 	// sampledKeys holds the key hashes that are multiples of keySampleStride.
 	sampledKeys        map[uint64]bool
 	HasPipelinedCommit bool
-	UnorderedWrites    []UnorderedWrite
+	UnorderedCommits   []UnorderedCommit
 	// SnapshotKeys holds the hashes of the keys that snapshots read.
 	SnapshotKeys             map[uint64]bool
 	MaxSnapshotBeginDuration int64

@@ -2,8 +2,8 @@ package survey
 
 import (
 	"cmp"
-
-	"github.com/cespare/xxhash/v2"
+	"slices"
+	"strings"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/verify/history"
@@ -11,12 +11,16 @@ import (
 	"github.com/edgechase/edgechase/internal/verify/steady"
 )
 
-// UnorderedWrite belongs to a pipelined call that may have committed, but whose reply was lost.
-// Neither its value nor its lock point is known. Call is on the clock of File.
-type UnorderedWrite struct {
-	File    *source.HistoryFile
-	KeyHash uint64
-	Call    steady.Interval
+// UnorderedCommit is a pipelined call that may have committed, but whose reply was lost.
+// Neither its values nor its lock point are known. Call is on the clock of File.
+type UnorderedCommit struct {
+	File *source.HistoryFile
+	Txn  model.TxnID
+	// ChangedKeys are those of Keys whose value a commit certainly changes.
+	ChangedKeys []string
+	Keys        []string
+	Call        steady.Interval
+	IsCommitted bool
 }
 
 // GetLockPoint returns the lock point of attempt or, if it has none, the time of its commit call.
@@ -28,7 +32,7 @@ func GetLockPoint(attempt *history.Attempt) int64 {
 type lockPointSummary struct {
 	hasPipelinedCommit bool
 	minLead, maxLead   int64
-	unorderedWrites    []UnorderedWrite
+	unorderedCommits   []UnorderedCommit
 }
 
 func (l *lockPointSummary) addCommit(attempt *history.Attempt) {
@@ -42,18 +46,33 @@ func (l *lockPointSummary) addCommit(attempt *history.Attempt) {
 		return
 	}
 	if attempt.IsPipelined && attempt.LockPoint == 0 {
+		var keys, changedKeys []string
 		for _, write := range attempt.Writes {
-			l.unorderedWrites = append(l.unorderedWrites, UnorderedWrite{KeyHash: xxhash.Sum64String(write.Key), Call: call})
+			keys = append(keys, strings.Clone(write.Key))
+			if changesValue(attempt, write) {
+				changedKeys = append(changedKeys, keys[len(keys)-1])
+			}
 		}
+		slices.Sort(keys)
+		l.unorderedCommits = append(l.unorderedCommits, UnorderedCommit{
+			Txn: attempt.Txn, Keys: slices.Compact(keys), ChangedKeys: changedKeys,
+			Call: call, IsCommitted: attempt.Outcome == model.OutcomeCommitted,
+		})
 	}
+}
+
+func changesValue(attempt *history.Attempt, write model.Write) bool {
+	return string(write.Value.Data) != "0" && !slices.ContainsFunc(attempt.Locks, func(read history.LockCall) bool {
+		return read.Granted && read.Key == write.Key && read.Value.Exists == write.Value.Exists && slices.Equal(read.Value.Data, write.Value.Data)
+	})
 }
 
 // mergeLockPoints needs s.mutex.
 func (s *historySurvey) mergeLockPoints(file *source.HistoryFile, summary *lockPointSummary) {
 	s.HasPipelinedCommit = s.HasPipelinedCommit || summary.hasPipelinedCommit
 	file.MinLockPointLead, file.MaxLockPointLead = min(file.MinLockPointLead, summary.minLead), max(file.MaxLockPointLead, summary.maxLead)
-	for _, write := range summary.unorderedWrites {
-		write.File = file
-		s.UnorderedWrites = append(s.UnorderedWrites, write)
+	for _, commit := range summary.unorderedCommits {
+		commit.File = file
+		s.UnorderedCommits = append(s.UnorderedCommits, commit)
 	}
 }
