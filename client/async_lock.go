@@ -50,7 +50,7 @@ func (t *AsyncTxn) sendLockingCall(call *pb.Call, routingKey string) {
 	}
 	if bound := t.state.stream; bound != nil {
 		t.state.watchdog.setStream(bound)
-		t.state.resume.callTime = bound.clock.getTime()
+		t.state.resume.CallTime = bound.clock.getTime()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
 // maxRetainedCallBytes is the largest copy of a call that an AsyncTxn reuses for its next attempt.
@@ -37,8 +38,7 @@ func (p *Pipeline) resumeTxns(failed *stream) {
 }
 
 func (t *AsyncTxn) canResume() bool {
-	mayHaveRunSteps := t.awaited == pb.Operation_OPERATION_COMMIT_STEPS && !t.isCallUnsent
-	return !mayHaveRunSteps && t.state.canResume() && !t.isCanceled && t.awaited != pb.Operation_OPERATION_ROLLBACK
+	return t.state.canRepeat(failover.PendingCall{Operation: t.awaited, IsUnsent: t.isCallUnsent, IsCanceled: t.isCanceled})
 }
 
 // resume repeats the call in progress, if there is one, on another node. It returns false if none is usable.

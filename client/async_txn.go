@@ -5,6 +5,7 @@ import (
 	"context"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
 // LockMode is Shared or Exclusive.
@@ -56,7 +57,8 @@ func (t *AsyncTxn) Begin(options TxnOptions) {
 		panic("client: AsyncTxn.Begin called before the previous attempt ended")
 	}
 	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
-	t.state.resume.state, t.state.resume.generation, t.isCallUnsent = t.state.resume.state[:0], 0, false
+	t.state.resume.Reset()
+	t.isCallUnsent = false
 	t.state.lockPoint, t.state.contendedKey, t.state.isProvisional = 0, t.state.contendedKey[:0], false
 }
 
@@ -159,8 +161,8 @@ func (t *AsyncTxn) handleCommitReply(reply *pb.Reply) {
 	switch {
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
 		t.endWithRows(t.pipeline.convertRows(reply), nil)
-	case isOutcomeUnknown(reply) && t.firstWriteKey != "":
-		t.state.resume.disable()
+	case failover.NeedsLookup(reply, t.firstWriteKey):
+		t.state.resume.Disable()
 		go func() { t.postEnd(t.state.resolveCommit(context.Background(), t.firstWriteKey)) }()
 	default:
 		t.end(t.state.makeCommitError(reply))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
 // Commit applies the buffered writes atomically and releases the locks. Values that
@@ -50,7 +51,7 @@ func (t *Txn) Rollback(ctx context.Context) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.resume.disable()
+	t.resume.Disable()
 	if t.stream != nil && t.sendRequest(ctx, newRequest(pb.Operation_OPERATION_ROLLBACK)) == nil {
 		t.waitForFinish(ctx).ReturnToVTPool()
 	}
@@ -86,15 +87,11 @@ func (t *Txn) runCommit(ctx context.Context, rows []heldRow) error {
 	switch {
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
 		return nil
-	case isOutcomeUnknown(reply) && firstWriteKey != "":
+	case failover.NeedsLookup(reply, firstWriteKey):
 		return t.resolveCommit(ctx, firstWriteKey)
 	default:
 		return cmp.Or(t.getContextError(ctx), t.makeCommitError(reply))
 	}
-}
-
-func isOutcomeUnknown(reply *pb.Reply) bool {
-	return reply == nil || reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN
 }
 
 // makeCommitError converts the reply, or its loss, to a commit that has written nothing.

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
 // RunSteps runs steps as one transaction, in one round trip. It retries like RunTransaction. See Txn.CommitSteps.
@@ -75,7 +76,7 @@ func (t *Txn) applyStepsReply(ctx context.Context, reply *pb.Reply, steps []Step
 			rows[index] = Row{Value: row.Value, Exists: row.Exists}.clone()
 		}
 		return rows, nil
-	case isOutcomeUnknown(reply) && primaryKey != "":
+	case failover.NeedsLookup(reply, primaryKey):
 		t.abandonSteps()
 		sent := new(request)
 		sent.addSteps(steps)
@@ -102,7 +103,7 @@ func (t *AsyncTxn) CommitSteps(writes []Write, steps []Step, option LockOption) 
 func (t *AsyncTxn) handleStepsReply(reply *pb.Reply) {
 	t.state.applyIdentity(reply)
 	t.state.lockPoint = reply.GetLockPoint()
-	if isOutcomeUnknown(reply) {
+	if failover.IsOutcomeUnknown(reply) {
 		t.handleLostSteps(reply)
 	} else {
 		t.handleCommitReply(reply)

@@ -53,7 +53,7 @@ func (t *Txn) runLockCall(ctx context.Context, keys []string, mode LockMode) err
 		return t.end(err)
 	}
 	t.watchdog.setStream(t.stream)
-	t.resume.callTime = t.stream.clock.getTime()
+	t.resume.CallTime = t.stream.clock.getTime()
 	reply, canceledErr := t.waitForLockReply(ctx)
 	for reply == nil && canceledErr == nil {
 		if !t.resumeWith(ctx, newLockRequest(keys, mode)) {
@@ -121,7 +121,7 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 		t.stream.sendCancel(t.handle)
 		return fmt.Errorf("%w: reply has %d rows for %d keys", ErrUnavailable, len(reply.Rows), keyCount)
 	default:
-		t.resume.addReply(reply)
+		t.resume.AddGrant(reply.ResumeState)
 		t.lockPoint, t.isProvisional = reply.LockPoint, t.isProvisional || reply.Provisional
 		if len(reply.ContendedKey) > 0 {
 			t.contendedKey = append(t.contendedKey[:0], reply.ContendedKey...)

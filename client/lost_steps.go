@@ -47,25 +47,23 @@ func (t *Txn) resolveSteps(ctx context.Context, primaryKey string, steps []*pb.S
 	return rows, nil
 }
 
-// canBeginAgain reports whether a lost call that has not committed may be repeated as a new
-// transaction. That requires it to be the first, so that the caller has seen no row.
-func (t *Txn) canBeginAgain() bool { return len(t.resume.state) == 0 && t.canResume() }
+func (t *Txn) canBeginAgain() bool { return t.resume.CanBeginAgain() && t.stream.supportsResume() }
 
 // prepareNewBegin makes the next call begin a transaction with a new ID.
 func (t *Txn) prepareNewBegin() {
 	_ = t.end(nil)
 	t.id = ""
-	t.resume.generation++
+	t.resume.BeginAgain()
 }
 
 // handleLostSteps resolves a pipelined call without a known outcome, and repeats it if canBeginAgain.
 func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
-	call, limit, generation := new(pb.Call), t.state.watchdog, t.state.resume.generation
+	call, limit := new(pb.Call), t.state.watchdog
 	_ = call.UnmarshalVT(t.encodedCall) // keepCall has encoded it.
 	canBeginAgain, lossErr := reply == nil && t.state.canBeginAgain(), t.state.makeCommitError(reply)
 	t.state.stopWatchdog()
 	t.state.abandonSteps()
-	t.state.resume.disable()
+	t.state.resume.Disable()
 	go func() {
 		rows, err := []Row(nil), lossErr
 		if t.firstWriteKey != "" {
@@ -76,7 +74,7 @@ func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
 				t.endWithRows(rows, err)
 				return
 			}
-			t.state.resume.generation, call.FirstSentAt = generation, t.state.resume.callTime
+			call.FirstSentAt = t.state.resume.CallTime
 			t.pipeline.freeHandle(t.state.handle)
 			t.state.prepareNewBegin()
 			t.startLockingCall(call, cmp.Or(t.firstWriteKey, string(call.Steps[0].Key)), limit.getRemainingLimit())

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -42,12 +43,11 @@ func (c *Client) pollOutcome(ctx context.Context, txnID, firstWriteKey string, i
 	defer context.AfterFunc(c.pool.ctx, cancel)()
 	request := &pb.GetOutcomeRequest{TxnId: txnID, FirstWriteKey: []byte(firstWriteKey), KeyShardOnly: isKeyCertain}
 	for attempt := 1; ; attempt++ {
-		switch response := c.requestOutcome(ctx, request, time.Duration(attempt)*lookupTimeoutStep); {
-		case response.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
-			return true, nil
-		case response.GetOutcome() == pb.Outcome_OUTCOME_LOCK_LOST, isKeyCertain && response.GetFirstWriteExcluded():
-			return false, nil
-		case waitForBackoff(ctx, faultBackoff, attempt) != nil:
+		response := c.requestOutcome(ctx, request, time.Duration(attempt)*lookupTimeoutStep)
+		if isCommitted, isKnown := failover.InterpretLookup(request, response); isKnown {
+			return isCommitted, nil
+		}
+		if waitForBackoff(ctx, faultBackoff, attempt) != nil {
 			return false, &UnknownOutcomeError{TxnID: txnID, FirstWriteKey: firstWriteKey}
 		}
 	}

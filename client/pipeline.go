@@ -136,7 +136,7 @@ func (p *Pipeline) failCalls(ended *stream) {
 		switch txn := p.slots[slot]; {
 		case txn == nil || txn.state.stream != ended:
 		case !txn.isAwaitingReply():
-			txn.state.resume.disable()
+			txn.state.resume.Disable()
 		case txn.isCallUnsent:
 			txn.abandon(ended.connection.makeLossError(ErrLockLost))
 		default:

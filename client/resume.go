@@ -4,51 +4,27 @@ import (
 	"context"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
-// maxResumeCount limits how often one attempt moves to another node.
-const maxResumeCount = 16
+func (t *Txn) canResume() bool { return t.canRepeat(failover.PendingCall{}) }
 
-// resumeState is what a transaction needs to continue on another node.
-type resumeState struct {
-	// state is pb.Resume.State. While it is empty, the transaction holds nothing, and simply begins again.
-	state       []byte
-	inlineState [112]byte
-	// callTime is pb.Call.FirstSentAt of the last lock call.
-	callTime   uint64
-	generation uint32
-}
-
-func (r *resumeState) addReply(reply *pb.Reply) {
-	if r.state == nil {
-		r.state = r.inlineState[:0]
-	}
-	r.state = append(r.state, reply.ResumeState...)
-}
-
-func (r *resumeState) disable() { r.generation = maxResumeCount }
-
-func (t *Txn) canResume() bool {
-	return t.resume.generation < maxResumeCount && t.stream.supportsResume()
+func (t *Txn) canRepeat(call failover.PendingCall) bool {
+	return t.resume.CanRepeat(call) && t.stream.supportsResume()
 }
 
 // setResumeFields makes call the first of the transaction on another stream.
 func (t *Txn) setResumeFields(call *pb.Call) {
-	t.resume.generation++
 	t.setBeginFields(call)
 	if len(call.Keys) > 0 {
-		call.FirstSentAt = t.resume.callTime
 		t.setLimit(call)
 	}
-	if len(t.resume.state) > 0 {
-		call.Resume = &pb.Resume{TxnId: t.id, Generation: t.resume.generation, State: t.resume.state}
-	}
+	t.resume.SetResumeFields(call, t.id)
 }
 
-// replaceStream binds the transaction to target, which has counted it. A cancel for the previous
-// node would release the locks of a resumed transaction, but is needed for one that began again.
+// replaceStream binds the transaction to target, which has counted it.
 func (t *Txn) replaceStream(target *stream, handle uint64) {
-	if len(t.resume.state) == 0 {
+	if t.resume.MustCancelOnPreviousNode() {
 		t.sendCancel()
 	}
 	t.stream.removeTxn(t)

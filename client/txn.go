@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
 // Txn is one attempt of a transaction. It is not safe for concurrent use: to
@@ -15,7 +17,7 @@ type Txn struct {
 	options TxnOptions
 	// mutex excludes resumeBetweenCalls. Each method that uses stream or writes options holds it until it returns.
 	mutex  sync.Mutex
-	resume resumeState
+	resume failover.State
 	// stream and handle are set by the first call that is sent.
 	stream *stream
 	handle uint64

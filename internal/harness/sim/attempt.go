@@ -47,6 +47,7 @@ type attempt struct {
 	// primaryKey is the key for an outcome lookup. bufferedWriteCount of Writes precede those of steps.
 	primaryKey         string
 	bufferedWriteCount int
+	largeValueBytes    int
 	pipeline           pipelinedCall
 	readVersions       []*version
 	resume             resumeState
@@ -102,7 +103,7 @@ func (a *attempt) startCall() {
 func (a *attempt) prepareCommitCall(call *pb.Call) {
 	a.Finish, a.FinishTime, a.Writes = history.FinishCommit, a.getUnixMicroseconds(), a.rows.beginCommit(a)
 	for _, write := range a.Writes {
-		call.Writes = append(call.Writes, &pb.Write{Key: []byte(write.Key), Value: write.Value.Data})
+		call.Writes = append(call.Writes, &pb.Write{Key: []byte(write.Key), Value: write.Value.Data, Delete: !write.Value.Exists})
 		a.primaryKey = cmp.Or(a.primaryKey, write.Key)
 	}
 }
@@ -111,6 +112,7 @@ func (a *attempt) prepareLockCall(call *pb.Call, current *step) {
 	lock := history.LockCall{
 		Timeout: current.timeout.Microseconds(), NoWait: current.noWait, StartTime: a.getUnixMicroseconds(),
 	}
+	a.resume.CallTime = uint64(lock.StartTime) * uint64(time.Microsecond)
 	call.TimeoutUs, call.NoWait = uint64(lock.Timeout), lock.NoWait
 	for _, lock.Key = range current.keys {
 		lock.Mode = model.Exclusive
@@ -143,7 +145,8 @@ func (a *attempt) handleReply(received *reply) {
 	if received.txn != (model.TxnID{}) {
 		a.Txn, a.age = received.txn, received.age
 	}
-	a.resume.state, a.resume.pendingCall = append(a.resume.state, received.resumeState...), nil
+	a.resume.AddGrant(received.resumeState)
+	a.resume.pendingCall = nil
 	a.CertificateID, a.Cycle = received.certificateID, received.cycle
 	a.LockPoint = cmp.Or(received.lockPoint, a.LockPoint)
 	if a.IsPipelined && received.lockPoint != 0 {
@@ -157,7 +160,7 @@ func (a *attempt) handleReply(received *reply) {
 	}
 	switch {
 	case received.outcome == model.OutcomeUnknown:
-		a.lookUpOutcome()
+		a.resolveUnknownOutcome()
 	case received.outcome != model.OutcomeOpen:
 		a.end(received.outcome)
 	case a.isCanceled:

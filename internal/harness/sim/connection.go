@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 )
@@ -16,7 +17,6 @@ type connection struct {
 	session  *coordinator.Session
 	latency  time.Duration
 	isClosed bool
-	isLookup bool
 }
 
 // reply is a copy of a pb.Reply, which the coordinator reuses.
@@ -72,6 +72,9 @@ func (a *attempt) connect(target *node) bool {
 	c.session = c.loop.engine.Coordinator().OpenSession(func(source *pb.Reply) {
 		a.coverage.incrementIf(source.GetOutcome() == pb.Outcome_OUTCOME_UNAVAILABLE, counterUnavailableReplies)
 		a.coverage.incrementIf(source.GetOutcome() == pb.Outcome_OUTCOME_UNKNOWN, counterUnknownReplies)
+		if source.GetDetail() != "" {
+			a.tracef("reply to %s: %s", a.Txn, source.GetDetail())
+		}
 		a.scheduleReply(c, copyReply(source))
 	})
 	a.connection = c
@@ -112,15 +115,47 @@ func (a *attempt) disconnect() {
 	c.isClosed = true
 	c.loop.postAfter(a.random.drawLatency(c.latency), c.session.Close)
 	a.schedule(a.random.drawDuration(c.latency), func() {
-		if a.tryResume() {
-			return
-		}
-		if len(a.Writes) > 0 {
-			a.lookUpOutcome()
-		} else {
-			a.end(model.OutcomeUnavailable)
+		if !a.tryResume() {
+			a.handleLostReply()
 		}
 	})
+}
+
+// abandonCall sends a cancel whose answer the client ignores.
+func (a *attempt) abandonCall() {
+	c := a.connection
+	c.isClosed = true
+	c.loop.postAfter(c.latency, func() { c.session.HandleCall(&pb.Call{Operation: pb.Operation_OPERATION_CANCEL}) })
+}
+
+func (a *attempt) handleLostReply() {
+	a.resume.canBeginAgain = a.resume.isAutomatic && a.IsPipelined && !a.isCanceled && a.resume.CanBeginAgain()
+	a.resolveUnknownOutcome()
+}
+
+func (a *attempt) resolveUnknownOutcome() {
+	a.resume.Disable()
+	if a.IsPipelined {
+		a.abandonCall()
+	}
+	if failover.NeedsLookup(nil, a.primaryKey) {
+		a.lookUpOutcome()
+	} else {
+		a.end(model.OutcomeUnavailable)
+	}
+}
+
+// interpretLookup returns what a client concludes from result.
+func interpretLookup(request coordinator.LookupRequest, result coordinator.LookupResult) model.Outcome {
+	switch isCommitted, isKnown := failover.InterpretLookup(&pb.GetOutcomeRequest{KeyShardOnly: request.IsKeyShardOnly},
+		&pb.GetOutcomeResponse{Outcome: pb.Outcome(result.Outcome), FirstWriteExcluded: result.IsFirstWriteExcluded}); {
+	case isCommitted:
+		return model.OutcomeCommitted
+	case isKnown:
+		return model.OutcomeLockLost
+	default:
+		return model.OutcomeUnknown
+	}
 }
 
 // lookUpOutcome asks random nodes until one knows whether the attempt has committed.
@@ -133,17 +168,13 @@ func (a *attempt) lookUpOutcome() {
 		return
 	}
 	c := a.connection
-	c.isLookup = true
 	request := coordinator.LookupRequest{Txn: a.Txn, FirstWriteKey: a.primaryKey, IsKeyShardOnly: a.random.drawBool(50)}
 	if !request.IsKeyShardOnly {
 		request.FirstWriteKey = strconv.Itoa(a.random.Int())
 	}
 	c.loop.postAfter(c.latency, func() {
 		c.loop.engine.Coordinator().LookUpOutcome(request, func(result coordinator.LookupResult) {
-			outcome := result.Outcome
-			if request.IsKeyShardOnly && result.IsFirstWriteExcluded {
-				outcome = model.OutcomeLockLost
-			}
+			outcome := interpretLookup(request, result)
 			a.coverage[getLookupCounter(outcome)]++
 			a.scheduleReply(c, &reply{outcome: outcome})
 		})

@@ -43,6 +43,9 @@ var (
 	counterLostStagedReads      = declareCounter("early release: a staged commit was read and then aborted")
 	counterPreparedVictims      = declareCounter("pipeline: a prepared transaction was a victim")
 	counterLookedUpPipelines    = declareCounter("pipeline: a lookup found the commit")
+	counterRepeatedPipelines    = declareCounter("pipeline: a lost call began again")
+	counterDeletes              = declareCounter("write: delete committed")
+	counterLargeValues          = declareCounter("write: large value committed")
 	counterReturnedLocks        = declareCounter("try: locks returned after a conflict")
 	counterResumedCommits       = declareCounter("resume: the transaction committed")
 	counterResumedVictims       = declareCounter("resume: the transaction was a victim")
@@ -160,8 +163,8 @@ func (o *lockOracle) countAbort(v *victim, waits []*lockEntry) {
 func (a *attempt) countOutcome(isVictim bool) {
 	a.coverage[getOutcomeCounter(a.Outcome)]++
 	a.coverage.incrementIf(a.IsPipelined && a.LockPoint == 0 && a.Outcome == model.OutcomeCommitted, counterLookedUpPipelines)
-	a.coverage.incrementIf(a.resume.generation > 0 && a.Outcome == model.OutcomeCommitted, counterResumedCommits)
-	a.coverage.incrementIf(a.resume.generation > 0 && isVictim, counterResumedVictims)
+	a.coverage.incrementIf(a.resume.GetGeneration() > 0 && a.Outcome == model.OutcomeCommitted, counterResumedCommits)
+	a.coverage.incrementIf(a.resume.GetGeneration() > 0 && isVictim, counterResumedVictims)
 	a.coverage.incrementIf(isVictim && a.isCanceled, counterCanceledVictims)
 	a.coverage.incrementIf(isVictim && !a.isCanceled && a.Outcome != model.OutcomeDeadlock, counterUnreportedVictims)
 }

@@ -16,7 +16,7 @@ func (a *attempt) checkNoWaitConflict(holder model.TxnID) {
 	case holder == model.TxnID{}:
 		a.reportViolation(verify.P9, "the no-wait conflict of %s names no holder", a.Txn)
 	case a.plan.mode == ModeUnreliable || a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime):
-	case slices.ContainsFunc(a.rows.ended, func(other *attempt) bool { return other.Txn == holder && other.resume.generation > 0 }):
+	case slices.ContainsFunc(a.rows.ended, func(other *attempt) bool { return other.Txn == holder && other.resume.GetGeneration() > 0 }):
 		// A shard cannot tell whether an answer about a resumed holder is from its current owner.
 	case hasEnded && endTime < a.Locks[len(a.Locks)-1].StartTime:
 		a.reportViolation(verify.P9, "the no-wait call of %s conflicted with %s, which had ended before the call", a.Txn, holder)

@@ -47,6 +47,8 @@ func (a *attempt) isOutcomeRequested() bool {
 	case model.OutcomeLockTimeout:
 		return !last.Granted && last.Timeout > 0 &&
 			float64(a.EndTime-last.StartTime)*(1+config.MaxClockDrift) >= float64(last.Timeout)
+	case model.OutcomeInvalidArgument:
+		return a.mayExceedReadLimit()
 	case model.OutcomeOverloaded:
 		return !a.Locks[0].Granted
 	default:

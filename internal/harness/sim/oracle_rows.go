@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"strconv"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -13,18 +12,26 @@ import (
 )
 
 // rowOracle checks P5. When every outcome is known, it executes the committed transactions one at a time,
-// each at an instant at which it held all its locks, and compares what they read. Every write has a unique value.
+// each at an instant at which it held all its locks, and compares what they read. Every put has a unique value.
 type rowOracle struct {
 	*world
 	// versions has the values of each key that was ever requested, from the absent row on.
 	versions map[string][]*version
 	ended    []*attempt
 	// earlyReleases has the transactions whose writes were readable before they were durable.
-	earlyReleases map[model.TxnID]bool
+	earlyReleases map[shardTxn]bool
+	// lostWriters has, for each key in serial order, those of them that did not commit.
+	lostWriters   map[string][]*attempt
+	maxValueBytes map[string]int
 	// lastGrants has the instant of each transaction's last new lock.
 	lastGrants map[model.TxnID]int64
 	// lastInstant numbers events in true order, also within one reading of the clock.
 	lastInstant int64
+}
+
+type shardTxn struct {
+	shard model.ShardID
+	txn   model.TxnID
 }
 
 // version is one committed value of a key.
@@ -35,16 +42,15 @@ type version struct {
 }
 
 func newRowOracle(w *world) *rowOracle {
-	return &rowOracle{world: w, versions: map[string][]*version{}, earlyReleases: map[model.TxnID]bool{}, lastGrants: map[model.TxnID]int64{}}
+	return &rowOracle{
+		world: w, versions: map[string][]*version{}, earlyReleases: map[shardTxn]bool{},
+		lostWriters: map[string][]*attempt{}, lastGrants: map[model.TxnID]int64{}, maxValueBytes: map[string]int{},
+	}
 }
 
 func (o *rowOracle) nextInstant() int64 {
 	o.lastInstant++
 	return o.lastInstant
-}
-
-func (o *rowOracle) makeUniqueValue() model.Value {
-	return model.Value{Data: strconv.AppendInt(nil, o.nextInstant(), 10), Exists: true}
 }
 
 func (o *rowOracle) addKey(key string) {
@@ -58,7 +64,7 @@ func (o *rowOracle) observeRecord(record *eventlog.Record) {
 		o.lastGrants[record.Txn] = o.nextInstant()
 	}
 	if record.Type == eventlog.Release && record.Outcome == eventlog.OutcomeProposed {
-		o.earlyReleases[record.Txn] = true
+		o.earlyReleases[shardTxn{record.Shard, record.Txn}] = true
 		o.coverage[counterEarlyReleases]++
 	}
 }
@@ -68,7 +74,7 @@ func (o *rowOracle) beginCommit(a *attempt) (writes []model.Write) {
 	a.serialInstant = o.nextInstant()
 	for _, lock := range a.Locks {
 		if lock.Mode == model.Exclusive && !slices.ContainsFunc(writes, func(write model.Write) bool { return write.Key == lock.Key }) {
-			writes = append(writes, model.Write{Key: lock.Key, Value: o.makeUniqueValue()})
+			writes = append(writes, model.Write{Key: lock.Key, Value: a.drawValue(lock.Key)})
 		}
 	}
 	return writes
@@ -82,19 +88,20 @@ func (o *rowOracle) checkAttempts() {
 		}
 	}
 	slices.SortStableFunc(o.ended, func(left, right *attempt) int { return cmp.Compare(left.serialInstant, right.serialInstant) })
-	hasLostWrite := map[string]bool{}
 	for _, a := range o.ended {
 		if a.Outcome == model.OutcomeCommitted || a.Outcome == model.OutcomeConditionFailed {
 			o.executeAttempt(a)
 		}
 		for _, write := range a.Writes {
-			hasLostWrite[write.Key] = hasLostWrite[write.Key] || a.Outcome != model.OutcomeCommitted && o.earlyReleases[a.Txn]
+			if a.Outcome != model.OutcomeCommitted && o.earlyReleases[shardTxn{o.findShard(write.Key), a.Txn}] {
+				o.lostWriters[write.Key] = append(o.lostWriters[write.Key], a)
+			}
 		}
 	}
 	for _, a := range o.ended {
 		for index := range a.Locks {
 			if lock := &a.Locks[index]; lock.Granted {
-				o.checkFreshness(a, lock, hasLostWrite[lock.Key])
+				o.checkFreshness(a, lock)
 			}
 		}
 	}
@@ -106,7 +113,7 @@ func (o *rowOracle) executeAttempt(a *attempt) {
 	for _, lock := range a.Locks {
 		a.readVersions = append(a.readVersions, o.getLatest(lock.Key))
 		if expected := o.getLatest(lock.Key).value; lock.Granted && !areValuesEqual(lock.Value, expected) {
-			o.reportViolation(verify.P5, "%s ended as %s with value %q of key %q; expected %q",
+			o.reportViolation(verify.P5, "%s ended as %s with value %.32q of key %q; expected %.32q",
 				a.Txn, a.Outcome, lock.Value.Data, lock.Key, expected.Data)
 		}
 	}
@@ -116,27 +123,57 @@ func (o *rowOracle) executeAttempt(a *attempt) {
 	for index := range a.Writes {
 		write := &a.Writes[index]
 		a.applyDelta(write.Key, o.getLatest(write.Key).value)
+		o.coverage.incrementIf(!write.Value.Exists, counterDeletes)
+		o.coverage.incrementIf(len(write.Value.Data) >= minLargeValueBytes, counterLargeValues)
 		o.getLatest(write.Key).overwriter = a
 		o.versions[write.Key] = append(o.versions[write.Key], &version{value: write.Value, writer: a})
 	}
 }
 
 // checkFreshness also covers transactions that did not commit. They may have read a write that a leader change then lost.
-func (o *rowOracle) checkFreshness(a *attempt, lock *history.LockCall, hasLostWrite bool) {
+func (o *rowOracle) checkFreshness(a *attempt, lock *history.LockCall) {
 	isReplaced := false
 	for _, candidate := range slices.Backward(o.versions[lock.Key]) {
 		if areValuesEqual(candidate.value, lock.Value) {
-			if isReplaced {
-				o.reportViolation(verify.P5, "%s read value %q of key %q, which was replaced before the call", a.Txn, lock.Value.Data, lock.Key)
+			if isReplaced && !o.isLostWrite(a, lock) { // A lost delete looks like any earlier absence.
+				o.reportViolation(verify.P5, "%s read value %.32q of key %q, which was replaced before the call", a.Txn, lock.Value.Data, lock.Key)
 			}
 			return
 		}
 		isReplaced = isReplaced || candidate.writer != nil && candidate.writer.EndTime < lock.StartTime
 	}
 	o.coverage[counterLostReads]++
-	if !hasLostWrite {
-		o.reportViolation(verify.P5, "%s read value %q of key %q, which no transaction committed", a.Txn, lock.Value.Data, lock.Key)
+	if !o.isLostWrite(a, lock) {
+		o.reportViolation(verify.P5, "%s read value %.32q of key %q, which no transaction committed", a.Txn, lock.Value.Data, lock.Key)
 	}
+}
+
+func (o *rowOracle) findShard(key string) model.ShardID {
+	return model.FindShard(key, o.plan.shardCount)
+}
+
+// isLostWrite reports whether lock returned the very value of another transaction that had
+// called commit, released that row early, and then did not commit.
+func (o *rowOracle) isLostWrite(reader *attempt, lock *history.LockCall) bool {
+	return o.isResultOf(lock.Key, lock.Value, slices.DeleteFunc(slices.Clone(o.lostWriters[lock.Key]), func(writer *attempt) bool {
+		return writer == reader || writer.FinishTime > lock.EndTime
+	}))
+}
+
+// isResultOf reports whether one of writers put value, or computed it from a committed value or from that of another of them.
+func (o *rowOracle) isResultOf(key string, value model.Value, writers []*attempt) bool {
+	for index, writer := range writers {
+		operand, isAdd := writer.subtractDelta(key, value)
+		if !isAdd {
+			if _, hasDelta := writer.pipeline.deltas[key]; !hasDelta && areValuesEqual(writer.findWrite(key).Value, value) {
+				return true
+			}
+		} else if slices.ContainsFunc(o.versions[key], func(v *version) bool { return areValuesEqual(v.value, operand) }) ||
+			o.isResultOf(key, operand, writers[:index]) {
+			return true
+		}
+	}
+	return false
 }
 
 func areValuesEqual(left, right model.Value) bool {

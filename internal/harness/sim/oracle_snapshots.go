@@ -21,15 +21,34 @@ func (w *world) checkSnapshots() {
 	}
 }
 
+// findAnomaly must choose among the versions in which a row is absent. It starts with the last
+// of each key, and takes an earlier one only when the snapshot cannot have that version's writer.
 func (o *rowOracle) findAnomaly(reader *snapshotReader) string {
+	excluded := map[*attempt]bool{}
+	finding := o.findContradiction(reader, excluded)
+	for count := 0; finding != "" && count < len(excluded); {
+		count = len(excluded)
+		if o.findContradiction(reader, excluded) == "" {
+			return ""
+		}
+	}
+	return finding
+}
+
+// findContradiction ignores the versions of excluded writers, and adds the writer that the snapshot both has and must lack.
+func (o *rowOracle) findContradiction(reader *snapshotReader, excluded map[*attempt]bool) string {
 	var visible, later []*attempt
 	for _, read := range reader.Reads {
 		o.addKey(read.Key)
-		index := slices.IndexFunc(o.versions[read.Key], func(v *version) bool { return areValuesEqual(v.value, read.Value) })
-		if index < 0 {
-			return fmt.Sprintf("read value %q of key %q, which was not committed", read.Value.Data, read.Key)
+		var seen *version
+		for _, v := range o.versions[read.Key] {
+			if areValuesEqual(v.value, read.Value) && !excluded[v.writer] && (v.writer == nil || v.writer.StartTime <= reader.FinishTime) {
+				seen = v
+			}
 		}
-		seen := o.versions[read.Key][index]
+		if seen == nil {
+			return fmt.Sprintf("read value %.32q of key %q, which was not committed by then", read.Value.Data, read.Key)
+		}
 		visible = append(visible, seen.writer)
 		if seen.overwriter != nil && !slices.Contains(later, seen.overwriter) {
 			later = append(later, seen.overwriter)
@@ -41,6 +60,7 @@ func (o *rowOracle) findAnomaly(reader *snapshotReader) string {
 	for index := 0; index < len(later); index++ {
 		current := later[index]
 		if slices.Contains(visible, current) || current.EndTime < reader.StartTime {
+			excluded[current] = true
 			return fmt.Sprintf("must both precede and follow %s", current.Txn)
 		}
 		candidates = slices.DeleteFunc(candidates, func(candidate *attempt) bool {

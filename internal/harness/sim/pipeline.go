@@ -42,12 +42,15 @@ func (a *attempt) preparePipelinedCall(call *pb.Call, current *step) {
 }
 
 func (a *attempt) addWriteStep(key string) *pb.Step {
-	if a.random.drawBool(50) {
+	if !a.mayHaveLargeValue(key) && a.random.drawBool(50) {
 		a.Writes, a.pipeline.deltas[key] = append(a.Writes, model.Write{Key: key}), a.rows.nextInstant()<<deltaShift
 		return &pb.Step{Kind: pb.StepKind_STEP_KIND_ADD, Key: []byte(key), Delta: a.pipeline.deltas[key]}
 	}
-	value := a.rows.makeUniqueValue()
+	value := a.drawValue(key)
 	a.Writes = append(a.Writes, model.Write{Key: key, Value: value})
+	if !value.Exists {
+		return &pb.Step{Kind: pb.StepKind_STEP_KIND_DELETE, Key: []byte(key)}
+	}
 	return &pb.Step{Kind: pb.StepKind_STEP_KIND_PUT, Key: []byte(key), Value: value.Data}
 }
 
@@ -82,6 +85,16 @@ func (a *attempt) applyDelta(key string, stored model.Value) {
 		number, _ := strconv.ParseInt(string(stored.Data), 10, 64)
 		a.findWrite(key).Value = model.Value{Data: strconv.AppendInt(nil, number+delta, 10), Exists: true}
 	}
+}
+
+// subtractDelta is the inverse of applyDelta. isPossible is false if no add of the attempt can have given sum.
+func (a *attempt) subtractDelta(key string, sum model.Value) (operand model.Value, isPossible bool) {
+	delta, isAdd := a.pipeline.deltas[key]
+	number, _ := strconv.ParseInt(string(sum.Data), 10, 64)
+	if number > delta {
+		operand = model.Value{Data: strconv.AppendInt(nil, number-delta, 10), Exists: true}
+	}
+	return operand, isAdd && number >= delta
 }
 
 // convertToPipelined merges some last lock steps, or all, with the commit that follows them.

@@ -64,6 +64,7 @@ type workloadPlan struct {
 	timeoutPercent, cancelPercent, noWaitPercent   int
 	pipelinePercent                                int
 	rollbackPercent, priorityPercent               int
+	deletePercent, largeValuePercent               int
 	hasSlowHolders                                 bool
 }
 
@@ -158,6 +159,7 @@ func drawWorkload(random randomSource, networkLatency time.Duration) workloadPla
 		sharedPercent: random.drawPercent(80), upgradePercent: random.drawPercent(40), multiKeyPercent: random.drawPercent(50),
 		timeoutPercent: random.drawPercent(40), cancelPercent: random.drawPercent(40), noWaitPercent: random.drawPercent(10),
 		rollbackPercent: random.drawPercent(30), priorityPercent: random.drawPercent(50), pipelinePercent: random.drawPercent(100),
+		deletePercent: random.drawPercent(50), largeValuePercent: random.IntN(2) * random.drawPercent(20),
 		hasSlowHolders: random.drawBool(20),
 	}
 	w.keyCount = random.drawInt(2, 2*w.clientCount)

@@ -5,22 +5,22 @@ import (
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/verify/history"
+	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
 const (
 	resumablePercent = 75
-	maxResumeCount   = 8
 	// maxSuspectDelay is the longest time that a client takes to notice a paused or isolated node.
 	maxSuspectDelay = 700 * time.Millisecond
 )
 
 // resumeState is what a client keeps so that it can move an attempt to another node.
 type resumeState struct {
+	failover.State
 	// isUnsupported is set for a client that does not ask for state. isAutomatic is set if faults, not a script, move the attempt.
 	isUnsupported, isAutomatic bool
-	state                      []byte
-	generation                 uint32
+	// canBeginAgain is set for a lost pipelined call that its client repeats unless it has committed.
+	canBeginAgain bool
 	// pendingCall is the call in progress, or nil.
 	pendingCall *pb.Call
 }
@@ -32,7 +32,7 @@ func (a *attempt) enableResume() {
 		if a.hasEnded() {
 			return
 		}
-		if c := a.connection; c != nil && !c.isClosed && (c.loop.isPaused || c.loop.engine.Coordinator().IsIsolated()) && a.tryResume() {
+		if c := a.connection; c != nil && !c.isClosed && (c.loop.isPaused || c.loop.engine.Coordinator().IsIsolated()) && a.tryLeaveNode() {
 			c.loop.postAfter(a.random.drawDuration(a.cluster.Timers.Coordinator), c.session.Close)
 		}
 		a.enableResume()
@@ -43,20 +43,29 @@ func (a *attempt) enableResume() {
 func (f *faultInjector) evacuateHealthyNode(target *node) ([]*node, func()) {
 	for _, a := range f.openAttempts {
 		if c := a.connection; c != nil && !c.isClosed && c.loop.node == target && a.tryResume() {
-			if len(a.resume.state) == 0 {
-				c.loop.postAfter(c.latency, c.session.Close) // A client cancels the attempt that it begins again.
-			}
 			c.loop.postAfter(a.cluster.Timers.Coordinator, c.session.Close)
 		}
 	}
 	return []*node{target}, func() {}
 }
 
+// tryLeaveNode resumes the attempt, or looks up a commit that cannot be repeated. It returns false if neither is possible.
+func (a *attempt) tryLeaveNode() bool {
+	if a.tryResume() {
+		return true
+	}
+	if !a.connection.loop.isPaused || !failover.NeedsLookup(nil, a.primaryKey) {
+		return false
+	}
+	a.connection.isClosed = true
+	a.handleLostReply()
+	return true
+}
+
 // tryResume moves the attempt to a random other node, and reports whether it could.
 func (a *attempt) tryResume() bool {
 	r := &a.resume
-	if !r.isAutomatic || a.connection.isLookup || a.isCanceled || a.IsPipelined ||
-		a.Finish == history.FinishRollback || r.generation == maxResumeCount {
+	if !r.isAutomatic || !r.CanRepeat(failover.PendingCall{Operation: r.pendingCall.GetOperation(), IsCanceled: a.isCanceled}) {
 		return false
 	}
 	targets := slices.DeleteFunc(slices.Clone(a.nodes), func(n *node) bool { return n == a.connection.loop.node || !n.acceptsClients() })
@@ -69,18 +78,17 @@ func (a *attempt) tryResume() bool {
 // resumeOn leaves the previous session open, and ignores its replies. An attempt without locks begins again.
 func (a *attempt) resumeOn(target *node) {
 	r := &a.resume
+	if r.MustCancelOnPreviousNode() {
+		a.abandonCall()
+	}
 	a.connection.isClosed = true
 	a.connect(target)
 	call := &pb.Call{Operation: pb.Operation_OPERATION_RESUME}
 	if r.pendingCall != nil {
 		call = r.pendingCall.CloneVT()
-		call.FirstSentAt = uint64(a.Locks[len(a.Locks)-1].StartTime) * uint64(time.Microsecond)
 	}
 	call.Begin, call.Priority, call.Age = true, uint32(a.Priority), a.age
-	r.generation++
-	if len(r.state) > 0 {
-		call.Resume = &pb.Resume{TxnId: a.Txn.String(), Generation: r.generation, State: r.state}
-		a.coverage.incrementIf(call.GetOperation() == pb.Operation_OPERATION_COMMIT, counterResumedCommitCalls)
-	}
+	r.SetResumeFields(call, a.Txn.String())
+	a.coverage.incrementIf(call.GetOperation() == pb.Operation_OPERATION_COMMIT, counterResumedCommitCalls)
 	a.sendCall(call)
 }

@@ -63,7 +63,9 @@ func (c *client) runAttempt(steps []step, priority uint8, age uint64, remainingR
 		a.resume.isUnsupported = true
 	}
 	a.onEnd = func() {
-		if a.Outcome == model.OutcomeDeadlock && remainingRetries > 0 && c.now < c.endTime {
+		beginsAgain := a.resume.canBeginAgain && a.Outcome != model.OutcomeCommitted
+		c.coverage.incrementIf(beginsAgain, counterRepeatedPipelines)
+		if (a.Outcome == model.OutcomeDeadlock || beginsAgain) && remainingRetries > 0 && c.now < c.endTime {
 			c.runAttempt(steps, priority, a.age, remainingRetries-1)
 		} else {
 			c.scheduleTransaction()

@@ -1,0 +1,100 @@
+// Package failover decides how a client continues a transaction whose node has failed or whose reply
+// is lost. It does no I/O and reads no clock, so package client and the simulator run the same rules.
+//
+// A call is repeated on another node if State.CanRepeat. Otherwise, if NeedsLookup, the client asks for the
+// outcome until InterpretLookup knows it. A pipelined call that did not commit is sent anew if State.CanBeginAgain.
+package failover
+
+import pb "github.com/edgechase/edgechase/api/edgechase/v1"
+
+// maxResumeCount limits how often one attempt moves to another node.
+const maxResumeCount = 16
+
+// State is what a transaction needs to continue on another node. The zero value is that of a new transaction.
+type State struct {
+	// CallTime is pb.Call.FirstSentAt of the last lock call.
+	CallTime uint64
+	// state is pb.Resume.State.
+	state       []byte
+	inlineState [112]byte
+	generation  uint32
+	isDisabled  bool
+}
+
+// PendingCall is the call in progress when a node fails. The zero value means that there is none.
+type PendingCall struct {
+	Operation pb.Operation
+	// IsUnsent means that no node can have received the call.
+	IsUnsent   bool
+	IsCanceled bool
+}
+
+// Reset prepares s for another attempt, and keeps its buffer.
+func (s *State) Reset() { s.state, s.generation, s.isDisabled = s.state[:0], 0, false }
+
+// AddGrant keeps pb.Reply.ResumeState of a successful lock call.
+func (s *State) AddGrant(resumeState []byte) {
+	if s.state == nil {
+		s.state = s.inlineState[:0]
+	}
+	s.state = append(s.state, resumeState...)
+}
+
+// Disable forbids resumes. It must precede a rollback or a lookup.
+func (s *State) Disable() { s.isDisabled = true }
+
+// GetGeneration returns how often the attempt has moved.
+func (s *State) GetGeneration() uint32 { return s.generation }
+
+func (s *State) hasGrants() bool { return len(s.state) > 0 }
+
+// CanRepeat reports whether the transaction may move to another node, and send call there. Steps that
+// a node may have run are never repeated, because the resume state does not describe their locks.
+func (s *State) CanRepeat(call PendingCall) bool {
+	mayHaveRunSteps := call.Operation == pb.Operation_OPERATION_COMMIT_STEPS && !call.IsUnsent
+	return !s.isDisabled && s.generation < maxResumeCount &&
+		!mayHaveRunSteps && !call.IsCanceled && call.Operation != pb.Operation_OPERATION_ROLLBACK
+}
+
+// SetResumeFields makes call, which has its begin fields, the first of transaction txnID on another node.
+// A transaction without grants begins again instead, with a new ID.
+func (s *State) SetResumeFields(call *pb.Call, txnID string) {
+	s.generation++
+	if len(call.Keys) > 0 {
+		call.FirstSentAt = s.CallTime
+	}
+	if s.hasGrants() {
+		call.Resume = &pb.Resume{TxnId: txnID, Generation: s.generation, State: s.state}
+	}
+}
+
+// MustCancelOnPreviousNode reports whether a move leaves another transaction ID behind.
+// For a transaction that keeps its ID, a cancel would release its locks.
+func (s *State) MustCancelOnPreviousNode() bool { return !s.hasGrants() }
+
+// CanBeginAgain reports whether a lost pipelined call that has not committed may be repeated as a new
+// transaction. That requires it to be the first, so that the caller has seen no row.
+func (s *State) CanBeginAgain() bool { return !s.hasGrants() && s.CanRepeat(PendingCall{}) }
+
+// BeginAgain counts that repetition as a move.
+func (s *State) BeginAgain() {
+	s.generation++
+	s.isDisabled = false
+}
+
+// IsOutcomeUnknown takes the reply to a commit, or nil if it was lost.
+func IsOutcomeUnknown(reply *pb.Reply) bool {
+	return reply == nil || reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN
+}
+
+// NeedsLookup reports whether a commit may have written although reply does not say so. firstWriteKey is "" without writes.
+func NeedsLookup(reply *pb.Reply, firstWriteKey string) bool {
+	return IsOutcomeUnknown(reply) && firstWriteKey != ""
+}
+
+// InterpretLookup takes the response to request, or nil. If isKnown is false, the lookup must be repeated.
+func InterpretLookup(request *pb.GetOutcomeRequest, response *pb.GetOutcomeResponse) (isCommitted, isKnown bool) {
+	isCommitted = response.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED
+	return isCommitted, isCommitted || response.GetOutcome() == pb.Outcome_OUTCOME_LOCK_LOST ||
+		request.KeyShardOnly && response.GetFirstWriteExcluded()
+}
