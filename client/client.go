@@ -17,6 +17,8 @@ import (
 
 // Client runs transactions on one cluster.
 type Client struct {
+	snapshots   snapshotOpener
+	scanBudget  scanBudget
 	options     Options
 	pool        *pool
 	retryBudget *RetryBudget

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/restoreplan"
 )
 
 const (
@@ -28,131 +29,82 @@ var ErrClusterInUse = errors.New("the cluster is not empty and idle")
 //
 // The cluster refuses transactions and snapshots until every shard has all its rows. That lasts through any
 // failure, until Restore is repeated with the same rows and the same source, which should be a checksum of them.
+// Concurrent calls with the same source cooperate, and canceling one does not fail the others.
 func (c *Client) Restore(ctx context.Context, source uint64, produce func(addRow func(key, value []byte) error) error) error {
-	run := &restoreRun{client: c, source: source}
-	needsRows, err := run.prepareShards(ctx)
-	if err == nil && needsRows {
-		err = run.loadRows(ctx, produce)
-	}
-	if err != nil {
-		return err
-	}
-	if err := run.advanceShards(ctx, 1, run.shardCount, pb.RestorePhase_RESTORE_PHASE_ENDED); err != nil {
-		return err
-	}
-	return run.advanceShards(ctx, 0, 1, pb.RestorePhase_RESTORE_PHASE_ENDED)
-}
-
-// restoreRun is one call of Restore. Shard 0 is the first to be reserved and to load, and the last to
-// end. So it decides between concurrent restores, and shows whether an interrupted one has loaded rows.
-type restoreRun struct {
-	client         *Client
-	number, source uint64
-	shardCount     int
-}
-
-// prepareShards starts or continues a restore. needsRows is false if an interrupted one had loaded them all.
-func (r *restoreRun) prepareShards(ctx context.Context) (needsRows bool, err error) {
-	first, err := r.callShard(ctx, &pb.RestoreShardRequest{})
-	if err != nil {
-		return false, err
-	}
-	r.shardCount, r.number = int(first.ShardCount), first.State.GetRun()
-	if first.State.GetPhase() != pb.RestorePhase_RESTORE_PHASE_LOADING {
-		if err := r.reserveShards(ctx, first.State.GetPhase() == pb.RestorePhase_RESTORE_PHASE_RESERVED); err != nil {
-			return false, err
-		}
-	}
-	err = r.advanceAll(ctx, pb.RestorePhase_RESTORE_PHASE_LOADING)
-	if errors.Is(err, errRestoreEnded) {
-		return false, nil
-	}
-	return true, err
-}
-
-// reserveShards first looks for rows without a reservation, so that a wrong target does not stop serving.
-func (r *restoreRun) reserveShards(ctx context.Context, isReserved bool) error {
-	if !isReserved {
-		if err := r.advanceAll(ctx, pb.RestorePhase_RESTORE_PHASE_UNSPECIFIED); err != nil {
-			return err
-		}
-	}
-	r.number++
-	// Only the owner of shard 0 may cancel the others: they could belong to a restore that is loading.
-	askedCount, err := 1, r.advanceShards(ctx, 0, 1, pb.RestorePhase_RESTORE_PHASE_RESERVED)
-	if err == nil {
-		askedCount, err = r.shardCount, r.advanceShards(ctx, 1, r.shardCount, pb.RestorePhase_RESTORE_PHASE_RESERVED)
-	}
-	if err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), r.client.options.NodeTimeout)
-		defer cancel()
-		if r.advanceShards(ctx, 1, askedCount, pb.RestorePhase_RESTORE_PHASE_CANCELED) == nil {
-			_ = r.advanceShards(ctx, 0, 1, pb.RestorePhase_RESTORE_PHASE_CANCELED) // After a failure, the next Restore cancels.
-		}
+	err := restoreplan.Run(&restoreExecutor{ctx: ctx, client: c, produce: produce}, source)
+	if errors.As(err, new(*restoreplan.ConflictError)) {
+		return fmt.Errorf("%w: %w", ErrClusterInUse, err)
 	}
 	return err
 }
 
-func (r *restoreRun) advanceAll(ctx context.Context, phase pb.RestorePhase) error {
-	if err := r.advanceShards(ctx, 0, 1, phase); err != nil {
-		return err
-	}
-	return r.advanceShards(ctx, 1, r.shardCount, phase)
+// restoreExecutor implements restoreplan.Executor for one call of Restore.
+type restoreExecutor struct {
+	ctx     context.Context
+	client  *Client
+	produce func(addRow func(key, value []byte) error) error
 }
 
-// advanceShards moves the shards in [start, end) to phase.
-func (r *restoreRun) advanceShards(ctx context.Context, start, end int, phase pb.RestorePhase) error {
+func (r *restoreExecutor) ReadDecision() (model.RestoreState, int, error) {
+	response, err := r.callShard(r.ctx, model.RestoreDecisionShard, model.RestoreState{}, nil)
+	return decodeRestoreState(response.GetState()), int(response.GetShardCount()), err
+}
+
+func decodeRestoreState(state *pb.RestoreState) model.RestoreState {
+	return model.RestoreState{Run: state.GetRun(), Source: state.GetSource(), Phase: model.RestorePhase(state.GetPhase())}
+}
+
+func (r *restoreExecutor) RunStep(step restoreplan.Step) error {
+	ctx := r.ctx
+	if step.State.Phase == model.RestoreCanceled {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), r.client.options.NodeTimeout)
+		defer cancel()
+	}
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxParallelRestoreCalls)
-	for shard := start; shard < end; shard++ {
-		calls.Go(func() error { return r.takeStep(ctx, model.ShardID(shard), phase, nil) })
+	if step.HasRows {
+		return r.loadRows(ctx, calls, step)
+	}
+	for shard := step.StartShard; shard < step.EndShard; shard++ {
+		calls.Go(func() error { return r.takeStep(ctx, shard, step, nil) })
 	}
 	return calls.Wait()
 }
 
-var errRestoreEnded = errors.New("a concurrent restore from the same source has finished")
-
-func (r *restoreRun) takeStep(ctx context.Context, shard model.ShardID, phase pb.RestorePhase, rows model.RowList) error {
-	response, err := r.callShard(ctx, &pb.RestoreShardRequest{
-		Shard: uint32(shard), State: &pb.RestoreState{Run: r.number, Source: r.source, Phase: phase}, Rows: rows,
-	})
-	isSameRun := response.GetState().GetRun() == r.number && response.GetState().GetSource() == r.source
-	switch actual := response.GetState().GetPhase(); {
-	case errors.Is(err, errShardRefused):
-		return fmt.Errorf("%w: shard %d has open transactions", ErrClusterInUse, shard)
-	case err != nil:
+func (r *restoreExecutor) takeStep(ctx context.Context, shard model.ShardID, step restoreplan.Step, rows model.RowList) error {
+	response, err := r.callShard(ctx, shard, step.State, rows)
+	if err != nil && !errors.Is(err, errShardRefused) {
 		return err
-	case response.HasRows && phase <= pb.RestorePhase_RESTORE_PHASE_RESERVED:
-		return fmt.Errorf("%w: shard %d has rows", ErrClusterInUse, shard)
-	case phase == pb.RestorePhase_RESTORE_PHASE_UNSPECIFIED, isSameRun && actual == phase:
-		return nil
-	case isSameRun && actual == pb.RestorePhase_RESTORE_PHASE_ENDED:
-		return errRestoreEnded
-	default:
-		return fmt.Errorf("%w: shard %d is in a restore or import of other rows; finish that one, or use a new cluster", ErrClusterInUse, shard)
 	}
+	return step.CheckReply(shard, restoreplan.Reply{
+		State: decodeRestoreState(response.GetState()), HasRows: response.GetHasRows(), HasOpenTxns: err != nil,
+	})
 }
 
-func (r *restoreRun) callShard(ctx context.Context, request *pb.RestoreShardRequest) (*pb.RestoreShardResponse, error) {
-	return callShard(ctx, r.client, model.ShardID(request.Shard), (*connection).RestoreShard, request)
+func (r *restoreExecutor) callShard(
+	ctx context.Context, shard model.ShardID, state model.RestoreState, rows model.RowList,
+) (*pb.RestoreShardResponse, error) {
+	return callShard(ctx, r.client, shard, (*connection).RestoreShard, &pb.RestoreShardRequest{
+		Shard: uint32(shard), State: &pb.RestoreState{Run: state.Run, Source: state.Source, Phase: pb.RestorePhase(state.Phase)}, Rows: rows,
+	})
 }
 
-func (r *restoreRun) loadRows(ctx context.Context, produce func(addRow func(key, value []byte) error) error) error {
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(maxParallelRestoreCalls)
+func (r *restoreExecutor) loadRows(ctx context.Context, calls *errgroup.Group, step restoreplan.Step) error {
+	shardCount := int(step.EndShard)
 	batches := make([]struct {
 		sync.Mutex
 		rows model.RowList
-	}, r.shardCount)
+	}, shardCount)
 	sendBatch := func(shard model.ShardID, minBytes int) {
 		if rows := batches[shard].rows; len(rows) >= minBytes {
 			batches[shard].rows = nil
-			calls.Go(func() error { return r.takeStep(ctx, shard, pb.RestorePhase_RESTORE_PHASE_LOADING, rows) })
+			calls.Go(func() error { return r.takeStep(ctx, shard, step, rows) })
 		}
 	}
-	batchBytes := min(restoreBufferBytes/r.shardCount, maxRestoreBatchBytes)
-	err := produce(func(key, value []byte) error {
-		shard := model.FindShard(string(key), r.shardCount)
+	batchBytes := min(restoreBufferBytes/shardCount, maxRestoreBatchBytes)
+	err := r.produce(func(key, value []byte) error {
+		shard := model.FindShard(string(key), shardCount)
 		batch := &batches[shard]
 		batch.Lock()
 		defer batch.Unlock()
@@ -160,7 +112,7 @@ func (r *restoreRun) loadRows(ctx context.Context, produce func(addRow func(key,
 		sendBatch(shard, batchBytes)
 		return ctx.Err()
 	})
-	for shard := 0; shard < r.shardCount && err == nil; shard++ {
+	for shard := 0; shard < shardCount && err == nil; shard++ {
 		sendBatch(model.ShardID(shard), 1)
 	}
 	return cmp.Or(calls.Wait(), err)

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -31,7 +29,8 @@ type SnapshotOptions struct {
 	// Prefix limits the snapshot to the keys that start with it. With a {tag} at its start,
 	// the snapshot needs only one shard, and is much cheaper to begin.
 	Prefix string
-	// IdleTimeout is the time without a read after which the snapshot may expire: 1 s to 1 h. The default is 1 minute.
+	// IdleTimeout is the time without a read, or a row from a Scan, after which the snapshot may expire: 1 s to 1 h.
+	// The default is 1 minute.
 	IdleTimeout time.Duration
 }
 
@@ -42,9 +41,13 @@ type Snapshot struct {
 	token      []byte
 	shardCount int
 	// homeShard selects the node for the calls that concern the whole snapshot.
-	homeShard model.ShardID
-	renewals  rate.Sometimes
-	isClosed  atomic.Bool
+	homeShard       model.ShardID
+	shared          *sharedSnapshot
+	beginTime       time.Time
+	renewalInterval time.Duration
+	// renewalAge is the time.Duration from beginTime to the last renewal.
+	renewalAge atomic.Int64
+	isClosed   atomic.Bool
 }
 
 // BeginSnapshot opens a snapshot that has every commit acknowledged before the call.
@@ -56,24 +59,34 @@ func (c *Client) BeginSnapshot(ctx context.Context, options SnapshotOptions) (*S
 	}
 	shards := model.ListPrefixShards(options.Prefix, max(len(c.pool.routes.Load().leaders), 1))
 	snapshot := &Snapshot{client: c, homeShard: shards[rand.IntN(len(shards))]}
-	snapshot.renewals.Interval = idleTimeout / renewalsPerTimeout
-	snapshot.renewals.Do(func() {})
-	response, err := callShard(ctx, c, snapshot.homeShard, (*connection).BeginSnapshot, &pb.BeginSnapshotRequest{
-		Prefix: []byte(options.Prefix), TimeoutUs: encodeTimeout(idleTimeout + 2*snapshot.renewals.Interval),
+	snapshot.beginTime, snapshot.renewalInterval = time.Now(), idleTimeout/renewalsPerTimeout
+	snapshot.shared = c.snapshots.joinRequest(context.WithoutCancel(ctx), options, func(ctx context.Context) (*pb.BeginSnapshotResponse, error) {
+		return callShard(ctx, c, snapshot.homeShard, (*connection).beginSnapshotUncanceled, &pb.BeginSnapshotRequest{
+			Prefix: []byte(options.Prefix), TimeoutUs: encodeTimeout(idleTimeout + 2*snapshot.renewalInterval),
+		})
 	})
-	if err != nil {
+	select {
+	case <-ctx.Done():
+		go snapshot.Close()
+		return nil, makeContextError(ctx)
+	case <-snapshot.shared.finished:
+	}
+	if err := snapshot.shared.err; err != nil {
 		return nil, err
 	}
-	snapshot.token, snapshot.shardCount = response.Snapshot, int(response.ShardCount)
+	snapshot.token, snapshot.shardCount = snapshot.shared.response.Snapshot, int(snapshot.shared.response.ShardCount)
 	return snapshot, nil
 }
 
 // Close frees the snapshot. It may be repeated. If no node answers at once, the snapshot is left to expire.
 func (s *Snapshot) Close() {
-	if !s.isClosed.Swap(true) {
+	if s.isClosed.Swap(true) || !s.client.snapshots.leaveRequest(s.shared) {
+		return
+	}
+	if <-s.shared.finished; s.shared.response != nil {
 		ctx, cancel := context.WithTimeout(s.client.pool.ctx, suspectTimeout)
 		defer cancel()
-		_, _ = callShard(ctx, s.client, s.homeShard, (*connection).EndSnapshot, &pb.EndSnapshotRequest{Snapshot: s.token})
+		_, _ = callShard(ctx, s.client, s.homeShard, (*connection).EndSnapshot, &pb.EndSnapshotRequest{Snapshot: s.shared.response.Snapshot})
 	}
 }
 
@@ -82,11 +95,12 @@ func (s *Snapshot) startRead() error {
 	if s.isClosed.Load() {
 		return fmt.Errorf("%w: the snapshot is closed", ErrSnapshotExpired)
 	}
-	s.renewals.Do(func() {
+	age, renewalAge := int64(time.Since(s.beginTime)), s.renewalAge.Load()
+	if age-renewalAge >= int64(s.renewalInterval) && s.renewalAge.CompareAndSwap(renewalAge, age) {
 		go func() {
 			_, _ = callShard(s.client.pool.ctx, s.client, s.homeShard, (*connection).RenewSnapshot, &pb.RenewSnapshotRequest{Snapshot: s.token})
 		}()
-	})
+	}
 	return nil
 }
 

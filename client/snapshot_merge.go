@@ -8,10 +8,10 @@ import (
 const (
 	// maxPageDoublings limits the growth of the pages of a shard that supplies a long run of rows, as those of one tag are.
 	maxPageDoublings = 4
-	// During a long run, up to maxExtendedCursors of the cursors that follow it read extendedPageBytes ahead.
+	// During a long run, up to maxExtendedCursors of the cursors that follow it read extendedPageCount more pages ahead.
 	// The scan would otherwise wait for one round trip per page.
 	maxExtendedCursors = 6
-	extendedPageBytes  = 1 << 20
+	extendedPageCount  = 4
 )
 
 // shardCursor has the unread rows of one page, and reads the next page ahead.
@@ -41,7 +41,7 @@ func (c *shardCursor) extendNextPage() {
 	c.nextPage, c.isExtended = result, true
 	go func() {
 		page := <-pending
-		for page.hasMore && page.byteCount < extendedPageBytes {
+		for pageCount := 0; page.hasMore && pageCount < extendedPageCount; pageCount++ {
 			previous := page
 			page = c.read(maxPageDoublings)
 			page.rows, page.byteCount = append(previous.rows, page.rows...), previous.byteCount+page.byteCount

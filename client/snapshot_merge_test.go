@@ -11,7 +11,7 @@ import (
 )
 
 func TestMergeKeepsOrderAndBoundsItsReadAhead(t *testing.T) {
-	const shardCount, rowCount, pageRowCount, pagesPerExtension = 40, 8000, 5, 4
+	const shardCount, rowCount, pageRowCount, pagesPerExtension = 40, 8000, 5, extendedPageCount
 	errRead := errors.New("read failed")
 	for _, runLength := range []int{1, 7, 30, 200} {
 		for _, failingKey := range []string{"", "05003"} {
@@ -26,7 +26,7 @@ func TestMergeKeepsOrderAndBoundsItsReadAhead(t *testing.T) {
 				for _, rows := range rowsByShard {
 					cursors = append(cursors, startCursor(func(int) scanPage {
 						count := min(len(rows), pageRowCount)
-						page := scanPage{rows: rows[:count:count], byteCount: extendedPageBytes / pagesPerExtension, hasMore: count < len(rows)}
+						page := scanPage{rows: rows[:count:count], hasMore: count < len(rows)}
 						rows = rows[count:]
 						readCount.Add(int64(count))
 						for _, row := range page.rows {

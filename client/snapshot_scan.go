@@ -1,10 +1,13 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"math"
+	"sync/atomic"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -18,6 +21,15 @@ const (
 	// maxParallelPages bounds the load that one Scan puts on the cluster.
 	maxParallelPages = 4
 )
+
+// scanBudget divides a fixed amount of memory among the pages of all running scans of a client.
+// Pages shrink instead of waiting for memory, because a scan may run inside the loop of another.
+type scanBudget struct{ cursorCount atomic.Int64 }
+
+func (b *scanBudget) getPageBytes() int {
+	const totalBytes, pagesPerCursor, minPageBytes = 128 << 20, 2, 1 << 10
+	return max(totalBytes/pagesPerCursor/int(max(b.cursorCount.Load(), 1)), minPageBytes)
+}
 
 // KeyValue is a row that exists. The caller owns Value, which keeps the memory of its whole page.
 type KeyValue struct {
@@ -52,6 +64,22 @@ type scanPage struct {
 	err       error
 }
 
+// omitLargeValue frees the last value if it exceeds maxBytes. Only that row can take a page over its limit.
+// A merge holds a page of every shard, so with large rows it would otherwise hold MaxValueBytes for each.
+func (p *scanPage) omitLargeValue(maxBytes int) {
+	lastIndex := len(p.rows) - 1
+	if lastIndex < 0 || len(p.rows[lastIndex].Value) <= maxBytes {
+		return
+	}
+	for index := range lastIndex {
+		p.rows[index].Value = bytes.Clone(p.rows[index].Value)
+	}
+	p.rows[lastIndex].Value = []byte{}
+}
+
+// isValueOmitted relies on readPage, which returns nil for an empty value.
+func isValueOmitted(row KeyValue) bool { return row.Value != nil && len(row.Value) == 0 }
+
 // readPage also advances request to the next page.
 func (s *Snapshot) readPage(ctx context.Context, shard model.ShardID, request *pb.ScanRowsRequest) scanPage {
 	if err := s.startRead(); err != nil {
@@ -75,6 +103,7 @@ func (s *Snapshot) readPage(ctx context.Context, shard model.ShardID, request *p
 	for _, row := range response.Rows {
 		addRow(row.Key, row.Value)
 	}
+	request.StartAfter = bytes.Clone(request.StartAfter) // It would keep the memory of the page.
 	return page
 }
 
@@ -95,18 +124,48 @@ func (s *Snapshot) scanShards(ctx context.Context, prefix string, shards []model
 	return func(yield func(KeyValue, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		cursors, slots := make(cursorHeap, len(shards)), make(chan struct{}, maxParallelPages)
-		for index, shard := range shards {
-			request := &pb.ScanRowsRequest{Snapshot: s.token, Prefix: []byte(prefix), Shard: new(uint32(shard)), Packed: true}
-			cursors[index] = startCursor(func(doublingCount int) scanPage {
-				request.MaxBytes = uint32(min(scanBufferBytes/2/len(shards)<<doublingCount, maxScanPageBytes))
-				slots <- struct{}{}
-				defer func() { <-slots }()
-				return s.readPage(ctx, shard, request)
+		s.client.scanBudget.cursorCount.Add(int64(len(shards)))
+		defer s.client.scanBudget.cursorCount.Add(-int64(len(shards)))
+		var rowErr error
+		cursors, err := s.startCursors(ctx, prefix, shards)
+		if err == nil {
+			err = cursors.mergeRows(func(row KeyValue) bool {
+				if rowErr = s.startRead(); isValueOmitted(row) {
+					var stored Row
+					stored, rowErr = s.Get(ctx, row.Key)
+					row.Value = stored.Value
+				}
+				return rowErr == nil && yield(row, nil)
 			})
 		}
-		if err := cursors.mergeRows(func(row KeyValue) bool { return yield(row, nil) }); err != nil {
+		if err := cmp.Or(err, rowErr); err != nil {
 			yield(KeyValue{}, err)
 		}
 	}
+}
+
+func (s *Snapshot) startCursors(ctx context.Context, prefix string, shards []model.ShardID) (cursorHeap, error) {
+	// A shorter value costs less to keep than to read again.
+	const minOmittedBytes = 4 << 10
+	cursors, slots := make(cursorHeap, len(shards)), make(chan struct{}, maxParallelPages)
+	for index, shard := range shards {
+		request := &pb.ScanRowsRequest{Snapshot: s.token, Prefix: []byte(prefix), Shard: new(uint32(shard)), Packed: true}
+		cursors[index] = startCursor(func(doublingCount int) scanPage {
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			budgetBytes := s.client.scanBudget.getPageBytes()
+			request.MaxBytes = uint32(min(scanBufferBytes/2/len(shards)<<doublingCount, maxScanPageBytes, budgetBytes))
+			page := s.readPage(ctx, shard, request)
+			if len(shards) > 1 {
+				page.omitLargeValue(max(budgetBytes, minOmittedBytes))
+			}
+			return page
+		})
+		if index >= maxParallelPages { // Waiting here bounds the number of goroutines.
+			if err := cursors[index-maxParallelPages].refill(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return cursors, nil
 }

@@ -22,6 +22,9 @@ const (
 	RestoreCanceled
 )
 
+// RestoreDecisionShard decides whether a restore loads or is canceled. The other shards only follow its state.
+const RestoreDecisionShard ShardID = 0
+
 // RestoreState is the replicated state of a shard's last restore.
 type RestoreState struct {
 	// Run counts the cluster's restores, so that a late request of an earlier one has no effect.
@@ -34,6 +37,12 @@ type RestoreState struct {
 // IsIncomplete reports whether the shard must refuse transactions and snapshots.
 func (s RestoreState) IsIncomplete() bool {
 	return s.Phase == RestoreReserved || s.Phase == RestoreLoading
+}
+
+// WithPhase returns the state of the same run in phase.
+func (s RestoreState) WithPhase(phase RestorePhase) RestoreState {
+	s.Phase = phase
+	return s
 }
 
 // CanAdvanceTo reports whether next may directly follow s.

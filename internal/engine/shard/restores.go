@@ -31,25 +31,73 @@ func (k *restoreKeeper) isIncomplete() bool {
 }
 
 func (k *restoreKeeper) handleRequest(from caller, request *wire.RestoreRequest) {
-	current, sendReply := k.state.restore, func() { k.sendStateAndContent(from) }
-	if len(request.Rows) > 0 {
-		sendReply = func() { from.sendReply(wire.CallReply{Restore: k.state.restore}) }
-	}
-	isLoad := len(request.Rows) > 0 && request.State == current && current.Phase == model.RestoreLoading
+	current := k.state.restore
+	sendState := func() { from.sendReply(wire.CallReply{Restore: k.state.restore}) }
 	switch {
-	case !isLoad && !current.CanAdvanceTo(request.State):
-		sendReply()
-	case request.State.Phase == model.RestoreReserved && slices.ContainsFunc(k.txns.list, mayBeOpen):
-		from.sendStatus(wire.StatusInUse)
-	case isLoad && k.proposer.unappliedBytes+k.rows.GetDirtyBytes() > maxRestoreBacklogBytes:
+	case len(request.Rows) == 0:
+		k.handleTransition(from, request.State)
+	case request.State != current || current.Phase != model.RestoreLoading:
+		sendState()
+	case k.proposer.unappliedBytes+k.rows.GetDirtyBytes() > maxRestoreBacklogBytes:
 		from.sendStatus(wire.StatusOverloaded)
 	default:
-		if request.State.IsIncomplete() {
-			k.isReserving = true
-			k.reclaims.refuseClaims()
+		k.proposeStep(&stored.RestoreStep{State: current, Rows: request.Rows}, sendState)
+	}
+}
+
+// handleTransition lets a serving shard enter a restore only if it has no row, and no transaction that could write one.
+func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState) {
+	env, current := k.proposer.env, k.state.restore
+	grantCount, wasInUse := env.recorder.grantCount, k.isInUse()
+	// The previous release could cancel a shard after its run had begun to load.
+	isRepair := next.Phase == model.RestoreLoading && current == next.WithPhase(model.RestoreCanceled)
+	isEntering := isRepair || next.Phase == model.RestoreReserved
+	// The cancellation of a run that lost a race must not hide the winner's result from its other callers.
+	isOverwriting := env.shard == model.RestoreDecisionShard && current.Phase == model.RestoreEnded
+	k.checkRows(from, func(hasRows bool) {
+		switch {
+		case !env.isCurrent:
+			from.sendStatus(wire.StatusRetry)
+		case k.state.restore != current:
+			k.handleTransition(from, next)
+		case !isRepair && !current.CanAdvanceTo(next), (isEntering || isOverwriting) && hasRows:
+			from.sendReply(wire.CallReply{Restore: current, HasMore: hasRows})
+		case len(k.onApplied) > 0: // The checks hold only for the state that the step will follow.
+			k.runAfterLastStep(func() { k.handleTransition(from, next) })
+		case isEntering && (wasInUse || k.isInUse() || env.recorder.grantCount != grantCount):
+			from.sendStatus(wire.StatusInUse)
+		default:
+			if isRepair {
+				k.proposer.propose(stored.SetRestoreState, model.TxnID{}, &stored.RestoreStep{State: next})
+			}
+			k.proposeStep(&stored.RestoreStep{State: next}, func() { from.sendReply(wire.CallReply{Restore: k.state.restore, HasMore: hasRows}) })
 		}
-		k.onApplied = append(k.onApplied, sendReply)
-		k.proposer.propose(stored.Restore, model.TxnID{}, &stored.RestoreStep{State: request.State, Rows: request.Rows})
+	})
+}
+
+func (k *restoreKeeper) isInUse() bool {
+	return slices.ContainsFunc(k.txns.list, func(txn *transaction) bool {
+		return mayBeOpen(txn) || txn.State.status == statusLive && txn.State.hasProposedWrites()
+	})
+}
+
+func (k *restoreKeeper) proposeStep(step *stored.RestoreStep, onApplied func()) {
+	if step.State.IsIncomplete() {
+		k.isReserving = true
+		k.reclaims.refuseClaims()
+	} else if step.State.Phase == model.RestoreEnded {
+		step.OutcomeFloor = k.proposer.env.context.NextTimestamp()
+	}
+	k.onApplied = append(k.onApplied, onApplied)
+	k.proposer.propose(stored.Restore, model.TxnID{}, step)
+}
+
+func (k *restoreKeeper) runAfterLastStep(callback func()) {
+	lastIndex := len(k.onApplied) - 1
+	previous := k.onApplied[lastIndex]
+	k.onApplied[lastIndex] = func() {
+		previous()
+		callback()
 	}
 }
 
@@ -61,14 +109,15 @@ func (k *restoreKeeper) finishCommand() {
 	callback()
 }
 
-func (k *restoreKeeper) sendStateAndContent(from caller) {
-	state, view := k.state.restore, k.rows.OpenRowView()
+// checkRows answers from instead of calling done if the rows are damaged.
+func (k *restoreKeeper) checkRows(from caller, done func(hasRows bool)) {
+	view := k.rows.OpenRowView()
 	defer view.Close()
 	view.ReadRanges(makeKeyRanges(&wire.SnapshotRead{}), storage.PageLimit{RowCount: 1, ByteCount: 1}, func(page storage.RowPage, err error) {
 		if err != nil {
 			from.sendStatus(wire.StatusDamaged)
 		} else {
-			from.sendReply(wire.CallReply{Restore: state, HasMore: page.RowCount > 0})
+			done(page.RowCount > 0)
 		}
 	})
 }

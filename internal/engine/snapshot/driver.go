@@ -129,12 +129,6 @@ func (d *Driver) callLeader(options leaderCall, done func(*wire.CallReply)) {
 	d.startCall(pending, options.timeout)
 }
 
-// Restore passes done the reply of shard to request, which it retains until then. Rows are sent only once.
-func (d *Driver) Restore(shard model.ShardID, request wire.RestoreRequest, done func(*wire.CallReply)) {
-	request.Call = d.context.NextTimestamp()
-	d.callLeader(leaderCall{request.Call, shard, &request, d.cluster.Timers.Unavailable, len(request.Rows) == 0}, done)
-}
-
 // Renew restarts the timeout of a snapshot on shards. It does not tell whether the snapshot is still open.
 func (d *Driver) Renew(id wire.SnapshotID, shards []model.ShardID, done func(*Failure)) {
 	d.callAll(shards, wire.SnapshotControl{Snapshot: id, Step: wire.StepRenew}, holdNumbers{}, d.cluster.Timers.Unavailable, done)

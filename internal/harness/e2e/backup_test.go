@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/operator/localcluster"
 	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
 )
 
@@ -65,7 +66,7 @@ func TestBackupUnderLoadAndFaultsRestoresIntoAnotherShardCount(t *testing.T) {
 
 // requireIncompleteRestore restarts all nodes, and requires that the cluster then serves nobody.
 func (f *fixture) requireIncompleteRestore(t *testing.T) {
-	require.NoError(t, cmp.Or(f.KillNodes(f.ListNodeIDs()...), f.StartAllNodes(t.Context())))
+	require.ErrorIs(t, cmp.Or(f.KillNodes(f.ListNodeIDs()...), f.StartAllNodes(t.Context())), localcluster.ErrRestoreIncomplete)
 	f.store = connectClient(t, f.loadOptions(t))
 	f.requireCommand(t, 1, "refuse clients until a restore", "status")
 	f.requireCommand(t, 1, "has not finished", "backup", "--output-dir", t.TempDir())

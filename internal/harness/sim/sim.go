@@ -55,7 +55,11 @@ type Violation struct {
 func Run(seed uint64, options Options) Result {
 	random := newRandomSource(seed)
 	w := newWorld(drawPlan(random), random, options)
-	w.runAllPhases()
+	if isRestoreSeed(seed) {
+		w.runRestorePhases()
+	} else {
+		w.runAllPhases()
+	}
 	result := w.collectResult()
 	result.Seed = seed
 	return result

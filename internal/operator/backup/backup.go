@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -33,13 +34,35 @@ func Backup(ctx context.Context, store *client.Client, clusterID, directory stri
 }
 
 func prepareDirectory(directory string, lock *flock.Flock) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := createDirectoryDurably(directory); err != nil {
 		return err
 	}
 	if isLocked, err := lock.TryLock(); !isLocked {
 		return cmp.Or(err, fmt.Errorf("another backup is writing to %s", directory))
 	}
 	return removeRowFiles(directory)
+}
+
+// createDirectoryDurably is os.MkdirAll that syncs the parent of directory, and of each ancestor that it creates.
+// Without that, a power loss can remove a directory whose files were all synced.
+func createDirectoryDurably(directory string) error {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(filepath.Dir(directory)); errors.Is(err, fs.ErrNotExist) {
+		if err := createDirectoryDurably(filepath.Dir(directory)); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(directory))
+	if err != nil {
+		return fmt.Errorf("cannot sync the parent of %s: %w", directory, err)
+	}
+	return cmp.Or(parent.Sync(), parent.Close())
 }
 
 // removeRowFiles removes nothing from a directory that has any other file.

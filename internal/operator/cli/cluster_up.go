@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -40,7 +41,7 @@ func runClusterUp(command *cobra.Command, options localcluster.Options) (err err
 		return classifyLocalClusterError(err)
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
-	if err := cluster.StartAllNodes(command.Context()); errors.Is(err, context.Canceled) {
+	if err := startUntilReady(command, cluster); errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
 		return err
@@ -51,4 +52,18 @@ func runClusterUp(command *cobra.Command, options localcluster.Options) (err err
 	}
 	<-command.Context().Done()
 	return nil
+}
+
+// startUntilReady keeps the nodes of an unfinished restore running, so that it can be repeated.
+func startUntilReady(command *cobra.Command, cluster *localcluster.Cluster) error {
+	const pollInterval = 200 * time.Millisecond
+	err := cluster.StartAllNodes(command.Context())
+	if !errors.Is(err, localcluster.ErrRestoreIncomplete) {
+		return err
+	}
+	command.PrintErrf("waiting: %v, with --config %s\n", err, cluster.ConfigPath)
+	for cluster.WaitUntilReady(command.Context()) != nil && command.Context().Err() == nil {
+		time.Sleep(pollInterval)
+	}
+	return command.Context().Err()
 }

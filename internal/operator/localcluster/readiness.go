@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,9 @@ const (
 	ReadinessTimeout = 5 * time.Minute
 	readinessPeriod  = 50 * time.Millisecond
 )
+
+// ErrRestoreIncomplete means that all shards have a leader, but some refuse clients. The nodes keep running.
+var ErrRestoreIncomplete = errors.New("a restore or import has not finished; if it was interrupted, run it again")
 
 // WaitUntilReady waits until every shard is served and no running node has a recovering
 // replica. It fails if a node exits unexpectedly meanwhile, or a shard has lost its data. No node may be paused.
@@ -37,7 +41,7 @@ func (c *Cluster) pollReadiness(ctx context.Context, exitCount int) error {
 			return err
 		}
 		err := c.checkReadiness(ctx, client)
-		if err == nil || errors.Is(err, replication.ErrDataLost) {
+		if err == nil || errors.Is(err, ErrRestoreIncomplete) || errors.Is(err, replication.ErrDataLost) {
 			return err
 		}
 		if reason == nil || ctx.Err() == nil {
@@ -53,7 +57,7 @@ func (c *Cluster) pollReadiness(ctx context.Context, exitCount int) error {
 
 // checkReadiness returns a reason why the cluster is not ready.
 func (c *Cluster) checkReadiness(ctx context.Context, client *admin.Client) error {
-	var recoveryError error
+	var recoveryError, restoreError error
 	isServed := make([]bool, c.Config.ShardCount)
 	for _, id := range c.ListNodeIDs() {
 		if !c.IsNodeRunning(id) {
@@ -69,6 +73,9 @@ func (c *Cluster) checkReadiness(ctx context.Context, client *admin.Client) erro
 		if status.RecoveringReplicas > 0 {
 			recoveryError = fmt.Errorf("node %d has %d recovering replicas", id, status.RecoveringReplicas)
 		}
+		if status.Stats.RestoringShards > 0 {
+			restoreError = ErrRestoreIncomplete
+		}
 		for _, shard := range status.ServingShards {
 			isServed[shard] = true
 		}
@@ -76,5 +83,5 @@ func (c *Cluster) checkReadiness(ctx context.Context, client *admin.Client) erro
 	if shard := slices.Index(isServed, false); shard >= 0 && recoveryError == nil {
 		return fmt.Errorf("no node serves shard %d", shard)
 	}
-	return recoveryError
+	return cmp.Or(recoveryError, restoreError)
 }

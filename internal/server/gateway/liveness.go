@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/peer"
 
 	"github.com/edgechase/edgechase/internal/base/rawcall"
@@ -31,10 +32,13 @@ type watchedConnection struct {
 	hasReceived atomic.Bool
 	lifetime    context.Context // ends with Close
 	cancel      context.CancelFunc
+	// readCredits and writtenBytes belong to the readCredits of the node.
+	readCredits  *semaphore.Weighted
+	writtenBytes atomic.Int64
 }
 
 func newWatchedConnection(socket net.Conn) *watchedConnection {
-	connection := &watchedConnection{Conn: socket}
+	connection := &watchedConnection{Conn: socket, readCredits: semaphore.NewWeighted(connectionReadBytes)}
 	connection.lifetime, connection.cancel = context.WithCancel(context.Background())
 	return connection
 }
@@ -68,6 +72,12 @@ func (l livenessListener) closeWhenSilent(connection *watchedConnection) {
 func (c *watchedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.hasReceived.Store(true)
+	return count, err
+}
+
+func (c *watchedConnection) Write(data []byte) (int, error) {
+	count, err := c.Conn.Write(data)
+	c.writtenBytes.Add(int64(count))
 	return count, err
 }
 

@@ -88,14 +88,15 @@ func NewServer(options Options) *Server {
 		health:      health.NewServer(),
 		service:     &storeService{options: options, sessions: newRegistry(len(options.Loops))},
 	}
-	serverOptions := makeServerOptions(options.SessionTimeout)
+	credits := newReadCredits()
+	serverOptions := append(makeServerOptions(options.SessionTimeout), grpc.ChainUnaryInterceptor(credits.interceptCall))
 	if options.TLS != nil {
 		server.credentials.TransportCredentials = credentials.NewTLS(options.TLS)
 		serverOptions = append(serverOptions, grpc.Creds(server.credentials))
 	}
 	server.grpcServer = grpc.NewServer(serverOptions...)
 	pb.RegisterStoreServiceServer(server.grpcServer, server.service)
-	pb.RegisterSnapshotServiceServer(server.grpcServer, &snapshotService{options: &options})
+	pb.RegisterSnapshotServiceServer(server.grpcServer, &snapshotService{options: &options, credits: credits})
 	pb.RegisterRestoreServiceServer(server.grpcServer, &restoreService{options: &options})
 	server.health.SetServingStatus(pb.StoreService_ServiceDesc.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
 	grpc_health_v1.RegisterHealthServer(server.grpcServer, server.health)

@@ -26,9 +26,13 @@ const (
 )
 
 func (s *snapshotService) readPackedPage(ctx context.Context, shard model.ShardID, request wire.SnapshotRead) (*pb.ScanRowsResponse, error) {
-	page := new(pb.ScanRowsResponse)
+	page, reservedBytes := new(pb.ScanRowsResponse), computeMaxPageBytes(cmp.Or(len(request.Keys), request.MaxRows), request.MaxBytes)
+	if err := acquireCredits(ctx, s.credits.pages, reservedBytes); err != nil {
+		return nil, err
+	}
 	if err := callDriver(ctx, s.options, func(driver *snapshot.Driver, done func(error)) {
 		driver.Read(shard, request, func(reply *wire.CallReply) {
+			defer s.credits.pages.Release(reservedBytes) // The read continues if ctx is canceled.
 			page.PackedRows, page.HasMore = slices.Clone(reply.Rows), reply.HasMore
 			done(convertFailure(&snapshot.Failure{Shard: shard, Status: reply.Status}))
 		})
@@ -127,6 +131,10 @@ func (s *snapshotService) groupKeys(token *snapshotToken, keys [][]byte) (map[mo
 	return keysByShard, nil
 }
 
+func getPageLimit(requested uint32) int {
+	return int(min(cmp.Or(requested, maxPageBytes), maxPageBytes))
+}
+
 // ScanRows reads one page of rows.
 func (s *snapshotService) ScanRows(ctx context.Context, request *pb.ScanRowsRequest) (*pb.ScanRowsResponse, error) {
 	token, err := parseSnapshotToken(request.Snapshot)
@@ -135,8 +143,8 @@ func (s *snapshotService) ScanRows(ctx context.Context, request *pb.ScanRowsRequ
 	}
 	read := wire.SnapshotRead{
 		Snapshot: token.id, Prefix: request.Prefix, StartAfter: request.StartAfter,
-		MaxRows:  int(min(cmp.Or(request.MaxRows, maxPageBytes), maxPageBytes)),
-		MaxBytes: int(min(cmp.Or(request.MaxBytes, maxPageBytes), maxPageBytes)),
+		MaxRows:  getPageLimit(request.MaxRows),
+		MaxBytes: getPageLimit(request.MaxBytes),
 	}
 	switch shards := model.ListPrefixShards(string(request.Prefix), s.options.ShardCount); {
 	case request.Shard != nil && !slices.Contains(shards, model.ShardID(*request.Shard)):

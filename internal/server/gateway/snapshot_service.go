@@ -27,6 +27,7 @@ const (
 type snapshotService struct {
 	pb.UnimplementedSnapshotServiceServer
 	options *Options
+	credits *readCredits
 }
 
 // snapshotToken is all that a node needs to serve a snapshot.

@@ -25,10 +25,15 @@ func (b *Cut) Code(c *codec.Codec) {
 type RestoreStep struct {
 	State model.RestoreState
 	Rows  model.RowList
+	// OutcomeFloor is the time at which the restore ended, or 0. Earlier releases did not write it.
+	OutcomeFloor model.Timestamp
 }
 
 // Code implements codec.Value.
 func (b *RestoreStep) Code(c *codec.Codec) {
 	b.State.Code(c)
 	codec.Bytes(c, (*[]byte)(&b.Rows))
+	if b.OutcomeFloor != 0 || c.IsDecoding() && !c.IsAtEnd() {
+		codec.Fixed64(c, &b.OutcomeFloor)
+	}
 }

@@ -1,0 +1,74 @@
+package snapshot
+
+import (
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// Restore passes done the reply of shard to request, which it retains until then. Rows are sent only once.
+//
+// It enforces the order of package restoreplan for any caller: a step that is out of order only reads the shard's state.
+// No check can become false before its step arrives, unless the step's shard then refuses it.
+func (d *Driver) Restore(shard model.ShardID, request wire.RestoreRequest, done func(*wire.CallReply)) {
+	next := request.State
+	finishCheck := func(status wire.CallStatus, isAllowed bool) {
+		switch {
+		case status != wire.StatusOK:
+			done(&wire.CallReply{Status: status})
+		case isAllowed:
+			d.sendRestoreRequest(shard, request, done)
+		default:
+			d.sendRestoreRequest(shard, wire.RestoreRequest{}, done)
+		}
+	}
+	switch {
+	case len(request.Rows) > 0, next.Phase == model.RestoreNone: // Neither changes the state.
+		d.sendRestoreRequest(shard, request, done)
+	case shard != model.RestoreDecisionShard:
+		d.checkDecision(next, finishCheck)
+	case next.Phase == model.RestoreLoading:
+		d.checkOtherShards(next.WithPhase(model.RestoreReserved), finishCheck)
+	case next.Phase == model.RestoreEnded:
+		d.checkOtherShards(next, finishCheck)
+	default:
+		d.sendRestoreRequest(shard, request, done)
+	}
+}
+
+// checkDecision tells done whether another shard may advance to next. It first proposes a cancellation
+// as the decision, because no shard may serve again while its run can still begin to load.
+func (d *Driver) checkDecision(next model.RestoreState, done func(status wire.CallStatus, isAllowed bool)) {
+	request, required := wire.RestoreRequest{}, next
+	switch next.Phase {
+	case model.RestoreCanceled:
+		request.State = next
+	case model.RestoreEnded:
+		required.Phase = model.RestoreLoading
+	default:
+	}
+	d.sendRestoreRequest(model.RestoreDecisionShard, request, func(reply *wire.CallReply) { done(reply.Status, reply.Restore == required) })
+}
+
+// checkOtherShards tells done whether all shards but model.RestoreDecisionShard are in required, and empty if that is a reservation.
+func (d *Driver) checkOtherShards(required model.RestoreState, done func(status wire.CallStatus, isAllowed bool)) {
+	remainingCount, status, isAllowed := d.cluster.ShardCount-1, wire.StatusOK, true
+	if remainingCount == 0 {
+		done(status, isAllowed)
+	}
+	for shard := model.RestoreDecisionShard + 1; int(shard) < d.cluster.ShardCount; shard++ {
+		d.sendRestoreRequest(shard, wire.RestoreRequest{}, func(reply *wire.CallReply) {
+			if reply.Status != wire.StatusOK {
+				status = reply.Status
+			}
+			isAllowed = isAllowed && reply.Restore == required && (required.Phase != model.RestoreReserved || !reply.HasMore)
+			if remainingCount--; remainingCount == 0 {
+				done(status, isAllowed)
+			}
+		})
+	}
+}
+
+func (d *Driver) sendRestoreRequest(shard model.ShardID, request wire.RestoreRequest, done func(*wire.CallReply)) {
+	request.Call = d.context.NextTimestamp()
+	d.callLeader(leaderCall{request.Call, shard, &request, d.cluster.Timers.Unavailable, len(request.Rows) == 0}, done)
+}

@@ -1,0 +1,128 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/engine"
+)
+
+func TestCanceledBeginSnapshotLeavesNoView(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 2)
+	for index := range 1000 {
+		ctx, cancel := context.WithTimeout(t.Context(), rand.N(time.Millisecond))
+		if snapshot, err := f.store.BeginSnapshot(ctx, client.SnapshotOptions{Prefix: []string{"{1}", ""}[index%2], IdleTimeout: time.Hour}); err == nil {
+			snapshot.Close()
+		}
+		cancel()
+	}
+	f.beginSnapshot(t, client.SnapshotOptions{IdleTimeout: time.Hour}).Close()
+	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.SnapshotViews == 0 })
+}
+
+func TestConcurrentSnapshotsHaveEarlierCommitsAndCloseIndependently(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, 4), t.Context()
+	var callers errgroup.Group
+	for index := range 300 {
+		callers.Go(func() error {
+			time.Sleep(time.Duration(index) * time.Millisecond)
+			key := fmt.Sprint("row/", index)
+			if err := f.store.RunTransaction(ctx, client.TxnOptions{}, func(txn *client.Txn) error { return txn.Put(ctx, key, nil) }); err != nil {
+				return err
+			}
+			snapshot, err := f.store.BeginSnapshot(ctx, client.SnapshotOptions{})
+			if err != nil {
+				return err
+			}
+			defer snapshot.Close()
+			time.Sleep(rand.N(200 * time.Millisecond))
+			row, err := snapshot.Get(ctx, key)
+			if err == nil && !row.Exists {
+				err = fmt.Errorf("the snapshot lacks key %q", key)
+			}
+			return err
+		})
+	}
+	require.NoError(t, callers.Wait())
+	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.SnapshotViews == 0 })
+}
+
+func TestSlowlyConsumedScanDoesNotExpire(t *testing.T) {
+	t.Parallel()
+	f, rows := startFixture(t, 1), makeSampleRows()
+	require.NoError(t, f.restoreRows(t, 1, rows, nil))
+	rowCount := 0
+	for _, err := range f.beginSnapshot(t, client.SnapshotOptions{IdleTimeout: 2 * time.Second}).Scan(t.Context(), "") {
+		require.NoError(t, err)
+		if rowCount++; rowCount <= 35 {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	require.Len(t, rows, rowCount)
+}
+
+func TestScanOfManyShardsReturnsOmittedValues(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 8)
+	var rows []client.KeyValue
+	for index := range 20 {
+		rows = append(rows, client.KeyValue{Key: fmt.Sprintf("%02d", index), Value: bytes.Repeat([]byte{byte(index)}, 1+index%2*(client.MaxValueBytes-1))})
+	}
+	require.NoError(t, f.restoreRows(t, 1, rows, nil))
+	snapshot := f.beginSnapshot(t, client.SnapshotOptions{})
+	// The enclosing scans shrink the share of the innermost one below one large value.
+	var scanNested func(depth int)
+	scanNested = func(depth int) {
+		for _, err := range snapshot.Scan(t.Context(), "00") {
+			require.NoError(t, err)
+			if depth > 0 {
+				scanNested(depth - 1)
+			} else {
+				require.True(t, reflect.DeepEqual(rows, scanRows(t, snapshot, "")))
+			}
+		}
+	}
+	scanNested(16)
+}
+
+func TestUnreadSnapshotResponsesAreBoundedAndBlockNoOtherClient(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	require.NoError(t, f.restoreRows(t, 1, []client.KeyValue{{Key: "large", Value: make([]byte, client.MaxValueBytes)}}, nil))
+	reader := pb.NewSnapshotServiceClient(f.dialFirstNode(t))
+	begun, err := reader.BeginSnapshot(t.Context(), &pb.BeginSnapshotRequest{})
+	require.NoError(t, err)
+	request := &pb.GetRowsRequest{Snapshot: begun.Snapshot, Keys: [][]byte{[]byte("large")}}
+	initial, err := f.admin.GetNodeStatus(t.Context(), 1)
+	require.NoError(t, err)
+	for range 6 {
+		channel := f.dialFirstNode(t, grpc.WithStaticStreamWindowSize(64<<10))
+		for range 400 {
+			stream, err := channel.NewStream(t.Context(), &grpc.StreamDesc{}, pb.SnapshotService_GetRows_FullMethodName)
+			if err == nil { // The node may have closed the connection.
+				_ = stream.SendMsg(request)
+			}
+		}
+	}
+	for range 100 {
+		response, err := reader.GetRows(t.Context(), request)
+		require.NoError(t, err)
+		require.Len(t, response.Rows, 1)
+		status, err := f.admin.GetNodeStatus(t.Context(), 1)
+		require.NoError(t, err)
+		require.Less(t, status.LiveHeapBytes, initial.HeapBytes+768<<20)
+	}
+}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/restoreplan"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+var errRestoreStopped = errors.New("the caller has stopped")
+
+// restoreClient implements restoreplan.Executor. It is a coroutine that the world resumes when a step has its result.
+type restoreClient struct {
+	*world
+	source uint64
+	// remainingCallCount is the number of calls after which the client is canceled, or killed if isKilled.
+	remainingCallCount int
+	isKilled           bool
+	suspend, resume    func()
+	isFinished         bool
+	err                error
+}
+
+func makeRestoredKey(shard model.ShardID) string { return fmt.Sprintf("{%d}restored", shard) }
+
+func makeRestoredValue(source uint64) []byte { return fmt.Append(nil, "source ", source) }
+
+func (c *restoreClient) startRestore(delay time.Duration) {
+	next, _ := iter.Pull(func(yield func(struct{}) bool) {
+		c.suspend = func() { yield(struct{}{}) }
+		c.err = restoreplan.Run(c, c.source)
+		c.isFinished = true
+		c.tracef("the restore of source %d returns %v", c.source, c.err)
+	})
+	c.resume = func() { next() }
+	c.schedule(delay, c.resume)
+}
+
+func (c *restoreClient) ReadDecision() (state model.RestoreState, shardCount int, err error) {
+	c.callShard(model.RestoreDecisionShard, wire.RestoreRequest{}, func(reply restoreplan.Reply, callErr error) {
+		state, err = reply.State, callErr
+		c.resume()
+	})
+	c.suspend()
+	return state, c.plan.shardCount, err
+}
+
+// RunStep returns at the first error, so its other requests arrive during later steps.
+func (c *restoreClient) RunStep(step restoreplan.Step) (err error) {
+	remainingCount := int(step.EndShard - step.StartShard)
+	for shard := step.StartShard; shard < step.EndShard; shard++ {
+		request := wire.RestoreRequest{State: step.State}
+		if step.HasRows {
+			request.Rows = request.Rows.AppendRow([]byte(makeRestoredKey(shard)), makeRestoredValue(c.source))
+		}
+		c.callShard(shard, request, func(reply restoreplan.Reply, callErr error) {
+			if remainingCount--; err == nil {
+				if err = cmp.Or(callErr, step.CheckReply(shard, reply)); err != nil || remainingCount == 0 {
+					c.resume()
+				}
+			}
+		})
+	}
+	if remainingCount > 0 {
+		c.suspend()
+	}
+	c.tracef("restore step %+v returns %v", step, err)
+	return err
+}
+
+// callShard repeats request on random nodes until it has an answer. done runs in a later event.
+func (c *restoreClient) callShard(shard model.ShardID, request wire.RestoreRequest, done func(restoreplan.Reply, error)) {
+	const attemptTimeout = 2 * time.Second
+	delay := c.random.drawLogUniform(c.plan.networkLatency, 100*c.plan.networkLatency)
+	if c.remainingCallCount--; c.remainingCallCount < 0 && (c.isKilled || request.State.Phase != model.RestoreCanceled) {
+		c.schedule(delay, func() { done(restoreplan.Reply{}, errRestoreStopped) })
+		return
+	}
+	isAbandoned := false
+	retryTimer := c.schedule(delay+attemptTimeout, func() {
+		isAbandoned = true
+		c.callShard(shard, request, done)
+	})
+	target := drawElement(c.random, c.nodes)
+	if !target.acceptsClients() {
+		return
+	}
+	l := drawElement(c.random, target.loops)
+	l.postAfter(delay, func() {
+		l.engine.Snapshots().Restore(shard, request, func(reply *wire.CallReply) {
+			result := restoreplan.Reply{State: reply.Restore, HasRows: reply.HasMore, HasOpenTxns: reply.Status == wire.StatusInUse}
+			if !isAbandoned && (reply.Status == wire.StatusOK || result.HasOpenTxns) {
+				retryTimer.Stop()
+				c.schedule(c.plan.networkLatency, func() { done(result, nil) })
+			}
+		})
+	})
+}

@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+const (
+	// readStageBytes bounds each stage of a node's snapshot reads: pages in flight, results being built, and unsent responses.
+	readStageBytes = 128 << 20
+	// connectionReadBytes is one connection's share of them.
+	connectionReadBytes = readStageBytes / 4
+	// readStallTimeout is how long a connection may read nothing while others wait for its memory.
+	readStallTimeout = time.Second
+)
+
+// readCredits bounds the memory of a node's snapshot reads. A call takes credits for its largest possible result
+// from its connection and then from results, and each of its shard reads from pages. That order prevents deadlock.
+// Only the connection's credits stay taken until the client reads, so a client that does not read blocks itself first.
+type readCredits struct {
+	results, pages, unsent *semaphore.Weighted
+
+	mutex    sync.Mutex
+	backlogs map[*watchedConnection]*readBacklog
+}
+
+// readBacklog is the unsent responses of one connection.
+type readBacklog struct {
+	byteCount    int64
+	progressTime time.Time
+}
+
+func newReadCredits() *readCredits {
+	return &readCredits{
+		results: semaphore.NewWeighted(readStageBytes), pages: semaphore.NewWeighted(readStageBytes), unsent: semaphore.NewWeighted(readStageBytes),
+		backlogs: map[*watchedConnection]*readBacklog{},
+	}
+}
+
+// computeMaxPageBytes returns the largest size of rowCount rows that end with the one that reaches byteLimit.
+func computeMaxPageBytes(rowCount, byteLimit int) int64 {
+	const maxRowBytes = model.MaxKeyBytes + model.MaxValueBytes
+	return min(int64(rowCount)*maxRowBytes, int64(byteLimit)+maxRowBytes)
+}
+
+func acquireCredits(ctx context.Context, credits *semaphore.Weighted, byteCount int64) error {
+	return status.FromContextError(credits.Acquire(ctx, byteCount)).Err()
+}
+
+// interceptCall is a grpc.UnaryServerInterceptor. Unlike a handler, it can return a buffer that reports when it has been sent.
+func (c *readCredits) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	var reservedBytes int64
+	switch request := request.(type) {
+	case *pb.GetRowsRequest:
+		reservedBytes = min(computeMaxPageBytes(len(request.Keys), getReadLimit(request.Keys)), connectionReadBytes)
+	case *pb.ScanRowsRequest:
+		reservedBytes = computeMaxPageBytes(getPageLimit(request.MaxRows), getPageLimit(request.MaxBytes))
+	default:
+		return handler(ctx, request)
+	}
+	connection, unsentBytes := findConnection(ctx), int64(0)
+	if err := acquireCredits(ctx, connection.readCredits, reservedBytes); err != nil {
+		return nil, err
+	}
+	defer func() { connection.readCredits.Release(reservedBytes - unsentBytes) }()
+	if err := acquireCredits(ctx, c.results, reservedBytes); err != nil {
+		return nil, err
+	}
+	defer c.results.Release(reservedBytes)
+	response, err := handler(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	data, err := response.(interface{ MarshalVT() ([]byte, error) }).MarshalVT()
+	if err != nil || mem.IsBelowBufferPoolingThreshold(cap(data)) { // gRPC reports no release of such a buffer.
+		return mem.SliceBuffer(data), err
+	}
+	byteCount := min(int64(len(data)), reservedBytes)
+	if err := c.acquireUnsent(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	unsentBytes = byteCount
+	return c.trackResponse(connection, data, byteCount), nil
+}
+
+func (c *readCredits) acquireUnsent(ctx context.Context, byteCount int64) error {
+	const checksPerStallTimeout = 10
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, readStallTimeout/checksPerStallTimeout)
+		err := acquireCredits(attemptContext, c.unsent, byteCount)
+		if cancel(); err == nil || ctx.Err() != nil {
+			return err
+		}
+		c.closeStalledConnections()
+	}
+}
+
+// closeStalledConnections closes whole connections, because gRPC cannot withdraw one queued response.
+func (c *readCredits) closeStalledConnections() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for connection, backlog := range c.backlogs {
+		// A slow link that takes longer than the timeout for one response is not a stall.
+		if connection.writtenBytes.Load() >= chargeUnitBytes {
+			connection.writtenBytes.Store(0)
+			backlog.progressTime = time.Now()
+		} else if time.Since(backlog.progressTime) > readStallTimeout {
+			_ = connection.Close()
+		}
+	}
+}
+
+func (c *readCredits) trackResponse(connection *watchedConnection, data []byte, byteCount int64) mem.Buffer {
+	c.changeBacklog(connection, byteCount)
+	release := sync.OnceFunc(func() {
+		c.changeBacklog(connection, -byteCount)
+		c.unsent.Release(byteCount)
+		connection.readCredits.Release(byteCount)
+	})
+	stop := context.AfterFunc(connection.lifetime, release)
+	return newNotifyingBuffer(data, func() {
+		stop()
+		release()
+	})
+}
+
+func (c *readCredits) changeBacklog(connection *watchedConnection, byteCount int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	backlog := c.backlogs[connection]
+	if backlog == nil {
+		backlog = &readBacklog{progressTime: time.Now()}
+		c.backlogs[connection] = backlog
+	}
+	if backlog.byteCount += byteCount; backlog.byteCount == 0 {
+		delete(c.backlogs, connection)
+	}
+}
