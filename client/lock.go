@@ -165,6 +165,7 @@ func (t *Txn) sendFirstRequest(ctx context.Context, request *request, firstKey s
 func (t *Txn) setBeginFields(call *pb.Call) {
 	call.Begin, call.Resumable = true, true
 	call.Label = t.options.Label
+	call.AcceptsProvisional = t.options.AcceptProvisional
 	call.Priority = uint32(t.options.Priority)
 	call.Age = t.options.Age
 	call.IdleTimeoutUs = encodeTimeout(t.options.IdleTimeout)

@@ -120,6 +120,10 @@ type TxnOptions struct {
 	// RoutingKey, unless it is empty, makes the transaction begin on the leader of that key instead of its first.
 	// Name the busiest row if it is not locked first: that halves the time for which it is held.
 	RoutingKey string
+	// AcceptProvisional lets reads return values whose commit is not yet durable, so that a contended row passes on
+	// sooner. If a failure loses such a value, Commit and ValidateAndRollback fail. Set it only if nothing acts on
+	// a value before one of them has succeeded. RunTransaction always sets it.
+	AcceptProvisional bool
 }
 
 func (o *TxnOptions) validate() error {

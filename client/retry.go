@@ -41,6 +41,7 @@ func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body fu
 	options.setDefaultClass(body)
 	schedule := retrySchedule{budget: c.retryBudget, attempt: 1, maxAttempts: cmp.Or(options.MaxAttempts, defaultMaxAttempts)}
 	var exclusiveKeys map[string]bool
+	options.AcceptProvisional = true
 	for {
 		txn := c.Begin(options)
 		txn.exclusiveKeys = exclusiveKeys

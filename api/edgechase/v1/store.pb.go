@@ -584,6 +584,9 @@ type Call struct {
 	Steps []*Step `protobuf:"bytes,21,rep,name=steps,proto3" json:"steps,omitempty"`
 	// With begin: a sequence number of Placement.reserved_ids, or 0 for any ID.
 	TxnSequence uint64 `protobuf:"fixed64,22,opt,name=txn_sequence,json=txnSequence,proto3" json:"txn_sequence,omitempty"`
+	// With begin: lock calls may return values whose commit is not yet durable, so that a contended row passes on sooner.
+	// Set it only if nothing acts on a value before OPERATION_COMMIT, with or without writes, has returned COMMITTED.
+	AcceptsProvisional bool `protobuf:"varint,23,opt,name=accepts_provisional,json=acceptsProvisional,proto3" json:"accepts_provisional,omitempty"`
 	// With begin: the kind of transaction, such as "booking", in at most 64 bytes. Congestion delays only the
 	// classes that meet it, so use a few fixed names. By default, the transactions of a stream are one class.
 	Class         string `protobuf:"bytes,30,opt,name=class,proto3" json:"class,omitempty"`
@@ -745,6 +748,13 @@ func (x *Call) GetTxnSequence() uint64 {
 		return x.TxnSequence
 	}
 	return 0
+}
+
+func (x *Call) GetAcceptsProvisional() bool {
+	if x != nil {
+		return x.AcceptsProvisional
+	}
+	return false
 }
 
 func (x *Call) GetClass() string {
@@ -991,6 +1001,7 @@ type Reply struct {
 	// A key of the call that is in demand. A commit holds the row of its first write for the shortest time.
 	ContendedKey []byte `protobuf:"bytes,21,opt,name=contended_key,json=contendedKey,proto3" json:"contended_key,omitempty"`
 	// A value read so far may be from a commit that is not yet durable. If a failure loses that, this transaction cannot commit.
+	// It is never set without Call.accepts_provisional.
 	Provisional bool `protobuf:"varint,22,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// With OUTCOME_OVERLOADED: the expected time until the transaction's class has no backlog, or 0 if that is unknown.
 	RetryAfterUs  uint64 `protobuf:"varint,30,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
@@ -1614,7 +1625,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\vReservedIDs\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\aR\vcoordinator\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x06R\rfirstSequence\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xe2\x04\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\x93\x05\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x125\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x17.edgechase.v1.OperationR\toperation\x12\x14\n" +
@@ -1636,7 +1647,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\rfirst_sent_at\x18\x0f \x01(\x06R\vfirstSentAt\x12\x1c\n" +
 	"\texclusive\x18\x14 \x03(\bR\texclusive\x12(\n" +
 	"\x05steps\x18\x15 \x03(\v2\x12.edgechase.v1.StepR\x05steps\x12!\n" +
-	"\ftxn_sequence\x18\x16 \x01(\x06R\vtxnSequence\x12\x14\n" +
+	"\ftxn_sequence\x18\x16 \x01(\x06R\vtxnSequence\x12/\n" +
+	"\x13accepts_provisional\x18\x17 \x01(\bR\x12acceptsProvisional\x12\x14\n" +
 	"\x05class\x18\x1e \x01(\tR\x05class\"\xc6\x01\n" +
 	"\x04Step\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.edgechase.v1.StepKindR\x04kind\x12\x10\n" +

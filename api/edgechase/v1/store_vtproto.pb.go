@@ -135,6 +135,7 @@ func (m *Call) CloneVT() *Call {
 	r.Resume = m.Resume.CloneVT()
 	r.FirstSentAt = m.FirstSentAt
 	r.TxnSequence = m.TxnSequence
+	r.AcceptsProvisional = m.AcceptsProvisional
 	r.Class = m.Class
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -774,6 +775,18 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.AcceptsProvisional {
+		i--
+		if m.AcceptsProvisional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.TxnSequence != 0 {
 		i -= 8
@@ -1885,6 +1898,9 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.TxnSequence != 0 {
 		n += 10
+	}
+	if m.AcceptsProvisional {
+		n += 3
 	}
 	l = len(m.Class)
 	if l > 0 {
@@ -3245,6 +3261,26 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TxnSequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsProvisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsProvisional = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)
@@ -6212,6 +6248,26 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TxnSequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsProvisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsProvisional = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)

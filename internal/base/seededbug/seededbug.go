@@ -40,6 +40,14 @@ const (
 
 	CommitBeforePredecessor Bug = "commit-before-predecessor" // P5: the reader of a staged write commits without waiting for it
 	ReclaimStagedRead       Bug = "reclaim-staged-read"       // P5: a lock is reclaimed although the value that was read was only staged
+
+	ResumeSkipsVote         Bug = "resume-skips-vote"         // P5: a resumed commit confirms its reads before their values are durable
+	LookupAbortsStaged      Bug = "lookup-aborts-staged"      // P9: a lookup ends a lock without its coordinator, and so aborts a staged commit
+	IgnoreProposedWitnesses Bug = "ignore-proposed-witnesses" // P4: an intent counts although the proposed witness list does not cover it
+	ReplacedResumeReleases  Bug = "replaced-resume-releases"  // P9: a replaced resume releases the locks of its successor
+	FenceRevokesSurvivor    Bug = "fence-revokes-survivor"    // P9: a transaction that was fenced but not aborted cannot resume its commit
+	UnconfirmedCancel       Bug = "unconfirmed-cancel"        // P5: an operator's cancel succeeds before it is replicated
+	ProvisionalForAll       Bug = "provisional-for-all"       // P5: a value that is not durable goes to a caller that did not ask for it
 )
 
 // SelectValue returns wrong if bug is active, and otherwise correct.

@@ -58,6 +58,7 @@ type Coordinator struct {
 	pipelines    pipelineDriver
 	claims       claimDriver
 	resumes      resumeDriver
+	cancels      cancelDriver
 	holds        commitHolder
 	peers        peerMonitor
 	checkTimer   *timers.Timer
@@ -101,6 +102,7 @@ func New(options Options) *Coordinator {
 	c.locks.pipelines, c.commits.onPreparedAhead = &c.pipelines, c.pipelines.finishPrepare
 	c.claims = claimDriver{routes: routes, txns: txns, locks: &c.locks}
 	c.resumes = resumeDriver{context: context, routes: routes, txns: txns, claims: &c.claims, commits: &c.commits}
+	c.cancels = cancelDriver{context: context, routes: routes, locks: &c.locks, pending: map[wire.RevocationRequest]*pendingCancel{}}
 	c.holds = commitHolder{context: context, txns: txns, commits: &c.commits, holds: map[holdKey]commitHold{}}
 	txns.failureLookups = failureLookupDriver{context: context, routes: routes, txns: txns, byNumber: map[model.Timestamp]*transaction{}}
 	c.admitter = newAdmitter(&c.locks)
@@ -137,6 +139,8 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&c.codec, payload, &c.commitReply, c.commits.handleReply)
 	case wire.KindClaimReply:
 		return wire.Handle(&c.codec, payload, new(wire.ClaimReply), c.handleClaimReply)
+	case wire.KindRevocationReply:
+		return wire.Handle(&c.codec, payload, new(wire.RevocationReply), c.cancels.handleReply)
 	case wire.KindFailureReply:
 		return wire.Handle(&c.codec, payload, new(wire.FailureReply), c.txns.failureLookups.handleReply)
 	case wire.KindOutcomeReply:
@@ -145,6 +149,7 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&c.codec, payload, new(wire.CoordinatorDetection), c.handleDetection)
 	case wire.KindLivenessQuery:
 		return wire.Handle(&c.codec, payload, new(wire.LivenessQuery), func(query *wire.LivenessQuery) {
+			c.abortLookedUpTxns(query)
 			c.Context.Send(from, wire.Route(query.Shard), c.txns.answerLivenessQuery(query))
 		})
 	case wire.KindBlockerQuery:

@@ -11,6 +11,8 @@ const (
 	maxGrantLogBytes = 1 << 20
 	// overflowMarker ends a grantLog that omits later grants.
 	overflowMarker = 0
+	// lockPointMarker precedes the 8 bytes of a reply's lock point.
+	lockPointMarker = 0xFF
 	// maxPooledLogBytes and maxPooledLogs bound the memory of a grantLogPool.
 	maxPooledLogBytes = 256
 	maxPooledLogs     = 4096
@@ -31,6 +33,8 @@ type loggedGrant struct {
 type grantLog struct {
 	// encoded has, for each grant, a mode byte, the token, epoch, dependency and key length as varints, and the key.
 	encoded []byte
+	// lockPoint is the highest that visitGrants has found in a client's copy.
+	lockPoint model.Timestamp
 	// sentBytes is the prefix of encoded that the client has received.
 	sentBytes     int32
 	hasOverflowed bool
@@ -59,9 +63,11 @@ func (l *grantLog) appendGrant(grant loggedGrant) {
 	}
 }
 
-// takeUnsent returns the bytes for the next reply.
-func (l *grantLog) takeUnsent() []byte {
-	unsent := l.encoded[l.sentBytes:]
+// takeUnsent returns the bytes for the next reply, which end with its lockPoint. They are valid until the next appendGrant.
+func (l *grantLog) takeUnsent(lockPoint model.Timestamp) []byte {
+	extended := binary.LittleEndian.AppendUint64(append(l.encoded, lockPointMarker), uint64(lockPoint))
+	unsent := extended[l.sentBytes:]
+	l.encoded = extended[:len(l.encoded)]
 	l.sentBytes = int32(len(l.encoded))
 	return unsent
 }
@@ -69,6 +75,10 @@ func (l *grantLog) takeUnsent() []byte {
 // visitGrants passes each grant to visit. It returns false if the log has overflowed or is malformed.
 func (l *grantLog) visitGrants(visit func(loggedGrant)) (isComplete bool) {
 	for rest := l.encoded; len(rest) > 0; {
+		if rest[0] == lockPointMarker && len(rest) > 8 {
+			l.lockPoint, rest = max(l.lockPoint, model.Timestamp(binary.LittleEndian.Uint64(rest[1:]))), rest[9:]
+			continue
+		}
 		grant, keyBytes := loggedGrant{mode: model.Mode(rest[0])}, uint64(0)
 		rest = rest[1:]
 		for _, number := range [...]*uint64{&grant.token, &grant.epoch, &grant.dependency, &keyBytes} {

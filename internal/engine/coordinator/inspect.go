@@ -68,12 +68,13 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 }
 
 // CancelTxn ends transaction id as CANCELED, unless it has begun to commit or is already a victim.
-// getOutcome returns OutcomeOpen until the transaction has ended. It is nil if id is not open.
+// getOutcome returns OutcomeOpen until the end is final, and OutcomeUnknown if another coordinator may continue
+// the transaction. It is nil if id is not open.
 func (c *Coordinator) CancelTxn(id model.TxnID) (getOutcome func() model.Outcome) {
 	txn := c.txns.find(id)
 	if txn == nil {
 		return nil
 	}
-	c.locks.abort(txn, model.OutcomeCanceled)
-	return func() model.Outcome { return txn.outcome }
+	cancel := c.cancels.startCancel(txn)
+	return func() model.Outcome { return cancel.outcome }
 }

@@ -179,6 +179,7 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 		Mode: keys[0].mode, Priority: txn.priority, Age: txn.age, Floor: txn.detection.Floor, Hint: txn.detection.Hint,
 		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
 	}
+	request.AcceptsProvisional = txn.acceptsProvisional || txn.program != nil // A pipelined call validates before it replies.
 	if held := txn.findParticipant(keys[0].shard); held != nil {
 		request.Token = held.token
 	}
@@ -209,7 +210,7 @@ func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
 		d.sendRequest(txn)
 	case txn.isPreparingAhead():
 		d.pipelines.commits.abandonCommit(txn, ending{outcome: outcome})
-	case txn.isResuming():
+	case txn.isResuming() && !txn.resumption.isCommit:
 		d.txns.failResume(txn, ending{outcome: outcome})
 	case txn.isLocking(), txn.isDelayed(), txn.isIdle():
 		d.txns.fail(txn, ending{outcome: outcome})

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -19,4 +20,15 @@ func (t *txnTable) answerBlockerQuery(query *wire.BlockerQuery) *wire.BlockerRep
 	txn := t.find(query.Blocker)
 	mayBeResumed := txn == nil && query.Blocker.Coordinator != t.coordinatorID // No release is then on its way.
 	return &wire.BlockerReply{Blocked: query.Blocked, Blocker: query.Blocker, IsOpen: mayBeResumed || txn != nil && !txn.isWithdrawing()}
+}
+
+func (c *Coordinator) abortLookedUpTxns(query *wire.LivenessQuery) {
+	if !query.RequestsAbort {
+		return
+	}
+	for _, id := range query.Txns {
+		if txn := c.txns.find(id); txn != nil {
+			c.locks.abort(txn, model.OutcomeLockLost)
+		}
+	}
 }

@@ -37,11 +37,12 @@ func (s *Session) startReply(txn *transaction) *pb.Reply {
 func (s *Session) sendRows(txn *transaction, values []model.Value) {
 	reply := s.startReply(txn)
 	txn.failureLookup = nil
+	lockPoint := s.coordinator.Context.NextTimestamp()
 	if txn.isResumable {
-		reply.ResumeState = txn.grants.takeUnsent()
+		reply.ResumeState = txn.grants.takeUnsent(lockPoint)
 	}
 	reply.ContendedKey, reply.Provisional = txn.call.getKey(txn.call.contendedKey), txn.hasDependency
-	s.sendWithRows(reply, values, s.coordinator.Context.NextTimestamp())
+	s.sendWithRows(reply, values, lockPoint)
 }
 
 func (s *Session) sendWithRows(reply *pb.Reply, values []model.Value, lockPoint model.Timestamp) {

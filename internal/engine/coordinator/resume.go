@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -65,7 +66,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	return ending{}
 }
 
-// endPreviousOwner removes an earlier generation of a transaction that returns to this coordinator. It releases nothing.
+// endPreviousOwner removes a generation of a transaction that a later one has replaced. It releases nothing.
 func (d *resumeDriver) endPreviousOwner(previous *transaction) {
 	end := makeNotOwnerEnding()
 	if previous.isCommitting() || previous.isResuming() && previous.resumption.isCommit {
@@ -99,6 +100,7 @@ func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (isComplete
 	txn.grants = grantLog{encoded: slices.Clone(state), sentBytes: int32(len(state))}
 	isComplete = txn.grants.visitGrants(func(grant loggedGrant) {
 		txn.lockCount++
+		txn.hasDependency = txn.hasDependency || grant.dependency > 0
 		txn.addParticipant(d.routes.findShard(grant.key), grant.token, grant.epoch)
 	})
 	return isComplete && txn.lockCount > 0 && txn.lockCount <= 2*model.MaxTxnLocks
@@ -163,6 +165,9 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	case reply.Outcome == model.OutcomeCommitted:
 		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
 		return
+	case reply.Outcome == wire.OutcomeNotOwner && !seededbug.IsActive(seededbug.ReplacedResumeReleases):
+		d.endPreviousOwner(txn) // A shard that its successor has yet to claim would obey a release.
+		return
 	case reply.Outcome != wire.OutcomeClaimed, reply.Token == 0 && d.hasWritesOn(r, reply.Shard):
 		d.txns.failResume(txn, makeRefusedClaimEnding(reply.Shard))
 		return
@@ -190,6 +195,12 @@ func (d *resumeDriver) hasWritesOn(r *resumption, shard model.ShardID) bool {
 }
 
 func (d *resumeDriver) finishResume(txn *transaction) {
+	// Only the client may have received the last lock point. The shards' replies have advanced this clock, so a valid one is near.
+	if txn.grants.lockPoint > d.context.NextTimestamp()+model.Timestamp(2*loop.MaxWallClockOffset) {
+		d.txns.failResume(txn, ending{outcome: model.OutcomeLockLost, detail: "the lock point in resume.state is too far ahead of this node's clock"})
+		return
+	}
+	d.context.ObserveTimestamp(txn.grants.lockPoint)
 	call, elapsed := txn.resumption.call, d.context.Now()-txn.resumption.callTime
 	txn.mayHaveLostWait = txn.resumption.keepsWait()
 	txn.becomeIdle()

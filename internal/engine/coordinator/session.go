@@ -11,6 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 )
 
 // resumeLimitFactor lets resumed transactions, which already hold locks, exceed Limits.MaxOpenTransactions.
@@ -107,6 +108,7 @@ func (s *Session) beginTxn(call *pb.Call) {
 		deadline: request.Deadline, session: s, handle: call.GetHandle(), label: call.GetLabel(), periodStart: c.Context.Now(),
 		priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge()),
 		idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), isResumable: call.GetResumable() || call.GetResume() != nil,
+		acceptsProvisional: call.GetAcceptsProvisional() || seededbug.IsActive(seededbug.ProvisionalForAll),
 	}
 	txn.ticket.Open(txn, limiter, request)
 	s.txns.Set(txn.handle, txn)

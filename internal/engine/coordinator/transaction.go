@@ -36,6 +36,8 @@ type transaction struct {
 	isIDSent bool
 	// isResumable means that the client keeps a copy of grants, and may resume the transaction on another node.
 	isResumable bool
+	// acceptsProvisional is pb.Call.AcceptsProvisional.
+	acceptsProvisional bool
 	// hasDependency is pb.Reply.Provisional.
 	hasDependency bool
 	// isStaged means that others may have read the writes of the pending commit. See stageCommit.

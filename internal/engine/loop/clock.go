@@ -67,6 +67,14 @@ func (c *clock) GetClusterTime() int64 {
 	}
 }
 
+// GetAgreedTime returns the earlier of GetClusterTime and the reference time, so this node's wall clock cannot advance it.
+func (c *clock) GetAgreedTime() model.Timestamp {
+	if c.source == sourceReference {
+		return model.Timestamp(min(c.GetClusterTime(), max(int64(c.now)+c.referenceOffset, 0)))
+	}
+	return model.Timestamp(c.GetClusterTime())
+}
+
 // HasClusterTime is false from RestartClock until SetReferenceTime or TrustWallClock.
 func (c *clock) HasClusterTime() bool { return c.source != sourceNone }
 

@@ -17,6 +17,8 @@ type claimKeeper struct {
 	waits      *waitManager
 	period     *reclaimPeriod
 	restrictor *restrictor
+	votes      *readVoter
+	releaser   *lockReleaser
 	sendReply  func(*wire.Claim, wire.ClaimReply)
 }
 
@@ -51,7 +53,12 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	switch txn := k.txns.find(claim.Txn); {
 	case !k.env.isCurrent:
-	case txn == nil && (claim.Token == 0 || mayBeValidated(claim)) && !k.restrictor.set.mustRefuse(claim.Txn, claim.MayBeVictim):
+	case k.restrictor.set.isReplaced(claim.Txn, claim.Owner):
+		k.sendReply(claim, wire.ClaimReply{Outcome: wire.OutcomeNotOwner})
+	case k.hasVoted(txn, claim): // The reply replaces the vote, which may still be waiting for a commit that was read.
+		dependency := seededbug.SelectValue(seededbug.ResumeSkipsVote, k.votes.commits.lastReleased, 0)
+		k.votes.runWhenDurable(dependency, func() { k.sendReply(claim, wire.ClaimReply{}) })
+	case txn == nil && claim.Token == 0 && !k.restrictor.set.mustRefuse(claim.Txn, claim.MayBeVictim):
 		k.sendReply(claim, wire.ClaimReply{})
 	case txn == nil || !mayBeOpen(txn) || claim.Token != 0 && claim.Token != txn.State.token:
 		k.sendReply(claim, wire.ClaimReply{Outcome: model.OutcomeLockLost})
@@ -64,10 +71,29 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	}
 }
 
-// mayBeValidated reports whether this epoch has had the locks of a commit that it does not decide. Without a
-// revocation, only a commit request without writes can have ended them, and the shard has then voted yes.
-func mayBeValidated(claim *wire.Claim) bool {
-	return claim.IsCommitting && !claim.MayHaveCommitted && claim.HeldEpoch == claim.Epoch && claim.Owner.Generation > 0
+// hasVoted reports whether this epoch has ended the locks of a commit that it does not decide, for a yes vote. Without
+// a revocation, only a commit request without writes can have ended them. txn may be nil.
+func (k *claimKeeper) hasVoted(txn *transaction, claim *wire.Claim) bool {
+	isResumedVote := claim.IsCommitting && !claim.MayHaveCommitted && claim.HeldEpoch == claim.Epoch && claim.Owner.Generation > 0
+	restrictions := k.restrictor.set
+	return isResumedVote && (txn == nil || txn.State.isEnded()) &&
+		(restrictions.byTxn[claim.Txn].votedEpoch == claim.Epoch || !restrictions.mustRefuse(claim.Txn, claim.MayBeVictim))
+}
+
+// handleRevocationRequest makes an operator's cancel final. The coordinator repeats the request until it is answered.
+func (k *claimKeeper) handleRevocationRequest(request *wire.RevocationRequest) {
+	id := request.Txn
+	reply := &wire.RevocationReply{RevocationRequest: *request, IsReplaced: k.restrictor.set.isReplaced(id, request.Owner)}
+	switch txn := k.txns.find(id); {
+	case !reply.IsReplaced && !k.restrictor.set.byTxn[id].isRevoked:
+		k.restrictor.propose(stored.Revoke, id, request.Owner, func() { k.handleRevocationRequest(request) })
+	case !reply.IsReplaced && txn != nil && !txn.State.isEnded():
+		if !txn.State.hasProposedWrites() { // The prepare of a pipelined call ends with its abort.
+			k.releaser.revokeTxn(txn, func() { k.handleRevocationRequest(request) })
+		}
+	default:
+		k.env.context.SendToCoordinator(request.Owner.GetCoordinator(id), reply)
+	}
 }
 
 func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {

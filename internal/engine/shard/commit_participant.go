@@ -20,7 +20,7 @@ type commitParticipant struct {
 	proposer *proposer
 	releaser *lockReleaser
 	primary  *commitPrimary
-	commits  *commitSequence
+	votes    *readVoter
 	stager   *commitStager
 
 	// unappliedCommits has the primary of each transaction whose stored.CommitPrepared is proposed but not applied.
@@ -38,7 +38,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, def
 	isPrimary := request.Primary == p.env.shard && len(request.Writes) > 0
 	switch txn := p.txns.find(id); {
 	case request.Staging == wire.StagingOnly:
-		if canContinue(txn, request.Token) && txn.State.owner == owner && p.holdsExclusively(txn, request.Writes) {
+		if canContinue(txn, request.Token) && txn.State.owner == owner && p.holdsExclusively(txn, request.Writes) && !p.isRefused(request) {
 			p.primary.early.stageCommit(txn, request)
 		}
 	case txn != nil && txn.State.owner != owner && !txn.State.isReleased():
@@ -48,10 +48,10 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, def
 	case txn != nil && txn.State.hasProposedWrites() && !txn.State.isEnded():
 		// The reply follows when the command is applied.
 	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token):
-		p.confirmReads(id, owner, p.commits.lastReleased) // The dependency was removed with the transaction.
+		p.votes.repeatVote(id, owner)
 	case !canCommit(txn, request.Token) && isPrimary:
 		p.primary.repeatCommitReply(id, owner)
-	case !canCommit(txn, request.Token), request.IsPipelined && p.state.refusals.contains(id):
+	case !canCommit(txn, request.Token), txn.State.phase != phaseStaged && p.isRefused(request):
 		p.env.sendCommitReply(id, owner, model.OutcomeLockLost)
 	case txn.State.predecessors.contains((*stagedCommit).isLost):
 		p.stager.refuseCommit(id, owner)
@@ -66,7 +66,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, def
 	case len(request.Writes) == 0:
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
 		p.releaser.endTxn(txn, eventlog.OutcomeValidated)
-		p.confirmReads(id, owner, txn.State.getDependency())
+		p.votes.castVote(txn)
 	case isPrimary:
 		p.primary.startCommit(txn, request)
 	default:
@@ -74,13 +74,10 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, def
 	}
 }
 
-// confirmReads votes yes for a transaction without writes, once the commits up to dependency are durable.
-func (p *commitParticipant) confirmReads(id model.TxnID, owner model.Owner, dependency uint64) {
-	if p.commits.isApplied(dependency) || seededbug.IsActive(seededbug.EarlyReadOnlyVote) {
-		p.env.sendCommitReply(id, owner, wire.OutcomeVotedYes)
-	} else {
-		p.commits.addWaiter(dependency, func() { p.env.sendCommitReply(id, owner, wire.OutcomeVotedYes) })
-	}
+// isRefused reports whether this shard, as the primary, may have answered that the transaction of request will not commit.
+// It never gives that answer during a staged commit. A refusal on another shard must not count: it would abort one without a fault.
+func (p *commitParticipant) isRefused(request *wire.CommitRequest) bool {
+	return request.IsPipelined && request.Primary == p.env.shard && p.state.refusals.contains(request.Txn)
 }
 
 func (p *commitParticipant) holdsExclusively(txn *transaction, writes []wire.RowWrite) bool {
@@ -116,6 +113,7 @@ func (p *commitParticipant) finishPrepare(id model.TxnID) {
 func (p *commitParticipant) handleRelease(release *wire.Release) {
 	p.txns.watermarks.observeSerial(release.Owner.GetCoordinator(release.Txn), release.Serial)
 	switch txn := p.txns.find(release.Txn); {
+	case txn == nil && p.state.restrictions.isReplaced(release.Txn, release.Owner): // Its successor may still reclaim.
 	case txn == nil:
 		p.primary.reclaims.closeTxn(release.Txn)
 	case txn.State.owner != release.Owner && !seededbug.IsActive(seededbug.ObeyOldOwner):

@@ -88,7 +88,7 @@ func TestReadOnlyShardVotesNoAfterAnyLossOfLocks(t *testing.T) {
 		"leader loss":         func(h *protocolHarness, _ model.TxnID) { h.loseLeader() },
 		"coordinator timeout": func(h *protocolHarness, _ model.TxnID) { runSweeps(h.replica.table, 2*sweepsPerTimeout) },
 		"end of retention":    func(h *protocolHarness, _ model.TxnID) { runSweeps(h.replica.table, 2*expiredRetentionSweeps) },
-		"outcome query":       func(h *protocolHarness, id model.TxnID) { h.deliver(&wire.OutcomeQuery{Txn: id}) },
+		"outcome query":       (*protocolHarness).lookUpWithSilentOwner,
 		"replaced coordinator": func(h *protocolHarness, id model.TxnID) {
 			h.deliver(&wire.LivenessReply{Coordinator: testCoordinator, Ended: []model.TxnID{id}, IsFromSuccessor: true})
 		},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -19,6 +20,8 @@ type commitPrimary struct {
 	early      *earlyReleaser
 	reclaims   *reclaimPeriod
 	findCommit func(txn model.TxnID, done func(model.Outcome))
+	// requestAbort is livenessSweeper.requestAbort.
+	requestAbort func(*transaction) (isOwnerSilent bool)
 
 	// unacknowledged has the replicated decisions that some participants have not confirmed.
 	unacknowledged flatmap.Map[model.TxnID, *pendingDecision]
@@ -99,14 +102,17 @@ func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 }
 
 // handleOutcomeQuery stays silent while the commit is staged or in the log; the asker repeats its query.
-// It is also silent during a wait, because a coordinator repeats a first request that was lost.
+// It leaves the abort of an open transaction to its owner, which may have staged the commit on another shard (P9).
+// If the owner is silent it ends the locks itself, except during a wait, because a coordinator repeats a first request that was lost.
 func (p *commitPrimary) handleOutcomeQuery(query wire.OutcomeQuery, node model.NodeID, route wire.Route) {
 	id := query.Txn
 	if txn := p.txns.find(id); txn != nil && !txn.State.isEnded() {
-		if txn.State.hasProposedWrites() || txn.State.isLiveIn(phaseStaged) || txn.Wait != nil {
+		if txn.State.hasProposedWrites() || txn.State.isLiveIn(phaseStaged) {
 			return
 		}
-		p.releaser.revokeTxn(txn, func() { p.handleOutcomeQuery(query, node, route) })
+		if txn.State.isReleased() || (seededbug.IsActive(seededbug.LookupAbortsStaged) || p.requestAbort(txn)) && txn.Wait == nil {
+			p.releaser.revokeTxn(txn, func() { p.handleOutcomeQuery(query, node, route) })
+		}
 		return
 	}
 	p.reclaims.closeTxn(id)

@@ -61,7 +61,7 @@ func TestCommitThatIsLostWithItsLeaderFails(t *testing.T) {
 func TestOutcomeQueryPreventsLaterCommit(t *testing.T) {
 	h := newProtocolHarness(t)
 	txn := h.lockRow()
-	h.requireReplies(&wire.OutcomeQuery{Txn: txn.id})
+	h.lookUpWithSilentOwner(txn.id)
 	h.applyProposals()
 	h.requireSent(&wire.OutcomeReply{Txn: txn.id, Outcome: model.OutcomeLockLost})
 	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(model.OutcomeLockLost))

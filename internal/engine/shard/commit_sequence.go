@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
@@ -20,18 +19,11 @@ type commitSequence struct {
 	lastReleased uint64
 	// writes has the last unapplied write of each row whose lock was released early.
 	writes map[string]*unappliedWrite
-	// waiters run when their commit is applied. They are dropped with the table if it never is.
-	waiters []commitWaiter
 }
 
 type unappliedWrite struct {
 	value  model.Value
 	commit uint64
-}
-
-type commitWaiter struct {
-	commit uint64
-	run    func()
 }
 
 func newCommitSequence(state *replicatedState) *commitSequence {
@@ -71,18 +63,3 @@ func (s *commitSequence) readUnapplied(reader *transaction, key string) (value m
 }
 
 func (s *commitSequence) isApplied(commit uint64) bool { return commit <= s.state.lastCommit }
-
-// addWaiter has run called once commit, which must not be applied yet, is.
-func (s *commitSequence) addWaiter(commit uint64, run func()) {
-	s.waiters = append(s.waiters, commitWaiter{commit, run})
-}
-
-// runWaiters must follow each applied entry.
-func (s *commitSequence) runWaiters() {
-	s.waiters = slices.DeleteFunc(s.waiters, func(waiter commitWaiter) bool {
-		if s.isApplied(waiter.commit) {
-			waiter.run()
-		}
-		return s.isApplied(waiter.commit)
-	})
-}

@@ -30,8 +30,8 @@ type intentKeeper struct {
 
 	// pending has the intents whose command is not applied, and the last query under the zero ID.
 	pending map[model.TxnID]*pendingIntent
-	// proposedIDs is set while a stored.SetWitnesses command is not applied. The next leader may find either list.
-	proposedIDs []uint64
+	// proposed is set while a stored.SetWitnesses command is not applied. The next leader may find either list.
+	proposed *stored.Witnesses
 	// areWitnessesResponsive means that they completed the last intent or query, so the next command can wait for the certificate's entry.
 	areWitnessesResponsive bool
 }
@@ -41,9 +41,16 @@ type pendingIntent struct {
 	done       func() // nil once called
 }
 
+// isCoveredBy reports whether a leader that finds list in the log either has the intent, or refuses victim because it is not listed.
+func (i *pendingIntent) isCoveredBy(list *stored.Witnesses, victim model.TxnID) bool {
+	isMissing := func(id uint64) bool { return !slices.Contains(i.witnessIDs, id) }
+	return victim.Sequence <= list.MaxSequence && !slices.ContainsFunc(list.IDs, isMissing)
+}
+
 // commitIntent asks no witness for a burst of victims that need fences. Those share a Raft round, and wait for one anyway.
 func (k *intentKeeper) commitIntent(victim *transaction, needsFences bool, done func()) {
 	id, kind := victim.ID, seededbug.SelectValue(seededbug.NoIntent, stored.Revoke, stored.SetOwner)
+	victim.State.wasVictimCandidate = true
 	isBurst := len(k.pending) >= minBurstIntents || k.env.context.IsDeliveringBulk
 	if needsFences && isBurst || seededbug.IsActive(seededbug.NoIntent) {
 		k.restrictor.propose(kind, id, victim.State.owner, done)
@@ -56,7 +63,7 @@ func (k *intentKeeper) commitIntent(victim *transaction, needsFences bool, done 
 		k.completeIntent(intent, false)
 	}
 	k.restrictor.proposeLazily(kind, id, &stored.OwnerBody{Owner: victim.State.owner}, onApplied)
-	if !k.areWitnessesResponsive || id.Sequence > k.state.witnesses.MaxSequence {
+	if !k.areWitnessesResponsive || id.Sequence > k.state.witnesses.MaxSequence || k.proposed != nil && id.Sequence > k.proposed.MaxSequence {
 		k.restrictor.proposer.expediteBatch()
 	}
 	k.sendIntent(id)
@@ -88,16 +95,16 @@ func (k *intentKeeper) completeIntent(intent *pendingIntent, isWitnessed bool) {
 }
 
 func (k *intentKeeper) handleAck(ack *wire.IntentAck) {
-	intent, listed := k.pending[ack.Victim], &k.state.witnesses
+	intent := k.pending[ack.Victim]
 	if intent == nil || slices.Contains(intent.witnessIDs, ack.WitnessID) {
 		return
 	}
 	intent.witnessIDs = append(intent.witnessIDs, ack.WitnessID)
-	isMissing := func(id uint64) bool { return !slices.Contains(intent.witnessIDs, id) }
-	if ack.Victim.Sequence <= listed.MaxSequence && !slices.ContainsFunc(listed.IDs, isMissing) && !slices.ContainsFunc(k.proposedIDs, isMissing) {
+	isCoveredByProposal := k.proposed == nil || intent.isCoveredBy(k.proposed, ack.Victim) || seededbug.IsActive(seededbug.IgnoreProposedWitnesses)
+	if intent.isCoveredBy(&k.state.witnesses, ack.Victim) && isCoveredByProposal {
 		k.completeIntent(intent, true)
 	}
-	if len(intent.witnessIDs) == len(k.getReplicaNodes()) && k.proposedIDs == nil {
+	if len(intent.witnessIDs) == len(k.getReplicaNodes()) && k.proposed == nil {
 		k.areWitnessesResponsive = k.areWitnessesResponsive || ack.Victim == model.TxnID{}
 		k.renewWitnesses(slices.Sorted(slices.Values(intent.witnessIDs)))
 	}
@@ -112,13 +119,13 @@ func (k *intentKeeper) renewWitnesses(ids []uint64) {
 
 // clearWitnesses runs when a replica may have restarted. As the next leader, it would otherwise refuse all waiters.
 func (k *intentKeeper) clearWitnesses() {
-	if k.state.witnesses.MaxSequence != 0 && k.proposedIDs == nil {
-		k.proposeWitnesses(&stored.Witnesses{IDs: []uint64{}})
+	if k.state.witnesses.MaxSequence != 0 && k.proposed == nil {
+		k.proposeWitnesses(&stored.Witnesses{})
 	}
 }
 
 func (k *intentKeeper) proposeWitnesses(witnesses *stored.Witnesses) {
-	k.proposedIDs = witnesses.IDs
+	k.proposed = witnesses
 	k.restrictor.proposer.proposeLazily(stored.SetWitnesses, model.TxnID{}, &stored.WitnessesBody{Witnesses: *witnesses})
 }
 

@@ -73,10 +73,12 @@ func (r *replica) proposeOpen() { r.proposeCommand(stored.Open, &stored.OpenBody
 
 // proposeCommand proposes a command of a leader that has no table.
 func (r *replica) proposeCommand(kind stored.Kind, body codec.Value) {
-	r.group.Propose(stored.AppendCommand(nil, &r.buffers.codec, kind, model.TxnID{}, body))
+	entry := r.buffers.appendClockBound(nil, r.context.NextTimestamp())
+	r.group.Propose(stored.AppendCommand(entry, &r.buffers.codec, kind, model.TxnID{}, body))
 }
 
 func (r *replica) openTable(openIndex uint64, image *stored.TableImage) {
+	r.context.ObserveTimestamp(r.state.clockBound)
 	r.table = newTable(r, openIndex, image.Epoch)
 	r.set.workingSets[r.id] = r.table.listWorkingSet()
 	r.table.restoreImage(image)

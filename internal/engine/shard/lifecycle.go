@@ -210,7 +210,7 @@ func (s *txnState) releaseLocks() {
 // addFence may replace the fence of an earlier wait.
 func (s *txnState) addFence() {
 	s.assertTransition("addFence", !s.isReleased())
-	s.isFenced = true
+	s.isFenced, s.wasVictimCandidate = true, true
 }
 
 func (s *txnState) liftFence() {

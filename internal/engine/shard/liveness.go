@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -31,6 +32,8 @@ type livenessSweeper struct {
 
 	// silentSweeps counts the unanswered liveness queries to each coordinator.
 	silentSweeps map[uint32]int
+	// abortRequestTimes has the time of the first unanswered requestAbort to each coordinator.
+	abortRequestTimes map[uint32]time.Duration
 }
 
 // start chooses a random offset, so that the shards of a loop do not sweep together.
@@ -90,6 +93,18 @@ func (s *livenessSweeper) queryCoordinators() {
 			&wire.LivenessQuery{Coordinator: coordinator, Shard: s.env.shard, Txns: byCoordinator[coordinator]})
 	}
 	s.silentSweeps = silentSweeps
+	maps.DeleteFunc(s.abortRequestTimes, func(_ uint32, requestTime time.Duration) bool {
+		return s.env.context.Now()-requestTime > s.env.cluster.Timers.Election+s.env.cluster.Timers.Coordinator
+	})
+}
+
+// requestAbort asks the owner of txn to abort it. It reports whether that has answered no such request for an election timeout.
+func (s *livenessSweeper) requestAbort(txn *transaction) (isOwnerSilent bool) {
+	coordinator, now := getCoordinator(txn), s.env.context.Now()
+	s.env.context.SendToCoordinator(coordinator,
+		&wire.LivenessQuery{Coordinator: coordinator, Shard: s.env.shard, Txns: []model.TxnID{txn.ID}, RequestsAbort: true})
+	s.abortRequestTimes[coordinator] = cmp.Or(s.abortRequestTimes[coordinator], now)
+	return now-s.abortRequestTimes[coordinator] >= s.env.cluster.Timers.Election
 }
 
 // countSweep lets sweepCount exceed sweepsPerTimeout only while the coordinator is silent,
@@ -126,6 +141,7 @@ func (s *livenessSweeper) releaseExpiredTxn(txn *transaction) {
 func (s *livenessSweeper) handleReply(reply *wire.LivenessReply) {
 	s.txns.watermarks.observeSerial(reply.Coordinator, reply.Serial)
 	delete(s.silentSweeps, reply.Coordinator)
+	delete(s.abortRequestTimes, reply.Coordinator)
 	for _, id := range reply.Ended {
 		switch txn := s.txns.find(id); {
 		case txn == nil || getCoordinator(txn) != reply.Coordinator:

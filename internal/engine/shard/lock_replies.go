@@ -17,7 +17,8 @@ type lockReplier struct {
 	commits *commitSequence
 	stager  *commitStager
 	// conflicts has the results of failWithConflict for conflictRetention. A handover loses them.
-	conflicts map[model.TxnID]*wire.FailureReply
+	conflicts    map[model.TxnID]*wire.FailureReply
+	durableReads []durableRead
 }
 
 func (r *lockReplier) send(owner model.Owner, reply wire.LockReply) {
@@ -52,6 +53,10 @@ func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
 	for _, key := range keys {
 		// Neither read retains its argument, so the key needs no copy.
 		keyText := unsafe.String(unsafe.SliceData(key), len(key))
+		if r.mustWaitForWriter(txn, keyText) {
+			r.startOrDelayRead(newGrantRead(txn, keys))
+			return
+		}
 		value, isCached := r.readUnapplied(txn, keyText)
 		if !isCached {
 			value, isCached = r.rows.ReadCached(keyText)
@@ -59,7 +64,7 @@ func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
 		const maxReusedValueBytes = 64 << 10
 		byteCount := len(buffers.valueBytes) + len(value.Data)
 		if !isCached || byteCount > maxReusedValueBytes || !r.pacer.canSend(byteCount) {
-			r.startRead(newGrantRead(txn, keys))
+			r.startOrDelayRead(newGrantRead(txn, keys))
 			return
 		}
 		start := len(buffers.valueBytes)

@@ -130,6 +130,7 @@ func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest)
 	txn.State.startRequest(request.Wait.Request)
 	a.cpu.Charge(request.Class, len(request.Keys), 0)
 	txn.State.request.isTry = request.Action == wire.ActionTry
+	txn.State.request.reads = makeReadOptions(request, a.env.context.Now())
 	if request.QueuedAt != 0 {
 		a.reclaims.reserveRow(request)
 	}
@@ -155,8 +156,11 @@ func (a *lockAcquirer) grantFreeKeys(txn *transaction, keys [][]byte, mode model
 		if !txn.State.request.isTry {
 			number += uint32(count)
 		}
+		if txn.State.request.isTry && a.replier.mustWaitForWriter(txn, string(key)) {
+			break // A try never waits.
+		}
 		grant := a.locks.TryAcquire(txn, key, mode, number)
-		if grant == nil && a.early.releaseHolders(key) {
+		if grant == nil && txn.State.request.reads.acceptsProvisional && a.early.releaseHolders(key) {
 			grant = a.locks.TryAcquire(txn, key, mode, number)
 		}
 		if grant == nil {
@@ -176,6 +180,7 @@ func (a *lockAcquirer) grantFreeKeys(txn *transaction, keys [][]byte, mode model
 }
 
 func (a *lockAcquirer) repeatReply(txn *transaction, request *wire.LockRequest) {
+	txn.State.request.reads = makeReadOptions(request, a.env.context.Now())
 	switch txn.State.phase {
 	case phaseWaiting:
 		a.waits.raiseRankFloor(request.Wait, request.Floor)

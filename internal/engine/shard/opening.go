@@ -59,6 +59,7 @@ func (r *replica) finishOpening() {
 	r.opening = nil
 	r.openTable(finished.index, r.makeRecoveryImage())
 	if finished.previous.number != 0 {
+		r.context.ObserveTimestamp(r.state.clockBound + model.Timestamp(minOpeningDuration)) // See readVoter.isClockCovered.
 		r.table.intents.settleIntents()
 		r.table.claims.period.start(finished.previous)
 	}

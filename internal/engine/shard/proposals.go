@@ -74,6 +74,9 @@ func (p *proposer) flush() {
 }
 
 func (p *proposer) proposeBatch() {
+	if len(p.batch) > 0 {
+		p.batch = p.env.buffers.appendClockBound(p.batch, p.env.context.NextTimestamp())
+	}
 	if entry := p.takeBatch(); len(entry) > 0 && p.env.isCurrent {
 		p.unappliedBytes += len(entry)
 		p.unappliedEntries = append(p.unappliedEntries, entry)
@@ -117,4 +120,8 @@ func (p *proposer) findBody(offset int) []byte {
 		offset -= len(p.unappliedEntries[index])
 	}
 	return stored.GetBody(p.unappliedEntries[index], offset)
+}
+
+func (b *buffers) appendClockBound(batch []byte, bound model.Timestamp) []byte {
+	return stored.AppendCommand(batch, &b.codec, stored.AdvanceClock, model.TxnID{Sequence: uint64(bound)}, nil)
 }

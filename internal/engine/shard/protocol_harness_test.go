@@ -46,7 +46,7 @@ type protocolHarness struct {
 
 func newProtocolHarness(t *testing.T) *protocolHarness {
 	context := &loop.Context{Node: 1, LoopCount: 1, Random: rand.New(rand.NewPCG(1, 1))}
-	context.SetTime(time.Second, 1)
+	context.SetTime(time.Second, int64(time.Second))
 	cluster := config.NewDefault()
 	cluster.ShardCount, cluster.InitialNodeCount, cluster.Nodes = 2, 2, []config.Node{{ID: 1}, {ID: peerNode}}
 	router := routing.New(context, cluster, func(model.ShardID) {})
@@ -78,8 +78,17 @@ func (h *protocolHarness) loseLeader() {
 
 func (h *protocolHarness) advanceTime(duration time.Duration) {
 	context := h.replica.context
-	context.SetTime(context.Now()+duration, 1)
+	context.SetTime(context.Now()+duration, context.WallTime()+int64(duration))
 	context.RunTimers()
+}
+
+// lookUpWithSilentOwner repeats an outcome query until the shard ends the transaction without its coordinator.
+func (h *protocolHarness) lookUpWithSilentOwner(id model.TxnID) {
+	h.requireReplies(&wire.OutcomeQuery{Txn: id})
+	h.applyProposals()
+	require.True(h.t, holdsLocks(h.replica.table.txns.find(id)))
+	h.advanceTime(h.replica.cluster.Timers.Election)
+	h.requireReplies(&wire.OutcomeQuery{Txn: id})
 }
 
 // handOver moves the table to the next term.
@@ -150,7 +159,7 @@ func (h *protocolHarness) makeFirstRequest() *wire.LockRequest {
 	id := model.TxnID{Sequence: uint64(h.replica.context.NextTimestamp()), Coordinator: testCoordinator}
 	return &wire.LockRequest{
 		Serial: h.nextSerial(), Wait: model.WaitID{Txn: id, Request: 1}, Epoch: h.replica.table.epoch,
-		Mode: model.Exclusive, Keys: [][]byte{protocolRowKey},
+		Mode: model.Exclusive, Keys: [][]byte{protocolRowKey}, AcceptsProvisional: true,
 	}
 }
 

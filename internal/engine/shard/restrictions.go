@@ -25,6 +25,8 @@ type restriction struct {
 	hasIntent bool
 	// restoredEpoch is the last that restored the locks, or 0. A client knows only the epoch of each grant.
 	restoredEpoch uint64
+	// votedEpoch, unless it is 0, has confirmed the reads although the transaction may be revoked.
+	votedEpoch uint64
 	// abortedAt, unless it is 0, locates the certificate of a victim of this shard. Checkpoints omit it.
 	abortedAt model.Timestamp
 }
@@ -48,6 +50,7 @@ func (s *restrictionSet) add(id model.TxnID, added restriction) {
 	merged.isRevoked = merged.isRevoked || added.isRevoked
 	merged.hasIntent = merged.hasIntent || added.hasIntent
 	merged.restoredEpoch = max(merged.restoredEpoch, added.restoredEpoch)
+	merged.votedEpoch = max(merged.votedEpoch, added.votedEpoch)
 	merged.abortedAt = max(merged.abortedAt, added.abortedAt)
 	if added.owner.Generation >= merged.owner.Generation {
 		merged.owner = added.owner
@@ -109,6 +112,9 @@ func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 		}
 		*body = stored.OwnerBody{RestoredEpoch: saved.restoredEpoch, Owner: saved.owner}
 		batch = stored.AppendCommand(batch, c, kind, id, body)
+		if saved.votedEpoch != 0 {
+			batch = stored.AppendCommand(batch, c, stored.KeepVote, id, &stored.EpochBody{Epoch: saved.votedEpoch})
+		}
 		if saved.hasIntent && !saved.isRevoked {
 			batch = stored.AppendCommand(batch, c, stored.KeepIntent, id, nil)
 		}

@@ -96,18 +96,34 @@ func (s *commitStager) addCommit(txn *transaction, request *wire.CommitRequest) 
 
 // readStaged returns the staged value of key, if there is one, and makes its commit a predecessor of reader.
 func (s *commitStager) readStaged(reader *transaction, key string) (value model.Value, exists bool) {
+	commit, value := s.findWrite(key)
+	if commit == nil {
+		return model.Value{}, false
+	}
+	if state := &reader.State; !state.predecessors.contains(func(other *stagedCommit) bool { return other == commit }) {
+		state.predecessors = &predecessorList{commit, state.predecessors}
+	}
+	return value, true
+}
+
+// findWrite returns the last staged write of key. The commit is nil if there is none.
+func (s *commitStager) findWrite(key string) (*stagedCommit, model.Value) {
 	for _, commit := range slices.Backward(s.pending) {
 		for _, write := range slices.Backward(commit.writes) {
-			if string(write.Key) != key {
-				continue
+			if string(write.Key) == key {
+				return commit, write.Value
 			}
-			if state := &reader.State; !state.predecessors.contains(func(other *stagedCommit) bool { return other == commit }) {
-				state.predecessors = &predecessorList{commit, state.predecessors}
-			}
-			return write.Value, true
 		}
 	}
-	return model.Value{}, false
+	return nil, model.Value{}
+}
+
+// findWriter returns nil if key has no staged write.
+func (s *commitStager) findWriter(key string) *transaction {
+	if commit, _ := s.findWrite(key); commit != nil {
+		return commit.txn
+	}
+	return nil
 }
 
 func (s *commitStager) findIndex(txn *transaction) int {
@@ -176,6 +192,7 @@ func (t *table) continueStagedCommits() {
 	s := t.stager
 	for s.mayHaveReady {
 		t.replica.deliverDeferred(s.takeReadyRequests())
+		t.replier.resumeDurableReads()
 	}
 	if start := s.startHandover; start != nil && s.getEntryCount() == 0 {
 		s.startHandover = nil

@@ -37,6 +37,9 @@ type replicatedState struct {
 	// lastCommit numbers the last stored.Commit command. Like a token, it has the term of the table
 	// in its high bits, so a number that a leader gave to a lost command is never used again.
 	lastCommit uint64
+	// clockBound is the highest Timestamp of a stored.AdvanceClock command. Without it, a power loss could set the
+	// Timestamps back, and give a reader a lock point before that of the commit that it read.
+	clockBound model.Timestamp
 	// recentCommits has the commits that are not yet in system records.
 	recentCommits []model.TxnID
 }
@@ -73,7 +76,8 @@ func (r *replica) Apply(index uint64, data []byte) {
 	}
 	if author != nil {
 		author.proposer.finishEntry(data)
-		author.commits.runWaiters()
+		author.votes.runWaiters()
+		author.replier.resumeDurableReads()
 	}
 	if len(r.state.recentCommits) >= maxRecentCommits {
 		r.storeRecentCommits()
@@ -120,6 +124,10 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		decoded := decodeBody(r.buffers, body, &r.buffers.decoded.owner)
 		state.restrictions.add(txn,
 			restriction{owner: decoded.Owner, restoredEpoch: decoded.RestoredEpoch, isRevoked: kind == stored.Revoke})
+	case stored.KeepVote:
+		state.restrictions.add(txn, restriction{votedEpoch: decodeBody(r.buffers, body, new(stored.EpochBody)).Epoch})
+	case stored.AdvanceClock:
+		state.clockBound = max(state.clockBound, model.Timestamp(txn.Sequence))
 	case stored.KeepIntent:
 		state.restrictions.add(txn, restriction{hasIntent: true})
 	case stored.SettleIntents:
@@ -195,6 +203,9 @@ func (r *replica) SaveState() []byte {
 		&stored.WitnessesBody{UnsettledFloor: r.state.restrictions.unsettledFloor, Witnesses: r.state.witnesses})
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLastCommit, model.TxnID{},
 		&stored.LastCommitBody{CommitNumber: r.state.lastCommit})
+	if r.state.clockBound != 0 {
+		batch = r.buffers.appendClockBound(batch, r.state.clockBound)
+	}
 	if r.state.handover != nil {
 		appendBody(stored.Handover, model.TxnID{}, r.state.handover)
 	}

@@ -81,7 +81,8 @@ func (s *Set) CountTransactionEntries() (count int) {
 		if t := r.getRecordedTable(); t != nil {
 			count += len(t.txns.list) + t.victims.fences.Len() + len(t.victims.onApplied) +
 				t.primary.unacknowledged.Len() + t.participant.unappliedCommits.Len() + len(t.sweeper.silentSweeps) +
-				len(t.commits.writes) + len(t.commits.waiters) + t.stager.getEntryCount() + t.locks.GetLockCount() + t.detector.GetEntryCount()
+				len(t.commits.writes) + len(t.votes.waiters) + len(t.replier.durableReads) +
+				t.stager.getEntryCount() + t.locks.GetLockCount() + t.detector.GetEntryCount()
 		}
 	}
 	return count

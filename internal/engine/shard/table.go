@@ -36,6 +36,7 @@ type table struct {
 	proposer    *proposer
 	commits     *commitSequence
 	stager      *commitStager
+	votes       *readVoter
 	replier     *lockReplier
 	waits       *waitManager
 	acquirer    *lockAcquirer
@@ -66,6 +67,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
 	reclaims := &reclaimPeriod{env: env, locks: locks}
 	t.commits = newCommitSequence(&r.state)
+	t.votes = &readVoter{env: env, epoch: epoch, state: &r.state, commits: t.commits, proposer: t.proposer}
 	t.stager = &commitStager{env: env, txns: txns}
 	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits, stager: t.stager}
 	t.replier = &lockReplier{
@@ -92,7 +94,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.participant = &commitParticipant{
 		env: env, locks: locks, txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, releaser: t.releaser,
-		commits: t.commits, stager: t.stager, primary: t.primary, unappliedAborts: map[model.TxnID]model.Outcome{},
+		votes: t.votes, stager: t.stager, primary: t.primary, unappliedAborts: map[model.TxnID]model.Outcome{},
 	}
 	t.victims = &victimKeeper{
 		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,
@@ -100,13 +102,16 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.sweeper = &livenessSweeper{
 		env: env, txns: txns, releaser: t.releaser, primary: t.primary, participant: t.participant, isServing: r.isServing,
+		abortRequestTimes: map[uint32]time.Duration{},
 	}
+	t.primary.requestAbort = t.sweeper.requestAbort
 	t.intents = &intentKeeper{
 		env: env, state: &r.state, restrictor: t.restrictor, getReplicaNodes: r.group.GetReplicaNodes,
 		pending: map[model.TxnID]*pendingIntent{},
 	}
 	t.claims = &claimKeeper{
 		env: env, txns: txns, detector: t.detector, waits: t.waits, period: reclaims, restrictor: t.restrictor, sendReply: r.sendClaimReply,
+		votes: t.votes, releaser: t.releaser,
 	}
 	t.snapshots = &snapshotCutter{
 		env: env, proposer: t.proposer, reclaims: reclaims, restores: t.restores, views: &r.views, flushTable: t.flush,
@@ -146,6 +151,8 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(c, payload, new(wire.ExpediteRequest), t.waits.handleExpediteRequest)
 	case wire.KindBlockerReply:
 		return wire.Handle(c, payload, new(wire.BlockerReply), t.noWait.handleReply)
+	case wire.KindRevocationRequest:
+		return wire.Handle(c, payload, new(wire.RevocationRequest), t.claims.handleRevocationRequest)
 	case wire.KindIntentAck:
 		return wire.Handle(c, payload, new(wire.IntentAck), t.intents.handleAck)
 	case wire.KindDecision:
@@ -190,7 +197,7 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 	case stored.Fence, stored.Certify:
 		t.victims.finishCommand()
 	case stored.SetWitnesses:
-		t.intents.proposedIDs = nil
+		t.intents.proposed = nil
 	case stored.AbortPrepared:
 		t.participant.finishAbortPrepared(txn)
 	case stored.Revoke, stored.SetOwner, stored.Refuse:

@@ -41,6 +41,8 @@ type txnState struct {
 	phase    txnPhase
 	status   txnStatus
 	isFenced bool
+	// wasVictimCandidate means that an intent or a fence has been proposed, which revokes the transaction when it is applied.
+	wasVictimCandidate bool
 	// hasEndedAtCoordinator is set if a blocker query found that the release or the decision is on its way.
 	hasEndedAtCoordinator bool
 	// hasDeferredCommit is set while commitStager.deferred has a request of the transaction.
@@ -67,6 +69,7 @@ type lastRequest struct {
 	hasQueue bool
 	// isTry gives all grants the same number, because a higher number in a record must mean a later grant.
 	isTry bool
+	reads readOptions
 }
 
 type waitDetails struct {

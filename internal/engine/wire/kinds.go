@@ -23,6 +23,7 @@ const (
 	KindRestoreRequest
 	KindFailureQuery
 	KindExpediteRequest
+	KindRevocationRequest
 )
 
 // Kinds of messages to coordinators.
@@ -41,6 +42,7 @@ const (
 	KindStallNotice
 	KindMark
 	KindWaiterNotice
+	KindRevocationReply
 )
 
 // Kinds of messages to routers, and to the engine itself.

@@ -35,6 +35,8 @@ type LockRequest struct {
 	Class    model.Class
 	Priority uint8
 	NoWait   bool
+	// AcceptsProvisional allows values that are not yet durable. Otherwise the reply waits until they are, or are lost.
+	AcceptsProvisional bool
 	// IsAdmitted means that a full lock table may not refuse the request.
 	IsAdmitted bool
 	// IsRequeued means that an earlier epoch may have queued the request, and aborted the transaction.
@@ -64,6 +66,7 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.Int(c, &m.Class)
 	codec.Int(c, &m.Priority)
 	codec.Bool(c, &m.NoWait)
+	codec.Bool(c, &m.AcceptsProvisional)
 	codec.Bool(c, &m.IsAdmitted)
 	codec.Bool(c, &m.IsRequeued)
 	codec.Int(c, &m.QueuedAt)
@@ -168,6 +171,8 @@ type LivenessQuery struct {
 	Coordinator uint32
 	Shard       model.ShardID
 	Txns        []model.TxnID
+	// RequestsAbort has the coordinator first abort those of Txns that have not begun to commit.
+	RequestsAbort bool
 }
 
 // Code implements codec.Value.
@@ -175,6 +180,7 @@ func (m *LivenessQuery) Code(c *codec.Codec) {
 	codec.Int(c, &m.Coordinator)
 	codec.Int(c, &m.Shard)
 	codec.ReusedSlice(c, &m.Txns, codec.Struct)
+	codec.Bool(c, &m.RequestsAbort)
 }
 
 // LivenessReply lists the queried transactions that Coordinator no longer runs.

@@ -89,6 +89,7 @@ func (e *execution) startAttempt(age uint64) {
 	if e.transaction.Deadline > 0 {
 		options.DeadlineHint = e.loop.clock.origin.Add(e.transaction.Start + e.transaction.Deadline)
 	}
+	options.AcceptProvisional = true // As in RunTransaction, only the reads of a commit count.
 	e.txn.Begin(options)
 	e.steps, e.reachedBarrierCount = e.transaction.Steps, 0
 	e.runSteps()

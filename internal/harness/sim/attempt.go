@@ -35,6 +35,9 @@ type attempt struct {
 	beginTime       time.Duration
 	onEnd           func()
 
+	// needsCommittedValues is the inverse of pb.Call.AcceptsProvisional.
+	needsCommittedValues bool
+
 	// steps starts with the current one, if isBusy is set.
 	steps       []step
 	isBusy      bool
@@ -96,6 +99,7 @@ func (a *attempt) startCall() {
 	if call.GetBegin() && a.IsPipelined {
 		a.reserveID(call)
 	}
+	call.AcceptsProvisional = !a.needsCommittedValues
 	call.Resumable, a.resume.pendingCall = !a.resume.isUnsupported, call
 	a.sendCall(call)
 }

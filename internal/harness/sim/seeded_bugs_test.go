@@ -23,6 +23,8 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 		{seededbug.EarlyReadOnlyVote, verify.P5, runReadOfLostCommit},
 		{seededbug.CommitBeforePredecessor, verify.P5, runLostStagedCommit},
 		{seededbug.ReclaimStagedRead, verify.P5, runFailoverAfterStaging},
+		{seededbug.ResumeSkipsVote, verify.P5, runResumedReaderOfLostCommit},
+		{seededbug.IgnoreProposedWitnesses, verify.P4, runIntentDuringWitnessListClear},
 		{seededbug.NoRefusal, verify.P5, runLastLockAfterPresumedAbort},
 		{seededbug.NoIntent, verify.P4, runResolverCrashAfterDecision},
 		{seededbug.ReclaimGrantedRow, verify.P6, runLateClaimAfterAnotherCommit},

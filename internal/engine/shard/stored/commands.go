@@ -77,6 +77,10 @@ const (
 	Refuse Kind = 31
 	// SetRefusalFloor refuses all transactions up to TxnID.Sequence. It occurs only in saved states.
 	SetRefusalFloor Kind = 32
+	// KeepVote (EpochBody) says that the epoch has confirmed the reads of a transaction that may be revoked.
+	KeepVote Kind = 50
+	// AdvanceClock has no body. Its TxnID.Sequence is a Timestamp that those of all later epochs exceed.
+	AdvanceClock Kind = 51
 )
 
 // EncodedBody is a body that has already been encoded.

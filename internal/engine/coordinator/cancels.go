@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// cancelPollInterval is how often a cancel checks whether its transaction has ended.
+const cancelPollInterval = 2 * time.Millisecond
+
+// cancelDriver runs operators' cancels. The client does not know of one, and would resume the transaction if this node failed
+// with its releases unsent. A cancel therefore succeeds only when the shard of the first grant, which every resume needs, has revoked it.
+type cancelDriver struct {
+	context *loop.Context
+	routes  shardRoutes
+	locks   *lockDriver
+	pending map[wire.RevocationRequest]*pendingCancel
+}
+
+type pendingCancel struct {
+	request wire.RevocationRequest
+	// outcome is OutcomeOpen while the cancel is pending.
+	outcome model.Outcome
+}
+
+func (d *cancelDriver) startCancel(txn *transaction) *pendingCancel {
+	request := wire.RevocationRequest{Txn: txn.id, Owner: txn.owner}
+	cancel := d.pending[request]
+	if cancel == nil {
+		cancel = &pendingCancel{request: request}
+		d.pending[request] = cancel
+		d.locks.abort(txn, model.OutcomeCanceled)
+		d.waitForEnd(cancel, txn)
+	}
+	return cancel
+}
+
+func (d *cancelDriver) waitForEnd(cancel *pendingCancel, txn *transaction) {
+	switch {
+	case !txn.hasEnded():
+		d.context.Schedule(cancelPollInterval, func() { d.waitForEnd(cancel, txn) })
+	case txn.outcome != model.OutcomeCanceled || !txn.isResumable || len(txn.participants) == 0 || seededbug.IsActive(seededbug.UnconfirmedCancel):
+		d.finishCancel(cancel, txn.outcome)
+	default:
+		d.requestRevocation(cancel, txn.participants[0].shard, d.context.Now()+d.routes.cluster.Timers.Unavailable)
+	}
+}
+
+func (d *cancelDriver) requestRevocation(cancel *pendingCancel, shard model.ShardID, deadline time.Duration) {
+	switch {
+	case cancel.outcome != model.OutcomeOpen:
+	case d.context.Now() > deadline:
+		d.finishCancel(cancel, model.OutcomeUnknown)
+	default:
+		if d.routes.confirmRoute(shard) {
+			d.routes.Send(shard, &cancel.request)
+		}
+		d.context.Schedule(queryInterval, func() { d.requestRevocation(cancel, shard, deadline) })
+	}
+}
+
+func (d *cancelDriver) handleReply(reply *wire.RevocationReply) {
+	switch cancel := d.pending[reply.RevocationRequest]; {
+	case cancel == nil:
+	case reply.IsReplaced:
+		d.finishCancel(cancel, model.OutcomeUnknown)
+	default:
+		d.finishCancel(cancel, model.OutcomeCanceled)
+	}
+}
+
+func (d *cancelDriver) finishCancel(cancel *pendingCancel, outcome model.Outcome) {
+	cancel.outcome = outcome
+	delete(d.pending, cancel.request)
+}

@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// readOptions are the fields of a lock request that still apply after its grant. A handover
+// resets them until the coordinator repeats the request.
+type readOptions struct {
+	// deadline is 0 if the request has no limit.
+	deadline           time.Duration
+	noWait             bool
+	acceptsProvisional bool
+}
+
+func makeReadOptions(request *wire.LockRequest, now time.Duration) readOptions {
+	options := readOptions{noWait: request.NoWait, acceptsProvisional: request.AcceptsProvisional}
+	if request.NoWait {
+		options.deadline = now + blockerQueryTimeout
+	} else if request.Timeout > 0 {
+		options.deadline = now + request.Timeout
+	}
+	return options
+}
+
+// durableRead is a grant whose reply waits until no value of its rows is provisional. If the writer is lost, the
+// reader gets the previous value and continues. The wait cannot be part of a deadlock, because the writer has all its locks.
+type durableRead struct {
+	read  *grantRead
+	timer *timers.Timer
+}
+
+// mustWaitForWriter reports whether key has a value that is not durable, which the last request of reader does not accept.
+func (r *lockReplier) mustWaitForWriter(reader *transaction, key string) bool {
+	return !reader.State.request.reads.acceptsProvisional && (r.commits.writes[key] != nil || r.stager.findWriter(key) != nil)
+}
+
+func (r *lockReplier) findAwaitedKey(read *grantRead) (index int) {
+	return slices.IndexFunc(read.keys, func(key string) bool { return r.mustWaitForWriter(read.txn, key) })
+}
+
+func (r *lockReplier) startOrDelayRead(read *grantRead) {
+	if r.findAwaitedKey(read) < 0 {
+		r.startRead(read)
+		return
+	}
+	waiting := durableRead{read: read}
+	if deadline := read.txn.State.request.reads.deadline; deadline != 0 {
+		waiting.timer = r.env.context.Schedule(max(deadline-r.env.context.Now(), 1), func() { r.expireDurableRead(read) })
+	}
+	r.durableReads = append(r.durableReads, waiting)
+}
+
+// resumeDurableReads must follow each applied entry, and each loss of a staged commit.
+func (r *lockReplier) resumeDurableReads() {
+	r.durableReads = slices.DeleteFunc(r.durableReads, func(waiting durableRead) bool {
+		if r.isReadPending(waiting.read) {
+			if r.findAwaitedKey(waiting.read) >= 0 && !waiting.read.txn.State.isReleased() {
+				return false
+			}
+			r.startRead(waiting.read)
+		}
+		waiting.timer.Stop()
+		return true
+	})
+}
+
+// expireDurableRead ends the request as if the writer still held the row.
+func (r *lockReplier) expireDurableRead(read *grantRead) {
+	index := r.findAwaitedKey(read)
+	if index < 0 || !r.isReadPending(read) || read.txn.State.isReleased() {
+		return
+	}
+	outcome := model.OutcomeLockTimeout
+	if read.txn.State.request.reads.noWait {
+		outcome = model.OutcomeLockNotAvailable
+	}
+	r.failWithConflict(read.txn, outcome, read.keys[index], r.findWriter(read.keys[index]))
+}
+
+// findWriter requires that key has a provisional value.
+func (r *lockReplier) findWriter(key string) *transaction {
+	if writer := r.stager.findWriter(key); writer != nil {
+		return writer
+	}
+	for _, txn := range r.stager.txns.list {
+		if txn.State.commit.number == r.commits.writes[key].commit {
+			return txn
+		}
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// readVoter votes yes for transactions that only read on this shard. Such a vote has no Raft entry of its own, so it
+// waits until a later epoch would have everything that it confirms: the values that were read, and the lock point.
+type readVoter struct {
+	env      *environment
+	epoch    uint64
+	state    *replicatedState
+	commits  *commitSequence
+	proposer *proposer
+	// waiters are dropped with the table if their entries are never applied.
+	waiters []voteWaiter
+}
+
+type voteWaiter struct {
+	commitNumber uint64
+	clockBound   model.Timestamp
+	run          func()
+}
+
+// castVote answers the commit request that has just ended the locks of txn.
+func (v *readVoter) castVote(txn *transaction) {
+	// A fence or an intent revokes a cycle's member that may then survive. Its resume must still find this vote (P9).
+	restrictions := &v.state.restrictions
+	if (txn.State.wasVictimCandidate || restrictions.mayBeRevoked(txn.ID)) && !seededbug.IsActive(seededbug.FenceRevokesSurvivor) {
+		restrictions.add(txn.ID, restriction{votedEpoch: v.epoch})
+		v.proposer.proposeLazily(stored.KeepVote, txn.ID, &stored.EpochBody{Epoch: v.epoch})
+	}
+	v.sendVote(txn.ID, txn.State.owner, txn.State.getDependency())
+}
+
+// repeatVote waits for every early release, because the dependency was removed with the transaction.
+func (v *readVoter) repeatVote(id model.TxnID, owner model.Owner) {
+	v.sendVote(id, owner, v.commits.lastReleased)
+}
+
+func (v *readVoter) sendVote(id model.TxnID, owner model.Owner, dependency uint64) {
+	if v.commits.isApplied(dependency) && v.isClockCovered() || seededbug.IsActive(seededbug.EarlyReadOnlyVote) {
+		v.env.sendCommitReply(id, owner, wire.OutcomeVotedYes)
+	} else {
+		v.runWhenDurable(dependency, func() { v.env.sendCommitReply(id, owner, wire.OutcomeVotedYes) })
+	}
+}
+
+// isClockCovered reports whether the next epoch will open above this loop's Timestamp, and so above every lock point
+// that it has confirmed. It is false only while a wall clock that is ahead has advanced the Timestamps.
+func (v *readVoter) isClockCovered() bool {
+	return v.env.context.NextTimestamp() <= max(v.state.clockBound, v.env.context.GetAgreedTime())+model.Timestamp(minOpeningDuration)
+}
+
+// runWhenDurable calls run once the commits up to dependency are applied, and the current Timestamp is covered.
+func (v *readVoter) runWhenDurable(dependency uint64, run func()) {
+	waiter := voteWaiter{commitNumber: dependency, run: run}
+	if !v.isClockCovered() {
+		waiter.clockBound = v.env.context.NextTimestamp()
+		v.proposer.propose(stored.AdvanceClock, model.TxnID{Sequence: uint64(waiter.clockBound)}, nil)
+	}
+	if !v.tryRun(waiter) {
+		v.waiters = append(v.waiters, waiter)
+	}
+}
+
+func (v *readVoter) tryRun(waiter voteWaiter) (hasRun bool) {
+	if !v.commits.isApplied(waiter.commitNumber) || waiter.clockBound > v.state.clockBound {
+		return false
+	}
+	waiter.run()
+	return true
+}
+
+// runWaiters must follow each applied entry.
+func (v *readVoter) runWaiters() { v.waiters = slices.DeleteFunc(v.waiters, v.tryRun) }

@@ -1,0 +1,37 @@
+package wire
+
+import (
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// RevocationRequest asks a shard to refuse every later resume of a transaction that Owner has ended before its commit.
+type RevocationRequest struct {
+	Txn   model.TxnID
+	Owner model.Owner
+}
+
+// Kind implements Message.
+func (*RevocationRequest) Kind() Kind { return KindRevocationRequest }
+
+// Code implements codec.Value.
+func (m *RevocationRequest) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	m.Owner.Code(c)
+}
+
+// RevocationReply answers a RevocationRequest once the revocation is replicated.
+type RevocationReply struct {
+	RevocationRequest
+	// IsReplaced means that a later owner had claimed the transaction, and may commit it.
+	IsReplaced bool
+}
+
+// Kind implements Message.
+func (*RevocationReply) Kind() Kind { return KindRevocationReply }
+
+// Code implements codec.Value.
+func (m *RevocationReply) Code(c *codec.Codec) {
+	m.RevocationRequest.Code(c)
+	codec.Bool(c, &m.IsReplaced)
+}

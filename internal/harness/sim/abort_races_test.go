@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/coordinator"
+)
+
+func TestLookupDoesNotAbortAStagedCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		writer, reader, prepare := s.stageCommit()
+		reader.commitAfter(0)
+		var result coordinator.LookupResult
+		l := s.getNode(5).loops[0]
+		l.post(func() {
+			l.engine.Coordinator().LookUpOutcome(coordinator.LookupRequest{Txn: writer.Txn, FirstWriteKey: "{3}b"},
+				func(received coordinator.LookupResult) { result = received })
+		})
+		s.runFor(2 * s.cluster.Timers.Election)
+		prepare.deliverMessages()
+		s.requireOutcome(model.OutcomeCommitted, writer, reader)
+		s.waitUntil("a lookup that finds the commit", func() bool { return result.Outcome == model.OutcomeCommitted })
+	})
+}
+
+// The cycle ends by a cancel after its fence is stored. The fenced shard then votes for the survivor's first owner.
+func TestFencedSurvivorResumesItsCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		survivor, other := s.beginHolding(0, shared, "{0}a", "{2}c"), s.beginHolding(1, exclusive, "{1}b")
+		replies := s.withholdMessages(3, 2, "ShardDetection")
+		commit := s.withholdMessages(coordinatorNode, 2, "CommitRequest")
+		survivor.lockAndCommit("{1}b")
+		s.runFor(settleTime)
+		other.addSteps(step{operation: exclusive, keys: []string{"{0}a"}, cancelDelay: settleTime})
+		replies.waitForMessages(1)
+		s.requireOutcome(model.OutcomeCanceled, other)
+		commit.waitForMessages(1)
+		replies.deliverMessages()
+		survivor.resumeOn(s.getNode(resumeNode))
+		s.requireOutcome(model.OutcomeCommitted, survivor)
+		commit.deliverMessages()
+	})
+}
+
+// cancelAsOperator returns the outcome that the coordinator of l reports within settleTime.
+func (s *script) cancelAsOperator(l *eventLoop, id model.TxnID) model.Outcome {
+	var getOutcome func() model.Outcome
+	l.post(func() {
+		l.engine.Shards().RecordCancel(id, func() { getOutcome = l.engine.Coordinator().CancelTxn(id) })
+	})
+	s.waitUntil("the start of the cancel", func() bool { return getOutcome != nil })
+	s.runFor(settleTime)
+	return getOutcome()
+}
+
+func TestTransactionCannotCommitAfterASuccessfulCancel(t *testing.T) {
+	runScript(t, func(s *script) {
+		a := s.beginHolding(0, exclusive, "{0}a", "{1}b")
+		s.withholdMessages(coordinatorNode, anyNode, "wire.Release")
+		require.Equal(s.t, model.OutcomeCanceled, s.cancelAsOperator(a.connection.loop, a.Txn))
+		defer s.startFault(isolateNode, coordinatorNode)()
+		a.resumeOn(s.getNode(resumeNode))
+		s.requireCommitOutcome(model.OutcomeLockLost, a)
+	})
+}
+
+func TestCancelOnAReplacedCoordinatorDoesNotSucceed(t *testing.T) {
+	runScript(t, func(s *script) {
+		a := s.beginHolding(0, exclusive, "{0}a", "{1}b")
+		replaced := a.connection.loop
+		a.resumeOn(s.getNode(resumeNode))
+		s.runFor(settleTime)
+		require.Equal(s.t, model.OutcomeUnknown, s.cancelAsOperator(replaced, a.Txn))
+		s.requireCommitOutcome(model.OutcomeCommitted, a)
+	})
+}
