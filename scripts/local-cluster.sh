@@ -5,6 +5,7 @@ cluster_pid=
 proxy_pid=
 
 # start_cluster BINARY DIRECTORY FLAGS... returns when the cluster in DIRECTORY/data is ready.
+# The cluster holds only generated rows, and is plaintext unless FLAGS has --tls.
 # ROUND_TRIP, such as 2ms, is added to all its peer and client connections by DELAY_PROXY (default bin/delayproxy).
 start_cluster() {
 	local config=$2/data/cluster.yaml
@@ -25,7 +26,7 @@ start_nodes() {
 	local binary=$1 cluster_directory=$2
 	shift 2
 	: >"$cluster_directory/cluster.out"
-	"$binary" cluster up "$@" --data-dir "$cluster_directory/data" >"$cluster_directory/cluster.out" &
+	"$binary" cluster up --tls=false "$@" --data-dir "$cluster_directory/data" >"$cluster_directory/cluster.out" &
 	cluster_pid=$!
 	until grep -q '^ready' "$cluster_directory/cluster.out"; do
 		kill -0 "$cluster_pid"

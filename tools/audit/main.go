@@ -35,7 +35,7 @@ func newRecordCommand() *cobra.Command {
 				return fmt.Errorf("--scale %d, --duration %v, --max-hold %v and --completion-timeout %v must all be positive",
 					options.scale, options.duration, options.maxHoldTime, options.completionTimeout)
 			}
-			file, err := os.Create(arguments[0])
+			file, err := os.OpenFile(arguments[0], os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 			if err != nil {
 				return err
 			}

@@ -160,7 +160,7 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 		return Summary{}, err
 	}
 	defer stopLoops()
-	if r.recorder, err = newRecorder(&r.options, header); err != nil {
+	if r.recorder, err = newRecorder(ctx, &r.options, header); err != nil {
 		return Summary{}, err
 	}
 	if r.generator != nil && r.generator.FormsGraphs() {

@@ -1,8 +1,11 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"os"
+
+	"github.com/edgechase/edgechase/internal/base/interruptible"
 )
 
 // An outputFile buffers up to outputBlockCount blocks, about three seconds of a peak load.
@@ -18,21 +21,22 @@ type outputFile struct {
 	result chan error
 }
 
-func createOutputFile(path string) (*outputFile, error) {
-	file, err := os.Create(path)
+func createOutputFile(ctx context.Context, path string) (*outputFile, error) {
+	file, err := interruptible.CreatePrivate(ctx, path)
 	if err != nil {
 		return nil, err
 	}
 	output := &outputFile{blocks: make(chan []byte, outputBlockCount), result: make(chan error, 1)}
-	go output.writeBlocks(file)
+	go output.writeBlocks(ctx, file)
 	return output, nil
 }
 
-func (f *outputFile) writeBlocks(file *os.File) {
+func (f *outputFile) writeBlocks(ctx context.Context, file *os.File) {
+	output := interruptible.NewWriter(ctx, file)
 	var err error
 	for block := range f.blocks {
 		if err == nil {
-			_, err = file.Write(block)
+			_, err = output.Write(block)
 		}
 	}
 	f.result <- errors.Join(err, file.Close())

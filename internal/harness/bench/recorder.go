@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -28,17 +29,17 @@ type progress struct {
 	maxLag                     time.Duration
 }
 
-func newRecorder(options *Options, header history.Header) (*recorder, error) {
+func newRecorder(ctx context.Context, options *Options, header history.Header) (*recorder, error) {
 	created := &recorder{statistics: newStatistics(header.StartTime)}
-	if err := created.openFiles(options, header); err != nil {
+	if err := created.openFiles(ctx, options, header); err != nil {
 		return nil, errors.Join(err, created.close())
 	}
 	return created, nil
 }
 
-func (r *recorder) openFiles(options *Options, header history.Header) error {
+func (r *recorder) openFiles(ctx context.Context, options *Options, header history.Header) error {
 	if options.ResultsPath != "" {
-		file, err := r.createFile(options.ResultsPath)
+		file, err := r.createFile(ctx, options.ResultsPath)
 		if err != nil {
 			return err
 		}
@@ -47,15 +48,15 @@ func (r *recorder) openFiles(options *Options, header history.Header) error {
 	if options.HistoryPath == "" {
 		return nil
 	}
-	file, err := r.createFile(options.HistoryPath)
+	file, err := r.createFile(ctx, options.HistoryPath)
 	if err == nil {
 		r.history, err = history.NewWriter(file, header)
 	}
 	return err
 }
 
-func (r *recorder) createFile(path string) (*outputFile, error) {
-	file, err := createOutputFile(path)
+func (r *recorder) createFile(ctx context.Context, path string) (*outputFile, error) {
+	file, err := createOutputFile(ctx, path)
 	if err == nil {
 		r.files = append(r.files, file)
 	}

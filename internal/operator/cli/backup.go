@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/interruptible"
 	"github.com/edgechase/edgechase/internal/operator/backup"
 )
 
@@ -44,6 +45,7 @@ func bindRowTransfer(command *cobra.Command, verb string, run func(context.Conte
 		if err != nil {
 			return usageError{err}
 		}
+		requireCleanup(command)
 		start, transfer := time.Now(), &rowTransfer{clusterID: options.ClusterID, summaryOutput: command.OutOrStdout()}
 		const maxConnectedNodes = 32
 		options.MaxNodes = maxConnectedNodes
@@ -117,7 +119,7 @@ func newImportCommand() *cobra.Command {
 	bindRowTransfer(command, "imported", func(ctx context.Context, transfer *rowTransfer) (backup.Totals, error) {
 		input := command.InOrStdin()
 		if *path != "-" {
-			file, err := os.Open(*path)
+			file, err := interruptible.Open(ctx, *path)
 			if err != nil {
 				return backup.Totals{}, usageError{err}
 			}

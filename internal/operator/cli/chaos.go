@@ -102,6 +102,7 @@ func (f *chaosFlags) runChaos(command *cobra.Command) error {
 	if err := f.completeOptions(command); err != nil {
 		return usageError{err}
 	}
+	requireCleanup(command)
 	report, err := chaos.Run(command.Context(), f.options)
 	if errors.Is(err, chaos.ErrInvalidLoad) {
 		return usageError{err}

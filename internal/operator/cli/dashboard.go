@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -24,7 +25,7 @@ func newDashboardCommand() *cobra.Command {
 		Use:   "dashboard --config FILE",
 		Short: "Serve the read-only status page on this machine, for a browser without a client certificate",
 		Long: "Serve the admin ports' read-only status page on 127.0.0.1, in plaintext, until interrupted.\n" +
-			"Every user of this machine can then read the keys and labels on the page.",
+			"The printed URL contains a random token, which keeps out other users of this machine.",
 		Args: cobra.NoArgs,
 	}
 	port := command.Flags().Uint16("port", 0, "local `PORT` (default: any free port)")
@@ -34,12 +35,14 @@ func newDashboardCommand() *cobra.Command {
 			return err
 		}
 		follower := config.NewFollower(command.Flag("config").Value.String(), client.GetCluster())
-		page := dashboard.NewHandler(client, follower.GetCluster)
+		// The token is in the path, because a browser sends a cookie to every port of its host.
+		tokenPath, page := "/"+rand.Text(), http.NewServeMux()
+		page.Handle(tokenPath+"/", http.StripPrefix(tokenPath, dashboard.NewHandler(client, follower.GetCluster)))
 		server := &http.Server{
 			Handler: admin.RequireKnownHost(client.GetCluster, page), ReadHeaderTimeout: dashboardHeaderTimeout,
 		}
 		context.AfterFunc(command.Context(), func() { _ = server.Close() })
-		fmt.Fprintf(command.OutOrStdout(), "http://%s/\n", listener.Addr())
+		fmt.Fprintf(command.OutOrStdout(), "http://%s%s/\n", listener.Addr(), tokenPath)
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}

@@ -32,6 +32,7 @@ func newDemoCommand() *cobra.Command {
 		Short: "Start a temporary cluster, load it, show a deadlock, and verify the records",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			requireCleanup(command)
 			directory, err := os.MkdirTemp("", "edgechase-demo-")
 			if err != nil {
 				return err
@@ -45,7 +46,7 @@ func runDemo(command *cobra.Command, directory string) error {
 	ctx, output := command.Context(), command.OutOrStdout()
 	nodeCount := min(max(runtime.GOMAXPROCS(0), 3), localcluster.DefaultNodeCount)
 	fmt.Fprintf(output, "1. Cluster: %d node processes, %d shards, 3 replicas each\n", nodeCount, config.DefaultShardCount)
-	cluster, err := localcluster.Start(ctx, localcluster.Options{Directory: directory, NodeCount: nodeCount})
+	cluster, err := localcluster.Start(ctx, localcluster.Options{Directory: directory, NodeCount: nodeCount, TLS: true})
 	if err != nil {
 		return err
 	}

@@ -147,6 +147,7 @@ func (f *loadFlags) run(command *cobra.Command, cluster *config.Cluster) (bench.
 		defer file.Close()
 		options.Trace = file
 	}
+	requireCleanup(command)
 	summary, err := bench.Run(command.Context(), options)
 	if errors.As(err, new(*trace.Error)) {
 		err = usageError{err}

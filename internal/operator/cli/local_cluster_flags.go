@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -19,9 +21,8 @@ func registerLocalClusterFlags(command *cobra.Command, options *localcluster.Opt
 	flags.IntVar(&options.ShardCount, "shards", 0,
 		fmt.Sprintf("number of shards (default %d for a new cluster)", config.DefaultShardCount))
 	registerZonesFlag(command, &options.Zones)
-	// TLS keeps out other users of the machine. It is off because it costs CPU and the ports are
-	// on loopback; turn it on for a shared machine. See journal/local-cluster-and-chaos.md.
-	flags.BoolVar(&options.TLS, "tls", false, "issue certificates and require mutual TLS on all ports")
+	flags.BoolVar(&options.TLS, "tls", true,
+		"require mutual TLS on all ports of a new cluster; --tls=false opens them to every user of this machine")
 	flags.UintVar(&options.DiskCaps.MiBPerSecond, "disk-mib-s", 0, "cap each node's disk at this many MiB per second, like a cloud volume")
 	flags.UintVar(&options.DiskCaps.IOPS, "disk-iops", 0, "cap each node's disk at this many operations per second")
 	flags.UintSliceVar((*[]uint)(&options.DiskCapNodes), "disk-cap-nodes", nil, "cap only the disks of these node `IDs`")
@@ -29,6 +30,9 @@ func registerLocalClusterFlags(command *cobra.Command, options *localcluster.Opt
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if flags.Changed("nodes") && options.NodeCount < 1 || flags.Changed("shards") && options.ShardCount < 1 {
 			return usageError{errors.New("--nodes and --shards must be at least 1")}
+		}
+		if _, err := os.Stat(filepath.Join(options.Directory, config.FileName)); err == nil && !flags.Changed("tls") {
+			options.TLS = false // An existing cluster.yaml decides, with or without certificates.
 		}
 		return nil
 	}

@@ -8,6 +8,8 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"github.com/edgechase/edgechase/internal/base/interruptible"
 )
 
 // Exit statuses.
@@ -51,9 +53,9 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
-	root.SetErr(stderr)
+	root.SetErr(interruptible.NewWriter(ctx, stderr))
 	defer flushStderr(root)
-	err := root.ExecuteContext(ctx)
+	err := executeCommand(ctx, root)
 	if err == nil {
 		return exitSuccess
 	}

@@ -39,6 +39,7 @@ func runShell(command *cobra.Command, configPath string) error {
 		return err
 	}
 	defer store.Close()
+	requireCleanup(command)
 	interpreter := shell.New(store, command.OutOrStdout())
 	defer interpreter.Close(command.Context())
 	if readline.DefaultIsTerminal() {

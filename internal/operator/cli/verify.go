@@ -78,5 +78,5 @@ func writeLifetimes(path string, samples []verify.CycleSample) error {
 		content = fmt.Appendf(content, "%d,%d,%.3f\n",
 			time.Unix(0, sample.StartTime).UnixMicro(), sample.MemberCount, sample.Milliseconds)
 	}
-	return os.WriteFile(path, content, 0o644)
+	return os.WriteFile(path, content, 0o600)
 }

@@ -113,7 +113,11 @@ func TestPageWithTLS(t *testing.T) {
 	operatorTLS, err := pki.LoadClientTLS(f.Config, pki.RoleOperator)
 	require.NoError(t, err)
 	checkDocument(t, fetchPage(t, "https://"+f.Config.Nodes[0].AdminAddress, operatorTLS))
-	checkDocument(t, fetchPage(t, startDashboardCommand(t, f.ConfigPath), nil))
+	pageURL := startDashboardCommand(t, f.ConfigPath)
+	checkDocument(t, fetchPage(t, pageURL, nil))
+	for _, path := range []string{"/", "/live", "/search?q=a", "/WRONGTOKEN/"} {
+		fetchResponse(t, "http://"+strings.Split(pageURL, "/")[2]+path, nil, http.StatusNotFound)
+	}
 
 	require.NoError(t, f.KillNodes(1, 3))
 	f.WaitForOutput(t, "unavailable shards: 0-5", "status")

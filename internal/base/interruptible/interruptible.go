@@ -1,0 +1,69 @@
+// Package interruptible ends file operations that a pipe, FIFO or terminal blocks, once a context has ended.
+package interruptible
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"sync"
+	"time"
+)
+
+// gracePeriod lets an interrupted command complete the operations that are not blocked, such as writing its summary.
+const gracePeriod = time.Second
+
+// runOperation leaves a blocked operation to its goroutine, so operation must not use the caller's buffers.
+func runOperation[T any](ctx context.Context, operation func() (T, error)) (T, error) {
+	var result, zero T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		result, err = operation()
+		close(done)
+	}()
+	select {
+	case <-done:
+		return result, err
+	case <-ctx.Done():
+	}
+	select {
+	case <-done:
+		return result, err
+	case <-time.After(gracePeriod):
+		return zero, context.Cause(ctx)
+	}
+}
+
+// Open is os.Open, which blocks on a FIFO without a writer.
+func Open(ctx context.Context, path string) (*os.File, error) {
+	return runOperation(ctx, func() (*os.File, error) { return os.Open(path) })
+}
+
+// CreatePrivate is os.Create, which blocks on a FIFO without a reader, with mode 0600 for a new file.
+func CreatePrivate(ctx context.Context, path string) (*os.File, error) {
+	return runOperation(ctx, func() (*os.File, error) { return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) })
+}
+
+// NewWriter returns a writer to output that is safe for concurrent use. Its first error is permanent.
+func NewWriter(ctx context.Context, output io.Writer) io.Writer {
+	return &writer{write: func(data []byte) (int, error) {
+		return runOperation(ctx, func() (int, error) { return output.Write(data) })
+	}}
+}
+
+type writer struct {
+	write func([]byte) (int, error)
+	mutex sync.Mutex
+	err   error
+}
+
+// Write implements io.Writer.
+func (w *writer) Write(data []byte) (byteCount int, _ error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err == nil {
+		byteCount, w.err = w.write(bytes.Clone(data))
+	}
+	return byteCount, w.err
+}
