@@ -40,6 +40,7 @@ func runClusterUp(command *cobra.Command, options localcluster.Options) (err err
 	if err != nil {
 		return classifyLocalClusterError(err)
 	}
+	requireCleanup(command)
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	if err := startUntilReady(command, cluster); errors.Is(err, context.Canceled) {
 		return nil

@@ -116,7 +116,10 @@ func TestPageWithTLS(t *testing.T) {
 	pageURL := startDashboardCommand(t, f.ConfigPath)
 	checkDocument(t, fetchPage(t, pageURL, nil))
 	for _, path := range []string{"/", "/live", "/search?q=a", "/WRONGTOKEN/"} {
-		fetchResponse(t, "http://"+strings.Split(pageURL, "/")[2]+path, nil, http.StatusNotFound)
+		response, err := http.Get("http://" + strings.Split(pageURL, "/")[2] + path)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusNotFound, response.StatusCode, path)
 	}
 
 	require.NoError(t, f.KillNodes(1, 3))
