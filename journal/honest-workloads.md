@@ -31,3 +31,14 @@ The compaction pacer, the fixed scrub rate, the log's sync pacer and unpaced che
 - A checkpoint syncs two tables, a directory, both manifests and the commit number, for about 2 MiB.
 - On a FIFO device, a piece that starts during a sync delays only the next sync. So limit the bytes in flight, rather than waiting for the log to be idle.
 - A capacity that is learned from sync delays would mistake CPU contention for a full disk. Background work needs its debt's rate as a floor.
+
+## First runs under caps
+
+`gollard` for 20 s on 3 nodes, 24 shards and six shared cores, without faults, one run each. The baseline is e513714 with only the workloads and caps added.
+9772136 also has the admission limiter, and no byte credits.
+
+| Cap and offered rate | Baseline | 9772136 |
+|---|---|---|
+| Disks at 16 MiB/s, 1,000/s | | Passes; short-cycle p99 87 ms |
+| The same, 8,000/s | Passes; 1,373 ms | Passes; 1,408 ms |
+| One link at 50 Mbit/s, 4,000/s | 143 P3 and 239 P9 violations | 232 P3 and 17,532 P9 violations |
