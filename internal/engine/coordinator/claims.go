@@ -47,9 +47,9 @@ func (d *claimDriver) checkClaims(txn *transaction) {
 
 // countClaimCheck reports whether the unanswered claims are due to be repeated. Without
 // the exponential backoff, repetitions keep an overloaded cluster overloaded.
-func (t *transaction) countClaimCheck() (isDue bool) {
-	t.claimChecks++
-	return t.claimChecks > 1 && bits.OnesCount16(t.claimChecks) == 1
+func (c *retryCounters) countClaimCheck() (isDue bool) {
+	c.claimChecks++
+	return c.claimChecks > 1 && bits.OnesCount16(c.claimChecks) == 1
 }
 
 // sendClaim completes claim and sends it. The route of shard must be ready.

@@ -105,10 +105,10 @@ func (s *Session) beginTxn(call *pb.Call) {
 		return
 	}
 	txn := &transaction{
-		deadline: request.Deadline, session: s, handle: call.GetHandle(), label: call.GetLabel(), periodStart: c.Context.Now(),
-		priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge()),
-		idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), isResumable: call.GetResumable() || call.GetResume() != nil,
-		acceptsProvisional: call.GetAcceptsProvisional() || seededbug.IsActive(seededbug.ProvisionalForAll),
+		clientLink:   clientLink{session: s, handle: call.GetHandle(), isResumable: call.GetResumable() || call.GetResume() != nil},
+		txnProfile:   txnProfile{label: call.GetLabel(), priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge())},
+		callerLimits: callerLimits{idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), deadline: request.Deadline, periodStart: c.Context.Now()},
+		lockProgress: lockProgress{acceptsProvisional: call.GetAcceptsProvisional() || seededbug.IsActive(seededbug.ProvisionalForAll)},
 	}
 	txn.ticket.Open(txn, limiter, request)
 	s.txns.Set(txn.handle, txn)
@@ -134,7 +134,7 @@ func (s *Session) refuseBegin(call *pb.Call, end ending) {
 	if call.GetOperation() != pb.Operation_OPERATION_RESUME {
 		s.sendRefusal(call, end)
 	} else if !s.isAtTxnLimit(resumeLimitFactor + 1) {
-		refused := &transaction{session: s, handle: call.GetHandle(), isIDSent: true, endDetail: end.detail}
+		refused := &transaction{clientLink: clientLink{session: s, handle: call.GetHandle(), isIDSent: true}, endDetail: end.detail}
 		refused.becomeEnded(end.outcome)
 		s.txns.Set(refused.handle, refused)
 	}
