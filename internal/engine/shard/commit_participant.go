@@ -77,7 +77,9 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, def
 // isRefused reports whether this shard, as the primary, may have answered that the transaction of request will not commit.
 // It never gives that answer during a staged commit. A refusal on another shard must not count: it would abort one without a fault.
 func (p *commitParticipant) isRefused(request *wire.CommitRequest) bool {
-	return request.IsPipelined && request.Primary == p.env.shard && p.state.refusals.contains(request.Txn)
+	// After a failed condition the request names no primary, but a refusal may have released the rows that were prepared ahead.
+	mayBePrimary := request.Primary == p.env.shard || uint64(request.Primary) >= uint64(p.env.cluster.ShardCount)
+	return request.IsPipelined && mayBePrimary && p.state.refusals.contains(request.Txn)
 }
 
 func (p *commitParticipant) holdsExclusively(txn *transaction, writes []wire.RowWrite) bool {

@@ -107,3 +107,16 @@ func TestReadOnlyShardVotesNoAfterAnyLossOfLocks(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalPreventsTheValidationOfAFailedCondition(t *testing.T) {
+	const noPrimary = ^model.ShardID(0)
+	h := newProtocolHarness(t)
+	lockRequest := h.makeFirstRequest()
+	h.deliver(&wire.OutcomeQuery{Txn: lockRequest.Wait.Txn})
+	h.applyProposals()
+	h.takeSent()
+	txn := h.requireGrant(lockRequest)
+	request := h.makeCommitRequest(txn, noPrimary, "")
+	request.IsPipelined = true
+	h.requireReplies(request, txn.makeCommitReply(model.OutcomeLockLost))
+}
