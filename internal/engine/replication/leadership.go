@@ -15,7 +15,6 @@ type leadership struct {
 	applier *applier
 
 	proposals       proposalQueue
-	streams         streamSet
 	transfer        leaderTransfer
 	followers       followerSet
 	reconfiguration reconfiguration
@@ -32,7 +31,6 @@ func newLeadership(
 	if pending := log.findPendingMembership(log.memory.getLastIndex()); pending != nil {
 		l.proposals.barrierIndex = pending.Position.Index
 	}
-	l.streams = streamSet{leader: l}
 	l.transfer = leaderTransfer{env: env, raft: node, log: log, peers: peers, proposals: &l.proposals}
 	l.followers = followerSet{env: env, raft: node, log: log, previousCommitIndex: log.getCommitIndex()}
 	l.reconfiguration = reconfiguration{
@@ -66,7 +64,7 @@ func (l *leadership) isEveryCopyLost() bool {
 
 func (l *leadership) runTick() {
 	l.peers.absentVoter = l.followers.findAbsentVoter()
-	l.streams.runTick()
+	l.followers.updateWindows(l.env.tickCount < l.proposals.burstExpiryTick)
 	l.raft.SendHeartbeats()
 	l.transfer.runTick()
 	if !l.transfer.isActive() {
@@ -85,7 +83,6 @@ func (l *leadership) finishFlush() {
 // resetFollower forgets which entries node holds.
 func (l *leadership) resetFollower(node model.NodeID) {
 	l.snapshots.cancel(node)
-	l.streams.remove(node)
 	member := l.followers.get(node)
 	*member = follower{node: node, unresponsiveTicks: member.unresponsiveTicks}
 	l.raft.ResetProgress(node, l.log.membership.getChangeType(node))
@@ -95,7 +92,6 @@ func (l *leadership) announceMembership(removedNodes []model.NodeID) {
 	l.raft.SendHeartbeats() // followers apply the change without waiting for the next append
 	for _, node := range removedNodes {
 		l.snapshots.cancel(node)
-		l.streams.remove(node)
 		*l.followers.get(node) = follower{node: node}
 		l.peers.sendQuery(l.peers.get(node)) // makes the node destroy its replica
 	}

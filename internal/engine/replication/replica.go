@@ -247,8 +247,8 @@ func (r *replica) handleLinkReset(node model.NodeID) {
 		return
 	}
 	r.peers.sendQuery(remote)
-	if leader := r.driver.leadership; leader != nil && r.log.membership.hasMember(node) {
-		leader.streams.get(node).restart()
+	if r.driver.leadership != nil {
+		r.raft.ReportUnreachable(node)
 		r.raft.SendHeartbeats()
 	}
 }

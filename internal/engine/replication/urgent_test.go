@@ -32,3 +32,46 @@ func TestOnlyAnExpeditedProposalExpeditesTheSyncOfEachReplica(t *testing.T) {
 	require.Equal(t, []int{1, 1, 1}, callCounts)
 	c.requireConvergence()
 }
+
+// largeEntryCounter is a StateMachine that counts and discards entries of at least MinBurstEntryBytes.
+type largeEntryCounter struct {
+	StateMachine
+	entryCount *int
+}
+
+func (c largeEntryCounter) Apply(index uint64, data []byte) {
+	if len(data) >= MinBurstEntryBytes {
+		*c.entryCount++
+	} else {
+		c.StateMachine.Apply(index, data)
+	}
+}
+
+func TestOnlyABurstCommitsMegabytesInOneRoundTrip(t *testing.T) {
+	const entryCount, roundTrip = (2 << 20) / MinBurstEntryBytes, 100 * time.Millisecond
+	c := newSettledCluster(t, 1, 3, 1)
+	c.networkDelay, c.networkJitter = roundTrip/2, 0
+	appliedCounts := make([]int, len(c.nodes))
+	for index, node := range c.nodes {
+		applier := &node.host.findReplica(0).applier
+		applier.machine = largeEntryCounter{applier.machine, &appliedCounts[index]}
+	}
+	leader := c.findServingMachine(0)
+	commitEntries := func(count int, isExpedited bool) (appliedCount int) {
+		clear(appliedCounts)
+		leader.node.runInput(func() {
+			for range count {
+				leader.group.Propose(make([]byte, MinBurstEntryBytes))
+			}
+			if isExpedited {
+				leader.group.ExpediteProposals()
+			}
+		})
+		c.runFor(2 * roundTrip)
+		return appliedCounts[leader.node.id-1]
+	}
+	require.Equal(t, 1, commitEntries(1, true))
+	require.Equal(t, entryCount, commitEntries(entryCount, false))
+	c.runFor(2 * time.Second)
+	require.Less(t, commitEntries(entryCount, false), entryCount/2)
+}
