@@ -63,7 +63,8 @@ func (k *intentKeeper) commitIntent(victim *transaction, needsFences bool, done 
 		k.completeIntent(intent, false)
 	}
 	k.restrictor.proposeLazily(kind, id, &stored.OwnerBody{Owner: victim.State.owner}, onApplied)
-	if !k.areWitnessesResponsive || id.Sequence > k.state.witnesses.MaxSequence || k.proposed != nil && id.Sequence > k.proposed.MaxSequence {
+	isBeyondProposal := k.proposed != nil && id.Sequence > k.proposed.MaxSequence && !seededbug.IsActive(seededbug.IgnoreProposedWitnesses)
+	if !k.areWitnessesResponsive || id.Sequence > k.state.witnesses.MaxSequence || isBeyondProposal {
 		k.restrictor.proposer.expediteBatch()
 	}
 	k.sendIntent(id)
