@@ -15,7 +15,7 @@ import (
 )
 
 // Version is the peer protocol version, which the link handshake compares.
-const Version = 3
+const Version = 4
 
 // Kind identifies a message type.
 type Kind uint8
