@@ -81,6 +81,9 @@ func (t *Table[T]) GrantIfCompatible(wait *Request[T]) *Request[T] {
 	}
 	l.queue.remove(wait)
 	wait.Txn.Wait = nil
+	if wait.Mode == model.Exclusive {
+		l.queue.countWriterGrant()
+	}
 	return l.grant(wait)
 }
 

@@ -41,7 +41,5 @@ func (q *waitQueue[T]) promoteOldestQueueBlocker() {
 		}
 	}
 	q.expediteCount = -scannedCount / maxPassCount
-	q.remove(oldest)
-	oldest.class = classPromoted
-	q.insertAfter(q.findLastBefore(ClassQueueBlocker), oldest)
+	q.moveToEnd(oldest, classPromoted)
 }

@@ -1,6 +1,10 @@
 package locktable
 
-import "time"
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
 
 // Class orders the waits of one lock. Within a class, they are first in, first out, except for Promote and Expedite.
 type Class uint8
@@ -37,6 +41,8 @@ type waitQueue[T any] struct {
 	stallStart time.Duration
 	// expediteCount counts toward maxPassCount, at which the oldest queue blocker is promoted.
 	expediteCount int
+	// writerGrantCount counts toward maxPassCount, at which the leading readers of ClassEntrant are promoted.
+	writerGrantCount uint8
 }
 
 // findLastBefore returns the last wait of the classes ahead of class, or nil.
@@ -58,7 +64,7 @@ func (q *waitQueue[T]) addArrival(wait *Request[T]) {
 // countPass records that a wait of class has passed those of all later classes.
 func (q *waitQueue[T]) countPass(class Class) {
 	for passed := max(class+1, ClassHolder); passed < classCount; passed++ {
-		if q.tails[passed] == nil {
+		if q.tails[passed] == nil || passed == ClassEntrant && q.findLeadingReader() != nil {
 			continue
 		}
 		q.passCounts[passed]++
@@ -67,6 +73,43 @@ func (q *waitQueue[T]) countPass(class Class) {
 			q.advanceFirst(passed)
 		}
 	}
+}
+
+// findLeadingReader returns the first wait of ClassEntrant if that is shared, or else nil.
+func (q *waitQueue[T]) findLeadingReader() *Request[T] {
+	if q.tails[ClassEntrant] == nil {
+		return nil
+	}
+	first := q.head
+	if previous := q.findLastBefore(ClassEntrant); previous != nil {
+		first = previous.next
+	}
+	if first.Mode != model.Shared {
+		return nil
+	}
+	return first
+}
+
+// countWriterGrant gives the leading readers of ClassEntrant the turn after maxPassCount writers. They share
+// that turn, whereas advanceFirst would serve one for each maxPassCount writers, after all that are queued.
+func (q *waitQueue[T]) countWriterGrant() {
+	reader := q.findLeadingReader()
+	if reader == nil {
+		return
+	}
+	if q.writerGrantCount++; q.writerGrantCount < maxPassCount {
+		return
+	}
+	for q.writerGrantCount = 0; reader != nil; reader = q.findLeadingReader() {
+		q.moveToEnd(reader, classPromoted)
+	}
+}
+
+// moveToEnd makes wait the last of class.
+func (q *waitQueue[T]) moveToEnd(wait *Request[T], class Class) {
+	q.remove(wait)
+	wait.class = class
+	q.insertAfter(q.findLastBefore(class+1), wait)
 }
 
 // advanceFirst makes the first wait of class, which is not the head, the last of the class ahead.

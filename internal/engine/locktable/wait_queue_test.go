@@ -73,3 +73,19 @@ func TestEntrantThatOutlivesItsDeadlineDoesNotStarve(t *testing.T) {
 	}
 	require.Equal(t, maxPassCount+1, slices.Index(holders, "late entrant"))
 }
+
+func TestReadersWithoutLocksShareATurnAheadOfALongQueue(t *testing.T) {
+	const readerCount = 50
+	table, _ := buildQueue(model.Exclusive)
+	for range readerCount {
+		table.Enqueue(&testTxn{State: "reader"}, []byte("row"), model.Shared, 1, ClassEntrant)
+		for range maxPassCount {
+			enqueueWriter(table, "writer", ClassHolder)
+		}
+	}
+	for range maxPassCount {
+		require.Equal(t, "writer", passRow(table, 0))
+	}
+	require.Equal(t, "reader", passRow(table, 0))
+	require.Len(t, table.GetHolders("row"), readerCount)
+}
