@@ -1,0 +1,179 @@
+package admission
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+const (
+	testLoopCount = 20
+	serviceTime   = 100 * time.Microsecond
+	capacity      = int(time.Second / serviceTime)
+)
+
+type testTxn struct {
+	ticket    Ticket[*testTxn]
+	class     string
+	arrival   time.Duration
+	isRefused bool
+}
+
+// testServer admits transactions to one CPU, which takes serviceTime for each.
+type testServer struct {
+	*Controller[*testTxn]
+	timers                        timers.Queue
+	now, busyUntil, maxQueueDelay time.Duration
+	random                        *rand.Rand
+	cpu                           CPUMarker
+	latencies                     map[string][]time.Duration
+}
+
+func newTestServer() *testServer {
+	s := &testServer{now: time.Second, random: rand.New(rand.NewPCG(1, 2)), latencies: map[string][]time.Duration{}}
+	s.Controller = NewController(Options[*testTxn]{
+		Clock: s, CountLoops: func() int { return testLoopCount }, Start: s.startTxn,
+		Refuse: func(txn *testTxn) { txn.isRefused = true }, IsWaitingForCluster: func(*testTxn) bool { return true },
+	})
+	return s
+}
+
+func (s *testServer) Now() time.Duration { return s.now }
+
+func (s *testServer) Schedule(delay time.Duration, callback func()) *timers.Timer {
+	return s.timers.Schedule(s.now+delay, callback)
+}
+
+func (s *testServer) advance(duration time.Duration) {
+	end := s.now + duration
+	for s.timers.GetNextDeadline() <= end {
+		s.now = s.timers.GetNextDeadline()
+		s.timers.Run(s.now)
+	}
+	s.now = end
+}
+
+func (s *testServer) beginTxn(class string, request Request) *testTxn {
+	txn, limiter := &testTxn{class: class, arrival: s.now}, s.SelectLimiter(class, request.FirstKey)
+	txn.ticket.Open(txn, limiter, request)
+	switch txn.isRefused = limiter.ShouldRefuse(request, 1_000_000); {
+	case txn.isRefused:
+	case txn.ticket.TryAdmit():
+		s.startTxn(txn)
+	default:
+		txn.ticket.Delay(model.Timestamp(s.now))
+	}
+	return txn
+}
+
+func (s *testServer) startTxn(txn *testTxn) {
+	delay := max(s.busyUntil-s.now, 0)
+	s.busyUntil, s.maxQueueDelay = s.now+delay+serviceTime, max(s.maxQueueDelay, delay)
+	s.cpu.Charge(txn.ticket.GetClass(), 1, 0)
+	txn.ticket.Mark(Bottleneck{wire.CauseCPU, 1}, s.cpu.DrawWeight(txn.ticket.GetClass(), delay, s.now, s.random))
+	s.Schedule(delay+serviceTime, func() {
+		s.latencies[txn.class] = append(s.latencies[txn.class], s.now-txn.arrival)
+		txn.ticket.Close(true)
+	})
+}
+
+// offerLoad starts Poisson arrivals, which have a deadline unless timeout is 0.
+func (s *testServer) offerLoad(class string, rate int, timeout time.Duration) {
+	s.Schedule(1+time.Duration(s.random.ExpFloat64()*float64(time.Second))/time.Duration(rate), func() {
+		var request Request
+		if timeout > 0 {
+			request.Deadline = s.now + timeout
+		}
+		s.beginTxn(class, request)
+		s.offerLoad(class, rate, timeout)
+	})
+}
+
+func TestOverloadKeepsGoodputAndDelaysOnlyTheLargestClass(t *testing.T) {
+	const seconds = 3
+	for _, factor := range []int{1, 2, 5} {
+		s := newTestServer()
+		s.offerLoad("flood", factor*capacity, 0)
+		s.offerLoad("bystander", capacity/10, 0)
+		s.advance(seconds * time.Second)
+		require.Greater(t, len(s.latencies["flood"])+len(s.latencies["bystander"]), seconds*capacity*95/100)
+		require.Greater(t, len(s.latencies["bystander"]), seconds*capacity/10*9/10)
+		require.Less(t, s.maxQueueDelay, 100*time.Millisecond)
+		for _, latency := range s.latencies["bystander"] {
+			require.Less(t, latency, 250*time.Millisecond)
+		}
+		require.LessOrEqual(t, s.backlogBytes, maxBacklogBytes)
+		require.Equal(t, "flood", s.GetStats().DelayedClasses[0].Name)
+	}
+}
+
+func TestOverloadRefusesOnlyWhatWouldMissItsDeadline(t *testing.T) {
+	const seconds, timeout = 5, 300 * time.Millisecond
+	s := newTestServer()
+	s.offerLoad("flood", 5*capacity, timeout)
+	s.advance(seconds * time.Second)
+	timelyCount := 0
+	for _, latency := range s.latencies["flood"] {
+		if latency <= timeout {
+			timelyCount++
+		}
+	}
+	require.Greater(t, timelyCount, seconds*capacity*9/10)
+}
+
+func TestPauseOfALoopMarksNothing(t *testing.T) {
+	var marker CPUMarker
+	random := rand.New(rand.NewPCG(1, 2))
+	for elapsed := time.Duration(0); elapsed <= 20*time.Millisecond; elapsed += time.Millisecond {
+		require.Zero(t, marker.DrawWeight(1, time.Second-50*elapsed, time.Second+elapsed, random))
+	}
+}
+
+func TestOnlyWaitsThatMultiplyAreMarked(t *testing.T) {
+	for _, test := range []struct {
+		name                                    string
+		earlierWaiters, waitCount, laterWaiters int
+		isMarked                                bool
+	}{
+		{"slow holder", 300, 0, 0, false},
+		{"member of a queue", 0, 1, 0, false},
+		{"member of a chain", 1, 1, 0, false},
+		{"second wait", 0, 2, 0, true},
+		{"blocker that begins to wait", 2, 1, 0, true},
+		{"waiter that begins to block", 1, 1, 1, true},
+	} {
+		s, key := newTestServer(), []byte("row")
+		ticket := &s.beginTxn("booking", Request{FirstKey: key}).ticket
+		for range test.earlierWaiters {
+			ticket.ReportWaiter(1, false)
+		}
+		for range test.waitCount {
+			ticket.ReportWait(1)
+		}
+		for range test.laterWaiters {
+			ticket.ReportWaiter(1, true)
+		}
+		require.Equal(t, test.isMarked, s.GetStats().Marks[wire.CauseLocks] == 1, test.name)
+		require.Equal(t, test.isMarked, s.SelectLimiter("booking", key) != s.SelectLimiter("booking", []byte("other")), test.name)
+		s.advance(contendedKeyRetention)
+		require.Same(t, ticket.GetLimiter(), s.SelectLimiter("booking", key), test.name)
+	}
+}
+
+func TestOnlyActiveClassesCountTowardTheLimit(t *testing.T) {
+	s := newTestServer()
+	for index := range 200 {
+		s.beginTxn(fmt.Sprint("class ", index), Request{})
+	}
+	require.Equal(t, OverflowClassName, s.GetStats().DelayedClasses[0].Name)
+	s.advance(time.Minute)
+	require.Equal(t, "later", s.SelectLimiter("later", nil).class.name)
+	require.Len(t, s.classes, maxClassCount)
+}
