@@ -164,7 +164,7 @@ func (t *Txn) sendFirstRequest(ctx context.Context, request *request, firstKey s
 
 func (t *Txn) setBeginFields(call *pb.Call) {
 	call.Begin, call.Resumable = true, true
-	call.Label = t.options.Label
+	call.Label, call.Class = t.options.Label, t.options.Class
 	call.AcceptsProvisional = t.options.AcceptProvisional
 	call.Priority = uint32(t.options.Priority)
 	call.Age = t.options.Age

@@ -51,7 +51,10 @@ type Txn struct {
 }
 
 // Begin returns a new transaction. Nothing is sent until its first lock.
-func (c *Client) Begin(options TxnOptions) *Txn { return &Txn{client: c, options: options} }
+func (c *Client) Begin(options TxnOptions) *Txn {
+	options.setDefaultClass(nil)
+	return &Txn{client: c, options: options}
+}
 
 // ID returns the ID under which the cluster records this attempt. It is empty
 // until the first call has been answered.

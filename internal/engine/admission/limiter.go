@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 const (
@@ -44,6 +45,11 @@ type Request struct {
 
 // IsCongested reports whether marks limit the window. Otherwise it only smooths a burst.
 func (l *Limiter[T]) IsCongested() bool { return l.window.isCongested(l.getTime()) }
+
+// isLimitedByLocks stays true without further marks, until unmarked transactions end.
+func (l *Limiter[T]) isLimitedByLocks() bool {
+	return l.bottleneck.Resource == wire.CauseLocks && l.window.hasManyMarks()
+}
 
 // ShouldRefuse reports whether request must end as OVERLOADED. The loop can open freeTxnCount more transactions.
 func (l *Limiter[T]) ShouldRefuse(request Request, freeTxnCount int) bool {

@@ -8,7 +8,7 @@ import (
 
 // slotTimeout is when a transaction that waits for its client or for a lock stops counting against its window.
 // Slow clients and long queues then keep their rate, and a holder whose client waits for a delayed transaction cannot block it forever.
-var slotTimeout = 250 * time.Millisecond
+const slotTimeout = 250 * time.Millisecond
 
 // slotList links the tickets that have a slot, in order of slotExpiry, so that they share one timer.
 type slotList[T any] struct {
@@ -58,7 +58,8 @@ func (c *Controller[T]) expireSlots() {
 			c.slots.remove(ticket)
 			c.startSlotTimeout(ticket)
 		} else {
-			ticket.limiter.releaseSlot(ticket, true)
+			// In a stalled table, newcomers wait once and get no mark. Only an end shows that more would be served.
+			ticket.limiter.releaseSlot(ticket, ticket.waitCount == 0 || !ticket.limiter.isLimitedByLocks())
 		}
 	}
 	c.scheduleSlotExpiry()

@@ -150,6 +150,14 @@ func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
 	}
 }
 
+// ReportCommit reports that the transaction will request no further lock. If locks are the
+// limit, it frees its slot: its rows are released before its commit is durable, and would be idle meanwhile.
+func (t *Ticket[T]) ReportCommit() {
+	if t.state == stateHasSlot && t.limiter.isLimitedByLocks() {
+		t.limiter.releaseSlot(t, true)
+	}
+}
+
 // Close follows the end of the transaction. isServed means that it ended as its client asked.
 func (t *Ticket[T]) Close(isServed bool) {
 	if t.isInBacklog() {

@@ -2,7 +2,7 @@ package admission
 
 import "time"
 
-var (
+const (
 	// The windows of one class start with a sum of initialWindowSum over all loops, and keep at least
 	// minWindowSum. Rows and disks are shared by all loops, so constants per loop would overload a large cluster.
 	initialWindowSum = 160.0
@@ -41,8 +41,10 @@ func newWindow(loopCount int) window {
 func (w *window) hasFreeSlot(slotCount int) bool { return float64(slotCount+1) <= max(w.size, 1) }
 
 func (w *window) isCongested(now time.Duration) bool {
-	return now < w.congestionEnd && w.markShare > congestedMarkShare
+	return now < w.congestionEnd && w.hasManyMarks()
 }
+
+func (w *window) hasManyMarks() bool { return w.markShare > congestedMarkShare }
 
 func (w *window) getMaxSize(slotCount int) float64 { return 2*float64(slotCount) + w.headroom }
 

@@ -200,6 +200,8 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	}
 	if end.outcome != model.OutcomeOpen {
 		s.endIdle(txn, end)
+	} else if call.GetOperation() == pb.Operation_OPERATION_COMMIT {
+		txn.ticket.ReportCommit()
 	}
 }
 
