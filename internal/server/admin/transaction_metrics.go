@@ -35,7 +35,11 @@ func (w metricWriter) writeCongestionMetrics(stats *admission.Stats) {
 	for resource := range wire.MarkCauseCount {
 		w.withLabel("resource", resource.String()).writeCounter("admission_marks_total", "Transactions that met congestion.", stats.Marks[resource])
 	}
-	for _, class := range stats.DelayedClasses {
+	classes := stats.DelayedClasses
+	if len(classes) == 0 { // A sum over no series is absent instead of 0, which looks like a failed scrape.
+		classes = []admission.DelayedClass{{Name: admission.OverflowClassName}}
+	}
+	for _, class := range classes {
 		w.labels = prometheus.Labels{"class": class.Name, "resource": "", "limiting_node": ""}
 		if bottleneck := class.Bottleneck; bottleneck.Node != 0 {
 			w.labels["resource"], w.labels["limiting_node"] = bottleneck.Resource.String(), fmt.Sprint(bottleneck.Node)
