@@ -112,7 +112,7 @@ func (p *keyPartition) checkSnapshotRead(row *rowState, read *access) {
 			if candidate.endTime >= snapshot.startTime && (index <= firstMatch || index > lastMatch) {
 				p.replay.observeVersion(snapshot, candidate, current)
 			}
-		case candidate.writer != model.TxnID{} && (index > lastMatch || index == firstMatch && index == lastMatch):
+		case candidate.writer != model.TxnID{} && (index > lastMatch || index == firstMatch && firstMatch == lastMatch):
 			candidate.endTime = steady.MaxTime // An unknown outcome is no acknowledgment.
 			p.replay.observeVersion(snapshot, candidate, current)
 		}
