@@ -122,6 +122,11 @@ func (k *restoreKeeper) checkRows(from caller, done func(hasRows bool)) {
 	})
 }
 
+// mayHaveRestored reports whether a restore may have loaded the writes of txn, which come without a record of its commit.
+func (s *replicatedState) mayHaveRestored(txn model.TxnID) bool {
+	return s.restore.IsIncomplete() || txn.Sequence < uint64(s.outcomeFloor)
+}
+
 func (r *replica) applyRestoreCommand(kind stored.Kind, body []byte) error {
 	var step stored.RestoreStep
 	if err := r.buffers.codec.Decode(body, &step); err != nil {
@@ -129,6 +134,10 @@ func (r *replica) applyRestoreCommand(kind stored.Kind, body []byte) error {
 	}
 	if kind == stored.SetRestoreState || r.state.restore.CanAdvanceTo(step.State) {
 		r.state.restore = step.State
+		if step.OutcomeFloor == 0 && step.State.Phase == model.RestoreEnded { // The previous release stored none. Any later time is safe.
+			step.OutcomeFloor = max(r.context.NextTimestamp(), model.Timestamp(r.context.WallTime()))
+		}
+		r.state.outcomeFloor = max(r.state.outcomeFloor, step.OutcomeFloor)
 	}
 	if r.state.restore == step.State && step.State.Phase == model.RestoreLoading {
 		for key, value := range step.Rows.ListRows {

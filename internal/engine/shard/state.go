@@ -34,6 +34,8 @@ type replicatedState struct {
 	// witnessID is not replicated. It is random, and ends with the intents in restrictions, at a restart or a snapshot.
 	witnessID uint64
 	restore   model.RestoreState
+	// outcomeFloor is the time at which the last restore ended, or 0.
+	outcomeFloor model.Timestamp
 	// lastCommit numbers the last stored.Commit command. Like a token, it has the term of the table
 	// in its high bits, so a number that a leader gave to a lost command is never used again.
 	lastCommit uint64
@@ -197,7 +199,8 @@ func (r *replica) SaveState() []byte {
 	batch = r.state.refusals.appendCommands(batch, &r.buffers.codec, r.context.NextTimestamp())
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetEpoch, model.TxnID{}, &stored.EpochBody{Epoch: r.state.epoch})
 	if r.state.restore.Phase != model.RestoreNone {
-		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetRestoreState, model.TxnID{}, &stored.RestoreStep{State: r.state.restore})
+		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetRestoreState, model.TxnID{},
+			&stored.RestoreStep{State: r.state.restore, OutcomeFloor: r.state.outcomeFloor})
 	}
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetWitnesses, model.TxnID{},
 		&stored.WitnessesBody{UnsettledFloor: r.state.restrictions.unsettledFloor, Witnesses: r.state.witnesses})

@@ -27,6 +27,8 @@ type Stats struct {
 	SnapshotViews uint64 `json:"snapshot_views"`
 	// RestoringShards counts the leaders whose restore is incomplete.
 	RestoringShards uint64 `json:"restoring_shards"`
+	// RestoringReplicas also counts the followers.
+	RestoringReplicas uint64 `json:"restoring_replicas"`
 }
 
 // Add merges other into s.
@@ -43,6 +45,7 @@ func (s *Stats) Add(other *Stats) {
 	s.PreparedTransactions += other.PreparedTransactions
 	s.SnapshotViews += other.SnapshotViews
 	s.RestoringShards += other.RestoringShards
+	s.RestoringReplicas += other.RestoringReplicas
 }
 
 // GetStats returns the current counters and gauges.
@@ -51,6 +54,9 @@ func (s *Set) GetStats() Stats {
 	for _, r := range s.replicas {
 		if r != nil {
 			stats.SnapshotViews += uint64(len(r.views.byID))
+			if r.state.restore.IsIncomplete() {
+				stats.RestoringReplicas++
+			}
 		}
 	}
 	for t := range s.listTables {

@@ -1,7 +1,12 @@
 package e2e
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -10,6 +15,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/operator/localcluster"
 )
 
 func (f *fixture) dialFirstNode(t *testing.T, options ...grpc.DialOption) *grpc.ClientConn {
@@ -54,4 +60,35 @@ func TestServerEnforcesTheOrderOfRestoreSteps(t *testing.T) {
 	requireStep(0, 2, ended, loading)
 	require.NoError(t, f.restoreRows(t, 1, []client.KeyValue{{Key: "{1}row", Value: []byte("restored")}}, nil))
 	require.Equal(t, []string{"restored"}, f.readValues(t, "{1}row"))
+}
+
+func TestInterruptedRestoreIsNotReadyAndForeignCommitsStayUnknown(t *testing.T) {
+	t.Parallel()
+	source, f, rows := startFixture(t, 1), startFixture(t, 4), []client.KeyValue{{Key: "row", Value: []byte("paid")}}
+	payment := beginWriter(t, source.store, "paid", "row")
+	require.NoError(t, payment.Commit(t.Context()))
+	restartCluster := func() error { return cmp.Or(f.StopNodes(f.ListNodeIDs()...), f.StartAllNodes(t.Context())) }
+	requireUnknownOutcome := func() {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := f.store.LookUpOutcome(ctx, payment.ID(), "row")
+		require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+		response, err := pb.NewStoreServiceClient(f.dialFirstNode(t)).GetOutcome(t.Context(), &pb.GetOutcomeRequest{TxnId: payment.ID(), FirstWriteKey: []byte("row")})
+		require.NoError(t, err)
+		require.Equal(t, "OUTCOME_UNKNOWN false", fmt.Sprint(response.Outcome, response.FirstWriteExcluded))
+	}
+	interruption := errors.New("interrupted")
+	require.ErrorIs(t, f.restoreRows(t, 1, rows, interruption), interruption)
+	requireUnknownOutcome()
+	require.ErrorIs(t, restartCluster(), localcluster.ErrRestoreIncomplete)
+	require.NoError(t, f.restoreRows(t, 1, rows, nil))
+	requireUnknownOutcome()
+	require.NoError(t, restartCluster())
+	requireUnknownOutcome()
+
+	later := beginWriter(t, f.store, "later", "row")
+	isCommitted, err := f.store.LookUpOutcome(t.Context(), later.ID(), "row")
+	require.NoError(t, err)
+	require.False(t, isCommitted)
 }

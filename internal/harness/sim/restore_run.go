@@ -11,6 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/restoreplan"
+	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/verify"
 )
@@ -153,7 +154,9 @@ func (r *restoreRun) checkResult() {
 	for _, reader := range r.readers {
 		r.checkReader(reader, *decision)
 	}
-	if !isRestored {
+	if isRestored {
+		r.checkForeignOutcome()
+	} else {
 		r.checkRefusal()
 	}
 }
@@ -188,5 +191,18 @@ func (r *restoreRun) checkRefusal() {
 	err, conflict := r.clients[len(r.clients)-1].err, new(restoreplan.ConflictError)
 	if !errors.As(err, &conflict) || !conflict.Reply.HasRows || !slices.ContainsFunc(r.readers, hasWrittenRow) {
 		r.reportViolation(RestoreAtomicity, "the last repetition was refused without a cause: %v", err)
+	}
+}
+
+// checkForeignOutcome looks up a transaction from before this cluster, whose commit the input may contain.
+func (r *restoreRun) checkForeignOutcome() {
+	var result *coordinator.LookupResult
+	l := drawElement(r.random, drawElement(r.random, r.nodes).loops)
+	l.post(func() {
+		request := coordinator.LookupRequest{Txn: model.TxnID{Sequence: uint64(startWallTime - int64(time.Minute))}, FirstWriteKey: "key", IsKeyShardOnly: true}
+		l.engine.Coordinator().LookUpOutcome(request, func(actual coordinator.LookupResult) { result = &actual })
+	})
+	if !r.runUntil(completionTimeout, func() bool { return result != nil }) || *result != (coordinator.LookupResult{Outcome: model.OutcomeUnknown}) {
+		r.reportViolation(RestoreAtomicity, "the lookup of a transaction from before the restore returned %+v", result)
 	}
 }

@@ -196,6 +196,8 @@ func (s *Server) checkReadiness(request *http.Request) (string, error) {
 		return "", fmt.Errorf("%d replicas are recovering", status.unreadyVoters.recoveringCount)
 	case status.unreadyVoters.leaderlessCount > 0:
 		return "", fmt.Errorf("%d replicas have no leader", status.unreadyVoters.leaderlessCount)
+	case status.Stats.RestoringReplicas > 0:
+		return "", fmt.Errorf("%d replicas are in a restore or import that has not finished", status.Stats.RestoringReplicas)
 	}
 	return "ok", nil
 }

@@ -68,7 +68,7 @@ const (
 	// RenewSnapshot restarts the timeout of a snapshot, and CloseSnapshot ends it.
 	RenewSnapshot Kind = 21
 	CloseSnapshot Kind = 22
-	// Restore (RestoreStep) advances a restore or loads rows. SetRestoreState (the same) occurs only in saved states.
+	// Restore (RestoreStep) advances a restore or loads rows. SetRestoreState (the same) sets any state.
 	Restore         Kind = 23
 	SetRestoreState Kind = 24
 	// SetLastCommit (LastCommitBody) occurs only in saved states.
