@@ -27,7 +27,9 @@ type Options struct {
 	Log      storage.Log
 	Store    storage.Store
 	Registry replication.ShardRegistry
-	Events   eventlog.Sink
+	// History is shared by all loops of the node.
+	History *replication.NodeHistory
+	Events  eventlog.Sink
 	// Override is empty except in disaster recovery.
 	Override replication.Override
 	// OnClusterTime, if not nil, is called once Context.HasClusterTime. No transaction may begin before:
@@ -74,6 +76,7 @@ func New(options Options) (*Engine, error) {
 	e.replication, err = replication.NewHost(replication.Options{
 		Context: context, Cluster: cluster, Log: options.Log, Store: options.Store, NewStateMachine: e.shards.AddReplica,
 		IsDiskStalled: events.isStalled, OtherSyncs: &events.timer, Registry: options.Registry, Override: options.Override,
+		History: options.History,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore replicas of event loop %d: %w", context.LoopIndex, err)

@@ -54,7 +54,9 @@ func (a *applier) restoreMachine(stored *checkpoint) error {
 // saveMachine returns the metadata for an immediate checkpoint or export of the rows.
 func (a *applier) saveMachine() []byte {
 	assertInvariant(a.hasRows, "a replica without rows saves no state")
-	return encodeCheckpoint(&checkpoint{applied: a.log.applied, membership: a.log.membership, machineState: a.machine.SaveState()})
+	return encodeCheckpoint(&checkpoint{
+		applied: a.log.applied, membership: a.log.membership, machineState: a.machine.SaveState(), history: a.log.state.history,
+	})
 }
 
 func (a *applier) getDamage() storage.Damage {

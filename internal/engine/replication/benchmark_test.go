@@ -48,7 +48,7 @@ func newLockstepCluster(b *testing.B) *lockstepCluster {
 		disk := memstore.NewDisk().NewHandle(memstore.Options{Schedule: func(callback func()) { c.diskCallbacks = append(c.diskCallbacks, callback) }})
 		host, err := NewHost(Options{
 			Context: &loop.Context{Node: node, LoopCount: 1, Random: rand.New(rand.NewPCG(uint64(node), 0)), Logger: slog.Default()},
-			Cluster: cluster, Log: discardingLog{disk}, Store: disk, Registry: MemoryRegistry{},
+			Cluster: cluster, Log: discardingLog{disk}, Store: disk, Registry: MemoryRegistry{}, History: new(NodeHistory),
 			NewStateMachine: func(shard model.ShardID, group Group, _ storage.Rows) StateMachine {
 				if cluster.GetInitialReplicas(shard)[0] == node {
 					c.leaders = append(c.leaders, group)

@@ -19,6 +19,7 @@ type checkpoint struct {
 	applied      position
 	membership   membership
 	machineState []byte
+	history      historyID
 }
 
 // checkpointer makes a replica's rows durable, and decides when entries are dropped from disk and from memory.

@@ -13,8 +13,9 @@
 //
 //	Host                      dispatches messages and ticks
 //	├ registryGossip          spreads the set of shards that exist
+//	├ NodeHistory, per node   suspends the node while a peer runs another history
 //	├ snapshotScheduler       limits concurrent snapshots
-//	└ slot, per shard         creates and destroys the replica
+//	└ slot, per shard         creates and destroys the replica, and checks its peers' historyID
 //	  ├ durableState          term, vote and newest membership; writes storage.Log
 //	  └ replica               connects the parts below, and owns their lifecycle
 //	    ├ replicaLog          entries, and the memberships in them

@@ -26,7 +26,8 @@ type durableState struct {
 	// lost is an upper bound on the entries that this node acknowledged and knows that it no longer
 	// holds: zero if there are none, and getUnknownPosition after a start without any state. It survives
 	// restarts until the replica has caught up; otherwise an emptied replica would count as a copy.
-	lost position
+	lost    position
+	history historyID
 }
 
 // load leaves the state unchanged if encoded is empty.

@@ -176,7 +176,7 @@ func (n *testNode) start() {
 	diskOptions := memstore.Options{Schedule: n.scheduleDiskCallback, MaxLogEntries: 60, ChunkBytes: 64}
 	host, err := NewHost(Options{
 		Context: n.context, Cluster: c.config, Log: n.disk.log.NewHandle(diskOptions), Store: n.disk.rows.NewHandle(diskOptions),
-		Registry: n.disk.registry, NewStateMachine: n.newMachine, Override: n.override,
+		Registry: n.disk.registry, History: new(NodeHistory), NewStateMachine: n.newMachine, Override: n.override,
 	})
 	require.NoError(c.t, err)
 	n.host = host

@@ -53,6 +53,7 @@ func NewHost(options Options) (*Host, error) {
 	}
 	h := &Host{options: options, slots: make([]*slot, options.Cluster.ShardCount)}
 	h.env = environment{
+		history: options.History,
 		context: context, cluster: options.Cluster, self: context.Node, workingSets: make(workingSets, options.Cluster.ShardCount),
 		electionTicks: int((timers.Election + timers.Heartbeat - 1) / timers.Heartbeat),
 	}
@@ -66,6 +67,7 @@ func NewHost(options Options) (*Host, error) {
 		if err := h.slots[shard].load(); err != nil {
 			return nil, fmt.Errorf("load replica of shard %d: %w", shard, err)
 		}
+		h.slots[shard].publishHistory()
 	}
 	context.SchedulePeriodic(timers.Heartbeat, h.runTick)
 	return h, nil

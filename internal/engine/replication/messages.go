@@ -60,10 +60,17 @@ func codeMembership(c *codec.Codec, value *membership) {
 	codec.Slice(c, &value.Desired, codec.Int[model.NodeID])
 }
 
+func codeHistoryClaim(c *codec.Codec, value *historyClaim) {
+	codec.Fixed64(c, &value.ID.Cluster)
+	codec.Fixed64(c, &value.ID.Shard)
+	codec.Bool(c, &value.IsBinding)
+}
+
 // query asks for a report. It creates the receiver's replica if Membership lists the receiver.
 type query struct {
 	Incarnation uint64
 	Round       queryRound
+	History     historyClaim
 	Membership  membership
 }
 
@@ -74,6 +81,7 @@ func (m *query) isValid() bool { return m.Membership.isValid() }
 func (m *query) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Incarnation)
 	codec.Int(c, &m.Round)
+	codeHistoryClaim(c, &m.History)
 	codeMembership(c, &m.Membership)
 }
 
@@ -93,6 +101,11 @@ type report struct {
 	Membership  membership
 	// Pending lists the memberships in the sender's log that it has not applied.
 	Pending []membership
+	History historyClaim
+	// ClusterHistory is historyID.Cluster of any data on the sender's node, or 0.
+	ClusterHistory uint64
+	// IsConflict means that the sender ignored the query, which came from another history.
+	IsConflict bool
 }
 
 func (*report) Kind() wire.Kind { return kindReport }
@@ -119,6 +132,9 @@ func (m *report) Code(c *codec.Codec) {
 	codec.Bool(c, &m.IsLeader)
 	codeMembership(c, &m.Membership)
 	codec.Slice(c, &m.Pending, codeMembership)
+	codeHistoryClaim(c, &m.History)
+	codec.Fixed64(c, &m.ClusterHistory)
+	codec.Bool(c, &m.IsConflict)
 }
 
 // cookieRejection tells the receiver to obtain a new cookie with a query.
@@ -180,10 +196,17 @@ func (m *snapshotReply) Code(c *codec.Codec) {
 }
 
 // createdShards carries the sender's ShardRegistry, with one bit per shard.
-type createdShards struct{ Bitmap []byte }
+type createdShards struct {
+	Bitmap []byte
+	// ActiveHistory is historyID.Cluster of the sender if it is active, or else 0; see NodeHistory.
+	ActiveHistory uint64
+}
 
 func (*createdShards) Kind() wire.Kind { return kindCreatedShards }
 
 func (*createdShards) isValid() bool { return true }
 
-func (m *createdShards) Code(c *codec.Codec) { codec.Bytes(c, &m.Bitmap) }
+func (m *createdShards) Code(c *codec.Codec) {
+	codec.Bytes(c, &m.Bitmap)
+	codec.Fixed64(c, &m.ActiveHistory)
+}

@@ -18,12 +18,15 @@ type peer struct {
 	outgoingCookie uint64 // from the peer's report; 0 if there is none
 	nextQueryTick  int
 	report         *report // the latest answer to a query of this replica's incarnation
+	// conflictExpiryTick is in the future while the peer is known to have another history.
+	conflictExpiryTick int
 }
 
 // peerSet sends a replica's messages, and keeps those of different incarnations apart.
 type peerSet struct {
-	env   *environment
-	state *durableState
+	env     *environment
+	state   *durableState
+	history historyKeeper
 
 	// incarnation is random and new for each replica. A report must repeat it and round.
 	incarnation uint64
@@ -70,7 +73,7 @@ func (p *peerSet) replaceIncarnation(remote *peer, incarnation uint64) {
 func (p *peerSet) sendQuery(remote *peer) {
 	remote.nextQueryTick = p.env.tickCount + 1
 	p.env.sendMessage(remote.node, p.state.shard,
-		&query{Incarnation: p.incarnation, Round: p.round, Membership: p.state.newestMembership})
+		&query{Incarnation: p.incarnation, Round: p.round, History: p.history.getHistoryClaim(), Membership: p.state.newestMembership})
 }
 
 func (p *peerSet) sendQueryOncePerTick(remote *peer) {

@@ -64,6 +64,8 @@ type registryGossip struct {
 	env       *environment
 	registry  ShardRegistry
 	sentCount int // shards in the last message to the observers
+	// conflictExpiryTick ends the node's suspension.
+	conflictExpiryTick int
 }
 
 // gossipShard is the route of createdShards.
@@ -75,6 +77,9 @@ func (g *registryGossip) buildMessage() (message *createdShards, shardCount int)
 		return nil, 0
 	}
 	message = &createdShards{Bitmap: make([]byte, (g.env.cluster.ShardCount+7)/8)}
+	if g.env.history.isActive.Load() {
+		message.ActiveHistory = g.env.history.cluster.Load()
+	}
 	for shard := range model.ShardID(g.env.cluster.ShardCount) {
 		if g.registry.Contains(shard) {
 			message.Bitmap[shard/8] |= 1 << (shard % 8)
@@ -84,7 +89,8 @@ func (g *registryGossip) buildMessage() (message *createdShards, shardCount int)
 	return message, shardCount
 }
 
-func (g *registryGossip) handleCreatedShards(_ model.NodeID, message *createdShards) {
+func (g *registryGossip) handleCreatedShards(from model.NodeID, message *createdShards) {
+	g.checkHistory(from, message)
 	for shard := range model.ShardID(min(g.env.cluster.ShardCount, 8*len(message.Bitmap))) {
 		if message.Bitmap[shard/8]&(1<<(shard%8)) != 0 {
 			g.registry.Add(shard)
@@ -99,6 +105,7 @@ func (g *registryGossip) sendTo(node model.NodeID) {
 }
 
 func (g *registryGossip) runTick() {
+	g.expireConflict()
 	isRepeatDue := g.env.tickCount%gossipRepeatTicks == 0
 	if g.sentCount == g.env.cluster.ShardCount && !isRepeatDue {
 		return

@@ -28,6 +28,7 @@ type replica struct {
 	env             *environment
 	replicas        *replicaSet
 	override        *Override
+	history         historyKeeper
 	learnMembership func(committed *membership) // may close the replica
 
 	phase     replicaPhase
@@ -52,16 +53,18 @@ type replicaDependencies struct {
 	rows            storage.Replica
 	replicas        *replicaSet
 	snapshots       *snapshotScheduler
+	history         historyKeeper
 	learnMembership func(committed *membership)
 }
 
 func newReplica(given replicaDependencies) *replica {
 	env := given.env
 	r := &replica{env: env, replicas: given.replicas, override: &given.options.Override, learnMembership: given.learnMembership}
+	r.history = given.history
 	log, peers := &r.log, &r.peers
 	r.raft = raftnode.New(env.self, raftStorage{log}, r.markTouched)
 	r.log = replicaLog{state: given.state}
-	r.peers = peerSet{env: env, state: given.state, incarnation: env.generateID(), round: roundRevoke}
+	r.peers = peerSet{env: env, history: given.history, state: given.state, incarnation: env.generateID(), round: roundRevoke}
 	r.driver = raftDriver{
 		env: env, raft: r.raft, log: log, peers: peers, applier: &r.applier, election: &r.election, recovery: &r.recovery,
 		snapshots: given.snapshots, learnMembership: given.learnMembership, earlierLeases: leaseBound{env: env},
@@ -73,7 +76,7 @@ func newReplica(given replicaDependencies) *replica {
 	}
 	r.recovery = recovery{
 		env: env, log: log, witnesses: witnessSet{env: env, log: log, peers: peers},
-		override: r.override, registry: given.options.Registry, onAdmitted: r.joinGroup,
+		override: r.override, registry: given.options.Registry, onAdmitted: r.joinGroup, history: given.history,
 	}
 	r.checkpointer = checkpointer{env: env, log: log, applier: &r.applier}
 	r.receiver = snapshotReceiver{env: env, shard: given.state.shard, scheduler: given.snapshots, rows: given.rows, target: r}
@@ -106,6 +109,7 @@ func (r *replica) changePhase(from, to replicaPhase) {
 
 func (r *replica) joinGroup(hasLeader bool) {
 	r.changePhase(replicaQuerying, replicaRunning)
+	r.env.history.isActive.Store(true)
 	r.driver.start()
 	if r.applier.hasRows && r.checkpointer.durable != r.log.applied { // see recovery.startEmpty
 		r.checkpointer.startCheckpoint()
@@ -171,6 +175,7 @@ func (r *replica) markTouched() {
 // runTick runs once per heartbeat interval, with no Ready unhandled.
 func (r *replica) runTick() {
 	r.receiver.runTick()
+	r.history.publishHistory()
 	r.recovery.runTick()
 	r.applier.logDamageChange()
 	r.applier.endBatch()
@@ -191,7 +196,7 @@ func (r *replica) runTick() {
 		r.driver.stepDown()
 	case r.override.AcceptDataLoss && leader.isEveryCopyLost() && leader.reconfiguration.isIdle():
 		r.env.context.Logger.Warn("accepted the loss of all rows", "shard", r.log.state.shard)
-		r.receiver.installEmpty(&checkpoint{applied: r.log.applied, membership: r.log.membership})
+		r.receiver.installEmpty(&checkpoint{applied: r.log.applied, membership: r.log.membership, history: r.log.state.history})
 	default:
 		leader.runTick()
 	}
@@ -217,6 +222,9 @@ func (r *replica) handleReport(sender *peer, message *report) {
 		return
 	}
 	r.driver.flush()
+	if r.phase == replicaClosed || !r.history.admitReport(sender, message) {
+		return
+	}
 	r.learnMembership(&message.Membership)
 	if r.phase == replicaClosed {
 		return

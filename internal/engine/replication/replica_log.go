@@ -79,7 +79,8 @@ func (l *replicaLog) appendEntries(entries []raftpb.Entry, hasNewVote bool) {
 	l.recordPendingMemberships(entries)
 	// A membership entry is stored with the commit index, which covers the previous
 	// one. Otherwise a restarted replica could campaign with a quorum two changes old.
-	l.state.appendEntries(entries, hasNewVote || len(l.pendingMemberships) > 0)
+	// The first entry is stored with the history that it makes binding.
+	l.state.appendEntries(entries, hasNewVote || l.isEmpty() || len(l.pendingMemberships) > 0)
 	l.memory.appendEntries(entries)
 }
 

@@ -62,6 +62,9 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 	if metadata != nil {
 		err = decodeCheckpoint(metadata, &stored)
 	}
+	if conflict := s.state.loadHistory(&stored, len(entries) > 0); conflict != nil {
+		return conflict
+	}
 	if stored.membership.isNewerThan(&s.state.newestMembership) {
 		s.state.newestMembership = stored.membership
 	}
@@ -73,7 +76,7 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 		return err
 	}
 	s.replica = newReplica(replicaDependencies{
-		env: s.env, options: s.options, state: &s.state, rows: s.rows,
+		env: s.env, options: s.options, state: &s.state, rows: s.rows, history: s,
 		replicas: s.replicas, snapshots: s.snapshots, learnMembership: s.learnMembership,
 	})
 	s.replicas.open = append(s.replicas.open, s.replica)
@@ -111,7 +114,13 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 	if s.replica != nil {
 		s.replica.driver.flush()
 	}
-	s.learnMembership(&message.Membership)
+	isConflict := s.reconcileHistory(message.History, &message.Membership)
+	if s.replica != nil {
+		s.recordConflict(s.replica.peers.get(from), isConflict)
+	}
+	if !isConflict {
+		s.learnMembership(&message.Membership)
+	}
 	if s.replica == nil && s.isMember() && !s.isDestroying {
 		if err := s.openReplica(nil); err != nil {
 			s.env.context.Logger.Error("cannot load the checkpoint", "shard", s.shard, "error", err)
@@ -121,8 +130,9 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 		QueryIncarnation: message.Incarnation, QueryRound: message.Round,
 		Term: s.state.hardState.Term, Lost: s.state.lost, Membership: s.state.newestMembership,
 		IsCreated: s.options.Registry.Contains(s.shard),
+		History:   s.getHistoryClaim(), ClusterHistory: s.env.history.cluster.Load(), IsConflict: isConflict,
 	}
-	if s.replica != nil {
+	if s.replica != nil && !isConflict {
 		s.replica.answerQuery(from, &answer)
 	}
 	s.env.sendMessage(from, s.shard, &answer)
@@ -133,6 +143,6 @@ func (s *slot) handleLinkReset(node model.NodeID) {
 		s.replica.handleLinkReset(node)
 	} else if newest := &s.state.newestMembership; !newest.isInitial() && newest.hasMember(node) && node != s.env.self {
 		// If all members have lost their disks, only former members know where the shard belongs.
-		s.env.sendMessage(node, s.shard, &query{Membership: *newest})
+		s.env.sendMessage(node, s.shard, &query{History: s.getHistoryClaim(), Membership: *newest})
 	}
 }

@@ -26,6 +26,8 @@ type Stats struct {
 	DamagedReplicas    uint64 `json:"damaged_replicas"`   // see ReplicaStatus.IsDamaged
 	DataLostReplicas   uint64 `json:"data_lost_replicas"` // see ReplicaStatus.IsDataLost
 	CriticalReplicas   uint64 `json:"critical_replicas"`  // see ReplicaStatus.IsCritical
+	// ConflictingReplicas counts the DataLostReplicas that have ReplicaStatus.ConflictingNodes.
+	ConflictingReplicas uint64 `json:"conflicting_replicas"`
 }
 
 func (s *Stats) listFields() []*uint64 {
@@ -33,8 +35,16 @@ func (s *Stats) listFields() []*uint64 {
 		&s.ElectionsStarted, &s.ElectionsWon, &s.StepDowns, &s.HandoversStarted, &s.EntriesProposed, &s.EntriesApplied,
 		&s.MessagesSent, &s.Syncs, &s.Checkpoints, &s.SnapshotsSent, &s.SnapshotBytesSent, &s.SnapshotsInstalled,
 		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops, &s.SlowReplicas,
-		&s.DamagedReplicas, &s.DataLostReplicas, &s.RebuildsStarted, &s.CriticalReplicas,
+		&s.DamagedReplicas, &s.DataLostReplicas, &s.RebuildsStarted, &s.CriticalReplicas, &s.ConflictingReplicas,
 	}
+}
+
+// GetStopCause returns the reason why DataLostReplicas are stopped.
+func (s *Stats) GetStopCause() error {
+	if s.ConflictingReplicas > 0 {
+		return ErrHistoryConflict
+	}
+	return ErrDataLost
 }
 
 // Add adds each field of other to s.
@@ -64,6 +74,7 @@ func (h *Host) GetStats() Stats {
 		incrementIf(isRecovering(r), &stats.RecoveringReplicas)
 		incrementIf(isDamaged(r), &stats.DamagedReplicas)
 		incrementIf(isDataLost(r), &stats.DataLostReplicas)
+		incrementIf(listConflictingNodes(r) != nil, &stats.ConflictingReplicas)
 		incrementIf(isCritical(r), &stats.CriticalReplicas)
 	}
 	return stats

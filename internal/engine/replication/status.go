@@ -48,8 +48,10 @@ type ReplicaStatus struct {
 	AwaitedNodes []model.NodeID `json:"awaited_nodes,omitempty"`
 	// IsDamaged is set from the discovery of damage to the replica's rows or log until a peer has replaced the data.
 	IsDamaged bool `json:"damaged"`
-	// IsDataLost means that the replica keeps its shard stopped, for the reason in ErrDataLost.
+	// IsDataLost means that the replica keeps its shard stopped, for the reason in ErrDataLost or ErrHistoryConflict.
 	IsDataLost bool `json:"data_lost"`
+	// ConflictingNodes hold another history, which keeps this replica stopped.
+	ConflictingNodes []model.NodeID `json:"conflicting_nodes,omitempty"`
 	// IsCritical means that stopping this replica stops its shard.
 	IsCritical bool `json:"critical"`
 	// AbsentVoter is a voter that does not answer the leader, or 0.
@@ -74,7 +76,7 @@ func buildStatus(r *replica) ReplicaStatus {
 		Voters: members.Voters, Learners: members.Learners, Desired: members.Desired,
 		LastIndex: r.log.memory.getLastIndex(), CommitIndex: r.log.getCommitIndex(),
 		AppliedIndex: r.log.applied.Index, CheckpointIndex: r.checkpointer.durable.Index,
-		IsRecovering: isRecovering(r), IsDamaged: isDamaged(r), IsDataLost: isDataLost(r),
+		IsRecovering: isRecovering(r), IsDamaged: isDamaged(r), IsDataLost: isDataLost(r), ConflictingNodes: listConflictingNodes(r),
 		IsVoter: slices.Contains(r.log.state.newestMembership.Voters, r.env.self), IsCritical: isCritical(r), AbsentVoter: r.peers.absentVoter,
 	}
 	if leader := r.driver.leadership; leader != nil {
@@ -96,7 +98,8 @@ func isDamaged(r *replica) bool {
 }
 
 func isDataLost(r *replica) bool {
-	return r.recovery.isDataLost() || r.driver.leadership != nil && r.driver.leadership.isEveryCopyLost()
+	return r.recovery.isDataLost() || listConflictingNodes(r) != nil ||
+		r.driver.leadership != nil && r.driver.leadership.isEveryCopyLost()
 }
 
 func getRole(r *replica) Role {

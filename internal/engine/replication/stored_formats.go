@@ -14,8 +14,8 @@ import (
 
 // A version is the first byte of the encoding.
 const (
-	stateVersion      = 2 // version 1 ends after newestMembership
-	checkpointVersion = 1
+	stateVersion      = 3 // version 1 ends after newestMembership, and version 2 before history
+	checkpointVersion = 2 // version 1 ends before history
 )
 
 type storedPosition position
@@ -23,6 +23,13 @@ type storedPosition position
 func (p *storedPosition) Code(c *codec.Codec) {
 	codec.Int(c, &p.Term)
 	codec.Int(c, &p.Index)
+}
+
+type storedHistory historyID
+
+func (h *storedHistory) Code(c *codec.Codec) {
+	codec.Fixed64(c, &h.Cluster)
+	codec.Fixed64(c, &h.Shard)
 }
 
 type storedMembership membership
@@ -41,6 +48,7 @@ type storedState struct {
 	newestMembership   storedMembership
 	truncated          storedPosition
 	isLossUnknown      bool
+	history            storedHistory
 }
 
 func (s *storedState) Code(c *codec.Codec) {
@@ -53,24 +61,28 @@ func (s *storedState) Code(c *codec.Codec) {
 		s.truncated.Code(c)
 		codec.Bool(c, &s.isLossUnknown)
 	}
+	if s.version >= 3 {
+		s.history.Code(c)
+	}
 }
 
 func encodeState(state *durableState) []byte {
 	return codec.Marshal(&storedState{
 		version: stateVersion, term: state.hardState.Term, vote: state.hardState.Vote, commit: state.hardState.Commit,
 		newestMembership: storedMembership(state.newestMembership), truncated: storedPosition(state.truncated),
-		isLossUnknown: state.lost == getUnknownPosition(),
+		isLossUnknown: state.lost == getUnknownPosition(), history: storedHistory(state.history),
 	})
 }
 
 func decodeState(encoded []byte, state *durableState) error {
-	stored := storedState{truncated: storedPosition(getInitialPosition())}
+	stored := storedState{truncated: storedPosition(getInitialPosition()), history: storedHistory(getLegacyHistory())}
 	if err := decodeVersioned(encoded, stateVersion, &stored); err != nil {
 		return err
 	}
 	state.hardState = raftpb.HardState{Term: stored.term, Vote: stored.vote, Commit: stored.commit}
 	state.newestMembership = membership(stored.newestMembership)
 	state.truncated = position(stored.truncated)
+	state.history = historyID(stored.history)
 	state.lost = position{}
 	if stored.isLossUnknown {
 		state.lost = getUnknownPosition()
@@ -84,6 +96,7 @@ type storedCheckpoint struct {
 	applied      storedPosition
 	membership   storedMembership
 	machineState []byte
+	history      storedHistory
 }
 
 func (p *storedCheckpoint) Code(c *codec.Codec) {
@@ -91,21 +104,24 @@ func (p *storedCheckpoint) Code(c *codec.Codec) {
 	p.applied.Code(c)
 	p.membership.Code(c)
 	codec.Bytes(c, &p.machineState)
+	if p.version >= 2 {
+		p.history.Code(c)
+	}
 }
 
 func encodeCheckpoint(saved *checkpoint) []byte {
 	return codec.Marshal(&storedCheckpoint{
-		checkpointVersion, storedPosition(saved.applied), storedMembership(saved.membership), saved.machineState,
+		checkpointVersion, storedPosition(saved.applied), storedMembership(saved.membership), saved.machineState, storedHistory(saved.history),
 	})
 }
 
 // decodeCheckpoint leaves decoded unchanged if it fails.
 func decodeCheckpoint(encoded []byte, decoded *checkpoint) error {
-	var stored storedCheckpoint
+	stored := storedCheckpoint{history: storedHistory(getLegacyHistory())}
 	if err := decodeVersioned(encoded, checkpointVersion, &stored); err != nil {
 		return fmt.Errorf("decode checkpoint: %w", err)
 	}
-	*decoded = checkpoint{position(stored.applied), membership(stored.membership), stored.machineState}
+	*decoded = checkpoint{position(stored.applied), membership(stored.membership), stored.machineState, historyID(stored.history)}
 	return nil
 }
 

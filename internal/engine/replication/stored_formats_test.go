@@ -16,6 +16,7 @@ const (
 	goldenStateV1    = "01" + "0502ad02" + goldenMembership
 	goldenStateV2    = "02" + "0502ad02" + goldenMembership + "02c801" + "01"
 	goldenCheckpoint = "01" + "04ad02" + goldenMembership + "057374617465"
+	goldenHistory    = "0700000000000000" + "0900000000000000"
 	goldenEntryData  = "080010001800220d" + goldenMembership
 )
 
@@ -36,7 +37,7 @@ func decodeHex(t *testing.T, text string) []byte {
 func TestStateMatchesGoldenBytes(t *testing.T) {
 	expected := durableState{
 		hardState:        raftpb.HardState{Term: 5, Vote: 2, Commit: 301},
-		newestMembership: newGoldenMembership(), truncated: getInitialPosition(),
+		newestMembership: newGoldenMembership(), truncated: getInitialPosition(), history: getLegacyHistory(),
 	}
 	decoded := durableState{lost: getUnknownPosition()}
 	require.NoError(t, decodeState(decodeHex(t, goldenStateV1), &decoded))
@@ -45,15 +46,26 @@ func TestStateMatchesGoldenBytes(t *testing.T) {
 	expected.truncated, expected.lost = position{Term: 2, Index: 200}, getUnknownPosition()
 	require.NoError(t, decodeState(decodeHex(t, goldenStateV2), &decoded))
 	require.Equal(t, expected, decoded)
-	require.Equal(t, goldenStateV2, hex.EncodeToString(encodeState(&expected)))
+
+	expected.history = historyID{Cluster: 7, Shard: 9}
+	goldenStateV3 := "03" + goldenStateV2[2:] + goldenHistory
+	require.NoError(t, decodeState(decodeHex(t, goldenStateV3), &decoded))
+	require.Equal(t, expected, decoded)
+	require.Equal(t, goldenStateV3, hex.EncodeToString(encodeState(&expected)))
 }
 
 func TestCheckpointMatchesGoldenBytes(t *testing.T) {
 	expected := checkpoint{applied: position{Term: 4, Index: 301}, membership: newGoldenMembership(), machineState: []byte("state")}
+	expected.history = getLegacyHistory()
 	var decoded checkpoint
 	require.NoError(t, decodeCheckpoint(decodeHex(t, goldenCheckpoint), &decoded))
 	require.Equal(t, expected, decoded)
-	require.Equal(t, goldenCheckpoint, hex.EncodeToString(encodeCheckpoint(&expected)))
+
+	expected.history = historyID{Cluster: 7, Shard: 9}
+	goldenCheckpointV2 := "02" + goldenCheckpoint[2:] + goldenHistory
+	require.NoError(t, decodeCheckpoint(decodeHex(t, goldenCheckpointV2), &decoded))
+	require.Equal(t, expected, decoded)
+	require.Equal(t, goldenCheckpointV2, hex.EncodeToString(encodeCheckpoint(&expected)))
 }
 
 func TestMembershipEntryMatchesGoldenBytes(t *testing.T) {

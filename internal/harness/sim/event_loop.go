@@ -53,7 +53,7 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	})
 	var err error
 	l.engine, err = engine.New(engine.Options{
-		Context: l.context, Cluster: n.cluster, Log: handle, Store: handle, Registry: n.registry, Events: l.sink,
+		Context: l.context, Cluster: n.cluster, Log: handle, Store: handle, Registry: n.registry, History: n.history, Events: l.sink,
 	})
 	if err != nil {
 		panic(err)

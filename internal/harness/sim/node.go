@@ -17,7 +17,8 @@ type node struct {
 	disk     *memstore.Disk
 	backup   *memstore.Disk
 	registry replication.MemoryRegistry
-	loops    []*eventLoop // nil while no process runs
+	history  *replication.NodeHistory // replaced at each start
+	loops    []*eventLoop             // nil while no process runs
 	// recoveredTimestamp is that of the last event record that has survived a crash.
 	recoveredTimestamp model.Timestamp
 
@@ -43,6 +44,7 @@ func (n *node) startProcess() {
 		return
 	}
 	n.tracef("node %d starts", n.id)
+	n.history = new(replication.NodeHistory)
 	n.resetClock()
 	n.disk.SetStalled(n.isDiskStalled)
 	loopCount := n.random.drawInt(1, n.plan.maxLoopCount)

@@ -47,6 +47,8 @@ func getNodeState(node *admin.NodeStatus, isRecovering bool) string {
 		return "disk-full"
 	case node.Replication.StalledLoops > 0:
 		return "disk-stalled"
+	case node.Replication.ConflictingReplicas > 0:
+		return "history-conflict"
 	case node.Replication.DataLostReplicas > 0:
 		return "data-lost"
 	case node.Replication.DamagedReplicas > 0:

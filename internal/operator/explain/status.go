@@ -144,7 +144,9 @@ func (s *Status) classifyShards(shards []shardHealth) {
 
 func (s *Status) addDataLostShards(results []nodeResult[admin.NodeReport]) {
 	shards := []model.ShardID{}
+	var total replication.Stats
 	for index := range results {
+		total.Add(&results[index].value.Status.Replication)
 		for _, replica := range results[index].value.Replicas {
 			if replica.IsDataLost {
 				shards = append(shards, replica.Shard)
@@ -154,7 +156,7 @@ func (s *Status) addDataLostShards(results []nodeResult[admin.NodeReport]) {
 	slices.Sort(shards)
 	s.DataLostShards = slices.Compact(shards)
 	if len(shards) > 0 {
-		s.Problems = append(s.Problems, fmt.Sprintf("stopped shards: %s: %v", formatRanges(s.DataLostShards), replication.ErrDataLost))
+		s.Problems = append(s.Problems, fmt.Sprintf("stopped shards: %s: %v", formatRanges(s.DataLostShards), total.GetStopCause()))
 	}
 }
 

@@ -41,7 +41,8 @@ func (c *Cluster) pollReadiness(ctx context.Context, exitCount int) error {
 			return err
 		}
 		err := c.checkReadiness(ctx, client)
-		if err == nil || errors.Is(err, ErrRestoreIncomplete) || errors.Is(err, replication.ErrDataLost) {
+		if err == nil || errors.Is(err, ErrRestoreIncomplete) || errors.Is(err, replication.ErrDataLost) ||
+			errors.Is(err, replication.ErrHistoryConflict) {
 			return err
 		}
 		if reason == nil || ctx.Err() == nil {
@@ -68,7 +69,7 @@ func (c *Cluster) checkReadiness(ctx context.Context, client *admin.Client) erro
 			return err
 		}
 		if stoppedCount := status.Replication.DataLostReplicas; stoppedCount > 0 {
-			return fmt.Errorf("node %d has %d stopped shards: %w", id, stoppedCount, replication.ErrDataLost)
+			return fmt.Errorf("node %d has %d stopped shards: %w", id, stoppedCount, status.Replication.GetStopCause())
 		}
 		if status.RecoveringReplicas > 0 {
 			recoveryError = fmt.Errorf("node %d has %d recovering replicas", id, status.RecoveringReplicas)

@@ -20,7 +20,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine"
-	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
 )
 
@@ -191,7 +190,7 @@ func (s *Server) checkReadiness(request *http.Request) (string, error) {
 	case status.IsDraining:
 		return "", errors.New("node is draining")
 	case status.Replication.DataLostReplicas > 0:
-		return "", fmt.Errorf("%d shards are stopped: %w", status.Replication.DataLostReplicas, replication.ErrDataLost)
+		return "", fmt.Errorf("%d shards are stopped: %w", status.Replication.DataLostReplicas, status.Replication.GetStopCause())
 	case status.unreadyVoters.recoveringCount > 0:
 		return "", fmt.Errorf("%d replicas are recovering", status.unreadyVoters.recoveringCount)
 	case status.unreadyVoters.leaderlessCount > 0:

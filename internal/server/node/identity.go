@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// dataFormatVersion is the version of the data directory. Version 1 is upgraded when it is opened.
-	dataFormatVersion = 2
+	// dataFormatVersion is the version of the data directory. Earlier versions are upgraded when they are opened.
+	dataFormatVersion = 3
 	// identityBackupName holds the content of IdentityFileName, followed by a line with its checksum.
 	identityBackupName = "identity.backup"
 )
@@ -48,7 +48,7 @@ func (d *dataDirectory) checkIdentity(expected identity) error {
 	if err := json.Unmarshal(content, &actual); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrForeignDirectory, path, err)
 	}
-	if actual.FormatVersion == 1 {
+	if actual.FormatVersion >= 1 && actual.FormatVersion < dataFormatVersion {
 		actual.FormatVersion = dataFormatVersion
 	}
 	if actual != expected {

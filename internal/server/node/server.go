@@ -13,6 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/admin"
 	"github.com/edgechase/edgechase/internal/server/dashboard"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
@@ -52,6 +53,7 @@ type server struct {
 	tlsStatus        atomic.Pointer[pki.Status]
 
 	registry *shardRegistry
+	history  replication.NodeHistory
 	raftLog  *wal.Log
 	rows     *rowstore.Store
 	events   *eventlog.Writer
@@ -142,6 +144,7 @@ func (s *server) createEngines() (err error) {
 			Log:           s.raftLog.NewHandle(loop.PostUrgent),
 			Store:         s.rows.NewHandle(loop.Post),
 			Registry:      s.registry,
+			History:       &s.history,
 			Events:        s.events.NewSink(index, loop.PostUrgent),
 			Override:      s.options.Override,
 			OnClusterTime: s.clockGate.markLoopReady,

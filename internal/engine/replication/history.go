@@ -1,0 +1,163 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// ErrHistoryConflict tells an operator what ReplicaStatus.ConflictingNodes means.
+var ErrHistoryConflict = errors.New("the nodes' data directories hold different histories, as after a start without the data volumes; " +
+	"nothing was overwritten; restart each node with its original data directory")
+
+// historyID identifies one history of a shard. Terms and indexes are comparable only within one.
+// The zero value means that the replica has no history yet.
+type historyID struct {
+	Cluster uint64 // chosen when gossipShard starts empty, and shared by all shards
+	Shard   uint64 // chosen whenever the shard starts empty
+}
+
+// getLegacyHistory returns the ID of data that was stored without one.
+func getLegacyHistory() historyID { return historyID{Cluster: 1, Shard: 1} }
+
+func (h historyID) isSet() bool { return h != historyID{} }
+
+// historyClaim is the history of the sender of a query or report.
+type historyClaim struct {
+	ID historyID
+	// IsBinding means that the sender holds data of ID. Otherwise ID is a proposal, which
+	// yields to a binding or a higher one. The voters of a new group thus agree before the first election.
+	IsBinding bool
+}
+
+// historyKeeper is the part of a slot that decides which history its replica belongs to.
+type historyKeeper interface {
+	getHistoryClaim() historyClaim
+	proposeHistory()
+	publishHistory()
+	admitReport(sender *peer, message *report) bool
+}
+
+// hasData reports whether the slot holds, or is importing, anything that a leader has produced.
+func (s *slot) hasData() bool {
+	r := s.replica
+	return s.state.hasData() || r != nil && (r.log.hasData() || r.receiver.isActive())
+}
+
+func (s *durableState) hasData() bool {
+	return !s.newestMembership.isInitial() || s.truncated != getInitialPosition()
+}
+
+func (l *replicaLog) hasData() bool { return l.state.hasData() || !l.isEmpty() || l.hasUnusableEntries }
+
+func (s *slot) getHistoryClaim() historyClaim {
+	return historyClaim{ID: s.state.history, IsBinding: s.state.history.isSet() && s.hasData()}
+}
+
+// loadHistory combines the IDs of the log and of the rows, either of which may have been lost or replaced.
+func (s *durableState) loadHistory(stored *checkpoint, hasEntries bool) error {
+	hasLog := hasEntries || s.hasData()
+	switch hasRows := stored.history.isSet() && stored.applied != getInitialPosition(); {
+	case hasRows && hasLog && s.history.isSet() && s.history != stored.history:
+		return fmt.Errorf("the log has history %x, and the rows have %x: %w", s.history, stored.history, ErrHistoryConflict)
+	case hasRows:
+		s.history = stored.history
+	case !hasLog && s.history == getLegacyHistory():
+		s.history = historyID{}
+	}
+	return nil
+}
+
+// reconcileHistory adopts a peer's history if the slot's own yields to it. It must precede any other use of the peer's message.
+func (s *slot) reconcileHistory(claim historyClaim, committed *membership) (isConflict bool) {
+	switch own := s.getHistoryClaim(); {
+	case claim.ID == own.ID || !claim.ID.isSet():
+	case own.IsBinding:
+		return claim.IsBinding
+	case s.replica == nil && committed.isInitial(): // an observer stores nothing about the shard
+	case claim.IsBinding:
+		if !s.env.history.bindCluster(claim.ID.Cluster) {
+			return true
+		}
+		s.adoptHistory(claim.ID)
+	case claim.ID.Shard > own.ID.Shard:
+		s.adoptHistory(claim.ID)
+	}
+	return false
+}
+
+// adoptHistory revokes all cookies, so that Raft messages and snapshots pass only between replicas with the same ID.
+func (s *slot) adoptHistory(id historyID) {
+	s.state.history = id
+	s.state.save()
+	if r := s.replica; r != nil {
+		for _, remote := range r.peers.known {
+			if remote.incarnation != 0 {
+				r.peers.replaceIncarnation(remote, remote.incarnation)
+				remote.report = nil
+				r.peers.sendQuery(remote)
+			}
+		}
+	}
+}
+
+// publishHistory binds the node to the history of the slot's data.
+func (s *slot) publishHistory() {
+	if s.getHistoryClaim().IsBinding {
+		s.env.history.bindCluster(s.state.history.Cluster)
+	}
+}
+
+// proposeHistory gives an empty group an ID, or else asks a replica of gossipShard for the cluster's part of it.
+func (s *slot) proposeHistory() {
+	peers, cluster := &s.replica.peers, s.env.history.cluster.Load()
+	for _, remote := range peers.known {
+		if cluster == 0 && remote.report != nil {
+			cluster = remote.report.ClusterHistory
+		}
+	}
+	if cluster == 0 && s.shard == gossipShard {
+		cluster = s.env.generateID()
+	}
+	if cluster != 0 {
+		s.adoptHistory(historyID{Cluster: cluster, Shard: s.env.generateID()})
+		return
+	}
+	nodes := s.env.cluster.GetInitialReplicas(gossipShard)
+	if node := nodes[s.env.tickCount%len(nodes)]; node != s.env.self {
+		peers.sendQueryOncePerTick(peers.get(node))
+	}
+}
+
+// admitReport reports whether message comes from the slot's history, or from a node without data or a replica.
+func (s *slot) admitReport(sender *peer, message *report) bool {
+	isConflict := message.IsConflict || s.reconcileHistory(message.History, &message.Membership)
+	s.recordConflict(sender, isConflict)
+	return !isConflict && (message.History.ID == s.state.history || message.Incarnation == 0)
+}
+
+func (s *slot) recordConflict(remote *peer, isConflict bool) {
+	if !isConflict {
+		remote.conflictExpiryTick = 0
+		return
+	}
+	if s.env.tickCount >= remote.conflictExpiryTick {
+		s.env.context.Logger.Error("peer has another history of the shard", "shard", s.shard, "peer", remote.node, "error", ErrHistoryConflict)
+	}
+	remote.conflictExpiryTick = s.env.tickCount + conflictExpiryTicks
+	remote.report, remote.outgoingCookie = nil, 0
+}
+
+// listConflictingNodes returns the nodes whose history keeps the replica stopped.
+func listConflictingNodes(r *replica) (nodes []model.NodeID) {
+	for _, remote := range r.peers.known {
+		if r.election.leader == 0 && r.env.tickCount < remote.conflictExpiryTick {
+			nodes = append(nodes, remote.node)
+		}
+	}
+	if node := r.env.history.getConflictingNode(); node != 0 && nodes == nil {
+		return []model.NodeID{node}
+	}
+	return nodes
+}

@@ -1,0 +1,106 @@
+package replication
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// testHistory is the disks of all nodes, with the oracles of what they have committed.
+type testHistory struct {
+	disks   []testDisk
+	oracles []*shardOracle
+}
+
+// startNewHistory restarts all nodes with empty disks, and returns the previous history.
+func (c *testCluster) startNewHistory() (previous testHistory) {
+	previous.oracles, c.shards = c.shards, nil
+	for range previous.oracles {
+		c.shards = append(c.shards, &shardOracle{digests: map[uint64]uint64{}})
+	}
+	for _, node := range c.nodes {
+		node.crash()
+		previous.disks, node.disk = append(previous.disks, node.disk), newTestDisk()
+	}
+	c.runFor(time.Second) // drops the frames in flight
+	for _, node := range c.nodes {
+		node.start()
+	}
+	c.requireConvergence()
+	return previous
+}
+
+func (c *testCluster) countServingHistories() int {
+	clusters := map[uint64]bool{}
+	for _, node := range c.nodes {
+		for _, r := range node.host.replicas.open {
+			if r.driver.leadership != nil {
+				clusters[r.log.state.history.Cluster] = true
+			}
+		}
+	}
+	return len(clusters)
+}
+
+func TestOriginalDisksReturnOneAtATime(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			c := newSettledCluster(t, seed, []int{3, 4, 6, 12}[seed%4], 4)
+			c.runFor(c.drawDuration(8 * time.Second))
+			original := c.startNewHistory()
+			for range seed % 3 { // raises the terms of the new history
+				for _, node := range c.nodes {
+					node.restartWithDisk(node.disk)
+				}
+				c.requireConvergence()
+			}
+			c.shards = original.oracles
+			for returnedCount, index := range c.random.Perm(len(c.nodes)) {
+				require.Equal(t, returnedCount > 0, c.sumStats().ConflictingReplicas > 0, c.formatStatuses())
+				c.nodes[index].restartWithDisk(original.disks[index])
+				for range 40 {
+					c.runFor(100 * time.Millisecond)
+					require.LessOrEqual(t, c.countServingHistories(), 1)
+				}
+			}
+			c.requireConvergence()
+			require.Zero(t, c.sumStats().DataLostReplicas)
+		})
+	}
+}
+
+func TestOneForeignDiskStopsOnlyItsNodeAndStaysIntact(t *testing.T) {
+	c := newCheckpointedCluster(t, 3, 2)
+	original := c.startNewHistory()
+	c.addNode()
+	c.moveAllShards(2, 3, 4) // a removal that must not destroy the other history's replica
+	c.requireConvergence()
+	c.getNode(1).restartWithDisk(original.disks[0])
+	expected := c.getNode(1).getFirstStatus()
+	c.runFor(10 * time.Second)
+	require.NotNil(t, c.findServingMachine(0))
+	actual := c.getNode(1).getFirstStatus()
+	require.NotEmpty(t, actual.ConflictingNodes)
+	require.Equal(t, expected.Term, actual.Term)
+	require.Equal(t, expected.LastIndex, actual.LastIndex)
+}
+
+func TestHistoriesWithoutACommonNodeSuspendEachOther(t *testing.T) {
+	c := newCheckpointedCluster(t, 6, 2)
+	original := c.startNewHistory()
+	c.shards = original.oracles
+	returnDisk := func(n *testNode) { n.disk = original.disks[n.id-1] }
+	c.restartAfter(returnDisk, c.config.GetInitialReplicas(0)...)
+	c.runFor(2 * time.Second)
+	require.Zero(t, c.countServingHistories())
+	c.restartAfter(returnDisk, c.config.GetInitialReplicas(1)...)
+	c.requireConvergence()
+}
+
+func TestLogAndRowsOfDifferentHistoriesAreRefused(t *testing.T) {
+	state := durableState{history: historyID{Cluster: 7, Shard: 9}}
+	rows := checkpoint{applied: position{Term: 2, Index: 5}, history: getLegacyHistory()}
+	require.ErrorIs(t, state.loadHistory(&rows, true), ErrHistoryConflict)
+}
