@@ -22,8 +22,9 @@ func TestCommittedReadWaitsForAStagedCommit(t *testing.T) {
 
 func TestCommittedReadSurvivesALostStagedCommit(t *testing.T) {
 	runScript(t, func(s *script) {
-		writer, reader, _ := s.stageCommitBefore(step{operation: shared, keys: []string{"{0}a"}}, true)
+		writer, reader, prepare := s.stageCommitBefore(step{operation: shared, keys: []string{"{0}a"}}, true)
 		s.startFault((*faultInjector).crashNode, coordinatorNode)()
+		prepare.removeInterceptor() // The withheld prepare stays lost, but the restarted node can commit again.
 		s.runFor(s.cluster.Timers.Coordinator)
 		s.requireCommitOutcome(model.OutcomeCommitted, reader)
 		require.Equal(s.t, writer.Locks[0].Value, reader.Locks[0].Value)
