@@ -11,9 +11,6 @@ const (
 	presumedVictimTimeout = 250 * time.Millisecond
 )
 
-// submitCandidate passes a cycle to the shard where its victim waits.
-func (d *Detector) submitCandidate(members []member) { d.routeCandidate(&candidate{members: members}) }
-
 func (d *Detector) routeCandidate(message *candidate) {
 	if resolver := slices.MinFunc(message.members, compareMembers).shard; resolver != d.options.Shard {
 		d.send(resolver, message)
@@ -29,18 +26,19 @@ func (n *candidate) deliver(d *Detector) {
 	d.declareCycle(n.members, bulkFlag{})
 }
 
-// declareCycle starts or continues the resolution of a cycle whose probe has returned, and whose victim waits here.
+// declareCycle handles a probe that has returned along cycle, whose victim waits here. Only this function sets
+// resolution.isDeclared, without which no edge is pinned and nobody is aborted.
 func (d *Detector) declareCycle(cycle []member, flag bulkFlag) {
-	if r, isNew := d.addResolution(cycle); isNew {
-		d.startResolution(r, flag)
-	} else if r != nil && r.needsProbe {
-		d.continueAfterProbe(r)
+	r, isNew := d.addResolution(cycle)
+	if r == nil || r.isDeclared {
+		return
 	}
-}
-
-func (d *Detector) continueAfterProbe(r *resolution) {
+	r.isDeclared = true
+	if isNew {
+		d.startResolution(r, flag)
+		return
+	}
 	d.queue.observeReply(r, d.host.Now(), min(len(r.members), maxRoutedHops))
-	r.needsProbe = false
 	if !r.isQueued {
 		r.sentAt = d.host.Now()
 		if !r.isFencedEarly {

@@ -39,7 +39,7 @@ const (
 	kindSweepOffer
 	kindSweepOfferReply
 	kindClaimRenewal
-	kindPlannedCycle
+	kindSuspectedCycle
 )
 
 var bodyConstructors = [...]func() messageBody{
@@ -66,7 +66,7 @@ var bodyConstructors = [...]func() messageBody{
 	kindSweepOffer:      func() messageBody { return new(sweepOffer) },
 	kindSweepOfferReply: func() messageBody { return new(sweepOfferReply) },
 	kindClaimRenewal:    func() messageBody { return new(claimRenewal) },
-	kindPlannedCycle:    func() messageBody { return new(plannedCycle) },
+	kindSuspectedCycle:  func() messageBody { return new(suspectedCycle) },
 }
 
 func (*probe) getKind() messageKind           { return kindProbe }
@@ -92,7 +92,7 @@ func (*plannedGrants) getKind() messageKind   { return kindPlannedGrants }
 func (*sweepOffer) getKind() messageKind      { return kindSweepOffer }
 func (*sweepOfferReply) getKind() messageKind { return kindSweepOfferReply }
 func (*claimRenewal) getKind() messageKind    { return kindClaimRenewal }
-func (*plannedCycle) getKind() messageKind    { return kindPlannedCycle }
+func (*suspectedCycle) getKind() messageKind  { return kindSuspectedCycle }
 
 // AppendBinary appends the encoding of the message to buffer.
 func (m *Message) AppendBinary(buffer []byte) ([]byte, error) {

@@ -215,3 +215,21 @@ type lockLoss struct {
 
 // deliver ignores the message, which is only sent to coordinators.
 func (*lockLoss) deliver(*Detector) {}
+
+// suspectedCycle asks the shard of its victim to send a routedProbe. It comes from a plan, a shortcut or a pair of upgraders.
+type suspectedCycle struct {
+	bulkFlag
+	members []member
+	// isPlanned is set if a sweep has chosen the victim, which is then members[0].
+	isPlanned bool
+	// isFencedEarly has the victim's fences requested with the probe, instead of at its return.
+	isFencedEarly bool
+}
+
+// routedProbe follows a planned cycle from its victim, members[0], back to that victim.
+type routedProbe struct {
+	bulkFlag
+	// index is the member whose wait the probe is sent to, or len(members) for the return.
+	index   uint32
+	members []member
+}

@@ -25,10 +25,10 @@ type resolution struct {
 	attemptCount int
 	// isQueued is set while a bulk resolution waits in the resolutionQueue, as it does before each attempt.
 	isQueued bool
-	// needsProbe is set for a planned cycle until a probe has gone round it. No pin is requested before.
-	needsProbe    bool
+	// isDeclared is set once a probe has returned along members. Until then the cycle is only suspected.
+	isDeclared    bool
 	isPlanned     bool
-	isFencedEarly bool // see plannedCycle
+	isFencedEarly bool // see suspectedCycle
 	hasExpired    bool // in any attempt
 
 	// The remaining fields describe the current attempt.
@@ -68,7 +68,7 @@ func (d *Detector) startQueuedAttempt(r *resolution) (isStarted bool) {
 	return true
 }
 
-// startAttempt sends the probe of a planned cycle, and requests the fences and pins that need not wait for it.
+// startAttempt sends the probe of a suspected cycle, and requests the fences and pins that need not wait for it.
 func (d *Detector) startAttempt(r *resolution) {
 	attempt := AttemptID{Resolver: d.options.Shard, Number: d.takeNumber()}
 	d.attempts[attempt] = r
@@ -78,10 +78,10 @@ func (d *Detector) startAttempt(r *resolution) {
 	r.pinDuration = d.options.PinDuration
 	r.shards, r.pendingShards = nil, nil
 
-	if !r.needsProbe || r.isFencedEarly {
+	if r.isDeclared || r.isFencedEarly {
 		d.requestFences(r.victim, r.bulkFlag)
 	}
-	if r.needsProbe {
+	if !r.isDeclared {
 		d.sendRoutedProbe(routedProbe{bulkFlag: r.bulkFlag, members: r.members})
 	}
 	d.requestPinsIfReady(r)
@@ -90,7 +90,7 @@ func (d *Detector) startAttempt(r *resolution) {
 
 // requestPinsIfReady lets a bulk resolution wait for its fences, which can queue for longer than a pin lasts.
 func (d *Detector) requestPinsIfReady(r *resolution) {
-	if r.isQueued || r.needsProbe || len(r.shards) > 0 || r.isBulk && !r.victim.hasAllFences() {
+	if r.isQueued || !r.isDeclared || len(r.shards) > 0 || r.isBulk && !r.victim.hasAllFences() {
 		return
 	}
 	r.sentAt = d.host.Now()
@@ -127,8 +127,8 @@ func (d *Detector) expireAttempt(r *resolution) {
 		d.scheduleExpiry(r, remaining)
 		return
 	}
-	elapsed, isWaitingForFences := d.host.Now()-r.sentAt, r.isBulk && !r.needsProbe && len(r.shards) == 0
-	if r.needsProbe && elapsed < d.queue.getProbeTimeout() || isWaitingForFences && !r.isPlanned && elapsed < upgradeFenceTimeout {
+	elapsed, isWaitingForFences := d.host.Now()-r.sentAt, r.isBulk && r.isDeclared && len(r.shards) == 0
+	if !r.isDeclared && elapsed < d.queue.getProbeTimeout() || isWaitingForFences && !r.isPlanned && elapsed < upgradeFenceTimeout {
 		d.scheduleExpiry(r, d.options.PinDuration)
 		return
 	}
@@ -220,7 +220,8 @@ func (s *shortcut) deliver(d *Detector) {
 	last := slices.IndexFunc(r.members, func(m member) bool { return m.wait == s.edge.waiter })
 	if first >= 0 && last >= 0 {
 		rotated := slices.Concat(r.members[first:], r.members[:first])
-		d.submitCandidate(rotated[:(last-first+count)%count+1])
+		members := rotated[:(last-first+count)%count+1]
+		d.send(slices.MinFunc(members, compareMembers).shard, &suspectedCycle{members: members, isFencedEarly: true})
 	}
 }
 
@@ -242,6 +243,7 @@ func (d *Detector) decideIfReady(victim *waitState) {
 		return
 	}
 	r := victim.resolutions[index]
+	assertInvariant(r.isDeclared, "no probe has returned along the cycle of a victim")
 	assertInvariant(r.edges[0].Waiter == victim.ID && victim.isPending(), "the victim is not the pending first waiter of its cycle")
 	// Abort calls RemoveWait, which must not unpin before the releases are sent.
 	resolutions := victim.resolutions

@@ -84,7 +84,7 @@ func TestUpgradersAloneHaveLargerRounds(t *testing.T) {
 func TestBulkUpgraderRepeatsFenceRequestsAtUpgradeFenceTimeout(t *testing.T) {
 	const otherShard = 1
 	host, d := newScriptedDetector(t)
-	r := &resolution{victim: &waitState{Wait: Wait{HeldShards: []ShardID{0, otherShard}}, vertex: &vertex{rank: 1}}}
+	r := &resolution{isDeclared: true, victim: &waitState{Wait: Wait{HeldShards: []ShardID{0, otherShard}}, vertex: &vertex{rank: 1}}}
 	d.startResolution(r, bulkFlag{isBulk: true})
 	host.runFor(upgradeFenceTimeout - time.Millisecond)
 	require.Len(t, host.sent[otherShard], 1)

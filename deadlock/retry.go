@@ -21,7 +21,7 @@ func (d *Detector) rejectCandidate(members []member) {
 
 func (r *rejection) deliver(d *Detector) {
 	if wait := d.findWait(r.wait); wait != nil {
-		if index := slices.IndexFunc(wait.resolutions, func(planned *resolution) bool { return planned.needsProbe }); index >= 0 {
+		if index := slices.IndexFunc(wait.resolutions, func(suspected *resolution) bool { return !suspected.isDeclared }); index >= 0 {
 			d.finishResolution(wait.resolutions[index], false)
 		}
 	}

@@ -4,16 +4,16 @@ package deadlock
 // skips members at regular intervals, as a jump does. The pins check every edge.
 const maxRoutedHops = 16
 
-func (p *plannedCycle) deliver(d *Detector) {
-	if len(p.members) == 0 {
-		return
+// deliver sends a probe round the cycle, whose victim waits here.
+func (s *suspectedCycle) deliver(d *Detector) {
+	if s.isPlanned && len(s.members) > 0 {
+		if victim := d.findWait(s.members[0].wait); victim == nil || d.isPresumedVictim(victim) {
+			return // Another plan or probe has chosen the same victim.
+		}
 	}
-	if victim := d.findWait(p.members[0].wait); victim == nil || d.isPresumedVictim(victim) {
-		return // Another plan or probe has chosen the same victim.
-	}
-	if r, isNew := d.addResolution(p.members); isNew {
-		r.isPlanned, r.needsProbe, r.isFencedEarly = true, true, p.isFencedEarly
-		d.startResolution(r, p.bulkFlag)
+	if r, isNew := d.addResolution(s.members); isNew {
+		r.isPlanned, r.isFencedEarly = s.isPlanned, s.isFencedEarly
+		d.startResolution(r, s.bulkFlag)
 	}
 }
 

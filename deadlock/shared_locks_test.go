@@ -1,7 +1,7 @@
 package deadlock_test
 
 import (
-	"regexp"
+	"math"
 	"testing"
 	"time"
 
@@ -11,9 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/timers"
 )
 
-var pinnedVictimPattern = regexp.MustCompile(`pinRequest.* victim:\{(.*?)\}`)
-
-// sharedLockHost has one lock with many holders. It counts calls, and delivers only sweep messages.
+// sharedLockHost has one lock with many holders. It counts calls, and delivers only the messages of the search.
 type sharedLockHost struct {
 	deadlock.Host
 	detector *deadlock.Detector
@@ -27,11 +25,11 @@ type sharedLockHost struct {
 	edgeCount, probeCount, sweepMessageCount int
 	// maxProbeBatch is the most probes that one callback has sent.
 	maxProbeBatch int
-	pinnedVictims map[string]bool
+	pinnedVictims map[deadlock.TxnID]bool
 }
 
 func newSharedLockHost(t *testing.T, holderCount uint64) *sharedLockHost {
-	host := &sharedLockHost{now: time.Hour, sweepDelay: time.Microsecond, pinnedVictims: map[string]bool{}}
+	host := &sharedLockHost{now: time.Hour, sweepDelay: time.Microsecond, pinnedVictims: map[deadlock.TxnID]bool{}}
 	for sequence := range holderCount {
 		host.holders = append(host.holders, deadlock.TxnID{Sequence: sequence})
 	}
@@ -46,8 +44,17 @@ func (h *sharedLockHost) SendToShard(_ deadlock.ShardID, message deadlock.Messag
 	if message.IsProbe() {
 		h.sweepMessageCount++
 		h.Schedule(h.sweepDelay, func() { h.detector.HandleMessage(message) })
-	} else if match := pinnedVictimPattern.FindStringSubmatch(message.String()); match != nil {
-		h.pinnedVictims[match[1]] = true
+	}
+}
+
+func (*sharedLockHost) GetLeaseExpiry() time.Duration                       { return math.MaxInt64 }
+func (*sharedLockHost) SyncRecords(deadlock.Timestamp, func())              {}
+func (*sharedLockHost) RecordUnpin(deadlock.AttemptID, time.Duration, bool) {}
+
+// RecordPin relies on the victim order, in which the larger of two IDs loses.
+func (h *sharedLockHost) RecordPin(_ deadlock.AttemptID, waiter deadlock.WaitID, holder deadlock.TxnID, _ time.Duration) {
+	if waiter.Txn.Compare(holder) > 0 {
+		h.pinnedVictims[waiter.Txn] = true
 	}
 }
 
@@ -67,7 +74,7 @@ func (*sharedLockHost) HoldsLocks(deadlock.TxnID) bool { return true }
 
 func (h *sharedLockHost) DescribeEdge(deadlock.WaitID, deadlock.TxnID) (deadlock.CertificateEdge, bool) {
 	h.edgeCount++
-	return deadlock.CertificateEdge{}, false
+	return deadlock.CertificateEdge{}, true
 }
 
 func (h *sharedLockHost) runFor(duration time.Duration) {
@@ -100,7 +107,7 @@ func TestBurstOfUpgradersCostsLinearWork(t *testing.T) {
 	require.LessOrEqual(t, len(host.pinnedVictims), upgraderCount/8, "resolutions are not paced")
 	host.runFor(5 * makeValidOptions().PinDuration)
 	require.Equal(t, upgraderCount-1, len(host.pinnedVictims))
-	require.LessOrEqual(t, host.edgeCount, upgraderCount)
+	require.LessOrEqual(t, host.edgeCount, 2*upgraderCount, "the probe of each pair checks its two edges")
 	require.LessOrEqual(t, host.probeCount, 2*upgraderCount)
 }
 

@@ -97,22 +97,6 @@ type plannedGrants struct {
 	waits []WaitID
 }
 
-// plannedCycle asks the shard of its victim, members[0], to send a routedProbe.
-type plannedCycle struct {
-	bulkFlag
-	members []member
-	// isFencedEarly has the victim's fences requested with the probe, instead of at its return.
-	isFencedEarly bool
-}
-
-// routedProbe follows a planned cycle from its victim, members[0], back to that victim.
-type routedProbe struct {
-	bulkFlag
-	// index is the member whose wait the probe is sent to, or len(members) for the return.
-	index   uint32
-	members []member
-}
-
 func codeSweepID(c *codec.Codec, id *sweepID) {
 	codec.Fixed64(c, &id.startedAt)
 	codec.Int(c, &id.shard)
@@ -181,9 +165,9 @@ func (r *sweepOfferReply) code(c *codec.Codec) {
 
 func (g *plannedGrants) code(c *codec.Codec) { codec.Slice(c, &g.waits, codec.Struct) }
 
-func (p *plannedCycle) code(c *codec.Codec) {
+func (p *suspectedCycle) code(c *codec.Codec) {
 	codec.Slice(c, &p.members, codeMember)
-	codec.Bool(c, &p.isFencedEarly)
+	codeFlags(c, &p.isFencedEarly, &p.isPlanned)
 }
 
 func (p *routedProbe) code(c *codec.Codec) {

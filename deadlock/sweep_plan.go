@@ -60,7 +60,7 @@ func (p *plan) chooseVictims(send func(ShardID, messageBody)) (isDone bool) {
 			p.victimCount++
 			flag := bulkFlag{isBulk: p.victimCount > maxUrgentVictims || p.victimEdgeCount > maxUrgentEdges}
 			p.victimEdgeCount += len(p.sources)
-			send(waiter.shard, &plannedCycle{flag, cycle, p.graph.entryCount <= maxEarlyFenceEntries})
+			send(waiter.shard, &suspectedCycle{bulkFlag: flag, members: cycle, isPlanned: true, isFencedEarly: p.graph.entryCount <= maxEarlyFenceEntries})
 		}
 	}
 	for _, shard := range slices.Sorted(maps.Keys(grants)) {

@@ -35,7 +35,7 @@ func BenchmarkPlan(b *testing.B) {
 				b.StartTimer()
 				memberCount, batchCount, p := 0, 1, newPlan(&graph)
 				for !p.chooseVictims(func(_ ShardID, body messageBody) {
-					if cycle, isCycle := body.(*plannedCycle); isCycle {
+					if cycle, isCycle := body.(*suspectedCycle); isCycle {
 						memberCount += len(cycle.members)
 					}
 				}) {

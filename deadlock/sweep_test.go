@@ -125,7 +125,7 @@ func TestUnchangedGraphCausesNoMessages(t *testing.T) {
 
 // No loss is reported here, so only the sweeps' own timeouts and the rank invariant can repair it.
 func TestCyclesAreBrokenAfterSweepMessagesAreLost(t *testing.T) {
-	for _, kind := range []string{"sweepRequest", "sweepReport", "sweepOffer", "sweepOfferReply", "sweepEnd", "plannedCycle", "routedProbe"} {
+	for _, kind := range []string{"sweepRequest", "sweepReport", "sweepOffer", "sweepOfferReply", "sweepEnd", "suspectedCycle", "routedProbe"} {
 		t.Run(kind, func(t *testing.T) {
 			cluster, lostCount := newCluster(1, keepDefaults), 0
 			cluster.IsLost = func(message deadlock.Message) bool {

@@ -35,7 +35,7 @@ func (d *Detector) continueTrace(t *trace) {
 	case t.isForJump:
 		d.sendJump(t.path.members)
 	default:
-		d.submitCandidate(t.path.members)
+		d.routeCandidate(&candidate{members: t.path.members})
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 // each of a series of ever better upgraders would be aborted only after the one before it.
 const pairingInterval = time.Millisecond
 
-// upgraders finds the cycles that need no probe: any two upgraders of one lock. Each is
+// upgraders suspects the cycles within one vertex, which ranks cannot show: any two upgraders of one lock. Each is
 // the best one, or is in losers, or is the victim of a resolution that adds it again if it fails.
 // Both fields may name waits that have ended.
 type upgraders struct {
@@ -43,7 +43,7 @@ func (d *Detector) rankUpgrader(u *upgraders, wait *waitState) {
 	}
 }
 
-// pairUpgraders resolves the cycle of each loser with the best upgrader.
+// pairUpgraders sends a probe round the cycle of each loser with the best upgrader.
 func (d *Detector) pairUpgraders(u *upgraders) {
 	if u.best != nil && !u.best.isPending() {
 		remaining := slices.DeleteFunc(u.losers, func(wait *waitState) bool { return !wait.isPending() })
@@ -59,7 +59,7 @@ func (d *Detector) pairUpgraders(u *upgraders) {
 	flag := bulkFlag{isBulk: len(losers)+len(d.attempts)+len(d.backlog.waiting) > maxUrgentVictims}
 	for _, loser := range losers {
 		if loser.isPending() && loser != u.best {
-			d.declareCycle([]member{d.describeMember(loser), d.describeMember(u.best)}, flag)
+			(&suspectedCycle{bulkFlag: flag, members: []member{d.describeMember(loser), d.describeMember(u.best)}, isFencedEarly: true}).deliver(d)
 		}
 	}
 	clear(losers)

@@ -35,6 +35,7 @@ var checks = []check{
 	{"SharedLocksGiveAnEdgePerHolder", findMissing[SharedShard], checkSharedHolders},
 	{"ReaderBehindQueuedWriter", findMissing[SharedShard], repeatForSeeds(checkLateReader)},
 	{"Upgrades", findMissing[SharedShard], checkUpgrades},
+	{"UpgradersNeedAProbe", findMissing[SharedShard], checkUpgradersNeedProbe},
 	{"FencesCoverSharedLocks", findMissing[SharedShard], func(factory Factory) error { return checkFences(factory, deadlock.Shared) }},
 	{"RandomTransactionsAllEnd", nil, repeatForSeeds(checkRandomTransactions)},
 	{"DenseGraphsKeepTheMessageBound", findMissing[SharedShard], checkDenseGraphs},
