@@ -22,6 +22,11 @@ func (d *Detector) HandleMessage(message Message) {
 }
 
 func (d *Detector) deliverMessage(message Message) {
+	if d.options.ObserveProbe != nil {
+		if path, isProbe := message.getProbePath(); isProbe {
+			d.options.ObserveProbe(path)
+		}
+	}
 	if message.body != nil && (!d.isClosed || message.IsUnpin()) {
 		message.body.deliver(d)
 	}

@@ -35,6 +35,9 @@ type Options struct {
 	RepairInterval time.Duration
 	// Scheduler should be shared by all Detectors that run on one goroutine. If it is nil, the Detector has its own.
 	Scheduler *Scheduler
+	// ObserveProbe, if set, is called before each probe is handled, also one that the Detector has sent to itself.
+	// It lets a simulation check that each victim's cycle had its own probe. It copies each path, so leave it nil elsewhere.
+	ObserveProbe func(ProbePath)
 }
 
 func (o *Options) validate() error {

@@ -1,5 +1,7 @@
 package deadlock
 
+import "github.com/edgechase/edgechase/internal/base/seededbug"
+
 // maxRoutedHops bounds the delay and the bytes of a routedProbe. On a longer cycle it
 // skips members at regular intervals, as a jump does. The pins check every edge.
 const maxRoutedHops = 16
@@ -11,7 +13,9 @@ func (s *suspectedCycle) deliver(d *Detector) {
 			return // Another plan or probe has chosen the same victim.
 		}
 	}
-	if r, isNew := d.addResolution(s.members); isNew {
+	if seededbug.IsActive(seededbug.NoProbe) {
+		d.declareCycle(s.members, s.bulkFlag)
+	} else if r, isNew := d.addResolution(s.members); isNew {
 		r.isPlanned, r.isFencedEarly = s.isPlanned, s.isFencedEarly
 		d.startResolution(r, s.bulkFlag)
 	}

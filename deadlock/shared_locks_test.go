@@ -11,7 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/timers"
 )
 
-// sharedLockHost has one lock with many holders. It counts calls, and delivers only the messages of the search.
+// sharedLockHost has one lock with many holders. It counts calls, and completes no sync, so no pin request is answered.
 type sharedLockHost struct {
 	deadlock.Host
 	detector *deadlock.Detector
@@ -41,10 +41,12 @@ func (h *sharedLockHost) Now() time.Duration                 { return h.now }
 func (h *sharedLockHost) SendToCoordinator(deadlock.Message) { h.probeCount++ }
 
 func (h *sharedLockHost) SendToShard(_ deadlock.ShardID, message deadlock.Message) {
+	delay := time.Microsecond
 	if message.IsProbe() {
 		h.sweepMessageCount++
-		h.Schedule(h.sweepDelay, func() { h.detector.HandleMessage(message) })
+		delay = h.sweepDelay
 	}
+	h.Schedule(delay, func() { h.detector.HandleMessage(message) })
 }
 
 func (*sharedLockHost) GetLeaseExpiry() time.Duration                       { return math.MaxInt64 }
@@ -107,7 +109,7 @@ func TestBurstOfUpgradersCostsLinearWork(t *testing.T) {
 	require.LessOrEqual(t, len(host.pinnedVictims), upgraderCount/8, "resolutions are not paced")
 	host.runFor(5 * makeValidOptions().PinDuration)
 	require.Equal(t, upgraderCount-1, len(host.pinnedVictims))
-	require.LessOrEqual(t, host.edgeCount, 2*upgraderCount, "the probe of each pair checks its two edges")
+	require.LessOrEqual(t, host.edgeCount, 2*3*upgraderCount, "the two edges of a pair are checked by its probe, and by the pins of two attempts")
 	require.LessOrEqual(t, host.probeCount, 2*upgraderCount)
 }
 

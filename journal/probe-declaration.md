@@ -13,5 +13,11 @@ The flag `needsProbe`, whose zero value permitted an abort, became `isDeclared`,
 By count, an upgrader costs two more messages, both from its shard to itself, and two more edge checks. A shortcut costs one more hop per member, up to 16.
 Neither cost has been timed.
 
+## The check
+
+A record written at the declaration would be the detector's own claim: the upgraders' path called `declareCycle` too, and would have written it.
+So `verify` has no such check. The oracles of the simulator and of `deadlocktest` instead see the path in each delivered probe message
+(`Options.ObserveProbe`), and require one that equals the cycle of each abort. The seeded bug `no-probe` shows that the check can fail.
+
 A probe still skips members of a long cycle: a jump skips those that an earlier probe visited, and a routed probe visits at most 16.
 Visiting all would make a ring of 1,000 take 1,000 hops instead of about 130. The pins check every edge.

@@ -66,6 +66,7 @@ func NewCluster(factory Factory, shardCount int, seed uint64) *Cluster {
 	for shard := range deadlock.ShardID(shardCount) {
 		options := deadlock.Options{
 			Shard: shard, Random: rand.New(rand.NewPCG(seed, uint64(shard))), PinDuration: 250 * time.Millisecond,
+			ObserveProbe: c.oracle.probes.ObserveProbe,
 		}
 		c.environments = append(c.environments, &environment{cluster: c})
 		c.Shards = append(c.Shards, factory(c.environments[shard], options))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/deadlock"
+	"github.com/edgechase/edgechase/internal/harness/waitgraph"
 )
 
 type rowID struct {
@@ -34,13 +35,17 @@ type oracle struct {
 	// grants of an ended transaction remain until a conflicting grant replaces them.
 	grants  map[rowID][]*lockEntry
 	victims map[*Txn]bool
+	probes  waitgraph.ProbeLog
 	// grantCount and cycleMemberCount are the arguments of the message bound.
 	grantCount, cycleMemberCount uint64
 	err                          error
 }
 
 func newOracle(cluster *Cluster) oracle {
-	return oracle{cluster: cluster, waits: map[deadlock.WaitID]*lockEntry{}, grants: map[rowID][]*lockEntry{}, victims: map[*Txn]bool{}}
+	return oracle{
+		cluster: cluster, waits: map[deadlock.WaitID]*lockEntry{}, grants: map[rowID][]*lockEntry{},
+		victims: map[*Txn]bool{}, probes: waitgraph.ProbeLog{},
+	}
 }
 
 func (o *oracle) reportFinding(format string, arguments ...any) {
@@ -99,14 +104,19 @@ func (o *oracle) checkAbort(certificate *deadlock.Certificate) {
 	edges := certificate.Edges
 	getMember := func(index int) *Txn { return o.cluster.txns[edges[index%len(edges)].Waiter.Txn.Sequence] }
 	victim, victimWait := getMember(0), edges[0].Waiter
+	var cycle []deadlock.WaitID
 	for index := range edges {
 		waiter, holder := edges[index].Waiter, getMember(index+1)
+		cycle = append(cycle, waiter)
 		if !o.isEdgeIntact(waiter, holder, victim) {
 			o.reportFinding("false victim: %v was aborted, but request %v does not wait for %v", victim.ID, waiter, holder.ID)
 		}
 		if cmp.Or(cmp.Compare(victim.priority, holder.priority), cmp.Compare(holder.Age, victim.Age), holder.ID.Compare(victim.ID)) > 0 {
 			o.reportFinding("wrong victim: %v was aborted, but member %v has a lower priority or is younger", victim.ID, holder.ID)
 		}
+	}
+	if !o.probes.HasProbeOf(cycle) {
+		o.reportFinding("undeclared cycle: %v was aborted, but no probe has gone round %v", victim.ID, cycle)
 	}
 	delete(o.waits, victimWait)
 	o.victims[victim] = true

@@ -11,6 +11,7 @@ const (
 	NoPin                 Bug = "no-pin"                  // P1: pins defer no cancel, timeout or release
 	MissingRecord         Bug = "missing-record"          // P2: waits are not recorded
 	DroppedProbes         Bug = "dropped-probes"          // P3: coordinators forward no probe
+	NoProbe               Bug = "no-probe"                // edge chasing: a suspected cycle is declared without a probe
 	TwoVictims            Bug = "two-victims"             // P4: a resolver ignores pins for other victims
 	AckBeforeSync         Bug = "ack-before-sync"         // P5: replicas acknowledge unsynced entries
 	LostWrite             Bug = "lost-write"              // P5: a commit writes only one row per shard

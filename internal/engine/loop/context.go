@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
@@ -32,6 +33,8 @@ type Context struct {
 	RoutePeriod int
 	Random      *rand.Rand
 	Logger      *slog.Logger
+	// ObserveProbe is nil except in the simulator; see deadlock.Options.
+	ObserveProbe func(deadlock.ProbePath)
 	// NeedsEarlyFlush is set by an input whose urgent work continues in the engine's Flush, which clears it.
 	NeedsEarlyFlush bool
 	// IsDeliveringBulk is set during the delivery of bulk messages, whose consequences must not overtake other input either.

@@ -20,6 +20,7 @@ func newDetector(t *table, scheduler *deadlock.Scheduler) *deadlock.Detector {
 		LaunchDelay:    env.cluster.Detector.LaunchDelay,
 		RepairInterval: env.cluster.Detector.RepairInterval,
 		Scheduler:      scheduler,
+		ObserveProbe:   env.context.ObserveProbe,
 	}
 	if env.cluster.Detector.Ranks == config.RanksRandom {
 		options.Ranks = deadlock.RankRandomly

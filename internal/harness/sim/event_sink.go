@@ -36,7 +36,9 @@ type syncRequest struct {
 	done    func()
 }
 
+// newEventSink also shows the oracle the probes of l, which leave no records.
 func newEventSink(l *eventLoop) *eventSink {
+	l.context.ObserveProbe = l.locks.probes.ObserveProbe
 	id := eventlog.StreamID{Node: l.id, Incarnation: startWallTime + int64(l.now), LoopIndex: l.context.LoopIndex}
 	return &eventSink{eventLoop: l, stream: verify.RecordedStream{ID: id}}
 }

@@ -37,6 +37,9 @@ func (o *lockOracle) checkAbort(resolver *eventSink, record *eventlog.Record) {
 	if len(waits) == len(record.Cycle) {
 		o.checkVictimChoice(v, waits)
 	}
+	if !o.probes.HasProbeOf(record.Cycle) {
+		o.reportViolation(EdgeChasing, "%s was aborted, but no probe has gone round its cycle of %d members", v.txn, len(record.Cycle))
+	}
 	for _, table := range o.tables {
 		if grants := table.grants[v.txn]; grants != nil {
 			v.grants = append(v.grants, grants...)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/waitgraph"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify"
 )
@@ -18,6 +19,7 @@ type lockOracle struct {
 	holdingVictims []*victim
 	restatement    restatement
 	reclaims       reclaimOracle
+	probes         waitgraph.ProbeLog
 	preparedTxns   map[model.TxnID]bool // for coverage only
 }
 
@@ -29,7 +31,7 @@ type restatement struct {
 }
 
 func newLockOracle(w *world) *lockOracle {
-	o := &lockOracle{world: w, victims: map[model.TxnID]*victim{}, preparedTxns: map[model.TxnID]bool{}}
+	o := &lockOracle{world: w, victims: map[model.TxnID]*victim{}, preparedTxns: map[model.TxnID]bool{}, probes: waitgraph.ProbeLog{}}
 	o.reclaims = reclaimOracle{grantsByKey: map[string][]lockEntry{}, validatedTxns: map[model.TxnID]bool{}}
 	for range w.plan.shardCount {
 		table := &trueTable{}

@@ -40,6 +40,8 @@ const (
 	Liveness verify.Promise = "liveness"
 	// MessageBound is more detector messages than the size of the wait-for graph allows.
 	MessageBound verify.Promise = "message bound"
+	// EdgeChasing is an abort for a cycle that no probe has gone round.
+	EdgeChasing verify.Promise = "edge chasing"
 	// Internal is a panic or an error that an engine or the checker returned.
 	Internal verify.Promise = "internal"
 )
