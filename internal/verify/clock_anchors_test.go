@@ -119,7 +119,7 @@ func TestCarriedWaitKeepsItsAgeIfTheNewLeaderHasAnUnknownOffset(t *testing.T) {
 		s.tearLog(2)
 		members := s.formRing(2)
 		s.advanceTime(9 * time.Second)
-		s.appendRecord(eventlog.Record{Type: eventlog.TableClose, Shard: 1}) // The handover carries this Timestamp.
+		s.appendRecord(eventlog.Record{Type: eventlog.TableClose, Subtype: eventlog.TableCloseHandedOver, Shard: 1}) // The handover carries this Timestamp.
 		s.openTable(1, 3, true, members[1].grants[0], members[0].wait)
 		s.advanceTime(time.Second)
 		s.breakCycle(members...)

@@ -86,7 +86,7 @@ func TestCycleLimit(t *testing.T) {
 		{name: "handover keeps the cycle's age", violated: []Promise{P3}, build: func(s *scenario) {
 			members := s.formRing(2)
 			s.advanceTime(1500 * time.Millisecond)
-			s.appendRecord(eventlog.Record{Type: eventlog.TableClose})
+			s.appendRecord(eventlog.Record{Type: eventlog.TableClose, Subtype: eventlog.TableCloseHandedOver})
 			s.openTable(0, 3, false, members[0].grants[0], members[1].wait)
 			s.advanceTime(1500 * time.Millisecond)
 			s.breakCycle(members...)

@@ -13,7 +13,7 @@ func TestOnlyAFaultOfTheNewCoordinatorExcusesAResumedCycle(t *testing.T) {
 		s := newScenario(nil)
 		resumed, other := s.grantLock(s.beginTxn(3), "{0}a", model.Exclusive), s.grantLock(s.beginTxn(1), "{1}b", model.Exclusive)
 		s.runFault("pause", time.Second, 3)
-		s.appendRecord(eventlog.Record{Type: eventlog.Resume, Txn: resumed.Txn, Request: model.MakeCoordinatorID(4, 0, 0)})
+		s.appendRecord(eventlog.Record{Type: eventlog.Resume, Txn: resumed.Txn, Coordinator: model.MakeCoordinatorID(4, 0, 0)})
 		s.advanceTime(time.Minute)
 		s.enqueueWait(resumed, "{1}b", model.Exclusive)
 		s.enqueueWait(other, "{0}a", model.Exclusive)

@@ -148,7 +148,7 @@ func TestMutualExclusion(t *testing.T) {
 			grantKey(s, model.Exclusive)
 		}},
 		{name: "closed table grants", violated: []Promise{P6}, build: func(s *scenario) {
-			s.appendRecord(eventlog.Record{Type: eventlog.TableClose})
+			s.appendRecord(eventlog.Record{Type: eventlog.TableClose, Subtype: eventlog.TableCloseHandedOver})
 			grantKey(s, model.Exclusive)
 		}},
 		{name: "rotation restates the table", build: func(s *scenario) { s.openTable(0, 1, true, grantKey(s, model.Exclusive).grants...) }},

@@ -74,10 +74,10 @@ func (d *claimDriver) sendClaim(txn *transaction, shard model.ShardID, claim *wi
 func (d *claimDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	switch held := txn.findParticipant(reply.Shard); {
 	case held == nil:
-	case reply.Outcome == wire.OutcomeClaimed:
+	case reply.Status == wire.ClaimAccepted:
 		held.epoch = max(held.epoch, reply.Epoch)
 	case txn.isCommitting():
-	case reply.Outcome == wire.OutcomeNotOwner:
+	case reply.Status == wire.ClaimNotOwner, reply.Status == wire.ClaimOutcomeUnknown:
 		d.txns.finish(txn, makeNotOwnerEnding())
 	case txn.isIdle():
 		d.txns.fail(txn, makeRefusedClaimEnding(reply.Shard))

@@ -154,7 +154,7 @@ func (d *commitDriver) findUnreachable(txn *transaction) (unreachable *participa
 
 func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	txn := d.txns.find(reply.Txn)
-	if txn == nil || txn.owner != reply.Owner || reply.Outcome >= model.OutcomeCount {
+	if txn == nil || txn.owner != reply.Owner || reply.Status >= wire.CommitStatusCount {
 		return
 	}
 	held := txn.findParticipant(reply.Shard)
@@ -164,12 +164,14 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	d.routes.MarkAlive(held.shard)
 	held.commitRequest = nil
 	switch {
-	case reply.Outcome == model.OutcomeCommitted || reply.Outcome == model.OutcomeUnknown:
-		d.txns.finish(txn, ending{outcome: reply.Outcome})
-	case reply.Outcome == model.OutcomeInvalidArgument:
+	case reply.Status == wire.CommitApplied:
+		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
+	case reply.Status == wire.CommitNotOwner || reply.Status == wire.CommitOutcomeUnknown:
+		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown})
+	case reply.Status == wire.CommitKeyNotLocked:
 		d.txns.fail(txn, makeInvalid("a written key on shard %d is not locked in exclusive mode", held.shard))
-	case reply.Outcome != wire.OutcomeVotedYes:
-		d.txns.fail(txn, ending{outcome: reply.Outcome})
+	case reply.Status == wire.CommitLockLost:
+		d.txns.fail(txn, ending{outcome: model.OutcomeLockLost})
 	case txn.hasAwaitedParticipant():
 	case txn.isPreparingAhead():
 		if txn.window.position != windowOutside {

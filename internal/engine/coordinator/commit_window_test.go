@@ -30,11 +30,11 @@ func TestCommitWindowLimitsBytesInFlight(t *testing.T) {
 	requireSentBytes(commitWindowBytes, "a route change repeats only the commits in flight")
 	startTestCommit(c, "{0}key", 1000)
 	requireSentBytes(1000, "a small commit bypasses the window")
-	c.commits.handleReply(&wire.CommitReply{Txn: txns[2].id, Outcome: model.OutcomeLockLost})
+	c.commits.handleReply(&wire.CommitReply{Txn: txns[2].id, Status: wire.CommitLockLost})
 	requireSentBytes(0, "a queued commit frees no space")
-	c.commits.handleReply(&wire.CommitReply{Txn: txns[0].id, Outcome: model.OutcomeCommitted})
+	c.commits.handleReply(&wire.CommitReply{Txn: txns[0].id, Status: wire.CommitApplied})
 	requireSentBytes(valueBytes, "a successful commit frees its space")
-	c.commits.handleReply(&wire.CommitReply{Txn: txns[1].id, Outcome: model.OutcomeLockLost})
+	c.commits.handleReply(&wire.CommitReply{Txn: txns[1].id, Status: wire.CommitLockLost})
 	requireSentBytes(valueBytes, "a failed commit frees its space")
 	require.Empty(t, c.commits.window.queue)
 }
@@ -47,7 +47,7 @@ func TestCommitBacklogRefusesNewTransactions(t *testing.T) {
 	}
 	session, begin := c.OpenSession(nil), &pb.Call{Begin: true}
 	require.Equal(t, model.OutcomeOverloaded, session.checkBegin(begin).outcome)
-	c.commits.handleReply(&wire.CommitReply{Txn: first.id, Outcome: model.OutcomeCommitted})
+	c.commits.handleReply(&wire.CommitReply{Txn: first.id, Status: wire.CommitApplied})
 	require.Equal(t, model.OutcomeOpen, session.checkBegin(begin).outcome)
 }
 

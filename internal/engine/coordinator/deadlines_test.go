@@ -61,7 +61,7 @@ func TestVictimWithReleasedLocksWaitsForItsDeadlock(t *testing.T) {
 	txn := beginTestTxn(c, makeBeginCall("key"))
 	c.locks.abort(txn, model.OutcomeLockLost)
 	advanceBy(c, 2*model.LimitGracePeriod)
-	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Outcome: model.OutcomeDeadlock})
+	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Status: wire.LockFailed, Failure: model.OutcomeDeadlock})
 	require.Equal(t, model.OutcomeDeadlock, txn.outcome)
 }
 

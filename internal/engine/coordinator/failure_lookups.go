@@ -66,7 +66,7 @@ func (d *failureLookupDriver) handleReply(reply *wire.FailureReply) {
 	lookup := txn.failureLookup
 	lookup.pendingShards = deleteShard(lookup.pendingShards, reply.Shard)
 	if reply.Outcome != model.OutcomeOpen && reply.Outcome < model.OutcomeCount {
-		failure := &wire.LockReply{Outcome: reply.Outcome, Certificate: reply.Certificate, Blocker: reply.Blocker}
+		failure := &wire.LockReply{Status: wire.LockFailed, Failure: reply.Outcome, Certificate: reply.Certificate, Blocker: reply.Blocker}
 		d.sendEnding(txn, makeFailureEnding(failure, []byte(reply.Key)))
 	} else if len(lookup.pendingShards) == 0 {
 		d.reportLockLoss(txn)

@@ -58,7 +58,7 @@ func (d *lockDriver) handleStallNotice(notice *wire.StallNotice) {
 }
 
 func (d *lockDriver) handleReply(reply *wire.LockReply) {
-	if reply.Outcome >= model.OutcomeCount {
+	if reply.Status >= wire.LockStatusCount || reply.Failure >= model.OutcomeCount {
 		return
 	}
 	txn := d.findPendingRequest(reply.Wait)
@@ -67,10 +67,10 @@ func (d *lockDriver) handleReply(reply *wire.LockReply) {
 		return
 	}
 	d.routes.MarkAlive(txn.call.shard)
-	switch reply.Outcome {
-	case wire.OutcomeGranted:
+	switch {
+	case reply.Status == wire.LockGranted:
 		d.handleGrant(txn, reply)
-	case model.OutcomeLockLost:
+	case reply.Failure == model.OutcomeLockLost:
 		d.handleLostWait(txn)
 	default:
 		d.handleFailure(txn, reply, txn.call.getPendingKey())
@@ -79,26 +79,27 @@ func (d *lockDriver) handleReply(reply *wire.LockReply) {
 
 // handleFailure ends txn with the outcome of its request that starts with key.
 func (d *lockDriver) handleFailure(txn *transaction, reply *wire.LockReply, key []byte) {
-	if reply.Outcome == wire.OutcomeNotOwner {
+	switch reply.Status {
+	case wire.LockNotOwner:
 		d.txns.finish(txn, makeNotOwnerEnding())
-	} else {
+	case wire.LockRestoring:
+		d.txns.fail(txn, ending{outcome: model.OutcomeUnavailable, detail: model.DescribeIncompleteRestore(reply.Shard)})
+	default:
 		d.txns.fail(txn, makeFailureEnding(reply, key))
 	}
 }
 
 func makeFailureEnding(reply *wire.LockReply, key []byte) ending {
-	switch reply.Outcome {
+	switch reply.Failure {
 	case model.OutcomeLockTimeout, model.OutcomeLockNotAvailable:
 		return makeConflictEnding(reply, key)
 	case model.OutcomeUnavailable: // a shard has no other cause for this outcome
-		return ending{outcome: reply.Outcome, detail: fmt.Sprintf(
+		return ending{outcome: reply.Failure, detail: fmt.Sprintf(
 			"shard %d cannot read key %q, or a later key of the call: its rows are damaged", reply.Shard, key)}
-	case wire.OutcomeRestoring:
-		return ending{outcome: model.OutcomeUnavailable, detail: model.DescribeIncompleteRestore(reply.Shard)}
 	case model.OutcomeInvalidArgument:
 		return makeReadLimitEnding()
 	default:
-		end := ending{outcome: reply.Outcome}
+		end := ending{outcome: reply.Failure}
 		if certificate := new(model.Certificate); codec.Unmarshal(reply.Certificate, certificate) == nil {
 			end.certificate = certificate
 		}

@@ -162,13 +162,16 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	switch {
 	case !slices.Contains(r.pendingShards, reply.Shard):
 		return
-	case reply.Outcome == model.OutcomeCommitted:
+	case reply.Status == wire.ClaimCommitted:
 		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
 		return
-	case reply.Outcome == wire.OutcomeNotOwner && !seededbug.IsActive(seededbug.ReplacedResumeReleases):
+	case reply.Status == wire.ClaimOutcomeUnknown:
+		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown})
+		return
+	case reply.Status == wire.ClaimNotOwner && !seededbug.IsActive(seededbug.ReplacedResumeReleases):
 		d.endPreviousOwner(txn) // A shard that its successor has yet to claim would obey a release.
 		return
-	case reply.Outcome != wire.OutcomeClaimed, reply.Token == 0 && d.hasWritesOn(r, reply.Shard):
+	case reply.Status != wire.ClaimAccepted, reply.Token == 0 && d.hasWritesOn(r, reply.Shard):
 		d.txns.failResume(txn, makeRefusedClaimEnding(reply.Shard))
 		return
 	}

@@ -17,6 +17,6 @@ func TestEveryOverlappingCallGetsOneReply(t *testing.T) {
 	for range callCount {
 		session.HandleCall(makeBeginCall("key"))
 	}
-	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: session.txns.Get(1).id, Request: 1}, Outcome: model.OutcomeCanceled})
+	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: session.txns.Get(1).id, Request: 1}, Status: wire.LockFailed, Failure: model.OutcomeCanceled})
 	require.Equal(t, callCount, replyCount)
 }

@@ -39,8 +39,8 @@ func TestStagedCommitOutlivesItsLimit(t *testing.T) {
 	var outcomes []pb.Outcome
 	txn.session.send = func(reply *pb.Reply) { outcomes = append(outcomes, reply.GetOutcome()) }
 	advanceBy(c, testLimit+model.LimitGracePeriod+20*time.Millisecond)
-	c.commits.handleReply(&wire.CommitReply{Txn: txn.id, Shard: 1, Outcome: wire.OutcomeVotedYes})
-	c.commits.handleReply(&wire.CommitReply{Txn: txn.id, Shard: 0, Outcome: model.OutcomeCommitted})
+	c.commits.handleReply(&wire.CommitReply{Txn: txn.id, Shard: 1, Status: wire.CommitVotedYes})
+	c.commits.handleReply(&wire.CommitReply{Txn: txn.id, Shard: 0, Status: wire.CommitApplied})
 	require.Equal(t, model.OutcomeCommitted, txn.outcome)
 	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_UNKNOWN}, outcomes)
 }

@@ -132,7 +132,8 @@ func (d *lockDriver) handleTryReply(reply *wire.LockReply) {
 		return
 	}
 	d.routes.MarkAlive(reply.Shard)
-	if isLossReturned := txn.call.round.isReturning && reply.Outcome == model.OutcomeLockLost; reply.Outcome != wire.OutcomeGranted && !isLossReturned {
+	isLossReturned := txn.call.round.isReturning && reply.Failure == model.OutcomeLockLost
+	if reply.Status != wire.LockGranted && !isLossReturned {
 		d.handleFailure(txn, reply, txn.call.getKey(try.keys[0]))
 		return
 	}

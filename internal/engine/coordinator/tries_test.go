@@ -18,6 +18,6 @@ func TestCallWaitsOnlyAfterTheNextEpochOfATriedShardAnswers(t *testing.T) {
 		c.Router.HandleLeaderInfo(2, &wire.LeaderInfo{Shard: 1, Term: epoch, Epoch: epoch, OpenIndex: epoch})
 		require.False(t, txn.mayBeQueued())
 	}
-	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Shard: 1, Outcome: model.OutcomeLockLost})
+	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Shard: 1, Status: wire.LockFailed, Failure: model.OutcomeLockLost})
 	require.True(t, txn.mayBeQueued())
 }

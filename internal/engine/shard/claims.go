@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/edgechase/edgechase/deadlock"
-	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -25,11 +24,11 @@ type claimKeeper struct {
 func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	restrictions := k.restrictor.set
 	if restrictions.isReplaced(claim.Txn, claim.Owner) {
-		k.sendReply(claim, wire.ClaimReply{Outcome: wire.OutcomeNotOwner})
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
 		return
 	}
 	if claim.Owner.Generation > 0 {
-		k.env.recorder.append(eventlog.Record{Type: eventlog.Resume, Txn: claim.Txn, Request: claim.Owner.Coordinator})
+		k.env.recorder.append(eventlog.Record{Type: eventlog.Resume, Txn: claim.Txn, Coordinator: claim.Owner.Coordinator})
 	}
 	mayBeRevoked := restrictions.mustRefuse(claim.Txn, claim.MayBeVictim) && !seededbug.IsActive(seededbug.ReclaimRevoked)
 	if claim.HeldEpoch != 0 {
@@ -54,18 +53,18 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	switch txn := k.txns.find(claim.Txn); {
 	case !k.env.isCurrent:
 	case k.restrictor.set.isReplaced(claim.Txn, claim.Owner):
-		k.sendReply(claim, wire.ClaimReply{Outcome: wire.OutcomeNotOwner})
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
 	case k.hasVoted(txn, claim): // The reply replaces the vote, which may still be waiting for a commit that was read.
 		dependency := seededbug.SelectValue(seededbug.ResumeSkipsVote, k.votes.commits.lastReleased, 0)
 		k.votes.runWhenDurable(dependency, func() { k.sendReply(claim, wire.ClaimReply{}) })
 	case txn == nil && claim.Token == 0 && !k.restrictor.set.mustRefuse(claim.Txn, claim.MayBeVictim):
 		k.sendReply(claim, wire.ClaimReply{})
 	case txn == nil || !mayBeOpen(txn) || claim.Token != 0 && claim.Token != txn.State.token:
-		k.sendReply(claim, wire.ClaimReply{Outcome: model.OutcomeLockLost})
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})
 	case txn.State.owner == claim.Owner:
 		k.sendReply(claim, describeClaimedTxn(txn))
 	case txn.State.owner.Generation >= claim.Owner.Generation:
-		k.sendReply(claim, wire.ClaimReply{Outcome: wire.OutcomeNotOwner})
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
 	default:
 		k.changeOwner(txn, claim)
 	}
@@ -102,7 +101,7 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 	case phase == phaseCommitting || phase == phasePreparing:
 		// The coordinator repeats the claim, after the command has been applied.
 	case (phase == phasePrepared || phase == phaseStaged) && !claim.IsCommitting:
-		k.sendReply(claim, wire.ClaimReply{Outcome: model.OutcomeLockLost})
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})
 	case mustWithdraw && k.detector.IsPinned(txn.ID):
 		k.detector.RunWhenUnpinned(txn.ID, func() { k.answerClaim(claim) })
 	default:

@@ -42,9 +42,9 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, def
 			p.primary.early.stageCommit(txn, request)
 		}
 	case txn != nil && txn.State.owner != owner && !txn.State.isReleased():
-		p.env.sendCommitReply(id, owner, model.OutcomeUnknown) // Only the owner learns the outcome, and may release.
+		p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
 	case txn != nil && txn.State.isLiveIn(phasePrepared):
-		p.env.sendCommitReply(id, owner, wire.OutcomeVotedYes)
+		p.env.sendCommitReply(id, owner, wire.CommitVotedYes)
 	case txn != nil && txn.State.hasProposedWrites() && !txn.State.isEnded():
 		// The reply follows when the command is applied.
 	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token):
@@ -52,12 +52,12 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, def
 	case !canCommit(txn, request.Token) && isPrimary:
 		p.primary.repeatCommitReply(id, owner)
 	case !canCommit(txn, request.Token), txn.State.phase != phaseStaged && p.isRefused(request):
-		p.env.sendCommitReply(id, owner, model.OutcomeLockLost)
+		p.env.sendCommitReply(id, owner, wire.CommitLockLost)
 	case txn.State.predecessors.contains((*stagedCommit).isLost):
 		p.stager.refuseCommit(id, owner)
 	case !p.holdsExclusively(txn, request.Writes) && !p.stager.hasStaged(txn, request.Writes), txn.State.phase == phaseStaged && !isPrimary:
 		// The transaction stays until its coordinator's release, so that a repeated request gets the same answer.
-		p.env.sendCommitReply(id, owner, model.OutcomeInvalidArgument)
+		p.env.sendCommitReply(id, owner, wire.CommitKeyNotLocked)
 	case txn.State.predecessors.contains((*stagedCommit).isPending) && !seededbug.IsActive(seededbug.CommitBeforePredecessor):
 		deferRequest(txn)
 		if request.Staging == wire.StagingAllowed && txn.State.phase == phaseIdle {
@@ -65,7 +65,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, def
 		}
 	case len(request.Writes) == 0:
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
-		p.releaser.endTxn(txn, eventlog.OutcomeValidated)
+		p.releaser.endTxn(txn, model.OutcomeOpen)
 		p.votes.castVote(txn)
 	case isPrimary:
 		p.primary.startCommit(txn, request)
@@ -107,7 +107,7 @@ func (p *commitParticipant) finishPrepare(id model.TxnID) {
 	if txn := p.txns.find(id); txn != nil && txn.State.isLiveIn(phasePreparing) {
 		txn.State.finishPrepare()
 		p.env.recorder.append(eventlog.Record{Type: eventlog.Prepare, Txn: id})
-		p.env.sendCommitReply(id, txn.State.owner, wire.OutcomeVotedYes)
+		p.env.sendCommitReply(id, txn.State.owner, wire.CommitVotedYes)
 	}
 }
 

@@ -15,7 +15,7 @@ func (h *protocolHarness) prepareWrite() (*grantedTxn, *wire.CommitRequest) {
 	h.requireReplies(request)
 	h.requireReplies(request)
 	h.applyProposals()
-	h.requireSent(txn.makeCommitReply(wire.OutcomeVotedYes))
+	h.requireSent(txn.makeCommitReply(wire.CommitVotedYes))
 	return txn, request
 }
 
@@ -27,7 +27,7 @@ func TestPreparedTransactionWaitsForItsPrimary(t *testing.T) {
 		runSweeps(h.replica.table, 1)
 		h.requireSent(&wire.DecisionQuery{Txn: txn.id, Shard: localShard, HasCoordinator: true})
 		h.requireReplies(&wire.LivenessReply{Coordinator: testCoordinator, Ended: []model.TxnID{txn.id}}, &wire.DecisionQuery{Txn: txn.id})
-		h.requireReplies(request, txn.makeCommitReply(wire.OutcomeVotedYes))
+		h.requireReplies(request, txn.makeCommitReply(wire.CommitVotedYes))
 		h.requireHolder(txn)
 	}
 }
@@ -57,7 +57,7 @@ func TestAbortDecisionDiscardsPreparedWrites(t *testing.T) {
 	h := newProtocolHarness(t)
 	txn, request := h.prepareWrite()
 	h.requireReplies(&wire.Decision{Txn: txn.id, Shard: remoteShard, IsCommitted: false})
-	h.requireReplies(request, txn.makeCommitReply(model.OutcomeLockLost))
+	h.requireReplies(request, txn.makeCommitReply(wire.CommitLockLost))
 	h.requireNoState()
 	h.requireFreeRow("")
 }
@@ -78,7 +78,7 @@ func TestReadOnlyVoteIsRepeatedWithinItsEpoch(t *testing.T) {
 	request := h.makeCommitRequest(txn, remoteShard, "")
 	for _, change := range []func(){func() {}, func() { h.requireFreeRow("") }, h.handOver} {
 		change()
-		h.requireReplies(request, txn.makeCommitReply(wire.OutcomeVotedYes))
+		h.requireReplies(request, txn.makeCommitReply(wire.CommitVotedYes))
 		h.requireNoState()
 	}
 }
@@ -101,7 +101,7 @@ func TestReadOnlyShardVotesNoAfterAnyLossOfLocks(t *testing.T) {
 			h.takeSent()
 			for range 2 {
 				h.requireFreeRow("")
-				h.requireReplies(h.makeCommitRequest(txn, remoteShard, ""), txn.makeCommitReply(model.OutcomeLockLost))
+				h.requireReplies(h.makeCommitRequest(txn, remoteShard, ""), txn.makeCommitReply(wire.CommitLockLost))
 				h.handOver()
 			}
 		})
@@ -118,5 +118,5 @@ func TestRefusalPreventsTheValidationOfAFailedCondition(t *testing.T) {
 	txn := h.requireGrant(lockRequest)
 	request := h.makeCommitRequest(txn, noPrimary, "")
 	request.IsPipelined = true
-	h.requireReplies(request, txn.makeCommitReply(model.OutcomeLockLost))
+	h.requireReplies(request, txn.makeCommitReply(wire.CommitLockLost))
 }

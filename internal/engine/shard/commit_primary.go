@@ -43,13 +43,22 @@ func (p *commitPrimary) finishCommit(id model.TxnID) {
 	p.early.finishCommit(txn)
 	p.releaser.endTxn(txn, model.OutcomeCommitted)
 	p.announceDecision(id)
-	p.env.sendCommitReply(id, txn.State.owner, model.OutcomeCommitted)
+	p.env.sendCommitReply(id, txn.State.owner, wire.CommitApplied)
 }
 
 // repeatCommitReply answers the commit request of a transaction that has no locks here.
 func (p *commitPrimary) repeatCommitReply(id model.TxnID, owner model.Owner) {
 	p.reclaims.closeTxn(id)
-	p.findCommit(id, func(outcome model.Outcome) { p.env.sendCommitReply(id, owner, outcome) })
+	p.findCommit(id, func(outcome model.Outcome) {
+		switch outcome {
+		case model.OutcomeCommitted:
+			p.env.sendCommitReply(id, owner, wire.CommitApplied)
+		case model.OutcomeLockLost:
+			p.env.sendCommitReply(id, owner, wire.CommitLockLost)
+		default:
+			p.env.sendCommitReply(id, owner, wire.CommitOutcomeUnknown)
+		}
+	})
 }
 
 // announceDecision tells the participants of a committed transaction, if it has any.

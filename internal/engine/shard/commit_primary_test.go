@@ -11,7 +11,7 @@ import (
 func TestCommitIsAnsweredWhenAppliedAndAppliedOnce(t *testing.T) {
 	h := newProtocolHarness(t)
 	txn := h.lockRow()
-	request, committed := h.makeCommitRequest(txn, localShard, "first"), txn.makeCommitReply(model.OutcomeCommitted)
+	request, committed := h.makeCommitRequest(txn, localShard, "first"), txn.makeCommitReply(wire.CommitApplied)
 	h.requireReplies(request)
 	h.requireReplies(request)
 	h.applyProposals()
@@ -20,7 +20,7 @@ func TestCommitIsAnsweredWhenAppliedAndAppliedOnce(t *testing.T) {
 	next := h.lockRow()
 	h.deliver(h.makeCommitRequest(next, localShard, "second"))
 	h.applyProposals()
-	h.requireSent(next.makeCommitReply(model.OutcomeCommitted))
+	h.requireSent(next.makeCommitReply(wire.CommitApplied))
 	for _, change := range []func(){func() {}, h.handOver, func() { h.replica.SaveState() }, h.loseLeader} {
 		change()
 		h.requireReplies(request, committed)
@@ -42,7 +42,7 @@ func TestProposedCommitKeepsItsLocks(t *testing.T) {
 	h.requireHolder(txn)
 
 	h.applyProposals()
-	h.requireSent(txn.makeCommitReply(model.OutcomeCommitted))
+	h.requireSent(txn.makeCommitReply(wire.CommitApplied))
 	h.requireReplies(&wire.OutcomeQuery{Txn: txn.id})
 	h.applyProposals()
 	h.requireSent(&wire.OutcomeReply{Txn: txn.id, Outcome: model.OutcomeCommitted})
@@ -54,7 +54,7 @@ func TestCommitThatIsLostWithItsLeaderFails(t *testing.T) {
 	request := h.makeCommitRequest(txn, localShard, "value")
 	h.requireReplies(request)
 	h.loseLeader()
-	h.requireReplies(request, txn.makeCommitReply(model.OutcomeLockLost))
+	h.requireReplies(request, txn.makeCommitReply(wire.CommitLockLost))
 	h.requireFreeRow("")
 }
 
@@ -64,7 +64,7 @@ func TestOutcomeQueryPreventsLaterCommit(t *testing.T) {
 	h.lookUpWithSilentOwner(txn.id)
 	h.applyProposals()
 	h.requireSent(&wire.OutcomeReply{Txn: txn.id, Outcome: model.OutcomeLockLost})
-	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(model.OutcomeLockLost))
+	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(wire.CommitLockLost))
 	h.requireFreeRow("")
 }
 
@@ -74,7 +74,7 @@ func TestWriteWithoutExclusiveLockIsRefusedRepeatedly(t *testing.T) {
 	sharedRequest.Mode = model.Shared
 	txn := h.requireGrant(sharedRequest)
 	for range 2 {
-		h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(model.OutcomeInvalidArgument))
+		h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(wire.CommitKeyNotLocked))
 	}
 	h.requireReplies(h.makeRelease(txn))
 	h.requireFreeRow("")
@@ -87,7 +87,7 @@ func TestDecisionIsKeptUntilAcknowledged(t *testing.T) {
 	request.Participants = []model.ShardID{remoteShard}
 	h.requireReplies(request)
 	h.applyProposals()
-	h.requireSent(decision, txn.makeCommitReply(model.OutcomeCommitted))
+	h.requireSent(decision, txn.makeCommitReply(wire.CommitApplied))
 	repeatDecisions := h.replica.table.primary.repeatDecisions
 	repeatDecisions()
 	h.requireSent()
@@ -111,5 +111,5 @@ func TestAbortIsPresumedOnlyWithoutLocks(t *testing.T) {
 	h.requireReplies(query)
 	h.applyProposals()
 	h.requireSent(&wire.Decision{Txn: txn.id, IsCommitted: false})
-	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(model.OutcomeLockLost))
+	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(wire.CommitLockLost))
 }

@@ -83,7 +83,7 @@ func (r *earlyReleaser) releaseLocks(txn *transaction) (isReleased bool) {
 }
 
 func (r *earlyReleaser) freeRows(txn *transaction) {
-	r.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Outcome: eventlog.OutcomeProposed})
+	r.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Subtype: eventlog.ReleaseProposed})
 	r.locks.Release(txn)
 	r.env.markDirty()
 }

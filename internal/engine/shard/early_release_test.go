@@ -26,11 +26,11 @@ func TestRowPassesOnBeforeItsCommitsAreApplied(t *testing.T) {
 
 	h.replica.Apply(h.replica.appliedIndex+1, h.group.proposals[0])
 	h.group.proposals = h.group.proposals[1:]
-	h.requireSent(first.makeCommitReply(model.OutcomeCommitted))
+	h.requireSent(first.makeCommitReply(wire.CommitApplied))
 	h.requireFreeRow("second")
 
 	h.applyProposals()
-	h.requireSent(second.makeCommitReply(model.OutcomeCommitted))
+	h.requireSent(second.makeCommitReply(wire.CommitApplied))
 	h.requireFreeRow("second")
 	h.requireNoState()
 }
@@ -42,8 +42,8 @@ func TestReadsAreConfirmedOnlyWhenTheirValuesAreDurable(t *testing.T) {
 	h.requireReplies(request)
 	h.requireReplies(request)
 	h.applyProposals()
-	vote := reader.makeCommitReply(wire.OutcomeVotedYes)
-	h.requireSent(writer.makeCommitReply(model.OutcomeCommitted), vote, vote)
+	vote := reader.makeCommitReply(wire.CommitVotedYes)
+	h.requireSent(writer.makeCommitReply(wire.CommitApplied), vote, vote)
 	h.requireNoState()
 }
 

@@ -54,7 +54,7 @@ func (b *buffers) convertWrites(writes []wire.RowWrite) []stored.Write {
 	return b.writes
 }
 
-func (e *environment) sendCommitReply(txn model.TxnID, owner model.Owner, outcome model.Outcome) {
-	e.buffers.commitReply = wire.CommitReply{Txn: txn, Owner: owner, Shard: e.shard, Outcome: outcome}
+func (e *environment) sendCommitReply(txn model.TxnID, owner model.Owner, status wire.CommitStatus) {
+	e.buffers.commitReply = wire.CommitReply{Txn: txn, Owner: owner, Shard: e.shard, Status: status}
 	e.context.SendToCoordinator(owner.GetCoordinator(txn), &e.buffers.commitReply)
 }

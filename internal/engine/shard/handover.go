@@ -76,7 +76,7 @@ func (t *table) continueHandover() {
 	}
 	t.invalidateLostReaders()
 	body := stored.MakeHandoverBody(t.makeImage())
-	t.close(eventlog.OutcomeHandedOver)
+	t.close(eventlog.Record{Subtype: eventlog.TableCloseHandedOver})
 	t.replica.detachTable()
 	t.replica.proposeCommand(stored.Handover, body)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // replica is one shard on this node. It implements replication.StateMachine.
@@ -57,7 +58,7 @@ func (r *replica) StopLeading() {
 		r.deposedTable = t
 		t.detector.Close(func() {
 			r.deposedTable = nil
-			t.close(model.OutcomeLockLost)
+			t.close(eventlog.Record{Outcome: model.OutcomeLockLost})
 		})
 	}
 }

@@ -92,7 +92,7 @@ func TestExpiredTransactionIsRememberedRegardlessOfItsAge(t *testing.T) {
 		runSweeps(lockTable, expiredRetentionSweeps-sweepsPerTimeout)
 		var reply wire.LockReply
 		captureMessage(t, lockTable, &reply, func() { lockTable.acquirer.handleRequest(request) })
-		require.Equal(t, model.OutcomeLockLost, reply.Outcome, "answeredSweeps is %d", answeredSweeps)
+		require.Equal(t, model.OutcomeLockLost, reply.Failure, "answeredSweeps is %d", answeredSweeps)
 		runSweeps(lockTable, 2*sweepsPerTimeout)
 		require.Empty(t, lockTable.txns.list)
 	}

@@ -29,7 +29,16 @@ func (r *lockReplier) send(owner model.Owner, reply wire.LockReply) {
 
 // sendRefusal answers a request without changing its transaction, which need not exist.
 func (r *lockReplier) sendRefusal(id model.WaitID, owner model.Owner, outcome model.Outcome) {
-	r.send(owner, wire.LockReply{Wait: id, Outcome: outcome})
+	r.send(owner, wire.LockReply{Wait: id, Status: wire.LockFailed, Failure: outcome})
+}
+
+// refuseWrongOwner answers a coordinator other than the owner of txn. A restored fence has no owner.
+func (r *lockReplier) refuseWrongOwner(id model.WaitID, requester model.Owner, txn *transaction) {
+	if txn.State.isReleased() {
+		r.sendRefusal(id, requester, model.OutcomeLockLost)
+	} else {
+		r.send(requester, wire.LockReply{Wait: id, Status: wire.LockNotOwner})
+	}
 }
 
 // failRequest ends the last request of txn, which must not be queued, with outcome.
@@ -41,7 +50,7 @@ func (r *lockReplier) failRequest(txn *transaction, outcome model.Outcome) {
 // sendFailure answers the last request of a transaction in phaseFailed.
 func (r *lockReplier) sendFailure(txn *transaction) {
 	r.send(txn.State.owner, wire.LockReply{
-		Wait: getLastRequestID(txn), Outcome: txn.State.request.failure,
+		Wait: getLastRequestID(txn), Status: wire.LockFailed, Failure: txn.State.request.failure,
 		Certificate: txn.State.getCertificate(), Blocker: txn.State.getBlocker(),
 	})
 }

@@ -43,7 +43,7 @@ func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
 	case txn == nil && request.Token == 0:
 		a.admitTxn(request)
 	case txn != nil && txn.State.owner != request.Owner:
-		a.replier.sendRefusal(id, request.Owner, getWrongOwnerOutcome(txn))
+		a.replier.refuseWrongOwner(id, request.Owner, txn)
 	case txn != nil && txn.State.request.number < request.Owner.GetFirstRequest() && request.Owner.Generation > 0:
 		a.handleFirstRequestOfOwner(txn, request)
 	case txn != nil && id.Request < txn.State.request.number:
@@ -67,11 +67,11 @@ func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
 	mayBeVictim := request.IsRequeued && len(request.HeldShards) > 0
 	switch {
 	case a.restrictions.isReplaced(id.Txn, owner):
-		a.replier.sendRefusal(id, owner, wire.OutcomeNotOwner)
+		a.replier.send(owner, wire.LockReply{Wait: id, Status: wire.LockNotOwner})
 	case mayBeVictim && a.restrictions.mustRefuse(id.Txn, mayBeVictim):
 		a.replier.sendRefusal(id, owner, model.OutcomeLockLost)
 	case a.restores.isIncomplete():
-		a.replier.sendRefusal(id, owner, wire.OutcomeRestoring)
+		a.replier.send(owner, wire.LockReply{Wait: id, Status: wire.LockRestoring})
 	case !request.IsAdmitted && a.isFull():
 		a.replier.sendRefusal(id, owner, model.OutcomeOverloaded)
 	default:
@@ -112,18 +112,10 @@ func (a *lockAcquirer) returnLocks(txn *transaction, request *wire.LockRequest) 
 		return
 	}
 	txn.State.startRequest(request.Wait.Request)
-	a.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Outcome: eventlog.OutcomeReturned})
+	a.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Subtype: eventlog.ReleaseReturned})
 	a.locks.Release(txn)
 	a.env.markDirty()
 	a.replier.sendGrant(txn, nil)
-}
-
-// getWrongOwnerOutcome returns the answer to a coordinator other than the owner of txn. A restored fence has no owner.
-func getWrongOwnerOutcome(txn *transaction) model.Outcome {
-	if txn.State.isReleased() {
-		return model.OutcomeLockLost
-	}
-	return wire.OutcomeNotOwner
 }
 
 func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest) {

@@ -20,7 +20,8 @@ func TestNoWaitRequestAndItsBlockerSurviveHandovers(t *testing.T) {
 	h.requireReplies(request, query)
 
 	failure := &wire.LockReply{
-		Wait: request.Wait, Outcome: model.OutcomeLockNotAvailable, Blocker: wire.Blocker{Txn: holder.id, Label: "holder"},
+		Wait: request.Wait, Status: wire.LockFailed, Failure: model.OutcomeLockNotAvailable,
+		Blocker: wire.Blocker{Txn: holder.id, Label: "holder"},
 	}
 	h.requireReplies(&wire.BlockerReply{Blocked: request.Wait, Blocker: holder.id, IsOpen: true}, failure)
 	h.handOver()

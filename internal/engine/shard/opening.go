@@ -96,10 +96,13 @@ func (r *replica) receiveClaim(claim *wire.Claim) {
 		return
 	}
 	r.findCommit(claim.Txn, func(outcome model.Outcome) {
-		if outcome == model.OutcomeLockLost {
+		switch outcome {
+		case model.OutcomeLockLost:
 			r.passClaim(claim)
-		} else {
-			r.sendClaimReply(claim, wire.ClaimReply{Outcome: outcome})
+		case model.OutcomeCommitted:
+			r.sendClaimReply(claim, wire.ClaimReply{Status: wire.ClaimCommitted})
+		default:
+			r.sendClaimReply(claim, wire.ClaimReply{Status: wire.ClaimOutcomeUnknown})
 		}
 	})
 }

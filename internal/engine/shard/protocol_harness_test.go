@@ -177,7 +177,7 @@ func (h *protocolHarness) requireGrant(request *wire.LockRequest) *grantedTxn {
 	sent := h.takeSent()
 	require.Len(h.t, sent, 1)
 	require.NoError(h.t, codec.Unmarshal(sent[0].Payload, &txn.grant))
-	require.Equal(h.t, wire.OutcomeGranted, txn.grant.Outcome)
+	require.Equal(h.t, wire.LockGranted, txn.grant.Status)
 	return txn
 }
 
@@ -219,6 +219,6 @@ func (h *protocolHarness) makeCommitRequest(txn *grantedTxn, primary model.Shard
 	return request
 }
 
-func (g *grantedTxn) makeCommitReply(outcome model.Outcome) *wire.CommitReply {
-	return &wire.CommitReply{Txn: g.id, Shard: localShard, Outcome: outcome}
+func (g *grantedTxn) makeCommitReply(status wire.CommitStatus) *wire.CommitReply {
+	return &wire.CommitReply{Txn: g.id, Shard: localShard, Status: status}
 }

@@ -45,9 +45,9 @@ func (v *readVoter) repeatVote(id model.TxnID, owner model.Owner) {
 
 func (v *readVoter) sendVote(id model.TxnID, owner model.Owner, dependency uint64) {
 	if v.commits.isApplied(dependency) && v.isClockCovered() || seededbug.IsActive(seededbug.EarlyReadOnlyVote) {
-		v.env.sendCommitReply(id, owner, wire.OutcomeVotedYes)
+		v.env.sendCommitReply(id, owner, wire.CommitVotedYes)
 	} else {
-		v.runWhenDurable(dependency, func() { v.env.sendCommitReply(id, owner, wire.OutcomeVotedYes) })
+		v.runWhenDurable(dependency, func() { v.env.sendCommitReply(id, owner, wire.CommitVotedYes) })
 	}
 }
 

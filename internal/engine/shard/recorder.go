@@ -48,8 +48,17 @@ func (r *recorder) recordGrant(grant *lockRequest) {
 func (r *recorder) recordReclaim(grant *lockRequest) {
 	r.grantCount++
 	record := makeRequestRecord(eventlog.Grant, grant)
-	record.Outcome = eventlog.OutcomeReclaimed
+	record.Subtype = eventlog.GrantReclaimed
 	grant.Since = r.append(record)
+}
+
+// recordRelease accepts model.OutcomeOpen for a transaction that another shard has yet to decide.
+func (r *recorder) recordRelease(txn model.TxnID, outcome model.Outcome) {
+	record := eventlog.Record{Type: eventlog.Release, Txn: txn, Outcome: outcome}
+	if outcome == model.OutcomeOpen {
+		record.Subtype = eventlog.ReleaseValidated
+	}
+	r.append(record)
 }
 
 // recordCarried restates a record that was first written at since.

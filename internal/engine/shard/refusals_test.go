@@ -27,7 +27,7 @@ func TestRefusalBindsASuccessorWithALowerFloor(t *testing.T) {
 	commit.IsPipelined = true
 	h.deliver(commit)
 	h.applyProposals()
-	h.requireSent(txn.makeCommitReply(model.OutcomeLockLost))
+	h.requireSent(txn.makeCommitReply(wire.CommitLockLost))
 }
 
 func TestLookupsOfFutureIDsRefuseNoOtherTransaction(t *testing.T) {

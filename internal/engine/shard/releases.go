@@ -6,7 +6,6 @@ import (
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
-	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // lockReleaser ends locks as soon as pins and fences allow.
@@ -68,7 +67,7 @@ func (r *lockReleaser) releaseWhenUnpinned(txn *transaction, outcome model.Outco
 			r.stager.settleCommit(txn, 0)
 		}
 		if len(txn.Grants) > 0 {
-			r.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Outcome: outcome})
+			r.env.recorder.recordRelease(txn.ID, outcome)
 		}
 		if !state.isFenced || seededbug.IsActive(seededbug.EarlyRegrant) {
 			r.freeRows(txn)

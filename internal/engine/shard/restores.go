@@ -61,7 +61,7 @@ func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState) {
 		case k.state.restore != current:
 			k.handleTransition(from, next)
 		case !isRepair && !current.CanAdvanceTo(next), (isEntering || isOverwriting) && hasRows:
-			from.sendReply(wire.CallReply{Restore: current, HasMore: hasRows})
+			from.sendReply(wire.CallReply{Restore: current, HasRows: hasRows})
 		case len(k.onApplied) > 0: // The checks hold only for the state that the step will follow.
 			k.runAfterLastStep(func() { k.handleTransition(from, next) })
 		case isEntering && (wasInUse || k.isInUse() || env.recorder.grantCount != grantCount):
@@ -70,7 +70,7 @@ func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState) {
 			if isRepair {
 				k.proposer.propose(stored.SetRestoreState, model.TxnID{}, &stored.RestoreStep{State: next})
 			}
-			k.proposeStep(&stored.RestoreStep{State: next}, func() { from.sendReply(wire.CallReply{Restore: k.state.restore, HasMore: hasRows}) })
+			k.proposeStep(&stored.RestoreStep{State: next}, func() { from.sendReply(wire.CallReply{Restore: k.state.restore, HasRows: hasRows}) })
 		}
 	})
 }

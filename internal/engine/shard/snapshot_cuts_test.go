@@ -16,7 +16,7 @@ func TestExcludedPrepareWritesNoRowBeforeTheCutIsApplied(t *testing.T) {
 	preparedAhead := h.lockRow()
 	h.deliver(h.makeCommitRequest(preparedAhead, remoteShard, "later"))
 	h.applyProposals()
-	h.requireSent(preparedAhead.makeCommitReply(wire.OutcomeVotedYes))
+	h.requireSent(preparedAhead.makeCommitReply(wire.CommitVotedYes))
 
 	h.deliver(&wire.SnapshotControl{Step: wire.StepHoldAndCut, Duration: time.Second, Timeout: time.Minute})
 	var unordered wire.CommitHoldReply

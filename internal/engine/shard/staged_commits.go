@@ -154,7 +154,7 @@ func (s *commitStager) settleCommit(txn *transaction, number uint64) {
 	for _, reader := range s.txns.list {
 		if reader.State.predecessors.contains(func(other *stagedCommit) bool { return other == commit }) {
 			s.env.recorder.append(eventlog.Record{
-				Type: eventlog.Cancel, Txn: reader.ID, Outcome: model.OutcomeLockLost, Holder: txn.ID, Shards: commit.otherShards,
+				Type: eventlog.Cancel, Subtype: eventlog.CancelLostRead, Txn: reader.ID, Holder: txn.ID, Shards: commit.otherShards,
 			})
 			s.settleCommit(reader, 0)
 		}
@@ -163,7 +163,7 @@ func (s *commitStager) settleCommit(txn *transaction, number uint64) {
 
 // refuseCommit answers the reader of a lost commit, once the record of the cause is durable.
 func (s *commitStager) refuseCommit(id model.TxnID, owner model.Owner) {
-	s.env.recorder.sink.Sync(s.env.recorder.lastRecord.Timestamp, func() { s.env.sendCommitReply(id, owner, model.OutcomeLockLost) })
+	s.env.recorder.sink.Sync(s.env.recorder.lastRecord.Timestamp, func() { s.env.sendCommitReply(id, owner, wire.CommitLockLost) })
 }
 
 func (s *commitStager) deferRequest(txn *transaction, message deferredMessage) {

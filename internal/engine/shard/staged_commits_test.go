@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
-	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -44,11 +43,11 @@ func TestStagedCommitsAreProposedInOrder(t *testing.T) {
 	h.requireReplies(&wire.DecisionQuery{Txn: first.id, Shard: remoteShard})
 	h.requireReplies(&wire.OutcomeQuery{Txn: first.id})
 	h.applyProposals()
-	h.requireReplies(h.makeCommitRequest(first, localShard, "other"), first.makeCommitReply(model.OutcomeInvalidArgument))
+	h.requireReplies(h.makeCommitRequest(first, localShard, "other"), first.makeCommitReply(wire.CommitKeyNotLocked))
 	h.requireReplies(h.makeCommitRequest(first, localShard, "first"))
 	h.applyProposals()
-	h.requireSent(first.makeCommitReply(model.OutcomeCommitted), second.makeCommitReply(model.OutcomeCommitted),
-		reader.makeCommitReply(wire.OutcomeVotedYes))
+	h.requireSent(first.makeCommitReply(wire.CommitApplied), second.makeCommitReply(wire.CommitApplied),
+		reader.makeCommitReply(wire.CommitVotedYes))
 	h.requireFreeRow("second")
 	h.requireNoState()
 }
@@ -63,8 +62,8 @@ func TestReadersOfALostStagedCommitAreRefused(t *testing.T) {
 		if isMoved {
 			h.handOver()
 		}
-		h.requireReplies(h.makeCommitRequest(second, localShard, "second"), second.makeCommitReply(model.OutcomeLockLost))
-		h.requireReplies(h.makeCommitRequest(reader, remoteShard, ""), reader.makeCommitReply(model.OutcomeLockLost))
+		h.requireReplies(h.makeCommitRequest(second, localShard, "second"), second.makeCommitReply(wire.CommitLockLost))
+		h.requireReplies(h.makeCommitRequest(reader, remoteShard, ""), reader.makeCommitReply(wire.CommitLockLost))
 		h.requireReplies(h.makeRelease(reader))
 		h.requireFreeRow("")
 		h.requireReplies(h.makeRelease(second))
@@ -99,6 +98,6 @@ func TestHandoverWaitsForStagedCommits(t *testing.T) {
 	require.Nil(t, h.passRow(holder, "third", wire.StagingOnly))
 	h.requireReplies(h.makeCommitRequest(first, localShard, "first"))
 	h.applyProposals()
-	h.requireSent(first.makeCommitReply(model.OutcomeCommitted), second.makeCommitReply(model.OutcomeCommitted))
+	h.requireSent(first.makeCommitReply(wire.CommitApplied), second.makeCommitReply(wire.CommitApplied))
 	require.Nil(t, h.replica.table)
 }

@@ -237,11 +237,10 @@ func (t *table) isBatchingCommits() bool {
 	return len(t.proposer.unappliedEntries) >= maxUnappliedEntries && !t.commits.isApplied(t.commits.lastReleased)
 }
 
-// close records the end of the table. Coordinators repeat its waits to the next one.
-func (t *table) close(outcome model.Outcome) {
-	t.env.recorder.append(eventlog.Record{
-		Type: eventlog.TableClose, Term: t.openTerm, Epoch: t.epoch, Voters: t.replica.group.GetReplicaNodes(), Outcome: outcome,
-	})
+// close records the end of the table, with the cause in record. Coordinators repeat its waits to the next one.
+func (t *table) close(record eventlog.Record) {
+	record.Type, record.Term, record.Epoch, record.Voters = eventlog.TableClose, t.openTerm, t.epoch, t.replica.group.GetReplicaNodes()
+	t.env.recorder.append(record)
 	for _, txn := range t.txns.list {
 		if txn.Wait != nil {
 			txn.State.waiting.timer.Stop()

@@ -132,7 +132,7 @@ func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
 	m.txns.watermarks.observeSerial(withdrawal.Owner.GetCoordinator(withdrawal.Wait.Txn), withdrawal.Serial)
 	switch txn := m.txns.find(withdrawal.Wait.Txn); {
 	case txn != nil && txn.State.owner != withdrawal.Owner:
-		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, getWrongOwnerOutcome(txn))
+		m.replier.refuseWrongOwner(withdrawal.Wait, withdrawal.Owner, txn)
 	case txn == nil || txn.State.phase == phaseIdle:
 		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
 	case txn.State.phase == phaseWaiting:

@@ -60,7 +60,7 @@ func (d *Driver) checkOtherShards(required model.RestoreState, done func(status 
 			if reply.Status != wire.StatusOK {
 				status = reply.Status
 			}
-			isAllowed = isAllowed && reply.Restore == required && (required.Phase != model.RestoreReserved || !reply.HasMore)
+			isAllowed = isAllowed && reply.Restore == required && (required.Phase != model.RestoreReserved || !reply.HasRows)
 			if remainingCount--; remainingCount == 0 {
 				done(status, isAllowed)
 			}

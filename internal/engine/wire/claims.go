@@ -60,20 +60,13 @@ func (g *ClaimedGrant) Code(c *codec.Codec) {
 	codec.Int(c, &g.Mode)
 }
 
-const (
-	// OutcomeClaimed is the ClaimReply.Outcome of a transaction that continues.
-	OutcomeClaimed model.Outcome = 0
-	// OutcomeNotOwner answers any request of a coordinator that does not own the transaction. It must release nothing.
-	OutcomeNotOwner = model.OutcomeUnknown
-)
-
 // ClaimReply answers the Claim of Owner to Epoch of Shard.
 type ClaimReply struct {
-	Txn     model.TxnID
-	Owner   model.Owner
-	Shard   model.ShardID
-	Epoch   uint64
-	Outcome model.Outcome
+	Txn    model.TxnID
+	Owner  model.Owner
+	Shard  model.ShardID
+	Epoch  uint64
+	Status ClaimStatus
 	// Token is 0 if the transaction holds no lock on Shard.
 	Token uint64
 	// QueuedAt is the queue position of its wait on Shard, or 0.
@@ -91,7 +84,7 @@ func (m *ClaimReply) Code(c *codec.Codec) {
 	m.Owner.Code(c)
 	codec.Int(c, &m.Shard)
 	codec.Int(c, &m.Epoch)
-	codec.Int(c, &m.Outcome)
+	codec.Int(c, &m.Status)
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.QueuedAt)
 	codec.Int(c, &m.Floor)

@@ -48,15 +48,12 @@ func (m *CommitRequest) Code(c *codec.Codec) {
 	codec.ReusedSlice(c, &m.Writes, codec.Struct)
 }
 
-// OutcomeVotedYes is the CommitReply.Outcome of a shard that has prepared, or checked and released.
-const OutcomeVotedYes model.Outcome = 0
-
 // CommitReply answers a CommitRequest.
 type CommitReply struct {
-	Txn     model.TxnID
-	Owner   model.Owner
-	Shard   model.ShardID
-	Outcome model.Outcome
+	Txn    model.TxnID
+	Owner  model.Owner
+	Shard  model.ShardID
+	Status CommitStatus
 }
 
 // Code implements codec.Value.
@@ -64,7 +61,7 @@ func (m *CommitReply) Code(c *codec.Codec) {
 	m.Txn.Code(c)
 	m.Owner.Code(c)
 	codec.Int(c, &m.Shard)
-	codec.Int(c, &m.Outcome)
+	codec.Int(c, &m.Status)
 }
 
 // Decision tells a prepared participant the outcome that Shard, the primary, has reached.

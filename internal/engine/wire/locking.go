@@ -80,14 +80,13 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.ReusedSlice(c, &m.Keys, codec.Bytes)
 }
 
-// OutcomeGranted is the LockReply.Outcome of a grant.
-const OutcomeGranted model.Outcome = 0
-
-// LockReply grants the first len(Values) keys of a request, or ends it with Outcome.
+// LockReply grants the first len(Values) keys of a request, or refuses it.
 type LockReply struct {
-	Wait    model.WaitID
-	Shard   model.ShardID
-	Outcome model.Outcome
+	Wait   model.WaitID
+	Shard  model.ShardID
+	Status LockStatus
+	// Failure is set with LockFailed.
+	Failure model.Outcome
 	// Token names the transaction's uninterrupted tenure of locks on the shard.
 	Token       uint64
 	Floor       deadlock.Rank
@@ -105,7 +104,8 @@ type LockReply struct {
 func (m *LockReply) Code(c *codec.Codec) {
 	m.Wait.Code(c)
 	codec.Int(c, &m.Shard)
-	codec.Int(c, &m.Outcome)
+	codec.Int(c, &m.Status)
+	codec.Int(c, &m.Failure)
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.Floor)
 	codec.ReusedSlice(c, &m.Values, codec.Struct)

@@ -137,9 +137,6 @@ func (m *RestoreRequest) Code(c *codec.Codec) {
 	codec.Bytes(c, (*[]byte)(&m.Rows))
 }
 
-// OutcomeRestoring is the LockReply.Outcome of a shard whose restore is incomplete.
-const OutcomeRestoring = model.OutcomeCommitted
-
 // CallStatus is the result of a call.
 type CallStatus uint8
 
@@ -167,7 +164,9 @@ type CallReply struct {
 	Rows   model.RowList
 	// HasMore means that the shard has matching rows after Rows.
 	HasMore bool
+	// Restore and HasRows describe the shard in the reply to a RestoreRequest.
 	Restore model.RestoreState
+	HasRows bool
 	// Hold is the number of the hold that a SnapshotControl started.
 	Hold model.Timestamp
 }
@@ -182,5 +181,6 @@ func (m *CallReply) Code(c *codec.Codec) {
 	codec.Bytes(c, (*[]byte)(&m.Rows))
 	codec.Bool(c, &m.HasMore)
 	m.Restore.Code(c)
+	codec.Bool(c, &m.HasRows)
 	codec.Fixed64(c, &m.Hold)
 }

@@ -121,7 +121,7 @@ func (o *lockOracle) countRaces(table *trueTable, record *eventlog.Record) {
 		}
 	case eventlog.TableClose:
 		o.coverage.incrementIf(followsUnpin, counterDeferredCloses)
-		o.coverage.incrementIf(record.Outcome == eventlog.OutcomeHandedOver && table.lastAbort.sink == table.leader &&
+		o.coverage.incrementIf(record.Subtype == eventlog.TableCloseHandedOver && table.lastAbort.sink == table.leader &&
 			!table.lastAbort.isDurable(), counterMovedVictims)
 	case eventlog.Prepare:
 		o.preparedTxns[record.Txn] = true
@@ -129,7 +129,7 @@ func (o *lockOracle) countRaces(table *trueTable, record *eventlog.Record) {
 		o.coverage.incrementIf(o.preparedTxns[record.Txn], counterPreparedVictims)
 		table.lastAbort = recordLocation{table.leader, record.Timestamp}
 	case eventlog.Release:
-		o.coverage.incrementIf(record.Outcome == eventlog.OutcomeReturned && o.plan.workload.noWaitPercent == 0, counterReturnedLocks)
+		o.coverage.incrementIf(record.Subtype == eventlog.ReleaseReturned && o.plan.workload.noWaitPercent == 0, counterReturnedLocks)
 		o.coverage.incrementIf(record.Outcome == model.OutcomeCommitted && table.fences[record.Txn], counterFencedCommits)
 	case eventlog.Cancel:
 		o.coverage.incrementIf(record.IsLostRead(), counterLostStagedReads)

@@ -106,7 +106,7 @@ func (o *lockOracle) applyRecord(table *trueTable, record *eventlog.Record) {
 	switch record.Type {
 	case eventlog.TableClose:
 		table.leader = nil
-		if record.Outcome != eventlog.OutcomeHandedOver {
+		if record.Subtype != eventlog.TableCloseHandedOver {
 			o.endEpoch(table)
 		}
 	case eventlog.Wait:

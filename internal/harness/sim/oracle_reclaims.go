@@ -22,7 +22,7 @@ func (o *lockOracle) checkReclaims(table *trueTable, record *eventlog.Record) {
 			o.reportViolation(verify.P4, "victim %s waits again, for key %q", record.Txn, record.Key)
 		}
 	case eventlog.Release:
-		if record.Outcome == eventlog.OutcomeValidated || record.Outcome == eventlog.OutcomeProposed {
+		if record.Subtype == eventlog.ReleaseValidated || record.Subtype == eventlog.ReleaseProposed {
 			o.reclaims.validatedTxns[record.Txn] = true
 		}
 	case eventlog.Grant:

@@ -63,7 +63,7 @@ func (o *rowOracle) observeRecord(record *eventlog.Record) {
 	if record.Type == eventlog.Grant && !record.Carried && !record.IsReclaim() {
 		o.lastGrants[record.Txn] = o.nextInstant()
 	}
-	if record.Type == eventlog.Release && record.Outcome == eventlog.OutcomeProposed {
+	if record.Type == eventlog.Release && record.Subtype == eventlog.ReleaseProposed {
 		o.earlyReleases[shardTxn{record.Shard, record.Txn}] = true
 		o.coverage[counterEarlyReleases]++
 	}

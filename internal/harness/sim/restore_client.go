@@ -93,7 +93,7 @@ func (c *restoreClient) callShard(shard model.ShardID, request wire.RestoreReque
 	l := drawElement(c.random, target.loops)
 	l.postAfter(delay, func() {
 		l.engine.Snapshots().Restore(shard, request, func(reply *wire.CallReply) {
-			result := restoreplan.Reply{State: reply.Restore, HasRows: reply.HasMore, HasOpenTxns: reply.Status == wire.StatusInUse}
+			result := restoreplan.Reply{State: reply.Restore, HasRows: reply.HasRows, HasOpenTxns: reply.Status == wire.StatusInUse}
 			if !isAbandoned && (reply.Status == wire.StatusOK || result.HasOpenTxns) {
 				retryTimer.Stop()
 				c.schedule(c.plan.networkLatency, func() { done(result, nil) })

@@ -31,7 +31,7 @@ func (s *restoreService) RestoreShard(ctx context.Context, request *pb.RestoreSh
 	}
 	if err := callDriver(ctx, s.options, func(driver *snapshot.Driver, done func(error)) {
 		driver.Restore(shard, wire.RestoreRequest{State: state, Rows: request.Rows}, func(reply *wire.CallReply) {
-			response.HasRows = reply.HasMore
+			response.HasRows = reply.HasRows
 			response.State = &pb.RestoreState{Run: reply.Restore.Run, Source: reply.Restore.Source, Phase: pb.RestorePhase(reply.Restore.Phase)}
 			done(convertFailure(&snapshot.Failure{Shard: shard, Status: reply.Status}))
 		})

@@ -92,7 +92,7 @@ func (d *recordDecoder) decodeRecord(record *Record) bool {
 	}
 	packed := d.readByte()
 	record.Mode = model.Mode(packed >> modeShift)
-	record.Outcome = model.Outcome(packed & (1<<modeShift - 1))
+	record.decodeResult(packed & (1<<modeShift - 1))
 	record.Txn, record.Request = d.txn, d.readUvarint32()
 	if record.Type == Wait || record.Type == Grant {
 		record.Key = d.readString(d.readUvarint())

@@ -19,7 +19,7 @@ const (
 	// coordinatorSlots is the size of the direct-mapped cache of coordinator IDs.
 	// The slot number that follows the last one announces a literal ID.
 	coordinatorSlots = 255
-	modeShift        = 6 // Mode and Outcome share a byte
+	modeShift        = 6 // Mode and the result code share a byte
 )
 
 // deltaState is what the encoder and the decoder remember of a segment's earlier records.
@@ -51,9 +51,16 @@ func (r *generalFields) Code(c *codec.Codec) {
 	codec.Bool(c, &r.Carried)
 	codec.Bool(c, &r.Expired)
 	codec.Int(c, &r.Mode)
-	codec.Int(c, &r.Outcome)
+	result := (*Record)(r).encodeResult()
+	if codec.Int(c, &result); c.IsDecoding() {
+		(*Record)(r).decodeResult(result)
+	}
 	codec.Int(c, &r.Priority)
-	codec.Int(c, &r.Request)
+	if r.Type == Resume {
+		codec.Int(c, &r.Coordinator)
+	} else {
+		codec.Int(c, &r.Request)
+	}
 	codec.Int(c, &r.Since)
 	codec.Int(c, &r.Age)
 	r.Txn.Code(c)
@@ -128,7 +135,7 @@ func (s *deltaState) appendRecord(buffer []byte, record *Record) []byte {
 		buffer = s.appendTxn(buffer, record.Txn)
 	}
 	buffer[tagIndex] = tag
-	buffer = append(buffer, byte(record.Mode)<<modeShift|byte(record.Outcome))
+	buffer = append(buffer, byte(record.Mode)<<modeShift|record.encodeResult())
 	buffer = binary.AppendUvarint(buffer, uint64(record.Request))
 	if record.Type == Wait || record.Type == Grant {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(record.Key))), record.Key...)

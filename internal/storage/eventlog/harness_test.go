@@ -35,7 +35,7 @@ func generateRecords(count int) []Record {
 			{Type: Unpin, Attempt: attempt, Expired: true},
 			{Type: Abort, Txn: txn, Cycle: []model.WaitID{{Txn: txn, Request: 2}}, Shards: []model.ShardID{1, 2}},
 			{Type: Certify, Certificate: &model.Certificate{Edges: []model.CertificateEdge{{Key: key}}}},
-			{Type: Resume, Txn: txn, Request: 1 << 20},
+			{Type: Resume, Txn: txn, Coordinator: 1 << 20},
 			{Type: Withdraw, Txn: txn, Request: 300, Outcome: model.OutcomeCanceled},
 		}
 		record := Record{Type: Grant, Txn: txn, Request: 1 + random.Uint32N(3), Key: key, Mode: model.Exclusive}

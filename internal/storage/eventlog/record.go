@@ -24,7 +24,7 @@ const (
 	// The TableOpen at the start of a segment is itself Carried.
 	TableOpen Type = iota + 1
 	// TableClose (Term, Epoch, Voters, Outcome): the leader stops. OutcomeLockLost ends all
-	// waits and unprepared grants. OutcomeHandedOver offers the table to the next leader.
+	// waits and unprepared grants. TableCloseHandedOver offers the table to the next leader.
 	TableClose
 	// Wait (Txn, Request, Key, Mode, Priority, Age): a request joins the queue, at
 	// the tail, or ahead of all non-upgrades if it is an upgrade.
@@ -35,9 +35,8 @@ const (
 	// Withdraw (Txn, Request, Outcome): a wait ends without a grant, and not for a deadlock.
 	Withdraw
 	// Release (Txn, Outcome): all grants of Txn on this shard end. OutcomeCommitted
-	// means that its writes here took effect, OutcomeValidated that a commit validated
-	// a shard without writes, and OutcomeLockLost may also mean that the coordinator
-	// is silent or has forgotten Txn.
+	// means that its writes here took effect, and OutcomeLockLost may also mean that the
+	// coordinator is silent or has forgotten Txn. A record with a Subtype has no Outcome.
 	Release
 	// Prepare (Txn): the grants of Txn on this shard are now replicated.
 	Prepare
@@ -64,9 +63,9 @@ const (
 	// Promote (Txn, Request): a wait moves ahead of all non-upgrades in its queue.
 	Promote
 	// Cancel (Txn): an operator asked the coordinator on this loop to cancel Txn. Shard is 0.
-	// With OutcomeLockLost (Txn, Holder, Shards): Txn has read a staged write of Holder, which used Shards and is lost.
+	// CancelLostRead has another cause.
 	Cancel
-	// Resume (Txn, Request): the coordinator whose ID is Request claims Txn from an earlier one.
+	// Resume (Txn, Coordinator): Coordinator claims Txn from an earlier one.
 	Resume
 )
 
@@ -78,6 +77,7 @@ type Record struct {
 	Carried   bool
 	Expired   bool
 	Mode      model.Mode
+	Subtype   Subtype
 	Outcome   model.Outcome
 	Priority  uint8
 	Shard     model.ShardID
@@ -92,6 +92,7 @@ type Record struct {
 
 	Term        uint64
 	Epoch       uint64
+	Coordinator uint32
 	Voters      []model.NodeID // of the shard's Raft group
 	Holder      model.TxnID
 	Attempt     model.AttemptID

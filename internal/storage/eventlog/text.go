@@ -52,15 +52,15 @@ func (r *Record) formatFields() string {
 	case TableOpen:
 		return fmt.Sprintf("term=%d epoch=%d voters=%v", r.Term, r.Epoch, r.Voters)
 	case TableClose:
-		return fmt.Sprintf("term=%d epoch=%d voters=%v outcome=%s", r.Term, r.Epoch, r.Voters, r.Outcome)
+		return fmt.Sprintf("term=%d epoch=%d voters=%v outcome=%s", r.Term, r.Epoch, r.Voters, r.formatResult())
 	case Wait:
 		return fmt.Sprintf("%s key=%q mode=%s priority=%d age=%d", request, r.Key, r.Mode, r.Priority, r.Age)
 	case Grant:
 		return fmt.Sprintf("%s key=%q mode=%s", request, r.Key, r.Mode)
 	case Withdraw:
-		return fmt.Sprintf("%s outcome=%s", request, r.Outcome)
+		return fmt.Sprintf("%s outcome=%s", request, r.formatResult())
 	case Release:
-		return fmt.Sprintf("txn=%s outcome=%s", r.Txn, r.Outcome)
+		return fmt.Sprintf("txn=%s outcome=%s", r.Txn, r.formatResult())
 	case Pin:
 		return fmt.Sprintf("%s holder=%s %s", request, r.Holder, attempt)
 	case Unpin:
@@ -75,7 +75,7 @@ func (r *Record) formatFields() string {
 		}
 		return fmt.Sprintf("certificate=%s edges=%s", r.Certificate.ID, r.formatEdges())
 	case Resume:
-		node, _ := model.SplitCoordinatorID(r.Request)
+		node, _ := model.SplitCoordinatorID(r.Coordinator)
 		return fmt.Sprintf("txn=%s coordinator_node=%d", r.Txn, node)
 	case Promote:
 		return request

@@ -12,7 +12,7 @@ import (
 // maxReclaimDelay is twice the time for which a new epoch accepts reclaims.
 const maxReclaimDelay = 10 * steady.Second
 
-func (e *event) isReclaim() bool { return e.outcome == eventlog.OutcomeReclaimed }
+func (e *event) isReclaim() bool { return e.subtype == eventlog.GrantReclaimed }
 
 // checkReclaim checks P6 for a Grant record: a reclaimed lock must have had no conflicting holder in this epoch.
 // The histories show a conflicting holder in an earlier one, if both commit.

@@ -29,6 +29,7 @@ type event struct {
 	request    uint32
 	recordType eventlog.Type
 	mode       model.Mode
+	subtype    eventlog.Subtype
 	outcome    model.Outcome
 	isCarried  bool
 	// since is the Timestamp of the original Wait or Grant record.

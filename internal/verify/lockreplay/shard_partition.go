@@ -211,7 +211,7 @@ func (p *shardPartition) checkRestatement(entry *txnEntry, e *event) {
 
 func (p *shardPartition) closeTable(table *lockTable, e *event) {
 	table.owner = nil
-	if e.outcome != eventlog.OutcomeHandedOver {
+	if e.subtype != eventlog.TableCloseHandedOver {
 		entries := p.listEntries(table, nil)
 		p.checkLockLoss(table, entries, e)
 		for _, entry := range entries {

@@ -78,7 +78,8 @@ func (c *streamCursor) finishRestating() {
 func (c *streamCursor) emitRecord(record *eventlog.Record) {
 	e := event{
 		Instant: c.stream.GetInstant(record), txn: record.Txn, key: record.Key, shard: record.Shard, request: record.Request,
-		recordType: record.Type, mode: record.Mode, outcome: record.Outcome, isCarried: record.Carried, since: record.Timestamp,
+		recordType: record.Type, subtype: record.Subtype, mode: record.Mode, outcome: record.Outcome,
+		isCarried: record.Carried, since: record.Timestamp,
 	}
 	switch record.Type {
 	case eventlog.Wait, eventlog.Grant:

@@ -84,7 +84,7 @@ func (s *segmentSummary) summarizeRecord(record *eventlog.Record) {
 	case record.Type == eventlog.TableOpen || record.Type == eventlog.TableClose:
 		s.TableRecords = append(s.TableRecords, *record)
 	case record.Type == eventlog.Resume:
-		node, _ := model.SplitCoordinatorID(record.Request)
+		node, _ := model.SplitCoordinatorID(record.Coordinator)
 		s.Resumes = append(s.Resumes, Resume{record.Txn, node})
 	case record.IsLostRead():
 		s.LostReads = append(s.LostReads, *record)
