@@ -54,6 +54,9 @@ type attempt struct {
 	pipeline           pipelinedCall
 	readVersions       []*version
 	resume             resumeState
+
+	isCanceledByOperator, isLookedUpByOperator bool
+	operatorReports                            []operatorReport
 }
 
 // beginAttempt returns an attempt that connects to coordinatorNode at its first step.
@@ -102,6 +105,7 @@ func (a *attempt) startCall() {
 	call.AcceptsProvisional = !a.needsCommittedValues
 	call.Resumable, a.resume.pendingCall = !a.resume.isUnsupported, call
 	a.sendCall(call)
+	a.startOperatorRequests()
 }
 
 func (a *attempt) prepareCommitCall(call *pb.Call) {

@@ -20,7 +20,13 @@ func (a *attempt) checkOutcome() {
 				a.Txn, a.CertificateID)
 		}
 	case model.OutcomeUnavailable, model.OutcomeLockLost:
-		if a.plan.mode != ModeUnreliable && !a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime) {
+		isEndedByLookup := a.isLookedUpByOperator && a.Outcome == model.OutcomeLockLost
+		if isEndedByLookup && a.recording != nil { // A history has no lookups.
+			a.recording.Faults = append(a.recording.Faults, history.Fault{
+				Kind: "lookup", Nodes: []model.NodeID{a.coordinatorNode.id}, StartTime: a.StartTime, EndTime: a.EndTime,
+			})
+		}
+		if !isEndedByLookup && a.plan.mode != ModeUnreliable && !a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime) {
 			a.reportViolation(verify.P9, "%s ended as %s without a fault", a.Txn, a.Outcome)
 		}
 	default:
@@ -41,7 +47,7 @@ func (a *attempt) isOutcomeRequested() bool {
 	case model.OutcomeRolledBack:
 		return a.Finish == history.FinishRollback
 	case model.OutcomeCanceled:
-		return a.isCanceled
+		return a.isCanceled || a.isCanceledByOperator
 	case model.OutcomeLockNotAvailable:
 		return !last.Granted && last.NoWait
 	case model.OutcomeLockTimeout:

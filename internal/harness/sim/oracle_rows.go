@@ -98,7 +98,9 @@ func (o *rowOracle) checkAttempts() {
 			}
 		}
 	}
+	o.checkLockPoints()
 	for _, a := range o.ended {
+		a.checkOperatorReports()
 		for index := range a.Locks {
 			if lock := &a.Locks[index]; lock.Granted {
 				o.checkFreshness(a, lock)
@@ -153,9 +155,9 @@ func (o *rowOracle) findShard(key string) model.ShardID {
 }
 
 // isLostWrite reports whether lock returned the very value of another transaction that had
-// called commit, released that row early, and then did not commit.
+// called commit, released that row early, and then did not commit. Only a reader that accepts provisional values may see it.
 func (o *rowOracle) isLostWrite(reader *attempt, lock *history.LockCall) bool {
-	return o.isResultOf(lock.Key, lock.Value, slices.DeleteFunc(slices.Clone(o.lostWriters[lock.Key]), func(writer *attempt) bool {
+	return !reader.needsCommittedValues && o.isResultOf(lock.Key, lock.Value, slices.DeleteFunc(slices.Clone(o.lostWriters[lock.Key]), func(writer *attempt) bool {
 		return writer == reader || writer.FinishTime > lock.EndTime
 	}))
 }

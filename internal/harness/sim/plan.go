@@ -65,6 +65,8 @@ type workloadPlan struct {
 	pipelinePercent                                int
 	rollbackPercent, priorityPercent               int
 	deletePercent, largeValuePercent               int
+	operatorCancelPercent, openLookupPercent       int
+	committedReadPercent                           int
 	hasSlowHolders                                 bool
 }
 
@@ -160,7 +162,8 @@ func drawWorkload(random randomSource, networkLatency time.Duration) workloadPla
 		timeoutPercent: random.drawPercent(40), cancelPercent: random.drawPercent(40), noWaitPercent: random.drawPercent(10),
 		rollbackPercent: random.drawPercent(30), priorityPercent: random.drawPercent(50), pipelinePercent: random.drawPercent(100),
 		deletePercent: random.drawPercent(50), largeValuePercent: random.IntN(2) * random.drawPercent(20),
-		hasSlowHolders: random.drawBool(20),
+		operatorCancelPercent: random.drawPercent(10), openLookupPercent: random.drawPercent(10),
+		committedReadPercent: random.drawPercent(100), hasSlowHolders: random.drawBool(20),
 	}
 	w.keyCount = random.drawInt(2, 2*w.clientCount)
 	if random.drawBool(30) {

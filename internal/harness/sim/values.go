@@ -24,6 +24,9 @@ func (a *attempt) mayExceedReadLimit() bool {
 	for _, key := range a.steps[0].keys {
 		byteCount += max(a.rows.maxValueBytes[key], minLargeValueBytes)
 	}
+	if a.IsPipelined { // A row that is read and then written can be locked twice.
+		byteCount *= 2
+	}
 	return byteCount > model.MaxReadBytes
 }
 

@@ -56,7 +56,7 @@ func (c *client) scheduleTransaction() {
 
 func (c *client) runAttempt(steps []step, priority uint8, age uint64, remainingRetries int) {
 	a := c.beginAttempt(drawElement(c.random, c.nodes), priority)
-	a.age = age
+	a.age, a.needsCommittedValues = age, c.random.drawBool(c.committedReadPercent)
 	if c.plan.mode != ModeHealthy && c.random.drawBool(resumablePercent) {
 		a.enableResume()
 	} else {
