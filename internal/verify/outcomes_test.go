@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
@@ -20,4 +21,32 @@ func TestUnansweredCallWithLimitNeedsFault(t *testing.T) {
 			requireFindings(t, s.checkRecording(t), expected, nil)
 		}
 	}
+}
+
+func TestOperatorCancels(t *testing.T) {
+	commitAfterCancel := func(cancelOutcome, reported model.Outcome) func(*scenario) {
+		return func(s *scenario) {
+			txn := s.callCommit(0, 1, "{0}a")
+			s.appendRecord(eventlog.Record{Type: eventlog.Cancel, Txn: txn.Txn, Outcome: cancelOutcome})
+			s.runFault("pause", time.Second, 1)
+			s.appendOnHeldShards(txn, eventlog.Release, model.OutcomeCommitted)
+			s.reportOutcome(txn, reported)
+			s.commitTxn(1, 1, "{0}a")
+		}
+	}
+	loseLockAfter := func(recordTypes ...eventlog.Type) func(*scenario) {
+		return endWaitAs(model.OutcomeLockLost, func(s *scenario, txn *testTxn) {
+			for _, recordType := range recordTypes {
+				s.appendRecord(eventlog.Record{Type: recordType, Txn: txn.Txn, Coordinator: model.MakeCoordinatorID(4, 0, 0)})
+			}
+		})
+	}
+	runScenarioTests(t, []scenarioTest{
+		{name: "commit after a request", build: commitAfterCancel(model.OutcomeOpen, model.OutcomeCommitted)},
+		{name: "commit after a success", violated: []Promise{P5}, build: commitAfterCancel(model.OutcomeCanceled, model.OutcomeCommitted)},
+		{name: "unacknowledged commit after a success", violated: []Promise{P5}, build: commitAfterCancel(model.OutcomeCanceled, model.OutcomeUnknown)},
+		{name: "resume after a cancel", build: loseLockAfter(eventlog.Cancel, eventlog.Resume)},
+		{name: "lost lock without a resume", violated: []Promise{P9}, build: loseLockAfter(eventlog.Cancel)},
+		{name: "lost lock without a cancel", violated: []Promise{P9}, build: loseLockAfter(eventlog.Resume)},
+	})
 }

@@ -22,21 +22,20 @@ type cancelDriver struct {
 }
 
 type pendingCancel struct {
-	request wire.RevocationRequest
-	// outcome is OutcomeOpen while the cancel is pending.
-	outcome model.Outcome
+	request   wire.RevocationRequest
+	callbacks []func(model.Outcome)
 }
 
-func (d *cancelDriver) startCancel(txn *transaction) *pendingCancel {
+func (d *cancelDriver) startCancel(txn *transaction, done func(model.Outcome)) {
 	request := wire.RevocationRequest{Txn: txn.id, Owner: txn.owner}
-	cancel := d.pending[request]
-	if cancel == nil {
-		cancel = &pendingCancel{request: request}
-		d.pending[request] = cancel
-		d.locks.abort(txn, model.OutcomeCanceled)
-		d.waitForEnd(cancel, txn)
+	if cancel := d.pending[request]; cancel != nil {
+		cancel.callbacks = append(cancel.callbacks, done)
+		return
 	}
-	return cancel
+	cancel := &pendingCancel{request: request, callbacks: []func(model.Outcome){done}}
+	d.pending[request] = cancel
+	d.locks.abort(txn, model.OutcomeCanceled)
+	d.waitForEnd(cancel, txn)
 }
 
 func (d *cancelDriver) waitForEnd(cancel *pendingCancel, txn *transaction) {
@@ -52,7 +51,7 @@ func (d *cancelDriver) waitForEnd(cancel *pendingCancel, txn *transaction) {
 
 func (d *cancelDriver) requestRevocation(cancel *pendingCancel, shard model.ShardID, deadline time.Duration) {
 	switch {
-	case cancel.outcome != model.OutcomeOpen:
+	case d.pending[cancel.request] != cancel:
 	case d.context.Now() > deadline:
 		d.finishCancel(cancel, model.OutcomeUnknown)
 	default:
@@ -74,6 +73,8 @@ func (d *cancelDriver) handleReply(reply *wire.RevocationReply) {
 }
 
 func (d *cancelDriver) finishCancel(cancel *pendingCancel, outcome model.Outcome) {
-	cancel.outcome = outcome
 	delete(d.pending, cancel.request)
+	for _, done := range cancel.callbacks {
+		done(outcome)
+	}
 }

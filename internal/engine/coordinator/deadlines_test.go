@@ -49,7 +49,7 @@ func TestLimitEndsCallToSilentShard(t *testing.T) {
 				grantRequest(c, txn)
 			}
 			if test.isCanceled {
-				c.CancelTxn(txn.id)
+				c.CancelTxn(txn.id, func(model.Outcome) {})
 			}
 			requireEndAfter(t, c, txn, test.timeout+model.LimitGracePeriod, test.expected)
 		})

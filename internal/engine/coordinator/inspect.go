@@ -68,13 +68,12 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 }
 
 // CancelTxn ends transaction id as CANCELED, unless it has begun to commit or is already a victim.
-// getOutcome returns OutcomeOpen until the end is final, and OutcomeUnknown if another coordinator may continue
-// the transaction. It is nil if id is not open.
-func (c *Coordinator) CancelTxn(id model.TxnID) (getOutcome func() model.Outcome) {
-	txn := c.txns.find(id)
-	if txn == nil {
-		return nil
+// done runs once the end is final. It receives OutcomeUnknown if another coordinator may continue
+// the transaction, and OutcomeOpen if id is not open.
+func (c *Coordinator) CancelTxn(id model.TxnID, done func(model.Outcome)) {
+	if txn := c.txns.find(id); txn != nil {
+		c.cancels.startCancel(txn, done)
+	} else {
+		done(model.OutcomeOpen)
 	}
-	cancel := c.cancels.startCancel(txn)
-	return func() model.Outcome { return cancel.outcome }
 }

@@ -120,10 +120,10 @@ func (t *table) recordContent(isNewSegment bool) model.Timestamp {
 	return events.lastRecord.Timestamp
 }
 
-// RecordCancel logs an operator's request to cancel txn, and calls done once the record is durable.
-func (s *Set) RecordCancel(txn model.TxnID, done func()) {
+// RecordCancel logs an operator's request to cancel txn or, with OutcomeCanceled, its success. It calls done once the record is durable.
+func (s *Set) RecordCancel(txn model.TxnID, outcome model.Outcome, done func()) {
 	record := &eventlog.Record{
-		Type: eventlog.Cancel, Txn: txn, Timestamp: s.options.Context.NextTimestamp(),
+		Type: eventlog.Cancel, Txn: txn, Outcome: outcome, Timestamp: s.options.Context.NextTimestamp(),
 		WallTime: s.options.Context.WallTime(), Monotonic: s.options.Context.Now(),
 	}
 	s.options.Events.Append(record)

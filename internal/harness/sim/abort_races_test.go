@@ -46,21 +46,19 @@ func TestFencedSurvivorResumesItsCommit(t *testing.T) {
 }
 
 // cancelAsOperator returns the outcome that the coordinator of l reports within settleTime.
-func (s *script) cancelAsOperator(l *eventLoop, id model.TxnID) model.Outcome {
-	var getOutcome func() model.Outcome
-	l.post(func() {
-		l.engine.Shards().RecordCancel(id, func() { getOutcome = l.engine.Coordinator().CancelTxn(id) })
-	})
-	s.waitUntil("the start of the cancel", func() bool { return getOutcome != nil })
+func (s *script) cancelAsOperator(a *attempt, l *eventLoop) model.Outcome {
+	reportCount := len(a.operatorReports)
+	l.post(func() { a.cancelAsOperator(l, a.Txn) })
 	s.runFor(settleTime)
-	return getOutcome()
+	require.Len(s.t, a.operatorReports, reportCount+1)
+	return a.operatorReports[reportCount].outcome
 }
 
 func TestTransactionCannotCommitAfterASuccessfulCancel(t *testing.T) {
 	runScript(t, func(s *script) {
 		a := s.beginHolding(0, exclusive, "{0}a", "{1}b")
 		s.withholdMessages(coordinatorNode, anyNode, "wire.Release")
-		require.Equal(s.t, model.OutcomeCanceled, s.cancelAsOperator(a.connection.loop, a.Txn))
+		require.Equal(s.t, model.OutcomeCanceled, s.cancelAsOperator(a, a.connection.loop))
 		defer s.startFault(isolateNode, coordinatorNode)()
 		a.resumeOn(s.getNode(resumeNode))
 		s.requireCommitOutcome(model.OutcomeLockLost, a)
@@ -73,7 +71,7 @@ func TestCancelOnAReplacedCoordinatorDoesNotSucceed(t *testing.T) {
 		replaced := a.connection.loop
 		a.resumeOn(s.getNode(resumeNode))
 		s.runFor(settleTime)
-		require.Equal(s.t, model.OutcomeUnknown, s.cancelAsOperator(replaced, a.Txn))
+		require.Equal(s.t, model.OutcomeUnknown, s.cancelAsOperator(a, replaced))
 		s.requireCommitOutcome(model.OutcomeCommitted, a)
 	})
 }

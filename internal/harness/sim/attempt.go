@@ -55,8 +55,10 @@ type attempt struct {
 	readVersions       []*version
 	resume             resumeState
 
-	isCanceledByOperator, isLookedUpByOperator bool
-	operatorReports                            []operatorReport
+	// operatorCancelCount omits the cancels that found the transaction ended.
+	operatorCancelCount  int
+	isLookedUpByOperator bool
+	operatorReports      []operatorReport
 }
 
 // beginAttempt returns an attempt that connects to coordinatorNode at its first step.

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"time"
-
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/verify"
@@ -15,8 +13,9 @@ var (
 
 // operatorReport is the outcome that a cancel or a lookup reported for one ID of an attempt.
 type operatorReport struct {
-	txn     model.TxnID
-	outcome model.Outcome
+	txn      model.TxnID
+	outcome  model.Outcome
+	isCancel bool
 }
 
 // startOperatorRequests may cancel or look up the attempt during the call that it has just sent.
@@ -36,18 +35,14 @@ func (a *attempt) startOperatorRequests() {
 
 // cancelAsOperator asks target, which the transaction may have left meanwhile.
 func (a *attempt) cancelAsOperator(target *eventLoop, txn model.TxnID) {
-	target.engine.Shards().RecordCancel(txn, func() {
-		getOutcome := target.engine.Coordinator().CancelTxn(txn)
-		if getOutcome == nil {
-			return
+	a.operatorCancelCount++
+	target.engine.CancelTxn(txn, func(outcome model.Outcome) {
+		a.coverage.incrementIf(outcome == model.OutcomeCanceled, counterOperatorCancels)
+		if outcome == model.OutcomeOpen {
+			a.operatorCancelCount--
+		} else {
+			a.operatorReports = append(a.operatorReports, operatorReport{txn, outcome, true})
 		}
-		a.isCanceledByOperator = true
-		target.postAfter(time.Second, func() {
-			if getOutcome() == model.OutcomeCanceled {
-				a.coverage[counterOperatorCancels]++
-				a.operatorReports = append(a.operatorReports, operatorReport{txn, model.OutcomeCanceled})
-			}
-		})
 	})
 }
 
@@ -57,7 +52,7 @@ func (a *attempt) lookUpAsOperator(target *eventLoop, txn model.TxnID) {
 	a.isLookedUpByOperator = true
 	target.engine.Coordinator().LookUpOutcome(request, func(result coordinator.LookupResult) {
 		if outcome := interpretLookup(request, result); outcome != model.OutcomeUnknown {
-			a.operatorReports = append(a.operatorReports, operatorReport{txn, outcome})
+			a.operatorReports = append(a.operatorReports, operatorReport{txn, outcome, false})
 		}
 	})
 }
@@ -66,7 +61,9 @@ func (a *attempt) lookUpAsOperator(target *eventLoop, txn model.TxnID) {
 func (a *attempt) checkOperatorReports() {
 	for _, report := range a.operatorReports {
 		isCommitted := report.txn == a.Txn && a.Outcome == model.OutcomeCommitted
-		if isCommitted != (report.outcome == model.OutcomeCommitted) && (len(a.Writes) > 0 || report.outcome == model.OutcomeCanceled) {
+		isConclusive := report.outcome == model.OutcomeCanceled ||
+			len(a.Writes) > 0 && !report.isCancel
+		if isConclusive && isCommitted != (report.outcome == model.OutcomeCommitted) {
 			a.reportViolation(verify.P5, "%s ended as %s, but an operator was told %s for %s", a.Txn, a.Outcome, report.outcome, report.txn)
 		}
 	}

@@ -26,7 +26,9 @@ func (a *attempt) checkOutcome() {
 				Kind: "lookup", Nodes: []model.NodeID{a.coordinatorNode.id}, StartTime: a.StartTime, EndTime: a.EndTime,
 			})
 		}
-		if !isEndedByLookup && a.plan.mode != ModeUnreliable && !a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime) {
+		// A shard stores that it has revoked a transaction, but not why.
+		isResumedAfterCancel := a.operatorCancelCount > 0 && a.resume.GetGeneration() > 0 && a.Outcome == model.OutcomeLockLost
+		if !isEndedByLookup && !isResumedAfterCancel && a.plan.mode != ModeUnreliable && !a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime) {
 			a.reportViolation(verify.P9, "%s ended as %s without a fault", a.Txn, a.Outcome)
 		}
 	default:
@@ -47,7 +49,7 @@ func (a *attempt) isOutcomeRequested() bool {
 	case model.OutcomeRolledBack:
 		return a.Finish == history.FinishRollback
 	case model.OutcomeCanceled:
-		return a.isCanceled || a.isCanceledByOperator
+		return a.isCanceled || a.operatorCancelCount > 0
 	case model.OutcomeLockNotAvailable:
 		return !last.Granted && last.NoWait
 	case model.OutcomeLockTimeout:

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine"
@@ -17,9 +16,8 @@ const (
 	cancelTxnPath    = "/api/v1/transactions/cancel"
 
 	// maxTxnsPerRequest keeps a request under maxRequestBytes, and maxTxnsPerVisit bounds the work on an event loop.
-	maxTxnsPerRequest  = 4096
-	maxTxnsPerVisit    = 128
-	cancelPollInterval = 2 * time.Millisecond
+	maxTxnsPerRequest = 4096
+	maxTxnsPerVisit   = 128
 )
 
 // CancelResult says how a transaction ended after a request to cancel it.
@@ -89,7 +87,6 @@ func (s *Server) visitOpenTxns(ctx context.Context, ids []model.TxnID, visit fun
 	return nil
 }
 
-// cancelTxn makes the Cancel record durable first, so that no CANCELED outcome lacks its evidence.
 func (s *Server) cancelTxn(ctx context.Context, id model.TxnID) (CancelResult, error) {
 	s.logger.Info("operator requested cancel", "txn", id)
 	var loopIndex, resumeCount uint32
@@ -100,9 +97,9 @@ func (s *Server) cancelTxn(ctx context.Context, id model.TxnID) (CancelResult, e
 	}); err != nil {
 		return CancelResult{}, err
 	}
-	started := make(chan func() model.Outcome, 1)
+	ended := make(chan model.Outcome, 1)
 	err := s.node.VisitEngine(ctx, loopIndex, func(loopEngine *engine.Engine) {
-		loopEngine.Shards().RecordCancel(id, func() { started <- loopEngine.Coordinator().CancelTxn(id) })
+		loopEngine.CancelTxn(id, func(outcome model.Outcome) { ended <- outcome })
 	})
 	if err != nil {
 		return CancelResult{}, err
@@ -110,23 +107,7 @@ func (s *Server) cancelTxn(ctx context.Context, id model.TxnID) (CancelResult, e
 	select {
 	case <-ctx.Done():
 		return CancelResult{}, ctx.Err()
-	case getOutcome := <-started:
-		if getOutcome == nil {
-			return CancelResult{}, nil
-		}
-		return s.waitForOutcome(ctx, loopIndex, getOutcome)
-	}
-}
-
-func (s *Server) waitForOutcome(ctx context.Context, loopIndex uint32, getOutcome func() model.Outcome) (CancelResult, error) {
-	for {
-		var outcome model.Outcome
-		if err := s.node.VisitEngine(ctx, loopIndex, func(*engine.Engine) { outcome = getOutcome() }); err != nil {
-			return CancelResult{}, err
-		}
-		if outcome != model.OutcomeOpen {
-			return CancelResult{WasOpen: true, Outcome: outcome}, nil
-		}
-		time.Sleep(cancelPollInterval)
+	case outcome := <-ended:
+		return CancelResult{WasOpen: outcome != model.OutcomeOpen, Outcome: outcome}, nil
 	}
 }

@@ -64,6 +64,7 @@ const (
 	Promote
 	// Cancel (Txn): an operator asked the coordinator on this loop to cancel Txn. Shard is 0.
 	// CancelLostRead has another cause.
+	// With OutcomeCanceled (Txn): that cancel has succeeded, so Txn can never commit.
 	Cancel
 	// Resume (Txn, Coordinator): Coordinator claims Txn from an earlier one.
 	Resume

@@ -68,3 +68,8 @@ func (r *Record) IsLostRead() bool { return r.Subtype == CancelLostRead }
 
 // IsReclaim reports whether the record restores a lock of the previous epoch.
 func (r *Record) IsReclaim() bool { return r.Subtype == GrantReclaimed }
+
+// IsConfirmedCancel reports whether the record names a transaction that an operator has canceled successfully.
+func (r *Record) IsConfirmedCancel() bool {
+	return r.Type == Cancel && r.Outcome == model.OutcomeCanceled
+}

@@ -48,6 +48,9 @@ func (r *Record) formatFields() string {
 	if r.IsLostRead() {
 		return fmt.Sprintf("txn=%s lost_writer=%s shards=%v", r.Txn, r.Holder, r.Shards)
 	}
+	if r.IsConfirmedCancel() {
+		return fmt.Sprintf("txn=%s outcome=%s", r.Txn, r.Outcome)
+	}
 	switch r.Type {
 	case TableOpen:
 		return fmt.Sprintf("term=%d epoch=%d voters=%v", r.Term, r.Epoch, r.Voters)

@@ -41,10 +41,10 @@ type segmentSummary struct {
 	// TimestampOffsets is the range of the records' Timestamps minus their clock readings.
 	TimestampOffsets steady.Interval
 	Sampler          txnSampler
-	// CanceledTxns are those with a Cancel record.
-	CanceledTxns []model.TxnID
-	Resumes      []Resume
-	LostReads    []eventlog.Record
+	// Cancels has the records of operators' cancels.
+	Cancels   []eventlog.Record
+	Resumes   []Resume
+	LostReads []eventlog.Record
 	// FirstActivity holds, by node, the earliest Timestamp at which it is known to have run.
 	FirstActivity []model.Timestamp
 }
@@ -89,7 +89,7 @@ func (s *segmentSummary) summarizeRecord(record *eventlog.Record) {
 	case record.IsLostRead():
 		s.LostReads = append(s.LostReads, *record)
 	case record.Type == eventlog.Cancel:
-		s.CanceledTxns = append(s.CanceledTxns, record.Txn)
+		s.Cancels = append(s.Cancels, *record)
 	case record.Type == eventlog.Certify && record.Certificate != nil:
 		s.CertifyPeriods[record.Shard] = steady.Interval{Start: cmp.Or(s.CertifyPeriods[record.Shard].Start, s.Last.reading), End: s.Last.reading}
 		for _, edge := range record.Certificate.Edges {

@@ -25,8 +25,8 @@ type Survey struct {
 
 	shards map[model.ShardID]*shardTimeline
 	losses []loss
-	// CanceledTxns were canceled by an operator.
-	CanceledTxns map[model.TxnID]bool
+	// CanceledTxns are those that an operator asked to cancel, and ConfirmedCancels those for which that succeeded.
+	CanceledTxns, ConfirmedCancels map[model.TxnID]bool
 	// laterCoordinators has the nodes on which each transaction was resumed.
 	laterCoordinators map[model.TxnID][]model.NodeID
 	// lostReads has the records of each transaction that read a staged commit which was then lost.
@@ -65,11 +65,14 @@ func ReadInput(ctx context.Context, input *source.Input, found *findings.Collect
 
 func (s *Survey) mergeSegmentSummaries() {
 	s.CanceledTxns, s.laterCoordinators = make(map[model.TxnID]bool), make(map[model.TxnID][]model.NodeID)
-	s.lostReads = make(map[model.TxnID][]eventlog.Record)
+	s.ConfirmedCancels, s.lostReads = make(map[model.TxnID]bool), make(map[model.TxnID][]eventlog.Record)
 	for _, summary := range s.Input.ListSegments() {
 		s.RecordCount += summary.RecordCount
-		for _, txn := range summary.CanceledTxns {
-			s.CanceledTxns[txn] = true
+		for _, record := range summary.Cancels {
+			s.CanceledTxns[record.Txn] = true
+			if record.IsConfirmedCancel() {
+				s.ConfirmedCancels[record.Txn] = true
+			}
 		}
 		for _, resume := range summary.Resumes {
 			s.laterCoordinators[resume.Txn] = appendUnique(s.laterCoordinators[resume.Txn], resume.Node)
@@ -82,6 +85,9 @@ func (s *Survey) mergeSegmentSummaries() {
 		}
 	}
 }
+
+// IsResumed reports whether a shard has recorded a resume of txn.
+func (s *Survey) IsResumed(txn model.TxnID) bool { return len(s.laterCoordinators[txn]) > 0 }
 
 // AddLostWriters adds the coordinators and shards of the lost commits that reader depends on, directly or not, to members.
 func (s *Survey) AddLostWriters(members *Scope, reader model.TxnID) {
