@@ -64,16 +64,16 @@ func getReportCost(entryCount int) time.Duration {
 
 // retainBudgets keeps the budgets of a widely shared lock that has lost its last waiter until they are full.
 // Otherwise a writer that repeatedly waits and cancels would cause a probe to every holder each time.
-func (d *Detector) retainBudgets(lock *vertex) {
+func (g *lockGraph) retainBudgets(lock *vertex) {
 	if !lock.isWidelyShared() {
 		return
 	}
 	key, budgets := lock.key, lock.budgets
-	if delay := max(budgets.fanOuts.fullAt, budgets.reports.fullAt) - d.host.Now(); delay > 0 {
-		d.retainedBudgets[key] = budgets
-		d.schedule(delay, func() {
-			if d.retainedBudgets[key] == budgets {
-				delete(d.retainedBudgets, key)
+	if delay := max(budgets.fanOuts.fullAt, budgets.reports.fullAt) - g.env.host.Now(); delay > 0 {
+		g.retainedBudgets[key] = budgets
+		g.env.schedule(delay, func() {
+			if g.retainedBudgets[key] == budgets {
+				delete(g.retainedBudgets, key)
 			}
 		})
 	}

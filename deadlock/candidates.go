@@ -1,75 +1,66 @@
 package deadlock
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
-const (
-	maxResolutionsPerVictim = 16
-	// presumedVictimTimeout is how long the search ignores a wait that is about to be aborted.
-	presumedVictimTimeout = 250 * time.Millisecond
-)
+const maxResolutionsPerVictim = 16
 
-func (d *Detector) routeCandidate(message *candidate) {
-	if resolver := slices.MinFunc(message.members, compareMembers).shard; resolver != d.options.Shard {
-		d.send(resolver, message)
+// declarer turns returned probes into resolutions, and has a probe sent round each cycle that is only suspected.
+type declarer struct {
+	env            *environment
+	graph          *lockGraph
+	queue          *resolutionQueue
+	resolver       *resolver
+	fenceRequester *fenceRequester
+	retrier        *retrier
+}
+
+func (c *declarer) routeCandidate(message *candidate) {
+	if resolver := slices.MinFunc(message.members, compareMembers).shard; resolver != c.env.shard {
+		c.env.send(resolver, message)
 	} else {
-		message.deliver(d)
+		c.handleCandidate(message)
 	}
 }
 
-func (n *candidate) deliver(d *Detector) {
-	if victim := d.findWait(n.fencedWait); victim != nil && victim.fences.nextRequestAt == 0 && !victim.fences.mayHaveMissedReplies {
-		d.postponeFenceRequests(victim)
+func (c *declarer) handleCandidate(n *candidate) {
+	if victim := c.graph.findWait(n.fencedWait); victim != nil && victim.fences.nextRequestAt == 0 && !victim.fences.mayHaveMissedReplies {
+		c.fenceRequester.postponeFenceRequests(victim)
 	}
-	d.declareCycle(n.members, bulkFlag{})
+	c.declareCycle(n.members, bulkFlag{})
 }
 
 // declareCycle handles a probe that has returned along cycle, whose victim waits here. Only this function sets
 // resolution.isDeclared, without which no edge is pinned and nobody is aborted.
-func (d *Detector) declareCycle(cycle []member, flag bulkFlag) {
-	r, isNew := d.addResolution(cycle)
+func (c *declarer) declareCycle(cycle []member, flag bulkFlag) {
+	r, isNew := c.addResolution(cycle)
 	if r == nil || r.isDeclared {
 		return
 	}
 	r.isDeclared = true
 	if isNew {
-		d.startResolution(r, flag)
+		c.resolver.startResolution(r, flag)
 		return
 	}
-	d.queue.observeReply(r, d.host.Now(), min(len(r.members), maxRoutedHops))
+	c.queue.observeReply(r, c.env.host.Now(), min(len(r.members), maxRoutedHops))
 	if !r.isQueued {
-		r.sentAt = d.host.Now()
+		r.sentAt = c.env.host.Now()
 		if !r.isFencedEarly {
-			d.requestFences(r.victim, r.bulkFlag)
+			c.fenceRequester.requestFences(r.victim, r.bulkFlag)
 		}
-		d.requestPinsIfReady(r)
+		c.resolver.requestPinsIfReady(r)
 	}
-}
-
-func (d *Detector) startResolution(r *resolution, flag bulkFlag) {
-	r.bulkFlag = flag
-	if r.isBulk {
-		d.queue.addResolution(&d.backlog, r)
-		return
-	}
-	if len(r.victim.resolutions) == 1 {
-		d.presumeVictim(r.victim)
-	}
-	d.startAttempt(r)
 }
 
 // addResolution returns the resolution of cycle, which may exist already, or nil if cycle is stale.
-func (d *Detector) addResolution(cycle []member) (r *resolution, isNew bool) {
+func (c *declarer) addResolution(cycle []member) (r *resolution, isNew bool) {
 	if len(cycle) < 2 || hasRepeatedMember(cycle) {
-		d.rejectCandidate(cycle)
+		c.retrier.rejectCandidate(cycle)
 		return nil, false
 	}
 	victimIndex := slices.Index(cycle, slices.MinFunc(cycle, compareMembers))
-	victim := d.findWait(cycle[victimIndex].wait)
+	victim := c.graph.findWait(cycle[victimIndex].wait)
 	if victim == nil || len(victim.resolutions) == maxResolutionsPerVictim {
-		d.rejectCandidate(cycle)
+		c.retrier.rejectCandidate(cycle)
 		return nil, false
 	}
 	if victimIndex > 0 {
@@ -83,20 +74,4 @@ func (d *Detector) addResolution(cycle []member) (r *resolution, isNew bool) {
 	r = &resolution{victim: victim, members: cycle}
 	victim.resolutions = append(victim.resolutions, r)
 	return r, true
-}
-
-// presumeVictim makes probes and sweeps ignore wait, because every cycle through it is about to be broken.
-// The presumption ends when the resolution fails, or at a timeout from its start: a resolution
-// that waits for an unreachable shard must not hide another cycle through the same wait.
-func (d *Detector) presumeVictim(wait *waitState) {
-	if !d.isPresumedVictim(wait) {
-		wait.presumedVictimUntil = d.host.Now() + presumedVictimTimeout
-		wait.presumptionTimer = d.timeouts.startTimeout(presumedVictimTimeout, func() { d.retryIfPending(wait) })
-	}
-}
-
-// isPresumedVictim also holds for the victim of a bulk resolution until an attempt expires.
-func (d *Detector) isPresumedVictim(wait *waitState) bool {
-	return wait.presumedVictimUntil != 0 && d.host.Now() < wait.presumedVictimUntil ||
-		slices.ContainsFunc(wait.resolutions, func(r *resolution) bool { return r.isBulk && !r.hasExpired })
 }

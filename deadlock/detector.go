@@ -5,57 +5,29 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
-
-	"github.com/edgechase/edgechase/internal/base/flatmap"
-)
-
-// Long jobs run in batches of well under a millisecond, with yieldDelay between them for the host's other input.
-const (
-	maxMessagesPerBatch = 256
-	// maxEntriesPerBatch counts the holders, waits and keys that are only looked up or copied.
-	maxEntriesPerBatch = 2048
-	yieldDelay         = time.Nanosecond
 )
 
 // Detector detects and resolves the deadlocks that involve one shard.
 type Detector struct {
-	host    Host
-	options Options
+	env   *environment
+	graph *lockGraph
 
-	// This shard's part of the graph.
-	vertices map[string]*vertex
-	waits    flatmap.Map[TxnID, *waitState]
+	// The search.
+	chaser   *chaser
+	probes   *probeSender
+	tracer   *pathTracer
+	repairer *repairer
+	sweeper  *sweeper
+	claims   *claimTable
+	upgrades *upgradePairer
 
-	// Probes.
-	locations       locationCache
-	retainedBudgets map[string]lockBudgets
-	repair          repairState
+	// The resolution, at the shard of the victim and at the others.
+	declarer *declarer
+	resolver *resolver
+	pinner   *pinner
+	fences   *fenceTable
 
-	// sweeps started here. sweptVertices has those of vertices that any sweep has claimed, by number.
-	sweeps        map[sweepID]*sweep
-	sweptVertices map[uint32]*vertex
-	// clockOffset converts Environment.Now to the clock of Wait.QueuedAt.
-	clockOffset time.Duration
-
-	// Resolution.
-	pins     pinTable
-	attempts map[AttemptID]*resolution
-	queue    *resolutionQueue // of options.Scheduler
-	backlog  resolutionBacklog
-	fences   flatmap.Map[TxnID, *fence]
-	timeouts timeoutQueue
-	local    localMessages
-	// lastExpiredAttempt identifies the late replies to attempts that have been forgotten.
-	lastExpiredAttempt AttemptID
-
-	// lastNumber numbers vertices, sweeps and attempts. Its random start separates lock tables of one shard.
-	lastNumber   uint64
-	holderBuffer []TxnID
-	keyBuffer    []string
-	isRestoring  bool
-	isClosed     bool
-	onClosed     func()
+	isRestoring bool
 }
 
 // NewDetector returns the Detector of an empty lock table, or an error if host is nil or options are invalid.
@@ -69,52 +41,59 @@ func NewDetector(host Host, options Options) (*Detector, error) {
 	if options.Scheduler == nil {
 		options.Scheduler = NewScheduler(host.Schedule)
 	}
-	d := &Detector{
-		host:            host,
-		options:         options,
-		vertices:        map[string]*vertex{},
-		locations:       locationCache{entries: map[TxnID]waitLocation{}},
-		retainedBudgets: map[string]lockBudgets{},
-		sweeps:          map[sweepID]*sweep{},
-		sweptVertices:   map[uint32]*vertex{},
-		pins:            pinTable{sets: map[AttemptID]*pinSet{}},
-		attempts:        map[AttemptID]*resolution{},
-		queue:           &options.Scheduler.resolutions,
-		timeouts:        timeoutQueue{host: host},
-		lastNumber:      options.Random.Uint64(),
-	}
-	d.queue.tickInterval, d.backlog.start = options.PinDuration/2, d.startQueuedAttempt
+	d := newParts(newEnvironment(host, options))
 	if options.RepairInterval > 0 {
-		d.repairPeriodically()
+		d.repairer.repairPeriodically()
 	}
 	return d, nil
 }
 
+// newParts connects the parts of a Detector. Search and resolution call each other, so all are allocated first.
+func newParts(env *environment) *Detector {
+	graph := &lockGraph{env: env, vertices: map[string]*vertex{}, retainedBudgets: map[string]lockBudgets{}}
+	queue := &env.options.Scheduler.resolutions
+	d := &Detector{
+		env: env, graph: graph, fences: &fenceTable{env: env},
+		probes: &probeSender{env: env, graph: graph, locations: locationCache{entries: map[TxnID]waitLocation{}}},
+		chaser: new(chaser), claims: new(claimTable), resolver: new(resolver),
+	}
+	retrier := &retrier{env: env, graph: graph, chaser: d.chaser}
+	fenceRequester := &fenceRequester{env: env, onProgress: d.resolver.continueIfFenced}
+	d.declarer = &declarer{env: env, graph: graph, queue: queue, resolver: d.resolver, fenceRequester: fenceRequester, retrier: retrier}
+	d.upgrades = &upgradePairer{env: env, graph: graph, declarer: d.declarer, resolver: d.resolver}
+	d.pinner = &pinner{env: env, graph: graph, resolver: d.resolver, retrier: retrier, pins: pinTable{sets: map[AttemptID]*pinSet{}}}
+	*d.resolver = resolver{
+		env: env, graph: graph, chaser: d.chaser, retrier: retrier, upgrades: d.upgrades, fenceRequester: fenceRequester,
+		attempts: map[AttemptID]*resolution{}, queue: queue, backlog: resolutionBacklog{start: d.resolver.startQueuedAttempt},
+	}
+	queue.tickInterval = env.options.PinDuration / 2
+
+	d.tracer = &pathTracer{env: env, graph: graph, declarer: d.declarer, retrier: retrier}
+	d.repairer = &repairer{env: env, graph: graph, probes: d.probes}
+	d.sweeper = &sweeper{env: env, graph: graph, claims: d.claims, sweeps: map[sweepID]*sweep{}}
+	suspender := &suspender{env: env, probes: d.probes, sweeper: d.sweeper, queue: queue}
+	*d.claims = claimTable{env: env, graph: graph, sweeper: d.sweeper, suspender: suspender, sweptVertices: map[uint32]*vertex{}}
+	*d.chaser = chaser{
+		env: env, graph: graph, probes: d.probes, tracer: d.tracer, suspender: suspender, retrier: retrier, declarer: d.declarer,
+		predictor: &cyclePredictor{env: env, graph: graph, probes: d.probes, fenceRequester: fenceRequester},
+	}
+	return d
+}
+
 // AddWait reports a request that is now queued. It panics if the transaction already has a wait on this shard.
 func (d *Detector) AddWait(description Wait) {
-	assertInvariant(d.waits.Get(description.ID.Txn) == nil, "AddWait is called before RemoveWait for the transaction's previous wait")
-	lock := d.vertices[description.Key]
-	if lock == nil {
-		lock = &vertex{
-			id:      vertexID{shard: d.options.Shard, number: uint32(d.takeNumber())},
-			key:     description.Key,
-			budgets: d.retainedBudgets[description.Key],
-		}
-		d.vertices[lock.key] = lock
-	}
-	wait := lock.addWait(description, d.host.Now())
-	d.waits.Set(wait.ID.Txn, wait)
-	d.clockOffset = time.Duration(wait.QueuedAt) - wait.addedAt
+	wait := d.graph.addWait(description)
+	lock := wait.vertex
 	if d.isRestoring {
 		wait.fences.mayHaveMissedReplies = true
 	} else {
-		d.restoreRankOrder(wait, d.options.LaunchDelay)
+		d.chaser.restoreRankOrder(wait, d.env.options.LaunchDelay)
 		if wait.Floor > 0 { // The transaction is also waited for. The host may record the wait after this call.
-			d.schedule(yieldDelay, func() { d.syncEdgeRecords(wait) })
+			d.env.schedule(yieldDelay, func() { d.graph.syncEdgeRecords(wait) })
 		}
 	}
 	if wait.IsUpgrade {
-		d.addUpgrader(wait)
+		d.upgrades.addUpgrader(wait)
 	} else if lock.suspension.isSuspended && lock.isWidelyShared() && len(wait.HeldShards) > 0 {
 		lock.suspension.needsSweep = true
 	}
@@ -123,7 +102,7 @@ func (d *Detector) AddWait(description Wait) {
 // GetGrantFloor returns the floor to send with a grant of key to a request that was never passed to AddWait.
 // The new holder has missed the lock's probes. A host that never grants past a queue need not call it.
 func (d *Detector) GetGrantFloor(key string) Rank {
-	if lock := d.vertices[key]; lock != nil {
+	if lock := d.graph.vertices[key]; lock != nil {
 		return lock.rank
 	}
 	return 0
@@ -132,52 +111,50 @@ func (d *Detector) GetGrantFloor(key string) Rank {
 // RaiseFloor reports a repeated request for a queued wait. A coordinator repeats
 // its request, with the current floor, if a probe that it forwarded may have been lost.
 func (d *Detector) RaiseFloor(id WaitID, floor Rank) {
-	if wait := d.findWait(id); wait != nil && floor > wait.Floor {
+	if wait := d.graph.findWait(id); wait != nil && floor > wait.Floor {
 		wait.Floor = floor
-		d.restoreRankOrder(wait, 0)
+		d.chaser.restoreRankOrder(wait, 0)
 	}
 }
 
 // GetWait returns the pending wait of txn with its current Floor, for a host that moves its lock table.
 func (d *Detector) GetWait(txn TxnID) (Wait, bool) {
-	if wait := d.waits.Get(txn); wait != nil {
+	if wait := d.graph.waits.Get(txn); wait != nil {
 		return wait.Wait, true
 	}
 	return Wait{}, false
 }
 
 // GetWaitCount returns the number of pending waits.
-func (d *Detector) GetWaitCount() int { return d.waits.Len() }
+func (d *Detector) GetWaitCount() int { return d.graph.waits.Len() }
 
 // GetEntryCount returns the size of all the Detector's tables. It falls to zero soon after the host's last lock ends.
 func (d *Detector) GetEntryCount() int {
-	return len(d.vertices) + d.waits.Len() + len(d.locations.entries) + len(d.retainedBudgets) + len(d.sweeps) +
-		len(d.sweptVertices) + len(d.pins.sets) + d.pins.txns.Len() + len(d.attempts) + d.fences.Len()
+	return len(d.graph.vertices) + d.graph.waits.Len() + len(d.probes.locations.entries) + len(d.graph.retainedBudgets) + len(d.sweeper.sweeps) +
+		len(d.claims.sweptVertices) + len(d.pinner.pins.sets) + d.pinner.pins.txns.Len() + len(d.resolver.attempts) + d.fences.fences.Len()
 }
 
 // RemoveWait reports that the wait of txn has ended. It returns the floor to send with
 // the grant, or with any other answer after which the transaction may continue.
 func (d *Detector) RemoveWait(txn TxnID) Rank {
-	wait := d.waits.Get(txn)
+	wait := d.graph.waits.Get(txn)
 	if wait == nil {
 		return 0
 	}
-	d.waits.Delete(txn)
+	d.graph.waits.Delete(txn)
 	wait.hasEnded = true
 	wait.presumptionTimer.Stop()
 	for len(wait.resolutions) > 0 {
-		d.finishResolution(wait.resolutions[0], true)
+		d.resolver.finishResolution(wait.resolutions[0], true)
 	}
 	lock := wait.vertex
-	lock.removeWait(wait)
+	d.graph.removeWait(wait)
 	if lock.isContended() {
 		return max(wait.Floor, lock.rank)
 	}
-	d.retainBudgets(lock)
-	delete(d.vertices, lock.key)
-	delete(d.sweptVertices, lock.id.number)
-	if len(d.vertices) == 0 {
-		clear(d.locations.entries)
+	delete(d.claims.sweptVertices, lock.id.number)
+	if len(d.graph.vertices) == 0 {
+		clear(d.probes.locations.entries)
 	}
 	return wait.Floor
 }
@@ -186,71 +163,41 @@ func (d *Detector) RemoveWait(txn TxnID) Rank {
 // Until then the host must keep its waits and grants, and should deliver unpin messages.
 // A second call replaces done.
 func (d *Detector) Close(done func()) {
-	d.isClosed, d.onClosed = true, done
-	for _, attempt := range slices.SortedFunc(maps.Keys(d.attempts), compareAttempts) {
-		d.finishResolution(d.attempts[attempt], false)
+	d.env.isClosed, d.pinner.onClosed = true, done
+	for _, attempt := range slices.SortedFunc(maps.Keys(d.resolver.attempts), compareAttempts) {
+		d.resolver.finishResolution(d.resolver.attempts[attempt], false)
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(d.sweeps), compareSweeps) {
-		d.sweeps[id].cancel()
+	for _, id := range slices.SortedFunc(maps.Keys(d.sweeper.sweeps), compareSweeps) {
+		d.sweeper.sweeps[id].cancel()
 	}
-	d.finishCloseIfUnpinned()
+	d.pinner.finishCloseIfUnpinned()
 }
 
-func (d *Detector) finishCloseIfUnpinned() {
-	if done := d.onClosed; done != nil && len(d.pins.sets) == 0 {
-		d.onClosed = nil
-		done()
-	}
+// Repair probes again from every contended lock. Call it after messages from this
+// shard may have been lost. Each probe stops after one edge unless one was.
+func (d *Detector) Repair() { d.repairer.repair() }
+
+// RepairShard is Repair for the case that only messages to shard may have been lost.
+func (d *Detector) RepairShard(shard ShardID) { d.repairer.repairShard(shard) }
+
+// RestoreFence adopts a durable fence of an earlier lock table, after the host has closed its rows.
+// victim and shards are the arguments of LockTable.CommitFence.
+func (d *Detector) RestoreFence(victim WaitID, shards []ShardID) {
+	d.fences.restoreFence(victim, shards)
 }
 
-// schedule runs callback after delay unless the Detector has closed.
-func (d *Detector) schedule(delay time.Duration, callback func()) {
-	d.host.Schedule(delay, func() {
-		if !d.isClosed {
-			callback()
-		}
-	})
-}
+// ReportRelease reports that txn no longer holds locks on this shard. It is optional if txn has no fence here.
+func (d *Detector) ReportRelease(txn TxnID) { d.fences.reportRelease(txn) }
 
-func (d *Detector) findWait(id WaitID) *waitState {
-	if wait := d.waits.Get(id.Txn); wait != nil && wait.ID == id {
-		return wait
-	}
-	return nil
-}
+// IsPinned reports whether RunWhenUnpinned would defer an action for txn.
+func (d *Detector) IsPinned(txn TxnID) bool { return d.pinner.isPinned(txn) }
 
-func (d *Detector) takeNumber() uint64 {
-	d.lastNumber++
-	return d.lastNumber
-}
+// RunWhenUnpinned runs action, which may end the wait or the grants of txn, now or as soon
+// as no resolution relies on them. By then txn may have been aborted as a victim.
+func (d *Detector) RunWhenUnpinned(txn TxnID, action func()) { d.pinner.runWhenUnpinned(txn, action) }
 
-// assertInvariant panics with the description of a violation unless isSatisfied. No message can cause one.
-func assertInvariant(isSatisfied bool, violation string) {
-	if !isSatisfied {
-		panic("deadlock: " + violation)
-	}
-}
-
-// takeBatch removes and returns the first maxCount elements of queue, or all of them.
-func takeBatch[T any](queue *[]T, maxCount int) []T {
-	count := min(len(*queue), maxCount)
-	batch := (*queue)[:count:count]
-	*queue = (*queue)[count:]
-	return batch
-}
-
-// takeFirst removes and returns the first element of queue, which keeps no reference to it.
-func takeFirst[T any](queue *[]T) T {
-	first := (*queue)[0]
-	clear(takeBatch(queue, 1))
-	return first
-}
-
-func (d *Detector) hasLease() bool { return d.host.Now() < d.host.GetLeaseExpiry() }
-
-func deleteElement[T comparable](elements []T, element T) []T {
-	if index := slices.Index(elements, element); index >= 0 {
-		return slices.Delete(elements, index, index+1)
-	}
-	return elements
+// HasTarget is false for a probe whose wait is not queued. Any other message may overtake lock requests.
+func (d *Detector) HasTarget(message Message) bool {
+	p, isProbe := message.body.(*probe)
+	return !isProbe || d.graph.findWait(p.target) != nil
 }

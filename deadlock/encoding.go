@@ -9,7 +9,6 @@ import (
 type messageBody interface {
 	getKind() messageKind
 	code(c *codec.Codec)
-	deliver(d *Detector)
 }
 
 // messageKind is the first byte of an encoded message. A changed layout needs a new version of the host's protocol.

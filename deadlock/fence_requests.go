@@ -28,22 +28,29 @@ func (w *waitState) hasAllFences() bool {
 	return !w.fences.isIntentPending && (len(w.HeldShards) < 2 || len(w.fences.durableShards) == len(w.HeldShards))
 }
 
+// fenceRequester obtains the fences and the intent of each victim.
+type fenceRequester struct {
+	env *environment
+	// onProgress runs when an intent is complete.
+	onProgress func(victim *waitState)
+}
+
 // requestFences asks for each fence that victim still needs, unless a recent request may still be answered.
-func (d *Detector) requestFences(victim *waitState, flag bulkFlag) {
-	d.requestIntent(victim)
-	if len(victim.HeldShards) > 1 && d.host.Now() >= victim.fences.nextRequestAt {
-		d.postponeFenceRequests(victim)
-		d.sendFenceRequests(waitLocation{wait: victim.ID, shard: d.options.Shard}, victim.HeldShards, victim.fences.durableShards, flag)
+func (q *fenceRequester) requestFences(victim *waitState, flag bulkFlag) {
+	q.requestIntent(victim)
+	if len(victim.HeldShards) > 1 && q.env.host.Now() >= victim.fences.nextRequestAt {
+		q.postponeFenceRequests(victim)
+		q.sendFenceRequests(waitLocation{wait: victim.ID, shard: q.env.shard}, victim.HeldShards, victim.fences.durableShards, flag)
 	}
 }
 
 // postponeFenceRequests lasts less than an attempt, so the attempt after an expired one can repeat lost requests.
-func (d *Detector) postponeFenceRequests(victim *waitState) {
-	victim.fences.nextRequestAt = d.host.Now() + d.options.PinDuration/2
+func (q *fenceRequester) postponeFenceRequests(victim *waitState) {
+	victim.fences.nextRequestAt = q.env.host.Now() + q.env.options.PinDuration/2
 }
 
 // sendFenceRequests asks each of heldShards, except durableShards, for a fence. They reply to the shard of victim.
-func (d *Detector) sendFenceRequests(victim waitLocation, heldShards, durableShards []ShardID, flag bulkFlag) {
+func (q *fenceRequester) sendFenceRequests(victim waitLocation, heldShards, durableShards []ShardID, flag bulkFlag) {
 	collector := []ShardID{chooseCollector(victim.wait.Txn, heldShards)}
 	for _, shard := range heldShards {
 		if slices.Contains(durableShards, shard) {
@@ -53,7 +60,7 @@ func (d *Detector) sendFenceRequests(victim waitLocation, heldShards, durableSha
 		if len(heldShards) > maxPeerFences && shard != collector[0] {
 			request.shards = collector
 		}
-		d.send(shard, request)
+		q.env.send(shard, request)
 	}
 }
 
@@ -65,25 +72,25 @@ func chooseCollector(txn TxnID, shards []ShardID) ShardID {
 	})
 }
 
-func (f *fenceReply) deliver(d *Detector) {
-	victim := d.findWait(f.wait)
+func (s *resolver) handleFenceReply(reply *fenceReply) {
+	victim := s.graph.findWait(reply.wait)
 	if victim == nil {
 		return
 	}
-	if !slices.Contains(victim.fences.durableShards, f.shard) {
-		victim.fences.durableShards = append(victim.fences.durableShards, f.shard)
+	if !slices.Contains(victim.fences.durableShards, reply.shard) {
+		victim.fences.durableShards = append(victim.fences.durableShards, reply.shard)
 	}
 	for _, r := range victim.resolutions {
-		d.queue.observeReply(r, d.host.Now(), roundTripHops)
+		s.queue.observeReply(r, s.env.host.Now(), roundTripHops)
 	}
-	d.continueIfFenced(victim)
+	s.continueIfFenced(victim)
 }
 
-func (d *Detector) continueIfFenced(victim *waitState) {
+func (s *resolver) continueIfFenced(victim *waitState) {
 	if victim.hasAllFences() {
 		for _, r := range victim.resolutions {
-			d.requestPinsIfReady(r)
+			s.requestPinsIfReady(r)
 		}
-		d.decideIfReady(victim)
+		s.decideIfReady(victim)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/timers"
 )
 
@@ -51,107 +52,112 @@ func (f *fence) getRole() fenceRole {
 	return fencePeer
 }
 
-// RestoreFence adopts a durable fence of an earlier lock table, after the host has closed its rows.
-// victim and shards are the arguments of LockTable.CommitFence.
-func (d *Detector) RestoreFence(victim WaitID, shards []ShardID) {
-	d.addFence(victim, shards).isDurable = true
-	if !d.host.HoldsLocks(victim.Txn) {
-		d.ReportRelease(victim.Txn)
+// fenceTable has the fences on this shard, and lifts each when its transaction has released its locks everywhere.
+type fenceTable struct {
+	env    *environment
+	fences flatmap.Map[TxnID, *fence]
+}
+
+func (t *fenceTable) restoreFence(victim WaitID, shards []ShardID) {
+	t.addFence(victim, shards).isDurable = true
+	if !t.env.host.HoldsLocks(victim.Txn) {
+		t.reportRelease(victim.Txn)
 	}
 }
 
-// ReportRelease reports that txn no longer holds locks on this shard. It is optional if txn has no fence here.
-func (d *Detector) ReportRelease(txn TxnID) {
-	f := d.fences.Get(txn)
+func (t *fenceTable) reportRelease(txn TxnID) {
+	f := t.fences.Get(txn)
 	if f == nil {
 		return
 	}
 	if f.getRole() != fenceCollector {
-		d.sendReleaseNotices(txn, f.shards, noticeAnnouncement, f.bulkFlag)
+		t.sendReleaseNotices(txn, f.shards, noticeAnnouncement, f.bulkFlag)
 	}
 	if f.getRole() == fencePeer && !f.isBulk {
-		d.pollFence(txn, f, minFencePollInterval)
+		t.pollFence(txn, f, minFencePollInterval)
 	} else {
-		d.pollFence(txn, f, maxFencePollInterval)
+		t.pollFence(txn, f, maxFencePollInterval)
 	}
-	d.confirmRelease(txn, f, d.options.Shard)
+	t.confirmRelease(txn, f, t.env.shard)
 }
 
-func (d *Detector) addFence(victim WaitID, shards []ShardID) *fence {
+func (t *fenceTable) addFence(victim WaitID, shards []ShardID) *fence {
 	f := &fence{request: victim.Request, shards: shards, unconfirmed: slices.Clone(shards)}
-	d.fences.Set(victim.Txn, f)
+	t.fences.Set(victim.Txn, f)
 	return f
 }
 
-func (r *fenceRequest) deliver(d *Detector) {
+func (t *fenceTable) handleFenceRequest(r *fenceRequest) {
 	victim := r.victim.wait
-	if !d.host.HoldsLocks(victim.Txn) {
-		d.host.SendToCoordinator(Message{&lockLoss{r.bulkFlag, victim.Txn}})
+	if !t.env.host.HoldsLocks(victim.Txn) {
+		t.env.host.SendToCoordinator(Message{&lockLoss{r.bulkFlag, victim.Txn}})
 		return
 	}
-	reply := &fenceReply{r.bulkFlag, waitLocation{wait: victim, shard: d.options.Shard}}
-	if f := d.fences.Get(victim.Txn); f != nil && f.request >= victim.Request {
+	reply := &fenceReply{r.bulkFlag, waitLocation{wait: victim, shard: t.env.shard}}
+	if f := t.fences.Get(victim.Txn); f != nil && f.request >= victim.Request {
 		if f.isDurable {
-			d.send(r.victim.shard, reply)
+			t.env.send(r.victim.shard, reply)
 		}
 		return
 	}
-	f := d.addFence(victim, r.shards)
+	f := t.addFence(victim, r.shards)
 	f.bulkFlag = r.bulkFlag
-	d.host.CommitFence(victim, r.shards, func() {
+	t.env.host.CommitFence(victim, r.shards, func() {
 		f.isDurable = true
-		d.send(r.victim.shard, reply)
+		t.env.send(r.victim.shard, reply)
 	})
 }
 
 // sendReleaseNotices tells shards that txn holds nothing here. Without a lease
 // this shard cannot know that, because a successor may have restored prepared locks.
-func (d *Detector) sendReleaseNotices(txn TxnID, shards []ShardID, purpose noticePurpose, flag bulkFlag) {
-	if !d.hasLease() {
+func (t *fenceTable) sendReleaseNotices(txn TxnID, shards []ShardID, purpose noticePurpose, flag bulkFlag) {
+	if !t.hasLease() {
 		return
 	}
-	notice := &releaseNotice{bulkFlag: flag, txn: txn, shard: d.options.Shard, purpose: purpose, isFenced: d.fences.Get(txn) != nil}
+	notice := &releaseNotice{bulkFlag: flag, txn: txn, shard: t.env.shard, purpose: purpose, isFenced: t.fences.Get(txn) != nil}
 	for _, shard := range shards {
-		if shard != d.options.Shard {
-			d.send(shard, notice)
+		if shard != t.env.shard {
+			t.env.send(shard, notice)
 		}
 	}
 }
 
-func (n *releaseNotice) deliver(d *Detector) {
-	f := d.fences.Get(n.txn)
+func (t *fenceTable) handleReleaseNotice(n *releaseNotice) {
+	f := t.fences.Get(n.txn)
 	// A shard with a fence sends its own notice, so it need not answer an announcement.
 	needsReply := n.purpose == noticeQuery || n.purpose == noticeAnnouncement && f == nil
-	if needsReply && !d.host.HoldsLocks(n.txn) {
-		d.sendReleaseNotices(n.txn, []ShardID{n.shard}, noticeReply, n.bulkFlag)
+	if needsReply && !t.env.host.HoldsLocks(n.txn) {
+		t.sendReleaseNotices(n.txn, []ShardID{n.shard}, noticeReply, n.bulkFlag)
 	}
 	// A victim's collector had a durable fence before the decision, so it has none only after every shard has released.
 	if f != nil && (f.getRole() != fenceDependent || !n.isFenced) {
-		d.confirmRelease(n.txn, f, n.shard)
+		t.confirmRelease(n.txn, f, n.shard)
 	}
 }
 
-func (d *Detector) confirmRelease(txn TxnID, f *fence, shard ShardID) {
+func (t *fenceTable) confirmRelease(txn TxnID, f *fence, shard ShardID) {
 	f.unconfirmed = deleteElement(f.unconfirmed, shard)
 	if len(f.unconfirmed) > 0 {
 		return
 	}
-	d.fences.Delete(txn)
+	t.fences.Delete(txn)
 	f.pollTimer.Stop()
-	d.host.LiftFence(txn)
+	t.env.host.LiftFence(txn)
 	if f.getRole() == fenceCollector {
-		d.sendReleaseNotices(txn, f.shards, noticeReply, f.bulkFlag)
+		t.sendReleaseNotices(txn, f.shards, noticeReply, f.bulkFlag)
 	}
 }
 
 // pollFence repeats lost notices. It also has the coordinator end the transaction:
 // a fence without a grant is no edge, so a cycle through it would go undetected.
-func (d *Detector) pollFence(txn TxnID, f *fence, interval time.Duration) {
-	f.pollTimer = d.timeouts.startTimeout(interval, func() {
-		if !d.isClosed && d.fences.Get(txn) == f {
-			d.sendReleaseNotices(txn, f.unconfirmed, noticeQuery, f.bulkFlag)
-			d.host.SendToCoordinator(Message{&lockLoss{f.bulkFlag, txn}})
-			d.pollFence(txn, f, min(2*interval, maxFencePollInterval))
+func (t *fenceTable) pollFence(txn TxnID, f *fence, interval time.Duration) {
+	f.pollTimer = t.env.timeouts.startTimeout(interval, func() {
+		if !t.env.isClosed && t.fences.Get(txn) == f {
+			t.sendReleaseNotices(txn, f.unconfirmed, noticeQuery, f.bulkFlag)
+			t.env.host.SendToCoordinator(Message{&lockLoss{f.bulkFlag, txn}})
+			t.pollFence(txn, f, min(2*interval, maxFencePollInterval))
 		}
 	})
 }
+
+func (t *fenceTable) hasLease() bool { return t.env.host.Now() < t.env.host.GetLeaseExpiry() }

@@ -17,24 +17,32 @@ type Hint struct {
 	areFencesRequested bool
 }
 
+// cyclePredictor makes and follows Hints.
+type cyclePredictor struct {
+	env            *environment
+	graph          *lockGraph
+	probes         *probeSender
+	fenceRequester *fenceRequester
+}
+
 // startHint returns the Hint for a probe that wait launches, or nil if wait cannot be in a cycle.
-func (d *Detector) startHint(wait *waitState) *Hint {
+func (p *cyclePredictor) startHint(wait *waitState) *Hint {
 	if len(wait.HeldShards) == 0 || !wait.isPending() {
 		return nil
 	}
-	initiator := d.describeMember(wait).waitLocation
+	initiator := p.graph.describeMember(wait).waitLocation
 	received := wait.Hint
 	wait.Hint = nil
-	if received == nil || !d.hasConflict(wait, received.initiator.wait.Txn) {
-		return d.makeHint(initiator, wait)
+	if received == nil || !p.graph.hasConflict(wait, received.initiator.wait.Txn) {
+		return p.makeHint(initiator, wait)
 	}
-	hint := *d.extendHint(received, wait)
+	hint := *p.extendHint(received, wait)
 	hint.initiator = initiator
 	return &hint
 }
 
-func (d *Detector) makeHint(initiator waitLocation, victim *waitState) *Hint {
-	hint := &Hint{initiator: initiator, victim: d.describeMember(victim)}
+func (p *cyclePredictor) makeHint(initiator waitLocation, victim *waitState) *Hint {
+	hint := &Hint{initiator: initiator, victim: p.graph.describeMember(victim)}
 	if count := len(victim.HeldShards); count > 1 && count <= maxPeerFences {
 		hint.victimShards = victim.HeldShards
 	}
@@ -43,27 +51,27 @@ func (d *Detector) makeHint(initiator waitLocation, victim *waitState) *Hint {
 
 // extendHint returns the Hint of a path that continues through wait, and prepares the resolution of the cycle that
 // wait closes with it, if any. hint may be nil.
-func (d *Detector) extendHint(hint *Hint, wait *waitState) *Hint {
+func (p *cyclePredictor) extendHint(hint *Hint, wait *waitState) *Hint {
 	if hint == nil {
 		return nil
 	}
-	if compareMembers(d.describeMember(wait), hint.victim) < 0 {
-		hint = d.makeHint(hint.initiator, wait)
+	if compareMembers(p.graph.describeMember(wait), hint.victim) < 0 {
+		hint = p.makeHint(hint.initiator, wait)
 	}
-	if !d.hasConflict(wait, hint.initiator.wait.Txn) {
+	if !p.graph.hasConflict(wait, hint.initiator.wait.Txn) {
 		return hint
 	}
 	// An existing entry must stay: RepairShard needs it for the probes that were sent there.
-	if _, isCached := d.locations.entries[hint.initiator.wait.Txn]; !isCached && hint.initiator.shard != d.options.Shard {
-		hint.initiator.deliver(d)
+	if _, isCached := p.probes.locations.entries[hint.initiator.wait.Txn]; !isCached && hint.initiator.shard != p.env.shard {
+		p.probes.addLocation(&hint.initiator)
 	}
 	if hint.areFencesRequested || len(hint.victimShards) == 0 {
 		return hint
 	}
-	if hint.victim.shard != d.options.Shard {
-		d.sendFenceRequests(hint.victim.waitLocation, hint.victimShards, nil, bulkFlag{})
-	} else if victim := d.findWait(hint.victim.wait); victim != nil {
-		d.requestFences(victim, bulkFlag{})
+	if hint.victim.shard != p.env.shard {
+		p.fenceRequester.sendFenceRequests(hint.victim.waitLocation, hint.victimShards, nil, bulkFlag{})
+	} else if victim := p.graph.findWait(hint.victim.wait); victim != nil {
+		p.fenceRequester.requestFences(victim, bulkFlag{})
 	}
 	return &Hint{initiator: hint.initiator, victim: hint.victim, areFencesRequested: true}
 }

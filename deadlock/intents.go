@@ -8,14 +8,14 @@ type IntentKeeper interface {
 }
 
 // requestIntent runs in parallel with the pins and fences of the first resolution of victim.
-func (d *Detector) requestIntent(victim *waitState) {
-	keeper, isKeeper := d.host.(IntentKeeper)
+func (q *fenceRequester) requestIntent(victim *waitState) {
+	keeper, isKeeper := q.env.host.(IntentKeeper)
 	if !isKeeper || victim.fences.isIntentRequested {
 		return
 	}
 	victim.fences.isIntentRequested, victim.fences.isIntentPending = true, true
 	keeper.CommitIntent(victim.ID.Txn, func() {
 		victim.fences.isIntentPending = false
-		d.continueIfFenced(victim)
+		q.onProgress(victim)
 	})
 }

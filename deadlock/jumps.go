@@ -38,8 +38,8 @@ type jump struct {
 	members []member
 }
 
-func (j *jump) deliver(d *Detector) {
-	if wait := d.findWait(j.wait); wait != nil {
+func (t *pathTracer) storeJump(j *jump) {
+	if wait := t.graph.findWait(j.wait); wait != nil {
 		wait.jump = j.members
 	}
 }
@@ -61,10 +61,10 @@ func (w *waitState) deleteJumpThrough(txn TxnID) {
 }
 
 // rebuildJump runs for every member of a failed candidate, so that its jumps are replaced in parallel.
-func (d *Detector) rebuildJump(wait *waitState) {
+func (r *retrier) rebuildJump(wait *waitState) {
 	if wait.jump != nil {
 		wait.jump = nil
-		d.raiseAndLaunch(wait, wait.Floor, yieldDelay)
+		r.chaser.raiseAndLaunch(wait, wait.Floor, yieldDelay)
 	}
 }
 
@@ -79,28 +79,28 @@ func (p *probe) hasDoubledPath() bool {
 }
 
 // offerJump starts to collect the path of p, which has arrived through wait.
-func (d *Detector) offerJump(p *probe, wait *waitState) {
+func (t *pathTracer) offerJump(p *probe, wait *waitState) {
 	if p.role == roleLeading && p.hopCount >= minJumpHops {
-		d.continueTrace(&trace{originRank: p.originRank, path: d.extendPath(p.path, wait), isForJump: true})
+		t.continueTrace(&trace{originRank: p.originRank, path: t.graph.extendPath(p.path, wait), isForJump: true})
 	}
 }
 
 // sendJump turns the whole path of a stopped probe into a jump.
-func (d *Detector) sendJump(members []member) {
+func (t *pathTracer) sendJump(members []member) {
 	if len(members) > minJumpHops {
 		start := members[jumpStartIndex]
-		d.send(start.shard, &jump{wait: start.wait, members: members[jumpStartIndex+1:]})
+		t.env.send(start.shard, &jump{wait: start.wait, members: members[jumpStartIndex+1:]})
 	}
 }
 
 // takeJump sends a copy of a probe, whose path has just been stored with wait, to the end of the wait's jump.
-func (d *Detector) takeJump(wait *waitState, next probe) {
+func (t *pathTracer) takeJump(wait *waitState, next probe) {
 	lastIndex := len(wait.jump) - 1
 	last := wait.jump[lastIndex]
 	next.path.members = wait.jump[:lastIndex]
 	next.hopCount += uint32(lastIndex)
 	next.target, next.route = last.wait, routeJump
-	d.send(last.shard, &next)
+	t.env.send(last.shard, &next)
 }
 
 // hasRepeatedMember reports whether a path is not a simple cycle, which a jump over visited locks can cause.

@@ -213,9 +213,6 @@ type lockLoss struct {
 	txn TxnID
 }
 
-// deliver ignores the message, which is only sent to coordinators.
-func (*lockLoss) deliver(*Detector) {}
-
 // suspectedCycle asks the shard of its victim to send a routedProbe. It comes from a plan, a shortcut or a pair of upgraders.
 type suspectedCycle struct {
 	bulkFlag

@@ -12,36 +12,60 @@ const (
 	candidateTimeoutPerHop = 250 * time.Microsecond
 )
 
+// chaser keeps the rank invariant: it launches, forwards and stops probes, and passes those that return to the declarer.
+type chaser struct {
+	env       *environment
+	graph     *lockGraph
+	probes    *probeSender
+	tracer    *pathTracer
+	predictor *cyclePredictor
+	suspender *suspender
+	retrier   *retrier
+	declarer  *declarer
+}
+
 // restoreRankOrder lifts the wait's lock above the wait's floor, if it is not, and probes from there.
 // For a presumed victim, it is called again when the presumption ends.
-func (d *Detector) restoreRankOrder(wait *waitState, delay time.Duration) {
-	if wait.Floor >= wait.vertex.rank && !d.isPresumedVictim(wait) {
-		d.raiseAndLaunch(wait, wait.Floor, delay)
+func (c *chaser) restoreRankOrder(wait *waitState, delay time.Duration) {
+	if wait.Floor >= wait.vertex.rank && !c.graph.isPresumedVictim(wait) {
+		c.raiseAndLaunch(wait, wait.Floor, delay)
 	}
 }
 
-func (d *Detector) raiseAndLaunch(wait *waitState, floor Rank, delay time.Duration) {
+func (c *chaser) raiseAndLaunch(wait *waitState, floor Rank, delay time.Duration) {
 	lock := wait.vertex
-	lock.rank = d.chooseRank(max(floor, lock.rank), &wait.Wait)
+	lock.rank = c.chooseRank(max(floor, lock.rank), &wait.Wait)
 	if delay == 0 {
-		d.launchProbe(wait)
+		c.launchProbe(wait)
 	} else if !lock.isLaunchScheduled {
 		lock.isLaunchScheduled = true
-		d.schedule(delay, func() {
+		c.env.schedule(delay, func() {
 			lock.isLaunchScheduled = false
 			if lock.isContended() {
-				d.launchProbe(wait)
+				c.launchProbe(wait)
 			}
 		})
 	}
 }
 
-func (d *Detector) launchProbe(initiator *waitState) {
-	if lock := initiator.vertex; d.admitFanOut(lock) {
+func (c *chaser) launchProbe(initiator *waitState) {
+	if lock := initiator.vertex; c.admitFanOut(lock) {
 		launched := lock.makeProbe()
-		launched.hint = d.startHint(initiator)
-		d.fanOut(lock, launched)
+		launched.hint = c.predictor.startHint(initiator)
+		c.probes.fanOut(lock, launched)
 	}
+}
+
+// admitFanOut reports whether lock may probe its holders now. If not, it suspends lock.
+func (c *chaser) admitFanOut(lock *vertex) bool {
+	if lock.holderCount == 0 {
+		c.graph.listHolders(lock)
+	}
+	if lock.suspension.isSuspended || lock.sharedFanOutCount >= lock.getMaxSharedFanOuts() || lock.budgets.fanOuts.getDelay(c.env.host.Now()) > 0 {
+		c.suspender.suspendProbes(lock)
+		return false
+	}
+	return true
 }
 
 // makeProbe returns a probe whose origin is v.
@@ -55,22 +79,16 @@ func (p *probe) copyWithRoute(route probeRoute) *probe {
 	return &next
 }
 
-// HasTarget is false for a probe whose wait is not queued. Any other message may overtake lock requests.
-func (d *Detector) HasTarget(message Message) bool {
-	p, isProbe := message.body.(*probe)
-	return !isProbe || d.findWait(p.target) != nil
-}
-
-func (p *probe) deliver(d *Detector) {
+func (c *chaser) handleProbe(p *probe) {
 	if p.route == routeBackToSource {
-		delete(d.locations.entries, p.target.Txn)
-		d.host.SendToCoordinator(Message{p.copyWithRoute(routeViaCoordinator)})
+		delete(c.probes.locations.entries, p.target.Txn)
+		c.env.host.SendToCoordinator(Message{p.copyWithRoute(routeViaCoordinator)})
 		return
 	}
-	wait := d.findWait(p.target)
+	wait := c.graph.findWait(p.target)
 	if wait == nil {
 		if p.route == routeDirect {
-			d.send(p.source.shard, p.copyWithRoute(routeBackToSource))
+			c.env.send(p.source.shard, p.copyWithRoute(routeBackToSource))
 		}
 		return
 	}
@@ -82,44 +100,44 @@ func (p *probe) deliver(d *Detector) {
 	if isReturn && p.path.hasPrevious && wait.Floor == rank {
 		return // Nested jumps that end here each return a copy of the probe.
 	}
-	if d.isPresumedVictim(wait) || !isReturn && (lock.rank > rank || lock.highestOriginRank >= p.originRank) {
-		d.stopProbe(p, wait)
+	if c.graph.isPresumedVictim(wait) || !isReturn && (lock.rank > rank || lock.highestOriginRank >= p.originRank) {
+		c.stopProbe(p, wait)
 		return
 	}
 	wait.Floor = max(wait.Floor, rank)
-	d.syncEdgeRecords(wait)
+	c.graph.syncEdgeRecords(wait)
 	next := *p
 	next.source = lock.id
 	next.hopCount++
-	next.path = d.extendPath(p.path, wait)
+	next.path = c.graph.extendPath(p.path, wait)
 	if isReturn {
-		d.handleReturn(&next, wait)
+		c.handleReturn(&next, wait)
 		return
 	}
 	if p.hasDoubledPath() {
-		d.offerJump(p, wait)
+		c.tracer.offerJump(p, wait)
 	}
-	d.liftAndForward(wait, next, rank)
+	c.liftAndForward(wait, next, rank)
 }
 
 // handleReturn declares the cycle of p, which has returned to its origin through wait. If branched probes keep
 // returning, the lock is on overlapping cycles, and a sweep breaks those with fewer victims than one probe for each.
-func (d *Detector) handleReturn(p *probe, wait *waitState) {
+func (c *chaser) handleReturn(p *probe, wait *waitState) {
 	lock := wait.vertex
 	if p.isBranched {
 		if lock.branchedReturnCount >= p.getMaxBranchedReturns() {
-			d.suspendProbes(lock)
-			lock.rank = max(lock.rank, chooseNextRank(wait.Floor, d.options.Random))
+			c.suspender.suspendProbes(lock)
+			lock.rank = max(lock.rank, chooseNextRank(wait.Floor, c.env.options.Random))
 			return
 		}
 		lock.branchedReturnCount++
 	}
 	lock.returnCount = min(lock.returnCount+1, maxJumpingReturns)
-	d.scheduleRetry(wait, candidateTimeout+time.Duration(p.hopCount)*candidateTimeoutPerHop)
+	c.retrier.scheduleRetry(wait, candidateTimeout+time.Duration(p.hopCount)*candidateTimeoutPerHop)
 	if p.path.hasPrevious {
-		d.continueTrace(&trace{originRank: p.originRank, path: p.path})
+		c.tracer.continueTrace(&trace{originRank: p.originRank, path: p.path})
 	} else {
-		d.routeCandidate(&candidate{members: p.path.members, fencedWait: p.hint.getFencedWait()})
+		c.declarer.routeCandidate(&candidate{members: p.path.members, fencedWait: p.hint.getFencedWait()})
 	}
 }
 
@@ -132,8 +150,8 @@ func (p *probe) getMaxBranchedReturns() uint8 {
 }
 
 // stopProbe ends a probe that cannot lift the lock of wait.
-func (d *Detector) stopProbe(p *probe, wait *waitState) {
-	d.offerJump(p, wait)
+func (c *chaser) stopProbe(p *probe, wait *waitState) {
+	c.tracer.offerJump(p, wait)
 	if p.route == routeJump {
 		return // The trailing probe follows the real edges.
 	}
@@ -143,18 +161,18 @@ func (d *Detector) stopProbe(p *probe, wait *waitState) {
 		// The real path is longer than its jump. A probe that took jumps would launch again at every such lock.
 		lock.returnCount = maxJumpingReturns
 	}
-	d.restoreRankOrder(wait, 0)
+	c.restoreRankOrder(wait, 0)
 }
 
 // liftAndForward raises the lock of wait above arrivalRank, the rank with which next arrived, and sends next on.
-func (d *Detector) liftAndForward(wait *waitState, next probe, arrivalRank Rank) {
+func (c *chaser) liftAndForward(wait *waitState, next probe, arrivalRank Rank) {
 	lock := wait.vertex
 	if arrivalRank < firstRandomRank && next.hopCount > maxTimeRankedHops {
-		next.originRank = d.chooseRank(firstRandomRank, &wait.Wait)
+		next.originRank = c.chooseRank(firstRandomRank, &wait.Wait)
 	}
 	lock.rank = next.getRank()
 	lock.isLiftedByJump = next.route == routeJump
-	if !d.admitFanOut(lock) {
+	if !c.admitFanOut(lock) {
 		return
 	}
 	if next.role == roleClearing {
@@ -162,17 +180,13 @@ func (d *Detector) liftAndForward(wait *waitState, next probe, arrivalRank Rank)
 	}
 	canJump := len(wait.jump) > 0
 	if canJump || len(next.path.members) >= maxPathMembers {
-		d.storeSegment(wait, &next)
+		c.tracer.storeSegment(wait, &next)
 		next.hint = nil // A long cycle gains little, and a jump skips members.
 	}
-	next.hint = d.extendHint(next.hint, wait)
+	next.hint = c.predictor.extendHint(next.hint, wait)
 	if canJump {
-		d.takeJump(wait, next)
+		c.tracer.takeJump(wait, next)
 		next.role = roleTrailing
 	}
-	d.fanOut(lock, next)
-}
-
-func (d *Detector) describeMember(wait *waitState) member {
-	return member{waitLocation: waitLocation{wait: wait.ID, shard: d.options.Shard}, priority: wait.Priority, age: wait.Age}
+	c.probes.fanOut(lock, next)
 }

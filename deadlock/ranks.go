@@ -34,9 +34,9 @@ func chooseNextRank(floor Rank, random *rand.Rand) Rank {
 }
 
 // chooseRank returns a rank above floor for the lock of wait.
-func (d *Detector) chooseRank(floor Rank, wait *Wait) Rank {
-	if floor < firstRandomRank && d.options.Ranks == RankAdaptively {
-		return max(chooseNextRank(floor, d.options.Random), firstRandomRank-Rank(min(wait.QueuedAt, firstRandomRank)))
+func (c *chaser) chooseRank(floor Rank, wait *Wait) Rank {
+	if floor < firstRandomRank && c.env.options.Ranks == RankAdaptively {
+		return max(chooseNextRank(floor, c.env.options.Random), firstRandomRank-Rank(min(wait.QueuedAt, firstRandomRank)))
 	}
-	return max(floor, firstRandomRank) + 1 + Rank(d.options.Random.Uint64N(maxRankStep))
+	return max(floor, firstRandomRank) + 1 + Rank(c.env.options.Random.Uint64N(maxRankStep))
 }

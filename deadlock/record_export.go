@@ -9,8 +9,8 @@ type RecordExporter interface {
 	ExportPinRecords() string
 }
 
-func (d *Detector) exportPinRecords() string {
-	if exporter, isExporter := d.host.(RecordExporter); isExporter {
+func (p *pinner) exportPinRecords() string {
+	if exporter, isExporter := p.env.host.(RecordExporter); isExporter {
 		return exporter.ExportPinRecords()
 	}
 	return ""

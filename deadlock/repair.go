@@ -8,58 +8,58 @@ import (
 // minRepairInterval merges the repairs that a series of link resets or leader changes requests.
 const minRepairInterval = budgetWindow / 2
 
-// repairState limits a Detector to one repair at a time.
-type repairState struct {
+// repairer repeats the probes that may have been lost, in one repair at a time.
+type repairer struct {
+	env    *environment
+	graph  *lockGraph
+	probes *probeSender
 	// isActive is set from the start of a repair until minRepairInterval after its last probe.
 	isActive bool
 	// isRequested is set if another repair must follow.
 	isRequested bool
 }
 
-// Repair probes again from every contended lock. Call it after messages from this
-// shard may have been lost. Each probe stops after one edge unless one was.
-func (d *Detector) Repair() {
-	clear(d.locations.entries)
-	if d.repair.isActive {
-		d.repair.isRequested = true
-	} else if len(d.vertices) > 0 {
-		d.repair.isActive = true
-		d.repairLocks(slices.Sorted(maps.Keys(d.vertices)))
+func (r *repairer) repair() {
+	clear(r.probes.locations.entries)
+	if r.isActive {
+		r.isRequested = true
+	} else if len(r.graph.vertices) > 0 {
+		r.isActive = true
+		r.repairLocks(slices.Sorted(maps.Keys(r.graph.vertices)))
 	}
 }
 
-// RepairShard is Repair for the case that only messages to shard may have been lost.
-func (d *Detector) RepairShard(shard ShardID) {
-	if shard == d.options.Shard || d.locations.hasShard(shard) {
-		d.Repair()
+func (r *repairer) repairShard(shard ShardID) {
+	if shard == r.env.shard || r.probes.locations.hasShard(shard) {
+		r.repair()
 	}
 }
 
 // repairLocks probes from the locks of keys. It leaves their budgets alone, so that a repair causes no sweep.
-func (d *Detector) repairLocks(keys []string) {
+func (r *repairer) repairLocks(keys []string) {
 	for workCount := 0; len(keys) > 0 && workCount < maxMessagesPerBatch; keys = keys[1:] {
 		workCount++
-		if lock := d.vertices[keys[0]]; lock != nil && !lock.suspension.isSuspended {
-			d.probeHolders(lock, lock.makeProbe())
+		if lock := r.graph.vertices[keys[0]]; lock != nil && !lock.suspension.isSuspended {
+			r.probes.probeHolders(lock, lock.makeProbe())
 			workCount += lock.holderCount
 		}
 	}
 	if len(keys) > 0 {
-		d.queueJob(1, func() { d.repairLocks(keys) })
+		r.env.queueJob(1, func() { r.repairLocks(keys) })
 		return
 	}
-	d.schedule(minRepairInterval, func() {
-		isRequested := d.repair.isRequested
-		d.repair = repairState{}
+	r.env.schedule(minRepairInterval, func() {
+		isRequested := r.isRequested
+		r.isActive, r.isRequested = false, false
 		if isRequested {
-			d.Repair()
+			r.repair()
 		}
 	})
 }
 
-func (d *Detector) repairPeriodically() {
-	d.schedule(max(d.options.RepairInterval, minRepairInterval), func() {
-		d.Repair()
-		d.repairPeriodically()
+func (r *repairer) repairPeriodically() {
+	r.env.schedule(max(r.env.options.RepairInterval, minRepairInterval), func() {
+		r.repair()
+		r.repairPeriodically()
 	})
 }

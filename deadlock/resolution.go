@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/base/timers"
 )
 
@@ -58,42 +57,70 @@ func compareMembers(left, right member) int {
 
 func compareAttempts(left, right AttemptID) int { return cmp.Compare(left.Number, right.Number) }
 
+// resolver runs the attempts for the cycles whose victims wait on this shard, and decides the aborts.
+type resolver struct {
+	env            *environment
+	graph          *lockGraph
+	chaser         *chaser
+	retrier        *retrier
+	upgrades       *upgradePairer
+	fenceRequester *fenceRequester
+
+	attempts map[AttemptID]*resolution
+	queue    *resolutionQueue // of Options.Scheduler
+	backlog  resolutionBacklog
+	// lastExpiredAttempt identifies the late replies to attempts that have been forgotten.
+	lastExpiredAttempt AttemptID
+}
+
+func (s *resolver) startResolution(r *resolution, flag bulkFlag) {
+	r.bulkFlag = flag
+	if r.isBulk {
+		s.queue.addResolution(&s.backlog, r)
+		return
+	}
+	if len(r.victim.resolutions) == 1 {
+		s.retrier.presumeVictim(r.victim)
+	}
+	s.startAttempt(r)
+}
+
 // startQueuedAttempt implements resolutionQueue.start.
-func (d *Detector) startQueuedAttempt(r *resolution) (isStarted bool) {
-	if d.isClosed || !r.victim.isPending() {
+func (s *resolver) startQueuedAttempt(r *resolution) (isStarted bool) {
+	if s.env.isClosed || !r.victim.isPending() {
 		return false
 	}
 	r.isQueued = false
-	d.startAttempt(r)
+	s.startAttempt(r)
 	return true
 }
 
 // startAttempt sends the probe of a suspected cycle, and requests the fences and pins that need not wait for it.
-func (d *Detector) startAttempt(r *resolution) {
-	attempt := AttemptID{Resolver: d.options.Shard, Number: d.takeNumber()}
-	d.attempts[attempt] = r
+func (s *resolver) startAttempt(r *resolution) {
+	attempt := AttemptID{Resolver: s.env.shard, Number: s.env.takeNumber()}
+	s.attempts[attempt] = r
 	r.attemptCount++
 	r.attempt = attempt
-	r.sentAt = d.host.Now()
-	r.pinDuration = d.options.PinDuration
+	r.sentAt = s.env.host.Now()
+	r.pinDuration = s.env.options.PinDuration
 	r.shards, r.pendingShards = nil, nil
 
 	if r.isDeclared || r.isFencedEarly {
-		d.requestFences(r.victim, r.bulkFlag)
+		s.fenceRequester.requestFences(r.victim, r.bulkFlag)
 	}
 	if !r.isDeclared {
-		d.sendRoutedProbe(routedProbe{bulkFlag: r.bulkFlag, members: r.members})
+		s.sendRoutedProbe(routedProbe{bulkFlag: r.bulkFlag, members: r.members})
 	}
-	d.requestPinsIfReady(r)
-	d.scheduleExpiry(r, d.options.PinDuration)
+	s.requestPinsIfReady(r)
+	s.scheduleExpiry(r, s.env.options.PinDuration)
 }
 
 // requestPinsIfReady lets a bulk resolution wait for its fences, which can queue for longer than a pin lasts.
-func (d *Detector) requestPinsIfReady(r *resolution) {
+func (s *resolver) requestPinsIfReady(r *resolution) {
 	if r.isQueued || !r.isDeclared || len(r.shards) > 0 || r.isBulk && !r.victim.hasAllFences() {
 		return
 	}
-	r.sentAt = d.host.Now()
+	r.sentAt = s.env.host.Now()
 	r.edges = make([]CertificateEdge, len(r.members))
 	var memberTxns []TxnID
 	if count := len(r.members); count > 2 && count <= maxShortcutMembers {
@@ -114,153 +141,113 @@ func (d *Detector) requestPinsIfReady(r *resolution) {
 	}
 	r.pendingShards = slices.Clone(r.shards)
 	for _, shard := range r.shards {
-		d.send(shard, requests[shard])
+		s.env.send(shard, requests[shard])
 	}
 }
 
-func (d *Detector) scheduleExpiry(r *resolution, delay time.Duration) {
-	r.expiryTimer = d.timeouts.startTimeout(delay, func() { d.expireAttempt(r) })
+func (s *resolver) scheduleExpiry(r *resolution, delay time.Duration) {
+	r.expiryTimer = s.env.timeouts.startTimeout(delay, func() { s.expireAttempt(r) })
 }
 
-func (d *Detector) expireAttempt(r *resolution) {
-	if remaining := r.sentAt + d.options.PinDuration - d.host.Now(); remaining > 0 {
-		d.scheduleExpiry(r, remaining)
+func (s *resolver) expireAttempt(r *resolution) {
+	if remaining := r.sentAt + s.env.options.PinDuration - s.env.host.Now(); remaining > 0 {
+		s.scheduleExpiry(r, remaining)
 		return
 	}
-	elapsed, isWaitingForFences := d.host.Now()-r.sentAt, r.isBulk && r.isDeclared && len(r.shards) == 0
-	if !r.isDeclared && elapsed < d.queue.getProbeTimeout() || isWaitingForFences && !r.isPlanned && elapsed < upgradeFenceTimeout {
-		d.scheduleExpiry(r, d.options.PinDuration)
+	elapsed, isWaitingForFences := s.env.host.Now()-r.sentAt, r.isBulk && r.isDeclared && len(r.shards) == 0
+	if !r.isDeclared && elapsed < s.queue.getProbeTimeout() || isWaitingForFences && !r.isPlanned && elapsed < upgradeFenceTimeout {
+		s.scheduleExpiry(r, s.env.options.PinDuration)
 		return
 	}
-	d.lastExpiredAttempt, r.hasExpired = r.attempt, true
+	s.lastExpiredAttempt, r.hasExpired = r.attempt, true
 	if r.attemptCount == maxAttempts {
-		d.finishResolution(r, false)
+		s.finishResolution(r, false)
 		return
 	}
-	d.endAttempt(r, false)
+	s.endAttempt(r, false)
 	if r.isBulk {
-		d.queue.addResolution(&d.backlog, r)
-		d.restoreRankOrder(r.victim, 0)
+		s.queue.addResolution(&s.backlog, r)
+		s.chaser.restoreRankOrder(r.victim, 0)
 	} else {
-		d.startAttempt(r)
+		s.startAttempt(r)
 	}
 }
 
-func (d *Detector) endAttempt(r *resolution, isBroken bool) {
+func (s *resolver) endAttempt(r *resolution, isBroken bool) {
 	if r.isQueued {
 		r.isQueued = false
 		return
 	}
-	delete(d.attempts, r.attempt)
+	delete(s.attempts, r.attempt)
 	r.expiryTimer.Stop()
 	message := &unpin{bulkFlag: r.bulkFlag, attempt: r.attempt, isBroken: isBroken}
 	for _, shard := range r.shards {
-		d.send(shard, message)
+		s.env.send(shard, message)
 	}
 	if r.isBulk {
-		d.queue.finishAttempt(r)
+		s.queue.finishAttempt(r)
 	}
 }
 
-func (d *Detector) finishResolution(r *resolution, isBroken bool) {
+func (s *resolver) finishResolution(r *resolution, isBroken bool) {
 	victim := r.victim
 	victim.resolutions = deleteElement(victim.resolutions, r)
 	victim.isDecisionDeferred = victim.isDecisionDeferred && len(victim.resolutions) > 0
-	d.endAttempt(r, isBroken)
+	s.endAttempt(r, isBroken)
 	if isBroken {
 		return
 	}
 	if victim.IsUpgrade {
-		d.retryUpgrader(victim)
+		s.upgrades.retryUpgrader(victim)
 	} else if r.isBulk && victim.vertex.suspension.isSuspended {
 		victim.vertex.suspension.needsSweep = true
 	}
-	if r.isBulk || d.isPresumedVictim(victim) {
-		d.retryDetection(victim.ID, false)
+	if r.isBulk || s.graph.isPresumedVictim(victim) {
+		s.retrier.retryDetection(victim.ID, false)
 	}
 }
 
-func (p *pinReply) deliver(d *Detector) {
-	r := d.attempts[p.attempt]
+func (s *resolver) handlePinReply(reply *pinReply) {
+	r := s.attempts[reply.attempt]
 	if r == nil {
-		if p.attempt.Number <= d.lastExpiredAttempt.Number {
-			d.queue.observeLateReply()
+		if reply.attempt.Number <= s.lastExpiredAttempt.Number {
+			s.queue.observeLateReply()
 		}
 		return
 	}
-	d.queue.observeReply(r, d.host.Now(), roundTripHops)
-	if !slices.Contains(r.pendingShards, p.shard) {
+	s.queue.observeReply(r, s.env.host.Now(), roundTripHops)
+	if !slices.Contains(r.pendingShards, reply.shard) {
 		return
 	}
-	edges := p.edges
+	edges := reply.edges
 	for index, member := range r.members {
-		if member.shard != p.shard {
+		if member.shard != reply.shard {
 			continue
 		}
 		if len(edges) == 0 || edges[0].Waiter != member.wait {
-			d.finishResolution(r, false)
+			s.finishResolution(r, false)
 			return
 		}
 		r.edges[index], edges = edges[0], edges[1:]
 	}
-	r.pinDuration = min(r.pinDuration, p.duration)
-	r.pendingShards = deleteElement(r.pendingShards, p.shard)
-	d.decideIfReady(r.victim)
+	r.pinDuration = min(r.pinDuration, reply.duration)
+	r.pendingShards = deleteElement(r.pendingShards, reply.shard)
+	s.decideIfReady(r.victim)
 }
 
-// deliver replaces a cycle by a shorter one among its members, so that one victim breaks both.
-func (s *shortcut) deliver(d *Detector) {
-	r := d.attempts[s.attempt]
+// handleShortcut replaces a cycle by a shorter one among its members, so that one victim breaks both.
+func (s *resolver) handleShortcut(reply *shortcut) {
+	r := s.attempts[reply.attempt]
 	if r == nil {
 		return
 	}
-	d.finishResolution(r, false)
+	s.finishResolution(r, false)
 	count := len(r.members)
-	first := slices.IndexFunc(r.members, func(m member) bool { return m.wait.Txn == s.edge.holder })
-	last := slices.IndexFunc(r.members, func(m member) bool { return m.wait == s.edge.waiter })
+	first := slices.IndexFunc(r.members, func(m member) bool { return m.wait.Txn == reply.edge.holder })
+	last := slices.IndexFunc(r.members, func(m member) bool { return m.wait == reply.edge.waiter })
 	if first >= 0 && last >= 0 {
 		rotated := slices.Concat(r.members[first:], r.members[:first])
 		members := rotated[:(last-first+count)%count+1]
-		d.send(slices.MinFunc(members, compareMembers).shard, &suspectedCycle{members: members, isFencedEarly: true})
+		s.env.send(slices.MinFunc(members, compareMembers).shard, &suspectedCycle{members: members, isFencedEarly: true})
 	}
 }
-
-// decideIfReady aborts victim if one of its resolutions has every fence and unexpired pin.
-// It waits for a resolution with another victim that has pinned this wait. That victim is
-// lower in the total order, so resolutions never wait for each other in a cycle.
-func (d *Detector) decideIfReady(victim *waitState) {
-	now := d.host.Now()
-	index := slices.IndexFunc(victim.resolutions, func(r *resolution) bool {
-		// Each pin began after sentAt, so it lasts at least this long on this clock.
-		validFor := time.Duration(float64(r.pinDuration) * (1 - d.options.MaxClockDrift))
-		return !r.isQueued && len(r.shards) > 0 && len(r.pendingShards) == 0 && now-r.sentAt < validFor
-	})
-	if index < 0 || !victim.hasAllFences() {
-		return
-	}
-	victim.isDecisionDeferred = victim.otherVictimPinCount > 0 && !seededbug.IsActive(seededbug.TwoVictims)
-	if victim.isDecisionDeferred {
-		return
-	}
-	r := victim.resolutions[index]
-	assertInvariant(r.isDeclared, "no probe has returned along the cycle of a victim")
-	assertInvariant(r.edges[0].Waiter == victim.ID && victim.isPending(), "the victim is not the pending first waiter of its cycle")
-	// Abort calls RemoveWait, which must not unpin before the releases are sent.
-	resolutions := victim.resolutions
-	victim.resolutions = nil
-	d.host.Abort(&Certificate{Attempt: r.attempt, PinnedFor: now - r.sentAt, Edges: r.edges}, victim.HeldShards)
-	assertInvariant(!victim.isPending(), "LockTable.Abort returned without a call of RemoveWait for the victim")
-
-	release := &releaseRequest{r.bulkFlag, VictimRelease{Victim: victim.ID.Txn, Survivor: r.members[len(r.members)-1].wait}}
-	for _, edge := range r.edges {
-		release.ClosedAt = max(release.ClosedAt, edge.WaitedAt)
-	}
-	for _, shard := range victim.HeldShards {
-		d.send(shard, release)
-	}
-	for _, ended := range resolutions {
-		d.endAttempt(ended, true)
-	}
-}
-
-func (r *releaseRequest) deliver(d *Detector) { d.host.ReleaseVictim(r.VictimRelease) }

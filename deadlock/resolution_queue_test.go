@@ -85,7 +85,7 @@ func TestBulkUpgraderRepeatsFenceRequestsAtUpgradeFenceTimeout(t *testing.T) {
 	const otherShard = 1
 	host, d := newScriptedDetector(t)
 	r := &resolution{isDeclared: true, victim: &waitState{Wait: Wait{HeldShards: []ShardID{0, otherShard}}, vertex: &vertex{rank: 1}}}
-	d.startResolution(r, bulkFlag{isBulk: true})
+	d.resolver.startResolution(r, bulkFlag{isBulk: true})
 	host.runFor(upgradeFenceTimeout - time.Millisecond)
 	require.Len(t, host.sent[otherShard], 1)
 	host.runFor(2 * time.Millisecond)

@@ -1,7 +1,6 @@
 package deadlock
 
 import (
-	"slices"
 	"time"
 )
 
@@ -11,27 +10,28 @@ const (
 	maxRetryDoublings = 9
 )
 
-// rejectCandidate tells the origin, where the last member waits, that its candidate is stale.
-func (d *Detector) rejectCandidate(members []member) {
-	if len(members) > 0 {
-		last := members[len(members)-1]
-		d.send(last.shard, &rejection{wait: last.wait})
-	}
+// presumedVictimTimeout is how long the search ignores a wait that is about to be aborted.
+const presumedVictimTimeout = 250 * time.Millisecond
+
+// retrier restarts the search from a wait whose candidate cycle has ended, or may have been lost.
+type retrier struct {
+	env    *environment
+	graph  *lockGraph
+	chaser *chaser
 }
 
-func (r *rejection) deliver(d *Detector) {
-	if wait := d.findWait(r.wait); wait != nil {
-		if index := slices.IndexFunc(wait.resolutions, func(suspected *resolution) bool { return !suspected.isDeclared }); index >= 0 {
-			d.finishResolution(wait.resolutions[index], false)
-		}
+// rejectCandidate tells the origin, where the last member waits, that its candidate is stale.
+func (r *retrier) rejectCandidate(members []member) {
+	if len(members) > 0 {
+		last := members[len(members)-1]
+		r.env.send(last.shard, &rejection{wait: last.wait})
 	}
-	d.retryDetection(r.wait, false)
 }
 
 // retryDetection runs when a candidate has ended. The edge by which its probe returned is still
 // out of rank order, and may be part of another cycle.
-func (d *Detector) retryDetection(id WaitID, isBroken bool) {
-	wait := d.findWait(id)
+func (r *retrier) retryDetection(id WaitID, isBroken bool) {
+	wait := r.graph.findWait(id)
 	if wait == nil {
 		return
 	}
@@ -39,7 +39,7 @@ func (d *Detector) retryDetection(id WaitID, isBroken bool) {
 		if len(wait.resolutions) == 0 {
 			wait.presumedVictimUntil = 0
 		}
-		d.rebuildJump(wait)
+		r.rebuildJump(wait)
 	}
 	if wait.Floor < wait.vertex.rank {
 		return
@@ -47,19 +47,29 @@ func (d *Detector) retryDetection(id WaitID, isBroken bool) {
 	lock := wait.vertex
 	if isBroken {
 		lock.failureCount = 0
-		d.restoreRankOrder(wait, yieldDelay)
+		r.chaser.restoreRankOrder(wait, yieldDelay)
 		return
 	}
-	d.scheduleRetry(wait, minRetryDelay<<lock.failureCount)
+	r.scheduleRetry(wait, minRetryDelay<<lock.failureCount)
 	lock.failureCount = min(lock.failureCount+1, maxRetryDoublings)
 }
 
-func (d *Detector) scheduleRetry(wait *waitState, delay time.Duration) {
-	d.host.Schedule(delay, func() { d.retryIfPending(wait) })
+func (r *retrier) scheduleRetry(wait *waitState, delay time.Duration) {
+	r.env.host.Schedule(delay, func() { r.retryIfPending(wait) })
 }
 
-func (d *Detector) retryIfPending(wait *waitState) {
-	if !d.isClosed && wait.isPending() {
-		d.restoreRankOrder(wait, 0)
+func (r *retrier) retryIfPending(wait *waitState) {
+	if !r.env.isClosed && wait.isPending() {
+		r.chaser.restoreRankOrder(wait, 0)
+	}
+}
+
+// presumeVictim makes probes and sweeps ignore wait, because every cycle through it is about to be broken.
+// The presumption ends when the resolution fails, or at a timeout from its start: a resolution
+// that waits for an unreachable shard must not hide another cycle through the same wait.
+func (r *retrier) presumeVictim(wait *waitState) {
+	if !r.graph.isPresumedVictim(wait) {
+		wait.presumedVictimUntil = r.env.host.Now() + presumedVictimTimeout
+		wait.presumptionTimer = r.env.timeouts.startTimeout(presumedVictimTimeout, func() { r.retryIfPending(wait) })
 	}
 }

@@ -1,50 +1,58 @@
 package deadlock
 
-import "github.com/edgechase/edgechase/internal/base/seededbug"
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+)
 
 // maxRoutedHops bounds the delay and the bytes of a routedProbe. On a longer cycle it
 // skips members at regular intervals, as a jump does. The pins check every edge.
 const maxRoutedHops = 16
 
-// deliver sends a probe round the cycle, whose victim waits here.
-func (s *suspectedCycle) deliver(d *Detector) {
+// handleSuspectedCycle sends a probe round the cycle, whose victim waits here.
+func (c *declarer) handleSuspectedCycle(s *suspectedCycle) {
 	if s.isPlanned && len(s.members) > 0 {
-		if victim := d.findWait(s.members[0].wait); victim == nil || d.isPresumedVictim(victim) {
+		if victim := c.graph.findWait(s.members[0].wait); victim == nil || c.graph.isPresumedVictim(victim) {
 			return // Another plan or probe has chosen the same victim.
 		}
 	}
 	if seededbug.IsActive(seededbug.NoProbe) {
-		d.declareCycle(s.members, s.bulkFlag)
-	} else if r, isNew := d.addResolution(s.members); isNew {
+		c.declareCycle(s.members, s.bulkFlag)
+	} else if r, isNew := c.addResolution(s.members); isNew {
 		r.isPlanned, r.isFencedEarly = s.isPlanned, s.isFencedEarly
-		d.startResolution(r, s.bulkFlag)
+		c.resolver.startResolution(r, s.bulkFlag)
 	}
 }
 
 // sendRoutedProbe sends p to the next member that it checks.
-func (d *Detector) sendRoutedProbe(p routedProbe) {
+func (s *resolver) sendRoutedProbe(p routedProbe) {
 	count := uint32(len(p.members))
 	p.index = min(p.index+(count+maxRoutedHops-1)/maxRoutedHops, count)
-	d.send(p.members[p.index%count].shard, &p)
+	s.env.send(p.members[p.index%count].shard, &p)
 }
 
-func (p *routedProbe) deliver(d *Detector) {
+func (c *declarer) handleRoutedProbe(p *routedProbe) {
 	count, index := len(p.members), int(p.index)
 	if count < 2 || index > count {
 		return
 	}
 	victim, holder := p.members[0], p.members[(index+1)%count].wait.Txn
-	switch wait := d.findWait(p.members[index%count].wait); {
-	case wait == nil || !d.hasConflict(wait, holder):
-		d.send(victim.shard, &rejection{wait: victim.wait})
+	switch wait := c.graph.findWait(p.members[index%count].wait); {
+	case wait == nil || !c.graph.hasConflict(wait, holder):
+		c.env.send(victim.shard, &rejection{wait: victim.wait})
 	case index == count:
-		d.declareCycle(p.members, p.bulkFlag)
+		c.declareCycle(p.members, p.bulkFlag)
 	default:
-		d.sendRoutedProbe(*p)
+		c.resolver.sendRoutedProbe(*p)
 	}
 }
 
-func (d *Detector) hasConflict(wait *waitState, holder TxnID) bool {
-	_, exists := d.host.DescribeEdge(wait.ID, holder)
-	return exists
+func (c *declarer) handleRejection(r *rejection) {
+	if wait := c.graph.findWait(r.wait); wait != nil {
+		if index := slices.IndexFunc(wait.resolutions, func(suspected *resolution) bool { return !suspected.isDeclared }); index >= 0 {
+			c.resolver.finishResolution(wait.resolutions[index], false)
+		}
+	}
+	c.retrier.retryDetection(r.wait, false)
 }

@@ -16,7 +16,7 @@ type Scheduler struct {
 
 // job is the next part of a long task, which costs as much as batchCount batches.
 type job struct {
-	detector   *Detector
+	env        *environment
 	batchCount int
 	run        func()
 }
@@ -27,9 +27,9 @@ func NewScheduler(schedule func(delay time.Duration, callback func())) *Schedule
 }
 
 // queueJob calls run in a later turn, unless the Detector has closed.
-func (d *Detector) queueJob(batchCount int, run func()) {
-	s := d.options.Scheduler
-	s.jobs = append(s.jobs, job{detector: d, batchCount: batchCount, run: run})
+func (e *environment) queueJob(batchCount int, run func()) {
+	s := e.options.Scheduler
+	s.jobs = append(s.jobs, job{env: e, batchCount: batchCount, run: run})
 	if len(s.jobs) == 1 {
 		s.schedule(yieldDelay, s.runTurn)
 	}
@@ -37,7 +37,7 @@ func (d *Detector) queueJob(batchCount int, run func()) {
 
 func (s *Scheduler) runTurn() {
 	for jobCount, batchCount := len(s.jobs), 0; jobCount > 0 && batchCount < maxBatchesPerTurn; jobCount-- {
-		if next := s.jobs[0]; !next.detector.isClosed {
+		if next := s.jobs[0]; !next.env.isClosed {
 			batchCount += next.batchCount
 			next.run()
 		}

@@ -11,13 +11,13 @@ func TestDetectorsShareTheBatchesOfOneTurn(t *testing.T) {
 	options := Options{Scheduler: NewScheduler(host.Schedule)}
 	runCount := 0
 	for range 2 * maxBatchesPerTurn {
-		d := &Detector{options: options}
+		d := &environment{options: options}
 		d.queueJob(1, func() {
 			runCount++
 			d.queueJob(1, func() { runCount++ })
 		})
 	}
-	closed := &Detector{options: options, isClosed: true}
+	closed := &environment{options: options, isClosed: true}
 	closed.queueJob(1, func() { t.Error("the job of a closed Detector has run") })
 	for turn := 1; turn <= 4; turn++ {
 		host.runFor(yieldDelay)

@@ -23,8 +23,8 @@ type savedWait struct {
 
 // GetSearchState returns the state for RestoreWaits.
 func (d *Detector) GetSearchState() (state SearchState) {
-	for _, txn := range slices.SortedFunc(d.waits.Keys, TxnID.Compare) {
-		wait := d.waits.Get(txn)
+	for _, txn := range slices.SortedFunc(d.graph.waits.Keys, TxnID.Compare) {
+		wait := d.graph.waits.Get(txn)
 		lock := wait.vertex
 		state.waits = append(state.waits,
 			savedWait{wait.ID, lock.id, lock.rank, lock.highestOriginRank, slices.Clone(wait.segments)})
@@ -39,7 +39,7 @@ func (d *Detector) RestoreWaits(state SearchState, addWaits func()) {
 	addWaits()
 	d.isRestoring = false
 	for _, saved := range state.waits {
-		if wait := d.findWait(saved.id); wait != nil {
+		if wait := d.graph.findWait(saved.id); wait != nil {
 			lock := wait.vertex
 			lock.id = saved.vertex
 			lock.rank = saved.rank
@@ -47,10 +47,10 @@ func (d *Detector) RestoreWaits(state SearchState, addWaits func()) {
 			wait.segments = saved.segments
 		}
 	}
-	for _, txn := range slices.SortedFunc(d.waits.Keys, TxnID.Compare) {
-		d.restoreRankOrder(d.waits.Get(txn), 0)
+	for _, txn := range slices.SortedFunc(d.graph.waits.Keys, TxnID.Compare) {
+		d.chaser.restoreRankOrder(d.graph.waits.Get(txn), 0)
 	}
-	d.Repair() // replaces the launches that were scheduled before the move
+	d.repairer.repair() // replaces the launches that were scheduled before the move
 }
 
 // AppendBinary appends the encoding of the state to buffer.

@@ -53,118 +53,68 @@ func (s *suspension) wasClaimedBy(id sweepID) bool {
 	return s.claim == id || slices.Contains(s.openSweeps, id)
 }
 
+// suspender stops the probes of a lock that is over its budget, starts its sweep, and resumes it.
+type suspender struct {
+	env     *environment
+	probes  *probeSender
+	sweeper *sweeper
+	queue   *resolutionQueue
+}
+
 // suspendProbes records that lock withholds a probe.
-func (d *Detector) suspendProbes(lock *vertex) {
+func (p *suspender) suspendProbes(lock *vertex) {
 	lock.suspension.needsSweep = true
 	if lock.isWidelyShared() {
 		lock.suspension.remainingAttempts = maxSweepAttempts
 	}
-	d.deferLaunch(lock)
+	p.deferLaunch(lock)
 }
 
 // deferLaunch has lock launch a probe at the end of its pause.
-func (d *Detector) deferLaunch(lock *vertex) {
+func (p *suspender) deferLaunch(lock *vertex) {
 	if !lock.suspension.isSuspended {
 		lock.suspension.isSuspended = true
-		d.scheduleResumption(lock)
+		p.scheduleResumption(lock)
 	}
 }
 
-func (d *Detector) scheduleResumption(lock *vertex) {
+func (p *suspender) scheduleResumption(lock *vertex) {
 	s := &lock.suspension
 	s.timerNumber++
 	timerNumber := s.timerNumber
-	jitter := time.Duration(1 + d.options.Random.Int64N(int64(maxSweepJitter)))
-	d.schedule(max(s.pausedUntil-d.host.Now(), 0)+jitter, func() {
+	jitter := time.Duration(1 + p.env.options.Random.Int64N(int64(maxSweepJitter)))
+	p.env.schedule(max(s.pausedUntil-p.env.host.Now(), 0)+jitter, func() {
 		if s.timerNumber == timerNumber && lock.isContended() {
-			d.resumeOrSweep(lock)
+			p.resumeOrSweep(lock)
 		}
 	})
 }
 
-func (d *Detector) resumeOrSweep(lock *vertex) {
+func (p *suspender) resumeOrSweep(lock *vertex) {
 	s := &lock.suspension
 	assertInvariant(s.isSuspended, "a lock that is not suspended has a resumption timer")
 	switch {
-	case d.host.Now() < s.pausedUntil:
-		d.scheduleResumption(lock)
-	case lock.isWidelyShared() && d.queue.isCongested(): // A sweep or probes would only add to the backlog.
-		s.pausedUntil = d.host.Now() + resumptionPostponement
-		d.scheduleResumption(lock)
-	case s.needsSweep || s.remainingAttempts > 0 || lock.budgets.fanOuts.getDelay(d.host.Now()) > 0:
+	case p.env.host.Now() < s.pausedUntil:
+		p.scheduleResumption(lock)
+	case lock.isWidelyShared() && p.queue.isCongested(): // A sweep or probes would only add to the backlog.
+		s.pausedUntil = p.env.host.Now() + resumptionPostponement
+		p.scheduleResumption(lock)
+	case s.needsSweep || s.remainingAttempts > 0 || lock.budgets.fanOuts.getDelay(p.env.host.Now()) > 0:
 		s.remainingAttempts = max(s.remainingAttempts-1, 0)
-		d.startSweep(lock)
-		d.scheduleResumption(lock)
-	case d.shouldPostponeProbe(lock):
+		p.sweeper.startSweep(lock)
+		p.scheduleResumption(lock)
+	case p.shouldPostponeProbe(lock):
 		s.postponementCount = min(s.postponementCount+1, maxPostponements)
-		s.pausedUntil = d.host.Now() + resumptionPostponement
-		d.scheduleResumption(lock)
+		s.pausedUntil = p.env.host.Now() + resumptionPostponement
+		p.scheduleResumption(lock)
 	default:
 		s.isSuspended, s.postponementCount, lock.branchedReturnCount, lock.sharedFanOutCount = false, 0, 0, 0
-		d.fanOut(lock, lock.makeProbe())
+		p.probes.fanOut(lock, lock.makeProbe())
 	}
 }
 
 // shouldPostponeProbe exceeds maxPostponements only for a plan that has covered lock, and whose victims are still being resolved.
-func (d *Detector) shouldPostponeProbe(lock *vertex) bool {
-	return lock.isWidelyShared() && d.queue.runningWeight+d.queue.waitingWeight > 0 &&
+func (p *suspender) shouldPostponeProbe(lock *vertex) bool {
+	return lock.isWidelyShared() && p.queue.runningWeight+p.queue.waitingWeight > 0 &&
 		(lock.suspension.postponementCount < maxPostponements || slices.ContainsFunc(lock.waits, (*waitState).isPlannedVictim))
-}
-
-// findClaim returns the sweep that lock is part of.
-func (d *Detector) findClaim(lock *vertex) (claim sweepID, exists bool) {
-	s := &lock.suspension
-	return s.claim, s.isClaimed && d.host.Now() < s.pausedUntil
-}
-
-// claimLock makes lock part of the sweep id.
-func (d *Detector) claimLock(lock *vertex, id sweepID) {
-	if claim, exists := d.findClaim(lock); exists {
-		assertInvariant(id.isOlderThan(claim), "a sweep takes a lock from an older sweep")
-		if younger := d.sweeps[claim]; younger != nil { // It runs ahead of id, so it would not find its claims.
-			younger.offerRoots(id)
-		}
-	}
-	d.sweptVertices[lock.id.number] = lock
-	s := &lock.suspension
-	s.isClaimed, s.claim, s.reportedAt, s.pausedUntil = true, id, 0, d.getClaimExpiry(id)
-	s.openSweeps = append(s.openSweeps[max(len(s.openSweeps)+1-maxOpenSweeps, 0):], id)
-}
-
-// getClaimExpiry allows more time for a sweep that has been slow so far.
-func (d *Detector) getClaimExpiry(id sweepID) time.Duration {
-	return d.host.Now() + claimTimeout + min(d.getSweepAge(id), claimTimeout)
-}
-
-func (r *claimRenewal) deliver(d *Detector) {
-	for _, claimed := range r.locks {
-		if lock := d.sweptVertices[claimed.number]; lock != nil && lock.suspension.isClaimed && lock.suspension.claim == r.sweep {
-			lock.suspension.pausedUntil = d.getClaimExpiry(r.sweep)
-		}
-	}
-}
-
-// deliver applies the ranks even after a claim has expired, since raising a rank is always safe.
-func (e *sweepEnd) deliver(d *Detector) {
-	for _, planned := range e.locks {
-		lock := d.sweptVertices[planned.number]
-		if lock == nil {
-			continue
-		}
-		s := &lock.suspension
-		s.openSweeps = deleteElement(s.openSweeps, e.sweep)
-		if e.isComplete {
-			s.remainingAttempts = 0
-		}
-		if s.isClaimed && s.claim == e.sweep {
-			s.isClaimed, s.pausedUntil = false, d.host.Now()+min(e.cooldown, maxCooldown)
-			if s.isSuspended {
-				d.scheduleResumption(lock)
-			}
-		}
-		if planned.rank > lock.rank {
-			lock.rank = planned.rank
-			d.deferLaunch(lock)
-		}
-	}
 }

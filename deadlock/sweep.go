@@ -27,7 +27,8 @@ const (
 // sweep collects the locks from which its roots can be reached, which include those of every cycle
 // through a root. It runs on the shard of its first root, and is discarded after its last plan.
 type sweep struct {
-	detector  *Detector
+	env       *environment
+	sweeper   *sweeper
 	id        sweepID
 	startedAt time.Duration
 	renewedAt time.Duration // of its claims
@@ -52,25 +53,36 @@ type sweep struct {
 	firstPlannedAt time.Duration
 }
 
-func (d *Detector) startSweep(root *vertex) {
-	now := d.host.Now()
+// sweeper has the sweeps that started on this shard.
+type sweeper struct {
+	env    *environment
+	graph  *lockGraph
+	claims *claimTable
+	sweeps map[sweepID]*sweep
+}
+
+func (w *sweeper) startSweep(root *vertex) {
+	now := w.env.host.Now()
 	s := &sweep{
-		detector:        d,
-		id:              sweepID{startedAt: Timestamp(now + d.clockOffset), shard: d.options.Shard, number: uint32(d.takeNumber())},
+		env:             w.env,
+		sweeper:         w,
+		id:              sweepID{startedAt: Timestamp(now + w.graph.clockOffset), shard: w.env.shard, number: uint32(w.env.takeNumber())},
 		startedAt:       now,
 		renewedAt:       now,
 		roots:           []vertexID{root.id},
-		requests:        newRequestBatcher(d.options.Shard),
+		requests:        newRequestBatcher(w.env.shard),
 		exhaustedShards: map[ShardID]bool{},
 		lastReportAt:    now,
 		graph:           newSweptGraph(),
 	}
-	d.sweeps[s.id] = s
+	w.sweeps[s.id] = s
 	s.scheduleCheck(minCheckInterval)
-	(&sweepReporter{detector: d, sweep: s.id, locks: []*vertex{root}}).sendReports()
+	reporter := w.claims.newReporter(s.id)
+	reporter.locks = []*vertex{root}
+	reporter.sendReports()
 }
 
-func (s *sweep) isRunning() bool { return s.detector.sweeps[s.id] == s }
+func (s *sweep) isRunning() bool { return s.sweeper.sweeps[s.id] == s }
 
 // isCollecting, once false, stays false during a plan. Only refreshLocks changes it.
 func (s *sweep) isCollecting() bool { return len(s.requests.unsent) > 0 }
@@ -83,20 +95,20 @@ func (s *sweep) addRoot(root vertexID) {
 	}
 }
 
-func (r *sweepReport) deliver(d *Detector) {
-	if s := d.sweeps[r.sweep]; s != nil && s.isCollecting() {
+func (w *sweeper) handleReport(r *sweepReport) {
+	if s := w.sweeps[r.sweep]; s != nil && s.isCollecting() {
 		s.addReport(r)
 	} else if len(r.locks) > 0 {
-		end := &sweepEnd{sweep: r.sweep, cooldown: d.getMergeTimeout(r.sweep)}
+		end := &sweepEnd{sweep: r.sweep, cooldown: w.getMergeTimeout(r.sweep)}
 		for _, lock := range r.locks {
 			end.locks = append(end.locks, lock.rankedLock)
 		}
-		d.send(r.shard, end)
+		w.env.send(r.shard, end)
 	}
 }
 
 func (s *sweep) addReport(report *sweepReport) {
-	s.lastReportAt = s.detector.host.Now()
+	s.lastReportAt = s.env.host.Now()
 	for index := range report.locks {
 		s.isPlanStale = true
 		s.graph.addLock(report.shard, &report.locks[index], s.requestHeldLocks)
@@ -134,7 +146,7 @@ func (s *sweep) continueCollecting() {
 	if s.offer.isPending {
 		return
 	}
-	s.requests.sendRequests(s.id, s.detector.host.Now(), s.getMinWaitAge(), s.detector.send)
+	s.requests.sendRequests(s.id, s.env.host.Now(), s.getMinWaitAge(), s.env.send)
 	if !s.isCollecting() {
 		s.planOrFinish()
 	}
@@ -143,11 +155,11 @@ func (s *sweep) continueCollecting() {
 // getMinWaitAge limits the sweep to the waits that began before it stopped accepting roots.
 // Otherwise a graph that changes faster than the sweep advances would keep it collecting forever.
 func (s *sweep) getMinWaitAge() time.Duration {
-	return max(s.detector.host.Now()-s.startedAt-s.getMaxMergeAge(), 0)
+	return max(s.env.host.Now()-s.startedAt-s.getMaxMergeAge(), 0)
 }
 
 func (s *sweep) scheduleCheck(interval time.Duration) {
-	s.detector.schedule(interval, func() {
+	s.env.schedule(interval, func() {
 		if s.isRunning() {
 			s.scheduleCheck(min(2*interval, maxCheckInterval))
 			s.checkProgress(interval)
@@ -156,8 +168,7 @@ func (s *sweep) scheduleCheck(interval time.Duration) {
 }
 
 func (s *sweep) checkProgress(interval time.Duration) {
-	d := s.detector
-	now := d.host.Now()
+	now := s.env.host.Now()
 	age, silence := now-s.startedAt, now-s.lastReportAt
 	// A sweep that most shards still owe a report is slow because the cluster is. If its claims
 	// expired, each of its suspended locks would start another sweep, which slows the cluster further.
@@ -165,7 +176,7 @@ func (s *sweep) checkProgress(interval time.Duration) {
 	if now-s.renewedAt > claimTimeout/3 && (isSlow || age < s.graph.getExpectedDuration()) {
 		s.renewedAt = now
 		for shard, locks := range s.graph.listShards {
-			d.send(shard, &claimRenewal{sweep: s.id, locks: locks})
+			s.env.send(shard, &claimRenewal{sweep: s.id, locks: locks})
 		}
 	}
 	if s.offer.isPending {
@@ -177,7 +188,7 @@ func (s *sweep) checkProgress(interval time.Duration) {
 		s.continueCollecting()
 	}
 	// PinDuration exceeds a round trip, and a report waits at most budgetWindow for its budget.
-	if s.isCollecting() && silence > d.options.PinDuration+budgetWindow+s.requests.getCongestionDelay() {
+	if s.isCollecting() && silence > s.env.options.PinDuration+budgetWindow+s.requests.getCongestionDelay() {
 		s.hasTimedOut = true
 		clear(s.requests.unsent)
 	}
@@ -197,7 +208,7 @@ func (s *sweep) yieldClaims() {
 	s.hasYieldedClaims = true
 	for shard, locks := range s.graph.listShards {
 		locks = slices.DeleteFunc(locks, func(lock rankedLock) bool { return s.roots[0] == vertexID{shard, lock.number} })
-		s.detector.send(shard, &sweepEnd{sweep: s.id, cooldown: s.getCooldown(), locks: locks})
+		s.env.send(shard, &sweepEnd{sweep: s.id, cooldown: s.getCooldown(), locks: locks})
 	}
 }
 
@@ -208,7 +219,7 @@ func (s *sweep) planOrFinish() {
 	case s.needsRefresh():
 		s.refreshLocks()
 	case s.isPlanStale:
-		s.firstPlannedAt = cmp.Or(s.firstPlannedAt, s.detector.host.Now())
+		s.firstPlannedAt = cmp.Or(s.firstPlannedAt, s.env.host.Now())
 		s.plan, s.isPlanning, s.isPlanStale = newPlan(&s.graph), true, false
 		s.continuePlan()
 	case !s.isCollecting():
@@ -220,7 +231,7 @@ func (s *sweep) planOrFinish() {
 func (s *sweep) needsRefresh() bool {
 	hasGrown := len(s.graph.waiters)-s.refreshedWaiterCount > len(s.graph.waiters)/refreshGrowthDivisor
 	isLarge := s.graph.entryCount > minRefreshEntries && (!s.isCollecting() || s.graph.getExpectedDuration() > maxCheckInterval)
-	return hasGrown && isLarge && !s.hasTimedOut && s.detector.host.Now()-s.startedAt < min(claimTimeout, s.getMaxMergeAge())
+	return hasGrown && isLarge && !s.hasTimedOut && s.env.host.Now()-s.startedAt < min(claimTimeout, s.getMaxMergeAge())
 }
 
 func (s *sweep) refreshLocks() {
@@ -236,9 +247,9 @@ func (s *sweep) continuePlan() {
 	if !s.isRunning() {
 		return
 	}
-	s.isPlanning = !s.plan.chooseVictims(s.detector.send)
+	s.isPlanning = !s.plan.chooseVictims(s.env.send)
 	if s.isPlanning {
-		s.detector.queueJob(maxBatchesPerTurn, s.continuePlan)
+		s.env.queueJob(maxBatchesPerTurn, s.continuePlan)
 	} else if !s.isCollecting() {
 		s.planOrFinish()
 	}
@@ -246,7 +257,7 @@ func (s *sweep) continuePlan() {
 
 func (s *sweep) finish() {
 	if s.plan != nil {
-		s.plan.raiseRanks(s.graph.locks, s.detector.options.Random)
+		s.plan.raiseRanks(s.graph.locks, s.env.options.Random)
 	}
 	s.releaseLocks(s.getCooldown(), !s.hasTimedOut)
 }
@@ -256,12 +267,12 @@ func (s *sweep) getCooldown() time.Duration {
 }
 
 // cancel leaves the sweep that replaces s the time to claim its locks.
-func (s *sweep) cancel() { s.releaseLocks(s.detector.getMergeTimeout(s.id), false) }
+func (s *sweep) cancel() { s.releaseLocks(s.sweeper.getMergeTimeout(s.id), false) }
 
 func (s *sweep) releaseLocks(cooldown time.Duration, isComplete bool) {
 	assertInvariant(s.isRunning(), "a sweep ends twice")
-	delete(s.detector.sweeps, s.id)
+	delete(s.sweeper.sweeps, s.id)
 	for shard, locks := range s.graph.listShards {
-		s.detector.send(shard, &sweepEnd{sweep: s.id, cooldown: cooldown, locks: locks, isComplete: isComplete})
+		s.env.send(shard, &sweepEnd{sweep: s.id, cooldown: cooldown, locks: locks, isComplete: isComplete})
 	}
 }

@@ -32,7 +32,7 @@ func (s *sweep) getMaxMergeAge() time.Duration {
 // canAcceptRoots is false once the reports and plans of s may be outdated. It does not
 // report a lock twice, so it would end the younger sweeps without finding their cycles.
 func (s *sweep) canAcceptRoots() bool {
-	hasOldPlan := s.plan != nil && s.detector.host.Now()-s.firstPlannedAt > claimTimeout
+	hasOldPlan := s.plan != nil && s.env.host.Now()-s.firstPlannedAt > claimTimeout
 	return s.isCollecting() && s.getMinWaitAge() == 0 && !s.hasYieldedClaims && !hasOldPlan
 }
 
@@ -46,17 +46,16 @@ func (s *sweep) isRedundant() bool {
 // costs a round trip, so none is repeated, and none goes to a sweep that is too old to accept it.
 func (s *sweep) offerRoots(older sweepID) {
 	if s.isCollecting() && !s.offer.isPending && !slices.Contains(s.offer.earlierTargets, older) &&
-		s.detector.getSweepAge(older) < mergeRoundTrips*maxCongestionDelay {
+		s.sweeper.getSweepAge(older) < mergeRoundTrips*maxCongestionDelay {
 		s.offer.earlierTargets = append(s.offer.earlierTargets, older)
 		s.sendOffer(older)
 	}
 }
 
 func (s *sweep) sendOffer(older sweepID) {
-	d := s.detector
 	s.offer.target, s.offer.isPending = older, true
-	d.send(older.shard, &sweepOffer{older: older, younger: s.id, roots: slices.Clone(s.roots)})
-	d.schedule(d.getMergeTimeout(s.id)+2*s.requests.getCongestionDelay(), func() {
+	s.env.send(older.shard, &sweepOffer{older: older, younger: s.id, roots: slices.Clone(s.roots)})
+	s.env.schedule(s.sweeper.getMergeTimeout(s.id)+2*s.requests.getCongestionDelay(), func() {
 		if s.isRunning() {
 			s.withdrawOffer(older)
 		}
@@ -64,13 +63,13 @@ func (s *sweep) sendOffer(older sweepID) {
 }
 
 // getMergeTimeout allows for a few round trips. The age of the sweep id includes at least one.
-func (d *Detector) getMergeTimeout(id sweepID) time.Duration {
-	return min(minCheckInterval+4*d.getSweepAge(id), maxCooldown)
+func (w *sweeper) getMergeTimeout(id sweepID) time.Duration {
+	return min(minCheckInterval+4*w.getSweepAge(id), maxCooldown)
 }
 
 // getSweepAge is an estimate, because the clocks of shards differ.
-func (d *Detector) getSweepAge(id sweepID) time.Duration {
-	return max(d.host.Now()+d.clockOffset-time.Duration(id.startedAt), 0)
+func (w *sweeper) getSweepAge(id sweepID) time.Duration {
+	return max(w.env.host.Now()+w.graph.clockOffset-time.Duration(id.startedAt), 0)
 }
 
 // withdrawOffer continues the sweep without the locks that older has claimed.
@@ -81,20 +80,20 @@ func (s *sweep) withdrawOffer(older sweepID) {
 	}
 }
 
-func (o *sweepOffer) deliver(d *Detector) {
+func (w *sweeper) handleOffer(o *sweepOffer) {
 	reply := &sweepOfferReply{older: o.older, younger: o.younger}
-	if s := d.sweeps[o.older]; s != nil && s.canAcceptRoots() {
+	if s := w.sweeps[o.older]; s != nil && s.canAcceptRoots() {
 		for _, root := range o.roots {
 			s.addRoot(root)
 		}
 		reply.acceptedCount = uint32(len(o.roots))
 		s.continueCollecting()
 	}
-	d.send(o.younger.shard, reply)
+	w.env.send(o.younger.shard, reply)
 }
 
-func (r *sweepOfferReply) deliver(d *Detector) {
-	switch s := d.sweeps[r.younger]; {
+func (w *sweeper) handleOfferReply(r *sweepOfferReply) {
+	switch s := w.sweeps[r.younger]; {
 	case s == nil:
 	case r.acceptedCount == 0:
 		s.withdrawOffer(r.older)

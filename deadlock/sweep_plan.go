@@ -82,10 +82,10 @@ func (p *plan) keepUnlessCyclic(index waiterIndex) (cycle []member) {
 	return cycle
 }
 
-func (g *plannedGrants) deliver(d *Detector) {
-	for _, id := range g.waits {
-		if d.findWait(id) != nil {
-			d.host.GrantOutOfOrder(id)
+func (g *lockGraph) grantPlannedWaits(grants *plannedGrants) {
+	for _, id := range grants.waits {
+		if g.findWait(id) != nil {
+			g.env.host.GrantOutOfOrder(id)
 		}
 	}
 }

@@ -51,9 +51,9 @@ func newScriptedDetector(t *testing.T) (*scriptedHost, *Detector) {
 // startScriptedSweep returns a sweep whose root is lock 0 of shard 0, and that has no report yet.
 func startScriptedSweep(t *testing.T) (*scriptedHost, *sweep) {
 	host, d := newScriptedDetector(t)
-	d.startSweep(new(vertex))
+	d.sweeper.startSweep(new(vertex))
 	report, _ := host.sent[0][0].(*sweepReport)
-	return host, d.sweeps[report.sweep]
+	return host, d.sweeper.sweeps[report.sweep]
 }
 
 // reportLock reports lock 0 of shard with new waiters, which hold locks on heldShards.

@@ -7,7 +7,9 @@ import (
 
 // sweepReporter answers one sweepRequest, with one sweepReport for each batch of work.
 type sweepReporter struct {
-	detector  *Detector
+	env       *environment
+	graph     *lockGraph
+	claims    *claimTable
 	sweep     sweepID
 	startedAt time.Duration
 	// cutoff, unless zero, excludes the waits that were added after it.
@@ -24,36 +26,22 @@ type sweepReporter struct {
 	isStarted bool
 }
 
-func (r *sweepRequest) deliver(d *Detector) {
-	reporter := &sweepReporter{detector: d, sweep: r.sweep, startedAt: d.host.Now(), waiters: r.waiters}
-	if r.minWaitAge > 0 {
-		reporter.cutoff = d.host.Now() - r.minWaitAge
-	}
-	for _, number := range r.roots {
-		if lock := d.sweptVertices[number]; lock != nil {
-			reporter.locks = append(reporter.locks, lock)
-		}
-	}
-	reporter.sendReports()
-}
-
 func (r *sweepReporter) sendReports() {
-	d := r.detector
-	report := &sweepReport{sweep: r.sweep, shard: d.options.Shard}
+	report := &sweepReport{sweep: r.sweep, shard: r.env.shard}
 	delay := r.fillReport(report)
 	report.isExhaustive = report.isLast && r.hasClaimedAllLocks()
 	if report.isLast || report.hasOlderSweep || len(report.locks) > 0 {
-		d.send(r.sweep.shard, report)
+		r.env.send(r.sweep.shard, report)
 	}
 	if delay > 0 {
-		d.schedule(delay, func() { d.queueJob(1, r.sendReports) })
+		r.env.schedule(delay, func() { r.env.queueJob(1, r.sendReports) })
 	} else if !report.isLast {
-		d.queueJob(1, r.sendReports)
+		r.env.queueJob(1, r.sendReports)
 	}
 }
 
 func (r *sweepReporter) hasClaimedAllLocks() bool {
-	for _, lock := range r.detector.vertices {
+	for _, lock := range r.graph.vertices {
 		if !lock.suspension.wasClaimedBy(r.sweep) {
 			return false
 		}
@@ -66,7 +54,7 @@ func (r *sweepReporter) fillReport(report *sweepReport) time.Duration {
 	for workCount := 0; workCount < maxEntriesPerBatch && !report.isLast; workCount++ {
 		switch {
 		case r.current != nil:
-			if delay := r.current.budgets.reports.getDelay(r.detector.host.Now()); delay > 0 && r.current.suspension.reportedAt == 0 {
+			if delay := r.current.budgets.reports.getDelay(r.env.host.Now()); delay > 0 && r.current.suspension.reportedAt == 0 {
 				return delay
 			}
 			workCount += r.describeCurrentLock(report)
@@ -82,10 +70,10 @@ func (r *sweepReporter) fillReport(report *sweepReport) time.Duration {
 }
 
 func (r *sweepReporter) findLocksOfNextWaiter() (keyCount int) {
-	keys := r.detector.listHeldKeys(r.waiters[0])
+	keys := r.graph.listHeldKeys(r.waiters[0])
 	r.waiters = r.waiters[1:]
 	for _, key := range keys {
-		if lock := r.detector.vertices[key]; lock != nil && !lock.suspension.wasClaimedBy(r.sweep) {
+		if lock := r.graph.vertices[key]; lock != nil && !lock.suspension.wasClaimedBy(r.sweep) {
 			r.locks = append(r.locks, lock)
 		}
 	}
@@ -95,14 +83,14 @@ func (r *sweepReporter) findLocksOfNextWaiter() (keyCount int) {
 func (r *sweepReporter) claimNextLock(report *sweepReport) {
 	lock := r.locks[0]
 	r.locks = r.locks[1:]
-	switch claim, isClaimed := r.detector.findClaim(lock); {
+	switch claim, isClaimed := r.claims.findClaim(lock); {
 	case isClaimed && claim == r.sweep && lock.suspension.reportedAt != 0 && lock.suspension.reportedAt < r.startedAt:
 		r.current, r.isStarted = lock, false
 	case lock.suspension.wasClaimedBy(r.sweep) || !lock.isContended():
 	case isClaimed && claim.isOlderThan(r.sweep):
 		report.hasOlderSweep, report.olderSweep = true, claim
 	default:
-		r.detector.claimLock(lock, r.sweep)
+		r.claims.claimLock(lock, r.sweep)
 		r.current, r.isStarted = lock, false
 		if len(r.waiters) > 0 && r.hasClaimedAllLocks() {
 			r.waiters = nil
@@ -111,7 +99,7 @@ func (r *sweepReporter) claimNextLock(report *sweepReport) {
 }
 
 func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int) {
-	d, lock := r.detector, r.current
+	lock := r.current
 	if !lock.isContended() || lock.suspension.claim != r.sweep { // Either may have changed since the last batch.
 		if lock.isContended() && lock.suspension.claim.isOlderThan(r.sweep) {
 			report.hasOlderSweep, report.olderSweep = true, lock.suspension.claim
@@ -123,16 +111,16 @@ func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int
 	if !r.isStarted {
 		r.startCurrentLock()
 	}
-	if len(r.waits) > 0 && !d.host.HoldsLocks(lock.firstHolder) { // It has ended since the last batch.
-		d.listHolders(lock)
+	if len(r.waits) > 0 && !r.env.host.HoldsLocks(lock.firstHolder) { // It has ended since the last batch.
+		r.graph.listHolders(lock)
 	}
 	described.holders = takeBatch(&r.holders, maxEntriesPerBatch/2)
 	waits := takeBatch(&r.waits, maxEntriesPerBatch/2)
 	for _, wait := range waits {
 		if r.isReported(wait) {
 			described.waits = append(described.waits, reportedWait{
-				member: d.describeMember(wait), heldShards: wait.HeldShards,
-				isCompatible: !wait.IsUpgrade && !d.hasConflict(wait, lock.firstHolder),
+				member: r.graph.describeMember(wait), heldShards: wait.HeldShards,
+				isCompatible: !wait.IsUpgrade && !r.graph.hasConflict(wait, lock.firstHolder),
 			})
 		}
 	}
@@ -147,16 +135,16 @@ func (r *sweepReporter) describeCurrentLock(report *sweepReport) (entryCount int
 func (r *sweepReporter) isReported(wait *waitState) bool {
 	isInInterval := wait.addedAt >= r.minAddedAt && (r.cutoff == 0 || wait.addedAt <= r.cutoff)
 	isLosingUpgrader := wait.IsUpgrade && wait != wait.vertex.upgraders.best // It needs no plan.
-	return isInInterval && !isLosingUpgrader && len(wait.HeldShards) > 0 && wait.isPending() && !r.detector.isPresumedVictim(wait)
+	return isInInterval && !isLosingUpgrader && len(wait.HeldShards) > 0 && wait.isPending() && !r.graph.isPresumedVictim(wait)
 }
 
 func (r *sweepReporter) startCurrentLock() {
-	d, lock := r.detector, r.current
+	lock := r.current
 	s := &lock.suspension
 	r.isStarted, r.holders, r.waits, r.minAddedAt = true, nil, slices.Clone(lock.waits), s.reportedAt
 	if s.reportedAt == 0 {
-		r.holders = slices.Clone(d.listHolders(lock))
-		lock.budgets.reports.addExpense(d.host.Now(), getReportCost(len(r.holders)+len(r.waits)))
+		r.holders = slices.Clone(r.graph.listHolders(lock))
+		lock.budgets.reports.addExpense(r.env.host.Now(), getReportCost(len(r.holders)+len(r.waits)))
 	}
-	s.needsSweep, s.reportedAt = s.needsSweep && r.cutoff != 0, d.host.Now()
+	s.needsSweep, s.reportedAt = s.needsSweep && r.cutoff != 0, r.env.host.Now()
 }

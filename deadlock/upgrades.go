@@ -18,24 +18,32 @@ type upgraders struct {
 	isPairingScheduled bool
 }
 
-func (d *Detector) addUpgrader(wait *waitState) {
+// upgradePairer suspects a cycle of each upgrader with the best upgrader of its lock.
+type upgradePairer struct {
+	env      *environment
+	graph    *lockGraph
+	declarer *declarer
+	resolver *resolver
+}
+
+func (p *upgradePairer) addUpgrader(wait *waitState) {
 	u := &wait.vertex.upgraders
-	d.rankUpgrader(u, wait)
+	p.rankUpgrader(u, wait)
 	if !u.isPairingScheduled {
-		d.pairUpgraders(u)
+		p.pairUpgraders(u)
 	}
 }
 
 // retryUpgrader runs when a resolution with the victim wait has failed.
-func (d *Detector) retryUpgrader(wait *waitState) {
+func (p *upgradePairer) retryUpgrader(wait *waitState) {
 	if u := &wait.vertex.upgraders; u.best != wait {
-		d.rankUpgrader(u, wait)
-		d.schedulePairing(u)
+		p.rankUpgrader(u, wait)
+		p.schedulePairing(u)
 	}
 }
 
-func (d *Detector) rankUpgrader(u *upgraders, wait *waitState) {
-	if u.best == nil || compareMembers(d.describeMember(wait), d.describeMember(u.best)) > 0 {
+func (p *upgradePairer) rankUpgrader(u *upgraders, wait *waitState) {
+	if u.best == nil || compareMembers(p.graph.describeMember(wait), p.graph.describeMember(u.best)) > 0 {
 		u.best, wait = wait, u.best
 	}
 	if wait != nil && wait != u.best {
@@ -44,34 +52,34 @@ func (d *Detector) rankUpgrader(u *upgraders, wait *waitState) {
 }
 
 // pairUpgraders sends a probe round the cycle of each loser with the best upgrader.
-func (d *Detector) pairUpgraders(u *upgraders) {
+func (p *upgradePairer) pairUpgraders(u *upgraders) {
 	if u.best != nil && !u.best.isPending() {
 		remaining := slices.DeleteFunc(u.losers, func(wait *waitState) bool { return !wait.isPending() })
 		u.best, u.losers = nil, nil
 		for _, wait := range remaining {
-			d.rankUpgrader(u, wait)
+			p.rankUpgrader(u, wait)
 		}
 	}
 	if len(u.losers) == 0 {
 		return
 	}
 	losers := takeBatch(&u.losers, maxMessagesPerBatch)
-	flag := bulkFlag{isBulk: len(losers)+len(d.attempts)+len(d.backlog.waiting) > maxUrgentVictims}
+	flag := bulkFlag{isBulk: len(losers)+len(p.resolver.attempts)+len(p.resolver.backlog.waiting) > maxUrgentVictims}
 	for _, loser := range losers {
 		if loser.isPending() && loser != u.best {
-			(&suspectedCycle{bulkFlag: flag, members: []member{d.describeMember(loser), d.describeMember(u.best)}, isFencedEarly: true}).deliver(d)
+			p.declarer.handleSuspectedCycle(&suspectedCycle{bulkFlag: flag, members: []member{p.graph.describeMember(loser), p.graph.describeMember(u.best)}, isFencedEarly: true})
 		}
 	}
 	clear(losers)
-	d.schedulePairing(u)
+	p.schedulePairing(u)
 }
 
-func (d *Detector) schedulePairing(u *upgraders) {
+func (p *upgradePairer) schedulePairing(u *upgraders) {
 	if !u.isPairingScheduled {
 		u.isPairingScheduled = true
-		d.schedule(pairingInterval, func() {
+		p.env.schedule(pairingInterval, func() {
 			u.isPairingScheduled = false
-			d.pairUpgraders(u)
+			p.pairUpgraders(u)
 		})
 	}
 }

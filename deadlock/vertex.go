@@ -90,19 +90,3 @@ func (v *vertex) removeWait(wait *waitState) {
 	v.waits[lastIndex] = nil
 	v.waits = v.waits[:lastIndex]
 }
-
-// listHolders returns the holders of lock, in a buffer that the next call overwrites.
-func (d *Detector) listHolders(lock *vertex) []TxnID {
-	d.holderBuffer = d.host.AppendHolders(d.holderBuffer[:0], lock.key)
-	lock.holderCount = len(d.holderBuffer)
-	if lock.holderCount > 0 {
-		lock.firstHolder = d.holderBuffer[0]
-	}
-	return d.holderBuffer
-}
-
-// listHeldKeys returns the keys that txn holds on this shard, in a buffer that the next call overwrites.
-func (d *Detector) listHeldKeys(txn TxnID) []string {
-	d.keyBuffer = d.host.AppendHeldKeys(d.keyBuffer[:0], txn)
-	return d.keyBuffer
-}
