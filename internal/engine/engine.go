@@ -9,6 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/routing"
@@ -40,6 +41,7 @@ type Options struct {
 // Engine is everything that one event loop runs.
 type Engine struct {
 	router      *routing.Router
+	links       *credit.Links
 	coordinator *coordinator.Coordinator
 	shards      *shard.Set
 	replication *replication.Host
@@ -49,6 +51,7 @@ type Engine struct {
 	bulk        bulkQueue
 	codec       codec.Codec
 	leaderInfo  wire.LeaderInfo
+	marker      wire.CreditMarker
 }
 
 // New restores the loop's replicas from options.Log and options.Store. The Context must have its time set.
@@ -64,13 +67,14 @@ func New(options Options) (*Engine, error) {
 		e.shards.HandleRouteReady(id)
 		e.snapshots.HandleRouteReady(id)
 	})
+	e.links = credit.NewLinks(context, cluster.Timers.Coordinator)
 	e.snapshots = snapshot.NewDriver(context, cluster, e.router)
 	e.coordinator = coordinator.New(coordinator.Options{
-		Context: context, Cluster: cluster, Router: e.router,
+		Context: context, Cluster: cluster, Router: e.router, Links: e.links,
 	})
 	events := startEventLogMonitor(options)
 	e.shards = shard.NewSet(shard.Options{
-		Context: context, Cluster: cluster, Router: e.router, Events: events,
+		Context: context, Cluster: cluster, Router: e.router, Links: e.links, Events: events,
 	})
 	var err error
 	e.replication, err = replication.NewHost(replication.Options{
@@ -133,8 +137,10 @@ func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) erro
 		})
 	case kind == wire.KindCallReply:
 		return wire.Handle(&e.codec, envelope.Payload, new(wire.CallReply), e.snapshots.HandleReply)
-	case kind == wire.KindReplyMarker:
-		return e.shards.DeliverReplyMarker(from, envelope)
+	case kind == wire.KindCreditMarker:
+		return wire.Handle(&e.codec, envelope.Payload, &e.marker, func(marker *wire.CreditMarker) {
+			e.links.HandleMarker(from, envelope.SourceLoop, marker)
+		})
 	case kind == wire.KindRedirect:
 		return e.handleRedirect(from, envelope.Payload)
 	default:
@@ -158,6 +164,7 @@ func (e *Engine) handleRedirect(from model.NodeID, payload []byte) error {
 // HandleLinkReset reports that the link to peer works again, and that frames in either direction may have been lost.
 func (e *Engine) HandleLinkReset(peer model.NodeID) {
 	e.clockSync.handleLinkReset(peer)
+	e.links.HandleLinkReset(peer)
 	e.replication.HandleLinkReset(peer)
 	e.router.HandleLinkReset(peer)
 	e.coordinator.HandleLinkReset(peer)
@@ -168,11 +175,13 @@ func (e *Engine) HandleLinkReset(peer model.NodeID) {
 func (e *Engine) Flush() {
 	e.bulk.finishIteration(e.probes.otherCount)
 	e.probes.finishIteration()
+	e.shards.RunQueuedWork()
 	e.shards.Flush()
 	e.replication.Flush()
 	for e.shards.Flush() { // applied entries can release locks and add proposals
 		e.replication.Flush()
 	}
+	e.links.Flush()
 	e.shards.FlushEvents()
 	e.coordinator.Context.NeedsEarlyFlush = false
 }

@@ -7,6 +7,7 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -17,7 +18,7 @@ const noPrimary = model.ShardID(math.MaxUint32)
 type commitDriver struct {
 	routes shardRoutes
 	txns   *txnTable
-	window commitWindow
+	links  *credit.Links
 	// onPreparedAhead continues a transaction in statePreparingAhead that has all its votes.
 	onPreparedAhead func(*transaction)
 
@@ -47,11 +48,11 @@ func (d *commitDriver) commitWrites(txn *transaction, writes []*pb.Write) ending
 		return ending{outcome: model.OutcomeCommitted}
 	}
 	txn.becomePreparing()
-	writeBytes = d.encodeRequests(txn, writes, writeBytes)
+	d.encodeRequests(txn, writes, writeBytes)
 	if !txn.hasAwaitedParticipant() {
 		txn.becomeDeciding()
 	}
-	d.startRequests(txn, writeBytes)
+	d.sendRequests(txn, nil)
 	d.stageCommit(txn, writes)
 	return ending{}
 }
@@ -67,17 +68,9 @@ func (d *commitDriver) prepareAhead(txn *transaction, writes []*pb.Write) ending
 		held.isPreparedAhead = held.hasWrites && held.shard != txn.primary
 	}
 	txn.becomePreparingAhead()
-	d.startRequests(txn, d.encodeRequests(txn, writes, writeBytes))
+	d.encodeRequests(txn, writes, writeBytes)
+	d.sendRequests(txn, nil)
 	return ending{}
-}
-
-func (d *commitDriver) startRequests(txn *transaction, writeBytes int) {
-	if writeBytes <= maxSmallCommitBytes {
-		d.sendRequests(txn, nil)
-	} else {
-		txn.window.writeBytes = int32(writeBytes)
-		d.enterWindow(txn)
-	}
 }
 
 // isAwaited reports whether the current step of the commit waits for held.
@@ -99,45 +92,13 @@ func (t *transaction) hasAwaitedParticipant() bool {
 
 // sendRequests sends the awaited requests to the shards that isSelected accepts, or to all if it is nil.
 func (d *commitDriver) sendRequests(txn *transaction, isSelected func(model.ShardID) bool) {
-	if txn.window.isWaiting() || !txn.isPreparingAhead() && !txn.order.tryPass() {
+	if !txn.isPreparingAhead() && !txn.order.tryPass() {
 		return
 	}
 	for index := range txn.participants {
 		held := &txn.participants[index]
-		if txn.isAwaited(held) && (isSelected == nil || isSelected(held.shard)) && d.routes.confirmRoute(held.shard) {
-			held.isCommitSent = true
-			d.encoded = wire.Encoded{PayloadKind: wire.KindCommitRequest, Payload: held.commitRequest}
-			d.routes.Send(held.shard, &d.encoded)
-		}
-	}
-}
-
-// repeatRequests continues the commit of txn after the routes that isAffected accepts have changed.
-func (d *commitDriver) repeatRequests(txn *transaction, isAffected func(model.ShardID) bool) {
-	if txn.window.position == windowSuspended {
-		d.enterWindow(txn)
-	} else {
-		d.sendRequests(txn, isAffected)
-	}
-}
-
-// enterWindow queues a large commit, or suspends it if it has no route.
-func (d *commitDriver) enterWindow(txn *transaction) {
-	if d.findUnreachable(txn) == nil {
-		d.moveInWindow(txn, windowQueued)
-	} else {
-		d.moveInWindow(txn, windowSuspended)
-	}
-}
-
-// moveInWindow moves a large commit to position, and sends the commits for which the window then has space.
-func (d *commitDriver) moveInWindow(txn *transaction, position windowPosition) {
-	d.window.moveCommit(txn, position)
-	for next := d.window.admitNext(); next != nil; next = d.window.admitNext() {
-		if d.findUnreachable(next) == nil {
-			d.sendRequests(next, nil)
-		} else {
-			d.window.moveCommit(next, windowSuspended)
+		if txn.isAwaited(held) && (isSelected == nil || isSelected(held.shard)) {
+			d.sendOrQueueRequest(txn, held)
 		}
 	}
 }
@@ -174,9 +135,6 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 		d.txns.fail(txn, ending{outcome: model.OutcomeLockLost})
 	case txn.hasAwaitedParticipant():
 	case txn.isPreparingAhead():
-		if txn.window.position != windowOutside {
-			d.moveInWindow(txn, windowOutside)
-		}
 		d.onPreparedAhead(txn)
 	case txn.program != nil && txn.program.failure != "":
 		txn.participants = slices.DeleteFunc(txn.participants, func(other participant) bool { return !other.isPreparedAhead })
@@ -187,16 +145,12 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 		txn.becomeDeciding()
 		d.sendRequests(txn, nil)
 	}
-	d.leaveWindowIfEnded(txn)
 }
 
 // checkCommit times out a commit for which a shard has been unreachable.
 func (d *commitDriver) checkCommit(txn *transaction) {
-	switch unreachable := d.findUnreachable(txn); {
-	case d.routes.trackReachability(txn, unreachable == nil):
+	if unreachable := d.findUnreachable(txn); d.routes.trackReachability(txn, unreachable == nil) {
 		d.abandonCommit(txn, makeUnavailable(unreachable.shard))
-	case unreachable != nil && txn.window.position == windowInFlight:
-		d.moveInWindow(txn, windowSuspended)
 	}
 }
 
@@ -207,12 +161,5 @@ func (d *commitDriver) abandonCommit(txn *transaction, failure ending) {
 		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown})
 	} else {
 		d.txns.fail(txn, failure)
-	}
-	d.leaveWindowIfEnded(txn)
-}
-
-func (d *commitDriver) leaveWindowIfEnded(txn *transaction) {
-	if txn.hasEnded() && txn.window.position != windowOutside {
-		d.moveInWindow(txn, windowOutside)
 	}
 }

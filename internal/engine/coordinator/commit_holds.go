@@ -60,7 +60,7 @@ func (h *commitHolder) handleHold(from model.NodeID, request *wire.CommitHold) {
 	var held []*transaction
 	request.Txns = slices.DeleteFunc(request.Txns, func(id model.TxnID) bool {
 		txn := h.txns.find(id)
-		if txn == nil || txn.order.isPassed || txn.isCommitting() && txn.order.tryPass() { // A resumed commit may be in the commitWindow.
+		if txn == nil || txn.order.isPassed {
 			return true
 		}
 		held = append(held, txn)

@@ -33,8 +33,8 @@ func (d *commitDriver) assignWrites(txn *transaction, writes []*pb.Write) (write
 	return writeBytes, ending{}
 }
 
-// encodeRequests stores the requests of the current state, all in one allocation, and returns the size of their writes.
-func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writeBytes int) (encodedBytes int) {
+// encodeRequests stores the requests of the current state, all in one allocation.
+func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writeBytes int) {
 	const bytesPerRequest, bytesPerWrite = 32, 4
 	buffer := make([]byte, 0, writeBytes+bytesPerWrite*len(writes)+bytesPerRequest*len(txn.participants))
 	request := &d.request
@@ -50,7 +50,6 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 		for writeIndex, write := range writes {
 			if d.writeShards[writeIndex] == held.shard {
 				request.Writes = append(request.Writes, convertWrite(write))
-				encodedBytes += len(write.GetKey()) + len(write.GetValue())
 			}
 		}
 		if held.shard == txn.primary {
@@ -66,7 +65,6 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 		held.commitRequest = buffer[start:]
 		clear(request.Writes)
 	}
-	return encodedBytes
 }
 
 func convertWrite(write *pb.Write) wire.RowWrite {

@@ -20,6 +20,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/admission"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -33,6 +34,7 @@ const checkInterval = 250 * time.Millisecond
 type Options struct {
 	Context *loop.Context
 	Cluster *config.Cluster
+	Links   *credit.Links
 	Router  *routing.Router
 }
 
@@ -92,7 +94,7 @@ func New(options Options) *Coordinator {
 		routes:  routes,
 		txns:    txns,
 		locks:   lockDriver{context: context, routes: routes, txns: txns},
-		commits: commitDriver{routes: routes, txns: txns},
+		commits: commitDriver{routes: routes, txns: txns, links: options.Links},
 		lookups: lookupDriver{
 			context: context, routes: routes,
 			byQuery: map[model.Timestamp]*outcomeLookup{}, scans: map[model.TxnID]*outcomeLookup{},
@@ -190,7 +192,7 @@ func (c *Coordinator) repeatRequests(shardMask uint64, isAffected func(model.Sha
 		case txn.hasLockCall() && isAffected(txn.call.shard):
 			c.locks.sendRequest(txn)
 		case txn.hasCommitRequests():
-			c.commits.repeatRequests(txn, isAffected)
+			c.commits.sendRequests(txn, isAffected)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -20,7 +21,7 @@ func newTestCoordinator() *Coordinator {
 	cluster.ShardCount, cluster.InitialNodeCount, cluster.Nodes = 2, 3, []config.Node{{ID: 1}, {ID: 2}, {ID: 3}}
 	var c *Coordinator
 	router := routing.New(context, cluster, func(shard model.ShardID) { c.HandleRouteReady(shard) })
-	c = New(Options{Context: context, Cluster: cluster, Router: router})
+	c = New(Options{Context: context, Cluster: cluster, Router: router, Links: credit.NewLinks(context, cluster.Timers.Coordinator)})
 	router.HandleLeaderInfo(2, &wire.LeaderInfo{Shard: 0, Epoch: 1})
 	router.HandleLeaderInfo(3, &wire.LeaderInfo{Shard: 1, Epoch: 1})
 	return c

@@ -24,8 +24,10 @@ type participant struct {
 	// commitRequest is the encoded request, from the start of the commit until the shard has answered it.
 	commitRequest []byte
 	shard         model.ShardID
-	hasWrites     bool
-	isCommitSent  bool
+	// queuedLeader is the node for whose credit commitRequest waits, or 0.
+	queuedLeader model.NodeID
+	hasWrites    bool
+	isCommitSent bool
 	// isContended means that a grant came from a queue, or with a value that was not yet durable.
 	isContended bool
 	// isPreparedAhead means that a pipelined call has sent the shard its writes before the last lock.

@@ -73,7 +73,6 @@ func (d *resumeDriver) endPreviousOwner(previous *transaction) {
 		end.outcome = model.OutcomeUnknown
 	}
 	d.txns.finish(previous, end)
-	d.commits.leaveWindowIfEnded(previous)
 }
 
 func (d *resumeDriver) restoreIdentity(txn *transaction, resume *pb.Resume) ending {

@@ -141,7 +141,6 @@ func (s *Session) refuseBegin(call *pb.Call, end ending) {
 }
 
 func (s *Session) checkBegin(call *pb.Call) ending {
-	c := s.coordinator
 	switch end := s.reserved.takeSequence(call.GetTxnSequence()); {
 	case end.outcome != model.OutcomeOpen:
 		return end
@@ -163,7 +162,7 @@ func (s *Session) checkBegin(call *pb.Call) ending {
 		}
 	case call.GetOperation() == pb.Operation_OPERATION_RESUME:
 		return makeInvalid("operation is RESUME, but resume is not set")
-	case s.isAtTxnLimit(1) || c.commits.window.isBacklogged():
+	case s.isAtTxnLimit(1):
 		return ending{outcome: model.OutcomeOverloaded}
 	}
 	return ending{}

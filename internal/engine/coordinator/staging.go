@@ -9,12 +9,15 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// maxStagedLocks bounds the locks and the writes of a staged commit.
-const maxStagedLocks = 32
+const (
+	// maxStagedLocks bounds the locks and the writes of a staged commit.
+	maxStagedLocks = 32
+	// maxStagedBytes bounds its values, which the primary gets twice and proposes without waiting for credit.
+	maxStagedBytes = 16 << 10
+)
 
-// chooseStaging excludes a commit that needs the commitWindow, which its own readers could fill while they wait for it.
 func chooseStaging(txn *transaction, writeCount, writeBytes int) wire.Staging {
-	if writeBytes > maxSmallCommitBytes || max(int(txn.lockCount), writeCount) > maxStagedLocks {
+	if writeBytes > maxStagedBytes || max(int(txn.lockCount), writeCount) > maxStagedLocks {
 		return wire.StagingForbidden
 	}
 	return wire.StagingAllowed
@@ -34,7 +37,7 @@ func (d *commitDriver) stageCommit(txn *transaction, writes []*pb.Write) {
 		for index := range txn.participants {
 			request.Participants = append(request.Participants, txn.participants[index].shard)
 		}
-		d.routes.Send(txn.primary, request)
+		d.links.Get(d.routes.GetLeader(txn.primary)).Acquire(wire.Route(txn.primary), d.routes.Send(txn.primary, request))
 	}
 	clear(request.Writes)
 }

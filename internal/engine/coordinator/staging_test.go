@@ -30,7 +30,7 @@ func TestOnlySmallValidCommitsOfContendedRowsAreStaged(t *testing.T) {
 	require.True(t, isStaged(true, "{1}cold", 1))
 	require.False(t, isStaged(false, "{1}cold", 1))
 	require.False(t, isStaged(true, "{1}unlocked", 1))
-	require.False(t, isStaged(true, "{1}cold", maxSmallCommitBytes))
+	require.False(t, isStaged(true, "{1}cold", maxStagedBytes))
 }
 
 func TestStagedCommitOutlivesItsLimit(t *testing.T) {

@@ -86,7 +86,6 @@ type commitProgress struct {
 	// program is set for a pipelined call, and lockPoint once that has all its locks.
 	program   *stepProgram
 	lockPoint model.Timestamp
-	// primary and window are valid while isCommitting, and during a pipelined call.
+	// primary is valid while isCommitting, and during a pipelined call.
 	primary model.ShardID
-	window  windowEntry
 }

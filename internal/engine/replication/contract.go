@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -56,6 +57,10 @@ type Group interface {
 	// proposals are applied in order and without gaps: if one cannot be, the term ends.
 	// A proposal during a leadership transfer aborts the transfer or waits for its end.
 	Propose(data []byte)
+	// FindCreditLimit returns what keeps a leader from proposing byteCount bytes of row values now. Other proposals need no credit.
+	FindCreditLimit(byteCount int) credit.Limit
+	// ReserveCredit takes the credit for values that are proposed before the next Host.Flush.
+	ReserveCredit(byteCount int)
 	// ExpediteProposals exempts the unsent proposals from the batching delays of messages and log syncs, on all replicas.
 	ExpediteProposals()
 	// GetLeaseExpiry returns a monotonic time that is before the GetEarlierLeaseExpiry of

@@ -23,9 +23,10 @@ type environment struct {
 	// logShareBytes is each replica's share of maxNodeLogBytes, as of the last tick.
 	logShareBytes int
 
-	syncs syncQueue
-	disk  diskMonitor
-	stats Stats
+	syncs   syncQueue
+	credits creditPool
+	disk    diskMonitor
+	stats   Stats
 	// outbound is reused for every Raft message, to avoid an allocation.
 	outbound raftMessage
 }

@@ -34,7 +34,6 @@ type follower struct {
 	nextResponseTick     int           // the first tick in which the library sees another heartbeat response
 	nextRepairTick       int
 	isCaughtUp           bool
-	hasBurstWindow       bool
 }
 
 func (f *follower) isResponsive() bool {
@@ -148,16 +147,6 @@ func (s *followerSet) runTick() {
 		}
 	})
 	s.previousCommitIndex = s.log.getCommitIndex()
-}
-
-// updateWindows gives no burst window to a follower that is catching up, because all of its groups do that at once.
-func (s *followerSet) updateWindows(isBurst bool) {
-	for _, f := range s.known {
-		if isEnabled := isBurst && (f.isCaughtUp || f.hasBurstWindow && f.isResponsive()); isEnabled != f.hasBurstWindow {
-			f.hasBurstWindow = isEnabled
-			s.raft.SetBurstWindow(f.node, isEnabled)
-		}
-	}
 }
 
 func (s *followerSet) hasDegradedDisk(f *follower) bool {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 )
 
 // group implements Group.
@@ -16,6 +17,19 @@ func (g group) Propose(data []byte) {
 	if leader := g.driver.leadership; leader != nil {
 		g.driver.env.workingSets.prefetchReplica(g.driver.log.state.shard)
 		leader.proposals.add(data)
+	}
+}
+
+func (g group) FindCreditLimit(byteCount int) credit.Limit {
+	if leader := g.driver.leadership; leader != nil {
+		return leader.streams.findLimit(byteCount)
+	}
+	return credit.Limit{}
+}
+
+func (g group) ReserveCredit(byteCount int) {
+	if leader := g.driver.leadership; leader != nil {
+		leader.streams.reserveCredit(byteCount)
 	}
 }
 

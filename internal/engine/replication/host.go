@@ -9,6 +9,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -57,7 +58,8 @@ func NewHost(options Options) (*Host, error) {
 		context: context, cluster: options.Cluster, self: context.Node, workingSets: make(workingSets, options.Cluster.ShardCount),
 		electionTicks: int((timers.Election + timers.Heartbeat - 1) / timers.Heartbeat),
 	}
-	h.env.syncs.initialize(context, options.Log, int(timers.DiskStall/timers.Heartbeat))
+	h.env.credits.windows = map[model.NodeID]*credit.Window{}
+	h.env.syncs.initialize(context, options.Log, options.Store, int(timers.DiskStall/timers.Heartbeat))
 	h.gossip = registryGossip{env: &h.env, registry: options.Registry}
 	for shard := range model.ShardID(len(h.slots)) {
 		if !context.OwnsShard(shard) {
@@ -159,6 +161,7 @@ func (h *Host) Flush() {
 		r.isTouched = false
 	}
 	h.replicas.touched = h.replicas.touched[:0]
+	h.env.credits.finishFlush()
 	h.inbound.releaseEntries()
 	h.env.syncs.submitBatch()
 }

@@ -15,6 +15,7 @@ type leadership struct {
 	applier *applier
 
 	proposals       proposalQueue
+	streams         streamSet
 	transfer        leaderTransfer
 	followers       followerSet
 	reconfiguration reconfiguration
@@ -31,6 +32,7 @@ func newLeadership(
 	if pending := log.findPendingMembership(log.memory.getLastIndex()); pending != nil {
 		l.proposals.barrierIndex = pending.Position.Index
 	}
+	l.streams = streamSet{leader: l}
 	l.transfer = leaderTransfer{env: env, raft: node, log: log, peers: peers, proposals: &l.proposals}
 	l.followers = followerSet{env: env, raft: node, log: log, previousCommitIndex: log.getCommitIndex()}
 	l.reconfiguration = reconfiguration{
@@ -64,7 +66,7 @@ func (l *leadership) isEveryCopyLost() bool {
 
 func (l *leadership) runTick() {
 	l.peers.absentVoter = l.followers.findAbsentVoter()
-	l.followers.updateWindows(l.env.tickCount < l.proposals.burstExpiryTick)
+	l.streams.runTick()
 	l.raft.SendHeartbeats()
 	l.transfer.runTick()
 	if !l.transfer.isActive() {
@@ -83,6 +85,7 @@ func (l *leadership) finishFlush() {
 // resetFollower forgets which entries node holds.
 func (l *leadership) resetFollower(node model.NodeID) {
 	l.snapshots.cancel(node)
+	l.streams.remove(node)
 	member := l.followers.get(node)
 	*member = follower{node: node, unresponsiveTicks: member.unresponsiveTicks}
 	l.raft.ResetProgress(node, l.log.membership.getChangeType(node))
@@ -92,6 +95,7 @@ func (l *leadership) announceMembership(removedNodes []model.NodeID) {
 	l.raft.SendHeartbeats() // followers apply the change without waiting for the next append
 	for _, node := range removedNodes {
 		l.snapshots.cancel(node)
+		l.streams.remove(node)
 		*l.followers.get(node) = follower{node: node}
 		l.peers.sendQuery(l.peers.get(node)) // makes the node destroy its replica
 	}

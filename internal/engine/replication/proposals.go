@@ -8,11 +8,8 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
 )
 
-// MinBurstEntryBytes is the size from which an expedited entry starts a burst of burstTicks. The fences
-// and certificates of a mass resolution would otherwise be limited to 300 victims per round trip.
+// MinBurstEntryBytes is the size from which an entry of a mass resolution is worth expediting.
 const MinBurstEntryBytes = 16 << 10
-
-const burstTicks = 10
 
 // minLargeEntryBytes is the size from which an entry must be applied before later ones are submitted.
 const minLargeEntryBytes = 2 << 20
@@ -24,9 +21,8 @@ type proposalQueue struct {
 	log   *replicaLog
 	peers *peerSet
 
-	entries         []raftpb.Entry
-	isUrgent        bool
-	burstExpiryTick int
+	entries  []raftpb.Entry
+	isUrgent bool
 	// barrierIndex is that of the last membership entry. Proposals wait until it is applied, so
 	// that whoever holds an entry knows which voters committed it, and can name them in a report.
 	barrierIndex uint64
@@ -48,12 +44,16 @@ func (q *proposalQueue) hold() { q.isHeld, q.exemptCount = true, len(q.entries) 
 
 func (q *proposalQueue) release() { q.isHeld, q.exemptCount = false, 0 }
 
+func (q *proposalQueue) isBlocked() bool {
+	return q.log.applied.Index < max(q.barrierIndex, q.largeEntryIndex)
+}
+
 func (q *proposalQueue) submit() {
 	entryCount := len(q.entries)
 	if q.isHeld {
 		entryCount = q.exemptCount
 	}
-	if entryCount == 0 || q.log.applied.Index < max(q.barrierIndex, q.largeEntryIndex) {
+	if entryCount == 0 || q.isBlocked() {
 		return
 	}
 	if index := slices.IndexFunc(q.entries[:entryCount], isLargeEntry); index >= 0 {
@@ -62,9 +62,6 @@ func (q *proposalQueue) submit() {
 	}
 	if q.isUrgent {
 		q.peers.urgentIndex, q.isUrgent = q.log.memory.getLastIndex()+uint64(entryCount), false
-		if len(q.entries[entryCount-1].Data) >= MinBurstEntryBytes {
-			q.burstExpiryTick = q.env.tickCount + burstTicks
-		}
 	}
 	q.env.stats.EntriesProposed += uint64(entryCount)
 	q.raft.Propose(q.entries[:entryCount])

@@ -8,6 +8,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
 )
 
@@ -65,6 +66,7 @@ func (d *raftDriver) stopLeading() {
 		return
 	}
 	d.leadership.snapshots.cancelAll()
+	d.leadership.streams.removeAll()
 	d.leadership = nil
 	d.earlierLeases.assumeRenewal()
 	if d.applier.hasRows {
@@ -91,6 +93,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 	switch message.Type {
 	case raftpb.MsgAppResp:
 		isAdmitted = !d.log.isExcludedFromQuorum(message)
+		d.returnCredit(message, received.Receipt)
 	case raftpb.MsgApp:
 		d.earlierLeases.assumeRenewal()
 		d.election.recordLeaderContact(message.Term)
@@ -170,6 +173,9 @@ func (d *raftDriver) handleReady(ready *raft.Ready) {
 		switch message := &ready.Messages[index]; {
 		case message.Type == raftpb.MsgStorageAppend:
 			d.log.appendEntries(message.Entries, hasNewVote)
+			if d.leadership != nil && len(message.Entries) > 0 {
+				d.leadership.streams.get(d.env.self).recordAppend(credit.Foreground, message.Entries)
+			}
 			d.recovery.checkCatchUp()
 			d.scheduleResponses(message.Responses)
 		case message.Type == raftpb.MsgStorageApply: // the applier reads the log directly
@@ -197,13 +203,22 @@ func (d *raftDriver) scheduleResponses(responses []raftpb.Message) {
 func (d *raftDriver) routeResponse(response *raftpb.Message) {
 	response.From = uint64(d.env.self)
 	if response.To != response.From {
-		d.env.outbound.LeaseRemainder = d.earlierLeases.getRemainder()
+		d.env.outbound.LeaseRemainder, d.env.outbound.Receipt = d.earlierLeases.getRemainder(), d.env.syncs.receipt
 		d.peers.sendRaftMessage(response)
-	} else if !d.log.isExcludedFromQuorum(response) {
+		return
+	}
+	d.returnCredit(response, d.env.syncs.receipt)
+	if !d.log.isExcludedFromQuorum(response) {
 		d.raft.Step(response)
 		if d.peers.isUrgent(response) {
 			d.env.context.NeedsEarlyFlush = true
 		}
+	}
+}
+
+func (d *raftDriver) returnCredit(response *raftpb.Message, receipt syncReceipt) {
+	if d.leadership != nil && response.Type == raftpb.MsgAppResp && !response.Reject && response.Term == d.log.getTerm() {
+		d.leadership.streams.get(model.NodeID(response.From)).handleAcknowledgment(response.Index, receipt)
 	}
 }
 
@@ -214,8 +229,13 @@ func (d *raftDriver) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgApp:
 		// An empty append only announces a commit index, which the next append or heartbeat
 		// also carries. After a heartbeat response it instead detects lost appends.
-		if len(message.Entries) > 0 || leader != nil && leader.followers.hasNewResponse {
+		switch hasEntries := len(message.Entries) > 0; {
+		case hasEntries && (leader == nil || message.Term != d.log.getTerm()):
 			d.peers.sendRaftMessage(message)
+		case hasEntries:
+			leader.streams.get(model.NodeID(message.To)).sendAppend(message)
+		case leader != nil && leader.followers.hasNewResponse:
+			leader.streams.get(model.NodeID(message.To)).sendEmptyAppend(message)
 		}
 	case raftpb.MsgSnap:
 		if leader != nil {

@@ -54,7 +54,8 @@ type raftMessage struct {
 	Heartbeat heartbeatFields // only in MsgHeartbeat and MsgHeartbeatResp
 	// LeaseRemainder, only in MsgVoteResp, is the time until the voter's leaseBound expires.
 	LeaseRemainder time.Duration
-	isUrgent       bool // encoded as the kind
+	Receipt        syncReceipt // only in MsgAppResp
+	isUrgent       bool        // encoded as the kind
 	// entryBuffer backs the Entries of all messages decoded since releaseEntries.
 	entryBuffer []raftpb.Entry
 }
@@ -89,6 +90,9 @@ func (m *raftMessage) Code(c *codec.Codec) {
 	case raftpb.MsgVoteResp:
 		codec.Bool(c, &message.Reject)
 		codec.Int(c, &m.LeaseRemainder)
+	case raftpb.MsgAppResp:
+		m.Receipt.Code(c)
+		fallthrough
 	default:
 		codec.Bool(c, &message.Reject)
 		codec.Int(c, &message.RejectHint)

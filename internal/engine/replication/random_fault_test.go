@@ -269,7 +269,7 @@ func TestRandomWipesBeyondTheFaultModelLoseNothingSilently(t *testing.T) {
 
 func TestRandomFaultsAreDeterministicAndReachAllMechanisms(t *testing.T) {
 	var sum Stats
-	for seed := range uint64(4) {
+	for seed := range uint64(12) { // A rebuild starts in only some runs.
 		stats := runRandomFaults(t, seed)
 		require.Equal(t, stats, runRandomFaults(t, seed))
 		sum.Add(&stats)

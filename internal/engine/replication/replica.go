@@ -255,8 +255,8 @@ func (r *replica) handleLinkReset(node model.NodeID) {
 		return
 	}
 	r.peers.sendQuery(remote)
-	if r.driver.leadership != nil {
-		r.raft.ReportUnreachable(node)
+	if leader := r.driver.leadership; leader != nil && r.log.membership.hasMember(node) {
+		leader.streams.get(node).restart()
 		r.raft.SendHeartbeats()
 	}
 }

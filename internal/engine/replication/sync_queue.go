@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/prefetch"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -22,9 +23,11 @@ type acknowledgment struct {
 type syncQueue struct {
 	context    *loop.Context
 	log        storage.Log
+	store      storage.Store
 	onSynced   func() // completeBatch, bound once to avoid an allocation per sync
 	stallTicks int
 	timer      SyncTimer
+	receipt    syncReceipt // of the last completed sync
 
 	batch          []acknowledgment
 	isRequested    bool
@@ -36,9 +39,9 @@ type syncQueue struct {
 	isOtherFileStalled bool // Options.IsDiskStalled at the last tick
 }
 
-func (q *syncQueue) initialize(context *loop.Context, log storage.Log, stallTicks int) {
+func (q *syncQueue) initialize(context *loop.Context, log storage.Log, store storage.Store, stallTicks int) {
 	q.context = context
-	q.log = log
+	q.log, q.store = log, store
 	q.stallTicks = stallTicks
 	q.onSynced = q.completeBatch
 }
@@ -79,6 +82,9 @@ func (q *syncQueue) completeBatch() {
 	const maxFreeBatches = 16
 	batch := q.submitted[0]
 	q.submitted = removeFirst(q.submitted)
+	q.receipt = syncReceipt{
+		Delay: q.context.Now() - q.timer.startTimes[0], InputDelay: q.context.InputDelay, Debt: credit.MakeDebt(storage.GetDebt(q.log, q.store)),
+	}
 	q.timer.RecordCompletion(q.context.Now())
 	q.completedCount++
 	q.waitingTicks = 0

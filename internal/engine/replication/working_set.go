@@ -27,6 +27,9 @@ func (r *replica) updateWorkingSet() {
 	}
 	if leader != nil {
 		regions = append(regions, prefetch.MakeRegion(&leader.proposals), prefetch.MakeRegion(&leader.followers), prefetch.MakeRegion(&leader.transfer))
+		for index, stream := range leader.streams.known {
+			regions = append(regions, prefetch.MakeRegion(&leader.streams.known[index]), prefetch.MakeRegion(stream))
+		}
 	}
 	r.env.workingSets[shard] = r.raft.AppendWorkingSet(regions, leader != nil)
 }

@@ -22,6 +22,7 @@ type commitParticipant struct {
 	primary  *commitPrimary
 	votes    *readVoter
 	stager   *commitStager
+	queue    *commitQueue
 
 	// unappliedCommits has the primary of each transaction whose stored.CommitPrepared is proposed but not applied.
 	// An earlier acknowledgment would let the primary forget a decision that this shard's next leader still needs.
@@ -30,8 +31,8 @@ type commitParticipant struct {
 	unappliedAborts map[model.TxnID]model.Outcome
 }
 
-// handleCommitRequest calls deferRequest if the request has to be delivered again, after the staged commits that it depends on.
-func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, deferRequest func(*transaction)) {
+// handleCommitRequest delivers a copy of message again if request has to wait for staged commits or for credit.
+func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, message deferredMessage) {
 	id, owner := request.Txn, request.Owner
 	p.txns.prefetchTxn(id, owner)
 	p.txns.watermarks.observeSerial(owner.GetCoordinator(id), request.Serial)
@@ -59,7 +60,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, def
 		// The transaction stays until its coordinator's release, so that a repeated request gets the same answer.
 		p.env.sendCommitReply(id, owner, wire.CommitKeyNotLocked)
 	case txn.State.predecessors.contains((*stagedCommit).isPending) && !seededbug.IsActive(seededbug.CommitBeforePredecessor):
-		deferRequest(txn)
+		p.stager.deferRequest(txn, makeDeferredMessage(message.from, message.envelope))
 		if request.Staging == wire.StagingAllowed && txn.State.phase == phaseIdle {
 			p.primary.early.stageCommit(txn, request)
 		}
@@ -67,6 +68,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, def
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
 		p.releaser.endTxn(txn, model.OutcomeOpen)
 		p.votes.castVote(txn)
+	case !p.queue.reserveOrQueue(txn, request, message):
 	case isPrimary:
 		p.primary.startCommit(txn, request)
 	default:

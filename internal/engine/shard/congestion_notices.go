@@ -33,3 +33,10 @@ func (a *lockAcquirer) markIfOverloaded(request *wire.LockRequest) {
 		context.SendToCoordinator(request.Owner.GetCoordinator(id), &wire.Mark{Txn: id, Cause: wire.CauseCPU, Weight: weight, Node: context.Node})
 	}
 }
+
+// sendMark reports to the coordinator of txn that it has joined a queue, unless that is short.
+func (e *environment) sendMark(txn *transaction, mark wire.Mark) {
+	if mark.Weight > 0 {
+		e.context.SendToCoordinator(getCoordinator(txn), &wire.Mark{Txn: txn.ID, Cause: mark.Cause, Weight: mark.Weight, Node: mark.Node})
+	}
+}

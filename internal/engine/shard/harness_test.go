@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
@@ -46,7 +47,7 @@ func openTestTable() *table {
 	context := &loop.Context{Node: 1, LoopCount: 1, Random: rand.New(rand.NewPCG(1, 1))}
 	context.SetTime(time.Second, 1)
 	cluster := &config.Cluster{ShardCount: 1, Timers: config.Timers{Coordinator: time.Hour, Pin: time.Second}}
-	set := NewSet(Options{Context: context, Cluster: cluster, Events: discardingSink{}})
+	set := NewSet(Options{Context: context, Cluster: cluster, Links: credit.NewLinks(context, time.Second), Events: discardingSink{}})
 	set.AddReplica(0, fakeGroup{}, emptyRows{})
 	const openIndex = 100
 	set.replicas[0].openTable(openIndex, &stored.TableImage{Epoch: 1})
@@ -69,3 +70,7 @@ func runNextIteration(set *Set) {
 	set.options.Context.RunTimers()
 	set.Flush()
 }
+
+func (fakeGroup) FindCreditLimit(int) credit.Limit { return credit.Limit{} }
+
+func (fakeGroup) ReserveCredit(int) {}

@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -13,7 +14,7 @@ import (
 type lockReplier struct {
 	env     *environment
 	rows    storage.Rows
-	pacer   *readPacer
+	links   *credit.Links
 	commits *commitSequence
 	stager  *commitStager
 	// conflicts has the results of failWithConflict for conflictRetention. A handover loses them.
@@ -57,7 +58,7 @@ func (r *lockReplier) sendFailure(txn *transaction) {
 
 // sendGrant answers the last request of txn with the rows of its granted keys.
 func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
-	buffers := r.env.buffers
+	buffers, link := r.env.buffers, r.getLink(txn)
 	buffers.values, buffers.valueBytes = buffers.values[:0], buffers.valueBytes[:0]
 	for _, key := range keys {
 		// Neither read retains its argument, so the key needs no copy.
@@ -72,7 +73,7 @@ func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
 		}
 		const maxReusedValueBytes = 64 << 10
 		byteCount := len(buffers.valueBytes) + len(value.Data)
-		if !isCached || byteCount > maxReusedValueBytes || !r.pacer.canSend(byteCount) {
+		if !isCached || byteCount > maxReusedValueBytes || !link.CanSend(byteCount) {
 			r.startOrDelayRead(newGrantRead(txn, keys))
 			return
 		}
@@ -80,16 +81,28 @@ func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
 		buffers.valueBytes = append(buffers.valueBytes, value.Data...)
 		buffers.values = append(buffers.values, model.Value{Data: buffers.valueBytes[start:], Exists: value.Exists})
 	}
-	r.pacer.addSentBytes(len(buffers.valueBytes))
+	r.acquireCredit(txn, len(buffers.valueBytes))
 	r.sendValues(txn, buffers.values)
 }
 
-// grantRead is a grant whose reply waits for the disk or the pacer. The locks keep its rows unchanged meanwhile.
+// getLink returns the link to the coordinator of txn. One release can grant a row to any number of readers,
+// so a local coordinator needs credit too: copying all their values in one iteration would stall the loop.
+func (r *lockReplier) getLink(txn *transaction) *credit.Link {
+	node, _ := model.SplitCoordinatorID(getCoordinator(txn))
+	return r.links.Get(node)
+}
+
+func (r *lockReplier) acquireCredit(txn *transaction, byteCount int) {
+	node, loopIndex := model.SplitCoordinatorID(getCoordinator(txn))
+	r.links.Get(node).Acquire(wire.Route(loopIndex), byteCount)
+}
+
+// grantRead is a grant whose reply waits for the disk or for credit. The locks keep its rows unchanged meanwhile.
 type grantRead struct {
 	txn     *transaction
 	request uint32
 	keys    []string
-	// isResumed means that the pacer has admitted and counted the reply.
+	// isResumed means that the reply has acquired its credit.
 	isResumed bool
 	// hasFailed means that a row is damaged. It must not be sent as absent.
 	hasFailed bool
@@ -118,7 +131,7 @@ func (r *lockReplier) startRead(read *grantRead) {
 		r.readRow(read.txn, key, func(value model.Value, err error) {
 			read.hasFailed = read.hasFailed || err != nil
 			read.byteCount += len(value.Data)
-			if read.byteCount > model.MaxReadBytes || !read.isResumed && !r.pacer.canSend(read.byteCount) {
+			if read.byteCount > model.MaxReadBytes || !read.isResumed && !r.getLink(read.txn).CanSend(read.byteCount) {
 				read.values = nil
 			} else if read.values != nil {
 				read.values[index] = model.Value{Data: slices.Clone(value.Data), Exists: value.Exists}
@@ -153,27 +166,26 @@ func (r *lockReplier) finishRead(read *grantRead) {
 	case read.byteCount > model.MaxReadBytes:
 		r.failRequest(read.txn, model.OutcomeInvalidArgument)
 	case read.values == nil:
-		r.pacer.deferRead(deferredRead{read.byteCount, func() bool { return r.resumeRead(read) }})
+		r.env.sendMark(read.txn, r.getLink(read.txn).Enqueue(read.txn.State.request.class, read.byteCount, func() { r.resumeRead(read) }))
 	default:
 		if !read.isResumed {
-			r.pacer.addSentBytes(read.byteCount)
+			r.acquireCredit(read.txn, read.byteCount)
 		}
 		r.sendValues(read.txn, read.values)
 	}
 }
 
-// resumeRead reads the rows again, so that a deferred reply holds no values. It reports whether they are still needed.
-func (r *lockReplier) resumeRead(read *grantRead) bool {
-	if !r.isReadPending(read) {
-		return false
-	}
-	if read.txn.State.isReleased() {
+// resumeRead reads the rows again, so that a deferred reply holds no values.
+func (r *lockReplier) resumeRead(read *grantRead) {
+	switch {
+	case !r.isReadPending(read):
+	case read.txn.State.isReleased():
 		r.sendRefusal(getLastRequestID(read.txn), read.txn.State.owner, model.OutcomeLockLost)
-		return false
+	default:
+		read.isResumed = true
+		r.acquireCredit(read.txn, read.byteCount)
+		r.startRead(read)
 	}
-	read.isResumed = true
-	r.startRead(read)
-	return true
 }
 
 func (r *lockReplier) sendValues(txn *transaction, values []model.Value) {
@@ -186,5 +198,4 @@ func (r *lockReplier) sendValues(txn *transaction, values []model.Value) {
 		Wait: getLastRequestID(txn), Token: txn.State.token, Floor: request.rankFloor, HasQueue: request.hasQueue, Values: values,
 		Dependency: txn.State.getDependency(),
 	})
-	r.pacer.window.addReply(r.env.context, getCoordinator(txn), values)
 }

@@ -121,6 +121,7 @@ func (a *lockAcquirer) returnLocks(txn *transaction, request *wire.LockRequest) 
 func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest) {
 	txn.State.startRequest(request.Wait.Request)
 	a.cpu.Charge(request.Class, len(request.Keys), 0)
+	txn.State.request.class = request.Class
 	txn.State.request.isTry = request.Action == wire.ActionTry
 	txn.State.request.reads = makeReadOptions(request, a.env.context.Now())
 	if request.QueuedAt != 0 {

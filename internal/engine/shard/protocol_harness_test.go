@@ -11,6 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -52,7 +53,7 @@ func newProtocolHarness(t *testing.T) *protocolHarness {
 	router := routing.New(context, cluster, func(model.ShardID) {})
 	router.HandleLeaderInfo(peerNode, &wire.LeaderInfo{Shard: remoteShard, Epoch: 1})
 	set := NewSet(Options{
-		Context: context, Cluster: cluster, Router: router, Events: discardingSink{},
+		Context: context, Cluster: cluster, Router: router, Links: credit.NewLinks(context, time.Second), Events: discardingSink{},
 	})
 	h := &protocolHarness{t: t, group: new(bufferingGroup)}
 	set.AddReplica(localShard, h.group, openMemoryRows())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 )
@@ -28,7 +29,7 @@ type commitHarness struct {
 func newCommitHarness() *commitHarness {
 	context := new(loop.Context)
 	limits := config.Limits{OutcomeRetention: testOutcomeRetention, CertificateRetention: testCertificateRetention}
-	set := NewSet(Options{Context: context, Cluster: &config.Cluster{ShardCount: 1, Limits: limits}, Events: discardingSink{}})
+	set := NewSet(Options{Context: context, Cluster: &config.Cluster{ShardCount: 1, Limits: limits}, Links: credit.NewLinks(context, time.Second), Events: discardingSink{}})
 	set.AddReplica(0, fakeGroup{}, openMemoryRows())
 	return &commitHarness{replica: set.replicas[0]}
 }

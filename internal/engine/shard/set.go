@@ -10,6 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/engine/admission"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/routing"
@@ -23,6 +24,7 @@ type Options struct {
 	Context *loop.Context
 	Cluster *config.Cluster
 	Router  *routing.Router
+	Links   *credit.Links
 	Events  eventlog.Sink
 }
 
@@ -42,7 +44,7 @@ type Set struct {
 	stats         Stats
 	largeReleases releaseQueue
 	scheduler     *deadlock.Scheduler
-	pacer         readPacer
+	creditQueue   *credit.Queue
 	cpu           admission.CPUMarker
 	buffers       buffers
 }
@@ -52,8 +54,9 @@ func NewSet(options Options) *Set {
 	return &Set{
 		options: options, replicas: make([]*replica, options.Cluster.ShardCount),
 		workingSets:   make([][]prefetch.Region, options.Cluster.ShardCount),
-		largeReleases: releaseQueue{context: options.Context}, pacer: readPacer{context: options.Context},
-		scheduler: deadlock.NewScheduler(func(delay time.Duration, callback func()) { options.Context.Schedule(delay, callback) }),
+		largeReleases: releaseQueue{context: options.Context},
+		creditQueue:   credit.NewQueue(options.Context),
+		scheduler:     deadlock.NewScheduler(func(delay time.Duration, callback func()) { options.Context.Schedule(delay, callback) }),
 	}
 }
 

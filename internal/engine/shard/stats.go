@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -17,6 +18,8 @@ type Stats struct {
 	// CycleLifetimes run from a cycle's closing wait until the row that the victim held in the cycle was grantable.
 	CycleLifetimes loop.Histogram        `json:"cycle_lifetimes"`
 	Detection      wire.DetectionTraffic `json:"-"`
+
+	Credit credit.Stats `json:"credit"`
 
 	Waiters uint64 `json:"waiters"`
 	// Fences and OldestFence cover the fences that block rows after their transaction's release.
@@ -39,6 +42,7 @@ func (s *Stats) Add(other *Stats) {
 	s.ExpiredPins += other.ExpiredPins
 	s.Handovers += other.Handovers
 	s.CycleLifetimes.Add(&other.CycleLifetimes)
+	s.Credit.Add(other.Credit)
 	s.Waiters += other.Waiters
 	s.Fences += other.Fences
 	s.OldestFence = max(s.OldestFence, other.OldestFence)
@@ -51,6 +55,8 @@ func (s *Stats) Add(other *Stats) {
 // GetStats returns the current counters and gauges.
 func (s *Set) GetStats() Stats {
 	stats := s.stats
+	stats.Credit = s.creditQueue.GetStats()
+	stats.Credit.Add(s.options.Links.GetStats())
 	for _, r := range s.replicas {
 		if r != nil {
 			stats.SnapshotViews += uint64(len(r.views.byID))

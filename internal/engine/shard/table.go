@@ -71,7 +71,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.stager = &commitStager{env: env, txns: txns}
 	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits, stager: t.stager}
 	t.replier = &lockReplier{
-		env: env, rows: r.rows, pacer: &set.pacer, commits: t.commits, stager: t.stager, conflicts: map[model.TxnID]*wire.FailureReply{},
+		env: env, rows: r.rows, links: set.options.Links, commits: t.commits, stager: t.stager, conflicts: map[model.TxnID]*wire.FailureReply{},
 	}
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims}
@@ -94,7 +94,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.participant = &commitParticipant{
 		env: env, locks: locks, txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, releaser: t.releaser,
-		votes: t.votes, stager: t.stager, primary: t.primary, unappliedAborts: map[model.TxnID]model.Outcome{},
+		votes: t.votes, stager: t.stager, primary: t.primary, queue: &commitQueue{table: t}, unappliedAborts: map[model.TxnID]model.Outcome{},
 	}
 	t.victims = &victimKeeper{
 		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,
@@ -122,8 +122,8 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 
 // isFull reports whether the shard lacks the memory for a transaction that holds no lock.
 func (t *table) isFull() bool {
-	const maxUnappliedBytes, maxLockedRows = 32 << 20, 1 << 20
-	return t.proposer.unappliedBytes > maxUnappliedBytes || t.locks.GetLockCount() > maxLockedRows
+	const maxLockedRows = 1 << 20
+	return t.locks.GetLockCount() > maxLockedRows
 }
 
 func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
@@ -139,7 +139,7 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 		})
 	case wire.KindCommitRequest:
 		return wire.Handle(c, payload, &t.env.buffers.commitRequest, func(request *wire.CommitRequest) {
-			t.participant.handleCommitRequest(request, func(txn *transaction) { t.stager.deferRequest(txn, makeDeferredMessage(from, envelope)) })
+			t.participant.handleCommitRequest(request, deferredMessage{from, envelope})
 		})
 	case wire.KindWithdrawal:
 		return wire.Handle(c, payload, new(wire.Withdrawal), t.waits.handleWithdrawal)

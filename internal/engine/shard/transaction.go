@@ -63,6 +63,7 @@ type lastRequest struct {
 	// rankFloor includes probes that went straight to a wait. It must reach each later owner, or a cycle could stay undetected (P3).
 	rankFloor    deadlock.Rank
 	number       uint32
+	class        model.Class
 	grantedCount uint16
 	failure      model.Outcome
 	// hasQueue is wire.LockReply.HasQueue. A handover loses it.

@@ -1,18 +1,25 @@
 package wire
 
-import "github.com/edgechase/edgechase/internal/base/codec"
+import (
+	"time"
 
-// ReplyMarker follows large lock replies. Their receiver returns it once it has processed them.
-type ReplyMarker struct {
+	"github.com/edgechase/edgechase/internal/base/codec"
+)
+
+// CreditMarker follows the row values in lock replies and commit requests. Their receiver returns it, and with it their credit.
+type CreditMarker struct {
 	Sequence   uint64
 	IsReturned bool
+	// InputDelay is the time for which a returned marker may have waited for the receiver's CPU.
+	InputDelay time.Duration
 }
 
 // Kind implements Message.
-func (*ReplyMarker) Kind() Kind { return KindReplyMarker }
+func (*CreditMarker) Kind() Kind { return KindCreditMarker }
 
 // Code implements codec.Value.
-func (m *ReplyMarker) Code(c *codec.Codec) {
+func (m *CreditMarker) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Sequence)
 	codec.Bool(c, &m.IsReturned)
+	codec.Int(c, &m.InputDelay)
 }

@@ -51,7 +51,7 @@ const (
 	KindRedirect
 	KindClockReading
 	KindCallReply
-	KindReplyMarker
+	KindCreditMarker
 )
 
 // The first kind of each range.

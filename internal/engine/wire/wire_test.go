@@ -15,7 +15,7 @@ func makeEmptyMessages() []Message {
 		new(CommitRequest), new(CommitReply), new(Decision), new(DecisionAck), new(DecisionQuery), new(OutcomeQuery),
 		new(OutcomeReply), new(LeaderQuery), new(LeaderInfo), new(Redirect), new(WaitNotice), new(ShardDetection), new(CoordinatorDetection),
 		new(RepeatRequest), new(BlockerQuery), new(BlockerReply), new(ClockReading), new(Claim), new(ClaimReply), new(FailureQuery), new(FailureReply),
-		new(ReplyMarker),
+		new(CreditMarker),
 		new(Intent), new(IntentAck), new(RevocationRequest), new(RevocationReply),
 		new(SnapshotControl), new(CommitHold), new(CommitHoldReply), new(SnapshotRead), new(RestoreRequest), new(CallReply),
 		new(StallNotice), new(ExpediteRequest), new(Mark), new(WaiterNotice),

@@ -17,16 +17,11 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// Flow control limits for each follower. They are small because all groups of a restarted
-// node catch up at once, on the link that also carries heartbeats and lock requests.
+// The caller limits the bytes in flight. These limits only bound one message, and the library's record of the unacknowledged ones.
 const (
 	maxAppendBytes     = 64 << 10
 	maxInflightAppends = 1024
-	maxInflightBytes   = 256 << 10
 )
-
-// maxBurstInflightBytes replaces maxInflightBytes; see SetBurstWindow.
-const maxBurstInflightBytes = 4 << 20
 
 // PlaceholderID is the voter that exists only during ResetProgress. The caller drops messages to it.
 const PlaceholderID = model.MaxNodeID + 1
@@ -59,7 +54,6 @@ func (n *Node) Start(appliedIndex uint64) {
 		MaxCommittedSizePerReady:  1,
 		MaxSizePerMsg:             maxAppendBytes,
 		MaxInflightMsgs:           maxInflightAppends,
-		MaxInflightBytes:          maxInflightBytes,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		// The library does not know the applied index, so the caller allows one change at a time.
@@ -155,17 +149,6 @@ func (n *Node) VisitMatchIndexes(visit func(member model.NodeID, matchIndex uint
 	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		visit(model.NodeID(id), progress.Match)
 	})
-}
-
-// SetBurstWindow selects a leader's limit on the unacknowledged bytes for member. A new term or ResetProgress disables it.
-func (n *Node) SetBurstWindow(member model.NodeID, isEnabled bool) {
-	maxBytes := uint64(maxInflightBytes)
-	if isEnabled {
-		maxBytes = maxBurstInflightBytes
-	}
-	if progress := findField[tracker.ProgressTracker](n.raw, "raft", "trk").Progress[uint64(member)]; progress != nil {
-		*findField[uint64](progress.Inflights, "maxBytes") = maxBytes
-	}
 }
 
 // ReportUnreachable makes a leader resend the unacknowledged entries after member's next heartbeat response.

@@ -183,26 +183,3 @@ func TestSnapshotEndProbesAtTheSnapshotAndAcknowledgesNothing(t *testing.T) {
 	require.EqualValues(t, baseIndex, sent[0].Index)
 	require.Zero(t, f.getMatchIndexes()[3])
 }
-
-func TestBurstWindowAppliesToOneMemberUntilItIsDisabled(t *testing.T) {
-	f := newLeader(t)
-	f.acknowledgeIndex(baseIndex + 1)
-	f.deliver(3, raftpb.Message{Type: raftpb.MsgAppResp, Index: baseIndex + 1})
-	proposeEntries := func() map[uint64]int {
-		sentBytes := map[uint64]int{}
-		for range 2 * maxInflightBytes / maxAppendBytes {
-			f.node.Propose([]raftpb.Entry{{Data: make([]byte, maxAppendBytes)}})
-			for _, message := range f.flush() {
-				for _, entry := range message.Entries {
-					sentBytes[message.To] += len(entry.Data)
-				}
-			}
-		}
-		return sentBytes
-	}
-	f.node.SetBurstWindow(2, true)
-	f.node.SetBurstWindow(PlaceholderID, true) // not a member
-	require.Equal(t, map[uint64]int{2: 2 * maxInflightBytes, 3: maxInflightBytes}, proposeEntries())
-	f.node.SetBurstWindow(2, false)
-	require.Empty(t, proposeEntries())
-}

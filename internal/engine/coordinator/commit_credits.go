@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/admission"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// getCreditBytes returns the credit that the pending commit request needs.
+func (p *participant) getCreditBytes() int {
+	if !p.hasWrites {
+		return 0
+	}
+	return len(p.commitRequest)
+}
+
+// sendOrQueueRequest sends the commit request of held once its link has credit. Without a route it waits for HandleRouteReady.
+func (d *commitDriver) sendOrQueueRequest(txn *transaction, held *participant) {
+	if !d.routes.confirmRoute(held.shard) {
+		return
+	}
+	shard, leader := held.shard, d.routes.GetLeader(held.shard)
+	switch link := d.links.Get(leader); {
+	case held.queuedLeader == leader:
+	case link.CanSend(held.getCreditBytes()):
+		d.sendRequest(held, leader)
+	default:
+		held.queuedLeader = leader
+		mark := link.Enqueue(txn.ticket.GetClass(), held.getCreditBytes(), func() { d.sendQueuedRequest(txn, shard, leader) })
+		txn.ticket.Mark(admission.Bottleneck{Resource: mark.Cause, Node: mark.Node}, mark.Weight)
+	}
+}
+
+func (d *commitDriver) sendQueuedRequest(txn *transaction, shard model.ShardID, leader model.NodeID) {
+	held := txn.findParticipant(shard)
+	if held == nil || held.queuedLeader != leader {
+		return
+	}
+	switch held.queuedLeader = 0; {
+	case !txn.isAwaited(held):
+	case d.routes.confirmRoute(shard) && d.routes.GetLeader(shard) == leader:
+		d.sendRequest(held, leader)
+	default:
+		d.sendOrQueueRequest(txn, held)
+	}
+}
+
+func (d *commitDriver) sendRequest(held *participant, leader model.NodeID) {
+	held.isCommitSent, held.queuedLeader = true, 0
+	d.encoded = wire.Encoded{PayloadKind: wire.KindCommitRequest, Payload: held.commitRequest}
+	d.routes.Send(held.shard, &d.encoded)
+	d.links.Get(leader).Acquire(wire.Route(held.shard), held.getCreditBytes())
+}

@@ -1,0 +1,106 @@
+package credit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// markersPerWindow keeps a Link busy while a marker returns.
+const markersPerWindow = 4
+
+// Link has the credit for the row values in one event loop's lock replies and commit requests to one node.
+// These have no acknowledgment, so a wire.CreditMarker follows them and comes back.
+type Link struct {
+	links  *Links
+	node   model.NodeID
+	window *Window
+	queue  Queue
+
+	unmarkedBytes int
+	// route is that of the last value. Its loop answers the next marker after it has processed that value.
+	route        wire.Route
+	inFlight     []sentMarker
+	isActive     bool // the link is in links.active
+	silenceTimer *timers.Timer
+}
+
+type sentMarker struct {
+	sequence  uint64
+	byteCount int
+	sendTime  time.Duration
+}
+
+// FindLimit implements Source.
+func (l *Link) FindLimit(byteCount int) Limit { return l.window.FindLimit(Foreground, byteCount) }
+
+// CanSend reports whether byteCount bytes of values may be sent without Enqueue.
+func (l *Link) CanSend(byteCount int) bool {
+	return byteCount == 0 || l.queue.IsEmpty() && !l.FindLimit(byteCount).IsReached()
+}
+
+// Acquire takes the credit for values that are sent to route, even if there is none.
+func (l *Link) Acquire(route wire.Route, byteCount int) {
+	l.window.Acquire(Foreground, byteCount)
+	l.route, l.unmarkedBytes = route, l.unmarkedBytes+byteCount
+	if l.isMarkerDue() {
+		l.activate()
+	}
+}
+
+// Enqueue is Queue.Add for this link.
+func (l *Link) Enqueue(class model.Class, byteCount int, run func()) wire.Mark {
+	l.activate()
+	return l.queue.Add(Work{Source: l, Class: class, ByteCount: byteCount, Run: run})
+}
+
+func (l *Link) activate() {
+	if !l.isActive {
+		l.isActive, l.links.active = true, append(l.links.active, l)
+	}
+}
+
+func (l *Link) isMarkerDue() bool {
+	return l.unmarkedBytes > 0 && (l.unmarkedBytes >= l.window.GetSize()/markersPerWindow || !l.queue.IsEmpty())
+}
+
+func (l *Link) sendMarker() {
+	context := l.links.context
+	sequence := uint64(context.NextTimestamp()) // A counter could match a marker from before a restart.
+	l.inFlight, l.unmarkedBytes = append(l.inFlight, sentMarker{sequence, l.unmarkedBytes, context.Now()}), 0
+	context.Send(l.node, l.route, &wire.CreditMarker{Sequence: sequence})
+	if !l.silenceTimer.IsPending() {
+		l.silenceTimer = context.Schedule(l.links.timeout, l.expireMarkers)
+	}
+}
+
+// expireMarkers lets the queue of a failed node drain, and survives a marker that was lost without a link reset.
+func (l *Link) expireMarkers() {
+	context := l.links.context
+	for len(l.inFlight) > 0 {
+		if remaining := l.inFlight[0].sendTime + l.links.timeout - context.Now(); remaining > 0 {
+			l.silenceTimer = context.Schedule(remaining, l.expireMarkers)
+			return
+		}
+		l.releaseMarkers(1)
+	}
+}
+
+func (l *Link) releaseMarkers(markerCount int) {
+	for _, marker := range l.inFlight[:markerCount] {
+		l.window.Release(Foreground, marker.byteCount)
+	}
+	l.inFlight = slices.Delete(l.inFlight, 0, markerCount)
+}
+
+// handleReturnedMarker also returns the credit of earlier markers, because the link keeps their order.
+func (l *Link) handleReturnedMarker(marker *wire.CreditMarker) {
+	if index := slices.IndexFunc(l.inFlight, func(sent sentMarker) bool { return sent.sequence == marker.Sequence }); index >= 0 {
+		sent := l.inFlight[index]
+		l.releaseMarkers(index + 1)
+		l.window.AddSample(Sample{ByteCount: sent.byteCount, SendTime: sent.sendTime, InputDelay: marker.InputDelay})
+	}
+}

@@ -1,0 +1,130 @@
+package credit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// Source has the credit for some of a Queue's work. It must be comparable.
+type Source interface {
+	// FindLimit returns what keeps byteCount bytes from being sent now.
+	FindLimit(byteCount int) Limit
+}
+
+// Work is something that waits for credit.
+type Work struct {
+	Source    Source
+	Class     model.Class
+	ByteCount int
+	// Run is called when Source has credit. It must check that the work is still valid, and acquire the credit.
+	Run func()
+}
+
+type queuedWork struct {
+	byteCount int
+	run       func()
+	addTime   time.Duration
+}
+
+// flow is the work of one class for one Source, oldest first.
+type flow struct {
+	source      Source
+	class       model.Class
+	work        []queuedWork
+	queuedBytes int
+	limit       Limit
+	// deficitBytes is the service that the other flows get before work[0] runs.
+	deficitBytes int
+	// servedBytes took serviceDuration, up to lastServiceTime. Both decay.
+	servedBytes                      int
+	serviceDuration, lastServiceTime time.Duration
+}
+
+// Queue holds an event loop's work until it has credit. Flows with credit get equal numbers of bytes; one without delays no other.
+type Queue struct {
+	context      *loop.Context
+	flows, ready []*flow
+	addedCount   uint64
+}
+
+// NewQueue returns an empty Queue.
+func NewQueue(context *loop.Context) *Queue { return &Queue{context: context} }
+
+// IsEmpty reports whether new work with credit may bypass the queue.
+func (q *Queue) IsEmpty() bool { return len(q.flows) == 0 }
+
+// Add queues work. It returns the mark, without Txn, for the expected delay; its Weight is 0 if that is short.
+func (q *Queue) Add(work Work) wire.Mark {
+	now := q.context.Now()
+	index := slices.IndexFunc(q.flows, func(f *flow) bool { return f.class == work.Class && f.source == work.Source })
+	if index < 0 {
+		index = len(q.flows)
+		q.flows = append(q.flows, &flow{source: work.Source, class: work.Class, deficitBytes: work.ByteCount, lastServiceTime: now})
+	}
+	f := q.flows[index]
+	mark := wire.Mark{Cause: f.limit.getMarkCause(), Node: f.limit.Node, Weight: wire.WeighDelay(f.estimateDelay(now))}
+	f.work = append(f.work, queuedWork{work.ByteCount, work.Run, now})
+	f.queuedBytes += work.ByteCount
+	q.addedCount++
+	return mark
+}
+
+// estimateDelay returns the time that the queued work needs. The age of the oldest alone would show a burst too late.
+func (f *flow) estimateDelay(now time.Duration) (delay time.Duration) {
+	if len(f.work) == 0 {
+		return 0
+	}
+	if f.servedBytes > 0 {
+		delay = time.Duration(float64(f.serviceDuration) * float64(f.queuedBytes) / float64(f.servedBytes))
+	}
+	return max(delay, now-f.work[0].addTime)
+}
+
+// RunReady runs the work that has credit. Call it at the end of each loop iteration.
+func (q *Queue) RunReady() {
+	q.ready = append(q.ready, q.flows...)
+	for {
+		if q.ready = slices.DeleteFunc(q.ready, (*flow).isBlocked); len(q.ready) == 0 {
+			break
+		}
+		next := slices.MinFunc(q.ready, func(left, right *flow) int { return cmp.Compare(left.deficitBytes, right.deficitBytes) })
+		earnedBytes := next.deficitBytes
+		for _, f := range q.ready {
+			f.deficitBytes -= earnedBytes
+		}
+		next.runFirst(q.context.Now())
+	}
+	q.flows = slices.DeleteFunc(q.flows, func(f *flow) bool { return len(f.work) == 0 })
+}
+
+func (f *flow) isBlocked() bool {
+	if len(f.work) == 0 {
+		return true
+	}
+	limit := f.source.FindLimit(f.work[0].byteCount)
+	if limit.IsReached() {
+		f.limit = limit
+	}
+	return limit.IsReached()
+}
+
+func (f *flow) runFirst(now time.Duration) {
+	first := f.work[0]
+	f.work[0], f.work = queuedWork{}, f.work[1:]
+	f.queuedBytes -= first.byteCount
+	if len(f.work) > 0 {
+		f.deficitBytes = f.work[0].byteCount
+	}
+	const rateHorizon = 10 * wire.TargetQueueDelay
+	if f.serviceDuration > rateHorizon {
+		f.servedBytes, f.serviceDuration = f.servedBytes/2, f.serviceDuration/2
+	}
+	f.servedBytes += first.byteCount
+	f.serviceDuration, f.lastServiceTime = f.serviceDuration+now-f.lastServiceTime, now
+	first.run()
+}

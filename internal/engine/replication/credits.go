@@ -1,0 +1,171 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+)
+
+// syncReceipt is what a replica reports about its disk when it acknowledges an append.
+type syncReceipt struct {
+	Delay time.Duration // of the sync
+	Debt  credit.Debt
+	// InputDelay is that of the replica's event loop.
+	InputDelay time.Duration
+}
+
+func (r *syncReceipt) Code(c *codec.Codec) {
+	codec.Int(c, &r.Delay)
+	codec.Int(c, &r.Debt)
+	codec.Int(c, &r.InputDelay)
+}
+
+// creditPool has the windows that all leaders of a Host share, one for each node with a replica of their shards.
+type creditPool struct {
+	windows map[model.NodeID]*credit.Window
+	// backlogged is served in turns.
+	backlogged []*appendStream
+	reserving  []*streamSet
+}
+
+func (p *creditPool) getWindow(context *loop.Context, node model.NodeID) *credit.Window {
+	if p.windows[node] == nil {
+		p.windows[node] = credit.NewWindow(context, node)
+	}
+	return p.windows[node]
+}
+
+func (p *creditPool) scheduleBacklog(stream *appendStream) {
+	if !stream.isScheduled {
+		stream.isScheduled = true
+		p.backlogged = append(p.backlogged, stream)
+	}
+}
+
+// finishFlush ends the reservations, and sends as much of the backlogs as has credit.
+func (p *creditPool) finishFlush() {
+	for _, set := range p.reserving {
+		set.cancelReservations()
+	}
+	p.reserving = p.reserving[:0]
+	waitingCount := 0
+	for index := 0; index < len(p.backlogged); index++ {
+		switch stream := p.backlogged[index]; {
+		case stream.sendBacklog():
+			p.backlogged = append(p.backlogged, stream)
+		case stream.backlogBytes > 0:
+			p.backlogged[waitingCount] = stream
+			waitingCount++
+		default:
+			stream.isScheduled = false
+		}
+	}
+	p.backlogged = slices.Delete(p.backlogged, waitingCount, len(p.backlogged))
+}
+
+// streamSet decides whether a leader has the credit to propose row values.
+type streamSet struct {
+	leader      *leadership
+	known       []*appendStream
+	isReserving bool // the set is in creditPool.reserving
+}
+
+// get returns the stream to node, which it adds if necessary.
+func (s *streamSet) get(node model.NodeID) *appendStream {
+	for _, stream := range s.known {
+		if stream.node == node {
+			return stream
+		}
+	}
+	env := s.leader.env
+	s.known = append(s.known, &appendStream{leader: s.leader, node: node, window: env.credits.getWindow(env.context, node)})
+	return s.known[len(s.known)-1]
+}
+
+// findLimit requires credit from the leader and a quorum. That quorum has no backlog, so a fence that follows waits for none.
+func (s *streamSet) findLimit(byteCount int) (limit credit.Limit) {
+	self, voters := s.leader.env.self, s.leader.log.membership.Voters
+	if s.leader.proposals.isBlocked() {
+		return credit.Limit{Node: self, Resource: credit.ResourceDisk}
+	}
+	creditCount := 0
+	for _, node := range voters {
+		switch found := s.get(node).findLimit(byteCount); {
+		case !found.IsReached():
+			creditCount++
+		case node == self:
+			return found
+		default:
+			limit = found
+		}
+	}
+	if creditCount <= len(voters)/2 {
+		return limit
+	}
+	for _, stream := range s.known {
+		if stream.lagCreditBytes < 0 && stream.isLagging() && !s.isSlow(stream) {
+			return credit.Limit{Node: stream.node, Resource: credit.ResourceFollowerLag}
+		}
+	}
+	return credit.Limit{}
+}
+
+// isSlow reports whether the shard leaves a follower behind, instead of slowing down to its rate.
+func (s *streamSet) isSlow(stream *appendStream) bool {
+	followers := &s.leader.followers
+	if member := followers.get(stream.node); !member.isResponsive() || followers.hasDegradedDisk(member) {
+		return true
+	}
+	return hasQuorum(s.leader.log.membership.Voters, func(node model.NodeID) bool {
+		return stream.window.GetDelay() > slowLatency+latencyRatio*s.get(node).window.GetDelay()
+	})
+}
+
+// reserveCredit must follow a findLimit that found none.
+func (s *streamSet) reserveCredit(byteCount int) {
+	if pool := &s.leader.env.credits; !s.isReserving {
+		s.isReserving, pool.reserving = true, append(pool.reserving, s)
+	}
+	for _, stream := range s.known {
+		if stream.lacksCredit = stream.findLimit(byteCount).IsReached(); !stream.lacksCredit {
+			stream.reserveCredit(byteCount)
+		} else if stream.isLagging() {
+			// What was proposed while the follower counted as slow is not owed.
+			stream.lagCreditBytes = max(stream.lagCreditBytes, 0) - byteCount
+		}
+	}
+}
+
+func (s *streamSet) cancelReservations() {
+	s.isReserving = false
+	for _, stream := range s.known {
+		stream.cancelReservation()
+	}
+}
+
+// remove returns all credit of the stream to node.
+func (s *streamSet) remove(node model.NodeID) {
+	stream := s.get(node)
+	stream.reset()
+	stream.cancelReservation()
+	s.known = slices.DeleteFunc(s.known, func(other *appendStream) bool { return other == stream })
+}
+
+func (s *streamSet) removeAll() {
+	for len(s.known) > 0 {
+		s.remove(s.known[0].node)
+	}
+}
+
+// runTick takes the credit back from a replica that has stopped answering, because the others on its node may still work.
+func (s *streamSet) runTick() {
+	for _, stream := range s.known {
+		if stream.node != s.leader.env.self && s.leader.followers.get(stream.node).unresponsiveTicks > s.leader.env.electionTicks {
+			stream.restart()
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// commitQueue delays a table's commits and prepares until the Raft group has credit for their values.
+//
+// A queued request has changed nothing, and is later delivered again, as if the network had delayed it. Otherwise a lookup's
+// "not committed" could overtake a commit that then applies (P5), or an abort could overtake its prepare (P6).
+type commitQueue struct {
+	table *table
+	// isDequeuing is set while a request whose turn has come is delivered.
+	isDequeuing bool
+}
+
+// FindLimit implements credit.Source. A table that does not serve has none, so that its requests are redirected.
+func (q *commitQueue) FindLimit(byteCount int) credit.Limit {
+	if r := q.table.replica; r.table == q.table && r.isServing() {
+		return r.group.FindCreditLimit(byteCount)
+	}
+	return credit.Limit{}
+}
+
+// reserveOrQueue takes the credit for a valid request, or else queues it. A staged
+// commit never waits: it is small, and others already depend on its writes.
+func (q *commitQueue) reserveOrQueue(txn *transaction, request *wire.CommitRequest, message deferredMessage) (isReserved bool) {
+	r, byteCount := q.table.replica, len(message.envelope.Payload)
+	if q.isDequeuing || txn.State.phase == phaseStaged || r.set.creditQueue.IsEmpty() && !r.group.FindCreditLimit(byteCount).IsReached() {
+		r.group.ReserveCredit(byteCount)
+		return true
+	}
+	message = makeDeferredMessage(message.from, message.envelope)
+	mark := r.set.creditQueue.Add(credit.Work{Source: q, Class: request.Class, ByteCount: byteCount, Run: func() {
+		q.isDequeuing = true
+		r.deliverDeferred([]deferredMessage{message})
+		q.isDequeuing = false
+	}})
+	q.table.env.sendMark(txn, mark)
+	return false
+}
+
+// RunQueuedWork continues the commits that have got credit. Flush must follow.
+func (s *Set) RunQueuedWork() { s.creditQueue.RunReady() }
