@@ -100,9 +100,19 @@ func (n *Node) stepLocal(messageType raftpb.MessageType) {
 	n.Step(&raftpb.Message{Type: messageType, From: raft.LocalAppendThread})
 }
 
-// Propose appends entries to a leader's log, and sends them in one message per follower. It does not retain the slice.
+// Propose appends entries to a leader's log, and sends them all at once. It does not retain the slice.
 func (n *Node) Propose(entries []raftpb.Entry) {
-	n.Step(&raftpb.Message{Type: raftpb.MsgProp, From: n.id, Entries: entries})
+	// The library sends one message for each proposal, and what exceeds maxAppendBytes only after an acknowledgment.
+	const maxEntryHeaderBytes = 32
+	start, byteCount := 0, 0
+	for index := range entries {
+		entryBytes := len(entries[index].Data) + maxEntryHeaderBytes
+		if byteCount += entryBytes; byteCount > maxAppendBytes && index > start {
+			n.Step(&raftpb.Message{Type: raftpb.MsgProp, From: n.id, Entries: entries[start:index]})
+			start, byteCount = index, entryBytes
+		}
+	}
+	n.Step(&raftpb.Message{Type: raftpb.MsgProp, From: n.id, Entries: entries[start:]})
 }
 
 // SendHeartbeats makes a leader send one heartbeat to each member.
