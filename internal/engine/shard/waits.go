@@ -136,7 +136,14 @@ func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
 	case txn == nil || txn.State.phase == phaseIdle:
 		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
 	case txn.State.phase == phaseWaiting:
-		m.withdrawWhenUnpinned(txn, withdrawal.Outcome)
+		wait := txn.Wait
+		m.detector.RunWhenUnpinned(txn.ID, func() {
+			if txn.State.owner != withdrawal.Owner { // A resume has come during the pin, and gets the wait's own reply.
+				m.replier.refuseWrongOwner(withdrawal.Wait, withdrawal.Owner, txn)
+			} else if txn.Wait == wait {
+				m.withdraw(txn, withdrawal.Outcome)
+			}
+		})
 	case withdrawal.Wait.Request > txn.State.request.number:
 		// A later request than the one that failed here was lost or refused, and is not pending either.
 		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
