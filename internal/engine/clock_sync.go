@@ -81,7 +81,7 @@ func (s *clockSync) queryPeers() {
 }
 
 func (s *clockSync) queryNode(node model.NodeID) {
-	s.context.Send(node, wire.Route(s.context.LoopIndex), &wire.ClockReading{WallTime: s.context.WallTime(), IsQuery: true})
+	s.context.SendOnLane(node, wire.LaneControl, wire.Route(s.context.LoopIndex), &wire.ClockReading{WallTime: s.context.WallTime(), IsQuery: true})
 }
 
 func (s *clockSync) handleLinkReset(peer model.NodeID) {
@@ -96,7 +96,7 @@ func (s *clockSync) handleReading(from model.NodeID, sourceLoop uint8, reading *
 		return
 	}
 	if reading.IsQuery {
-		s.context.Send(from, wire.Route(sourceLoop), &wire.ClockReading{WallTime: s.context.WallTime()})
+		s.context.SendOnLane(from, wire.LaneControl, wire.Route(sourceLoop), &wire.ClockReading{WallTime: s.context.WallTime()})
 	}
 	s.deleteOldReadings()
 	s.readings = slices.DeleteFunc(s.readings, func(earlier peerClock) bool { return earlier.node == from })

@@ -109,6 +109,8 @@ func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
 // CanDeliverEarly reports whether an urgent message may overtake all undelivered ones.
 func (e *Engine) CanDeliverEarly(envelope wire.Envelope) bool {
 	switch {
+	case envelope.Lane == wire.LaneControl:
+		return true
 	case envelope.Kind >= wire.FirstReplicationKind:
 		return e.replication.CanDeliverEarly(envelope)
 	case envelope.Kind == wire.KindShardDetection && envelope.IsProbe():

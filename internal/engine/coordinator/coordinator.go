@@ -154,6 +154,8 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 			c.abortLookedUpTxns(query)
 			c.Context.Send(from, wire.Route(query.Shard), c.txns.answerLivenessQuery(query))
 		})
+	case wire.KindLivenessPing:
+		return wire.Handle(&c.codec, payload, new(wire.LivenessPing), func(ping *wire.LivenessPing) { c.answerLivenessPing(from, ping) })
 	case wire.KindBlockerQuery:
 		return wire.Handle(&c.codec, payload, new(wire.BlockerQuery), func(query *wire.BlockerQuery) {
 			c.Context.Send(from, wire.Route(query.Shard), c.txns.answerBlockerQuery(query))

@@ -104,6 +104,6 @@ func (m *peerMonitor) queryPeers() {
 // queryNode asks for a clock reading, which no node sends unasked.
 func (m *peerMonitor) queryNode(node model.NodeID) {
 	if node != m.context.Node {
-		m.context.Send(node, wire.Route(m.context.LoopIndex), &wire.ClockReading{WallTime: m.context.WallTime(), IsQuery: true})
+		m.context.SendOnLane(node, wire.LaneControl, wire.Route(m.context.LoopIndex), &wire.ClockReading{WallTime: m.context.WallTime(), IsQuery: true})
 	}
 }

@@ -15,6 +15,12 @@ func (t *txnTable) answerLivenessQuery(query *wire.LivenessQuery) *wire.Liveness
 	return reply
 }
 
+func (c *Coordinator) answerLivenessPing(from model.NodeID, ping *wire.LivenessPing) {
+	if ping.Coordinator == c.txns.coordinatorID {
+		c.Context.SendOnLane(from, wire.LaneControl, wire.Route(ping.Shard), &wire.LivenessPong{Coordinator: ping.Coordinator})
+	}
+}
+
 // answerBlockerQuery counts a withdrawing transaction as ended, because a client that cancels does not wait for the reply.
 func (t *txnTable) answerBlockerQuery(query *wire.BlockerQuery) *wire.BlockerReply {
 	txn := t.find(query.Blocker)

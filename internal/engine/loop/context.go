@@ -139,8 +139,9 @@ func (c *Context) sendFrames(indexes []int, send FrameSender) {
 		if len(frame) == 0 {
 			continue
 		}
-		wire.SetFrameTimestamp(frame, c.timestamp)
-		send(model.NodeID(index/int(wire.LaneCount)), wire.Lane(index%int(wire.LaneCount)), frame)
+		lane := wire.Lane(index % int(wire.LaneCount))
+		wire.SetFrameHeader(frame, c.timestamp, lane)
+		send(model.NodeID(index/int(wire.LaneCount)), lane, frame)
 		if cap(frame) > maxRetainedFrameBytes {
 			frame = nil
 		}

@@ -36,7 +36,7 @@ func (e *environment) generateID() uint64 { return e.context.Random.Uint64() | 1
 
 func (e *environment) sendMessage(node model.NodeID, shard model.ShardID, message wire.Message) {
 	e.stats.MessagesSent++
-	e.context.Send(node, wire.Route(shard), message)
+	e.context.SendOnLane(node, selectLane(message), wire.Route(shard), message)
 }
 
 func (e *environment) getRebuildTicks() int {

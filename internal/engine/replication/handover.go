@@ -54,6 +54,8 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 	requiredTicks := minHealthyTicks
 	if mustLeave || plan.isDiskSlow {
 		requiredTicks = 1
+	} else if first := p.findCaughtUpVoter(candidates, func(f *follower) bool { return f.healthyTicks > 0 }); first != 0 {
+		candidates = []model.NodeID{first} // A leader in between would restart its count, and double the time until the return.
 	}
 	plan.target = p.findCaughtUpVoter(candidates, func(f *follower) bool {
 		return f.healthyTicks >= requiredTicks && (!plan.isDiskSlow || p.followers.hasFasterDisk(f))

@@ -50,6 +50,7 @@ type testCluster struct {
 	lossRate        float64
 	duplicationRate float64
 	isLoadStopped   bool
+	laneDelays      [wire.LaneCount]time.Duration // added to networkDelay
 	sentBytes       int
 }
 
@@ -134,16 +135,16 @@ func (c *testCluster) resetLink(local, remote *testNode) {
 	}
 }
 
-func (c *testCluster) transmitFrame(route link, frame []byte) {
+func (c *testCluster) transmitFrame(route link, lane wire.Lane, frame []byte) {
 	c.sentBytes += len(frame)
 	if c.cutLinks[route] || c.random.Float64() < c.lossRate || int(route.to) > len(c.nodes) {
 		return
 	}
 	if c.random.Float64() < c.duplicationRate { // late enough to outlive a restart of either end
-		c.events.Schedule(c.now+c.drawDuration(2*time.Second), func() { c.transmitFrame(route, frame) })
+		c.events.Schedule(c.now+c.drawDuration(2*time.Second), func() { c.transmitFrame(route, lane, frame) })
 	}
 	receiver := c.getNode(route.to)
-	c.events.Schedule(c.now+c.networkDelay+c.drawDuration(c.networkJitter), func() {
+	c.events.Schedule(c.now+c.networkDelay+c.laneDelays[lane]+c.drawDuration(c.networkJitter), func() {
 		if receiver.host != nil {
 			receiver.runInput(func() {
 				buffer := bytes.Clone(frame)
@@ -237,7 +238,9 @@ func (n *testNode) runIteration() {
 	n.inputs = n.inputs[:0]
 	n.context.RunTimers()
 	n.host.Flush()
-	n.context.DrainFrames(func(to model.NodeID, _ wire.Lane, frame []byte) { c.transmitFrame(link{n.id, to}, bytes.Clone(frame)) })
+	n.context.DrainFrames(func(to model.NodeID, lane wire.Lane, frame []byte) {
+		c.transmitFrame(link{n.id, to}, lane, bytes.Clone(frame))
+	})
 	n.wakeTimer.Stop()
 	n.wakeTimer = c.events.Schedule(max(c.now, n.convertToClusterTime(n.context.GetNextDeadline()))+2, n.runIteration)
 }

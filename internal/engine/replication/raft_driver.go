@@ -108,7 +108,8 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 	case raftpb.MsgHeartbeatResp:
 		sendTime := takeSendTime(message)
 		if d.leadership != nil && message.Term == d.log.getTerm() {
-			isAdmitted = d.leadership.followers.handleHeartbeatResponse(model.NodeID(message.From), sendTime, heartbeat)
+			isAdmitted = d.leadership.followers.handleHeartbeatResponse(model.NodeID(message.From), sendTime, heartbeat) &&
+				!d.leadership.repeatProbe(model.NodeID(message.From))
 		}
 	default:
 		if message.Type == raftpb.MsgVoteResp {

@@ -230,8 +230,9 @@ func (r *Router) checkWatchedRoutes() {
 		route.isReady = route.isReady && route.silentTicks < ticksBeforeSearch
 		if !route.isReady {
 			r.searchForLeader(shard, route)
-		} else if route.silentTicks >= ticksBeforeQuery {
-			r.sendQuery(route.leader, shard)
+		} else if route.silentTicks == ticksBeforeQuery {
+			// A backlog on the main lane must not end the route, because its return repeats every pending request.
+			r.context.SendOnLane(route.leader, wire.LaneControl, wire.Route(shard), &wire.LeaderQuery{})
 		}
 		return false
 	})

@@ -91,11 +91,24 @@ func (s *livenessSweeper) queryCoordinators() {
 		silentSweeps[coordinator] = s.silentSweeps[coordinator] + 1
 		s.env.context.SendToCoordinator(coordinator,
 			&wire.LivenessQuery{Coordinator: coordinator, Shard: s.env.shard, Txns: byCoordinator[coordinator]})
+		if s.silentSweeps[coordinator] > 0 {
+			s.sendPing(coordinator)
+		}
 	}
 	s.silentSweeps = silentSweeps
 	maps.DeleteFunc(s.abortRequestTimes, func(_ uint32, requestTime time.Duration) bool {
 		return s.env.context.Now()-requestTime > s.env.cluster.Timers.Election+s.env.cluster.Timers.Coordinator
 	})
+}
+
+// sendPing keeps a backlog on the main lane from expiring a coordinator that runs.
+func (s *livenessSweeper) sendPing(coordinator uint32) {
+	node, loopIndex := model.SplitCoordinatorID(coordinator)
+	s.env.context.SendOnLane(node, wire.LaneControl, wire.Route(loopIndex), &wire.LivenessPing{Coordinator: coordinator, Shard: s.env.shard})
+}
+
+func (s *livenessSweeper) handlePong(pong *wire.LivenessPong) {
+	delete(s.silentSweeps, pong.Coordinator)
 }
 
 // requestAbort asks the owner of txn to abort it. It reports whether that has answered no such request for an election timeout.

@@ -33,13 +33,16 @@ func beginRemoteTxn(lockTable *table) *wire.LockRequest {
 	return request
 }
 
-// captureMessage runs action, which must send exactly one message, and decodes that into message.
+// captureMessage runs action, which must send exactly one message on the main lane, and decodes that into message.
 func captureMessage(t *testing.T, lockTable *table, message wire.Message, action func()) {
 	t.Helper()
 	lockTable.env.context.DrainFrames(func(model.NodeID, wire.Lane, []byte) {})
 	action()
 	messageCount := 0
-	lockTable.env.context.DrainFrames(func(_ model.NodeID, _ wire.Lane, frame []byte) {
+	lockTable.env.context.DrainFrames(func(_ model.NodeID, lane wire.Lane, frame []byte) {
+		if lane != wire.LaneMain {
+			return
+		}
 		_, envelopes, err := wire.ParseFrame(frame, nil)
 		require.NoError(t, err)
 		require.NoError(t, codec.Unmarshal(envelopes[0].Payload, message))

@@ -130,7 +130,7 @@ func (h *protocolHarness) takeSent() (sent []wire.Envelope) {
 		require.NoError(h.t, err)
 	})
 	return slices.DeleteFunc(sent, func(envelope wire.Envelope) bool {
-		return slices.Contains([]wire.Kind{wire.KindLeaderInfo, wire.KindLeaderQuery, wire.KindLivenessQuery}, envelope.Kind)
+		return slices.Contains([]wire.Kind{wire.KindLeaderInfo, wire.KindLeaderQuery, wire.KindLivenessQuery, wire.KindLivenessPing}, envelope.Kind)
 	})
 }
 

@@ -86,7 +86,7 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	r := s.replicas[shard]
 	switch {
 	case envelope.Kind == wire.KindLeaderQuery:
-		s.options.Context.Send(from, source, new(s.getLeaderInfo(shard)))
+		s.options.Context.SendOnLane(from, envelope.Lane, source, new(s.getLeaderInfo(shard)))
 	case envelope.Kind == wire.KindFailureQuery:
 		return s.deliverFailureQuery(r, from, envelope)
 	case envelope.Kind == wire.KindSnapshotRead:

@@ -1,8 +1,8 @@
 // Package wire defines the messages that nodes exchange, and their framing.
 //
 // A frame is what one event loop sends to one node in one flush: the sender's
-// 8-byte Timestamp, then envelopes. An envelope is a 4-byte payload length, a
-// Kind byte, a 2-byte Route, the source loop index byte, and the payload.
+// 8-byte Timestamp, a Lane byte, then envelopes. An envelope is a 4-byte payload
+// length, a Kind byte, a 2-byte Route, the source loop index byte, and the payload.
 // Integers are little-endian.
 package wire
 
@@ -32,10 +32,8 @@ func (e Envelope) IsUrgent() bool {
 	switch e.Kind {
 	case KindShardDetection, KindCoordinatorDetection:
 		return !e.IsBulk()
-	case KindClockReading: // Its delay in a backlog would look like isolation.
-		return true
 	default:
-		return e.Kind == KindIntent || e.Kind == KindIntentAck || e.Kind == UrgentReplicationKind
+		return e.Lane == LaneControl || e.Kind == KindIntent || e.Kind == KindIntentAck || e.Kind == UrgentReplicationKind
 	}
 }
 
@@ -55,10 +53,14 @@ const RouteAllLoops Route = 0xFFFF
 // Lane selects one of the ordered connections between two nodes.
 type Lane uint8
 
-// Lanes. Bulk traffic never delays the main lane.
+// Lanes. A message may overtake those of other lanes.
 const (
 	LaneMain Lane = iota
+	// LaneBulk carries replica copies and large scans, so that they never delay LaneMain.
 	LaneBulk
+	// LaneControl carries the small messages from which nodes conclude that a peer has failed. They never wait
+	// for row values. Its losses are not reported, so each message must be periodic or have a fallback on LaneMain.
+	LaneControl
 	LaneCount
 )
 
@@ -68,13 +70,16 @@ type Envelope struct {
 	Route      Route
 	Kind       Kind
 	SourceLoop uint8
+	Lane       Lane
 }
 
 // Header sizes.
 const (
-	FrameHeaderBytes    = 8
+	FrameHeaderBytes    = 9
 	EnvelopeHeaderBytes = 8
 )
+
+const laneOffset = 8
 
 // AppendEnvelope appends message to frame.
 func AppendEnvelope(frame []byte, c *codec.Codec, route Route, sourceLoop uint8, message Message) []byte {
@@ -85,14 +90,15 @@ func AppendEnvelope(frame []byte, c *codec.Codec, route Route, sourceLoop uint8,
 	return frame
 }
 
-// SetFrameTimestamp fills the header of frame.
-func SetFrameTimestamp(frame []byte, timestamp model.Timestamp) {
+// SetFrameHeader fills the header of frame.
+func SetFrameHeader(frame []byte, timestamp model.Timestamp, lane Lane) {
 	binary.LittleEndian.PutUint64(frame, uint64(timestamp))
+	frame[laneOffset] = byte(lane)
 }
 
 // ParseFrame appends the envelopes of frame to envelopes, and returns them with the sender's Timestamp.
 func ParseFrame(frame []byte, envelopes []Envelope) (model.Timestamp, []Envelope, error) {
-	if len(frame) < FrameHeaderBytes {
+	if len(frame) < FrameHeaderBytes || Lane(frame[laneOffset]) >= LaneCount {
 		return 0, nil, codec.ErrMalformed
 	}
 	for rest := frame[FrameHeaderBytes:]; len(rest) > 0; {
@@ -108,6 +114,7 @@ func ParseFrame(frame []byte, envelopes []Envelope) (model.Timestamp, []Envelope
 			Kind:       Kind(rest[4]),
 			Route:      Route(binary.LittleEndian.Uint16(rest[5:])),
 			SourceLoop: rest[7],
+			Lane:       Lane(frame[laneOffset]),
 		})
 		rest = rest[end:]
 	}

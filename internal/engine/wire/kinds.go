@@ -24,6 +24,7 @@ const (
 	KindFailureQuery
 	KindExpediteRequest
 	KindRevocationRequest
+	KindLivenessPong
 )
 
 // Kinds of messages to coordinators.
@@ -43,6 +44,7 @@ const (
 	KindMark
 	KindWaiterNotice
 	KindRevocationReply
+	KindLivenessPing
 )
 
 // Kinds of messages to routers, and to the engine itself.

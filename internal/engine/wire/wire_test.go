@@ -16,7 +16,7 @@ func makeEmptyMessages() []Message {
 		new(OutcomeReply), new(LeaderQuery), new(LeaderInfo), new(Redirect), new(WaitNotice), new(ShardDetection), new(CoordinatorDetection),
 		new(RepeatRequest), new(BlockerQuery), new(BlockerReply), new(ClockReading), new(Claim), new(ClaimReply), new(FailureQuery), new(FailureReply),
 		new(CreditMarker),
-		new(Intent), new(IntentAck), new(RevocationRequest), new(RevocationReply),
+		new(Intent), new(IntentAck), new(RevocationRequest), new(RevocationReply), new(LivenessPing), new(LivenessPong),
 		new(SnapshotControl), new(CommitHold), new(CommitHoldReply), new(SnapshotRead), new(RestoreRequest), new(CallReply),
 		new(StallNotice), new(ExpediteRequest), new(Mark), new(WaiterNotice),
 	}
@@ -29,7 +29,7 @@ var sampleRequest = LockRequest{
 
 func TestFrameRoundTrip(t *testing.T) {
 	frame := AppendEnvelope(make([]byte, FrameHeaderBytes), new(codec.Codec), 399, 4, &sampleRequest)
-	SetFrameTimestamp(frame, 42)
+	SetFrameHeader(frame, 42, LaneMain)
 	timestamp, envelopes, err := ParseFrame(frame, nil)
 	require.NoError(t, err)
 	require.EqualValues(t, 42, timestamp)

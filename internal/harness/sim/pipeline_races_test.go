@@ -32,7 +32,7 @@ func TestPreparedCallIsNotAbortedWhileItsCoordinatorRuns(t *testing.T) {
 // runLastLockAfterPresumedAbort lets only the prepared shard lose the coordinator.
 func runLastLockAfterPresumedAbort(s *script) {
 	caller, request := s.beginPreparedAhead()
-	replies := s.withholdMessages(coordinatorNode, 1, "LivenessReply")
+	replies := s.withholdMessages(coordinatorNode, 1, "wire.Liveness")
 	heal := s.faults.trackFault("scripted", []*node{s.getNode(1), s.getNode(coordinatorNode)}, replies.deliverMessages)
 	s.runFor(s.cluster.Timers.Coordinator + 2*time.Second)
 	require.Empty(s.t, s.locks.tables[0].grants)

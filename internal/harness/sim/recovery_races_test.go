@@ -123,7 +123,7 @@ func TestWithdrawalOfRestartedRequestIsAnswered(t *testing.T) {
 		expired := s.beginWaiting("{0}a")
 		restartedRequests := s.withholdMessages(coordinatorNode, 1, "LockRequest")
 		heal := s.startFault(func(_ *faultInjector, target *node) ([]*node, func()) {
-			return []*node{target}, s.withholdMessages(coordinatorNode, 1, "LivenessReply").removeInterceptor
+			return []*node{target}, s.withholdMessages(coordinatorNode, 1, "wire.Liveness").removeInterceptor
 		}, coordinatorNode)
 		s.runFor(2 * s.cluster.Timers.Coordinator)
 		restartedRequests.waitForMessages(1)

@@ -81,6 +81,7 @@ func (g *Group) Stop() {
 	for _, loop := range g.Loops {
 		loop.inbox.close()
 		loop.clientInbox.close()
+		loop.controlInbox.close()
 		loop.inbox.wakeUp.Notify()
 	}
 	g.goroutines.Wait()
@@ -131,7 +132,9 @@ func (g *Group) routeFrame(from model.NodeID, frame []byte, sender *Loop) {
 	for rest := all; rest != 0; rest &= rest - 1 {
 		index := bits.TrailingZeros32(uint32(rest))
 		target := g.Loops[index].inbox
-		if g.Loops[index] == sender {
+		if routed.envelopes[0].Lane == wire.LaneControl {
+			target = g.Loops[index].controlInbox
+		} else if g.Loops[index] == sender {
 			target, sender.hasSentToSelf = sender.selfInbox, true
 		}
 		target.pushFrame(routed, index, mayBlock)

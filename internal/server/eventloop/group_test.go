@@ -80,7 +80,7 @@ func runUntilIdle(loop *Loop) {
 
 func makeFrame(timestamp model.Timestamp, text textMessage, routes ...wire.Route) []byte {
 	frame := make([]byte, wire.FrameHeaderBytes)
-	wire.SetFrameTimestamp(frame, timestamp)
+	wire.SetFrameHeader(frame, timestamp, wire.LaneMain)
 	for _, route := range routes {
 		frame = wire.AppendEnvelope(frame, new(codec.Codec), route, 0, &text)
 	}

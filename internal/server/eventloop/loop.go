@@ -64,6 +64,9 @@ type Loop struct {
 
 	urgent urgentQueue
 
+	controlInbox *inbox
+	controlBatch inputBatch
+
 	selfInbox     *inbox
 	selfBatch     inputBatch
 	hasSentToSelf bool // selfInbox is not empty
@@ -83,6 +86,8 @@ func newLoop(group *Group, index, loopCount, initialNodeCount int) *Loop {
 		Logger:      group.logger,
 	}}
 	l.clientInbox = &inbox{wakeUp: l.inbox.wakeUp}
+	l.controlInbox = newInbox()
+	l.controlInbox.wakeUp = l.inbox.wakeUp
 	l.inbox.urgent = &inbox{wakeUp: l.inbox.wakeUp}
 	l.updateTime()
 	return l
@@ -151,7 +156,7 @@ func (l *Loop) waitForWork(timer *wakeUpTimer) bool {
 // beginSleep reports whether no input is left, in which case the next one signals the wakeUp of both inboxes.
 func (l *Loop) beginSleep() bool {
 	return !l.hasSentToSelf && l.batch.isProcessed() && l.clientBatch.isProcessed() &&
-		l.inbox.beginSleep() && l.inbox.urgent.beginSleep() && l.clientInbox.beginSleep()
+		l.inbox.beginSleep() && l.inbox.urgent.beginSleep() && l.clientInbox.beginSleep() && l.controlInbox.beginSleep()
 }
 
 func (l *Loop) runIteration() {

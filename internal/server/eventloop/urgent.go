@@ -56,6 +56,13 @@ func (l *Loop) selectOriginal(wire.Envelope) bool {
 // and sends the urgent frames, so that a hop of a cycle waits neither for a backlog nor for the rest of the iteration.
 func (l *Loop) expediteMessages() {
 	l.sendUrgentOutput()
+	if l.controlInbox.hasInput.Load() {
+		l.controlInbox.swapBatch(&l.controlBatch)
+		l.updateTime()
+		for !l.controlBatch.isProcessed() {
+			l.processInput(&l.controlBatch, nil)
+		}
+	}
 	if l.inbox.urgent.hasInput.Load() {
 		l.inbox.urgent.swapBatch(&l.urgent.batch)
 		l.updateTime()

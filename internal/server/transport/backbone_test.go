@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 var largeNodeCount = flag.Int("nodes", 60, "size of the large simulated cluster")
@@ -77,6 +78,42 @@ func TestCutThatLeavesNodesConnectedLosesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (c *simulatedCluster) selectLane(lane wire.Lane) {
+	for _, node := range c.nodes {
+		node.lane = lane
+	}
+}
+
+func TestLargeClusterRelaysTheControlLane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leaderCount := *largeNodeCount / 5 * 2
+		cluster := startSimulatedCluster(t, *largeNodeCount, leaderCount, 15*time.Second)
+		cluster.selectLane(wire.LaneControl)
+		leaders := cluster.nodes[:leaderCount]
+		sendFrames(leaders, 2*time.Second, 6*time.Second)
+		cluster.assertLosslessDelivery(200 * time.Millisecond)
+		stats := leaders[0].GetStats()
+		assert.LessOrEqual(t, stats.OpenConnections, 2*leaders[0].peers.Load().neighborCount)
+		t.Logf("node 1: %+v", stats)
+	})
+}
+
+// The main connections are idle, so they show the cut later than the control connection does.
+func TestControlLaneAvoidsACutLinkWithinTheLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSimulatedCluster(t, 7, 7, 3*time.Second)
+		cluster.selectLane(wire.LaneControl)
+		sendFrames(cluster.nodes, 100*time.Millisecond, 2*time.Second)
+		assert.True(t, cluster.nodes[0].getLink(2, wire.LaneControl).direct.Load().isWorking())
+		cluster.setCut(func(from, to int) bool { return from+to == 3 })
+		sendFrames(cluster.nodes, 100*time.Millisecond, 10*time.Second)
+		cluster.healAll()
+		sendFrames(cluster.nodes, 100*time.Millisecond, time.Second)
+		cluster.assertLosslessDelivery(300 * time.Millisecond)
+		assert.True(t, cluster.nodes[0].getLink(2, wire.LaneControl).direct.Load().isWorking())
+	})
 }
 
 // startDistantPair returns nodes 1 and 3 of a cluster in which they are not neighbors.

@@ -115,6 +115,7 @@ func (t *Transport) receivePackets(source *connection) error {
 		}
 		source.health.recordRead(&received)
 		source.socket.ticksSinceRead.Store(0)
+		t.countRelayedControlPacket(source, &received)
 		switch {
 		case received.kind == kindDistances:
 			t.routes.handleAdvertisement(source, &received)
@@ -137,13 +138,17 @@ func (t *Transport) receivePackets(source *connection) error {
 func (t *Transport) forwardPacket(source *connection, received *packet) {
 	next := path{connection: t.findConnection(received.destination)}
 	if !next.connection.isWorking() {
-		next = t.routes.findPath(received.destination, uint32(received.source), source)
+		next = t.routes.findPath(received.destination, uint32(received.source), t.findConnection(source.peer))
+	}
+	if next.connection != nil && received.lane == wire.LaneControl {
+		next = t.selectControlConnection(next)
 	}
 	if next.connection == nil || next.remainingHops >= received.hopLimit || next.connection.socket.getBacklogBytes() > maxRelayBacklogBytes {
 		return
 	}
 	received.hopLimit--
 	t.counters.forwardedPackets.Add(1)
+	t.countRelayedControlPacket(next.connection, received)
 	next.connection.writePacket(received)
 }
 

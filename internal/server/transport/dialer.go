@@ -76,8 +76,10 @@ func (d *dialer) considerLink(l *link, hasQueuedFrames bool) {
 		if d.coldBackboneDials.Load() < maxColdBackboneDials {
 			d.startColdDial(l, &d.coldBackboneDials)
 		}
-	case l.isBackbone(), l.lane == wire.LaneBulk && hasQueuedFrames && d.transport.findConnection(l.peer).isWorking():
+	case l.isBackbone(), l.needsControlConnection(d.peers.isFullMesh),
+		l.lane == wire.LaneBulk && hasQueuedFrames && d.transport.findConnection(l.peer).isWorking():
 		d.considerWarmDial(l)
+	case l.lane == wire.LaneControl && d.peers.isNeighbor(l.peer): // The main lane finds out when a dial works again.
 	case direct == nil && isReachable && l.usage.trafficScore >= minShortcutScore:
 		d.considerShortcut(l, shortcutDelayTicksPerNode)
 	case direct == nil && !isReachable && hasQueuedFrames && l.lane == wire.LaneMain:

@@ -51,7 +51,7 @@ func (l *link) isBackbone() bool {
 // isLazy reports whether the link sends kindLazyFrames. A node has hundreds of such links, with few frames on each.
 func (l *link) isLazy() bool {
 	peers := l.transport.peers.Load()
-	return l.lane == wire.LaneMain && !peers.isFullMesh && !peers.isNeighbor(l.peer)
+	return l.lane != wire.LaneBulk && !peers.isFullMesh && !peers.isNeighbor(l.peer)
 }
 
 // enqueueFrame reports whether the caller must schedule flushQueue.
@@ -88,6 +88,7 @@ func (l *link) flushQueue() {
 		l.acknowledgmentTarget, l.isWriting = nil, true
 		l.mutex.Unlock()
 		l.packetCount.Add(1)
+		l.transport.countRelayedControlPacket(current.connection, &outgoing)
 		current.sendPacket(&outgoing)
 		l.mutex.Lock()
 		l.isWriting = false
@@ -120,6 +121,9 @@ func (l *link) canWrite() bool {
 
 func (l *link) findPath() path {
 	direct := l.direct.Load()
+	if l.lane == wire.LaneControl && !direct.isWorking() {
+		return l.findControlPath()
+	}
 	// Bulk frames delay others on a shared connection, so they wait for their own if the peer can be dialed.
 	hasBulkFrames := l.lane == wire.LaneBulk && l.queue.getSize() > frameLengthBytes
 	if direct.isWorking() || hasBulkFrames && l.transport.findConnection(l.peer).isWorking() {

@@ -30,6 +30,7 @@ type simulatedNode struct {
 	*Transport
 	test       *testing.T
 	id         model.NodeID
+	lane       wire.Lane
 	sentCounts map[model.NodeID]uint64
 
 	mutex   sync.Mutex
@@ -89,7 +90,7 @@ func (c *simulatedCluster) startNode(id int) {
 func (n *simulatedNode) sendFrame(peer model.NodeID) {
 	n.sentCounts[peer]++
 	frame := binary.LittleEndian.AppendUint64(nil, n.sentCounts[peer])
-	n.Send(peer, wire.LaneMain, binary.LittleEndian.AppendUint64(frame, uint64(time.Now().UnixNano())))
+	n.Send(peer, n.lane, binary.LittleEndian.AppendUint64(frame, uint64(time.Now().UnixNano())))
 	n.Flush()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -164,6 +164,16 @@ func (n *Node) VisitMatchIndexes(visit func(member model.NodeID, matchIndex uint
 // ReportUnreachable makes a leader resend the unacknowledged entries after member's next heartbeat response.
 func (n *Node) ReportUnreachable(member model.NodeID) { n.raw.ReportUnreachable(uint64(member)) }
 
+// FindPendingProbe reports whether a leader waits for member's answer to an append that follows previousIndex, and sends no other.
+func (n *Node) FindPendingProbe(member model.NodeID) (previousIndex uint64, isPending bool) {
+	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == uint64(member) && progress.State == tracker.StateProbe && progress.MsgAppFlowPaused {
+			previousIndex, isPending = progress.Next-1, true
+		}
+	})
+	return previousIndex, isPending
+}
+
 // ReportSnapshotEnd makes a leader probe member after its next heartbeat response. It reports
 // success even after a failure: the probe then starts at a recent index, not at the match index,
 // which is 0 for a restarted follower that may need no snapshot.
