@@ -69,6 +69,7 @@ func (f *fixture) requireIncompleteRestore(t *testing.T) {
 	require.ErrorIs(t, cmp.Or(f.KillNodes(f.ListNodeIDs()...), f.StartAllNodes(t.Context())), localcluster.ErrRestoreIncomplete)
 	f.store = connectClient(t, f.loadOptions(t))
 	f.requireCommand(t, 1, "refuse clients until a restore", "status")
+	f.requireCommand(t, 1, "has not finished", "cluster", "wait", "--timeout", "3s")
 	f.requireCommand(t, 1, "has not finished", "backup", "--output-dir", t.TempDir())
 	_, err := f.store.Begin(client.TxnOptions{}).Get(t.Context(), "empty")
 	require.ErrorIs(t, err, client.ErrUnavailable)

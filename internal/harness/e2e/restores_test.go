@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/operator/localcluster"
 )
 
@@ -60,6 +62,49 @@ func TestServerEnforcesTheOrderOfRestoreSteps(t *testing.T) {
 	requireStep(0, 2, ended, loading)
 	require.NoError(t, f.restoreRows(t, 1, []client.KeyValue{{Key: "{1}row", Value: []byte("restored")}}, nil))
 	require.Equal(t, []string{"restored"}, f.readValues(t, "{1}row"))
+}
+
+func TestCancelingOneOfTwoEqualRestoresDoesNotFailTheOther(t *testing.T) {
+	t.Parallel()
+	const shardCount, roundCount = 40, 40
+	f, keys := startFixture(t, shardCount), make([]string, shardCount)
+	otherStore := connectClient(t, f.loadOptions(t))
+	var rows []client.KeyValue
+	for shard := range keys {
+		keys[shard] = fmt.Sprintf("{%d}row", shard)
+		rows = append(rows, client.KeyValue{Key: keys[shard], Value: []byte("restored")})
+	}
+	// Each round cancels at a later fraction of the previous round's duration.
+	var duration time.Duration
+	for round := range time.Duration(roundCount) {
+		ctx, cancel := context.WithTimeout(t.Context(), duration*round/roundCount)
+		otherResult, start := make(chan error, 1), time.Now()
+		go func() { otherResult <- otherStore.Restore(ctx, 1, makeProducer(rows)) }()
+		err := f.store.Restore(t.Context(), 1, makeProducer(rows))
+		duration = time.Since(start)
+		otherErr := <-otherResult
+		cancel()
+		if err != nil { // The other call may have finished before this one began.
+			require.ErrorContains(t, err, "has finished a restore or import with checksum 0000000000000001", "the other result is %v", otherErr)
+		}
+		require.Equal(t, slices.Repeat([]string{"restored"}, shardCount), f.readValues(t, keys...))
+		require.NoError(t, f.store.RunTransaction(t.Context(), client.TxnOptions{}, func(txn *client.Txn) (err error) {
+			for _, key := range keys {
+				err = cmp.Or(err, txn.Delete(t.Context(), key))
+			}
+			return err
+		}))
+		f.waitForStats(t, func(stats *engine.Stats) bool { return stats.PreparedTransactions == 0 })
+	}
+}
+
+func makeProducer(rows []client.KeyValue) func(addRow func(key, value []byte) error) error {
+	return func(addRow func(key, value []byte) error) (err error) {
+		for _, row := range rows {
+			err = cmp.Or(err, addRow([]byte(row.Key), row.Value))
+		}
+		return err
+	}
 }
 
 func TestInterruptedRestoreIsNotReadyAndForeignCommitsStayUnknown(t *testing.T) {

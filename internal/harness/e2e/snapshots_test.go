@@ -93,9 +93,7 @@ func makeSampleRows() (rows []client.KeyValue) {
 
 func (f *fixture) restoreRows(t *testing.T, source uint64, rows []client.KeyValue, result error) error {
 	return f.store.Restore(t.Context(), source, func(addRow func(key, value []byte) error) error {
-		for _, row := range rows {
-			require.NoError(t, addRow([]byte(row.Key), row.Value))
-		}
+		require.NoError(t, makeProducer(rows)(addRow))
 		return result
 	})
 }

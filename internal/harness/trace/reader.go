@@ -142,6 +142,9 @@ func (r *Reader) checkEnd() error {
 		}
 		return &Error{Line: r.lineNumber + 1, Cause: err}
 	}
+	if r.recordCount == 0 {
+		return &Error{Line: 1, Cause: errors.New("the trace is empty")}
+	}
 	if len(r.incompleteBarriers) == 0 {
 		return io.EOF
 	}

@@ -96,6 +96,13 @@ func TestReaderNamesLineAndField(t *testing.T) {
 	}
 }
 
+func TestEmptyTraceIsRefused(t *testing.T) {
+	for _, text := range []string{"", "\ufeff\r\n"} {
+		_, err := readAll(text, Part{})
+		require.ErrorContains(t, err, "the trace is empty")
+	}
+}
+
 func TestPartsCoverTraceAndKeepBarriersTogether(t *testing.T) {
 	const barrier = `{"op":"barrier","name":"b","parties":2},`
 	text := makeLine("a", "") + makeLine("b", barrier) + makeLine("c", barrier) + makeLine("d", "")

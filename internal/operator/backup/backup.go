@@ -14,6 +14,7 @@ import (
 
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
 // snapshotIdleTimeout allows for a slow disk or a paused reader of the output.
@@ -34,7 +35,7 @@ func Backup(ctx context.Context, store *client.Client, clusterID, directory stri
 }
 
 func prepareDirectory(directory string, lock *flock.Flock) error {
-	if err := createDirectoryDurably(directory); err != nil {
+	if err := createDirectoryDurably(directory, diskio.SyncPath); err != nil {
 		return err
 	}
 	if isLocked, err := lock.TryLock(); !isLocked {
@@ -45,24 +46,23 @@ func prepareDirectory(directory string, lock *flock.Flock) error {
 
 // createDirectoryDurably is os.MkdirAll that syncs the parent of directory, and of each ancestor that it creates.
 // Without that, a power loss can remove a directory whose files were all synced.
-func createDirectoryDurably(directory string) error {
+func createDirectoryDurably(directory string, syncPath func(string) error) error {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return err
 	}
 	if _, err := os.Stat(filepath.Dir(directory)); errors.Is(err, fs.ErrNotExist) {
-		if err := createDirectoryDurably(filepath.Dir(directory)); err != nil {
+		if err := createDirectoryDurably(filepath.Dir(directory), syncPath); err != nil {
 			return err
 		}
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	parent, err := os.Open(filepath.Dir(directory))
-	if err != nil {
+	if err := syncPath(filepath.Dir(directory)); err != nil {
 		return fmt.Errorf("cannot sync the parent of %s: %w", directory, err)
 	}
-	return cmp.Or(parent.Sync(), parent.Close())
+	return nil
 }
 
 // removeRowFiles removes nothing from a directory that has any other file.
@@ -110,6 +110,7 @@ func writeShard(ctx context.Context, snapshot *client.Snapshot, shard int, direc
 			return Totals{}, err
 		}
 	}
+	progress.finishFile(writer.RowCount)
 	return writer.Totals, cmp.Or(writer.finish(), writer.file.Sync())
 }
 

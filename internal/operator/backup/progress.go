@@ -48,3 +48,6 @@ func (p *Progress) reportRow(ctx context.Context, rowNumber int64) error {
 	p.rowCount.Add(progressBatchRows)
 	return context.Cause(ctx)
 }
+
+// finishFile adds the rows that reportRow has not counted, of a file with rowCount rows.
+func (p *Progress) finishFile(rowCount int64) { p.rowCount.Add(rowCount % progressBatchRows) }

@@ -91,6 +91,7 @@ func (f *rowFiles) readFile(ctx context.Context, index int, visit func(key, valu
 			}
 		}
 	}
+	f.progress.finishFile(actual.RowCount)
 	if actual.Totals != f.expected[index] {
 		return fmt.Errorf("%s is damaged, truncated or from another backup: it has %v, expected %v", path, actual.Totals, f.expected[index])
 	}

@@ -117,6 +117,15 @@ func (o *Operator) updateStaleNodes(ctx context.Context, view *View) error {
 // WaitUntilHealthy returns once any one node may be stopped: all active nodes run with the current node list,
 // and every shard has all its replicas, recovered and caught up, and is served by its preferred leader.
 func (o *Operator) WaitUntilHealthy(ctx context.Context) (*View, error) {
+	return o.waitUntilHealthyAnd(ctx, func(*View) error { return nil })
+}
+
+// WaitUntilReady is WaitUntilHealthy that also waits for the end of a restore. Changes to the nodes do not, because a restore may need them.
+func (o *Operator) WaitUntilReady(ctx context.Context) (*View, error) {
+	return o.waitUntilHealthyAnd(ctx, (*View).checkNoRestore)
+}
+
+func (o *Operator) waitUntilHealthyAnd(ctx context.Context, check func(*View) error) (*View, error) {
 	activeNodes := listActiveNodes(o.cluster)
 	replicaCount := min(config.ReplicationFactor, len(activeNodes))
 	// Under load some follower is always a heartbeat behind, so shards need not be caught up in the same view.
@@ -131,6 +140,7 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) (*View, error) {
 			view.checkShards(`have too few replicas; run "cluster rebalance"`,
 				func(s *shardView) bool { return len(s.Desired) < replicaCount }),
 			view.checkShards("are moving a replica or their leader", (*shardView).isMoving),
+			check(view),
 		); err != nil {
 			clear(wasCaughtUp)
 			return err

@@ -156,3 +156,12 @@ func listActiveNodes(cluster *config.Cluster) (ids []model.NodeID) {
 	}
 	return ids
 }
+
+func (v *View) checkNoRestore() error {
+	for _, node := range v.nodes {
+		if count := node.placement.RestoringShardCount; count > 0 {
+			return fmt.Errorf("node %d leads %d shards in a restore or import that has not finished; if that was interrupted, run it again", node.ID, count)
+		}
+	}
+	return nil
+}

@@ -20,15 +20,16 @@ const (
 
 // NodePlacement is what one node hosts, and the node list that it uses.
 type NodePlacement struct {
-	ClusterID        string                      `json:"cluster_id"`
-	Node             model.NodeID                `json:"node"`
-	Version          string                      `json:"version"`
-	Revision         uint64                      `json:"revision"`
-	NodeListDigest   string                      `json:"node_list_digest"`
-	IsConfigOutdated bool                        `json:"config_outdated"`
-	IsDraining       bool                        `json:"draining"`
-	ServingShards    []model.ShardID             `json:"serving_shards"`
-	Replicas         []replication.ReplicaStatus `json:"replicas"`
+	ClusterID           string                      `json:"cluster_id"`
+	Node                model.NodeID                `json:"node"`
+	Version             string                      `json:"version"`
+	Revision            uint64                      `json:"revision"`
+	NodeListDigest      string                      `json:"node_list_digest"`
+	IsConfigOutdated    bool                        `json:"config_outdated"`
+	IsDraining          bool                        `json:"draining"`
+	ServingShards       []model.ShardID             `json:"serving_shards"`
+	RestoringShardCount uint64                      `json:"restoring_shard_count"`
+	Replicas            []replication.ReplicaStatus `json:"replicas"`
 }
 
 type moveShardQuery struct {
@@ -71,7 +72,7 @@ func (s *Server) getPlacement(request *http.Request) (*NodePlacement, error) {
 	return &NodePlacement{
 		ClusterID: cluster.ClusterID, Node: status.Node, Version: version.Get(),
 		Revision: cluster.Revision, NodeListDigest: cluster.GetNodeList().ComputeDigest(), IsConfigOutdated: status.IsConfigOutdated,
-		IsDraining: status.IsDraining, ServingShards: status.ServingShards, Replicas: replicas,
+		IsDraining: status.IsDraining, ServingShards: status.ServingShards, RestoringShardCount: status.Stats.RestoringShards, Replicas: replicas,
 	}, err
 }
 

@@ -1,0 +1,41 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEachCreatedDirectoryIsSyncedInItsParent(t *testing.T) {
+	root := t.TempDir()
+	var syncedEntries []string
+	require.NoError(t, createDirectoryDurably(root+"/backups/monday/", func(path string) error {
+		entries, err := os.ReadDir(path)
+		for _, entry := range entries {
+			syncedEntries = append(syncedEntries, filepath.Join(path, entry.Name()))
+		}
+		return err
+	}))
+	require.Equal(t, []string{root + "/backups", root + "/backups/monday"}, syncedEntries)
+	require.ErrorIs(t, createDirectoryDurably(root+"/backups/monday", func(string) error { return syscall.EIO }), syscall.EIO)
+}
+
+func TestProgressCountsEveryRowOfAFile(t *testing.T) {
+	for _, rowCount := range []int64{1, progressBatchRows, progressBatchRows + 7} {
+		files := &rowFiles{directory: t.TempDir(), progress: new(Progress)}
+		writer, err := createRowFile(files.directory, 0)
+		require.NoError(t, err)
+		for index := range rowCount {
+			require.NoError(t, writer.writeRow(fmt.Append(nil, index), nil))
+		}
+		require.NoError(t, cmp.Or(writer.finish(), writer.file.Close()))
+		files.expected = []Totals{writer.Totals}
+		require.NoError(t, files.checkUniqueKeys(t.Context(), 0))
+		require.Equal(t, rowCount, files.progress.rowCount.Load())
+	}
+}
