@@ -55,6 +55,8 @@ type attempt struct {
 	readVersions       []*version
 	resume             resumeState
 
+	// hasOperator selects random cancels and lookups.
+	hasOperator bool
 	// operatorCancelCount omits the cancels that found the transaction ended.
 	operatorCancelCount  int
 	isLookedUpByOperator bool

@@ -162,6 +162,10 @@ func interpretLookup(request coordinator.LookupRequest, result coordinator.Looku
 // Half of the lookups have a random key.
 func (a *attempt) lookUpOutcome() {
 	a.cancelTimer.Stop()
+	if a.hasEnded() {
+		return
+	}
+	a.traits.addTrait(a.Txn, traitLookedUp)
 	if !a.connect(drawElement(a.random, a.nodes)) {
 		const reconnectDelay = 100 * time.Millisecond
 		a.schedule(reconnectDelay, a.lookUpOutcome)
@@ -179,4 +183,12 @@ func (a *attempt) lookUpOutcome() {
 			a.scheduleReply(c, &reply{outcome: outcome})
 		})
 	})
+}
+
+// abandonLookup ends the attempt with an unknown outcome, which no oracle then sees.
+func (a *attempt) abandonLookup() {
+	a.Outcome = model.OutcomeUnknown
+	if a.connection != nil {
+		a.connection.isClosed = true
+	}
 }

@@ -66,6 +66,7 @@ var (
 	counterRebuilds             = declareCounter("replication: replica rebuilt on another node")
 	counterUnavailableReplies   = declareCounter("reply: a shard was unavailable")
 	counterUnknownReplies       = declareCounter("reply: a commit's outcome was unknown")
+	counterAdmissionDelays      = declareCounter("admission: a loop delayed a transaction")
 	counterVerifiedRuns         = declareCounter("run: also checked by verify")
 )
 
@@ -103,7 +104,9 @@ func (c Coverage) addEngineStats(stopped *engine.Engine) {
 	c[counterSnapshots] += replicationStats.SnapshotsInstalled
 	c[counterMembershipChanges] += replicationStats.MembershipChanges
 	c[counterRebuilds] += replicationStats.RebuildsStarted
-	c[counterOutOfOrderGrants] += stopped.GetStats().OutOfOrderGrants
+	stats := stopped.GetStats()
+	c[counterOutOfOrderGrants] += stats.OutOfOrderGrants
+	c.incrementIf(stats.Admission.AdmissionDelay > 0, counterAdmissionDelays)
 }
 
 func (o *lockOracle) countRaces(table *trueTable, record *eventlog.Record) {
@@ -143,6 +146,9 @@ func (o *lockOracle) countCarriedRecord(record *eventlog.Record) {
 	isFailover, isHandover := o.restatement.table == nil, o.restatement.isHandover
 	o.coverage.incrementIf(isFailover && record.Type == eventlog.Fence, counterRecoveredFences)
 	o.coverage.incrementIf(isFailover && record.Type == eventlog.Prepare, counterRecoveredPrepares)
+	if isHandover {
+		o.traits.addTrait(record.Txn, traitHandedOver)
+	}
 	o.coverage.incrementIf(isHandover && record.Type == eventlog.Wait, counterMovedWaits)
 	o.coverage.incrementIf(isHandover && record.Type == eventlog.Fence, counterMovedFences)
 	o.coverage.incrementIf(isHandover && record.Type == eventlog.Prepare, counterMovedPrepares)

@@ -63,6 +63,7 @@ func (s *eventSink) Append(record *eventlog.Record) {
 	}
 	s.locks.observeRecord(s, record)
 	s.rows.observeRecord(record)
+	s.traits.observeRecord(record)
 	s.faults.observeRecord(s.node, record)
 }
 

@@ -21,7 +21,7 @@ type operatorReport struct {
 // startOperatorRequests may cancel or look up the attempt during the call that it has just sent.
 func (a *attempt) startOperatorRequests() {
 	target, txn := a.connection.loop, a.Txn
-	if txn == (model.TxnID{}) || a.IsFinalRead {
+	if txn == (model.TxnID{}) || !a.hasOperator {
 		return
 	}
 	maxDelay := 32 * (a.plan.networkLatency + a.plan.diskLatency)
@@ -47,7 +47,10 @@ func (a *attempt) cancelAsOperator(target *eventLoop, txn model.TxnID) {
 }
 
 func (a *attempt) lookUpAsOperator(target *eventLoop, txn model.TxnID) {
-	a.coverage.incrementIf(!a.hasEnded(), counterOpenLookups)
+	if !a.hasEnded() {
+		a.coverage[counterOpenLookups]++
+		a.traits.addTrait(txn, traitLookedUp)
+	}
 	request := coordinator.LookupRequest{Txn: txn, FirstWriteKey: drawElement(a.random, a.Locks).Key}
 	a.isLookedUpByOperator = true
 	target.engine.Coordinator().LookUpOutcome(request, func(result coordinator.LookupResult) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -19,7 +20,9 @@ type rowOracle struct {
 	versions map[string][]*version
 	ended    []*attempt
 	// earlyReleases has the transactions whose writes were readable before they were durable.
-	earlyReleases map[shardTxn]bool
+	earlyReleases map[shardTxn]earlyRelease
+	// grantEpochs has the epochs in which each transaction got a new lock on each key.
+	grantEpochs map[epochGrant]bool
 	// lostWriters has, for each key in serial order, those of them that did not commit.
 	lostWriters   map[string][]*attempt
 	maxValueBytes map[string]int
@@ -34,6 +37,17 @@ type shardTxn struct {
 	txn   model.TxnID
 }
 
+type earlyRelease struct {
+	epoch   uint64
+	instant int64
+}
+
+type epochGrant struct {
+	txn   model.TxnID
+	key   string
+	epoch uint64
+}
+
 // version is one committed value of a key.
 type version struct {
 	value model.Value
@@ -43,7 +57,7 @@ type version struct {
 
 func newRowOracle(w *world) *rowOracle {
 	return &rowOracle{
-		world: w, versions: map[string][]*version{}, earlyReleases: map[shardTxn]bool{},
+		world: w, versions: map[string][]*version{}, earlyReleases: map[shardTxn]earlyRelease{}, grantEpochs: map[epochGrant]bool{},
 		lostWriters: map[string][]*attempt{}, lastGrants: map[model.TxnID]int64{}, maxValueBytes: map[string]int{},
 	}
 }
@@ -60,11 +74,13 @@ func (o *rowOracle) addKey(key string) {
 }
 
 func (o *rowOracle) observeRecord(record *eventlog.Record) {
+	epoch := o.locks.tables[record.Shard].epoch
 	if record.Type == eventlog.Grant && !record.Carried && !record.IsReclaim() {
+		o.grantEpochs[epochGrant{record.Txn, strings.Clone(record.Key), epoch}] = true
 		o.lastGrants[record.Txn] = o.nextInstant()
 	}
 	if record.Type == eventlog.Release && record.Subtype == eventlog.ReleaseProposed {
-		o.earlyReleases[shardTxn{record.Shard, record.Txn}] = true
+		o.earlyReleases[shardTxn{record.Shard, record.Txn}] = earlyRelease{epoch, o.nextInstant()}
 		o.coverage[counterEarlyReleases]++
 	}
 }
@@ -93,7 +109,7 @@ func (o *rowOracle) checkAttempts() {
 			o.executeAttempt(a)
 		}
 		for _, write := range a.Writes {
-			if a.Outcome != model.OutcomeCommitted && o.earlyReleases[shardTxn{o.findShard(write.Key), a.Txn}] {
+			if a.Outcome != model.OutcomeCommitted && o.findEarlyRelease(a, write.Key) != (earlyRelease{}) {
 				o.lostWriters[write.Key] = append(o.lostWriters[write.Key], a)
 			}
 		}
@@ -101,6 +117,7 @@ func (o *rowOracle) checkAttempts() {
 	o.checkLockPoints()
 	for _, a := range o.ended {
 		a.checkOperatorReports()
+		a.countTraitPairs()
 		for index := range a.Locks {
 			if lock := &a.Locks[index]; lock.Granted {
 				o.checkFreshness(a, lock)
@@ -154,12 +171,26 @@ func (o *rowOracle) findShard(key string) model.ShardID {
 	return model.FindShard(key, o.plan.shardCount)
 }
 
-// isLostWrite reports whether lock returned the very value of another transaction that had
-// called commit, released that row early, and then did not commit. Only a reader that accepts provisional values may see it.
+func (o *rowOracle) findEarlyRelease(writer *attempt, key string) earlyRelease {
+	return o.earlyReleases[shardTxn{o.findShard(key), writer.Txn}]
+}
+
+// isLostWrite reports whether lock returned the very value of another transaction that had called commit,
+// released that row early, and then did not commit. Only a reader that accepts provisional values may see it,
+// and only in the epoch of that release, until a later commit of the row is acknowledged.
 func (o *rowOracle) isLostWrite(reader *attempt, lock *history.LockCall) bool {
-	return !reader.needsCommittedValues && o.isResultOf(lock.Key, lock.Value, slices.DeleteFunc(slices.Clone(o.lostWriters[lock.Key]), func(writer *attempt) bool {
-		return writer == reader || writer.FinishTime > lock.EndTime
-	}))
+	var lastAcknowledged int64
+	for _, v := range o.versions[lock.Key] {
+		if v.writer != nil && v.writer.EndTime < lock.StartTime {
+			lastAcknowledged = v.writer.serialInstant
+		}
+	}
+	writers := slices.DeleteFunc(slices.Clone(o.lostWriters[lock.Key]), func(writer *attempt) bool {
+		release := o.findEarlyRelease(writer, lock.Key)
+		return writer == reader || writer.FinishTime > lock.EndTime ||
+			release.instant < lastAcknowledged || !o.grantEpochs[epochGrant{reader.Txn, lock.Key, release.epoch}]
+	})
+	return !reader.needsCommittedValues && o.isResultOf(lock.Key, lock.Value, writers)
 }
 
 // isResultOf reports whether one of writers put value, or computed it from a committed value or from that of another of them.

@@ -46,6 +46,7 @@ type plan struct {
 	faultInterval                    time.Duration
 	duplicatePercent, reorderPercent int
 
+	features featureSet
 	workload workloadPlan
 	// snapshotInterval, unless it is 0, is the mean time between two snapshots.
 	snapshotInterval time.Duration
@@ -66,7 +67,7 @@ type workloadPlan struct {
 	rollbackPercent, priorityPercent               int
 	deletePercent, largeValuePercent               int
 	operatorCancelPercent, openLookupPercent       int
-	committedReadPercent                           int
+	committedReadPercent, resumePercent            int
 	hasSlowHolders                                 bool
 }
 
@@ -112,14 +113,15 @@ func drawPlan(random randomSource) plan {
 		p.duplicatePercent, p.reorderPercent = random.drawInt(1, 20), random.drawPercent(30)
 	}
 	p.timers = drawTimers(random, p.networkLatency+p.diskLatency+p.schedulingLatency)
-	p.workload = drawWorkload(random, p.networkLatency)
+	p.features = drawFeatures(random)
+	p.workload = drawWorkload(random, p.features, p.networkLatency)
 	if random.drawBool(40) {
 		p.timers.Rebuild = time.Second
 	}
 	if p.nodeCount >= config.ReplicationFactor && random.drawBool(40) {
 		p.zones = []string{"a", "b", "c"}
 	}
-	if random.drawBool(40) {
+	if p.features.contains(featureSnapshots) {
 		p.snapshotInterval = random.drawLogUniform(30*time.Millisecond, 300*time.Millisecond)
 	}
 	return p
@@ -152,21 +154,29 @@ func drawDetector(random randomSource) config.Detector {
 	return detector
 }
 
-func drawWorkload(random randomSource, networkLatency time.Duration) workloadPlan {
+func drawWorkload(random randomSource, features featureSet, networkLatency time.Duration) workloadPlan {
+	drawRate := func(f feature, high int) int { return features.drawRate(random, f, high) }
 	w := workloadPlan{
 		clientCount:  random.drawInt(3, 28),
 		maxLockCalls: random.drawInt(2, 6),
 		callInterval: random.drawLogUniform(networkLatency/4, 8*networkLatency),
 
-		sharedPercent: random.drawPercent(80), upgradePercent: random.drawPercent(40), multiKeyPercent: random.drawPercent(50),
-		timeoutPercent: random.drawPercent(40), cancelPercent: random.drawPercent(40), noWaitPercent: random.drawPercent(10),
-		rollbackPercent: random.drawPercent(30), priorityPercent: random.drawPercent(50), pipelinePercent: random.drawPercent(100),
-		deletePercent: random.drawPercent(50), largeValuePercent: random.IntN(2) * random.drawPercent(20),
-		operatorCancelPercent: random.drawPercent(10), openLookupPercent: random.drawPercent(10),
-		committedReadPercent: random.drawPercent(100), hasSlowHolders: random.drawBool(20),
+		sharedPercent: drawRate(featureSharedLocks, 80), upgradePercent: drawRate(featureUpgrades, 40),
+		multiKeyPercent: drawRate(featureMultiKeyCalls, 50), pipelinePercent: drawRate(featurePipelinedCalls, 100),
+		timeoutPercent: drawRate(featureTimeouts, 40), cancelPercent: drawRate(featureClientCancels, 40), noWaitPercent: drawRate(featureNoWait, 10),
+		rollbackPercent: drawRate(featureRollbacks, 30), priorityPercent: drawRate(featurePriorities, 50),
+		deletePercent: drawRate(featureDeletes, 50), largeValuePercent: drawRate(featureLargeValues, 20),
+		operatorCancelPercent: drawRate(featureOperatorCancels, 10), openLookupPercent: drawRate(featureOpenLookups, 10),
+		committedReadPercent: drawRate(featureCommittedReads, 100), hasSlowHolders: features.contains(featureSlowHolders),
+	}
+	if features.contains(featureResumes) {
+		w.resumePercent = random.drawInt(75, 100)
 	}
 	w.keyCount = random.drawInt(2, 2*w.clientCount)
-	if random.drawBool(30) {
+	if features.contains(featureHotRows) {
+		w.clientCount, w.keyCount = random.drawInt(32, 96), random.drawInt(1, 6)
+	}
+	if features.contains(featureRings) {
 		w.ringSize = random.drawInt(2, 24)
 	}
 	w.burstInterval = time.Duration(w.clientCount+w.ringSize) * random.drawLogUniform(5*time.Millisecond, 20*time.Millisecond)

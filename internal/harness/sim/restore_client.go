@@ -28,7 +28,8 @@ type restoreClient struct {
 
 func makeRestoredKey(shard model.ShardID) string { return fmt.Sprintf("{%d}restored", shard) }
 
-func makeRestoredValue(source uint64) []byte { return fmt.Append(nil, "source ", source) }
+// makeRestoredValue returns a number, so that a pipelined call can add to it. No put has a leading zero.
+func makeRestoredValue(source uint64) []byte { return fmt.Append(nil, "0", source) }
 
 func (c *restoreClient) startRestore(delay time.Duration) {
 	next, _ := iter.Pull(func(yield func(struct{}) bool) {

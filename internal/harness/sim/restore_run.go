@@ -19,16 +19,12 @@ import (
 // RestoreAtomicity is a restore that is partly visible, mixes with other rows, reports a wrong result or cannot finish.
 const RestoreAtomicity verify.Promise = "restore atomicity"
 
-// restoreSeedInterval is the distance between the seeds that run restores. Those need an empty cluster, so they replace the workload.
-const restoreSeedInterval = 16
-
 var (
 	counterCooperativeRestores = declareCounter("restore: several callers succeeded")
 	counterRepeatedRestores    = declareCounter("restore: finished by a repetition")
+	counterRestoredWorkloads   = declareCounter("restore: followed by the workload")
 	counterRefusedRestores     = declareCounter("restore: refused for the rows of a transaction")
 )
-
-func isRestoreSeed(seed uint64) bool { return seed%restoreSeedInterval == restoreSeedInterval-1 }
 
 // restoreRun races restores of two inputs with each other, with cancellations, with transactions and with faults.
 type restoreRun struct {
@@ -38,11 +34,9 @@ type restoreRun struct {
 	readers []*attempt
 }
 
-func (w *world) runRestorePhases() {
-	defer w.reportPanic()
-	w.recording = nil // Package verify knows no row that no transaction has written.
-	w.tracef("plan %+v", w.plan)
-	w.startCluster()
+// runRestores needs an empty cluster, so it precedes the workload. It reports whether the run can continue.
+func (w *world) runRestores() bool {
+	originalPlan := w.plan
 	r := &restoreRun{world: w}
 	w.faults.startInjection(w.now + w.plan.duration)
 	w.schedule(w.random.drawDuration(w.plan.duration/2), r.startRace)
@@ -56,7 +50,26 @@ func (w *world) runRestorePhases() {
 	if r.waitForClients() && r.waitForReaders() {
 		w.coverage.incrementIf(r.countSuccesses() > 1, counterCooperativeRestores)
 		r.repeatRestores()
-		r.checkResult()
+		r.prepareWorkload(r.checkResult())
+	}
+	w.plan = originalPlan
+	return len(w.violations) == 0
+}
+
+// prepareWorkload replaces the attempts so far with the rows that the restore has written.
+func (r *restoreRun) prepareWorkload(decision model.RestoreState) {
+	for _, a := range r.openAttempts {
+		a.abandonLookup()
+	}
+	r.openAttempts, r.rows = nil, newRowOracle(r.world)
+	if r.recording != nil {
+		r.recording.Attempts = nil
+	}
+	if decision.Phase == model.RestoreEnded {
+		r.coverage[counterRestoredWorkloads]++
+		for shard := range model.ShardID(r.plan.shardCount) {
+			r.rows.versions[makeRestoredKey(shard)] = []*version{{value: model.Value{Data: makeRestoredValue(decision.Source), Exists: true}}}
+		}
 	}
 }
 
@@ -136,7 +149,8 @@ func (r *restoreRun) repeatRestores() {
 	r.coverage.incrementIf(r.countSuccesses() > successCount, counterRepeatedRestores)
 }
 
-func (r *restoreRun) checkResult() {
+// checkResult returns the decision.
+func (r *restoreRun) checkResult() model.RestoreState {
 	var decision *model.RestoreState
 	observer := &restoreClient{world: r.world, remainingCallCount: math.MaxInt}
 	observer.callShard(model.RestoreDecisionShard, wire.RestoreRequest{}, func(reply restoreplan.Reply, _ error) { decision = &reply.State })
@@ -159,6 +173,7 @@ func (r *restoreRun) checkResult() {
 	} else {
 		r.checkRefusal()
 	}
+	return *decision
 }
 
 func hasWrittenRow(a *attempt) bool {

@@ -8,11 +8,8 @@ import (
 	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
-const (
-	resumablePercent = 75
-	// maxSuspectDelay is the longest time that a client takes to notice a paused or isolated node.
-	maxSuspectDelay = 700 * time.Millisecond
-)
+// maxSuspectDelay is the longest time that a client takes to notice a paused or isolated node.
+const maxSuspectDelay = 700 * time.Millisecond
 
 // resumeState is what a client keeps so that it can move an attempt to another node.
 type resumeState struct {

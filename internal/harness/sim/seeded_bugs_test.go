@@ -77,7 +77,7 @@ func TestSeededBugsAreDetected(t *testing.T) {
 			defer seededbug.SetActive("")
 			runCount := 0
 			for seed := uint64(1); seed <= maxSeed; seed++ {
-				if p := drawPlan(newRandomSource(seed)); p.mode != testCase.mode || p.keepsClockSteps || isRestoreSeed(seed) {
+				if p := drawPlan(newRandomSource(seed)); p.mode != testCase.mode || p.keepsClockSteps {
 					continue
 				}
 				runCount++

@@ -57,11 +57,7 @@ type Violation struct {
 func Run(seed uint64, options Options) Result {
 	random := newRandomSource(seed)
 	w := newWorld(drawPlan(random), random, options)
-	if isRestoreSeed(seed) {
-		w.runRestorePhases()
-	} else {
-		w.runAllPhases()
-	}
+	w.runAllPhases()
 	result := w.collectResult()
 	result.Seed = seed
 	return result
@@ -100,7 +96,11 @@ func (w *world) reportPanic() {
 func (w *world) runAllPhases() {
 	defer w.reportPanic()
 	w.tracef("plan %+v", w.plan)
+	w.network.intercept = w.coverage.countMessage
 	w.startCluster()
+	if w.plan.features.contains(featureRestores) && !w.runRestores() {
+		return
+	}
 	endTime := w.now + w.plan.duration
 	w.startWorkload(endTime)
 	w.faults.startInjection(endTime)

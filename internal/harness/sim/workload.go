@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -27,6 +29,7 @@ func (w *world) startWorkload(endTime time.Duration) {
 	for index := range keys {
 		keys[index] = fmt.Sprintf("{%d}k%d", w.random.IntN(w.plan.shardCount), index)
 	}
+	copy(keys[:workload.keyCount/2], slices.Sorted(maps.Keys(w.rows.versions))) // These are the rows of a restore.
 	w.startSnapshots(keys, endTime)
 	ringKeys := keys[workload.keyCount:]
 	for index, key := range ringKeys {
@@ -57,7 +60,8 @@ func (c *client) scheduleTransaction() {
 func (c *client) runAttempt(steps []step, priority uint8, age uint64, remainingRetries int) {
 	a := c.beginAttempt(drawElement(c.random, c.nodes), priority)
 	a.age, a.needsCommittedValues = age, c.random.drawBool(c.committedReadPercent)
-	if c.plan.mode != ModeHealthy && c.random.drawBool(resumablePercent) {
+	a.hasOperator = true
+	if c.plan.mode != ModeHealthy && c.random.drawBool(c.resumePercent) {
 		a.enableResume()
 	} else {
 		a.resume.isUnsupported = true

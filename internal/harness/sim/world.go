@@ -42,6 +42,7 @@ type world struct {
 
 	violations []Violation
 	coverage   Coverage
+	traits     traitTracker
 	digest     *xxhash.Digest
 	recording  *verify.Recording // nil unless the run is verified
 	trace      io.Writer
@@ -50,7 +51,7 @@ type world struct {
 func newWorld(p plan, random randomSource, options Options) *world {
 	w := &world{
 		plan: p, random: random, cluster: config.NewDefault(), coverage: Coverage{}, digest: xxhash.New(), trace: options.Trace,
-		attemptEndTimes: map[model.TxnID]int64{},
+		attemptEndTimes: map[model.TxnID]int64{}, traits: traitTracker{},
 	}
 	w.cluster.ShardCount = p.shardCount
 	w.cluster.InitialNodeCount = p.nodeCount
