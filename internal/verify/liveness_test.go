@@ -48,6 +48,24 @@ func (s *scenario) recordVoters(shard model.ShardID, voters ...model.NodeID) {
 	s.advanceTime(time.Second)
 }
 
+// breakAfterHandoverAndClockStep loses the wait records of a cycle in a torn tail. A node whose
+// wall clock has stepped by an hour carries them 500 ms later, and breaks the cycle after delay.
+func breakAfterHandoverAndClockStep(delay time.Duration) func(*scenario) {
+	return func(s *scenario) {
+		s.HasAlignedClocks = true
+		s.advanceTime(time.Minute)
+		first, second := s.grantLock(s.beginTxn(2), "{0}a", model.Exclusive), s.grantLock(s.beginTxn(2), "{0}b", model.Exclusive)
+		s.tearLog(1)
+		s.enqueueWait(first, "{0}b", model.Exclusive)
+		s.enqueueWait(second, "{0}a", model.Exclusive)
+		s.advanceTime(500 * time.Millisecond)
+		s.wallOffsets[3] = time.Hour
+		s.openTable(0, 3, false, first.grants[0], second.grants[0], first.wait, second.wait)
+		s.advanceTime(delay)
+		s.breakCycle(first, second)
+	}
+}
+
 func requireOneUnbrokenCycle(t *testing.T, result *Report) {
 	require.Equal(t, 1, result.UnbrokenCycles)
 	require.Equal(t, 1, result.CycleLifetimes["all"].Count)
@@ -83,6 +101,8 @@ func TestCycleLimit(t *testing.T) {
 				require.Equal(t, 1, result.VictimlessCycleLifetimes["grant"].Count)
 			}},
 		{name: "late queue order cycle", violated: []Promise{P3}, build: endQueueOrderCycle(3 * time.Second)},
+		{name: "clock step before a carried wait", build: breakAfterHandoverAndClockStep(time.Second),
+			checkReport: func(t *testing.T, result *Report) { require.InDelta(t, 1600, result.CycleLifetimes["all"].Max, 1) }}, // with the clock tolerance
 		{name: "handover keeps the cycle's age", violated: []Promise{P3}, build: func(s *scenario) {
 			members := s.formRing(2)
 			s.advanceTime(1500 * time.Millisecond)

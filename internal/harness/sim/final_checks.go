@@ -65,8 +65,13 @@ func (w *world) readAllKeys() {
 	for shard := range w.plan.shardCount {
 		keys = append(keys, fmt.Sprintf("{%d}unused", shard))
 	}
-	for batch := range slices.Chunk(keys, model.MaxTxnLocks) {
-		w.readKeys(batch)
+	for len(keys) > 0 {
+		count := min(len(keys), model.MaxTxnLocks)
+		for w.rows.getMaxReadBytes(keys[:count]) > model.MaxReadBytes {
+			count /= 2
+		}
+		w.readKeys(keys[:count])
+		keys = keys[count:]
 	}
 }
 

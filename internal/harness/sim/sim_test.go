@@ -55,10 +55,3 @@ func BenchmarkRun(b *testing.B) {
 	}
 	b.ReportMetric(float64(abortCount)/b.Elapsed().Seconds(), "aborts/s")
 }
-
-// In this run a handover carries a cycle whose records are in a torn tail, and a clock step then advances all Timestamps.
-func TestVerifyDoesNotAddAClockStepToACarriedWait(t *testing.T) {
-	result := Run(2097900, Options{Verify: true})
-	require.NotNil(t, result.Report)
-	require.NoError(t, result.Err())
-}

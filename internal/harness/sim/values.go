@@ -18,12 +18,17 @@ func (w *world) mayHaveLargeValue(key string) bool {
 	return w.plan.workload.largeValuePercent > 0 && key[len(key)-1]%2 == 0
 }
 
+// getMaxReadBytes returns an upper bound of the size of the rows of keys.
+func (o *rowOracle) getMaxReadBytes(keys []string) (byteCount int) {
+	for _, key := range keys {
+		byteCount += max(o.maxValueBytes[key], minLargeValueBytes)
+	}
+	return byteCount
+}
+
 // mayExceedReadLimit reports whether the rows of the current call can be too large for one reply.
 func (a *attempt) mayExceedReadLimit() bool {
-	byteCount := 0
-	for _, key := range a.steps[0].keys {
-		byteCount += max(a.rows.maxValueBytes[key], minLargeValueBytes)
-	}
+	byteCount := a.rows.getMaxReadBytes(a.steps[0].keys)
 	if a.IsPipelined { // A row that is read and then written can be locked twice.
 		byteCount *= 2
 	}
