@@ -216,7 +216,7 @@ func (a *attempt) end(outcome model.Outcome) {
 	a.rows.ended = append(a.rows.ended, a)
 	a.checkOutcome()
 	if a.recording != nil {
-		a.recording.Attempts = append(a.recording.Attempts, a.Attempt)
+		a.recording.Attempts = append(a.recording.Attempts, a.makeHistoryRecord())
 	}
 	a.onEnd()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
@@ -12,6 +13,10 @@ import (
 // time would seldom interrupt the short protocol step that follows the record.
 type trigger struct {
 	recordType eventlog.Type
+	// subtype, if set, must match too.
+	subtype eventlog.Subtype
+	// targetsCoordinator selects the node on which the record's transaction began.
+	targetsCoordinator bool
 	// kindName, if set, replaces the random kind of fault, except in ModePlanned.
 	kindName string
 	// isLong makes the fault outlast Timers.Unavailable.
@@ -28,6 +33,12 @@ var triggers = []trigger{
 	{recordType: eventlog.Abort, kindName: "stalled-disk"},
 	{recordType: eventlog.Pin, kindName: "stalled-disk", isLong: true},
 	{recordType: eventlog.Prepare, kindName: "partition", isLong: true},
+	{recordType: eventlog.Resume},
+	{recordType: eventlog.Cancel}, {recordType: eventlog.Cancel, kindName: "crash"},
+	{recordType: eventlog.Fence, kindName: "false-suspicion", targetsCoordinator: true},
+	{recordType: eventlog.Release, subtype: eventlog.ReleaseProposed},
+	{recordType: eventlog.Release, subtype: eventlog.ReleaseProposed, targetsCoordinator: true},
+	{recordType: eventlog.Release, subtype: eventlog.ReleaseProposed, kindName: "crash", targetsCoordinator: true},
 }
 
 // faultInjector schedules faults and knows since when the cluster has been healthy.
@@ -85,11 +96,15 @@ func (f *faultInjector) scheduleNextFault() {
 
 func (f *faultInjector) observeRecord(source *node, record *eventlog.Record) {
 	cause := f.trigger
-	if f.remainingRecordCount == 0 || record.Type != cause.recordType || record.Carried {
+	if f.remainingRecordCount == 0 || record.Type != cause.recordType || record.Carried || cause.subtype != 0 && record.Subtype != cause.subtype {
 		return
 	}
 	f.remainingRecordCount--
 	if f.remainingRecordCount == 0 {
+		if cause.targetsCoordinator {
+			id, _ := model.SplitCoordinatorID(record.Txn.Coordinator)
+			source = f.getNode(id)
+		}
 		delay := f.random.drawDuration(4 * (f.plan.networkLatency + f.plan.diskLatency) >> f.random.IntN(4))
 		f.schedule(delay, func() { f.injectFault(source, cause) })
 	}

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/verify"
+	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
 var (
@@ -70,4 +73,18 @@ func (a *attempt) checkOperatorReports() {
 			a.reportViolation(verify.P5, "%s ended as %s, but an operator was told %s for %s", a.Txn, a.Outcome, report.outcome, report.txn)
 		}
 	}
+}
+
+func (a *attempt) isEndedByLookup() bool {
+	return a.isLookedUpByOperator && a.Outcome == model.OutcomeLockLost
+}
+
+// makeHistoryRecord reports an operator's lookup, which a history cannot express, as the client's cancel.
+func (a *attempt) makeHistoryRecord() history.Attempt {
+	record := a.Attempt
+	if a.isEndedByLookup() {
+		record.Outcome, record.Locks = model.OutcomeCanceled, slices.Clone(a.Locks)
+		record.Locks[len(record.Locks)-1].Canceled = true
+	}
+	return record
 }

@@ -20,15 +20,9 @@ func (a *attempt) checkOutcome() {
 				a.Txn, a.CertificateID)
 		}
 	case model.OutcomeUnavailable, model.OutcomeLockLost:
-		isEndedByLookup := a.isLookedUpByOperator && a.Outcome == model.OutcomeLockLost
-		if isEndedByLookup && a.recording != nil { // A history has no lookups.
-			a.recording.Faults = append(a.recording.Faults, history.Fault{
-				Kind: "lookup", Nodes: []model.NodeID{a.coordinatorNode.id}, StartTime: a.StartTime, EndTime: a.EndTime,
-			})
-		}
 		// A shard stores that it has revoked a transaction, but not why.
 		isResumedAfterCancel := a.operatorCancelCount > 0 && a.resume.GetGeneration() > 0 && a.Outcome == model.OutcomeLockLost
-		if !isEndedByLookup && !isResumedAfterCancel && a.plan.mode != ModeUnreliable && !a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime) {
+		if !a.isEndedByLookup() && !isResumedAfterCancel && a.plan.mode != ModeUnreliable && !a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime) {
 			a.reportViolation(verify.P9, "%s ended as %s without a fault", a.Txn, a.Outcome)
 		}
 	default:
