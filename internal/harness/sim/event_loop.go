@@ -9,6 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
 
@@ -24,6 +25,8 @@ type eventLoop struct {
 	sink    *eventSink
 
 	inbox          []input
+	inboxBytes     int
+	busyTime       time.Duration // since the start
 	wakeTimer      *timers.Timer
 	wakeTime       time.Duration
 	busyUntil      time.Duration
@@ -34,8 +37,10 @@ type eventLoop struct {
 
 // input is a callback or, if that is nil, a message.
 type input struct {
-	callback func()
-	message  message
+	callback    func()
+	message     message
+	byteCount   int
+	arrivalTime time.Duration
 }
 
 func startEventLoop(n *node, index, loopCount int) *eventLoop {
@@ -45,12 +50,7 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	}}
 	l.onWake, l.sink = l.runIteration, newEventSink(l)
 	l.updateTime()
-	handle := n.disk.NewHandle(memstore.Options{
-		Schedule:      l.scheduleDiskCompletion,
-		IsCached:      func() bool { return !n.random.drawBool(n.plan.cacheMissPercent) },
-		MaxLogEntries: n.plan.maxLogEntries,
-		ChunkBytes:    snapshotChunkBytes,
-	})
+	handle := l.openStorage()
 	var err error
 	l.engine, err = engine.New(engine.Options{
 		Context: l.context, Cluster: n.cluster, Log: handle, Store: handle, Registry: n.registry, History: n.history, Events: l.sink,
@@ -60,6 +60,31 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	}
 	l.wakeUp()
 	return l
+}
+
+type storageHandle interface {
+	storage.Log
+	storage.Store
+}
+
+func (l *eventLoop) openStorage() storageHandle {
+	if l.limits != nil {
+		return newModeledHandle(l)
+	}
+	return l.disk.NewHandle(memstore.Options{
+		Schedule:      l.scheduleDiskCompletion,
+		IsCached:      func() bool { return !l.random.drawBool(l.plan.cacheMissPercent) },
+		MaxLogEntries: l.plan.maxLogEntries,
+		ChunkBytes:    snapshotChunkBytes,
+	})
+}
+
+func (l *eventLoop) syncEventRecords(recordCount int, done func()) {
+	if l.limits == nil {
+		l.scheduleDiskCompletion(done)
+	} else {
+		l.resources.disk.device.transfer(int64(recordCount)*eventRecordBytes, 1, func() { l.post(done) })
+	}
 }
 
 func (l *eventLoop) crash() {
@@ -81,7 +106,8 @@ func (l *eventLoop) postAfter(delay time.Duration, callback func()) {
 func (l *eventLoop) post(callback func()) { l.addInput(input{callback: callback}) }
 
 func (l *eventLoop) addInput(next input) {
-	l.inbox = append(l.inbox, next)
+	next.arrivalTime = l.now
+	l.inbox, l.inboxBytes = append(l.inbox, next), l.inboxBytes+next.byteCount
 	if len(l.inbox) == 1 {
 		l.wakeUp()
 	}
@@ -109,8 +135,15 @@ func (l *eventLoop) runIteration() {
 	if l.isPaused {
 		return
 	}
+	if l.now < l.busyUntil { // The wake-up was scheduled before the last iteration's cost was known.
+		l.wakeUpAt(l.busyUntil)
+		return
+	}
 	l.updateTime()
-	l.context.OtherDelay = l.queueDelay
+	l.context.OtherDelay, l.context.InputDelay = l.queueDelay, 0
+	if l.limits != nil && len(l.inbox) > 0 {
+		l.context.InputDelay = l.now - l.inbox[0].arrivalTime
+	}
 	if l.skipsNextInput {
 		l.skipsNextInput = false
 		l.wakeUp()
@@ -125,27 +158,43 @@ func (l *eventLoop) runIteration() {
 		l.locks.finishRestatement()
 	}
 	l.context.DrainFrames(func(to model.NodeID, lane wire.Lane, frame []byte) {
+		l.useCPU(l.limits.computeByteCost(len(frame)))
 		l.network.sendFrame(l.node, l.getNode(to), lane, frame)
 	})
-	l.wakeUpAt(max(l.clock.findTrueTime(l.context.GetNextDeadline()), l.now+time.Microsecond))
-}
-
-// maxInputsPerIteration bounds how much earlier than its cost allows an input takes effect.
-const maxInputsPerIteration = 64
-
-func (l *eventLoop) processInputs() {
-	count := l.deliverUrgentMessages()
-	for ; count < min(len(l.inbox), maxInputsPerIteration); count++ {
-		if next := l.inbox[count]; next.callback != nil {
-			next.callback()
-		} else {
-			l.deliverMessage(next.message)
-		}
-	}
-	l.inbox, l.busyUntil = l.inbox[count:], l.now+time.Duration(count)*l.plan.inputCost
 	if len(l.inbox) > 0 {
 		l.wakeUpAt(l.busyUntil)
 	}
+	l.wakeUpAt(max(l.clock.findTrueTime(l.context.GetNextDeadline()), l.now+time.Microsecond))
+}
+
+// maxInputsPerIteration and maxInputTime bound how much earlier than its cost allows an input takes effect.
+const (
+	maxInputsPerIteration = 64
+	maxInputTime          = 2 * time.Millisecond
+)
+
+// useCPU delays the next iteration by duration.
+func (l *eventLoop) useCPU(duration time.Duration) {
+	l.busyUntil, l.busyTime = max(l.busyUntil, l.now)+duration, l.busyTime+duration
+}
+
+func (l *eventLoop) processInput(next input) {
+	l.inboxBytes -= next.byteCount
+	l.useCPU(l.plan.inputCost + l.limits.computeByteCost(next.byteCount))
+	if next.callback != nil {
+		next.callback()
+	} else {
+		l.deliverMessage(next.message)
+	}
+}
+
+func (l *eventLoop) processInputs() {
+	count := l.deliverUrgentMessages()
+	for ; count < min(len(l.inbox), maxInputsPerIteration) && l.busyUntil < l.now+maxInputTime; count++ {
+		l.processInput(l.inbox[count])
+	}
+	clear(l.inbox[:count])
+	l.inbox = l.inbox[count:]
 }
 
 // maxOvertakenInputs bounds the search for urgent messages in a backlog.
@@ -158,7 +207,7 @@ func (l *eventLoop) deliverUrgentMessages() (count int) {
 			copy(l.inbox[count+1:], l.inbox[count:index])
 			l.inbox[count] = next
 			count++
-			l.deliverMessage(next.message)
+			l.processInput(next)
 		}
 	}
 	return count

@@ -65,6 +65,9 @@ func (s *eventSink) Append(record *eventlog.Record) {
 	s.rows.observeRecord(record)
 	s.traits.observeRecord(record)
 	s.faults.observeRecord(s.node, record)
+	if s.onRecord != nil {
+		s.onRecord(record)
+	}
 }
 
 // Sync implements eventlog.Sink.
@@ -84,7 +87,7 @@ func (s *eventSink) startSync() {
 	}
 	s.isSyncing = true
 	count, timestamp := len(s.timestamps), s.lastTimestamp
-	s.scheduleDiskCompletion(func() {
+	s.syncEventRecords(count-s.durableCount, func() {
 		s.isSyncing = false
 		if s.isDiskStalled {
 			return // the end of the stall starts another sync

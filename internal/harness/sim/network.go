@@ -28,6 +28,7 @@ type link struct {
 	timer    *timers.Timer
 	// cutCount is the number of faults that block the link. Its frames wait meanwhile.
 	cutCount int
+	shaped   *shapedConnection // nil if bandwidth is unlimited
 }
 
 // packet is a frame or, if that is nil, the report of a link reset.
@@ -74,7 +75,7 @@ func (n *network) sendFrame(from, to *node, lane wire.Lane, frame []byte) {
 		n.coverage[counterReorderedFrames]++
 		n.deliverOutOfOrder(from, to, frame)
 	} else {
-		n.getLanes(from, to)[lane].enqueuePacket(frame)
+		n.getLanes(from, to)[lane].sendFrame(frame)
 	}
 }
 
@@ -99,7 +100,7 @@ func (n *network) deliverMessage(m message) {
 	loops := n.getNode(m.to).loops
 	for index, l := range loops {
 		if m.Route == wire.RouteAllLoops || int(m.Route)%len(loops) == index {
-			l.addInput(input{message: m})
+			l.addInput(input{message: m, byteCount: len(m.Payload)})
 		}
 	}
 }
@@ -169,6 +170,14 @@ func (n *network) partitionNodes(side ...*node) (heal func()) {
 		for _, healLink := range heals {
 			healLink()
 		}
+	}
+}
+
+func (l *link) sendFrame(frame []byte) {
+	if l.shaped == nil {
+		l.enqueuePacket(frame)
+	} else {
+		l.shaped.send(len(frame), func() { l.enqueuePacket(frame) })
 	}
 }
 

@@ -22,6 +22,8 @@ type node struct {
 	// recoveredTimestamp is that of the last event record that has survived a crash.
 	recoveredTimestamp model.Timestamp
 
+	resources *nodeResources // nil unless the world has limits
+
 	isPaused, isDiskStalled            bool
 	queueDelay                         time.Duration
 	extraDiskLatency, extraSendLatency time.Duration
@@ -48,6 +50,9 @@ func (n *node) startProcess() {
 	n.resetClock()
 	n.disk.SetStalled(n.isDiskStalled)
 	loopCount := n.random.drawInt(1, n.plan.maxLoopCount)
+	if n.limits != nil {
+		loopCount = n.plan.maxLoopCount
+	}
 	for index := range loopCount {
 		n.loops = append(n.loops, startEventLoop(n, index, loopCount))
 	}

@@ -67,6 +67,9 @@ func (o *costOracle) observeAbort(cycleLength int) {
 }
 
 func (o *costOracle) observeBrokenCycle(closeTime time.Duration) {
+	if o.onBrokenCycle != nil {
+		o.onBrokenCycle(o.now - closeTime)
+	}
 	if o.faults.activeCount == 0 {
 		o.cost.LongestLifetime = max(o.cost.LongestLifetime, o.now-max(closeTime, o.faults.healTime))
 	}

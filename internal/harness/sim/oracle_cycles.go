@@ -31,17 +31,21 @@ func (o *lockOracle) checkCyclesPeriodically() {
 
 // findCycle returns the members of a cycle whose edges have all existed since cutoff, or nil.
 func (o *lockOracle) findCycle(cutoff time.Duration) []model.TxnID {
-	search := cycleSearch{blockers: map[model.TxnID][]model.TxnID{}}
-	var waiters []model.TxnID
+	search := cycleSearch{waits: map[model.TxnID][]*lockEntry{}, cutoff: cutoff}
+	// Every cycle has a member that holds a lock or is in two queues. Starting from those skips long queues of others.
+	var roots []model.TxnID
 	for _, table := range o.tables {
 		for _, wait := range table.waits {
-			if wait.since <= cutoff {
-				waiters = append(waiters, wait.Txn)
-				search.blockers[wait.Txn] = wait.appendBlockers(search.blockers[wait.Txn], cutoff)
+			if wait.since > cutoff {
+				continue
+			}
+			search.waits[wait.Txn] = append(search.waits[wait.Txn], wait)
+			if len(search.waits[wait.Txn]) > 1 || slices.ContainsFunc(o.tables, func(t *trueTable) bool { return t.grants[wait.Txn] != nil }) {
+				roots = append(roots, wait.Txn)
 			}
 		}
 	}
-	return search.visitAll(waiters)
+	return search.visitAll(roots)
 }
 
 // appendBlockers appends the conflicting holders and earlier waiters that have been there since cutoff.
@@ -56,8 +60,9 @@ func (e *lockEntry) appendBlockers(blockers []model.TxnID, cutoff time.Duration)
 
 // cycleSearch is a depth-first search that deletes each vertex from which no cycle is reachable.
 type cycleSearch struct {
-	blockers map[model.TxnID][]model.TxnID
-	path     []model.TxnID
+	waits  map[model.TxnID][]*lockEntry
+	cutoff time.Duration
+	path   []model.TxnID
 }
 
 func (s *cycleSearch) visitAll(txns []model.TxnID) []model.TxnID {
@@ -66,11 +71,15 @@ func (s *cycleSearch) visitAll(txns []model.TxnID) []model.TxnID {
 			return s.path[index:]
 		}
 		s.path = append(s.path, txn)
-		if cycle := s.visitAll(s.blockers[txn]); cycle != nil {
+		var blockers []model.TxnID
+		for _, wait := range s.waits[txn] {
+			blockers = wait.appendBlockers(blockers, s.cutoff)
+		}
+		if cycle := s.visitAll(blockers); cycle != nil {
 			return cycle
 		}
 		s.path = s.path[:len(s.path)-1]
-		delete(s.blockers, txn)
+		delete(s.waits, txn)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify"
 )
 
@@ -20,6 +21,7 @@ const startWallTime = 1_800_000_000 * int64(time.Second)
 // world is one simulated cluster with its clients.
 type world struct {
 	plan    plan
+	limits  *resourcePlan // nil if bandwidth is unlimited
 	random  randomSource
 	cluster *config.Cluster
 	now     time.Duration // true time, which no node can read
@@ -36,6 +38,10 @@ type world struct {
 	openAttempts []*attempt
 	// attemptEndTimes has Attempt.EndTime of the others.
 	attemptEndTimes map[model.TxnID]int64
+
+	// onRecord and onBrokenCycle, if set, see each event record and the lifetime of each cycle.
+	onRecord      func(*eventlog.Record)
+	onBrokenCycle func(lifetime time.Duration)
 
 	// snapshots have read at least one shard.
 	snapshots []*snapshotReader

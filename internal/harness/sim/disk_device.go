@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"time"
+)
+
+const (
+	diskBlockBytes = 4 << 10
+	// bytesPerDiskOperation is the largest transfer that a cloud volume counts as one operation.
+	bytesPerDiskOperation = 256 << 10
+	// diskBurstTime is the unused capacity that a device saves.
+	diskBurstTime = 20 * time.Millisecond
+)
+
+// diskDevice serves transfers in order of arrival, under one token bucket for bytes and one for operations.
+type diskDevice struct {
+	node                                *node
+	bytesPerSecond, operationsPerSecond int64
+	// bytesPaidAt and operationsPaidAt are when the buckets have earned the tokens of all transfers so far.
+	bytesPaidAt, operationsPaidAt time.Duration
+	byteTime, operationTime       time.Duration // since the start
+}
+
+// computeTransferTime returns how long count units take at unitsPerSecond, which is unlimited if it is 0.
+func computeTransferTime(count, unitsPerSecond int64) time.Duration {
+	if unitsPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(count/unitsPerSecond)*time.Second + time.Duration(count%unitsPerSecond*int64(time.Second)/unitsPerSecond)
+}
+
+func divideRoundingUp(dividend, divisor int64) int64 { return (dividend + divisor - 1) / divisor }
+
+// transfer reads or writes byteCount bytes, followed by flushCount flushes, and then calls done outside any event loop.
+func (d *diskDevice) transfer(byteCount, flushCount int64, done func()) {
+	byteTime := computeTransferTime(divideRoundingUp(byteCount, diskBlockBytes)*diskBlockBytes, d.bytesPerSecond)
+	operationTime := computeTransferTime(divideRoundingUp(byteCount, bytesPerDiskOperation)+flushCount, d.operationsPerSecond)
+	now := d.node.now
+	d.bytesPaidAt = max(d.bytesPaidAt, now-diskBurstTime) + byteTime
+	d.operationsPaidAt = max(d.operationsPaidAt, now-diskBurstTime) + operationTime
+	d.byteTime += byteTime
+	d.operationTime += operationTime
+	d.node.schedule(max(d.bytesPaidAt, d.operationsPaidAt, now)-now+d.node.drawDiskLatency(), done)
+}
+
+// transferQueue passes jobs to a device in order, with at most maxPieceCount pieces of pieceBytes in progress.
+type transferQueue struct {
+	device                 *diskDevice
+	pieceBytes, flushCount int64
+	maxPieceCount          int
+
+	jobs       []*transferJob
+	pieceCount int
+	// backlogBytes is the size of all incomplete jobs, of which the device has got submittedBytes.
+	backlogBytes, submittedBytes int64
+}
+
+type transferJob struct {
+	byteCount, unsubmittedBytes int64
+	pieceCount                  int
+	done                        func()
+}
+
+func (q *transferQueue) addJob(byteCount int64, done func()) {
+	q.jobs = append(q.jobs, &transferJob{byteCount: byteCount, unsubmittedBytes: byteCount, done: done})
+	q.backlogBytes += byteCount
+	q.submitPieces()
+}
+
+func (q *transferQueue) submitPieces() {
+	for len(q.jobs) > 0 && q.pieceCount < q.maxPieceCount {
+		job := q.jobs[0]
+		byteCount := min(job.unsubmittedBytes, q.pieceBytes)
+		if job.unsubmittedBytes -= byteCount; job.unsubmittedBytes == 0 {
+			q.jobs = q.jobs[1:]
+		}
+		q.submittedBytes += byteCount
+		q.pieceCount++
+		job.pieceCount++
+		q.device.transfer(byteCount, q.flushCount, func() {
+			q.pieceCount--
+			if job.pieceCount--; job.pieceCount == 0 && job.unsubmittedBytes == 0 {
+				q.backlogBytes -= job.byteCount
+				q.submittedBytes -= job.byteCount
+				job.done()
+			}
+			q.submitPieces()
+		})
+	}
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+const (
+	logRecordOverheadBytes = 24
+	eventRecordBytes       = 40
+	concurrentReadCount    = 8
+)
+
+// diskPlan is the parameters of one node's disk. A rate of 0 is unlimited.
+type diskPlan struct {
+	bytesPerSecond, operationsPerSecond int64
+	// maxLogBytes is Limits.RaftLogMiB. The backlogs of checkpoints and of compactions may each reach half of it.
+	maxLogBytes int64
+	// pieceBytes is the size of each write of a checkpoint or compaction.
+	pieceBytes int64
+	// compactionPercent of the checkpointed bytes are written again.
+	compactionPercent int64
+}
+
+// diskModel gives the operations of a memstore.Disk their duration, and derives storage.GetDebt from the bytes
+// that remain to be written. Log syncs, event log syncs, row reads, checkpoints and compactions share one device.
+type diskModel struct {
+	diskPlan
+	device                          diskDevice
+	checkpoints, compactions, reads transferQueue
+
+	// logEnd, submittedLogEnd and syncedLogEnd are offsets in the log that all shards share.
+	logEnd, submittedLogEnd, syncedLogEnd int64
+	entryOffsets                          [][]entryOffset // by shard, for the entries that are not truncated
+	syncCallbacks                         []func()
+	isSyncing                             bool
+	replicas                              []storage.Rows
+}
+
+type entryOffset struct {
+	index  uint64
+	offset int64
+}
+
+func newDiskModel(n *node, parameters diskPlan) *diskModel {
+	m := &diskModel{diskPlan: parameters, entryOffsets: make([][]entryOffset, n.plan.shardCount)}
+	m.device = diskDevice{node: n, bytesPerSecond: m.bytesPerSecond, operationsPerSecond: m.operationsPerSecond}
+	m.checkpoints = transferQueue{device: &m.device, pieceBytes: m.pieceBytes, flushCount: 1, maxPieceCount: 1}
+	m.compactions = m.checkpoints
+	m.reads = transferQueue{device: &m.device, pieceBytes: math.MaxInt64, maxPieceCount: concurrentReadCount}
+	return m
+}
+
+// countEntriesBelow returns how many of the shard's entries have an index below index.
+func (m *diskModel) countEntriesBelow(shard model.ShardID, index uint64) int {
+	count, _ := slices.BinarySearchFunc(m.entryOffsets[shard], index, func(entry entryOffset, index uint64) int {
+		return cmp.Compare(entry.index, index)
+	})
+	return count
+}
+
+func (m *diskModel) appendToLog(shard model.ShardID, state []byte, entries []raftpb.Entry) {
+	m.logEnd += logRecordOverheadBytes + int64(len(state))
+	if len(entries) > 0 {
+		m.entryOffsets[shard] = m.entryOffsets[shard][:m.countEntriesBelow(shard, entries[0].Index)]
+	}
+	for index := range entries {
+		m.entryOffsets[shard] = append(m.entryOffsets[shard], entryOffset{entries[index].Index, m.logEnd})
+		m.logEnd += int64(entries[index].Size())
+	}
+}
+
+func (m *diskModel) truncateLog(shard model.ShardID, index uint64) {
+	m.entryOffsets[shard] = m.entryOffsets[shard][m.countEntriesBelow(shard, index+1):]
+}
+
+// syncLog is a group commit: one write for all that was appended while the previous one was in progress.
+func (m *diskModel) syncLog(done func()) {
+	m.syncCallbacks = append(m.syncCallbacks, done)
+	m.startLogSync()
+}
+
+func (m *diskModel) startLogSync() {
+	if m.isSyncing || len(m.syncCallbacks) == 0 {
+		return
+	}
+	callbacks, byteCount := m.syncCallbacks, m.logEnd-m.submittedLogEnd
+	m.syncCallbacks, m.submittedLogEnd, m.isSyncing = nil, m.logEnd, true
+	m.device.transfer(byteCount, 1, func() {
+		m.syncedLogEnd, m.isSyncing = m.submittedLogEnd, false
+		for _, done := range callbacks {
+			done()
+		}
+		m.startLogSync()
+	})
+}
+
+// getLogBytes counts from the oldest entry of any shard, because segments are released oldest first.
+func (m *diskModel) getLogBytes() int64 {
+	start := m.logEnd
+	for _, entries := range m.entryOffsets {
+		if len(entries) > 0 {
+			start = min(start, entries[0].offset)
+		}
+	}
+	return m.logEnd - start
+}
+
+// getReclaimIndex asks for the entries before the last half of the limit, in whole segments.
+func (m *diskModel) getReclaimIndex(shard model.ShardID) uint64 {
+	const segmentsPerLimit = 16
+	segmentBytes, entries := m.maxLogBytes/segmentsPerLimit, m.entryOffsets[shard]
+	count, _ := slices.BinarySearchFunc(entries, divideRoundingUp(m.logEnd-m.maxLogBytes/2, segmentBytes)*segmentBytes,
+		func(entry entryOffset, offset int64) int { return cmp.Compare(entry.offset, offset) })
+	if count == 0 {
+		return 0
+	}
+	return entries[count-1].index
+}
+
+func (m *diskModel) writeCheckpoint(byteCount int64, done func()) {
+	m.checkpoints.addJob(byteCount, func() {
+		if m.compactionPercent > 0 {
+			m.compactions.addJob(byteCount*m.compactionPercent/100, func() {})
+		}
+		done()
+	})
+}
+
+func (m *diskModel) hasNoBacklog() bool {
+	return m.checkpoints.backlogBytes+m.compactions.backlogBytes == 0
+}
+
+// getUncheckpointedBytes returns the size of the writes whose checkpoint has not started or not completed.
+func (m *diskModel) getUncheckpointedBytes() int64 {
+	byteCount := m.checkpoints.backlogBytes
+	for _, replica := range m.replicas {
+		byteCount += int64(replica.GetDirtyBytes())
+	}
+	return byteCount
+}
+
+// getOwedBytes returns what checkpoints and compactions must still write for the rows so far.
+func (m *diskModel) getOwedBytes() int64 {
+	return m.getUncheckpointedBytes()*(100+m.compactionPercent)/100 + m.compactions.backlogBytes -
+		m.checkpoints.submittedBytes - m.compactions.submittedBytes
+}
+
+// getDebt has the ramps of packages wal and rowstore, scaled to maxLogBytes.
+func (m *diskModel) getDebt() float64 {
+	eighth := m.maxLogBytes / 8
+	return max(storage.ComputeDebt(m.getLogBytes(), 5*eighth, 7*eighth),
+		storage.ComputeDebt(m.checkpoints.backlogBytes, 2*eighth, 4*eighth),
+		storage.ComputeDebt(m.compactions.backlogBytes, 4*eighth/3, 4*eighth))
+}

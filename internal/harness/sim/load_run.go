@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
+)
+
+const (
+	// normalLoadShare of the capacity is offered for normalTime before the overload, and after it.
+	normalLoadShare = 0.25
+	normalTime      = 3 * time.Second
+	// warmUpTime after each change of the load does not count toward its goodput.
+	warmUpTime      = 500 * time.Millisecond
+	calibrationTime = 2 * time.Second
+	sampleInterval  = 50 * time.Millisecond
+)
+
+// loadRun is the phases of one LoadCase.
+type loadRun struct {
+	*loadTraffic
+	result           *LoadResult
+	timeline         io.Writer
+	initialStats     replication.Stats
+	normal, overload interval
+}
+
+// RunLoad measures the capacity of the case's cluster, and then offers a new one its share of that.
+// timeline, unless it is nil, receives a line for each simulated second.
+func RunLoad(load LoadCase, options Options, timeline io.Writer) LoadResult {
+	result := LoadResult{Case: load.String(), Capacity: load.measureCapacity()}
+	result.Offered = result.Capacity * float64(load.LoadPercent) / 100
+	w := load.newWorld(options)
+	func() {
+		defer w.reportPanic()
+		(&loadRun{loadTraffic: w.startLoadTraffic(&load), result: &result, timeline: timeline}).runPhases()
+	}()
+	result.Findings = w.violations
+	return result
+}
+
+// measureCapacity returns the best goodput of a fixed number of clients. It doubles them until that has twice gained little.
+func (c *LoadCase) measureCapacity() (capacity float64) {
+	const minGain = 1.05
+	w := c.newWorld(Options{})
+	defer w.reportPanic()
+	traffic := w.startLoadTraffic(c)
+	for clientCount, flatCount := 0, 0; flatCount < 2 && len(w.violations) == 0; {
+		for range max(clientCount, 4) {
+			traffic.startFloodClient()
+			clientCount++
+		}
+		w.runFor(warmUpTime)
+		start, sampleCount := w.readUsage(), len(traffic.flood.samples)
+		// Many commits make a short interval accurate enough.
+		const enoughSamples = 2000
+		w.pollUntil(calibrationTime, func() bool {
+			return len(traffic.flood.samples) >= sampleCount+max(enoughSamples, 10*clientCount)
+		})
+		goodput := traffic.measureThroughput(start).Goodput
+		if flatCount++; goodput > minGain*capacity {
+			flatCount = 0
+		}
+		capacity = max(capacity, goodput)
+	}
+	return capacity
+}
+
+func (r *loadRun) runPhases() {
+	r.initialStats = r.sumReplicationStats()
+	r.samplePeriodically()
+	r.writeTimelinePeriodically(r.readUsage())
+	normalRate := min(normalLoadShare*r.result.Capacity, r.result.Offered)
+
+	stop := r.startArrivals(normalRate, r.startFloodTransaction)
+	r.normal = interval{r.now + warmUpTime, r.now + normalTime}
+	r.runFor(normalTime)
+	stop()
+
+	r.runOverload()
+
+	stop = r.startArrivals(normalRate, r.startFloodTransaction)
+	backlogEnd := r.waitForBacklog()
+	r.runFor(maxRecoveryTime + 2*time.Second)
+	stop()
+	observed := interval{backlogEnd, r.now}
+	r.isStopped = true
+	if !r.pollUntil(completionTimeout, func() bool { return r.getOpenCount() == 0 }) {
+		r.reportViolation(Liveness, "%d transactions have not ended %s after the last arrival", r.getOpenCount(), completionTimeout)
+	} else if !r.pollUntil(cleanupTimeout, func() bool { return r.findLeak() == "" }) {
+		r.reportViolation(Liveness, "%s after the last transaction, %s", cleanupTimeout, r.findLeak())
+	}
+	r.result.RecoveryTime = r.measureRecovery(observed)
+	r.summarizeSamples()
+}
+
+func (r *loadRun) runOverload() {
+	stop := r.startArrivals(r.result.Offered, r.startFloodTransaction)
+	r.overload = interval{r.now, r.now + time.Duration(r.load.Seconds)*time.Second}
+	r.runFor(warmUpTime)
+	start, startedCount := r.readUsage(), r.flood.countStarted()
+	r.runFor(r.overload.end - r.now)
+	stop()
+	r.result.Throughput = r.measureThroughput(start)
+	arrivalRate := float64(r.flood.countStarted()-startedCount) / (r.now - start.time).Seconds()
+	if r.result.CommitRate < r.result.Capacity { // Larger batches leave enough of a disk for its deferred writes.
+		r.result.Goodput = r.result.CommitRate
+	}
+	if expected := minGoodputShare * min(arrivalRate, r.result.Capacity); r.result.Goodput <= expected {
+		r.reportViolation(Goodput, "%.0f commits/s at %.0f arrivals/s and a capacity of %.0f/s; expected over %.0f",
+			r.result.Goodput, arrivalRate, r.result.Capacity, expected)
+	}
+}
+
+// waitForBacklog returns the time at which all transactions that arrived until now have ended, and then each disk has been without backlog.
+func (r *loadRun) waitForBacklog() time.Duration {
+	openCount, seenCount := r.flood.openCount, len(r.flood.samples)
+	// The backlog takes at most the time of all offered work at minGoodputShare of the capacity.
+	timeout := time.Duration(float64(r.overload.end-r.overload.start)*float64(r.load.LoadPercent)/100/minGoodputShare) + maxRecoveryTime
+	if !r.runUntil(timeout, func() bool {
+		for ; seenCount < len(r.flood.samples); seenCount++ {
+			if r.flood.samples[seenCount].arrivalTime <= r.overload.end {
+				openCount--
+			}
+		}
+		return openCount == 0
+	}) {
+		r.reportViolation(Recovery, "%d transactions of the overload are open %s after its end", openCount, timeout)
+	}
+	for _, n := range r.nodes {
+		if !r.runUntil(completionTimeout, n.resources.disk.hasNoBacklog) {
+			r.reportViolation(Recovery, "the disk of node %d still has a backlog of checkpoints and compactions", n.id)
+		}
+	}
+	r.result.BacklogTime = r.now - r.overload.end
+	return r.now
+}
+
+// measureRecovery returns the time into observed until no second has arrivals of any class with over twice their normal median.
+func (r *loadRun) measureRecovery(observed interval) (recoveryTime time.Duration) {
+	for name, samples := range r.listSamples {
+		normal := summarizeLatencies(samples, r.normal, loadSample.getTotalLatency).Median
+		for start := observed.start; start < observed.end && normal > 0; start += time.Second {
+			median := summarizeLatencies(samples, interval{start, start + time.Second}, loadSample.getTotalLatency).Median
+			if median <= 2*normal {
+				continue
+			}
+			if recoveryTime = max(recoveryTime, start+time.Second-observed.start); start-observed.start >= maxRecoveryTime {
+				r.reportViolation(Recovery, "%s after the backlog, the median latency of %s is %s; it was %s before the overload",
+					start-observed.start, name, median, normal)
+			}
+		}
+	}
+	return recoveryTime
+}
+
+func (r *loadRun) listSamples(yield func(name string, samples []loadSample) bool) {
+	_ = yield("the flood", r.flood.samples) && yield("bystanders", r.bystanders.samples) && yield("cycles", r.cycles)
+}
+
+func (r *loadRun) summarizeSamples() {
+	result, all := r.result, interval{0, r.now + 1}
+	result.NormalCycles = summarizeLatencies(r.cycles, r.normal, loadSample.getTotalLatency)
+	result.Cycles = summarizeLatencies(r.cycles, r.overload, loadSample.getTotalLatency)
+	result.Admitted = summarizeLatencies(r.flood.samples, r.overload, loadSample.getAdmittedLatency)
+	result.Bystanders = summarizeLatencies(r.bystanders.samples, r.overload, loadSample.getTotalLatency)
+	samples := slices.Concat(r.flood.samples, r.bystanders.samples, r.members.samples)
+	result.Refused, result.LocksLost = countOutcomes(samples, all, model.OutcomeOverloaded), countOutcomes(samples, all, model.OutcomeLockLost)
+}
+
+func (w *world) sumReplicationStats() (sum replication.Stats) {
+	for l := range w.listLoops {
+		sum.Add(new(l.engine.Replication().GetStats()))
+	}
+	return sum
+}
+
+func (r *loadRun) samplePeriodically() {
+	r.schedule(sampleInterval, r.samplePeriodically)
+	result, stats := r.result, r.sumReplicationStats()
+	result.Handovers = stats.HandoversStarted - r.initialStats.HandoversStarted
+	result.Elections = stats.ElectionsStarted - r.initialStats.ElectionsStarted
+	result.ReplicaCopies = stats.SnapshotsSent - r.initialStats.SnapshotsSent
+	if stepDownCount := stats.StepDowns - r.initialStats.StepDowns; result.Elections+stepDownCount+result.ReplicaCopies > 0 {
+		r.reportViolation(Stability, "%d elections, %d step-downs, %d handovers and %d replica copies without a fault",
+			result.Elections, stepDownCount, result.Handovers, result.ReplicaCopies)
+	}
+	result.Peaks.observeNodes(r.nodes)
+	if result.Peaks.MemoryBytes > maxMemoryBytes || result.Peaks.LogUsage > 1 {
+		r.reportViolation(ResourceLimit, "a node has %d of at most %d MiB in memory, and its log is at %.0f%% of its limit",
+			result.Peaks.MemoryBytes>>20, maxMemoryBytes>>20, 100*result.Peaks.LogUsage)
+	}
+}
+
+func (r *loadRun) writeTimelinePeriodically(start usageReading) {
+	if r.timeline == nil {
+		return
+	}
+	r.schedule(time.Second, func() {
+		var current Peaks
+		current.observeNodes(r.nodes)
+		second, throughput := interval{start.time, r.now}, r.measureThroughput(start)
+		findMaxLatency := func(samples []loadSample, getLatency func(loadSample) time.Duration) string {
+			first, _ := slices.BinarySearchFunc(samples, second.start, func(s loadSample, end time.Duration) int { return int(s.endTime - end) })
+			return formatMilliseconds(summarizeLatencies(samples[first:], interval{0, r.now}, getLatency).Max)
+		}
+		fmt.Fprintf(r.timeline, "%5.1f s: %5d commits, %6d open; max admitted %9s, bystander %9s, cycle %9s; "+
+			"utilization %3.0f%%, queues %6d KiB, log %3.0f%%, debt %.2f, elections %d\n",
+			r.now.Seconds(), countOutcomes(r.flood.samples, second, model.OutcomeCommitted), r.flood.openCount,
+			findMaxLatency(r.flood.samples, loadSample.getAdmittedLatency), findMaxLatency(r.bystanders.samples, loadSample.getTotalLatency),
+			findMaxLatency(r.cycles, loadSample.getTotalLatency),
+			100*throughput.Utilization, current.QueuedBytes>>10, 100*current.LogUsage, current.Debt, r.result.Elections)
+		r.writeTimelinePeriodically(r.readUsage())
+	})
+}
