@@ -4,12 +4,37 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/verify"
 )
+
+// findScriptViolation returns the first run of body in which the oracle detects bug, and requires that it passes without the bug.
+// Each run starts later, because an interleaving can depend on the phase of periodic timers, which any change to the start-up shifts.
+func findScriptViolation(t *testing.T, bug seededbug.Bug, body func(*script)) Result {
+	const maxRunCount, delayStep = 20, 13 * time.Millisecond
+	defer seededbug.SetActive("")
+	for seed := range uint64(maxRunCount) {
+		runWith := func(active seededbug.Bug) Result {
+			seededbug.SetActive(active)
+			return collectScriptResult(t, seed, func(s *script) {
+				s.hasSeededBug = active != ""
+				s.runFor(time.Duration(seed) * delayStep)
+				body(s)
+			})
+		}
+		if result := runWith(bug); len(result.Violations) > 0 {
+			t.Logf("seed %d: the oracle reports %s", seed, result.Violations[0].Promise)
+			require.NoError(t, new(runWith("")).Err())
+			return result
+		}
+	}
+	require.FailNow(t, "the script no longer reaches its interleaving", "%d runs have no violation", maxRunCount)
+	return Result{}
+}
 
 // These bugs need a rare interleaving, so each has a script. Another test runs it without the bug.
 func TestSeededBugsAreDetectedInScripts(t *testing.T) {
@@ -39,13 +64,7 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 		{seededbug.ObeyOldOwner, verify.P5, runReleaseAfterResumedPrepare},
 	} {
 		t.Run(string(testCase.bug), func(t *testing.T) {
-			seededbug.SetActive(testCase.bug)
-			defer seededbug.SetActive("")
-			result := collectScriptResult(t, 0, func(s *script) {
-				s.hasSeededBug = true
-				testCase.body(s)
-			})
-			require.NotEmpty(t, result.Violations)
+			result := findScriptViolation(t, testCase.bug, testCase.body)
 			require.Positive(t, result.Report.ViolationCounts[testCase.promise], "verify reports %v", result.Report.ViolationCounts)
 		})
 	}
