@@ -17,7 +17,8 @@ var deterministicPackages = []string{
 	"./internal/base/codec", "./internal/engine/coordinator", "./internal/engine", "./internal/engine/locktable",
 	"./internal/engine/admission", "./internal/engine/backbone", "./internal/engine/credit", "./internal/engine/snapshot",
 	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/routing", "./internal/engine/shard",
-	"./internal/engine/shard/stored", "./internal/storage", "./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
+	"./internal/engine/shard/stored", "./internal/storage", "./internal/storage/diskshare",
+	"./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
 }
 
 // deterministicReferences match the other imported names that deterministicPackages may use.
@@ -88,7 +89,7 @@ func TestStateMachinesUseNoGoroutinesOrChannels(t *testing.T) {
 func TestVerifySharesOnlyFormatsWithTheStore(t *testing.T) {
 	allowedPackages := []string{
 		"./internal/verify", "./internal/base/codec", "./internal/base/config", "./internal/storage/eventlog", "./internal/base/model",
-		"./internal/storage/diskio", // the event log writer's retries on a full disk
+		"./internal/storage/diskio", "./internal/storage/diskshare", // the event log writer's access to the disk
 	}
 	dependencies := slices.Concat(listDependencies(t, "./internal/verify"), listDependencies(t, "./internal/verify/proof"))
 	for _, dependency := range dependencies {

@@ -33,7 +33,7 @@ type Options struct {
 	// DiskCaps is empty except in tests and measurements.
 	DiskCaps diskio.Caps
 
-	throttle *diskio.Throttle
+	scheduler *diskio.Scheduler
 }
 
 // Run serves until ctx ends, drains, and returns nil; or it returns the error that stopped the node.
@@ -51,7 +51,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func runServer(ctx context.Context, options *Options, directory *dataDirectory) (err error) {
 	s := &server{options: *options, directory: directory, failures: make(chan error, 1)}
-	s.options.throttle = diskio.NewThrottle(options.DiskCaps)
+	s.options.scheduler = diskio.NewScheduler(options.DiskCaps)
 	defer func() { err = errors.Join(err, s.stop()) }()
 	if err := s.start(); err != nil {
 		return err

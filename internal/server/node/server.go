@@ -126,7 +126,7 @@ func (s *server) openEventLog() (err error) {
 		LoopCount: len(s.group.Loops),
 		MaxBytes:  cluster.Limits.EventLogMiB << 20,
 		Fatal:     s.reportFailure,
-		Throttle:  s.options.throttle,
+		Scheduler: s.options.scheduler,
 	}); err != nil {
 		return fmt.Errorf("open event log: %w", err)
 	}

@@ -15,7 +15,7 @@ func (s *server) openRowStore() (err error) {
 		Directory:  s.directory.getPath(RowsDirectoryName),
 		MustExist:  s.directory.hasEntry(RaftLogDirectoryName),
 		CacheBytes: s.options.Cluster.Limits.RowCacheMiB << 20,
-		Throttle:   s.options.throttle,
+		Scheduler:  s.options.scheduler,
 		Logger:     s.options.Logger,
 		Fatal:      s.reportFailure,
 	}
@@ -36,7 +36,7 @@ func (s *server) openRaftLog() (err error) {
 	if s.raftLog, err = wal.Open(wal.Options{
 		Directory:  s.directory.getPath(RaftLogDirectoryName),
 		MaxBytes:   s.options.Cluster.Limits.RaftLogMiB << 20,
-		Throttle:   s.options.throttle,
+		Scheduler:  s.options.scheduler,
 		Logger:     s.options.Logger,
 		Fatal:      s.reportFailure,
 		Quarantine: s.quarantineFiles,

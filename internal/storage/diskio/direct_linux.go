@@ -1,6 +1,11 @@
 package diskio
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
 
 // errFileSystemCorrupt is how ext4 and XFS report damaged metadata.
 const errFileSystemCorrupt = unix.EUCLEAN
@@ -11,3 +16,15 @@ func EnableDirectIO(descriptor uintptr) {
 }
 
 func disableDirectIO(descriptor uintptr) { _, _ = unix.FcntlInt(descriptor, unix.F_SETFL, 0) }
+
+// writeBackFile returns when the device has received the file's dirty pages. Unlike a sync, it commits no journal.
+func writeBackFile(file vfs.File) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	err := unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	if errors.Is(err, unix.ENOSYS) {
+		return file.SyncData()
+	}
+	return err
+}

@@ -2,7 +2,11 @@
 
 package diskio
 
-import "syscall"
+import (
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 const errFileSystemCorrupt = syscall.EIO
 
@@ -10,3 +14,5 @@ const errFileSystemCorrupt = syscall.EIO
 func EnableDirectIO(uintptr) {}
 
 func disableDirectIO(uintptr) {}
+
+func writeBackFile(file vfs.File) error { return file.SyncData() }

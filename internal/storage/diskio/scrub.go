@@ -10,12 +10,14 @@ import (
 	"unsafe"
 
 	"golang.org/x/time/rate"
+
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
 const (
 	// BlockBytes is the alignment that direct I/O requires.
 	BlockBytes = 4096
-	// ScrubBytesPerSecond is the read rate of one Scrubber.
+	// ScrubBytesPerSecond is the read rate of one Scrubber while the disk has capacity left.
 	ScrubBytesPerSecond = 4 << 20
 
 	// The values are discussed in journal/storage-damage.md.
@@ -51,15 +53,14 @@ func IsUnreadable(err error) bool {
 
 // Scrubber paces repeated passes over the files of one component. One goroutine uses it.
 type Scrubber struct {
-	limiter  *rate.Limiter
-	throttle *Throttle
-	buffer   []byte
+	limiter   *rate.Limiter
+	scheduler *Scheduler
+	buffer    []byte
 }
 
 // RunScrubs calls runPass at once and then periodically, until it fails or ctx ends.
-func (m *Monitor) RunScrubs(ctx context.Context, throttle *Throttle, runPass func(context.Context, *Scrubber) error) error {
-	scrubber := NewScrubber()
-	scrubber.throttle = throttle
+func (m *Monitor) RunScrubs(ctx context.Context, scheduler *Scheduler, runPass func(context.Context, *Scrubber) error) error {
+	scrubber := NewScrubber(scheduler)
 	for ctx.Err() == nil {
 		start := time.Now()
 		if err := runPass(ctx, scrubber); err != nil && ctx.Err() == nil {
@@ -74,8 +75,8 @@ func (m *Monitor) RunScrubs(ctx context.Context, throttle *Throttle, runPass fun
 }
 
 // NewScrubber returns an idle Scrubber.
-func NewScrubber() *Scrubber {
-	return &Scrubber{limiter: rate.NewLimiter(ScrubBytesPerSecond, scrubWindowBytes), buffer: AllocateBlocks(scrubWindowBytes)}
+func NewScrubber(scheduler *Scheduler) *Scrubber {
+	return &Scrubber{scheduler: scheduler, limiter: rate.NewLimiter(ScrubBytesPerSecond, scrubWindowBytes), buffer: AllocateBlocks(scrubWindowBytes)}
 }
 
 // Sleep returns after duration, or once canceled is closed.
@@ -131,18 +132,23 @@ func (r *scrubReader) moveWindow(offset int64) error {
 	default:
 	}
 	r.windowOffset = offset &^ (BlockBytes - 1)
-	count, err := r.file.ReadAt(r.scrubber.buffer, r.windowOffset)
+	err := r.scrubber.scheduler.RunPiece(r.canceled, diskshare.Maintenance, r.readWindow)
+	Sleep(r.canceled, r.scrubber.limiter.ReserveN(time.Now(), RoundUpToBlock(len(r.window))).Delay())
+	if offset < r.windowOffset+int64(len(r.window)) {
+		return nil
+	}
+	return err
+}
+
+func (r *scrubReader) readWindow() (int, error) {
+	buffer := r.scrubber.buffer[:min(r.scrubber.scheduler.GetPieceBytes(diskshare.Maintenance), scrubWindowBytes)]
+	count, err := r.file.ReadAt(buffer, r.windowOffset)
 	if errors.Is(err, syscall.EINVAL) {
 		// Direct I/O rejects an unaligned read. ReadAt issues one after the last, partial block of a file,
 		// and a device's blocks may be larger than BlockBytes.
 		disableDirectIO(r.file.Fd())
-		count, err = r.file.ReadAt(r.scrubber.buffer, r.windowOffset)
+		count, err = r.file.ReadAt(buffer, r.windowOffset)
 	}
-	r.window = r.scrubber.buffer[:count]
-	r.scrubber.throttle.WaitForTransfer(count, 0)
-	Sleep(r.canceled, r.scrubber.limiter.ReserveN(time.Now(), RoundUpToBlock(count)).Delay())
-	if offset < r.windowOffset+int64(count) {
-		return nil
-	}
-	return err
+	r.window = buffer[:count]
+	return count, err
 }

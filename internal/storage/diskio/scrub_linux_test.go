@@ -31,7 +31,7 @@ func TestScrubReadsAFileThatRejectsDirectIO(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, expected, 0o600))
 	file, err := os.Open(path)
 	require.NoError(t, err)
-	reader := NewScrubber().NewReader(t.Context(), &bufferedOnlyFile{File: file})
+	reader := NewScrubber(NewScheduler(Caps{})).NewReader(t.Context(), &bufferedOnlyFile{File: file})
 	actual, err := io.ReadAll(io.NewSectionReader(reader, 0, 1<<20))
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)

@@ -13,8 +13,8 @@ const (
 	// burstsPerSecond makes an idle volume save the tokens of 20 ms.
 	burstsPerSecond = 50
 
-	// FlushOperations is the cost of making overwritten blocks durable.
-	FlushOperations = 1
+	// flushOperations is the cost of making overwritten blocks durable.
+	flushOperations = 1
 	// journalOperations is the cost of making a file's new size or name durable: the journal's blocks, its commit block and a flush.
 	journalOperations = 3
 )
@@ -22,19 +22,19 @@ const (
 // Caps are the limits of an emulated cloud volume. A field of 0 is unlimited.
 type Caps struct{ MiBPerSecond, IOPS uint }
 
-// Throttle makes a fast disk behave like a volume with Caps, for tests and measurements. Operations
-// complete in the order of their arrival, so a large write delays every sync behind it. A nil Throttle delays nothing.
-type Throttle struct {
+// throttle makes a fast disk behave like a volume with Caps, for tests and measurements. Operations
+// complete in the order of their arrival, so a large write delays every sync behind it. A nil throttle delays nothing.
+type throttle struct {
 	mutex             sync.Mutex
 	bytes, operations *rate.Limiter
 }
 
-// NewThrottle returns nil if caps limits nothing.
-func NewThrottle(caps Caps) *Throttle {
+// newThrottle returns nil if caps limits nothing.
+func newThrottle(caps Caps) *throttle {
 	if caps == (Caps{}) {
 		return nil
 	}
-	return &Throttle{bytes: newBucket(float64(caps.MiBPerSecond)*(1<<20), operationBytes), operations: newBucket(float64(caps.IOPS), journalOperations)}
+	return &throttle{bytes: newBucket(float64(caps.MiBPerSecond)*(1<<20), operationBytes), operations: newBucket(float64(caps.IOPS), journalOperations)}
 }
 
 func newBucket(perSecond, minBurst float64) *rate.Limiter {
@@ -44,14 +44,14 @@ func newBucket(perSecond, minBurst float64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(perSecond), int(max(perSecond/burstsPerSecond, minBurst)))
 }
 
-// WaitForTransfer returns when the volume would have transferred byteCount bytes, and then run extraOperations without data.
-func (t *Throttle) WaitForTransfer(byteCount, extraOperations int) {
+// waitForTransfer returns when the volume would have transferred byteCount bytes, and then run extraOperations without data.
+func (t *throttle) waitForTransfer(byteCount, extraOperations int) {
 	if t != nil {
 		time.Sleep(t.reserveTransfer(time.Now, byteCount, extraOperations))
 	}
 }
 
-func (t *Throttle) reserveTransfer(readClock func() time.Time, byteCount, extraOperations int) (delay time.Duration) {
+func (t *throttle) reserveTransfer(readClock func() time.Time, byteCount, extraOperations int) (delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := readClock() // A limiter grants tokens twice if the times that it is given decrease.

@@ -11,17 +11,17 @@ import (
 
 func TestLargeWriteDelaysTheSyncBehindIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		throttle, start := NewThrottle(Caps{MiBPerSecond: 100}), time.Now()
-		go throttle.WaitForTransfer(100<<20, 0)
+		throttle, start := newThrottle(Caps{MiBPerSecond: 100}), time.Now()
+		go throttle.waitForTransfer(100<<20, 0)
 		synctest.Wait()
-		throttle.WaitForTransfer(1, FlushOperations)
+		throttle.waitForTransfer(1, flushOperations)
 		require.InDelta(t, 0.98, time.Since(start).Seconds(), 0.001)
 	})
 }
 
 func TestFileIsChargedWhenItIsSynced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file, err := NewThrottle(Caps{IOPS: 1000}).WrapFileSystem(vfs.NewMem()).Create("file", vfs.WriteCategoryUnspecified)
+		file, err := NewScheduler(Caps{IOPS: 1000}).WrapFileSystem(vfs.NewMem(), nil, nil).Create("file", vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		start := time.Now()
 		for range 1000 / (1 + journalOperations) {

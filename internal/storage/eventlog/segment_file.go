@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
 // A segment is extended with zeros ahead of its records, by its current size within
@@ -15,15 +16,16 @@ const (
 	maxPreallocationBytes = 1 << 20
 )
 
-var zeroBytes [64 << 10]byte
+var zeroBytes [diskshare.MinPieceBytes]byte
 
 // segmentFile writes the blocks of one segment, and retries while the disk is full.
 type segmentFile struct {
 	vfs.File
-	writer         *Writer
-	path           string
-	durableBytes   int64
-	allocatedBytes int64
+	writer       *Writer
+	path         string
+	durableBytes int64
+	// allocatedBytes is below targetBytes while an extension is in progress.
+	allocatedBytes, targetBytes int64
 	// unsynced holds the bytes that follow durableBytes, because they must be written again after a failed sync.
 	unsynced chunkedBuffer
 }
@@ -88,24 +90,26 @@ func (f *segmentFile) writeEnding(kind blockKind, payload []byte) error {
 	return f.syncBlocks()
 }
 
-// preallocateBlocks extends the file when less than a quarter of an extension is unused.
+// preallocateBlocks begins an extension when less than a quarter of one is unused. Each
+// call writes one piece of it, so that a request for a sync never waits for the whole.
 func (f *segmentFile) preallocateBlocks() error {
 	size := f.durableBytes + int64(f.unsynced.getSize())
-	extension := min(max(size, minPreallocationBytes), maxPreallocationBytes)
 	start := max(size, f.allocatedBytes)
-	end := min(start+extension, f.writer.segmentBytes)
-	if start-size >= extension/4 || end <= start {
+	if extension := min(max(size, minPreallocationBytes), maxPreallocationBytes); start >= f.targetBytes && start-size < extension/4 {
+		f.targetBytes = min(start+extension, f.writer.segmentBytes)
+	}
+	if start >= f.targetBytes {
 		return nil
 	}
-	for offset := start; offset < end; offset += int64(len(zeroBytes)) {
-		err := f.writer.disk.RetryWhileFull(func() error {
-			_, err := f.WriteAt(zeroBytes[:min(int64(len(zeroBytes)), end-offset)], offset)
-			return err
-		})
-		if err != nil {
-			return err
-		}
+	piece := zeroBytes[:min(int64(len(zeroBytes)), f.targetBytes-start)]
+	if err := f.writer.disk.RetryWhileFull(func() error {
+		_, err := f.WriteAt(piece, start)
+		return err
+	}); err != nil {
+		return err
 	}
-	f.allocatedBytes = end
+	if f.allocatedBytes = start + int64(len(piece)); f.allocatedBytes < f.targetBytes {
+		return nil
+	}
 	return f.syncBlocks()
 }

@@ -33,8 +33,8 @@ type WriterOptions struct {
 	MaxBytes int64
 	// Fatal is called, from any goroutine, after an I/O error other than a full disk.
 	Fatal func(error)
-	// Throttle is nil except in tests and measurements.
-	Throttle *diskio.Throttle
+	// Scheduler is shared by all users of the disk. If it is nil, one is created.
+	Scheduler *diskio.Scheduler
 }
 
 // Writer owns the event log directory of one node.
@@ -67,7 +67,7 @@ type finishedSegment struct {
 // OpenWriter creates the directory if necessary and starts a new incarnation in it.
 // It never appends to existing segments.
 func OpenWriter(options WriterOptions) (*Writer, error) {
-	return openWriter(options, options.Throttle.WrapFileSystem(vfs.Default))
+	return openWriter(options, cmp.Or(options.Scheduler, diskio.NewScheduler(diskio.Caps{})).WrapFileSystem(vfs.Default, nil, nil))
 }
 
 func openWriter(options WriterOptions, fileSystem vfs.FS) (*Writer, error) {

@@ -30,7 +30,7 @@ type commit struct {
 
 func (s *Store) queueCommit(next *commit) {
 	if next.layer != nil {
-		s.checkpointBacklogBytes.Add(int64(next.layer.getDirtyBytes()))
+		s.addCheckpointBacklog(int64(next.layer.getDirtyBytes()))
 	}
 	s.mutex.Lock()
 	s.lastCommitNumber++
@@ -58,7 +58,7 @@ func (s *Store) runCommits() error {
 		if err := s.saveCommitNumber(group[len(group)-1].number); err != nil {
 			return err
 		}
-		s.checkpointBacklogBytes.Add(-int64(byteCount))
+		s.addCheckpointBacklog(-int64(byteCount))
 		s.sampleMetrics()
 		for _, member := range group {
 			s.mutex.Lock()
@@ -126,11 +126,11 @@ func (s *Store) ingestCheckpoints(group []*commit, isExtended bool) error {
 // stageCheckpoint writes rows and records to separate files. One file would overlap
 // the shard's old records, and every compaction of the rows would rewrite them.
 func (s *Store) stageCheckpoint(staged *commit, isExtended bool) error {
-	rows, err := s.createStagedFile()
+	rows, err := s.createStagedFile(checkpointCategory)
 	if err != nil {
 		return err
 	}
-	records, err := s.createStagedFile()
+	records, err := s.createStagedFile(checkpointCategory)
 	if err != nil {
 		return errors.Join(err, rows.writer.Close())
 	}

@@ -148,7 +148,7 @@ func TestDamageToAnyFileCostsAtMostOneShard(t *testing.T) {
 				if filepath.Ext(file.Name()) == ".sst" {
 					require.Len(t, damaged, 1)
 					store.importIntactRows(t, damaged[0])
-					require.NoError(t, store.shared.scrubTables(t.Context(), diskio.NewScrubber()))
+					require.NoError(t, store.shared.scrubTables(t.Context(), diskio.NewScrubber(store.shared.options.Scheduler)))
 					damaged = store.listDamagedShards(t)
 				}
 				require.Empty(t, damaged)
@@ -263,7 +263,7 @@ func TestShardsOfLostStoreStayDamagedUntilReplaced(t *testing.T) {
 func createStoreWithSharedTable(t *testing.T) Options {
 	options := makeOptions(t)
 	store := openTestStore(t, options, vfs.Default).shared
-	file, err := store.createStagedFile()
+	file, err := store.createStagedFile(importCategory)
 	require.NoError(t, err)
 	for shard := range filledShardCount {
 		for number := range filledRowCount {

@@ -7,13 +7,28 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
+
+const (
+	// compactionDepth is the number of checkpoints of one shard in level 0 at which it is due for compaction.
+	compactionDepth = 6
+
+	checkpointCategory vfs.DiskWriteCategory = "checkpoint"
+	importCategory     vfs.DiskWriteCategory = "import"
+)
+
+var backgroundClasses = map[vfs.DiskWriteCategory]diskshare.Class{
+	checkpointCategory: diskshare.Checkpoint, importCategory: diskshare.Copy, "pebble-compaction": diskshare.Compaction,
+}
 
 // makePebbleOptions returns the tuning that journal/row-store.md explains.
 func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
+	fileSystem = s.options.Scheduler.WrapFileSystem(fileSystem, backgroundClasses, s.closed)
 	fileSystem = mirroringFileSystem{classifyingFileSystem{retryingFileSystem{FS: fileSystem, monitor: &s.monitor}}}
 	options := &pebble.Options{
-		FS:                 compactionPacer{FS: fileSystem, limiter: s.compactionLimiter, closed: s.closed},
+		FS:                 fileSystem,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{s},
 		EventListener: &pebble.EventListener{

@@ -48,7 +48,7 @@ func (i *importer) prepareFile() (err error) {
 			return err
 		}
 	}
-	if i.file, err = i.replica.store.createStagedFile(); err == nil {
+	if i.file, err = i.replica.store.createStagedFile(importCategory); err == nil {
 		i.paths = append(i.paths, i.file.path)
 	}
 	return err

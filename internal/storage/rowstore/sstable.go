@@ -19,14 +19,13 @@ type stagedFile struct {
 	writer *sstable.Writer
 }
 
-func (s *Store) createStagedFile() (*stagedFile, error) {
+func (s *Store) createStagedFile(category vfs.DiskWriteCategory) (*stagedFile, error) {
 	fileSystem := s.pebbleOptions.FS
 	path := fileSystem.PathJoin(s.stagingDirectory, fmt.Sprintf("%d.sst", s.stagedFileCount.Add(1)))
-	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := fileSystem.Create(path, category)
 	if err != nil {
 		return nil, err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.pebbleOptions.BytesPerSync})
 	options := s.pebbleOptions.MakeWriterOptions(0, s.database.TableFormat())
 	return &stagedFile{path: path, writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)}, nil
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
-const metricsInterval = 5 * time.Second
+const metricsInterval = time.Second
 
 // Stats describes a Store. A sync is one ingestion of checkpoints, including the time to write their files.
 type Stats struct {
@@ -44,8 +44,7 @@ func (s *Store) sampleMetrics() {
 		s.freeBytes.Store(int64(usage.AvailBytes))
 	}
 	s.compactedBytes.Store(metrics.Total().TableBytesCompacted)
-	s.levelZeroDepth.Store(int64(metrics.Levels[0].Sublevels))
-	s.compactionLimiter.SetLimit(computeCompactionRate(int(metrics.Levels[0].Sublevels)))
+	s.setLevelZeroDepth(int64(metrics.Levels[0].Sublevels))
 }
 
 func (s *Store) runMetricsSampler() error {

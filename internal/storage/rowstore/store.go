@@ -17,7 +17,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -35,19 +34,18 @@ type Options struct {
 	Logger     *slog.Logger
 	// Fatal is called, on any goroutine, with an error that must stop the node.
 	Fatal func(error)
-	// Throttle is nil except in tests and measurements.
-	Throttle *diskio.Throttle
+	// Scheduler is shared by all users of the disk. If it is nil, one is created.
+	Scheduler *diskio.Scheduler
 }
 
 // Store is the row store of one node. It is safe for concurrent use.
 type Store struct {
-	options           Options
-	pebbleOptions     *pebble.Options
-	database          *pebble.DB
-	directory         directory
-	stagingDirectory  string
-	rowCacheBytes     int64
-	compactionLimiter *rate.Limiter
+	options          Options
+	pebbleOptions    *pebble.Options
+	database         *pebble.DB
+	directory        directory
+	stagingDirectory string
+	rowCacheBytes    int64
 	// isReplacement reports that lostMarkerFile exists.
 	isReplacement bool
 
@@ -89,23 +87,23 @@ type resource interface{ release() error }
 // Open recovers or creates a store. If no copy of the manifest is
 // usable, it removes no table and returns an error that wraps storage.ErrCorrupt.
 func Open(options Options) (*Store, error) {
-	return openOnFileSystem(options, options.Throttle.WrapFileSystem(vfs.Default))
+	return openOnFileSystem(options, vfs.Default)
 }
 
 func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Scheduler = cmp.Or(options.Scheduler, diskio.NewScheduler(diskio.Caps{}))
 	ctx, cancel := context.WithCancel(context.Background())
 	store := &Store{
-		options:           options,
-		stagingDirectory:  fileSystem.PathJoin(options.Directory, "staging"),
-		rowCacheBytes:     max(options.CacheBytes, 0) / 8 * 7,
-		compactionLimiter: rate.NewLimiter(minCompactionRate, 2*compactionBurstBytes),
-		readBatches:       make(chan []diskRead, model.MaxLoopCount*maxBatchesPerLoop),
-		scanSlots:         make(chan struct{}, maxParallelScans),
-		closed:            ctx.Done(),
-		cancel:            cancel,
-		damage:            damageRegistry{logger: options.Logger, shards: map[model.ShardID]storage.Damage{}},
-		metadata:          map[model.ShardID][]byte{},
+		options:          options,
+		stagingDirectory: fileSystem.PathJoin(options.Directory, "staging"),
+		rowCacheBytes:    max(options.CacheBytes, 0) / 8 * 7,
+		readBatches:      make(chan []diskRead, model.MaxLoopCount*maxBatchesPerLoop),
+		scanSlots:        make(chan struct{}, maxParallelScans),
+		closed:           ctx.Done(),
+		cancel:           cancel,
+		damage:           damageRegistry{logger: options.Logger, shards: map[model.ShardID]storage.Damage{}},
+		metadata:         map[model.ShardID][]byte{},
 	}
 	store.damage.monitor = &store.monitor
 	store.pebbleOptions = store.makePebbleOptions(fileSystem)
@@ -119,7 +117,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		store.startGoroutine(store.runReader)
 	}
 	store.startGoroutine(store.runMetricsSampler)
-	store.startGoroutine(func() error { return store.monitor.RunScrubs(ctx, options.Throttle, store.scrubTables) })
+	store.startGoroutine(func() error { return store.monitor.RunScrubs(ctx, options.Scheduler, store.scrubTables) })
 	return store, nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/wakeup"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
 const (
@@ -22,8 +23,7 @@ const (
 	maxSegmentBytes = 16 << 20
 	// segmentsPerLimit is the least number of segments that fit in Options.MaxBytes.
 	segmentsPerLimit = 32
-	maxFreeFiles     = 4
-	zeroFillBytes    = 512 << 10
+	minFreeFiles     = 4
 )
 
 func formatPath(directory string, sequence uint64, suffix string) string {
@@ -36,11 +36,15 @@ type allocator struct {
 	directory    string
 	device       *device
 	segmentLimit int64
+	// maxBytes is Options.MaxBytes. Above half of it, shards are asked to truncate.
+	maxBytes int64
 
 	// The writer sets these two fields and then signals wake.
 	liveBytes      atomic.Int64
 	oldestSequence atomic.Uint64 // as recorded by a durable batch
 	wake           wakeup.Signal
+	// isAwaited reports that the writer has outgrown its segment, and found no prepared one.
+	isAwaited atomic.Bool
 	// prepared is unbuffered, so at most one segment exists ahead of the writer's.
 	prepared chan *segment
 
@@ -63,6 +67,7 @@ func (a *allocator) run(next *segment) (err error) {
 		select {
 		case a.prepared <- next:
 			next = nil
+			a.isAwaited.Store(false)
 		case _, isOpen := <-a.wake:
 			if !isOpen {
 				return next.file.Close()
@@ -81,7 +86,7 @@ func (a *allocator) releaseSegments() error {
 		} else if err != nil {
 			return err
 		}
-		if info.Size() == a.segmentLimit && len(a.freePaths) < maxFreeFiles {
+		if info.Size() == a.segmentLimit && len(a.freePaths) < a.getMaxFreeFiles() {
 			freePath := formatPath(a.directory, a.firstSequence, freeSuffix)
 			a.freePaths = append(a.freePaths, freePath)
 			err = a.renameDurably(path, freePath)
@@ -92,8 +97,22 @@ func (a *allocator) releaseSegments() error {
 			return err
 		}
 	}
+	for ; len(a.freePaths) > a.getMaxFreeFiles(); a.freePaths = a.freePaths[1:] {
+		if err := os.Remove(a.freePaths[0]); err != nil {
+			return err
+		}
+	}
 	return nil
 }
+
+// getMaxFreeFiles follows the live size, because checkpoints release segments in bursts, and a new file is written twice.
+func (a *allocator) getMaxFreeFiles() int {
+	liveBytes := a.liveBytes.Load()
+	return max(int(min(liveBytes, a.getNormalBytes()-liveBytes)/a.segmentLimit), minFreeFiles)
+}
+
+// getNormalBytes leaves an eighth of the limit for growth until shards have truncated. The last eighth is for free files.
+func (a *allocator) getNormalBytes() int64 { return a.maxBytes / 8 * 5 }
 
 // prepareSegment returns an empty segment. A new file is about as large as the live
 // log, so an idle log stays small and a busy one soon has segments of the full size.
@@ -124,12 +143,8 @@ func (a *allocator) prepareSegment() (*segment, error) {
 // initializeFile gives the file its segment name only once its blocks and header are durable.
 func (a *allocator) initializeFile(next *segment, isRecycled bool) error {
 	if !isRecycled {
-		// The first write to a block from fallocate would still need a file system journal commit.
-		zeros := diskio.AllocateBlocks(int(min(next.size, zeroFillBytes)))
-		for offset := int64(0); offset < next.size; offset += zeroFillBytes {
-			if err := a.device.writeBlocks(next.file, zeros[:min(next.size-offset, zeroFillBytes)], offset); err != nil {
-				return err
-			}
+		if err := a.fillWithZeros(next); err != nil {
+			return err
 		}
 	}
 	next.reserveTail(segmentHeaderBytes)
@@ -144,4 +159,23 @@ func (a *allocator) renameDurably(oldPath, newPath string) error {
 		return err
 	}
 	return diskio.SyncPath(a.directory)
+}
+
+// fillWithZeros saves later syncs a file system journal commit, which fallocate would not. It uses only spare capacity:
+// once the writer needs the segment, the rest stays sparse, so a log that saturates the disk is not written twice.
+func (a *allocator) fillWithZeros(next *segment) error {
+	zeros, scheduler := diskio.AllocateBlocks(minSegmentBytes), a.device.scheduler
+	for offset := int64(0); offset < next.size; {
+		if a.isAwaited.Load() {
+			return errors.Join(a.device.RetryWhileFull(func() error { return next.file.Truncate(next.size) }), next.file.Sync())
+		}
+		piece := zeros[:min(int(next.size-offset), len(zeros), scheduler.GetPieceBytes(diskshare.Maintenance))]
+		if err := a.device.RetryWhileFull(func() error {
+			return scheduler.RunPiece(nil, diskshare.Maintenance, func() (int, error) { return len(piece), a.device.write(next.file, piece, offset) })
+		}); err != nil {
+			return err
+		}
+		offset += int64(len(piece))
+	}
+	return nil
 }

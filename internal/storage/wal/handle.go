@@ -79,10 +79,9 @@ func (h *handle) GetReclaimIndex(shard model.ShardID) uint64 {
 	return (*h.log.writer.reclaimIndexes.Load())[shard]
 }
 
-// GetDebt leaves an eighth of the limit for growth until shards have truncated, and the last eighth for spare files.
 func (h *handle) GetDebt() float64 {
-	writer := h.log.writer
-	return storage.ComputeDebt(writer.allocator.liveBytes.Load(), writer.maxBytes/8*5, writer.maxBytes/8*7)
+	allocator := h.log.writer.allocator
+	return storage.ComputeDebt(allocator.liveBytes.Load(), allocator.getNormalBytes(), allocator.maxBytes/8*7)
 }
 
 // submitRecords moves the buffered records to the next batch. waiter is h or nil.

@@ -214,7 +214,7 @@ func TestScrubReleasesDamagedSegment(t *testing.T) {
 	log := writeThreeBatches(t, options)
 	require.Eventually(t, func() bool {
 		log.shared.requestSummary()
-		return log.shared.scrubSegments(t.Context(), diskio.NewScrubber()) == nil && log.GetReclaimIndex(0) > 0
+		return log.shared.scrubSegments(t.Context(), diskio.NewScrubber(log.shared.writer.device.scheduler)) == nil && log.GetReclaimIndex(0) > 0
 	}, storagetest.Timeout, 10*time.Millisecond)
 	for shard, expectedIndex := range []uint64{3, 1} {
 		require.Equal(t, expectedIndex, log.GetReclaimIndex(model.ShardID(shard)))

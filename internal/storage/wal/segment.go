@@ -12,6 +12,7 @@ const maxRetainedBufferBytes = 1 << 20
 // device performs the log's durable writes.
 type device struct {
 	diskio.Monitor
+	scheduler *diskio.Scheduler
 	// write is writeDurably, except in fault tests.
 	write func(file *os.File, blocks []byte, offset int64) error
 }
@@ -19,7 +20,9 @@ type device struct {
 // writeBlocks repeats the whole write while the disk is full, so it never depends on
 // what a failed attempt left in the page cache.
 func (d *device) writeBlocks(file *os.File, blocks []byte, offset int64) error {
-	return d.RetryWhileFull(func() error { return d.write(file, blocks, offset) })
+	return d.RetryWhileFull(func() error {
+		return d.scheduler.RunLogSync(len(blocks), func() error { return d.write(file, blocks, offset) })
+	})
 }
 
 // segment is a file that is open for appending.

@@ -39,8 +39,8 @@ type Options struct {
 	// Quarantine durably moves files out of Directory, after Open has salvaged them. If it is nil, Open fails on damage.
 	Quarantine func(damage error, paths ...string) error
 	Logger     *slog.Logger
-	// Throttle is nil except in tests and measurements.
-	Throttle *diskio.Throttle
+	// Scheduler is shared by all users of the disk. If it is nil, one is created.
+	Scheduler *diskio.Scheduler
 }
 
 // Stats describes a Log.
@@ -81,14 +81,10 @@ type recoveredShard struct {
 // Open recovers or creates a log. It discards a torn final write. After any other damage,
 // it keeps what it can of each shard, and storage.Log.GetLoss reports the rest.
 func Open(options Options) (*Log, error) {
-	write := func(file *os.File, blocks []byte, offset int64) error {
-		options.Throttle.WaitForTransfer(len(blocks), diskio.FlushOperations)
-		return writeDurably(file, blocks, offset)
-	}
-	log, err := openOnDevice(options, &device{write: write})
+	log, err := openOnDevice(options, &device{write: writeDurably})
 	if errors.Is(err, storage.ErrCorrupt) && options.Quarantine != nil {
 		if err = salvageDirectory(options, err); err == nil {
-			log, err = openOnDevice(options, &device{write: write})
+			log, err = openOnDevice(options, &device{write: writeDurably})
 		}
 	}
 	if err != nil {
@@ -101,6 +97,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
+	device.scheduler = cmp.Or(options.Scheduler, diskio.NewScheduler(diskio.Caps{}))
 	found, err := recoverDirectory(options.Directory)
 	if err != nil {
 		return nil, err
@@ -108,6 +105,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 	allocator := &allocator{
 		directory:    options.Directory,
 		device:       device,
+		maxBytes:     options.MaxBytes,
 		segmentLimit: min(max(options.MaxBytes/segmentsPerLimit&^(diskio.BlockBytes-1), minSegmentBytes), maxSegmentBytes),
 		wake:         wakeup.NewSignal(),
 		prepared:     make(chan *segment),
@@ -116,7 +114,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 		return nil, err
 	}
 	log := &Log{
-		writer:    &writer{device: device, allocator: allocator, catalog: found.catalog, active: found.active, maxBytes: options.MaxBytes},
+		writer:    &writer{device: device, allocator: allocator, catalog: found.catalog, active: found.active},
 		wake:      wakeup.NewSignal(),
 		pacer:     newPacer(),
 		recovered: map[model.ShardID]recoveredShard{},
@@ -134,7 +132,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 	log.startGoroutine(options, func() error { return allocator.run(prepared) })
 	ctx, cancel := context.WithCancel(context.Background())
 	log.cancelScrub = cancel
-	log.startGoroutine(options, func() error { return device.RunScrubs(ctx, options.Throttle, log.scrubSegments) })
+	log.startGoroutine(options, func() error { return device.RunScrubs(ctx, device.scheduler, log.scrubSegments) })
 	return log, nil
 }
 
@@ -223,6 +221,7 @@ func (l *Log) GetStats() Stats {
 // It must be called once, after the last call on any handle.
 func (l *Log) Close() error {
 	l.cancelScrub()
+	l.writer.allocator.isAwaited.Store(true)
 	l.writer.device.SetRetrying(false)
 	l.mutex.Lock()
 	l.pending.isLast = true

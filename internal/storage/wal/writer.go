@@ -11,12 +11,10 @@ import (
 
 // writer appends batches to the active segment. One goroutine calls its methods.
 type writer struct {
-	device    *device
-	allocator *allocator
-	catalog   *catalog
-	active    *segment
-	// maxBytes is Options.MaxBytes. Above half of it, shards are asked to truncate.
-	maxBytes       int64
+	device         *device
+	allocator      *allocator
+	catalog        *catalog
+	active         *segment
 	reclaimIndexes atomic.Pointer[map[model.ShardID]uint64]
 	// writtenSegments is a recent copy of the catalog's segments, for the scrub.
 	writtenSegments atomic.Pointer[[]writtenSegment]
@@ -45,6 +43,7 @@ func (w *writer) writeBatch(records []byte, needsSummary bool) error {
 			w.active = next
 			w.catalog.addSegment(next.segmentHeader)
 		default: // Extending the active segment is faster than waiting for the allocator.
+			w.allocator.isAwaited.Store(true)
 		}
 	}
 	if needsSummary {
@@ -78,7 +77,8 @@ func (w *writer) updateCatalog(records []byte) error {
 func (w *writer) publishUsage() {
 	w.catalog.dropObsoleteSegments()
 	w.allocator.liveBytes.Store(w.catalog.getLiveBytes())
-	indexes := w.catalog.findReclaimIndexes(w.maxBytes/2, w.intactSequence.Load())
+	w.device.scheduler.SetLogLag(float64(w.catalog.getLiveBytes()) / float64(w.allocator.getNormalBytes()))
+	indexes := w.catalog.findReclaimIndexes(w.allocator.maxBytes/2, w.intactSequence.Load())
 	w.reclaimIndexes.Store(&indexes)
 	segments := slices.Clone(w.catalog.segments)
 	w.writtenSegments.Store(&segments)

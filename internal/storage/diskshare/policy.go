@@ -1,0 +1,164 @@
+// Package diskshare decides how background work shares a disk with the Raft log. It has no clock and does no I/O.
+//
+// A throttled volume serves requests in the order of their arrival, so a log sync waits for every byte submitted before it.
+// The log therefore never waits for the policy, and background work has one piece in flight, sized to take targetDelay.
+// A class that lags gets a larger part of a saturated disk, and the log's writers see that as a longer sync.
+package diskshare
+
+import (
+	"math"
+	"time"
+)
+
+// Class is a kind of background work.
+type Class uint8
+
+// The classes.
+const (
+	Checkpoint Class = iota
+	Compaction
+	// Copy is the import of a replica. It has the fixed lag copyLag.
+	Copy
+	// Maintenance is the scrub and the preparation of log segments. Nothing waits for it, so it has no lag.
+	Maintenance
+	// ClassCount is the number of classes.
+	ClassCount
+)
+
+const (
+	// MinPieceBytes takes targetDelay at 16 MiB/s. Smaller pieces would spend operations rather than bytes.
+	MinPieceBytes = 32 << 10
+	// maxPieceBytes is the largest transfer that a cloud volume counts as one operation.
+	maxPieceBytes = 256 << 10
+	// targetDelay is the time that a piece may take beyond the fastest log sync.
+	targetDelay = 2 * time.Millisecond
+	// activePeriod is how long a class counts as competing after its last piece.
+	activePeriod = 100 * time.Millisecond
+
+	// A weight is the bytes that a class may write per log byte on a saturated disk.
+	minWeight, maxWeight = 1.0 / 16, 16
+	// copyLag gives a weight of about 1/2: a shard with a replica missing must not wait for the end of an overload.
+	copyLag = 0.7
+
+	// minCompactionRate is in bytes per second.
+	minCompactionRate = 2 << 20
+	// checkpointRatePeriod is the time constant of the moving average of the checkpoints' write rate.
+	checkpointRatePeriod = 10 * time.Second
+)
+
+// Policy is the state of one disk. Times are durations since any fixed origin. The zero value is ready.
+type Policy struct {
+	classes [ClassCount]classState
+	logLag  float64
+	// extraPieceBytes is the learned piece size above MinPieceBytes.
+	extraPieceBytes float64
+	// unloadedDelay is the fastest log sync, or 0.
+	unloadedDelay time.Duration
+	// checkpointRate is in bytes per second, as of the last piece of any class.
+	checkpointRate float64
+	lastFinishTime time.Duration
+
+	// startTime and logBytes describe the piece in flight.
+	startTime time.Duration
+	logBytes  int
+}
+
+type classState struct {
+	lag                    float64
+	resumeTime, expiryTime time.Duration
+}
+
+// SetLag reports the work that class has pending, as a fraction of the amount at which the node's debt begins.
+func (p *Policy) SetLag(class Class, lag float64) { p.classes[class].lag = lag }
+
+// SetLogLag reports the size of the log in the same way. Only checkpoints reduce it.
+func (p *Policy) SetLogLag(lag float64) { p.logLag = lag }
+
+// computeWeight is 2 where the debt begins: about what each of checkpoints and compactions needs in the long run.
+// It is steep, so that a class that keeps up takes almost nothing from the log.
+func (p *Policy) computeWeight(class Class) float64 {
+	lag := p.classes[class].lag
+	if class == Checkpoint {
+		lag = max(lag, p.logLag)
+	} else if class == Copy {
+		lag = copyLag
+	}
+	return min(max(2*lag*lag*lag*lag, minWeight), maxWeight)
+}
+
+// computeCompactionRate limits compactions also on an idle disk. Under even load all shards of all nodes are
+// due together, and compactions at full speed would take cores from the event loops.
+func (p *Policy) computeCompactionRate() float64 {
+	return max(p.checkpointRate, minCompactionRate) * max(p.computeWeight(Compaction)/(2*minWeight), 1)
+}
+
+// GetPieceBytes returns the size of the next piece of class.
+func (p *Policy) GetPieceBytes(class Class) int {
+	size := MinPieceBytes + p.extraPieceBytes
+	if class == Compaction {
+		size = min(size, max(p.computeCompactionRate()*activePeriod.Seconds()/8, MinPieceBytes))
+	}
+	return int(size)
+}
+
+// GetResumeTime returns the earliest start of the next piece of class.
+func (p *Policy) GetResumeTime(class Class) time.Duration { return p.classes[class].resumeTime }
+
+// RecordLogSync reports a completed durable write of the log.
+func (p *Policy) RecordLogSync(byteCount int, duration time.Duration) {
+	p.logBytes += byteCount
+	if p.unloadedDelay == 0 || duration < p.unloadedDelay {
+		p.unloadedDelay = duration
+	}
+}
+
+// StartPiece reports that a piece was submitted to the disk. The previous one must have finished.
+func (p *Policy) StartPiece(now time.Duration) { p.startTime, p.logBytes = now, 0 }
+
+// FinishPiece reports that the disk has transferred the piece.
+func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
+	state := &p.classes[class]
+	state.expiryTime = now + activePeriod
+	var totalWeight, largestWeight float64
+	for other := range ClassCount {
+		if weight := p.computeWeight(other); p.classes[other].expiryTime > now {
+			totalWeight, largestWeight = totalWeight+weight, max(largestWeight, weight)
+		}
+	}
+	delay := max(now-p.startTime-p.unloadedDelay, 0)
+	p.resizePieces(float64(byteCount), delay, totalWeight)
+	p.updateCheckpointRate(class, byteCount, now)
+
+	// A writer computes between its pieces, so the order of waiting pieces alone would give all classes equal turns.
+	pause := min(time.Duration(float64(delay)*(largestWeight/p.computeWeight(class)-1)), activePeriod/2)
+	pacedTime := time.Duration(0)
+	if class == Compaction {
+		// The schedule may lag by targetDelay, so that the time to compute a piece does not lower the rate.
+		pacedTime = max(state.resumeTime, p.startTime-targetDelay) + time.Duration(float64(byteCount)/p.computeCompactionRate()*float64(time.Second))
+	}
+	state.resumeTime = max(max(state.resumeTime, now)+pause, pacedTime)
+}
+
+// resizePieces grows pieces slowly while the disk has capacity left, and shrinks them at once to what it transfers in
+// targetDelay. A delay from a limit on operations, or from a busy CPU, does not fall with the size; and a log that
+// saturates the disk would shrink pieces to nothing. So the classes' weights set a lower bound.
+func (p *Policy) resizePieces(byteCount float64, delay time.Duration, totalWeight float64) {
+	size := MinPieceBytes + p.extraPieceBytes
+	next := size
+	if delay > targetDelay {
+		next = size * float64(targetDelay) / float64(delay)
+	} else if byteCount >= math.Floor(size) {
+		next = size + size/16
+	}
+	// One large log write must not make the next piece as large.
+	next = max(min(next, maxPieceBytes), min(totalWeight*float64(p.logBytes), 2*size), MinPieceBytes)
+	p.extraPieceBytes = next - MinPieceBytes
+}
+
+func (p *Policy) updateCheckpointRate(class Class, byteCount int, now time.Duration) {
+	p.checkpointRate *= math.Exp(-float64(now-p.lastFinishTime) / float64(checkpointRatePeriod))
+	p.lastFinishTime = now
+	if class == Checkpoint {
+		p.checkpointRate += float64(byteCount) / checkpointRatePeriod.Seconds()
+	}
+}
