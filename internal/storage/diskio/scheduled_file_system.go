@@ -90,7 +90,7 @@ func (f *scheduledFile) writeBackPiece() {
 	if f.isBackground {
 		err = f.scheduler.RunPiece(f.canceled, f.class, func() (int, error) { return f.dirtyBytes, writeBackFile(f.File) })
 	} else {
-		f.scheduler.throttle.waitForTransfer(f.dirtyBytes, 0)
+		f.scheduler.chargeTransfer(f.dirtyBytes, 0)
 		err = writeBackFile(f.File)
 	}
 	f.dirtyBytes, f.writeBackError = 0, cmp.Or(f.writeBackError, err)
@@ -117,6 +117,6 @@ func (f *scheduledFile) runSync(syncFile func() error, operationCount int) error
 	byteCount, err := f.dirtyBytes, f.writeBackError
 	f.dirtyBytes, f.hasGrown, f.writeBackError = 0, false, nil
 	f.mutex.Unlock()
-	f.scheduler.throttle.waitForTransfer(byteCount, operationCount)
+	f.scheduler.chargeTransfer(byteCount, operationCount)
 	return errors.Join(err, syncFile())
 }

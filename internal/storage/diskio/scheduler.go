@@ -2,6 +2,7 @@ package diskio
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/storage/diskshare"
@@ -14,6 +15,8 @@ type Scheduler struct {
 	// pieceSlot is full while a piece is in flight. Unlike a mutex, a channel serves its waiters in order.
 	pieceSlot chan struct{}
 
+	transferredBytes atomic.Uint64
+
 	mutex  sync.Mutex
 	policy diskshare.Policy
 }
@@ -21,6 +24,14 @@ type Scheduler struct {
 // NewScheduler returns the scheduler of an idle disk. caps is empty except in tests and measurements.
 func NewScheduler(caps Caps) *Scheduler {
 	return &Scheduler{throttle: newThrottle(caps), origin: time.Now(), pieceSlot: make(chan struct{}, 1)}
+}
+
+// GetTransferredBytes returns the size of all writes, and of the scrub's reads.
+func (s *Scheduler) GetTransferredBytes() uint64 { return s.transferredBytes.Load() }
+
+func (s *Scheduler) chargeTransfer(byteCount, extraOperations int) {
+	s.transferredBytes.Add(uint64(RoundUpToBlock(byteCount)))
+	s.throttle.waitForTransfer(byteCount, extraOperations)
 }
 
 // SetLag calls diskshare.Policy.SetLag.
@@ -47,7 +58,7 @@ func (s *Scheduler) GetPieceBytes(class diskshare.Class) int {
 // RunLogSync runs a durable write of byteCount bytes to the Raft log at once.
 func (s *Scheduler) RunLogSync(byteCount int, write func() error) error {
 	start := time.Now()
-	s.throttle.waitForTransfer(byteCount, flushOperations)
+	s.chargeTransfer(byteCount, flushOperations)
 	err := write()
 	if duration := time.Since(start); err == nil {
 		s.mutex.Lock()
@@ -73,7 +84,7 @@ func (s *Scheduler) RunPiece(canceled <-chan struct{}, class diskshare.Class, tr
 	s.mutex.Unlock()
 
 	byteCount, err := transfer()
-	s.throttle.waitForTransfer(byteCount, 0)
+	s.chargeTransfer(byteCount, 0)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
