@@ -21,7 +21,7 @@ import (
 )
 
 // cappedLoad writes uniformly random rows to a node's log and row store, as its replicas would. It runs on the
-// clock of synctest, on which only the caps take time, so its results do not depend on the machine.
+// clock of synctest, on which only the caps take time, so its results do not depend on the speed of the machine.
 type cappedLoad struct {
 	caps                 diskio.Caps
 	shardCount, rowCount int
@@ -134,6 +134,38 @@ func (n *cappedNode) writeRow() {
 		replica.Checkpoint(nil, func() {
 			replica.isWriting, replica.durableIndex = false, index
 			n.log.Truncate(shard, index)
+		})
+	}
+}
+
+func TestLogSyncsStayShortBesideBackgroundWork(t *testing.T) {
+	const maxLogBytes = 64 << 20
+	slowVolume := diskio.Caps{MiBPerSecond: 16, IOPS: 3000}
+	for name, test := range map[string]struct {
+		cappedLoad
+		// The window of offerLoad alone delays a sync by 5 ms beyond capacity, and a row of 1 MiB by up to 63 ms.
+		// A checkpoint that is written at once adds over 100 ms.
+		maxP99Sync time.Duration
+	}{
+		"16 B":             {cappedLoad{caps: diskio.Caps{MiBPerSecond: 16, IOPS: 1000}, valueBytes: 16, offeredMiBPerSecond: 0.4}, 15 * time.Millisecond},
+		"1 KB":             {cappedLoad{caps: slowVolume, valueBytes: 1000, offeredMiBPerSecond: 2}, 15 * time.Millisecond},
+		"1 KB, overloaded": {cappedLoad{caps: slowVolume, valueBytes: 1000, offeredMiBPerSecond: 40}, 40 * time.Millisecond},
+		"1 MiB":            {cappedLoad{caps: slowVolume, valueBytes: 1 << 20, offeredMiBPerSecond: 2}, 100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			load := test.cappedLoad
+			load.shardCount, load.rowCount, load.maxLogBytes, load.duration = 2, 40<<20/load.valueBytes, maxLogBytes, 40*time.Second
+			result := load.run(t)
+			require.LessOrEqual(t, result.p99Sync, test.maxP99Sync)
+			require.Positive(t, result.compactedBytes)
+			require.LessOrEqual(t, result.maxLogBytes, int64(maxLogBytes))
+			if capacity := float64(load.caps.MiBPerSecond); load.offeredMiBPerSecond > capacity {
+				require.Greater(t, result.diskMiBPerSecond, 0.95*capacity)
+			} else {
+				require.InEpsilon(t, load.offeredMiBPerSecond, result.valueMiBPerSecond, 0.05)
+				require.Zero(t, result.maxDebt)
+			}
 		})
 	}
 }

@@ -3,7 +3,8 @@ package replication
 const (
 	// checkpointTicks is the mean interval between the checkpoints of a replica that applies entries.
 	checkpointTicks = 250
-	maxDirtyBytes   = 2 << 20
+	// checkpointBytes is the mean size of the writes that start a checkpoint earlier.
+	checkpointBytes = 2 << 20
 
 	// Limits on the applied entries that stay in memory for replicas that lag.
 	maxNodeLogBytes    = 512 << 20
@@ -29,9 +30,9 @@ type checkpointer struct {
 	applier *applier
 
 	// durable is the position of the last durable checkpoint. Only entries through it may leave the disk.
-	durable   position
-	nextTick  int
-	isWriting bool
+	durable                 position
+	nextTick, maxDirtyBytes int
+	isWriting               bool
 	// retentionExpiryTick ends the larger memory limit that lets a replica continue from a snapshot.
 	retentionExpiryTick int
 	nextRelocationTick  int
@@ -43,8 +44,10 @@ func (c *checkpointer) recordDurable(applied position) {
 	c.scheduleNext()
 }
 
+// scheduleNext draws both limits at random, because evenly loaded replicas would otherwise all checkpoint at once.
 func (c *checkpointer) scheduleNext() {
-	c.nextTick = c.env.tickCount + checkpointTicks/2 + c.env.context.Random.IntN(checkpointTicks)
+	tickCount := checkpointTicks/2 + c.env.context.Random.IntN(checkpointTicks)
+	c.nextTick, c.maxDirtyBytes = c.env.tickCount+tickCount, checkpointBytes*tickCount/checkpointTicks
 }
 
 // runRound must not run while a snapshot is installed, which may move durable back.
@@ -62,7 +65,7 @@ func (c *checkpointer) runRound() {
 			c.relocateEntries()
 		}
 	case c.isWriting:
-	case c.env.tickCount >= c.nextTick, c.applier.rows.GetDirtyBytes() >= maxDirtyBytes, reclaimIndex > c.durable.Index:
+	case c.env.tickCount >= c.nextTick, c.applier.rows.GetDirtyBytes() >= c.maxDirtyBytes, reclaimIndex > c.durable.Index:
 		c.startCheckpoint()
 	}
 }

@@ -41,7 +41,8 @@ const (
 	copyLag = 0.7
 
 	// minCompactionRate is in bytes per second.
-	minCompactionRate = 2 << 20
+	minCompactionRate       = 2 << 20
+	compactionPieceInterval = 10 * time.Millisecond
 	// checkpointRatePeriod is the time constant of the moving average of the checkpoints' write rate.
 	checkpointRatePeriod = 10 * time.Second
 )
@@ -78,10 +79,12 @@ func (p *Policy) SetLogLag(lag float64) { p.logLag = lag }
 // It is steep, so that a class that keeps up takes almost nothing from the log.
 func (p *Policy) computeWeight(class Class) float64 {
 	lag := p.classes[class].lag
-	if class == Checkpoint {
+	switch class {
+	case Checkpoint:
 		lag = max(lag, p.logLag)
-	} else if class == Copy {
+	case Copy:
 		lag = copyLag
+	default:
 	}
 	return min(max(2*lag*lag*lag*lag, minWeight), maxWeight)
 }
@@ -95,8 +98,8 @@ func (p *Policy) computeCompactionRate() float64 {
 // GetPieceBytes returns the size of the next piece of class.
 func (p *Policy) GetPieceBytes(class Class) int {
 	size := MinPieceBytes + p.extraPieceBytes
-	if class == Compaction {
-		size = min(size, max(p.computeCompactionRate()*activePeriod.Seconds()/8, MinPieceBytes))
+	if class == Compaction { // A slow compaction also computes in short bursts.
+		size = min(size, max(p.computeCompactionRate()*compactionPieceInterval.Seconds(), MinPieceBytes))
 	}
 	return int(size)
 }

@@ -1,0 +1,30 @@
+package wal
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/storage/diskio"
+)
+
+func TestLogThatSaturatesTheDiskIsNotWrittenTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount, entryBytes = 64, 512 << 10
+		options := makeOptions(t)
+		options.MaxBytes, options.Scheduler = 128<<20, diskio.NewScheduler(diskio.Caps{MiBPerSecond: 16})
+		log := openTestLog(t, options, writeDurably)
+		for index := range uint64(entryCount) {
+			log.appendDurably(index+1, entryBytes)
+		}
+		require.NoError(t, log.shared.Close())
+		require.Less(t, float64(options.Scheduler.GetTransferredBytes()), 1.3*entryCount*entryBytes)
+		require.Greater(t, len(listFiles(t, options.Directory, segmentSuffix)), 4)
+
+		log = openTestLog(t, options, writeDurably)
+		_, entries := log.Recover(0)
+		require.Len(t, entries, entryCount)
+		require.NoError(t, log.shared.Close())
+	})
+}
