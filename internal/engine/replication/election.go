@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,10 @@ type election struct {
 	role   raft.StateType
 	leader model.NodeID
 
+	// nextCause is what the next candidacy reports, and lastLeader the last leader that was not 0.
+	nextCause  ElectionCause
+	lastLeader model.NodeID
+
 	silentTicks      int           // since the last message from a leader
 	lastContactTime  time.Duration // of that message
 	nextCampaignTick int
@@ -51,11 +56,11 @@ type election struct {
 }
 
 func (e *election) recordRole(role raft.StateType, leader model.NodeID) {
-	e.role, e.leader = role, leader
+	e.role, e.leader, e.lastLeader = role, leader, cmp.Or(leader, e.lastLeader)
 	if role == raft.StateCandidate {
 		// The timeout allows for slow disks on the voters. Lost requests and split votes do
 		// not wait for it: requests are resent on each tick, and a rejection shortens it.
-		e.env.stats.ElectionsStarted++
+		e.reportCandidacy()
 		e.backoffExponent = min(e.backoffExponent+1, maxBackoffExponent)
 		e.postponeCampaign(e.env.electionTicks << e.backoffExponent)
 	}
@@ -64,7 +69,7 @@ func (e *election) recordRole(role raft.StateType, leader model.NodeID) {
 func (e *election) recordLeaderContact(term uint64) {
 	if term >= e.log.getTerm() {
 		e.silentTicks, e.lastContactTime = 0, e.env.context.Now()
-		e.nextCampaignTick = 0
+		e.nextCampaignTick, e.nextCause = 0, CauseLeaderSilent
 		e.backoffExponent = 0
 	}
 }
@@ -194,10 +199,14 @@ func (e *election) admitMessage(message *raftpb.Message) bool {
 		return true
 	case raftpb.MsgTimeoutNow:
 		e.raft.ReportApplied(e.log.applied.Index)
+		if e.canCampaign() && message.Term >= e.log.getTerm() {
+			e.nextCause = CauseHandover
+		}
 		return e.canCampaign()
 	case raftpb.MsgForgetLeader: // the sender has stepped down
 		isCurrent := message.Term == e.log.getTerm()
 		if isCurrent {
+			e.nextCause = CauseStepDown
 			e.expireLeader()
 		}
 		return isCurrent

@@ -77,7 +77,7 @@ func (d *raftDriver) stopLeading() {
 // stepDown ends the leadership without raising the term, and lets the voters that
 // still receive this node's messages campaign at once.
 func (d *raftDriver) stepDown() {
-	d.env.stats.StepDowns++
+	d.election.reportStepDown()
 	d.peers.sendToAll(d.log.membership.Voters, &raftpb.Message{Type: raftpb.MsgForgetLeader})
 	d.raft.StepDown()
 	d.flush()
@@ -120,6 +120,9 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 	}
 	if isAdmitted {
 		d.raft.Step(message)
+	}
+	if message.Type == raftpb.MsgTimeoutNow {
+		d.flush() // before an append of the old leader can replace the cause of the election
 	}
 	if received.isUrgent {
 		d.env.context.NeedsEarlyFlush = true

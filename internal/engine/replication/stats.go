@@ -16,6 +16,8 @@ type Stats struct {
 	SnapshotsInstalled uint64 `json:"snapshots_installed"`
 	MembershipChanges  uint64 `json:"membership_changes"`
 	RebuildsStarted    uint64 `json:"rebuilds_started"`
+	// ElectionsByCause divides ElectionsStarted.
+	ElectionsByCause [ElectionCauseCount]uint64 `json:"elections_by_cause"`
 
 	Replicas           uint64 `json:"replicas"`
 	Leaders            uint64 `json:"leaders"`
@@ -52,6 +54,9 @@ func (s *Stats) Add(other *Stats) {
 	addends := other.listFields()
 	for index, field := range s.listFields() {
 		*field += *addends[index]
+	}
+	for cause, count := range other.ElectionsByCause {
+		s.ElectionsByCause[cause] += count
 	}
 }
 

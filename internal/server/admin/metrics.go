@@ -12,6 +12,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/transport"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
@@ -129,6 +130,9 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	w.writeGauge("raft_critical_replicas", "Replicas whose shard stops if this node stops.", float64(stats.CriticalReplicas))
 	w.writeGauge("raft_memory_log_bytes", "Size of the log entries held in memory.", float64(stats.MemoryLogBytes))
 	w.writeCounter("raft_elections_total", "Elections started.", stats.ElectionsStarted)
+	for cause := range replication.ElectionCauseCount {
+		w.withLabel("cause", cause.String()).writeCounter("raft_election_causes_total", "Elections started, by cause.", stats.ElectionsByCause[cause])
+	}
 	w.writeCounter("raft_step_downs_total", "Leaderships given up after a lost quorum or a disk stall.", stats.StepDowns)
 	w.writeCounter("raft_handovers_total", "Planned leader moves started.", stats.HandoversStarted)
 	w.writeCounter("raft_rebuilds_total", "Automatic replica moves started.", stats.RebuildsStarted)

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
+
+	"github.com/edgechase/edgechase/internal/engine/replication"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 	maxLimitedMessages = 1024
 )
 
-// NewLogger returns a structured logger that limits the rate of each message. A record's
+// NewLogger returns a structured logger that limits the rate of each message other than that of an election. A record's
 // "suppressed" attribute counts the records with its message that the limit or output dropped before it.
 func NewLogger(output io.Writer, level slog.Level, isJSON bool) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}
@@ -60,7 +62,7 @@ type limitedHandler struct {
 
 func (h *limitedHandler) Handle(ctx context.Context, record slog.Record) error {
 	limit := h.limits.getLimit(record.Message)
-	if !limit.limiter.AllowN(record.Time, 1) {
+	if record.Message != replication.ElectionLogMessage && !limit.limiter.AllowN(record.Time, 1) {
 		limit.suppressedCount.Add(1)
 		return nil
 	}
