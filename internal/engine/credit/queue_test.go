@@ -1,0 +1,69 @@
+package credit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+type fixedSource struct{ freeBytes int }
+
+func (s *fixedSource) FindLimit(int) Limit {
+	if s.freeBytes > 0 {
+		return Limit{}
+	}
+	return Limit{Node: 3, Resource: ResourceLink}
+}
+
+func addWork(queue *Queue, source *fixedSource, class model.Class, byteCount int, servedBytes *int) wire.Mark {
+	return queue.Add(Work{Source: source, Class: class, ByteCount: byteCount, Run: func() {
+		source.freeBytes -= byteCount
+		*servedBytes += byteCount
+	}})
+}
+
+func TestClassesGetEqualBytesAndBlockedSourcesDelayNoOthers(t *testing.T) {
+	queue, open, blocked := NewQueue(newTestContext()), &fixedSource{100_000}, &fixedSource{}
+	var blockedBytes, largeBytes, smallBytes int
+	addWork(queue, blocked, 1, 10, &blockedBytes)
+	for range 100 {
+		addWork(queue, open, 1, 10_000, &largeBytes)
+	}
+	for range 10_000 {
+		addWork(queue, open, 2, 100, &smallBytes)
+	}
+	queue.RunReady()
+	require.Equal(t, []int{0, 50_000, 50_000}, []int{blockedBytes, largeBytes, smallBytes})
+}
+
+func TestOnlyTheClassWithALongQueueIsMarked(t *testing.T) {
+	context, source, servedBytes := newTestContext(), &fixedSource{}, 0
+	queue := NewQueue(context)
+	require.Zero(t, addWork(queue, source, 1, 10, &servedBytes).Weight)
+	queue.RunReady()
+	context.SetTime(50*time.Millisecond, 1)
+	require.Equal(t, wire.Mark{Cause: wire.CauseLink, Node: 3, Weight: 5 * wire.UnitMarkWeight}, addWork(queue, source, 1, 10, &servedBytes))
+	require.Zero(t, addWork(queue, source, 2, 10, &servedBytes).Weight)
+	require.Equal(t, Stats{QueuedTotal: 3, QueuedBytes: 30, QueueDelay: 50 * time.Millisecond, LimitingNode: 3, LimitingResource: "link"}, queue.GetStats())
+}
+
+func TestLinkCreditReturnsAfterALostMarker(t *testing.T) {
+	context := newTestContext()
+	links := NewLinks(context, time.Second)
+	link, runCount := links.Get(2), 0
+	link.Acquire(0, idleWindowBytes)
+	require.False(t, link.CanSend(1))
+	require.True(t, link.CanSend(0))
+	link.Enqueue(1, 1, func() { runCount++ })
+	for now := time.Duration(0); now <= time.Second; now += 100 * time.Millisecond {
+		require.Zero(t, runCount)
+		context.SetTime(now, int64(now))
+		context.RunTimers()
+		links.Flush()
+	}
+	require.Equal(t, 1, runCount)
+}
