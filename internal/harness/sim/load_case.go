@@ -57,10 +57,12 @@ type LoadParameter struct {
 	searchValues                   []int
 }
 
+const maxLoadSeed = 1 << 30
+
 // ListParameters returns the integer fields.
 func (c *LoadCase) ListParameters() []LoadParameter {
 	return []LoadParameter{
-		{"seed", "seed of the keys, arrivals and latencies", &c.Seed, 1, 0, 1 << 30, nil},
+		{"seed", "seed of the keys, arrivals and latencies", &c.Seed, 1, 0, maxLoadSeed, nil},
 		{"row-bytes", "size of the flood's rows", &c.RowBytes, 1000, smallRowBytes, model.MaxValueBytes,
 			[]int{smallRowBytes, 200, 1000, 1000, 8000, 64 << 10, 256 << 10, model.MaxValueBytes}},
 		{"load-percent", "offered load, in percent of the capacity", &c.LoadPercent, 200, 1, 2000, []int{50, 100, 200, 200, 500}},

@@ -32,7 +32,8 @@ type loadRun struct {
 // RunLoad measures the capacity of the case's cluster, and then offers a new one its share of that.
 // timeline, unless it is nil, receives a line for each simulated second.
 func RunLoad(load LoadCase, options Options, timeline io.Writer) LoadResult {
-	result := LoadResult{Case: load.String(), Capacity: load.measureCapacity()}
+	result, calibration := LoadResult{Case: load.String()}, load.newWorld(Options{})
+	result.Capacity = calibration.measureCapacity(&load)
 	result.Offered = result.Capacity * float64(load.LoadPercent) / 100
 	w := load.newWorld(options)
 	func() {
@@ -40,15 +41,18 @@ func RunLoad(load LoadCase, options Options, timeline io.Writer) LoadResult {
 		(&loadRun{loadTraffic: w.startLoadTraffic(&load), result: &result, timeline: timeline}).runPhases()
 	}()
 	result.Findings = w.violations
+	for _, finding := range calibration.violations {
+		finding.Message = "while measuring the capacity: " + finding.Message
+		result.Findings = append(result.Findings, finding)
+	}
 	return result
 }
 
 // measureCapacity returns the best goodput of a fixed number of clients. It doubles them until that has twice gained little.
-func (c *LoadCase) measureCapacity() (capacity float64) {
+func (w *world) measureCapacity(load *LoadCase) (capacity float64) {
 	const minGain = 1.05
-	w := c.newWorld(Options{})
 	defer w.reportPanic()
-	traffic := w.startLoadTraffic(c)
+	traffic := w.startLoadTraffic(load)
 	for clientCount, flatCount := 0, 0; flatCount < 2 && len(w.violations) == 0; {
 		for range max(clientCount, 4) {
 			traffic.startFloodClient()

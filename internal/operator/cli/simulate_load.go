@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -10,8 +13,11 @@ import (
 	"github.com/edgechase/edgechase/internal/harness/sim"
 )
 
-// loadGCPercent is lower than simulationGCPercent, because queued rows can take gigabytes.
-const loadGCPercent = 200
+const (
+	defaultLoadRunCount = 40
+	// These two are lower than for other simulations, because a run with large rows can take gigabytes.
+	loadGCPercent, defaultLoadWorkerCount = 100, 4
+)
 
 type simulateLoadFlags struct {
 	load                          sim.LoadCase
@@ -39,6 +45,37 @@ func newSimulateLoadCommand() *cobra.Command {
 	flags.BoolVar(&f.isTraced, "trace", false, "print the messages and lock events")
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 	command.MarkFlagsMutuallyExclusive("trace", "json")
+	command.AddCommand(newSimulateLoadSearchCommand())
+	return command
+}
+
+func newSimulateLoadSearchCommand() *cobra.Command {
+	var search sim.LoadSearch
+	command := &cobra.Command{
+		Use:   "search [--seed N] [--runs N]",
+		Short: "Search for loads that break a promise",
+		Long:  "Runs one random case of `simulate load` per seed, and prints its figures. The exit status is 1 if a case fails.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := checkSimulationCounts(search.RunCount, search.WorkerCount); err != nil {
+				return err
+			}
+			defer debug.SetGCPercent(debug.SetGCPercent(loadGCPercent))
+			var writeErr error
+			search.OnResult = func(result *sim.LoadResult) {
+				writeErr = cmp.Or(writeErr, result.WriteText(command.OutOrStdout()))
+				if err := result.Err(); err != nil {
+					fmt.Fprintln(command.ErrOrStderr(), err)
+				}
+			}
+			summary := sim.SearchLoads(command.Context(), search)
+			return cmp.Or(writeErr, summary.WriteText(command.OutOrStdout()), summary.Err(), command.Context().Err())
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&search.FirstSeed, "seed", 1, "seed of the first case")
+	flags.Uint64Var(&search.RunCount, "runs", defaultLoadRunCount, "number of cases, with consecutive seeds")
+	flags.IntVar(&search.WorkerCount, "workers", min(runtime.GOMAXPROCS(0), defaultLoadWorkerCount), "number of parallel runs")
 	return command
 }
 
