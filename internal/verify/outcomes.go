@@ -64,6 +64,8 @@ func (c *outcomeChecker) checkOutcome(attempt *history.Attempt, file *source.His
 		return nil
 	}
 	switch {
+	case attempt.Outcome == model.OutcomeOverloaded && c.isRefusedAfterFirstLock(attempt, file.Header.ShardCount):
+		return newOutcomeViolation(P9, attempt, "the first shard of its call had granted it a lock")
 	case victim == nil:
 		return checkRequestedOutcome(attempt)
 	case attempt.Outcome == model.OutcomeCommitted:
@@ -71,6 +73,16 @@ func (c *outcomeChecker) checkOutcome(attempt *history.Attempt, file *source.His
 	default:
 		return newOutcomeViolation(P8, attempt, "it is the victim of deadlock %s", victim.GetCertificateID())
 	}
+}
+
+// isRefusedAfterFirstLock finds grants that the client did not see. A call locks in its given order or in that of the
+// shards, and may try later shards in advance. Those grants do not count, because it never waits with them.
+func (c *outcomeChecker) isRefusedAfterFirstLock(attempt *history.Attempt, shardCount int) bool {
+	var shards []model.ShardID
+	for index := range attempt.Locks {
+		shards = append(shards, model.FindShard(attempt.Locks[index].Key, shardCount))
+	}
+	return len(shards) > 0 && c.replay.WasRefusedAsHolder(attempt.Txn, shards[0]) && c.replay.WasRefusedAsHolder(attempt.Txn, slices.Min(shards))
 }
 
 func checkRequestedOutcome(attempt *history.Attempt) *findings.Finding {

@@ -50,3 +50,22 @@ func TestOperatorCancels(t *testing.T) {
 		{name: "lost lock without a cancel", violated: []Promise{P9}, build: loseLockAfter(eventlog.Resume)},
 	})
 }
+
+func TestRefusalWithGrantsThatTheClientDidNotSee(t *testing.T) {
+	refuseCall := func(grantedKey string, keys ...string) func(*scenario) {
+		return func(s *scenario) {
+			txn := s.grantLock(s.beginTxn(1), grantedKey, model.Exclusive)
+			txn.Locks = nil
+			for _, key := range keys {
+				txn.Locks = append(txn.Locks, history.LockCall{Key: key, Mode: model.Exclusive, StartTime: txn.StartTime, EndTime: s.getClientTime()})
+			}
+			s.appendOnHeldShards(txn, eventlog.Release, model.OutcomeOverloaded)
+			s.reportOutcome(txn, model.OutcomeOverloaded)
+		}
+	}
+	runScenarioTests(t, []scenarioTest{
+		{name: "only key", violated: []Promise{P9}, build: refuseCall("{0}a", "{0}a")},
+		{name: "first shard", violated: []Promise{P9}, build: refuseCall("{0}a", "{0}a", "{1}b")},
+		{name: "tried shard", build: refuseCall("{1}b", "{0}a", "{1}b")},
+	})
+}

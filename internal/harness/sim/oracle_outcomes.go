@@ -52,7 +52,7 @@ func (a *attempt) isOutcomeRequested() bool {
 	case model.OutcomeInvalidArgument:
 		return a.mayExceedReadLimit()
 	case model.OutcomeOverloaded:
-		return !a.Locks[0].Granted
+		return !a.Locks[0].Granted && a.rows.lastGrants[a.Txn] == 0
 	default:
 		return false
 	}

@@ -4,6 +4,7 @@ package lockreplay
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -48,17 +49,19 @@ type logWindow struct {
 // Replay is the pipeline: decode by stream, apply by shard partition, merge, resolve vertices, update the graph.
 type Replay struct {
 	// windowLimits holds the last Timestamp of each window.
-	windowLimits []model.Timestamp
-	cursors      []streamCursor
-	partitions   [parallel.PartitionCount]*shardPartition
-	graph        *waitGraph
+	windowLimits   []model.Timestamp
+	cursors        []streamCursor
+	partitions     [parallel.PartitionCount]*shardPartition
+	graph          *waitGraph
+	refusedHolders map[shardTxn]bool
 }
 
 // ReplayLogs replays all records, about recordsPerWindow at a time, and writes its counts to result.
 func ReplayLogs(ctx context.Context, logs *survey.Survey, found *findings.Collection, result *report.Report, recordsPerWindow int) (*Replay, error) {
 	r := &Replay{
-		windowLimits: computeWindowLimits(logs.Input.ListSegments(), recordsPerWindow/source.SampleStride),
-		graph:        newWaitGraph(logs, found, result),
+		windowLimits:   computeWindowLimits(logs.Input.ListSegments(), recordsPerWindow/source.SampleStride),
+		graph:          newWaitGraph(logs, found, result),
+		refusedHolders: make(map[shardTxn]bool),
 	}
 	for _, s := range logs.Input.Streams {
 		r.cursors = append(r.cursors, streamCursor{stream: s, unopened: s.Segments})
@@ -72,6 +75,9 @@ func ReplayLogs(ctx context.Context, logs *survey.Survey, found *findings.Collec
 		return nil, err
 	}
 	r.graph.finishReplay()
+	for _, partition := range r.partitions {
+		maps.Copy(r.refusedHolders, partition.refusedHolders)
+	}
 	clear(r.partitions[:]) // frees the lock tables for the later passes
 	return r, nil
 }
@@ -151,4 +157,9 @@ func computeWindowLimits(segments []*source.Segment, samplesPerWindow int) (limi
 		limits = append(limits, samples[index])
 	}
 	return append(limits, steady.MaxTimestamp)
+}
+
+// WasRefusedAsHolder reports whether shard released locks of txn with the outcome OVERLOADED.
+func (r *Replay) WasRefusedAsHolder(txn model.TxnID, shard model.ShardID) bool {
+	return r.refusedHolders[shardTxn{shard, txn}]
 }

@@ -28,9 +28,16 @@ type shardPartition struct {
 	victimRows    map[victimRow][]*eventlog.Record
 	prunedThrough model.Timestamp
 	changes       []change
+	// refusedHolders has the transactions whose locks were released as OVERLOADED.
+	refusedHolders map[shardTxn]bool
 
 	freeEntries []*txnEntry
 	freeLocks   []*rowLock
+}
+
+type shardTxn struct {
+	shard model.ShardID
+	txn   model.TxnID
 }
 
 type shardState struct {
@@ -60,13 +67,14 @@ type lockTable struct {
 
 func newShardPartition(logs *survey.Survey, found *findings.Collection, index int) *shardPartition {
 	return &shardPartition{
-		survey:     logs,
-		findings:   found,
-		index:      index,
-		shards:     make(map[model.ShardID]*shardState),
-		entries:    make(map[model.TxnID]*txnEntry),
-		aborts:     make(map[model.TxnID]*eventlog.Record),
-		victimRows: make(map[victimRow][]*eventlog.Record),
+		refusedHolders: make(map[shardTxn]bool),
+		survey:         logs,
+		findings:       found,
+		index:          index,
+		shards:         make(map[model.ShardID]*shardState),
+		entries:        make(map[model.TxnID]*txnEntry),
+		aborts:         make(map[model.TxnID]*eventlog.Record),
+		victimRows:     make(map[victimRow][]*eventlog.Record),
 	}
 }
 
@@ -136,6 +144,9 @@ func (p *shardPartition) applyTxnEvent(entry *txnEntry, e *event) {
 		}
 	case eventlog.Release:
 		p.checkReleaseOutcome(e)
+		if e.outcome == model.OutcomeOverloaded && len(entry.grants) > 0 {
+			p.refusedHolders[shardTxn{e.shard, e.txn}] = true
+		}
 		p.releaseGrants(entry, e, getEndCause(e.outcome), func(*grant) bool { return true })
 	case eventlog.Prepare:
 		entry.isPrepared = true
