@@ -36,8 +36,10 @@ type LoadCase struct {
 	// TargetRate is the capacity, in transactions per second, for which the limiting resource is sized.
 	TargetRate           int
 	DeadlineMilliseconds int
-	CycleRate            int
-	BystanderRate        int
+	// LockTimeoutMilliseconds, unless it is 0, limits the bystanders' second lock call, whose row is always free.
+	LockTimeoutMilliseconds int
+	CycleRate               int
+	BystanderRate           int
 
 	NodeCount, ShardCount, LoopCount      int
 	NetworkMicroseconds, SyncMicroseconds int
@@ -69,6 +71,7 @@ func (c *LoadCase) ListParameters() []LoadParameter {
 		{"seconds", "duration of that load", &c.Seconds, 15, 1, 600, []int{5, 15, 25}},
 		{"target-rate", "transactions per second for which the limiting resource is sized", &c.TargetRate, 2000, 100, 200_000, []int{1000, 2000, 4000}},
 		{"deadline-ms", "deadline hint of the flood's transactions, or 0 for none", &c.DeadlineMilliseconds, 0, 0, 60_000, []int{0, 1000, 5000}},
+		{"lock-timeout-ms", "timeout of the bystanders' second lock call, or 0 for none", &c.LockTimeoutMilliseconds, 0, 0, 60_000, []int{0, 0, 20, 500}},
 		{"cycle-rate", "two-member cycles per second", &c.CycleRate, 20, 0, 10_000, nil},
 		{"bystander-rate", "small transactions of another class per second", &c.BystanderRate, 40, 0, 100_000, nil},
 		{"nodes", "number of nodes", &c.NodeCount, 5, config.ReplicationFactor, 100, []int{3, 5, 7}},

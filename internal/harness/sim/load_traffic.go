@@ -31,6 +31,7 @@ func (w *world) startLoadTraffic(load *LoadCase) *loadTraffic {
 		flood: w.newLoadClass("flood", oracle), bystanders: w.newLoadClass("bystander", oracle), members: w.newLoadClass("cycle", oracle),
 	}
 	t.flood.deadline = time.Duration(load.DeadlineMilliseconds) * time.Millisecond
+	t.bystanders.lockTimeout = time.Duration(load.LockTimeoutMilliseconds) * time.Millisecond
 	w.onBrokenCycle = func(lifetime time.Duration) {
 		t.cycles = append(t.cycles, loadSample{arrivalTime: w.now - lifetime, admissionTime: w.now - lifetime, endTime: w.now})
 	}

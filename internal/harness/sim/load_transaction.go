@@ -16,9 +16,11 @@ type loadClass struct {
 	streams []*loadStream
 	oracle  *loadOracle
 	// deadline, unless it is 0, is the DeadlineHint of each transaction.
-	deadline  time.Duration
-	openCount int
-	samples   []loadSample
+	deadline time.Duration
+	// lockTimeout, unless it is 0, limits each lock call but the first.
+	lockTimeout time.Duration
+	openCount   int
+	samples     []loadSample
 }
 
 // loadSample is one ended transaction. Its admission is its first record on any shard.
@@ -75,6 +77,7 @@ type loadTransaction struct {
 	arrivalTime time.Duration
 	accesses    []rowAccess
 	lockedCount int
+	callTime    time.Duration // of the last lock call after the first
 	// onFirstGrant, if set, must call sendNextCall.
 	onFirstGrant func()
 	onEnd        func()
@@ -100,6 +103,8 @@ func (t *loadTransaction) sendNextCall() {
 	}
 	if t.lockedCount == 0 {
 		call.Begin, call.Class, call.DeadlineUs = true, t.name, uint64(t.deadline.Microseconds())
+	} else {
+		call.TimeoutUs, t.callTime = uint64(t.lockTimeout.Microseconds()), t.now
 	}
 	minVersion := t.oracle.versions[access.key]
 	t.stream.sendCall(call, func(received loadReply) {
@@ -131,7 +136,7 @@ func (t *loadTransaction) sendCommit(call *pb.Call) {
 	t.stream.sendCall(call, t.end)
 }
 
-// end checks P8 and P9: without faults, only a victim and a transaction without locks may fail.
+// end checks P8 and P9: without faults, only a victim, a transaction without locks, and a call whose timeout has passed may fail.
 func (t *loadTransaction) end(last loadReply) {
 	admissionTime, isVictim := t.oracle.admissionTimes[t.id], t.locks.victims[t.id] != nil
 	delete(t.oracle.admissionTimes, t.id)
@@ -139,6 +144,7 @@ func (t *loadTransaction) end(last loadReply) {
 	case last.outcome == model.OutcomeCommitted && !isVictim:
 		t.recordWrites()
 	case last.outcome == model.OutcomeDeadlock && isVictim, last.outcome == model.OutcomeOverloaded && admissionTime == 0:
+	case last.outcome == model.OutcomeLockTimeout && !isVictim && t.hasTimedOut():
 	case isVictim || last.outcome == model.OutcomeDeadlock:
 		t.reportViolation(verify.P8, "%s ended as %s; its abort record exists: %t", t.id, last.outcome, isVictim)
 	default:
@@ -150,6 +156,10 @@ func (t *loadTransaction) end(last loadReply) {
 	if t.onEnd != nil {
 		t.onEnd()
 	}
+}
+
+func (t *loadTransaction) hasTimedOut() bool {
+	return t.lockTimeout > 0 && t.lockedCount > 0 && t.lockedCount < len(t.accesses) && t.now-t.callTime >= t.lockTimeout
 }
 
 func (t *loadTransaction) recordWrites() {
