@@ -118,6 +118,9 @@ func makeKeyRanges(request *wire.SnapshotRead) (ranges []storage.KeyRange) {
 		return ranges
 	}
 	start := slices.MaxFunc([][]byte{slices.Clone(request.Prefix), slices.Concat(request.StartAfter, []byte{0})}, bytes.Compare)
+	if len(request.EndBefore) > 0 {
+		return []storage.KeyRange{{Start: start, End: slices.Clone(request.EndBefore)}}
+	}
 	// The end is longer than any key, so it follows all that have the prefix.
 	padding := bytes.Repeat([]byte{math.MaxUint8}, max(model.MaxKeyBytes-len(request.Prefix), 0)+1)
 	return []storage.KeyRange{{Start: start, End: slices.Concat(request.Prefix, padding)}}

@@ -101,6 +101,8 @@ type SnapshotRead struct {
 	Snapshot           SnapshotID
 	Keys               [][]byte
 	Prefix, StartAfter []byte
+	// EndBefore, unless it is empty, is a key with Prefix that all rows must precede.
+	EndBefore []byte
 	// MaxRows and MaxBytes are a storage.PageLimit.
 	MaxRows, MaxBytes int
 }
@@ -115,6 +117,7 @@ func (m *SnapshotRead) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Keys, codec.Bytes)
 	codec.Bytes(c, &m.Prefix)
 	codec.Bytes(c, &m.StartAfter)
+	codec.Bytes(c, &m.EndBefore)
 	codec.Int(c, &m.MaxRows)
 	codec.Int(c, &m.MaxBytes)
 }

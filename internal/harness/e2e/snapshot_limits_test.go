@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -15,6 +16,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine"
 )
 
@@ -125,4 +127,53 @@ func TestUnreadSnapshotResponsesAreBoundedAndBlockNoOtherClient(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, status.LiveHeapBytes, initial.HeapBytes+768<<20)
 	}
+}
+
+func TestPagesOfManyShardsOmitNoRow(t *testing.T) {
+	t.Parallel()
+	f, expected := startFixture(t, 60), []client.KeyValue{}
+	for index := range 300 {
+		expected = append(expected, client.KeyValue{Key: fmt.Sprintf("%03d", index), Value: make([]byte, 1+rand.IntN(20<<10))})
+	}
+	require.NoError(t, f.restoreRows(t, 1, expected, nil))
+	snapshot := f.beginSnapshot(t, client.SnapshotOptions{})
+	for startAfter, hasMore := "", true; hasMore; {
+		rowCount := min(1+rand.IntN(1<<rand.IntN(6)), len(expected))
+		rows, actualHasMore, err := snapshot.ScanPage(t.Context(), "", startAfter, rowCount)
+		require.NoError(t, err)
+		require.True(t, reflect.DeepEqual(expected[:rowCount], rows), "the page of %d rows after %q", rowCount, startAfter)
+		startAfter, expected, hasMore = rows[rowCount-1].Key, expected[rowCount:], actualHasMore
+		require.Equal(t, len(expected) > 0, hasMore)
+	}
+}
+
+func TestConcurrentSnapshotReadsHaveBoundedMemory(t *testing.T) {
+	t.Parallel()
+	const readerCount, maxGrowthBytes = 600, 768 << 20 // The responses have 2,400 MiB.
+	f, keys, rows := startFixture(t, 4), []string{"{0}", "{1}", "{2}", "{3}"}, []client.KeyValue{}
+	for _, key := range keys {
+		rows = append(rows, client.KeyValue{Key: key, Value: bytes.Repeat([]byte(key[1:2]), client.MaxValueBytes)})
+	}
+	require.NoError(t, f.restoreRows(t, 1, rows, nil))
+	snapshot := f.beginSnapshot(t, client.SnapshotOptions{})
+	initial, err := f.admin.GetNodeStatus(t.Context(), 1)
+	require.NoError(t, err)
+	var readers errgroup.Group
+	for index := range readerCount {
+		readers.Go(func() error {
+			actual, err := snapshot.GetMany(t.Context(), keys)
+			if err != nil || !bytes.Equal(rows[index%4].Value, actual[index%4].Value) {
+				return errors.Join(fmt.Errorf("reader %d has no right value", index), err)
+			}
+			if index%20 != 0 {
+				return nil
+			}
+			status, err := f.admin.GetNodeStatus(t.Context(), model.NodeID(1+index%3))
+			if err == nil && status.LiveHeapBytes > initial.HeapBytes+maxGrowthBytes {
+				err = fmt.Errorf("node %d has %d live bytes, and had %d", status.Node, status.LiveHeapBytes, initial.HeapBytes)
+			}
+			return err
+		})
+	}
+	require.NoError(t, readers.Wait())
 }

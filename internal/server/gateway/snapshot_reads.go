@@ -57,7 +57,7 @@ func (s *snapshotService) readShard(ctx context.Context, shard model.ShardID, re
 	return page, nil
 }
 
-// readShards passes merge one page of each of shards, one at a time.
+// readShards passes merge one page of each of shards, one at a time. makeRequest does not run concurrently with it.
 func (s *snapshotService) readShards(
 	ctx context.Context, shards []model.ShardID, makeRequest func(model.ShardID) wire.SnapshotRead, merge func(*pb.ScanRowsResponse) error,
 ) error {
@@ -66,7 +66,10 @@ func (s *snapshotService) readShards(
 	reads.SetLimit(maxParallelReads)
 	for _, shard := range shards {
 		reads.Go(func() error {
-			page, err := s.readShard(ctx, shard, makeRequest(shard))
+			mutex.Lock()
+			request := makeRequest(shard)
+			mutex.Unlock()
+			page, err := s.readShard(ctx, shard, request)
 			if err != nil {
 				return err
 			}
@@ -167,7 +170,12 @@ func (s *snapshotService) scanShards(ctx context.Context, shards []model.ShardID
 	const minShardBytes = 8 << 10
 	merged, shardRequest := new(pb.ScanRowsResponse), request
 	shardRequest.MaxBytes = min(max(2*request.MaxBytes/len(shards), minShardBytes), request.MaxBytes)
-	return merged, s.readShards(ctx, shards, func(model.ShardID) wire.SnapshotRead { return shardRequest }, func(page *pb.ScanRowsResponse) error {
+	return merged, s.readShards(ctx, shards, func(model.ShardID) wire.SnapshotRead {
+		if merged.HasMore { // The page can only end earlier. Without this bound, every shard would send a row of any size.
+			shardRequest.EndBefore = merged.Rows[len(merged.Rows)-1].Key
+		}
+		return shardRequest
+	}, func(page *pb.ScanRowsResponse) error {
 		mergePage(merged, page, &request)
 		return nil
 	})
