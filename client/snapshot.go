@@ -64,7 +64,7 @@ func (c *Client) BeginSnapshot(ctx context.Context, options SnapshotOptions) (*S
 		return callShard(ctx, c, snapshot.homeShard, (*connection).beginSnapshotUncanceled, &pb.BeginSnapshotRequest{
 			Prefix: []byte(options.Prefix), TimeoutUs: encodeTimeout(idleTimeout + 2*snapshot.renewalInterval),
 		})
-	})
+	}, snapshot.sendRenewal)
 	select {
 	case <-ctx.Done():
 		go snapshot.Close()
@@ -84,6 +84,7 @@ func (s *Snapshot) Close() {
 		return
 	}
 	if <-s.shared.finished; s.shared.response != nil {
+		s.shared.confirmationTimer.Stop()
 		ctx, cancel := context.WithTimeout(s.client.pool.ctx, suspectTimeout)
 		defer cancel()
 		_, _ = callShard(ctx, s.client, s.homeShard, (*connection).EndSnapshot, &pb.EndSnapshotRequest{Snapshot: s.shared.response.Snapshot})
@@ -97,11 +98,13 @@ func (s *Snapshot) startRead() error {
 	}
 	age, renewalAge := int64(time.Since(s.beginTime)), s.renewalAge.Load()
 	if age-renewalAge >= int64(s.renewalInterval) && s.renewalAge.CompareAndSwap(renewalAge, age) {
-		go func() {
-			_, _ = callShard(s.client.pool.ctx, s.client, s.homeShard, (*connection).RenewSnapshot, &pb.RenewSnapshotRequest{Snapshot: s.token})
-		}()
+		go s.sendRenewal(s.token)
 	}
 	return nil
+}
+
+func (s *Snapshot) sendRenewal(token []byte) {
+	_, _ = callShard(s.client.pool.ctx, s.client, s.homeShard, (*connection).RenewSnapshot, &pb.RenewSnapshotRequest{Snapshot: token})
 }
 
 // Get reads one row.

@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // snapshotOpener lets concurrent BeginSnapshot calls with equal options share one snapshot of the cluster.
@@ -27,11 +29,13 @@ type sharedSnapshot struct {
 	finished chan struct{}
 	response *pb.BeginSnapshotResponse
 	err      error
+	// confirmationTimer is set with response.
+	confirmationTimer *time.Timer
 }
 
 // joinRequest returns a request that the caller must pass to leaveRequest.
 func (o *snapshotOpener) joinRequest(
-	ctx context.Context, options SnapshotOptions, send func(context.Context) (*pb.BeginSnapshotResponse, error),
+	ctx context.Context, options SnapshotOptions, send func(context.Context) (*pb.BeginSnapshotResponse, error), renew func(token []byte),
 ) *sharedSnapshot {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -54,6 +58,10 @@ func (o *snapshotOpener) joinRequest(
 		}
 		if o.sealRequest(shared) {
 			shared.response, shared.err = send(ctx)
+		}
+		if shared.response != nil {
+			const safetyFactor = 4
+			shared.confirmationTimer = time.AfterFunc(model.SnapshotConfirmationTimeout/safetyFactor, func() { renew(shared.response.Snapshot) })
 		}
 		o.mutex.Lock()
 		defer o.mutex.Unlock()

@@ -19,6 +19,8 @@ The client's choice of steps moved to package `restoreplan`, which the simulator
 The simulator found a bug in the first version within 700 seeds. A caller that lost the race canceled its own run 2, which overwrote *ended* of run 1 on shard 0.
 Other callers of the winning input would then have reported a failure.
 
+`cluster up`, `cluster wait`, `status` and `/readyz` all report an unfinished restore. Replacing and rebalancing nodes do not wait for one, because it may need them.
+
 ## Outcomes
 
 A backup has no commit records, so a lookup in the restored cluster found none and answered "not committed". Copying the records would not help imports or

@@ -27,7 +27,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // RestoreService loads rows into an empty cluster without transactions. It has the error codes of SnapshotService.
-// The caller moves all shards to one phase before it moves any to the next. Every call may be repeated.
+// The caller moves all shards to one phase before it moves any to the next: shard 0 first, but last for RESTORE_PHASE_ENDED.
+// A step out of that order has no effect, and a shard with rows cannot be reserved. Every call may be repeated.
 type RestoreServiceClient interface {
 	// RestoreShard advances a shard to a state, if that may follow its own. It then writes the rows, if it is in that state.
 	RestoreShard(ctx context.Context, in *RestoreShardRequest, opts ...grpc.CallOption) (*RestoreShardResponse, error)
@@ -56,7 +57,8 @@ func (c *restoreServiceClient) RestoreShard(ctx context.Context, in *RestoreShar
 // for forward compatibility.
 //
 // RestoreService loads rows into an empty cluster without transactions. It has the error codes of SnapshotService.
-// The caller moves all shards to one phase before it moves any to the next. Every call may be repeated.
+// The caller moves all shards to one phase before it moves any to the next: shard 0 first, but last for RESTORE_PHASE_ENDED.
+// A step out of that order has no effect, and a shard with rows cannot be reserved. Every call may be repeated.
 type RestoreServiceServer interface {
 	// RestoreShard advances a shard to a state, if that may follow its own. It then writes the rows, if it is in that state.
 	RestoreShard(context.Context, *RestoreShardRequest) (*RestoreShardResponse, error)

@@ -36,7 +36,8 @@ const (
 // reachable replica can read the rows; FAILED_PRECONDITION during a restore; INVALID_ARGUMENT; and
 // UNAVAILABLE or RESOURCE_EXHAUSTED, after which the call may be repeated.
 type SnapshotServiceClient interface {
-	// BeginSnapshot opens a snapshot that has every commit acknowledged before the call.
+	// BeginSnapshot opens a snapshot that has every commit acknowledged before the call. A shard that has 256 open snapshots
+	// closes one that is older than 2 s, unless it has been read there or renewed, because its call may have been canceled.
 	BeginSnapshot(ctx context.Context, in *BeginSnapshotRequest, opts ...grpc.CallOption) (*BeginSnapshotResponse, error)
 	// GetRows reads rows by key.
 	GetRows(ctx context.Context, in *GetRowsRequest, opts ...grpc.CallOption) (*GetRowsResponse, error)
@@ -116,7 +117,8 @@ func (c *snapshotServiceClient) EndSnapshot(ctx context.Context, in *EndSnapshot
 // reachable replica can read the rows; FAILED_PRECONDITION during a restore; INVALID_ARGUMENT; and
 // UNAVAILABLE or RESOURCE_EXHAUSTED, after which the call may be repeated.
 type SnapshotServiceServer interface {
-	// BeginSnapshot opens a snapshot that has every commit acknowledged before the call.
+	// BeginSnapshot opens a snapshot that has every commit acknowledged before the call. A shard that has 256 open snapshots
+	// closes one that is older than 2 s, unless it has been read there or renewed, because its call may have been canceled.
 	BeginSnapshot(context.Context, *BeginSnapshotRequest) (*BeginSnapshotResponse, error)
 	// GetRows reads rows by key.
 	GetRows(context.Context, *GetRowsRequest) (*GetRowsResponse, error)

@@ -74,7 +74,7 @@ func (c *snapshotCutter) checkOpening(step wire.SnapshotStep) wire.CallStatus {
 	switch {
 	case c.restores.isIncomplete():
 		return wire.StatusRestoring
-	case len(c.views.byID)+len(c.cuts) >= maxOpenSnapshots:
+	case len(c.views.byID)+len(c.cuts) >= maxOpenSnapshots && !c.evictAbandoned():
 		return wire.StatusOverloaded
 	case c.reclaims.reservations != nil: // A cut would cost the holders that are still returning their locks.
 		return wire.StatusRetry
@@ -83,6 +83,15 @@ func (c *snapshotCutter) checkOpening(step wire.SnapshotStep) wire.CallStatus {
 	default:
 		return wire.StatusOK
 	}
+}
+
+func (c *snapshotCutter) evictAbandoned() (isEvicted bool) {
+	id, isFound := c.views.findAbandoned()
+	if isFound {
+		c.views.closeView(id) // The next opening must not count it, and choose it again.
+		c.closeSnapshot(id)
+	}
+	return isFound
 }
 
 func (c *snapshotCutter) reserveInterval(from caller, duration time.Duration) {

@@ -35,6 +35,9 @@ type snapshotView struct {
 	isSealed     bool
 	timeout      time.Duration
 	expiryTimer  *timers.Timer
+	openedAt     time.Duration
+	// isConfirmed is set by a renewal, or by a read on this replica.
+	isConfirmed bool
 }
 
 func (v *snapshotViews) openView(id wire.SnapshotID, cut *stored.Cut) {
@@ -43,12 +46,12 @@ func (v *snapshotViews) openView(id wire.SnapshotID, cut *stored.Cut) {
 	} else if v.byID[id] != nil {
 		return // The leader has opened it at once.
 	}
-	view := &snapshotView{rows: v.rows.OpenRowView(), includedTxns: map[model.TxnID]bool{}, timeout: cut.Timeout}
+	view := &snapshotView{rows: v.rows.OpenRowView(), includedTxns: map[model.TxnID]bool{}, timeout: cut.Timeout, openedAt: v.context.Now()}
 	for _, txn := range cut.IncludedTxns {
 		view.includedTxns[txn] = true
 	}
 	v.byID[id], v.unsealed = view, append(v.unsealed, view)
-	v.renewView(id)
+	v.restartTimeout(id, view)
 }
 
 // observeCommit adds the writes of txn to the views that include it.
@@ -71,9 +74,24 @@ func (v *snapshotViews) sealView(id wire.SnapshotID) {
 
 func (v *snapshotViews) renewView(id wire.SnapshotID) {
 	if view := v.byID[id]; view != nil {
-		view.expiryTimer.Stop()
-		view.expiryTimer = v.context.Schedule(view.timeout, func() { v.closeView(id) })
+		view.isConfirmed = true
+		v.restartTimeout(id, view)
 	}
+}
+
+func (v *snapshotViews) restartTimeout(id wire.SnapshotID, view *snapshotView) {
+	view.expiryTimer.Stop()
+	view.expiryTimer = v.context.Schedule(view.timeout, func() { v.closeView(id) })
+}
+
+// findAbandoned returns the oldest snapshot that has missed model.SnapshotConfirmationTimeout.
+func (v *snapshotViews) findAbandoned() (id wire.SnapshotID, isFound bool) {
+	for _, id := range sortTxnIDs(v.byID) {
+		if view := v.byID[id]; view.isSealed && !view.isConfirmed && v.context.Now()-view.openedAt > model.SnapshotConfirmationTimeout {
+			return id, true
+		}
+	}
+	return id, false
 }
 
 func (v *snapshotViews) closeView(id wire.SnapshotID) {
@@ -98,6 +116,7 @@ func (v *snapshotViews) handleRead(from caller, request *wire.SnapshotRead) {
 		from.sendStatus(wire.StatusMissing)
 		return
 	}
+	view.isConfirmed = true
 	limit := storage.PageLimit{RowCount: request.MaxRows, ByteCount: request.MaxBytes}
 	view.rows.ReadRanges(makeKeyRanges(request), limit, func(page storage.RowPage, err error) {
 		if err != nil {

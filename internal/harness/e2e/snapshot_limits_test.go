@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
@@ -32,6 +35,40 @@ func TestCanceledBeginSnapshotLeavesNoView(t *testing.T) {
 	}
 	f.beginSnapshot(t, client.SnapshotOptions{IdleTimeout: time.Hour}).Close()
 	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.SnapshotViews == 0 })
+}
+
+func TestOnlyAbandonedSnapshotsAreEvictedAtTheLimit(t *testing.T) {
+	t.Parallel()
+	const limit, prefix = 256, "{1}"
+	f, ctx := startFixture(t, 2), t.Context()
+	require.NoError(t, beginWriter(t, f.store, "value", prefix).Commit(ctx))
+	service, idle := pb.NewSnapshotServiceClient(f.dialFirstNode(t)), f.beginSnapshot(t, client.SnapshotOptions{})
+	beginSnapshot := func() ([]byte, error) {
+		response, err := service.BeginSnapshot(ctx, &pb.BeginSnapshotRequest{Prefix: []byte(prefix), TimeoutUs: uint64(time.Hour.Microseconds())})
+		return response.GetSnapshot(), err
+	}
+	readRow := func(token []byte) error {
+		_, err := service.GetRows(ctx, &pb.GetRowsRequest{Snapshot: token, Keys: [][]byte{[]byte(prefix)}})
+		return err
+	}
+	for range limit - 1 { // To the server, these are calls that were canceled while their responses were in flight.
+		_, err := beginSnapshot()
+		require.NoError(t, err)
+	}
+	time.Sleep(model.SnapshotConfirmationTimeout)
+	var tokens [][]byte
+	for range limit - 1 {
+		token, err := beginSnapshot()
+		require.NoError(t, cmp.Or(err, readRow(token)))
+		tokens = append(tokens, token)
+	}
+	time.Sleep(model.SnapshotConfirmationTimeout)
+	_, err := beginSnapshot()
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+	for _, token := range tokens {
+		require.NoError(t, readRow(token))
+	}
+	require.Len(t, scanRows(t, idle, ""), 1)
 }
 
 func TestConcurrentSnapshotsHaveEarlierCommitsAndCloseIndependently(t *testing.T) {
