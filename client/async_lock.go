@@ -35,6 +35,7 @@ func (t *AsyncTxn) startLock(keys []string, request *request, option LockOption)
 
 // startLockingCall sends a call that takes locks. If it is the first, routingKey selects the node.
 func (t *AsyncTxn) startLockingCall(call *pb.Call, routingKey string, option LockOption) {
+	t.state.options.setDefaultClass()
 	if option.isLimited() {
 		t.state.watchdog = startWatchdog(option, t.postExpiry)
 	}

@@ -56,7 +56,6 @@ func (t *AsyncTxn) Begin(options TxnOptions) {
 	if t.state.stream != nil {
 		panic("client: AsyncTxn.Begin called before the previous attempt ended")
 	}
-	options.setDefaultClass(nil)
 	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
 	t.state.resume.Reset()
 	t.isCallUnsent = false

@@ -151,6 +151,7 @@ func (t *Txn) sendFirstRequest(ctx context.Context, request *request, firstKey s
 	if t.options.DeadlineHint.IsZero() {
 		t.options.DeadlineHint, _ = ctx.Deadline()
 	}
+	t.options.setDefaultClass()
 	t.setBeginFields(call)
 	return t.waitForRoutes(ctx, func(routes *routes) bool {
 		t.setLimit(call)

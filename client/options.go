@@ -98,7 +98,7 @@ type TxnOptions struct {
 	// Label names the transaction in deadlock reports. It is UTF-8, at most MaxLabelBytes long.
 	Label string
 	// Class names the kind of transaction, such as "booking", in at most MaxClassBytes of UTF-8. Congestion delays only
-	// the classes that meet it, so use a few fixed names. By default, each call site is a class.
+	// the classes that meet it, so use a few fixed names. By default, each call stack of a first lock call is a class.
 	Class string
 	// Priority selects deadlock victims: the lowest priority, and then the youngest.
 	Priority uint8

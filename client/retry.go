@@ -38,7 +38,6 @@ const (
 // refill. A retry that exceeds it waits longer, and uses no attempt. Retries
 // after a deadlock, and the first after a fault, are exempt.
 func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body func(*Txn) error) error {
-	options.setDefaultClass(body)
 	schedule := retrySchedule{budget: c.retryBudget, attempt: 1, maxAttempts: cmp.Or(options.MaxAttempts, defaultMaxAttempts)}
 	var exclusiveKeys map[string]bool
 	options.AcceptProvisional = true

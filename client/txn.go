@@ -52,7 +52,6 @@ type Txn struct {
 
 // Begin returns a new transaction. Nothing is sent until its first lock.
 func (c *Client) Begin(options TxnOptions) *Txn {
-	options.setDefaultClass(nil)
 	return &Txn{client: c, options: options}
 }
 
