@@ -3,9 +3,8 @@ package admission
 import (
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 const (
@@ -13,28 +12,24 @@ const (
 	contendedKeyCapacity  = 4096
 )
 
-// keyHash identifies a first key within one class.
-type keyHash uint32
-
-func hashKey(class model.Class, key []byte) keyHash {
-	return keyHash(xxhash.Sum64(key)) ^ keyHash(class)
-}
-
-// contendedKeys is a direct-mapped cache of the first keys of transactions that were recently marked at a lock.
+// contendedKeys is a direct-mapped cache of the first keys of transactions that were recently marked or stalled at a lock.
 type contendedKeys struct {
 	entries [contendedKeyCapacity]contendedKey
 }
 
 type contendedKey struct {
-	hash   keyHash
+	// hash covers the class too, so that a key is contended only for the class that met congestion after it.
+	hash   uint32
 	expiry time.Duration
 }
 
-func (k *contendedKeys) add(hash keyHash, now time.Duration) {
+func (k *contendedKeys) add(class model.Class, key wire.KeyHash, now time.Duration) {
+	hash := uint32(class) ^ uint32(key)
 	k.entries[hash%contendedKeyCapacity] = contendedKey{hash, now + contendedKeyRetention}
 }
 
-func (k *contendedKeys) contains(hash keyHash, now time.Duration) bool {
+func (k *contendedKeys) contains(class model.Class, key wire.KeyHash, now time.Duration) bool {
+	hash := uint32(class) ^ uint32(key)
 	entry := k.entries[hash%contendedKeyCapacity]
 	return entry.hash == hash && now < entry.expiry
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 const (
@@ -31,6 +32,16 @@ type Clock interface {
 	Schedule(delay time.Duration, callback func()) *timers.Timer
 }
 
+// Activity is what an admitted transaction waits for.
+type Activity uint8
+
+// Values of Activity. ActivityClusterWait is any wait for neither the client nor a lock: for credit, a route or an election.
+const (
+	ActivityClientWait Activity = iota
+	ActivityLockWait
+	ActivityClusterWait
+)
+
 // Options connect a Controller to the owner of its transactions, which have type T.
 type Options[T any] struct {
 	Clock Clock
@@ -40,8 +51,8 @@ type Options[T any] struct {
 	Start func(T)
 	// Refuse ends a delayed transaction that can no longer meet its deadline.
 	Refuse func(T)
-	// IsWaitingForCluster reports whether a transaction waits for neither its client nor a lock.
-	IsWaitingForCluster func(T) bool
+	// GetActivity returns what an admitted transaction waits for.
+	GetActivity func(T) Activity
 }
 
 // Controller has the limiters of one event loop.
@@ -76,7 +87,7 @@ func NewController[T any](options Options[T]) *Controller[T] {
 func (c *Controller[T]) SelectLimiter(className string, firstKey []byte) *Limiter[T] {
 	selected, now := c.findOrAddClass(className), c.options.Clock.Now()
 	selected.lastUse = now
-	if c.contendedKeys.contains(hashKey(selected.id, firstKey), now) {
+	if c.contendedKeys.contains(selected.id, wire.HashKey(firstKey), now) {
 		return &selected.contended
 	}
 	return &selected.regular

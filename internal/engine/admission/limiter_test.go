@@ -23,6 +23,7 @@ type testTxn struct {
 	ticket    Ticket[*testTxn]
 	class     string
 	arrival   time.Duration
+	activity  Activity
 	isRefused bool
 }
 
@@ -34,13 +35,15 @@ type testServer struct {
 	random                        *rand.Rand
 	cpu                           CPUMarker
 	latencies                     map[string][]time.Duration
+	// onStart may change the activity of a transaction, which then stays open.
+	onStart func(*testTxn)
 }
 
 func newTestServer() *testServer {
 	s := &testServer{now: time.Second, random: rand.New(rand.NewPCG(1, 2)), latencies: map[string][]time.Duration{}}
 	s.Controller = NewController(Options[*testTxn]{
 		Clock: s, CountLoops: func() int { return testLoopCount }, Start: s.startTxn,
-		Refuse: func(txn *testTxn) { txn.isRefused = true }, IsWaitingForCluster: func(*testTxn) bool { return true },
+		Refuse: func(txn *testTxn) { txn.isRefused = true }, GetActivity: func(txn *testTxn) Activity { return txn.activity },
 	})
 	return s
 }
@@ -61,7 +64,7 @@ func (s *testServer) advance(duration time.Duration) {
 }
 
 func (s *testServer) beginTxn(class string, request Request) *testTxn {
-	txn, limiter := &testTxn{class: class, arrival: s.now}, s.SelectLimiter(class, request.FirstKey)
+	txn, limiter := &testTxn{class: class, arrival: s.now, activity: ActivityClusterWait}, s.SelectLimiter(class, request.FirstKey)
 	txn.ticket.Open(txn, limiter, request)
 	switch txn.isRefused = limiter.ShouldRefuse(request, 1_000_000); {
 	case txn.isRefused:
@@ -74,13 +77,18 @@ func (s *testServer) beginTxn(class string, request Request) *testTxn {
 }
 
 func (s *testServer) startTxn(txn *testTxn) {
+	if s.onStart != nil {
+		s.onStart(txn)
+	}
 	delay := max(s.busyUntil-s.now, 0)
 	s.busyUntil, s.maxQueueDelay = s.now+delay+serviceTime, max(s.maxQueueDelay, delay)
 	s.cpu.Charge(txn.ticket.GetClass(), 1, 0)
 	txn.ticket.Mark(Bottleneck{wire.CauseCPU, 1}, s.cpu.DrawWeight(txn.ticket.GetClass(), delay, s.now, s.random))
 	s.Schedule(delay+serviceTime, func() {
-		s.latencies[txn.class] = append(s.latencies[txn.class], s.now-txn.arrival)
-		txn.ticket.Close(true)
+		if txn.activity == ActivityClusterWait {
+			s.latencies[txn.class] = append(s.latencies[txn.class], s.now-txn.arrival)
+			txn.ticket.Close(true)
+		}
 	})
 }
 
@@ -133,37 +141,6 @@ func TestPauseOfALoopMarksNothing(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for elapsed := time.Duration(0); elapsed <= 20*time.Millisecond; elapsed += time.Millisecond {
 		require.Zero(t, marker.DrawWeight(1, time.Second-50*elapsed, time.Second+elapsed, random))
-	}
-}
-
-func TestOnlyWaitsThatMultiplyAreMarked(t *testing.T) {
-	for _, test := range []struct {
-		name                                    string
-		earlierWaiters, waitCount, laterWaiters int
-		isMarked                                bool
-	}{
-		{"slow holder", 300, 0, 0, false},
-		{"member of a queue", 0, 1, 0, false},
-		{"member of a chain", 1, 1, 0, false},
-		{"second wait", 0, 2, 0, true},
-		{"blocker that begins to wait", 2, 1, 0, true},
-		{"waiter that begins to block", 1, 1, 1, true},
-	} {
-		s, key := newTestServer(), []byte("row")
-		ticket := &s.beginTxn("booking", Request{FirstKey: key}).ticket
-		for range test.earlierWaiters {
-			ticket.ReportWaiter(1, false)
-		}
-		for range test.waitCount {
-			ticket.ReportWait(1)
-		}
-		for range test.laterWaiters {
-			ticket.ReportWaiter(1, true)
-		}
-		require.Equal(t, test.isMarked, s.GetStats().Marks[wire.CauseLocks] == 1, test.name)
-		require.Equal(t, test.isMarked, s.SelectLimiter("booking", key) != s.SelectLimiter("booking", []byte("other")), test.name)
-		s.advance(contendedKeyRetention)
-		require.Same(t, ticket.GetLimiter(), s.SelectLimiter("booking", key), test.name)
 	}
 }
 

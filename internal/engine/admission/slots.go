@@ -51,16 +51,28 @@ func (c *Controller[T]) scheduleSlotExpiry() {
 	}
 }
 
-// expireSlots keeps the slots of transactions that wait for credit, a route or an election. More of them would only add to that wait.
 func (c *Controller[T]) expireSlots() {
 	for c.slots.head != nil && c.slots.head.slotExpiry <= c.options.Clock.Now() {
-		if ticket := c.slots.head; c.options.IsWaitingForCluster(ticket.txn) {
+		switch ticket, activity := c.slots.head, c.slots.head.getActivity(); {
+		case activity == ActivityClusterWait: // More transactions would only add to that wait.
 			c.slots.remove(ticket)
 			c.startSlotTimeout(ticket)
-		} else {
-			// In a stalled table, newcomers wait once and get no mark. Only an end shows that more would be served.
-			ticket.limiter.releaseSlot(ticket, ticket.waitCount == 0 || !ticket.limiter.isLimitedByLocks())
+		case activity == ActivityLockWait && !ticket.isMarked && ticket.limiter.isLimitedByLocks():
+			c.removeStalledSlot(ticket)
+		default:
+			ticket.limiter.releaseSlot(ticket, true)
 		}
 	}
 	c.scheduleSlotExpiry()
+}
+
+// removeStalledSlot gives the slot to no other transaction. In a stalled table, new ones wait once and get no mark,
+// and would fill it. This is no mark itself: healthy queues would then keep their class congested for good.
+func (c *Controller[T]) removeStalledSlot(ticket *Ticket[T]) {
+	c.contendedKeys.add(ticket.GetClass(), ticket.firstKey, c.options.Clock.Now())
+	if ticket.conflicts.waitedKey != ticket.firstKey { // Otherwise it holds no row, and the contended limiter gets its successors.
+		ticket.limiter.window.decrease(1)
+	}
+	ticket.limiter.releaseSlot(ticket, false)
+	ticket.state = stateStalled
 }

@@ -8,13 +8,6 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// A transaction is marked at its markedWaitCount-th lock wait, or if it waits while MarkedWaiterCount others wait
-// for it. Both make waits multiply. The members of plain queues and chains do neither, however long those are.
-const (
-	markedWaitCount   = 2
-	MarkedWaiterCount = 2
-)
-
 type ticketState uint8
 
 const (
@@ -24,6 +17,8 @@ const (
 	stateSuspended
 	stateQueued
 	stateHasSlot
+	// stateStalled has lost its slot during a lock wait, and has shrunk the window.
+	stateStalled
 )
 
 // Ticket is the admission state of one transaction. It must not be copied after Open.
@@ -40,18 +35,17 @@ type Ticket[T any] struct {
 	age        model.Timestamp
 	queueIndex int32
 	bytes      int32
-	firstKey   keyHash
+	firstKey   wire.KeyHash
+	conflicts  lockConflicts
 	state      ticketState
-
-	isMarked               bool
-	waitCount, waiterCount uint8
+	isMarked   bool
 }
 
 // Open binds the ticket to txn and its limiter. It precedes all other methods except Close.
 func (t *Ticket[T]) Open(txn T, limiter *Limiter[T], request Request) {
 	*t = Ticket[T]{
 		txn: txn, limiter: limiter, deadline: request.Deadline,
-		bytes: int32(bytesPerTransaction + bytesPerDelayedRow*request.RowCount + request.ByteCount), firstKey: hashKey(limiter.class.id, request.FirstKey),
+		bytes: int32(bytesPerTransaction + bytesPerDelayedRow*request.RowCount + request.ByteCount), firstKey: wire.HashKey(request.FirstKey),
 	}
 }
 
@@ -120,21 +114,21 @@ func (t *Ticket[T]) leaveBacklog() {
 	t.chargeBacklog(-1)
 }
 
-// ReportWait reports that the transaction has joined a lock's queue on node.
-func (t *Ticket[T]) ReportWait(node model.NodeID) {
-	t.waitCount = min(t.waitCount+1, markedWaitCount)
-	if t.waitCount == markedWaitCount || t.waiterCount == MarkedWaiterCount {
+// ReportWait reports that the transaction has joined the queue of key on node.
+func (t *Ticket[T]) ReportWait(node model.NodeID, key wire.KeyHash) {
+	if t.conflicts.addWait(key) {
 		t.Mark(Bottleneck{wire.CauseLocks, node}, wire.UnitMarkWeight)
 	}
 }
 
-// ReportWaiter reports that another transaction has begun to wait for a lock of this one on node.
-func (t *Ticket[T]) ReportWaiter(node model.NodeID, isWaiting bool) {
-	t.waiterCount = min(t.waiterCount+1, MarkedWaiterCount)
-	if isWaiting && t.waiterCount == MarkedWaiterCount {
+// ReportWaiter reports that another transaction has begun to wait for this one's lock on key, which node has.
+func (t *Ticket[T]) ReportWaiter(node model.NodeID, key wire.KeyHash) {
+	if t.conflicts.addWaiter(key, t.getActivity() == ActivityLockWait) {
 		t.Mark(Bottleneck{wire.CauseLocks, node}, wire.UnitMarkWeight)
 	}
 }
+
+func (t *Ticket[T]) getActivity() Activity { return t.limiter.controller.options.GetActivity(t.txn) }
 
 // Mark shrinks the window. Only the transaction's first mark with a positive weight counts.
 func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
@@ -146,7 +140,7 @@ func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
 	l.controller.counters.Marks[bottleneck.Resource]++
 	l.window.shrink(float64(weight)/float64(wire.UnitMarkWeight), l.getTime())
 	if bottleneck.Resource == wire.CauseLocks {
-		l.controller.contendedKeys.add(t.firstKey, l.getTime())
+		l.controller.contendedKeys.add(t.GetClass(), t.firstKey, l.getTime())
 	}
 }
 
@@ -160,9 +154,14 @@ func (t *Ticket[T]) ReportCommit() {
 
 // Close follows the end of the transaction. isServed means that it ended as its client asked.
 func (t *Ticket[T]) Close(isServed bool) {
-	if t.isInBacklog() {
+	switch l := t.limiter; {
+	case t.isInBacklog():
 		t.leaveBacklog()
-	} else if t.state == stateHasSlot {
-		t.limiter.releaseSlot(t, isServed)
+	case t.state == stateHasSlot:
+		l.releaseSlot(t, isServed)
+	case t.state == stateStalled && isServed && !t.isMarked:
+		t.state = stateUncounted
+		l.window.grow(l.slotCount, l.getTime())
+		l.admitDelayed()
 	}
 }

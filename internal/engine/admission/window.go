@@ -10,9 +10,9 @@ const (
 	// minHeadroom keeps random arrivals from being delayed on a loop that has few of them.
 	minHeadroom = 4.0
 
-	// A congested window is stable when one transaction in six is marked.
+	// A congested window is stable when one transaction in five is marked.
 	decreasePerMark = 0.5
-	congestedGrowth = 0.1
+	congestedGrowth = 0.125
 	// slowStartGrowth doubles a window each time that its transactions have all ended.
 	slowStartGrowth = 1.0
 
@@ -49,9 +49,13 @@ func (w *window) hasManyMarks() bool { return w.markShare > congestedMarkShare }
 func (w *window) getMaxSize(slotCount int) float64 { return 2*float64(slotCount) + w.headroom }
 
 func (w *window) shrink(weight float64, now time.Duration) {
-	w.size = max(w.size-weight*decreasePerMark*min(w.size, 1), w.minSize)
+	w.decrease(weight * decreasePerMark)
 	w.markShare += (1 - w.markShare) * min(weight/markSampleCount, 1)
 	w.congestionEnd = now + congestionMemory
+}
+
+func (w *window) decrease(slotCount float64) {
+	w.size = max(w.size-slotCount*min(w.size, 1), w.minSize)
 }
 
 // grow follows an unmarked transaction, which is one of slotCount.

@@ -27,11 +27,11 @@ type admitter struct {
 func newAdmitter(locks *lockDriver) *admitter {
 	a := &admitter{context: locks.context, routes: locks.routes, txns: locks.txns, locks: locks}
 	a.limiters = admission.NewController(admission.Options[*transaction]{
-		Clock:               a.context,
-		CountLoops:          func() int { return len(a.routes.cluster.Nodes) * a.context.LoopCount },
-		Start:               a.startTxn,
-		Refuse:              func(txn *transaction) { a.txns.fail(txn, makeOverloadedEnding(txn.ticket.GetLimiter())) },
-		IsWaitingForCluster: (*transaction).isWaitingForCluster,
+		Clock:       a.context,
+		CountLoops:  func() int { return len(a.routes.cluster.Nodes) * a.context.LoopCount },
+		Start:       a.startTxn,
+		Refuse:      func(txn *transaction) { a.txns.fail(txn, makeOverloadedEnding(txn.ticket.GetLimiter())) },
+		GetActivity: (*transaction).getActivity,
 	})
 	return a
 }
@@ -142,15 +142,19 @@ func (a *admitter) handleMark(mark *wire.Mark) {
 
 func (a *admitter) handleWaiterNotice(from model.NodeID, notice *wire.WaiterNotice) {
 	if txn := a.txns.find(notice.Txn); txn != nil {
-		txn.ticket.ReportWaiter(from, txn.isWaitingForLock())
+		txn.ticket.ReportWaiter(from, notice.Key)
 	}
 }
 
-func (t *transaction) isWaitingForLock() bool { return t.hasLockCall() && t.call.hasWaitNotice }
-
-// isWaitingForCluster excludes a read that is deferred because its client does not read replies.
-func (t *transaction) isWaitingForCluster() bool {
-	return t.hasPendingCall() && !t.isWaitingForLock() && t.call.deferral != deferralQueued
+func (t *transaction) getActivity() admission.Activity {
+	switch {
+	case t.hasLockCall() && t.call.hasWaitNotice:
+		return admission.ActivityLockWait
+	case t.hasPendingCall() && t.call.deferral != deferralQueued: // A read is deferred while its client reads no replies.
+		return admission.ActivityClusterWait
+	default:
+		return admission.ActivityClientWait
+	}
 }
 
 // isServed reports whether a transaction with outcome ran until its client ended it.

@@ -46,7 +46,7 @@ func (d *lockDriver) handleWaitNotice(from model.NodeID, notice *wire.WaitNotice
 		return
 	}
 	if txn.call.queuedAt == 0 { // Otherwise the same wait continues after a failure.
-		txn.ticket.ReportWait(from)
+		txn.ticket.ReportWait(from, wire.HashKey(txn.call.getPendingKey()))
 	}
 	txn.call.queuedAt, txn.call.hasWaitNotice = notice.QueuedAt, true
 }

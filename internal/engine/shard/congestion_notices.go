@@ -14,15 +14,18 @@ func (m *waitManager) sendWaitNotice(txn *transaction) {
 }
 
 // sendWaiterNotices reports the new wait to the holders that may yet wait themselves, unless earlier waits suffice for a mark.
-// An upgrade counts for its own transaction too, so that two upgraders of one row are marked.
 func (m *waitManager) sendWaiterNotices(wait *lockRequest) {
+	context, holders := m.env.context, wait.GetHolders()
+	if wait.IsUpgrade && len(holders) > admission.MaxUpgradeHolderCount {
+		context.SendToCoordinator(getCoordinator(wait.Txn), &wire.Mark{Txn: wait.Txn.ID, Cause: wire.CauseLocks, Weight: wire.UnitMarkWeight, Node: context.Node})
+	}
 	if wait.IsQueueLongerThan(admission.MarkedWaiterCount) {
 		return
 	}
-	holders := wait.GetHolders()
+	key := wire.HashKey([]byte(wait.GetKey()))
 	for _, grant := range holders[:min(len(holders), maxNotifiedHolders)] {
-		if holder := grant.Txn; mayBeOpen(holder) {
-			m.env.context.SendToCoordinator(getCoordinator(holder), &wire.WaiterNotice{Txn: holder.ID})
+		if holder := grant.Txn; holder != wait.Txn && mayBeOpen(holder) {
+			context.SendToCoordinator(getCoordinator(holder), &wire.WaiterNotice{Txn: holder.ID, Key: key})
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -78,11 +80,23 @@ func (m *Mark) Code(c *codec.Codec) {
 	codec.Int(c, &m.Node)
 }
 
-// WaiterNotice tells a coordinator that one more transaction waits for a lock of Txn. It may be lost.
-type WaiterNotice struct{ Txn model.TxnID }
+// KeyHash identifies a row where a collision can only add or omit a mark.
+type KeyHash uint32
+
+// HashKey returns the KeyHash of key.
+func HashKey(key []byte) KeyHash { return KeyHash(xxhash.Sum64(key)) }
+
+// WaiterNotice tells a coordinator that one more transaction waits for the lock of Txn on Key. It may be lost.
+type WaiterNotice struct {
+	Txn model.TxnID
+	Key KeyHash
+}
 
 // Kind implements Message.
 func (*WaiterNotice) Kind() Kind { return KindWaiterNotice }
 
 // Code implements codec.Value.
-func (m *WaiterNotice) Code(c *codec.Codec) { m.Txn.Code(c) }
+func (m *WaiterNotice) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	codec.Int(c, &m.Key)
+}

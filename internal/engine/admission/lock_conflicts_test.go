@@ -1,0 +1,79 @@
+package admission
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+func (txn *testTxn) waitFor(key string) {
+	txn.activity = ActivityLockWait
+	txn.ticket.ReportWait(1, wire.HashKey([]byte(key)))
+}
+
+func TestOnlyWaitsThatMultiplyAreMarked(t *testing.T) {
+	for _, test := range []struct {
+		// events has "wait:KEY" for the transaction's own wait, and "waiter:KEY" for another's.
+		name, events string
+		isMarked     bool
+	}{
+		{"slow holder", "waiter:a waiter:a waiter:a", false},
+		{"member of a queue", "wait:a", false},
+		{"member of a chain", "waiter:a wait:b", false},
+		{"reader that upgrades", "wait:a waiter:a waiter:a wait:a waiter:a", false},
+		{"second row", "wait:a wait:b", true},
+		{"blocker that begins to wait", "waiter:a waiter:a wait:b", true},
+		{"waiter that begins to block", "waiter:a wait:b waiter:c", true},
+		{"upgrader that blocks another row", "waiter:b wait:b waiter:a waiter:b waiter:a", true},
+	} {
+		s, firstKey := newTestServer(), []byte("row")
+		txn := s.beginTxn("booking", Request{FirstKey: firstKey})
+		for event := range strings.FieldsSeq(test.events) {
+			if kind, key, _ := strings.Cut(event, ":"); kind == "wait" {
+				txn.waitFor(key)
+			} else {
+				txn.ticket.ReportWaiter(1, wire.HashKey([]byte(key)))
+			}
+		}
+		require.Equal(t, test.isMarked, s.GetStats().Marks[wire.CauseLocks] == 1, test.name)
+		require.Equal(t, test.isMarked, s.SelectLimiter("booking", firstKey) != s.SelectLimiter("booking", []byte("other")), test.name)
+		s.advance(contendedKeyRetention)
+		require.Same(t, txn.ticket.GetLimiter(), s.SelectLimiter("booking", firstKey), test.name)
+	}
+}
+
+func TestStalledTableAdmitsFewUntilItsWaitersEnd(t *testing.T) {
+	const txnCount, markedCount, stallSeconds = 1000, 2, 3
+	for _, hasMarks := range []bool{false, true} {
+		s, waiters := newTestServer(), []*testTxn(nil)
+		s.onStart = func(txn *testTxn) {
+			if waiters = append(waiters, txn); hasMarks && len(waiters) <= markedCount {
+				txn.waitFor("other")
+			}
+			txn.waitFor("stalled")
+		}
+		for index := range txnCount {
+			s.beginTxn("order", Request{FirstKey: fmt.Append(nil, index)})
+		}
+		s.advance(stallSeconds * time.Second)
+		if !hasMarks {
+			require.Len(t, waiters, txnCount, "a plain queue")
+			continue
+		}
+		require.LessOrEqual(t, len(waiters), int(initialWindowSum/testLoopCount+stallSeconds*time.Second/slotTimeout)+markedCount)
+
+		// A class whose waits are all long must not stay limited by marks that it no longer gets.
+		for range 10 {
+			for _, txn := range waiters {
+				txn.ticket.Close(true)
+			}
+			s.advance(time.Second)
+		}
+		require.Len(t, waiters, txnCount)
+	}
+}
