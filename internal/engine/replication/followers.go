@@ -13,11 +13,11 @@ import (
 // maxResponseTicks is the silence after which a follower is unfit for a handover or a promotion.
 const maxResponseTicks = 3
 
-// A long round trip slows follower.healthyTicks. A leadership's return stops the shard's detection for several round trips,
+// A long round trip slows follower.settledTicks. A leadership's return stops the shard's detection for several round trips,
 // so it should not coincide with the backlog after a fault. It is not prevented, because it may be what ends the congestion.
 const (
 	congestedRoundTrip           = 30 * time.Millisecond
-	congestedTicksPerHealthyTick = 3
+	congestedTicksPerSettledTick = 3
 )
 
 // follower is what a leader knows about another member in the current term.
@@ -29,6 +29,7 @@ type follower struct {
 	damage               storage.Damage
 	eligibleTicks        int // consecutive ticks for which it was responsive and accepted leadership
 	healthyTicks         int // consecutive ticks for which it was eligible and its disk was not degraded
+	settledTicks         int // like eligibleTicks, but counted more slowly while the round trip is long
 	diskLatency          diskLatency
 	peakRoundTrip        time.Duration // decays with each response
 	nextResponseTick     int           // the first tick in which the library sees another heartbeat response
@@ -136,11 +137,12 @@ func (s *followerSet) runTick() {
 		f.unresponsiveTicks++
 		f.isCaughtUp = f.isResponsive() && matchIndex >= s.previousCommitIndex
 		f.eligibleTicks++
-		if !f.isResponsive() || !f.acceptsLeadership {
-			f.eligibleTicks = 0
+		f.healthyTicks++
+		if f.peakRoundTrip < congestedRoundTrip || s.env.tickCount%congestedTicksPerSettledTick == 0 {
+			f.settledTicks++
 		}
-		if f.peakRoundTrip < congestedRoundTrip || s.env.tickCount%congestedTicksPerHealthyTick == 0 {
-			f.healthyTicks++
+		if !f.isResponsive() || !f.acceptsLeadership {
+			f.eligibleTicks, f.settledTicks = 0, 0
 		}
 		if f.eligibleTicks == 0 || s.hasDegradedDisk(f) {
 			f.healthyTicks = 0

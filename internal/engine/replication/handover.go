@@ -51,14 +51,12 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 	if plan.isUrgent {
 		candidates = removeNode(slices.Concat(members.Desired, members.Voters), p.env.self)
 	}
-	requiredTicks := minHealthyTicks
-	if mustLeave || plan.isDiskSlow {
-		requiredTicks = 1
-	} else if first := p.findCaughtUpVoter(candidates, func(f *follower) bool { return f.healthyTicks > 0 }); first != 0 {
-		candidates = []model.NodeID{first} // A leader in between would restart its count, and double the time until the return.
+	if !mustLeave && !plan.isDiskSlow {
+		plan.target = p.findPreferredVoter(candidates)
+		return plan
 	}
 	plan.target = p.findCaughtUpVoter(candidates, func(f *follower) bool {
-		return f.healthyTicks >= requiredTicks && (!plan.isDiskSlow || p.followers.hasFasterDisk(f))
+		return f.healthyTicks > 0 && (!plan.isDiskSlow || p.followers.hasFasterDisk(f))
 	})
 	if plan.target == 0 && mustLeave {
 		plan.target = p.findCaughtUpVoter(candidates, func(f *follower) bool { return f.eligibleTicks > 0 })
@@ -68,6 +66,20 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 		plan.target = p.findCaughtUpVoter(candidates, func(f *follower) bool { return isLessDamaged(f.damage, p.applier.getDamage()) })
 	}
 	return plan
+}
+
+// findPreferredVoter returns the first healthy voter of candidates once it is ready to lead, or 0. It passes over
+// none that is merely not ready yet: a less preferred leader would count that voter's healthyTicks from 0 again.
+func (p *handoverPlanner) findPreferredVoter(candidates []model.NodeID) model.NodeID {
+	for _, node := range candidates {
+		if f := p.followers.get(node); f.healthyTicks > 0 && slices.Contains(p.log.membership.Voters, node) {
+			if f.isCaughtUp && min(f.healthyTicks, f.settledTicks) >= minHealthyTicks {
+				return node
+			}
+			break
+		}
+	}
+	return 0
 }
 
 func isLessDamaged(left, right storage.Damage) bool {

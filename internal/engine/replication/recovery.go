@@ -33,6 +33,8 @@ type recovery struct {
 	// While catching up, the replica does not campaign, and votes as if it held that log.
 	// Otherwise it could elect a replica that lacks a committed entry.
 	target position
+	// admissionSync is the sequence number of the sync that makes the state at admission durable.
+	admissionSync uint64
 	// completionSync is the sequence number of the sync that makes the log durable up to target.
 	completionSync uint64
 	// creationTick is the first tick at which the replica may join an empty group.
@@ -165,6 +167,7 @@ func (r *recovery) startCatchingUp(reports *survey) {
 	}
 	state.hardState.Vote = uint64(r.env.self) // never counted: a campaign starts a new term
 	state.save()
+	r.admissionSync = r.env.syncs.requestSync()
 	r.checkCatchUp()
 	r.onAdmitted(reports.hasLeader)
 }

@@ -120,7 +120,7 @@ func (r *replica) joinGroup(hasLeader bool) {
 }
 
 func (r *replica) isFollowing(node model.NodeID) bool {
-	return r.phase == replicaRunning && r.election.leader == node
+	return r.phase == replicaRunning && r.election.leader == node && r.env.syncs.isComplete(r.recovery.admissionSync)
 }
 
 // beginInstall accepts a position that the replica already holds only to replace damaged rows.

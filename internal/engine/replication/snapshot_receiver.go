@@ -7,7 +7,8 @@ import (
 
 // snapshotTarget is the replica into which a snapshotReceiver installs.
 type snapshotTarget interface {
-	// isFollowing reports whether Raft runs with node as its leader.
+	// isFollowing reports whether Raft runs with node as its leader, and the replica's admission is durable. A snapshot
+	// is acknowledged without a log sync, so a learner could otherwise be promoted while its disk still records a loss.
 	isFollowing(node model.NodeID) bool
 	// beginInstall stops all use of the rows if it returns true. It may close the replica.
 	beginInstall(received position) (isAccepted bool)

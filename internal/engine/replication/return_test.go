@@ -1,0 +1,49 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Until its log is synced, a crash makes the learner count as a replica that has lost entries.
+func TestLearnerWithStalledLogIsNotPromoted(t *testing.T) {
+	c := newCheckpointedCluster(t, 2, 1)
+	c.addNode()
+	c.getNode(3).disk.log.SetStalled(true)
+	c.isLoadStopped = true
+	leader := c.findServingMachine(0)
+	require.NoError(t, leader.node.host.ChangeReplicas(0, []model.NodeID{1, 2, 3}))
+	c.runFor(3 * time.Second)
+	require.Equal(t, []model.NodeID{3}, leader.node.getFirstStatus().Learners)
+	c.getNode(3).disk.log.SetStalled(false)
+	c.requireConvergence()
+}
+
+func TestLeadershipWaitsForThePreferredReplica(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.getNode(1).host.SetDraining(true)
+	c.getNode(2).host.SetDraining(true)
+	c.runFor(time.Second)
+	c.getNode(2).host.SetDraining(false)
+	c.runFor(time.Second)
+	c.getNode(1).host.SetDraining(false)
+	c.runFor(1500 * time.Millisecond)
+	c.getNode(1).disk.log.SetStalled(true) // lags at the instant when node 2 becomes ready
+	c.runFor(600 * time.Millisecond)
+	c.getNode(1).disk.log.SetStalled(false)
+	c.requireConvergence()
+	require.Equal(t, 3, c.countLeaderships())
+}
+
+func TestCongestionOverlapsTheAvoidanceOfASlowDisk(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	preferred := c.getNode(1)
+	preferred.diskDelay = time.Second
+	c.waitUntil(5*time.Second, func() bool { return c.areShardsServingWithout(preferred) })
+	preferred.diskDelay, c.networkDelay = time.Millisecond, congestedRoundTrip
+	c.waitUntil((slowHoldTicks+minHealthyTicks)*c.config.Timers.Heartbeat+time.Second, c.isSettled)
+}
