@@ -29,7 +29,7 @@ type Options struct {
 	Store    storage.Store
 	Registry replication.ShardRegistry
 	// History is shared by all loops of the node.
-	History *replication.NodeHistory
+	History replication.NodeHistory
 	Events  eventlog.Sink
 	// Override is empty except in disaster recovery.
 	Override replication.Override

@@ -11,6 +11,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -48,7 +49,7 @@ func newLockstepCluster(b *testing.B) *lockstepCluster {
 		disk := memstore.NewDisk().NewHandle(memstore.Options{Schedule: func(callback func()) { c.diskCallbacks = append(c.diskCallbacks, callback) }})
 		host, err := NewHost(Options{
 			Context: &loop.Context{Node: node, LoopCount: 1, Random: rand.New(rand.NewPCG(uint64(node), 0)), Logger: slog.Default()},
-			Cluster: cluster, Log: discardingLog{disk}, Store: disk, Registry: MemoryRegistry{}, History: new(NodeHistory),
+			Cluster: cluster, Log: discardingLog{disk}, Store: disk, Registry: MemoryRegistry{}, History: new(nodehistory.State),
 			NewStateMachine: func(shard model.ShardID, group Group, _ storage.Rows) StateMachine {
 				if cluster.GetInitialReplicas(shard)[0] == node {
 					c.leaders = append(c.leaders, group)

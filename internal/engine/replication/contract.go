@@ -17,7 +17,7 @@ type Options struct {
 	Log      storage.Log
 	Store    storage.Store
 	Registry ShardRegistry
-	History  *NodeHistory
+	History  NodeHistory
 	// NewStateMachine is called for each replica that this loop starts to host.
 	NewStateMachine func(shard model.ShardID, group Group, rows storage.Rows) StateMachine
 	// IsDiskStalled, unless nil, reports a stall of other files than Log. It has the effects of a stalled log sync.

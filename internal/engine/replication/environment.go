@@ -10,7 +10,7 @@ import (
 // environment is the node-level state that all replicas of a Host read.
 type environment struct {
 	workingSets workingSets
-	history     *NodeHistory
+	history     NodeHistory
 	context     *loop.Context
 	cluster     *config.Cluster
 	self        model.NodeID

@@ -12,6 +12,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -177,7 +178,7 @@ func (n *testNode) start() {
 	diskOptions := memstore.Options{Schedule: n.scheduleDiskCallback, MaxLogEntries: 60, ChunkBytes: 64}
 	host, err := NewHost(Options{
 		Context: n.context, Cluster: c.config, Log: n.disk.log.NewHandle(diskOptions), Store: n.disk.rows.NewHandle(diskOptions),
-		Registry: n.disk.registry, History: new(NodeHistory), NewStateMachine: n.newMachine, Override: n.override,
+		Registry: n.disk.registry, History: new(nodehistory.State), NewStateMachine: n.newMachine, Override: n.override,
 	})
 	require.NoError(c.t, err)
 	n.host = host

@@ -77,7 +77,7 @@ func (s *slot) reconcileHistory(claim historyClaim, committed *membership) (isCo
 		return claim.IsBinding
 	case s.replica == nil && committed.isInitial(): // an observer stores nothing about the shard
 	case claim.IsBinding:
-		if !s.env.history.bindCluster(claim.ID.Cluster) {
+		if !s.env.history.BindCluster(claim.ID.Cluster) {
 			return true
 		}
 		s.adoptHistory(claim.ID)
@@ -105,13 +105,13 @@ func (s *slot) adoptHistory(id historyID) {
 // publishHistory binds the node to the history of the slot's data.
 func (s *slot) publishHistory() {
 	if s.getHistoryClaim().IsBinding {
-		s.env.history.bindCluster(s.state.history.Cluster)
+		s.env.history.BindCluster(s.state.history.Cluster)
 	}
 }
 
 // proposeHistory gives an empty group an ID, or else asks a replica of gossipShard for the cluster's part of it.
 func (s *slot) proposeHistory() {
-	peers, cluster := &s.replica.peers, s.env.history.cluster.Load()
+	peers, cluster := &s.replica.peers, s.env.history.GetCluster()
 	for _, remote := range peers.known {
 		if cluster == 0 && remote.report != nil {
 			cluster = remote.report.ClusterHistory
@@ -156,7 +156,7 @@ func listConflictingNodes(r *replica) (nodes []model.NodeID) {
 			nodes = append(nodes, remote.node)
 		}
 	}
-	if node := r.env.history.getConflictingNode(); node != 0 && nodes == nil {
+	if node := r.env.history.GetConflictingNode(); node != 0 && nodes == nil {
 		return []model.NodeID{node}
 	}
 	return nodes

@@ -60,7 +60,7 @@ func (r *recovery) isDataLost() bool { return r.refusedTicks >= r.env.electionTi
 // canCampaign delays a group's first election until all its voters have durably joined. A voter
 // without any state in a group with entries has therefore lost its disk, and is not merely late.
 func (r *recovery) canCampaign() bool {
-	return r.phase == recoveryComplete && !r.env.history.isSuspended() && (!r.log.isEmpty() || r.witnesses.haveVotersRecovered(r.override))
+	return r.phase == recoveryComplete && !r.env.isSuspended() && (!r.log.isEmpty() || r.witnesses.haveVotersRecovered(r.override))
 }
 
 // canVoteFor reports whether a candidate whose log ends at last holds all that this replica may have lost.
@@ -128,7 +128,7 @@ func (r *recovery) evaluateReports() {
 			r.target = best
 		}
 		r.checkCatchUp()
-	case r.env.history.isSuspended(), reports.isEmpty() && r.env.tickCount < r.creationTick:
+	case r.env.isSuspended(), reports.isEmpty() && r.env.tickCount < r.creationTick:
 	case reports.isEmpty() && !r.log.state.history.isSet():
 		r.history.proposeHistory()
 	default:

@@ -77,8 +77,8 @@ func (g *registryGossip) buildMessage() (message *createdShards, shardCount int)
 		return nil, 0
 	}
 	message = &createdShards{Bitmap: make([]byte, (g.env.cluster.ShardCount+7)/8)}
-	if g.env.history.isActive.Load() {
-		message.ActiveHistory = g.env.history.cluster.Load()
+	if g.env.history.IsActive() {
+		message.ActiveHistory = g.env.history.GetCluster()
 	}
 	for shard := range model.ShardID(g.env.cluster.ShardCount) {
 		if g.registry.Contains(shard) {

@@ -109,7 +109,7 @@ func (r *replica) changePhase(from, to replicaPhase) {
 
 func (r *replica) joinGroup(hasLeader bool) {
 	r.changePhase(replicaQuerying, replicaRunning)
-	r.env.history.isActive.Store(true)
+	r.env.history.MarkActive()
 	r.driver.start()
 	if r.applier.hasRows && r.checkpointer.durable != r.log.applied { // see recovery.startEmpty
 		r.checkpointer.startCheckpoint()

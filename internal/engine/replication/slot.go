@@ -130,7 +130,7 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 		QueryIncarnation: message.Incarnation, QueryRound: message.Round,
 		Term: s.state.hardState.Term, Lost: s.state.lost, Membership: s.state.newestMembership,
 		IsCreated: s.options.Registry.Contains(s.shard),
-		History:   s.getHistoryClaim(), ClusterHistory: s.env.history.cluster.Load(), IsConflict: isConflict,
+		History:   s.getHistoryClaim(), ClusterHistory: s.env.history.GetCluster(), IsConflict: isConflict,
 	}
 	if s.replica != nil && !isConflict {
 		s.replica.answerQuery(from, &answer)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
@@ -17,8 +18,8 @@ type node struct {
 	disk     *memstore.Disk
 	backup   *memstore.Disk
 	registry replication.MemoryRegistry
-	history  *replication.NodeHistory // replaced at each start
-	loops    []*eventLoop             // nil while no process runs
+	history  replication.NodeHistory // replaced at each start
+	loops    []*eventLoop            // nil while no process runs
 	// recoveredTimestamp is that of the last event record that has survived a crash.
 	recoveredTimestamp model.Timestamp
 
@@ -46,7 +47,7 @@ func (n *node) startProcess() {
 		return
 	}
 	n.tracef("node %d starts", n.id)
-	n.history = new(replication.NodeHistory)
+	n.history = new(nodehistory.State)
 	n.resetClock()
 	n.disk.SetStalled(n.isDiskStalled)
 	loopCount := n.random.drawInt(1, n.plan.maxLoopCount)

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
-	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/admin"
 	"github.com/edgechase/edgechase/internal/server/dashboard"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
@@ -53,7 +53,7 @@ type server struct {
 	tlsStatus        atomic.Pointer[pki.Status]
 
 	registry *shardRegistry
-	history  replication.NodeHistory
+	history  nodehistory.State
 	raftLog  *wal.Log
 	rows     *rowstore.Store
 	events   *eventlog.Writer

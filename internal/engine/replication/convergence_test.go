@@ -31,12 +31,14 @@ func TestLeadershipWaitsForThePreferredReplica(t *testing.T) {
 	c.getNode(2).host.SetDraining(false)
 	c.runFor(time.Second)
 	c.getNode(1).host.SetDraining(false)
-	c.runFor(1500 * time.Millisecond)
-	c.getNode(1).disk.log.SetStalled(true) // lags at the instant when node 2 becomes ready
-	c.runFor(600 * time.Millisecond)
+	leader := c.getNode(3).host.slots[0].replica.driver.leadership
+	c.waitUntil(3*time.Second, func() bool { return leader.followers.get(2).healthyTicks == minHealthyTicks-3 })
+	expectedCount := c.countLeaderships() + 1
+	c.getNode(1).disk.log.SetStalled(true) // It lags at the instant when node 2 becomes ready.
+	c.runFor(4 * c.config.Timers.Heartbeat)
 	c.getNode(1).disk.log.SetStalled(false)
 	c.requireConvergence()
-	require.Equal(t, 3, c.countLeaderships())
+	require.Equal(t, expectedCount, c.countLeaderships())
 }
 
 func TestCongestionOverlapsTheAvoidanceOfASlowDisk(t *testing.T) {

@@ -1,0 +1,35 @@
+// Package nodehistory holds what the event loops of a node share about the cluster history of its data.
+package nodehistory
+
+import (
+	"sync/atomic"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// State implements replication.NodeHistory. Each start of a node uses a zero value.
+type State struct {
+	cluster         atomic.Uint64
+	isActive        atomic.Bool
+	conflictingNode atomic.Uint64
+}
+
+// GetCluster implements replication.NodeHistory.
+func (s *State) GetCluster() uint64 { return s.cluster.Load() }
+
+// BindCluster implements replication.NodeHistory.
+func (s *State) BindCluster(cluster uint64) bool {
+	return s.cluster.CompareAndSwap(0, cluster) || s.cluster.Load() == cluster
+}
+
+// IsActive implements replication.NodeHistory.
+func (s *State) IsActive() bool { return s.isActive.Load() }
+
+// MarkActive implements replication.NodeHistory.
+func (s *State) MarkActive() { s.isActive.Store(true) }
+
+// GetConflictingNode implements replication.NodeHistory.
+func (s *State) GetConflictingNode() model.NodeID { return model.NodeID(s.conflictingNode.Load()) }
+
+// SetConflictingNode implements replication.NodeHistory.
+func (s *State) SetConflictingNode(node model.NodeID) { s.conflictingNode.Store(uint64(node)) }
