@@ -31,9 +31,13 @@ func computeTransferTime(count, unitsPerSecond int64) time.Duration {
 
 func divideRoundingUp(dividend, divisor int64) int64 { return (dividend + divisor - 1) / divisor }
 
+func roundUpToBlock(byteCount int64) int64 {
+	return divideRoundingUp(byteCount, diskBlockBytes) * diskBlockBytes
+}
+
 // transfer reads or writes byteCount bytes, followed by flushCount flushes, and then calls done outside any event loop.
 func (d *diskDevice) transfer(byteCount, flushCount int64, done func()) {
-	byteTime := computeTransferTime(divideRoundingUp(byteCount, diskBlockBytes)*diskBlockBytes, d.bytesPerSecond)
+	byteTime := computeTransferTime(roundUpToBlock(byteCount), d.bytesPerSecond)
 	operationTime := computeTransferTime(divideRoundingUp(byteCount, bytesPerDiskOperation)+flushCount, d.operationsPerSecond)
 	now := d.node.now
 	d.bytesPaidAt = max(d.bytesPaidAt, now-diskBurstTime) + byteTime
@@ -43,48 +47,27 @@ func (d *diskDevice) transfer(byteCount, flushCount int64, done func()) {
 	d.node.schedule(max(d.bytesPaidAt, d.operationsPaidAt, now)-now+d.node.drawDiskLatency(), done)
 }
 
-// transferQueue passes jobs to a device in order, with at most maxPieceCount pieces of pieceBytes in progress.
-type transferQueue struct {
-	device                 *diskDevice
-	pieceBytes, flushCount int64
-	maxPieceCount          int
-
-	jobs       []*transferJob
-	pieceCount int
-	// backlogBytes is the size of all incomplete jobs, of which the device has got submittedBytes.
-	backlogBytes, submittedBytes int64
+// diskReader passes row reads to a device in order, up to concurrentReadCount at a time.
+type diskReader struct {
+	device      *diskDevice
+	waiting     []func()
+	activeCount int
 }
 
-type transferJob struct {
-	byteCount, unsubmittedBytes int64
-	pieceCount                  int
-	done                        func()
-}
-
-func (q *transferQueue) addJob(byteCount int64, done func()) {
-	q.jobs = append(q.jobs, &transferJob{byteCount: byteCount, unsubmittedBytes: byteCount, done: done})
-	q.backlogBytes += byteCount
-	q.submitPieces()
-}
-
-func (q *transferQueue) submitPieces() {
-	for len(q.jobs) > 0 && q.pieceCount < q.maxPieceCount {
-		job := q.jobs[0]
-		byteCount := min(job.unsubmittedBytes, q.pieceBytes)
-		if job.unsubmittedBytes -= byteCount; job.unsubmittedBytes == 0 {
-			q.jobs = q.jobs[1:]
-		}
-		q.submittedBytes += byteCount
-		q.pieceCount++
-		job.pieceCount++
-		q.device.transfer(byteCount, q.flushCount, func() {
-			q.pieceCount--
-			if job.pieceCount--; job.pieceCount == 0 && job.unsubmittedBytes == 0 {
-				q.backlogBytes -= job.byteCount
-				q.submittedBytes -= job.byteCount
-				job.done()
-			}
-			q.submitPieces()
+func (r *diskReader) readRow(byteCount int64, done func()) {
+	r.waiting = append(r.waiting, func() {
+		r.device.transfer(byteCount, 0, func() {
+			r.activeCount--
+			done()
+			r.startReads()
 		})
+	})
+	r.startReads()
+}
+
+func (r *diskReader) startReads() {
+	for ; len(r.waiting) > 0 && r.activeCount < concurrentReadCount; r.waiting = r.waiting[1:] {
+		r.activeCount++
+		r.waiting[0]()
 	}
 }

@@ -2,13 +2,13 @@ package sim
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
 const (
@@ -22,8 +22,6 @@ type diskPlan struct {
 	bytesPerSecond, operationsPerSecond int64
 	// maxLogBytes is Limits.RaftLogMiB. The backlogs of checkpoints and of compactions may each reach half of it.
 	maxLogBytes int64
-	// pieceBytes is the size of each write of a checkpoint or compaction.
-	pieceBytes int64
 	// compactionPercent of the checkpointed bytes are written again.
 	compactionPercent int64
 }
@@ -32,8 +30,10 @@ type diskPlan struct {
 // that remain to be written. Log syncs, event log syncs, row reads, checkpoints and compactions share one device.
 type diskModel struct {
 	diskPlan
-	device                          diskDevice
-	checkpoints, compactions, reads transferQueue
+	device                   diskDevice
+	scheduler                diskScheduler
+	checkpoints, compactions backgroundWriter
+	reads                    diskReader
 
 	// logEnd, submittedLogEnd and syncedLogEnd are offsets in the log that all shards share.
 	logEnd, submittedLogEnd, syncedLogEnd int64
@@ -51,9 +51,9 @@ type entryOffset struct {
 func newDiskModel(n *node, parameters diskPlan) *diskModel {
 	m := &diskModel{diskPlan: parameters, entryOffsets: make([][]entryOffset, n.plan.shardCount)}
 	m.device = diskDevice{node: n, bytesPerSecond: m.bytesPerSecond, operationsPerSecond: m.operationsPerSecond}
-	m.checkpoints = transferQueue{device: &m.device, pieceBytes: m.pieceBytes, flushCount: 1, maxPieceCount: 1}
-	m.compactions = m.checkpoints
-	m.reads = transferQueue{device: &m.device, pieceBytes: math.MaxInt64, maxPieceCount: concurrentReadCount}
+	m.scheduler.device, m.reads.device = &m.device, &m.device
+	m.checkpoints = backgroundWriter{scheduler: &m.scheduler, class: diskshare.Checkpoint, normalBytes: m.maxLogBytes / 4}
+	m.compactions = backgroundWriter{scheduler: &m.scheduler, class: diskshare.Compaction, normalBytes: m.maxLogBytes / 6}
 	return m
 }
 
@@ -92,7 +92,10 @@ func (m *diskModel) startLogSync() {
 	}
 	callbacks, byteCount := m.syncCallbacks, m.logEnd-m.submittedLogEnd
 	m.syncCallbacks, m.submittedLogEnd, m.isSyncing = nil, m.logEnd, true
+	startTime := m.device.node.now
 	m.device.transfer(byteCount, 1, func() {
+		m.scheduler.policy.RecordLogSync(int(roundUpToBlock(byteCount)), m.device.node.now-startTime)
+		m.scheduler.policy.SetLogLag(float64(m.getLogBytes()) / float64(m.getNormalLogBytes()))
 		m.syncedLogEnd, m.isSyncing = m.submittedLogEnd, false
 		for _, done := range callbacks {
 			done()
@@ -111,6 +114,8 @@ func (m *diskModel) getLogBytes() int64 {
 	}
 	return m.logEnd - start
 }
+
+func (m *diskModel) getNormalLogBytes() int64 { return m.maxLogBytes / 8 * 5 }
 
 // getReclaimIndex asks for the entries before the last half of the limit, in whole segments.
 func (m *diskModel) getReclaimIndex(shard model.ShardID) uint64 {
@@ -133,8 +138,10 @@ func (m *diskModel) writeCheckpoint(byteCount int64, done func()) {
 	})
 }
 
-func (m *diskModel) hasNoBacklog() bool {
-	return m.checkpoints.backlogBytes+m.compactions.backlogBytes == 0
+// isCaughtUp reports whether background work lags too little to take more than a small share of the disk.
+func (m *diskModel) isCaughtUp() bool {
+	const maxLag = 0.5
+	return max(m.checkpoints.getLag(), m.compactions.getLag()) < maxLag && m.getDebt() == 0
 }
 
 // getUncheckpointedBytes returns the size of the writes whose checkpoint has not started or not completed.
@@ -154,8 +161,7 @@ func (m *diskModel) getOwedBytes() int64 {
 
 // getDebt has the ramps of packages wal and rowstore, scaled to maxLogBytes.
 func (m *diskModel) getDebt() float64 {
-	eighth := m.maxLogBytes / 8
-	return max(storage.ComputeDebt(m.getLogBytes(), 5*eighth, 7*eighth),
-		storage.ComputeDebt(m.checkpoints.backlogBytes, 2*eighth, 4*eighth),
-		storage.ComputeDebt(m.compactions.backlogBytes, 4*eighth/3, 4*eighth))
+	return max(storage.ComputeDebt(m.getLogBytes(), m.getNormalLogBytes(), m.maxLogBytes/8*7),
+		storage.ComputeDebt(m.checkpoints.backlogBytes, m.checkpoints.normalBytes, m.maxLogBytes/2),
+		storage.ComputeDebt(m.compactions.backlogBytes, m.compactions.normalBytes, m.maxLogBytes/2))
 }

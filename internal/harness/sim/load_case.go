@@ -46,7 +46,6 @@ type LoadCase struct {
 	// DiskKiBPerSecond and LinkKiBPerSecond, unless 0, replace the rate that TargetRate gives.
 	DiskKiBPerSecond, LinkKiBPerSecond int
 	DiskOperationsPerSecond            int
-	PieceMicroseconds                  int
 	CompactionPercent                  int
 }
 
@@ -82,7 +81,6 @@ func (c *LoadCase) ListParameters() []LoadParameter {
 		{"disk-kib-s", "bandwidth of each limiting disk, or 0 to follow --target-rate", &c.DiskKiBPerSecond, 0, 0, 1 << 24, nil},
 		{"link-kib-s", "bandwidth of the limiting link, or 0 to follow --target-rate", &c.LinkKiBPerSecond, 0, 0, 1 << 24, nil},
 		{"iops", "operations per second of each limiting disk", &c.DiskOperationsPerSecond, 3000, 100, 1 << 20, []int{1000, 3000, 16_000}},
-		{"piece-us", "disk time of each write of a checkpoint or compaction", &c.PieceMicroseconds, 2000, 100, 1_000_000, nil},
 		{"compaction-percent", "share of the checkpointed bytes that compactions write again", &c.CompactionPercent, 100, 0, 1000, []int{0, 100, 300}},
 	}
 }
@@ -150,16 +148,18 @@ func (c *LoadCase) getFloodBytesPerSecond() int64 {
 
 // sizeDisk returns the plan of each of diskCount disks that share the flood.
 func (c *LoadCase) sizeDisk(diskCount int) diskPlan {
-	rate := c.getFloodBytesPerSecond() / int64(diskCount)
-	if !c.IsRead {
-		rate = rate * config.ReplicationFactor * int64(200+c.CompactionPercent) / 100
+	rate := c.getFloodBytesPerSecond() * config.ReplicationFactor * int64(200+c.CompactionPercent) / 100 / int64(diskCount)
+	if c.IsRead { // Only leaders read.
+		rate = c.getFloodRate() * 2 * roundUpToBlock(int64(c.RowBytes))
+		if c.Limit == LimitDisks {
+			rate /= int64(diskCount)
+		}
 	}
 	rate = cmp.Or(int64(c.DiskKiBPerSecond)<<10, max(rate, minBytesPerSecond))
-	pieceBytes := rate * int64(c.PieceMicroseconds) / int64(time.Second/time.Microsecond)
 	const minLogBytes = 16 << 20
 	return diskPlan{
 		bytesPerSecond: rate, operationsPerSecond: int64(c.DiskOperationsPerSecond), maxLogBytes: max(logSeconds*rate, minLogBytes),
-		pieceBytes: max(divideRoundingUp(pieceBytes, diskBlockBytes), 4) * diskBlockBytes, compactionPercent: int64(c.CompactionPercent),
+		compactionPercent: int64(c.CompactionPercent),
 	}
 }
 
@@ -195,7 +195,7 @@ func (c *LoadCase) newWorld(options Options) *world {
 		linkBytesPerSecond: make([]int64, c.NodeCount),
 	}
 	for _, n := range w.nodes {
-		disk := diskPlan{maxLogBytes: w.cluster.Limits.RaftLogMiB << 20, pieceBytes: 1 << 30}
+		disk := diskPlan{maxLogBytes: w.cluster.Limits.RaftLogMiB << 20}
 		if c.Limit == LimitDisks {
 			disk = c.sizeDisk(c.NodeCount)
 		} else if c.Limit == LimitShardDisks && slices.Contains(w.cluster.GetInitialReplicas(0), n.id) {

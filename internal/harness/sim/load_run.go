@@ -8,6 +8,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
 const (
@@ -120,7 +121,7 @@ func (r *loadRun) runOverload() {
 	}
 }
 
-// waitForBacklog returns the time at which all transactions that arrived until now have ended, and then each disk has been without backlog.
+// waitForBacklog returns the time at which all transactions that arrived until now have ended, and then each disk has caught up.
 func (r *loadRun) waitForBacklog() time.Duration {
 	openCount, seenCount := r.flood.openCount, len(r.flood.samples)
 	// The backlog takes at most the time of all offered work at minGoodputShare of the capacity.
@@ -136,7 +137,7 @@ func (r *loadRun) waitForBacklog() time.Duration {
 		r.reportViolation(Recovery, "%d transactions of the overload are open %s after its end", openCount, timeout)
 	}
 	for _, n := range r.nodes {
-		if !r.runUntil(completionTimeout, n.resources.disk.hasNoBacklog) {
+		if !r.runUntil(completionTimeout, n.resources.disk.isCaughtUp) {
 			r.reportViolation(Recovery, "the disk of node %d still has a backlog of checkpoints and compactions", n.id)
 		}
 	}
@@ -145,12 +146,20 @@ func (r *loadRun) waitForBacklog() time.Duration {
 }
 
 // measureRecovery returns the time into observed until no second has arrivals of any class with over twice their normal median.
+// The load before the overload is too short for a checkpoint, so normal includes a background piece before each sync of a commit.
 func (r *loadRun) measureRecovery(observed interval) (recoveryTime time.Duration) {
+	const syncsPerCommit = 2
+	var pieceTime time.Duration
+	for _, disk := range r.limits.disks {
+		if disk.bytesPerSecond > 0 {
+			pieceTime = max(pieceTime, computeTransferTime(diskshare.MinPieceBytes, disk.bytesPerSecond))
+		}
+	}
 	for name, samples := range r.listSamples {
 		normal := summarizeLatencies(samples, r.normal, loadSample.getTotalLatency).Median
 		for start := observed.start; start < observed.end && normal > 0; start += time.Second {
 			median := summarizeLatencies(samples, interval{start, start + time.Second}, loadSample.getTotalLatency).Median
-			if median <= 2*normal {
+			if median <= 2*normal+syncsPerCommit*pieceTime {
 				continue
 			}
 			if recoveryTime = max(recoveryTime, start+time.Second-observed.start); start-observed.start >= maxRecoveryTime {

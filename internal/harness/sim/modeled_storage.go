@@ -84,7 +84,7 @@ func (r *modeledReplica) Read(key string, done func(model.Value, error)) {
 		r.Replica.Read(key, func(value model.Value, err error) { done(r.rows.addPadding(value), err) })
 	default:
 		r.Replica.Read(key, func(value model.Value, err error) {
-			r.handle.disk.reads.addJob(int64(r.rows.getRowBytes()), func() {
+			r.handle.disk.reads.readRow(int64(r.rows.getRowBytes()), func() {
 				r.handle.loop.post(func() { done(r.rows.addPadding(value), err) })
 			})
 		})

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
+)
+
+// backgroundWriter runs the jobs of one diskshare.Class in order, piece by piece, as diskio.Scheduler does.
+type backgroundWriter struct {
+	scheduler *diskScheduler
+	class     diskshare.Class
+	// normalBytes is the backlog at which the node's debt begins.
+	normalBytes int64
+	jobs        []backgroundJob
+	// backlogBytes is the size of all incomplete jobs, and submittedBytes the part of the first that the device has received.
+	backlogBytes, submittedBytes int64
+}
+
+type backgroundJob struct {
+	byteCount int64
+	done      func()
+}
+
+// diskScheduler gives a device one piece of background work at a time.
+type diskScheduler struct {
+	device *diskDevice
+	policy diskshare.Policy
+	// readyWriters starts with the one whose piece is in progress.
+	readyWriters []*backgroundWriter
+}
+
+func (w *backgroundWriter) getLag() float64 { return float64(w.backlogBytes) / float64(w.normalBytes) }
+
+func (w *backgroundWriter) addJob(byteCount int64, done func()) {
+	w.jobs = append(w.jobs, backgroundJob{byteCount, done})
+	w.backlogBytes += byteCount
+	w.scheduler.policy.SetLag(w.class, w.getLag())
+	if len(w.jobs) == 1 {
+		w.waitForTurn()
+	}
+}
+
+func (w *backgroundWriter) waitForTurn() {
+	s, n := w.scheduler, w.scheduler.device.node
+	n.schedule(max(s.policy.GetResumeTime(w.class)-n.now, time.Nanosecond), func() {
+		if s.readyWriters = append(s.readyWriters, w); len(s.readyWriters) == 1 {
+			w.writePiece()
+		}
+	})
+}
+
+func (w *backgroundWriter) writePiece() {
+	s, job := w.scheduler, w.jobs[0]
+	byteCount := min(job.byteCount-w.submittedBytes, roundUpToBlock(int64(s.policy.GetPieceBytes(w.class))))
+	w.submittedBytes += byteCount
+	s.policy.StartPiece(s.device.node.now)
+	s.device.transfer(byteCount, 0, func() {
+		s.policy.FinishPiece(w.class, int(byteCount), s.device.node.now)
+		if s.readyWriters = s.readyWriters[1:]; len(s.readyWriters) > 0 {
+			s.readyWriters[0].writePiece()
+		}
+		if w.submittedBytes == job.byteCount {
+			w.jobs, w.backlogBytes, w.submittedBytes = w.jobs[1:], w.backlogBytes-job.byteCount, 0
+			s.policy.SetLag(w.class, w.getLag())
+			job.done()
+		}
+		if len(w.jobs) > 0 {
+			w.waitForTurn()
+		}
+	})
+}
