@@ -33,12 +33,8 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, shardCount int, configure ...func(*config.Cluster)) *fixture {
-	return startFixtureIn(t, t.TempDir(), shardCount, configure...)
-}
-
-func startFixtureIn(t *testing.T, directory string, shardCount int, configure ...func(*config.Cluster)) *fixture {
 	return connectFixture(t, clustertest.StartCluster(t, localcluster.Options{
-		Directory: directory, NodeCount: 3, ShardCount: shardCount, TLS: true,
+		NodeCount: 3, ShardCount: shardCount, TLS: true,
 		Configure: func(cluster *config.Cluster) {
 			cluster.Limits.EventLoops = loopCount
 			for _, edit := range configure {

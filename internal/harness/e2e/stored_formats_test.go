@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/operator/localcluster"
 	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
 )
 
@@ -27,14 +28,21 @@ func extractArchive(t *testing.T, path string) string {
 }
 
 func startStoredCluster(t *testing.T, directory string) *fixture {
+	return connectFixture(t, clustertest.StartCluster(t, makeStoredClusterOptions(t, directory)))
+}
+
+func makeStoredClusterOptions(t *testing.T, directory string) localcluster.Options {
 	configPath := filepath.Join(directory, config.FileName)
 	stored, err := config.Load(configPath)
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(configPath)) // its ports may be in use
-	return startFixtureIn(t, directory, stored.ShardCount, func(cluster *config.Cluster) {
-		stored.Nodes, stored.Limits.CertificateRetention = cluster.Nodes, 10*365*24*time.Hour
-		*cluster = *stored
-	})
+	return localcluster.Options{
+		Executable: clustertest.BuildBinary(t), Directory: directory, NodeCount: len(stored.Nodes), ShardCount: stored.ShardCount, TLS: true,
+		Configure: func(cluster *config.Cluster) {
+			stored.Nodes, stored.Limits.CertificateRetention = cluster.Nodes, 10*365*24*time.Hour
+			*cluster = *stored
+		},
+	}
 }
 
 // testdata/format-1.zip is a cluster directory that commit 01f11a8 wrote before its nodes were killed. It has
@@ -93,6 +101,14 @@ func TestUnfinishedWorkOfFormat1DirectoryIsHonored(t *testing.T) {
 	}
 
 	require.NoError(t, f.StopNodes(f.ListNodeIDs()...))
+	requireCarriedLocks(t, f)
+	report := clustertest.RunCommand(t, "verify", "--data-dir", f.Directory)
+	require.Zero(t, report.ExitStatus, "%s%s", report.Stdout, report.Stderr)
+	requirePrivateData(t, f.GetNodeDirectory(1))
+}
+
+// requireCarriedLocks requires that the shards have restored the fences and lock tables of an archive with unfinished work.
+func requireCarriedLocks(t *testing.T, f *fixture) {
 	events := clustertest.RunCommand(t, "events", "dump", f.Directory).Stdout
 	for shard := range f.Config.ShardCount {
 		patterns := []string{`fence .* carried`, `unfence `}
@@ -103,9 +119,6 @@ func TestUnfinishedWorkOfFormat1DirectoryIsHonored(t *testing.T) {
 			require.Regexp(t, fmt.Sprintf("shard=%d %s", shard, pattern), events)
 		}
 	}
-	report := clustertest.RunCommand(t, "verify", "--data-dir", f.Directory)
-	require.Zero(t, report.ExitStatus, "%s%s", report.Stdout, report.Stderr)
-	requirePrivateData(t, f.GetNodeDirectory(1))
 }
 
 func requirePrivateData(t *testing.T, nodeDirectory string) {
