@@ -127,6 +127,7 @@ func (r *lockReplier) startRead(read *grantRead) {
 	read.values = make([]model.Value, len(read.keys))
 	read.remainingCount = len(read.keys)
 	read.byteCount = 0
+	context, startTime := r.env.context, r.env.context.Now()
 	for index, key := range read.keys {
 		r.readRow(read.txn, key, func(value model.Value, err error) {
 			read.hasFailed = read.hasFailed || err != nil
@@ -138,6 +139,8 @@ func (r *lockReplier) startRead(read *grantRead) {
 			}
 			read.remainingCount--
 			if read.remainingCount == 0 && r.isReadPending(read) {
+				// Cache misses take no credit, so only this mark keeps their queue short.
+				r.env.sendMark(read.txn, wire.Mark{Cause: wire.CauseDisk, Node: context.Node, Weight: wire.WeighDelay(context.Now() - startTime)})
 				r.finishRead(read)
 			}
 		})
