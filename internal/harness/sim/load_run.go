@@ -85,11 +85,12 @@ func (r *loadRun) runPhases() {
 	r.normal = interval{r.now + warmUpTime, r.now + normalTime}
 	r.runFor(normalTime)
 	stop()
+	normalOpenCount := r.flood.peakOpenCount
 
 	r.runOverload()
 
 	stop = r.startArrivals(normalRate, r.startFloodTransaction)
-	backlogEnd := r.waitForBacklog()
+	backlogEnd := r.waitForBacklog(normalOpenCount)
 	r.runFor(maxRecoveryTime + 2*time.Second)
 	stop()
 	observed := interval{backlogEnd, r.now}
@@ -121,20 +122,14 @@ func (r *loadRun) runOverload() {
 	}
 }
 
-// waitForBacklog returns the time at which all transactions that arrived until now have ended, and then each disk has caught up.
-func (r *loadRun) waitForBacklog() time.Duration {
-	openCount, seenCount := r.flood.openCount, len(r.flood.samples)
-	// The backlog takes at most the time of all offered work at minGoodputShare of the capacity.
-	timeout := time.Duration(float64(r.overload.end-r.overload.start)*float64(r.load.LoadPercent)/100/minGoodputShare) + maxRecoveryTime
-	if !r.runUntil(timeout, func() bool {
-		for ; seenCount < len(r.flood.samples); seenCount++ {
-			if r.flood.samples[seenCount].arrivalTime <= r.overload.end {
-				openCount--
-			}
-		}
-		return openCount == 0
-	}) {
-		r.reportViolation(Recovery, "%d transactions of the overload are open %s after its end", openCount, timeout)
+// waitForBacklog returns once no more transactions are open than before the overload, and then each disk has caught up.
+func (r *loadRun) waitForBacklog(normalOpenCount int) time.Duration {
+	// The timeout is enough for all offered work at minGoodputShare of the capacity, beside the normal load.
+	offeredTime := float64(r.overload.end-r.overload.start) * float64(r.load.LoadPercent) / 100
+	timeout := time.Duration(offeredTime/(minGoodputShare-normalLoadShare)) + maxRecoveryTime
+	if !r.runUntil(timeout, func() bool { return r.flood.openCount <= normalOpenCount }) {
+		r.reportViolation(Recovery, "%d transactions are open %s after the overload, and at most %d were before it",
+			r.flood.openCount, timeout.Round(time.Second), normalOpenCount)
 	}
 	for _, n := range r.nodes {
 		if !r.runUntil(completionTimeout, n.resources.disk.isCaughtUp) {

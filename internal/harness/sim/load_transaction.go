@@ -18,9 +18,9 @@ type loadClass struct {
 	// deadline, unless it is 0, is the DeadlineHint of each transaction.
 	deadline time.Duration
 	// lockTimeout, unless it is 0, limits each lock call but the first.
-	lockTimeout time.Duration
-	openCount   int
-	samples     []loadSample
+	lockTimeout              time.Duration
+	openCount, peakOpenCount int
+	samples                  []loadSample
 }
 
 // loadSample is one ended transaction. Its admission is its first record on any shard.
@@ -87,6 +87,7 @@ func (c *loadClass) newTransaction(accesses ...rowAccess) *loadTransaction {
 	stream := drawElement(c.random, c.streams)
 	stream.lastHandle++
 	c.openCount++
+	c.peakOpenCount = max(c.peakOpenCount, c.openCount)
 	return &loadTransaction{loadClass: c, stream: stream, handle: stream.lastHandle, arrivalTime: c.now, accesses: accesses}
 }
 
