@@ -70,8 +70,11 @@ func (o *Options) Validate() error {
 	if slices.Contains(o.Kinds, SlowDial) && nodeCount > maxSlowDialNodes {
 		return fmt.Errorf("fault %s allows at most %d nodes, not %d", SlowDial, maxSlowDialNodes, nodeCount)
 	}
-	if o.LinkCaps.MbitPerSecond > 0 && nodeCount > maxSlowDialNodes {
-		return fmt.Errorf("--link-mbit-s allows at most %d nodes, not %d", maxSlowDialNodes, nodeCount)
+	if o.LinkCaps.RoundTrip < 0 {
+		return fmt.Errorf("--link-round-trip is %s; it must not be negative", o.LinkCaps.RoundTrip)
+	}
+	if o.LinkCaps.isEnabled() && nodeCount > maxSlowDialNodes {
+		return fmt.Errorf("--link-mbit-s and --link-round-trip allow at most %d nodes, not %d", maxSlowDialNodes, nodeCount)
 	}
 	zoneCount := len(slices.Compact(slices.Sorted(slices.Values(o.Cluster.Zones))))
 	if slices.Contains(o.Kinds, KillZone) && zoneCount < config.ReplicationFactor {
@@ -158,7 +161,7 @@ func runCluster(ctx context.Context, options *Options, report *Report) error {
 // insertProxies gives each node a configuration in which its peers are behind proxies, if a fault or a cap needs them.
 func (i *injector) insertProxies() error {
 	caps := i.options.LinkCaps
-	if !slices.ContainsFunc(i.options.Kinds, Kind.isNetworkFault) && caps.MbitPerSecond == 0 {
+	if !slices.ContainsFunc(i.options.Kinds, Kind.isNetworkFault) && !caps.isEnabled() {
 		return nil
 	}
 	i.network.links.LinkCaps = caps

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -28,11 +29,15 @@ const (
 // LinkCaps limits what each of Nodes sends, and what it receives, over all its peer and client connections.
 type LinkCaps struct {
 	MbitPerSecond uint // 0 is unlimited
-	Nodes         localcluster.NodeSelection
+	// RoundTrip is added to each connection of Nodes, half in each direction.
+	RoundTrip time.Duration
+	Nodes     localcluster.NodeSelection
 }
 
+func (c LinkCaps) isEnabled() bool { return c.MbitPerSecond > 0 || c.RoundTrip > 0 }
+
 func (c LinkCaps) hasNode(id model.NodeID) bool {
-	return c.MbitPerSecond > 0 && id != clientID && c.Nodes.HasNode(id)
+	return c.isEnabled() && id != clientID && c.Nodes.HasNode(id)
 }
 
 // redirectClients gives the capped nodes the client addresses of startClientProxies.
@@ -79,7 +84,7 @@ func (l *cappedLinks) enqueuePacket(now time.Time, traffic direction, byteCount 
 	}
 	var longestDelay time.Duration
 	for _, queue := range []linkQueue{{traffic.from, false}, {traffic.to, true}} {
-		if l.hasNode(queue.node) {
+		if l.MbitPerSecond > 0 && l.hasNode(queue.node) {
 			delay := max(l.idleTimes[queue].Sub(now), 0) + time.Duration(8*byteCount)*time.Microsecond/time.Duration(l.MbitPerSecond)
 			l.idleTimes[queue], longestDelay = now.Add(delay), max(longestDelay, delay)
 		}
@@ -106,16 +111,18 @@ func (r *cappedReader) queuePackets(ctx context.Context, links *cappedLinks, tra
 	}
 	// A packet stands for the Ethernet frames of at most a millisecond, so that connections interleave.
 	const frameBytes, bytesPerMbitMillisecond = 1500, 125
-	buffer := make([]byte, min(max(links.MbitPerSecond*bytesPerMbitMillisecond, frameBytes), cappedSocketBytes))
+	packetBytes := cmp.Or(links.MbitPerSecond*bytesPerMbitMillisecond, cappedSocketBytes)
+	buffer := make([]byte, min(max(packetBytes, frameBytes), cappedSocketBytes))
 	for ctx.Err() == nil {
 		byteCount, err := source.Read(buffer)
 		if err != nil {
 			return
 		}
-		packet := queuedPacket{bytes.Clone(buffer[:byteCount]), links.enqueuePacket(time.Now(), traffic, byteCount)}
+		dequeueTime := links.enqueuePacket(time.Now(), traffic, byteCount)
+		packet := queuedPacket{bytes.Clone(buffer[:byteCount]), dequeueTime.Add(links.RoundTrip / 2)}
 		select {
 		case r.packets <- packet:
-			time.Sleep(time.Until(packet.arrivalTime) - linkQueueDelay)
+			time.Sleep(time.Until(dequeueTime) - linkQueueDelay)
 		case <-ctx.Done():
 		}
 	}

@@ -17,7 +17,7 @@ const maxProxiedNodeID = 12
 
 // getLastProxiedNode returns the last node that can be partitioned.
 func (o *Options) getLastProxiedNode() model.NodeID {
-	if o.LinkCaps.MbitPerSecond > 0 {
+	if o.LinkCaps.isEnabled() {
 		return model.MaxNodeID
 	}
 	if slices.Contains(o.Kinds, SlowDial) {

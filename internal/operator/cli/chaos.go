@@ -47,7 +47,8 @@ exits by itself, and a cluster that does not recover each fail the run.`,
 	flags.DurationVar(&f.options.CompletionTimeout, "completion-timeout",
 		5*time.Minute, "fail if the load is still running this long after --duration")
 	flags.UintVar(&f.options.LinkCaps.MbitPerSecond, "link-mbit-s", 0, "cap each node's peer and client traffic at this many Mbit per second, each way")
-	flags.UintSliceVar((*[]uint)(&f.options.LinkCaps.Nodes), "link-cap-nodes", nil, "cap only the links of these node `IDs`")
+	flags.DurationVar(&f.options.LinkCaps.RoundTrip, "link-round-trip", 0, "add this round trip to each node's peer and client connections")
+	flags.UintSliceVar((*[]uint)(&f.options.LinkCaps.Nodes), "link-cap-nodes", nil, "cap or delay only the links of these node `IDs`")
 	flags.BoolVar(&f.options.Overlap, "overlap", false, "add a kill, pause or partition of other nodes to each fault")
 	flags.BoolVar(&f.isJSON, "json", false, "print the report as JSON")
 	return command
