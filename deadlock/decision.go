@@ -7,6 +7,53 @@ import (
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 )
 
+func (s *resolver) handlePinReply(reply *pinReply) {
+	r := s.attempts[reply.attempt]
+	if r == nil {
+		s.durations.observeLateReply(reply)
+		if reply.attempt.Number <= s.lastExpiredAttempt.Number {
+			s.queue.observeLateReply()
+		}
+		return
+	}
+	s.queue.observeReply(r, s.env.host.Now(), roundTripHops)
+	if !slices.Contains(r.pendingShards, reply.shard) {
+		return
+	}
+	s.durations.observeReply(reply, r.sentAt)
+	edges := reply.edges
+	for index, member := range r.members {
+		if member.shard != reply.shard {
+			continue
+		}
+		if len(edges) == 0 || edges[0].Waiter != member.wait {
+			s.finishResolution(r, false)
+			return
+		}
+		r.edges[index], edges = edges[0], edges[1:]
+	}
+	r.pinDuration = min(r.pinDuration, reply.duration)
+	r.pendingShards = deleteElement(r.pendingShards, reply.shard)
+	s.decideIfReady(r.victim)
+}
+
+// handleShortcut replaces a cycle by a shorter one among its members, so that one victim breaks both.
+func (s *resolver) handleShortcut(reply *shortcut) {
+	r := s.attempts[reply.attempt]
+	if r == nil {
+		return
+	}
+	s.finishResolution(r, false)
+	count := len(r.members)
+	first := slices.IndexFunc(r.members, func(m member) bool { return m.wait.Txn == reply.edge.holder })
+	last := slices.IndexFunc(r.members, func(m member) bool { return m.wait == reply.edge.waiter })
+	if first >= 0 && last >= 0 {
+		rotated := slices.Concat(r.members[first:], r.members[:first])
+		members := rotated[:(last-first+count)%count+1]
+		s.env.send(slices.MinFunc(members, compareMembers).shard, &suspectedCycle{members: members, isFencedEarly: true})
+	}
+}
+
 // decideIfReady aborts victim if one of its resolutions has every fence and unexpired pin.
 // It waits for a resolution with another victim that has pinned this wait. That victim is
 // lower in the total order, so resolutions never wait for each other in a cycle.

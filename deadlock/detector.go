@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // Detector detects and resolves the deadlocks that involve one shard.
@@ -65,6 +66,7 @@ func newParts(env *environment) *Detector {
 	*d.resolver = resolver{
 		env: env, graph: graph, chaser: d.chaser, retrier: retrier, upgrades: d.upgrades, fenceRequester: fenceRequester,
 		attempts: map[AttemptID]*resolution{}, queue: queue, backlog: resolutionBacklog{start: d.resolver.startQueuedAttempt},
+		durations: pinDurations{env: env, latestDelays: env.options.Scheduler.replyDelays, expiredAttempts: map[AttemptID]time.Duration{}},
 	}
 	queue.tickInterval = env.options.PinDuration / 2
 

@@ -28,7 +28,8 @@
 //
 // A returned probe is only a candidate, because its edges existed at different times.
 // The shard where the victim waits (the resolver) has every edge pinned: the edge's shard
-// checks it, makes its records durable and promises to keep it for a stated time.
+// checks it, makes its records durable and promises to keep it for a stated time,
+// which follows the measured round trip up to [Options.MaxPinDuration].
 // In parallel, each shard where the victim holds locks durably fences them. With
 // all pins unexpired and all fences in place, the resolver aborts the victim. A fence lifts
 // when every one of those shards has released the victim's locks.

@@ -236,6 +236,7 @@ func (r *rejection) code(c *codec.Codec) {
 func (p *pinRequest) code(c *codec.Codec) {
 	p.attempt.Code(c)
 	p.victim.Code(c)
+	codec.Int(c, &p.duration)
 	codec.Slice(c, &p.edges, codeEdgeClaim)
 	codec.Slice(c, &p.members, codec.Struct)
 }

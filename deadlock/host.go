@@ -83,6 +83,8 @@ type Wait struct {
 	Age Timestamp
 	// QueuedAt is the time in nanoseconds, on a clock that is roughly comparable between shards. It only affects cost.
 	QueuedAt Timestamp
+	// TimeoutAt, unless it is zero, is the Environment.Now at which the wait times out. No pin defers that by more than Options.PinDuration.
+	TimeoutAt time.Duration
 	// Floor is Transaction.Floor when the request was sent.
 	Floor Rank
 	// HeldShards lists every shard where the transaction holds a lock, each once.

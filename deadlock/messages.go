@@ -142,10 +142,11 @@ type edgeClaim struct {
 // pinRequest lists a cycle's edges on one shard. members is set for cycles that may have a shortcut.
 type pinRequest struct {
 	bulkFlag
-	attempt AttemptID
-	victim  TxnID
-	edges   []edgeClaim
-	members []TxnID
+	attempt  AttemptID
+	victim   TxnID
+	duration time.Duration
+	edges    []edgeClaim
+	members  []TxnID
 }
 
 // pinReply has the evidence for each requested edge, or no edges for a refusal.

@@ -19,9 +19,11 @@ type Options struct {
 	Shard ShardID
 	// Random must be seeded differently for each Detector, also across restarts.
 	Random *rand.Rand
-	// PinDuration is the longest that a pin can defer a cancel, timeout or release.
-	// It must be at least 1 ms, and exceed the round trip between shards plus a sync.
+	// PinDuration is how long a pin can defer a cancel, timeout or release while shards answer quickly. It must be at least 1 ms.
 	PinDuration time.Duration
+	// MaxPinDuration limits how far pins grow with the measured round trip between shards plus a sync, and
+	// must exceed that. If it is zero, every pin has PinDuration. A pin also ends with the lease; see LeaseExtender.
+	MaxPinDuration time.Duration
 	// MaxClockDrift bounds the relative difference between the rates of two shards' clocks. It is from 0 to 0.5.
 	MaxClockDrift float64
 	Ranks         RankPolicy
@@ -40,6 +42,10 @@ type Options struct {
 	ObserveProbe func(ProbePath)
 }
 
+func (o *Options) clampPinDuration(duration time.Duration) time.Duration {
+	return max(min(duration, o.MaxPinDuration), o.PinDuration)
+}
+
 func (o *Options) validate() error {
 	isDriftValid := o.MaxClockDrift >= 0 && o.MaxClockDrift <= maxClockDrift // false for NaN
 	switch {
@@ -49,6 +55,8 @@ func (o *Options) validate() error {
 		return errors.New("Options.Scheduler has no schedule function; pass one to NewScheduler")
 	case o.PinDuration < minPinDuration:
 		return fmt.Errorf("Options.PinDuration is %s; it must be at least %s and exceed a round trip", o.PinDuration, minPinDuration)
+	case o.MaxPinDuration != 0 && o.MaxPinDuration < o.PinDuration:
+		return fmt.Errorf("Options.MaxPinDuration is %s; it must be 0 or at least PinDuration, %s", o.MaxPinDuration, o.PinDuration)
 	case !isDriftValid:
 		return fmt.Errorf("Options.MaxClockDrift is %g; it must be from 0 to %g", o.MaxClockDrift, maxClockDrift)
 	case o.Ranks != RankAdaptively && o.Ranks != RankRandomly:

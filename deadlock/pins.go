@@ -1,6 +1,10 @@
 package deadlock
 
-import "github.com/edgechase/edgechase/internal/base/seededbug"
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+)
 
 // pinner checks the edges on this shard for resolvers, and keeps them until an unpin or their expiry.
 type pinner struct {
@@ -27,11 +31,30 @@ func (p *pinner) runWhenUnpinned(txn TxnID, action func()) {
 }
 
 func (p *pinner) handlePinRequest(request *pinRequest) {
+	duration := p.env.options.clampPinDuration(request.duration)
+	extender, isExtender := p.env.host.(LeaseExtender)
+	if !isExtender || duration == p.env.options.PinDuration {
+		p.pinEdges(request, duration)
+		return
+	}
+	extender.ExtendLease(duration, func() {
+		if !p.env.isClosed {
+			p.pinEdges(request, duration)
+		}
+	})
+}
+
+func (p *pinner) pinEdges(request *pinRequest, maxDuration time.Duration) {
 	if p.pins.sets[request.attempt] != nil {
 		return
 	}
 	now := p.env.host.Now()
-	duration := min(p.env.options.PinDuration, p.env.host.GetLeaseExpiry()-now)
+	duration := min(maxDuration, p.env.host.GetLeaseExpiry()-now)
+	for _, claim := range request.edges {
+		if wait := p.graph.findWait(claim.waiter); wait != nil && wait.TimeoutAt != 0 {
+			duration = min(duration, max(wait.TimeoutAt-now, 0)+p.env.options.PinDuration)
+		}
+	}
 	reply := &pinReply{bulkFlag: request.bulkFlag, attempt: request.attempt, shard: p.env.shard, duration: max(duration, 0)}
 	if duration > 0 {
 		reply.edges = p.checkEdges(request)

@@ -35,7 +35,7 @@ type resolution struct {
 	round         uint64        // of the resolutionQueue, if isBulk is set
 	sentAt        time.Duration // of the latest step: the probe, the fence requests or the pin requests
 	expiryTimer   *timers.Timer
-	pinDuration   time.Duration // the shortest that any shard promised
+	pinDuration   time.Duration // the shortest that was requested or that any shard promised
 	shards        []ShardID     // empty until the pins are requested
 	pendingShards []ShardID
 	edges         []CertificateEdge
@@ -66,9 +66,10 @@ type resolver struct {
 	upgrades       *upgradePairer
 	fenceRequester *fenceRequester
 
-	attempts map[AttemptID]*resolution
-	queue    *resolutionQueue // of Options.Scheduler
-	backlog  resolutionBacklog
+	attempts  map[AttemptID]*resolution
+	queue     *resolutionQueue // of Options.Scheduler
+	backlog   resolutionBacklog
+	durations pinDurations
 	// lastExpiredAttempt identifies the late replies to attempts that have been forgotten.
 	lastExpiredAttempt AttemptID
 }
@@ -121,6 +122,7 @@ func (s *resolver) requestPinsIfReady(r *resolution) {
 		return
 	}
 	r.sentAt = s.env.host.Now()
+	r.pinDuration = s.durations.chooseDuration(r)
 	r.edges = make([]CertificateEdge, len(r.members))
 	var memberTxns []TxnID
 	if count := len(r.members); count > 2 && count <= maxShortcutMembers {
@@ -132,7 +134,7 @@ func (s *resolver) requestPinsIfReady(r *resolution) {
 	for index, member := range r.members {
 		request := requests[member.shard]
 		if request == nil {
-			request = &pinRequest{bulkFlag: r.bulkFlag, attempt: r.attempt, victim: r.victim.ID.Txn, members: memberTxns}
+			request = &pinRequest{bulkFlag: r.bulkFlag, attempt: r.attempt, victim: r.victim.ID.Txn, duration: r.pinDuration, members: memberTxns}
 			requests[member.shard] = request
 			r.shards = append(r.shards, member.shard)
 		}
@@ -150,8 +152,8 @@ func (s *resolver) scheduleExpiry(r *resolution, delay time.Duration) {
 }
 
 func (s *resolver) expireAttempt(r *resolution) {
-	if remaining := r.sentAt + s.env.options.PinDuration - s.env.host.Now(); remaining > 0 {
-		s.scheduleExpiry(r, remaining)
+	if remaining := r.sentAt + max(r.pinDuration, s.env.options.PinDuration) - s.env.host.Now(); remaining > 0 {
+		s.scheduleExpiry(r, min(remaining, s.env.options.PinDuration)) // A reply can shorten r.pinDuration.
 		return
 	}
 	elapsed, isWaitingForFences := s.env.host.Now()-r.sentAt, r.isBulk && r.isDeclared && len(r.shards) == 0
@@ -160,6 +162,7 @@ func (s *resolver) expireAttempt(r *resolution) {
 		return
 	}
 	s.lastExpiredAttempt, r.hasExpired = r.attempt, true
+	s.durations.observeExpiry(r)
 	if r.attemptCount == maxAttempts {
 		s.finishResolution(r, false)
 		return
@@ -204,50 +207,5 @@ func (s *resolver) finishResolution(r *resolution, isBroken bool) {
 	}
 	if r.isBulk || s.graph.isPresumedVictim(victim) {
 		s.retrier.retryDetection(victim.ID, false)
-	}
-}
-
-func (s *resolver) handlePinReply(reply *pinReply) {
-	r := s.attempts[reply.attempt]
-	if r == nil {
-		if reply.attempt.Number <= s.lastExpiredAttempt.Number {
-			s.queue.observeLateReply()
-		}
-		return
-	}
-	s.queue.observeReply(r, s.env.host.Now(), roundTripHops)
-	if !slices.Contains(r.pendingShards, reply.shard) {
-		return
-	}
-	edges := reply.edges
-	for index, member := range r.members {
-		if member.shard != reply.shard {
-			continue
-		}
-		if len(edges) == 0 || edges[0].Waiter != member.wait {
-			s.finishResolution(r, false)
-			return
-		}
-		r.edges[index], edges = edges[0], edges[1:]
-	}
-	r.pinDuration = min(r.pinDuration, reply.duration)
-	r.pendingShards = deleteElement(r.pendingShards, reply.shard)
-	s.decideIfReady(r.victim)
-}
-
-// handleShortcut replaces a cycle by a shorter one among its members, so that one victim breaks both.
-func (s *resolver) handleShortcut(reply *shortcut) {
-	r := s.attempts[reply.attempt]
-	if r == nil {
-		return
-	}
-	s.finishResolution(r, false)
-	count := len(r.members)
-	first := slices.IndexFunc(r.members, func(m member) bool { return m.wait.Txn == reply.edge.holder })
-	last := slices.IndexFunc(r.members, func(m member) bool { return m.wait == reply.edge.waiter })
-	if first >= 0 && last >= 0 {
-		rotated := slices.Concat(r.members[first:], r.members[:first])
-		members := rotated[:(last-first+count)%count+1]
-		s.env.send(slices.MinFunc(members, compareMembers).shard, &suspectedCycle{members: members, isFencedEarly: true})
 	}
 }

@@ -10,6 +10,7 @@ const maxBatchesPerTurn = 8
 type Scheduler struct {
 	schedule    func(delay time.Duration, callback func())
 	resolutions resolutionQueue
+	replyDelays map[replySource]time.Duration // see pinDurations
 	// jobs has a timer for runTurn exactly while it is not empty.
 	jobs []job
 }
@@ -23,7 +24,7 @@ type job struct {
 
 // NewScheduler returns a Scheduler. schedule must run callback after delay on the goroutine of its Detectors.
 func NewScheduler(schedule func(delay time.Duration, callback func())) *Scheduler {
-	return &Scheduler{schedule: schedule, resolutions: resolutionQueue{schedule: schedule}}
+	return &Scheduler{schedule: schedule, resolutions: resolutionQueue{schedule: schedule}, replyDelays: map[replySource]time.Duration{}}
 }
 
 // queueJob calls run in a later turn, unless the Detector has closed.

@@ -187,7 +187,7 @@ func (s *sweep) checkProgress(interval time.Duration) {
 		s.requests.window *= 2
 		s.continueCollecting()
 	}
-	// PinDuration exceeds a round trip, and a report waits at most budgetWindow for its budget.
+	// PinDuration exceeds a usual round trip, and a report waits at most budgetWindow for its budget.
 	if s.isCollecting() && silence > s.env.options.PinDuration+budgetWindow+s.requests.getCongestionDelay() {
 		s.hasTimedOut = true
 		clear(s.requests.unsent)

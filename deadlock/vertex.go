@@ -45,7 +45,7 @@ type waitState struct {
 	vertex  *vertex
 	index   int // in vertex.waits
 	addedAt time.Duration
-	// hasEnded is set once the wait has left Detector.waits.
+	// hasEnded is set once the wait has left lockGraph.waits.
 	hasEnded bool
 
 	segments      []pathSegment

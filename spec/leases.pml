@@ -6,21 +6,45 @@
  * the quorums of both; it can restart, and its vote says how long the lease may still last.
  * Any delay or pause can separate two steps. The clocks of the resolver and of the leader
  * can each lose DRIFT ticks against the other clocks.
+ *
+ * With EXTENSION, the leader can also lengthen its lease by that many ticks and shorten it
+ * again, through a log entry that the successor finds if the voter stored it before its vote.
  */
 #include "common.h"
 
+#ifdef EXTENSION
+#define LEASE 4
+#define PIN (2 + EXTENSION)
+#else
+#define EXTENSION 0
 #define LEASE 7
 #define PIN 4
+#endif
 #define DRIFT 1
 #ifdef BUG_NO_DRIFT_MARGIN
 #define MARGIN 0
 #else
 #define MARGIN DRIFT
 #endif
-#ifdef BUG_NO_LEASE_WAIT
+#if defined(BUG_NO_LEASE_WAIT)
 #define LEASE_WAIT 0
-#else
+#elif defined(BUG_IGNORE_EXTENSION)
 #define LEASE_WAIT reported_remainder
+#else
+#define LEASE_WAIT (reported_remainder + stored_extension)
+#endif
+#if defined(BUG_USE_PROPOSED_EXTENSION)
+#define USABLE_EXTENSION proposed_extension
+#elif defined(BUG_USE_APPLIED_EXTENSION)
+#define USABLE_EXTENSION applied_extension
+#else
+#define USABLE_EXTENSION MIN(proposed_extension, applied_extension)
+#endif
+#define LEASE_REMAINING(extension) (longest_lease_remaining - EXTENSION + (extension))
+#ifdef BUG_SHORTEN_WHILE_PINNED
+#define CAN_SHORTEN true
+#else
+#define CAN_SHORTEN (!IS_PINNED || pin_remaining[0] <= LEASE_REMAINING(0) && pin_remaining[1] <= LEASE_REMAINING(0))
 #endif
 #ifdef BUG_RESTART_FORGETS_LEASE
 #define REMAINDER_AFTER_RESTART 0
@@ -34,7 +58,7 @@
 #endif
 
 #define COUNT_DOWN(timer) timer = (timer > 0 -> timer - 1 : 0)
-#define COUNT_UP(age) age = MIN(age + 1, LEASE)
+#define COUNT_UP(age) age = MIN(age + 1, LEASE + EXTENSION)
 
 /* Resolver. */
 byte attempt_count;
@@ -49,7 +73,8 @@ byte acknowledged_duration[2];
 mtype = { IDLE, SENT, ACKNOWLEDGED };
 mtype heartbeat = IDLE;
 byte heartbeat_age;
-byte lease_remaining;
+byte longest_lease_remaining; /* with the whole EXTENSION */
+byte proposed_extension, applied_extension;
 byte pin_remaining[2];
 byte leader_lost_ticks;
 bool is_table_open = true;
@@ -60,6 +85,7 @@ bool is_handed_over;
 byte voter_remainder;
 bool has_voted;
 byte reported_remainder;
+byte stored_extension;
 
 /* Successor. Once its table is open, the edge is lost or can end at any time. */
 bool is_successor_elected;
@@ -67,7 +93,7 @@ byte wait_remaining;
 bool is_successor_open;
 
 #define IS_PINNED (pin_remaining[0] > 0 || pin_remaining[1] > 0)
-#define IS_SERVING (is_table_open && lease_remaining > 0)
+#define IS_SERVING (is_table_open && LEASE_REMAINING(USABLE_EXTENSION) > 0)
 #ifdef BUG_CLOSE_WHILE_PINNED
 #define CAN_CLOSE is_table_open
 #else
@@ -82,7 +108,7 @@ inline advance_time(is_resolver_ticking, is_leader_ticking) {
 	if
 	:: is_leader_ticking ->
 		WHEN(heartbeat != IDLE, COUNT_UP(heartbeat_age));
-		COUNT_DOWN(lease_remaining);
+		COUNT_DOWN(longest_lease_remaining);
 		COUNT_DOWN(pin_remaining[0]);
 		COUNT_DOWN(pin_remaining[1])
 	:: else -> leader_lost_ticks++
@@ -95,8 +121,8 @@ inline renew_lease() {
 #ifdef BUG_LEASE_FROM_RECEIPT
 	heartbeat_age = 0;
 #endif
-	WHEN(LEASE - MARGIN - heartbeat_age > lease_remaining,
-		lease_remaining = LEASE - MARGIN - heartbeat_age;
+	WHEN(LEASE + EXTENSION - MARGIN - heartbeat_age > longest_lease_remaining,
+		longest_lease_remaining = LEASE + EXTENSION - MARGIN - heartbeat_age;
 		WHEN(is_successor_elected, REACH(lease_renewed_after_election)));
 	heartbeat = IDLE;
 	heartbeat_age = 0
@@ -107,8 +133,8 @@ inline renew_lease() {
 inline pin_edge(attempt) {
 	pin_remaining[attempt] = PIN;
 #ifndef BUG_PIN_BEYOND_LEASE
-	WHEN(pin_remaining[attempt] > lease_remaining,
-		pin_remaining[attempt] = lease_remaining; REACH(pin_shortened_by_lease));
+	WHEN(pin_remaining[attempt] > LEASE_REMAINING(USABLE_EXTENSION),
+		pin_remaining[attempt] = LEASE_REMAINING(USABLE_EXTENSION); REACH(pin_shortened_by_lease));
 #endif
 	acknowledged_duration[attempt] = pin_remaining[attempt]
 }
@@ -148,6 +174,12 @@ active proctype run_leader() {
 	:: ACTION(heartbeat == ACKNOWLEDGED, renew_lease())
 	:: ACTION(CAN_PIN(0), pin_edge(0))
 	:: ACTION(CAN_PIN(1), pin_edge(1))
+#if EXTENSION > 0
+	:: ACTION(is_table_open && proposed_extension == 0 && applied_extension == 0, proposed_extension = EXTENSION)
+	:: ACTION(is_table_open && proposed_extension > 0 && applied_extension > 0 && CAN_SHORTEN,
+		proposed_extension = 0; WHEN(IS_PINNED, REACH(lease_shortened_during_short_pin)))
+	:: ACTION(applied_extension != stored_extension, applied_extension = stored_extension)
+#endif
 	/* A withdrawal or release; a step-down; a handover. */
 	:: ACTION(is_table_open && !IS_PINNED, has_edge = false)
 	:: ACTION(CAN_CLOSE, is_table_open = false; has_edge = false)
@@ -159,6 +191,9 @@ active proctype run_voter() {
 end:
 	do
 	:: ACTION(heartbeat == SENT && CAN_ACKNOWLEDGE, heartbeat = ACKNOWLEDGED; voter_remainder = LEASE)
+#if EXTENSION > 0
+	:: ACTION(!has_voted, stored_extension = proposed_extension)
+#endif
 	:: ACTION(!has_voted, voter_remainder = REMAINDER_AFTER_RESTART)
 	:: ACTION(!has_voted, has_voted = true; reported_remainder = voter_remainder; voter_remainder = 0)
 	od
@@ -172,6 +207,6 @@ active proctype run_successor() {
 		WHEN(wait_remaining == 0 && is_table_open && acknowledged_duration[0] > 0, REACH(election_without_lease_wait)));
 	ACTION(wait_remaining == 0,
 		is_successor_open = true;
-		WHEN(is_handed_over && lease_remaining > 0, REACH(handover_without_lease_wait)));
+		WHEN(is_handed_over && longest_lease_remaining > 0, REACH(handover_without_lease_wait)));
 	ACTION(true, REQUIRE(P6, !IS_SERVING))
 }

@@ -107,6 +107,12 @@ func (t *Timers) getFailoverTime() time.Duration {
 	return 2*t.Election + time.Duration(float64(t.Lease)*(1+MaxClockDrift))
 }
 
+// GetMaxLeaseExtension returns how far a lease may grow beyond Lease. A new leader starts to wait
+// for the extension after its election and the configured lease, and must open within MaxBreakTime (P3).
+func (t *Timers) GetMaxLeaseExtension() time.Duration {
+	return max(MaxBreakTime-max(2*t.Election, t.getFailoverTime()-t.Election), 0)
+}
+
 func (t *Timers) validate() error {
 	const maxTimeout = time.Hour
 	failoverTime := t.getFailoverTime()

@@ -39,6 +39,7 @@ const (
 	KeepTriedLocks    Bug = "keep-tried-locks"     // P9: a parallel call waits without returning its later locks
 	NoRefusal         Bug = "no-refusal"           // P5: a pipelined call commits after a lookup answered "not committed"
 
+	IgnoreLeaseExtension    Bug = "ignore-lease-extension"    // P1: a new leader waits only for the configured lease
 	CommitBeforePredecessor Bug = "commit-before-predecessor" // P5: the reader of a staged write commits without waiting for it
 	ReclaimStagedRead       Bug = "reclaim-staged-read"       // P5: a lock is reclaimed although the value that was read was only staged
 

@@ -162,7 +162,7 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 	case info.Epoch < route.epoch && r.context.Now() < route.earlierLeaseExpiry:
 	case !route.isReady || info.OpenIndex > route.openIndex:
 		if info.Epoch > route.epoch {
-			route.earlierLeaseExpiry = r.context.Now() + r.cluster.Timers.Lease
+			route.earlierLeaseExpiry = r.context.Now() + r.cluster.Timers.Lease + r.cluster.Timers.GetMaxLeaseExtension()
 		}
 		route.leader = from
 		route.epoch = info.Epoch

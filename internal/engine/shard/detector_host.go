@@ -16,6 +16,7 @@ func newDetector(t *table, scheduler *deadlock.Scheduler) *deadlock.Detector {
 		Shard:          env.shard,
 		Random:         env.context.Random,
 		PinDuration:    env.cluster.Timers.Pin,
+		MaxPinDuration: env.cluster.Timers.Pin + env.cluster.Timers.GetMaxLeaseExtension(),
 		MaxClockDrift:  config.MaxClockDrift,
 		LaunchDelay:    env.cluster.Detector.LaunchDelay,
 		RepairInterval: env.cluster.Detector.RepairInterval,
@@ -41,7 +42,17 @@ func (h detectorHost) GetLeaseExpiry() time.Duration {
 	if !h.table.env.isCurrent {
 		return 0
 	}
-	return h.table.replica.group.GetLeaseExpiry()
+	return h.table.lease.getExpiry()
+}
+
+// ExtendLease implements deadlock.LeaseExtender.
+func (h detectorHost) ExtendLease(pinDuration time.Duration, done func()) {
+	h.table.lease.extendForPin(pinDuration, done)
+}
+
+// GetNode implements deadlock.Locator.
+func (h detectorHost) GetNode(shard model.ShardID) model.NodeID {
+	return h.table.env.router.GetLeader(shard)
 }
 
 func (h detectorHost) Schedule(delay time.Duration, callback func()) {
@@ -136,6 +147,7 @@ func (h detectorHost) SyncRecords(through model.Timestamp, done func()) {
 }
 
 func (h detectorHost) RecordPin(attempt model.AttemptID, waiter model.WaitID, holder model.TxnID, duration time.Duration) {
+	h.table.lease.observePin(duration)
 	h.table.env.recorder.append(eventlog.Record{
 		Type: eventlog.Pin, Attempt: attempt, Txn: waiter.Txn, Request: waiter.Request, Holder: holder, Duration: duration,
 	})

@@ -46,7 +46,7 @@ func (discardingSink) Sync(_ model.Timestamp, done func()) { done() }
 func openTestTable() *table {
 	context := &loop.Context{Node: 1, LoopCount: 1, Random: rand.New(rand.NewPCG(1, 1))}
 	context.SetTime(time.Second, 1)
-	cluster := &config.Cluster{ShardCount: 1, Timers: config.Timers{Coordinator: time.Hour, Pin: time.Second}}
+	cluster := &config.Cluster{ShardCount: 1, Timers: config.Timers{Heartbeat: time.Hour, Coordinator: time.Hour, Pin: time.Second}}
 	set := NewSet(Options{Context: context, Cluster: cluster, Links: credit.NewLinks(context, time.Second), Events: discardingSink{}})
 	set.AddReplica(0, fakeGroup{}, emptyRows{})
 	const openIndex = 100

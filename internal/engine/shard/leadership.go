@@ -6,6 +6,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
@@ -117,7 +118,8 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
 		r.announceLeader()
 		return nil
 	}
-	delay := max(r.group.GetEarlierLeaseExpiry()-r.context.Now(), 1)
+	extension := seededbug.SelectValue(seededbug.IgnoreLeaseExtension, r.state.leaseExtension, 0)
+	delay := max(r.group.GetEarlierLeaseExpiry()+extension-r.context.Now(), 1)
 	r.startOpening(previous, delay)
 	return nil
 }
@@ -125,7 +127,7 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
 func (r *replica) isServing() bool { return r.hasLeasedTable() && !r.recorder.sink.IsBacklogged() }
 
 func (r *replica) hasLeasedTable() bool {
-	return r.table != nil && r.handoverTarget == 0 && r.context.Now() < r.group.GetLeaseExpiry()
+	return r.table != nil && r.handoverTarget == 0 && r.context.Now() < r.table.lease.getExpiry()
 }
 
 // deliverUnpin lets a table that does not serve end its pins early. It reports whether envelope was consumed.

@@ -29,7 +29,8 @@ type commitHarness struct {
 func newCommitHarness() *commitHarness {
 	context := new(loop.Context)
 	limits := config.Limits{OutcomeRetention: testOutcomeRetention, CertificateRetention: testCertificateRetention}
-	set := NewSet(Options{Context: context, Cluster: &config.Cluster{ShardCount: 1, Limits: limits}, Links: credit.NewLinks(context, time.Second), Events: discardingSink{}})
+	cluster := &config.Cluster{ShardCount: 1, Limits: limits, Timers: config.Timers{Heartbeat: time.Hour}}
+	set := NewSet(Options{Context: context, Cluster: cluster, Links: credit.NewLinks(context, time.Second), Events: discardingSink{}})
 	set.AddReplica(0, fakeGroup{}, openMemoryRows())
 	return &commitHarness{replica: set.replicas[0]}
 }

@@ -51,13 +51,15 @@ type Set struct {
 
 // NewSet returns a Set without replicas.
 func NewSet(options Options) *Set {
-	return &Set{
+	s := &Set{
 		options: options, replicas: make([]*replica, options.Cluster.ShardCount),
 		workingSets:   make([][]prefetch.Region, options.Cluster.ShardCount),
 		largeReleases: releaseQueue{context: options.Context},
 		creditQueue:   credit.NewQueue(options.Context),
 		scheduler:     deadlock.NewScheduler(func(delay time.Duration, callback func()) { options.Context.Schedule(delay, callback) }),
 	}
+	options.Context.SchedulePeriodic(options.Cluster.Timers.Heartbeat, s.checkLeases)
+	return s
 }
 
 // AddReplica is replication.Options.NewStateMachine.

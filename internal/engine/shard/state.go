@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -42,6 +43,8 @@ type replicatedState struct {
 	// clockBound is the highest Timestamp of a stored.AdvanceClock command. Without it, a power loss could set the
 	// Timestamps back, and give a reader a lock point before that of the commit that it read.
 	clockBound model.Timestamp
+	// leaseExtension is how much longer than its Raft lease a table may serve; see leaseExtender.
+	leaseExtension time.Duration
 	// recentCommits has the commits that are not yet in system records.
 	recentCommits []model.TxnID
 }
@@ -130,6 +133,8 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		state.restrictions.add(txn, restriction{votedEpoch: decodeBody(r.buffers, body, new(stored.EpochBody)).Epoch})
 	case stored.AdvanceClock:
 		state.clockBound = max(state.clockBound, model.Timestamp(txn.Sequence))
+	case stored.SetLeaseExtension:
+		state.leaseExtension = decodeBody(r.buffers, body, new(stored.LeaseExtensionBody)).Extension
 	case stored.KeepIntent:
 		state.restrictions.add(txn, restriction{hasIntent: true})
 	case stored.SettleIntents:
@@ -208,6 +213,10 @@ func (r *replica) SaveState() []byte {
 		&stored.LastCommitBody{CommitNumber: r.state.lastCommit})
 	if r.state.clockBound != 0 {
 		batch = r.buffers.appendClockBound(batch, r.state.clockBound)
+	}
+	if r.state.leaseExtension != 0 {
+		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLeaseExtension, model.TxnID{},
+			&stored.LeaseExtensionBody{Extension: r.state.leaseExtension})
 	}
 	if r.state.handover != nil {
 		appendBody(stored.Handover, model.TxnID{}, r.state.handover)

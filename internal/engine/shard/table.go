@@ -34,6 +34,7 @@ type table struct {
 	detector *deadlock.Detector
 
 	proposer    *proposer
+	lease       *leaseExtender
 	commits     *commitSequence
 	stager      *commitStager
 	votes       *readVoter
@@ -64,6 +65,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t := &table{replica: r, env: env, epoch: epoch, openTerm: r.term, openIndex: openIndex, locks: locks, txns: txns}
 	t.detector = newDetector(t, set.scheduler)
 	t.proposer = &proposer{env: env, group: r.group}
+	t.lease = &leaseExtender{env: env, group: r.group, state: &r.state, proposer: t.proposer, proposed: r.state.leaseExtension}
 	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
 	reclaims := &reclaimPeriod{env: env, locks: locks}
 	t.commits = newCommitSequence(&r.state)
@@ -198,6 +200,8 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 		t.participant.finishCommitPrepared(txn)
 	case stored.Fence, stored.Certify:
 		t.victims.finishCommand()
+	case stored.SetLeaseExtension:
+		t.lease.finishCommand()
 	case stored.SetWitnesses:
 		t.intents.proposed = nil
 	case stored.AbortPrepared:

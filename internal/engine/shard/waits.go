@@ -66,6 +66,7 @@ func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class
 		IsUpgrade:  wait.IsUpgrade,
 		Age:        request.Age,
 		QueuedAt:   now,
+		TimeoutAt:  details.deadline,
 		Floor:      request.Floor,
 		Hint:       request.Hint,
 		HeldShards: slices.Clone(request.HeldShards),

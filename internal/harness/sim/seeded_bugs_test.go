@@ -55,6 +55,7 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 		{seededbug.FenceRevokesSurvivor, verify.P9, runResumeOfFencedSurvivor},
 		{seededbug.UnconfirmedCancel, verify.P5, runResumeAfterCancel},
 		{seededbug.NoRefusal, verify.P5, runLastLockAfterPresumedAbort},
+		{seededbug.IgnoreLeaseExtension, verify.P1, runFailoverDuringExtendedPin},
 		{seededbug.NoIntent, verify.P4, runResolverCrashAfterDecision},
 		{seededbug.ReclaimGrantedRow, verify.P6, runLateClaimAfterAnotherCommit},
 		{seededbug.ReclaimFromAnyEpoch, verify.P6, runClaimAfterTwoFailovers},

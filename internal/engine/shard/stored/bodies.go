@@ -1,6 +1,8 @@
 package stored
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -131,6 +133,14 @@ func (b *OwnerBody) Code(c *codec.Codec) {
 	skipSlots(c, 3)
 	codeOwner(c, &b.Owner)
 }
+
+// LeaseExtensionBody is the body of SetLeaseExtension.
+type LeaseExtensionBody struct {
+	Extension time.Duration
+}
+
+// Code implements codec.Value.
+func (b *LeaseExtensionBody) Code(c *codec.Codec) { codec.Int(c, &b.Extension) }
 
 // WitnessesBody is the body of SetWitnesses.
 type WitnessesBody struct {

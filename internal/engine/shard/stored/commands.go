@@ -81,6 +81,8 @@ const (
 	KeepVote Kind = 50
 	// AdvanceClock has no body. Its TxnID.Sequence is a Timestamp that those of all later epochs exceed.
 	AdvanceClock Kind = 51
+	// SetLeaseExtension (LeaseExtensionBody) adds to the wait of every later leader for the leases of its predecessors.
+	SetLeaseExtension Kind = 60
 )
 
 // EncodedBody is a body that has already been encoded.
