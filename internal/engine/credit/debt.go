@@ -23,16 +23,24 @@ func MakeDebt(fraction float64) Debt { return Debt(fraction * math.MaxUint8) }
 // debtPacer limits a window's rate by the debt of its node.
 type debtPacer struct {
 	level Debt
-	// paidTime is when the bytes so far would have been sent at the rate that level allows.
-	paidTime time.Duration
+	// paidTimes are when the small and the large values so far would have been sent at the rate that level allows.
+	// With one time for both, a large value would stop all small ones for seconds.
+	paidTimes [2]time.Duration
 }
 
 func (p *debtPacer) addBytes(byteCount int, now time.Duration) {
 	if p.level > 0 {
 		headroom := float64(math.MaxUint8-p.level) / float64(p.level)
 		bytesPerSecond := max(halfDebtBytesPerSecond*headroom*headroom, minDebtBytesPerSecond)
-		p.paidTime = max(p.paidTime, now) + time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second))
+		paidTime := p.selectPaidTime(byteCount)
+		*paidTime = max(*paidTime, now) + time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second))
 	}
 }
 
-func (p *debtPacer) isAhead(now time.Duration) bool { return p.paidTime > now+wire.TargetQueueDelay }
+func (p *debtPacer) isAhead(byteCount int, now time.Duration) bool {
+	return *p.selectPaidTime(byteCount) > now+wire.TargetQueueDelay
+}
+
+func (p *debtPacer) selectPaidTime(byteCount int) *time.Duration {
+	return &p.paidTimes[min(byteCount/minTimedBytes, 1)]
+}

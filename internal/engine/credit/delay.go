@@ -5,6 +5,10 @@ import "time"
 const (
 	// baselinePeriod is the interval at which baselines are measured again.
 	baselinePeriod = time.Second
+	// costPeriod is that interval for the cost per byte. Few large transfers meet an empty queue, even in a drain.
+	costPeriod = time.Minute
+	// maxQueuedValueDelay bounds the time for which a transfer may wait behind one other large value.
+	maxQueuedValueDelay = 20 * time.Millisecond
 	// minTimedBytes is the size from which a transfer's own duration can be told from jitter.
 	minTimedBytes = 32 << 10
 	// minFactor and maxFactor bound the change of a window in one round.
@@ -17,12 +21,12 @@ type recentMinimum struct {
 	expiry            time.Duration
 }
 
-func (m *recentMinimum) addSample(value float64, now time.Duration) {
+func (m *recentMinimum) addSample(value float64, now, period time.Duration) {
 	if m.expiry == 0 {
 		m.current = value
 	}
 	if now >= m.expiry {
-		m.current, m.previous, m.expiry = value, m.current, now+baselinePeriod
+		m.current, m.previous, m.expiry = value, m.current, now+period
 	}
 	m.current = min(m.current, value)
 }
@@ -42,16 +46,17 @@ type delaySignal struct {
 
 // addSample records that byteCount bytes took delay.
 func (s *delaySignal) addSample(byteCount int, delay, now time.Duration) {
-	s.baseline.addSample(float64(delay), now)
+	s.baseline.addSample(float64(delay), now, baselinePeriod)
 	if byteCount >= minTimedBytes {
-		s.costPerByte.addSample((float64(delay)-s.baseline.get())/float64(byteCount), now)
+		s.costPerByte.addSample((float64(delay)-s.baseline.get())/float64(byteCount), now, costPeriod)
 	}
 }
 
 // compareDelay updates factor. The target exceeds the unloaded delay of valueBytes by allowance.
 func (s *delaySignal) compareDelay(valueBytes int, delay, allowance time.Duration) {
 	least := s.baseline.get()
-	target := s.tolerance*(least+s.costPerByte.get()*float64(valueBytes)) + float64(allowance)
+	cost := s.costPerByte.get() * float64(valueBytes)
+	target := s.tolerance*least + cost + min(cost, float64(maxQueuedValueDelay)) + float64(allowance)
 	if excess := float64(delay) - target; excess > 0 {
 		s.factor = max(s.factor, target/float64(delay), minFactor)
 	} else {

@@ -64,7 +64,7 @@ func (l *Link) activate() {
 }
 
 func (l *Link) isMarkerDue() bool {
-	return l.unmarkedBytes > 0 && (l.unmarkedBytes >= l.window.GetSize()/markersPerWindow || !l.queue.IsEmpty())
+	return l.unmarkedBytes >= l.window.GetSize()/markersPerWindow || !l.queue.IsEmpty() && l.unmarkedBytes > 0
 }
 
 func (l *Link) sendMarker() {

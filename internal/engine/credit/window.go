@@ -15,8 +15,8 @@ const (
 	// idleWindowBytes is the size of a new window, to which an unused one returns.
 	idleWindowBytes = 64 << 10
 	maxWindowBytes  = 16 << 20
-	// maxPause bounds the wait after a value that exceeded its window.
-	maxPause = 10 * time.Second
+	// maxPauseTrips bounds the wait after a value that exceeded its window. No sample arrives meanwhile that could end it.
+	maxPauseTrips = 8
 
 	// A window tolerates a queue of queueAllowance, and the smallest one smallWindowAllowance more.
 	// Senders whose baselines differ a little thus settle at similar sizes.
@@ -67,12 +67,13 @@ type Window struct {
 	demandBytes int
 	drain       drain
 
-	// largestBytes is the largest single value of this round, and previousLargestBytes that of the last.
-	largestBytes, previousLargestBytes int
+	// largestBytes is the largest single value that was sent or refused before largestExpiry.
+	largestBytes  int
+	largestExpiry time.Duration
 	// oversized is the last value that exceeded the window. The next waits for as many round trips as that one took windows.
 	oversized struct {
-		byteCount int
-		sendTime  time.Duration
+		byteCount           int
+		sendTime, roundTrip time.Duration
 	}
 	debt      debtPacer
 	wakeTimer *timers.Timer
@@ -92,9 +93,10 @@ func NewWindow(context *loop.Context, node model.NodeID) *Window {
 func (w *Window) GetSize() int { return w.sizeBytes }
 
 // GetDelay returns the last round trip, or the time for which the node has returned no credit if that is longer.
+// With nothing in flight it returns the unloaded round trip, because the queue that the last one met may be gone.
 func (w *Window) GetDelay() time.Duration {
 	if w.getUsedBytes() == 0 {
-		return w.roundTrip
+		return time.Duration(w.disk.baseline.get() + w.link.baseline.get())
 	}
 	return max(w.roundTrip, w.context.Now()-w.progressTime)
 }
@@ -113,7 +115,7 @@ func (w *Window) Acquire(traffic Traffic, byteCount int) {
 		w.progressTime = w.context.Now()
 	}
 	w.usedBytes[traffic] += byteCount
-	w.largestBytes = max(w.largestBytes, byteCount)
+	w.recordValue(byteCount)
 	if byteCount > w.sizeBytes {
 		w.oversized.byteCount, w.oversized.sendTime = byteCount, w.context.Now()
 	}
@@ -143,11 +145,12 @@ func (w *Window) getCurrentSize() int {
 // cannot starve a large one. The loop runs another iteration when a limit may have ended without an acknowledgment.
 func (w *Window) FindLimit(traffic Traffic, byteCount int) Limit {
 	w.demandBytes = max(w.demandBytes, w.getUsedBytes()+byteCount)
+	w.recordValue(byteCount)
 	switch now := w.context.Now(); {
 	case w.GetFreeBytes(traffic) <= 0:
 		w.drain.recordFullWindow(now)
 		return Limit{w.node, w.bottleneck}
-	case w.debt.isAhead(now):
+	case w.debt.isAhead(byteCount, now):
 		w.scheduleWakeUp()
 		return Limit{w.node, ResourceDebt}
 	case byteCount > w.sizeBytes && now < w.getNextOversizedTime():
@@ -159,24 +162,32 @@ func (w *Window) FindLimit(traffic Traffic, byteCount int) Limit {
 	}
 }
 
+func (w *Window) recordValue(byteCount int) {
+	if now := w.context.Now(); byteCount >= w.largestBytes || now > w.largestExpiry {
+		w.largestBytes, w.largestExpiry = byteCount, now+baselinePeriod
+	}
+}
+
 func (w *Window) getNextOversizedTime() time.Duration {
-	return w.oversized.sendTime + min(w.roundTrip*time.Duration(w.oversized.byteCount)/time.Duration(w.getCurrentSize()), maxPause)
+	return w.oversized.sendTime + time.Duration(float64(w.oversized.roundTrip)*min(float64(w.oversized.byteCount)/float64(w.getCurrentSize()), maxPauseTrips))
 }
 
 // AddSample adapts the window to a transfer that has just been acknowledged.
 func (w *Window) AddSample(sample Sample) {
 	now := w.context.Now()
 	w.roundTrip, w.progressTime = now-sample.SendTime, now
+	if sample.SendTime == w.oversized.sendTime {
+		w.oversized.roundTrip = w.roundTrip
+	}
 	linkDelay := max(w.roundTrip-sample.SyncDelay, 0)
 	w.disk.addSample(sample.ByteCount, sample.SyncDelay, now)
 	w.link.addSample(sample.ByteCount, linkDelay, now)
 	if sample.SendTime < w.drain.endTime { // Its low delay says nothing about the full window.
 		return
 	}
-	valueBytes := min(max(w.largestBytes, w.previousLargestBytes), sample.ByteCount)
 	allowance := queueAllowance + time.Duration(float64(smallWindowAllowance)*math.Sqrt(minWindowBytes/float64(w.sizeBytes))) + sample.InputDelay
-	w.disk.compareDelay(valueBytes, sample.SyncDelay, allowance)
-	w.link.compareDelay(valueBytes, linkDelay, allowance+w.context.InputDelay)
+	w.disk.compareDelay(w.largestBytes, sample.SyncDelay, allowance)
+	w.link.compareDelay(w.largestBytes, linkDelay, allowance+w.context.InputDelay)
 	if sample.SendTime >= w.roundStart {
 		w.finishRound()
 	}
@@ -190,10 +201,10 @@ func (w *Window) finishRound() {
 		w.bottleneck = ResourceLink
 	}
 	const decayDivisor = 16
+	now := w.context.Now()
 	usefulBytes := max(drainDivisor*w.demandBytes, idleWindowBytes, w.sizeBytes-w.sizeBytes/decayDivisor)
-	tripCount := max(float64(w.largestBytes)/float64(w.sizeBytes), 1)
+	tripCount := max(min(float64(w.largestBytes)/float64(w.sizeBytes), float64(now-w.roundStart)/float64(w.roundTrip+1)), 1)
 	sizeBytes := int(float64(w.sizeBytes)*min(w.disk.factor, w.link.factor) + growthFactor*tripCount*math.Sqrt(float64(w.sizeBytes)))
 	w.sizeBytes = max(min(sizeBytes, usefulBytes, maxWindowBytes), minWindowBytes)
-	w.roundStart, w.demandBytes, w.disk.factor, w.link.factor = w.context.Now(), 0, 0, 0
-	w.previousLargestBytes, w.largestBytes = w.largestBytes, 0
+	w.roundStart, w.demandBytes, w.disk.factor, w.link.factor = now, 0, 0, 0
 }

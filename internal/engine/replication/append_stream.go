@@ -47,6 +47,18 @@ func (s *appendStream) findLimit(byteCount int) credit.Limit {
 	return limit
 }
 
+// findHealthyLimit is findLimit for a member that the quorum does not need. One that catches up may lag.
+func (s *appendStream) findHealthyLimit(byteCount int) credit.Limit {
+	switch {
+	case s.backlogBytes == 0 && !s.lacksCredit:
+		return s.window.FindLimit(credit.Foreground, byteCount)
+	case s.lagCreditBytes < 0 && s.isLagging():
+		return credit.Limit{Node: s.node, Resource: credit.ResourceFollowerLag}
+	default:
+		return credit.Limit{}
+	}
+}
+
 func (s *appendStream) reserveCredit(byteCount int) {
 	s.reservedBytes += byteCount
 	s.window.Acquire(credit.Foreground, byteCount)

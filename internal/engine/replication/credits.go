@@ -87,6 +87,7 @@ func (s *streamSet) get(node model.NodeID) *appendStream {
 }
 
 // findLimit requires credit from the leader and a quorum. That quorum has no backlog, so a fence that follows waits for none.
+// It also waits for every other healthy follower, which would otherwise fall behind until it needed a replica copy.
 func (s *streamSet) findLimit(byteCount int) (limit credit.Limit) {
 	self, voters := s.leader.env.self, s.leader.log.membership.Voters
 	if s.leader.proposals.isBlocked() {
@@ -107,8 +108,8 @@ func (s *streamSet) findLimit(byteCount int) (limit credit.Limit) {
 		return limit
 	}
 	for _, stream := range s.known {
-		if stream.lagCreditBytes < 0 && stream.isLagging() && !s.isSlow(stream) {
-			return credit.Limit{Node: stream.node, Resource: credit.ResourceFollowerLag}
+		if limit = stream.findHealthyLimit(byteCount); limit.IsReached() && !s.isSlow(stream) {
+			return limit
 		}
 	}
 	return credit.Limit{}
