@@ -57,10 +57,14 @@ func TestCreditWaitsForTheLeadersOwnDisk(t *testing.T) {
 	require.False(t, leader.group.FindCreditLimit(1).IsReached())
 }
 
-func TestFailedFollowerDoesNotStopCredit(t *testing.T) {
+func TestFailedFollowerStopsCreditOnlyUntilItCountsAsSlow(t *testing.T) {
 	c, leader := newIdleCluster(t)
 	follower := c.getNode(leader.node.id%3 + 1)
 	follower.crash()
+	require.Positive(t, proposeWithCredit(leader))
+	c.runFor(slowLatency / 2)
+	require.Equal(t, follower.id, leader.group.FindCreditLimit(1).Node)
+	c.runFor(slowLatency)
 	for range 40 {
 		require.Positive(t, proposeWithCredit(leader))
 		c.runFor(50 * time.Millisecond)
