@@ -50,13 +50,14 @@ type Engine struct {
 	probes      probeQueue
 	bulk        bulkQueue
 	codec       codec.Codec
+	history     replication.NodeHistory
 	leaderInfo  wire.LeaderInfo
 	marker      wire.CreditMarker
 }
 
 // New restores the loop's replicas from options.Log and options.Store. The Context must have its time set.
 func New(options Options) (*Engine, error) {
-	e := &Engine{}
+	e := &Engine{history: options.History}
 	context, cluster := options.Context, options.Cluster
 	// After a clock step, the wall clock alone could order new records before those of the last run.
 	context.RestartClock(options.Events.GetRecoveredTimestamp())
@@ -128,7 +129,7 @@ func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) erro
 		return e.shards.Deliver(from, envelope)
 	case kind == wire.KindLeaderInfo:
 		return wire.Handle(&e.codec, envelope.Payload, &e.leaderInfo, func(info *wire.LeaderInfo) {
-			e.router.HandleLeaderInfo(from, info)
+			e.handleLeaderInfo(from, info)
 		})
 	case kind == wire.KindClockReading:
 		return wire.Handle(&e.codec, envelope.Payload, new(wire.ClockReading), func(reading *wire.ClockReading) {
@@ -155,7 +156,7 @@ func (e *Engine) handleRedirect(from model.NodeID, payload []byte) error {
 	if err := e.codec.Decode(payload, &redirect); err != nil {
 		return fmt.Errorf("decode redirect: %w", err)
 	}
-	e.router.HandleLeaderInfo(from, &redirect.Info)
+	e.handleLeaderInfo(from, &redirect.Info)
 	if redirect.Message.PayloadKind == wire.KindLockRequest {
 		return wire.Handle(&e.codec, redirect.Message.Payload, new(wire.LockRequest), e.coordinator.HandleRedirectedRequest)
 	}

@@ -13,6 +13,8 @@ const (
 	overflowMarker = 0
 	// lockPointMarker precedes the 8 bytes of a reply's lock point.
 	lockPointMarker = 0xFF
+	// historyMarker precedes the 8 bytes of the cluster history that made the grants.
+	historyMarker = 0xFE
 	// maxPooledLogBytes and maxPooledLogs bound the memory of a grantLogPool.
 	maxPooledLogBytes = 256
 	maxPooledLogs     = 4096
@@ -35,6 +37,8 @@ type grantLog struct {
 	encoded []byte
 	// lockPoint is the highest that visitGrants has found in a client's copy.
 	lockPoint model.Timestamp
+	// clusterHistory is what visitGrants has found in a client's copy, or 0.
+	clusterHistory uint64
 	// sentBytes is the prefix of encoded that the client has received.
 	sentBytes     int32
 	hasOverflowed bool
@@ -64,8 +68,13 @@ func (l *grantLog) appendGrant(grant loggedGrant) {
 }
 
 // takeUnsent returns the bytes for the next reply, which end with its lockPoint. They are valid until the next appendGrant.
-func (l *grantLog) takeUnsent(lockPoint model.Timestamp) []byte {
-	extended := binary.LittleEndian.AppendUint64(append(l.encoded, lockPointMarker), uint64(lockPoint))
+// The first ones also have clusterHistory, unless it is 0.
+func (l *grantLog) takeUnsent(lockPoint model.Timestamp, clusterHistory uint64) []byte {
+	extended := l.encoded
+	if l.sentBytes == 0 && clusterHistory != 0 {
+		extended = binary.LittleEndian.AppendUint64(append(extended, historyMarker), clusterHistory)
+	}
+	extended = binary.LittleEndian.AppendUint64(append(extended, lockPointMarker), uint64(lockPoint))
 	unsent := extended[l.sentBytes:]
 	l.encoded = extended[:len(l.encoded)]
 	l.sentBytes = int32(len(l.encoded))
@@ -77,6 +86,10 @@ func (l *grantLog) visitGrants(visit func(loggedGrant)) (isComplete bool) {
 	for rest := l.encoded; len(rest) > 0; {
 		if rest[0] == lockPointMarker && len(rest) > 8 {
 			l.lockPoint, rest = max(l.lockPoint, model.Timestamp(binary.LittleEndian.Uint64(rest[1:]))), rest[9:]
+			continue
+		}
+		if rest[0] == historyMarker && len(rest) > 8 {
+			l.clusterHistory, rest = binary.LittleEndian.Uint64(rest[1:]), rest[9:]
 			continue
 		}
 		grant, keyBytes := loggedGrant{mode: model.Mode(rest[0])}, uint64(0)

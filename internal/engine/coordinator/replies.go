@@ -39,7 +39,7 @@ func (s *Session) sendRows(txn *transaction, values []model.Value) {
 	txn.failureLookup = nil
 	lockPoint := s.coordinator.Context.NextTimestamp()
 	if txn.isResumable {
-		reply.ResumeState = txn.grants.takeUnsent(lockPoint)
+		reply.ResumeState = txn.grants.takeUnsent(lockPoint, s.coordinator.Context.ClusterHistory)
 	}
 	reply.ContendedKey, reply.Provisional = txn.call.getKey(txn.call.contendedKey), txn.hasDependency
 	s.sendWithRows(reply, values, lockPoint)

@@ -197,6 +197,11 @@ func (d *resumeDriver) hasWritesOn(r *resumption, shard model.ShardID) bool {
 }
 
 func (d *resumeDriver) finishResume(txn *transaction) {
+	// A shard accepts the epochs of another history if their numbers match. Its reply implies a route, and so a known history.
+	if history := txn.grants.clusterHistory; history != 0 && history != d.context.ClusterHistory {
+		d.txns.failResume(txn, ending{outcome: model.OutcomeLockLost, detail: "resume.state has locks of another history of the cluster"})
+		return
+	}
 	// Only the client may have received the last lock point. The shards' replies have advanced this clock, so a valid one is near.
 	if txn.grants.lockPoint > d.context.NextTimestamp()+model.Timestamp(2*loop.MaxWallClockOffset) {
 		d.txns.failResume(txn, ending{outcome: model.OutcomeLockLost, detail: "the lock point in resume.state is too far ahead of this node's clock"})

@@ -43,6 +43,8 @@ type Context struct {
 	InputDelay time.Duration
 	// OtherDelay is the longer of the delays of client calls, and of this node's packets outside the process.
 	OtherDelay time.Duration
+	// ClusterHistory identifies the cluster history of all shards that this loop leads or has a route to, or is 0 if there is none yet.
+	ClusterHistory uint64
 	// SentBytes is the total size of all messages that have been sent.
 	SentBytes uint64
 

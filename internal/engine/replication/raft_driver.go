@@ -53,6 +53,7 @@ func (d *raftDriver) startLeading() {
 	assertInvariant(d.leadership == nil, "a term ends before the next one is won")
 	assertInvariant(d.recovery.phase == recoveryComplete, "a recovering replica does not lead")
 	d.env.stats.ElectionsWon++
+	d.env.context.ClusterHistory = d.log.state.history.Cluster
 	d.leadership = newLeadership(d.env, d.raft, d.log, d.peers, d.applier, d.snapshots)
 	d.election.recordLeaderContact(d.log.getTerm())
 	d.raft.SendHeartbeats()

@@ -179,7 +179,7 @@ func (s *Set) listTables(yield func(*table) bool) {
 }
 
 func (s *Set) getLeaderInfo(shard model.ShardID) wire.LeaderInfo {
-	info := wire.LeaderInfo{Shard: shard}
+	info := wire.LeaderInfo{Shard: shard, ClusterHistory: s.options.Context.ClusterHistory}
 	r := s.replicas[shard]
 	if r == nil {
 		info.Leader = s.options.Router.GetLeader(shard)

@@ -26,6 +26,8 @@ type LeaderInfo struct {
 	// NeedsForwarding asks the receiver to pass the announcement to its backbone group in Dimension.
 	NeedsForwarding bool
 	Dimension       uint8
+	// ClusterHistory is that of the sender, or 0 if it is unknown. The other fields are meaningless in another history.
+	ClusterHistory uint64
 }
 
 // Code implements codec.Value.
@@ -39,6 +41,7 @@ func (m *LeaderInfo) Code(c *codec.Codec) {
 	codec.Int(c, &m.Announcer)
 	codec.Bool(c, &m.NeedsForwarding)
 	codec.Int(c, &m.Dimension)
+	codec.Fixed64(c, &m.ClusterHistory)
 }
 
 // Redirect returns a message to its sender unprocessed, because this node does not serve the shard.

@@ -1,51 +1,157 @@
 package e2e
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/operator/localcluster"
 	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
 	"github.com/edgechase/edgechase/internal/server/node"
 )
 
-func TestReturnedVolumesGiveBackEveryRow(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, 4)
-	keys := []string{"{0}row", "{1}row", "{2}row", "{3}row"}
-	require.NoError(t, beginWriter(t, f.store, "original", keys...).Commit(t.Context()))
-	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
-	for _, id := range f.ListNodeIDs() {
-		require.NoError(t, os.Rename(f.GetNodeDirectory(id), f.GetNodeDirectory(id)+".original"))
-	}
-	require.NoError(t, os.RemoveAll(filepath.Join(f.Directory, node.RegistryCopyDirectoryName)))
-	require.NoError(t, f.StartAllNodes(t.Context()))
-	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
-	require.NoError(t, f.StartAllNodes(t.Context())) // the new history now has the higher terms
-	require.NoError(t, beginWriter(t, connectClient(t, f.loadOptions(t)), "other", keys...).Commit(t.Context()))
+const detachedSuffix = ".original"
 
-	returnVolume := func(id model.NodeID) {
-		require.NoError(t, f.KillNodes(id))
+// detachVolumes leaves the nodes stopped, without their data and without the evidence beside the configuration.
+// A file in place of that directory fails writes as a read-only mount does, even for root.
+func (f *fixture) detachVolumes(t *testing.T) {
+	for _, id := range f.ListNodeIDs() {
+		require.NoError(t, os.Rename(f.GetNodeDirectory(id), f.GetNodeDirectory(id)+detachedSuffix))
+	}
+	copyDirectory := filepath.Join(f.Directory, node.RegistryCopyDirectoryName)
+	require.NoError(t, os.RemoveAll(copyDirectory))
+	require.NoError(t, os.WriteFile(copyDirectory, nil, 0o400))
+}
+
+// returnVolumes restarts nodes together with their original data directories.
+func (f *fixture) returnVolumes(t *testing.T, nodes ...model.NodeID) {
+	require.NoError(t, f.KillNodes(nodes...))
+	for _, id := range nodes {
 		require.NoError(t, os.RemoveAll(f.GetNodeDirectory(id)))
-		require.NoError(t, os.Rename(f.GetNodeDirectory(id)+".original", f.GetNodeDirectory(id)))
-		require.NoError(t, f.StartNodes(id))
+		require.NoError(t, os.Rename(f.GetNodeDirectory(id)+detachedSuffix, f.GetNodeDirectory(id)))
 	}
-	for _, id := range []model.NodeID{2, 1} {
-		returnVolume(id)
-		require.ErrorIs(t, f.WaitUntilReady(t.Context()), replication.ErrHistoryConflict)
-		status := clustertest.RunCommand(t, "status", "--config", f.ConfigPath).Stdout
-		require.Contains(t, status, "history-conflict")
-		require.Contains(t, status, replication.ErrHistoryConflict.Error())
-	}
-	returnVolume(3)
+	require.NoError(t, f.StartNodes(nodes...))
+}
+
+func (f *fixture) requireHistoryConflict(t *testing.T) {
+	require.ErrorIs(t, f.WaitUntilReady(t.Context()), replication.ErrHistoryConflict)
+	f.requireCommand(t, 1, "history-conflict", "status")
+	f.requireCommand(t, 1, replication.ErrHistoryConflict.Error(), "status")
+}
+
+func (f *fixture) waitForRecovery(t *testing.T) {
 	require.Eventually(t, func() bool { return f.WaitUntilReady(t.Context()) == nil }, testTimeout, pollInterval)
 	f.store = connectClient(t, f.loadOptions(t))
-	require.Equal(t, []string{"original", "original", "original", "original"}, f.readValues(t, keys...))
+}
+
+// originalVolumes is a stopped cluster of three nodes, and some of its committed rows.
+type originalVolumes struct {
+	*fixture
+	keys, values []string
+}
+
+func writeCurrentVolumes(t *testing.T) originalVolumes {
+	f, keys := startFixture(t, 4), []string{"{0}row", "{1}row", "{2}row", "{3}row"}
+	require.NoError(t, beginWriter(t, f.store, "original", keys...).Commit(t.Context()))
+	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
+	return originalVolumes{f, keys, slices.Repeat([]string{"original"}, len(keys))}
+}
+
+// extractVolumes returns directories that no node of this version has opened.
+func extractVolumes(t *testing.T, archivePath string, keys, values []string) originalVolumes {
+	cluster, err := localcluster.Open(makeStoredClusterOptions(t, extractArchive(t, archivePath)))
+	require.NoError(t, err)
+	clustertest.RegisterCleanup(t, cluster)
+	return originalVolumes{&fixture{Cluster: cluster}, keys, values}
+}
+
+func TestReturnedVolumesGiveBackEveryRow(t *testing.T) {
+	t.Parallel()
+	for name, createVolumes := range map[string]func(*testing.T) originalVolumes{
+		"current": writeCurrentVolumes,
+		"300e835": func(t *testing.T) originalVolumes {
+			keys := []string{"{0}decided", "{1}decided", "{3}decided", "{4}decided"}
+			return extractVolumes(t, "testdata/unfinished-300e835.zip", keys, slices.Repeat([]string{"decided"}, len(keys)))
+		},
+		"e513714": func(t *testing.T) originalVolumes {
+			keys, values := listSecondReleaseRows()
+			return extractVolumes(t, secondReleaseArchive, keys, values)
+		},
+	} {
+		for _, hasWrites := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/writes=%t", name, hasWrites), func(t *testing.T) {
+				t.Parallel()
+				checkReturnOfVolumes(t, createVolumes(t), hasWrites)
+			})
+		}
+	}
+}
+
+func checkReturnOfVolumes(t *testing.T, f originalVolumes, hasWrites bool) {
+	f.detachVolumes(t)
+	for range 2 { // gives the second history the higher terms
+		require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
+		require.NoError(t, f.StartAllNodes(t.Context()))
+		if hasWrites {
+			store := connectClient(t, f.loadOptions(t))
+			require.NoError(t, beginWriter(t, store, "other", append(f.keys, "added")...).Commit(t.Context()))
+		}
+	}
+	f.returnVolumes(t, 2)
+	f.requireHistoryConflict(t)
+	f.store = connectClient(t, f.loadOptions(t))
+	require.NotEqual(t, f.values, f.readValues(t, f.keys...), "nodes 1 and 3 still serve the second history")
+	f.returnVolumes(t, 1)
+	f.requireHistoryConflict(t)
+	f.returnVolumes(t, 3)
+	f.waitForRecovery(t)
+	require.Equal(t, append(f.values, missingValue), f.readValues(t, append(f.keys, "added")...))
 	log, err := os.ReadFile(f.GetLogPath(2))
 	require.NoError(t, err)
 	require.Contains(t, string(log), replication.ErrHistoryConflict.Error())
+}
+
+func TestReturnedShardDoesNotServeBesideAnotherHistory(t *testing.T) {
+	t.Parallel()
+	f := connectFixture(t, clustertest.StartCluster(t, localcluster.Options{NodeCount: 6, ShardCount: 2}))
+	require.NoError(t, beginWriter(t, f.store, "original", "{0}row", "{1}row").Commit(t.Context()))
+	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
+	f.detachVolumes(t)
+	require.NoError(t, f.StartAllNodes(t.Context()))
+
+	f.returnVolumes(t, f.Config.GetInitialReplicas(0)...) // None of them has a replica of shard 1.
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	for ctx.Err() == nil {
+		txn := f.store.Begin(client.TxnOptions{})
+		row, err := txn.Get(ctx, "{0}row")
+		require.Error(t, err, "shard 0 returned %q", row.Value)
+	}
+	f.requireHistoryConflict(t)
+
+	f.returnVolumes(t, f.Config.GetInitialReplicas(1)...)
+	f.waitForRecovery(t)
+	require.Equal(t, []string{"original", "original"}, f.readValues(t, "{0}row", "{1}row"))
+}
+
+func TestTransactionDoesNotContinueInAnotherHistory(t *testing.T) {
+	t.Parallel()
+	f := writeCurrentVolumes(t)
+	f.detachVolumes(t)
+	require.NoError(t, f.StartAllNodes(t.Context())) // Both histories now have the same epochs.
+	txn := beginWriter(t, connectClient(t, f.loadOptions(t)), "other", f.keys[0])
+	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
+	f.returnVolumes(t, f.ListNodeIDs()...)
+	f.waitForRecovery(t)
+	require.ErrorIs(t, txn.Put(t.Context(), f.keys[1], nil), client.ErrLockLost)
+	require.Equal(t, f.values, f.readValues(t, f.keys...))
 }
