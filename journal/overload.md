@@ -90,7 +90,7 @@ commits fell from about 100,000/s to 76,000-94,000 once refusals began.
 | Timing the work of each message by table | The same result, and two clock readings per message. |
 | A longer onset alone | A burst would wait in the queues that all tables share, and a lasting overload would still refuse all. |
 
-What marks the cause is that its demand *rose*. [contention.md](../docs/contention.md#overload) has the rules. The slow start was part of the problem: it grew by 40%
+What marks the cause is that its demand *rose*. Those rules have since been [replaced](admission.md). The slow start was part of the problem: it grew by 40%
 per tick whatever the load, so it handed a burst to shards that then refused it. Three versions of its response, beside peak `gollard`, one run each:
 
 | Slow start while the loop is behind | 100,000 in 0.5 s: refused attempts | 240,000/s for 8 s: `gollard`'s refused attempts, and goodput |

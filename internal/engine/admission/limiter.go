@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/timers"
-	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 const (
@@ -29,8 +28,7 @@ type Limiter[T any] struct {
 	queue delayQueue[T]
 	// The backlog is the tickets in queue, and the suspended ones.
 	backlogCount, backlogBytes int
-	// bottleneck is that of the last mark.
-	bottleneck Bottleneck
+	bottleneck                 bottleneckVote
 }
 
 // Request describes the first call of a transaction.
@@ -48,7 +46,7 @@ func (l *Limiter[T]) IsCongested() bool { return l.window.isCongested(l.getTime(
 
 // isLimitedByLocks stays true without further marks, until unmarked transactions end.
 func (l *Limiter[T]) isLimitedByLocks() bool {
-	return l.bottleneck.Resource == wire.CauseLocks && l.window.hasManyMarks()
+	return l.window.hasManyMarks() && !l.bottleneck.getWinner().IsCapacity()
 }
 
 // ShouldRefuse reports whether request must end as OVERLOADED. The loop can open freeTxnCount more transactions.

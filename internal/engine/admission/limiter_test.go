@@ -154,3 +154,18 @@ func TestOnlyActiveClassesCountTowardTheLimit(t *testing.T) {
 	require.Equal(t, "later", s.SelectLimiter("later", nil).class.name)
 	require.Len(t, s.classes, maxClassCount)
 }
+
+func TestBottleneckIsWhatMostRecentMarksName(t *testing.T) {
+	disk, otherDisk, row := Bottleneck{wire.CauseDisk, 3}, Bottleneck{wire.CauseDisk, 2}, Bottleneck{wire.CauseLocks, 1}
+	var vote bottleneckVote
+	for range 100 {
+		for _, mark := range []Bottleneck{disk, disk, otherDisk, row} {
+			vote.addMark(mark)
+		}
+	}
+	require.Equal(t, disk, vote.getWinner())
+	for range bottleneckSampleCount {
+		vote.addMark(row)
+	}
+	require.Equal(t, row, vote.getWinner())
+}

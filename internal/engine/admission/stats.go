@@ -5,15 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
-
-// Bottleneck is a congested resource. Node is 0 if there is none.
-type Bottleneck struct {
-	Resource wire.MarkCause `json:"resource"`
-	Node     model.NodeID   `json:"node"`
-}
 
 // Counters only increase.
 type Counters struct {
@@ -23,7 +16,7 @@ type Counters struct {
 	Marks [wire.MarkCauseCount]uint64 `json:"marks"`
 }
 
-// DelayedClass is a class with delayed transactions.
+// DelayedClass counts the transactions of one class that one bottleneck delays.
 type DelayedClass struct {
 	Name                string `json:"name"`
 	DelayedTransactions uint64 `json:"delayed_transactions"`
@@ -35,7 +28,7 @@ type DelayedClass struct {
 type Stats struct {
 	Counters
 	DelayedTransactions uint64 `json:"delayed_transactions"`
-	// DelayedClasses has the class with the most delayed transactions first.
+	// DelayedClasses has the entry with the most delayed transactions first.
 	DelayedClasses []DelayedClass `json:"delayed_classes,omitempty"`
 }
 
@@ -50,17 +43,13 @@ func (s *Stats) Add(other Stats) {
 	}
 }
 
-// addDelayedClass keeps the bottleneck that delays more transactions.
 func (s *Stats) addDelayedClass(added DelayedClass) {
 	s.DelayedTransactions += added.DelayedTransactions
-	if index := slices.IndexFunc(s.DelayedClasses, func(c DelayedClass) bool { return c.Name == added.Name }); index < 0 {
+	index := slices.IndexFunc(s.DelayedClasses, func(c DelayedClass) bool { return c.Name == added.Name && c.Bottleneck == added.Bottleneck })
+	if index < 0 {
 		s.DelayedClasses = append(s.DelayedClasses, added)
 	} else {
-		merged := &s.DelayedClasses[index]
-		if merged.Bottleneck.Node == 0 || added.Bottleneck.Node != 0 && added.DelayedTransactions > merged.DelayedTransactions {
-			merged.Bottleneck = added.Bottleneck
-		}
-		merged.DelayedTransactions += added.DelayedTransactions
+		s.DelayedClasses[index].DelayedTransactions += added.DelayedTransactions
 	}
 	slices.SortStableFunc(s.DelayedClasses, func(left, right DelayedClass) int {
 		return cmp.Compare(right.DelayedTransactions, left.DelayedTransactions)
@@ -69,7 +58,7 @@ func (s *Stats) addDelayedClass(added DelayedClass) {
 
 // IsOverloaded reports whether transactions are delayed for a CPU, a disk or a link.
 func (s *Stats) IsOverloaded() bool {
-	return slices.ContainsFunc(s.DelayedClasses, func(c DelayedClass) bool { return c.Bottleneck.Resource != wire.CauseLocks })
+	return slices.ContainsFunc(s.DelayedClasses, func(c DelayedClass) bool { return c.Bottleneck.IsCapacity() })
 }
 
 // GetStats returns the current counters and gauges.
@@ -88,7 +77,7 @@ func (l *Limiter[T]) addBacklogTo(stats *Stats) {
 	}
 	delayed := DelayedClass{Name: l.class.name, DelayedTransactions: uint64(l.backlogCount)}
 	if l.IsCongested() {
-		delayed.Bottleneck = l.bottleneck
+		delayed.Bottleneck = l.bottleneck.getWinner()
 	}
 	stats.addDelayedClass(delayed)
 }

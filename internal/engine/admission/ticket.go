@@ -136,7 +136,10 @@ func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
 		return
 	}
 	l := t.limiter
-	t.isMarked, l.bottleneck = true, bottleneck
+	if t.isMarked = true; !l.window.hasManyMarks() { // The marks of an earlier congestion would outvote this one's.
+		l.bottleneck = bottleneckVote{}
+	}
+	l.bottleneck.addMark(bottleneck)
 	l.controller.counters.Marks[bottleneck.Resource]++
 	l.window.shrink(float64(weight)/float64(wire.UnitMarkWeight), l.getTime())
 	if bottleneck.Resource == wire.CauseLocks {

@@ -41,7 +41,7 @@ func (n NodeSummary) FormatCounts() []any {
 	return []any{n.Leaders, n.Replicas, n.Recovering, n.OpenTransactions, n.Waiters}
 }
 
-func getNodeState(node *admin.NodeStatus, isRecovering bool) string {
+func getNodeState(node *admin.NodeStatus, isRecovering, isOverloaded bool) string {
 	switch {
 	case node.RaftLog.IsFull || node.Rows.IsFull || node.IsEventLogFull:
 		return "disk-full"
@@ -57,7 +57,7 @@ func getNodeState(node *admin.NodeStatus, isRecovering bool) string {
 		return "draining"
 	case isRecovering:
 		return "recovering"
-	case node.IsOverloaded:
+	case isOverloaded:
 		return "overloaded"
 	case node.Replication.SlowReplicas > 0:
 		return "disk-slow"

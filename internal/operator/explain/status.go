@@ -71,11 +71,11 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 	if err := joinNodeErrors(results); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
+	status.DelayedClasses = listDelayedClasses(results)
 	for index := range results {
 		status.addNode(&cluster.Nodes[index], &results[index])
 	}
 	status.addDamage(results)
-	status.DelayedClasses = listDelayedClasses(results)
 	status.addIncompleteRestore(results)
 	if status.SharedZoneShards = listSharedZoneShards(cluster, collectVoters(results)); len(status.SharedZoneShards) > 0 {
 		status.Problems = append(status.Problems, describeSharedZones(status.SharedZoneShards))
@@ -92,7 +92,7 @@ func (s *Status) addNode(listed *config.Node, result *nodeResult[admin.NodeRepor
 	})
 	summary := NodeSummary{
 		Node: result.node, Address: listed.AdminAddress, Zone: listed.Zone,
-		State: getNodeState(node, isRecovering), NodeCounts: NodeCounts{
+		State: getNodeState(node, isRecovering, s.isOverloaded(result.node)), NodeCounts: NodeCounts{
 			Leaders:  len(node.ServingShards),
 			Replicas: len(result.value.Replicas), Recovering: node.RecoveringReplicas,
 			OpenTransactions: node.Stats.OpenTransactions, Waiters: node.Stats.Waiters,

@@ -12,7 +12,9 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/operator/explain"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
@@ -21,6 +23,7 @@ import (
 type fakeNode struct {
 	servingShards [][]model.ShardID
 	replicas      []replication.ReplicaStatus
+	delayed       []admission.DelayedClass
 	queryCount    atomic.Int32
 }
 
@@ -30,6 +33,7 @@ func getFakeStatus(t *testing.T, shardCount int, nodes ...*fakeNode) *explain.St
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			reply := admin.NodeReport{Replicas: node.replicas}
 			reply.Status.ServingShards = node.servingShards[min(int(node.queryCount.Add(1)), len(node.servingShards))-1]
+			reply.Status.Stats.Admission.DelayedClasses = node.delayed
 			assert.NoError(t, json.NewEncoder(writer).Encode(reply))
 		}))
 		defer server.Close()
@@ -43,6 +47,23 @@ func getFakeStatus(t *testing.T, shardCount int, nodes ...*fakeNode) *explain.St
 func TestShardIsUnavailableOnlyIfNoQueryFindsLeader(t *testing.T) {
 	status := getFakeStatus(t, 3, &fakeNode{servingShards: [][]model.ShardID{{1}, {}, {2}}})
 	require.Equal(t, []model.ShardID{0}, status.UnavailableShards)
+}
+
+func TestStatusNamesTheDelayedClassesAndOnlyTheLimitingNode(t *testing.T) {
+	delayed := []admission.DelayedClass{
+		{Name: "import", DelayedTransactions: 500, Bottleneck: admission.Bottleneck{Resource: wire.CauseDisk, Node: 3}},
+		{Name: "booking", DelayedTransactions: 40, Bottleneck: admission.Bottleneck{Resource: wire.CauseLocks, Node: 1}},
+		{Name: "booking", DelayedTransactions: 2},
+	}
+	noShards := [][]model.ShardID{{}}
+	status := getFakeStatus(t, 0,
+		&fakeNode{servingShards: noShards, delayed: delayed}, &fakeNode{servingShards: noShards, delayed: delayed[:1]}, &fakeNode{servingShards: noShards})
+	require.Equal(t, []string{"node 3: overloaded"}, status.Problems)
+	require.Equal(t, []string{
+		`class "import": 1000 delayed by the disk of node 3`,
+		`class "booking": 40 delayed by row contention on node 1`,
+		`class "booking": 2 delayed in a burst, or for a shard's leader`,
+	}, status.DescribeDelayedClasses())
 }
 
 func TestAdditionalReplicaOfMoveIsNoProblem(t *testing.T) {
