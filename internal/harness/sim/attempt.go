@@ -110,6 +110,7 @@ func (a *attempt) startCall() {
 	call.Resumable, a.resume.pendingCall = !a.resume.isUnsupported, call
 	a.sendCall(call)
 	a.startOperatorRequests()
+	a.scheduleEarlyResume()
 }
 
 func (a *attempt) prepareCommitCall(call *pb.Call) {

@@ -26,6 +26,8 @@ const (
 	featureRestores        feature = "restores"
 	featureRings           feature = "rings"
 	featureSlowHolders     feature = "slow holders"
+	// featureEarlyResumes has clients leave healthy nodes during calls, so that no fault excuses a wrong outcome of a resume.
+	featureEarlyResumes feature = "early resumes"
 	// featureHotRows has enough clients on a few rows for admission control to delay some.
 	featureHotRows feature = "hot rows"
 )
@@ -42,6 +44,7 @@ var featureOptions = []featureOption{
 	{featurePipelinedCalls, 50}, {featureDeletes, 50}, {featureLargeValues, 25}, {featureCommittedReads, 50},
 	{featureResumes, 75}, {featureOperatorCancels, 50}, {featureOpenLookups, 50}, {featureSnapshots, 40},
 	{featureRestores, 15}, {featureRings, 30}, {featureSlowHolders, 20}, {featureHotRows, 15},
+	{featureEarlyResumes, 40},
 }
 
 // featureSet is in the order of featureOptions.

@@ -67,6 +67,7 @@ type workloadPlan struct {
 	rollbackPercent, priorityPercent               int
 	deletePercent, largeValuePercent               int
 	operatorCancelPercent, openLookupPercent       int
+	earlyResumePercent                             int
 	committedReadPercent, resumePercent            int
 	hasSlowHolders                                 bool
 }
@@ -170,7 +171,7 @@ func drawWorkload(random randomSource, features featureSet, networkLatency time.
 		committedReadPercent: drawRate(featureCommittedReads, 100), hasSlowHolders: features.contains(featureSlowHolders),
 	}
 	if features.contains(featureResumes) {
-		w.resumePercent = random.drawInt(75, 100)
+		w.resumePercent, w.earlyResumePercent = random.drawInt(75, 100), drawRate(featureEarlyResumes, 60)
 	}
 	w.keyCount = random.drawInt(2, 2*w.clientCount)
 	if features.contains(featureHotRows) {

@@ -39,11 +39,24 @@ func (a *attempt) enableResume() {
 // evacuateHealthyNode has clients leave a node that is only slow.
 func (f *faultInjector) evacuateHealthyNode(target *node) ([]*node, func()) {
 	for _, a := range f.openAttempts {
-		if c := a.connection; c != nil && !c.isClosed && c.loop.node == target && a.tryResume() {
-			c.loop.postAfter(a.cluster.Timers.Coordinator, c.session.Close)
+		if c := a.connection; c != nil && c.loop.node == target {
+			a.leaveHealthyNode(c)
 		}
 	}
 	return []*node{target}, func() {}
+}
+
+// scheduleEarlyResume may leave the node during the call that the attempt has just sent, also if that is a resume.
+func (a *attempt) scheduleEarlyResume() {
+	if c := a.connection; a.resume.isAutomatic && a.random.drawBool(a.plan.workload.earlyResumePercent) {
+		a.schedule(a.random.drawLogUniform(a.plan.networkLatency/4, 8*(a.plan.networkLatency+a.plan.diskLatency)), func() { a.leaveHealthyNode(c) })
+	}
+}
+
+func (a *attempt) leaveHealthyNode(c *connection) {
+	if a.connection == c && !c.isClosed && a.tryResume() {
+		c.loop.postAfter(a.cluster.Timers.Coordinator, c.session.Close)
+	}
 }
 
 // tryLeaveNode resumes the attempt, or looks up a commit that cannot be repeated. It returns false if neither is possible.
@@ -88,4 +101,5 @@ func (a *attempt) resumeOn(target *node) {
 	r.SetResumeFields(call, a.Txn.String())
 	a.coverage.incrementIf(call.GetOperation() == pb.Operation_OPERATION_COMMIT, counterResumedCommitCalls)
 	a.sendCall(call)
+	a.scheduleEarlyResume()
 }
