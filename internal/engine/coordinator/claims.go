@@ -78,7 +78,7 @@ func (d *claimDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 		held.epoch = max(held.epoch, reply.Epoch)
 	case txn.isCommitting():
 	case reply.Status == wire.ClaimNotOwner, reply.Status == wire.ClaimOutcomeUnknown:
-		d.txns.finish(txn, makeNotOwnerEnding())
+		d.txns.finishReplaced(txn)
 	case txn.isIdle():
 		d.txns.fail(txn, makeRefusedClaimEnding(reply.Shard))
 	default:
@@ -90,10 +90,6 @@ func selectAllShards(model.ShardID) bool { return true }
 
 func deleteShard(shards []model.ShardID, deleted model.ShardID) []model.ShardID {
 	return slices.DeleteFunc(shards, func(shard model.ShardID) bool { return shard == deleted })
-}
-
-func makeNotOwnerEnding() ending {
-	return ending{outcome: model.OutcomeLockLost, detail: "the transaction was resumed on another node"}
 }
 
 func makeRefusedClaimEnding(shard model.ShardID) ending {

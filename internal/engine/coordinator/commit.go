@@ -127,7 +127,9 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	switch {
 	case reply.Status == wire.CommitApplied:
 		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
-	case reply.Status == wire.CommitNotOwner || reply.Status == wire.CommitOutcomeUnknown:
+	case reply.Status == wire.CommitNotOwner:
+		d.txns.finishReplaced(txn)
+	case reply.Status == wire.CommitOutcomeUnknown:
 		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown})
 	case reply.Status == wire.CommitKeyNotLocked:
 		d.txns.fail(txn, makeInvalid("a written key on shard %d is not locked in exclusive mode", held.shard))

@@ -85,6 +85,7 @@ func New(options Options) *Coordinator {
 	txns := &txnTable{
 		context:       context,
 		router:        options.Router,
+		replaced:      replacedTxns{context: context, retention: options.Cluster.Timers.Election, counts: map[model.TxnID]int{}},
 		coordinatorID: model.MakeCoordinatorID(context.Node, context.LoopIndex, context.Random.Uint32()),
 		resumed:       map[model.TxnID]*transaction{},
 		lastSerial:    wire.Serial(context.NextTimestamp()),

@@ -81,7 +81,7 @@ func (d *lockDriver) handleReply(reply *wire.LockReply) {
 func (d *lockDriver) handleFailure(txn *transaction, reply *wire.LockReply, key []byte) {
 	switch reply.Status {
 	case wire.LockNotOwner:
-		d.txns.finish(txn, makeNotOwnerEnding())
+		d.txns.finishReplaced(txn)
 	case wire.LockRestoring:
 		d.txns.fail(txn, ending{outcome: model.OutcomeUnavailable, detail: model.DescribeIncompleteRestore(reply.Shard)})
 	default:

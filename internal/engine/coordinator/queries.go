@@ -8,7 +8,7 @@ import (
 func (t *txnTable) answerLivenessQuery(query *wire.LivenessQuery) *wire.LivenessReply {
 	reply := &wire.LivenessReply{Serial: t.nextSerial(), Coordinator: query.Coordinator, IsFromSuccessor: query.Coordinator != t.coordinatorID}
 	for _, id := range query.Txns {
-		if t.find(id) == nil {
+		if t.find(id) == nil && !t.replaced.contains(id) {
 			reply.Ended = append(reply.Ended, id)
 		}
 	}
@@ -24,7 +24,7 @@ func (c *Coordinator) answerLivenessPing(from model.NodeID, ping *wire.LivenessP
 // answerBlockerQuery counts a withdrawing transaction as ended, because a client that cancels does not wait for the reply.
 func (t *txnTable) answerBlockerQuery(query *wire.BlockerQuery) *wire.BlockerReply {
 	txn := t.find(query.Blocker)
-	mayBeResumed := txn == nil && query.Blocker.Coordinator != t.coordinatorID // No release is then on its way.
+	mayBeResumed := txn == nil && (query.Blocker.Coordinator != t.coordinatorID || t.replaced.contains(query.Blocker)) // No release is then on its way.
 	return &wire.BlockerReply{Blocked: query.Blocked, Blocker: query.Blocker, IsOpen: mayBeResumed || txn != nil && !txn.isWithdrawing()}
 }
 

@@ -52,7 +52,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 		return ending{outcome: model.OutcomeLockLost, detail: "resume.state is empty or malformed, or the transaction's keys exceed 1 MiB"}
 	}
 	if previous := d.txns.find(txn.id); previous != nil {
-		d.endPreviousOwner(previous)
+		d.txns.finishReplaced(previous)
 	}
 	txn.becomeResuming(d.planClaims(txn, call))
 	d.txns.addResumed(txn)
@@ -64,15 +64,6 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	}
 	d.sendClaims(txn, selectAllShards)
 	return ending{}
-}
-
-// endPreviousOwner removes a generation of a transaction that a later one has replaced. It releases nothing.
-func (d *resumeDriver) endPreviousOwner(previous *transaction) {
-	end := makeNotOwnerEnding()
-	if previous.isCommitting() || previous.isResuming() && previous.resumption.isCommit {
-		end.outcome = model.OutcomeUnknown
-	}
-	d.txns.finish(previous, end)
 }
 
 func (d *resumeDriver) restoreIdentity(txn *transaction, resume *pb.Resume) ending {
@@ -168,7 +159,7 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown})
 		return
 	case reply.Status == wire.ClaimNotOwner && !seededbug.IsActive(seededbug.ReplacedResumeReleases):
-		d.endPreviousOwner(txn) // A shard that its successor has yet to claim would obey a release.
+		d.txns.finishReplaced(txn) // A shard that its successor has yet to claim would obey a release.
 		return
 	case reply.Status != wire.ClaimAccepted, reply.Token == 0 && d.hasWritesOn(r, reply.Shard):
 		d.txns.failResume(txn, makeRefusedClaimEnding(reply.Shard))

@@ -33,6 +33,7 @@ type txnTable struct {
 	grantLogs       grantLogPool
 	programs        programPool
 	failureLookups  failureLookupDriver
+	replaced        replacedTxns
 }
 
 func (t *txnTable) nextSerial() wire.Serial {

@@ -120,6 +120,8 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 	case txn == nil && p.state.restrictions.isReplaced(release.Txn, release.Owner): // Its successor may still reclaim.
 	case txn == nil:
 		p.primary.reclaims.closeTxn(release.Txn)
+	case txn.State.owner.Generation < release.Owner.Generation:
+		p.releaseForLaterOwner(*release)
 	case txn.State.owner != release.Owner && !seededbug.IsActive(seededbug.ObeyOldOwner):
 	case txn.State.hasProposedPrepare() && release.MayBeResumed:
 		// A later owner could commit the prepare on a successor that lacks the abort, after others have read its rows.
@@ -131,6 +133,20 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 	default:
 		p.releaser.endUnlessCommitting(txn, release.Outcome)
 	}
+}
+
+// releaseForLaterOwner handles the release of an owner whose claim this shard has refused, or not yet applied.
+// The earlier owner may have left the locks to it. The proposal orders the release after that claim.
+func (p *commitParticipant) releaseForLaterOwner(release wire.Release) {
+	p.releaser.restrictor.propose(stored.SetOwner, release.Txn, release.Owner, func() {
+		switch txn := p.txns.find(release.Txn); {
+		case txn == nil || p.state.restrictions.isReplaced(release.Txn, release.Owner):
+		case txn.State.owner == release.Owner:
+			p.handleRelease(&release)
+		case txn.State.phase != phaseStaged: // The earlier owner may still complete a commit.
+			p.releaser.revokeTxn(txn, func() {})
+		}
+	})
 }
 
 // queryDecision asks the primary of a prepared transaction for its decision.

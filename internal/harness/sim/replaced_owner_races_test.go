@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// beginHalfResumed returns a transaction whose first owner has learned of its successor from shard 0. The claim to shard 1 is withheld.
+func (s *script) beginHalfResumed() (a *attempt, claims *interceptor) {
+	a = s.beginHolding(0, exclusive, "{0}a", "{1}b")
+	s.runFor(s.cluster.Timers.Coordinator / 2) // From now on, each liveness sweep asks about it.
+	requests, claims := s.withholdMessages(coordinatorNode, 1, "LockRequest"), s.withholdMessages(resumeNode, 2, claimText)
+	a.lockAndCommit("{0}c")
+	requests.waitForMessages(1)
+	previous := a.connection
+	a.resumeOn(s.getNode(resumeNode))
+	s.runFor(settleTime)
+	queries := s.withholdMessages(2, coordinatorNode, "LivenessQuery")
+	queries.waitForMessages(1)
+	requests.deliverMessages()
+	s.waitUntil("the end of the first owner", func() bool { return previous.loop.engine.Coordinator().GetOpenCount() == 0 })
+	queries.deliverMessages()
+	return a, claims
+}
+
+func TestReplacedOwnerDoesNotReportTheTransactionAsEnded(t *testing.T) {
+	runScript(t, func(s *script) {
+		a, claims := s.beginHalfResumed()
+		noWaitCaller := s.beginAttempt(s.getNode(5), 0)
+		noWaitCaller.addSteps(step{operation: exclusive, keys: []string{"{1}b"}, noWait: true})
+		s.requireOutcome(model.OutcomeLockNotAvailable, noWaitCaller)
+		s.runFor(settleTime)
+		claims.deliverMessages()
+		s.requireOutcome(model.OutcomeCommitted, a)
+	})
+}
+
+// The request of the first owner times out, but that owner never hears of it. The shard then refuses the claim of the second.
+func TestRefusedResumeReleasesTheLocksOfTheEarlierOwner(t *testing.T) {
+	runScript(t, func(s *script) {
+		holder, a := s.beginHolding(0, exclusive, "{0}a"), s.beginHolding(0, exclusive, "{0}b")
+		replies := s.withholdMessages(1, coordinatorNode, "LockReply")
+		a.addSteps(step{operation: exclusive, keys: []string{"{0}a"}, timeout: settleTime})
+		replies.waitForMessages(1)
+		a.resumeOn(s.getNode(resumeNode))
+		s.requireOutcome(model.OutcomeLockTimeout, a)
+		s.runFor(settleTime)
+		require.Len(s.t, s.locks.tables[0].grants, 1)
+		replies.deliverMessages()
+		s.requireCommitOutcome(model.OutcomeCommitted, holder)
+	})
+}
