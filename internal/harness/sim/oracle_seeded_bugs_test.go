@@ -1,0 +1,61 @@
+//go:build seededbugs
+
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/verify"
+)
+
+// Package verify does not follow dependencies through reads, so only the oracle detects this bug.
+func TestSeededBugsAreDetectedByTheSnapshotOracle(t *testing.T) {
+	result := findScriptViolation(t, seededbug.ReclaimAfterCut, runClaimAfterSnapshot)
+	require.ErrorContains(t, result.Err(), "must both precede and follow")
+}
+
+// Random runs must find these without a script. Package verify sees neither probes nor which caller accepts provisional values.
+func TestSeededBugsAreDetectedByTheOracleInRandomRuns(t *testing.T) {
+	const maxSeed = 5000
+	for _, testCase := range []struct {
+		bug      seededbug.Bug
+		promise  verify.Promise
+		mode     Mode
+		features featureSet
+	}{
+		{seededbug.NoProbe, EdgeChasing, ModeHealthy, nil},
+		{seededbug.ProvisionalForAll, verify.P5, ModeFaults, featureSet{featureCommittedReads}},
+		{seededbug.LookupAbortsStaged, verify.P9, ModeHealthy, featureSet{featureOpenLookups}},
+		{seededbug.UnconfirmedCancel, verify.P5, ModePlanned, featureSet{featureOperatorCancels, featureResumes, featureEarlyResumes}},
+		{seededbug.ReplacedResumeReleases, verify.P9, ModePlanned, featureSet{featureResumes, featureEarlyResumes}},
+		{seededbug.FenceRevokesSurvivor, verify.P9, ModePlanned, featureSet{featureSharedLocks, featureResumes, featureEarlyResumes}},
+	} {
+		t.Run(string(testCase.bug), func(t *testing.T) {
+			seededbug.SetActive(testCase.bug)
+			defer seededbug.SetActive("")
+			runCount := 0
+			for seed := uint64(1); seed <= maxSeed; seed++ {
+				if p := drawPlan(newRandomSource(seed)); p.mode != testCase.mode || !containsAllFeatures(p.features, testCase.features) {
+					continue
+				}
+				runCount++
+				if violations := Run(seed, Options{}).Violations; len(violations) > 0 {
+					t.Logf("run %d, seed %d: %s", runCount, seed, violations[0].Message)
+					require.Equal(t, testCase.promise, violations[0].Promise)
+					seededbug.SetActive("")
+					require.NoError(t, new(Run(seed, Options{})).Err())
+					return
+				}
+			}
+			t.Fatalf("none of %d runs has a finding", runCount)
+		})
+	}
+}
+
+func containsAllFeatures(selected, required featureSet) bool {
+	return !slices.ContainsFunc(required, func(f feature) bool { return !selected.contains(f) })
+}
