@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -40,9 +41,37 @@ func Open(ctx context.Context, path string) (*os.File, error) {
 	return runOperation(ctx, func() (*os.File, error) { return os.Open(path) })
 }
 
+// ReadFile is os.ReadFile, which blocks on a FIFO or an unresponsive network file system.
+func ReadFile(ctx context.Context, path string) ([]byte, error) {
+	return runOperation(ctx, func() ([]byte, error) { return os.ReadFile(path) })
+}
+
 // CreatePrivate is os.Create, which blocks on a FIFO without a reader, with mode 0600 for a new file.
 func CreatePrivate(ctx context.Context, path string) (*os.File, error) {
 	return runOperation(ctx, func() (*os.File, error) { return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) })
+}
+
+// NewReader returns a reader of input. Its first error is permanent.
+func NewReader(ctx context.Context, input io.Reader) io.Reader {
+	return &reader{read: func(buffer []byte) (int, error) {
+		return runOperation(ctx, func() (int, error) { return input.Read(buffer) })
+	}}
+}
+
+type reader struct {
+	read func([]byte) (int, error)
+	// buffer belongs to an abandoned read once err is set.
+	buffer []byte
+	err    error
+}
+
+// Read implements io.Reader.
+func (r *reader) Read(data []byte) (byteCount int, _ error) {
+	if r.err == nil {
+		r.buffer = slices.Grow(r.buffer[:0], len(data))[:len(data)]
+		byteCount, r.err = r.read(r.buffer)
+	}
+	return copy(data, r.buffer[:byteCount]), r.err
 }
 
 // NewWriter returns a writer to output that is safe for concurrent use. Its first error is permanent.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/interruptible"
 	"github.com/edgechase/edgechase/internal/operator/localcluster"
 	"github.com/edgechase/edgechase/internal/server/admin"
 	"github.com/edgechase/edgechase/internal/verify"
@@ -150,7 +151,7 @@ func runCluster(ctx context.Context, options *Options, report *Report) error {
 		return err
 	}
 	defer faults.adminClient.Close()
-	schedule, err := os.Create(filepath.Join(cluster.Directory, history.FaultFileName))
+	schedule, err := interruptible.CreatePrivate(ctx, filepath.Join(cluster.Directory, history.FaultFileName))
 	if err != nil {
 		return err
 	}

@@ -116,9 +116,9 @@ func writeShard(ctx context.Context, snapshot *client.Snapshot, shard int, direc
 
 // Restore checks the whole backup in directory, and then loads it into an empty cluster.
 func Restore(ctx context.Context, store *client.Client, directory string, progress *Progress) (Totals, error) {
-	content, err := readManifest(directory)
+	content, err := readManifest(ctx, directory)
 	if err != nil {
-		return Totals{}, InputError{err}
+		return Totals{}, cmp.Or(context.Cause(ctx), error(InputError{err}))
 	}
 	files := &rowFiles{directory: directory, expected: content.Files, progress: progress}
 	progress.startStep(fmt.Sprintf("checking %d rows", content.Totals.RowCount))

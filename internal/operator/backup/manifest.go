@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/edgechase/edgechase/internal/base/interruptible"
 )
 
 const (
@@ -61,12 +64,12 @@ func WriteFileAtomically(path string, write func(io.Writer) error) error {
 	return cmp.Or(file.CloseAtomicallyReplace(), directory.Sync(), file.Cleanup())
 }
 
-func readManifest(directory string) (*manifest, error) {
+func readManifest(ctx context.Context, directory string) (*manifest, error) {
 	if _, err := os.Stat(directory); err != nil {
 		return nil, err
 	}
 	path, content := filepath.Join(directory, manifestName), new(manifest)
-	encoded, err := os.ReadFile(path)
+	encoded, err := interruptible.ReadFile(ctx, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a complete backup: it has no %s, which a backup writes last", directory, manifestName)
 	} else if err != nil {

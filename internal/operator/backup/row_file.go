@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/edgechase/edgechase/internal/base/interruptible"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -71,14 +72,14 @@ type rowFiles struct {
 // readFile passes visit the rows of one file, which are valid during the call. Damage may be found only after the last.
 func (f *rowFiles) readFile(ctx context.Context, index int, visit func(key, value []byte) error) error {
 	path := getRowFilePath(f.directory, index)
-	file, err := os.Open(path)
+	file, err := interruptible.Open(ctx, path)
 	if err != nil {
 		return fmt.Errorf("the backup is incomplete or unreadable: %w", err)
 	}
 	defer file.Close()
 	var actual rowCounter
 	var batch model.RowList
-	for stream := s2.NewReader(file); ; {
+	for stream := s2.NewReader(interruptible.NewReader(ctx, file)); ; {
 		if batch, err = readBatch(stream, batch); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {

@@ -69,17 +69,19 @@ func TestBlockedCommandsStopOnASignalAndCleanUp(t *testing.T) {
 		"export --config CONFIG",
 		"import --config CONFIG --input FIFO",
 		"import --config CONFIG --input -",
+		"restore --config CONFIG --input-dir DIRECTORY",
+		"bench --config FIFO --workload uniform",
 		"bench --config CONFIG --trace FIFO",
 		"bench --config CONFIG --trace -",
 		"bench --config CONFIG --workload uniform --rate 1 --duration 1h --history FIFO",
 	} {
 		t.Run(arguments, func(t *testing.T) {
 			t.Parallel()
-			fifoPath, temporaryDirectory := filepath.Join(t.TempDir(), "fifo"), t.TempDir()
+			fifoPath, temporaryDirectory := filepath.Join(t.TempDir(), "manifest.json"), t.TempDir()
 			require.NoError(t, syscall.Mkfifo(fifoPath, 0o600))
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			expanded := strings.NewReplacer("FIFO", fifoPath, "CONFIG", configPath).Replace(arguments)
+			expanded := strings.NewReplacer("FIFO", fifoPath, "DIRECTORY", filepath.Dir(fifoPath), "CONFIG", configPath).Replace(arguments)
 			command := exec.CommandContext(ctx, clustertest.BuildBinary(t), strings.Fields(expanded)...)
 			command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory)
 			command.Stdout, command.Stderr = createFullPipe(t), createFullPipe(t)
