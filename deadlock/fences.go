@@ -55,7 +55,7 @@ func (f *fence) getRole() fenceRole {
 // fenceTable has the fences on this shard, and lifts each when its transaction has released its locks everywhere.
 type fenceTable struct {
 	env    *environment
-	fences flatmap.Map[TxnID, *fence]
+	fences flatmap.TxnMap[TxnID, *fence]
 }
 
 func (t *fenceTable) restoreFence(victim WaitID, shards []ShardID) {

@@ -11,7 +11,7 @@ import (
 type lockGraph struct {
 	env             *environment
 	vertices        map[string]*vertex
-	waits           flatmap.Map[TxnID, *waitState]
+	waits           flatmap.TxnMap[TxnID, *waitState]
 	retainedBudgets map[string]lockBudgets
 	// clockOffset converts Environment.Now to the clock of Wait.QueuedAt.
 	clockOffset  time.Duration

@@ -2,8 +2,8 @@ package deadlock
 
 // IntentKeeper is an optional part of Host, for hosts that queue a wait again after the loss of its lock table.
 type IntentKeeper interface {
-	// CommitIntent calls done, after it has returned, once no successor of this lock table
-	// would queue a request of victim. The Detector aborts victim only after that.
+	// CommitIntent calls done once no successor of this lock table would queue a request of victim. The Detector
+	// aborts victim only after that, and after its fences. So done may come at once if a fence on this shard has the same effect.
 	CommitIntent(victim TxnID, done func())
 }
 
@@ -13,9 +13,12 @@ func (q *fenceRequester) requestIntent(victim *waitState) {
 	if !isKeeper || victim.fences.isIntentRequested {
 		return
 	}
-	victim.fences.isIntentRequested, victim.fences.isIntentPending = true, true
+	victim.fences.isIntentPending = true
 	keeper.CommitIntent(victim.ID.Txn, func() {
 		victim.fences.isIntentPending = false
-		q.onProgress(victim)
+		if victim.fences.isIntentRequested { // Otherwise the caller is still starting the attempt.
+			q.onProgress(victim)
+		}
 	})
+	victim.fences.isIntentRequested = true
 }

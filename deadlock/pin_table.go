@@ -11,7 +11,7 @@ import (
 type pinTable struct {
 	sets map[AttemptID]*pinSet
 	// txns has exactly the waiters and holders of the edges of sets.
-	txns flatmap.Map[TxnID, *pinnedTxn]
+	txns flatmap.TxnMap[TxnID, *pinnedTxn]
 }
 
 // pinSet is this shard's promise to one attempt.

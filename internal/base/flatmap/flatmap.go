@@ -52,23 +52,32 @@ func (m *Map[K, V]) Lookup(key K) (value V, isFound bool) {
 	if m.entryCount == 0 {
 		return value, false
 	}
-	found := &m.slots[m.findSlot(hashKey(key), key)]
+	return m.lookUpHashed(hashKey(key), key)
+}
+
+func (m *Map[K, V]) lookUpHashed(hash uint64, key K) (value V, isFound bool) {
+	found := &m.slots[m.findSlot(hash, key)]
 	return found.value, found.hash != 0
 }
 
 // Prefetch starts to load the slot of key, so that a later access does not wait for it.
 func (m *Map[K, V]) Prefetch(key K) {
+	m.prefetchHashed(hashKey(key))
+}
+
+func (m *Map[K, V]) prefetchHashed(hash uint64) {
 	if len(m.slots) > 0 {
-		prefetch.LoadObject(&m.slots[hashKey(key)&uint64(len(m.slots)-1)])
+		prefetch.LoadObject(&m.slots[hash&uint64(len(m.slots)-1)])
 	}
 }
 
 // Set adds or replaces the entry of key.
-func (m *Map[K, V]) Set(key K, value V) {
+func (m *Map[K, V]) Set(key K, value V) { m.setHashed(hashKey(key), key, value) }
+
+func (m *Map[K, V]) setHashed(hash uint64, key K, value V) {
 	if 4*m.entryCount >= 3*len(m.slots) {
 		m.resizeSlots(max(2*len(m.slots), minSlotCount))
 	}
-	hash := hashKey(key)
 	found := &m.slots[m.findSlot(hash, key)]
 	if found.hash == 0 {
 		m.entryCount++
@@ -78,10 +87,13 @@ func (m *Map[K, V]) Set(key K, value V) {
 
 // Delete removes the entry of key, if there is one.
 func (m *Map[K, V]) Delete(key K) {
-	if m.entryCount == 0 {
-		return
+	if m.entryCount > 0 {
+		m.deleteHashed(hashKey(key), key)
 	}
-	emptyIndex, mask := m.findSlot(hashKey(key), key), uint64(len(m.slots)-1)
+}
+
+func (m *Map[K, V]) deleteHashed(hash uint64, key K) {
+	emptyIndex, mask := m.findSlot(hash, key), uint64(len(m.slots)-1)
 	if m.slots[emptyIndex].hash == 0 {
 		return
 	}

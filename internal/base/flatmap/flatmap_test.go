@@ -43,3 +43,22 @@ func TestSteadyUseAllocatesNothing(t *testing.T) {
 		entries.Delete("key")
 	}))
 }
+
+func TestTxnMapSpreadsConsecutiveIDs(t *testing.T) {
+	const entryCount, maxProbeLength = 1 << 14, 200
+	var entries TxnMap[txnID, int]
+	makeID := func(index int) txnID { return txnID{Sequence: uint64(index / 16), Coordinator: uint32(index % 16)} }
+	for index := range entryCount {
+		entries.Set(makeID(index), index)
+	}
+	for index, used := range entries.entries.slots {
+		if used.hash != 0 {
+			require.Less(t, (uint64(index)-used.hash)%uint64(len(entries.entries.slots)), uint64(maxProbeLength))
+		}
+	}
+	for index := range entryCount {
+		require.Equal(t, index, entries.Get(makeID(index)))
+		entries.Delete(makeID(index))
+	}
+	require.Empty(t, slices.Collect(entries.Keys))
+}

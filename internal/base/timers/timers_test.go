@@ -1,7 +1,11 @@
 package timers
 
 import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,4 +25,25 @@ func TestTimersRunInOrderUnlessStopped(t *testing.T) {
 	require.Equal(t, []string{"first", "second", "third"}, order)
 	require.True(t, late.IsPending())
 	require.EqualValues(t, 21, queue.GetNextDeadline())
+}
+
+func TestRandomTimersRunInTheOrderOfAStableSort(t *testing.T) {
+	const timerCount, deadlineCount = 2000, 100
+	random := rand.New(rand.NewPCG(1, 2))
+	var queue Queue
+	var expected, actual []int
+	scheduled, deadlines := make([]*Timer, timerCount), make([]time.Duration, timerCount)
+	for index := range timerCount {
+		deadlines[index] = time.Duration(random.IntN(deadlineCount))
+		scheduled[index] = queue.Schedule(deadlines[index], func() { actual = append(actual, index) })
+		scheduled[random.IntN(timerCount)].Stop()
+	}
+	for index, timer := range scheduled {
+		if timer.IsPending() {
+			expected = append(expected, index)
+		}
+	}
+	slices.SortStableFunc(expected, func(left, right int) int { return cmp.Compare(deadlines[left], deadlines[right]) })
+	queue.Run(deadlineCount)
+	require.Equal(t, expected, actual)
 }

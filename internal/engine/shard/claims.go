@@ -32,7 +32,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	}
 	mayBeRevoked := restrictions.mustRefuse(claim.Txn, claim.MayBeVictim) && !seededbug.IsActive(seededbug.ReclaimRevoked)
 	if claim.HeldEpoch != 0 {
-		claim.HeldEpoch = max(claim.HeldEpoch, restrictions.byTxn[claim.Txn].restoredEpoch)
+		claim.HeldEpoch = max(claim.HeldEpoch, restrictions.byTxn.Get(claim.Txn).restoredEpoch)
 	}
 	if claim.Token != 0 && k.txns.find(claim.Txn) == nil && !mayBeRevoked && k.period.canRestore(claim) {
 		// The token is kept, because the locks were never anyone else's. Requests that follow the claim need not wait for its reply.
@@ -41,7 +41,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		k.restrictor.proposeLazily(stored.SetOwner, txn.ID, &stored.OwnerBody{RestoredEpoch: claim.Epoch}, func() {})
 		k.waits.probeOwner(txn)
 	}
-	if claim.Owner.Generation > restrictions.byTxn[claim.Txn].owner.Generation {
+	if claim.Owner.Generation > restrictions.byTxn.Get(claim.Txn).owner.Generation {
 		// Otherwise an earlier owner could reclaim the locks from the next leader, and commit a second time.
 		k.restrictor.propose(stored.SetOwner, claim.Txn, claim.Owner, func() { k.answerClaim(claim) })
 	} else {
@@ -76,7 +76,7 @@ func (k *claimKeeper) hasVoted(txn *transaction, claim *wire.Claim) bool {
 	isResumedVote := claim.IsCommitting && !claim.MayHaveCommitted && claim.HeldEpoch == claim.Epoch && claim.Owner.Generation > 0
 	restrictions := k.restrictor.set
 	return isResumedVote && (txn == nil || txn.State.isEnded()) &&
-		(restrictions.byTxn[claim.Txn].votedEpoch == claim.Epoch || !restrictions.mustRefuse(claim.Txn, claim.MayBeVictim))
+		(restrictions.byTxn.Get(claim.Txn).votedEpoch == claim.Epoch || !restrictions.mustRefuse(claim.Txn, claim.MayBeVictim))
 }
 
 // handleRevocationRequest makes an operator's cancel final. The coordinator repeats the request until it is answered.
@@ -84,7 +84,7 @@ func (k *claimKeeper) handleRevocationRequest(request *wire.RevocationRequest) {
 	id := request.Txn
 	reply := &wire.RevocationReply{RevocationRequest: *request, IsReplaced: k.restrictor.set.isReplaced(id, request.Owner)}
 	switch txn := k.txns.find(id); {
-	case !reply.IsReplaced && !k.restrictor.set.byTxn[id].isRevoked:
+	case !reply.IsReplaced && !k.restrictor.set.byTxn.Get(id).isRevoked:
 		k.restrictor.propose(stored.Revoke, id, request.Owner, func() { k.handleRevocationRequest(request) })
 	case !reply.IsReplaced && txn != nil && !txn.State.isEnded():
 		if !txn.State.hasProposedWrites() { // The prepare of a pipelined call ends with its abort.

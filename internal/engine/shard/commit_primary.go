@@ -24,7 +24,7 @@ type commitPrimary struct {
 	requestAbort func(*transaction) (isOwnerSilent bool)
 
 	// unacknowledged has the replicated decisions that some participants have not confirmed.
-	unacknowledged flatmap.Map[model.TxnID, *pendingDecision]
+	unacknowledged flatmap.TxnMap[model.TxnID, *pendingDecision]
 }
 
 type pendingDecision struct {

@@ -75,13 +75,13 @@ func (h detectorHost) findCoordinator(id model.TxnID) uint32 {
 	if txn := h.table.txns.find(id); txn != nil && !txn.State.isEnded() {
 		return getCoordinator(txn)
 	}
-	return h.table.replica.state.restrictions.byTxn[id].owner.GetCoordinator(id)
+	return h.table.replica.state.restrictions.byTxn.Get(id).owner.GetCoordinator(id)
 }
 
 // CommitIntent implements deadlock.IntentKeeper.
 func (h detectorHost) CommitIntent(victim model.TxnID, done func()) {
 	wait, _ := h.table.detector.GetWait(victim)
-	h.table.intents.commitIntent(h.table.txns.find(victim), len(wait.HeldShards) > 1, done)
+	h.table.intents.commitIntent(h.table.txns.find(victim), wait.HeldShards, done)
 }
 
 func (h detectorHost) AppendHolders(holders []model.TxnID, key string) []model.TxnID {

@@ -19,7 +19,7 @@ func (s *Set) deliverFailureQuery(r *replica, _ model.NodeID, envelope wire.Enve
 		case r != nil && r.table != nil && r.table.victims.unreported.Get(query.Txn):
 		case r != nil && r.table != nil && r.table.replier.conflicts[query.Txn] != nil:
 			sendReply(*r.table.replier.conflicts[query.Txn])
-		case r == nil || r.state.restrictions.byTxn[query.Txn].abortedAt == 0:
+		case r == nil || r.state.restrictions.byTxn.Get(query.Txn).abortedAt == 0:
 			sendReply(wire.FailureReply{})
 		default:
 			r.reportCertificate(query, sendReply)
@@ -30,7 +30,7 @@ func (s *Set) deliverFailureQuery(r *replica, _ model.NodeID, envelope wire.Enve
 // reportCertificate leaves the reply to the process that made the abort, because only that knows when the abort record is
 // durable (P2). If the epoch of the abort has ended, that node has failed, and the reply has no certificate.
 func (r *replica) reportCertificate(query *wire.FailureQuery, sendReply func(wire.FailureReply)) {
-	abortedAt := r.state.restrictions.byTxn[query.Txn].abortedAt
+	abortedAt := r.state.restrictions.byTxn.Get(query.Txn).abortedAt
 	r.set.ScanCertificates(r.id, abortedAt, abortedAt+1, 1, func(records []storage.Record, _ error) {
 		var certificate model.Certificate
 		if len(records) == 0 || codec.Unmarshal(records[0].Value, &certificate) != nil || certificate.Edges[0].Epoch != r.state.epoch {

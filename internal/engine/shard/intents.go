@@ -48,9 +48,14 @@ func (i *pendingIntent) isCoveredBy(list *stored.Witnesses, victim model.TxnID) 
 }
 
 // commitIntent asks no witness for a burst of victims that need fences. Those share a Raft round, and wait for one anyway.
-func (k *intentKeeper) commitIntent(victim *transaction, needsFences bool, done func()) {
+func (k *intentKeeper) commitIntent(victim *transaction, heldShards []model.ShardID, done func()) {
 	id, kind := victim.ID, seededbug.SelectValue(seededbug.NoIntent, stored.Revoke, stored.SetOwner)
 	victim.State.wasVictimCandidate = true
+	needsFences := len(heldShards) > 1
+	if needsFences && slices.Contains(heldShards, k.env.shard) {
+		done() // The decision also waits for a stored.Fence command on this shard, which revokes the transaction.
+		return
+	}
 	isBurst := len(k.pending) >= minBurstIntents || k.env.context.IsDeliveringBulk
 	if needsFences && isBurst || seededbug.IsActive(seededbug.NoIntent) {
 		k.restrictor.propose(kind, id, victim.State.owner, done)
@@ -133,8 +138,8 @@ func (k *intentKeeper) proposeWitnesses(witnesses *stored.Witnesses) {
 // settleIntents replicates what a new epoch's leader knows of earlier intents, so that the other replicas need no longer refuse claims.
 func (k *intentKeeper) settleIntents() {
 	restrictions := &k.state.restrictions
-	for _, id := range sortTxnIDs(restrictions.byTxn) {
-		if known := restrictions.byTxn[id]; known.hasIntent && !known.isRevoked {
+	for _, id := range collectSortedIDs(restrictions.byTxn.Keys) {
+		if known := restrictions.byTxn.Get(id); known.hasIntent && !known.isRevoked {
 			k.restrictor.proposeLazily(stored.Revoke, id, &stored.OwnerBody{}, func() {})
 		}
 	}

@@ -23,10 +23,6 @@ const refusalRetention = 24 * time.Hour
 // other restrictions, whose floor rises with every deadlock and would end slow transactions (P9).
 type refusalSet struct{ txns restrictionSet }
 
-func newRefusalSet() refusalSet {
-	return refusalSet{restrictionSet{byTxn: map[model.TxnID]restriction{}}}
-}
-
 func (s *refusalSet) contains(id model.TxnID) bool { return s.txns.mayBeRevoked(id) }
 
 func (s *refusalSet) applyCommand(kind stored.Kind, id model.TxnID) {
@@ -41,7 +37,7 @@ func (s *refusalSet) applyCommand(kind stored.Kind, id model.TxnID) {
 func (s *refusalSet) appendCommands(batch []byte, c *codec.Codec, now model.Timestamp) []byte {
 	s.txns.dropExpired(now, refusalRetention)
 	batch = stored.AppendCommand(batch, c, stored.SetRefusalFloor, model.TxnID{Sequence: s.txns.floor}, nil)
-	for _, id := range sortTxnIDs(s.txns.byTxn) {
+	for _, id := range collectSortedIDs(s.txns.byTxn.Keys) {
 		batch = stored.AppendCommand(batch, c, stored.Refuse, id, nil)
 	}
 	return batch
@@ -50,11 +46,11 @@ func (s *refusalSet) appendCommands(batch []byte, c *codec.Codec, now model.Time
 // ensureRefusal reports whether id is refused. If not, it proposes the refusal, and calls retry once that is applied.
 // The floor does not count, because that of the next leader may be lower.
 func (p *commitPrimary) ensureRefusal(id model.TxnID, retry func()) (isRefused bool) {
-	if p.state.refusals.txns.byTxn[id].isRevoked || seededbug.IsActive(seededbug.NoRefusal) {
+	if p.state.refusals.txns.byTxn.Get(id).isRevoked || seededbug.IsActive(seededbug.NoRefusal) {
 		return true
 	}
 	restrictor, isFuture := p.releaser.restrictor, id.Sequence > uint64(p.env.context.NextTimestamp())
-	if !isFuture || len(p.state.refusals.txns.byTxn)+len(restrictor.onApplied) < maxFutureRefusals {
+	if !isFuture || p.state.refusals.txns.byTxn.Len()+len(restrictor.onApplied) < maxFutureRefusals {
 		restrictor.propose(stored.Refuse, id, model.Owner{}, retry)
 	}
 	return false

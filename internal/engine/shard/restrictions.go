@@ -1,10 +1,11 @@
 package shard
 
 import (
-	"maps"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 )
@@ -34,7 +35,7 @@ type restriction struct {
 // restrictionSet is the replicated list of exceptions to the rule that a coordinator may reclaim its locks.
 // Grants are not replicated, so a leader must add one before it ends a lock that a coordinator or client may still claim.
 type restrictionSet struct {
-	byTxn map[model.TxnID]restriction
+	byTxn flatmap.TxnMap[model.TxnID, restriction]
 	// prepared is replicatedState.prepared. Those restrictions are never dropped, because they have the current owner.
 	prepared *commandBodies
 	// floor is the highest TxnID.Sequence whose restriction may have been dropped. Each replica advances its own.
@@ -46,7 +47,7 @@ type restrictionSet struct {
 }
 
 func (s *restrictionSet) add(id model.TxnID, added restriction) {
-	merged := s.byTxn[id]
+	merged := s.byTxn.Get(id)
 	merged.isRevoked = merged.isRevoked || added.isRevoked
 	merged.hasIntent = merged.hasIntent || added.hasIntent
 	merged.restoredEpoch = max(merged.restoredEpoch, added.restoredEpoch)
@@ -55,30 +56,29 @@ func (s *restrictionSet) add(id model.TxnID, added restriction) {
 	if added.owner.Generation >= merged.owner.Generation {
 		merged.owner = added.owner
 	}
-	if len(s.byTxn) >= maxRestrictionCount {
-		s.dropThrough(sortTxnIDs(s.byTxn)[maxRestrictionCount/2].Sequence)
+	if s.byTxn.Len() >= maxRestrictionCount {
+		s.dropThrough(collectSortedIDs(s.byTxn.Keys)[maxRestrictionCount/2].Sequence)
 	}
-	s.byTxn[id] = merged
+	s.byTxn.Set(id, merged)
 }
 
 func (s *restrictionSet) dropThrough(sequence uint64) {
-	maps.DeleteFunc(s.byTxn, func(id model.TxnID, _ restriction) bool {
-		if id.Sequence > sequence || s.prepared != nil && s.prepared.Get(id) != nil {
-			return false
+	for _, id := range slices.Collect(s.byTxn.Keys) {
+		if id.Sequence <= sequence && (s.prepared == nil || s.prepared.Get(id) == nil) {
+			s.floor = max(s.floor, id.Sequence)
+			s.byTxn.Delete(id)
 		}
-		s.floor = max(s.floor, id.Sequence)
-		return true
-	})
+	}
 }
 
 func (s *restrictionSet) dropExpired(now model.Timestamp, maxAge time.Duration) {
-	if retention := model.Timestamp(maxAge); len(s.byTxn) > minRestrictionCount && now > retention {
+	if retention := model.Timestamp(maxAge); s.byTxn.Len() > minRestrictionCount && now > retention {
 		s.dropThrough(uint64(now - retention))
 	}
 }
 
 func (s *restrictionSet) mayBeRevoked(id model.TxnID) bool {
-	return s.byTxn[id].isRevoked || s.byTxn[id].hasIntent || id.Sequence <= s.floor
+	return s.byTxn.Get(id).isRevoked || s.byTxn.Get(id).hasIntent || id.Sequence <= s.floor
 }
 
 // mustRefuse also covers the intents that may have been missed. Those matter only if the transaction has
@@ -88,12 +88,12 @@ func (s *restrictionSet) mustRefuse(id model.TxnID, mayBeVictim bool) bool {
 }
 
 func (s *restrictionSet) isReplaced(id model.TxnID, owner model.Owner) bool {
-	return s.byTxn[id].owner.Generation > owner.Generation
+	return s.byTxn.Get(id).owner.Generation > owner.Generation
 }
 
 func (s *restrictionSet) getLatestOwner(id model.TxnID, known model.Owner) model.Owner {
 	if s.isReplaced(id, known) {
-		return s.byTxn[id].owner
+		return s.byTxn.Get(id).owner
 	}
 	return known
 }
@@ -105,8 +105,8 @@ func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 		batch = stored.AppendCommand(batch, c, stored.SettleIntents, model.TxnID{}, &stored.FloorBody{Sequence: s.intentFloor})
 	}
 	body := new(stored.OwnerBody)
-	for _, id := range sortTxnIDs(s.byTxn) {
-		kind, saved := stored.SetOwner, s.byTxn[id]
+	for _, id := range collectSortedIDs(s.byTxn.Keys) {
+		kind, saved := stored.SetOwner, s.byTxn.Get(id)
 		if saved.isRevoked {
 			kind = stored.Revoke
 		}
@@ -148,14 +148,14 @@ func (r *restrictor) finishCommand() {
 
 // revokeLazily revokes txn before any later command of this table takes effect.
 func (r *restrictor) revokeLazily(txn *transaction) {
-	if !r.set.byTxn[txn.ID].isRevoked {
+	if !txn.State.isFenced && !r.set.byTxn.Get(txn.ID).isRevoked { // A stored.Fence command has revoked it, or precedes later ones.
 		r.proposeLazily(stored.Revoke, txn.ID, &stored.OwnerBody{}, func() {})
 	}
 }
 
 // runWhenRevoked runs release once no later epoch can restore the locks of txn. It does not if the owner has changed by then.
 func (r *restrictor) runWhenRevoked(txn *transaction, release func()) {
-	if txn.State.isReleased() || r.set.byTxn[txn.ID].isRevoked {
+	if txn.State.isReleased() || r.set.byTxn.Get(txn.ID).isRevoked {
 		release()
 		return
 	}

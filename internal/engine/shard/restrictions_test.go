@@ -19,11 +19,11 @@ func TestDroppedRevocationsStillRefuseClaimsAfterACheckpoint(t *testing.T) {
 
 	require.NoError(t, r.RestoreState(r.SaveState()))
 	restored := &r.state.restrictions
-	require.Less(t, len(restored.byTxn), maxRestrictionCount)
+	require.Less(t, restored.byTxn.Len(), maxRestrictionCount)
 	for sequence := range uint64(maxRestrictionCount + 1) {
 		require.True(t, restored.mayBeRevoked(model.TxnID{Sequence: sequence + 1}))
 	}
 	require.False(t, restored.mayBeRevoked(resumed))
-	require.Equal(t, expected, restored.byTxn[resumed])
+	require.Equal(t, expected, restored.byTxn.Get(resumed))
 	require.Equal(t, r.table.epoch, r.state.epoch)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
-type commandBodies = flatmap.Map[model.TxnID, []byte]
+type commandBodies = flatmap.TxnMap[model.TxnID, []byte]
 
 // replicatedState is what a replica knows besides its rows. Values are encoded command
 // bodies, which a follower seldom needs to decode.
@@ -55,8 +55,7 @@ func newReplicatedState() replicatedState {
 		prepared: prepared,
 		fences:   map[model.TxnID][]byte{},
 
-		refusals:     newRefusalSet(),
-		restrictions: restrictionSet{byTxn: map[model.TxnID]restriction{}, prepared: prepared},
+		restrictions: restrictionSet{prepared: prepared},
 	}
 }
 

@@ -122,7 +122,7 @@ func getLastRequestID(txn *transaction) model.WaitID {
 
 // txnRegistry has the transactions of one table.
 type txnRegistry struct {
-	byID       flatmap.Map[model.TxnID, *transaction]
+	byID       flatmap.TxnMap[model.TxnID, *transaction]
 	list       []*transaction // the same transactions, in a deterministic order
 	lastToken  uint64
 	watermarks watermarks

@@ -22,11 +22,11 @@ type victimKeeper struct {
 	participant *commitParticipant
 
 	// fences has exactly the transactions with txnState.isFenced.
-	fences flatmap.Map[model.TxnID, fenceDetails]
+	fences flatmap.TxnMap[model.TxnID, fenceDetails]
 	// onApplied has one callback for each unapplied stored.Fence and stored.Certify command, in order.
 	onApplied []func()
 	// unreported has this table's victims whose certificate or abort record is not yet durable.
-	unreported flatmap.Map[model.TxnID, bool]
+	unreported flatmap.TxnMap[model.TxnID, bool]
 }
 
 type fenceDetails struct {
