@@ -6,14 +6,6 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// getCreditBytes returns the credit that the pending commit request needs.
-func (p *participant) getCreditBytes() int {
-	if !p.hasWrites {
-		return 0
-	}
-	return len(p.commitRequest)
-}
-
 // sendOrQueueRequest sends the commit request of held once its link has credit. Without a route it waits for HandleRouteReady.
 func (d *commitDriver) sendOrQueueRequest(txn *transaction, held *participant) {
 	if !d.routes.confirmRoute(held.shard) {
@@ -22,11 +14,11 @@ func (d *commitDriver) sendOrQueueRequest(txn *transaction, held *participant) {
 	shard, leader := held.shard, d.routes.GetLeader(held.shard)
 	switch link := d.links.Get(leader); {
 	case held.queuedLeader == leader:
-	case link.CanSend(held.getCreditBytes()):
+	case link.CanSend(len(held.commitRequest)):
 		d.sendRequest(held, leader)
 	default:
 		held.queuedLeader = leader
-		mark := link.Enqueue(txn.ticket.GetClass(), held.getCreditBytes(), func() { d.sendQueuedRequest(txn, shard, leader) })
+		mark := link.Enqueue(txn.ticket.GetClass(), len(held.commitRequest), func() { d.sendQueuedRequest(txn, shard, leader) })
 		txn.ticket.Mark(admission.Bottleneck{Resource: mark.Cause, Node: mark.Node}, mark.Weight)
 	}
 }
@@ -49,5 +41,5 @@ func (d *commitDriver) sendRequest(held *participant, leader model.NodeID) {
 	held.isCommitSent, held.queuedLeader = true, 0
 	d.encoded = wire.Encoded{PayloadKind: wire.KindCommitRequest, Payload: held.commitRequest}
 	d.routes.Send(held.shard, &d.encoded)
-	d.links.Get(leader).Acquire(wire.Route(held.shard), held.getCreditBytes())
+	d.links.Get(leader).Acquire(wire.Route(held.shard), len(held.commitRequest))
 }

@@ -9,8 +9,12 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// markersPerWindow keeps a Link busy while a marker returns.
-const markersPerWindow = 4
+const (
+	// markersPerWindow keeps a Link busy while a marker returns.
+	markersPerWindow = 4
+	// overheadBytes stands for a message's headers and its counterpart, which fill a link if the values are small or absent.
+	overheadBytes = 128
+)
 
 // Link has the credit for the row values in one event loop's lock replies and commit requests to one node.
 // These have no acknowledgment, so a wire.CreditMarker follows them and comes back.
@@ -39,11 +43,12 @@ func (l *Link) FindLimit(byteCount int) Limit { return l.window.FindLimit(Foregr
 
 // CanSend reports whether byteCount bytes of values may be sent without Enqueue.
 func (l *Link) CanSend(byteCount int) bool {
-	return byteCount == 0 || l.queue.IsEmpty() && !l.FindLimit(byteCount).IsReached()
+	return l.queue.IsEmpty() && !l.FindLimit(byteCount+overheadBytes).IsReached()
 }
 
 // Acquire takes the credit for values that are sent to route, even if there is none.
 func (l *Link) Acquire(route wire.Route, byteCount int) {
+	byteCount += overheadBytes
 	l.window.Acquire(Foreground, byteCount)
 	l.route, l.unmarkedBytes = route, l.unmarkedBytes+byteCount
 	if l.isMarkerDue() {
@@ -54,7 +59,7 @@ func (l *Link) Acquire(route wire.Route, byteCount int) {
 // Enqueue is Queue.Add for this link.
 func (l *Link) Enqueue(class model.Class, byteCount int, run func()) wire.Mark {
 	l.activate()
-	return l.queue.Add(Work{Source: l, Class: class, ByteCount: byteCount, Run: run})
+	return l.queue.Add(Work{Source: l, Class: class, ByteCount: byteCount + overheadBytes, Run: run})
 }
 
 func (l *Link) activate() {

@@ -56,8 +56,7 @@ func TestLinkCreditReturnsAfterALostMarker(t *testing.T) {
 	links := NewLinks(context, time.Second)
 	link, runCount := links.Get(2), 0
 	link.Acquire(0, idleWindowBytes)
-	require.False(t, link.CanSend(1))
-	require.True(t, link.CanSend(0))
+	require.False(t, link.CanSend(0))
 	link.Enqueue(1, 1, func() { runCount++ })
 	for now := time.Duration(0); now <= time.Second; now += 100 * time.Millisecond {
 		require.Zero(t, runCount)

@@ -36,7 +36,10 @@ func TestUnreadRepliesAreBoundedAndDeliveredLater(t *testing.T) {
 		sessions = append(sessions, session)
 		f.waitForStats(t, func(stats *engine.Stats) bool { return int(stats.OpenTransactions) == len(sessions)*callCount })
 
-		// The shard answers large reads in order, so this one follows those that it has queued.
+		// Each read follows the messages before it: first the session's requests, and then their replies.
+		f.waitForStats(t, func(stats *engine.Stats) bool { return stats.Admission.DelayedTransactions == 0 })
+		require.Len(t, f.readValues(t, "{0}small", "{1}large")[1], len(large))
+		f.waitForStats(t, func(stats *engine.Stats) bool { return stats.Credit.QueuedBytes == 0 })
 		require.Len(t, f.readValues(t, "{0}small", "{1}large")[1], len(large))
 		status, err := f.admin.GetNodeStatus(t.Context(), 1)
 		require.NoError(t, err)
