@@ -29,6 +29,9 @@ const (
 // maxPassCount is how many arrivals may pass the first wait of a class before it joins the class ahead, so that none starves.
 const maxPassCount = 16
 
+// maxReaderDelay is about how long slow writers may pass the leading readers of ClassEntrant.
+const maxReaderDelay = 100 * time.Millisecond
+
 // waitQueue is the waits of one lock, in one list that is sorted by Class.
 type waitQueue[T any] struct {
 	head *Request[T]
@@ -90,14 +93,14 @@ func (q *waitQueue[T]) findLeadingReader() *Request[T] {
 	return first
 }
 
-// countWriterGrant gives the leading readers of ClassEntrant the turn after maxPassCount writers. They share
+// countWriterGrant gives the leading readers of ClassEntrant the turn after maxPassCount writers, or maxReaderDelay. They share
 // that turn, whereas advanceFirst would serve one for each maxPassCount writers, after all that are queued.
 func (q *waitQueue[T]) countWriterGrant() {
 	reader := q.findLeadingReader()
 	if reader == nil {
 		return
 	}
-	if q.writerGrantCount++; q.writerGrantCount < maxPassCount {
+	if q.writerGrantCount++; q.writerGrantCount < maxPassCount && time.Duration(q.writerGrantCount)*q.meanHoldTime < maxReaderDelay {
 		return
 	}
 	for q.writerGrantCount = 0; reader != nil; reader = q.findLeadingReader() {

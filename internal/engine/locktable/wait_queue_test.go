@@ -89,3 +89,22 @@ func TestReadersWithoutLocksShareATurnAheadOfALongQueue(t *testing.T) {
 	require.Equal(t, "reader", passRow(table, 0))
 	require.Len(t, table.GetHolders("row"), readerCount)
 }
+
+func TestSlowWritersDelayReadersForABoundedTime(t *testing.T) {
+	const holdTime = 40 * time.Millisecond
+	table, _ := buildQueue(model.Exclusive)
+	for range 4 * maxPassCount {
+		enqueueWriter(table, "writer", ClassHolder)
+	}
+	now := time.Duration(0)
+	for range maxPassCount {
+		now += holdTime
+		passRow(table, now)
+	}
+	table.Enqueue(&testTxn{State: "reader"}, []byte("row"), model.Shared, 1, ClassEntrant)
+	arrival := now
+	for now += holdTime; passRow(table, now) != "reader"; {
+		now += holdTime
+	}
+	require.InDelta(t, maxReaderDelay, now-arrival, float64(2*holdTime))
+}
