@@ -38,9 +38,12 @@ type Activity uint8
 // Values of Activity. ActivityClusterWait is any wait for neither the client nor a lock: for credit, a route or an election.
 const (
 	ActivityClientWait Activity = iota
-	ActivityLockWait
+	ActivityExclusiveWait
+	ActivitySharedWait
 	ActivityClusterWait
 )
+
+func (a Activity) isLockWait() bool { return a == ActivityExclusiveWait || a == ActivitySharedWait }
 
 // Options connect a Controller to the owner of its transactions, which have type T.
 type Options[T any] struct {

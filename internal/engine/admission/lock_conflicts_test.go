@@ -12,7 +12,7 @@ import (
 )
 
 func (txn *testTxn) waitFor(key string) {
-	txn.activity = ActivityLockWait
+	txn.activity = ActivityExclusiveWait
 	txn.ticket.ReportWait(1, wire.HashKey([]byte(key)))
 }
 
@@ -76,4 +76,26 @@ func TestStalledTableAdmitsFewUntilItsWaitersEnd(t *testing.T) {
 		}
 		require.Len(t, waiters, txnCount)
 	}
+}
+
+func TestReadersBehindAWriterGrowTheirWindowOnlyByEnding(t *testing.T) {
+	const txnCount, stallSeconds = 1000, 3
+	s, readers := newTestServer(), []*testTxn(nil)
+	s.onStart = func(txn *testTxn) {
+		readers = append(readers, txn)
+		txn.waitFor("settings")
+		txn.activity = ActivitySharedWait
+	}
+	for range txnCount {
+		s.beginTxn("order", Request{FirstKey: []byte("settings")})
+		s.advance(stallSeconds * time.Second / txnCount)
+	}
+	require.Less(t, len(readers), txnCount/5)
+	for range 10 {
+		for _, txn := range readers {
+			txn.ticket.Close(true)
+		}
+		s.advance(2 * slotTimeout)
+	}
+	require.Len(t, readers, txnCount)
 }

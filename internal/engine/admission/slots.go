@@ -57,8 +57,8 @@ func (c *Controller[T]) expireSlots() {
 		case activity == ActivityClusterWait: // More transactions would only add to that wait.
 			c.slots.remove(ticket)
 			c.startSlotTimeout(ticket)
-		case activity == ActivityLockWait && !ticket.isMarked && ticket.limiter.isLimitedByLocks():
-			c.removeStalledSlot(ticket)
+		case activity == ActivitySharedWait || ticket.limiter.isLimitedByLocks():
+			c.releaseUnprovenSlot(ticket, activity)
 		default:
 			ticket.limiter.releaseSlot(ticket, true)
 		}
@@ -66,13 +66,16 @@ func (c *Controller[T]) expireSlots() {
 	c.scheduleSlotExpiry()
 }
 
-// removeStalledSlot gives the slot to no other transaction. In a stalled table, new ones wait once and get no mark,
-// and would fill it. This is no mark itself: healthy queues would then keep their class congested for good.
-func (c *Controller[T]) removeStalledSlot(ticket *Ticket[T]) {
-	c.contendedKeys.add(ticket.GetClass(), ticket.firstKey, c.options.Clock.Now())
-	if ticket.conflicts.waitedKey != ticket.firstKey { // Otherwise it holds no row, and the contended limiter gets its successors.
-		ticket.limiter.window.decrease(1)
+// releaseUnprovenSlot is for a transaction whose conflicts may still come. In a stalled table, new ones wait once and
+// get no mark. Readers behind a writer are all granted at once, and then enter their tables without a slot.
+// This is no mark itself: healthy queues would then keep their class congested for good.
+func (c *Controller[T]) releaseUnprovenSlot(ticket *Ticket[T], activity Activity) {
+	if activity.isLockWait() {
+		c.contendedKeys.add(ticket.GetClass(), ticket.firstKey, c.options.Clock.Now())
+		if ticket.conflicts.waitedKey != ticket.firstKey { // Otherwise it holds no row, and the contended limiter gets its successors.
+			ticket.limiter.window.removeStalledSlot()
+		}
 	}
 	ticket.limiter.releaseSlot(ticket, false)
-	ticket.state = stateStalled
+	ticket.state = stateUnproven
 }

@@ -17,8 +17,8 @@ const (
 	stateSuspended
 	stateQueued
 	stateHasSlot
-	// stateStalled has lost its slot during a lock wait, and has shrunk the window.
-	stateStalled
+	// stateUnproven has lost its slot at slotTimeout, and grows the window only when it ends.
+	stateUnproven
 )
 
 // Ticket is the admission state of one transaction. It must not be copied after Open.
@@ -123,7 +123,7 @@ func (t *Ticket[T]) ReportWait(node model.NodeID, key wire.KeyHash) {
 
 // ReportWaiter reports that another transaction has begun to wait for this one's lock on key, which node has.
 func (t *Ticket[T]) ReportWaiter(node model.NodeID, key wire.KeyHash) {
-	if t.conflicts.addWaiter(key, t.getActivity() == ActivityLockWait) {
+	if t.conflicts.addWaiter(key, t.getActivity().isLockWait()) {
 		t.Mark(Bottleneck{wire.CauseLocks, node}, wire.UnitMarkWeight)
 	}
 }
@@ -162,7 +162,7 @@ func (t *Ticket[T]) Close(isServed bool) {
 		t.leaveBacklog()
 	case t.state == stateHasSlot:
 		l.releaseSlot(t, isServed)
-	case t.state == stateStalled && isServed && !t.isMarked:
+	case t.state == stateUnproven && isServed && !t.isMarked:
 		t.state = stateUncounted
 		l.window.grow(l.slotCount, l.getTime())
 		l.admitDelayed()

@@ -7,6 +7,9 @@ const (
 	// minWindowSum. Rows and disks are shared by all loops, so constants per loop would overload a large cluster.
 	initialWindowSum = 160.0
 	minWindowSum     = 20.0
+	// stalledSizeFactor lowers that bound for a stall. Slots that are used again at each
+	// slotTimeout would admit more than a thrashing table serves, and it would never drain.
+	stalledSizeFactor = 0.25
 	// minHeadroom keeps random arrivals from being delayed on a loop that has few of them.
 	minHeadroom = 4.0
 
@@ -49,13 +52,15 @@ func (w *window) hasManyMarks() bool { return w.markShare > congestedMarkShare }
 func (w *window) getMaxSize(slotCount int) float64 { return 2*float64(slotCount) + w.headroom }
 
 func (w *window) shrink(weight float64, now time.Duration) {
-	w.decrease(weight * decreasePerMark)
+	w.decrease(weight*decreasePerMark, w.minSize)
 	w.markShare += (1 - w.markShare) * min(weight/markSampleCount, 1)
 	w.congestionEnd = now + congestionMemory
 }
 
-func (w *window) decrease(slotCount float64) {
-	w.size = max(w.size-slotCount*min(w.size, 1), w.minSize)
+func (w *window) removeStalledSlot() { w.decrease(1, w.minSize*stalledSizeFactor) }
+
+func (w *window) decrease(slotCount, lowerBound float64) {
+	w.size = max(w.size-slotCount*min(w.size, 1), min(w.size, lowerBound))
 }
 
 // grow follows an unmarked transaction, which is one of slotCount.

@@ -148,8 +148,10 @@ func (a *admitter) handleWaiterNotice(from model.NodeID, notice *wire.WaiterNoti
 
 func (t *transaction) getActivity() admission.Activity {
 	switch {
+	case t.hasLockCall() && t.call.hasWaitNotice && t.call.keys[t.call.grantedCount].mode == model.Shared:
+		return admission.ActivitySharedWait
 	case t.hasLockCall() && t.call.hasWaitNotice:
-		return admission.ActivityLockWait
+		return admission.ActivityExclusiveWait
 	case t.hasPendingCall() && t.call.deferral != deferralQueued: // A read is deferred while its client reads no replies.
 		return admission.ActivityClusterWait
 	default:
