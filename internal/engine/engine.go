@@ -1,5 +1,5 @@
 // Package engine joins the state machines of one event loop: a coordinator, a router, and
-// the shard replicas with their Raft groups. It does no I/O; package loop says how to drive it.
+// the shard replicas with their Raft groups. It does no I/O; package scheduler drives it.
 package engine
 
 import (
@@ -47,8 +47,6 @@ type Engine struct {
 	replication *replication.Host
 	snapshots   *snapshot.Driver
 	clockSync   *clockSync
-	probes      probeQueue
-	bulk        bulkQueue
 	codec       codec.Codec
 	history     replication.NodeHistory
 	leaderInfo  wire.LeaderInfo
@@ -61,8 +59,6 @@ func New(options Options) (*Engine, error) {
 	context, cluster := options.Context, options.Cluster
 	// After a clock step, the wall clock alone could order new records before those of the last run.
 	context.RestartClock(options.Events.GetRecoveredTimestamp())
-	e.probes = probeQueue{context: context, deliver: e.dispatchMessage}
-	e.bulk = bulkQueue{context: context, deliver: e.dispatchMessage}
 	e.router = routing.New(context, cluster, func(id model.ShardID) {
 		e.coordinator.HandleRouteReady(id)
 		e.shards.HandleRouteReady(id)
@@ -93,25 +89,12 @@ func New(options Options) (*Engine, error) {
 // Deliver processes one message. It does not retain the payload. An error means that the message was malformed.
 func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	e.coordinator.ObserveMessage(from, envelope.Kind)
-	if envelope.IsBulk() {
-		e.bulk.addMessage(from, envelope)
-		return nil
-	}
-	if envelope.IsProbe() {
-		return e.probes.addProbe(from, envelope)
-	}
-	e.probes.countOtherMessage()
-	if envelope.Kind == wire.KindLockRequest {
-		e.bulk.lockRequestCount++
-	}
 	return e.dispatchMessage(from, envelope)
 }
 
 // CanDeliverEarly reports whether an urgent message may overtake all undelivered ones.
 func (e *Engine) CanDeliverEarly(envelope wire.Envelope) bool {
 	switch {
-	case envelope.Lane == wire.LaneControl:
-		return true
 	case envelope.Kind >= wire.FirstReplicationKind:
 		return e.replication.CanDeliverEarly(envelope)
 	case envelope.Kind == wire.KindShardDetection && envelope.IsProbe():
@@ -176,8 +159,6 @@ func (e *Engine) HandleLinkReset(peer model.NodeID) {
 
 // Flush ends a loop iteration.
 func (e *Engine) Flush() {
-	e.bulk.finishIteration(e.probes.otherCount)
-	e.probes.finishIteration()
 	e.shards.RunQueuedWork()
 	e.shards.Flush()
 	e.replication.Flush()
@@ -186,7 +167,6 @@ func (e *Engine) Flush() {
 	}
 	e.links.Flush()
 	e.shards.FlushEvents()
-	e.coordinator.Context.NeedsEarlyFlush = false
 }
 
 // GetServingShards returns the shards whose lock table this loop serves.

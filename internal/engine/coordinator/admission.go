@@ -109,9 +109,23 @@ func (a *admitter) handleRouteReady(txn *transaction) {
 }
 
 func (a *admitter) startTxn(txn *transaction) {
-	weight := a.cpu.DrawWeight(txn.ticket.GetClass(), a.context.QueueDelay(), a.context.Now(), a.context.Random)
+	weight := a.cpu.DrawWeight(txn.ticket.GetClass(), max(a.context.QueueDelay(), a.context.StartDelay), a.context.Now(), a.context.Random)
 	txn.ticket.Mark(admission.Bottleneck{Resource: wire.CauseCPU, Node: a.context.Node}, weight)
-	a.locks.startLocking(txn)
+	if !a.context.HasBacklog || txn.call.noWait {
+		a.locks.startLocking(txn)
+		return
+	}
+	txn.becomeDelayed()
+	txn.call.isAwaitingLoop, txn.expiry = true, txn.call.deadline
+	a.context.DeferStart(func() { a.startDeferredTxn(txn) })
+}
+
+// startDeferredTxn does nothing if txn has ended or started meanwhile.
+func (a *admitter) startDeferredTxn(txn *transaction) {
+	if txn.isDelayed() && txn.call.isAwaitingLoop {
+		txn.call.isAwaitingLoop = false
+		a.locks.startLocking(txn)
+	}
 }
 
 func (a *admitter) chargeCall(txn *transaction, call *pb.Call) {
@@ -130,8 +144,11 @@ func (a *admitter) expireDelayedCall(txn *transaction) {
 		})
 		return
 	}
-	txn.ticket.Admit()
-	a.startTxn(txn)
+	if !txn.call.isAwaitingLoop {
+		txn.ticket.Admit()
+		a.startTxn(txn)
+	}
+	a.startDeferredTxn(txn)
 }
 
 func (a *admitter) handleMark(mark *wire.Mark) {

@@ -32,6 +32,8 @@ type lockCall struct {
 
 	// isAwaitingRoute is set while a first call is delayed because shard has no route.
 	isAwaitingRoute bool
+	// isAwaitingLoop is set in stateDelayed between the admission and the start; see loop.Context.DeferStart.
+	isAwaitingLoop bool
 	// contendedKey is pb.Reply.ContendedKey.
 	contendedKey callKey
 

@@ -1,15 +1,6 @@
 // Package loop gives the state machines of one event loop their time, timers,
 // random numbers and outgoing messages. It does no I/O and starts no goroutine,
-// so a server and a simulator drive it alike:
-//
-//	collect inputs (frames, client requests, disk completions)
-//	context.SetTime(...)            // read the clocks after the inputs arrived
-//	context.ObserveTimestamp(...)   // per frame, then engine.Deliver per envelope
-//	context.DrainUrgentFrames(send) // optional, after any input, as is engine.Flush
-//	context.RunTimers()
-//	engine.Flush()
-//	context.DrainFrames(send)       // includes frames addressed to this node
-//	sleep until an input arrives or context.GetNextDeadline()
+// so a server and a simulator drive it alike, through package scheduler.
 package loop
 
 import (
@@ -35,7 +26,7 @@ type Context struct {
 	Logger      *slog.Logger
 	// ObserveProbe is nil except in the simulator; see deadlock.Options.
 	ObserveProbe func(deadlock.ProbePath)
-	// NeedsEarlyFlush is set by an input whose urgent work continues in the engine's Flush, which clears it.
+	// NeedsEarlyFlush is set by an input whose urgent work continues in the engine's Flush.
 	NeedsEarlyFlush bool
 	// IsDeliveringBulk is set during the delivery of bulk messages, whose consequences must not overtake other input either.
 	IsDeliveringBulk bool
@@ -45,8 +36,12 @@ type Context struct {
 	OtherDelay time.Duration
 	// ClusterHistory identifies the cluster history of all shards that this loop leads or has a route to, or is 0 if there is none yet.
 	ClusterHistory uint64
-	// SentBytes is the total size of all messages that have been sent.
-	SentBytes uint64
+	// StartDelay is that of the oldest DeferStart. It is not part of QueueDelay, because other loops' transactions do not meet it.
+	StartDelay time.Duration
+	// HasBacklog is set while other work waits for this loop. A new transaction must then begin through DeferStart.
+	HasBacklog bool
+	// DeferStart runs start after the earlier ones, with the lowest priority.
+	DeferStart func(start func())
 
 	clock
 	timers timers.Queue
@@ -104,9 +99,7 @@ func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route
 	if sent.IsUrgent() {
 		c.urgentFrames = append(c.urgentFrames, index)
 	}
-	size := len(c.frames[index]) - len(frame)
-	c.SentBytes += uint64(size)
-	return size
+	return len(c.frames[index]) - len(frame)
 }
 
 // SendToCoordinator sends message to the event loop that runs coordinator.

@@ -33,7 +33,7 @@ func (e Envelope) IsUrgent() bool {
 	case KindShardDetection, KindCoordinatorDetection:
 		return !e.IsBulk()
 	default:
-		return e.Lane == LaneControl || e.Kind == KindIntent || e.Kind == KindIntentAck || e.Kind == UrgentReplicationKind
+		return e.Kind == KindIntent || e.Kind == KindIntentAck || e.Kind == UrgentReplicationKind
 	}
 }
 

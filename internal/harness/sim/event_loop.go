@@ -4,11 +4,10 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/engine/loop"
-	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/engine/scheduler"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
@@ -24,7 +23,8 @@ type eventLoop struct {
 	engine  *engine.Engine
 	sink    *eventSink
 
-	inbox          []input
+	scheduler      *scheduler.Scheduler
+	inbox          *scheduler.Inbox
 	inboxBytes     int
 	busyTime       time.Duration // since the start
 	wakeTimer      *timers.Timer
@@ -35,20 +35,12 @@ type eventLoop struct {
 	hasCrashed     bool
 }
 
-// input is a callback or, if that is nil, a message.
-type input struct {
-	callback    func()
-	message     message
-	byteCount   int
-	arrivalTime time.Duration
-}
-
 func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	l := &eventLoop{node: n, context: &loop.Context{
 		Node: n.id, LoopIndex: index, LoopCount: loopCount,
 		Random: newRandomSource(n.random.Uint64()).Rand, Logger: slog.New(slog.DiscardHandler),
 	}}
-	l.onWake, l.sink = l.runIteration, newEventSink(l)
+	l.onWake, l.sink, l.inbox = l.runIteration, newEventSink(l), scheduler.NewInbox(n.id, index)
 	l.updateTime()
 	handle := l.openStorage()
 	var err error
@@ -58,6 +50,7 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	if err != nil {
 		panic(err)
 	}
+	l.scheduler = scheduler.New(l.context, loopDriver{l}, loopDriver{l})
 	l.wakeUp()
 	return l
 }
@@ -83,7 +76,7 @@ func (l *eventLoop) syncEventRecords(recordCount int, done func()) {
 	if l.limits == nil {
 		l.scheduleDiskCompletion(done)
 	} else {
-		l.resources.disk.device.transfer(int64(recordCount)*eventRecordBytes, 1, func() { l.post(done) })
+		l.resources.disk.device.transfer(int64(recordCount)*eventRecordBytes, 1, func() { l.postCompletion(done) })
 	}
 }
 
@@ -96,19 +89,41 @@ func (l *eventLoop) crash() {
 }
 
 func (l *eventLoop) scheduleDiskCompletion(callback func()) {
-	l.postAfter(l.drawDiskLatency(), callback)
+	l.schedule(l.drawDiskLatency(), func() { l.postCompletion(callback) })
+}
+
+func (l *eventLoop) postCompletion(callback func()) {
+	l.addCallback(scheduler.ClassControl, 0, callback)
 }
 
 func (l *eventLoop) postAfter(delay time.Duration, callback func()) {
 	l.schedule(delay, func() { l.post(callback) })
 }
 
-func (l *eventLoop) post(callback func()) { l.addInput(input{callback: callback}) }
+// post queues the call of a client or an operator.
+func (l *eventLoop) post(callback func()) { l.addCallback(scheduler.ClassCall, 0, callback) }
 
-func (l *eventLoop) addInput(next input) {
-	next.arrivalTime = l.now
-	l.inbox, l.inboxBytes = append(l.inbox, next), l.inboxBytes+next.byteCount
-	if len(l.inbox) == 1 {
+// postWithMessages queues callback in order with the messages of other nodes.
+func (l *eventLoop) postWithMessages(callback func()) {
+	l.addCallback(scheduler.ClassMessage, 0, callback)
+}
+
+func (l *eventLoop) addCallback(class scheduler.Class, byteCount int, callback func()) {
+	l.prepareForInput(byteCount)
+	l.inbox.AddCallback(class, func() {
+		l.chargeInput(byteCount)
+		callback()
+	}, l.now)
+}
+
+func (l *eventLoop) addMessage(m message) {
+	l.prepareForInput(len(m.Payload))
+	l.inbox.AddMessage(m.from, m.timestamp, m.Envelope, l.now)
+}
+
+func (l *eventLoop) prepareForInput(byteCount int) {
+	l.inboxBytes += byteCount
+	if l.inbox.IsEmpty() {
 		l.wakeUp()
 	}
 }
@@ -127,10 +142,6 @@ func (l *eventLoop) updateTime() {
 	l.context.SetTime(l.clock.readMonotonic(l.now), l.clock.readWall(l.now))
 }
 
-// One iteration in earlySendPeriod leaves its timers and Flush to the next. It models a
-// server that sends urgent frames, and processes messages to itself, between two inputs.
-const earlySendPeriod = 8
-
 func (l *eventLoop) runIteration() {
 	if l.isPaused {
 		return
@@ -139,86 +150,24 @@ func (l *eventLoop) runIteration() {
 		l.wakeUpAt(l.busyUntil)
 		return
 	}
-	l.updateTime()
-	l.context.OtherDelay, l.context.InputDelay = l.queueDelay, 0
-	if l.limits != nil && len(l.inbox) > 0 {
-		l.context.InputDelay = l.now - l.inbox[0].arrivalTime
-	}
 	if l.skipsNextInput {
 		l.skipsNextInput = false
-		l.wakeUp()
-	} else {
-		l.processInputs()
-	}
-	if l.random.IntN(earlySendPeriod) == 0 {
-		l.wakeUp()
-	} else {
+		l.updateTime()
 		l.context.RunTimers()
-		l.engine.Flush()
-		l.locks.finishRestatement()
 	}
-	l.context.DrainFrames(func(to model.NodeID, lane wire.Lane, frame []byte) {
-		l.useCPU(l.limits.computeByteCost(len(frame)))
-		l.network.sendFrame(l.node, l.getNode(to), lane, frame)
-	})
-	if len(l.inbox) > 0 {
+	l.scheduler.RunIteration()
+	if l.scheduler.HasWork() || !l.inbox.IsEmpty() {
 		l.wakeUpAt(l.busyUntil)
 	}
-	l.wakeUpAt(max(l.clock.findTrueTime(l.context.GetNextDeadline()), l.now+time.Microsecond))
+	l.wakeUpAt(max(l.clock.findTrueTime(l.scheduler.GetNextDeadline()), l.now+time.Microsecond))
 }
-
-// maxInputsPerIteration and maxInputTime bound how much earlier than its cost allows an input takes effect.
-const (
-	maxInputsPerIteration = 64
-	maxInputTime          = 2 * time.Millisecond
-)
 
 // useCPU delays the next iteration by duration.
 func (l *eventLoop) useCPU(duration time.Duration) {
 	l.busyUntil, l.busyTime = max(l.busyUntil, l.now)+duration, l.busyTime+duration
 }
 
-func (l *eventLoop) processInput(next input) {
-	l.inboxBytes -= next.byteCount
-	l.useCPU(l.plan.inputCost + l.limits.computeByteCost(next.byteCount))
-	if next.callback != nil {
-		next.callback()
-	} else {
-		l.deliverMessage(next.message)
-	}
-}
-
-func (l *eventLoop) processInputs() {
-	count := l.deliverUrgentMessages()
-	for ; count < min(len(l.inbox), maxInputsPerIteration) && l.busyUntil < l.now+maxInputTime; count++ {
-		l.processInput(l.inbox[count])
-	}
-	clear(l.inbox[:count])
-	l.inbox = l.inbox[count:]
-}
-
-// maxOvertakenInputs bounds the search for urgent messages in a backlog.
-const maxOvertakenInputs = 4 * maxInputsPerIteration
-
-// deliverUrgentMessages delivers the messages that may overtake other input, and moves them to the start of the inbox.
-func (l *eventLoop) deliverUrgentMessages() (count int) {
-	for index := 0; index < min(len(l.inbox), maxOvertakenInputs) && count < maxInputsPerIteration/2; index++ {
-		if next := l.inbox[index]; next.callback == nil && next.message.IsUrgent() && l.engine.CanDeliverEarly(next.message.Envelope) {
-			copy(l.inbox[count+1:], l.inbox[count:index])
-			l.inbox[count] = next
-			count++
-			l.processInput(next)
-		}
-	}
-	return count
-}
-
-func (l *eventLoop) deliverMessage(next message) {
-	if l.trace != nil && next.Kind < wire.FirstReplicationKind {
-		l.tracef("  message %s", next)
-	}
-	l.context.ObserveTimestamp(next.timestamp)
-	if err := l.engine.Deliver(next.from, next.Envelope); err != nil {
-		l.reportViolation(Internal, "message %s was refused: %v", next, err)
-	}
+func (l *eventLoop) chargeInput(byteCount int) {
+	l.inboxBytes -= byteCount
+	l.useCPU(l.plan.inputCost + l.limits.computeByteCost(byteCount))
 }

@@ -57,6 +57,6 @@ func TestBacklogOfInputsDelaysTheNext(t *testing.T) {
 			s.nodes[0].loops[0].post(func() { processedCount++ })
 		}
 		s.waitUntil("the backlog", func() bool { return processedCount == backlogLength })
-		require.InEpsilon(s.t, backlogLength*defaultInputCost, s.now-startTime, 0.05)
+		require.InEpsilon(s.t, backlogLength*defaultInputCost, s.nodes[0].loops[0].busyUntil-startTime, 0.05)
 	})
 }

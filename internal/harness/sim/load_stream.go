@@ -6,6 +6,7 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
+	"github.com/edgechase/edgechase/internal/engine/scheduler"
 )
 
 // As in the gateway, large replies are deferred while both a node and a stream have this much output.
@@ -54,11 +55,11 @@ func (s *loadStream) sendCall(call *pb.Call, handleReply func(loadReply)) {
 	}
 	s.upload.send(byteCount, func() {
 		s.loop.schedule(s.getLatency(), func() {
-			s.loop.addInput(input{byteCount: byteCount, callback: func() {
+			s.loop.addCallback(scheduler.ClassCall, byteCount, func() {
 				heldBytes = byteCount
 				resources.callBytes += heldBytes
 				s.session.HandleCall(call)
-			}})
+			})
 		})
 	})
 }

@@ -16,7 +16,7 @@ type modeledHandle struct {
 }
 
 func newModeledHandle(l *eventLoop) *modeledHandle {
-	return &modeledHandle{Handle: l.disk.NewHandle(memstore.Options{Schedule: l.post}), loop: l, disk: l.resources.disk}
+	return &modeledHandle{Handle: l.disk.NewHandle(memstore.Options{Schedule: l.postCompletion}), loop: l, disk: l.resources.disk}
 }
 
 // Append implements storage.Log.
@@ -85,7 +85,7 @@ func (r *modeledReplica) Read(key string, done func(model.Value, error)) {
 	default:
 		r.Replica.Read(key, func(value model.Value, err error) {
 			r.handle.disk.reads.readRow(int64(r.rows.getRowBytes()), func() {
-				r.handle.loop.post(func() { done(r.rows.addPadding(value), err) })
+				r.handle.loop.postWithMessages(func() { done(r.rows.addPadding(value), err) })
 			})
 		})
 	}
@@ -108,7 +108,7 @@ func (r *modeledReplica) Checkpoint(metadata []byte, done func()) {
 			done()
 		}
 	}
-	r.handle.disk.writeCheckpoint(int64(r.GetDirtyBytes()), func() { r.handle.loop.post(completePart) })
+	r.handle.disk.writeCheckpoint(int64(r.GetDirtyBytes()), func() { r.handle.loop.postWithMessages(completePart) })
 	r.dirtyPaddingBytes = 0
 	r.Replica.Checkpoint(metadata, completePart)
 }

@@ -100,7 +100,7 @@ func (n *network) deliverMessage(m message) {
 	loops := n.getNode(m.to).loops
 	for index, l := range loops {
 		if m.Route == wire.RouteAllLoops || int(m.Route)%len(loops) == index {
-			l.addInput(input{message: m, byteCount: len(m.Payload)})
+			l.addMessage(m)
 		}
 	}
 }
@@ -203,7 +203,7 @@ func (l *link) deliverPackets() {
 		}
 		l.to.tracef("node %d sees a reset of its link to node %d", l.to.id, l.from.id)
 		for _, receiver := range l.to.loops {
-			receiver.post(func() { receiver.engine.HandleLinkReset(l.from.id) })
+			receiver.postWithMessages(func() { receiver.engine.HandleLinkReset(l.from.id) })
 		}
 	}
 	l.queue = slices.Delete(l.queue, 0, count)

@@ -1,5 +1,5 @@
 // Package eventloop runs a node's state machines on goroutines with real clocks.
-// It routes frames to their loops, and measures their queueing delay.
+// It routes frames to their loops, whose schedulers decide what runs next.
 package eventloop
 
 import (
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/scheduler"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -19,12 +20,8 @@ const maxFlushInterval = time.Millisecond
 
 // StateMachine is what one Loop drives.
 type StateMachine interface {
-	// Deliver returns an error if envelope is malformed.
-	Deliver(from model.NodeID, envelope wire.Envelope) error
-	// CanDeliverEarly reports whether an urgent message may overtake all undelivered ones.
-	CanDeliverEarly(envelope wire.Envelope) bool
+	scheduler.Machine
 	HandleLinkReset(peer model.NodeID)
-	Flush()
 }
 
 // Network sends frames to other nodes. No method blocks.
@@ -50,6 +47,7 @@ type Group struct {
 	runningLoops atomic.Int32 // in an iteration
 	lastFlush    atomic.Int64 // of network, by readQueueClock
 	stopping     chan struct{}
+	isStopping   atomic.Bool // stopping is closed; cheaper to poll
 	goroutines   sync.WaitGroup
 
 	flushMutex sync.Mutex // guards afterFlush
@@ -70,7 +68,7 @@ func NewGroup(node model.NodeID, loopCount, initialNodeCount int, logger *slog.L
 func (g *Group) Start(network Network, machines []StateMachine) {
 	g.network = network
 	for index, loop := range g.Loops {
-		loop.machine = machines[index]
+		loop.setMachine(machines[index])
 		g.goroutines.Go(loop.run)
 	}
 }
@@ -78,10 +76,9 @@ func (g *Group) Start(network Network, machines []StateMachine) {
 // Stop ends all loops after their current iteration. Queued and later inputs are discarded.
 func (g *Group) Stop() {
 	close(g.stopping)
+	g.isStopping.Store(true)
 	for _, loop := range g.Loops {
 		loop.inbox.close()
-		loop.clientInbox.close()
-		loop.controlInbox.close()
 		loop.inbox.wakeUp.Notify()
 	}
 	g.goroutines.Wait()
@@ -91,7 +88,7 @@ func (g *Group) Stop() {
 func (g *Group) FindLoop(route wire.Route) int { return g.Loops[0].Context.FindLoop(route) }
 
 // HandleFrame queues a peer's frame. It blocks while a destination's inbox is full.
-func (g *Group) HandleFrame(peer model.NodeID, frame []byte) { g.routeFrame(peer, frame, nil) }
+func (g *Group) HandleFrame(peer model.NodeID, frame []byte) { g.routeFrame(peer, frame) }
 
 // HandleReset queues a call of HandleLinkReset on every loop.
 func (g *Group) HandleReset(peer model.NodeID) {
@@ -120,23 +117,17 @@ func (g *Group) runFlushCallbacks() {
 	}
 }
 
-// routeFrame copies the envelopes of frame to the inboxes of their loops. sender is nil for a peer's frame.
-func (g *Group) routeFrame(from model.NodeID, frame []byte, sender *Loop) {
+// routeFrame copies the envelopes of frame to the inboxes of their loops.
+func (g *Group) routeFrame(from model.NodeID, frame []byte) {
 	routed, _ := g.routedFrames.Get().(*routedFrame)
 	defer g.routedFrames.Put(routed)
 	all, err := routed.parseFrame(from, frame, g.Loops[0].Context)
 	if err != nil {
 		g.logger.Error("discarding malformed frame", "peer", from, "error", err)
 	}
-	mayBlock := sender == nil // Loops that blocked on each other's inboxes could deadlock.
+	mayBlock := from != g.node // Loops that blocked on each other's inboxes could deadlock.
 	for rest := all; rest != 0; rest &= rest - 1 {
 		index := bits.TrailingZeros32(uint32(rest))
-		target := g.Loops[index].inbox
-		if routed.envelopes[0].Lane == wire.LaneControl {
-			target = g.Loops[index].controlInbox
-		} else if g.Loops[index] == sender {
-			target, sender.hasSentToSelf = sender.selfInbox, true
-		}
-		target.pushFrame(routed, index, mayBlock)
+		g.Loops[index].inbox.pushFrame(routed, index, mayBlock)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/scheduler"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -35,10 +36,7 @@ type recorder struct {
 	flushCount atomic.Int32
 }
 
-// CanDeliverEarly treats each probe as one whose lock request is undelivered.
-func (*recorder) CanDeliverEarly(envelope wire.Envelope) bool {
-	return !bytes.Contains(envelope.Payload, []byte("probe"))
-}
+func (*recorder) CanDeliverEarly(wire.Envelope) bool { return false }
 
 func (r *recorder) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	var text textMessage
@@ -67,7 +65,7 @@ func newManualGroup(loopCount int) (group *Group, machines []*recorder, network 
 	group.network = network
 	for index, loop := range group.Loops {
 		machines = append(machines, new(recorder))
-		loop.machine = machines[index]
+		loop.setMachine(machines[index])
 	}
 	return group, machines, network
 }
@@ -154,23 +152,10 @@ func TestEachInputSeesFreshTime(t *testing.T) {
 	require.GreaterOrEqual(t, times[1]-times[0], time.Millisecond)
 }
 
-func TestInputPrecedesTimersAfterPause(t *testing.T) {
-	group, machines, _ := newManualGroup(1)
-	loop := group.Loops[0]
-	loop.Context.Schedule(time.Millisecond, func() { machines[0].events = append(machines[0].events, "timeout") })
-	time.Sleep(2 * pauseThreshold)
-	loop.Post(func() { time.Sleep(maxInputTime) })
-	group.HandleFrame(peerNode, makeFrame(0, "heartbeat", 0))
-	runUntilIdle(loop)
-	time.Sleep(pauseGracePeriod)
-	runUntilIdle(loop)
-	require.Equal(t, []string{"heartbeat from 2", "timeout"}, machines[0].events)
-}
-
 func TestFullInboxBlocksOnlyPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group, _, _ := newManualGroup(1)
-		frame := makeFrame(0, textMessage(make([]byte, maxInboxBytes)), 0)
+		frame := makeFrame(0, textMessage(make([]byte, scheduler.MaxQueuedBytes)), 0)
 		accepted := make(chan bool, 3)
 		go func() {
 			for range cap(accepted) {
@@ -180,7 +165,7 @@ func TestFullInboxBlocksOnlyPeers(t *testing.T) {
 		}()
 		for expectedCount, unblock := range []func(){
 			func() { group.Loops[0].Post(func() {}) },
-			func() { group.Loops[0].inbox.swapBatch(new(inputBatch)) },
+			func() { group.Loops[0].inbox.moveInputTo(group.Loops[0].scheduler) },
 			group.Stop,
 		} {
 			unblock()
@@ -228,39 +213,32 @@ func FuzzFrameRouting(f *testing.F) {
 				}
 			}
 			runUntilIdle(loop)
-			require.Equal(t, expected.events, machines[index].events)
+			require.ElementsMatch(t, expected.events, machines[index].events)
 		}
 	})
 }
 
-func TestFrameOvertakesBacklogOfClientInput(t *testing.T) {
-	group, machines, _ := newManualGroup(1)
-	loop, machine := group.Loops[0], machines[0]
-	for index := range 3 {
-		loop.PostClientInput(func() {
-			machine.events = append(machine.events, fmt.Sprint("call ", index))
-			if index == 0 {
-				group.HandleFrame(peerNode, makeFrame(0, "probe", 0))
-			}
-			time.Sleep(maxClientTime)
-		})
-	}
+func TestUrgentFrameIsWrittenBeforeTheNextInput(t *testing.T) {
+	group, _, network := newManualGroup(1)
+	loop := group.Loops[0]
+	loop.Post(func() {
+		loop.Context.Send(peerNode+1, 0, new(textMessage("commit")))
+		loop.Context.Send(peerNode, 0, new(wire.Intent))
+		loop.PostUrgent(func() { network.events = append(network.events, "synced") })
+	})
+	loop.Post(func() { network.events = append(network.events, "next input") })
 	runUntilIdle(loop)
-	require.Equal(t, []string{"call 0", "probe from 2", "call 1", "call 2"}, machine.events)
+	require.Equal(t, []string{"frame to 2", "flush to 2", "synced"}, network.events[:3])
+	require.ElementsMatch(t, []string{"next input", "frame to 3"}, network.events[3:])
 }
 
-func TestRefusalsAreLimitedOnlyByMaxInputTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		group, _, _ := newManualGroup(1)
-		loop, processedCount := group.Loops[0], 0
-		for range 100 {
-			loop.PostClientInput(func() {
-				processedCount++
-				time.Sleep(maxClientTime)
-				loop.ReportRefusedShare(1)
-			})
-		}
-		loop.runIteration()
-		require.EqualValues(t, maxInputTime/maxClientTime, processedCount)
-	})
+func TestFullInboxDoesNotBlockTheControlLane(t *testing.T) {
+	group, machines, _ := newManualGroup(1)
+	group.HandleFrame(peerNode, makeFrame(0, textMessage(make([]byte, scheduler.MaxQueuedBytes)), 0))
+	heartbeat := makeFrame(0, "heartbeat", 0)
+	wire.SetFrameHeader(heartbeat, 0, wire.LaneControl)
+	group.HandleFrame(peerNode, heartbeat)
+	runUntilIdle(group.Loops[0])
+	require.Len(t, machines[0].events, 2)
+	require.Equal(t, "heartbeat from 2", machines[0].events[0])
 }

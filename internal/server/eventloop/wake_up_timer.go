@@ -26,9 +26,9 @@ func newWakeUpTimer(signal wakeup.Signal) *wakeUpTimer {
 	return t
 }
 
-func (t *wakeUpTimer) setDeadline(now, deadline time.Duration) {
+func (t *wakeUpTimer) setDeadline(deadline time.Duration) {
 	if t.hasExpired.Swap(false) || deadline != t.deadline {
 		t.deadline = deadline
-		t.timer.Reset(deadline - now)
+		t.timer.Reset(deadline - readClock())
 	}
 }

@@ -121,7 +121,6 @@ func (s *session) handleCalls(calls []postedCall) {
 	if s.transactions == nil {
 		return
 	}
-	s.refusedCount = 0
 	for _, posted := range calls {
 		prefetch.LoadSlice(posted.encoded)
 	}
@@ -131,9 +130,6 @@ func (s *session) handleCalls(calls []postedCall) {
 			s.closeTransactions() // A later call, such as a commit, may depend on the malformed one.
 			return
 		}
-	}
-	if s.refusedCount > 0 {
-		s.loop.ReportRefusedShare(float64(s.refusedCount) / float64(len(calls)))
 	}
 }
 

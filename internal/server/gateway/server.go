@@ -47,8 +47,6 @@ type Loop interface {
 	PostUrgent(callback func())
 	// AfterFlush runs callback once, on any goroutine, when the node next writes to its peers.
 	AfterFlush(callback func())
-	// ReportRefusedShare reports which share of the running callback's calls ended as OVERLOADED.
-	ReportRefusedShare(share float64)
 	// Coordinator returns the loop's transaction coordinator.
 	Coordinator() *coordinator.Coordinator
 	// Snapshots returns the loop's driver of snapshots and restores.

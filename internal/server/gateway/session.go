@@ -36,7 +36,6 @@ type session struct {
 	// The loop owns the remaining fields.
 	transactions  *coordinator.Session // nil once closed
 	pendingCount  int                  // calls without a reply yet
-	refusedCount  int                  // in the current handleCalls
 	isInputClosed bool
 }
 
@@ -115,9 +114,6 @@ func (s *session) answerPing() {
 
 func (s *session) queueReply(reply *pb.Reply) {
 	s.pendingCount--
-	if reply.GetOutcome() == pb.Outcome_OUTCOME_OVERLOADED {
-		s.refusedCount++
-	}
 	s.outbox.addReply(reply)
 	s.scheduleFlush()
 }

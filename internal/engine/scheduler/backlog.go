@@ -1,0 +1,137 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/engine/loop"
+)
+
+// sliceLength is the number of inputs that run between two selections of a class.
+const sliceLength = 16
+
+// backlog holds the work that a Scheduler has taken, and runs it in the slices that the Scheduler selects.
+type backlog struct {
+	context *loop.Context
+	machine Machine
+
+	pool   batchPool
+	queues [inboxClassCount]queue
+	probes queue
+	// starts has the admitted transactions that have not yet requested a lock.
+	starts         queue
+	bulk           bulkQueue
+	malformedCount uint64
+}
+
+func (b *backlog) initialize(context *loop.Context, machine Machine) {
+	b.context, b.machine = context, machine
+	b.probes.pool, b.starts.pool = &b.pool, &b.pool
+	for class := range b.queues {
+		b.queues[class].pool = &b.pool
+	}
+}
+
+// takeInput reports whether any of the input came from outside this loop.
+func (b *backlog) takeInput(inbox *Inbox) (hasExternalInput bool) {
+	for class, arrived := range inbox.batches {
+		if target := &b.queues[class]; len(arrived.inputs) > 0 && (Class(class) != ClassMessage || target.byteCount < MaxQueuedBytes) {
+			target.addBatch(arrived)
+			inbox.batches[class] = b.pool.takeBatch()
+			hasExternalInput = hasExternalInput || Class(class) != ClassLocal
+		}
+	}
+	return hasExternalInput
+}
+
+func (b *backlog) addStart(callback func(), now time.Duration) {
+	open := b.starts.getOpenBatch()
+	open.inputs = append(open.inputs, input{callback: callback, arrivalTime: now})
+}
+
+func (b *backlog) runStarts(maxCount int) {
+	for count := 0; count < maxCount && !b.starts.isEmpty(); count++ {
+		b.starts.runNext(b.runInput)
+	}
+}
+
+// findReadyClasses leaves out the messages and calls that arrived after arrivalLimit.
+func (b *backlog) findReadyClasses(arrivalLimit time.Duration) (ready classSet) {
+	_, urgent := b.queues[ClassMessage].findUrgent()
+	for class, isReady := range [classCount]bool{
+		ClassControl: !b.queues[ClassControl].isEmpty(),
+		ClassLocal:   !b.queues[ClassLocal].isEmpty(),
+		ClassMessage: b.queues[ClassMessage].hasInputBefore(arrivalLimit),
+		ClassCall:    b.queues[ClassCall].hasInputBefore(arrivalLimit),
+		classUrgent:  urgent != nil,
+		classProbe:   !b.probes.isEmpty(),
+		classBulk:    !b.bulk.isEmpty(),
+	} {
+		if isReady {
+			ready |= 1 << class
+		}
+	}
+	return ready
+}
+
+// runSlice runs up to sliceLength messages of a ready class, or one callback, whose cost has no such bound.
+func (b *backlog) runSlice(class Class) {
+	switch class {
+	case classUrgent:
+		b.expediteMessages()
+	case classProbe:
+		for count := 0; count < sliceLength && !b.probes.isEmpty(); count++ {
+			b.probes.runNext(b.deliverMessage)
+		}
+	case classBulk:
+		b.context.IsDeliveringBulk = true
+		for count := 0; count < sliceLength && !b.bulk.isEmpty(); count++ {
+			b.bulk.runNext(b.deliverMessage)
+		}
+		b.context.IsDeliveringBulk = false
+	default:
+		source := &b.queues[class]
+		for count, isCallback := 0, false; count < sliceLength && !isCallback && !source.isEmpty(); count++ {
+			isCallback = source.batches[0].inputs[source.nextIndex].callback != nil
+			source.runNext(b.runInput)
+		}
+	}
+}
+
+// expediteMessages leaves a message that the machine cannot take yet to its turn in ClassMessage.
+func (b *backlog) expediteMessages() {
+	messages := &b.queues[ClassMessage]
+	for range sliceLength {
+		source, urgent := messages.findUrgent()
+		if urgent == nil {
+			return
+		}
+		messages.skipUrgent()
+		if urgent.wasExpedited = b.machine.CanDeliverEarly(source.getEnvelope(urgent)); urgent.wasExpedited {
+			b.runInput(source, urgent)
+		}
+	}
+}
+
+// runInput moves a probe or a bulk message to its own queue, once the messages that it must follow have been delivered.
+func (b *backlog) runInput(source *batch, next *input) {
+	if next.callback != nil {
+		next.callback()
+		return
+	}
+	switch envelope := source.getEnvelope(next); {
+	case envelope.IsBulk():
+		b.bulk.getOpenBatch(envelope, &b.pool).addMessage(next.from, next.timestamp, envelope, next.arrivalTime)
+	case envelope.IsProbe():
+		b.probes.getOpenBatch().addMessage(next.from, next.timestamp, envelope, next.arrivalTime)
+	default:
+		b.deliverMessage(source, next)
+	}
+}
+
+func (b *backlog) deliverMessage(source *batch, message *input) {
+	b.context.ObserveTimestamp(message.timestamp)
+	if err := b.machine.Deliver(message.from, source.getEnvelope(message)); err != nil {
+		b.malformedCount++
+		b.context.Logger.Error("discarding malformed message", "peer", message.from, "kind", message.kind, "error", err)
+	}
+}

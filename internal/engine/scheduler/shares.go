@@ -1,0 +1,56 @@
+package scheduler
+
+import "time"
+
+// weights are the shares of the loop's time while several classes have work. Any class may use all that the others leave.
+var weights = [classCount]time.Duration{
+	classUrgent:  4 * baseWeight,
+	ClassLocal:   4 * baseWeight,
+	ClassMessage: baseWeight,
+	ClassCall:    baseWeight,
+	classProbe:   baseWeight,
+	// A victim's Raft entries and releases are in ClassMessage, and cost about twice its bulk messages.
+	classBulk: baseWeight / 2,
+}
+
+const baseWeight = 2
+
+// selectionOrder resolves ties.
+var selectionOrder = [...]Class{classUrgent, ClassLocal, classProbe, ClassMessage, ClassCall, classBulk}
+
+// classSet has bit c set for Class c.
+type classSet uint8
+
+func (s classSet) has(class Class) bool { return s&(1<<class) != 0 }
+
+// backgroundClasses can have a long queue that is no reason to delay a flush.
+const backgroundClasses classSet = 1<<classProbe | 1<<classBulk
+
+// shares divides the loop's time by start-time fair queueing.
+type shares struct {
+	// virtualTime is the start tag of the last selection. A class that was idle continues from it, so it saves no credit.
+	virtualTime time.Duration
+	finishTags  [classCount]time.Duration
+}
+
+// selectClass returns the one of ready, which must not be empty, that has had the least of its share.
+func (s *shares) selectClass(ready classSet) (selected Class) {
+	if ready.has(ClassControl) {
+		return ClassControl
+	}
+	lowestTag := time.Duration(-1)
+	for _, class := range selectionOrder {
+		if tag := max(s.finishTags[class], s.virtualTime); ready.has(class) && (lowestTag < 0 || tag < lowestTag) {
+			selected, lowestTag = class, tag
+		}
+	}
+	s.virtualTime = lowestTag
+	return selected
+}
+
+// charge follows the work of the selected class. An elapsed time above maxInputTime is mostly a pause, which no class caused.
+func (s *shares) charge(selected Class, elapsed time.Duration) {
+	if selected != ClassControl {
+		s.finishTags[selected] = s.virtualTime + 1 + min(elapsed, maxInputTime)/weights[selected]
+	}
+}
