@@ -6,6 +6,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/backbone"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -47,7 +48,8 @@ func (r *replica) startOpening(previous endedEpoch, leaseWait time.Duration) {
 		leaseWait = max(leaseWait, minOpeningDuration)
 	}
 	r.openTimer = r.context.Schedule(leaseWait, r.finishOpening)
-	if previous.number != 0 || r.cluster.GetInitialReplicas(r.id)[0] != r.context.Node { // Routers first ask the initial leader.
+	// Routers first ask the initial leader. That adds a round trip to the first cycle on each route, which a small cluster can avoid cheaply.
+	if previous.number != 0 || r.cluster.GetInitialReplicas(r.id)[0] != r.context.Node || backbone.New(r.cluster.Nodes).IsFullMesh() {
 		r.announceLeader()
 	}
 }
