@@ -53,8 +53,10 @@ func (h *commitHolder) handleHold(from model.NodeID, request *wire.CommitHold) {
 	if _, isRepeated := h.holds[key]; isRepeated {
 		return
 	}
-	// Only the previous owner knew whether a resuming transaction is ordered. Without a reply, the snapshot tries again.
+	// The hold must end at once, because it defers the claims that the resume waits for.
 	if slices.ContainsFunc(request.Txns, h.isResuming) {
+		request.Txns = nil
+		h.context.Send(from, wire.Route(request.Shard), &wire.CommitHoldReply{CommitHold: *request, IsRefused: true})
 		return
 	}
 	var held []*transaction

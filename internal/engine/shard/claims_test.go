@@ -51,7 +51,10 @@ func TestTimeoutIsReportedAfterItsTransactionIsRemoved(t *testing.T) {
 	h.deliver(h.makeRelease(&grantedTxn{id: request.Wait.Txn}))
 	h.takeSent()
 	query := &wire.FailureQuery{Txn: request.Wait.Txn, Coordinator: testCoordinator}
-	h.requireReplies(query, &wire.FailureReply{Outcome: model.OutcomeLockTimeout, Key: "row", Blocker: wire.Blocker{Txn: holder.id}})
+	for range 2 {
+		h.requireReplies(query, &wire.FailureReply{Outcome: model.OutcomeLockTimeout, Key: "row", Blocker: wire.Blocker{Txn: holder.id}})
+		h.handOver()
+	}
 	h.advanceTime(conflictRetention)
 	require.Empty(t, h.replica.table.replier.conflicts)
 }

@@ -4,19 +4,40 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // conflictRetention covers a client's detection of a silent coordinator, and its resume on another.
 const conflictRetention = 2 * time.Second
 
+// maxCarriedConflicts keeps a flood of conflicts from making a table too large for a handover.
+const maxCarriedConflicts = 256
+
 // failWithConflict ends the last request of txn at its caller's limit, and keeps the answer for a wire.FailureQuery.
 // blocker may be nil.
 func (r *lockReplier) failWithConflict(txn *transaction, outcome model.Outcome, key string, blocker *transaction) {
 	txn.State.setBlocker(blocker)
-	if id := txn.ID; txn.State.request.number > 1 { // A first request is not resumed.
-		r.conflicts[id] = &wire.FailureReply{Outcome: outcome, Key: key, Blocker: txn.State.getBlocker()}
-		r.env.context.Schedule(conflictRetention, func() { delete(r.conflicts, id) })
+	if txn.State.request.number > 1 { // A first request is not resumed.
+		reported := txn.State.getBlocker()
+		r.keepConflict(stored.Conflict{Txn: txn.ID, Outcome: outcome, Key: key, BlockerID: reported.Txn, BlockerLabel: reported.Label})
 	}
 	r.failRequest(txn, outcome)
+}
+
+func (r *lockReplier) keepConflict(conflict stored.Conflict) {
+	r.conflicts[conflict.Txn] = &conflict
+	r.env.context.Schedule(conflictRetention, func() { delete(r.conflicts, conflict.Txn) })
+}
+
+func (r *lockReplier) listRecentConflicts() (conflicts []stored.Conflict) {
+	ids := sortTxnIDs(r.conflicts)
+	for _, id := range ids[max(len(ids)-maxCarriedConflicts, 0):] {
+		conflicts = append(conflicts, *r.conflicts[id])
+	}
+	return conflicts
+}
+
+func makeConflictReply(conflict *stored.Conflict) wire.FailureReply {
+	return wire.FailureReply{Outcome: conflict.Outcome, Key: conflict.Key, Blocker: wire.Blocker{Txn: conflict.BlockerID, Label: conflict.BlockerLabel}}
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -10,38 +12,49 @@ import (
 // deliverFailureQuery accepts a nil r. It is silent until the deadlock may be reported.
 func (s *Set) deliverFailureQuery(r *replica, _ model.NodeID, envelope wire.Envelope) error {
 	return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.FailureQuery), func(query *wire.FailureQuery) {
-		sendReply := func(reply wire.FailureReply) {
-			reply.Number, reply.Shard = query.Number, model.ShardID(envelope.Route)
-			s.options.Context.SendToCoordinator(query.Coordinator, &reply)
-		}
+		shard := model.ShardID(envelope.Route)
 		switch {
-		case !query.IsForwarded && (r == nil || !r.isServing()):
+		case len(query.Certificate) == 0 && (r == nil || !r.isServing()):
 		case r != nil && r.table != nil && r.table.victims.unreported.Get(query.Txn):
-		case r != nil && r.table != nil && r.table.replier.conflicts[query.Txn] != nil:
-			sendReply(*r.table.replier.conflicts[query.Txn])
-		case r == nil || r.state.restrictions.byTxn.Get(query.Txn).abortedAt == 0:
-			sendReply(wire.FailureReply{})
+		case len(query.Certificate) > 0:
+			s.reportCertificate(shard, query)
+		case r.table.replier.conflicts[query.Txn] != nil:
+			s.sendFailureReply(shard, query, makeConflictReply(r.table.replier.conflicts[query.Txn]))
+		case r.state.restrictions.byTxn.Get(query.Txn).abortedAt == 0:
+			s.sendFailureReply(shard, query, wire.FailureReply{})
 		default:
-			r.reportCertificate(query, sendReply)
+			r.forwardFailureQuery(query)
 		}
 	})
 }
 
-// reportCertificate leaves the reply to the process that made the abort, because only that knows when the abort record is
+func (s *Set) sendFailureReply(shard model.ShardID, query *wire.FailureQuery, reply wire.FailureReply) {
+	reply.Number, reply.Shard = query.Number, shard
+	s.options.Context.SendToCoordinator(query.Coordinator, &reply)
+}
+
+// forwardFailureQuery leaves the reply to the process that made the abort, because only that knows when the abort record is
 // durable (P2). If the epoch of the abort has ended, that node has failed, and the reply has no certificate.
-func (r *replica) reportCertificate(query *wire.FailureQuery, sendReply func(wire.FailureReply)) {
+func (r *replica) forwardFailureQuery(query *wire.FailureQuery) {
 	abortedAt := r.state.restrictions.byTxn.Get(query.Txn).abortedAt
 	r.set.ScanCertificates(r.id, abortedAt, abortedAt+1, 1, func(records []storage.Record, _ error) {
 		var certificate model.Certificate
 		if len(records) == 0 || codec.Unmarshal(records[0].Value, &certificate) != nil || certificate.Edges[0].Epoch != r.state.epoch {
-			sendReply(wire.FailureReply{})
-		} else if node := certificate.Edges[0].Node; node != r.context.Node {
-			query.IsForwarded = true
-			r.context.Send(node, wire.Route(r.id), query)
-		} else if !r.recorder.hasAppendedAbort(abortedAt) {
-			sendReply(wire.FailureReply{})
-		} else {
-			r.recorder.sink.Sync(abortedAt, func() { sendReply(wire.FailureReply{Outcome: model.OutcomeDeadlock, Certificate: records[0].Value}) })
+			r.set.sendFailureReply(r.id, query, wire.FailureReply{})
+			return
 		}
+		query.Certificate = records[0].Value
+		r.context.Send(certificate.Edges[0].Node, wire.Route(r.id), query)
 	})
+}
+
+func (s *Set) reportCertificate(shard model.ShardID, query *wire.FailureQuery) {
+	var certificate model.Certificate
+	if events := s.recorders[shard]; events == nil || codec.Unmarshal(query.Certificate, &certificate) != nil ||
+		!events.hasAppendedAbort(certificate.ID.DecidedAt) {
+		s.sendFailureReply(shard, query, wire.FailureReply{})
+		return
+	}
+	reply := wire.FailureReply{Outcome: model.OutcomeDeadlock, Certificate: slices.Clone(query.Certificate)}
+	s.options.Events.Sync(certificate.ID.DecidedAt, func() { s.sendFailureReply(shard, query, reply) })
 }

@@ -74,6 +74,7 @@ func (t *table) makeImage() *stored.TableImage {
 	for _, txn := range t.txns.list {
 		image.Txns = append(image.Txns, makeTxnImage(txn))
 	}
+	image.Conflicts = t.replier.listRecentConflicts()
 	for wait := range t.txns.listWaits {
 		description, _ := t.detector.GetWait(wait.Txn.ID)
 		details := wait.Txn.State.waiting
@@ -117,6 +118,9 @@ func (t *table) restoreImage(image *stored.TableImage) {
 	fences := t.replica.state.fences
 	for index := range image.Txns {
 		t.restoreTxn(&image.Txns[index], fences[image.Txns[index].ID] != nil)
+	}
+	for _, conflict := range image.Conflicts {
+		t.replier.keepConflict(conflict)
 	}
 	t.txns.lastToken = image.LastToken
 	t.txns.watermarks.restoreImages(image.Watermarks)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -17,8 +18,8 @@ type lockReplier struct {
 	links   *credit.Links
 	commits *commitSequence
 	stager  *commitStager
-	// conflicts has the results of failWithConflict for conflictRetention. A handover loses them.
-	conflicts    map[model.TxnID]*wire.FailureReply
+	// conflicts has the results of failWithConflict for conflictRetention.
+	conflicts    map[model.TxnID]*stored.Conflict
 	durableReads []durableRead
 }
 

@@ -33,6 +33,8 @@ type Set struct {
 	options  Options
 	replicas []*replica // indexed by shard; nil if not hosted here
 	dirty    []*replica
+	// recorders outlive their replicas, so that a node that has lost its replica can still report its aborts.
+	recorders map[model.ShardID]*recorder
 	// workingSets is indexed by shard, and is empty for one without a table.
 	workingSets [][]prefetch.Region
 	// lastShard got the previous message. Within its batch of bulk messages, its working set stays in the CPU cache.
@@ -53,6 +55,7 @@ type Set struct {
 func NewSet(options Options) *Set {
 	s := &Set{
 		options: options, replicas: make([]*replica, options.Cluster.ShardCount),
+		recorders:     map[model.ShardID]*recorder{},
 		workingSets:   make([][]prefetch.Region, options.Cluster.ShardCount),
 		largeReleases: releaseQueue{context: options.Context},
 		creditQueue:   credit.NewQueue(options.Context),
@@ -65,9 +68,12 @@ func NewSet(options Options) *Set {
 // AddReplica is replication.Options.NewStateMachine.
 func (s *Set) AddReplica(shard model.ShardID, group replication.Group, rows storage.Rows) replication.StateMachine {
 	context := s.options.Context
+	if s.recorders[shard] == nil {
+		s.recorders[shard] = &recorder{shard: shard, context: context, sink: s.options.Events}
+	}
 	r := &replica{
 		set: s, context: context, cluster: s.options.Cluster, buffers: &s.buffers,
-		recorder: &recorder{shard: shard, context: context, sink: s.options.Events},
+		recorder: s.recorders[shard],
 		id:       shard, group: group, rows: rows, state: newReplicatedState(), lastExpiryPass: context.Now(),
 		views: snapshotViews{context: context, rows: rows},
 	}

@@ -103,10 +103,7 @@ func (k *holdKeeper) startHold(from caller, request *wire.SnapshotControl) {
 	// The coordinators' holds start later and last longer, so they cover this one.
 	duration := max(time.Duration(float64(request.Duration)*(1-config.MaxClockDrift)), 1)
 	hold.expiry = k.env.context.Now() + duration
-	hold.timer = k.env.context.Schedule(duration, func() {
-		hold.caller.sendStatus(wire.StatusRetry)
-		k.endHold(hold)
-	})
+	hold.timer = k.env.context.Schedule(duration, func() { k.failHold(hold) })
 	if len(hold.silentCoordinators) == 0 {
 		k.onAnswered(hold)
 	}
@@ -120,6 +117,10 @@ func (k *holdKeeper) handleReply(reply *wire.CommitHoldReply) {
 	hold := k.holds[holdIndex]
 	index, isAwaited := slices.BinarySearch(hold.silentCoordinators, reply.Coordinator)
 	if !isAwaited {
+		return
+	}
+	if reply.IsRefused {
+		k.failHold(hold)
 		return
 	}
 	hold.silentCoordinators = slices.Delete(hold.silentCoordinators, index, index+1)
@@ -147,6 +148,11 @@ func (k *holdKeeper) findHold(id wire.SnapshotID) *snapshotHold {
 // isIntact reports whether the answers of hold are complete and still true. Messages are handled before due timers.
 func (k *holdKeeper) isIntact(hold *snapshotHold) bool {
 	return len(hold.silentCoordinators) == 0 && hold.changeCount == k.countHolderChanges() && k.env.context.Now() < hold.expiry
+}
+
+func (k *holdKeeper) failHold(hold *snapshotHold) {
+	hold.caller.sendStatus(wire.StatusRetry)
+	k.endHold(hold)
 }
 
 func (k *holdKeeper) endHold(hold *snapshotHold) {

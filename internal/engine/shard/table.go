@@ -73,7 +73,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.stager = &commitStager{env: env, txns: txns}
 	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits, stager: t.stager}
 	t.replier = &lockReplier{
-		env: env, rows: r.rows, links: set.options.Links, commits: t.commits, stager: t.stager, conflicts: map[model.TxnID]*wire.FailureReply{},
+		env: env, rows: r.rows, links: set.options.Links, commits: t.commits, stager: t.stager, conflicts: map[model.TxnID]*stored.Conflict{},
 	}
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims}

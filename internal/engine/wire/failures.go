@@ -10,8 +10,8 @@ type FailureQuery struct {
 	Txn         model.TxnID
 	Coordinator uint32
 	Number      model.Timestamp
-	// IsForwarded means that the leader has passed the query to the earlier leader that made the abort.
-	IsForwarded bool
+	// Certificate is set once the leader has passed the query to the node that made this abort, which may have no replica any more.
+	Certificate []byte
 }
 
 // Kind implements Message.
@@ -22,7 +22,7 @@ func (m *FailureQuery) Code(c *codec.Codec) {
 	m.Txn.Code(c)
 	codec.Int(c, &m.Coordinator)
 	codec.Int(c, &m.Number)
-	codec.Bool(c, &m.IsForwarded)
+	codec.Bytes(c, &m.Certificate)
 }
 
 // FailureReply answers the FailureQuery with Number.

@@ -89,10 +89,20 @@ func (m *CommitHold) Code(c *codec.Codec) {
 }
 
 // CommitHoldReply is the CommitHold that it answers, with only the transactions that are now held.
-type CommitHoldReply struct{ CommitHold }
+type CommitHoldReply struct {
+	CommitHold
+	// IsRefused means that a transaction is being resumed. Only its previous owner knew whether it has sent a commit request.
+	IsRefused bool
+}
 
 // Kind implements Message.
 func (*CommitHoldReply) Kind() Kind { return KindCommitHoldReply }
+
+// Code implements codec.Value.
+func (m *CommitHoldReply) Code(c *codec.Codec) {
+	m.CommitHold.Code(c)
+	codec.Bool(c, &m.IsRefused)
+}
 
 // SnapshotRead asks any replica for the existing rows among Keys or, without Keys,
 // for the first rows that start with Prefix and follow StartAfter.

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 )
 
 // beginHalfResumed returns a transaction whose first owner has learned of its successor from shard 0. The claim to shard 1 is withheld.
@@ -51,5 +53,41 @@ func TestRefusedResumeReleasesTheLocksOfTheEarlierOwner(t *testing.T) {
 		require.Len(s.t, s.locks.tables[0].grants, 1)
 		replies.deliverMessages()
 		s.requireCommitOutcome(model.OutcomeCommitted, holder)
+	})
+}
+
+func TestResumedVictimGetsDeadlockFromAResolverWithoutAReplica(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.resumeAfterReportedAbort(func() {
+			resolver := s.locks.tables[1].leader.node
+			for _, l := range resolver.loops {
+				l.post(func() { _ = l.engine.Replication().ChangeReplicas(1, []model.NodeID{3, 4, 5}) }) // Only one loop leads the shard.
+			}
+			require.True(s.t, s.pollUntil(completionTimeout, func() bool { return !hasReplica(resolver, 1) }))
+		})
+	})
+}
+
+func hasReplica(n *node, shard model.ShardID) bool {
+	return slices.ContainsFunc(n.loops, func(l *eventLoop) bool {
+		return slices.ContainsFunc(l.engine.Replication().GetReplicaStatuses(), func(status replication.ReplicaStatus) bool { return status.Shard == shard })
+	})
+}
+
+// Shard 0 has accepted the resume, so its hold asks the new owner, which still waits for shard 1.
+func TestSnapshotHoldEndsAtOnceDuringAResume(t *testing.T) {
+	runScript(t, func(s *script) {
+		a, claims := s.beginHolding(0, exclusive, snapshotKeys...), s.withholdMessages(resumeNode, 2, claimText)
+		defer a.connection.loop.post(a.connection.session.Close)
+		a.resumeOn(s.getNode(resumeNode))
+		s.runFor(settleTime)
+		holds, retries := s.observeMessages(1, resumeNode, "CommitHold"), s.observeMessages(1, 5, "CallReply")
+		reader := s.beginSnapshot(s.getNode(5), "{0}", snapshotKeys)
+		holds.waitForMessages(1)
+		s.runFor(settleTime / 4)
+		require.Len(s.t, retries.messages, 1)
+		claims.deliverMessages()
+		s.requireSnapshot(reader)
+		s.requireCommitOutcome(model.OutcomeCommitted, a)
 	})
 }

@@ -146,14 +146,16 @@ func TestImageVersion0Decodes(t *testing.T) {
 	requireGoldenImage(t, "HandoverVersion0", makeSampleImage())
 }
 
-func TestImageVersions1And2MatchGoldenBytes(t *testing.T) {
+func TestImageVersions1To3MatchGoldenBytes(t *testing.T) {
 	image := makeSampleImage()
 	image.Watermarks = []Watermark{{LoopID: 19, HighestSerial: 20, HighestRevokedToken: 21}}
 	image.Txns[0].Label, image.Txns[0].BlockerID, image.Txns[0].BlockerLabel = "label", otherTxn, "blocker"
 	requireGoldenImage(t, "HandoverVersion1", image)
 	image.Txns[0].Owner = sampleOwner
-	requireEncoding(t, readGoldenEntry(t, "HandoverVersion2"), Handover, MakeHandoverBody(image))
 	requireGoldenImage(t, "HandoverVersion2", image)
+	image.Conflicts = []Conflict{{Txn: sampleTxn, BlockerID: otherTxn, Outcome: model.OutcomeLockTimeout, Key: "written", BlockerLabel: "blocker"}}
+	requireEncoding(t, readGoldenEntry(t, "HandoverVersion3"), Handover, MakeHandoverBody(image))
+	requireGoldenImage(t, "HandoverVersion3", image)
 }
 
 func TestLaterVersionsAreRefused(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 )
 
 // imageVersion is the current HandoverBody.ImageVersion. Version 0 has no watermarks, labels or blockers,
-// and version 1 no owners.
-const imageVersion = 2
+// version 1 no owners, and version 2 no conflicts.
+const imageVersion = 3
 
 // TableImage is the content with which a lock table opens.
 type TableImage struct {
@@ -21,6 +21,7 @@ type TableImage struct {
 	Txns       []Txn
 	Waits      []Wait // each queue in order
 	Search     deadlock.SearchState
+	Conflicts  []Conflict
 }
 
 // MakeHandoverBody returns the body of the Handover command for image.
@@ -51,6 +52,25 @@ func (v versionedImage) Code(c *codec.Codec) {
 	codec.Slice(c, &v.image.Txns, func(c *codec.Codec, txn *Txn) { txn.code(c, v.version) })
 	codec.Slice(c, &v.image.Waits, codec.Struct)
 	v.image.Search.Code(c)
+	if v.version >= 3 {
+		codec.Slice(c, &v.image.Conflicts, codec.Struct)
+	}
+}
+
+// Conflict is the recent failure of a lock request at its caller's limit, which a resumed transaction may still ask for.
+type Conflict struct {
+	Txn, BlockerID    model.TxnID
+	Outcome           model.Outcome
+	Key, BlockerLabel string
+}
+
+// Code implements codec.Value.
+func (f *Conflict) Code(c *codec.Codec) {
+	f.Txn.Code(c)
+	f.BlockerID.Code(c)
+	codec.Int(c, &f.Outcome)
+	codec.String(c, &f.Key)
+	codec.String(c, &f.BlockerLabel)
 }
 
 // Watermark summarizes the removed transactions of one event loop's coordinators.
