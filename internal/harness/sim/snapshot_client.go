@@ -80,6 +80,7 @@ func (r *snapshotReader) checkFailure(shard model.ShardID, status wire.CallStatu
 	r.tracef("snapshot %s fails with status %d", r.id, status)
 	r.coverage.incrementIf(status == wire.StatusMissing, counterMissingSnapshots)
 	isExplained := status == wire.StatusOverloaded ||
+		status == wire.StatusRetry && r.plan.mode != ModeHealthy && r.plan.workload.earlyResumePercent > 0 || // Each resume of a holder fails an attempt.
 		status == wire.StatusMissing && (!r.isRenewed || r.replicas.haveAllReplicasMoved(shard, r.beginTime))
 	if !isExplained && r.plan.mode != ModeUnreliable && !r.faults.hasFaultSince(r.beginTime-config.MaxBreakTime) {
 		r.reportViolation(Liveness, "the snapshot begun at %s failed with status %d without a fault", r.beginTime, status)
