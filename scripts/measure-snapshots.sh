@@ -1,11 +1,15 @@
 #!/usr/bin/env bash
-# Fills a new local cluster with 10 million accounts. It then runs the gollard workload alone, beside sums of all
-# rows, and beside listings of one tag, and verifies each run.
+# Fills a new local cluster with rows. It then runs the gollard workload alone and beside bulk work, and verifies each run.
 #
-# Usage: [EDGECHASE=BINARY] [DURATION=15s] scripts/measure-snapshots.sh RATE [BENCH_FLAGS...]
+# Usage: [VARIABLE=VALUE...] scripts/measure-snapshots.sh RATE [BENCH_FLAGS...]
+#
+# CASES selects among alone, sum, backup, listings (200 a second, of one tag), untagged (40 a second) and flood (rows of 256 KiB).
 set -euo pipefail
 
 edgechase=${EDGECHASE:-./edgechase}
+seconds=${DURATION_SECONDS:-15}
+read -ra cluster_flags <<<"${CLUSTER_FLAGS:---nodes 5 --shards 400}"
+table=table=account,rows=${ROW_COUNT:-10000000},value_bytes=${VALUE_BYTES:-1000}
 directory=$(mktemp -d)
 config=(--config "$directory/data/cluster.yaml")
 
@@ -13,13 +17,44 @@ config=(--config "$directory/data/cluster.yaml")
 source "$(dirname "$0")/local-cluster.sh"
 trap 'stop_cluster; rm -rf "$directory"' EXIT
 
-start_cluster "$edgechase" "$directory" --nodes 5 --shards 400
-seq 0 9999999 | awk '{ printf "{\"key\":\"{%d}account/%d\",\"value\":\"1000\"}\n", $1 % 400, $1 }' |
-	"$edgechase" import "${config[@]}" --input -
-for snapshot_flag in --listing-rate=0 --snapshot-interval=1s --listing-rate=0 --listing-rate=200; do
-	echo "== $snapshot_flag"
-	start_time=$(date -u +%FT%T.%NZ)
-	"$edgechase" bench "${config[@]}" --rate "$@" --duration "${DURATION:-15s}" --param table=account --param value_bytes=0 --seed "$RANDOM" "$snapshot_flag" |
-		grep -E '^(commit call|snapshot|listing|server CPU|FAILED)' | tr -s ' '
-	"$edgechase" verify --data-dir "$directory/data" --since "$start_time" --json | jq -c '{ok, cycles: .cycle_lifetime_ms.all}'
+repeat_backups() {
+	local end_time=$((SECONDS + seconds))
+	while ((SECONDS < end_time)); do
+		"$edgechase" backup "${config[@]}" --output-dir "$directory/backup" 2>&1 | tail -n 1 >"$directory/bulk.out"
+		rm -rf "$directory/backup"
+	done
+}
+
+run_flood() {
+	"$edgechase" bench "${config[@]}" --workload random-order --param table=flood,rows=2000,writes=1,value_bytes=262144 --clients 64 \
+		--duration "${seconds}s" --seed "$RANDOM" --skip-final-read --json 2>/dev/null |
+		jq -c '{flood_commits_per_second: .commits_per_second | round}' >"$directory/bulk.out"
+}
+
+start_cluster "$edgechase" "$directory" "${cluster_flags[@]}"
+"$edgechase" bench "${config[@]}" --workload load --param "$table" --clients 16 --skip-final-read >/dev/null 2>&1
+for name in ${CASES:-alone sum backup listings untagged alone flood}; do
+	flags=() bulk_command=true start_time=$(date -u +%FT%T.%NZ)
+	: >"$directory/bulk.out"
+	case $name in
+	alone) ;;
+	sum) flags=(--snapshot-interval 1s) ;;
+	listings) flags=(--listing-rate 200) ;;
+	untagged) flags=(--listing-rate 40 --untagged-listings) ;;
+	backup) bulk_command=repeat_backups ;;
+	flood) bulk_command=run_flood ;;
+	*) echo "CASES has the unknown case '$name'" >&2 && exit 2 ;;
+	esac
+	"$bulk_command" &
+	bulk_pid=$!
+	"$edgechase" bench "${config[@]}" --rate "$@" --duration "${seconds}s" --param "$table" --seed "$RANDOM" --skip-final-read --json "${flags[@]}" \
+		>"$directory/bench.json" 2>/dev/null || true
+	wait "$bulk_pid" || echo "$bulk_command failed"
+	"$edgechase" verify --data-dir "$directory/data" --since "$start_time" --json >"$directory/verify.json" || true
+	jq -c --arg name "$name" --slurpfile verify "$directory/verify.json" '{
+		case: $name, ok: (.ok and $verify[0].ok), commits_per_second: .median_commits_per_second, commit_p99_ms: .latency_ms.commit.p99,
+		cycle_ms: ($verify[0].cycle_lifetime_ms.all | {p50, p99}), sum_ms: .snapshots.sum_ms.p50, listing_p99_ms: .snapshots.listing_ms.p99,
+		failures: .failures
+	} | with_entries(select(.value != null and .value != 0 and .value != []))' "$directory/bench.json"
+	cat "$directory/bulk.out"
 done

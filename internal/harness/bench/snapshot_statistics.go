@@ -64,7 +64,7 @@ func (r *recorder) addSnapshot(finished *snapshotRecord) {
 	case finished.err != nil:
 		summary.Failed++
 		summary.FirstError = cmp.Or(summary.FirstError, finished.err.Error())
-	case finished.prefix != "":
+	case finished.isListing:
 		s.listings.add(duration)
 	default:
 		if s.sums.TotalCount() == 0 {

@@ -28,6 +28,8 @@ type SnapshotOptions struct {
 	SumInterval time.Duration
 	// ListingRate is the number of snapshots per second that each list the rows near a recently written key, within its tag.
 	ListingRate float64
+	// AreListingsUntagged makes each listing open and read all shards.
+	AreListingsUntagged bool
 }
 
 // snapshotLoad runs snapshots beside the transactions.
@@ -59,10 +61,14 @@ func (r *runner) startSnapshots(ctx context.Context) (stop func()) {
 			}
 		}
 	}
-	running.Go(func() { repeat(options.SumInterval, func() { load.runSnapshot(ctx, "", load.sumRows) }) })
+	running.Go(func() {
+		repeat(options.SumInterval, func() { load.runSnapshot(ctx, new(snapshotRecord), load.sumRows) })
+	})
 	if options.ListingRate > 0 {
 		running.Go(func() {
-			repeat(time.Duration(float64(time.Second)/options.ListingRate), func() { running.Go(func() { load.runListing(ctx) }) })
+			repeat(time.Duration(float64(time.Second)/options.ListingRate), func() {
+				running.Go(func() { load.runListing(ctx, options.AreListingsUntagged) })
+			})
 		})
 	}
 	return func() {
@@ -75,6 +81,7 @@ func (r *runner) startSnapshots(ctx context.Context) (stop func()) {
 type snapshotRecord struct {
 	history.Attempt
 	prefix        string
+	isListing     bool
 	rowCount, sum int64
 	err           error
 	decoder       document.Decoder
@@ -85,10 +92,9 @@ func (r *snapshotRecord) addRead(key string, value []byte, exists bool) {
 	r.Reads = append(r.Reads, model.Write{Key: key, Value: model.Value{Data: bytes.Clone(r.decoder.Decode(key, value)), Exists: exists}})
 }
 
-func (l *snapshotLoad) runSnapshot(ctx context.Context, prefix string, read func(context.Context, *client.Snapshot, *snapshotRecord) error) {
-	finished := &snapshotRecord{prefix: prefix}
-	finished.Attempt = history.Attempt{Label: prefix, Finish: history.FinishSnapshot, StartTime: l.clock.getUnixMicro()}
-	snapshot, err := l.store.BeginSnapshot(ctx, client.SnapshotOptions{Prefix: prefix})
+func (l *snapshotLoad) runSnapshot(ctx context.Context, finished *snapshotRecord, read func(context.Context, *client.Snapshot, *snapshotRecord) error) {
+	finished.Attempt = history.Attempt{Label: finished.prefix, Finish: history.FinishSnapshot, StartTime: l.clock.getUnixMicro()}
+	snapshot, err := l.store.BeginSnapshot(ctx, client.SnapshotOptions{Prefix: finished.prefix})
 	if finished.FinishTime = l.clock.getUnixMicro(); err == nil {
 		defer snapshot.Close()
 		err = read(ctx, snapshot, finished)
@@ -128,19 +134,23 @@ func (l *snapshotLoad) sumRows(ctx context.Context, snapshot *client.Snapshot, r
 	return nil
 }
 
-func (l *snapshotLoad) runListing(ctx context.Context) {
+func (l *snapshotLoad) runListing(ctx context.Context, isUntagged bool) {
 	// Without its last 5 bytes, the key of an account selects about 250 rows of 400 shards.
 	const candidateCount, omittedKeyBytes = 16, 5
 	keys := l.recorder.listRecentKeys(candidateCount)
 	if len(keys) == 0 {
 		return
 	}
-	tag, name, isClosed := strings.Cut(keys[rand.IntN(len(keys))], "}")
-	if !isClosed || !strings.HasPrefix(tag, "{") {
-		return
+	prefix, startAfter := "", keys[rand.IntN(len(keys))]
+	if !isUntagged {
+		tag, name, isClosed := strings.Cut(startAfter, "}")
+		if !isClosed || !strings.HasPrefix(tag, "{") {
+			return
+		}
+		prefix, startAfter = tag+"}"+name[:max(len(name)-omittedKeyBytes, 0)], ""
 	}
-	l.runSnapshot(ctx, tag+"}"+name[:max(len(name)-omittedKeyBytes, 0)], func(ctx context.Context, snapshot *client.Snapshot, result *snapshotRecord) error {
-		rows, _, err := snapshot.ScanPage(ctx, result.prefix, "", listedRowCount)
+	l.runSnapshot(ctx, &snapshotRecord{prefix: prefix, isListing: true}, func(ctx context.Context, snapshot *client.Snapshot, result *snapshotRecord) error {
+		rows, _, err := snapshot.ScanPage(ctx, prefix, startAfter, listedRowCount)
 		for _, row := range rows {
 			result.addRead(row.Key, row.Value, true)
 		}

@@ -51,6 +51,7 @@ func (f *loadFlags) register(command *cobra.Command) {
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 0, "abandon transactions that are open this long after the last arrival (default: never)")
 	flags.DurationVar(&f.options.Snapshots.SumInterval, "snapshot-interval", 0, "also sum all rows in a snapshot at this interval (default: never)")
 	flags.Float64Var(&f.options.Snapshots.ListingRate, "listing-rate", 0, "also list 100 rows of one tag in this many snapshots per second")
+	flags.BoolVar(&f.options.Snapshots.AreListingsUntagged, "untagged-listings", false, "make each listing of --listing-rate cover all shards")
 	command.MarkFlagsMutuallyExclusive("clients", "rate")
 	for _, name := range []string{"workload", "rate", "clients", "param"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
