@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -110,7 +111,7 @@ func (l *snapshotLoad) runSnapshot(ctx context.Context, finished *snapshotRecord
 func (l *snapshotLoad) sumRows(ctx context.Context, snapshot *client.Snapshot, result *snapshotRecord) error {
 	time.Sleep(sampleDelay)
 	keys, scanned := l.recorder.listRecentKeys(recentKeyCount), map[string]model.Value{}
-	rows, err := snapshot.GetMany(ctx, keys)
+	rows, err := readKeys(ctx, snapshot, keys)
 	if err != nil {
 		return err
 	}
@@ -132,6 +133,19 @@ func (l *snapshotLoad) sumRows(ctx context.Context, snapshot *client.Snapshot, r
 		result.addRead(key, value.Data, value.Exists)
 	}
 	return nil
+}
+
+// readKeys splits a call whose values exceed client.MaxReadBytes.
+func readKeys(ctx context.Context, snapshot *client.Snapshot, keys []string) ([]client.Row, error) {
+	rows, err := snapshot.GetMany(ctx, keys)
+	if !errors.Is(err, client.ErrInvalidArgument) || len(keys) == 1 {
+		return rows, err
+	}
+	if rows, err = readKeys(ctx, snapshot, keys[:len(keys)/2]); err != nil {
+		return nil, err
+	}
+	remainingRows, err := readKeys(ctx, snapshot, keys[len(keys)/2:])
+	return append(rows, remainingRows...), err
 }
 
 func (l *snapshotLoad) runListing(ctx context.Context, isUntagged bool) {
