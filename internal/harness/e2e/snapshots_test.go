@@ -149,9 +149,10 @@ func TestOnlyAnIdleSnapshotExpires(t *testing.T) {
 	f := startFixture(t, 2)
 	used, abandoned := f.beginSnapshot(t, client.SnapshotOptions{IdleTimeout: 3 * time.Second}),
 		f.beginSnapshot(t, client.SnapshotOptions{IdleTimeout: 4 * time.Second})
+	expiryTime := time.Now().Add(4 * time.Second) // Before it, the followers may still be opening their views.
 	f.waitForStats(t, func(stats *engine.Stats) bool {
 		_, err := used.Get(t.Context(), "{0}a")
-		return err != nil || stats.SnapshotViews == 2*config.ReplicationFactor
+		return err != nil || time.Now().After(expiryTime) && stats.SnapshotViews == 2*config.ReplicationFactor
 	})
 	_, err := used.Get(t.Context(), "{1}a")
 	require.NoError(t, err)
