@@ -39,17 +39,17 @@ type connection struct {
 	streams []*stream
 	isReady atomic.Bool
 
-	hasResponded atomic.Bool // since the last health check
-	wasChosen    atomic.Bool // for a transaction, since the last health check
-	isRetiring   atomic.Bool // takes no new transactions, and closes after the last one
-	isEvacuated  atomic.Bool // its streams count as failed, although it is still open
-	health       health
+	responseCount atomic.Uint64
+	wasChosen     atomic.Bool // for a transaction, since the last health check
+	isRetiring    atomic.Bool // takes no new transactions, and closes after the last one
+	isEvacuated   atomic.Bool // its streams count as failed, although it is still open
+	health        health
 }
 
 // run serves the connection until it fails or is closed.
 func (c *connection) run(tlsConfig *tls.Config) {
 	defer c.changed.Notify()
-	channel, err := newChannel(c.address, tlsConfig)
+	channel, err := c.newChannel(tlsConfig)
 	if err != nil {
 		c.close(err)
 		return
@@ -74,12 +74,13 @@ func (c *connection) run(tlsConfig *tls.Config) {
 	receivers.Wait()
 }
 
-func newChannel(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+func (c *connection) newChannel(tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 	transport := insecure.NewCredentials()
 	if tlsConfig != nil {
 		transport = credentials.NewTLS(tlsConfig)
 	}
-	return grpc.NewClient("passthrough:///"+address,
+	return grpc.NewClient("passthrough:///"+c.address,
+		grpc.WithContextDialer(c.dialSocket),
 		grpc.WithTransportCredentials(transport),
 		grpc.WithNoProxy(),
 		grpc.WithStaticStreamWindowSize(rpcbatch.StreamWindowBytes),
@@ -139,6 +140,9 @@ func (c *connection) sendRequests() {
 		c.pacer.recordWrite(byteCount)
 	}
 }
+
+// recordResponse records evidence that the node runs.
+func (c *connection) recordResponse() { c.responseCount.Add(1) }
 
 func (c *connection) countOpenTransactions() (openCount int64) {
 	for _, stream := range c.streams {

@@ -24,7 +24,8 @@ var errRetired = errors.New("connection was drained")
 // health is owned by the pool's goroutine. Its durations count checks, not elapsed
 // time, so a pause of this process does not count against the nodes.
 type health struct {
-	age time.Duration
+	age           time.Duration
+	responseCount uint64 // at the last check
 	// silence grows only while isResponseDue, because nothing makes an idle node respond.
 	silence        time.Duration
 	isResponseDue  bool
@@ -43,8 +44,8 @@ type health struct {
 func (c *connection) checkHealth(nodeTimeout time.Duration) {
 	c.health.age += checkInterval
 	c.measureUse()
-	if c.hasResponded.Swap(false) {
-		c.health.silence, c.health.isResponseDue = 0, false
+	if responseCount := c.responseCount.Load(); responseCount > c.health.responseCount {
+		c.health.responseCount, c.health.silence, c.health.isResponseDue = responseCount, 0, false
 	} else if c.health.isResponseDue || c.health.unusedTime == 0 || !c.isReady.Load() {
 		c.health.silence += checkInterval
 	}

@@ -14,13 +14,12 @@ import (
 // stream multiplexes transactions over one session, which the node binds to one
 // event loop. Its queue holds at most one call and one cancel per transaction.
 type stream struct {
-	connection    *connection
-	session       grpc.ClientStream
-	placement     atomic.Pointer[pb.Placement]
-	openCount     atomic.Int64 // transactions that have begun and not ended
-	isPingDue     atomic.Bool
-	responseCount atomic.Uint64
-	clock         clusterClock
+	connection *connection
+	session    grpc.ClientStream
+	placement  atomic.Pointer[pb.Placement]
+	openCount  atomic.Int64 // transactions that have begun and not ended
+	isPingDue  atomic.Bool
+	clock      clusterClock
 
 	mutex        sync.Mutex
 	queue        rpcbatch.Queue
@@ -114,8 +113,7 @@ func (s *stream) receiveResponse(message *rpcbatch.Message) error {
 	if err := s.session.RecvMsg(message); err != nil {
 		return err
 	}
-	s.connection.hasResponded.Store(true)
-	s.responseCount.Add(1)
+	s.connection.recordResponse()
 	otherFields, err := message.VisitElements(s.deliverReply)
 	if err != nil || len(otherFields) == 0 {
 		return err

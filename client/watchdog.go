@@ -13,7 +13,7 @@ const (
 	// replyGracePeriod is how long a call still waits for its reply after the caller's limit has
 	// passed. It exceeds the node's own grace period, because the node's answer is more exact.
 	replyGracePeriod = model.LimitGracePeriod + 15*time.Millisecond
-	// pingTimeout is the last part of replyGracePeriod, in which the node must respond to a ping.
+	// pingTimeout is the last part of replyGracePeriod, in which the node must send the answer to a ping, or other data.
 	pingTimeout = 150 * time.Millisecond
 )
 
@@ -52,11 +52,11 @@ func (w *watchdog) pingNode() (hasResponded bool) {
 	var responseCount uint64
 	pinged := w.stream.Load()
 	if pinged != nil {
-		responseCount = pinged.responseCount.Load()
+		responseCount = pinged.connection.responseCount.Load()
 		pinged.sendPing()
 	}
 	time.Sleep(pingTimeout)
-	return pinged != nil && pinged.responseCount.Load() > responseCount
+	return pinged != nil && pinged.connection.responseCount.Load() > responseCount
 }
 
 func (w *watchdog) setStream(bound *stream) {

@@ -32,7 +32,7 @@ run_flood() {
 }
 
 start_cluster "$edgechase" "$directory" "${cluster_flags[@]}"
-"$edgechase" bench "${config[@]}" --workload load --param "$table" --clients 16 --skip-final-read >/dev/null 2>&1
+"$edgechase" bench "${config[@]}" --workload load --param "$table" --rate "${LOAD_RATE:-100}" --skip-final-read --json 2>/dev/null | jq -c '{rows_loaded: .ok}'
 for name in ${CASES:-alone sum backup listings untagged alone flood}; do
 	flags=() bulk_command=true start_time=$(date -u +%FT%T.%NZ)
 	: >"$directory/bulk.out"

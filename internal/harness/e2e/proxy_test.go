@@ -5,15 +5,18 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// proxy forwards TCP connections to one node, and can discard the bytes of either direction.
+// proxy forwards TCP connections to one node, and can delay or discard the bytes of either direction.
 type proxy struct {
 	address        string
 	dropsRequests  atomic.Bool
 	dropsResponses atomic.Bool
+	// bytesPerSecond limits each direction of each connection, unless it is 0.
+	bytesPerSecond, forwardedBytes atomic.Int64
 }
 
 func startProxy(t *testing.T, nodeAddress string) *proxy {
@@ -32,21 +35,25 @@ func startProxy(t *testing.T, nodeAddress string) *proxy {
 				_ = clientSocket.Close()
 				continue
 			}
-			go forwardBytes(clientSocket, nodeSocket, &p.dropsRequests)
-			go forwardBytes(nodeSocket, clientSocket, &p.dropsResponses)
+			go p.forwardBytes(clientSocket, nodeSocket, &p.dropsRequests)
+			go p.forwardBytes(nodeSocket, clientSocket, &p.dropsResponses)
 		}
 	}()
 	return p
 }
 
 // forwardBytes copies source to target. While isDropping is set, the end of source is not forwarded either.
-func forwardBytes(source io.Reader, target io.WriteCloser, isDropping *atomic.Bool) {
+func (p *proxy) forwardBytes(source io.Reader, target io.WriteCloser, isDropping *atomic.Bool) {
 	buffer := make([]byte, 32<<10)
 	for {
 		byteCount, err := source.Read(buffer)
 		if err != nil {
 			break
 		}
+		if rate := p.bytesPerSecond.Load(); rate > 0 {
+			time.Sleep(time.Duration(int64(byteCount) * int64(time.Second) / rate))
+		}
+		p.forwardedBytes.Add(int64(byteCount))
 		if !isDropping.Load() {
 			_, _ = target.Write(buffer[:byteCount])
 		}

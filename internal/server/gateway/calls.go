@@ -106,6 +106,7 @@ func (s *session) postCalls(calls []postedCall, byteCount, requestBytes int) err
 		return err
 	}
 	if len(calls) == 0 {
+		s.outbox.connection.uploads.pingedSession.Store(s)
 		s.postPing(weight)
 		return nil
 	}

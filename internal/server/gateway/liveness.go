@@ -35,6 +35,7 @@ type watchedConnection struct {
 	// readCredits and writtenBytes belong to the readCredits of the node.
 	readCredits  *semaphore.Weighted
 	writtenBytes atomic.Int64
+	uploads      uploadMonitor
 }
 
 func newWatchedConnection(socket net.Conn) *watchedConnection {
@@ -72,12 +73,14 @@ func (l livenessListener) closeWhenSilent(connection *watchedConnection) {
 func (c *watchedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.hasReceived.Store(true)
+	c.uploads.recordRead(count)
 	return count, err
 }
 
 func (c *watchedConnection) Write(data []byte) (int, error) {
 	count, err := c.Conn.Write(data)
 	c.writtenBytes.Add(int64(count))
+	c.uploads.recordWrite()
 	return count, err
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,3 +36,28 @@ func (s *session) acquirePostedBytes(weight int64) error {
 	}
 	return nil
 }
+
+// uploadMonitor sends a placement every maxPingDelay while a connection receives large requests
+// and sends nothing. On a slow link, the client's ping is behind those requests.
+type uploadMonitor struct {
+	// pingedSession is the last session with a ping. A client that sends none expects no answer.
+	pingedSession   atomic.Pointer[session]
+	unansweredBytes atomic.Int64
+	// startTime is that of the first of unansweredBytes. It belongs to gRPC's reader.
+	startTime time.Time
+}
+
+func (m *uploadMonitor) recordRead(byteCount int) {
+	const minUploadBytes = 16 << 10
+	switch unansweredBytes := m.unansweredBytes.Add(int64(byteCount)); {
+	case unansweredBytes == int64(byteCount):
+		m.startTime = time.Now()
+	case unansweredBytes >= minUploadBytes && time.Since(m.startTime) >= maxPingDelay:
+		m.unansweredBytes.Store(0)
+		if pinged := m.pingedSession.Load(); pinged != nil {
+			pinged.loop.PostUrgent(pinged.answerPing)
+		}
+	}
+}
+
+func (m *uploadMonitor) recordWrite() { m.unansweredBytes.Store(0) }

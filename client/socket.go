@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+	"net"
+)
+
+// minProgressBytes exceeds the HTTP/2 control frames, which a node also sends while it receives nothing.
+const minProgressBytes = 1 << 10
+
+// observedSocket counts received data as responses. On a slow link, the answer to a ping waits
+// behind all earlier replies and pages, and one large reply can take longer than any silence timeout.
+type observedSocket struct {
+	net.Conn
+	connection *connection
+	// uncountedBytes belongs to gRPC's reader.
+	uncountedBytes int
+}
+
+func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &observedSocket{Conn: socket, connection: c}, nil
+}
+
+func (s *observedSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	if s.uncountedBytes += byteCount; s.uncountedBytes >= minProgressBytes && s.connection.isReady.Load() {
+		s.uncountedBytes = 0
+		s.connection.recordResponse()
+	}
+	return byteCount, err
+}
