@@ -60,7 +60,7 @@ func (r *replica) findCommit(txn model.TxnID, done func(model.Outcome)) {
 	}
 	bucket, expected := getCommitBucket(txn.Sequence), appendCommitEntry(nil, txn)
 	outcome := model.OutcomeLockLost
-	if bucket < r.state.retention.FirstCommitBucket || r.state.mayHaveRestored(txn) {
+	if bucket < r.state.retention.FirstCommitBucket || r.state.mayLackCommit(txn) {
 		outcome = model.OutcomeUnknown
 	}
 	const unlimited = 1 << 30

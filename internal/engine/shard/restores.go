@@ -122,8 +122,8 @@ func (k *restoreKeeper) checkRows(from caller, done func(hasRows bool)) {
 	})
 }
 
-// mayHaveRestored reports whether a restore may have loaded the writes of txn, which come without a record of its commit.
-func (s *replicatedState) mayHaveRestored(txn model.TxnID) bool {
+// mayLackCommit reports whether txn may have committed without a record here: in the source of a restore, or in another history.
+func (s *replicatedState) mayLackCommit(txn model.TxnID) bool {
 	return s.restore.IsIncomplete() || txn.Sequence < uint64(s.outcomeFloor)
 }
 

@@ -35,8 +35,11 @@ type replicatedState struct {
 	// witnessID is not replicated. It is random, and ends with the intents in restrictions, at a restart or a snapshot.
 	witnessID uint64
 	restore   model.RestoreState
-	// outcomeFloor is the time at which the last restore ended, or 0.
+	// outcomeFloor is the time at which the last restore ended or, without one, the shard's history began. An earlier
+	// transaction may have committed in the restore's source or in another history. It is 0 in data of earlier releases.
 	outcomeFloor model.Timestamp
+	// isFromFirstRelease marks a checkpoint that has no epoch, although its shard has had a leader.
+	isFromFirstRelease bool
 	// lastCommit numbers the last stored.Commit command. Like a token, it has the term of the table
 	// in its high bits, so a number that a leader gave to a lost command is never used again.
 	lastCommit uint64
@@ -92,6 +95,9 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	state := &r.state
 	switch kind {
 	case stored.Open:
+		if state.epoch == 0 && !state.isFromFirstRelease {
+			state.outcomeFloor = max(state.outcomeFloor, state.clockBound) // This entry has set clockBound to its own time.
+		}
 		handover := state.handover
 		state.handover = nil
 		state.endWitnesses(handover == nil)
@@ -159,6 +165,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.KeepEvidence:
 		r.storeEvidence(decodeBody(r.buffers, body, &r.buffers.decoded.evidence))
 	case stored.SetRetentionV1:
+		state.isFromFirstRelease = true
 		return r.restoreRetention(body, (*stored.RetentionV1)(&state.retention))
 	case stored.SetRetention:
 		return r.restoreRetention(body, &state.retention)
@@ -202,7 +209,7 @@ func (r *replica) SaveState() []byte {
 	batch = r.state.restrictions.appendCommands(batch, &r.buffers.codec)
 	batch = r.state.refusals.appendCommands(batch, &r.buffers.codec, r.context.NextTimestamp())
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetEpoch, model.TxnID{}, &stored.EpochBody{Epoch: r.state.epoch})
-	if r.state.restore.Phase != model.RestoreNone {
+	if r.state.restore.Phase != model.RestoreNone || r.state.outcomeFloor != 0 {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetRestoreState, model.TxnID{},
 			&stored.RestoreStep{State: r.state.restore, OutcomeFloor: r.state.outcomeFloor})
 	}

@@ -155,3 +155,31 @@ func TestTransactionDoesNotContinueInAnotherHistory(t *testing.T) {
 	require.ErrorIs(t, txn.Put(t.Context(), f.keys[1], nil), client.ErrLockLost)
 	require.Equal(t, f.values, f.readValues(t, f.keys...))
 }
+
+func TestSecondHistoryDoesNotDenyACommitOfTheFirst(t *testing.T) {
+	t.Parallel()
+	const key = "{1}row"
+	f := startFixture(t, 4)
+	committed := beginWriter(t, f.store, "original", key)
+	require.NoError(t, committed.Commit(t.Context()))
+	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
+	f.detachVolumes(t)
+	require.NoError(t, f.StartAllNodes(t.Context()))
+	options := f.loadOptions(t)
+	store := connectClient(t, options)
+	rolledBack := beginWriter(t, store, "other", key)
+	rolledBack.Rollback(t.Context())
+	isCommitted, err := store.LookUpOutcome(t.Context(), rolledBack.ID(), key)
+	require.NoError(t, err)
+	require.False(t, isCommitted)
+
+	options.OutcomeTimeout = 2 * time.Second
+	_, err = connectClient(t, options).LookUpOutcome(t.Context(), committed.ID(), key)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+
+	f.returnVolumes(t, f.ListNodeIDs()...)
+	f.waitForRecovery(t)
+	isCommitted, err = f.store.LookUpOutcome(t.Context(), committed.ID(), key)
+	require.NoError(t, err)
+	require.True(t, isCommitted)
+}

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -25,7 +24,7 @@ func assertLookup(t *testing.T, store *client.Client, txnID, key string, expecte
 
 func TestLookupGivesTheSameAnswerForAnyKey(t *testing.T) {
 	f := startFaultFixture(t)
-	expectedByID := map[string]bool{strings.Repeat("1", 24): false}
+	expectedByID := map[string]bool{}
 	for _, isCommitted := range []bool{true, false} {
 		txn := beginWriter(t, f.store, "value", keysByNode...)
 		_, err := txn.Get(t.Context(), "{3}read")
@@ -36,6 +35,8 @@ func TestLookupGivesTheSameAnswerForAnyKey(t *testing.T) {
 			defer func() { require.ErrorIs(t, txn.Commit(t.Context()), client.ErrLockLost) }()
 		}
 		expectedByID[txn.ID()] = isCommitted
+		const otherCoordinator = "11111111" // The sequence stays, because an ID from before the cluster has no known outcome.
+		expectedByID[otherCoordinator+txn.ID()[len(otherCoordinator):]] = false
 	}
 	keys := append([]string{"{3}read", "{4}unrelated"}, keysByNode...)
 	var lookups sync.WaitGroup

@@ -25,7 +25,7 @@ func (b *Cut) Code(c *codec.Codec) {
 type RestoreStep struct {
 	State model.RestoreState
 	Rows  model.RowList
-	// OutcomeFloor is the time at which the restore ended, or 0. Earlier releases did not write it.
+	// OutcomeFloor is the time at which the restore ended or the history began, or 0. Earlier releases did not write it.
 	OutcomeFloor model.Timestamp
 }
 
