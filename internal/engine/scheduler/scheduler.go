@@ -199,6 +199,7 @@ func (s *Scheduler) finishRound() {
 	start := s.now
 	if now := s.context.Now(); s.timersHeldUntil == 0 && s.context.GetNextDeadline() < now-pauseThreshold {
 		s.timersHeldUntil = now + pauseGracePeriod
+		s.context.Logger.Info("event loop is late", "loop", s.context.LoopIndex, "delay", now-s.context.GetNextDeadline())
 	} else if s.timersHeldUntil <= now {
 		s.timersHeldUntil = 0
 		s.context.RunTimers()

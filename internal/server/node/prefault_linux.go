@@ -3,6 +3,7 @@
 package node
 
 import (
+	"runtime"
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
@@ -12,8 +13,8 @@ import (
 const (
 	hugePageBytes    = 2 << 20
 	prefaultInterval = 50 * time.Millisecond
-	// The mapped memory leads the heap by the allocations of prefaultLeadIntervals, up to the collector's goal. Mapping thus
-	// ends before a collection, whose pauses would wait for it, and an idle node maps nothing.
+	// The mapped memory leads the heap by the allocations of prefaultLeadIntervals, up to the collector's goal.
+	// An idle node thus maps nothing.
 	prefaultLeadIntervals = 5
 )
 
@@ -48,6 +49,9 @@ func (p heapPrefaulter) run() {
 func (p heapPrefaulter) mapPages(start, end int64) {
 	for offset := start - start%hugePageBytes; offset < min(end, p.sizeBytes); offset += hugePageBytes {
 		touchPage(p.startAddress + uintptr(offset))
+		// The loop spends nearly all its time in touchPage, where it cannot be preempted. Without this
+		// call, the collector would keep all other goroutines stopped until the last page is mapped.
+		runtime.Gosched()
 	}
 }
 
