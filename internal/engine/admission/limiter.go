@@ -23,6 +23,8 @@ type Limiter[T any] struct {
 	slotCount  int
 	// meanSlotTime is a moving average of the time for which a transaction has a slot.
 	meanSlotTime time.Duration
+	// lastServedTime is when a transaction last ended as its client asked.
+	lastServedTime time.Duration
 	// pause is pending while nothing may be admitted.
 	pause *timers.Timer
 	queue delayQueue[T]

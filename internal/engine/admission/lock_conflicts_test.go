@@ -99,3 +99,26 @@ func TestReadersBehindAWriterGrowTheirWindowOnlyByEnding(t *testing.T) {
 	}
 	require.Len(t, readers, txnCount)
 }
+
+// Planted cycles are such a class: the retries of their victims are marked, and long cycles drain slowly.
+func TestSomeMarksAndLongWaitsDelayNoClassThatIsServed(t *testing.T) {
+	const txnCount, interval = 5000, 10 * time.Millisecond
+	s, startedCount := newTestServer(), 0
+	s.onStart = func(txn *testTxn) {
+		duration := 4 * interval
+		txn.waitFor("next")
+		switch startedCount++; startedCount % 10 {
+		case 0:
+			txn.waitFor("other")
+		case 1, 2:
+			duration = 4 * slotTimeout
+		}
+		s.Schedule(duration, func() { txn.ticket.Close(true) })
+	}
+	for index := range txnCount {
+		s.beginTxn("cycle", Request{FirstKey: fmt.Append(nil, index)})
+		s.advance(interval)
+	}
+	require.Equal(t, txnCount, startedCount)
+	require.Less(t, s.GetStats().AdmissionDelay, txnCount*time.Millisecond)
+}

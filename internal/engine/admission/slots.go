@@ -72,10 +72,18 @@ func (c *Controller[T]) expireSlots() {
 func (c *Controller[T]) releaseUnprovenSlot(ticket *Ticket[T], activity Activity) {
 	if activity.isLockWait() {
 		c.contendedKeys.add(ticket.GetClass(), ticket.firstKey, c.options.Clock.Now())
-		if ticket.conflicts.waitedKey != ticket.firstKey { // Otherwise it holds no row, and the contended limiter gets its successors.
+		if isStalled(ticket, activity) {
 			ticket.limiter.window.removeStalledSlot()
 		}
 	}
 	ticket.limiter.releaseSlot(ticket, false)
 	ticket.state = stateUnproven
+}
+
+// isStalled reports whether a transaction that would replace the waiting ticket would only block more rows. A long wait
+// alone does not show that: many classes have a few, and a few marks, whatever their window. While others
+// are served, a wait for the first key does not either, because its successors get the contended limiter.
+func isStalled[T any](ticket *Ticket[T], activity Activity) bool {
+	holdsRows := ticket.conflicts.waitedKey != ticket.firstKey
+	return ticket.limiter.lastServedTime < ticket.since || holdsRows && (ticket.isMarked || activity == ActivitySharedWait)
 }

@@ -157,7 +157,11 @@ func (t *Ticket[T]) ReportCommit() {
 
 // Close follows the end of the transaction. isServed means that it ended as its client asked.
 func (t *Ticket[T]) Close(isServed bool) {
-	switch l := t.limiter; {
+	l := t.limiter
+	if isServed && l != nil {
+		l.lastServedTime = l.getTime()
+	}
+	switch {
 	case t.isInBacklog():
 		t.leaveBacklog()
 	case t.state == stateHasSlot:
