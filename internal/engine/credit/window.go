@@ -18,9 +18,10 @@ const (
 	// maxPauseTrips bounds the wait after a value that exceeded its window. No sample arrives meanwhile that could end it.
 	maxPauseTrips = 8
 
-	// A window tolerates a queue of queueAllowance, and the smallest one smallWindowAllowance more.
-	// Senders whose baselines differ a little thus settle at similar sizes.
-	queueAllowance, smallWindowAllowance = 2 * time.Millisecond, 15 * time.Millisecond
+	// A disk may queue one piece of background work beside the log. A busy virtual network queues packets long before it is full.
+	diskAllowance, linkAllowance = 3 * time.Millisecond, 5 * time.Millisecond
+	// The smallest window tolerates smallWindowAllowance more, so that senders whose baselines differ a little settle at similar sizes.
+	smallWindowAllowance = 15 * time.Millisecond
 	// Each round trip adds growthFactor times the square root of the size, which favours small windows too.
 	growthFactor = 2
 
@@ -185,9 +186,9 @@ func (w *Window) AddSample(sample Sample) {
 	if sample.SendTime < w.drain.endTime { // Its low delay says nothing about the full window.
 		return
 	}
-	allowance := queueAllowance + time.Duration(float64(smallWindowAllowance)*math.Sqrt(minWindowBytes/float64(w.sizeBytes))) + sample.InputDelay
-	w.disk.compareDelay(w.largestBytes, sample.SyncDelay, allowance)
-	w.link.compareDelay(w.largestBytes, linkDelay, allowance+w.context.InputDelay)
+	allowance := time.Duration(float64(smallWindowAllowance)*math.Sqrt(minWindowBytes/float64(w.sizeBytes))) + sample.InputDelay
+	w.disk.compareDelay(w.largestBytes, sample.SyncDelay, diskAllowance+allowance)
+	w.link.compareDelay(w.largestBytes, linkDelay, linkAllowance+allowance+w.context.InputDelay)
 	if sample.SendTime >= w.roundStart {
 		w.finishRound()
 	}
