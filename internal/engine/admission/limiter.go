@@ -99,6 +99,14 @@ func (l *Limiter[T]) pauseAdmission(duration time.Duration) {
 	}
 }
 
+// growAfterLateEnd follows a transaction that was served after it had lost its slot. That ends the pause of a stall.
+func (l *Limiter[T]) growAfterLateEnd() {
+	if l.window.grow(l.slotCount, l.getTime()); l.window.getPause(slotTimeout) == 0 {
+		l.pause.Stop()
+	}
+	l.admitDelayed()
+}
+
 // releaseSlot grows the window if the transaction has shown that the cluster can serve it.
 func (l *Limiter[T]) releaseSlot(ticket *Ticket[T], isServed bool) {
 	now := l.getTime()

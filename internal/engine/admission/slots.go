@@ -70,14 +70,16 @@ func (c *Controller[T]) expireSlots() {
 // get no mark. Readers behind a writer are all granted at once, and then enter their tables without a slot.
 // This is no mark itself: healthy queues would then keep their class congested for good.
 func (c *Controller[T]) releaseUnprovenSlot(ticket *Ticket[T], activity Activity) {
+	state := stateUnproven
 	if activity.isLockWait() {
 		c.contendedKeys.add(ticket.GetClass(), ticket.firstKey, c.options.Clock.Now())
 		if isStalled(ticket, activity) {
 			ticket.limiter.window.removeStalledSlot()
+			state = stateStalled
 		}
 	}
 	ticket.limiter.releaseSlot(ticket, false)
-	ticket.state = stateUnproven
+	ticket.state = state
 }
 
 // isStalled reports whether a transaction that would replace the waiting ticket would only block more rows. A long wait

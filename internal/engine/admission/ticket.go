@@ -19,6 +19,8 @@ const (
 	stateHasSlot
 	// stateUnproven has lost its slot at slotTimeout, and grows the window only when it ends.
 	stateUnproven
+	// stateStalled is stateUnproven after the removal of the slot, for which its end makes up too.
+	stateStalled
 )
 
 // Ticket is the admission state of one transaction. It must not be copied after Open.
@@ -166,9 +168,11 @@ func (t *Ticket[T]) Close(isServed bool) {
 		t.leaveBacklog()
 	case t.state == stateHasSlot:
 		l.releaseSlot(t, isServed)
-	case t.state == stateUnproven && isServed && !t.isMarked:
+	case (t.state == stateUnproven || t.state == stateStalled) && isServed && !t.isMarked:
+		if t.state == stateStalled {
+			l.growAfterLateEnd()
+		}
 		t.state = stateUncounted
-		l.window.grow(l.slotCount, l.getTime())
-		l.admitDelayed()
+		l.growAfterLateEnd()
 	}
 }
