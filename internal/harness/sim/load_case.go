@@ -128,7 +128,8 @@ const (
 	// maxFloodBytesPerSecond bounds the real time of a run with large rows. It gives disks like a default cloud volume.
 	maxFloodBytesPerSecond = 64 << 20
 	rowOverheadBytes       = 150
-	minBytesPerSecond      = 1 << 20
+	// Below these rates, one piece of background work or one row takes many milliseconds even without load.
+	minDiskBytesPerSecond, minLinkBytesPerSecond = 4 << 20, 1 << 20
 	// A server spends about serverInputCost on each input, of which a transaction has inputsPerTransaction in all,
 	// and serverCostPerKiB on each of the copiesPerRow times that a loop receives or sends a row.
 	serverInputCost, serverCostPerKiB  = 8 * time.Microsecond, 500 * time.Nanosecond
@@ -155,10 +156,9 @@ func (c *LoadCase) sizeDisk(diskCount int) diskPlan {
 			rate /= int64(diskCount)
 		}
 	}
-	rate = cmp.Or(int64(c.DiskKiBPerSecond)<<10, max(rate, minBytesPerSecond))
-	const minLogBytes = 16 << 20
+	rate = cmp.Or(int64(c.DiskKiBPerSecond)<<10, max(rate, minDiskBytesPerSecond))
 	return diskPlan{
-		bytesPerSecond: rate, operationsPerSecond: int64(c.DiskOperationsPerSecond), maxLogBytes: max(logSeconds*rate, minLogBytes),
+		bytesPerSecond: rate, operationsPerSecond: int64(c.DiskOperationsPerSecond), maxLogBytes: logSeconds * max(rate, minDiskBytesPerSecond),
 		compactionPercent: int64(c.CompactionPercent),
 	}
 }
@@ -169,7 +169,7 @@ func (c *LoadCase) sizeLink() int64 {
 	if !c.IsRead {
 		hopCount = 5
 	}
-	return cmp.Or(int64(c.LinkKiBPerSecond)<<10, max(c.getFloodBytesPerSecond()*hopCount/int64(c.NodeCount), minBytesPerSecond))
+	return cmp.Or(int64(c.LinkKiBPerSecond)<<10, max(c.getFloodBytesPerSecond()*hopCount/int64(c.NodeCount), minLinkBytesPerSecond))
 }
 
 // getCPUSlowdownPercent returns the CPU costs in percent of a server's.

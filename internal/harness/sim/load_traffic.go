@@ -3,6 +3,9 @@ package sim
 import (
 	"fmt"
 	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/verify"
 )
 
 const (
@@ -33,6 +36,9 @@ func (w *world) startLoadTraffic(load *LoadCase) *loadTraffic {
 	t.flood.deadline = time.Duration(load.DeadlineMilliseconds) * time.Millisecond
 	t.bystanders.lockTimeout = time.Duration(load.LockTimeoutMilliseconds) * time.Millisecond
 	w.onBrokenCycle = func(lifetime time.Duration) {
+		if lifetime > config.MaxBreakTime {
+			w.reportViolation(verify.P3, "a cycle has lasted %s without a fault", lifetime)
+		}
 		t.cycles = append(t.cycles, loadSample{arrivalTime: w.now - lifetime, admissionTime: w.now - lifetime, endTime: w.now})
 	}
 	t.startArrivals(float64(load.BystanderRate), t.startBystander)

@@ -13,7 +13,11 @@ const cycleCheckInterval = 20 * time.Millisecond
 
 // checkCyclesPeriodically checks P3: no cycle, and no lock of its victim, lasts config.MaxBreakTime without a fault.
 func (o *lockOracle) checkCyclesPeriodically() {
-	o.schedule(cycleCheckInterval, o.checkCyclesPeriodically)
+	interval := cycleCheckInterval
+	if o.limits != nil { // An overload can have 100,000 waiters. Its clients check each broken cycle themselves.
+		interval = config.MaxBreakTime / 4
+	}
+	o.schedule(interval, o.checkCyclesPeriodically)
 	cutoff := o.now - config.MaxBreakTime
 	if o.faults.hasFaultSince(cutoff) {
 		return
