@@ -94,7 +94,7 @@ func New(options Options) *Coordinator {
 		Options: options,
 		routes:  routes,
 		txns:    txns,
-		locks:   lockDriver{context: context, routes: routes, txns: txns},
+		locks:   lockDriver{links: options.Links, context: context, routes: routes, txns: txns},
 		commits: commitDriver{routes: routes, txns: txns, links: options.Links},
 		lookups: lookupDriver{
 			context: context, routes: routes,

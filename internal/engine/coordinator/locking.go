@@ -7,6 +7,8 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/admission"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -15,6 +17,7 @@ const maxKeysPerRequest = 256
 
 // lockDriver runs lock calls: it moves transactions from stateIdle through stateLocking and stateWithdrawing.
 type lockDriver struct {
+	links     *credit.Links
 	context   *loop.Context
 	routes    shardRoutes
 	txns      *txnTable
@@ -167,7 +170,13 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 		request.HeldShards = append(request.HeldShards, txn.participants[index].shard)
 	}
 	txn.detection.BeginWait(id, l.shard)
-	d.routes.Send(l.shard, request)
+	d.sendWithCredit(txn, l.shard, request)
+}
+
+func (d *lockDriver) sendWithCredit(txn *transaction, shard model.ShardID, request *wire.LockRequest) {
+	leader := d.routes.GetLeader(shard)
+	weight := d.links.Get(leader).AcquireForRequest(wire.Route(shard), d.routes.Send(shard, request))
+	txn.ticket.Mark(admission.Bottleneck{Resource: wire.CauseLink, Node: leader}, weight)
 }
 
 // makeRequest returns the reused request for keys, without the fields that only a wait needs.

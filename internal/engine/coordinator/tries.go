@@ -109,7 +109,7 @@ func (d *lockDriver) sendTry(txn *transaction, try *lockTry) {
 	if round.isReturning {
 		request.Action, request.Token, request.Keys = wire.ActionReturn, max(try.grant.token, 1), request.Keys[:1] // Token 0 would add txn.
 	}
-	d.routes.Send(try.getShard(), request)
+	d.sendWithCredit(txn, try.getShard(), request)
 }
 
 // repeatTry handles a shard's redirect of the request id, or its demand for a new copy.

@@ -42,6 +42,8 @@ type delaySignal struct {
 	// factor is the change of the window that the round's best sample asks for. Only a queue
 	// that delays every sample is a standing one; the others are jitter, which no window removes.
 	factor float64
+	// excess is by how much the last sample exceeded its target.
+	excess time.Duration
 }
 
 // addSample records that byteCount bytes took delay.
@@ -57,7 +59,8 @@ func (s *delaySignal) compareDelay(valueBytes int, delay, allowance time.Duratio
 	least := s.baseline.get()
 	cost := s.costPerByte.get() * float64(valueBytes)
 	target := s.tolerance*least + cost + min(cost, float64(maxQueuedValueDelay)) + float64(allowance)
-	if excess := float64(delay) - target; excess > 0 {
+	excess := float64(delay) - target
+	if s.excess = time.Duration(excess); excess > 0 {
 		s.factor = max(s.factor, target/float64(delay), minFactor)
 	} else {
 		s.factor = max(s.factor, 1-(maxFactor-1)*excess/(target-least))

@@ -48,7 +48,21 @@ func (l *Link) CanSend(byteCount int) bool {
 
 // Acquire takes the credit for values that are sent to route, even if there is none.
 func (l *Link) Acquire(route wire.Route, byteCount int) {
-	byteCount += overheadBytes
+	l.acquireBytes(route, byteCount+overheadBytes)
+}
+
+// AcquireForRequest takes the credit for a lock request, and returns the weight of its transaction's mark.
+// Requests never wait for credit, because probes must not overtake them, so only that mark keeps them from filling the link.
+// The weight is from a completed round trip: a node that has failed must not slow a class on all other nodes.
+func (l *Link) AcquireForRequest(route wire.Route, byteCount int) wire.MarkWeight {
+	l.acquireBytes(route, byteCount)
+	if len(l.inFlight) == 0 {
+		return 0
+	}
+	return wire.WeighDelay(min(l.window.link.excess, l.links.context.Now()-l.inFlight[0].sendTime))
+}
+
+func (l *Link) acquireBytes(route wire.Route, byteCount int) {
 	l.window.Acquire(Foreground, byteCount)
 	l.route, l.unmarkedBytes = route, l.unmarkedBytes+byteCount
 	if l.isMarkerDue() {

@@ -66,3 +66,26 @@ func TestLinkCreditReturnsAfterALostMarker(t *testing.T) {
 	}
 	require.Equal(t, 1, runCount)
 }
+
+func TestRequestsAreMarkedForAQueueButNotForSilence(t *testing.T) {
+	context := newTestContext()
+	links := NewLinks(context, time.Minute)
+	link := links.Get(2)
+	// requestAfter fills the window, and returns the weight of a request that follows after delay.
+	requestAfter := func(delay time.Duration) wire.MarkWeight {
+		link.AcquireForRequest(0, maxWindowBytes)
+		links.Flush()
+		context.SetTime(context.Now()+delay, 0)
+		return link.AcquireForRequest(0, 1)
+	}
+	returnMarker := func() {
+		link.handleReturnedMarker(&wire.CreditMarker{Sequence: link.inFlight[0].sequence})
+	}
+	require.Zero(t, requestAfter(time.Millisecond))
+	returnMarker()
+	require.Zero(t, requestAfter(500*time.Millisecond))
+	returnMarker()
+	require.Equal(t, wire.WeighDelay(50*time.Millisecond), requestAfter(50*time.Millisecond))
+	returnMarker()
+	require.Zero(t, link.AcquireForRequest(0, 1))
+}
