@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -49,10 +47,10 @@ type LoadCase struct {
 	CompactionPercent                  int
 }
 
-// LoadParameter is one field of a LoadCase, as a command-line flag.
-type LoadParameter struct {
-	Name, Usage string
-	Value       *int
+// loadParameter is one field of a LoadCase, as a command-line flag.
+type loadParameter struct {
+	name, usage string
+	value       *int
 	// A search draws from searchValues, unless that is nil.
 	defaultValue, minimum, maximum int
 	searchValues                   []int
@@ -60,9 +58,9 @@ type LoadParameter struct {
 
 const maxLoadSeed = 1 << 30
 
-// ListParameters returns the integer fields.
-func (c *LoadCase) ListParameters() []LoadParameter {
-	return []LoadParameter{
+// listParameters returns the integer fields.
+func (c *LoadCase) listParameters() []loadParameter {
+	return []loadParameter{
 		{"seed", "seed of the keys, arrivals and latencies", &c.Seed, 1, 0, maxLoadSeed, nil},
 		{"row-bytes", "size of the flood's rows", &c.RowBytes, 1000, smallRowBytes, model.MaxValueBytes,
 			[]int{smallRowBytes, 200, 1000, 1000, 8000, 64 << 10, 256 << 10, model.MaxValueBytes}},
@@ -88,10 +86,26 @@ func (c *LoadCase) ListParameters() []LoadParameter {
 // NewLoadCase returns the default case.
 func NewLoadCase() LoadCase {
 	c := LoadCase{Limit: LimitDisks}
-	for _, parameter := range c.ListParameters() {
-		*parameter.Value = parameter.defaultValue
+	for _, parameter := range c.listParameters() {
+		*parameter.value = parameter.defaultValue
 	}
 	return c
+}
+
+// FlagSet is implemented by the flag sets of packages flag and pflag.
+type FlagSet interface {
+	StringVar(target *string, name, value, usage string)
+	BoolVar(target *bool, name string, value bool, usage string)
+	IntVar(target *int, name string, value int, usage string)
+}
+
+// DefineFlags adds a flag for each field, with its current value as the default.
+func (c *LoadCase) DefineFlags(flags FlagSet) {
+	flags.StringVar((*string)(&c.Limit), "limit", string(c.Limit), "limiting `RESOURCE`: disks, shard (one shard's disks), link, cpu or row")
+	flags.BoolVar(&c.IsRead, "reads", c.IsRead, "read the flood's rows instead of writing them")
+	for _, p := range c.listParameters() {
+		flags.IntVar(p.value, p.name, *p.value, p.usage)
+	}
 }
 
 func listLimits() []Limit { return []Limit{LimitDisks, LimitShardDisks, LimitLink, LimitCPU, LimitRow} }
@@ -101,9 +115,9 @@ func (c *LoadCase) Validate() error {
 	if !slices.Contains(listLimits(), c.Limit) {
 		return fmt.Errorf("--limit is %q; expected one of %v", c.Limit, listLimits())
 	}
-	for _, p := range c.ListParameters() {
-		if *p.Value < p.minimum || *p.Value > p.maximum {
-			return fmt.Errorf("--%s is %d; expected %d to %d", p.Name, *p.Value, p.minimum, p.maximum)
+	for _, p := range c.listParameters() {
+		if *p.value < p.minimum || *p.value > p.maximum {
+			return fmt.Errorf("--%s is %d; expected %d to %d", p.name, *p.value, p.minimum, p.maximum)
 		}
 	}
 	return nil
@@ -115,97 +129,10 @@ func (c *LoadCase) String() string {
 	if c.IsRead {
 		text += " --reads"
 	}
-	for _, p := range c.ListParameters() {
-		if *p.Value != p.defaultValue {
-			text += fmt.Sprintf(" --%s %d", p.Name, *p.Value)
+	for _, p := range c.listParameters() {
+		if *p.value != p.defaultValue {
+			text += fmt.Sprintf(" --%s %d", p.name, *p.value)
 		}
 	}
 	return text
-}
-
-// Costs for sizing the limiting resource. The capacity itself is measured.
-const (
-	// maxFloodBytesPerSecond bounds the real time of a run with large rows. It gives disks like a default cloud volume.
-	maxFloodBytesPerSecond = 64 << 20
-	rowOverheadBytes       = 150
-	// Below these rates, one piece of background work or one row takes many milliseconds even without load.
-	minDiskBytesPerSecond, minLinkBytesPerSecond = 4 << 20, 1 << 20
-	// A server spends about serverInputCost on each input, of which a transaction has inputsPerTransaction in all,
-	// and serverCostPerKiB on each of the copiesPerRow times that a loop receives or sends a row.
-	serverInputCost, serverCostPerKiB  = 8 * time.Microsecond, 500 * time.Nanosecond
-	inputsPerTransaction, copiesPerRow = 19, 10
-	// logSeconds of a limiting disk's bandwidth fit in its log, like the default limit on a default cloud volume.
-	logSeconds = 8
-)
-
-// getFloodRate returns TargetRate, or less for large rows.
-func (c *LoadCase) getFloodRate() int64 {
-	return int64(min(c.TargetRate, maxFloodBytesPerSecond/(2*c.RowBytes)))
-}
-
-func (c *LoadCase) getFloodBytesPerSecond() int64 {
-	return c.getFloodRate() * 2 * int64(c.RowBytes+rowOverheadBytes)
-}
-
-// sizeDisk returns the plan of each of diskCount disks that share the flood.
-func (c *LoadCase) sizeDisk(diskCount int) diskPlan {
-	rate := c.getFloodBytesPerSecond() * config.ReplicationFactor * int64(200+c.CompactionPercent) / 100 / int64(diskCount)
-	if c.IsRead { // Only leaders read.
-		rate = c.getFloodRate() * 2 * roundUpToBlock(int64(c.RowBytes))
-		if c.Limit == LimitDisks {
-			rate /= int64(diskCount)
-		}
-	}
-	rate = cmp.Or(int64(c.DiskKiBPerSecond)<<10, max(rate, minDiskBytesPerSecond))
-	return diskPlan{
-		bytesPerSecond: rate, operationsPerSecond: int64(c.DiskOperationsPerSecond), maxLogBytes: logSeconds * max(rate, minDiskBytesPerSecond),
-		compactionPercent: int64(c.CompactionPercent),
-	}
-}
-
-// sizeLink counts each row twice on its way to the client, and a written one twice more to its leader and once to each follower.
-func (c *LoadCase) sizeLink() int64 {
-	hopCount := int64(2)
-	if !c.IsRead {
-		hopCount = 5
-	}
-	return cmp.Or(int64(c.LinkKiBPerSecond)<<10, max(c.getFloodBytesPerSecond()*hopCount/int64(c.NodeCount), minLinkBytesPerSecond))
-}
-
-// getCPUSlowdownPercent returns the CPU costs in percent of a server's.
-func (c *LoadCase) getCPUSlowdownPercent() time.Duration {
-	if c.Limit != LimitCPU {
-		return 100
-	}
-	const maxPercent = 2500 // Slower processors would miss timers without any load.
-	cost := inputsPerTransaction*serverInputCost + serverCostPerKiB*time.Duration(2*copiesPerRow*c.RowBytes>>10)
-	return min(max(100*time.Second*time.Duration(c.NodeCount*c.LoopCount)/(cost*time.Duration(c.getFloodRate())), 100), maxPercent)
-}
-
-func (c *LoadCase) newWorld(options Options) *world {
-	p, slowdown := makeLocalNetworkPlan(c.NodeCount, c.ShardCount), c.getCPUSlowdownPercent()
-	p.mode, p.maxLoopCount, p.inputCost = ModeHealthy, c.LoopCount, serverInputCost*slowdown/100
-	p.networkLatency = time.Duration(c.NetworkMicroseconds) * time.Microsecond
-	p.diskLatency = time.Duration(c.SyncMicroseconds) * time.Microsecond
-	p.recordsPerSegment = 1 << 20
-	w := newWorld(p, newRandomSource(uint64(c.Seed)), options)
-	isDiskLimit := c.Limit == LimitDisks || c.Limit == LimitShardDisks
-	limits := &resourcePlan{
-		costPerKiB: serverCostPerKiB * slowdown / 100, rows: newLoadedRows(c.RowBytes, !c.IsRead || !isDiskLimit),
-		linkBytesPerSecond: make([]int64, c.NodeCount),
-	}
-	for _, n := range w.nodes {
-		disk := diskPlan{maxLogBytes: w.cluster.Limits.RaftLogMiB << 20}
-		if c.Limit == LimitDisks {
-			disk = c.sizeDisk(c.NodeCount)
-		} else if c.Limit == LimitShardDisks && slices.Contains(w.cluster.GetInitialReplicas(0), n.id) {
-			disk = c.sizeDisk(config.ReplicationFactor)
-		}
-		limits.disks = append(limits.disks, disk)
-	}
-	if c.Limit == LimitLink {
-		limits.linkBytesPerSecond[0] = c.sizeLink()
-	}
-	w.limitResources(limits)
-	return w
 }

@@ -40,9 +40,9 @@ func (s *LoadSummary) WriteText(output io.Writer) error {
 func drawLoadCase(seed uint64) LoadCase {
 	random, load := newRandomSource(seed), NewLoadCase()
 	load.Limit, load.IsRead = drawElement(random, listLimits()), random.drawBool(30)
-	for _, parameter := range load.ListParameters() {
+	for _, parameter := range load.listParameters() {
 		if parameter.searchValues != nil {
-			*parameter.Value = drawElement(random, parameter.searchValues)
+			*parameter.value = drawElement(random, parameter.searchValues)
 		}
 	}
 	load.Seed = int(seed % maxLoadSeed)

@@ -1,18 +1,78 @@
 package sim
 
 import (
+	"flag"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestLoadBelowCapacityPassesAndIsDeterministic(t *testing.T) {
+func parseLoadCase(t *testing.T, arguments string) LoadCase {
+	load, flags := NewLoadCase(), flag.NewFlagSet("", flag.ContinueOnError)
+	load.DefineFlags(flags)
+	require.NoError(t, flags.Parse(strings.Fields(arguments)))
+	require.NoError(t, load.Validate())
+	return load
+}
+
+func TestLoadFindsTheCapacityOfItsDisksAndIsDeterministic(t *testing.T) {
 	t.Parallel()
-	load := NewLoadCase()
-	load.LoadPercent, load.Seconds, load.TargetRate = 50, 2, 500
+	load := parseLoadCase(t, "--row-bytes 8000 --target-rate 200 --load-percent 50 --seconds 2")
 	result := RunLoad(load, Options{}, nil)
 	require.NoError(t, result.Err())
 	require.InEpsilon(t, load.TargetRate, result.Capacity, 0.3)
-	require.NotZero(t, result.Cycles.Count)
 	require.Equal(t, result, RunLoad(load, Options{}, nil))
+}
+
+func TestOverloadsKeepAllPromises(t *testing.T) {
+	t.Parallel()
+	for _, arguments := range []string{
+		"--limit disks --row-bytes 1000 --target-rate 500 --nodes 3 --shards 6",
+		"--limit disks --row-bytes 8000 --target-rate 200 --load-percent 100 --nodes 3 --shards 6",
+		"--limit disks --row-bytes 1048576 --disk-kib-s 64000 --seconds 5 --nodes 3 --shards 6",
+		"--limit disks --row-bytes 65536 --reads --target-rate 200 --seconds 5 --nodes 3 --shards 6",
+		"--limit shard --row-bytes 65536 --target-rate 100 --load-percent 500 --deadline-ms 1000 --seconds 10",
+		"--limit link --row-bytes 1000 --target-rate 500 --seconds 5 --lock-timeout-ms 20",
+		"--limit link --row-bytes 65536 --reads --target-rate 200 --load-percent 500 --seconds 3",
+		"--limit link --row-bytes 16 --reads --link-kib-s 400 --seconds 3 --lock-timeout-ms 500 --nodes 3 --shards 6 --loops 1",
+		"--limit cpu --row-bytes 16 --target-rate 500 --seconds 5 --nodes 3 --shards 6 --loops 1",
+		"--limit cpu --row-bytes 8000 --reads --target-rate 500 --load-percent 50 --seconds 5 --nodes 3 --shards 6 --loops 1",
+		"--limit row --row-bytes 1000 --load-percent 500 --seconds 3 --nodes 3 --shards 6",
+	} {
+		t.Run(arguments, func(t *testing.T) {
+			t.Parallel()
+			load := parseLoadCase(t, arguments)
+			result := RunLoad(load, Options{}, nil)
+			require.NoError(t, result.Err())
+			require.NotZero(t, result.Cycles.Count)
+			if load.LoadPercent > 100 && load.Limit != LimitRow {
+				require.Greater(t, result.Utilization, 0.5, "the limiting resource was mostly idle")
+			}
+		})
+	}
+}
+
+func TestLoadWithoutEnoughDiskForItsLogFails(t *testing.T) {
+	t.Parallel()
+	load := parseLoadCase(t, "--row-bytes 8000 --target-rate 200 --load-percent 50 --seconds 2")
+	w := load.newWorld(Options{})
+	run := &loadRun{loadTraffic: w.startLoadTraffic(&load), result: &LoadResult{Capacity: 2000, Offered: 2000}}
+	run.samplePeriodically()
+	for _, n := range w.nodes {
+		n.resources.disk.appendToLog(0, make([]byte, 2*n.resources.disk.maxLogBytes), nil)
+	}
+	run.runOverload()
+	var findings []string
+	for _, violation := range w.violations {
+		findings = append(findings, string(violation.Promise))
+	}
+	require.Subset(t, findings, []string{string(ResourceLimit), string(Goodput)})
+}
+
+func TestDrawnLoadCasesReplayFromTheirFlags(t *testing.T) {
+	for seed := range uint64(100) {
+		load := drawLoadCase(seed)
+		require.Equal(t, load, parseLoadCase(t, load.String()))
+	}
 }

@@ -36,11 +36,7 @@ func newSimulateLoadCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return f.runCase(command) },
 	}
 	flags := command.Flags()
-	flags.StringVar((*string)(&f.load.Limit), "limit", string(f.load.Limit), "limiting `RESOURCE`: disks, shard (one shard's disks), link, cpu or row")
-	flags.BoolVar(&f.load.IsRead, "reads", false, "read the flood's rows instead of writing them")
-	for _, parameter := range f.load.ListParameters() {
-		flags.IntVar(parameter.Value, parameter.Name, *parameter.Value, parameter.Usage)
-	}
+	f.load.DefineFlags(flags)
 	flags.BoolVar(&f.hasTimeline, "timeline", false, "print a line for each simulated second to standard error")
 	flags.BoolVar(&f.isTraced, "trace", false, "print the messages and lock events")
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
