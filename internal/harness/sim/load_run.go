@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// normalLoadShare of the capacity is offered for normalTime before the overload, and after it.
+	// normalLoadShare of the capacity is offered before and after the overload.
 	normalLoadShare = 0.25
-	normalTime      = 3 * time.Second
+	// Normal latency is measured both times for minNormalTime, or longer for minNormalSampleCount transactions.
+	minNormalTime        = 2500 * time.Millisecond
+	minNormalSampleCount = 50
 	// warmUpTime after each change of the load does not count toward its goodput.
 	warmUpTime      = 500 * time.Millisecond
 	calibrationTime = 2 * time.Second
@@ -80,10 +82,11 @@ func (r *loadRun) runPhases() {
 	r.samplePeriodically()
 	r.writeTimelinePeriodically(r.readUsage())
 	normalRate := min(normalLoadShare*r.result.Capacity, r.result.Offered)
+	normalTime := max(minNormalTime, time.Duration(minNormalSampleCount/max(normalRate, 1)*float64(time.Second)))
 
 	stop := r.startArrivals(normalRate, r.startFloodTransaction)
-	r.normal = interval{r.now + warmUpTime, r.now + normalTime}
-	r.runFor(normalTime)
+	r.normal = interval{r.now + warmUpTime, r.now + warmUpTime + normalTime}
+	r.runFor(warmUpTime + normalTime)
 	stop()
 	normalOpenCount := r.flood.peakOpenCount
 
@@ -91,7 +94,7 @@ func (r *loadRun) runPhases() {
 
 	stop = r.startArrivals(normalRate, r.startFloodTransaction)
 	backlogEnd := r.waitForBacklog(normalOpenCount)
-	r.runFor(maxRecoveryTime + 2*time.Second)
+	r.runFor(maxRecoveryTime + normalTime)
 	stop()
 	observed := interval{backlogEnd, r.now}
 	r.isStopped = true
@@ -140,26 +143,26 @@ func (r *loadRun) waitForBacklog(normalOpenCount int) time.Duration {
 	return r.now
 }
 
-// measureRecovery returns the time into observed until no second has arrivals of any class with over twice their normal median.
+// measureRecovery returns the time into observed from which no class has over twice its normal median latency.
 // The load before the overload is too short for a checkpoint, so normal includes a background piece before each sync of a commit.
 func (r *loadRun) measureRecovery(observed interval) (recoveryTime time.Duration) {
 	const syncsPerCommit = 2
 	var pieceTime time.Duration
 	for _, disk := range r.limits.disks {
-		if disk.bytesPerSecond > 0 {
-			pieceTime = max(pieceTime, computeTransferTime(diskshare.MinPieceBytes, disk.bytesPerSecond))
-		}
+		pieceTime = max(pieceTime, computeTransferTime(diskshare.MinPieceBytes, disk.bytesPerSecond))
 	}
+	windowTime := r.normal.end - r.normal.start
 	for name, samples := range r.listSamples {
 		normal := summarizeLatencies(samples, r.normal, loadSample.getTotalLatency).Median
-		for start := observed.start; start < observed.end && normal > 0; start += time.Second {
-			median := summarizeLatencies(samples, interval{start, start + time.Second}, loadSample.getTotalLatency).Median
+		for delay := time.Duration(0); delay <= maxRecoveryTime && normal > 0; delay += time.Second {
+			window := interval{observed.start + delay, observed.start + delay + windowTime}
+			median := summarizeLatencies(samples, window, loadSample.getTotalLatency).Median
 			if median <= 2*normal+syncsPerCommit*pieceTime {
 				continue
 			}
-			if recoveryTime = max(recoveryTime, start+time.Second-observed.start); start-observed.start >= maxRecoveryTime {
+			if recoveryTime = max(recoveryTime, delay+time.Second); delay == maxRecoveryTime {
 				r.reportViolation(Recovery, "%s after the backlog, the median latency of %s is %s; it was %s before the overload",
-					start-observed.start, name, median, normal)
+					delay, name, median, normal)
 			}
 		}
 	}
