@@ -28,13 +28,13 @@ func TestLoadFindsTheCapacityOfItsDisksAndIsDeterministic(t *testing.T) {
 func TestOverloadsKeepAllPromises(t *testing.T) {
 	t.Parallel()
 	for _, arguments := range []string{
-		"--limit disks --row-bytes 1000 --target-rate 500 --nodes 3 --shards 6",
+		"--limit disks --row-bytes 1000 --seconds 6",
 		"--limit disks --row-bytes 8000 --target-rate 200 --load-percent 100 --nodes 3 --shards 6",
 		"--limit disks --row-bytes 1048576 --disk-kib-s 64000 --seconds 5 --nodes 3 --shards 6",
 		"--limit disks --row-bytes 65536 --reads --target-rate 200 --seconds 5 --nodes 3 --shards 6",
 		"--limit shard --row-bytes 65536 --target-rate 100 --load-percent 500 --deadline-ms 1000 --seconds 10",
 		"--limit link --row-bytes 1000 --target-rate 500 --seconds 5 --lock-timeout-ms 20",
-		"--limit link --row-bytes 65536 --reads --target-rate 200 --load-percent 500 --seconds 3",
+		"--limit link --row-bytes 8000 --reads --target-rate 500 --load-percent 500 --seconds 3",
 		"--limit link --row-bytes 16 --reads --link-kib-s 400 --seconds 3 --lock-timeout-ms 500 --nodes 3 --shards 6 --loops 1",
 		"--limit cpu --row-bytes 16 --target-rate 500 --seconds 5 --nodes 3 --shards 6 --loops 1",
 		"--limit cpu --row-bytes 8000 --reads --target-rate 500 --load-percent 50 --seconds 5 --nodes 3 --shards 6 --loops 1",
