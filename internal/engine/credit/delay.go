@@ -48,7 +48,10 @@ type delaySignal struct {
 
 // addSample records that byteCount bytes took delay.
 func (s *delaySignal) addSample(byteCount int, delay, now time.Duration) {
-	s.baseline.addSample(float64(delay), now, baselinePeriod)
+	// Large transfers are too rare for a drain to show them an empty queue, so they never raise the baseline.
+	if byteCount < minTimedBytes || s.baseline.expiry == 0 || float64(delay) < s.baseline.get() {
+		s.baseline.addSample(float64(delay), now, baselinePeriod)
+	}
 	if byteCount >= minTimedBytes {
 		s.costPerByte.addSample((float64(delay)-s.baseline.get())/float64(byteCount), now, costPeriod)
 	}
