@@ -170,7 +170,9 @@ func (w *Window) recordValue(byteCount int) {
 }
 
 func (w *Window) getNextOversizedTime() time.Duration {
-	return w.oversized.sendTime + time.Duration(float64(w.oversized.roundTrip)*min(float64(w.oversized.byteCount)/float64(w.getCurrentSize()), maxPauseTrips))
+	pause := time.Duration(float64(w.oversized.roundTrip) * min(float64(w.oversized.byteCount)/float64(w.getCurrentSize()), maxPauseTrips))
+	// The round trip may include a stall that has ended, so it is trusted no longer than a baseline.
+	return w.oversized.sendTime + min(pause, w.oversized.roundTrip+baselinePeriod)
 }
 
 // AddSample adapts the window to a transfer that has just been acknowledged.
