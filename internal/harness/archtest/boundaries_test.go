@@ -89,7 +89,7 @@ func TestStateMachinesUseNoGoroutinesOrChannels(t *testing.T) {
 func TestVerifySharesOnlyFormatsWithTheStore(t *testing.T) {
 	allowedPackages := []string{
 		"./internal/verify", "./internal/base/codec", "./internal/base/config", "./internal/storage/eventlog", "./internal/base/model",
-		"./internal/storage/diskio", "./internal/storage/diskshare", // the event log writer's access to the disk
+		"./internal/storage/diskio", "./internal/storage/diskshare", "./internal/storage/compression", // the event log writer's access to the disk
 	}
 	dependencies := slices.Concat(listDependencies(t, "./internal/verify"), listDependencies(t, "./internal/verify/proof"))
 	for _, dependency := range dependencies {

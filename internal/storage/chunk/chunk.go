@@ -60,9 +60,8 @@ func (d *Decoder) Decode(chunk []byte, visit func(key, value []byte)) error {
 		return fmt.Errorf("%w: version %d, expected %d", ErrMalformed, chunk[0], formatVersion)
 	}
 	for pairs := chunk[1:end]; len(pairs) > 0; {
-		key, rest, hasKey := cutField(pairs)
-		value, rest, hasValue := cutField(rest)
-		if !hasKey || !hasValue || !d.acceptKey(key) {
+		key, value, rest, isComplete := CutPair(pairs)
+		if !isComplete || !d.acceptKey(key) {
 			return fmt.Errorf("%w: invalid pair at offset %d", ErrMalformed, end-len(pairs))
 		}
 		visit(key, value)
@@ -78,6 +77,13 @@ func (d *Decoder) acceptKey(key []byte) bool {
 	}
 	d.previousKey = append(d.previousKey[:0], key...)
 	return true
+}
+
+// CutPair decodes the result of AppendPair at the start of pairs.
+func CutPair(pairs []byte) (key, value, rest []byte, isComplete bool) {
+	key, rest, hasKey := cutField(pairs)
+	value, rest, hasValue := cutField(rest)
+	return key, value, rest, hasKey && hasValue
 }
 
 func cutField(data []byte) (field, rest []byte, isComplete bool) {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/storage/compression"
 	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
@@ -16,6 +17,7 @@ type Scheduler struct {
 	pieceSlot chan struct{}
 
 	transferredBytes atomic.Uint64
+	compressor       compression.Compressor
 
 	mutex  sync.Mutex
 	policy diskshare.Policy
@@ -53,6 +55,21 @@ func (s *Scheduler) GetPieceBytes(class diskshare.Class) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return RoundUpToBlock(s.policy.GetPieceBytes(class))
+}
+
+// GetCodec returns the compression that suits the disk's load.
+func (s *Scheduler) GetCodec() compression.Codec {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.policy.IsBottleneck() {
+		return compression.Strong
+	}
+	return compression.Fast
+}
+
+// AppendFrame compresses content with the codec of GetCodec.
+func (s *Scheduler) AppendFrame(buffer, content []byte) []byte {
+	return s.compressor.AppendFrame(buffer, content, s.GetCodec())
 }
 
 // RunLogSync runs a durable write of byteCount bytes to the Raft log at once.

@@ -43,8 +43,6 @@ const (
 	// minCompactionRate is in bytes per second.
 	minCompactionRate       = 2 << 20
 	compactionPieceInterval = 10 * time.Millisecond
-	// checkpointRatePeriod is the time constant of the moving average of the checkpoints' write rate.
-	checkpointRatePeriod = 10 * time.Second
 )
 
 // Policy is the state of one disk. Times are durations since any fixed origin. The zero value is ready.
@@ -54,10 +52,9 @@ type Policy struct {
 	// extraPieceBytes is the learned piece size above MinPieceBytes.
 	extraPieceBytes float64
 	// unloadedDelay is the fastest log sync, or 0.
-	unloadedDelay time.Duration
-	// checkpointRate is in bytes per second, as of the last piece of any class.
-	checkpointRate float64
-	lastFinishTime time.Duration
+	unloadedDelay   time.Duration
+	checkpointBytes movingRate
+	meter           saturationMeter
 
 	// startTime and logBytes describe the piece in flight.
 	startTime time.Duration
@@ -92,7 +89,7 @@ func (p *Policy) computeWeight(class Class) float64 {
 // computeCompactionRate limits compactions also on an idle disk. Under even load all shards of all nodes are
 // due together, and compactions at full speed would take cores from the event loops.
 func (p *Policy) computeCompactionRate() float64 {
-	return max(p.checkpointRate, minCompactionRate) * max(p.computeWeight(Compaction)/(2*minWeight), 1)
+	return max(p.checkpointBytes.getRate(p.startTime), minCompactionRate) * max(p.computeWeight(Compaction)/(2*minWeight), 1)
 }
 
 // GetPieceBytes returns the size of the next piece of class.
@@ -130,7 +127,10 @@ func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
 	}
 	delay := max(now-p.startTime-p.unloadedDelay, 0)
 	p.resizePieces(float64(byteCount), delay, totalWeight)
-	p.updateCheckpointRate(class, byteCount, now)
+	p.meter.addPiece(delay, now)
+	if class == Checkpoint {
+		p.checkpointBytes.addAmount(float64(byteCount), now)
+	}
 
 	// A writer computes between its pieces, so the order of waiting pieces alone would give all classes equal turns.
 	pause := min(time.Duration(float64(delay)*(largestWeight/p.computeWeight(class)-1)), activePeriod/2)
@@ -158,10 +158,5 @@ func (p *Policy) resizePieces(byteCount float64, delay time.Duration, totalWeigh
 	p.extraPieceBytes = next - MinPieceBytes
 }
 
-func (p *Policy) updateCheckpointRate(class Class, byteCount int, now time.Duration) {
-	p.checkpointRate *= math.Exp(-float64(now-p.lastFinishTime) / float64(checkpointRatePeriod))
-	p.lastFinishTime = now
-	if class == Checkpoint {
-		p.checkpointRate += float64(byteCount) / checkpointRatePeriod.Seconds()
-	}
-}
+// IsBottleneck reports whether the disk has been saturated so often that it is worth CPU time to write fewer bytes.
+func (p *Policy) IsBottleneck() bool { return p.meter.isBottleneck }

@@ -97,7 +97,27 @@ func TestCompactionRateFollowsLagAndCheckpoints(t *testing.T) {
 	}
 	disk.SetLag(Compaction, 0.5)
 	disk.runFor(time.Second, Checkpoint)
-	checkpointRate := disk.classBytes[Checkpoint] / checkpointRatePeriod.Seconds()
+	checkpointRate := disk.classBytes[Checkpoint] / averagePeriod.Seconds()
 	disk.runFor(time.Second, Compaction)
 	require.InEpsilon(t, checkpointRate, disk.classBytes[Compaction], 0.15)
+}
+
+func TestDiskIsTheBottleneckOnlyWhilePiecesQueue(t *testing.T) {
+	disk := testDisk{bytesPerSecond: 100 << 20}
+	disk.runFor(time.Second, Checkpoint)
+	require.False(t, disk.IsBottleneck())
+	disk.runFor(5*time.Second, Checkpoint)
+	require.True(t, disk.IsBottleneck())
+	disk.bytesPerSecond = 1 << 30
+	disk.runFor(15*time.Second, Checkpoint)
+	require.True(t, disk.IsBottleneck())
+	disk.runFor(30*time.Second, Checkpoint)
+	require.False(t, disk.IsBottleneck())
+
+	for index := range 10_000 { // A busy CPU delays three pieces in four.
+		disk.StartPiece(disk.now)
+		disk.now += time.Duration(index%4) * 5 * time.Millisecond
+		disk.FinishPiece(Checkpoint, MinPieceBytes, disk.now)
+	}
+	require.False(t, disk.IsBottleneck())
 }

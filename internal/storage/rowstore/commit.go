@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
 const (
@@ -26,6 +29,9 @@ type commit struct {
 	done     func()
 
 	stagedPaths []string
+	// valueFiles and sweep replace those of the shard once the commit is durable.
+	valueFiles []valuefile.Info
+	sweep      sweep
 }
 
 func (s *Store) queueCommit(next *commit) {
@@ -61,6 +67,10 @@ func (s *Store) runCommits() error {
 		s.addCheckpointBacklog(-int64(byteCount))
 		s.sampleMetrics()
 		for _, member := range group {
+			s.getShardValues(member.replica.shard).sweep = member.sweep
+			if err := s.values.removeFiles(member.replica.shard, member.valueFiles); err != nil {
+				return err
+			}
 			s.mutex.Lock()
 			s.metadata[member.replica.shard] = member.metadata
 			s.mutex.Unlock()
@@ -68,6 +78,15 @@ func (s *Store) runCommits() error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) getShardValues(shard model.ShardID) *shardValues {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.shardValues[shard] == nil {
+		s.shardValues[shard] = &shardValues{appender: valueAppender{store: s, shard: shard, category: checkpointCategory}}
+	}
+	return s.shardValues[shard]
 }
 
 // advanceCommits dequeues completedCount commits, and returns the next ones that can
@@ -136,13 +155,16 @@ func (s *Store) stageCheckpoint(staged *commit, isExtended bool) error {
 	}
 	staged.stagedPaths = []string{rows.path, records.path}
 	writer := layerWriter{shard: staged.replica.shard}
+	collector := s.getShardValues(staged.replica.shard).newCollector(rows, staged.layer, !isExtended)
 	if isExtended {
-		err = writer.writeExtendedLayer(staged.layer, rows, records)
+		err = writer.writeExtendedLayer(staged.layer, collector, records)
 	} else {
-		err = writer.writeLayer(staged.layer, rows, records)
+		err = writer.writeLayer(staged.layer, collector, records)
 	}
-	err = errors.Join(err, rows.writer.Close(), staged.finishFile(records))
-	if err == nil && staged.layer.rows.entryCount == 0 {
+	valueFiles, valueError := collector.finish()
+	staged.valueFiles, staged.sweep = valueFiles, collector.sweep
+	err = errors.Join(err, valueError, rows.writer.Close(), staged.finishFile(records))
+	if err == nil && staged.layer.rows.entryCount == 0 && collector.relocatedBytes == 0 {
 		staged.stagedPaths = staged.stagedPaths[1:]
 		return s.pebbleOptions.FS.Remove(rows.path) // Ingestion would skip an empty file without removing it.
 	}
@@ -151,16 +173,18 @@ func (s *Store) stageCheckpoint(staged *commit, isExtended bool) error {
 
 // finishFile appends the commit number and metadata, and syncs and closes file.
 func (c *commit) finishFile(file *stagedFile) error {
-	value := append(encodeCommitNumber(c.number), c.metadata...)
+	value := shardMetadata{commitNumber: c.number, valueFiles: c.valueFiles, replica: c.metadata}.encode()
 	return errors.Join(file.writer.Set(makeKey(c.replica.shard, metadataSpace, nil), value), file.writer.Close())
 }
 
 func (s *Store) ingestImport(imported *commit) error {
 	source := imported.source
 	s.resources.Delete(source)
-	if err := source.prepareFile(); err != nil {
+	if err := errors.Join(source.prepareFile(), source.finishValueFile(), s.getShardValues(imported.replica.shard).appender.closeHead()); err != nil {
 		return err
 	}
+	imported.valueFiles = source.valueFiles
+	s.values.addFiles(source.valueFiles...)
 	if err := imported.finishFile(source.file); err != nil {
 		return err
 	}

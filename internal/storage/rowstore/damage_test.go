@@ -148,7 +148,7 @@ func TestDamageToAnyFileCostsAtMostOneShard(t *testing.T) {
 				if filepath.Ext(file.Name()) == ".sst" {
 					require.Len(t, damaged, 1)
 					store.importIntactRows(t, damaged[0])
-					require.NoError(t, store.shared.scrubTables(t.Context(), diskio.NewScrubber(store.shared.options.Scheduler)))
+					require.NoError(t, store.shared.scrubFiles(t.Context(), diskio.NewScrubber(store.shared.options.Scheduler)))
 					damaged = store.listDamagedShards(t)
 				}
 				require.Empty(t, damaged)

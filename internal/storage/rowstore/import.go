@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
 // maxImportFileBytes keeps later compactions of imported data small.
@@ -26,10 +27,13 @@ type importer struct {
 	inputError error
 	file       *stagedFile
 	paths      []string
+	appender   valueAppender
+	// valueFiles excludes the head of appender.
+	valueFiles []valuefile.Info
 }
 
 func (r *replica) OpenImport() storage.Import {
-	opened := &importer{replica: r}
+	opened := &importer{replica: r, appender: valueAppender{store: r.store, shard: r.shard, category: importCategory}}
 	r.store.resources.Store(opened, nil)
 	return opened
 }
@@ -71,13 +75,25 @@ func (i *importer) WriteChunk(data []byte, done func(error)) {
 // stageChunk returns I/O errors, and stores decoding errors in i.inputError.
 func (i *importer) stageChunk(data []byte) error {
 	err := i.prepareFile()
+	if err == nil && i.appender.isHeadFull(i.valueFiles) {
+		err = i.finishValueFile()
+	}
 	databaseKey := appendShardPrefix(nil, i.replica.shard)
 	i.inputError = i.decoder.Decode(data, func(key, value []byte) {
+		databaseKey = append(databaseKey[:shardPrefixBytes], key...)
+		if err == nil && key[0] == chunk.RowSpace {
+			value, err = i.appender.storeValue(databaseKey, value)
+		}
 		if err == nil {
-			databaseKey = append(databaseKey[:shardPrefixBytes], key...)
 			err = i.file.writer.Set(databaseKey, value)
 		}
 	})
+	return err
+}
+
+func (i *importer) finishValueFile() error {
+	head, err := i.appender.syncHead(true)
+	i.valueFiles = append(i.valueFiles, head...)
 	return err
 }
 
@@ -107,6 +123,10 @@ func (i *importer) release() (err error) {
 	for _, path := range i.paths {
 		err = errors.Join(err, store.pebbleOptions.FS.Remove(path))
 	}
-	i.inputError, i.file, i.paths = errImportAborted, nil, nil
+	if head := i.appender.head; head != nil {
+		i.valueFiles = append(i.valueFiles, head.Info)
+	}
+	err = errors.Join(err, i.appender.closeHead(), store.values.deleteFiles(i.valueFiles))
+	i.inputError, i.file, i.paths, i.valueFiles = errImportAborted, nil, nil, nil
 	return err
 }

@@ -46,6 +46,9 @@ func (s *Store) openDatabase() error {
 	if err != nil {
 		return err
 	}
+	if err := s.values.adoptStoredFiles(func(shard model.ShardID) bool { return s.damage.getDamage(shard) == storage.DamageTotal }); err != nil {
+		return err
+	}
 	s.isReplacement = s.directory.hasFile(lostMarkerFile)
 	s.database, err = pebble.Open(s.options.Directory, s.pebbleOptions)
 	return err
@@ -133,8 +136,12 @@ func (s *Store) loadMetadata(database *pebble.DB, tables []storedTable) error {
 		case err != nil:
 			return err
 		case value.Exists:
-			s.metadata[shard] = append([]byte(nil), value.Data[commitNumberBytes:]...)
-			s.lastCommitNumber = max(s.lastCommitNumber, binary.LittleEndian.Uint64(value.Data))
+			stored, err := parseShardMetadata(shard, value.Data)
+			if err != nil {
+				return err
+			}
+			s.metadata[shard], s.lastCommitNumber = stored.replica, max(s.lastCommitNumber, stored.commitNumber)
+			s.values.addFiles(stored.valueFiles...)
 		}
 	}
 	return nil

@@ -32,7 +32,6 @@ type preloadState struct {
 type rowScan struct {
 	view         *view
 	maxDiskBytes uint64
-	needsRows    bool
 
 	rows   table
 	filter bloomFilter
@@ -58,9 +57,7 @@ func (r *replica) startScan() {
 		view:         r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, chunk.RowSpace+1, nil)),
 		maxDiskBytes: uint64(cache.preload.missCount) * scanBytesPerMiss,
 	}
-	if cache.filter.words == nil && cache.getMemoryBytes() <= maxMergedBytes {
-		scan.needsRows = true
-	}
+	scan.view.skipsValues = cache.filter.words != nil || cache.getMemoryBytes() > maxMergedBytes
 	cache.preload.isScanning = true
 	r.handle.runOffLoop(func() error {
 		_, fatalError := r.store.classifyReadError(r.shard, scan.readRows())
@@ -94,7 +91,9 @@ func (s *rowScan) readRows() error {
 	maxKeyCount := computeFilterKeyCount(maxBytes / 2)
 	var hashes []uint64
 	hasMore, err := s.view.readPairs(false, func(key, value []byte) bool {
-		if s.needsRows && s.rows.usedBytes+8*(computeSlotCount(len(hashes))+computeFilterWords(len(hashes))) < maxBytes {
+		if s.view.skipsValues || s.rows.usedBytes+8*(computeSlotCount(len(hashes))+computeFilterWords(len(hashes))) >= maxBytes {
+			s.view.skipsValues = true
+		} else {
 			s.rows.appendEntry(key[keyPrefixBytes:], model.Value{Data: value, Exists: true})
 		}
 		hashes = append(hashes, hashKey(key[keyPrefixBytes:]))

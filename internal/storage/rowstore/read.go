@@ -5,9 +5,11 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
 const (
@@ -53,7 +55,8 @@ func (h *handle) completeBatch(batch []diskRead) {
 }
 
 func (s *Store) runReader() error {
-	var key []byte
+	reader := rowReader{store: s}
+	reader.values.OpenFile = reader.openValueFile
 	for {
 		select {
 		case <-s.closed:
@@ -61,9 +64,8 @@ func (s *Store) runReader() error {
 		case batch := <-s.readBatches:
 			for index := range batch {
 				read := &batch[index]
-				key = appendKey(key[:0], read.replica.shard, chunk.RowSpace, []byte(read.key))
 				var err error
-				read.value, err = readValue(s.database, key)
+				read.value, err = reader.readRow(read.replica.shard, read.key)
 				if read.err, err = s.classifyReadError(read.replica.shard, err); err != nil {
 					return err
 				}
@@ -72,6 +74,34 @@ func (s *Store) runReader() error {
 			owner := batch[0].replica.handle
 			owner.post(func() { owner.completeBatch(batch) })
 		}
+	}
+}
+
+// rowReader keeps the buffers of one goroutine.
+type rowReader struct {
+	store  *Store
+	key    []byte
+	values valuefile.Reader
+}
+
+func (r *rowReader) openValueFile(number uint64) (vfs.File, error) {
+	return r.store.values.openFile(valuefile.Info{Shard: parseShard(r.key), Number: number})
+}
+
+// readRow pins no value file. If a commit deletes the file meanwhile, the row has changed, and is read again.
+func (r *rowReader) readRow(shard model.ShardID, key string) (model.Value, error) {
+	r.key = appendKey(r.key[:0], shard, chunk.RowSpace, []byte(key))
+	var failedPointer []byte
+	for {
+		stored, err := readValue(r.store.database, r.key)
+		if err != nil || !stored.Exists {
+			return stored, err
+		}
+		value, err := r.values.ResolveValue(r.key[keyPrefixBytes:], stored.Data)
+		if err = errors.Join(err, r.values.Close()); err == nil || bytes.Equal(stored.Data, failedPointer) {
+			return model.Value{Data: bytes.Clone(value), Exists: err == nil}, err
+		}
+		failedPointer = stored.Data
 	}
 }
 

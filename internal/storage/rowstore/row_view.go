@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,6 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
 // rowView implements storage.RowView. Like a view, it pins the database's state with an iterator and shares
@@ -18,6 +20,7 @@ type rowView struct {
 	replica *replica
 	// referenceCount counts the owner and the reads in progress. Only the loop uses it.
 	referenceCount int
+	valueFiles     []valuefile.Info // pinned
 
 	mutex    sync.Mutex
 	iterator *pebble.Iterator
@@ -34,8 +37,10 @@ func (r *replica) OpenRowView() storage.RowView {
 		opened.layers = append(opened.layers, dirty.rows.sharePages())
 	}
 	opened.layers = append(opened.layers, arena{})
-	opened.iterator, _ = r.store.database.NewIter(&pebble.IterOptions{ // It does no I/O, and has no failure.
-		LowerBound: makeKey(r.shard, chunk.RowSpace, nil), UpperBound: makeKey(r.shard, chunk.RecordSpace, nil),
+	opened.valueFiles = r.store.values.pinFiles(r.shard, func() {
+		opened.iterator, _ = r.store.database.NewIter(&pebble.IterOptions{ // It does no I/O, and has no failure.
+			LowerBound: makeKey(r.shard, chunk.RowSpace, nil), UpperBound: makeKey(r.shard, chunk.RecordSpace, nil),
+		})
 	})
 	r.store.resources.Store(opened, nil)
 	return opened
@@ -68,15 +73,16 @@ func (v *rowView) readPage(ranges []storage.KeyRange, limit storage.PageLimit) (
 	if err != nil {
 		return page, err
 	}
+	values := v.replica.store.values.newReader(v.replica.shard)
 	for _, keys := range ranges {
 		if page.HasMore || err != nil || bytes.Compare(keys.Start, keys.End) >= 0 {
 			continue
 		}
 		stored.SetBounds(makeKey(v.replica.shard, chunk.RowSpace, keys.Start), makeKey(v.replica.shard, chunk.RowSpace, keys.End))
 		dirty.seekRange(keys)
-		err = mergeRows(stored, &dirty, func(key, value []byte) bool { return page.AddRow(key, value, limit) })
+		err = mergeRows(stored, values, &dirty, func(key, value []byte) bool { return page.AddRow(key, value, limit) })
 	}
-	return page, cmp.Or(err, stored.Close())
+	return page, cmp.Or(err, stored.Close(), values.Close())
 }
 
 // sortLayers sorts only the range of a first read, because most views serve one short scan.
@@ -101,7 +107,7 @@ func (v *rowView) sortLayers(ranges []storage.KeyRange) (sortedLayers [][]sortIt
 }
 
 // mergeRows passes visit the rows of stored, as changed by dirty, until it returns false.
-func mergeRows(stored *pebble.Iterator, dirty *dirtyCursor, visit func(key, value []byte) bool) (err error) {
+func mergeRows(stored *pebble.Iterator, values *valuefile.Reader, dirty *dirtyCursor, visit func(key, value []byte) bool) (err error) {
 	for stored.First(); stored.Valid() || dirty.key != nil && stored.Error() == nil; {
 		key, value, order := dirty.key, dirty.value, 1
 		if stored.Valid() {
@@ -111,7 +117,9 @@ func mergeRows(stored *pebble.Iterator, dirty *dirtyCursor, visit func(key, valu
 		}
 		if order < 0 {
 			key, value.Exists = stored.Key()[keyPrefixBytes:], true
-			value.Data, err = stored.ValueAndErr()
+			if value.Data, err = stored.ValueAndErr(); err == nil {
+				value.Data, err = values.ResolveValue(key, value.Data)
+			}
 		}
 		if err != nil || value.Exists && !visit(key, value.Data) {
 			return err
@@ -134,7 +142,7 @@ func (v *rowView) Close() {
 
 func (v *rowView) release() error {
 	v.replica.store.resources.Delete(v)
-	return v.iterator.Close()
+	return errors.Join(v.iterator.Close(), v.replica.store.values.unpinFiles(v.valueFiles))
 }
 
 // dirtyCursor visits the newest entry of each key of several sorted layers, in key order.

@@ -2,6 +2,8 @@ package rowstore
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -10,7 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
 func (s *Store) listTables(options ...pebble.SSTablesOption) []pebble.SSTableInfo {
@@ -25,7 +29,27 @@ func (s *Store) getTablePath(table *pebble.SSTableInfo) string {
 	return s.directory.getPath(formatTableName(uint64(table.BackingSSTNum)))
 }
 
-// scrubTables verifies every table once, so that damage is repaired while other replicas are intact.
+// scrubFiles verifies every file once, so that damage is repaired while other replicas are intact.
+func (s *Store) scrubFiles(ctx context.Context, scrubber *diskio.Scrubber) error {
+	if err := s.scrubTables(ctx, scrubber); err != nil {
+		return err
+	}
+	for _, info := range s.values.listAllFiles() {
+		file, damage := s.values.openFile(info)
+		if damage == nil {
+			damage = errors.Join(valuefile.VerifyFile(scrubber.NewReader(ctx, file), info), file.Close())
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		// A commit may have deleted the file meanwhile.
+		if isDamageError(damage) && slices.ContainsFunc(s.values.listFiles(info.Shard), func(live valuefile.Info) bool { return live.Number == info.Number }) {
+			s.damage.raiseDamage(info.Shard, storage.DamagePartial, fmt.Errorf("%s: %w", s.directory.getPath(info.GetName()), damage))
+		}
+	}
+	return nil
+}
+
 func (s *Store) scrubTables(ctx context.Context, scrubber *diskio.Scrubber) error {
 	tables := s.listTables()
 	for index := range tables {

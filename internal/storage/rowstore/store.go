@@ -2,6 +2,7 @@
 //
 // Writes collect in memory, where repeated writes of a row replace each other; the Raft log
 // makes them recoverable. A checkpoint sorts them into SSTables, which the database ingests.
+// Large values go to value files instead, and the tables point to them.
 // A replica that serves reads also has a row cache and a Bloom filter of all its keys.
 package rowstore
 
@@ -21,6 +22,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
 // Options configures Open.
@@ -50,6 +52,7 @@ type Store struct {
 	isReplacement bool
 
 	damage                   damageRegistry
+	values                   valueRegistry
 	diskBytes                atomic.Int64
 	freeBytes                atomic.Int64
 	checkpointBacklogBytes   atomic.Int64
@@ -76,6 +79,7 @@ type Store struct {
 	isClosed         bool
 	handles          []*handle
 	metadata         map[model.ShardID][]byte
+	shardValues      map[model.ShardID]*shardValues
 	commits          []*commit // including those in progress
 	cacheCount       int64
 	lastCommitNumber uint64
@@ -104,10 +108,13 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		cancel:           cancel,
 		damage:           damageRegistry{logger: options.Logger, shards: map[model.ShardID]storage.Damage{}},
 		metadata:         map[model.ShardID][]byte{},
+		shardValues:      map[model.ShardID]*shardValues{},
+		values:           valueRegistry{shards: map[model.ShardID][]valuefile.Info{}, referenceCounts: map[uint64]int{}},
 	}
 	store.damage.monitor = &store.monitor
 	store.pebbleOptions = store.makePebbleOptions(fileSystem)
 	store.directory = directory{fileSystem: store.pebbleOptions.FS, path: options.Directory}
+	store.values.directory = store.directory
 	if err := store.openDatabase(); err != nil {
 		return nil, fmt.Errorf("open row store %s: %w", options.Directory, err)
 	}
@@ -117,7 +124,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		store.startGoroutine(store.runReader)
 	}
 	store.startGoroutine(store.runMetricsSampler)
-	store.startGoroutine(func() error { return store.monitor.RunScrubs(ctx, options.Scheduler, store.scrubTables) })
+	store.startGoroutine(func() error { return store.monitor.RunScrubs(ctx, options.Scheduler, store.scrubFiles) })
 	return store, nil
 }
 
@@ -156,6 +163,9 @@ func (s *Store) Close() (err error) {
 		if open, isResource := key.(resource); isResource {
 			err = errors.Join(err, open.release())
 		}
+	}
+	for _, values := range s.shardValues {
+		err = errors.Join(err, values.appender.closeHead())
 	}
 	return errors.Join(err, s.database.Close())
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
 // maxParallelScans keeps a burst of scans or exports from occupying the cores of the event loops.
@@ -17,8 +18,11 @@ const maxParallelScans = 2
 // view is a key range of a replica at one instant. The loop pins the database's state
 // with an iterator, which takes no I/O. The dirty layers are added to it off the loop.
 type view struct {
-	replica *replica
-	bounds  pebble.IterOptions
+	replica    *replica
+	bounds     pebble.IterOptions
+	valueFiles []valuefile.Info // pinned
+	// skipsValues makes readPairs pass nil as each value.
+	skipsValues bool
 
 	mutex    sync.Mutex
 	layers   []layer // not yet in overlay
@@ -39,7 +43,9 @@ func (r *replica) openView(start, end []byte) *view {
 		}
 		opened.layers = append(opened.layers, copied)
 	}
-	opened.iterator, _ = opened.overlay.NewIter(&opened.bounds) // It fails only for a batch without an index.
+	opened.valueFiles = r.store.values.pinFiles(r.shard, func() {
+		opened.iterator, _ = opened.overlay.NewIter(&opened.bounds) // It fails only for a batch without an index.
+	})
 	r.store.resources.Store(opened, nil)
 	return opened
 }
@@ -59,7 +65,7 @@ func (v *view) readPairs(descending bool, visit func(key, value []byte) bool) (h
 	if v.layers != nil {
 		writer := layerWriter{shard: v.replica.shard, bounds: &v.bounds}
 		for index := range v.layers {
-			if err := writer.writeLayer(&v.layers[index], v.overlay, v.overlay); err != nil {
+			if err := writer.writeLayer(&v.layers[index], escapingSink{v.overlay}, v.overlay); err != nil {
 				return false, err
 			}
 		}
@@ -67,8 +73,15 @@ func (v *view) readPairs(descending bool, visit func(key, value []byte) bool) (h
 		iterator.SetOptions(&v.bounds) // Refreshes the overlay, but not the database's state.
 		seekFirst()
 	}
+	values := v.replica.store.values.newReader(v.replica.shard)
+	defer func() { err = errors.Join(err, values.Close()) }()
 	for needsMore := true; needsMore && iterator.Valid(); advance() {
 		value, err := iterator.ValueAndErr()
+		if v.skipsValues {
+			value = nil
+		} else if key := iterator.Key(); err == nil && key[shardPrefixBytes] == chunk.RowSpace {
+			value, err = values.ResolveValue(key[keyPrefixBytes:], value)
+		}
 		if err != nil {
 			return false, err
 		}
@@ -86,7 +99,14 @@ func (v *view) release() error {
 	v.replica.store.resources.Delete(v)
 	_ = v.iterator.Close() // It repeats the error that readPairs has returned.
 	v.iterator = nil
-	return v.overlay.Close()
+	return errors.Join(v.overlay.Close(), v.replica.store.values.unpinFiles(v.valueFiles))
+}
+
+// escapingSink gives dirty rows their stored form.
+type escapingSink struct{ sink }
+
+func (s escapingSink) Set(key, value []byte, options *pebble.WriteOptions) error {
+	return s.sink.Set(key, valuefile.EscapeValue(value), options)
 }
 
 // runScan runs scan off the loop, and passes done any damage that it meets.

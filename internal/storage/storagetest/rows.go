@@ -2,6 +2,8 @@ package storagetest
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"math/rand/v2"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,4 +38,11 @@ func (l *Loop) CopyChunks(source storage.Export, target storage.Import) {
 			})
 		})
 	}
+}
+
+// MakeIncompressible returns size bytes that depend only on seed. They appear unchanged in a node's files, at their full size.
+func MakeIncompressible(seed string, size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(seed))).Read(data) // It has no failure.
+	return data
 }

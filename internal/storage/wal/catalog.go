@@ -77,7 +77,7 @@ func (c *catalog) applyRecord(applied *record) {
 		shard.truncatedIndex = max(shard.truncatedIndex, applied.Index)
 		shard.spans = slices.DeleteFunc(shard.spans, func(candidate span) bool { return candidate.lastIndex <= applied.Index })
 		c.isStale = true
-	case kindLink:
+	case kindLink, kindCompressed:
 	}
 }
 

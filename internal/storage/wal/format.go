@@ -10,12 +10,13 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/compression"
 )
 
 // docs/storage.md describes this format.
 const (
 	segmentMagic       = "ECRL"
-	formatVersion      = 2 // Version 1 lacks kindLast and kindLoss.
+	formatVersion      = 3 // Version 2 lacks kindCompressed, and version 1 also kindLast and kindLoss.
 	segmentHeaderBytes = 36
 	batchHeaderBytes   = 28
 )
@@ -104,6 +105,8 @@ const (
 	kindLink                           // starts a segment; Index is the used length of the previous one
 	kindLast                           // part of a summary: Term and Index are those of the shard's last entry
 	kindLoss                           // Term and Index replace the shard's storage.LogLoss
+	// kindCompressed has a frame of other records as its Data. visitRecords visits those instead.
+	kindCompressed
 )
 
 // record is one operation. All kinds use the fields of a Raft entry for their arguments.
@@ -124,16 +127,29 @@ func appendRecord(buffer []byte, kind recordKind, shard model.ShardID, entry *ra
 // visitRecords parses each of records into scratch, and passes it to visit.
 func visitRecords(records []byte, scratch *record, visit func(*record) error) (err error) {
 	for len(records) > 0 && err == nil {
-		if records, err = scratch.parse(records); err == nil {
+		if records, err = scratch.parse(records); err != nil {
+			return err
+		}
+		if scratch.kind == kindCompressed {
+			err = visitFrame(scratch.Data, scratch, visit)
+		} else {
 			err = visit(scratch)
 		}
 	}
 	return err
 }
 
+func visitFrame(frame []byte, scratch *record, visit func(*record) error) error {
+	records, err := compression.DecodeFrame(nil, frame)
+	if err != nil {
+		return newCorruptionError("%v", err)
+	}
+	return visitRecords(records, scratch, visit)
+}
+
 // parse fills r from the start of data and returns the remainder. r.Data aliases data.
 func (r *record) parse(data []byte) ([]byte, error) {
-	if len(data) < 2 || data[0] < byte(kindEntry) || data[0] > byte(kindLoss) {
+	if len(data) < 2 || data[0] < byte(kindEntry) || data[0] > byte(kindCompressed) {
 		return nil, newCorruptionError("invalid record kind")
 	}
 	r.kind = recordKind(data[0])

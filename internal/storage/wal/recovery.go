@@ -185,7 +185,7 @@ func (r *recovery) replayRecord(replayed *record) error {
 		if r.active != nil && uint64(r.active.length) != replayed.Index {
 			return newCorruptionError("the previous segment has %d valid bytes, expected %d", r.active.length, replayed.Index)
 		}
-	case kindState, kindLast, kindLoss:
+	case kindState, kindLast, kindLoss, kindCompressed:
 	}
 	return nil
 }

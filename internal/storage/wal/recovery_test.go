@@ -16,7 +16,7 @@ import (
 func writeSegments(t *testing.T, options Options) []string {
 	log := openTestLog(t, options, writeDurably)
 	var lastContent []byte
-	for index := uint64(1); !bytes.Contains(lastContent, []byte("xxxxxxxx")); index++ {
+	for index := uint64(1); !bytes.Contains(lastContent, []byte(entryMarker)); index++ {
 		log.appendDurably(index, 5000)
 		lastContent, _ = os.ReadFile(formatPath(options.Directory, 2, segmentSuffix))
 	}
@@ -33,7 +33,7 @@ func TestOpenDetectsDamage(t *testing.T) {
 		zeroed := bytes.Clone(original)
 		clear(zeroed[segmentHeaderBytes:diskio.BlockBytes])
 		variants := [][]byte{nil, original[:len(original)/2], zeroed}
-		for offset := 0; offset < bytes.LastIndex(original, []byte("xxxxxxxx")); offset += 1 + offset/80*10 {
+		for offset := 0; offset < bytes.LastIndex(original, []byte(entryMarker)); offset += 1 + offset/80*10 {
 			flipped := bytes.Clone(original)
 			flipped[offset] ^= 0x10
 			variants = append(variants, flipped)

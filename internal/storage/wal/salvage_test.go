@@ -124,7 +124,7 @@ func writeThreeBatches(t *testing.T, options Options) testLog {
 	for index, dataBytes := range []int{10, 2 * diskio.BlockBytes, 10} {
 		log.appendDurably(uint64(index+1), dataBytes)
 	}
-	storagetest.FlipBitInMatch(t, filepath.Join(options.Directory, "*"), bytes.Repeat([]byte{'x'}, 100))
+	storagetest.FlipBitInMatch(t, filepath.Join(options.Directory, "*"), []byte(entryMarker))
 	return log
 }
 

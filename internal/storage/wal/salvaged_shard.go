@@ -41,7 +41,7 @@ func (s *salvagedShard) applyRecord(applied *record) {
 		s.loss = storage.LogLoss{Term: applied.Term, Index: applied.Index}
 	case kindLast:
 		s.verifyEnd(applied.Term, applied.Index)
-	case kindLink:
+	case kindLink, kindCompressed:
 	}
 }
 

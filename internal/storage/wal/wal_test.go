@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -40,8 +41,15 @@ func openTestLog(t testing.TB, options Options, write func(*os.File, []byte, int
 	return testLog{Log: shared.NewHandle(loop.Post), shared: shared, loop: loop}
 }
 
+// entryMarker ends the data of each entry of appendDurably.
+const entryMarker = "entry end"
+
+func makeEntryData(index uint64, dataBytes int) []byte {
+	return append(storagetest.MakeIncompressible(strconv.FormatUint(index, 10), dataBytes-len(entryMarker)), entryMarker...)
+}
+
 func (l testLog) appendDurably(index uint64, dataBytes int) {
-	l.Append(0, nil, []raftpb.Entry{{Index: index, Data: slices.Repeat([]byte{'x'}, dataBytes)}})
+	l.Append(0, nil, []raftpb.Entry{{Index: index, Data: makeEntryData(index, dataBytes)}})
 	l.loop.AwaitCallback(l.Sync)
 }
 

@@ -21,6 +21,7 @@ type writer struct {
 	// intactSequence is above the sequence of every segment in which the scrub has found damage.
 	intactSequence atomic.Uint64
 	scratch        record
+	compressor     compressor
 }
 
 // needsNextSegment reports whether the active segment is damaged, or has no room for recordBytes.
@@ -31,6 +32,10 @@ func (w *writer) needsNextSegment(recordBytes int) bool {
 
 // writeBatch makes records durable with one write, preceded by a summary if needsSummary.
 func (w *writer) writeBatch(records []byte, needsSummary bool) error {
+	records, err := w.compressor.compressRecords(records, w.device.scheduler)
+	if err != nil {
+		return err
+	}
 	var prologue []byte
 	if w.needsNextSegment(len(records)) {
 		select {

@@ -1,0 +1,78 @@
+package rowstore
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
+)
+
+const (
+	// A value file ends at 1/valueFileDivisor of its shard's files. Space is reclaimed a file at a time, and each takes a descriptor in a scan.
+	valueFileDivisor  = 16
+	minValueFileBytes = 1 << 20
+)
+
+// valueAppender writes the large values of one shard's checkpoints, or of one import.
+type valueAppender struct {
+	store    *Store
+	shard    model.ShardID
+	category vfs.DiskWriteCategory
+	// head is nil, or the file that receives values. It is never one from before a restart, whose end may be torn.
+	head   *valuefile.Writer
+	stored []byte
+}
+
+// storeValue returns the form of value for the database, valid until the next call. key is a database key.
+func (a *valueAppender) storeValue(key, value []byte) ([]byte, error) {
+	if len(value) < valuefile.MinValueBytes {
+		return valuefile.EscapeValue(value), nil
+	}
+	if a.head == nil {
+		// The ingestion of the first pointer syncs this directory, after it has linked its tables there.
+		directory, info := a.store.directory, valuefile.Info{Shard: a.shard, Number: a.store.values.lastNumber.Add(1)}
+		file, err := directory.fileSystem.Create(directory.getPath(info.GetName()), a.category)
+		if err != nil {
+			return nil, err
+		}
+		a.head = valuefile.NewWriter(file, info, a.store.options.Scheduler.AppendFrame)
+	}
+	pointer, err := a.head.AddValue(key[keyPrefixBytes:], value)
+	a.stored = pointer.AppendTo(a.stored[:0])
+	return a.stored, err
+}
+
+// isHeadFull takes the other files of the shard.
+func (a *valueAppender) isHeadFull(files []valuefile.Info) bool {
+	return a.head != nil && a.head.Length >= max(sumLengths(files)/valueFileDivisor, minValueFileBytes)
+}
+
+// syncHead makes all stored values durable, and returns their file if there is one. With isLast, later values go to a new file.
+func (a *valueAppender) syncHead(isLast bool) ([]valuefile.Info, error) {
+	head := a.head
+	if head == nil {
+		return nil, nil
+	}
+	err := head.Sync()
+	if isLast {
+		err = errors.Join(err, a.closeHead())
+	}
+	return []valuefile.Info{head.Info}, err
+}
+
+func (a *valueAppender) closeHead() error {
+	head := a.head
+	if a.head = nil; head == nil {
+		return nil
+	}
+	return head.Close()
+}
+
+func sumLengths(files []valuefile.Info) (byteCount int64) {
+	for _, file := range files {
+		byteCount += file.Length
+	}
+	return byteCount
+}

@@ -1,0 +1,201 @@
+package rowstore
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/chunk"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
+)
+
+const (
+	// maxSpaceRatio is the size of a shard's value files, relative to their live values, above which values are relocated.
+	// Under uniform overwrites, 2 relocates a quarter of a byte for each byte written, and 1.5 almost three times that.
+	maxSpaceRatio = 2
+
+	// A checkpoint visits minSweptRows stored rows, and more in proportion to its own rows and bytes.
+	// So a sweep ends before a quarter of the rows are overwritten, and takes a small part of the checkpoints' time.
+	minSweptRows         = 4096
+	sweptRowsPerRow      = 4
+	writtenBytesPerSwept = valuefile.MinValueBytes
+	// It relocates at most this multiple of its own bytes, or minValueFileBytes, because other checkpoints wait for it.
+	maxRelocationRatio = 2
+)
+
+// sweep is one pass over a shard's stored rows, spread over its checkpoints. It relocates the values
+// of its victims, and measures the other files to choose the next victims. A restart begins a new sweep.
+//
+// New pointers lead only to files that the sweep does not measure, so none to a victim can appear behind nextKey.
+type sweep struct {
+	// nextKey is a database key, or nil before the first step.
+	nextKey []byte
+	// liveBytes has the number of each file that had ended before the first step. The values are upper bounds.
+	liveBytes map[uint64]int64
+	victims   map[uint64]bool
+}
+
+// finish returns the files that are still needed, and the next sweep.
+func (s sweep) finish(files []valuefile.Info) (retained []valuefile.Info, next sweep) {
+	next.victims = map[uint64]bool{}
+	var measured []valuefile.Info
+	var excessBytes int64
+	for _, file := range files {
+		liveBytes, isMeasured := s.liveBytes[file.Number]
+		if !isMeasured {
+			liveBytes = file.ValueBytes
+		} else if liveBytes == 0 {
+			continue
+		} else {
+			measured = append(measured, file)
+		}
+		retained = append(retained, file)
+		excessBytes += file.ValueBytes - maxSpaceRatio*liveBytes
+	}
+	getLiveFraction := func(file valuefile.Info) float64 { return float64(s.liveBytes[file.Number]) / float64(file.ValueBytes) }
+	slices.SortFunc(measured, func(left, right valuefile.Info) int {
+		return cmp.Compare(getLiveFraction(left), getLiveFraction(right))
+	})
+	for ; excessBytes > 0 && len(measured) > 0; measured = measured[1:] {
+		next.victims[measured[0].Number] = true
+		excessBytes -= measured[0].ValueBytes - s.liveBytes[measured[0].Number]
+	}
+	return retained, next
+}
+
+// shardValues is the state of a shard's value files that only its commits use, one at a time.
+type shardValues struct {
+	appender valueAppender
+	sweep    sweep
+}
+
+// valueCollector is the sink for the rows of one checkpoint. It separates their large values, and runs a step of the sweep.
+// Relocated rows are part of the checkpoint, so they cannot overwrite newer ones.
+type valueCollector struct {
+	*stagedFile
+	appender *valueAppender
+	// sweep takes effect only if the checkpoint does.
+	sweep  sweep
+	reader *valuefile.Reader
+	// stored is nil unless the sweep is in progress.
+	stored                            *pebble.Iterator
+	remainingRows                     int
+	relocatedBytes, maxRelocatedBytes int
+	readError                         error
+}
+
+func (v *shardValues) newCollector(rows *stagedFile, written *layer, canRead bool) *valueCollector {
+	store, shard := v.appender.store, v.appender.shard
+	c := &valueCollector{
+		stagedFile: rows, appender: &v.appender, reader: store.values.newReader(shard),
+		remainingRows:     minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept,
+		maxRelocatedBytes: max(maxRelocationRatio*written.rows.usedBytes, minValueFileBytes),
+	}
+	if !canRead || store.damage.getDamage(shard) != storage.DamageNone {
+		return c
+	}
+	c.sweep = sweep{nextKey: v.sweep.nextKey, liveBytes: maps.Clone(v.sweep.liveBytes), victims: v.sweep.victims}
+	if c.sweep.nextKey == nil {
+		c.sweep.liveBytes = map[uint64]int64{}
+		for _, file := range store.values.listFiles(shard) {
+			if v.appender.head == nil || file.Number != v.appender.head.Number {
+				c.sweep.liveBytes[file.Number] = 0
+			}
+		}
+	}
+	if len(c.sweep.liveBytes) > 0 {
+		c.stored, _ = store.database.NewIter(&pebble.IterOptions{ // It has no failure.
+			LowerBound: makeKey(shard, chunk.RowSpace, nil), UpperBound: makeKey(shard, chunk.RecordSpace, nil),
+		})
+		c.stored.SeekGE(c.sweep.nextKey)
+	}
+	return c
+}
+
+func (c *valueCollector) Set(key, value []byte, _ *pebble.WriteOptions) error {
+	if err := c.sweepThrough(key); err != nil {
+		return err
+	}
+	return c.storeRow(key, value)
+}
+
+func (c *valueCollector) Delete(key []byte, _ *pebble.WriteOptions) error {
+	return cmp.Or(c.sweepThrough(key), c.writer.Delete(key))
+}
+
+func (c *valueCollector) storeRow(key, value []byte) error {
+	stored, err := c.appender.storeValue(key, value)
+	if err != nil {
+		return err
+	}
+	return c.writer.Set(key, stored)
+}
+
+func (c *valueCollector) canSweep() bool {
+	return c.stored != nil && c.stored.Valid() && c.readError == nil && c.remainingRows > 0 && c.relocatedBytes < c.maxRelocatedBytes
+}
+
+// sweepThrough visits the stored rows before writtenKey, or all if that is nil, and skips the one that it replaces.
+func (c *valueCollector) sweepThrough(writtenKey []byte) error {
+	for ; c.canSweep(); c.stored.Next() {
+		order := -1
+		if writtenKey != nil {
+			order = bytes.Compare(c.stored.Key(), writtenKey)
+		}
+		if order > 0 {
+			break
+		}
+		if c.remainingRows--; order < 0 {
+			if err := c.visitStoredRow(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *valueCollector) visitStoredRow() error {
+	var value []byte
+	value, c.readError = c.stored.ValueAndErr()
+	pointer, isPointer := valuefile.ParsePointer(value)
+	if _, isMeasured := c.sweep.liveBytes[pointer.FileNumber]; !isPointer || !isMeasured {
+		return nil
+	}
+	if !c.sweep.victims[pointer.FileNumber] {
+		c.sweep.liveBytes[pointer.FileNumber] += int64(pointer.ValueBytes)
+		return nil
+	}
+	if value, c.readError = c.reader.ResolveValue(c.stored.Key()[keyPrefixBytes:], value); c.readError != nil {
+		return nil
+	}
+	c.relocatedBytes += len(value)
+	return c.storeRow(c.stored.Key(), value)
+}
+
+// finish makes the values durable, and returns the files that the shard has after this checkpoint.
+// Damage only ends the sweep, because the checkpoint does not depend on it.
+func (c *valueCollector) finish() ([]valuefile.Info, error) {
+	store, shard := c.appender.store, c.appender.shard
+	sweepError := c.sweepThrough(nil)
+	head, syncError := c.appender.syncHead(c.appender.isHeadFull(store.values.listFiles(shard)))
+	store.values.addFiles(head...)
+	files := store.values.listFiles(shard)
+	if c.stored == nil {
+		return files, syncError
+	}
+	if c.sweep.nextKey = nil; c.stored.Valid() {
+		c.sweep.nextKey = bytes.Clone(c.stored.Key())
+	}
+	damage, fatalError := store.classifyReadError(shard, cmp.Or(c.readError, c.stored.Close()))
+	if damage != nil {
+		c.sweep = sweep{}
+	} else if c.sweep.nextKey == nil {
+		files, c.sweep = c.sweep.finish(files)
+	}
+	return files, errors.Join(sweepError, syncError, fatalError, c.reader.Close())
+}
