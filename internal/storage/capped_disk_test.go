@@ -15,6 +15,7 @@ import (
 	"github.com/edgechase/edgechase/internal/harness/document"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
 	"github.com/edgechase/edgechase/internal/storage/storagetest"
 	"github.com/edgechase/edgechase/internal/storage/wal"
@@ -34,9 +35,11 @@ type cappedLoad struct {
 // cappedResult covers the second half of a run, except for the maximums.
 type cappedResult struct {
 	valueMiBPerSecond, diskMiBPerSecond float64
-	medianSync, p99Sync                 time.Duration
-	maxDebt                             float64
-	maxLogBytes, compactedBytes         int64
+	// amplification is the bytes written per value byte, without the zeros of new log segments.
+	amplification, logAmplification float64
+	medianSync, p99Sync             time.Duration
+	maxDebt                         float64
+	maxLogBytes, compactedBytes     int64
 }
 
 type cappedReplica struct {
@@ -71,14 +74,18 @@ func (l cappedLoad) run(t *testing.T) (result cappedResult) {
 			node.replicas = append(node.replicas, cappedReplica{Replica: replica})
 		}
 		for range 2 {
-			startBytes := scheduler.GetTransferredBytes()
+			start := scheduler.GetStats()
 			node.syncedBytes, node.syncDelays = 0, nil
 			node.offerLoad(loop, l.duration/2, func() float64 {
 				debt := storage.GetDebt(node.log, store)
 				result.maxDebt, result.maxLogBytes = max(result.maxDebt, debt), max(result.maxLogBytes, log.GetStats().DiskBytes)
 				return debt
 			})
-			result.diskMiBPerSecond = float64(scheduler.GetTransferredBytes()-startBytes) / (1 << 20) / (l.duration / 2).Seconds()
+			end := scheduler.GetStats()
+			byteCount := float64(end.GetTotalBytes() - start.GetTotalBytes())
+			result.diskMiBPerSecond = byteCount / (1 << 20) / (l.duration / 2).Seconds()
+			byteCount -= float64(end.BackgroundBytes[diskshare.Maintenance] - start.BackgroundBytes[diskshare.Maintenance])
+			result.amplification, result.logAmplification = byteCount/float64(node.syncedBytes), float64(end.LogBytes-start.LogBytes)/float64(node.syncedBytes)
 		}
 		slices.Sort(node.syncDelays)
 		result.medianSync, result.p99Sync = node.syncDelays[len(node.syncDelays)/2], node.syncDelays[len(node.syncDelays)*99/100]

@@ -14,6 +14,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/storagetest"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
 // replicaModel is the expected content of a replica.
@@ -47,7 +48,15 @@ func (c *replicaChecker) generateKey(maxPartCount int) string {
 }
 
 func (c *replicaChecker) generateValue() []byte {
-	return bytes.Repeat(fmt.Appendf(nil, "%08x", c.random.Uint32()), c.random.IntN(3))
+	word := fmt.Appendf(nil, "%08x", c.random.Uint32())
+	switch c.random.IntN(8) {
+	case 0:
+		return valuefile.Pointer{ValueBytes: c.random.IntN(1000)}.AppendTo(nil)
+	case 1, 2:
+		return bytes.Repeat(word, c.random.IntN(2<<c.random.IntN(11)))
+	default:
+		return bytes.Repeat(word, c.random.IntN(3))
+	}
 }
 
 func (c *replicaChecker) applyRandomOperation() {

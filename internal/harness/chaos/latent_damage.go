@@ -13,9 +13,10 @@ import (
 	"github.com/edgechase/edgechase/internal/server/node"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
-// injectLatentDamage restarts all nodes, each with a damaged manifest and damaged tables of other shards than its peers.
+// injectLatentDamage restarts all nodes, each with a damaged manifest and damaged tables and value files of other shards than its peers.
 func (i *injector) injectLatentDamage(ctx context.Context, fault plannedFault) error {
 	return i.injectRestart(ctx, fault, func() (err error) {
 		for index, id := range shuffleCopy(fault.random, fault.nodes) {
@@ -34,7 +35,13 @@ func damageRowStore(directory string, isSelected func(model.ShardID) bool, rando
 		shard, err := rowstore.ReadTableShard(path) // fails for the output of an interrupted compaction
 		return err != nil || !isSelected(shard)
 	})
-	return errors.Join(manifestError, tableError, corruptRandomFiles(manifests, random), corruptRandomFiles(tables, random))
+	valueFiles, valueError := filepath.Glob(filepath.Join(directory, "*.values"))
+	valueFiles = slices.DeleteFunc(valueFiles, func(path string) bool {
+		info, isValid := valuefile.ParseName(filepath.Base(path))
+		return !isValid || !isSelected(info.Shard)
+	})
+	return errors.Join(manifestError, tableError, valueError,
+		corruptRandomFiles(manifests, random), corruptRandomFiles(tables, random), corruptRandomFiles(valueFiles, random))
 }
 
 // waitUntilRepaired waits until every node has scrubbed its rows and has no damaged replica.

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -20,11 +19,13 @@ import (
 	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
 	"github.com/edgechase/edgechase/internal/server/admin"
 	"github.com/edgechase/edgechase/internal/storage/storagetest"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
 const (
-	storedRowsPerShard = 12 // in three blocks
+	storedRowsPerShard = 48 // in three blocks of a table
 	tablePattern       = "rows/*.sst"
+	valueFilePattern   = "rows/*.values"
 	segmentPattern     = "raft/*.wal"
 )
 
@@ -36,7 +37,17 @@ type damageFixture struct {
 
 func makeStoredKey(shard, number int) string { return fmt.Sprintf("{%d}row%02d", shard, number) }
 
-func makeStoredValue(key string) string { return fmt.Sprintf("%-1000s", "value of "+key) }
+func makeStoredValue(key string) string {
+	return string(storagetest.MakeIncompressible(key, valuefile.MinValueBytes-1))
+}
+
+func makeLargeKey(shard int) string { return fmt.Sprintf("{%d}the large row", shard) }
+
+func makeLargeValue(key string) string { return string(storagetest.MakeIncompressible(key, 1000)) }
+
+func makeFiller(key string) string {
+	return string(storagetest.MakeIncompressible(key, model.MaxValueBytes))
+}
 
 func startSmallLogFixture(t *testing.T, nodeCount, shardCount int) *damageFixture {
 	return &damageFixture{fixture: connectFixture(t, clustertest.StartCluster(t, localcluster.Options{
@@ -52,6 +63,11 @@ func startDamageFixture(t *testing.T, nodeCount, shardCount int) *damageFixture 
 		f.keys, f.values = append(f.keys, key), append(f.values, makeStoredValue(key))
 	}
 	f.putRows(t, makeStoredValue, f.keys...)
+	for shard := range shardCount {
+		key := makeLargeKey(shard)
+		f.keys, f.values = append(f.keys, key), append(f.values, makeLargeValue(key))
+		f.putRows(t, makeLargeValue, key)
+	}
 	commitIndexes := make([]uint64, shardCount)
 	for _, node := range f.ListNodeIDs() {
 		placement, err := f.admin.GetPlacement(t.Context(), node)
@@ -62,7 +78,7 @@ func startDamageFixture(t *testing.T, nodeCount, shardCount int) *damageFixture 
 	}
 	// A full log makes all shards checkpoint.
 	for range f.Config.Limits.RaftLogMiB {
-		f.putRows(t, func(string) string { return strings.Repeat("x", model.MaxValueBytes) }, fmt.Sprintf("{%d}filler", shardCount-1))
+		f.putRows(t, makeFiller, fmt.Sprintf("{%d}filler", shardCount-1))
 	}
 	for _, node := range f.ListNodeIDs() {
 		require.Eventually(t, func() bool {
@@ -120,6 +136,12 @@ func TestEveryRowSurvivesDamageOnAllNodes(t *testing.T) {
 		damageNode func(*testing.T, model.NodeID)
 	}{
 		{"table", func(t *testing.T, node model.NodeID) { damageTable(t, node) }},
+		{"value file, damaged or missing", func(t *testing.T, node model.NodeID) {
+			value := makeLargeValue(makeLargeKey(int(node) - 1))
+			if path := storagetest.FlipBitInMatch(t, filepath.Join(f.GetNodeDirectory(node), valueFilePattern), []byte(value)); node == 1 {
+				require.NoError(t, os.Remove(path))
+			}
+		}},
 		{"missing table, manifest and identity", func(t *testing.T, node model.NodeID) {
 			require.NoError(t, os.Remove(damageTable(t, node)))
 			storagetest.FlipBitInMatch(t, filepath.Join(f.GetNodeDirectory(node), "rows/MANIFEST-*"), []byte("leveldb"))
@@ -181,12 +203,11 @@ func TestSoleCopyServesItsIntactRowsAndReportsDamage(t *testing.T) {
 
 // requireBoundedLog overwrites key until node has released most of the segments, each of which holds about one write.
 func (f *damageFixture) requireBoundedLog(t *testing.T, node model.NodeID, key string) {
-	makeValue := func(string) string { return strings.Repeat("x", model.MaxValueBytes) }
 	for range 3 * f.Config.Limits.RaftLogMiB {
-		f.putRows(t, makeValue, key)
+		f.putRows(t, makeFiller, key)
 	}
 	require.Eventually(t, func() bool {
-		f.putRows(t, makeValue, key)
+		f.putRows(t, makeFiller, key)
 		segments, err := filepath.Glob(filepath.Join(f.GetNodeDirectory(node), segmentPattern))
 		return err == nil && len(segments) < 2*int(f.Config.Limits.RaftLogMiB)
 	}, testTimeout, 100*pollInterval)

@@ -15,6 +15,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/transport"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
 const metricPrefix = "edgechase_"
@@ -63,6 +64,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	w.withLabel("store", "event_log").writeDiskFull(status.IsEventLogFull)
 	w.withLabel("store", "raft_log").writeDiskMetrics(&status.RaftLog.Stats, status.RaftLog.DiskBytes)
 	w.withLabel("store", "rows").writeDiskMetrics(&status.Rows.Stats, status.Rows.DiskBytes)
+	w.writeSchedulerMetrics(&status.Disk)
 }
 
 // metricWriter sends metrics that share their labels.
@@ -174,6 +176,17 @@ func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
 			prometheus.CounterValue, stats.BusyTime.Seconds())
 		loop.writeCounter("loop_iterations_total", "Batches of input processed.", stats.Iterations)
 		loop.writeCounter("malformed_messages_total", "Peer messages discarded as malformed.", stats.MalformedMessages)
+	}
+}
+
+func (w metricWriter) writeSchedulerMetrics(stats *diskio.SchedulerStats) {
+	w.writeFlag("disk_bottleneck", "1 while the disk is so often saturated that the node compresses more.", stats.IsBottleneck)
+	for work, byteCount := range map[string]uint64{
+		"raft_log": stats.LogBytes, "other": stats.OtherBytes,
+		"checkpoint": stats.BackgroundBytes[diskshare.Checkpoint], "compaction": stats.BackgroundBytes[diskshare.Compaction],
+		"copy": stats.BackgroundBytes[diskshare.Copy], "maintenance": stats.BackgroundBytes[diskshare.Maintenance],
+	} {
+		w.withLabel("work", work).writeCounter("disk_transferred_bytes_total", "All writes to the disk, and the scrub's reads.", byteCount)
 	}
 }
 

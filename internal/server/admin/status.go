@@ -15,6 +15,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
 	"github.com/edgechase/edgechase/internal/server/transport"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
 	"github.com/edgechase/edgechase/internal/storage/wal"
 )
@@ -54,13 +55,14 @@ type NodeStatus struct {
 	LiveHeapBytes uint64 `json:"live_heap_bytes"`
 
 	// Stats and Replication are summed over the event loops.
-	Stats          engine.Stats      `json:"stats"`
-	Replication    replication.Stats `json:"replication"`
-	Loops          []eventloop.Stats `json:"loops"`
-	Links          transport.Stats   `json:"links"`
-	RaftLog        wal.Stats         `json:"raft_log"`
-	IsEventLogFull bool              `json:"is_event_log_full"`
-	Rows           rowstore.Stats    `json:"rows"`
+	Stats          engine.Stats          `json:"stats"`
+	Replication    replication.Stats     `json:"replication"`
+	Loops          []eventloop.Stats     `json:"loops"`
+	Links          transport.Stats       `json:"links"`
+	RaftLog        wal.Stats             `json:"raft_log"`
+	IsEventLogFull bool                  `json:"is_event_log_full"`
+	Rows           rowstore.Stats        `json:"rows"`
+	Disk           diskio.SchedulerStats `json:"disk"`
 }
 
 // unreadyVoters counts the replicas that fail /readyz. Learners do not, because every planned move has one.

@@ -49,7 +49,7 @@ func (s *server) CompleteStatus(status *admin.NodeStatus) {
 	status.Links = s.links.GetStats()
 	status.RaftLog = s.raftLog.GetStats()
 	status.IsEventLogFull = s.events.IsDiskFull()
-	status.Rows = s.rows.GetStats()
+	status.Rows, status.Disk = s.rows.GetStats(), s.options.scheduler.GetStats()
 	status.HeapBytes -= min(status.HeapBytes, uint64(len(ballast)))
 	status.LiveHeapBytes -= min(status.LiveHeapBytes, uint64(len(ballast)))
 	quarantines, _ := os.ReadDir(s.directory.getPath(QuarantineDirectoryName))

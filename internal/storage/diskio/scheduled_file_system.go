@@ -41,7 +41,27 @@ func (f *scheduledFileSystem) OpenDir(name string) (vfs.File, error) {
 	return &scheduledFile{File: file, scheduler: f.scheduler}, nil
 }
 
+func (f *scheduledFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readOnlyFile{file, f.scheduler}, nil
+}
+
 func (f *scheduledFileSystem) Unwrap() vfs.FS { return f.FS }
+
+type readOnlyFile struct {
+	vfs.File
+	scheduler *Scheduler
+}
+
+func (f readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
+	if len(data) <= diskshare.MinPieceBytes {
+		return f.File.ReadAt(data, offset)
+	}
+	return f.scheduler.readInPieces(f.File, data, offset)
+}
 
 type scheduledFile struct {
 	vfs.File
@@ -90,7 +110,7 @@ func (f *scheduledFile) writeBackPiece() {
 	if f.isBackground {
 		err = f.scheduler.RunPiece(f.canceled, f.class, func() (int, error) { return f.dirtyBytes, writeBackFile(f.File) })
 	} else {
-		f.scheduler.chargeTransfer(f.dirtyBytes, 0)
+		f.scheduler.chargeOther(f.dirtyBytes, 0)
 		err = writeBackFile(f.File)
 	}
 	f.dirtyBytes, f.writeBackError = 0, cmp.Or(f.writeBackError, err)
@@ -117,6 +137,6 @@ func (f *scheduledFile) runSync(syncFile func() error, operationCount int) error
 	byteCount, err := f.dirtyBytes, f.writeBackError
 	f.dirtyBytes, f.hasGrown, f.writeBackError = 0, false, nil
 	f.mutex.Unlock()
-	f.scheduler.chargeTransfer(byteCount, operationCount)
+	f.scheduler.chargeOther(byteCount, operationCount)
 	return errors.Join(err, syncFile())
 }

@@ -1,8 +1,8 @@
 package diskio
 
 import (
+	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/storage/compression"
@@ -15,25 +15,54 @@ type Scheduler struct {
 	origin   time.Time
 	// pieceSlot is full while a piece is in flight. Unlike a mutex, a channel serves its waiters in order.
 	pieceSlot chan struct{}
+	// readSlot is the same for the pieces of large reads.
+	readSlot chan struct{}
 
-	transferredBytes atomic.Uint64
-	compressor       compression.Compressor
+	compressor compression.Compressor
 
 	mutex  sync.Mutex
 	policy diskshare.Policy
+	stats  SchedulerStats
 }
 
 // NewScheduler returns the scheduler of an idle disk. caps is empty except in tests and measurements.
 func NewScheduler(caps Caps) *Scheduler {
-	return &Scheduler{throttle: newThrottle(caps), origin: time.Now(), pieceSlot: make(chan struct{}, 1)}
+	return &Scheduler{throttle: newThrottle(caps), origin: time.Now(), pieceSlot: make(chan struct{}, 1), readSlot: make(chan struct{}, 1)}
 }
 
-// GetTransferredBytes returns the size of all writes, and of the scrub's reads.
-func (s *Scheduler) GetTransferredBytes() uint64 { return s.transferredBytes.Load() }
+// SchedulerStats describes the use of a disk since its Scheduler was created.
+type SchedulerStats struct {
+	// LogBytes were written to the Raft log, and OtherBytes to the event log and to manifests.
+	LogBytes, OtherBytes uint64
+	// BackgroundBytes is indexed by diskshare.Class. The scrub's reads are the only reads that count.
+	BackgroundBytes [diskshare.ClassCount]uint64
+	// IsBottleneck is diskshare.Policy.IsBottleneck.
+	IsBottleneck bool
+}
 
-func (s *Scheduler) chargeTransfer(byteCount, extraOperations int) {
-	s.transferredBytes.Add(uint64(RoundUpToBlock(byteCount)))
+// GetTotalBytes returns the sum of all transfers.
+func (s SchedulerStats) GetTotalBytes() uint64 {
+	total := s.LogBytes + s.OtherBytes
+	for _, byteCount := range s.BackgroundBytes {
+		total += byteCount
+	}
+	return total
+}
+
+// GetStats returns the current statistics.
+func (s *Scheduler) GetStats() SchedulerStats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stats.IsBottleneck = s.policy.IsBottleneck()
+	return s.stats
+}
+
+// chargeOther accounts for a write that is neither a piece nor part of the Raft log.
+func (s *Scheduler) chargeOther(byteCount, extraOperations int) {
 	s.throttle.waitForTransfer(byteCount, extraOperations)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stats.OtherBytes += uint64(RoundUpToBlock(byteCount))
 }
 
 // SetLag calls diskshare.Policy.SetLag.
@@ -75,12 +104,13 @@ func (s *Scheduler) AppendFrame(buffer, content []byte) []byte {
 // RunLogSync runs a durable write of byteCount bytes to the Raft log at once.
 func (s *Scheduler) RunLogSync(byteCount int, write func() error) error {
 	start := time.Now()
-	s.chargeTransfer(byteCount, flushOperations)
+	s.throttle.waitForTransfer(byteCount, flushOperations)
 	err := write()
 	if duration := time.Since(start); err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.policy.RecordLogSync(byteCount, duration)
+		s.stats.LogBytes += uint64(byteCount)
 	}
 	return err
 }
@@ -101,10 +131,25 @@ func (s *Scheduler) RunPiece(canceled <-chan struct{}, class diskshare.Class, tr
 	s.mutex.Unlock()
 
 	byteCount, err := transfer()
-	s.chargeTransfer(byteCount, 0)
+	s.throttle.waitForTransfer(byteCount, 0)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.stats.BackgroundBytes[class] += uint64(RoundUpToBlock(byteCount))
 	s.policy.FinishPiece(class, byteCount, time.Since(s.origin))
 	return err
+}
+
+// readInPieces keeps concurrent reads of large rows from queueing in front of the log. They do not take
+// turns with background work, because a transaction may wait for them, and most hit the page cache.
+func (s *Scheduler) readInPieces(file io.ReaderAt, data []byte, offset int64) (count int, err error) {
+	for count < len(data) && err == nil {
+		piece := data[count:min(count+s.GetPieceBytes(diskshare.Copy), len(data))]
+		var pieceCount int
+		s.readSlot <- struct{}{}
+		pieceCount, err = file.ReadAt(piece, offset+int64(count))
+		<-s.readSlot
+		count += pieceCount
+	}
+	return count, err
 }

@@ -127,7 +127,13 @@ func listDamagedContents(content []byte) [][]byte {
 
 func TestDamageToAnyFileCostsAtMostOneShard(t *testing.T) {
 	t.Parallel()
-	original := createFilledStore(t).Directory
+	filled := createFilledStore(t)
+	original, store := filled.Directory, openTestStore(t, filled, vfs.Default)
+	for shard := range filledShardCount {
+		replica, _ := store.OpenReplica(shard)
+		store.commitVersion(replica, 1) // adds a value file
+	}
+	require.NoError(t, store.shared.Close())
 	files, err := os.ReadDir(original)
 	require.NoError(t, err)
 	for _, file := range slices.DeleteFunc(files, os.DirEntry.IsDir) {
@@ -145,7 +151,7 @@ func TestDamageToAnyFileCostsAtMostOneShard(t *testing.T) {
 				}
 				store := openScrubbedStore(t, options, memory)
 				damaged := store.listDamagedShards(t)
-				if filepath.Ext(file.Name()) == ".sst" {
+				if slices.Contains([]string{".sst", ".values"}, filepath.Ext(file.Name())) {
 					require.Len(t, damaged, 1)
 					store.importIntactRows(t, damaged[0])
 					require.NoError(t, store.shared.scrubFiles(t.Context(), diskio.NewScrubber(store.shared.options.Scheduler)))

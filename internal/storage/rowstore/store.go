@@ -48,6 +48,8 @@ type Store struct {
 	directory        directory
 	stagingDirectory string
 	rowCacheBytes    int64
+	// minValueFileBytes is the constant of that name, except in tests.
+	minValueFileBytes int64
 	// isReplacement reports that lostMarkerFile exists.
 	isReplacement bool
 
@@ -99,17 +101,18 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 	options.Scheduler = cmp.Or(options.Scheduler, diskio.NewScheduler(diskio.Caps{}))
 	ctx, cancel := context.WithCancel(context.Background())
 	store := &Store{
-		options:          options,
-		stagingDirectory: fileSystem.PathJoin(options.Directory, "staging"),
-		rowCacheBytes:    max(options.CacheBytes, 0) / 8 * 7,
-		readBatches:      make(chan []diskRead, model.MaxLoopCount*maxBatchesPerLoop),
-		scanSlots:        make(chan struct{}, maxParallelScans),
-		closed:           ctx.Done(),
-		cancel:           cancel,
-		damage:           damageRegistry{logger: options.Logger, shards: map[model.ShardID]storage.Damage{}},
-		metadata:         map[model.ShardID][]byte{},
-		shardValues:      map[model.ShardID]*shardValues{},
-		values:           valueRegistry{shards: map[model.ShardID][]valuefile.Info{}, referenceCounts: map[uint64]int{}},
+		options:           options,
+		stagingDirectory:  fileSystem.PathJoin(options.Directory, "staging"),
+		rowCacheBytes:     max(options.CacheBytes, 0) / 8 * 7,
+		minValueFileBytes: minValueFileBytes,
+		readBatches:       make(chan []diskRead, model.MaxLoopCount*maxBatchesPerLoop),
+		scanSlots:         make(chan struct{}, maxParallelScans),
+		closed:            ctx.Done(),
+		cancel:            cancel,
+		damage:            damageRegistry{logger: options.Logger, shards: map[model.ShardID]storage.Damage{}},
+		metadata:          map[model.ShardID][]byte{},
+		shardValues:       map[model.ShardID]*shardValues{},
+		values:            valueRegistry{shards: map[model.ShardID][]valuefile.Info{}, referenceCounts: map[uint64]int{}},
 	}
 	store.damage.monitor = &store.monitor
 	store.pebbleOptions = store.makePebbleOptions(fileSystem)

@@ -19,7 +19,10 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/storagetest"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
+
+const pollInterval = time.Millisecond
 
 type testStore struct {
 	storage.Store
@@ -38,9 +41,22 @@ func openTestStore(t testing.TB, options Options, fileSystem vfs.FS) testStore {
 	return testStore{Store: shared.NewHandle(loop.Post), Loop: loop, shared: shared}
 }
 
+// makeLargeRow returns the large row that version writes. A row lasts from 1 to 8 versions, so value files are partly live.
+func makeLargeRow(version, index int) (key string, value []byte, isWritten bool) {
+	age, size := (version-1)%(1+index), max(4000>>index, valuefile.MinValueBytes)
+	return fmt.Sprint("large", index), storagetest.MakeIncompressible(fmt.Sprint(version-age, index), size), age == 0
+}
+
+const largeRowCount = 8
+
 // writeVersion stores version in a row and in a record, and returns it as metadata.
 func writeVersion(rows storage.Rows, version int) []byte {
 	text := fmt.Append(nil, version)
+	for index := range largeRowCount {
+		if key, value, isWritten := makeLargeRow(version, index); isWritten {
+			rows.Write([]byte(key), model.Value{Data: value, Exists: true})
+		}
+	}
 	rows.Write([]byte("row"), model.Value{Data: text, Exists: true})
 	rows.DeleteRecords(nil, []byte{0xff})
 	rows.PutRecord(text, text)
@@ -64,6 +80,10 @@ func (s testStore) readVersion(t *testing.T) int {
 	})
 	version, err := strconv.Atoi(string(metadata))
 	require.NoError(t, err)
+	for index := range largeRowCount {
+		key, expected, _ := makeLargeRow(version, index)
+		require.Equal(t, expected, s.ReadRow(replica, key).Data, "version %d, %s", version, key)
+	}
 	return version
 }
 
@@ -104,9 +124,10 @@ func TestPowerLossBeforeEachFileOperation(t *testing.T) {
 	})))
 	replica, _ := store.OpenReplica(0)
 	source, _ := store.OpenReplica(1)
+	store.shared.minValueFileBytes = 4 << 10
 	for version := 1; version <= 20; version++ {
-		if version%9 == 0 {
-			metadata, target := writeVersion(source, version), replica.OpenImport()
+		if metadata := writeVersion(source, version); version%9 == 0 {
+			target := replica.OpenImport()
 			store.CopyChunks(source.OpenExport(), target)
 			store.AwaitCallback(func(done func()) { target.Commit(metadata, done) })
 		} else {
@@ -119,7 +140,11 @@ func TestPowerLossBeforeEachFileOperation(t *testing.T) {
 	require.Greater(t, len(crashes), 100)
 	for _, crashed := range crashes {
 		store := openTestStore(t, options, crashed.fileSystem)
-		require.GreaterOrEqual(t, store.readVersion(t), crashed.durableVersion)
+		version := store.readVersion(t)
+		require.GreaterOrEqual(t, version, crashed.durableVersion)
+		replica, _ := store.OpenReplica(0)
+		store.commitVersion(replica, version+1)
+		require.Equal(t, version+1, store.readVersion(t))
 		require.NoError(t, store.shared.Close())
 	}
 }

@@ -46,7 +46,7 @@ func (a *valueAppender) storeValue(key, value []byte) ([]byte, error) {
 
 // isHeadFull takes the other files of the shard.
 func (a *valueAppender) isHeadFull(files []valuefile.Info) bool {
-	return a.head != nil && a.head.Length >= max(sumLengths(files)/valueFileDivisor, minValueFileBytes)
+	return a.head != nil && a.head.Length >= max(sumLengths(files)/valueFileDivisor, a.store.minValueFileBytes)
 }
 
 // syncHead makes all stored values durable, and returns their file if there is one. With isLast, later values go to a new file.

@@ -44,7 +44,7 @@ func (m *LogModel) ApplyRandomOperation(random *rand.Rand, log storage.Log, shar
 				Index: m.truncatedIndex + uint64(len(m.entries)) + 1,
 				Term:  random.Uint64(),
 				Type:  raftpb.EntryType(random.IntN(3)),
-				Data:  bytes.Repeat(state, random.IntN(1<<random.IntN(11))),
+				Data:  MakeHalfCompressible(string(state), len(state)*random.IntN(1<<random.IntN(11))),
 			})
 		}
 		log.Append(shard, nil, m.entries[keptCount:])

@@ -46,3 +46,8 @@ func MakeIncompressible(seed string, size int) []byte {
 	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(seed))).Read(data) // It has no failure.
 	return data
 }
+
+// MakeHalfCompressible returns twice compressedBytes, which compress to about compressedBytes.
+func MakeHalfCompressible(seed string, compressedBytes int) []byte {
+	return append(MakeIncompressible(seed, compressedBytes), make([]byte, compressedBytes)...)
+}

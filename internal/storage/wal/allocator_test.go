@@ -19,7 +19,7 @@ func TestLogThatSaturatesTheDiskIsNotWrittenTwice(t *testing.T) {
 			log.appendDurably(index+1, entryBytes)
 		}
 		require.NoError(t, log.shared.Close())
-		require.Less(t, float64(options.Scheduler.GetTransferredBytes()), 1.3*entryCount*entryBytes)
+		require.Less(t, float64(options.Scheduler.GetStats().GetTotalBytes()), 1.3*entryCount*entryBytes)
 		require.Greater(t, len(listFiles(t, options.Directory, segmentSuffix)), 4)
 
 		log = openTestLog(t, options, writeDurably)

@@ -57,7 +57,7 @@ func (h *raftHistory) applyRandomOperation(random *rand.Rand, log storage.Log, s
 		h.term, h.entries = h.term+1, h.entries[:max(count, len(h.entries)-3)]
 	}
 	index := h.truncatedIndex + uint64(len(h.entries)) + 1
-	h.entries = append(h.entries, raftpb.Entry{Term: h.term, Index: index, Data: fmt.Appendf(nil, "%2000d %d", h.term, index)})
+	h.entries = append(h.entries, raftpb.Entry{Term: h.term, Index: index, Data: storagetest.MakeHalfCompressible(fmt.Sprint(h.term, index), 2000)})
 	log.Append(shard, nil, h.entries[len(h.entries)-1:])
 }
 
@@ -124,7 +124,7 @@ func writeThreeBatches(t *testing.T, options Options) testLog {
 	for index, dataBytes := range []int{10, 2 * diskio.BlockBytes, 10} {
 		log.appendDurably(uint64(index+1), dataBytes)
 	}
-	storagetest.FlipBitInMatch(t, filepath.Join(options.Directory, "*"), []byte(entryMarker))
+	storagetest.FlipBitInMatch(t, filepath.Join(options.Directory, "*"), makeEntryData(2, 2*diskio.BlockBytes))
 	return log
 }
 

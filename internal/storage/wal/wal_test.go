@@ -153,7 +153,7 @@ func TestFullDiskDelaysSyncAndLosesNothing(t *testing.T) {
 		return writeDurably(file, blocks, offset)
 	})
 	isFull.Store(true)
-	expected, isSynced := []raftpb.Entry{{Index: 1, Data: make([]byte, 5<<20)}}, false
+	expected, isSynced := []raftpb.Entry{{Index: 1, Data: makeEntryData(1, 5<<20)}}, false
 	log.Append(0, nil, expected)
 	log.Sync(func() { isSynced = true })
 	require.Eventually(t, func() bool {
@@ -183,7 +183,8 @@ func TestReclaimBoundsFilesAndKeepsStateOfIdleShard(t *testing.T) {
 	for index := uint64(1); index <= entryCount; index++ {
 		log.appendDurably(index, 10_000)
 		if reclaimIndex := log.GetReclaimIndex(0); reclaimIndex > 0 {
-			require.Greater(t, index, uint64(200), "reclaim was requested far below the limit")
+			// The newest segment counts with its full size, and starts anywhere if the writer has extended an earlier one.
+			require.Greater(t, int64(index), (options.MaxBytes/2-minSegmentBytes)/10_100, "reclaim was requested far below the limit")
 			log.Truncate(0, reclaimIndex)
 		}
 	}
