@@ -98,7 +98,7 @@ func corruptRandomFiles(paths []string, random *rand.Rand) error {
 // corruptFile inverts one byte that precedes the file's preallocated zeros.
 func corruptFile(path string, random *rand.Rand) error {
 	content, err := os.ReadFile(path)
-	if err != nil {
+	if err != nil || len(content) == 0 {
 		return err
 	}
 	content[random.IntN(max(len(bytes.TrimRight(content, "\x00")), 1))] ^= 0xff

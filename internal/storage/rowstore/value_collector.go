@@ -47,11 +47,12 @@ func (s sweep) finish(files []valuefile.Info) (retained []valuefile.Info, next s
 	var excessBytes int64
 	for _, file := range files {
 		liveBytes, isMeasured := s.liveBytes[file.Number]
-		if !isMeasured {
+		switch {
+		case !isMeasured:
 			liveBytes = file.ValueBytes
-		} else if liveBytes == 0 {
+		case liveBytes == 0:
 			continue
-		} else {
+		default:
 			measured = append(measured, file)
 		}
 		retained = append(retained, file)
