@@ -48,8 +48,9 @@ type Store struct {
 	directory        directory
 	stagingDirectory string
 	rowCacheBytes    int64
-	// minValueFileBytes is the constant of that name, except in tests.
+	// These are the constants of the same names, except in tests.
 	minValueFileBytes int64
+	minSweptRows      int
 	// isReplacement reports that lostMarkerFile exists.
 	isReplacement bool
 
@@ -105,6 +106,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		stagingDirectory:  fileSystem.PathJoin(options.Directory, "staging"),
 		rowCacheBytes:     max(options.CacheBytes, 0) / 8 * 7,
 		minValueFileBytes: minValueFileBytes,
+		minSweptRows:      minSweptRows,
 		readBatches:       make(chan []diskRead, model.MaxLoopCount*maxBatchesPerLoop),
 		scanSlots:         make(chan struct{}, maxParallelScans),
 		closed:            ctx.Done(),

@@ -94,7 +94,7 @@ func (v *shardValues) newCollector(rows *stagedFile, written *layer, canRead boo
 	store, shard := v.appender.store, v.appender.shard
 	c := &valueCollector{
 		stagedFile: rows, appender: &v.appender, reader: store.values.newReader(shard),
-		remainingRows:     minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept,
+		remainingRows:     store.minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept,
 		maxRelocatedBytes: max(maxRelocationRatio*written.rows.usedBytes, minValueFileBytes),
 	}
 	if !canRead || store.damage.getDamage(shard) != storage.DamageNone {

@@ -137,6 +137,21 @@ func TestOverwritesKeepSpaceAndWritesBounded(t *testing.T) {
 	rows.requireRows(rows.replica.OpenRowView(), rows.expected)
 }
 
+func TestEveryStepOfASweepKeepsAllRows(t *testing.T) {
+	t.Parallel()
+	const rowCount = 100
+	rows := openLargeRows(t, vfs.NewMem())
+	rows.shared.minSweptRows = 3
+	for range 1500 {
+		for range max(rows.random.IntN(6)-2, 0) {
+			rows.writeRow(rows.random.IntN(1 + rows.random.IntN(rowCount)))
+		}
+		rows.commitRows()
+		rows.requireRows(rows.replica.OpenRowView(), rows.expected)
+	}
+	require.Less(t, sumLengths(rows.shared.values.listAllFiles()), int64(3*rowCount*largeValueBytes))
+}
+
 func TestDeletionsAndSmallValuesReleaseFiles(t *testing.T) {
 	t.Parallel()
 	rows := openLargeRows(t, vfs.Default)
@@ -202,9 +217,11 @@ func TestReadFindsARowThatMovesMeanwhile(t *testing.T) {
 
 func TestRelocationOfADamagedValueKeepsItsFile(t *testing.T) {
 	t.Parallel()
-	const key = "row000999"
+	const key = "the last row, alone in its block"
 	rows := openLargeRows(t, vfs.Default)
 	require.Eventually(t, func() bool { return rows.shared.GetStats().ScrubCount > 0 }, storagetest.Timeout, pollInterval)
+	rows.expected[key] = storagetest.MakeIncompressible(key, 10_000)
+	rows.replica.Write([]byte(key), model.Value{Data: rows.expected[key], Exists: true})
 	rows.loadRows(1000)
 	path := storagetest.FlipBitInMatch(t, filepath.Join(rows.options.Directory, "*.values"), rows.expected[key])
 	rows.overwriteRows(999, 100)
