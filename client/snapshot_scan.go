@@ -64,20 +64,7 @@ type scanPage struct {
 	err       error
 }
 
-// omitLargeValue frees the last value if it exceeds maxBytes. Only that row can take a page over its limit.
-// A merge holds a page of every shard, so with large rows it would otherwise hold MaxValueBytes for each.
-func (p *scanPage) omitLargeValue(maxBytes int) {
-	lastIndex := len(p.rows) - 1
-	if lastIndex < 0 || len(p.rows[lastIndex].Value) <= maxBytes {
-		return
-	}
-	for index := range lastIndex {
-		p.rows[index].Value = bytes.Clone(p.rows[index].Value)
-	}
-	p.rows[lastIndex].Value = []byte{}
-}
-
-// isValueOmitted relies on readPage, which returns nil for an empty value.
+// isValueOmitted relies on readPage, which returns nil for an empty value, and an empty slice for an omitted one.
 func isValueOmitted(row KeyValue) bool { return row.Value != nil && len(row.Value) == 0 }
 
 // readPage also advances request to the next page.
@@ -102,6 +89,9 @@ func (s *Snapshot) readPage(ctx context.Context, shard model.ShardID, request *p
 	packedRows.ListRows(addRow)
 	for _, row := range response.Rows {
 		addRow(row.Key, row.Value)
+	}
+	if len(response.OmittedKey) > 0 {
+		page.rows, request.StartAfter = append(page.rows, KeyValue{Key: string(response.OmittedKey), Value: []byte{}}), response.OmittedKey
 	}
 	request.StartAfter = bytes.Clone(request.StartAfter) // It would keep the memory of the page.
 	return page
@@ -155,11 +145,10 @@ func (s *Snapshot) startCursors(ctx context.Context, prefix string, shards []mod
 			defer func() { <-slots }()
 			budgetBytes := s.client.scanBudget.getPageBytes()
 			request.MaxBytes = uint32(min(scanBufferBytes/2/len(shards)<<doublingCount, maxScanPageBytes, budgetBytes))
-			page := s.readPage(ctx, shard, request)
-			if len(shards) > 1 {
-				page.omitLargeValue(max(budgetBytes, minOmittedBytes))
+			if len(shards) > 1 { // A merge holds a page of every shard, so it reads a large value only when its turn has come.
+				request.MaxPackedBytes = request.MaxBytes + uint32(min(max(budgetBytes, minOmittedBytes), model.MaxRowBytes))
 			}
-			return page
+			return s.readPage(ctx, shard, request)
 		})
 		if index >= maxParallelPages { // Waiting here bounds the number of goroutines.
 			if err := cursors[index-maxParallelPages].refill(); err != nil {

@@ -65,7 +65,7 @@ func New(options Options) (*Engine, error) {
 		e.snapshots.HandleRouteReady(id)
 	})
 	e.links = credit.NewLinks(context, cluster.Timers.Coordinator)
-	e.snapshots = snapshot.NewDriver(context, cluster, e.router)
+	e.snapshots = snapshot.NewDriver(context, cluster, e.router, e.links)
 	e.coordinator = coordinator.New(coordinator.Options{
 		Context: context, Cluster: cluster, Router: e.router, Links: e.links,
 	})
@@ -165,6 +165,7 @@ func (e *Engine) Flush() {
 	for e.shards.Flush() { // applied entries can release locks and add proposals
 		e.replication.Flush()
 	}
+	e.snapshots.Flush()
 	e.links.Flush()
 	e.shards.FlushEvents()
 }

@@ -26,19 +26,32 @@ func (r KeyRange) Contains(key []byte) bool {
 }
 
 // PageLimit ends a page at RowCount rows, or with the row that reaches ByteCount. Both are positive.
-type PageLimit struct{ RowCount, ByteCount int }
+type PageLimit struct {
+	RowCount, ByteCount int
+	// MaxPageBytes, unless it is 0, ends the page before a row that would exceed it, even the first.
+	MaxPageBytes int
+}
 
 // RowPage is the result of RowView.ReadRanges.
 type RowPage struct {
 	Rows     model.RowList
 	RowCount int
-	// HasMore means that the limit has excluded a row.
+	// HasMore means that the limit has excluded a row, which has NextKey.
 	HasMore bool
+	NextKey []byte
+	// NextRowBytes is the size of that row in a model.RowList if only PageLimit.MaxPageBytes has excluded it, and otherwise 0.
+	NextRowBytes int
 }
 
 // AddRow appends a row if limit allows, and reports whether it did.
 func (p *RowPage) AddRow(key, value []byte, limit PageLimit) bool {
-	if p.HasMore = p.RowCount >= limit.RowCount || len(p.Rows) >= limit.ByteCount; !p.HasMore {
+	switch rowBytes := model.ComputeRowBytes(len(key), len(value)); {
+	case p.HasMore:
+	case p.RowCount >= limit.RowCount || len(p.Rows) >= limit.ByteCount:
+		p.HasMore, p.NextKey = true, bytes.Clone(key)
+	case limit.MaxPageBytes > 0 && len(p.Rows)+rowBytes > limit.MaxPageBytes:
+		p.HasMore, p.NextKey, p.NextRowBytes = true, bytes.Clone(key), rowBytes
+	default:
 		p.Rows = p.Rows.AppendRow(key, value)
 		p.RowCount++
 	}

@@ -297,9 +297,11 @@ type ScanRowsRequest struct {
 	// Selects the rows of one shard. Reading shard by shard is the fastest way to read many rows.
 	Shard *uint32 `protobuf:"varint,6,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	// With shard: return packed_rows instead of rows, which takes both sides less CPU time.
-	Packed        bool `protobuf:"varint,7,opt,name=packed,proto3" json:"packed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Packed bool `protobuf:"varint,7,opt,name=packed,proto3" json:"packed,omitempty"`
+	// With packed, unless it is 0: the page ends before a row that would take packed_rows beyond this size, even its first.
+	MaxPackedBytes uint32 `protobuf:"varint,8,opt,name=max_packed_bytes,json=maxPackedBytes,proto3" json:"max_packed_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScanRowsRequest) Reset() {
@@ -381,13 +383,22 @@ func (x *ScanRowsRequest) GetPacked() bool {
 	return false
 }
 
-// ScanRowsResponse is one page. It may be shorter than the limits, but is not empty if has_more is set.
+func (x *ScanRowsRequest) GetMaxPackedBytes() uint32 {
+	if x != nil {
+		return x.MaxPackedBytes
+	}
+	return 0
+}
+
+// ScanRowsResponse is one page. It may be shorter than the limits, but has a row or omitted_key if has_more is set.
 type ScanRowsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Rows    []*KeyValue            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	HasMore bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// For each row, the varint length and the bytes of its key, and then of its value.
-	PackedRows    []byte `protobuf:"bytes,3,opt,name=packed_rows,json=packedRows,proto3" json:"packed_rows,omitempty"`
+	PackedRows []byte `protobuf:"bytes,3,opt,name=packed_rows,json=packedRows,proto3" json:"packed_rows,omitempty"`
+	// The key of the next row, if max_packed_bytes has excluded it.
+	OmittedKey    []byte `protobuf:"bytes,4,opt,name=omitted_key,json=omittedKey,proto3" json:"omitted_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +450,13 @@ func (x *ScanRowsResponse) GetHasMore() bool {
 func (x *ScanRowsResponse) GetPackedRows() []byte {
 	if x != nil {
 		return x.PackedRows
+	}
+	return nil
+}
+
+func (x *ScanRowsResponse) GetOmittedKey() []byte {
+	if x != nil {
+		return x.OmittedKey
 	}
 	return nil
 }
@@ -627,7 +645,7 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"=\n" +
 	"\x0fGetRowsResponse\x12*\n" +
-	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\"\xdb\x01\n" +
+	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\"\x85\x02\n" +
 	"\x0fScanRowsRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1f\n" +
@@ -636,13 +654,16 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\bmax_rows\x18\x04 \x01(\rR\amaxRows\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x19\n" +
 	"\x05shard\x18\x06 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x16\n" +
-	"\x06packed\x18\a \x01(\bR\x06packedB\b\n" +
-	"\x06_shard\"z\n" +
+	"\x06packed\x18\a \x01(\bR\x06packed\x12(\n" +
+	"\x10max_packed_bytes\x18\b \x01(\rR\x0emaxPackedBytesB\b\n" +
+	"\x06_shard\"\x9b\x01\n" +
 	"\x10ScanRowsResponse\x12*\n" +
 	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1f\n" +
 	"\vpacked_rows\x18\x03 \x01(\fR\n" +
-	"packedRows\"2\n" +
+	"packedRows\x12\x1f\n" +
+	"\vomitted_key\x18\x04 \x01(\fR\n" +
+	"omittedKey\"2\n" +
 	"\x14RenewSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\"\x17\n" +
 	"\x15RenewSnapshotResponse\"0\n" +

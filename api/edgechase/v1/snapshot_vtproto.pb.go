@@ -150,6 +150,7 @@ func (m *ScanRowsRequest) CloneVT() *ScanRowsRequest {
 	r.MaxRows = m.MaxRows
 	r.MaxBytes = m.MaxBytes
 	r.Packed = m.Packed
+	r.MaxPackedBytes = m.MaxPackedBytes
 	if rhs := m.Snapshot; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -197,6 +198,11 @@ func (m *ScanRowsResponse) CloneVT() *ScanRowsResponse {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.PackedRows = tmpBytes
+	}
+	if rhs := m.OmittedKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OmittedKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -544,6 +550,11 @@ func (m *ScanRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxPackedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxPackedBytes))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Packed {
 		i--
 		if m.Packed {
@@ -622,6 +633,13 @@ func (m *ScanRowsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OmittedKey) > 0 {
+		i -= len(m.OmittedKey)
+		copy(dAtA[i:], m.OmittedKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedKey)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.PackedRows) > 0 {
 		i -= len(m.PackedRows)
@@ -919,6 +937,9 @@ func (m *ScanRowsRequest) SizeVT() (n int) {
 	if m.Packed {
 		n += 2
 	}
+	if m.MaxPackedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxPackedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -939,6 +960,10 @@ func (m *ScanRowsResponse) SizeVT() (n int) {
 		n += 2
 	}
 	l = len(m.PackedRows)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.OmittedKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1732,6 +1757,25 @@ func (m *ScanRowsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Packed = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxPackedBytes", wireType)
+			}
+			m.MaxPackedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxPackedBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1869,6 +1913,40 @@ func (m *ScanRowsResponse) UnmarshalVT(dAtA []byte) error {
 			m.PackedRows = append(m.PackedRows[:0], dAtA[iNdEx:postIndex]...)
 			if m.PackedRows == nil {
 				m.PackedRows = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OmittedKey = append(m.OmittedKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.OmittedKey == nil {
+				m.OmittedKey = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -2878,6 +2956,25 @@ func (m *ScanRowsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Packed = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxPackedBytes", wireType)
+			}
+			m.MaxPackedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxPackedBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3013,6 +3110,37 @@ func (m *ScanRowsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PackedRows = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OmittedKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

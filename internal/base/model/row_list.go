@@ -1,6 +1,12 @@
 package model
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// MaxRowBytes bounds the size of one row in a RowList.
+const MaxRowBytes = MaxKeyBytes + MaxValueBytes + 2*binary.MaxVarintLen32
 
 // RowList is a sequence of rows, each a length-prefixed key and value. It moves many rows without an allocation
 // for each. The encoding is part of stored formats.
@@ -10,6 +16,13 @@ type RowList []byte
 func (l RowList) AppendRow(key, value []byte) RowList {
 	l = append(binary.AppendUvarint(l, uint64(len(key))), key...)
 	return append(binary.AppendUvarint(l, uint64(len(value))), value...)
+}
+
+// ComputeRowBytes returns the size that AppendRow adds for a key and a value of these sizes.
+func ComputeRowBytes(keyBytes, valueBytes int) int {
+	const bitsPerVarintByte = 7
+	computeFieldBytes := func(length int) int { return length + 1 + (bits.Len(uint(length)|1)-1)/bitsPerVarintByte }
+	return computeFieldBytes(keyBytes) + computeFieldBytes(valueBytes)
 }
 
 // ListRows yields the keys and values, which alias l. It stops at a truncated row.

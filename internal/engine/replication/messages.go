@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -146,12 +148,14 @@ func (*cookieRejection) isValid() bool { return true }
 
 func (*cookieRejection) Code(*codec.Codec) {}
 
-// chunkType is the content of a snapshotChunk. A transfer sends the types in this order.
+// chunkType is the content of a snapshotChunk. A transfer sends the types in this order,
+// except that chunkRowsPrefix may precede any chunk with rows.
 type chunkType uint8
 
 const (
 	chunkOffer chunkType = iota // no data; reserves capacity on the receiver
 	chunkMetadata
+	chunkRowsPrefix // the start of a storage.Export chunk that exceeds the credit
 	chunkRows
 	chunkLastRows
 )
@@ -183,6 +187,8 @@ type snapshotReply struct {
 	Transfer   uint64
 	Sequence   uint64
 	IsAccepted bool
+	// Delay is the part of the round trip that the receiver's event loop and disk scheduler have caused.
+	Delay time.Duration
 }
 
 func (*snapshotReply) Kind() wire.Kind { return kindSnapshotReply }
@@ -193,6 +199,7 @@ func (m *snapshotReply) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Transfer)
 	codec.Int(c, &m.Sequence)
 	codec.Bool(c, &m.IsAccepted)
+	codec.Int(c, &m.Delay)
 }
 
 // createdShards carries the sender's ShardRegistry, with one bit per shard.

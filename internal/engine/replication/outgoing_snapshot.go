@@ -3,15 +3,14 @@ package replication
 import (
 	"math/bits"
 
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/chunk"
 )
 
-const (
-	maxMetadataChunkBytes = 1 << 20
-	// An unanswered chunk is resent after minResendTicks, a power of two, and after each doubling.
-	minResendTicks = 8
-)
+// An unanswered chunk is resent after minResendTicks, a power of two, and after each doubling.
+const minResendTicks = 8
 
 // snapshotPhase is the state of an outgoingSnapshot. Any phase can end in snapshotClosed.
 //
@@ -26,18 +25,23 @@ const (
 )
 
 // outgoingSnapshot sends a leader's applied state to one follower, one chunk at a time.
+// A chunk has as many bytes as the link has credit for. The receiver's disk scheduler delays the replies.
 type outgoingSnapshot struct {
 	sender   *snapshotSender
 	receiver *peer
+	credit   *credit.Bulk
 
 	phase     snapshotPhase
 	chunk     snapshotChunk // the last one sent
+	piece     credit.Piece  // the credit of chunk, until its reply
 	idleTicks int
 
 	// These are set together once the receiver has accepted the offer, so they describe one applied index.
-	export   storage.Export
-	index    uint64
-	metadata []byte // the part not yet sent
+	export storage.Export
+	index  uint64
+	// unsent is the rest of the metadata or of a chunk of export. Its end has unsentType.
+	unsent     []byte
+	unsentType chunkType
 }
 
 func (t *outgoingSnapshot) runTick() {
@@ -84,18 +88,31 @@ func (t *outgoingSnapshot) handleReply(reply *snapshotReply) {
 		t.sender.recordInstalled(t.receiver.node, t.index)
 		t.sender.finish(t)
 	default:
+		if t.piece.ByteCount > 0 {
+			t.credit.Acknowledge(t.piece, credit.Sample{ByteCount: t.piece.ByteCount, InputDelay: reply.Delay})
+			t.piece = credit.Piece{}
+		}
 		t.readNextChunk()
 	}
 }
 
+// sendUnsent sends at least credit.MinPieceBytes, so that a congested link cannot keep a shard without its replica.
+func (t *outgoingSnapshot) sendUnsent() {
+	t.piece = t.credit.Acquire(min(len(t.unsent), credit.MinPieceBytes), min(len(t.unsent), chunk.TargetBytes))
+	data, nextType := t.unsent[:t.piece.ByteCount], t.unsentType
+	if t.unsent = t.unsent[len(data):]; len(t.unsent) > 0 && nextType != chunkMetadata {
+		nextType = chunkRowsPrefix
+	}
+	t.sendNextChunk(nextType, data)
+}
+
 func (t *outgoingSnapshot) readNextChunk() {
 	if source := t.sender.applier; t.export == nil {
-		t.index, t.metadata = t.sender.log.applied.Index, source.saveMachine()
+		t.index, t.unsent, t.unsentType = t.sender.log.applied.Index, source.saveMachine(), chunkMetadata
 		t.export = source.rows.OpenExport()
 	}
-	if size := min(len(t.metadata), maxMetadataChunkBytes); size > 0 {
-		t.sendNextChunk(chunkMetadata, t.metadata[:size])
-		t.metadata = t.metadata[size:]
+	if len(t.unsent) > 0 {
+		t.sendUnsent()
 		return
 	}
 	t.phase = snapshotReading
@@ -105,14 +122,14 @@ func (t *outgoingSnapshot) readNextChunk() {
 			return
 		}
 		t.phase = snapshotAwaitingReply
-		switch {
-		case err != nil:
+		if err != nil {
 			t.sender.finish(t)
-		case isLast:
-			t.sendNextChunk(chunkLastRows, data)
-		default:
-			t.sendNextChunk(chunkRows, data)
+			return
 		}
+		if t.unsent, t.unsentType = data, chunkRows; isLast {
+			t.unsentType = chunkLastRows
+		}
+		t.sendUnsent()
 	})
 }
 

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -18,13 +20,15 @@ type snapshotTarget interface {
 
 // incomingSnapshot is the receiving end of an outgoingSnapshot.
 type incomingSnapshot struct {
-	sender    model.NodeID
-	transfer  uint64
-	sequence  uint64 // of the last chunk received
-	metadata  []byte
-	rows      storage.Import
-	isWriting bool // a call on rows is in progress, so it must not be aborted
-	idleTicks int
+	sender      model.NodeID
+	transfer    uint64
+	sequence    uint64        // of the last chunk received
+	arrivalTime time.Duration // of that chunk
+	metadata    []byte
+	rowsPrefix  []byte
+	rows        storage.Import
+	isWriting   bool // a call on rows is in progress, so it must not be aborted
+	idleTicks   int
 }
 
 // snapshotReceiver imports a leader's snapshot. The replica's own rows stay until all chunks have arrived.
@@ -61,7 +65,7 @@ func (r *snapshotReceiver) acceptOffer(sender model.NodeID, transfer uint64) {
 	if !r.target.isFollowing(sender) || r.isActive() && r.current.transfer == transfer {
 		return
 	}
-	r.openImport(&incomingSnapshot{sender: sender, transfer: transfer})
+	r.openImport(&incomingSnapshot{sender: sender, transfer: transfer, arrivalTime: r.env.context.Now()})
 }
 
 // openImport replaces any current snapshot by incoming, unless the Host is at its limit.
@@ -82,19 +86,31 @@ func (r *snapshotReceiver) installEmpty(empty *checkpoint) {
 }
 
 func (r *snapshotReceiver) sendReply(incoming *incomingSnapshot, isAccepted bool) {
-	r.env.sendMessage(incoming.sender, r.shard,
-		&snapshotReply{Transfer: incoming.transfer, Sequence: incoming.sequence, IsAccepted: isAccepted})
+	context := r.env.context
+	r.env.sendMessage(incoming.sender, r.shard, &snapshotReply{
+		Transfer: incoming.transfer, Sequence: incoming.sequence, IsAccepted: isAccepted,
+		Delay: context.Now() - incoming.arrivalTime + context.InputDelay,
+	})
 }
 
 func (r *snapshotReceiver) storeChunk(incoming *incomingSnapshot, chunk *snapshotChunk) {
-	incoming.sequence, incoming.idleTicks = chunk.Sequence, 0
-	if chunk.Type == chunkOffer || chunk.Type == chunkMetadata {
+	incoming.sequence, incoming.arrivalTime, incoming.idleTicks = chunk.Sequence, r.env.context.Now(), 0
+	switch chunk.Type {
+	case chunkOffer, chunkMetadata:
 		incoming.metadata = append(incoming.metadata, chunk.Data...)
 		r.sendReply(incoming, true)
-		return
+	case chunkRowsPrefix:
+		incoming.rowsPrefix = append(incoming.rowsPrefix, chunk.Data...)
+		r.sendReply(incoming, true)
+	default:
+		r.writeRows(incoming, chunk)
 	}
-	incoming.isWriting = true
-	incoming.rows.WriteChunk(chunk.Data, func(err error) {
+}
+
+func (r *snapshotReceiver) writeRows(incoming *incomingSnapshot, chunk *snapshotChunk) {
+	data := append(incoming.rowsPrefix, chunk.Data...)
+	incoming.isWriting, incoming.rowsPrefix = true, data[:0]
+	incoming.rows.WriteChunk(data, func(err error) {
 		incoming.isWriting = false
 		switch {
 		case r.current != incoming:

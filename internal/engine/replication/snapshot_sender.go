@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -49,7 +50,9 @@ func (s *snapshotSender) enqueue(node model.NodeID) {
 	case !s.followers.get(node).isResponsive() || s.applier.getDamage() != storage.DamageNone:
 		s.raft.ReportSnapshotEnd(node)
 	default:
-		transfer := &outgoingSnapshot{sender: s, receiver: s.peers.get(node), chunk: snapshotChunk{Transfer: s.env.generateID()}}
+		transfer := &outgoingSnapshot{
+			sender: s, receiver: s.peers.get(node), credit: credit.NewBulk(s.env.context, node), chunk: snapshotChunk{Transfer: s.env.generateID()},
+		}
 		s.transfers = append(s.transfers, transfer)
 		s.scheduler.add(transfer)
 	}

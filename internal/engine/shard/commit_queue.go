@@ -1,11 +1,12 @@
 package shard
 
 import (
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// commitQueue delays a table's commits and prepares until the Raft group has credit for their values.
+// commitQueue delays a table's commits, prepares and restored rows until the Raft group has credit for their values.
 //
 // A queued request has changed nothing, and is later delivered again, as if the network had delayed it. Otherwise a lookup's
 // "not committed" could overtake a commit that then applies (P5), or an abort could overtake its prepare (P6).
@@ -26,19 +27,35 @@ func (q *commitQueue) FindLimit(byteCount int) credit.Limit {
 // reserveOrQueue takes the credit for a valid request, or else queues it. A staged
 // commit never waits: it is small, and others already depend on its writes.
 func (q *commitQueue) reserveOrQueue(txn *transaction, request *wire.CommitRequest, message deferredMessage) (isReserved bool) {
-	r, byteCount := q.table.replica, len(message.envelope.Payload)
-	if q.isDequeuing || txn.State.phase == phaseStaged || r.set.creditQueue.IsEmpty() && !r.group.FindCreditLimit(byteCount).IsReached() {
-		r.group.ReserveCredit(byteCount)
+	if txn.State.phase == phaseStaged {
+		q.table.replica.group.ReserveCredit(len(message.envelope.Payload))
 		return true
 	}
-	message = makeDeferredMessage(message.from, message.envelope)
-	mark := r.set.creditQueue.Add(credit.Work{Source: q, Class: request.Class, ByteCount: byteCount, Run: func() {
-		q.isDequeuing = true
-		r.deliverDeferred([]deferredMessage{message})
-		q.isDequeuing = false
+	if isReserved = q.tryReserve(message); !isReserved {
+		q.table.env.sendMark(txn, q.addMessage(request.Class, message, func() bool { return true }))
+	}
+	return isReserved
+}
+
+// tryReserve takes the credit for message, unless it has to wait.
+func (q *commitQueue) tryReserve(message deferredMessage) (isReserved bool) {
+	r, byteCount := q.table.replica, len(message.envelope.Payload)
+	if isReserved = q.isDequeuing || r.set.creditQueue.IsEmpty() && !r.group.FindCreditLimit(byteCount).IsReached(); isReserved {
+		r.group.ReserveCredit(byteCount)
+	}
+	return isReserved
+}
+
+// addMessage delivers message again when it has credit, if shouldDeliver then returns true.
+func (q *commitQueue) addMessage(class model.Class, message deferredMessage, shouldDeliver func() bool) wire.Mark {
+	r, message := q.table.replica, makeDeferredMessage(message.from, message.envelope)
+	return r.set.creditQueue.Add(credit.Work{Source: q, Class: class, ByteCount: len(message.envelope.Payload), Run: func() {
+		if shouldDeliver() {
+			q.isDequeuing = true
+			r.deliverDeferred([]deferredMessage{message})
+			q.isDequeuing = false
+		}
 	}})
-	q.table.env.sendMark(txn, mark)
-	return false
 }
 
 // RunQueuedWork continues the commits that have got credit. Flush must follow.

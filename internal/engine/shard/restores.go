@@ -9,9 +9,6 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
-// maxRestoreBacklogBytes of rows that are not yet applied and checkpointed make a leader refuse more.
-const maxRestoreBacklogBytes = 8 << 20
-
 // restoreKeeper loads rows without locks into a shard that serves no transaction.
 type restoreKeeper struct {
 	txns     *txnRegistry
@@ -19,6 +16,7 @@ type restoreKeeper struct {
 	rows     storage.Rows
 	proposer *proposer
 	reclaims *reclaimPeriod
+	queue    *commitQueue
 	// onApplied has one callback for each unapplied stored.Restore command, in order.
 	onApplied []func()
 	// isReserving is set while one of these may make the restore incomplete.
@@ -30,7 +28,7 @@ func (k *restoreKeeper) isIncomplete() bool {
 	return k.isReserving || k.state.restore.IsIncomplete()
 }
 
-func (k *restoreKeeper) handleRequest(from caller, request *wire.RestoreRequest) {
+func (k *restoreKeeper) handleRequest(from caller, request *wire.RestoreRequest, message deferredMessage) {
 	current := k.state.restore
 	sendState := func() { from.sendReply(wire.CallReply{Restore: k.state.restore}) }
 	switch {
@@ -38,11 +36,24 @@ func (k *restoreKeeper) handleRequest(from caller, request *wire.RestoreRequest)
 		k.handleTransition(from, request.State)
 	case request.State != current || current.Phase != model.RestoreLoading:
 		sendState()
-	case k.proposer.unappliedBytes+k.rows.GetDirtyBytes() > maxRestoreBacklogBytes:
-		from.sendStatus(wire.StatusOverloaded)
-	default:
+	case k.queue.tryReserve(message):
 		k.proposeStep(&stored.RestoreStep{State: current, Rows: request.Rows}, sendState)
+	default:
+		k.queueRows(from, message)
 	}
+}
+
+// queueRows drops rows that may not be applied before their caller's timeout. It sends them again, so the queue would otherwise grow without bound.
+func (k *restoreKeeper) queueRows(from caller, message deferredMessage) {
+	env := k.proposer.env
+	expiry := env.context.Now() + env.cluster.Timers.Unavailable/2
+	k.queue.addMessage(model.NoClass, message, func() bool {
+		isExpired := env.context.Now() > expiry
+		if isExpired {
+			from.sendStatus(wire.StatusOverloaded)
+		}
+		return !isExpired
+	})
 }
 
 // handleTransition lets a serving shard enter a restore only if it has no row, and no transaction that could write one.

@@ -117,12 +117,15 @@ func (v *snapshotViews) handleRead(from caller, request *wire.SnapshotRead) {
 		return
 	}
 	view.isConfirmed = true
-	limit := storage.PageLimit{RowCount: request.MaxRows, ByteCount: request.MaxBytes}
+	limit := storage.PageLimit{RowCount: request.MaxRows, ByteCount: request.MaxBytes, MaxPageBytes: request.MaxPageBytes}
+	startTime := v.context.Now()
 	view.rows.ReadRanges(makeKeyRanges(request), limit, func(page storage.RowPage, err error) {
 		if err != nil {
 			from.sendStatus(wire.StatusDamaged)
 		} else {
-			from.sendReply(wire.CallReply{Rows: page.Rows, HasMore: page.HasMore})
+			from.sendReply(wire.CallReply{
+				Rows: page.Rows, HasMore: page.HasMore, NextKey: page.NextKey, NextRowBytes: page.NextRowBytes, ReadDuration: v.context.Now() - startTime,
+			})
 		}
 	})
 }

@@ -76,7 +76,8 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 		env: env, rows: r.rows, links: set.options.Links, commits: t.commits, stager: t.stager, conflicts: map[model.TxnID]*stored.Conflict{},
 	}
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
-	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims}
+	queue := &commitQueue{table: t}
+	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims, queue: queue}
 	t.acquirer = &lockAcquirer{
 		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, cpu: &set.cpu, isFull: t.isFull,
 		reclaims: reclaims, restrictions: &r.state.restrictions, restores: t.restores, early: early,
@@ -96,7 +97,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.participant = &commitParticipant{
 		env: env, locks: locks, txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, releaser: t.releaser,
-		votes: t.votes, stager: t.stager, primary: t.primary, queue: &commitQueue{table: t}, unappliedAborts: map[model.TxnID]model.Outcome{},
+		votes: t.votes, stager: t.stager, primary: t.primary, queue: queue, unappliedAborts: map[model.TxnID]model.Outcome{},
 	}
 	t.victims = &victimKeeper{
 		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,
@@ -177,7 +178,7 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(c, payload, new(wire.CommitHoldReply), t.snapshots.holds.handleReply)
 	case wire.KindRestoreRequest:
 		return wire.Handle(c, payload, new(wire.RestoreRequest), func(request *wire.RestoreRequest) {
-			t.restores.handleRequest(makeCaller(t.env.context, from, envelope, request.Call), request)
+			t.restores.handleRequest(makeCaller(t.env.context, from, envelope, request.Call), request, deferredMessage{from, envelope})
 		})
 	case wire.KindShardDetection:
 		return wire.Handle(c, payload, new(wire.ShardDetection), func(detection *wire.ShardDetection) {

@@ -22,6 +22,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -32,6 +33,12 @@ const (
 	repeatInterval = time.Second
 	// routePollInterval is the period at which a call checks for a new route.
 	routePollInterval = 100 * time.Millisecond
+)
+
+// Reads by key and scans wait for credit in separate queues, so that a backup delays no short read for long.
+const (
+	scanClass model.Class = iota
+	keyReadClass
 )
 
 // Failure is the refusal or the silence of a shard.
@@ -46,6 +53,10 @@ type Driver struct {
 	context *loop.Context
 	cluster *config.Cluster
 	router  *routing.Router
+	// links has the credit for restored rows, and sources that for reads, which wait in queue.
+	links   *credit.Links
+	sources map[model.NodeID]*rowSource
+	queue   *credit.Queue
 	// calls has the unanswered calls of each shard, oldest first.
 	calls map[model.ShardID][]*call
 	byID  map[wire.CallID]*call
@@ -59,12 +70,20 @@ type call struct {
 	poll   func()
 	handle func(*wire.CallReply)
 	timer  *timers.Timer
+	// remainingTime is the rest of the timeout at the next poll.
+	remainingTime time.Duration
 }
 
 // NewDriver returns a Driver without calls.
-func NewDriver(context *loop.Context, cluster *config.Cluster, router *routing.Router) *Driver {
-	return &Driver{context: context, cluster: cluster, router: router, calls: map[model.ShardID][]*call{}, byID: map[wire.CallID]*call{}}
+func NewDriver(context *loop.Context, cluster *config.Cluster, router *routing.Router, links *credit.Links) *Driver {
+	return &Driver{
+		context: context, cluster: cluster, router: router, links: links, queue: credit.NewQueue(context),
+		sources: map[model.NodeID]*rowSource{}, calls: map[model.ShardID][]*call{}, byID: map[wire.CallID]*call{},
+	}
 }
+
+// Flush sends the reads that have credit. Call it at the end of each loop iteration.
+func (d *Driver) Flush() { d.queue.RunReady() }
 
 // HandleReply passes reply to its call, unless that has ended.
 func (d *Driver) HandleReply(reply *wire.CallReply) {
@@ -83,15 +102,17 @@ func (d *Driver) HandleRouteReady(shard model.ShardID) {
 // startCall passes started.handle wire.StatusSilent after timeout. It must then call endCall.
 func (d *Driver) startCall(started *call, timeout time.Duration) {
 	d.byID[started.id], d.calls[started.shard] = started, append(d.calls[started.shard], started)
-	d.pollCall(started, timeout)
+	started.remainingTime = timeout
+	d.pollCall(started)
 }
 
-func (d *Driver) pollCall(pending *call, remaining time.Duration) {
-	if remaining <= 0 {
+func (d *Driver) pollCall(pending *call) {
+	if pending.remainingTime <= 0 {
 		pending.handle(&wire.CallReply{Status: wire.StatusSilent})
 		return
 	}
-	pending.timer = d.context.Schedule(min(remaining, routePollInterval), func() { d.pollCall(pending, remaining-routePollInterval) })
+	pending.timer = d.context.Schedule(min(pending.remainingTime, routePollInterval), func() { d.pollCall(pending) })
+	pending.remainingTime -= routePollInterval
 	d.router.Watch(pending.shard)
 	pending.poll()
 }
@@ -110,6 +131,8 @@ type leaderCall struct {
 	timeout time.Duration
 	// isRepeatable allows further copies of the request.
 	isRepeatable bool
+	// rowBytes is the size of the rows in request. They wait for the credit of the link.
+	rowBytes int
 }
 
 func (d *Driver) callLeader(options leaderCall, done func(*wire.CallReply)) {
@@ -119,7 +142,7 @@ func (d *Driver) callLeader(options leaderCall, done func(*wire.CallReply)) {
 		isDue := sentAt == 0 || options.isRepeatable && d.context.Now()-sentAt >= repeatInterval
 		if isDue && d.router.GetEpoch(options.shard) != 0 {
 			sentAt = d.context.Now()
-			d.router.Send(options.shard, options.request)
+			d.sendToLeader(&options)
 		}
 	}
 	pending.handle = func(reply *wire.CallReply) {
@@ -127,6 +150,20 @@ func (d *Driver) callLeader(options leaderCall, done func(*wire.CallReply)) {
 		done(reply)
 	}
 	d.startCall(pending, options.timeout)
+}
+
+func (d *Driver) sendToLeader(options *leaderCall) {
+	if options.rowBytes == 0 {
+		d.router.Send(options.shard, options.request)
+		return
+	}
+	link := d.links.Get(d.router.GetLeader(options.shard))
+	link.Enqueue(model.NoClass, options.rowBytes, func() {
+		if d.byID[options.id] != nil {
+			d.router.Send(options.shard, options.request)
+			link.Acquire(wire.Route(options.shard), options.rowBytes)
+		}
+	})
 }
 
 // Renew restarts the timeout of a snapshot on shards. It does not tell whether the snapshot is still open.
@@ -151,7 +188,8 @@ func (d *Driver) callAll(
 	remainingCount := len(shards)
 	for _, shard := range shards {
 		request.Call, request.Hold = d.context.NextTimestamp(), holds[shard]
-		d.callLeader(leaderCall{request.Call, shard, new(request), timeout, request.Step == wire.StepRenew}, func(reply *wire.CallReply) {
+		options := leaderCall{id: request.Call, shard: shard, request: new(request), timeout: timeout, isRepeatable: request.Step == wire.StepRenew}
+		d.callLeader(options, func(reply *wire.CallReply) {
 			holds[shard] = reply.Hold
 			switch remainingCount--; {
 			case remainingCount < 0:

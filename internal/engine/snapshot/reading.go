@@ -1,66 +1,94 @@
 package snapshot
 
 import (
+	"bytes"
 	"slices"
-	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// reading is one read, which asks the leader and then the other replicas, one at a time.
+// initialRowBytes is the expected size of a row until a read has returned one.
+const initialRowBytes = 1 << 10
+
+// reading assembles one page from pieces, each as large as the credit for its replica allows.
 type reading struct {
-	call
-	driver  *Driver
-	request wire.SnapshotRead
-	done    func(*wire.CallReply)
-	// askedNodes are those of the current round, and refusalCount is the number of its refusals.
-	askedNodes   []model.NodeID
-	refusalCount int
-	sentAt       time.Duration
-	// failure is the result if no replica returns rows. Damage outranks a missing view, which outranks silence.
-	failure wire.CallStatus
+	driver *Driver
+	shard  model.ShardID
+	// remaining asks for the rest of the page.
+	remaining wire.SnapshotRead
+	rows      model.RowList
+	rowCount  int
+	// nextRowBytes is the size of a row that did not fit the last piece, or 0.
+	nextRowBytes int
+	isCanceled   func() bool
+	done         func(*wire.CallReply)
 }
 
-// Read passes done the reply of a replica of shard to request, which it retains until then.
-func (d *Driver) Read(shard model.ShardID, request wire.SnapshotRead, done func(*wire.CallReply)) {
-	request.Call = d.context.NextTimestamp()
-	started := &reading{driver: d, request: request, done: done, failure: wire.StatusSilent}
-	started.call = call{id: request.Call, shard: shard, poll: started.repeatIfSilent, handle: started.handleReply}
-	d.startCall(&started.call, d.cluster.Timers.Unavailable)
-}
-
-func (r *reading) repeatIfSilent() {
-	if (r.sentAt == 0 || r.driver.context.Now()-r.sentAt >= repeatInterval) && !r.askNextReplica() {
-		r.askedNodes, r.refusalCount = nil, 0
-		r.askNextReplica()
+// Read passes done the page of shard that request describes, which it retains until then. done may keep the reply's Rows.
+// Once isCanceled returns true, the read may end with wire.StatusSilent.
+func (d *Driver) Read(shard model.ShardID, request wire.SnapshotRead, isCanceled func() bool, done func(*wire.CallReply)) {
+	if request.MaxPageBytes == 0 {
+		request.MaxPageBytes = request.MaxBytes + model.MaxRowBytes
 	}
+	(&reading{driver: d, shard: shard, remaining: request, isCanceled: isCanceled, done: done}).startPiece()
 }
 
-// askNextReplica returns false if this round has asked all.
-func (r *reading) askNextReplica() bool {
-	for _, node := range r.driver.router.ListReplicaHints(r.shard) {
-		if !slices.Contains(r.askedNodes, node) {
-			r.askedNodes, r.sentAt = append(r.askedNodes, node), r.driver.context.Now()
-			r.driver.context.Send(node, wire.Route(r.shard), &r.request)
-			return true
+func (r *reading) startPiece() {
+	request, rowBytes := r.remaining, initialRowBytes
+	request.Keys = selectFirstKeys(request.Keys)
+	if len(request.Keys) > 0 {
+		request.MaxRows = min(request.MaxRows, len(request.Keys))
+	}
+	if r.rowCount > 0 {
+		rowBytes = len(r.rows) / r.rowCount
+	}
+	maxBytes := min(request.MaxRows*rowBytes, request.MaxBytes)
+	r.driver.readPiece(&pieceRead{
+		call: call{shard: r.shard}, request: request, isCanceled: r.isCanceled,
+		minBytes: max(min(maxBytes, credit.MinPieceBytes), r.nextRowBytes), maxBytes: maxBytes,
+		done: func(reply *wire.CallReply) { r.handlePiece(len(request.Keys), reply) },
+	})
+}
+
+// selectFirstKeys keeps a request small, because a piece may end before most of its keys.
+func selectFirstKeys(keys [][]byte) [][]byte {
+	byteCount := 0
+	for index, key := range keys {
+		if byteCount += len(key); byteCount >= credit.MinPieceBytes {
+			return keys[:index+1]
 		}
 	}
-	return false
+	return keys
 }
 
-func (r *reading) handleReply(reply *wire.CallReply) {
-	if isRefusal := reply.Status != wire.StatusOK && reply.Status != wire.StatusSilent; isRefusal {
-		if r.refusalCount++; r.failure != wire.StatusDamaged {
-			r.failure = reply.Status
-		}
-		if r.askNextReplica() || r.refusalCount < len(r.askedNodes) || r.driver.router.GetEpoch(r.shard) == 0 {
-			return
-		}
-	}
+// handlePiece takes the reply to a request with the first keyCount of the remaining keys.
+func (r *reading) handlePiece(keyCount int, reply *wire.CallReply) {
 	if reply.Status != wire.StatusOK {
-		reply.Status = r.failure
+		r.done(reply)
+		return
 	}
-	r.driver.endCall(&r.call)
+	remaining := &r.remaining
+	r.appendRows(reply.Rows)
+	if reply.HasMore {
+		keyCount = max(slices.IndexFunc(remaining.Keys, func(key []byte) bool { return bytes.Equal(key, reply.NextKey) }), 0)
+	}
+	remaining.Keys, r.nextRowBytes = remaining.Keys[keyCount:], reply.NextRowBytes
+	hasRoom := remaining.MaxRows > 0 && remaining.MaxBytes > 0 && r.nextRowBytes <= remaining.MaxPageBytes
+	if reply.HasMore = reply.HasMore || len(remaining.Keys) > 0; reply.HasMore && hasRoom {
+		r.startPiece()
+		return
+	}
+	reply.Rows = r.rows
 	r.done(reply)
+}
+
+func (r *reading) appendRows(rows model.RowList) {
+	start, remaining := len(r.rows), &r.remaining
+	r.rows = append(r.rows, rows...)
+	for key := range r.rows[start:].ListRows {
+		remaining.StartAfter, remaining.MaxRows, r.rowCount = key, remaining.MaxRows-1, r.rowCount+1
+	}
+	remaining.MaxBytes, remaining.MaxPageBytes = remaining.MaxBytes-len(rows), remaining.MaxPageBytes-len(rows)
 }

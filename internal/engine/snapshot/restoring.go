@@ -70,5 +70,8 @@ func (d *Driver) checkOtherShards(required model.RestoreState, done func(status 
 
 func (d *Driver) sendRestoreRequest(shard model.ShardID, request wire.RestoreRequest, done func(*wire.CallReply)) {
 	request.Call = d.context.NextTimestamp()
-	d.callLeader(leaderCall{request.Call, shard, &request, d.cluster.Timers.Unavailable, len(request.Rows) == 0}, done)
+	d.callLeader(leaderCall{
+		id: request.Call, shard: shard, request: &request, timeout: d.cluster.Timers.Unavailable,
+		isRepeatable: len(request.Rows) == 0, rowBytes: len(request.Rows),
+	}, done)
 }

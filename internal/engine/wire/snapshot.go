@@ -113,8 +113,8 @@ type SnapshotRead struct {
 	Prefix, StartAfter []byte
 	// EndBefore, unless it is empty, is a key with Prefix that all rows must precede.
 	EndBefore []byte
-	// MaxRows and MaxBytes are a storage.PageLimit.
-	MaxRows, MaxBytes int
+	// MaxRows, MaxBytes and MaxPageBytes are a storage.PageLimit.
+	MaxRows, MaxBytes, MaxPageBytes int
 }
 
 // Kind implements Message.
@@ -130,6 +130,7 @@ func (m *SnapshotRead) Code(c *codec.Codec) {
 	codec.Bytes(c, &m.EndBefore)
 	codec.Int(c, &m.MaxRows)
 	codec.Int(c, &m.MaxBytes)
+	codec.Int(c, &m.MaxPageBytes)
 }
 
 // RestoreRequest asks the leader of a shard to advance to State, if that follows its own, and then to write Rows
@@ -175,8 +176,12 @@ type CallReply struct {
 	Call   CallID
 	Status CallStatus
 	Rows   model.RowList
-	// HasMore means that the shard has matching rows after Rows.
-	HasMore bool
+	// HasMore, NextKey and NextRowBytes are those of storage.RowPage.
+	HasMore      bool
+	NextKey      []byte
+	NextRowBytes int
+	// ReadDuration is how long the replica waited for its row store.
+	ReadDuration time.Duration
 	// Restore and HasRows describe the shard in the reply to a RestoreRequest.
 	Restore model.RestoreState
 	HasRows bool
@@ -193,6 +198,9 @@ func (m *CallReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.Status)
 	codec.Bytes(c, (*[]byte)(&m.Rows))
 	codec.Bool(c, &m.HasMore)
+	codec.Bytes(c, &m.NextKey)
+	codec.Int(c, &m.NextRowBytes)
+	codec.Int(c, &m.ReadDuration)
 	m.Restore.Code(c)
 	codec.Bool(c, &m.HasRows)
 	codec.Fixed64(c, &m.Hold)

@@ -104,7 +104,7 @@ func (r *snapshotReader) readPage(shardIndex int, startAfter string, rows map[st
 		if r.isRenewed {
 			driver.Renew(r.id, r.shards, func(*snapshot.Failure) {})
 		}
-		driver.Read(shard, request, func(reply *wire.CallReply) {
+		driver.Read(shard, request, func() bool { return false }, func(reply *wire.CallReply) {
 			for key, value := range reply.Rows.ListRows {
 				startAfter, rows[string(key)] = string(key), slices.Clone(value)
 			}

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -46,10 +48,9 @@ func newReadCredits() *readCredits {
 	}
 }
 
-// computeMaxPageBytes returns the largest size of rowCount rows that end with the one that reaches byteLimit.
-func computeMaxPageBytes(rowCount, byteLimit int) int64 {
-	const maxRowBytes = model.MaxKeyBytes + model.MaxValueBytes
-	return min(int64(rowCount)*maxRowBytes, int64(byteLimit)+maxRowBytes)
+// computeMaxPageBytes returns the largest size of rowCount rows that end with the one that reaches byteLimit. maxBytes may be 0.
+func computeMaxPageBytes(rowCount, byteLimit, maxBytes int) int64 {
+	return min(int64(rowCount)*model.MaxRowBytes, int64(byteLimit)+model.MaxRowBytes, cmp.Or(int64(maxBytes), math.MaxInt64))
 }
 
 func acquireCredits(ctx context.Context, credits *semaphore.Weighted, byteCount int64) error {
@@ -61,9 +62,9 @@ func (c *readCredits) interceptCall(ctx context.Context, request any, _ *grpc.Un
 	var reservedBytes int64
 	switch request := request.(type) {
 	case *pb.GetRowsRequest:
-		reservedBytes = min(computeMaxPageBytes(len(request.Keys), getReadLimit(request.Keys)), connectionReadBytes)
+		reservedBytes = min(computeMaxPageBytes(len(request.Keys), getReadLimit(request.Keys), 0), connectionReadBytes)
 	case *pb.ScanRowsRequest:
-		reservedBytes = computeMaxPageBytes(getPageLimit(request.MaxRows), getPageLimit(request.MaxBytes))
+		reservedBytes = computeMaxPageBytes(getPageLimit(request.MaxRows), getPageLimit(request.MaxBytes), int(request.MaxPackedBytes))
 	default:
 		return handler(ctx, request)
 	}

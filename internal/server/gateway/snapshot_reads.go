@@ -25,15 +25,35 @@ const (
 	maxParallelReads = 16
 )
 
-func (s *snapshotService) readPackedPage(ctx context.Context, shard model.ShardID, request wire.SnapshotRead) (*pb.ScanRowsResponse, error) {
-	page, reservedBytes := new(pb.ScanRowsResponse), computeMaxPageBytes(cmp.Or(len(request.Keys), request.MaxRows), request.MaxBytes)
+// shardPage is a page of one shard. The fields are those of wire.CallReply.
+type shardPage struct {
+	shard        model.ShardID
+	rows         model.RowList
+	hasMore      bool
+	nextKey      []byte
+	nextRowBytes int
+}
+
+func (p *shardPage) unpackRows() []*pb.KeyValue {
+	messages := make([]pb.KeyValue, p.rows.CountRows())
+	rows := make([]*pb.KeyValue, 0, len(messages))
+	for key, value := range p.rows.ListRows {
+		row := &messages[len(rows)]
+		row.Key, row.Value, rows = key, value, append(rows, row)
+	}
+	return rows
+}
+
+func (s *snapshotService) readShard(ctx context.Context, shard model.ShardID, request wire.SnapshotRead) (*shardPage, error) {
+	reservedBytes := computeMaxPageBytes(cmp.Or(len(request.Keys), request.MaxRows), request.MaxBytes, request.MaxPageBytes)
 	if err := acquireCredits(ctx, s.credits.pages, reservedBytes); err != nil {
 		return nil, err
 	}
+	page := new(shardPage)
 	if err := callDriver(ctx, s.options, func(driver *snapshot.Driver, done func(error)) {
-		driver.Read(shard, request, func(reply *wire.CallReply) {
-			defer s.credits.pages.Release(reservedBytes) // The read continues if ctx is canceled.
-			page.PackedRows, page.HasMore = slices.Clone(reply.Rows), reply.HasMore
+		driver.Read(shard, request, func() bool { return ctx.Err() != nil }, func(reply *wire.CallReply) {
+			defer s.credits.pages.Release(reservedBytes) // A piece in flight outlasts ctx.
+			*page = shardPage{shard, reply.Rows, reply.HasMore, slices.Clone(reply.NextKey), reply.NextRowBytes}
 			done(convertFailure(&snapshot.Failure{Shard: shard, Status: reply.Status}))
 		})
 	}); err != nil {
@@ -42,29 +62,17 @@ func (s *snapshotService) readPackedPage(ctx context.Context, shard model.ShardI
 	return page, nil
 }
 
-func (s *snapshotService) readShard(ctx context.Context, shard model.ShardID, request wire.SnapshotRead) (*pb.ScanRowsResponse, error) {
-	page, err := s.readPackedPage(ctx, shard, request)
-	if err != nil {
-		return nil, err
-	}
-	rows := model.RowList(page.PackedRows)
-	messages := make([]pb.KeyValue, rows.CountRows())
-	page.PackedRows, page.Rows = nil, make([]*pb.KeyValue, 0, len(messages))
-	for key, value := range rows.ListRows {
-		row := &messages[len(page.Rows)]
-		row.Key, row.Value, page.Rows = key, value, append(page.Rows, row)
-	}
-	return page, nil
-}
-
 // readShards passes merge one page of each of shards, one at a time. makeRequest does not run concurrently with it.
 func (s *snapshotService) readShards(
-	ctx context.Context, shards []model.ShardID, makeRequest func(model.ShardID) wire.SnapshotRead, merge func(*pb.ScanRowsResponse) error,
+	ctx context.Context, shards []model.ShardID, makeRequest func(model.ShardID) wire.SnapshotRead, merge func(*shardPage) error,
 ) error {
 	var mutex sync.Mutex
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxParallelReads)
 	for _, shard := range shards {
+		if ctx.Err() != nil {
+			return cmp.Or(reads.Wait(), status.FromContextError(ctx.Err()).Err())
+		}
 		reads.Go(func() error {
 			mutex.Lock()
 			request := makeRequest(shard)
@@ -96,11 +104,12 @@ func (s *snapshotService) GetRows(ctx context.Context, request *pb.GetRowsReques
 	response, valueBytes := new(pb.GetRowsResponse), 0
 	err = s.readShards(ctx, slices.Collect(maps.Keys(keysByShard)), func(shard model.ShardID) wire.SnapshotRead {
 		return wire.SnapshotRead{Snapshot: token.id, Keys: keysByShard[shard], MaxRows: model.MaxTxnLocks, MaxBytes: getReadLimit(keysByShard[shard])}
-	}, func(page *pb.ScanRowsResponse) error {
-		for _, row := range page.Rows {
+	}, func(page *shardPage) error {
+		rows := page.unpackRows()
+		for _, row := range rows {
 			valueBytes += len(row.Value)
 		}
-		if response.Rows = append(response.Rows, page.Rows...); page.HasMore || valueBytes > model.MaxReadBytes {
+		if response.Rows = append(response.Rows, rows...); page.hasMore || valueBytes > model.MaxReadBytes {
 			return status.Errorf(codes.InvalidArgument, "the values of keys exceed %d bytes, the limit for one call", model.MaxReadBytes)
 		}
 		return nil
@@ -146,55 +155,35 @@ func (s *snapshotService) ScanRows(ctx context.Context, request *pb.ScanRowsRequ
 	}
 	read := wire.SnapshotRead{
 		Snapshot: token.id, Prefix: request.Prefix, StartAfter: request.StartAfter,
-		MaxRows:  getPageLimit(request.MaxRows),
-		MaxBytes: getPageLimit(request.MaxBytes),
+		MaxRows:      getPageLimit(request.MaxRows),
+		MaxBytes:     getPageLimit(request.MaxBytes),
+		MaxPageBytes: int(request.MaxPackedBytes),
 	}
 	switch shards := model.ListPrefixShards(string(request.Prefix), s.options.ShardCount); {
 	case request.Shard != nil && !slices.Contains(shards, model.ShardID(*request.Shard)):
 		return nil, status.Errorf(codes.InvalidArgument, "shard is %d, expected %d to %d", *request.Shard, shards[0], shards[len(shards)-1])
 	case request.Packed && request.Shard == nil:
 		return nil, status.Error(codes.InvalidArgument, "packed is set, but shard is not")
-	case request.Packed:
-		return s.readPackedPage(ctx, model.ShardID(*request.Shard), read)
+	case request.MaxPackedBytes > 0 && !request.Packed:
+		return nil, status.Error(codes.InvalidArgument, "max_packed_bytes is set, but packed is not")
 	case request.Shard != nil:
-		return s.readShard(ctx, model.ShardID(*request.Shard), read)
+		return s.scanShard(ctx, model.ShardID(*request.Shard), read, request.Packed)
 	case len(shards) == 1:
-		return s.readShard(ctx, shards[0], read)
+		return s.scanShard(ctx, shards[0], read, false)
 	default:
 		return s.scanShards(ctx, shards, read)
 	}
 }
 
-// scanShards asks each shard for twice its share of the page, and returns the rows that no unread row can precede.
-func (s *snapshotService) scanShards(ctx context.Context, shards []model.ShardID, request wire.SnapshotRead) (*pb.ScanRowsResponse, error) {
-	const minShardBytes = 8 << 10
-	merged, shardRequest := new(pb.ScanRowsResponse), request
-	shardRequest.MaxBytes = min(max(2*request.MaxBytes/len(shards), minShardBytes), request.MaxBytes)
-	return merged, s.readShards(ctx, shards, func(model.ShardID) wire.SnapshotRead {
-		if merged.HasMore { // The page can only end earlier. Without this bound, every shard would send a row of any size.
-			shardRequest.EndBefore = merged.Rows[len(merged.Rows)-1].Key
-		}
-		return shardRequest
-	}, func(page *pb.ScanRowsResponse) error {
-		mergePage(merged, page, &request)
-		return nil
-	})
-}
-
-// mergePage adds page to merged, which then ends at the limits of request, or with the last row of an incomplete input.
-func mergePage(merged, page *pb.ScanRowsResponse, request *wire.SnapshotRead) {
-	rows, byteCount := slices.Concat(merged.Rows, page.Rows), 0
-	slices.SortStableFunc(rows, compareRows)
-	isEndOf := func(input *pb.ScanRowsResponse, row *pb.KeyValue) bool {
-		return input.HasMore && row == input.Rows[len(input.Rows)-1]
+func (s *snapshotService) scanShard(ctx context.Context, shard model.ShardID, request wire.SnapshotRead, isPacked bool) (*pb.ScanRowsResponse, error) {
+	switch page, err := s.readShard(ctx, shard, request); {
+	case err != nil:
+		return nil, err
+	case !isPacked:
+		return &pb.ScanRowsResponse{Rows: page.unpackRows(), HasMore: page.hasMore}, nil
+	case page.nextRowBytes > 0:
+		return &pb.ScanRowsResponse{PackedRows: page.rows, HasMore: true, OmittedKey: page.nextKey}, nil
+	default:
+		return &pb.ScanRowsResponse{PackedRows: page.rows, HasMore: page.hasMore}, nil
 	}
-	for index, row := range rows {
-		byteCount += len(row.Key) + len(row.Value)
-		isFull := index+1 >= request.MaxRows || byteCount >= request.MaxBytes
-		if isFull && index+1 < len(rows) || isEndOf(merged, row) || isEndOf(page, row) {
-			merged.Rows, merged.HasMore = slices.Delete(rows, index+1, len(rows)), true
-			return
-		}
-	}
-	merged.Rows = rows
 }
