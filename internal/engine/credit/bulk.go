@@ -16,12 +16,16 @@ const MinPieceBytes = minTimedBytes
 // so the piece's own time counts as a queue. That is what it is for the messages behind it.
 type Bulk struct {
 	window *Window
+	// hasLargePiece is set while a piece is in flight that could not be cut to MinPieceBytes. There is one at
+	// a time, because a second on a slow link would outlast each drain, and its queue would become the baseline.
+	hasLargePiece bool
 }
 
 // Piece is the credit of one piece in flight.
 type Piece struct {
 	ByteCount int
 	sendTime  time.Duration
+	isLarge   bool
 }
 
 // NewBulk returns the unused credit for node, which may be the local one.
@@ -30,7 +34,12 @@ func NewBulk(context *loop.Context, node model.NodeID) *Bulk {
 }
 
 // FindLimit implements Source, for the minBytes of Acquire.
-func (b *Bulk) FindLimit(minBytes int) Limit { return b.window.FindLimit(CatchUp, minBytes) }
+func (b *Bulk) FindLimit(minBytes int) Limit {
+	if b.hasLargePiece && minBytes > MinPieceBytes {
+		return Limit{b.window.node, ResourceLink}
+	}
+	return b.window.FindLimit(CatchUp, minBytes)
+}
 
 // Acquire takes as much of maxBytes as is free. It takes minBytes, the size of what cannot be cut, even if there is no credit.
 func (b *Bulk) Acquire(minBytes, maxBytes int) Piece {
@@ -40,11 +49,16 @@ func (b *Bulk) Acquire(minBytes, maxBytes int) Piece {
 		b.window.Acquire(CatchUp, min(remainingBytes, MinPieceBytes))
 	}
 	b.window.FindLimit(CatchUp, 0) // It records the demand, and whether the window is full.
-	return Piece{ByteCount: byteCount, sendTime: b.window.context.Now()}
+	piece := Piece{ByteCount: byteCount, sendTime: b.window.context.Now(), isLarge: minBytes > MinPieceBytes}
+	b.hasLargePiece = b.hasLargePiece || piece.isLarge
+	return piece
 }
 
 // Release returns the credit of a piece that was lost, or whose round trip is unknown.
-func (b *Bulk) Release(piece Piece) { b.window.Release(CatchUp, piece.ByteCount) }
+func (b *Bulk) Release(piece Piece) {
+	b.window.Release(CatchUp, piece.ByteCount)
+	b.hasLargePiece = b.hasLargePiece && !piece.isLarge
+}
 
 // Acknowledge returns the credit of a piece, and adapts the window to sample, whose SendTime it sets.
 func (b *Bulk) Acknowledge(piece Piece, sample Sample) {

@@ -53,6 +53,9 @@ type testCluster struct {
 	isLoadStopped   bool
 	laneDelays      [wire.LaneCount]time.Duration // added to networkDelay
 	sentBytes       int
+	// bulkByteDelay is the transfer time of each byte on wire.LaneBulk, and bulkFrameSizes has the frames there.
+	bulkByteDelay  time.Duration
+	bulkFrameSizes []int
 }
 
 // testNode has a clock with its own rate and, after each start, its own origin.
@@ -144,8 +147,11 @@ func (c *testCluster) transmitFrame(route link, lane wire.Lane, frame []byte) {
 	if c.random.Float64() < c.duplicationRate { // late enough to outlive a restart of either end
 		c.events.Schedule(c.now+c.drawDuration(2*time.Second), func() { c.transmitFrame(route, lane, frame) })
 	}
-	receiver := c.getNode(route.to)
-	c.events.Schedule(c.now+c.networkDelay+c.laneDelays[lane]+c.drawDuration(c.networkJitter), func() {
+	receiver, delay := c.getNode(route.to), c.networkDelay+c.laneDelays[lane]
+	if lane == wire.LaneBulk {
+		c.bulkFrameSizes, delay = append(c.bulkFrameSizes, len(frame)), delay+time.Duration(len(frame))*c.bulkByteDelay
+	}
+	c.events.Schedule(c.now+delay+c.drawDuration(c.networkJitter), func() {
 		if receiver.host != nil {
 			receiver.runInput(func() {
 				buffer := bytes.Clone(frame)
