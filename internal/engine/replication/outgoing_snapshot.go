@@ -3,10 +3,10 @@ package replication
 import (
 	"math/bits"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
-	"github.com/edgechase/edgechase/internal/storage/chunk"
 )
 
 // An unanswered chunk is resent after minResendTicks, a power of two, and after each doubling.
@@ -98,7 +98,7 @@ func (t *outgoingSnapshot) handleReply(reply *snapshotReply) {
 
 // sendUnsent sends at least credit.MinPieceBytes, so that a congested link cannot keep a shard without its replica.
 func (t *outgoingSnapshot) sendUnsent() {
-	t.piece = t.credit.Acquire(min(len(t.unsent), credit.MinPieceBytes), min(len(t.unsent), chunk.TargetBytes))
+	t.piece = t.credit.Acquire(min(len(t.unsent), credit.MinPieceBytes), min(len(t.unsent), model.MaxTxnWriteBytes))
 	data, nextType := t.unsent[:t.piece.ByteCount], t.unsentType
 	if t.unsent = t.unsent[len(data):]; len(t.unsent) > 0 && nextType != chunkMetadata {
 		nextType = chunkRowsPrefix

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -108,8 +109,8 @@ func (r *snapshotReceiver) storeChunk(incoming *incomingSnapshot, chunk *snapsho
 }
 
 func (r *snapshotReceiver) writeRows(incoming *incomingSnapshot, chunk *snapshotChunk) {
-	data := append(incoming.rowsPrefix, chunk.Data...)
-	incoming.isWriting, incoming.rowsPrefix = true, data[:0]
+	data := slices.Concat(incoming.rowsPrefix, chunk.Data)
+	incoming.isWriting, incoming.rowsPrefix = true, incoming.rowsPrefix[:0]
 	incoming.rows.WriteChunk(data, func(err error) {
 		incoming.isWriting = false
 		switch {
