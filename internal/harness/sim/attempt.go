@@ -50,10 +50,12 @@ type attempt struct {
 	// primaryKey is the key for an outcome lookup. bufferedWriteCount of Writes precede those of steps.
 	primaryKey         string
 	bufferedWriteCount int
-	largeValueBytes    int
-	pipeline           pipelinedCall
-	readVersions       []*version
-	resume             resumeState
+	// fixedValueBytes, unless it is 0, is the size of each value that a script writes.
+	fixedValueBytes int
+	largeValueBytes int
+	pipeline        pipelinedCall
+	readVersions    []*version
+	resume          resumeState
 
 	// hasOperator selects random cancels and lookups.
 	hasOperator bool

@@ -96,6 +96,11 @@ func (w *world) findLeak() string {
 		}
 	}
 	for l := range w.listLoops {
+		for _, status := range l.engine.Replication().GetReplicaStatuses() {
+			if len(status.LaggingNodes) > 0 {
+				return fmt.Sprintf("the replicas of shard %d on nodes %v lag by up to %d entries", status.Shard, status.LaggingNodes, status.Lag)
+			}
+		}
 		openCount, entryCount := l.engine.Coordinator().GetOpenCount(), l.engine.Shards().CountTransactionEntries()
 		entryCount += int(l.engine.GetStats().SnapshotViews)
 		recoveringCount := int(l.engine.Replication().GetStats().RecoveringReplicas)

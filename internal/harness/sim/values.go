@@ -42,7 +42,9 @@ func (a *attempt) drawValue(key string) model.Value {
 		return model.Value{}
 	}
 	data := strconv.AppendInt(nil, a.rows.nextInstant(), 10)
-	if a.mayHaveLargeValue(key) && a.random.drawBool(a.plan.workload.largeValuePercent) {
+	if a.fixedValueBytes > 0 {
+		data = append(data, make([]byte, a.fixedValueBytes-len(data))...)
+	} else if a.mayHaveLargeValue(key) && a.random.drawBool(a.plan.workload.largeValuePercent) {
 		if size := minLargeValueBytes << a.random.drawInt(0, largeValueSizeCount); a.largeValueBytes+size <= model.MaxTxnWriteBytes/2 {
 			a.rows.maxValueBytes[key] = max(a.rows.maxValueBytes[key], size)
 			a.largeValueBytes += size
