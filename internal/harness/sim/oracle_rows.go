@@ -20,7 +20,7 @@ type rowOracle struct {
 	versions map[string][]*version
 	ended    []*attempt
 	// earlyReleases has the transactions whose writes were readable before they were durable.
-	earlyReleases map[shardTxn]earlyRelease
+	earlyReleases map[shardTxn][]earlyRelease
 	// grantEpochs has the epochs in which each transaction got a new lock on each key.
 	grantEpochs map[epochGrant]bool
 	// lostWriters has, for each key in serial order, those of them that did not commit.
@@ -57,7 +57,7 @@ type version struct {
 
 func newRowOracle(w *world) *rowOracle {
 	return &rowOracle{
-		world: w, versions: map[string][]*version{}, earlyReleases: map[shardTxn]earlyRelease{}, grantEpochs: map[epochGrant]bool{},
+		world: w, versions: map[string][]*version{}, earlyReleases: map[shardTxn][]earlyRelease{}, grantEpochs: map[epochGrant]bool{},
 		lostWriters: map[string][]*attempt{}, lastGrants: map[model.TxnID]int64{}, maxValueBytes: map[string]int{},
 	}
 }
@@ -80,7 +80,8 @@ func (o *rowOracle) observeRecord(record *eventlog.Record) {
 		o.lastGrants[record.Txn] = o.nextInstant()
 	}
 	if record.Type == eventlog.Release && record.Subtype == eventlog.ReleaseProposed {
-		o.earlyReleases[shardTxn{record.Shard, record.Txn}] = earlyRelease{epoch, o.nextInstant()}
+		id := shardTxn{record.Shard, record.Txn}
+		o.earlyReleases[id] = append(o.earlyReleases[id], earlyRelease{epoch, o.nextInstant()})
 		o.coverage[counterEarlyReleases]++
 	}
 }
@@ -109,7 +110,7 @@ func (o *rowOracle) checkAttempts() {
 			o.executeAttempt(a)
 		}
 		for _, write := range a.Writes {
-			if a.Outcome != model.OutcomeCommitted && o.findEarlyRelease(a, write.Key) != (earlyRelease{}) {
+			if a.Outcome != model.OutcomeCommitted && len(o.listEarlyReleases(a, write.Key)) > 0 {
 				o.lostWriters[write.Key] = append(o.lostWriters[write.Key], a)
 			}
 		}
@@ -171,7 +172,8 @@ func (o *rowOracle) findShard(key string) model.ShardID {
 	return model.FindShard(key, o.plan.shardCount)
 }
 
-func (o *rowOracle) findEarlyRelease(writer *attempt, key string) earlyRelease {
+// listEarlyReleases returns several if writer has reclaimed its locks and repeated its commit.
+func (o *rowOracle) listEarlyReleases(writer *attempt, key string) []earlyRelease {
 	return o.earlyReleases[shardTxn{o.findShard(key), writer.Txn}]
 }
 
@@ -186,9 +188,10 @@ func (o *rowOracle) isLostWrite(reader *attempt, lock *history.LockCall) bool {
 		}
 	}
 	writers := slices.DeleteFunc(slices.Clone(o.lostWriters[lock.Key]), func(writer *attempt) bool {
-		release := o.findEarlyRelease(writer, lock.Key)
-		return writer == reader || writer.FinishTime > lock.EndTime ||
-			release.instant < lastAcknowledged || !o.grantEpochs[epochGrant{reader.Txn, lock.Key, release.epoch}]
+		isReadable := slices.ContainsFunc(o.listEarlyReleases(writer, lock.Key), func(release earlyRelease) bool {
+			return release.instant > lastAcknowledged && o.grantEpochs[epochGrant{reader.Txn, lock.Key, release.epoch}]
+		})
+		return writer == reader || writer.FinishTime > lock.EndTime || !isReadable
 	})
 	return !reader.needsCommittedValues && o.isResultOf(lock.Key, lock.Value, writers)
 }
