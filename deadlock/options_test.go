@@ -26,6 +26,7 @@ func TestNewDetectorNamesTheInvalidOption(t *testing.T) {
 		"Random is nil":          func(o *deadlock.Options) { o.Random = nil },
 		"PinDuration is 0s":      func(o *deadlock.Options) { o.PinDuration = 0 },
 		"PinDuration is 250ns":   func(o *deadlock.Options) { o.PinDuration = 250 },
+		"MaxPinDuration is 1ms":  func(o *deadlock.Options) { o.MaxPinDuration = time.Millisecond },
 		"MaxClockDrift is 1":     func(o *deadlock.Options) { o.MaxClockDrift = 1 },
 		"MaxClockDrift is -0.1":  func(o *deadlock.Options) { o.MaxClockDrift = -0.1 },
 		"MaxClockDrift is NaN":   func(o *deadlock.Options) { o.MaxClockDrift = math.NaN() },

@@ -26,7 +26,7 @@ type commitParticipant struct {
 
 	// unappliedCommits has the primary of each transaction whose stored.CommitPrepared is proposed but not applied.
 	// An earlier acknowledgment would let the primary forget a decision that this shard's next leader still needs.
-	unappliedCommits flatmap.Map[model.TxnID, model.ShardID]
+	unappliedCommits flatmap.TxnMap[model.TxnID, model.ShardID]
 	// unappliedAborts has the outcome of each possible victim that keeps its locks until its stored.AbortPrepared is applied.
 	unappliedAborts map[model.TxnID]model.Outcome
 }

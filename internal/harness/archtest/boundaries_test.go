@@ -29,7 +29,7 @@ var deterministicReferences = []string{
 	`math/rand/v2\.Rand`, `log/slog\.Logger`, `log\.New`, `io\.Discard`,
 	`(go.etcd.io/raft|github.com/cespare/xxhash|./api)/.+`,
 	`./internal/base/(seededbug|prefetch)\.\w+`,
-	`./internal/base/flatmap\.Map`, // Like that of a built-in map, its order is random.
+	`./internal/base/flatmap\.(Txn)?Map`, // Like that of a built-in map, its order is random.
 }
 
 // assertReferences checks that each imported name in files that starts with prefix matches one of allowedPatterns.
