@@ -43,4 +43,6 @@ Three results stay, and are documented. A resume after an operator's cancel gets
 its outcome from a lookup. Clients that resume continuously can keep a snapshot from opening. A resume just after most wall clocks have stepped can be refused;
 one seed in about 50,000 reported that, and the oracle does not excuse it.
 
+`verify` reports P9 for a resume on a partitioned node, because no shard records that node and a history does not name it: one of 9,000 verified seeds.
+
 A record for each lookup would let `verify` accept the `LOCK_LOST` that it causes. It was rejected, because a client also looks up its own commit, and the record would then excuse a reply that was lost without a fault.

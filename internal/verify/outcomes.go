@@ -47,7 +47,7 @@ func (c *outcomeChecker) checkOutcome(attempt *history.Attempt, file *source.His
 	if c.survey.ConfirmedCancels[attempt.Txn] && (attempt.Outcome == model.OutcomeCommitted || c.survey.Clients.IsLoggedAsCommitted(attempt.Txn)) {
 		return newOutcomeViolation(P5, attempt, "it committed although an operator's cancel succeeded")
 	}
-	if attempt.Outcome == model.OutcomeLockLost && c.survey.CanceledTxns[attempt.Txn] && c.survey.IsResumed(attempt.Txn) {
+	if attempt.Outcome == model.OutcomeLockLost && c.survey.CanceledTxns[attempt.Txn] && c.survey.MayBeResumed(attempt.Txn) {
 		return nil // A shard stores that it has revoked a transaction, but not why.
 	}
 	victim := c.replay.FindVictim(attempt.Txn)

@@ -46,6 +46,10 @@ func TestOperatorCancels(t *testing.T) {
 		{name: "commit after a success", violated: []Promise{P5}, build: commitAfterCancel(model.OutcomeCanceled, model.OutcomeCommitted)},
 		{name: "unacknowledged commit after a success", violated: []Promise{P5}, build: commitAfterCancel(model.OutcomeCanceled, model.OutcomeUnknown)},
 		{name: "resume after a cancel", build: loseLockAfter(eventlog.Cancel, eventlog.Resume)},
+		{name: "resume in a torn tail", build: func(s *scenario) {
+			loseLockAfter(eventlog.Cancel)(s)
+			s.tearLog(5)
+		}},
 		{name: "lost lock without a resume", violated: []Promise{P9}, build: loseLockAfter(eventlog.Cancel)},
 		{name: "lost lock without a cancel", violated: []Promise{P9}, build: loseLockAfter(eventlog.Resume)},
 	})

@@ -86,8 +86,10 @@ func (s *Survey) mergeSegmentSummaries() {
 	}
 }
 
-// IsResumed reports whether a shard has recorded a resume of txn.
-func (s *Survey) IsResumed(txn model.TxnID) bool { return len(s.laterCoordinators[txn]) > 0 }
+// MayBeResumed reports whether a shard has recorded a resume of txn, or a crash may have lost that record.
+func (s *Survey) MayBeResumed(txn model.TxnID) bool {
+	return len(s.laterCoordinators[txn]) > 0 || s.HasTornTail(steady.MaxTimestamp)
+}
 
 // AddLostWriters adds the coordinators and shards of the lost commits that reader depends on, directly or not, to members.
 func (s *Survey) AddLostWriters(members *Scope, reader model.TxnID) {
