@@ -14,9 +14,11 @@ type backlog struct {
 	context *loop.Context
 	machine Machine
 
-	pool   batchPool
-	queues [inboxClassCount]queue
-	probes queue
+	// Each class has its own pool, because their batches differ in size. deferredPool serves the other queues.
+	pools        [inboxClassCount]batchPool
+	deferredPool batchPool
+	queues       [inboxClassCount]queue
+	probes       queue
 	// starts has the admitted transactions that have not yet requested a lock.
 	starts         queue
 	bulk           bulkQueue
@@ -25,9 +27,9 @@ type backlog struct {
 
 func (b *backlog) initialize(context *loop.Context, machine Machine) {
 	b.context, b.machine = context, machine
-	b.probes.pool, b.starts.pool = &b.pool, &b.pool
+	b.probes.pool, b.starts.pool = &b.deferredPool, &b.deferredPool
 	for class := range b.queues {
-		b.queues[class].pool = &b.pool
+		b.queues[class].pool = &b.pools[class]
 	}
 }
 
@@ -36,7 +38,7 @@ func (b *backlog) takeInput(inbox *Inbox) (hasExternalInput bool) {
 	for class, arrived := range inbox.batches {
 		if target := &b.queues[class]; len(arrived.inputs) > 0 && (Class(class) != ClassMessage || target.byteCount < MaxQueuedBytes) {
 			target.addBatch(arrived)
-			inbox.batches[class] = b.pool.takeBatch()
+			inbox.batches[class] = target.pool.takeBatch()
 			hasExternalInput = hasExternalInput || Class(class) != ClassLocal
 		}
 	}
@@ -120,7 +122,7 @@ func (b *backlog) runInput(source *batch, next *input) {
 	}
 	switch envelope := source.getEnvelope(next); {
 	case envelope.IsBulk():
-		b.bulk.getOpenBatch(envelope, &b.pool).addMessage(next.from, next.timestamp, envelope, next.arrivalTime)
+		b.bulk.getOpenBatch(envelope, &b.deferredPool).addMessage(next.from, next.timestamp, envelope, next.arrivalTime)
 	case envelope.IsProbe():
 		b.probes.getOpenBatch().addMessage(next.from, next.timestamp, envelope, next.arrivalTime)
 	default:

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -65,6 +66,9 @@ func (b *batch) getCapacity() int { return cap(b.inputs)*inputBytes + cap(b.payl
 
 func (b *batch) addMessage(from model.NodeID, timestamp model.Timestamp, envelope wire.Envelope, now time.Duration) {
 	start := len(b.payloads)
+	if len(envelope.Payload) > cap(b.payloads)-start {
+		b.payloads = slices.Grow(b.payloads, max(len(envelope.Payload), start)) // append would grow a large buffer by only a quarter
+	}
 	b.payloads = append(b.payloads, envelope.Payload...)
 	b.inputs = append(b.inputs, input{
 		arrivalTime: now, timestamp: timestamp, payloadStart: uint32(start), payloadEnd: uint32(len(b.payloads)),

@@ -10,7 +10,7 @@ import (
 const MaxQueuedBytes = 8 << 20
 
 // maxFreeBytes bounds the capacity that a batchPool keeps.
-const maxFreeBytes = 4 << 20
+const maxFreeBytes = MaxQueuedBytes
 
 // batchPool keeps processed batches, so that steady traffic allocates nothing.
 type batchPool struct {

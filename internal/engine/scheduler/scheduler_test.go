@@ -212,7 +212,7 @@ func TestBacklogOfMessagesFillsTheInbox(t *testing.T) {
 	require.False(t, h.inbox.IsFull(makeEnvelope("heartbeat").Lane))
 	h.runUntilIdle()
 	require.Len(t, h.events, 2)
-	require.LessOrEqual(t, h.backlog.pool.freeBytes, maxFreeBytes)
+	require.LessOrEqual(t, h.backlog.pools[ClassMessage].freeBytes, maxFreeBytes)
 }
 
 // discardingMachine is a Machine that allocates nothing.

@@ -35,6 +35,9 @@ func (l *link) runTick(isDirectBusy bool) (queuedBytes int) {
 	} else {
 		l.advanceTimeouts()
 	}
+	if l.usage.unusedTicks > 0 {
+		l.queue.releaseBuffer()
+	}
 	queuedBytes = l.queue.getSize()
 	l.mutex.Unlock()
 	if queuedBytes > 0 {

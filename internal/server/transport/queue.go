@@ -1,5 +1,9 @@
 package transport
 
+// maxBusyBufferBytes bounds the capacity that a queue keeps between two acknowledgments. A link
+// with large rows would otherwise allocate each byte that it sends several times.
+const maxBusyBufferBytes = 8 << 20
+
 // sendQueue holds the encoded frames that the peer has not acknowledged. Sequence numbers start at 1.
 type sendQueue struct {
 	buffer       []byte
@@ -69,11 +73,18 @@ func (q *sendQueue) compactBuffer() {
 		return
 	}
 	target := q.buffer[:0]
-	if cap(target) > maxRetainedBufferBytes {
+	if cap(target) > maxBusyBufferBytes {
 		target = nil
 	}
 	target = append(target, q.buffer[q.start.offset:]...)
 	q.buffer, q.start.offset, q.written.offset = target, 0, q.getInFlightBytes()
+}
+
+// releaseBuffer frees the capacity of an empty queue.
+func (q *sendQueue) releaseBuffer() {
+	if len(q.buffer) == 0 && cap(q.buffer) > maxRetainedBufferBytes {
+		q.buffer = nil
+	}
 }
 
 func (q *sendQueue) getOldestFrameBytes() int {
