@@ -67,6 +67,8 @@ type Coordinator struct {
 	maxAges      MaxAges // at the last check
 	detection    wire.DetectionTraffic
 	sessionCount uint64
+	// commitBacklogBytes is commitBacklog.loopByteCount.
+	commitBacklogBytes int
 
 	// Reused buffers. Nothing in them outlives one call.
 	codec        codec.Codec

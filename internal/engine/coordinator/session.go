@@ -24,6 +24,7 @@ type Session struct {
 	txns        flatmap.Map[uint64, *transaction] // by handle
 	isClosed    bool
 	reads       deferredReads
+	commits     commitBacklog
 	reserved    reservedIDs
 	onIsolation func()
 	// defaultClass is the class of the transactions that name none.
@@ -33,7 +34,10 @@ type Session struct {
 // OpenSession starts a session. send must encode or copy each reply before it returns.
 func (c *Coordinator) OpenSession(send func(*pb.Reply)) *Session {
 	c.sessionCount++
-	return &Session{coordinator: c, send: send, defaultClass: fmt.Sprintf("stream %d.%d.%d", c.Context.Node, c.Context.LoopIndex, c.sessionCount)}
+	return &Session{
+		coordinator: c, send: send, commits: commitBacklog{loopByteCount: &c.commitBacklogBytes},
+		defaultClass: fmt.Sprintf("stream %d.%d.%d", c.Context.Node, c.Context.LoopIndex, c.sessionCount),
+	}
 }
 
 // Close ends the session's transactions, except for those that are committing. No reply or isolation notice follows.

@@ -134,6 +134,7 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	hasPendingCall, expiry := txn.hasPendingCall(), txn.expiry
 	if txn.isCommitting() {
 		t.commitLatencies.Observe(t.context.Now() - txn.periodStart)
+		txn.backlog.removeCommit(txn)
 	}
 	txn.becomeEnded(end.outcome)
 	txn.endDetail = end.detail

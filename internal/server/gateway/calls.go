@@ -95,7 +95,7 @@ func (s *session) postRequest(request rpcbatch.Message) error {
 	return s.postCalls(calls, byteCount, len(request))
 }
 
-// postCalls blocks while the loop or the client is behind, which lets HTTP/2 flow
+// postCalls blocks while the loop, the commits or the client are behind, which lets HTTP/2 flow
 // control slow the client down.
 func (s *session) postCalls(calls []postedCall, byteCount, requestBytes int) error {
 	if err := s.outbox.waitForSpace(s.ctx, requestBytes); err != nil {
@@ -112,7 +112,11 @@ func (s *session) postCalls(calls []postedCall, byteCount, requestBytes int) err
 	}
 	s.loop.Post(func() {
 		s.handleCalls(calls)
-		s.postedBytes.Release(weight)
+		if s.transactions != nil && s.transactions.IsBlocked() {
+			s.transactions.NotifyWhenUnblocked(func() { s.postedBytes.Release(weight) })
+		} else {
+			s.postedBytes.Release(weight)
+		}
 	})
 	return nil
 }

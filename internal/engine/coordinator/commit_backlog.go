@@ -1,0 +1,47 @@
+package coordinator
+
+const (
+	// maxCommitBacklogBytes bounds the values of a loop's unfinished commits. Admission cannot: a client
+	// may open any number of slow transactions, each of which holds locks, and then commit them all at once.
+	maxCommitBacklogBytes = 32 << 20
+	// A session with under minBlockedSessionBytes of them is never blocked, so small commits continue beside a flood.
+	minBlockedSessionBytes = 64 << 10
+)
+
+// commitBacklog is one session's share of the unfinished commits. A commit waits for no call of any
+// client, so blocking the session's input cannot keep it from finishing.
+type commitBacklog struct {
+	byteCount int
+	// loopByteCount is the sum of byteCount over the loop's sessions, closed ones included.
+	loopByteCount *int
+	waiters       []func()
+}
+
+func (b *commitBacklog) isFull() bool {
+	return *b.loopByteCount > maxCommitBacklogBytes && b.byteCount >= minBlockedSessionBytes
+}
+
+func (b *commitBacklog) addCommit(txn *transaction, writeBytes int) {
+	txn.backlog, txn.backlogBytes = b, writeBytes
+	b.byteCount += writeBytes
+	*b.loopByteCount += writeBytes
+}
+
+func (b *commitBacklog) removeCommit(txn *transaction) {
+	b.byteCount -= txn.backlogBytes
+	*b.loopByteCount -= txn.backlogBytes
+	if len(b.waiters) > 0 && !b.isFull() {
+		for _, waiter := range b.waiters {
+			waiter()
+		}
+		b.waiters = nil
+	}
+}
+
+// IsBlocked reports whether the caller should stop reading calls, because too many values wait for their commit.
+func (s *Session) IsBlocked() bool { return s.commits.isFull() }
+
+// NotifyWhenUnblocked requires IsBlocked. It has notify called once, which must not use the Coordinator.
+func (s *Session) NotifyWhenUnblocked(notify func()) {
+	s.commits.waiters = append(s.commits.waiters, notify)
+}

@@ -1,0 +1,29 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+func TestBacklogOfCommitsBlocksOnlyItsSessionsUntilItShrinks(t *testing.T) {
+	c := newTestCoordinator()
+	txns := startLargeCommits(c, maxCommitBacklogBytes/model.MaxValueBytes-1)
+	require.False(t, txns[0].session.IsBlocked())
+	txns = append(txns, startLargeCommits(c, 2)...)
+	flooding, notifiedCount := txns[len(txns)-1].session, 0
+	require.True(t, flooding.IsBlocked())
+	require.False(t, c.OpenSession(func(*pb.Reply) {}).IsBlocked())
+
+	flooding.NotifyWhenUnblocked(func() { notifiedCount++ })
+	c.commits.abandonCommit(txns[0], makeUnavailable(0))
+	require.Zero(t, notifiedCount)
+	for _, txn := range txns[1:] {
+		c.commits.abandonCommit(txn, makeUnavailable(0))
+	}
+	require.Equal(t, 1, notifiedCount)
+	require.Zero(t, c.commitBacklogBytes)
+}
