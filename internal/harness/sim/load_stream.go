@@ -22,6 +22,8 @@ type loadStream struct {
 	replyHandlers map[uint64]func(loadReply)
 	// mayHaveDeferredReads is set from the first deferral until Session.ResumeReads has no more.
 	mayHaveDeferredReads bool
+	// unreadCalls have arrived while the session was blocked. Each posts its call to the loop.
+	unreadCalls []func()
 }
 
 // loadReply is the part of a pb.Reply that a loadTransaction needs.
@@ -55,13 +57,34 @@ func (s *loadStream) sendCall(call *pb.Call, handleReply func(loadReply)) {
 	}
 	s.upload.send(byteCount, func() {
 		s.loop.schedule(s.getLatency(), func() {
-			s.loop.addCallback(scheduler.ClassCall, byteCount, func() {
-				heldBytes = byteCount
-				resources.callBytes += heldBytes
-				s.session.HandleCall(call)
+			s.readCall(func() {
+				s.loop.addCallback(scheduler.ClassCall, byteCount, func() {
+					heldBytes = byteCount
+					resources.callBytes += heldBytes
+					s.session.HandleCall(call)
+				})
 			})
 		})
 	})
+}
+
+// readCall runs postCall once the session is not blocked, as the gateway does.
+func (s *loadStream) readCall(postCall func()) {
+	if s.unreadCalls = append(s.unreadCalls, postCall); len(s.unreadCalls) == 1 {
+		s.postUnreadCalls()
+	}
+}
+
+// postUnreadCalls posts one call at a time after a block, because each may block the session again.
+func (s *loadStream) postUnreadCalls() {
+	if s.session.IsBlocked() {
+		s.session.NotifyWhenUnblocked(func() { s.loop.post(s.postUnreadCalls) })
+		return
+	}
+	s.unreadCalls[0]()
+	if s.unreadCalls = s.unreadCalls[1:]; len(s.unreadCalls) > 0 {
+		s.loop.post(s.postUnreadCalls)
+	}
 }
 
 func (s *loadStream) sendReply(source *pb.Reply) {
