@@ -45,15 +45,21 @@ type RowPage struct {
 
 // AddRow appends a row if limit allows, and reports whether it did.
 func (p *RowPage) AddRow(key, value []byte, limit PageLimit) bool {
-	switch rowBytes := model.ComputeRowBytes(len(key), len(value)); {
+	if p.CheckLimit(key, len(value), limit) {
+		p.Rows = p.Rows.AppendRow(key, value)
+		p.RowCount++
+	}
+	return !p.HasMore
+}
+
+// CheckLimit reports whether a row fits, and otherwise ends the page before it. The value need not have been read.
+func (p *RowPage) CheckLimit(key []byte, valueBytes int, limit PageLimit) bool {
+	switch rowBytes := model.ComputeRowBytes(len(key), valueBytes); {
 	case p.HasMore:
 	case p.RowCount >= limit.RowCount || len(p.Rows) >= limit.ByteCount:
 		p.HasMore, p.NextKey = true, bytes.Clone(key)
 	case limit.MaxPageBytes > 0 && len(p.Rows)+rowBytes > limit.MaxPageBytes:
 		p.HasMore, p.NextKey, p.NextRowBytes = true, bytes.Clone(key), rowBytes
-	default:
-		p.Rows = p.Rows.AppendRow(key, value)
-		p.RowCount++
 	}
 	return !p.HasMore
 }

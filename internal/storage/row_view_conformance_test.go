@@ -45,7 +45,15 @@ func (c *replicaChecker) checkView(view openView) {
 			}
 		}
 	}
-	limit := storage.PageLimit{RowCount: 1 + c.random.IntN(200), ByteCount: math.MaxInt}
+	limit := storage.PageLimit{RowCount: 1 + c.random.IntN(200), ByteCount: math.MaxInt, MaxPageBytes: c.random.IntN(2) * c.random.IntN(4<<10)}
+	var fitting model.RowList
+	rowCount := 0
+	for ; rowCount < min(len(expected), limit.RowCount); rowCount++ {
+		fitting = fitting.AppendRow([]byte(expected[rowCount][0]), []byte(expected[rowCount][1]))
+		if limit.MaxPageBytes > 0 && len(fitting) > limit.MaxPageBytes {
+			break
+		}
+	}
 	c.pendingCount++
 	view.ReadRanges(ranges, limit, func(page storage.RowPage, err error) {
 		require.NoError(c.t, err)
@@ -53,8 +61,12 @@ func (c *replicaChecker) checkView(view openView) {
 		for key, value := range page.Rows.ListRows {
 			actual = append(actual, [2]string{string(key), string(value)})
 		}
-		require.Equal(c.t, expected[:min(len(expected), limit.RowCount)], actual)
-		require.Equal(c.t, len(expected) > limit.RowCount, page.HasMore)
+		require.True(c.t, slices.Equal(expected[:rowCount], actual), "the page is %q, expected %q", actual, expected[:rowCount])
+		require.Equal(c.t, len(expected) > rowCount, page.HasMore)
+		require.Equal(c.t, len(fitting)-len(page.Rows), page.NextRowBytes)
+		if page.HasMore {
+			require.Equal(c.t, expected[rowCount][0], string(page.NextKey))
+		}
 	})
 }
 

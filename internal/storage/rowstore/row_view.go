@@ -80,7 +80,7 @@ func (v *rowView) readPage(ranges []storage.KeyRange, limit storage.PageLimit) (
 		}
 		stored.SetBounds(makeKey(v.replica.shard, chunk.RowSpace, keys.Start), makeKey(v.replica.shard, chunk.RowSpace, keys.End))
 		dirty.seekRange(keys)
-		err = mergeRows(stored, values, &dirty, func(key, value []byte) bool { return page.AddRow(key, value, limit) })
+		err = mergeRows(stored, values, &dirty, &page, limit)
 	}
 	return page, cmp.Or(err, stored.Close(), values.Close())
 }
@@ -106,8 +106,8 @@ func (v *rowView) sortLayers(ranges []storage.KeyRange) (sortedLayers [][]sortIt
 	return sortedLayers
 }
 
-// mergeRows passes visit the rows of stored, as changed by dirty, until it returns false.
-func mergeRows(stored *pebble.Iterator, values *valuefile.Reader, dirty *dirtyCursor, visit func(key, value []byte) bool) (err error) {
+// mergeRows adds the rows of stored, as changed by dirty, to page. It reads no value file for a row that does not fit.
+func mergeRows(stored *pebble.Iterator, values *valuefile.Reader, dirty *dirtyCursor, page *storage.RowPage, limit storage.PageLimit) (err error) {
 	for stored.First(); stored.Valid() || dirty.key != nil && stored.Error() == nil; {
 		key, value, order := dirty.key, dirty.value, 1
 		if stored.Valid() {
@@ -117,11 +117,15 @@ func mergeRows(stored *pebble.Iterator, values *valuefile.Reader, dirty *dirtyCu
 		}
 		if order < 0 {
 			key, value.Exists = stored.Key()[keyPrefixBytes:], true
-			if value.Data, err = stored.ValueAndErr(); err == nil {
-				value.Data, err = values.ResolveValue(key, value.Data)
+			if value.Data, err = stored.ValueAndErr(); err != nil {
+				return err
 			}
+			if pointer, isPointer := valuefile.ParsePointer(value.Data); isPointer && !page.CheckLimit(key, pointer.ValueBytes, limit) {
+				return nil
+			}
+			value.Data, err = values.ResolveValue(key, value.Data)
 		}
-		if err != nil || value.Exists && !visit(key, value.Data) {
+		if err != nil || value.Exists && !page.AddRow(key, value.Data, limit) {
 			return err
 		}
 		if order <= 0 {
