@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -84,5 +85,26 @@ func TestRowViewIgnoresLaterWritesAndCheckpoints(t *testing.T) {
 			view.Close()
 		}
 		loop.RunUntil(func() bool { return c.pendingCount == 0 })
+	})
+}
+
+// Views of one layer share the order of its older rows, whichever of them is read first.
+func TestRowViewsOfOneLayerAreReadInAnyOrder(t *testing.T) {
+	runOnAllDisks(t, func(t *testing.T, disk testDisk, loop *storagetest.Loop) {
+		c := &replicaChecker{t: t, loop: loop, random: rand.New(rand.NewPCG(6, 6)), current: replicaModel{}.clone()}
+		c.replica, _ = disk.openStore().OpenReplica(3)
+		var views []openView
+		for index := range 3000 {
+			key, value := "a"+c.generateKey(4), fmt.Sprint(index)
+			c.replica.Write([]byte(key), model.Value{Data: []byte(value), Exists: true})
+			if c.current.rows[key] = value; index%10 == 0 {
+				views = append(views, c.openView())
+				c.checkView(views[len(views)-1-c.random.IntN(min(len(views), 8))])
+				loop.RunUntil(func() bool { return c.pendingCount == 0 })
+			}
+		}
+		for _, view := range views {
+			view.Close()
+		}
 	})
 }

@@ -10,7 +10,8 @@ import (
 // layer holds the writes between two checkpoints.
 type layer struct {
 	// rows is append-only, and indexed only when a read needs it: a write causes no random memory access.
-	rows table
+	rows       table
+	sortedRows *sortCache
 	// cacheEpoch is the replica's at the layer's creation. While the two are equal, the cache has all of rows.
 	cacheEpoch    uint64
 	records       arena
@@ -44,7 +45,7 @@ type replica struct {
 }
 
 func (r *replica) addLayer() {
-	r.active = &layer{cacheEpoch: r.cacheEpoch}
+	r.active = &layer{cacheEpoch: r.cacheEpoch, sortedRows: new(sortCache)}
 	r.layers = append(r.layers, r.active)
 }
 

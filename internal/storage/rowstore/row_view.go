@@ -25,18 +25,29 @@ type rowView struct {
 	mutex    sync.Mutex
 	iterator *pebble.Iterator
 	// layers are ordered from the oldest. The last has the view's own writes.
-	layers []arena
-	// sortedLayers has the newest entry of each key of each layer. It is nil until the second read.
-	sortedLayers [][]sortItem
-	wasRead      bool
+	layers []viewLayer
+	// sortedRuns covers all of layers. It is nil until the second read.
+	sortedRuns []sortedRun
+	wasRead    bool
+}
+
+type viewLayer struct {
+	entries arena
+	sorted  *sortCache
+}
+
+// sortedRun has the newest entry of each key in a part of entries.
+type sortedRun struct {
+	entries *arena
+	items   []sortItem
 }
 
 func (r *replica) OpenRowView() storage.RowView {
 	opened := &rowView{replica: r, referenceCount: 1}
 	for _, dirty := range r.layers {
-		opened.layers = append(opened.layers, dirty.rows.sharePages())
+		opened.layers = append(opened.layers, viewLayer{dirty.rows.sharePages(), dirty.sortedRows})
 	}
-	opened.layers = append(opened.layers, arena{})
+	opened.layers = append(opened.layers, viewLayer{sorted: new(sortCache)})
 	opened.valueFiles = r.store.values.pinFiles(r.shard, func() {
 		opened.iterator, _ = r.store.database.NewIter(&pebble.IterOptions{ // It does no I/O, and has no failure.
 			LowerBound: makeKey(r.shard, chunk.RowSpace, nil), UpperBound: makeKey(r.shard, chunk.RecordSpace, nil),
@@ -47,7 +58,7 @@ func (r *replica) OpenRowView() storage.RowView {
 }
 
 func (v *rowView) Write(key []byte, value model.Value) {
-	v.layers[len(v.layers)-1].appendEntry(key, value)
+	v.layers[len(v.layers)-1].entries.appendEntry(key, value)
 }
 
 func (v *rowView) ReadRanges(ranges []storage.KeyRange, limit storage.PageLimit, done func(storage.RowPage, error)) {
@@ -67,7 +78,7 @@ func (v *rowView) ReadRanges(ranges []storage.KeyRange, limit storage.PageLimit,
 
 func (v *rowView) readPage(ranges []storage.KeyRange, limit storage.PageLimit) (page storage.RowPage, err error) {
 	v.mutex.Lock()
-	dirty := dirtyCursor{layers: v.layers, sortedLayers: v.sortLayers(ranges)}
+	dirty := dirtyCursor{runs: v.sortLayers(ranges)}
 	stored, err := v.iterator.Clone(pebble.CloneOptions{})
 	v.mutex.Unlock()
 	if err != nil {
@@ -86,24 +97,21 @@ func (v *rowView) readPage(ranges []storage.KeyRange, limit storage.PageLimit) (
 }
 
 // sortLayers sorts only the range of a first read, because most views serve one short scan.
-func (v *rowView) sortLayers(ranges []storage.KeyRange) (sortedLayers [][]sortItem) {
-	if v.sortedLayers != nil {
-		return v.sortedLayers
+func (v *rowView) sortLayers(ranges []storage.KeyRange) (runs []sortedRun) {
+	if v.sortedRuns != nil {
+		return v.sortedRuns
 	}
 	isComplete := v.wasRead || len(ranges) != 1
 	for index := range v.layers {
-		var items []sortItem
-		for entry, key := range v.layers[index].listKeys(0) {
-			if isComplete || ranges[0].Contains(key) {
-				items = append(items, sortItem{entry: entry})
-			}
-		}
-		sortedLayers = append(sortedLayers, v.layers[index].sortEntries(items))
+		entries := &v.layers[index].entries
+		prefix := v.layers[index].sorted.getPrefix(entries)
+		items := entries.sortMatching(prefix.limit, func(key []byte) bool { return isComplete || ranges[0].Contains(key) })
+		runs = append(runs, sortedRun{entries, prefix.items}, sortedRun{entries, items})
 	}
 	if v.wasRead = true; isComplete {
-		v.sortedLayers = sortedLayers
+		v.sortedRuns = runs
 	}
-	return sortedLayers
+	return runs
 }
 
 // mergeRows adds the rows of stored, as changed by dirty, to page. It reads no value file for a row that does not fit.
@@ -149,11 +157,11 @@ func (v *rowView) release() error {
 	return errors.Join(v.iterator.Close(), v.replica.store.values.unpinFiles(v.valueFiles))
 }
 
-// dirtyCursor visits the newest entry of each key of several sorted layers, in key order.
+// dirtyCursor visits the newest entry of each key of several runs, in key order.
 type dirtyCursor struct {
-	layers       []arena
-	sortedLayers [][]sortItem
-	remaining    [][]sortItem
+	// runs are ordered from the oldest.
+	runs      []sortedRun
+	remaining [][]sortItem
 	// key is nil after the last entry.
 	key   []byte
 	value model.Value
@@ -161,8 +169,8 @@ type dirtyCursor struct {
 
 func (c *dirtyCursor) seekRange(keys storage.KeyRange) {
 	c.remaining = c.remaining[:0]
-	for index, items := range c.sortedLayers {
-		entries := &c.layers[index]
+	for _, run := range c.runs {
+		entries, items := run.entries, run.items
 		c.remaining = append(c.remaining, items[entries.findItem(items, keys.Start):entries.findItem(items, keys.End)])
 	}
 	c.key = nil
@@ -174,7 +182,7 @@ func (c *dirtyCursor) advance() {
 	c.key = nil
 	for index := range c.remaining {
 		for items := &c.remaining[index]; len(*items) > 0; *items = (*items)[1:] {
-			key, value := c.layers[index].getEntry((*items)[0].entry)
+			key, value := c.runs[index].entries.getEntry((*items)[0].entry)
 			if bytes.Equal(key, previousKey) {
 				continue
 			}
