@@ -30,6 +30,7 @@ type connection struct {
 
 	pipelines *pipelineSet
 	identity  *clusterIdentity
+	pages     pageWindow
 
 	// The services, pacer and streams are constant once isReady is set.
 	service pb.StoreServiceClient

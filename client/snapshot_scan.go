@@ -72,7 +72,11 @@ func (s *Snapshot) readPage(ctx context.Context, shard model.ShardID, request *p
 	if err := s.startRead(); err != nil {
 		return scanPage{err: err}
 	}
-	response, err := callShard(ctx, s.client, shard, (*connection).ScanRows, request)
+	method := (*connection).ScanRows
+	if request.Packed {
+		method = (*connection).scanRowsInWindow
+	}
+	response, err := callShard(ctx, s.client, shard, method, request)
 	if err != nil {
 		return scanPage{err: err}
 	}

@@ -398,7 +398,9 @@ type ScanRowsResponse struct {
 	// For each row, the varint length and the bytes of its key, and then of its value.
 	PackedRows []byte `protobuf:"bytes,3,opt,name=packed_rows,json=packedRows,proto3" json:"packed_rows,omitempty"`
 	// The key of the next row, if max_packed_bytes has excluded it.
-	OmittedKey    []byte `protobuf:"bytes,4,opt,name=omitted_key,json=omittedKey,proto3" json:"omitted_key,omitempty"`
+	OmittedKey []byte `protobuf:"bytes,4,opt,name=omitted_key,json=omittedKey,proto3" json:"omitted_key,omitempty"`
+	// How long the node took for this page. The rest of the call's duration was spent on the link.
+	NodeTimeUs    uint64 `protobuf:"varint,5,opt,name=node_time_us,json=nodeTimeUs,proto3" json:"node_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *ScanRowsResponse) GetOmittedKey() []byte {
 		return x.OmittedKey
 	}
 	return nil
+}
+
+func (x *ScanRowsResponse) GetNodeTimeUs() uint64 {
+	if x != nil {
+		return x.NodeTimeUs
+	}
+	return 0
 }
 
 // RenewSnapshotRequest names a snapshot.
@@ -656,14 +665,16 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\x05shard\x18\x06 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x16\n" +
 	"\x06packed\x18\a \x01(\bR\x06packed\x12(\n" +
 	"\x10max_packed_bytes\x18\b \x01(\rR\x0emaxPackedBytesB\b\n" +
-	"\x06_shard\"\x9b\x01\n" +
+	"\x06_shard\"\xbd\x01\n" +
 	"\x10ScanRowsResponse\x12*\n" +
 	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1f\n" +
 	"\vpacked_rows\x18\x03 \x01(\fR\n" +
 	"packedRows\x12\x1f\n" +
 	"\vomitted_key\x18\x04 \x01(\fR\n" +
-	"omittedKey\"2\n" +
+	"omittedKey\x12 \n" +
+	"\fnode_time_us\x18\x05 \x01(\x04R\n" +
+	"nodeTimeUs\"2\n" +
 	"\x14RenewSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\"\x17\n" +
 	"\x15RenewSnapshotResponse\"0\n" +

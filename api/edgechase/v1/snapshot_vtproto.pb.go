@@ -187,6 +187,7 @@ func (m *ScanRowsResponse) CloneVT() *ScanRowsResponse {
 	}
 	r := new(ScanRowsResponse)
 	r.HasMore = m.HasMore
+	r.NodeTimeUs = m.NodeTimeUs
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*KeyValue, len(rhs))
 		for k, v := range rhs {
@@ -634,6 +635,11 @@ func (m *ScanRowsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NodeTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeTimeUs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.OmittedKey) > 0 {
 		i -= len(m.OmittedKey)
 		copy(dAtA[i:], m.OmittedKey)
@@ -966,6 +972,9 @@ func (m *ScanRowsResponse) SizeVT() (n int) {
 	l = len(m.OmittedKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NodeTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1949,6 +1958,25 @@ func (m *ScanRowsResponse) UnmarshalVT(dAtA []byte) error {
 				m.OmittedKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeTimeUs", wireType)
+			}
+			m.NodeTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeTimeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3142,6 +3170,25 @@ func (m *ScanRowsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OmittedKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeTimeUs", wireType)
+			}
+			m.NodeTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeTimeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,7 +68,7 @@ func (c *readCredits) interceptCall(ctx context.Context, request any, _ *grpc.Un
 	default:
 		return handler(ctx, request)
 	}
-	connection, unsentBytes := findConnection(ctx), int64(0)
+	connection, unsentBytes, startTime := findConnection(ctx), int64(0), time.Now()
 	if err := acquireCredits(ctx, connection.readCredits, reservedBytes); err != nil {
 		return nil, err
 	}
@@ -80,6 +80,9 @@ func (c *readCredits) interceptCall(ctx context.Context, request any, _ *grpc.Un
 	response, err := handler(ctx, request)
 	if err != nil {
 		return nil, err
+	}
+	if page, isPage := response.(*pb.ScanRowsResponse); isPage {
+		page.NodeTimeUs = uint64(time.Since(startTime).Microseconds())
 	}
 	data, err := response.(interface{ MarshalVT() ([]byte, error) }).MarshalVT()
 	if err != nil || mem.IsBelowBufferPoolingThreshold(cap(data)) { // gRPC reports no release of such a buffer.

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type pageLink struct {
+	bytesPerSecond       int
+	roundTrip, maxJitter time.Duration
+}
+
+// readPages runs maxParallelPages readers on one FIFO link, and returns its utilization and its longest queue.
+func (l pageLink) readPages(duration time.Duration) (utilization float64, maxQueue time.Duration) {
+	var window pageWindow
+	var mutex sync.Mutex
+	var readers sync.WaitGroup
+	var busyTime time.Duration
+	startTime, idleTime := time.Now(), time.Now()
+	for index := range maxParallelPages {
+		readers.Go(func() {
+			for random := rand.New(rand.NewPCG(1, uint64(index))); time.Since(startTime) < duration; {
+				grant, sendTime := <-window.acquire(maxScanPageBytes), time.Now()
+				transferTime := time.Duration(grant.byteCount) * time.Second / time.Duration(l.bytesPerSecond)
+				mutex.Lock()
+				queue := max(time.Until(idleTime), 0) + transferTime
+				idleTime, busyTime, maxQueue = sendTime.Add(queue), busyTime+transferTime, max(maxQueue, queue)
+				mutex.Unlock()
+				time.Sleep(queue + l.roundTrip + time.Duration(random.Float64()*float64(l.maxJitter)))
+				window.release(grant, grant.byteCount, time.Since(sendTime))
+			}
+		})
+	}
+	readers.Wait()
+	return float64(busyTime) / float64(duration), maxQueue
+}
+
+func TestPagesFillALinkWithAShortQueue(t *testing.T) {
+	for link, minUtilization := range map[pageLink]float64{
+		{bytesPerSecond: 6 << 20, roundTrip: 200 * time.Microsecond}:                                   0.8,
+		{bytesPerSecond: 120 << 20, roundTrip: time.Millisecond}:                                       0.8,
+		{bytesPerSecond: 120 << 20, roundTrip: 3 * time.Millisecond, maxJitter: 10 * time.Millisecond}: 0.5,
+		// One page takes the whole window here, and may occupy the link for a quarter of the round trip.
+		{bytesPerSecond: 12 << 20, roundTrip: 50 * time.Millisecond}: 0.2,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			utilization, maxQueue := link.readPages(3 * roundTripPeriod)
+			t.Logf("%+v: utilization %.2f, longest queue %v", link, utilization, maxQueue)
+			require.Greater(t, utilization, minUtilization)
+			require.Less(t, maxQueue, 10*time.Millisecond+2*link.roundTrip+link.maxJitter)
+		})
+	}
+}
