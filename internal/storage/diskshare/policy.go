@@ -132,6 +132,10 @@ func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
 		p.checkpointBytes.addAmount(float64(byteCount), now)
 	}
 
+	if class == Maintenance {
+		// The log's writers slow down at any delay, so the capacity that they leave may not be spare.
+		largestWeight = max(largestWeight, 1)
+	}
 	// A writer computes between its pieces, so the order of waiting pieces alone would give all classes equal turns.
 	pause := min(time.Duration(float64(delay)*(largestWeight/p.computeWeight(class)-1)), activePeriod/2)
 	pacedTime := time.Duration(0)

@@ -86,6 +86,9 @@ func TestMaintenanceYieldsButDoesNotStarve(t *testing.T) {
 	ratio := disk.classBytes[Maintenance] / disk.classBytes[Checkpoint]
 	require.GreaterOrEqual(t, ratio, minWeight/2)
 	require.Less(t, ratio, minWeight)
+
+	disk.runFor(10*time.Second, Maintenance)
+	require.InEpsilon(t, minWeight*disk.bytesPerSecond*10, disk.classBytes[Maintenance], 0.1)
 }
 
 func TestCompactionRateFollowsLagAndCheckpoints(t *testing.T) {
