@@ -132,9 +132,9 @@ func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
 		p.checkpointBytes.addAmount(float64(byteCount), now)
 	}
 
-	if class == Maintenance {
-		// The log's writers slow down at any delay, so the capacity that they leave may not be spare.
-		largestWeight = max(largestWeight, 1)
+	if class == Maintenance && p.IsBottleneck() {
+		// The log's writers slow down at any delay, and a volume saves unused capacity for later. So none is spare.
+		largestWeight, delay = max(largestWeight, 1), max(delay, targetDelay)
 	}
 	// A writer computes between its pieces, so the order of waiting pieces alone would give all classes equal turns.
 	pause := min(time.Duration(float64(delay)*(largestWeight/p.computeWeight(class)-1)), activePeriod/2)
