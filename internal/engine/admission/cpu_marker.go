@@ -10,8 +10,9 @@ import (
 
 const (
 	// standingQueueTime is how long a loop's queue must stay above wire.TargetQueueDelay before it marks.
-	// As in CoDel, a queue that drains sooner came from a pause or a burst, and not from overload.
 	standingQueueTime = 5 * wire.TargetQueueDelay
+	// A queue that shrinks by minDrainedDelay in that time shows that the loop has a tenth of its time to spare.
+	minDrainedDelay = standingQueueTime / 10
 	// bytesPerRow is the payload that takes about as much CPU time as locking one row.
 	bytesPerRow = 2 << 10
 	// All costs are halved when one reaches maxCost, so they cover the last few thousand rows.
@@ -24,8 +25,7 @@ const (
 type CPUMarker struct {
 	costs       [costBucketCount]int32
 	highestCost int32
-	// standingSince is when the queue counts as standing, or 0 while it is short.
-	standingSince time.Duration
+	queue       standingQueue
 }
 
 // Charge records work of class on this loop.
@@ -42,13 +42,31 @@ func (m *CPUMarker) Charge(class model.Class, rowCount, byteCount int) {
 
 // DrawWeight returns the weight of the mark for a transaction of class that meets queueDelay, or 0.
 func (m *CPUMarker) DrawWeight(class model.Class, queueDelay, now time.Duration, random *rand.Rand) wire.MarkWeight {
-	switch weight := wire.WeighDelay(queueDelay); {
-	case weight == 0:
-		m.standingSince = 0
-	case m.standingSince == 0:
-		m.standingSince = now + standingQueueTime
-	case now >= m.standingSince && random.Int32N(m.highestCost+1) <= m.costs[class%costBucketCount]:
-		return weight
+	if m.queue.addSample(queueDelay, now) && random.Int32N(m.highestCost+1) <= m.costs[class%costBucketCount] {
+		return wire.WeighDelay(queueDelay)
 	}
 	return 0
+}
+
+// standingQueue tells overload from the queue that a pause or a burst leaves, which drains by
+// itself. Like CoDel, it looks at the lowest delay of each interval, and not at the queue's peak.
+type standingQueue struct {
+	// intervalEnd is 0 while the delay is at most wire.TargetQueueDelay.
+	intervalEnd                time.Duration
+	minDelay, previousMinDelay time.Duration
+	isStanding                 bool
+}
+
+// addSample reports whether the queue has been long for a whole interval, without draining.
+func (q *standingQueue) addSample(delay, now time.Duration) bool {
+	switch q.minDelay = min(q.minDelay, delay); {
+	case delay <= wire.TargetQueueDelay:
+		*q = standingQueue{}
+	case q.intervalEnd == 0:
+		*q = standingQueue{intervalEnd: now + standingQueueTime, minDelay: delay, previousMinDelay: delay}
+	case now >= q.intervalEnd:
+		isDraining := q.minDelay < q.previousMinDelay-minDrainedDelay
+		*q = standingQueue{intervalEnd: now + standingQueueTime, minDelay: delay, previousMinDelay: q.minDelay, isStanding: !isDraining}
+	}
+	return q.isStanding
 }

@@ -64,8 +64,9 @@ func (l *Limiter[T]) EstimateDelay() time.Duration {
 	return time.Duration(float64(l.backlogCount+1) * float64(l.meanSlotTime) / l.window.size)
 }
 
+// missesDeadline allows twice the mean, because a full backlog admits each transaction at the last moment that this permits.
 func (l *Limiter[T]) missesDeadline(deadline, delay time.Duration) bool {
-	return deadline != 0 && l.getTime()+delay+l.meanSlotTime > deadline
+	return deadline != 0 && l.getTime()+delay+2*l.meanSlotTime > deadline
 }
 
 func (l *Limiter[T]) getTime() time.Duration { return l.controller.options.Clock.Now() }

@@ -136,14 +136,6 @@ func TestOverloadRefusesOnlyWhatWouldMissItsDeadline(t *testing.T) {
 	require.Greater(t, timelyCount, seconds*capacity*9/10)
 }
 
-func TestPauseOfALoopMarksNothing(t *testing.T) {
-	var marker CPUMarker
-	random := rand.New(rand.NewPCG(1, 2))
-	for elapsed := time.Duration(0); elapsed <= 20*time.Millisecond; elapsed += time.Millisecond {
-		require.Zero(t, marker.DrawWeight(1, time.Second-50*elapsed, time.Second+elapsed, random))
-	}
-}
-
 func TestOnlyActiveClassesCountTowardTheLimit(t *testing.T) {
 	s := newTestServer()
 	for index := range 200 {

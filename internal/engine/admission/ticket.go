@@ -21,6 +21,7 @@ const (
 	stateUnproven
 	// stateStalled is stateUnproven after the removal of the slot, for which its end makes up too.
 	stateStalled
+	stateClosed
 )
 
 // Ticket is the admission state of one transaction. It must not be copied after Open.
@@ -134,7 +135,14 @@ func (t *Ticket[T]) getActivity() Activity { return t.limiter.controller.options
 
 // Mark shrinks the window. Only the transaction's first mark with a positive weight counts.
 func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
-	if t.isMarked || weight == 0 {
+	if weight == 0 || t.state == stateClosed {
+		return
+	}
+	if bottleneck.IsCapacity() && t.state != stateHasSlot && !t.isInBacklog() {
+		// It waits for the cluster again. Without a slot, the lowest window of slow clients could exceed any disk.
+		t.Admit()
+	}
+	if t.isMarked {
 		return
 	}
 	l := t.limiter
@@ -143,8 +151,10 @@ func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
 	}
 	l.bottleneck.addMark(bottleneck)
 	l.controller.counters.Marks[bottleneck.Resource]++
-	l.window.shrink(float64(weight)/float64(wire.UnitMarkWeight), l.getTime())
-	if bottleneck.Resource == wire.CauseLocks {
+	if bottleneck.IsCapacity() {
+		l.window.shrinkForQueue(float64(weight)/float64(wire.UnitMarkWeight), l.meanSlotTime, l.getTime())
+	} else {
+		l.window.shrinkForConflict(l.getTime())
 		l.controller.contendedKeys.add(t.GetClass(), t.firstKey, l.getTime())
 	}
 }
@@ -172,7 +182,7 @@ func (t *Ticket[T]) Close(isServed bool) {
 		if t.state == stateStalled {
 			l.growAfterLateEnd()
 		}
-		t.state = stateUncounted
 		l.growAfterLateEnd()
 	}
+	t.state = stateClosed
 }

@@ -16,6 +16,8 @@ const (
 	// A congested window is stable when one transaction in five is marked.
 	decreasePerMark = 0.5
 	congestedGrowth = 0.125
+	// maxDecreasePerRound is half of TCP's, because a window regrows only by congestedGrowth per round.
+	maxDecreasePerRound = 0.25
 	// slowStartGrowth doubles a window each time that its transactions have all ended.
 	slowStartGrowth = 1.0
 
@@ -33,7 +35,10 @@ type window struct {
 	headroom      float64
 	markShare     float64
 	congestionEnd time.Duration
-	lastDecay     time.Duration
+	// Until roundEnd, marks from queues leave at least roundMinSize.
+	roundEnd     time.Duration
+	roundMinSize float64
+	lastDecay    time.Duration
 }
 
 func newWindow(loopCount int) window {
@@ -51,8 +56,19 @@ func (w *window) hasManyMarks() bool { return w.markShare > congestedMarkShare }
 
 func (w *window) getMaxSize(slotCount int) float64 { return 2*float64(slotCount) + w.headroom }
 
-func (w *window) shrink(weight float64, now time.Duration) {
-	w.decrease(weight*decreasePerMark, w.minSize)
+func (w *window) shrinkForConflict(now time.Duration) { w.shrink(1, w.minSize, now) }
+
+// shrinkForQueue follows a mark from a CPU, a disk or a link. The marks of one slotTime all predate the effect
+// of the first, and one pause of a node gives hundreds, so together they remove at most maxDecreasePerRound.
+func (w *window) shrinkForQueue(weight float64, slotTime, now time.Duration) {
+	if now >= w.roundEnd {
+		w.roundEnd, w.roundMinSize = now+min(slotTime, slotTimeout), max(w.size*(1-maxDecreasePerRound), w.minSize)
+	}
+	w.shrink(weight, w.roundMinSize, now)
+}
+
+func (w *window) shrink(weight, lowerBound float64, now time.Duration) {
+	w.decrease(weight*decreasePerMark, lowerBound)
 	w.markShare += (1 - w.markShare) * min(weight/markSampleCount, 1)
 	w.congestionEnd = now + congestionMemory
 }
