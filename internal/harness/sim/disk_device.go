@@ -46,28 +46,3 @@ func (d *diskDevice) transfer(byteCount, flushCount int64, done func()) {
 	d.operationTime += operationTime
 	d.node.schedule(max(d.bytesPaidAt, d.operationsPaidAt, now)-now+d.node.drawDiskLatency(), done)
 }
-
-// diskReader passes row reads to a device in order, up to concurrentReadCount at a time.
-type diskReader struct {
-	device      *diskDevice
-	waiting     []func()
-	activeCount int
-}
-
-func (r *diskReader) readRow(byteCount int64, done func()) {
-	r.waiting = append(r.waiting, func() {
-		r.device.transfer(byteCount, 0, func() {
-			r.activeCount--
-			done()
-			r.startReads()
-		})
-	})
-	r.startReads()
-}
-
-func (r *diskReader) startReads() {
-	for ; len(r.waiting) > 0 && r.activeCount < concurrentReadCount; r.waiting = r.waiting[1:] {
-		r.activeCount++
-		r.waiting[0]()
-	}
-}

@@ -14,7 +14,6 @@ import (
 const (
 	logRecordOverheadBytes = 24
 	eventRecordBytes       = 40
-	concurrentReadCount    = 8
 )
 
 // diskPlan is the parameters of one node's disk. A rate of 0 is unlimited.
@@ -51,7 +50,7 @@ type entryOffset struct {
 func newDiskModel(n *node, parameters diskPlan) *diskModel {
 	m := &diskModel{diskPlan: parameters, entryOffsets: make([][]entryOffset, n.plan.shardCount)}
 	m.device = diskDevice{node: n, bytesPerSecond: m.bytesPerSecond, operationsPerSecond: m.operationsPerSecond}
-	m.scheduler.device, m.reads.device = &m.device, &m.device
+	m.scheduler.device, m.reads = &m.device, newDiskReader(&m.scheduler)
 	m.checkpoints = backgroundWriter{scheduler: &m.scheduler, class: diskshare.Checkpoint, normalBytes: m.maxLogBytes / 4}
 	m.compactions = backgroundWriter{scheduler: &m.scheduler, class: diskshare.Compaction, normalBytes: m.maxLogBytes / 6}
 	return m

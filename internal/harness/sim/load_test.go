@@ -31,7 +31,7 @@ func TestOverloadsKeepAllPromises(t *testing.T) {
 		"--limit disks --row-bytes 1000 --seconds 6",
 		"--limit disks --row-bytes 8000 --target-rate 200 --load-percent 100 --nodes 3 --shards 6",
 		"--limit disks --row-bytes 1048576 --disk-kib-s 64000 --seconds 5 --nodes 3 --shards 6",
-		"--limit disks --row-bytes 65536 --reads --target-rate 200 --seconds 5 --nodes 3 --shards 6",
+		"--limit disks --row-bytes 1048576 --reads --seconds 8 --nodes 3 --shards 6",
 		"--limit shard --row-bytes 65536 --target-rate 100 --load-percent 500 --deadline-ms 1000 --seconds 10",
 		"--limit link --row-bytes 1000 --target-rate 500 --seconds 5 --lock-timeout-ms 20",
 		"--limit link --row-bytes 8000 --reads --target-rate 500 --load-percent 500 --seconds 3",
