@@ -81,7 +81,8 @@ func (h *connectionHealth) recordRead(received *packet) {
 // advanceTimeouts updates isStalled. It reports whether a long frame or backpressure, which are not stalls, delay receipts.
 func (h *connectionHealth) advanceTimeouts(tick int64) (isBusy bool) {
 	confirmedCount, isPeerBusy := h.confirmedCount.Load(), h.isPeerBusy.Swap(false)
-	isReaderBlocked := h.isDelivering.Load() && h.readCount.Load() == h.previousReadCount
+	// Receipts wait behind a packet that is still arriving. A new connection would start it again, and it might never complete.
+	isReaderBlocked := (h.hasPartialPacket.Load() || h.isDelivering.Load()) && h.readCount.Load() == h.previousReadCount
 	switch {
 	case confirmedCount != h.previousConfirmedCount || isPeerBusy:
 		if h.isStalled.Load() {
