@@ -93,7 +93,7 @@ start_capped_cluster() {
 	cpu) launcher=(taskset --cpu-list "$(taskset --cpu-list --pid $$ | grep -oE '[0-9]+$')") ;;
 	esac
 	"${launcher[@]}" "$edgechase" chaos --data-dir "$data_directory" --seed "$seed" --faults none --tls=false "${flags[@]}" \
-		--workload rings --param size=2 --rate "$cycle_rate" --start-at "$start_time" --duration "$3s" --json \
+		--workload rings --param size=2 --rate "$cycle_rate" --start-at "$start_time" --duration "$3s" --completion-timeout 1m --json \
 		>"$report_directory/chaos.json" 2>"$report_directory/chaos.log" &
 }
 
