@@ -72,3 +72,9 @@ allowance of 2 ms, 8,100 with 10 ms and 1,500 without a limit. On a simulated fu
 
 The Raft library sends one append per proposal, and anything above 64 KiB only after an acknowledgment. That cost a busy shard a round trip,
 and made its entries look like a backlog. `raftnode.Node.Propose` now splits a flush into several proposals.
+
+## Calls with a limit
+
+A no-wait call or one with a timeout gets 260 ms for its answer. A granted reply that waited longer for credit ended as `UNAVAILABLE`, which violates P9.
+A notice that extends the limit would break the promise that a call returns within 300 ms of it. So such work leaves its queue at the limit,
+without credit, but after at least 20 ms, so that it is still marked.

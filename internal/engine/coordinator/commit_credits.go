@@ -3,8 +3,18 @@ package coordinator
 import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
+
+// convertCommitDeadline returns wire.CommitRequest.Deadline.
+func (d *commitDriver) convertCommitDeadline(txn *transaction) model.Timestamp {
+	deadline, context := txn.commitDeadline, d.txns.context
+	if deadline == 0 {
+		return 0
+	}
+	return context.NextTimestamp() + model.Timestamp(max(deadline-context.Now(), 0))
+}
 
 // sendOrQueueRequest sends the commit request of held once its link has credit. Without a route it waits for HandleRouteReady.
 func (d *commitDriver) sendOrQueueRequest(txn *transaction, held *participant) {
@@ -18,7 +28,10 @@ func (d *commitDriver) sendOrQueueRequest(txn *transaction, held *participant) {
 		d.sendRequest(held, leader)
 	default:
 		held.queuedLeader = leader
-		mark := link.Enqueue(txn.ticket.GetClass(), len(held.commitRequest), func() { d.sendQueuedRequest(txn, shard, leader) })
+		mark := link.Enqueue(credit.Work{
+			Class: txn.ticket.GetClass(), ByteCount: len(held.commitRequest), Deadline: txn.commitDeadline,
+			Run: func() { d.sendQueuedRequest(txn, shard, leader) },
+		})
 		txn.ticket.Mark(admission.Bottleneck{Resource: mark.Cause, Node: mark.Node}, mark.Weight)
 	}
 }

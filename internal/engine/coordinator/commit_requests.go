@@ -45,7 +45,8 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 		}
 		*request = wire.CommitRequest{
 			Serial: d.txns.nextSerial(), Txn: txn.id, Owner: txn.owner, Token: held.token, Primary: txn.primary,
-			Class: txn.ticket.GetClass(), IsPipelined: txn.program != nil, Participants: request.Participants[:0], Writes: request.Writes[:0],
+			Class: txn.ticket.GetClass(), Deadline: d.convertCommitDeadline(txn),
+			IsPipelined: txn.program != nil, Participants: request.Participants[:0], Writes: request.Writes[:0],
 		}
 		for writeIndex, write := range writes {
 			if d.writeShards[writeIndex] == held.shard {

@@ -192,9 +192,11 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	case pb.Operation_OPERATION_COMMIT_STEPS:
 		end = s.coordinator.pipelines.startCall(txn, call)
 	case pb.Operation_OPERATION_COMMIT:
-		end = s.coordinator.commits.startCommit(txn, call.GetWrites())
 		if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {
-			txn.expiry = s.coordinator.Context.Now() + timeout + model.LimitGracePeriod
+			txn.commitDeadline = s.coordinator.Context.Now() + timeout
+		}
+		if end = s.coordinator.commits.startCommit(txn, call.GetWrites()); txn.commitDeadline != 0 {
+			txn.expiry = txn.commitDeadline + model.LimitGracePeriod
 		}
 	case pb.Operation_OPERATION_ROLLBACK:
 		end.outcome = model.OutcomeRolledBack

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
@@ -81,6 +83,8 @@ type lockProgress struct {
 // commitProgress is the state of a commit, besides that of each participant.
 type commitProgress struct {
 	order orderPoint
+	// commitDeadline, unless it is 0, is the time of the limit that the commit call has set.
+	commitDeadline time.Duration
 	// isStaged means that others may have read the writes of the pending commit. See stageCommit.
 	isStaged bool
 	// program is set for a pipelined call, and lockPoint once that has all its locks.

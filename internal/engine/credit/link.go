@@ -70,10 +70,11 @@ func (l *Link) acquireBytes(route wire.Route, byteCount int) {
 	}
 }
 
-// Enqueue is Queue.Add for this link.
-func (l *Link) Enqueue(class model.Class, byteCount int, run func()) wire.Mark {
+// Enqueue is Queue.Add with this link as the Source.
+func (l *Link) Enqueue(work Work) wire.Mark {
 	l.activate()
-	return l.queue.Add(Work{Source: l, Class: class, ByteCount: byteCount + overheadBytes, Run: run})
+	work.Source, work.ByteCount = l, work.ByteCount+overheadBytes
+	return l.queue.Add(work)
 }
 
 func (l *Link) activate() {

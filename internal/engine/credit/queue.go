@@ -21,6 +21,9 @@ type Work struct {
 	Source    Source
 	Class     model.Class
 	ByteCount int
+	// Deadline, unless it is 0, is when the work runs without credit. Its caller has set a limit, and must not fail for overload (P9).
+	// Admission still bounds such work, because it waits long enough to be marked.
+	Deadline time.Duration
 	// Run is called when Source has credit. It must check that the work is still valid, and acquire the credit.
 	Run func()
 }
@@ -68,10 +71,25 @@ func (q *Queue) Add(work Work) wire.Mark {
 	}
 	f := q.flows[index]
 	mark := wire.Mark{Cause: f.limit.getMarkCause(), Node: f.limit.Node, Weight: wire.WeighDelay(f.estimateDelay(now))}
+	if work.Deadline != 0 {
+		work.Run = q.scheduleDeadline(work)
+	}
 	f.work = append(f.work, queuedWork{work.ByteCount, work.Run, now})
 	f.queuedBytes += work.ByteCount
 	q.addedCount++
 	return mark
+}
+
+// scheduleDeadline runs work at its Deadline, unless the returned function has run it before.
+func (q *Queue) scheduleDeadline(work Work) func() {
+	const minDelay = 2 * wire.TargetQueueDelay
+	timer := q.context.Schedule(max(work.Deadline-q.context.Now(), minDelay), work.Run)
+	return func() {
+		if timer.IsPending() {
+			timer.Stop()
+			work.Run()
+		}
+	}
 }
 
 // estimateDelay returns the time that the queued work needs. The age of the oldest alone would show a burst too late.

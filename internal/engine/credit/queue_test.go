@@ -57,7 +57,7 @@ func TestLinkCreditReturnsAfterALostMarker(t *testing.T) {
 	link, runCount := links.Get(2), 0
 	link.Acquire(0, idleWindowBytes)
 	require.False(t, link.CanSend(0))
-	link.Enqueue(1, 1, func() { runCount++ })
+	link.Enqueue(Work{Run: func() { runCount++ }})
 	for now := time.Duration(0); now <= time.Second; now += 100 * time.Millisecond {
 		require.Zero(t, runCount)
 		context.SetTime(now, int64(now))
@@ -88,4 +88,20 @@ func TestRequestsAreMarkedForAQueueButNotForSilence(t *testing.T) {
 	require.Equal(t, wire.WeighDelay(50*time.Millisecond), requestAfter(50*time.Millisecond))
 	returnMarker()
 	require.Zero(t, link.AcquireForRequest(0, 1))
+}
+
+func TestWorkRunsOnceAtItsDeadlineOrWithCredit(t *testing.T) {
+	context, open, blocked := newTestContext(), &fixedSource{1}, &fixedSource{}
+	queue, runCounts := NewQueue(context), [2]int{}
+	queue.Add(Work{Source: open, Deadline: time.Second, Run: func() { runCounts[0]++ }})
+	queue.Add(Work{Source: blocked, Deadline: time.Second, Run: func() { runCounts[1]++ }})
+	queue.RunReady()
+	require.Equal(t, [2]int{1, 0}, runCounts)
+	context.SetTime(time.Second, 1)
+	context.RunTimers()
+	require.Equal(t, [2]int{1, 1}, runCounts)
+	blocked.freeBytes = 1
+	queue.RunReady()
+	require.Equal(t, [2]int{1, 1}, runCounts)
+	require.True(t, queue.IsEmpty())
 }

@@ -1,7 +1,8 @@
 package shard
 
 import (
-	"github.com/edgechase/edgechase/internal/base/model"
+	"time"
+
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -32,7 +33,11 @@ func (q *commitQueue) reserveOrQueue(txn *transaction, request *wire.CommitReque
 		return true
 	}
 	if isReserved = q.tryReserve(message); !isReserved {
-		q.table.env.sendMark(txn, q.addMessage(request.Class, message, func() bool { return true }))
+		work, context := credit.Work{Class: request.Class}, q.table.env.context
+		if request.Deadline != 0 {
+			work.Deadline = context.Now() + max(time.Duration(request.Deadline-context.NextTimestamp()), 0)
+		}
+		q.table.env.sendMark(txn, q.addMessage(work, message, func() bool { return true }))
 	}
 	return isReserved
 }
@@ -46,16 +51,18 @@ func (q *commitQueue) tryReserve(message deferredMessage) (isReserved bool) {
 	return isReserved
 }
 
-// addMessage delivers message again when it has credit, if shouldDeliver then returns true.
-func (q *commitQueue) addMessage(class model.Class, message deferredMessage, shouldDeliver func() bool) wire.Mark {
+// addMessage delivers message again when it has credit, if shouldDeliver then returns true. work has its Class and Deadline.
+func (q *commitQueue) addMessage(work credit.Work, message deferredMessage, shouldDeliver func() bool) wire.Mark {
 	r, message := q.table.replica, makeDeferredMessage(message.from, message.envelope)
-	return r.set.creditQueue.Add(credit.Work{Source: q, Class: class, ByteCount: len(message.envelope.Payload), Run: func() {
+	work.Source, work.ByteCount = q, len(message.envelope.Payload)
+	work.Run = func() {
 		if shouldDeliver() {
 			q.isDequeuing = true
 			r.deliverDeferred([]deferredMessage{message})
 			q.isDequeuing = false
 		}
-	}})
+	}
+	return r.set.creditQueue.Add(work)
 }
 
 // RunQueuedWork continues the commits that have got credit. Flush must follow.

@@ -170,7 +170,10 @@ func (r *lockReplier) finishRead(read *grantRead) {
 	case read.byteCount > model.MaxReadBytes:
 		r.failRequest(read.txn, model.OutcomeInvalidArgument)
 	case read.values == nil:
-		r.env.sendMark(read.txn, r.getLink(read.txn).Enqueue(read.txn.State.request.class, read.byteCount, func() { r.resumeRead(read) }))
+		r.env.sendMark(read.txn, r.getLink(read.txn).Enqueue(credit.Work{
+			Class: read.txn.State.request.class, ByteCount: read.byteCount, Deadline: read.txn.State.request.reads.deadline,
+			Run: func() { r.resumeRead(read) },
+		}))
 	default:
 		if !read.isResumed {
 			r.acquireCredit(read.txn, read.byteCount)

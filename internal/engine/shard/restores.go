@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -47,7 +48,7 @@ func (k *restoreKeeper) handleRequest(from caller, request *wire.RestoreRequest,
 func (k *restoreKeeper) queueRows(from caller, message deferredMessage) {
 	env := k.proposer.env
 	expiry := env.context.Now() + env.cluster.Timers.Unavailable/2
-	k.queue.addMessage(model.NoClass, message, func() bool {
+	k.queue.addMessage(credit.Work{}, message, func() bool {
 		isExpired := env.context.Now() > expiry
 		if isExpired {
 			from.sendStatus(wire.StatusOverloaded)

@@ -158,12 +158,12 @@ func (d *Driver) sendToLeader(options *leaderCall) {
 		return
 	}
 	link := d.links.Get(d.router.GetLeader(options.shard))
-	link.Enqueue(model.NoClass, options.rowBytes, func() {
+	link.Enqueue(credit.Work{ByteCount: options.rowBytes, Run: func() {
 		if d.byID[options.id] != nil {
 			d.router.Send(options.shard, options.request)
 			link.Acquire(wire.Route(options.shard), options.rowBytes)
 		}
-	})
+	}})
 }
 
 // Renew restarts the timeout of a snapshot on shards. It does not tell whether the snapshot is still open.

@@ -26,6 +26,8 @@ type CommitRequest struct {
 	Token   uint64
 	Primary model.ShardID
 	Class   model.Class
+	// Deadline, unless it is 0, is the time of the caller's limit.
+	Deadline model.Timestamp
 	// IsPipelined means that the transaction may have reached this shard after a query about it.
 	IsPipelined bool
 	Staging     Staging
@@ -42,6 +44,7 @@ func (m *CommitRequest) Code(c *codec.Codec) {
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.Primary)
 	codec.Int(c, &m.Class)
+	codec.Int(c, &m.Deadline)
 	codec.Bool(c, &m.IsPipelined)
 	codec.Int(c, &m.Staging)
 	codec.ReusedSlice(c, &m.Participants, codec.Int)
