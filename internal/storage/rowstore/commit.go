@@ -36,7 +36,7 @@ type commit struct {
 
 func (s *Store) queueCommit(next *commit) {
 	if next.layer != nil {
-		s.addCheckpointBacklog(int64(next.layer.getDirtyBytes()))
+		s.addCheckpointBacklog(int64(next.layer.getDirtyBytes() - next.layer.backlogBytes))
 	}
 	s.mutex.Lock()
 	s.lastCommitNumber++

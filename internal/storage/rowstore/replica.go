@@ -17,6 +17,8 @@ type layer struct {
 	records       arena
 	deletions     []deletion
 	deletionBytes int
+	// backlogBytes is the part of the layer that Store.checkpointBacklogBytes includes.
+	backlogBytes int
 }
 
 func (l *layer) getDirtyBytes() int { return l.rows.usedBytes + l.records.usedBytes + l.deletionBytes }
@@ -50,6 +52,7 @@ func (r *replica) addLayer() {
 }
 
 func (r *replica) clearMemory() {
+	r.store.addCheckpointBacklog(-int64(r.active.backlogBytes))
 	r.layers = nil
 	r.addLayer()
 	r.generation++
@@ -100,6 +103,7 @@ func (r *replica) completeRead(read *diskRead) {
 
 func (r *replica) Write(key []byte, value model.Value) {
 	r.active.rows.appendEntry(key, value)
+	r.countBlockedWrites()
 	if r.cache != nil {
 		hash := hashKey(key)
 		r.cache.filter.addHashes(hash)
@@ -112,6 +116,7 @@ func (r *replica) Write(key []byte, value model.Value) {
 
 func (r *replica) PutRecord(key, value []byte) {
 	r.active.records.appendEntry(key, model.Value{Data: value, Exists: true})
+	r.countBlockedWrites()
 }
 
 func (r *replica) DeleteRecords(start, end []byte) {
