@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	storedRowsPerShard = 48 // in three blocks of a table
+	storedRowsPerShard = 90 // in three blocks of a table
 	tablePattern       = "rows/*.sst"
 	valueFilePattern   = "rows/*.values"
 	segmentPattern     = "raft/*.wal"

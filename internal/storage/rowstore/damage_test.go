@@ -24,11 +24,11 @@ import (
 
 const (
 	filledShardCount = model.ShardID(3)
-	filledRowCount   = 60 // in four blocks
+	filledRowCount   = 120 // in four blocks
 )
 
 func makeRow(shard model.ShardID, number int) (key string, value []byte) {
-	return fmt.Sprintf("row%03d", number), fmt.Appendf(nil, "%-250s", fmt.Sprintf("shard %d row %d", shard, number))
+	return fmt.Sprintf("row%03d", number), fmt.Appendf(nil, "%-120s", fmt.Sprintf("shard %d row %d", shard, number))
 }
 
 func (s testStore) fillShards() {

@@ -23,7 +23,7 @@ const (
 	// So a sweep ends before a quarter of the rows are overwritten, and takes a small part of the checkpoints' time.
 	minSweptRows         = 4096
 	sweptRowsPerRow      = 4
-	writtenBytesPerSwept = valuefile.MinValueBytes
+	writtenBytesPerSwept = 256
 	// It relocates at most this multiple of its own bytes, or minValueFileBytes, because other checkpoints wait for it.
 	maxRelocationRatio = 2
 )

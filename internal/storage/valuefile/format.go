@@ -15,7 +15,7 @@ import (
 
 const (
 	// MinValueBytes is the size from which a value belongs in a file. Below it, the pointer would save too little.
-	MinValueBytes = 256
+	MinValueBytes = 128
 
 	// maxBlockBytes bounds the content of a block with several values. A read decompresses
 	// a whole block, and a block of half this size compresses JSON about 7% worse.
