@@ -23,15 +23,6 @@ Row reads count as page cache hits, so the cap does not test cache misses. The l
 `storage.GetDebt` is the largest of three linear ramps: log size, checkpoint backlog and level 0 depth. Their end points are reasoned, not measured.
 The log asks for checkpoints at half its limit instead of three quarters, so that a log that keeps up has no debt.
 
-## Not built: one scheduler per disk
-
-The compaction pacer, the fixed scrub rate, the log's sync pacer and unpaced checkpoints all remain. Notes from reading the code:
-
-- New log segments are filled with zeros, so a growing log writes each byte twice.
-- A checkpoint syncs two tables, a directory, both manifests and the commit number, for about 2 MiB.
-- On a FIFO device, a piece that starts during a sync delays only the next sync. So limit the bytes in flight, rather than waiting for the log to be idle.
-- A capacity that is learned from sync delays would mistake CPU contention for a full disk. Background work needs its debt's rate as a floor.
-
 ## First runs under caps
 
 `gollard` for 20 s on 3 nodes, 24 shards and six shared cores, without faults, one run each. The baseline is e513714 with only the workloads and caps added.

@@ -1,0 +1,63 @@
+# One scheduler per disk
+
+## Problem
+
+A throttled volume serves requests in order. A checkpoint synced 2 MiB at once, and all evenly loaded shards reached that size together.
+So at an eighth of a 16 MiB/s disk's bandwidth in values, the p99 of a log sync was 134 ms, and fences waited as long.
+
+## Design
+
+The log never waits. Background work has one piece in flight, which leaves the page cache with `sync_file_range`, and its duration sizes the next piece.
+That is the only "learned rate": no estimate of the volume's bandwidth or operations is kept.
+
+| Question | Options | Choice |
+|---|---|---|
+| When may a piece start? | When the log is idle, or at any time | At any time. A busy log is never idle, and a piece that starts during a sync delays only the next. |
+| Estimate the capacity? | A token bucket at an estimated rate (reasoned only), or one piece in flight | The latter. A burst allowance hides the rate until it is too late, and a busy CPU looks like a slow disk. |
+| What if smaller pieces do not help: a limit on operations, or a log that fills the disk? | | A lower bound in bytes per log byte, which rises with the fourth power of the class's lag. |
+| Pace checkpoints by their backlog? | Yield to the log until the lag is large, or use all capacity | Use it. Yielding gave 6,000 against 5,400 commits/s over 40 s, but only by deferring work: memory doubled to 1,350 MiB a node, and the rate swung from 2,600 to 9,400. One run each. |
+| Order among classes | Fair queueing, or a pause after each piece | The pause. A writer computes between its pieces, so it is never in the queue when its turn ends, and any order gives equal turns. |
+
+| Old rule | Now |
+|---|---|
+| Compactions at 2 MiB/s, doubled for two more checkpoints | At the rate of checkpoints, times their weight. The old rule reached the rate of 1 KB rows only at a depth that is debt. |
+| Checkpoints and imports sync every 512 KiB, 1 MiB behind | Pieces |
+| Checkpoints at exactly 2 MiB | 1 to 3 MiB |
+| New log segments get zeros in writes of 512 KiB; four are kept for reuse | Pieces, abandoned when the writer needs the segment; as many as are live |
+| The event log extends a file by 1 MiB at once | 32 KiB with each write |
+| Eight readers of 1 MiB rows at once | Reads above 32 KiB have one piece in flight. The simulator found this one. |
+| The scrub reads 4 MiB/s | Stays as its maximum, because the documented period of a scrub depends on it. |
+| At most 500 to 1,000 log syncs a second | Stays. It saves CPU time, and has nothing to do with the disk. |
+
+## Measurements
+
+`cappedLoad` in `internal/storage` runs the real log and row store on virtual time, with a fixed window of 5 ms of the bandwidth in place of credits.
+Only the caps take time, so the machine's load does not matter. One run each, before compression (ce37ca0 against its parent).
+
+| Disk: MiB/s, IOPS | Shards | Row | Offered MiB/s | Sync p50, ms: before; after | p99, ms |
+|---|---|---|---|---|---|
+| 16, 3,000 | 24 | 1 KB | 2 | 0.75; 0.75 | 134; 6.8 |
+| | | | 32 | 5.8; 16 | 223; 21 |
+| 125, 3,000 | 170 | 1 KB | 30 | 1.3; 1.5 | 18; 5.3 |
+| | | | 250 | 6.3; 15 | 51; 30 |
+| | 24 | 1 MB | 20 | 0.25; 0.25 | 31; 9.3 |
+| 125, 500 | 170 | 16 B | 1 | 6.3; 6.5 | 18; 12 |
+
+Beyond capacity the disk was 100% used. The median rises there because background work takes its share in every round, and a fixed window does not shrink in reply.
+
+`chaos --nodes 3 --shards 24 --faults none --duration 30s --rate 1000 --disk-mib-s 16 --disk-iops 3000` on tmpfs and eight shared cores, one run each:
+the short-cycle p99 fell from 106 to 7.0 ms, the commit p99 from 106 to 9.7 ms, and elections from 16 to 0.
+
+## Wrong guesses
+
+- *The scrub takes only spare capacity.* With real credits it took 6.3 of 16.8 MB/s, together with new segments, while transactions were delayed: credits shrink at the
+  delay that it causes, and it fills the gap. It now has a sixteenth of the time while the disk is the bottleneck, and took 1.7 MB/s. A scrub then lasts longer than documented for an idle disk.
+- *The depth of level 0 is always debt.* A damaged shard's compaction waits for its repair, so its depth grew without bound and the whole node had a debt of 1.
+- *The log's size bounds the rows in memory.* Not once it is compressed. Writes behind a pending checkpoint now count.
+
+## Not done
+
+- Each event loop still syncs its own event log. With 1,800 of 3,000 IOPS left to the rest, `cappedLoad` used 117 of 125 MiB/s at a p99 of 12 ms. By arithmetic, the event logs need about 1,000 at peak.
+  One file for all loops would save most of that, and changes the event log's format.
+- With real credits, a 16 MiB/s disk was 82 to 94% used in runs at a load average near 70. An idle machine was not available.
+- No real cloud volume was measured. The caps charge a sync what [honest-workloads.md](honest-workloads.md) assumes, and charge no row reads.
