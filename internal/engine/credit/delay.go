@@ -37,7 +37,7 @@ func (m *recentMinimum) get() float64 { return min(m.current, m.previous) }
 type delaySignal struct {
 	// tolerance is the multiple of the baseline that can occur without any queue.
 	tolerance float64
-	// Both are in nanoseconds.
+	// Both are in nanoseconds. costPerByte includes the baseline, which may still be unknown at the first large transfer.
 	baseline, costPerByte recentMinimum
 	// factor is the change of the window that the round's best sample asks for. Only a queue
 	// that delays every sample is a standing one; the others are jitter, which no window removes.
@@ -53,14 +53,14 @@ func (s *delaySignal) addSample(byteCount int, delay, now time.Duration) {
 		s.baseline.addSample(float64(delay), now, baselinePeriod)
 	}
 	if byteCount >= minTimedBytes {
-		s.costPerByte.addSample((float64(delay)-s.baseline.get())/float64(byteCount), now, costPeriod)
+		s.costPerByte.addSample(float64(delay)/float64(byteCount), now, costPeriod)
 	}
 }
 
 // compareDelay updates factor. The target exceeds the unloaded delay of valueBytes by allowance.
 func (s *delaySignal) compareDelay(valueBytes int, delay, allowance time.Duration) {
 	least := s.baseline.get()
-	cost := s.costPerByte.get() * float64(valueBytes)
+	cost := max(s.costPerByte.get()*float64(valueBytes)-least, 0)
 	target := s.tolerance*least + cost + min(cost, float64(maxQueuedValueDelay)) + float64(allowance)
 	excess := float64(delay) - target
 	if s.excess = time.Duration(excess); excess > 0 {
