@@ -74,6 +74,8 @@ type class[T any] struct {
 	name    string
 	id      model.Class
 	lastUse time.Duration
+	// blockedHolderExpiry is conflictMemory after a transaction last waited for another key than its first.
+	blockedHolderExpiry time.Duration
 	// contended admits the transactions whose first key is in contendedKeys, and regular the others.
 	// Lock contention then delays few bystanders, even in a program with only one class.
 	regular, contended Limiter[T]

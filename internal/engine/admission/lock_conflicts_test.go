@@ -78,26 +78,53 @@ func TestStalledTableAdmitsFewUntilItsWaitersEnd(t *testing.T) {
 	}
 }
 
-func TestReadersBehindAWriterGrowTheirWindowOnlyByEnding(t *testing.T) {
+func TestReadersBehindAWriterAreLimitedOnlyIfTheirClassBlocksLater(t *testing.T) {
 	const txnCount, stallSeconds = 1000, 3
-	s, readers := newTestServer(), []*testTxn(nil)
-	s.onStart = func(txn *testTxn) {
-		readers = append(readers, txn)
-		txn.waitFor("settings")
-		txn.activity = ActivitySharedWait
-	}
-	for range txnCount {
-		s.beginTxn("order", Request{FirstKey: []byte("settings")})
-		s.advance(stallSeconds * time.Second / txnCount)
-	}
-	require.Less(t, len(readers), txnCount/5)
-	for range 10 {
-		for _, txn := range readers {
-			txn.ticket.Close(true)
+	for _, hasBlockedLater := range []bool{false, true} {
+		s, readers := newTestServer(), []*testTxn(nil)
+		if earlier := s.beginTxn("order", Request{FirstKey: []byte("settings")}); hasBlockedLater {
+			earlier.ticket.ReportWait(1, wire.HashKey([]byte("stock")))
 		}
-		s.advance(2 * slotTimeout)
+		s.onStart = func(txn *testTxn) {
+			readers = append(readers, txn)
+			txn.waitFor("settings")
+			txn.activity = ActivitySharedWait
+		}
+		for range txnCount {
+			s.beginTxn("order", Request{FirstKey: []byte("settings")})
+			s.advance(stallSeconds * time.Second / txnCount)
+		}
+		require.Equal(t, hasBlockedLater, len(readers) < txnCount/5)
+		for range 10 {
+			for _, txn := range readers {
+				txn.ticket.Close(true)
+			}
+			s.advance(2 * slotTimeout)
+		}
+		require.Len(t, readers, txnCount)
 	}
-	require.Len(t, readers, txnCount)
+}
+
+func TestEarlierMarksDoNotLimitTransactionsThatEndOnlyTogether(t *testing.T) {
+	const txnCount = 10_000
+	for _, activity := range []Activity{ActivityClientWait, ActivityExclusiveWait, ActivitySharedWait} {
+		s, startedCount := newTestServer(), 0
+		for range 100 {
+			marked := s.beginTxn("member", Request{FirstKey: []byte("row")})
+			marked.ticket.ReportWait(1, 1)
+			marked.ticket.ReportWait(1, 2)
+			s.advance(time.Millisecond)
+		}
+		s.onStart = func(txn *testTxn) {
+			txn.waitFor("row")
+			txn.activity, startedCount = activity, startedCount+1
+		}
+		for range txnCount {
+			s.beginTxn("member", Request{FirstKey: []byte("row")})
+		}
+		s.advance(3 * conflictMemory)
+		require.Equal(t, txnCount, startedCount, activity)
+	}
 }
 
 // Planted cycles are such a class: the retries of their victims are marked, and long cycles drain slowly.

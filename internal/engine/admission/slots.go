@@ -57,7 +57,7 @@ func (c *Controller[T]) expireSlots() {
 		case activity == ActivityClusterWait: // More transactions would only add to that wait.
 			c.slots.remove(ticket)
 			c.startSlotTimeout(ticket)
-		case activity == ActivitySharedWait || ticket.limiter.isLimitedByLocks():
+		case ticket.limiter.expectsMarks(activity):
 			c.releaseUnprovenSlot(ticket, activity)
 		default:
 			ticket.limiter.releaseSlot(ticket, true)
@@ -66,8 +66,17 @@ func (c *Controller[T]) expireSlots() {
 	c.scheduleSlotExpiry()
 }
 
-// releaseUnprovenSlot is for a transaction whose conflicts may still come. In a stalled table, new ones wait once and
-// get no mark. Readers behind a writer are all granted at once, and then enter their tables without a slot.
+// expectsMarks reports whether a slow transaction may yet be marked. A slow client has not committed.
+// In a stalled table, new ones wait once and get no mark. Readers behind a writer are all granted at once, and then enter
+// their tables without a slot. All evidence expires, because the transactions may not end before more are admitted, as at a barrier.
+func (l *Limiter[T]) expectsMarks(activity Activity) bool {
+	if activity == ActivityClientWait {
+		return l.IsCongested()
+	}
+	return l.isLimitedByLocks() || activity == ActivitySharedWait && l.getTime() < l.class.blockedHolderExpiry
+}
+
+// releaseUnprovenSlot leaves the window's growth to the transaction's end.
 // This is no mark itself: healthy queues would then keep their class congested for good.
 func (c *Controller[T]) releaseUnprovenSlot(ticket *Ticket[T], activity Activity) {
 	state := stateUnproven

@@ -119,6 +119,9 @@ func (t *Ticket[T]) leaveBacklog() {
 
 // ReportWait reports that the transaction has joined the queue of key on node.
 func (t *Ticket[T]) ReportWait(node model.NodeID, key wire.KeyHash) {
+	if key != t.firstKey {
+		t.limiter.class.blockedHolderExpiry = t.limiter.getTime() + conflictMemory
+	}
 	if t.conflicts.addWait(key) {
 		t.Mark(Bottleneck{wire.CauseLocks, node}, wire.UnitMarkWeight)
 	}

@@ -32,9 +32,9 @@ const (
 type window struct {
 	size, minSize float64
 	// headroom is how far size may exceed twice its use. An unused window would admit a whole burst at once.
-	headroom      float64
-	markShare     float64
-	congestionEnd time.Duration
+	headroom     float64
+	markShare    float64
+	lastMarkTime time.Duration
 	// Until roundEnd, marks from queues leave at least roundMinSize.
 	roundEnd     time.Duration
 	roundMinSize float64
@@ -49,7 +49,7 @@ func newWindow(loopCount int) window {
 func (w *window) hasFreeSlot(slotCount int) bool { return float64(slotCount+1) <= max(w.size, 1) }
 
 func (w *window) isCongested(now time.Duration) bool {
-	return now < w.congestionEnd && w.hasManyMarks()
+	return now < w.lastMarkTime+congestionMemory && w.hasManyMarks()
 }
 
 func (w *window) hasManyMarks() bool { return w.markShare > congestedMarkShare }
@@ -70,7 +70,7 @@ func (w *window) shrinkForQueue(weight float64, slotTime, now time.Duration) {
 func (w *window) shrink(weight, lowerBound float64, now time.Duration) {
 	w.decrease(weight*decreasePerMark, lowerBound)
 	w.markShare += (1 - w.markShare) * min(weight/markSampleCount, 1)
-	w.congestionEnd = now + congestionMemory
+	w.lastMarkTime = now
 }
 
 func (w *window) removeStalledSlot() { w.decrease(1, w.minSize*stalledSizeFactor) }
