@@ -21,7 +21,8 @@ import (
 const (
 	// maxClassCount bounds the classes with limiters of their own. Each starts with an open window,
 	// so a load that is spread over any number of classes would otherwise not be limited.
-	maxClassCount = 16
+	maxClassCount            = 16
+	blockedHolderSampleCount = 4096
 	// OverflowClassName is the class of all transactions beyond those.
 	OverflowClassName = "other"
 )
@@ -74,8 +75,10 @@ type class[T any] struct {
 	name    string
 	id      model.Class
 	lastUse time.Duration
-	// blockedHolderExpiry is conflictMemory after a transaction last waited for another key than its first.
-	blockedHolderExpiry time.Duration
+	// blockedHolderCredit is positive if one of the last blockedHolderSampleCount served transactions waited for another key than its first.
+	blockedHolderCredit int
+	// openMarkedCount is the number of marked transactions that have not ended.
+	openMarkedCount int
 	// contended admits the transactions whose first key is in contendedKeys, and regular the others.
 	// Lock contention then delays few bystanders, even in a program with only one class.
 	regular, contended Limiter[T]

@@ -12,9 +12,7 @@ const (
 	maxBacklogBytes = 128 << 20
 	// A delayed transaction takes this memory besides its keys and values.
 	bytesPerTransaction, bytesPerDelayedRow = 1 << 10, 256
-	// conflictMemory is how long a conflict counts as evidence. A stalled class admits so few that they are seconds apart.
-	conflictMemory      = 4 * time.Second
-	slotTimeSampleCount = 16
+	slotTimeSampleCount                     = 16
 )
 
 // Limiter admits the transactions of one class, oldest first, while its window has a free slot.
@@ -48,8 +46,9 @@ type Request struct {
 // IsCongested reports whether marks limit the window. Otherwise it only smooths a burst.
 func (l *Limiter[T]) IsCongested() bool { return l.window.isCongested(l.getTime()) }
 
+// isLimitedByLocks stays true during a stall, in which the few that are admitted wait for their first row and get no mark.
 func (l *Limiter[T]) isLimitedByLocks() bool {
-	return l.window.hasManyMarks() && l.getTime() < l.window.lastMarkTime+conflictMemory && !l.bottleneck.getWinner().IsCapacity()
+	return (l.IsCongested() || l.window.hasManyMarks() && l.class.openMarkedCount > 0) && !l.bottleneck.getWinner().IsCapacity()
 }
 
 // ShouldRefuse reports whether request must end as OVERLOADED. The loop can open freeTxnCount more transactions.

@@ -107,7 +107,7 @@ func TestReadersBehindAWriterAreLimitedOnlyIfTheirClassBlocksLater(t *testing.T)
 
 func TestEarlierMarksDoNotLimitTransactionsThatEndOnlyTogether(t *testing.T) {
 	const txnCount = 10_000
-	for _, activity := range []Activity{ActivityClientWait, ActivityExclusiveWait, ActivitySharedWait} {
+	for _, activity := range []Activity{ActivityClientWait, ActivityExclusiveWait} {
 		s, startedCount := newTestServer(), 0
 		for range 100 {
 			marked := s.beginTxn("member", Request{FirstKey: []byte("row")})
@@ -122,7 +122,7 @@ func TestEarlierMarksDoNotLimitTransactionsThatEndOnlyTogether(t *testing.T) {
 		for range txnCount {
 			s.beginTxn("member", Request{FirstKey: []byte("row")})
 		}
-		s.advance(3 * conflictMemory)
+		s.advance(10 * time.Second)
 		require.Equal(t, txnCount, startedCount, activity)
 	}
 }

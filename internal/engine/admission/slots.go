@@ -68,12 +68,13 @@ func (c *Controller[T]) expireSlots() {
 
 // expectsMarks reports whether a slow transaction may yet be marked. A slow client has not committed.
 // In a stalled table, new ones wait once and get no mark. Readers behind a writer are all granted at once, and then enter
-// their tables without a slot. All evidence expires, because the transactions may not end before more are admitted, as at a barrier.
+// their tables without a slot. The marks of slow clients expire, because those may be at a barrier and wait for the delayed ones.
 func (l *Limiter[T]) expectsMarks(activity Activity) bool {
 	if activity == ActivityClientWait {
 		return l.IsCongested()
 	}
-	return l.isLimitedByLocks() || activity == ActivitySharedWait && l.getTime() < l.class.blockedHolderExpiry
+	// During a stall the contended limiter has no marks of its own, because its first rows are all held.
+	return l.isLimitedByLocks() || l.class.regular.isLimitedByLocks() || activity == ActivitySharedWait && l.class.blockedHolderCredit > 0
 }
 
 // releaseUnprovenSlot leaves the window's growth to the transaction's end.

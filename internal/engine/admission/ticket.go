@@ -120,7 +120,7 @@ func (t *Ticket[T]) leaveBacklog() {
 // ReportWait reports that the transaction has joined the queue of key on node.
 func (t *Ticket[T]) ReportWait(node model.NodeID, key wire.KeyHash) {
 	if key != t.firstKey {
-		t.limiter.class.blockedHolderExpiry = t.limiter.getTime() + conflictMemory
+		t.limiter.class.blockedHolderCredit = blockedHolderSampleCount
 	}
 	if t.conflicts.addWait(key) {
 		t.Mark(Bottleneck{wire.CauseLocks, node}, wire.UnitMarkWeight)
@@ -153,6 +153,7 @@ func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
 		l.bottleneck = bottleneckVote{}
 	}
 	l.bottleneck.addMark(bottleneck)
+	l.class.openMarkedCount++
 	l.controller.counters.Marks[bottleneck.Resource]++
 	if bottleneck.IsCapacity() {
 		l.window.shrinkForQueue(float64(weight)/float64(wire.UnitMarkWeight), l.meanSlotTime, l.getTime())
@@ -173,8 +174,14 @@ func (t *Ticket[T]) ReportCommit() {
 // Close follows the end of the transaction. isServed means that it ended as its client asked.
 func (t *Ticket[T]) Close(isServed bool) {
 	l := t.limiter
-	if isServed && l != nil {
-		l.lastServedTime = l.getTime()
+	if l == nil || t.state == stateClosed {
+		return
+	}
+	if isServed {
+		l.lastServedTime, l.class.blockedHolderCredit = l.getTime(), max(l.class.blockedHolderCredit-1, 0)
+	}
+	if t.isMarked {
+		l.class.openMarkedCount--
 	}
 	switch {
 	case t.isInBacklog():
