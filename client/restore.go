@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -19,6 +21,8 @@ const (
 	// restoreBufferBytes is divided among the shards, whose batches have at most maxRestoreBatchBytes.
 	restoreBufferBytes   = 64 << 20
 	maxRestoreBatchBytes = 128 << 10
+	// maxRestoreCallBytes bounds all calls in flight, because a large row exceeds maxRestoreBatchBytes.
+	maxRestoreCallBytes = maxParallelRestoreCalls * maxRestoreBatchBytes
 )
 
 // ErrClusterInUse means that Restore found rows, open transactions, or an unfinished restore from another source.
@@ -40,9 +44,10 @@ func (c *Client) Restore(ctx context.Context, source uint64, produce func(addRow
 
 // restoreExecutor implements restoreplan.Executor for one call of Restore.
 type restoreExecutor struct {
-	ctx     context.Context
-	client  *Client
-	produce func(addRow func(key, value []byte) error) error
+	ctx              context.Context
+	client           *Client
+	produce          func(addRow func(key, value []byte) error) error
+	loadedBatchCount atomic.Uint64
 }
 
 func (r *restoreExecutor) ReadDecision() (model.RestoreState, int, error) {
@@ -82,6 +87,20 @@ func (r *restoreExecutor) takeStep(ctx context.Context, shard model.ShardID, ste
 	})
 }
 
+// loadBatch continues while other batches are loaded, because a leader drops rows that have waited too long for credit.
+func (r *restoreExecutor) loadBatch(ctx context.Context, shard model.ShardID, step restoreplan.Step, rows model.RowList) error {
+	for {
+		earlierCount := r.loadedBatchCount.Load()
+		err := r.takeStep(ctx, shard, step, rows)
+		if err == nil {
+			r.loadedBatchCount.Add(1)
+		}
+		if !errors.Is(err, ErrOverloaded) && !errors.Is(err, ErrUnavailable) || r.loadedBatchCount.Load() == earlierCount {
+			return err
+		}
+	}
+}
+
 func (r *restoreExecutor) callShard(
 	ctx context.Context, shard model.ShardID, state model.RestoreState, rows model.RowList,
 ) (*pb.RestoreShardResponse, error) {
@@ -96,10 +115,16 @@ func (r *restoreExecutor) loadRows(ctx context.Context, calls *errgroup.Group, s
 		sync.Mutex
 		rows model.RowList
 	}, shardCount)
+	callBytes := semaphore.NewWeighted(maxRestoreCallBytes)
 	sendBatch := func(shard model.ShardID, minBytes int) {
 		if rows := batches[shard].rows; len(rows) >= minBytes {
 			batches[shard].rows = nil
-			calls.Go(func() error { return r.takeStep(ctx, shard, step, rows) })
+			byteCount := int64(min(len(rows), maxRestoreCallBytes))
+			_ = callBytes.Acquire(context.WithoutCancel(ctx), byteCount) // The calls end with ctx.
+			calls.Go(func() error {
+				defer callBytes.Release(byteCount)
+				return r.loadBatch(ctx, shard, step, rows)
+			})
 		}
 	}
 	batchBytes := min(restoreBufferBytes/shardCount, maxRestoreBatchBytes)
