@@ -12,6 +12,9 @@ Heartbeats, votes and liveness replies shared a connection and an input queue wi
 
 The second run had no election. Its late cycles are probes behind values on the main lane, which only the credits cure.
 With `--disk-mib-s 16 --disk-iops 3000 --rate 20000` it had no election either, and passed.
+With the credits both commands pass, with a short-cycle p99 of 69 and 67 ms.
+
+At 20,000/s with small rows on three nodes, a commit took 175-192 µs of CPU before and 167-186 after, in three alternated runs on a busy host.
 
 ## Connections
 
@@ -21,10 +24,12 @@ With `--disk-mib-s 16 --disk-iops 3000 --rate 20000` it had no election either, 
 | A second backbone with its own routes | Twice the keep-alives, advertisements and cold dials, which are the limit at 1,000 nodes. |
 | **The main lane's routes, and a second connection for each hop that needs it** | Its dial is warm. A hop with a few control packets and no backlog shares its connection, and sends no extra receipts. |
 
-Two things failed in tests:
+Three things failed in tests:
 
 - Without heartbeats, an idle main connection notices a cut late. A stalled control link that fell back to it would wait twice, so it takes a relay first.
 - During a cut the control link began a shortcut's cold dial, which blocked its redial for seconds after the heal. Between neighbors, only the main lane now searches.
+- With `-nodes 1000`, both ends of many hops dialed at once, and relayed packets were lost with the replaced connection. The longest delay of 478,800 frames was 744 ms.
+  Relays now use a connection only after 300 ms, which gives 12 ms. A leader that sends 200 frames a second then has 132 connections, twice as many as before.
 
 The lane reports no loss, because a reset repeats every pending request. All its messages are periodic, or have a fallback on the main lane.
 

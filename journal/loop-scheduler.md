@@ -58,6 +58,13 @@ cycles stayed at 27 ms, and admitted transactions fell from 150 to 117 ms. A def
 
 Starts first had a weight of 1/32. A start is so much cheaper than the messages that it causes that no weight is both safe and starvation-free, so they now follow the round: 16 if it drained, and otherwise one.
 
+Real processes on the busy host, alternated, where noise exceeds any difference:
+
+| | Old queues | Scheduler |
+|---|---|---|
+| CPU per commit at 20,000/s, small rows, three nodes, µs | 163, 166, 178 | 167, 170, 170 |
+| `dense-60000-on-1000`, longest cycle, s | 3.2, 1.3 | 1.0, 1.9 |
+
 ## Pauses of a whole node
 
 On separate machines, nodes were silent for over 500 ms while their heaps grew. The suspects were a pass over the admission backlog and allocation assists. `GODEBUG=gctrace=1` showed the

@@ -25,6 +25,7 @@ type connection struct {
 	generation      uint64
 	peerIncarnation uint64
 	isClosed        atomic.Bool
+	ageTicks        atomic.Int64
 	health          connectionHealth
 
 	writeMutex  sync.Mutex

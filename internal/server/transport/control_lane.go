@@ -22,15 +22,19 @@ func (l *link) findControlPath() path {
 	return path{connection: stalled}
 }
 
-// selectControlConnection returns next on the control connection to the same node, if one works.
+// selectControlConnection returns next on the control connection to the same node, if one works. A new one may still be replaced
+// by a simultaneous dial, and a relay cannot repeat the packets that would be lost with it.
 func (t *Transport) selectControlConnection(next path) path {
 	if l := t.linkTable[next.connection.peer][wire.LaneControl].Load(); l != nil {
-		if direct := l.direct.Load(); direct.isWorking() {
+		if direct := l.direct.Load(); direct.canRelayControl() {
 			next.connection = direct
 		}
 	}
 	return next
 }
+
+// canRelayControl accepts a nil receiver.
+func (c *connection) canRelayControl() bool { return c.isWorking() && c.ageTicks.Load() >= redialTicks }
 
 // countRelayedControlPacket makes a packet of another link count as traffic of the control link of its hop.
 func (t *Transport) countRelayedControlPacket(hop *connection, p *packet) {

@@ -43,12 +43,13 @@ func TestBlockedMainLaneDoesNotDelayControlLane(t *testing.T) {
 				sendFrame(wire.LaneControl)
 				sentCount++
 				for node, peer := range hops {
-					if !node.getLink(peer, wire.LaneControl).direct.Load().isWorking() {
+					if !node.getLink(peer, wire.LaneControl).direct.Load().canRelayControl() {
 						return false
 					}
 				}
 				return true
 			})
+			waitUntil(t, func() bool { return controlCount.Load() == sentCount })
 			sendFrame(wire.LaneMain)
 			waitUntil(t, func() bool { return mainCount.Load() == 1 })
 			sendFrame(wire.LaneControl)

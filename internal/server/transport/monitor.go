@@ -97,6 +97,7 @@ func (l *link) updateUsage(tick int64) {
 // checkConnection keeps the routes informed of direct, and closes it once it has failed or is idle.
 func (l *link) checkConnection(direct *connection, tick int64) (isBusy bool) {
 	routes, wasWorking := l.transport.routes, direct.isWorking()
+	direct.ageTicks.Add(1)
 	isBusy = direct.health.advanceTimeouts(tick)
 	if direct.isEdge.Load() && direct.isWorking() != wasWorking {
 		routes.requestUpdate()
