@@ -77,7 +77,7 @@ without any limit, and they are delayed although that gains little (96% of the o
 ## Pauses
 
 On seven machines, gollard with 1 KB rows fell from 110,000 commits/s to 65,000, with idle CPUs and classes "delayed by the CPU". Those machines pause a loop for 30-100 ms about once a second.
-Each mark removed half a slot per 10 ms of delay, so one pause could empty a window. Neither the driver nor five local nodes with `SIGSTOP` reproduced the loss of goodput.
+Each mark removed half a slot per 10 ms of delay, so one pause could empty a window. Pauses of whole nodes did not reproduce the loss of goodput, in the driver or with `SIGSTOP`.
 Now a queue that drains is not marked, and the marks of one round trip remove at most a quarter. In `simulate load` at twice the capacity, p99 of admitted transactions in ms:
 
 | Limit | Unbounded | Excess delay / slot time (Little's law), at most a quarter | **At most a quarter** | At most 12% |
@@ -87,6 +87,17 @@ Now a queue that drains is not marked, and the marks of one round trip remove at
 | One shard's disks | 36 | 67 | 56 | 75 |
 
 Goodput was equal. Little's law weakens itself: the slot time includes the queue.
+
+The machines then reached 75,000-90,000 commits/s, still 70-80% busy. The driver reproduced that with 35 loops, of which a random one ran at a quarter of its speed for
+200 ms, every 60 ms. A few heavy marks in most round trips outweighed the growth. The weight of a CPU mark now rises with the age of its queue:
+
+| Weight | Goodput at 79% of the capacity | CPU use | Admitted p99 at 1.8 times the capacity, without slow loops |
+|---|---|---|---|
+| By the delay alone | 75% | 69% | 179 ms |
+| **At most 1, plus 1 per 100 ms of standing** | 98% | 85% | 180 ms |
+| Plus 1 per 300 ms | 98% | 85% | 182 ms |
+
+The same bound for credit queues raised the admitted p99 under a disk limit from 88 to 109 ms, and was not kept.
 
 ## Classes
 

@@ -13,6 +13,8 @@ const (
 	standingQueueTime = 5 * wire.TargetQueueDelay
 	// A queue that shrinks by minDrainedDelay in that time shows that the loop has a tenth of its time to spare.
 	minDrainedDelay = standingQueueTime / 10
+	// The delay that a mark reports grows by at most 1/agePerDelay of the time for which its queue has stood.
+	agePerDelay = 10
 	// bytesPerRow is the payload that takes about as much CPU time as locking one row.
 	bytesPerRow = 2 << 10
 	// All costs are halved when one reaches maxCost, so they cover the last few thousand rows.
@@ -43,7 +45,7 @@ func (m *CPUMarker) Charge(class model.Class, rowCount, byteCount int) {
 // DrawWeight returns the weight of the mark for a transaction of class that meets queueDelay, or 0.
 func (m *CPUMarker) DrawWeight(class model.Class, queueDelay, now time.Duration, random *rand.Rand) wire.MarkWeight {
 	if m.queue.addSample(queueDelay, now) && random.Int32N(m.highestCost+1) <= m.costs[class%costBucketCount] {
-		return wire.WeighDelay(queueDelay)
+		return wire.WeighDelay(min(queueDelay, m.queue.getMaxDelay(now)))
 	}
 	return 0
 }
@@ -51,10 +53,16 @@ func (m *CPUMarker) DrawWeight(class model.Class, queueDelay, now time.Duration,
 // standingQueue tells overload from the queue that a pause or a burst leaves, which drains by
 // itself. Like CoDel, it looks at the lowest delay of each interval, and not at the queue's peak.
 type standingQueue struct {
-	// intervalEnd is 0 while the delay is at most wire.TargetQueueDelay.
-	intervalEnd                time.Duration
+	// startTime and intervalEnd are 0 while the delay is at most wire.TargetQueueDelay.
+	startTime, intervalEnd     time.Duration
 	minDelay, previousMinDelay time.Duration
 	isStanding                 bool
+}
+
+// getMaxDelay bounds the weight of a mark. Only heavy marks can limit a class of which few transactions reach a saturated
+// loop. But among many loops one is always slow for a moment, so a queue earns them only by lasting.
+func (q *standingQueue) getMaxDelay(now time.Duration) time.Duration {
+	return wire.TargetQueueDelay + 1 + (now-q.startTime-standingQueueTime)/agePerDelay
 }
 
 // addSample reports whether the queue has been long for a whole interval, without draining.
@@ -63,10 +71,10 @@ func (q *standingQueue) addSample(delay, now time.Duration) bool {
 	case delay <= wire.TargetQueueDelay:
 		*q = standingQueue{}
 	case q.intervalEnd == 0:
-		*q = standingQueue{intervalEnd: now + standingQueueTime, minDelay: delay, previousMinDelay: delay}
+		*q = standingQueue{startTime: now, intervalEnd: now + standingQueueTime, minDelay: delay, previousMinDelay: delay}
 	case now >= q.intervalEnd:
-		isDraining := q.minDelay < q.previousMinDelay-minDrainedDelay
-		*q = standingQueue{intervalEnd: now + standingQueueTime, minDelay: delay, previousMinDelay: q.minDelay, isStanding: !isDraining}
+		q.isStanding = q.minDelay >= q.previousMinDelay-minDrainedDelay
+		q.intervalEnd, q.minDelay, q.previousMinDelay = now+standingQueueTime, delay, q.minDelay
 	}
 	return q.isStanding
 }

@@ -32,6 +32,18 @@ func TestOnlyAQueueThatDoesNotDrainIsMarked(t *testing.T) {
 	}
 }
 
+func TestOnlyAQueueThatLastsGivesHeavyMarks(t *testing.T) {
+	const delay = 8 * wire.TargetQueueDelay
+	var marker CPUMarker
+	random, weights := rand.New(rand.NewPCG(1, 2)), map[time.Duration]wire.MarkWeight{}
+	for age := time.Duration(0); age <= time.Second; age += time.Millisecond {
+		weights[age] = marker.DrawWeight(1, delay, time.Second+age, random)
+	}
+	require.Equal(t, wire.UnitMarkWeight, weights[standingQueueTime])
+	require.Equal(t, 2*wire.UnitMarkWeight, weights[3*standingQueueTime])
+	require.Equal(t, wire.WeighDelay(delay), weights[time.Second])
+}
+
 func TestMarksOfOnePauseKeepMostOfTheWindow(t *testing.T) {
 	const rate, latency, pause, seconds = 5000, 40 * time.Millisecond, 80 * time.Millisecond, 10
 	s, openTxns := newTestServer(), map[*testTxn]bool{}
