@@ -44,5 +44,6 @@ its outcome from a lookup. Clients that resume continuously can keep a snapshot 
 one seed in about 50,000 reported that, and the oracle does not excuse it.
 
 `verify` reports P9 for a resume on a partitioned node, because no shard records that node and a history does not name it: one of 9,000 verified seeds.
+It also reports a no-wait call that ends as `UNAVAILABLE` behind a fence that waits for another, failed shard: one of 3,500. Both are open, and the oracle accepts both.
 
 A record for each lookup would let `verify` accept the `LOCK_LOST` that it causes. It was rejected, because a client also looks up its own commit, and the record would then excuse a reply that was lost without a fault.
