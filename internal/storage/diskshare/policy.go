@@ -108,7 +108,7 @@ func (p *Policy) GetResumeTime(class Class) time.Duration { return p.classes[cla
 func (p *Policy) RecordLogSync(byteCount int, duration time.Duration) {
 	p.logBytes += byteCount
 	if p.unloadedDelay == 0 || duration < p.unloadedDelay {
-		p.unloadedDelay = duration
+		p.unloadedDelay = max(duration, time.Nanosecond)
 	}
 }
 
@@ -146,14 +146,14 @@ func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
 	state.resumeTime = max(max(state.resumeTime, now)+pause, pacedTime)
 }
 
-// resizePieces grows pieces slowly while the disk has capacity left, and shrinks them at once to what it transfers in
+// resizePieces grows pieces slowly while the disk has capacity left, and shrinks them quickly to what it transfers in
 // targetDelay. A delay from a limit on operations, or from a busy CPU, does not fall with the size; and a log that
 // saturates the disk would shrink pieces to nothing. So the classes' weights set a lower bound.
 func (p *Policy) resizePieces(byteCount float64, delay time.Duration, totalWeight float64) {
 	size := MinPieceBytes + p.extraPieceBytes
 	next := size
 	if delay > targetDelay {
-		next = size * float64(targetDelay) / float64(delay)
+		next = size * max(float64(targetDelay)/float64(delay), 0.5) // One stall says little about the bandwidth.
 	} else if byteCount >= math.Floor(size) {
 		next = size + size/16
 	}

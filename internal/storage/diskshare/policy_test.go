@@ -107,20 +107,33 @@ func TestCompactionRateFollowsLagAndCheckpoints(t *testing.T) {
 
 func TestDiskIsTheBottleneckOnlyWhilePiecesQueue(t *testing.T) {
 	disk := testDisk{bytesPerSecond: 100 << 20}
-	disk.runFor(time.Second, Checkpoint)
+	disk.runFor(time.Second/2, Checkpoint)
 	require.False(t, disk.IsBottleneck())
 	disk.runFor(5*time.Second, Checkpoint)
 	require.True(t, disk.IsBottleneck())
 	disk.bytesPerSecond = 1 << 30
 	disk.runFor(15*time.Second, Checkpoint)
 	require.True(t, disk.IsBottleneck())
-	disk.runFor(30*time.Second, Checkpoint)
+	disk.runFor(40*time.Second, Checkpoint)
 	require.False(t, disk.IsBottleneck())
 
 	for index := range 10_000 { // A busy CPU delays three pieces in four.
 		disk.StartPiece(disk.now)
-		disk.now += time.Duration(index%4) * 5 * time.Millisecond
+		disk.now += time.Duration(index%4) * 2 * time.Millisecond
 		disk.FinishPiece(Checkpoint, MinPieceBytes, disk.now)
 	}
 	require.False(t, disk.IsBottleneck())
+}
+
+func TestDiskThatStallsInTimeSlicesIsTheBottleneckAndKeepsLargePieces(t *testing.T) {
+	disk := testDisk{bytesPerSecond: 1 << 30}
+	for range 100 {
+		disk.runFor(5*time.Millisecond, Checkpoint)
+		disk.now += 75 * time.Millisecond
+		disk.operationDelay = 20 * time.Millisecond
+		disk.runFor(time.Millisecond, Checkpoint)
+		disk.operationDelay = 0
+	}
+	require.True(t, disk.IsBottleneck())
+	require.Equal(t, maxPieceBytes/2, disk.GetPieceBytes(Checkpoint))
 }

@@ -8,9 +8,12 @@ import (
 const (
 	// minSlowPieceCount consecutive slow pieces show a queue in the disk. A busy CPU delays only some of them.
 	minSlowPieceCount = 8
+	// minStallDelay shows the same in a disk that is throttled in time slices: it is fast until the slice's quota is used, and then stops.
+	minStallDelay = 4 * targetDelay
 	// The disk becomes the bottleneck when it is saturated for highSaturation of the time, and stays so down to
 	// lowSaturation. The gap is wide because stronger compression itself lowers the saturation.
-	lowSaturation, highSaturation = 0.02, 0.25
+	// Both are low because byte credits slow the writers before the disk is saturated all the time.
+	lowSaturation, highSaturation = 0.01, 0.1
 )
 
 // saturationMeter measures the part of the time for which requests queue in the disk.
@@ -24,7 +27,7 @@ func (m *saturationMeter) addPiece(delay, now time.Duration) {
 	if m.slowPieceCount++; delay < targetDelay/2 {
 		m.slowPieceCount = 0
 	}
-	if m.slowPieceCount >= minSlowPieceCount {
+	if m.slowPieceCount >= minSlowPieceCount || delay >= minStallDelay {
 		m.saturation.addAmount(min(delay, activePeriod).Seconds(), now)
 	}
 	saturation := m.saturation.getRate(now)

@@ -10,6 +10,9 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
+// maxUnsubmittedBytes is the amount of records that a handle submits without a Sync.
+const maxUnsubmittedBytes = 1 << 20
+
 // handle implements storage.Log.
 type handle struct {
 	log *Log
@@ -52,7 +55,7 @@ func (h *handle) Append(shard model.ShardID, state []byte, entries []raftpb.Entr
 	for index := range entries {
 		h.records = appendRecord(h.records, kindEntry, shard, &entries[index])
 	}
-	if len(h.records) > maxRetainedBufferBytes {
+	if len(h.records) > maxUnsubmittedBytes {
 		h.submitRecords(nil)
 	}
 }

@@ -6,8 +6,9 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
-// maxRetainedBufferBytes bounds the buffers that are kept between writes.
-const maxRetainedBufferBytes = 1 << 20
+// maxRetainedBufferBytes bounds the buffers that are kept between writes. It exceeds the batches
+// of a busy node, whose event loops would otherwise grow a new buffer for each, under Log.mutex.
+const maxRetainedBufferBytes = 8 << 20
 
 // device performs the log's durable writes.
 type device struct {
