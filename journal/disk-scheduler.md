@@ -50,6 +50,7 @@ the short-cycle p99 fell from 106 to 7.0 ms, the commit p99 from 106 to 9.7 ms, 
 
 ## Wrong guesses
 
+- *A slow piece shows the bandwidth.* One stall shrank pieces to the minimum, which costs operations. A piece now at most halves.
 - *The scrub takes only spare capacity.* With real credits it took 6.3 of 16.8 MB/s, together with new segments, while transactions were delayed: credits shrink at the
   delay that it causes, and it fills the gap. It now has a sixteenth of the time while the disk is the bottleneck, and took 1.7 MB/s. A scrub then lasts longer than documented for an idle disk.
 - *The depth of level 0 is always debt.* A damaged shard's compaction waits for its repair, so its depth grew without bound and the whole node had a debt of 1.

@@ -169,6 +169,7 @@ func TestLogSyncsStayShortBesideBackgroundWork(t *testing.T) {
 			require.LessOrEqual(t, result.maxLogBytes, int64(maxLogBytes))
 			if capacity := float64(load.caps.MiBPerSecond); load.offeredMiBPerSecond > capacity {
 				require.Greater(t, result.diskMiBPerSecond, 0.95*capacity)
+				require.Less(t, result.amplification, 1.4)
 			} else {
 				require.InEpsilon(t, load.offeredMiBPerSecond, result.valueMiBPerSecond, 0.05)
 				require.Zero(t, result.maxDebt)
