@@ -134,9 +134,11 @@ func (r *loadRun) waitForBacklog(normalOpenCount int) time.Duration {
 		r.reportViolation(Recovery, "%d transactions are open %s after the overload, and at most %d were before it",
 			r.flood.openCount, timeout.Round(time.Second), normalOpenCount)
 	}
+	// On a disk with few operations, compactions keep a lag under any load. That is no backlog unless it is debt.
+	deadline := r.now + completionTimeout
 	for _, n := range r.nodes {
-		if !r.runUntil(completionTimeout, n.resources.disk.isCaughtUp) {
-			r.reportViolation(Recovery, "the disk of node %d still has a backlog of checkpoints and compactions", n.id)
+		if disk := n.resources.disk; !r.runUntil(max(deadline-r.now, 0), disk.isCaughtUp) && disk.getDebt() > 0 {
+			r.reportViolation(Recovery, "node %d has a storage debt of %.2f, %s after the backlog", n.id, disk.getDebt(), completionTimeout)
 		}
 	}
 	r.result.BacklogTime = r.now - r.overload.end

@@ -1,0 +1,68 @@
+# Overload in the simulator
+
+With 1 KB rows, a cluster broke P3 and P9 without any fault, and the simulator could not show it: its disks and links had latency, but no
+bandwidth. [docs/simulation.md](../docs/simulation.md#overload) describes the model that followed. Simulated figures below are from one seed each.
+
+## Choices
+
+**Capacity is measured, not computed.** Sync counts, block rounding and batching all affect it. Closed loops of 4, 8, 16...
+clients find the best goodput. That is the best of the code under test, so a run also prints the utilization of the busiest resource. It showed one window
+design lowering the default case's best from 1,860/s to 1,468/s while goodput stayed at "99%".
+With `--limit link` the closed loop gathers at the slow node, so an open loop can exceed it by 40% for a while, and pays that back in its backlog.
+
+**Deferred writes count.** A disk takes twice its sustainable rate for ten seconds by postponing checkpoints. Goodput therefore divides by the longer of the
+interval and the disk time that it incurred. The first version dropped a checkpoint's bytes between its call and its start, and measured 2,687/s for 1,860.
+Below capacity the correction is wrong, because larger batches would free the disk, so it is not applied there.
+
+**Resources are scaled down,** since the simulator runs about 10,000 transactions a second. Disks of 1-2 MiB/s were too small: one background piece took 30 ms, and an
+almost idle cluster used 85% of them. The floor is 4 MiB/s, which is still below the 16 MiB/s for which the disk policy is designed.
+
+**Rows keep only an 8-byte version,** and are padded when read, so the table has 10 million rows of any size. The flood has its own small client:
+the oracle's attempts keep every value, and open one session each.
+
+**Recovery** first ended the backlog with the overload's last transaction, while a minute of later arrivals still queued behind it. It also compared medians of
+one second, which have two samples with 1 MiB rows. It now waits for the queue, and takes 50 samples.
+
+## What it found
+
+| Load | Cause | Change | Result |
+|---|---|---|---|
+| 1 MiB writes, disks | Background pieces shrank a window to 256 bytes, and an oversized value paused it for up to 10 s | A shorter pause | Bystander p99 7.8 s to 58 ms |
+| 64 KiB reads that miss the cache | A slow read marked nobody | A mark | Admitted p99 13 s to 81 ms |
+| 1 MiB reads that miss the cache | Eight readers put 8 MiB before each sync | Reads in pieces | 102 handovers and a P3 violation to none |
+| 16-byte reads, link, 5x | Credit counted only values, and no lock request | Both counted; requests are marked | Cycle p99 2.2 s to 0.34 s |
+
+Counting only the replies' overhead passed one seed and failed the next. Marking a request by the age of the oldest unanswered marker gave 136 ms
+where the last completed round trip gives 169 ms, but would let a dead node throttle a whole class.
+
+`measure-overload.sh` found what the simulator cannot, because it replaces the transport. On a 100 Mbit/s link, a frame of several MB held up the receipts behind it.
+The receiver redialed after 300 ms, the sender began that frame again, and the cluster committed nothing for the five minutes until it was stopped.
+
+## Tried and not kept
+
+A floor of 4 KiB for windows that a disk limits, since a smaller write costs the same block:
+
+| Disks | Without | With |
+|---|---|---|
+| 8 MiB/s, 5 nodes x 2 loops | 1,490/s; cycle p99 9 ms | 1,595/s; 17 ms |
+| 6 MiB/s, 7 x 4 | 1,539/s; 18 ms | 1,562/s; 73 ms |
+| 32 MiB/s, 3 x 4 | 4,723/s; 11 ms | 4,726/s; 11 ms |
+
+Charging less CPU for a first call would have made the CPU cases at 5x pass. Real processes lose more there than the model does, so the model stayed.
+
+## Still failing
+
+The last search failed 12 of 108 cases, most of them on goodput alone. Each line has flags for `simulate load`.
+
+| Case | Result | Cause |
+|---|---|---|
+| `--limit cpu --reads --load-percent 500` with small rows | 67-81% goodput; 30-60% on real processes that share one core | Receiving and queueing the excess first calls takes the CPU. Only a limiter in the client would avoid it. |
+| `--limit link --lock-timeout-ms 20`, with 1 MiB rows or a burst of small ones | P9: a holder's call ends as `UNAVAILABLE` | Its request or reply waits on the link for longer than the 260 ms grace period, and the coordinator cannot rule out that it is a victim. |
+| `--limit shard --row-bytes 16` on 4 MiB/s | Handovers | Probably: syncs queue for over 100 ms at the start of the overload, and the slow-disk rule takes that for a slow disk. |
+| `--limit shard --row-bytes 262144 --sync-us 2000 --compaction-percent 300` | Up to 20 s without a commit on that shard | One piece in flight gives background work 128 MiB/s of a faster disk, and a checkpoint stays debt until all of it is written. |
+| `--compaction-percent 10` on disks below 10 MiB/s | 74-82% goodput | Windows collapse during each checkpoint, whose pieces exceed their delay target. |
+| `--limit link --reads --row-bytes 65536 --load-percent 500` | 61-93% goodput at 60% utilization | Replies to clients take no credit and get no mark. Their queue probably shrinks the peers' windows, whose pauses then leave the link idle. |
+
+On real processes (3-5 nodes on 8 cores of a shared machine with a load average near 60, 10 s of overload, one run), 13 of the script's 14 cases pass, with
+no violation, election or `LOCK_LOST` in any. The exception is the first row above. Cycle p99 is 11-39 ms under disk caps, and 49-80 ms under link caps.
+Two runs of earlier commits also missed the recovery or goodput limit in two and in three cases, and the second met the stall.
