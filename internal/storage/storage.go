@@ -34,6 +34,8 @@ type Log interface {
 	Sync(done func())
 	// ExpediteSync makes the next Sync start without waiting for a larger batch.
 	ExpediteSync()
+	// GetSyncedBytes returns the number of bytes that the syncs of all handles have written to a disk.
+	GetSyncedBytes() int64
 	// GetReclaimIndex returns the index through which the shard must be truncated
 	// for the log to return under its size limit, or 0.
 	GetReclaimIndex(shard model.ShardID) uint64

@@ -25,6 +25,10 @@ const (
 	// Each round trip adds growthFactor times the square root of the size, which favours small windows too.
 	growthFactor = 2
 
+	// A delay in which the log wrote less than minSyncBytes is the cost of disk operations, which a smaller window does not lower.
+	// A volume transfers 32-64 KiB in the time of one operation, and a sync takes two.
+	minSyncBytes = 128 << 10
+
 	// A write waits for the sync in progress and then for its own.
 	diskTolerance = 2
 	linkTolerance = 1.25
@@ -45,6 +49,8 @@ type Sample struct {
 	SendTime  time.Duration
 	// SyncDelay is the part of the round trip for which the receiver waited for its disk.
 	SyncDelay time.Duration
+	// SyncBytes is what the receiver's log wrote for all senders during SyncDelay, or 0 if that is unknown.
+	SyncBytes int
 	// InputDelay is the part for which the transfer may have waited for the receiver's CPU.
 	InputDelay time.Duration
 }
@@ -190,6 +196,9 @@ func (w *Window) AddSample(sample Sample) {
 	}
 	allowance := time.Duration(float64(smallWindowAllowance)*math.Sqrt(minWindowBytes/float64(w.sizeBytes))) + sample.InputDelay
 	w.disk.compareDelay(w.largestBytes, sample.SyncDelay, diskAllowance+allowance)
+	if sample.SyncBytes > 0 && sample.SyncBytes < minSyncBytes {
+		w.disk.factor = max(w.disk.factor, 1)
+	}
 	w.link.compareDelay(w.largestBytes, linkDelay, linkAllowance+allowance+w.context.InputDelay)
 	if sample.SendTime >= w.roundStart {
 		w.finishRound()

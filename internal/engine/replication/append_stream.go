@@ -148,7 +148,9 @@ func (s *appendStream) handleAcknowledgment(index uint64, receipt syncReceipt) {
 		s.window.Release(sent.traffic, sent.byteCount)
 		s.addLagCredit(sent.byteCount)
 		if sent.lastIndex == index {
-			s.window.AddSample(credit.Sample{ByteCount: sent.byteCount, SendTime: sent.sendTime, SyncDelay: receipt.Delay, InputDelay: receipt.InputDelay})
+			s.window.AddSample(credit.Sample{
+				ByteCount: sent.byteCount, SendTime: sent.sendTime, SyncDelay: receipt.Delay, SyncBytes: receipt.ByteCount, InputDelay: receipt.InputDelay,
+			})
 		}
 	}
 }

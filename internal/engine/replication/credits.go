@@ -13,13 +13,16 @@ import (
 // syncReceipt is what a replica reports about its disk when it acknowledges an append.
 type syncReceipt struct {
 	Delay time.Duration // of the sync
-	Debt  credit.Debt
+	// ByteCount is what the node's log wrote during Delay.
+	ByteCount int
+	Debt      credit.Debt
 	// InputDelay is that of the replica's event loop.
 	InputDelay time.Duration
 }
 
 func (r *syncReceipt) Code(c *codec.Codec) {
 	codec.Int(c, &r.Delay)
+	codec.Int(c, &r.ByteCount)
 	codec.Int(c, &r.Debt)
 	codec.Int(c, &r.InputDelay)
 }

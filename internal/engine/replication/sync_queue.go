@@ -32,6 +32,7 @@ type syncQueue struct {
 	batch          []acknowledgment
 	isRequested    bool
 	submitted      [][]acknowledgment
+	startOffsets   []int64 // Log.GetSyncedBytes when each of submitted began
 	free           [][]acknowledgment
 	completedCount uint64
 	waitingTicks   int // ticks for which the oldest submitted batch has been the oldest
@@ -74,6 +75,7 @@ func (q *syncQueue) submitBatch() {
 	if last := len(q.free) - 1; last >= 0 {
 		q.batch, q.free = q.free[last], q.free[:last]
 	}
+	q.startOffsets = append(q.startOffsets, q.log.GetSyncedBytes())
 	q.timer.RecordStart(q.context.Now())
 	q.log.Sync(q.onSynced)
 }
@@ -83,8 +85,10 @@ func (q *syncQueue) completeBatch() {
 	batch := q.submitted[0]
 	q.submitted = removeFirst(q.submitted)
 	q.receipt = syncReceipt{
-		Delay: q.context.Now() - q.timer.startTimes[0], InputDelay: q.context.InputDelay, Debt: credit.MakeDebt(storage.GetDebt(q.log, q.store)),
+		Delay: q.context.Now() - q.timer.startTimes[0], ByteCount: int(q.log.GetSyncedBytes() - q.startOffsets[0]),
+		InputDelay: q.context.InputDelay, Debt: credit.MakeDebt(storage.GetDebt(q.log, q.store)),
 	}
+	q.startOffsets = removeFirst(q.startOffsets)
 	q.timer.RecordCompletion(q.context.Now())
 	q.completedCount++
 	q.waitingTicks = 0

@@ -40,6 +40,9 @@ func (h *modeledHandle) Truncate(shard model.ShardID, index uint64) {
 // Sync implements storage.Log.
 func (h *modeledHandle) Sync(done func()) { h.disk.syncLog(func() { h.Handle.Sync(done) }) }
 
+// GetSyncedBytes implements storage.Log.
+func (h *modeledHandle) GetSyncedBytes() int64 { return h.disk.syncedLogEnd }
+
 // GetReclaimIndex implements storage.Log.
 func (h *modeledHandle) GetReclaimIndex(shard model.ShardID) uint64 {
 	return h.disk.getReclaimIndex(shard)

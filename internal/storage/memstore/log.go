@@ -98,5 +98,8 @@ func (h *Handle) GetReclaimIndex(shard model.ShardID) uint64 {
 	return 0
 }
 
+// GetSyncedBytes implements storage.Log. This log has no disk.
+func (*Handle) GetSyncedBytes() int64 { return 0 }
+
 // ExpediteSync implements storage.Log. This log never waits for a batch.
 func (*Handle) ExpediteSync() {}

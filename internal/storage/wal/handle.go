@@ -78,6 +78,8 @@ func (h *handle) Sync(done func()) {
 
 func (h *handle) ExpediteSync() { h.isUrgent = true }
 
+func (h *handle) GetSyncedBytes() int64 { return h.log.writer.syncedBytes.Load() }
+
 func (h *handle) GetReclaimIndex(shard model.ShardID) uint64 {
 	return (*h.log.writer.reclaimIndexes.Load())[shard]
 }

@@ -20,6 +20,7 @@ type writer struct {
 	writtenSegments atomic.Pointer[[]writtenSegment]
 	// intactSequence is above the sequence of every segment in which the scrub has found damage.
 	intactSequence atomic.Uint64
+	syncedBytes    atomic.Int64
 	scratch        record
 	compressor     compressor
 }
@@ -59,6 +60,7 @@ func (w *writer) writeBatch(records []byte, needsSummary bool) error {
 	if err := w.device.MeasureSync(len(records), func() error { return w.active.appendBatch(w.device, next) }); err != nil {
 		return err
 	}
+	w.syncedBytes.Add(int64(len(records)))
 	w.catalog.setNewestLength(w.active.length)
 	if w.allocator.oldestSequence.Swap(next.oldestSequence) != next.oldestSequence {
 		w.allocator.wake.Notify()
