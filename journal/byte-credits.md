@@ -78,3 +78,16 @@ and made its entries look like a backlog. `raftnode.Node.Propose` now splits a f
 A no-wait call or one with a timeout gets 260 ms for its answer. A granted reply that waited longer for credit ended as `UNAVAILABLE`, which violates P9.
 A notice that extends the limit would break the promise that a call returns within 300 ms of it. So such work leaves its queue at the limit,
 without credit, but after at least 20 ms, so that it is still marked.
+
+## A limit on operations
+
+A sync on a volume that has run out of operations takes equally long with any window. The baseline, though, is the rare sync that finds a saved
+token. Every sample then exceeded its target, and the windows fell until a sync carried 14 KB. A receipt now reports the bytes that the log wrote during its
+delay, and a delay with few of them does not shrink a window. Single runs with 4 KB random rows, on 3 nodes of a busy host:
+
+| Rule | 20 MiB/s and 600 IOPS: MiB/s of values | The same, simulated: transactions/s | Simulated 4 MB/s, 1 KB rows: cycle p99 |
+|---|---|---|---|
+| None | 1.2-2.9 (8.1 without the IOPS limit) | 288 | 29 ms |
+| Under 64 KiB | 3.6-7.7 | 746 | 33 ms |
+| Under 128 KiB | 7.2-10.8 | 752 | 134 ms |
+| Under 128 KiB and 20 ms (chosen) | 6.8-11.4 | 752 | 21 ms |

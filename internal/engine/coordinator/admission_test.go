@@ -128,6 +128,32 @@ func TestBacklogIsBoundedInBytes(t *testing.T) {
 	require.True(t, other.beginTxn(new(pb.Call)).isDelayed())
 }
 
+func TestBacklogLeavesOpenTransactionsForOtherClasses(t *testing.T) {
+	const maxOpenCount = 1000
+	c := newTestCoordinator()
+	c.admitter.routes.cluster.Limits.MaxOpenTransactions = maxOpenCount * c.Context.LoopCount
+	for _, class := range []string{"import", "report", "booking"} {
+		client, freeCount := newAdmissionClient(c, class), maxOpenCount-c.GetOpenCount()
+		admittedCount, delayedCount := len(client.fillWindow())-1, 1
+		for client.beginTxn(new(pb.Call)) != nil {
+			delayedCount++
+		}
+		require.Equal(t, pb.Outcome_OUTCOME_OVERLOADED, client.lastReply.GetOutcome())
+		require.InDelta(t, (freeCount-admittedCount)/2, delayedCount, 1, class)
+	}
+}
+
+func TestInterruptedCallsWaitForTheirLimiterBeforeNewOnes(t *testing.T) {
+	c := newTestCoordinator()
+	client := newAdmissionClient(c, "booking")
+	txns := client.fillWindow()
+	interrupted := client.beginTxn(&pb.Call{FirstSentAt: 1})
+	require.True(t, interrupted.isDelayed())
+	c.admitter.txns.fail(txns[0], ending{outcome: model.OutcomeCanceled})
+	require.True(t, interrupted.mayBeQueued())
+	require.True(t, txns[len(txns)-1].isDelayed())
+}
+
 func TestBacklogOfAnOutageStartsGraduallyAndOldestFirst(t *testing.T) {
 	c := newTestCoordinator()
 	c.Router.HandleLeaderInfo(2, &wire.LeaderInfo{Shard: 0})

@@ -196,7 +196,7 @@ func (w *Window) AddSample(sample Sample) {
 	}
 	allowance := time.Duration(float64(smallWindowAllowance)*math.Sqrt(minWindowBytes/float64(w.sizeBytes))) + sample.InputDelay
 	w.disk.compareDelay(w.largestBytes, sample.SyncDelay, diskAllowance+allowance)
-	if sample.SyncBytes > 0 && sample.SyncBytes < minSyncBytes {
+	if sample.SyncBytes > 0 && sample.SyncBytes < minSyncBytes && sample.SyncDelay < maxQueuedValueDelay {
 		w.disk.factor = max(w.disk.factor, 1)
 	}
 	w.link.compareDelay(w.largestBytes, linkDelay, linkAllowance+allowance+w.context.InputDelay)

@@ -25,6 +25,15 @@ func TestLoadFindsTheCapacityOfItsDisksAndIsDeterministic(t *testing.T) {
 	require.Equal(t, result, RunLoad(load, Options{}, nil))
 }
 
+// The log's syncs use all operations at any load, and take as long with any window.
+func TestOperationLimitDoesNotShrinkTheLogWindows(t *testing.T) {
+	t.Parallel()
+	const arguments = "--row-bytes 4000 --disk-kib-s 20000 --nodes 3 --shards 6 --loops 1 --load-percent 50 --seconds 1"
+	limited, unlimited := RunLoad(parseLoadCase(t, arguments+" --iops 600"), Options{}, nil), RunLoad(parseLoadCase(t, arguments), Options{}, nil)
+	require.NoError(t, limited.Err())
+	require.InEpsilon(t, unlimited.Capacity, limited.Capacity, 0.15)
+}
+
 func TestOverloadsKeepAllPromises(t *testing.T) {
 	t.Parallel()
 	for _, arguments := range []string{
