@@ -65,6 +65,21 @@ Real processes on the busy host, alternated, where noise exceeds any difference:
 | CPU per commit at 20,000/s, small rows, three nodes, µs | 163, 166, 178 | 167, 170, 170 |
 | `dense-60000-on-1000`, longest cycle, s | 3.2, 1.3 | 1.0, 1.9 |
 
+### Misses
+
+**The target of 20 ms at twice the capacity is met only in the simulator.** `chaos --faults none --nodes 3 --shards 120 --duration 8s` with 1 KB rows, on eight cores that the generator
+and other programs also used (load average 40), one run each; both passed `verify` without an election:
+
+| Offered/s | Commits in the median second | Short cycles, p50 / p99, ms | p99 of detect, decide, release |
+|---|---|---|---|
+| 12,000 | 10,678 | 4.3 / 17 | 9, 11, 5 |
+| 50,000 | 21,250 | 38 / 146 | 72, 79, 54 |
+
+All three phases grew alike, although probes and pins overtake the loop's queue and releases do not. That suggests waits for a core, which no order within a loop can avoid. It was not profiled.
+
+At five times the capacity with 16-byte rows, the simulator's goodput is 74% of the best, against a required 85%. It was 81% of a lower best: 1,684/s then, and 1,801/s now.
+The model charges a whole input for each first call that is only delayed.
+
 ## Pauses of a whole node
 
 On separate machines, nodes were silent for over 500 ms while their heaps grew. The suspects were a pass over the admission backlog and allocation assists. `GODEBUG=gctrace=1` showed the
