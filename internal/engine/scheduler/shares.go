@@ -9,8 +9,9 @@ var weights = [classCount]time.Duration{
 	ClassMessage: baseWeight,
 	ClassCall:    baseWeight,
 	classProbe:   baseWeight,
-	// A victim's Raft entries and releases are in ClassMessage, and cost about twice its bulk messages.
-	classBulk: baseWeight / 2,
+	// The victims of one row can need a second of one loop, and P3 allows two. So they get two thirds of it
+	// beside messages and calls, whose delay then makes admission reduce the other load.
+	classBulk: 4 * baseWeight,
 }
 
 const baseWeight = 2
