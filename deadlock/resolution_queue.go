@@ -135,7 +135,8 @@ func (q *resolutionQueue) observeReply(r *resolution, now time.Duration, hopCoun
 	}
 	if !r.isQueued {
 		q.hasSlowReply = q.hasSlowReply || now-r.sentAt > q.tickInterval*time.Duration(hopCount)/roundTripHops
-	} else if r.attemptCount > 0 {
+	} else if r.attemptCount > 0 && r.isPlanned {
+		// An upgrader's edges are local, so its late fence is still useful, and no pin has expired for it.
 		q.observeLateReply()
 	}
 }

@@ -49,6 +49,16 @@ func TestOnlyRepliesThatAreSlowPerHopShowCongestion(t *testing.T) {
 	require.Equal(t, 2*minRoundSize, startCount)
 }
 
+func TestLateFencesShrinkOnlyTheRoundsOfPlans(t *testing.T) {
+	for isPlanned, expectedCount := range map[bool]int{true: 1, false: 0} {
+		queue := resolutionQueue{schedule: func(time.Duration, func()) {}}
+		expired := &resolution{bulkFlag: bulkFlag{isBulk: true}, isPlanned: isPlanned, isQueued: true, attemptCount: 1}
+		queue.observeReply(expired, time.Second, roundTripHops)
+		queue.handleTick()
+		require.Equal(t, expectedCount, queue.halvingCount)
+	}
+}
+
 func makeResolution(heldShardCount int) *resolution {
 	return &resolution{victim: &waitState{Wait: Wait{HeldShards: make([]ShardID, heldShardCount)}}}
 }

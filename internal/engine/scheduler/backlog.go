@@ -108,7 +108,8 @@ func (b *backlog) expediteMessages() {
 			return
 		}
 		messages.skipUrgent()
-		if urgent.wasExpedited = b.machine.CanDeliverEarly(source.getEnvelope(urgent)); urgent.wasExpedited {
+		envelope := source.getEnvelope(urgent)
+		if urgent.wasExpedited = envelope.IsBulk() || b.machine.CanDeliverEarly(envelope); urgent.wasExpedited {
 			b.runInput(source, urgent)
 		}
 	}

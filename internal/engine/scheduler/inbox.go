@@ -108,7 +108,7 @@ func (b *Inbox) AddMessage(from model.NodeID, timestamp model.Timestamp, envelop
 		target = b.batches[ClassControl]
 	case from == b.node && envelope.SourceLoop == b.loopIndex:
 		target = b.batches[ClassLocal]
-	case envelope.IsUrgent():
+	case envelope.IsUrgent() || envelope.IsBulk(): // A bulk message overtakes only as far as its own queue.
 		target.urgentIndexes = append(target.urgentIndexes, int32(len(target.inputs)))
 	}
 	target.addMessage(from, timestamp, envelope, now)

@@ -59,11 +59,19 @@ func TestEachInputRunsOnceAndOnlyUrgentOnesOvertake(t *testing.T) {
 			if strings.HasSuffix(kind, "pin") || kind == "request" {
 				require.Greater(t, number, highestOrdered, "a later message has overtaken %q", event)
 			}
-			if kind == "request" || strings.HasPrefix(kind, "dependent") || kind == "bulk" {
+			if kind == "request" || strings.HasPrefix(kind, "dependent") {
 				highestOrdered = max(highestOrdered, number)
 			}
 		}
 	}
+}
+
+func TestBulkMessageDoesNotWaitForABacklogOfOthers(t *testing.T) {
+	h := newHarness()
+	h.receiveMessages(repeatText("request", backlogLength)...)
+	h.receiveMessages("bulk")
+	h.runUntilIdle()
+	require.LessOrEqual(t, slices.Index(h.events, "bulk"), 2*sliceLength)
 }
 
 func TestBusyClassesShareTheLoopByWeight(t *testing.T) {
