@@ -99,6 +99,19 @@ The machines then reached 75,000-90,000 commits/s, still 70-80% busy. The driver
 
 The same bound for credit queues raised the admitted p99 under a disk limit from 88 to 109 ms, and was not kept.
 
+## Large windows
+
+The share of marks was averaged over 64 transactions. A window of thousands forgot its congestion within milliseconds, and doubled between two bursts of marks; a queue that began to drain
+stopped marking too. The average now covers a round, and a standing queue marks until it is short. *Real,* 3 nodes on 9 shared cores, 1 KB rows beyond capacity, one run per figure:
+
+| | Commits/s | p99 of the wait that ends in `DEADLOCK`, ms |
+|---|---|---|
+| 64 transactions | 41,000; 42,000; 43,000 | 570; 450; 298 |
+| Half a round or one, and marks until the queue is short | 45,000; 57,000; 36,000 | 322; 142; 210 |
+| Gates, while the host was idle | 66,000 | 350 |
+
+Most marks in those runs came from credit queues, although the CPU was the limit. They need repeating on a quiet host.
+
 ## Classes
 
 The default class was first the caller of `RunTransaction` and its function. A program that passes all bodies through one wrapper then has one class, and its bystanders waited

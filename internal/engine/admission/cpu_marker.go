@@ -65,7 +65,8 @@ func (q *standingQueue) getMaxDelay(now time.Duration) time.Duration {
 	return wire.TargetQueueDelay + 1 + (now-q.startTime-standingQueueTime)/agePerDelay
 }
 
-// addSample reports whether the queue has been long for a whole interval, without draining.
+// addSample reports whether the queue has failed to drain in some interval since it was last short.
+// It then stands until it is short again, or windows would regrow as soon as the first marks took effect.
 func (q *standingQueue) addSample(delay, now time.Duration) bool {
 	switch q.minDelay = min(q.minDelay, delay); {
 	case delay <= wire.TargetQueueDelay:
@@ -73,7 +74,7 @@ func (q *standingQueue) addSample(delay, now time.Duration) bool {
 	case q.intervalEnd == 0:
 		*q = standingQueue{startTime: now, intervalEnd: now + standingQueueTime, minDelay: delay, previousMinDelay: delay}
 	case now >= q.intervalEnd:
-		q.isStanding = q.minDelay >= q.previousMinDelay-minDrainedDelay
+		q.isStanding = q.isStanding || q.minDelay >= q.previousMinDelay-minDrainedDelay
 		q.intervalEnd, q.minDelay, q.previousMinDelay = now+standingQueueTime, delay, q.minDelay
 	}
 	return q.isStanding

@@ -44,6 +44,19 @@ func TestOnlyAQueueThatLastsGivesHeavyMarks(t *testing.T) {
 	require.Equal(t, wire.WeighDelay(delay), weights[time.Second])
 }
 
+func TestLargeWindowStaysCongestedForARound(t *testing.T) {
+	const size = 4000
+	w := newWindow(1)
+	w.size = size
+	for range size / 5 {
+		w.shrinkForQueue(1, slotTimeout, time.Second)
+	}
+	for range size {
+		w.grow(size, time.Second)
+	}
+	require.Less(t, w.size, size*(1+congestedGrowth))
+}
+
 func TestMarksOfOnePauseKeepMostOfTheWindow(t *testing.T) {
 	const rate, latency, pause, seconds = 5000, 40 * time.Millisecond, 80 * time.Millisecond, 10
 	s, openTxns := newTestServer(), map[*testTxn]bool{}

@@ -52,6 +52,9 @@ func (w *window) isCongested(now time.Duration) bool {
 	return now < w.lastMarkTime+congestionMemory && w.hasManyMarks()
 }
 
+// getSampleCount covers a whole round, or a large window would return to slow start between two bursts of marks.
+func (w *window) getSampleCount() float64 { return max(markSampleCount, w.size) }
+
 func (w *window) hasManyMarks() bool { return w.markShare > congestedMarkShare }
 
 func (w *window) getMaxSize(slotCount int) float64 { return 2*float64(slotCount) + w.headroom }
@@ -69,7 +72,7 @@ func (w *window) shrinkForQueue(weight float64, slotTime, now time.Duration) {
 
 func (w *window) shrink(weight, lowerBound float64, now time.Duration) {
 	w.decrease(weight*decreasePerMark, lowerBound)
-	w.markShare += (1 - w.markShare) * min(weight/markSampleCount, 1)
+	w.markShare += (1 - w.markShare) * min(weight/w.getSampleCount(), 1)
 	w.lastMarkTime = now
 }
 
@@ -86,7 +89,7 @@ func (w *window) grow(slotCount int, now time.Duration) {
 		growth = congestedGrowth
 	}
 	w.size = max(w.size, min(w.size+growth*min(w.size, 1), w.getMaxSize(slotCount)))
-	w.markShare -= w.markShare / markSampleCount
+	w.markShare -= w.markShare / w.getSampleCount()
 }
 
 // decayUnused removes the unused part gradually, because the transactions of one disk sync all end together.
