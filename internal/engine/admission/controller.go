@@ -75,8 +75,8 @@ type class[T any] struct {
 	name    string
 	id      model.Class
 	lastUse time.Duration
-	// blockedHolderCredit is positive if one of the last blockedHolderSampleCount served transactions waited for another key than its first.
-	blockedHolderCredit int
+	// blockedHolderCountdown is positive if one of the last blockedHolderSampleCount served transactions waited for another key than its first.
+	blockedHolderCountdown int
 	// openMarkedCount is the number of marked transactions that have not ended.
 	openMarkedCount int
 	// contended admits the transactions whose first key is in contendedKeys, and regular the others.

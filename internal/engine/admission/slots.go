@@ -74,7 +74,7 @@ func (l *Limiter[T]) expectsMarks(activity Activity) bool {
 		return l.IsCongested()
 	}
 	// During a stall the contended limiter has no marks of its own, because its first rows are all held.
-	return l.isLimitedByLocks() || l.class.regular.isLimitedByLocks() || activity == ActivitySharedWait && l.class.blockedHolderCredit > 0
+	return l.isLimitedByLocks() || l.class.regular.isLimitedByLocks() || activity == ActivitySharedWait && l.class.blockedHolderCountdown > 0
 }
 
 // releaseUnprovenSlot leaves the window's growth to the transaction's end.

@@ -120,7 +120,7 @@ func (t *Ticket[T]) leaveBacklog() {
 // ReportWait reports that the transaction has joined the queue of key on node.
 func (t *Ticket[T]) ReportWait(node model.NodeID, key wire.KeyHash) {
 	if key != t.firstKey {
-		t.limiter.class.blockedHolderCredit = blockedHolderSampleCount
+		t.limiter.class.blockedHolderCountdown = blockedHolderSampleCount
 	}
 	if t.conflicts.addWait(key) {
 		t.Mark(Bottleneck{wire.CauseLocks, node}, wire.UnitMarkWeight)
@@ -178,7 +178,7 @@ func (t *Ticket[T]) Close(isServed bool) {
 		return
 	}
 	if isServed {
-		l.lastServedTime, l.class.blockedHolderCredit = l.getTime(), max(l.class.blockedHolderCredit-1, 0)
+		l.lastServedTime, l.class.blockedHolderCountdown = l.getTime(), max(l.class.blockedHolderCountdown-1, 0)
 	}
 	if t.isMarked {
 		l.class.openMarkedCount--
