@@ -175,7 +175,7 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 
 func (d *lockDriver) sendWithCredit(txn *transaction, shard model.ShardID, request *wire.LockRequest) {
 	leader := d.routes.GetLeader(shard)
-	weight := d.links.Get(leader).AcquireForRequest(wire.Route(shard), d.routes.Send(shard, request))
+	weight := d.links.Get(leader).AcquireForRequest(wire.Route(shard), txn.ticket.GetClass(), d.routes.Send(shard, request))
 	txn.ticket.Mark(admission.Bottleneck{Resource: wire.CauseLink, Node: leader}, weight)
 }
 

@@ -54,12 +54,13 @@ func (l *Link) Acquire(route wire.Route, byteCount int) {
 // AcquireForRequest takes the credit for a lock request, and returns the weight of its transaction's mark.
 // Requests never wait for credit, because probes must not overtake them, so only that mark keeps them from filling the link.
 // The weight is from a completed round trip: a node that has failed must not slow a class on all other nodes.
-func (l *Link) AcquireForRequest(route wire.Route, byteCount int) wire.MarkWeight {
+func (l *Link) AcquireForRequest(route wire.Route, class model.Class, byteCount int) wire.MarkWeight {
 	l.acquireBytes(route, byteCount)
 	if len(l.inFlight) == 0 {
 		return 0
 	}
-	return wire.WeighDelay(min(l.window.link.excess, l.links.context.Now()-l.inFlight[0].sendTime))
+	context := l.links.context
+	return l.queue.shares.drawWeight(context, class, byteCount, wire.WeighDelay(min(l.window.link.excess, context.Now()-l.inFlight[0].sendTime)))
 }
 
 func (l *Link) acquireBytes(route wire.Route, byteCount int) {

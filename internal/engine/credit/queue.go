@@ -52,6 +52,7 @@ type flow struct {
 type Queue struct {
 	context      *loop.Context
 	flows, ready []*flow
+	shares       classShares
 	addedCount   uint64
 }
 
@@ -70,7 +71,8 @@ func (q *Queue) Add(work Work) wire.Mark {
 		q.flows = append(q.flows, &flow{source: work.Source, class: work.Class, deficitBytes: work.ByteCount, lastServiceTime: now})
 	}
 	f := q.flows[index]
-	mark := wire.Mark{Cause: f.limit.getMarkCause(), Node: f.limit.Node, Weight: wire.WeighDelay(f.estimateDelay(now))}
+	weight := q.shares.drawWeight(q.context, work.Class, work.ByteCount, wire.WeighDelay(f.estimateDelay(now)))
+	mark := wire.Mark{Cause: f.limit.getMarkCause(), Node: f.limit.Node, Weight: weight}
 	if work.Deadline != 0 {
 		work.Run = q.scheduleDeadline(work)
 	}

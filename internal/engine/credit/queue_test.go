@@ -51,6 +51,27 @@ func TestOnlyTheClassWithALongQueueIsMarked(t *testing.T) {
 	require.Equal(t, Stats{QueuedTotal: 3, QueuedBytes: 30, QueueDelay: 50 * time.Millisecond, LimitingNode: 3, LimitingResource: "link"}, queue.GetStats())
 }
 
+func TestClassesAreMarkedInProportionToTheirRecentBytes(t *testing.T) {
+	const small, large, workCount = 1, 2, 1000
+	context, source, servedBytes := newTestContext(), &fixedSource{}, 0
+	queue := NewQueue(context)
+	countMarks := func(class model.Class, byteCount int) (markCount int) {
+		for range workCount {
+			if addWork(queue, source, class, byteCount, &servedBytes).Weight > 0 {
+				markCount++
+			}
+		}
+		return markCount
+	}
+	addWork(queue, source, small, 100, &servedBytes)
+	addWork(queue, source, large, 100, &servedBytes)
+	context.SetTime(50*time.Millisecond, 1)
+	require.Equal(t, workCount, countMarks(large, 100_000))
+	require.Less(t, countMarks(small, 100), workCount/100)
+	context.SetTime(20*baselinePeriod, 1)
+	require.Equal(t, workCount, countMarks(small, 100), "the bytes of the large class have decayed")
+}
+
 func TestLinkCreditReturnsAfterALostMarker(t *testing.T) {
 	context := newTestContext()
 	links := NewLinks(context, time.Second)
@@ -73,10 +94,10 @@ func TestRequestsAreMarkedForAQueueButNotForSilence(t *testing.T) {
 	link := links.Get(2)
 	// requestAfter fills the window, and returns the weight of a request that follows after delay.
 	requestAfter := func(delay time.Duration) wire.MarkWeight {
-		link.AcquireForRequest(0, maxWindowBytes)
+		link.AcquireForRequest(0, 0, maxWindowBytes)
 		links.Flush()
 		context.SetTime(context.Now()+delay, 0)
-		return link.AcquireForRequest(0, 1)
+		return link.AcquireForRequest(0, 0, 1)
 	}
 	returnMarker := func() {
 		link.handleReturnedMarker(&wire.CreditMarker{Sequence: link.inFlight[0].sequence})
@@ -87,7 +108,7 @@ func TestRequestsAreMarkedForAQueueButNotForSilence(t *testing.T) {
 	returnMarker()
 	require.Equal(t, wire.WeighDelay(50*time.Millisecond), requestAfter(50*time.Millisecond))
 	returnMarker()
-	require.Zero(t, link.AcquireForRequest(0, 1))
+	require.Zero(t, link.AcquireForRequest(0, 0, 1))
 }
 
 func TestWorkRunsOnceAtItsDeadlineOrWithCredit(t *testing.T) {

@@ -1,0 +1,57 @@
+package credit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// classShares has the bytes that each class has recently offered to a Queue. They halve in each baselinePeriod.
+//
+// One large value delays the work of all classes, however little they send. Marks for that
+// delay would shrink the window of a small class to its minimum, and leave the delay as it is.
+type classShares struct {
+	classes   []classBytes
+	decayTime time.Duration
+}
+
+type classBytes struct {
+	class     model.Class
+	byteCount int64
+}
+
+// drawWeight charges byteCount to class. It returns weight with the probability of the class's bytes relative to the largest class's, and otherwise 0.
+func (s *classShares) drawWeight(context *loop.Context, class model.Class, byteCount int, weight wire.MarkWeight) wire.MarkWeight {
+	s.decayCounts(context.Now())
+	index := slices.IndexFunc(s.classes, func(other classBytes) bool { return other.class == class })
+	if index < 0 {
+		index, s.classes = len(s.classes), append(s.classes, classBytes{class: class})
+	}
+	s.classes[index].byteCount += int64(byteCount)
+	if weight == 0 {
+		return 0
+	}
+	var largestCount int64
+	for _, other := range s.classes {
+		largestCount = max(largestCount, other.byteCount)
+	}
+	if ownCount := s.classes[index].byteCount; ownCount < largestCount && context.Random.Int64N(largestCount) >= ownCount {
+		return 0
+	}
+	return weight
+}
+
+func (s *classShares) decayCounts(now time.Duration) {
+	periodCount := (now - s.decayTime) / baselinePeriod
+	if periodCount == 0 {
+		return
+	}
+	s.decayTime = now
+	for index := range s.classes {
+		s.classes[index].byteCount >>= periodCount
+	}
+	s.classes = slices.DeleteFunc(s.classes, func(other classBytes) bool { return other.byteCount == 0 })
+}
