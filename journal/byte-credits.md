@@ -91,3 +91,16 @@ delay, and a delay with few of them does not shrink a window. Single runs with 4
 | Under 64 KiB | 3.6-7.7 | 746 | 33 ms |
 | Under 128 KiB | 7.2-10.8 | 752 | 134 ms |
 | Under 128 KiB and 20 ms (chosen) | 6.8-11.4 | 752 | 21 ms |
+
+## Marks by share
+
+With rows of 16 B to 1 MiB on a link of 100 Mbit/s, one value delays every class by hundreds of milliseconds. A class with 100 transactions a second of
+100 B was marked for that delay like the flood, its window fell to the minimum, and its p99 grew to 6-11 s. Link and disk marks are now drawn in proportion to
+a class's recent bytes, as CPU marks are. Its p99 is then 1.0-1.7 s, and does not grow. Three runs of each, on a busy host:
+
+| Marks | Small class's p99 | Cycle p99 | Its calls with a 200 ms timeout that ended as `UNAVAILABLE` (P9) |
+|---|---|---|---|
+| By delay alone | 6.3-11.5 s | 369-756 ms | 3-26 |
+| By share | 1.5-1.7 s | 493-727 ms | 10-34 |
+
+The rest is probably the transfer of single values, which share the link with the clients' connections. At 400 Mbit/s no call failed.
