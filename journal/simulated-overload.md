@@ -60,7 +60,7 @@ The last search failed 12 of 108 cases, most of them on goodput alone. Each line
 | `--limit link --lock-timeout-ms 20`, with 1 MiB rows or a burst of small ones | P9: a holder's call ends as `UNAVAILABLE` | Its request or reply waits on the link for longer than the 260 ms grace period, and the coordinator cannot rule out that it is a victim. |
 | `--limit shard --row-bytes 16` on 4 MiB/s | Handovers | Probably: syncs queue for over 100 ms at the start of the overload, and the slow-disk rule takes that for a slow disk. |
 | `--limit shard --row-bytes 262144 --sync-us 2000 --compaction-percent 300` | Up to 20 s without a commit on that shard | One piece in flight gives background work 128 MiB/s of a faster disk, and a checkpoint stays debt until all of it is written. |
-| `--compaction-percent 10` on disks below 10 MiB/s | 74-82% goodput | Windows collapse during each checkpoint, whose pieces exceed their delay target. |
+| `--compaction-percent 10` on disks below 10 MiB/s | 74-82% goodput; 97% at 6 MB/s since [small syncs shrink no window](byte-credits.md#a-limit-on-operations) | Windows collapse during each checkpoint, whose pieces exceed their delay target. |
 | `--limit link --reads --row-bytes 65536 --load-percent 500` | 61-93% goodput at 60% utilization | Replies to clients take no credit and get no mark. Their queue probably shrinks the peers' windows, whose pauses then leave the link idle. |
 
 On real processes (3-5 nodes on 8 cores of a shared machine with a load average near 60, 10 s of overload, one run), 13 of the script's 14 cases pass, with

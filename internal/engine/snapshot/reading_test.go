@@ -34,7 +34,7 @@ type readHarness struct {
 }
 
 func newReadHarness(t *testing.T, rowCount int, drawValueBytes func() int) *readHarness {
-	h := &readHarness{t: t, context: &loop.Context{Node: 4, LoopCount: 1}}
+	h := &readHarness{t: t, context: &loop.Context{Node: 4, LoopCount: 1, Random: rand.New(rand.NewPCG(1, 1))}}
 	h.context.SetTime(time.Second, 1)
 	h.context.TrustWallClock()
 	cluster := config.New([]config.Node{{ID: 1}, {ID: 2}, {ID: 3}}, 1)
