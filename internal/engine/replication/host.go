@@ -35,6 +35,8 @@ type Host struct {
 	replicas  replicaSet
 	snapshots snapshotScheduler
 	gossip    registryGossip
+	// rebuildCursor is the index in replicas.open of the last replica that could start a target search.
+	rebuildCursor int
 
 	decoder codec.Codec
 	inbound raftMessage

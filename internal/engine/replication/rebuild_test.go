@@ -232,3 +232,13 @@ func TestReplicasAreCriticalWhileAnotherVoterIsDown(t *testing.T) {
 	c.runFor(200 * time.Millisecond)
 	require.NoError(t, checkStop(3))
 }
+
+// Each rebuilt shard keeps searching for its dead zone. Each node leads more shards than can search in one rebuildDelay.
+func TestEveryShardOfADeadZoneIsRebuilt(t *testing.T) {
+	c := newRebuildingCluster(t, "abcabc", 160)
+	c.getNode(3).crash()
+	c.getNode(6).crash()
+	c.runFor(4 * rebuildDelay) // about 40 shards per node, at one per searchIntervalTicks
+	c.waitUntilReplaced(3, 6)
+	c.requireConvergence()
+}

@@ -104,8 +104,10 @@ func (h *Host) runRebuilds() {
 	if activeCount >= maxConcurrentRebuilds || (h.env.tickCount+int(h.env.self))%searchIntervalTicks != 0 {
 		return
 	}
-	for _, r := range h.replicas.open {
-		if leader := r.driver.leadership; leader != nil && leader.rebuilder.startSearch() {
+	// Searches without a result become due again. Without a rotation, those of the first shards would use every turn.
+	for range h.replicas.open {
+		h.rebuildCursor = (h.rebuildCursor + 1) % len(h.replicas.open)
+		if leader := h.replicas.open[h.rebuildCursor].driver.leadership; leader != nil && leader.rebuilder.startSearch() {
 			return
 		}
 	}
