@@ -37,9 +37,11 @@ func (p *Pipeline) resumeTxns(failed *stream) {
 	p.failCalls(failed)
 }
 
-func (t *AsyncTxn) canResume() bool {
-	return t.state.canRepeat(failover.PendingCall{Operation: t.awaited, IsUnsent: t.isCallUnsent, IsCanceled: t.isCanceled})
+func (t *AsyncTxn) getPendingCall() failover.PendingCall {
+	return failover.PendingCall{Operation: t.awaited, IsUnsent: t.isCallUnsent, IsCanceled: t.isCanceled}
 }
+
+func (t *AsyncTxn) canResume() bool { return t.state.canRepeat(t.getPendingCall()) }
 
 // resume repeats the call in progress, if there is one, on another node. It returns false if none is usable.
 func (t *AsyncTxn) resume() (isSent bool) {

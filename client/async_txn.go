@@ -59,6 +59,7 @@ func (t *AsyncTxn) Begin(options TxnOptions) {
 	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
 	t.state.resume.Reset()
 	t.isCallUnsent = false
+	t.state.isRecalled.Store(false)
 	t.state.lockPoint, t.state.contendedKey, t.state.isProvisional = 0, t.state.contendedKey[:0], false
 }
 

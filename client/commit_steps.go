@@ -60,7 +60,8 @@ func (t *Txn) runStepsCall(ctx, limited context.Context, steps []Step, firstSent
 	reply, canceledErr := t.waitForLockReply(limited)
 	defer reply.ReturnToVTPool()
 	rows, err := t.applyStepsReply(ctx, reply, steps, primaryKey, canceledErr)
-	if reply == nil && IsRetryable(err) && t.canBeginAgain() && t.getContextError(limited) == nil && !t.watchdog.hasReachedLimit() {
+	isLost := reply == nil && IsRetryable(err)
+	if (isLost || t.confirmRecall(reply)) && t.canBeginAgain() && t.getContextError(limited) == nil && !t.watchdog.hasReachedLimit() {
 		t.prepareNewBegin()
 		return t.runStepsCall(ctx, limited, steps, firstSentAt)
 	}
@@ -103,9 +104,12 @@ func (t *AsyncTxn) CommitSteps(writes []Write, steps []Step, option LockOption) 
 func (t *AsyncTxn) handleStepsReply(reply *pb.Reply) {
 	t.state.applyIdentity(reply)
 	t.state.lockPoint = reply.GetLockPoint()
-	if failover.IsOutcomeUnknown(reply) {
+	switch {
+	case failover.IsOutcomeUnknown(reply):
 		t.handleLostSteps(reply)
-	} else {
+	case t.state.confirmRecall(reply) && !t.isCanceled:
+		t.beginStepsAgain(t.decodeCall(), LockOption{})
+	default:
 		t.handleCommitReply(reply)
 	}
 }

@@ -34,6 +34,9 @@ type health struct {
 	placementAge   time.Duration
 	needsPlacement bool
 	idleTime       time.Duration // retiring without transactions
+	drainTime      time.Duration // since the node announced its drain
+	// mayHaveMovedTxns is set once a drain has begun to move transactions.
+	mayHaveMovedTxns bool
 	// isUnlisted retires the connection, unless its address is listed again before it closes.
 	isUnlisted bool
 	// isSuperseded is set once the address may be dialed again, although this connection is open.
@@ -89,7 +92,8 @@ func (c *connection) closeIfRetired() {
 		return
 	}
 	c.health.idleTime += checkInterval
-	if c.health.idleTime >= evacuatedCloseDelay || c.health.idleTime >= retireDelay && !c.isEvacuated.Load() {
+	mayAwaitResumes := c.isEvacuated.Load() || c.health.mayHaveMovedTxns
+	if c.health.idleTime >= evacuatedCloseDelay || c.health.idleTime >= retireDelay && !mayAwaitResumes {
 		c.close(errRetired)
 	}
 }

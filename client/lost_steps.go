@@ -53,13 +53,13 @@ func (t *Txn) canBeginAgain() bool { return t.resume.CanBeginAgain() && t.stream
 func (t *Txn) prepareNewBegin() {
 	_ = t.end(nil)
 	t.id = ""
+	t.isRecalled.Store(false)
 	t.resume.BeginAgain()
 }
 
 // handleLostSteps resolves a pipelined call without a known outcome, and repeats it if canBeginAgain.
 func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
-	call, limit := new(pb.Call), t.state.watchdog
-	_ = call.UnmarshalVT(t.encodedCall) // keepCall has encoded it.
+	call, limit := t.decodeCall(), t.state.watchdog
 	canBeginAgain, lossErr := reply == nil && t.state.canBeginAgain(), t.state.makeCommitError(reply)
 	t.state.stopWatchdog()
 	t.state.abandonSteps()
@@ -74,10 +74,20 @@ func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
 				t.endWithRows(rows, err)
 				return
 			}
-			call.FirstSentAt = t.state.resume.CallTime
-			t.pipeline.freeHandle(t.state.handle)
-			t.state.prepareNewBegin()
-			t.startLockingCall(call, cmp.Or(t.firstWriteKey, string(call.Steps[0].Key)), limit.getRemainingLimit())
+			t.beginStepsAgain(call, limit.getRemainingLimit())
 		})
 	}()
+}
+
+func (t *AsyncTxn) decodeCall() *pb.Call {
+	call := new(pb.Call)
+	_ = call.UnmarshalVT(t.encodedCall) // keepCall has encoded it.
+	return call
+}
+
+func (t *AsyncTxn) beginStepsAgain(call *pb.Call, limit LockOption) {
+	call.FirstSentAt = t.state.resume.CallTime
+	t.pipeline.freeHandle(t.state.handle)
+	t.state.prepareNewBegin()
+	t.startLockingCall(call, cmp.Or(t.firstWriteKey, string(call.Steps[0].Key)), limit)
 }

@@ -74,6 +74,7 @@ func (p *pool) run() {
 		case <-p.changed:
 		case <-ticker.C:
 			p.checkConnections()
+			p.leaveDrainingNodes()
 			p.followDemand()
 		case <-p.ctx.Done():
 			return

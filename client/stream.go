@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 )
 
@@ -45,6 +46,7 @@ func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
 	}
 	if call.Operation != pb.Operation_OPERATION_RESUME {
 		s.pending[call.Handle] = txn.replies
+		txn.pendingMove = txn.selectMove(failover.PendingCall{Operation: call.Operation})
 	}
 	wasEmpty := s.queue.GetByteCount() == 0
 	s.queue.AppendElement(call)
@@ -143,6 +145,7 @@ func (s *stream) deliverReply(encoded []byte) error {
 
 func (s *stream) applyStatus(response *pb.SessionResponse) error {
 	if response.Draining {
+		s.connection.isDraining.Store(true)
 		s.connection.isRetiring.Store(true)
 		s.connection.changed.Notify()
 	}

@@ -5,7 +5,10 @@
 // outcome until InterpretLookup knows it. A pipelined call that did not commit is sent anew if State.CanBeginAgain.
 package failover
 
-import pb "github.com/edgechase/edgechase/api/edgechase/v1"
+import (
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
 
 // maxResumeCount limits how often one attempt moves to another node.
 const maxResumeCount = 16
@@ -55,6 +58,9 @@ func (s *State) CanRepeat(call PendingCall) bool {
 	return !s.isDisabled && s.generation < maxResumeCount &&
 		!mayHaveRunSteps && !call.IsCanceled && call.Operation != pb.Operation_OPERATION_ROLLBACK
 }
+
+// IsComplete reports whether the state surely lists all grants. A resume without them ends the transaction.
+func (s *State) IsComplete() bool { return len(s.state)+model.MaxKeyBytes <= model.MaxResumeStateBytes }
 
 // SetResumeFields makes call, which has its begin fields, the first of transaction txnID on another node.
 // A transaction without grants begins again instead, with a new ID.

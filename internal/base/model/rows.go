@@ -52,6 +52,9 @@ func (w *Write) Code(c *codec.Codec) {
 	w.Value.Code(c)
 }
 
+// MaxResumeStateBytes bounds the list of a transaction's grants. A transaction with more does not survive a failure.
+const MaxResumeStateBytes = 1 << 20
+
 // CheckRow returns an error if key or value is outside the limits on client input.
 func CheckRow(key, value []byte) error {
 	if len(key) == 0 || len(key) > MaxKeyBytes {

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxGrantLogBytes bounds a claim. A transaction with more does not survive a failure.
-	maxGrantLogBytes = 1 << 20
+	// maxGrantLogBytes bounds a claim.
+	maxGrantLogBytes = model.MaxResumeStateBytes
 	// overflowMarker ends a grantLog that omits later grants.
 	overflowMarker = 0
 	// lockPointMarker precedes the 8 bytes of a reply's lock point.

@@ -41,12 +41,19 @@ func (c *Coordinator) OpenSession(send func(*pb.Reply)) *Session {
 }
 
 // Close ends the session's transactions, except for those that are committing. No reply or isolation notice follows.
-func (s *Session) Close() {
+func (s *Session) Close() { s.closeTxns(false) }
+
+// CloseForStop is Close on a node that is about to exit. It keeps the locks that the client can resume elsewhere.
+func (s *Session) CloseForStop() { s.closeTxns(true) }
+
+func (s *Session) closeTxns(keepsResumable bool) {
 	txns := s.txns
 	s.txns = flatmap.Map[uint64, *transaction]{}
 	s.isClosed, s.send, s.onIsolation = true, func(*pb.Reply) {}, nil
 	for _, handle := range slices.Sorted(txns.Keys) {
-		s.coordinator.locks.abort(txns.Get(handle), model.OutcomeCanceled)
+		if txn := txns.Get(handle); !keepsResumable || !txn.isResumable {
+			s.coordinator.locks.abort(txn, model.OutcomeCanceled)
+		}
 	}
 }
 

@@ -17,6 +17,7 @@ func runWithNodeFailure(t *testing.T, body func(t *testing.T, f *fixture, failNo
 	for name, injectFault := range map[string]func(*fixture) error{
 		"kill":  func(f *fixture) error { return f.KillNodes(1) },
 		"pause": func(f *fixture) error { return f.PauseNodes(1) },
+		"stop":  (*fixture).stopFirstNode,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFaultFixture(t)

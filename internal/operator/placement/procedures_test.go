@@ -168,11 +168,24 @@ func TestExpiredDrainTimeoutIsAnError(t *testing.T) {
 	store := f.connectTo(1)
 	txn := f.beginWriter(store, "aborted")
 	result := stopNode()
-	require.Contains(t, result.Stderr, "drain timeout of 500ms expired: aborting 1 open transactions")
+	require.Contains(t, result.Stderr, "drain timeout of 500ms expired: interrupting 1 open transactions")
 	require.Equal(t, 1, result.ExitStatus)
 	// A commit that is sent before the client notices the closed connection has an unknown outcome.
 	require.ErrorIs(t, store.Begin(client.TxnOptions{}).Delete(t.Context(), "probe"), client.ErrUnavailable)
 	err := txn.Commit(t.Context())
 	require.True(t, client.IsRetryable(err), "Commit returned %v", err)
 	f.requireValue(f.connectTo(2), "")
+}
+
+func TestExpiredDrainTimeoutLeavesLocksForResumes(t *testing.T) {
+	f := startFixture(t, 3)
+	require.NoError(t, f.StopNodes(1))
+	stopNode := f.startWithFlags(1, "--drain-timeout", "300ms")
+	f.operate("wait")
+	store := f.connectTo(1)
+	txn := f.beginWriter(store, "resumed")
+	require.NoError(t, store.SetAddresses([]string{f.Config.Nodes[0].ClientAddress, f.Config.Nodes[1].ClientAddress}))
+	require.Contains(t, stopNode().Stderr, "drain timeout of 300ms expired")
+	require.NoError(t, txn.Commit(t.Context()))
+	f.requireValue(store, "resumed")
 }

@@ -132,7 +132,7 @@ func (s *session) handleCalls(calls []postedCall) {
 	for group := range slices.Chunk(calls, maxGroupCalls) {
 		if err := s.handleGroup(group); err != nil {
 			s.end(makeMalformedError(err))
-			s.closeTransactions() // A later call, such as a commit, may depend on the malformed one.
+			s.closeTransactions(false) // A later call, such as a commit, may depend on the malformed one.
 			return
 		}
 	}

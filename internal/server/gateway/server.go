@@ -124,8 +124,11 @@ func (s *Server) Serve(listener net.Listener) error {
 	return s.grpcServer.Serve(livenessListener{Listener: listener, timeout: options.SessionTimeout, logger: options.Logger})
 }
 
-// Stop closes all connections, which rolls back their open transactions.
-func (s *Server) Stop() { s.grpcServer.Stop() }
+// Stop closes all connections. Resumable transactions keep their locks, as after a crash, so the loops must stop next.
+func (s *Server) Stop() {
+	s.service.isStopping.Store(true)
+	s.grpcServer.Stop()
+}
 
 // GetUnreadBytes returns the memory that clients occupy by not having read their replies.
 func (s *Server) GetUnreadBytes() int64 { return s.service.budget.chargedBytes.Load() }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
@@ -19,6 +20,8 @@ type storeService struct {
 	options  Options
 	sessions *registry
 	budget   replyBudget
+	// isStopping tells the sessions that the node, not their client, has ended them.
+	isStopping atomic.Bool
 }
 
 // Session runs one stream until either end closes it.
@@ -29,7 +32,7 @@ func (s *storeService) Session(stream pb.StoreService_SessionServer) error {
 		return openSession(stream, &s.options, &s.budget, loopIndex)
 	})
 	defer s.sessions.remove(session)
-	err := session.run()
+	err := session.run(&s.isStopping)
 	if code := status.Code(err); code == codes.InvalidArgument || code == codes.ResourceExhausted {
 		s.options.Logger.Warn("closed a client session", "client", address, "error", err)
 	}

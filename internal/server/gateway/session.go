@@ -58,7 +58,7 @@ func openSession(stream grpc.ServerStream, options *Options, budget *replyBudget
 }
 
 // run returns the stream's status when the session has ended.
-func (s *session) run() error {
+func (s *session) run(isStopping *atomic.Bool) error {
 	go func() { s.end(s.outbox.sendUntilClosed(s.ctx, s.stream, s.scheduleResume)) }()
 	go func() {
 		if err := s.receiveRequests(); !errors.Is(err, io.EOF) {
@@ -69,7 +69,7 @@ func (s *session) run() error {
 	}()
 	<-s.ctx.Done()
 	s.outbox.abandon()
-	s.loop.Post(s.closeTransactions)
+	s.loop.Post(func() { s.closeTransactions(isStopping.Load()) })
 	if err := context.Cause(s.ctx); !errors.Is(err, io.EOF) {
 		return err
 	}
@@ -145,9 +145,13 @@ func (s *session) closeInput() {
 	s.scheduleFlush()
 }
 
-func (s *session) closeTransactions() {
-	if s.transactions != nil {
+func (s *session) closeTransactions(isStopping bool) {
+	switch {
+	case s.transactions == nil:
+	case isStopping:
+		s.transactions.CloseForStop()
+	default:
 		s.transactions.Close()
-		s.transactions = nil
 	}
+	s.transactions = nil
 }

@@ -72,7 +72,7 @@ func (s *server) drain() error {
 			time.Sleep(drainPollInterval) // lets the last replies and frames leave their sockets
 			return nil
 		case now.After(deadline) && counts.local+openCount > 0:
-			return fmt.Errorf("drain timeout of %v expired: aborting %d open transactions, and the lock holders of %d shards that this node still leads",
+			return fmt.Errorf("drain timeout of %v expired: interrupting %d open transactions, and the lock holders of %d shards that this node still leads",
 				timeout, openCount, counts.local)
 		}
 		time.Sleep(drainPollInterval)

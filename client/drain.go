@@ -1,0 +1,109 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
+)
+
+// drainGracePeriod lets short transactions finish on a draining node, because each resume costs a Raft entry per shard.
+const drainGracePeriod = time.Second
+
+// leaveDrainingNodes runs every checkInterval. Unlike an evacuation, it leaves the streams
+// usable, so that a transaction which cannot be resumed finishes on its node.
+func (p *pool) leaveDrainingNodes() {
+	for _, c := range p.connections {
+		if !c.isReady.Load() || !c.isDraining.Load() || c.isEvacuated.Load() {
+			continue
+		}
+		c.health.drainTime += checkInterval
+		if c.health.drainTime < drainGracePeriod || c.countOpenTransactions() == 0 || !c.streams[0].supportsResume() ||
+			!slices.ContainsFunc(p.connections, (*connection).acceptsResumes) {
+			continue
+		}
+		c.health.mayHaveMovedTxns = true
+		for _, stream := range c.streams {
+			for _, txn := range stream.interruptMovableCalls() {
+				txn.moveIfIdle(stream, p.routes.Load())
+			}
+		}
+		for _, pipeline := range p.pipelines.list() {
+			pipeline.post(func() { pipeline.moveTxns(c) })
+		}
+	}
+}
+
+// moveKind is the way in which a transaction leaves a draining node.
+type moveKind uint8
+
+const (
+	moveNever moveKind = iota
+	moveByResume
+	// moveByRecall cancels a pipelined first call, and repeats it if the reply confirms the cancel.
+	moveByRecall
+)
+
+// selectMove returns moveNever if a move could fail, or if the reply to call is due anyway.
+func (t *Txn) selectMove(call failover.PendingCall) moveKind {
+	switch {
+	case call.Operation == pb.Operation_OPERATION_COMMIT || call.IsCanceled:
+		return moveNever
+	case t.resume.CanRepeat(call) && t.resume.IsComplete():
+		return moveByResume
+	case call.Operation == pb.Operation_OPERATION_COMMIT_STEPS && t.resume.CanBeginAgain() && t.watchdog == nil:
+		return moveByRecall
+	default:
+		return moveNever
+	}
+}
+
+// confirmRecall reports whether reply ends a recalled call without effect.
+func (t *Txn) confirmRecall(reply *pb.Reply) bool {
+	return reply.GetOutcome() == pb.Outcome_OUTCOME_CANCELED && t.isRecalled.Load()
+}
+
+// interruptMovableCalls makes the callers repeat their calls on another node. It returns the transactions without a pending call.
+func (s *stream) interruptMovableCalls() (idleTxns []*Txn) {
+	defer s.connection.queued.Notify()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for handle, txn := range s.txns {
+		switch replies, isPending := s.pending[handle]; {
+		case !isPending:
+			idleTxns = append(idleTxns, txn)
+		case txn.pendingMove == moveByResume:
+			delete(s.pending, handle)
+			replies <- nil // It is buffered, and only the remover of the entry sends.
+		case txn.pendingMove == moveByRecall && !txn.isRecalled.Swap(true):
+			s.queue.AppendElement(&pb.Call{Handle: handle, Operation: pb.Operation_OPERATION_CANCEL})
+		}
+	}
+	return idleTxns
+}
+
+// moveIfIdle leaves a transaction whose caller is in one of its methods to the next check.
+func (t *Txn) moveIfIdle(draining *stream, routes *routes) {
+	if !t.mutex.TryLock() {
+		return
+	}
+	defer t.mutex.Unlock()
+	if t.stream == draining && t.selectMove(failover.PendingCall{}) == moveByResume && t.getContextError(t.client.pool.ctx) == nil {
+		t.sendResume(routes, &pb.Call{Operation: pb.Operation_OPERATION_RESUME})
+	}
+}
+
+func (p *Pipeline) moveTxns(draining *connection) {
+	p.deliverReplies()
+	for _, txn := range p.slots {
+		if txn == nil || txn.state.stream == nil || txn.state.stream.connection != draining {
+			continue
+		}
+		if move := txn.state.selectMove(txn.getPendingCall()); move == moveByResume {
+			txn.resume()
+		} else if move == moveByRecall && !txn.state.isRecalled.Swap(true) {
+			txn.state.sendCancel()
+		}
+	}
+}
