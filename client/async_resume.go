@@ -58,7 +58,7 @@ func (t *AsyncTxn) resume() (isSent bool) {
 		return false
 	}
 	t.pipeline.freeHandle(t.state.handle)
-	t.state.replaceStream(target, call.Handle)
+	t.state.replaceStream(target, call)
 	t.isCallUnsent = false
 	return true
 }

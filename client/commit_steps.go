@@ -61,6 +61,9 @@ func (t *Txn) runStepsCall(ctx, limited context.Context, steps []Step, firstSent
 	defer reply.ReturnToVTPool()
 	rows, err := t.applyStepsReply(ctx, reply, steps, primaryKey, canceledErr)
 	isLost := reply == nil && IsRetryable(err)
+	if isLost {
+		t.releaseAbandonedCall(makeStepsCall(steps))
+	}
 	if (isLost || t.confirmRecall(reply)) && t.canBeginAgain() && t.getContextError(limited) == nil && !t.watchdog.hasReachedLimit() {
 		t.prepareNewBegin()
 		return t.runStepsCall(ctx, limited, steps, firstSentAt)
@@ -79,14 +82,18 @@ func (t *Txn) applyStepsReply(ctx context.Context, reply *pb.Reply, steps []Step
 		return rows, nil
 	case failover.NeedsLookup(reply, primaryKey):
 		t.abandonSteps()
-		sent := new(request)
-		sent.addSteps(steps)
-		return t.resolveSteps(ctx, primaryKey, sent.call.Steps)
+		return t.resolveSteps(ctx, primaryKey, makeStepsCall(steps).Steps)
 	case canceledErr != nil && (reply == nil || mayFollowCancel(reply.Outcome)):
 		return nil, canceledErr
 	default:
 		return nil, t.makeCommitError(reply)
 	}
+}
+
+func makeStepsCall(steps []Step) *pb.Call {
+	sent := new(request)
+	sent.addSteps(steps)
+	return &sent.call
 }
 
 // CommitSteps is Txn.CommitSteps, with writes as for Commit. Its result ends the transaction.

@@ -70,6 +70,9 @@ func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
 			rows, err = t.state.resolveSteps(context.Background(), t.firstWriteKey, call.Steps)
 		}
 		t.pipeline.post(func() {
+			if IsRetryable(err) && t.state.stream != nil {
+				t.state.releaseAbandonedCall(call)
+			}
 			if !canBeginAgain || !IsRetryable(err) || t.isCanceled || limit.hasReachedLimit() {
 				t.endWithRows(rows, err)
 				return

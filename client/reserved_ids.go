@@ -2,13 +2,14 @@ package client
 
 import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// assignID gives a call that both begins and commits a transaction one of the stream's reserved IDs, without which a lost
-// reply could not be resolved. It returns false if none is left. It needs s.mutex, because IDs must be sent in order.
+// assignID gives a first call one of the stream's reserved IDs, which names the transaction if the reply is lost. It returns false
+// if none is left for a pipelined call, which could not be resolved. It needs s.mutex, because IDs must be sent in order.
 func (s *stream) assignID(call *pb.Call) bool {
-	if !call.Begin || call.Operation != pb.Operation_OPERATION_COMMIT_STEPS || call.Resume != nil {
+	if call.TxnSequence = 0; !call.Begin || call.Resume != nil {
 		return true
 	}
 	reserved := s.placement.Load().GetReservedIds()
@@ -16,6 +17,9 @@ func (s *stream) assignID(call *pb.Call) bool {
 	usedCount, count := sequence-reserved.GetFirstSequence(), uint64(reserved.GetCount())
 	if usedCount > count/4 && usedCount%(max(count/16, 1)) == 0 {
 		s.sendPing()
+	}
+	if call.Operation != pb.Operation_OPERATION_COMMIT_STEPS && usedCount >= count/2 {
+		return true // The rest of the range is for pipelined calls.
 	}
 	if usedCount >= count {
 		return false
@@ -26,4 +30,16 @@ func (s *stream) assignID(call *pb.Call) bool {
 
 func (s *stream) formatReservedID(sequence uint64) string {
 	return model.TxnID{Sequence: sequence, Coordinator: s.placement.Load().GetReservedIds().GetCoordinator()}.String()
+}
+
+// releaseAbandonedCall has another node free the rows of call, which the transaction has sent and can never commit.
+// They would otherwise stay locked for timers.coordinator if its node has failed.
+func (t *Txn) releaseAbandonedCall(call *pb.Call) {
+	id := t.id
+	if id == "" && t.reservedSequence != 0 {
+		id = t.stream.formatReservedID(t.reservedSequence)
+	}
+	if target := t.client.pool.routes.Load().chooseResumeStream(); target != nil && id != "" {
+		target.sendCall(failover.MakeAbandonCall(id, call))
+	}
 }

@@ -22,13 +22,14 @@ func (t *Txn) setResumeFields(call *pb.Call) {
 	t.resume.SetResumeFields(call, t.id)
 }
 
-// replaceStream binds the transaction to target, which has counted it.
-func (t *Txn) replaceStream(target *stream, handle uint64) {
+// replaceStream binds the transaction to target, which has counted it and queued call.
+func (t *Txn) replaceStream(target *stream, call *pb.Call) {
 	if t.resume.MustCancelOnPreviousNode() {
 		t.sendCancel()
+		t.releaseAbandonedCall(call)
 	}
 	t.stream.removeTxn(t)
-	t.stream, t.handle = target, handle
+	t.stream, t.handle, t.reservedSequence = target, call.Handle, call.TxnSequence
 	t.watchdog.setStream(target)
 }
 
@@ -54,7 +55,7 @@ func (t *Txn) sendResume(routes *routes, call *pb.Call) (isSent bool) {
 	if !t.sendCall(target, call) {
 		return false
 	}
-	t.replaceStream(target, call.Handle)
+	t.replaceStream(target, call)
 	if t.stopRelease != nil {
 		t.stopRelease()
 	}

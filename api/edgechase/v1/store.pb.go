@@ -39,6 +39,8 @@ const (
 	// This call may overlap another, and has no reply of its own: a pending lock
 	// call still gets exactly one reply. If that reply was a grant already on its
 	// way, the transaction has ended nevertheless.
+	// With resume.txn_id, it ignores handle, and frees the rows that a transaction
+	// of a failed node holds or awaits on the shards of keys.
 	Operation_OPERATION_CANCEL Operation = 5
 	// Only Call.resume, for a transaction that had no call in progress. It has no reply: the next
 	// call may follow at once, and gets the outcome if the resume has failed.
@@ -582,7 +584,8 @@ type Call struct {
 	Exclusive []bool `protobuf:"varint,20,rep,packed,name=exclusive,proto3" json:"exclusive,omitempty"`
 	// For OPERATION_COMMIT_STEPS. timeout_us and no_wait apply to their locks.
 	Steps []*Step `protobuf:"bytes,21,rep,name=steps,proto3" json:"steps,omitempty"`
-	// With begin: a sequence number of Placement.reserved_ids, or 0 for any ID.
+	// With begin: a sequence number of Placement.reserved_ids, or 0 for any ID. A lock call
+	// gets another ID if that number has expired.
 	TxnSequence uint64 `protobuf:"fixed64,22,opt,name=txn_sequence,json=txnSequence,proto3" json:"txn_sequence,omitempty"`
 	// With begin: lock calls may return values whose commit is not yet durable, so that a contended row passes on sooner.
 	// Set it only if nothing acts on a value before OPERATION_COMMIT, with or without writes, has returned COMMITTED.

@@ -6,6 +6,8 @@
 package failover
 
 import (
+	"slices"
+
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -77,6 +79,16 @@ func (s *State) SetResumeFields(call *pb.Call, txnID string) {
 // MustCancelOnPreviousNode reports whether a move leaves another transaction ID behind.
 // For a transaction that keeps its ID, a cancel would release its locks.
 func (s *State) MustCancelOnPreviousNode() bool { return !s.hasGrants() }
+
+// MakeAbandonCall returns the call with which any node frees the rows that call, sent as txnID, may hold or await.
+// The transaction must be unable to commit: it has no grants and call only locks, or a lookup has said so.
+func MakeAbandonCall(txnID string, call *pb.Call) *pb.Call {
+	abandon := &pb.Call{Operation: pb.Operation_OPERATION_CANCEL, Resume: &pb.Resume{TxnId: txnID}, Keys: slices.Clone(call.Keys)}
+	for _, step := range call.Steps {
+		abandon.Keys = append(abandon.Keys, step.Key)
+	}
+	return abandon
+}
 
 // CanBeginAgain reports whether a lost pipelined call that has not committed may be repeated as a new
 // transaction. That requires it to be the first, so that the caller has seen no row.

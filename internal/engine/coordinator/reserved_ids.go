@@ -42,10 +42,12 @@ func (r *reservedIDs) takeSequence(sequence uint64) ending {
 		return makeInvalid("txn_sequence %d is not above %d, which this stream has used", sequence, r.lastUsed)
 	case slices.ContainsFunc(r.starts[:], func(start uint64) bool { return start != 0 && sequence-start < reservedIDCount }):
 		r.lastUsed = sequence
-	case sequence < r.starts[len(r.starts)-1]:
+	case r.hasExpired(sequence):
 		return ending{outcome: model.OutcomeOverloaded, detail: "the call arrived after its txn_sequence had expired"}
 	default:
 		return makeInvalid("txn_sequence %d is not reserved for this stream", sequence)
 	}
 	return ending{}
 }
+
+func (r *reservedIDs) hasExpired(sequence uint64) bool { return sequence < r.starts[len(r.starts)-1] }

@@ -98,11 +98,7 @@ func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (isComplete
 
 func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
 	r := &resumption{primary: noPrimary, isCommit: call.GetOperation() == pb.Operation_OPERATION_COMMIT}
-	for _, key := range call.GetKeys() {
-		r.callShards = append(r.callShards, d.routes.findShard(key))
-	}
-	slices.Sort(r.callShards)
-	r.callShards = slices.Compact(r.callShards)
+	r.callShards = d.listCallShards(call)
 	r.pendingShards = slices.Clone(r.callShards)
 	txn.failureLookup = newFailureLookup(r.callShards)
 	for index := range txn.participants {
@@ -212,6 +208,27 @@ func (d *resumeDriver) finishResume(txn *transaction) {
 		call.TimeoutUs -= min(uint64(elapsed.Microseconds()), call.GetTimeoutUs()-1)
 	}
 	txn.session.startCall(txn, call)
+}
+
+// announceAbandonment tells the shards of call's keys that its client has given up a transaction of another coordinator.
+func (d *resumeDriver) announceAbandonment(call *pb.Call) {
+	var notice wire.AbandonNotice
+	if notice.Txn.UnmarshalText([]byte(call.GetResume().GetTxnId())) != nil {
+		return // A cancel has no reply.
+	}
+	for _, shard := range d.listCallShards(call) {
+		if d.routes.confirmRoute(shard) {
+			d.routes.Send(shard, &notice)
+		}
+	}
+}
+
+func (d *resumeDriver) listCallShards(call *pb.Call) (shards []model.ShardID) {
+	for _, key := range call.GetKeys() {
+		shards = append(shards, d.routes.findShard(key))
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
 }
 
 // checkResume repeats the unanswered claims, and times out a resume for which a shard has been unreachable.

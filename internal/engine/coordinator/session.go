@@ -74,6 +74,8 @@ func (s *Session) HandleCall(call *pb.Call) {
 	}
 	c, txn := s.coordinator, s.txns.Get(call.GetHandle())
 	switch {
+	case call.GetOperation() == pb.Operation_OPERATION_CANCEL && call.GetResume() != nil:
+		c.resumes.announceAbandonment(call)
 	case txn != nil && txn.failureLookup.hasStarted():
 		c.txns.failureLookups.cancelLookup(txn)
 		s.HandleCall(call)
@@ -105,6 +107,9 @@ func (s *Session) HandleCall(call *pb.Call) {
 
 func (s *Session) beginTxn(call *pb.Call) {
 	c := s.coordinator
+	if call.GetOperation() != pb.Operation_OPERATION_COMMIT_STEPS && s.reserved.hasExpired(call.GetTxnSequence()) {
+		call.TxnSequence = 0 // Only a pipelined call depends on its ID for a lookup.
+	}
 	if end := s.checkBegin(call); end.outcome != model.OutcomeOpen {
 		s.refuseBegin(call, end)
 		return

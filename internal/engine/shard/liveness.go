@@ -84,7 +84,7 @@ func (s *livenessSweeper) queryCoordinators() {
 		state.countSweep(isSilent)
 	}
 	for _, txn := range expired {
-		s.expireTxn(txn)
+		s.expireTxn(txn, model.OutcomeLockLost)
 	}
 	silentSweeps := make(map[uint32]int, len(byCoordinator))
 	for _, coordinator := range slices.Sorted(maps.Keys(byCoordinator)) {
@@ -129,25 +129,36 @@ func (s *txnState) countSweep(isSilent bool) {
 	}
 }
 
-func (s *livenessSweeper) expireTxn(txn *transaction) {
+// handleAbandonNotice expires the transaction early. It cannot remove it, because its coordinator may still run.
+func (s *livenessSweeper) handleAbandonNotice(notice *wire.AbandonNotice) {
+	switch txn := s.txns.find(notice.Txn); {
+	case txn == nil || txn.State.isEnded():
+	case txn.State.isLiveIn(phasePrepared):
+		s.participant.queryDecision(txn.ID, true)
+	default:
+		s.expireTxn(txn, model.OutcomeCanceled)
+	}
+}
+
+func (s *livenessSweeper) expireTxn(txn *transaction, outcome model.Outcome) {
 	switch state := &txn.State; {
 	case state.hasProposedWrites():
 	case state.sweepCount >= expiredRetentionSweeps:
 		s.releaser.revokeTxn(txn, func() {})
 	default:
-		s.releaser.restrictor.runWhenRevoked(txn, func() { s.releaseExpiredTxn(txn) })
+		s.releaser.restrictor.runWhenRevoked(txn, func() { s.releaseExpiredTxn(txn, outcome) })
 	}
 }
 
-func (s *livenessSweeper) releaseExpiredTxn(txn *transaction) {
+func (s *livenessSweeper) releaseExpiredTxn(txn *transaction, outcome model.Outcome) {
 	switch state := &txn.State; {
 	case state.hasProposedWrites():
 	case s.releaser.detector.IsPinned(txn.ID): // It stays live, and may propose its writes before the pin ends.
-		s.releaser.detector.RunWhenUnpinned(txn.ID, func() { s.releaseExpiredTxn(txn) })
+		s.releaser.detector.RunWhenUnpinned(txn.ID, func() { s.releaseExpiredTxn(txn, outcome) })
 	case state.getCertificate() != nil:
 		s.releaser.releaseWhenUnpinned(txn, model.OutcomeDeadlock)
 	default:
-		s.releaser.releaseWhenUnpinned(txn, model.OutcomeLockLost)
+		s.releaser.releaseWhenUnpinned(txn, outcome)
 	}
 }
 

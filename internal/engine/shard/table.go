@@ -150,6 +150,8 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(c, payload, &t.env.buffers.release, t.participant.handleRelease)
 	case wire.KindLivenessPong:
 		return wire.Handle(c, payload, new(wire.LivenessPong), t.sweeper.handlePong)
+	case wire.KindAbandonNotice:
+		return wire.Handle(c, payload, new(wire.AbandonNotice), t.sweeper.handleAbandonNotice)
 	case wire.KindLivenessReply:
 		return wire.Handle(c, payload, new(wire.LivenessReply), t.sweeper.handleReply)
 	case wire.KindExpediteRequest:

@@ -25,6 +25,7 @@ const (
 	KindExpediteRequest
 	KindRevocationRequest
 	KindLivenessPong
+	KindAbandonNotice
 )
 
 // Kinds of messages to coordinators.

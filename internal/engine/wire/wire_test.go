@@ -18,7 +18,7 @@ func makeEmptyMessages() []Message {
 		new(CreditMarker),
 		new(Intent), new(IntentAck), new(RevocationRequest), new(RevocationReply), new(LivenessPing), new(LivenessPong),
 		new(SnapshotControl), new(CommitHold), new(CommitHoldReply), new(SnapshotRead), new(RestoreRequest), new(CallReply),
-		new(StallNotice), new(ExpediteRequest), new(Mark), new(WaiterNotice),
+		new(StallNotice), new(ExpediteRequest), new(Mark), new(WaiterNotice), new(AbandonNotice),
 	}
 }
 

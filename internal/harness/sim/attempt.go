@@ -106,7 +106,9 @@ func (a *attempt) startCall() {
 		return
 	}
 	if call.GetBegin() && a.IsPipelined {
-		a.reserveID(call)
+		a.Txn = a.reserveID(call)
+	} else if call.GetBegin() && a.resume.isAutomatic {
+		a.resume.firstCallID = a.reserveID(call)
 	}
 	call.AcceptsProvisional = !a.needsCommittedValues
 	call.Resumable, a.resume.pendingCall = !a.resume.isUnsupported, call

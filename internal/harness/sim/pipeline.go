@@ -61,11 +61,11 @@ func (a *attempt) findWrite(key string) *model.Write {
 	return nil
 }
 
-// reserveID gives a first call that commits the ID with which its outcome can be looked up.
-func (a *attempt) reserveID(call *pb.Call) {
+// reserveID gives a first call the ID with which it can be looked up or abandoned.
+func (a *attempt) reserveID(call *pb.Call) model.TxnID {
 	reserved := a.connection.session.ReserveIDs()
 	call.TxnSequence = reserved.GetFirstSequence()
-	a.Txn = model.TxnID{Sequence: reserved.GetFirstSequence(), Coordinator: reserved.GetCoordinator()}
+	return model.TxnID{Sequence: reserved.GetFirstSequence(), Coordinator: reserved.GetCoordinator()}
 }
 
 // handlePipelinedRows records the stored values that the leading read steps returned.

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/failover"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // maxSuspectDelay is the longest time that a client takes to notice a paused or isolated node.
@@ -20,6 +21,8 @@ type resumeState struct {
 	canBeginAgain bool
 	// pendingCall is the call in progress, or nil.
 	pendingCall *pb.Call
+	// firstCallID is the reserved ID of a first call that only locks.
+	firstCallID model.TxnID
 }
 
 // enableResume has the attempt leave each node that crashes, pauses or reports its isolation.
@@ -98,6 +101,12 @@ func (a *attempt) resumeOn(target *node) {
 		call = r.pendingCall.CloneVT()
 	}
 	call.Begin, call.Priority, call.Age = true, uint32(a.Priority), a.age
+	call.TxnSequence = 0
+	if r.MustCancelOnPreviousNode() && r.isAutomatic {
+		c, abandon := a.connection, failover.MakeAbandonCall(r.firstCallID.String(), call)
+		c.loop.postAfter(c.latency, func() { c.session.HandleCall(abandon) })
+		r.firstCallID = a.reserveID(call)
+	}
 	r.SetResumeFields(call, a.Txn.String())
 	a.coverage.incrementIf(call.GetOperation() == pb.Operation_OPERATION_COMMIT, counterResumedCommitCalls)
 	a.sendCall(call)
