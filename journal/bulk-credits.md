@@ -50,6 +50,25 @@ so repetitions cannot accumulate. The link also needed the transport to keep a c
 - Each snapshot sorted all rows since the last checkpoint, which was 15% of a node's CPU at 5,000 txn/s and grows with the write rate. Views now share a sorted prefix.
 - A `Scan` can ask a shard to omit a large row, whose value file is then not read. 600 concurrent scans of 1 MiB rows on 400 shards take 12 s instead of over 60, and 600 pages of one such row 1.7 s instead of 16.
 
+## Results
+
+Three nodes and 24 shards at 1,000 txn/s with rows of 1 KB, and node 1's link at 100 Mbit/s. Both versions ran at the same time, three times, on an overloaded host.
+The later one also has that hour's changes to admission and the transport. `docs/performance.md` has the runs with 10 million rows.
+
+| Beside | Commits/s before | After | Commit p99 before, ms | After | Cycle p99 before, ms | After |
+|---|---|---|---|---|---|---|
+| Nothing | 885-920 | 893-926 | 25-59 | 28-67 | 32-99 | 33-74 |
+| Sums | 650-715 | 885-948 | 415-453 | 44-122 | 86-89 | 52-68 |
+| Backups | 556-600 | 891-932 | 545-690 | 33-135 | 87-139 | 40-158 |
+| Untagged listings | 345-882 | 906-936 | 429-686 | 113-258 | 145-394 | 86-108 |
+| A flood of 256 KiB rows (two runs before) | 452-549 | 516-555 | 1,147-1,207 | 1,773-2,067 | 606-628 | 365-891 |
+
+A sum takes 3.8-4.4 s instead of 2.5-2.8. On this link the cycle p99 more than doubled in three of the nine runs with snapshots.
+
+**Open.** The flood is a transaction class, and none of this applies to it. It misses the target on a full link, on contended cores, and narrowly on a full disk; its cause was not profiled.
+Untagged listings queue when cores are short, because each costs 400 reads. A granted no-wait call whose row is read slowly ended as `UNAVAILABLE` in one of
+five chaos runs with emptied disks and caps (1 MiB rows, 32 MiB/s).
+
 ## Removed
 
 `maxRestoreBacklogBytes`, `maxMetadataChunkBytes`, the fixed size of a copy's chunks on the link, and the client's dropping of large values that it had received.

@@ -4,6 +4,7 @@
 # Usage: [VARIABLE=VALUE...] scripts/measure-snapshots.sh RATE [BENCH_FLAGS...]
 #
 # CASES selects among alone, sum, backup, listings (200 a second, of one tag), untagged (40 a second) and flood (rows of 256 KiB).
+# The other variables are EDGECHASE, DURATION_SECONDS, CLUSTER_FLAGS, ROW_COUNT, VALUE_BYTES, and LOAD_RATE in batches of 250 rows a second.
 set -euo pipefail
 
 edgechase=${EDGECHASE:-./edgechase}
