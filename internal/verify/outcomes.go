@@ -29,7 +29,7 @@ type outcomeChecker struct {
 func (c *outcomeChecker) checkAttempt(file *source.HistoryFile, attempt *history.Attempt) {
 	countSurvival(c.survival, attempt, c.survey.Clocks.GetHostClock(file).Shift/steady.Microsecond)
 	if f := c.checkOutcome(attempt, file); f != nil {
-		c.findings.AddAt(steady.ConvertToTimestamp(attempt.EndTime*steady.Microsecond+c.survey.Clocks.GetHostClock(file).Shift), f)
+		c.findings.AddAt(steady.ConvertToTimestamp(c.getLifetime(attempt, file).End), f)
 	}
 }
 
@@ -47,7 +47,7 @@ func (c *outcomeChecker) checkOutcome(attempt *history.Attempt, file *source.His
 	if c.survey.ConfirmedCancels[attempt.Txn] && (attempt.Outcome == model.OutcomeCommitted || c.survey.Clients.IsLoggedAsCommitted(attempt.Txn)) {
 		return newOutcomeViolation(P5, attempt, "it committed although an operator's cancel succeeded")
 	}
-	if attempt.Outcome == model.OutcomeLockLost && c.survey.CanceledTxns[attempt.Txn] && c.survey.MayBeResumed(attempt.Txn) {
+	if attempt.Outcome == model.OutcomeLockLost && c.survey.CanceledTxns[attempt.Txn] && c.survey.MayBeResumed(attempt.Txn, c.getLifetime(attempt, file)) {
 		return nil // A shard stores that it has revoked a transaction, but not why.
 	}
 	victim := c.replay.FindVictim(attempt.Txn)
@@ -111,6 +111,12 @@ func hasTimedOut(call history.LockCall) bool {
 	return !call.Granted && call.Timeout > 0 && float64(call.EndTime-call.StartTime+1) >= float64(call.Timeout)*(1-config.MaxClockDrift)
 }
 
+// getLifetime returns the start and the end of attempt on the reference clock.
+func (c *outcomeChecker) getLifetime(attempt *history.Attempt, file *source.HistoryFile) steady.Interval {
+	shift := c.survey.Clocks.GetHostClock(file).Shift
+	return steady.Interval{Start: attempt.StartTime*steady.Microsecond + shift, End: attempt.EndTime*steady.Microsecond + shift}
+}
+
 func (c *outcomeChecker) checkFaultOutcome(attempt *history.Attempt, file *source.HistoryFile) *findings.Finding {
 	var members survey.Scope
 	members.AddCoordinator(attempt.Txn)
@@ -118,12 +124,9 @@ func (c *outcomeChecker) checkFaultOutcome(attempt *history.Attempt, file *sourc
 	for index := range attempt.Locks {
 		members.AddShard(model.FindShard(attempt.Locks[index].Key, file.Header.ShardCount))
 	}
-	clock := c.survey.Clocks.GetHostClock(file)
-	period := steady.Interval{
-		Start: attempt.StartTime*steady.Microsecond + clock.Shift - survey.RecoveryMargin,
-		End:   attempt.EndTime*steady.Microsecond + clock.Shift,
-	}
-	isHostUncertain := clock.Uncertainty > 0
+	period := c.getLifetime(attempt, file)
+	period.Start -= survey.RecoveryMargin
+	isHostUncertain := c.survey.Clocks.GetHostClock(file).Uncertainty > 0
 	// A node that stops closes its client connections before its log.
 	isDisconnected := attempt.Outcome != model.OutcomeLockLost && c.survey.Faults.IsStopping(members.Nodes[0], period.End)
 	if !isHostUncertain && (isDisconnected || c.survey.Faults.IsAffected(members, period)) {

@@ -50,6 +50,19 @@ func TestOperatorCancels(t *testing.T) {
 			loseLockAfter(eventlog.Cancel)(s)
 			s.tearLog(5)
 		}},
+		{name: "torn tail long after the transaction", violated: []Promise{P9}, build: func(s *scenario) {
+			loseLockAfter(eventlog.Cancel)(s)
+			s.advanceTime(time.Minute)
+			s.commitTxn(1, 1, "{4}a")
+			s.tearLog(5)
+		}},
+		{name: "torn tail before an earlier restart", violated: []Promise{P9}, build: func(s *scenario) {
+			s.commitTxn(1, 1, "{4}a")
+			s.restartNode(5, 0)
+			s.openEpoch(4, 5)
+			s.advanceTime(time.Minute)
+			loseLockAfter(eventlog.Cancel)(s)
+		}},
 		{name: "lost lock without a resume", violated: []Promise{P9}, build: loseLockAfter(eventlog.Cancel)},
 		{name: "lost lock without a cancel", violated: []Promise{P9}, build: loseLockAfter(eventlog.Resume)},
 	})

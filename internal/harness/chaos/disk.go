@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/server/node"
@@ -72,7 +73,7 @@ func (i *injector) restartWithArchive(ctx context.Context, fault plannedFault, c
 func corruptFiles(directory string, random *rand.Rand) error {
 	var paths []string
 	collectPath := func(path string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		if err == nil && info.Mode().IsRegular() {
 			paths = append(paths, path)
 		}
 		return err
@@ -85,8 +86,12 @@ func corruptFiles(directory string, random *rand.Rand) error {
 	return corruptRandomFiles(paths, random)
 }
 
-// corruptRandomFiles inverts one byte in each of one to three of paths.
+// corruptRandomFiles inverts one byte in each of one to three of paths. It selects no empty file, which would leave the fault without an effect.
 func corruptRandomFiles(paths []string, random *rand.Rand) error {
+	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Size() == 0
+	})
 	for _, path := range shuffleCopy(random, paths)[:min(1+random.IntN(3), len(paths))] {
 		if err := corruptFile(path, random); err != nil {
 			return err
@@ -98,7 +103,7 @@ func corruptRandomFiles(paths []string, random *rand.Rand) error {
 // corruptFile inverts one byte that precedes the file's preallocated zeros.
 func corruptFile(path string, random *rand.Rand) error {
 	content, err := os.ReadFile(path)
-	if err != nil || len(content) == 0 {
+	if err != nil {
 		return err
 	}
 	content[random.IntN(max(len(bytes.TrimRight(content, "\x00")), 1))] ^= 0xff

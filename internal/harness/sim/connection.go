@@ -95,6 +95,9 @@ func (a *attempt) scheduleReply(c *connection, sent *reply) {
 
 func (a *attempt) sendCall(call *pb.Call) {
 	c := a.connection
+	if call.GetBegin() && a.resume.GetGeneration() > 0 {
+		a.lastResumeTime = a.now
+	}
 	if a.trace != nil {
 		a.tracef("client %s calls %s %q on node %d", a.Txn, call.GetOperation(), call.GetKeys(), c.loop.id)
 	}

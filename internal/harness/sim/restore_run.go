@@ -194,17 +194,18 @@ func (r *restoreRun) checkReader(reader *attempt, decision model.RestoreState) {
 		}
 	}
 	isRestored := decision.Phase == model.RestoreEnded
-	mustSeeRows := isRestored && (hasWrittenRow(reader) && !r.isDeletedBeforeRestore(reader.Writes[0].Key) || reader == r.readers[len(r.readers)-1])
+	mustSeeRows := isRestored && (hasWrittenRow(reader) && !r.isDeletedBeforeRestore(reader) || reader == r.readers[len(r.readers)-1])
 	if (mustSeeRows || existingCount > 0) && (!isRestored || restoredCount < r.plan.shardCount) {
 		r.reportViolation(RestoreAtomicity, "%s read %d of %d restored rows, and the decision is %+v", reader.Txn, restoredCount, r.plan.shardCount, decision)
 	}
 }
 
-// isDeletedBeforeRestore reports whether a transaction that saw no restored row may have deleted key.
-func (r *restoreRun) isDeletedBeforeRestore(key string) bool {
+// isDeletedBeforeRestore reports whether a transaction that saw no restored row may have deleted the row of writer after that write.
+func (r *restoreRun) isDeletedBeforeRestore(writer *attempt) bool {
 	return slices.ContainsFunc(r.readers, func(a *attempt) bool {
-		write := a.findWrite(key)
-		return write != nil && !write.Value.Exists && !a.Locks[0].Value.Exists && (a.Outcome == model.OutcomeCommitted || !a.hasEnded())
+		write := a.findWrite(writer.Writes[0].Key)
+		mayCommitLater := !a.hasEnded() || a.Outcome == model.OutcomeCommitted && a.EndTime >= writer.FinishTime
+		return write != nil && !write.Value.Exists && !a.Locks[0].Value.Exists && mayCommitLater
 	})
 }
 

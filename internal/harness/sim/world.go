@@ -45,6 +45,8 @@ type world struct {
 
 	// snapshots have read at least one shard.
 	snapshots []*snapshotReader
+	// lastResumeTime is when a client last resumed an attempt on another node.
+	lastResumeTime time.Duration
 
 	violations []Violation
 	coverage   Coverage

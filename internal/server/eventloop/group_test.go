@@ -33,7 +33,9 @@ func (*textMessage) Kind() wire.Kind { return 1 }
 type recorder struct {
 	queueDelay atomic.Int64
 	events     []string
-	flushCount atomic.Int32
+	// orderedEvents has the events of the messages that the scheduler may not reorder.
+	orderedEvents []string
+	flushCount    atomic.Int32
 }
 
 func (*recorder) CanDeliverEarly(wire.Envelope) bool { return false }
@@ -42,6 +44,9 @@ func (r *recorder) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	var text textMessage
 	err := codec.Unmarshal(envelope.Payload, &text)
 	r.events = append(r.events, fmt.Sprintf("%s from %d", bytes.TrimSpace([]byte(text)), from))
+	if !envelope.IsUrgent() && !envelope.IsBulk() {
+		r.orderedEvents = append(r.orderedEvents, r.events[len(r.events)-1])
+	}
 	return err
 }
 
@@ -200,6 +205,7 @@ func TestRunningLoopFiresTimersMeasuresQueueDelayAndStops(t *testing.T) {
 
 func FuzzFrameRouting(f *testing.F) {
 	f.Add(makeFrame(7, "text", 0, 1, 5, wire.RouteAllLoops))
+	f.Add(append(makeFrame(7, "first", 0), makeFrame(7, "second", wire.RouteAllLoops)[wire.FrameHeaderBytes:]...))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		const loopCount = 3
 		group, machines, _ := newManualGroup(loopCount)
@@ -214,6 +220,7 @@ func FuzzFrameRouting(f *testing.F) {
 			}
 			runUntilIdle(loop)
 			require.ElementsMatch(t, expected.events, machines[index].events)
+			require.Equal(t, expected.orderedEvents, machines[index].orderedEvents)
 		}
 	})
 }

@@ -86,9 +86,12 @@ func (s *Survey) mergeSegmentSummaries() {
 	}
 }
 
-// MayBeResumed reports whether a shard has recorded a resume of txn, or a crash may have lost that record.
-func (s *Survey) MayBeResumed(txn model.TxnID) bool {
-	return len(s.laterCoordinators[txn]) > 0 || s.HasTornTail(steady.MaxTimestamp)
+// MayBeResumed reports whether a shard has recorded a resume of txn, or a crash may have lost such a record from lifetime.
+func (s *Survey) MayBeResumed(txn model.TxnID, lifetime steady.Interval) bool {
+	return len(s.laterCoordinators[txn]) > 0 || slices.ContainsFunc(s.Input.Processes, func(p *source.Process) bool {
+		isRestartedEarlier := p.Successor != nil && p.Successor.FirstTime+p.Successor.Uncertainty < lifetime.Start
+		return !p.IsClosed && !isRestartedEarlier && p.LastTime <= lifetime.End+RecoveryMargin
+	})
 }
 
 // AddLostWriters adds the coordinators and shards of the lost commits that reader depends on, directly or not, to members.
