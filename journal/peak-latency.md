@@ -103,7 +103,7 @@ prefaulting, one run still had 0.35 GiB more than the release; that part is unex
 
 Four alternated pairs then ran on a quiet host. Seven earlier pairs were discarded, because the host took up to 10 cores.
 Lifetime and CPU have medians within 5%. In the runs with about 1 s of steal, p50 is still 1.61-1.65 against 1.45-1.51, which matches the intent's cost.
-**Commit latency is not at parity:** p50 5.0 against 4.4, and p99 14.6 against 11.9. This round added 0.3 ms to that p50. No switch explains the rest, so the next step is to bisect on a quiet host.
+**Commit latency is not at parity:** p50 5.0 against 4.4, and p99 14.6 against 11.9. The changes since the previous release added 0.3 ms to that p50. No switch explains the rest, so the next step is to bisect on a quiet host.
 
 ## Third round: whole runs
 
