@@ -63,6 +63,9 @@ The last search failed 12 of 108 cases, most of them on goodput alone. Each line
 | `--compaction-percent 10` on disks below 10 MiB/s | 74-82% goodput; 97% at 6 MB/s since [small syncs shrink no window](byte-credits.md#a-limit-on-operations) | Windows collapse during each checkpoint, whose pieces exceed their delay target. |
 | `--limit link --reads --row-bytes 65536 --load-percent 500` | 61-93% goodput at 60% utilization | Replies to clients take no credit and get no mark. Their queue probably shrinks the peers' windows, whose pauses then leave the link idle. |
 
+After the later changes to the windows and marks, each line was run once more with its default seed. The first (61% with 16-byte rows), third and fourth still fail.
+The second passes with 1 MiB rows, and so do the last two. One seed does not show that those are fixed.
+
 On real processes (3-5 nodes on 8 cores of a shared machine with a load average near 60, 10 s of overload, one run), 13 of the script's 14 cases pass, with
 no violation, election or `LOCK_LOST` in any. The exception is the first row above. Cycle p99 is 11-39 ms under disk caps, and 49-80 ms under link caps.
 Two runs of earlier commits also missed the recovery or goodput limit in two and in three cases, and the second met the stall.
