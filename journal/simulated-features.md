@@ -46,4 +46,7 @@ one seed in about 50,000 reported that, and the oracle does not excuse it.
 `verify` reports P9 for a resume on a partitioned node, because no shard records that node and a history does not name it: one of 9,000 verified seeds.
 It also reports a no-wait call that ends as `UNAVAILABLE` behind a fence that waits for another, failed shard: one of 3,500. Both are open, and the oracle accepts both.
 
+`verify` reported a false P6 in one more seed (20116 at df591a2), which is open too. After 28 s of drift, two nodes' clocks were 0.56 s apart, beyond its tolerance of 100 ms.
+It placed a partitioned leader's grant after its successor's start; in true time the grant was about 0.26 s earlier, and the oracle accepts it.
+
 A record for each lookup would let `verify` accept the `LOCK_LOST` that it causes. It was rejected, because a client also looks up its own commit, and the record would then excuse a reply that was lost without a fault.
