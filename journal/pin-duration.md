@@ -38,5 +38,9 @@ Five processes, 40 shards, `chaos --faults none --link-round-trip`, on a shared 
 | 200 ms between all | Pairs | Not run | 1.32 s, 1.85 s; passes |
 | 500 ms to one node | Pairs | Not run | Maximum 1.53 s, but **one P9**: a lock table was lost, probably in a leader move to that node, which has 1 s |
 | 300 ms to one node | `timeout-races`, 1 s timeouts | Not run | Maximum 1.31 s, but **167 P9**: `UNAVAILABLE`, because the grace period of 260 ms is below the round trip |
+| 300 ms to one node | `gollard` at 500 a second | Not run | 2.3-2.4 s, 3.0-3.2 s in two runs: **6 and 17 P3**; the examples coincide with leader moves to that node. One run had 58 P9 |
+| 300 ms to one node | `dense`, 300 members on 50 rows | Not run | 3.6 s, 4.5 s: **439 P3**, and 63 P9; the examples are `UNAVAILABLE` final reads |
 
-The last two are fixed timeouts of handovers and of callers' limits, which do not follow the round trip yet.
+Killing nodes for 50 s, the longest failover was 827 ms before and 852 ms after on loopback. With 120 ms between all nodes it was 2.04 s and 2.64 s, which is the price of the extension.
+
+The failures of the 500 ms and `timeout-races` runs are fixed timeouts of handovers and of callers' limits, which do not follow the round trip yet.

@@ -1,0 +1,46 @@
+# 40,000 upgraders beside other load
+
+## Problem
+
+Beside peak load, the last of 40,000 upgraders of one row was aborted after 2.6 s. P3 allows 2 s, and the target is 1 s. **Neither is shown to be met.**
+The host had 32 cores and a load average of 33 to 110 from other work, so a loop got half to nine tenths of a core, and equal code varied by a factor of 1.8.
+
+## Profile and floor
+
+All victims wait on one shard, so one loop resolves them. Alone, that loop was busy for all of the 1.0 to 1.1 s, at 28 µs a victim:
+
+| Work | µs |
+|---|---|
+| Detector messages: probe 1.1, fences 3.4, pins and unpins 3.9, abort 2.4, next start 2.4, notices and lift 1.7, others | 16.5 |
+| Applying five Raft commands | 3.8 |
+| Two lock requests | 3.0 |
+| Checkpoints, sockets, pairing | 4 |
+
+No function has over 8%. A victim is touched in about eight separate steps, each of which misses the cache. One fence for many victims would
+save the part of 3.4 µs that is not per row, and about 1 µs of applying, since each victim still needs its own fence record, restriction and release. It was not built.
+Peak load takes about 60% of the loop, so 1.1 s of work takes over 2.5 s unless the other load yields.
+
+## Steps
+
+The full peak did not fit on that host. These runs use 5 nodes with one loop each, 100 shards and `gollard` at 30,000 a second, which loads a loop alike.
+It gives the other loops four times their usual part of the victims. Longest cycle in seconds, in alternating pairs:
+
+| Change | Before, after |
+|---|---|
+| Hash IDs in registers; sort keys inside the timer heap; restrictions in a flat map; the resolver's own fence as the intent | Alone, the loop's CPU time for four bursts: 5.24, 4.99 s; 5.29, 4.60 s |
+| Weight 4 instead of 1/2 for bulk messages | 3.11, 2.29; 4.14, 2.21; 3.25, 3.03 |
+| That weight; bulk messages pass the queue of other messages; late fences of upgraders halve no round | 3.99, 2.80; 2.88, 2.09; 2.24, 2.47; 2.74, 2.95 |
+
+The weight alone left the bulk queue empty for much of the time. A backlog takes eight rounds, and a remote fence took 350 to 490 ms, because its request
+and its reply each waited behind all other messages. After the last change it took 20 to 170 ms, apart from one stall. That stall had caused five halvings, which cost about 0.8 s.
+
+The cost falls on the other load: the p99 of `gollard`'s own deadlock waits, over its 12 s, rose from 62-157 ms to 234-464 ms, and its worst second fell by up to a third.
+
+Without other load, one run each, before and after the last row: the upgraders took 1.03 and 1.09 s, `dense-10000-on-1000` 0.63 and 0.42 s, and `dense-60000-on-1000` 1.41 and 1.26 s.
+At the full peak, the host served only 27 to 67% of `gollard`. The upgraders then took 3.1 s before, and 4.4 and 4.2 s after, in the two runs that served the least.
+
+## Failed, and not tried
+
+- Rounds that grow with the round trip (Little's law) reached their maximum at once, and mostly lengthened the queues. Dropped after two runs of 3.3 and 3.7 s.
+- The Raft messages of small bulk fences still wait among the other messages, at the follower and at the leader. Expediting them is the next thing to try.
+- Certificates and their evidence are about a quarter of the work, and only the reply to the client needs them. Deferring them would shorten cycles, and delay those replies.
