@@ -16,7 +16,7 @@ type Alignment struct {
 	hasScheduledFault func(model.NodeID, steady.Interval) bool
 
 	hosts []*HostClock
-	// maxTimestampError is the largest distance of an attempt's period from the Timestamp in its TxnID.
+	// maxTimestampError is the largest distance of an attempt's period from a Timestamp that must lie in it.
 	maxTimestampError int64
 	// clockSamples is empty unless there are several hosts.
 	clockSamples map[model.TxnID]*clockSample
@@ -55,8 +55,14 @@ func (c *Alignment) NewAttemptSummary() *AttemptSummary {
 
 // AddAttempt adds attempt to the summary.
 func (s *AttemptSummary) AddAttempt(attempt *history.Attempt) {
-	if beginTime := int64(attempt.Txn.Sequence); beginTime != 0 && !attempt.IsPipelined { // A reserved ID predates its call.
-		s.maxTimestampError = max(s.maxTimestampError, attempt.StartTime*steady.Microsecond-beginTime, beginTime-attempt.EndTime*steady.Microsecond)
+	// A reserved ID predates its call, so it only shows a host clock that is behind.
+	idTime, timestamp := int64(attempt.Txn.Sequence), attempt.LockPoint
+	if timestamp == 0 && attempt.Outcome == model.OutcomeCommitted && !attempt.IsPipelined {
+		timestamp = idTime // Snapshots, and the commits of releases without lock points, use no reserved ID.
+	}
+	s.maxTimestampError = max(s.maxTimestampError, max(idTime, timestamp)-attempt.EndTime*steady.Microsecond)
+	if timestamp != 0 {
+		s.maxTimestampError = max(s.maxTimestampError, attempt.StartTime*steady.Microsecond-timestamp)
 	}
 	if s.samples != nil {
 		sampleAttempt(s.samples, attempt)
