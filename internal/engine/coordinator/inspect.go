@@ -32,6 +32,8 @@ type TxnDescription struct {
 	OpenSeconds float64     `json:"open_seconds"`
 	// StateSeconds is the duration of the pending call or of the idle period.
 	StateSeconds float64 `json:"state_seconds"`
+	// Begin orders transactions by their first calls, which their IDs do not.
+	Begin model.Timestamp `json:"begin,omitempty"`
 	// Node coordinates the transaction. After a resume it may differ from the node in ID.
 	Node model.NodeID `json:"node"`
 	// ResumeCount tells the current coordinator from an earlier one that still has the transaction.
@@ -46,8 +48,8 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 		return TxnDescription{ID: id, State: StateEnded}
 	}
 	description := TxnDescription{
-		ID: id, State: StateIdle, Label: txn.label, Priority: txn.priority,
-		OpenSeconds:  time.Duration(uint64(c.Context.NextTimestamp()) - id.Sequence).Seconds(),
+		ID: id, State: StateIdle, Label: txn.label, Priority: txn.priority, Begin: txn.begin,
+		OpenSeconds:  time.Duration(c.Context.NextTimestamp() - txn.begin).Seconds(),
 		StateSeconds: (c.Context.Now() - txn.periodStart).Seconds(),
 		Node:         c.Context.Node, ResumeCount: uint32(txn.owner.Generation),
 	}

@@ -19,6 +19,8 @@ type transaction struct {
 	endDetail string
 	// listIndex is the index in txnTable.list, until stateEnded.
 	listIndex int32
+	// begin is the time of the first call, which a reserved ID predates. After a resume it is a lower bound.
+	begin model.Timestamp
 
 	clientLink
 	txnProfile

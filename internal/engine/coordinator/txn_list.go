@@ -19,7 +19,7 @@ type TxnQuery struct {
 
 // ListTxns describes the transactions that query selects.
 func (c *Coordinator) ListTxns(query TxnQuery) (descriptions []TxnDescription) {
-	compareTxns := func(left, right *transaction) int { return left.id.Compare(right.id) }
+	compareTxns := func(left, right *transaction) int { return cmp.Compare(left.begin, right.begin) }
 	if query.IsIdleOnly {
 		compareTxns = func(left, right *transaction) int { return cmp.Compare(left.periodStart, right.periodStart) }
 	}

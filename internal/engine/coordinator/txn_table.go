@@ -42,10 +42,10 @@ func (t *txnTable) nextSerial() wire.Serial {
 }
 
 func (t *txnTable) add(txn *transaction, reservedSequence uint64) {
-	begin := t.context.NextTimestamp()
-	txn.id = model.TxnID{Sequence: cmp.Or(reservedSequence, uint64(begin)), Coordinator: t.coordinatorID}
+	txn.begin = t.context.NextTimestamp()
+	txn.id = model.TxnID{Sequence: cmp.Or(reservedSequence, uint64(txn.begin)), Coordinator: t.coordinatorID}
 	if txn.age == 0 {
-		txn.age = begin
+		txn.age = txn.begin
 	}
 	txn.grants = t.grantLogs.takeLog()
 	txn.participants = txn.inlineParticipants[:0]
@@ -55,6 +55,8 @@ func (t *txnTable) add(txn *transaction, reservedSequence uint64) {
 }
 
 func (t *txnTable) addResumed(txn *transaction) {
+	// The age of a first attempt is its begin, and that of a retry is earlier.
+	txn.begin = min(max(model.Timestamp(txn.id.Sequence), txn.age), t.context.NextTimestamp())
 	t.resumed[txn.id] = txn
 	t.appendToList(txn)
 }

@@ -44,7 +44,7 @@ func ListTxns(ctx context.Context, client *admin.Client, query coordinator.TxnQu
 		if query.IsIdleOnly {
 			return cmp.Compare(right.StateSeconds, left.StateSeconds)
 		}
-		return left.ID.Compare(right.ID)
+		return cmp.Or(cmp.Compare(left.Begin, right.Begin), left.ID.Compare(right.ID))
 	})
 	txns = txns[:min(len(txns), query.Limit)]
 	graph.countBlocked(txns)
