@@ -9,3 +9,12 @@ func GetDebt(log Log, store Store) float64 { return max(log.GetDebt(), store.Get
 func ComputeDebt(usage, normal, limit int64) float64 {
 	return min(max(float64(usage-normal)/float64(limit-normal), 0), 1)
 }
+
+// ComputeNormalBacklogBytes returns the unwritten checkpoint bytes at which the debt begins. It is 1 at twice that.
+//
+// The log and memory keep a checkpoint's rows until all of them are written, so they hold up to twice the unwritten
+// bytes. That must stay below the size at which the log's own debt begins, which falls only when a checkpoint completes.
+func ComputeNormalBacklogBytes(maxLogBytes int64) int64 {
+	const minBytes, maxBytes = 8 << 20, 128 << 20 // Below minBytes, a few ordinary checkpoints would be debt.
+	return min(max(maxLogBytes/8, minBytes), maxBytes)
+}

@@ -13,7 +13,7 @@ type backgroundWriter struct {
 	// normalBytes is the backlog at which the node's debt begins.
 	normalBytes int64
 	jobs        []backgroundJob
-	// backlogBytes is the size of all incomplete jobs, and submittedBytes the part of the first that the device has received.
+	// backlogBytes is what the device has not received yet, and submittedBytes what it has received of the first job.
 	backlogBytes, submittedBytes int64
 }
 
@@ -34,11 +34,15 @@ func (w *backgroundWriter) getLag() float64 { return float64(w.backlogBytes) / f
 
 func (w *backgroundWriter) addJob(byteCount int64, done func()) {
 	w.jobs = append(w.jobs, backgroundJob{byteCount, done})
-	w.backlogBytes += byteCount
-	w.scheduler.policy.SetLag(w.class, w.getLag())
+	w.addBacklog(byteCount)
 	if len(w.jobs) == 1 {
 		w.waitForTurn()
 	}
+}
+
+func (w *backgroundWriter) addBacklog(byteCount int64) {
+	w.backlogBytes += byteCount
+	w.scheduler.policy.SetLag(w.class, w.getLag())
 }
 
 func (w *backgroundWriter) waitForTurn() {
@@ -54,6 +58,7 @@ func (w *backgroundWriter) writePiece() {
 	s, job := w.scheduler, w.jobs[0]
 	byteCount := min(job.byteCount-w.submittedBytes, roundUpToBlock(int64(s.policy.GetPieceBytes(w.class))))
 	w.submittedBytes += byteCount
+	w.addBacklog(-byteCount)
 	s.policy.StartPiece(s.device.node.now)
 	s.device.transfer(byteCount, 0, func() {
 		s.policy.FinishPiece(w.class, int(byteCount), s.device.node.now)
@@ -61,8 +66,7 @@ func (w *backgroundWriter) writePiece() {
 			s.readyWriters[0].writePiece()
 		}
 		if w.submittedBytes == job.byteCount {
-			w.jobs, w.backlogBytes, w.submittedBytes = w.jobs[1:], w.backlogBytes-job.byteCount, 0
-			s.policy.SetLag(w.class, w.getLag())
+			w.jobs, w.submittedBytes = w.jobs[1:], 0
 			job.done()
 		}
 		if len(w.jobs) > 0 {

@@ -19,7 +19,7 @@ const (
 // diskPlan is the parameters of one node's disk. A rate of 0 is unlimited.
 type diskPlan struct {
 	bytesPerSecond, operationsPerSecond int64
-	// maxLogBytes is Limits.RaftLogMiB. The backlogs of checkpoints and of compactions may each reach half of it.
+	// maxLogBytes is Limits.RaftLogMiB. The backlog of compactions may reach half of it.
 	maxLogBytes int64
 	// compactionPercent of the checkpointed bytes are written again.
 	compactionPercent int64
@@ -39,7 +39,7 @@ type diskModel struct {
 	entryOffsets                          [][]entryOffset // by shard, for the entries that are not truncated
 	syncCallbacks                         []func()
 	isSyncing                             bool
-	replicas                              []storage.Rows
+	replicas                              []*modeledReplica
 }
 
 type entryOffset struct {
@@ -51,7 +51,7 @@ func newDiskModel(n *node, parameters diskPlan) *diskModel {
 	m := &diskModel{diskPlan: parameters, entryOffsets: make([][]entryOffset, n.plan.shardCount)}
 	m.device = diskDevice{node: n, bytesPerSecond: m.bytesPerSecond, operationsPerSecond: m.operationsPerSecond}
 	m.scheduler.device, m.reads = &m.device, newDiskReader(&m.scheduler)
-	m.checkpoints = backgroundWriter{scheduler: &m.scheduler, class: diskshare.Checkpoint, normalBytes: m.maxLogBytes / 4}
+	m.checkpoints = backgroundWriter{scheduler: &m.scheduler, class: diskshare.Checkpoint, normalBytes: storage.ComputeNormalBacklogBytes(m.maxLogBytes)}
 	m.compactions = backgroundWriter{scheduler: &m.scheduler, class: diskshare.Compaction, normalBytes: m.maxLogBytes / 6}
 	return m
 }
@@ -145,22 +145,21 @@ func (m *diskModel) isCaughtUp() bool {
 
 // getUncheckpointedBytes returns the size of the writes whose checkpoint has not started or not completed.
 func (m *diskModel) getUncheckpointedBytes() int64 {
-	byteCount := m.checkpoints.backlogBytes
+	byteCount := m.checkpoints.backlogBytes + m.checkpoints.submittedBytes
 	for _, replica := range m.replicas {
-		byteCount += int64(replica.GetDirtyBytes())
+		byteCount += int64(replica.GetDirtyBytes()) - replica.backlogBytes
 	}
 	return byteCount
 }
 
 // getOwedBytes returns what checkpoints and compactions must still write for the rows so far.
 func (m *diskModel) getOwedBytes() int64 {
-	return m.getUncheckpointedBytes()*(100+m.compactionPercent)/100 + m.compactions.backlogBytes -
-		m.checkpoints.submittedBytes - m.compactions.submittedBytes
+	return m.getUncheckpointedBytes()*(100+m.compactionPercent)/100 + m.compactions.backlogBytes - m.checkpoints.submittedBytes
 }
 
 // getDebt has the ramps of packages wal and rowstore, scaled to maxLogBytes.
 func (m *diskModel) getDebt() float64 {
 	return max(storage.ComputeDebt(m.getLogBytes(), m.getNormalLogBytes(), m.maxLogBytes/8*7),
-		storage.ComputeDebt(m.checkpoints.backlogBytes, m.checkpoints.normalBytes, m.maxLogBytes/2),
+		storage.ComputeDebt(m.checkpoints.backlogBytes, m.checkpoints.normalBytes, 2*m.checkpoints.normalBytes),
 		storage.ComputeDebt(m.compactions.backlogBytes, m.compactions.normalBytes, m.maxLogBytes/2))
 }

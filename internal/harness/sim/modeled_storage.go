@@ -66,6 +66,9 @@ type modeledReplica struct {
 	rows   *loadedRows
 	// dirtyPaddingBytes is what Replica.GetDirtyBytes lacks.
 	dirtyPaddingBytes int
+	// backlogBytes is the part of the dirty bytes that waits for one of checkpointCount incomplete checkpoints.
+	backlogBytes    int64
+	checkpointCount int
 }
 
 func (r *modeledReplica) ReadCached(key string) (model.Value, bool) {
@@ -100,6 +103,14 @@ func (r *modeledReplica) Write(key []byte, value model.Value) {
 		value.Data = value.Data[:rowHeaderBytes]
 	}
 	r.Replica.Write(key, value)
+	if r.checkpointCount > 0 {
+		r.setBacklog(int64(r.GetDirtyBytes()))
+	}
+}
+
+func (r *modeledReplica) setBacklog(byteCount int64) {
+	r.handle.disk.checkpoints.addBacklog(byteCount - r.backlogBytes)
+	r.backlogBytes = byteCount
 }
 
 func (r *modeledReplica) GetDirtyBytes() int { return r.Replica.GetDirtyBytes() + r.dirtyPaddingBytes }
@@ -108,9 +119,12 @@ func (r *modeledReplica) Checkpoint(metadata []byte, done func()) {
 	remainingCount := 2 // The image in memory and the modeled write complete in either order.
 	completePart := func() {
 		if remainingCount--; remainingCount == 0 {
+			r.checkpointCount--
 			done()
 		}
 	}
+	r.checkpointCount++
+	r.setBacklog(0)
 	r.handle.disk.writeCheckpoint(int64(r.GetDirtyBytes()), func() { r.handle.loop.postWithMessages(completePart) })
 	r.dirtyPaddingBytes = 0
 	r.Replica.Checkpoint(metadata, completePart)

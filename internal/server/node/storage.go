@@ -12,12 +12,13 @@ import (
 // openRowStore must precede openRaftLog, so that a log without a row store proves that the latter was lost.
 func (s *server) openRowStore() (err error) {
 	options := rowstore.Options{
-		Directory:  s.directory.getPath(RowsDirectoryName),
-		MustExist:  s.directory.hasEntry(RaftLogDirectoryName),
-		CacheBytes: s.options.Cluster.Limits.RowCacheMiB << 20,
-		Scheduler:  s.options.scheduler,
-		Logger:     s.options.Logger,
-		Fatal:      s.reportFailure,
+		Directory:   s.directory.getPath(RowsDirectoryName),
+		MustExist:   s.directory.hasEntry(RaftLogDirectoryName),
+		CacheBytes:  s.options.Cluster.Limits.RowCacheMiB << 20,
+		MaxLogBytes: s.options.Cluster.Limits.RaftLogMiB << 20,
+		Scheduler:   s.options.scheduler,
+		Logger:      s.options.Logger,
+		Fatal:       s.reportFailure,
 	}
 	if s.rows, err = rowstore.Open(options); errors.Is(err, storage.ErrCorrupt) {
 		if err := s.quarantineFiles(err, options.Directory); err != nil {

@@ -28,8 +28,10 @@ const (
 const (
 	// MinPieceBytes takes targetDelay at 16 MiB/s. Smaller pieces would spend operations rather than bytes.
 	MinPieceBytes = 32 << 10
-	// maxPieceBytes is the largest transfer that a cloud volume counts as one operation.
+	// maxPieceBytes is the largest transfer that a cloud volume counts as one operation. It applies per pieceLatency of
+	// the disk's unloaded delay, because one piece in flight would otherwise limit the rate by latency, not by bandwidth.
 	maxPieceBytes = 256 << 10
+	pieceLatency  = 250 * time.Microsecond
 	// targetDelay is the time that a piece may take beyond the fastest log sync.
 	targetDelay = 2 * time.Millisecond
 	// activePeriod is how long a class counts as competing after its last piece.
@@ -157,8 +159,9 @@ func (p *Policy) resizePieces(byteCount float64, delay time.Duration, totalWeigh
 	} else if byteCount >= math.Floor(size) {
 		next = size + size/16
 	}
+	maxBytes := maxPieceBytes * max(float64(p.unloadedDelay)/float64(pieceLatency), 1)
 	// One large log write must not make the next piece as large.
-	next = max(min(next, maxPieceBytes), min(totalWeight*float64(p.logBytes), 2*size), MinPieceBytes)
+	next = max(min(next, maxBytes), min(totalWeight*float64(p.logBytes), 2*size), MinPieceBytes)
 	p.extraPieceBytes = next - MinPieceBytes
 }
 

@@ -57,6 +57,21 @@ func TestPieceFollowsTheBandwidth(t *testing.T) {
 	}
 }
 
+func TestLatencyDoesNotLimitTheRateOfPieces(t *testing.T) {
+	const latency, bytesPerSecond = 2 * time.Millisecond, 400 << 20
+	var policy Policy
+	policy.RecordLogSync(0, latency)
+	var now, transferTime time.Duration
+	for range 200 {
+		pieceBytes := policy.GetPieceBytes(Checkpoint)
+		transferTime = time.Duration(pieceBytes) * time.Second / bytesPerSecond
+		policy.StartPiece(now)
+		now += latency + transferTime
+		policy.FinishPiece(Checkpoint, pieceBytes, now)
+	}
+	require.InEpsilon(t, targetDelay, transferTime, 0.1)
+}
+
 func TestLagEarnsAShareOfADiskThatTheLogSaturates(t *testing.T) {
 	for _, disk := range []testDisk{
 		{bytesPerSecond: 100 << 20, logSyncBytes: 1 << 20},

@@ -28,7 +28,9 @@ type commit struct {
 	metadata []byte
 	done     func()
 
-	stagedPaths []string
+	// writtenBytes is the part of layer that has left Store.checkpointBacklogBytes.
+	writtenBytes int
+	stagedPaths  []string
 	// valueFiles and sweep replace those of the shard once the commit is durable.
 	valueFiles []valuefile.Info
 	sweep      sweep
@@ -64,7 +66,6 @@ func (s *Store) runCommits() error {
 		if err := s.saveCommitNumber(group[len(group)-1].number); err != nil {
 			return err
 		}
-		s.addCheckpointBacklog(-int64(byteCount))
 		s.sampleMetrics()
 		for _, member := range group {
 			s.getShardValues(member.replica.shard).sweep = member.sweep
@@ -154,7 +155,8 @@ func (s *Store) stageCheckpoint(staged *commit, isExtended bool) error {
 		return errors.Join(err, rows.writer.Close())
 	}
 	staged.stagedPaths = []string{rows.path, records.path}
-	writer := layerWriter{shard: staged.replica.shard}
+	defer staged.recordProgress(staged.layer.getDirtyBytes())
+	writer := layerWriter{shard: staged.replica.shard, onProgress: staged.recordProgress}
 	collector := s.getShardValues(staged.replica.shard).newCollector(rows, staged.layer, !isExtended)
 	if isExtended {
 		err = writer.writeExtendedLayer(staged.layer, collector, records)

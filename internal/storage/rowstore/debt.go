@@ -1,27 +1,31 @@
 package rowstore
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
 const (
-	// maxCheckpointBacklogBytes limits the memory of the checkpoints that wait for the disk, and of the writes that wait for those.
-	maxCheckpointBacklogBytes = 512 << 20
 	// maxLevelZeroDepth limits the number of tables in which a read looks for a row.
 	maxLevelZeroDepth = 6 * compactionDepth
-
-	// backlogStepBytes keeps the event loops from sharing a counter on every write.
-	backlogStepBytes = 64 << 10
-
-	// The debt begins at these values.
-	normalBacklogBytes   = maxCheckpointBacklogBytes / 2
+	// normalLevelZeroDepth is where the debt begins.
 	normalLevelZeroDepth = 2 * compactionDepth
+
+	// backlogStepBytes keeps goroutines from sharing a counter on every row.
+	backlogStepBytes = 64 << 10
 )
 
 func (h *handle) GetDebt() float64 {
-	return max(storage.ComputeDebt(h.store.checkpointBacklogBytes.Load(), normalBacklogBytes, maxCheckpointBacklogBytes),
+	normalBytes := h.store.getNormalBacklogBytes()
+	return max(storage.ComputeDebt(h.store.checkpointBacklogBytes.Load(), normalBytes, 2*normalBytes),
 		storage.ComputeDebt(h.store.levelZeroDepth.Load(), normalLevelZeroDepth, maxLevelZeroDepth))
+}
+
+func (s *Store) getNormalBacklogBytes() int64 {
+	return storage.ComputeNormalBacklogBytes(cmp.Or(s.options.MaxLogBytes, math.MaxInt64))
 }
 
 // countBlockedWrites adds to the backlog what a replica writes during its checkpoint. The
@@ -34,7 +38,16 @@ func (r *replica) countBlockedWrites() {
 }
 
 func (s *Store) addCheckpointBacklog(byteCount int64) {
-	s.options.Scheduler.SetLag(diskshare.Checkpoint, float64(s.checkpointBacklogBytes.Add(byteCount))/normalBacklogBytes)
+	s.options.Scheduler.SetLag(diskshare.Checkpoint, float64(s.checkpointBacklogBytes.Add(byteCount))/float64(s.getNormalBacklogBytes()))
+}
+
+// recordProgress removes from the backlog the part of a checkpoint that is written. If only its completion
+// lowered the debt, the writers would stop for the duration of each large checkpoint.
+func (c *commit) recordProgress(writtenBytes int) {
+	if writtenBytes > c.writtenBytes {
+		c.replica.store.addCheckpointBacklog(int64(c.writtenBytes - writtenBytes))
+		c.writtenBytes = writtenBytes
+	}
 }
 
 func (s *Store) setLevelZeroDepth(depth int64) {

@@ -1,9 +1,12 @@
 package rowstore
 
 import (
+	"crypto/rand"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -18,10 +21,40 @@ func TestDebtFollowsTheCheckpointBacklog(t *testing.T) {
 	store.commitVersion(opened, 1)
 	require.Zero(t, store.shared.checkpointBacklogBytes.Load())
 	require.Zero(t, store.GetDebt())
-	store.shared.checkpointBacklogBytes.Store(maxCheckpointBacklogBytes / 4 * 3)
+	normalBytes := store.shared.getNormalBacklogBytes()
+	store.shared.checkpointBacklogBytes.Store(normalBytes / 2 * 3)
 	require.InDelta(t, 0.5, store.GetDebt(), 0)
-	store.shared.checkpointBacklogBytes.Store(2 * maxCheckpointBacklogBytes)
+	store.shared.checkpointBacklogBytes.Store(4 * normalBytes)
 	require.InDelta(t, 1, store.GetDebt(), 0)
+	require.NoError(t, store.shared.Close())
+}
+
+func TestDebtFallsWhileOneCheckpointIsWritten(t *testing.T) {
+	t.Parallel()
+	const rowCount, rowBytes = 256, 64 << 10
+	var store testStore
+	var debts []float64
+	options := makeOptions(t)
+	options.MaxLogBytes = 4 * rowCount * rowBytes
+	store = openTestStore(t, options, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if strings.HasSuffix(operation.Path, ".values") && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			debts = append(debts, store.GetDebt())
+		}
+		return nil
+	})))
+	opened, _ := store.OpenReplica(0)
+	for index := range rowCount {
+		value := model.Value{Data: make([]byte, rowBytes), Exists: true}
+		_, _ = rand.Read(value.Data)
+		opened.Write([]byte{byte(index)}, value)
+	}
+	store.commitVersion(opened, 1)
+	require.InDelta(t, 1, debts[0], 0.1)
+	for index := 1; index < len(debts); index++ {
+		require.InDelta(t, debts[index-1], debts[index], 0.2)
+	}
+	require.Zero(t, debts[len(debts)-1])
+	require.Zero(t, store.shared.checkpointBacklogBytes.Load())
 	require.NoError(t, store.shared.Close())
 }
 

@@ -25,6 +25,10 @@ type layerWriter struct {
 	// bounds, if not nil, selects the keys to write.
 	bounds *pebble.IterOptions
 	key    []byte
+	// onProgress, if not nil, receives an estimate of the layer's dirty bytes that the sinks have accepted.
+	onProgress func(writtenBytes int)
+	// finishedBytes is the size of the arenas that are written.
+	finishedBytes int
 }
 
 func (w *layerWriter) writeLayer(source *layer, rows, records sink) error {
@@ -55,7 +59,11 @@ func (w *layerWriter) writeEntries(output sink, space byte, entries *arena, dele
 		}
 	}
 	items = removeDeleted(entries, entries.sortEntries(items), deletions)
+	reportInterval := max(len(items)*backlogStepBytes/max(entries.usedBytes, 1), 1)
 	for index, item := range items {
+		if w.onProgress != nil && index%reportInterval == 0 {
+			w.onProgress(w.finishedBytes + entries.usedBytes*index/len(items))
+		}
 		entries.prefetchAhead(items, index)
 		key, value := entries.getEntry(item.entry)
 		w.key = appendKey(w.key[:0], w.shard, space, key)
@@ -68,6 +76,7 @@ func (w *layerWriter) writeEntries(output sink, space byte, entries *arena, dele
 			return err
 		}
 	}
+	w.finishedBytes += entries.usedBytes
 	return nil
 }
 

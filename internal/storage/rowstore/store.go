@@ -33,7 +33,9 @@ type Options struct {
 	MustExist bool
 	// CacheBytes bounds the row caches, key filters and block cache. Memory is allocated on demand.
 	CacheBytes int64
-	Logger     *slog.Logger
+	// MaxLogBytes is the limit of the Raft log that holds the writes until their checkpoint, or 0 for none. It scales the debt.
+	MaxLogBytes int64
+	Logger      *slog.Logger
 	// Fatal is called, on any goroutine, with an error that must stop the node.
 	Fatal func(error)
 	// Scheduler is shared by all users of the disk. If it is nil, one is created.
