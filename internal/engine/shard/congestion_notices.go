@@ -35,6 +35,10 @@ func (a *lockAcquirer) markIfOverloaded(request *wire.LockRequest) {
 	if weight := a.cpu.DrawWeight(request.Class, context.QueueDelay(), context.Now(), context.Random); weight > 0 {
 		context.SendToCoordinator(request.Owner.GetCoordinator(id), &wire.Mark{Txn: id, Cause: wire.CauseCPU, Weight: weight, Node: context.Node})
 	}
+	// Event records take no credit, so only this mark keeps their queue short. Each abort of a victim waits for that queue.
+	if weight := wire.WeighDelay(a.env.recorder.sink.GetWriteDelay()); weight > 0 {
+		context.SendToCoordinator(request.Owner.GetCoordinator(id), &wire.Mark{Txn: id, Cause: wire.CauseDisk, Weight: weight, Node: context.Node})
+	}
 }
 
 // sendMark reports to the coordinator of txn that it has joined a queue, unless that is short.

@@ -41,6 +41,8 @@ func (discardingSink) Append(*eventlog.Record) {}
 
 func (discardingSink) IsBacklogged() bool { return false }
 
+func (discardingSink) GetWriteDelay() time.Duration { return 0 }
+
 func (discardingSink) Sync(_ model.Timestamp, done func()) { done() }
 
 func openTestTable() *table {

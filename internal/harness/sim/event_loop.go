@@ -2,6 +2,7 @@ package sim
 
 import (
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/timers"
@@ -9,6 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/scheduler"
 	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
 
@@ -72,11 +74,19 @@ func (l *eventLoop) openStorage() storageHandle {
 	})
 }
 
-func (l *eventLoop) syncEventRecords(recordCount int, done func()) {
+// getPieceRecordCount returns how many event records leave the page cache together without a sync.
+func (l *eventLoop) getPieceRecordCount() int {
+	if l.limits == nil {
+		return math.MaxInt
+	}
+	return l.resources.disk.scheduler.policy.GetPieceBytes(diskshare.Checkpoint) / eventRecordBytes
+}
+
+func (l *eventLoop) transferEventRecords(recordCount int, flushCount int64, done func()) {
 	if l.limits == nil {
 		l.scheduleDiskCompletion(done)
 	} else {
-		l.resources.disk.device.transfer(int64(recordCount)*eventRecordBytes, 1, func() { l.postCompletion(done) })
+		l.resources.disk.device.transfer(int64(recordCount)*eventRecordBytes, flushCount, func() { l.postCompletion(done) })
 	}
 }
 

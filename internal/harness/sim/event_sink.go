@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,11 +25,15 @@ type eventSink struct {
 
 	timestamps                      []model.Timestamp // of all records
 	durableCount, segmentStart      int
+	writtenCount                    int // of the records that have reached the disk, with or without a sync
 	lastTimestamp, durableTimestamp model.Timestamp
 
-	syncRequests    []syncRequest
+	syncRequests []syncRequest
+	// isSyncing is also true while a piece is written, because one goroutine does both.
 	isSyncing       bool
 	backgroundTimer *timers.Timer
+	// writeStartTime is the start of the pieces in progress, or 0.
+	writeStartTime time.Duration
 }
 
 type syncRequest struct {
@@ -87,7 +92,7 @@ func (s *eventSink) startSync() {
 	}
 	s.isSyncing = true
 	count, timestamp := len(s.timestamps), s.lastTimestamp
-	s.syncEventRecords(count-s.durableCount, func() {
+	s.writeRecords(count, true, func() {
 		s.isSyncing = false
 		if s.isDiskStalled {
 			return // the end of the stall starts another sync
@@ -101,8 +106,42 @@ func (s *eventSink) startSync() {
 	})
 }
 
+// writeRecords passes the records before count to the disk in pieces, as package diskio does.
+func (s *eventSink) writeRecords(count int, needsSync bool, done func()) {
+	recordCount := count - s.writtenCount
+	if pieceRecordCount := s.getPieceRecordCount(); recordCount >= pieceRecordCount {
+		s.writeStartTime = cmp.Or(s.writeStartTime, s.now)
+		s.transferEventRecords(pieceRecordCount, 0, func() {
+			s.writtenCount += pieceRecordCount
+			s.writeRecords(count, needsSync, done)
+		})
+		return
+	}
+	if s.writeStartTime = 0; !needsSync {
+		done()
+		return
+	}
+	s.transferEventRecords(recordCount, 1, func() {
+		s.writtenCount = count
+		done()
+	})
+}
+
+func (s *eventSink) startWrite() {
+	if s.isSyncing || len(s.timestamps)-s.writtenCount < s.getPieceRecordCount() {
+		return
+	}
+	s.isSyncing = true
+	s.writeRecords(len(s.timestamps), false, func() {
+		if s.isSyncing = false; len(s.syncRequests) > 0 {
+			s.startSync()
+		}
+	})
+}
+
 // Flush implements eventlog.Sink.
 func (s *eventSink) Flush() (rotated bool) {
+	s.startWrite()
 	if s.durableCount < len(s.timestamps) && !s.backgroundTimer.IsPending() {
 		s.backgroundTimer = s.schedule(backgroundSyncInterval, s.startSync)
 	}
@@ -121,6 +160,9 @@ func (s *eventSink) Flush() (rotated bool) {
 func (s *eventSink) IsBacklogged() bool {
 	return s.isDiskStalled && len(s.timestamps)-s.durableCount > maxStalledRecords
 }
+
+// GetWriteDelay implements eventlog.Sink.
+func (s *eventSink) GetWriteDelay() time.Duration { return s.now - cmp.Or(s.writeStartTime, s.now) }
 
 // GetRecoveredTimestamp implements eventlog.Sink.
 func (s *eventSink) GetRecoveredTimestamp() model.Timestamp { return s.recoveredTimestamp }

@@ -61,6 +61,21 @@ func TestIOErrorIsFatal(t *testing.T) {
 	require.ErrorIs(t, log.Close(), syscall.EIO)
 }
 
+func TestWriteDelayLastsAsLongAsTheWrite(t *testing.T) {
+	records := generateRecords(4)
+	fileSystem := &failingFileSystem{FS: vfs.NewMem(), err: syscall.ENOSPC}
+	log := openTestLog(t, "/events", 1<<20, fileSystem)
+	log.appendAndSync(records[:1])
+	log.appendAndSync(records[1:2]) // The preallocation that follows the first sync has ended.
+	require.Zero(t, log.GetWriteDelay())
+	fileSystem.remainingFailures.Store(1 << 40)
+	log.appendRecords(records[2:3])
+	require.Eventually(t, func() bool { return log.GetWriteDelay() > 100*time.Millisecond }, time.Minute, time.Millisecond)
+	fileSystem.remainingFailures.Store(0)
+	log.appendAndSync(records[3:])
+	require.Zero(t, log.GetWriteDelay())
+}
+
 func TestFullDiskCausesBacklog(t *testing.T) {
 	fileSystem := &failingFileSystem{FS: vfs.NewMem(), err: syscall.ENOSPC}
 	fileSystem.remainingFailures.Store(1 << 40)

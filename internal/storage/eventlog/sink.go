@@ -1,6 +1,10 @@
 package eventlog
 
-import "github.com/edgechase/edgechase/internal/base/model"
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
 
 // maxBacklogBytes is more than ten seconds of one loop's records at peak load.
 const maxBacklogBytes = 32 << 20
@@ -81,6 +85,14 @@ func (s *sink) Flush() (rotated bool) {
 
 // IsBacklogged implements Sink.
 func (s *sink) IsBacklogged() bool { return s.stream.backlogBytes.Load() > maxBacklogBytes }
+
+// GetWriteDelay implements Sink.
+func (s *sink) GetWriteDelay() time.Duration {
+	if startTime := s.stream.writeStartTime.Load(); startTime != 0 {
+		return time.Since(writeOrigin) - time.Duration(startTime)
+	}
+	return 0
+}
 
 // GetRecoveredTimestamp implements Sink.
 func (s *sink) GetRecoveredTimestamp() model.Timestamp { return s.stream.writer.recoveredTimestamp }

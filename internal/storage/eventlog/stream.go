@@ -38,6 +38,8 @@ type stream struct {
 	requestedTimestamp atomic.Uint64
 	durableTimestamp   atomic.Uint64
 	backlogBytes       atomic.Int64
+	// writeStartTime is the start of the write in progress, as a duration since writeOrigin, or 0.
+	writeStartTime atomic.Int64
 
 	mutex   sync.Mutex
 	pending submission
@@ -143,6 +145,8 @@ func (s *stream) writeRecords(records *chunkedBuffer) error {
 	if records.getSize() == 0 {
 		return nil
 	}
+	s.writeStartTime.Store(int64(time.Since(writeOrigin)))
+	defer s.writeStartTime.Store(0)
 	defer s.backlogBytes.Add(-int64(records.getSize()))
 	return s.file.writeBlock(blockRecords, records)
 }
