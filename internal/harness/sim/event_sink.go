@@ -32,8 +32,8 @@ type eventSink struct {
 	// isSyncing is also true while a piece is written, because one goroutine does both.
 	isSyncing       bool
 	backgroundTimer *timers.Timer
-	// writeStartTime is the start of the pieces in progress, or 0.
-	writeStartTime time.Duration
+	// writeStartTime is the start of the pieces in progress, or 0. lastWriteDuration is that of the pieces before them.
+	writeStartTime, lastWriteDuration time.Duration
 }
 
 type syncRequest struct {
@@ -117,7 +117,7 @@ func (s *eventSink) writeRecords(count int, needsSync bool, done func()) {
 		})
 		return
 	}
-	if s.writeStartTime = 0; !needsSync {
+	if s.lastWriteDuration, s.writeStartTime = s.getWriteAge(), 0; !needsSync {
 		done()
 		return
 	}
@@ -128,7 +128,11 @@ func (s *eventSink) writeRecords(count int, needsSync bool, done func()) {
 }
 
 func (s *eventSink) startWrite() {
-	if s.isSyncing || len(s.timestamps)-s.writtenCount < s.getPieceRecordCount() {
+	if s.isSyncing {
+		return
+	}
+	if len(s.timestamps)-s.writtenCount < s.getPieceRecordCount() {
+		s.lastWriteDuration = 0 // The page cache has taken the records.
 		return
 	}
 	s.isSyncing = true
@@ -162,7 +166,9 @@ func (s *eventSink) IsBacklogged() bool {
 }
 
 // GetWriteDelay implements eventlog.Sink.
-func (s *eventSink) GetWriteDelay() time.Duration { return s.now - cmp.Or(s.writeStartTime, s.now) }
+func (s *eventSink) GetWriteDelay() time.Duration { return s.lastWriteDuration + s.getWriteAge() }
+
+func (s *eventSink) getWriteAge() time.Duration { return s.now - cmp.Or(s.writeStartTime, s.now) }
 
 // GetRecoveredTimestamp implements eventlog.Sink.
 func (s *eventSink) GetRecoveredTimestamp() model.Timestamp { return s.recoveredTimestamp }

@@ -34,6 +34,15 @@ func TestOperationLimitDoesNotShrinkTheLogWindows(t *testing.T) {
 	require.InEpsilon(t, unlimited.Capacity, limited.Capacity, 0.15)
 }
 
+// Checkpoints of one shard grow until they take seconds, and a disk with a long latency serves few pieces a second.
+func TestHotShardKeepsItsDiskBusyDuringLongCheckpoints(t *testing.T) {
+	t.Parallel()
+	load := parseLoadCase(t, "--limit shard --row-bytes 262144 --nodes 3 --shards 6 --sync-us 2000 --compaction-percent 300")
+	result := RunLoad(load, Options{}, nil)
+	require.NoError(t, result.Err())
+	require.Greater(t, result.Utilization, 0.9)
+}
+
 func TestOverloadsKeepAllPromises(t *testing.T) {
 	t.Parallel()
 	for _, arguments := range []string{
@@ -42,6 +51,7 @@ func TestOverloadsKeepAllPromises(t *testing.T) {
 		"--limit disks --row-bytes 1048576 --disk-kib-s 64000 --seconds 5 --nodes 3 --shards 6",
 		"--limit disks --row-bytes 1048576 --reads --seconds 8 --nodes 3 --shards 6",
 		"--limit shard --row-bytes 65536 --target-rate 100 --load-percent 500 --deadline-ms 1000 --seconds 10",
+		"--limit shard --row-bytes 16 --seconds 4", // The event log has most of the bytes.
 		"--limit link --row-bytes 1000 --target-rate 500 --seconds 5 --lock-timeout-ms 20",
 		"--limit link --row-bytes 8000 --reads --target-rate 500 --load-percent 500 --seconds 3",
 		"--limit link --row-bytes 16 --reads --link-kib-s 400 --seconds 3 --lock-timeout-ms 500 --nodes 3 --shards 6 --loops 1",

@@ -120,7 +120,7 @@ type Sink interface {
 	// IsBacklogged reports that the buffer of unwritten records is over its limit.
 	// Shards accept no lock request while it is.
 	IsBacklogged() bool
-	// GetWriteDelay returns for how long the records that are being written have waited for the disk, or 0.
+	// GetWriteDelay estimates for how long the oldest unwritten record has waited for writes, or returns 0.
 	// The duration of a sync does not count, because fewer records would not shorten it.
 	GetWriteDelay() time.Duration
 	// GetRecoveredTimestamp returns the largest Timestamp that earlier runs of the node have logged, or 0.

@@ -88,10 +88,7 @@ func (s *sink) IsBacklogged() bool { return s.stream.backlogBytes.Load() > maxBa
 
 // GetWriteDelay implements Sink.
 func (s *sink) GetWriteDelay() time.Duration {
-	if startTime := s.stream.writeStartTime.Load(); startTime != 0 {
-		return time.Since(writeOrigin) - time.Duration(startTime)
-	}
-	return 0
+	return time.Duration(s.stream.lastWriteDuration.Load()) + s.stream.getWriteAge()
 }
 
 // GetRecoveredTimestamp implements Sink.

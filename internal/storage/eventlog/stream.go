@@ -40,6 +40,8 @@ type stream struct {
 	backlogBytes       atomic.Int64
 	// writeStartTime is the start of the write in progress, as a duration since writeOrigin, or 0.
 	writeStartTime atomic.Int64
+	// lastWriteDuration is that of the previous write if records arrived during it, or 0.
+	lastWriteDuration atomic.Int64
 
 	mutex   sync.Mutex
 	pending submission
@@ -146,9 +148,21 @@ func (s *stream) writeRecords(records *chunkedBuffer) error {
 		return nil
 	}
 	s.writeStartTime.Store(int64(time.Since(writeOrigin)))
-	defer s.writeStartTime.Store(0)
-	defer s.backlogBytes.Add(-int64(records.getSize()))
-	return s.file.writeBlock(blockRecords, records)
+	err := s.file.writeBlock(blockRecords, records)
+	duration := s.getWriteAge()
+	if s.backlogBytes.Add(-int64(records.getSize())) == 0 {
+		duration = 0
+	}
+	s.writeStartTime.Store(0)
+	s.lastWriteDuration.Store(int64(duration))
+	return err
+}
+
+func (s *stream) getWriteAge() time.Duration {
+	if startTime := s.writeStartTime.Load(); startTime != 0 {
+		return time.Since(writeOrigin) - time.Duration(startTime)
+	}
+	return 0
 }
 
 func (s *stream) syncFile() error {
