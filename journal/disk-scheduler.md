@@ -56,9 +56,40 @@ the short-cycle p99 fell from 106 to 7.0 ms, the commit p99 from 106 to 9.7 ms, 
 - *The depth of level 0 is always debt.* A damaged shard's compaction waits for its repair, so its depth grew without bound and the whole node had a debt of 1.
 - *The log's size bounds the rows in memory.* Not once it is compressed. Writes behind a pending checkpoint now count.
 
+## A hot shard
+
+`simulate load --limit shard --row-bytes 262144 --nodes 3 --sync-us 2000 --compaction-percent 300` committed almost nothing for 25 s. There were two causes.
+
+- One piece of 256 KiB per 2 ms used 36% of the disk. The largest piece now grows with the fastest log sync, by 256 KiB per 250 µs. Its duration still limits it.
+- Each checkpoint of the shard held all writes since the previous one, so they grew, and the debt fell only when one completed. The debt now counts unwritten bytes.
+  The log and memory then hold up to twice that amount, so its limits are halved, and follow `raft_log_mib` down to 64 MiB. The simulator also lacked the writes behind a pending checkpoint.
+
+With both, no second of the overload has fewer than 77 commits at a capacity of 127/s. The disk is 99% used, the debt peaks at 0.34 instead of 1, and memory at 243 instead of 1,097 MiB.
+The cycle p99 rose from 11 to 17 ms, since the disk is now full. One seed; the two changes were not measured apart, nor on real processes.
+
+The simulator measures a compaction's debt in bytes, and now lowers it with each piece too. The row store counts tables, which fall only when a compaction completes,
+but no single checkpoint is debt there. A compaction that outlasts 30 checkpoints of its shard would still stop the writers.
+
+## The event log takes no credit
+
+With `--limit shard --row-bytes 16` on 4 MiB/s, leaders moved. The guess was a queue at the start of the overload, and that the slow-disk rule needed an exception.
+In fact a leader's event records outweigh such rows, and nothing slowed them. Their queue was real, and delayed cycles as well. The rule is unchanged.
+
+| Step, each with the previous ones | Handovers | Cycle p99, ms | Goodput; capacity, per second |
+|---|---|---|---|
+| Before | 20 | Maxima of 475 | |
+| The simulator writes event records in pieces, as the server does, instead of all at each sync | 12 | 5,387, which violates P3 | |
+| A lock request is marked by the age of the event log's write in progress | 2 | 98 | 11,016; 10,428 |
+| The mark adds the previous write, during which the oldest waiting record arrived | 0 with each of three seeds | 65-83 | 10,541-10,898; 11,310-12,367 |
+
+A sync's duration gives no mark: fewer transactions would not shorten it. Debt was not used (reasoned only), because its lowest rate exceeds what such small rows need.
+
 ## Not done
 
 - Each event loop still syncs its own event log. With 1,800 of 3,000 IOPS left to the rest, `cappedLoad` used 117 of 125 MiB/s at a p99 of 12 ms. By arithmetic, the event logs need about 1,000 at peak.
   One file for all loops would save most of that, and changes the event log's format.
+  No way without that was found. A sync covers one file, waiting for others delays a pin, and one flush for several files is durable only on some file systems.
+  The event logs are also a small part below peak. A node that led 4,300 `gollard` transactions a second, with 170 replicas, synced them 65-105 times a second.
+  It synced its Raft log 620 times, wrote or scrubbed 130 pieces, and had 30-40 journal commits, about six for each checkpoint.
 - With real credits, a 16 MiB/s disk was 82 to 94% used in runs at a load average near 70. An idle machine was not available.
 - No real cloud volume was measured. The caps charge a sync what [honest-workloads.md](honest-workloads.md) assumes, and charge no row reads.

@@ -32,6 +32,8 @@ one second, which have two samples with 1 MiB rows. It now waits for the queue, 
 | 1 MiB reads that miss the cache | Eight readers put 8 MiB before each sync | Reads in pieces | 102 handovers and a P3 violation to none |
 | 16-byte reads, link, 5x | Credit counted only values, and no lock request | Both counted; requests are marked | Cycle p99 2.2 s to 0.34 s |
 
+A hot shard that stopped for 20 s, and handovers with 16-byte rows, are in [disk-scheduler.md](disk-scheduler.md#a-hot-shard).
+
 Counting only the replies' overhead passed one seed and failed the next. Marking a request by the age of the oldest unanswered marker gave 136 ms
 where the last completed round trip gives 169 ms, but would let a dead node throttle a whole class.
 
@@ -58,12 +60,10 @@ The last search failed 12 of 108 cases, most of them on goodput alone. Each line
 |---|---|---|
 | `--limit cpu --reads --load-percent 500` with small rows | 67-81% goodput; 30-60% on real processes that share one core | Receiving and queueing the excess first calls takes the CPU. Only a limiter in the client would avoid it. |
 | `--limit link --lock-timeout-ms 20`, with 1 MiB rows or a burst of small ones | P9: a holder's call ends as `UNAVAILABLE` | Its request or reply waits on the link for longer than the 260 ms grace period, and the coordinator cannot rule out that it is a victim. |
-| `--limit shard --row-bytes 16` on 4 MiB/s | Handovers | Probably: syncs queue for over 100 ms at the start of the overload, and the slow-disk rule takes that for a slow disk. |
-| `--limit shard --row-bytes 262144 --sync-us 2000 --compaction-percent 300` | Up to 20 s without a commit on that shard | One piece in flight gives background work 128 MiB/s of a faster disk, and a checkpoint stays debt until all of it is written. |
 | `--compaction-percent 10` on disks below 10 MiB/s | 74-82% goodput; 97% at 6 MB/s since [small syncs shrink no window](byte-credits.md#a-limit-on-operations) | Windows collapse during each checkpoint, whose pieces exceed their delay target. |
 | `--limit link --reads --row-bytes 65536 --load-percent 500` | 61-93% goodput at 60% utilization | Replies to clients take no credit and get no mark. Their queue probably shrinks the peers' windows, whose pauses then leave the link idle. |
 
-After the later changes to the windows and marks, each line was run once more with its default seed. The first (61% with 16-byte rows), third and fourth still fail.
+After the later changes to the windows and marks, each line was run once more with its default seed. The first still fails (61% with 16-byte rows).
 The second passes with 1 MiB rows, and so do the last two. One seed does not show that those are fixed.
 
 On real processes (3-5 nodes on 8 cores of a shared machine with a load average near 60, 10 s of overload, one run), 13 of the script's 14 cases pass, with

@@ -65,17 +65,20 @@ func TestOldestEntryOfAnyShardRetainsTheLog(t *testing.T) {
 	require.Zero(t, disk.getDebt())
 }
 
-func TestCheckpointsAndCompactionsAreDebtUntilWritten(t *testing.T) {
+func TestUnwrittenPartsOfCheckpointsAndCompactionsAreDebt(t *testing.T) {
 	w := newIdleWorld()
-	disk := newDiskModel(w.nodes[0], diskPlan{bytesPerSecond: 8 << 20, maxLogBytes: 16 << 20, compactionPercent: 100})
+	disk := newDiskModel(w.nodes[0], diskPlan{bytesPerSecond: 16 << 20, maxLogBytes: 64 << 20, compactionPercent: 200})
 	isCheckpointed := false
-	disk.writeCheckpoint(8<<20, func() { isCheckpointed = true })
+	disk.writeCheckpoint(16<<20, func() { isCheckpointed = true })
 	require.InDelta(t, 1, disk.getDebt(), 0)
-	require.EqualValues(t, 16<<20, disk.getOwedBytes())
+	require.EqualValues(t, 48<<20, disk.getOwedBytes())
+	w.runFor(250 * time.Millisecond)
+	require.InDelta(t, 0.5, disk.getDebt(), 0.01)
 	require.True(t, w.runUntil(time.Minute, func() bool { return isCheckpointed }))
 	require.InEpsilon(t, time.Second, w.now, 0.01)
-	require.InDelta(t, 1, disk.getDebt(), 0)
-	require.True(t, w.runUntil(time.Minute, disk.isCaughtUp))
-	require.InEpsilon(t, 2*time.Second, w.now, 0.01)
-	require.Zero(t, disk.getOwedBytes())
+	require.InDelta(t, 1, disk.getDebt(), 0.01)
+	require.True(t, w.runUntil(time.Minute, func() bool { return disk.getDebt() == 0 }))
+	require.InEpsilon(t, 7*time.Second/3, w.now, 0.01)
+	require.True(t, w.runUntil(time.Minute, func() bool { return disk.getOwedBytes() == 0 }))
+	require.True(t, disk.isCaughtUp())
 }
