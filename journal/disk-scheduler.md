@@ -77,8 +77,8 @@ In fact a leader's event records outweigh such rows, and nothing slowed them. Th
 
 | Step, each with the previous ones | Handovers | Cycle p99, ms | Goodput; capacity, per second |
 |---|---|---|---|
-| Before | 20 | Maxima of 475 | |
-| The simulator writes event records in pieces, as the server does, instead of all at each sync | 12 | 5,387, which violates P3 | |
+| Before | 20 | 335 | 12,027; 12,902 |
+| The simulator writes event records in pieces, as the server does, instead of all at each sync | 12 | 5,387, which violates P3 | 14,686; 14,715 |
 | A lock request is marked by the age of the event log's write in progress | 2 | 98 | 11,016; 10,428 |
 | The mark adds the previous write, during which the oldest waiting record arrived | 0 with each of three seeds | 65-83 | 10,541-10,898; 11,310-12,367 |
 
