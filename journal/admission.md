@@ -37,10 +37,12 @@ A commit that is in flight when the outage begins still ends as unknown after `O
 Two upgraders of one row were marked, so a counter ran with a window of 2, and two round trips per commit. With more at once, all but one are victims and retry with
 one exclusive lock, which takes one round trip. Waits on one row join no two queues, so they no longer count, and only a group of upgraders above a bound is marked.
 
-| `counter`, 3,000 clients | Gates | Bound 8 | **Bound 16** |
+| `counter`, 3,000 clients | Gates | Bound 8 | Bound 16 |
 |---|---|---|---|
 | Commits/s | 1,201 | 1,066 | 1,327 |
 
+*Real,* with the clusters running at the same time so that they had the same noise: gates 1,107 and 1,295; bound 16, 869 and 946; **bound 32,** 1,003 and 1,313.
+Those runs also showed clients that starved in the regular limiter, while later arrivals passed through the contended one. A backlog now follows its key.
 Without any bound, the group would grow to all clients, and its resolution with it. That was not run.
 
 ## Stalls
@@ -123,4 +125,5 @@ its bystanders at that time. Delaying it at a later, contended key could; that w
 - 3,000 clients that start at once, and take four of 2,000 rows at 100 ms each, commit about 30/s instead of 260 (gates 10). Even the initial windows, used again at each timeout, exceed that table.
 - 2,000 clients that first conflict after 300 ms commit about 200/s (gates 330).
 - `settlements` commit 155 of 200/s (gates 184): sorted locks tolerate more marks than one in five.
+- In such simultaneous runs, `random-order` with 10,000 clients kept 68-84% of the gates' goodput, and `orders` 80-87%. The host was short of CPU, and a commit took 7-13% more of it. The driver shows 97% and 103%.
 - A generator that stalls for over a second looks like a barrier, and its backlog is admitted.

@@ -84,10 +84,14 @@ func (l *Limiter[T]) canAdmitArrival() bool { return len(l.queue) == 0 && l.hasF
 // admitDelayed is reentrant: Options.Start may end a transaction.
 func (l *Limiter[T]) admitDelayed() {
 	for len(l.queue) > 0 && l.hasFreeSlot() {
-		if oldest := l.queue[0]; l.IsCongested() && l.missesDeadline(oldest.deadline, 0) {
+		switch oldest := l.queue[0]; {
+		case l == &l.class.regular && l.controller.contendedKeys.contains(l.class.id, oldest.firstKey, l.getTime()):
+			// Later arrivals with this key would otherwise overtake it, through the contended limiter's window.
+			oldest.moveBacklog(&l.class.contended)
+		case l.IsCongested() && l.missesDeadline(oldest.deadline, 0):
 			oldest.leaveBacklog()
 			l.controller.options.Refuse(oldest.txn)
-		} else {
+		default:
 			oldest.Admit()
 			l.controller.options.Start(oldest.txn)
 		}

@@ -11,7 +11,7 @@ const (
 	MarkedWaiterCount = 2
 	// MaxUpgradeHolderCount is the most holders of a row at which an upgrade is not marked. All but one
 	// of a row's upgraders become victims, so this bounds the attempts that one commit can waste.
-	MaxUpgradeHolderCount = 16
+	MaxUpgradeHolderCount = 32
 )
 
 // lockConflicts finds the waits that multiply, because they join the queues of different rows: a wait for a second

@@ -127,6 +127,24 @@ func TestEarlierMarksDoNotLimitTransactionsThatEndOnlyTogether(t *testing.T) {
 	}
 }
 
+func TestKeyThatBecomesContendedKeepsTheOrderOfItsBacklog(t *testing.T) {
+	const txnCount = 200
+	s, request, arrivals := newTestServer(), Request{FirstKey: []byte("counter")}, []time.Duration(nil)
+	s.onStart = func(txn *testTxn) { arrivals = append(arrivals, txn.arrival) }
+	first := s.beginTxn("increment", request)
+	for range txnCount {
+		s.beginTxn("increment", request)
+	}
+	first.ticket.Mark(Bottleneck{wire.CauseLocks, 1}, wire.UnitMarkWeight)
+	s.advance(2 * serviceTime)
+	for range txnCount {
+		s.beginTxn("increment", request)
+	}
+	s.advance(time.Second)
+	require.Len(t, arrivals, 2*txnCount+1)
+	require.IsNonDecreasing(t, arrivals)
+}
+
 // Planted cycles are such a class: the retries of their victims are marked, and long cycles drain slowly.
 func TestSomeMarksAndLongWaitsDelayNoClassThatIsServed(t *testing.T) {
 	const txnCount, interval = 5000, 10 * time.Millisecond

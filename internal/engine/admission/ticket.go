@@ -52,7 +52,7 @@ func (t *Ticket[T]) Open(txn T, limiter *Limiter[T], request Request) {
 	}
 }
 
-// GetLimiter returns the argument of Open.
+// GetLimiter returns the argument of Open, unless the first key became contended during a delay.
 func (t *Ticket[T]) GetLimiter() *Limiter[T] { return t.limiter }
 
 // GetClass returns the class for the transaction's requests to shards.
@@ -99,6 +99,15 @@ func (t *Ticket[T]) Delay(age model.Timestamp) {
 	if l.hasFreeSlot() {
 		l.pauseAdmission(1) // The suspended transactions of one shard arrive together, in any order.
 	}
+}
+
+// moveBacklog queues a delayed ticket at target instead, with the same age and the delay that it has had.
+func (t *Ticket[T]) moveBacklog(target *Limiter[T]) {
+	since := t.since
+	t.leaveBacklog()
+	t.limiter = target
+	t.Delay(t.age)
+	t.since = since
 }
 
 func (t *Ticket[T]) isInBacklog() bool { return t.state == stateSuspended || t.state == stateQueued }
