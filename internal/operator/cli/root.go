@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +35,7 @@ func registerCommand(constructor func() *cobra.Command) {
 
 // Run executes the command line arguments and returns the exit status.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	isParsed := false
+	var isParsed atomic.Bool // An abandoned command still runs.
 	root := &cobra.Command{
 		Use:           "edgechase",
 		Short:         "A sharded, replicated transactional store with edge-chasing deadlock detection",
@@ -42,7 +43,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
 			err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
-			isParsed = err == nil
+			isParsed.Store(err == nil)
 			return err
 		},
 	}
@@ -60,7 +61,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		return exitSuccess
 	}
 	_, _ = fmt.Fprintln(root.ErrOrStderr(), "edgechase:", err)
-	if !isParsed || errors.As(err, new(usageError)) {
+	if !isParsed.Load() || errors.As(err, new(usageError)) {
 		return exitUsage
 	}
 	return exitFailure
