@@ -67,6 +67,10 @@ the short-cycle p99 fell from 106 to 7.0 ms, the commit p99 from 106 to 9.7 ms, 
 With both, no second of the overload has fewer than 77 commits at a capacity of 127/s. The disk is 99% used, the debt peaks at 0.34 instead of 1, and memory at 243 instead of 1,097 MiB.
 The cycle p99 rose from 11 to 17 ms, since the disk is now full. One seed; the two changes were not measured apart, nor on real processes.
 
+The lower limits exposed a third cause. A window computed its pause from the debt at the time of sending, so a short peak stopped 1 MiB rows for 8 s beside an idle disk.
+Excess bytes now drain at the current rate. Case 74 of `simulate load search` had 85% goodput before, 42% with the lower limits, and 97% with this change.
+A burst can now defer half as much: case 36, an overload of 5 s, fell from 100% to 83%, measured before the third change.
+
 The simulator measures a compaction's debt in bytes, and now lowers it with each piece too. The row store counts tables, which fall only when a compaction completes,
 but no single checkpoint is debt there. A compaction that outlasts 30 checkpoints of its shard would still stop the writers.
 

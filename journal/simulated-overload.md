@@ -54,7 +54,7 @@ Charging less CPU for a first call would have made the CPU cases at 5x pass. Rea
 
 ## Still failing
 
-The last search failed 12 of 108 cases, most of them on goodput alone. Each line has flags for `simulate load`.
+The first search failed 12 of 108 cases, most of them on goodput alone. Each line has flags for `simulate load`.
 
 | Case | Result | Cause |
 |---|---|---|
@@ -65,6 +65,18 @@ The last search failed 12 of 108 cases, most of them on goodput alone. Each line
 
 After the later changes to the windows and marks, each line was run once more with its default seed. The first still fails (61% with 16-byte rows).
 The second passes with 1 MiB rows, and so do the last two. One seed does not show that those are fixed.
+
+A second search followed the changes for a hot shard and for the event log. Of 108 cases, 107 finished within its 12 minutes, none moved a leader, and 9 failed.
+Case 74 has since been fixed; the others were not repeated. `simulate load search --runs 1 --seed N` runs one.
+
+| N | Load | Result | Cause |
+|---|---|---|---|
+| 77 | One shard, 64 KiB rows, 1,000 IOPS | 49% goodput (72% before those changes), and no recovery in time | The operations are all used. Probably the capacity is overestimated, because deferred writes are charged in bytes only. |
+| 36 | Disks, 256 KiB rows, 1,000 IOPS, for 5 s | 83% goodput; the median stays three times as long | The first two seconds have half the rate. The disk stays saturated afterwards, as it did before those changes. |
+| 73, 87 | Link, 1 MiB rows | One replica copy each; 87 also has 67% goodput and a slow recovery | Not examined |
+| 44 | Link, reads, a lock timeout of 20 ms | P9 | As in the second line above |
+| 98 | CPU, reads, 5x | 76% goodput | As in the first line above |
+| 14, 49 | One shard, 200-byte rows; CPU, 1 MiB rows | One commit a second below the goodput limit | Not examined |
 
 On real processes (3-5 nodes on 8 cores of a shared machine with a load average near 60, 10 s of overload, one run), 13 of the script's 14 cases pass, with
 no violation, election or `LOCK_LOST` in any. The exception is the first row above. Cycle p99 is 11-39 ms under disk caps, and 49-80 ms under link caps.

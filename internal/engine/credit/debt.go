@@ -23,24 +23,40 @@ func MakeDebt(fraction float64) Debt { return Debt(fraction * math.MaxUint8) }
 // debtPacer limits a window's rate by the debt of its node.
 type debtPacer struct {
 	level Debt
-	// paidTimes are when the small and the large values so far would have been sent at the rate that level allows.
-	// With one time for both, a large value would stop all small ones for seconds.
-	paidTimes [2]time.Duration
+	// excessBytes are the small and the large values that were sent ahead of the rate, as of updateTime. With one count
+	// for both, a large value would stop all small ones for seconds. They drain at the current rate, not at that of
+	// their send time, so that a short peak of the debt does not cause a long pause.
+	excessBytes [2]float64
+	updateTime  time.Duration
+}
+
+// computeRate returns bytes per second. It requires a level above 0.
+func (p *debtPacer) computeRate() float64 {
+	headroom := float64(math.MaxUint8-p.level) / float64(p.level)
+	return max(halfDebtBytesPerSecond*headroom*headroom, minDebtBytesPerSecond)
 }
 
 func (p *debtPacer) addBytes(byteCount int, now time.Duration) {
-	if p.level > 0 {
-		headroom := float64(math.MaxUint8-p.level) / float64(p.level)
-		bytesPerSecond := max(halfDebtBytesPerSecond*headroom*headroom, minDebtBytesPerSecond)
-		paidTime := p.selectPaidTime(byteCount)
-		*paidTime = max(*paidTime, now) + time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second))
+	if p.drainExcess(now); p.level > 0 {
+		*p.selectExcess(byteCount) += float64(byteCount)
 	}
 }
 
 func (p *debtPacer) isAhead(byteCount int, now time.Duration) bool {
-	return *p.selectPaidTime(byteCount) > now+wire.TargetQueueDelay
+	p.drainExcess(now)
+	return p.level > 0 && *p.selectExcess(byteCount) > p.computeRate()*wire.TargetQueueDelay.Seconds()
 }
 
-func (p *debtPacer) selectPaidTime(byteCount int) *time.Duration {
-	return &p.paidTimes[min(byteCount/minTimedBytes, 1)]
+func (p *debtPacer) drainExcess(now time.Duration) {
+	if p.level == 0 {
+		p.excessBytes = [2]float64{}
+	} else {
+		drainedBytes := p.computeRate() * (now - p.updateTime).Seconds()
+		p.excessBytes = [2]float64{max(p.excessBytes[0]-drainedBytes, 0), max(p.excessBytes[1]-drainedBytes, 0)}
+	}
+	p.updateTime = now
+}
+
+func (p *debtPacer) selectExcess(byteCount int) *float64 {
+	return &p.excessBytes[min(byteCount/minTimedBytes, 1)]
 }
