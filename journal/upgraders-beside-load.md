@@ -29,15 +29,16 @@ It gives the other loops four times their usual part of the victims. Longest cyc
 |---|---|
 | Hash IDs in registers; sort keys inside the timer heap; restrictions in a flat map; the resolver's own fence as the intent | Alone, the loop's CPU time for four bursts: 5.24, 4.99 s; 5.29, 4.60 s |
 | Weight 4 instead of 1/2 for bulk messages | 3.11, 2.29; 4.14, 2.21; 3.25, 3.03 |
-| That weight; bulk messages pass the queue of other messages; late fences of upgraders halve no round | 3.99, 2.80; 2.88, 2.09; 2.24, 2.47; 2.74, 2.95 |
+| That weight; bulk messages pass the queue of other messages; late fences of upgraders halve no round | 3.99, 2.80; 2.88, 2.09; 2.24, 2.47; 2.74, 2.95; 2.21, 2.90 and 2.00 |
 
 The weight alone left the bulk queue empty for much of the time. A backlog takes eight rounds, and a remote fence took 350 to 490 ms, because its request
 and its reply each waited behind all other messages. After the last change it took 20 to 170 ms, apart from one stall. That stall had caused five halvings, which cost about 0.8 s.
 
-The cost falls on the other load: the p99 of `gollard`'s own deadlock waits, over its 12 s, rose from 62-157 ms to 234-464 ms, and its worst second fell by up to a third.
+The cost falls on the other load: the p99 of `gollard`'s own deadlock waits, over its 12 s, rose from 48-157 ms to 234-464 ms, and its worst second fell by up to a third.
 
 Without other load, one run each, before and after the last row: the upgraders took 1.03 and 1.09 s, `dense-10000-on-1000` 0.63 and 0.42 s, and `dense-60000-on-1000` 1.41 and 1.26 s.
 At the full peak, the host served only 27 to 67% of `gollard`. The upgraders then took 3.1 s before, and 4.4 and 4.2 s after, in the two runs that served the least.
+In one later run it served 95%, and they took **2.63 s, which still violates P3**. The gain of the last row is within the noise, and needs a comparison on idle machines.
 
 ## Failed, and not tried
 
