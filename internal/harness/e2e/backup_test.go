@@ -15,6 +15,7 @@ import (
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/operator/localcluster"
 	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
+	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
 // requireCommand runs a command on the cluster, and requires its exit status and a part of its output.
@@ -101,6 +102,7 @@ func TestBackupFailsRatherThanOmitADamagedRow(t *testing.T) {
 	require.NoError(t, f.StopNodes(1))
 	f.damageRow(t, 1, tablePattern, f.keys[storedRowsPerShard/2])
 	require.NoError(t, f.StartNodes(1))
+	f.waitForStatus(t, 1, func(status *admin.NodeStatus) bool { return len(status.ServingShards) == f.Config.ShardCount })
 	f.requireCommand(t, 1, "shard 0 has damaged rows", "backup", "--output-dir", directory)
 	f.requireCommand(t, 1, "shard 0 has damaged rows", "export", "--output", filepath.Join(directory, "rows.jsonl"))
 	entries, err := os.ReadDir(directory)
