@@ -127,3 +127,8 @@ its bystanders at that time. Delaying it at a later, contended key could; that w
 - `settlements` commit 155 of 200/s (gates 184): sorted locks tolerate more marks than one in five.
 - In such simultaneous runs, `random-order` with 10,000 clients kept 68-84% of the gates' goodput, and `orders` 80-87%. The host was short of CPU, and a commit took 7-13% more of it. The driver shows 97% and 103%.
 - A generator that stalls for over a second looks like a barrier, and its backlog is admitted.
+
+## An open fault
+
+`isStalled` takes a transaction for a holder of other rows if it waits for any key but its first. The first key is that of the call, not of the
+lock order. A call with unsorted keys that holds nothing thus counts as a blocked holder. Of 600 such readers of one held row, only about 100 were admitted in the first seconds.

@@ -20,39 +20,37 @@ func TestUnreadRepliesAreBoundedAndDeliveredLater(t *testing.T) {
 	large := bytes.Repeat([]byte("v"), client.MaxValueBytes)
 	writer := beginWriter(t, f.store, "small", "{0}small")
 	require.NoError(t, writer.Put(t.Context(), "{1}large", large))
-	require.NoError(t, writer.Commit(t.Context()))
 	var request pb.SessionRequest
 	for handle := range uint64(callCount) {
-		call := makeFirstCall(handle, "{1}large")
-		call.Keys = append(call.Keys, []byte("{0}small"))
+		call := makeFirstCall(handle, "{0}small")
+		call.Keys = append(call.Keys, []byte("{1}large"), []byte("{0}unset"))
 		request.Calls = append(request.Calls, call)
 	}
 	var sessions []pb.StoreService_SessionClient
-	var unreadBytes int64
 	f.store = f.connectTo(t, f.getAddress(1))
 	for range sessionCount {
 		session := f.openSession(t)
 		require.NoError(t, session.Send(&request))
 		sessions = append(sessions, session)
-		f.waitForStats(t, func(stats *engine.Stats) bool { return int(stats.OpenTransactions) == len(sessions)*callCount })
-
-		// Each read follows the messages before it: first the session's requests, and then their replies.
-		f.waitForStats(t, func(stats *engine.Stats) bool { return stats.Admission.DelayedTransactions == 0 })
-		require.Len(t, f.readValues(t, "{0}small", "{1}large")[1], len(large))
-		f.waitForStats(t, func(stats *engine.Stats) bool { return stats.Credit.QueuedBytes == 0 })
-		require.Len(t, f.readValues(t, "{0}small", "{1}large")[1], len(large))
-		status, err := f.admin.GetNodeStatus(t.Context(), 1)
-		require.NoError(t, err)
-		unreadBytes = status.UnreadReplyBytes
-		require.LessOrEqual(t, unreadBytes, int64(expectedBytes+toleranceBytes))
 	}
-	require.InDelta(t, expectedBytes, unreadBytes, toleranceBytes)
+	// Admission would hold back the calls of a session that does not read, so one commit grants them all.
+	f.waitForWaiters(t, sessionCount*callCount)
+	require.NoError(t, writer.Commit(t.Context()))
+
+	// Each read follows the messages before it: first the commit's decision, and then the replies.
+	require.Len(t, f.readValues(t, "{0}small", "{1}large")[1], len(large))
+	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.Credit.QueuedBytes == 0 && stats.Waiters == 0 })
+	require.Len(t, f.readValues(t, "{0}small", "{1}large")[1], len(large))
+	status, err := f.admin.GetNodeStatus(t.Context(), 1)
+	require.NoError(t, err)
+	require.InDelta(t, expectedBytes, status.UnreadReplyBytes, toleranceBytes)
 
 	for _, session := range sessions {
 		for _, reply := range receiveReplies(t, session, callCount) {
-			require.Len(t, reply.Rows, 2, reply.Outcome)
-			require.True(t, bytes.Equal(large, reply.Rows[0].Value))
-			require.Equal(t, "small", string(reply.Rows[1].Value))
+			require.Len(t, reply.Rows, 3, reply.Outcome)
+			require.True(t, bytes.Equal(large, reply.Rows[1].Value))
+			require.Equal(t, "small", string(reply.Rows[0].Value))
+			require.Empty(t, reply.Rows[2].Value)
 		}
 	}
 	f.waitForNodeStatus(t, 1, func(status *admin.NodeStatus) bool { return status.UnreadReplyBytes == 0 })
