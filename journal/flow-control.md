@@ -40,3 +40,20 @@ The linked entries have the measurements.
 | The shared flush and the [pacing of iterations](loop-pacing.md) | They decide when sockets are written and threads wake, not what runs. |
 
 One fixed limit is new: a loop stops reading the streams with unfinished commits once those have [32 MiB](loop-scheduler.md#memory), because a slow client may commit at any time.
+
+## On seven machines
+
+`gollard` at 120,000 a second on seven 8-core virtual machines, one run each. Hosts differed between rows, with up to a third of a machine's CPU stolen.
+
+| Build | Rows and disks | Commits/s | Finding |
+|---|---|---|---|
+| e513714 | 1 KB, uncapped | 110,000 | 0 to 174 elections: the heap prefaulter held up garbage collections. |
+| First with credits | 1 KB, uncapped | 65,000 | The same with unlimited windows. CPU marks after each pause of a loop emptied the admission windows. |
+| The same | 1 KB, capped | 39,000 | 2,830 writes a second of 32 KB: operations were the limit. |
+| Bounded decrease, compression | 1 KB, uncapped; capped | 75,000-90,000; 65,000 | For 20 to 45 s, on an empty store. |
+| b32a5ec | 1 KB, capped, 10 million rows, 10 minutes | 48,000 | No violation or election. Cycle p99 79 ms; e513714 had 600-690 ms and failed `verify`. |
+
+So the promises now hold there, but the rate is below the 58,000 that e513714 reached with its clients limited, in a shorter run. At a quarter of the load the
+volumes already do 2,700 operations a second, of 18 KB each. Fewer and larger syncs are the next step. The uncapped case was not repeated on the last build.
+
+On one machine with one disk, six runs with 1 KB rows had a cycle p99 of 96 to 1,008 ms, and one violated P3. Its cause was not examined.
