@@ -55,6 +55,40 @@ func TestLargeClusterStartsColdAndHealsPartition(t *testing.T) {
 	})
 }
 
+func TestLargeClusterAvoidsSlowRelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowCount, sendDelay = 10, 150 * time.Millisecond
+		leaderCount := *largeNodeCount / 5 * 2
+		cluster := startSimulatedCluster(t, *largeNodeCount, leaderCount, 15*time.Second)
+		leaders, slowNodes, delays := cluster.nodes[:leaderCount], cluster.nodes[leaderCount:][:slowCount], map[int]time.Duration{}
+		sendFrames(leaders, time.Second, time.Second)
+		for _, node := range slowNodes {
+			delays[int(node.id)] = sendDelay
+		}
+		cluster.setSendDelays(delays)
+		sendFrames(leaders, time.Second, 2*time.Second)
+		time.Sleep(time.Second)
+		require.GreaterOrEqual(t, cluster.takeSummary().maxDelay, sendDelay)
+
+		for _, node := range slowNodes {
+			node.SetSlow(true)
+		}
+		time.Sleep(time.Second)
+		sendFrames(leaders, time.Second, 2*time.Second)
+		cluster.assertLosslessDelivery(tickInterval)
+	})
+}
+
+func TestSlowNodeRelaysWithoutAnotherPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSimulatedCluster(t, 3, 1, time.Second)
+		cluster.nodes[2].SetSlow(true)
+		cluster.setCut(func(from, to int) bool { return from+to == 3 })
+		sendFrames(cluster.nodes, 100*time.Millisecond, 3*time.Second)
+		cluster.assertLosslessDelivery(300 * time.Millisecond)
+	})
+}
+
 func TestCutThatLeavesNodesConnectedLosesNothing(t *testing.T) {
 	for name, isCut := range map[string]func(from, to int) bool{
 		"one direction": func(from, to int) bool { return from == 1 && to == 2 },

@@ -21,6 +21,8 @@ const (
 	// slower and larger in a sparse backbone, which has too many paths to need long ones.
 	maxDistance       = 14
 	maxSparseDistance = 8
+	// slowRelayHops makes a path over one slow relay longer than a path over two others.
+	slowRelayHops = 2
 )
 
 // makeEntry returns the entry of a node for itself.
@@ -51,6 +53,18 @@ func (v distanceVector) lowerEntry(node model.NodeID, entry distanceEntry) dista
 	}
 	binary.LittleEndian.PutUint16(v[node*distanceEntryBytes:], uint16(min(entry, v.getEntry(node))))
 	return v
+}
+
+// addSlowRelayHops returns a copy of v in which all other reachable nodes are slowRelayHops further away.
+func (v distanceVector) addSlowRelayHops() (increased distanceVector) {
+	for node := range v.getLength() {
+		entry := v.getEntry(node)
+		if distance := entry.getDistance(); distance > 0 && distance < maxDistance {
+			entry += distanceEntry(min(slowRelayHops, maxDistance-distance)) * oneHop
+		}
+		increased = increased.lowerEntry(node, entry)
+	}
+	return increased
 }
 
 // sharedVector is a distanceVector that any goroutine may read. It is empty at first.

@@ -24,6 +24,7 @@ type routeTable struct {
 	hashSeed    maphash.Seed
 	distances   sharedVector // this node's own
 	updates     wakeup.Signal
+	isSlow      atomic.Bool
 
 	edgeMutex sync.Mutex                    // serializes the writers of edges
 	edges     atomic.Pointer[[]*connection] // replaced, never modified
@@ -114,6 +115,9 @@ func (r *routeTable) advertiseChanges(lifetime context.Context) {
 	for lifetime.Err() == nil && r.updates.Wait(lifetime) == nil {
 		distances, peers, edges := r.computeDistances(), r.peers.Load(), *r.edges.Load()
 		r.distances.storeVector(distances)
+		if r.isSlow.Load() {
+			distances = distances.addSlowRelayHops()
+		}
 		// A node that has lost most of its neighbors may depend on its other edges.
 		needsAllEdges := 2*r.countMissingNeighbors() > peers.neighborCount
 		delay := time.Duration(len(edges)) * advertisementInterval / 4 // bounds the rate of computeDistances

@@ -31,6 +31,7 @@ type simulatedNetwork struct {
 	listeners   []*simulatedListener
 	tunnels     [][]tunnel // the higher ID is first
 	setupCounts []int
+	sendDelays  map[int]time.Duration
 }
 
 type tunnel struct{ readyTime, lastUseTime time.Time }
@@ -45,6 +46,12 @@ func newSimulatedNetwork(highestID int) *simulatedNetwork {
 }
 
 func (n *simulatedNetwork) setCut(isCut func(from, to int) bool) { n.isCut.Store(&isCut) }
+
+func (n *simulatedNetwork) setSendDelays(delays map[int]time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.sendDelays = delays
+}
 
 func (n *simulatedNetwork) healAll() { n.setCut(func(int, int) bool { return false }) }
 
@@ -66,7 +73,7 @@ func (n *simulatedNetwork) computeArrivalTime(from, to int) time.Time {
 		})
 	}
 	used.lastUseTime = now
-	return now.Add(max(used.readyTime.Sub(now), 0) + simulatedLatency)
+	return now.Add(max(used.readyTime.Sub(now), 0) + simulatedLatency + n.sendDelays[from])
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) error {

@@ -101,6 +101,13 @@ func (t *Transport) SetPeers(nodes []config.Node) {
 	t.routes.requestUpdate()
 }
 
+// SetSlow with true makes other nodes relay through this one only if they have no other short path.
+func (t *Transport) SetSlow(isSlow bool) {
+	if t.routes.isSlow.Swap(isSlow) != isSlow {
+		t.routes.requestUpdate()
+	}
+}
+
 // Send queues a copy of frame, which must not be empty, until the next Flush. It never blocks.
 func (t *Transport) Send(peer model.NodeID, lane wire.Lane, frame []byte) {
 	if link := t.getLink(peer, lane); link.enqueueFrame(frame) {
