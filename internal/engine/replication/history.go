@@ -124,8 +124,11 @@ func (s *slot) proposeHistory() {
 		s.adoptHistory(historyID{Cluster: cluster, Shard: s.env.generateID()})
 		return
 	}
-	nodes := s.env.cluster.GetInitialReplicas(gossipShard)
-	if node := nodes[s.env.tickCount%len(nodes)]; node != s.env.self {
+	// The nodes take turns, or their queries would keep gossipShard from starting. Its leader's announcement informs them all.
+	const maxQueryingNodeCount = 32
+	nodes, periodTicks := s.env.cluster.GetInitialReplicas(gossipShard), 1+len(s.env.cluster.Nodes)/maxQueryingNodeCount
+	isDue := (s.env.tickCount+int(s.env.self))%periodTicks == 0
+	if node := nodes[s.env.tickCount/periodTicks%len(nodes)]; isDue && node != s.env.self {
 		peers.sendQueryOncePerTick(peers.get(node))
 	}
 }
