@@ -23,6 +23,8 @@ type step struct {
 	// sharedKeys are the keys of an ordered or pipelined call that it does not lock in exclusive mode.
 	sharedKeys   []string
 	hasCondition bool
+	// onGrant, if set, is called when the lock call has succeeded.
+	onGrant func()
 }
 
 // attempt is the client side of one transaction attempt.
@@ -32,6 +34,7 @@ type attempt struct {
 	coordinatorNode *node
 	connection      *connection
 	age             uint64
+	class           string
 	beginTime       time.Duration
 	onEnd           func()
 
@@ -89,7 +92,7 @@ func (a *attempt) startCall() {
 		return
 	}
 	current := &a.steps[0]
-	call := &pb.Call{Operation: current.operation, Begin: len(a.Locks) == 0, Priority: uint32(a.Priority), Age: a.age}
+	call := &pb.Call{Operation: current.operation, Begin: len(a.Locks) == 0, Priority: uint32(a.Priority), Age: a.age, Class: a.class}
 	switch current.operation {
 	case pb.Operation_OPERATION_COMMIT:
 		a.prepareCommitCall(call)
@@ -199,8 +202,12 @@ func (a *attempt) handleGrant(values []model.Value) {
 		lock.Value = values[index-firstIndex]
 		lock.EndTime = a.getUnixMicroseconds()
 	}
+	onGrant := a.steps[0].onGrant
 	a.steps, a.isBusy = a.steps[1:], false
 	a.addSteps()
+	if onGrant != nil {
+		onGrant()
+	}
 }
 
 func (a *attempt) end(outcome model.Outcome) {
@@ -216,7 +223,7 @@ func (a *attempt) end(outcome model.Outcome) {
 			lock.EndTime = a.EndTime
 		}
 	}
-	a.openAttempts = deleteElement(a.openAttempts, a)
+	a.openAttempts = deleteLastElement(a.openAttempts, a)
 	a.attemptEndTimes[a.Txn] = a.EndTime
 	a.rows.ended = append(a.rows.ended, a)
 	a.checkOutcome()

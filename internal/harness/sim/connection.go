@@ -75,6 +75,7 @@ func (a *attempt) connect(target *node) bool {
 		if source.GetDetail() != "" {
 			a.tracef("reply to %s: %s", a.Txn, source.GetDetail())
 		}
+		c.loop.chargePacket()
 		a.scheduleReply(c, copyReply(source))
 	})
 	a.connection = c
@@ -82,7 +83,7 @@ func (a *attempt) connect(target *node) bool {
 }
 
 func (a *attempt) scheduleReply(c *connection, sent *reply) {
-	a.schedule(c.latency, func() {
+	a.schedule(c.latency+c.loop.passTunnel(), func() {
 		switch {
 		case c.isClosed:
 		case a.hasEnded() || !a.isBusy:
@@ -101,7 +102,8 @@ func (a *attempt) sendCall(call *pb.Call) {
 	if a.trace != nil {
 		a.tracef("client %s calls %s %q on node %d", a.Txn, call.GetOperation(), call.GetKeys(), c.loop.id)
 	}
-	c.loop.postAfter(c.latency, func() {
+	c.loop.postAfter(c.latency+c.loop.passTunnel(), func() {
+		c.loop.chargePacket()
 		c.session.HandleCall(call)
 		if call.GetOperation() == pb.Operation_OPERATION_CANCEL {
 			a.recordCancelDelivery()

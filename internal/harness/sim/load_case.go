@@ -115,7 +115,11 @@ func (c *LoadCase) Validate() error {
 	if !slices.Contains(listLimits(), c.Limit) {
 		return fmt.Errorf("--limit is %q; expected one of %v", c.Limit, listLimits())
 	}
-	for _, p := range c.listParameters() {
+	return validateParameters(c.listParameters())
+}
+
+func validateParameters(parameters []loadParameter) error {
+	for _, p := range parameters {
 		if *p.value < p.minimum || *p.value > p.maximum {
 			return fmt.Errorf("--%s is %d; expected %d to %d", p.name, *p.value, p.minimum, p.maximum)
 		}
@@ -129,7 +133,12 @@ func (c *LoadCase) String() string {
 	if c.IsRead {
 		text += " --reads"
 	}
-	for _, p := range c.listParameters() {
+	return text + formatParameters(c.listParameters())
+}
+
+// formatParameters omits default values.
+func formatParameters(parameters []loadParameter) (text string) {
+	for _, p := range parameters {
 		if *p.value != p.defaultValue {
 			text += fmt.Sprintf(" --%s %d", p.name, *p.value)
 		}

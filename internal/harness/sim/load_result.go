@@ -59,11 +59,15 @@ func (r *LoadResult) Err() error {
 	if len(r.Findings) == 0 {
 		return nil
 	}
+	return fmt.Errorf("%sreplay: go run ./cmd/edgechase simulate load %s", formatFindings(r.Findings), r.Case)
+}
+
+func formatFindings(findings []Violation) string {
 	var text strings.Builder
-	for _, finding := range r.Findings {
+	for _, finding := range findings {
 		fmt.Fprintf(&text, "%s at %s: %s\n", finding.Promise, finding.Time.Round(time.Millisecond), finding.Message)
 	}
-	return fmt.Errorf("%sreplay: go run ./cmd/edgechase simulate load %s", &text, r.Case)
+	return text.String()
 }
 
 func formatMilliseconds(duration time.Duration) string {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/backbone"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -19,6 +20,8 @@ type network struct {
 	envelopes []wire.Envelope
 	// intercept, if set, sees each message on arrival, and returns true to withhold it.
 	intercept func(message) bool
+	// onFrame, if set, sees the messages of each frame that arrives from another node.
+	onFrame func([]wire.Envelope)
 }
 
 // link is one direction of one lane between two nodes.
@@ -28,6 +31,7 @@ type link struct {
 	timer    *timers.Timer
 	// cutCount is the number of faults that block the link. Its frames wait meanwhile.
 	cutCount int
+	wasUsed  bool
 	shaped   *shapedConnection // nil if bandwidth is unlimited
 }
 
@@ -54,12 +58,17 @@ func (n *network) getLanes(from, to *node) []link {
 	return n.links[(int(from.id-1)*len(n.nodes)+int(to.id-1))*int(wire.LaneCount):][:wire.LaneCount]
 }
 
+// hasLink is false for two nodes of a sparse backbone that have exchanged no frame.
+func (n *network) hasLink(first, second *node) bool {
+	return len(n.nodes) <= backbone.MaxFullMeshNodes || n.getLanes(first, second)[wire.LaneMain].wasUsed || n.getLanes(second, first)[wire.LaneMain].wasUsed
+}
+
 func (n *network) sendFrame(from, to *node, lane wire.Lane, frame []byte) {
 	var sendTime [8]byte
 	binary.LittleEndian.PutUint64(sendTime[:], uint64(n.now))
 	_, _ = n.digest.Write(sendTime[:]) // a hash returns no error
 	_, _ = n.digest.Write(frame)
-	if !to.isRunning() {
+	if n.getLanes(from, to)[wire.LaneMain].wasUsed = true; !to.isRunning() {
 		return
 	}
 	frame = slices.Clone(frame)
@@ -87,6 +96,9 @@ func (n *network) deliverFrame(from, to *node, frame []byte) {
 	timestamp, envelopes, err := wire.ParseFrame(frame, n.envelopes[:0])
 	if err != nil {
 		n.reportViolation(Internal, "frame from node %d: %v", from.id, err)
+	}
+	if n.onFrame != nil && from != to {
+		n.onFrame(envelopes)
 	}
 	for _, envelope := range envelopes {
 		if m := (message{envelope, from.id, to.id, timestamp}); n.intercept == nil || !n.intercept(m) {
@@ -173,7 +185,35 @@ func (n *network) partitionNodes(side ...*node) (heal func()) {
 	}
 }
 
+// partitionPastDropTimeout is for a cut that outlasts the transport's retention: all links with waiting frames lose them and are reset.
+func (n *network) partitionPastDropTimeout(firstSide, secondSide []*node) (heal func()) {
+	addCuts := func(cutCount int) {
+		for _, first := range firstSide {
+			for _, second := range secondSide {
+				if lostCount := n.addCuts(first, second, cutCount) + n.addCuts(second, first, cutCount); lostCount > 0 {
+					n.reportReset(first, second)
+				}
+			}
+		}
+	}
+	addCuts(1)
+	return func() { addCuts(-1) }
+}
+
+// addCuts with a negative cutCount also drops the waiting frames.
+func (n *network) addCuts(from, to *node, cutCount int) (lostCount int) {
+	lanes := n.getLanes(from, to)
+	for index := range lanes {
+		l := &lanes[index]
+		if l.cutCount += cutCount; cutCount < 0 {
+			lostCount, l.queue = lostCount+len(l.queue), nil
+		}
+	}
+	return lostCount
+}
+
 func (l *link) sendFrame(frame []byte) {
+	l.from.chargePacket()
 	if l.shaped == nil {
 		l.enqueuePacket(frame)
 	} else {
@@ -184,6 +224,9 @@ func (l *link) sendFrame(frame []byte) {
 func (l *link) enqueuePacket(frame []byte) {
 	sender := l.from
 	latency := sender.random.drawLatency(sender.plan.networkLatency) + sender.extraSendLatency
+	if l.cutCount == 0 {
+		latency += sender.passTunnel() + l.to.passTunnel()
+	}
 	l.queue = append(l.queue, packet{frame: frame, arrivalTime: sender.now + latency})
 	l.scheduleArrival()
 }
@@ -198,6 +241,7 @@ func (l *link) deliverPackets() {
 	count := 0
 	for ; l.cutCount == 0 && count < len(l.queue) && l.queue[count].arrivalTime <= l.to.now; count++ {
 		if frame := l.queue[count].frame; frame != nil {
+			l.to.chargePacket()
 			l.to.network.deliverFrame(l.from, l.to, frame)
 			continue
 		}

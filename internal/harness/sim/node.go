@@ -58,7 +58,9 @@ func (n *node) startProcess() {
 		n.loops = append(n.loops, startEventLoop(n, index, loopCount))
 	}
 	for _, peer := range n.nodes {
-		n.network.reportReset(n, peer)
+		if n.network.hasLink(n, peer) {
+			n.network.reportReset(n, peer)
+		}
 	}
 }
 

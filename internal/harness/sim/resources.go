@@ -4,13 +4,15 @@ import (
 	"time"
 )
 
-// resourcePlan limits the disks, links and CPU time of a run, which must not have faults.
+// resourcePlan limits the disks, links and CPU time of a run.
 type resourcePlan struct {
 	// disks and linkBytesPerSecond are indexed by node ID minus 1.
 	disks              []diskPlan
 	linkBytesPerSecond []int64
 	// costPerKiB is the CPU time for each KiB that an event loop receives or sends, besides plan.inputCost.
 	costPerKiB time.Duration
+	// packetCost is the time that a tunnel takes for one frame, call or reply. It dominates if few share a write.
+	packetCost time.Duration
 	rows       *loadedRows
 }
 
@@ -18,6 +20,7 @@ type resourcePlan struct {
 type nodeResources struct {
 	disk            *diskModel
 	egress, ingress linkShaper
+	tunnel          tunnel
 	// callBytes is the size of the client calls in progress, and replyBytes that of the replies that wait for the link.
 	callBytes, replyBytes int
 }

@@ -100,7 +100,7 @@ func (a *attempt) resumeOn(target *node) {
 	if r.pendingCall != nil {
 		call = r.pendingCall.CloneVT()
 	}
-	call.Begin, call.Priority, call.Age = true, uint32(a.Priority), a.age
+	call.Begin, call.Priority, call.Age, call.Class = true, uint32(a.Priority), a.age, a.class
 	call.TxnSequence = 0
 	if r.MustCancelOnPreviousNode() && r.isAutomatic {
 		c, abandon := a.connection, failover.MakeAbandonCall(r.firstCallID.String(), call)

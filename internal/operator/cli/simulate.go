@@ -49,7 +49,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.BoolVar(&isJSON, "json", false, "print the summary as JSON")
 	command.MarkFlagsMutuallyExclusive("trace", "runs")
 	command.MarkFlagsMutuallyExclusive("trace", "json")
-	command.AddCommand(newSimulateGraphsCommand(), newSimulateLoadCommand())
+	command.AddCommand(newSimulateGraphsCommand(), newSimulateLoadCommand(), newSimulateScaleCommand())
 	return command
 }
 
