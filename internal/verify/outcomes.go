@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -34,8 +33,10 @@ func (c *outcomeChecker) checkAttempt(file *source.HistoryFile, attempt *history
 }
 
 func newOutcomeViolation(promise Promise, attempt *history.Attempt, format string, arguments ...any) *findings.Finding {
-	return findings.NewViolation(promise, []model.TxnID{attempt.Txn}, "%s (label %q) ended as %s at %d us, but %s",
-		attempt.Txn, attempt.Label, attempt.Outcome, attempt.EndTime, fmt.Sprintf(format, arguments...))
+	f := findings.NewViolation(promise, []model.TxnID{attempt.Txn}, "%s (label %q) ended as %s at %d us, but "+format,
+		append([]any{attempt.Txn, attempt.Label, attempt.Outcome, attempt.EndTime}, arguments...)...)
+	f.Symptom = "ended as " + attempt.Outcome.String()
+	return f
 }
 
 // checkOutcome checks P8 and P9: the client, a deadlock or a fault must explain how attempt ended.

@@ -17,6 +17,7 @@ package verify
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/verify/findings"
@@ -98,6 +99,7 @@ func (v *verifier) runPasses(ctx context.Context) (*Report, error) {
 	}
 	result := newReport(logs)
 	v.timeRange.restrictFindings(logs, found, result)
+	found.Faults = slices.Concat(v.input.ScheduledFaults, logs.Faults.Inferred)
 	logs.ReportLosses()
 	replay, err := lockreplay.ReplayLogs(ctx, logs, found, result, v.recordsPerWindow)
 	if err != nil {

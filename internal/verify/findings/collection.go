@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/verify/history"
 	"github.com/edgechase/edgechase/internal/verify/report"
 	"github.com/edgechase/edgechase/internal/verify/source"
 	"github.com/edgechase/edgechase/internal/verify/steady"
@@ -28,17 +29,21 @@ type findingClass struct {
 type Collection struct {
 	// CheckedRange excludes the findings outside it. Set it before any concurrent use.
 	CheckedRange steady.TimestampRange
+	// Faults are the causes by which findings are grouped. Set it before any concurrent use.
+	Faults []history.Fault
 
 	mutex         sync.Mutex
 	kept          []*Finding
 	keptCounts    map[findingClass]int
 	omittedCounts map[findingClass]int
+	groups        groupSet
 }
 
 // NewCollection returns an empty collection for all time.
 func NewCollection() *Collection {
 	return &Collection{
 		CheckedRange: steady.TimestampRange{Last: steady.MaxTimestamp}, keptCounts: make(map[findingClass]int), omittedCounts: make(map[findingClass]int),
+		groups: make(groupSet),
 	}
 }
 
@@ -55,6 +60,7 @@ func (c *Collection) AddAt(timestamp model.Timestamp, f *Finding) {
 // AddDuring adds a finding about the period from first to last, unless that is outside the checked range.
 func (c *Collection) AddDuring(first, last model.Timestamp, f *Finding) {
 	if c.IsChecked(first, last) {
+		f.startTimestamp = first
 		c.Add(f)
 	}
 }
@@ -69,6 +75,7 @@ func (c *Collection) Add(f *Finding) {
 	}
 	if c.keptCounts[class] >= limit {
 		c.omittedCounts[class]++
+		c.groups.addFinding(f, c.Faults)
 		return
 	}
 	c.keptCounts[class]++
@@ -96,6 +103,10 @@ func (c *Collection) ReviewFindings(ctx context.Context, input *source.Input, re
 				"%d possible violations exceed the limit of %d that are reviewed", count, maxSuspects))
 		}
 	}
+	for _, f := range c.kept {
+		c.groups.addFinding(f, c.Faults)
+	}
+	result.ViolationGroups, result.UnverifiedGroups = c.groups.listGroups(SeverityViolation), c.groups.listGroups(SeverityUnverified)
 	result.Violations, result.ViolationCounts = c.listFindings(SeverityViolation, e)
 	result.Unverified, result.UnverifiedCounts = c.listFindings(SeverityUnverified, e)
 	return nil

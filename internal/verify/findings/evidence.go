@@ -12,6 +12,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/history"
 	"github.com/edgechase/edgechase/internal/verify/source"
+	"github.com/edgechase/edgechase/internal/verify/steady"
 )
 
 const (
@@ -43,6 +44,15 @@ type NodeRecord struct {
 // HasRecord reports whether a record of txn satisfies matches.
 func (e *Evidence) HasRecord(txn model.TxnID, matches func(NodeRecord) bool) bool {
 	return slices.ContainsFunc(e.Transactions[txn].records, matches)
+}
+
+// FindFirstTimestamp returns that of the first record of txn that satisfies matches, or steady.MaxTimestamp.
+func (e *Evidence) FindFirstTimestamp(txn model.TxnID, matches func(NodeRecord) bool) model.Timestamp {
+	records := e.Transactions[txn].records
+	if index := slices.IndexFunc(records, matches); index >= 0 {
+		return records[index].Timestamp
+	}
+	return steady.MaxTimestamp
 }
 
 func (c *Collection) collectEvidence(ctx context.Context, input *source.Input) (*Evidence, error) {

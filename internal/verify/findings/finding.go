@@ -26,11 +26,16 @@ type Finding struct {
 	Key string
 	// Review, if set, may change the severity or the promise once the evidence is available.
 	Review func(*Finding, *Evidence)
+	// Symptom, if set, separates the groups of one check.
+	Symptom string
+
+	format         string          // of Message; it identifies the check
+	startTimestamp model.Timestamp // 0 if the finding concerns any time
 }
 
 // NewViolation returns a violation of promise.
 func NewViolation(promise report.Promise, transactions []model.TxnID, format string, arguments ...any) *Finding {
-	return &Finding{Finding: report.Finding{Promise: promise, Transactions: transactions, Message: fmt.Sprintf(format, arguments...)}}
+	return &Finding{Finding: report.Finding{Promise: promise, Transactions: transactions, Message: fmt.Sprintf(format, arguments...)}, format: format}
 }
 
 // NewUnverified returns a finding that promise could not be checked.

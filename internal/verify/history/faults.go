@@ -6,10 +6,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+
+	"github.com/edgechase/edgechase/internal/verify/steady"
 )
 
 // maxFaultLineBytes holds a partition that lists every possible node.
 const maxFaultLineBytes = 1 << 20
+
+// GetInterval returns the period of f on the reference clock.
+func (f Fault) GetInterval() steady.Interval {
+	if f.EndTime == 0 {
+		return steady.Interval{Start: f.StartTime * steady.Microsecond, End: steady.MaxTime}
+	}
+	return steady.Interval{Start: f.StartTime * steady.Microsecond, End: f.EndTime * steady.Microsecond}
+}
 
 // WriteFaults writes each fault as one JSON line. Repeated calls extend a schedule.
 func WriteFaults(output io.Writer, faults ...Fault) error {

@@ -180,6 +180,7 @@ func (g *waitGraph) reportIfLate(steps []dependency, members survey.Scope, perio
 		len(steps), closing.txn, closing.lock.table.Shard, closing.since,
 		time.Duration(min(reachableTime, end.Time-period.Start)))
 	f.Review = func(f *findings.Finding, e *findings.Evidence) {
+		f.Symptom = "longest phase " + findLongestPhase(e, closing, f.Transactions, end.Timestamp)
 		for _, txn := range f.Transactions {
 			for shard, grantedAt := range e.Transactions[txn].FirstGrants {
 				if grantedAt < end.Timestamp {

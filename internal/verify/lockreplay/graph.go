@@ -38,7 +38,7 @@ type waitGraph struct {
 
 	unbrokenCycles []unbrokenCycle
 
-	lifetimes, unaffectedLifetimes, victimlessLifetimes, phases samples
+	lifetimes, unaffectedLifetimes, recoveryLifetimes, victimlessLifetimes, phases samples
 }
 
 // dependency is one step of a cycle: a wait, and the next member's grant of the same lock.
@@ -57,7 +57,7 @@ func newWaitGraph(logs *survey.Survey, found *findings.Collection, result *repor
 		orphanCertificates: make(map[model.CertificateID]*model.Certificate),
 		openCycles:         make(map[*cycle]bool),
 		lifetimes:          newBucketedSamples(), unaffectedLifetimes: newBucketedSamples(),
-		victimlessLifetimes: make(samples), phases: make(samples),
+		recoveryLifetimes: newBucketedSamples(), victimlessLifetimes: make(samples), phases: make(samples),
 	}
 }
 

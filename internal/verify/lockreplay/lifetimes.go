@@ -57,8 +57,12 @@ func (g *waitGraph) addLifetime(memberCount int, members survey.Scope, period st
 	g.lifetimes.addCycle(memberCount, period.GetDuration())
 	g.report.CycleSamples = append(g.report.CycleSamples,
 		report.CycleSample{StartTime: period.Start, MemberCount: memberCount, Milliseconds: convertToMilliseconds(period.GetDuration())})
-	if !g.survey.Faults.IsAffected(members, period) {
-		g.unaffectedLifetimes.addCycle(memberCount, period.GetDuration())
+	if g.survey.Faults.IsAffected(members, period) {
+		return
+	}
+	g.unaffectedLifetimes.addCycle(memberCount, period.GetDuration())
+	if g.survey.Faults.IsRecovering(period.Start) {
+		g.recoveryLifetimes.addCycle(memberCount, period.GetDuration())
 	}
 }
 
@@ -80,6 +84,7 @@ func (g *waitGraph) summarizeLifetimes() {
 	}
 	g.report.CycleLifetimes = g.lifetimes.computeDistributions()
 	g.report.UnaffectedCycleLifetimes = g.unaffectedLifetimes.computeDistributions()
+	g.report.RecoveryCycleLifetimes = g.recoveryLifetimes.computeDistributions()
 	g.report.VictimlessCycleLifetimes = g.victimlessLifetimes.computeDistributions()
 	g.report.CyclePhases = g.phases.computeDistributions()
 }

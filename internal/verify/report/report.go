@@ -42,6 +42,9 @@ type Report struct {
 	// ViolationCounts and UnverifiedCounts include the findings that are too many to list.
 	ViolationCounts  map[Promise]int `json:"violation_counts"`
 	UnverifiedCounts map[Promise]int `json:"unverified_counts"`
+	// ViolationGroups and UnverifiedGroups divide those counts by likely cause.
+	ViolationGroups  []Group `json:"violation_groups"`
+	UnverifiedGroups []Group `json:"unverified_groups"`
 	// NotChecked lists the promises that need a history, if none was given.
 	NotChecked []Promise `json:"not_checked"`
 	// Since and Until, if set, limit the findings, the aborts and the lifetimes.
@@ -60,6 +63,8 @@ type Report struct {
 	CycleSamples []CycleSample `json:"-"`
 	// UnaffectedCycleLifetimes omits the cycles with a member that a fault affected.
 	UnaffectedCycleLifetimes map[string]Distribution `json:"unaffected_cycle_lifetime_ms"`
+	// RecoveryCycleLifetimes has those of UnaffectedCycleLifetimes that closed within 5 s after the end of a fault.
+	RecoveryCycleLifetimes map[string]Distribution `json:"recovery_cycle_lifetime_ms"`
 	// VictimlessCycleLifetimes has the other cycles, by what ended them: "grant", "withdrawal" or "fault".
 	VictimlessCycleLifetimes map[string]Distribution `json:"victimless_cycle_lifetime_ms"`
 	// CyclePhases splits the lifetimes of cycles of 2 to 6 members: "detect" ends at the

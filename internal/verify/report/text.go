@@ -35,6 +35,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	if !maps.Equal(r.CycleLifetimes, r.UnaffectedCycleLifetimes) {
 		writeDistributions(text, "unaffected by faults", ListBucketNames(), r.UnaffectedCycleLifetimes)
 	}
+	writeDistributions(text, "of those, within 5 s of a heal", ListBucketNames(), r.RecoveryCycleLifetimes)
 	writeDistributions(text, "2-6 members, by phase", []string{PhaseDetect, PhaseDecide, PhaseRelease}, r.CyclePhases)
 	writeDistributions(text, "without a victim, ended by",
 		slices.Sorted(maps.Keys(r.VictimlessCycleLifetimes)), r.VictimlessCycleLifetimes)
@@ -43,6 +44,8 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(text, "not checked without a history: %v\n", r.NotChecked)
 	}
 	r.writeTimeRange(text)
+	writeGroups(text, "violations", r.ViolationGroups)
+	writeGroups(text, "unverified checks", r.UnverifiedGroups)
 	result := "PASS"
 	if !r.OK {
 		result = "FAIL"

@@ -35,13 +35,6 @@ func (f *fault) affectsNode(node model.NodeID) bool {
 	return len(f.nodes) == 0 || node == 0 || slices.Contains(f.nodes, node)
 }
 
-func getFaultInterval(f history.Fault) steady.Interval {
-	if f.EndTime == 0 {
-		return steady.Interval{Start: f.StartTime * steady.Microsecond, End: steady.MaxTime}
-	}
-	return steady.Interval{Start: f.StartTime * steady.Microsecond, End: f.EndTime * steady.Microsecond}
-}
-
 // faultModel says when a coordinator or a shard may have been unreachable.
 type faultModel struct {
 	survey         *Survey
@@ -100,7 +93,7 @@ func (m *faultModel) addLogEvidence() {
 func (m *faultModel) addFaults(faults []history.Fault) {
 	for _, f := range faults {
 		if !strings.HasPrefix(f.Kind, clockFaultPrefix) {
-			m.faults = append(m.faults, &fault{Interval: getFaultInterval(f), nodes: f.Nodes, quorumOutage: getFaultInterval(f)})
+			m.faults = append(m.faults, &fault{Interval: f.GetInterval(), nodes: f.Nodes, quorumOutage: f.GetInterval()})
 		}
 	}
 }
@@ -132,6 +125,11 @@ func (m *faultModel) findOutages(members Scope, period steady.Interval) (outages
 
 func (m *faultModel) IsAffected(members Scope, period steady.Interval) bool {
 	return len(m.findOutages(members, period)) > 0
+}
+
+// IsRecovering reports whether a fault of any node ended within RecoveryMargin before time.
+func (m *faultModel) IsRecovering(time int64) bool {
+	return slices.ContainsFunc(m.faults, func(f *fault) bool { return f.End <= time && time <= f.End+RecoveryMargin })
 }
 
 // findShardOutages reports the parts of f in which it affects the shard's leader or
