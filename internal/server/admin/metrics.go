@@ -184,7 +184,8 @@ func (w metricWriter) writeSchedulerMetrics(stats *diskio.SchedulerStats) {
 	for work, byteCount := range map[string]uint64{
 		"raft_log": stats.LogBytes, "other": stats.OtherBytes,
 		"checkpoint": stats.BackgroundBytes[diskshare.Checkpoint], "compaction": stats.BackgroundBytes[diskshare.Compaction],
-		"copy": stats.BackgroundBytes[diskshare.Copy], "maintenance": stats.BackgroundBytes[diskshare.Maintenance],
+		"copy":        stats.BackgroundBytes[diskshare.Copy],
+		"maintenance": stats.BackgroundBytes[diskshare.Maintenance] + stats.BackgroundBytes[diskshare.FirstScrub],
 	} {
 		w.withLabel("work", work).writeCounter("disk_transferred_bytes_total", "All writes to the disk, and the scrub's reads.", byteCount)
 	}

@@ -55,13 +55,17 @@ func IsUnreadable(err error) bool {
 type Scrubber struct {
 	limiter   *rate.Limiter
 	scheduler *Scheduler
+	class     diskshare.Class
 	buffer    []byte
 }
 
 // RunScrubs calls runPass at once and then periodically, until it fails or ctx ends.
-func (m *Monitor) RunScrubs(ctx context.Context, scheduler *Scheduler, runPass func(context.Context, *Scrubber) error) error {
+// The first pass reads as firstClass, and later ones as diskshare.Maintenance.
+func (m *Monitor) RunScrubs(
+	ctx context.Context, scheduler *Scheduler, firstClass diskshare.Class, runPass func(context.Context, *Scrubber) error,
+) error {
 	scrubber := NewScrubber(scheduler)
-	for ctx.Err() == nil {
+	for scrubber.class = firstClass; ctx.Err() == nil; scrubber.class = diskshare.Maintenance {
 		start := time.Now()
 		if err := runPass(ctx, scrubber); err != nil && ctx.Err() == nil {
 			return err
@@ -76,7 +80,10 @@ func (m *Monitor) RunScrubs(ctx context.Context, scheduler *Scheduler, runPass f
 
 // NewScrubber returns an idle Scrubber.
 func NewScrubber(scheduler *Scheduler) *Scrubber {
-	return &Scrubber{scheduler: scheduler, limiter: rate.NewLimiter(ScrubBytesPerSecond, scrubWindowBytes), buffer: AllocateBlocks(scrubWindowBytes)}
+	return &Scrubber{
+		scheduler: scheduler, class: diskshare.Maintenance,
+		limiter: rate.NewLimiter(ScrubBytesPerSecond, scrubWindowBytes), buffer: AllocateBlocks(scrubWindowBytes),
+	}
 }
 
 // Sleep returns after duration, or once canceled is closed.
@@ -132,7 +139,7 @@ func (r *scrubReader) moveWindow(offset int64) error {
 	default:
 	}
 	r.windowOffset = offset &^ (BlockBytes - 1)
-	err := r.scrubber.scheduler.RunPiece(r.canceled, diskshare.Maintenance, r.readWindow)
+	err := r.scrubber.scheduler.RunPiece(r.canceled, r.scrubber.class, r.readWindow)
 	Sleep(r.canceled, r.scrubber.limiter.ReserveN(time.Now(), RoundUpToBlock(len(r.window))).Delay())
 	if offset < r.windowOffset+int64(len(r.window)) {
 		return nil
@@ -141,7 +148,7 @@ func (r *scrubReader) moveWindow(offset int64) error {
 }
 
 func (r *scrubReader) readWindow() (int, error) {
-	buffer := r.scrubber.buffer[:min(r.scrubber.scheduler.GetPieceBytes(diskshare.Maintenance), scrubWindowBytes)]
+	buffer := r.scrubber.buffer[:min(r.scrubber.scheduler.GetPieceBytes(r.scrubber.class), scrubWindowBytes)]
 	count, err := r.file.ReadAt(buffer, r.windowOffset)
 	if errors.Is(err, syscall.EINVAL) {
 		// Direct I/O rejects an unaligned read. ReadAt issues one after the last, partial block of a file,

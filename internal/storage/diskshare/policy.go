@@ -19,8 +19,11 @@ const (
 	Compaction
 	// Copy is the import of a replica. It has the fixed lag copyLag.
 	Copy
-	// Maintenance is the scrub and the preparation of log segments. Nothing waits for it, so it has no lag.
+	// Maintenance is the periodic scrub and the preparation of log segments. Nothing waits for it, so it has no lag.
 	Maintenance
+	// FirstScrub is the scrub of the rows after a start. The repair of damage from the outage waits for it,
+	// so unlike Maintenance it keeps its turns when the disk is the bottleneck.
+	FirstScrub
 	// ClassCount is the number of classes.
 	ClassCount
 )

@@ -106,6 +106,14 @@ func TestMaintenanceYieldsButDoesNotStarve(t *testing.T) {
 	require.InEpsilon(t, minWeight*disk.bytesPerSecond*10, disk.classBytes[Maintenance], 0.1)
 }
 
+func TestFirstScrubKeepsItsRateOnADiskWithSlowOperations(t *testing.T) {
+	disk := testDisk{bytesPerSecond: 1 << 30, operationDelay: targetDelay}
+	disk.runFor(10*time.Second, FirstScrub)
+	disk.runFor(time.Second, FirstScrub)
+	require.True(t, disk.IsBottleneck())
+	require.InEpsilon(t, MinPieceBytes/(2*targetDelay).Seconds(), disk.classBytes[FirstScrub], 0.05)
+}
+
 func TestCompactionRateFollowsLagAndCheckpoints(t *testing.T) {
 	disk := testDisk{bytesPerSecond: 1 << 30}
 	for _, test := range []struct{ lag, expectedFactor float64 }{{0, 1}, {0.5, 1}, {1, 16}} {

@@ -22,6 +22,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
@@ -131,7 +132,9 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		store.startGoroutine(store.runReader)
 	}
 	store.startGoroutine(store.runMetricsSampler)
-	store.startGoroutine(func() error { return store.monitor.RunScrubs(ctx, options.Scheduler, store.scrubFiles) })
+	store.startGoroutine(func() error {
+		return store.monitor.RunScrubs(ctx, options.Scheduler, diskshare.FirstScrub, store.scrubFiles)
+	})
 	return store, nil
 }
 

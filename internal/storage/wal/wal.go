@@ -23,6 +23,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/wakeup"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
 // summaryDelay is the longest time from a write to the next summary.
@@ -132,7 +133,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 	log.startGoroutine(options, func() error { return allocator.run(prepared) })
 	ctx, cancel := context.WithCancel(context.Background())
 	log.cancelScrub = cancel
-	log.startGoroutine(options, func() error { return device.RunScrubs(ctx, device.scheduler, log.scrubSegments) })
+	log.startGoroutine(options, func() error { return device.RunScrubs(ctx, device.scheduler, diskshare.Maintenance, log.scrubSegments) })
 	return log, nil
 }
 
