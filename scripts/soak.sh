@@ -4,7 +4,9 @@
 # Usage: scripts/soak.sh DATA_DIRECTORY SEED DURATION [CHAOS_FLAGS...]
 #
 # Environment:
-#   EDGECHASE  the binary (default ./edgechase)
+#   EDGECHASE    the binary (default ./edgechase)
+#   VALUE_BYTES  the mean size of gollard's rows (default 0, which is only a balance)
+#   FAULTS       the list for chaos --faults (default all)
 set -euo pipefail
 
 edgechase=${EDGECHASE:-./edgechase}
@@ -18,7 +20,7 @@ write_trace() {
 
 # The third colon-separated field of a line starts with the value of start_us.
 LC_ALL=C sort --merge --stable --field-separator=: --key=3,3n \
-	<(write_trace gollard 3000 --param value_bytes=0) \
+	<(write_trace gollard 3000 --param "value_bytes=${VALUE_BYTES:-0}") \
 	<(write_trace dense 100) \
 	<(write_trace read-write 200) \
 	<(write_trace read-mostly 20) \
@@ -29,4 +31,4 @@ LC_ALL=C sort --merge --stable --field-separator=: --key=3,3n \
 	<(write_trace upgrades 100) \
 	<(write_trace hub 50) \
 	<(write_trace orders 100) |
-	"$edgechase" chaos --data-dir "$data_directory" --seed "$seed" --faults all --overlap --trace - "${@:4}"
+	"$edgechase" chaos --data-dir "$data_directory" --seed "$seed" --faults "${FAULTS:-all}" --overlap --trace - "${@:4}"
