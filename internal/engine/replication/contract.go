@@ -72,6 +72,8 @@ type Group interface {
 	GetLeader() (node model.NodeID, term uint64)
 	// GetReplicaNodes returns the nodes of the current voters. The caller must not modify the slice.
 	GetReplicaNodes() []model.NodeID
+	// MayHaveIntactFollower reports whether this replica leads, and another voter is not known to have damaged rows.
+	MayHaveIntactFollower() bool
 	// TransferLeadership starts a Raft leadership transfer, which may fail silently.
 	TransferLeadership(target model.NodeID)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // group implements Group.
@@ -54,6 +55,11 @@ func (g group) GetLeader() (node model.NodeID, term uint64) {
 }
 
 func (g group) GetReplicaNodes() []model.NodeID { return g.driver.log.membership.Voters }
+
+func (g group) MayHaveIntactFollower() bool {
+	leader := g.driver.leadership
+	return leader != nil && leader.followers.selectNodes(g.GetReplicaNodes(), func(f *follower) bool { return f.damage == storage.DamageNone }) != nil
+}
 
 func (g group) TransferLeadership(target model.NodeID) {
 	if leader := g.driver.leadership; leader != nil {

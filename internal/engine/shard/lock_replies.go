@@ -2,10 +2,12 @@ package shard
 
 import (
 	"slices"
+	"time"
 	"unsafe"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -14,6 +16,7 @@ import (
 // lockReplier answers lock requests, and reads the granted rows.
 type lockReplier struct {
 	env     *environment
+	group   replication.Group
 	rows    storage.Rows
 	links   *credit.Links
 	commits *commitSequence
@@ -107,6 +110,8 @@ type grantRead struct {
 	isResumed bool
 	// hasFailed means that a row is damaged. It must not be sent as absent.
 	hasFailed bool
+	// retryCount counts the repetitions of a failed read.
+	retryCount int
 	// values is nil once the reply cannot be sent.
 	values                    []model.Value
 	remainingCount, byteCount int
@@ -166,7 +171,7 @@ func (r *lockReplier) readRow(reader *transaction, key string, done func(model.V
 func (r *lockReplier) finishRead(read *grantRead) {
 	switch {
 	case read.hasFailed:
-		r.failRequest(read.txn, model.OutcomeUnavailable)
+		r.handleDamagedRead(read)
 	case read.byteCount > model.MaxReadBytes:
 		r.failRequest(read.txn, model.OutcomeInvalidArgument)
 	case read.values == nil:
@@ -180,6 +185,23 @@ func (r *lockReplier) finishRead(read *grantRead) {
 		}
 		r.sendValues(read.txn, read.values)
 	}
+}
+
+// handleDamagedRead leaves the request unanswered while an intact replica may take over. A damaged leader hands over
+// with its locks, and the coordinator then repeats the request there. Failing it would end a transaction that the shard can serve (P9).
+func (r *lockReplier) handleDamagedRead(read *grantRead) {
+	timers := &r.env.cluster.Timers
+	if !r.group.MayHaveIntactFollower() || time.Duration(read.retryCount)*timers.Election >= timers.Unavailable {
+		r.failRequest(read.txn, model.OutcomeUnavailable)
+		return
+	}
+	read.hasFailed = false
+	read.retryCount++
+	r.env.context.Schedule(timers.Election, func() {
+		if r.isReadPending(read) {
+			r.startRead(read)
+		}
+	})
 }
 
 // resumeRead reads the rows again, so that a deferred reply holds no values.

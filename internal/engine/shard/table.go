@@ -73,7 +73,8 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.stager = &commitStager{env: env, txns: txns}
 	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits, stager: t.stager}
 	t.replier = &lockReplier{
-		env: env, rows: r.rows, links: set.options.Links, commits: t.commits, stager: t.stager, conflicts: map[model.TxnID]*stored.Conflict{},
+		env: env, group: r.group, rows: r.rows, links: set.options.Links, commits: t.commits, stager: t.stager,
+		conflicts: map[model.TxnID]*stored.Conflict{},
 	}
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	queue := &commitQueue{table: t}
