@@ -35,5 +35,5 @@ on a paused node. That is one allocation; reusing the buffer of the commit comma
 
 ## Limits
 
-A blocker whose coordinator is silent for 100 ms counts as open. If an ended holder's row is not free within 200 ms, as with a fence
-whose other shard is down, the call ends as `UNAVAILABLE`.
+A blocker whose coordinator is silent for 100 ms counts as open. If an ended holder's row is not free within 260 ms, as with a fence
+whose other shard is down, the call conflicts with that holder. It first ended as `UNAVAILABLE`, which a release on a saturated link could cause without a fault.

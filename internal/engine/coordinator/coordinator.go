@@ -249,6 +249,7 @@ func (c *Coordinator) checkPendingRequests() {
 		} else if txn.hasCommitRequests() {
 			c.commits.checkCommit(txn)
 		}
+		c.locks.scheduleOverdueCheck(txn)
 		c.scheduleExpiry(txn)
 		c.maxAges.addTxn(txn, c.Context.Now())
 	}

@@ -50,7 +50,7 @@ func (c *Coordinator) scheduleExpiry(txn *transaction) {
 
 func (c *Coordinator) expireIfDue(txn *transaction) {
 	switch delay := c.Context.Now() - txn.expiry; {
-	case txn.expiry == 0 || delay < 0:
+	case txn.expiry == 0 || delay < 0 || txn.canExtendGracePeriod():
 	case txn.isResuming():
 		c.txns.failResume(txn, ending{outcome: model.OutcomeUnavailable, detail: "the resume did not finish within the call's limit"})
 	case txn.isDelayed():
@@ -68,7 +68,7 @@ func (c *Coordinator) expireIfDue(txn *transaction) {
 	}
 }
 
-// expireCall ends a lock call whose shard has not answered within the caller's limit and the grace period.
+// expireCall ends a lock call whose shard has been silent for the grace period after the caller's limit.
 // A possible victim ends as UNAVAILABLE, because the outcome of a limit would deny the deadlock (P8).
 func (d *lockDriver) expireCall(txn *transaction) {
 	l := &txn.call

@@ -128,3 +128,47 @@ func TestDelayedCallGetsFreeRowAtItsTimeout(t *testing.T) {
 	grantRequest(c, txn)
 	require.False(t, txn.hasLockCall() || txn.hasEnded())
 }
+
+func TestOverdueCallContinuesUntilItsLeaderIsSilent(t *testing.T) {
+	for name, test := range map[string]struct {
+		noWait, isOpening bool
+		timeout           time.Duration
+	}{
+		"no-wait":        {noWait: true},
+		"short timeout":  {timeout: testLimit},
+		"long timeout":   {timeout: 7 * testLimit},
+		"opening leader": {timeout: testLimit, isOpening: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCoordinator()
+			txn := beginTestTxn(c, makeBeginCall("{0}held"))
+			grantRequest(c, txn)
+			txn.session.HandleCall(&pb.Call{
+				Handle: 1, Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{1}key")},
+				NoWait: test.noWait, TimeoutUs: uint64(test.timeout.Microseconds()),
+			})
+			const answerDuration = 2 * time.Second
+			failureTime := c.Context.Now() + answerDuration
+			elapsed := advanceUntil(c, func() bool {
+				if c.Context.Now() <= failureTime {
+					c.Router.HandleLeaderInfo(3, &wire.LeaderInfo{Shard: 1, Epoch: 1, IsOpening: test.isOpening})
+				}
+				return txn.hasEnded()
+			})
+			silenceStart := answerDuration
+			if test.isOpening {
+				silenceStart = test.timeout
+			}
+			require.InDelta(t, silenceStart+model.LimitGracePeriod, elapsed, float64(10*time.Millisecond))
+			require.Equal(t, model.OutcomeUnavailable, txn.outcome)
+		})
+	}
+}
+
+func TestPauseOfTheCoordinatorIsNotSilenceOfTheLeader(t *testing.T) {
+	c, call := newTestCoordinator(), makeBeginCall("key")
+	call.NoWait = true
+	txn := beginTestTxn(c, call)
+	c.Context.SetTime(c.Context.Now()+time.Second, 1)
+	requireEndAfter(t, c, txn, model.LimitGracePeriod, model.OutcomeUnavailable)
+}

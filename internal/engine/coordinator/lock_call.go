@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -24,6 +25,7 @@ type lockCall struct {
 	keyBytes     []byte
 	values       []model.Value // in the caller's order; nil for a call with one key
 	deadline     time.Duration // 0 if unbounded
+	overdueTimer *timers.Timer
 	grantedCount int32
 	targetCount  int32
 	valueBytes   int32

@@ -68,6 +68,7 @@ func (d *lockDriver) resetCall(txn *transaction, call *pb.Call, keyCount, keyByt
 		return makeInvalid("transaction requests %d locks; the limit is %d", total, model.MaxTxnLocks)
 	}
 	l := &txn.call
+	l.overdueTimer.Stop()
 	*l = lockCall{
 		keys: slices.Grow(l.keys[:0], keyCount), keyBytes: slices.Grow(l.keyBytes[:0], keyByteCount), targetCount: int32(keyCount),
 		noWait: call.GetNoWait(), queuedAt: model.Timestamp(call.GetFirstSentAt()),
@@ -111,6 +112,7 @@ func (d *lockDriver) requestNextKeys(txn *transaction) {
 	} else if l.deadline != 0 {
 		txn.expiry = max(l.deadline, d.context.Now()) + model.LimitGracePeriod
 	}
+	d.scheduleOverdueCheck(txn)
 	if txn.call.isNextKeyBlocked || !d.startRound(txn) {
 		d.startRequest(txn)
 	}

@@ -34,6 +34,9 @@ const (
 	maxQueuedBytes   = 256 << 10
 )
 
+// PingInterval is the least time between two queries of PingLeader to one shard.
+const PingInterval = model.LimitGracePeriod / 8
+
 // Router sends messages to shards.
 type Router struct {
 	context *loop.Context
@@ -57,6 +60,8 @@ type route struct {
 	unwatchedAckCount int
 	epoch             uint64
 	openIndex         uint64
+	// answerTime is that of the last message from a leader with an open lock table, and pingTime that of the last query of PingLeader.
+	answerTime, pingTime time.Duration
 	// earlierLeaseExpiry is when the leaders of lower epochs have stopped serving. Until then the route must not
 	// return to one: it could grant a lock that a claim to epoch lacks, under the token that this claim restores.
 	earlierLeaseExpiry time.Duration
@@ -129,11 +134,26 @@ func (r *Router) Watch(shard model.ShardID) {
 }
 
 // MarkAlive notes a message from the leader of shard.
-func (r *Router) MarkAlive(shard model.ShardID) {
+func (r *Router) MarkAlive(shard model.ShardID) { r.recordAnswer(shard, true) }
+
+func (r *Router) recordAnswer(shard model.ShardID, isTableOpen bool) {
 	if int(shard) < len(r.routes) && r.routes[shard].isReady {
 		route := &r.routes[shard]
 		route.isAwaited, route.silentTicks, route.unwatchedAckCount = false, 0, 0
+		if isTableOpen {
+			route.answerTime = r.context.Now()
+		}
 	}
+}
+
+// PingLeader queries the leader of shard on the control lane, and returns the time of the last sign that it serves.
+func (r *Router) PingLeader(shard model.ShardID) (answerTime time.Duration) {
+	route, now := &r.routes[shard], r.context.Now()
+	if route.isReady && now >= route.pingTime+PingInterval {
+		route.pingTime = now
+		r.context.SendOnLane(route.leader, wire.LaneControl, wire.Route(shard), &wire.LeaderQuery{})
+	}
+	return route.answerTime
 }
 
 // HandleLeaderInfo processes the view of node from.
@@ -168,12 +188,12 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 		route.epoch = info.Epoch
 		route.openIndex = info.OpenIndex
 		route.isReady = true
-		r.MarkAlive(info.Shard)
+		r.recordAnswer(info.Shard, !info.IsOpening)
 		queue := route.queue
 		route.queue, route.queuedBytes, route.suggested = nil, 0, 0
 		r.resumeRoute(info.Shard, queue)
 	case info.OpenIndex == route.openIndex:
-		r.MarkAlive(info.Shard)
+		r.recordAnswer(info.Shard, !info.IsOpening)
 	}
 }
 

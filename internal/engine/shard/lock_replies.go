@@ -176,8 +176,7 @@ func (r *lockReplier) finishRead(read *grantRead) {
 		r.failRequest(read.txn, model.OutcomeInvalidArgument)
 	case read.values == nil:
 		r.env.sendMark(read.txn, r.getLink(read.txn).Enqueue(credit.Work{
-			Class: read.txn.State.request.class, ByteCount: read.byteCount, Deadline: read.txn.State.request.reads.deadline,
-			Run: func() { r.resumeRead(read) },
+			Class: read.txn.State.request.class, ByteCount: read.byteCount, Run: func() { r.resumeRead(read) },
 		}))
 	default:
 		if !read.isResumed {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
@@ -9,15 +10,14 @@ import (
 )
 
 // blockerQueryTimeout is how long a blocker's coordinator may be silent before the blocker counts as live.
-// It leaves time for the lock reply to arrive within the caller's grace period.
 const blockerQueryTimeout = model.LimitGracePeriod / 2
 
 // noWaitChecker fails a blocked no-wait request only if a live transaction blocks it.
 //
 // A client learns of its transaction's end before every shard has freed the rows, and a victim's rows stay fenced
 // after their release. So the request is deferred until its row is free, or a blocker's coordinator confirms that the
-// blocker is open. A deferred request is in no queue: it delays nobody and cannot become a victim. Its own
-// coordinator ends it after model.LimitGracePeriod. See journal/no-wait.md.
+// blocker is open. A deferred request is in no queue: it delays nobody and cannot become a victim. After
+// model.LimitGracePeriod an ended blocker counts too, because its release may depend on a shard that is down.
 type noWaitChecker struct {
 	env       *environment
 	locks     *lockTable
@@ -36,6 +36,9 @@ type deferredRequest struct {
 	number uint32
 	keys   [][]byte
 	mode   model.Mode
+	// expiry is when the request stops waiting for the release of an ended blocker. expiryTimer causes a flush then.
+	expiry      time.Duration
+	expiryTimer *timers.Timer
 	// blocker is set, and queryTimer pending, while a query about it is unanswered.
 	blocker    *transaction
 	queryTimer *timers.Timer
@@ -51,6 +54,8 @@ func (c *noWaitChecker) addRequest(txn *transaction, request *wire.LockRequest) 
 		c.requests = slices.DeleteFunc(c.requests, func(other *deferredRequest) bool { return other == previous })
 	}
 	deferred := &deferredRequest{txn: txn, number: request.Wait.Request, mode: request.Mode}
+	deferred.expiry = c.env.context.Now() + model.LimitGracePeriod
+	deferred.expiryTimer = c.env.context.Schedule(model.LimitGracePeriod, c.env.markDirty)
 	for _, key := range request.Keys {
 		deferred.keys = append(deferred.keys, slices.Clone(key))
 	}
@@ -68,6 +73,7 @@ func (c *noWaitChecker) retryRequests() {
 		isFinished := request.txn.State.phase != phaseDeferred
 		if isFinished {
 			request.queryTimer.Stop()
+			request.expiryTimer.Stop()
 			delete(c.byTxn, request.txn.ID)
 		}
 		return isFinished
@@ -80,8 +86,20 @@ func (c *noWaitChecker) retryRequest(request *deferredRequest) {
 	case !txn.State.isLiveIn(phaseDeferred):
 		c.replier.failRequest(txn, model.OutcomeLockLost)
 	case c.grantFreeKeys(txn, request.keys, request.mode):
+	case c.env.context.Now() >= request.expiry:
+		c.expireRequest(request)
 	case request.blocker == nil:
 		c.queryNextBlocker(request)
+	}
+}
+
+// expireRequest reports no conflict for a row that reclaimPeriod has reserved, whose placeholder has no ID.
+func (c *noWaitChecker) expireRequest(request *deferredRequest) {
+	request.blocker = c.locks.FindBlocker(request.txn, string(request.keys[0]), request.mode, func(*transaction) bool { return true })
+	if request.blocker == nil || request.blocker.ID == (model.TxnID{}) {
+		c.replier.failRequest(request.txn, model.OutcomeUnavailable)
+	} else {
+		c.reportConflict(request)
 	}
 }
 

@@ -196,7 +196,7 @@ func (s *Set) getLeaderInfo(shard model.ShardID) wire.LeaderInfo {
 	if r.isServing() {
 		info.Epoch, info.OpenIndex = r.table.epoch, r.table.openIndex
 	} else if r.opening != nil {
-		info.Epoch, info.OpenIndex = r.term, r.opening.index
+		info.Epoch, info.OpenIndex, info.IsOpening = r.term, r.opening.index, true
 	}
 	return info
 }

@@ -20,6 +20,8 @@ type LeaderInfo struct {
 	// OpenIndex grows each time a lock table opens; Epoch only when locks were lost.
 	Epoch     uint64
 	OpenIndex uint64
+	// IsOpening means that the leader still defers all requests.
+	IsOpening bool
 	Replicas  []model.NodeID
 	// Announcer, unless 0, counts as the sender. It is set in announcements that spread over the backbone.
 	Announcer model.NodeID
@@ -37,6 +39,7 @@ func (m *LeaderInfo) Code(c *codec.Codec) {
 	codec.Int(c, &m.Leader)
 	codec.Int(c, &m.Epoch)
 	codec.Int(c, &m.OpenIndex)
+	codec.Bool(c, &m.IsOpening)
 	codec.ReusedSlice(c, &m.Replicas, codec.Int)
 	codec.Int(c, &m.Announcer)
 	codec.Bool(c, &m.NeedsForwarding)

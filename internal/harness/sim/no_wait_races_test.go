@@ -68,3 +68,33 @@ func TestNoWaitConflictsWithLiveHolder(t *testing.T) {
 		s.requireOutcome(model.OutcomeCommitted, holder)
 	})
 }
+
+func TestNoWaitConflictsWithEndedHolderAfterTheGracePeriod(t *testing.T) {
+	runScript(t, func(s *script) {
+		notices := s.withholdMessages(anyNode, 4, "releaseNotice")
+		victim, survivor := s.closePair("{3}c")
+		s.requireOutcome(model.OutcomeDeadlock, victim)
+		s.requireOutcome(model.OutcomeCommitted, survivor)
+		heal := s.faults.trackFault("late release notices", s.nodes, notices.deliverMessages)
+		next := s.beginNoWait("{3}c")
+		s.requireWaiting(next)
+		s.runFor(model.LimitGracePeriod)
+		require.Equal(s.t, model.OutcomeLockNotAvailable, next.Outcome)
+		heal()
+	})
+}
+
+func TestNoWaitSurvivesLateMessagesOfALiveLeader(t *testing.T) {
+	for _, kind := range []string{"wire.LockRequest", "wire.LockReply"} {
+		t.Run(kind, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				late := s.withholdMessages(anyNode, anyNode, kind)
+				next := s.beginNoWait("{0}a")
+				s.runFor(4 * model.LimitGracePeriod)
+				s.requireWaiting(next)
+				late.deliverMessages()
+				s.requireOutcome(model.OutcomeCommitted, next)
+			})
+		})
+	}
+}

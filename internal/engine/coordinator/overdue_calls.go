@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/routing"
+)
+
+// A lock call is overdue if its limit has passed without an answer from the shard. Either the leader has failed, or the request
+// or its reply is queued at a saturated link, disk or CPU. Only a failure may end the transaction (P9). So the leader is pinged
+// on the control lane, which has no such queue, and each answer restarts the grace period.
+
+// canExtendGracePeriod excludes a timeout before the first lock, which ends with the outcome that its caller has requested.
+func (t *transaction) canExtendGracePeriod() bool {
+	return t.isLocking() && t.expiry != 0 && (t.call.noWait || len(t.participants) > 0)
+}
+
+// scheduleOverdueCheck starts a timer if the call of txn reaches its limit before the next Coordinator.checkPendingRequests.
+func (d *lockDriver) scheduleOverdueCheck(txn *transaction) {
+	now := d.context.Now()
+	timeToLimit := txn.expiry - model.LimitGracePeriod - now
+	if !txn.canExtendGracePeriod() || timeToLimit > checkInterval || txn.call.overdueTimer.IsPending() {
+		return
+	}
+	delay := max(min(max(timeToLimit, 0)+routing.PingInterval, txn.expiry-now), 1)
+	txn.call.overdueTimer = d.context.Schedule(delay, func() {
+		if txn.canExtendGracePeriod() {
+			d.checkOverdueCall(txn, d.context.Now() > now+delay+routing.PingInterval)
+		}
+	})
+}
+
+// checkOverdueCall also restarts the grace period if isTimerLate, because a loop that did not run has sent no ping.
+func (d *lockDriver) checkOverdueCall(txn *transaction, isTimerLate bool) {
+	now := d.context.Now()
+	silenceStart := now
+	for shard := range txn.listAwaitedShards {
+		if answerTime := d.routes.PingLeader(shard); !isTimerLate {
+			silenceStart = min(silenceStart, answerTime)
+		}
+	}
+	if txn.expiry = max(txn.expiry, silenceStart+model.LimitGracePeriod); now >= txn.expiry {
+		d.expireCall(txn)
+	} else {
+		d.scheduleOverdueCheck(txn)
+	}
+}
+
+// listAwaitedShards yields the shards that have not answered the pending lock request.
+func (t *transaction) listAwaitedShards(yield func(model.ShardID) bool) {
+	if !t.isTrying() {
+		yield(t.call.shard)
+		return
+	}
+	for index := range t.call.round.tries {
+		if try := &t.call.round.tries[index]; try.isPending && !yield(try.getShard()) {
+			return
+		}
+	}
+}
