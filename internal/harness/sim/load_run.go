@@ -18,9 +18,8 @@ const (
 	minNormalTime        = 2500 * time.Millisecond
 	minNormalSampleCount = 50
 	// warmUpTime after each change of the load does not count toward its goodput.
-	warmUpTime      = 500 * time.Millisecond
-	calibrationTime = 2 * time.Second
-	sampleInterval  = 50 * time.Millisecond
+	warmUpTime     = 500 * time.Millisecond
+	sampleInterval = 50 * time.Millisecond
 )
 
 // loadRun is the phases of one LoadCase.
@@ -35,8 +34,8 @@ type loadRun struct {
 // RunLoad measures the capacity of the case's cluster, and then offers a new one its share of that.
 // timeline, unless it is nil, receives a line for each simulated second.
 func RunLoad(load LoadCase, options Options, timeline io.Writer) LoadResult {
-	result, calibration := LoadResult{Case: load.String()}, load.newWorld(Options{})
-	result.Capacity = calibration.measureCapacity(&load)
+	result, calibration := LoadResult{Case: load.String()}, capacityMeter{load: &load}
+	result.Capacity = calibration.measureCapacity()
 	result.Offered = result.Capacity * float64(load.LoadPercent) / 100
 	w := load.newWorld(options)
 	func() {
@@ -49,32 +48,6 @@ func RunLoad(load LoadCase, options Options, timeline io.Writer) LoadResult {
 		result.Findings = append(result.Findings, finding)
 	}
 	return result
-}
-
-// measureCapacity returns the best goodput of a fixed number of clients. It doubles them until that has twice gained little.
-func (w *world) measureCapacity(load *LoadCase) (capacity float64) {
-	const minGain = 1.05
-	defer w.reportPanic()
-	traffic := w.startLoadTraffic(load)
-	for clientCount, flatCount := 0, 0; flatCount < 2 && len(w.violations) == 0; {
-		for range max(clientCount, 4) {
-			traffic.startFloodClient()
-			clientCount++
-		}
-		w.runFor(warmUpTime)
-		start, sampleCount := w.readUsage(), len(traffic.flood.samples)
-		// Many commits make a short interval accurate enough.
-		const enoughSamples = 2000
-		w.pollUntil(calibrationTime, func() bool {
-			return len(traffic.flood.samples) >= sampleCount+max(enoughSamples, 10*clientCount)
-		})
-		goodput := traffic.measureThroughput(start).Goodput
-		if flatCount++; goodput > minGain*capacity {
-			flatCount = 0
-		}
-		capacity = max(capacity, goodput)
-	}
-	return capacity
 }
 
 func (r *loadRun) runPhases() {

@@ -23,6 +23,8 @@ const (
 	logSeconds = 8
 )
 
+func (c *LoadCase) isDiskLimit() bool { return c.Limit == LimitDisks || c.Limit == LimitShardDisks }
+
 // getFloodRate returns TargetRate, or less for large rows.
 func (c *LoadCase) getFloodRate() int64 {
 	return int64(min(c.TargetRate, maxFloodBytesPerSecond/(2*c.RowBytes)))
@@ -74,9 +76,8 @@ func (c *LoadCase) newWorld(options Options) *world {
 	p.diskLatency = time.Duration(c.SyncMicroseconds) * time.Microsecond
 	p.recordsPerSegment = 1 << 20
 	w := newWorld(p, newRandomSource(uint64(c.Seed)), options)
-	isDiskLimit := c.Limit == LimitDisks || c.Limit == LimitShardDisks
 	limits := &resourcePlan{
-		costPerKiB: serverCostPerKiB * slowdown / 100, rows: newLoadedRows(c.RowBytes, !c.IsRead || !isDiskLimit),
+		costPerKiB: serverCostPerKiB * slowdown / 100, rows: newLoadedRows(c.RowBytes, !c.IsRead || !c.isDiskLimit()),
 		linkBytesPerSecond: make([]int64, c.NodeCount),
 	}
 	for _, n := range w.nodes {
