@@ -38,7 +38,7 @@ func (p *Pipeline) resumeTxns(failed *stream) {
 }
 
 func (t *AsyncTxn) getPendingCall() failover.PendingCall {
-	return failover.PendingCall{Operation: t.awaited, IsUnsent: t.isCallUnsent, IsCanceled: t.isCanceled}
+	return failover.PendingCall{Operation: t.awaited, IsInactive: t.isCallInactive, IsCanceled: t.isCanceled}
 }
 
 func (t *AsyncTxn) canResume() bool { return t.state.canRepeat(t.getPendingCall()) }
@@ -59,6 +59,6 @@ func (t *AsyncTxn) resume() (isSent bool) {
 	}
 	t.pipeline.freeHandle(t.state.handle)
 	t.state.replaceStream(target, call)
-	t.isCallUnsent = false
+	t.isCallInactive = false
 	return true
 }

@@ -40,10 +40,10 @@ type AsyncTxn struct {
 	firstWriteKey string
 	// stopWaiting is set while the first Lock waits for a usable node.
 	stopWaiting context.CancelFunc
-	// encodedCall is the awaited call. isCallUnsent means that its stream had already failed.
-	encodedCall  []byte
-	isCallUnsent bool
-	state        Txn
+	// encodedCall is the awaited call. isCallInactive is failover.PendingCall.IsInactive.
+	encodedCall    []byte
+	isCallInactive bool
+	state          Txn
 }
 
 // NewTxn returns a reusable transaction. Call Begin before each attempt.
@@ -58,8 +58,7 @@ func (t *AsyncTxn) Begin(options TxnOptions) {
 	}
 	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
 	t.state.resume.Reset()
-	t.isCallUnsent = false
-	t.state.isRecalled.Store(false)
+	t.isCallInactive = false
 	t.state.lockPoint, t.state.contendedKey, t.state.isProvisional = 0, t.state.contendedKey[:0], false
 }
 
@@ -129,9 +128,9 @@ func (t *AsyncTxn) checkWrites(writes []Write) error {
 func (t *AsyncTxn) sendCall(call *pb.Call) {
 	call.Handle = t.state.handle
 	t.keepCall(call)
-	t.isCallUnsent = !t.state.stream.sendCall(call)
+	t.isCallInactive = !t.state.stream.sendCall(call)
 	t.state.stream.connection.pacer.expediteHolder(&t.state)
-	if !t.isCallUnsent || t.canResume() {
+	if !t.isCallInactive || t.canResume() {
 		t.awaited = call.Operation
 	} else {
 		t.postEnd(t.state.stream.connection.makeLossError(ErrLockLost))

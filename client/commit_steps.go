@@ -21,7 +21,7 @@ func (c *Client) RunSteps(ctx context.Context, options TxnOptions, steps ...Step
 // CommitSteps locks the rows of steps, runs the steps and commits, all in one round trip. It returns each
 // step's row after that step, without the value of a Put or an Expect. If a step fails, the error is
 // a *ConditionError. Other errors are those of a lock call and of Commit, and ErrRowsLost.
-// If its node fails before the commit, a call that is the transaction's first continues on another node.
+// If its node fails before the commit, the call continues on another node.
 //
 // Rows are locked in the order of their first steps. Write the busiest row in the last
 // step: it is then locked for microseconds, and not for a round trip.
@@ -47,33 +47,58 @@ func (t *Txn) CommitSteps(ctx context.Context, steps []Step, options ...LockOpti
 	return rows, err
 }
 
+func (t *Txn) newStepsRequest(ctx context.Context, steps []Step) (request *request, primaryKey string) {
+	request, primaryKey = t.newCommitRequest(ctx, t.held.rows)
+	return request, cmp.Or(request.addSteps(steps), primaryKey)
+}
+
 // runStepsCall waits for the reply until limited ends, and for the lookup of a lost one until ctx ends.
 func (t *Txn) runStepsCall(ctx, limited context.Context, steps []Step, firstSentAt uint64) ([]Row, error) {
-	request, primaryKey := t.newCommitRequest(ctx, t.held.rows)
-	primaryKey = cmp.Or(request.addSteps(steps), primaryKey)
+	request, primaryKey := t.newStepsRequest(ctx, steps)
 	request.call.FirstSentAt = firstSentAt
 	if err := t.sendLockRequest(limited, request, cmp.Or(primaryKey, steps[0].Key)); err != nil {
 		return nil, err
 	}
 	t.watchdog.setStream(t.stream)
-	firstSentAt = cmp.Or(firstSentAt, t.stream.clock.getTime())
-	reply, canceledErr := t.waitForLockReply(limited)
+	t.resume.CallTime = cmp.Or(firstSentAt, t.stream.clock.getTime())
+	reply, canceledErr := t.waitForStepsReply(limited, steps)
 	defer reply.ReturnToVTPool()
 	rows, err := t.applyStepsReply(ctx, reply, steps, primaryKey, canceledErr)
 	isLost := reply == nil && IsRetryable(err)
 	if isLost {
 		t.releaseAbandonedCall(makeStepsCall(steps))
 	}
-	if (isLost || t.confirmRecall(reply)) && t.canBeginAgain() && t.getContextError(limited) == nil && !t.watchdog.hasReachedLimit() {
+	if isLost && t.canBeginAgain() && t.getContextError(limited) == nil && !t.watchdog.hasReachedLimit() {
 		t.prepareNewBegin()
-		return t.runStepsCall(ctx, limited, steps, firstSentAt)
+		return t.runStepsCall(ctx, limited, steps, t.resume.CallTime)
 	}
 	return rows, err
+}
+
+// waitForStepsReply is waitForLockReply that repeats a lost or suspended call on another node, if it can.
+func (t *Txn) waitForStepsReply(ctx context.Context, steps []Step) (reply *pb.Reply, canceledErr error) {
+	for {
+		reply, canceledErr = t.waitForLockReply(ctx)
+		call := failover.PendingCall{
+			Operation: pb.Operation_OPERATION_COMMIT_STEPS, IsInactive: failover.IsSuspension(reply), IsCanceled: canceledErr != nil,
+		}
+		if reply != nil && !call.IsInactive || !t.canRepeat(call) {
+			return reply, canceledErr
+		}
+		if request, _ := t.newStepsRequest(ctx, steps); !t.resumeWith(ctx, request) {
+			return reply, t.getContextError(ctx)
+		}
+	}
 }
 
 // applyStepsReply takes reply and canceledErr as applyLockReply does.
 func (t *Txn) applyStepsReply(ctx context.Context, reply *pb.Reply, steps []Step, primaryKey string, canceledErr error) ([]Row, error) {
 	switch t.applyIdentity(reply); {
+	case failover.IsSuspension(reply):
+		t.sendCancel()
+		return nil, cmp.Or(canceledErr, t.stream.connection.makeLossError(ErrUnavailable))
+	case isCommittedWithoutRows(reply):
+		return t.inferRows(primaryKey, makeStepsCall(steps).Steps)
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
 		rows := make([]Row, len(reply.Rows))
 		for index, row := range reply.Rows {
@@ -114,8 +139,13 @@ func (t *AsyncTxn) handleStepsReply(reply *pb.Reply) {
 	switch {
 	case failover.IsOutcomeUnknown(reply):
 		t.handleLostSteps(reply)
-	case t.state.confirmRecall(reply) && !t.isCanceled:
-		t.beginStepsAgain(t.decodeCall(), LockOption{})
+	case failover.IsSuspension(reply) && t.isCanceled:
+		t.end(ErrCanceled)
+	case failover.IsSuspension(reply): // Without a usable node, the next move or the failure of the stream tries again.
+		t.awaited, t.isCallInactive = pb.Operation_OPERATION_COMMIT_STEPS, true
+		t.resume()
+	case isCommittedWithoutRows(reply):
+		t.endWithRows(t.state.inferRows(t.firstWriteKey, t.decodeCall().Steps))
 	default:
 		t.handleCommitReply(reply)
 	}

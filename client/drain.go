@@ -35,33 +35,11 @@ func (p *pool) leaveDrainingNodes() {
 	}
 }
 
-// moveKind is the way in which a transaction leaves a draining node.
-type moveKind uint8
-
-const (
-	moveNever moveKind = iota
-	moveByResume
-	// moveByRecall cancels a pipelined first call, and repeats it if the reply confirms the cancel.
-	moveByRecall
-)
-
-// selectMove returns moveNever if a move could fail, or if the reply to call is due anyway.
-func (t *Txn) selectMove(call failover.PendingCall) moveKind {
-	switch {
-	case call.Operation == pb.Operation_OPERATION_COMMIT || call.IsCanceled:
-		return moveNever
-	case t.resume.CanRepeat(call) && t.resume.IsComplete():
-		return moveByResume
-	case call.Operation == pb.Operation_OPERATION_COMMIT_STEPS && t.resume.CanBeginAgain() && t.watchdog == nil:
-		return moveByRecall
-	default:
-		return moveNever
+func (s *stream) selectMove(txn *Txn, call failover.PendingCall) failover.Move {
+	if !s.supportsResumeOf(call) {
+		return failover.MoveNever
 	}
-}
-
-// confirmRecall reports whether reply ends a recalled call without effect.
-func (t *Txn) confirmRecall(reply *pb.Reply) bool {
-	return reply.GetOutcome() == pb.Outcome_OUTCOME_CANCELED && t.isRecalled.Load()
+	return txn.resume.SelectMove(call)
 }
 
 // interruptMovableCalls makes the callers repeat their calls on another node. It returns the transactions without a pending call.
@@ -73,11 +51,11 @@ func (s *stream) interruptMovableCalls() (idleTxns []*Txn) {
 		switch replies, isPending := s.pending[handle]; {
 		case !isPending:
 			idleTxns = append(idleTxns, txn)
-		case txn.pendingMove == moveByResume:
+		case txn.pendingMove == failover.MoveByResume:
 			delete(s.pending, handle)
 			replies <- nil // It is buffered, and only the remover of the entry sends.
-		case txn.pendingMove == moveByRecall && !txn.isRecalled.Swap(true):
-			s.queue.AppendElement(&pb.Call{Handle: handle, Operation: pb.Operation_OPERATION_CANCEL})
+		case txn.pendingMove == failover.MoveBySuspension:
+			s.queue.AppendElement(makeSuspendCall(handle))
 		}
 	}
 	return idleTxns
@@ -89,7 +67,7 @@ func (t *Txn) moveIfIdle(draining *stream, routes *routes) {
 		return
 	}
 	defer t.mutex.Unlock()
-	if t.stream == draining && t.selectMove(failover.PendingCall{}) == moveByResume && t.getContextError(t.client.pool.ctx) == nil {
+	if t.stream == draining && draining.selectMove(t, failover.PendingCall{}) == failover.MoveByResume && t.getContextError(t.client.pool.ctx) == nil {
 		t.sendResume(routes, &pb.Call{Operation: pb.Operation_OPERATION_RESUME})
 	}
 }
@@ -100,10 +78,14 @@ func (p *Pipeline) moveTxns(draining *connection) {
 		if txn == nil || txn.state.stream == nil || txn.state.stream.connection != draining {
 			continue
 		}
-		if move := txn.state.selectMove(txn.getPendingCall()); move == moveByResume {
+		if move := txn.state.stream.selectMove(&txn.state, txn.getPendingCall()); move == failover.MoveByResume {
 			txn.resume()
-		} else if move == moveByRecall && !txn.state.isRecalled.Swap(true) {
-			txn.state.sendCancel()
+		} else if move == failover.MoveBySuspension {
+			txn.state.stream.sendCall(makeSuspendCall(txn.state.handle))
 		}
 	}
+}
+
+func makeSuspendCall(handle uint64) *pb.Call {
+	return &pb.Call{Handle: handle, Operation: pb.Operation_OPERATION_SUSPEND}
 }

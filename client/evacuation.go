@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
 // evacuatedCloseDelay lets the resumes reach the shards first. A node that is only slow
@@ -75,6 +77,11 @@ func (p *pool) supersedeEvacuatedConnections() {
 }
 
 func (s *stream) supportsResume() bool { return s.placement.Load().Timestamp != 0 }
+
+// supportsResumeOf is false for the pipelined calls of an earlier release, whose nodes would commit a repetition again.
+func (s *stream) supportsResumeOf(call failover.PendingCall) bool {
+	return s.supportsResume() && (!call.MayCommitSteps() || s.placement.Load().ResumesSteps)
+}
 
 // chooseResumeStream returns a random stream that has not failed since the snapshot, or nil.
 func (r *routes) chooseResumeStream() (chosen *stream) {

@@ -34,6 +34,16 @@ func (t *Txn) resolveSteps(ctx context.Context, primaryKey string, steps []*pb.S
 	if err := t.resolveCommit(ctx, primaryKey); err != nil {
 		return nil, err
 	}
+	return t.inferRows(primaryKey, steps)
+}
+
+// isCommittedWithoutRows reports whether reply answers the repetition of a call that its previous node had committed.
+func isCommittedWithoutRows(reply *pb.Reply) bool {
+	return reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED && len(reply.Rows) == 0
+}
+
+// inferRows returns the result of a committed call, if its steps alone determine that.
+func (t *Txn) inferRows(primaryKey string, steps []*pb.Step) ([]Row, error) {
 	rows := make([]Row, len(steps))
 	for index, step := range steps {
 		switch StepKind(step.Kind) {
@@ -53,7 +63,6 @@ func (t *Txn) canBeginAgain() bool { return t.resume.CanBeginAgain() && t.stream
 func (t *Txn) prepareNewBegin() {
 	_ = t.end(nil)
 	t.id = ""
-	t.isRecalled.Store(false)
 	t.resume.BeginAgain()
 }
 

@@ -137,7 +137,7 @@ func (p *Pipeline) failCalls(ended *stream) {
 		case txn == nil || txn.state.stream != ended:
 		case !txn.isAwaitingReply():
 			txn.state.resume.Disable()
-		case txn.isCallUnsent:
+		case txn.isCallInactive:
 			txn.abandon(ended.connection.makeLossError(ErrLockLost))
 		default:
 			txn.handleReply(nil)

@@ -10,13 +10,13 @@ import (
 func (t *Txn) canResume() bool { return t.canRepeat(failover.PendingCall{}) }
 
 func (t *Txn) canRepeat(call failover.PendingCall) bool {
-	return t.resume.CanRepeat(call) && t.stream.supportsResume()
+	return t.resume.CanRepeat(call) && t.stream.supportsResumeOf(call)
 }
 
 // setResumeFields makes call the first of the transaction on another stream.
 func (t *Txn) setResumeFields(call *pb.Call) {
 	t.setBeginFields(call)
-	if len(call.Keys) > 0 {
+	if failover.TakesLocks(call) {
 		t.setLimit(call)
 	}
 	t.resume.SetResumeFields(call, t.id)

@@ -46,7 +46,7 @@ func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
 	}
 	if call.Operation != pb.Operation_OPERATION_RESUME {
 		s.pending[call.Handle] = txn.replies
-		txn.pendingMove = txn.selectMove(failover.PendingCall{Operation: call.Operation})
+		txn.pendingMove = s.selectMove(txn, failover.PendingCall{Operation: call.Operation})
 	}
 	wasEmpty := s.queue.GetByteCount() == 0
 	s.queue.AppendElement(call)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/edgechase/edgechase/internal/base/failover"
 )
@@ -33,9 +32,7 @@ type Txn struct {
 	// replies is set while a call is pending.
 	replies replyChannel
 	// pendingMove is how the pending call can leave a draining node. The mutex of its stream guards it.
-	pendingMove moveKind
-	// isRecalled means that a drain, not the caller, has canceled the pending call.
-	isRecalled atomic.Bool
+	pendingMove failover.Move
 	// err is set when the transaction ends, and is returned by all later calls.
 	err error
 	// watchdog is set while a lock call with a limit is pending.

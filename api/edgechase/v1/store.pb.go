@@ -48,9 +48,13 @@ const (
 	// Lock and read keys in the given order, each in its mode of Call.exclusive.
 	Operation_OPERATION_LOCK_IN_ORDER Operation = 10
 	// Lock the rows of steps in order, run the steps, and commit their writes together with Call.writes.
-	// If the reply is lost, do not resume or repeat the call: pass the key of its last PUT, DELETE or ADD
-	// step or, without one, of the first of Call.writes, to GetOutcome.
+	// If the reply is lost, repeat the call only with Call.resume, and only after Placement.resumes_steps. Otherwise
+	// pass the key of its last PUT, DELETE or ADD step or, without one, of the first of Call.writes, to GetOutcome.
 	Operation_OPERATION_COMMIT_STEPS Operation = 11
+	// Keep a pending OPERATION_COMMIT_STEPS from committing on this node. It needs Placement.resumes_steps, and has
+	// no reply of its own. If the commit has not begun, the pending call gets a reply without an outcome. Then treat
+	// it like a lock call of a failed node, and send nothing but OPERATION_CANCEL for its handle.
+	Operation_OPERATION_SUSPEND Operation = 12
 )
 
 // Enum value maps for Operation.
@@ -65,6 +69,7 @@ var (
 		6:  "OPERATION_RESUME",
 		10: "OPERATION_LOCK_IN_ORDER",
 		11: "OPERATION_COMMIT_STEPS",
+		12: "OPERATION_SUSPEND",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":    0,
@@ -76,6 +81,7 @@ var (
 		"OPERATION_RESUME":         6,
 		"OPERATION_LOCK_IN_ORDER":  10,
 		"OPERATION_COMMIT_STEPS":   11,
+		"OPERATION_SUSPEND":        12,
 	}
 )
 
@@ -393,6 +399,8 @@ type Placement struct {
 	// The node hears no other node. Resume this stream's transactions elsewhere, if another node is usable.
 	// When this becomes true, a stream with open transactions gets a placement without a ping.
 	Isolated bool `protobuf:"varint,11,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	// An OPERATION_COMMIT_STEPS call on this stream can be suspended, and repeated elsewhere with Call.resume.
+	ResumesSteps bool `protobuf:"varint,12,opt,name=resumes_steps,json=resumesSteps,proto3" json:"resumes_steps,omitempty"`
 	// IDs for this stream's transactions that begin with OPERATION_COMMIT_STEPS.
 	ReservedIds   *ReservedIDs `protobuf:"bytes,20,opt,name=reserved_ids,json=reservedIds,proto3" json:"reserved_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -467,6 +475,13 @@ func (x *Placement) GetTimestamp() uint64 {
 func (x *Placement) GetIsolated() bool {
 	if x != nil {
 		return x.Isolated
+	}
+	return false
+}
+
+func (x *Placement) GetResumesSteps() bool {
+	if x != nil {
+		return x.ResumesSteps
 	}
 	return false
 }
@@ -989,6 +1004,7 @@ type Reply struct {
 	Age   uint64 `protobuf:"fixed64,4,opt,name=age,proto3" json:"age,omitempty"`
 	// The values of Call.keys, in the same order. For OPERATION_COMMIT_STEPS, each step's row after that step,
 	// without the value for a PUT or a successful EXPECT. With OUTCOME_CONDITION_FAILED, the last is the failed step's.
+	// A repeated call that its previous node had committed has none.
 	Rows []*Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Explains an error outcome to a person. It may be empty.
 	Detail string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -1612,7 +1628,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.edgechase.v1.ReplyR\areplies\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x125\n" +
-	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\"\x89\x02\n" +
+	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\"\xae\x02\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x01 \x01(\rR\tloopCount\x12\x1f\n" +
@@ -1623,7 +1639,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12\x1c\n" +
 	"\ttimestamp\x18\n" +
 	" \x01(\x06R\ttimestamp\x12\x1a\n" +
-	"\bisolated\x18\v \x01(\bR\bisolated\x12<\n" +
+	"\bisolated\x18\v \x01(\bR\bisolated\x12#\n" +
+	"\rresumes_steps\x18\f \x01(\bR\fresumesSteps\x12<\n" +
 	"\freserved_ids\x18\x14 \x01(\v2\x19.edgechase.v1.ReservedIDsR\vreservedIds\"l\n" +
 	"\vReservedIDs\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\aR\vcoordinator\x12%\n" +
@@ -1717,7 +1734,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x14\n" +
 	"\x12ListLeadersRequest\"@\n" +
 	"\x13ListLeadersResponse\x12)\n" +
-	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses*\xf2\x01\n" +
+	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses*\x89\x02\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OPERATION_LOCK_SHARED\x10\x01\x12\x1c\n" +
@@ -1728,7 +1745,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x10OPERATION_RESUME\x10\x06\x12\x1b\n" +
 	"\x17OPERATION_LOCK_IN_ORDER\x10\n" +
 	"\x12\x1a\n" +
-	"\x16OPERATION_COMMIT_STEPS\x10\v*\xc7\x01\n" +
+	"\x16OPERATION_COMMIT_STEPS\x10\v\x12\x15\n" +
+	"\x11OPERATION_SUSPEND\x10\f*\xc7\x01\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTEP_KIND_READ\x10\x01\x12\x1d\n" +

@@ -80,6 +80,7 @@ func (m *Placement) CloneVT() *Placement {
 	r.ClusterId = m.ClusterId
 	r.Timestamp = m.Timestamp
 	r.Isolated = m.Isolated
+	r.ResumesSteps = m.ResumesSteps
 	r.ReservedIds = m.ReservedIds.CloneVT()
 	if rhs := m.ServingShards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -630,6 +631,16 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.ResumesSteps {
+		i--
+		if m.ResumesSteps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Isolated {
 		i--
@@ -1801,6 +1812,9 @@ func (m *Placement) SizeVT() (n int) {
 	if m.Isolated {
 		n += 2
 	}
+	if m.ResumesSteps {
+		n += 2
+	}
 	if m.ReservedIds != nil {
 		l = m.ReservedIds.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2628,6 +2642,26 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Isolated = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumesSteps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumesSteps = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReservedIds", wireType)
@@ -5612,6 +5646,26 @@ func (m *Placement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Isolated = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumesSteps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumesSteps = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReservedIds", wireType)

@@ -29,8 +29,8 @@ type State struct {
 // PendingCall is the call in progress when a node fails. The zero value means that there is none.
 type PendingCall struct {
 	Operation pb.Operation
-	// IsUnsent means that no node can have received the call.
-	IsUnsent   bool
+	// IsInactive means that no node can complete the call, because it was never sent or has been suspended.
+	IsInactive bool
 	IsCanceled bool
 }
 
@@ -53,28 +53,66 @@ func (s *State) GetGeneration() uint32 { return s.generation }
 
 func (s *State) hasGrants() bool { return len(s.state) > 0 }
 
-// CanRepeat reports whether the transaction may move to another node, and send call there. Steps that
-// a node may have run are never repeated, because the resume state does not describe their locks.
+// CanRepeat reports whether the transaction may move to another node, and send call there. A pipelined
+// first call would get a new ID there, so it needs a lookup if its node may have committed it.
 func (s *State) CanRepeat(call PendingCall) bool {
-	mayHaveRunSteps := call.Operation == pb.Operation_OPERATION_COMMIT_STEPS && !call.IsUnsent
 	return !s.isDisabled && s.generation < maxResumeCount &&
-		!mayHaveRunSteps && !call.IsCanceled && call.Operation != pb.Operation_OPERATION_ROLLBACK
+		(s.hasGrants() || !call.MayCommitSteps()) && !call.IsCanceled && call.Operation != pb.Operation_OPERATION_ROLLBACK
 }
 
-// IsComplete reports whether the state surely lists all grants. A resume without them ends the transaction.
-func (s *State) IsComplete() bool { return len(s.state)+model.MaxKeyBytes <= model.MaxResumeStateBytes }
+// MayCommitSteps reports whether c is a pipelined call that its node may commit.
+func (c PendingCall) MayCommitSteps() bool {
+	return c.Operation == pb.Operation_OPERATION_COMMIT_STEPS && !c.IsInactive
+}
+
+// Move is the way in which a transaction leaves a node that still answers.
+type Move uint8
+
+// The moves.
+const (
+	MoveNever Move = iota
+	MoveByResume
+	// MoveBySuspension sends OPERATION_SUSPEND, and resumes if the reply IsSuspension. A resume alone could
+	// meet the commit, and then fail or lose the rows of the result.
+	MoveBySuspension
+)
+
+// SelectMove returns MoveNever if a move could fail, or if the reply to call is due anyway.
+func (s *State) SelectMove(call PendingCall) Move {
+	inactive := call
+	inactive.IsInactive = true
+	switch {
+	case call.Operation == pb.Operation_OPERATION_COMMIT || !s.CanRepeat(inactive) || !s.isComplete():
+		return MoveNever
+	case call.MayCommitSteps():
+		return MoveBySuspension
+	default:
+		return MoveByResume
+	}
+}
+
+// IsSuspension takes the reply to a pipelined call, or nil if it was lost.
+func IsSuspension(reply *pb.Reply) bool {
+	return reply != nil && reply.Outcome == pb.Outcome_OUTCOME_UNSPECIFIED
+}
+
+// isComplete reports whether the state surely lists all grants. A resume without them ends the transaction.
+func (s *State) isComplete() bool { return len(s.state)+model.MaxKeyBytes <= model.MaxResumeStateBytes }
 
 // SetResumeFields makes call, which has its begin fields, the first of transaction txnID on another node.
 // A transaction without grants begins again instead, with a new ID.
 func (s *State) SetResumeFields(call *pb.Call, txnID string) {
 	s.generation++
-	if len(call.Keys) > 0 {
+	if TakesLocks(call) {
 		call.FirstSentAt = s.CallTime
 	}
 	if s.hasGrants() {
 		call.Resume = &pb.Resume{TxnId: txnID, Generation: s.generation, State: s.state}
 	}
 }
+
+// TakesLocks reports whether call is a lock call or a pipelined call.
+func TakesLocks(call *pb.Call) bool { return len(call.Keys) > 0 || len(call.Steps) > 0 }
 
 // MustCancelOnPreviousNode reports whether a move leaves another transaction ID behind.
 // For a transaction that keeps its ID, a cancel would release its locks.

@@ -50,6 +50,9 @@ const (
 	FenceRevokesSurvivor    Bug = "fence-revokes-survivor"    // P9: a transaction that was fenced but not aborted cannot resume its commit
 	UnconfirmedCancel       Bug = "unconfirmed-cancel"        // P5: an operator's cancel succeeds before it is replicated
 	ProvisionalForAll       Bug = "provisional-for-all"       // P5: a value that is not durable goes to a caller that did not ask for it
+
+	RepeatCommittedSteps Bug = "repeat-committed-steps" // P5: a pipelined call that commits during its resume runs again
+	ResumeReleasedRead   Bug = "resume-released-read"   // P5: a pipelined call is resumed after its vote has released a row that it had read
 )
 
 // SelectValue returns wrong if bug is active, and otherwise correct.

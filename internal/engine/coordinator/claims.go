@@ -27,6 +27,7 @@ func (d *claimDriver) reclaimLocks(txn *transaction, isSelected func(model.Shard
 			d.sendClaim(txn, held.shard, &wire.Claim{
 				MayBeVictim:  txn.hasLockCall() && txn.call.shard == held.shard,
 				IsCommitting: held.isCommitSent, MayHaveCommitted: held.isCommitSent && held.shard == txn.primary,
+				MayRepeatSteps: held.hasClaimableRead,
 			})
 		}
 	}

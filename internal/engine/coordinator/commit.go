@@ -140,7 +140,9 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	case txn.isPreparingAhead():
 		d.onPreparedAhead(txn)
 	case txn.program != nil && txn.program.failure != "":
-		txn.participants = slices.DeleteFunc(txn.participants, func(other participant) bool { return !other.isPreparedAhead })
+		if txn.owner.Generation == 0 { // Otherwise any shard may have the prepare of an earlier owner.
+			txn.participants = slices.DeleteFunc(txn.participants, func(other participant) bool { return !other.isPreparedAhead })
+		}
 		d.txns.fail(txn, ending{outcome: model.OutcomeConditionFailed, detail: txn.program.failure})
 	case txn.primary == noPrimary:
 		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})

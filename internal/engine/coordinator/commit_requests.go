@@ -46,7 +46,8 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 		*request = wire.CommitRequest{
 			Serial: d.txns.nextSerial(), Txn: txn.id, Owner: txn.owner, Token: held.token, Primary: txn.primary,
 			Class: txn.ticket.GetClass(), Deadline: d.convertCommitDeadline(txn),
-			IsPipelined: txn.program != nil, Participants: request.Participants[:0], Writes: request.Writes[:0],
+			IsPipelined: txn.program != nil, HasClaimableRead: held.hasClaimableRead,
+			Participants: request.Participants[:0], Writes: request.Writes[:0],
 		}
 		for writeIndex, write := range writes {
 			if d.writeShards[writeIndex] == held.shard {
@@ -54,7 +55,7 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 			}
 		}
 		if held.shard == txn.primary {
-			request.Staging = chooseStaging(txn, len(writes), writeBytes)
+			request.Staging = chooseStaging(txn, held, len(writes), writeBytes)
 			for _, other := range txn.participants {
 				if other.hasWrites && other.shard != txn.primary {
 					request.Participants = append(request.Participants, other.shard)

@@ -32,6 +32,8 @@ type participant struct {
 	isContended bool
 	// isPreparedAhead means that a pipelined call has sent the shard its writes before the last lock.
 	isPreparedAhead bool
+	// hasClaimableRead is wire.CommitRequest.HasClaimableRead.
+	hasClaimableRead bool
 }
 
 func (p *participant) hasAnswered() bool { return p.commitRequest == nil }

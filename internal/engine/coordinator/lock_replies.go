@@ -158,7 +158,10 @@ func (t *transaction) keepGrant(grant shardGrant) {
 	for _, key := range keys {
 		t.grants.appendGrant(loggedGrant{l.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency})
 	}
-	l.queuedAt, l.isNextKeyBlocked, t.mayHaveLostWait = 0, false, false
+	l.isNextKeyBlocked, t.mayHaveLostWait = false, false
+	if l.hasWaitNotice || t.owner.Generation == 0 { // A resumed call passes the keys that it already holds before it reaches its wait.
+		l.queuedAt = 0
+	}
 	if grant.hasQueue || grant.dependency > 0 && !t.hasDependency {
 		l.contendedKey = keys[0]
 		t.findParticipant(keys[0].shard).isContended = true

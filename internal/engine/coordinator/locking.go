@@ -221,6 +221,8 @@ func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
 		d.sendRequest(txn)
 	case txn.isPreparingAhead():
 		d.pipelines.commits.abandonCommit(txn, ending{outcome: outcome})
+	case txn.isResuming() && txn.resumption.repeatsSteps && txn.resumption.primary != noPrimary:
+		txn.resumption.abortOutcome = cmp.Or(txn.resumption.abortOutcome, outcome)
 	case txn.isResuming() && !txn.resumption.isCommit:
 		d.txns.failResume(txn, ending{outcome: outcome})
 	case txn.isLocking(), txn.isDelayed(), txn.isIdle():

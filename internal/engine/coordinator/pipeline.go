@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"bytes"
 	"slices"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 )
 
 // maxPooledPrograms and maxPooledProgramBytes bound the memory of a programPool.
@@ -75,6 +77,8 @@ func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
 	hasSkipped := p.runSteps(values[:grantedCount])
 	var end ending
 	switch {
+	case txn.isSuspended:
+		txn.becomeIdle()
 	case hasSkipped && p.failure != "": // An earlier step may fail too.
 		d.lockRemainingKeys(txn)
 	case hasSkipped:
@@ -82,11 +86,10 @@ func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
 	case p.countResultBytes() > model.MaxReadBytes:
 		end = makeReadLimitEnding()
 	case p.failure != "": // The failure is reported once a commit without writes has validated the rows.
-		txn.primary, txn.lockPoint = noPrimary, d.locks.context.NextTimestamp()
-		end = d.commits.commitWrites(txn, nil)
+		txn.primary = noPrimary
+		end = d.startCommit(txn, nil)
 	default:
-		txn.lockPoint = d.locks.context.NextTimestamp()
-		end = d.commits.commitWrites(txn, d.collectWrites(p, grantedCount))
+		end = d.startCommit(txn, d.collectWrites(p, grantedCount))
 	}
 	for _, write := range d.stepWrites[:min(grantedCount, len(d.stepWrites))] {
 		write.Key, write.Value = nil, nil
@@ -94,6 +97,35 @@ func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
 	clear(d.writes)
 	if end.outcome != model.OutcomeOpen {
 		d.txns.fail(txn, end)
+	}
+}
+
+func (d *pipelineDriver) startCommit(txn *transaction, writes []*pb.Write) ending {
+	txn.lockPoint = d.locks.context.NextTimestamp()
+	if !seededbug.IsActive(seededbug.ResumeReleasedRead) {
+		d.markClaimableReads(txn, writes)
+	}
+	return d.commits.commitWrites(txn, writes)
+}
+
+// markClaimableReads finds the grants in the client's resume state that are not in writes. It searches only a short list.
+func (d *pipelineDriver) markClaimableReads(txn *transaction, writes []*pb.Write) {
+	sent := grantLog{encoded: txn.grants.encoded[:txn.grants.sentBytes]}
+	sent.visitGrants(func(grant loggedGrant) {
+		isWritten := len(writes) <= maxStagedLocks &&
+			slices.ContainsFunc(writes, func(write *pb.Write) bool { return bytes.Equal(write.GetKey(), grant.key) })
+		if held := txn.findParticipant(d.locks.routes.findShard(grant.key)); held != nil && !isWritten {
+			held.hasClaimableRead = true
+		}
+	})
+}
+
+// suspendCall lets the client move a pipelined call that has not begun to commit. The call keeps its
+// locks and its wait, and forwards probes, until another owner claims it or the client cancels it.
+func (d *pipelineDriver) suspendCall(txn *transaction) {
+	if txn.program != nil && !txn.isSuspended && !txn.isCommitting() && !txn.isWithdrawing() {
+		txn.isSuspended, txn.failureLookup = true, nil
+		txn.session.send(&pb.Reply{Handle: txn.handle})
 	}
 }
 

@@ -27,12 +27,16 @@ type resumption struct {
 	pendingShards []model.ShardID
 	// callShards has the shards of the keys that the interrupted call locks, each once.
 	callShards []model.ShardID
-	// isCommit is set if the interrupted call is a commit, and primary is then its primary or noPrimary.
-	isCommit bool
-	primary  model.ShardID
+	// isCommit is set if the interrupted call is a commit, and repeatsSteps if it is a pipelined call.
+	isCommit, repeatsSteps bool
+	// primary is the shard on which an earlier owner may have committed the call, or noPrimary.
+	primary model.ShardID
+	// abortOutcome, unless it is OutcomeOpen, ends a pipelined call once its primary has excluded such a commit.
+	abortOutcome model.Outcome
 }
 
-func (r *resumption) keepsWait() bool { return len(r.callShards) == 1 }
+// keepsWait reports whether the call's first request will replace the earlier owner's wait. A pipelined call may prepare first.
+func (r *resumption) keepsWait() bool { return len(r.callShards) == 1 && !r.repeatsSteps }
 
 // resumeDriver takes over a transaction from another coordinator, with the grantLog that its client has kept.
 type resumeDriver struct {
@@ -98,7 +102,7 @@ func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (isComplete
 
 func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
 	r := &resumption{primary: noPrimary, isCommit: call.GetOperation() == pb.Operation_OPERATION_COMMIT}
-	r.callShards = d.listCallShards(call)
+	r.callShards, r.repeatsSteps = d.listCallShards(call), call.GetOperation() == pb.Operation_OPERATION_COMMIT_STEPS
 	r.pendingShards = slices.Clone(r.callShards)
 	txn.failureLookup = newFailureLookup(r.callShards)
 	for index := range txn.participants {
@@ -107,14 +111,15 @@ func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
 	slices.Sort(r.pendingShards)
 	r.pendingShards = slices.Compact(r.pendingShards)
 	if isRepeatedCommit(call) {
-		r.primary = d.routes.findShard(call.GetWrites()[0].GetKey())
+		r.primary = d.routes.findShard(findPrimaryKey(call))
 	}
 	return r
 }
 
 // isRepeatedCommit reports whether an earlier owner may have committed the writes of call.
 func isRepeatedCommit(call *pb.Call) bool {
-	return call.GetResume() != nil && call.GetOperation() == pb.Operation_OPERATION_COMMIT && len(call.GetWrites()) > 0
+	isCommit := call.GetOperation() == pb.Operation_OPERATION_COMMIT || call.GetOperation() == pb.Operation_OPERATION_COMMIT_STEPS
+	return call.GetResume() != nil && isCommit && findPrimaryKey(call) != nil
 }
 
 func (d *resumeDriver) deferCall(txn *transaction, call *pb.Call) {
@@ -132,19 +137,32 @@ func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardI
 	shards := r.pendingShards
 	if slices.Contains(shards, r.primary) {
 		shards = []model.ShardID{r.primary}
+		d.sendReservations(txn, wire.ActionReserve, isSelected)
 	}
 	for _, shard := range shards {
 		if isSelected(shard) && d.routes.confirmRoute(shard) {
 			d.claims.sendClaim(txn, shard, &wire.Claim{
 				KeepsWait: r.keepsWait(), MayBeVictim: slices.Contains(r.callShards, shard),
-				IsCommitting: r.isCommit, MayHaveCommitted: shard == r.primary,
+				IsCommitting: r.isCommit, MayHaveCommitted: shard == r.primary, MayRepeatSteps: r.repeatsSteps,
 			})
+		}
+	}
+}
+
+// sendReservations reaches the shards other than the primary that have lost the transaction's locks with their leader.
+func (d *resumeDriver) sendReservations(txn *transaction, action wire.ClaimAction, isSelected func(model.ShardID) bool) {
+	for index := range txn.participants {
+		if held := &txn.participants[index]; held.shard != txn.resumption.primary && isSelected(held.shard) && d.claims.needsClaim(txn, held) {
+			d.claims.sendClaim(txn, held.shard, &wire.Claim{Action: action})
 		}
 	}
 }
 
 func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	r := txn.resumption
+	if reply.Shard == r.primary && reply.Status != wire.ClaimAccepted && reply.Status != wire.ClaimNotOwner {
+		d.sendReservations(txn, wire.ActionUnreserve, selectAllShards)
+	}
 	switch {
 	case !slices.Contains(r.pendingShards, reply.Shard):
 		return
@@ -157,7 +175,12 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	case reply.Status == wire.ClaimNotOwner && !seededbug.IsActive(seededbug.ReplacedResumeReleases):
 		d.txns.finishReplaced(txn) // A shard that its successor has yet to claim would obey a release.
 		return
+	case r.abortOutcome != model.OutcomeOpen:
+		r.excludeEarlierCommit(reply.Shard)
+		d.txns.failResume(txn, ending{outcome: r.abortOutcome})
+		return
 	case reply.Status != wire.ClaimAccepted, reply.Token == 0 && d.hasWritesOn(r, reply.Shard):
+		r.excludeEarlierCommit(reply.Shard)
 		d.txns.failResume(txn, makeRefusedClaimEnding(reply.Shard))
 		return
 	}
@@ -174,7 +197,16 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	if len(r.pendingShards) == 0 {
 		d.finishResume(txn)
 	} else if reply.Shard == r.primary {
+		r.excludeEarlierCommit(reply.Shard)
 		d.sendClaims(txn, selectAllShards)
+	}
+}
+
+// excludeEarlierCommit follows an acceptance or a refusal. From the primary of a pipelined call, either
+// means that no earlier owner has committed or can, so a failure needs no lookup and can name its cause.
+func (r *resumption) excludeEarlierCommit(shard model.ShardID) {
+	if r.repeatsSteps && shard == r.primary {
+		r.primary = noPrimary
 	}
 }
 
@@ -226,6 +258,9 @@ func (d *resumeDriver) announceAbandonment(call *pb.Call) {
 func (d *resumeDriver) listCallShards(call *pb.Call) (shards []model.ShardID) {
 	for _, key := range call.GetKeys() {
 		shards = append(shards, d.routes.findShard(key))
+	}
+	for _, step := range call.GetSteps() {
+		shards = append(shards, d.routes.findShard(step.GetKey()))
 	}
 	slices.Sort(shards)
 	return slices.Compact(shards)

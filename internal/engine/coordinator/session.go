@@ -76,6 +76,10 @@ func (s *Session) HandleCall(call *pb.Call) {
 	switch {
 	case call.GetOperation() == pb.Operation_OPERATION_CANCEL && call.GetResume() != nil:
 		c.resumes.announceAbandonment(call)
+	case call.GetOperation() == pb.Operation_OPERATION_SUSPEND:
+		if txn != nil {
+			c.pipelines.suspendCall(txn)
+		}
 	case txn != nil && txn.failureLookup.hasStarted():
 		c.txns.failureLookups.cancelLookup(txn)
 		s.HandleCall(call)
@@ -92,6 +96,9 @@ func (s *Session) HandleCall(call *pb.Call) {
 		c.locks.abort(txn, model.OutcomeCanceled) // The handle is in use, and the call has no reply.
 	case txn.hasEnded():
 		s.sendEnding(txn, ending{outcome: txn.outcome, detail: txn.endDetail})
+	case txn.isSuspended:
+		s.sendRefusal(call, makeInvalid("handle %d is suspended, and accepts only CANCEL", txn.handle))
+		c.locks.abort(txn, model.OutcomeCanceled)
 	case txn.hasPendingCall():
 		// The pending call's reply must come first, because only it knows whether a commit happened.
 		txn.overlappingCallCount++

@@ -16,8 +16,9 @@ const (
 	maxStagedBytes = 16 << 10
 )
 
-func chooseStaging(txn *transaction, writeCount, writeBytes int) wire.Staging {
-	if writeBytes > maxStagedBytes || max(int(txn.lockCount), writeCount) > maxStagedLocks {
+// chooseStaging excludes a claimable read, because the next holder of that row could commit without the staged commit.
+func chooseStaging(txn *transaction, primary *participant, writeCount, writeBytes int) wire.Staging {
+	if primary.hasClaimableRead || writeBytes > maxStagedBytes || max(int(txn.lockCount), writeCount) > maxStagedLocks {
 		return wire.StagingForbidden
 	}
 	return wire.StagingAllowed

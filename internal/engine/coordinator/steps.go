@@ -46,6 +46,19 @@ func isWriteStep(kind pb.StepKind) bool {
 	return kind == pb.StepKind_STEP_KIND_PUT || kind == pb.StepKind_STEP_KIND_DELETE || kind == pb.StepKind_STEP_KIND_ADD
 }
 
+// findPrimaryKey returns the key of the last step that writes, or else of the first write, or nil.
+func findPrimaryKey(call *pb.Call) []byte {
+	for _, step := range slices.Backward(call.GetSteps()) {
+		if isWriteStep(step.GetKind()) {
+			return step.GetKey()
+		}
+	}
+	if writes := call.GetWrites(); len(writes) > 0 {
+		return writes[0].GetKey()
+	}
+	return nil
+}
+
 func checkSteps(steps []*pb.Step) ending {
 	if len(steps) == 0 || len(steps) > model.MaxTxnLocks {
 		return makeInvalid("call has %d steps; it must have 1 to %d", len(steps), model.MaxTxnLocks)
@@ -74,12 +87,9 @@ func (p *stepProgram) loadCall(call *pb.Call) {
 	p.call.ResetVT()
 	_ = p.call.UnmarshalVTUnsafe(p.encoded)
 
-	p.rows, p.rowIndexes, p.rowIndexesByKey, p.primaryKey, p.failure = p.rows[:0], p.rowIndexes[:0], nil, nil, ""
+	p.rows, p.rowIndexes, p.rowIndexesByKey, p.primaryKey, p.failure = p.rows[:0], p.rowIndexes[:0], nil, findPrimaryKey(&p.call), ""
 	if len(p.call.GetSteps()) > maxScannedSteps {
 		p.rowIndexesByKey = map[string]int32{}
-	}
-	if writes := p.call.GetWrites(); len(writes) > 0 {
-		p.primaryKey = writes[0].GetKey()
 	}
 	for _, step := range p.call.GetSteps() {
 		p.addStep(step)
@@ -100,9 +110,6 @@ func (p *stepProgram) addStep(step *pb.Step) {
 		}
 	}
 	p.rowIndexes = append(p.rowIndexes, index)
-	if isWriteStep(step.GetKind()) {
-		p.primaryKey = step.GetKey()
-	}
 	if isWriteStep(step.GetKind()) || step.GetKind() == pb.StepKind_STEP_KIND_READ_FOR_UPDATE {
 		p.rows[index].mode = model.Exclusive
 	}

@@ -46,6 +46,8 @@ type clientLink struct {
 	isIDSent bool
 	// isResumable means that the client keeps a copy of grants, and may resume the transaction on another node.
 	isResumable bool
+	// isSuspended means that the pipelined call has been answered without an outcome, and must not commit here.
+	isSuspended bool
 	// overlappingCallCount is the number of calls that the client made, wrongly, during the pending one.
 	overlappingCallCount uint32
 }

@@ -116,8 +116,8 @@ func (t *txnTable) sendReleases(txn *transaction, outcome model.Outcome) {
 	}
 	release := &wire.Release{
 		Serial: t.nextSerial(), Txn: txn.id, Owner: txn.owner, Outcome: outcome,
-		// A client knows of its own rollback and never resumes a pipelined call, and the resolver refuses the resume of a victim.
-		MayBeResumed: txn.isResumable && txn.program == nil && len(txn.participants) > 0 &&
+		// A client knows of its own rollback and never resumes a pipelined first call, and the resolver refuses the resume of a victim.
+		MayBeResumed: txn.isResumable && (txn.program == nil || txn.grants.sentBytes > 0) && len(txn.participants) > 0 &&
 			outcome != model.OutcomeRolledBack && outcome != model.OutcomeDeadlock,
 	}
 	for index := range txn.participants {
@@ -133,7 +133,7 @@ func (t *txnTable) sendReleases(txn *transaction, outcome model.Outcome) {
 
 // finish removes txn and answers its pending call, if it has one.
 func (t *txnTable) finish(txn *transaction, end ending) {
-	hasPendingCall, expiry := txn.hasPendingCall(), txn.expiry
+	hasPendingCall, expiry := txn.hasPendingCall() && !txn.isSuspended, txn.expiry
 	if txn.isCommitting() {
 		t.commitLatencies.Observe(t.context.Now() - txn.periodStart)
 		txn.backlog.removeCommit(txn)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/edgechase/edgechase/deadlock"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -18,10 +19,16 @@ type claimKeeper struct {
 	restrictor *restrictor
 	votes      *readVoter
 	releaser   *lockReleaser
+	refusals   *refusalSet
+	findCommit func(txn model.TxnID, done func(model.Outcome))
 	sendReply  func(*wire.Claim, wire.ClaimReply)
 }
 
 func (k *claimKeeper) handleClaim(claim *wire.Claim) {
+	if claim.Action != wire.ActionClaim {
+		k.period.updateReservations(claim)
+		return
+	}
 	restrictions := k.restrictor.set
 	if restrictions.isReplaced(claim.Txn, claim.Owner) {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
@@ -41,12 +48,53 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		k.restrictor.proposeLazily(stored.SetOwner, txn.ID, &stored.OwnerBody{RestoredEpoch: claim.Epoch}, func() {})
 		k.waits.probeOwner(txn)
 	}
-	if claim.Owner.Generation > restrictions.byTxn.Get(claim.Txn).owner.Generation {
+	switch {
+	case claim.MayRepeatSteps && claim.Owner.Generation > k.refusals.getMinGeneration(claim.Txn):
+		k.restrictor.propose(stored.SetOwner, claim.Txn, claim.Owner, func() {})
+		k.restrictor.propose(stored.RefuseEarlierOwners, claim.Txn, claim.Owner, func() { k.answerStepsClaim(claim) })
+	case claim.MayRepeatSteps:
+		k.answerStepsClaim(claim)
+	case claim.Owner.Generation > restrictions.byTxn.Get(claim.Txn).owner.Generation:
 		// Otherwise an earlier owner could reclaim the locks from the next leader, and commit a second time.
 		k.restrictor.propose(stored.SetOwner, claim.Txn, claim.Owner, func() { k.answerClaim(claim) })
-	} else {
+	default:
 		k.answerClaim(claim)
 	}
+}
+
+// answerStepsClaim requires that earlier owners are refused. Until then, one could lock its last row and commit,
+// although the transaction was absent when the claim arrived. So the primary looks for the commit again.
+func (k *claimKeeper) answerStepsClaim(claim *wire.Claim) {
+	txn := k.txns.find(claim.Txn)
+	if txn != nil {
+		for _, grant := range txn.Grants {
+			k.period.observeGrant(grant) // The call uses the row anew, so no other holder of the previous epoch may reclaim it.
+		}
+	}
+	switch {
+	case txn != nil && (txn.State.isLiveIn(phaseCommitting) || txn.State.isLiveIn(phasePreparing)):
+		k.restrictor.propose(stored.SetOwner, claim.Txn, claim.Owner, func() { k.answerStepsClaim(claim) }) // It follows that command.
+	case txn != nil && txn.State.isLiveIn(phaseStaged): // Only the earlier owner can complete it, and is not refused.
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimOutcomeUnknown})
+	case !claim.MayHaveCommitted || txn != nil && mayBeOpen(txn) || seededbug.IsActive(seededbug.RepeatCommittedSteps):
+		k.answerClaim(claim)
+	default:
+		k.findCommit(claim.Txn, func(outcome model.Outcome) {
+			if outcome == model.OutcomeLockLost {
+				k.answerClaim(claim)
+			} else {
+				k.sendReply(claim, makeOutcomeReply(outcome))
+			}
+		})
+	}
+}
+
+// makeOutcomeReply answers the claim of a transaction that has committed, or may have.
+func makeOutcomeReply(outcome model.Outcome) wire.ClaimReply {
+	if outcome == model.OutcomeCommitted {
+		return wire.ClaimReply{Status: wire.ClaimCommitted}
+	}
+	return wire.ClaimReply{Status: wire.ClaimOutcomeUnknown}
 }
 
 func (k *claimKeeper) answerClaim(claim *wire.Claim) {
@@ -100,7 +148,7 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 	switch phase := txn.State.phase; {
 	case phase == phaseCommitting || phase == phasePreparing:
 		// The coordinator repeats the claim, after the command has been applied.
-	case (phase == phasePrepared || phase == phaseStaged) && !claim.IsCommitting:
+	case (phase == phasePrepared || phase == phaseStaged) && !claim.IsCommitting && !claim.MayRepeatSteps:
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})
 	case mustWithdraw && k.detector.IsPinned(txn.ID):
 		k.detector.RunWhenUnpinned(txn.ID, func() { k.answerClaim(claim) })

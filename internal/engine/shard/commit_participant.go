@@ -64,6 +64,9 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		if request.Staging == wire.StagingAllowed && txn.State.phase == phaseIdle {
 			p.primary.early.stageCommit(txn, request)
 		}
+	case len(request.Writes) == 0 && request.HasClaimableRead:
+		p.releaser.endWhenRevoked(txn, model.OutcomeOpen)
+		p.votes.castVote(txn)
 	case len(request.Writes) == 0:
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
 		p.releaser.endTxn(txn, model.OutcomeOpen)
@@ -78,10 +81,12 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 
 // isRefused reports whether this shard, as the primary, may have answered that the transaction of request will not commit.
 // It never gives that answer during a staged commit. A refusal on another shard must not count: it would abort one without a fault.
+// Every shard refuses an owner whose call another has repeated.
 func (p *commitParticipant) isRefused(request *wire.CommitRequest) bool {
 	// After a failed condition the request names no primary, but a refusal may have released the rows that were prepared ahead.
 	mayBePrimary := request.Primary == p.env.shard || uint64(request.Primary) >= uint64(p.env.cluster.ShardCount)
-	return request.IsPipelined && mayBePrimary && p.state.refusals.contains(request.Txn)
+	return request.IsPipelined &&
+		(mayBePrimary && p.state.refusals.contains(request.Txn) || p.state.refusals.mayRefuseOwner(request.Txn, request.Owner))
 }
 
 func (p *commitParticipant) holdsExclusively(txn *transaction, writes []wire.RowWrite) bool {

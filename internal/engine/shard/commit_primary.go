@@ -35,7 +35,7 @@ type pendingDecision struct {
 
 func (p *commitPrimary) startCommit(txn *transaction, request *wire.CommitRequest) {
 	p.env.buffers.proposed.commit = stored.CommitBody{Participants: request.Participants, Writes: p.env.buffers.convertWrites(request.Writes)}
-	p.early.proposeCommit(txn, &p.env.buffers.proposed.commit)
+	p.early.proposeCommit(txn, &p.env.buffers.proposed.commit, request.HasClaimableRead)
 }
 
 func (p *commitPrimary) finishCommit(id model.TxnID) {

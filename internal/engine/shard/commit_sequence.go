@@ -17,6 +17,9 @@ type commitSequence struct {
 	lastProposed uint64
 	// lastReleased is the highest commit that has released its locks before it was applied.
 	lastReleased uint64
+	// minVoteDependency is the highest of those with wire.CommitRequest.HasClaimableRead. If it is lost, its client may
+	// get the row back, so the next holder must not vote before it is applied (P6).
+	minVoteDependency uint64
 	// writes has the last unapplied write of each row whose lock was released early.
 	writes map[string]*unappliedWrite
 }

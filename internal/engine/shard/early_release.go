@@ -29,11 +29,12 @@ type earlyReleaser struct {
 }
 
 // proposeCommit proposes the stored.Commit command of txn, and releases its locks if others wait for one.
-func (r *earlyReleaser) proposeCommit(txn *transaction, body *stored.CommitBody) {
+func (r *earlyReleaser) proposeCommit(txn *transaction, body *stored.CommitBody, hasClaimableRead bool) {
 	r.commits.lastProposed++
 	wasStaged := txn.State.phase == phaseStaged
 	txn.State.startCommit()
 	txn.State.commit = proposedCommit{number: r.commits.lastProposed, offset: r.proposer.getNextOffset()}
+	txn.State.hasClaimableRead = hasClaimableRead
 	r.proposer.propose(stored.Commit, txn.ID, body)
 	if wasStaged {
 		r.commits.exposeWrites(txn.State.commit.number, body.Writes)
@@ -77,6 +78,9 @@ func (r *earlyReleaser) releaseLocks(txn *transaction) (isReleased bool) {
 	}
 	if !seededbug.IsActive(seededbug.HiddenEarlyWrite) {
 		r.commits.exposeWrites(state.commit.number, r.findWrites(txn))
+	}
+	if state.hasClaimableRead {
+		r.commits.minVoteDependency = max(r.commits.minVoteDependency, state.commit.number)
 	}
 	r.freeRows(txn)
 	return true

@@ -80,6 +80,9 @@ func (s *txnState) isEnded() bool { return s.status == statusEnding || s.status 
 
 func (s *txnState) isLiveIn(phase txnPhase) bool { return s.status == statusLive && s.phase == phase }
 
+// isRequestGranted reports whether the last request has its rows, although its reply may be pending.
+func (s *txnState) isRequestGranted() bool { return s.phase == phaseIdle || s.phase == phasePrepared }
+
 // hasProposedPrepare reports whether an abort must be written to the log.
 func (s *txnState) hasProposedPrepare() bool {
 	return s.phase == phasePreparing || s.phase == phasePrepared
@@ -123,6 +126,12 @@ func (s *txnState) panicOnTransition(name string) {
 
 func (s *txnState) startRequest(number uint32) {
 	s.assertTransition("startRequest", s.isLiveIn(phaseIdle) && number > s.request.number)
+	s.request = lastRequest{number: number, rankFloor: s.request.rankFloor}
+}
+
+// startPreparedRead starts a request for rows that are already held.
+func (s *txnState) startPreparedRead(number uint32) {
+	s.assertTransition("startPreparedRead", s.isLiveIn(phasePrepared) && number >= s.request.number)
 	s.request = lastRequest{number: number, rankFloor: s.request.rankFloor}
 }
 

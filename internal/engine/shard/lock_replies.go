@@ -126,7 +126,7 @@ func newGrantRead(txn *transaction, keys [][]byte) *grantRead {
 }
 
 func (r *lockReplier) isReadPending(read *grantRead) bool {
-	return r.env.isCurrent && read.txn.State.request.number == read.request && read.txn.State.phase == phaseIdle
+	return r.env.isCurrent && read.txn.State.request.number == read.request && read.txn.State.isRequestGranted()
 }
 
 func (r *lockReplier) startRead(read *grantRead) {
@@ -170,6 +170,8 @@ func (r *lockReplier) readRow(reader *transaction, key string, done func(model.V
 
 func (r *lockReplier) finishRead(read *grantRead) {
 	switch {
+	case read.txn.State.phase == phasePrepared && (read.hasFailed || read.byteCount > model.MaxReadBytes):
+		r.sendRefusal(getLastRequestID(read.txn), read.txn.State.owner, model.OutcomeLockLost) // Only an abort may end a prepare.
 	case read.hasFailed:
 		r.handleDamagedRead(read)
 	case read.byteCount > model.MaxReadBytes:

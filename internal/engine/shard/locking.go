@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
@@ -44,6 +45,8 @@ func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
 		a.admitTxn(request)
 	case txn != nil && txn.State.owner != request.Owner:
 		a.replier.refuseWrongOwner(id, request.Owner, txn)
+	case txn != nil && txn.State.isLiveIn(phasePrepared) && request.Owner.Generation > 0 && id.Request >= txn.State.request.number:
+		a.readPreparedRows(txn, request)
 	case txn != nil && txn.State.request.number < request.Owner.GetFirstRequest() && request.Owner.Generation > 0:
 		a.handleFirstRequestOfOwner(txn, request)
 	case txn != nil && id.Request < txn.State.request.number:
@@ -94,6 +97,22 @@ func (a *lockAcquirer) handleFirstRequestOfOwner(txn *transaction, request *wire
 	} else {
 		a.replier.sendRefusal(request.Wait, request.Owner, model.OutcomeLockLost)
 	}
+}
+
+// readPreparedRows answers a pipelined call that is repeated after its prepare. The prepared writes are not
+// applied yet, so the call reads the same values as before, and computes the same writes.
+func (a *lockAcquirer) readPreparedRows(txn *transaction, request *wire.LockRequest) {
+	isMissing := func(key []byte) bool {
+		grant := a.locks.FindGrant(txn, key)
+		return grant == nil || grant.Mode < request.Mode
+	}
+	if request.Token != txn.State.token || slices.ContainsFunc(request.Keys, isMissing) {
+		a.replier.sendRefusal(request.Wait, request.Owner, model.OutcomeLockLost)
+		return
+	}
+	txn.State.startPreparedRead(request.Wait.Request)
+	txn.State.request.class, txn.State.request.reads = request.Class, makeReadOptions(request, a.env.context.Now())
+	a.replier.sendGrant(txn, request.Keys)
 }
 
 // deferWhilePinned reports whether txn is pinned, and if so has its coordinator repeat request when that ends.

@@ -98,13 +98,10 @@ func (r *replica) receiveClaim(claim *wire.Claim) {
 		return
 	}
 	r.findCommit(claim.Txn, func(outcome model.Outcome) {
-		switch outcome {
-		case model.OutcomeLockLost:
+		if outcome == model.OutcomeLockLost {
 			r.passClaim(claim)
-		case model.OutcomeCommitted:
-			r.sendClaimReply(claim, wire.ClaimReply{Status: wire.ClaimCommitted})
-		default:
-			r.sendClaimReply(claim, wire.ClaimReply{Status: wire.ClaimOutcomeUnknown})
+		} else {
+			r.sendClaimReply(claim, makeOutcomeReply(outcome))
 		}
 	})
 }

@@ -35,7 +35,7 @@ func (v *readVoter) castVote(txn *transaction) {
 		restrictions.add(txn.ID, restriction{votedEpoch: v.epoch})
 		v.proposer.proposeLazily(stored.KeepVote, txn.ID, &stored.EpochBody{Epoch: v.epoch})
 	}
-	v.sendVote(txn.ID, txn.State.owner, txn.State.getDependency())
+	v.sendVote(txn.ID, txn.State.owner, max(txn.State.getDependency(), v.commits.minVoteDependency))
 }
 
 // repeatVote waits for every early release, because the dependency was removed with the transaction.

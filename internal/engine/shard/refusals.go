@@ -21,9 +21,19 @@ const refusalRetention = 24 * time.Hour
 // An interactive transaction has a token of its primary before anyone asks, and cannot commit without it. A pipelined one
 // may still be on its way to its last lock, so its commit checks this set. Only faults and lookups add to it. It is separate from the
 // other restrictions, whose floor rises with every deadlock and would end slow transactions (P9).
+//
+// It also has the owner that repeats a pipelined call. An earlier one needs no token, and could otherwise commit a second time.
 type refusalSet struct{ txns restrictionSet }
 
 func (s *refusalSet) contains(id model.TxnID) bool { return s.txns.mayBeRevoked(id) }
+
+func (s *refusalSet) getMinGeneration(id model.TxnID) uint8 {
+	return s.txns.byTxn.Get(id).owner.Generation
+}
+
+func (s *refusalSet) mayRefuseOwner(id model.TxnID, owner model.Owner) bool {
+	return owner.Generation < s.getMinGeneration(id) || id.Sequence <= s.txns.floor
+}
 
 func (s *refusalSet) applyCommand(kind stored.Kind, id model.TxnID) {
 	if kind == stored.SetRefusalFloor {
@@ -38,7 +48,13 @@ func (s *refusalSet) appendCommands(batch []byte, c *codec.Codec, now model.Time
 	s.txns.dropExpired(now, refusalRetention)
 	batch = stored.AppendCommand(batch, c, stored.SetRefusalFloor, model.TxnID{Sequence: s.txns.floor}, nil)
 	for _, id := range collectSortedIDs(s.txns.byTxn.Keys) {
-		batch = stored.AppendCommand(batch, c, stored.Refuse, id, nil)
+		saved := s.txns.byTxn.Get(id)
+		if saved.isRevoked {
+			batch = stored.AppendCommand(batch, c, stored.Refuse, id, nil)
+		}
+		if saved.owner.Generation > 0 {
+			batch = stored.AppendCommand(batch, c, stored.RefuseEarlierOwners, id, &stored.OwnerBody{Owner: saved.owner})
+		}
 	}
 	return batch
 }

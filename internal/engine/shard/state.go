@@ -150,6 +150,8 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		state.restrictions.unsettledFloor, state.witnesses = decoded.UnsettledFloor, decoded.Witnesses
 	case stored.Refuse, stored.SetRefusalFloor:
 		state.refusals.applyCommand(kind, txn)
+	case stored.RefuseEarlierOwners:
+		state.refusals.txns.add(txn, restriction{owner: decodeBody(r.buffers, body, &r.buffers.decoded.owner).Owner})
 	case stored.SetLastCommit:
 		state.lastCommit = decodeBody(r.buffers, body, new(stored.LastCommitBody)).CommitNumber
 	case stored.SetEpoch:

@@ -115,7 +115,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.claims = &claimKeeper{
 		env: env, txns: txns, detector: t.detector, waits: t.waits, period: reclaims, restrictor: t.restrictor, sendReply: r.sendClaimReply,
-		votes: t.votes, releaser: t.releaser,
+		votes: t.votes, releaser: t.releaser, refusals: &r.state.refusals, findCommit: r.findCommit,
 	}
 	t.snapshots = &snapshotCutter{
 		env: env, proposer: t.proposer, reclaims: reclaims, restores: t.restores, views: &r.views, flushTable: t.flush,
@@ -210,7 +210,7 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 		t.intents.proposed = nil
 	case stored.AbortPrepared:
 		t.participant.finishAbortPrepared(txn)
-	case stored.Revoke, stored.SetOwner, stored.Refuse:
+	case stored.Revoke, stored.SetOwner, stored.Refuse, stored.RefuseEarlierOwners:
 		t.restrictor.finishCommand()
 	case stored.CutSnapshot, stored.SealSnapshot:
 		t.snapshots.finishCommand(kind, txn)

@@ -47,6 +47,8 @@ type txnState struct {
 	hasEndedAtCoordinator bool
 	// hasDeferredCommit is set while commitStager.deferred has a request of the transaction.
 	hasDeferredCommit bool
+	// hasClaimableRead is wire.CommitRequest.HasClaimableRead, in phaseCommitting.
+	hasClaimableRead bool
 	// sweepCount is the number of liveness sweeps that have seen the transaction, as limited by countSweep.
 	sweepCount uint16
 	// listIndex is the index in txnRegistry.list, or -1 after the removal.

@@ -134,7 +134,7 @@ func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
 	switch txn := m.txns.find(withdrawal.Wait.Txn); {
 	case txn != nil && txn.State.owner != withdrawal.Owner:
 		m.replier.refuseWrongOwner(withdrawal.Wait, withdrawal.Owner, txn)
-	case txn == nil || txn.State.phase == phaseIdle:
+	case txn == nil || txn.State.isRequestGranted():
 		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
 	case txn.State.phase == phaseWaiting:
 		wait := txn.Wait

@@ -17,6 +17,7 @@ type Claim struct {
 	HeldEpoch uint64
 	// Dependency is the highest LockReply.Dependency of Grants. They are not restored if that commit was lost.
 	Dependency uint64
+	Action     ClaimAction
 	// KeepsWait leaves an earlier owner's wait in its queue, until the next lock request replaces it.
 	KeepsWait bool
 	// MayBeVictim means that an unanswered lock call may have waited on this shard.
@@ -25,9 +26,23 @@ type Claim struct {
 	IsCommitting bool
 	// MayHaveCommitted means that this shard is the primary, and may have received the commit request.
 	MayHaveCommitted bool
-	Label            string
-	Grants           []ClaimedGrant
+	// MayRepeatSteps means that Owner, or a later one, may run a pipelined call again that has already run in part.
+	MayRepeatSteps bool
+	Label          string
+	Grants         []ClaimedGrant
 }
+
+// ClaimAction is what a Claim asks for.
+type ClaimAction uint8
+
+// Claim actions. Only the first has a reply.
+const (
+	ActionClaim ClaimAction = iota
+	// ActionReserve keeps a new epoch from granting the rows to others, while the resume waits for its primary.
+	ActionReserve
+	// ActionUnreserve undoes that, if no claim will follow.
+	ActionUnreserve
+)
 
 // Kind implements Message.
 func (*Claim) Kind() Kind { return KindClaim }
@@ -40,10 +55,12 @@ func (m *Claim) Code(c *codec.Codec) {
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.HeldEpoch)
 	codec.Int(c, &m.Dependency)
+	codec.Int(c, &m.Action)
 	codec.Bool(c, &m.KeepsWait)
 	codec.Bool(c, &m.MayBeVictim)
 	codec.Bool(c, &m.IsCommitting)
 	codec.Bool(c, &m.MayHaveCommitted)
+	codec.Bool(c, &m.MayRepeatSteps)
 	codec.String(c, &m.Label)
 	codec.Slice(c, &m.Grants, codec.Struct)
 }

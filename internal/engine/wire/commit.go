@@ -30,7 +30,10 @@ type CommitRequest struct {
 	Deadline model.Timestamp
 	// IsPipelined means that the transaction may have reached this shard after a query about it.
 	IsPipelined bool
-	Staging     Staging
+	// HasClaimableRead means that the client of a pipelined call can claim a row of this shard that is not in Writes.
+	// A repetition of the call takes further locks, so that claim must fail once another holder of the row can commit.
+	HasClaimableRead bool
+	Staging          Staging
 	// Participants lists the prepared shards in the request to Primary.
 	Participants []model.ShardID
 	Writes       []RowWrite
@@ -46,6 +49,7 @@ func (m *CommitRequest) Code(c *codec.Codec) {
 	codec.Int(c, &m.Class)
 	codec.Int(c, &m.Deadline)
 	codec.Bool(c, &m.IsPipelined)
+	codec.Bool(c, &m.HasClaimableRead)
 	codec.Int(c, &m.Staging)
 	codec.ReusedSlice(c, &m.Participants, codec.Int)
 	codec.ReusedSlice(c, &m.Writes, codec.Struct)

@@ -84,3 +84,49 @@ func TestCommittedStepsReturnRowsOrErrRowsLost(t *testing.T) {
 	}
 	require.Equal(t, []string{"2"}, f.readValues(t, "counter"))
 }
+
+// startStepsAfterLock locks key in mode, and then starts steps as in startSteps.
+func startStepsAfterLock(
+	t *testing.T, store *client.Client, isAsync bool, key string, mode client.LockMode, steps ...client.Step,
+) (waitForResult func() error) {
+	if isAsync {
+		pipeline, callbacks := startPipeline(t, store)
+		results := make(chan error, 1)
+		txn := pipeline.NewTxn(func(_ []client.Row, err error) { results <- err })
+		txn.Begin(client.TxnOptions{})
+		callbacks <- func() { txn.Lock([]string{key}, mode, client.LockOption{}) }
+		require.NoError(t, <-results)
+		callbacks <- func() { txn.CommitSteps(nil, steps, client.LockOption{}) }
+		return startCall(t, func() error { return <-results })
+	}
+	txn := store.Begin(client.TxnOptions{})
+	lockRow := txn.Get
+	if mode == client.Exclusive {
+		lockRow = txn.GetForUpdate
+	}
+	_, err := lockRow(t.Context(), key)
+	require.NoError(t, err)
+	return startCall(t, func() error {
+		_, err := txn.CommitSteps(t.Context(), steps, client.WithLockTimeout(testTimeout))
+		return err
+	})
+}
+
+func TestPipelinedCallsAfterEarlierLocksSurviveAndApplyOnce(t *testing.T) {
+	runWithNodeFailure(t, func(t *testing.T, f *fixture, failNode func()) {
+		holder, last := beginWriter(t, f.store, "10", keysByNode[1]), client.Add(keysByNode[1], 1)
+		var waitForResults []func() error
+		for key, isAsync := range map[string]bool{"{0}sync": false, "{0}async": true} {
+			waitForResults = append(waitForResults,
+				startStepsAfterLock(t, f.store, isAsync, key, client.Exclusive, client.Add(key, 1), last),
+				startStepsAfterLock(t, f.store, isAsync, "{0}read", client.Shared, client.Put(key+"-large", make([]byte, 100_000)), last))
+		}
+		f.waitForWaiters(t, len(waitForResults))
+		failNode()
+		require.NoError(t, holder.Commit(t.Context()))
+		for _, waitForResult := range waitForResults {
+			require.NoError(t, waitForResult())
+		}
+		require.Equal(t, []string{"1", "1", "14"}, f.readValues(t, "{0}sync", "{0}async", keysByNode[1]))
+	})
+}

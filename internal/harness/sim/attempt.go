@@ -110,6 +110,7 @@ func (a *attempt) startCall() {
 	}
 	if call.GetBegin() && a.IsPipelined {
 		a.Txn = a.reserveID(call)
+		a.resume.firstCallID = a.Txn
 	} else if call.GetBegin() && a.resume.isAutomatic {
 		a.resume.firstCallID = a.reserveID(call)
 	}
@@ -162,6 +163,10 @@ func (a *attempt) recordCancelDelivery() {
 }
 
 func (a *attempt) handleReply(received *reply) {
+	if a.IsPipelined && received.outcome == model.OutcomeOpen && !a.isCanceled {
+		a.handleSuspension()
+		return
+	}
 	if received.txn != (model.TxnID{}) {
 		a.Txn, a.age = received.txn, received.age
 	}

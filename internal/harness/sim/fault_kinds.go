@@ -29,6 +29,7 @@ var faultKinds = []faultKind{
 	{"one-way-cut", false, (*faultInjector).cutOneWay},
 	{"partition", false, (*faultInjector).partitionCluster},
 	{"client-disconnect", false, (*faultInjector).closeSessions},
+	{"client-cut", false, (*faultInjector).cutClients},
 	{"pause", false, (*faultInjector).pauseNode},
 	{"crash", false, (*faultInjector).crashNode},
 	{"power-loss", false, (*faultInjector).crashAllNodes},

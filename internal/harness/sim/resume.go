@@ -19,9 +19,10 @@ type resumeState struct {
 	isUnsupported, isAutomatic bool
 	// canBeginAgain is set for a lost pipelined call that its client repeats unless it has committed.
 	canBeginAgain bool
-	// pendingCall is the call in progress, or nil.
+	// pendingCall is the call in progress, or nil. isSuspended is set from its suspension until its repetition.
 	pendingCall *pb.Call
-	// firstCallID is the reserved ID of a first call that only locks.
+	isSuspended bool
+	// firstCallID is the reserved ID of the first call.
 	firstCallID model.TxnID
 }
 
@@ -57,9 +58,47 @@ func (a *attempt) scheduleEarlyResume() {
 }
 
 func (a *attempt) leaveHealthyNode(c *connection) {
-	if a.connection == c && !c.isClosed && a.tryResume() {
+	switch {
+	case a.connection != c || c.isClosed:
+	case a.resume.isAutomatic && a.resume.SelectMove(a.getPendingCall()) == failover.MoveBySuspension:
+		a.sendCall(&pb.Call{Operation: pb.Operation_OPERATION_SUSPEND})
+	case a.tryResume():
 		c.loop.postAfter(a.cluster.Timers.Coordinator, c.session.Close)
 	}
+}
+
+// handleSuspension repeats the call on another node or, without one, in a new session of the same.
+func (a *attempt) handleSuspension() {
+	c := a.connection
+	a.resume.isSuspended = true
+	a.coverage[counterSuspendedCalls]++
+	if !a.tryResume() {
+		a.resumeOn(c.loop.node)
+	}
+	c.loop.postAfter(a.cluster.Timers.Coordinator, c.session.Close)
+}
+
+// cutClients has the clients of a running node take it for failed. Their resumes race with its calls in progress.
+func (f *faultInjector) cutClients(target *node) ([]*node, func()) {
+	isHealed := false
+	var leaveNode func()
+	leaveNode = func() {
+		if isHealed {
+			return
+		}
+		for _, a := range f.openAttempts {
+			if c := a.connection; c != nil && !c.isClosed && c.loop.node == target && a.tryResume() {
+				c.loop.postAfter(f.cluster.Timers.Coordinator, c.session.Close)
+			}
+		}
+		f.schedule(f.random.drawLogUniform(time.Millisecond, 100*time.Millisecond), leaveNode)
+	}
+	leaveNode()
+	return []*node{target}, func() { isHealed = true }
+}
+
+func (a *attempt) getPendingCall() failover.PendingCall {
+	return failover.PendingCall{Operation: a.resume.pendingCall.GetOperation(), IsInactive: a.resume.isSuspended, IsCanceled: a.isCanceled}
 }
 
 // tryLeaveNode resumes the attempt, or looks up a commit that cannot be repeated. It returns false if neither is possible.
@@ -78,7 +117,7 @@ func (a *attempt) tryLeaveNode() bool {
 // tryResume moves the attempt to a random other node, and reports whether it could.
 func (a *attempt) tryResume() bool {
 	r := &a.resume
-	if !r.isAutomatic || !r.CanRepeat(failover.PendingCall{Operation: r.pendingCall.GetOperation(), IsCanceled: a.isCanceled}) {
+	if !r.isAutomatic || !r.CanRepeat(a.getPendingCall()) {
 		return false
 	}
 	targets := slices.DeleteFunc(slices.Clone(a.nodes), func(n *node) bool { return n == a.connection.loop.node || !n.acceptsClients() })
@@ -101,14 +140,17 @@ func (a *attempt) resumeOn(target *node) {
 		call = r.pendingCall.CloneVT()
 	}
 	call.Begin, call.Priority, call.Age, call.Class = true, uint32(a.Priority), a.age, a.class
-	call.TxnSequence = 0
+	call.TxnSequence, r.isSuspended = 0, false
 	if r.MustCancelOnPreviousNode() && r.isAutomatic {
 		c, abandon := a.connection, failover.MakeAbandonCall(r.firstCallID.String(), call)
 		c.loop.postAfter(c.latency, func() { c.session.HandleCall(abandon) })
-		r.firstCallID = a.reserveID(call)
+		if r.firstCallID = a.reserveID(call); a.IsPipelined {
+			a.Txn = r.firstCallID
+		}
 	}
 	r.SetResumeFields(call, a.Txn.String())
 	a.coverage.incrementIf(call.GetOperation() == pb.Operation_OPERATION_COMMIT, counterResumedCommitCalls)
+	a.coverage.incrementIf(len(call.GetSteps()) > 0 && call.GetResume() != nil, counterResumedPipelinedCalls)
 	a.sendCall(call)
 	a.scheduleEarlyResume()
 }

@@ -55,6 +55,8 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 		{seededbug.FenceRevokesSurvivor, verify.P9, runResumeOfFencedSurvivor},
 		{seededbug.UnconfirmedCancel, verify.P5, runResumeAfterCancel},
 		{seededbug.NoRefusal, verify.P5, runLastLockAfterPresumedAbort},
+		{seededbug.RepeatCommittedSteps, verify.P5, runCommitDuringClaim},
+		{seededbug.ResumeReleasedRead, verify.P5, runResumeAfterVote},
 		{seededbug.IgnoreLeaseExtension, verify.P1, runFailoverDuringExtendedPin},
 		{seededbug.NoIntent, verify.P4, runResolverCrashAfterDecision},
 		{seededbug.ReclaimGrantedRow, verify.P6, runLateClaimAfterAnotherCommit},

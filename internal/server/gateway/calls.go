@@ -149,7 +149,9 @@ func (s *session) handleGroup(group []postedCall) error {
 	}
 	s.transactions.PrefetchTxns(calls)
 	for _, call := range calls {
-		if call.Operation != pb.Operation_OPERATION_CANCEL && call.Operation != pb.Operation_OPERATION_RESUME {
+		switch call.Operation {
+		case pb.Operation_OPERATION_CANCEL, pb.Operation_OPERATION_RESUME, pb.Operation_OPERATION_SUSPEND:
+		default:
 			s.pendingCount++
 		}
 		s.transactions.HandleCall(call)

@@ -77,6 +77,8 @@ const (
 	Refuse Kind = 31
 	// SetRefusalFloor refuses all transactions up to TxnID.Sequence. It occurs only in saved states.
 	SetRefusalFloor Kind = 32
+	// RefuseEarlierOwners (OwnerBody) says that no pipelined prepare or commit of a lower generation may follow.
+	RefuseEarlierOwners Kind = 33
 	// KeepVote (EpochBody) says that the epoch has confirmed the reads of a transaction that may be revoked.
 	KeepVote Kind = 50
 	// AdvanceClock has no body. Its TxnID.Sequence is a Timestamp that those of all later epochs exceed.
