@@ -43,6 +43,7 @@ type connection struct {
 	responseCount atomic.Uint64
 	wasChosen     atomic.Bool // for a transaction, since the last health check
 	isRetiring    atomic.Bool // takes no new transactions, and closes after the last one
+	isAvoided     atomic.Bool // its node is much slower than the others
 	isDraining    atomic.Bool // its node is about to stop
 	isEvacuated   atomic.Bool // its streams count as failed, although it is still open
 	health        health

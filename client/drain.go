@@ -11,11 +11,12 @@ import (
 // drainGracePeriod lets short transactions finish on a draining node, because each resume costs a Raft entry per shard.
 const drainGracePeriod = time.Second
 
-// leaveDrainingNodes runs every checkInterval. Unlike an evacuation, it leaves the streams
+// leaveDrainingNodes runs every checkInterval, and also leaves avoided nodes. Unlike an evacuation, it leaves the streams
 // usable, so that a transaction which cannot be resumed finishes on its node.
 func (p *pool) leaveDrainingNodes() {
 	for _, c := range p.connections {
-		if !c.isReady.Load() || !c.isDraining.Load() || c.isEvacuated.Load() {
+		if !c.isReady.Load() || !c.isDraining.Load() && !c.isAvoided.Load() || c.isEvacuated.Load() {
+			c.health.drainTime = 0
 			continue
 		}
 		c.health.drainTime += checkInterval

@@ -34,7 +34,7 @@ type health struct {
 	placementAge   time.Duration
 	needsPlacement bool
 	idleTime       time.Duration // retiring without transactions
-	drainTime      time.Duration // since the node announced its drain
+	drainTime      time.Duration // since the node announced its drain, or that it is avoided
 	// mayHaveMovedTxns is set once a drain has begun to move transactions.
 	mayHaveMovedTxns bool
 	// isUnlisted retires the connection, unless its address is listed again before it closes.
@@ -101,6 +101,9 @@ func (c *connection) closeIfRetired() {
 func (c *connection) shouldRetire() bool { return c.isRetiring.Load() || c.health.isUnlisted }
 
 // isHealthy reports whether the connection takes new transactions, or is expected to soon.
-func (c *connection) isHealthy() bool {
+func (c *connection) isHealthy() bool { return c.isWorking() && !c.isAvoided.Load() }
+
+// isWorking is isHealthy, except that the node may be slow.
+func (c *connection) isWorking() bool {
 	return c.ctx.Err() == nil && !c.shouldRetire() && c.health.silence < suspectTimeout
 }

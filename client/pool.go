@@ -134,6 +134,11 @@ func (p *pool) buildRoutes() *routes {
 			built.isConnecting = true
 		}
 	}
+	for _, connection := range p.connections {
+		if len(built.streams) == 0 && connection.isReady.Load() && connection.isWorking() { // A slow node is better than none.
+			built.streams = connection.streams
+		}
+	}
 	if len(built.streams) > 0 {
 		built.leaders = make([]*stream, built.streams[0].placement.Load().ShardCount)
 		built.misses = p.demand.getMissCounts(len(built.leaders))

@@ -154,6 +154,9 @@ func (s *stream) applyStatus(response *pb.SessionResponse) error {
 			return err
 		}
 		s.clock.addSample(placement.Timestamp)
+		if s.connection.isAvoided.Swap(placement.Avoided) != placement.Avoided {
+			s.connection.changed.Notify()
+		}
 		if previous := s.placement.Swap(placement); placement.Isolated || !slices.Equal(previous.GetServingShards(), placement.ServingShards) {
 			s.connection.changed.Notify()
 		}

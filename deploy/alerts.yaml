@@ -125,12 +125,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A Raft log sync on {{ $labels.instance }} has taken over 5 s."
-      - alert: EdgechaseDiskSlow
-        expr: edgechase_raft_slow_replicas > 0
+      - alert: EdgechaseNodeSlow
+        expr: edgechase_slow > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has given up its leaderships because its disk is slow."
+          summary: "{{ $labels.instance }} is much slower than its peers: {{ $labels.reason }}."
       - alert: EdgechaseReplicaDamaged
         expr: edgechase_raft_damaged_replicas > 0
         for: 2m

@@ -31,7 +31,7 @@ tests:
       - {series: edgechase_link_refused_handshakes_total, values: 7x30 8+1x60}
       - {series: 'edgechase_disk_full{store="rows"}', values: 0x30 1x60}
       - {series: 'edgechase_disk_stall_seconds{store="raft_log"}', values: 1x30 6x60}
-      - {series: edgechase_raft_slow_replicas, values: 0x30 1x60}
+      - {series: 'edgechase_slow{reason="round-trip"}', values: 0x30 1x60}
       - {series: edgechase_raft_damaged_replicas, values: 0x30 1x60}
       - {series: 'edgechase_disk_damage_total{store="rows"}', values: 0x30 1x60}
       - {series: edgechase_quarantines, values: 0x30 1x60}
@@ -69,7 +69,7 @@ tests:
           - {labels: '{alertname="EdgechaseHandshakesRefused"}', value: 1}
           - {labels: '{alertname="EdgechaseDiskFull"}', value: 1}
           - {labels: '{alertname="EdgechaseDiskStalled"}', value: 1}
-          - {labels: '{alertname="EdgechaseDiskSlow"}', value: 1}
+          - {labels: '{alertname="EdgechaseNodeSlow"}', value: 1}
           - {labels: '{alertname="EdgechaseReplicaDamaged"}', value: 1}
           - {labels: '{alertname="EdgechaseDiskDamage"}', value: 1}
           - {labels: '{alertname="EdgechaseStorageQuarantined"}', value: 1}

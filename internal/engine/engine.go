@@ -10,6 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/routing"
@@ -36,6 +37,10 @@ type Options struct {
 	// OnClusterTime, if not nil, is called once Context.HasClusterTime. No transaction may begin before:
 	// its ID would have an old Timestamp, and its commit record would expire at once.
 	OnClusterTime func()
+	// WriteScratchFile is that of health.Options.
+	WriteScratchFile func(byteCount int, done func())
+	// OnHealthChange, if not nil, is called when the node's health.Level has changed.
+	OnHealthChange func(health.Status)
 }
 
 // Engine is everything that one event loop runs.
@@ -47,6 +52,8 @@ type Engine struct {
 	replication *replication.Host
 	snapshots   *snapshot.Driver
 	clockSync   *clockSync
+	health      *health.Agent
+	healthLevel health.Level
 	codec       codec.Codec
 	history     replication.NodeHistory
 	leaderInfo  wire.LeaderInfo
@@ -76,19 +83,40 @@ func New(options Options) (*Engine, error) {
 	var err error
 	e.replication, err = replication.NewHost(replication.Options{
 		Context: context, Cluster: cluster, Log: options.Log, Store: options.Store, NewStateMachine: e.shards.AddReplica,
-		IsDiskStalled: events.isStalled, OtherSyncs: &events.timer, Registry: options.Registry, Override: options.Override,
+		IsDiskStalled: events.isStalled, Registry: options.Registry, Override: options.Override,
 		History: options.History,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore replicas of event loop %d: %w", context.LoopIndex, err)
 	}
 	e.clockSync = startClockSync(options, e.replication)
+	e.startHealthAgent(options, events)
 	return e, nil
 }
+
+func (e *Engine) startHealthAgent(options Options, events *eventLogMonitor) {
+	e.health = health.StartAgent(health.Options{
+		Context: options.Context, Cluster: options.Cluster, RaftLogSyncs: e.replication.GetSyncTimer(), EventLogSyncs: &events.timer,
+		ListRaftPeers: e.replication.ListPeers, GetLogBytes: options.Log.GetSyncedBytes, WriteScratchFile: options.WriteScratchFile,
+		OnChange: func(status health.Status) {
+			e.healthLevel = status.Level
+			e.replication.SetHealth(status.Level)
+			if options.OnHealthChange != nil {
+				options.OnHealthChange(status)
+			}
+		},
+	})
+}
+
+// IsAvoided reports whether this node has the level health.Avoided.
+func (e *Engine) IsAvoided() bool { return e.healthLevel == health.Avoided }
 
 // Deliver processes one message. It does not retain the payload. An error means that the message was malformed.
 func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	e.coordinator.ObserveMessage(from, envelope.Kind)
+	if context := e.coordinator.Context; from != context.Node && !envelope.Kind.IsHealth() {
+		context.Usage.MessageBytes += int64(wire.EnvelopeHeaderBytes + len(envelope.Payload))
+	}
 	return e.dispatchMessage(from, envelope)
 }
 
@@ -110,6 +138,8 @@ func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) erro
 		return e.replication.Deliver(from, envelope)
 	case kind < wire.FirstCoordinatorKind:
 		return e.shards.Deliver(from, envelope)
+	case kind.IsHealth():
+		return e.health.Deliver(from, envelope)
 	case kind == wire.KindLeaderInfo:
 		return wire.Handle(&e.codec, envelope.Payload, &e.leaderInfo, func(info *wire.LeaderInfo) {
 			e.handleLeaderInfo(from, info)

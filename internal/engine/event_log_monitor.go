@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
-	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
@@ -17,7 +17,7 @@ const eventLogCheckInterval = time.Second
 type eventLogMonitor struct {
 	eventlog.Sink
 	context      *loop.Context
-	timer        replication.SyncTimer
+	timer        health.SyncTimer
 	stallTimeout time.Duration
 	lastCheck    model.Timestamp
 	// pendingChecks counts the checks since the unfinished sync was requested, that check included.

@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"cmp"
+
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/shard"
 )
@@ -14,6 +17,7 @@ type Stats struct {
 	Admission       admission.Stats     `json:"admission"`
 	CommitLatencies loop.Histogram      `json:"commit_latencies"`
 	MaxAges         coordinator.MaxAges `json:"max_ages"`
+	Health          health.Status       `json:"health"`
 	// DetectorMessages counts probes, repair and resolution, also within one node or shard.
 	DetectorMessages uint64 `json:"detector_messages"`
 	DetectorBytes    uint64 `json:"detector_bytes"`
@@ -30,6 +34,7 @@ func (e *Engine) GetStats() Stats {
 		Stats:            shards,
 		Admission:        transactions.Admission,
 		CommitLatencies:  transactions.CommitLatencies,
+		Health:           e.health.GetStatus(),
 		MaxAges:          transactions.MaxAges,
 		DetectorMessages: shards.Detection.Messages + transactions.Detection.Messages,
 		DetectorBytes:    shards.Detection.Bytes + transactions.Detection.Bytes,
@@ -45,6 +50,7 @@ func (s *Stats) Add(other *Stats) {
 	s.Admission.Add(other.Admission)
 	s.CommitLatencies.Add(&other.CommitLatencies)
 	s.MaxAges.Add(other.MaxAges)
+	s.Health = cmp.Or(s.Health, other.Health)
 	s.DetectorMessages += other.DetectorMessages
 	s.DetectorBytes += other.DetectorBytes
 	s.Probes += other.Probes

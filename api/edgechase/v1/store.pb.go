@@ -394,6 +394,9 @@ type Placement struct {
 	ServingShards []uint32 `protobuf:"varint,3,rep,packed,name=serving_shards,json=servingShards,proto3" json:"serving_shards,omitempty"`
 	// The node's cluster_id. Compare it, in case another cluster has taken over the address.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The node is much slower than its peers. While this is set and another node is usable, begin transactions there, and resume
+	// this stream's long ones there. When it changes, the stream gets a placement without a ping.
+	Avoided bool `protobuf:"varint,5,opt,name=avoided,proto3" json:"avoided,omitempty"`
 	// The cluster's clock, in nanoseconds, for Call.first_sent_at. It is 0 if the node cannot resume transactions.
 	Timestamp uint64 `protobuf:"fixed64,10,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The node hears no other node. Resume this stream's transactions elsewhere, if another node is usable.
@@ -463,6 +466,13 @@ func (x *Placement) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *Placement) GetAvoided() bool {
+	if x != nil {
+		return x.Avoided
+	}
+	return false
 }
 
 func (x *Placement) GetTimestamp() uint64 {
@@ -1628,7 +1638,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.edgechase.v1.ReplyR\areplies\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x125\n" +
-	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\"\xae\x02\n" +
+	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\"\xc8\x02\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x01 \x01(\rR\tloopCount\x12\x1f\n" +
@@ -1636,7 +1646,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"shardCount\x12%\n" +
 	"\x0eserving_shards\x18\x03 \x03(\rR\rservingShards\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12\x1c\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12\x18\n" +
+	"\aavoided\x18\x05 \x01(\bR\aavoided\x12\x1c\n" +
 	"\ttimestamp\x18\n" +
 	" \x01(\x06R\ttimestamp\x12\x1a\n" +
 	"\bisolated\x18\v \x01(\bR\bisolated\x12#\n" +

@@ -78,6 +78,7 @@ func (m *Placement) CloneVT() *Placement {
 	r.LoopCount = m.LoopCount
 	r.ShardCount = m.ShardCount
 	r.ClusterId = m.ClusterId
+	r.Avoided = m.Avoided
 	r.Timestamp = m.Timestamp
 	r.Isolated = m.Isolated
 	r.ResumesSteps = m.ResumesSteps
@@ -657,6 +658,16 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timestamp))
 		i--
 		dAtA[i] = 0x51
+	}
+	if m.Avoided {
+		i--
+		if m.Avoided {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.ClusterId) > 0 {
 		i -= len(m.ClusterId)
@@ -1806,6 +1817,9 @@ func (m *Placement) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Avoided {
+		n += 2
+	}
 	if m.Timestamp != 0 {
 		n += 9
 	}
@@ -2612,6 +2626,26 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Avoided", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Avoided = bool(v != 0)
 		case 10:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
@@ -5616,6 +5650,26 @@ func (m *Placement) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterId = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Avoided", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Avoided = bool(v != 0)
 		case 10:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)

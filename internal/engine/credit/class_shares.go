@@ -34,6 +34,7 @@ func (s *classShares) drawWeight(context *loop.Context, class model.Class, byteC
 	if weight == 0 {
 		return 0
 	}
+	context.Usage.IsCongested = true
 	var largestCount int64
 	for _, other := range s.classes {
 		largestCount = max(largestCount, other.byteCount)

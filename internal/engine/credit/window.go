@@ -17,6 +17,7 @@ const (
 	maxWindowBytes  = 16 << 20
 	// maxPauseTrips bounds the wait after a value that exceeded its window. No sample arrives meanwhile that could end it.
 	maxPauseTrips = 8
+	stallTimeout  = 100 * time.Millisecond
 
 	// A disk may queue one piece of background work beside the log. A busy virtual network queues packets long before it is full.
 	diskAllowance, linkAllowance = 3 * time.Millisecond, 5 * time.Millisecond
@@ -99,13 +100,17 @@ func NewWindow(context *loop.Context, node model.NodeID) *Window {
 // GetSize returns the size of the window in bytes.
 func (w *Window) GetSize() int { return w.sizeBytes }
 
-// GetDelay returns the last round trip, or the time for which the node has returned no credit if that is longer.
-// With nothing in flight it returns the unloaded round trip, because the queue that the last one met may be gone.
-func (w *Window) GetDelay() time.Duration {
+// IsStalled reports whether the node has returned no credit for much longer than the node of reference needs.
+// That bridges the time until a failure or a health score shows. A node that is merely slow still returns credit.
+func (w *Window) IsStalled(reference *Window) bool {
+	return w.getSilence() > stallTimeout+2*max(reference.roundTrip, reference.getSilence())
+}
+
+func (w *Window) getSilence() time.Duration {
 	if w.getUsedBytes() == 0 {
-		return time.Duration(w.disk.baseline.get() + w.link.baseline.get())
+		return 0
 	}
-	return max(w.roundTrip, w.context.Now()-w.progressTime)
+	return w.context.Now() - w.progressTime
 }
 
 func (w *Window) getUsedBytes() int { return w.usedBytes[Foreground] + w.usedBytes[CatchUp] }

@@ -42,6 +42,7 @@ type Context struct {
 	HasBacklog bool
 	// DeferStart runs start after the earlier ones, with the lowest priority.
 	DeferStart func(start func())
+	Usage      Usage
 
 	clock
 	timers timers.Queue
@@ -50,6 +51,14 @@ type Context struct {
 	frames [][]byte // indexed by node*wire.LaneCount + lane
 	// dirtyFrames and urgentFrames index frames. They may repeat an index, or name a drained frame.
 	dirtyFrames, urgentFrames []int
+}
+
+// Usage describes a loop's work since package health last reset it.
+type Usage struct {
+	// MessageBytes were sent, or received from other nodes. The messages of package health do not count.
+	MessageBytes int64
+	// IsCongested means that a transaction was marked for a disk or a link.
+	IsCongested bool
 }
 
 // QueueDelay returns how long input waits for this loop.
@@ -99,7 +108,11 @@ func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route
 	if sent.IsUrgent() {
 		c.urgentFrames = append(c.urgentFrames, index)
 	}
-	return len(c.frames[index]) - len(frame)
+	sizeBytes := len(c.frames[index]) - len(frame)
+	if !sent.Kind.IsHealth() {
+		c.Usage.MessageBytes += int64(sizeBytes)
+	}
+	return sizeBytes
 }
 
 // SendToCoordinator sends message to the event loop that runs coordinator.

@@ -77,7 +77,7 @@ func (c *lockstepCluster) runRound(duration time.Duration) {
 		host.env.context.RunTimers()
 		host.Flush()
 		host.env.context.DrainFrames(func(to model.NodeID, _ wire.Lane, frame []byte) {
-			deliverFrame(c.b, c.hosts[to-1], host.env.context.Node, frame, c.envelopes)
+			deliverFrame(c.b, c.hosts[to-1].Deliver, host.env.context.Node, frame, c.envelopes)
 		})
 	}
 }

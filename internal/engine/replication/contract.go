@@ -22,8 +22,6 @@ type Options struct {
 	NewStateMachine func(shard model.ShardID, group Group, rows storage.Rows) StateMachine
 	// IsDiskStalled, unless nil, reports a stall of other files than Log. It has the effects of a stalled log sync.
 	IsDiskStalled func() bool
-	// OtherSyncs, unless nil, measures those files. Their latency counts like that of Log.
-	OtherSyncs *SyncTimer
 	// Override is empty except in disaster recovery.
 	Override Override
 }
@@ -45,8 +43,8 @@ type StateMachine interface {
 	StopLeading()
 	// BeginHandover asks a leader to move to target, an up-to-date voter. The state machine
 	// calls Group.TransferLeadership once its locks are replicated. It may ignore the request.
-	// If isDiskSlow, it must not wait for the local disk, also in a handover that has already begun.
-	BeginHandover(target model.NodeID, isDiskSlow bool)
+	// If isAvoided, it must not wait for the local disk, also in a handover that has already begun.
+	BeginHandover(target model.NodeID, isAvoided bool)
 	// Close reports that this node no longer hosts the replica.
 	Close()
 }

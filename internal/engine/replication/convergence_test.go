@@ -46,6 +46,7 @@ func TestCongestionOverlapsTheAvoidanceOfASlowDisk(t *testing.T) {
 	preferred := c.getNode(1)
 	preferred.diskDelay = time.Second
 	c.waitUntil(5*time.Second, func() bool { return c.areShardsServingWithout(preferred) })
-	preferred.diskDelay, c.networkDelay = time.Millisecond, congestedRoundTrip
-	c.waitUntil((slowHoldTicks+minHealthyTicks)*c.config.Timers.Heartbeat+time.Second, c.isSettled)
+	preferred.diskDelay, c.networkDelay = time.Millisecond, 30*time.Millisecond
+	const probationTime = 10 * time.Second
+	c.waitUntil(probationTime+minHealthyTicks*c.config.Timers.Heartbeat+time.Second, c.isSettled)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 )
 
@@ -120,12 +121,9 @@ func (s *streamSet) findLimit(byteCount int) (limit credit.Limit) {
 
 // isSlow reports whether the shard leaves a follower behind, instead of slowing down to its rate.
 func (s *streamSet) isSlow(stream *appendStream) bool {
-	followers := &s.leader.followers
-	if member := followers.get(stream.node); !member.isResponsive() || followers.hasDegradedDisk(member) {
-		return true
-	}
-	return hasQuorum(s.leader.log.membership.Voters, func(node model.NodeID) bool {
-		return stream.window.GetDelay() > slowLatency+latencyRatio*s.get(node).window.GetDelay()
+	member := s.leader.followers.get(stream.node)
+	return !member.isResponsive() || member.health == health.Avoided || hasQuorum(s.leader.log.membership.Voters, func(node model.NodeID) bool {
+		return stream.window.IsStalled(s.get(node).window)
 	})
 }
 

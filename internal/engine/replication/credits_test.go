@@ -62,9 +62,10 @@ func TestFailedFollowerStopsCreditOnlyUntilItCountsAsSlow(t *testing.T) {
 	follower := c.getNode(leader.node.id%3 + 1)
 	follower.crash()
 	require.Positive(t, proposeWithCredit(leader))
-	c.runFor(slowLatency / 2)
+	const stallTimeout = 100 * time.Millisecond
+	c.runFor(stallTimeout / 2)
 	require.Equal(t, follower.id, leader.group.FindCreditLimit(1).Node)
-	c.runFor(slowLatency)
+	c.runFor(stallTimeout)
 	for range 40 {
 		require.Positive(t, proposeWithCredit(leader))
 		c.runFor(50 * time.Millisecond)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -17,7 +18,7 @@ import (
 const (
 	// voteGraceTicks is the time that a candidate has to win after this replica's vote is durable.
 	voteGraceTicks = 3
-	// fallbackDelayTicks delays the campaign of a replica that drains, is damaged or has a slow disk,
+	// fallbackDelayTicks delays the campaign of a replica that drains, is damaged or is on a slow node,
 	// so that it leads only if no other can.
 	fallbackDelayTicks = 3
 	maxBackoffExponent = 3
@@ -48,8 +49,6 @@ type election struct {
 	backoffExponent  int    // grows with each candidacy that follows another
 	voteSync         uint64 // sequence number of the sync that makes the last vote durable
 	campaignTimer    *timers.Timer
-	// isSlowerThanLeader compares the two disks as of the last heartbeat.
-	isSlowerThanLeader bool
 	// isYielding abandons a pre-vote that has crossed one from a lower node ID, which would split
 	// the vote. It is never set in two consecutive pre-votes, because that node may be unable to win.
 	isYielding, wasYielding bool
@@ -72,11 +71,6 @@ func (e *election) recordLeaderContact(term uint64) {
 		e.nextCampaignTick, e.nextCause = 0, CauseLeaderSilent
 		e.backoffExponent = 0
 	}
-}
-
-func (e *election) recordHeartbeat(term uint64, leaderLatency diskLatency) {
-	e.recordLeaderContact(term)
-	e.isSlowerThanLeader = e.env.getReportedLatency().isDegraded(leaderLatency)
 }
 
 func (e *election) recordVote() {
@@ -105,7 +99,7 @@ func (e *election) acceptsLeadership() bool {
 // Only that last interval is measured by the clock, so a pause of this node cannot expire the timeout.
 func (e *election) getTimeoutRemainder() (remainder time.Duration, isDue bool) {
 	timeoutTicks := e.env.electionTicks
-	if e.env.isDraining || e.isSlowerThanLeader || e.getDamage() != storage.DamageNone {
+	if e.env.isDraining || e.env.health != health.Healthy || e.getDamage() != storage.DamageNone {
 		timeoutTicks += fallbackDelayTicks
 	}
 	if e.silentTicks == timeoutTicks {

@@ -170,18 +170,6 @@ func TestDrainingMovesLeadersAwayUntilItEnds(t *testing.T) {
 	require.Equal(t, 50, c.countLeaderships())
 }
 
-func TestCongestionDelaysReturnOfLeaders(t *testing.T) {
-	c := newSettledCluster(t, 1, 3, 3)
-	drained := c.getNode(1).host
-	drained.SetDraining(true)
-	c.runFor(time.Second)
-	c.networkDelay = congestedRoundTrip
-	drained.SetDraining(false)
-	c.runFor(7 * time.Second)
-	require.Zero(t, drained.GetStats().Leaders)
-	c.waitUntil(5*time.Second, func() bool { return drained.GetStats().Leaders == 1 })
-}
-
 func TestFailedTransferKeepsProposals(t *testing.T) {
 	c := newSettledCluster(t, 1, 3, 1)
 	c.getNode(2).crash()

@@ -3,6 +3,7 @@ package replication
 import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -20,12 +21,12 @@ type environment struct {
 	tickCount     int
 	electionTicks int
 	isDraining    bool
+	health        health.Level
 	// logShareBytes is each replica's share of maxNodeLogBytes, as of the last tick.
 	logShareBytes int
 
 	syncs   syncQueue
 	credits creditPool
-	disk    diskMonitor
 	stats   Stats
 	// outbound is reused for every Raft message, to avoid an allocation.
 	outbound raftMessage
@@ -42,8 +43,6 @@ func (e *environment) sendMessage(node model.NodeID, shard model.ShardID, messag
 func (e *environment) getRebuildTicks() int {
 	return int(e.cluster.Timers.Rebuild / e.cluster.Timers.Heartbeat)
 }
-
-func (e *environment) getReportedLatency() diskLatency { return e.disk.getReportedLatency(e.tickCount) }
 
 // assertInvariant stops the process, because a replica with a broken invariant could lose commits.
 func assertInvariant(isSatisfied bool, invariant string) {

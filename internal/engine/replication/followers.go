@@ -6,19 +6,13 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // maxResponseTicks is the silence after which a follower is unfit for a handover or a promotion.
 const maxResponseTicks = 3
-
-// A long round trip slows follower.settledTicks. A leadership's return stops the shard's detection for several round trips,
-// so it should not coincide with the backlog after a fault. It is not prevented, because it may be what ends the congestion.
-const (
-	congestedRoundTrip           = 30 * time.Millisecond
-	congestedTicksPerSettledTick = 3
-)
 
 // follower is what a leader knows about another member in the current term.
 type follower struct {
@@ -28,11 +22,9 @@ type follower struct {
 	acceptsLeadership    bool
 	damage               storage.Damage
 	eligibleTicks        int // consecutive ticks for which it was responsive and accepted leadership
-	healthyTicks         int // consecutive ticks for which it was eligible and its disk was not degraded
-	settledTicks         int // like eligibleTicks, but counted more slowly while the round trip is long
-	diskLatency          diskLatency
-	peakRoundTrip        time.Duration // decays with each response
-	nextResponseTick     int           // the first tick in which the library sees another heartbeat response
+	healthyTicks         int // consecutive ticks for which it was eligible and its node was healthy
+	health               health.Level
+	nextResponseTick     int // the first tick in which the library sees another heartbeat response
 	nextRepairTick       int
 	isCaughtUp           bool
 }
@@ -40,6 +32,8 @@ type follower struct {
 func (f *follower) isResponsive() bool {
 	return f.acknowledgedSendTime != 0 && f.unresponsiveTicks <= maxResponseTicks
 }
+
+func (f *follower) isSlow() bool { return f.health != health.Healthy }
 
 func (f *follower) hasIntactCopy() bool { return f.isResponsive() && f.damage == storage.DamageNone }
 
@@ -102,8 +96,7 @@ func (s *followerSet) handleHeartbeatResponse(node model.NodeID, sendTime time.D
 		sender.unresponsiveTicks = 0
 		sender.acceptsLeadership = fields.AcceptsLeadership
 		sender.damage = fields.Damage
-		sender.diskLatency = fields.DiskLatency
-		sender.peakRoundTrip = max(s.env.context.Now()-sendTime, sender.peakRoundTrip-sender.peakRoundTrip/roundTripDecayDivisor)
+		sender.health = fields.Health
 		s.hasNewResponse = true
 		if s.hasQuorum(s.log.membership.Voters, func(f *follower) bool { return f.acknowledgedSendTime >= sendTime }) {
 			s.extendLease(sendTime)
@@ -138,31 +131,19 @@ func (s *followerSet) runTick() {
 		f.isCaughtUp = f.isResponsive() && matchIndex >= s.previousCommitIndex
 		f.eligibleTicks++
 		f.healthyTicks++
-		if f.peakRoundTrip < congestedRoundTrip || s.env.tickCount%congestedTicksPerSettledTick == 0 {
-			f.settledTicks++
-		}
 		if !f.isResponsive() || !f.acceptsLeadership {
-			f.eligibleTicks, f.settledTicks = 0, 0
+			f.eligibleTicks = 0
 		}
-		if f.eligibleTicks == 0 || s.hasDegradedDisk(f) {
+		if f.eligibleTicks == 0 || f.isSlow() {
 			f.healthyTicks = 0
 		}
 	})
 	s.previousCommitIndex = s.log.getCommitIndex()
 }
 
-func (s *followerSet) hasDegradedDisk(f *follower) bool {
-	return f.diskLatency.isDegraded(s.env.disk.latency)
-}
-
-// hasFasterDisk counts a round trip like a sync, because a busy event loop delays completed syncs and heartbeat responses alike.
-func (s *followerSet) hasFasterDisk(f *follower) bool {
-	return s.env.disk.latency.median >= slowLatency+latencyRatio*max(f.diskLatency.peak, f.peakRoundTrip)
-}
-
-// isLeaderDiskSlow reports whether a quorum without the leader has much faster disks, so that a handover waits for no slow one.
-func (s *followerSet) isLeaderDiskSlow() bool {
+// hasHealthyQuorum reports whether healthy followers are a quorum without the leader, so that a handover waits for no slow node.
+func (s *followerSet) hasHealthyQuorum() bool {
 	return hasQuorum(s.log.membership.Voters, func(node model.NodeID) bool {
-		return node != s.env.self && s.get(node).isCaughtUp && s.hasFasterDisk(s.get(node))
+		return node != s.env.self && s.get(node).isResponsive() && !s.get(node).isSlow()
 	})
 }

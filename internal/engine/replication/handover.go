@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -26,9 +27,9 @@ type handoverPlanner struct {
 }
 
 type handoverPlan struct {
-	target     model.NodeID // 0 if the leader stays
-	isDiskSlow bool
-	// isUrgent means that the leader drains, is damaged or has a slow disk. Any voter may then be the target.
+	target    model.NodeID // 0 if the leader stays
+	isAvoided bool
+	// isUrgent means that the leader drains, is damaged or is avoided. Any voter may then be the target.
 	isUrgent bool
 }
 
@@ -36,28 +37,23 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 	if p.transfer.isActive() || p.env.tickCount < p.nextAttemptTick {
 		return plan
 	}
-	plan.isDiskSlow = p.followers.isLeaderDiskSlow()
-	if plan.isDiskSlow {
-		p.env.disk.holdExpiryTick = p.env.tickCount + slowHoldTicks
-	}
+	plan.isAvoided = p.env.health == health.Avoided && p.followers.hasHealthyQuorum()
 	if !p.reconfiguration.isIdle() {
 		return plan
 	}
 	members := &p.log.membership
 	isUnfit := p.env.isDraining || p.applier.getDamage() != storage.DamageNone
 	mustLeave := isUnfit || !slices.Contains(members.Desired, p.env.self)
-	plan.isUrgent = isUnfit || plan.isDiskSlow
+	plan.isUrgent = isUnfit || plan.isAvoided
 	candidates := members.Desired[:members.getPreference(p.env.self)]
 	if plan.isUrgent {
 		candidates = removeNode(slices.Concat(members.Desired, members.Voters), p.env.self)
 	}
-	if !mustLeave && !plan.isDiskSlow {
+	if !mustLeave && !plan.isAvoided {
 		plan.target = p.findPreferredVoter(candidates)
 		return plan
 	}
-	plan.target = p.findCaughtUpVoter(candidates, func(f *follower) bool {
-		return f.healthyTicks > 0 && (!plan.isDiskSlow || p.followers.hasFasterDisk(f))
-	})
+	plan.target = p.findCaughtUpVoter(candidates, func(f *follower) bool { return f.healthyTicks > 0 })
 	if plan.target == 0 && mustLeave {
 		plan.target = p.findCaughtUpVoter(candidates, func(f *follower) bool { return f.eligibleTicks > 0 })
 	}
@@ -73,7 +69,7 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 func (p *handoverPlanner) findPreferredVoter(candidates []model.NodeID) model.NodeID {
 	for _, node := range candidates {
 		if f := p.followers.get(node); f.healthyTicks > 0 && slices.Contains(p.log.membership.Voters, node) {
-			if f.isCaughtUp && min(f.healthyTicks, f.settledTicks) >= minHealthyTicks {
+			if f.isCaughtUp && f.healthyTicks >= minHealthyTicks {
 				return node
 			}
 			break
@@ -100,7 +96,7 @@ func (p *handoverPlanner) startHandover(plan handoverPlan) {
 	p.nextAttemptTick = p.env.tickCount + handoverRetryTicks
 	p.env.stats.HandoversStarted++
 	if p.applier.hasRows {
-		p.applier.machine.BeginHandover(plan.target, plan.isDiskSlow)
+		p.applier.machine.BeginHandover(plan.target, plan.isAvoided)
 	} else {
 		p.transfer.start(plan.target) // the state machine does not lead, so it has no locks
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
@@ -69,6 +70,7 @@ type testNode struct {
 	ignoresHandovers bool
 
 	host        *Host // nil while the node is down
+	health      *health.Agent
 	context     *loop.Context
 	machines    map[model.ShardID]*testMachine
 	clockRate   float64
@@ -155,17 +157,24 @@ func (c *testCluster) transmitFrame(route link, lane wire.Lane, frame []byte) {
 		if receiver.host != nil {
 			receiver.runInput(func() {
 				buffer := bytes.Clone(frame)
-				deliverFrame(c.t, receiver.host, route.from, buffer, nil)
+				deliverFrame(c.t, receiver.deliverMessage, route.from, buffer, nil)
 				clear(buffer) // exposes a Host that retains a payload
 			})
 		}
 	})
 }
 
-func deliverFrame(t testing.TB, host *Host, from model.NodeID, frame []byte, buffer []wire.Envelope) {
+func (n *testNode) deliverMessage(from model.NodeID, envelope wire.Envelope) error {
+	if envelope.Kind.IsHealth() {
+		return n.health.Deliver(from, envelope)
+	}
+	return n.host.Deliver(from, envelope)
+}
+
+func deliverFrame(t testing.TB, deliver func(model.NodeID, wire.Envelope) error, from model.NodeID, frame []byte, buffer []wire.Envelope) {
 	_, envelopes, err := wire.ParseFrame(frame, buffer)
 	for index := 0; err == nil && index < len(envelopes); index++ {
-		err = host.Deliver(from, envelopes[index])
+		err = deliver(from, envelopes[index])
 	}
 	if err != nil {
 		t.Fatalf("deliver frame from node %d: %v", from, err)
@@ -188,6 +197,11 @@ func (n *testNode) start() {
 	})
 	require.NoError(c.t, err)
 	n.host = host
+	n.health = health.StartAgent(health.Options{
+		Context: n.context, Cluster: c.config, RaftLogSyncs: host.GetSyncTimer(), EventLogSyncs: new(health.SyncTimer), ListRaftPeers: host.ListPeers,
+		GetLogBytes: host.options.Log.GetSyncedBytes, WriteScratchFile: func(_ int, done func()) { n.scheduleDiskCallback(done) },
+		OnChange: func(status health.Status) { host.SetHealth(status.Level) },
+	})
 	n.runIteration()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -172,6 +173,24 @@ func (h *Host) Flush() {
 // replica still campaigns, after a delay, if its shard has no leader.
 func (h *Host) SetDraining(isDraining bool) { h.env.isDraining = isDraining }
 
+// SetHealth sets the level of this node, which its replicas also report to their leaders.
+func (h *Host) SetHealth(level health.Level) { h.env.health = level }
+
+// GetSyncTimer returns the timer of the Host's log syncs.
+func (h *Host) GetSyncTimer() *health.SyncTimer { return &h.env.syncs.timer }
+
+// ListPeers returns the other voters of the Host's replicas in ascending order.
+func (h *Host) ListPeers() (nodes []model.NodeID) {
+	for _, r := range h.replicas.open {
+		for _, node := range r.log.membership.Voters {
+			if index, isListed := slices.BinarySearch(nodes, node); !isListed && node != h.env.self {
+				nodes = slices.Insert(nodes, index, node)
+			}
+		}
+	}
+	return nodes
+}
+
 // ChangeReplicas starts to move shard, which this Host must lead, to the desired nodes; the
 // first is the preferred leader. Once ReplicaStatus.Desired shows the list it is replicated,
 // and any later leader completes the move. Until then the caller should repeat the call.
@@ -192,7 +211,6 @@ func (h *Host) runTick() {
 	h.env.tickCount++
 	h.env.syncs.runTick(h.options.IsDiskStalled != nil && h.options.IsDiskStalled())
 	h.env.logShareBytes = maxNodeLogBytes / h.env.context.LoopCount / max(len(h.replicas.open), 1)
-	h.sampleDiskLatency()
 	h.Flush()
 	h.runRebuilds()
 	for _, r := range slices.Clone(h.replicas.open) {
@@ -210,18 +228,6 @@ func (h *Host) runTick() {
 	h.startHandovers()
 	h.snapshots.runTick()
 	h.gossip.runTick()
-}
-
-func (h *Host) sampleDiskLatency() {
-	if h.env.tickCount%max(int(latencySampleInterval/h.env.cluster.Timers.Heartbeat), 1) != 0 {
-		return
-	}
-	now := h.env.context.Now()
-	sample := h.env.syncs.timer.takeSample(now)
-	if other := h.options.OtherSyncs; other != nil {
-		sample = max(sample, other.takeSample(now))
-	}
-	h.env.disk.addSample(sample)
 }
 
 func (h *Host) startHandovers() {

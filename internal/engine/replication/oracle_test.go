@@ -206,12 +206,20 @@ func (c *testCluster) areAllShardsServing() bool {
 // isSettled reports whether all shards serve from their preferred leaders, and the running
 // nodes have exactly the desired replicas, all recovered.
 func (c *testCluster) isSettled() bool {
+	return c.isSettledExcept(func(*ReplicaStatus) bool { return false })
+}
+
+func hasSlowPreferredLeader(status *ReplicaStatus) bool {
+	return slices.Contains(status.SlowNodes, status.Desired[0])
+}
+
+func (c *testCluster) isSettledExcept(mayHaveOtherLeader func(*ReplicaStatus) bool) bool {
 	if !c.areAllShardsServing() {
 		return false
 	}
 	for shard := range c.shards {
 		status := buildStatus(c.findServingMachine(model.ShardID(shard)).node.host.slots[shard].replica)
-		if status.Leader != status.Desired[0] || len(status.Learners)+len(status.LaggingNodes) > 0 {
+		if status.Leader != status.Desired[0] && !mayHaveOtherLeader(&status) || len(status.Learners)+len(status.LaggingNodes) > 0 {
 			return false
 		}
 		for _, node := range c.nodes {
@@ -250,7 +258,9 @@ func (c *testCluster) waitUntil(timeout time.Duration, condition func() bool) ti
 // requireConvergence checks that the cluster stabilizes, and that all replicas then apply all committed entries.
 func (c *testCluster) requireConvergence() {
 	c.t.Helper()
-	c.waitUntil(20*time.Second, c.isSettled)
+	c.waitUntil(20*time.Second, func() bool { return c.isSettledExcept(hasSlowPreferredLeader) })
+	const maxProbationTime = 256 * time.Second // after repeated relapses
+	c.waitUntil(maxProbationTime, c.isSettled)
 	c.isLoadStopped = true
 	c.runFor(time.Second)
 	c.waitUntil(10*time.Second, c.haveAllReplicasApplied)

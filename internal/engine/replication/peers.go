@@ -110,15 +110,11 @@ func (p *peerSet) sendToAll(nodes []model.NodeID, message *raftpb.Message) {
 
 func (p *peerSet) sendHeartbeat(message *raftpb.Message, replicatedIndex uint64) {
 	setSendTime(message, p.env.context.Now())
-	p.env.outbound.Heartbeat = heartbeatFields{
-		DiskLatency: p.env.getReportedLatency(), ReplicatedIndex: replicatedIndex, AbsentVoter: p.absentVoter,
-	}
+	p.env.outbound.Heartbeat = heartbeatFields{ReplicatedIndex: replicatedIndex, AbsentVoter: p.absentVoter}
 	p.sendRaftMessage(message)
 }
 
 func (p *peerSet) sendHeartbeatResponse(message *raftpb.Message, acceptsLeadership bool, damage storage.Damage) {
-	p.env.outbound.Heartbeat = heartbeatFields{
-		DiskLatency: p.env.getReportedLatency(), AcceptsLeadership: acceptsLeadership, Damage: damage,
-	}
+	p.env.outbound.Heartbeat = heartbeatFields{AcceptsLeadership: acceptsLeadership, Damage: damage, Health: p.env.health}
 	p.sendRaftMessage(message)
 }

@@ -103,7 +103,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 		}
 	case raftpb.MsgHeartbeat:
 		d.earlierLeases.assumeRenewal()
-		d.election.recordHeartbeat(message.Term, heartbeat.DiskLatency)
+		d.election.recordLeaderContact(message.Term)
 		d.log.replicatedIndex = heartbeat.ReplicatedIndex
 		d.peers.absentVoter = heartbeat.AbsentVoter
 	case raftpb.MsgHeartbeatResp:

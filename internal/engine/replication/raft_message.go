@@ -9,6 +9,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -29,22 +30,21 @@ func takeSendTime(response *raftpb.Message) time.Duration {
 
 // heartbeatFields is what this package adds to a heartbeat and its response.
 type heartbeatFields struct {
-	DiskLatency diskLatency
 	// ReplicatedIndex, from the leader, is held by all members.
 	ReplicatedIndex uint64
 	AbsentVoter     model.NodeID // see peerSet.absentVoter
-	// AcceptsLeadership and Damage describe the follower.
+	// AcceptsLeadership, Damage and Health describe the follower.
 	AcceptsLeadership bool
 	Damage            storage.Damage
+	Health            health.Level
 }
 
 func (f *heartbeatFields) Code(c *codec.Codec) {
-	codec.Int(c, &f.DiskLatency.median)
-	codec.Int(c, &f.DiskLatency.peak)
 	codec.Int(c, &f.ReplicatedIndex)
 	codec.Int(c, &f.AbsentVoter)
 	codec.Bool(c, &f.AcceptsLeadership)
 	codec.Int(c, &f.Damage)
+	codec.Int(c, &f.Health)
 }
 
 // raftMessage is the wire form of a raftpb.Message. The link supplies From and To.

@@ -24,7 +24,6 @@ type Stats struct {
 	RecoveringReplicas uint64 `json:"recovering_replicas"`
 	MemoryLogBytes     uint64 `json:"memory_log_bytes"`
 	StalledLoops       uint64 `json:"stalled_loops"`      // Hosts with a sync older than Timers.DiskStall
-	SlowReplicas       uint64 `json:"slow_replicas"`      // followers whose disk is much slower than their leader's
 	DamagedReplicas    uint64 `json:"damaged_replicas"`   // see ReplicaStatus.IsDamaged
 	DataLostReplicas   uint64 `json:"data_lost_replicas"` // see ReplicaStatus.IsDataLost
 	CriticalReplicas   uint64 `json:"critical_replicas"`  // see ReplicaStatus.IsCritical
@@ -36,7 +35,7 @@ func (s *Stats) listFields() []*uint64 {
 	return []*uint64{
 		&s.ElectionsStarted, &s.ElectionsWon, &s.StepDowns, &s.HandoversStarted, &s.EntriesProposed, &s.EntriesApplied,
 		&s.MessagesSent, &s.Syncs, &s.Checkpoints, &s.SnapshotsSent, &s.SnapshotBytesSent, &s.SnapshotsInstalled,
-		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops, &s.SlowReplicas,
+		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops,
 		&s.DamagedReplicas, &s.DataLostReplicas, &s.RebuildsStarted, &s.CriticalReplicas, &s.ConflictingReplicas,
 	}
 }
@@ -70,12 +69,10 @@ func (h *Host) GetStats() Stats {
 		}
 	}
 	incrementIf(h.env.syncs.isStalled(), &stats.StalledLoops)
-	isDiskSlow := h.env.getReportedLatency().median >= slowLatency
 	for _, r := range h.replicas.open {
 		isLeader := r.driver.leadership != nil
 		stats.MemoryLogBytes += uint64(r.log.memory.sizeBytes)
 		incrementIf(isLeader, &stats.Leaders)
-		incrementIf(!isLeader && isDiskSlow && r.election.isSlowerThanLeader, &stats.SlowReplicas)
 		incrementIf(isRecovering(r), &stats.RecoveringReplicas)
 		incrementIf(isDamaged(r), &stats.DamagedReplicas)
 		incrementIf(isDataLost(r), &stats.DataLostReplicas)

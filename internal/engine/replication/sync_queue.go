@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -26,7 +27,7 @@ type syncQueue struct {
 	store      storage.Store
 	onSynced   func() // completeBatch, bound once to avoid an allocation per sync
 	stallTicks int
-	timer      SyncTimer
+	timer      health.SyncTimer
 	receipt    syncReceipt // of the last completed sync
 
 	batch          []acknowledgment
@@ -85,11 +86,10 @@ func (q *syncQueue) completeBatch() {
 	batch := q.submitted[0]
 	q.submitted = removeFirst(q.submitted)
 	q.receipt = syncReceipt{
-		Delay: q.context.Now() - q.timer.startTimes[0], ByteCount: int(q.log.GetSyncedBytes() - q.startOffsets[0]),
+		Delay: q.timer.RecordCompletion(q.context.Now()), ByteCount: int(q.log.GetSyncedBytes() - q.startOffsets[0]),
 		InputDelay: q.context.InputDelay, Debt: credit.MakeDebt(storage.GetDebt(q.log, q.store)),
 	}
 	q.startOffsets = removeFirst(q.startOffsets)
-	q.timer.RecordCompletion(q.context.Now())
 	q.completedCount++
 	q.waitingTicks = 0
 	for index, held := range batch {

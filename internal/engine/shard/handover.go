@@ -20,15 +20,15 @@ const (
 type handoverProgress struct {
 	// isDetectorClosed is set once the move has begun and no pin remains.
 	isDetectorClosed bool
-	isDiskSlow       bool // as of the last BeginHandover
+	isAvoided        bool // as of the last BeginHandover
 }
 
 // BeginHandover implements replication.StateMachine. Messages are redirected from now on, and their
 // senders repeat them when the table has reopened.
-func (r *replica) BeginHandover(target model.NodeID, isDiskSlow bool) {
+func (r *replica) BeginHandover(target model.NodeID, isAvoided bool) {
 	t := r.table
 	if t != nil {
-		t.handover.isDiskSlow = isDiskSlow
+		t.handover.isAvoided = isAvoided
 		r.markDirty()
 	}
 	if !r.hasLeasedTable() {
@@ -40,7 +40,7 @@ func (r *replica) BeginHandover(target model.NodeID, isDiskSlow bool) {
 		return
 	}
 	if t.stager.getEntryCount() > 0 {
-		t.stager.startHandover = func() { r.BeginHandover(target, isDiskSlow) }
+		t.stager.startHandover = func() { r.BeginHandover(target, isAvoided) }
 		return
 	}
 	r.handoverTarget = target
@@ -70,7 +70,7 @@ func (t *table) measureImage() (sizeBytes int) {
 // on the local disk only through the abort records of unreported deadlocks.
 func (t *table) continueHandover() {
 	t.proposer.proposeBatch()
-	isWaitingForDisk := t.victims.unreported.Len() > 0 && !t.handover.isDiskSlow
+	isWaitingForDisk := t.victims.unreported.Len() > 0 && !t.handover.isAvoided
 	if t.proposer.unappliedBytes > 0 || t.releaser.queuedCount > 0 || isWaitingForDisk {
 		return
 	}

@@ -61,7 +61,11 @@ const (
 const (
 	FirstCoordinatorKind Kind = 64
 	FirstRouterKind      Kind = 96
+	FirstHealthKind      Kind = 112
 )
+
+// IsHealth reports whether package health defines the messages of this kind.
+func (k Kind) IsHealth() bool { return k >= FirstHealthKind && k < FirstReplicationKind }
 
 // Kind implements Message.
 func (*LockRequest) Kind() Kind { return KindLockRequest }

@@ -32,6 +32,7 @@ type Options struct {
 	Kinds []Kind
 	// LinkCaps, like Cluster.DiskCaps, hold for the whole run. They are not faults, so verify excuses nothing for them.
 	LinkCaps LinkCaps
+	SlowNode SlowNodeOptions
 	// FaultInterval is the mean time from the recovery after one fault to the next fault.
 	FaultInterval    time.Duration
 	MaxFaultDuration time.Duration
@@ -76,6 +77,9 @@ func (o *Options) Validate() error {
 	}
 	if o.LinkCaps.isEnabled() && nodeCount > maxSlowDialNodes {
 		return fmt.Errorf("--link-mbit-s and --link-round-trip allow at most %d nodes, not %d", maxSlowDialNodes, nodeCount)
+	}
+	if slow := o.SlowNode; slices.ContainsFunc(o.Kinds, Kind.isLinkFault) && (slow.Delay <= 0 || slow.MbitPerSecond == 0) {
+		return fmt.Errorf("--slow-delay is %s and --slow-mbit-s is %d; both must be positive", slow.Delay, slow.MbitPerSecond)
 	}
 	zoneCount := len(slices.Compact(slices.Sorted(slices.Values(o.Cluster.Zones))))
 	if slices.Contains(o.Kinds, KillZone) && zoneCount < config.ReplicationFactor {
@@ -126,7 +130,7 @@ func runCluster(ctx context.Context, options *Options, report *Report) error {
 	}
 	configure := options.Cluster.Configure
 	options.Cluster.Configure = func(cluster *config.Cluster) {
-		options.LinkCaps.redirectClients(cluster)
+		redirectClients(cluster, options.isLinkShaped)
 		if configure != nil {
 			configure(cluster)
 		}
@@ -162,10 +166,10 @@ func runCluster(ctx context.Context, options *Options, report *Report) error {
 // insertProxies gives each node a configuration in which its peers are behind proxies, if a fault or a cap needs them.
 func (i *injector) insertProxies() error {
 	caps := i.options.LinkCaps
-	if !slices.ContainsFunc(i.options.Kinds, Kind.isNetworkFault) && !caps.isEnabled() {
+	if !slices.ContainsFunc(i.options.Kinds, Kind.isNetworkFault) && !slices.ContainsFunc(i.options.Kinds, Kind.isLinkFault) && !caps.isEnabled() {
 		return nil
 	}
-	i.network.links.LinkCaps = caps
+	i.network.links.LinkCaps, i.network.isLinkShaped = caps, i.options.isLinkShaped
 	if err := errors.Join(i.cluster.CheckSelection("--link-cap-nodes", caps.Nodes), i.network.startClientProxies(i.cluster.Config)); err != nil {
 		return err
 	}

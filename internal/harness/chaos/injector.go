@@ -90,6 +90,12 @@ func (i *injector) injectFault(ctx context.Context, fault plannedFault) error {
 		return i.injectCutLink(ctx, fault)
 	case fault.kind.isNetworkFault():
 		return i.injectPartition(ctx, fault)
+	case fault.kind.isLinkFault():
+		return i.injectLinkFault(ctx, fault)
+	case fault.kind == SlowCPU:
+		return i.injectRepeatedPauses(ctx, fault, starvedPauseTime, starvedRunTime)
+	case fault.kind == Flapping:
+		return i.injectRepeatedPauses(ctx, fault, flapTime, flapTime)
 	case fault.kind.isDiskFault():
 		return i.injectDiskFault(ctx, fault)
 	case fault.kind.isWriteFault():
@@ -134,8 +140,11 @@ func (i *injector) runFault(ctx context.Context, fault plannedFault, begin, heal
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.results = append(i.results, result)
-	if i.mustBeMasked(fault) {
+	if i.mustBeMasked(fault) || fault.kind == Flapping {
 		return err // verify gets no entry that would excuse an effect
+	}
+	if slices.Contains(SlowNodeKinds, fault.kind) {
+		result.Kind = history.SlowNodeKind
 	}
 	return errors.Join(err, history.WriteFaults(i.schedule, result.Fault))
 }

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
@@ -40,10 +42,15 @@ func (c LinkCaps) hasNode(id model.NodeID) bool {
 	return c.isEnabled() && id != clientID && c.Nodes.HasNode(id)
 }
 
-// redirectClients gives the capped nodes the client addresses of startClientProxies.
-func (c LinkCaps) redirectClients(cluster *config.Cluster) {
+// isLinkShaped reports whether a node has LinkCaps, or may get a link fault.
+func (o *Options) isLinkShaped(id model.NodeID) bool {
+	return o.LinkCaps.hasNode(id) || id != clientID && id <= o.getLastProxiedNode() && slices.ContainsFunc(o.Kinds, Kind.isLinkFault)
+}
+
+// redirectClients gives the shaped nodes the client addresses of startClientProxies.
+func redirectClients(cluster *config.Cluster, isLinkShaped func(model.NodeID) bool) {
 	for index := range cluster.Nodes {
-		if node := &cluster.Nodes[index]; c.hasNode(node.ID) {
+		if node := &cluster.Nodes[index]; isLinkShaped(node.ID) {
 			host, port, _ := net.SplitHostPort(node.ClientAddress) // localcluster has formatted it.
 			node.ListenHost, node.ClientAddress = host, net.JoinHostPort(clientProxyHost, port)
 		}
@@ -52,7 +59,7 @@ func (c LinkCaps) redirectClients(cluster *config.Cluster) {
 
 func (n *network) startClientProxies(cluster *config.Cluster) error {
 	for _, node := range cluster.Nodes {
-		if !n.links.hasNode(node.ID) {
+		if !n.isLinkShaped(node.ID) {
 			continue
 		}
 		if _, err := n.startProxyAt(node.ClientAddress, direction{clientID, node.ID}, node.GetListenAddress(node.ClientAddress)); err != nil {
@@ -65,9 +72,27 @@ func (n *network) startClientProxies(cluster *config.Cluster) error {
 // cappedLinks has a FIFO queue for each direction of each capped node's link. The zero value caps nothing.
 type cappedLinks struct {
 	LinkCaps
-	mutex sync.Mutex
+	// faults has, by node, the conditions that replace LinkCaps during a fault.
+	faults [model.MaxNodeID + 1]atomic.Pointer[linkConditions]
+	mutex  sync.Mutex
 	// idleTimes has the time at which each queue becomes empty.
 	idleTimes map[linkQueue]time.Time
+}
+
+// linkConditions describe one node's link. The zero value is unlimited.
+type linkConditions struct {
+	mbitPerSecond           uint
+	sendDelay, receiveDelay time.Duration
+}
+
+func (l *cappedLinks) getConditions(id model.NodeID) linkConditions {
+	if fault := l.faults[id].Load(); fault != nil {
+		return *fault
+	}
+	if l.hasNode(id) {
+		return linkConditions{l.MbitPerSecond, l.RoundTrip / 2, l.RoundTrip / 2}
+	}
+	return linkConditions{}
 }
 
 type linkQueue struct {
@@ -84,8 +109,8 @@ func (l *cappedLinks) enqueuePacket(now time.Time, traffic direction, byteCount 
 	}
 	var longestDelay time.Duration
 	for _, queue := range []linkQueue{{traffic.from, false}, {traffic.to, true}} {
-		if l.MbitPerSecond > 0 && l.hasNode(queue.node) {
-			delay := max(l.idleTimes[queue].Sub(now), 0) + time.Duration(8*byteCount)*time.Microsecond/time.Duration(l.MbitPerSecond)
+		if mbitPerSecond := l.getConditions(queue.node).mbitPerSecond; mbitPerSecond > 0 {
+			delay := max(l.idleTimes[queue].Sub(now), 0) + time.Duration(8*byteCount)*time.Microsecond/time.Duration(mbitPerSecond)
 			l.idleTimes[queue], longestDelay = now.Add(delay), max(longestDelay, delay)
 		}
 	}
@@ -111,15 +136,17 @@ func (r *cappedReader) queuePackets(ctx context.Context, links *cappedLinks, tra
 	}
 	// A packet stands for the Ethernet frames of at most a millisecond, so that connections interleave.
 	const frameBytes, bytesPerMbitMillisecond = 1500, 125
-	packetBytes := cmp.Or(links.MbitPerSecond*bytesPerMbitMillisecond, cappedSocketBytes)
-	buffer := make([]byte, min(max(packetBytes, frameBytes), cappedSocketBytes))
+	buffer := make([]byte, cappedSocketBytes)
 	for ctx.Err() == nil {
-		byteCount, err := source.Read(buffer)
+		mbitPerSecond := cmp.Or(links.getConditions(traffic.from).mbitPerSecond, links.getConditions(traffic.to).mbitPerSecond)
+		packetBytes := cmp.Or(mbitPerSecond*bytesPerMbitMillisecond, cappedSocketBytes)
+		byteCount, err := source.Read(buffer[:min(max(packetBytes, frameBytes), cappedSocketBytes)])
 		if err != nil {
 			return
 		}
 		dequeueTime := links.enqueuePacket(time.Now(), traffic, byteCount)
-		packet := queuedPacket{bytes.Clone(buffer[:byteCount]), dequeueTime.Add(links.RoundTrip / 2)}
+		delay := max(links.getConditions(traffic.from).sendDelay, links.getConditions(traffic.to).receiveDelay)
+		packet := queuedPacket{bytes.Clone(buffer[:byteCount]), dequeueTime.Add(delay)}
 		select {
 		case r.packets <- packet:
 			time.Sleep(time.Until(dequeueTime) - linkQueueDelay)

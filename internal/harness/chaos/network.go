@@ -41,6 +41,8 @@ type network struct {
 	goroutines sync.WaitGroup
 	tunnels    *tunnelSet // nil unless dials are slow
 	links      cappedLinks
+	// isLinkShaped selects the nodes whose traffic passes links.
+	isLinkShaped func(model.NodeID) bool
 
 	mutex       sync.Mutex
 	changed     *sync.Cond
@@ -57,6 +59,7 @@ type proxiedConnection struct {
 func newNetwork() *network {
 	n := &network{cutCounts: map[direction]int{}, connections: map[*proxiedConnection]struct{}{}}
 	n.lifetime, n.cancel = context.WithCancel(context.Background())
+	n.isLinkShaped = func(model.NodeID) bool { return false }
 	n.changed = sync.NewCond(&n.mutex)
 	return n
 }
@@ -150,7 +153,7 @@ func (n *network) removeConnection(connection *proxiedConnection) {
 func (n *network) forwardBytes(connection *proxiedConnection, traffic direction, source, target net.Conn) {
 	defer n.cancelAndWake(connection.cancel)
 	reader := io.Reader(source)
-	if n.links.hasNode(traffic.from) || n.links.hasNode(traffic.to) {
+	if n.isLinkShaped(traffic.from) || n.isLinkShaped(traffic.to) {
 		capped := &cappedReader{packets: make(chan queuedPacket, maxQueuedPackets)}
 		n.goroutines.Go(func() { capped.queuePackets(connection.lifetime, &n.links, traffic, source) })
 		reader = capped

@@ -32,6 +32,11 @@ const (
 	SlowDisk         Kind = "slow-disk"
 	StalledDisk      Kind = "stalled-disk"
 	FullDisk         Kind = "full-disk"
+	SlowSends        Kind = "slow-sends"
+	SlowRoundTrip    Kind = "slow-round-trip"
+	SlowLink         Kind = "slow-link"
+	SlowCPU          Kind = "slow-cpu"
+	Flapping         Kind = "flapping"
 )
 
 // AllKinds lists the kinds that "all" selects.
@@ -44,11 +49,14 @@ var AllKinds = []Kind{
 // need Linux and pass every write through this process. Name them to test handovers; see journal/slow-disks.md.
 var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
 
+// SlowNodeKinds lists the kinds that "slow-nodes" selects. They are not in AllKinds, because they pass all client traffic through this process.
+var SlowNodeKinds = []Kind{SlowSends, SlowRoundTrip, SlowLink, SlowCPU, Flapping}
+
 // KnownKinds lists every kind of fault. KillZone must be named, because it needs zones.
 // SlowDial must be named, because it delays the dials of the whole run.
-var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, []Kind{KillZone})
+var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{KillZone})
 
-// ParseKinds parses fault names. "all" stands for AllKinds, and a repeated name is injected more often.
+// ParseKinds parses fault names. "all" stands for AllKinds and "slow-nodes" for SlowNodeKinds. A repeated name is injected more often.
 func ParseKinds(names []string) ([]Kind, error) {
 	var kinds []Kind
 	for _, name := range names {
@@ -57,6 +65,8 @@ func ParseKinds(names []string) ([]Kind, error) {
 			return nil, nil
 		case kind == "all":
 			kinds = append(kinds, AllKinds...)
+		case kind == "slow-nodes":
+			kinds = append(kinds, SlowNodeKinds...)
 		case slices.Contains(KnownKinds, kind):
 			kinds = append(kinds, kind)
 		default:
@@ -73,6 +83,8 @@ func (k Kind) isDiskFault() bool { return k == EmptyDisk || k == OldDisk || k ==
 
 func (k Kind) isWriteFault() bool { return slices.Contains(WriteKinds, k) }
 
+func (k Kind) isLinkFault() bool { return k == SlowSends || k == SlowRoundTrip || k == SlowLink }
+
 func (k Kind) isNetworkFault() bool {
 	return k == Partition || k == OneWayPartition || k == PartialPartition || k == CutLink || k == SlowDial
 }
@@ -80,7 +92,7 @@ func (k Kind) isNetworkFault() bool {
 // getMinNodeCount returns the smallest cluster with a link to cut, or in which one disk is a minority.
 func (k Kind) getMinNodeCount() int {
 	switch {
-	case k.isDiskFault(), k.isWriteFault(), k == LatentDamage, k == CutLink:
+	case k.isDiskFault(), k.isWriteFault(), k == LatentDamage, k == CutLink, slices.Contains(SlowNodeKinds, k):
 		return 3
 	case k.isNetworkFault():
 		return 2
@@ -152,7 +164,7 @@ func (p *planner) planFault(kind Kind, candidates []model.NodeID) plannedFault {
 
 func (p *planner) drawNodes(kind Kind, candidates []model.NodeID) []model.NodeID {
 	candidates = shuffleCopy(p.random, candidates)
-	if kind.isNetworkFault() {
+	if kind.isNetworkFault() || kind.isLinkFault() {
 		candidates = slices.DeleteFunc(candidates, func(id model.NodeID) bool { return id > p.options.getLastProxiedNode() })
 	}
 	switch kind {

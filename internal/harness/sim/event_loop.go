@@ -48,6 +48,7 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	var err error
 	l.engine, err = engine.New(engine.Options{
 		Context: l.context, Cluster: n.cluster, Log: handle, Store: handle, Registry: n.registry, History: n.history, Events: l.sink,
+		WriteScratchFile: func(byteCount int, done func()) { l.transferBytes(int64(max(byteCount, 1)), 1, done) },
 	})
 	if err != nil {
 		panic(err)
@@ -83,10 +84,14 @@ func (l *eventLoop) getPieceRecordCount() int {
 }
 
 func (l *eventLoop) transferEventRecords(recordCount int, flushCount int64, done func()) {
+	l.transferBytes(int64(recordCount)*eventRecordBytes, flushCount, done)
+}
+
+func (l *eventLoop) transferBytes(byteCount, flushCount int64, done func()) {
 	if l.limits == nil {
 		l.scheduleDiskCompletion(done)
 	} else {
-		l.resources.disk.device.transfer(int64(recordCount)*eventRecordBytes, flushCount, func() { l.postCompletion(done) })
+		l.resources.disk.device.transfer(byteCount, flushCount, func() { l.postCompletion(done) })
 	}
 }
 

@@ -16,7 +16,7 @@ const (
 	LimitDisks Limit = "disks"
 	// LimitShardDisks loads only shard 0, and caps the disks of its replicas.
 	LimitShardDisks Limit = "shard"
-	// LimitLink caps the network interface of node 1.
+	// LimitLink caps the network interface of node 1. The others have twice its bandwidth: with more, it would be a slow node.
 	LimitLink Limit = "link"
 	LimitCPU  Limit = "cpu"
 	// LimitRow has every transaction of the flood begin with an exclusive lock on one small row.

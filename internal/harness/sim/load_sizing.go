@@ -90,6 +90,7 @@ func (c *LoadCase) newWorld(options Options) *world {
 		limits.disks = append(limits.disks, disk)
 	}
 	if c.Limit == LimitLink {
+		limits.linkBytesPerSecond = slices.Repeat([]int64{2 * c.sizeLink()}, c.NodeCount)
 		limits.linkBytesPerSecond[0] = c.sizeLink()
 	}
 	w.limitResources(limits)

@@ -36,6 +36,9 @@ func (a *attempt) enableResume() {
 		if c := a.connection; c != nil && !c.isClosed && (c.loop.isPaused || c.loop.engine.Coordinator().IsIsolated()) && a.tryLeaveNode() {
 			c.loop.postAfter(a.random.drawDuration(a.cluster.Timers.Coordinator), c.session.Close)
 		}
+		if c := a.connection; c != nil && c.loop.engine.IsAvoided() {
+			a.leaveHealthyNode(c)
+		}
 		a.enableResume()
 	})
 }

@@ -41,7 +41,7 @@ exits by itself, and a cluster that does not recover each fail the run.`,
 	registerLocalClusterFlags(command, &f.options.Cluster)
 	f.load.register(command)
 	flags := command.Flags()
-	flags.StringSliceVar(&f.faultNames, "faults", []string{"all"}, fmt.Sprintf("comma-separated `LIST` of %v, or none", chaos.KnownKinds))
+	flags.StringSliceVar(&f.faultNames, "faults", []string{"all"}, fmt.Sprintf("comma-separated `LIST` of %v, all, slow-nodes, or none", chaos.KnownKinds))
 	flags.DurationVar(&f.options.FaultInterval, "fault-interval", 2*time.Second, "mean time from a recovery to the next fault")
 	flags.DurationVar(&f.options.MaxFaultDuration, "fault-duration", 4*time.Second, "longest duration of a fault")
 	flags.DurationVar(&f.options.CompletionTimeout, "completion-timeout",
@@ -49,6 +49,8 @@ exits by itself, and a cluster that does not recover each fail the run.`,
 	flags.UintVar(&f.options.LinkCaps.MbitPerSecond, "link-mbit-s", 0, "cap each node's peer and client traffic at this many Mbit per second, each way")
 	flags.DurationVar(&f.options.LinkCaps.RoundTrip, "link-round-trip", 0, "add this round trip to each node's peer and client connections")
 	flags.UintSliceVar((*[]uint)(&f.options.LinkCaps.Nodes), "link-cap-nodes", nil, "cap or delay only the links of these node `IDs`")
+	flags.DurationVar(&f.options.SlowNode.Delay, "slow-delay", 150*time.Millisecond, "delay of slow-sends, and of each direction of slow-round-trip")
+	flags.UintVar(&f.options.SlowNode.MbitPerSecond, "slow-mbit-s", 50, "Mbit per second of slow-link, each way")
 	flags.BoolVar(&f.options.Overlap, "overlap", false, "add a kill, pause or partition of other nodes to each fault")
 	flags.BoolVar(&f.isJSON, "json", false, "print the report as JSON")
 	return command

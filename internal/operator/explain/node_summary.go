@@ -1,7 +1,10 @@
 package explain
 
 import (
+	"fmt"
+
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
@@ -9,6 +12,11 @@ const (
 	stateHealthy     = "ok"
 	stateUnreachable = "unreachable"
 )
+
+var slowStates = [health.SignalCount]string{
+	health.RoundTrip: "network-slow", health.LinkBandwidth: "network-slow", health.SyncLatency: "disk-slow", health.DiskBandwidth: "disk-slow",
+	health.CPUWait: "cpu-slow", health.Flapping: "flapping",
+}
 
 // NodeSummary is the state of one node.
 type NodeSummary struct {
@@ -57,11 +65,23 @@ func getNodeState(node *admin.NodeStatus, isRecovering, isOverloaded bool) strin
 		return "draining"
 	case isRecovering:
 		return "recovering"
+	case node.Stats.Health.Level != health.Healthy:
+		return slowStates[node.Stats.Health.Reason]
 	case isOverloaded:
 		return "overloaded"
-	case node.Replication.SlowReplicas > 0:
-		return "disk-slow"
 	default:
 		return stateHealthy
+	}
+}
+
+// describeSlowness returns the text that follows the state of a slow node, or "".
+func describeSlowness(status health.Status) string {
+	switch status.Level {
+	case health.Avoided:
+		return fmt.Sprintf(" (%s); leaders and clients avoid it", status.Reason)
+	case health.Slow:
+		return fmt.Sprintf(" (%s); not avoided, because other nodes are", status.Reason)
+	default:
+		return ""
 	}
 }

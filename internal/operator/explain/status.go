@@ -101,7 +101,7 @@ func (s *Status) addNode(listed *config.Node, result *nodeResult[admin.NodeRepor
 	if result.err != nil {
 		summary.State = stateUnreachable
 	} else if summary.State != stateHealthy {
-		s.Problems = append(s.Problems, fmt.Sprintf("node %d: %s", result.node, summary.State))
+		s.Problems = append(s.Problems, fmt.Sprintf("node %d: %s%s", result.node, summary.State, describeSlowness(node.Stats.Health)))
 	}
 	if node.Replication.CriticalReplicas > 0 {
 		s.CriticalNodes = append(s.CriticalNodes, result.node)

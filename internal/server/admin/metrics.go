@@ -12,6 +12,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/transport"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
@@ -125,7 +126,6 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	w.writeGauge("raft_recovering_replicas",
 		"Replicas that have not caught up since the start.", float64(stats.RecoveringReplicas))
 	w.writeGauge("raft_damaged_replicas", "Replicas with unrepaired damage to their rows or log.", float64(stats.DamagedReplicas))
-	w.writeGauge("raft_slow_replicas", "Replicas that do not lead because the disk is slow.", float64(stats.SlowReplicas))
 	w.writeGauge("raft_data_lost_replicas", "Replicas whose shard is stopped because it has lost data.", float64(stats.DataLostReplicas))
 	w.writeGauge("raft_leaderless_replicas", "Replicas that know no leader.", float64(status.LeaderlessReplicas))
 	w.writeGauge("raft_degraded_shards", "Led shards with an unresponsive or lagging follower.", float64(status.DegradedShards))
@@ -168,6 +168,13 @@ func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
 	w.writeFlag("config_outdated", "1 while cluster.yaml has an older node list than the node.", status.IsConfigOutdated)
 	w.writeGauge("unread_reply_bytes", "Memory held for clients that are behind in reading.", float64(status.UnreadReplyBytes))
 	w.writeFlag("overloaded", "1 while the node delays new transactions for a CPU, a disk or a link.", status.IsOverloaded)
+	nodeHealth := status.Stats.Health
+	w.writeGauge("health_score", "The node's worst delay, relative to what its peers allow. Above 1, it becomes slow.", float64(nodeHealth.ScorePercent)/100)
+	w.writeFlag("avoided", "1 while the node gives up its leaderships and clients because it is slow.", nodeHealth.Level == health.Avoided)
+	for reason := range health.SignalCount {
+		w.withLabel("reason", reason.String()).writeFlag("slow", "1 while the node is much slower than its peers.",
+			nodeHealth.Level != health.Healthy && nodeHealth.Reason == reason)
+	}
 	w.writeGauge("quarantines", "Damaged copies of storage in the quarantine directory.", float64(status.QuarantineCount))
 	w.writeCounter("row_disk_reads_total", "Row reads that memory could not answer.", status.Rows.DiskReadCount)
 	for index, stats := range status.Loops {

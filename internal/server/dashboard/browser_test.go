@@ -18,6 +18,7 @@ import (
 
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/operator/explain/explaintest"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
@@ -80,8 +81,10 @@ func TestBrowserShowsNodeStates(t *testing.T) {
 	for state, editStatus := range map[string]func(*admin.NodeStatus){
 		"disk-full":    func(status *admin.NodeStatus) { status.RaftLog.IsFull = true },
 		"disk-stalled": func(status *admin.NodeStatus) { status.Replication.StalledLoops = 1 },
-		"disk-slow":    func(status *admin.NodeStatus) { status.Replication.SlowReplicas = 1 },
-		"damaged":      func(status *admin.NodeStatus) { status.Replication.DamagedReplicas = 1 },
+		"disk-slow": func(status *admin.NodeStatus) {
+			status.Stats.Health = health.Status{Level: health.Avoided, Reason: health.SyncLatency}
+		},
+		"damaged": func(status *admin.NodeStatus) { status.Replication.DamagedReplicas = 1 },
 	} {
 		b.runActions(chromedp.Navigate(startDashboardCommand(t, startStatusEditor(t, f, editStatus))))
 		b.waitForText("#health .problem", "unhealthy")

@@ -73,3 +73,14 @@ func (r *registry) startDrain() {
 		session.announceDrain()
 	}
 }
+
+func (r *registry) listSessions(loopIndex int) (sessions []*session) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for session, bound := range r.sessions {
+		if bound.loopIndex == loopIndex {
+			sessions = append(sessions, session)
+		}
+	}
+	return sessions
+}

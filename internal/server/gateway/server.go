@@ -53,6 +53,8 @@ type Loop interface {
 	Snapshots() *snapshot.Driver
 	// GetServingShards returns the shards that the loop leads.
 	GetServingShards() []model.ShardID
+	// IsAvoided reports whether clients are to leave the node because it is slow.
+	IsAvoided() bool
 	// ListLeaderHints returns the probable leader of each shard.
 	ListLeaderHints() []model.NodeID
 }
@@ -175,5 +177,12 @@ func queryLoop[T any](ctx context.Context, loop Loop, query func(done func(T))) 
 		return result, nil
 	case <-ctx.Done():
 		return result, ctx.Err()
+	}
+}
+
+// AnnouncePlacement sends a placement on each stream of an event loop. It must run on that loop.
+func (s *Server) AnnouncePlacement(loopIndex int) {
+	for _, session := range s.service.sessions.listSessions(loopIndex) {
+		session.answerPing()
 	}
 }

@@ -105,6 +105,7 @@ func (s *session) answerPing() {
 		Timestamp: uint64(s.loop.Coordinator().Context.NextTimestamp()), Isolated: s.loop.Coordinator().IsIsolated(),
 		ReservedIds: s.transactions.ReserveIDs(), ResumesSteps: true,
 	}
+	placement.Avoided = s.loop.IsAvoided()
 	for _, shard := range s.loop.GetServingShards() {
 		placement.ServingShards = append(placement.ServingShards, uint32(shard))
 	}

@@ -14,12 +14,14 @@ import (
 	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/server/admin"
 	"github.com/edgechase/edgechase/internal/server/dashboard"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
 	"github.com/edgechase/edgechase/internal/server/gateway"
 	"github.com/edgechase/edgechase/internal/server/peercall"
 	"github.com/edgechase/edgechase/internal/server/transport"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
 	"github.com/edgechase/edgechase/internal/storage/wal"
@@ -62,8 +64,9 @@ type server struct {
 	links    *transport.Transport
 	gateway  *gateway.Server
 
-	clockGate *clockGate
-	peerCalls peercall.Endpoint
+	scratchFile *diskio.ScratchFile
+	clockGate   *clockGate
+	peerCalls   peercall.Endpoint
 }
 
 func (s *server) start() error {
@@ -76,8 +79,8 @@ func (s *server) start() error {
 	loopCount := computeLoopCount(s.options.Cluster, s.options.Node, hostCoreCount)
 	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster.InitialNodeCount, s.options.Logger)
 	for _, step := range []func() error{
-		s.loadCertificate, s.openRegistry, s.openRowStore, s.openRaftLog, s.openEventLog,
-		s.createEngines, s.startLoops, s.startGateway, s.startAdmin,
+		s.loadCertificate, s.openRegistry, s.openRowStore, s.openRaftLog, s.openEventLog, s.openScratchFile,
+		s.createEngines, s.createGateway, s.startLoops, s.startGateway, s.startAdmin,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -148,6 +151,9 @@ func (s *server) createEngines() (err error) {
 			Events:        s.events.NewSink(index, loop.PostUrgent),
 			Override:      s.options.Override,
 			OnClusterTime: s.clockGate.markLoopReady,
+
+			WriteScratchFile: func(byteCount int, done func()) { s.writeScratchFile(loop, byteCount, done) },
+			OnHealthChange:   func(status health.Status) { s.handleHealthChange(index, status) },
 		}); err != nil {
 			return fmt.Errorf("load replicas: %w", err)
 		}
@@ -186,7 +192,7 @@ func (s *server) startLoops() error {
 	return nil
 }
 
-func (s *server) startGateway() error {
+func (s *server) createGateway() error {
 	cluster := s.options.Cluster
 	serverTLS := pki.AllowRoles(s.peerTLS, pki.RoleClient, pki.RoleOperator)
 	options := gateway.Options{
@@ -197,6 +203,10 @@ func (s *server) startGateway() error {
 		options.Loops = append(options.Loops, loop)
 	}
 	s.gateway = gateway.NewServer(options)
+	return nil
+}
+
+func (s *server) startGateway() error {
 	s.addCleanup(s.clockGate.open) // runs after gateway.Stop, so that Serve returns at once
 	return s.servePort(s.addresses.ClientAddress, s.clockGate.delayServe(s.gateway.Serve), s.gateway.Stop)
 }

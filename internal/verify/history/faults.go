@@ -10,6 +10,9 @@ import (
 	"github.com/edgechase/edgechase/internal/verify/steady"
 )
 
+// SlowNodeKind is the Kind of a fault during which nodes are slow, but reachable.
+const SlowNodeKind = "slow-node"
+
 // maxFaultLineBytes holds a partition that lists every possible node.
 const maxFaultLineBytes = 1 << 20
 

@@ -165,7 +165,7 @@ func (g *waitGraph) reportIfLate(steps []dependency, members survey.Scope, perio
 	if period.GetDuration() <= breakLimit {
 		return
 	}
-	period.End = end.GetLatestTime()
+	period.End, members.CycleLength = end.GetLatestTime(), len(steps)
 	reachableTime := g.survey.Faults.GetLongestReachableTime(members, period)
 	if reachableTime <= breakLimit {
 		return

@@ -18,12 +18,17 @@ const (
 
 	// clockFaultPrefix starts the kinds of faults that must have no effect.
 	clockFaultPrefix = "clock"
+
+	// MaxSlowNodeCycleLength is the longest cycle that a slow node never excuses. It excuses longer ones only for avoidanceTime, and nothing else.
+	MaxSlowNodeCycleLength = 6
+	avoidanceTime          = 3 * steady.Second
 )
 
 // fault is a scheduled or inferred fault that can make nodes unreachable.
 type fault struct {
 	steady.Interval
-	nodes []model.NodeID // empty means all
+	nodes      []model.NodeID // empty means all
+	isSlowNode bool
 	// concurrent are the faults, this one included, whose nodes may not have recovered when it starts.
 	concurrent   []*fault
 	quorumOutage steady.Interval
@@ -50,6 +55,8 @@ type Scope struct {
 	Nodes  []model.NodeID
 	Shards []model.ShardID
 	txns   []model.TxnID
+	// CycleLength is 0 except in the check of a cycle's lifetime.
+	CycleLength int
 }
 
 // AddCoordinator adds the node on which txn began, and those on which it was resumed.
@@ -79,7 +86,7 @@ func (m *faultModel) addLogEvidence() {
 	m.addFaults(m.Inferred)
 	for _, f := range m.faults {
 		for _, other := range m.faults {
-			if other.Start <= f.Start && f.Start <= other.End+RecoveryMargin {
+			if other.isSlowNode == f.isSlowNode && other.Start <= f.Start && f.Start <= other.End+RecoveryMargin {
 				f.concurrent = append(f.concurrent, other)
 			}
 		}
@@ -92,8 +99,12 @@ func (m *faultModel) addLogEvidence() {
 
 func (m *faultModel) addFaults(faults []history.Fault) {
 	for _, f := range faults {
+		period, isSlowNode := f.GetInterval(), f.Kind == history.SlowNodeKind
+		if isSlowNode {
+			period.End = min(period.End, period.Start+avoidanceTime)
+		}
 		if !strings.HasPrefix(f.Kind, clockFaultPrefix) {
-			m.faults = append(m.faults, &fault{Interval: f.GetInterval(), nodes: f.Nodes, quorumOutage: f.GetInterval()})
+			m.faults = append(m.faults, &fault{Interval: period, nodes: f.Nodes, isSlowNode: isSlowNode, quorumOutage: period})
 		}
 	}
 }
@@ -110,7 +121,7 @@ func (m *faultModel) findOutages(members Scope, period steady.Interval) (outages
 		coordinators = append(coordinators, m.survey.laterCoordinators[txn]...)
 	}
 	for _, f := range m.faults {
-		if !f.quorumOutage.Widen(m.clockTolerance).Overlaps(period) {
+		if f.isSlowNode && members.CycleLength <= MaxSlowNodeCycleLength || !f.quorumOutage.Widen(m.clockTolerance).Overlaps(period) {
 			continue
 		}
 		if slices.ContainsFunc(coordinators, f.affectsNode) {

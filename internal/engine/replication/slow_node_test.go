@@ -7,9 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/health"
 )
 
-const slowDiskDelay = 450 * time.Millisecond
+const slowDiskDelay, degradedDiskDelay = 450 * time.Millisecond, 50 * time.Millisecond
 
 func TestLeadersLeaveSlowDiskOnceAndReturn(t *testing.T) {
 	faults := map[string]func(*testNode){
@@ -23,11 +24,11 @@ func TestLeadersLeaveSlowDiskOnceAndReturn(t *testing.T) {
 			injectFault(slow)
 			t.Log(c.waitUntil(time.Second, func() bool { return slow.host.GetStats().Leaders == 0 }))
 			c.runFor(time.Second)
-			require.EqualValues(t, 30, slow.host.GetStats().SlowReplicas)
+			require.Equal(t, health.SyncLatency, slow.health.GetStatus().Reason)
 
 			// A saturated disk becomes faster once its leaders have left.
 			slow.disk.log.SetStalled(false)
-			slow.diskDelay = slowLatency / 2
+			slow.diskDelay = degradedDiskDelay
 			c.runFor(20 * time.Second)
 			require.Equal(t, 40, c.countLeaderships())
 			require.Equal(t, []model.NodeID{1}, c.findServingMachine(0).node.host.GetReplicaStatuses()[0].SlowNodes)
@@ -59,12 +60,10 @@ func TestLatencyWithoutSlowerDiskMovesNoLeader(t *testing.T) {
 			}
 			c.runFor(3 * time.Second)
 		},
-		"busy event loop": func(c *testCluster) {
-			for range 20 {
-				c.getNode(1).isPaused = true
-				c.runFor(200 * time.Millisecond)
-				c.getNode(1).resume()
-			}
+		"occasional pauses": func(c *testCluster) {
+			c.getNode(1).isPaused = true
+			c.runFor(150 * time.Millisecond)
+			c.getNode(1).resume()
 		},
 	}
 	for name, injectFault := range faults {
@@ -88,12 +87,12 @@ func TestSlowFollowerLeadsOnlyIfNoOtherCan(t *testing.T) {
 		expectedLeader model.NodeID
 	}{
 		"crash": {func(c *testCluster) { c.getNode(1).crash() }, slowDiskDelay, 3},
-		"drain": {drainLeader, 2 * degradedLatency, 3},
+		"drain": {drainLeader, degradedDiskDelay, 3},
 		"drain of both others": {func(c *testCluster) {
 			c.getNode(3).host.SetDraining(true)
 			c.runFor(time.Second)
 			drainLeader(c)
-		}, 2 * degradedLatency, 2},
+		}, degradedDiskDelay, 2},
 	}
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,101 @@
+package health
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// tickInterval equals the default heartbeat interval, so that probes share the packets of heartbeats.
+// Timeouts count ticks, which a paused node skips, so it does not attribute its own pause to its peers.
+const (
+	tickInterval   = 100 * time.Millisecond
+	ticksPerSecond = int(time.Second / tickInterval)
+)
+
+// eventLogDivisor discounts the event log, whose sync on a busy leader writes up to a second of records.
+// It counts at all because it can stall while the preallocated Raft log works, as on a full disk.
+const eventLogDivisor = 4
+
+// monitorRoute selects the event loop that runs a node's monitor.
+const monitorRoute wire.Route = 0
+
+// Options are the dependencies of an Agent.
+type Options struct {
+	Context *loop.Context
+	Cluster *config.Cluster
+	// RaftLogSyncs and EventLogSyncs measure the logs of this loop.
+	RaftLogSyncs, EventLogSyncs *SyncTimer
+	// ListRaftPeers returns the other nodes that have a replica of one of this loop's shards.
+	ListRaftPeers func() []model.NodeID
+	// GetLogBytes returns the number of bytes that the node's Raft log has written.
+	GetLogBytes func() int64
+	// WriteScratchFile durably writes byteCount bytes to the node's disk, and then calls done on this loop.
+	WriteScratchFile func(byteCount int, done func())
+	// OnChange is called when the node's Level has changed.
+	OnChange func(Status)
+}
+
+// Agent is the part of the health score that each event loop runs.
+type Agent struct {
+	options Options
+	monitor *monitor // nil except on the loop of monitorRoute
+	codec   codec.Codec
+}
+
+// StartAgent schedules the ticks of an Agent.
+func StartAgent(options Options) *Agent {
+	a := &Agent{options: options}
+	if options.Context.LoopIndex == int(monitorRoute) {
+		a.monitor = newMonitor(&a.options)
+	}
+	options.Context.SchedulePeriodic(tickInterval, a.runTick)
+	return a
+}
+
+// GetStatus returns the node's Status on its first event loop, and the zero value on the others.
+func (a *Agent) GetStatus() Status {
+	if a.monitor == nil {
+		return Status{}
+	}
+	return a.monitor.verdict.status
+}
+
+func (a *Agent) runTick() {
+	context := a.options.Context
+	sample := loopSample{MessageBytes: context.Usage.MessageBytes, IsCongested: context.Usage.IsCongested, RaftPeers: a.options.ListRaftPeers()}
+	context.Usage = loop.Usage{}
+	sample.SyncLatency = max(a.options.RaftLogSyncs.takeSample(context.Now()), a.options.EventLogSyncs.takeSample(context.Now())/eventLogDivisor)
+	if a.monitor == nil {
+		context.SendOnLane(context.Node, wire.LaneControl, monitorRoute, &sample)
+		return
+	}
+	a.monitor.local.addLoopSample(context.LoopIndex, &sample)
+	a.monitor.runTick()
+}
+
+// Deliver handles a message whose kind IsHealth. It returns an error if the message is malformed.
+func (a *Agent) Deliver(from model.NodeID, envelope wire.Envelope) error {
+	m, isLocal := a.monitor, from == a.options.Context.Node
+	switch kind := envelope.Kind; {
+	case kind == kindStatusUpdate && isLocal:
+		return wire.Handle(&a.codec, envelope.Payload, new(statusUpdate), func(update *statusUpdate) { a.options.OnChange(update.Status) })
+	case m == nil:
+	case kind == kindLoopSample && isLocal:
+		return wire.Handle(&a.codec, envelope.Payload, new(loopSample), func(sample *loopSample) {
+			m.local.addLoopSample(int(envelope.SourceLoop), sample)
+		})
+	case kind == kindProbe:
+		return wire.Handle(&a.codec, envelope.Payload, new(probe), func(received *probe) { m.peers.handleProbe(from, received) })
+	case kind == kindProbeReply:
+		return wire.Handle(&a.codec, envelope.Payload, new(probeReply), func(reply *probeReply) { m.peers.handleReply(from, reply) })
+	case kind == kindTransfer:
+		return wire.Handle(&a.codec, envelope.Payload, new(transfer), func(received *transfer) { m.echo.handleTransfer(from, received) })
+	}
+	return fmt.Errorf("unexpected health message of kind %d from node %d", envelope.Kind, from)
+}

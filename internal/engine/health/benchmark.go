@@ -1,0 +1,112 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+)
+
+const (
+	// A run transfers nothing, to learn the latency, and then sizes that grow by stepFactor up to benchmarkBytes.
+	// It ends at a size that twice adds maxStepDelay, so it builds no long queue on a slow device.
+	benchmarkBytes = 512 << 10
+	minStepBytes   = 2 << 10
+	stepFactor     = 4
+	maxStepDelay   = 10 * time.Millisecond
+	// A node is judged by the best of its last resultCount runs.
+	resultCount = 3
+	// The pause after a run is a multiple of the delay that it added, which bounds its share of a saturated device.
+	pauseFactor = 200
+)
+
+type benchmarkResult struct {
+	// duration is the time for benchmarkBytes, extrapolated from stepDelay.
+	duration, stepDelay time.Duration
+	target              model.NodeID
+}
+
+// benchmark measures a bandwidth with real bytes. Latency cannot show a lack of it, because flow control
+// slows the whole cluster down until the queues of its slowest disk or link are short.
+type benchmark struct {
+	context *loop.Context
+	// transferBytes may never call done if target has failed.
+	transferBytes func(target model.NodeID, byteCount int, done func())
+
+	results   []benchmarkResult // oldest first
+	isRunning bool
+	endTime   time.Duration // of the last run
+}
+
+// isDue reports whether the pause after the last run is over.
+func (b *benchmark) isDue() bool {
+	if len(b.results) == 0 {
+		return true
+	}
+	return b.context.Now()-b.endTime >= max(pauseFactor*b.findBestResult().stepDelay, time.Second)
+}
+
+// startRun begins with a size that the device has been transferring in maxStepDelay.
+func (b *benchmark) startRun(target model.NodeID, bytesPerTick int64) {
+	firstStepBytes := minStepBytes
+	for stepFactor*int64(firstStepBytes) <= min(bytesPerTick/int64(tickInterval/maxStepDelay), benchmarkBytes) {
+		firstStepBytes *= stepFactor
+	}
+	b.isRunning = true
+	b.measureTransfer(target, 0, func(firstLatency time.Duration) { // It may include a dial.
+		b.measureTransfer(target, 0, func(latency time.Duration) { b.runStep(target, min(firstLatency, latency), firstStepBytes, 0) })
+	})
+}
+
+func (b *benchmark) measureTransfer(target model.NodeID, byteCount int, done func(time.Duration)) {
+	startTime := b.context.Now()
+	b.transferBytes(target, byteCount, func() { done(b.context.Now() - startTime) })
+}
+
+// runStep transfers byteCount bytes. firstDelay is 0 unless this repeats a step that was long, which may have been jitter or TCP's slow start.
+func (b *benchmark) runStep(target model.NodeID, latency time.Duration, byteCount int, firstDelay time.Duration) {
+	b.measureTransfer(target, byteCount, func(elapsed time.Duration) {
+		delay := max(elapsed-latency, 1)
+		if firstDelay > 0 {
+			delay = min(delay, firstDelay)
+		}
+		switch isLong := delay >= maxStepDelay; {
+		case isLong && firstDelay == 0:
+			b.runStep(target, latency, byteCount, delay)
+		case !isLong && byteCount < benchmarkBytes:
+			b.runStep(target, latency, stepFactor*byteCount, 0)
+		default:
+			b.results = append(b.results, benchmarkResult{delay * time.Duration(benchmarkBytes/byteCount), delay, target})
+			b.results = slices.Delete(b.results, 0, max(len(b.results)-resultCount, 0))
+			b.isRunning, b.endTime = false, b.context.Now()
+		}
+	})
+}
+
+func (b *benchmark) findBestResult() (best benchmarkResult) {
+	for index, result := range b.results {
+		if index == 0 || result.duration < best.duration {
+			best = result
+		}
+	}
+	return best
+}
+
+// getConfirmedDuration returns the best result, or 0 if there are too few.
+func (b *benchmark) getConfirmedDuration() time.Duration {
+	if len(b.results) < resultCount {
+		return 0
+	}
+	return b.findBestResult().duration
+}
+
+// getLastDuration returns the last result that does not depend on excluded, or 0.
+func (b *benchmark) getLastDuration(excluded model.NodeID) time.Duration {
+	for _, result := range slices.Backward(b.results) {
+		if result.target != excluded {
+			return result.duration
+		}
+	}
+	return 0
+}

@@ -1,0 +1,52 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// localNode combines the samples of a node's event loops.
+type localNode struct {
+	cpuWaits, syncs sampleWindow
+	throughput      throughput // a moving average
+	// congestedTicks is positive for a second after flow control has marked a transaction for a disk or a link.
+	congestedTicks int
+	// raftPeers is the sorted union of raftPeersByLoop.
+	raftPeers       []model.NodeID
+	raftPeersByLoop [][]model.NodeID
+
+	// syncLatency and messageBytes are those of the current tick, and logBytes is the log's counter at its start.
+	syncLatency            time.Duration
+	messageBytes, logBytes int64
+	nextTickTime           time.Duration
+	idleTicks              int // since the last sample of syncs
+}
+
+func (n *localNode) addLoopSample(loopIndex int, sample *loopSample) {
+	n.syncLatency = max(n.syncLatency, sample.SyncLatency)
+	n.messageBytes += sample.MessageBytes
+	if sample.IsCongested {
+		n.congestedTicks = ticksPerSecond
+	}
+	if !slices.Equal(n.raftPeersByLoop[loopIndex], sample.RaftPeers) {
+		n.raftPeersByLoop[loopIndex] = sample.RaftPeers
+		n.raftPeers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.raftPeersByLoop...))))
+	}
+}
+
+func (n *localNode) finishTick(now time.Duration, logBytes int64) {
+	n.cpuWaits.addSample(now - n.nextTickTime)
+	n.nextTickTime = now - now%tickInterval + tickInterval
+	// A tick without a sync shows nothing about the disk, so only one per second counts.
+	if n.idleTicks++; n.syncLatency > 0 || n.idleTicks >= ticksPerSecond {
+		n.syncs.addSample(n.syncLatency)
+		n.idleTicks = 0
+	}
+	const averagedTicks = windowLength / 2
+	n.throughput.MessageBytes += (n.messageBytes - n.throughput.MessageBytes) / averagedTicks
+	n.throughput.LogBytes += (logBytes - n.logBytes - n.throughput.LogBytes) / averagedTicks
+	n.syncLatency, n.messageBytes, n.logBytes = 0, 0, logBytes
+	n.congestedTicks = max(n.congestedTicks-1, 0)
+}

@@ -1,0 +1,112 @@
+package health
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+const (
+	kindProbe = wire.FirstHealthKind + iota
+	kindProbeReply
+	kindTransfer
+	kindLoopSample
+	kindStatusUpdate
+)
+
+// delays has one value for each Signal. 0 means that it is not measured.
+type delays [SignalCount]time.Duration
+
+// throughput is the work of a node per tick, in bytes.
+type throughput struct {
+	// MessageBytes includes the node's messages to itself, so it also follows its CPU time and its replies to clients.
+	MessageBytes int64
+	LogBytes     int64
+}
+
+// getBytes returns the work that affects signal.
+func (t throughput) getBytes(signal Signal) int64 {
+	if signal == SyncLatency || signal == DiskBandwidth {
+		return t.LogBytes
+	}
+	return t.MessageBytes
+}
+
+// report is what a peer contributes to the score of its receiver.
+type report struct {
+	// RoundTrip and Flapping are the sender's measurements of the receiver.
+	RoundTrip, Flapping time.Duration
+	// References has the same for the sender's other peers, and the sender's own values of the remaining signals.
+	References delays
+	Throughput throughput
+}
+
+// probe is sent to each peer on every tick.
+type probe struct {
+	SendTime time.Duration
+	// IsSelected asks the receiver to probe the sender too. IsCongested asks it to run its benchmarks.
+	IsSelected, IsCongested bool
+	Status                  Status
+	Report                  report
+}
+
+func (*probe) Kind() wire.Kind { return kindProbe }
+
+func (m *probe) Code(c *codec.Codec) {
+	codec.Int(c, &m.SendTime)
+	codec.Bool(c, &m.IsSelected)
+	codec.Bool(c, &m.IsCongested)
+	m.Status.Code(c)
+	codec.Int(c, &m.Report.RoundTrip)
+	codec.Int(c, &m.Report.Flapping)
+	for signal := range m.Report.References {
+		codec.Int(c, &m.Report.References[signal])
+	}
+	codec.Int(c, &m.Report.Throughput.MessageBytes)
+	codec.Int(c, &m.Report.Throughput.LogBytes)
+}
+
+type probeReply struct{ SendTime time.Duration }
+
+func (*probeReply) Kind() wire.Kind { return kindProbeReply }
+
+func (m *probeReply) Code(c *codec.Codec) { codec.Int(c, &m.SendTime) }
+
+// transfer is one step of the link's benchmark. Its receiver returns it.
+type transfer struct {
+	SendTime   time.Duration
+	IsReturned bool
+	Padding    []byte
+}
+
+func (*transfer) Kind() wire.Kind { return kindTransfer }
+
+func (m *transfer) Code(c *codec.Codec) {
+	codec.Int(c, &m.SendTime)
+	codec.Bool(c, &m.IsReturned)
+	codec.Remainder(c, &m.Padding)
+}
+
+// loopSample tells a node's monitor about the last tick of one of its event loops.
+type loopSample struct {
+	SyncLatency  time.Duration
+	MessageBytes int64
+	IsCongested  bool
+	RaftPeers    []model.NodeID
+}
+
+func (*loopSample) Kind() wire.Kind { return kindLoopSample }
+
+func (m *loopSample) Code(c *codec.Codec) {
+	codec.Int(c, &m.SyncLatency)
+	codec.Int(c, &m.MessageBytes)
+	codec.Bool(c, &m.IsCongested)
+	codec.Slice(c, &m.RaftPeers, codec.Int)
+}
+
+// statusUpdate goes from a node's monitor to all its event loops.
+type statusUpdate struct{ Status }
+
+func (*statusUpdate) Kind() wire.Kind { return kindStatusUpdate }

@@ -1,0 +1,54 @@
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+// windowLength is the number of samples, one per tick, from which a delay is computed.
+const windowLength = 11
+
+// sampleWindow holds the latest samples of a delay. A node's median is compared with the upper quartile of others:
+// one pause cannot move a median, and in a stall that all nodes share, the quartiles rise first.
+type sampleWindow struct {
+	samples               [windowLength]time.Duration
+	nextIndex             int
+	median, upperQuartile time.Duration
+}
+
+func (w *sampleWindow) addSample(sample time.Duration) {
+	w.samples[w.nextIndex] = sample
+	w.nextIndex = (w.nextIndex + 1) % windowLength
+	sorted := w.samples
+	slices.Sort(sorted[:])
+	w.median, w.upperQuartile = sorted[windowLength/2], sorted[windowLength*3/4]
+}
+
+// SyncTimer measures the syncs of one file, which must complete in order. The zero value is ready.
+type SyncTimer struct {
+	startTimes []time.Duration
+	// firstPendingIndex is the index in startTimes of the oldest pending sync.
+	firstPendingIndex int
+	lastDuration      time.Duration // 0 if no sync has completed since takeSample
+}
+
+// RecordStart records the request of a sync.
+func (t *SyncTimer) RecordStart(now time.Duration) { t.startTimes = append(t.startTimes, now) }
+
+// RecordCompletion records the end of the oldest pending sync, and returns its duration.
+func (t *SyncTimer) RecordCompletion(now time.Duration) time.Duration {
+	t.lastDuration = now - t.startTimes[t.firstPendingIndex]
+	if t.firstPendingIndex++; 2*t.firstPendingIndex >= len(t.startTimes) {
+		t.startTimes, t.firstPendingIndex = slices.Delete(t.startTimes, 0, t.firstPendingIndex), 0
+	}
+	return t.lastDuration
+}
+
+// takeSample returns the duration of the last sync since the previous call, or the age of a pending one if that is longer.
+func (t *SyncTimer) takeSample(now time.Duration) (sample time.Duration) {
+	sample, t.lastDuration = t.lastDuration, 0
+	if len(t.startTimes) > 0 {
+		sample = max(sample, now-t.startTimes[t.firstPendingIndex])
+	}
+	return sample
+}

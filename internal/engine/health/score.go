@@ -1,0 +1,78 @@
+package health
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// limitPercent is the score of a signal that is slowRatio times its reference, and also exceeds it by its margin.
+	limitPercent = 100
+	slowRatio    = 3
+	// busyFactor multiplies both for a node that does more work than its peers, such as the leader of a hot shard.
+	busyFactor = 2
+	// minBusyBytes per tick is a difference in throughput that loads no machine.
+	minBusyBytes = 32 << 10
+)
+
+// margins exceed the queues that flow control allows at a saturated disk or link, and the noise of a busy virtual machine.
+var margins = delays{
+	CPUWait:       10 * time.Millisecond,
+	RoundTrip:     40 * time.Millisecond,
+	SyncLatency:   40 * time.Millisecond,
+	LinkBandwidth: 20 * time.Millisecond,
+	DiskBandwidth: 20 * time.Millisecond,
+	Flapping:      300 * time.Millisecond,
+}
+
+// computeScore returns the score that most reports reach for signal, or 0 if there are too few. ownDelay is used for
+// the signals that only a node itself can measure. If enough peers do as much work as this node, only they count:
+// a delay that comes from the work would follow that work to any other node.
+func computeScore(signal Signal, ownDelay time.Duration, own throughput, reports []*report) uint32 {
+	comparableScores, allScores := make([]uint32, 0, 2*selectedPeerCount), make([]uint32, 0, 2*selectedPeerCount)
+	if byteCount := own.getBytes(signal); (signal == LinkBandwidth || signal == DiskBandwidth) && byteCount > 0 {
+		// A benchmark gets only a share of a saturated device, whose bandwidth is at least its throughput.
+		ownDelay = min(ownDelay, tickInterval*benchmarkBytes/time.Duration(byteCount))
+	}
+	for _, r := range reports {
+		delay, reference := ownDelay, r.References[signal]
+		if reference <= 0 {
+			continue
+		}
+		if signal == RoundTrip {
+			delay = r.RoundTrip
+		}
+		if signal == Flapping {
+			delay = r.Flapping
+		}
+		score := uint32(min(limitPercent*delay/max(slowRatio*reference, reference+margins[signal]), math.MaxUint16))
+		if isComparable(signal, own, r.Throughput) {
+			comparableScores = append(comparableScores, score)
+		} else {
+			score /= busyFactor
+		}
+		allScores = append(allScores, score)
+	}
+	switch {
+	case len(comparableScores) >= minReportCount:
+		return findLowerMedian(comparableScores)
+	case len(allScores) >= minReportCount:
+		return findLowerMedian(allScores)
+	default:
+		return 0
+	}
+}
+
+// isComparable reports whether other is at least three quarters of own, in the work that affects signal.
+func isComparable(signal Signal, own, other throughput) bool {
+	ownBytes, otherBytes := own.getBytes(signal), other.getBytes(signal)
+	return signal == Flapping || ownBytes-otherBytes <= max(ownBytes/4, minBusyBytes)
+}
+
+// findLowerMedian returns the highest value that more than half of values reach. It sorts them.
+func findLowerMedian[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

@@ -1,0 +1,72 @@
+// Package health finds a node that is much slower than its peers, so that the cluster can avoid it.
+//
+// A node and a few of its Raft peers probe each other. Each probe carries the sender's report: what it has measured
+// of the receiver, and the reference values with which to compare that. The receiver only tallies those reports,
+// because to a slow node every other one looks slow. It then acts like a draining node, so nobody else needs a verdict.
+//
+//	Agent, per event loop    samples the loop, and applies the node's Status to it
+//	└ monitor, on loop 0     exchanges the probes
+//	  ├ peerSet              selects the peers, and measures their round trips and outages
+//	  ├ benchmark, two       measures the bandwidth of the link and of the disk, only during congestion
+//	  ├ computeScore         compares this node with the reports
+//	  └ verdict              turns the scores of successive ticks into a Status
+//
+// No promise of safety depends on this package: a wrong Status causes only planned handovers and resumes.
+package health
+
+import "github.com/edgechase/edgechase/internal/base/codec"
+
+// Level says how the cluster treats a node.
+type Level uint8
+
+// Values of Level.
+const (
+	Healthy Level = iota
+	// Slow is a node that gets no further leaderships, but keeps its work, because too many others are avoided.
+	Slow
+	// Avoided is a slow node that gives up its leaderships, clients and relayed links, and for which no commit waits.
+	Avoided
+)
+
+// Signal is a measurement in which a node can be slow.
+type Signal uint8
+
+// Values of Signal.
+const (
+	// CPUWait is the time by which a tick is late. It delays all other signals too, so it is the reason whenever it is over its limit.
+	CPUWait Signal = iota
+	// RoundTrip is that of a probe on the control lane.
+	RoundTrip
+	// SyncLatency is the duration of the syncs of the Raft log and the event log.
+	SyncLatency
+	// LinkBandwidth and DiskBandwidth are the time to transfer benchmarkBytes.
+	LinkBandwidth
+	DiskBandwidth
+	// Flapping is the total duration of the recent outages, except for the longest.
+	Flapping
+	SignalCount
+)
+
+// String returns the name that metrics and status use.
+func (s Signal) String() string {
+	return [SignalCount]string{"cpu", "round-trip", "disk-latency", "link-bandwidth", "disk-bandwidth", "flapping"}[s]
+}
+
+// Status is the health of a node.
+type Status struct {
+	Level Level `json:"level"`
+	// Reason has no meaning for a Healthy node.
+	Reason Signal `json:"reason"`
+	// ScorePercent is the worst signal, relative to the limit that most peers allow. Above 100, a node becomes slow.
+	ScorePercent uint32 `json:"score_percent"`
+}
+
+// Code implements codec.Value.
+func (s *Status) Code(c *codec.Codec) {
+	codec.Int(c, &s.Level)
+	codec.Int(c, &s.Reason)
+	codec.Int(c, &s.ScorePercent)
+	if s.Level > Avoided || s.Reason >= SignalCount {
+		c.Fail()
+	}
+}

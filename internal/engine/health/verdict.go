@@ -1,0 +1,78 @@
+package health
+
+import "github.com/edgechase/edgechase/internal/base/model"
+
+const (
+	// A node becomes slow when its scores above limitPercent add up to slowScoreSum: after a second at the limit, and sooner far above it.
+	slowScoreSum = limitPercent * uint32(ticksPerSecond)
+	// It is healthy again when its score has been under recoveredPercent for a probation period. A node may be
+	// fast only while it is avoided, so that period doubles with each relapse within relapseTicks.
+	recoveredPercent  = 75
+	minProbationTicks = 8 * ticksPerSecond
+	maxProbationTicks = 32 * minProbationTicks
+	relapseTicks      = 30 * ticksPerSecond
+)
+
+// verdict turns the scores of successive ticks into a Status.
+type verdict struct {
+	status   Status
+	scoreSum uint32
+	// probationTicks is the length of the last probation period.
+	probationTicks int
+	// remainingTicks is the rest of the probation of a slow node, or of relapseTicks for a healthy one.
+	remainingTicks int
+}
+
+// addScore runs once per tick. mayBeAvoided reports whether the limits on avoided nodes admit one with the given Status.
+func (v *verdict) addScore(score uint32, reason Signal, mayBeAvoided func(Status) bool) {
+	v.status.ScorePercent, v.remainingTicks = score, max(v.remainingTicks-1, 0)
+	if v.status.Level == Healthy {
+		if score > limitPercent {
+			v.scoreSum += score
+		} else {
+			v.scoreSum -= min(v.scoreSum, limitPercent)
+		}
+		if v.scoreSum < slowScoreSum {
+			return
+		}
+		v.becomeSlow(reason)
+	}
+	if score >= recoveredPercent {
+		v.remainingTicks = v.probationTicks
+	}
+	switch {
+	case v.remainingTicks > 0 && mayBeAvoided(v.status):
+		v.status.Level = Avoided
+	case score >= recoveredPercent:
+		v.status.Level = Slow
+	default: // A probation also ends if a peer needs this node in order to be avoided itself.
+		v.status.Level, v.remainingTicks = Healthy, relapseTicks
+	}
+}
+
+func (v *verdict) becomeSlow(reason Signal) {
+	if isRelapse := v.remainingTicks > 0; isRelapse {
+		v.probationTicks = min(2*v.probationTicks, maxProbationTicks)
+	} else {
+		v.probationTicks = minProbationTicks
+	}
+	v.status.Level, v.status.Reason, v.scoreSum = Slow, reason, 0
+}
+
+// hasPrecedence reports whether node, rather than otherNode, is to be avoided if only one of them may be.
+// An avoided node yields only once it has recovered or the other is much slower, so that two do not alternate.
+func hasPrecedence(node model.NodeID, status Status, otherNode model.NodeID, other Status) bool {
+	isMuchSlower := func(first, second Status) bool {
+		return first.ScorePercent > limitPercent && (second.ScorePercent < recoveredPercent || first.ScorePercent > slowRatio*second.ScorePercent)
+	}
+	switch {
+	case other.Level == Healthy || isMuchSlower(status, other):
+		return true
+	case isMuchSlower(other, status):
+		return false
+	case status.Level != other.Level:
+		return status.Level == Avoided
+	default:
+		return node < otherNode
+	}
+}
