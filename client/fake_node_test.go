@@ -34,6 +34,7 @@ type fakeNode struct {
 	server      *grpc.Server
 	pause       sync.RWMutex
 	isDraining  atomic.Bool
+	quota       atomic.Pointer[pb.BeginQuota] // is part of each response, unless it is nil
 	beginCount  atomic.Uint64
 	streamCount atomic.Int64
 	pingCount   atomic.Uint64
@@ -71,6 +72,9 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 	n.pause.RLock()
 	defer n.pause.RUnlock()
 	response := &pb.SessionResponse{Draining: n.isDraining.Load()}
+	if quota := n.quota.Load(); quota != nil {
+		response.BeginQuotas = append(response.BeginQuotas, quota)
+	}
 	if len(request.Calls) == 0 {
 		response.Placement = &pb.Placement{
 			LoopCount: 1, ShardCount: uint32(max(len(n.leaders), 1)), ClusterId: n.clusterID, Timestamp: n.timestamp,

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/beginquota"
 	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 )
@@ -24,6 +25,7 @@ type stream struct {
 
 	mutex        sync.Mutex
 	queue        rpcbatch.Queue
+	quotas       beginquota.Limiter
 	pending      map[uint64]replyChannel // by handle; nil once the stream has ended
 	txns         map[uint64]*Txn         // the open ones that belong to no pipeline, by handle
 	lastHandle   uint64
@@ -49,7 +51,7 @@ func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
 		txn.pendingMove = s.selectMove(txn, failover.PendingCall{Operation: call.Operation})
 	}
 	wasEmpty := s.queue.GetByteCount() == 0
-	s.queue.AppendElement(call)
+	s.queueCall(call)
 	s.mutex.Unlock()
 	s.connection.pacer.expediteHolder(txn)
 	if wasEmpty {
@@ -82,7 +84,7 @@ func (s *stream) sendCall(call *pb.Call) bool {
 	s.mutex.Lock()
 	isOpen, wasEmpty := s.pending != nil && s.assignID(call), s.queue.GetByteCount() == 0
 	if isOpen || call.Operation == pb.Operation_OPERATION_CANCEL {
-		s.queue.AppendElement(call)
+		s.queueCall(call)
 	}
 	s.mutex.Unlock()
 	if wasEmpty {
@@ -144,6 +146,9 @@ func (s *stream) deliverReply(encoded []byte) error {
 }
 
 func (s *stream) applyStatus(response *pb.SessionResponse) error {
+	for _, quota := range response.BeginQuotas {
+		s.applyQuota(quota)
+	}
 	if response.Draining {
 		s.connection.isDraining.Store(true)
 		s.connection.isRetiring.Store(true)

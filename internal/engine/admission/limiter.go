@@ -25,6 +25,8 @@ type Limiter[T any] struct {
 	meanSlotTime time.Duration
 	// lastServedTime is when a transaction last ended as its client asked.
 	lastServedTime time.Duration
+	// cpuMarkExpiry is congestionMemory after the last mark from a CPU.
+	cpuMarkExpiry time.Duration
 	// pause is pending while nothing may be admitted.
 	pause *timers.Timer
 	queue delayQueue[T]
@@ -51,6 +53,14 @@ func (l *Limiter[T]) isLimitedByLocks() bool {
 	return (l.IsCongested() || l.window.hasManyMarks() && l.class.openMarkedCount > 0) && !l.bottleneck.getWinner().IsCapacity()
 }
 
+// IsLimitedByCPU reports whether a saturated CPU limits all transactions that have the class name of l.
+func (l *Limiter[T]) IsLimitedByCPU() bool {
+	return l.getTime() < l.cpuMarkExpiry && l == &l.class.regular && l.class != l.controller.overflow
+}
+
+// GetClassName returns the argument of Controller.SelectLimiter, or OverflowClassName.
+func (l *Limiter[T]) GetClassName() string { return l.class.name }
+
 // ShouldRefuse reports whether request must end as OVERLOADED. The loop can open freeTxnCount more transactions.
 func (l *Limiter[T]) ShouldRefuse(request Request, freeTxnCount int) bool {
 	if l.backlogBytes > maxBacklogBytes-l.controller.backlogBytes || l.backlogCount > freeTxnCount {
@@ -64,9 +74,21 @@ func (l *Limiter[T]) EstimateDelay() time.Duration {
 	return time.Duration(float64(l.backlogCount+1) * float64(l.meanSlotTime) / l.window.size)
 }
 
-// missesDeadline allows twice the mean, because a full backlog admits each transaction at the last moment that this permits.
+// EstimateAdmissions returns how many transactions the current window admits in duration. It is at least one window.
+func (l *Limiter[T]) EstimateAdmissions(duration time.Duration) int {
+	return int(l.window.size*max(float64(duration)/float64(l.meanSlotTime+1), 1)) + 1
+}
+
+// EstimateLatency returns the least time to its deadline that a transaction needs if it follows arrivalCount others.
+func (l *Limiter[T]) EstimateLatency(arrivalCount int) time.Duration {
+	return l.EstimateDelay() + time.Duration(float64(arrivalCount)*float64(l.meanSlotTime)/l.window.size) + l.getReservedTime()
+}
+
+// getReservedTime is twice the mean, because a full backlog admits each transaction at the last moment that this permits.
+func (l *Limiter[T]) getReservedTime() time.Duration { return 2 * l.meanSlotTime }
+
 func (l *Limiter[T]) missesDeadline(deadline, delay time.Duration) bool {
-	return deadline != 0 && l.getTime()+delay+2*l.meanSlotTime > deadline
+	return deadline != 0 && l.getTime()+delay+l.getReservedTime() > deadline
 }
 
 func (l *Limiter[T]) getTime() time.Duration { return l.controller.options.Clock.Now() }

@@ -154,10 +154,13 @@ func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
 		// It waits for the cluster again. Without a slot, the lowest window of slow clients could exceed any disk.
 		t.Admit()
 	}
+	l := t.limiter
+	if bottleneck.Resource == wire.CauseCPU {
+		l.cpuMarkExpiry = l.getTime() + congestionMemory
+	}
 	if t.isMarked {
 		return
 	}
-	l := t.limiter
 	if t.isMarked = true; !l.window.hasManyMarks() { // The marks of an earlier congestion would outvote this one's.
 		l.bottleneck = bottleneckVote{}
 	}

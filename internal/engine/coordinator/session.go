@@ -26,6 +26,7 @@ type Session struct {
 	reads       deferredReads
 	commits     commitBacklog
 	reserved    reservedIDs
+	quotas      beginQuotas
 	onIsolation func()
 	// defaultClass is the class of the transactions that name none.
 	defaultClass string
@@ -49,7 +50,7 @@ func (s *Session) CloseForStop() { s.closeTxns(true) }
 func (s *Session) closeTxns(keepsResumable bool) {
 	txns := s.txns
 	s.txns = flatmap.Map[uint64, *transaction]{}
-	s.isClosed, s.send, s.onIsolation = true, func(*pb.Reply) {}, nil
+	s.isClosed, s.send, s.onIsolation, s.quotas.send = true, func(*pb.Reply) {}, nil, nil
 	for _, handle := range slices.Sorted(txns.Keys) {
 		if txn := txns.Get(handle); !keepsResumable || !txn.isResumable {
 			s.coordinator.locks.abort(txn, model.OutcomeCanceled)
@@ -145,6 +146,7 @@ func (s *Session) beginTxn(call *pb.Call) {
 	c.scheduleCheck()
 	if txn.isDelayed() {
 		c.scheduleExpiry(txn)
+		s.quotas.addDelayedTxn(c.Context, txn)
 	}
 }
 

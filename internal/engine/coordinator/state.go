@@ -147,6 +147,9 @@ func (t *transaction) setState(next state, isValid bool) {
 	}
 	wasInCall := t.hasPendingCall()
 	t.state = next
+	if next != stateDelayed {
+		t.leaveSessionBacklog()
+	}
 	if isSameCall := wasInCall && t.hasPendingCall(); !isSameCall {
 		t.expiry = 0
 	}

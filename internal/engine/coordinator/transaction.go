@@ -42,6 +42,8 @@ type transaction struct {
 type clientLink struct {
 	session *Session
 	handle  uint64
+	// sessionBacklog, unless it is nil, counts the transaction.
+	sessionBacklog *sessionBacklog
 	// isIDSent is set once a reply has carried the ID.
 	isIDSent bool
 	// isResumable means that the client keeps a copy of grants, and may resume the transaction on another node.

@@ -111,7 +111,7 @@ func TestPublicPackagesDoNotDependOnTheServer(t *testing.T) {
 	clientPackages := []string{
 		"./client", "./api/edgechase/v1", "./internal/base/failover",
 		"./internal/base/config", "./internal/base/model", "./internal/base/pki", "./internal/base/rpcbatch", "./internal/base/wakeup",
-		"./internal/base/restoreplan",
+		"./internal/base/restoreplan", "./internal/base/beginquota",
 	}
 	assert.Subset(t, slices.Concat(clientPackages, detectorPackages), listDependencies(t, "./client"))
 }

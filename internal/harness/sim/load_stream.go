@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/beginquota"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/engine/scheduler"
@@ -18,6 +19,7 @@ type loadStream struct {
 	session          *coordinator.Session
 	upload, download shapedConnection
 	lastHandle       uint64
+	quotas           beginquota.Limiter
 	// replyHandlers has the pending calls by handle.
 	replyHandlers map[uint64]func(loadReply)
 	// mayHaveDeferredReads is set from the first deferral until Session.ResumeReads has no more.
@@ -39,6 +41,7 @@ func openLoadStream(l *eventLoop) *loadStream {
 	s := &loadStream{loop: l, replyHandlers: map[uint64]func(loadReply){}}
 	s.upload.ingress, s.download.egress = &l.resources.ingress, &l.resources.egress
 	s.session = l.engine.Coordinator().OpenSession(s.sendReply)
+	s.session.SendQuotasWith(s.sendQuota)
 	s.session.DeferReadsWhile(func() bool {
 		isCongested := l.resources.replyBytes > congestedNodeBytes && s.download.queuedBytes >= congestedStreamBytes
 		s.mayHaveDeferredReads = s.mayHaveDeferredReads || isCongested
@@ -49,8 +52,27 @@ func openLoadStream(l *eventLoop) *loadStream {
 
 func (s *loadStream) getLatency() time.Duration { return s.loop.plan.networkLatency }
 
-func (s *loadStream) sendCall(call *pb.Call, handleReply func(loadReply)) {
-	byteCount, resources, heldBytes := call.SizeVT(), s.loop.resources, 0
+func (s *loadStream) startCall(call *pb.Call, handleReply func(loadReply)) {
+	s.replyHandlers[call.GetHandle()] = handleReply
+	if !s.quotas.InterceptCall(call, func() time.Duration { return s.loop.now }, s) {
+		s.SendCall(call)
+	}
+}
+
+// DeliverReply implements beginquota.Stream.
+func (s *loadStream) DeliverReply(reply *pb.Reply) {
+	s.loop.schedule(s.getLatency(), func() { s.receiveReply(reply.GetHandle(), loadReply{outcome: model.Outcome(reply.GetOutcome())}) })
+}
+
+func (s *loadStream) sendQuota(quota *pb.BeginQuota) {
+	s.download.send(quota.SizeVT(), func() {
+		s.loop.schedule(s.getLatency(), func() { s.quotas.ApplyQuota(quota, s.loop.now, s) })
+	})
+}
+
+// SendCall implements beginquota.Stream.
+func (s *loadStream) SendCall(call *pb.Call) {
+	byteCount, resources, heldBytes, handleReply := call.SizeVT(), s.loop.resources, 0, s.replyHandlers[call.GetHandle()]
 	s.replyHandlers[call.GetHandle()] = func(received loadReply) {
 		resources.callBytes -= heldBytes
 		handleReply(received)

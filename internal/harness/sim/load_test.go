@@ -57,6 +57,7 @@ func TestOverloadsKeepAllPromises(t *testing.T) {
 		"--limit link --row-bytes 16 --reads --link-kib-s 400 --seconds 3 --lock-timeout-ms 500 --nodes 3 --shards 6 --loops 1",
 		"--limit cpu --row-bytes 16 --target-rate 500 --seconds 5 --nodes 3 --shards 6 --loops 1",
 		"--limit cpu --row-bytes 8000 --reads --target-rate 500 --load-percent 50 --seconds 5 --nodes 3 --shards 6 --loops 1",
+		"--limit cpu --row-bytes 16 --reads --target-rate 500 --load-percent 500 --deadline-ms 1000 --seconds 3 --nodes 3 --shards 6 --loops 1",
 		"--limit row --row-bytes 1000 --load-percent 500 --seconds 3 --nodes 3 --shards 6",
 	} {
 		t.Run(arguments, func(t *testing.T) {

@@ -108,7 +108,7 @@ func (t *loadTransaction) sendNextCall() {
 		call.TimeoutUs, t.callTime = uint64(t.lockTimeout.Microseconds()), t.now
 	}
 	minVersion := t.oracle.versions[access.key]
-	t.stream.sendCall(call, func(received loadReply) {
+	t.stream.startCall(call, func(received loadReply) {
 		if t.lockedCount == 0 {
 			t.id = received.txn
 		}
@@ -134,7 +134,7 @@ func (t *loadTransaction) sendCommit(call *pb.Call) {
 			call.Writes = append(call.Writes, &pb.Write{Key: []byte(access.key), Value: makeRow(access.version+1, access.writeBytes)})
 		}
 	}
-	t.stream.sendCall(call, t.end)
+	t.stream.startCall(call, t.end)
 }
 
 // end checks P8 and P9: without faults, only a victim, a transaction without locks, and a call whose timeout has passed may fail.

@@ -51,6 +51,7 @@ func openSession(stream grpc.ServerStream, options *Options, budget *replyBudget
 	s.flush = s.flushReplies
 	s.loop.Post(func() {
 		s.transactions = s.loop.Coordinator().OpenSession(s.queueReply)
+		s.transactions.SendQuotasWith(s.queueQuota)
 		s.transactions.DeferReadsWhile(s.checkCongestion)
 		s.transactions.NotifyOnIsolation(s.answerPing)
 	})
@@ -116,6 +117,11 @@ func (s *session) answerPing() {
 func (s *session) queueReply(reply *pb.Reply) {
 	s.pendingCount--
 	s.outbox.addReply(reply)
+	s.scheduleFlush()
+}
+
+func (s *session) queueQuota(quota *pb.BeginQuota) {
+	s.outbox.addFields(&pb.SessionResponse{BeginQuotas: []*pb.BeginQuota{quota}})
 	s.scheduleFlush()
 }
 

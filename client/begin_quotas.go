@@ -1,0 +1,48 @@
+package client
+
+import (
+	"time"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+)
+
+// quotaOutput is the beginquota.Stream of a stream. Its methods run under that stream's mutex.
+type quotaOutput stream
+
+// SendCall implements beginquota.Stream.
+func (o *quotaOutput) SendCall(call *pb.Call) {
+	call.TxnSequence = 0 // Reserved IDs must be sent in order.
+	o.queue.AppendElement(call)
+}
+
+// DeliverReply implements beginquota.Stream.
+func (o *quotaOutput) DeliverReply(reply *pb.Reply) {
+	encoded, _ := reply.MarshalVT() // It has no field that can fail.
+	if pipeline := o.connection.pipelines.findOwner(encoded); pipeline != nil {
+		pipeline.queueReply(encoded)
+	} else if replies, isPending := o.pending[reply.Handle]; isPending {
+		delete(o.pending, reply.Handle)
+		replies <- encoded
+	}
+}
+
+func getProcessTime() time.Duration { return time.Since(processStart) }
+
+// queueCall needs s.mutex.
+func (s *stream) queueCall(call *pb.Call) {
+	if s.quotas.InterceptCall(call, getProcessTime, (*quotaOutput)(s)) {
+		call.TxnSequence = 0
+	} else {
+		s.queue.AppendElement(call)
+	}
+}
+
+// applyQuota does nothing on a failed stream, whose transactions have begun again elsewhere.
+func (s *stream) applyQuota(quota *pb.BeginQuota) {
+	s.mutex.Lock()
+	if s.pending != nil {
+		s.quotas.ApplyQuota(quota, getProcessTime(), (*quotaOutput)(s))
+	}
+	s.mutex.Unlock()
+	s.connection.queued.Notify()
+}

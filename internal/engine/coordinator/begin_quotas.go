@@ -1,0 +1,64 @@
+package coordinator
+
+import (
+	"time"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+)
+
+const (
+	quotaInterval = 25 * time.Millisecond
+	// quotaBacklogTime of work from each session keeps a limiter busy while the next quota and its calls are in flight.
+	quotaBacklogTime = 4 * quotaInterval
+)
+
+// beginQuotas moves the backlog of a CPU-limited class to one session's client. A delayed or refused first
+// call costs about a tenth of a small transaction, so at five times the capacity the excess would take a third of the CPU.
+type beginQuotas struct {
+	// send is nil if the session has no use for quotas, or is closed.
+	send      func(*pb.BeginQuota)
+	byLimiter map[*limiter]*sessionBacklog
+}
+
+// sessionBacklog counts the transactions of one session and class in stateDelayed, since its quotas began.
+type sessionBacklog struct{ txnCount int }
+
+// SendQuotasWith has send called with each pb.BeginQuota for the session's client.
+func (s *Session) SendQuotasWith(send func(*pb.BeginQuota)) {
+	s.quotas = beginQuotas{send: send, byLimiter: map[*limiter]*sessionBacklog{}}
+}
+
+func (q *beginQuotas) addDelayedTxn(context *loop.Context, txn *transaction) {
+	delaying := txn.ticket.GetLimiter()
+	if q.send == nil || txn.isAwaitingRoute() || !delaying.IsLimitedByCPU() {
+		return
+	}
+	if q.byLimiter[delaying] == nil && delaying.EstimateDelay() > quotaBacklogTime {
+		q.byLimiter[delaying] = new(sessionBacklog)
+		q.sendPeriodically(context, delaying)
+	}
+	if txn.sessionBacklog = q.byLimiter[delaying]; txn.sessionBacklog != nil {
+		txn.sessionBacklog.txnCount++
+	}
+}
+
+func (q *beginQuotas) sendPeriodically(context *loop.Context, delaying *limiter) {
+	switch {
+	case q.send == nil:
+	case !delaying.IsLimitedByCPU():
+		delete(q.byLimiter, delaying)
+		q.send(&pb.BeginQuota{Class: delaying.GetClassName(), Unlimited: true})
+	default:
+		count := max(delaying.EstimateAdmissions(quotaBacklogTime)-q.byLimiter[delaying].txnCount, 0)
+		q.send(&pb.BeginQuota{Class: delaying.GetClassName(), Count: uint32(count), DelayUs: uint64(delaying.EstimateLatency(count).Microseconds())})
+		context.Schedule(quotaInterval, func() { q.sendPeriodically(context, delaying) })
+	}
+}
+
+func (t *transaction) leaveSessionBacklog() {
+	if t.sessionBacklog != nil {
+		t.sessionBacklog.txnCount--
+		t.sessionBacklog = nil
+	}
+}

@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+func TestQuotasFollowTheBacklogWhileACPUIsTheLimit(t *testing.T) {
+	for _, cause := range []wire.MarkCause{wire.CauseCPU, wire.CauseLocks} {
+		c := newTestCoordinator()
+		client := newAdmissionClient(c, "flood")
+		var lastQuota *pb.BeginQuota
+		client.session.SendQuotasWith(func(quota *pb.BeginQuota) { lastQuota = quota })
+		first := client.fillWindow()[0]
+		advanceWithLiveShard(c, time.Second)
+		c.admitter.handleMark(&wire.Mark{Txn: first.id, Cause: cause, Weight: wire.UnitMarkWeight, Node: 3})
+		c.txns.fail(first, ending{outcome: model.OutcomeCanceled})
+		for range 1000 {
+			client.beginTxn(new(pb.Call))
+		}
+		if cause != wire.CauseCPU {
+			require.Nil(t, lastQuota)
+			continue
+		}
+		require.Positive(t, lastQuota.GetCount())
+		advanceWithLiveShard(c, 2*quotaInterval)
+		require.Zero(t, lastQuota.GetCount())
+		require.False(t, lastQuota.GetUnlimited())
+		advanceWithLiveShard(c, 2*time.Second)
+		require.Equal(t, &pb.BeginQuota{Class: "flood", Unlimited: true}, lastQuota)
+	}
+}
