@@ -69,7 +69,7 @@ func (p *pool) run() {
 		p.supersedeEvacuatedConnections()
 		p.retireSurplusConnections()
 		p.dialAnyNodes(minCount)
-		close(p.routes.Swap(p.buildRoutes()).replaced)
+		p.publishRoutes()
 		select {
 		case <-p.changed:
 		case <-ticker.C:
@@ -123,6 +123,18 @@ func (p *pool) startConnection(address string) {
 	p.goroutines.Go(func() { started.run(tlsConfig) })
 }
 
+// publishRoutes wakes no waiter while no stream is usable. An outage collects a waiter per
+// transaction, and waking them all after each failed dial would delay the dial that succeeds.
+func (p *pool) publishRoutes() {
+	previous, next := p.routes.Load(), p.buildRoutes()
+	if len(next.streams) == 0 {
+		next.replaced = previous.replaced
+	} else {
+		defer close(previous.replaced)
+	}
+	p.routes.Store(next)
+}
+
 func (p *pool) buildRoutes() *routes {
 	built := &routes{replaced: make(chan struct{}), lastFailure: p.lastFailure}
 	for _, connection := range p.connections {
@@ -158,7 +170,7 @@ func (p *pool) waitUntilConnected(ctx context.Context) error {
 	})
 }
 
-// waitForRoutes passes the current routes and each later version to accept, until
+// waitForRoutes passes the current routes and each later version with a stream to accept, until
 // it returns true or Options.NodeTimeout has passed.
 func (p *pool) waitForRoutes(ctx context.Context, accept func(*routes) bool) error {
 	var timeout <-chan time.Time
@@ -173,7 +185,7 @@ func (p *pool) waitForRoutes(ctx context.Context, accept func(*routes) bool) err
 		select {
 		case <-routes.replaced:
 		case <-timeout:
-			return fmt.Errorf("%w: no node was usable for %v: %s", ErrUnavailable, p.options.NodeTimeout, routes.lastFailure)
+			return fmt.Errorf("%w: no node was usable for %v: %s", ErrUnavailable, p.options.NodeTimeout, p.routes.Load().lastFailure)
 		case <-ctx.Done():
 			return makeContextError(ctx)
 		case <-p.ctx.Done():

@@ -36,7 +36,7 @@ func (t *Txn) replaceStream(target *stream, call *pb.Call) {
 // resumeWith sends request as the first call on another node, and releases it. It returns false if no node becomes usable.
 func (t *Txn) resumeWith(ctx context.Context, request *request) (isSent bool) {
 	defer request.release()
-	_ = t.client.pool.waitForRoutes(ctx, func(routes *routes) bool {
+	_ = t.waitForRoutes(ctx, func(routes *routes) bool {
 		if !t.canResume() || t.getContextError(ctx) != nil {
 			return true
 		}

@@ -15,7 +15,7 @@ type routes struct {
 	misses       missCounts // as long as leaders
 	isConnecting bool
 	lastFailure  string
-	// replaced is closed when a newer snapshot has been published.
+	// replaced is closed when a newer snapshot with a stream has been published.
 	replaced chan struct{}
 }
 
