@@ -6,6 +6,7 @@
 # Environment:
 #   EDGECHASE    the binary (default ./edgechase)
 #   VALUE_BYTES  the mean size of gollard's rows (default 0, which is only a balance)
+#   ROW_COUNT    the size of its table (default 10000000)
 #   FAULTS       the list for chaos --faults (default all)
 set -euo pipefail
 
@@ -20,7 +21,7 @@ write_trace() {
 
 # The third colon-separated field of a line starts with the value of start_us.
 LC_ALL=C sort --merge --stable --field-separator=: --key=3,3n \
-	<(write_trace gollard 3000 --param "value_bytes=${VALUE_BYTES:-0}") \
+	<(write_trace gollard 3000 --param "value_bytes=${VALUE_BYTES:-0}" --param "rows=${ROW_COUNT:-10000000}") \
 	<(write_trace dense 100) \
 	<(write_trace read-write 200) \
 	<(write_trace read-mostly 20) \
