@@ -79,7 +79,7 @@ func (s *server) start() error {
 	loopCount := computeLoopCount(s.options.Cluster, s.options.Node, hostCoreCount)
 	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster.InitialNodeCount, s.options.Logger)
 	for _, step := range []func() error{
-		s.loadCertificate, s.openRegistry, s.openRowStore, s.openRaftLog, s.openEventLog, s.openScratchFile,
+		s.loadCertificate, s.openRegistry, s.openStorage, s.openScratchFile,
 		s.createEngines, s.createGateway, s.startLoops, s.startGateway, s.startAdmin,
 	} {
 		if err := step(); err != nil {
@@ -117,23 +117,6 @@ func (s *server) reportFailure(err error) {
 func (s *server) openRegistry() error {
 	s.registry = openShardRegistry(&s.options)
 	s.addCleanup(s.registry.close)
-	return nil
-}
-
-func (s *server) openEventLog() (err error) {
-	cluster := s.options.Cluster
-	if s.events, err = eventlog.OpenWriter(eventlog.WriterOptions{
-		Directory: s.directory.getPath(EventsDirectoryName),
-		ClusterID: cluster.ClusterID,
-		Node:      s.options.Node,
-		LoopCount: len(s.group.Loops),
-		MaxBytes:  cluster.Limits.EventLogMiB << 20,
-		Fatal:     s.reportFailure,
-		Scheduler: s.options.scheduler,
-	}); err != nil {
-		return fmt.Errorf("open event log: %w", err)
-	}
-	s.cleanups = append(s.cleanups, s.events.Close)
 	return nil
 }
 

@@ -3,13 +3,54 @@ package node
 import (
 	"errors"
 	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
 	"github.com/edgechase/edgechase/internal/storage/wal"
 )
 
-// openRowStore must precede openRaftLog, so that a log without a row store proves that the latter was lost.
+// openStorage opens the three stores in parallel, because after a power loss each waits for reads of a cold disk.
+func (s *server) openStorage() error {
+	var group errgroup.Group
+	var rowsTime, raftLogTime, eventLogTime time.Duration
+	startOpening := func(open func() error, elapsed *time.Duration) {
+		startTime := time.Now()
+		group.Go(func() error {
+			defer func() { *elapsed = time.Since(startTime).Round(time.Millisecond) }()
+			return open()
+		})
+	}
+	startOpening(s.openRowStore, &rowsTime)
+	// A new Raft log must follow the row store, so that a log without a row store proves that the latter was lost.
+	if s.directory.hasEntry(RaftLogDirectoryName) || group.Wait() == nil {
+		startOpening(s.openRaftLog, &raftLogTime)
+		startOpening(s.openEventLog, &eventLogTime)
+	}
+	s.cleanups = append(s.cleanups, s.closeStorage)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	s.options.Logger.Info("storage opened", "rows", rowsTime, "raft_log", raftLogTime, "event_log", eventLogTime)
+	return nil
+}
+
+func (s *server) closeStorage() (err error) {
+	if s.events != nil {
+		err = s.events.Close()
+	}
+	if s.raftLog != nil {
+		err = errors.Join(err, s.raftLog.Close())
+	}
+	if s.rows != nil {
+		err = errors.Join(err, s.rows.Close())
+	}
+	return err
+}
+
 func (s *server) openRowStore() (err error) {
 	options := rowstore.Options{
 		Directory:   s.directory.getPath(RowsDirectoryName),
@@ -27,24 +68,35 @@ func (s *server) openRowStore() (err error) {
 		options.MustExist = true
 		s.rows, err = rowstore.Open(options)
 	}
-	if err == nil {
-		s.cleanups = append(s.cleanups, s.rows.Close)
-	}
 	return err
 }
 
 func (s *server) openRaftLog() (err error) {
-	if s.raftLog, err = wal.Open(wal.Options{
+	s.raftLog, err = wal.Open(wal.Options{
 		Directory:  s.directory.getPath(RaftLogDirectoryName),
 		MaxBytes:   s.options.Cluster.Limits.RaftLogMiB << 20,
 		Scheduler:  s.options.scheduler,
 		Logger:     s.options.Logger,
 		Fatal:      s.reportFailure,
 		Quarantine: s.quarantineFiles,
-	}); err == nil {
-		s.cleanups = append(s.cleanups, s.raftLog.Close)
-	}
+	})
 	return err
+}
+
+func (s *server) openEventLog() (err error) {
+	cluster := s.options.Cluster
+	if s.events, err = eventlog.OpenWriter(eventlog.WriterOptions{
+		Directory: s.directory.getPath(EventsDirectoryName),
+		ClusterID: cluster.ClusterID,
+		Node:      s.options.Node,
+		LoopCount: len(s.group.Loops),
+		MaxBytes:  cluster.Limits.EventLogMiB << 20,
+		Fatal:     s.reportFailure,
+		Scheduler: s.options.scheduler,
+	}); err != nil {
+		return fmt.Errorf("open event log: %w", err)
+	}
+	return nil
 }
 
 func (s *server) quarantineFiles(damage error, paths ...string) error {

@@ -1,10 +1,6 @@
 package wal
 
 import (
-	"bytes"
-	"encoding/binary"
-	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +9,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
-	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
 // recovery replays the segment files of a directory.
@@ -24,10 +19,6 @@ type recovery struct {
 	active, prepared *segment
 	// oldestSequence is that of the last batch.
 	oldestSequence uint64
-
-	// content is the file being replayed, and page receives copies of entry data.
-	content bytes.Buffer
-	page    []byte
 }
 
 func recoverDirectory(directory string) (*recovery, error) {
@@ -35,18 +26,21 @@ func recoverDirectory(directory string) (*recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := newRecovery()
+	var segmentPaths []string
 	for _, file := range files {
 		path := filepath.Join(directory, file.Name())
 		switch filepath.Ext(path) {
 		case freeSuffix:
-			err = os.Remove(path)
+			if err := os.Remove(path); err != nil {
+				return nil, err
+			}
 		case segmentSuffix:
-			err = r.replayFile(path)
+			segmentPaths = append(segmentPaths, path)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", file.Name(), err)
-		}
+	}
+	r := newRecovery()
+	if err := visitSegments(segmentPaths, r.replaySegment); err != nil {
+		return nil, err
 	}
 	if r.active != nil && r.catalog.segments[0].sequence > r.oldestSequence {
 		return nil, newCorruptionError("segment %016x is missing", r.catalog.segments[0].sequence-1)
@@ -61,102 +55,45 @@ func newRecovery() *recovery {
 	}
 }
 
-// readFile returns content that is valid until the next call.
-func (r *recovery) readFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	r.content.Reset()
-	info, err := file.Stat()
-	if err == nil {
-		r.content.Grow(int(info.Size()) + bytes.MinRead) // ReadFrom would allocate four times as much by doubling.
-		_, err = r.content.ReadFrom(file)
-	}
-	return r.content.Bytes(), errors.Join(err, file.Close())
-}
-
-// copyData shares one allocation among many entries.
-func (r *recovery) copyData(data []byte) []byte {
-	const pageBytes = 32 << 10
-	if len(data) == 0 {
-		return nil
-	}
-	if len(data) > len(r.page) {
-		r.page = make([]byte, max(len(data), pageBytes))
-	}
-	copied := r.page[:len(data):len(data)]
-	r.page = r.page[copy(copied, data):]
-	return copied
-}
-
-func (r *recovery) replayFile(path string) error {
-	data, err := r.readFile(path)
-	if diskio.IsUnreadable(err) {
-		return newCorruptionError("%v", err)
-	} else if err != nil {
+func (r *recovery) replaySegment(path string, decoded *decodedSegment) error {
+	if err := r.replayBatches(decoded); err != nil {
 		return err
 	}
-	header, err := parseSegmentHeader(data)
-	switch {
-	case err != nil:
-		return err
-	case path != formatPath(filepath.Dir(path), header.sequence, segmentSuffix):
-		return newCorruptionError("header has sequence %016x", header.sequence)
-	case int64(len(data)) < header.size:
-		return newCorruptionError("file has %d bytes, expected at least %d", len(data), header.size)
-	}
-	header.size = int64(len(data))
-	current := &segment{segmentHeader: header}
-	if err := r.replaySegment(current, data); err != nil {
-		return err
-	}
-	switch {
+	switch current := &decoded.segment; {
 	case current.length > segmentHeaderBytes:
-		r.active = current
+		r.active, r.oldestSequence = current, decoded.oldestSequence
 		r.catalog.setNewestLength(current.length)
 	case r.active == nil:
 		r.active = current
-		r.catalog.addSegment(header)
-	case header.sequence == r.active.sequence+1:
+		r.catalog.addSegment(current.segmentHeader)
+	case current.sequence == r.active.sequence+1:
 		r.prepared = current
 	case r.prepared != nil:
 		// The allocator prepared this segment before the first write to its predecessor completed.
 		return os.Remove(path)
 	default:
-		return newCorruptionError("segment %016x is missing", header.sequence-1)
+		return newCorruptionError("segment %016x is missing", current.sequence-1)
 	}
 	return nil
 }
 
-// replaySegment replays the valid batches of data, and sets the length and tail of current.
-func (r *recovery) replaySegment(current *segment, data []byte) error {
-	offset := segmentHeaderBytes
-	for {
-		next, isValid := parseBatch(data[offset:], current.salt)
-		if !isValid {
-			break
+func (r *recovery) replayBatches(decoded *decodedSegment) error {
+	current := &decoded.segment
+	chunk, isOpen := <-decoded.chunks
+	if isOpen {
+		if r.active != nil && r.active.sequence+1 != current.sequence {
+			return newCorruptionError("segment %016x is missing or empty", current.sequence-1)
 		}
-		if offset == segmentHeaderBytes {
-			if r.active != nil && r.active.sequence+1 != current.sequence {
-				return newCorruptionError("segment %016x is missing or empty", current.sequence-1)
+		r.catalog.addSegment(current.segmentHeader)
+	}
+	for ; isOpen; chunk, isOpen = <-decoded.chunks {
+		for index := range chunk {
+			if err := r.replayRecord(&chunk[index]); err != nil {
+				return err
 			}
-			r.catalog.addSegment(current.segmentHeader)
 		}
-		r.oldestSequence = next.oldestSequence
-		if err := visitRecords(next.records, new(record), r.replayRecord); err != nil {
-			return fmt.Errorf("batch at offset %d: %w", offset, err)
-		}
-		offset += batchHeaderBytes + len(next.records)
 	}
-	// A write starts only after the previous one is durable, so no batch follows a torn one.
-	if bytes.Contains(data[min(offset+1, len(data)):], binary.LittleEndian.AppendUint64(nil, current.salt)) {
-		return newCorruptionError("the batch at offset %d is invalid and is not the last", offset)
-	}
-	current.length = int64(offset)
-	current.reserveTail(diskio.BlockBytes)
-	current.tail = append(current.tail, data[offset-offset%diskio.BlockBytes:offset]...)
-	return nil
+	return decoded.err
 }
 
 func (r *recovery) replayRecord(replayed *record) error {
@@ -169,12 +106,10 @@ func (r *recovery) replayRecord(replayed *record) error {
 			return newCorruptionError("shard %d: entry %d follows entry %d",
 				replayed.shard, replayed.Index, entries[count-1].Index)
 		}
-		entry := replayed.Entry
-		entry.Data = r.copyData(entry.Data)
 		if len(entries) == cap(entries) {
 			entries = slices.Grow(entries, len(entries)) // append would grow by only a quarter.
 		}
-		r.entries[replayed.shard] = append(entries, entry)
+		r.entries[replayed.shard] = append(entries, replayed.Entry)
 	case kindTruncate:
 		count := storage.CountEntriesBelow(entries, replayed.Index+1)
 		clear(entries[:count]) // The array outlives recovery, and would keep their pages alive.

@@ -53,6 +53,26 @@ func TestOpenDetectsDamage(t *testing.T) {
 	require.NoError(t, openTestLog(t, options, writeDurably).shared.Close())
 }
 
+func TestReplayOfMoreChunksThanTheQueueHolds(t *testing.T) {
+	const entryCount = (maxQueuedChunks+2)*chunkRecordCount + 1
+	header := segmentHeader{salt: 1}
+	var records []byte
+	for index := range uint64(entryCount) {
+		records = appendRecord(records, kindEntry, 1, &raftpb.Entry{Index: index + 1, Data: []byte{byte(index)}})
+	}
+	data := batch{records: records}.appendTo(header.appendTo(nil), header.salt)
+	found, decoder := newRecovery(), new(segmentDecoder)
+	decoder.startDecoding(func() error { return decoder.decodeBatches(header, data) })
+	require.NoError(t, found.replaySegment("", decoder.output))
+
+	clear(data) // The decoder reuses this buffer for its next file.
+	var replayed []byte
+	for index := range found.entries[1] {
+		replayed = appendRecord(replayed, kindEntry, 1, &found.entries[1][index])
+	}
+	require.True(t, bytes.Equal(records, replayed), "the replayed entries differ from the written ones")
+}
+
 // FuzzReplaySegment replays a batch of arbitrary records, with a valid checksum, followed by arbitrary bytes.
 func FuzzReplaySegment(f *testing.F) {
 	header := segmentHeader{salt: 0x0123456789abcdef}
@@ -64,7 +84,10 @@ func FuzzReplaySegment(f *testing.F) {
 	f.Fuzz(func(t *testing.T, records, suffix []byte) {
 		data := append(batch{records: records}.appendTo(header.appendTo(nil), header.salt), suffix...)
 		found := newRecovery()
-		if err := found.replaySegment(&segment{segmentHeader: header}, data); err != nil {
+		decoder := new(segmentDecoder)
+		decoder.startDecoding(func() error { return decoder.decodeBatches(header, data) })
+		defer decoder.output.discardChunks()
+		if err := found.replayBatches(decoder.output); err != nil {
 			require.ErrorIs(t, err, storage.ErrCorrupt)
 			return
 		}
