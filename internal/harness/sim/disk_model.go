@@ -93,7 +93,7 @@ func (m *diskModel) startLogSync() {
 	m.syncCallbacks, m.submittedLogEnd, m.isSyncing = nil, m.logEnd, true
 	startTime := m.device.node.now
 	m.device.transfer(byteCount, 1, func() {
-		m.scheduler.policy.RecordLogSync(int(roundUpToBlock(byteCount)), m.device.node.now-startTime)
+		m.scheduler.policy.RecordLogSync(int(roundUpToBlock(byteCount)), m.device.node.now-startTime, m.device.node.now)
 		m.scheduler.policy.SetLogLag(float64(m.getLogBytes()) / float64(m.getNormalLogBytes()))
 		m.syncedLogEnd, m.isSyncing = m.submittedLogEnd, false
 		for _, done := range callbacks {

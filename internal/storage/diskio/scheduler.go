@@ -86,6 +86,13 @@ func (s *Scheduler) GetPieceBytes(class diskshare.Class) int {
 	return RoundUpToBlock(s.policy.GetPieceBytes(class))
 }
 
+// GetSyncInterval calls diskshare.Policy.GetSyncInterval.
+func (s *Scheduler) GetSyncInterval() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.policy.GetSyncInterval()
+}
+
 // GetCodec returns the compression that suits the disk's load.
 func (s *Scheduler) GetCodec() compression.Codec {
 	s.mutex.Lock()
@@ -109,7 +116,7 @@ func (s *Scheduler) RunLogSync(byteCount int, write func() error) error {
 	if duration := time.Since(start); err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.policy.RecordLogSync(byteCount, duration)
+		s.policy.RecordLogSync(byteCount, duration, time.Since(s.origin))
 		s.stats.LogBytes += uint64(byteCount)
 	}
 	return err

@@ -60,6 +60,7 @@ type Policy struct {
 	unloadedDelay   time.Duration
 	checkpointBytes movingRate
 	meter           saturationMeter
+	syncs           syncIntervalController
 
 	// startTime and logBytes describe the piece in flight.
 	startTime time.Duration
@@ -110,12 +111,16 @@ func (p *Policy) GetPieceBytes(class Class) int {
 func (p *Policy) GetResumeTime(class Class) time.Duration { return p.classes[class].resumeTime }
 
 // RecordLogSync reports a completed durable write of the log.
-func (p *Policy) RecordLogSync(byteCount int, duration time.Duration) {
+func (p *Policy) RecordLogSync(byteCount int, duration, now time.Duration) {
 	p.logBytes += byteCount
+	p.syncs.addSync(duration, now)
 	if p.unloadedDelay == 0 || duration < p.unloadedDelay {
 		p.unloadedDelay = max(duration, time.Nanosecond)
 	}
 }
+
+// GetSyncInterval returns the least time between the starts of two log syncs. It is 0 unless the disk stalls repeatedly.
+func (p *Policy) GetSyncInterval() time.Duration { return max(p.syncs.interval, 0) }
 
 // StartPiece reports that a piece was submitted to the disk. The previous one must have finished.
 func (p *Policy) StartPiece(now time.Duration) { p.startTime, p.logBytes = now, 0 }

@@ -27,7 +27,7 @@ func (d *testDisk) transferBytes(byteCount int) {
 
 // runFor offers unlimited work of classes, and counts from zero.
 func (d *testDisk) runFor(duration time.Duration, classes ...Class) {
-	d.RecordLogSync(0, time.Microsecond)
+	d.RecordLogSync(0, time.Microsecond, d.now)
 	d.logBytes, d.classBytes, d.longestRound = 0, [ClassCount]float64{}, 0
 	for end := d.now + duration; d.now < end; d.now += 10 * time.Microsecond {
 		for _, class := range classes {
@@ -37,7 +37,7 @@ func (d *testDisk) runFor(duration time.Duration, classes ...Class) {
 			start, pieceBytes := d.now, d.GetPieceBytes(class)
 			d.StartPiece(start)
 			d.transferBytes(d.logSyncBytes)
-			d.RecordLogSync(d.logSyncBytes, time.Second)
+			d.RecordLogSync(d.logSyncBytes, time.Second, d.now)
 			d.transferBytes(pieceBytes)
 			d.FinishPiece(class, pieceBytes, d.now)
 			d.logBytes, d.classBytes[class] = d.logBytes+float64(d.logSyncBytes), d.classBytes[class]+float64(pieceBytes)
@@ -60,7 +60,7 @@ func TestPieceFollowsTheBandwidth(t *testing.T) {
 func TestLatencyDoesNotLimitTheRateOfPieces(t *testing.T) {
 	const latency, bytesPerSecond = 2 * time.Millisecond, 400 << 20
 	var policy Policy
-	policy.RecordLogSync(0, latency)
+	policy.RecordLogSync(0, latency, 0)
 	var now, transferTime time.Duration
 	for range 200 {
 		pieceBytes := policy.GetPieceBytes(Checkpoint)

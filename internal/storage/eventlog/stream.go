@@ -15,6 +15,8 @@ const (
 	writeDelay = 5 * time.Millisecond
 	// syncDelay is how long written records may stay volatile without a call to Sync.
 	syncDelay = 500 * time.Millisecond
+	// syncIntervalFactor gives each stream fewer of a throttled disk's operations than the Raft log, which all loops wait for.
+	syncIntervalFactor = 2
 )
 
 // writeOrigin aligns the writes of all streams, so that they share one wake-up of the process.
@@ -51,6 +53,7 @@ type stream struct {
 	file             *segmentFile
 	spareBuffer      chunkedBuffer
 	writtenTimestamp model.Timestamp
+	lastSyncTime     time.Time
 }
 
 // submission is the encoded records that wait for the goroutine.
@@ -99,6 +102,7 @@ func (s *stream) writeUntilClosed() (err error) {
 	for err == nil {
 		select {
 		case <-s.wakeup:
+			time.Sleep(syncIntervalFactor*s.writer.options.Scheduler.GetSyncInterval() - time.Since(s.lastSyncTime))
 			err = s.writePending()
 		case <-s.writeTimer.C:
 			err = s.writePending()
@@ -166,6 +170,7 @@ func (s *stream) getWriteAge() time.Duration {
 }
 
 func (s *stream) syncFile() error {
+	s.lastSyncTime = time.Now()
 	err := s.file.syncBlocks()
 	if err == nil {
 		s.durableTimestamp.Store(uint64(s.writtenTimestamp))

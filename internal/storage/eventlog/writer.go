@@ -67,7 +67,7 @@ type finishedSegment struct {
 // OpenWriter creates the directory if necessary and starts a new incarnation in it.
 // It never appends to existing segments.
 func OpenWriter(options WriterOptions) (*Writer, error) {
-	return openWriter(options, cmp.Or(options.Scheduler, diskio.NewScheduler(diskio.Caps{})).WrapFileSystem(vfs.Default, nil, nil))
+	return openWriter(options, vfs.Default)
 }
 
 func openWriter(options WriterOptions, fileSystem vfs.FS) (*Writer, error) {
@@ -75,6 +75,8 @@ func openWriter(options WriterOptions, fileSystem vfs.FS) (*Writer, error) {
 		return nil, fmt.Errorf("event log needs LoopCount in 1..%d and a positive MaxBytes, got %d and %d",
 			model.MaxLoopCount, options.LoopCount, options.MaxBytes)
 	}
+	options.Scheduler = cmp.Or(options.Scheduler, diskio.NewScheduler(diskio.Caps{}))
+	fileSystem = options.Scheduler.WrapFileSystem(fileSystem, nil, nil)
 	w := &Writer{
 		options:      options,
 		fileSystem:   fileSystem,

@@ -181,6 +181,7 @@ func (l *Log) runWriter() error {
 		current, l.pending = l.pending, submission{records: resetBuffer(current.records), waiters: current.waiters[:0]}
 		l.pacer.clearInterrupt()
 		l.mutex.Unlock()
+		startTime := time.Now()
 		if len(current.records) > 0 || current.needsSummary {
 			if err := l.writer.writeBatch(current.records, current.needsSummary); err != nil {
 				return err
@@ -201,6 +202,7 @@ func (l *Log) runWriter() error {
 			time.AfterFunc(summaryDelay, l.requestSummary)
 		}
 		l.pacer.waitForToken(len(current.records))
+		time.Sleep(l.writer.device.scheduler.GetSyncInterval() - time.Since(startTime))
 	}
 	// After a final summary, damage to the last records cannot be mistaken for a torn write.
 	return l.writer.writeBatch(nil, true)

@@ -1,0 +1,28 @@
+package diskshare
+
+import "time"
+
+const (
+	// maxSyncInterval fits the logs of a node with five event loops into 1,500 operations a second.
+	maxSyncInterval = 8 * time.Millisecond
+	// The interval grows while stalls take more than 1/stallDivisor of the time, by 1/intervalGainDivisor of the excess.
+	stallDivisor, intervalGainDivisor = 50, 50
+	// minSyncInterval is negative, so that one stall of a disk that has had none changes nothing.
+	minSyncInterval = -activePeriod / intervalGainDivisor
+)
+
+// syncIntervalController keeps the logs within the operations of a disk that is throttled in time slices.
+//
+// Where requests queue evenly, a slow sync makes the next batch larger, and nothing else is needed. This
+// disk is fast until the slice's quota is used, so the logs would spend that on small syncs, and then stall.
+type syncIntervalController struct {
+	interval, lastDuration, lastSyncTime time.Duration
+}
+
+func (c *syncIntervalController) addSync(duration, now time.Duration) {
+	c.interval = max(c.interval-(now-c.lastSyncTime)/(stallDivisor*intervalGainDivisor), minSyncInterval)
+	if isStall := duration >= minStallDelay+4*c.lastDuration; isStall {
+		c.interval = min(c.interval+min(duration, activePeriod)/intervalGainDivisor, maxSyncInterval)
+	}
+	c.lastDuration, c.lastSyncTime = duration, now
+}
