@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/engine/codel"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -39,8 +40,8 @@ func TestOnlyAQueueThatLastsGivesHeavyMarks(t *testing.T) {
 	for age := time.Duration(0); age <= time.Second; age += time.Millisecond {
 		weights[age] = marker.DrawWeight(1, delay, time.Second+age, random)
 	}
-	require.Equal(t, wire.UnitMarkWeight, weights[standingQueueTime])
-	require.Equal(t, 2*wire.UnitMarkWeight, weights[3*standingQueueTime])
+	require.Equal(t, wire.UnitMarkWeight, weights[codel.Interval])
+	require.Equal(t, 2*wire.UnitMarkWeight, weights[3*codel.Interval])
 	require.Equal(t, wire.WeighDelay(delay), weights[time.Second])
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/codel"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -23,6 +24,9 @@ type Link struct {
 	node   model.NodeID
 	window *Window
 	queue  Queue
+	// delays follows the queue in the network, which lock requests join. markWeight is its result for the last marker.
+	delays     codel.Filter
+	markWeight wire.MarkWeight
 
 	unmarkedBytes int
 	// route is that of the last value. Its loop answers the next marker after it has processed that value.
@@ -60,7 +64,7 @@ func (l *Link) AcquireForRequest(route wire.Route, class model.Class, byteCount 
 		return 0
 	}
 	context := l.links.context
-	return l.queue.shares.drawWeight(context, class, byteCount, wire.WeighDelay(min(l.window.link.excess, context.Now()-l.inFlight[0].sendTime)))
+	return l.queue.shares.drawWeight(context, class, byteCount, min(l.markWeight, wire.WeighDelay(context.Now()-l.inFlight[0].sendTime)))
 }
 
 func (l *Link) acquireBytes(route wire.Route, byteCount int) {
@@ -123,5 +127,6 @@ func (l *Link) handleReturnedMarker(marker *wire.CreditMarker) {
 		sent := l.inFlight[index]
 		l.releaseMarkers(index + 1)
 		l.window.AddSample(Sample{ByteCount: sent.byteCount, SendTime: sent.sendTime, InputDelay: marker.InputDelay})
+		l.markWeight = l.delays.WeighDelay(l.window.link.excess, l.links.context.Now())
 	}
 }

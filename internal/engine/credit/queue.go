@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/codel"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -41,6 +42,7 @@ type flow struct {
 	work        []queuedWork
 	queuedBytes int
 	limit       Limit
+	delays      codel.Filter
 	// deficitBytes is the service that the other flows get before work[0] runs.
 	deficitBytes int
 	// servedBytes took serviceDuration, up to lastServiceTime. Both decay.
@@ -62,7 +64,7 @@ func NewQueue(context *loop.Context) *Queue { return &Queue{context: context} }
 // IsEmpty reports whether new work with credit may bypass the queue.
 func (q *Queue) IsEmpty() bool { return len(q.flows) == 0 }
 
-// Add queues work. It returns the mark, without Txn, for the expected delay; its Weight is 0 if that is short.
+// Add queues work. It returns the mark, without Txn, for the expected delay; its Weight is 0 unless the queue stands.
 func (q *Queue) Add(work Work) wire.Mark {
 	now := q.context.Now()
 	index := slices.IndexFunc(q.flows, func(f *flow) bool { return f.class == work.Class && f.source == work.Source })
@@ -71,7 +73,7 @@ func (q *Queue) Add(work Work) wire.Mark {
 		q.flows = append(q.flows, &flow{source: work.Source, class: work.Class, deficitBytes: work.ByteCount, lastServiceTime: now})
 	}
 	f := q.flows[index]
-	weight := q.shares.drawWeight(q.context, work.Class, work.ByteCount, wire.WeighDelay(f.estimateDelay(now)))
+	weight := q.shares.drawWeight(q.context, work.Class, work.ByteCount, f.delays.WeighDelay(f.estimateDelay(now), now))
 	mark := wire.Mark{Cause: f.limit.getMarkCause(), Node: f.limit.Node, Weight: weight}
 	if work.Deadline != 0 {
 		work.Run = q.scheduleDeadline(work)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/codel"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -40,15 +41,17 @@ func TestClassesGetEqualBytesAndBlockedSourcesDelayNoOthers(t *testing.T) {
 	require.Equal(t, []int{0, 50_000, 50_000}, []int{blockedBytes, largeBytes, smallBytes})
 }
 
-func TestOnlyTheClassWithALongQueueIsMarked(t *testing.T) {
+func TestOnlyTheClassWithAStandingQueueIsMarked(t *testing.T) {
 	context, source, servedBytes := newTestContext(), &fixedSource{}, 0
 	queue := NewQueue(context)
 	require.Zero(t, addWork(queue, source, 1, 10, &servedBytes).Weight)
 	queue.RunReady()
 	context.SetTime(50*time.Millisecond, 1)
+	require.Zero(t, addWork(queue, source, 1, 10, &servedBytes).Weight, "one pause leaves such a queue")
+	context.SetTime(500*time.Millisecond, 1)
 	require.Equal(t, wire.Mark{Cause: wire.CauseLink, Node: 3, Weight: 5 * wire.UnitMarkWeight}, addWork(queue, source, 1, 10, &servedBytes))
 	require.Zero(t, addWork(queue, source, 2, 10, &servedBytes).Weight)
-	require.Equal(t, Stats{QueuedTotal: 3, QueuedBytes: 30, QueueDelay: 50 * time.Millisecond, LimitingNode: 3, LimitingResource: "link"}, queue.GetStats())
+	require.Equal(t, Stats{QueuedTotal: 4, QueuedBytes: 40, QueueDelay: 500 * time.Millisecond, LimitingNode: 3, LimitingResource: "link"}, queue.GetStats())
 }
 
 func TestClassesAreMarkedInProportionToTheirRecentBytes(t *testing.T) {
@@ -63,9 +66,11 @@ func TestClassesAreMarkedInProportionToTheirRecentBytes(t *testing.T) {
 		}
 		return markCount
 	}
-	addWork(queue, source, small, 100, &servedBytes)
-	addWork(queue, source, large, 100, &servedBytes)
-	context.SetTime(50*time.Millisecond, 1)
+	for range 2 {
+		addWork(queue, source, small, 100, &servedBytes)
+		addWork(queue, source, large, 100, &servedBytes)
+		context.SetTime(context.Now()+codel.Interval, 1)
+	}
 	require.Equal(t, workCount, countMarks(large, 100_000))
 	require.Less(t, countMarks(small, 100), workCount/100)
 	context.SetTime(20*baselinePeriod, 1)
@@ -106,7 +111,11 @@ func TestRequestsAreMarkedForAQueueButNotForSilence(t *testing.T) {
 	returnMarker()
 	require.Zero(t, requestAfter(500*time.Millisecond))
 	returnMarker()
-	require.Equal(t, wire.WeighDelay(50*time.Millisecond), requestAfter(50*time.Millisecond))
+	require.Zero(t, requestAfter(50*time.Millisecond), "one pause causes such a delay")
+	returnMarker()
+	requestAfter(200 * time.Millisecond)
+	returnMarker()
+	require.Equal(t, 3*wire.UnitMarkWeight, requestAfter(50*time.Millisecond))
 	returnMarker()
 	require.Zero(t, link.AcquireForRequest(0, 0, 1))
 }

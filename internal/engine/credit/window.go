@@ -71,6 +71,8 @@ type Window struct {
 	progressTime time.Duration
 	// A round ends when a transfer that was sent after roundStart is acknowledged.
 	roundStart time.Duration
+	// isLate reports that all samples of the last round exceeded their target.
+	isLate bool
 	// demandBytes is the most that this round had in flight or asked for.
 	demandBytes int
 	drain       drain
@@ -221,7 +223,13 @@ func (w *Window) finishRound() {
 	now := w.context.Now()
 	usefulBytes := max(drainDivisor*w.demandBytes, idleWindowBytes, w.sizeBytes-w.sizeBytes/decayDivisor)
 	tripCount := max(min(float64(w.largestBytes)/float64(w.sizeBytes), float64(now-w.roundStart)/float64(w.roundTrip+1)), 1)
-	sizeBytes := int(float64(w.sizeBytes)*min(w.disk.factor, w.link.factor) + growthFactor*tripCount*math.Sqrt(float64(w.sizeBytes)))
+	// A pause delays all samples of one round, whatever the window is. A queue delays those of the next round too.
+	factor := min(w.disk.factor, w.link.factor)
+	wasLate := w.isLate
+	if w.isLate = factor < 1; w.isLate && !wasLate {
+		factor = 1
+	}
+	sizeBytes := int(float64(w.sizeBytes)*factor + growthFactor*tripCount*math.Sqrt(float64(w.sizeBytes)))
 	w.sizeBytes = max(min(sizeBytes, usefulBytes, maxWindowBytes), minWindowBytes)
 	w.roundStart, w.demandBytes, w.disk.factor, w.link.factor = now, 0, 0, 0
 }

@@ -16,6 +16,8 @@ const (
 type diskDevice struct {
 	node                                *node
 	bytesPerSecond, operationsPerSecond int64
+	// sliceTime, unless it is 0, makes the device fast until the quota of that period is used, and then stop until the next.
+	sliceTime time.Duration
 	// bytesPaidAt and operationsPaidAt are when the buckets have earned the tokens of all transfers so far.
 	bytesPaidAt, operationsPaidAt time.Duration
 	byteTime, operationTime       time.Duration // since the start
@@ -40,9 +42,13 @@ func (d *diskDevice) transfer(byteCount, flushCount int64, done func()) {
 	byteTime := computeTransferTime(roundUpToBlock(byteCount), d.bytesPerSecond)
 	operationTime := computeTransferTime(divideRoundingUp(byteCount, bytesPerDiskOperation)+flushCount, d.operationsPerSecond)
 	now := d.node.now
-	d.bytesPaidAt = max(d.bytesPaidAt, now-diskBurstTime) + byteTime
-	d.operationsPaidAt = max(d.operationsPaidAt, now-diskBurstTime) + operationTime
+	savedSince := now - diskBurstTime
+	if d.sliceTime > 0 {
+		savedSince = now.Truncate(d.sliceTime)
+	}
+	d.bytesPaidAt = max(d.bytesPaidAt, savedSince) + byteTime
+	d.operationsPaidAt = max(d.operationsPaidAt, savedSince) + operationTime
 	d.byteTime += byteTime
 	d.operationTime += operationTime
-	d.node.schedule(max(d.bytesPaidAt, d.operationsPaidAt, now)-now+d.node.drawDiskLatency(), done)
+	d.node.schedule(max(max(d.bytesPaidAt, d.operationsPaidAt).Truncate(d.sliceTime)-now, 0)+d.node.drawDiskLatency(), done)
 }

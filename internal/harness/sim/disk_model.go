@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -19,6 +20,7 @@ const (
 // diskPlan is the parameters of one node's disk. A rate of 0 is unlimited.
 type diskPlan struct {
 	bytesPerSecond, operationsPerSecond int64
+	sliceTime                           time.Duration
 	// maxLogBytes is Limits.RaftLogMiB. The backlog of compactions may reach half of it.
 	maxLogBytes int64
 	// compactionPercent of the checkpointed bytes are written again.
@@ -39,6 +41,7 @@ type diskModel struct {
 	entryOffsets                          [][]entryOffset // by shard, for the entries that are not truncated
 	syncCallbacks                         []func()
 	isSyncing                             bool
+	lastSyncTime                          time.Duration
 	replicas                              []*modeledReplica
 }
 
@@ -49,7 +52,7 @@ type entryOffset struct {
 
 func newDiskModel(n *node, parameters diskPlan) *diskModel {
 	m := &diskModel{diskPlan: parameters, entryOffsets: make([][]entryOffset, n.plan.shardCount)}
-	m.device = diskDevice{node: n, bytesPerSecond: m.bytesPerSecond, operationsPerSecond: m.operationsPerSecond}
+	m.device = diskDevice{node: n, bytesPerSecond: m.bytesPerSecond, operationsPerSecond: m.operationsPerSecond, sliceTime: m.sliceTime}
 	m.scheduler.device, m.reads = &m.device, newDiskReader(&m.scheduler)
 	m.checkpoints = backgroundWriter{scheduler: &m.scheduler, class: diskshare.Checkpoint, normalBytes: storage.ComputeNormalBacklogBytes(m.maxLogBytes)}
 	m.compactions = backgroundWriter{scheduler: &m.scheduler, class: diskshare.Compaction, normalBytes: m.maxLogBytes / 6}
@@ -89,8 +92,23 @@ func (m *diskModel) startLogSync() {
 	if m.isSyncing || len(m.syncCallbacks) == 0 {
 		return
 	}
+	m.isSyncing = true
+	m.waitForSyncInterval(&m.lastSyncTime, 1, m.writeLog)
+}
+
+// waitForSyncInterval calls start no earlier than factor times the policy's interval after lastSyncTime, which it updates.
+func (m *diskModel) waitForSyncInterval(lastSyncTime *time.Duration, factor int, start func()) {
+	n := m.device.node
+	if *lastSyncTime = max(*lastSyncTime+time.Duration(factor)*m.scheduler.policy.GetSyncInterval(), n.now); *lastSyncTime > n.now {
+		n.schedule(*lastSyncTime-n.now, start)
+	} else {
+		start()
+	}
+}
+
+func (m *diskModel) writeLog() {
 	callbacks, byteCount := m.syncCallbacks, m.logEnd-m.submittedLogEnd
-	m.syncCallbacks, m.submittedLogEnd, m.isSyncing = nil, m.logEnd, true
+	m.syncCallbacks, m.submittedLogEnd = nil, m.logEnd
 	startTime := m.device.node.now
 	m.device.transfer(byteCount, 1, func() {
 		m.scheduler.policy.RecordLogSync(int(roundUpToBlock(byteCount)), m.device.node.now-startTime, m.device.node.now)

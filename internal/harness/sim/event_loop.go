@@ -25,16 +25,17 @@ type eventLoop struct {
 	engine  *engine.Engine
 	sink    *eventSink
 
-	scheduler      *scheduler.Scheduler
-	inbox          *scheduler.Inbox
-	inboxBytes     int
-	busyTime       time.Duration // since the start
-	wakeTimer      *timers.Timer
-	wakeTime       time.Duration
-	busyUntil      time.Duration
-	onWake         func() // runIteration, bound once
-	skipsNextInput bool
-	hasCrashed     bool
+	scheduler         *scheduler.Scheduler
+	inbox             *scheduler.Inbox
+	inboxBytes        int
+	busyTime          time.Duration // since the start
+	wakeTimer         *timers.Timer
+	wakeTime          time.Duration
+	busyUntil         time.Duration
+	onWake            func() // runIteration, bound once
+	skipsNextInput    bool
+	hasCrashed        bool
+	lastEventSyncTime time.Duration
 }
 
 func startEventLoop(n *node, index, loopCount int) *eventLoop {
@@ -84,7 +85,12 @@ func (l *eventLoop) getPieceRecordCount() int {
 }
 
 func (l *eventLoop) transferEventRecords(recordCount int, flushCount int64, done func()) {
-	l.transferBytes(int64(recordCount)*eventRecordBytes, flushCount, done)
+	transfer := func() { l.transferBytes(int64(recordCount)*eventRecordBytes, flushCount, done) }
+	if l.limits != nil && flushCount > 0 {
+		l.resources.disk.waitForSyncInterval(&l.lastEventSyncTime, diskshare.EventSyncIntervalFactor, transfer)
+	} else {
+		transfer()
+	}
 }
 
 func (l *eventLoop) transferBytes(byteCount, flushCount int64, done func()) {

@@ -44,6 +44,7 @@ type LoadCase struct {
 	// DiskKiBPerSecond and LinkKiBPerSecond, unless 0, replace the rate that TargetRate gives.
 	DiskKiBPerSecond, LinkKiBPerSecond int
 	DiskOperationsPerSecond            int
+	DiskSliceMilliseconds              int
 	CompactionPercent                  int
 }
 
@@ -79,6 +80,7 @@ func (c *LoadCase) listParameters() []loadParameter {
 		{"disk-kib-s", "bandwidth of each limiting disk, or 0 to follow --target-rate", &c.DiskKiBPerSecond, 0, 0, 1 << 24, nil},
 		{"link-kib-s", "bandwidth of the limiting link, or 0 to follow --target-rate", &c.LinkKiBPerSecond, 0, 0, 1 << 24, nil},
 		{"iops", "operations per second of each limiting disk", &c.DiskOperationsPerSecond, 3000, 100, 1 << 20, []int{1000, 3000, 16_000}},
+		{"disk-slice-ms", "period in which a disk gets its whole quota at once, or 0 for an even rate", &c.DiskSliceMilliseconds, 0, 0, 1000, nil},
 		{"compaction-percent", "share of the checkpointed bytes that compactions write again", &c.CompactionPercent, 100, 0, 1000, []int{0, 10, 100, 300}},
 	}
 }

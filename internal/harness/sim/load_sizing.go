@@ -46,6 +46,7 @@ func (c *LoadCase) sizeDisk(diskCount int) diskPlan {
 	rate = cmp.Or(int64(c.DiskKiBPerSecond)<<10, max(rate, minDiskBytesPerSecond))
 	return diskPlan{
 		bytesPerSecond: rate, operationsPerSecond: int64(c.DiskOperationsPerSecond), maxLogBytes: logSeconds * max(rate, minDiskBytesPerSecond),
+		sliceTime:         time.Duration(c.DiskSliceMilliseconds) * time.Millisecond,
 		compactionPercent: int64(c.CompactionPercent),
 	}
 }

@@ -34,6 +34,15 @@ func TestOperationLimitDoesNotShrinkTheLogWindows(t *testing.T) {
 	require.InEpsilon(t, unlimited.Capacity, limited.Capacity, 0.15)
 }
 
+// The logs would spend each slice's operations on small syncs, and then stall until the next slice.
+func TestDiskWithTimeSlicesRarelyStalls(t *testing.T) {
+	t.Parallel()
+	load := parseLoadCase(t, "--row-bytes 4000 --disk-kib-s 20000 --nodes 3 --shards 6 --loops 1 --load-percent 50 --seconds 5 --iops 800 --disk-slice-ms 100")
+	result := RunLoad(load, Options{}, nil)
+	require.NoError(t, result.Err())
+	require.Less(t, result.Utilization, 0.9)
+}
+
 // Checkpoints of one shard grow until they take seconds, and a disk with a long latency serves few pieces a second.
 func TestHotShardKeepsItsDiskBusyDuringLongCheckpoints(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,8 @@ package diskshare
 import "time"
 
 const (
+	// EventSyncIntervalFactor gives each loop's event log fewer operations than the Raft log, which all loops wait for.
+	EventSyncIntervalFactor = 2
 	// maxSyncInterval fits the logs of a node with five event loops into 1,500 operations a second.
 	maxSyncInterval = 8 * time.Millisecond
 	// The interval grows while stalls take more than 1/stallDivisor of the time, by 1/intervalGainDivisor of the excess.

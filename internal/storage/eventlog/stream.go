@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
 const (
@@ -15,8 +16,6 @@ const (
 	writeDelay = 5 * time.Millisecond
 	// syncDelay is how long written records may stay volatile without a call to Sync.
 	syncDelay = 500 * time.Millisecond
-	// syncIntervalFactor gives each stream fewer of a throttled disk's operations than the Raft log, which all loops wait for.
-	syncIntervalFactor = 2
 )
 
 // writeOrigin aligns the writes of all streams, so that they share one wake-up of the process.
@@ -102,7 +101,7 @@ func (s *stream) writeUntilClosed() (err error) {
 	for err == nil {
 		select {
 		case <-s.wakeup:
-			time.Sleep(syncIntervalFactor*s.writer.options.Scheduler.GetSyncInterval() - time.Since(s.lastSyncTime))
+			time.Sleep(diskshare.EventSyncIntervalFactor*s.writer.options.Scheduler.GetSyncInterval() - time.Since(s.lastSyncTime))
 			err = s.writePending()
 		case <-s.writeTimer.C:
 			err = s.writePending()
