@@ -1,0 +1,34 @@
+# Disks that are throttled in time slices, and machines that pause
+
+## Problem
+
+Seven 8-core machines with disks capped at 125 MiB/s and 3,000 IOPS committed 49,000 `gollard` transactions a second of 70,000 offered,
+and had a commit p99 of 116 ms at only 25,000. The simulator, with the same caps, showed neither.
+
+Timing single syncs explained it. The cap is a quota per time slice: a sync takes 0.2 ms until the quota is used, and then the disk stops for 70 to 90 ms.
+A sync costs two operations, so about 1,500 fit in a second. Group commit relies on a slow sync to make the next batch larger. Here syncs were fast,
+so the Raft log and five event logs spent the quota on small batches, and everything then stalled. The simulator's disk had an even rate.
+
+## Options
+
+All runs took under a minute, began with an empty store, and were not verified. The hosts differed between them, so only large differences count.
+
+| Design | Offered | Commits a second | Commit p99 |
+|---|---|---|---|
+| Before | 25,000; 70,000 | All; 49,000 | 116 ms at 25,000 |
+| 1. An interval between syncs, which grows while stalls recur | 25,000; 90,000 | All; 88,000 | 49-61; 112-140 ms |
+| The same | 120,000 | **27,000-50,000** | |
+| 2. Also: credit queues and links mark only when they stand, and a window shrinks only after two late round trips | 130,000 | 66,000-107,000 | About 900 ms |
+| Also filtering the event log's marks | | Simulated only: `--limit shard --row-bytes 16` moved leaders. Reverted. | |
+| Checkpoints of 4 MiB | | No clear difference. Not kept. | |
+
+The collapse of design 1 at 120,000 had another cause. The hosts took up to 3 or 4 of a machine's 8 cores for moments. Each such pause left a short queue
+at some credit window, which marked transactions and shrank windows. Pauses do not become rarer when less is admitted, so the windows kept shrinking
+while disks and cores were idle. The CPU marks already had a filter for this; design 2 moves it to package `codel` and uses it for credit and links too.
+The runs with little steal time reached 100,000-107,000, with no election.
+
+## Cost
+
+Marks start 50 ms later, so the first moments of an overload admit more. In three simulated cases the p99 of admitted transactions, onset included,
+rose from 35 to 430 ms, from 99 to 146 ms and from 332 to 661 ms. On a simulated sliced disk (`--disk-slice-ms`), design 1 alone lowered the
+cycle p99 from 87 to 44 ms, and the use of the disk's operations from 100% to 73%.
