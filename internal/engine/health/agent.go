@@ -18,6 +18,9 @@ const (
 	ticksPerSecond = int(time.Second / tickInterval)
 )
 
+// CPUSliceTime is the work for which the signal CPUWait is measured.
+const CPUSliceTime = 5 * time.Millisecond
+
 // eventLogDivisor discounts the event log, whose sync on a busy leader writes up to a second of records.
 // It counts at all because it can stall while the preallocated Raft log works, as on a full disk.
 const eventLogDivisor = 4
@@ -37,6 +40,8 @@ type Options struct {
 	GetLogBytes func() int64
 	// WriteScratchFile durably writes byteCount bytes to the node's disk, and then calls done on this loop.
 	WriteScratchFile func(byteCount int, done func())
+	// GetRunQueueWait returns how long the process has recently waited for a CPU per CPUSliceTime that it ran.
+	GetRunQueueWait func() time.Duration
 	// OnChange is called when the node's Level has changed.
 	OnChange func(Status)
 }
@@ -45,6 +50,7 @@ type Options struct {
 type Agent struct {
 	options Options
 	monitor *monitor // nil except on the loop of monitorRoute
+	level   Level
 	codec   codec.Codec
 }
 
@@ -79,12 +85,19 @@ func (a *Agent) runTick() {
 	a.monitor.runTick()
 }
 
+func (a *Agent) handleStatusUpdate(update *statusUpdate) {
+	if update.Level != a.level {
+		a.level = update.Level
+		a.options.OnChange(update.Status)
+	}
+}
+
 // Deliver handles a message whose kind IsHealth. It returns an error if the message is malformed.
 func (a *Agent) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	m, isLocal := a.monitor, from == a.options.Context.Node
 	switch kind := envelope.Kind; {
 	case kind == kindStatusUpdate && isLocal:
-		return wire.Handle(&a.codec, envelope.Payload, new(statusUpdate), func(update *statusUpdate) { a.options.OnChange(update.Status) })
+		return wire.Handle(&a.codec, envelope.Payload, new(statusUpdate), a.handleStatusUpdate)
 	case m == nil:
 	case kind == kindLoopSample && isLocal:
 		return wire.Handle(&a.codec, envelope.Payload, new(loopSample), func(sample *loopSample) {
@@ -94,6 +107,10 @@ func (a *Agent) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&a.codec, envelope.Payload, new(probe), func(received *probe) { m.peers.handleProbe(from, received) })
 	case kind == kindProbeReply:
 		return wire.Handle(&a.codec, envelope.Payload, new(probeReply), func(reply *probeReply) { m.peers.handleReply(from, reply) })
+	case kind == kindPermitRequest:
+		return wire.Handle(&a.codec, envelope.Payload, new(permitRequest), func(request *permitRequest) { m.handlePermitRequest(from, request) })
+	case kind == kindPermitReply:
+		return wire.Handle(&a.codec, envelope.Payload, new(permitReply), m.handlePermitReply)
 	case kind == kindTransfer:
 		return wire.Handle(&a.codec, envelope.Payload, new(transfer), func(received *transfer) { m.echo.handleTransfer(from, received) })
 	}

@@ -36,8 +36,8 @@ func (n *localNode) addLoopSample(loopIndex int, sample *loopSample) {
 	}
 }
 
-func (n *localNode) finishTick(now time.Duration, logBytes int64) {
-	n.cpuWaits.addSample(now - n.nextTickTime)
+func (n *localNode) finishTick(now, runQueueWait time.Duration, logBytes int64) {
+	n.cpuWaits.addSample(max(now-n.nextTickTime, runQueueWait))
 	n.nextTickTime = now - now%tickInterval + tickInterval
 	// A tick without a sync shows nothing about the disk, so only one per second counts.
 	if n.idleTicks++; n.syncLatency > 0 || n.idleTicks >= ticksPerSecond {

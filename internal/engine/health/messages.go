@@ -14,6 +14,8 @@ const (
 	kindTransfer
 	kindLoopSample
 	kindStatusUpdate
+	kindPermitRequest
+	kindPermitReply
 )
 
 // delays has one value for each Signal. 0 means that it is not measured.
@@ -45,7 +47,7 @@ type report struct {
 
 // probe is sent to each peer on every tick.
 type probe struct {
-	SendTime time.Duration
+	Reply probeReply
 	// IsSelected asks the receiver to probe the sender too. IsCongested asks it to run its benchmarks.
 	IsSelected, IsCongested bool
 	Status                  Status
@@ -55,7 +57,7 @@ type probe struct {
 func (*probe) Kind() wire.Kind { return kindProbe }
 
 func (m *probe) Code(c *codec.Codec) {
-	codec.Int(c, &m.SendTime)
+	m.Reply.Code(c)
 	codec.Bool(c, &m.IsSelected)
 	codec.Bool(c, &m.IsCongested)
 	m.Status.Code(c)
@@ -68,11 +70,17 @@ func (m *probe) Code(c *codec.Codec) {
 	codec.Int(c, &m.Report.Throughput.LogBytes)
 }
 
-type probeReply struct{ SendTime time.Duration }
+type probeReply struct {
+	SendTime time.Duration
+	SendTick int
+}
 
 func (*probeReply) Kind() wire.Kind { return kindProbeReply }
 
-func (m *probeReply) Code(c *codec.Codec) { codec.Int(c, &m.SendTime) }
+func (m *probeReply) Code(c *codec.Codec) {
+	codec.Int(c, &m.SendTime)
+	codec.Int(c, &m.SendTick)
+}
 
 // transfer is one step of the link's benchmark. Its receiver returns it.
 type transfer struct {
@@ -110,3 +118,16 @@ func (m *loopSample) Code(c *codec.Codec) {
 type statusUpdate struct{ Status }
 
 func (*statusUpdate) Kind() wire.Kind { return kindStatusUpdate }
+
+// permitRequest asks whether its sender may be avoided. IsRecovered means that only its probation keeps it slow.
+type permitRequest struct{ IsRecovered bool }
+
+func (*permitRequest) Kind() wire.Kind { return kindPermitRequest }
+
+func (m *permitRequest) Code(c *codec.Codec) { codec.Bool(c, &m.IsRecovered) }
+
+type permitReply struct{ IsGranted bool }
+
+func (*permitReply) Kind() wire.Kind { return kindPermitReply }
+
+func (m *permitReply) Code(c *codec.Codec) { codec.Bool(c, &m.IsGranted) }

@@ -16,6 +16,10 @@ type monitor struct {
 	echo       linkEcho
 	link, disk benchmark
 	verdict    verdict
+	permit     permitClient
+	registry   permitRegistry
+	// publishedLevel is the last that the event loops were sent. It is repeated each second, so that none depends on one message.
+	publishedLevel Level
 	// linkRunCount rotates the targets of link, so that its best result does not depend on one peer.
 	linkRunCount int
 	// reports has those of peers.listReporters, as of the current tick.
@@ -26,6 +30,7 @@ func newMonitor(options *Options) *monitor {
 	context := options.Context
 	m := &monitor{options: options, peers: peerSet{context: context, cluster: options.Cluster}, echo: linkEcho{context: context}}
 	m.local = localNode{nextTickTime: context.Now(), raftPeersByLoop: make([][]model.NodeID, context.LoopCount), logBytes: options.GetLogBytes()}
+	m.permit, m.registry = permitClient{context: context, cluster: options.Cluster}, permitRegistry{cluster: options.Cluster}
 	m.link = benchmark{context: context, transferBytes: m.echo.transferBytes}
 	m.disk = benchmark{context: context, transferBytes: func(_ model.NodeID, byteCount int, done func()) {
 		options.WriteScratchFile(byteCount, done)
@@ -34,7 +39,7 @@ func newMonitor(options *Options) *monitor {
 }
 
 func (m *monitor) runTick() {
-	m.local.finishTick(m.options.Context.Now(), m.options.GetLogBytes())
+	m.local.finishTick(m.options.Context.Now(), m.options.GetRunQueueWait(), m.options.GetLogBytes())
 	// All Raft peers must know of a slow node, so that no second replica of a shard is avoided.
 	m.peers.runTick(m.local.raftPeers, m.verdict.status.Level != Healthy)
 	m.reports = m.reports[:0]
@@ -59,16 +64,38 @@ func (m *monitor) updateStatus() {
 	if scores[CPUWait] <= limitPercent {
 		reason = Signal(slices.Index(scores[:], worstScore))
 	}
-	previousLevel := m.verdict.status.Level
-	m.verdict.addScore(worstScore, reason, m.mayBeAvoided)
-	if context := m.options.Context; m.verdict.status.Level != previousLevel {
+	m.verdict.addScore(worstScore, reason)
+	if m.verdict.status.Level == Healthy && m.verdict.scoreSum == 0 {
+		m.permit.reset()
+	} else {
+		m.permit.runTick(m.peers.tickCount, m.local.raftPeers, m.verdict.isRecovered())
+	}
+	m.publishLevel()
+}
+
+func (m *monitor) publishLevel() {
+	if m.verdict.status.Level != Healthy {
+		m.verdict.applyLimits(m.permit.isGranted && m.precedesRaftPeers())
+	}
+	if context := m.options.Context; m.verdict.status.Level != m.publishedLevel || m.peers.tickCount%ticksPerSecond == 0 {
+		m.publishedLevel = m.verdict.status.Level
 		context.SendOnLane(context.Node, wire.LaneControl, wire.RouteAllLoops, &statusUpdate{m.verdict.status})
 	}
 }
 
-func (m *monitor) mayBeAvoided(status Status) bool {
+func (m *monitor) handlePermitRequest(from model.NodeID, request *permitRequest) {
+	reply := permitReply{IsGranted: m.registry.grantPermit(from, request.IsRecovered, m.peers.tickCount)}
+	m.options.Context.SendOnLane(from, wire.LaneControl, monitorRoute, &reply)
+}
+
+func (m *monitor) handlePermitReply(reply *permitReply) {
+	m.permit.isGranted, m.permit.isReplyDue = reply.IsGranted, false
+	m.publishLevel()
+}
+
+func (m *monitor) precedesRaftPeers() bool {
 	for p := range m.peers.listReporters {
-		if slices.Contains(m.local.raftPeers, p.node) && !hasPrecedence(m.options.Context.Node, status, p.node, p.lastProbe.Status) {
+		if slices.Contains(m.local.raftPeers, p.node) && !hasPrecedence(m.options.Context.Node, m.verdict.status, p.node, p.lastProbe.Status) {
 			return false
 		}
 	}
@@ -77,7 +104,7 @@ func (m *monitor) mayBeAvoided(status Status) bool {
 
 func (m *monitor) sendProbes() {
 	context := m.options.Context
-	message := probe{SendTime: context.Now(), IsCongested: m.isCongested(), Status: m.verdict.status}
+	message := probe{Reply: probeReply{context.Now(), m.peers.tickCount}, IsCongested: m.isCongested(), Status: m.verdict.status}
 	for _, p := range m.peers.known {
 		message.IsSelected = p.isSelected
 		message.Report = report{Throughput: m.local.throughput, References: delays{

@@ -35,12 +35,12 @@ type peer struct {
 	lastProbe       probe
 	probeExpiryTick int
 
-	roundTrips  sampleWindow
-	silentTicks int
-	hasReplied  bool
-	// minSendTime excludes the probes that have waited for the end of a failure.
-	minSendTime time.Duration
-	outages     []outage
+	// roundTrips is answeredProbes, followed by the ages of the probes after answeredTick.
+	roundTrips, answeredProbes sampleWindow
+	answeredTick               int
+	silentTicks                int
+	hasReplied                 bool
+	outages                    []outage
 }
 
 func (p *peer) isResponsive() bool { return p.hasReplied && p.silentTicks <= maxSilentTicks }
@@ -77,7 +77,7 @@ func (s *peerSet) find(node model.NodeID) *peer {
 func (s *peerSet) renew(node model.NodeID) *peer {
 	p := s.find(node)
 	if p == nil {
-		p = &peer{node: node, minSendTime: s.context.Now()}
+		p = &peer{node: node, answeredTick: s.tickCount}
 		s.known = append(s.known, p)
 	}
 	p.expiryTick = s.tickCount + outageExpiryTicks
@@ -88,8 +88,12 @@ func (s *peerSet) runTick(raftPeers []model.NodeID, selectsAll bool) {
 	s.tickCount++
 	for _, p := range s.known {
 		p.isSelected = false
-		if p.silentTicks++; p.silentTicks > maxSilentTicks {
-			p.roundTrips = sampleWindow{}
+		if p.silentTicks++; !p.isResponsive() {
+			p.answeredProbes, p.answeredTick = sampleWindow{}, s.tickCount
+		}
+		p.roundTrips = p.answeredProbes
+		for ageTicks := min(s.tickCount-p.answeredTick-1, windowLength); ageTicks > 0; ageTicks-- {
+			p.roundTrips.addSample(time.Duration(ageTicks) * tickInterval)
 		}
 		if p.isResponsive() { // An outage in progress keeps the earlier ones.
 			p.outages = slices.DeleteFunc(p.outages, func(past outage) bool { return s.tickCount > past.endTick+outageExpiryTicks })
@@ -125,7 +129,7 @@ func (s *peerSet) listCandidates(raftPeers []model.NodeID) []model.NodeID {
 }
 
 func (s *peerSet) handleProbe(from model.NodeID, received *probe) {
-	s.context.SendOnLane(from, wire.LaneControl, monitorRoute, &probeReply{received.SendTime})
+	s.context.SendOnLane(from, wire.LaneControl, monitorRoute, &received.Reply)
 	if received.IsSelected {
 		s.renew(from)
 	}
@@ -142,12 +146,11 @@ func (s *peerSet) handleReply(from model.NodeID, reply *probeReply) {
 	if unansweredCount := p.silentTicks - 1; p.hasReplied && unansweredCount >= minOutageTicks {
 		p.outages = append(p.outages, outage{s.tickCount, unansweredCount})
 	}
-	if p.silentTicks > maxSilentTicks {
-		p.minSendTime = now
-	}
 	p.silentTicks, p.hasReplied = 0, true
-	if reply.SendTime >= p.minSendTime && reply.SendTime <= now { // A later time is from before a restart.
-		p.roundTrips.addSample(max(now-reply.SendTime, 1))
+	// An earlier probe has waited for the end of a failure, and a later one is from before a restart.
+	if reply.SendTick > p.answeredTick && reply.SendTick <= s.tickCount {
+		p.answeredTick = reply.SendTick
+		p.answeredProbes.addSample(max(now-reply.SendTime, 1))
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 
 // margins exceed the queues that flow control allows at a saturated disk or link, and the noise of a busy virtual machine.
 var margins = delays{
-	CPUWait:       10 * time.Millisecond,
+	CPUWait:       20 * time.Millisecond,
 	RoundTrip:     40 * time.Millisecond,
 	SyncLatency:   40 * time.Millisecond,
 	LinkBandwidth: 20 * time.Millisecond,

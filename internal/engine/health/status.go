@@ -9,7 +9,8 @@
 //	  ├ peerSet              selects the peers, and measures their round trips and outages
 //	  ├ benchmark, two       measures the bandwidth of the link and of the disk, only during congestion
 //	  ├ computeScore         compares this node with the reports
-//	  └ verdict              turns the scores of successive ticks into a Status
+//	  ├ verdict              turns the scores of successive ticks into a Status
+//	  └ permitClient         limits the number of avoided nodes in a large cluster, through one permitRegistry
 //
 // No promise of safety depends on this package: a wrong Status causes only planned handovers and resumes.
 package health
@@ -33,7 +34,8 @@ type Signal uint8
 
 // Values of Signal.
 const (
-	// CPUWait is the time by which a tick is late. It delays all other signals too, so it is the reason whenever it is over its limit.
+	// CPUWait is the wait in the run queue, or the time by which a tick is late, which also shows a paused virtual machine.
+	// It delays all other signals too, so it is the reason whenever it is over its limit.
 	CPUWait Signal = iota
 	// RoundTrip is that of a probe on the control lane.
 	RoundTrip

@@ -6,8 +6,10 @@ const (
 	// A node becomes slow when its scores above limitPercent add up to slowScoreSum: after a second at the limit, and sooner far above it.
 	slowScoreSum = limitPercent * uint32(ticksPerSecond)
 	// It is healthy again when its score has been under recoveredPercent for a probation period. A node may be
-	// fast only while it is avoided, so that period doubles with each relapse within relapseTicks.
+	// fast only while it is avoided, so that period doubles with each relapse within relapseTicks of its end.
+	// A tick above recoveredPercent undoes only penaltyTicks of it, or a long probation would never end on a noisy machine.
 	recoveredPercent  = 75
+	penaltyTicks      = ticksPerSecond
 	minProbationTicks = 8 * ticksPerSecond
 	maxProbationTicks = 32 * minProbationTicks
 	relapseTicks      = 30 * ticksPerSecond
@@ -18,13 +20,14 @@ type verdict struct {
 	status   Status
 	scoreSum uint32
 	// probationTicks is the length of the last probation period.
-	probationTicks int
+	probationTicks       int
+	isProbationCompleted bool
 	// remainingTicks is the rest of the probation of a slow node, or of relapseTicks for a healthy one.
 	remainingTicks int
 }
 
-// addScore runs once per tick. mayBeAvoided reports whether the limits on avoided nodes admit one with the given Status.
-func (v *verdict) addScore(score uint32, reason Signal, mayBeAvoided func(Status) bool) {
+// addScore runs once per tick.
+func (v *verdict) addScore(score uint32, reason Signal) {
 	v.status.ScorePercent, v.remainingTicks = score, max(v.remainingTicks-1, 0)
 	if v.status.Level == Healthy {
 		if score > limitPercent {
@@ -37,26 +40,33 @@ func (v *verdict) addScore(score uint32, reason Signal, mayBeAvoided func(Status
 		}
 		v.becomeSlow(reason)
 	}
-	if score >= recoveredPercent {
-		v.remainingTicks = v.probationTicks
+	if !v.isRecovered() {
+		v.remainingTicks = min(v.remainingTicks+penaltyTicks, v.probationTicks)
 	}
+}
+
+func (v *verdict) isRecovered() bool { return v.status.ScorePercent < recoveredPercent }
+
+// applyLimits sets the level of a slow node, given whether the limits on avoided nodes admit it.
+func (v *verdict) applyLimits(mayBeAvoided bool) {
 	switch {
-	case v.remainingTicks > 0 && mayBeAvoided(v.status):
+	case v.remainingTicks > 0 && mayBeAvoided:
 		v.status.Level = Avoided
-	case score >= recoveredPercent:
+	case !v.isRecovered():
 		v.status.Level = Slow
 	default: // A probation also ends if a peer needs this node in order to be avoided itself.
+		v.isProbationCompleted = v.remainingTicks == 0
 		v.status.Level, v.remainingTicks = Healthy, relapseTicks
 	}
 }
 
 func (v *verdict) becomeSlow(reason Signal) {
-	if isRelapse := v.remainingTicks > 0; isRelapse {
-		v.probationTicks = min(2*v.probationTicks, maxProbationTicks)
-	} else {
+	if isRelapse := v.remainingTicks > 0; !isRelapse {
 		v.probationTicks = minProbationTicks
+	} else if v.isProbationCompleted {
+		v.probationTicks = min(2*v.probationTicks, maxProbationTicks)
 	}
-	v.status.Level, v.status.Reason, v.scoreSum = Slow, reason, 0
+	v.status.Level, v.status.Reason, v.scoreSum, v.remainingTicks = Slow, reason, 0, v.probationTicks
 }
 
 // hasPrecedence reports whether node, rather than otherNode, is to be avoided if only one of them may be.

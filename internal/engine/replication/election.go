@@ -192,6 +192,9 @@ func (e *election) admitMessage(message *raftpb.Message) bool {
 		}
 		return true
 	case raftpb.MsgTimeoutNow:
+		if message.Index != 0 && !e.log.memory.hasPosition(getCandidatePosition(message)) {
+			return false
+		}
 		e.raft.ReportApplied(e.log.applied.Index)
 		if e.canCampaign() && message.Term >= e.log.getTerm() {
 			e.nextCause = CauseHandover

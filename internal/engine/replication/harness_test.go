@@ -200,7 +200,8 @@ func (n *testNode) start() {
 	n.health = health.StartAgent(health.Options{
 		Context: n.context, Cluster: c.config, RaftLogSyncs: host.GetSyncTimer(), EventLogSyncs: new(health.SyncTimer), ListRaftPeers: host.ListPeers,
 		GetLogBytes: host.options.Log.GetSyncedBytes, WriteScratchFile: func(_ int, done func()) { n.scheduleDiskCallback(done) },
-		OnChange: func(status health.Status) { host.SetHealth(status.Level) },
+		GetRunQueueWait: func() time.Duration { return 0 },
+		OnChange:        func(status health.Status) { host.SetHealth(status.Level) },
 	})
 	n.runIteration()
 }

@@ -174,7 +174,12 @@ func (h *Host) Flush() {
 func (h *Host) SetDraining(isDraining bool) { h.env.isDraining = isDraining }
 
 // SetHealth sets the level of this node, which its replicas also report to their leaders.
-func (h *Host) SetHealth(level health.Level) { h.env.health = level }
+func (h *Host) SetHealth(level health.Level) {
+	if h.env.health = level; level == health.Avoided {
+		h.Flush()
+		h.startHandovers()
+	}
+}
 
 // GetSyncTimer returns the timer of the Host's log syncs.
 func (h *Host) GetSyncTimer() *health.SyncTimer { return &h.env.syncs.timer }

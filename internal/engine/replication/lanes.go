@@ -13,6 +13,10 @@ func selectLane(message wire.Message) wire.Lane {
 	if outbound, isRaft := message.(*raftMessage); isRaft {
 		switch outbound.Message.Type {
 		case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgForgetLeader:
+		case raftpb.MsgTimeoutNow:
+			if outbound.Message.Index == 0 { // See sendEarlyTimeoutNow.
+				return wire.LaneControl
+			}
 		default:
 			return wire.LaneControl
 		}

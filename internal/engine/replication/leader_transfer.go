@@ -18,9 +18,9 @@ type leaderTransfer struct {
 	proposals *proposalQueue
 
 	// target is 0 unless a transfer is active. Proposals are held for exactly that time.
-	target           model.NodeID
-	expiryTick       int
-	isTimeoutNowSent bool
+	target                                  model.NodeID
+	expiryTick                              int
+	isTimeoutNowSent, isEarlyTimeoutNowSent bool
 }
 
 func (t *leaderTransfer) isActive() bool { return t.target != 0 }
@@ -29,7 +29,7 @@ func (t *leaderTransfer) start(target model.NodeID) {
 	if target == t.env.self || !slices.Contains(t.log.membership.Voters, target) {
 		return
 	}
-	t.target, t.isTimeoutNowSent = target, false
+	t.target, t.isTimeoutNowSent, t.isEarlyTimeoutNowSent = target, false, false
 	t.expiryTick = t.env.tickCount + t.env.electionTicks
 	t.proposals.hold()
 	t.raft.RequestFlush()
@@ -41,7 +41,11 @@ func (t *leaderTransfer) advance() {
 		return
 	}
 	t.raft.VisitMatchIndexes(func(node model.NodeID, matchIndex uint64) {
-		if node != t.target || matchIndex != t.log.memory.getLastIndex() {
+		if node != t.target {
+			return
+		}
+		if matchIndex != t.log.memory.getLastIndex() {
+			t.sendEarlyTimeoutNow()
 			return
 		}
 		t.isTimeoutNowSent = true
@@ -51,6 +55,16 @@ func (t *leaderTransfer) advance() {
 		}, t.log.replicatedIndex)
 		t.peers.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow, To: uint64(node), Term: t.log.getTerm()})
 	})
+}
+
+// sendEarlyTimeoutNow saves a round trip. The message follows the last append on its lane, and counts only if that has arrived.
+func (t *leaderTransfer) sendEarlyTimeoutNow() {
+	if last := t.log.memory.getLastPosition(); !t.isEarlyTimeoutNowSent {
+		t.isEarlyTimeoutNowSent = true
+		t.peers.sendRaftMessage(&raftpb.Message{
+			Type: raftpb.MsgTimeoutNow, To: uint64(t.target), Term: t.log.getTerm(), LogTerm: last.Term, Index: last.Index,
+		})
+	}
 }
 
 func (t *leaderTransfer) runTick() {

@@ -259,7 +259,7 @@ func (c *testCluster) waitUntil(timeout time.Duration, condition func() bool) ti
 func (c *testCluster) requireConvergence() {
 	c.t.Helper()
 	c.waitUntil(20*time.Second, func() bool { return c.isSettledExcept(hasSlowPreferredLeader) })
-	const maxProbationTime = 256 * time.Second // after repeated relapses
+	const maxProbationTime = 32 * time.Second // after the two relapses for which the faults leave time
 	c.waitUntil(maxProbationTime, c.isSettled)
 	c.isLoadStopped = true
 	c.runFor(time.Second)

@@ -63,6 +63,10 @@ func (h detectorHost) SendToShard(shard model.ShardID, message deadlock.Message)
 	env := h.table.env
 	env.buffers.sentDetection.Message = message
 	env.stats.Detection.Count(message, env.router.Send(shard, &env.buffers.sentDetection))
+	if message.IsUnpin() && env.router.GetEpoch(shard) == 0 {
+		// The router has queued it until a leader serves, but the handover of the last leader may be waiting for it.
+		env.context.Send(env.router.GetLeader(shard), wire.Route(shard), &env.buffers.sentDetection)
+	}
 }
 
 func (h detectorHost) SendToCoordinator(message deadlock.Message) {

@@ -31,7 +31,8 @@ func (r *replica) BeginHandover(target model.NodeID, isAvoided bool) {
 		t.handover.isAvoided = isAvoided
 		r.markDirty()
 	}
-	if !r.hasLeasedTable() {
+	// The lease of a slow node may have lapsed. Its image needs none, because it counts only if it commits.
+	if !r.hasLeasedTable() && (!isAvoided || t == nil || r.handoverTarget != 0) {
 		return
 	}
 	if sizeBytes := t.measureImage(); sizeBytes > maxHandoverBytes {
@@ -79,6 +80,9 @@ func (t *table) continueHandover() {
 	t.close(eventlog.Record{Subtype: eventlog.TableCloseHandedOver})
 	t.replica.detachTable()
 	t.replica.proposeCommand(stored.Handover, body)
+	if t.handover.isAvoided { // The target commits the image sooner than this node could.
+		t.replica.group.TransferLeadership(t.replica.handoverTarget)
+	}
 }
 
 // invalidateLostReaders replaces the tokens of those who have read a lost staged commit, because an image has no predecessors (P5).

@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/scheduler"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -49,6 +50,7 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	var err error
 	l.engine, err = engine.New(engine.Options{
 		Context: l.context, Cluster: n.cluster, Log: handle, Store: handle, Registry: n.registry, History: n.history, Events: l.sink,
+		GetRunQueueWait:  func() time.Duration { return time.Duration(n.competitorCount) * health.CPUSliceTime },
 		WriteScratchFile: func(byteCount int, done func()) { l.transferBytes(int64(max(byteCount, 1)), 1, done) },
 	})
 	if err != nil {
@@ -185,6 +187,7 @@ func (l *eventLoop) runIteration() {
 
 // useCPU delays the next iteration by duration.
 func (l *eventLoop) useCPU(duration time.Duration) {
+	duration = duration * time.Duration((100+l.extraCPUPercent)*(1+l.competitorCount)) / 100
 	l.busyUntil, l.busyTime = max(l.busyUntil, l.now)+duration, l.busyTime+duration
 }
 

@@ -25,7 +25,9 @@ type node struct {
 
 	resources *nodeResources // nil unless the world has limits
 
-	isPaused, isDiskStalled            bool
+	isPaused, isDiskStalled bool
+	// extraCPUPercent models a slower processor, and competitorCount other programs that take equal shares of it.
+	extraCPUPercent, competitorCount   int
 	queueDelay                         time.Duration
 	extraDiskLatency, extraSendLatency time.Duration
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/edgechase/edgechase/internal/engine/health"
@@ -12,6 +13,13 @@ func (s *server) openScratchFile() (err error) {
 		return fmt.Errorf("create scratch file: %w", err)
 	}
 	s.cleanups = append(s.cleanups, s.scratchFile.Close)
+	return nil
+}
+
+func (s *server) startRunQueueMeter() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	s.addCleanup(cancel)
+	go s.runQueue.run(ctx)
 	return nil
 }
 

@@ -64,6 +64,7 @@ type server struct {
 	links    *transport.Transport
 	gateway  *gateway.Server
 
+	runQueue    runQueueMeter
 	scratchFile *diskio.ScratchFile
 	clockGate   *clockGate
 	peerCalls   peercall.Endpoint
@@ -79,7 +80,7 @@ func (s *server) start() error {
 	loopCount := computeLoopCount(s.options.Cluster, s.options.Node, hostCoreCount)
 	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster.InitialNodeCount, s.options.Logger)
 	for _, step := range []func() error{
-		s.loadCertificate, s.openRegistry, s.openStorage, s.openScratchFile,
+		s.loadCertificate, s.openRegistry, s.openStorage, s.openScratchFile, s.startRunQueueMeter,
 		s.createEngines, s.createGateway, s.startLoops, s.startGateway, s.startAdmin,
 	} {
 		if err := step(); err != nil {
@@ -136,6 +137,7 @@ func (s *server) createEngines() (err error) {
 			OnClusterTime: s.clockGate.markLoopReady,
 
 			WriteScratchFile: func(byteCount int, done func()) { s.writeScratchFile(loop, byteCount, done) },
+			GetRunQueueWait:  s.runQueue.getWait,
 			OnHealthChange:   func(status health.Status) { s.handleHealthChange(index, status) },
 		}); err != nil {
 			return fmt.Errorf("load replicas: %w", err)

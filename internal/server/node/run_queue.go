@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/engine/health"
+)
+
+const (
+	threadDirectory        = "/proc/self/task"
+	runQueueSampleInterval = 200 * time.Millisecond
+	// minRunTime keeps the few waits of a nearly idle process from counting as a large multiple of its work.
+	minRunTime = runQueueSampleInterval / 10
+)
+
+// runQueueMeter measures how long this process waits for a CPU. Late timers show little of that, because
+// Linux prefers a thread that has just woken. The result is always 0 on a system without scheduler statistics.
+type runQueueMeter struct {
+	wait atomic.Int64
+}
+
+// getWait implements health.Options.GetRunQueueWait.
+func (m *runQueueMeter) getWait() time.Duration { return time.Duration(m.wait.Load()) }
+
+func (m *runQueueMeter) run(ctx context.Context) {
+	ticker := time.NewTicker(runQueueSampleInterval)
+	defer ticker.Stop()
+	for previous := readThreadTimes(threadDirectory); previous.run > 0; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if current := readThreadTimes(threadDirectory); current.run > 0 {
+			m.wait.Store(int64(computeRunQueueWait(previous, current)))
+			previous = current
+		}
+	}
+}
+
+// threadTimes are sums over the threads of a process. They fall when a thread exits.
+type threadTimes struct{ run, wait time.Duration }
+
+func computeRunQueueWait(previous, current threadTimes) time.Duration {
+	ratio := float64(max(current.wait-previous.wait, 0)) / float64(max(current.run-previous.run, minRunTime))
+	return time.Duration(ratio * float64(health.CPUSliceTime))
+}
+
+func readThreadTimes(directory string) (sum threadTimes) {
+	threads, _ := os.ReadDir(directory) // The sum is 0 after an error.
+	for _, thread := range threads {
+		var times threadTimes
+		content, _ := os.ReadFile(filepath.Join(directory, thread.Name(), "schedstat")) // The thread may have exited.
+		if _, err := fmt.Sscan(string(content), &times.run, &times.wait); err == nil {
+			sum.run, sum.wait = sum.run+times.run, sum.wait+times.wait
+		}
+	}
+	return sum
+}
