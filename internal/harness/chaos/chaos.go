@@ -112,6 +112,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		report.addFailure(errors.New("the load ended before the first fault"))
 	}
 	report.summarizeFaults()
+	report.addFailure(report.measureLatencies(options.HistoryPath))
 	report.OK = len(report.Failures) == 0
 	return report, nil
 }

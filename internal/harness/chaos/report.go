@@ -53,6 +53,8 @@ func (t *RecoveryTimes) raiseTo(other RecoveryTimes) {
 type FaultResult struct {
 	history.Fault
 	RecoveryTimes
+	// Latencies are measured for a slow node, after history.AvoidanceTime.
+	Latencies Latencies `json:"latencies,omitzero"`
 }
 
 // KindSummary has the number of faults of one kind, and their longest times.
@@ -70,6 +72,7 @@ type Report struct {
 	*verify.Report
 	UnexpectedExits []localcluster.UnexpectedExit `json:"unexpected_exits"`
 	Longest         RecoveryTimes                 `json:"longest"`
+	NormalLatencies Latencies                     `json:"normal_latencies,omitzero"`
 	Kinds           map[string]KindSummary        `json:"fault_kinds"`
 	Faults          []FaultResult                 `json:"faults"`
 	Load            bench.Summary                 `json:"load"`
@@ -126,6 +129,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	if target := roundUpToMilliseconds(config.MaxBreakTime); r.Longest.Failover > target {
 		fmt.Fprintf(text, "warning: a failover took %v ms; the target is %v ms\n", r.Longest.Failover, target)
 	}
+	r.writeLatencies(text)
 	result := "PASS"
 	if !r.OK {
 		result = "FAIL"

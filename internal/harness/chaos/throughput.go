@@ -25,25 +25,30 @@ func findBucket(unixMicroseconds int64) int64 {
 }
 
 func readCommitTimeline(historyPath string) (commitTimeline, error) {
+	timeline := commitTimeline{}
+	return timeline, visitCommits(historyPath, func(attempt *history.Attempt) { timeline[findBucket(attempt.EndTime)]++ })
+}
+
+// visitCommits passes each committed attempt of the load to visit.
+func visitCommits(historyPath string, visit func(*history.Attempt)) error {
 	file, err := os.Open(historyPath)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
 	reader, err := history.NewReader(file)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	timeline := commitTimeline{}
 	for {
 		attempt, err := reader.Next()
 		if errors.Is(err, io.EOF) {
-			return timeline, nil
+			return nil
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 		if attempt.Outcome == model.OutcomeCommitted && attempt.Finish == history.FinishCommit && !attempt.IsFinalRead {
-			timeline[findBucket(attempt.EndTime)]++
+			visit(attempt)
 		}
 	}
 }

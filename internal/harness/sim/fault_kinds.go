@@ -40,6 +40,8 @@ var faultKinds = []faultKind{
 	{"missing-disks", false, (*faultInjector).detachDisks},
 	{"slow-disk", false, (*faultInjector).slowDownDisk},
 	{"stalled-disk", false, (*faultInjector).stallDisk},
+	{"slow-cpu", false, (*faultInjector).starveNode},
+	{"flapping", false, (*faultInjector).makeNodeFlap},
 }
 
 func (k faultKind) getCounter() Counter { return Counter("fault: " + k.name) }

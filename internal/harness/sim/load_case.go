@@ -45,6 +45,7 @@ type LoadCase struct {
 	DiskKiBPerSecond, LinkKiBPerSecond int
 	DiskOperationsPerSecond            int
 	DiskSliceMilliseconds              int
+	CycleLength                        int
 	CompactionPercent                  int
 }
 
@@ -70,7 +71,8 @@ func (c *LoadCase) listParameters() []loadParameter {
 		{"target-rate", "transactions per second for which the limiting resource is sized", &c.TargetRate, 2000, 100, 200_000, []int{1000, 2000, 4000}},
 		{"deadline-ms", "deadline hint of the flood's transactions, or 0 for none", &c.DeadlineMilliseconds, 0, 0, 60_000, []int{0, 1000, 5000}},
 		{"lock-timeout-ms", "timeout of the bystanders' second lock call, or 0 for none", &c.LockTimeoutMilliseconds, 0, 0, 60_000, []int{0, 0, 20, 500}},
-		{"cycle-rate", "two-member cycles per second", &c.CycleRate, 20, 0, 10_000, nil},
+		{"cycle-length", "members of each cycle", &c.CycleLength, 2, 2, 1000, nil},
+		{"cycle-rate", "cycles per second", &c.CycleRate, 20, 0, 10_000, nil},
 		{"bystander-rate", "small transactions of another class per second", &c.BystanderRate, 40, 0, 100_000, nil},
 		{"nodes", "number of nodes", &c.NodeCount, 5, config.ReplicationFactor, 100, []int{3, 5, 7}},
 		{"shards", "number of shards", &c.ShardCount, 20, 1, 1000, []int{7, 20, 50}},

@@ -106,19 +106,23 @@ func (t *loadTraffic) startBystander() {
 	t.bystanders.newTransaction(t.makeSmallAccess(), t.makeSmallAccess()).sendNextCall()
 }
 
-// startCycle has two transactions request each other's row, once each has its own or has ended.
+// startCycle has CycleLength transactions each request the row of the next, once each has its own or has ended.
 func (t *loadTraffic) startCycle() {
-	first, second := t.makeSmallAccess(), t.makeSmallAccess()
+	rows := make([]rowAccess, t.load.CycleLength)
+	for index := range rows {
+		rows[index] = t.makeSmallAccess()
+	}
 	var holders []*loadTransaction
 	replyCount := 0
 	countFirstReply := func() {
-		if replyCount++; replyCount == 2 {
+		if replyCount++; replyCount == len(rows) {
 			for _, holder := range holders {
 				holder.sendNextCall()
 			}
 		}
 	}
-	for _, member := range []*loadTransaction{t.members.newTransaction(first, second), t.members.newTransaction(second, first)} {
+	for index, row := range rows {
+		member := t.members.newTransaction(row, rows[(index+1)%len(rows)])
 		member.onEnd = countFirstReply
 		member.onFirstGrant = func() {
 			holders, member.onEnd = append(holders, member), nil

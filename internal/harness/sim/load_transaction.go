@@ -85,6 +85,9 @@ type loadTransaction struct {
 
 func (c *loadClass) newTransaction(accesses ...rowAccess) *loadTransaction {
 	stream := drawElement(c.random, c.streams)
+	for stream.loop.engine.IsAvoided() {
+		stream = drawElement(c.random, c.streams)
+	}
 	stream.lastHandle++
 	c.openCount++
 	c.peakOpenCount = max(c.peakOpenCount, c.openCount)

@@ -6,12 +6,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/verify/steady"
 )
 
 // SlowNodeKind is the Kind of a fault during which nodes are slow, but reachable.
 const SlowNodeKind = "slow-node"
+
+// AvoidanceTime is the time within which a cluster must have stopped using a slow node.
+const AvoidanceTime = 3 * time.Second
 
 // maxFaultLineBytes holds a partition that lists every possible node.
 const maxFaultLineBytes = 1 << 20

@@ -19,9 +19,8 @@ const (
 	// clockFaultPrefix starts the kinds of faults that must have no effect.
 	clockFaultPrefix = "clock"
 
-	// MaxSlowNodeCycleLength is the longest cycle that a slow node never excuses. It excuses longer ones only for avoidanceTime, and nothing else.
+	// MaxSlowNodeCycleLength is the longest cycle that a slow node never excuses. It excuses longer ones only for history.AvoidanceTime, and nothing else.
 	MaxSlowNodeCycleLength = 6
-	avoidanceTime          = 3 * steady.Second
 )
 
 // fault is a scheduled or inferred fault that can make nodes unreachable.
@@ -101,7 +100,7 @@ func (m *faultModel) addFaults(faults []history.Fault) {
 	for _, f := range faults {
 		period, isSlowNode := f.GetInterval(), f.Kind == history.SlowNodeKind
 		if isSlowNode {
-			period.End = min(period.End, period.Start+avoidanceTime)
+			period.End = min(period.End, period.Start+int64(history.AvoidanceTime))
 		}
 		if !strings.HasPrefix(f.Kind, clockFaultPrefix) {
 			m.faults = append(m.faults, &fault{Interval: period, nodes: f.Nodes, isSlowNode: isSlowNode, quorumOutage: period})

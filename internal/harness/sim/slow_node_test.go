@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/engine/health"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+var slowNodeLoad = flag.String("slow-node-load", "", "further flags of `simulate load` for the tests of slow nodes")
+
+// startNoisyCluster models virtual machines: round trips of 8 ms with a p99 of 25 ms, processors that
+// differ by a factor of 2, and cloud volumes. It offers --target-rate, and runs for a second.
+func startNoisyCluster(t *testing.T, arguments string) *loadTraffic {
+	load := parseLoadCase(t, "--limit cpu --network-us 4000 --sync-us 1000 --cycle-rate 100 --target-rate 500 "+arguments+" "+*slowNodeLoad)
+	rate := load.TargetRate
+	load.TargetRate *= 20 // which sizes the processors
+	w := load.newWorld(Options{})
+	for index, n := range w.nodes {
+		n.extraCPUPercent = 100 * (index % 2)
+		n.resources.disk.device.bytesPerSecond = 125 << 20
+		setLinkBandwidth(n, 2000)
+	}
+	traffic := w.startLoadTraffic(&load)
+	traffic.startArrivals(float64(rate), traffic.startFloodTransaction)
+	w.runFor(time.Second)
+	return traffic
+}
+
+func setLinkBandwidth(n *node, mbitPerSecond int64) {
+	n.resources.egress.bytesPerSecond, n.resources.ingress.bytesPerSecond = mbitPerSecond*125_000, mbitPerSecond*125_000
+}
+
+func getHealth(n *node) health.Status { return n.loops[0].engine.GetStats().Health }
+
+func TestSlowNodeIsAvoided(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		arguments string
+		reason    health.Signal
+		slowDown  func(*node)
+	}{
+		"sends 150 ms late": {"--nodes 7", health.RoundTrip, func(n *node) { n.extraSendLatency = 150 * time.Millisecond }},
+		"300 ms round trip": {"", health.RoundTrip, func(n *node) { n.extraSendLatency = 300 * time.Millisecond }},
+		"two Raft peers":    {"--nodes 12 --shards 4 --loops 1", health.RoundTrip, func(n *node) { n.extraSendLatency = 150 * time.Millisecond }},
+		"50 Mbit":           {"--row-bytes 12000", health.LinkBandwidth, func(n *node) { setLinkBandwidth(n, 50) }},
+		"100 ms syncs":      {"--nodes 3", health.SyncLatency, func(n *node) { n.extraDiskLatency = 100 * time.Millisecond }},
+		"CPU quota":         {"", health.CPUWait, func(n *node) { n.faults.starveNode(n) }},
+		"shared CPU":        {"", health.CPUWait, func(n *node) { n.competitorCount = 15 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const measuredTime = 4 * time.Second
+			traffic := startNoisyCluster(t, test.arguments)
+			normal, slow := interval{traffic.now, traffic.now + measuredTime}, traffic.nodes[0]
+			traffic.runFor(measuredTime + 200*time.Millisecond)
+			test.slowDown(slow)
+			early := interval{traffic.now, traffic.now + history.AvoidanceTime}
+			avoided := interval{early.end, early.end + measuredTime}
+			traffic.pollUntil(history.AvoidanceTime, slow.loops[0].engine.IsAvoided)
+			t.Logf("avoided after %v", traffic.now-early.start)
+			traffic.runFor(avoided.end + time.Second - traffic.now)
+
+			require.Empty(t, traffic.violations)
+			assert.Equal(t, fmt.Sprint(health.Avoided, test.reason), fmt.Sprint(getHealth(slow).Level, getHealth(slow).Reason))
+			assert.False(t, slices.Contains(traffic.listLeaders(), slow))
+			for class, samples := range map[string][]loadSample{"cycles": traffic.cycles, "transactions": traffic.flood.samples} {
+				summarize := func(period interval) Latencies {
+					return summarizeLatencies(samples, period, loadSample.getTotalLatency)
+				}
+				t.Logf("%s: p99 %v, normally %v; earlier at most %v", class, summarize(avoided).P99, summarize(normal).P99, summarize(early).Max)
+				assert.Less(t, summarize(avoided).P99, summarize(normal).P99*3/2, class)
+				assert.Greater(t, summarize(avoided).Count, summarize(normal).Count*3/4, class)
+			}
+		})
+	}
+}
+
+func TestSharedNoiseMovesNoLeader(t *testing.T) {
+	t.Parallel()
+	traffic := startNoisyCluster(t, "")
+	for _, n := range traffic.nodes {
+		traffic.runFor(traffic.random.drawDuration(time.Second))
+		traffic.faults.repeatFault(100*time.Millisecond, time.Second, func() func() {
+			_, heal := traffic.faults.pauseNode(n)
+			return heal
+		})
+	}
+	for _, delay := range []time.Duration{0, 60 * time.Millisecond, 0} {
+		for _, n := range traffic.nodes {
+			n.extraSendLatency, n.extraDiskLatency = delay, delay
+			traffic.runFor(50 * time.Millisecond)
+		}
+		traffic.runFor(5 * time.Second)
+	}
+	require.Empty(t, traffic.violations)
+	require.Zero(t, traffic.sumReplicationStats().HandoversStarted)
+}
