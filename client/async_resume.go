@@ -26,7 +26,7 @@ func (p *Pipeline) resumeTxns(failed *stream) {
 			continue
 		}
 		go func() {
-			if pool.waitForRoutes(pool.ctx, func(routes *routes) bool { return routes.chooseResumeStream() != nil }) == nil {
+			if pool.waitForRoutes(pool.ctx, func(routes *routes) bool { return routes.chooseResumeStream(failed) != nil }) == nil {
 				p.post(func() { p.resumeTxns(failed) })
 			} else {
 				p.post(func() { p.failCalls(failed) })
@@ -45,7 +45,7 @@ func (t *AsyncTxn) canResume() bool { return t.state.canRepeat(t.getPendingCall(
 
 // resume repeats the call in progress, if there is one, on another node. It returns false if none is usable.
 func (t *AsyncTxn) resume() (isSent bool) {
-	target := t.state.client.pool.routes.Load().chooseResumeStream()
+	target := t.state.client.pool.routes.Load().chooseResumeStream(t.state.stream)
 	if target == nil {
 		return false
 	}

@@ -84,16 +84,10 @@ func (s *stream) supportsResumeOf(call failover.PendingCall) bool {
 }
 
 // chooseResumeStream returns a random stream that has not failed since the snapshot, or nil.
-func (r *routes) chooseResumeStream() (chosen *stream) {
-	usableCount := 0
-	for _, candidate := range r.streams {
-		if candidate.connection.ctx.Err() == nil && !candidate.connection.isEvacuated.Load() && candidate.supportsResume() {
-			if usableCount++; rand.IntN(usableCount) == 0 {
-				chosen = candidate
-			}
-		}
-	}
-	return chosen
+func (r *routes) chooseResumeStream(previous *stream) *stream {
+	return failover.ChooseTarget(r.streams, previous.placement.Load().Zone, rand.IntN, func(s *stream) (string, bool) {
+		return s.placement.Load().Zone, s.connection.ctx.Err() == nil && !s.connection.isEvacuated.Load() && s.supportsResume()
+	})
 }
 
 var processStart = time.Now()

@@ -40,3 +40,17 @@ func TestEvacuatedNodeIsDialedAgainWhenNoOtherIsUsable(t *testing.T) {
 	evacuated.pause.Unlock()
 	waitUntilUsed(t, store, evacuated)
 }
+
+func TestClientWithOnlyAnIsolatedNodeDialsAnother(t *testing.T) {
+	t.Parallel()
+	used, other := &fakeNode{timestamp: 1}, &fakeNode{timestamp: 1}
+	store := connectToFakes(t, client.Options{MaxNodes: 1, DisableShardAffinity: true}, used, other)
+	txn := store.Begin(client.TxnOptions{})
+	require.NoError(t, txn.Delete(t.Context(), "key"))
+	if used.beginCount.Load() == 0 {
+		used, other = other, used
+	}
+	used.isIsolated.Store(true)
+	require.Eventually(t, func() bool { return other.beginCount.Load() == 1 }, testTimeout, time.Millisecond)
+	require.NoError(t, txn.Commit(t.Context()))
+}

@@ -35,6 +35,7 @@ type fakeNode struct {
 	pause       sync.RWMutex
 	isDraining  atomic.Bool
 	quota       atomic.Pointer[pb.BeginQuota] // is part of each response, unless it is nil
+	isIsolated  atomic.Bool
 	beginCount  atomic.Uint64
 	streamCount atomic.Int64
 	pingCount   atomic.Uint64
@@ -77,7 +78,7 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 	}
 	if len(request.Calls) == 0 {
 		response.Placement = &pb.Placement{
-			LoopCount: 1, ShardCount: uint32(max(len(n.leaders), 1)), ClusterId: n.clusterID, Timestamp: n.timestamp,
+			LoopCount: 1, ShardCount: uint32(max(len(n.leaders), 1)), ClusterId: n.clusterID, Timestamp: n.timestamp, Isolated: n.isIsolated.Load(),
 		}
 		if shard := slices.Index(n.leaders, n); shard >= 0 {
 			response.Placement.ServingShards = []uint32{uint32(shard)}
@@ -106,6 +107,9 @@ func (n *fakeNode) answerCall(call *pb.Call) *pb.Reply {
 	}
 	if call.Operation == pb.Operation_OPERATION_COMMIT {
 		reply.Outcome = pb.Outcome_OUTCOME_COMMITTED
+	}
+	if call.Operation == pb.Operation_OPERATION_RESUME {
+		return nil
 	}
 	if n.intercept != nil {
 		return n.intercept(call, reply)

@@ -23,7 +23,8 @@ const (
 
 // connectionCounts describe a pool.
 type connectionCounts struct {
-	// healthy includes the dials that are expected to succeed soon, and usable does not.
+	// healthy includes the dials that are expected to succeed soon, and usable does not. It omits
+	// isolated nodes, so that a client which knows only those dials another.
 	healthy, usable int
 	pending         int
 }
@@ -31,7 +32,7 @@ type connectionCounts struct {
 func (p *pool) countConnections() (counts connectionCounts) {
 	for _, connection := range p.connections {
 		isHealthy := connection.isHealthy()
-		if isHealthy {
+		if isHealthy && (!connection.isReady.Load() || !connection.isIsolated()) {
 			counts.healthy++
 		}
 		if !connection.isReady.Load() {

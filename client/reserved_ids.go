@@ -39,7 +39,7 @@ func (t *Txn) releaseAbandonedCall(call *pb.Call) {
 	if id == "" && t.reservedSequence != 0 {
 		id = t.stream.formatReservedID(t.reservedSequence)
 	}
-	if target := t.client.pool.routes.Load().chooseResumeStream(); target != nil && id != "" {
+	if target := t.client.pool.routes.Load().chooseResumeStream(t.stream); target != nil && id != "" {
 		target.sendCall(failover.MakeAbandonCall(id, call))
 	}
 }

@@ -47,7 +47,7 @@ func (t *Txn) resumeWith(ctx context.Context, request *request) (isSent bool) {
 }
 
 func (t *Txn) sendResume(routes *routes, call *pb.Call) (isSent bool) {
-	target := routes.chooseResumeStream()
+	target := routes.chooseResumeStream(t.stream)
 	if target == nil {
 		return false
 	}

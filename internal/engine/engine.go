@@ -149,8 +149,8 @@ func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) erro
 		})
 	case kind == wire.KindClockReading:
 		return wire.Handle(&e.codec, envelope.Payload, new(wire.ClockReading), func(reading *wire.ClockReading) {
-			if !reading.IsQuery && from != e.coordinator.Context.Node {
-				e.coordinator.ObserveAnswer()
+			if !reading.IsQuery {
+				e.coordinator.ObserveAnswer(from)
 			}
 			e.clockSync.handleReading(from, envelope.SourceLoop, reading)
 		})

@@ -482,11 +482,14 @@ type Placement struct {
 	Avoided bool `protobuf:"varint,5,opt,name=avoided,proto3" json:"avoided,omitempty"`
 	// The cluster's clock, in nanoseconds, for Call.first_sent_at. It is 0 if the node cannot resume transactions.
 	Timestamp uint64 `protobuf:"fixed64,10,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The node hears no other node. Resume this stream's transactions elsewhere, if another node is usable.
+	// The node hears no other node or, with three or more zones, none of another zone.
+	// Resume this stream's transactions elsewhere, if another node is usable.
 	// When this becomes true, a stream with open transactions gets a placement without a ping.
 	Isolated bool `protobuf:"varint,11,opt,name=isolated,proto3" json:"isolated,omitempty"`
 	// An OPERATION_COMMIT_STEPS call on this stream can be suspended, and repeated elsewhere with Call.resume.
 	ResumesSteps bool `protobuf:"varint,12,opt,name=resumes_steps,json=resumesSteps,proto3" json:"resumes_steps,omitempty"`
+	// The node's zone, or empty. Prefer another zone for a resume, because a zone can fail as a whole.
+	Zone string `protobuf:"bytes,13,opt,name=zone,proto3" json:"zone,omitempty"`
 	// IDs for this stream's transactions that begin with OPERATION_COMMIT_STEPS.
 	ReservedIds   *ReservedIDs `protobuf:"bytes,20,opt,name=reserved_ids,json=reservedIds,proto3" json:"reserved_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -577,6 +580,13 @@ func (x *Placement) GetResumesSteps() bool {
 		return x.ResumesSteps
 	}
 	return false
+}
+
+func (x *Placement) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 func (x *Placement) GetReservedIds() *ReservedIDs {
@@ -1729,7 +1739,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\x1c\n" +
-	"\tunlimited\x18\x04 \x01(\bR\tunlimited\"\xc8\x02\n" +
+	"\tunlimited\x18\x04 \x01(\bR\tunlimited\"\xdc\x02\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x01 \x01(\rR\tloopCount\x12\x1f\n" +
@@ -1742,7 +1752,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\ttimestamp\x18\n" +
 	" \x01(\x06R\ttimestamp\x12\x1a\n" +
 	"\bisolated\x18\v \x01(\bR\bisolated\x12#\n" +
-	"\rresumes_steps\x18\f \x01(\bR\fresumesSteps\x12<\n" +
+	"\rresumes_steps\x18\f \x01(\bR\fresumesSteps\x12\x12\n" +
+	"\x04zone\x18\r \x01(\tR\x04zone\x12<\n" +
 	"\freserved_ids\x18\x14 \x01(\v2\x19.edgechase.v1.ReservedIDsR\vreservedIds\"l\n" +
 	"\vReservedIDs\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\aR\vcoordinator\x12%\n" +

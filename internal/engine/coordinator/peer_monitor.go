@@ -17,15 +17,15 @@ const (
 	checksBeforeIsolated = 5
 	// firstAnswerChecks allows for a long round trip after an idle period. Later queries overlap, so their answers arrive steadily.
 	firstAnswerChecks = 5
-	queriedPeerCount  = 4
 )
 
-// peerMonitor notices that no other node answers while transactions are open. Their clients
+// peerMonitor notices that no remote node answers while transactions are open. Their clients
 // can then resume them elsewhere, before the shards expire this coordinator.
 type peerMonitor struct {
 	context *loop.Context
 	cluster *config.Cluster
 	timer   *timers.Timer
+	remote  remoteNodes
 	// silentChecks counts from the last message, and unansweredChecks from the last answer.
 	// A node that cannot send still receives messages.
 	silentChecks, unansweredChecks int
@@ -37,7 +37,7 @@ type peerMonitor struct {
 
 // ObserveMessage reports that the event loop has received a message of kind from node.
 func (c *Coordinator) ObserveMessage(node model.NodeID, kind wire.Kind) {
-	if m := &c.peers; node != c.Context.Node {
+	if m := &c.peers; m.isRemote(node) {
 		m.silentChecks, m.lastSender = 0, node
 		if kind == wire.KindCommitReply || kind == wire.KindWaitNotice {
 			m.unansweredChecks, m.hasReply = 0, true
@@ -45,10 +45,24 @@ func (c *Coordinator) ObserveMessage(node model.NodeID, kind wire.Kind) {
 	}
 }
 
-// ObserveAnswer reports that another node has answered a clock query of this event loop.
-func (c *Coordinator) ObserveAnswer() { c.peers.unansweredChecks = min(c.peers.unansweredChecks, 0) }
+// ObserveAnswer reports that node has answered a clock query of this event loop.
+func (c *Coordinator) ObserveAnswer(node model.NodeID) {
+	if m := &c.peers; m.isRemote(node) {
+		m.unansweredChecks = min(m.unansweredChecks, 0)
+	}
+}
 
-// IsIsolated reports whether no other node has answered for about half a second.
+func (m *peerMonitor) isRemote(node model.NodeID) bool {
+	return node != m.context.Node && !m.remote.isExcluded(node)
+}
+
+// GetZone returns the zone of this node, or "".
+func (c *Coordinator) GetZone() string {
+	node, _ := c.Cluster.FindNode(c.Context.Node)
+	return node.Zone
+}
+
+// IsIsolated reports whether none of the remoteNodes has answered for about half a second.
 func (c *Coordinator) IsIsolated() bool { return c.peers.isIsolated() }
 
 func (m *peerMonitor) isIsolated() bool {
@@ -70,11 +84,14 @@ func (m *peerMonitor) scheduleCheck(txns *txnTable) {
 }
 
 func (m *peerMonitor) checkPeers(txns *txnTable) {
+	m.remote.refreshIfExpired(m.context, m.cluster)
 	wasIsolated := m.isIsolated()
 	m.silentChecks++
 	m.unansweredChecks++
 	if m.silentChecks > checksBeforeQuery {
-		m.queryPeers()
+		for _, node := range m.remote.queried {
+			m.queryNode(node)
+		}
 	} else if !m.hasReply && m.lastSender != 0 {
 		m.queryNode(m.lastSender)
 	}
@@ -93,17 +110,7 @@ func (m *peerMonitor) checkPeers(txns *txnTable) {
 	}
 }
 
-// queryPeers always asks the same nodes, because each may need a new link.
-func (m *peerMonitor) queryPeers() {
-	nodes := m.cluster.Nodes
-	for offset := range min(len(nodes), queriedPeerCount) {
-		m.queryNode(nodes[(int(m.context.Node)+offset)%len(nodes)].ID)
-	}
-}
-
 // queryNode asks for a clock reading, which no node sends unasked.
 func (m *peerMonitor) queryNode(node model.NodeID) {
-	if node != m.context.Node {
-		m.context.SendOnLane(node, wire.LaneControl, wire.Route(m.context.LoopIndex), &wire.ClockReading{WallTime: m.context.WallTime(), IsQuery: true})
-	}
+	m.context.SendOnLane(node, wire.LaneControl, wire.Route(m.context.LoopIndex), &wire.ClockReading{WallTime: m.context.WallTime(), IsQuery: true})
 }

@@ -30,6 +30,8 @@ type Options struct {
 	Postgres PostgresOptions
 	// MaxNodes is client.Options.MaxNodes.
 	MaxNodes uint16
+	// DisableShardAffinity is client.Options.DisableShardAffinity.
+	DisableShardAffinity bool
 	// Pipeline sends the steps that no sleep or barrier separates as one call.
 	Pipeline bool
 

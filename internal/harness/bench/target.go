@@ -42,7 +42,7 @@ type lockLimit struct {
 func openTarget(ctx context.Context, options *Options) (target, error) {
 	switch {
 	case options.Cluster != nil:
-		return connectCluster(ctx, options.Cluster, int(options.MaxNodes))
+		return connectCluster(ctx, options.Cluster, options)
 	case options.External != nil:
 		return externalTarget{ctx, options.External}, nil
 	default:
@@ -52,14 +52,15 @@ func openTarget(ctx context.Context, options *Options) (target, error) {
 
 type clusterTarget struct{ client *client.Client }
 
-func connectCluster(ctx context.Context, cluster *config.Cluster, maxNodes int) (target, error) {
+func connectCluster(ctx context.Context, cluster *config.Cluster, options *Options) (target, error) {
 	tlsConfig, err := pki.LoadClientTLS(cluster, pki.RoleClient)
 	if err != nil {
 		return nil, err
 	}
 	connected, err := client.Connect(ctx, client.Options{
 		Addresses: cluster.ListClientAddresses(), ClusterID: cluster.ClusterID, TLS: tlsConfig,
-		MaxNodes: maxNodes, KeepConnections: true, NodeTimeout: cluster.Timers.Unavailable,
+		MaxNodes: int(options.MaxNodes), DisableShardAffinity: options.DisableShardAffinity,
+		KeepConnections: true, NodeTimeout: cluster.Timers.Unavailable,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)

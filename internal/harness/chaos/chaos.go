@@ -82,8 +82,10 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--slow-delay is %s and --slow-mbit-s is %d; both must be positive", slow.Delay, slow.MbitPerSecond)
 	}
 	zoneCount := len(slices.Compact(slices.Sorted(slices.Values(o.Cluster.Zones))))
-	if slices.Contains(o.Kinds, KillZone) && zoneCount < config.ReplicationFactor {
-		return fmt.Errorf("fault %s requires at least %d different --zones, not %d", KillZone, config.ReplicationFactor, zoneCount)
+	for _, kind := range []Kind{KillZone, PartitionZone} {
+		if slices.Contains(o.Kinds, kind) && zoneCount < config.ReplicationFactor {
+			return fmt.Errorf("fault %s requires at least %d different --zones, not %d", kind, config.ReplicationFactor, zoneCount)
+		}
 	}
 	if _, err := os.Stat(filepath.Join(o.Cluster.Directory, config.FileName)); err == nil {
 		return fmt.Errorf("%s already holds a cluster; faults destroy data, so choose a new directory", o.Cluster.Directory)

@@ -20,6 +20,7 @@ const (
 	KillZone         Kind = "kill-zone"
 	Pause            Kind = "pause"
 	Partition        Kind = "partition"
+	PartitionZone    Kind = "partition-zone"
 	OneWayPartition  Kind = "one-way-partition"
 	PartialPartition Kind = "partial-partition"
 	CutLink          Kind = "cut-link"
@@ -52,9 +53,9 @@ var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
 // SlowNodeKinds lists the kinds that "slow-nodes" selects. They are not in AllKinds, because they pass all client traffic through this process.
 var SlowNodeKinds = []Kind{SlowSends, SlowRoundTrip, SlowLink, SlowCPU, Flapping}
 
-// KnownKinds lists every kind of fault. KillZone must be named, because it needs zones.
+// KnownKinds lists every kind of fault. KillZone and PartitionZone must be named, because they need zones.
 // SlowDial must be named, because it delays the dials of the whole run.
-var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{KillZone})
+var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{KillZone, PartitionZone})
 
 // ParseKinds parses fault names. "all" stands for AllKinds and "slow-nodes" for SlowNodeKinds. A repeated name is injected more often.
 func ParseKinds(names []string) ([]Kind, error) {
@@ -86,7 +87,7 @@ func (k Kind) isWriteFault() bool { return slices.Contains(WriteKinds, k) }
 func (k Kind) isLinkFault() bool { return k == SlowSends || k == SlowRoundTrip || k == SlowLink }
 
 func (k Kind) isNetworkFault() bool {
-	return k == Partition || k == OneWayPartition || k == PartialPartition || k == CutLink || k == SlowDial
+	return k == Partition || k == PartitionZone || k == OneWayPartition || k == PartialPartition || k == CutLink || k == SlowDial
 }
 
 // getMinNodeCount returns the smallest cluster with a link to cut, or in which one disk is a minority.
@@ -177,7 +178,7 @@ func (p *planner) drawNodes(kind Kind, candidates []model.NodeID) []model.NodeID
 			return candidates[:min(len(candidates), maxLineNodes)]
 		}
 		return candidates[:2]
-	case KillZone:
+	case KillZone, PartitionZone:
 		zone := p.getZone(candidates[0])
 		return slices.DeleteFunc(candidates, func(id model.NodeID) bool { return p.getZone(id) != zone })
 	case PartialPartition:

@@ -28,6 +28,7 @@ var faultKinds = []faultKind{
 	{"link-reset", false, (*faultInjector).resetLinks},
 	{"one-way-cut", false, (*faultInjector).cutOneWay},
 	{"partition", false, (*faultInjector).partitionCluster},
+	{"zone-partition", false, (*faultInjector).partitionZone},
 	{"client-disconnect", false, (*faultInjector).closeSessions},
 	{"client-cut", false, (*faultInjector).cutClients},
 	{"pause", false, (*faultInjector).pauseNode},
@@ -124,6 +125,14 @@ func (f *faultInjector) cutOneWay(target *node) ([]*node, func()) {
 
 func (f *faultInjector) partitionCluster(target *node) ([]*node, func()) {
 	side := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n != target && f.random.drawBool(80) })
+	return side, f.network.partitionNodes(side...)
+}
+
+func (f *faultInjector) partitionZone(target *node) ([]*node, func()) {
+	if target.getZone() == "" {
+		return nil, nil
+	}
+	side := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n.getZone() != target.getZone() })
 	return side, f.network.partitionNodes(side...)
 }
 

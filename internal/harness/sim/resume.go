@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -123,11 +122,19 @@ func (a *attempt) tryResume() bool {
 	if !r.isAutomatic || !r.CanRepeat(a.getPendingCall()) {
 		return false
 	}
-	targets := slices.DeleteFunc(slices.Clone(a.nodes), func(n *node) bool { return n == a.connection.loop.node || !n.acceptsClients() })
-	if len(targets) > 0 {
-		a.resumeOn(drawElement(a.random, targets))
+	previous := a.connection.loop.node
+	target := failover.ChooseTarget(a.nodes, previous.getZone(), a.random.IntN, func(n *node) (string, bool) {
+		return n.getZone(), n != previous && n.acceptsClients()
+	})
+	if target != nil {
+		a.resumeOn(target)
 	}
-	return len(targets) > 0
+	return target != nil
+}
+
+func (n *node) getZone() string {
+	listed, _ := n.world.cluster.FindNode(n.id)
+	return listed.Zone
 }
 
 // resumeOn leaves the previous session open, and ignores its replies. An attempt without locks begins again.

@@ -47,6 +47,7 @@ func (f *loadFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.options.ResultsPath, "results", "", "write one JSON line per transaction to `FILE`")
 	flags.StringVar(&f.options.HistoryPath, "history", "", "record every call and reply in `FILE`, for verify")
 	flags.IntVar(&f.options.Workload.ClientCount, "clients", 0, "run a closed loop of `N` clients, summed over all parts, instead of --rate")
+	flags.BoolVar(&f.options.DisableShardAffinity, "no-shard-affinity", false, "begin each transaction on a random node")
 	flags.BoolVar(&f.options.Pipeline, "pipeline", false, "send the steps that no sleep or barrier separates as one call, the commit included")
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 0, "abandon transactions that are open this long after the last arrival (default: never)")
 	flags.DurationVar(&f.options.Snapshots.SumInterval, "snapshot-interval", 0, "also sum all rows in a snapshot at this interval (default: never)")

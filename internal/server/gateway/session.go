@@ -104,7 +104,7 @@ func (s *session) answerPing() {
 	placement := &pb.Placement{
 		LoopCount: uint32(len(s.options.Loops)), ShardCount: uint32(s.options.ShardCount), ClusterId: s.options.ClusterID,
 		Timestamp: uint64(s.loop.Coordinator().Context.NextTimestamp()), Isolated: s.loop.Coordinator().IsIsolated(),
-		ReservedIds: s.transactions.ReserveIDs(), ResumesSteps: true,
+		ReservedIds: s.transactions.ReserveIDs(), ResumesSteps: true, Zone: s.loop.Coordinator().GetZone(),
 	}
 	placement.Avoided = s.loop.IsAvoided()
 	for _, shard := range s.loop.GetServingShards() {
