@@ -64,8 +64,8 @@ func (t *Txn) runStepsCall(ctx, limited context.Context, steps []Step, firstSent
 	reply, canceledErr := t.waitForStepsReply(limited, steps)
 	defer reply.ReturnToVTPool()
 	rows, err := t.applyStepsReply(ctx, reply, steps, primaryKey, canceledErr)
-	isLost := reply == nil && IsRetryable(err)
-	if isLost {
+	isLost := failover.IsLoss(reply) && IsRetryable(err)
+	if isLost && failover.IsOutcomeUnknown(reply) {
 		t.releaseAbandonedCall(makeStepsCall(steps))
 	}
 	if isLost && t.canBeginAgain() && t.getContextError(limited) == nil && !t.watchdog.hasReachedLimit() {
@@ -139,6 +139,10 @@ func (t *AsyncTxn) handleStepsReply(reply *pb.Reply) {
 	switch {
 	case failover.IsOutcomeUnknown(reply):
 		t.handleLostSteps(reply)
+	case failover.IsLoss(reply) && t.state.canBeginAgain() && !t.isCanceled && !t.state.watchdog.hasReachedLimit():
+		limit := t.state.watchdog.getRemainingLimit()
+		t.state.stopWatchdog()
+		t.beginStepsAgain(t.decodeCall(), limit)
 	case failover.IsSuspension(reply) && t.isCanceled:
 		t.end(ErrCanceled)
 	case failover.IsSuspension(reply): // Without a usable node, the next move or the failure of the stream tries again.

@@ -69,7 +69,7 @@ func (t *Txn) prepareNewBegin() {
 // handleLostSteps resolves a pipelined call without a known outcome, and repeats it if canBeginAgain.
 func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
 	call, limit := t.decodeCall(), t.state.watchdog
-	canBeginAgain, lossErr := reply == nil && t.state.canBeginAgain(), t.state.makeCommitError(reply)
+	canBeginAgain, lossErr := t.state.canBeginAgain(), t.state.makeCommitError(reply)
 	t.state.stopWatchdog()
 	t.state.abandonSteps()
 	t.state.resume.Disable()

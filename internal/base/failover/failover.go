@@ -151,6 +151,11 @@ func MakeAbandonCall(txnID string, call *pb.Call) *pb.Call {
 // transaction. That requires it to be the first, so that the caller has seen no row.
 func (s *State) CanBeginAgain() bool { return !s.hasGrants() && s.CanRepeat(PendingCall{}) }
 
+// IsLoss reports whether a failure has ended or interrupted the call. reply is nil if it was lost.
+func IsLoss(reply *pb.Reply) bool {
+	return IsOutcomeUnknown(reply) || reply.Outcome == pb.Outcome_OUTCOME_LOCK_LOST
+}
+
 // BeginAgain counts that repetition as a move.
 func (s *State) BeginAgain() {
 	s.generation++

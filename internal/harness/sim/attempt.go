@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/verify/history"
@@ -179,6 +180,9 @@ func (a *attempt) handleReply(received *reply) {
 	}
 	if received.outcome == model.OutcomeConditionFailed {
 		a.Writes, a.pipeline.deltas = nil, nil
+	}
+	if failover.IsLoss(&pb.Reply{Outcome: pb.Outcome(received.outcome)}) {
+		a.recordLoss()
 	}
 	if received.outcome == model.OutcomeLockNotAvailable {
 		a.checkNoWaitConflict(received.holder)

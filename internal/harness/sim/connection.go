@@ -133,8 +133,13 @@ func (a *attempt) abandonCall() {
 	c.loop.postAfter(c.latency, func() { c.session.HandleCall(&pb.Call{Operation: pb.Operation_OPERATION_CANCEL}) })
 }
 
+// recordLoss must precede a lookup, which disables the resume state.
+func (a *attempt) recordLoss() {
+	a.resume.canBeginAgain = a.resume.canBeginAgain || a.resume.isAutomatic && a.IsPipelined && !a.isCanceled && a.resume.CanBeginAgain()
+}
+
 func (a *attempt) handleLostReply() {
-	a.resume.canBeginAgain = a.resume.isAutomatic && a.IsPipelined && !a.isCanceled && a.resume.CanBeginAgain()
+	a.recordLoss()
 	a.resolveUnknownOutcome()
 }
 
