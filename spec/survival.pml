@@ -43,6 +43,8 @@ Owner owners[2];
 byte failover_count;
 /* The next leader of OTHER keeps an intent only in memory. */
 bool has_witnessed_intent, has_witness_restarted;
+/* So does another replica, which reports to that leader. */
+bool has_peer_intent, has_peer_restarted;
 bool has_lock_call; /* unanswered, on OTHER */
 bool is_resumed, is_commit_called, has_old_owner_commit;
 
@@ -82,7 +84,8 @@ inline abort_as_victim() {
 	shards[OTHER].entry = ABSENT;
 	shards[OTHER].is_claim_closed = true;
 #ifndef BUG_NO_INTENT
-	has_witnessed_intent = true
+	has_witnessed_intent = true;
+	has_peer_intent = true
 #endif
 }
 
@@ -135,6 +138,11 @@ inline commit() {
 	WHEN(shards[PRIMARY].owner == 1 && has_old_owner_commit, REACH(resumed_commit))
 }
 
+#ifdef BUG_TRUST_UNLISTED_REPORT
+#define IS_PEER_LISTED true
+#else
+#define IS_PEER_LISTED (!has_peer_restarted)
+#endif
 #ifdef BUG_CLAIM_PRIMARY_LAST
 #define MAY_CLAIM_OTHER(o) true
 #else
@@ -171,6 +179,9 @@ end:
 	OWNER_ACTIONS(0)
 	OWNER_ACTIONS(1)
 	:: ACTION(has_witnessed_intent, has_witnessed_intent = false; has_witness_restarted = true)
+	:: ACTION(has_peer_intent, has_peer_intent = false; has_peer_restarted = true)
+	:: ACTION(shards[OTHER].may_lack_intent && IS_PEER_LISTED,
+		REACH(intents_reported); shards[OTHER].may_lack_intent = false; WHEN(has_peer_intent, shards[OTHER].is_revoked = true))
 	:: ACTION(!is_resumed, is_resumed = true)
 	:: ACTION(!is_commit_called && shards[OTHER].entry == HELD, has_lock_call = !has_lock_call)
 	:: ACTION(!is_commit_called && !has_lock_call, is_commit_called = true; has_old_owner_commit = !is_resumed)

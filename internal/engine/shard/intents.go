@@ -138,10 +138,8 @@ func (k *intentKeeper) proposeWitnesses(witnesses *stored.Witnesses) {
 // settleIntents replicates what a new epoch's leader knows of earlier intents, so that the other replicas need no longer refuse claims.
 func (k *intentKeeper) settleIntents() {
 	restrictions := &k.state.restrictions
-	for _, id := range collectSortedIDs(restrictions.byTxn.Keys) {
-		if known := restrictions.byTxn.Get(id); known.hasIntent && !known.isRevoked {
-			k.restrictor.proposeLazily(stored.Revoke, id, &stored.OwnerBody{}, func() {})
-		}
+	for _, id := range restrictions.listUnloggedIntents() {
+		k.restrictor.proposeLazily(stored.Revoke, id, &stored.OwnerBody{}, func() {})
 	}
 	k.restrictor.proposer.proposeLazily(stored.SettleIntents, model.TxnID{},
 		&stored.FloorBody{Sequence: max(restrictions.floor, restrictions.unsettledFloor)})
@@ -163,7 +161,7 @@ func (s *Set) handleIntent(r *replica, leader model.NodeID, intent *wire.Intent)
 
 // witnessIntent ignores the intent of an epoch whose end this replica has applied, and may have checkpointed.
 func (r *replica) witnessIntent(leader model.NodeID, intent *wire.Intent) {
-	if intent.Epoch != r.state.epoch {
+	if intent.Epoch != r.state.epoch || intent.Epoch < r.state.minIntentEpoch {
 		return
 	}
 	if !intent.IsQuery() {
@@ -182,7 +180,9 @@ func (r *replica) getWitnessID() uint64 {
 // endWitnesses runs at each stored.Open. A replica that is not listed may have missed an
 // intent of a lost table, so it treats every transaction that could have had one as revoked.
 func (s *replicatedState) endWitnesses(isTableLost bool) {
+	s.missedIntents = missedIntents{}
 	if isTableLost && !slices.Contains(s.witnesses.IDs, s.witnessID) && !seededbug.IsActive(seededbug.TrustRestartedWitness) {
+		s.missedIntents = missedIntents{witnessIDs: s.witnesses.IDs, earlierFloor: s.restrictions.unsettledFloor}
 		s.restrictions.unsettledFloor = max(s.restrictions.unsettledFloor, s.witnesses.MaxSequence)
 	}
 	s.witnesses = stored.Witnesses{}

@@ -47,6 +47,7 @@ func (r *replica) startOpening(previous endedEpoch, leaseWait time.Duration) {
 	if previous.number != 0 {
 		leaseWait = max(leaseWait, minOpeningDuration)
 	}
+	r.queryMissedIntents()
 	r.openTimer = r.context.Schedule(leaseWait, r.finishOpening)
 	// Routers first ask the initial leader. That adds a round trip to the first cycle on each route, which a small cluster can avoid cheaply.
 	if previous.number != 0 || r.cluster.GetInitialReplicas(r.id)[0] != r.context.Node || backbone.New(r.cluster.Nodes).IsFullMesh() {

@@ -87,6 +87,13 @@ func (s *restrictionSet) mustRefuse(id model.TxnID, mayBeVictim bool) bool {
 	return s.mayBeRevoked(id) || mayBeVictim && id.Sequence <= max(s.unsettledFloor, s.intentFloor)
 }
 
+func (s *restrictionSet) listUnloggedIntents() []model.TxnID {
+	return slices.DeleteFunc(collectSortedIDs(s.byTxn.Keys), func(id model.TxnID) bool {
+		known := s.byTxn.Get(id)
+		return !known.hasIntent || known.isRevoked
+	})
+}
+
 func (s *restrictionSet) isReplaced(id model.TxnID, owner model.Owner) bool {
 	return s.byTxn.Get(id).owner.Generation > owner.Generation
 }

@@ -100,6 +100,11 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	case envelope.Kind == wire.KindSnapshotRead:
 		return s.deliverSnapshotRead(r, from, envelope)
 	case r != nil && r.table != nil && r.table.snapshots.tryDefer(from, envelope):
+	case r != nil && envelope.Kind == wire.KindIntentReportRequest:
+		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.IntentReportRequest),
+			func(request *wire.IntentReportRequest) { r.reportIntents(from, request.Epoch) })
+	case r != nil && envelope.Kind == wire.KindIntentReport:
+		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.IntentReport), r.handleIntentReport)
 	case r != nil && envelope.Kind == wire.KindIntent:
 		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Intent), func(intent *wire.Intent) { s.handleIntent(r, from, intent) })
 	case r != nil && envelope.Kind == wire.KindClaim && (r.opening != nil || r.isServing()):

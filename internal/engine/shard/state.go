@@ -34,7 +34,10 @@ type replicatedState struct {
 	witnesses    stored.Witnesses
 	// witnessID is not replicated. It is random, and ends with the intents in restrictions, at a restart or a snapshot.
 	witnessID uint64
-	restore   model.RestoreState
+	// minIntentEpoch and missedIntents are not replicated either. See reportIntents.
+	minIntentEpoch uint64
+	missedIntents  missedIntents
+	restore        model.RestoreState
 	// outcomeFloor is the time at which the last restore ended or, without one, the shard's history began. An earlier
 	// transaction may have committed in the restore's source or in another history. It is 0 in data of earlier releases.
 	outcomeFloor model.Timestamp

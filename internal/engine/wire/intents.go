@@ -37,3 +37,32 @@ func (m *IntentAck) Code(c *codec.Codec) {
 	m.Victim.Code(c)
 	codec.Fixed64(c, &m.WitnessID)
 }
+
+// IntentReportRequest is sent by the leader that opens Epoch, if it may have missed intents of the previous one.
+type IntentReportRequest struct{ Epoch uint64 }
+
+// Kind implements Message.
+func (*IntentReportRequest) Kind() Kind { return KindIntentReportRequest }
+
+// Code implements codec.Value.
+func (m *IntentReportRequest) Code(c *codec.Codec) { codec.Int(c, &m.Epoch) }
+
+// IntentReport answers an IntentReportRequest. The replica with WitnessID acknowledges no more intents of epochs before Epoch.
+type IntentReport struct {
+	Epoch     uint64
+	WitnessID uint64
+	// Victims has its intents that the log may lack, except for those up to the TxnID.Sequence Floor.
+	Victims []model.TxnID
+	Floor   uint64
+}
+
+// Kind implements Message.
+func (*IntentReport) Kind() Kind { return KindIntentReport }
+
+// Code implements codec.Value.
+func (m *IntentReport) Code(c *codec.Codec) {
+	codec.Int(c, &m.Epoch)
+	codec.Fixed64(c, &m.WitnessID)
+	codec.Slice(c, &m.Victims, codec.Struct)
+	codec.Int(c, &m.Floor)
+}

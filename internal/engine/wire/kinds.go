@@ -17,6 +17,8 @@ const (
 	KindClaim
 	KindIntent
 	KindIntentAck
+	KindIntentReportRequest
+	KindIntentReport
 	KindSnapshotControl
 	KindCommitHoldReply
 	KindSnapshotRead

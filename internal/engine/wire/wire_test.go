@@ -16,7 +16,8 @@ func makeEmptyMessages() []Message {
 		new(OutcomeReply), new(LeaderQuery), new(LeaderInfo), new(Redirect), new(WaitNotice), new(ShardDetection), new(CoordinatorDetection),
 		new(RepeatRequest), new(BlockerQuery), new(BlockerReply), new(ClockReading), new(Claim), new(ClaimReply), new(FailureQuery), new(FailureReply),
 		new(CreditMarker),
-		new(Intent), new(IntentAck), new(RevocationRequest), new(RevocationReply), new(LivenessPing), new(LivenessPong),
+		new(Intent), new(IntentAck), new(IntentReportRequest), new(IntentReport),
+		new(RevocationRequest), new(RevocationReply), new(LivenessPing), new(LivenessPong),
 		new(SnapshotControl), new(CommitHold), new(CommitHoldReply), new(SnapshotRead), new(RestoreRequest), new(CallReply),
 		new(StallNotice), new(ExpediteRequest), new(Mark), new(WaiterNotice), new(AbandonNotice),
 	}

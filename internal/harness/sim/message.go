@@ -25,7 +25,8 @@ func (m message) decodePayload() wire.Message {
 		new(wire.LivenessPing), new(wire.LivenessPong), new(wire.Mark), new(wire.WaiterNotice), new(wire.CreditMarker),
 		new(wire.StallNotice), new(wire.ExpediteRequest),
 		new(wire.RepeatRequest), new(wire.BlockerQuery), new(wire.BlockerReply), new(wire.ClockReading),
-		new(wire.Claim), new(wire.ClaimReply), new(wire.Intent), new(wire.IntentAck), new(wire.FailureQuery), new(wire.FailureReply),
+		new(wire.Claim), new(wire.ClaimReply), new(wire.Intent), new(wire.IntentAck),
+		new(wire.IntentReportRequest), new(wire.IntentReport), new(wire.FailureQuery), new(wire.FailureReply),
 		new(wire.RevocationRequest), new(wire.RevocationReply), new(wire.AbandonNotice),
 		new(wire.SnapshotControl), new(wire.CommitHold), new(wire.CommitHoldReply), new(wire.SnapshotRead), new(wire.CallReply),
 	} {
