@@ -12,7 +12,7 @@ type quotaOutput stream
 // SendCall implements beginquota.Stream.
 func (o *quotaOutput) SendCall(call *pb.Call) {
 	call.TxnSequence = 0 // Reserved IDs must be sent in order.
-	o.queue.AppendElement(call)
+	o.main.queue.AppendElement(call)
 }
 
 // DeliverReply implements beginquota.Stream.
@@ -27,15 +27,6 @@ func (o *quotaOutput) DeliverReply(reply *pb.Reply) {
 }
 
 func getProcessTime() time.Duration { return time.Since(processStart) }
-
-// queueCall needs s.mutex.
-func (s *stream) queueCall(call *pb.Call) {
-	if s.quotas.InterceptCall(call, getProcessTime, (*quotaOutput)(s)) {
-		call.TxnSequence = 0
-	} else {
-		s.queue.AppendElement(call)
-	}
-}
 
 // applyQuota does nothing on a failed stream, whose transactions have begun again elsewhere.
 func (s *stream) applyQuota(quota *pb.BeginQuota) {

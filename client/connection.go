@@ -108,8 +108,7 @@ func (c *connection) addStreams(count int) error {
 			return err
 		}
 		_ = session.Send(&pb.SessionRequest{}) // The receive below reports the cause of a failure.
-		c.streams = append(c.streams,
-			&stream{connection: c, session: session, pending: map[uint64]replyChannel{}, txns: map[uint64]*Txn{}})
+		c.streams = append(c.streams, newStream(c, session))
 	}
 	for _, stream := range c.streams {
 		for stream.placement.Load() == nil {

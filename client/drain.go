@@ -45,7 +45,6 @@ func (s *stream) selectMove(txn *Txn, call failover.PendingCall) failover.Move {
 
 // interruptMovableCalls makes the callers repeat their calls on another node. It returns the transactions without a pending call.
 func (s *stream) interruptMovableCalls() (idleTxns []*Txn) {
-	defer s.connection.queued.Notify()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for handle, txn := range s.txns {
@@ -56,7 +55,10 @@ func (s *stream) interruptMovableCalls() (idleTxns []*Txn) {
 			delete(s.pending, handle)
 			replies <- nil // It is buffered, and only the remover of the entry sends.
 		case txn.pendingMove == failover.MoveBySuspension:
-			s.queue.AppendElement(makeSuspendCall(handle))
+			call := makeSuspendCall(handle)
+			if selected := s.selectInput(call); s.queueCall(selected, call) {
+				selected.queued.Notify()
+			}
 		}
 	}
 	return idleTxns

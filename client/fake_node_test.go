@@ -29,6 +29,8 @@ type fakeNode struct {
 	leaders []*fakeNode
 	// timestamp, unless it is 0, makes the client resume transactions.
 	timestamp uint64
+	// bulkCalls, unless it is nil, receives the calls of SendBulkCalls. They get no reply.
+	bulkCalls chan *pb.Call
 
 	address     string
 	server      *grpc.Server
@@ -69,6 +71,21 @@ func (n *fakeNode) Session(stream pb.StoreService_SessionServer) error {
 	}
 }
 
+func (n *fakeNode) SendBulkCalls(stream pb.StoreService_SendBulkCallsServer) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		for _, call := range request.Calls {
+			select {
+			case n.bulkCalls <- call:
+			case <-stream.Context().Done():
+			}
+		}
+	}
+}
+
 func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse {
 	n.pause.RLock()
 	defer n.pause.RUnlock()
@@ -82,6 +99,9 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 		}
 		if shard := slices.Index(n.leaders, n); shard >= 0 {
 			response.Placement.ServingShards = []uint32{uint32(shard)}
+		}
+		if n.bulkCalls != nil {
+			response.Placement.SessionId = 1
 		}
 		n.pingCount.Add(1)
 	}

@@ -8,12 +8,15 @@ import (
 
 // assignID gives a first call one of the stream's reserved IDs, which names the transaction if the reply is lost. It returns false
 // if none is left for a pipelined call, which could not be resolved. It needs s.mutex, because IDs must be sent in order.
-func (s *stream) assignID(call *pb.Call) bool {
+func (s *stream) assignID(selected *input, call *pb.Call) bool {
 	if call.TxnSequence = 0; !call.Begin || call.Resume != nil {
 		return true
 	}
 	reserved := s.placement.Load().GetReservedIds()
-	sequence := max(s.lastSequence+1, reserved.GetFirstSequence())
+	if selected == &s.bulk {
+		reserved = s.placement.Load().GetBulkReservedIds()
+	}
+	sequence := max(selected.lastSequence+1, reserved.GetFirstSequence())
 	usedCount, count := sequence-reserved.GetFirstSequence(), uint64(reserved.GetCount())
 	if usedCount > count/4 && usedCount%(max(count/16, 1)) == 0 {
 		s.sendPing()
@@ -24,7 +27,7 @@ func (s *stream) assignID(call *pb.Call) bool {
 	if usedCount >= count {
 		return false
 	}
-	s.lastSequence, call.TxnSequence = sequence, sequence
+	selected.lastSequence, call.TxnSequence = sequence, sequence
 	return true
 }
 

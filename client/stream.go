@@ -23,26 +23,37 @@ type stream struct {
 	isPingDue  atomic.Bool
 	clock      clusterClock
 
-	mutex        sync.Mutex
-	queue        rpcbatch.Queue
-	quotas       beginquota.Limiter
+	mutex      sync.Mutex
+	main, bulk input
+	quotas     beginquota.Limiter
+	// pinnedInputs has, by handle, the input of each open transaction that has sent a bulk call or a resume without a reply.
+	pinnedInputs map[uint64]*input
 	pending      map[uint64]replyChannel // by handle; nil once the stream has ended
 	txns         map[uint64]*Txn         // the open ones that belong to no pipeline, by handle
 	lastHandle   uint64
-	lastSequence uint64 // of a reserved ID
+}
+
+func newStream(c *connection, session grpc.ClientStream) *stream {
+	return &stream{
+		connection: c, session: session, main: input{queued: c.queued},
+		pinnedInputs: map[uint64]*input{}, pending: map[uint64]replyChannel{}, txns: map[uint64]*Txn{},
+	}
 }
 
 // sendAwaitedCall queues a call whose reply goes to txn.replies, after assigning a handle if it is the first.
 // It returns false if the stream has ended.
 func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
 	s.mutex.Lock()
-	if s.pending == nil || !s.assignID(call) {
+	if call.Begin {
+		s.lastHandle++
+		call.Handle = s.lastHandle
+	}
+	selected := s.selectInput(call)
+	if s.pending == nil || !s.assignID(selected, call) {
 		s.mutex.Unlock()
 		return false
 	}
 	if call.Begin {
-		s.lastHandle++
-		call.Handle = s.lastHandle
 		s.openCount.Add(1)
 		s.txns[call.Handle] = txn
 	}
@@ -50,23 +61,21 @@ func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
 		s.pending[call.Handle] = txn.replies
 		txn.pendingMove = s.selectMove(txn, failover.PendingCall{Operation: call.Operation})
 	}
-	wasEmpty := s.queue.GetByteCount() == 0
-	s.queueCall(call)
+	wasEmpty := s.queueCall(selected, call)
 	s.mutex.Unlock()
 	s.connection.pacer.expediteHolder(txn)
 	if wasEmpty {
-		s.connection.queued.Notify()
+		selected.queued.Notify()
 	}
 	return true
 }
 
 func (s *stream) removeTxn(txn *Txn) {
 	s.openCount.Add(-1)
-	if isAsync := txn.handle>>(slotBits+sequenceBits) != 0; !isAsync {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.txns, txn.handle)
-	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.txns, txn.handle)
+	delete(s.pinnedInputs, txn.handle)
 }
 
 // sendCancel queues a cancel, which has no reply of its own. An evacuated connection still sends it.
@@ -82,13 +91,14 @@ func (s *stream) sendPing() {
 // sendCall queues a call for which no goroutine waits. It returns false if the stream has ended.
 func (s *stream) sendCall(call *pb.Call) bool {
 	s.mutex.Lock()
-	isOpen, wasEmpty := s.pending != nil && s.assignID(call), s.queue.GetByteCount() == 0
+	selected := s.selectInput(call)
+	isOpen, wasEmpty := s.pending != nil && s.assignID(selected, call), false
 	if isOpen || call.Operation == pb.Operation_OPERATION_CANCEL {
-		s.queueCall(call)
+		wasEmpty = s.queueCall(selected, call)
 	}
 	s.mutex.Unlock()
 	if wasEmpty {
-		s.connection.queued.Notify()
+		selected.queued.Notify()
 	}
 	return isOpen
 }
@@ -100,7 +110,7 @@ func (s *stream) takeMessages(destination []rpcbatch.Message) []rpcbatch.Message
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.queue.TakeMessages(destination)
+	return s.main.queue.TakeMessages(destination)
 }
 
 // receiveResponses runs until the stream fails.

@@ -318,6 +318,97 @@ func (x *SessionRequest) GetCalls() []*Call {
 	return nil
 }
 
+// SendBulkCallsRequest is a batch of calls, which are started in order.
+type SendBulkCallsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Placement.session_id. The first request has only this field, and the others only calls.
+	SessionId     uint64 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SendBulkCallsRequest) Reset() {
+	*x = SendBulkCallsRequest{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SendBulkCallsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SendBulkCallsRequest) ProtoMessage() {}
+
+func (x *SendBulkCallsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SendBulkCallsRequest.ProtoReflect.Descriptor instead.
+func (*SendBulkCallsRequest) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SendBulkCallsRequest) GetCalls() []*Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *SendBulkCallsRequest) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+// SendBulkCallsResponse follows the client's half-close, or the end of the Session.
+type SendBulkCallsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SendBulkCallsResponse) Reset() {
+	*x = SendBulkCallsResponse{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SendBulkCallsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SendBulkCallsResponse) ProtoMessage() {}
+
+func (x *SendBulkCallsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SendBulkCallsResponse.ProtoReflect.Descriptor instead.
+func (*SendBulkCallsResponse) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{2}
+}
+
 // SessionResponse is a batch of replies.
 type SessionResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -335,7 +426,7 @@ type SessionResponse struct {
 
 func (x *SessionResponse) Reset() {
 	*x = SessionResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	mi := &file_edgechase_v1_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +438,7 @@ func (x *SessionResponse) String() string {
 func (*SessionResponse) ProtoMessage() {}
 
 func (x *SessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	mi := &file_edgechase_v1_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +451,7 @@ func (x *SessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionResponse.ProtoReflect.Descriptor instead.
 func (*SessionResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SessionResponse) GetReplies() []*Reply {
@@ -409,7 +500,7 @@ type BeginQuota struct {
 
 func (x *BeginQuota) Reset() {
 	*x = BeginQuota{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[2]
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +512,7 @@ func (x *BeginQuota) String() string {
 func (*BeginQuota) ProtoMessage() {}
 
 func (x *BeginQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[2]
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +525,7 @@ func (x *BeginQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginQuota.ProtoReflect.Descriptor instead.
 func (*BeginQuota) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BeginQuota) GetClass() string {
@@ -491,14 +582,18 @@ type Placement struct {
 	// The node's zone, or empty. Prefer another zone for a resume, because a zone can fail as a whole.
 	Zone string `protobuf:"bytes,13,opt,name=zone,proto3" json:"zone,omitempty"`
 	// IDs for this stream's transactions that begin with OPERATION_COMMIT_STEPS.
-	ReservedIds   *ReservedIDs `protobuf:"bytes,20,opt,name=reserved_ids,json=reservedIds,proto3" json:"reserved_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReservedIds *ReservedIDs `protobuf:"bytes,20,opt,name=reserved_ids,json=reservedIds,proto3" json:"reserved_ids,omitempty"`
+	// Names this stream to SendBulkCalls. It is 0 if the node lacks that method.
+	SessionId uint64 `protobuf:"varint,21,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// Like reserved_ids, for the transactions that begin on SendBulkCalls.
+	BulkReservedIds *ReservedIDs `protobuf:"bytes,22,opt,name=bulk_reserved_ids,json=bulkReservedIds,proto3" json:"bulk_reserved_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +605,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +618,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Placement) GetLoopCount() uint32 {
@@ -596,6 +691,20 @@ func (x *Placement) GetReservedIds() *ReservedIDs {
 	return nil
 }
 
+func (x *Placement) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *Placement) GetBulkReservedIds() *ReservedIDs {
+	if x != nil {
+		return x.BulkReservedIds
+	}
+	return nil
+}
+
 // ReservedIDs lets a client know a transaction's ID before its first reply, which may be lost. Use the sequence
 // numbers in increasing order, from the latest range. A ping gets a new one once a quarter is used or it is a second old.
 // The ID is coordinator as 8 hexadecimal digits, followed by the sequence number as 16.
@@ -610,7 +719,7 @@ type ReservedIDs struct {
 
 func (x *ReservedIDs) Reset() {
 	*x = ReservedIDs{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +731,7 @@ func (x *ReservedIDs) String() string {
 func (*ReservedIDs) ProtoMessage() {}
 
 func (x *ReservedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +744,7 @@ func (x *ReservedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservedIDs.ProtoReflect.Descriptor instead.
 func (*ReservedIDs) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReservedIDs) GetCoordinator() uint32 {
@@ -717,7 +826,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +838,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +851,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Call) GetHandle() uint64 {
@@ -901,7 +1010,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1022,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1035,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Step) GetKind() StepKind {
@@ -986,7 +1095,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1107,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1120,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resume) GetTxnId() string {
@@ -1048,7 +1157,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1169,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1182,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1133,7 +1242,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1254,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1267,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reply) GetHandle() uint64 {
@@ -1266,7 +1375,7 @@ type LockConflict struct {
 
 func (x *LockConflict) Reset() {
 	*x = LockConflict{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1387,7 @@ func (x *LockConflict) String() string {
 func (*LockConflict) ProtoMessage() {}
 
 func (x *LockConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1400,7 @@ func (x *LockConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockConflict.ProtoReflect.Descriptor instead.
 func (*LockConflict) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockConflict) GetKey() []byte {
@@ -1326,7 +1435,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1447,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1460,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Row) GetValue() []byte {
@@ -1380,7 +1489,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1501,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1514,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Deadlock) GetCertificateId() string {
@@ -1437,7 +1546,7 @@ type CycleMember struct {
 
 func (x *CycleMember) Reset() {
 	*x = CycleMember{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1558,7 @@ func (x *CycleMember) String() string {
 func (*CycleMember) ProtoMessage() {}
 
 func (x *CycleMember) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1571,7 @@ func (x *CycleMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleMember.ProtoReflect.Descriptor instead.
 func (*CycleMember) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CycleMember) GetTxnId() string {
@@ -1523,7 +1632,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1644,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1657,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetOutcomeRequest) GetTxnId() string {
@@ -1589,7 +1698,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1710,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1723,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -1647,7 +1756,7 @@ type ListLeadersRequest struct {
 
 func (x *ListLeadersRequest) Reset() {
 	*x = ListLeadersRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1768,7 @@ func (x *ListLeadersRequest) String() string {
 func (*ListLeadersRequest) ProtoMessage() {}
 
 func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1781,7 @@ func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ListLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 // ListLeadersResponse is a routing hint, which may be out of date.
@@ -1686,7 +1795,7 @@ type ListLeadersResponse struct {
 
 func (x *ListLeadersResponse) Reset() {
 	*x = ListLeadersResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1807,7 @@ func (x *ListLeadersResponse) String() string {
 func (*ListLeadersResponse) ProtoMessage() {}
 
 func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1820,7 @@ func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ListLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListLeadersResponse) GetClientAddresses() []string {
@@ -1727,7 +1836,12 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x18edgechase/v1/store.proto\x12\fedgechase.v1\":\n" +
 	"\x0eSessionRequest\x12(\n" +
-	"\x05calls\x18\x01 \x03(\v2\x12.edgechase.v1.CallR\x05calls\"\xd0\x01\n" +
+	"\x05calls\x18\x01 \x03(\v2\x12.edgechase.v1.CallR\x05calls\"_\n" +
+	"\x14SendBulkCallsRequest\x12(\n" +
+	"\x05calls\x18\x01 \x03(\v2\x12.edgechase.v1.CallR\x05calls\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x04R\tsessionId\"\x17\n" +
+	"\x15SendBulkCallsResponse\"\xd0\x01\n" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.edgechase.v1.ReplyR\areplies\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x125\n" +
@@ -1739,7 +1853,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\x1c\n" +
-	"\tunlimited\x18\x04 \x01(\bR\tunlimited\"\xdc\x02\n" +
+	"\tunlimited\x18\x04 \x01(\bR\tunlimited\"\xc2\x03\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x01 \x01(\rR\tloopCount\x12\x1f\n" +
@@ -1754,7 +1868,10 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\bisolated\x18\v \x01(\bR\bisolated\x12#\n" +
 	"\rresumes_steps\x18\f \x01(\bR\fresumesSteps\x12\x12\n" +
 	"\x04zone\x18\r \x01(\tR\x04zone\x12<\n" +
-	"\freserved_ids\x18\x14 \x01(\v2\x19.edgechase.v1.ReservedIDsR\vreservedIds\"l\n" +
+	"\freserved_ids\x18\x14 \x01(\v2\x19.edgechase.v1.ReservedIDsR\vreservedIds\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x15 \x01(\x04R\tsessionId\x12E\n" +
+	"\x11bulk_reserved_ids\x18\x16 \x01(\v2\x19.edgechase.v1.ReservedIDsR\x0fbulkReservedIds\"l\n" +
 	"\vReservedIDs\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\aR\vcoordinator\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x06R\rfirstSequence\x12\x14\n" +
@@ -1883,9 +2000,10 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x0fOUTCOME_UNKNOWN\x10\n" +
 	"\x12\x1c\n" +
 	"\x18OUTCOME_INVALID_ARGUMENT\x10\v\x12\x1c\n" +
-	"\x18OUTCOME_CONDITION_FAILED\x10\f2\xff\x01\n" +
+	"\x18OUTCOME_CONDITION_FAILED\x10\f2\xdb\x02\n" +
 	"\fStoreService\x12J\n" +
-	"\aSession\x12\x1c.edgechase.v1.SessionRequest\x1a\x1d.edgechase.v1.SessionResponse(\x010\x01\x12O\n" +
+	"\aSession\x12\x1c.edgechase.v1.SessionRequest\x1a\x1d.edgechase.v1.SessionResponse(\x010\x01\x12Z\n" +
+	"\rSendBulkCalls\x12\".edgechase.v1.SendBulkCallsRequest\x1a#.edgechase.v1.SendBulkCallsResponse(\x01\x12O\n" +
 	"\n" +
 	"GetOutcome\x12\x1f.edgechase.v1.GetOutcomeRequest\x1a .edgechase.v1.GetOutcomeResponse\x12R\n" +
 	"\vListLeaders\x12 .edgechase.v1.ListLeadersRequest\x1a!.edgechase.v1.ListLeadersResponseB=Z;github.com/edgechase/edgechase/api/edgechase/v1;edgechasev1b\x06proto3"
@@ -1903,58 +2021,64 @@ func file_edgechase_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_edgechase_v1_store_proto_goTypes = []any{
-	(Operation)(0),              // 0: edgechase.v1.Operation
-	(StepKind)(0),               // 1: edgechase.v1.StepKind
-	(Outcome)(0),                // 2: edgechase.v1.Outcome
-	(*SessionRequest)(nil),      // 3: edgechase.v1.SessionRequest
-	(*SessionResponse)(nil),     // 4: edgechase.v1.SessionResponse
-	(*BeginQuota)(nil),          // 5: edgechase.v1.BeginQuota
-	(*Placement)(nil),           // 6: edgechase.v1.Placement
-	(*ReservedIDs)(nil),         // 7: edgechase.v1.ReservedIDs
-	(*Call)(nil),                // 8: edgechase.v1.Call
-	(*Step)(nil),                // 9: edgechase.v1.Step
-	(*Resume)(nil),              // 10: edgechase.v1.Resume
-	(*Write)(nil),               // 11: edgechase.v1.Write
-	(*Reply)(nil),               // 12: edgechase.v1.Reply
-	(*LockConflict)(nil),        // 13: edgechase.v1.LockConflict
-	(*Row)(nil),                 // 14: edgechase.v1.Row
-	(*Deadlock)(nil),            // 15: edgechase.v1.Deadlock
-	(*CycleMember)(nil),         // 16: edgechase.v1.CycleMember
-	(*GetOutcomeRequest)(nil),   // 17: edgechase.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),  // 18: edgechase.v1.GetOutcomeResponse
-	(*ListLeadersRequest)(nil),  // 19: edgechase.v1.ListLeadersRequest
-	(*ListLeadersResponse)(nil), // 20: edgechase.v1.ListLeadersResponse
+	(Operation)(0),                // 0: edgechase.v1.Operation
+	(StepKind)(0),                 // 1: edgechase.v1.StepKind
+	(Outcome)(0),                  // 2: edgechase.v1.Outcome
+	(*SessionRequest)(nil),        // 3: edgechase.v1.SessionRequest
+	(*SendBulkCallsRequest)(nil),  // 4: edgechase.v1.SendBulkCallsRequest
+	(*SendBulkCallsResponse)(nil), // 5: edgechase.v1.SendBulkCallsResponse
+	(*SessionResponse)(nil),       // 6: edgechase.v1.SessionResponse
+	(*BeginQuota)(nil),            // 7: edgechase.v1.BeginQuota
+	(*Placement)(nil),             // 8: edgechase.v1.Placement
+	(*ReservedIDs)(nil),           // 9: edgechase.v1.ReservedIDs
+	(*Call)(nil),                  // 10: edgechase.v1.Call
+	(*Step)(nil),                  // 11: edgechase.v1.Step
+	(*Resume)(nil),                // 12: edgechase.v1.Resume
+	(*Write)(nil),                 // 13: edgechase.v1.Write
+	(*Reply)(nil),                 // 14: edgechase.v1.Reply
+	(*LockConflict)(nil),          // 15: edgechase.v1.LockConflict
+	(*Row)(nil),                   // 16: edgechase.v1.Row
+	(*Deadlock)(nil),              // 17: edgechase.v1.Deadlock
+	(*CycleMember)(nil),           // 18: edgechase.v1.CycleMember
+	(*GetOutcomeRequest)(nil),     // 19: edgechase.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),    // 20: edgechase.v1.GetOutcomeResponse
+	(*ListLeadersRequest)(nil),    // 21: edgechase.v1.ListLeadersRequest
+	(*ListLeadersResponse)(nil),   // 22: edgechase.v1.ListLeadersResponse
 }
 var file_edgechase_v1_store_proto_depIdxs = []int32{
-	8,  // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
-	12, // 1: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
-	6,  // 2: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
-	5,  // 3: edgechase.v1.SessionResponse.begin_quotas:type_name -> edgechase.v1.BeginQuota
-	7,  // 4: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
-	0,  // 5: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
-	11, // 6: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
-	10, // 7: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
-	9,  // 8: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
-	1,  // 9: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
-	2,  // 10: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
-	14, // 11: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
-	15, // 12: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
-	13, // 13: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
-	16, // 14: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
-	2,  // 15: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
-	3,  // 16: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
-	17, // 17: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
-	19, // 18: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
-	4,  // 19: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
-	18, // 20: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
-	20, // 21: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
+	10, // 1: edgechase.v1.SendBulkCallsRequest.calls:type_name -> edgechase.v1.Call
+	14, // 2: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
+	8,  // 3: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
+	7,  // 4: edgechase.v1.SessionResponse.begin_quotas:type_name -> edgechase.v1.BeginQuota
+	9,  // 5: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
+	9,  // 6: edgechase.v1.Placement.bulk_reserved_ids:type_name -> edgechase.v1.ReservedIDs
+	0,  // 7: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
+	13, // 8: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
+	12, // 9: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
+	11, // 10: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
+	1,  // 11: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
+	2,  // 12: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
+	16, // 13: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
+	17, // 14: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
+	15, // 15: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
+	18, // 16: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
+	2,  // 17: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
+	3,  // 18: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
+	4,  // 19: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
+	19, // 20: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
+	21, // 21: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
+	6,  // 22: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
+	5,  // 23: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
+	20, // 24: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
+	22, // 25: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_edgechase_v1_store_proto_init() }
@@ -1962,14 +2086,14 @@ func file_edgechase_v1_store_proto_init() {
 	if File_edgechase_v1_store_proto != nil {
 		return
 	}
-	file_edgechase_v1_store_proto_msgTypes[6].OneofWrappers = []any{}
+	file_edgechase_v1_store_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgechase_v1_store_proto_rawDesc), len(file_edgechase_v1_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	StoreService_Session_FullMethodName     = "/edgechase.v1.StoreService/Session"
-	StoreService_GetOutcome_FullMethodName  = "/edgechase.v1.StoreService/GetOutcome"
-	StoreService_ListLeaders_FullMethodName = "/edgechase.v1.StoreService/ListLeaders"
+	StoreService_Session_FullMethodName       = "/edgechase.v1.StoreService/Session"
+	StoreService_SendBulkCalls_FullMethodName = "/edgechase.v1.StoreService/SendBulkCalls"
+	StoreService_GetOutcome_FullMethodName    = "/edgechase.v1.StoreService/GetOutcome"
+	StoreService_ListLeaders_FullMethodName   = "/edgechase.v1.StoreService/ListLeaders"
 )
 
 // StoreServiceClient is the client API for StoreService service.
@@ -33,6 +34,10 @@ type StoreServiceClient interface {
 	// Session carries any number of concurrent transactions. When the stream ends,
 	// those that have not started to commit are rolled back.
 	Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SessionRequest, SessionResponse], error)
+	// SendBulkCalls is a second input of a Session on the same connection, for calls with large values. A node
+	// stops reading an input whose commits it cannot keep up with, which then does not delay the other. Replies
+	// arrive on the Session, and the stream ends with it. Calls on different inputs can overtake each other.
+	SendBulkCalls(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SendBulkCallsRequest, SendBulkCallsResponse], error)
 	// GetOutcome settles a commit whose reply was lost. If the transaction has not
 	// committed, the call ensures that it never will.
 	GetOutcome(ctx context.Context, in *GetOutcomeRequest, opts ...grpc.CallOption) (*GetOutcomeResponse, error)
@@ -60,6 +65,19 @@ func (c *storeServiceClient) Session(ctx context.Context, opts ...grpc.CallOptio
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StoreService_SessionClient = grpc.BidiStreamingClient[SessionRequest, SessionResponse]
+
+func (c *storeServiceClient) SendBulkCalls(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SendBulkCallsRequest, SendBulkCallsResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &StoreService_ServiceDesc.Streams[1], StoreService_SendBulkCalls_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SendBulkCallsRequest, SendBulkCallsResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type StoreService_SendBulkCallsClient = grpc.ClientStreamingClient[SendBulkCallsRequest, SendBulkCallsResponse]
 
 func (c *storeServiceClient) GetOutcome(ctx context.Context, in *GetOutcomeRequest, opts ...grpc.CallOption) (*GetOutcomeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -90,6 +108,10 @@ type StoreServiceServer interface {
 	// Session carries any number of concurrent transactions. When the stream ends,
 	// those that have not started to commit are rolled back.
 	Session(grpc.BidiStreamingServer[SessionRequest, SessionResponse]) error
+	// SendBulkCalls is a second input of a Session on the same connection, for calls with large values. A node
+	// stops reading an input whose commits it cannot keep up with, which then does not delay the other. Replies
+	// arrive on the Session, and the stream ends with it. Calls on different inputs can overtake each other.
+	SendBulkCalls(grpc.ClientStreamingServer[SendBulkCallsRequest, SendBulkCallsResponse]) error
 	// GetOutcome settles a commit whose reply was lost. If the transaction has not
 	// committed, the call ensures that it never will.
 	GetOutcome(context.Context, *GetOutcomeRequest) (*GetOutcomeResponse, error)
@@ -107,6 +129,9 @@ type UnimplementedStoreServiceServer struct{}
 
 func (UnimplementedStoreServiceServer) Session(grpc.BidiStreamingServer[SessionRequest, SessionResponse]) error {
 	return status.Error(codes.Unimplemented, "method Session not implemented")
+}
+func (UnimplementedStoreServiceServer) SendBulkCalls(grpc.ClientStreamingServer[SendBulkCallsRequest, SendBulkCallsResponse]) error {
+	return status.Error(codes.Unimplemented, "method SendBulkCalls not implemented")
 }
 func (UnimplementedStoreServiceServer) GetOutcome(context.Context, *GetOutcomeRequest) (*GetOutcomeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetOutcome not implemented")
@@ -141,6 +166,13 @@ func _StoreService_Session_Handler(srv interface{}, stream grpc.ServerStream) er
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StoreService_SessionServer = grpc.BidiStreamingServer[SessionRequest, SessionResponse]
+
+func _StoreService_SendBulkCalls_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(StoreServiceServer).SendBulkCalls(&grpc.GenericServerStream[SendBulkCallsRequest, SendBulkCallsResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type StoreService_SendBulkCallsServer = grpc.ClientStreamingServer[SendBulkCallsRequest, SendBulkCallsResponse]
 
 func _StoreService_GetOutcome_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetOutcomeRequest)
@@ -199,6 +231,11 @@ var StoreService_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Session",
 			Handler:       _StoreService_Session_Handler,
 			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "SendBulkCalls",
+			Handler:       _StoreService_SendBulkCalls_Handler,
 			ClientStreams: true,
 		},
 	},

@@ -171,7 +171,7 @@ func (t *transaction) getActivity() admission.Activity {
 		return admission.ActivityExclusiveWait
 	case t.hasPendingCall() && t.call.deferral != deferralQueued: // A read is deferred while its client reads no replies.
 		return admission.ActivityClusterWait
-	case t.session.IsBlocked(): // Its next call may be in the stream.
+	case t.session.IsBlocked() || t.session.Bulk.IsBlocked(): // Its next call may be in the stream.
 		return admission.ActivityClusterWait
 	default:
 		return admission.ActivityClientWait

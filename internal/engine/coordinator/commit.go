@@ -48,7 +48,7 @@ func (d *commitDriver) commitWrites(txn *transaction, writes []*pb.Write) ending
 		return ending{outcome: model.OutcomeCommitted}
 	}
 	txn.becomePreparing()
-	txn.session.commits.addCommit(txn, writeBytes)
+	txn.backlog.addCommit(txn, writeBytes)
 	d.encodeRequests(txn, writes, writeBytes)
 	if !txn.hasAwaitedParticipant() {
 		txn.becomeDeciding()

@@ -1,18 +1,18 @@
 package coordinator
 
 const (
-	// maxCommitBacklogBytes bounds the values of a loop's unfinished commits. Admission cannot: a client
+	// maxCommitBacklogBytes bounds the values of a loop's unfinished commits, for bulk inputs and for the others. Admission cannot: a client
 	// may open any number of slow transactions, each of which holds locks, and then commit them all at once.
 	maxCommitBacklogBytes = 32 << 20
 	// A session with under minBlockedSessionBytes of them is never blocked, so small commits continue beside a flood.
 	minBlockedSessionBytes = 64 << 10
 )
 
-// commitBacklog is one session's share of the unfinished commits. A commit waits for no call of any
+// commitBacklog is one Input's share of the unfinished commits. A commit waits for no call of any
 // client, so blocking the session's input cannot keep it from finishing.
 type commitBacklog struct {
 	byteCount int
-	// loopByteCount is the sum of byteCount over the loop's sessions, closed ones included.
+	// loopByteCount is the sum of byteCount over the loop's inputs of the same kind, closed ones included.
 	loopByteCount *int
 	waiters       []func()
 }
@@ -22,7 +22,7 @@ func (b *commitBacklog) isFull() bool {
 }
 
 func (b *commitBacklog) addCommit(txn *transaction, writeBytes int) {
-	txn.backlog, txn.backlogBytes = b, writeBytes
+	txn.backlogBytes = writeBytes
 	b.byteCount += writeBytes
 	*b.loopByteCount += writeBytes
 }
@@ -39,9 +39,9 @@ func (b *commitBacklog) removeCommit(txn *transaction) {
 }
 
 // IsBlocked reports whether the caller should stop reading calls, because too many values wait for their commit.
-func (s *Session) IsBlocked() bool { return s.commits.isFull() }
+func (i *Input) IsBlocked() bool { return i.commits.isFull() }
 
 // NotifyWhenUnblocked requires IsBlocked. It has notify called once, which must not use the Coordinator.
-func (s *Session) NotifyWhenUnblocked(notify func()) {
-	s.commits.waiters = append(s.commits.waiters, notify)
+func (i *Input) NotifyWhenUnblocked(notify func()) {
+	i.commits.waiters = append(i.commits.waiters, notify)
 }

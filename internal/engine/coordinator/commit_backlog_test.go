@@ -27,3 +27,17 @@ func TestBacklogOfCommitsBlocksOnlyItsSessionsUntilItShrinks(t *testing.T) {
 	require.Equal(t, 1, notifiedCount)
 	require.Zero(t, c.commitBacklogBytes)
 }
+
+func TestBacklogOfBulkCommitsBlocksOnlyTheBulkInput(t *testing.T) {
+	c := newTestCoordinator()
+	var txn *transaction
+	for range maxCommitBacklogBytes/model.MaxValueBytes + 1 {
+		txn = beginTestTxn(c, makeBeginCall("{0}a"))
+		grantRequest(c, txn)
+		writes := []*pb.Write{{Key: []byte("{0}a"), Value: make([]byte, model.MaxValueBytes)}}
+		txn.session.Bulk.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, Writes: writes})
+	}
+	require.True(t, txn.session.Bulk.IsBlocked())
+	require.False(t, txn.session.IsBlocked())
+	require.False(t, startTestCommit(c, "{0}b", minBlockedSessionBytes).session.IsBlocked())
+}

@@ -67,8 +67,8 @@ type Coordinator struct {
 	maxAges      MaxAges // at the last check
 	detection    wire.DetectionTraffic
 	sessionCount uint64
-	// commitBacklogBytes is commitBacklog.loopByteCount.
-	commitBacklogBytes int
+	// commitBacklogBytes is commitBacklog.loopByteCount, and bulkBacklogBytes that of the bulk inputs.
+	commitBacklogBytes, bulkBacklogBytes int
 
 	// Reused buffers. Nothing in them outlives one call.
 	codec        codec.Codec

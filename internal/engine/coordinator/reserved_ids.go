@@ -15,7 +15,7 @@ const (
 	maxReservedIDAge = 900 * time.Millisecond
 )
 
-// reservedIDs are the Timestamps that only one session may use as a TxnID.Sequence.
+// reservedIDs are the Timestamps that only one Input may use as a TxnID.Sequence.
 type reservedIDs struct {
 	// starts has the first number of each recent range, newest first. Calls of the older ones may still be on their way.
 	starts [4]uint64
@@ -23,15 +23,15 @@ type reservedIDs struct {
 	lastUsed uint64
 }
 
-// ReserveIDs returns the session's current range, after replacing it if it is old or a quarter is used.
-func (s *Session) ReserveIDs() *pb.ReservedIDs {
-	context, r := s.coordinator.Context, &s.reserved
+// ReserveIDs returns the input's current range, after replacing it if it is old or a quarter is used.
+func (i *Input) ReserveIDs() *pb.ReservedIDs {
+	context, r := i.session.coordinator.Context, &i.reserved
 	if now := uint64(context.NextTimestamp()); now > r.starts[0]+uint64(maxReservedIDAge) || r.lastUsed >= r.starts[0]+reservedIDCount/4 {
 		copy(r.starts[1:], r.starts[:])
 		r.starts[0] = now
 		context.ObserveTimestamp(model.Timestamp(now + reservedIDCount))
 	}
-	return &pb.ReservedIDs{Coordinator: s.coordinator.txns.coordinatorID, FirstSequence: r.starts[0], Count: reservedIDCount}
+	return &pb.ReservedIDs{Coordinator: i.session.coordinator.txns.coordinatorID, FirstSequence: r.starts[0], Count: reservedIDCount}
 }
 
 // takeSequence marks sequence, unless it is 0, as used, or returns why the call cannot have it.

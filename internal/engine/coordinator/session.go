@@ -19,26 +19,37 @@ const resumeLimitFactor = 2
 
 // Session is the transactions of one client stream.
 type Session struct {
+	Input
+	// Bulk is a second Input, for calls with large values.
+	Bulk        Input
 	coordinator *Coordinator
 	send        func(*pb.Reply)
 	txns        flatmap.Map[uint64, *transaction] // by handle
 	isClosed    bool
 	reads       deferredReads
-	commits     commitBacklog
-	reserved    reservedIDs
 	quotas      beginQuotas
 	onIsolation func()
 	// defaultClass is the class of the transactions that name none.
 	defaultClass string
 }
 
+// Input is one ordered sequence of a Session's calls.
+type Input struct {
+	session  *Session
+	commits  commitBacklog
+	reserved reservedIDs
+}
+
 // OpenSession starts a session. send must encode or copy each reply before it returns.
 func (c *Coordinator) OpenSession(send func(*pb.Reply)) *Session {
 	c.sessionCount++
-	return &Session{
-		coordinator: c, send: send, commits: commitBacklog{loopByteCount: &c.commitBacklogBytes},
+	s := &Session{
+		coordinator: c, send: send,
 		defaultClass: fmt.Sprintf("stream %d.%d.%d", c.Context.Node, c.Context.LoopIndex, c.sessionCount),
 	}
+	s.Input = Input{session: s, commits: commitBacklog{loopByteCount: &c.commitBacklogBytes}}
+	s.Bulk = Input{session: s, commits: commitBacklog{loopByteCount: &c.bulkBacklogBytes}}
+	return s
 }
 
 // Close ends the session's transactions, except for those that are committing. No reply or isolation notice follows.
@@ -69,7 +80,9 @@ func (s *Session) PrefetchTxns(calls []*pb.Call) {
 }
 
 // HandleCall starts call. It retains only the label.
-func (s *Session) HandleCall(call *pb.Call) {
+func (i *Input) HandleCall(call *pb.Call) { i.session.handleCall(i, call) }
+
+func (s *Session) handleCall(input *Input, call *pb.Call) {
 	if s.isClosed {
 		return
 	}
@@ -83,7 +96,7 @@ func (s *Session) HandleCall(call *pb.Call) {
 		}
 	case txn != nil && txn.failureLookup.hasStarted():
 		c.txns.failureLookups.cancelLookup(txn)
-		s.HandleCall(call)
+		s.handleCall(input, call)
 	case call.GetOperation() == pb.Operation_OPERATION_CANCEL:
 		if txn != nil {
 			c.locks.abort(txn, model.OutcomeCanceled)
@@ -92,7 +105,7 @@ func (s *Session) HandleCall(call *pb.Call) {
 			}
 		}
 	case txn == nil:
-		s.beginTxn(call)
+		s.beginTxn(input, call)
 	case call.GetOperation() == pb.Operation_OPERATION_RESUME:
 		c.locks.abort(txn, model.OutcomeCanceled) // The handle is in use, and the call has no reply.
 	case txn.hasEnded():
@@ -107,18 +120,20 @@ func (s *Session) HandleCall(call *pb.Call) {
 	case call.GetBegin():
 		s.endIdle(txn, makeInvalid("begin is set, but handle %d is in use", txn.handle))
 	case txn.isResuming():
+		txn.backlog = &input.commits
 		c.resumes.deferCall(txn, call)
 	default:
+		txn.backlog = &input.commits
 		s.startCall(txn, call)
 	}
 }
 
-func (s *Session) beginTxn(call *pb.Call) {
+func (s *Session) beginTxn(input *Input, call *pb.Call) {
 	c := s.coordinator
-	if call.GetOperation() != pb.Operation_OPERATION_COMMIT_STEPS && s.reserved.hasExpired(call.GetTxnSequence()) {
+	if call.GetOperation() != pb.Operation_OPERATION_COMMIT_STEPS && input.reserved.hasExpired(call.GetTxnSequence()) {
 		call.TxnSequence = 0 // Only a pipelined call depends on its ID for a lookup.
 	}
-	if end := s.checkBegin(call); end.outcome != model.OutcomeOpen {
+	if end := s.checkBegin(input, call); end.outcome != model.OutcomeOpen {
 		s.refuseBegin(call, end)
 		return
 	}
@@ -134,6 +149,7 @@ func (s *Session) beginTxn(call *pb.Call) {
 		callerLimits: callerLimits{idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), deadline: request.Deadline, periodStart: c.Context.Now()},
 		lockProgress: lockProgress{acceptsProvisional: call.GetAcceptsProvisional() || seededbug.IsActive(seededbug.ProvisionalForAll)},
 	}
+	txn.backlog = &input.commits
 	txn.ticket.Open(txn, limiter, request)
 	s.txns.Set(txn.handle, txn)
 	if call.GetResume() == nil {
@@ -165,8 +181,8 @@ func (s *Session) refuseBegin(call *pb.Call, end ending) {
 	}
 }
 
-func (s *Session) checkBegin(call *pb.Call) ending {
-	switch end := s.reserved.takeSequence(call.GetTxnSequence()); {
+func (s *Session) checkBegin(input *Input, call *pb.Call) ending {
+	switch end := input.reserved.takeSequence(call.GetTxnSequence()); {
 	case end.outcome != model.OutcomeOpen:
 		return end
 	case !call.GetBegin():

@@ -96,7 +96,7 @@ type commitProgress struct {
 	// program is set for a pipelined call, and lockPoint once that has all its locks.
 	program   *stepProgram
 	lockPoint model.Timestamp
-	// backlogBytes is the transaction's share of backlog, which stays that of its first session.
+	// backlogBytes is the transaction's share of backlog, which is that of the Input of its last call.
 	backlog      *commitBacklog
 	backlogBytes int
 	// primary is valid while isCommitting, and during a pipelined call.

@@ -3,13 +3,17 @@ package gateway
 import (
 	"slices"
 	"strings"
+	"time"
 
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
+	"github.com/edgechase/edgechase/internal/engine/coordinator"
 )
 
 const (
@@ -54,13 +58,34 @@ func makeMalformedError(cause error) error {
 	return status.Errorf(codes.InvalidArgument, "malformed SessionRequest: %v", cause)
 }
 
-func (s *session) receiveRequests() error {
+// receiver posts the calls of one of a session's two inputs. It belongs to one goroutine.
+type receiver struct {
+	*session
+	isBulk      bool
+	postedBytes *semaphore.Weighted
+	// lastBacklogNoticeTime is when acquirePostedBytes last sent a placement.
+	lastBacklogNoticeTime time.Time
+}
+
+func newReceiver(s *session, isBulk bool) *receiver {
+	return &receiver{session: s, isBulk: isBulk, postedBytes: semaphore.NewWeighted(maxPostedBytes)}
+}
+
+// getInput runs on the loop, and requires that the session is open.
+func (r *receiver) getInput() *coordinator.Input {
+	if r.isBulk {
+		return &r.transactions.Bulk
+	}
+	return &r.transactions.Input
+}
+
+func (r *receiver) receiveRequests(stream grpc.ServerStream) error {
 	var request rpcbatch.Message
 	for {
-		if err := s.stream.RecvMsg(&request); err != nil {
+		if err := stream.RecvMsg(&request); err != nil {
 			return err
 		}
-		if err := s.postRequest(request); err != nil {
+		if err := r.postRequest(request); err != nil {
 			// If the session has ended, this status is discarded.
 			return makeMalformedError(err)
 		}
@@ -68,12 +93,12 @@ func (s *session) receiveRequests() error {
 }
 
 // postRequest posts the calls of request to the loop in batches.
-func (s *session) postRequest(request rpcbatch.Message) error {
+func (r *receiver) postRequest(request rpcbatch.Message) error {
 	calls := make([]postedCall, 0, min(len(request)/typicalCallBytes+1, maxBatchCalls))
 	byteCount := 0
 	_, err := request.VisitElements(func(element []byte) error {
 		if len(calls) == maxBatchCalls || byteCount >= maxBatchBytes {
-			if err := s.postCalls(calls, byteCount, len(request)); err != nil {
+			if err := r.postCalls(calls, byteCount, len(request)); err != nil {
 				return err
 			}
 			calls, byteCount = nil, 0
@@ -92,54 +117,54 @@ func (s *session) postRequest(request rpcbatch.Message) error {
 	if err != nil {
 		return err
 	}
-	return s.postCalls(calls, byteCount, len(request))
+	return r.postCalls(calls, byteCount, len(request))
 }
 
 // postCalls blocks while the loop, the commits or the client are behind, which lets HTTP/2 flow
 // control slow the client down.
-func (s *session) postCalls(calls []postedCall, byteCount, requestBytes int) error {
-	if err := s.outbox.waitForSpace(s.ctx, requestBytes); err != nil {
+func (r *receiver) postCalls(calls []postedCall, byteCount, requestBytes int) error {
+	if err := r.outbox.waitForSpace(r.ctx, requestBytes); err != nil {
 		return err
 	}
 	weight := int64(min(byteCount+(len(calls)+1)*callOverheadBytes, maxPostedBytes))
-	if err := s.acquirePostedBytes(weight); err != nil {
+	if err := r.acquirePostedBytes(weight); err != nil {
 		return err
 	}
 	if len(calls) == 0 {
-		s.outbox.connection.uploads.pingedSession.Store(s)
-		s.postPing(weight)
+		r.outbox.connection.uploads.pingedSession.Store(r.session)
+		r.postPing(weight)
 		return nil
 	}
-	s.loop.Post(func() {
-		s.handleCalls(calls)
-		if s.transactions != nil && s.transactions.IsBlocked() {
-			s.transactions.NotifyWhenUnblocked(func() { s.postedBytes.Release(weight) })
+	r.loop.Post(func() {
+		r.handleCalls(calls)
+		if r.transactions != nil && r.getInput().IsBlocked() {
+			r.getInput().NotifyWhenUnblocked(func() { r.postedBytes.Release(weight) })
 		} else {
-			s.postedBytes.Release(weight)
+			r.postedBytes.Release(weight)
 		}
 	})
 	return nil
 }
 
 // handleCalls runs on the loop.
-func (s *session) handleCalls(calls []postedCall) {
-	if s.transactions == nil {
+func (r *receiver) handleCalls(calls []postedCall) {
+	if r.transactions == nil {
 		return
 	}
 	for _, posted := range calls {
 		prefetch.LoadSlice(posted.encoded)
 	}
 	for group := range slices.Chunk(calls, maxGroupCalls) {
-		if err := s.handleGroup(group); err != nil {
-			s.end(makeMalformedError(err))
-			s.closeTransactions(false) // A later call, such as a commit, may depend on the malformed one.
+		if err := r.handleGroup(group); err != nil {
+			r.end(makeMalformedError(err))
+			r.closeTransactions(false) // A later call, such as a commit, may depend on the malformed one.
 			return
 		}
 	}
 }
 
 // handleGroup handles all calls of group, or none if one is malformed.
-func (s *session) handleGroup(group []postedCall) error {
+func (r *receiver) handleGroup(group []postedCall) error {
 	calls := make([]*pb.Call, 0, maxGroupCalls)
 	for _, posted := range group {
 		if err := posted.decodeCall(); err != nil {
@@ -147,14 +172,14 @@ func (s *session) handleGroup(group []postedCall) error {
 		}
 		calls = append(calls, posted.decoded)
 	}
-	s.transactions.PrefetchTxns(calls)
+	r.transactions.PrefetchTxns(calls)
 	for _, call := range calls {
 		switch call.Operation {
 		case pb.Operation_OPERATION_CANCEL, pb.Operation_OPERATION_RESUME, pb.Operation_OPERATION_SUSPEND:
 		default:
-			s.pendingCount++
+			r.pendingCount++
 		}
-		s.transactions.HandleCall(call)
+		r.getInput().HandleCall(call)
 		call.ReturnToVTPool()
 	}
 	return nil

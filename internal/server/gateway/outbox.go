@@ -31,6 +31,8 @@ type outbox struct {
 	connection *watchedConnection
 	flushed    wakeup.Signal
 	sent       wakeup.Signal
+	// waitMutex lets one receiver at a time wait for sent, which wakes only one.
+	waitMutex sync.Mutex
 
 	mutex sync.Mutex
 	// endSession references the stream, so abandon clears it. Otherwise the cleanup
@@ -132,6 +134,8 @@ func (o *outbox) getBacklogBytes() int {
 
 // waitForSpace blocks the receiver, which holds a request of requestBytes, while the client is behind.
 func (o *outbox) waitForSpace(ctx context.Context, requestBytes int) error {
+	o.waitMutex.Lock()
+	defer o.waitMutex.Unlock()
 	for o.getBacklogBytes() >= backpressureBytes || o.isCongested() {
 		select {
 		case <-ctx.Done():

@@ -11,26 +11,26 @@ import (
 const maxPingDelay = 100 * time.Millisecond
 
 // postPing answers a ping in its turn, and also at maxPingDelay if that is earlier.
-func (s *session) postPing(weight int64) {
-	timer := time.AfterFunc(maxPingDelay, func() { s.loop.PostUrgent(s.answerPing) })
-	s.loop.Post(func() {
+func (r *receiver) postPing(weight int64) {
+	timer := time.AfterFunc(maxPingDelay, func() { r.loop.PostUrgent(r.answerPing) })
+	r.loop.Post(func() {
 		timer.Stop()
-		s.answerPing()
-		s.postedBytes.Release(weight)
+		r.answerPing()
+		r.postedBytes.Release(weight)
 	})
 }
 
 // acquirePostedBytes sends a placement every maxPingDelay while it blocks, because a ping may be among the unread requests.
-func (s *session) acquirePostedBytes(weight int64) error {
-	for !s.postedBytes.TryAcquire(weight) {
-		if time.Since(s.lastBacklogNoticeTime) >= maxPingDelay {
-			s.lastBacklogNoticeTime = time.Now()
-			s.loop.PostUrgent(s.answerPing)
+func (r *receiver) acquirePostedBytes(weight int64) error {
+	for !r.postedBytes.TryAcquire(weight) {
+		if time.Since(r.lastBacklogNoticeTime) >= maxPingDelay {
+			r.lastBacklogNoticeTime = time.Now()
+			r.loop.PostUrgent(r.answerPing)
 		}
-		ctx, cancel := context.WithTimeout(s.ctx, maxPingDelay)
-		err := s.postedBytes.Acquire(ctx, weight)
+		ctx, cancel := context.WithTimeout(r.ctx, maxPingDelay)
+		err := r.postedBytes.Acquire(ctx, weight)
 		cancel()
-		if err == nil || s.ctx.Err() != nil {
+		if err == nil || r.ctx.Err() != nil {
 			return err
 		}
 	}

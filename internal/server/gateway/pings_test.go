@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 )
 
 // queueingLoop keeps its callbacks until a test runs them.
@@ -20,9 +19,9 @@ func (l queueingLoop) Post(callback func()) { l.ordinary <- callback }
 
 func (l queueingLoop) PostUrgent(callback func()) { l.urgent <- callback }
 
-func openQueuedSession(t *testing.T) (*session, queueingLoop) {
+func openQueuedSession(t *testing.T) (*receiver, queueingLoop) {
 	loop := queueingLoop{ordinary: make(chan func(), 16), urgent: make(chan func(), 16)}
-	return &session{loop: loop, ctx: t.Context(), postedBytes: semaphore.NewWeighted(maxPostedBytes)}, loop
+	return newReceiver(&session{loop: loop, ctx: t.Context()}, false), loop
 }
 
 func TestOnlyADelayedPingOvertakesCalls(t *testing.T) {

@@ -52,6 +52,18 @@ func (r *registry) chooseBinding(clientAddress string) binding {
 	return best
 }
 
+// findSession returns nil unless connection has a session with id.
+func (r *registry) findSession(connection *watchedConnection, id uint64) *session {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for session := range r.sessions {
+		if session.id == id && session.outbox.connection == connection {
+			return session
+		}
+	}
+	return nil
+}
+
 func (r *registry) remove(session *session) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -21,7 +21,8 @@ type storeService struct {
 	sessions *registry
 	budget   replyBudget
 	// isStopping tells the sessions that the node, not their client, has ended them.
-	isStopping atomic.Bool
+	isStopping    atomic.Bool
+	lastSessionID atomic.Uint64
 }
 
 // Session runs one stream until either end closes it.
@@ -29,7 +30,7 @@ func (s *storeService) Session(stream pb.StoreService_SessionServer) error {
 	client, _ := peer.FromContext(stream.Context())
 	address := client.Addr.String()
 	session := s.sessions.add(address, func(loopIndex int) *session {
-		return openSession(stream, &s.options, &s.budget, loopIndex)
+		return openSession(stream, &s.options, &s.budget, loopIndex, s.lastSessionID.Add(1))
 	})
 	defer s.sessions.remove(session)
 	err := session.run(&s.isStopping)
@@ -37,6 +38,27 @@ func (s *storeService) Session(stream pb.StoreService_SessionServer) error {
 		s.options.Logger.Warn("closed a client session", "client", address, "error", err)
 	}
 	return err
+}
+
+// SendBulkCalls feeds the bulk input of a session.
+func (s *storeService) SendBulkCalls(stream pb.StoreService_SendBulkCallsServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	switch target := s.sessions.findSession(findConnection(stream.Context()), first.SessionId); {
+	case len(first.Calls) > 0:
+		return status.Errorf(codes.InvalidArgument, "the first request has %d calls, expected only session_id", len(first.Calls))
+	case target == nil:
+		return status.Errorf(codes.NotFound, "session_id %d names no open session of this connection", first.SessionId)
+	case target.hasBulkReceiver.Swap(true):
+		return status.Errorf(codes.AlreadyExists, "session_id %d has already had a SendBulkCalls stream", first.SessionId)
+	default:
+		if err := target.receiveBulkCalls(stream); err != nil {
+			return err
+		}
+		return stream.SendAndClose(new(pb.SendBulkCallsResponse))
+	}
 }
 
 // GetOutcome resolves a commit whose reply was lost.

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -17,15 +15,14 @@ import (
 // session connects one stream to the coordinator of one loop. A receiver goroutine
 // posts calls, the loop decodes them and encodes replies, and a sender goroutine writes them.
 type session struct {
-	stream      grpc.ServerStream
-	options     *Options
-	loop        Loop
-	ctx         context.Context
-	end         context.CancelCauseFunc // io.EOF is the cause of a normal end
-	postedBytes *semaphore.Weighted
-	outbox      *outbox
-	// lastBacklogNoticeTime belongs to the receiver; see acquirePostedBytes.
-	lastBacklogNoticeTime time.Time
+	stream          grpc.ServerStream
+	options         *Options
+	loop            Loop
+	ctx             context.Context
+	end             context.CancelCauseFunc // io.EOF is the cause of a normal end
+	id              uint64
+	outbox          *outbox
+	hasBulkReceiver atomic.Bool
 
 	flush          func() // flushReplies, bound once
 	isFlushPending atomic.Bool
@@ -39,12 +36,12 @@ type session struct {
 	isInputClosed bool
 }
 
-func openSession(stream grpc.ServerStream, options *Options, budget *replyBudget, loopIndex int) *session {
+func openSession(stream grpc.ServerStream, options *Options, budget *replyBudget, loopIndex int, id uint64) *session {
 	s := &session{
-		stream:      stream,
-		options:     options,
-		loop:        options.Loops[loopIndex],
-		postedBytes: semaphore.NewWeighted(maxPostedBytes),
+		stream:  stream,
+		options: options,
+		loop:    options.Loops[loopIndex],
+		id:      id,
 	}
 	s.ctx, s.end = context.WithCancelCause(stream.Context())
 	s.outbox = newOutbox(budget, findConnection(s.ctx), s.end)
@@ -62,7 +59,7 @@ func openSession(stream grpc.ServerStream, options *Options, budget *replyBudget
 func (s *session) run(isStopping *atomic.Bool) error {
 	go func() { s.end(s.outbox.sendUntilClosed(s.ctx, s.stream, s.scheduleResume)) }()
 	go func() {
-		if err := s.receiveRequests(); !errors.Is(err, io.EOF) {
+		if err := newReceiver(s, false).receiveRequests(s.stream); !errors.Is(err, io.EOF) {
 			s.end(err)
 			return
 		}
@@ -73,6 +70,21 @@ func (s *session) run(isStopping *atomic.Bool) error {
 	s.loop.Post(func() { s.closeTransactions(isStopping.Load()) })
 	if err := context.Cause(s.ctx); !errors.Is(err, io.EOF) {
 		return err
+	}
+	return nil
+}
+
+// receiveBulkCalls returns when stream or the session has ended. A failure ends the session, because calls may be lost.
+func (s *session) receiveBulkCalls(stream grpc.ServerStream) error {
+	result := make(chan error, 1)
+	go func() { result <- newReceiver(s, true).receiveRequests(stream) }()
+	select {
+	case <-s.ctx.Done():
+	case err := <-result:
+		if !errors.Is(err, io.EOF) {
+			s.end(err)
+			return err
+		}
 	}
 	return nil
 }
@@ -104,7 +116,8 @@ func (s *session) answerPing() {
 	placement := &pb.Placement{
 		LoopCount: uint32(len(s.options.Loops)), ShardCount: uint32(s.options.ShardCount), ClusterId: s.options.ClusterID,
 		Timestamp: uint64(s.loop.Coordinator().Context.NextTimestamp()), Isolated: s.loop.Coordinator().IsIsolated(),
-		ReservedIds: s.transactions.ReserveIDs(), ResumesSteps: true, Zone: s.loop.Coordinator().GetZone(),
+		ReservedIds: s.transactions.ReserveIDs(), SessionId: s.id, BulkReservedIds: s.transactions.Bulk.ReserveIDs(),
+		ResumesSteps: true, Zone: s.loop.Coordinator().GetZone(),
 	}
 	placement.Avoided = s.loop.IsAvoided()
 	for _, shard := range s.loop.GetServingShards() {
