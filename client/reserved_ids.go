@@ -2,7 +2,6 @@ package client
 
 import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -43,6 +42,6 @@ func (t *Txn) releaseAbandonedCall(call *pb.Call) {
 		id = t.stream.formatReservedID(t.reservedSequence)
 	}
 	if target := t.client.pool.routes.Load().chooseResumeStream(t.stream); target != nil && id != "" {
-		target.sendCall(failover.MakeAbandonCall(id, call))
+		target.sendCall(t.resume.MakeAbandonCall(id, call))
 	}
 }

@@ -40,7 +40,7 @@ const (
 	// call still gets exactly one reply. If that reply was a grant already on its
 	// way, the transaction has ended nevertheless.
 	// With resume.txn_id, it ignores handle, and frees the rows that a transaction
-	// of a failed node holds or awaits on the shards of keys.
+	// of a failed node holds or awaits on the shards of keys and of resume.state.
 	Operation_OPERATION_CANCEL Operation = 5
 	// Only Call.resume, for a transaction that had no call in progress. It has no reply: the next
 	// call may follow at once, and gets the outcome if the resume has failed.

@@ -137,10 +137,10 @@ func TakesLocks(call *pb.Call) bool { return len(call.Keys) > 0 || len(call.Step
 // For a transaction that keeps its ID, a cancel would release its locks.
 func (s *State) MustCancelOnPreviousNode() bool { return !s.hasGrants() }
 
-// MakeAbandonCall returns the call with which any node frees the rows that call, sent as txnID, may hold or await.
+// MakeAbandonCall returns the call with which any node frees the rows of txnID, and those that its call may hold or await.
 // The transaction must be unable to commit: it has no grants and call only locks, or a lookup has said so.
-func MakeAbandonCall(txnID string, call *pb.Call) *pb.Call {
-	abandon := &pb.Call{Operation: pb.Operation_OPERATION_CANCEL, Resume: &pb.Resume{TxnId: txnID}, Keys: slices.Clone(call.Keys)}
+func (s *State) MakeAbandonCall(txnID string, call *pb.Call) *pb.Call {
+	abandon := &pb.Call{Operation: pb.Operation_OPERATION_CANCEL, Resume: &pb.Resume{TxnId: txnID, State: s.state}, Keys: slices.Clone(call.Keys)}
 	for _, step := range call.Steps {
 		abandon.Keys = append(abandon.Keys, step.Key)
 	}

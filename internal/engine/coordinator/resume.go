@@ -242,13 +242,18 @@ func (d *resumeDriver) finishResume(txn *transaction) {
 	txn.session.startCall(txn, call)
 }
 
-// announceAbandonment tells the shards of call's keys that its client has given up a transaction of another coordinator.
+// announceAbandonment tells the shards of call's keys and grants that its client has given up a transaction of another coordinator.
 func (d *resumeDriver) announceAbandonment(call *pb.Call) {
 	var notice wire.AbandonNotice
 	if notice.Txn.UnmarshalText([]byte(call.GetResume().GetTxnId())) != nil {
 		return // A cancel has no reply.
 	}
-	for _, shard := range d.listCallShards(call) {
+	shards, grants := d.listCallShards(call), grantLog{encoded: call.GetResume().GetState()}
+	if len(grants.encoded) <= 2*maxGrantLogBytes {
+		grants.visitGrants(func(grant loggedGrant) { shards = append(shards, d.routes.findShard(grant.key)) })
+	}
+	slices.Sort(shards)
+	for _, shard := range slices.Compact(shards) {
 		if d.routes.confirmRoute(shard) {
 			d.routes.Send(shard, &notice)
 		}

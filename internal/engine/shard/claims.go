@@ -25,6 +25,7 @@ type claimKeeper struct {
 }
 
 func (k *claimKeeper) handleClaim(claim *wire.Claim) {
+	k.period.lastClaimTime = k.env.context.Now()
 	if claim.Action != wire.ActionClaim {
 		k.period.updateReservations(claim)
 		return

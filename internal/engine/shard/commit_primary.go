@@ -110,13 +110,13 @@ func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	}
 }
 
-// handleOutcomeQuery stays silent while the commit is staged or in the log; the asker repeats its query.
+// handleOutcomeQuery stays silent while the commit is in the log, or only awaits its predecessors; the asker repeats its query.
 // It leaves the abort of an open transaction to its owner, which may have staged the commit on another shard (P9).
 // If the owner is silent it ends the locks itself, except during a wait, because a coordinator repeats a first request that was lost.
 func (p *commitPrimary) handleOutcomeQuery(query wire.OutcomeQuery, node model.NodeID, route wire.Route) {
 	id := query.Txn
 	if txn := p.txns.find(id); txn != nil && !txn.State.isEnded() {
-		if txn.State.hasProposedWrites() || txn.State.isLiveIn(phaseStaged) {
+		if txn.State.hasProposedWrites() || txn.State.isLiveIn(phaseStaged) && txn.State.hasDeferredCommit {
 			return
 		}
 		if txn.State.isReleased() || (seededbug.IsActive(seededbug.LookupAbortsStaged) || p.requestAbort(txn)) && txn.Wait == nil {

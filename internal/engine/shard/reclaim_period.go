@@ -15,6 +15,9 @@ const (
 	reclaimDuration = 5 * time.Second
 	// reservationDuration covers a client's detection of a silent coordinator, and its resume on another.
 	reservationDuration = 700 * time.Millisecond
+	// claimIdleTimeout without a claim ends the reservations that no long wait has asked for. A busy row
+	// often has no holder that will return, because the last one has committed or was never told of its grant.
+	claimIdleTimeout = 2 * minOpeningDuration
 )
 
 // reclaimPeriod is what a new epoch tracks so that it restores only locks that nobody else has been granted since.
@@ -31,10 +34,17 @@ type reclaimPeriod struct {
 	grantedModes map[string]rowModes
 	// closedTxns may not reclaim: they have done so, have ended, or were reported as not committed.
 	closedTxns map[model.TxnID]bool
-	// reservations has a placeholder holder for each row whose waiters have returned before its holder.
-	reservations map[string]*transaction
-	// reservers has the transaction that may end each reservation which only a wire.ActionReserve has asked for.
-	reservers map[string]model.TxnID
+	// reservations has the rows that stay closed until their holder returns.
+	reservations  map[string]*reservation
+	lastClaimTime time.Duration
+}
+
+type reservation struct {
+	placeholder transaction
+	// claimant, unless it is zero, has announced its claim with wire.ActionReserve.
+	claimant model.TxnID
+	// hasWaiter is set by a returning wait, and hasLongWait by one from before failureTime.
+	hasWaiter, hasLongWait bool
 }
 
 // rowModes keeps restored locks apart, because they do not exclude the claim of a commit that had released the row before them.
@@ -44,15 +54,33 @@ func (p *reclaimPeriod) start(previous endedEpoch) {
 	context := p.env.context
 	p.previous = previous
 	p.failureTime = context.NextTimestamp() - model.Timestamp(2*p.env.cluster.Timers.Election+p.env.cluster.Timers.Lease)
-	p.grantedModes, p.closedTxns, p.reservations = map[string]rowModes{}, map[model.TxnID]bool{}, map[string]*transaction{}
-	p.reservers = map[string]model.TxnID{}
+	p.grantedModes, p.closedTxns, p.reservations = map[string]rowModes{}, map[model.TxnID]bool{}, map[string]*reservation{}
+	p.lastClaimTime = context.Now()
+	context.Schedule(claimIdleTimeout, p.endShortReservations)
 	context.Schedule(reservationDuration, func() {
-		for _, key := range slices.Sorted(maps.Keys(p.reservations)) {
-			p.endReservation(key)
-		}
-		p.reservations, p.reservers = nil, nil
+		p.endReservations(func(*reservation) bool { return true })
+		p.reservations = nil
 	})
 	context.Schedule(reclaimDuration, p.refuseClaims)
+}
+
+func (p *reclaimPeriod) endShortReservations() {
+	delay := p.lastClaimTime + claimIdleTimeout - p.env.context.Now()
+	if delay <= 0 {
+		delay = claimIdleTimeout
+		p.endReservations(func(r *reservation) bool { return !r.hasLongWait && r.claimant == model.TxnID{} })
+	}
+	if p.reservations != nil {
+		p.env.context.Schedule(delay, p.endShortReservations)
+	}
+}
+
+func (p *reclaimPeriod) endReservations(isSelected func(*reservation) bool) {
+	for _, key := range slices.Sorted(maps.Keys(p.reservations)) {
+		if isSelected(p.reservations[key]) {
+			p.endReservation(key)
+		}
+	}
 }
 
 func (p *reclaimPeriod) refuseClaims() { p.grantedModes, p.closedTxns = nil, nil }
@@ -85,34 +113,38 @@ func (p *reclaimPeriod) reserveRow(request *wire.LockRequest) {
 	if p.reservations == nil || len(request.HeldShards) == 0 && request.QueuedAt > p.failureTime && !request.IsRequeued {
 		return
 	}
-	key := string(request.Keys[0])
-	delete(p.reservers, key)
-	p.tryReserve(key)
+	if r := p.ensureReservation(string(request.Keys[0])); r != nil {
+		r.hasWaiter, r.hasLongWait = true, r.hasLongWait || request.QueuedAt <= p.failureTime
+	}
 }
 
-func (p *reclaimPeriod) tryReserve(key string) (isReserved bool) {
-	if _, wasHeld := p.grantedModes[key]; wasHeld || p.reservations == nil || len(p.locks.GetHolders(key)) > 0 {
-		return false
+// ensureReservation returns nil if it is too late for one, or key has had a holder in this epoch.
+func (p *reclaimPeriod) ensureReservation(key string) *reservation {
+	if _, wasHeld := p.grantedModes[key]; !wasHeld && p.reservations != nil && len(p.locks.GetHolders(key)) == 0 {
+		p.reservations[key] = &reservation{placeholder: transaction{State: txnState{status: statusEnded}}}
+		p.locks.Restore(&p.reservations[key].placeholder, key, model.Exclusive, 0)
 	}
-	p.reservations[key] = &transaction{State: txnState{status: statusEnded}}
-	p.locks.Restore(p.reservations[key], key, model.Exclusive, 0)
-	return true
+	return p.reservations[key]
 }
 
 func (p *reclaimPeriod) updateReservations(claim *wire.Claim) {
 	for _, claimed := range claim.Grants {
-		if claim.Action == wire.ActionReserve && p.tryReserve(claimed.Key) {
-			p.reservers[claimed.Key] = claim.Txn
-		} else if claim.Action == wire.ActionUnreserve && p.reservers[claimed.Key] == claim.Txn {
-			p.endReservation(claimed.Key)
+		if claim.Action == wire.ActionReserve {
+			if r := p.ensureReservation(claimed.Key); r != nil {
+				r.claimant = claim.Txn
+			}
+		} else if r := p.reservations[claimed.Key]; r != nil && r.claimant == claim.Txn {
+			if r.claimant = (model.TxnID{}); !r.hasWaiter {
+				p.endReservation(claimed.Key)
+			}
 		}
 	}
 }
 
 func (p *reclaimPeriod) endReservation(key string) {
-	if placeholder := p.reservations[key]; placeholder != nil {
+	if r := p.reservations[key]; r != nil {
 		delete(p.reservations, key)
-		p.locks.Release(placeholder)
+		p.locks.Release(&r.placeholder)
 		p.env.markDirty()
 	}
 }

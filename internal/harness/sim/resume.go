@@ -152,7 +152,7 @@ func (a *attempt) resumeOn(target *node) {
 	call.Begin, call.Priority, call.Age, call.Class = true, uint32(a.Priority), a.age, a.class
 	call.TxnSequence, r.isSuspended = 0, false
 	if r.MustCancelOnPreviousNode() && r.isAutomatic {
-		c, abandon := a.connection, failover.MakeAbandonCall(r.firstCallID.String(), call)
+		c, abandon := a.connection, r.MakeAbandonCall(r.firstCallID.String(), call)
 		c.loop.postAfter(c.latency, func() { c.session.HandleCall(abandon) })
 		if r.firstCallID = a.reserveID(call); a.IsPipelined {
 			a.Txn = r.firstCallID
