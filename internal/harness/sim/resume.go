@@ -133,7 +133,7 @@ func (a *attempt) tryResume() bool {
 }
 
 func (n *node) getZone() string {
-	listed, _ := n.world.cluster.FindNode(n.id)
+	listed, _ := n.cluster.FindNode(n.id)
 	return listed.Zone
 }
 
