@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ type faultyTarget struct {
 	rows        sync.Map
 	dropsWrites bool
 	writeErr    error
+	// isNextWriteHealthy exempts one commit from dropsWrites and writeErr.
+	isNextWriteHealthy atomic.Bool
 }
 
 func (f *faultyTarget) newTxnFactory(post func(func())) (txnFactory, error) {
@@ -51,10 +54,14 @@ func (f *faultyTarget) commitWrites(_ context.Context, writes []client.Write) er
 	if len(writes) == 0 {
 		return nil
 	}
+	isHealthy := f.isNextWriteHealthy.Swap(false)
 	for _, write := range writes {
-		if !f.dropsWrites {
+		if isHealthy || !f.dropsWrites {
 			f.rows.Store(write.Key, client.Row{Value: slices.Clone(write.Row.Value), Exists: true})
 		}
+	}
+	if isHealthy {
+		return nil
 	}
 	return f.writeErr
 }
@@ -71,13 +78,15 @@ func TestSummaryReportsStoreFaults(t *testing.T) {
 		store             *faultyTarget
 		allowFaults, isOK bool
 	}{
-		"10 rows read":                      {store: &faultyTarget{}, isOK: true},
-		"10 rows do not match":              {store: &faultyTarget{dropsWrites: true}},
-		`is "2000000"; expected 0`:          {store: &faultyTarget{writeErr: client.ErrDeadlock}},
-		"2 transactions ended as LOCK_LOST": {store: &faultyTarget{dropsWrites: true, writeErr: client.ErrLockLost}},
-		"4 attempts ended as LOCK_LOST":     {store: &faultyTarget{dropsWrites: true, writeErr: client.ErrLockLost}, allowFaults: true, isOK: true},
-		"10 rows were not checked":          {store: &faultyTarget{writeErr: client.ErrOutcomeUnknown}, allowFaults: true, isOK: true},
+		"10 rows read":                         {store: &faultyTarget{}, isOK: true},
+		"10 rows do not match":                 {store: &faultyTarget{dropsWrites: true}},
+		`is "2000000"; expected 0`:             {store: &faultyTarget{writeErr: client.ErrDeadlock}},
+		"2 transactions ended as LOCK_LOST":    {store: &faultyTarget{dropsWrites: true, writeErr: client.ErrLockLost}},
+		"none of the 2 transactions committed": {store: &faultyTarget{dropsWrites: true, writeErr: client.ErrLockLost}, allowFaults: true},
+		"2 attempts ended as LOCK_LOST":        {store: &faultyTarget{dropsWrites: true, writeErr: client.ErrLockLost}, allowFaults: true, isOK: true},
+		"5 rows were not checked":              {store: &faultyTarget{writeErr: client.ErrOutcomeUnknown}, allowFaults: true, isOK: true},
 	} {
+		test.store.isNextWriteHealthy.Store(test.isOK)
 		parameters := map[string]string{"rows": "10", "batch": "5", "max_attempts": "2"}
 		source, err := workload.New(workload.Options{Name: "load", Rate: 1000, Duration: time.Second, Parameters: parameters}, 1, trace.Part{})
 		require.NoError(t, err)

@@ -112,13 +112,18 @@ func (s *Summary) evaluate(options *Options, isInterrupted bool) {
 	if s.Transactions == 0 {
 		s.addWarning("the load has no transactions")
 	}
+	var faultCount uint64
 	for _, outcome := range faultOutcomes {
 		finalCount, attemptCount := s.FinalOutcomes[outcome.String()], s.Outcomes[outcome.String()]
+		faultCount += attemptCount
 		if finalCount > 0 && !options.AllowFaultOutcomes {
 			s.addFailure("%d transactions ended as %v", finalCount, outcome)
 		} else if attemptCount > 0 {
 			s.addWarning("%d attempts ended as %v, and %d of them were not retried", attemptCount, outcome, finalCount)
 		}
+	}
+	if s.Committed == 0 && faultCount > 0 {
+		s.addFailure("none of the %d transactions committed", s.Transactions)
 	}
 	if s.Abandoned > 0 {
 		s.addWarning("%d transactions were abandoned at their deadline or the drain timeout", s.Abandoned)
