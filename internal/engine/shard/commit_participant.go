@@ -134,10 +134,21 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 	case txn.State.hasProposedPrepare():
 		p.abortPrepared(txn, release.Outcome)
 	case release.MayBeResumed:
-		p.releaser.endWhenRevoked(txn, release.Outcome)
+		p.releaseWhenRevoked(txn, release.Outcome)
 	default:
 		p.releaser.endUnlessCommitting(txn, release.Outcome)
 	}
+}
+
+// releaseWhenRevoked also aborts a prepare whose request, deferred before the release, starts during the revocation.
+func (p *commitParticipant) releaseWhenRevoked(txn *transaction, outcome model.Outcome) {
+	p.releaser.restrictor.runWhenRevoked(txn, func() {
+		if txn.State.hasProposedPrepare() {
+			p.abortWhenApplied(txn, outcome)
+		} else {
+			p.releaser.endUnlessCommitting(txn, outcome)
+		}
+	})
 }
 
 // releaseForLaterOwner handles the release of an owner whose claim this shard has refused, or not yet applied.

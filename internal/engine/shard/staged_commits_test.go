@@ -79,6 +79,21 @@ func TestLossOfAStagedCommitExposesTheEarlierOne(t *testing.T) {
 	h.requireFreeRow("first")
 }
 
+func TestReleaseAbortsADeferredPrepareThatStartsDuringItsRevocation(t *testing.T) {
+	h := newProtocolHarness(t)
+	writer := h.lockRow()
+	reader := h.passRow(writer, "first", wire.StagingOnly)
+	h.requireReplies(h.makeCommitRequest(reader, remoteShard, "second"))
+	release := h.makeRelease(reader)
+	release.MayBeResumed = true
+	h.requireReplies(release)
+	h.requireReplies(h.makeCommitRequest(writer, localShard, "first"))
+	h.applyProposals()
+	h.applyProposals()
+	h.takeSent()
+	h.requireFreeRow("first")
+}
+
 func TestStagingStopsAtItsLimit(t *testing.T) {
 	h := newProtocolHarness(t)
 	holder := h.lockRow()
