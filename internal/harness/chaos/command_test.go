@@ -22,8 +22,10 @@ func TestMain(m *testing.M) { clustertest.RunTests(m) }
 func TestPromisesHoldUnderEachFault(t *testing.T) { checkEachFault(t, AllKinds, "") }
 
 func TestPromisesHoldUnderZoneLoss(t *testing.T) {
-	checkEachFault(t, []Kind{KillZone}, "--nodes 6 --zones a,a,b,b,c,c")
+	checkEachFault(t, []Kind{KillZone, PartitionZone}, "--nodes 6 --zones a,a,b,b,c,c")
 }
+
+func TestPromisesHoldUnderAStop(t *testing.T) { checkEachFault(t, []Kind{Stop}, "--pipeline") }
 
 func checkEachFault(t *testing.T, kinds []Kind, extraFlags string) {
 	for _, kind := range kinds {

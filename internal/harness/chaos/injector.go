@@ -106,6 +106,10 @@ func (i *injector) injectFault(ctx context.Context, fault plannedFault) error {
 		return i.injectClientKill(ctx, fault)
 	case fault.kind == KillZone && len(i.listAvailableShards(fault.nodes)) < i.cluster.Config.ShardCount:
 		return errors.New("the zone holds the majority of a shard's replicas")
+	case fault.kind == Stop:
+		return i.runFault(ctx, fault,
+			func() error { return i.cluster.StopNodes(fault.nodes...) },
+			func() error { return i.startNodes(ctx, fault.nodes) })
 	case fault.kind == Pause:
 		return i.runFault(ctx, fault,
 			func() error { return i.cluster.PauseNodes(fault.nodes...) },
@@ -128,6 +132,9 @@ func (i *injector) runFault(ctx context.Context, fault plannedFault, begin, heal
 		measurement.Go(func() { result.Failover = i.measureFailover(measurementContext, fault.nodes, &isHealed) })
 	}
 	err := begin()
+	if fault.kind == Stop {
+		result.Exit = roundUpToMilliseconds(time.Since(time.UnixMicro(result.StartTime)))
+	}
 	if err == nil {
 		err = errors.Join(sleepFor(ctx, fault.duration), heal())
 	}
@@ -151,7 +158,7 @@ func (i *injector) runFault(ctx context.Context, fault plannedFault, begin, heal
 
 // mustBeMasked reports whether fault may neither delay a cycle of the load nor end one of its transactions.
 func (i *injector) mustBeMasked(fault plannedFault) bool {
-	return fault.kind == ClientKill || fault.kind == SlowDial || fault.kind == CutLink && !i.options.Overlap ||
+	return fault.kind == ClientKill || fault.kind == SlowDial || (fault.kind == CutLink || fault.kind == Stop) && !i.options.Overlap ||
 		fault.kind.isWriteFault() && !i.options.Overlap && fault.duration < i.cluster.Config.Timers.DiskStall
 }
 

@@ -18,6 +18,7 @@ const (
 	Kill             Kind = "kill"
 	KillAll          Kind = "kill-all"
 	KillZone         Kind = "kill-zone"
+	Stop             Kind = "stop"
 	Pause            Kind = "pause"
 	Partition        Kind = "partition"
 	PartitionZone    Kind = "partition-zone"
@@ -54,8 +55,8 @@ var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
 var SlowNodeKinds = []Kind{SlowSends, SlowRoundTrip, SlowLink, SlowCPU, Flapping}
 
 // KnownKinds lists every kind of fault. KillZone and PartitionZone must be named, because they need zones.
-// SlowDial must be named, because it delays the dials of the whole run.
-var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{KillZone, PartitionZone})
+// SlowDial must be named, because it delays the dials of the whole run, and Stop because it is planned maintenance.
+var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{KillZone, PartitionZone, Stop})
 
 // ParseKinds parses fault names. "all" stands for AllKinds and "slow-nodes" for SlowNodeKinds. A repeated name is injected more often.
 func ParseKinds(names []string) ([]Kind, error) {
@@ -93,7 +94,7 @@ func (k Kind) isNetworkFault() bool {
 // getMinNodeCount returns the smallest cluster with a link to cut, or in which one disk is a minority.
 func (k Kind) getMinNodeCount() int {
 	switch {
-	case k.isDiskFault(), k.isWriteFault(), k == LatentDamage, k == CutLink, slices.Contains(SlowNodeKinds, k):
+	case k.isDiskFault(), k.isWriteFault(), k == LatentDamage, k == CutLink, k == Stop, slices.Contains(SlowNodeKinds, k):
 		return 3
 	case k.isNetworkFault():
 		return 2

@@ -41,12 +41,15 @@ type RecoveryTimes struct {
 	ThroughputRecovery Milliseconds `json:"throughput_recovery_ms,omitempty"`
 	// ReplicaRecovery runs from the fault's end until every shard serves and every replica has caught up.
 	ReplicaRecovery Milliseconds `json:"replica_recovery_ms,omitempty"`
+	// Exit runs from the SIGTERM of a Stop until the process has exited.
+	Exit Milliseconds `json:"exit_ms,omitempty"`
 }
 
 func (t *RecoveryTimes) raiseTo(other RecoveryTimes) {
 	t.Failover = max(t.Failover, other.Failover)
 	t.ThroughputRecovery = max(t.ThroughputRecovery, other.ThroughputRecovery)
 	t.ReplicaRecovery = max(t.ReplicaRecovery, other.ReplicaRecovery)
+	t.Exit = max(t.Exit, other.Exit)
 }
 
 // FaultResult is one injected fault and its measured effect.
@@ -126,6 +129,9 @@ func (r *Report) WriteText(output io.Writer) error {
 		writeRow(kind, r.Kinds[kind])
 	}
 	writeRow("all", KindSummary{len(r.Faults), r.Longest})
+	if r.Longest.Exit > 0 {
+		fmt.Fprintf(text, "the longest stop took %v ms\n", r.Longest.Exit)
+	}
 	if target := roundUpToMilliseconds(config.MaxBreakTime); r.Longest.Failover > target {
 		fmt.Fprintf(text, "warning: a failover took %v ms; the target is %v ms\n", r.Longest.Failover, target)
 	}
