@@ -72,6 +72,8 @@ type Group interface {
 	GetReplicaNodes() []model.NodeID
 	// MayHaveIntactFollower reports whether this replica leads, and another voter is not known to have damaged rows.
 	MayHaveIntactFollower() bool
+	// HasSlowFollower reports whether this replica leads, and another voter is silent or on a slow node.
+	HasSlowFollower() bool
 	// TransferLeadership starts a Raft leadership transfer, which may fail silently.
 	TransferLeadership(target model.NodeID)
 }

@@ -61,6 +61,11 @@ func (g group) MayHaveIntactFollower() bool {
 	return leader != nil && leader.followers.selectNodes(g.GetReplicaNodes(), func(f *follower) bool { return f.damage == storage.DamageNone }) != nil
 }
 
+func (g group) HasSlowFollower() bool {
+	leader := g.driver.leadership
+	return leader != nil && leader.followers.selectNodes(g.GetReplicaNodes(), func(f *follower) bool { return !f.isResponsive() || f.isSlow() }) != nil
+}
+
 func (g group) TransferLeadership(target model.NodeID) {
 	if leader := g.driver.leadership; leader != nil {
 		leader.transfer.start(target)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -23,10 +24,10 @@ const (
 // An intent is complete when its stored.Revoke command is applied, or when every replica has it in memory.
 // The second takes a round trip, like the pins, and no sync. See journal/surviving-transactions.md.
 type intentKeeper struct {
-	env             *environment
-	state           *replicatedState
-	restrictor      *restrictor
-	getReplicaNodes func() []model.NodeID
+	env        *environment
+	state      *replicatedState
+	restrictor *restrictor
+	group      replication.Group
 
 	// pending has the intents whose command is not applied, and the last query under the zero ID.
 	pending map[model.TxnID]*pendingIntent
@@ -69,14 +70,14 @@ func (k *intentKeeper) commitIntent(victim *transaction, heldShards []model.Shar
 	}
 	k.restrictor.proposeLazily(kind, id, &stored.OwnerBody{Owner: victim.State.owner}, onApplied)
 	isBeyondProposal := k.proposed != nil && id.Sequence > k.proposed.MaxSequence && !seededbug.IsActive(seededbug.IgnoreProposedWitnesses)
-	if !k.areWitnessesResponsive || id.Sequence > k.state.witnesses.MaxSequence || isBeyondProposal {
+	if !k.areWitnessesResponsive || k.group.HasSlowFollower() || id.Sequence > k.state.witnesses.MaxSequence || isBeyondProposal {
 		k.restrictor.proposer.expediteBatch()
 	}
 	k.sendIntent(id)
 }
 
 func (k *intentKeeper) sendIntent(victim model.TxnID) {
-	for _, node := range k.getReplicaNodes() {
+	for _, node := range k.group.GetReplicaNodes() {
 		k.env.context.Send(node, wire.Route(k.env.shard), &wire.Intent{Victim: victim, Epoch: k.state.epoch})
 	}
 }
@@ -110,7 +111,7 @@ func (k *intentKeeper) handleAck(ack *wire.IntentAck) {
 	if intent.isCoveredBy(&k.state.witnesses, ack.Victim) && isCoveredByProposal {
 		k.completeIntent(intent, true)
 	}
-	if len(intent.witnessIDs) == len(k.getReplicaNodes()) && k.proposed == nil {
+	if len(intent.witnessIDs) == len(k.group.GetReplicaNodes()) && k.proposed == nil {
 		k.areWitnessesResponsive = k.areWitnessesResponsive || ack.Victim == model.TxnID{}
 		k.renewWitnesses(slices.Sorted(slices.Values(intent.witnessIDs)))
 	}

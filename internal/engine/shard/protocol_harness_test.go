@@ -35,6 +35,8 @@ type bufferingGroup struct {
 
 func (g *bufferingGroup) Propose(data []byte) { g.proposals = append(g.proposals, data) }
 
+func (*bufferingGroup) HasSlowFollower() bool { return false }
+
 func (*bufferingGroup) TransferLeadership(model.NodeID) {}
 
 // protocolHarness drives the leader of localShard through its messages and its Raft log. The shard has one row.

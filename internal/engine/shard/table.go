@@ -110,7 +110,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.primary.requestAbort = t.sweeper.requestAbort
 	t.intents = &intentKeeper{
-		env: env, state: &r.state, restrictor: t.restrictor, getReplicaNodes: r.group.GetReplicaNodes,
+		env: env, state: &r.state, restrictor: t.restrictor, group: r.group,
 		pending: map[model.TxnID]*pendingIntent{},
 	}
 	t.claims = &claimKeeper{

@@ -49,6 +49,7 @@ func TestSlowNodeIsAvoided(t *testing.T) {
 	}{
 		"sends 150 ms late": {"--nodes 7", health.RoundTrip, func(n *node) { n.extraSendLatency = 150 * time.Millisecond }},
 		"300 ms round trip": {"", health.RoundTrip, func(n *node) { n.extraSendLatency = 300 * time.Millisecond }},
+		"fast network":      {"--network-us 100 --sync-us 300 --shards 200", health.RoundTrip, func(n *node) { n.extraSendLatency = 150 * time.Millisecond }},
 		"two Raft peers":    {"--nodes 12 --shards 4 --loops 1", health.RoundTrip, func(n *node) { n.extraSendLatency = 150 * time.Millisecond }},
 		"50 Mbit":           {"--row-bytes 12000", health.LinkBandwidth, func(n *node) { setLinkBandwidth(n, 50) }},
 		"100 ms syncs":      {"--nodes 3", health.SyncLatency, func(n *node) { n.extraDiskLatency = 100 * time.Millisecond }},
