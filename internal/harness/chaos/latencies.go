@@ -12,7 +12,10 @@ import (
 // warmUpTime after the first commit does not count toward Report.NormalLatencies.
 const warmUpTime = time.Second
 
-// Latencies has the p99 of the cycles that closed in a period, and of the committed attempts that began in it, in milliseconds.
+// maxShortCycleLength excludes the rare long cycles, whose share would decide the p99 of a short period.
+const maxShortCycleLength = 6
+
+// Latencies has the p99 of the short cycles that closed in a period, and of the committed attempts that began in it, in milliseconds.
 type Latencies struct {
 	Cycle       float64 `json:"cycle_p99_ms"`
 	Transaction float64 `json:"transaction_p99_ms"`
@@ -57,8 +60,9 @@ func (r *Report) measureLatencies(historyPath string) error {
 		period.transactions = append(period.transactions, float64(attempt.EndTime-attempt.StartTime)/1000)
 	})
 	for _, sample := range r.CycleSamples {
-		period := findPeriod(sample.StartTime / 1000)
-		period.cycles = append(period.cycles, sample.Milliseconds)
+		if period := findPeriod(sample.StartTime / 1000); sample.MemberCount <= maxShortCycleLength {
+			period.cycles = append(period.cycles, sample.Milliseconds)
+		}
 	}
 	for _, period := range periods {
 		*period.result = Latencies{computeP99(period.cycles), computeP99(period.transactions)}
