@@ -67,6 +67,7 @@ func (b *benchmark) measureTransfer(target model.NodeID, byteCount int, done fun
 // runStep transfers byteCount bytes. firstDelay is 0 unless this repeats a step that was long, which may have been jitter or TCP's slow start.
 func (b *benchmark) runStep(target model.NodeID, latency time.Duration, byteCount int, firstDelay time.Duration) {
 	b.measureTransfer(target, byteCount, func(elapsed time.Duration) {
+		latency = min(latency, elapsed) // The empty transfers may have met a queue, which would hide the time for the bytes.
 		delay := max(elapsed-latency, 1)
 		if firstDelay > 0 {
 			delay = min(delay, firstDelay)

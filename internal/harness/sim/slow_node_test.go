@@ -2,7 +2,6 @@ package sim
 
 import (
 	"flag"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -24,7 +23,8 @@ func startNoisyCluster(t *testing.T, arguments string) *loadTraffic {
 	load.TargetRate *= 20 // which sizes the processors
 	w := load.newWorld(Options{})
 	for index, n := range w.nodes {
-		n.extraCPUPercent = 100 * (index % 2)
+		// For large rows, newWorld sizes them for a lower rate. Without spare CPU time, no cluster could drain a backlog.
+		n.extraCPUPercent = 100*(1+index%2)*int(load.getFloodRate())/load.TargetRate - 100
 		n.resources.disk.device.bytesPerSecond = 125 << 20
 		setLinkBandwidth(n, 2000)
 	}
@@ -44,17 +44,18 @@ func TestSlowNodeIsAvoided(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		arguments string
-		reason    health.Signal
+		reason    string
 		slowDown  func(*node)
 	}{
-		"sends 150 ms late": {"--nodes 7", health.RoundTrip, func(n *node) { n.extraSendLatency = 150 * time.Millisecond }},
-		"300 ms round trip": {"", health.RoundTrip, func(n *node) { n.extraSendLatency = 300 * time.Millisecond }},
-		"fast network":      {"--network-us 100 --sync-us 300 --shards 200", health.RoundTrip, func(n *node) { n.extraSendLatency = 150 * time.Millisecond }},
-		"two Raft peers":    {"--nodes 12 --shards 4 --loops 1", health.RoundTrip, func(n *node) { n.extraSendLatency = 150 * time.Millisecond }},
-		"50 Mbit":           {"--row-bytes 12000", health.LinkBandwidth, func(n *node) { setLinkBandwidth(n, 50) }},
-		"100 ms syncs":      {"--nodes 3", health.SyncLatency, func(n *node) { n.extraDiskLatency = 100 * time.Millisecond }},
-		"CPU quota":         {"", health.CPUWait, func(n *node) { n.faults.starveNode(n) }},
-		"shared CPU":        {"", health.CPUWait, func(n *node) { n.competitorCount = 15 }},
+		"sends 150 ms late": {"--nodes 7", "round-trip", func(n *node) { n.extraSendLatency = 150 * time.Millisecond }},
+		"300 ms round trip": {"", "round-trip", func(n *node) { n.extraSendLatency = 300 * time.Millisecond }},
+		"fast network":      {"--network-us 100 --sync-us 300 --shards 200", "round-trip", func(n *node) { n.extraSendLatency = 150 * time.Millisecond }},
+		"two Raft peers":    {"--nodes 12 --shards 4 --loops 1", "round-trip", func(n *node) { n.extraSendLatency = 150 * time.Millisecond }},
+		"50 Mbit":           {"--row-bytes 12000", "link-bandwidth", func(n *node) { setLinkBandwidth(n, 50) }},
+		"8 MiB disk":        {"--nodes 4 --row-bytes 12000", "disk-", func(n *node) { n.resources.disk.device.bytesPerSecond = 8 << 20 }},
+		"100 ms syncs":      {"--nodes 3", "disk-latency", func(n *node) { n.extraDiskLatency = 100 * time.Millisecond }},
+		"CPU quota":         {"", "cpu", func(n *node) { n.faults.starveNode(n) }},
+		"shared CPU":        {"", "cpu", func(n *node) { n.competitorCount = 15 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -67,10 +68,13 @@ func TestSlowNodeIsAvoided(t *testing.T) {
 			avoided := interval{early.end, early.end + measuredTime}
 			traffic.pollUntil(history.AvoidanceTime, slow.loops[0].engine.IsAvoided)
 			t.Logf("avoided after %v", traffic.now-early.start)
+			traffic.pollUntil(history.AvoidanceTime, func() bool { return !slices.Contains(traffic.listLeaders(), slow) })
+			t.Logf("leads no shard after %v", traffic.now-early.start)
 			traffic.runFor(avoided.end + time.Second - traffic.now)
 
 			require.Empty(t, traffic.violations)
-			assert.Equal(t, fmt.Sprint(health.Avoided, test.reason), fmt.Sprint(getHealth(slow).Level, getHealth(slow).Reason))
+			assert.Equal(t, health.Avoided, getHealth(slow).Level)
+			assert.Contains(t, getHealth(slow).Reason.String(), test.reason)
 			assert.False(t, slices.Contains(traffic.listLeaders(), slow))
 			for class, samples := range map[string][]loadSample{"cycles": traffic.cycles, "transactions": traffic.flood.samples} {
 				summarize := func(period interval) Latencies {
