@@ -39,7 +39,7 @@ only. A placeholder voter keeps the quorum from shrinking in between.
 
 The argument is in [docs/safety.md](../docs/safety.md#a-replica-with-an-old-or-empty-disk).
 
-The price: with one replica dead, restarting another stops the shard. `Override.LostNodes` skips a witness and so trusts
+The price: with one replica dead, restarting another stops the shard, unless it [stopped cleanly](restart-tokens.md). `Override.LostNodes` skips a witness and so trusts
 the local disk. `Override.ForceQuorum` makes the best survivor the only voter. Both are off because they can undo commits.
 
 When a group may be new, and what happens beyond the assumption, is in [lost-data.md](lost-data.md).

@@ -6,6 +6,9 @@
  * bit masks is the more up-to-date log. A replica's last broadcast stays in the network,
  * also after its crash. A response is counted as soon as it is sent; the step that acts
  * on the count can be delayed.
+ *
+ * Each of the first ISSUERS replicas may give a restart token to a peer before it restarts with any disk.
+ * restart_token.pml adds late messages and membership changes.
  */
 #include "common.h"
 
@@ -51,6 +54,10 @@ byte reported_entries[6]; /* by 2 * replica + peer index */
 byte reported_losses[3];  /* indexes of the peers that reported is_lost */
 byte catch_up_target[3];
 
+RaftState token[3];    /* by issuer; vote and is_lost are unused */
+byte token_holders[3]; /* indexes of the peers that hold the token */
+bool has_token[3];     /* a peer has returned a token that matches the log */
+
 byte restart_count;
 byte power_loss_count;
 byte damaged_replicas; /* have lost durable state and have not durably caught up */
@@ -69,6 +76,7 @@ byte committed_entries;
 #define IS_AVAILABLE (role[0] != QUERYING && role[1] != QUERYING && role[2] != QUERYING \
 	&& (IS_ELECTABLE(0) || IS_ELECTABLE(1) || IS_ELECTABLE(2)))
 
+#include "recovery_token.h"
 #include "recovery_rule.h"
 #include "recovery_raft.h"
 
@@ -86,6 +94,7 @@ inline restart_replica(replica) {
 	witnesses[replica] = 0;
 	is_second_round[replica] = false;
 	reported_term[replica] = 0;
+	forget_tokens(replica);
 	clear_reports(replica)
 }
 
@@ -104,6 +113,18 @@ inline restart_with_damage(replica) {
 	restart_alone(replica)
 }
 
+inline restart_empty() {
+	CLEAR(disk[self]);
+	disk[self].is_lost = true;
+	restart_with_damage(self)
+}
+
+inline restart_from_backup() {
+	COPY(disk[0], backup);
+	is_rolled_back = true;
+	restart_with_damage(0)
+}
+
 /* By symmetry, the first replica to restart is replica 0. */
 #define CAN_RESTART (restart_count < RESTARTS && (restart_count > 0 || self == 0))
 #ifdef BUG_OLD_AND_EMPTY_DISK
@@ -113,12 +134,23 @@ inline restart_with_damage(replica) {
 #endif
 #define CAN_ROLL_BACK (CAN_RESTART && self == 0 && IS_SUBSET(damaged_replicas, BIT(0)))
 
+#ifdef ISSUERS
+/* The replica takes no step between issuing its token and its restart. */
+proctype run_clean_stops(byte self; byte holders) {
+end:	do
+	:: ACTION(CAN_RESTART && !IS_RECOVERING(self), issue_token(); restart_alone(self))
+	:: ACTION(CAN_EMPTY && !IS_RECOVERING(self), issue_token(); restart_empty())
+	:: ACTION(CAN_ROLL_BACK && !IS_RECOVERING(self), issue_token(); restart_from_backup())
+	od
+}
+#endif
+
 proctype run_faults(byte self) {
 end:	do
 	:: ACTION(CAN_RESTART, restart_alone(self))
-	:: ACTION(CAN_EMPTY, CLEAR(disk[self]); disk[self].is_lost = true; restart_with_damage(self))
+	:: ACTION(CAN_EMPTY, restart_empty())
 #ifndef NO_BACKUP
-	:: ACTION(CAN_ROLL_BACK, COPY(disk[0], backup); is_rolled_back = true; restart_with_damage(0))
+	:: ACTION(CAN_ROLL_BACK, restart_from_backup())
 	:: ACTION(CAN_RESTART && self == 0 && !IS_EQUAL(backup, disk[0]), COPY(backup, disk[0]))
 #endif
 	:: ACTION(power_loss_count < POWER_LOSSES && self == 0,
@@ -135,6 +167,11 @@ init {
 			run run_receiver(self, PEER(self, 0), 1);
 			run run_receiver(self, PEER(self, 1), 0);
 			run run_recovery(self);
+#if defined(BUG_TWO_HOLDERS)
+			WHEN(self < ISSUERS, run run_clean_stops(self, BIT(0) | BIT(1)));
+#elif defined(ISSUERS)
+			WHEN(self < ISSUERS, run run_clean_stops(self, BIT(0)); run run_clean_stops(self, BIT(1)));
+#endif
 			run run_faults(self)
 		}
 	}

@@ -7,9 +7,9 @@ inline clear_reports(replica) {
 	reported_entries[2 * replica + 1] = 0
 }
 
+/* With a token, one peer may not have heard of the new incarnation. */
 inline drop_old_messages() {
-	broadcast_kind[self] = 0;
-	CLEAR(broadcast[self])
+	WHEN(!has_token[self], broadcast_kind[self] = 0; CLEAR(broadcast[self]))
 }
 
 inline check_catch_up() {
@@ -37,7 +37,7 @@ inline check_catch_up() {
 #ifdef BUG_COUNT_SELF_AS_WITNESS
 #define HAS_ALL_REPORTS(self) (witnesses[self] != 0)
 #else
-#define HAS_ALL_REPORTS(self) (witnesses[self] == 3)
+#define HAS_ALL_REPORTS(self) (witnesses[self] == 3 || has_token[self] && witnesses[self] != 0)
 #endif
 
 /* The registry is relied on only after two replicas were damaged at once, so it hides no other defect. */
@@ -82,6 +82,7 @@ inline record_report(index) {
 /* The peer replaces its cookie, forgets this replica's match index, and reports. */
 inline query_peer(index) {
 	INSERT(witnesses[self], index);
+	claim_token(index);
 	WHEN(role[PEER(self, index)] == LEADER, REMOVE(responders[PEER(self, index)], self));
 	reported_term[self] = MAX(reported_term[self], memory[PEER(self, index)].term);
 	if
@@ -99,6 +100,7 @@ inline repeat_query(index) {
 }
 
 inline join_group() {
+	WHEN(has_token[self] && witnesses[self] != 3 && committed_entries != 0, REACH(join_with_one_witness));
 	role[self] = FOLLOWER;
 #ifndef BUG_KEEP_STORED_TERM
 	raise_term(reported_term[self]);
@@ -115,7 +117,8 @@ inline join_group() {
 	witnesses[self] = 0;
 	is_second_round[self] = false;
 	reported_term[self] = 0;
-	drop_old_messages()
+	drop_old_messages();
+	has_token[self] = false
 }
 
 inline raise_term(new_term) {

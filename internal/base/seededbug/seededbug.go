@@ -53,6 +53,9 @@ const (
 
 	RepeatCommittedSteps Bug = "repeat-committed-steps" // P5: a pipelined call that commits during its resume runs again
 	ResumeReleasedRead   Bug = "resume-released-read"   // P5: a pipelined call is resumed after its vote has released a row that it had read
+
+	UnconsumedToken Bug = "unconsumed-token"   // P5: a restart token is valid for every later start
+	TokenWithOldLog Bug = "token-with-old-log" // P5: a restart token is valid with any log
 )
 
 // SelectValue returns wrong if bug is active, and otherwise correct.

@@ -21,6 +21,7 @@
 //	    ├ replicaLog          entries, and the memberships in them
 //	    ├ peerSet             sends messages; keeps incarnations apart
 //	    ├ recovery            decides, from its witnessSet's survey, when the replica may join
+//	    ├ tokenIssuer         leaves a restartToken with one voter at a clean stop
 //	    ├ election            decides when to campaign and vote
 //	    ├ applier             the StateMachine and its rows
 //	    ├ checkpointer        checkpoints and log truncation

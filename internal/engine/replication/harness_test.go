@@ -68,6 +68,8 @@ type testNode struct {
 	override  Override
 	// ignoresHandovers models lock tables that are too large to move.
 	ignoresHandovers bool
+	// admittedReplicas has the last incarnation that joined each group, also after a crash.
+	admittedReplicas map[model.ShardID]*replica
 
 	host        *Host // nil while the node is down
 	health      *health.Agent
@@ -99,6 +101,7 @@ func newTestCluster(t testing.TB, seed uint64, initialNodeCount, shardCount int)
 
 func (c *testCluster) addNode() {
 	node := &testNode{cluster: c, id: model.NodeID(len(c.nodes) + 1), disk: newTestDisk(), diskDelay: time.Millisecond}
+	node.admittedReplicas = map[model.ShardID]*replica{}
 	c.nodes = append(c.nodes, node)
 	c.config.Nodes = append(c.config.Nodes, config.Node{ID: node.id})
 	node.start()
@@ -256,9 +259,11 @@ func (n *testNode) runIteration() {
 	for _, input := range n.inputs {
 		input()
 		n.checkLeases()
+		n.checkAdmissions()
 	}
 	n.inputs = n.inputs[:0]
 	n.context.RunTimers()
+	n.checkAdmissions()
 	n.host.Flush()
 	n.context.DrainFrames(func(to model.NodeID, lane wire.Lane, frame []byte) {
 		c.transmitFrame(link{n.id, to}, lane, bytes.Clone(frame))

@@ -111,6 +111,8 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return decodeAndHandle(from, envelope.Payload, target.handleTargetQuery)
 	case kindTargetOffer:
 		return decodeAndHandle(from, envelope.Payload, target.handleTargetOffer)
+	case kindTokenOffer:
+		return deliverToReplica(target, from, envelope.Payload, (*replica).handleTokenOffer)
 	default:
 		return fmt.Errorf("unknown replication message kind %d", envelope.Kind)
 	}
@@ -227,7 +229,7 @@ func (h *Host) runTick() {
 			r.checkpointer.runRound()
 		case replicaQuerying:
 			r.checkpointer.relocateEntries()
-		case replicaInstalling, replicaClosed:
+		case replicaInstalling, replicaStopped, replicaClosed:
 		}
 	}
 	h.startHandovers()

@@ -76,7 +76,7 @@ func FuzzDeliver(f *testing.F) {
 	for _, message := range []wire.Message{
 		&raftMessage{Message: raftpb.Message{Type: raftpb.MsgApp, Term: 2, Entries: []raftpb.Entry{entry}}},
 		&query{Membership: members}, &report{Membership: members}, &snapshotChunk{Data: []byte("x")}, &snapshotReply{},
-		&createdShards{Bitmap: []byte{0xff, 0xff}},
+		&createdShards{Bitmap: []byte{0xff, 0xff}}, &tokenOffer{}, &report{Membership: members, RestartToken: &restartToken{}},
 	} {
 		payload := codec.Marshal(message)
 		f.Add(uint8(message.Kind()), payload)

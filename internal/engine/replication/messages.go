@@ -19,6 +19,7 @@ const (
 	kindCreatedShards
 	kindTargetQuery
 	kindTargetOffer
+	kindTokenOffer
 
 	kindUrgentRaft = wire.UrgentReplicationKind
 )
@@ -108,6 +109,8 @@ type report struct {
 	ClusterHistory uint64
 	// IsConflict means that the sender ignored the query, which came from another history.
 	IsConflict bool
+	// RestartToken is that of the querying incarnation or its predecessor, or nil.
+	RestartToken *restartToken
 }
 
 func (*report) Kind() wire.Kind { return kindReport }
@@ -137,6 +140,27 @@ func (m *report) Code(c *codec.Codec) {
 	codeHistoryClaim(c, &m.History)
 	codec.Fixed64(c, &m.ClusterHistory)
 	codec.Bool(c, &m.IsConflict)
+	if c.IsDecoding() && !c.IsAtEnd() {
+		m.RestartToken = new(restartToken)
+	}
+	if m.RestartToken != nil {
+		m.RestartToken.Code(c)
+	}
+}
+
+// tokenOffer makes the receiver the holder of the sender's restart token.
+type tokenOffer struct {
+	Cookie uint64
+	Token  restartToken
+}
+
+func (*tokenOffer) Kind() wire.Kind { return kindTokenOffer }
+
+func (*tokenOffer) isValid() bool { return true }
+
+func (m *tokenOffer) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.Cookie)
+	m.Token.Code(c)
 }
 
 // cookieRejection tells the receiver to obtain a new cookie with a query.

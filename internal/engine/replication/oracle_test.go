@@ -184,6 +184,24 @@ func (n *testNode) checkLeases() {
 	}
 }
 
+// checkAdmissions requires that a voter which joins without the report of some witness has the log and the term of its
+// last incarnation that joined. A violation loses a commit only after further faults, which random runs rarely add.
+func (n *testNode) checkAdmissions() {
+	for _, r := range n.host.replicas.open {
+		shard := r.log.state.shard
+		previous := n.admittedReplicas[shard]
+		if r == previous || r.phase == replicaQuerying {
+			continue
+		}
+		n.admittedReplicas[shard] = r
+		witnesses := &r.recovery.witnesses
+		if slices.ContainsFunc(witnesses.listAwaitedNodes(), func(node model.NodeID) bool { return !n.override.isLost(node) }) && !witnesses.isOnlyLearner() {
+			isCurrent := previous != nil && previous.log.memory.getLastPosition() == r.log.memory.getLastPosition() && previous.log.getTerm() <= r.log.getTerm()
+			n.machines[shard].checkInvariant(isCurrent, "a voter with an old disk joined without all reports")
+		}
+	}
+}
+
 // findServingMachine returns nil if shard does not serve.
 func (c *testCluster) findServingMachine(shard model.ShardID) *testMachine {
 	for _, node := range c.nodes {

@@ -20,6 +20,7 @@ type peer struct {
 	report         *report // the latest answer to a query of this replica's incarnation
 	// conflictExpiryTick is in the future while the peer is known to have another history.
 	conflictExpiryTick int
+	heldToken          heldToken
 }
 
 // peerSet sends a replica's messages, and keeps those of different incarnations apart.
@@ -68,6 +69,7 @@ func (p *peerSet) replaceIncarnation(remote *peer, incarnation uint64) {
 	remote.incarnation = incarnation
 	remote.incomingCookie = p.env.generateID()
 	remote.outgoingCookie = 0
+	remote.heldToken.advanceIncarnation()
 }
 
 func (p *peerSet) sendQuery(remote *peer) {

@@ -38,6 +38,16 @@ func (f *faultInjector) restartNode(node *testNode) {
 	node.start()
 }
 
+// stopNode may end the process before it has issued all its restart tokens.
+func (f *faultInjector) stopNode(node *testNode) {
+	if node.host != nil {
+		node.runInput(node.host.IssueRestartTokens)
+		f.runFor(f.drawDuration(300 * time.Millisecond))
+		f.updateMemberships()
+		f.crashNode(node)
+	}
+}
+
 func (f *faultInjector) updateMemberships() {
 	for _, node := range f.nodes {
 		for shard := 0; node.host != nil && shard < len(f.shards); shard++ {
@@ -226,6 +236,36 @@ func runSeeds(t *testing.T, runSeed func(t *testing.T, seed uint64)) {
 
 func TestRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
+}
+
+func TestRandomCleanStops(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		f := newFaultInjector(t, seed)
+		node := f.getNode(1) // one node, so that its stops, backups and rollbacks often follow each other
+		restartCleanly := func(other *testNode) {
+			f.stopNode(other)
+			other.start()
+		}
+		f.diskFaults = []func(*testNode){
+			f.stopNode, f.damageDisk, restartCleanly, restartCleanly,
+			func(*testNode) {
+				f.stopNode(node)
+				f.backups[node.id] = node.disk.clone()
+				node.start()
+			},
+			func(other *testNode) {
+				f.crashNode(other)
+				f.damageDisk(node)
+			},
+			func(other *testNode) {
+				f.crashNode(other)
+				f.stopNode(node)
+				f.damageDisk(node)
+			},
+		}
+		f.runFaults(80)
+		f.requireConvergence()
+	})
 }
 
 func TestRandomDamageToAllButOneReplicaLosesNothing(t *testing.T) {

@@ -18,7 +18,8 @@ const creationDelayTicks = 5
 
 // recovery protects a group from a disk that was emptied or rolled back; a replica cannot detect
 // the latter. After every start it takes no part in Raft until its witnesses have reported their terms
-// and logs, and those show that no commit is lost. spec/recovery.pml models the rule.
+// and logs, and those show that no commit is lost. After a clean stop, the holder of its restartToken is
+// a sufficient witness. spec/recovery.pml models the rule.
 type recovery struct {
 	env        *environment
 	log        *replicaLog
@@ -43,6 +44,8 @@ type recovery struct {
 	// so a new group can look like that briefly; refusedTicks counts how long it has lasted.
 	isRefused    bool
 	refusedTicks int
+	// hasTokenMismatch means that a restart token has shown the log to be old or damaged.
+	hasTokenMismatch bool
 }
 
 func (r *recovery) advancePhase(next recoveryPhase) {
@@ -105,7 +108,18 @@ func (r *recovery) handleReport(message *report) {
 		r.registry.Add(r.log.state.shard)
 	}
 	r.registerShard()
+	r.logTokenMismatch(message.RestartToken)
 	r.evaluateReports()
+}
+
+func (r *recovery) logTokenMismatch(token *restartToken) {
+	if token == nil || r.phase != recoveryRevoking || r.hasTokenMismatch || token.matchesLog(r.log) {
+		return
+	}
+	r.hasTokenMismatch = true
+	r.env.stats.RestartTokenMismatches++
+	r.env.context.Logger.Warn("log differs from the one at the last stop; waiting for all voters",
+		"shard", r.log.state.shard, "last_index", r.log.memory.getLastIndex(), "expected_index", token.Last.Index)
 }
 
 func (r *recovery) evaluateReports() {
@@ -152,6 +166,9 @@ func (r *recovery) startCollecting(reports *survey) {
 func (r *recovery) startCatchingUp(reports *survey) {
 	r.advancePhase(recoveryCatchingUp)
 	state := r.log.state
+	if r.witnesses.findMatchingToken() != nil && len(r.witnesses.listAwaitedNodes()) > 0 {
+		r.env.stats.RestartTokensUsed++
+	}
 	r.target, r.witnesses.isGroupFound = reports.findBestLog().last, true
 	state.raiseTerm(reports.term)
 	if r.witnesses.isOnlyLearner() {

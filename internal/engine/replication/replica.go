@@ -11,15 +11,17 @@ import (
 )
 
 // replicaPhase says whether a replica takes part in Raft, which it does only while running.
+// Any phase can be followed by closed.
 //
 //	querying ──> running <──> installing
-//	    └───────────┴─────────────┴──> closed
+//	                └──> stopped
 type replicaPhase uint8
 
 const (
 	replicaQuerying replicaPhase = iota // recovery has not admitted the replica to its group
 	replicaRunning
 	replicaInstalling // a snapshot is replacing the rows, which must not be used
+	replicaStopped    // a restart token describes the term and the log, which must not change
 	replicaClosed
 )
 
@@ -43,6 +45,7 @@ type replica struct {
 	recovery     recovery
 	checkpointer checkpointer
 	receiver     snapshotReceiver
+	issuer       tokenIssuer
 }
 
 // replicaDependencies are what a slot gives its replica.
@@ -80,6 +83,7 @@ func newReplica(given replicaDependencies) *replica {
 	}
 	r.checkpointer = checkpointer{env: env, log: log, applier: &r.applier}
 	r.receiver = snapshotReceiver{env: env, shard: given.state.shard, scheduler: given.snapshots, rows: given.rows, target: r}
+	r.issuer = tokenIssuer{env: env, log: log, peers: peers, stopReplica: r.stopIfRecovered}
 	r.applier.machine = given.options.NewStateMachine(given.state.shard, group{&r.driver, given.options.Registry}, given.rows)
 	return r
 }
@@ -154,6 +158,17 @@ func (r *replica) finishInstall(received *checkpoint) {
 	r.learnMembership(&received.membership)
 }
 
+// stopIfRecovered refuses while the log may lack entries that an earlier incarnation acknowledged.
+func (r *replica) stopIfRecovered() (isStopped bool) {
+	if r.phase != replicaRunning || r.recovery.phase != recoveryComplete {
+		return false
+	}
+	r.changePhase(replicaRunning, replicaStopped)
+	r.driver.stop()
+	r.receiver.abort()
+	return true
+}
+
 func (r *replica) close() {
 	assertInvariant(r.phase != replicaClosed, "a replica is closed once")
 	r.phase = replicaClosed
@@ -177,6 +192,7 @@ func (r *replica) runTick() {
 	r.receiver.runTick()
 	r.history.publishHistory()
 	r.recovery.runTick()
+	r.issuer.sendRequests()
 	r.applier.logDamageChange()
 	r.applier.endBatch()
 	r.updateWorkingSet()
@@ -215,6 +231,7 @@ func (r *replica) answerQuery(node model.NodeID, answer *report) {
 	answer.IsLeader = r.driver.leadership != nil
 	answer.Last = r.log.memory.getLastPosition()
 	answer.Pending = r.log.pendingMemberships
+	answer.RestartToken = r.findValidToken(sender)
 }
 
 func (r *replica) handleReport(sender *peer, message *report) {
@@ -233,6 +250,7 @@ func (r *replica) handleReport(sender *peer, message *report) {
 		r.replaceIncarnation(sender, message.Incarnation)
 	}
 	sender.outgoingCookie, sender.report = message.Cookie, message
+	r.issuer.handleReport(sender, message)
 	r.recovery.handleReport(message)
 	if r.phase == replicaRunning && r.election.leader == 0 && r.log.isMembershipCommitUnknown() {
 		// The quorum of the applied membership may include a replica that is already destroyed.

@@ -16,6 +16,10 @@ type Stats struct {
 	SnapshotsInstalled uint64 `json:"snapshots_installed"`
 	MembershipChanges  uint64 `json:"membership_changes"`
 	RebuildsStarted    uint64 `json:"rebuilds_started"`
+
+	RestartTokensIssued    uint64 `json:"restart_tokens_issued"`
+	RestartTokensUsed      uint64 `json:"restart_tokens_used"`      // to join without the report of some witness
+	RestartTokenMismatches uint64 `json:"restart_token_mismatches"` // replicas whose log was old or damaged
 	// ElectionsByCause divides ElectionsStarted.
 	ElectionsByCause [ElectionCauseCount]uint64 `json:"elections_by_cause"`
 
@@ -37,6 +41,7 @@ func (s *Stats) listFields() []*uint64 {
 		&s.MessagesSent, &s.Syncs, &s.Checkpoints, &s.SnapshotsSent, &s.SnapshotBytesSent, &s.SnapshotsInstalled,
 		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops,
 		&s.DamagedReplicas, &s.DataLostReplicas, &s.RebuildsStarted, &s.CriticalReplicas, &s.ConflictingReplicas,
+		&s.RestartTokensIssued, &s.RestartTokensUsed, &s.RestartTokenMismatches,
 	}
 }
 

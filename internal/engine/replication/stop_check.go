@@ -30,7 +30,7 @@ func CheckStop(replicas []ReplicaStatus) error {
 	message := fmt.Sprintf("stopping this node stops %d shards (first: shard %d)", len(shards), slices.Min(shards))
 	slices.Sort(absentVoters)
 	if nodes := removeNode(slices.Compact(absentVoters), 0); len(nodes) > 0 {
-		message += fmt.Sprintf(", and after a restart they stay stopped until nodes %v run", nodes)
+		message += fmt.Sprintf(", and after a crash they stay stopped until nodes %v run", nodes)
 	}
 	return errors.New(message)
 }

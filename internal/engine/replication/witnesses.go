@@ -121,9 +121,20 @@ func (w *witnessSet) haveVotersRecovered(override *Override) bool {
 	})
 }
 
+// findMatchingToken returns a restart token that was reported in the current round and matches the log, or nil.
+func (w *witnessSet) findMatchingToken() *restartToken {
+	for _, remote := range w.peers.known {
+		answer := remote.report
+		if answer != nil && answer.QueryRound == w.peers.round && answer.RestartToken != nil && answer.RestartToken.matchesLog(w.log) {
+			return answer.RestartToken
+		}
+	}
+	return nil
+}
+
 // isRoundComplete reports whether the reports of the current round suffice.
 func (w *witnessSet) isRoundComplete(override *Override) bool {
-	if len(slices.DeleteFunc(w.listAwaitedNodes(), override.isLost)) == 0 {
+	if len(slices.DeleteFunc(w.listAwaitedNodes(), override.isLost)) == 0 || w.findMatchingToken() != nil {
 		return true
 	}
 	// A quorum without a pending promotion proves that this replica is only a
@@ -135,6 +146,9 @@ func (w *witnessSet) isRoundComplete(override *Override) bool {
 func (w *witnessSet) buildSurvey() *survey {
 	state := w.log.state
 	result := &survey{voters: state.newestMembership.Voters, term: state.hardState.Term}
+	if token := w.findMatchingToken(); token != nil {
+		result.term = max(result.term, token.Term) // an older disk can have the same log and an earlier term
+	}
 	result.addLog(w.env.self, w.log.memory.getLastPosition(), state.lost)
 	for _, node := range w.listNodes() {
 		if answer := w.peers.get(node).report; w.hasReported(node) {

@@ -106,6 +106,9 @@ func (c Coverage) addEngineStats(stopped *engine.Engine) {
 	c[counterSnapshots] += replicationStats.SnapshotsInstalled
 	c[counterMembershipChanges] += replicationStats.MembershipChanges
 	c[counterRebuilds] += replicationStats.RebuildsStarted
+	c[counterIssuedTokens] += replicationStats.RestartTokensIssued
+	c[counterUsedTokens] += replicationStats.RestartTokensUsed
+	c[counterTokenMismatches] += replicationStats.RestartTokenMismatches
 	stats := stopped.GetStats()
 	c[counterOutOfOrderGrants] += stats.OutOfOrderGrants
 	c.incrementIf(stats.Admission.AdmissionDelay > 0, counterAdmissionDelays)

@@ -33,6 +33,7 @@ var faultKinds = []faultKind{
 	{"client-cut", false, (*faultInjector).cutClients},
 	{"pause", false, (*faultInjector).pauseNode},
 	{"crash", false, (*faultInjector).crashNode},
+	{"clean-restart", false, (*faultInjector).restartCleanly},
 	{"power-loss", false, (*faultInjector).crashAllNodes},
 	{"empty-disk", false, (*faultInjector).emptyDisk},
 	{"old-disk", false, (*faultInjector).rollBackDisk},

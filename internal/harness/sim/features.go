@@ -30,6 +30,8 @@ const (
 	featureEarlyResumes feature = "early resumes"
 	// featureHotRows has enough clients on a few rows for admission control to delay some.
 	featureHotRows feature = "hot rows"
+	// featureCleanStops allows the fault in which a node issues restart tokens before it exits.
+	featureCleanStops feature = "clean stops"
 )
 
 // featureOption has the share of the seeds that select a feature. It is lower for those that make a run slower.
@@ -44,7 +46,7 @@ var featureOptions = []featureOption{
 	{featurePipelinedCalls, 50}, {featureDeletes, 50}, {featureLargeValues, 25}, {featureCommittedReads, 50},
 	{featureResumes, 75}, {featureOperatorCancels, 50}, {featureOpenLookups, 50}, {featureSnapshots, 40},
 	{featureRestores, 15}, {featureRings, 30}, {featureSlowHolders, 20}, {featureHotRows, 15},
-	{featureEarlyResumes, 40},
+	{featureEarlyResumes, 40}, {featureCleanStops, 75},
 }
 
 // featureSet is in the order of featureOptions.

@@ -65,6 +65,8 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 		{seededbug.ReclaimAfterLookup, verify.P5, runClaimAfterLookup},
 		{seededbug.ReclaimAfterCommit, verify.P5, runFailoverAfterCommit},
 		{seededbug.ObeyOldOwner, verify.P5, runReleaseAfterResumedPrepare},
+		{seededbug.UnconsumedToken, verify.P5, runRollbackToCleanStop},
+		{seededbug.TokenWithOldLog, verify.P5, runCleanRestartWithOldDisk},
 	} {
 		t.Run(string(testCase.bug), func(t *testing.T) {
 			result := findScriptViolation(t, testCase.bug, testCase.body)

@@ -55,7 +55,7 @@ func TestDeadNodeIsReplacedWithoutAnOperator(t *testing.T) {
 }
 
 func TestNodeSaysThatStoppingItStopsShards(t *testing.T) {
-	const expected = "stops 12 shards (first: shard 0), and after a restart they stay stopped until nodes [3] run"
+	const expected = "stops 12 shards (first: shard 0), and after a crash they stay stopped until nodes [3] run"
 	f := startFixture(t, 3)
 	require.Contains(t, f.operate("check-stop", "--node", "1"), "stops no shard")
 	require.Equal(t, 2, f.runOperation("check-stop", "--node", "9").ExitStatus)

@@ -69,9 +69,11 @@ func (s *server) drain() error {
 			return fmt.Errorf("drain: %w", err)
 		case progress.isFinished(now, counts, hasOpenTransactions):
 			s.logDrainEnd(counts.local, openCount)
+			s.issueRestartTokens()
 			time.Sleep(drainPollInterval) // lets the last replies and frames leave their sockets
 			return nil
 		case now.After(deadline) && counts.local+openCount > 0:
+			s.issueRestartTokens()
 			return fmt.Errorf("drain timeout of %v expired: interrupting %d open transactions, and the lock holders of %d shards that this node still leads",
 				timeout, openCount, counts.local)
 		}
