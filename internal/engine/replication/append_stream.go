@@ -37,6 +37,7 @@ type appendStream struct {
 	// lagCreditBytes may be proposed while the member lags.
 	lagCreditBytes int
 	isScheduled    bool // the stream is in creditPool.backlogged
+	batch          appendBatch
 }
 
 func (s *appendStream) findLimit(byteCount int) credit.Limit {
@@ -78,6 +79,7 @@ func (s *appendStream) recordAppend(traffic credit.Traffic, entries []raftpb.Ent
 	s.reservedBytes -= reservedBytes
 	s.window.Acquire(traffic, byteCount-reservedBytes)
 	s.sentIndex = entries[len(entries)-1].Index
+	s.batch.recordSend(s.leader.env)
 	s.inFlight = append(s.inFlight, sentAppend{s.sentIndex, byteCount, s.leader.env.context.Now(), traffic})
 }
 
@@ -88,7 +90,9 @@ func (s *appendStream) sendAppend(message *raftpb.Message) {
 		s.reset()
 		s.sentIndex = message.Index
 	}
-	s.backlogIndex = getLastIndex(message)
+	if s.backlogIndex = getLastIndex(message); isContinuation && s.deferAppend(message) {
+		return
+	}
 	if isNew := s.backlogIndex > s.leader.log.memory.getLastIndex(); isNew && s.backlogBytes == 0 && !s.lacksCredit {
 		s.recordAppend(credit.Foreground, message.Entries)
 		s.leader.peers.sendRaftMessage(message)
@@ -142,6 +146,7 @@ func (s *appendStream) sendBacklog() (isSent bool) {
 // handleAcknowledgment returns the credit of the entries through index.
 func (s *appendStream) handleAcknowledgment(index uint64, receipt syncReceipt) {
 	s.window.SetDebt(receipt.Debt)
+	s.batch.recordAcknowledgment(index, s.leader.env.context.Now())
 	for len(s.inFlight) > 0 && s.inFlight[0].lastIndex <= index {
 		sent := s.inFlight[0]
 		s.inFlight = removeFirst(s.inFlight)
