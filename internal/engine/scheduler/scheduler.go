@@ -72,9 +72,9 @@ type Scheduler struct {
 	backlog backlog
 	shares  shares
 
-	// now and timeUpdatedAt are readings of Driver.ReadClock.
-	now, timeUpdatedAt time.Duration
-	needsTimeUpdate    bool
+	// now, timeUpdatedAt and iterationStart are readings of Driver.ReadClock.
+	now, timeUpdatedAt, iterationStart time.Duration
+	needsTimeUpdate                    bool
 	// lastOutputTime is how long the timers and the flush of the last round took.
 	lastOutputTime time.Duration
 	// timersHeldUntil is the end of the grace period by the Context's time, or 0.
@@ -117,6 +117,7 @@ func (s *Scheduler) RunIteration() {
 	s.urgentWriteCount, s.earlyFlushCount, s.needsTimeUpdate = 0, 0, true
 	s.collectInput(false)
 	start := s.now
+	s.iterationStart = start
 	inputDeadline := start + min(max(s.lastOutputTime, maxInputTime), maxCatchUpTime)
 	for {
 		s.measureBacklog()

@@ -54,6 +54,7 @@ type attempt struct {
 	// primaryKey is the key for an outcome lookup. bufferedWriteCount of Writes precede those of steps.
 	primaryKey         string
 	bufferedWriteCount int
+	knowsFirstWriteKey bool
 	// fixedValueBytes, unless it is 0, is the size of each value that a script writes.
 	fixedValueBytes int
 	largeValueBytes int

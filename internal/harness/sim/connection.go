@@ -169,7 +169,7 @@ func interpretLookup(request coordinator.LookupRequest, result coordinator.Looku
 }
 
 // lookUpOutcome asks random nodes until one knows whether the attempt has committed.
-// Half of the lookups have a random key.
+// Half of the lookups have a random key, unless knowsFirstWriteKey is set.
 func (a *attempt) lookUpOutcome() {
 	a.cancelTimer.Stop()
 	if a.hasEnded() {
@@ -182,7 +182,7 @@ func (a *attempt) lookUpOutcome() {
 		return
 	}
 	c := a.connection
-	request := coordinator.LookupRequest{Txn: a.Txn, FirstWriteKey: a.primaryKey, IsKeyShardOnly: a.random.drawBool(50)}
+	request := coordinator.LookupRequest{Txn: a.Txn, FirstWriteKey: a.primaryKey, IsKeyShardOnly: a.knowsFirstWriteKey || a.random.drawBool(50)}
 	if !request.IsKeyShardOnly {
 		request.FirstWriteKey = strconv.Itoa(a.random.Int())
 	}

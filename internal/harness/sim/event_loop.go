@@ -173,6 +173,10 @@ func (l *eventLoop) runIteration() {
 		l.wakeUpAt(l.busyUntil)
 		return
 	}
+	if delay := l.scheduler.GetPacingDelay(); delay > 0 && !l.scheduler.HasWork() {
+		l.wakeUpAt(l.now + delay)
+		return
+	}
 	if l.skipsNextInput {
 		l.skipsNextInput = false
 		l.updateTime()

@@ -16,8 +16,7 @@ type traceClients struct {
 	*world
 	rowBytes int
 	barriers map[string]*traceBarrier
-	// sides has the nodes that each half of the clients reaches during a partition, and nodeSides their indexes in it.
-	sides     [sideCount][]*node
+	// nodeSides has the half of the clients that reaches each node during a partition, and is otherwise nil.
 	nodeSides map[*node]int
 	// openCount includes the transactions that wait for a retry, and the next to arrive.
 	openCount    int
@@ -59,7 +58,7 @@ func (a *attempt) getClientSide() int { return int(a.StartTime % sideCount) }
 
 // partitionClients has each client leave the nodes of the other side once it suspects them.
 func (c *traceClients) partitionClients(sides [sideCount][]*node) (heal func()) {
-	c.sides, c.nodeSides = sides, map[*node]int{}
+	c.nodeSides = map[*node]int{}
 	for side, nodes := range sides {
 		for _, n := range nodes {
 			c.nodeSides[n] = side
@@ -79,17 +78,16 @@ func (c *traceClients) canReach(a *attempt, target *node) bool {
 	return c.nodeSides == nil || c.nodeSides[target] == a.getClientSide()
 }
 
-// selectCoordinator prefers the leader of firstKey, as package client does.
+// selectCoordinator prefers the leader of firstKey, and then other leaders, to which package client has connections.
 func (c *traceClients) selectCoordinator(a *attempt, firstKey string) *node {
-	leader := c.locks.tables[c.rows.findShard(firstKey)].leader
-	switch {
-	case leader != nil && leader.acceptsClients() && !leader.isPaused && c.canReach(a, leader.node):
-		return leader.node
-	case c.nodeSides != nil:
-		return drawElement(c.random, c.sides[a.getClientSide()])
-	default:
-		return drawElement(c.random, slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.acceptsClients() }))
+	table := c.locks.tables[c.rows.findShard(firstKey)]
+	for range c.nodes {
+		if leader := table.leader; leader != nil && leader.acceptsClients() && !leader.isPaused && !leader.engine.IsAvoided() && c.canReach(a, leader.node) {
+			return leader.node
+		}
+		table = drawElement(c.random, c.locks.tables)
 	}
+	return drawElement(c.random, c.nodes)
 }
 
 func (c *traceClients) arriveAtBarrier(barrierStep *trace.Step, resume func()) {
@@ -111,6 +109,7 @@ func (t *traceTransaction) startAttempt() {
 	t.attemptCount++
 	a := t.beginAttempt(nil, t.source.Priority)
 	a.coordinatorNode, a.age, a.class, a.fixedValueBytes = t.selectCoordinator(a, t.source.Steps[0].Key), t.age, t.source.Class, t.rowBytes
+	a.knowsFirstWriteKey = true
 	a.enableResume()
 	steps, barrierStep, barrierIndex := t.convertSteps()
 	leaveBarrier := func() {}

@@ -30,8 +30,6 @@ type Loop struct {
 	scheduler *scheduler.Scheduler
 	inbox     *inbox
 	stats     Stats
-
-	lastWakeTime time.Duration // by readQueueClock, while iterations are paced
 }
 
 func newLoop(group *Group, index, loopCount, initialNodeCount int) *Loop {
@@ -108,6 +106,12 @@ func (l *Loop) waitForWork(timer *wakeUpTimer) bool {
 		l.paceIteration()
 	}
 	return !l.group.isStopping.Load()
+}
+
+func (l *Loop) paceIteration() {
+	if delay := l.scheduler.GetPacingDelay(); delay > 0 {
+		time.Sleep(delay)
+	}
 }
 
 // beginSleep reports whether no work is left, in which case the next input signals the inbox's wakeUp.

@@ -15,12 +15,12 @@ func TestNetworkQueueDelayPacesIterationsAndCountsAsQueueDelay(t *testing.T) {
 		}{
 			{time.Millisecond, 0},
 			{8 * time.Millisecond, 4 * time.Millisecond},
-			{time.Second, maxPacingInterval},
+			{time.Second, 10 * time.Millisecond},
 		} {
 			group, _, network := newManualGroup(1)
 			network.queueDelay.Store(int64(step.queueDelay))
 			start := readQueueClock()
-			group.Loops[0].lastWakeTime = start
+			group.Loops[0].runIteration()
 			group.Loops[0].paceIteration()
 			require.Equal(t, step.expectedInterval, readQueueClock()-start)
 			group.Loops[0].runIteration()
