@@ -36,12 +36,14 @@ type Clock interface {
 // Activity is what an admitted transaction waits for.
 type Activity uint8
 
-// Values of Activity. ActivityClusterWait is any wait for neither the client nor a lock: for credit, a route or an election.
+// Values of Activity. ActivityClusterWait is any wait for neither the client nor a lock, such as for credit or a reply.
+// It is ActivityRouteWait instead while a shard has no reachable leader.
 const (
 	ActivityClientWait Activity = iota
 	ActivityExclusiveWait
 	ActivitySharedWait
 	ActivityClusterWait
+	ActivityRouteWait
 )
 
 func (a Activity) isLockWait() bool { return a == ActivityExclusiveWait || a == ActivitySharedWait }

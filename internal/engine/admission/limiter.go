@@ -137,7 +137,10 @@ func (l *Limiter[T]) growAfterLateEnd() {
 // releaseSlot grows the window if the transaction has shown that the cluster can serve it.
 func (l *Limiter[T]) releaseSlot(ticket *Ticket[T], isServed bool) {
 	now := l.getTime()
-	if isServed && !ticket.isMarked {
+	if ticket.isInterrupted {
+		ticket.isInterrupted = false
+		l.window.removeInterruptedSlot()
+	} else if isServed && !ticket.isMarked {
 		l.window.grow(l.slotCount, now)
 	}
 	l.controller.slots.remove(ticket)

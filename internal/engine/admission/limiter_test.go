@@ -136,6 +136,30 @@ func TestOverloadRefusesOnlyWhatWouldMissItsDeadline(t *testing.T) {
 	require.Greater(t, timelyCount, seconds*capacity*9/10)
 }
 
+func TestBacklogDoesNotReplaceTransactionsThatWaitedForARoute(t *testing.T) {
+	s := newTestServer()
+	var interrupted []*testTxn
+	s.onStart = func(txn *testTxn) {
+		if s.random.IntN(4) == 0 {
+			txn.activity, interrupted = ActivityRouteWait, append(interrupted, txn)
+		}
+	}
+	s.offerLoad("mixed", capacity/10, 0)
+	s.advance(4 * time.Second)
+	require.Greater(t, len(s.latencies["mixed"]), 2*len(interrupted), "the outage delayed the other transactions")
+	require.Greater(t, len(interrupted), 800)
+
+	s.onStart = nil
+	s.advance(time.Second)
+	for range 2000 {
+		s.beginTxn("mixed", Request{})
+	}
+	for _, txn := range interrupted {
+		txn.ticket.Close(true)
+	}
+	require.Less(t, s.SelectLimiter("mixed", nil).slotCount, 50)
+}
+
 func TestOnlyActiveClassesCountTowardTheLimit(t *testing.T) {
 	s := newTestServer()
 	for index := range 200 {

@@ -54,6 +54,9 @@ func (c *Controller[T]) scheduleSlotExpiry() {
 func (c *Controller[T]) expireSlots() {
 	for c.slots.head != nil && c.slots.head.slotExpiry <= c.options.Clock.Now() {
 		switch ticket, activity := c.slots.head, c.slots.head.getActivity(); {
+		case activity == ActivityRouteWait:
+			ticket.markInterrupted()
+			fallthrough
 		case activity == ActivityClusterWait: // More transactions would only add to that wait.
 			c.slots.remove(ticket)
 			c.startSlotTimeout(ticket)

@@ -42,6 +42,8 @@ type Ticket[T any] struct {
 	conflicts  lockConflicts
 	state      ticketState
 	isMarked   bool
+	// isInterrupted is set from a wait for a route until the release of the slot.
+	isInterrupted bool
 }
 
 // Open binds the ticket to txn and its limiter. It precedes all other methods except Close.
@@ -108,6 +110,13 @@ func (t *Ticket[T]) moveBacklog(target *Limiter[T]) {
 	t.limiter = target
 	t.Delay(t.age)
 	t.since = since
+}
+
+func (t *Ticket[T]) markInterrupted() {
+	if !t.isInterrupted {
+		t.isInterrupted = true
+		t.limiter.window.interruptedCount++
+	}
 }
 
 func (t *Ticket[T]) isInBacklog() bool { return t.state == stateSuspended || t.state == stateQueued }

@@ -39,6 +39,9 @@ type window struct {
 	roundEnd     time.Duration
 	roundMinSize float64
 	lastDecay    time.Duration
+	// interruptedCount slots belong to transactions that have waited for a route. They show nothing about
+	// the cluster's capacity, and all continue at the heal, so they are neither doubled nor replaced.
+	interruptedCount int
 }
 
 func newWindow(loopCount int) window {
@@ -57,7 +60,14 @@ func (w *window) getSampleCount() float64 { return max(markSampleCount, w.size) 
 
 func (w *window) hasManyMarks() bool { return w.markShare > congestedMarkShare }
 
-func (w *window) getMaxSize(slotCount int) float64 { return 2*float64(slotCount) + w.headroom }
+func (w *window) getMaxSize(slotCount int) float64 {
+	return float64(2*slotCount-w.interruptedCount) + w.headroom
+}
+
+func (w *window) removeInterruptedSlot() {
+	w.interruptedCount--
+	w.decrease(1, w.headroom)
+}
 
 func (w *window) shrinkForConflict(now time.Duration) { w.shrink(1, w.minSize, now) }
 

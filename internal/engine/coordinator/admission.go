@@ -169,6 +169,8 @@ func (t *transaction) getActivity() admission.Activity {
 		return admission.ActivitySharedWait
 	case t.hasLockCall() && t.call.hasWaitNotice:
 		return admission.ActivityExclusiveWait
+	case t.hasPendingCall() && t.unreachableChecks > 0:
+		return admission.ActivityRouteWait
 	case t.hasPendingCall() && t.call.deferral != deferralQueued: // A read is deferred while its client reads no replies.
 		return admission.ActivityClusterWait
 	case t.session.IsBlocked() || t.session.Bulk.IsBlocked(): // Its next call may be in the stream.
