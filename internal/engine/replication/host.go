@@ -149,7 +149,7 @@ func (h *Host) deliverRaftMessage(target *slot, from model.NodeID, envelope wire
 
 // HandleLinkReset resends what may have been lost on the link to node, or with its disk.
 func (h *Host) HandleLinkReset(node model.NodeID) {
-	h.gossip.sendTo(node)
+	h.gossip.handleLinkReset(node)
 	for _, s := range h.slots {
 		if s != nil {
 			s.handleLinkReset(node)

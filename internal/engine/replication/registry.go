@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/backbone"
 )
 
 // ShardRegistry is the set of shards that a node knows to have committed an entry, on any node.
@@ -61,9 +62,10 @@ func GetWatchedNode(cluster *config.Cluster, self model.NodeID) (node model.Node
 
 // registryGossip merges the registries of all nodes. Only the Host of gossipShard sends and receives.
 type registryGossip struct {
-	env       *environment
-	registry  ShardRegistry
-	sentCount int // shards in the last message to the observers
+	env        *environment
+	registry   ShardRegistry
+	sentCount  int // shards in the last message to the observers
+	resetCount int // since the last tick
 	// conflictExpiryTick ends the node's suspension.
 	conflictExpiryTick int
 }
@@ -98,13 +100,18 @@ func (g *registryGossip) handleCreatedShards(from model.NodeID, message *created
 	}
 }
 
-func (g *registryGossip) sendTo(node model.NodeID) {
+// handleLinkReset informs a node that may have restarted. A heal resets hundreds of links at once, which the observers then cover.
+func (g *registryGossip) handleLinkReset(node model.NodeID) {
+	if g.resetCount++; g.resetCount > backbone.MaxFullMeshNodes {
+		return
+	}
 	if message, shardCount := g.buildMessage(); shardCount > 0 && node != g.env.self {
 		g.env.sendMessage(node, gossipShard, message)
 	}
 }
 
 func (g *registryGossip) runTick() {
+	g.resetCount = 0
 	g.expireConflict()
 	isRepeatDue := g.env.tickCount%gossipRepeatTicks == 0
 	if g.sentCount == g.env.cluster.ShardCount && !isRepeatDue {

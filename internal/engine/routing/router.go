@@ -27,7 +27,7 @@ const (
 	ticksBeforeSearch = 6
 	// ticksBeforeIdle is how long after its last use a route is still searched for.
 	ticksBeforeIdle = 30
-	// ticksBeforeRepeat is the interval of queries to a node that has not answered over an intact link.
+	// ticksBeforeRepeat is the least interval of queries to a node that has not answered over an intact link.
 	ticksBeforeRepeat = 10
 	// maxUnwatchedAcks in a row cause no query. A DecisionAck gets no reply, and is requested again if it is lost.
 	maxUnwatchedAcks = 3
@@ -68,11 +68,14 @@ type route struct {
 	// suggested is the last node that another named as leader, and that has been asked since.
 	suggested model.NodeID
 	// unanswered has the nodes with a pending query. More queries would only add to their congestion.
-	unanswered  []model.NodeID
-	replicas    []model.NodeID
-	replicaTerm uint64
-	queue       []wire.Encoded
-	queuedBytes int
+	unanswered []model.NodeID
+	// searchDelayTicks lets the link reset of the leader, which ends the search, follow those of the other replicas.
+	searchDelayTicks int
+	heldQueries      []heldQuery
+	replicas         []model.NodeID
+	replicaTerm      uint64
+	queue            []wire.Encoded
+	queuedBytes      int
 }
 
 // New returns a Router. It calls onReady whenever a route becomes ready or its lock table
@@ -167,7 +170,9 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 	}
 	from = cmp.Or(info.Announcer, from)
 	route := &r.routes[info.Shard]
-	route.removePendingQuery(from)
+	if !r.isHeld(info) {
+		route.removePendingQuery(from)
+	}
 	if len(info.Replicas) > 0 && info.Term >= route.replicaTerm {
 		route.replicas = append(route.replicas[:0], info.Replicas...)
 		route.replicaTerm = info.Term
@@ -187,7 +192,9 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 		route.leader = from
 		route.epoch = info.Epoch
 		route.openIndex = info.OpenIndex
-		route.isReady = true
+		if route.isReady = true; r.isSparse() {
+			route.unanswered = route.unanswered[:0] // The replicas may have dropped these queries before the next search.
+		}
 		r.recordAnswer(info.Shard, !info.IsOpening)
 		queue := route.queue
 		route.queue, route.queuedBytes, route.suggested = nil, 0, 0
@@ -200,7 +207,11 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 // HandleLinkReset allows the queries to peer, which may have been lost, to be repeated.
 func (r *Router) HandleLinkReset(peer model.NodeID) {
 	for _, shard := range r.watched {
-		r.routes[shard].removePendingQuery(peer)
+		route := &r.routes[shard]
+		if r.isSparse() && slices.Contains(route.unanswered, peer) && slices.Contains(route.replicas, peer) {
+			route.searchDelayTicks = cmp.Or(route.searchDelayTicks, ticksBeforeSearch)
+		}
+		route.removePendingQuery(peer)
 	}
 }
 
@@ -223,9 +234,10 @@ func (r *Router) resumeRoute(shard model.ShardID, queue []wire.Encoded) {
 	sendQueued(false)
 }
 
+// scheduleTick adds this node's queue delay. Its own backlog would otherwise end all its routes, whose searches would keep that backlog.
 func (r *Router) scheduleTick() {
 	if !r.timer.IsPending() {
-		r.timer = r.context.Schedule(tickInterval, r.checkWatchedRoutes)
+		r.timer = r.context.Schedule(tickInterval+r.context.QueueDelay(), r.checkWatchedRoutes)
 	}
 }
 
@@ -243,8 +255,8 @@ func (r *Router) checkWatchedRoutes() {
 			route.unanswered = route.unanswered[:0]
 			return true
 		}
-		route.silentTicks++
-		if route.silentTicks%ticksBeforeRepeat == 0 {
+		route.silentTicks, route.searchDelayTicks = route.silentTicks+1, max(route.searchDelayTicks-1, 0)
+		if route.silentTicks%r.getRepeatTicks() == 0 {
 			route.unanswered = route.unanswered[:0]
 		}
 		route.isReady = route.isReady && route.silentTicks < ticksBeforeSearch
@@ -265,6 +277,9 @@ func (r *Router) checkWatchedRoutes() {
 func (r *Router) searchForLeader(shard model.ShardID, route *route) {
 	if route.leader == 0 && len(route.unanswered) > 0 && route.silentTicks < ticksBeforeQuery {
 		return // The first query may be waiting for a new link.
+	}
+	if route.searchDelayTicks > 0 {
+		return
 	}
 	route.suggested = 0
 	for _, node := range route.replicas {

@@ -117,3 +117,49 @@ func TestOnlyRepeatedDecisionAcksCauseAQuery(t *testing.T) {
 	router.Send(0, new(wire.DecisionAck))
 	require.Len(t, router.watched, 1)
 }
+
+func TestLargeClusterDoesNotPollAReplicaThatHoldsItsQuery(t *testing.T) {
+	router := newTestRouter(1000)
+	replicas := router.cluster.GetInitialReplicas(0)
+	follower := replicas[1]
+	require.Equal(t, 1, countQueries(router, ticksBeforeQuery)[follower])
+	router.HandleLeaderInfo(follower, &wire.LeaderInfo{Replicas: replicas})
+	require.Zero(t, countQueries(router, 2*ticksBeforeRepeat)[follower])
+
+	router.HandleLinkReset(follower)
+	require.Equal(t, 1, countQueries(router, ticksBeforeSearch)[follower])
+	require.Equal(t, 1, countQueries(router, router.getRepeatTicks())[follower])
+}
+
+func TestHeldQueryIsAnsweredOnceWhenTheReplicaServes(t *testing.T) {
+	const asker = 7
+	router := newTestRouter(1000)
+	info := wire.LeaderInfo{Replicas: router.cluster.GetInitialReplicas(0)}
+	for range 2 {
+		router.AnswerQuery(asker, wire.Envelope{}, func(model.ShardID) wire.LeaderInfo { return info })
+	}
+	countAnswers := func() (answerCount int) {
+		router.context.SetTime(router.context.Now()+tickInterval, 0)
+		router.context.RunTimers()
+		router.context.DrainFrames(func(node model.NodeID, _ wire.Lane, frame []byte) {
+			_, envelopes, err := wire.ParseFrame(frame, nil)
+			require.NoError(t, err)
+			require.EqualValues(t, asker, node)
+			answerCount += len(envelopes)
+		})
+		return answerCount
+	}
+	require.Equal(t, []int{2, 0}, []int{countAnswers(), countAnswers()})
+	info.Epoch = 2
+	require.Equal(t, []int{1, 0}, []int{countAnswers(), countAnswers()})
+}
+
+func TestOwnQueueDelayPostponesTheEndOfASilentRoute(t *testing.T) {
+	for queueDelay, expectedEpoch := range map[time.Duration]uint64{0: 0, 4 * tickInterval: 1} {
+		router := newTestRouter(3)
+		router.onReady, router.context.OtherDelay = func(model.ShardID) {}, queueDelay
+		router.HandleLeaderInfo(2, &wire.LeaderInfo{Epoch: 1})
+		countQueries(router, 2*ticksBeforeSearch)
+		require.Equal(t, expectedEpoch, router.GetEpoch(0))
+	}
+}

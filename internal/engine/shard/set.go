@@ -83,7 +83,7 @@ func (s *Set) AddReplica(shard model.ShardID, group replication.Group, rows stor
 
 // Deliver processes a message to a shard, or redirects it if this node does not serve the shard.
 func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
-	shard, source := model.ShardID(envelope.Route), wire.Route(envelope.SourceLoop)
+	shard := model.ShardID(envelope.Route)
 	if int(shard) >= len(s.replicas) {
 		return fmt.Errorf("message for shard %d of %d", shard, len(s.replicas))
 	}
@@ -94,7 +94,7 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	r := s.replicas[shard]
 	switch {
 	case envelope.Kind == wire.KindLeaderQuery:
-		s.options.Context.SendOnLane(from, envelope.Lane, source, new(s.getLeaderInfo(shard)))
+		s.options.Router.AnswerQuery(from, envelope, s.getLeaderInfo)
 	case envelope.Kind == wire.KindFailureQuery:
 		return s.deliverFailureQuery(r, from, envelope)
 	case envelope.Kind == wire.KindSnapshotRead:
