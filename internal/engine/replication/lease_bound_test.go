@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // newClusterWithUninformedFollower returns a cluster whose lease outlasts an election,
@@ -37,4 +39,23 @@ func TestNewLeaderWaitsForTheLeaseThatItsVoterHeld(t *testing.T) {
 	clear(c.cutLinks)
 	c.isolateNode(3)
 	require.Greater(t, c.waitUntil(4*time.Second, c.areAllShardsServing), 2*time.Second)
+}
+
+func TestVoteAfterTheElectionDoesNotDelayTheNewLeader(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.isLoadStopped = true
+	c.runFor(time.Second)
+	c.isolateNode(1)
+	// The candidate repeats its request on each tick, and the answers to the repeats follow its first append.
+	c.networkDelay = c.config.Timers.Heartbeat * 3 / 4
+	wonCount := c.sumStats().ElectionsWon
+	c.waitUntil(3*time.Second, func() bool { return c.sumStats().ElectionsWon > wonCount })
+	c.runFor(3 * c.networkDelay)
+	for _, id := range []model.NodeID{2, 3} {
+		if driver := &c.getNode(id).host.findReplica(0).driver; driver.leadership != nil {
+			require.Zero(t, driver.earlierLeases.getRemainder())
+			return
+		}
+	}
+	require.Fail(t, "neither node 2 nor node 3 leads")
 }

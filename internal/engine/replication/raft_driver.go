@@ -113,7 +113,8 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 				!d.leadership.repeatProbe(model.NodeID(message.From))
 		}
 	default:
-		if message.Type == raftpb.MsgVoteResp {
+		// A vote that arrives after the election was not in its quorum, and its remainder may be that of this leader's own lease.
+		if message.Type == raftpb.MsgVoteResp && d.leadership == nil {
 			d.earlierLeases.extendBy(received.LeaseRemainder)
 		}
 		d.flush()
