@@ -69,6 +69,9 @@ func (m *scaleMeter) measurePhase(name string, start scaleReading) ScalePhase {
 	}
 	for l := range m.listLoops {
 		phase.DelayedCount += l.engine.Coordinator().GetStats().Admission.DelayedTransactions
+		if l.engine.IsAvoided() { // Each node has one loop.
+			phase.AvoidedCount++
+		}
 	}
 	var utilizations []float64
 	for _, n := range m.listLeaders() {

@@ -28,6 +28,8 @@ type ScalePhase struct {
 	// FailureCount is the number of attempts that neither committed nor were victims.
 	FailureCount    int `json:"failures"`
 	MovedShardCount int `json:"moved_shards"`
+	// AvoidedCount is the number of nodes that the cluster avoids as slow at the end.
+	AvoidedCount int `json:"avoided_nodes"`
 	// MedianUtilization and MaxUtilization describe the tunnels of the nodes that lead a shard.
 	MedianUtilization float64   `json:"median_utilization"`
 	MaxUtilization    float64   `json:"max_utilization"`
@@ -43,13 +45,13 @@ type TrafficCount struct {
 	Packets  float64 `json:"packets"`
 }
 
-const scalePhaseHeader = "                  commits/s     open  delayed   failed  moved  CPU p50   max   cycles  p50 ms  p99 ms  max ms"
+const scalePhaseHeader = "                  commits/s     open  delayed   failed  moved avoided  CPU p50   max   cycles  p50 ms  p99 ms  max ms"
 
 func (p *ScalePhase) String() string {
 	toMilliseconds := func(duration time.Duration) float64 { return float64(duration) / float64(time.Millisecond) }
-	return fmt.Sprintf("%-17s %9.0f %8d %8d %8d %6d %7.0f%% %4.0f%% %8d %7.1f %7.0f %7.0f",
-		p.Name, p.CommitRate, p.OpenCount, p.DelayedCount, p.FailureCount, p.MovedShardCount, 100*p.MedianUtilization, 100*p.MaxUtilization,
-		p.Cycles.Count, toMilliseconds(p.Cycles.Median), toMilliseconds(p.Cycles.P99), toMilliseconds(p.Cycles.Max))
+	return fmt.Sprintf("%-17s %9.0f %8d %8d %8d %6d %7d %7.0f%% %4.0f%% %8d %7.1f %7.0f %7.0f",
+		p.Name, p.CommitRate, p.OpenCount, p.DelayedCount, p.FailureCount, p.MovedShardCount, p.AvoidedCount,
+		100*p.MedianUtilization, 100*p.MaxUtilization, p.Cycles.Count, toMilliseconds(p.Cycles.Median), toMilliseconds(p.Cycles.P99), toMilliseconds(p.Cycles.Max))
 }
 
 // Err returns nil if the oracle and package verify passed, and otherwise their findings with the command that replays the run.
