@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"container/list"
 	"slices"
 	"time"
 
@@ -55,6 +56,7 @@ type attempt struct {
 	primaryKey         string
 	bufferedWriteCount int
 	knowsFirstWriteKey bool
+	listElement        *list.Element
 	// fixedValueBytes, unless it is 0, is the size of each value that a script writes.
 	fixedValueBytes int
 	largeValueBytes int
@@ -74,7 +76,7 @@ type attempt struct {
 func (w *world) beginAttempt(coordinatorNode *node, priority uint8) *attempt {
 	a := &attempt{world: w, coordinatorNode: coordinatorNode, beginTime: w.now, onEnd: func() {}}
 	a.Priority, a.StartTime = priority, w.getUnixMicroseconds()
-	w.openAttempts = append(w.openAttempts, a)
+	w.openAttempts.add(a)
 	return a
 }
 
@@ -233,7 +235,7 @@ func (a *attempt) end(outcome model.Outcome) {
 			lock.EndTime = a.EndTime
 		}
 	}
-	a.openAttempts = deleteLastElement(a.openAttempts, a)
+	a.openAttempts.remove(a)
 	a.attemptEndTimes[a.Txn] = a.EndTime
 	a.rows.ended = append(a.rows.ended, a)
 	a.checkOutcome()

@@ -50,12 +50,12 @@ func (w *world) restoreReliableLinks() {
 }
 
 func (w *world) waitForAttempts() bool {
-	if w.runUntil(completionTimeout, func() bool { return len(w.openAttempts) == 0 }) {
+	if w.runUntil(completionTimeout, func() bool { return w.openAttempts.getCount() == 0 }) {
 		return true
 	}
-	oldest := w.openAttempts[0]
+	oldest := w.openAttempts.listAttempts()[0]
 	w.reportViolation(Liveness, "%d transactions have not ended; the oldest is %s, begun at %s on node %d",
-		len(w.openAttempts), oldest.Txn, oldest.beginTime, oldest.coordinatorNode.id)
+		w.openAttempts.getCount(), oldest.Txn, oldest.beginTime, oldest.coordinatorNode.id)
 	return false
 }
 

@@ -77,7 +77,7 @@ func (w *world) runGraph(graph *GraphCase) {
 		})
 	}
 	w.pollUntil(completionTimeout, func() bool {
-		return len(w.violations) > 0 || len(w.openAttempts) == 0 && (graph.FaultCount == 0 || w.now > w.faults.endTime)
+		return len(w.violations) > 0 || w.openAttempts.getCount() == 0 && (graph.FaultCount == 0 || w.now > w.faults.endTime)
 	})
 	if len(w.violations) == 0 {
 		w.checkFinalState()

@@ -91,7 +91,7 @@ func (n *node) crashProcess() {
 }
 
 func (n *node) disconnectClients() {
-	for _, a := range n.openAttempts {
+	for _, a := range n.openAttempts.listAttempts() {
 		if a.connection != nil && a.connection.loop.node == n {
 			a.disconnect()
 		}

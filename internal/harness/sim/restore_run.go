@@ -58,10 +58,11 @@ func (w *world) runRestores() bool {
 
 // prepareWorkload replaces the attempts so far with the rows that the restore has written.
 func (r *restoreRun) prepareWorkload(decision model.RestoreState) {
-	for _, a := range r.openAttempts {
+	for _, a := range r.openAttempts.listAttempts() {
+		r.openAttempts.remove(a)
 		a.abandonLookup()
 	}
-	r.openAttempts, r.rows = nil, newRowOracle(r.world)
+	r.rows = newRowOracle(r.world)
 	if r.recording != nil {
 		r.recording.Attempts = nil
 	}
@@ -125,7 +126,7 @@ func (r *restoreRun) waitForClients() bool {
 // waitForReaders excuses a writer that is looking up its commit, because that outcome stays unknown after a restore.
 func (r *restoreRun) waitForReaders() bool {
 	return r.runUntil(completionTimeout, func() bool {
-		return !slices.ContainsFunc(r.openAttempts, func(a *attempt) bool { return len(a.Writes) == 0 })
+		return !slices.ContainsFunc(r.openAttempts.listAttempts(), func(a *attempt) bool { return len(a.Writes) == 0 })
 	}) || r.waitForAttempts()
 }
 

@@ -44,7 +44,7 @@ func (a *attempt) enableResume() {
 
 // evacuateHealthyNode has clients leave a node that is only slow.
 func (f *faultInjector) evacuateHealthyNode(target *node) ([]*node, func()) {
-	for _, a := range f.openAttempts {
+	for _, a := range f.openAttempts.listAttempts() {
 		if c := a.connection; c != nil && c.loop.node == target {
 			a.leaveHealthyNode(c)
 		}
@@ -88,7 +88,7 @@ func (f *faultInjector) cutClients(target *node) ([]*node, func()) {
 		if isHealed {
 			return
 		}
-		for _, a := range f.openAttempts {
+		for _, a := range f.openAttempts.listAttempts() {
 			if c := a.connection; c != nil && !c.isClosed && c.loop.node == target && a.tryResume() {
 				c.loop.postAfter(f.cluster.Timers.Coordinator, c.session.Close)
 			}

@@ -59,7 +59,7 @@ func (m *scaleMeter) takeReading() scaleReading {
 func (m *scaleMeter) measurePhase(name string, start scaleReading) ScalePhase {
 	elapsed := m.now - start.time
 	phase := ScalePhase{
-		Name: name, interval: interval{start.time, m.now}, OpenCount: len(m.openAttempts), FailureCount: m.failureCount - start.failureCount,
+		Name: name, interval: interval{start.time, m.now}, OpenCount: m.openAttempts.getCount(), FailureCount: m.failureCount - start.failureCount,
 		CommitRate: float64(m.commitCount-start.commitCount) / elapsed.Seconds(),
 	}
 	for shard, table := range m.locks.tables {

@@ -64,7 +64,7 @@ func (c *traceClients) partitionClients(sides [sideCount][]*node) (heal func()) 
 			c.nodeSides[n] = side
 		}
 	}
-	for _, a := range c.openAttempts {
+	for _, a := range c.openAttempts.listAttempts() {
 		c.schedule(c.random.drawLogUniform(maxSuspectDelay/2, maxSuspectDelay), func() {
 			if left := a.connection; left != nil && !c.canReach(a, left.loop.node) {
 				a.leaveHealthyNode(left)

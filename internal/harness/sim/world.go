@@ -35,7 +35,7 @@ type world struct {
 	costs    *costOracle
 	replicas *replicaOracle
 	// openAttempts have not learned their outcome.
-	openAttempts []*attempt
+	openAttempts attemptList
 	// attemptEndTimes has Attempt.EndTime of the others.
 	attemptEndTimes map[model.TxnID]int64
 
@@ -181,14 +181,4 @@ func (w *world) tracef(format string, arguments ...any) {
 
 func deleteElement[T comparable](elements []T, element T) []T {
 	return slices.DeleteFunc(elements, func(candidate T) bool { return candidate == element })
-}
-
-// deleteLastElement deletes the last occurrence of element. It is fast if that is near the end.
-func deleteLastElement[T comparable](elements []T, element T) []T {
-	for index, candidate := range slices.Backward(elements) {
-		if candidate == element {
-			return slices.Delete(elements, index, index+1)
-		}
-	}
-	return elements
 }
