@@ -49,6 +49,12 @@ func (s *appendStream) isSpare() bool {
 	voters := s.leader.log.membership.Voters
 	// A learner must catch up to be promoted.
 	return slices.Contains(voters, s.node) && hasQuorum(voters, func(node model.NodeID) bool {
+		if node == s.leader.env.self {
+			return true
+		}
+		if s.leader.followers.get(node).isOccupied && !s.leader.followers.get(s.node).isOccupied {
+			return false // Only a follower that is ahead can win the next election.
+		}
 		own, other := &s.batch, &s.leader.streams.get(node).batch
 		return cmp.Or(cmp.Compare(own.acknowledgedIndex, other.acknowledgedIndex),
 			cmp.Compare(other.acknowledgmentTime, own.acknowledgmentTime), cmp.Compare(node, s.node)) < 0

@@ -132,6 +132,7 @@ func (e *election) expireLeader() {
 }
 
 // scheduleCampaign starts a pre-vote if one is due, after a delay for each preferred replica other than the silent leader.
+// A replica on an occupied node is the last.
 func (e *election) scheduleCampaign() {
 	remainder, isDue := e.getTimeoutRemainder()
 	if !isDue || e.campaignTimer.IsPending() {
@@ -140,6 +141,9 @@ func (e *election) scheduleCampaign() {
 	rank := e.log.membership.getPreference(e.env.self)
 	if e.log.membership.getPreference(e.leader) < rank {
 		rank--
+	}
+	if e.env.isOccupied {
+		rank += len(e.log.membership.Desired) - 1
 	}
 	context, step := e.env.context, e.env.cluster.Timers.Heartbeat/3
 	jitter := 1 + time.Duration(context.Random.Int64N(int64(step/2)))

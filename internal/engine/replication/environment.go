@@ -22,6 +22,8 @@ type environment struct {
 	electionTicks int
 	isDraining    bool
 	health        health.Level
+	// isOccupied means that this loop led a shard at the last tick, in a cluster that hasSpareNodes.
+	isOccupied bool
 	// logShareBytes is each replica's share of maxNodeLogBytes, as of the last tick.
 	logShareBytes int
 
@@ -31,6 +33,9 @@ type environment struct {
 	// outbound is reused for every Raft message, to avoid an allocation.
 	outbound raftMessage
 }
+
+// hasSpareNodes reports whether each leader can have a node of its own. Such nodes may be too small for two.
+func (e *environment) hasSpareNodes() bool { return len(e.cluster.Nodes) > e.cluster.ShardCount }
 
 // generateID returns a random, non-zero identifier.
 func (e *environment) generateID() uint64 { return e.context.Random.Uint64() | 1 }

@@ -20,6 +20,7 @@ type follower struct {
 	acknowledgedSendTime time.Duration // of the latest heartbeat that it has answered
 	unresponsiveTicks    int
 	acceptsLeadership    bool
+	isOccupied           bool // see environment.isOccupied
 	damage               storage.Damage
 	eligibleTicks        int // consecutive ticks for which it was responsive and accepted leadership
 	healthyTicks         int // consecutive ticks for which it was eligible and its node was healthy
@@ -95,6 +96,7 @@ func (s *followerSet) handleHeartbeatResponse(node model.NodeID, sendTime time.D
 		sender.acknowledgedSendTime = sendTime
 		sender.unresponsiveTicks = 0
 		sender.acceptsLeadership = fields.AcceptsLeadership
+		sender.isOccupied = fields.IsOccupied
 		sender.damage = fields.Damage
 		sender.health = fields.Health
 		s.hasNewResponse = true

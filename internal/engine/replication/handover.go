@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -12,6 +13,8 @@ const (
 	// minHealthyTicks is how long a node must be healthy before leaders return to it.
 	minHealthyTicks    = 30
 	handoverRetryTicks = 10
+	// nodesPerReturnTick spreads the returns in a large cluster, where each costs a packet on every node.
+	nodesPerReturnTick = 10
 )
 
 // handoverPlanner moves a leadership away from an unfit replica, and toward the first healthy one of the desired replicas.
@@ -53,7 +56,9 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 		plan.target = p.findPreferredVoter(candidates)
 		return plan
 	}
-	plan.target = p.findCaughtUpVoter(candidates, func(f *follower) bool { return f.healthyTicks > 0 })
+	plan.target = cmp.Or(
+		p.findCaughtUpVoter(candidates, func(f *follower) bool { return f.healthyTicks > 0 && !f.isOccupied }),
+		p.findCaughtUpVoter(candidates, func(f *follower) bool { return f.healthyTicks > 0 }))
 	if plan.target == 0 && mustLeave {
 		plan.target = p.findCaughtUpVoter(candidates, func(f *follower) bool { return f.eligibleTicks > 0 })
 	}
@@ -67,9 +72,13 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 // findPreferredVoter returns the first healthy voter of candidates once it is ready to lead, or 0. It passes over
 // none that is merely not ready yet: a less preferred leader would count that voter's healthyTicks from 0 again.
 func (p *handoverPlanner) findPreferredVoter(candidates []model.NodeID) model.NodeID {
+	if p.env.hasSpareNodes() { // A move between two substitutes would balance nothing.
+		candidates = candidates[:min(len(candidates), 1)]
+	}
+	minTicks := minHealthyTicks + int(p.log.state.shard)%max(len(p.env.cluster.Nodes)/nodesPerReturnTick, 1)
 	for _, node := range candidates {
 		if f := p.followers.get(node); f.healthyTicks > 0 && slices.Contains(p.log.membership.Voters, node) {
-			if f.isCaughtUp && f.healthyTicks >= minHealthyTicks {
+			if f.isCaughtUp && f.healthyTicks >= minTicks {
 				return node
 			}
 			break

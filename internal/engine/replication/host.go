@@ -219,6 +219,7 @@ func (h *Host) runTick() {
 	h.env.syncs.runTick(h.options.IsDiskStalled != nil && h.options.IsDiskStalled())
 	h.env.logShareBytes = maxNodeLogBytes / h.env.context.LoopCount / max(len(h.replicas.open), 1)
 	h.Flush()
+	h.env.isOccupied = h.env.hasSpareNodes() && slices.ContainsFunc(h.replicas.open, func(r *replica) bool { return r.driver.leadership != nil })
 	h.runRebuilds()
 	for _, r := range slices.Clone(h.replicas.open) {
 		r.runTick()

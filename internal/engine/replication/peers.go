@@ -117,6 +117,6 @@ func (p *peerSet) sendHeartbeat(message *raftpb.Message, replicatedIndex uint64)
 }
 
 func (p *peerSet) sendHeartbeatResponse(message *raftpb.Message, acceptsLeadership bool, damage storage.Damage) {
-	p.env.outbound.Heartbeat = heartbeatFields{AcceptsLeadership: acceptsLeadership, Damage: damage, Health: p.env.health}
+	p.env.outbound.Heartbeat = heartbeatFields{AcceptsLeadership: acceptsLeadership, IsOccupied: p.env.isOccupied, Damage: damage, Health: p.env.health}
 	p.sendRaftMessage(message)
 }

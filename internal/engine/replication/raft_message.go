@@ -33,8 +33,9 @@ type heartbeatFields struct {
 	// ReplicatedIndex, from the leader, is held by all members.
 	ReplicatedIndex uint64
 	AbsentVoter     model.NodeID // see peerSet.absentVoter
-	// AcceptsLeadership, Damage and Health describe the follower.
+	// The remaining fields describe the follower.
 	AcceptsLeadership bool
+	IsOccupied        bool
 	Damage            storage.Damage
 	Health            health.Level
 }
@@ -43,6 +44,7 @@ func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.Int(c, &f.ReplicatedIndex)
 	codec.Int(c, &f.AbsentVoter)
 	codec.Bool(c, &f.AcceptsLeadership)
+	codec.Bool(c, &f.IsOccupied)
 	codec.Int(c, &f.Damage)
 	codec.Int(c, &f.Health)
 }

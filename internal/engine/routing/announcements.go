@@ -18,7 +18,9 @@ func (r *Router) AnnounceLeader(getInfo func() wire.LeaderInfo) {
 	info := getInfo()
 	if !backbone.New(r.cluster.Nodes).IsFullMesh() {
 		r.sendToForwarders(info)
-		r.scheduleAnnouncement(getInfo, info, minAnnouncementInterval)
+		// The offset separates the repeats of the leaders that one fault has created together.
+		const offsetCount = 40
+		r.scheduleAnnouncement(getInfo, info, minAnnouncementInterval+time.Duration(info.Shard%offsetCount)*tickInterval)
 		return
 	}
 	for _, node := range r.cluster.Nodes {
