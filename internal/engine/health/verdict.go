@@ -40,6 +40,9 @@ func (v *verdict) addScore(score uint32, reason Signal) {
 		}
 		v.becomeSlow(reason)
 	}
+	if score > limitPercent && reason == CPUWait { // Its effect on another signal may have reached the limit first.
+		v.status.Reason = CPUWait
+	}
 	if !v.isRecovered() {
 		v.remainingTicks = min(v.remainingTicks+penaltyTicks, v.probationTicks)
 	}
