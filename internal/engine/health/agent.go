@@ -74,7 +74,7 @@ func (a *Agent) GetStatus() Status {
 
 func (a *Agent) runTick() {
 	context := a.options.Context
-	sample := loopSample{MessageBytes: context.Usage.MessageBytes, IsCongested: context.Usage.IsCongested, RaftPeers: a.options.ListRaftPeers()}
+	sample := loopSample{Usage: context.Usage, RaftPeers: a.options.ListRaftPeers()}
 	context.Usage = loop.Usage{}
 	sample.SyncLatency = max(a.options.RaftLogSyncs.takeSample(context.Now()), a.options.EventLogSyncs.takeSample(context.Now())/eventLogDivisor)
 	if a.monitor == nil {

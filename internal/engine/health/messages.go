@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -21,10 +22,11 @@ const (
 // delays has one value for each Signal. 0 means that it is not measured.
 type delays [SignalCount]time.Duration
 
-// throughput is the work of a node per tick, in bytes.
+// throughput is the work of a node per tick.
 type throughput struct {
 	// MessageBytes includes the node's messages to itself, so it also follows its CPU time and its replies to clients.
 	MessageBytes int64
+	MessageCount int64
 	LogBytes     int64
 }
 
@@ -67,6 +69,7 @@ func (m *probe) Code(c *codec.Codec) {
 		codec.Int(c, &m.Report.References[signal])
 	}
 	codec.Int(c, &m.Report.Throughput.MessageBytes)
+	codec.Int(c, &m.Report.Throughput.MessageCount)
 	codec.Int(c, &m.Report.Throughput.LogBytes)
 }
 
@@ -99,16 +102,16 @@ func (m *transfer) Code(c *codec.Codec) {
 
 // loopSample tells a node's monitor about the last tick of one of its event loops.
 type loopSample struct {
-	SyncLatency  time.Duration
-	MessageBytes int64
-	IsCongested  bool
-	RaftPeers    []model.NodeID
+	loop.Usage
+	SyncLatency time.Duration
+	RaftPeers   []model.NodeID
 }
 
 func (*loopSample) Kind() wire.Kind { return kindLoopSample }
 
 func (m *loopSample) Code(c *codec.Codec) {
 	codec.Int(c, &m.SyncLatency)
+	codec.Int(c, &m.MessageCount)
 	codec.Int(c, &m.MessageBytes)
 	codec.Bool(c, &m.IsCongested)
 	codec.Slice(c, &m.RaftPeers, codec.Int)

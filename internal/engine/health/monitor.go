@@ -60,6 +60,9 @@ func (m *monitor) updateStatus() {
 	for signal := range SignalCount {
 		scores[signal] = computeScore(signal, own[signal], m.local.throughput, m.reports)
 	}
+	if m.verdict.status.Level == Healthy && isSurging(&m.local, m.reports) {
+		clear(scores[:])
+	}
 	worstScore, reason := slices.Max(scores[:]), CPUWait
 	if scores[CPUWait] <= limitPercent {
 		reason = Signal(slices.Index(scores[:], worstScore))

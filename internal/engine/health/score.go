@@ -71,6 +71,19 @@ func isComparable(signal Signal, own, other throughput) bool {
 	return signal == Flapping || ownBytes-otherBytes <= max(ownBytes/4, minBusyBytes)
 }
 
+// isSurging reports whether a node handles a quarter more messages than usual, and over twice as many as most of its reporters.
+// A leader among idle followers has no reference but its own past, and a queue that came with more work would follow that work.
+func isSurging(local *localNode, reports []*report) bool {
+	const minSurgeMessages = 20
+	messageCount, comparableCount := local.throughput.MessageCount, 0
+	for _, r := range reports {
+		if 2*r.Throughput.MessageCount >= messageCount {
+			comparableCount++
+		}
+	}
+	return comparableCount < minReportCount && float64(messageCount) > 1.25*local.usualMessageCount+minSurgeMessages
+}
+
 // findLowerMedian returns the highest value that more than half of values reach. It sorts them.
 func findLowerMedian[T cmp.Ordered](values []T) T {
 	slices.Sort(values)

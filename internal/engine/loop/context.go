@@ -55,10 +55,16 @@ type Context struct {
 
 // Usage describes a loop's work since package health last reset it.
 type Usage struct {
-	// MessageBytes were sent, or received from other nodes. The messages of package health do not count.
-	MessageBytes int64
+	// MessageCount messages of MessageBytes were sent, or received from other nodes. Those of package health do not count.
+	MessageCount, MessageBytes int64
 	// IsCongested means that a transaction was marked for a disk or a link.
 	IsCongested bool
+}
+
+// AddMessage counts one message of sizeBytes.
+func (u *Usage) AddMessage(sizeBytes int) {
+	u.MessageCount++
+	u.MessageBytes += int64(sizeBytes)
 }
 
 // QueueDelay returns how long input waits for this loop.
@@ -110,7 +116,7 @@ func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route
 	}
 	sizeBytes := len(c.frames[index]) - len(frame)
 	if !sent.Kind.IsHealth() {
-		c.Usage.MessageBytes += int64(sizeBytes)
+		c.Usage.AddMessage(sizeBytes)
 	}
 	return sizeBytes
 }
