@@ -13,6 +13,27 @@ const (
 	maxAnnouncementInterval = time.Minute
 )
 
+// A heal resets hundreds of links at once, and each notice releases the requests that its receiver has queued.
+// Without resetNoticeInterval, those would delay the leader's next heartbeat by more than an election timeout.
+const resetNoticeInterval = 2 * time.Millisecond
+
+// ScheduleResetNotice calls sendNotice, which tells a peer after a link reset which shards this loop serves.
+// The call is immediate unless more links were just reset than a full mesh has.
+func (r *Router) ScheduleResetNotice(sendNotice func()) {
+	now := r.context.Now()
+	r.resetNoticeTime = max(r.resetNoticeTime, now) + resetNoticeInterval
+	if delay := r.resetNoticeTime - now - backbone.MaxFullMeshNodes*resetNoticeInterval; delay > 0 && r.isSparse() {
+		r.context.Schedule(delay, sendNotice)
+	} else {
+		sendNotice()
+	}
+}
+
+// getResetNoticeTicks returns how long a leader's notice may take if half of all nodes were cut off from it.
+func (r *Router) getResetNoticeTicks() int {
+	return ticksBeforeSearch + int(time.Duration(len(r.cluster.Nodes)/2)*resetNoticeInterval/tickInterval)
+}
+
 // AnnounceLeader tells the routers of all nodes that this one serves a shard. getInfo returns its current view of that shard.
 func (r *Router) AnnounceLeader(getInfo func() wire.LeaderInfo) {
 	info := getInfo()

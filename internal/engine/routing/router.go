@@ -47,6 +47,8 @@ type Router struct {
 	timer   *timers.Timer
 	// searchNodes has the backbone neighbors that searches ask next. All searches of a tick ask the first, and so share a frame.
 	searchNodes []model.NodeID
+	// resetNoticeTime advances by resetNoticeInterval with each ScheduleResetNotice.
+	resetNoticeTime time.Duration
 }
 
 type route struct {
@@ -180,7 +182,7 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 	switch {
 	case info.Epoch == 0:
 		route.isReady = route.isReady && from != route.leader
-		if !route.isReady && info.Leader != 0 && info.Leader != from && info.Leader != route.suggested {
+		if !route.isReady && route.searchDelayTicks == 0 && info.Leader != 0 && info.Leader != from && info.Leader != route.suggested {
 			route.suggested = info.Leader
 			r.sendQuery(info.Leader, info.Shard)
 		}
@@ -197,7 +199,7 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 		}
 		r.recordAnswer(info.Shard, !info.IsOpening)
 		queue := route.queue
-		route.queue, route.queuedBytes, route.suggested = nil, 0, 0
+		route.queue, route.queuedBytes, route.suggested, route.searchDelayTicks = nil, 0, 0, 0
 		r.resumeRoute(info.Shard, queue)
 	case info.OpenIndex == route.openIndex:
 		r.recordAnswer(info.Shard, !info.IsOpening)
@@ -209,7 +211,7 @@ func (r *Router) HandleLinkReset(peer model.NodeID) {
 	for _, shard := range r.watched {
 		route := &r.routes[shard]
 		if r.isSparse() && slices.Contains(route.unanswered, peer) && slices.Contains(route.replicas, peer) {
-			route.searchDelayTicks = cmp.Or(route.searchDelayTicks, ticksBeforeSearch)
+			route.searchDelayTicks = cmp.Or(route.searchDelayTicks, r.getResetNoticeTicks())
 		}
 		route.removePendingQuery(peer)
 	}

@@ -127,7 +127,7 @@ func TestLargeClusterDoesNotPollAReplicaThatHoldsItsQuery(t *testing.T) {
 	require.Zero(t, countQueries(router, 2*ticksBeforeRepeat)[follower])
 
 	router.HandleLinkReset(follower)
-	require.Equal(t, 1, countQueries(router, ticksBeforeSearch)[follower])
+	require.Equal(t, 1, countQueries(router, router.getResetNoticeTicks())[follower])
 	require.Equal(t, 1, countQueries(router, router.getRepeatTicks())[follower])
 }
 

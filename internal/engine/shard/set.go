@@ -159,8 +159,12 @@ func (s *Set) HandleLinkReset(peer model.NodeID) {
 		if slices.Contains(t.replica.group.GetReplicaNodes(), peer) {
 			t.intents.clearWitnesses()
 		}
-		s.options.Context.Send(peer, wire.RouteAllLoops, new(s.getLeaderInfo(t.env.shard)))
 	}
+	s.options.Router.ScheduleResetNotice(func() {
+		for t := range s.listTables {
+			s.options.Context.Send(peer, wire.RouteAllLoops, new(s.getLeaderInfo(t.env.shard)))
+		}
+	})
 }
 
 // HandleRouteReady repeats the probes that shard may have missed.
