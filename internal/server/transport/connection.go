@@ -108,7 +108,8 @@ func (t *Transport) serveConnection(candidate *connection) {
 }
 
 func (t *Transport) receivePackets(source *connection) error {
-	reader := packetReader{source: source.stream, reportPartialPacket: func() { source.health.hasPartialPacket.Store(true) }}
+	source.socket.onRead = func() { source.health.hasPartialPacket.Store(true) }
+	reader := packetReader{source: source.stream}
 	for {
 		received, err := reader.readPacket()
 		if err != nil {

@@ -16,6 +16,8 @@ const (
 	// redialTicks without a receipt start the search for a new connection,
 	// because TCP's own retransmissions back off for up to minutes.
 	redialTicks = 6
+	// lossTicks covers two of TCP's retransmission timeouts, which a full link causes by dropping packets.
+	lossTicks = 12
 	// closeTicks without a receipt close a connection.
 	closeTicks = 100
 	// lazyTicks extends the timeouts for kindLazyFrames. It exceeds the default interval of liveness queries.
@@ -38,9 +40,11 @@ type connectionHealth struct {
 
 	// The remaining fields belong to the monitor goroutine. The previous counts are those of the last tick.
 	previousConfirmedCount, previousReadCount uint32
-	stallTicks                                int // since the last receipt, while one is outstanding
-	lazyWaitTicks                             int // precede stallTicks while only receipts of kindLazyFrames are outstanding
-	silentTicks                               int // since a receipt was last outstanding
+	stallTicks                                int   // since the last receipt, while one is outstanding
+	lazyWaitTicks                             int   // precede stallTicks while only receipts of kindLazyFrames are outstanding
+	lossWaitTicks                             int   // precede stallTicks while the control connection gets receipts
+	receiptTick                               int64 // of the last receipt
+	silentTicks                               int   // since a receipt was last outstanding
 	roundTripTicks, lateReceiptCount          int
 }
 
@@ -70,6 +74,7 @@ func (h *connectionHealth) recordWrite(kind packetKind) uint32 {
 }
 
 func (h *connectionHealth) recordRead(received *packet) {
+	h.hasPartialPacket.Store(false)
 	h.confirmedCount.Store(received.receiptCount)
 	if received.kind.needsReceipt() {
 		countPacket(received.kind, &h.readCount, &h.promptReadCount)
@@ -78,23 +83,33 @@ func (h *connectionHealth) recordRead(received *packet) {
 	}
 }
 
-// advanceTimeouts updates isStalled. It reports whether a long frame or backpressure, which are not stalls, delay receipts.
-func (h *connectionHealth) advanceTimeouts(tick int64) (isBusy bool) {
+// advanceTimeouts updates isStalled. It reports whether a long frame, a queue or backpressure, which are not stalls, delay receipts.
+// control is that of the control connection to the same peer, or nil if there is none or h is that one.
+//
+// A full link must not look like a failed one: another path shares it, and would carry all unacknowledged frames once more.
+func (h *connectionHealth) advanceTimeouts(tick int64, control *connectionHealth) (isBusy bool) {
 	confirmedCount, isPeerBusy := h.confirmedCount.Load(), h.isPeerBusy.Swap(false)
 	// Receipts wait behind a packet that is still arriving. A new connection would start it again, and it might never complete.
 	isReaderBlocked := (h.hasPartialPacket.Load() || h.isDelivering.Load()) && h.readCount.Load() == h.previousReadCount
+	// They also wait behind earlier packets. If instead this direction is cut, the peer stops sending, and control does not wait for that.
+	isReaderBlocked = isReaderBlocked || control != nil && h.readCount.Load() != h.previousReadCount && !h.isStalled.Load()
 	switch {
 	case confirmedCount != h.previousConfirmedCount || isPeerBusy:
 		if h.isStalled.Load() {
 			h.lateReceiptCount = min(h.lateReceiptCount+1, maxToleranceTicks)
 		}
-		h.previousConfirmedCount, h.stallTicks, h.silentTicks, h.lazyWaitTicks = confirmedCount, 0, 0, 0
+		h.previousConfirmedCount, h.stallTicks, h.silentTicks, h.lazyWaitTicks, h.lossWaitTicks = confirmedCount, 0, 0, 0, 0
+		h.receiptTick = tick
 		h.isStalled.Store(false)
 	case confirmedCount == h.writtenCount.Load():
 		h.silentTicks++
 	case h.lazyWaitTicks < lazyTicks && !isCountAhead(h.promptWrittenCount.Load(), confirmedCount):
 		h.lazyWaitTicks++
-	case !isReaderBlocked:
+	case isReaderBlocked:
+		h.lossWaitTicks = 0
+	case control != nil && tick-control.receiptTick <= rerouteTicks && h.lossWaitTicks < lossTicks && !h.isStalled.Load():
+		h.lossWaitTicks++
+	default:
 		h.stallTicks, h.silentTicks = h.stallTicks+1, 0
 		if h.stallTicks >= rerouteTicks+min(h.roundTripTicks+h.lateReceiptCount, maxToleranceTicks) {
 			h.isStalled.Store(true)

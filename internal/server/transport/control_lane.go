@@ -55,3 +55,13 @@ func (l *link) needsControlConnection(isFullMesh bool) bool {
 	}
 	return isFullMesh || l.usage.trafficScore >= minShortcutScore || main.socket.getBacklogBytes() > 0
 }
+
+// findControlHealth returns that of the peer's control connection, or nil if there is none or l is the control link.
+func (l *link) findControlHealth() *connectionHealth {
+	if control := l.transport.linkTable[l.peer][wire.LaneControl].Load(); control != nil && control != l {
+		if direct := control.direct.Load(); direct != nil {
+			return &direct.health
+		}
+	}
+	return nil
+}

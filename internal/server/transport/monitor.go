@@ -98,7 +98,7 @@ func (l *link) updateUsage(tick int64) {
 func (l *link) checkConnection(direct *connection, tick int64) (isBusy bool) {
 	routes, wasWorking := l.transport.routes, direct.isWorking()
 	direct.ageTicks.Add(1)
-	isBusy = direct.health.advanceTimeouts(tick)
+	isBusy = direct.health.advanceTimeouts(tick, l.findControlHealth())
 	if direct.isEdge.Load() && direct.isWorking() != wasWorking {
 		routes.requestUpdate()
 	}

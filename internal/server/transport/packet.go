@@ -137,11 +137,9 @@ func parseFrame(payload []byte) (frame []byte, size int) {
 // packetReader splits a stream into packets. Its buffer grows with the bytes
 // received, never with a declared length.
 type packetReader struct {
-	source io.Reader
-	// reportPartialPacket is called before each wait for the rest of a packet.
-	reportPartialPacket func()
-	buffer              []byte
-	start, end          int
+	source     io.Reader
+	buffer     []byte
+	start, end int
 }
 
 // readPacket returns the next packet, whose frame is valid until the next call.
@@ -151,9 +149,6 @@ func (r *packetReader) readPacket() (packet, error) {
 		if size > 0 || err != nil {
 			r.start += size
 			return next, err
-		}
-		if r.start < r.end {
-			r.reportPartialPacket()
 		}
 		r.prepareBuffer()
 		count, err := io.ReadAtLeast(r.source, r.buffer[r.end:], 1)

@@ -18,7 +18,7 @@ func FuzzPacketReader(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xff}, packetHeaderBytes))
 	f.Add(bytes.Repeat([]byte{0x0f}, packetHeaderBytes))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		reader := packetReader{source: iotest.HalfReader(bytes.NewReader(data)), reportPartialPacket: func() {}}
+		reader := packetReader{source: iotest.HalfReader(bytes.NewReader(data))}
 		var encoded []byte
 		for next, err := reader.readPacket(); err == nil; next, err = reader.readPacket() {
 			encoded = appendPacket(encoded, next)

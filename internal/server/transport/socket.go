@@ -21,6 +21,8 @@ type socket struct {
 	stopClosed func() bool     // cancels the close at the end of the transport's lifetime
 
 	ticksSinceRead atomic.Int64
+	// onRead, if not nil, reports bytes before TLS has their whole record, which can take several ticks on a full link.
+	onRead func()
 
 	mutex      sync.Mutex
 	backlog    []byte
@@ -36,6 +38,15 @@ func newSocket(lifetime context.Context, connection net.Conn) *socket {
 		_ = tcp.SetLinger(0)
 	}
 	return s
+}
+
+// Read implements io.Reader.
+func (s *socket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Connection.Read(buffer)
+	if s.onRead != nil {
+		s.onRead()
+	}
+	return byteCount, err
 }
 
 // Write sends or buffers all of data.
