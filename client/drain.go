@@ -9,6 +9,7 @@ import (
 )
 
 // drainGracePeriod lets short transactions finish on a draining node, because each resume costs a Raft entry per shard.
+// An avoided node has none: its waiters would repeat their requests to the new leaders over its slow link.
 const drainGracePeriod = time.Second
 
 // leaveDrainingNodes runs every checkInterval, and also leaves avoided nodes. Unlike an evacuation, it leaves the streams
@@ -20,7 +21,8 @@ func (p *pool) leaveDrainingNodes() {
 			continue
 		}
 		c.health.drainTime += checkInterval
-		if c.health.drainTime < drainGracePeriod || c.countOpenTransactions() == 0 || !c.streams[0].supportsResume() ||
+		isInGracePeriod := c.health.drainTime < drainGracePeriod && !c.isAvoided.Load()
+		if isInGracePeriod || c.countOpenTransactions() == 0 || !c.streams[0].supportsResume() ||
 			!slices.ContainsFunc(p.connections, (*connection).acceptsResumes) {
 			continue
 		}

@@ -93,7 +93,8 @@ func (s *appendStream) sendAppend(message *raftpb.Message) {
 	if s.backlogIndex = getLastIndex(message); isContinuation && s.deferAppend(message) {
 		return
 	}
-	if isNew := s.backlogIndex > s.leader.log.memory.getLastIndex(); isNew && s.backlogBytes == 0 && !s.lacksCredit {
+	isNew := s.backlogIndex > s.leader.log.memory.getLastIndex()
+	if isNew && s.backlogBytes == 0 && !s.lacksCredit && !s.leader.transfer.withholdsEntriesFrom(s.node) {
 		s.recordAppend(credit.Foreground, message.Entries)
 		s.leader.peers.sendRaftMessage(message)
 		return
@@ -124,7 +125,7 @@ func (s *appendStream) sendEntries(entries []raftpb.Entry) {
 
 // sendBacklog sends one append if there is a backlog and credit for it. No Ready may be unhandled.
 func (s *appendStream) sendBacklog() (isSent bool) {
-	if s.backlogBytes == 0 {
+	if s.backlogBytes == 0 || s.leader.transfer.withholdsEntriesFrom(s.node) {
 		return false
 	}
 	maxBytes := min(max(s.window.GetFreeBytes(credit.CatchUp), 0), maxCatchUpBytes)
@@ -140,6 +141,7 @@ func (s *appendStream) sendBacklog() (isSent bool) {
 	s.sendEntries(entries)
 	s.recordAppend(credit.CatchUp, entries)
 	s.backlogBytes -= byteCount
+	s.leader.transfer.advance()
 	return true
 }
 

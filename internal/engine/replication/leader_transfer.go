@@ -6,8 +6,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
 )
+
+// maxSlowTransferTicks extends a transfer over a slow link, on which another attempt would only queue behind the first.
+const maxSlowTransferTicks = 30
 
 // leaderTransfer passes the Raft leadership to another voter. It replaces the library's transfer, which drops proposals.
 type leaderTransfer struct {
@@ -15,6 +19,8 @@ type leaderTransfer struct {
 	raft      *raftnode.Node
 	log       *replicaLog
 	peers     *peerSet
+	followers *followerSet
+	streams   *streamSet
 	proposals *proposalQueue
 
 	// target is 0 unless a transfer is active. Proposals are held for exactly that time.
@@ -59,7 +65,7 @@ func (t *leaderTransfer) advance() {
 
 // sendEarlyTimeoutNow saves a round trip. The message follows the last append on its lane, and counts only if that has arrived.
 func (t *leaderTransfer) sendEarlyTimeoutNow() {
-	if last := t.log.memory.getLastPosition(); !t.isEarlyTimeoutNowSent {
+	if last := t.log.memory.getLastPosition(); !t.isEarlyTimeoutNowSent && t.streams.get(t.target).backlogBytes == 0 {
 		t.isEarlyTimeoutNowSent = true
 		t.peers.sendRaftMessage(&raftpb.Message{
 			Type: raftpb.MsgTimeoutNow, To: uint64(t.target), Term: t.log.getTerm(), LogTerm: last.Term, Index: last.Index,
@@ -67,8 +73,22 @@ func (t *leaderTransfer) sendEarlyTimeoutNow() {
 	}
 }
 
+// withholdsEntriesFrom reports whether node is left to the next leader, so that the lock table crosses a slow link only once.
+func (t *leaderTransfer) withholdsEntriesFrom(node model.NodeID) bool {
+	return t.isWaitingForSlowLink() && node != t.target && node != t.env.self
+}
+
+// isWaitingForSlowLink reports whether this node is avoided, and the healthy target lacks entries.
+func (t *leaderTransfer) isWaitingForSlowLink() bool {
+	return t.isActive() && !t.isTimeoutNowSent && t.env.health == health.Avoided && t.followers.get(t.target).healthyTicks > 0
+}
+
 func (t *leaderTransfer) runTick() {
-	if t.isActive() && t.env.tickCount >= t.expiryTick {
+	expiryTick := t.expiryTick
+	if t.isWaitingForSlowLink() {
+		expiryTick += maxSlowTransferTicks
+	}
+	if t.isActive() && t.env.tickCount >= expiryTick {
 		t.target = 0
 		t.proposals.release()
 	}

@@ -33,7 +33,9 @@ func newLeadership(
 		l.proposals.barrierIndex = pending.Position.Index
 	}
 	l.streams = streamSet{leader: l}
-	l.transfer = leaderTransfer{env: env, raft: node, log: log, peers: peers, proposals: &l.proposals}
+	l.transfer = leaderTransfer{
+		env: env, raft: node, log: log, peers: peers, followers: &l.followers, streams: &l.streams, proposals: &l.proposals,
+	}
 	l.followers = followerSet{env: env, raft: node, log: log, previousCommitIndex: log.getCommitIndex()}
 	l.reconfiguration = reconfiguration{
 		self: env.self, log: log, followers: &l.followers, proposals: &l.proposals, getDamage: applier.getDamage,

@@ -64,7 +64,7 @@ func (t *table) measureImage() (sizeBytes int) {
 			}
 		}
 	}
-	return len(stored.MakeHandoverBody(t.makeImage()).Image)
+	return len(t.makeImage().Encode())
 }
 
 // continueHandover proposes the table's image once nothing else is in progress. It depends

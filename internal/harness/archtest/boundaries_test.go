@@ -28,7 +28,7 @@ var deterministicReferences = []string{
 	`time\.(Duration|(Nano|Micro|Milli)second|Second|Minute|Hour)`,
 	`math/rand/v2\.Rand`, `log/slog\.Logger`, `log\.New`, `io\.Discard`,
 	`(go.etcd.io/raft|github.com/cespare/xxhash|./api)/.+`,
-	`./internal/base/(seededbug|prefetch)\.\w+`,
+	`./internal/base/(seededbug|prefetch)\.\w+`, `./internal/storage/compression\.\w+`,
 	`./internal/base/flatmap\.(Txn)?Map`, // Like that of a built-in map, its order is random.
 }
 

@@ -155,8 +155,22 @@ func TestImageVersions1To3MatchGoldenBytes(t *testing.T) {
 	image.Txns[0].Owner = sampleOwner
 	requireGoldenImage(t, "HandoverVersion2", image)
 	image.Conflicts = []Conflict{{Txn: sampleTxn, BlockerID: otherTxn, Outcome: model.OutcomeLockTimeout, Key: "written", BlockerLabel: "blocker"}}
-	requireEncoding(t, readGoldenEntry(t, "HandoverVersion3"), Handover, MakeHandoverBody(image))
+	requireEncoding(t, readGoldenEntry(t, "HandoverVersion3"), Handover, &HandoverBody{ImageVersion: 3, Image: image.Encode()})
 	requireGoldenImage(t, "HandoverVersion3", image)
+}
+
+func TestImageIsCompressed(t *testing.T) {
+	image := makeSampleImage()
+	image.Waits = slices.Repeat(image.Waits, 100)
+	body := MakeHandoverBody(image)
+	require.Less(t, len(body.Image), len(image.Encode())/4)
+	parsed, err := ParseHandoverBody(body)
+	require.NoError(t, err)
+	require.Equal(t, image.Encode(), parsed.Encode())
+
+	body.Image = body.Image[:len(body.Image)/2]
+	_, err = ParseHandoverBody(body)
+	require.ErrorContains(t, err, "decompress table image")
 }
 
 func TestLaterVersionsAreRefused(t *testing.T) {

@@ -7,11 +7,15 @@ import (
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/compression"
 )
 
 // imageVersion is the current HandoverBody.ImageVersion. Version 0 has no watermarks, labels or blockers,
-// version 1 no owners, and version 2 no conflicts.
-const imageVersion = 3
+// version 1 no owners, and version 2 no conflicts. Version 3 is not compressed.
+const imageVersion = 4
+
+// imageCompressor shortens the handovers of a node whose link is full.
+var imageCompressor compression.Compressor
 
 // TableImage is the content with which a lock table opens.
 type TableImage struct {
@@ -26,16 +30,25 @@ type TableImage struct {
 
 // MakeHandoverBody returns the body of the Handover command for image.
 func MakeHandoverBody(image *TableImage) *HandoverBody {
-	return &HandoverBody{ImageVersion: imageVersion, Image: codec.Marshal(versionedImage{image, imageVersion})}
+	return &HandoverBody{ImageVersion: imageVersion, Image: imageCompressor.AppendFrame(nil, image.Encode(), compression.Strong)}
 }
 
-// ParseHandoverBody is the inverse of MakeHandoverBody, also for earlier versions. The image aliases body.Image.
+// Encode returns the image before its compression.
+func (i *TableImage) Encode() []byte { return codec.Marshal(versionedImage{i, imageVersion}) }
+
+// ParseHandoverBody is the inverse of MakeHandoverBody, also for earlier versions. The image may alias body.Image.
 func ParseHandoverBody(body *HandoverBody) (*TableImage, error) {
 	if body.ImageVersion > imageVersion {
 		return nil, fmt.Errorf("table image version is %d, expected at most %d", body.ImageVersion, imageVersion)
 	}
-	image := new(TableImage)
-	return image, codec.Unmarshal(body.Image, versionedImage{image, body.ImageVersion})
+	image, encoded := new(TableImage), body.Image
+	if body.ImageVersion >= 4 {
+		var err error
+		if encoded, err = compression.DecodeFrame(nil, encoded); err != nil {
+			return nil, fmt.Errorf("decompress table image: %w", err)
+		}
+	}
+	return image, codec.Unmarshal(encoded, versionedImage{image, body.ImageVersion})
 }
 
 type versionedImage struct {
