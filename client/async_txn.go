@@ -163,7 +163,8 @@ func (t *AsyncTxn) handleCommitReply(reply *pb.Reply) {
 		t.endWithRows(t.pipeline.convertRows(reply), nil)
 	case failover.NeedsLookup(reply, t.firstWriteKey):
 		t.state.resume.Disable()
-		go func() { t.postEnd(t.state.resolveCommit(context.Background(), t.firstWriteKey)) }()
+		failed := t.state.stream
+		go func() { t.postEnd(t.state.resolveCommit(context.Background(), failed, t.firstWriteKey)) }()
 	default:
 		t.end(t.state.makeCommitError(reply))
 	}

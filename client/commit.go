@@ -88,7 +88,7 @@ func (t *Txn) runCommit(ctx context.Context, rows []heldRow) error {
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
 		return nil
 	case failover.NeedsLookup(reply, firstWriteKey):
-		return t.resolveCommit(ctx, firstWriteKey)
+		return t.resolveCommit(ctx, t.stream, firstWriteKey)
 	default:
 		return cmp.Or(t.getContextError(ctx), t.makeCommitError(reply))
 	}

@@ -106,8 +106,8 @@ func (t *Txn) applyStepsReply(ctx context.Context, reply *pb.Reply, steps []Step
 		}
 		return rows, nil
 	case failover.NeedsLookup(reply, primaryKey):
-		t.abandonSteps()
-		return t.resolveSteps(ctx, primaryKey, makeStepsCall(steps).Steps)
+		t.abandonSteps(reply, primaryKey)
+		return t.resolveSteps(ctx, t.stream, primaryKey, makeStepsCall(steps).Steps)
 	case canceledErr != nil && (reply == nil || mayFollowCancel(reply.Outcome)):
 		return nil, canceledErr
 	default:

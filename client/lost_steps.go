@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
 // ErrRowsLost means that a pipelined call has committed, but that the rows which it read or added to were lost with its
@@ -22,16 +23,23 @@ func (e *rowsLostError) Error() string {
 func (e *rowsLostError) Unwrap() []error { return []error{ErrRowsLost, &e.unknown} }
 
 // abandonSteps prepares the lookup of a pipelined call. That has no answer while the call still waits for a lock.
-func (t *Txn) abandonSteps() {
+// reply is nil if it was lost.
+func (t *Txn) abandonSteps(reply *pb.Reply, primaryKey string) {
 	t.sendCancel()
 	if t.id == "" {
 		t.id = t.stream.formatReservedID(t.reservedSequence)
 	}
+	if reply != nil || primaryKey == "" {
+		return
+	}
+	if target := t.client.pool.routes.Load().chooseResumeStream(t.stream); target != nil {
+		target.sendCall(failover.MakePrimaryAbandonCall(t.id, primaryKey))
+	}
 }
 
 // resolveSteps returns the result of a pipelined call with writes whose outcome no reply has reported.
-func (t *Txn) resolveSteps(ctx context.Context, primaryKey string, steps []*pb.Step) ([]Row, error) {
-	if err := t.resolveCommit(ctx, primaryKey); err != nil {
+func (t *Txn) resolveSteps(ctx context.Context, failed *stream, primaryKey string, steps []*pb.Step) ([]Row, error) {
+	if err := t.resolveCommit(ctx, failed, primaryKey); err != nil {
 		return nil, err
 	}
 	return t.inferRows(primaryKey, steps)
@@ -68,15 +76,15 @@ func (t *Txn) prepareNewBegin() {
 
 // handleLostSteps resolves a pipelined call without a known outcome, and repeats it if canBeginAgain.
 func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
-	call, limit := t.decodeCall(), t.state.watchdog
+	call, limit, failed := t.decodeCall(), t.state.watchdog, t.state.stream
 	canBeginAgain, lossErr := t.state.canBeginAgain(), t.state.makeCommitError(reply)
 	t.state.stopWatchdog()
-	t.state.abandonSteps()
+	t.state.abandonSteps(reply, t.firstWriteKey)
 	t.state.resume.Disable()
 	go func() {
 		rows, err := []Row(nil), lossErr
 		if t.firstWriteKey != "" {
-			rows, err = t.state.resolveSteps(context.Background(), t.firstWriteKey, call.Steps)
+			rows, err = t.state.resolveSteps(context.Background(), failed, t.firstWriteKey, call.Steps)
 		}
 		t.pipeline.post(func() {
 			if IsRetryable(err) && t.state.stream != nil {

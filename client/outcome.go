@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -32,18 +33,24 @@ func (c *Client) LookUpOutcome(ctx context.Context, txnID, firstWriteKey string)
 	if err := checkKey(firstWriteKey); err != nil {
 		return false, err
 	}
-	return c.pollOutcome(ctx, txnID, firstWriteKey, c.unresolved.getFirstWriteKey(txnID) == firstWriteKey)
+	return c.pollOutcome(ctx, txnID, firstWriteKey, c.unresolved.getFirstWriteKey(txnID) == firstWriteKey, nil)
 }
 
 // pollOutcome repeats a lookup until it has an answer. isKeyCertain means that this client sent
-// the commit with firstWriteKey, so that no other shard can have the decision.
-func (c *Client) pollOutcome(ctx context.Context, txnID, firstWriteKey string, isKeyCertain bool) (isCommitted bool, err error) {
+// the commit with firstWriteKey, so that no other shard can have the decision. The first request avoids
+// the zone of failed, unless that is nil.
+func (c *Client) pollOutcome(ctx context.Context, txnID, firstWriteKey string, isKeyCertain bool, failed *stream) (isCommitted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.OutcomeTimeout)
 	defer cancel()
 	defer context.AfterFunc(c.pool.ctx, cancel)()
 	request := &pb.GetOutcomeRequest{TxnId: txnID, FirstWriteKey: []byte(firstWriteKey), KeyShardOnly: isKeyCertain}
 	for attempt := 1; ; attempt++ {
-		response := c.requestOutcome(ctx, request, time.Duration(attempt)*lookupTimeoutStep)
+		routes := c.pool.routes.Load()
+		target := routes.chooseRandomStream()
+		if attempt == 1 && failed != nil {
+			target = cmp.Or(routes.chooseResumeStream(failed), target)
+		}
+		response := c.requestOutcome(ctx, target, request, time.Duration(attempt)*lookupTimeoutStep)
 		if isCommitted, isKnown := failover.InterpretLookup(request, response); isKnown {
 			return isCommitted, nil
 		}
@@ -53,9 +60,8 @@ func (c *Client) pollOutcome(ctx context.Context, txnID, firstWriteKey string, i
 	}
 }
 
-// requestOutcome asks one usable node, chosen at random. It returns nil after any failure.
-func (c *Client) requestOutcome(ctx context.Context, request *pb.GetOutcomeRequest, timeout time.Duration) *pb.GetOutcomeResponse {
-	stream := c.pool.routes.Load().chooseRandomStream()
+// requestOutcome returns nil after any failure, or if stream is nil.
+func (c *Client) requestOutcome(ctx context.Context, stream *stream, request *pb.GetOutcomeRequest, timeout time.Duration) *pb.GetOutcomeResponse {
 	if stream == nil {
 		return nil
 	}
@@ -68,9 +74,9 @@ func (c *Client) requestOutcome(ctx context.Context, request *pb.GetOutcomeReque
 	return response
 }
 
-// resolveCommit returns the result of a commit whose reply was lost.
-func (t *Txn) resolveCommit(ctx context.Context, firstWriteKey string) error {
-	isCommitted, err := t.client.pollOutcome(ctx, t.id, firstWriteKey, true)
+// resolveCommit returns the result of a commit whose reply was lost on the stream failed.
+func (t *Txn) resolveCommit(ctx context.Context, failed *stream, firstWriteKey string) error {
+	isCommitted, err := t.client.pollOutcome(ctx, t.id, firstWriteKey, true, failed)
 	if err != nil {
 		t.client.unresolved.add(t.id, firstWriteKey)
 	} else if !isCommitted {

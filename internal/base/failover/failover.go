@@ -147,6 +147,12 @@ func (s *State) MakeAbandonCall(txnID string, call *pb.Call) *pb.Call {
 	return abandon
 }
 
+// MakePrimaryAbandonCall may precede the lookup of a pipelined call whose reply is lost. It ends the call unless that has begun to
+// commit, which only its primary can tell. The lookup alone would first wait timers.election for the call's node.
+func MakePrimaryAbandonCall(txnID, primaryKey string) *pb.Call {
+	return new(State).MakeAbandonCall(txnID, &pb.Call{Keys: [][]byte{[]byte(primaryKey)}})
+}
+
 // CanBeginAgain reports whether a lost pipelined call that has not committed may be repeated as a new
 // transaction. That requires it to be the first, so that the caller has seen no row.
 func (s *State) CanBeginAgain() bool { return !s.hasGrants() && s.CanRepeat(PendingCall{}) }

@@ -130,9 +130,10 @@ func (s *txnState) countSweep(isSilent bool) {
 }
 
 // handleAbandonNotice expires the transaction early. It cannot remove it, because its coordinator may still run.
+// For the same reason it ignores a staged commit, whose readers would end without a fault (P9).
 func (s *livenessSweeper) handleAbandonNotice(notice *wire.AbandonNotice) {
 	switch txn := s.txns.find(notice.Txn); {
-	case txn == nil || txn.State.isEnded():
+	case txn == nil || txn.State.isEnded() || txn.State.isLiveIn(phaseStaged):
 	case txn.State.isLiveIn(phasePrepared):
 		s.participant.queryDecision(txn.ID, true)
 	default:
@@ -153,6 +154,7 @@ func (s *livenessSweeper) expireTxn(txn *transaction, outcome model.Outcome) {
 func (s *livenessSweeper) releaseExpiredTxn(txn *transaction, outcome model.Outcome) {
 	switch state := &txn.State; {
 	case state.hasProposedWrites():
+	case state.isLiveIn(phaseStaged) && outcome == model.OutcomeCanceled: // It was staged after its AbandonNotice.
 	case s.releaser.detector.IsPinned(txn.ID): // It stays live, and may propose its writes before the pin ends.
 		s.releaser.detector.RunWhenUnpinned(txn.ID, func() { s.releaseExpiredTxn(txn, outcome) })
 	case state.getCertificate() != nil:

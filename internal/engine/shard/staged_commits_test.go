@@ -94,6 +94,23 @@ func TestReleaseAbortsADeferredPrepareThatStartsDuringItsRevocation(t *testing.T
 	h.requireFreeRow("first")
 }
 
+func TestAbandonNoticeEndsNoStagedCommit(t *testing.T) {
+	for _, isStagedFirst := range []bool{false, true} {
+		h := newProtocolHarness(t)
+		writer := h.lockRow()
+		if !isStagedFirst {
+			h.requireReplies(&wire.AbandonNotice{Txn: writer.id})
+		}
+		reader := h.passRow(writer, "first", wire.StagingOnly)
+		h.requireReplies(&wire.AbandonNotice{Txn: writer.id})
+		h.applyProposals()
+		h.requireReplies(h.makeCommitRequest(writer, localShard, "first"))
+		h.requireReplies(h.makeCommitRequest(reader, localShard, "second"))
+		h.applyProposals()
+		h.requireSent(writer.makeCommitReply(wire.CommitApplied), reader.makeCommitReply(wire.CommitApplied))
+	}
+}
+
 func TestStagingStopsAtItsLimit(t *testing.T) {
 	h := newProtocolHarness(t)
 	holder := h.lockRow()

@@ -30,7 +30,7 @@ func (*LivenessPong) Kind() Kind { return KindLivenessPong }
 // Code implements codec.Value.
 func (m *LivenessPong) Code(c *codec.Codec) { codec.Int(c, &m.Coordinator) }
 
-// AbandonNotice says that the client of Txn has left its coordinator, and will neither commit nor resume it.
+// AbandonNotice says that the client of Txn has left its coordinator, and will not resume it.
 // It has no reply: if it is lost, the locks end with the coordinator's expiry.
 type AbandonNotice struct{ Txn model.TxnID }
 

@@ -140,7 +140,18 @@ func (a *attempt) recordLoss() {
 
 func (a *attempt) handleLostReply() {
 	a.recordLoss()
+	if a.resume.isAutomatic && a.IsPipelined && a.primaryKey != "" {
+		a.abandonOnPrimary()
+	}
 	a.resolveUnknownOutcome()
+}
+
+// abandonOnPrimary uses a session of its own, because the attempt's next connection is that of its lookup.
+func (a *attempt) abandonOnPrimary() {
+	if target := a.chooseResumeNode(); target != nil {
+		l, abandon := drawElement(a.random, target.loops), failover.MakePrimaryAbandonCall(a.Txn.String(), a.primaryKey)
+		l.postAfter(a.connection.latency, func() { l.engine.Coordinator().OpenSession(func(*pb.Reply) {}).HandleCall(abandon) })
+	}
 }
 
 func (a *attempt) resolveUnknownOutcome() {

@@ -122,14 +122,19 @@ func (a *attempt) tryResume() bool {
 	if !r.isAutomatic || !r.CanRepeat(a.getPendingCall()) {
 		return false
 	}
-	previous := a.connection.loop.node
-	target := failover.ChooseTarget(a.nodes, previous.getZone(), a.random.IntN, func(n *node) (string, bool) {
-		return n.getZone(), n != previous && n.acceptsClients()
-	})
+	target := a.chooseResumeNode()
 	if target != nil {
 		a.resumeOn(target)
 	}
 	return target != nil
+}
+
+// chooseResumeNode returns nil if no other node accepts clients.
+func (a *attempt) chooseResumeNode() *node {
+	previous := a.connection.loop.node
+	return failover.ChooseTarget(a.nodes, previous.getZone(), a.random.IntN, func(n *node) (string, bool) {
+		return n.getZone(), n != previous && n.acceptsClients()
+	})
 }
 
 func (n *node) getZone() string {
