@@ -30,3 +30,15 @@ func TestOnlyAnUpgradeAmongManyReadersIsMarked(t *testing.T) {
 		require.Len(t, waiterNotices, readerCount-1)
 	}
 }
+
+func TestContinuedWaitIsNotReportedToTheHolderAgain(t *testing.T) {
+	for _, queuedAt := range []model.Timestamp{0, 1} {
+		h := newProtocolHarness(t)
+		h.lockRow()
+		request := h.makeFirstRequest()
+		request.QueuedAt = queuedAt
+		h.deliver(request)
+		isReported := slices.ContainsFunc(h.takeSent(), func(envelope wire.Envelope) bool { return envelope.Kind == wire.KindWaiterNotice })
+		require.Equal(t, queuedAt == 0, isReported)
+	}
+}

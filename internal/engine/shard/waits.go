@@ -38,7 +38,9 @@ func (m *waitManager) startWait(txn *transaction, request *wire.LockRequest) {
 	}
 	wait.Since = m.env.recorder.append(makeWaitRecord(wait, request.Priority, request.Age))
 	m.sendWaitNotice(txn)
-	m.sendWaiterNotices(wait)
+	if request.QueuedAt == 0 { // A holder would count a wait that continues after a failure or a resume as a second waiter.
+		m.sendWaiterNotices(wait)
+	}
 	if wait.DetectStall(m.env.context.Now()) {
 		m.sendStallNotice(wait, 0)
 	}
