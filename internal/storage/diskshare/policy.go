@@ -113,7 +113,7 @@ func (p *Policy) GetResumeTime(class Class) time.Duration { return p.classes[cla
 // RecordLogSync reports a completed durable write of the log.
 func (p *Policy) RecordLogSync(byteCount int, duration, now time.Duration) {
 	p.logBytes += byteCount
-	p.syncs.addSync(duration, now)
+	p.syncs.addSync(byteCount, duration, now)
 	if p.unloadedDelay == 0 || duration < p.unloadedDelay {
 		p.unloadedDelay = max(duration, time.Nanosecond)
 	}

@@ -19,12 +19,15 @@ const (
 // disk is fast until the slice's quota is used, so the logs would spend that on small syncs, and then stall.
 type syncIntervalController struct {
 	interval, lastDuration, lastSyncTime time.Duration
+	lastByteCount                        int
 }
 
-func (c *syncIntervalController) addSync(duration, now time.Duration) {
+func (c *syncIntervalController) addSync(byteCount int, duration, now time.Duration) {
 	c.interval = max(c.interval-(now-c.lastSyncTime)/(stallDivisor*intervalGainDivisor), minSyncInterval)
-	if isStall := duration >= minStallDelay+4*c.lastDuration; isStall {
+	// A sync of a large row is long because of its bytes, which no interval saves.
+	expectedDuration := c.lastDuration * time.Duration(max(byteCount/max(c.lastByteCount, 1), 1))
+	if isStall := duration >= minStallDelay+4*expectedDuration; isStall {
 		c.interval = min(c.interval+min(duration, activePeriod)/intervalGainDivisor, maxSyncInterval)
 	}
-	c.lastDuration, c.lastSyncTime = duration, now
+	c.lastByteCount, c.lastDuration, c.lastSyncTime = byteCount, duration, now
 }

@@ -56,3 +56,12 @@ func TestOneStallOrAnEvenQueueLeavesNoSyncInterval(t *testing.T) {
 		require.Zero(t, log.GetSyncInterval())
 	}
 }
+
+func TestLongSyncsOfLargeRowsLeaveNoSyncInterval(t *testing.T) {
+	var policy Policy
+	for now := time.Duration(0); now < 20*time.Second; now += 100 * time.Millisecond {
+		policy.RecordLogSync(4<<10, getFastSyncDuration(), now)
+		policy.RecordLogSync(1<<20, 20*time.Millisecond, now+20*time.Millisecond)
+	}
+	require.Zero(t, policy.GetSyncInterval())
+}
