@@ -12,6 +12,10 @@ import (
 // eventLogCheckInterval is no shorter than the event log's own sync interval, so a check seldom causes a sync.
 const eventLogCheckInterval = time.Second
 
+// recordWriteTime is what one record may add to a sync: 1 MiB/s, a small share of a saturated disk.
+// Such a delay follows the load to any other leader, so it does not count toward the node's health.
+const recordWriteTime = 40 * time.Microsecond
+
 // eventLogMonitor is a Sink that measures its syncs. The event log can stall while the Raft log, which is
 // preallocated, still works, as on a full disk. A leader in that state can break no deadlock, so it must be replaced.
 type eventLogMonitor struct {
@@ -22,6 +26,8 @@ type eventLogMonitor struct {
 	lastCheck    model.Timestamp
 	// pendingChecks counts the checks since the unfinished sync was requested, that check included.
 	pendingChecks int
+	// recordCount records were appended, of which syncedCount before the start of the last measured sync.
+	recordCount, syncedCount int64
 }
 
 func startEventLogMonitor(options Options) *eventLogMonitor {
@@ -30,19 +36,27 @@ func startEventLogMonitor(options Options) *eventLogMonitor {
 	return m
 }
 
+// Append implements eventlog.Sink.
+func (m *eventLogMonitor) Append(record *eventlog.Record) {
+	m.recordCount++
+	m.Sink.Append(record)
+}
+
 // Sync implements eventlog.Sink. A request for records that are already durable is not measured.
 func (m *eventLogMonitor) Sync(through model.Timestamp, done func()) {
 	var isDone, isMeasured bool
+	recordCount := m.recordCount
 	m.Sink.Sync(through, func() {
 		isDone = true
 		if isMeasured {
+			m.syncedCount = recordCount
 			m.timer.RecordCompletion(m.context.Now())
 		}
 		done()
 	})
 	isMeasured = !isDone
 	if isMeasured {
-		m.timer.RecordStart(m.context.Now())
+		m.timer.RecordStart(m.context.Now() + min(time.Duration(recordCount-m.syncedCount)*recordWriteTime, eventLogCheckInterval))
 	}
 }
 

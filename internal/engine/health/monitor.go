@@ -31,8 +31,8 @@ func newMonitor(options *Options) *monitor {
 	m := &monitor{options: options, peers: peerSet{context: context, cluster: options.Cluster}, echo: linkEcho{context: context}}
 	m.local = localNode{nextTickTime: context.Now(), raftPeersByLoop: make([][]model.NodeID, context.LoopCount), logBytes: options.GetLogBytes()}
 	m.permit, m.registry = permitClient{context: context, cluster: options.Cluster}, permitRegistry{cluster: options.Cluster}
-	m.link = benchmark{context: context, transferBytes: m.echo.transferBytes}
-	m.disk = benchmark{context: context, transferBytes: func(_ model.NodeID, byteCount int, done func()) {
+	m.link = benchmark{context: context, cpuWaits: &m.local.cpuWaits, transferBytes: m.echo.transferBytes}
+	m.disk = benchmark{context: context, cpuWaits: &m.local.cpuWaits, transferBytes: func(_ model.NodeID, byteCount int, done func()) {
 		options.WriteScratchFile(byteCount, done)
 	}}
 	return m

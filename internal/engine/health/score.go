@@ -15,6 +15,8 @@ const (
 	busyFactor = 2
 	// minBusyBytes per tick is a difference in throughput that loads no machine.
 	minBusyBytes = 32 << 10
+	// maxWriteAmplification is what the log, checkpoints and compactions together write per byte of the log.
+	maxWriteAmplification = 5
 )
 
 // margins exceed the queues that flow control allows at a saturated disk or link, and the noise of a busy virtual machine.
@@ -48,6 +50,9 @@ func computeScore(signal Signal, ownDelay time.Duration, own throughput, reports
 			delay = r.Flapping
 		}
 		score := uint32(min(limitPercent*delay/max(slowRatio*reference, reference+margins[signal]), math.MaxUint16))
+		if signal == SyncLatency && wouldSaturateDisk(own, r) {
+			score /= busyFactor
+		}
 		if isComparable(signal, own, r.Throughput) {
 			comparableScores = append(comparableScores, score)
 		} else {
@@ -63,6 +68,11 @@ func computeScore(signal Signal, ownDelay time.Duration, own throughput, reports
 	default:
 		return 0
 	}
+}
+
+// wouldSaturateDisk reports whether own could fill the disk of the reporter too. The queues of saturated disks differ at random.
+func wouldSaturateDisk(own throughput, r *report) bool {
+	return float64(r.References[DiskBandwidth])*float64(maxWriteAmplification*own.LogBytes) > float64(tickInterval*benchmarkBytes)
 }
 
 // isComparable reports whether other is at least three quarters of own, in the work that affects signal.
