@@ -12,6 +12,8 @@ const (
 type capacityMeter struct {
 	load       *LoadCase
 	violations []Violation
+	// bestClientCount is that of the best step of the ramp.
+	bestClientCount int
 }
 
 // rampStep is the goodput of clientCount clients in a short interval.
@@ -25,17 +27,25 @@ type rampStep struct {
 func (m *capacityMeter) measureCapacity() float64 {
 	var best rampStep
 	m.runCluster(func(traffic *loadTraffic) { best = findBestRampStep(traffic) })
-	if best.sampleCount >= minCapacitySampleCount && (m.load.IsRead || !m.load.isDiskLimit()) {
+	m.bestClientCount = best.clientCount
+	if best.sampleCount >= minCapacitySampleCount && m.load.Limit != LimitLink && !m.load.defersWrites() {
 		return best.goodput
 	}
-	return max(m.measureSustainedGoodput(best.clientCount), m.measureSustainedGoodput(2*best.clientCount))
+	return m.measureBestGoodput(time.Duration(m.load.Seconds) * time.Second)
+}
+
+func (m *capacityMeter) measureBestGoodput(duration time.Duration) float64 {
+	return max(m.measureSustainedGoodput(m.bestClientCount, duration), m.measureSustainedGoodput(2*m.bestClientCount, duration))
 }
 
 func (m *capacityMeter) runCluster(run func(*loadTraffic)) {
 	w := m.load.newWorld(Options{})
 	defer func() { m.violations = append(m.violations, w.violations...) }()
 	defer w.reportPanic()
-	run(w.startLoadTraffic(m.load))
+	traffic := w.startLoadTraffic(m.load)
+	initialStats := w.sumReplicationStats()
+	run(traffic)
+	w.checkStability(initialStats)
 }
 
 // findBestRampStep doubles the clients until that has twice gained little.
@@ -60,14 +70,17 @@ func findBestRampStep(t *loadTraffic) (best rampStep) {
 	return best
 }
 
-func (m *capacityMeter) measureSustainedGoodput(clientCount int) (goodput float64) {
+func (m *capacityMeter) measureSustainedGoodput(clientCount int, duration time.Duration) (goodput float64) {
 	m.runCluster(func(t *loadTraffic) {
 		for range clientCount {
 			t.startFloodClient()
 		}
 		t.runFor(warmUpTime)
+		if !m.load.defersWrites() { // Credit windows grow per round trip, and clients gather at the slowest node only gradually.
+			t.pollUntil(completionTimeout, func() bool { return len(t.flood.samples) >= m.load.NodeCount*clientCount })
+		}
 		start := t.readUsage()
-		t.runFor(time.Duration(m.load.Seconds)*time.Second - warmUpTime)
+		t.runFor(duration - warmUpTime)
 		goodput = t.measureThroughput(start).Goodput
 	})
 	return goodput

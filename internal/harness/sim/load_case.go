@@ -14,7 +14,7 @@ type Limit string
 // Limits.
 const (
 	LimitDisks Limit = "disks"
-	// LimitShardDisks loads only shard 0, and caps the disks of its replicas.
+	// LimitShardDisks loads only shard 0. All disks have the same cap: if the others had none, its replicas would be on slow nodes.
 	LimitShardDisks Limit = "shard"
 	// LimitLink caps the network interface of node 1. The others have twice its bandwidth: with more, it would be a slow node.
 	LimitLink Limit = "link"

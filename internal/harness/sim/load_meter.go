@@ -52,7 +52,7 @@ func countOutcomes(samples []loadSample, ends interval, outcome model.Outcome) (
 type usageReading struct {
 	time      time.Duration
 	busyTimes []time.Duration
-	// dueTimes has, for each disk, its busy time plus that for the checkpoints and compactions that it owes.
+	// dueTimes has, for the bytes and the operations of each disk, its busy time plus that for the checkpoints and compactions that it owes.
 	dueTimes []time.Duration
 }
 
@@ -62,7 +62,8 @@ func (w *world) readUsage() usageReading {
 		disk := n.resources.disk
 		reading.busyTimes = append(reading.busyTimes,
 			disk.device.byteTime, disk.device.operationTime, n.resources.egress.busyTime, n.resources.ingress.busyTime)
-		reading.dueTimes = append(reading.dueTimes, disk.device.byteTime+computeTransferTime(disk.getOwedBytes(), disk.bytesPerSecond))
+		reading.dueTimes = append(reading.dueTimes, disk.device.byteTime+computeTransferTime(disk.getOwedBytes(), disk.bytesPerSecond),
+			disk.device.operationTime+computeTransferTime(disk.getOwedBytes()/bytesPerDiskOperation, disk.operationsPerSecond))
 		for _, l := range n.loops {
 			reading.busyTimes = append(reading.busyTimes, l.busyTime)
 		}

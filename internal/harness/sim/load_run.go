@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -20,12 +21,14 @@ const (
 	// warmUpTime after each change of the load does not count toward its goodput.
 	warmUpTime     = 500 * time.Millisecond
 	sampleInterval = 50 * time.Millisecond
+	maxDrainTime   = 10 * time.Minute
 )
 
 // loadRun is the phases of one LoadCase.
 type loadRun struct {
 	*loadTraffic
 	result           *LoadResult
+	calibration      *capacityMeter
 	timeline         io.Writer
 	initialStats     replication.Stats
 	normal, overload interval
@@ -40,7 +43,7 @@ func RunLoad(load LoadCase, options Options, timeline io.Writer) LoadResult {
 	w := load.newWorld(options)
 	func() {
 		defer w.reportPanic()
-		(&loadRun{loadTraffic: w.startLoadTraffic(&load), result: &result, timeline: timeline}).runPhases()
+		(&loadRun{loadTraffic: w.startLoadTraffic(&load), result: &result, calibration: &calibration, timeline: timeline}).runPhases()
 	}()
 	result.Findings = w.violations
 	for _, finding := range calibration.violations {
@@ -54,7 +57,7 @@ func (r *loadRun) runPhases() {
 	r.initialStats = r.sumReplicationStats()
 	r.samplePeriodically()
 	r.writeTimelinePeriodically(r.readUsage())
-	normalRate := min(normalLoadShare*r.result.Capacity, r.result.Offered)
+	normalRate := r.getNormalRate()
 	normalTime := max(minNormalTime, time.Duration(minNormalSampleCount/max(normalRate, 1)*float64(time.Second)))
 
 	stop := r.startArrivals(normalRate, r.startFloodTransaction)
@@ -103,9 +106,10 @@ func (r *loadRun) waitForBacklog(normalOpenCount int) time.Duration {
 	// The timeout is enough for all offered work at minGoodputShare of the capacity, beside the normal load.
 	offeredTime := float64(r.overload.end-r.overload.start) * float64(r.load.LoadPercent) / 100
 	timeout := time.Duration(offeredTime/(minGoodputShare-normalLoadShare)) + maxRecoveryTime
-	if !r.runUntil(timeout, func() bool { return r.flood.openCount <= normalOpenCount }) {
+	isDrained := func() bool { return r.flood.openCount <= normalOpenCount }
+	if !r.runUntil(timeout, isDrained) && (!r.keepsSustainedGoodput() || !r.runUntil(maxDrainTime, isDrained)) {
 		r.reportViolation(Recovery, "%d transactions are open %s after the overload, and at most %d were before it",
-			r.flood.openCount, timeout.Round(time.Second), normalOpenCount)
+			r.flood.openCount, (r.now - r.overload.end).Round(time.Second), normalOpenCount)
 	}
 	// On a disk with few operations, compactions keep a lag under any load. That is no backlog unless it is debt.
 	deadline := r.now + completionTimeout
@@ -118,6 +122,14 @@ func (r *loadRun) waitForBacklog(normalOpenCount int) time.Duration {
 	return r.now
 }
 
+// keepsSustainedGoodput compares the commit rate since the start of the overload with the capacity over as long a time.
+// That can be much less than the overload's, since the operations that deferred writes will need are not known in advance.
+func (r *loadRun) keepsSustainedGoodput() bool {
+	duration := r.now - r.overload.start
+	commitCount := countOutcomes(r.flood.samples, interval{r.overload.start, r.now}, model.OutcomeCommitted)
+	return r.load.defersWrites() && float64(commitCount)/duration.Seconds() > minGoodputShare*r.calibration.measureBestGoodput(duration)
+}
+
 // measureRecovery returns the time into observed from which no class has over twice its normal median latency.
 // The load before the overload is too short for a checkpoint, so normal includes a background piece before each sync of a commit.
 func (r *loadRun) measureRecovery(observed interval) (recoveryTime time.Duration) {
@@ -127,6 +139,7 @@ func (r *loadRun) measureRecovery(observed interval) (recoveryTime time.Duration
 		pieceTime = max(pieceTime, computeTransferTime(diskshare.MinPieceBytes, disk.bytesPerSecond))
 	}
 	windowTime := r.normal.end - r.normal.start
+	runControl := sync.OnceValue(r.runControl)
 	for name, samples := range r.listSamples {
 		normal := summarizeLatencies(samples, r.normal, loadSample.getTotalLatency).Median
 		for delay := time.Duration(0); delay <= maxRecoveryTime && normal > 0; delay += time.Second {
@@ -135,7 +148,7 @@ func (r *loadRun) measureRecovery(observed interval) (recoveryTime time.Duration
 			if median <= 2*normal+syncsPerCommit*pieceTime {
 				continue
 			}
-			if recoveryTime = max(recoveryTime, delay+time.Second); delay == maxRecoveryTime {
+			if recoveryTime = max(recoveryTime, delay+time.Second); delay == maxRecoveryTime && median > runControl()[name] {
 				r.reportViolation(Recovery, "%s after the backlog, the median latency of %s is %s; it was %s before the overload",
 					delay, name, median, normal)
 			}
@@ -144,8 +157,32 @@ func (r *loadRun) measureRecovery(observed interval) (recoveryTime time.Duration
 	return recoveryTime
 }
 
-func (r *loadRun) listSamples(yield func(name string, samples []loadSample) bool) {
-	_ = yield("the flood", r.flood.samples) && yield("bystanders", r.bystanders.samples) && yield("cycles", r.cycles)
+// runControl returns each class's highest median latency on a cluster that has only the normal load for as long as this one has run.
+// On a disk with few operations, the checkpoints of that load alone raise the latency for tens of seconds.
+func (r *loadRun) runControl() map[string]time.Duration {
+	highestMedians, windowTime := map[string]time.Duration{}, r.normal.end-r.normal.start
+	if !r.load.defersWrites() {
+		return highestMedians
+	}
+	r.calibration.runCluster(func(t *loadTraffic) {
+		t.startArrivals(r.getNormalRate(), t.startFloodTransaction)
+		t.runFor(r.now - t.now)
+		for name, samples := range t.listSamples {
+			for start := r.normal.start; start+windowTime <= t.now; start += time.Second {
+				median := summarizeLatencies(samples, interval{start, start + windowTime}, loadSample.getTotalLatency).Median
+				highestMedians[name] = max(highestMedians[name], median)
+			}
+		}
+	})
+	return highestMedians
+}
+
+func (r *loadRun) getNormalRate() float64 {
+	return min(normalLoadShare*r.result.Capacity, r.result.Offered)
+}
+
+func (t *loadTraffic) listSamples(yield func(name string, samples []loadSample) bool) {
+	_ = yield("the flood", t.flood.samples) && yield("bystanders", t.bystanders.samples) && yield("cycles", t.cycles)
 }
 
 func (r *loadRun) summarizeSamples() {
@@ -165,16 +202,22 @@ func (w *world) sumReplicationStats() (sum replication.Stats) {
 	return sum
 }
 
+// checkStability returns the counts since initial, and reports a violation unless they are 0.
+func (w *world) checkStability(initial replication.Stats) (electionCount, handoverCount, copyCount uint64) {
+	stats := w.sumReplicationStats()
+	electionCount, handoverCount = stats.ElectionsStarted-initial.ElectionsStarted, stats.HandoversStarted-initial.HandoversStarted
+	copyCount = stats.SnapshotsSent - initial.SnapshotsSent
+	if stepDownCount := stats.StepDowns - initial.StepDowns; electionCount+stepDownCount+copyCount > 0 {
+		w.reportViolation(Stability, "%d elections, %d step-downs, %d handovers and %d replica copies without a fault",
+			electionCount, stepDownCount, handoverCount, copyCount)
+	}
+	return electionCount, handoverCount, copyCount
+}
+
 func (r *loadRun) samplePeriodically() {
 	r.schedule(sampleInterval, r.samplePeriodically)
-	result, stats := r.result, r.sumReplicationStats()
-	result.Handovers = stats.HandoversStarted - r.initialStats.HandoversStarted
-	result.Elections = stats.ElectionsStarted - r.initialStats.ElectionsStarted
-	result.ReplicaCopies = stats.SnapshotsSent - r.initialStats.SnapshotsSent
-	if stepDownCount := stats.StepDowns - r.initialStats.StepDowns; result.Elections+stepDownCount+result.ReplicaCopies > 0 {
-		r.reportViolation(Stability, "%d elections, %d step-downs, %d handovers and %d replica copies without a fault",
-			result.Elections, stepDownCount, result.Handovers, result.ReplicaCopies)
-	}
+	result := r.result
+	result.Elections, result.Handovers, result.ReplicaCopies = r.checkStability(r.initialStats)
 	result.Peaks.observeNodes(r.nodes)
 	if result.Peaks.MemoryBytes > maxMemoryBytes || result.Peaks.LogUsage > 1 {
 		r.reportViolation(ResourceLimit, "a node has %d of at most %d MiB in memory, and its log is at %.0f%% of its limit",

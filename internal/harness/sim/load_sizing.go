@@ -25,6 +25,9 @@ const (
 
 func (c *LoadCase) isDiskLimit() bool { return c.Limit == LimitDisks || c.Limit == LimitShardDisks }
 
+// defersWrites reports whether the flood can exceed the limit for a while, by postponing checkpoints and compactions.
+func (c *LoadCase) defersWrites() bool { return c.isDiskLimit() && !c.IsRead }
+
 // getFloodRate returns TargetRate, or less for large rows.
 func (c *LoadCase) getFloodRate() int64 {
 	return int64(min(c.TargetRate, maxFloodBytesPerSecond/(2*c.RowBytes)))
@@ -81,15 +84,16 @@ func (c *LoadCase) newWorld(options Options) *world {
 		costPerKiB: serverCostPerKiB * slowdown / 100, rows: newLoadedRows(c.RowBytes, !c.IsRead || !c.isDiskLimit()),
 		linkBytesPerSecond: make([]int64, c.NodeCount),
 	}
-	for _, n := range w.nodes {
-		disk := diskPlan{maxLogBytes: w.cluster.Limits.RaftLogMiB << 20}
-		if c.Limit == LimitDisks {
-			disk = c.sizeDisk(c.NodeCount)
-		} else if c.Limit == LimitShardDisks && slices.Contains(w.cluster.GetInitialReplicas(0), n.id) {
-			disk = c.sizeDisk(config.ReplicationFactor)
-		}
-		limits.disks = append(limits.disks, disk)
+	var disk diskPlan
+	switch c.Limit {
+	case LimitDisks:
+		disk = c.sizeDisk(c.NodeCount)
+	case LimitShardDisks:
+		disk = c.sizeDisk(config.ReplicationFactor)
+	default:
+		disk = diskPlan{maxLogBytes: w.cluster.Limits.RaftLogMiB << 20}
 	}
+	limits.disks = slices.Repeat([]diskPlan{disk}, c.NodeCount)
 	if c.Limit == LimitLink {
 		limits.linkBytesPerSecond = slices.Repeat([]int64{2 * c.sizeLink()}, c.NodeCount)
 		limits.linkBytesPerSecond[0] = c.sizeLink()
