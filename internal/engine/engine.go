@@ -59,7 +59,6 @@ type Engine struct {
 	codec       codec.Codec
 	history     replication.NodeHistory
 	leaderInfo  wire.LeaderInfo
-	marker      wire.CreditMarker
 }
 
 // New restores the loop's replicas from options.Log and options.Store. The Context must have its time set.
@@ -86,7 +85,7 @@ func New(options Options) (*Engine, error) {
 	e.replication, err = replication.NewHost(replication.Options{
 		Context: context, Cluster: cluster, Log: options.Log, Store: options.Store, NewStateMachine: e.shards.AddReplica,
 		IsDiskStalled: events.isStalled, Registry: options.Registry, Override: options.Override,
-		History: options.History,
+		History: options.History, Links: e.links,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore replicas of event loop %d: %w", context.LoopIndex, err)
@@ -156,10 +155,8 @@ func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) erro
 		})
 	case kind == wire.KindCallReply:
 		return wire.Handle(&e.codec, envelope.Payload, new(wire.CallReply), e.snapshots.HandleReply)
-	case kind == wire.KindCreditMarker:
-		return wire.Handle(&e.codec, envelope.Payload, &e.marker, func(marker *wire.CreditMarker) {
-			e.links.HandleMarker(from, envelope.SourceLoop, marker)
-		})
+	case kind == wire.KindCreditMarker || kind == wire.KindFragment:
+		return e.links.Deliver(from, envelope, e.dispatchMessage)
 	case kind == wire.KindRedirect:
 		return e.handleRedirect(from, envelope.Payload)
 	default:

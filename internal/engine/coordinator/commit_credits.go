@@ -25,7 +25,7 @@ func (d *commitDriver) sendOrQueueRequest(txn *transaction, held *participant) {
 	switch link := d.links.Get(leader); {
 	case held.queuedLeader == leader:
 	case link.CanSend(len(held.commitRequest)):
-		d.sendRequest(held, leader)
+		d.sendRequest(txn, held, leader)
 	default:
 		held.queuedLeader = leader
 		mark := link.Enqueue(credit.Work{
@@ -44,15 +44,18 @@ func (d *commitDriver) sendQueuedRequest(txn *transaction, shard model.ShardID, 
 	switch held.queuedLeader = 0; {
 	case !txn.isAwaited(held):
 	case d.routes.confirmRoute(shard) && d.routes.GetLeader(shard) == leader:
-		d.sendRequest(held, leader)
+		d.sendRequest(txn, held, leader)
 	default:
 		d.sendOrQueueRequest(txn, held)
 	}
 }
 
-func (d *commitDriver) sendRequest(held *participant, leader model.NodeID) {
+func (d *commitDriver) sendRequest(txn *transaction, held *participant, leader model.NodeID) {
 	held.isCommitSent, held.queuedLeader = true, 0
 	d.encoded = wire.Encoded{PayloadKind: wire.KindCommitRequest, Payload: held.commitRequest}
-	d.routes.Send(held.shard, &d.encoded)
-	d.links.Get(leader).Acquire(wire.Route(held.shard), len(held.commitRequest))
+	link, route, context := d.links.Get(leader), wire.Route(held.shard), d.txns.context
+	link.Reserve(route, len(held.commitRequest))
+	if isDelayed := link.Send(route, credit.Values, &d.encoded, len(held.commitRequest)); isDelayed && txn.commitDeadline != 0 {
+		context.Schedule(max(txn.commitDeadline-context.Now(), 1), func() { link.FlushValues(route) }) // See credit.Work.Deadline.
+	}
 }

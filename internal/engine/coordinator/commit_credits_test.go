@@ -10,7 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// drainCommits ends an iteration, and returns the number of commit requests to each node and the sent markers.
+// drainCommits ends an iteration, and returns the number of commit requests that it began to send to each node, and the sent markers.
 func drainCommits(t *testing.T, c *Coordinator) (requestCounts map[model.NodeID]int, markers []wire.CreditMarker) {
 	t.Helper()
 	c.Links.Flush()
@@ -19,8 +19,13 @@ func drainCommits(t *testing.T, c *Coordinator) (requestCounts map[model.NodeID]
 		_, envelopes, err := wire.ParseFrame(frame, nil)
 		require.NoError(t, err)
 		for _, envelope := range envelopes {
-			if envelope.Kind == wire.KindCommitRequest {
-				requestCounts[node]++
+			if envelope.Kind == wire.KindFragment {
+				var fragment wire.Fragment
+				require.NoError(t, codec.Unmarshal(envelope.Payload, &fragment))
+				require.Equal(t, wire.KindCommitRequest, fragment.MessageKind)
+				if fragment.Offset == 0 {
+					requestCounts[node]++
+				}
 			}
 			if envelope.Kind == wire.KindCreditMarker {
 				marker := wire.CreditMarker{}
@@ -47,10 +52,15 @@ func TestCommitRequestsWaitForLinkCredit(t *testing.T) {
 	require.False(t, txns[1].mayHaveCommitted())
 
 	c.commits.abandonCommit(txns[1], makeUnavailable(0))
-	markers[0].IsReturned = true
-	c.Links.HandleMarker(2, 0, &markers[0])
-	requestCounts, _ = drainCommits(t, c)
-	require.Equal(t, map[model.NodeID]int{2: 1}, requestCounts, "a commit that ended in the queue is not sent")
+	laterCount := 0
+	for len(markers) > 0 {
+		last := markers[len(markers)-1]
+		last.IsReturned = true
+		c.Links.HandleMarker(2, 0, &last)
+		requestCounts, markers = drainCommits(t, c)
+		laterCount += requestCounts[2]
+	}
+	require.Equal(t, 1, laterCount, "a commit that ended in the queue is not sent")
 	require.True(t, txns[2].mayHaveCommitted())
 }
 
@@ -67,7 +77,7 @@ func TestQueuedCommitsFollowTheLeaderOnce(t *testing.T) {
 	c.Router.HandleLeaderInfo(3, &wire.LeaderInfo{Shard: 0, Epoch: 1, OpenIndex: 1})
 	c.HandleRouteReady(0)
 	totalCount := 0
-	for range 6 {
+	for range 100 {
 		requestCounts, _ := drainCommits(t, c)
 		require.Zero(t, requestCounts[2], "requests to the former leader")
 		require.LessOrEqual(t, requestCounts[3], 1, "the new leader's window limits the repeated requests")

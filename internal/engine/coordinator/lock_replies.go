@@ -117,7 +117,7 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	if len(reply.Values) == 0 || len(reply.Values) > len(remainingKeys) {
 		return
 	}
-	l.storeValues(remainingKeys, reply.Values)
+	d.chargeReply(txn, l.shard, l.storeValues(remainingKeys, reply.Values))
 	txn.detection.EndWait(reply.Floor)
 	txn.keepGrant(makeShardGrant(reply, l.epoch))
 	if l.values == nil {
@@ -125,6 +125,10 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	} else {
 		d.continueCall(txn, l.values)
 	}
+}
+
+func (d *lockDriver) chargeReply(txn *transaction, shard model.ShardID, byteCount int32) {
+	d.links.Get(d.routes.GetLeader(shard)).ChargeReply(txn.ticket.GetClass(), int(byteCount))
 }
 
 // storeValues keeps the values of the leading keys for the reply, and returns their size.

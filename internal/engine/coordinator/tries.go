@@ -138,6 +138,7 @@ func (d *lockDriver) handleTryReply(reply *wire.LockReply) {
 		return
 	}
 	try.grant, try.valueBytes = makeShardGrant(reply, try.grant.epoch), txn.call.storeValues(try.keys, reply.Values)
+	d.chargeReply(txn, reply.Shard, try.valueBytes)
 	txn.call.round.markAnswered(try)
 	if txn.call.valueBytes > model.MaxReadBytes {
 		d.txns.fail(txn, makeReadLimitEnding())

@@ -23,14 +23,20 @@ type classBytes struct {
 	byteCount int64
 }
 
-// drawWeight charges byteCount to class. It returns weight with the probability of the class's bytes relative to the largest class's, and otherwise 0.
-func (s *classShares) drawWeight(context *loop.Context, class model.Class, byteCount int, weight wire.MarkWeight) wire.MarkWeight {
-	s.decayCounts(context.Now())
+// addBytes charges byteCount to class, and returns its sum.
+func (s *classShares) addBytes(class model.Class, byteCount int, now time.Duration) int64 {
+	s.decayCounts(now)
 	index := slices.IndexFunc(s.classes, func(other classBytes) bool { return other.class == class })
 	if index < 0 {
 		index, s.classes = len(s.classes), append(s.classes, classBytes{class: class})
 	}
 	s.classes[index].byteCount += int64(byteCount)
+	return s.classes[index].byteCount
+}
+
+// drawWeight charges byteCount to class. It returns weight with the probability of the class's bytes relative to the largest class's, and otherwise 0.
+func (s *classShares) drawWeight(context *loop.Context, class model.Class, byteCount int, weight wire.MarkWeight) wire.MarkWeight {
+	ownCount := s.addBytes(class, byteCount, context.Now())
 	if weight == 0 {
 		return 0
 	}
@@ -39,7 +45,7 @@ func (s *classShares) drawWeight(context *loop.Context, class model.Class, byteC
 	for _, other := range s.classes {
 		largestCount = max(largestCount, other.byteCount)
 	}
-	if ownCount := s.classes[index].byteCount; ownCount < largestCount && context.Random.Int64N(largestCount) >= ownCount {
+	if ownCount < largestCount && context.Random.Int64N(largestCount) >= ownCount {
 		return 0
 	}
 	return weight

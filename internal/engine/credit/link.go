@@ -20,10 +20,11 @@ const (
 // Link has the credit for the row values in one event loop's lock replies and commit requests to one node.
 // These have no acknowledgment, so a wire.CreditMarker follows them and comes back.
 type Link struct {
-	links  *Links
-	node   model.NodeID
-	window *Window
-	queue  Queue
+	links      *Links
+	node       model.NodeID
+	window     *Window
+	queue      Queue
+	fragmenter fragmenter
 	// delays follows the queue in the network, which lock requests join. markWeight is its result for the last marker.
 	delays     codel.Filter
 	markWeight wire.MarkWeight
@@ -34,6 +35,7 @@ type Link struct {
 	inFlight     []sentMarker
 	isActive     bool // the link is in links.active
 	silenceTimer *timers.Timer
+	isSilent     bool // a marker has expired, and none has returned since
 }
 
 type sentMarker struct {
@@ -43,7 +45,12 @@ type sentMarker struct {
 }
 
 // FindLimit implements Source.
-func (l *Link) FindLimit(byteCount int) Limit { return l.window.FindLimit(Foreground, byteCount) }
+func (l *Link) FindLimit(byteCount int) Limit {
+	if l.needsFragments(byteCount) {
+		return l.FindTransferLimit(Values, byteCount)
+	}
+	return l.window.FindLimit(Foreground, byteCount)
+}
 
 // CanSend reports whether byteCount bytes of values may be sent without Enqueue.
 func (l *Link) CanSend(byteCount int) bool {
@@ -53,6 +60,15 @@ func (l *Link) CanSend(byteCount int) bool {
 // Acquire takes the credit for values that are sent to route, even if there is none.
 func (l *Link) Acquire(route wire.Route, byteCount int) {
 	l.acquireBytes(route, byteCount+overheadBytes)
+}
+
+// Reserve is Acquire for values that Send will get. Fragments take their credit later.
+func (l *Link) Reserve(route wire.Route, byteCount int) {
+	if l.needsFragments(byteCount + overheadBytes) {
+		l.fragmenter.reservationExpiry = l.links.context.Now() + reservationTimeout
+	} else {
+		l.Acquire(route, byteCount)
+	}
 }
 
 // AcquireForRequest takes the credit for a lock request, and returns the weight of its transaction's mark.
@@ -65,6 +81,11 @@ func (l *Link) AcquireForRequest(route wire.Route, class model.Class, byteCount 
 	}
 	context := l.links.context
 	return l.queue.shares.drawWeight(context, class, byteCount, min(l.markWeight, wire.WeighDelay(context.Now()-l.inFlight[0].sendTime)))
+}
+
+// ChargeReply counts the values of a lock reply toward the share of class, so that the marks for requests go to the class that fills the link.
+func (l *Link) ChargeReply(class model.Class, byteCount int) {
+	l.queue.shares.addBytes(class, byteCount, l.links.context.Now())
 }
 
 func (l *Link) acquireBytes(route wire.Route, byteCount int) {
@@ -111,6 +132,7 @@ func (l *Link) expireMarkers() {
 			return
 		}
 		l.releaseMarkers(1)
+		l.isSilent = true
 	}
 }
 
@@ -126,6 +148,9 @@ func (l *Link) handleReturnedMarker(marker *wire.CreditMarker) {
 	if index := slices.IndexFunc(l.inFlight, func(sent sentMarker) bool { return sent.sequence == marker.Sequence }); index >= 0 {
 		sent := l.inFlight[index]
 		l.releaseMarkers(index + 1)
+		if l.isSilent = false; sent.sendTime <= l.fragmenter.lastAppendTime {
+			l.fragmenter.appendArrivalTime = l.links.context.Now()
+		}
 		l.window.AddSample(Sample{ByteCount: sent.byteCount, SendTime: sent.sendTime, InputDelay: marker.InputDelay})
 		l.markWeight = l.delays.WeighDelay(l.window.link.excess, l.links.context.Now())
 	}

@@ -1,9 +1,11 @@
 package credit
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -15,12 +17,17 @@ type Links struct {
 	timeout time.Duration
 	byNode  []*Link
 	// active has the links with queued work or a due marker.
-	active []*Link
+	active          []*Link
+	partialMessages map[messageKey]*partialMessage
+
+	// Reused buffers.
+	codec  codec.Codec
+	marker wire.CreditMarker
 }
 
 // NewLinks returns links that take values for lost if their marker has not returned after timeout.
 func NewLinks(context *loop.Context, timeout time.Duration) *Links {
-	return &Links{context: context, timeout: timeout}
+	return &Links{context: context, timeout: timeout, partialMessages: map[messageKey]*partialMessage{}}
 }
 
 // Get returns the link to node.
@@ -30,6 +37,7 @@ func (s *Links) Get(node model.NodeID) *Link {
 	}
 	if s.byNode[node] == nil {
 		s.byNode[node] = &Link{links: s, node: node, window: NewWindow(s.context, node), queue: Queue{context: s.context}}
+		s.byNode[node].fragmenter.link = s.byNode[node]
 	}
 	return s.byNode[node]
 }
@@ -46,6 +54,23 @@ func (s *Links) Flush() {
 		link.isActive = !link.queue.IsEmpty()
 		return !link.isActive
 	})
+}
+
+// Deliver processes a wire.CreditMarker or a wire.Fragment. It passes a message that has become complete to deliverMessage.
+func (s *Links) Deliver(from model.NodeID, envelope wire.Envelope, deliverMessage func(model.NodeID, wire.Envelope) error) error {
+	if envelope.Kind == wire.KindCreditMarker {
+		return wire.Handle(&s.codec, envelope.Payload, &s.marker, func(marker *wire.CreditMarker) { s.HandleMarker(from, envelope.SourceLoop, marker) })
+	}
+	var fragment wire.Fragment
+	if err := s.codec.Decode(envelope.Payload, &fragment); err != nil {
+		return fmt.Errorf("decode fragment: %w", err)
+	}
+	payload, err := s.addFragment(from, envelope.SourceLoop, &fragment)
+	if payload == nil {
+		return err
+	}
+	envelope.Kind, envelope.Payload = fragment.MessageKind, payload
+	return deliverMessage(from, envelope)
 }
 
 // HandleMarker returns the marker of sourceLoop on node from, or takes back one of this loop's.

@@ -66,22 +66,41 @@ func (q *Queue) IsEmpty() bool { return len(q.flows) == 0 }
 
 // Add queues work. It returns the mark, without Txn, for the expected delay; its Weight is 0 unless the queue stands.
 func (q *Queue) Add(work Work) wire.Mark {
-	now := q.context.Now()
-	index := slices.IndexFunc(q.flows, func(f *flow) bool { return f.class == work.Class && f.source == work.Source })
-	if index < 0 {
-		index = len(q.flows)
-		q.flows = append(q.flows, &flow{source: work.Source, class: work.Class, deficitBytes: work.ByteCount, lastServiceTime: now})
-	}
-	f := q.flows[index]
+	f, now := q.getFlow(work), q.context.Now()
 	weight := q.shares.drawWeight(q.context, work.Class, work.ByteCount, f.delays.WeighDelay(f.estimateDelay(now), now))
-	mark := wire.Mark{Cause: f.limit.getMarkCause(), Node: f.limit.Node, Weight: weight}
 	if work.Deadline != 0 {
 		work.Run = q.scheduleDeadline(work)
 	}
+	f.addWork(work, q.context.Now())
+	q.addedCount++
+	return wire.Mark{Cause: f.limit.getMarkCause(), Node: f.limit.Node, Weight: weight}
+}
+
+// addContinuation queues work that other work may have caused, for the same call of RunReady. It gets no mark.
+func (q *Queue) addContinuation(work Work) {
+	f := q.getFlow(work)
+	f.addWork(work, q.context.Now())
+	if isRunning := len(q.ready) > 0; isRunning && !slices.Contains(q.ready, f) {
+		q.ready = append(q.ready, f)
+	}
+}
+
+// getFlow returns the flow for work, which it adds if necessary.
+func (q *Queue) getFlow(work Work) *flow {
+	index := slices.IndexFunc(q.flows, func(f *flow) bool { return f.class == work.Class && f.source == work.Source })
+	if index < 0 {
+		index = len(q.flows)
+		q.flows = append(q.flows, &flow{source: work.Source, class: work.Class, lastServiceTime: q.context.Now()})
+	}
+	return q.flows[index]
+}
+
+func (f *flow) addWork(work Work, now time.Duration) {
+	if len(f.work) == 0 {
+		f.deficitBytes = work.ByteCount
+	}
 	f.work = append(f.work, queuedWork{work.ByteCount, work.Run, now})
 	f.queuedBytes += work.ByteCount
-	q.addedCount++
-	return mark
 }
 
 // scheduleDeadline runs work at its Deadline, unless the returned function has run it before.

@@ -54,6 +54,8 @@ type Sample struct {
 	SyncBytes int
 	// InputDelay is the part for which the transfer may have waited for the receiver's CPU.
 	InputDelay time.Duration
+	// IsLinkPaced means that the transfer waited for the credit of a Link, so that only its disk concerns this window.
+	IsLinkPaced bool
 }
 
 // Window bounds the unacknowledged bytes from one event loop to one node. All senders
@@ -192,12 +194,16 @@ func (w *Window) getNextOversizedTime() time.Duration {
 func (w *Window) AddSample(sample Sample) {
 	now := w.context.Now()
 	w.roundTrip, w.progressTime = now-sample.SendTime, now
-	if sample.SendTime == w.oversized.sendTime {
-		w.oversized.roundTrip = w.roundTrip
-	}
 	linkDelay := max(w.roundTrip-sample.SyncDelay, 0)
+	if sample.IsLinkPaced {
+		linkDelay = time.Duration(w.link.baseline.get())
+	} else {
+		w.link.addSample(sample.ByteCount, linkDelay, now)
+	}
+	if sample.SendTime == w.oversized.sendTime {
+		w.oversized.roundTrip = linkDelay + sample.SyncDelay
+	}
 	w.disk.addSample(sample.ByteCount, sample.SyncDelay, now)
-	w.link.addSample(sample.ByteCount, linkDelay, now)
 	if sample.SendTime < w.drain.endTime { // Its low delay says nothing about the full window.
 		return
 	}

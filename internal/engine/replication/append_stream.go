@@ -1,12 +1,14 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // maxCatchUpBytes bounds one append from a backlog, so that the streams to a node take turns.
@@ -14,10 +16,11 @@ const maxCatchUpBytes = 64 << 10
 
 // sentAppend is an append that holds credit.
 type sentAppend struct {
-	lastIndex uint64
-	byteCount int
-	sendTime  time.Duration
-	traffic   credit.Traffic
+	lastIndex   uint64
+	byteCount   int
+	sendTime    time.Duration
+	traffic     credit.Traffic
+	isLinkPaced bool
 }
 
 // appendStream carries a leader's entries to one member, which may be the leader itself, under the window of its node.
@@ -26,6 +29,7 @@ type appendStream struct {
 	leader *leadership
 	node   model.NodeID
 	window *credit.Window
+	link   *credit.Link
 
 	inFlight []sentAppend
 	// reservedBytes is the credit of proposals that the next flush appends. lacksCredit means that one of them got none.
@@ -40,8 +44,12 @@ type appendStream struct {
 	batch          appendBatch
 }
 
+func (s *appendStream) findCreditLimit(traffic credit.Traffic, byteCount int) credit.Limit {
+	return cmp.Or(s.window.FindLimit(traffic, byteCount), s.link.FindTransferLimit(traffic, byteCount))
+}
+
 func (s *appendStream) findLimit(byteCount int) credit.Limit {
-	limit := s.window.FindLimit(credit.Foreground, byteCount)
+	limit := s.findCreditLimit(credit.Foreground, byteCount)
 	if !limit.IsReached() && (s.lacksCredit || s.backlogBytes > 0) {
 		return credit.Limit{Node: s.node, Resource: credit.ResourceFollowerLag}
 	}
@@ -52,7 +60,7 @@ func (s *appendStream) findLimit(byteCount int) credit.Limit {
 func (s *appendStream) findHealthyLimit(byteCount int) credit.Limit {
 	switch {
 	case s.backlogBytes == 0 && !s.lacksCredit:
-		return s.window.FindLimit(credit.Foreground, byteCount)
+		return s.findCreditLimit(credit.Foreground, byteCount)
 	case s.lagCreditBytes < 0 && s.isLagging():
 		return credit.Limit{Node: s.node, Resource: credit.ResourceFollowerLag}
 	default:
@@ -80,7 +88,23 @@ func (s *appendStream) recordAppend(traffic credit.Traffic, entries []raftpb.Ent
 	s.window.Acquire(traffic, byteCount-reservedBytes)
 	s.sentIndex = entries[len(entries)-1].Index
 	s.batch.recordSend(s.leader.env)
-	s.inFlight = append(s.inFlight, sentAppend{s.sentIndex, byteCount, s.leader.env.context.Now(), traffic})
+	s.inFlight = append(s.inFlight, sentAppend{s.sentIndex, byteCount, s.leader.env.context.Now(), traffic, false})
+}
+
+// transmitAppend sends message through the link, and takes the credit for its entries.
+func (s *appendStream) transmitAppend(traffic credit.Traffic, message *raftpb.Message) {
+	isDelayed, route := false, wire.Route(s.leader.peers.state.shard)
+	if outbound := s.leader.peers.wrapRaftMessage(message); outbound != nil {
+		s.leader.env.stats.MessagesSent++
+		isDelayed = s.link.Send(route, traffic, outbound, sumEntryBytes(message.Entries))
+		if isDelayed && (outbound.isUrgent || s.leader.proposals.isUrgent) {
+			s.link.FlushAppends(route)
+		}
+	}
+	if len(message.Entries) > 0 {
+		s.recordAppend(traffic, message.Entries)
+		s.inFlight[len(s.inFlight)-1].isLinkPaced = isDelayed
+	}
 }
 
 // sendAppend sends an append of the library, or adds it to the backlog. New entries that asked for no credit need none.
@@ -95,8 +119,7 @@ func (s *appendStream) sendAppend(message *raftpb.Message) {
 	}
 	isNew := s.backlogIndex > s.leader.log.memory.getLastIndex()
 	if isNew && s.backlogBytes == 0 && !s.lacksCredit && !s.leader.transfer.withholdsEntriesFrom(s.node) {
-		s.recordAppend(credit.Foreground, message.Entries)
-		s.leader.peers.sendRaftMessage(message)
+		s.transmitAppend(credit.Foreground, message)
 		return
 	}
 	s.backlogBytes += sumEntryBytes(message.Entries)
@@ -108,7 +131,7 @@ func (s *appendStream) sendEmptyAppend(message *raftpb.Message) {
 	if s.backlogBytes > 0 {
 		s.sendEntries(nil)
 	} else {
-		s.leader.peers.sendRaftMessage(message)
+		s.transmitAppend(credit.Foreground, message)
 	}
 }
 
@@ -116,7 +139,7 @@ func (s *appendStream) sendEmptyAppend(message *raftpb.Message) {
 func (s *appendStream) sendEntries(entries []raftpb.Entry) {
 	log := s.leader.log
 	if term, err := log.memory.getTerm(s.sentIndex); err == nil {
-		s.leader.peers.sendRaftMessage(&raftpb.Message{
+		s.transmitAppend(credit.CatchUp, &raftpb.Message{
 			Type: raftpb.MsgApp, To: uint64(s.node), Term: log.getTerm(),
 			Index: s.sentIndex, LogTerm: term, Entries: entries, Commit: log.getCommitIndex(),
 		})
@@ -135,11 +158,10 @@ func (s *appendStream) sendBacklog() (isSent bool) {
 		return false
 	}
 	byteCount := sumEntryBytes(entries)
-	if s.window.FindLimit(credit.CatchUp, byteCount).IsReached() {
+	if s.findCreditLimit(credit.CatchUp, byteCount).IsReached() {
 		return false
 	}
 	s.sendEntries(entries)
-	s.recordAppend(credit.CatchUp, entries)
 	s.backlogBytes -= byteCount
 	s.leader.transfer.advance()
 	return true
@@ -157,6 +179,7 @@ func (s *appendStream) handleAcknowledgment(index uint64, receipt syncReceipt) {
 		if sent.lastIndex == index {
 			s.window.AddSample(credit.Sample{
 				ByteCount: sent.byteCount, SendTime: sent.sendTime, SyncDelay: receipt.Delay, SyncBytes: receipt.ByteCount, InputDelay: receipt.InputDelay,
+				IsLinkPaced: sent.isLinkPaced,
 			})
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/nodehistory"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -47,8 +48,9 @@ func newLockstepCluster(b *testing.B) *lockstepCluster {
 	c := &lockstepCluster{b: b, envelopes: make([]wire.Envelope, 0, 4096)}
 	for node := model.NodeID(1); int(node) <= cluster.InitialNodeCount; node++ {
 		disk := memstore.NewDisk().NewHandle(memstore.Options{Schedule: func(callback func()) { c.diskCallbacks = append(c.diskCallbacks, callback) }})
+		context := &loop.Context{Node: node, LoopCount: 1, Random: rand.New(rand.NewPCG(uint64(node), 0)), Logger: slog.Default()}
 		host, err := NewHost(Options{
-			Context: &loop.Context{Node: node, LoopCount: 1, Random: rand.New(rand.NewPCG(uint64(node), 0)), Logger: slog.Default()},
+			Context: context, Links: credit.NewLinks(context, cluster.Timers.Coordinator),
 			Cluster: cluster, Log: discardingLog{disk}, Store: disk, Registry: MemoryRegistry{}, History: new(nodehistory.State),
 			NewStateMachine: func(shard model.ShardID, group Group, _ storage.Rows) StateMachine {
 				if cluster.GetInitialReplicas(shard)[0] == node {

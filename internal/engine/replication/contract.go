@@ -14,6 +14,7 @@ import (
 type Options struct {
 	Context  *loop.Context
 	Cluster  *config.Cluster
+	Links    *credit.Links
 	Log      storage.Log
 	Store    storage.Store
 	Registry ShardRegistry

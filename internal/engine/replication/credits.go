@@ -9,6 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // syncReceipt is what a replica reports about its disk when it acknowledges an append.
@@ -86,7 +87,7 @@ func (s *streamSet) get(node model.NodeID) *appendStream {
 		}
 	}
 	env := s.leader.env
-	s.known = append(s.known, &appendStream{leader: s.leader, node: node, window: env.credits.getWindow(env.context, node)})
+	s.known = append(s.known, &appendStream{leader: s.leader, node: node, window: env.credits.getWindow(env.context, node), link: env.links.Get(node)})
 	return s.known[len(s.known)-1]
 }
 
@@ -122,7 +123,10 @@ func (s *streamSet) findLimit(byteCount int) (limit credit.Limit) {
 // isSlow reports whether the shard leaves a follower behind, instead of slowing down to its rate.
 func (s *streamSet) isSlow(stream *appendStream) bool {
 	member := s.leader.followers.get(stream.node)
-	return !member.isResponsive() || member.health == health.Avoided || hasQuorum(s.leader.log.membership.Voters, func(node model.NodeID) bool {
+	if !member.isResponsive() || member.health == health.Avoided {
+		return true
+	}
+	return !stream.link.IsTransferringAppend() && hasQuorum(s.leader.log.membership.Voters, func(node model.NodeID) bool {
 		return stream.window.IsStalled(s.get(node).window)
 	})
 }
@@ -139,6 +143,13 @@ func (s *streamSet) reserveCredit(byteCount int) {
 			// What was proposed while the follower counted as slow is not owed.
 			stream.lagCreditBytes = max(stream.lagCreditBytes, 0) - byteCount
 		}
+	}
+}
+
+// flushAppends ends the pacing of the fragmented appends, for which a fence would wait.
+func (s *streamSet) flushAppends() {
+	for _, stream := range s.known {
+		stream.link.FlushAppends(wire.Route(s.leader.peers.state.shard))
 	}
 }
 

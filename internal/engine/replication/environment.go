@@ -3,6 +3,7 @@ package replication
 import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -29,6 +30,7 @@ type environment struct {
 
 	syncs   syncQueue
 	credits creditPool
+	links   *credit.Links
 	stats   Stats
 	// outbound is reused for every Raft message, to avoid an allocation.
 	outbound raftMessage
@@ -42,7 +44,11 @@ func (e *environment) generateID() uint64 { return e.context.Random.Uint64() | 1
 
 func (e *environment) sendMessage(node model.NodeID, shard model.ShardID, message wire.Message) {
 	e.stats.MessagesSent++
-	e.context.SendOnLane(node, selectLane(message), wire.Route(shard), message)
+	lane := selectLane(message)
+	if lane == wire.LaneMain { // The message may depend on its order with the appends.
+		e.links.Get(node).FlushAppends(wire.Route(shard))
+	}
+	e.context.SendOnLane(node, lane, wire.Route(shard), message)
 }
 
 func (e *environment) getRebuildTicks() int {

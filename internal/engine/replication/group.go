@@ -37,6 +37,7 @@ func (g group) ReserveCredit(byteCount int) {
 func (g group) ExpediteProposals() {
 	if leader := g.driver.leadership; leader != nil {
 		leader.proposals.isUrgent = true
+		leader.streams.flushAppends()
 	}
 }
 

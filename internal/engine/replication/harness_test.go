@@ -14,6 +14,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -72,6 +73,7 @@ type testNode struct {
 	admittedReplicas map[model.ShardID]*replica
 
 	host        *Host // nil while the node is down
+	links       *credit.Links
 	health      *health.Agent
 	context     *loop.Context
 	machines    map[model.ShardID]*testMachine
@@ -171,6 +173,9 @@ func (n *testNode) deliverMessage(from model.NodeID, envelope wire.Envelope) err
 	if envelope.Kind.IsHealth() {
 		return n.health.Deliver(from, envelope)
 	}
+	if envelope.Kind == wire.KindCreditMarker || envelope.Kind == wire.KindFragment {
+		return n.links.Deliver(from, envelope, n.host.Deliver)
+	}
 	return n.host.Deliver(from, envelope)
 }
 
@@ -194,9 +199,10 @@ func (n *testNode) start() {
 	n.context.SetTime(n.readClock(), 0)
 	n.machines = map[model.ShardID]*testMachine{}
 	diskOptions := memstore.Options{Schedule: n.scheduleDiskCallback, MaxLogEntries: 60, ChunkBytes: 64}
+	n.links = credit.NewLinks(n.context, c.config.Timers.Coordinator)
 	host, err := NewHost(Options{
 		Context: n.context, Cluster: c.config, Log: n.disk.log.NewHandle(diskOptions), Store: n.disk.rows.NewHandle(diskOptions),
-		Registry: n.disk.registry, History: new(nodehistory.State), NewStateMachine: n.newMachine, Override: n.override,
+		Registry: n.disk.registry, History: new(nodehistory.State), NewStateMachine: n.newMachine, Override: n.override, Links: n.links,
 	})
 	require.NoError(c.t, err)
 	n.host = host
@@ -265,6 +271,7 @@ func (n *testNode) runIteration() {
 	n.context.RunTimers()
 	n.checkAdmissions()
 	n.host.Flush()
+	n.links.Flush()
 	n.context.DrainFrames(func(to model.NodeID, lane wire.Lane, frame []byte) {
 		c.transmitFrame(link{n.id, to}, lane, bytes.Clone(frame))
 	})

@@ -57,7 +57,7 @@ func NewHost(options Options) (*Host, error) {
 	}
 	h := &Host{options: options, slots: make([]*slot, options.Cluster.ShardCount)}
 	h.env = environment{
-		history: options.History,
+		history: options.History, links: options.Links,
 		context: context, cluster: options.Cluster, self: context.Node, workingSets: make(workingSets, options.Cluster.ShardCount),
 		electionTicks: int((timers.Election + timers.Heartbeat - 1) / timers.Heartbeat),
 	}

@@ -86,6 +86,13 @@ func (p *peerSet) sendQueryOncePerTick(remote *peer) {
 
 // sendRaftMessage drops message, and asks for a cookie, if the receiver has issued none.
 func (p *peerSet) sendRaftMessage(message *raftpb.Message) {
+	if outbound := p.wrapRaftMessage(message); outbound != nil {
+		p.env.sendMessage(model.NodeID(message.To), p.state.shard, outbound)
+	}
+}
+
+// wrapRaftMessage returns a reused buffer, or nil if message cannot be sent.
+func (p *peerSet) wrapRaftMessage(message *raftpb.Message) *raftMessage {
 	switch receiver := p.get(model.NodeID(message.To)); {
 	case p.isClosed:
 	case receiver.outgoingCookie == 0:
@@ -93,8 +100,9 @@ func (p *peerSet) sendRaftMessage(message *raftpb.Message) {
 	default:
 		outbound := &p.env.outbound
 		outbound.Cookie, outbound.Message, outbound.isUrgent = receiver.outgoingCookie, *message, p.isUrgent(message)
-		p.env.sendMessage(receiver.node, p.state.shard, outbound)
+		return outbound
 	}
+	return nil
 }
 
 // isUrgent reports whether message is an expedited append or its response.

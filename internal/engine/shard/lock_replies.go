@@ -29,7 +29,12 @@ type lockReplier struct {
 func (r *lockReplier) send(owner model.Owner, reply wire.LockReply) {
 	reply.Shard = r.env.shard
 	r.env.buffers.lockReply = reply
-	r.env.context.SendToCoordinator(owner.GetCoordinator(reply.Wait.Txn), &r.env.buffers.lockReply)
+	byteCount := 0
+	for _, value := range reply.Values {
+		byteCount += len(value.Data)
+	}
+	node, loopIndex := model.SplitCoordinatorID(owner.GetCoordinator(reply.Wait.Txn))
+	r.links.Get(node).Send(wire.Route(loopIndex), credit.Values, &r.env.buffers.lockReply, byteCount)
 }
 
 // sendRefusal answers a request without changing its transaction, which need not exist.
@@ -98,7 +103,7 @@ func (r *lockReplier) getLink(txn *transaction) *credit.Link {
 
 func (r *lockReplier) acquireCredit(txn *transaction, byteCount int) {
 	node, loopIndex := model.SplitCoordinatorID(getCoordinator(txn))
-	r.links.Get(node).Acquire(wire.Route(loopIndex), byteCount)
+	r.links.Get(node).Reserve(wire.Route(loopIndex), byteCount)
 }
 
 // grantRead is a grant whose reply waits for the disk or for credit. The locks keep its rows unchanged meanwhile.

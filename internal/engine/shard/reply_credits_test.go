@@ -15,23 +15,29 @@ func TestLargeRepliesWaitForTheirOwnMarker(t *testing.T) {
 	h.replica.rows.Write(protocolRowKey, model.Value{Data: make([]byte, model.MaxValueBytes), Exists: true})
 	links := h.replica.table.replier.links
 	coordinatorNode, _ := model.SplitCoordinatorID(testCoordinator)
-	requireSentKinds := func(expected ...wire.Kind) []wire.Envelope {
-		t.Helper()
+	replyCount := 0
+	// exchangeWindow returns the last marker after one window of fragments, or nil if none was sent.
+	exchangeWindow := func() (marker *wire.CreditMarker) {
 		links.Flush()
-		sent := h.takeSent()
-		var kinds []wire.Kind
-		for _, envelope := range sent {
-			kinds = append(kinds, envelope.Kind)
+		for _, envelope := range h.takeSent() {
+			if envelope.Kind == wire.KindCreditMarker {
+				marker = new(wire.CreditMarker)
+				require.NoError(t, codec.Unmarshal(envelope.Payload, marker))
+				marker.IsReturned = true
+				continue
+			}
+			if envelope.Kind == wire.KindLockReply { // The window has grown.
+				replyCount++
+				continue
+			}
+			var fragment wire.Fragment
+			require.Equal(t, wire.KindFragment, envelope.Kind)
+			require.NoError(t, codec.Unmarshal(envelope.Payload, &fragment))
+			require.Equal(t, wire.KindLockReply, fragment.MessageKind)
+			if fragment.Offset+len(fragment.Data) == fragment.MessageBytes {
+				replyCount++
+			}
 		}
-		require.Equal(t, expected, kinds)
-		return sent
-	}
-	requireOneReply := func() *wire.CreditMarker {
-		t.Helper()
-		sent, marker := requireSentKinds(wire.KindLockReply, wire.KindCreditMarker), new(wire.CreditMarker)
-		require.NoError(t, codec.Unmarshal(sent[1].Payload, marker))
-		links.HandleMarker(coordinatorNode, 0, marker)
-		h.requireSent(&wire.CreditMarker{Sequence: marker.Sequence, IsReturned: true})
 		return marker
 	}
 	for range 3 {
@@ -39,12 +45,15 @@ func TestLargeRepliesWaitForTheirOwnMarker(t *testing.T) {
 		request.Mode = model.Shared
 		h.deliver(request)
 	}
-	firstMarker := requireOneReply()
+	firstMarker := exchangeWindow()
 	links.HandleMarker(coordinatorNode, 0, firstMarker)
-	secondMarker := requireOneReply()
+	marker := exchangeWindow()
+	links.HandleMarker(coordinatorNode, 0, firstMarker)
+	require.Nil(t, exchangeWindow(), "a duplicate of the first marker returns no credit")
+	require.Zero(t, replyCount)
 
-	links.HandleMarker(coordinatorNode, 0, firstMarker)
-	requireSentKinds() // A duplicate of the first marker returns no credit.
-	links.HandleMarker(coordinatorNode, 0, secondMarker)
-	requireOneReply()
+	for ; marker != nil; marker = exchangeWindow() {
+		links.HandleMarker(coordinatorNode, 0, marker)
+	}
+	require.Equal(t, 3, replyCount)
 }

@@ -23,3 +23,24 @@ func (m *CreditMarker) Code(c *codec.Codec) {
 	codec.Bool(c, &m.IsReturned)
 	codec.Int(c, &m.InputDelay)
 }
+
+// Fragment is a part of a message that exceeds its link's window. It has the route of that message.
+type Fragment struct {
+	// MessageID is unique for the sending loop.
+	MessageID            uint64
+	MessageKind          Kind
+	MessageBytes, Offset int
+	Data                 []byte
+}
+
+// Kind implements Message.
+func (*Fragment) Kind() Kind { return KindFragment }
+
+// Code implements codec.Value.
+func (m *Fragment) Code(c *codec.Codec) {
+	codec.Fixed64(c, &m.MessageID)
+	codec.Int(c, &m.MessageKind)
+	codec.Int(c, &m.MessageBytes)
+	codec.Int(c, &m.Offset)
+	codec.Bytes(c, &m.Data)
+}

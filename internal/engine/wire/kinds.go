@@ -57,6 +57,7 @@ const (
 	KindClockReading
 	KindCallReply
 	KindCreditMarker
+	KindFragment
 )
 
 // The first kind of each range.

@@ -15,7 +15,7 @@ func makeEmptyMessages() []Message {
 		new(CommitRequest), new(CommitReply), new(Decision), new(DecisionAck), new(DecisionQuery), new(OutcomeQuery),
 		new(OutcomeReply), new(LeaderQuery), new(LeaderInfo), new(Redirect), new(WaitNotice), new(ShardDetection), new(CoordinatorDetection),
 		new(RepeatRequest), new(BlockerQuery), new(BlockerReply), new(ClockReading), new(Claim), new(ClaimReply), new(FailureQuery), new(FailureReply),
-		new(CreditMarker),
+		new(CreditMarker), new(Fragment),
 		new(Intent), new(IntentAck), new(IntentReportRequest), new(IntentReport),
 		new(RevocationRequest), new(RevocationReply), new(LivenessPing), new(LivenessPong),
 		new(SnapshotControl), new(CommitHold), new(CommitHoldReply), new(SnapshotRead), new(RestoreRequest), new(CallReply),

@@ -64,6 +64,9 @@ func TestOverloadsKeepAllPromises(t *testing.T) {
 		"--limit link --row-bytes 1000 --target-rate 500 --seconds 5 --lock-timeout-ms 20",
 		"--limit link --row-bytes 8000 --reads --target-rate 500 --load-percent 500 --seconds 3",
 		"--limit link --row-bytes 16 --reads --link-kib-s 400 --seconds 3 --lock-timeout-ms 500 --nodes 3 --shards 6 --loops 1",
+		"--limit link --row-bytes 1048576 --reads --load-percent 500 --seconds 10 --deadline-ms 5000 --shards 7 --loops 4",
+		"--limit link --row-bytes 1048576 --seconds 10 --deadline-ms 5000 --shards 50 --loops 4", // Followers keep few such entries in memory.
+		"--limit cpu --row-bytes 1048576 --reads --load-percent 500 --seconds 5 --deadline-ms 5000 --nodes 7",
 		"--limit cpu --row-bytes 16 --target-rate 500 --seconds 5 --nodes 3 --shards 6 --loops 1",
 		"--limit cpu --row-bytes 8000 --reads --target-rate 500 --load-percent 50 --seconds 5 --nodes 3 --shards 6 --loops 1",
 		"--limit cpu --row-bytes 16 --reads --target-rate 500 --load-percent 500 --deadline-ms 1000 --seconds 3 --nodes 3 --shards 6 --loops 1",
