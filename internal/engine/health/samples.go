@@ -29,7 +29,7 @@ type SyncTimer struct {
 	startTimes []time.Duration
 	// firstPendingIndex is the index in startTimes of the oldest pending sync.
 	firstPendingIndex int
-	lastDuration      time.Duration // 0 if no sync has completed since takeSample
+	minDuration       time.Duration // 0 if no sync has completed since takeSample
 }
 
 // RecordStart records the request of a sync.
@@ -37,18 +37,22 @@ func (t *SyncTimer) RecordStart(now time.Duration) { t.startTimes = append(t.sta
 
 // RecordCompletion records the end of the oldest pending sync, and returns its duration.
 func (t *SyncTimer) RecordCompletion(now time.Duration) time.Duration {
-	t.lastDuration = now - t.startTimes[t.firstPendingIndex]
+	duration := max(now-t.startTimes[t.firstPendingIndex], 0)
 	if t.firstPendingIndex++; 2*t.firstPendingIndex >= len(t.startTimes) {
 		t.startTimes, t.firstPendingIndex = slices.Delete(t.startTimes, 0, t.firstPendingIndex), 0
 	}
-	return t.lastDuration
+	if t.minDuration == 0 || duration < t.minDuration {
+		t.minDuration = max(duration, 1)
+	}
+	return duration
 }
 
-// takeSample returns the duration of the last sync since the previous call, or the age of a pending one if that is longer.
+// takeSample returns the shortest sync since the previous call, or else the age of a pending one.
+// A saturated disk that is throttled in time slices stalls in every tick too, but is fast in between.
 func (t *SyncTimer) takeSample(now time.Duration) (sample time.Duration) {
-	sample, t.lastDuration = t.lastDuration, 0
-	if len(t.startTimes) > 0 {
-		sample = max(sample, now-t.startTimes[t.firstPendingIndex])
+	sample, t.minDuration = t.minDuration, 0
+	if sample == 0 && len(t.startTimes) > 0 {
+		sample = now - t.startTimes[t.firstPendingIndex]
 	}
 	return sample
 }
