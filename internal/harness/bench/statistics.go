@@ -70,7 +70,7 @@ type statistics struct {
 	firstInvalidText string
 
 	transactions, locks, commits, deadlockWaits, lag histogram
-	streams                                          streamLatencies
+	streams, admittedStreams                         streamLatencies
 }
 
 func newStatistics(origin int64) *statistics {
@@ -108,6 +108,9 @@ func (s *statistics) addCommit(attempt *record) {
 		s.netDelta += changed.newValue - changed.oldValue
 	}
 	s.commitsBySecond.addEvent(attempt.EndTime - s.origin)
+	if len(attempt.Locks) > 0 {
+		s.admittedStreams.addTransaction(attempt.Label, attempt.EndTime-attempt.Locks[0].EndTime)
+	}
 }
 
 func (s *statistics) addTransaction(last *record, attempts []attemptResult, scheduledStart time.Duration) (lag time.Duration) {
@@ -140,7 +143,8 @@ func (s *statistics) addToSummary(summary *Summary) {
 	summary.ScheduleLag = s.lag.summarize()
 	summary.Latency = Latencies{
 		Transaction: s.transactions.summarize(), Lock: s.locks.summarize(),
-		Commit: s.commits.summarize(), DeadlockWait: s.deadlockWaits.summarize(), Streams: s.streams.summarize(),
+		Commit: s.commits.summarize(), DeadlockWait: s.deadlockWaits.summarize(),
+		Streams: s.streams.summarize(), AdmittedStreams: s.admittedStreams.summarize(),
 	}
 	var loadedSeconds []uint64
 	for index := range summary.Timeline {

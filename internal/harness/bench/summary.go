@@ -69,6 +69,8 @@ type Latencies struct {
 	DeadlockWait Distribution `json:"deadlock_wait"`
 	// Streams divides Transaction by the part of the ID before its first digit.
 	Streams map[string]Distribution `json:"streams,omitempty"`
+	// AdmittedStreams covers each stream's committed attempts from their first grant on, so without the delay of admission.
+	AdmittedStreams map[string]Distribution `json:"admitted_streams,omitempty"`
 }
 
 // Distribution gives percentiles in milliseconds.
