@@ -44,6 +44,7 @@ type LoadCase struct {
 	// DiskKiBPerSecond and LinkKiBPerSecond, unless 0, replace the rate that TargetRate gives.
 	DiskKiBPerSecond, LinkKiBPerSecond int
 	DiskOperationsPerSecond            int
+	PauseMilliseconds                  int
 	DiskSliceMilliseconds              int
 	CycleLength                        int
 	CompactionPercent                  int
@@ -79,6 +80,7 @@ func (c *LoadCase) listParameters() []loadParameter {
 		{"loops", "event loops per node", &c.LoopCount, 2, 1, 16, []int{1, 2, 4}},
 		{"network-us", "typical latency of one hop", &c.NetworkMicroseconds, 250, 10, 20_000, []int{50, 250, 1000}},
 		{"sync-us", "typical latency of an idle disk", &c.SyncMicroseconds, 500, 10, 20_000, []int{100, 500, 2000}},
+		{"pause-ms", "mean length of the pauses that take a tenth of each node's time, or 0 for none", &c.PauseMilliseconds, 0, 0, 100, nil},
 		{"disk-kib-s", "bandwidth of each limiting disk, or 0 to follow --target-rate", &c.DiskKiBPerSecond, 0, 0, 1 << 24, nil},
 		{"link-kib-s", "bandwidth of the limiting link, or 0 to follow --target-rate", &c.LinkKiBPerSecond, 0, 0, 1 << 24, nil},
 		{"iops", "operations per second of each limiting disk", &c.DiskOperationsPerSecond, 3000, 100, 1 << 20, []int{1000, 3000, 16_000}},

@@ -41,6 +41,14 @@ func (w *world) startLoadTraffic(load *LoadCase) *loadTraffic {
 		}
 		t.cycles = append(t.cycles, loadSample{arrivalTime: w.now - lifetime, admissionTime: w.now - lifetime, endTime: w.now})
 	}
+	if pauseTime := time.Duration(load.PauseMilliseconds) * time.Millisecond; pauseTime > 0 {
+		for _, n := range w.nodes {
+			n.faults.repeatFault(pauseTime, 9*pauseTime, func() func() {
+				n.setPaused(true)
+				return func() { n.setPaused(false) }
+			})
+		}
+	}
 	t.startArrivals(float64(load.BystanderRate), t.startBystander)
 	t.startArrivals(float64(load.CycleRate), t.startCycle)
 	return t
