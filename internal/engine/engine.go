@@ -101,7 +101,7 @@ func (e *Engine) startHealthAgent(options Options, events *eventLogMonitor) {
 	e.health = health.StartAgent(health.Options{
 		Context: options.Context, Cluster: options.Cluster, RaftLogSyncs: e.replication.GetSyncTimer(), EventLogSyncs: &events.timer,
 		ListRaftPeers: e.replication.ListPeers, GetLogBytes: options.Log.GetSyncedBytes, WriteScratchFile: options.WriteScratchFile,
-		GetRunQueueWait: options.GetRunQueueWait,
+		GetRunQueueWait: options.GetRunQueueWait, HasDebt: func() bool { return storage.GetDebt(options.Log, options.Store) > 0 },
 		OnChange: func(status health.Status) {
 			e.healthLevel = status.Level
 			e.replication.SetHealth(status.Level)

@@ -38,6 +38,8 @@ type Options struct {
 	ListRaftPeers func() []model.NodeID
 	// GetLogBytes returns the number of bytes that the node's Raft log has written.
 	GetLogBytes func() int64
+	// HasDebt reports whether the node's checkpoints or compactions lag.
+	HasDebt func() bool
 	// WriteScratchFile durably writes byteCount bytes to the node's disk, and then calls done on this loop.
 	WriteScratchFile func(byteCount int, done func())
 	// GetRunQueueWait returns how long the process has recently waited for a CPU per CPUSliceTime that it ran.

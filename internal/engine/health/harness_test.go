@@ -67,6 +67,7 @@ func (c *testCluster) startNode(id model.NodeID, raftPeers []model.NodeID) {
 		Context: &n.context, Cluster: c.config, RaftLogSyncs: new(SyncTimer), EventLogSyncs: new(SyncTimer),
 		ListRaftPeers:   func() []model.NodeID { return raftPeers },
 		GetLogBytes:     func() int64 { return 0 },
+		HasDebt:         func() bool { return false },
 		GetRunQueueWait: func() time.Duration { return 0 },
 		OnChange:        func(Status) {},
 		WriteScratchFile: func(byteCount int, done func()) {

@@ -8,6 +8,9 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
+// debtDivisor discounts the syncs of a node with storage debt. Its disk scheduler then puts many times their bytes before each.
+const debtDivisor = 8
+
 // monitor computes the Status of its node, and reports to the monitors of its peers.
 type monitor struct {
 	options    *Options
@@ -22,6 +25,8 @@ type monitor struct {
 	publishedLevel Level
 	// linkRunCount rotates the targets of link, so that its best result does not depend on one peer.
 	linkRunCount int
+	// debtTicks is positive while local.syncs has a sample from a time of storage debt.
+	debtTicks int
 	// reports has those of peers.listReporters, as of the current tick.
 	reports []*report
 }
@@ -55,6 +60,12 @@ func (m *monitor) updateStatus() {
 	own := delays{
 		CPUWait: m.local.cpuWaits.median, SyncLatency: m.local.syncs.median,
 		LinkBandwidth: m.link.getConfirmedDuration(), DiskBandwidth: m.disk.getConfirmedDuration(),
+	}
+	if m.debtTicks = max(m.debtTicks-1, 0); m.options.HasDebt() {
+		m.debtTicks = windowLength
+	}
+	if m.debtTicks > 0 && m.verdict.status.Level == Healthy { // A slow node's debt is the result of its slowness.
+		own[SyncLatency] /= debtDivisor
 	}
 	var scores [SignalCount]uint32
 	for signal := range SignalCount {
