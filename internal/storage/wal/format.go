@@ -124,27 +124,36 @@ func appendRecord(buffer []byte, kind recordKind, shard model.ShardID, entry *ra
 	return append(buffer, entry.Data...)
 }
 
-// visitRecords parses each of records into scratch, and passes it to visit.
-func visitRecords(records []byte, scratch *record, visit func(*record) error) (err error) {
+// recordParser keeps its buffers between batches. The zero value is ready.
+type recordParser struct {
+	current      record
+	frameContent []byte
+}
+
+// visitRecords passes each of records to visit. The record and its Data are valid only during that call.
+func (p *recordParser) visitRecords(records []byte, visit func(*record) error) (err error) {
 	for len(records) > 0 && err == nil {
-		if records, err = scratch.parse(records); err != nil {
+		if records, err = p.current.parse(records); err != nil {
 			return err
 		}
-		if scratch.kind == kindCompressed {
-			err = visitFrame(scratch.Data, scratch, visit)
+		if p.current.kind == kindCompressed {
+			err = p.visitFrame(p.current.Data, visit)
 		} else {
-			err = visit(scratch)
+			err = visit(&p.current)
 		}
 	}
 	return err
 }
 
-func visitFrame(frame []byte, scratch *record, visit func(*record) error) error {
-	records, err := compression.DecodeFrame(nil, frame)
+func (p *recordParser) visitFrame(frame []byte, visit func(*record) error) error {
+	records, err := compression.DecodeFrame(p.frameContent, frame)
 	if err != nil {
 		return newCorruptionError("%v", err)
 	}
-	return visitRecords(records, scratch, visit)
+	p.frameContent = nil // A nested frame must not overwrite records.
+	err = p.visitRecords(records, visit)
+	p.frameContent = records
+	return err
 }
 
 // parse fills r from the start of data and returns the remainder. r.Data aliases data.

@@ -114,13 +114,14 @@ func (s *salvage) replayBatch(replayed locatedBatch) error {
 		s.markGap()
 	}
 	hasSummary := false
-	err := visitRecords(replayed.records, new(record), func(next *record) error {
+	err := new(recordParser).visitRecords(replayed.records, func(next *record) error {
 		if next.kind == kindLink {
 			return nil
 		}
 		if s.shards[next.shard] == nil {
 			s.shards[next.shard] = &salvagedShard{isUnverified: s.isGapOpen}
 		}
+		next.Data = slices.Clone(next.Data)
 		s.shards[next.shard].applyRecord(next)
 		hasSummary = hasSummary || next.kind == kindLast
 		return nil

@@ -40,6 +40,7 @@ func (s *decodedSegment) discardChunks() {
 // segmentDecoder does the part of a recovery that needs no other segment: reading, checksums, decompression and copying.
 type segmentDecoder struct {
 	output     *decodedSegment
+	parser     recordParser
 	chunk      []record
 	chunkBytes int
 	// content is the file being decoded, and page receives copies of record data.
@@ -107,14 +108,14 @@ func (d *segmentDecoder) decodeFile(path string) error {
 func (d *segmentDecoder) decodeBatches(header segmentHeader, data []byte) error {
 	current := &d.output.segment
 	current.segmentHeader = header
-	offset, scratch := segmentHeaderBytes, new(record)
+	offset := segmentHeaderBytes
 	for {
 		next, isValid := parseBatch(data[offset:], header.salt)
 		if !isValid {
 			break
 		}
 		d.output.oldestSequence = next.oldestSequence
-		if err := visitRecords(next.records, scratch, d.addRecord); err != nil {
+		if err := d.parser.visitRecords(next.records, d.addRecord); err != nil {
 			return fmt.Errorf("batch at offset %d: %w", offset, err)
 		}
 		offset += batchHeaderBytes + len(next.records)

@@ -21,7 +21,7 @@ type writer struct {
 	// intactSequence is above the sequence of every segment in which the scrub has found damage.
 	intactSequence atomic.Uint64
 	syncedBytes    atomic.Int64
-	scratch        record
+	parser         recordParser
 	compressor     compressor
 }
 
@@ -70,7 +70,7 @@ func (w *writer) writeBatch(records []byte, needsSummary bool) error {
 
 // updateCatalog accounts for the records of the last writeBatch.
 func (w *writer) updateCatalog(records []byte) error {
-	err := visitRecords(records, &w.scratch, func(next *record) error {
+	err := w.parser.visitRecords(records, func(next *record) error {
 		w.catalog.applyRecord(next)
 		return nil
 	})
