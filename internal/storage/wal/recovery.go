@@ -38,9 +38,12 @@ func recoverDirectory(directory string) (*recovery, error) {
 			segmentPaths = append(segmentPaths, path)
 		}
 	}
-	r := newRecovery()
-	if err := visitSegments(segmentPaths, r.replaySegment); err != nil {
+	r, truncated := newRecovery(), readTruncations(segmentPaths)
+	if err := visitSegments(segmentPaths, truncated, r.replaySegment); err != nil {
 		return nil, err
+	}
+	if r.active != nil && r.active.sequence < truncated.sequence { // entries without their data would remain
+		return nil, newCorruptionError("the first batch of segment %016x differs between two reads", truncated.sequence)
 	}
 	if r.active != nil && r.catalog.segments[0].sequence > r.oldestSequence {
 		return nil, newCorruptionError("segment %016x is missing", r.catalog.segments[0].sequence-1)

@@ -121,7 +121,6 @@ func (s *salvage) replayBatch(replayed locatedBatch) error {
 		if s.shards[next.shard] == nil {
 			s.shards[next.shard] = &salvagedShard{isUnverified: s.isGapOpen}
 		}
-		next.Data = slices.Clone(next.Data)
 		s.shards[next.shard].applyRecord(next)
 		hasSummary = hasSummary || next.kind == kindLast
 		return nil

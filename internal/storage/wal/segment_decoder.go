@@ -40,6 +40,7 @@ func (s *decodedSegment) discardChunks() {
 // segmentDecoder does the part of a recovery that needs no other segment: reading, checksums, decompression and copying.
 type segmentDecoder struct {
 	output     *decodedSegment
+	truncated  truncations
 	parser     recordParser
 	chunk      []record
 	chunkBytes int
@@ -50,7 +51,7 @@ type segmentDecoder struct {
 
 // visitSegments decodes the files of paths in parallel, and passes them to visit in order.
 // visit must receive all chunks unless it fails.
-func visitSegments(paths []string, visit func(path string, decoded *decodedSegment) error) error {
+func visitSegments(paths []string, truncated truncations, visit func(path string, decoded *decodedSegment) error) error {
 	decoders := make([]segmentDecoder, min(runtime.GOMAXPROCS(0), maxDecoderCount, len(paths)))
 	startFile := func(pathIndex int) {
 		if decoder := &decoders[pathIndex%len(decoders)]; pathIndex < len(paths) {
@@ -58,6 +59,7 @@ func visitSegments(paths []string, visit func(path string, decoded *decodedSegme
 		}
 	}
 	for index := range decoders {
+		decoders[index].truncated = truncated
 		startFile(index)
 	}
 	defer func() {
@@ -134,6 +136,9 @@ func (d *segmentDecoder) decodeBatches(header segmentHeader, data []byte) error 
 }
 
 func (d *segmentDecoder) addRecord(decoded *record) error {
+	if d.truncated.isObsolete(d.output.segment.sequence, decoded) {
+		decoded.Data = nil
+	}
 	decoded.Data = d.copyData(decoded.Data)
 	d.chunk, d.chunkBytes = append(d.chunk, *decoded), d.chunkBytes+len(decoded.Data)
 	if len(d.chunk) == chunkRecordCount || d.chunkBytes >= chunkDataBytes {
