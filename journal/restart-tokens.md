@@ -44,3 +44,13 @@ and the issuer alone held it. The oracle now checks the cause: a voter that join
 
 One of the 1,500 did not converge for another reason: a node stayed marked as slow, so its leadership did not return.
 `simulate` passed 2,000 runs, in which 1,337 tokens replaced a report and 324 were refused for an old log.
+
+## Real processes
+
+Five nodes and `gollard` at 1,000 txn/s shared two cores, with 400 shards and 1 KB rows. Node 5 was killed, and stayed dead for the first two rows. One run; `verify` passed.
+
+| Event | Result |
+|---|---|
+| SIGTERM and a start of each other node in turn | The stop took 3.3-3.5 s. All 400 shards had a leader 0.64, 0.78, 0.94 and 0.96 s after the start. |
+| Node 1 stopped cleanly, and started with the log and rows of its previous clean stop | The 140 shards that it shares with node 5 stayed stopped. |
+| Node 5 started | All replicas recovered in 3.5 s, and the final read was exact. |
