@@ -31,8 +31,8 @@ type benchmarkResult struct {
 // slows the whole cluster down until the queues of its slowest disk or link are short.
 type benchmark struct {
 	context *loop.Context
-	// cpuWaits shows how long the start and the end of a transfer may each wait for the event loop, and not for the device.
-	cpuWaits *sampleWindow
+	// getCPUWait returns how long the start and the end of a transfer may each wait for event loops, and not for the device.
+	getCPUWait func(target model.NodeID) time.Duration
 	// transferBytes may never call done if target has failed.
 	transferBytes func(target model.NodeID, byteCount int, done func())
 
@@ -70,7 +70,7 @@ func (b *benchmark) measureTransfer(target model.NodeID, byteCount int, done fun
 func (b *benchmark) runStep(target model.NodeID, latency time.Duration, byteCount int, firstDelay time.Duration) {
 	b.measureTransfer(target, byteCount, func(elapsed time.Duration) {
 		latency = min(latency, elapsed) // The empty transfers may have met a queue, which would hide the time for the bytes.
-		delay := max(elapsed-latency-2*b.cpuWaits.upperQuartile, 1)
+		delay := max(elapsed-latency-2*b.getCPUWait(target), 1)
 		if firstDelay > 0 {
 			delay = min(delay, firstDelay)
 		}

@@ -34,6 +34,9 @@ type testNode struct {
 	isCutOff                       bool
 	sendDelay, writeTimePerMiB     time.Duration
 	sentMessageCount, writtenBytes int
+	// Until resumeTime, the node runs no timer, and its input waits in pendingInput.
+	resumeTime   time.Duration
+	pendingInput []func()
 }
 
 func newTestCluster(t *testing.T, nodeCount, shardCount int, zones ...string) *testCluster {
@@ -84,7 +87,14 @@ func (c *testCluster) runFor(duration time.Duration) {
 	for range duration / stepTime {
 		c.now += stepTime
 		for _, n := range c.nodes {
+			if c.now < n.resumeTime {
+				continue
+			}
 			n.context.SetTime(c.now, 0)
+			for _, deliver := range n.pendingInput {
+				deliver()
+			}
+			n.pendingInput = nil
 			n.context.RunTimers()
 		}
 		c.events.Run(c.now)
@@ -101,9 +111,16 @@ func (c *testCluster) sendFrame(from, to *testNode, frame []byte) {
 	if from.isCutOff || to.isCutOff {
 		return
 	}
-	c.events.Schedule(c.now+stepTime+from.sendDelay+c.linkDelays[[2]model.NodeID{from.context.Node, to.context.Node}], func() {
+	deliver := func() {
 		for _, envelope := range envelopes {
 			require.NoError(c.t, to.Deliver(from.context.Node, envelope))
+		}
+	}
+	c.events.Schedule(c.now+stepTime+from.sendDelay+c.linkDelays[[2]model.NodeID{from.context.Node, to.context.Node}], func() {
+		if c.now < to.resumeTime {
+			to.pendingInput = append(to.pendingInput, deliver)
+		} else {
+			deliver()
 		}
 	})
 }

@@ -36,8 +36,8 @@ func newMonitor(options *Options) *monitor {
 	m := &monitor{options: options, peers: peerSet{context: context, cluster: options.Cluster}, echo: linkEcho{context: context}}
 	m.local = localNode{nextTickTime: context.Now(), raftPeersByLoop: make([][]model.NodeID, context.LoopCount), logBytes: options.GetLogBytes()}
 	m.permit, m.registry = permitClient{context: context, cluster: options.Cluster}, permitRegistry{cluster: options.Cluster}
-	m.link = benchmark{context: context, cpuWaits: &m.local.cpuWaits, transferBytes: m.echo.transferBytes}
-	m.disk = benchmark{context: context, cpuWaits: &m.local.cpuWaits, transferBytes: func(_ model.NodeID, byteCount int, done func()) {
+	m.link = benchmark{context: context, getCPUWait: m.getCPUWait, transferBytes: m.echo.transferBytes}
+	m.disk = benchmark{context: context, getCPUWait: m.getCPUWait, transferBytes: func(_ model.NodeID, byteCount int, done func()) {
 		options.WriteScratchFile(byteCount, done)
 	}}
 	return m
@@ -177,4 +177,13 @@ func (m *monitor) prepareRun(signal Signal, b *benchmark, isRequested bool) bool
 	default: // A bad result is confirmed or refuted at once.
 		return computeScore(signal, b.getLastDuration(context.Node), m.local.throughput, m.reports) > limitPercent
 	}
+}
+
+// getCPUWait adds the wait of target, which echoes a transfer, to that of this node. A disk has no target.
+func (m *monitor) getCPUWait(target model.NodeID) time.Duration {
+	cpuWait := m.local.cpuWaits.upperQuartile
+	if p := m.peers.find(target); p != nil {
+		cpuWait += p.lastProbe.Report.References[CPUWait]
+	}
+	return cpuWait
 }

@@ -1,0 +1,38 @@
+package health
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A host that takes most of the CPU time pauses every node at random. A pause at either end of a transfer must not count as a slow link.
+func TestRandomPausesOfAllNodesMakeNoNodeSlow(t *testing.T) {
+	const (
+		meanPauseTime, meanRunTime = 45 * time.Millisecond, 8 * time.Millisecond
+		// Benchmarks start once the samples of CPUWait cover the pauses. An earlier one can still make a node slow.
+		congestionDelay = windowLength * tickInterval
+	)
+	for seed := range uint64(20) {
+		c, random := newTestCluster(t, 5, 10), rand.New(rand.NewPCG(seed, 0))
+		drawDuration := func(mean time.Duration) time.Duration {
+			return time.Duration(min(random.ExpFloat64(), 4) * float64(mean))
+		}
+		nextPauseTimes := make([]time.Duration, len(c.nodes))
+		for startTime := c.now; c.now-startTime < 15*time.Second; c.runFor(stepTime) {
+			for index, n := range c.nodes {
+				n.context.Usage.IsCongested = c.now-startTime >= congestionDelay
+				if c.now >= nextPauseTimes[index] {
+					n.resumeTime = c.now + drawDuration(meanPauseTime)
+					nextPauseTimes[index] = n.resumeTime + stepTime + drawDuration(meanRunTime)
+				}
+				if status := n.GetStatus(); status.Level != Healthy {
+					t.Fatalf("seed %d: node %d has status %+v after %v; expected Healthy", seed, n.context.Node, status, c.now-startTime)
+				}
+			}
+		}
+		require.NotZero(t, c.getNode(1).writtenBytes, "seed %d: no benchmark ran", seed)
+	}
+}
