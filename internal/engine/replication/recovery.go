@@ -89,6 +89,10 @@ func (r *recovery) runTick() {
 	if r.phase == recoveryComplete && !r.log.isEmpty() {
 		return
 	}
+	// A stopped shard waits for an operator, so it repeats its survey only once per election timeout.
+	if r.isRefused && r.isDataLost() && r.env.tickCount%r.env.electionTicks != 0 {
+		return
+	}
 	r.witnesses.queryAll()
 	r.witnesses.searchForGroup()
 	r.evaluateReports()

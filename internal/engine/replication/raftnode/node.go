@@ -59,7 +59,7 @@ func (n *Node) Start(appliedIndex uint64) {
 		// The library does not know the applied index, so the caller allows one change at a time.
 		DisableConfChangeValidation: true,
 		StepDownOnRemoval:           true,
-		Logger:                      &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		Logger:                      discardingLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
 	})
 	if err != nil {
 		panic(fmt.Sprintf("create Raft node %d: %v", n.id, err))
@@ -180,3 +180,9 @@ func (n *Node) FindPendingProbe(member model.NodeID) (previousIndex uint64, isPe
 func (n *Node) ReportSnapshotEnd(member model.NodeID) {
 	n.raw.ReportSnapshot(uint64(member), raft.SnapshotFinish)
 }
+
+// discardingLogger also skips the formatting of the lines that each pre-vote logs.
+type discardingLogger struct{ *raft.DefaultLogger }
+
+// Infof implements raft.Logger.
+func (discardingLogger) Infof(string, ...any) {}
