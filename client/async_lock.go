@@ -85,7 +85,7 @@ func (t *AsyncTxn) sendFirstCall(call *pb.Call, firstKey string) bool {
 
 func (t *AsyncTxn) sendWithNewHandle(target *stream, call *pb.Call) (isSent bool) {
 	call.Handle = t.pipeline.allocateHandle(t)
-	if !target.sendCall(call) {
+	if !target.sendClassCall(call, t.state.options.Class) {
 		t.pipeline.freeHandle(call.Handle)
 		return false
 	}

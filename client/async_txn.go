@@ -97,7 +97,7 @@ func (t *AsyncTxn) newCommitRequest(writes []Write) *request {
 // read were consistent. Before reporting an error that depends on them, call Commit(nil) instead.
 func (t *AsyncTxn) Rollback() {
 	call := &pb.Call{Handle: t.state.handle, Operation: pb.Operation_OPERATION_ROLLBACK}
-	if t.state.stream != nil && t.state.stream.sendCall(call) {
+	if t.state.stream != nil && t.state.stream.sendClassCall(call, t.state.options.Class) {
 		t.awaited = call.Operation
 	} else {
 		t.postEnd(nil)
@@ -128,7 +128,7 @@ func (t *AsyncTxn) checkWrites(writes []Write) error {
 func (t *AsyncTxn) sendCall(call *pb.Call) {
 	call.Handle = t.state.handle
 	t.keepCall(call)
-	t.isCallInactive = !t.state.stream.sendCall(call)
+	t.isCallInactive = !t.state.stream.sendClassCall(call, t.state.options.Class)
 	t.state.stream.connection.pacer.expediteHolder(&t.state)
 	if !t.isCallInactive || t.canResume() {
 		t.awaited = call.Operation

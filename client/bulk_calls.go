@@ -8,15 +8,23 @@ import (
 	"github.com/edgechase/edgechase/internal/base/wakeup"
 )
 
-// minBulkValueBytes is the size of a call's values from which it takes the bulk input.
-const minBulkValueBytes = 16 << 10
+// maxMainBytesPerClass bounds the values of one class's unanswered calls on a stream's main input. Further ones take the bulk input.
+const maxMainBytesPerClass = 256 << 10
 
 // input is one of a stream's two ordered sequences of calls. The node stops reading one whose commits
-// it cannot keep up with, so large values have their own. The stream's mutex guards it.
+// it cannot keep up with, so a flood of values has its own. The stream's mutex guards it.
 type input struct {
 	queue        rpcbatch.Queue
 	queued       wakeup.Signal
 	lastSequence uint64 // of a reserved ID
+}
+
+// pinnedTxn is a transaction whose further calls must follow an unanswered one on input, so that they cannot overtake it.
+type pinnedTxn struct {
+	input *input
+	// mainBytes is its share of stream.mainBytesByClass[class].
+	class     string
+	mainBytes int
 }
 
 func countValueBytes(call *pb.Call) (byteCount int) {
@@ -29,26 +37,51 @@ func countValueBytes(call *pb.Call) (byteCount int) {
 	return byteCount
 }
 
-// selectInput needs s.mutex. A call follows an unanswered one of its transaction on the same input, so that it cannot overtake.
-func (s *stream) selectInput(call *pb.Call) *input {
-	if pinned := s.pinnedInputs[call.Handle]; pinned != nil {
-		return pinned
+// selectInput needs s.mutex.
+func (s *stream) selectInput(call *pb.Call, class string) *input {
+	if pinned, isPinned := s.pinnedTxns[call.Handle]; isPinned {
+		return pinned.input
 	}
-	if countValueBytes(call) >= minBulkValueBytes && s.placement.Load().GetSessionId() != 0 {
+	byteCount := countValueBytes(call)
+	if byteCount > 0 && s.mainBytesByClass[class]+byteCount > maxMainBytesPerClass && s.placement.Load().GetSessionId() != 0 {
 		return &s.bulk
 	}
 	return &s.main
 }
 
+// pinTxn needs s.mutex. A call with values is the last of its transaction, so unpinTxn follows its reply.
+func (s *stream) pinTxn(selected *input, call *pb.Call, class string) {
+	byteCount := countValueBytes(call)
+	if byteCount == 0 && call.Operation != pb.Operation_OPERATION_RESUME {
+		return
+	}
+	pinned := pinnedTxn{input: selected, class: class, mainBytes: s.pinnedTxns[call.Handle].mainBytes}
+	if selected == &s.main && byteCount > 0 {
+		pinned.mainBytes += byteCount
+		s.mainBytesByClass[class] += byteCount
+	}
+	s.pinnedTxns[call.Handle] = pinned
+}
+
+// unpinTxn needs s.mutex.
+func (s *stream) unpinTxn(handle uint64) {
+	pinned := s.pinnedTxns[handle]
+	delete(s.pinnedTxns, handle)
+	if pinned.mainBytes == 0 {
+		return
+	}
+	if s.mainBytesByClass[pinned.class] -= pinned.mainBytes; s.mainBytesByClass[pinned.class] == 0 {
+		delete(s.mainBytesByClass, pinned.class)
+	}
+}
+
 // queueCall needs s.mutex. It returns whether the caller must notify selected.queued.
-func (s *stream) queueCall(selected *input, call *pb.Call) (wasEmpty bool) {
+func (s *stream) queueCall(selected *input, call *pb.Call, class string) (wasEmpty bool) {
 	if s.quotas.InterceptCall(call, getProcessTime, (*quotaOutput)(s)) {
 		call.TxnSequence = 0
 		return false
 	}
-	if selected == &s.bulk || call.Operation == pb.Operation_OPERATION_RESUME {
-		s.pinnedInputs[call.Handle] = selected
-	}
+	s.pinTxn(selected, call, class)
 	if selected.queued == nil {
 		selected.queued = wakeup.NewSignal()
 		go func() { s.connection.close(fmt.Errorf("sending bulk calls: %w", s.sendBulkCalls())) }()

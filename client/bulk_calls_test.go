@@ -39,3 +39,32 @@ func TestUnreadLargeCommitsDelayNoSmallTransactionAndPrecedeTheirCancels(t *test
 		hasCommit[call.Handle] = true
 	}
 }
+
+func TestOnlyAClassWithManyUnansweredValuesTakesTheBulkInput(t *testing.T) {
+	t.Parallel()
+	const valueBytes, commitCount, expectedMainCount = 8 << 10, 100, 31
+	mainCommits := make(chan struct{}, commitCount)
+	node := &fakeNode{bulkCalls: make(chan *pb.Call), intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+		if len(call.Writes) > 0 && string(call.Writes[0].Key) == "flood" {
+			mainCommits <- struct{}{}
+			return nil
+		}
+		return reply
+	}}
+	store := connectToFakes(t, client.Options{NodeTimeout: testTimeout}, node)
+	writeValue := func(class string) error {
+		return store.RunTransaction(t.Context(), client.TxnOptions{Class: class}, func(txn *client.Txn) error {
+			return txn.Put(t.Context(), class, make([]byte, valueBytes))
+		})
+	}
+	for range commitCount {
+		go func() { _ = writeValue("flood") }() // It ends with the test.
+	}
+	for range commitCount - expectedMainCount {
+		<-node.bulkCalls
+	}
+	for range commitCount {
+		require.NoError(t, writeValue("bystander"))
+	}
+	require.Len(t, mainCommits, expectedMainCount)
+}

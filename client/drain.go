@@ -58,7 +58,7 @@ func (s *stream) interruptMovableCalls() (idleTxns []*Txn) {
 			replies <- nil // It is buffered, and only the remover of the entry sends.
 		case txn.pendingMove == failover.MoveBySuspension:
 			call := makeSuspendCall(handle)
-			if selected := s.selectInput(call); s.queueCall(selected, call) {
+			if selected := s.selectInput(call, ""); s.queueCall(selected, call, "") {
 				selected.queued.Notify()
 			}
 		}

@@ -26,17 +26,19 @@ type stream struct {
 	mutex      sync.Mutex
 	main, bulk input
 	quotas     beginquota.Limiter
-	// pinnedInputs has, by handle, the input of each open transaction that has sent a bulk call or a resume without a reply.
-	pinnedInputs map[uint64]*input
-	pending      map[uint64]replyChannel // by handle; nil once the stream has ended
-	txns         map[uint64]*Txn         // the open ones that belong to no pipeline, by handle
-	lastHandle   uint64
+	// pinnedTxns has, by handle, each open transaction that has sent values, or a resume without a reply.
+	pinnedTxns       map[uint64]pinnedTxn
+	mainBytesByClass map[string]int
+	pending          map[uint64]replyChannel // by handle; nil once the stream has ended
+	txns             map[uint64]*Txn         // the open ones that belong to no pipeline, by handle
+	lastHandle       uint64
 }
 
 func newStream(c *connection, session grpc.ClientStream) *stream {
 	return &stream{
 		connection: c, session: session, main: input{queued: c.queued},
-		pinnedInputs: map[uint64]*input{}, pending: map[uint64]replyChannel{}, txns: map[uint64]*Txn{},
+		pinnedTxns: map[uint64]pinnedTxn{}, mainBytesByClass: map[string]int{},
+		pending: map[uint64]replyChannel{}, txns: map[uint64]*Txn{},
 	}
 }
 
@@ -48,7 +50,7 @@ func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
 		s.lastHandle++
 		call.Handle = s.lastHandle
 	}
-	selected := s.selectInput(call)
+	selected := s.selectInput(call, txn.options.Class)
 	if s.pending == nil || !s.assignID(selected, call) {
 		s.mutex.Unlock()
 		return false
@@ -61,7 +63,7 @@ func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
 		s.pending[call.Handle] = txn.replies
 		txn.pendingMove = s.selectMove(txn, failover.PendingCall{Operation: call.Operation})
 	}
-	wasEmpty := s.queueCall(selected, call)
+	wasEmpty := s.queueCall(selected, call, txn.options.Class)
 	s.mutex.Unlock()
 	s.connection.pacer.expediteHolder(txn)
 	if wasEmpty {
@@ -75,7 +77,7 @@ func (s *stream) removeTxn(txn *Txn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.txns, txn.handle)
-	delete(s.pinnedInputs, txn.handle)
+	s.unpinTxn(txn.handle)
 }
 
 // sendCancel queues a cancel, which has no reply of its own. An evacuated connection still sends it.
@@ -88,13 +90,16 @@ func (s *stream) sendPing() {
 	s.connection.queued.Notify()
 }
 
-// sendCall queues a call for which no goroutine waits. It returns false if the stream has ended.
-func (s *stream) sendCall(call *pb.Call) bool {
+// sendCall is sendClassCall for a call without values.
+func (s *stream) sendCall(call *pb.Call) { s.sendClassCall(call, "") }
+
+// sendClassCall queues a call of a transaction in class, for which no goroutine waits. It returns false if the stream has ended.
+func (s *stream) sendClassCall(call *pb.Call, class string) bool {
 	s.mutex.Lock()
-	selected := s.selectInput(call)
+	selected := s.selectInput(call, class)
 	isOpen, wasEmpty := s.pending != nil && s.assignID(selected, call), false
 	if isOpen || call.Operation == pb.Operation_OPERATION_CANCEL {
-		wasEmpty = s.queueCall(selected, call)
+		wasEmpty = s.queueCall(selected, call, class)
 	}
 	s.mutex.Unlock()
 	if wasEmpty {
