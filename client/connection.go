@@ -42,6 +42,7 @@ type connection struct {
 
 	responseCount atomic.Uint64
 	wasChosen     atomic.Bool // for a transaction, since the last health check
+	isSending     atomic.Bool // sendRequests is in gRPC, where only the node or the link can block it
 	isRetiring    atomic.Bool // takes no new transactions, and closes after the last one
 	isAvoided     atomic.Bool // its node is much slower than the others
 	isDraining    atomic.Bool // its node is about to stop
@@ -135,9 +136,11 @@ func (c *connection) sendRequests() {
 			for _, message := range messages {
 				byteCount += len(message)
 			}
+			c.isSending.Store(true)
 			if rpcbatch.SendMessages(stream.session, messages) != nil {
 				return
 			}
+			c.isSending.Store(false)
 		}
 		c.pacer.recordWrite(byteCount)
 	}

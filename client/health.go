@@ -49,7 +49,7 @@ func (c *connection) checkHealth(nodeTimeout time.Duration) {
 	c.measureUse()
 	if responseCount := c.responseCount.Load(); responseCount > c.health.responseCount {
 		c.health.responseCount, c.health.silence, c.health.isResponseDue = responseCount, 0, false
-	} else if c.health.isResponseDue || c.health.unusedTime == 0 || !c.isReady.Load() {
+	} else if !c.isReady.Load() || (c.health.isResponseDue || c.health.unusedTime == 0) && !c.isPingDelayedLocally() {
 		c.health.silence += checkInterval
 	}
 	if c.health.silence >= nodeTimeout {
@@ -59,6 +59,11 @@ func (c *connection) checkHealth(nodeTimeout time.Duration) {
 		c.sendPings()
 		c.closeIfRetired()
 	}
+}
+
+// isPingDelayedLocally reports whether the last check's ping still waits for a CPU or a mutex of this process.
+func (c *connection) isPingDelayedLocally() bool {
+	return c.streams[0].isPingDue.Load() && !c.isSending.Load()
 }
 
 func (c *connection) measureUse() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,6 +74,9 @@ func (p *pool) run() {
 		select {
 		case <-p.changed:
 		case <-ticker.C:
+			// A timer's goroutine runs before the other runnable ones, and a socket's reader after them. Without
+			// this yield, a burst of goroutines in this process would count as a node's silence.
+			runtime.Gosched()
 			p.checkConnections()
 			p.leaveDrainingNodes()
 			p.followDemand()

@@ -110,11 +110,11 @@ func (s *stream) sendClassCall(call *pb.Call, class string) bool {
 
 // takeMessages appends what is due to be sent to destination.
 func (s *stream) takeMessages(destination []rpcbatch.Message) []rpcbatch.Message {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.isPingDue.CompareAndSwap(true, false) {
 		destination = append(destination, rpcbatch.Message{})
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	return s.main.queue.TakeMessages(destination)
 }
 
