@@ -23,4 +23,27 @@ Five local processes on a noisy host, ten hot rows, no shard affinity, half of t
 | SIGSTOP | 10 | 2.93 s | 0.98 s |
 
 Most rows now stop for under 0.2 s after SIGKILL; the longest times are about those of an election. Rows still wait for `timers.coordinator` if
-the client fails with its node. So do those of a lost pipelined call's earlier locks, on shards without one of its steps.
+the client fails with its node.
+
+## Pipelined calls on a silent node
+
+SIGKILL closes the connection at once. After a pause, a partition or a power loss, the client leaves only after 375-500 ms, and three delays followed:
+
+| Delay | Change |
+|---|---|
+| The lookup waited `timers.election` for the owner. It ended no wait, so each queued call of that node got the row, and kept it until the next query, 100 ms later. A leader move restarted the wait. | The client names the call to its primary before the lookup. The reason against that was a staged commit, but only the primary stages, so it can ignore the notice. |
+| The lookup went to a random node. Another one of the failed zone cost a timeout of 1 s. | The first request goes to another zone. |
+| A new leader kept a busy row reserved for 700 ms, although no holder would return. | Without a long wait, the reservation ends after 200 ms without a claim. |
+
+Six local processes in three zones on four cores, ten hot rows, 100 clients, `--pipeline --no-shard-affinity`, and the same faults in both runs.
+The third change is in both. The longest time without a commit on any row, for each fault of over 1 s:
+
+| Fault | Before | With the first two changes |
+|---|---|---|
+| SIGKILL of a node | 0.61, 0.65 s | 0.63, 0.65 s |
+| SIGKILL of a zone | 0.62, 1.00 s | 0.62, 0.61 s |
+| SIGSTOP of a node that leads shards | 1.01, 0.91 s | 0.64, 0.63 s |
+| Partition of a zone | 1.05 s; 1.71 s, until the heal | 0.65, 0.63 s |
+
+What remains is the election. One case exceeded 1 s: a leader began to hand a shard to a node that had been paused for 137 ms, and reopened it after
+its transfer timeout, 1.14 s after the fault. That needs a planned move at the time of the failure, and is not fixed.

@@ -19,5 +19,18 @@ Five local processes on a noisy host, one run each:
 | `slow-holders`, holding for 15 s | 15.5 s | 3.1 s | 0 of 630 |
 | `gollard --pipeline` at 3,000/s | not measured | 7.4 s | Only deadlock victims; `verify` passes |
 
-Two of the three seconds let the resumes reach the shards before the old connection closes. A pipelined call after earlier locks cannot
-be resumed, so the node waits for it, as for `gollard`'s chains. It still ends if it outlasts `--drain-timeout`.
+Two of the three seconds let the resumes reach the shards before the old connection closes. The 7.4 s were a wait for pipelined calls after earlier locks,
+which have since become [resumable](resumed-pipelined-calls.md).
+
+## With `chaos --faults stop`
+
+Five local processes on four cores. No attempt ended as anything but `COMMITTED` or `DEADLOCK`, and `verify` passes.
+
+| Load | Stops | Time until the exit |
+|---|---|---|
+| `gollard --pipeline` at 2,000/s, small rows | 5 | 3.2 s; 0.3 s for one |
+| `slow-holders` at 200/s, holding for 20 s, 1 KB rows | 4 | 3.2-3.3 s |
+
+The first run of `slow-holders` aborted nothing, but one node delayed first calls on free rows for up to 10.8 s. A resumed wait sent its holder a second `WaiterNotice`,
+so the members of plain chains seemed to have two waiters, and were marked. A marked class in which nothing ends counts as stalled, and nothing ended for 20 s.
+A wait that continues now sends no notice, and the longest transaction fell from 31.1 s to 20.4 s, as without faults. Failovers had the same effect on marks.

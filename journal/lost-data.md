@@ -63,3 +63,11 @@ Removing one mechanism at a time, with 100 seeds of the random wipe and damage t
 | Stored `lost`, creation delay, observers, retention on disk, unknown loss after a removal, intact majority before a removal (each) | none fails | fail |
 
 On 3 processes with 48 shards at 3,000 txn/s, one `chaos` run with 11 kills and disk faults passed `verify`, and stopped no shard.
+
+## CPU time of stopped shards
+
+Five nodes with 400 stopped shards used 1.1 cores in all under `gollard` at 5,000/s, which looked like a busy loop. The profile has none: half was there without clients, and the rest is
+spread over receiving, delaying and ending 11,000 attempts a second. At 40,000/s the sum was 1.3 cores.
+
+A stopped replica now repeats its survey once per election timeout, not on each tick, and discarded Raft log lines are not formatted. Without clients, a node that has lost its data fell from
+0.10 to 0.06 cores. Under the load it stayed at 0.2.
