@@ -143,7 +143,7 @@ func (s *peerSet) handleReply(from model.NodeID, reply *probeReply) {
 	if p == nil {
 		return
 	}
-	if unansweredCount := p.silentTicks - 1; p.hasReplied && unansweredCount >= minOutageTicks {
+	if unansweredCount := p.silentTicks - 1; p.hasReplied && s.isOutage(p, unansweredCount) {
 		p.outages = append(p.outages, outage{s.tickCount, unansweredCount})
 	}
 	p.silentTicks, p.hasReplied = 0, true
@@ -152,6 +152,16 @@ func (s *peerSet) handleReply(from model.NodeID, reply *probeReply) {
 		p.answeredTick = reply.SendTick
 		p.answeredProbes.addSample(max(now-reply.SendTime, 1))
 	}
+}
+
+// isOutage allows for the round trips to the other peers: while all nodes pause, a few late replies are no fault of subject.
+func (s *peerSet) isOutage(subject *peer, unansweredCount int) bool {
+	if unansweredCount < minOutageTicks {
+		return false
+	}
+	var comparison report
+	s.comparePeer(subject, &comparison)
+	return unansweredCount >= minOutageTicks+int(slowRatio*comparison.References[RoundTrip]/tickInterval)
 }
 
 // listReporters yields the peers whose lastProbe is recent.

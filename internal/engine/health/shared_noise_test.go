@@ -8,17 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A host that takes most of the CPU time pauses every node at random. A pause at either end of a transfer must not count as a slow link.
+// A host that takes most of the CPU time pauses every node at random. Those pauses must count neither as a slow link nor as outages.
 func TestRandomPausesOfAllNodesMakeNoNodeSlow(t *testing.T) {
 	const (
 		meanPauseTime, meanRunTime = 45 * time.Millisecond, 8 * time.Millisecond
 		// Benchmarks start once the samples of CPUWait cover the pauses. An earlier one can still make a node slow.
 		congestionDelay = windowLength * tickInterval
 	)
-	for seed := range uint64(20) {
+	for seed := range uint64(40) {
 		c, random := newTestCluster(t, 5, 10), rand.New(rand.NewPCG(seed, 0))
 		drawDuration := func(mean time.Duration) time.Duration {
-			return time.Duration(min(random.ExpFloat64(), 4) * float64(mean))
+			return time.Duration(min(random.ExpFloat64(), 8) * float64(mean))
 		}
 		nextPauseTimes := make([]time.Duration, len(c.nodes))
 		for startTime := c.now; c.now-startTime < 15*time.Second; c.runFor(stepTime) {
