@@ -41,7 +41,7 @@ func (s *server) handleHealthChange(loopIndex int, status health.Status) {
 		if status.Level == health.Healthy {
 			s.options.Logger.Info("node is no longer slow")
 		} else {
-			s.options.Logger.Warn("node is slow", "reason", status.Reason, "score_percent", status.ScorePercent, "avoided", status.Level == health.Avoided)
+			s.options.Logger.Warn("node is slow", "reason", status.Reason.String(), "score_percent", status.ScorePercent, "avoided", status.Level == health.Avoided)
 		}
 	}()
 }
