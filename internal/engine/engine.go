@@ -119,7 +119,7 @@ func (e *Engine) IsAvoided() bool { return e.healthLevel == health.Avoided }
 func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	e.coordinator.ObserveMessage(from, envelope.Kind)
 	if context := e.coordinator.Context; from != context.Node && !envelope.Kind.IsHealth() {
-		context.Usage.AddMessage(wire.EnvelopeHeaderBytes + len(envelope.Payload))
+		context.Usage.MessageBytes += int64(wire.EnvelopeHeaderBytes + len(envelope.Payload))
 	}
 	return e.dispatchMessage(from, envelope)
 }

@@ -180,21 +180,21 @@ func FuzzDeliver(f *testing.F) {
 
 func TestLeaderAmongIdleFollowersIsNotSlowForASurgeOfItsOwnWork(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
-	runWithMessages := func(messagesPerTick int64, duration time.Duration) {
+	runWithFrames := func(framesPerTick int64, duration time.Duration) {
 		for range duration / tickInterval {
-			c.getNode(1).context.Usage.MessageCount += messagesPerTick
+			c.getNode(1).context.Usage.FrameCount += framesPerTick
 			c.runFor(tickInterval)
 		}
 	}
-	runWithMessages(300, 15*time.Second)
+	runWithFrames(300, 15*time.Second)
 	c.setSendDelay(2*slowDelay, 1)
-	runWithMessages(600, 2*time.Second)
+	runWithFrames(600, 2*time.Second)
 	c.setSendDelay(0, 1)
-	runWithMessages(600, time.Second)
+	runWithFrames(600, time.Second)
 	require.Len(t, c.listNodes(Healthy), 3)
 
-	runWithMessages(600, 5*time.Second)
+	runWithFrames(600, 5*time.Second)
 	c.setSendDelay(slowDelay, 1)
-	runWithMessages(600, 1500*time.Millisecond)
+	runWithFrames(600, 1500*time.Millisecond)
 	require.Equal(t, []model.NodeID{1}, c.listNodes(Avoided))
 }

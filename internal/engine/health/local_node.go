@@ -11,24 +11,24 @@ import (
 type localNode struct {
 	cpuWaits, syncs sampleWindow
 	throughput      throughput // a moving average
-	// usualMessageCount is a longer moving average than throughput.MessageCount.
-	usualMessageCount float64
+	// usualFrameCount is a longer moving average than throughput.FrameCount.
+	usualFrameCount float64
 	// congestedTicks is positive for a second after flow control has marked a transaction for a disk or a link.
 	congestedTicks int
 	// raftPeers is the sorted union of raftPeersByLoop.
 	raftPeers       []model.NodeID
 	raftPeersByLoop [][]model.NodeID
 
-	// syncLatency, messageCount and messageBytes are those of the current tick, and logBytes is the log's counter at its start.
-	syncLatency                          time.Duration
-	messageCount, messageBytes, logBytes int64
-	nextTickTime                         time.Duration
-	idleTicks                            int // since the last sample of syncs
+	// syncLatency, frameCount and messageBytes are those of the current tick, and logBytes is the log's counter at its start.
+	syncLatency                        time.Duration
+	frameCount, messageBytes, logBytes int64
+	nextTickTime                       time.Duration
+	idleTicks                          int // since the last sample of syncs
 }
 
 func (n *localNode) addLoopSample(loopIndex int, sample *loopSample) {
 	n.syncLatency = max(n.syncLatency, sample.SyncLatency)
-	n.messageCount += sample.MessageCount
+	n.frameCount += sample.FrameCount
 	n.messageBytes += sample.MessageBytes
 	if sample.IsCongested {
 		n.congestedTicks = ticksPerSecond
@@ -41,7 +41,7 @@ func (n *localNode) addLoopSample(loopIndex int, sample *loopSample) {
 
 func (n *localNode) finishTick(now, runQueueWait time.Duration, logBytes int64) {
 	n.cpuWaits.addSample(max(now-n.nextTickTime, runQueueWait))
-	messageCount := n.messageCount / int64(1+max(now-n.nextTickTime, 0)/tickInterval) // A pause skips ticks.
+	frameCount := n.frameCount / int64(1+max(now-n.nextTickTime, 0)/tickInterval) // A pause skips ticks.
 	n.nextTickTime = now - now%tickInterval + tickInterval
 	// A tick without a sync shows nothing about the disk, so only one per second counts.
 	if n.idleTicks++; n.syncLatency > 0 || n.idleTicks >= ticksPerSecond {
@@ -49,10 +49,10 @@ func (n *localNode) finishTick(now, runQueueWait time.Duration, logBytes int64) 
 		n.idleTicks = 0
 	}
 	const averagedTicks, usualTicks = windowLength / 2, 4 * ticksPerSecond
-	n.usualMessageCount += (float64(messageCount) - n.usualMessageCount) / float64(usualTicks)
-	n.throughput.MessageCount += (messageCount - n.throughput.MessageCount) / averagedTicks
+	n.usualFrameCount += (float64(frameCount) - n.usualFrameCount) / float64(usualTicks)
+	n.throughput.FrameCount += (frameCount - n.throughput.FrameCount) / averagedTicks
 	n.throughput.MessageBytes += (n.messageBytes - n.throughput.MessageBytes) / averagedTicks
 	n.throughput.LogBytes += (logBytes - n.logBytes - n.throughput.LogBytes) / averagedTicks
-	n.syncLatency, n.messageCount, n.messageBytes, n.logBytes = 0, 0, 0, logBytes
+	n.syncLatency, n.frameCount, n.messageBytes, n.logBytes = 0, 0, 0, logBytes
 	n.congestedTicks = max(n.congestedTicks-1, 0)
 }

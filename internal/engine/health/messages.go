@@ -26,7 +26,7 @@ type delays [SignalCount]time.Duration
 type throughput struct {
 	// MessageBytes includes the node's messages to itself, so it also follows its CPU time and its replies to clients.
 	MessageBytes int64
-	MessageCount int64
+	FrameCount   int64
 	LogBytes     int64
 }
 
@@ -36,6 +36,11 @@ func (t throughput) getBytes(signal Signal) int64 {
 		return t.LogBytes
 	}
 	return t.MessageBytes
+}
+
+// hasManyMoreFrames shows a leader among followers in a large cluster, where a few bytes take a packet each.
+func (t throughput) hasManyMoreFrames(other throughput) bool {
+	return t.FrameCount > 2*other.FrameCount+minBusyFrames
 }
 
 // report is what a peer contributes to the score of its receiver.
@@ -69,7 +74,7 @@ func (m *probe) Code(c *codec.Codec) {
 		codec.Int(c, &m.Report.References[signal])
 	}
 	codec.Int(c, &m.Report.Throughput.MessageBytes)
-	codec.Int(c, &m.Report.Throughput.MessageCount)
+	codec.Int(c, &m.Report.Throughput.FrameCount)
 	codec.Int(c, &m.Report.Throughput.LogBytes)
 }
 
@@ -111,7 +116,7 @@ func (*loopSample) Kind() wire.Kind { return kindLoopSample }
 
 func (m *loopSample) Code(c *codec.Codec) {
 	codec.Int(c, &m.SyncLatency)
-	codec.Int(c, &m.MessageCount)
+	codec.Int(c, &m.FrameCount)
 	codec.Int(c, &m.MessageBytes)
 	codec.Bool(c, &m.IsCongested)
 	codec.Slice(c, &m.RaftPeers, codec.Int)

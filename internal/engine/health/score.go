@@ -13,8 +13,9 @@ const (
 	slowRatio    = 3
 	// busyFactor multiplies both for a node that does more work than its peers, such as the leader of a hot shard.
 	busyFactor = 2
-	// minBusyBytes per tick is a difference in throughput that loads no machine.
-	minBusyBytes = 32 << 10
+	// minBusyBytes and minBusyFrames per tick are differences in throughput that load no machine.
+	minBusyBytes  = 32 << 10
+	minBusyFrames = 10
 	// maxWriteAmplification is what the log, checkpoints and compactions together write per byte of the log.
 	maxWriteAmplification = 5
 )
@@ -77,21 +78,23 @@ func wouldSaturateDisk(own throughput, r *report) bool {
 
 // isComparable reports whether other is at least three quarters of own, in the work that affects signal.
 func isComparable(signal Signal, own, other throughput) bool {
+	if (signal == CPUWait || signal == RoundTrip) && own.hasManyMoreFrames(other) {
+		return false
+	}
 	ownBytes, otherBytes := own.getBytes(signal), other.getBytes(signal)
 	return signal == Flapping || ownBytes-otherBytes <= max(ownBytes/4, minBusyBytes)
 }
 
-// isSurging reports whether a node handles a quarter more messages than usual, and over twice as many as most of its reporters.
+// isSurging reports whether a node sends a quarter more frames than usual, and many more than half of its reporters.
 // A leader among idle followers has no reference but its own past, and a queue that came with more work would follow that work.
 func isSurging(local *localNode, reports []*report) bool {
-	const minSurgeMessages = 20
-	messageCount, comparableCount := local.throughput.MessageCount, 0
+	comparableCount := 0
 	for _, r := range reports {
-		if 2*r.Throughput.MessageCount >= messageCount {
+		if !local.throughput.hasManyMoreFrames(r.Throughput) {
 			comparableCount++
 		}
 	}
-	return comparableCount < minReportCount && float64(messageCount) > 1.25*local.usualMessageCount+minSurgeMessages
+	return 2*comparableCount <= len(reports) && float64(local.throughput.FrameCount) > 1.25*local.usualFrameCount+minBusyFrames
 }
 
 // findLowerMedian returns the highest value that more than half of values reach. It sorts them.

@@ -55,16 +55,12 @@ type Context struct {
 
 // Usage describes a loop's work since package health last reset it.
 type Usage struct {
-	// MessageCount messages of MessageBytes were sent, or received from other nodes. Those of package health do not count.
-	MessageCount, MessageBytes int64
+	// MessageBytes were sent, or received from other nodes. The messages of package health do not count.
+	MessageBytes int64
+	// FrameCount frames began with such a message to another node.
+	FrameCount int64
 	// IsCongested means that a transaction was marked for a disk or a link.
 	IsCongested bool
-}
-
-// AddMessage counts one message of sizeBytes.
-func (u *Usage) AddMessage(sizeBytes int) {
-	u.MessageCount++
-	u.MessageBytes += int64(sizeBytes)
 }
 
 // QueueDelay returns how long input waits for this loop.
@@ -116,7 +112,10 @@ func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route
 	}
 	sizeBytes := len(c.frames[index]) - len(frame)
 	if !sent.Kind.IsHealth() {
-		c.Usage.AddMessage(sizeBytes)
+		c.Usage.MessageBytes += int64(sizeBytes)
+		if len(frame) == wire.FrameHeaderBytes && node != c.Node {
+			c.Usage.FrameCount++
+		}
 	}
 	return sizeBytes
 }
