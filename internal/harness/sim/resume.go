@@ -32,14 +32,20 @@ func (a *attempt) enableResume() {
 		if a.hasEnded() {
 			return
 		}
-		if c := a.connection; c != nil && !c.isClosed && (c.loop.isPaused || c.loop.engine.Coordinator().IsIsolated()) && a.tryLeaveNode() {
-			c.loop.postAfter(a.random.drawDuration(a.cluster.Timers.Coordinator), c.session.Close)
-		}
-		if c := a.connection; c != nil && c.loop.engine.IsAvoided() {
-			a.leaveHealthyNode(c)
-		}
+		a.leaveSuspectedNode()
 		a.enableResume()
 	})
+}
+
+func (l *eventLoop) isUnresponsive() bool { return l.isPaused || l.engine.Coordinator().IsIsolated() }
+
+func (a *attempt) leaveSuspectedNode() {
+	if c := a.connection; c != nil && !c.isClosed && c.loop.isUnresponsive() && a.tryLeaveNode() {
+		c.loop.postAfter(a.random.drawDuration(a.cluster.Timers.Coordinator), c.session.Close)
+	}
+	if c := a.connection; c != nil && c.loop.engine.IsAvoided() {
+		a.leaveHealthyNode(c)
+	}
 }
 
 // evacuateHealthyNode has clients leave a node that is only slow.

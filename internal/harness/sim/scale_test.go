@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -26,4 +27,17 @@ func TestLargeClusterStartsOnSlowMachines(t *testing.T) {
 	w := scale.newWorld(Options{})
 	w.startCluster()
 	require.Empty(t, w.violations)
+}
+
+// The leaders are about 70% busy, so the backlog saturates them, while their followers stay almost idle.
+func TestBacklogAfterAHealMakesNoLeaderSlow(t *testing.T) {
+	t.Parallel()
+	scale := NewScaleCase()
+	scale.NodeCount, scale.ShardCount, scale.Rate, scale.PacketMicroseconds, scale.Faults = 30, 12, 900, 400, "partition"
+	result := RunScale(scale, Options{}, nil)
+	require.NoError(t, result.Err())
+	recovery := result.Phases[len(result.Phases)-1]
+	require.Greater(t, recovery.CommitRate, float64(scale.Rate))
+	require.Less(t, recovery.Cycles.Max, time.Second)
+	require.Zero(t, recovery.AvoidedCount)
 }

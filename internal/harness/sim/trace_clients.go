@@ -51,6 +51,27 @@ func (c *traceClients) startArrivals(source trace.Source) {
 		}
 	}
 	scheduleNext()
+	c.checkNodesPeriodically()
+}
+
+// checkNodesPeriodically replaces the timers of attempt.enableResume, which would be most of the events during a backlog.
+func (c *traceClients) checkNodesPeriodically() {
+	const checkInterval = maxSuspectDelay / 3
+	c.schedule(checkInterval, c.checkNodesPeriodically)
+	suspected := map[*eventLoop]bool{}
+	for l := range c.listLoops {
+		if (l.isUnresponsive() || l.engine.IsAvoided()) && l.engine.Coordinator().GetOpenCount() > 0 || l.isPaused {
+			suspected[l] = true
+		}
+	}
+	if len(suspected) == 0 {
+		return
+	}
+	for _, a := range c.openAttempts.listAttempts() {
+		if a.connection != nil && suspected[a.connection.loop] {
+			c.schedule(c.random.drawDuration(checkInterval), a.leaveSuspectedNode)
+		}
+	}
 }
 
 // getClientSide returns the half of the clients to which the attempt belongs.
@@ -109,8 +130,7 @@ func (t *traceTransaction) startAttempt() {
 	t.attemptCount++
 	a := t.beginAttempt(nil, t.source.Priority)
 	a.coordinatorNode, a.age, a.class, a.fixedValueBytes = t.selectCoordinator(a, t.source.Steps[0].Key), t.age, t.source.Class, t.rowBytes
-	a.knowsFirstWriteKey = true
-	a.enableResume()
+	a.knowsFirstWriteKey, a.resume.isAutomatic = true, true
 	steps, barrierStep, barrierIndex := t.convertSteps()
 	leaveBarrier := func() {}
 	if barrierStep != nil && t.attemptCount == 1 {
