@@ -253,7 +253,9 @@ func (d *lockDriver) replaceRequest(txn *transaction) {
 }
 
 func (d *lockDriver) checkCall(txn *transaction) {
-	shard, isUnreachable := txn.call.shard, !d.routes.confirmRoute(txn.call.shard)
+	shard := txn.call.shard
+	isConfirmed := txn.call.hasWaitNotice && d.routes.IsRecentlyConfirmed(shard)
+	isUnreachable := !isConfirmed && !d.routes.confirmRoute(shard)
 	if txn.isTrying() {
 		shard, isUnreachable = d.findUnreachableTry(txn.call.round)
 	}

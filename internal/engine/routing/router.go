@@ -138,6 +138,14 @@ func (r *Router) Watch(shard model.ShardID) {
 	}
 }
 
+// IsRecentlyConfirmed reports whether a request that is queued on shard needs no Watch yet. In a large cluster, hundreds
+// of coordinators can wait on one shard, and their queries would saturate its leader. A successor announces itself anyway.
+func (r *Router) IsRecentlyConfirmed(shard model.ShardID) bool {
+	const nodesPerTick = 50
+	route := &r.routes[shard]
+	return route.isReady && r.context.Now() < route.answerTime+time.Duration(len(r.cluster.Nodes)/nodesPerTick)*tickInterval
+}
+
 // MarkAlive notes a message from the leader of shard.
 func (r *Router) MarkAlive(shard model.ShardID) { r.recordAnswer(shard, true) }
 
@@ -243,6 +251,12 @@ func (r *Router) scheduleTick() {
 	}
 }
 
+// getExtraSilentTicks keeps the queries of all nodes to one late leader from being enough to keep it late.
+func (r *Router) getExtraSilentTicks() int {
+	const nodesPerTick = 300
+	return len(r.cluster.Nodes) / nodesPerTick
+}
+
 func (r *Router) checkWatchedRoutes() {
 	if len(r.searchNodes) > 0 {
 		r.searchNodes = r.searchNodes[1:]
@@ -261,10 +275,10 @@ func (r *Router) checkWatchedRoutes() {
 		if route.silentTicks%r.getRepeatTicks() == 0 {
 			route.unanswered = route.unanswered[:0]
 		}
-		route.isReady = route.isReady && route.silentTicks < ticksBeforeSearch
+		route.isReady = route.isReady && route.silentTicks < ticksBeforeSearch+r.getExtraSilentTicks()
 		if !route.isReady {
 			r.searchForLeader(shard, route)
-		} else if route.silentTicks == ticksBeforeQuery {
+		} else if route.silentTicks == ticksBeforeQuery+r.getExtraSilentTicks() {
 			// A backlog on the main lane must not end the route, because its return repeats every pending request.
 			r.context.SendOnLane(route.leader, wire.LaneControl, wire.Route(shard), &wire.LeaderQuery{})
 		}

@@ -163,3 +163,27 @@ func TestOwnQueueDelayPostponesTheEndOfASilentRoute(t *testing.T) {
 		require.Equal(t, expectedEpoch, router.GetEpoch(0))
 	}
 }
+
+func TestOnlyALargeClusterReliesOnAnEarlierAnswer(t *testing.T) {
+	for nodeCount, expected := range map[int][]bool{16: {false, false}, 1000: {true, false}} {
+		router := newTestRouter(nodeCount)
+		router.onReady = func(model.ShardID) {}
+		require.False(t, router.IsRecentlyConfirmed(0))
+		router.HandleLeaderInfo(2, &wire.LeaderInfo{Epoch: 1})
+		isConfirmedAtOnce := router.IsRecentlyConfirmed(0)
+		router.context.SetTime(router.context.Now()+2*time.Second, 0)
+		require.Equal(t, expected, []bool{isConfirmedAtOnce, router.IsRecentlyConfirmed(0)})
+	}
+}
+
+func TestResetNoticesOfAHealArePaced(t *testing.T) {
+	const resetCount = 500
+	router, sentCount := newTestRouter(1000), 0
+	for range resetCount {
+		router.ScheduleResetNotice(func() { sentCount++ })
+	}
+	require.Equal(t, backbone.MaxFullMeshNodes, sentCount)
+	router.context.SetTime(router.context.Now()+resetCount*resetNoticeInterval, 0)
+	router.context.RunTimers()
+	require.Equal(t, resetCount, sentCount)
+}

@@ -34,6 +34,7 @@ type livenessSweeper struct {
 	silentSweeps map[uint32]int
 	// abortRequestTimes has the time of the first unanswered requestAbort to each coordinator.
 	abortRequestTimes map[uint32]time.Duration
+	rotation          queryRotation
 }
 
 // start chooses a random offset, so that the shards of a loop do not sweep together.
@@ -62,7 +63,7 @@ func (s *livenessSweeper) scheduleSweep(delay time.Duration) {
 // dead coordinators, and also locks whose release was lost. A silent coordinator is asked
 // about only one transaction, and about the others in the sweep after its reply.
 func (s *livenessSweeper) queryCoordinators() {
-	byCoordinator := map[uint32][]model.TxnID{}
+	byCoordinator, hasGrants := map[uint32][]model.TxnID{}, map[uint32]bool{}
 	var expired []*transaction
 	for index, txn := range s.txns.list {
 		prefetch.LoadAhead(s.txns.list, index, 1)
@@ -77,6 +78,9 @@ func (s *livenessSweeper) queryCoordinators() {
 		}
 		if state.sweepCount > 0 && (!isSilent || len(byCoordinator[coordinator]) == 0) {
 			byCoordinator[coordinator] = append(byCoordinator[coordinator], txn.ID)
+			if len(txn.Grants) > 0 {
+				hasGrants[coordinator] = true
+			}
 		}
 		if state.sweepCount > 0 && state.phase == phasePrepared {
 			s.participant.queryDecision(txn.ID, isSilent)
@@ -87,7 +91,8 @@ func (s *livenessSweeper) queryCoordinators() {
 		s.expireTxn(txn, model.OutcomeLockLost)
 	}
 	silentSweeps := make(map[uint32]int, len(byCoordinator))
-	for _, coordinator := range slices.Sorted(maps.Keys(byCoordinator)) {
+	coordinators := slices.Sorted(maps.Keys(byCoordinator))
+	for _, coordinator := range s.rotation.selectCoordinators(coordinators, s.silentSweeps, hasGrants, maxQueriesPerSweep*s.env.context.LoopCount) {
 		silentSweeps[coordinator] = s.silentSweeps[coordinator] + 1
 		s.env.context.SendToCoordinator(coordinator,
 			&wire.LivenessQuery{Coordinator: coordinator, Shard: s.env.shard, Txns: byCoordinator[coordinator]})

@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// maxQueriesPerSweep, times the number of event loops, bounds the liveness queries of a table. Each costs two packets, or four
+	// if it is late, and a row's queue can have hundreds of coordinators. Their queries alone would keep a small leader saturated.
+	maxQueriesPerSweep = 96
+	// waiterDelaySweeps postpones the turn of a coordinator without a lock, whose failure blocks nobody yet.
+	waiterDelaySweeps = 8
+)
+
+// queryRotation lets coordinators take turns if a sweep cannot query all of them.
+type queryRotation struct {
+	sweepCount int
+	// lastSweeps has the sweep that last selected each coordinator, or first passed over it. It is nil while all are selected.
+	lastSweeps map[uint32]int
+}
+
+// selectCoordinators returns those of coordinators that this sweep queries, and may reorder the slice. It includes every silent one,
+// because only a query on each sweep can show that its silence has ended. Those that have expired do not count toward maxCount.
+func (r *queryRotation) selectCoordinators(coordinators []uint32, silentSweeps map[uint32]int, hasGrants map[uint32]bool, maxCount int) (selected []uint32) {
+	if r.sweepCount++; len(coordinators) <= maxCount {
+		r.lastSweeps = nil
+		return coordinators
+	}
+	lastSweeps := make(map[uint32]int, len(coordinators))
+	for _, coordinator := range coordinators {
+		lastSweeps[coordinator] = cmp.Or(r.lastSweeps[coordinator], r.sweepCount)
+		if count := silentSweeps[coordinator]; count > 0 && count < sweepsPerTimeout {
+			maxCount--
+		}
+	}
+	getTurn := func(coordinator uint32) int {
+		if hasGrants[coordinator] {
+			return lastSweeps[coordinator]
+		}
+		return lastSweeps[coordinator] + waiterDelaySweeps
+	}
+	slices.SortStableFunc(coordinators, func(left, right uint32) int { return cmp.Compare(getTurn(left), getTurn(right)) })
+	for _, coordinator := range coordinators {
+		if silentSweeps[coordinator] == 0 {
+			if maxCount--; maxCount < 0 {
+				continue
+			}
+		}
+		selected, lastSweeps[coordinator] = append(selected, coordinator), r.sweepCount
+	}
+	r.lastSweeps = lastSweeps
+	return selected
+}
