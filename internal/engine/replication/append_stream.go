@@ -14,6 +14,10 @@ import (
 // maxCatchUpBytes bounds one append from a backlog, so that the streams to a node take turns.
 const maxCatchUpBytes = 64 << 10
 
+// maxOverdraftBytes bounds what a window's streams send without credit, of backlogs that block commits. A link that is
+// merely long carries that in one round trip, where a window that has shrunk would need dozens.
+const maxOverdraftBytes = 4 << 20
+
 // sentAppend is an append that holds credit.
 type sentAppend struct {
 	lastIndex   uint64
@@ -152,19 +156,33 @@ func (s *appendStream) sendBacklog() (isSent bool) {
 		return false
 	}
 	maxBytes := min(max(s.window.GetFreeBytes(credit.CatchUp), 0), maxCatchUpBytes)
+	mayOverdraw := s.isBacklogBlockingCommits() && s.window.GetFreeBytes(credit.CatchUp) > -maxOverdraftBytes
+	if mayOverdraw {
+		maxBytes = maxCatchUpBytes
+	}
 	entries, err := raftStorage{s.leader.log}.Entries(s.sentIndex+1, s.backlogIndex+1, uint64(maxBytes))
 	if err != nil { // the entries have left the memory, so the library has to start a snapshot
 		s.restart()
 		return false
 	}
 	byteCount := sumEntryBytes(entries)
-	if s.findCreditLimit(credit.CatchUp, byteCount).IsReached() {
+	if !mayOverdraw && s.findCreditLimit(credit.CatchUp, byteCount).IsReached() {
 		return false
 	}
 	s.sendEntries(entries)
-	s.backlogBytes -= byteCount
+	if s.backlogBytes -= byteCount; mayOverdraw {
+		s.link.FlushAppends(wire.Route(s.leader.peers.state.shard))
+	}
 	s.leader.transfer.advance()
 	return true
+}
+
+// isBacklogBlockingCommits reports whether a slow follower is needed after all, because another has failed.
+// Fences and lease extensions then wait for its backlog. New values still wait for credit.
+func (s *appendStream) isBacklogBlockingCommits() bool {
+	followers := &s.leader.followers
+	return followers.get(s.node).isSlow() &&
+		!followers.hasQuorum(s.leader.log.membership.Voters, func(f *follower) bool { return f.node != s.node && f.isCaughtUp })
 }
 
 // handleAcknowledgment returns the credit of the entries through index.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/health"
 )
 
 const creditTestEntryBytes = 16 << 10
@@ -73,4 +74,22 @@ func TestFailedFollowerStopsCreditOnlyUntilItCountsAsSlow(t *testing.T) {
 	follower.start()
 	c.isLoadStopped = false
 	c.requireConvergence()
+}
+
+func TestBacklogOfAnAvoidedFollowerNeedsNoCreditOnceTheOtherFails(t *testing.T) {
+	c, leader := newIdleCluster(t)
+	slow, healthy := c.getNode(leader.node.id%3+1), c.getNode((leader.node.id+1)%3+1)
+	slow.diskDelay = 200 * time.Millisecond
+	c.isLoadStopped = false
+	c.waitUntil(3*time.Second, func() bool { return slow.health.GetStatus().Level == health.Avoided })
+	c.runFor(time.Second)
+	stream := leader.node.host.findReplica(0).driver.leadership.streams.get(slow.id)
+	c.waitUntil(5*time.Second, func() bool {
+		proposeWithCredit(leader)
+		return stream.backlogBytes > maxOverdraftBytes/2
+	})
+	healthy.crash()
+	log := &leader.node.host.findReplica(0).log
+	lastIndex := log.memory.getLastIndex() + 1
+	c.waitUntil(time.Second, func() bool { return log.getCommitIndex() >= lastIndex })
 }
