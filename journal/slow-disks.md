@@ -2,7 +2,7 @@
 
 Commits need any two disks, but a pin waits for its leader's event log. On separate machines, one disk at 20 IOPS therefore
 kept cycles alive for 5.8 s, and a frozen or full one ended its leaderships only after 6 or 9 s, with their locks
-([machine-faults.md](machine-faults.md)). docs/replication.md has the rules that replaced this.
+([machine-faults.md](machine-faults.md)). The rules below replaced this, until [one health score](slow-nodes.md) replaced them.
 
 ## Decisions
 

@@ -48,7 +48,7 @@ var AllKinds = []Kind{
 }
 
 // WriteKinds lists the kinds that delay or fail the writes of a running node. They must be named, because they
-// need Linux and pass every write through this process. Name them to test handovers; see journal/slow-disks.md.
+// need Linux and pass every write through this process. Name them to test handovers.
 var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
 
 // SlowNodeKinds lists the kinds that "slow-nodes" selects. They are not in AllKinds, because they pass all client traffic through this process.

@@ -101,6 +101,9 @@ func (r *Report) summarizeFaults() {
 		summary.Count++
 		summary.raiseTo(fault.RecoveryTimes)
 		r.Kinds[fault.Kind] = summary
+		if slices.Contains(SlowNodeKinds, Kind(fault.Kind)) {
+			fault.Failover = 0 // The shards of a slow node serve, and stay there if the load does not exceed its link.
+		}
 		r.Longest.raiseTo(fault.RecoveryTimes)
 	}
 }
