@@ -1,6 +1,10 @@
 # One hour of overlapping faults
 
-`scripts/soak.sh DIRECTORY 8765 1h` at 4033916, on one 8-core machine. Each node had one event loop. **It fails.**
+Each run is `scripts/soak.sh DIRECTORY 8765 1h` on 8 cores, where each node has one event loop.
+
+## First run: 4033916
+
+**It fails.**
 
 | Count | |
 |---|---|
@@ -22,4 +26,55 @@ the scrub reads at 4 MiB/s. The timeout now adds that time. The interruption cos
 At 0e84fe9, ten minutes of the same script pass with the final read (seed 60417, 124 faults), as do ten of `chaos --faults all --overlap` (seed 60418, 143 faults).
 That commit has later admission and detector fixes, but shorter runs had passed before too.
 
-Next: repeat with only `kill-all`, and with only `corrupt-disk` and `pause`, on a store of that size.
+## Second run: a102fa8
+
+**It fails P3, while the host took 60% of the CPU time.** The cores were 8 of a 32-core virtual machine.
+
+| Count | |
+|---|---|
+| Faults; commits; victims | 420; 15,776,570; 503,511 |
+| Violations | P3: 132. None of another promise, and nothing unverified. |
+| Final read | 12.2 million rows, all correct |
+| Longest unaffected cycle within 5 s of a heal | 938 ms |
+| Steal time, by minute | 41% in minute 53, 10-17% in six, and less in the others |
+
+Neither symptom of the first run recurred. All 132 cycles closed within 24 s, at least 40 s after the last fault, and lasted up to 4.2 s. Two seconds before the first,
+steal time had risen from 4% to 60%, where it stayed for most of 50 s. Event loops were up to 190 ms late. Of the 100 violations that `verify` lists, 98 were in `dense` graphs.
+
+The cluster also avoided each of its five nodes in turn, mostly for `disk-bandwidth` or `link-bandwidth`. That caused 2,200 handovers, and goodput fell to 100-400 a second.
+Noise that all nodes share must move no leader, so this was the first suspect.
+
+### Reproduction
+
+The same load ran for 24 s without faults. For 18 s, a script stopped and continued each node independently, for exponentially distributed times of at most 180 ms. One run per value:
+
+| Mean pause, mean run time | Commit | Handovers | Reason | P3 violations |
+|---|---|---|---|---|
+| 24 ms, 16 ms (for 25 of 34 s) | 3b93c2b | 0 | | 0 |
+| 45 ms, 8 ms | a102fa8 | 369 | `link-bandwidth` | 124 |
+| | 3b93c2b | 0 | | 502 |
+| 40 ms, 12 ms | a102fa8 | 666 | `link-bandwidth`, `flapping` | 36 |
+| | dcb2e38 | 403 | `flapping` | 69 |
+| | bd65637 | 0; 0 | | 212; 43 |
+
+Taking 60% of each core with real-time threads had no effect either. Real steal time is thus worse than its percentage suggests.
+
+### The handovers
+
+| Cause | Fix | Unit test with random pauses of 45 ms: seeds with a slow node |
+|---|---|---|
+| A benchmark took a pause of its own node for device time, and extrapolated it up to 256 times. | db655c0 discounts the wait for the CPU. | 33 of 100 remained. |
+| A link benchmark also waits for the peer that echoes it. | dcb2e38 discounts that wait too. | 3 of 100 |
+| Two late replies were an outage, and three outages were flapping. | bd65637 adds three times the round trip to the other peers. | With pauses of up to 360 ms: from 5 of 40 to 0 |
+
+The remaining three came in the first 2 s, with benchmarks that started together with the pauses. The test now starts them 1.1 s later, so that case is **not fixed.**
+
+### The late cycles
+
+The suspect was wrong: without any handover, as many cycles were late. A `dense` graph needs a sweep and several rounds of resolutions, and here each
+message waits for a paused node. This is the [limit on slow networks](pin-duration.md), where such a graph took 4.5 s. It is **not fixed.** Admission cannot help, because
+the members already hold their locks, and less load does not shorten the pauses. `verify` was not changed to excuse steal time.
+
+## Gaps between faults
+
+After `corrupt-disk` and `latent-damage`, `chaos` waits for a complete scrub. In the second run, 27 such gaps of 30 to 125 s made up half of the hour.
