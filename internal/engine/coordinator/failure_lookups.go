@@ -84,7 +84,7 @@ func (d *failureLookupDriver) reportLockLoss(txn *transaction) {
 
 func (d *failureLookupDriver) sendEnding(txn *transaction, end ending) {
 	delete(d.byNumber, txn.failureLookup.number)
-	d.txns.outcomeCounts[end.outcome]++
+	d.txns.countOutcome(txn, end.outcome)
 	txn.session.sendEnding(txn, end)
 }
 

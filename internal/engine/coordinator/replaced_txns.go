@@ -34,5 +34,15 @@ func (t *txnTable) finishReplaced(txn *transaction) {
 		end.outcome = model.OutcomeUnknown
 	}
 	t.replaced.add(txn.id)
+	txn.isReplaced = true
 	t.finish(txn, end)
+}
+
+// countOutcome counts a failure as OutcomeCanceled if the client has left txn, because it may have continued on another node.
+func (t *txnTable) countOutcome(txn *transaction, outcome model.Outcome) {
+	isFailure := outcome == model.OutcomeLockLost || outcome == model.OutcomeUnavailable || outcome == model.OutcomeUnknown
+	if isFailure && (txn.isReplaced || txn.isResumable && txn.session.isClosed) {
+		outcome = model.OutcomeCanceled
+	}
+	t.outcomeCounts[outcome]++
 }

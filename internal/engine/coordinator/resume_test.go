@@ -68,3 +68,15 @@ func TestResumeFromANodeWithAWrongClockIsRetryable(t *testing.T) {
 	})
 	require.Equal(t, pb.Outcome_OUTCOME_LOCK_LOST, outcome)
 }
+
+func TestOnlyTheFailureOfAnUnmovedTransactionIsCounted(t *testing.T) {
+	for status, expected := range map[wire.LockStatus]model.Outcome{
+		wire.LockNotOwner: model.OutcomeCanceled, wire.LockRestoring: model.OutcomeUnavailable,
+	} {
+		c := newTestCoordinator()
+		c.locks.handleFailure(beginTestTxn(c, makeBeginCall("{0}a")), &wire.LockReply{Status: status}, nil)
+		var expectedCounts [model.OutcomeCount]uint64
+		expectedCounts[expected] = 1
+		require.Equal(t, expectedCounts, c.txns.outcomeCounts)
+	}
+}

@@ -52,6 +52,8 @@ type clientLink struct {
 	isSuspended bool
 	// overlappingCallCount is the number of calls that the client made, wrongly, during the pending one.
 	overlappingCallCount uint32
+	// isReplaced is set once a later owner is known to have the transaction.
+	isReplaced bool
 }
 
 // txnProfile describes a transaction to shards, which use it to order waits and to choose and report victims.

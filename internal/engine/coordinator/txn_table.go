@@ -156,7 +156,7 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 
 	if txn.failureLookup != nil && end.outcome == model.OutcomeLockLost {
 		t.failureLookups.startLookup(txn, expiry)
-	} else if t.outcomeCounts[end.outcome]++; hasPendingCall {
+	} else if t.countOutcome(txn, end.outcome); hasPendingCall {
 		txn.session.sendEnding(txn, end)
 	}
 	t.programs.releaseProgram(txn.program)
