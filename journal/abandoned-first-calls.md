@@ -47,3 +47,6 @@ The third change is in both. The longest time without a commit on any row, for e
 
 What remains is the election. One case exceeded 1 s: a leader began to hand a shard to a node that had been paused for 137 ms, and reopened it after
 its transfer timeout, 1.14 s after the fault. That needs a planned move at the time of the failure, and is not fixed.
+
+In four further runs with `--pipeline`, rows stopped for at most 0.66 s with 1 KB rows, and 0.88 s with small ones where each transaction writes two of 20. On seven 8-core machines at f27eb63, with 50 hot rows and a
+power loss, the longest transaction took 0.76 s with pipelined calls and 0.85 s without, and none was lost. Those were one run each, and not verified.

@@ -22,3 +22,7 @@ Six local processes in three zones on four cores, `chaos --faults partition-zone
 | Rows | Partitions | Lost attempts | Longest transaction |
 |---|---|---|---|
 | 1 KB | 5, of 1-12 s | 0 of 134,961 | 0.88 s |
+| Small | 3, of 8-10 s | 0 of 104,331 | 0.75 s |
+
+On seven 8-core machines with a round trip of 3 ms, at f27eb63, a zone of two was cut off once for 10 s, under 50,000/s with small rows. Commits fell to 85% for one second, and one attempt of 1.25 million was lost.
+The longest transaction took **2.26 s,** against a target of 2 s for leaving the zone. It was not traced, and the run was not verified.

@@ -30,7 +30,12 @@ Five local processes on four cores. No attempt ended as anything but `COMMITTED`
 |---|---|---|
 | `gollard --pipeline` at 2,000/s, small rows | 5 | 3.2 s; 0.3 s for one |
 | `slow-holders` at 200/s, holding for 20 s, 1 KB rows | 4 | 3.2-3.3 s |
+| `gollard --pipeline` at 2,000/s, 1 KB rows | 4 | 3.1-3.3 s |
+
+On seven 8-core machines at f27eb63, one stop under `slow-holders` with 17,000 waiters took 5.2 s and lost none. That run was not verified.
 
 The first run of `slow-holders` aborted nothing, but one node delayed first calls on free rows for up to 10.8 s. A resumed wait sent its holder a second `WaiterNotice`,
 so the members of plain chains seemed to have two waiters, and were marked. A marked class in which nothing ends counts as stalled, and nothing ended for 20 s.
 A wait that continues now sends no notice, and the longest transaction fell from 31.1 s to 20.4 s, as without faults. Failovers had the same effect on marks.
+
+The node that a transaction had left counted it as `LOCK_LOST` or `UNAVAILABLE`, which raises an alert: 793 times in a run without a failed attempt. It now counts as `CANCELED`.

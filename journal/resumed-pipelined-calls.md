@@ -28,3 +28,30 @@ without a fault. The cancel now waits for that answer.
 
 A resume that meets the commit cannot always succeed: the votes have released rows whose values only the old node had. So a client suspends a call before it
 leaves a node that still answers. That also replaced the cancel and repetition of first calls on a draining node.
+
+## Result
+
+`chaos --pipeline` with kills, pauses, and killed or cut-off zones, on six local processes in three zones and four cores. `verify` passes in each run.
+The counts leave out the kills of all nodes, which end half of `gollard`'s open transactions with 1 KB rows. With those rows, `bench` sends a lock call and a commit.
+
+| Load | Rows | Faults | Lost of those open or committing | Worst fault |
+|---|---|---|---|---|
+| `gollard` at 4,000/s | Small | 8 | 1 of 16,004 | 99.96% |
+| The same, two runs | 1 KB | 13 | 6 of 29,673 | 99.92% |
+| 100 clients on 1-20 hot rows, five runs | Small | 53 | 0 of about 5,300 | 100% |
+| 100 clients on 1-10 hot rows, three runs | 1 KB | 28 | **44 of about 2,800** | **68%** |
+
+On seven 8-core machines with a round trip of 3 ms, at f27eb63, `gollard --pipeline` ran at 70,000/s with small rows, and `verify` passed. The power loss of one node lost 1 of 47,065 open or committing
+attempts, and 1 of 805,868 that began during it. That of a zone of two lost 0 of 47,873, and 141 of 878,396.
+
+Two changes removed the last losses of pipelined first calls and of quick restarts. A first call begins again after any loss, because its caller has seen nothing. And a leader that
+restarts within the election timeout gets the intents from another replica, where it had refused every transaction that was waiting with a lock.
+
+**Hot rows with separate lock and commit calls miss the target.** Two partitions caused 42 of the 44 losses, and the pause of a leader the other two. A leader that is cut off keeps its lease for 400 ms, and passes a row on at each
+proposal. In the traced partition, the queues of three rows were granted values that no follower had. Those callers have seen the values, so only they can run again, as `RunTransaction` does.
+
+| Option | Judgment |
+|---|---|
+| Stop early release while the oldest proposal is late | It saves only the part of the queue behind that timeout, and the queue drained in 20-130 ms. It also costs throughput on a slow disk. Not built. |
+| Replay the lost commits in their order, and then accept the readers' claims | No client knows the number of its commit, and one missing client breaks the chain. Not built. |
+| Read only durable values | It exists: do not set `AcceptProvisional`. The row then passes on once per Raft round. |
