@@ -38,4 +38,5 @@ In those that were traced, the client had left a node for silence 0.5-0.8 s afte
 | The health check yields first, so that it waits behind the runnable goroutines, as a socket's reader does | 2 of 8 |
 | Also, a check does not count while the last ping waits for the stream's mutex or a CPU | 0 of 12 |
 
-The second change was not measured alone.
+The second change was not measured alone. One of the untraced runs, with 97 failures among 400 commits of 1 MB, had too few goroutines for this cause, and is unexplained.
+With both changes, six such floods and three of 8 KB had no failure. The small transactions' p99 was 159-243 ms and 739-840 ms.
