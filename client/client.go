@@ -19,6 +19,7 @@ import (
 type Client struct {
 	snapshots   snapshotOpener
 	scanBudget  scanBudget
+	uploads     uploadWindows
 	options     Options
 	pool        *pool
 	retryBudget *RetryBudget

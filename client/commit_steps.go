@@ -37,8 +37,10 @@ func (t *Txn) CommitSteps(ctx context.Context, steps []Step, options ...LockOpti
 		}
 	}
 	err = t.runWithLimit(ctx, options, func(limited context.Context) (err error) {
-		rows, err = t.runStepsCall(ctx, limited, steps, 0)
-		return err
+		return t.paceFirstSteps(limited, steps, func() (err error) {
+			rows, err = t.runStepsCall(ctx, limited, steps, 0)
+			return err
+		})
 	})
 	if t.hasCommittedSteps = err == nil || errors.Is(err, ErrRowsLost); !t.hasCommittedSteps {
 		return nil, t.end(err)

@@ -1,0 +1,166 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+const (
+	// minPacedBytes of values make a first call larger than the messages that answer or refuse it.
+	minPacedBytes = 256
+	// A window has minUploadBytes, plus the bytes of the calls that were served in the last uploadHorizon.
+	minUploadBytes = 4 << 20
+	uploadHorizon  = 500 * time.Millisecond
+	// After uploadTimeout a call stops counting, because it may wait for a row whose holder waits for a later call.
+	uploadTimeout = 2 * time.Second
+)
+
+// uploadWindows bounds, by class, the values of pipelined first calls that have no answer. Those values cross the link before a node
+// can delay or refuse them, so the excess of an overload would take the bandwidth from the admitted calls. The zero value is ready.
+type uploadWindows struct {
+	mutex   sync.Mutex
+	byClass map[string]*uploadWindow
+}
+
+type uploadWindow struct {
+	// freeBytes is not positive while waiters has an element. Any free byte admits a call.
+	freeBytes int
+	waiters   list.List // of *upload, oldest first
+	// uploadCount counts the uploads that will still change freeBytes.
+	uploadCount int
+}
+
+// upload is one call's use of a window.
+type upload struct {
+	windows   *uploadWindows
+	class     string
+	byteCount int
+	// waiter is in the window's list until admitted is closed.
+	waiter   *list.Element
+	admitted chan struct{}
+	expiry   *time.Timer
+}
+
+func (u *upload) addFreeBytes(byteCount int, isLast bool) {
+	u.windows.mutex.Lock()
+	defer u.windows.mutex.Unlock()
+	window := u.windows.byClass[u.class]
+	window.freeBytes += byteCount
+	window.admitWaiters()
+	if isLast {
+		u.leaveWindow(window)
+	}
+}
+
+func (w *uploadWindow) admitWaiters() {
+	for w.freeBytes > 0 && w.waiters.Len() > 0 {
+		oldest, _ := w.waiters.Remove(w.waiters.Front()).(*upload)
+		w.freeBytes, oldest.waiter = w.freeBytes-oldest.byteCount, nil
+		close(oldest.admitted)
+	}
+}
+
+func (u *upload) leaveWindow(window *uploadWindow) {
+	if window.uploadCount--; window.uploadCount == 0 {
+		delete(u.windows.byClass, u.class)
+	}
+}
+
+// requestUpload returns an upload whose admitted is nil if it need not wait.
+func (s *uploadWindows) requestUpload(class string, byteCount int) *upload {
+	u := &upload{windows: s, class: class, byteCount: byteCount}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byClass == nil {
+		s.byClass = map[string]*uploadWindow{}
+	}
+	window := s.byClass[class]
+	if window == nil {
+		window = &uploadWindow{freeBytes: minUploadBytes}
+		s.byClass[class] = window
+	}
+	if window.uploadCount++; window.freeBytes > 0 {
+		window.freeBytes -= byteCount
+	} else {
+		u.admitted, u.waiter = make(chan struct{}), window.waiters.PushBack(u)
+	}
+	return u
+}
+
+// abandonWait returns false if the upload has been admitted meanwhile.
+func (u *upload) abandonWait() bool {
+	u.windows.mutex.Lock()
+	defer u.windows.mutex.Unlock()
+	if u.waiter == nil {
+		return false
+	}
+	window := u.windows.byClass[u.class]
+	window.waiters.Remove(u.waiter)
+	u.leaveWindow(window)
+	return true
+}
+
+// waitForAdmission returns false if ctx or runDone ends first, or if too little time is left until deadline, which may be zero.
+func (u *upload) waitForAdmission(ctx context.Context, runDone <-chan struct{}, deadline time.Time) bool {
+	if u.admitted != nil {
+		var refusal <-chan time.Time
+		if remaining := time.Until(deadline); !deadline.IsZero() {
+			refusal = time.After(remaining - min(remaining/2, uploadTimeout))
+		}
+		select {
+		case <-u.admitted:
+		case <-ctx.Done():
+		case <-runDone:
+		case <-refusal:
+		}
+		if u.abandonWait() {
+			return false
+		}
+	}
+	u.expiry = time.AfterFunc(uploadTimeout, func() { u.addFreeBytes(u.byteCount, true) })
+	return true
+}
+
+// finishCall takes the result of an admitted call. Only a commit or a failed condition shows that the cluster can serve more.
+func (u *upload) finishCall(err error) {
+	switch {
+	case !u.expiry.Stop():
+	case err == nil || errors.Is(err, ErrConditionFailed):
+		u.addFreeBytes(2*u.byteCount, false)
+		time.AfterFunc(uploadHorizon, func() { u.addFreeBytes(-u.byteCount, true) })
+	case errors.Is(err, ErrOverloaded): // Its successor would be uploaded at once, and refused too.
+		time.AfterFunc(uploadHorizon, func() { u.addFreeBytes(u.byteCount, true) })
+	default:
+		u.addFreeBytes(u.byteCount, true)
+	}
+}
+
+// paceFirstSteps runs sendSteps once the upload window of the transaction's class has room for the values of steps.
+func (t *Txn) paceFirstSteps(ctx context.Context, steps []Step, sendSteps func() error) error {
+	byteCount := 0
+	for index := range steps {
+		byteCount += len(steps[index].Value)
+	}
+	// A holder must not wait behind new transactions, and only a node can enforce the limit of a lock call.
+	if t.stream != nil || t.watchdog != nil || byteCount < minPacedBytes {
+		return sendSteps()
+	}
+	t.options.setDefaultClass()
+	deadline := t.options.DeadlineHint
+	if deadline.IsZero() {
+		deadline, _ = ctx.Deadline()
+	}
+	pending := t.client.uploads.requestUpload(t.options.Class, byteCount)
+	if !pending.waitForAdmission(ctx, t.getRunDone(), deadline) {
+		if err := t.getContextError(ctx); err != nil {
+			return err
+		}
+		return overloadError{uploadHorizon}
+	}
+	err := sendSteps()
+	pending.finishCall(err)
+	return err
+}

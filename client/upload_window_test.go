@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const testUploadBytes = minUploadBytes / 4
+
+// startUploads returns the uploads that are admitted at once.
+func startUploads(t *testing.T, windows *uploadWindows, class string) (admitted []*upload) {
+	for {
+		next := windows.requestUpload(class, testUploadBytes)
+		if next.abandonWait() {
+			return admitted
+		}
+		require.True(t, next.waitForAdmission(t.Context(), nil, time.Time{}))
+		admitted = append(admitted, next)
+	}
+}
+
+func TestUploadWindowFollowsTheServedBytesOfItsClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var windows uploadWindows
+		finishUploads := func(expectedCount int, err error) {
+			t.Helper()
+			uploads := startUploads(t, &windows, "flood")
+			require.Len(t, uploads, expectedCount)
+			for _, finished := range uploads {
+				finished.finishCall(err)
+			}
+		}
+		finishUploads(4, nil)
+		finishUploads(8, ErrUnavailable)
+		finishUploads(8, overloadError{})
+		finishUploads(0, nil)
+		require.Len(t, startUploads(t, &windows, "bystander"), 4)
+		time.Sleep(uploadHorizon + 1)
+		finishUploads(4, ErrUnavailable)
+		time.Sleep(uploadTimeout)
+		synctest.Wait()
+		require.Empty(t, windows.byClass)
+	})
+}
+
+func TestWaitForAnUploadWindowEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var windows uploadWindows
+		start, stalled := time.Now(), startUploads(t, &windows, "")
+		waitForAdmission := func(ctx context.Context, deadline time.Time) bool {
+			return windows.requestUpload("", 1).waitForAdmission(ctx, nil, deadline)
+		}
+		canceled, cancel := context.WithCancel(t.Context())
+		cancel()
+		require.False(t, waitForAdmission(canceled, time.Time{}))
+		require.False(t, waitForAdmission(t.Context(), start.Add(time.Second)))
+		require.Equal(t, time.Second/2, time.Since(start), "the rest of the time is too short for the call")
+		require.True(t, waitForAdmission(t.Context(), time.Time{}))
+		require.Equal(t, uploadTimeout, time.Since(start))
+
+		synctest.Wait()
+		stalled[0].finishCall(nil)
+		require.Len(t, startUploads(t, &windows, ""), 4, "a call that has timed out returns its bytes once")
+	})
+}
