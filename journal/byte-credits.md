@@ -62,8 +62,7 @@ These failed:
 - Ignoring small samples while a large value waits. The link's use fell to 40%.
 - Counting only value bytes. With 16 B rows the headers filled a link, with a cycle p99 of 3.3 s; with 128 B per message it was 152 ms.
 
-The remaining third of a link needs either fragments of values, or a grant from the node that owns the interface. Neither was built.
-Fragments would make a fence wait for a value that moves at one sender's share.
+The remaining third of a link needs either fragments of values, or a grant from the node that owns the interface. [Fragments](fragments.md) came later, for P3, and did not gain it.
 
 ## The allowance
 

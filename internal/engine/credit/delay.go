@@ -46,11 +46,16 @@ type delaySignal struct {
 	excess time.Duration
 }
 
-// addSample records that byteCount bytes took delay.
-func (s *delaySignal) addSample(byteCount int, delay, now time.Duration) {
+// addSample records that byteCount bytes took delay, while this sender may have kept up to queuedBytes in the queue.
+func (s *delaySignal) addSample(byteCount int, delay, now time.Duration, queuedBytes int) {
+	unloadedDelay := float64(delay)
+	if queuedBytes > 4*minWindowBytes && s.baseline.expiry != 0 {
+		// A queue that is longer than a drain would become the baseline before its windows had shrunk, and then stay.
+		unloadedDelay = min(unloadedDelay, 2*s.baseline.get()+float64(time.Millisecond))
+	}
 	// Large transfers are too rare for a drain to show them an empty queue, so they never raise the baseline.
 	if byteCount < minTimedBytes || s.baseline.expiry == 0 || float64(delay) < s.baseline.get() {
-		s.baseline.addSample(float64(delay), now, baselinePeriod)
+		s.baseline.addSample(unloadedDelay, now, baselinePeriod)
 	}
 	if byteCount >= minTimedBytes {
 		s.costPerByte.addSample(float64(delay)/float64(byteCount), now, costPeriod)

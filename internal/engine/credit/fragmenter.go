@@ -11,8 +11,10 @@ import (
 const (
 	// minFragmentBytes keeps the headers and the marker of each fragment below a twentieth of the link.
 	minFragmentBytes = 4 << 10
-	// maxFragmentBytes is too small to raise the delay that a window tolerates behind one value.
-	maxFragmentBytes = minTimedBytes / 2
+	maxFragmentBytes = 128 << 10
+	// A fragment takes fragmentTime at the best rate that its link has shown. If it followed
+	// only the window, the jitter of a busy host would cut values into pieces that cost yet more CPU time.
+	fragmentTime = 500 * time.Microsecond
 	// reservationTimeout ends the reservation for a lock reply that is abandoned while its rows are read.
 	reservationTimeout = 100 * time.Millisecond
 )
@@ -117,9 +119,18 @@ func (f *fragmenter) addTransfer(added transfer) {
 	}
 }
 
+func (f *fragmenter) computeFragmentBytes() int {
+	window := f.link.window
+	byteCount := min(window.GetSize()/markersPerWindow, minTimedBytes/2) // Larger ones would raise the delay that the window tolerates.
+	if costPerByte := window.link.costPerByte.get(); costPerByte > 0 {
+		byteCount = max(byteCount, int(float64(fragmentTime)/costPerByte))
+	}
+	return min(max(byteCount, minFragmentBytes), maxFragmentBytes)
+}
+
 // queueFragment shares the credit equally with each class's small values.
 func (f *fragmenter) queueFragment() {
-	byteCount := min(max(f.link.window.GetSize()/markersPerWindow, minFragmentBytes), maxFragmentBytes)
+	byteCount := f.computeFragmentBytes()
 	f.link.activate()
 	f.isQueued = true
 	f.link.queue.addContinuation(Work{Source: f, ByteCount: byteCount, Run: func() {

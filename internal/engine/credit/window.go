@@ -198,12 +198,12 @@ func (w *Window) AddSample(sample Sample) {
 	if sample.IsLinkPaced {
 		linkDelay = time.Duration(w.link.baseline.get())
 	} else {
-		w.link.addSample(sample.ByteCount, linkDelay, now)
+		w.link.addSample(sample.ByteCount, linkDelay, now, w.sizeBytes)
 	}
 	if sample.SendTime == w.oversized.sendTime {
 		w.oversized.roundTrip = linkDelay + sample.SyncDelay
 	}
-	w.disk.addSample(sample.ByteCount, sample.SyncDelay, now)
+	w.disk.addSample(sample.ByteCount, sample.SyncDelay, now, 0)
 	if sample.SendTime < w.drain.endTime { // Its low delay says nothing about the full window.
 		return
 	}
