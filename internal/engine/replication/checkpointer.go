@@ -65,7 +65,10 @@ func (c *checkpointer) runRound() {
 			c.relocateEntries()
 		}
 	case c.isWriting:
-	case c.env.tickCount >= c.nextTick, c.applier.rows.GetDirtyBytes() >= c.maxDirtyBytes, reclaimIndex > c.durable.Index:
+	case c.env.tickCount >= c.nextTick, c.applier.rows.GetDirtyBytes() >= c.maxDirtyBytes:
+		c.startCheckpoint()
+	case reclaimIndex > c.durable.Index && c.env.syncs.store.GetDebt() <= c.env.syncs.log.GetDebt():
+		// One segment holds entries of all replicas. If all began at once, that backlog would stop the writers while the log still has room.
 		c.startCheckpoint()
 	}
 }

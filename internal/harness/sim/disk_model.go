@@ -176,8 +176,13 @@ func (m *diskModel) getOwedBytes() int64 {
 }
 
 // getDebt has the ramps of packages wal and rowstore, scaled to maxLogBytes.
-func (m *diskModel) getDebt() float64 {
-	return max(storage.ComputeDebt(m.getLogBytes(), m.getNormalLogBytes(), m.maxLogBytes/8*7),
-		storage.ComputeDebt(m.checkpoints.backlogBytes, m.checkpoints.normalBytes, 2*m.checkpoints.normalBytes),
+func (m *diskModel) getDebt() float64 { return max(m.getLogDebt(), m.getStoreDebt()) }
+
+func (m *diskModel) getLogDebt() float64 {
+	return storage.ComputeDebt(m.getLogBytes(), m.getNormalLogBytes(), m.maxLogBytes/8*7)
+}
+
+func (m *diskModel) getStoreDebt() float64 {
+	return max(storage.ComputeDebt(m.checkpoints.backlogBytes, m.checkpoints.normalBytes, 2*m.checkpoints.normalBytes),
 		storage.ComputeDebt(m.compactions.backlogBytes, m.compactions.normalBytes, m.maxLogBytes/2))
 }

@@ -46,10 +46,10 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	}}
 	l.onWake, l.sink, l.inbox = l.runIteration, newEventSink(l), scheduler.NewInbox(n.id, index)
 	l.updateTime()
-	handle := l.openStorage()
+	log, store := l.openStorage()
 	var err error
 	l.engine, err = engine.New(engine.Options{
-		Context: l.context, Cluster: n.cluster, Log: handle, Store: handle, Registry: n.registry, History: n.history, Events: l.sink,
+		Context: l.context, Cluster: n.cluster, Log: log, Store: store, Registry: n.registry, History: n.history, Events: l.sink,
 		GetRunQueueWait:  func() time.Duration { return time.Duration(n.competitorCount) * health.CPUSliceTime },
 		UpgradeSlotCount: n.plan.upgradeSlotCount,
 		WriteScratchFile: func(byteCount int, done func()) { l.transferBytes(int64(max(byteCount, 1)), 1, done) },
@@ -62,21 +62,18 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	return l
 }
 
-type storageHandle interface {
-	storage.Log
-	storage.Store
-}
-
-func (l *eventLoop) openStorage() storageHandle {
+func (l *eventLoop) openStorage() (storage.Log, storage.Store) {
 	if l.limits != nil {
-		return newModeledHandle(l)
+		handle := newModeledHandle(l)
+		return modeledLog{handle}, handle
 	}
-	return l.disk.NewHandle(memstore.Options{
+	handle := l.disk.NewHandle(memstore.Options{
 		Schedule:      l.scheduleDiskCompletion,
 		IsCached:      func() bool { return !l.random.drawBool(l.plan.cacheMissPercent) },
 		MaxLogEntries: l.plan.maxLogEntries,
 		ChunkBytes:    snapshotChunkBytes,
 	})
+	return handle, handle
 }
 
 // getPieceRecordCount returns how many event records leave the page cache together without a sync.

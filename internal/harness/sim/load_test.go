@@ -52,6 +52,16 @@ func TestHotShardKeepsItsDiskBusyDuringLongCheckpoints(t *testing.T) {
 	require.Greater(t, result.Utilization, 0.9)
 }
 
+// No replica reaches the size of a checkpoint before the log needs its oldest segment.
+func TestCheckpointsForOneSegmentDoNotStopTheWriters(t *testing.T) {
+	t.Parallel()
+	const arguments = "--row-bytes 8000 --target-rate 300 --shards 50 --nodes 3 --compaction-percent 0 --load-percent 80 --seconds 12 --iops 16000"
+	result := RunLoad(parseLoadCase(t, arguments), Options{}, nil)
+	require.Greater(t, result.Peaks.LogUsage, 0.5)
+	require.Less(t, result.Peaks.LogUsage, 0.8)
+	require.Less(t, result.Peaks.Debt, 0.7)
+}
+
 func TestOverloadsKeepAllPromises(t *testing.T) {
 	t.Parallel()
 	for _, arguments := range []string{

@@ -49,7 +49,13 @@ func (h *modeledHandle) GetReclaimIndex(shard model.ShardID) uint64 {
 }
 
 // GetDebt implements storage.Log and storage.Store.
-func (h *modeledHandle) GetDebt() float64 { return h.disk.getDebt() }
+func (h *modeledHandle) GetDebt() float64 { return h.disk.getStoreDebt() }
+
+// modeledLog is a modeledHandle with the debt of its log.
+type modeledLog struct{ *modeledHandle }
+
+// GetDebt implements storage.Log.
+func (l modeledLog) GetDebt() float64 { return l.disk.getLogDebt() }
 
 // OpenReplica implements storage.Store.
 func (h *modeledHandle) OpenReplica(shard model.ShardID) (storage.Replica, []byte) {
