@@ -81,3 +81,29 @@ Case 74 has since been fixed; the others were not repeated. `simulate load searc
 On real processes (3-5 nodes on 8 cores of a shared machine with a load average near 60, 10 s of overload, one run), 13 of the script's 14 cases pass, with
 no violation, election or `LOCK_LOST` in any. The exception is the first row above. Cycle p99 is 11-39 ms under disk caps, and 49-80 ms under link caps.
 Two runs of earlier commits also missed the recovery or goodput limit in two and in three cases, and the second met the stall.
+
+## A third round
+
+The health score had added a new kind of failure: an overload made a node look slow, and moved its leaders. Seeds are those of `search`.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 1019, 1021 | On a saturated CPU, a disk benchmark measured the wait for its event loop. | That wait is deducted. |
+| 1125 | With 1 MiB rows, the syncs of equally saturated disks differed threefold. | Half the score, if the node's work would saturate its peers' disks too. |
+| 1035 | A hot leader's event log took 600 ms for its own records. | Time per record. |
+| 1035, 2024, 2040 | Lagging compactions put pieces of 200 ms before each sync. | An eighth of the latency while a healthy node has debt. |
+| `--disk-slice-ms 100` | Ticks and time slices have the same period, so each sample fell in a stall. | The shortest sync of a tick. A slow disk with time slices is now harder to find. |
+| 1125 | Long syncs of large rows counted as stalls, and the sync interval took 20 s to decay. | A stall must exceed what its bytes explain. |
+| 2053 | All replicas began a checkpoint for the oldest segment at once. Debt reached 1, and commits fell from 3,300/s to 330/s. | They wait while the store has more debt than the log: 1,400/s at least, and 88% instead of 81%. |
+| 73, 1152, 1400 | Whole 1 MiB values on a full link | [Fragments](fragments.md) |
+
+Five changes were to the measurement, and not to the product:
+
+- `--limit shard` left the other disks unlimited, so with seven nodes the three capped ones were slow nodes, and were rightly avoided. All are now equal.
+  `measure-overload.sh` caps all links for the same reason. With one capped link it had 5-8 handovers, 52% goodput in one case, and 3.5 GiB on a node in another.
+- A closed loop on a link exceeded the capacity by up to 60% until its clients had gathered at the slow node. It now warms up.
+- Deferred writes are charged in operations too. Seed 1168 measured 478/s over 5 s, and sustains 229/s. A slow drain is compared with a closed loop of the same length.
+- Seed 36 had three times its first latency after the overload, but as much at the normal load alone, once checkpoints had begun. A control run now shows that.
+- Elections and replica copies also fail a case while its capacity is measured. That found the problem with time slices.
+
+A lower bound for background pieces from the disk's recent throughput gained nothing on 1,000 IOPS (seeds 36, 77, 1168, 1197), and was not kept.

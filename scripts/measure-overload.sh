@@ -89,7 +89,7 @@ start_capped_cluster() {
 	case $1 in
 	disks) flags+=(--disk-mib-s $((32 * scale)) --disk-iops 3000) ;;
 	shard) flags=(--nodes 5 --shards 10 --disk-mib-s $((16 * scale)) --disk-iops 3000 --disk-cap-nodes "1,2,3") ;;
-	link) flags+=(--link-mbit-s $((100 * scale)) --link-cap-nodes 1) ;;
+	link) flags+=(--link-mbit-s $((100 * scale))) ;; # One slow link among fast ones would be a slow node, and lose its leaders.
 	cpu) launcher=(taskset --cpu-list "$(taskset --cpu-list --pid $$ | grep -oE '[0-9]+$')") ;;
 	esac
 	"${launcher[@]}" "$edgechase" chaos --data-dir "$data_directory" --seed "$seed" --faults none --tls=false "${flags[@]}" \
