@@ -29,7 +29,7 @@ const (
 // maxPassCount is how many arrivals may pass the first wait of a class before it joins the class ahead, so that none starves.
 const maxPassCount = 16
 
-// maxReaderDelay is about how long slow writers may pass the leading readers of ClassEntrant.
+// maxReaderDelay is about how long slow writers may pass a reader.
 const maxReaderDelay = 100 * time.Millisecond
 
 // waitQueue is the waits of one lock, in one list that is sorted by Class.
@@ -38,13 +38,15 @@ type waitQueue[T any] struct {
 	// tails has the last wait of each class, or nil.
 	tails      [classCount]*Request[T]
 	passCounts [classCount]uint8
+	// readerCounts has the number of shared waits of each class.
+	readerCounts [classCount]int32
 	// meanHoldTime is the mean time between grants, of which lastGrantTime is the latest, or 0.
 	meanHoldTime, lastGrantTime time.Duration
 	// stallStart is the latest of the first wait, the last grant and the last stall that DetectStall reported.
 	stallStart time.Duration
 	// expediteCount counts toward maxPassCount, at which the oldest queue blocker is promoted.
 	expediteCount int
-	// writerGrantCount counts toward maxPassCount, at which the leading readers of ClassEntrant are promoted.
+	// writerGrantCount counts toward maxPassCount, at which the readers are promoted.
 	writerGrantCount uint8
 }
 
@@ -67,7 +69,7 @@ func (q *waitQueue[T]) addArrival(wait *Request[T]) {
 // countPass records that a wait of class has passed those of all later classes.
 func (q *waitQueue[T]) countPass(class Class) {
 	for passed := max(class+1, ClassHolder); passed < classCount; passed++ {
-		if q.tails[passed] == nil || passed == ClassEntrant && q.findLeadingReader() != nil {
+		if q.tails[passed] == nil {
 			continue
 		}
 		q.passCounts[passed]++
@@ -78,33 +80,29 @@ func (q *waitQueue[T]) countPass(class Class) {
 	}
 }
 
-// findLeadingReader returns the first wait of ClassEntrant if that is shared, or else nil.
-func (q *waitQueue[T]) findLeadingReader() *Request[T] {
-	if q.tails[ClassEntrant] == nil {
-		return nil
-	}
-	first := q.head
-	if previous := q.findLastBefore(ClassEntrant); previous != nil {
-		first = previous.next
-	}
-	if first.Mode != model.Shared {
-		return nil
-	}
-	return first
-}
-
-// countWriterGrant gives the leading readers of ClassEntrant the turn after maxPassCount writers, or maxReaderDelay. They share
-// that turn, whereas advanceFirst would serve one for each maxPassCount writers, after all that are queued.
+// countWriterGrant gives all readers but the late ones the turn after maxPassCount writers, or maxReaderDelay.
+// They share that turn, so a row that its writers overload still serves any number of readers.
 func (q *waitQueue[T]) countWriterGrant() {
-	reader := q.findLeadingReader()
-	if reader == nil {
+	if q.readerCounts[ClassQueueBlocker]+q.readerCounts[ClassHolder]+q.readerCounts[ClassEntrant] == 0 {
+		q.writerGrantCount = 0
 		return
 	}
 	if q.writerGrantCount++; q.writerGrantCount < maxPassCount && time.Duration(q.writerGrantCount)*q.meanHoldTime < maxReaderDelay {
 		return
 	}
-	for q.writerGrantCount = 0; reader != nil; reader = q.findLeadingReader() {
-		q.moveToEnd(reader, classPromoted)
+	q.writerGrantCount = 0
+	lastPromoted := q.findLastBefore(ClassQueueBlocker)
+	for class := ClassEntrant; class >= ClassQueueBlocker; class-- {
+		// The readers have arrived since the last turn, so a search from the tail passes only recent writers.
+		for wait := q.tails[class]; q.readerCounts[class] > 0; {
+			previous := wait.previous
+			if wait.Mode == model.Shared {
+				q.remove(wait)
+				wait.class = classPromoted
+				q.insertAfter(lastPromoted, wait)
+			}
+			wait = previous
+		}
 	}
 }
 
@@ -149,6 +147,7 @@ func (q *waitQueue[T]) deferLateEntrants(now time.Duration) {
 
 // insertAfter links wait behind previous, or at the head if previous is nil. That must keep the list sorted.
 func (q *waitQueue[T]) insertAfter(previous, wait *Request[T]) {
+	q.countReader(wait, 1)
 	wait.previous = previous
 	if previous == nil {
 		wait.next, q.head = q.head, wait
@@ -165,6 +164,7 @@ func (q *waitQueue[T]) insertAfter(previous, wait *Request[T]) {
 
 func (q *waitQueue[T]) remove(wait *Request[T]) {
 	assert(wait.Txn.Wait == wait, "remove: wait is not queued")
+	q.countReader(wait, -1)
 	if q.tails[wait.class] == wait {
 		q.tails[wait.class] = wait.previous
 		if wait.isFirstOfClass() {
@@ -180,6 +180,12 @@ func (q *waitQueue[T]) remove(wait *Request[T]) {
 		wait.next.previous = wait.previous
 	}
 	wait.previous, wait.next = nil, nil
+}
+
+func (q *waitQueue[T]) countReader(wait *Request[T], delta int32) {
+	if wait.Mode == model.Shared {
+		q.readerCounts[wait.class] += delta
+	}
 }
 
 func (r *Request[T]) isFirstOfClass() bool { return r.previous == nil || r.previous.class != r.class }

@@ -90,6 +90,24 @@ func TestReadersWithoutLocksShareATurnAheadOfALongQueue(t *testing.T) {
 	require.Len(t, table.GetHolders("row"), readerCount)
 }
 
+func TestReadersAmongWritersOfTheirClassShareATurn(t *testing.T) {
+	const readerCount = 50
+	for _, class := range []Class{ClassQueueBlocker, ClassHolder, ClassEntrant} {
+		table, _ := buildQueue(model.Exclusive)
+		for range readerCount {
+			for range 2 * maxPassCount {
+				enqueueWriter(table, "writer", class)
+			}
+			table.Enqueue(&testTxn{State: "reader"}, []byte("row"), model.Shared, 1, class)
+		}
+		for range maxPassCount {
+			require.Equal(t, "writer", passRow(table, 0))
+		}
+		require.Equal(t, "reader", passRow(table, 0))
+		require.Len(t, table.GetHolders("row"), readerCount, "class %d", class)
+	}
+}
+
 func TestSlowWritersDelayReadersForABoundedTime(t *testing.T) {
 	const holdTime = 40 * time.Millisecond
 	table, _ := buildQueue(model.Exclusive)
