@@ -31,13 +31,15 @@ func (t *Txn) CommitSteps(ctx context.Context, steps []Step, options ...LockOpti
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	byteCount := 0
 	for index := range steps {
+		byteCount += len(steps[index].Key) + len(steps[index].Value)
 		if kind := steps[index].Kind; kind != StepRead && kind != StepExpect && kind != StepExpectAbsent {
 			t.held.markUpgrades([]string{steps[index].Key})
 		}
 	}
 	err = t.runWithLimit(ctx, options, func(limited context.Context) (err error) {
-		return t.paceFirstSteps(limited, steps, func() (err error) {
+		return t.paceFirstCall(limited, byteCount, func() (err error) {
 			rows, err = t.runStepsCall(ctx, limited, steps, 0)
 			return err
 		})

@@ -24,7 +24,17 @@ func (t *Txn) acquireLocks(ctx context.Context, keys []string, mode LockMode, op
 	if mode == Exclusive {
 		t.held.markUpgrades(keys)
 	}
-	return t.runWithLimit(ctx, options, func(limited context.Context) error { return t.runLockCall(limited, keys, mode) })
+	byteCount := 0
+	for _, key := range keys {
+		byteCount += len(key)
+	}
+	return t.runWithLimit(ctx, options, func(limited context.Context) error {
+		err := t.paceFirstCall(limited, byteCount, func() error { return t.runLockCall(limited, keys, mode) })
+		if err != nil && t.err == nil { // The call was not sent.
+			return t.end(err)
+		}
+		return err
+	})
 }
 
 // runWithLimit runs a call that takes locks, with a context that ends if the node is silent after the call's limit.

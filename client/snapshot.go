@@ -128,7 +128,11 @@ func (s *Snapshot) GetMany(ctx context.Context, keys []string) ([]Row, error) {
 		}
 		request.Keys = append(request.Keys, []byte(key))
 	}
-	response, err := callShard(ctx, s.client, model.FindShard(keys[0], s.shardCount), (*connection).GetRows, request)
+	var response *pb.GetRowsResponse
+	err := s.client.uploads.paceSnapshotRead(ctx, len(keys), func() (_ int, err error) {
+		response, err = callShard(ctx, s.client, model.FindShard(keys[0], s.shardCount), (*connection).GetRows, request)
+		return response.SizeVT(), err
+	})
 	if err != nil {
 		return nil, err
 	}

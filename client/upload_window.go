@@ -5,11 +5,12 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// minPacedBytes of values make a first call larger than the messages that answer or refuse it.
+	// minPacedBytes of keys and values make a first call larger than the messages that answer or refuse it.
 	minPacedBytes = 256
 	// A window has minUploadBytes, plus the bytes of the calls that were served in the last uploadHorizon.
 	minUploadBytes = 4 << 20
@@ -18,11 +19,13 @@ const (
 	uploadTimeout = 2 * time.Second
 )
 
-// uploadWindows bounds, by class, the values of pipelined first calls that have no answer. Those values cross the link before a node
+// uploadWindows bounds, by class, the keys and values of first calls that have no answer. They cross the link before a node
 // can delay or refuse them, so the excess of an overload would take the bandwidth from the admitted calls. The zero value is ready.
 type uploadWindows struct {
 	mutex   sync.Mutex
 	byClass map[string]*uploadWindow
+	// lastRowBytes is the mean size of the rows of the last snapshot read.
+	lastRowBytes atomic.Int64
 }
 
 type uploadWindow struct {
@@ -124,7 +127,7 @@ func (u *upload) waitForAdmission(ctx context.Context, runDone <-chan struct{}, 
 	return true
 }
 
-// finishCall takes the result of an admitted call. Only a commit or a failed condition shows that the cluster can serve more.
+// finishCall takes the result of an admitted call. Only a success or a failed condition shows that the cluster can serve more.
 func (u *upload) finishCall(err error) {
 	switch {
 	case !u.expiry.Stop():
@@ -138,17 +141,15 @@ func (u *upload) finishCall(err error) {
 	}
 }
 
-// paceFirstSteps runs sendSteps once the upload window of the transaction's class has room for the values of steps.
-func (t *Txn) paceFirstSteps(ctx context.Context, steps []Step, sendSteps func() error) error {
-	byteCount := 0
-	for index := range steps {
-		byteCount += len(steps[index].Value)
+// paceFirstCall runs runCall once the upload window of the transaction's class has room for its byteCount bytes of keys and values.
+func (t *Txn) paceFirstCall(ctx context.Context, byteCount int, runCall func() error) error {
+	if t.stream == nil {
+		t.options.setDefaultClass() // Here the call stack has the same depth for every size.
 	}
 	// A holder must not wait behind new transactions, and only a node can enforce the limit of a lock call.
 	if t.stream != nil || t.watchdog != nil || byteCount < minPacedBytes {
-		return sendSteps()
+		return runCall()
 	}
-	t.options.setDefaultClass()
 	deadline := t.options.DeadlineHint
 	if deadline.IsZero() {
 		deadline, _ = ctx.Deadline()
@@ -160,7 +161,27 @@ func (t *Txn) paceFirstSteps(ctx context.Context, steps []Step, sendSteps func()
 		}
 		return overloadError{uploadHorizon}
 	}
-	err := sendSteps()
+	err := runCall()
 	pending.finishCall(err)
+	return err
+}
+
+// snapshotReadClass is no valid name of a transaction's class.
+const snapshotReadClass = "\xff"
+
+// paceSnapshotRead runs readRows in a window too, because a node cannot see the replies that queue toward a client.
+// It expects rows as large as the last ones. readRows returns the bytes that it has received.
+func (s *uploadWindows) paceSnapshotRead(ctx context.Context, rowCount int, readRows func() (int, error)) (err error) {
+	if expectedBytes := min(rowCount*int(s.lastRowBytes.Load()), MaxReadBytes); expectedBytes >= minPacedBytes {
+		pending := s.requestUpload(snapshotReadClass, expectedBytes)
+		if !pending.waitForAdmission(ctx, nil, time.Time{}) {
+			return makeContextError(ctx)
+		}
+		defer func() { pending.finishCall(err) }()
+	}
+	byteCount, err := readRows()
+	if err == nil {
+		s.lastRowBytes.Store(int64(byteCount / rowCount))
+	}
 	return err
 }

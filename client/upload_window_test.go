@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,5 +66,30 @@ func TestWaitForAnUploadWindowEnds(t *testing.T) {
 		synctest.Wait()
 		stalled[0].finishCall(nil)
 		require.Len(t, startUploads(t, &windows, ""), 4, "a call that has timed out returns its bytes once")
+	})
+}
+
+func TestSnapshotReadsAreCountedAtTheLastRowSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var windows uploadWindows
+		var startedCount atomic.Int32
+		require.NoError(t, windows.paceSnapshotRead(t.Context(), 2, func() (int, error) { return 2 * testUploadBytes, nil }))
+		ctx, cancel := context.WithCancel(t.Context())
+		results := make(chan error, 10)
+		for range cap(results) {
+			go func() {
+				results <- windows.paceSnapshotRead(ctx, 1, func() (int, error) {
+					startedCount.Add(1)
+					<-ctx.Done()
+					return 0, ErrCanceled
+				})
+			}()
+		}
+		synctest.Wait()
+		require.EqualValues(t, 4, startedCount.Load())
+		cancel()
+		for range cap(results) {
+			require.ErrorIs(t, <-results, ErrCanceled)
+		}
 	})
 }

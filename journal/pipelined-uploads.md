@@ -25,3 +25,6 @@ The remaining loss is in the cluster: 128 clients in a closed loop also get 80% 
 32 senders of 8 KB values exceed the queue limit of `credit/window_test.go`.
 
 With 1 MiB values on disks of 125 MiB/s, goodput with the window is 95-103% at two and five times the capacity, with no election. Without it, another machine had 64%, and violated P3.
+
+The same window raised interactive first calls with 19 KB of keys from 47% to 88% at five times a link's capacity. Beside as many `Snapshot.Get` calls of 256 KiB,
+the same client's small transactions went from 5 to 81 of 100 a second, but still have a p99 of 5-8 s.
