@@ -91,7 +91,7 @@ The health score had added a new kind of failure: an overload made a node look s
 | 1019, 1021 | On a saturated CPU, a disk benchmark measured the wait for its event loop. | That wait is deducted. |
 | 1125 | With 1 MiB rows, the syncs of equally saturated disks differed threefold. | Half the score, if the node's work would saturate its peers' disks too. |
 | 1035 | A hot leader's event log took 600 ms for its own records. | Time per record. |
-| 1035, 2024, 2040 | Lagging compactions put pieces of 200 ms before each sync. | An eighth of the latency while a healthy node has debt. |
+| 1035, 2024, 2040, 3006 | Lagging compactions put pieces of 200 ms before syncs and benchmarks. | An eighth of both scores while a healthy node has debt. |
 | `--disk-slice-ms 100` | Ticks and time slices have the same period, so each sample fell in a stall. | The shortest sync of a tick. A slow disk with time slices is now harder to find. |
 | 1125 | Long syncs of large rows counted as stalls, and the sync interval took 20 s to decay. | A stall must exceed what its bytes explain. |
 | 2053 | All replicas began a checkpoint for the oldest segment at once. Debt reached 1, and commits fell from 3,300/s to 330/s. | They wait while the store has more debt than the log: 1,400/s at least, and 88% instead of 81%. |

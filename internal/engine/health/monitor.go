@@ -8,7 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// debtDivisor discounts the syncs of a node with storage debt. Its disk scheduler then puts many times their bytes before each.
+// debtDivisor discounts the disk of a node with storage debt. Its disk scheduler then puts large pieces before each sync and benchmark.
 const debtDivisor = 8
 
 // monitor computes the Status of its node, and reports to the monitors of its peers.
@@ -64,12 +64,13 @@ func (m *monitor) updateStatus() {
 	if m.debtTicks = max(m.debtTicks-1, 0); m.options.HasDebt() {
 		m.debtTicks = windowLength
 	}
-	if m.debtTicks > 0 && m.verdict.status.Level == Healthy { // A slow node's debt is the result of its slowness.
-		own[SyncLatency] /= debtDivisor
-	}
 	var scores [SignalCount]uint32
 	for signal := range SignalCount {
 		scores[signal] = computeScore(signal, own[signal], m.local.throughput, m.reports)
+	}
+	if m.debtTicks > 0 && m.verdict.status.Level == Healthy { // A slow node's debt is the result of its slowness.
+		scores[SyncLatency] /= debtDivisor
+		scores[DiskBandwidth] /= debtDivisor
 	}
 	if m.verdict.status.Level == Healthy && isSurging(&m.local, m.reports) {
 		clear(scores[:])
