@@ -1,0 +1,82 @@
+# Slow nodes
+
+## Problem
+
+On seven machines at 100,000 txn/s, one that sent 150 ms late was never avoided: the cycle p99 was 0.6-2.3 s, and 30 cycles took over 2 s. A cap of 50 Mbit/s
+lost lock tables. With a 300 ms round trip to one of five local nodes, the median cycle took 11 s. Only a slow disk had [rules](slow-disks.md), and flow control made
+even that worse: it lowered the whole cluster's rate until the slow disk's queue was short, which hid the disk from those rules.
+
+## The score
+
+| Question | Choice | Rejected, by reasoning unless a number is given |
+|---|---|---|
+| Who decides | The node tallies its peers' reports, and then acts like a draining one. | Each peer deciding for itself needs agreement on who moves what. |
+| What is measured | Equal probes on the control lane, and 512 KiB benchmarks during congestion | The delay of real traffic: a hot shard makes each of its leaders slow in turn. Latency alone misses a capped link or disk, because credits keep their queues short. |
+| Noise | The node's median of 11 samples, against its peers' upper quartile | A mean, which one pause moves |
+| CPU | Late ticks, and the kernel's run-queue wait | Late ticks alone: Linux prefers a thread that has just woken. |
+| The limit of a tenth | A permit from one registry node, assumed if that is silent | Gossip, which is more messages for a limit that safety does not need |
+| Probation | A bad tick undoes 1 s of it, and only a completed one doubles. | A restart at each bad tick, with which 256 s would never end on a noisy machine |
+
+The score replaced the slow-disk rules, the delay of returning leaders during congestion, and the credits' guess of a slow follower.
+[simulated-overload.md](simulated-overload.md) has false verdicts that later changed it.
+
+## What avoidance alone did not fix
+
+Each row was measured by itself, on five local nodes unless it names the simulator.
+
+| Symptom | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Cycles took 50 ms for as long as the node was slow | Its late answer to a witness query counted as responsive, so the next intent waited for a lazy proposal. The simulator's 8 ms round trips had hidden that. | Expedite beside a slow follower | p99 67 ms | 13 ms, as without the fault |
+| A disk of 8 MiB/s was found late (simulator, 10 seeds) | The benchmark's empty transfer waited in a queue, so its bytes seemed free. | The latency is the shortest transfer of the run. | 1.0-3.0 s | 1.0-1.4 s |
+| A link at 4 Mbit/s, about a quarter of its traffic, collapsed | The transport took queued receipts for a failed connection, and repeated its frames through relays and redials. The engine sent 90 kB/s, and the link carried 500. | Arriving bytes, or a working control connection, are no stall. | 8,200-11,900 lost transactions | 1,100-1,750 |
+| Its leaders still needed 12 s | 565 kB of lock tables went to both followers, transfers expired in the queue, and tables reopened. A partial TLS record also looked like silence. | Compress them to a quarter, send them only to the target, extend the transfer, and count raw bytes. Not measured apart. | 12 s | 2.9-3.7 s; none lost |
+| With 300 ms to one node, killing another gave cycles of 4.7-5.4 s | The window had taken the longer round trip for a queue, and shrunk to 2 kB. Regrowing by half per round trip took 5 s, while each shard's backlog blocked its commits. | A slow follower that the quorum needs may overdraw its window by 4 MiB. | 16 and 39 late cycles | None; the longest took 0.9 s |
+
+A handover of an avoided leader also needs no lease, and its request to campaign follows the lock table without waiting for an acknowledgment.
+
+### What failed
+
+- **Ending admission's congestion when the bottleneck's leaders move.** The backlog of a slow disk or link drained for seconds, and the guess was that windows regrew too slowly.
+  With the change, 7 of 20 simulated runs missed the target instead of 3. The remaining nodes were at 98% CPU: the test had sized its processors for a quarter of the intended rate if rows were large.
+  With that corrected, 24 of 24 pass. A cluster without spare capacity still needs longer than 3 s.
+- **An overdraft only for fences.** It left 4-6 late cycles in three of four runs. Lease extensions waited behind the same backlog, so pins lasted 1-60 ms.
+- **No grace period before clients move** is in the product, but showed no gain beyond the noise.
+- **Ignoring the outages of a node's first second,** for a late starter that was once found flapping on real machines. No local run reproduced that verdict, so it was left out.
+
+## Results
+
+Five local nodes and their load shared five cores of a busy host, at 2,000 txn/s of `gollard` without its queues, and with 5% cycles. Each run had one fault of 13 s.
+Cells have the p99 from 3 s on as a multiple of that before the fault, for short cycles / transfers, with one pair per run. The normal values were 4-39 ms and 7-80 ms.
+
+| Fault | Avoided after, s | Numbers | 1 KB rows | 8 KB rows |
+|---|---|---|---|---|
+| None, as a control | | 1.1 / 1.2; 1.2 / 1.3 | | 1.7 / 1.4; 1.6 / 1.3 |
+| Sends 150 ms late (first pairs: seven nodes) | 1.0-1.1 | 1.2 / 1.1; 0.9 / 1.1 | 0.9 / 0.6; 1.1 / 1.1 | **4.7 / 3.6** |
+| 300 ms round trip | 1.0-1.1 | **1.8 / 2.0; 2.0** / 1.1 | 1.1 / 1.2; 1.3 / 1.1 | **1.7 / 1.6; 1.8 / 1.6** |
+| Link at 2 and 4, 8, or 50 Mbit/s | 1.3-2.7 | **2.4 / 1.7; 2.5 / 2.3** | 1.2 / 1.2; 1.3 / 1.1 | 0.9 / 0.8; **2.2 / 2.1** |
+| A tenth of a CPU | 1.4-2.4 | 1.2 / 1.0; **2.1 / 1.8** | 1.1 / 1.1; 1.1 / 1.1 | **1.8 / 2.2;** 1.5 / **7.5** |
+| Writes take 450 ms | 0.8-0.9 | **2.2 / 2.7;** 1.5 / 1.5 | 1.2 / 1.1 | 0.8 / 0.7; 1.4 / **2.0** |
+| Flapping | 2.9-3.9 | 1.0 / 1.1; 0.9 / 0.9 | 1.1 / 1.1; 1.0 / 1.4 | **2.0 / 1.8; 6.3 / 7.9** |
+
+The target of 1.5 holds with 1 KB rows. Elsewhere the control and the spread between repetitions are as large as the margin, so these runs neither show nor refute it. No cycle p99 exceeded 55 ms.
+Two further runs were overloaded before their fault, with p99s of 0.5 and 7 s. Six more with 1 KB rows had no valid baseline for transfers; their cycle ratios were 0.9-1.7.
+
+`verify` passed, except in three runs. At 2 Mbit/s, seven cycles were late. In two runs with 8 KB rows, calls of the final read ended as `UNAVAILABLE`; in the one examined, all loops were up to 0.5 s late.
+
+| Other case | Result |
+|---|---|
+| `TestSlowNodeIsAvoided`: nine faults, rows up to 12 KB, 8 or 12 seeds each | All 80 within 1.5 times normal |
+| Longest cycle until the avoidance, simulated, six seeds | At 150 ms: 1.4 s with 6 members, 1.2 s with 12, 1.6 s with 24. At 300 ms: 1.9 s with 6; two runs were late with 12, and five with 24. |
+| The same on local nodes, fenced rings of 6, three runs | 0.9 s if sends are 150 ms late, and 1.1 s at a 300 ms round trip |
+| Ten of 1,000 simulated nodes send 150 ms late, at 15,000 txn/s | Exactly their ten leaders move, and nothing fails. The longest cycle takes 0.9 s. The cycle p99 of each later second is 49-103 ms, against 47-146 before. |
+| One disk of four at 8 MiB/s, under a flood of 8 KB or 256 KB rows | Avoided after 0.9-1.3 s. Bystanders then have a p99 of 16-157 ms (2-4 s before), and nothing is refused after the flood (14-18 s before). |
+| Seven machines at 100,000 txn/s, one sends 150 ms late | Normal from 3 s on. One cycle took over 2 s. |
+| The same with one at 50 Mbit/s | Normal from 5 s on. Before the transport's fix, 65,000 transactions were lost; after it, 36 in a run with both faults. |
+
+## Still open
+
+- **A link far below its traffic violates P3 for cycles that close before the handovers end.** On seven machines, 22 cycles took over 2 s; at 4 Mbit/s locally, 0 to 3. The node is avoided after 1.2-2.4 s, and by then its
+  sockets hold about a second of messages. Each handover waits for one or more round trips through them, and competes with the requests that the node's own coordinators repeat to the new leaders (about as many bytes as the tables).
+  Untried: the handover's entries on the bulk lane, and no repetition of a wait that a planned move has carried.
+- **A slow leader whose third replica is dead stays.** Cycles through it took up to 2.2 s at a 300 ms round trip.
+- **A flapping node is found at the end of its second or third outage,** after 2.9-3.8 s. Four of nine runs lost one transaction; the one examined was committing when its node paused.
