@@ -30,7 +30,7 @@ func (t *Txn) commitRows(ctx context.Context, rows []heldRow) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.stream != nil {
-		if err := t.runCommit(ctx, rows); err != nil {
+		if err := t.runChargedCommit(ctx, rows); err != nil {
 			return t.end(err)
 		}
 	}

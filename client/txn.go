@@ -24,6 +24,8 @@ type Txn struct {
 	id     string
 	// reservedSequence is pb.Call.TxnSequence of the first call.
 	reservedSequence uint64
+	// commitReservation, unless it is nil, keeps room in an upload window for the commit.
+	commitReservation *upload
 	// lockPoint, contendedKey and isProvisional are the latest values of those fields of pb.Reply.
 	lockPoint         uint64
 	contendedKey      []byte
@@ -218,6 +220,7 @@ func (t *Txn) end(err error) error {
 	if t.stopRelease != nil {
 		t.stopRelease()
 	}
+	t.releaseCommitReservation()
 	t.err = err
 	return err
 }

@@ -17,6 +17,8 @@ const (
 	uploadHorizon  = 500 * time.Millisecond
 	// After uploadTimeout a call stops counting, because it may wait for a row whose holder waits for a later call.
 	uploadTimeout = 2 * time.Second
+	// A commit waits for no lock, but may wait for a shard that has failed.
+	commitUploadTimeout = 10 * time.Second
 )
 
 // uploadWindows bounds, by class, the keys and values of first calls that have no answer. They cross the link before a node
@@ -24,6 +26,8 @@ const (
 type uploadWindows struct {
 	mutex   sync.Mutex
 	byClass map[string]*uploadWindow
+	// commitWindowCount counts the windows whose commitBytes is not 0.
+	commitWindowCount atomic.Int32
 	// lastRowBytes is the mean size of the rows of the last snapshot read.
 	lastRowBytes atomic.Int64
 }
@@ -34,6 +38,8 @@ type uploadWindow struct {
 	waiters   list.List // of *upload, oldest first
 	// uploadCount counts the uploads that will still change freeBytes.
 	uploadCount int
+	// commitBytes is the size of the class's last large commit.
+	commitBytes int
 }
 
 // upload is one call's use of a window.
@@ -44,7 +50,9 @@ type upload struct {
 	// waiter is in the window's list until admitted is closed.
 	waiter   *list.Element
 	admitted chan struct{}
-	expiry   *time.Timer
+	// expiry fires timeout after the admission.
+	timeout time.Duration
+	expiry  *time.Timer
 }
 
 func (u *upload) addFreeBytes(byteCount int, isLast bool) {
@@ -69,14 +77,14 @@ func (w *uploadWindow) admitWaiters() {
 func (u *upload) leaveWindow(window *uploadWindow) {
 	if window.uploadCount--; window.uploadCount == 0 {
 		delete(u.windows.byClass, u.class)
+		if window.commitBytes > 0 {
+			u.windows.commitWindowCount.Add(-1)
+		}
 	}
 }
 
-// requestUpload returns an upload whose admitted is nil if it need not wait.
-func (s *uploadWindows) requestUpload(class string, byteCount int) *upload {
-	u := &upload{windows: s, class: class, byteCount: byteCount}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// joinWindow needs s.mutex.
+func (s *uploadWindows) joinWindow(class string, byteCount int) (*upload, *uploadWindow) {
 	if s.byClass == nil {
 		s.byClass = map[string]*uploadWindow{}
 	}
@@ -85,7 +93,42 @@ func (s *uploadWindows) requestUpload(class string, byteCount int) *upload {
 		window = &uploadWindow{freeBytes: minUploadBytes}
 		s.byClass[class] = window
 	}
-	if window.uploadCount++; window.freeBytes > 0 {
+	window.uploadCount++
+	return &upload{windows: s, class: class, byteCount: byteCount, timeout: uploadTimeout}, window
+}
+
+// chargeCommit returns an admitted upload. A holder never waits, but its bytes delay the first calls of its class.
+func (s *uploadWindows) chargeCommit(class string, byteCount int) *upload {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	u, window := s.joinWindow(class, byteCount)
+	if window.commitBytes == 0 {
+		s.commitWindowCount.Add(1)
+	}
+	window.freeBytes, window.commitBytes, u.timeout = window.freeBytes-byteCount, byteCount, commitUploadTimeout
+	u.startTimeout()
+	return u
+}
+
+// getCommitBytes returns 0 unless class has had a large commit since it was last idle.
+func (s *uploadWindows) getCommitBytes(class string) int {
+	if s.commitWindowCount.Load() == 0 {
+		return 0
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if window := s.byClass[class]; window != nil {
+		return window.commitBytes
+	}
+	return 0
+}
+
+// requestUpload returns an upload whose admitted is nil if it need not wait.
+func (s *uploadWindows) requestUpload(class string, byteCount int) *upload {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	u, window := s.joinWindow(class, byteCount)
+	if window.freeBytes > 0 {
 		window.freeBytes -= byteCount
 	} else {
 		u.admitted, u.waiter = make(chan struct{}), window.waiters.PushBack(u)
@@ -123,8 +166,19 @@ func (u *upload) waitForAdmission(ctx context.Context, runDone <-chan struct{}, 
 			return false
 		}
 	}
-	u.expiry = time.AfterFunc(uploadTimeout, func() { u.addFreeBytes(u.byteCount, true) })
+	u.startTimeout()
 	return true
+}
+
+func (u *upload) startTimeout() {
+	u.expiry = time.AfterFunc(u.timeout, func() { u.addFreeBytes(u.byteCount, true) })
+}
+
+// release returns the bytes of an admitted upload, unless it has timed out.
+func (u *upload) release() {
+	if u.expiry.Stop() {
+		u.addFreeBytes(u.byteCount, true)
+	}
 }
 
 // finishCall takes the result of an admitted call. Only a success or a failed condition shows that the cluster can serve more.
@@ -139,31 +193,6 @@ func (u *upload) finishCall(err error) {
 	default:
 		u.addFreeBytes(u.byteCount, true)
 	}
-}
-
-// paceFirstCall runs runCall once the upload window of the transaction's class has room for its byteCount bytes of keys and values.
-func (t *Txn) paceFirstCall(ctx context.Context, byteCount int, runCall func() error) error {
-	if t.stream == nil {
-		t.options.setDefaultClass() // Here the call stack has the same depth for every size.
-	}
-	// A holder must not wait behind new transactions, and only a node can enforce the limit of a lock call.
-	if t.stream != nil || t.watchdog != nil || byteCount < minPacedBytes {
-		return runCall()
-	}
-	deadline := t.options.DeadlineHint
-	if deadline.IsZero() {
-		deadline, _ = ctx.Deadline()
-	}
-	pending := t.client.uploads.requestUpload(t.options.Class, byteCount)
-	if !pending.waitForAdmission(ctx, t.getRunDone(), deadline) {
-		if err := t.getContextError(ctx); err != nil {
-			return err
-		}
-		return overloadError{uploadHorizon}
-	}
-	err := runCall()
-	pending.finishCall(err)
-	return err
 }
 
 // snapshotReadClass is no valid name of a transaction's class.

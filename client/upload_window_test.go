@@ -93,3 +93,22 @@ func TestSnapshotReadsAreCountedAtTheLastRowSize(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeCommitsDelayOnlyTheFirstCallsOfTheirClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, start := new(Client), time.Now()
+		beginTxn := func(class string) time.Duration {
+			txn := &Txn{client: store, options: TxnOptions{Class: class}}
+			require.NoError(t, txn.paceFirstCall(t.Context(), 1, func() error { return nil }))
+			return time.Since(start)
+		}
+		first, second := store.uploads.chargeCommit("flood", minUploadBytes), store.uploads.chargeCommit("flood", minUploadBytes)
+		require.Zero(t, beginTxn("bystander"))
+		time.AfterFunc(time.Second, func() { first.finishCall(ErrUnavailable) })
+		time.AfterFunc(3*time.Second, func() { second.finishCall(ErrUnavailable) })
+		require.Equal(t, 3*time.Second, beginTxn("flood"))
+		require.Equal(t, 3*time.Second+reservationTimeout, beginTxn("flood"))
+		time.Sleep(time.Second)
+		require.Zero(t, store.uploads.commitWindowCount.Load())
+	})
+}

@@ -28,3 +28,7 @@ With 1 MiB values on disks of 125 MiB/s, goodput with the window is 95-103% at t
 
 The same window raised interactive first calls with 19 KB of keys from 47% to 88% at five times a link's capacity. Beside as many `Snapshot.Get` calls of 256 KiB,
 the same client's small transactions went from 5 to 81 of 100 a second, but still have a p99 of 5-8 s.
+
+Commits of 3 MiB on links of 400 Mbit/s waited in the client's output for so long that the nodes took it for a slow client, and admitted more. That once violated P3 and P9.
+Large commits now count against the window, and a first call reserves as much for 250 ms. At five times the capacity, the p99 of admitted transactions fell
+from 7.7 s to 1.8 s, and that of cycles from 2.0 s to 1.0 s.
