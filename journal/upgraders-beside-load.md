@@ -2,8 +2,8 @@
 
 ## Problem
 
-Beside peak load, the last of 40,000 upgraders of one row was aborted after 2.6 s. P3 allows 2 s, and the target is 1 s. **Neither is shown to be met.**
-The host had 32 cores and a load average of 33 to 110 from other work, so a loop got half to nine tenths of a core, and equal code varied by a factor of 1.8.
+Beside peak load, the last of 40,000 upgraders of one row was aborted after 2.6 s. P3 allows 2 s, and the target is 1 s. [A limit on the queued upgrades](#a-limit-on-the-queued-upgrades) now meets both for the cycles, but **the last call still takes over 2 s.**
+During the first steps, the host had 32 cores and a load average of 33 to 110 from other work, so a loop got half to nine tenths of a core, and equal code varied by a factor of 1.8.
 
 ## Profile and floor
 
@@ -39,6 +39,27 @@ The cost falls on the other load: the p99 of `gollard`'s own deadlock waits, ove
 Without other load, one run each, before and after the last row: the upgraders took 1.03 and 1.09 s, `dense-10000-on-1000` 0.63 and 0.42 s, and `dense-60000-on-1000` 1.41 and 1.26 s.
 At the full peak, the host served only 27 to 67% of `gollard`. The upgraders then took 3.1 s before, and 4.4 and 4.2 s after, in the two runs that served the least.
 In one later run it served 95%, and they took **2.63 s, which still violates P3**. The gain of the last row is within the noise, and needs a comparison on idle machines.
+
+## A limit on the queued upgrades
+
+A row can have any number of readers, so no speed of its loop keeps P3 for all of them. The loop now queues a bounded number of upgrades that close a cycle.
+The other calls wait before the row's queue, and their coordinators repeat them in turn. That shortens cycles and not the burst: **the last client waits about a fifth longer.**
+
+On an idle 32-core machine, beside the full peak with small rows:
+
+| Queued at once | Longest cycle, s | Longest call that ended as `DEADLOCK`, s | `gollard`'s worst second, of 120,000 |
+|---|---|---|---|
+| No limit | 1.91, 1.94; 2.43 with 6 cores of steal time | 1.99, 2.11; 2.55 | 72,000-98,000 |
+| 16,384 | 2.06, 2.07; 1.58 in one round | 2.21, 2.27; 1.88 | 32,000-100,000 |
+| 8,192 | 1.44; 1.24 in one round | 2.68; 2.06 | 86,000-98,000 |
+| **4,096** | 0.33, 0.45, 0.52, 0.52 | 2.25-2.54 | 99,000-111,000 |
+| 4,096, all in one round of the resolver | 0.33-0.47 | 1.95-2.34 | 103,000-112,000 |
+
+Several of these runs had the [rejected changes](one-machine-overload.md#designs-tried) of the scheduler and of `GOMAXPROCS`. The last row was not kept, because it
+removes the pacing that other hosts of package `deadlock` rely on. With 16 cores of steal time, the chosen limit gave 0.78 s for cycles and 4.0 s for calls.
+100,000 upgraders on three cores had cycles of up to 1.4 s and calls of up to 6.1 s, and no call failed.
+
+By the floor above, the calls need 1.2 s of the loop. They would end within 1 s only with less work for each victim, and within 2 s if `gollard` lost more of that loop's shards meanwhile.
 
 ## Failed, and not tried
 
