@@ -23,28 +23,32 @@ The runs on 1,000 nodes had 2 s instead of 8 before the first fault. Every row i
 | Leaders became slow at the heal, since their only reporters are idle followers | No score during a surge of their own messages | Quarter rate: 93-164 avoided | 55 |
 | A partition's batched queries hid that surge | Count frames; later pings of a silent leader | Half rate: 38 avoided | 2 |
 | A leader informed hundreds of reset links at once | 500 a second | Quarter rate: 1,310 commits in the first second; 50 shards moved in the next | 2,768; 48 |
-| A shard's waiters had up to 1,000 coordinators, which cost its new leader 4,000 packets a second in polls | 96 liveness queries a sweep; waiters confirm a route every 2 s | Full rate, slow nodes: 4-5 healthy leaders with queues of 1-2 s, until the run was stopped | None above 330 ms |
+| A shard's waiters had up to 1,000 coordinators, which cost its new leader 4,000 packets a second in polls | 96 liveness queries a sweep; waiters confirm a route every 2 s | Full rate, slow nodes: 4-5 healthy leaders with queues of 1-2 s, until the run was stopped | One at a time, with up to 730 ms |
 
 The 150-node row had the next row's change too. The pacing of notices gained little by itself.
 
 ## Results
 
-| Nodes, rate, packet cost | Seed | Faults | Longest cycle, by the timeline | Result |
+| Nodes, rate, packet cost | Seed | Faults | Longest unaffected cycle | `verify` |
 |---|---|---|---|---|
-| 1,000, full, 125 µs | 2 | Partition, slow nodes | 923 ms | All transactions ended; no verdict yet |
-| 1,000, full, 125 µs | 4 | Power loss, pause | 719 ms | All transactions ended; no verdict yet |
-| 1,000, half, 230 µs | 1 | All four | | **Fails;** see below |
-| 1,000, half, 230 µs | 3 | Partition, slow nodes | | **Fails** |
-| 150, 300 txn/s per shard, 125 µs; before the last three changes | 3 | Partition, slow nodes | **1,147 ms,** with the slow nodes | Passes |
+| 1,000, full, 125 µs | 4 | Power loss, pause | 353 ms | Passes |
+| 1,000, full, 125 µs | 2 | Partition, slow nodes | 1,019 ms within 5 s of the heal; **7,080 ms** later | **50 P3, 24 P9,** all after the nodes became slow |
+| 1,000, half, 230 µs | 1 | All four | | **Collapsed;** stopped before `verify` |
+| 1,000, half, 230 µs | 3 | Partition, slow nodes | | **The same** |
+| 150, 300 txn/s per shard, 125 µs; before the last three changes | 3 | Partition, slow nodes | **1,153 ms,** with the slow nodes | Passes |
 
-The timeline omits a cycle that ends in a later second than it closed, so it cannot show that none lasted over 1 s. No run at the full rate had all four faults.
+**No run on 1,000 nodes has passed all four faults.** Wrong guess: *the timeline shows a healthy run.* It omits a cycle that ends in a later second than it closed, and had none over 923 ms in the second row.
 
 ## What still fails
 
+At the full rate, the nodes became slow 7 s after the heal, while the backlog still kept every leader saturated. The violations fall in the next 10 s, and the longest phase of 38 was
+the decision. The three P9 examples, and two of the three P3 examples, involve shard 371, whose leader had a queue of 480-730 ms for three seconds. The third involves a node that led two shards.
+The others were not examined. The probable cause is the one that the slower machines show plainly.
+
 At half the rate and 230 µs, both runs failed after the slow nodes, and were stopped before `verify`. When a shard with a backlog changes its leader, up to 1,000 coordinators
-each send a query, a claim or a repeated request within a moment. That is about 4,000 packets, or 900 ms on such a machine, so the next election follows. Three shards
-were still in that loop 25 s after the load. At 125 µs the same burst leaves a queue of about 330 ms, against an election timeout of 500 ms. At 400 µs the heal alone starts the loop.
-So the margin at the full rate is less than a factor of two, and real machines differ by that much. Real clients connect to at most 512 nodes, which halves the burst.
+each send a query, a claim or a repeated request within a moment. That is about 4,000 packets, or 900 ms on such a machine, so the next election follows. About two shards
+were still in that loop 25 s after the load. At 125 µs the same burst leaves a queue of 330-730 ms, against an election timeout of 500 ms. At 400 µs the heal alone starts the loop.
+Real clients connect to at most 512 nodes, which halves the burst, but real machines differ by a factor of two.
 
 Not tried: spreading the announcement of a new leader over the election timeout; moving a node's delayed transactions to few nodes instead of random ones;
 and letting a leader's known queue delay extend its followers' timeout.
