@@ -42,7 +42,7 @@ In one later run it served 95%, and they took **2.63 s, which still violates P3*
 
 ## A limit on the queued upgrades
 
-A row can have any number of readers, so no speed of its loop keeps P3 for all of them. The loop now queues a bounded number of upgrades that close a cycle.
+A row can have any number of readers, so no speed of its loop keeps P3 for all of them. Commit a4f7024 let the loop queue only a bounded number of upgrades that close a cycle.
 The other calls wait before the row's queue, and their coordinators repeat them in turn. That shortens cycles and not the burst: **the last client waits about a fifth longer.**
 
 On an idle 32-core machine, beside the full peak with small rows:
@@ -56,8 +56,11 @@ On an idle 32-core machine, beside the full peak with small rows:
 | 4,096, all in one round of the resolver | 0.33-0.47 | 1.95-2.34 | 103,000-112,000 |
 
 Several of these runs had the [rejected changes](one-machine-overload.md#designs-tried) of the scheduler and of `GOMAXPROCS`. The last row was not kept, because it
-removes the pacing that other hosts of package `deadlock` rely on. With 16 cores of steal time, the chosen limit gave 0.78 s for cycles and 4.0 s for calls.
+removes the pacing that other hosts of package `deadlock` rely on. With 16 cores of steal time, the limit of 4,096 gave 0.78 s for cycles and 4.0 s for calls.
 100,000 upgraders on three cores had cycles of up to 1.4 s and calls of up to 6.1 s, and no call failed.
+
+**The limit was removed again.** A delayed upgrader is deadlocked like a queued one, but no record shows it, so `verify` reported 0.5 s for deadlocks that lasted 2.5 s, longer than before.
+That hides a late cycle from the check of P3 instead of preventing it. The better worst second of `gollard` does not outweigh that.
 
 By the floor above, the calls need 1.2 s of the loop. They would end within 1 s only with less work for each victim, and within 2 s if `gollard` lost more of that loop's shards meanwhile.
 

@@ -35,8 +35,6 @@ type Options struct {
 	Events  eventlog.Sink
 	// Override is empty except in disaster recovery.
 	Override replication.Override
-	// UpgradeSlotCount is 0 except in the simulator; see shard.Options.
-	UpgradeSlotCount int
 	// OnClusterTime, if not nil, is called once Context.HasClusterTime. No transaction may begin before:
 	// its ID would have an old Timestamp, and its commit record would expire at once.
 	OnClusterTime func()
@@ -81,7 +79,7 @@ func New(options Options) (*Engine, error) {
 	})
 	events := startEventLogMonitor(options)
 	e.shards = shard.NewSet(shard.Options{
-		Context: context, Cluster: cluster, Router: e.router, Links: e.links, Events: events, UpgradeSlotCount: options.UpgradeSlotCount,
+		Context: context, Cluster: cluster, Router: e.router, Links: e.links, Events: events,
 	})
 	var err error
 	e.replication, err = replication.NewHost(replication.Options{

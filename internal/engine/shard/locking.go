@@ -59,20 +59,9 @@ func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
 		a.replier.sendRefusal(id, request.Owner, model.OutcomeLockLost)
 	case request.Action == wire.ActionReturn:
 		a.returnLocks(txn, request)
-	case a.delayUpgrade(txn, request):
 	default:
 		a.acquireLocks(txn, request)
 	}
-}
-
-// delayUpgrade reports whether request would close a cycle with another upgrade, and must wait for a slot. txn is then unchanged.
-func (a *lockAcquirer) delayUpgrade(txn *transaction, request *wire.LockRequest) (isDelayed bool) {
-	if request.Mode != model.Exclusive || request.NoWait || request.Action == wire.ActionTry {
-		return false
-	}
-	held := a.locks.FindGrant(txn, request.Keys[0])
-	return held != nil && held.HasWaiters() && held.GetQueueHead().IsUpgrade &&
-		!a.waits.upgrades.tryAdmit(txn, upgradedRowID{a.env.shard, held.GetKey()}, request)
 }
 
 // admitTxn handles the first request of a transaction on this shard.

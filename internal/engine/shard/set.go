@@ -26,8 +26,6 @@ type Options struct {
 	Router  *routing.Router
 	Links   *credit.Links
 	Events  eventlog.Sink
-	// UpgradeSlotCount, unless it is 0, replaces the limit on the upgrades that close a cycle at once.
-	UpgradeSlotCount int
 }
 
 // Set is the shard replicas of one event loop.
@@ -49,7 +47,6 @@ type Set struct {
 	largeReleases releaseQueue
 	scheduler     *deadlock.Scheduler
 	creditQueue   *credit.Queue
-	upgrades      *upgradeLimiter
 	cpu           admission.CPUMarker
 	buffers       buffers
 }
@@ -62,7 +59,6 @@ func NewSet(options Options) *Set {
 		workingSets:   make([][]prefetch.Region, options.Cluster.ShardCount),
 		largeReleases: releaseQueue{context: options.Context},
 		creditQueue:   credit.NewQueue(options.Context),
-		upgrades:      newUpgradeLimiter(options.Context, options.UpgradeSlotCount),
 		scheduler:     deadlock.NewScheduler(func(delay time.Duration, callback func()) { options.Context.Schedule(delay, callback) }),
 	}
 	options.Context.SchedulePeriodic(options.Cluster.Timers.Heartbeat, s.checkLeases)

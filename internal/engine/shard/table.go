@@ -76,7 +76,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 		env: env, group: r.group, rows: r.rows, links: set.options.Links, commits: t.commits, stager: t.stager,
 		conflicts: map[model.TxnID]*stored.Conflict{},
 	}
-	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims, upgrades: set.upgrades}
+	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	queue := &commitQueue{table: t}
 	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims, queue: queue}
 	t.acquirer = &lockAcquirer{

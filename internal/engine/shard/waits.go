@@ -21,7 +21,6 @@ type waitManager struct {
 	detector *deadlock.Detector
 	replier  *lockReplier
 	reclaims *reclaimPeriod
-	upgrades *upgradeLimiter
 }
 
 // startWait queues, records and reports a new request.
@@ -129,7 +128,6 @@ func (m *waitManager) finishWait(grant *lockRequest) {
 // stopTracking ends the timeout and the detection of a wait that has left its queue.
 func (m *waitManager) stopTracking(txn *transaction) {
 	txn.State.waiting.timer.Stop()
-	m.upgrades.removeTicket(txn)
 	txn.State.request.rankFloor = m.detector.RemoveWait(txn.ID)
 }
 

@@ -51,7 +51,6 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	l.engine, err = engine.New(engine.Options{
 		Context: l.context, Cluster: n.cluster, Log: log, Store: store, Registry: n.registry, History: n.history, Events: l.sink,
 		GetRunQueueWait:  func() time.Duration { return time.Duration(n.competitorCount) * health.CPUSliceTime },
-		UpgradeSlotCount: n.plan.upgradeSlotCount,
 		WriteScratchFile: func(byteCount int, done func()) { l.transferBytes(int64(max(byteCount, 1)), 1, done) },
 	})
 	if err != nil {

@@ -39,7 +39,6 @@ type plan struct {
 	cacheMissPercent  int
 	recordsPerSegment int
 	maxLogEntries     int
-	upgradeSlotCount  int
 	hasClockDrift     bool
 	// keepsClockSteps lets a wall-clock step outlast a restart, so that package verify must find the clock offsets.
 	keepsClockSteps bool

@@ -56,9 +56,7 @@ type Violation struct {
 // Run simulates the cluster, workload and faults that seed selects.
 func Run(seed uint64, options Options) Result {
 	random := newRandomSource(seed)
-	p := drawPlan(random)
-	p.upgradeSlotCount = int(seed % 2) // With one slot, the third upgrader of a row is delayed.
-	w := newWorld(p, random, options)
+	w := newWorld(drawPlan(random), random, options)
 	w.runAllPhases()
 	result := w.collectResult()
 	result.Seed = seed
