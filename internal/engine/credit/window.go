@@ -110,6 +110,9 @@ func (w *Window) IsStalled(reference *Window) bool {
 	return w.getSilence() > stallTimeout+2*max(reference.roundTrip, reference.getSilence())
 }
 
+// HasStopped reports whether the node has returned no credit for longer than a saturated one takes.
+func (w *Window) HasStopped() bool { return w.getSilence() > 10*stallTimeout }
+
 func (w *Window) getSilence() time.Duration {
 	if w.getUsedBytes() == 0 {
 		return 0

@@ -126,6 +126,9 @@ func (s *streamSet) isSlow(stream *appendStream) bool {
 	if !member.isResponsive() || member.health == health.Avoided {
 		return true
 	}
+	if stream.isLagging() && !stream.window.HasStopped() { // A few short stalls would use up the entries that stay in memory.
+		return false
+	}
 	return !stream.link.IsTransferringAppend() && hasQuorum(s.leader.log.membership.Voters, func(node model.NodeID) bool {
 		return stream.window.IsStalled(s.get(node).window)
 	})
