@@ -27,11 +27,16 @@ A valid run needs hosts that stay quiet, or a design that moves part of the work
 One client left one node, once, and resumed its transactions elsewhere. No node logged a delay then, so the 0.4 s of silence came from the network or the generator's host.
 Eight did not survive. All were 170 to 224 s old, because members of their cycles had been delayed by admission. Each had a lock call pending, for under 0.6 s, and the three that were examined had it on a shard where they held nothing.
 
-A shard drops the restrictions of transactions whose ID is over two minutes old, and from then on refuses every claim with an older ID. So an old transaction loses any failover, and any move of this kind.
+A shard dropped the restrictions of transactions whose ID was over two minutes old, and from then on refused every claim with an older ID. So an old transaction lost any move of this kind.
 
-Not built: drop a restriction two minutes after it was *added*, and remember the latest such time. A claim without a token, or a requeued request, concerns only restrictions that its pending call can have caused.
-It may pass if that call's `first_sent_at` is well after that time. This needs no new stored format, since a restart can set the time to its own, but it trusts the client's estimate of the cluster's clock, and needs a model first.
-Held locks would also need the time at which their shard last confirmed them.
+Now a replica drops a restriction two minutes after it last *changed*, and remembers the latest such time. A claim without a token, or a requeued request, concerns only restrictions that its pending call can have caused.
+It passes if that call's `first_sent_at` is over a minute after that time; the minute covers the client's estimate of the cluster's clock. The times are taken at checkpoints and are not stored,
+so a replica that has loaded a checkpoint behaves as before for a minute after its next one. A longer retention would only have moved the limit, and enlarged every checkpoint.
+
+On three local nodes, 400 transactions held a row for 200 s beside 100 cycles a second. Each then asked for a row of another shard while one node was paused for 440 ms, without an election.
+Before, 150 ended as `LOCK_LOST`; now none does. No model or simulated run lasts long enough to reach this rule, so only that run and a unit test cover it.
+
+Still open: an old transaction loses the locks of a leader that fails. Their claim would need the time at which that leader last confirmed them.
 
 ## Where the disk's operations go
 

@@ -27,6 +27,8 @@ type resumption struct {
 	pendingShards []model.ShardID
 	// callShards has the shards of the keys that the interrupted call locks, each once.
 	callShards []model.ShardID
+	// firstSentAt is that of an interrupted lock call, or else 0.
+	firstSentAt model.Timestamp
 	// isCommit is set if the interrupted call is a commit, and repeatsSteps if it is a pipelined call.
 	isCommit, repeatsSteps bool
 	// primary is the shard on which an earlier owner may have committed the call, or noPrimary.
@@ -103,6 +105,9 @@ func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (isComplete
 func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
 	r := &resumption{primary: noPrimary, isCommit: call.GetOperation() == pb.Operation_OPERATION_COMMIT}
 	r.callShards, r.repeatsSteps = d.listCallShards(call), call.GetOperation() == pb.Operation_OPERATION_COMMIT_STEPS
+	if len(r.callShards) > 0 && !r.repeatsSteps {
+		r.firstSentAt = model.Timestamp(call.GetFirstSentAt())
+	}
 	r.pendingShards = slices.Clone(r.callShards)
 	txn.failureLookup = newFailureLookup(r.callShards)
 	for index := range txn.participants {
@@ -142,7 +147,7 @@ func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardI
 	for _, shard := range shards {
 		if isSelected(shard) && d.routes.confirmRoute(shard) {
 			d.claims.sendClaim(txn, shard, &wire.Claim{
-				KeepsWait: r.keepsWait(), MayBeVictim: slices.Contains(r.callShards, shard),
+				KeepsWait: r.keepsWait(), MayBeVictim: slices.Contains(r.callShards, shard), CallTime: r.firstSentAt,
 				IsCommitting: r.isCommit, MayHaveCommitted: shard == r.primary, MayRepeatSteps: r.repeatsSteps,
 			})
 		}

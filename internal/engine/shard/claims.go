@@ -106,7 +106,7 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	case k.hasVoted(txn, claim): // The reply replaces the vote, which may still be waiting for a commit that was read.
 		dependency := seededbug.SelectValue(seededbug.ResumeSkipsVote, k.votes.commits.lastReleased, 0)
 		k.votes.runWhenDurable(dependency, func() { k.sendReply(claim, wire.ClaimReply{}) })
-	case txn == nil && claim.Token == 0 && !k.restrictor.set.mustRefuse(claim.Txn, claim.MayBeVictim):
+	case txn == nil && claim.Token == 0 && !k.restrictor.set.mustRefuseCall(claim.Txn, claim.MayBeVictim, claim.CallTime):
 		k.sendReply(claim, wire.ClaimReply{})
 	case txn == nil || !mayBeOpen(txn) || claim.Token != 0 && claim.Token != txn.State.token:
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})

@@ -71,7 +71,7 @@ func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
 	switch {
 	case a.restrictions.isReplaced(id.Txn, owner):
 		a.replier.send(owner, wire.LockReply{Wait: id, Status: wire.LockNotOwner})
-	case mayBeVictim && a.restrictions.mustRefuse(id.Txn, mayBeVictim):
+	case mayBeVictim && a.restrictions.mustRefuseCall(id.Txn, mayBeVictim, request.QueuedAt):
 		a.replier.sendRefusal(id, owner, model.OutcomeLockLost)
 	case a.restores.isIncomplete():
 		a.replier.send(owner, wire.LockReply{Wait: id, Status: wire.LockRestoring})

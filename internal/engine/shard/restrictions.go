@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// Above minRestrictionCount, a checkpoint drops the restrictions of transactions older than restrictionRetention.
+	// Above minRestrictionCount, a checkpoint drops the restrictions that have not changed for restrictionRetention.
 	minRestrictionCount  = 256
 	restrictionRetention = 2 * time.Minute
+	// maxCallTimeError bounds how far a client's estimate of the cluster's clock is ahead.
+	maxCallTimeError = restrictionRetention / 2
 	// At maxRestrictionCount, the older half is dropped.
 	maxRestrictionCount = 1 << 16
 )
@@ -30,6 +32,8 @@ type restriction struct {
 	votedEpoch uint64
 	// abortedAt, unless it is 0, locates the certificate of a victim of this shard. Checkpoints omit it.
 	abortedAt model.Timestamp
+	// changedBy is the time of this replica's first checkpoint after the last change, or 0 until then.
+	changedBy model.Timestamp
 }
 
 // restrictionSet is the replicated list of exceptions to the rule that a coordinator may reclaim its locks.
@@ -40,6 +44,9 @@ type restrictionSet struct {
 	prepared *commandBodies
 	// floor is the highest TxnID.Sequence whose restriction may have been dropped. Each replica advances its own.
 	floor uint64
+	// droppedBy follows the last change of every dropped restriction, unless hasUndatedDrop is set.
+	droppedBy      model.Timestamp
+	hasUndatedDrop bool
 	// unsettledFloor is the same for intents that this replica may have missed, until stored.SettleIntents.
 	unsettledFloor uint64
 	// intentFloor is the same for intents that the leader who settled them may have missed.
@@ -48,6 +55,7 @@ type restrictionSet struct {
 
 func (s *restrictionSet) add(id model.TxnID, added restriction) {
 	merged := s.byTxn.Get(id)
+	merged.changedBy = 0
 	merged.isRevoked = merged.isRevoked || added.isRevoked
 	merged.hasIntent = merged.hasIntent || added.hasIntent
 	merged.restoredEpoch = max(merged.restoredEpoch, added.restoredEpoch)
@@ -64,9 +72,34 @@ func (s *restrictionSet) add(id model.TxnID, added restriction) {
 
 func (s *restrictionSet) dropThrough(sequence uint64) {
 	for _, id := range slices.Collect(s.byTxn.Keys) {
-		if id.Sequence <= sequence && (s.prepared == nil || s.prepared.Get(id) == nil) {
-			s.floor = max(s.floor, id.Sequence)
-			s.byTxn.Delete(id)
+		if id.Sequence <= sequence {
+			s.dropRestriction(id)
+		}
+	}
+}
+
+func (s *restrictionSet) dropRestriction(id model.TxnID) {
+	if s.prepared != nil && s.prepared.Get(id) != nil {
+		return
+	}
+	changedBy := s.byTxn.Get(id).changedBy
+	s.floor, s.droppedBy, s.hasUndatedDrop = max(s.floor, id.Sequence), max(s.droppedBy, changedBy), s.hasUndatedDrop || changedBy == 0
+	s.byTxn.Delete(id)
+}
+
+// dropUnchanged dates the changes and drops since its last call, and drops the restrictions of restrictionRetention ago.
+func (s *restrictionSet) dropUnchanged(now model.Timestamp) {
+	if s.hasUndatedDrop {
+		s.droppedBy, s.hasUndatedDrop = now, false
+	}
+	isAboveMinimum := s.byTxn.Len() > minRestrictionCount
+	for _, id := range slices.Collect(s.byTxn.Keys) {
+		switch known := s.byTxn.Get(id); {
+		case known.changedBy == 0:
+			known.changedBy = now
+			s.byTxn.Set(id, known)
+		case isAboveMinimum && max(known.changedBy, model.Timestamp(id.Sequence))+model.Timestamp(restrictionRetention) <= now:
+			s.dropRestriction(id)
 		}
 	}
 }
@@ -85,6 +118,16 @@ func (s *restrictionSet) mayBeRevoked(id model.TxnID) bool {
 // an unanswered request on this shard: a resolver aborts only its own waiters, and grants them nothing afterwards.
 func (s *restrictionSet) mustRefuse(id model.TxnID, mayBeVictim bool) bool {
 	return s.mayBeRevoked(id) || mayBeVictim && id.Sequence <= max(s.unsettledFloor, s.intentFloor)
+}
+
+// mustRefuseCall is mustRefuse for a transaction that knows of no lock on this shard. Only its pending lock call, first
+// sent at callTime or else 0, can have caused a restriction that matters. So a recent call passes, however old the transaction is.
+func (s *restrictionSet) mustRefuseCall(id model.TxnID, mayBeVictim bool, callTime model.Timestamp) bool {
+	if s.hasUndatedDrop || callTime <= s.droppedBy+model.Timestamp(maxCallTimeError) {
+		return s.mustRefuse(id, mayBeVictim)
+	}
+	known := s.byTxn.Get(id)
+	return known.isRevoked || known.hasIntent || id.Sequence <= max(s.unsettledFloor, s.intentFloor)
 }
 
 func (s *restrictionSet) listUnloggedIntents() []model.TxnID {

@@ -2,10 +2,12 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 func TestDroppedRevocationsStillRefuseClaimsAfterACheckpoint(t *testing.T) {
@@ -26,4 +28,54 @@ func TestDroppedRevocationsStillRefuseClaimsAfterACheckpoint(t *testing.T) {
 	require.False(t, restored.mayBeRevoked(resumed))
 	require.Equal(t, expected, restored.byTxn.Get(resumed))
 	require.Equal(t, r.table.epoch, r.state.epoch)
+}
+
+// addDroppableRevocations revokes enough transactions, of which the result is the oldest, for later checkpoints to drop them.
+func (h *protocolHarness) addDroppableRevocations() (oldest model.TxnID) {
+	oldest = h.makeFirstRequest().Wait.Txn
+	for offset := range uint64(2 * minRestrictionCount) {
+		h.replica.state.restrictions.add(model.TxnID{Sequence: oldest.Sequence + offset}, restriction{isRevoked: true})
+	}
+	h.replica.SaveState()
+	return oldest
+}
+
+func TestOldTransactionResumesOnlyARecentCallAfterRevocationsWereDropped(t *testing.T) {
+	for name, test := range map[string]struct {
+		callAge           time.Duration
+		isRestored        bool
+		isRevokedRecently bool
+		expected          wire.ClaimStatus
+	}{
+		"recent call":                      {callAge: time.Second, expected: wire.ClaimAccepted},
+		"call from before the revocations": {callAge: restrictionRetention + time.Second, expected: wire.ClaimLockLost},
+		"call within the clock's error":    {callAge: restrictionRetention - maxCallTimeError, expected: wire.ClaimLockLost},
+		"time of the drops is unknown":     {callAge: time.Second, isRestored: true, expected: wire.ClaimLockLost},
+		"recent victim":                    {callAge: time.Second, isRevokedRecently: true, expected: wire.ClaimLockLost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newProtocolHarness(t)
+			context, restrictions := h.replica.context, &h.replica.state.restrictions
+			context.SetTime(context.Now(), int64(time.Hour))
+			id := h.addDroppableRevocations()
+			context.SetTime(context.Now(), context.WallTime()+int64(restrictionRetention+time.Millisecond))
+			if test.isRevokedRecently {
+				restrictions.add(id, restriction{isRevoked: true})
+			}
+			state := h.replica.SaveState()
+			require.Greater(t, restrictions.floor, id.Sequence)
+			if test.isRestored {
+				require.NoError(t, h.replica.RestoreState(state))
+			}
+			callTime := context.NextTimestamp() - model.Timestamp(test.callAge+2*time.Millisecond)
+			request := h.makeFirstRequest()
+			h.deliver(&wire.Claim{Txn: id, Owner: resumedOwner, Epoch: request.Epoch, MayBeVictim: true, CallTime: callTime})
+			h.applyProposals()
+			request.Wait.Txn, request.Owner, request.QueuedAt = id, resumedOwner, callTime
+			request.IsRequeued, request.HeldShards = true, []model.ShardID{remoteShard}
+			h.requireSent(&wire.ClaimReply{Txn: id, Owner: resumedOwner, Epoch: request.Epoch, Status: test.expected})
+			h.deliver(request)
+			require.Equal(t, test.expected == wire.ClaimAccepted, h.replica.table.txns.find(id) != nil)
+		})
+	}
 }

@@ -160,7 +160,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.SetEpoch:
 		state.epoch = decodeBody(r.buffers, body, new(stored.EpochBody)).Epoch
 	case stored.SetClaimFloor:
-		state.restrictions.floor = decodeBody(r.buffers, body, new(stored.FloorBody)).Sequence
+		state.restrictions.floor, state.restrictions.hasUndatedDrop = decodeBody(r.buffers, body, new(stored.FloorBody)).Sequence, true
 	case stored.CutSnapshot, stored.SealSnapshot, stored.RenewSnapshot, stored.CloseSnapshot:
 		return r.applySnapshotCommand(kind, txn, body)
 	case stored.Restore, stored.SetRestoreState:
@@ -210,7 +210,7 @@ func (r *replica) SaveState() []byte {
 	for _, txn := range sortTxnIDs(r.state.fences) {
 		appendBody(stored.Fence, txn, r.state.fences[txn])
 	}
-	r.state.restrictions.dropExpired(r.context.NextTimestamp(), restrictionRetention)
+	r.state.restrictions.dropUnchanged(r.context.NextTimestamp())
 	batch = r.state.restrictions.appendCommands(batch, &r.buffers.codec)
 	batch = r.state.refusals.appendCommands(batch, &r.buffers.codec, r.context.NextTimestamp())
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetEpoch, model.TxnID{}, &stored.EpochBody{Epoch: r.state.epoch})

@@ -22,6 +22,8 @@ type Claim struct {
 	KeepsWait bool
 	// MayBeVictim means that an unanswered lock call may have waited on this shard.
 	MayBeVictim bool
+	// CallTime, unless it is 0, is when that call was first sent.
+	CallTime model.Timestamp
 	// IsCommitting means that the previous epoch may have released Grants for a commit request.
 	IsCommitting bool
 	// MayHaveCommitted means that this shard is the primary, and may have received the commit request.
@@ -58,6 +60,7 @@ func (m *Claim) Code(c *codec.Codec) {
 	codec.Int(c, &m.Action)
 	codec.Bool(c, &m.KeepsWait)
 	codec.Bool(c, &m.MayBeVictim)
+	codec.Int(c, &m.CallTime)
 	codec.Bool(c, &m.IsCommitting)
 	codec.Bool(c, &m.MayHaveCommitted)
 	codec.Bool(c, &m.MayRepeatSteps)
