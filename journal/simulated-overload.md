@@ -52,7 +52,7 @@ A floor of 4 KiB for windows that a disk limits, since a smaller write costs the
 
 Charging less CPU for a first call would have made the CPU cases at 5x pass. Real processes lose more there than the model does, so the model stayed.
 
-## Still failing
+## Failures of the first two searches
 
 The first search failed 12 of 108 cases, most of them on goodput alone. Each line has flags for `simulate load`.
 
@@ -107,3 +107,14 @@ Five changes were to the measurement, and not to the product:
 - Elections and replica copies also fail a case while its capacity is measured. That found the problem with time slices.
 
 A lower bound for background pieces from the disk's recent throughput gained nothing on 1,000 IOPS (seeds 36, 77, 1168, 1197), and was not kept.
+
+A search of 200 new seeds from 3001 then failed three, on a build that took the last two fixes while it ran:
+
+| Seed | Result | State |
+|---|---|---|
+| 3006 | Handovers; 82% goodput with the disk 97% busy | The handovers are fixed. Probably the small syncs of an open loop waste more of each block. |
+| 3047 | One replica copy, with 1 MiB rows on saturated CPUs | Passes since a follower that already lags must be silent for 1 s before it is left behind. |
+| 3171 | 78% goodput with 1 MiB rows on a link, for 5 s | Not examined. Seed 2127 had 81% with reads of 256 KiB. |
+
+On real processes, `link-writes-1000B-200%` gave 87, 74, 55, 96 and 79%. All but the last shared their cores with a search. On idle cores, a drain every 3 s gave 89%,
+and a link allowance of 12 ms 88%. Both exceed the queue limit of `credit/window_test.go` with 32 senders of 8 KB values, and were not kept.
