@@ -75,6 +75,19 @@ The suspect was wrong: without any handover, as many cycles were late. A `dense`
 message waits for a paused node. This is the [limit on slow networks](pin-duration.md), where such a graph took 4.5 s. It is **not fixed.** Admission cannot help, because
 the members already hold their locks, and less load does not shorten the pauses. `verify` was not changed to excuse steal time.
 
+## Third run: bd65637
+
+**It passes,** on the same cores. Steal time averaged 1.2%, and was at most 7% in a minute and 31% in a second. The run therefore does not show that the fixes above
+would have saved the second run, and the reproduction suggests that they would not.
+
+| Count | |
+|---|---|
+| Faults; commits; victims | 439; 15,800,084; 499,630 |
+| Violations; unverified | None; none |
+| Final read | 12.2 million rows, all correct |
+| Cycles that no fault affected: p99, maximum | 170 ms, 836 ms |
+| Disk; peak memory of all nodes | 9.3 GiB; 3.1 GiB |
+
 ## Gaps between faults
 
-After `corrupt-disk` and `latent-damage`, `chaos` waits for a complete scrub. In the second run, 27 such gaps of 30 to 125 s made up half of the hour.
+After `corrupt-disk` and `latent-damage`, `chaos` waits for a complete scrub. In the second and third run, 27 and 26 such gaps of 30 to 125 s made up half of the hour.
