@@ -91,3 +91,25 @@ would have saved the second run, and the reproduction suggests that they would n
 ## Gaps between faults
 
 After `corrupt-disk` and `latent-damage`, `chaos` waits for a complete scrub. In the second and third run, 27 and 26 such gaps of 30 to 125 s made up half of the hour.
+
+## With 1 KB rows and slow nodes
+
+Both runs had seed 8765, 500,000 rows, and an 8-core machine of their own. Twenty minutes at 41b1f56, without disk damage, had 253 faults and 9 late cycles, all beside a slow node.
+
+**The hour at a912342 fails,** with 1.4% steal time, 267 faults, 15,676,918 commits and 12 GB of files. Nothing is unverified, and the final read is correct.
+
+| Violations | Circumstances |
+|---|---|
+| 2 P3, of 2.2 and 2.3 s | A kill beside a slow node. A slow leader stays if its third replica is dead. |
+| 1 P3, of 8.5 s | Closed during the partitions below |
+| 56 P3, of about 5 s, and 854 `UNAVAILABLE` | From 7 to 15 s after those partitions healed |
+
+| Second | Event |
+|---|---|
+| 3.2 | Node 1 is killed and restarts. Several short faults follow. |
+| 12.9-15.6 | A one-way partition of node 1. Node 2 takes over shard 0. |
+| 13.8-16.2 | A partition of node 3 |
+| 21.3 | The three sampled calls, to shards 0, 16 and 20, begin, and get no answer. Leaderships start to return to node 3. |
+| 28.5 | Node 1 takes over shard 0, by a handover from node 2. |
+
+So a handover back to node 1 probably closed the shard and then took 7 s, perhaps because its target caught up through a credit window that the partition had shrunk. That is inferred from the logs, and **not reproduced or fixed.**
