@@ -75,11 +75,12 @@ type Timers struct {
 // Limits bound the resources of each node.
 type Limits struct {
 	// EventLoops is the number of event loops; 0 derives it from the core count.
-	EventLoops          int   `yaml:"event_loops"`
-	MaxOpenTransactions int   `yaml:"max_open_transactions"`
-	RowCacheMiB         int64 `yaml:"row_cache_mib"`
-	RaftLogMiB          int64 `yaml:"raft_log_mib"`
-	EventLogMiB         int64 `yaml:"event_log_mib"`
+	EventLoops          int `yaml:"event_loops"`
+	MaxOpenTransactions int `yaml:"max_open_transactions"`
+	// RowCacheMiB is the size of the row caches; 0 derives it from the size of the memory.
+	RowCacheMiB int64 `yaml:"row_cache_mib"`
+	RaftLogMiB  int64 `yaml:"raft_log_mib"`
+	EventLogMiB int64 `yaml:"event_log_mib"`
 
 	CertificateRetention time.Duration `yaml:"certificate_retention"`
 	// OutcomeRetention is how long after a transaction's begin its outcome can be looked up.
@@ -120,7 +121,6 @@ func NewDefault() *Cluster {
 		},
 		Limits: Limits{
 			MaxOpenTransactions:  200_000,
-			RowCacheMiB:          1024,
 			RaftLogMiB:           1024,
 			EventLogMiB:          4096,
 			CertificateRetention: 30 * 24 * time.Hour,

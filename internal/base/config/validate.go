@@ -144,7 +144,7 @@ func (l *Limits) validate() error {
 	return cmp.Or(
 		checkRange("limits.event_loops", l.EventLoops, 0, model.MaxLoopCount),
 		checkRange("limits.max_open_transactions", l.MaxOpenTransactions, 1, 100_000_000),
-		checkRange("limits.row_cache_mib", l.RowCacheMiB, 1, maxMiB),
+		checkRange("limits.row_cache_mib", l.RowCacheMiB, 0, maxMiB),
 		checkRange("limits.raft_log_mib", l.RaftLogMiB, 16, maxMiB),
 		checkRange("limits.event_log_mib", l.EventLogMiB, 1, maxMiB),
 		checkRange("limits.certificate_retention", l.CertificateRetention, time.Minute, maxRetention),

@@ -33,7 +33,7 @@ func openAndClose(t *testing.T, options localcluster.Options) (*config.Cluster, 
 func TestLargeClusterGetsDistinctPortsAndSmallerLimits(t *testing.T) {
 	created, _ := openAndClose(t, localcluster.Options{Directory: t.TempDir(), NodeCount: 200})
 	assert.Len(t, created.Nodes, 200) // Load refuses duplicate addresses
-	assert.Less(t, created.Limits.RowCacheMiB, config.NewDefault().Limits.RowCacheMiB)
+	assert.Less(t, created.Limits.RaftLogMiB, config.NewDefault().Limits.RaftLogMiB)
 }
 
 func TestReopenKeepsEditsAndReplacesTakenPorts(t *testing.T) {

@@ -89,10 +89,10 @@ func (c *Cluster) createConfig() (err error) {
 	return c.Config.Save(c.ConfigPath)
 }
 
-// scaleLimits makes a large cluster share the memory and disk of DefaultNodeCount nodes.
+// scaleLimits makes a large cluster share the disk space of DefaultNodeCount nodes.
 func scaleLimits(limits *config.Limits, nodeCount int) {
 	const minMiB = 64
-	for _, limit := range []*int64{&limits.RowCacheMiB, &limits.RaftLogMiB, &limits.EventLogMiB} {
+	for _, limit := range []*int64{&limits.RaftLogMiB, &limits.EventLogMiB} {
 		*limit = max(*limit*DefaultNodeCount/int64(max(nodeCount, DefaultNodeCount)), minMiB)
 	}
 }

@@ -84,6 +84,11 @@ func computeCoreShare(cluster *config.Cluster, node model.NodeID, hostCores int)
 	if os.Getenv("GOMAXPROCS") != "" {
 		return hostCores
 	}
+	return max(hostCores/countHostNodes(cluster, node), 1)
+}
+
+// countHostNodes returns the number of configured nodes on the host of node, including it.
+func countHostNodes(cluster *config.Cluster, node model.NodeID) int {
 	own, _ := cluster.FindNode(node)
 	ownHost, nodeCount := getHostName(own), 1
 	for _, other := range cluster.Nodes {
@@ -91,7 +96,7 @@ func computeCoreShare(cluster *config.Cluster, node model.NodeID, hostCores int)
 			nodeCount++
 		}
 	}
-	return max(hostCores/nodeCount, 1)
+	return nodeCount
 }
 
 // getHostName returns the same name for all loopback addresses.

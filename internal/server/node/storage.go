@@ -51,11 +51,15 @@ func (s *server) closeStorage() (err error) {
 	return err
 }
 
-func (s *server) openRowStore() (err error) {
+func (s *server) openRowStore() error {
+	hostBytes, err := getHostMemoryBytes()
+	if err != nil {
+		return fmt.Errorf("read the size of the memory: %w", err)
+	}
 	options := rowstore.Options{
 		Directory:   s.directory.getPath(RowsDirectoryName),
 		MustExist:   s.directory.hasEntry(RaftLogDirectoryName),
-		CacheBytes:  s.options.Cluster.Limits.RowCacheMiB << 20,
+		CacheBytes:  computeRowCacheBytes(s.options.Cluster, s.options.Node, int64(hostBytes)),
 		MaxLogBytes: s.options.Cluster.Limits.RaftLogMiB << 20,
 		Scheduler:   s.options.scheduler,
 		Logger:      s.options.Logger,
