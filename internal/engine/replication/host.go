@@ -85,7 +85,7 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return fmt.Errorf("unexpected replication message from node %d for shard %d", from, envelope.Route)
 	}
 	switch envelope.Kind {
-	case kindRaft, kindUrgentRaft:
+	case kindRaft, kindHeartbeat, kindUrgentRaft:
 		h.env.workingSets.prefetchReplica(model.ShardID(envelope.Route))
 		return h.deliverRaftMessage(target, from, envelope)
 	case kindQuery:

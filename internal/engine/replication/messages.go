@@ -21,6 +21,7 @@ const (
 	kindTargetOffer
 	kindTokenOffer
 
+	kindHeartbeat  = wire.HeartbeatKind
 	kindUrgentRaft = wire.UrgentReplicationKind
 )
 

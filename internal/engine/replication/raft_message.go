@@ -63,10 +63,14 @@ type raftMessage struct {
 }
 
 func (m *raftMessage) Kind() wire.Kind {
-	if m.isUrgent {
+	switch {
+	case m.isUrgent:
 		return kindUrgentRaft
+	case m.Message.Type == raftpb.MsgHeartbeat || m.Message.Type == raftpb.MsgHeartbeatResp:
+		return kindHeartbeat
+	default:
+		return kindRaft
 	}
-	return kindRaft
 }
 
 // getLastIndex returns the last index that an append contains or that its response confirms.

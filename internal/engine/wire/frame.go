@@ -23,6 +23,8 @@ type Kind uint8
 const (
 	// FirstReplicationKind starts the range of kinds that package replication defines.
 	FirstReplicationKind Kind = 128
+	// HeartbeatKind is that of Raft heartbeats and their responses, which a node may repeat for a late event loop.
+	HeartbeatKind Kind = 254
 	// UrgentReplicationKind is the only urgent kind in that range.
 	UrgentReplicationKind Kind = 255
 )

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,5 +48,39 @@ func TestBacklogOnTheMainLaneIsNotTakenForAFailure(t *testing.T) {
 		s.requireOutcome(model.OutcomeCommitted, holder, committer)
 		require.Equal(s.t, electionCount, s.countElections())
 		require.Len(s.t, repeatedCommits.messages, 1, "the route to the shard must not end")
+	})
+}
+
+// stallLoops makes each loop of nodes run one iteration of duration.
+func (s *script) stallLoops(duration time.Duration, nodes ...*node) {
+	for _, n := range nodes {
+		for _, l := range n.loops {
+			l.post(func() { l.useCPU(duration) })
+		}
+	}
+}
+
+func TestLateLoopsAreNotTakenForAFailure(t *testing.T) {
+	runScript(t, func(s *script) {
+		holder := s.beginHolding(0, exclusive, "{0}a", "{1}b")
+		s.runFor(s.cluster.Timers.Coordinator)
+		electionCount := s.countElections()
+		for _, stalled := range [][]*node{s.nodes[:1], s.nodes[1:]} { // The second case leaves a leader without a follower.
+			s.stallLoops(2*s.cluster.Timers.Election, stalled...)
+			s.runFor(s.cluster.Timers.Coordinator)
+		}
+		holder.commitAfter(0)
+		s.requireOutcome(model.OutcomeCommitted, holder)
+		require.Equal(s.t, electionCount, s.countElections())
+	})
+}
+
+func TestBlockedLoopLosesItsShards(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.runFor(s.cluster.Timers.Coordinator)
+		electionCount := s.countElections()
+		s.stallLoops(4*s.cluster.Timers.Election, s.nodes[0])
+		s.runFor(7 * s.cluster.Timers.Election / 2)
+		require.Greater(s.t, s.countElections(), electionCount)
 	})
 }

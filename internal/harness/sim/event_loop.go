@@ -5,11 +5,13 @@ import (
 	"math"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/scheduler"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/diskshare"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
@@ -28,6 +30,7 @@ type eventLoop struct {
 
 	scheduler         *scheduler.Scheduler
 	inbox             *scheduler.Inbox
+	heartbeats        *scheduler.HeartbeatRepeater
 	inboxBytes        int
 	busyTime          time.Duration // since the start
 	wakeTimer         *timers.Timer
@@ -45,6 +48,7 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 		Random: newRandomSource(n.random.Uint64()).Rand, Logger: slog.New(slog.DiscardHandler),
 	}}
 	l.onWake, l.sink, l.inbox = l.runIteration, newEventSink(l), scheduler.NewInbox(n.id, index)
+	l.heartbeats = scheduler.NewHeartbeatRepeater(n.cluster.Timers)
 	l.updateTime()
 	log, store := l.openStorage()
 	var err error
@@ -180,10 +184,25 @@ func (l *eventLoop) runIteration() {
 		l.context.RunTimers()
 	}
 	l.scheduler.RunIteration()
+	l.scheduleHeartbeatRepetition(l.now)
 	if l.scheduler.HasWork() || !l.inbox.IsEmpty() {
 		l.wakeUpAt(l.busyUntil)
 	}
 	l.wakeUpAt(max(l.clock.findTrueTime(l.scheduler.GetNextDeadline()), l.now+time.Microsecond))
+}
+
+// scheduleHeartbeatRepetition stands for the server's goroutine that watches the loops, while the iteration from startTime lasts.
+func (l *eventLoop) scheduleHeartbeatRepetition(startTime time.Duration) {
+	if interval := l.heartbeats.GetInterval(); l.now+interval < l.busyUntil {
+		l.schedule(interval, func() {
+			if !l.hasCrashed && !l.isPaused {
+				l.heartbeats.RepeatHeartbeats(l.now, startTime, func(to model.NodeID, frame []byte) {
+					l.network.sendFrame(l.node, l.getNode(to), wire.LaneControl, frame)
+				})
+				l.scheduleHeartbeatRepetition(startTime)
+			}
+		})
+	}
 }
 
 // useCPU delays the next iteration by duration.

@@ -19,6 +19,9 @@ func (d loopDriver) CollectInput(bool) { d.scheduler.TakeInput(d.inbox) }
 
 func (d loopDriver) SendFrame(to model.NodeID, lane wire.Lane, frame []byte, _ bool) {
 	d.useCPU(d.limits.computeByteCost(len(frame)))
+	if lane == wire.LaneControl {
+		d.heartbeats.RecordFrame(to, frame, d.now)
+	}
 	d.network.sendFrame(d.node, d.getNode(to), lane, frame)
 }
 

@@ -25,6 +25,9 @@ func (d driver) SendFrame(node model.NodeID, lane wire.Lane, frame []byte, isUrg
 		d.group.routeFrame(node, frame)
 		return
 	}
+	if lane == wire.LaneControl {
+		d.heartbeats.recordFrame(node, frame)
+	}
 	d.group.network.Send(node, lane, frame)
 	if isUrgent {
 		d.group.network.FlushLink(node, lane)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/scheduler"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -55,11 +56,11 @@ type Group struct {
 }
 
 // NewGroup returns loopCount loops, which queue their input until Start.
-func NewGroup(node model.NodeID, loopCount, initialNodeCount int, logger *slog.Logger) *Group {
+func NewGroup(node model.NodeID, loopCount int, cluster *config.Cluster, logger *slog.Logger) *Group {
 	g := &Group{node: node, logger: logger, stopping: make(chan struct{})}
 	g.routedFrames.New = func() any { return new(routedFrame) }
 	for index := range loopCount {
-		g.Loops = append(g.Loops, newLoop(g, index, loopCount, initialNodeCount))
+		g.Loops = append(g.Loops, newLoop(g, index, loopCount, cluster))
 	}
 	return g
 }
@@ -71,6 +72,7 @@ func (g *Group) Start(network Network, machines []StateMachine) {
 		loop.setMachine(machines[index])
 		g.goroutines.Go(loop.run)
 	}
+	g.goroutines.Go(g.watchLoops)
 }
 
 // Stop ends all loops after their current iteration. Queued and later inputs are discarded.

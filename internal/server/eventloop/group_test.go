@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/scheduler"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -22,6 +23,8 @@ const (
 
 	testTimeout = 20 * time.Second
 )
+
+var testCluster = &config.Cluster{InitialNodeCount: 1, Timers: config.Timers{Heartbeat: 100 * time.Millisecond, Election: 500 * time.Millisecond}}
 
 type textMessage string
 
@@ -66,7 +69,7 @@ func (r *recorder) FlushLink(peer model.NodeID, _ wire.Lane) {
 
 // newManualGroup returns a group whose iterations the test runs itself.
 func newManualGroup(loopCount int) (group *Group, machines []*recorder, network *recorder) {
-	group, network = NewGroup(localNode, loopCount, 1, slog.New(slog.DiscardHandler)), new(recorder)
+	group, network = NewGroup(localNode, loopCount, testCluster, slog.New(slog.DiscardHandler)), new(recorder)
 	group.network = network
 	for index, loop := range group.Loops {
 		machines = append(machines, new(recorder))
@@ -181,7 +184,7 @@ func TestFullInboxBlocksOnlyPeers(t *testing.T) {
 }
 
 func TestRunningLoopFiresTimersMeasuresQueueDelayAndStops(t *testing.T) {
-	group := NewGroup(localNode, 2, 1, slog.New(slog.DiscardHandler))
+	group := NewGroup(localNode, 2, testCluster, slog.New(slog.DiscardHandler))
 	group.Start(new(recorder), []StateMachine{new(recorder), new(recorder)})
 	loop, isLoaded := group.Loops[1], true
 	var runSlowInput func()

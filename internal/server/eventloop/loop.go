@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/scheduler"
 )
@@ -20,27 +21,29 @@ type Stats struct {
 	MalformedMessages uint64        `json:"malformed_messages"`
 }
 
-// Loop drives one StateMachine. Only Call and the Post methods are safe outside its goroutine.
+// Loop drives one StateMachine. Only Call, IsLate and the Post methods are safe outside its goroutine.
 type Loop struct {
 	// Context is the state machine's view of this loop.
 	Context *loop.Context
 
-	group     *Group
-	machine   StateMachine
-	scheduler *scheduler.Scheduler
-	inbox     *inbox
-	stats     Stats
+	group      *Group
+	machine    StateMachine
+	scheduler  *scheduler.Scheduler
+	inbox      *inbox
+	stats      Stats
+	heartbeats sharedRepeater
 }
 
-func newLoop(group *Group, index, loopCount, initialNodeCount int) *Loop {
+func newLoop(group *Group, index, loopCount int, cluster *config.Cluster) *Loop {
 	l := &Loop{group: group, inbox: newInbox(scheduler.NewInbox(group.node, index)), Context: &loop.Context{
 		Node:        group.node,
 		LoopIndex:   index,
 		LoopCount:   loopCount,
-		RoutePeriod: loop.ComputeRoutePeriod(loopCount, initialNodeCount),
+		RoutePeriod: loop.ComputeRoutePeriod(loopCount, cluster.InitialNodeCount),
 		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:      group.logger,
 	}}
+	l.heartbeats.repeater = scheduler.NewHeartbeatRepeater(cluster.Timers)
 	driver{l}.UpdateTime()
 	return l
 }
@@ -123,5 +126,7 @@ func (l *Loop) runIteration() {
 	l.scheduler.RunIteration()
 	l.group.finishIteration(readQueueClock())
 	l.stats.Iterations++
-	l.stats.BusyTime += readQueueClock() - start
+	end := readQueueClock()
+	l.stats.BusyTime += end - start
+	l.heartbeats.iterationEnd.Store(int64(end))
 }

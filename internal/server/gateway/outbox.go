@@ -37,8 +37,9 @@ type outbox struct {
 	mutex sync.Mutex
 	// endSession references the stream, so abandon clears it. Otherwise the cleanup
 	// of a notifying buffer would reference that buffer, and neither would be collected.
-	endSession func(cause error)
-	queue      rpcbatch.Queue
+	endSession    func(cause error)
+	queue         rpcbatch.Queue
+	lastPlacement *pb.Placement
 	// sendingBytes have left the queue and have not been passed to gRPC.
 	sendingBytes int
 	// transportBytes are held by gRPC, even after the session, until the client reads them or the connection closes.
@@ -96,6 +97,23 @@ func (o *outbox) addReply(reply *pb.Reply) {
 
 func (o *outbox) addFields(response *pb.SessionResponse) {
 	o.applyChange(func() { o.queue.AppendFields(response) })
+}
+
+func (o *outbox) addPlacement(placement *pb.Placement) {
+	o.applyChange(func() {
+		o.lastPlacement = placement
+		o.queue.AppendFields(&pb.SessionResponse{Placement: placement})
+	})
+}
+
+// repeatPlacement sends the last placement again, if there is one.
+func (o *outbox) repeatPlacement() {
+	o.applyChange(func() {
+		if o.lastPlacement != nil {
+			o.queue.AppendFields(&pb.SessionResponse{Placement: o.lastPlacement})
+		}
+	})
+	o.wakeSender()
 }
 
 // close makes the sender return after it has sent what is queued.

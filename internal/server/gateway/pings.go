@@ -7,12 +7,12 @@ import (
 )
 
 // maxPingDelay is how long a ping may wait behind calls. A client takes a silent node for failed, and resumes
-// its transactions elsewhere, which multiplies the load. The loop sends the answer, so a stalled one stays silent.
+// its transactions elsewhere, which multiplies the load. A loop that is stalled for longer than Loop.IsLate allows stays silent.
 const maxPingDelay = 100 * time.Millisecond
 
 // postPing answers a ping in its turn, and also at maxPingDelay if that is earlier.
 func (r *receiver) postPing(weight int64) {
-	timer := time.AfterFunc(maxPingDelay, func() { r.loop.PostUrgent(r.answerPing) })
+	timer := time.AfterFunc(maxPingDelay, r.answerPingUrgently)
 	r.loop.Post(func() {
 		timer.Stop()
 		r.answerPing()
@@ -20,12 +20,20 @@ func (r *receiver) postPing(weight int64) {
 	})
 }
 
+// answerPingUrgently may be called from any goroutine.
+func (s *session) answerPingUrgently() {
+	if s.loop.IsLate() {
+		s.outbox.repeatPlacement()
+	}
+	s.loop.PostUrgent(s.answerPing)
+}
+
 // acquirePostedBytes sends a placement every maxPingDelay while it blocks, because a ping may be among the unread requests.
 func (r *receiver) acquirePostedBytes(weight int64) error {
 	for !r.postedBytes.TryAcquire(weight) {
 		if time.Since(r.lastBacklogNoticeTime) >= maxPingDelay {
 			r.lastBacklogNoticeTime = time.Now()
-			r.loop.PostUrgent(r.answerPing)
+			r.answerPingUrgently()
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, maxPingDelay)
 		err := r.postedBytes.Acquire(ctx, weight)
@@ -55,7 +63,7 @@ func (m *uploadMonitor) recordRead(byteCount int) {
 	case unansweredBytes >= minUploadBytes && time.Since(m.startTime) >= maxPingDelay:
 		m.unansweredBytes.Store(0)
 		if pinged := m.pingedSession.Load(); pinged != nil {
-			pinged.loop.PostUrgent(pinged.answerPing)
+			pinged.answerPingUrgently()
 		}
 	}
 }

@@ -7,13 +7,18 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
 
 // queueingLoop keeps its callbacks until a test runs them.
 type queueingLoop struct {
 	Loop
 	ordinary, urgent chan func()
+	isLate           bool
 }
+
+func (l queueingLoop) IsLate() bool { return l.isLate }
 
 func (l queueingLoop) Post(callback func()) { l.ordinary <- callback }
 
@@ -35,6 +40,19 @@ func TestOnlyADelayedPingOvertakesCalls(t *testing.T) {
 		time.Sleep(2 * maxPingDelay)
 		require.Len(t, loop.urgent, 1)
 	})
+}
+
+func TestLastPlacementAnswersForALateLoop(t *testing.T) {
+	s, loop := openQueuedSession(t)
+	s.outbox = newOutbox(new(replyBudget), nil, nil)
+	s.outbox.addPlacement(&pb.Placement{LoopCount: 1})
+	placementBytes := s.outbox.getBacklogBytes()
+	s.answerPingUrgently()
+	require.Equal(t, placementBytes, s.outbox.getBacklogBytes())
+	loop.isLate = true
+	s.loop = loop
+	s.answerPingUrgently()
+	require.Equal(t, 2*placementBytes, s.outbox.getBacklogBytes())
 }
 
 func TestBlockedReceiverRequestsPlacementsPeriodically(t *testing.T) {

@@ -39,12 +39,14 @@ const (
 	maxStreamsPerConnection = 1024
 )
 
-// Loop is one event loop of the node. Only Post and PostUrgent may be called from other goroutines.
+// Loop is one event loop of the node. Only Post, PostUrgent and IsLate may be called from other goroutines.
 type Loop interface {
 	// Post runs callback on the loop, after all that were posted before it.
 	Post(callback func())
 	// PostUrgent runs callback on the loop, ahead of those of Post.
 	PostUrgent(callback func())
+	// IsLate reports whether the loop is stalled, but not yet for so long that it counts as failed.
+	IsLate() bool
 	// AfterFlush runs callback once, on any goroutine, when the node next writes to its peers.
 	AfterFlush(callback func())
 	// Coordinator returns the loop's transaction coordinator.

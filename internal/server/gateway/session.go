@@ -123,7 +123,7 @@ func (s *session) answerPing() {
 	for _, shard := range s.loop.GetServingShards() {
 		placement.ServingShards = append(placement.ServingShards, uint32(shard))
 	}
-	s.outbox.addFields(&pb.SessionResponse{Placement: placement})
+	s.outbox.addPlacement(placement)
 	s.scheduleFlush()
 }
 

@@ -78,7 +78,7 @@ func (s *server) start() error {
 	}
 	s.cluster.Store(s.options.Cluster)
 	loopCount := computeLoopCount(s.options.Cluster, s.options.Node, hostCoreCount)
-	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster.InitialNodeCount, s.options.Logger)
+	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster, s.options.Logger)
 	for _, step := range []func() error{
 		s.loadCertificate, s.openRegistry, s.openStorage, s.openScratchFile, s.startRunQueueMeter,
 		s.createEngines, s.createGateway, s.startLoops, s.startGateway, s.startAdmin,
