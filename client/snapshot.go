@@ -121,15 +121,19 @@ func (s *Snapshot) GetMany(ctx context.Context, keys []string) ([]Row, error) {
 	if err := s.startRead(); err != nil || len(keys) == 0 {
 		return nil, err
 	}
-	request := &pb.GetRowsRequest{Snapshot: s.token}
+	keyBytes := 0
 	for _, key := range keys {
 		if err := cmp.Or(checkKey(key), checkLimit("key count", len(keys), MaxTxnLocks)); err != nil {
 			return nil, err
 		}
-		request.Keys = append(request.Keys, []byte(key))
+		keyBytes += len(key)
 	}
 	var response *pb.GetRowsResponse
-	err := s.client.uploads.paceSnapshotRead(ctx, len(keys), func() (_ int, err error) {
+	err := s.client.uploads.paceSnapshotRead(ctx, len(keys), keyBytes, func() (_ int, err error) {
+		request := &pb.GetRowsRequest{Snapshot: s.token, Keys: make([][]byte, len(keys))} // A waiting call holds no copy of keys.
+		for index, key := range keys {
+			request.Keys[index] = []byte(key)
+		}
 		response, err = callShard(ctx, s.client, model.FindShard(keys[0], s.shardCount), (*connection).GetRows, request)
 		return response.SizeVT(), err
 	})

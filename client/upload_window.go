@@ -199,9 +199,9 @@ func (u *upload) finishCall(err error) {
 const snapshotReadClass = "\xff"
 
 // paceSnapshotRead runs readRows in a window too, because a node cannot see the replies that queue toward a client.
-// It expects rows as large as the last ones. readRows returns the bytes that it has received.
-func (s *uploadWindows) paceSnapshotRead(ctx context.Context, rowCount int, readRows func() (int, error)) (err error) {
-	if expectedBytes := min(rowCount*int(s.lastRowBytes.Load()), MaxReadBytes); expectedBytes >= minPacedBytes {
+// It charges keyBytes, or rows as large as the last ones if that is more. readRows returns the bytes that it has received.
+func (s *uploadWindows) paceSnapshotRead(ctx context.Context, rowCount, keyBytes int, readRows func() (int, error)) (err error) {
+	if expectedBytes := max(keyBytes, min(rowCount*int(s.lastRowBytes.Load()), MaxReadBytes)); expectedBytes >= minPacedBytes {
 		pending := s.requestUpload(snapshotReadClass, expectedBytes)
 		if !pending.waitForAdmission(ctx, nil, time.Time{}) {
 			return makeContextError(ctx)

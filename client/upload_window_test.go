@@ -73,12 +73,12 @@ func TestSnapshotReadsAreCountedAtTheLastRowSize(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var windows uploadWindows
 		var startedCount atomic.Int32
-		require.NoError(t, windows.paceSnapshotRead(t.Context(), 2, func() (int, error) { return 2 * testUploadBytes, nil }))
+		require.NoError(t, windows.paceSnapshotRead(t.Context(), 2, 2, func() (int, error) { return 2 * testUploadBytes, nil }))
 		ctx, cancel := context.WithCancel(t.Context())
 		results := make(chan error, 10)
 		for range cap(results) {
 			go func() {
-				results <- windows.paceSnapshotRead(ctx, 1, func() (int, error) {
+				results <- windows.paceSnapshotRead(ctx, 1, 1, func() (int, error) {
 					startedCount.Add(1)
 					<-ctx.Done()
 					return 0, ErrCanceled
@@ -91,6 +91,24 @@ func TestSnapshotReadsAreCountedAtTheLastRowSize(t *testing.T) {
 		for range cap(results) {
 			require.ErrorIs(t, <-results, ErrCanceled)
 		}
+	})
+}
+
+func TestSnapshotReadsAreCountedAtTheirKeyBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var windows uploadWindows
+		var startedCount atomic.Int32
+		for range 10 {
+			go func() {
+				_ = windows.paceSnapshotRead(t.Context(), 1000, testUploadBytes, func() (int, error) {
+					startedCount.Add(1)
+					<-t.Context().Done()
+					return 0, ErrCanceled
+				})
+			}()
+		}
+		synctest.Wait()
+		require.EqualValues(t, 4, startedCount.Load())
 	})
 }
 

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -213,4 +217,73 @@ func TestConcurrentSnapshotReadsHaveBoundedMemory(t *testing.T) {
 		})
 	}
 	require.NoError(t, readers.Wait())
+}
+
+func TestPendingSnapshotRequestsAreBounded(t *testing.T) {
+	t.Parallel()
+	const connectionLimit, nodeLimit = 64 << 20, 256 << 20
+	f := startFixture(t, 1)
+	require.NoError(t, f.restoreRows(t, 1, []client.KeyValue{{Key: "row", Value: []byte("value")}}, nil))
+	reader := pb.NewSnapshotServiceClient(f.dialFirstNode(t))
+	begun, err := reader.BeginSnapshot(t.Context(), &pb.BeginSnapshotRequest{TimeoutUs: uint64(time.Hour.Microseconds())})
+	require.NoError(t, err)
+	small := &pb.GetRowsRequest{Snapshot: begun.Snapshot, Keys: [][]byte{[]byte("row")}}
+	large := &pb.GetRowsRequest{Snapshot: begun.Snapshot, Keys: slices.Repeat(small.Keys, model.MaxTxnLocks)}
+	options, err := client.LoadOptions(f.ConfigPath)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// startUploads sends the length prefixes of 10 requests on one connection, and waits until all but admittedCount are refused.
+	startUploads := func(admittedCount int) {
+		const requestCount = 10
+		transport, scheme := &http.Transport{TLSClientConfig: options.TLS.Clone(), Protocols: new(http.Protocols)}, "https"
+		transport.Protocols.SetHTTP2(true)
+		if options.TLS == nil {
+			transport.Protocols.SetUnencryptedHTTP2(true)
+			scheme = "http"
+		}
+		connection, err := transport.NewClientConn(ctx, scheme, options.Addresses[0])
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		statuses := make(chan string, requestCount)
+		for range requestCount {
+			body, upload := io.Pipe()
+			context.AfterFunc(ctx, func() { _ = upload.Close() })
+			go func() { _, _ = upload.Write(binary.BigEndian.AppendUint32([]byte{0}, model.MaxMessageBytes)) }()
+			request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+"://"+options.Addresses[0]+pb.SnapshotService_GetRows_FullMethodName, body)
+			require.NoError(t, err)
+			request.Header.Set("Content-Type", "application/grpc")
+			go func() {
+				if response, err := connection.RoundTrip(request); err == nil {
+					statuses <- response.Header.Get("Grpc-Status")
+					_ = response.Body.Close()
+				}
+			}()
+		}
+		for range requestCount - admittedCount {
+			select {
+			case actual := <-statuses:
+				require.Equal(t, fmt.Sprint(int(codes.ResourceExhausted)), actual)
+			case <-time.After(30 * time.Second):
+				require.FailNow(t, "the node admitted too many requests")
+			}
+		}
+	}
+	readRow := func(request *pb.GetRowsRequest) codes.Code {
+		response, err := reader.GetRows(t.Context(), request)
+		require.True(t, err != nil || len(response.Rows) == 1)
+		return status.Code(err)
+	}
+	startUploads(connectionLimit / model.MaxMessageBytes)
+	require.Equal(t, codes.OK, readRow(large), "one connection must not exhaust the node's budget")
+	for range nodeLimit/connectionLimit - 1 {
+		startUploads(connectionLimit / model.MaxMessageBytes)
+	}
+	startUploads(0)
+	require.Equal(t, codes.OK, readRow(small))
+	require.Equal(t, codes.ResourceExhausted, readRow(large))
+	cancel()
+	require.Eventually(t, func() bool { return readRow(large) == codes.OK }, 30*time.Second, 10*time.Millisecond)
+	large.Keys = append(large.Keys, nil)
+	require.Equal(t, codes.InvalidArgument, readRow(large))
 }

@@ -36,10 +36,14 @@ type watchedConnection struct {
 	readCredits  *semaphore.Weighted
 	writtenBytes atomic.Int64
 	uploads      uploadMonitor
+	// requestCredits is the connection's share of the requestBudget.
+	requestCredits *semaphore.Weighted
 }
 
 func newWatchedConnection(socket net.Conn) *watchedConnection {
-	connection := &watchedConnection{Conn: socket, readCredits: semaphore.NewWeighted(connectionReadBytes)}
+	connection := &watchedConnection{
+		Conn: socket, readCredits: semaphore.NewWeighted(connectionReadBytes), requestCredits: semaphore.NewWeighted(connectionRequestBytes),
+	}
 	connection.lifetime, connection.cancel = context.WithCancel(context.Background())
 	return connection
 }

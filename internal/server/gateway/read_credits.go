@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
@@ -62,6 +63,9 @@ func (c *readCredits) interceptCall(ctx context.Context, request any, _ *grpc.Un
 	var reservedBytes int64
 	switch request := request.(type) {
 	case *pb.GetRowsRequest:
+		if len(request.Keys) > model.MaxTxnLocks { // It must not wait: decoded short keys are far larger than their charge.
+			return nil, status.Errorf(codes.InvalidArgument, "keys has %d elements; the limit is %d", len(request.Keys), model.MaxTxnLocks)
+		}
 		reservedBytes = min(computeMaxPageBytes(len(request.Keys), getReadLimit(request.Keys), 0), connectionReadBytes)
 	case *pb.ScanRowsRequest:
 		reservedBytes = computeMaxPageBytes(getPageLimit(request.MaxRows), getPageLimit(request.MaxBytes), int(request.MaxPackedBytes))

@@ -98,7 +98,7 @@ func NewServer(options Options) *Server {
 	}
 	server.grpcServer = grpc.NewServer(serverOptions...)
 	pb.RegisterStoreServiceServer(server.grpcServer, server.service)
-	pb.RegisterSnapshotServiceServer(server.grpcServer, &snapshotService{options: &options, credits: credits})
+	pb.RegisterSnapshotServiceServer(newRequestBudget(server.grpcServer), &snapshotService{options: &options, credits: credits})
 	pb.RegisterRestoreServiceServer(server.grpcServer, &restoreService{options: &options})
 	server.health.SetServingStatus(pb.StoreService_ServiceDesc.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
 	grpc_health_v1.RegisterHealthServer(server.grpcServer, server.health)

@@ -128,9 +128,6 @@ func getReadLimit(keys [][]byte) int {
 }
 
 func (s *snapshotService) groupKeys(token *snapshotToken, keys [][]byte) (map[model.ShardID][][]byte, error) {
-	if len(keys) > model.MaxTxnLocks {
-		return nil, status.Errorf(codes.InvalidArgument, "keys has %d elements; the limit is %d", len(keys), model.MaxTxnLocks)
-	}
 	keysByShard := map[model.ShardID][][]byte{}
 	slices.SortFunc(keys, bytes.Compare)
 	for _, key := range slices.CompactFunc(keys, bytes.Equal) {

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/rpcbatch"
+)
+
+const (
+	// nodeRequestBytes bounds the requests that a node is receiving, queuing or serving.
+	nodeRequestBytes = 256 << 20
+	// connectionRequestBytes is one connection's share of them.
+	connectionRequestBytes = nodeRequestBytes / 4
+	// A request of up to maxUnchargedBytes costs about as much as its stream, and is never refused.
+	maxUnchargedBytes = 16 << 10
+)
+
+// messageReader is the part of gRPC's transport stream that yields the size of a message before its bytes.
+// gRPC's interceptors and decode functions see a message only after it has been buffered.
+type messageReader interface {
+	ReadMessageHeader(header []byte) error
+	Read(byteCount int) (mem.BufferSlice, error)
+}
+
+// requestBudget bounds the memory of unary requests. It refuses the excess instead of delaying it,
+// because gRPC buffers up to rpcbatch.StreamWindowBytes for each stream that nobody reads.
+type requestBudget struct {
+	grpc.ServiceRegistrar
+	credits *semaphore.Weighted
+}
+
+func newRequestBudget(server grpc.ServiceRegistrar) *requestBudget {
+	return &requestBudget{server, semaphore.NewWeighted(nodeRequestBytes)}
+}
+
+// RegisterService implements grpc.ServiceRegistrar. It charges the unary methods of service to the budget.
+func (b *requestBudget) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	wrapped := *service
+	wrapped.Methods = slices.Clone(service.Methods)
+	for index, method := range service.Methods {
+		wrapped.Methods[index].Handler = b.wrapHandler(method.Handler)
+	}
+	b.ServiceRegistrar.RegisterService(&wrapped, implementation)
+}
+
+func (b *requestBudget) wrapHandler(handler grpc.MethodHandler) grpc.MethodHandler {
+	codec := rpcbatch.NewCodec()
+	return func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+		stream := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
+		byteCount, err := readRequestSize(stream)
+		if err != nil {
+			return nil, err
+		}
+		if byteCount > maxUnchargedBytes {
+			for _, credits := range []*semaphore.Weighted{findConnection(ctx).requestCredits, b.credits} {
+				if !credits.TryAcquire(byteCount) {
+					return nil, status.Errorf(codes.ResourceExhausted,
+						"a request of %d bytes exceeds the limit for pending requests: %d bytes per connection and %d per node; retry after a backoff",
+						byteCount, connectionRequestBytes, nodeRequestBytes)
+				}
+				defer credits.Release(byteCount)
+			}
+		}
+		return handler(service, ctx, func(request any) error {
+			data, err := stream.Read(int(byteCount))
+			if err == nil {
+				defer data.Free()
+				err = codec.Unmarshal(data, request)
+			}
+			return convertReceiveError(err)
+		}, interceptor)
+	}
+}
+
+// readRequestSize reads the prefix of a gRPC message: a compression flag and a length.
+func readRequestSize(stream messageReader) (int64, error) {
+	var prefix [5]byte
+	if err := stream.ReadMessageHeader(prefix[:]); err != nil {
+		return 0, convertReceiveError(err)
+	}
+	switch byteCount := int64(binary.BigEndian.Uint32(prefix[1:])); {
+	case prefix[0] != 0:
+		return 0, status.Errorf(codes.Unimplemented, "the request's compression flag is %d, expected 0", prefix[0])
+	case byteCount > model.MaxMessageBytes:
+		return 0, status.Errorf(codes.ResourceExhausted, "the request has %d bytes; the limit is %d", byteCount, model.MaxMessageBytes)
+	default:
+		return byteCount, nil
+	}
+}
+
+// convertReceiveError accepts nil.
+func convertReceiveError(err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	return status.Errorf(codes.Internal, "receive the request: %v", err)
+}
