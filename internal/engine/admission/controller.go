@@ -7,8 +7,6 @@
 package admission
 
 import (
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,14 +16,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-const (
-	// maxClassCount bounds the classes with limiters of their own. Each starts with an open window,
-	// so a load that is spread over any number of classes would otherwise not be limited.
-	maxClassCount            = 16
-	blockedHolderSampleCount = 4096
-	// OverflowClassName is the class of all transactions beyond those.
-	OverflowClassName = "other"
-)
+const blockedHolderSampleCount = 4096
 
 // Clock is the event loop's time.
 type Clock interface {
@@ -64,75 +55,38 @@ type Options[T any] struct {
 // Controller has the limiters of one event loop.
 type Controller[T any] struct {
 	options       Options[T]
-	classes       []*class[T]
-	overflow      *class[T]
+	classes       classTable[T]
 	contendedKeys contendedKeys
 	slots         slotList[T]
 	backlogBytes  int
 	counters      Counters
 }
 
-// class has the limiters of one kind of transaction.
-type class[T any] struct {
-	name    string
-	id      model.Class
-	lastUse time.Duration
-	// blockedHolderCountdown is positive if one of the last blockedHolderSampleCount served transactions waited for another key than its first.
-	blockedHolderCountdown int
-	// openMarkedCount is the number of marked transactions that have not ended.
-	openMarkedCount int
-	// contended admits the transactions whose first key is in contendedKeys, and regular the others.
-	// Lock contention then delays few bystanders, even in a program with only one class.
-	regular, contended Limiter[T]
-}
-
 // NewController returns a Controller without classes.
 func NewController[T any](options Options[T]) *Controller[T] {
 	c := &Controller[T]{options: options}
-	c.overflow = c.newClass(OverflowClassName)
+	c.classes.newClass, c.classes.byName, c.classes.overflow = c.newClass, map[string]*class[T]{}, c.newClass(OverflowClassName)
 	return c
 }
 
 // SelectLimiter returns the limiter for a transaction that begins with firstKey. It retains neither argument.
 func (c *Controller[T]) SelectLimiter(className string, firstKey []byte) *Limiter[T] {
-	selected, now := c.findOrAddClass(className), c.options.Clock.Now()
-	selected.lastUse = now
-	if c.contendedKeys.contains(selected.id, wire.HashKey(firstKey), now) {
-		return &selected.contended
-	}
-	return &selected.regular
+	return c.selectClassLimiter(c.classes.findOrAddClass(className, c.options.Clock.Now()), wire.HashKey(firstKey))
 }
 
-func (c *Controller[T]) findOrAddClass(name string) *class[T] {
-	for _, candidate := range c.classes {
-		if candidate.name == name {
-			return candidate
-		}
+func (c *Controller[T]) selectClassLimiter(own *class[T], firstKey wire.KeyHash) *Limiter[T] {
+	now := c.options.Clock.Now()
+	admitting := c.classes.selectAdmittingClass(own, now)
+	if c.contendedKeys.contains(admitting.id, firstKey, now) {
+		return &admitting.contended
 	}
-	if name == OverflowClassName || len(c.classes) == maxClassCount && !c.evictIdleClass() {
-		return c.overflow
-	}
-	added := c.newClass(strings.Clone(name))
-	c.classes = append(c.classes, added)
-	return added
+	return &admitting.regular
 }
 
-// evictIdleClass removes the idle class that was used least recently, and reports whether there was one.
-func (c *Controller[T]) evictIdleClass() bool {
-	oldestIndex := -1
-	for index, candidate := range c.classes {
-		if candidate.regular.isIdle() && candidate.contended.isIdle() && (oldestIndex < 0 || candidate.lastUse < c.classes[oldestIndex].lastUse) {
-			oldestIndex = index
-		}
-	}
-	if oldestIndex >= 0 {
-		c.classes = slices.Delete(c.classes, oldestIndex, oldestIndex+1)
-	}
-	return oldestIndex >= 0
-}
+func hashClassName(name string) model.Class { return model.Class(xxhash.Sum64String(name)) }
 
 func (c *Controller[T]) newClass(name string) *class[T] {
-	added := &class[T]{name: name, id: model.Class(xxhash.Sum64String(name))}
+	added := &class[T]{name: name, id: hashClassName(name)}
 	added.regular = Limiter[T]{controller: c, class: added, window: newWindow(c.options.CountLoops())}
 	added.contended = added.regular
 	added.contended.window.size = added.contended.window.minSize

@@ -37,7 +37,8 @@ type Limiter[T any] struct {
 
 // Request describes the first call of a transaction.
 type Request struct {
-	FirstKey []byte
+	ClassName string
+	FirstKey  []byte
 	// The call names RowCount rows, whose keys and values have ByteCount bytes.
 	RowCount, ByteCount int
 	// Deadline, unless it is 0, is when the caller cancels the transaction.
@@ -55,7 +56,7 @@ func (l *Limiter[T]) isLimitedByLocks() bool {
 
 // IsLimitedByCPU reports whether a saturated CPU limits all transactions that have the class name of l.
 func (l *Limiter[T]) IsLimitedByCPU() bool {
-	return l.getTime() < l.cpuMarkExpiry && l == &l.class.regular && l.class != l.controller.overflow
+	return l.getTime() < l.cpuMarkExpiry && l == &l.class.regular && l.class != l.controller.classes.overflow
 }
 
 // GetClassName returns the argument of Controller.SelectLimiter, or OverflowClassName.
@@ -106,10 +107,11 @@ func (l *Limiter[T]) canAdmitArrival() bool { return len(l.queue) == 0 && l.hasF
 // admitDelayed is reentrant: Options.Start may end a transaction.
 func (l *Limiter[T]) admitDelayed() {
 	for len(l.queue) > 0 && l.hasFreeSlot() {
-		switch oldest := l.queue[0]; {
-		case l == &l.class.regular && l.controller.contendedKeys.contains(l.class.id, oldest.firstKey, l.getTime()):
-			// Later arrivals with this key would otherwise overtake it, through the contended limiter's window.
-			oldest.moveBacklog(&l.class.contended)
+		oldest := l.queue[0]
+		switch selected := l.controller.selectClassLimiter(l.class, oldest.firstKey); {
+		case selected != l && selected != &l.class.regular:
+			// Its key or its class has met congestion meanwhile. Later arrivals would otherwise overtake it, through the other limiter's window.
+			oldest.moveBacklog(selected)
 		case l.IsCongested() && l.missesDeadline(oldest.deadline, 0):
 			oldest.leaveBacklog()
 			l.controller.options.Refuse(oldest.txn)

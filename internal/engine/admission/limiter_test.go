@@ -3,6 +3,8 @@ package admission
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,6 +66,7 @@ func (s *testServer) advance(duration time.Duration) {
 }
 
 func (s *testServer) beginTxn(class string, request Request) *testTxn {
+	request.ClassName = class
 	txn, limiter := &testTxn{class: class, arrival: s.now, activity: ActivityClusterWait}, s.SelectLimiter(class, request.FirstKey)
 	txn.ticket.Open(txn, limiter, request)
 	switch txn.isRefused = limiter.ShouldRefuse(request, 1_000_000); {
@@ -95,7 +98,7 @@ func (s *testServer) startTxn(txn *testTxn) {
 // offerLoad starts Poisson arrivals, which have a deadline unless timeout is 0.
 func (s *testServer) offerLoad(class string, rate int, timeout time.Duration) {
 	s.Schedule(1+time.Duration(s.random.ExpFloat64()*float64(time.Second))/time.Duration(rate), func() {
-		var request Request
+		request := Request{FirstKey: fmt.Append(nil, s.now)}
 		if timeout > 0 {
 			request.Deadline = s.now + timeout
 		}
@@ -162,13 +165,39 @@ func TestBacklogDoesNotReplaceTransactionsThatWaitedForARoute(t *testing.T) {
 
 func TestOnlyActiveClassesCountTowardTheLimit(t *testing.T) {
 	s := newTestServer()
-	for index := range 200 {
+	for index := range 2 * maxClassCount {
 		s.beginTxn(fmt.Sprint("class ", index), Request{})
 	}
 	require.Equal(t, OverflowClassName, s.GetStats().DelayedClasses[0].Name)
 	s.advance(time.Minute)
 	require.Equal(t, "later", s.SelectLimiter("later", nil).class.name)
-	require.Len(t, s.classes, maxClassCount)
+	require.Len(t, s.classes.listed, maxClassCount)
+}
+
+func TestClassesWithoutMarksDoNotWaitBehindManyCongestedOnes(t *testing.T) {
+	const seconds, congestedCount, bystanderCount, classRate = 5, 8 * maxCongestedCount, 4 * maxCongestedCount, 20
+	s := newTestServer()
+	s.onStart = func(txn *testTxn) {
+		if strings.HasPrefix(txn.class, "booking") {
+			txn.activity = ActivityExclusiveWait
+			txn.ticket.Mark(Bottleneck{wire.CauseLocks, 1}, wire.UnitMarkWeight)
+		}
+	}
+	for index := range congestedCount {
+		s.offerLoad(fmt.Sprint("booking ", index), classRate, 0)
+	}
+	s.advance(seconds * time.Second)
+	for index := range bystanderCount {
+		s.offerLoad(fmt.Sprint("transfer ", index), classRate, 0)
+	}
+	s.advance(seconds * time.Second)
+	require.Greater(t, s.GetStats().DelayedTransactions, uint64(seconds*congestedCount*classRate))
+	var latencies []time.Duration
+	for _, classLatencies := range s.latencies {
+		latencies = append(latencies, classLatencies...)
+	}
+	require.Greater(t, len(latencies), seconds*bystanderCount*classRate*9/10)
+	require.Less(t, slices.Max(latencies), 250*time.Millisecond)
 }
 
 func TestBottleneckIsWhatMostRecentMarksName(t *testing.T) {

@@ -85,7 +85,8 @@ func (l *Limiter[T]) expectsMarks(activity Activity) bool {
 func (c *Controller[T]) releaseUnprovenSlot(ticket *Ticket[T], activity Activity) {
 	state := stateUnproven
 	if activity.isLockWait() {
-		c.contendedKeys.add(ticket.GetClass(), ticket.firstKey, c.options.Clock.Now())
+		c.contendedKeys.add(ticket.limiter.class.id, ticket.firstKey, c.options.Clock.Now())
+		ticket.recordCongestion()
 		if isStalled(ticket, activity) {
 			ticket.limiter.window.removeStalledSlot()
 			state = stateStalled

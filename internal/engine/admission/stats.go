@@ -64,7 +64,7 @@ func (s *Stats) IsOverloaded() bool {
 // GetStats returns the current counters and gauges.
 func (c *Controller[T]) GetStats() Stats {
 	stats := Stats{Counters: c.counters}
-	for _, listed := range append(slices.Clip(c.classes), c.overflow) {
+	for _, listed := range append(slices.Clip(c.classes.listed), c.classes.overflow) {
 		listed.regular.addBacklogTo(&stats)
 		listed.contended.addBacklogTo(&stats)
 	}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 type Ticket[T any] struct {
 	txn     T
 	limiter *Limiter[T]
+	// class differs from that of limiter while it is merged.
+	class *class[T]
 	// since is when the ticket joined the backlog, or got its slot.
 	since    time.Duration
 	deadline time.Duration
@@ -49,16 +52,19 @@ type Ticket[T any] struct {
 // Open binds the ticket to txn and its limiter. It precedes all other methods except Close.
 func (t *Ticket[T]) Open(txn T, limiter *Limiter[T], request Request) {
 	*t = Ticket[T]{
-		txn: txn, limiter: limiter, deadline: request.Deadline,
+		txn: txn, limiter: limiter, class: limiter.class, deadline: request.Deadline,
 		bytes: int32(bytesPerTransaction + bytesPerDelayedRow*request.RowCount + request.ByteCount), firstKey: wire.HashKey(request.FirstKey),
+	}
+	if classes := &limiter.controller.classes; t.class == classes.overflow {
+		t.class = cmp.Or(classes.byName[request.ClassName], t.class)
 	}
 }
 
-// GetLimiter returns the argument of Open, unless the first key became contended during a delay.
+// GetLimiter returns the argument of Open, unless the first key or the class met congestion during a delay.
 func (t *Ticket[T]) GetLimiter() *Limiter[T] { return t.limiter }
 
 // GetClass returns the class for the transaction's requests to shards.
-func (t *Ticket[T]) GetClass() model.Class { return t.limiter.class.id }
+func (t *Ticket[T]) GetClass() model.Class { return t.class.id }
 
 // TryAdmit takes a slot if one is free and no other transaction waits for it.
 func (t *Ticket[T]) TryAdmit() bool {
@@ -175,13 +181,20 @@ func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
 	}
 	l.bottleneck.addMark(bottleneck)
 	l.class.openMarkedCount++
+	t.recordCongestion()
 	l.controller.counters.Marks[bottleneck.Resource]++
 	if bottleneck.IsCapacity() {
 		l.window.shrinkForQueue(float64(weight)/float64(wire.UnitMarkWeight), l.meanSlotTime, l.getTime())
 	} else {
 		l.window.shrinkForConflict(l.getTime())
-		l.controller.contendedKeys.add(t.GetClass(), t.firstKey, l.getTime())
+		l.controller.contendedKeys.add(l.class.id, t.firstKey, l.getTime())
 	}
+}
+
+func (t *Ticket[T]) recordCongestion() {
+	l := t.limiter
+	t.class.recordMark(l.getTime())
+	l.window.divisor = l.controller.classes.computeWindowDivisor(l.class, l.getTime())
 }
 
 // ReportCommit reports that the transaction will request no further lock. If locks are the
@@ -203,6 +216,8 @@ func (t *Ticket[T]) Close(isServed bool) {
 	}
 	if t.isMarked {
 		l.class.openMarkedCount--
+	} else if isServed {
+		t.class.recordServed()
 	}
 	switch {
 	case t.isInBacklog():

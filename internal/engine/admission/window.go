@@ -39,6 +39,8 @@ type window struct {
 	roundEnd     time.Duration
 	roundMinSize float64
 	lastDecay    time.Duration
+	// divisor shares the lower bounds and headroom among the loop's congested classes. It is at least 1.
+	divisor float64
 	// interruptedCount slots belong to transactions that have waited for a route. They show nothing about
 	// the cluster's capacity, and all continue at the heal, so they are neither doubled nor replaced.
 	interruptedCount int
@@ -46,7 +48,7 @@ type window struct {
 
 func newWindow(loopCount int) window {
 	initialSize := initialWindowSum / float64(loopCount)
-	return window{size: initialSize, minSize: min(minWindowSum/float64(loopCount), 1), headroom: max(initialSize, minHeadroom)}
+	return window{size: initialSize, divisor: 1, minSize: min(minWindowSum/float64(loopCount), 1), headroom: max(initialSize, minHeadroom)}
 }
 
 func (w *window) hasFreeSlot(slotCount int) bool { return float64(slotCount+1) <= max(w.size, 1) }
@@ -60,8 +62,10 @@ func (w *window) getSampleCount() float64 { return max(markSampleCount, w.size) 
 
 func (w *window) hasManyMarks() bool { return w.markShare > congestedMarkShare }
 
+func (w *window) getMinSize() float64 { return w.minSize / w.divisor }
+
 func (w *window) getMaxSize(slotCount int) float64 {
-	return float64(2*slotCount-w.interruptedCount) + w.headroom
+	return float64(2*slotCount-w.interruptedCount) + w.headroom/w.divisor
 }
 
 func (w *window) removeInterruptedSlot() {
@@ -69,13 +73,13 @@ func (w *window) removeInterruptedSlot() {
 	w.decrease(1, w.headroom)
 }
 
-func (w *window) shrinkForConflict(now time.Duration) { w.shrink(1, w.minSize, now) }
+func (w *window) shrinkForConflict(now time.Duration) { w.shrink(1, w.getMinSize(), now) }
 
 // shrinkForQueue follows a mark from a CPU, a disk or a link. The marks of one slotTime all predate the effect
 // of the first, and one pause of a node gives hundreds, so together they remove at most maxDecreasePerRound.
 func (w *window) shrinkForQueue(weight float64, slotTime, now time.Duration) {
 	if now >= w.roundEnd {
-		w.roundEnd, w.roundMinSize = now+min(slotTime, slotTimeout), max(w.size*(1-maxDecreasePerRound), w.minSize)
+		w.roundEnd, w.roundMinSize = now+min(slotTime, slotTimeout), max(w.size*(1-maxDecreasePerRound), w.getMinSize())
 	}
 	w.shrink(weight, w.roundMinSize, now)
 }
@@ -86,7 +90,7 @@ func (w *window) shrink(weight, lowerBound float64, now time.Duration) {
 	w.lastMarkTime = now
 }
 
-func (w *window) removeStalledSlot() { w.decrease(1, w.minSize*stalledSizeFactor) }
+func (w *window) removeStalledSlot() { w.decrease(1, w.getMinSize()*stalledSizeFactor) }
 
 func (w *window) decrease(slotCount, lowerBound float64) {
 	w.size = max(w.size-slotCount*min(w.size, 1), min(w.size, lowerBound))
@@ -97,6 +101,8 @@ func (w *window) grow(slotCount int, now time.Duration) {
 	growth := slowStartGrowth
 	if w.isCongested(now) {
 		growth = congestedGrowth
+	} else if !w.hasManyMarks() {
+		w.divisor = 1
 	}
 	w.size = max(w.size, min(w.size+growth*min(w.size, 1), w.getMaxSize(slotCount)))
 	w.markShare -= w.markShare / w.getSampleCount()
@@ -112,5 +118,5 @@ func (w *window) decayUnused(slotCount int, now time.Duration) {
 
 // getPause returns how long the slot stays empty after it was used for slotTime.
 func (w *window) getPause(slotTime time.Duration) time.Duration {
-	return min(time.Duration(float64(slotTime)*max(1/w.size-1, 0)), congestionMemory)
+	return min(time.Duration(float64(slotTime)*max(1/w.size-1, 0)), time.Duration(w.divisor*float64(congestionMemory)))
 }

@@ -138,7 +138,8 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 		return
 	}
 	request := describeFirstCall(call, c.Context.Now())
-	limiter := c.admitter.limiters.SelectLimiter(cmp.Or(call.GetClass(), s.defaultClass), request.FirstKey)
+	request.ClassName = cmp.Or(call.GetClass(), s.defaultClass)
+	limiter := c.admitter.limiters.SelectLimiter(request.ClassName, request.FirstKey)
 	if c.admitter.shouldRefuse(call, limiter, request) {
 		s.refuseBegin(call, makeOverloadedEnding(limiter))
 		return

@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,9 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
+
+// maxShareCount bounds the search for a class. Those with the fewest bytes are left out, and get almost no marks anyway.
+const maxShareCount = 64
 
 // classShares has the bytes that each class has recently offered to a Queue. They halve in each baselinePeriod.
 //
@@ -28,10 +32,18 @@ func (s *classShares) addBytes(class model.Class, byteCount int, now time.Durati
 	s.decayCounts(now)
 	index := slices.IndexFunc(s.classes, func(other classBytes) bool { return other.class == class })
 	if index < 0 {
+		if len(s.classes) == maxShareCount {
+			s.removeSmallestClass()
+		}
 		index, s.classes = len(s.classes), append(s.classes, classBytes{class: class})
 	}
 	s.classes[index].byteCount += int64(byteCount)
 	return s.classes[index].byteCount
+}
+
+func (s *classShares) removeSmallestClass() {
+	smallest := slices.MinFunc(s.classes, func(left, right classBytes) int { return cmp.Compare(left.byteCount, right.byteCount) })
+	s.classes = slices.DeleteFunc(s.classes, func(other classBytes) bool { return other == smallest })
 }
 
 // drawWeight charges byteCount to class. It returns weight with the probability of the class's bytes relative to the largest class's, and otherwise 0.
