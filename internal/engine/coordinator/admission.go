@@ -91,19 +91,17 @@ func (a *admitter) admitFirstCall(txn *transaction) {
 		a.startTxn(txn)
 	default:
 		txn.becomeDelayed()
-		txn.expiry = l.deadline
+		txn.limits.expiry = l.deadline
 		queueTicket(txn)
 	}
 }
 
-func queueTicket(txn *transaction) { txn.ticket.Delay(cmp.Or(txn.call.queuedAt, txn.age)) }
-
-func (t *transaction) isAwaitingRoute() bool { return t.isDelayed() && t.call.isAwaitingRoute }
+func queueTicket(txn *transaction) { txn.ticket.Delay(cmp.Or(txn.call.queuedAt, txn.profile.age)) }
 
 // handleRouteReady continues a transaction that isAwaitingRoute.
 func (a *admitter) handleRouteReady(txn *transaction) {
 	if a.routes.GetEpoch(txn.call.shard) != 0 {
-		txn.call.isAwaitingRoute, txn.unreachableChecks = false, 0
+		txn.call.isAwaitingRoute, txn.retries.unreachableChecks = false, 0
 		queueTicket(txn)
 	}
 }
@@ -116,13 +114,13 @@ func (a *admitter) startTxn(txn *transaction) {
 		return
 	}
 	txn.becomeDelayed()
-	txn.call.isAwaitingLoop, txn.expiry = true, txn.call.deadline
+	txn.call.isAwaitingLoop, txn.limits.expiry = true, txn.call.deadline
 	a.context.DeferStart(func() { a.startDeferredTxn(txn) })
 }
 
 // startDeferredTxn does nothing if txn has ended or started meanwhile.
 func (a *admitter) startDeferredTxn(txn *transaction) {
-	if txn.isDelayed() && txn.call.isAwaitingLoop {
+	if txn.lifecycle.isDelayed() && txn.call.isAwaitingLoop {
 		txn.call.isAwaitingLoop = false
 		a.locks.startLocking(txn)
 	}
@@ -165,15 +163,15 @@ func (a *admitter) handleWaiterNotice(from model.NodeID, notice *wire.WaiterNoti
 
 func (t *transaction) getActivity() admission.Activity {
 	switch {
-	case t.hasLockCall() && t.call.hasWaitNotice && t.call.keys[t.call.grantedCount].mode == model.Shared:
+	case t.lifecycle.hasLockCall() && t.call.hasWaitNotice && t.call.keys[t.call.grantedCount].mode == model.Shared:
 		return admission.ActivitySharedWait
-	case t.hasLockCall() && t.call.hasWaitNotice:
+	case t.lifecycle.hasLockCall() && t.call.hasWaitNotice:
 		return admission.ActivityExclusiveWait
-	case t.hasPendingCall() && t.unreachableChecks > 0:
+	case t.hasPendingCall() && t.retries.unreachableChecks > 0:
 		return admission.ActivityRouteWait
 	case t.hasPendingCall() && t.call.deferral != deferralQueued: // A read is deferred while its client reads no replies.
 		return admission.ActivityClusterWait
-	case t.session.IsBlocked() || t.session.Bulk.IsBlocked(): // Its next call may be in the stream.
+	case t.client.session.IsBlocked() || t.client.session.Bulk.IsBlocked(): // Its next call may be in the stream.
 		return admission.ActivityClusterWait
 	default:
 		return admission.ActivityClientWait

@@ -41,7 +41,7 @@ func (c *admissionClient) beginTxn(call *pb.Call) *transaction {
 
 // fillWindow returns the admitted transactions, and then one that is delayed.
 func (c *admissionClient) fillWindow() (txns []*transaction) {
-	for len(txns) == 0 || !txns[len(txns)-1].isDelayed() {
+	for len(txns) == 0 || !txns[len(txns)-1].lifecycle.isDelayed() {
 		txns = append(txns, c.beginTxn(new(pb.Call)))
 	}
 	return txns
@@ -63,7 +63,7 @@ func advanceWithLiveShard(c *Coordinator, duration time.Duration) {
 
 func reportWaits(c *Coordinator, txns []*transaction) {
 	for _, txn := range txns {
-		c.locks.handleWaitNotice(2, &wire.WaitNotice{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, QueuedAt: 1})
+		c.locks.handleWaitNotice(2, &wire.WaitNotice{Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, QueuedAt: 1})
 	}
 }
 
@@ -72,7 +72,7 @@ func TestBurstWithoutMarksIsNotRefused(t *testing.T) {
 	client := newAdmissionClient(c, "booking")
 	client.fillWindow()
 	require.True(t, client.beginTxn(&pb.Call{NoWait: true}).mayBeQueued())
-	require.True(t, client.beginTxn(&pb.Call{DeadlineUs: 1}).isDelayed())
+	require.True(t, client.beginTxn(&pb.Call{DeadlineUs: 1}).lifecycle.isDelayed())
 	limited := client.beginTxn(&pb.Call{TimeoutUs: 50_000})
 	advanceWithLiveShard(c, 60*time.Millisecond)
 	require.True(t, limited.mayBeQueued())
@@ -101,7 +101,7 @@ func TestOnlyALockWaitReleasesTheSlotAtItsTimeout(t *testing.T) {
 	c := newTestCoordinator()
 	txns := newAdmissionClient(c, "booking").fillWindow()
 	advanceWithLiveShard(c, time.Second)
-	require.True(t, txns[len(txns)-1].isDelayed(), "the shard has answered no request")
+	require.True(t, txns[len(txns)-1].lifecycle.isDelayed(), "the shard has answered no request")
 	reportWaits(c, txns)
 	advanceWithLiveShard(c, time.Second)
 	require.True(t, txns[len(txns)-1].mayBeQueued())
@@ -125,7 +125,7 @@ func TestBacklogIsBoundedInBytes(t *testing.T) {
 	require.Positive(t, client.lastReply.GetRetryAfterUs())
 	other := newAdmissionClient(c, "booking")
 	other.fillWindow()
-	require.True(t, other.beginTxn(new(pb.Call)).isDelayed())
+	require.True(t, other.beginTxn(new(pb.Call)).lifecycle.isDelayed())
 }
 
 func TestBacklogLeavesOpenTransactionsForOtherClasses(t *testing.T) {
@@ -148,10 +148,10 @@ func TestInterruptedCallsWaitForTheirLimiterBeforeNewOnes(t *testing.T) {
 	client := newAdmissionClient(c, "booking")
 	txns := client.fillWindow()
 	interrupted := client.beginTxn(&pb.Call{FirstSentAt: 1})
-	require.True(t, interrupted.isDelayed())
+	require.True(t, interrupted.lifecycle.isDelayed())
 	c.admitter.txns.fail(txns[0], ending{outcome: model.OutcomeCanceled})
 	require.True(t, interrupted.mayBeQueued())
-	require.True(t, txns[len(txns)-1].isDelayed())
+	require.True(t, txns[len(txns)-1].lifecycle.isDelayed())
 }
 
 func TestBacklogOfAnOutageStartsGraduallyAndOldestFirst(t *testing.T) {
@@ -164,12 +164,12 @@ func TestBacklogOfAnOutageStartsGraduallyAndOldestFirst(t *testing.T) {
 	advanceWithLiveShard(c, 2*time.Second)
 	c.Router.HandleLeaderInfo(2, &wire.LeaderInfo{Shard: 0, Epoch: 2})
 	advanceWithLiveShard(c, time.Second)
-	sentCount := slices.IndexFunc(txns, (*transaction).isDelayed)
+	sentCount := slices.IndexFunc(txns, isDelayedTxn)
 	require.InDelta(t, 50, sentCount, 10)
 	require.False(t, slices.ContainsFunc(txns[sentCount:], (*transaction).mayBeQueued), "a later request was sent first")
 	require.Less(t, advanceUntil(c, func() bool {
 		c.Router.MarkAlive(0)
 		reportWaits(c, txns)
-		return !slices.ContainsFunc(txns, (*transaction).isDelayed)
+		return !slices.ContainsFunc(txns, isDelayedTxn)
 	}), 2*time.Second)
 }

@@ -16,12 +16,12 @@ func (a *MaxAges) Add(other MaxAges) {
 }
 
 func (a *MaxAges) addTxn(txn *transaction, now time.Duration) {
-	switch age := now - txn.periodStart; {
-	case txn.hasLockCall():
+	switch age := now - txn.limits.periodStart; {
+	case txn.lifecycle.hasLockCall():
 		a.LockCall = max(a.LockCall, age)
-	case txn.isDelayed():
+	case txn.lifecycle.isDelayed():
 		a.Delay = max(a.Delay, age)
-	case txn.isIdle():
+	case txn.lifecycle.isIdle():
 		a.Idle = max(a.Idle, age)
 	}
 }

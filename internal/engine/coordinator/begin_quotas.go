@@ -38,8 +38,8 @@ func (q *beginQuotas) addDelayedTxn(context *loop.Context, txn *transaction) {
 		q.byLimiter[delaying] = new(sessionBacklog)
 		q.sendPeriodically(context, delaying)
 	}
-	if txn.sessionBacklog = q.byLimiter[delaying]; txn.sessionBacklog != nil {
-		txn.sessionBacklog.txnCount++
+	if txn.quotaShare.backlog = q.byLimiter[delaying]; txn.quotaShare.backlog != nil {
+		txn.quotaShare.backlog.txnCount++
 	}
 }
 
@@ -56,9 +56,15 @@ func (q *beginQuotas) sendPeriodically(context *loop.Context, delaying *limiter)
 	}
 }
 
-func (t *transaction) leaveSessionBacklog() {
-	if t.sessionBacklog != nil {
-		t.sessionBacklog.txnCount--
-		t.sessionBacklog = nil
+// quotaShare is one transaction's part of a sessionBacklog.
+type quotaShare struct {
+	// backlog, unless it is nil, counts the transaction.
+	backlog *sessionBacklog
+}
+
+func (s *quotaShare) leave() {
+	if s.backlog != nil {
+		s.backlog.txnCount--
+		s.backlog = nil
 	}
 }

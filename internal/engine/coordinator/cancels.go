@@ -40,12 +40,12 @@ func (d *cancelDriver) startCancel(txn *transaction, done func(model.Outcome)) {
 
 func (d *cancelDriver) waitForEnd(cancel *pendingCancel, txn *transaction) {
 	switch {
-	case !txn.hasEnded():
+	case !txn.lifecycle.hasEnded():
 		d.context.Schedule(cancelPollInterval, func() { d.waitForEnd(cancel, txn) })
-	case txn.outcome != model.OutcomeCanceled || !txn.isResumable || len(txn.participants) == 0 || seededbug.IsActive(seededbug.UnconfirmedCancel):
-		d.finishCancel(cancel, txn.outcome)
+	case txn.lifecycle.outcome != model.OutcomeCanceled || !txn.client.isResumable || len(txn.held.participants) == 0 || seededbug.IsActive(seededbug.UnconfirmedCancel):
+		d.finishCancel(cancel, txn.lifecycle.outcome)
 	default:
-		d.requestRevocation(cancel, txn.participants[0].shard, d.context.Now()+d.routes.cluster.Timers.Unavailable)
+		d.requestRevocation(cancel, txn.held.participants[0].shard, d.context.Now()+d.routes.cluster.Timers.Unavailable)
 	}
 }
 

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -21,12 +20,12 @@ type claimDriver struct {
 
 // reclaimLocks sends, or repeats, the claims that txn needs.
 func (d *claimDriver) reclaimLocks(txn *transaction, isSelected func(model.ShardID) bool) {
-	for index := range txn.participants {
-		held := &txn.participants[index]
+	for index := range txn.held.participants {
+		held := &txn.held.participants[index]
 		if isSelected(held.shard) && d.needsClaim(txn, held) {
 			d.sendClaim(txn, held.shard, &wire.Claim{
-				MayBeVictim:  txn.hasLockCall() && txn.call.shard == held.shard,
-				IsCommitting: held.isCommitSent, MayHaveCommitted: held.isCommitSent && held.shard == txn.primary,
+				MayBeVictim:  txn.lifecycle.hasLockCall() && txn.call.shard == held.shard,
+				IsCommitting: held.isCommitSent, MayHaveCommitted: held.isCommitSent && held.shard == txn.commit.primary,
 				MayRepeatSteps: held.hasClaimableRead,
 			})
 		}
@@ -34,33 +33,26 @@ func (d *claimDriver) reclaimLocks(txn *transaction, isSelected func(model.Shard
 }
 
 func (d *claimDriver) needsClaim(txn *transaction, held *participant) bool {
-	hasVoted := txn.isCommitting() && held.hasAnswered()
+	hasVoted := txn.lifecycle.isCommitting() && held.hasAnswered()
 	return d.routes.GetEpoch(held.shard) > held.epoch && !hasVoted
 }
 
 func (d *claimDriver) checkClaims(txn *transaction) {
-	if !slices.ContainsFunc(txn.participants, func(held participant) bool { return d.needsClaim(txn, &held) }) {
-		txn.claimChecks = 0
-	} else if txn.countClaimCheck() {
+	if !slices.ContainsFunc(txn.held.participants, func(held participant) bool { return d.needsClaim(txn, &held) }) {
+		txn.retries.claimChecks = 0
+	} else if txn.retries.countClaimCheck() {
 		d.reclaimLocks(txn, selectAllShards)
 	}
 }
 
-// countClaimCheck reports whether the unanswered claims are due to be repeated. Without
-// the exponential backoff, repetitions keep an overloaded cluster overloaded.
-func (c *retryCounters) countClaimCheck() (isDue bool) {
-	c.claimChecks++
-	return c.claimChecks > 1 && bits.OnesCount16(c.claimChecks) == 1
-}
-
 // sendClaim completes claim and sends it. The route of shard must be ready.
 func (d *claimDriver) sendClaim(txn *transaction, shard model.ShardID, claim *wire.Claim) {
-	claim.Txn, claim.Owner, claim.Label, claim.Epoch = txn.id, txn.owner, txn.label, d.routes.GetEpoch(shard)
-	if held := txn.findParticipant(shard); held != nil {
+	claim.Txn, claim.Owner, claim.Label, claim.Epoch = txn.id, txn.owner, txn.profile.label, d.routes.GetEpoch(shard)
+	if held := txn.held.findParticipant(shard); held != nil {
 		claim.Token = held.token
-		if !txn.grants.hasOverflowed { // No shard restores locks of epoch 0.
+		if !txn.held.grants.hasOverflowed { // No shard restores locks of epoch 0.
 			claim.HeldEpoch = held.epoch
-			txn.grants.visitShardGrants(shard, d.routes.findShard, func(grant loggedGrant) {
+			txn.held.grants.visitShardGrants(shard, d.routes.findShard, func(grant loggedGrant) {
 				if grant.token == held.token {
 					claim.Dependency = max(claim.Dependency, grant.dependency)
 					claim.Grants = append(claim.Grants, wire.ClaimedGrant{Key: string(grant.key), Mode: grant.mode})
@@ -73,14 +65,14 @@ func (d *claimDriver) sendClaim(txn *transaction, shard model.ShardID, claim *wi
 
 // handleReply leaves a committing transaction to the replies to its commit requests.
 func (d *claimDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
-	switch held := txn.findParticipant(reply.Shard); {
+	switch held := txn.held.findParticipant(reply.Shard); {
 	case held == nil:
 	case reply.Status == wire.ClaimAccepted:
 		held.epoch = max(held.epoch, reply.Epoch)
-	case txn.isCommitting():
+	case txn.lifecycle.isCommitting():
 	case reply.Status == wire.ClaimNotOwner, reply.Status == wire.ClaimOutcomeUnknown:
 		d.txns.finishReplaced(txn)
-	case txn.isIdle():
+	case txn.lifecycle.isIdle():
 		d.txns.fail(txn, makeRefusedClaimEnding(reply.Shard))
 	default:
 		d.locks.abort(txn, model.OutcomeLockLost)

@@ -17,7 +17,7 @@ func TestNoLockIsRequestedFromTheEpochBeforeAClaim(t *testing.T) {
 	// Two late answers to queries follow. Node 2 serves until its lease ends.
 	c.Router.HandleLeaderInfo(3, &wire.LeaderInfo{})
 	c.Router.HandleLeaderInfo(2, &wire.LeaderInfo{Epoch: 1})
-	txn.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{0}unclaimed")}})
+	txn.client.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{0}unclaimed")}})
 	require.False(t, txn.mayBeQueued(), "epoch 2 would restore the token without this lock")
 
 	// A shard that restarts after a loss of data has a lower epoch.

@@ -32,23 +32,23 @@ type commitDriver struct {
 // startCommit begins two-phase commit. The shard of the first write is the primary: it commits
 // last, and its Raft entry is the decision. With one shard that is the only step.
 func (d *commitDriver) startCommit(txn *transaction, writes []*pb.Write) ending {
-	if txn.primary = noPrimary; len(writes) > 0 {
-		txn.primary = d.routes.findShard(writes[0].GetKey())
+	if txn.commit.primary = noPrimary; len(writes) > 0 {
+		txn.commit.primary = d.routes.findShard(writes[0].GetKey())
 	}
 	return d.commitWrites(txn, writes)
 }
 
-// commitWrites is startCommit with txn.primary already chosen. writes includes any that were prepared ahead.
+// commitWrites is startCommit with txn.commit.primary already chosen. writes includes any that were prepared ahead.
 func (d *commitDriver) commitWrites(txn *transaction, writes []*pb.Write) ending {
 	writeBytes, end := d.assignWrites(txn, writes)
 	if end.outcome != model.OutcomeOpen {
 		return end
 	}
-	if len(txn.participants) == 0 {
+	if len(txn.held.participants) == 0 {
 		return ending{outcome: model.OutcomeCommitted}
 	}
 	txn.becomePreparing()
-	txn.backlog.addCommit(txn, writeBytes)
+	txn.backlogShare.backlog.addCommit(txn, writeBytes)
 	d.encodeRequests(txn, writes, writeBytes)
 	if !txn.hasAwaitedParticipant() {
 		txn.becomeDeciding()
@@ -64,9 +64,9 @@ func (d *commitDriver) prepareAhead(txn *transaction, writes []*pb.Write) ending
 	if end.outcome != model.OutcomeOpen {
 		return end
 	}
-	for index := range txn.participants {
-		held := &txn.participants[index]
-		held.isPreparedAhead = held.hasWrites && held.shard != txn.primary
+	for index := range txn.held.participants {
+		held := &txn.held.participants[index]
+		held.isPreparedAhead = held.hasWrites && held.shard != txn.commit.primary
 	}
 	txn.becomePreparingAhead()
 	d.encodeRequests(txn, writes, writeBytes)
@@ -74,30 +74,13 @@ func (d *commitDriver) prepareAhead(txn *transaction, writes []*pb.Write) ending
 	return ending{}
 }
 
-// isAwaited reports whether the current step of the commit waits for held.
-func (t *transaction) isAwaited(held *participant) bool {
-	if held.shard == t.primary {
-		return t.isDeciding() && !held.hasAnswered()
-	}
-	return (t.isPreparing() || t.isPreparingAhead()) && !held.hasAnswered()
-}
-
-func (t *transaction) hasAwaitedParticipant() bool {
-	for index := range t.participants {
-		if t.isAwaited(&t.participants[index]) {
-			return true
-		}
-	}
-	return false
-}
-
 // sendRequests sends the awaited requests to the shards that isSelected accepts, or to all if it is nil.
 func (d *commitDriver) sendRequests(txn *transaction, isSelected func(model.ShardID) bool) {
-	if !txn.isPreparingAhead() && !txn.order.tryPass() {
+	if !txn.lifecycle.isPreparingAhead() && !txn.commit.order.tryPass() {
 		return
 	}
-	for index := range txn.participants {
-		held := &txn.participants[index]
+	for index := range txn.held.participants {
+		held := &txn.held.participants[index]
 		if txn.isAwaited(held) && (isSelected == nil || isSelected(held.shard)) {
 			d.sendOrQueueRequest(txn, held)
 		}
@@ -106,8 +89,8 @@ func (d *commitDriver) sendRequests(txn *transaction, isSelected func(model.Shar
 
 // findUnreachable returns an awaited participant that has no ready route, or nil.
 func (d *commitDriver) findUnreachable(txn *transaction) (unreachable *participant) {
-	for index := range txn.participants {
-		if held := &txn.participants[index]; txn.isAwaited(held) && !d.routes.confirmRoute(held.shard) {
+	for index := range txn.held.participants {
+		if held := &txn.held.participants[index]; txn.isAwaited(held) && !d.routes.confirmRoute(held.shard) {
 			unreachable = held
 		}
 	}
@@ -119,7 +102,7 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	if txn == nil || txn.owner != reply.Owner || reply.Status >= wire.CommitStatusCount {
 		return
 	}
-	held := txn.findParticipant(reply.Shard)
+	held := txn.held.findParticipant(reply.Shard)
 	if held == nil || !txn.isAwaited(held) {
 		return
 	}
@@ -137,14 +120,14 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	case reply.Status == wire.CommitLockLost:
 		d.txns.fail(txn, ending{outcome: model.OutcomeLockLost})
 	case txn.hasAwaitedParticipant():
-	case txn.isPreparingAhead():
+	case txn.lifecycle.isPreparingAhead():
 		d.onPreparedAhead(txn)
-	case txn.program != nil && txn.program.failure != "":
+	case txn.pipeline.program != nil && txn.pipeline.program.failure != "":
 		if txn.owner.Generation == 0 { // Otherwise any shard may have the prepare of an earlier owner.
-			txn.participants = slices.DeleteFunc(txn.participants, func(other participant) bool { return !other.isPreparedAhead })
+			txn.held.participants = slices.DeleteFunc(txn.held.participants, func(other participant) bool { return !other.isPreparedAhead })
 		}
-		d.txns.fail(txn, ending{outcome: model.OutcomeConditionFailed, detail: txn.program.failure})
-	case txn.primary == noPrimary:
+		d.txns.fail(txn, ending{outcome: model.OutcomeConditionFailed, detail: txn.pipeline.program.failure})
+	case txn.commit.primary == noPrimary:
 		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
 	default:
 		txn.becomeDeciding()

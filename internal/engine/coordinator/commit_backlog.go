@@ -21,15 +21,22 @@ func (b *commitBacklog) isFull() bool {
 	return *b.loopByteCount > maxCommitBacklogBytes && b.byteCount >= minBlockedSessionBytes
 }
 
+// backlogShare is one transaction's part of a commitBacklog.
+type backlogShare struct {
+	// backlog is that of the Input of the transaction's last call.
+	backlog   *commitBacklog
+	byteCount int
+}
+
 func (b *commitBacklog) addCommit(txn *transaction, writeBytes int) {
-	txn.backlogBytes = writeBytes
+	txn.backlogShare.byteCount = writeBytes
 	b.byteCount += writeBytes
 	*b.loopByteCount += writeBytes
 }
 
 func (b *commitBacklog) removeCommit(txn *transaction) {
-	b.byteCount -= txn.backlogBytes
-	*b.loopByteCount -= txn.backlogBytes
+	b.byteCount -= txn.backlogShare.byteCount
+	*b.loopByteCount -= txn.backlogShare.byteCount
 	if len(b.waiters) > 0 && !b.isFull() {
 		for _, waiter := range b.waiters {
 			waiter()

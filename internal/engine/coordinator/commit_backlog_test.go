@@ -12,9 +12,9 @@ import (
 func TestBacklogOfCommitsBlocksOnlyItsSessionsUntilItShrinks(t *testing.T) {
 	c := newTestCoordinator()
 	txns := startLargeCommits(c, maxCommitBacklogBytes/model.MaxValueBytes-1)
-	require.False(t, txns[0].session.IsBlocked())
+	require.False(t, txns[0].client.session.IsBlocked())
 	txns = append(txns, startLargeCommits(c, 2)...)
-	flooding, notifiedCount := txns[len(txns)-1].session, 0
+	flooding, notifiedCount := txns[len(txns)-1].client.session, 0
 	require.True(t, flooding.IsBlocked())
 	require.False(t, c.OpenSession(func(*pb.Reply) {}).IsBlocked())
 
@@ -35,9 +35,9 @@ func TestBacklogOfBulkCommitsBlocksOnlyTheBulkInput(t *testing.T) {
 		txn = beginTestTxn(c, makeBeginCall("{0}a"))
 		grantRequest(c, txn)
 		writes := []*pb.Write{{Key: []byte("{0}a"), Value: make([]byte, model.MaxValueBytes)}}
-		txn.session.Bulk.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, Writes: writes})
+		txn.client.session.Bulk.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, Writes: writes})
 	}
-	require.True(t, txn.session.Bulk.IsBlocked())
-	require.False(t, txn.session.IsBlocked())
-	require.False(t, startTestCommit(c, "{0}b", minBlockedSessionBytes).session.IsBlocked())
+	require.True(t, txn.client.session.Bulk.IsBlocked())
+	require.False(t, txn.client.session.IsBlocked())
+	require.False(t, startTestCommit(c, "{0}b", minBlockedSessionBytes).client.session.IsBlocked())
 }

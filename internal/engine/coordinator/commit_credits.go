@@ -9,7 +9,7 @@ import (
 
 // convertCommitDeadline returns wire.CommitRequest.Deadline.
 func (d *commitDriver) convertCommitDeadline(txn *transaction) model.Timestamp {
-	deadline, context := txn.commitDeadline, d.txns.context
+	deadline, context := txn.commit.deadline, d.txns.context
 	if deadline == 0 {
 		return 0
 	}
@@ -29,7 +29,7 @@ func (d *commitDriver) sendOrQueueRequest(txn *transaction, held *participant) {
 	default:
 		held.queuedLeader = leader
 		mark := link.Enqueue(credit.Work{
-			Class: txn.ticket.GetClass(), ByteCount: len(held.commitRequest), Deadline: txn.commitDeadline,
+			Class: txn.ticket.GetClass(), ByteCount: len(held.commitRequest), Deadline: txn.commit.deadline,
 			Run: func() { d.sendQueuedRequest(txn, shard, leader) },
 		})
 		txn.ticket.Mark(admission.Bottleneck{Resource: mark.Cause, Node: mark.Node}, mark.Weight)
@@ -37,7 +37,7 @@ func (d *commitDriver) sendOrQueueRequest(txn *transaction, held *participant) {
 }
 
 func (d *commitDriver) sendQueuedRequest(txn *transaction, shard model.ShardID, leader model.NodeID) {
-	held := txn.findParticipant(shard)
+	held := txn.held.findParticipant(shard)
 	if held == nil || held.queuedLeader != leader {
 		return
 	}
@@ -55,7 +55,7 @@ func (d *commitDriver) sendRequest(txn *transaction, held *participant, leader m
 	d.encoded = wire.Encoded{PayloadKind: wire.KindCommitRequest, Payload: held.commitRequest}
 	link, route, context := d.links.Get(leader), wire.Route(held.shard), d.txns.context
 	link.Reserve(route, len(held.commitRequest))
-	if isDelayed := link.Send(route, credit.Values, &d.encoded, len(held.commitRequest)); isDelayed && txn.commitDeadline != 0 {
-		context.Schedule(max(txn.commitDeadline-context.Now(), 1), func() { link.FlushValues(route) }) // See credit.Work.Deadline.
+	if isDelayed := link.Send(route, credit.Values, &d.encoded, len(held.commitRequest)); isDelayed && txn.commit.deadline != 0 {
+		context.Schedule(max(txn.commit.deadline-context.Now(), 1), func() { link.FlushValues(route) }) // See credit.Work.Deadline.
 	}
 }

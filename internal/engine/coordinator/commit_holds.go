@@ -4,27 +4,10 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
-
-// orderPoint is the instant at which a transaction takes its position in the serial order: it has all its locks,
-// and is about to send the first request that lets a shard release one. A snapshot has the transactions that
-// passed theirs before the snapshot's own instant.
-type orderPoint struct {
-	// holdCount is the number of holds that keep the transaction from passing. Without them, two shards of one
-	// snapshot could get different answers about it.
-	holdCount uint16
-	isPassed  bool
-}
-
-// tryPass reports whether the transaction may send its commit requests.
-func (p *orderPoint) tryPass() bool {
-	p.isPassed = p.isPassed || p.holdCount == 0 || seededbug.IsActive(seededbug.NoCommitHold)
-	return p.isPassed
-}
 
 type holdKey struct {
 	shard  model.ShardID
@@ -62,7 +45,7 @@ func (h *commitHolder) handleHold(from model.NodeID, request *wire.CommitHold) {
 	var held []*transaction
 	request.Txns = slices.DeleteFunc(request.Txns, func(id model.TxnID) bool {
 		txn := h.txns.find(id)
-		if txn == nil || txn.order.isPassed {
+		if txn == nil || txn.commit.order.isPassed {
 			return true
 		}
 		held = append(held, txn)
@@ -70,7 +53,7 @@ func (h *commitHolder) handleHold(from model.NodeID, request *wire.CommitHold) {
 	})
 	if request.Duration > 0 && len(held) > 0 {
 		for _, txn := range held {
-			txn.order.holdCount++
+			txn.commit.order.holdCount++
 		}
 		h.holds[key] = commitHold{held, h.context.Schedule(request.Duration, func() { h.endHold(key) })}
 	}
@@ -79,7 +62,7 @@ func (h *commitHolder) handleHold(from model.NodeID, request *wire.CommitHold) {
 
 func (h *commitHolder) isResuming(id model.TxnID) bool {
 	txn := h.txns.find(id)
-	return txn != nil && txn.isResuming()
+	return txn != nil && txn.lifecycle.isResuming()
 }
 
 func (h *commitHolder) endHold(key holdKey) {
@@ -87,7 +70,7 @@ func (h *commitHolder) endHold(key holdKey) {
 	delete(h.holds, key)
 	hold.timer.Stop()
 	for _, txn := range hold.txns {
-		if txn.order.holdCount--; txn.order.holdCount == 0 && txn.isCommitting() {
+		if txn.commit.order.holdCount--; txn.commit.order.holdCount == 0 && txn.lifecycle.isCommitting() {
 			h.commits.sendRequests(txn, nil)
 		}
 	}

@@ -19,7 +19,7 @@ func (d *commitDriver) assignWrites(txn *transaction, writes []*pb.Write) (write
 		if size := len(write.GetValue()); size > model.MaxValueBytes {
 			return 0, makeInvalid("writes[%d]: value has %d bytes; the limit is %d", index, size, model.MaxValueBytes)
 		}
-		held := txn.findParticipant(d.routes.findShard(write.GetKey()))
+		held := txn.held.findParticipant(d.routes.findShard(write.GetKey()))
 		if held == nil {
 			return 0, makeInvalid("writes[%d]: key %q is not locked in exclusive mode", index, write.GetKey())
 		}
@@ -36,17 +36,17 @@ func (d *commitDriver) assignWrites(txn *transaction, writes []*pb.Write) (write
 // encodeRequests stores the requests of the current state, all in one allocation.
 func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writeBytes int) {
 	const bytesPerRequest, bytesPerWrite = 32, 4
-	buffer := make([]byte, 0, writeBytes+bytesPerWrite*len(writes)+bytesPerRequest*len(txn.participants))
+	buffer := make([]byte, 0, writeBytes+bytesPerWrite*len(writes)+bytesPerRequest*len(txn.held.participants))
 	request := &d.request
-	for index := range txn.participants {
-		held := &txn.participants[index]
-		if held.isPreparedAhead != txn.isPreparingAhead() {
+	for index := range txn.held.participants {
+		held := &txn.held.participants[index]
+		if held.isPreparedAhead != txn.lifecycle.isPreparingAhead() {
 			continue
 		}
 		*request = wire.CommitRequest{
-			Serial: d.txns.nextSerial(), Txn: txn.id, Owner: txn.owner, Token: held.token, Primary: txn.primary,
+			Serial: d.txns.nextSerial(), Txn: txn.id, Owner: txn.owner, Token: held.token, Primary: txn.commit.primary,
 			Class: txn.ticket.GetClass(), Deadline: d.convertCommitDeadline(txn),
-			IsPipelined: txn.program != nil, HasClaimableRead: held.hasClaimableRead,
+			IsPipelined: txn.pipeline.program != nil, HasClaimableRead: held.hasClaimableRead,
 			Participants: request.Participants[:0], Writes: request.Writes[:0],
 		}
 		for writeIndex, write := range writes {
@@ -54,10 +54,10 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 				request.Writes = append(request.Writes, convertWrite(write))
 			}
 		}
-		if held.shard == txn.primary {
+		if held.shard == txn.commit.primary {
 			request.Staging = chooseStaging(txn, held, len(writes), writeBytes)
-			for _, other := range txn.participants {
-				if other.hasWrites && other.shard != txn.primary {
+			for _, other := range txn.held.participants {
+				if other.hasWrites && other.shard != txn.commit.primary {
 					request.Participants = append(request.Participants, other.shard)
 				}
 			}

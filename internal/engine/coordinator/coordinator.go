@@ -184,7 +184,7 @@ func (c *Coordinator) HandleLinkReset(peer model.NodeID) {
 
 func (c *Coordinator) repeatRequests(shardMask uint64, isAffected func(model.ShardID) bool) {
 	for txn := range c.txns.listTxnsOn(shardMask) {
-		if txn.isResuming() {
+		if txn.lifecycle.isResuming() {
 			c.resumes.sendClaims(txn, isAffected)
 			continue
 		}
@@ -194,9 +194,9 @@ func (c *Coordinator) repeatRequests(shardMask uint64, isAffected func(model.Sha
 			c.admitter.handleRouteReady(txn)
 		case txn.isTrying():
 			c.locks.sendTries(txn, isAffected)
-		case txn.hasLockCall() && isAffected(txn.call.shard):
+		case txn.lifecycle.hasLockCall() && isAffected(txn.call.shard):
 			c.locks.sendRequest(txn)
-		case txn.hasCommitRequests():
+		case txn.lifecycle.hasCommitRequests():
 			c.commits.sendRequests(txn, isAffected)
 		}
 	}
@@ -211,7 +211,7 @@ func (c *Coordinator) handleClaimReply(reply *wire.ClaimReply) {
 	c.Router.MarkAlive(reply.Shard)
 	switch txn := c.txns.find(reply.Txn); {
 	case txn == nil || txn.owner != reply.Owner:
-	case txn.isResuming():
+	case txn.lifecycle.isResuming():
 		c.resumes.handleReply(txn, reply)
 	default:
 		c.claims.handleReply(txn, reply)
@@ -239,14 +239,14 @@ func (c *Coordinator) scheduleCheck() {
 func (c *Coordinator) checkPendingRequests() {
 	c.maxAges = MaxAges{}
 	for txn := range c.txns.listTxns {
-		if txn.isResuming() {
+		if txn.lifecycle.isResuming() {
 			c.resumes.checkResume(txn)
 		} else {
 			c.claims.checkClaims(txn)
 		}
-		if txn.hasLockCall() || txn.isAwaitingRoute() {
+		if txn.lifecycle.hasLockCall() || txn.isAwaitingRoute() {
 			c.locks.checkCall(txn)
-		} else if txn.hasCommitRequests() {
+		} else if txn.lifecycle.hasCommitRequests() {
 			c.commits.checkCommit(txn)
 		}
 		c.locks.scheduleOverdueCheck(txn)

@@ -13,57 +13,30 @@ func convertTimeout(microseconds uint64) time.Duration {
 	return time.Duration(min(microseconds, 1<<51)) * time.Microsecond
 }
 
-// callerLimits has the time limits that the caller has set.
-type callerLimits struct {
-	// idleTimeout, unless it is 0, limits each stay in stateIdle.
-	idleTimeout time.Duration
-	// expiry, unless it is 0, is when a limit of the caller ends the pending call or the idle period.
-	// setState clears it after each, so that it cannot end a later one that has no limit (P9).
-	expiry time.Duration
-	// deadline, unless it is 0, is when the caller will time out. It only affects the order of a queue.
-	deadline time.Duration
-	// periodStart is when the pending call or the idle period began. It only serves statistics.
-	periodStart time.Duration
-}
-
-// limitExpiry makes the pending call expire at expiry, unless it does so earlier.
-func (l *callerLimits) limitExpiry(expiry time.Duration) {
-	if l.expiry == 0 || expiry < l.expiry {
-		l.expiry = expiry
-	}
-}
-
-func (l *callerLimits) startIdlePeriod(now time.Duration) {
-	l.periodStart = now
-	if l.idleTimeout > 0 {
-		l.expiry = now + l.idleTimeout
-	}
-}
-
 // scheduleExpiry starts a timer if txn expires before the next check. A call that
 // is answered in time therefore costs no timer.
 func (c *Coordinator) scheduleExpiry(txn *transaction) {
-	if remaining := txn.expiry - c.Context.Now(); txn.expiry != 0 && remaining < checkInterval {
+	if remaining := txn.limits.expiry - c.Context.Now(); txn.limits.expiry != 0 && remaining < checkInterval {
 		c.Context.Schedule(max(remaining, 1), func() { c.expireIfDue(txn) })
 	}
 }
 
 func (c *Coordinator) expireIfDue(txn *transaction) {
-	switch delay := c.Context.Now() - txn.expiry; {
-	case txn.expiry == 0 || delay < 0 || txn.canExtendGracePeriod():
-	case txn.isResuming():
+	switch delay := c.Context.Now() - txn.limits.expiry; {
+	case txn.limits.expiry == 0 || delay < 0 || txn.canExtendGracePeriod():
+	case txn.lifecycle.isResuming():
 		c.txns.failResume(txn, ending{outcome: model.OutcomeUnavailable, detail: "the resume did not finish within the call's limit"})
-	case txn.isDelayed():
+	case txn.lifecycle.isDelayed():
 		c.admitter.expireDelayedCall(txn)
-	case txn.hasLockCall():
+	case txn.lifecycle.hasLockCall():
 		c.locks.expireCall(txn)
-	case txn.isCommitting():
+	case txn.lifecycle.isCommitting():
 		c.commits.expireCommit(txn)
 	case delay > checkInterval:
 		// This node was paused, so the client's next call may be in its socket.
-		txn.expiry = c.Context.Now() + checkInterval
+		txn.limits.expiry = c.Context.Now() + checkInterval
 	default:
-		detail := fmt.Sprintf("the transaction made no call within its idle timeout of %v", txn.idleTimeout)
+		detail := fmt.Sprintf("the transaction made no call within its idle timeout of %v", txn.limits.idleTimeout)
 		c.txns.fail(txn, ending{outcome: model.OutcomeCanceled, detail: detail})
 	}
 }
@@ -74,8 +47,8 @@ func (d *lockDriver) expireCall(txn *transaction) {
 	l := &txn.call
 	end := ending{outcome: model.OutcomeUnavailable, detail: fmt.Sprintf(
 		"shard %d did not answer the request for key %q within the call's limit", l.shard, l.getPendingKey())}
-	switch mayBeVictim := (txn.mayBeQueued() || txn.mayHaveLostWait) && len(txn.participants) > 0; {
-	case txn.isWithdrawing():
+	switch mayBeVictim := (txn.mayBeQueued() || txn.requests.mayHaveLostWait) && len(txn.held.participants) > 0; {
+	case txn.lifecycle.isWithdrawing():
 		end.outcome = l.withdrawalOutcome
 	case !l.noWait && !mayBeVictim:
 		end.outcome, end.conflict = model.OutcomeLockTimeout, &pb.LockConflict{Key: l.getPendingKey()}
@@ -85,7 +58,7 @@ func (d *lockDriver) expireCall(txn *transaction) {
 
 // expireCommit ends a commit that has not finished within the caller's limit and the grace period.
 func (d *commitDriver) expireCommit(txn *transaction) {
-	if txn.isStaged {
+	if txn.commit.isStaged {
 		txn.detachCommit()
 		return
 	}

@@ -18,8 +18,8 @@ const (
 
 func requireEndAfter(t *testing.T, c *Coordinator, txn *transaction, expectedDelay time.Duration, expected model.Outcome) {
 	t.Helper()
-	require.InDelta(t, expectedDelay, advanceUntil(c, txn.hasEnded), float64(10*time.Millisecond))
-	require.Equal(t, expected.String(), txn.outcome.String())
+	require.InDelta(t, expectedDelay, advanceUntil(c, txn.lifecycle.hasEnded), float64(10*time.Millisecond))
+	require.Equal(t, expected.String(), txn.lifecycle.outcome.String())
 }
 
 func advanceBy(c *Coordinator, duration time.Duration) {
@@ -61,8 +61,8 @@ func TestVictimWithReleasedLocksWaitsForItsDeadlock(t *testing.T) {
 	txn := beginTestTxn(c, makeBeginCall("key"))
 	c.locks.abort(txn, model.OutcomeLockLost)
 	advanceBy(c, 2*model.LimitGracePeriod)
-	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Status: wire.LockFailed, Failure: model.OutcomeDeadlock})
-	require.Equal(t, model.OutcomeDeadlock, txn.outcome)
+	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Status: wire.LockFailed, Failure: model.OutcomeDeadlock})
+	require.Equal(t, model.OutcomeDeadlock, txn.lifecycle.outcome)
 }
 
 func TestNoWaitCallContinuesWhileShardsAnswer(t *testing.T) {
@@ -74,7 +74,7 @@ func TestNoWaitCallContinuesWhileShardsAnswer(t *testing.T) {
 		grantRequest(c, txn)
 	}
 	advanceBy(c, time.Minute)
-	require.True(t, txn.isIdle(), "state is %s", txn.state)
+	require.True(t, txn.lifecycle.isIdle(), "state is %s", txn.lifecycle.state)
 }
 
 func TestCommitLimitReleasesOnlyBeforeTheDecision(t *testing.T) {
@@ -84,7 +84,7 @@ func TestCommitLimitReleasesOnlyBeforeTheDecision(t *testing.T) {
 		txn := beginTestTxn(c, call)
 		grantRequest(c, txn)
 		grantRequest(c, txn)
-		txn.session.HandleCall(&pb.Call{
+		txn.client.session.HandleCall(&pb.Call{
 			Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, Writes: []*pb.Write{{Key: call.Keys[0]}}, TimeoutUs: testLimitMicroseconds,
 		})
 		if isPrepared {
@@ -109,7 +109,7 @@ func TestPauseOfTheCoordinatorIsNotIdleTime(t *testing.T) {
 	txn := beginTestTxn(c, call)
 	grantRequest(c, txn)
 	c.Context.SetTime(c.Context.Now()+time.Second, 1)
-	require.Greater(t, advanceUntil(c, txn.hasEnded), checkInterval)
+	require.Greater(t, advanceUntil(c, txn.lifecycle.hasEnded), checkInterval)
 }
 
 func TestDelayedCallGetsFreeRowAtItsTimeout(t *testing.T) {
@@ -122,11 +122,11 @@ func TestDelayedCallGetsFreeRowAtItsTimeout(t *testing.T) {
 		session.HandleCall(call)
 	}
 	txn := session.txns.Get(callCount)
-	require.True(t, txn.isDelayed())
+	require.True(t, txn.lifecycle.isDelayed())
 	advanceBy(c, time.Millisecond)
 	require.True(t, txn.mayBeQueued())
 	grantRequest(c, txn)
-	require.False(t, txn.hasLockCall() || txn.hasEnded())
+	require.False(t, txn.lifecycle.hasLockCall() || txn.lifecycle.hasEnded())
 }
 
 func TestOverdueCallContinuesUntilItsLeaderIsSilent(t *testing.T) {
@@ -143,7 +143,7 @@ func TestOverdueCallContinuesUntilItsLeaderIsSilent(t *testing.T) {
 			c := newTestCoordinator()
 			txn := beginTestTxn(c, makeBeginCall("{0}held"))
 			grantRequest(c, txn)
-			txn.session.HandleCall(&pb.Call{
+			txn.client.session.HandleCall(&pb.Call{
 				Handle: 1, Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{1}key")},
 				NoWait: test.noWait, TimeoutUs: uint64(test.timeout.Microseconds()),
 			})
@@ -153,14 +153,14 @@ func TestOverdueCallContinuesUntilItsLeaderIsSilent(t *testing.T) {
 				if c.Context.Now() <= failureTime {
 					c.Router.HandleLeaderInfo(3, &wire.LeaderInfo{Shard: 1, Epoch: 1, IsOpening: test.isOpening})
 				}
-				return txn.hasEnded()
+				return txn.lifecycle.hasEnded()
 			})
 			silenceStart := answerDuration
 			if test.isOpening {
 				silenceStart = test.timeout
 			}
 			require.InDelta(t, silenceStart+model.LimitGracePeriod, elapsed, float64(10*time.Millisecond))
-			require.Equal(t, model.OutcomeUnavailable, txn.outcome)
+			require.Equal(t, model.OutcomeUnavailable, txn.lifecycle.outcome)
 		})
 	}
 }

@@ -28,7 +28,9 @@ type deferredRead struct {
 	byteCount int
 }
 
-func (r deferredRead) hasEnded() bool { return !r.txn.hasLockCall() || r.txn.lockCount != r.lockCount }
+func (r deferredRead) hasEnded() bool {
+	return !r.txn.lifecycle.hasLockCall() || r.txn.requests.lockCount != r.lockCount
+}
 
 // deferredReads has the deferred calls of one session, oldest first.
 type deferredReads struct {
@@ -71,9 +73,9 @@ func (r *deferredReads) shouldDefer(call *lockCall) bool {
 // deferCall discards the values of the fully granted call of txn, which stays pending without a request.
 func (r *deferredReads) deferCall(txn *transaction) {
 	call := &txn.call
-	r.queued = append(r.queued, deferredRead{txn, txn.lockCount, int(call.valueBytes)})
+	r.queued = append(r.queued, deferredRead{txn, txn.requests.lockCount, int(call.valueBytes)})
 	clear(call.values)
 	call.deferral, call.delivery = deferralQueued, deliveryUnsent
 	call.grantedCount, call.valueBytes = 0, 0
-	txn.expiry = 0 // The caller's limit applies to waiting for locks.
+	txn.limits.expiry = 0 // The caller's limit applies to waiting for locks.
 }

@@ -20,7 +20,7 @@ func TestDeferredReadsResumeInOrderWithinWindow(t *testing.T) {
 		for handle := range uint64(4) {
 			if txn := session.txns.Get(handle); txn != nil {
 				c.locks.handleReply(&wire.LockReply{
-					Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Token: 1,
+					Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Token: 1,
 					Values: []model.Value{{Data: make([]byte, resumeWindowBytes/2)}},
 				})
 			}

@@ -17,18 +17,18 @@ func TestBackloggedLoopDefersStartsUntilTheirTurnOrTheirLimit(t *testing.T) {
 	plain, canceled := client.beginTxn(new(pb.Call)), client.beginTxn(new(pb.Call))
 	limited, noWait := client.beginTxn(&pb.Call{TimeoutUs: 1000}), client.beginTxn(&pb.Call{NoWait: true})
 	require.Len(t, starts, 3)
-	require.True(t, noWait.isLocking())
-	require.True(t, limited.isDelayed())
+	require.True(t, noWait.lifecycle.isLocking())
+	require.True(t, limited.lifecycle.isDelayed())
 
-	client.session.HandleCall(&pb.Call{Handle: canceled.handle, Operation: pb.Operation_OPERATION_CANCEL})
+	client.session.HandleCall(&pb.Call{Handle: canceled.client.handle, Operation: pb.Operation_OPERATION_CANCEL})
 	require.Equal(t, pb.Outcome_OUTCOME_CANCELED, client.lastReply.GetOutcome())
 	advanceWithLiveShard(c, 2*time.Millisecond)
-	require.True(t, limited.hasLockCall())
-	require.True(t, plain.isDelayed())
+	require.True(t, limited.lifecycle.hasLockCall())
+	require.True(t, plain.lifecycle.isDelayed())
 
 	for _, start := range starts {
 		start()
 	}
-	require.True(t, plain.isLocking())
-	require.False(t, canceled.hasLockCall())
+	require.True(t, plain.lifecycle.isLocking())
+	require.False(t, canceled.lifecycle.hasLockCall())
 }

@@ -79,13 +79,13 @@ func (d *failureLookupDriver) cancelLookup(txn *transaction) {
 }
 
 func (d *failureLookupDriver) reportLockLoss(txn *transaction) {
-	d.sendEnding(txn, ending{outcome: txn.outcome, detail: txn.endDetail})
+	d.sendEnding(txn, ending{outcome: txn.lifecycle.outcome, detail: txn.lifecycle.endDetail})
 }
 
 func (d *failureLookupDriver) sendEnding(txn *transaction, end ending) {
 	delete(d.byNumber, txn.failureLookup.number)
 	d.txns.countOutcome(txn, end.outcome)
-	txn.session.sendEnding(txn, end)
+	txn.client.session.sendEnding(txn, end)
 }
 
 // newFailureLookup returns nil if callShards is empty.

@@ -47,16 +47,16 @@ func beginTestTxn(c *Coordinator, call *pb.Call) *transaction {
 	session := c.OpenSession(func(*pb.Reply) {})
 	session.HandleCall(call)
 	txn := session.txns.Get(call.GetHandle())
-	advanceUntil(c, func() bool { return txn == nil || !txn.isDelayed() })
+	advanceUntil(c, func() bool { return txn == nil || !txn.lifecycle.isDelayed() })
 	return txn
 }
 
 // grantRequest grants the pending request of txn, which has one key. In a round, shard 1 reports a conflict.
 func grantRequest(c *Coordinator, txn *transaction) {
 	if txn.isTrying() {
-		c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Shard: 1})
+		c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Shard: 1})
 	}
-	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Token: 1, Values: []model.Value{{}}})
+	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Token: 1, Values: []model.Value{{}}})
 }
 
 // startTestCommit locks key and calls commit with a value of valueBytes.
@@ -64,6 +64,8 @@ func startTestCommit(c *Coordinator, key string, valueBytes int) *transaction {
 	txn := beginTestTxn(c, makeBeginCall(key))
 	grantRequest(c, txn)
 	writes := []*pb.Write{{Key: []byte(key), Value: make([]byte, valueBytes)}}
-	txn.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, Writes: writes})
+	txn.client.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, Writes: writes})
 	return txn
 }
+
+func isDelayedTxn(txn *transaction) bool { return txn.lifecycle.isDelayed() }

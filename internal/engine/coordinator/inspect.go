@@ -48,23 +48,23 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 		return TxnDescription{ID: id, State: StateEnded}
 	}
 	description := TxnDescription{
-		ID: id, State: StateIdle, Label: txn.label, Priority: txn.priority, Begin: txn.begin,
-		OpenSeconds:  time.Duration(c.Context.NextTimestamp() - txn.begin).Seconds(),
-		StateSeconds: (c.Context.Now() - txn.periodStart).Seconds(),
+		ID: id, State: StateIdle, Label: txn.profile.label, Priority: txn.profile.priority, Begin: txn.profile.begin,
+		OpenSeconds:  time.Duration(c.Context.NextTimestamp() - txn.profile.begin).Seconds(),
+		StateSeconds: (c.Context.Now() - txn.limits.periodStart).Seconds(),
 		Node:         c.Context.Node, ResumeCount: uint32(txn.owner.Generation),
 	}
 	switch {
-	case txn.isResuming():
+	case txn.lifecycle.isResuming():
 		description.State = StateResuming
-	case txn.isDelayed():
+	case txn.lifecycle.isDelayed():
 		description.State = StateDelayed
-	case txn.hasLockCall(), txn.isPreparingAhead():
+	case txn.lifecycle.hasLockCall(), txn.lifecycle.isPreparingAhead():
 		description.State = StateLocking
-	case txn.isCommitting():
+	case txn.lifecycle.isCommitting():
 		description.State = StateCommitting
 	}
-	for index := range txn.participants {
-		description.HeldShards = append(description.HeldShards, txn.participants[index].shard)
+	for index := range txn.held.participants {
+		description.HeldShards = append(description.HeldShards, txn.held.participants[index].shard)
 	}
 	return description
 }

@@ -32,6 +32,10 @@ type lockCall struct {
 	noWait       bool
 	deferral     deferral
 
+	// inlineKeys and inlineKeyBytes back the keys of a short call.
+	inlineKeys     [1]callKey
+	inlineKeyBytes [24]byte
+
 	// isAwaitingRoute is set while a first call is delayed because shard has no route.
 	isAwaitingRoute bool
 	// isAwaitingLoop is set in stateDelayed between the admission and the start; see loop.Context.DeferStart.

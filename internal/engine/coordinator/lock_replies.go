@@ -11,7 +11,7 @@ import (
 
 func (d *lockDriver) findPendingRequest(id model.WaitID) *transaction {
 	txn := d.txns.find(id.Txn)
-	if txn == nil || !txn.mayBeQueued() || txn.nextRequest != id.Request {
+	if txn == nil || !txn.mayBeQueued() || txn.requests.nextNumber != id.Request {
 		return nil
 	}
 	return txn
@@ -158,21 +158,21 @@ func makeShardGrant(reply *wire.LockReply, epoch uint64) shardGrant {
 func (t *transaction) keepGrant(grant shardGrant) {
 	l := &t.call
 	keys := l.keys[l.grantedCount:][:grant.keyCount]
-	t.addParticipant(keys[0].shard, grant.token, grant.epoch)
+	t.held.addParticipant(keys[0].shard, grant.token, grant.epoch)
 	for _, key := range keys {
-		t.grants.appendGrant(loggedGrant{l.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency})
+		t.held.grants.appendGrant(loggedGrant{l.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency})
 	}
-	l.isNextKeyBlocked, t.mayHaveLostWait = false, false
+	l.isNextKeyBlocked, t.requests.mayHaveLostWait = false, false
 	if l.hasWaitNotice || t.owner.Generation == 0 { // A resumed call passes the keys that it already holds before it reaches its wait.
 		l.queuedAt = 0
 	}
-	if grant.hasQueue || grant.dependency > 0 && !t.hasDependency {
+	if grant.hasQueue || grant.dependency > 0 && !t.held.hasDependency {
 		l.contendedKey = keys[0]
-		t.findParticipant(keys[0].shard).isContended = true
+		t.held.findParticipant(keys[0].shard).isContended = true
 	}
-	t.hasDependency = t.hasDependency || grant.dependency > 0
+	t.held.hasDependency = t.held.hasDependency || grant.dependency > 0
 	l.hasWaitNotice = false
-	t.nextRequest += uint32(grant.keyCount)
+	t.requests.nextNumber += uint32(grant.keyCount)
 	l.grantedCount += grant.keyCount
 }
 
@@ -180,20 +180,20 @@ func (t *transaction) keepGrant(grant shardGrant) {
 func (d *lockDriver) continueCall(txn *transaction, values []model.Value) {
 	l := &txn.call
 	switch {
-	case txn.isWithdrawing():
+	case txn.lifecycle.isWithdrawing():
 		d.txns.fail(txn, ending{outcome: l.withdrawalOutcome})
 	case l.valueBytes > model.MaxReadBytes:
 		d.txns.fail(txn, makeReadLimitEnding())
 	case l.grantedCount < l.targetCount:
 		d.requestNextKeys(txn)
-	case txn.program != nil:
+	case txn.pipeline.program != nil:
 		d.pipelines.continueCall(txn, values)
-	case txn.session.reads.shouldDefer(l):
-		txn.session.reads.deferCall(txn)
+	case txn.client.session.reads.shouldDefer(l):
+		txn.client.session.reads.deferCall(txn)
 	default:
 		txn.becomeIdle()
-		txn.startIdlePeriod(d.context.Now())
+		txn.limits.startIdlePeriod(d.context.Now())
 		l.values = nil
-		txn.session.sendRows(txn, values)
+		txn.client.session.sendRows(txn, values)
 	}
 }

@@ -64,7 +64,7 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call) ending {
 // resetCall prepares txn.call for keyCount calls of addKey, whose keys have keyByteCount bytes in total.
 // Growing keyBytes key by key would let a few large calls stall the loop until clients take the node for failed.
 func (d *lockDriver) resetCall(txn *transaction, call *pb.Call, keyCount, keyByteCount int) ending {
-	if total := int(txn.lockCount) + keyCount; total > model.MaxTxnLocks {
+	if total := int(txn.requests.lockCount) + keyCount; total > model.MaxTxnLocks {
 		return makeInvalid("transaction requests %d locks; the limit is %d", total, model.MaxTxnLocks)
 	}
 	l := &txn.call
@@ -73,13 +73,13 @@ func (d *lockDriver) resetCall(txn *transaction, call *pb.Call, keyCount, keyByt
 		keys: slices.Grow(l.keys[:0], keyCount), keyBytes: slices.Grow(l.keyBytes[:0], keyByteCount), targetCount: int32(keyCount),
 		noWait: call.GetNoWait(), queuedAt: model.Timestamp(call.GetFirstSentAt()),
 	}
-	if keyCount > 1 || txn.program != nil { // Otherwise the reply is sent while the grant's frame is valid.
+	if keyCount > 1 || txn.pipeline.program != nil { // Otherwise the reply is sent while the grant's frame is valid.
 		l.values = make([]model.Value, keyCount)
 	}
 	if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {
 		l.deadline = d.context.Now() + timeout
 	}
-	txn.lockCount += int32(keyCount)
+	txn.requests.lockCount += int32(keyCount)
 	return ending{}
 }
 
@@ -92,7 +92,7 @@ func (d *lockDriver) addKey(txn *transaction, key []byte, mode model.Mode) {
 }
 
 func (d *lockDriver) admitCall(txn *transaction) {
-	if len(txn.participants) == 0 {
+	if len(txn.held.participants) == 0 {
 		d.admitter.admitFirstCall(txn)
 	} else {
 		d.startLocking(txn)
@@ -108,9 +108,9 @@ func (d *lockDriver) startLocking(txn *transaction) {
 // waiting, and a call for free rows on many shards takes many round trips.
 func (d *lockDriver) requestNextKeys(txn *transaction) {
 	if l := &txn.call; l.noWait {
-		txn.expiry = d.context.Now() + model.LimitGracePeriod
+		txn.limits.expiry = d.context.Now() + model.LimitGracePeriod
 	} else if l.deadline != 0 {
-		txn.expiry = max(l.deadline, d.context.Now()) + model.LimitGracePeriod
+		txn.limits.expiry = max(l.deadline, d.context.Now()) + model.LimitGracePeriod
 	}
 	d.scheduleOverdueCheck(txn)
 	if txn.call.isNextKeyBlocked || !d.startRound(txn) {
@@ -124,7 +124,7 @@ func (d *lockDriver) startRequest(txn *transaction) {
 	l.shard = l.keys[l.grantedCount].shard
 	l.delivery, l.hasWaitNotice = deliveryUnsent, false
 	txn.detection.EndWait(0)
-	if txn.isWithdrawing() {
+	if txn.lifecycle.isWithdrawing() {
 		d.txns.fail(txn, ending{outcome: l.withdrawalOutcome})
 	} else {
 		d.sendRequest(txn)
@@ -137,7 +137,7 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 	if txn.call.deferral == deferralQueued {
 		return
 	}
-	l, id := &txn.call, model.WaitID{Txn: txn.id, Request: txn.nextRequest}
+	l, id := &txn.call, model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}
 	epoch := d.routes.GetEpoch(l.shard)
 	if epoch == 0 || txn.mayBeQueued() && epoch < l.epoch {
 		d.routes.Watch(l.shard)
@@ -153,23 +153,23 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 	} else {
 		l.delivery = deliverySentOnce
 	}
-	if txn.isWithdrawing() {
+	if txn.lifecycle.isWithdrawing() {
 		d.routes.Send(l.shard, &wire.Withdrawal{Serial: d.txns.nextSerial(), Wait: id, Owner: txn.owner, Outcome: l.withdrawalOutcome})
 		return
 	}
 
 	request := d.makeRequest(txn, getRequestKeys(l.keys[l.grantedCount:l.targetCount]), epoch)
 	l.serial = request.Serial
-	request.QueuedAt, request.IsRequeued, request.NoWait = l.queuedAt, txn.mayHaveLostWait, l.noWait
+	request.QueuedAt, request.IsRequeued, request.NoWait = l.queuedAt, txn.requests.mayHaveLostWait, l.noWait
 	request.IsAdmitted = request.IsAdmitted || l.delivery == deliveryRepeated || l.queuedAt != 0
 	if l.deadline != 0 {
 		request.Timeout = max(l.deadline-d.context.Now(), 1)
 	}
-	if txn.deadline != 0 {
-		request.TimeToDeadline = max(txn.deadline-d.context.Now(), 1)
+	if txn.limits.deadline != 0 {
+		request.TimeToDeadline = max(txn.limits.deadline-d.context.Now(), 1)
 	}
-	for index := range txn.participants {
-		request.HeldShards = append(request.HeldShards, txn.participants[index].shard)
+	for index := range txn.held.participants {
+		request.HeldShards = append(request.HeldShards, txn.held.participants[index].shard)
 	}
 	txn.detection.BeginWait(id, l.shard)
 	d.sendWithCredit(txn, l.shard, request)
@@ -185,13 +185,13 @@ func (d *lockDriver) sendWithCredit(txn *transaction, shard model.ShardID, reque
 func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64) *wire.LockRequest {
 	request := &d.request
 	*request = wire.LockRequest{
-		Serial: d.txns.nextSerial(), Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Epoch: epoch, Owner: txn.owner,
-		Class: txn.ticket.GetClass(), IsAdmitted: txn.nextRequest > 1,
-		Mode: keys[0].mode, Priority: txn.priority, Age: txn.age, Floor: txn.detection.Floor, Hint: txn.detection.Hint,
-		Label: append(request.Label[:0], txn.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
+		Serial: d.txns.nextSerial(), Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Epoch: epoch, Owner: txn.owner,
+		Class: txn.ticket.GetClass(), IsAdmitted: txn.requests.nextNumber > 1,
+		Mode: keys[0].mode, Priority: txn.profile.priority, Age: txn.profile.age, Floor: txn.detection.Floor, Hint: txn.detection.Hint,
+		Label: append(request.Label[:0], txn.profile.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
 	}
-	request.AcceptsProvisional = txn.acceptsProvisional || txn.program != nil // A pipelined call validates before it replies.
-	if held := txn.findParticipant(keys[0].shard); held != nil {
+	request.AcceptsProvisional = txn.requests.acceptsProvisional || txn.pipeline.program != nil // A pipelined call validates before it replies.
+	if held := txn.held.findParticipant(keys[0].shard); held != nil {
 		request.Token = held.token
 	}
 	for _, key := range keys {
@@ -213,26 +213,26 @@ func getRequestKeys(keys []callKey) []callKey {
 // have queued is withdrawn first.
 func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
 	switch {
-	case txn.isLocking() && txn.mayBeQueued():
+	case txn.lifecycle.isLocking() && txn.mayBeQueued():
 		txn.becomeWithdrawing(outcome)
 		if outcome == model.OutcomeCanceled { // A victim also loses its locks, and must wait for its DEADLOCK.
-			txn.limitExpiry(d.context.Now() + model.LimitGracePeriod)
+			txn.limits.limitExpiry(d.context.Now() + model.LimitGracePeriod)
 		}
 		d.sendRequest(txn)
-	case txn.isPreparingAhead():
+	case txn.lifecycle.isPreparingAhead():
 		d.pipelines.commits.abandonCommit(txn, ending{outcome: outcome})
-	case txn.isResuming() && txn.resumption.repeatsSteps && txn.resumption.primary != noPrimary:
+	case txn.lifecycle.isResuming() && txn.resumption.repeatsSteps && txn.resumption.primary != noPrimary:
 		txn.resumption.abortOutcome = cmp.Or(txn.resumption.abortOutcome, outcome)
-	case txn.isResuming() && !txn.resumption.isCommit:
+	case txn.lifecycle.isResuming() && !txn.resumption.isCommit:
 		d.txns.failResume(txn, ending{outcome: outcome})
-	case txn.isLocking(), txn.isDelayed(), txn.isIdle():
+	case txn.lifecycle.isLocking(), txn.lifecycle.isDelayed(), txn.lifecycle.isIdle():
 		d.txns.fail(txn, ending{outcome: outcome})
 	}
 }
 
 // handleLostWait handles a shard's refusal of the pending request. A transaction that holds no lock has lost nothing, and asks again.
 func (d *lockDriver) handleLostWait(txn *transaction) {
-	if len(txn.participants) > 0 {
+	if len(txn.held.participants) > 0 {
 		d.txns.fail(txn, ending{outcome: cmp.Or(txn.call.withdrawalOutcome, model.OutcomeLockLost)})
 	} else {
 		d.replaceRequest(txn)
@@ -243,12 +243,12 @@ func (d *lockDriver) handleLostWait(txn *transaction) {
 // The shard refuses if the transaction may have been a victim.
 func (d *lockDriver) replaceRequest(txn *transaction) {
 	const maxReplacements = 256
-	if txn.nextRequest-txn.owner.GetFirstRequest() > maxReplacements*maxKeysPerRequest {
+	if txn.requests.nextNumber-txn.owner.GetFirstRequest() > maxReplacements*maxKeysPerRequest {
 		d.txns.fail(txn, ending{outcome: model.OutcomeLockLost})
 		return
 	}
-	txn.nextRequest += maxKeysPerRequest
-	txn.mayHaveLostWait = true
+	txn.requests.nextNumber += maxKeysPerRequest
+	txn.requests.mayHaveLostWait = true
 	d.startRequest(txn)
 }
 

@@ -20,6 +20,6 @@ func TestLargeCallAllocatesItsKeysOnce(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	txn := beginTestTxn(c, call)
 	runtime.ReadMemStats(&after)
-	require.True(t, txn.isLocking())
+	require.True(t, txn.lifecycle.isLocking())
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(3*keyBytes*model.MaxTxnLocks))
 }

@@ -9,19 +9,14 @@ import (
 // or its reply is queued at a saturated link, disk or CPU. Only a failure may end the transaction (P9). So the leader is pinged
 // on the control lane, which has no such queue, and each answer restarts the grace period.
 
-// canExtendGracePeriod excludes a timeout before the first lock, which ends with the outcome that its caller has requested.
-func (t *transaction) canExtendGracePeriod() bool {
-	return t.isLocking() && t.expiry != 0 && (t.call.noWait || len(t.participants) > 0)
-}
-
 // scheduleOverdueCheck starts a timer if the call of txn reaches its limit before the next Coordinator.checkPendingRequests.
 func (d *lockDriver) scheduleOverdueCheck(txn *transaction) {
 	now := d.context.Now()
-	timeToLimit := txn.expiry - model.LimitGracePeriod - now
+	timeToLimit := txn.limits.expiry - model.LimitGracePeriod - now
 	if !txn.canExtendGracePeriod() || timeToLimit > checkInterval || txn.call.overdueTimer.IsPending() {
 		return
 	}
-	delay := max(min(max(timeToLimit, 0)+routing.PingInterval, txn.expiry-now), 1)
+	delay := max(min(max(timeToLimit, 0)+routing.PingInterval, txn.limits.expiry-now), 1)
 	txn.call.overdueTimer = d.context.Schedule(delay, func() {
 		if txn.canExtendGracePeriod() {
 			d.checkOverdueCall(txn, d.context.Now() > now+delay+routing.PingInterval)
@@ -38,7 +33,7 @@ func (d *lockDriver) checkOverdueCall(txn *transaction, isTimerLate bool) {
 			silenceStart = min(silenceStart, answerTime)
 		}
 	}
-	if txn.expiry = max(txn.expiry, silenceStart+model.LimitGracePeriod); now >= txn.expiry {
+	if txn.limits.expiry = max(txn.limits.expiry, silenceStart+model.LimitGracePeriod); now >= txn.limits.expiry {
 		d.expireCall(txn)
 	} else {
 		d.scheduleOverdueCheck(txn)

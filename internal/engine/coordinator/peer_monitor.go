@@ -99,7 +99,7 @@ func (m *peerMonitor) checkPeers(txns *txnTable) {
 	if m.isIsolated() && !wasIsolated {
 		isNotified := map[*Session]bool{}
 		for txn := range txns.listTxns {
-			if session := txn.session; session.onIsolation != nil && !isNotified[session] {
+			if session := txn.client.session; session.onIsolation != nil && !isNotified[session] {
 				isNotified[session] = true
 				session.onIsolation()
 			}

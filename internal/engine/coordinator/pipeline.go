@@ -36,7 +36,7 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 	}
 	p := d.txns.programs.takeProgram()
 	p.loadCall(call)
-	txn.program = p
+	txn.pipeline.program = p
 	keyByteCount := 0
 	for index := range p.rows {
 		keyByteCount += len(p.rows[index].key)
@@ -47,8 +47,8 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 	for index := range p.rows {
 		d.locks.addKey(txn, p.rows[index].key, p.rows[index].mode)
 	}
-	if txn.primary = noPrimary; p.primaryKey != nil {
-		txn.primary = d.locks.routes.findShard(p.primaryKey)
+	if txn.commit.primary = noPrimary; p.primaryKey != nil {
+		txn.commit.primary = d.locks.routes.findShard(p.primaryKey)
 		txn.call.targetCount = d.countKeysBeforePrepare(txn)
 	}
 	d.locks.admitCall(txn)
@@ -58,14 +58,14 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 // countKeysBeforePrepare returns the index of the call's last run of keys on the primary, or
 // the number of all keys if no other shard has a write to prepare.
 func (d *pipelineDriver) countKeysBeforePrepare(txn *transaction) int32 {
-	p, keys := txn.program, txn.call.keys
+	p, keys := txn.pipeline.program, txn.call.keys
 	hasOtherWrite := slices.ContainsFunc(p.call.GetWrites(),
-		func(write *pb.Write) bool { return d.locks.routes.findShard(write.GetKey()) != txn.primary })
+		func(write *pb.Write) bool { return d.locks.routes.findShard(write.GetKey()) != txn.commit.primary })
 	for index, step := range p.call.GetSteps() {
-		hasOtherWrite = hasOtherWrite || isWriteStep(step.GetKind()) && keys[p.rowIndexes[index]].shard != txn.primary
+		hasOtherWrite = hasOtherWrite || isWriteStep(step.GetKind()) && keys[p.rowIndexes[index]].shard != txn.commit.primary
 	}
 	count := len(keys)
-	for hasOtherWrite && count > 0 && keys[count-1].shard == txn.primary {
+	for hasOtherWrite && count > 0 && keys[count-1].shard == txn.commit.primary {
 		count--
 	}
 	return int32(count)
@@ -73,11 +73,11 @@ func (d *pipelineDriver) countKeysBeforePrepare(txn *transaction) int32 {
 
 // continueCall runs when the call has its first targetCount keys, whose values lead values.
 func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
-	p, grantedCount := txn.program, int(txn.call.grantedCount)
+	p, grantedCount := txn.pipeline.program, int(txn.call.grantedCount)
 	hasSkipped := p.runSteps(values[:grantedCount])
 	var end ending
 	switch {
-	case txn.isSuspended:
+	case txn.client.isSuspended:
 		txn.becomeIdle()
 	case hasSkipped && p.failure != "": // An earlier step may fail too.
 		d.lockRemainingKeys(txn)
@@ -86,7 +86,7 @@ func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
 	case p.countResultBytes() > model.MaxReadBytes:
 		end = makeReadLimitEnding()
 	case p.failure != "": // The failure is reported once a commit without writes has validated the rows.
-		txn.primary = noPrimary
+		txn.commit.primary = noPrimary
 		end = d.startCommit(txn, nil)
 	default:
 		end = d.startCommit(txn, d.collectWrites(p, grantedCount))
@@ -101,7 +101,7 @@ func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
 }
 
 func (d *pipelineDriver) startCommit(txn *transaction, writes []*pb.Write) ending {
-	txn.lockPoint = d.locks.context.NextTimestamp()
+	txn.pipeline.lockPoint = d.locks.context.NextTimestamp()
 	if !seededbug.IsActive(seededbug.ResumeReleasedRead) {
 		d.markClaimableReads(txn, writes)
 	}
@@ -110,11 +110,11 @@ func (d *pipelineDriver) startCommit(txn *transaction, writes []*pb.Write) endin
 
 // markClaimableReads finds the grants in the client's resume state that are not in writes. It searches only a short list.
 func (d *pipelineDriver) markClaimableReads(txn *transaction, writes []*pb.Write) {
-	sent := grantLog{encoded: txn.grants.encoded[:txn.grants.sentBytes]}
+	sent := grantLog{encoded: txn.held.grants.encoded[:txn.held.grants.sentBytes]}
 	sent.visitGrants(func(grant loggedGrant) {
 		isWritten := len(writes) <= maxStagedLocks &&
 			slices.ContainsFunc(writes, func(write *pb.Write) bool { return bytes.Equal(write.GetKey(), grant.key) })
-		if held := txn.findParticipant(d.locks.routes.findShard(grant.key)); held != nil && !isWritten {
+		if held := txn.held.findParticipant(d.locks.routes.findShard(grant.key)); held != nil && !isWritten {
 			held.hasClaimableRead = true
 		}
 	})
@@ -123,9 +123,9 @@ func (d *pipelineDriver) markClaimableReads(txn *transaction, writes []*pb.Write
 // suspendCall lets the client move a pipelined call that has not begun to commit. The call keeps its
 // locks and its wait, and forwards probes, until another owner claims it or the client cancels it.
 func (d *pipelineDriver) suspendCall(txn *transaction) {
-	if txn.program != nil && !txn.isSuspended && !txn.isCommitting() && !txn.isWithdrawing() {
-		txn.isSuspended, txn.failureLookup = true, nil
-		txn.session.send(&pb.Reply{Handle: txn.handle})
+	if txn.pipeline.program != nil && !txn.client.isSuspended && !txn.lifecycle.isCommitting() && !txn.lifecycle.isWithdrawing() {
+		txn.client.isSuspended, txn.failureLookup = true, nil
+		txn.client.session.send(&pb.Reply{Handle: txn.client.handle})
 	}
 }
 

@@ -25,7 +25,7 @@ func (c *Coordinator) answerLivenessPing(from model.NodeID, ping *wire.LivenessP
 func (t *txnTable) answerBlockerQuery(query *wire.BlockerQuery) *wire.BlockerReply {
 	txn := t.find(query.Blocker)
 	mayBeResumed := txn == nil && (query.Blocker.Coordinator != t.coordinatorID || t.replaced.contains(query.Blocker)) // No release is then on its way.
-	return &wire.BlockerReply{Blocked: query.Blocked, Blocker: query.Blocker, IsOpen: mayBeResumed || txn != nil && !txn.isWithdrawing()}
+	return &wire.BlockerReply{Blocked: query.Blocked, Blocker: query.Blocker, IsOpen: mayBeResumed || txn != nil && !txn.lifecycle.isWithdrawing()}
 }
 
 func (c *Coordinator) abortLookedUpTxns(query *wire.LivenessQuery) {

@@ -30,18 +30,18 @@ func (r *replacedTxns) contains(id model.TxnID) bool { return r.counts[id] > 0 }
 // finishReplaced ends a generation of a transaction that a later one may continue. It releases nothing.
 func (t *txnTable) finishReplaced(txn *transaction) {
 	end := ending{outcome: model.OutcomeLockLost, detail: "the transaction was resumed on another node"}
-	if txn.isCommitting() || txn.isResuming() && (txn.resumption.isCommit || txn.resumption.primary != noPrimary) {
+	if txn.lifecycle.isCommitting() || txn.lifecycle.isResuming() && (txn.resumption.isCommit || txn.resumption.primary != noPrimary) {
 		end.outcome = model.OutcomeUnknown
 	}
 	t.replaced.add(txn.id)
-	txn.isReplaced = true
+	txn.client.isReplaced = true
 	t.finish(txn, end)
 }
 
 // countOutcome counts a failure as OutcomeCanceled if the client has left txn, because it may have continued on another node.
 func (t *txnTable) countOutcome(txn *transaction, outcome model.Outcome) {
 	isFailure := outcome == model.OutcomeLockLost || outcome == model.OutcomeUnavailable || outcome == model.OutcomeUnknown
-	if isFailure && (txn.isReplaced || txn.isResumable && txn.session.isClosed) {
+	if isFailure && (txn.client.isReplaced || txn.client.isResumable && txn.client.session.isClosed) {
 		outcome = model.OutcomeCanceled
 	}
 	t.outcomeCounts[outcome]++

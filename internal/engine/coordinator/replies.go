@@ -26,10 +26,10 @@ type replyBuffer struct {
 
 func (s *Session) startReply(txn *transaction) *pb.Reply {
 	reply := &s.coordinator.replyBuffer.reply
-	*reply = pb.Reply{Handle: txn.handle}
-	if !txn.isIDSent {
-		txn.isIDSent = true
-		reply.TxnId, reply.Age = txn.id.String(), uint64(txn.age)
+	*reply = pb.Reply{Handle: txn.client.handle}
+	if !txn.client.isIDSent {
+		txn.client.isIDSent = true
+		reply.TxnId, reply.Age = txn.id.String(), uint64(txn.profile.age)
 	}
 	return reply
 }
@@ -38,10 +38,10 @@ func (s *Session) sendRows(txn *transaction, values []model.Value) {
 	reply := s.startReply(txn)
 	txn.failureLookup = nil
 	lockPoint := s.coordinator.Context.NextTimestamp()
-	if txn.isResumable {
-		reply.ResumeState = txn.grants.takeUnsent(lockPoint, s.coordinator.Context.ClusterHistory)
+	if txn.client.isResumable {
+		reply.ResumeState = txn.held.grants.takeUnsent(lockPoint, s.coordinator.Context.ClusterHistory)
 	}
-	reply.ContendedKey, reply.Provisional = txn.call.getKey(txn.call.contendedKey), txn.hasDependency
+	reply.ContendedKey, reply.Provisional = txn.call.getKey(txn.call.contendedKey), txn.held.hasDependency
 	s.sendWithRows(reply, values, lockPoint)
 }
 
@@ -62,20 +62,20 @@ func (s *Session) sendWithRows(reply *pb.Reply, values []model.Value, lockPoint 
 
 // sendEnding reports the outcome of txn and frees its handle.
 func (s *Session) sendEnding(txn *transaction, end ending) {
-	s.txns.Delete(txn.handle)
+	s.txns.Delete(txn.client.handle)
 	reply := s.startReply(txn)
 	reply.Outcome, reply.Detail = pb.Outcome(end.outcome), end.detail
 	reply.Conflict, reply.RetryAfterUs = end.conflict, uint64(end.retryAfter.Microseconds())
 	if end.certificate != nil {
 		reply.Deadlock = describeDeadlock(end.certificate)
 	}
-	if txn.program != nil && (end.outcome == model.OutcomeCommitted || end.outcome == model.OutcomeConditionFailed) {
-		s.sendWithRows(reply, txn.program.results, txn.lockPoint)
+	if txn.pipeline.program != nil && (end.outcome == model.OutcomeCommitted || end.outcome == model.OutcomeConditionFailed) {
+		s.sendWithRows(reply, txn.pipeline.program.results, txn.pipeline.lockPoint)
 	} else {
 		s.send(reply)
 	}
-	for range txn.overlappingCallCount {
-		s.sendRefusal(&pb.Call{Handle: txn.handle}, makeInvalid("handle %d already had a call in progress", txn.handle))
+	for range txn.client.overlappingCallCount {
+		s.sendRefusal(&pb.Call{Handle: txn.client.handle}, makeInvalid("handle %d already had a call in progress", txn.client.handle))
 	}
 }
 

@@ -78,7 +78,7 @@ func (d *resumeDriver) restoreIdentity(txn *transaction, resume *pb.Resume) endi
 		return makeInvalid("resume.txn_id %.32q is not the ID of a transaction", resume.GetTxnId())
 	case resume.GetGeneration() == 0 || resume.GetGeneration() > math.MaxUint8:
 		return makeInvalid("resume.generation is %d; it must be 1 to %d", resume.GetGeneration(), math.MaxUint8)
-	case txn.age == 0:
+	case txn.profile.age == 0:
 		return makeInvalid("age is 0, but a resume needs the age of the first reply")
 	case isFutureID(d.context, txn.id):
 		return ending{outcome: model.OutcomeLockLost, detail: "the timestamp in resume.txn_id is over a minute ahead of this node's clock"}
@@ -93,13 +93,13 @@ func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (isComplete
 	if len(state) > 2*maxGrantLogBytes {
 		return false
 	}
-	txn.grants = grantLog{encoded: slices.Clone(state), sentBytes: int32(len(state))}
-	isComplete = txn.grants.visitGrants(func(grant loggedGrant) {
-		txn.lockCount++
-		txn.hasDependency = txn.hasDependency || grant.dependency > 0
-		txn.addParticipant(d.routes.findShard(grant.key), grant.token, grant.epoch)
+	txn.held.grants = grantLog{encoded: slices.Clone(state), sentBytes: int32(len(state))}
+	isComplete = txn.held.grants.visitGrants(func(grant loggedGrant) {
+		txn.requests.lockCount++
+		txn.held.hasDependency = txn.held.hasDependency || grant.dependency > 0
+		txn.held.addParticipant(d.routes.findShard(grant.key), grant.token, grant.epoch)
 	})
-	return isComplete && txn.lockCount > 0 && txn.lockCount <= 2*model.MaxTxnLocks
+	return isComplete && txn.requests.lockCount > 0 && txn.requests.lockCount <= 2*model.MaxTxnLocks
 }
 
 func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
@@ -110,8 +110,8 @@ func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
 	}
 	r.pendingShards = slices.Clone(r.callShards)
 	txn.failureLookup = newFailureLookup(r.callShards)
-	for index := range txn.participants {
-		r.pendingShards = append(r.pendingShards, txn.participants[index].shard)
+	for index := range txn.held.participants {
+		r.pendingShards = append(r.pendingShards, txn.held.participants[index].shard)
 	}
 	slices.Sort(r.pendingShards)
 	r.pendingShards = slices.Compact(r.pendingShards)
@@ -131,7 +131,7 @@ func (d *resumeDriver) deferCall(txn *transaction, call *pb.Call) {
 	r := txn.resumption
 	r.call, r.callTime = call.CloneVT(), d.context.Now()
 	if call.GetNoWait() || call.GetTimeoutUs() > 0 {
-		txn.expiry = r.callTime + convertTimeout(call.GetTimeoutUs()) + model.LimitGracePeriod
+		txn.limits.expiry = r.callTime + convertTimeout(call.GetTimeoutUs()) + model.LimitGracePeriod
 	}
 }
 
@@ -156,8 +156,8 @@ func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardI
 
 // sendReservations reaches the shards other than the primary that have lost the transaction's locks with their leader.
 func (d *resumeDriver) sendReservations(txn *transaction, action wire.ClaimAction, isSelected func(model.ShardID) bool) {
-	for index := range txn.participants {
-		if held := &txn.participants[index]; held.shard != txn.resumption.primary && isSelected(held.shard) && d.claims.needsClaim(txn, held) {
+	for index := range txn.held.participants {
+		if held := &txn.held.participants[index]; held.shard != txn.resumption.primary && isSelected(held.shard) && d.claims.needsClaim(txn, held) {
 			d.claims.sendClaim(txn, held.shard, &wire.Claim{Action: action})
 		}
 	}
@@ -192,9 +192,9 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	r.pendingShards = deleteShard(r.pendingShards, reply.Shard)
 	txn.detection.EndWait(reply.Floor)
 	if reply.Token != 0 {
-		txn.addParticipant(reply.Shard, reply.Token, reply.Epoch)
+		txn.held.addParticipant(reply.Shard, reply.Token, reply.Epoch)
 	} else {
-		txn.participants = slices.DeleteFunc(txn.participants, func(held participant) bool { return held.shard == reply.Shard })
+		txn.held.participants = slices.DeleteFunc(txn.held.participants, func(held participant) bool { return held.shard == reply.Shard })
 	}
 	if reply.QueuedAt != 0 && r.call != nil {
 		r.call.FirstSentAt = uint64(reply.QueuedAt)
@@ -222,29 +222,29 @@ func (d *resumeDriver) hasWritesOn(r *resumption, shard model.ShardID) bool {
 
 func (d *resumeDriver) finishResume(txn *transaction) {
 	// A shard accepts the epochs of another history if their numbers match. Its reply implies a route, and so a known history.
-	if history := txn.grants.clusterHistory; history != 0 && history != d.context.ClusterHistory {
+	if history := txn.held.grants.clusterHistory; history != 0 && history != d.context.ClusterHistory {
 		d.txns.failResume(txn, ending{outcome: model.OutcomeLockLost, detail: "resume.state has locks of another history of the cluster"})
 		return
 	}
 	// Only the client may have received the last lock point. The shards' replies have advanced this clock, so a valid one is near.
-	if txn.grants.lockPoint > d.context.NextTimestamp()+model.Timestamp(2*loop.MaxWallClockOffset) {
+	if txn.held.grants.lockPoint > d.context.NextTimestamp()+model.Timestamp(2*loop.MaxWallClockOffset) {
 		d.txns.failResume(txn, ending{outcome: model.OutcomeLockLost, detail: "the lock point in resume.state is too far ahead of this node's clock"})
 		return
 	}
-	d.context.ObserveTimestamp(txn.grants.lockPoint)
+	d.context.ObserveTimestamp(txn.held.grants.lockPoint)
 	call, elapsed := txn.resumption.call, d.context.Now()-txn.resumption.callTime
-	txn.mayHaveLostWait = txn.resumption.keepsWait()
+	txn.requests.mayHaveLostWait = txn.resumption.keepsWait()
 	txn.becomeIdle()
 	txn.resumption = nil
 	d.claims.reclaimLocks(txn, selectAllShards)
 	if call == nil {
-		txn.startIdlePeriod(d.context.Now())
+		txn.limits.startIdlePeriod(d.context.Now())
 		return
 	}
 	if call.GetTimeoutUs() > 0 {
 		call.TimeoutUs -= min(uint64(elapsed.Microseconds()), call.GetTimeoutUs()-1)
 	}
-	txn.session.startCall(txn, call)
+	txn.client.session.startCall(txn, call)
 }
 
 // announceAbandonment tells the shards of call's keys and grants that its client has given up a transaction of another coordinator.
@@ -282,7 +282,7 @@ func (d *resumeDriver) checkResume(txn *transaction) {
 	index := slices.IndexFunc(shards, func(shard model.ShardID) bool { return !d.routes.confirmRoute(shard) })
 	if d.routes.trackReachability(txn, index < 0) {
 		d.txns.failResume(txn, makeUnavailable(shards[index]))
-	} else if txn.countClaimCheck() {
+	} else if txn.retries.countClaimCheck() {
 		d.sendClaims(txn, selectAllShards)
 	}
 }
@@ -290,7 +290,7 @@ func (d *resumeDriver) checkResume(txn *transaction) {
 // failResume ends a transaction in stateResuming. Only a lookup can tell the outcome of an interrupted commit.
 func (t *txnTable) failResume(txn *transaction, end ending) {
 	for _, shard := range txn.resumption.callShards { // The interrupted call may hold or await a lock there.
-		txn.addParticipant(shard, 0, 0)
+		txn.held.addParticipant(shard, 0, 0)
 	}
 	t.sendReleases(txn, end.outcome)
 	if txn.resumption.primary != noPrimary {

@@ -14,7 +14,7 @@ func TestRepeatedRedirectDoesNotHideLostWaitFromNewEpoch(t *testing.T) {
 	grantRequest(c, txn)
 	call := makeBeginCall("{0}requested")
 	call.Begin = false
-	txn.session.HandleCall(call)
+	txn.client.session.HandleCall(call)
 	redirected := c.locks.request
 	c.HandleRedirectedRequest(&redirected)
 

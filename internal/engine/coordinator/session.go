@@ -63,7 +63,7 @@ func (s *Session) closeTxns(keepsResumable bool) {
 	s.txns = flatmap.Map[uint64, *transaction]{}
 	s.isClosed, s.send, s.onIsolation, s.quotas.send = true, func(*pb.Reply) {}, nil, nil
 	for _, handle := range slices.Sorted(txns.Keys) {
-		if txn := txns.Get(handle); !keepsResumable || !txn.isResumable {
+		if txn := txns.Get(handle); !keepsResumable || !txn.client.isResumable {
 			s.coordinator.locks.abort(txn, model.OutcomeCanceled)
 		}
 	}
@@ -100,30 +100,30 @@ func (s *Session) handleCall(input *Input, call *pb.Call) {
 	case call.GetOperation() == pb.Operation_OPERATION_CANCEL:
 		if txn != nil {
 			c.locks.abort(txn, model.OutcomeCanceled)
-			if txn.hasEnded() {
-				s.txns.Delete(txn.handle)
+			if txn.lifecycle.hasEnded() {
+				s.txns.Delete(txn.client.handle)
 			}
 		}
 	case txn == nil:
 		s.beginTxn(input, call)
 	case call.GetOperation() == pb.Operation_OPERATION_RESUME:
 		c.locks.abort(txn, model.OutcomeCanceled) // The handle is in use, and the call has no reply.
-	case txn.hasEnded():
-		s.sendEnding(txn, ending{outcome: txn.outcome, detail: txn.endDetail})
-	case txn.isSuspended:
-		s.sendRefusal(call, makeInvalid("handle %d is suspended, and accepts only CANCEL", txn.handle))
+	case txn.lifecycle.hasEnded():
+		s.sendEnding(txn, ending{outcome: txn.lifecycle.outcome, detail: txn.lifecycle.endDetail})
+	case txn.client.isSuspended:
+		s.sendRefusal(call, makeInvalid("handle %d is suspended, and accepts only CANCEL", txn.client.handle))
 		c.locks.abort(txn, model.OutcomeCanceled)
 	case txn.hasPendingCall():
 		// The pending call's reply must come first, because only it knows whether a commit happened.
-		txn.overlappingCallCount++
+		txn.client.overlappingCallCount++
 		c.locks.abort(txn, model.OutcomeCanceled)
 	case call.GetBegin():
-		s.endIdle(txn, makeInvalid("begin is set, but handle %d is in use", txn.handle))
-	case txn.isResuming():
-		txn.backlog = &input.commits
+		s.endIdle(txn, makeInvalid("begin is set, but handle %d is in use", txn.client.handle))
+	case txn.lifecycle.isResuming():
+		txn.backlogShare.backlog = &input.commits
 		c.resumes.deferCall(txn, call)
 	default:
-		txn.backlog = &input.commits
+		txn.backlogShare.backlog = &input.commits
 		s.startCall(txn, call)
 	}
 }
@@ -145,23 +145,23 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 		return
 	}
 	txn := &transaction{
-		clientLink:   clientLink{session: s, handle: call.GetHandle(), isResumable: call.GetResumable() || call.GetResume() != nil},
-		txnProfile:   txnProfile{label: call.GetLabel(), priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge())},
-		callerLimits: callerLimits{idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), deadline: request.Deadline, periodStart: c.Context.Now()},
-		lockProgress: lockProgress{acceptsProvisional: call.GetAcceptsProvisional() || seededbug.IsActive(seededbug.ProvisionalForAll)},
+		client:   clientLink{session: s, handle: call.GetHandle(), isResumable: call.GetResumable() || call.GetResume() != nil},
+		profile:  txnProfile{label: call.GetLabel(), priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge())},
+		limits:   callerLimits{idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), deadline: request.Deadline, periodStart: c.Context.Now()},
+		requests: lockRequests{acceptsProvisional: call.GetAcceptsProvisional() || seededbug.IsActive(seededbug.ProvisionalForAll)},
 	}
-	txn.backlog = &input.commits
+	txn.backlogShare.backlog = &input.commits
 	txn.ticket.Open(txn, limiter, request)
-	s.txns.Set(txn.handle, txn)
+	s.txns.Set(txn.client.handle, txn)
 	if call.GetResume() == nil {
 		c.txns.add(txn, call.GetTxnSequence())
 		s.startCall(txn, call)
 	} else if end := c.resumes.startResume(txn, call); end.outcome != model.OutcomeOpen {
-		s.txns.Delete(txn.handle)
+		s.txns.Delete(txn.client.handle)
 		s.refuseBegin(call, end)
 	}
 	c.scheduleCheck()
-	if txn.isDelayed() {
+	if txn.lifecycle.isDelayed() {
 		c.scheduleExpiry(txn)
 		s.quotas.addDelayedTxn(c.Context, txn)
 	}
@@ -176,9 +176,10 @@ func (s *Session) refuseBegin(call *pb.Call, end ending) {
 	if call.GetOperation() != pb.Operation_OPERATION_RESUME {
 		s.sendRefusal(call, end)
 	} else if !s.isAtTxnLimit(resumeLimitFactor + 1) {
-		refused := &transaction{clientLink: clientLink{session: s, handle: call.GetHandle(), isIDSent: true}, endDetail: end.detail}
+		refused := &transaction{client: clientLink{session: s, handle: call.GetHandle(), isIDSent: true}}
+		refused.lifecycle.endDetail = end.detail
 		refused.becomeEnded(end.outcome)
-		s.txns.Set(refused.handle, refused)
+		s.txns.Set(refused.client.handle, refused)
 	}
 }
 
@@ -221,8 +222,8 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	var end ending
 	// The reply of a shard on this loop is handled right after the current batch of calls.
 	s.coordinator.txns.bySequence.Prefetch(txn.id.Sequence)
-	prefetch.LoadSlice(txn.grants.encoded[len(txn.grants.encoded):cap(txn.grants.encoded)])
-	txn.unreachableChecks, txn.periodStart = 0, s.coordinator.Context.Now()
+	prefetch.LoadSlice(txn.held.grants.encoded[len(txn.held.grants.encoded):cap(txn.held.grants.encoded)])
+	txn.retries.unreachableChecks, txn.limits.periodStart = 0, s.coordinator.Context.Now()
 	s.coordinator.admitter.chargeCall(txn, call)
 	switch call.GetOperation() {
 	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER:
@@ -231,10 +232,10 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 		end = s.coordinator.pipelines.startCall(txn, call)
 	case pb.Operation_OPERATION_COMMIT:
 		if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {
-			txn.commitDeadline = s.coordinator.Context.Now() + timeout
+			txn.commit.deadline = s.coordinator.Context.Now() + timeout
 		}
-		if end = s.coordinator.commits.startCommit(txn, call.GetWrites()); txn.commitDeadline != 0 {
-			txn.expiry = txn.commitDeadline + model.LimitGracePeriod
+		if end = s.coordinator.commits.startCommit(txn, call.GetWrites()); txn.commit.deadline != 0 {
+			txn.limits.expiry = txn.commit.deadline + model.LimitGracePeriod
 		}
 	case pb.Operation_OPERATION_ROLLBACK:
 		end.outcome = model.OutcomeRolledBack

@@ -31,11 +31,11 @@ func (r shardRoutes) confirmRoute(shard model.ShardID) (isReady bool) {
 // trackReachability reports whether txn has now been without a route for Timers.Unavailable.
 // It counts checks and not time, so that a pause of this node does not end transactions.
 func (r shardRoutes) trackReachability(txn *transaction, isReachable bool) (isUnavailable bool) {
-	txn.unreachableChecks++
+	txn.retries.unreachableChecks++
 	if isReachable {
-		txn.unreachableChecks = 0
+		txn.retries.unreachableChecks = 0
 	}
-	return time.Duration(txn.unreachableChecks)*checkInterval > r.cluster.Timers.Unavailable
+	return time.Duration(txn.retries.unreachableChecks)*checkInterval > r.cluster.Timers.Unavailable
 }
 
 func makeUnavailable(shard model.ShardID) ending {

@@ -18,7 +18,7 @@ const (
 
 // chooseStaging excludes a claimable read, because the next holder of that row could commit without the staged commit.
 func chooseStaging(txn *transaction, primary *participant, writeCount, writeBytes int) wire.Staging {
-	if primary.hasClaimableRead || writeBytes > maxStagedBytes || max(int(txn.lockCount), writeCount) > maxStagedLocks {
+	if primary.hasClaimableRead || writeBytes > maxStagedBytes || max(int(txn.requests.lockCount), writeCount) > maxStagedLocks {
 		return wire.StagingForbidden
 	}
 	return wire.StagingAllowed
@@ -27,18 +27,18 @@ func chooseStaging(txn *transaction, primary *participant, writeCount, writeByte
 // stageCommit lets a contended primary pass its rows on while the other shards vote. Their next holders cannot commit
 // without txn, so from here on only a fault may abort it (P9): it is ordered, its writes are valid, and it outlives its limit.
 func (d *commitDriver) stageCommit(txn *transaction, writes []*pb.Write) {
-	primary := txn.findParticipant(txn.primary)
-	if primary == nil || !primary.isContended || !txn.isPreparing() || !txn.order.isPassed || txn.owner.Generation > 0 {
+	primary := txn.held.findParticipant(txn.commit.primary)
+	if primary == nil || !primary.isContended || !txn.lifecycle.isPreparing() || !txn.commit.order.isPassed || txn.owner.Generation > 0 {
 		return
 	}
 	request := &d.request
 	if d.codec.Decode(primary.commitRequest, request) == nil && request.Staging == wire.StagingAllowed &&
-		txn.grants.coversWrites(writes) && d.findUnreachable(txn) == nil && !d.hasStagedReadElsewhere(txn) {
-		txn.isStaged, request.Staging, request.Participants = true, wire.StagingOnly, request.Participants[:0]
-		for index := range txn.participants {
-			request.Participants = append(request.Participants, txn.participants[index].shard)
+		txn.held.grants.coversWrites(writes) && d.findUnreachable(txn) == nil && !d.hasStagedReadElsewhere(txn) {
+		txn.commit.isStaged, request.Staging, request.Participants = true, wire.StagingOnly, request.Participants[:0]
+		for index := range txn.held.participants {
+			request.Participants = append(request.Participants, txn.held.participants[index].shard)
 		}
-		d.links.Get(d.routes.GetLeader(txn.primary)).Acquire(wire.Route(txn.primary), d.routes.Send(txn.primary, request))
+		d.links.Get(d.routes.GetLeader(txn.commit.primary)).Acquire(wire.Route(txn.commit.primary), d.routes.Send(txn.commit.primary, request))
 	}
 	clear(request.Writes)
 }
@@ -46,8 +46,8 @@ func (d *commitDriver) stageCommit(txn *transaction, writes []*pb.Write) {
 // hasStagedReadElsewhere reports whether a shard other than the primary may refuse txn for a lost staged commit. If txn were
 // staged, its own readers would be lost in turn, and one fault could abort transactions on hot rows without end (P9).
 func (d *commitDriver) hasStagedReadElsewhere(txn *transaction) (exists bool) {
-	txn.grants.visitGrants(func(grant loggedGrant) {
-		exists = exists || grant.dependency == wire.UnknownDependency && d.routes.findShard(grant.key) != txn.primary
+	txn.held.grants.visitGrants(func(grant loggedGrant) {
+		exists = exists || grant.dependency == wire.UnknownDependency && d.routes.findShard(grant.key) != txn.commit.primary
 	})
 	return exists
 }
@@ -65,7 +65,7 @@ func (l *grantLog) coversWrites(writes []*pb.Write) bool {
 
 // detachCommit answers the commit call with OUTCOME_UNKNOWN. The commit continues, as after the end of its session.
 func (t *transaction) detachCommit() {
-	t.session.sendEnding(t, ending{outcome: model.OutcomeUnknown})
-	t.session, t.expiry = t.session.coordinator.OpenSession(nil), 0
-	t.session.Close()
+	t.client.session.sendEnding(t, ending{outcome: model.OutcomeUnknown})
+	t.client.session, t.limits.expiry = t.client.session.coordinator.OpenSession(nil), 0
+	t.client.session.Close()
 }

@@ -15,9 +15,9 @@ import (
 func startTwoShardCommit(c *Coordinator, hasQueue bool, secondWrite *pb.Write) *transaction {
 	txn := beginTestTxn(c, makeBeginCall("{1}cold"))
 	grantRequest(c, txn)
-	txn.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, Keys: [][]byte{[]byte("{0}hot")}})
-	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Token: 1, Values: []model.Value{{}}, HasQueue: hasQueue})
-	txn.session.HandleCall(&pb.Call{
+	txn.client.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, Keys: [][]byte{[]byte("{0}hot")}})
+	c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Token: 1, Values: []model.Value{{}}, HasQueue: hasQueue})
+	txn.client.session.HandleCall(&pb.Call{
 		Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, TimeoutUs: testLimitMicroseconds, Writes: []*pb.Write{{Key: []byte("{0}hot")}, secondWrite},
 	})
 	return txn
@@ -25,7 +25,7 @@ func startTwoShardCommit(c *Coordinator, hasQueue bool, secondWrite *pb.Write) *
 
 func TestOnlySmallValidCommitsOfContendedRowsAreStaged(t *testing.T) {
 	isStaged := func(hasQueue bool, key string, valueBytes int) bool {
-		return startTwoShardCommit(newTestCoordinator(), hasQueue, &pb.Write{Key: []byte(key), Value: make([]byte, valueBytes)}).isStaged
+		return startTwoShardCommit(newTestCoordinator(), hasQueue, &pb.Write{Key: []byte(key), Value: make([]byte, valueBytes)}).commit.isStaged
 	}
 	require.True(t, isStaged(true, "{1}cold", 1))
 	require.False(t, isStaged(false, "{1}cold", 1))
@@ -37,11 +37,11 @@ func TestStagedCommitOutlivesItsLimit(t *testing.T) {
 	c := newTestCoordinator()
 	txn := startTwoShardCommit(c, true, &pb.Write{Key: []byte("{1}cold")})
 	var outcomes []pb.Outcome
-	txn.session.send = func(reply *pb.Reply) { outcomes = append(outcomes, reply.GetOutcome()) }
+	txn.client.session.send = func(reply *pb.Reply) { outcomes = append(outcomes, reply.GetOutcome()) }
 	advanceBy(c, testLimit+model.LimitGracePeriod+20*time.Millisecond)
 	c.commits.handleReply(&wire.CommitReply{Txn: txn.id, Shard: 1, Status: wire.CommitVotedYes})
 	c.commits.handleReply(&wire.CommitReply{Txn: txn.id, Shard: 0, Status: wire.CommitApplied})
-	require.Equal(t, model.OutcomeCommitted, txn.outcome)
+	require.Equal(t, model.OutcomeCommitted, txn.lifecycle.outcome)
 	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_UNKNOWN}, outcomes)
 }
 
@@ -53,13 +53,13 @@ func TestReaderOfAnotherShardsStagedValueIsNotStaged(t *testing.T) {
 			{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{1}hot")}},
 			{Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, Writes: []*pb.Write{{Key: call.Keys[0]}}},
 		} {
-			reply := &wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.nextRequest}, Token: 1, Values: []model.Value{{}}, HasQueue: true}
+			reply := &wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Token: 1, Values: []model.Value{{}}, HasQueue: true}
 			if index == stagedIndex {
 				reply.Dependency = wire.UnknownDependency
 			}
 			c.locks.handleReply(reply)
-			txn.session.HandleCall(next)
+			txn.client.session.HandleCall(next)
 		}
-		require.Equal(t, expected, txn.isStaged)
+		require.Equal(t, expected, txn.commit.isStaged)
 	}
 }

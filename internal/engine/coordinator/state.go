@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"fmt"
-
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -47,110 +45,27 @@ func (s state) String() string {
 	return [...]string{"idle", "delayed", "locking", "withdrawing", "preparing", "deciding", "resuming", "preparingAhead", "ended"}[s]
 }
 
-func (t *transaction) isIdle() bool        { return t.state == stateIdle }
-func (t *transaction) isDelayed() bool     { return t.state == stateDelayed }
-func (t *transaction) isLocking() bool     { return t.state == stateLocking }
-func (t *transaction) isWithdrawing() bool { return t.state == stateWithdrawing }
-func (t *transaction) isPreparing() bool   { return t.state == statePreparing }
-func (t *transaction) isDeciding() bool    { return t.state == stateDeciding }
-func (t *transaction) isResuming() bool    { return t.state == stateResuming }
-func (t *transaction) hasEnded() bool      { return t.state == stateEnded }
-func (t *transaction) hasLockCall() bool   { return t.isLocking() || t.isWithdrawing() }
-func (t *transaction) isCommitting() bool  { return t.isPreparing() || t.isDeciding() }
+// lifecycle is the state of a transaction, and the outcome that it has ended with.
+type lifecycle struct {
+	// endDetail explains outcome.
+	endDetail string
+	state     state
+	// outcome is OutcomeOpen until stateEnded.
+	outcome model.Outcome
+}
 
-func (t *transaction) isPreparingAhead() bool { return t.state == statePreparingAhead }
+func (l *lifecycle) isIdle() bool        { return l.state == stateIdle }
+func (l *lifecycle) isDelayed() bool     { return l.state == stateDelayed }
+func (l *lifecycle) isLocking() bool     { return l.state == stateLocking }
+func (l *lifecycle) isWithdrawing() bool { return l.state == stateWithdrawing }
+func (l *lifecycle) isPreparing() bool   { return l.state == statePreparing }
+func (l *lifecycle) isDeciding() bool    { return l.state == stateDeciding }
+func (l *lifecycle) isResuming() bool    { return l.state == stateResuming }
+func (l *lifecycle) hasEnded() bool      { return l.state == stateEnded }
+func (l *lifecycle) hasLockCall() bool   { return l.isLocking() || l.isWithdrawing() }
+func (l *lifecycle) isCommitting() bool  { return l.isPreparing() || l.isDeciding() }
+
+func (l *lifecycle) isPreparingAhead() bool { return l.state == statePreparingAhead }
 
 // hasCommitRequests reports whether the transaction waits for replies to commit requests.
-func (t *transaction) hasCommitRequests() bool { return t.isCommitting() || t.isPreparingAhead() }
-
-// hasPendingCall reports whether the client waits for a reply.
-func (t *transaction) hasPendingCall() bool {
-	return t.isDelayed() || t.hasLockCall() || t.hasCommitRequests() || t.isResuming() && t.resumption.call != nil
-}
-
-// isTrying reports whether the lock call is in a tryRound. It is then queued nowhere.
-func (t *transaction) isTrying() bool { return t.isLocking() && t.call.round != nil }
-
-// mayBeQueued reports whether a shard may have received the pending lock request.
-func (t *transaction) mayBeQueued() bool { return t.hasLockCall() && t.call.delivery != deliveryUnsent }
-
-// mayHaveCommitted reports whether the primary may have received the commit request, and has not answered it.
-func (t *transaction) mayHaveCommitted() bool {
-	if !t.isDeciding() {
-		return false
-	}
-	primary := t.findParticipant(t.primary)
-	return primary.isCommitSent && !primary.hasAnswered()
-}
-
-// becomeDelayed requires that the transaction holds no lock, so that it blocks nobody (P9).
-func (t *transaction) becomeDelayed() {
-	t.setState(stateDelayed, (t.isIdle() || t.isDelayed()) && len(t.participants) == 0)
-}
-
-func (t *transaction) becomeLocking() {
-	t.setState(stateLocking, t.isIdle() || t.isDelayed() || t.isPreparingAhead() && !t.hasAwaitedParticipant())
-}
-
-func (t *transaction) becomeIdle() { t.setState(stateIdle, t.isLocking() || t.isResuming()) }
-
-func (t *transaction) becomeResuming(progress *resumption) {
-	t.resumption = progress
-	t.setState(stateResuming, t.isIdle() && t.owner.Generation > 0)
-}
-
-func (t *transaction) becomeWithdrawing(requested model.Outcome) {
-	t.setState(stateWithdrawing, t.isLocking() && t.mayBeQueued())
-	t.call.withdrawalOutcome = requested
-}
-
-func (t *transaction) becomePreparing() {
-	t.setState(statePreparing, (t.isIdle() || t.isLocking() && t.program != nil) && len(t.participants) > 0)
-	t.expiry = 0 // The limit of a pipelined call applies to its locks.
-}
-
-func (t *transaction) becomePreparingAhead() {
-	t.setState(statePreparingAhead, t.isLocking() && t.program != nil)
-	t.expiry = 0
-}
-
-// becomeDeciding requires every other participant's answer. Without it, the primary could commit
-// writes that another shard has not prepared, or reads whose locks were lost.
-func (t *transaction) becomeDeciding() {
-	t.setState(stateDeciding, t.isPreparing() && t.primary != noPrimary && !t.hasAwaitedParticipant())
-}
-
-func (t *transaction) becomeEnded(outcome model.Outcome) {
-	isValid := !t.hasEnded() && outcome != model.OutcomeOpen
-	if outcome == model.OutcomeCommitted {
-		isValid = t.isCommitComplete()
-	}
-	t.setState(stateEnded, isValid)
-	t.outcome = outcome
-}
-
-// isCommitComplete reports whether no shard remains to be asked before the transaction is committed.
-func (t *transaction) isCommitComplete() bool {
-	if t.isResuming() {
-		return t.resumption.primary != noPrimary
-	}
-	if t.isIdle() {
-		return len(t.participants) == 0
-	}
-	isLastStep := t.isDeciding() || t.isPreparing() && t.primary == noPrimary
-	return isLastStep && !t.hasAwaitedParticipant()
-}
-
-func (t *transaction) setState(next state, isValid bool) {
-	if !isValid {
-		panic(fmt.Sprintf("transaction %s: invalid transition from %s to %s", t.id, t.state, next))
-	}
-	wasInCall := t.hasPendingCall()
-	t.state = next
-	if next != stateDelayed {
-		t.leaveSessionBacklog()
-	}
-	if isSameCall := wasInCall && t.hasPendingCall(); !isSameCall {
-		t.expiry = 0
-	}
-}
+func (l *lifecycle) hasCommitRequests() bool { return l.isCommitting() || l.isPreparingAhead() }

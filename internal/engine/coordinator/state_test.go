@@ -27,7 +27,7 @@ func TestOnlyListedTransitionsAreValid(t *testing.T) {
 		"committed without the primary's answer": {func(txn *transaction) { txn.becomeEnded(model.OutcomeCommitted) }, nil},
 	} {
 		for from := range stateEnded + 1 {
-			txn := &transaction{state: from, heldLocks: heldLocks{participants: []participant{{commitRequest: []byte{1}}}}}
+			txn := &transaction{lifecycle: lifecycle{state: from}, held: heldLocks{participants: []participant{{commitRequest: []byte{1}}}}}
 			txn.call.delivery = deliverySentOnce
 			requireResult := require.Panics
 			if slices.Contains(test.validFrom, from) {

@@ -1,106 +1,83 @@
 package coordinator
 
 import (
-	"time"
-
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 )
 
-// transaction is one attempt. state.go has its lifecycle.
+// transaction is one attempt. Each part keeps its own invariants. Only the queries below and
+// the transitions in transitions.go, which involve several parts, are methods of the whole.
 type transaction struct {
-	id    model.TxnID
-	owner model.Owner
-	state state
-	// outcome is OutcomeOpen until stateEnded.
-	outcome model.Outcome
-	// endDetail explains outcome.
-	endDetail string
+	id        model.TxnID
+	owner     model.Owner
+	lifecycle lifecycle
+	client    clientLink
+	profile   txnProfile
+	limits    callerLimits
+	retries   retryCounters
+	requests  lockRequests
 	// listIndex is the index in txnTable.list, until stateEnded.
 	listIndex int32
-	// begin is the time of the first call, which a reserved ID predates. After a resume it is a lower bound.
-	begin model.Timestamp
-
-	clientLink
-	txnProfile
-	callerLimits
-	retryCounters
-	lockProgress
-	heldLocks
-	commitProgress
-
-	detection deadlock.Transaction
-	ticket    admission.Ticket[*transaction]
+	// call is valid while hasLockCall.
+	call         lockCall
+	held         heldLocks
+	commit       commitProgress
+	pipeline     pipelinedCall
+	backlogShare backlogShare
+	quotaShare   quotaShare
+	detection    deadlock.Transaction
+	ticket       admission.Ticket[*transaction]
 	// resumption is valid while isResuming.
 	resumption *resumption
 	// failureLookup is set from a resume during a lock call until that call is granted.
 	failureLookup *failureLookup
 }
 
-// clientLink connects a transaction to the session that gets its replies.
-type clientLink struct {
-	session *Session
-	handle  uint64
-	// sessionBacklog, unless it is nil, counts the transaction.
-	sessionBacklog *sessionBacklog
-	// isIDSent is set once a reply has carried the ID.
-	isIDSent bool
-	// isResumable means that the client keeps a copy of grants, and may resume the transaction on another node.
-	isResumable bool
-	// isSuspended means that the pipelined call has been answered without an outcome, and must not commit here.
-	isSuspended bool
-	// overlappingCallCount is the number of calls that the client made, wrongly, during the pending one.
-	overlappingCallCount uint32
-	// isReplaced is set once a later owner is known to have the transaction.
-	isReplaced bool
+// hasPendingCall reports whether the client waits for a reply.
+func (t *transaction) hasPendingCall() bool {
+	return t.lifecycle.isDelayed() || t.lifecycle.hasLockCall() || t.lifecycle.hasCommitRequests() || t.lifecycle.isResuming() && t.resumption.call != nil
 }
 
-// txnProfile describes a transaction to shards, which use it to order waits and to choose and report victims.
-type txnProfile struct {
-	label    string
-	age      model.Timestamp
-	priority uint8
+// isTrying reports whether the lock call is in a tryRound. It is then queued nowhere.
+func (t *transaction) isTrying() bool { return t.lifecycle.isLocking() && t.call.round != nil }
+
+// mayBeQueued reports whether a shard may have received the pending lock request.
+func (t *transaction) mayBeQueued() bool {
+	return t.lifecycle.hasLockCall() && t.call.delivery != deliveryUnsent
 }
 
-// retryCounters counts the periodic checks at which a transaction's requests made no progress.
-type retryCounters struct {
-	// unreachableChecks counts the consecutive checks at which the pending call had no route.
-	unreachableChecks int32
-	// claimChecks counts the consecutive checks at which a claim was unanswered.
-	claimChecks uint16
+// mayHaveCommitted reports whether the primary may have received the commit request, and has not answered it.
+func (t *transaction) mayHaveCommitted() bool {
+	if !t.lifecycle.isDeciding() {
+		return false
+	}
+	primary := t.held.findParticipant(t.commit.primary)
+	return primary.isCommitSent && !primary.hasAnswered()
 }
 
-// lockProgress has the pending lock call, and what outlasts each call.
-type lockProgress struct {
-	// nextRequest numbers the pending lock request, or the next one. It never decreases, so
-	// a late reply cannot match a later request.
-	nextRequest uint32
-	lockCount   int32
-	// acceptsProvisional is pb.Call.AcceptsProvisional.
-	acceptsProvisional bool
-	// mayHaveLostWait is set until the next grant if an earlier request for the pending key may have been queued.
-	mayHaveLostWait bool
-	// call is valid while hasLockCall.
-	call lockCall
-	// inlineKeys and inlineKeyBytes back the keys of a short call.
-	inlineKeys     [1]callKey
-	inlineKeyBytes [24]byte
+func (t *transaction) isAwaitingRoute() bool {
+	return t.lifecycle.isDelayed() && t.call.isAwaitingRoute
 }
 
-// commitProgress is the state of a commit, besides that of each participant.
-type commitProgress struct {
-	order orderPoint
-	// commitDeadline, unless it is 0, is the time of the limit that the commit call has set.
-	commitDeadline time.Duration
-	// isStaged means that others may have read the writes of the pending commit. See stageCommit.
-	isStaged bool
-	// program is set for a pipelined call, and lockPoint once that has all its locks.
-	program   *stepProgram
-	lockPoint model.Timestamp
-	// backlogBytes is the transaction's share of backlog, which is that of the Input of its last call.
-	backlog      *commitBacklog
-	backlogBytes int
-	// primary is valid while isCommitting, and during a pipelined call.
-	primary model.ShardID
+// isAwaited reports whether the current step of the commit waits for held.
+func (t *transaction) isAwaited(held *participant) bool {
+	if held.shard == t.commit.primary {
+		return t.lifecycle.isDeciding() && !held.hasAnswered()
+	}
+	return (t.lifecycle.isPreparing() || t.lifecycle.isPreparingAhead()) && !held.hasAnswered()
+}
+
+func (t *transaction) hasAwaitedParticipant() bool {
+	for index := range t.held.participants {
+		if t.isAwaited(&t.held.participants[index]) {
+			return true
+		}
+	}
+	return false
+}
+
+// canExtendGracePeriod excludes a timeout before the first lock, which ends with the outcome that its caller has requested.
+func (t *transaction) canExtendGracePeriod() bool {
+	return t.lifecycle.isLocking() && t.limits.expiry != 0 && (t.call.noWait || len(t.held.participants) > 0)
 }

@@ -47,7 +47,7 @@ func (d *lockDriver) startRound(txn *transaction) (isStarted bool) {
 	}
 	round := new(tryRound)
 	round.tries = append(round.inlineTries[:0], lockTry{keys: first, isPending: true})
-	for keys = keys[len(first):]; len(keys) > 0 && txn.findParticipant(keys[0].shard) == nil && round.findTry(keys[0].shard) == nil; {
+	for keys = keys[len(first):]; len(keys) > 0 && txn.held.findParticipant(keys[0].shard) == nil && round.findTry(keys[0].shard) == nil; {
 		next := getRequestKeys(keys)
 		round.tries, keys = append(round.tries, lockTry{keys: next, isPending: true}), keys[len(next):]
 	}
@@ -71,7 +71,7 @@ func (r *tryRound) findTry(shard model.ShardID) *lockTry {
 
 // findPendingTry returns nil unless a round waits for the answer of shard to the request id.
 func (d *lockDriver) findPendingTry(id model.WaitID, shard model.ShardID) (*transaction, *lockTry) {
-	if txn := d.txns.find(id.Txn); txn != nil && txn.isTrying() && txn.nextRequest == id.Request {
+	if txn := d.txns.find(id.Txn); txn != nil && txn.isTrying() && txn.requests.nextNumber == id.Request {
 		if try := txn.call.round.findTry(shard); try != nil && try.isPending {
 			return txn, try
 		}
@@ -153,7 +153,7 @@ func (d *lockDriver) continueRound(txn *transaction) {
 	if round.pendingCount > 0 {
 		return
 	}
-	txn.nextRequest++
+	txn.requests.nextNumber++
 	if !round.isReturning {
 		d.keepLeadingGrants(txn)
 	}
@@ -176,7 +176,7 @@ func (d *lockDriver) keepLeadingGrants(txn *transaction) {
 		switch {
 		case try.grant.keyCount > 0 && !hasConflict:
 			txn.keepGrant(try.grant)
-		case try.grant.keyCount == 0 && (!try.hasEpochEnded || txn.findParticipant(try.getShard()) != nil):
+		case try.grant.keyCount == 0 && (!try.hasEpochEnded || txn.held.findParticipant(try.getShard()) != nil):
 		case !seededbug.IsActive(seededbug.KeepTriedLocks):
 			try.isPending = true
 			l.round.pendingCount++
@@ -205,5 +205,5 @@ func (t *transaction) listTriedShards() (shards []model.ShardID) {
 			shards = append(shards, key.shard)
 		}
 	}
-	return slices.DeleteFunc(slices.Compact(shards), func(shard model.ShardID) bool { return t.findParticipant(shard) != nil })
+	return slices.DeleteFunc(slices.Compact(shards), func(shard model.ShardID) bool { return t.held.findParticipant(shard) != nil })
 }

@@ -19,9 +19,11 @@ type TxnQuery struct {
 
 // ListTxns describes the transactions that query selects.
 func (c *Coordinator) ListTxns(query TxnQuery) (descriptions []TxnDescription) {
-	compareTxns := func(left, right *transaction) int { return cmp.Compare(left.begin, right.begin) }
+	compareTxns := func(left, right *transaction) int { return cmp.Compare(left.profile.begin, right.profile.begin) }
 	if query.IsIdleOnly {
-		compareTxns = func(left, right *transaction) int { return cmp.Compare(left.periodStart, right.periodStart) }
+		compareTxns = func(left, right *transaction) int {
+			return cmp.Compare(left.limits.periodStart, right.limits.periodStart)
+		}
 	}
 	limit := min(max(query.Limit, 1), MaxListedTxns)
 	var selected []*transaction
@@ -29,7 +31,7 @@ func (c *Coordinator) ListTxns(query TxnQuery) (descriptions []TxnDescription) {
 		if len(selected) == limit && compareTxns(txn, selected[limit-1]) >= 0 {
 			continue
 		}
-		if (txn.isIdle() || !query.IsIdleOnly) && strings.Contains(txn.label, query.Label) {
+		if (txn.lifecycle.isIdle() || !query.IsIdleOnly) && strings.Contains(txn.profile.label, query.Label) {
 			index, _ := slices.BinarySearchFunc(selected, txn, compareTxns)
 			selected = slices.Insert(selected[:min(len(selected), limit-1)], index, txn)
 		}

@@ -42,27 +42,27 @@ func (t *txnTable) nextSerial() wire.Serial {
 }
 
 func (t *txnTable) add(txn *transaction, reservedSequence uint64) {
-	txn.begin = t.context.NextTimestamp()
-	txn.id = model.TxnID{Sequence: cmp.Or(reservedSequence, uint64(txn.begin)), Coordinator: t.coordinatorID}
-	if txn.age == 0 {
-		txn.age = txn.begin
+	txn.profile.begin = t.context.NextTimestamp()
+	txn.id = model.TxnID{Sequence: cmp.Or(reservedSequence, uint64(txn.profile.begin)), Coordinator: t.coordinatorID}
+	if txn.profile.age == 0 {
+		txn.profile.age = txn.profile.begin
 	}
-	txn.grants = t.grantLogs.takeLog()
-	txn.participants = txn.inlineParticipants[:0]
-	txn.call.keys, txn.call.keyBytes = txn.inlineKeys[:0], txn.inlineKeyBytes[:0]
+	txn.held.grants = t.grantLogs.takeLog()
+	txn.held.participants = txn.held.inlineParticipants[:0]
+	txn.call.keys, txn.call.keyBytes = txn.call.inlineKeys[:0], txn.call.inlineKeyBytes[:0]
 	t.bySequence.Set(txn.id.Sequence, txn)
 	t.appendToList(txn)
 }
 
 func (t *txnTable) addResumed(txn *transaction) {
 	// The age of a first attempt is its begin, and that of a retry is earlier.
-	txn.begin = min(max(model.Timestamp(txn.id.Sequence), txn.age), t.context.NextTimestamp())
+	txn.profile.begin = min(max(model.Timestamp(txn.id.Sequence), txn.profile.age), t.context.NextTimestamp())
 	t.resumed[txn.id] = txn
 	t.appendToList(txn)
 }
 
 func (t *txnTable) appendToList(txn *transaction) {
-	txn.nextRequest = txn.owner.GetFirstRequest()
+	txn.requests.nextNumber = txn.owner.GetFirstRequest()
 	txn.listIndex = int32(len(t.list))
 	t.list, t.shardMasks = append(t.list, txn), append(t.shardMasks, 0)
 }
@@ -117,29 +117,29 @@ func (t *txnTable) sendReleases(txn *transaction, outcome model.Outcome) {
 	release := &wire.Release{
 		Serial: t.nextSerial(), Txn: txn.id, Owner: txn.owner, Outcome: outcome,
 		// A client knows of its own rollback and never resumes a pipelined first call, and the resolver refuses the resume of a victim.
-		MayBeResumed: txn.isResumable && (txn.program == nil || txn.grants.sentBytes > 0) && len(txn.participants) > 0 &&
+		MayBeResumed: txn.client.isResumable && (txn.pipeline.program == nil || txn.held.grants.sentBytes > 0) && len(txn.held.participants) > 0 &&
 			outcome != model.OutcomeRolledBack && outcome != model.OutcomeDeadlock,
 	}
-	for index := range txn.participants {
-		t.router.Send(txn.participants[index].shard, release)
+	for index := range txn.held.participants {
+		t.router.Send(txn.held.participants[index].shard, release)
 	}
 	for _, shard := range txn.listTriedShards() {
 		t.router.Send(shard, release)
 	}
-	if txn.mayBeQueued() && txn.findParticipant(txn.call.shard) == nil {
+	if txn.mayBeQueued() && txn.held.findParticipant(txn.call.shard) == nil {
 		t.router.Send(txn.call.shard, release)
 	}
 }
 
 // finish removes txn and answers its pending call, if it has one.
 func (t *txnTable) finish(txn *transaction, end ending) {
-	hasPendingCall, expiry := txn.hasPendingCall() && !txn.isSuspended, txn.expiry
-	if txn.isCommitting() {
-		t.commitLatencies.Observe(t.context.Now() - txn.periodStart)
-		txn.backlog.removeCommit(txn)
+	hasPendingCall, expiry := txn.hasPendingCall() && !txn.client.isSuspended, txn.limits.expiry
+	if txn.lifecycle.isCommitting() {
+		t.commitLatencies.Observe(t.context.Now() - txn.limits.periodStart)
+		txn.backlogShare.backlog.removeCommit(txn)
 	}
 	txn.becomeEnded(end.outcome)
-	txn.endDetail = end.detail
+	txn.lifecycle.endDetail = end.detail
 
 	lastIndex := len(t.list) - 1
 	last := t.list[lastIndex]
@@ -152,14 +152,14 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	} else {
 		delete(t.resumed, txn.id)
 	}
-	t.grantLogs.releaseLog(&txn.grants)
+	t.grantLogs.releaseLog(&txn.held.grants)
 
 	if txn.failureLookup != nil && end.outcome == model.OutcomeLockLost {
 		t.failureLookups.startLookup(txn, expiry)
 	} else if t.countOutcome(txn, end.outcome); hasPendingCall {
-		txn.session.sendEnding(txn, end)
+		txn.client.session.sendEnding(txn, end)
 	}
-	t.programs.releaseProgram(txn.program)
-	txn.program = nil
+	t.programs.releaseProgram(txn.pipeline.program)
+	txn.pipeline.program = nil
 	txn.ticket.Close(isServed(end.outcome))
 }

@@ -12,7 +12,7 @@ import (
 func TestIterationContinuesAfterAnEndAdmitsAnInvalidCall(t *testing.T) {
 	c := newTestCoordinator()
 	session, call := c.OpenSession(func(*pb.Reply) {}), makeBeginCall("{0}key")
-	for session.HandleCall(call); !session.txns.Get(call.GetHandle()).isDelayed(); session.HandleCall(call) {
+	for session.HandleCall(call); !session.txns.Get(call.GetHandle()).lifecycle.isDelayed(); session.HandleCall(call) {
 		call.Handle++
 	}
 	session.HandleCall(&pb.Call{Handle: call.GetHandle(), Operation: pb.Operation_OPERATION_CANCEL})
@@ -24,13 +24,13 @@ func TestIterationContinuesAfterAnEndAdmitsAnInvalidCall(t *testing.T) {
 	})
 	invalid := session.txns.Get(call.GetHandle())
 	c.txns.fail(c.txns.list[0], makeUnavailable(0)) // This moves invalid to index 0.
-	require.True(t, invalid.isDelayed())
+	require.True(t, invalid.lifecycle.isDelayed())
 
 	for txn := range c.txns.listTxns {
 		if txn != invalid {
 			c.txns.fail(txn, makeUnavailable(0))
 		}
 	}
-	require.Equal(t, model.OutcomeInvalidArgument, invalid.outcome)
+	require.Equal(t, model.OutcomeInvalidArgument, invalid.lifecycle.outcome)
 	require.Zero(t, c.GetOpenCount())
 }

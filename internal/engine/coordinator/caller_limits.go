@@ -1,0 +1,32 @@
+package coordinator
+
+import (
+	"time"
+)
+
+// callerLimits has the time limits that the caller has set.
+type callerLimits struct {
+	// idleTimeout, unless it is 0, limits each stay in stateIdle.
+	idleTimeout time.Duration
+	// expiry, unless it is 0, is when a limit of the caller ends the pending call or the idle period.
+	// setState clears it after each, so that it cannot end a later one that has no limit (P9).
+	expiry time.Duration
+	// deadline, unless it is 0, is when the caller will time out. It only affects the order of a queue.
+	deadline time.Duration
+	// periodStart is when the pending call or the idle period began. It only serves statistics.
+	periodStart time.Duration
+}
+
+// limitExpiry makes the pending call expire at expiry, unless it does so earlier.
+func (l *callerLimits) limitExpiry(expiry time.Duration) {
+	if l.expiry == 0 || expiry < l.expiry {
+		l.expiry = expiry
+	}
+}
+
+func (l *callerLimits) startIdlePeriod(now time.Duration) {
+	l.periodStart = now
+	if l.idleTimeout > 0 {
+		l.expiry = now + l.idleTimeout
+	}
+}
