@@ -31,7 +31,7 @@ func newAdmitter(locks *lockDriver) *admitter {
 		CountLoops:  func() int { return len(a.routes.cluster.Nodes) * a.context.LoopCount },
 		Start:       a.startTxn,
 		Refuse:      func(txn *transaction) { a.txns.fail(txn, makeOverloadedEnding(txn.ticket.GetLimiter())) },
-		GetActivity: (*transaction).getActivity,
+		GetActivity: getTxnActivity,
 	})
 	return a
 }
@@ -91,7 +91,7 @@ func (a *admitter) admitFirstCall(txn *transaction) {
 		a.startTxn(txn)
 	default:
 		txn.becomeDelayed()
-		txn.limits.expiry = l.deadline
+		txn.limits.setExpiry(l.deadline)
 		queueTicket(txn)
 	}
 }
@@ -101,7 +101,8 @@ func queueTicket(txn *transaction) { txn.ticket.Delay(cmp.Or(txn.call.queuedAt, 
 // handleRouteReady continues a transaction that isAwaitingRoute.
 func (a *admitter) handleRouteReady(txn *transaction) {
 	if a.routes.GetEpoch(txn.call.shard) != 0 {
-		txn.call.isAwaitingRoute, txn.retries.unreachableChecks = false, 0
+		txn.call.isAwaitingRoute = false
+		txn.retries.resetRouteChecks()
 		queueTicket(txn)
 	}
 }
@@ -114,7 +115,8 @@ func (a *admitter) startTxn(txn *transaction) {
 		return
 	}
 	txn.becomeDelayed()
-	txn.call.isAwaitingLoop, txn.limits.expiry = true, txn.call.deadline
+	txn.call.isAwaitingLoop = true
+	txn.limits.setExpiry(txn.call.deadline)
 	a.context.DeferStart(func() { a.startDeferredTxn(txn) })
 }
 
@@ -161,17 +163,17 @@ func (a *admitter) handleWaiterNotice(from model.NodeID, notice *wire.WaiterNoti
 	}
 }
 
-func (t *transaction) getActivity() admission.Activity {
+func getTxnActivity(txn *transaction) admission.Activity {
 	switch {
-	case t.lifecycle.hasLockCall() && t.call.hasWaitNotice && t.call.keys[t.call.grantedCount].mode == model.Shared:
+	case txn.lifecycle.hasLockCall() && txn.call.hasWaitNotice && txn.call.keys[txn.call.grantedCount].mode == model.Shared:
 		return admission.ActivitySharedWait
-	case t.lifecycle.hasLockCall() && t.call.hasWaitNotice:
+	case txn.lifecycle.hasLockCall() && txn.call.hasWaitNotice:
 		return admission.ActivityExclusiveWait
-	case t.hasPendingCall() && t.retries.unreachableChecks > 0:
+	case txn.hasPendingCall() && txn.retries.unreachableChecks > 0:
 		return admission.ActivityRouteWait
-	case t.hasPendingCall() && t.call.deferral != deferralQueued: // A read is deferred while its client reads no replies.
+	case txn.hasPendingCall() && txn.call.deferral != deferralQueued: // A read is deferred while its client reads no replies.
 		return admission.ActivityClusterWait
-	case t.client.session.IsBlocked() || t.client.session.Bulk.IsBlocked(): // Its next call may be in the stream.
+	case txn.client.isInputBlocked():
 		return admission.ActivityClusterWait
 	default:
 		return admission.ActivityClientWait

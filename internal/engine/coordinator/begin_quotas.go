@@ -38,9 +38,7 @@ func (q *beginQuotas) addDelayedTxn(context *loop.Context, txn *transaction) {
 		q.byLimiter[delaying] = new(sessionBacklog)
 		q.sendPeriodically(context, delaying)
 	}
-	if txn.quotaShare.backlog = q.byLimiter[delaying]; txn.quotaShare.backlog != nil {
-		txn.quotaShare.backlog.txnCount++
-	}
+	txn.quotaShare.joinBacklog(q.byLimiter[delaying])
 }
 
 func (q *beginQuotas) sendPeriodically(context *loop.Context, delaying *limiter) {
@@ -53,18 +51,5 @@ func (q *beginQuotas) sendPeriodically(context *loop.Context, delaying *limiter)
 		count := max(delaying.EstimateAdmissions(quotaBacklogTime)-q.byLimiter[delaying].txnCount, 0)
 		q.send(&pb.BeginQuota{Class: delaying.GetClassName(), Count: uint32(count), DelayUs: uint64(delaying.EstimateLatency(count).Microseconds())})
 		context.Schedule(quotaInterval, func() { q.sendPeriodically(context, delaying) })
-	}
-}
-
-// quotaShare is one transaction's part of a sessionBacklog.
-type quotaShare struct {
-	// backlog, unless it is nil, counts the transaction.
-	backlog *sessionBacklog
-}
-
-func (s *quotaShare) leave() {
-	if s.backlog != nil {
-		s.backlog.txnCount--
-		s.backlog = nil
 	}
 }

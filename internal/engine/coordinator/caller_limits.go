@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // callerLimits has the time limits that the caller has set.
@@ -17,12 +19,27 @@ type callerLimits struct {
 	periodStart time.Duration
 }
 
+// setExpiry makes the pending call or the idle period expire at expiry, or never if that is 0.
+func (l *callerLimits) setExpiry(expiry time.Duration) { l.expiry = expiry }
+
+func (l *callerLimits) clearExpiry() { l.expiry = 0 }
+
+// startGracePeriodAt gives the shards model.LimitGracePeriod after limit to answer the pending call.
+func (l *callerLimits) startGracePeriodAt(limit time.Duration) {
+	l.expiry = limit + model.LimitGracePeriod
+}
+
+// extendExpiry makes the pending call expire at expiry, unless it does so later. It requires an expiry other than 0.
+func (l *callerLimits) extendExpiry(expiry time.Duration) { l.expiry = max(l.expiry, expiry) }
+
 // limitExpiry makes the pending call expire at expiry, unless it does so earlier.
 func (l *callerLimits) limitExpiry(expiry time.Duration) {
 	if l.expiry == 0 || expiry < l.expiry {
 		l.expiry = expiry
 	}
 }
+
+func (l *callerLimits) startCallPeriod(now time.Duration) { l.periodStart = now }
 
 func (l *callerLimits) startIdlePeriod(now time.Duration) {
 	l.periodStart = now

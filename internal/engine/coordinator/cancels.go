@@ -42,7 +42,7 @@ func (d *cancelDriver) waitForEnd(cancel *pendingCancel, txn *transaction) {
 	switch {
 	case !txn.lifecycle.hasEnded():
 		d.context.Schedule(cancelPollInterval, func() { d.waitForEnd(cancel, txn) })
-	case txn.lifecycle.outcome != model.OutcomeCanceled || !txn.client.isResumable || len(txn.held.participants) == 0 || seededbug.IsActive(seededbug.UnconfirmedCancel):
+	case txn.lifecycle.outcome != model.OutcomeCanceled || !txn.client.isResumable || txn.held.isEmpty() || seededbug.IsActive(seededbug.UnconfirmedCancel):
 		d.finishCancel(cancel, txn.lifecycle.outcome)
 	default:
 		d.requestRevocation(cancel, txn.held.participants[0].shard, d.context.Now()+d.routes.cluster.Timers.Unavailable)

@@ -39,7 +39,7 @@ func (d *claimDriver) needsClaim(txn *transaction, held *participant) bool {
 
 func (d *claimDriver) checkClaims(txn *transaction) {
 	if !slices.ContainsFunc(txn.held.participants, func(held participant) bool { return d.needsClaim(txn, &held) }) {
-		txn.retries.claimChecks = 0
+		txn.retries.resetClaimChecks()
 	} else if txn.retries.countClaimCheck() {
 		d.reclaimLocks(txn, selectAllShards)
 	}

@@ -1,5 +1,9 @@
 package coordinator
 
+import (
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+)
+
 // clientLink connects a transaction to the session that gets its replies.
 type clientLink struct {
 	session *Session
@@ -14,4 +18,47 @@ type clientLink struct {
 	overlappingCallCount uint32
 	// isReplaced is set once a later owner is known to have the transaction.
 	isReplaced bool
+}
+
+func makeClientLink(session *Session, call *pb.Call) clientLink {
+	return clientLink{session: session, handle: call.GetHandle(), isResumable: call.GetResumable() || call.GetResume() != nil}
+}
+
+// markIDSent reports whether the reply that is being built is the first, which must carry the ID.
+func (l *clientLink) markIDSent() (isFirstReply bool) {
+	isFirstReply, l.isIDSent = !l.isIDSent, true
+	return isFirstReply
+}
+
+// suspend answers the pending call without an outcome.
+func (l *clientLink) suspend() {
+	l.isSuspended = true
+	l.session.send(&pb.Reply{Handle: l.handle})
+}
+
+// detach replaces the session with a closed one, which discards later replies.
+func (l *clientLink) detach() {
+	l.session = l.session.coordinator.OpenSession(nil)
+	l.session.Close()
+}
+
+func (l *clientLink) countOverlappingCall() { l.overlappingCallCount++ }
+
+// refuseOverlappingCalls must follow the reply to the pending call.
+func (l *clientLink) refuseOverlappingCalls() {
+	for range l.overlappingCallCount {
+		l.session.sendRefusal(&pb.Call{Handle: l.handle}, makeInvalid("handle %d already had a call in progress", l.handle))
+	}
+}
+
+func (l *clientLink) markReplaced() { l.isReplaced = true }
+
+// mayHaveResumedElsewhere reports whether the client has left, and may have continued the transaction on another node.
+func (l *clientLink) mayHaveResumedElsewhere() bool {
+	return l.isReplaced || l.isResumable && l.session.isClosed
+}
+
+// isInputBlocked reports whether the client's next call may be unread in its stream.
+func (l *clientLink) isInputBlocked() bool {
+	return l.session.IsBlocked() || l.session.Bulk.IsBlocked()
 }

@@ -1,18 +1,12 @@
 package coordinator
 
 import (
-	"math"
-	"slices"
-
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
-
-// noPrimary is the primary of a transaction without writes.
-const noPrimary = model.ShardID(math.MaxUint32)
 
 // commitDriver runs commits: it moves transactions from stateIdle through statePreparing and stateDeciding.
 type commitDriver struct {
@@ -32,8 +26,8 @@ type commitDriver struct {
 // startCommit begins two-phase commit. The shard of the first write is the primary: it commits
 // last, and its Raft entry is the decision. With one shard that is the only step.
 func (d *commitDriver) startCommit(txn *transaction, writes []*pb.Write) ending {
-	if txn.commit.primary = noPrimary; len(writes) > 0 {
-		txn.commit.primary = d.routes.findShard(writes[0].GetKey())
+	if txn.commit.setPrimary(noPrimary); len(writes) > 0 {
+		txn.commit.setPrimary(d.routes.findShard(writes[0].GetKey()))
 	}
 	return d.commitWrites(txn, writes)
 }
@@ -44,11 +38,11 @@ func (d *commitDriver) commitWrites(txn *transaction, writes []*pb.Write) ending
 	if end.outcome != model.OutcomeOpen {
 		return end
 	}
-	if len(txn.held.participants) == 0 {
+	if txn.held.isEmpty() {
 		return ending{outcome: model.OutcomeCommitted}
 	}
 	txn.becomePreparing()
-	txn.backlogShare.backlog.addCommit(txn, writeBytes)
+	txn.backlogShare.addCommit(writeBytes)
 	d.encodeRequests(txn, writes, writeBytes)
 	if !txn.hasAwaitedParticipant() {
 		txn.becomeDeciding()
@@ -64,10 +58,7 @@ func (d *commitDriver) prepareAhead(txn *transaction, writes []*pb.Write) ending
 	if end.outcome != model.OutcomeOpen {
 		return end
 	}
-	for index := range txn.held.participants {
-		held := &txn.held.participants[index]
-		held.isPreparedAhead = held.hasWrites && held.shard != txn.commit.primary
-	}
+	txn.held.markPreparedAhead(txn.commit.primary)
 	txn.becomePreparingAhead()
 	d.encodeRequests(txn, writes, writeBytes)
 	d.sendRequests(txn, nil)
@@ -122,12 +113,12 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	case txn.hasAwaitedParticipant():
 	case txn.lifecycle.isPreparingAhead():
 		d.onPreparedAhead(txn)
-	case txn.pipeline.program != nil && txn.pipeline.program.failure != "":
+	case txn.pipeline.hasFailedStep():
 		if txn.owner.Generation == 0 { // Otherwise any shard may have the prepare of an earlier owner.
-			txn.held.participants = slices.DeleteFunc(txn.held.participants, func(other participant) bool { return !other.isPreparedAhead })
+			txn.held.keepPreparedAhead()
 		}
 		d.txns.fail(txn, ending{outcome: model.OutcomeConditionFailed, detail: txn.pipeline.program.failure})
-	case txn.commit.primary == noPrimary:
+	case !txn.commit.hasPrimary():
 		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
 	default:
 		txn.becomeDeciding()

@@ -21,22 +21,14 @@ func (b *commitBacklog) isFull() bool {
 	return *b.loopByteCount > maxCommitBacklogBytes && b.byteCount >= minBlockedSessionBytes
 }
 
-// backlogShare is one transaction's part of a commitBacklog.
-type backlogShare struct {
-	// backlog is that of the Input of the transaction's last call.
-	backlog   *commitBacklog
-	byteCount int
-}
-
-func (b *commitBacklog) addCommit(txn *transaction, writeBytes int) {
-	txn.backlogShare.byteCount = writeBytes
+func (b *commitBacklog) addCommit(writeBytes int) {
 	b.byteCount += writeBytes
 	*b.loopByteCount += writeBytes
 }
 
-func (b *commitBacklog) removeCommit(txn *transaction) {
-	b.byteCount -= txn.backlogShare.byteCount
-	*b.loopByteCount -= txn.backlogShare.byteCount
+func (b *commitBacklog) removeCommit(writeBytes int) {
+	b.byteCount -= writeBytes
+	*b.loopByteCount -= writeBytes
 	if len(b.waiters) > 0 && !b.isFull() {
 		for _, waiter := range b.waiters {
 			waiter()

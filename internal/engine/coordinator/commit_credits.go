@@ -7,15 +7,6 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// convertCommitDeadline returns wire.CommitRequest.Deadline.
-func (d *commitDriver) convertCommitDeadline(txn *transaction) model.Timestamp {
-	deadline, context := txn.commit.deadline, d.txns.context
-	if deadline == 0 {
-		return 0
-	}
-	return context.NextTimestamp() + model.Timestamp(max(deadline-context.Now(), 0))
-}
-
 // sendOrQueueRequest sends the commit request of held once its link has credit. Without a route it waits for HandleRouteReady.
 func (d *commitDriver) sendOrQueueRequest(txn *transaction, held *participant) {
 	if !d.routes.confirmRoute(held.shard) {

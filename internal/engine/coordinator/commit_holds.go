@@ -53,7 +53,7 @@ func (h *commitHolder) handleHold(from model.NodeID, request *wire.CommitHold) {
 	})
 	if request.Duration > 0 && len(held) > 0 {
 		for _, txn := range held {
-			txn.commit.order.holdCount++
+			txn.commit.order.addHold()
 		}
 		h.holds[key] = commitHold{held, h.context.Schedule(request.Duration, func() { h.endHold(key) })}
 	}
@@ -70,7 +70,7 @@ func (h *commitHolder) endHold(key holdKey) {
 	delete(h.holds, key)
 	hold.timer.Stop()
 	for _, txn := range hold.txns {
-		if txn.commit.order.holdCount--; txn.commit.order.holdCount == 0 && txn.lifecycle.isCommitting() {
+		if txn.commit.order.removeHold() && txn.lifecycle.isCommitting() {
 			h.commits.sendRequests(txn, nil)
 		}
 	}

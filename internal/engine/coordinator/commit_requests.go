@@ -45,8 +45,8 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 		}
 		*request = wire.CommitRequest{
 			Serial: d.txns.nextSerial(), Txn: txn.id, Owner: txn.owner, Token: held.token, Primary: txn.commit.primary,
-			Class: txn.ticket.GetClass(), Deadline: d.convertCommitDeadline(txn),
-			IsPipelined: txn.pipeline.program != nil, HasClaimableRead: held.hasClaimableRead,
+			Class: txn.ticket.GetClass(), Deadline: txn.commit.convertDeadline(d.txns.context),
+			IsPipelined: txn.pipeline.isPending(), HasClaimableRead: held.hasClaimableRead,
 			Participants: request.Participants[:0], Writes: request.Writes[:0],
 		}
 		for writeIndex, write := range writes {

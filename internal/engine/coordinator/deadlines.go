@@ -34,7 +34,7 @@ func (c *Coordinator) expireIfDue(txn *transaction) {
 		c.commits.expireCommit(txn)
 	case delay > checkInterval:
 		// This node was paused, so the client's next call may be in its socket.
-		txn.limits.expiry = c.Context.Now() + checkInterval
+		txn.limits.setExpiry(c.Context.Now() + checkInterval)
 	default:
 		detail := fmt.Sprintf("the transaction made no call within its idle timeout of %v", txn.limits.idleTimeout)
 		c.txns.fail(txn, ending{outcome: model.OutcomeCanceled, detail: detail})
@@ -47,7 +47,7 @@ func (d *lockDriver) expireCall(txn *transaction) {
 	l := &txn.call
 	end := ending{outcome: model.OutcomeUnavailable, detail: fmt.Sprintf(
 		"shard %d did not answer the request for key %q within the call's limit", l.shard, l.getPendingKey())}
-	switch mayBeVictim := (txn.mayBeQueued() || txn.requests.mayHaveLostWait) && len(txn.held.participants) > 0; {
+	switch mayBeVictim := (txn.mayBeQueued() || txn.requests.mayHaveLostWait) && !txn.held.isEmpty(); {
 	case txn.lifecycle.isWithdrawing():
 		end.outcome = l.withdrawalOutcome
 	case !l.noWait && !mayBeVictim:
@@ -58,8 +58,10 @@ func (d *lockDriver) expireCall(txn *transaction) {
 
 // expireCommit ends a commit that has not finished within the caller's limit and the grace period.
 func (d *commitDriver) expireCommit(txn *transaction) {
-	if txn.commit.isStaged {
-		txn.detachCommit()
+	if txn.commit.isStaged { // The commit continues, as after the end of its session.
+		txn.client.session.sendEnding(txn, ending{outcome: model.OutcomeUnknown})
+		txn.client.detach()
+		txn.limits.clearExpiry()
 		return
 	}
 	d.abandonCommit(txn, ending{outcome: model.OutcomeUnavailable, detail: "a shard did not answer within the commit's limit"})

@@ -74,8 +74,6 @@ func (r *deferredReads) shouldDefer(call *lockCall) bool {
 func (r *deferredReads) deferCall(txn *transaction) {
 	call := &txn.call
 	r.queued = append(r.queued, deferredRead{txn, txn.requests.lockCount, int(call.valueBytes)})
-	clear(call.values)
-	call.deferral, call.delivery = deferralQueued, deliveryUnsent
-	call.grantedCount, call.valueBytes = 0, 0
-	txn.limits.expiry = 0 // The caller's limit applies to waiting for locks.
+	call.discardValues()
+	txn.limits.clearExpiry() // The caller's limit applies to waiting for locks.
 }

@@ -79,7 +79,7 @@ func (d *failureLookupDriver) cancelLookup(txn *transaction) {
 }
 
 func (d *failureLookupDriver) reportLockLoss(txn *transaction) {
-	d.sendEnding(txn, ending{outcome: txn.lifecycle.outcome, detail: txn.lifecycle.endDetail})
+	d.sendEnding(txn, txn.lifecycle.getEnding())
 }
 
 func (d *failureLookupDriver) sendEnding(txn *transaction, end ending) {

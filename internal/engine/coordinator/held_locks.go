@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -54,4 +56,61 @@ func (h *heldLocks) findParticipant(shard model.ShardID) *participant {
 		}
 	}
 	return nil
+}
+
+// initialize prepares h for a new transaction, with the empty log grants.
+func (h *heldLocks) initialize(grants grantLog) {
+	h.grants, h.participants = grants, h.inlineParticipants[:0]
+}
+
+func (h *heldLocks) isEmpty() bool { return len(h.participants) == 0 }
+
+// appendShards appends the shard of each participant to shards.
+func (h *heldLocks) appendShards(shards []model.ShardID) []model.ShardID {
+	for index := range h.participants {
+		shards = append(shards, h.participants[index].shard)
+	}
+	return shards
+}
+
+// addGrant adds the next keys of call, and reports whether grant shows contention.
+func (h *heldLocks) addGrant(call *lockCall, grant shardGrant) (isContended bool) {
+	keys := call.keys[call.grantedCount:][:grant.keyCount]
+	h.addParticipant(keys[0].shard, grant.token, grant.epoch)
+	for _, key := range keys {
+		h.grants.appendGrant(loggedGrant{call.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency})
+	}
+	if isContended = grant.hasQueue || grant.dependency > 0 && !h.hasDependency; isContended {
+		h.findParticipant(keys[0].shard).isContended = true
+	}
+	h.hasDependency = h.hasDependency || grant.dependency > 0
+	return isContended
+}
+
+// restoreGrants adds the grants in a client's resumeState. isComplete is false if that has overflowed or is malformed.
+func (h *heldLocks) restoreGrants(resumeState []byte, routes shardRoutes) (grantCount int32, isComplete bool) {
+	h.grants = grantLog{encoded: slices.Clone(resumeState), sentBytes: int32(len(resumeState))}
+	isComplete = h.grants.visitGrants(func(grant loggedGrant) {
+		grantCount++
+		h.hasDependency = h.hasDependency || grant.dependency > 0
+		h.addParticipant(routes.findShard(grant.key), grant.token, grant.epoch)
+	})
+	return grantCount, isComplete
+}
+
+func (h *heldLocks) removeParticipant(shard model.ShardID) {
+	h.participants = slices.DeleteFunc(h.participants, func(held participant) bool { return held.shard == shard })
+}
+
+// markPreparedAhead marks the written shards other than primary.
+func (h *heldLocks) markPreparedAhead(primary model.ShardID) {
+	for index := range h.participants {
+		held := &h.participants[index]
+		held.isPreparedAhead = held.hasWrites && held.shard != primary
+	}
+}
+
+// keepPreparedAhead removes all other participants.
+func (h *heldLocks) keepPreparedAhead() {
+	h.participants = slices.DeleteFunc(h.participants, func(held participant) bool { return !held.isPreparedAhead })
 }

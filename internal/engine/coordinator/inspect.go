@@ -63,9 +63,7 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 	case txn.lifecycle.isCommitting():
 		description.State = StateCommitting
 	}
-	for index := range txn.held.participants {
-		description.HeldShards = append(description.HeldShards, txn.held.participants[index].shard)
-	}
+	description.HeldShards = txn.held.appendShards(description.HeldShards)
 	return description
 }
 

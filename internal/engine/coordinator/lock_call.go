@@ -1,8 +1,12 @@
 package coordinator
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
 	"time"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -76,3 +80,102 @@ func (l *lockCall) getKey(key callKey) []byte { return l.keyBytes[key.start:key.
 
 // getPendingKey returns the one key for which the pending request can wait.
 func (l *lockCall) getPendingKey() []byte { return l.getKey(l.keys[l.grantedCount]) }
+
+// getRemainingKeys returns the keys that the next step needs and that are not held yet.
+func (l *lockCall) getRemainingKeys() []callKey { return l.keys[l.grantedCount:l.targetCount] }
+
+func (l *lockCall) useInlineBuffers() { l.keys, l.keyBytes = l.inlineKeys[:0], l.inlineKeyBytes[:0] }
+
+// reset prepares l for keyCount calls of addKey, whose keys have keyByteCount bytes in total.
+// Growing keyBytes key by key would let a few large calls stall the loop until clients take the node for failed.
+func (l *lockCall) reset(call *pb.Call, keyCount, keyByteCount int, now time.Duration) {
+	l.overdueTimer.Stop()
+	*l = lockCall{
+		keys: slices.Grow(l.keys[:0], keyCount), keyBytes: slices.Grow(l.keyBytes[:0], keyByteCount), targetCount: int32(keyCount),
+		noWait: call.GetNoWait(), queuedAt: model.Timestamp(call.GetFirstSentAt()),
+	}
+	if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {
+		l.deadline = now + timeout
+	}
+}
+
+// allocateValues makes storeValues keep a copy of each value. It must directly follow reset.
+func (l *lockCall) allocateValues() { l.values = make([]model.Value, l.targetCount) }
+
+func (l *lockCall) addKey(key []byte, shard model.ShardID, mode model.Mode) {
+	start := len(l.keyBytes)
+	l.keyBytes = append(l.keyBytes, key...)
+	l.keys = append(l.keys, callKey{int32(start), int32(len(l.keyBytes)), int32(len(l.keys)), shard, mode})
+}
+
+func (l *lockCall) sortKeys() {
+	slices.SortFunc(l.keys, func(left, right callKey) int {
+		return cmp.Or(cmp.Compare(left.shard, right.shard), bytes.Compare(l.getKey(left), l.getKey(right)))
+	})
+}
+
+// startRequest makes the next keys the pending request, which no shard has seen.
+func (l *lockCall) startRequest() {
+	l.shard, l.delivery, l.hasWaitNotice = l.keys[l.grantedCount].shard, deliveryUnsent, false
+}
+
+// markSent counts a copy of the pending request, or of its withdrawal, that goes to epoch.
+func (l *lockCall) markSent(epoch uint64) {
+	l.epoch, l.delivery = epoch, min(l.delivery+1, deliveryRepeated)
+}
+
+func (l *lockCall) markQueued(queuedAt model.Timestamp) { l.queuedAt, l.hasWaitNotice = queuedAt, true }
+
+// markGranted passes the next keyCount keys. isContended makes the first of them the contendedKey.
+func (l *lockCall) markGranted(keyCount int32, isContended, isResumed bool) {
+	if l.hasWaitNotice || !isResumed { // A resumed call passes the keys that it already holds before it reaches its wait.
+		l.queuedAt = 0
+	}
+	if isContended {
+		l.contendedKey = l.keys[l.grantedCount]
+	}
+	l.isNextKeyBlocked, l.hasWaitNotice = false, false
+	l.grantedCount += keyCount
+}
+
+// storeValues keeps the values of the leading keys for the reply, and returns their size.
+func (l *lockCall) storeValues(keys []callKey, values []model.Value) (byteCount int32) {
+	for index, value := range values {
+		byteCount += int32(len(value.Data))
+		if l.values != nil {
+			l.values[keys[index].callerIndex] = model.Value{Data: slices.Clone(value.Data), Exists: value.Exists}
+		}
+	}
+	l.valueBytes += byteCount
+	return byteCount
+}
+
+// discardValues returns a fully granted call to its first key, in deferralQueued.
+func (l *lockCall) discardValues() {
+	clear(l.values)
+	l.deferral, l.delivery = deferralQueued, deliveryUnsent
+	l.grantedCount, l.valueBytes = 0, 0
+}
+
+// listAwaitedShards yields the shards that have not answered the pending request or round.
+func (l *lockCall) listAwaitedShards(yield func(model.ShardID) bool) {
+	if l.round == nil {
+		yield(l.shard)
+		return
+	}
+	for index := range l.round.tries {
+		if try := &l.round.tries[index]; try.isPending && !yield(try.getShard()) {
+			return
+		}
+	}
+}
+
+// listTriedShards returns the shards outside held on which a round may have added the transaction.
+func (l *lockCall) listTriedShards(held *heldLocks) (shards []model.ShardID) {
+	if l.triedCount > l.grantedCount {
+		for _, key := range l.keys[l.grantedCount:l.triedCount] {
+			shards = append(shards, key.shard)
+		}
+	}
+	return slices.DeleteFunc(slices.Compact(shards), func(shard model.ShardID) bool { return held.findParticipant(shard) != nil })
+}

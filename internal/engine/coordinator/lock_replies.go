@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -48,7 +47,7 @@ func (d *lockDriver) handleWaitNotice(from model.NodeID, notice *wire.WaitNotice
 	if txn.call.queuedAt == 0 { // Otherwise the same wait continues after a failure.
 		txn.ticket.ReportWait(from, wire.HashKey(txn.call.getPendingKey()))
 	}
-	txn.call.queuedAt, txn.call.hasWaitNotice = notice.QueuedAt, true
+	txn.call.markQueued(notice.QueuedAt)
 }
 
 func (d *lockDriver) handleStallNotice(notice *wire.StallNotice) {
@@ -113,13 +112,13 @@ func makeReadLimitEnding() ending {
 
 func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	l := &txn.call
-	remainingKeys := l.keys[l.grantedCount:l.targetCount]
+	remainingKeys := l.getRemainingKeys()
 	if len(reply.Values) == 0 || len(reply.Values) > len(remainingKeys) {
 		return
 	}
 	d.chargeReply(txn, l.shard, l.storeValues(remainingKeys, reply.Values))
 	txn.detection.EndWait(reply.Floor)
-	txn.keepGrant(makeShardGrant(reply, l.epoch))
+	keepGrant(txn, makeShardGrant(reply, l.epoch))
 	if l.values == nil {
 		d.continueCall(txn, reply.Values)
 	} else {
@@ -129,18 +128,6 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 
 func (d *lockDriver) chargeReply(txn *transaction, shard model.ShardID, byteCount int32) {
 	d.links.Get(d.routes.GetLeader(shard)).ChargeReply(txn.ticket.GetClass(), int(byteCount))
-}
-
-// storeValues keeps the values of the leading keys for the reply, and returns their size.
-func (l *lockCall) storeValues(keys []callKey, values []model.Value) (byteCount int32) {
-	for index, value := range values {
-		byteCount += int32(len(value.Data))
-		if l.values != nil {
-			l.values[keys[index].callerIndex] = model.Value{Data: slices.Clone(value.Data), Exists: value.Exists}
-		}
-	}
-	l.valueBytes += byteCount
-	return byteCount
 }
 
 // shardGrant is a wire.LockReply that grants keyCount keys in epoch, without their values.
@@ -154,26 +141,11 @@ func makeShardGrant(reply *wire.LockReply, epoch uint64) shardGrant {
 	return shardGrant{reply.Token, epoch, reply.Dependency, int32(len(reply.Values)), reply.HasQueue}
 }
 
-// keepGrant adds the next keys of the call to the transaction's locks.
-func (t *transaction) keepGrant(grant shardGrant) {
-	l := &t.call
-	keys := l.keys[l.grantedCount:][:grant.keyCount]
-	t.held.addParticipant(keys[0].shard, grant.token, grant.epoch)
-	for _, key := range keys {
-		t.held.grants.appendGrant(loggedGrant{l.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency})
-	}
-	l.isNextKeyBlocked, t.requests.mayHaveLostWait = false, false
-	if l.hasWaitNotice || t.owner.Generation == 0 { // A resumed call passes the keys that it already holds before it reaches its wait.
-		l.queuedAt = 0
-	}
-	if grant.hasQueue || grant.dependency > 0 && !t.held.hasDependency {
-		l.contendedKey = keys[0]
-		t.held.findParticipant(keys[0].shard).isContended = true
-	}
-	t.held.hasDependency = t.held.hasDependency || grant.dependency > 0
-	l.hasWaitNotice = false
-	t.requests.nextNumber += uint32(grant.keyCount)
-	l.grantedCount += grant.keyCount
+// keepGrant adds the next keys of the call to the locks of txn.
+func keepGrant(txn *transaction, grant shardGrant) {
+	isContended := txn.held.addGrant(&txn.call, grant)
+	txn.call.markGranted(grant.keyCount, isContended, txn.owner.Generation > 0)
+	txn.requests.countGrant(grant.keyCount)
 }
 
 // continueCall follows a grant or a round. values answers the call if it is complete.
@@ -186,7 +158,7 @@ func (d *lockDriver) continueCall(txn *transaction, values []model.Value) {
 		d.txns.fail(txn, makeReadLimitEnding())
 	case l.grantedCount < l.targetCount:
 		d.requestNextKeys(txn)
-	case txn.pipeline.program != nil:
+	case txn.pipeline.isPending():
 		d.pipelines.continueCall(txn, values)
 	case txn.client.session.reads.shouldDefer(l):
 		txn.client.session.reads.deferCall(txn)

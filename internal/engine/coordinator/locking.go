@@ -1,9 +1,7 @@
 package coordinator
 
 import (
-	"bytes"
 	"cmp"
-	"slices"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -52,47 +50,33 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call) ending {
 		}
 		d.addKey(txn, key, mode)
 	}
-	if l := &txn.call; len(keys) > 1 && !isInOrder {
-		slices.SortFunc(l.keys, func(left, right callKey) int {
-			return cmp.Or(cmp.Compare(left.shard, right.shard), bytes.Compare(l.getKey(left), l.getKey(right)))
-		})
+	if len(keys) > 1 && !isInOrder {
+		txn.call.sortKeys()
 	}
 	d.admitCall(txn)
 	return ending{}
 }
 
 // resetCall prepares txn.call for keyCount calls of addKey, whose keys have keyByteCount bytes in total.
-// Growing keyBytes key by key would let a few large calls stall the loop until clients take the node for failed.
 func (d *lockDriver) resetCall(txn *transaction, call *pb.Call, keyCount, keyByteCount int) ending {
-	if total := int(txn.requests.lockCount) + keyCount; total > model.MaxTxnLocks {
-		return makeInvalid("transaction requests %d locks; the limit is %d", total, model.MaxTxnLocks)
+	if end := txn.requests.addLocks(keyCount); end.outcome != model.OutcomeOpen {
+		return end
 	}
-	l := &txn.call
-	l.overdueTimer.Stop()
-	*l = lockCall{
-		keys: slices.Grow(l.keys[:0], keyCount), keyBytes: slices.Grow(l.keyBytes[:0], keyByteCount), targetCount: int32(keyCount),
-		noWait: call.GetNoWait(), queuedAt: model.Timestamp(call.GetFirstSentAt()),
+	txn.call.reset(call, keyCount, keyByteCount, d.context.Now())
+	if keyCount > 1 || txn.pipeline.isPending() { // Otherwise the reply is sent while the grant's frame is valid.
+		txn.call.allocateValues()
 	}
-	if keyCount > 1 || txn.pipeline.program != nil { // Otherwise the reply is sent while the grant's frame is valid.
-		l.values = make([]model.Value, keyCount)
-	}
-	if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {
-		l.deadline = d.context.Now() + timeout
-	}
-	txn.requests.lockCount += int32(keyCount)
 	return ending{}
 }
 
 func (d *lockDriver) addKey(txn *transaction, key []byte, mode model.Mode) {
-	l, shard := &txn.call, d.routes.findShard(key)
-	start := len(l.keyBytes)
-	l.keyBytes = append(l.keyBytes, key...)
-	l.keys = append(l.keys, callKey{int32(start), int32(len(l.keyBytes)), int32(len(l.keys)), shard, mode})
+	shard := d.routes.findShard(key)
+	txn.call.addKey(key, shard, mode)
 	d.txns.addShard(txn, shard)
 }
 
 func (d *lockDriver) admitCall(txn *transaction) {
-	if len(txn.held.participants) == 0 {
+	if txn.held.isEmpty() {
 		d.admitter.admitFirstCall(txn)
 	} else {
 		d.startLocking(txn)
@@ -108,9 +92,9 @@ func (d *lockDriver) startLocking(txn *transaction) {
 // waiting, and a call for free rows on many shards takes many round trips.
 func (d *lockDriver) requestNextKeys(txn *transaction) {
 	if l := &txn.call; l.noWait {
-		txn.limits.expiry = d.context.Now() + model.LimitGracePeriod
+		txn.limits.startGracePeriodAt(d.context.Now())
 	} else if l.deadline != 0 {
-		txn.limits.expiry = max(l.deadline, d.context.Now()) + model.LimitGracePeriod
+		txn.limits.startGracePeriodAt(max(l.deadline, d.context.Now()))
 	}
 	d.scheduleOverdueCheck(txn)
 	if txn.call.isNextKeyBlocked || !d.startRound(txn) {
@@ -121,8 +105,7 @@ func (d *lockDriver) requestNextKeys(txn *transaction) {
 // startRequest requests the next keys as a request that no shard has seen.
 func (d *lockDriver) startRequest(txn *transaction) {
 	l := &txn.call
-	l.shard = l.keys[l.grantedCount].shard
-	l.delivery, l.hasWaitNotice = deliveryUnsent, false
+	l.startRequest()
 	txn.detection.EndWait(0)
 	if txn.lifecycle.isWithdrawing() {
 		d.txns.fail(txn, ending{outcome: l.withdrawalOutcome})
@@ -147,18 +130,13 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 		d.replaceRequest(txn)
 		return
 	}
-	l.epoch = epoch
-	if txn.mayBeQueued() {
-		l.delivery = deliveryRepeated
-	} else {
-		l.delivery = deliverySentOnce
-	}
+	l.markSent(epoch)
 	if txn.lifecycle.isWithdrawing() {
 		d.routes.Send(l.shard, &wire.Withdrawal{Serial: d.txns.nextSerial(), Wait: id, Owner: txn.owner, Outcome: l.withdrawalOutcome})
 		return
 	}
 
-	request := d.makeRequest(txn, getRequestKeys(l.keys[l.grantedCount:l.targetCount]), epoch)
+	request := d.makeRequest(txn, getRequestKeys(l.getRemainingKeys()), epoch)
 	l.serial = request.Serial
 	request.QueuedAt, request.IsRequeued, request.NoWait = l.queuedAt, txn.requests.mayHaveLostWait, l.noWait
 	request.IsAdmitted = request.IsAdmitted || l.delivery == deliveryRepeated || l.queuedAt != 0
@@ -168,9 +146,7 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 	if txn.limits.deadline != 0 {
 		request.TimeToDeadline = max(txn.limits.deadline-d.context.Now(), 1)
 	}
-	for index := range txn.held.participants {
-		request.HeldShards = append(request.HeldShards, txn.held.participants[index].shard)
-	}
+	request.HeldShards = txn.held.appendShards(request.HeldShards)
 	txn.detection.BeginWait(id, l.shard)
 	d.sendWithCredit(txn, l.shard, request)
 }
@@ -190,7 +166,7 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 		Mode: keys[0].mode, Priority: txn.profile.priority, Age: txn.profile.age, Floor: txn.detection.Floor, Hint: txn.detection.Hint,
 		Label: append(request.Label[:0], txn.profile.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
 	}
-	request.AcceptsProvisional = txn.requests.acceptsProvisional || txn.pipeline.program != nil // A pipelined call validates before it replies.
+	request.AcceptsProvisional = txn.requests.acceptsProvisional || txn.pipeline.isPending() // A pipelined call validates before it replies.
 	if held := txn.held.findParticipant(keys[0].shard); held != nil {
 		request.Token = held.token
 	}
@@ -232,7 +208,7 @@ func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
 
 // handleLostWait handles a shard's refusal of the pending request. A transaction that holds no lock has lost nothing, and asks again.
 func (d *lockDriver) handleLostWait(txn *transaction) {
-	if len(txn.held.participants) > 0 {
+	if !txn.held.isEmpty() {
 		d.txns.fail(txn, ending{outcome: cmp.Or(txn.call.withdrawalOutcome, model.OutcomeLockLost)})
 	} else {
 		d.replaceRequest(txn)
@@ -242,13 +218,10 @@ func (d *lockDriver) handleLostWait(txn *transaction) {
 // replaceRequest asks again under a new number, so that no late reply to the lost request counts.
 // The shard refuses if the transaction may have been a victim.
 func (d *lockDriver) replaceRequest(txn *transaction) {
-	const maxReplacements = 256
-	if txn.requests.nextNumber-txn.owner.GetFirstRequest() > maxReplacements*maxKeysPerRequest {
+	if !txn.requests.skipLostRequest(txn.owner) {
 		d.txns.fail(txn, ending{outcome: model.OutcomeLockLost})
 		return
 	}
-	txn.requests.nextNumber += maxKeysPerRequest
-	txn.requests.mayHaveLostWait = true
 	d.startRequest(txn)
 }
 

@@ -28,27 +28,14 @@ func (d *lockDriver) scheduleOverdueCheck(txn *transaction) {
 func (d *lockDriver) checkOverdueCall(txn *transaction, isTimerLate bool) {
 	now := d.context.Now()
 	silenceStart := now
-	for shard := range txn.listAwaitedShards {
+	for shard := range txn.call.listAwaitedShards {
 		if answerTime := d.routes.PingLeader(shard); !isTimerLate {
 			silenceStart = min(silenceStart, answerTime)
 		}
 	}
-	if txn.limits.expiry = max(txn.limits.expiry, silenceStart+model.LimitGracePeriod); now >= txn.limits.expiry {
+	if txn.limits.extendExpiry(silenceStart + model.LimitGracePeriod); now >= txn.limits.expiry {
 		d.expireCall(txn)
 	} else {
 		d.scheduleOverdueCheck(txn)
-	}
-}
-
-// listAwaitedShards yields the shards that have not answered the pending lock request.
-func (t *transaction) listAwaitedShards(yield func(model.ShardID) bool) {
-	if !t.isTrying() {
-		yield(t.call.shard)
-		return
-	}
-	for index := range t.call.round.tries {
-		if try := &t.call.round.tries[index]; try.isPending && !yield(try.getShard()) {
-			return
-		}
 	}
 }

@@ -34,10 +34,8 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 	if end := checkSteps(call.GetSteps()); end.outcome != model.OutcomeOpen {
 		return end
 	}
-	p := d.txns.programs.takeProgram()
-	p.loadCall(call)
-	txn.pipeline.program = p
-	keyByteCount := 0
+	txn.pipeline.start(&d.txns.programs, call)
+	p, keyByteCount := txn.pipeline.program, 0
 	for index := range p.rows {
 		keyByteCount += len(p.rows[index].key)
 	}
@@ -47,8 +45,8 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 	for index := range p.rows {
 		d.locks.addKey(txn, p.rows[index].key, p.rows[index].mode)
 	}
-	if txn.commit.primary = noPrimary; p.primaryKey != nil {
-		txn.commit.primary = d.locks.routes.findShard(p.primaryKey)
+	if txn.commit.setPrimary(noPrimary); p.primaryKey != nil {
+		txn.commit.setPrimary(d.locks.routes.findShard(p.primaryKey))
 		txn.call.targetCount = d.countKeysBeforePrepare(txn)
 	}
 	d.locks.admitCall(txn)
@@ -86,7 +84,7 @@ func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
 	case p.countResultBytes() > model.MaxReadBytes:
 		end = makeReadLimitEnding()
 	case p.failure != "": // The failure is reported once a commit without writes has validated the rows.
-		txn.commit.primary = noPrimary
+		txn.commit.setPrimary(noPrimary)
 		end = d.startCommit(txn, nil)
 	default:
 		end = d.startCommit(txn, d.collectWrites(p, grantedCount))
@@ -101,7 +99,7 @@ func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
 }
 
 func (d *pipelineDriver) startCommit(txn *transaction, writes []*pb.Write) ending {
-	txn.pipeline.lockPoint = d.locks.context.NextTimestamp()
+	txn.pipeline.setLockPoint(d.locks.context.NextTimestamp())
 	if !seededbug.IsActive(seededbug.ResumeReleasedRead) {
 		d.markClaimableReads(txn, writes)
 	}
@@ -123,9 +121,9 @@ func (d *pipelineDriver) markClaimableReads(txn *transaction, writes []*pb.Write
 // suspendCall lets the client move a pipelined call that has not begun to commit. The call keeps its
 // locks and its wait, and forwards probes, until another owner claims it or the client cancels it.
 func (d *pipelineDriver) suspendCall(txn *transaction) {
-	if txn.pipeline.program != nil && !txn.client.isSuspended && !txn.lifecycle.isCommitting() && !txn.lifecycle.isWithdrawing() {
-		txn.client.isSuspended, txn.failureLookup = true, nil
-		txn.client.session.send(&pb.Reply{Handle: txn.client.handle})
+	if txn.pipeline.isPending() && !txn.client.isSuspended && !txn.lifecycle.isCommitting() && !txn.lifecycle.isWithdrawing() {
+		txn.failureLookup = nil
+		txn.client.suspend()
 	}
 }
 

@@ -34,14 +34,14 @@ func (t *txnTable) finishReplaced(txn *transaction) {
 		end.outcome = model.OutcomeUnknown
 	}
 	t.replaced.add(txn.id)
-	txn.client.isReplaced = true
+	txn.client.markReplaced()
 	t.finish(txn, end)
 }
 
 // countOutcome counts a failure as OutcomeCanceled if the client has left txn, because it may have continued on another node.
 func (t *txnTable) countOutcome(txn *transaction, outcome model.Outcome) {
 	isFailure := outcome == model.OutcomeLockLost || outcome == model.OutcomeUnavailable || outcome == model.OutcomeUnknown
-	if isFailure && (txn.client.isReplaced || txn.client.isResumable && txn.client.session.isClosed) {
+	if isFailure && txn.client.mayHaveResumedElsewhere() {
 		outcome = model.OutcomeCanceled
 	}
 	t.outcomeCounts[outcome]++

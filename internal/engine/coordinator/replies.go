@@ -27,8 +27,7 @@ type replyBuffer struct {
 func (s *Session) startReply(txn *transaction) *pb.Reply {
 	reply := &s.coordinator.replyBuffer.reply
 	*reply = pb.Reply{Handle: txn.client.handle}
-	if !txn.client.isIDSent {
-		txn.client.isIDSent = true
+	if txn.client.markIDSent() {
 		reply.TxnId, reply.Age = txn.id.String(), uint64(txn.profile.age)
 	}
 	return reply
@@ -69,14 +68,12 @@ func (s *Session) sendEnding(txn *transaction, end ending) {
 	if end.certificate != nil {
 		reply.Deadlock = describeDeadlock(end.certificate)
 	}
-	if txn.pipeline.program != nil && (end.outcome == model.OutcomeCommitted || end.outcome == model.OutcomeConditionFailed) {
+	if txn.pipeline.isPending() && (end.outcome == model.OutcomeCommitted || end.outcome == model.OutcomeConditionFailed) {
 		s.sendWithRows(reply, txn.pipeline.program.results, txn.pipeline.lockPoint)
 	} else {
 		s.send(reply)
 	}
-	for range txn.client.overlappingCallCount {
-		s.sendRefusal(&pb.Call{Handle: txn.client.handle}, makeInvalid("handle %d already had a call in progress", txn.client.handle))
-	}
+	txn.client.refuseOverlappingCalls()
 }
 
 // sendRefusal answers a call that belongs to no transaction.

@@ -93,13 +93,8 @@ func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (isComplete
 	if len(state) > 2*maxGrantLogBytes {
 		return false
 	}
-	txn.held.grants = grantLog{encoded: slices.Clone(state), sentBytes: int32(len(state))}
-	isComplete = txn.held.grants.visitGrants(func(grant loggedGrant) {
-		txn.requests.lockCount++
-		txn.held.hasDependency = txn.held.hasDependency || grant.dependency > 0
-		txn.held.addParticipant(d.routes.findShard(grant.key), grant.token, grant.epoch)
-	})
-	return isComplete && txn.requests.lockCount > 0 && txn.requests.lockCount <= 2*model.MaxTxnLocks
+	grantCount, isComplete := txn.held.restoreGrants(state, d.routes)
+	return isComplete && txn.requests.restoreLocks(grantCount)
 }
 
 func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
@@ -110,9 +105,7 @@ func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
 	}
 	r.pendingShards = slices.Clone(r.callShards)
 	txn.failureLookup = newFailureLookup(r.callShards)
-	for index := range txn.held.participants {
-		r.pendingShards = append(r.pendingShards, txn.held.participants[index].shard)
-	}
+	r.pendingShards = txn.held.appendShards(r.pendingShards)
 	slices.Sort(r.pendingShards)
 	r.pendingShards = slices.Compact(r.pendingShards)
 	if isRepeatedCommit(call) {
@@ -131,7 +124,7 @@ func (d *resumeDriver) deferCall(txn *transaction, call *pb.Call) {
 	r := txn.resumption
 	r.call, r.callTime = call.CloneVT(), d.context.Now()
 	if call.GetNoWait() || call.GetTimeoutUs() > 0 {
-		txn.limits.expiry = r.callTime + convertTimeout(call.GetTimeoutUs()) + model.LimitGracePeriod
+		txn.limits.startGracePeriodAt(r.callTime + convertTimeout(call.GetTimeoutUs()))
 	}
 }
 
@@ -194,7 +187,7 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	if reply.Token != 0 {
 		txn.held.addParticipant(reply.Shard, reply.Token, reply.Epoch)
 	} else {
-		txn.held.participants = slices.DeleteFunc(txn.held.participants, func(held participant) bool { return held.shard == reply.Shard })
+		txn.held.removeParticipant(reply.Shard)
 	}
 	if reply.QueuedAt != 0 && r.call != nil {
 		r.call.FirstSentAt = uint64(reply.QueuedAt)
@@ -233,7 +226,7 @@ func (d *resumeDriver) finishResume(txn *transaction) {
 	}
 	d.context.ObserveTimestamp(txn.held.grants.lockPoint)
 	call, elapsed := txn.resumption.call, d.context.Now()-txn.resumption.callTime
-	txn.requests.mayHaveLostWait = txn.resumption.keepsWait()
+	txn.requests.inheritWait(txn.resumption.keepsWait())
 	txn.becomeIdle()
 	txn.resumption = nil
 	d.claims.reclaimLocks(txn, selectAllShards)

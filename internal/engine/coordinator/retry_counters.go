@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"math/bits"
+	"time"
 )
 
 // retryCounters counts the periodic checks at which a transaction's requests made no progress.
@@ -18,3 +19,17 @@ func (c *retryCounters) countClaimCheck() (isDue bool) {
 	c.claimChecks++
 	return c.claimChecks > 1 && bits.OnesCount16(c.claimChecks) == 1
 }
+
+func (c *retryCounters) resetClaimChecks() { c.claimChecks = 0 }
+
+// countRouteCheck returns for how long the pending call has had no route. It counts
+// checks and not time, so that a pause of this node does not end transactions.
+func (c *retryCounters) countRouteCheck(isReachable bool) (unreachableTime time.Duration) {
+	c.unreachableChecks++
+	if isReachable {
+		c.resetRouteChecks()
+	}
+	return time.Duration(c.unreachableChecks) * checkInterval
+}
+
+func (c *retryCounters) resetRouteChecks() { c.unreachableChecks = 0 }

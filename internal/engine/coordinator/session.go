@@ -109,21 +109,21 @@ func (s *Session) handleCall(input *Input, call *pb.Call) {
 	case call.GetOperation() == pb.Operation_OPERATION_RESUME:
 		c.locks.abort(txn, model.OutcomeCanceled) // The handle is in use, and the call has no reply.
 	case txn.lifecycle.hasEnded():
-		s.sendEnding(txn, ending{outcome: txn.lifecycle.outcome, detail: txn.lifecycle.endDetail})
+		s.sendEnding(txn, txn.lifecycle.getEnding())
 	case txn.client.isSuspended:
 		s.sendRefusal(call, makeInvalid("handle %d is suspended, and accepts only CANCEL", txn.client.handle))
 		c.locks.abort(txn, model.OutcomeCanceled)
 	case txn.hasPendingCall():
 		// The pending call's reply must come first, because only it knows whether a commit happened.
-		txn.client.overlappingCallCount++
+		txn.client.countOverlappingCall()
 		c.locks.abort(txn, model.OutcomeCanceled)
 	case call.GetBegin():
 		s.endIdle(txn, makeInvalid("begin is set, but handle %d is in use", txn.client.handle))
 	case txn.lifecycle.isResuming():
-		txn.backlogShare.backlog = &input.commits
+		txn.backlogShare.selectInput(input)
 		c.resumes.deferCall(txn, call)
 	default:
-		txn.backlogShare.backlog = &input.commits
+		txn.backlogShare.selectInput(input)
 		s.startCall(txn, call)
 	}
 }
@@ -145,12 +145,12 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 		return
 	}
 	txn := &transaction{
-		client:   clientLink{session: s, handle: call.GetHandle(), isResumable: call.GetResumable() || call.GetResume() != nil},
-		profile:  txnProfile{label: call.GetLabel(), priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge())},
+		client:   makeClientLink(s, call),
+		profile:  makeTxnProfile(call),
 		limits:   callerLimits{idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), deadline: request.Deadline, periodStart: c.Context.Now()},
 		requests: lockRequests{acceptsProvisional: call.GetAcceptsProvisional() || seededbug.IsActive(seededbug.ProvisionalForAll)},
 	}
-	txn.backlogShare.backlog = &input.commits
+	txn.backlogShare.selectInput(input)
 	txn.ticket.Open(txn, limiter, request)
 	s.txns.Set(txn.client.handle, txn)
 	if call.GetResume() == nil {
@@ -177,8 +177,7 @@ func (s *Session) refuseBegin(call *pb.Call, end ending) {
 		s.sendRefusal(call, end)
 	} else if !s.isAtTxnLimit(resumeLimitFactor + 1) {
 		refused := &transaction{client: clientLink{session: s, handle: call.GetHandle(), isIDSent: true}}
-		refused.lifecycle.endDetail = end.detail
-		refused.becomeEnded(end.outcome)
+		refused.becomeEnded(end)
 		s.txns.Set(refused.client.handle, refused)
 	}
 }
@@ -223,7 +222,8 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	// The reply of a shard on this loop is handled right after the current batch of calls.
 	s.coordinator.txns.bySequence.Prefetch(txn.id.Sequence)
 	prefetch.LoadSlice(txn.held.grants.encoded[len(txn.held.grants.encoded):cap(txn.held.grants.encoded)])
-	txn.retries.unreachableChecks, txn.limits.periodStart = 0, s.coordinator.Context.Now()
+	txn.retries.resetRouteChecks()
+	txn.limits.startCallPeriod(s.coordinator.Context.Now())
 	s.coordinator.admitter.chargeCall(txn, call)
 	switch call.GetOperation() {
 	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER:
@@ -231,11 +231,9 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	case pb.Operation_OPERATION_COMMIT_STEPS:
 		end = s.coordinator.pipelines.startCall(txn, call)
 	case pb.Operation_OPERATION_COMMIT:
-		if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {
-			txn.commit.deadline = s.coordinator.Context.Now() + timeout
-		}
+		txn.commit.setTimeout(convertTimeout(call.GetTimeoutUs()), s.coordinator.Context.Now())
 		if end = s.coordinator.commits.startCommit(txn, call.GetWrites()); txn.commit.deadline != 0 {
-			txn.limits.expiry = txn.commit.deadline + model.LimitGracePeriod
+			txn.limits.startGracePeriodAt(txn.commit.deadline)
 		}
 	case pb.Operation_OPERATION_ROLLBACK:
 		end.outcome = model.OutcomeRolledBack

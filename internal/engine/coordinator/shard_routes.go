@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"fmt"
-	"time"
 	"unsafe"
 
 	"github.com/edgechase/edgechase/internal/base/config"
@@ -29,13 +28,8 @@ func (r shardRoutes) confirmRoute(shard model.ShardID) (isReady bool) {
 }
 
 // trackReachability reports whether txn has now been without a route for Timers.Unavailable.
-// It counts checks and not time, so that a pause of this node does not end transactions.
 func (r shardRoutes) trackReachability(txn *transaction, isReachable bool) (isUnavailable bool) {
-	txn.retries.unreachableChecks++
-	if isReachable {
-		txn.retries.unreachableChecks = 0
-	}
-	return time.Duration(txn.retries.unreachableChecks)*checkInterval > r.cluster.Timers.Unavailable
+	return txn.retries.countRouteCheck(isReachable) > r.cluster.Timers.Unavailable
 }
 
 func makeUnavailable(shard model.ShardID) ending {

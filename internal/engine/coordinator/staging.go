@@ -34,10 +34,8 @@ func (d *commitDriver) stageCommit(txn *transaction, writes []*pb.Write) {
 	request := &d.request
 	if d.codec.Decode(primary.commitRequest, request) == nil && request.Staging == wire.StagingAllowed &&
 		txn.held.grants.coversWrites(writes) && d.findUnreachable(txn) == nil && !d.hasStagedReadElsewhere(txn) {
-		txn.commit.isStaged, request.Staging, request.Participants = true, wire.StagingOnly, request.Participants[:0]
-		for index := range txn.held.participants {
-			request.Participants = append(request.Participants, txn.held.participants[index].shard)
-		}
+		txn.commit.markStaged()
+		request.Staging, request.Participants = wire.StagingOnly, txn.held.appendShards(request.Participants[:0])
 		d.links.Get(d.routes.GetLeader(txn.commit.primary)).Acquire(wire.Route(txn.commit.primary), d.routes.Send(txn.commit.primary, request))
 	}
 	clear(request.Writes)
@@ -61,11 +59,4 @@ func (l *grantLog) coversWrites(writes []*pb.Write) bool {
 		})
 		return !isCovered
 	})
-}
-
-// detachCommit answers the commit call with OUTCOME_UNKNOWN. The commit continues, as after the end of its session.
-func (t *transaction) detachCommit() {
-	t.client.session.sendEnding(t, ending{outcome: model.OutcomeUnknown})
-	t.client.session, t.limits.expiry = t.client.session.coordinator.OpenSession(nil), 0
-	t.client.session.Close()
 }

@@ -4,7 +4,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// state is a transaction's position in its lifecycle. Only the become methods assign it.
+// state is a transaction's position in its lifecycle. Only lifecycle.tryEnter assigns it.
 //
 //	              lock call             cancel
 //	begin --> idle ---------> locking ---------> withdrawing
@@ -69,3 +69,39 @@ func (l *lifecycle) isPreparingAhead() bool { return l.state == statePreparingAh
 
 // hasCommitRequests reports whether the transaction waits for replies to commit requests.
 func (l *lifecycle) hasCommitRequests() bool { return l.isCommitting() || l.isPreparingAhead() }
+
+// canEnter reports whether the diagram has a transition from the current state to next.
+func (l *lifecycle) canEnter(next state) bool {
+	switch next {
+	case stateIdle:
+		return l.isLocking() || l.isResuming()
+	case stateDelayed:
+		return l.isIdle() || l.isDelayed()
+	case stateLocking:
+		return l.isIdle() || l.isDelayed() || l.isPreparingAhead()
+	case stateWithdrawing, statePreparingAhead:
+		return l.isLocking()
+	case statePreparing:
+		return l.isIdle() || l.isLocking()
+	case stateDeciding:
+		return l.isPreparing()
+	case stateResuming:
+		return l.isIdle()
+	default:
+		return !l.hasEnded()
+	}
+}
+
+// tryEnter changes the state to next, or returns false if that transition is invalid.
+func (l *lifecycle) tryEnter(next state) bool {
+	if !l.canEnter(next) {
+		return false
+	}
+	l.state = next
+	return true
+}
+
+func (l *lifecycle) setEnding(end ending) { l.outcome, l.endDetail = end.outcome, end.detail }
+
+// getEnding requires hasEnded. It has only the outcome and the detail.
+func (l *lifecycle) getEnding() ending { return ending{outcome: l.outcome, detail: l.endDetail} }

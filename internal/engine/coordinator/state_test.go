@@ -21,10 +21,10 @@ func TestOnlyListedTransitionsAreValid(t *testing.T) {
 		"preparing":           {(*transaction).becomePreparing, []state{stateIdle}},
 		"deciding":            {(*transaction).becomeDeciding, []state{statePreparing}},
 		"failed": {
-			func(txn *transaction) { txn.becomeEnded(model.OutcomeLockLost) },
+			func(txn *transaction) { txn.becomeEnded(ending{outcome: model.OutcomeLockLost}) },
 			[]state{stateIdle, stateDelayed, stateLocking, stateWithdrawing, statePreparing, stateDeciding, statePreparingAhead},
 		},
-		"committed without the primary's answer": {func(txn *transaction) { txn.becomeEnded(model.OutcomeCommitted) }, nil},
+		"committed without the primary's answer": {func(txn *transaction) { txn.becomeEnded(ending{outcome: model.OutcomeCommitted}) }, nil},
 	} {
 		for from := range stateEnded + 1 {
 			txn := &transaction{lifecycle: lifecycle{state: from}, held: heldLocks{participants: []participant{{commitRequest: []byte{1}}}}}

@@ -79,5 +79,5 @@ func (t *transaction) hasAwaitedParticipant() bool {
 
 // canExtendGracePeriod excludes a timeout before the first lock, which ends with the outcome that its caller has requested.
 func (t *transaction) canExtendGracePeriod() bool {
-	return t.lifecycle.isLocking() && t.limits.expiry != 0 && (t.call.noWait || len(t.held.participants) > 0)
+	return t.lifecycle.isLocking() && t.limits.expiry != 0 && (t.call.noWait || !t.held.isEmpty())
 }

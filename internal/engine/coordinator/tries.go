@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"slices"
-
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -40,7 +38,7 @@ func (t *lockTry) getShard() model.ShardID { return t.keys[0].shard }
 // startRound returns false if the next keys allow no parallel requests. A request that replaces a wait is never a try.
 func (d *lockDriver) startRound(txn *transaction) (isStarted bool) {
 	l := &txn.call
-	keys := l.keys[l.grantedCount:l.targetCount]
+	keys := l.getRemainingKeys()
 	first := getRequestKeys(keys)
 	if len(first) == len(keys) || l.tryConflictCount == maxTryConflicts || l.queuedAt != 0 || txn.owner.Generation > 0 {
 		return false
@@ -153,7 +151,7 @@ func (d *lockDriver) continueRound(txn *transaction) {
 	if round.pendingCount > 0 {
 		return
 	}
-	txn.requests.nextNumber++
+	txn.requests.countRound()
 	if !round.isReturning {
 		d.keepLeadingGrants(txn)
 	}
@@ -175,7 +173,7 @@ func (d *lockDriver) keepLeadingGrants(txn *transaction) {
 		}
 		switch {
 		case try.grant.keyCount > 0 && !hasConflict:
-			txn.keepGrant(try.grant)
+			keepGrant(txn, try.grant)
 		case try.grant.keyCount == 0 && (!try.hasEpochEnded || txn.held.findParticipant(try.getShard()) != nil):
 		case !seededbug.IsActive(seededbug.KeepTriedLocks):
 			try.isPending = true
@@ -196,14 +194,4 @@ func (d *lockDriver) findUnreachableTry(round *tryRound) (shard model.ShardID, e
 		}
 	}
 	return shard, exists
-}
-
-// listTriedShards returns the shards other than participants on which a round may have added the transaction.
-func (t *transaction) listTriedShards() (shards []model.ShardID) {
-	if l := &t.call; l.triedCount > l.grantedCount {
-		for _, key := range l.keys[l.grantedCount:l.triedCount] {
-			shards = append(shards, key.shard)
-		}
-	}
-	return slices.DeleteFunc(slices.Compact(shards), func(shard model.ShardID) bool { return t.held.findParticipant(shard) != nil })
 }

@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -11,4 +14,16 @@ type txnProfile struct {
 	// begin is the time of the first call, which a reserved ID predates. After a resume it is a lower bound.
 	begin    model.Timestamp
 	priority uint8
+}
+
+func makeTxnProfile(call *pb.Call) txnProfile {
+	return txnProfile{label: call.GetLabel(), priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge())}
+}
+
+// setBegin also sets the age of a first attempt. A retry keeps the age that its client has sent.
+func (p *txnProfile) setBegin(now model.Timestamp) { p.begin, p.age = now, cmp.Or(p.age, now) }
+
+// estimateBegin sets begin after a resume. The age of a first attempt is its begin, and that of a retry is earlier.
+func (p *txnProfile) estimateBegin(id model.TxnID, now model.Timestamp) {
+	p.begin = min(max(model.Timestamp(id.Sequence), p.age), now)
 }

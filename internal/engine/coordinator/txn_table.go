@@ -42,27 +42,22 @@ func (t *txnTable) nextSerial() wire.Serial {
 }
 
 func (t *txnTable) add(txn *transaction, reservedSequence uint64) {
-	txn.profile.begin = t.context.NextTimestamp()
+	txn.profile.setBegin(t.context.NextTimestamp())
 	txn.id = model.TxnID{Sequence: cmp.Or(reservedSequence, uint64(txn.profile.begin)), Coordinator: t.coordinatorID}
-	if txn.profile.age == 0 {
-		txn.profile.age = txn.profile.begin
-	}
-	txn.held.grants = t.grantLogs.takeLog()
-	txn.held.participants = txn.held.inlineParticipants[:0]
-	txn.call.keys, txn.call.keyBytes = txn.call.inlineKeys[:0], txn.call.inlineKeyBytes[:0]
+	txn.held.initialize(t.grantLogs.takeLog())
+	txn.call.useInlineBuffers()
 	t.bySequence.Set(txn.id.Sequence, txn)
 	t.appendToList(txn)
 }
 
 func (t *txnTable) addResumed(txn *transaction) {
-	// The age of a first attempt is its begin, and that of a retry is earlier.
-	txn.profile.begin = min(max(model.Timestamp(txn.id.Sequence), txn.profile.age), t.context.NextTimestamp())
+	txn.profile.estimateBegin(txn.id, t.context.NextTimestamp())
 	t.resumed[txn.id] = txn
 	t.appendToList(txn)
 }
 
 func (t *txnTable) appendToList(txn *transaction) {
-	txn.requests.nextNumber = txn.owner.GetFirstRequest()
+	txn.requests.startNumbering(txn.owner)
 	txn.listIndex = int32(len(t.list))
 	t.list, t.shardMasks = append(t.list, txn), append(t.shardMasks, 0)
 }
@@ -117,13 +112,13 @@ func (t *txnTable) sendReleases(txn *transaction, outcome model.Outcome) {
 	release := &wire.Release{
 		Serial: t.nextSerial(), Txn: txn.id, Owner: txn.owner, Outcome: outcome,
 		// A client knows of its own rollback and never resumes a pipelined first call, and the resolver refuses the resume of a victim.
-		MayBeResumed: txn.client.isResumable && (txn.pipeline.program == nil || txn.held.grants.sentBytes > 0) && len(txn.held.participants) > 0 &&
+		MayBeResumed: txn.client.isResumable && (!txn.pipeline.isPending() || txn.held.grants.sentBytes > 0) && !txn.held.isEmpty() &&
 			outcome != model.OutcomeRolledBack && outcome != model.OutcomeDeadlock,
 	}
 	for index := range txn.held.participants {
 		t.router.Send(txn.held.participants[index].shard, release)
 	}
-	for _, shard := range txn.listTriedShards() {
+	for _, shard := range txn.call.listTriedShards(&txn.held) {
 		t.router.Send(shard, release)
 	}
 	if txn.mayBeQueued() && txn.held.findParticipant(txn.call.shard) == nil {
@@ -136,10 +131,9 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	hasPendingCall, expiry := txn.hasPendingCall() && !txn.client.isSuspended, txn.limits.expiry
 	if txn.lifecycle.isCommitting() {
 		t.commitLatencies.Observe(t.context.Now() - txn.limits.periodStart)
-		txn.backlogShare.backlog.removeCommit(txn)
+		txn.backlogShare.removeCommit()
 	}
-	txn.becomeEnded(end.outcome)
-	txn.lifecycle.endDetail = end.detail
+	txn.becomeEnded(end)
 
 	lastIndex := len(t.list) - 1
 	last := t.list[lastIndex]
@@ -159,7 +153,6 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	} else if t.countOutcome(txn, end.outcome); hasPendingCall {
 		txn.client.session.sendEnding(txn, end)
 	}
-	t.programs.releaseProgram(txn.pipeline.program)
-	txn.pipeline.program = nil
+	txn.pipeline.release(&t.programs)
 	txn.ticket.Close(isServed(end.outcome))
 }
