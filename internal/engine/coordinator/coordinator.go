@@ -6,7 +6,7 @@
 // Shards treat a repeated request as the same request.
 //
 // A Session validates a client's calls and passes them to the lockDriver or the commitDriver.
-// Those move each transaction through the states in state.go, and the txnTable ends it.
+// Those move each transaction through the states in lifecycle.go, and the txnTable ends it.
 package coordinator
 
 import (

@@ -59,7 +59,7 @@ func (s *Session) ResumeReads() bool {
 		}
 		byteCount += read.byteCount
 		r.resumed = append(r.resumed, read)
-		read.txn.call.deferral = deferralResumed
+		read.txn.call.endDeferral()
 		s.coordinator.locks.requestNextKeys(read.txn)
 	}
 	return len(r.queued) > 0

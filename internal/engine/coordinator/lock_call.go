@@ -157,6 +157,30 @@ func (l *lockCall) discardValues() {
 	l.grantedCount, l.valueBytes = 0, 0
 }
 
+func (l *lockCall) endDeferral() { l.deferral = deferralResumed }
+
+// targetFirstKeys makes the next step run once keyCount keys are held.
+func (l *lockCall) targetFirstKeys(keyCount int32) { l.targetCount = keyCount }
+
+func (l *lockCall) targetAllKeys() { l.targetCount = int32(len(l.keys)) }
+
+// startRound replaces the pending request with round, which asks for the keys before endIndex.
+func (l *lockCall) startRound(round *tryRound, endIndex int32) {
+	l.round, l.shard, l.delivery = round, round.tries[0].getShard(), deliveryUnsent
+	l.triedCount = max(l.triedCount, endIndex)
+}
+
+// subtractValueBytes reverses the count of storeValues for a grant that the call does not keep.
+func (l *lockCall) subtractValueBytes(byteCount int32) { l.valueBytes -= byteCount }
+
+func (l *lockCall) recordRoundResult(hasConflict bool) {
+	if l.isNextKeyBlocked = hasConflict; hasConflict {
+		l.tryConflictCount++
+	}
+}
+
+func (l *lockCall) endRound() { l.round = nil }
+
 // listAwaitedShards yields the shards that have not answered the pending request or round.
 func (l *lockCall) listAwaitedShards(yield func(model.ShardID) bool) {
 	if l.round == nil {

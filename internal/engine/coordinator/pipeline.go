@@ -47,7 +47,7 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 	}
 	if txn.commit.setPrimary(noPrimary); p.primaryKey != nil {
 		txn.commit.setPrimary(d.locks.routes.findShard(p.primaryKey))
-		txn.call.targetCount = d.countKeysBeforePrepare(txn)
+		txn.call.targetFirstKeys(d.countKeysBeforePrepare(txn))
 	}
 	d.locks.admitCall(txn)
 	return ending{}
@@ -134,7 +134,7 @@ func (d *pipelineDriver) finishPrepare(txn *transaction) {
 }
 
 func (d *pipelineDriver) lockRemainingKeys(txn *transaction) {
-	txn.call.targetCount = int32(len(txn.call.keys))
+	txn.call.targetAllKeys()
 	d.locks.requestNextKeys(txn)
 }
 

@@ -6,8 +6,8 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/admission"
 )
 
-// transaction is one attempt. Each part keeps its own invariants. Only the queries below and
-// the transitions in transitions.go, which involve several parts, are methods of the whole.
+// transaction is one attempt. It composes parts that keep their own invariants. Its methods are
+// the queries below and the transitions in transitions.go, which involve several parts.
 type transaction struct {
 	id        model.TxnID
 	owner     model.Owner
@@ -36,7 +36,10 @@ type transaction struct {
 
 // hasPendingCall reports whether the client waits for a reply.
 func (t *transaction) hasPendingCall() bool {
-	return t.lifecycle.isDelayed() || t.lifecycle.hasLockCall() || t.lifecycle.hasCommitRequests() || t.lifecycle.isResuming() && t.resumption.call != nil
+	if t.lifecycle.isResuming() {
+		return t.resumption.call != nil
+	}
+	return t.lifecycle.isDelayed() || t.lifecycle.hasLockCall() || t.lifecycle.hasCommitRequests()
 }
 
 // isTrying reports whether the lock call is in a tryRound. It is then queued nowhere.

@@ -6,7 +6,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// The become methods are the transitions of the diagram in state.go. Each asserts its precondition on the parts other than the lifecycle.
+// The become methods are the transitions of the diagram in lifecycle.go. Each asserts its precondition on the parts other than the lifecycle.
 
 // becomeDelayed requires that the transaction holds no lock, so that it blocks nobody (P9).
 func (t *transaction) becomeDelayed() {

@@ -52,8 +52,7 @@ func (d *lockDriver) startRound(txn *transaction) (isStarted bool) {
 	if round.pendingCount = len(round.tries); round.pendingCount == 1 {
 		return false
 	}
-	l.round, l.shard, l.delivery = round, first[0].shard, deliveryUnsent
-	l.triedCount = max(l.triedCount, l.targetCount-int32(len(keys)))
+	l.startRound(round, l.targetCount-int32(len(keys)))
 	d.sendTries(txn, selectAllShards)
 	return true
 }
@@ -158,7 +157,7 @@ func (d *lockDriver) continueRound(txn *transaction) {
 	if round.isReturning = round.pendingCount > 0; round.isReturning {
 		d.sendTries(txn, selectAllShards)
 	} else {
-		txn.call.round = nil
+		txn.call.endRound()
 		d.continueCall(txn, txn.call.values)
 	}
 }
@@ -169,7 +168,7 @@ func (d *lockDriver) keepLeadingGrants(txn *transaction) {
 	for index := range l.round.tries {
 		try := &l.round.tries[index]
 		if hasConflict || try.grant.keyCount == 0 {
-			l.valueBytes -= try.valueBytes
+			l.subtractValueBytes(try.valueBytes)
 		}
 		switch {
 		case try.grant.keyCount > 0 && !hasConflict:
@@ -181,9 +180,7 @@ func (d *lockDriver) keepLeadingGrants(txn *transaction) {
 		}
 		hasConflict = hasConflict || int(try.grant.keyCount) < len(try.keys)
 	}
-	if l.isNextKeyBlocked = hasConflict; hasConflict {
-		l.tryConflictCount++
-	}
+	l.recordRoundResult(hasConflict)
 }
 
 // findUnreachableTry returns the last awaited shard of the round that has no ready route.
