@@ -35,6 +35,11 @@ func newRecordCommand() *cobra.Command {
 				return fmt.Errorf("--scale %d, --duration %v, --max-hold %v and --completion-timeout %v must all be positive",
 					options.scale, options.duration, options.maxHoldTime, options.completionTimeout)
 			}
+			if info, err := os.Stat(arguments[0]); err == nil && info.Mode().IsRegular() {
+				if err := os.Chmod(arguments[0], 0o600); err != nil {
+					return err
+				}
+			}
 			file, err := os.OpenFile(arguments[0], os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 			if err != nil {
 				return err

@@ -4,6 +4,7 @@ package interruptible
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -14,8 +15,9 @@ import (
 // gracePeriod lets an interrupted command complete the operations that are not blocked, such as writing its summary.
 const gracePeriod = time.Second
 
-// runOperation leaves a blocked operation to its goroutine, so operation must not use the caller's buffers.
-func runOperation[T any](ctx context.Context, operation func() (T, error)) (T, error) {
+// RunOperation returns the result of operation, or the cause of ctx once it has ended and gracePeriod has passed.
+// It leaves a blocked operation to its goroutine, so operation must not use the caller's buffers.
+func RunOperation[T any](ctx context.Context, operation func() (T, error)) (T, error) {
 	var result, zero T
 	var err error
 	done := make(chan struct{})
@@ -38,23 +40,32 @@ func runOperation[T any](ctx context.Context, operation func() (T, error)) (T, e
 
 // Open is os.Open, which blocks on a FIFO without a writer.
 func Open(ctx context.Context, path string) (*os.File, error) {
-	return runOperation(ctx, func() (*os.File, error) { return os.Open(path) })
+	return RunOperation(ctx, func() (*os.File, error) { return os.Open(path) })
 }
 
 // ReadFile is os.ReadFile, which blocks on a FIFO or an unresponsive network file system.
 func ReadFile(ctx context.Context, path string) ([]byte, error) {
-	return runOperation(ctx, func() ([]byte, error) { return os.ReadFile(path) })
+	return RunOperation(ctx, func() ([]byte, error) { return os.ReadFile(path) })
 }
 
-// CreatePrivate is os.Create, which blocks on a FIFO without a reader, with mode 0600 for a new file.
+// CreatePrivate is os.Create, which blocks on a FIFO without a reader, with mode 0600 for a regular file.
 func CreatePrivate(ctx context.Context, path string) (*os.File, error) {
-	return runOperation(ctx, func() (*os.File, error) { return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) })
+	return RunOperation(ctx, func() (*os.File, error) {
+		const privateMode = 0o600
+		// The mode changes first, so that a failure leaves the content. Devices and FIFOs keep theirs.
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode().Perm()&^privateMode != 0 {
+			if err := os.Chmod(path, info.Mode().Perm()&privateMode); err != nil {
+				return nil, fmt.Errorf("make the existing file private: %w", err)
+			}
+		}
+		return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, privateMode)
+	})
 }
 
 // NewReader returns a reader of input. Its first error is permanent.
 func NewReader(ctx context.Context, input io.Reader) io.Reader {
 	return &reader{read: func(buffer []byte) (int, error) {
-		return runOperation(ctx, func() (int, error) { return input.Read(buffer) })
+		return RunOperation(ctx, func() (int, error) { return input.Read(buffer) })
 	}}
 }
 
@@ -77,7 +88,7 @@ func (r *reader) Read(data []byte) (byteCount int, _ error) {
 // NewWriter returns a writer to output that is safe for concurrent use. Its first error is permanent.
 func NewWriter(ctx context.Context, output io.Writer) io.Writer {
 	return &writer{write: func(data []byte) (int, error) {
-		return runOperation(ctx, func() (int, error) { return output.Write(data) })
+		return RunOperation(ctx, func() (int, error) { return output.Write(data) })
 	}}
 }
 

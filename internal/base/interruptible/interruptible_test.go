@@ -3,6 +3,8 @@ package interruptible_test
 import (
 	"context"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -27,4 +29,17 @@ func TestBlockedReadEndsWithItsContext(t *testing.T) {
 	_, err = output.Write([]byte("late"))
 	require.NoError(t, err)
 	require.Equal(t, "unchanged", string(buffer), "the abandoned read wrote to the caller's buffer")
+}
+
+func TestOverwrittenFileBecomesPrivate(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history")
+	require.NoError(t, os.WriteFile(path, []byte("previous"), 0o600))
+	require.NoError(t, os.Chmod(path, 0o666))
+	file, err := interruptible.CreatePrivate(t.Context(), path)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode().Perm())
+	require.Zero(t, info.Size())
 }

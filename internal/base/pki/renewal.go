@@ -15,6 +15,9 @@ import (
 // ReloadInterval is the least time between two reads of a certificate's files.
 const ReloadInterval = time.Second
 
+// reloadTimeout bounds the delay of a handshake or a shutdown by a file whose read blocks.
+const reloadTimeout = 2 * time.Second
+
 // identity is one verified version of a key, its certificate and the trusted authorities. It is the
 // PrivateKey of its own keyPair, so Refresh finds the files behind any copy of a tls.Config.
 type identity struct {
@@ -80,14 +83,25 @@ func (i *identity) checkSuccessor(next *x509.Certificate) error {
 	return nil
 }
 
-// reloadIfDue returns the current version. At most one caller at a time waits for the disk.
+// reloadIfDue returns the current version. At most one caller at a time waits for the disk, for up to reloadTimeout.
 func (f *identityFiles) reloadIfDue() *identity {
-	if f.reloadMutex.TryLock() {
-		defer f.reloadMutex.Unlock()
-		if time.Since(f.reloadTime) >= ReloadInterval {
-			f.reloadTime = time.Now()
-			f.failure.Store(new(f.reloadIdentity()))
-		}
+	if !f.reloadMutex.TryLock() {
+		return f.current.Load()
+	}
+	if time.Since(f.reloadTime) < ReloadInterval {
+		f.reloadMutex.Unlock()
+		return f.current.Load()
+	}
+	f.reloadTime = time.Now()
+	done := make(chan struct{})
+	go func() {
+		f.failure.Store(new(f.reloadIdentity()))
+		f.reloadMutex.Unlock()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(reloadTimeout):
 	}
 	return f.current.Load()
 }

@@ -2,11 +2,13 @@ package bench
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"time"
 
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/interruptible"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
 )
@@ -53,7 +55,7 @@ func openTarget(ctx context.Context, options *Options) (target, error) {
 type clusterTarget struct{ client *client.Client }
 
 func connectCluster(ctx context.Context, cluster *config.Cluster, options *Options) (target, error) {
-	tlsConfig, err := pki.LoadClientTLS(cluster, pki.RoleClient)
+	tlsConfig, err := interruptible.RunOperation(ctx, func() (*tls.Config, error) { return pki.LoadClientTLS(cluster, pki.RoleClient) })
 	if err != nil {
 		return nil, err
 	}

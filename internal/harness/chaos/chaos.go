@@ -154,7 +154,7 @@ func runCluster(ctx context.Context, options *Options, report *Report) error {
 	if err := cluster.StartAllNodes(ctx); err != nil {
 		return err
 	}
-	if faults.adminClient, err = admin.NewClient(cluster.Config); err != nil {
+	if faults.adminClient, err = interruptible.RunOperation(ctx, func() (*admin.Client, error) { return admin.NewClient(cluster.Config) }); err != nil {
 		return err
 	}
 	defer faults.adminClient.Close()

@@ -19,8 +19,9 @@ import (
 )
 
 // startDefaultCluster returns the path of cluster.yaml.
-func startDefaultCluster(t *testing.T) string {
-	directory := t.TempDir()
+func startDefaultCluster(t *testing.T) string { return startClusterIn(t, t.TempDir()) }
+
+func startClusterIn(t *testing.T, directory string) string {
 	command := exec.Command(clustertest.BuildBinary(t), "cluster", "up", "--nodes", "1", "--shards", "2", "--data-dir", directory)
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)

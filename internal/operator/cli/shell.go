@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"context"
 	"errors"
-	"os/signal"
-	"syscall"
 
 	"github.com/chzyer/readline"
 	"github.com/spf13/cobra"
@@ -43,10 +40,8 @@ func runShell(command *cobra.Command, configPath string) error {
 	interpreter := shell.New(store, command.OutOrStdout())
 	defer interpreter.Close(command.Context())
 	if readline.DefaultIsTerminal() {
-		// SIGINT ends the command's context, but must end only the current line.
-		ctx, stop := signal.NotifyContext(context.WithoutCancel(command.Context()), syscall.SIGTERM)
-		defer stop()
-		return interpreter.RunTerminal(ctx, command.InOrStdin(), command.ErrOrStderr())
+		ignoreSIGINT(command) // It cancels only the current line.
+		return interpreter.RunTerminal(command.Context(), command.InOrStdin(), command.ErrOrStderr())
 	}
 	err = interpreter.RunScript(command.Context(), command.InOrStdin())
 	if errors.Is(err, shell.ErrInvalidCommand) || errors.Is(err, client.ErrInvalidArgument) {

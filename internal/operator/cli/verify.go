@@ -1,13 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/edgechase/edgechase/internal/base/interruptible"
 	"github.com/edgechase/edgechase/internal/verify"
 )
 
@@ -65,11 +66,11 @@ func runVerify(command *cobra.Command, options verify.Options, isJSON bool, life
 		return usageError{err}
 	}
 	return errors.Join(writeReport(command.OutOrStdout(), report, isJSON),
-		writeLifetimes(lifetimesPath, report.CycleSamples), report.Err())
+		writeLifetimes(command.Context(), lifetimesPath, report.CycleSamples), report.Err())
 }
 
 // writeLifetimes does nothing if path is empty.
-func writeLifetimes(path string, samples []verify.CycleSample) error {
+func writeLifetimes(ctx context.Context, path string, samples []verify.CycleSample) error {
 	if path == "" {
 		return nil
 	}
@@ -78,5 +79,10 @@ func writeLifetimes(path string, samples []verify.CycleSample) error {
 		content = fmt.Appendf(content, "%d,%d,%.3f\n",
 			time.Unix(0, sample.StartTime).UnixMicro(), sample.MemberCount, sample.Milliseconds)
 	}
-	return os.WriteFile(path, content, 0o600)
+	file, err := interruptible.CreatePrivate(ctx, path)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/interruptible"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
@@ -30,7 +31,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 func (c *Cluster) pollReadiness(ctx context.Context, exitCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, ReadinessTimeout)
 	defer cancel()
-	client, err := admin.NewClient(c.Config)
+	client, err := interruptible.RunOperation(ctx, func() (*admin.Client, error) { return admin.NewClient(c.Config) })
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/interruptible"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
@@ -53,6 +54,9 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 	s := &server{options: *options, directory: directory, failures: make(chan error, 1)}
 	s.options.scheduler = diskio.NewScheduler(options.DiskCaps)
 	defer func() { err = errors.Join(err, s.stop()) }()
+	if err := s.loadCertificate(ctx); err != nil {
+		return err
+	}
 	if err := s.start(); err != nil {
 		return err
 	}
@@ -60,7 +64,7 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 	ticker := time.NewTicker(configPollInterval)
 	defer ticker.Stop()
 	for {
-		needsReload := true
+		isReloadForced := true
 		select {
 		case <-ctx.Done():
 			return s.drain()
@@ -70,9 +74,15 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 		case <-ticker.C:
 			adjustGCPercent(s.rows.GetCacheBytes())
 			s.reloadCertificate()
-			needsReload = watcher.hasFileChanged()
+			isReloadForced = false
 		}
-		if needsReload && watcher.reloadNodes() {
+		hasChanged, err := interruptible.RunOperation(ctx, func() (bool, error) {
+			return (isReloadForced || watcher.hasFileChanged()) && watcher.reloadNodes(), nil
+		})
+		if err != nil { // ctx has ended, and the blocked read still owns watcher.
+			return s.drain()
+		}
+		if hasChanged {
 			recordNodeList(directory, watcher.cluster.GetNodeList(), options.Logger)
 			s.setCluster(watcher.cluster)
 		}

@@ -80,7 +80,7 @@ func (s *server) start() error {
 	loopCount := computeLoopCount(s.options.Cluster, s.options.Node, hostCoreCount)
 	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster, s.options.Logger)
 	for _, step := range []func() error{
-		s.loadCertificate, s.openRegistry, s.openStorage, s.openScratchFile, s.startRunQueueMeter,
+		s.openRegistry, s.openStorage, s.openScratchFile, s.startRunQueueMeter,
 		s.createEngines, s.createGateway, s.startLoops, s.startGateway, s.startAdmin,
 	} {
 		if err := step(); err != nil {

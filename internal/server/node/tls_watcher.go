@@ -1,10 +1,16 @@
 package node
 
-import "github.com/edgechase/edgechase/internal/base/pki"
+import (
+	"context"
+	"crypto/tls"
+
+	"github.com/edgechase/edgechase/internal/base/interruptible"
+	"github.com/edgechase/edgechase/internal/base/pki"
+)
 
 // loadCertificate loads the certificate that all three ports present.
-func (s *server) loadCertificate() (err error) {
-	s.peerTLS, err = pki.LoadPeerTLS(s.options.Cluster, s.options.Node)
+func (s *server) loadCertificate(ctx context.Context) (err error) {
+	s.peerTLS, err = interruptible.RunOperation(ctx, func() (*tls.Config, error) { return pki.LoadPeerTLS(s.options.Cluster, s.options.Node) })
 	s.tlsStatus.Store(pki.GetStatus(s.peerTLS))
 	return err
 }
