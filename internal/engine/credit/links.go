@@ -78,7 +78,7 @@ func (s *Links) HandleMarker(from model.NodeID, sourceLoop uint8, marker *wire.C
 	if marker.IsReturned {
 		s.Get(from).handleReturnedMarker(marker)
 	} else {
-		marker.IsReturned, marker.InputDelay = true, s.context.InputDelay
+		marker.IsReturned, marker.InputDelay = true, s.context.GetCPUDelay()
 		s.context.Send(from, wire.Route(sourceLoop), marker)
 	}
 }

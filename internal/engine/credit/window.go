@@ -215,7 +215,7 @@ func (w *Window) AddSample(sample Sample) {
 	if sample.SyncBytes > 0 && sample.SyncBytes < minSyncBytes && sample.SyncDelay < maxQueuedValueDelay {
 		w.disk.factor = max(w.disk.factor, 1)
 	}
-	w.link.compareDelay(w.largestBytes, linkDelay, linkAllowance+allowance+w.context.InputDelay)
+	w.link.compareDelay(w.largestBytes, linkDelay, linkAllowance+allowance+w.context.GetCPUDelay())
 	if sample.SendTime >= w.roundStart {
 		w.finishRound()
 	}

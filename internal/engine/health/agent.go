@@ -77,7 +77,7 @@ func (a *Agent) GetStatus() Status {
 func (a *Agent) runTick() {
 	context := a.options.Context
 	sample := loopSample{Usage: context.Usage, RaftPeers: a.options.ListRaftPeers()}
-	context.Usage = loop.Usage{}
+	context.Usage, context.CPUWait = loop.Usage{}, a.options.GetRunQueueWait()
 	sample.SyncLatency = max(a.options.RaftLogSyncs.takeSample(context.Now()), a.options.EventLogSyncs.takeSample(context.Now())/eventLogDivisor)
 	if a.monitor == nil {
 		context.SendOnLane(context.Node, wire.LaneControl, monitorRoute, &sample)

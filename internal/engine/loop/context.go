@@ -32,6 +32,8 @@ type Context struct {
 	IsDeliveringBulk bool
 	// InputDelay is how long the oldest unprocessed message had waited when the current round of input began.
 	InputDelay time.Duration
+	// CPUWait is how long the process has recently waited for a core per health.CPUSliceTime that it ran.
+	CPUWait time.Duration
 	// OtherDelay is the longer of the delays of client calls, and of this node's packets outside the process.
 	OtherDelay time.Duration
 	// ClusterHistory identifies the cluster history of all shards that this loop leads or has a route to, or is 0 if there is none yet.
@@ -65,6 +67,10 @@ type Usage struct {
 
 // QueueDelay returns how long input waits for this loop.
 func (c *Context) QueueDelay() time.Duration { return max(c.InputDelay, c.OtherDelay) }
+
+// GetCPUDelay returns the time that a message or a sync may lose on this node for lack of CPU time. It passes about
+// four goroutines, and each may wait for a core. No disk or link is the cause, so no smaller window would save that time.
+func (c *Context) GetCPUDelay() time.Duration { return c.InputDelay + 4*c.CPUWait }
 
 // Schedule runs callback on this loop after delay, which must be positive.
 func (c *Context) Schedule(delay time.Duration, callback func()) *timers.Timer {

@@ -18,7 +18,7 @@ type syncReceipt struct {
 	// ByteCount is what the node's log wrote during Delay.
 	ByteCount int
 	Debt      credit.Debt
-	// InputDelay is that of the replica's event loop.
+	// InputDelay is the replica's loop.Context.GetCPUDelay.
 	InputDelay time.Duration
 }
 

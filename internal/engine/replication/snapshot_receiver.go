@@ -90,7 +90,7 @@ func (r *snapshotReceiver) sendReply(incoming *incomingSnapshot, isAccepted bool
 	context := r.env.context
 	r.env.sendMessage(incoming.sender, r.shard, &snapshotReply{
 		Transfer: incoming.transfer, Sequence: incoming.sequence, IsAccepted: isAccepted,
-		Delay: context.Now() - incoming.arrivalTime + context.InputDelay,
+		Delay: context.Now() - incoming.arrivalTime + context.GetCPUDelay(),
 	})
 }
 

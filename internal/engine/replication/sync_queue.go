@@ -87,7 +87,7 @@ func (q *syncQueue) completeBatch() {
 	q.submitted = removeFirst(q.submitted)
 	q.receipt = syncReceipt{
 		Delay: q.timer.RecordCompletion(q.context.Now()), ByteCount: int(q.log.GetSyncedBytes() - q.startOffsets[0]),
-		InputDelay: q.context.InputDelay, Debt: credit.MakeDebt(storage.GetDebt(q.log, q.store)),
+		InputDelay: q.context.GetCPUDelay(), Debt: credit.MakeDebt(storage.GetDebt(q.log, q.store)),
 	}
 	q.startOffsets = removeFirst(q.startOffsets)
 	q.completedCount++

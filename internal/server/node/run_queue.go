@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/cpu"
+
 	"github.com/edgechase/edgechase/internal/engine/health"
 )
 
@@ -18,7 +20,8 @@ const (
 	minRunTime = runQueueSampleInterval / 10
 )
 
-// runQueueMeter measures how long this process waits for a CPU. Late timers show little of that, because
+// runQueueMeter measures how long this process waits for a CPU, in the kernel's run queue and in a hypervisor's.
+// Late timers show little of that, because
 // Linux prefers a thread that has just woken. The result is always 0 on a system without scheduler statistics.
 type runQueueMeter struct {
 	wait atomic.Int64
@@ -30,6 +33,7 @@ func (m *runQueueMeter) getWait() time.Duration { return time.Duration(m.wait.Lo
 func (m *runQueueMeter) run(ctx context.Context) {
 	ticker := time.NewTicker(runQueueSampleInterval)
 	defer ticker.Stop()
+	previousHost := readHostTimes()
 	for previous := readThreadTimes(threadDirectory); previous.run > 0; {
 		select {
 		case <-ctx.Done():
@@ -37,8 +41,9 @@ func (m *runQueueMeter) run(ctx context.Context) {
 		case <-ticker.C:
 		}
 		if current := readThreadTimes(threadDirectory); current.run > 0 {
-			m.wait.Store(int64(computeRunQueueWait(previous, current)))
-			previous = current
+			currentHost := readHostTimes()
+			m.wait.Store(int64(computeRunQueueWait(previous, current) + computeRunQueueWait(previousHost, currentHost)))
+			previous, previousHost = current, currentHost
 		}
 	}
 }
@@ -49,6 +54,16 @@ type threadTimes struct{ run, wait time.Duration }
 func computeRunQueueWait(previous, current threadTimes) time.Duration {
 	ratio := float64(max(current.wait-previous.wait, 0)) / float64(max(current.run-previous.run, minRunTime))
 	return time.Duration(ratio * float64(health.CPUSliceTime))
+}
+
+// readHostTimes returns the busy time and the steal time of all cores, or 0 after an error.
+func readHostTimes() (sum threadTimes) {
+	allTimes, _ := cpu.Times(false)
+	for _, times := range allTimes {
+		sum.run += time.Duration((times.User + times.Nice + times.System + times.Irq + times.Softirq) * float64(time.Second))
+		sum.wait += time.Duration(times.Steal * float64(time.Second))
+	}
+	return sum
 }
 
 func readThreadTimes(directory string) (sum threadTimes) {
