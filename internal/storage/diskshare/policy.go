@@ -7,6 +7,7 @@ package diskshare
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -56,6 +57,9 @@ type Policy struct {
 	logLag  float64
 	// extraPieceBytes is the learned piece size above MinPieceBytes.
 	extraPieceBytes float64
+	// recentDelays are those of the last pieces. Too many bytes delay all of them. A wait
+	// for a core or for the disk's next time slice delays only some, and whatever their size is.
+	recentDelays [4]time.Duration
 	// unloadedDelay is the fastest log sync, or 0.
 	unloadedDelay   time.Duration
 	checkpointBytes movingRate
@@ -162,9 +166,11 @@ func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
 func (p *Policy) resizePieces(byteCount float64, delay time.Duration, totalWeight float64) {
 	size := MinPieceBytes + p.extraPieceBytes
 	next := size
-	if delay > targetDelay {
-		next = size * max(float64(targetDelay)/float64(delay), 0.5) // One stall says little about the bandwidth.
-	} else if byteCount >= math.Floor(size) {
+	copy(p.recentDelays[1:], p.recentDelays[:])
+	p.recentDelays[0] = delay
+	if leastDelay := slices.Min(p.recentDelays[:]); leastDelay > targetDelay {
+		next = size * max(float64(targetDelay)/float64(leastDelay), 0.5)
+	} else if delay <= targetDelay && byteCount >= math.Floor(size) {
 		next = size + size/16
 	}
 	maxBytes := maxPieceBytes * max(float64(p.unloadedDelay)/float64(pieceLatency), 1)

@@ -158,5 +158,5 @@ func TestDiskThatStallsInTimeSlicesIsTheBottleneckAndKeepsLargePieces(t *testing
 		disk.operationDelay = 0
 	}
 	require.True(t, disk.IsBottleneck())
-	require.Equal(t, maxPieceBytes/2, disk.GetPieceBytes(Checkpoint))
+	require.Equal(t, maxPieceBytes, disk.GetPieceBytes(Checkpoint))
 }
