@@ -23,7 +23,7 @@ const (
 	maxDefaultLoopCount  = 16
 )
 
-// hostCoreCount is the CPU limit of this process, read before TuneRuntime lowers GOMAXPROCS.
+// hostCoreCount is the CPU limit of this process, read before TuneRuntime changes GOMAXPROCS.
 var hostCoreCount = runtime.GOMAXPROCS(0)
 
 // ballast counts as live heap. It is never written, so it takes no physical memory.
@@ -34,7 +34,7 @@ var ballast []byte
 func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
 	coreCount := computeCoreShare(cluster, node, hostCoreCount)
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(max(coreCount, minProcessorCount))
+		runtime.GOMAXPROCS(computeProcessorCount(coreCount))
 	}
 	if os.Getenv("GOGC") == "" {
 		setGCPercent(gcPercent)
@@ -44,6 +44,11 @@ func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
 		adviseHugePages(uint64(coreCount) * hugePageBytesPerCore)
 	}
 }
+
+// computeProcessorCount exceeds the cores, so that some of the runtime's processors are idle also in an overload.
+// A goroutine that a collector's worker wakes is queued behind that worker, until the marking ends or an idle
+// processor takes it. An event loop would wait there for hundreds of milliseconds.
+func computeProcessorCount(coreCount int) int { return max(coreCount+coreCount/2, minProcessorCount) }
 
 // TuneGeneratorRuntime makes collections rare in a process that generates load, unless GOGC is set. Each occupies
 // all cores, which delays the generator's calls and any nodes on its host. See journal/long-runs.md.
