@@ -117,3 +117,26 @@ func TestWindowsFillABottleneckWithoutQueueing(t *testing.T) {
 		})
 	}
 }
+
+// runStarvedReceiver returns the size of a full window toward an idle disk, whose node takes 1 ms for a sync
+// in the first second, and then loses 20 ms in each to a lack of CPU time.
+func runStarvedReceiver(reportedWait time.Duration) int {
+	context, receiver := newTestContext(), &loop.Context{CPUWait: reportedWait}
+	window := NewWindow(context, 2)
+	for now := time.Duration(0); now < 2*time.Second; {
+		sample := Sample{SendTime: now, ByteCount: 1000, SyncDelay: time.Millisecond, SyncBytes: 4 * minSyncBytes}
+		if now > time.Second {
+			sample.SyncDelay, sample.InputDelay = 21*time.Millisecond, receiver.GetCPUDelay()
+		}
+		now += sample.SyncDelay
+		context.SetTime(now, int64(now))
+		window.FindLimit(Foreground, 1000)
+		window.AddSample(sample)
+	}
+	return window.GetSize()
+}
+
+func TestWaitForACoreDoesNotShrinkAWindow(t *testing.T) {
+	require.Less(t, runStarvedReceiver(0), idleWindowBytes/8)
+	require.Equal(t, idleWindowBytes, runStarvedReceiver(5*time.Millisecond))
+}

@@ -18,6 +18,9 @@ func TestCoresAreDividedAmongNodesOfOneHost(t *testing.T) {
 	require.Equal(t, 1, computeLoopCount(cluster, 1, 1))
 	require.Equal(t, maxDefaultLoopCount, computeLoopCount(cluster, 4, 256))
 
+	require.Equal(t, 2, computeProcessorCount(1))
+	require.Equal(t, 12, computeProcessorCount(8))
+
 	t.Setenv("GOMAXPROCS", "6")
 	require.Equal(t, 6, computeCoreShare(cluster, 1, 6))
 	cluster.Limits.EventLoops = 5
