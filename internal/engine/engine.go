@@ -38,8 +38,9 @@ type Options struct {
 	// OnClusterTime, if not nil, is called once Context.HasClusterTime. No transaction may begin before:
 	// its ID would have an old Timestamp, and its commit record would expire at once.
 	OnClusterTime func()
-	// WriteScratchFile and GetRunQueueWait are those of health.Options.
+	// WriteScratchFile, ProbeDisk and GetRunQueueWait are those of health.Options.
 	WriteScratchFile func(byteCount int, done func())
+	ProbeDisk        func(byteCount int, done func(result time.Duration, err error))
 	GetRunQueueWait  func() time.Duration
 	// OnHealthChange, if not nil, is called when the node's health.Level has changed.
 	OnHealthChange func(health.Status)
@@ -99,7 +100,7 @@ func (e *Engine) startHealthAgent(options Options, events *eventLogMonitor) {
 	e.health = health.StartAgent(health.Options{
 		Context: options.Context, Cluster: options.Cluster, RaftLogSyncs: e.replication.GetSyncTimer(), EventLogSyncs: &events.timer,
 		ListRaftPeers: e.replication.ListPeers, GetLogBytes: options.Log.GetSyncedBytes, WriteScratchFile: options.WriteScratchFile,
-		GetRunQueueWait: options.GetRunQueueWait, HasDebt: func() bool { return storage.GetDebt(options.Log, options.Store) > 0 },
+		GetRunQueueWait: options.GetRunQueueWait, ProbeDisk: options.ProbeDisk,
 		OnChange: func(status health.Status) {
 			e.healthLevel = status.Level
 			e.replication.SetHealth(status.Level)

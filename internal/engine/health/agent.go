@@ -38,10 +38,10 @@ type Options struct {
 	ListRaftPeers func() []model.NodeID
 	// GetLogBytes returns the number of bytes that the node's Raft log has written.
 	GetLogBytes func() int64
-	// HasDebt reports whether the node's checkpoints or compactions lag.
-	HasDebt func() bool
 	// WriteScratchFile durably writes byteCount bytes to the node's disk, and then calls done on this loop.
 	WriteScratchFile func(byteCount int, done func())
+	// ProbeDisk runs a diskshare.Probe for byteCount, and then calls done on this loop.
+	ProbeDisk func(byteCount int, done func(result time.Duration, err error))
 	// GetRunQueueWait returns how long the process has recently waited for a CPU per CPUSliceTime that it ran.
 	GetRunQueueWait func() time.Duration
 	// OnChange is called when the node's Level has changed.
@@ -79,6 +79,7 @@ func (a *Agent) runTick() {
 	sample := loopSample{Usage: context.Usage, RaftPeers: a.options.ListRaftPeers()}
 	context.Usage, context.CPUWait = loop.Usage{}, a.options.GetRunQueueWait()
 	sample.SyncLatency = max(a.options.RaftLogSyncs.takeSample(context.Now()), a.options.EventLogSyncs.takeSample(context.Now())/eventLogDivisor)
+	sample.StallTime = max(a.options.RaftLogSyncs.getPendingTime(context.Now()), a.options.EventLogSyncs.getPendingTime(context.Now()))
 	if a.monitor == nil {
 		context.SendOnLane(context.Node, wire.LaneControl, monitorRoute, &sample)
 		return

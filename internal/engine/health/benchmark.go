@@ -15,8 +15,8 @@ const (
 	minStepBytes   = 2 << 10
 	stepFactor     = 4
 	maxStepDelay   = 10 * time.Millisecond
-	// A node is judged by the best of its last resultCount runs.
-	resultCount = 3
+	// A device is judged by the best of its last runs. A disk needs fewer, because a probe follows them.
+	linkResultCount, diskResultCount = 3, 2
 	// The pause after a run is a multiple of the delay that it added, which bounds its share of a saturated device.
 	pauseFactor = 200
 )
@@ -35,6 +35,7 @@ type benchmark struct {
 	getCPUWait func(target model.NodeID) time.Duration
 	// transferBytes may never call done if target has failed.
 	transferBytes func(target model.NodeID, byteCount int, done func())
+	resultCount   int
 
 	results   []benchmarkResult // oldest first
 	isRunning bool
@@ -81,7 +82,7 @@ func (b *benchmark) runStep(target model.NodeID, latency time.Duration, byteCoun
 			b.runStep(target, latency, stepFactor*byteCount, 0)
 		default:
 			b.results = append(b.results, benchmarkResult{delay * time.Duration(benchmarkBytes/byteCount), delay, target})
-			b.results = slices.Delete(b.results, 0, max(len(b.results)-resultCount, 0))
+			b.results = slices.Delete(b.results, 0, max(len(b.results)-b.resultCount, 0))
 			b.isRunning, b.endTime = false, b.context.Now()
 		}
 	})
@@ -98,7 +99,7 @@ func (b *benchmark) findBestResult() (best benchmarkResult) {
 
 // getConfirmedDuration returns the best result, or 0 if there are too few.
 func (b *benchmark) getConfirmedDuration() time.Duration {
-	if len(b.results) < resultCount {
+	if len(b.results) < b.resultCount {
 		return 0
 	}
 	return b.findBestResult().duration

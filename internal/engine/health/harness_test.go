@@ -34,6 +34,10 @@ type testNode struct {
 	isCutOff                       bool
 	sendDelay, writeTimePerMiB     time.Duration
 	sentMessageCount, writtenBytes int
+	raftLogSyncs, eventLogSyncs    SyncTimer
+	// diskLatency is the result of a probe, of which probeCount have started.
+	diskLatency time.Duration
+	probeCount  int
 	// Until resumeTime, the node runs no timer, and its input waits in pendingInput.
 	resumeTime   time.Duration
 	pendingInput []func()
@@ -67,15 +71,19 @@ func newTestCluster(t *testing.T, nodeCount, shardCount int, zones ...string) *t
 func (c *testCluster) startNode(id model.NodeID, raftPeers []model.NodeID) {
 	n := &testNode{context: loop.Context{Node: id, LoopCount: 1}}
 	n.Agent = StartAgent(Options{
-		Context: &n.context, Cluster: c.config, RaftLogSyncs: new(SyncTimer), EventLogSyncs: new(SyncTimer),
+		Context: &n.context, Cluster: c.config, RaftLogSyncs: &n.raftLogSyncs, EventLogSyncs: &n.eventLogSyncs,
 		ListRaftPeers:   func() []model.NodeID { return raftPeers },
 		GetLogBytes:     func() int64 { return 0 },
-		HasDebt:         func() bool { return false },
 		GetRunQueueWait: func() time.Duration { return 0 },
 		OnChange:        func(Status) {},
 		WriteScratchFile: func(byteCount int, done func()) {
 			n.writtenBytes += byteCount
 			n.context.Schedule(1+n.writeTimePerMiB*time.Duration(byteCount)>>20, done)
+		},
+		ProbeDisk: func(byteCount int, done func(time.Duration, error)) {
+			n.probeCount++
+			result := n.diskLatency + n.writeTimePerMiB*time.Duration(byteCount)>>20
+			n.context.Schedule(1+3*result, func() { done(result, nil) })
 		},
 	})
 	c.nodes = append(c.nodes, n)

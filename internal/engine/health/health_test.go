@@ -158,8 +158,6 @@ func TestScoreAllowsForTheWorkOfANode(t *testing.T) {
 	require.EqualValues(t, 149, computeScore(SyncLatency, 120*time.Millisecond, busy, idlePeers))
 	require.EqualValues(t, 40, computeScore(SyncLatency, 120*time.Millisecond, busy, append(idlePeers, busyPeer, busyPeer)))
 	require.EqualValues(t, 41, computeScore(LinkBandwidth, time.Second, busy, idlePeers), "the throughput shows 50 ms")
-	busyPeer.References[DiskBandwidth] = 20 * time.Millisecond
-	require.EqualValues(t, 20, computeScore(SyncLatency, 120*time.Millisecond, busy, []*report{busyPeer, busyPeer}), "the work would saturate their disks")
 }
 
 func FuzzDeliver(f *testing.F) {

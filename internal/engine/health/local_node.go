@@ -19,15 +19,18 @@ type localNode struct {
 	raftPeers       []model.NodeID
 	raftPeersByLoop [][]model.NodeID
 
-	// syncLatency, frameCount and messageBytes are those of the current tick, and logBytes is the log's counter at its start.
-	syncLatency                        time.Duration
+	// lastSyncLatency and lastStallTime are those of the last finished tick.
+	lastSyncLatency, lastStallTime time.Duration
+
+	// syncLatency, stallTime, frameCount and messageBytes are those of the current tick, and logBytes is the log's counter at its start.
+	syncLatency, stallTime             time.Duration
 	frameCount, messageBytes, logBytes int64
 	nextTickTime                       time.Duration
 	idleTicks                          int // since the last sample of syncs
 }
 
 func (n *localNode) addLoopSample(loopIndex int, sample *loopSample) {
-	n.syncLatency = max(n.syncLatency, sample.SyncLatency)
+	n.syncLatency, n.stallTime = max(n.syncLatency, sample.SyncLatency), max(n.stallTime, sample.StallTime)
 	n.frameCount += sample.FrameCount
 	n.messageBytes += sample.MessageBytes
 	if sample.IsCongested {
@@ -53,6 +56,7 @@ func (n *localNode) finishTick(now, runQueueWait time.Duration, logBytes int64) 
 	n.throughput.FrameCount += (frameCount - n.throughput.FrameCount) / averagedTicks
 	n.throughput.MessageBytes += (n.messageBytes - n.throughput.MessageBytes) / averagedTicks
 	n.throughput.LogBytes += (logBytes - n.logBytes - n.throughput.LogBytes) / averagedTicks
-	n.syncLatency, n.frameCount, n.messageBytes, n.logBytes = 0, 0, 0, logBytes
+	n.lastSyncLatency, n.lastStallTime = n.syncLatency, n.stallTime
+	n.syncLatency, n.stallTime, n.frameCount, n.messageBytes, n.logBytes = 0, 0, 0, 0, logBytes
 	n.congestedTicks = max(n.congestedTicks-1, 0)
 }

@@ -20,7 +20,7 @@ const (
 )
 
 // delays has one value for each Signal. 0 means that it is not measured.
-type delays [SignalCount]time.Duration
+type delays [loadedDiskBandwidth + 1]time.Duration
 
 // throughput is the work of a node per tick.
 type throughput struct {
@@ -32,7 +32,7 @@ type throughput struct {
 
 // getBytes returns the work that affects signal.
 func (t throughput) getBytes(signal Signal) int64 {
-	if signal == SyncLatency || signal == DiskBandwidth {
+	if signal == SyncLatency || signal == DiskBandwidth || signal == loadedDiskBandwidth {
 		return t.LogBytes
 	}
 	return t.MessageBytes
@@ -57,8 +57,10 @@ type probe struct {
 	Reply probeReply
 	// IsSelected asks the receiver to probe the sender too. IsCongested asks it to run its benchmarks.
 	IsSelected, IsCongested bool
-	Status                  Status
-	Report                  report
+	// NeedsDiskReference asks it for its DiskBandwidth.
+	NeedsDiskReference bool
+	Status             Status
+	Report             report
 }
 
 func (*probe) Kind() wire.Kind { return kindProbe }
@@ -67,6 +69,7 @@ func (m *probe) Code(c *codec.Codec) {
 	m.Reply.Code(c)
 	codec.Bool(c, &m.IsSelected)
 	codec.Bool(c, &m.IsCongested)
+	codec.Bool(c, &m.NeedsDiskReference)
 	m.Status.Code(c)
 	codec.Int(c, &m.Report.RoundTrip)
 	codec.Int(c, &m.Report.Flapping)
@@ -109,13 +112,16 @@ func (m *transfer) Code(c *codec.Codec) {
 type loopSample struct {
 	loop.Usage
 	SyncLatency time.Duration
-	RaftPeers   []model.NodeID
+	// StallTime is the age of the oldest pending sync.
+	StallTime time.Duration
+	RaftPeers []model.NodeID
 }
 
 func (*loopSample) Kind() wire.Kind { return kindLoopSample }
 
 func (m *loopSample) Code(c *codec.Codec) {
 	codec.Int(c, &m.SyncLatency)
+	codec.Int(c, &m.StallTime)
 	codec.Int(c, &m.FrameCount)
 	codec.Int(c, &m.MessageBytes)
 	codec.Bool(c, &m.IsCongested)

@@ -8,9 +8,6 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// debtDivisor discounts the disk of a node with storage debt. Its disk scheduler then puts large pieces before each sync and benchmark.
-const debtDivisor = 8
-
 // monitor computes the Status of its node, and reports to the monitors of its peers.
 type monitor struct {
 	options    *Options
@@ -18,6 +15,7 @@ type monitor struct {
 	peers      peerSet
 	echo       linkEcho
 	link, disk benchmark
+	unloaded   unloadedDisk
 	verdict    verdict
 	permit     permitClient
 	registry   permitRegistry
@@ -25,8 +23,6 @@ type monitor struct {
 	publishedLevel Level
 	// linkRunCount rotates the targets of link, so that its best result does not depend on one peer.
 	linkRunCount int
-	// debtTicks is positive while local.syncs has a sample from a time of storage debt.
-	debtTicks int
 	// reports has those of peers.listReporters, as of the current tick.
 	reports []*report
 }
@@ -36,10 +32,11 @@ func newMonitor(options *Options) *monitor {
 	m := &monitor{options: options, peers: peerSet{context: context, cluster: options.Cluster}, echo: linkEcho{context: context}}
 	m.local = localNode{nextTickTime: context.Now(), raftPeersByLoop: make([][]model.NodeID, context.LoopCount), logBytes: options.GetLogBytes()}
 	m.permit, m.registry = permitClient{context: context, cluster: options.Cluster}, permitRegistry{cluster: options.Cluster}
-	m.link = benchmark{context: context, getCPUWait: m.getCPUWait, transferBytes: m.echo.transferBytes}
-	m.disk = benchmark{context: context, getCPUWait: m.getCPUWait, transferBytes: func(_ model.NodeID, byteCount int, done func()) {
+	m.link = benchmark{context: context, resultCount: linkResultCount, getCPUWait: m.getCPUWait, transferBytes: m.echo.transferBytes}
+	m.disk = benchmark{context: context, resultCount: diskResultCount, getCPUWait: m.getCPUWait, transferBytes: func(_ model.NodeID, byteCount int, done func()) {
 		options.WriteScratchFile(byteCount, done)
 	}}
+	m.unloaded = newUnloadedDisk(options)
 	return m
 }
 
@@ -54,23 +51,17 @@ func (m *monitor) runTick() {
 	m.updateStatus()
 	m.sendProbes()
 	m.runBenchmarks()
+	m.runDiskProbes()
 }
 
 func (m *monitor) updateStatus() {
 	own := delays{
-		CPUWait: m.local.cpuWaits.median, SyncLatency: m.local.syncs.median,
-		LinkBandwidth: m.link.getConfirmedDuration(), DiskBandwidth: m.disk.getConfirmedDuration(),
-	}
-	if m.debtTicks = max(m.debtTicks-1, 0); m.options.HasDebt() {
-		m.debtTicks = windowLength
+		CPUWait: m.local.cpuWaits.median, SyncLatency: m.unloaded.discountSyncLatency(m.local.syncs.median, m.local.lastStallTime),
+		LinkBandwidth: m.link.getConfirmedDuration(), DiskBandwidth: m.unloaded.getTransferTime(),
 	}
 	var scores [SignalCount]uint32
 	for signal := range SignalCount {
 		scores[signal] = computeScore(signal, own[signal], m.local.throughput, m.reports)
-	}
-	if m.debtTicks > 0 && m.verdict.status.Level == Healthy { // A slow node's debt is the result of its slowness.
-		scores[SyncLatency] /= debtDivisor
-		scores[DiskBandwidth] /= debtDivisor
 	}
 	if m.verdict.status.Level == Healthy && isSurging(&m.local, m.reports) {
 		clear(scores[:])
@@ -120,13 +111,15 @@ func (m *monitor) precedesRaftPeers() bool {
 func (m *monitor) sendProbes() {
 	context := m.options.Context
 	message := probe{Reply: probeReply{context.Now(), m.peers.tickCount}, IsCongested: m.isCongested(), Status: m.verdict.status}
+	message.NeedsDiskReference = m.unloaded.needsReference()
 	for _, p := range m.peers.known {
 		message.IsSelected = p.isSelected
 		message.Report = report{Throughput: m.local.throughput, References: delays{
-			CPUWait:       max(m.local.cpuWaits.upperQuartile, 1),
-			SyncLatency:   max(m.local.syncs.upperQuartile, 1),
-			LinkBandwidth: m.link.getLastDuration(p.node),
-			DiskBandwidth: m.disk.getLastDuration(p.node),
+			CPUWait:             max(m.local.cpuWaits.upperQuartile, 1),
+			SyncLatency:         max(m.local.syncs.upperQuartile, 1),
+			LinkBandwidth:       m.link.getLastDuration(p.node),
+			DiskBandwidth:       m.unloaded.bandwidth.getResult(referenceLifetime),
+			loadedDiskBandwidth: m.disk.getLastDuration(p.node),
 		}}
 		m.peers.comparePeer(p, &message.Report)
 		context.SendOnLane(p.node, wire.LaneControl, monitorRoute, &message)
@@ -155,8 +148,31 @@ func (m *monitor) runBenchmarks() {
 		m.linkRunCount++
 		m.link.startRun(targets[m.linkRunCount%len(targets)], m.local.throughput.MessageBytes)
 	}
-	if m.prepareRun(DiskBandwidth, &m.disk, isRequested) {
+	if m.prepareRun(loadedDiskBandwidth, &m.disk, isRequested) {
 		m.disk.startRun(0, m.local.throughput.LogBytes)
+	}
+}
+
+// runDiskProbes measures the unloaded disk if the loaded one looks slow, or if a peer needs a reference.
+func (m *monitor) runDiskProbes() {
+	looksSlow := func(signal Signal, delay time.Duration) bool {
+		return computeScore(signal, delay, m.local.throughput, m.reports) >= recoveredPercent
+	}
+	disk, syncLatency := &m.unloaded, m.local.syncs.median
+	if looksSlow(SyncLatency, m.local.lastSyncLatency) { // One sample suffices, so that the result arrives before the median has risen.
+		disk.latency.request(disk.getLatencyPause())
+	}
+	isSaturated := looksSlow(SyncLatency, syncLatency) && !looksSlow(SyncLatency, disk.discountSyncLatency(syncLatency, m.local.lastStallTime))
+	switch isSlow := looksSlow(DiskBandwidth, disk.getTransferTime()); {
+	case isSlow && m.verdict.status.Level == Avoided: // No commit waits for it.
+		disk.bandwidth.request(minBandwidthPause)
+	case isSlow || isSaturated || looksSlow(loadedDiskBandwidth, m.disk.getConfirmedDuration()):
+		disk.bandwidth.request(disk.getBandwidthPause())
+	}
+	for p := range m.peers.listReporters {
+		if p.lastProbe.NeedsDiskReference {
+			disk.bandwidth.request(referenceLifetime)
+		}
 	}
 }
 
@@ -175,6 +191,8 @@ func (m *monitor) prepareRun(signal Signal, b *benchmark, isRequested bool) bool
 		return true
 	case m.verdict.status.Level != Healthy:
 		return context.Now()-b.endTime >= time.Second
+	case signal == loadedDiskBandwidth && computeScore(signal, b.getConfirmedDuration(), m.local.throughput, m.reports) > limitPercent:
+		return false // Only a probe can refute it.
 	default: // A bad result is confirmed or refuted at once.
 		return computeScore(signal, b.getLastDuration(context.Node), m.local.throughput, m.reports) > limitPercent
 	}

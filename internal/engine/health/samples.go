@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -51,8 +52,13 @@ func (t *SyncTimer) RecordCompletion(now time.Duration) time.Duration {
 // A saturated disk that is throttled in time slices stalls in every tick too, but is fast in between.
 func (t *SyncTimer) takeSample(now time.Duration) (sample time.Duration) {
 	sample, t.minDuration = t.minDuration, 0
-	if sample == 0 && len(t.startTimes) > 0 {
-		sample = now - t.startTimes[t.firstPendingIndex]
+	return cmp.Or(sample, t.getPendingTime(now))
+}
+
+// getPendingTime returns the age of the oldest pending sync, or 0.
+func (t *SyncTimer) getPendingTime(now time.Duration) time.Duration {
+	if len(t.startTimes) == 0 {
+		return 0
 	}
-	return sample
+	return now - t.startTimes[t.firstPendingIndex]
 }

@@ -16,18 +16,17 @@ const (
 	// minBusyBytes and minBusyFrames per tick are differences in throughput that load no machine.
 	minBusyBytes  = 32 << 10
 	minBusyFrames = 10
-	// maxWriteAmplification is what the log, checkpoints and compactions together write per byte of the log.
-	maxWriteAmplification = 5
 )
 
 // margins exceed the queues that flow control allows at a saturated disk or link, and the noise of a busy virtual machine.
 var margins = delays{
-	CPUWait:       20 * time.Millisecond,
-	RoundTrip:     40 * time.Millisecond,
-	SyncLatency:   40 * time.Millisecond,
-	LinkBandwidth: 20 * time.Millisecond,
-	DiskBandwidth: 20 * time.Millisecond,
-	Flapping:      300 * time.Millisecond,
+	CPUWait:             20 * time.Millisecond,
+	RoundTrip:           40 * time.Millisecond,
+	SyncLatency:         40 * time.Millisecond,
+	LinkBandwidth:       20 * time.Millisecond,
+	DiskBandwidth:       20 * time.Millisecond,
+	loadedDiskBandwidth: 20 * time.Millisecond,
+	Flapping:            300 * time.Millisecond,
 }
 
 // computeScore returns the score that most reports reach for signal, or 0 if there are too few. ownDelay is used for
@@ -35,7 +34,7 @@ var margins = delays{
 // a delay that comes from the work would follow that work to any other node.
 func computeScore(signal Signal, ownDelay time.Duration, own throughput, reports []*report) uint32 {
 	comparableScores, allScores := make([]uint32, 0, 2*selectedPeerCount), make([]uint32, 0, 2*selectedPeerCount)
-	if byteCount := own.getBytes(signal); (signal == LinkBandwidth || signal == DiskBandwidth) && byteCount > 0 {
+	if byteCount := own.getBytes(signal); (signal == LinkBandwidth || signal == loadedDiskBandwidth) && byteCount > 0 {
 		// A benchmark gets only a share of a saturated device, whose bandwidth is at least its throughput.
 		ownDelay = min(ownDelay, tickInterval*benchmarkBytes/time.Duration(byteCount))
 	}
@@ -51,9 +50,6 @@ func computeScore(signal Signal, ownDelay time.Duration, own throughput, reports
 			delay = r.Flapping
 		}
 		score := uint32(min(limitPercent*delay/max(slowRatio*reference, reference+margins[signal]), math.MaxUint16))
-		if signal == SyncLatency && wouldSaturateDisk(own, r) {
-			score /= busyFactor
-		}
 		if isComparable(signal, own, r.Throughput) {
 			comparableScores = append(comparableScores, score)
 		} else {
@@ -69,11 +65,6 @@ func computeScore(signal Signal, ownDelay time.Duration, own throughput, reports
 	default:
 		return 0
 	}
-}
-
-// wouldSaturateDisk reports whether own could fill the disk of the reporter too. The queues of saturated disks differ at random.
-func wouldSaturateDisk(own throughput, r *report) bool {
-	return float64(r.References[DiskBandwidth])*float64(maxWriteAmplification*own.LogBytes) > float64(tickInterval*benchmarkBytes)
 }
 
 // isComparable reports whether other is at least three quarters of own, in the work that affects signal.

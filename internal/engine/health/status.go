@@ -8,6 +8,7 @@
 //	└ monitor, on loop 0     exchanges the probes
 //	  ├ peerSet              selects the peers, and measures their round trips and outages
 //	  ├ benchmark, two       measures the bandwidth of the link and of the disk, only during congestion
+//	  ├ unloadedDisk         measures the disk without the node's own load, only if it looks slow
 //	  ├ computeScore         compares this node with the reports
 //	  ├ verdict              turns the scores of successive ticks into a Status
 //	  └ permitClient         limits the number of avoided nodes in a large cluster, through one permitRegistry
@@ -39,7 +40,7 @@ const (
 	CPUWait Signal = iota
 	// RoundTrip is that of a probe on the control lane.
 	RoundTrip
-	// SyncLatency is the duration of the syncs of the Raft log and the event log.
+	// SyncLatency is the duration of the syncs of the Raft log and the event log, without their wait for the node's own load.
 	SyncLatency
 	// LinkBandwidth and DiskBandwidth are the time to transfer benchmarkBytes.
 	LinkBandwidth
@@ -47,6 +48,8 @@ const (
 	// Flapping is the total duration of the recent outages, except for the longest.
 	Flapping
 	SignalCount
+	// loadedDiskBandwidth is DiskBandwidth without a pause of the node's own requests. It only decides whether to measure that.
+	loadedDiskBandwidth = SignalCount
 )
 
 // String returns the name that metrics and status use.

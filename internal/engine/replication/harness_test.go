@@ -209,7 +209,10 @@ func (n *testNode) start() {
 	n.health = health.StartAgent(health.Options{
 		Context: n.context, Cluster: c.config, RaftLogSyncs: host.GetSyncTimer(), EventLogSyncs: new(health.SyncTimer), ListRaftPeers: host.ListPeers,
 		GetLogBytes: host.options.Log.GetSyncedBytes, WriteScratchFile: func(_ int, done func()) { n.scheduleDiskCallback(done) },
-		HasDebt:         func() bool { return false },
+		ProbeDisk: func(_ int, done func(time.Duration, error)) {
+			startTime := n.context.Now()
+			host.options.Log.Sync(func() { done(n.context.Now()-startTime, nil) })
+		},
 		GetRunQueueWait: func() time.Duration { return 0 },
 		OnChange:        func(status health.Status) { host.SetHealth(status.Level) },
 	})

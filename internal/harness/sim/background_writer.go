@@ -22,14 +22,6 @@ type backgroundJob struct {
 	done      func()
 }
 
-// diskScheduler gives a device one piece of background work at a time.
-type diskScheduler struct {
-	device *diskDevice
-	policy diskshare.Policy
-	// readyWriters starts with the one whose piece is in progress.
-	readyWriters []*backgroundWriter
-}
-
 func (w *backgroundWriter) getLag() float64 { return float64(w.backlogBytes) / float64(w.normalBytes) }
 
 func (w *backgroundWriter) addJob(byteCount int64, done func()) {
@@ -47,11 +39,7 @@ func (w *backgroundWriter) addBacklog(byteCount int64) {
 
 func (w *backgroundWriter) waitForTurn() {
 	s, n := w.scheduler, w.scheduler.device.node
-	n.schedule(max(s.policy.GetResumeTime(w.class)-n.now, time.Nanosecond), func() {
-		if s.readyWriters = append(s.readyWriters, w); len(s.readyWriters) == 1 {
-			w.writePiece()
-		}
-	})
+	n.schedule(max(s.policy.GetResumeTime(w.class)-n.now, time.Nanosecond), func() { s.turns.acquire(w.writePiece) })
 }
 
 func (w *backgroundWriter) writePiece() {
@@ -62,9 +50,7 @@ func (w *backgroundWriter) writePiece() {
 	s.policy.StartPiece(s.device.node.now)
 	s.device.transfer(byteCount, 0, func() {
 		s.policy.FinishPiece(w.class, int(byteCount), s.device.node.now)
-		if s.readyWriters = s.readyWriters[1:]; len(s.readyWriters) > 0 {
-			s.readyWriters[0].writePiece()
-		}
+		s.turns.release()
 		if w.submittedBytes == job.byteCount {
 			w.jobs, w.submittedBytes = w.jobs[1:], 0
 			job.done()

@@ -53,7 +53,8 @@ type entryOffset struct {
 func newDiskModel(n *node, parameters diskPlan) *diskModel {
 	m := &diskModel{diskPlan: parameters, entryOffsets: make([][]entryOffset, n.plan.shardCount)}
 	m.device = diskDevice{node: n, bytesPerSecond: m.bytesPerSecond, operationsPerSecond: m.operationsPerSecond, sliceTime: m.sliceTime}
-	m.scheduler.device, m.reads = &m.device, newDiskReader(&m.scheduler)
+	m.scheduler = diskScheduler{device: &m.device, turns: slotQueue{slotCount: 1}}
+	m.reads = newDiskReader(&m.scheduler)
 	m.checkpoints = backgroundWriter{scheduler: &m.scheduler, class: diskshare.Checkpoint, normalBytes: storage.ComputeNormalBacklogBytes(m.maxLogBytes)}
 	m.compactions = backgroundWriter{scheduler: &m.scheduler, class: diskshare.Compaction, normalBytes: m.maxLogBytes / 6}
 	return m
@@ -93,7 +94,7 @@ func (m *diskModel) startLogSync() {
 		return
 	}
 	m.isSyncing = true
-	m.waitForSyncInterval(&m.lastSyncTime, 1, m.writeLog)
+	m.waitForSyncInterval(&m.lastSyncTime, 1, func() { m.scheduler.waitForProbe(m.writeLog) })
 }
 
 // waitForSyncInterval calls start no earlier than factor times the policy's interval after lastSyncTime, which it updates.

@@ -44,7 +44,7 @@ func (r *diskReader) readRow(byteCount int64, done func()) {
 	}
 	r.rows.acquire(func() {
 		if byteCount <= diskshare.MinPieceBytes {
-			r.scheduler.device.transfer(byteCount, 0, finish)
+			r.scheduler.transferAfterProbe(byteCount, 0, finish)
 		} else {
 			r.readPieces(byteCount, finish)
 		}
@@ -58,7 +58,7 @@ func (r *diskReader) readPieces(byteCount int64, done func()) {
 	}
 	pieceBytes := min(byteCount, roundUpToBlock(int64(r.scheduler.policy.GetPieceBytes(diskshare.Copy))))
 	r.pieces.acquire(func() {
-		r.scheduler.device.transfer(pieceBytes, 0, func() {
+		r.scheduler.transferAfterProbe(pieceBytes, 0, func() {
 			r.pieces.release()
 			r.readPieces(byteCount-pieceBytes, done)
 		})

@@ -56,6 +56,7 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 		Context: l.context, Cluster: n.cluster, Log: log, Store: store, Registry: n.registry, History: n.history, Events: l.sink,
 		GetRunQueueWait:  func() time.Duration { return time.Duration(n.competitorCount) * health.CPUSliceTime },
 		WriteScratchFile: func(byteCount int, done func()) { l.transferBytes(int64(max(byteCount, 1)), 1, done) },
+		ProbeDisk:        l.probeDisk,
 	})
 	if err != nil {
 		panic(err)
@@ -100,7 +101,7 @@ func (l *eventLoop) transferBytes(byteCount, flushCount int64, done func()) {
 	if l.limits == nil {
 		l.scheduleDiskCompletion(done)
 	} else {
-		l.resources.disk.device.transfer(byteCount, flushCount, func() { l.postCompletion(done) })
+		l.resources.disk.scheduler.transferAfterProbe(byteCount, flushCount, func() { l.postCompletion(done) })
 	}
 }
 

@@ -108,3 +108,36 @@ func TestSharedNoiseMovesNoLeader(t *testing.T) {
 	require.Empty(t, traffic.violations)
 	require.Zero(t, traffic.sumReplicationStats().HandoversStarted)
 }
+
+// Within the quota of one time slice, this disk is as fast as its peers.
+func TestSlowDiskWithTimeSlicesIsAvoided(t *testing.T) {
+	t.Parallel()
+	traffic := startNoisyCluster(t, "--nodes 4 --row-bytes 12000")
+	slow := traffic.nodes[0]
+	slow.resources.disk.device.bytesPerSecond, slow.resources.disk.device.sliceTime = 8<<20, 100*time.Millisecond
+	traffic.pollUntil(2*history.AvoidanceTime, slow.loops[0].engine.IsAvoided)
+	require.Equal(t, health.Avoided, getHealth(slow).Level)
+	require.Empty(t, traffic.violations)
+}
+
+// The reads use each slice's operations at once, so every sync waits for the next slice.
+func TestSaturatedDiskIsAvoidedOnlyOnceItIsSlow(t *testing.T) {
+	t.Parallel()
+	traffic := startNoisyCluster(t, "--nodes 3 --sync-us 100 --seed 2")
+	saturated := traffic.nodes[0]
+	disk := saturated.resources.disk
+	disk.device.operationsPerSecond, disk.device.sliceTime = 300, 90*time.Millisecond
+	var readRows func()
+	readRows = func() { disk.reads.readRow(diskBlockBytes, readRows) }
+	for range concurrentReadCount {
+		readRows()
+	}
+	traffic.runFor(10 * time.Second)
+	require.Zero(t, traffic.sumReplicationStats().HandoversStarted)
+
+	saturated.extraDiskLatency = 100 * time.Millisecond
+	traffic.pollUntil(history.AvoidanceTime, saturated.loops[0].engine.IsAvoided)
+	require.Equal(t, health.Avoided, getHealth(saturated).Level)
+	require.Equal(t, health.SyncLatency, getHealth(saturated).Reason)
+	require.Empty(t, traffic.violations)
+}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
@@ -27,6 +28,13 @@ func (s *server) writeScratchFile(loop *eventloop.Loop, byteCount int, done func
 	go func() {
 		_ = s.scratchFile.WriteDurably(byteCount) // The logs report a full or failed disk.
 		loop.PostUrgent(done)
+	}()
+}
+
+func (s *server) probeDisk(loop *eventloop.Loop, byteCount int, done func(time.Duration, error)) {
+	go func() {
+		result, err := s.scratchFile.ProbeDisk(byteCount)
+		loop.PostUrgent(func() { done(result, err) })
 	}()
 }
 

@@ -137,6 +137,7 @@ func (s *server) createEngines() (err error) {
 			OnClusterTime: s.clockGate.markLoopReady,
 
 			WriteScratchFile: func(byteCount int, done func()) { s.writeScratchFile(loop, byteCount, done) },
+			ProbeDisk:        func(byteCount int, done func(time.Duration, error)) { s.probeDisk(loop, byteCount, done) },
 			GetRunQueueWait:  s.runQueue.getWait,
 			OnHealthChange:   func(status health.Status) { s.handleHealthChange(index, status) },
 		}); err != nil {

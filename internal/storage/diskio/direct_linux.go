@@ -2,6 +2,7 @@ package diskio
 
 import (
 	"errors"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -16,6 +17,16 @@ func EnableDirectIO(descriptor uintptr) {
 }
 
 func disableDirectIO(descriptor uintptr) { _, _ = unix.FcntlInt(descriptor, unix.F_SETFL, 0) }
+
+// syncData commits no journal if only existing blocks of file have changed, like a write of the Raft log.
+func syncData(file *os.File) error {
+	connection, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlError := connection.Control(func(descriptor uintptr) { err = unix.Fdatasync(int(descriptor)) })
+	return errors.Join(controlError, err)
+}
 
 // writeBackFile returns when the device has received the file's dirty pages. Unlike a sync, it commits no journal.
 func writeBackFile(file vfs.File) error {

@@ -3,6 +3,7 @@
 package diskio
 
 import (
+	"os"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,3 +17,5 @@ func EnableDirectIO(uintptr) {}
 func disableDirectIO(uintptr) {}
 
 func writeBackFile(file vfs.File) error { return file.SyncData() }
+
+func syncData(file *os.File) error { return file.Sync() }

@@ -58,6 +58,7 @@ type readOnlyFile struct {
 
 func (f readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
 	if len(data) <= diskshare.MinPieceBytes {
+		f.scheduler.waitForProbe()
 		return f.File.ReadAt(data, offset)
 	}
 	return f.scheduler.readInPieces(f.File, data, offset)

@@ -3,6 +3,7 @@ package diskio
 import (
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/storage/compression"
@@ -17,6 +18,8 @@ type Scheduler struct {
 	pieceSlot chan struct{}
 	// readSlot is the same for the pieces of large reads.
 	readSlot chan struct{}
+	// probeEnd is closed at the end of the probe in progress, and nil without one.
+	probeEnd atomic.Pointer[chan struct{}]
 
 	compressor compression.Compressor
 
@@ -59,6 +62,11 @@ func (s *Scheduler) GetStats() SchedulerStats {
 
 // chargeOther accounts for a write that is neither a piece nor part of the Raft log.
 func (s *Scheduler) chargeOther(byteCount, extraOperations int) {
+	s.waitForProbe()
+	s.chargeWithoutWait(byteCount, extraOperations)
+}
+
+func (s *Scheduler) chargeWithoutWait(byteCount, extraOperations int) {
 	s.throttle.waitForTransfer(byteCount, extraOperations)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -108,8 +116,9 @@ func (s *Scheduler) AppendFrame(buffer, content []byte) []byte {
 	return s.compressor.AppendFrame(buffer, content, s.GetCodec())
 }
 
-// RunLogSync runs a durable write of byteCount bytes to the Raft log at once.
+// RunLogSync runs a durable write of byteCount bytes to the Raft log. It waits only for a probe.
 func (s *Scheduler) RunLogSync(byteCount int, write func() error) error {
+	s.waitForProbe()
 	start := time.Now()
 	s.throttle.waitForTransfer(byteCount, flushOperations)
 	err := write()
@@ -147,6 +156,34 @@ func (s *Scheduler) RunPiece(canceled <-chan struct{}, class diskshare.Class, tr
 	return err
 }
 
+// runProbe pauses the disk's other users for a diskshare.Probe, and returns its result.
+func (s *Scheduler) runProbe(byteCount int, writeDurably func(stepBytes int) error) (time.Duration, error) {
+	s.pieceSlot <- struct{}{}
+	end := make(chan struct{})
+	s.probeEnd.Store(&end)
+	defer func() {
+		s.probeEnd.Store(nil)
+		close(end)
+		<-s.pieceSlot
+	}()
+	probe := diskshare.Probe{ByteCount: byteCount}
+	for stepBytes := probe.GetStepBytes(); stepBytes > 0; stepBytes = probe.GetStepBytes() {
+		start := time.Now()
+		s.chargeWithoutWait(stepBytes, flushOperations)
+		if err := writeDurably(stepBytes); err != nil {
+			return 0, err
+		}
+		probe.AddStep(time.Since(start))
+	}
+	return probe.GetResult(), nil
+}
+
+func (s *Scheduler) waitForProbe() {
+	if end := s.probeEnd.Load(); end != nil {
+		Sleep(*end, diskshare.MaxProbePause)
+	}
+}
+
 // readInPieces keeps concurrent reads of large rows from queueing in front of the log. They do not take
 // turns with background work, because a transaction may wait for them, and most hit the page cache.
 func (s *Scheduler) readInPieces(file io.ReaderAt, data []byte, offset int64) (count int, err error) {
@@ -154,6 +191,7 @@ func (s *Scheduler) readInPieces(file io.ReaderAt, data []byte, offset int64) (c
 		piece := data[count:min(count+s.GetPieceBytes(diskshare.Copy), len(data))]
 		var pieceCount int
 		s.readSlot <- struct{}{}
+		s.waitForProbe()
 		pieceCount, err = file.ReadAt(piece, offset+int64(count))
 		<-s.readSlot
 		count += pieceCount
