@@ -32,8 +32,8 @@ func (v *verdict) addScore(score uint32, reason Signal) {
 	if v.status.Level == Healthy {
 		if score > limitPercent {
 			v.scoreSum += score
-		} else {
-			v.scoreSum -= min(v.scoreSum, limitPercent)
+		} else { // A tick just under the limit is often the noise of a reference, so only one at recoveredPercent undoes a whole tick.
+			v.scoreSum -= min(v.scoreSum, limitPercent, limitPercent*(limitPercent-score)/(limitPercent-recoveredPercent))
 		}
 		if v.scoreSum < slowScoreSum {
 			return
