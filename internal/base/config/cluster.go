@@ -78,7 +78,8 @@ type Limits struct {
 	EventLoops          int `yaml:"event_loops"`
 	MaxOpenTransactions int `yaml:"max_open_transactions"`
 	// RowCacheMiB is the size of the row caches; 0 derives it from the size of the memory.
-	RowCacheMiB int64 `yaml:"row_cache_mib"`
+	// Save omits that value, because clients of earlier releases read the file and refuse it.
+	RowCacheMiB int64 `yaml:"row_cache_mib,omitempty"`
 	RaftLogMiB  int64 `yaml:"raft_log_mib"`
 	EventLogMiB int64 `yaml:"event_log_mib"`
 

@@ -25,7 +25,7 @@ func TestSaveWritesLaterSettingsOnlyIfChanged(t *testing.T) {
 	for _, match := range regexp.MustCompile(`(\w+):\s`).FindAllStringSubmatch(string(content), -1) {
 		keys = append(keys, match[1])
 	}
-	require.Equal(t, strings.Fields(firstReleaseKeys), keys)
+	require.Equal(t, strings.Fields(strings.Replace(firstReleaseKeys, "row_cache_mib", "", 1)), keys, "earlier releases refuse a row_cache_mib of 0")
 
 	cluster.Timers.Rebuild = 0
 	require.NoError(t, cluster.Save(path))
