@@ -26,3 +26,11 @@ Other callers of the winning input would then have reported a failure.
 A backup has no commit records, so a lookup in the restored cluster found none and answered "not committed". Copying the records would not help imports or
 existing backups. Each shard now stores the time at which its restore ended, and answers "unknown" for older transactions. The existing retention floor
 was not used: it has a granularity of 4.3 s, and would cover new transactions too. Both rely on the source's clock not being ahead of the target's by more than the backup's age.
+
+## A canceled request that is still in flight
+
+One Ctrl-C split the decision in 6 of 51 imports into 400 shards. The request for *loading* had passed its check of the other shards, and the cancellation
+overtook it on shard 0. The repair for clusters of the previous release, from *canceled* to *loading*, then applied to shard 0 too. It now excludes that shard.
+
+The simulator missed this twice over. Its client stopped only between calls, and the final repetition repaired the split before any check. The client now stops
+during a call, and no run may be seen both *canceled* and *loading*. Without the fix, seed 63 failed, of the first 400.

@@ -54,6 +54,8 @@ const (
 	RepeatCommittedSteps Bug = "repeat-committed-steps" // P5: a pipelined call that commits during its resume runs again
 	ResumeReleasedRead   Bug = "resume-released-read"   // P5: a pipelined call is resumed after its vote has released a row that it had read
 
+	LoadCanceledRestore Bug = "load-canceled-restore" // restore atomicity: a late request overrules the decision to cancel
+
 	UnconsumedToken Bug = "unconsumed-token"   // P5: a restart token is valid for every later start
 	TokenWithOldLog Bug = "token-with-old-log" // P5: a restart token is valid with any log
 )

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -61,8 +62,10 @@ func (k *restoreKeeper) queueRows(from caller, message deferredMessage) {
 func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState) {
 	env, current := k.proposer.env, k.state.restore
 	grantCount, wasInUse := env.recorder.grantCount, k.isInUse()
-	// The previous release could cancel a shard after its run had begun to load.
-	isRepair := next.Phase == model.RestoreLoading && current == next.WithPhase(model.RestoreCanceled)
+	// The previous release could cancel a shard after its run had begun to load. The decision is never repaired:
+	// there, the request has been overtaken by a cancellation that other shards may already follow.
+	isRepairable := env.shard != model.RestoreDecisionShard || seededbug.IsActive(seededbug.LoadCanceledRestore)
+	isRepair := isRepairable && next.Phase == model.RestoreLoading && current == next.WithPhase(model.RestoreCanceled)
 	isEntering := isRepair || next.Phase == model.RestoreReserved
 	// The cancellation of a run that lost a race must not hide the winner's result from its other callers.
 	isOverwriting := env.shard == model.RestoreDecisionShard && current.Phase == model.RestoreEnded

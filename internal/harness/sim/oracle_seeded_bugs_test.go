@@ -31,6 +31,7 @@ func TestSeededBugsAreDetectedByTheOracleInRandomRuns(t *testing.T) {
 		{seededbug.ProvisionalForAll, verify.P5, ModeFaults, featureSet{featureCommittedReads}},
 		{seededbug.LookupAbortsStaged, verify.P9, ModeHealthy, featureSet{featureOpenLookups}},
 		{seededbug.UnconfirmedCancel, verify.P5, ModePlanned, featureSet{featureOperatorCancels, featureResumes, featureEarlyResumes}},
+		{seededbug.LoadCanceledRestore, RestoreAtomicity, ModeUnreliable, featureSet{featureRestores}},
 		{seededbug.ReplacedResumeReleases, verify.P9, ModePlanned, featureSet{featureResumes, featureEarlyResumes}},
 		{seededbug.FenceRevokesSurvivor, verify.P9, ModePlanned, featureSet{featureSharedLocks, featureResumes, featureEarlyResumes}},
 	} {

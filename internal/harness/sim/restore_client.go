@@ -21,9 +21,13 @@ type restoreClient struct {
 	// remainingCallCount is the number of calls after which the client is canceled, or killed if isKilled.
 	remainingCallCount int
 	isKilled           bool
-	suspend, resume    func()
-	isFinished         bool
-	err                error
+	// cancelPhase, unless it is model.RestoreNone, also stops the client during its first call with that phase.
+	cancelPhase model.RestorePhase
+	// observedStates has the states in the replies to all clients.
+	observedStates  map[model.RestoreState]bool
+	suspend, resume func()
+	isFinished      bool
+	err             error
 }
 
 func makeRestoredKey(shard model.ShardID) string { return fmt.Sprintf("{%d}restored", shard) }
@@ -82,8 +86,15 @@ func (c *restoreClient) callShard(shard model.ShardID, request wire.RestoreReque
 		c.schedule(delay, func() { done(restoreplan.Reply{}, errRestoreStopped) })
 		return
 	}
-	isAbandoned := false
-	retryTimer := c.schedule(delay+attemptTimeout, func() {
+	if c.cancelPhase != model.RestoreNone && c.cancelPhase == request.State.Phase {
+		c.remainingCallCount, c.cancelPhase = 0, model.RestoreNone
+	}
+	// The client stops during its last call, whose request stays in flight.
+	isLastCall, isAbandoned, timeout := c.remainingCallCount == 0 && request.State.Phase != model.RestoreCanceled, false, delay+attemptTimeout
+	if isLastCall {
+		timeout = c.random.drawDuration(delay)
+	}
+	retryTimer := c.schedule(timeout, func() {
 		isAbandoned = true
 		c.callShard(shard, request, done)
 	})
@@ -94,6 +105,10 @@ func (c *restoreClient) callShard(shard model.ShardID, request wire.RestoreReque
 	l := drawElement(c.random, target.loops)
 	l.postAfter(delay, func() {
 		l.engine.Snapshots().Restore(shard, request, func(reply *wire.CallReply) {
+			if reply.Status == wire.StatusOK {
+				c.checkSingleDecision(reply.Restore)
+				c.coverage.incrementIf(isLastCall && reply.Restore == request.State.WithPhase(model.RestoreCanceled), counterOvertakenRestoreSteps)
+			}
 			result := restoreplan.Reply{State: reply.Restore, HasRows: reply.HasRows, HasOpenTxns: reply.Status == wire.StatusInUse}
 			if !isAbandoned && (reply.Status == wire.StatusOK || result.HasOpenTxns) {
 				retryTimer.Stop()
@@ -101,4 +116,13 @@ func (c *restoreClient) callShard(shard model.ShardID, request wire.RestoreReque
 			}
 		})
 	})
+}
+
+// checkSingleDecision requires that no run is both canceled and loaded, on one shard or on two.
+func (c *restoreClient) checkSingleDecision(state model.RestoreState) {
+	isNew := !c.observedStates[state]
+	c.observedStates[state] = true
+	if isNew && c.observedStates[state.WithPhase(model.RestoreCanceled)] && c.observedStates[state.WithPhase(model.RestoreLoading)] {
+		c.reportViolation(RestoreAtomicity, "run %d of source %d was both canceled and loading", state.Run, state.Source)
+	}
 }

@@ -20,16 +20,18 @@ import (
 const RestoreAtomicity verify.Promise = "restore atomicity"
 
 var (
-	counterCooperativeRestores = declareCounter("restore: several callers succeeded")
-	counterRepeatedRestores    = declareCounter("restore: finished by a repetition")
-	counterRestoredWorkloads   = declareCounter("restore: followed by the workload")
-	counterRefusedRestores     = declareCounter("restore: refused for the rows of a transaction")
+	counterCooperativeRestores   = declareCounter("restore: several callers succeeded")
+	counterRepeatedRestores      = declareCounter("restore: finished by a repetition")
+	counterRestoredWorkloads     = declareCounter("restore: followed by the workload")
+	counterOvertakenRestoreSteps = declareCounter("restore: step overtaken by its caller's cancellation")
+	counterRefusedRestores       = declareCounter("restore: refused for the rows of a transaction")
 )
 
 // restoreRun races restores of two inputs with each other, with cancellations, with transactions and with faults.
 type restoreRun struct {
 	*world
-	clients []*restoreClient
+	clients        []*restoreClient
+	observedStates map[model.RestoreState]bool
 	// readers read the restored key of every shard.
 	readers []*attempt
 }
@@ -37,7 +39,7 @@ type restoreRun struct {
 // runRestores needs an empty cluster, so it precedes the workload. It reports whether the run can continue.
 func (w *world) runRestores() bool {
 	originalPlan := w.plan
-	r := &restoreRun{world: w}
+	r := &restoreRun{world: w, observedStates: map[model.RestoreState]bool{}}
 	w.faults.startInjection(w.now + w.plan.duration)
 	w.schedule(w.random.drawDuration(w.plan.duration/2), r.startRace)
 	endRace := w.faults.trackFault("restore", nil, func() {}) // Like a fault, a restore explains UNAVAILABLE.
@@ -94,6 +96,7 @@ func (r *restoreRun) startRace() {
 		client := r.addClient(drawElement(r.random, []uint64{1, 1, 1, 2}), r.random.drawDuration(period))
 		if r.random.drawBool(60) {
 			client.remainingCallCount, client.isKilled = r.random.IntN(6*r.plan.shardCount), r.random.drawBool(30)
+			client.cancelPhase = drawElement(r.random, []model.RestorePhase{model.RestoreNone, model.RestoreLoading})
 		}
 	}
 	for range r.random.IntN(6) {
@@ -102,7 +105,7 @@ func (r *restoreRun) startRace() {
 }
 
 func (r *restoreRun) addClient(source uint64, delay time.Duration) *restoreClient {
-	client := &restoreClient{world: r.world, source: source, remainingCallCount: math.MaxInt}
+	client := &restoreClient{world: r.world, source: source, remainingCallCount: math.MaxInt, observedStates: r.observedStates}
 	r.clients = append(r.clients, client)
 	client.startRestore(delay)
 	return client
@@ -166,7 +169,7 @@ func (r *restoreRun) repeatRestores() {
 // checkResult returns the decision.
 func (r *restoreRun) checkResult() model.RestoreState {
 	var decision *model.RestoreState
-	observer := &restoreClient{world: r.world, remainingCallCount: math.MaxInt}
+	observer := &restoreClient{world: r.world, remainingCallCount: math.MaxInt, observedStates: r.observedStates}
 	observer.callShard(model.RestoreDecisionShard, wire.RestoreRequest{}, func(reply restoreplan.Reply, _ error) { decision = &reply.State })
 	r.runUntil(completionTimeout, func() bool { return decision != nil })
 	isRestored := decision.Phase == model.RestoreEnded
