@@ -54,9 +54,11 @@ type access struct {
 	clockError int64
 }
 
+const absentValueHash = 0
+
 func hashValue(value model.Value) uint64 {
 	if !value.Exists {
-		return 0
+		return absentValueHash
 	}
 	return xxhash.Sum64(value.Data)
 }

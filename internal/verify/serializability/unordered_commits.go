@@ -29,6 +29,10 @@ type unorderedWrite struct {
 	commit       *unorderedCommit
 	key          string
 	changesValue bool
+	// valueHash is that of the value that the write leaves in an absent row.
+	valueHash uint64
+	// matchingRead, unless it is nil, is the key's first read. It returned valueHash, which may also be the initial value.
+	matchingRead *access
 	// isConsumed means that it has explained one read. It cannot explain another, or it was applied twice.
 	isConsumed bool
 	// provingRead, unless it is nil, returned a value that only this write can explain.
@@ -56,6 +60,7 @@ func (r *historyReplay) collectUnorderedCommits() {
 		for _, key := range surveyed.Keys {
 			commit.writes = append(commit.writes, &unorderedWrite{
 				commit: commit, key: key, changesValue: slices.Contains(surveyed.ChangedKeys, key), earliestTime: steady.MaxTime,
+				valueHash: hashValue(surveyed.LastValues[key]),
 			})
 		}
 		r.unorderedCommits = append(r.unorderedCommits, commit)
@@ -95,6 +100,13 @@ func (p *keyPartition) closeGap(row *rowState, next *access, needsWrite bool) (i
 		return false
 	}
 	candidates := gap.findCandidates(next.replyTime)
+	if next.kind != accessWrite && next.valueHash == absentValueHash && !row.hasPossibleWrites && !slices.ContainsFunc(candidates, mayLeaveNoRow) {
+		candidates = nil // The row would exist after any of them, whatever its earlier value.
+	}
+	if !row.isKnown && next.kind != accessWrite && !row.hasPossibleWrites && len(candidates) == 1 &&
+		next.valueHash != absentValueHash && next.valueHash == candidates[0].valueHash {
+		candidates[0].matchingRead = new(*next)
+	}
 	isExplained = needsWrite && consumeWrite(candidates)
 	// A second write can restore the value that the first replaced.
 	mayHaveChanged := !row.isKnown || next.kind == accessWrite || row.valueHash != next.valueHash || row.hasPossibleWrites || len(candidates) > 1
@@ -116,6 +128,8 @@ func (p *keyPartition) closeGap(row *rowState, next *access, needsWrite bool) (i
 	gap.previousTxn, gap.startTime, gap.snapshotReads = next.txn, max(gap.startTime, next.commitTime), nil
 	return isExplained
 }
+
+func mayLeaveNoRow(w *unorderedWrite) bool { return w.valueHash == absentValueHash || !w.changesValue }
 
 // consumeWrite uses the candidate whose call ends first, which leaves the most for later reads.
 func consumeWrite(candidates []*unorderedWrite) (isFound bool) {
@@ -141,17 +155,27 @@ func (p *keyPartition) closeFinalGaps() {
 
 // checkUnorderedCommit runs after the last pass. It checks that all writes of commit took effect, or none.
 func (r *historyReplay) checkUnorderedCommit(commit *unorderedCommit) {
-	hasEffect, latestTime := commit.isCommitted, commit.call.End
+	hasEffect, latestTime, matchTime := commit.isCommitted, commit.call.End, int64(steady.MaxTime)
 	for _, write := range commit.writes {
 		if write.provingRead != nil {
 			hasEffect, latestTime = true, min(latestTime, write.provingRead.replyTime+r.getClockError())
 		}
+		if write.matchingRead != nil {
+			matchTime = min(matchTime, write.matchingRead.replyTime+r.getClockError())
+		}
+	}
+	verb := "committed"
+	if !hasEffect {
+		if matchTime == steady.MaxTime {
+			return
+		}
+		verb, latestTime = "appears to have committed", min(latestTime, matchTime)
 	}
 	isMissing := func(w *unorderedWrite) bool { return w.changesValue && w.earliestTime > latestTime }
-	if index := slices.IndexFunc(commit.writes, isMissing); hasEffect && index >= 0 {
+	if index := slices.IndexFunc(commit.writes, isMissing); index >= 0 {
 		f := findings.NewViolation(report.P5, []model.TxnID{commit.txn},
-			"%s committed, but key %q kept its value, so the commit is lost or not atomic", commit.txn, commit.writes[index].key)
+			"%s %s, but key %q kept its value, so the commit is lost or not atomic", commit.txn, verb, commit.writes[index].key)
 		f.Key = commit.writes[index].key
-		r.options.Findings.AddAt(steady.ConvertToTimestamp(latestTime), f.MarkUnverifiedIf(!r.hasClockEstimates))
+		r.options.Findings.AddAt(steady.ConvertToTimestamp(latestTime), f.MarkUnverifiedIf(!r.hasClockEstimates || !hasEffect))
 	}
 }

@@ -19,6 +19,8 @@ type UnorderedCommit struct {
 	// ChangedKeys are those of Keys whose value a commit certainly changes.
 	ChangedKeys []string
 	Keys        []string
+	// LastValues has the last entry of each key in history.Attempt.Writes: its value, or the delta of an add.
+	LastValues  map[string]model.Value
 	Call        steady.Interval
 	IsCommitted bool
 }
@@ -47,15 +49,17 @@ func (l *lockPointSummary) addCommit(attempt *history.Attempt) {
 	}
 	if attempt.IsPipelined && attempt.LockPoint == 0 {
 		var keys, changedKeys []string
+		lastValues := map[string]model.Value{}
 		for _, write := range attempt.Writes {
 			keys = append(keys, strings.Clone(write.Key))
+			lastValues[keys[len(keys)-1]] = model.Value{Data: slices.Clone(write.Value.Data), Exists: write.Value.Exists}
 			if changesValue(attempt, write) {
 				changedKeys = append(changedKeys, keys[len(keys)-1])
 			}
 		}
 		slices.Sort(keys)
 		l.unorderedCommits = append(l.unorderedCommits, UnorderedCommit{
-			Txn: attempt.Txn, Keys: slices.Compact(keys), ChangedKeys: changedKeys,
+			Txn: attempt.Txn, Keys: slices.Compact(keys), ChangedKeys: changedKeys, LastValues: lastValues,
 			Call: call, IsCommitted: attempt.Outcome == model.OutcomeCommitted,
 		})
 	}
