@@ -24,6 +24,7 @@ type Client struct {
 	pool        *pool
 	retryBudget *RetryBudget
 	unresolved  unresolvedCommits
+	histories   historyRanges
 	cancel      context.CancelCauseFunc
 	goroutines  sync.WaitGroup
 }

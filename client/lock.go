@@ -142,7 +142,8 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 
 func (t *Txn) applyIdentity(reply *pb.Reply) {
 	if reply.GetTxnId() != "" {
-		t.id, t.options.Age = strings.Clone(reply.TxnId), cmp.Or(reply.Age, t.options.Age)
+		t.setID(strings.Clone(reply.TxnId))
+		t.options.Age = cmp.Or(reply.Age, t.options.Age)
 	}
 }
 

@@ -26,6 +26,9 @@ const (
 //
 // The answer is the same for any key. With the right one, only its shard is needed, if the
 // transaction committed or this client sent the commit. Otherwise all shards are asked.
+//
+// If all nodes have started on older data directories, only the Client that ran the transaction
+// detects that and returns an *UnknownOutcomeError. Another one can get a wrong "not committed".
 func (c *Client) LookUpOutcome(ctx context.Context, txnID, firstWriteKey string) (isCommitted bool, err error) {
 	if err := new(model.TxnID).UnmarshalText([]byte(txnID)); err != nil {
 		return false, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
@@ -51,7 +54,8 @@ func (c *Client) pollOutcome(ctx context.Context, txnID, firstWriteKey string, i
 			target = cmp.Or(routes.chooseResumeStream(failed), target)
 		}
 		response := c.requestOutcome(ctx, target, request, time.Duration(attempt)*lookupTimeoutStep)
-		if isCommitted, isKnown := failover.InterpretLookup(request, response); isKnown {
+		isCommitted, isKnown := failover.InterpretLookup(request, response)
+		if isCommitted || isKnown && !c.histories.mayBeFromOtherHistory(response.GetClusterHistory(), txnID) {
 			return isCommitted, nil
 		}
 		if waitForBackoff(ctx, faultBackoff, attempt) != nil {

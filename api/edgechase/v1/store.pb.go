@@ -587,8 +587,10 @@ type Placement struct {
 	SessionId uint64 `protobuf:"varint,21,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// Like reserved_ids, for the transactions that begin on SendBulkCalls.
 	BulkReservedIds *ReservedIDs `protobuf:"bytes,22,opt,name=bulk_reserved_ids,json=bulkReservedIds,proto3" json:"bulk_reserved_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The history of the node's data, or 0 if it has none yet. See GetOutcomeResponse.cluster_history.
+	ClusterHistory uint64 `protobuf:"fixed64,23,opt,name=cluster_history,json=clusterHistory,proto3" json:"cluster_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -703,6 +705,13 @@ func (x *Placement) GetBulkReservedIds() *ReservedIDs {
 		return x.BulkReservedIds
 	}
 	return nil
+}
+
+func (x *Placement) GetClusterHistory() uint64 {
+	if x != nil {
+		return x.ClusterHistory
+	}
+	return 0
 }
 
 // ReservedIDs lets a client know a transaction's ID before its first reply, which may be lost. Use the sequence
@@ -1691,9 +1700,12 @@ type GetOutcomeResponse struct {
 	// For the sender of that commit, this means that a retry is safe, whatever the other shards say.
 	FirstWriteExcluded bool `protobuf:"varint,2,opt,name=first_write_excluded,json=firstWriteExcluded,proto3" json:"first_write_excluded,omitempty"`
 	// As in Placement.
-	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// If this and Placement.cluster_history of the transaction's first stream are nonzero and differ, the node
+	// runs on other data directories and cannot know the commit. Treat the response as UNKNOWN, and ask again.
+	ClusterHistory uint64 `protobuf:"fixed64,4,opt,name=cluster_history,json=clusterHistory,proto3" json:"cluster_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetOutcomeResponse) Reset() {
@@ -1745,6 +1757,13 @@ func (x *GetOutcomeResponse) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *GetOutcomeResponse) GetClusterHistory() uint64 {
+	if x != nil {
+		return x.ClusterHistory
+	}
+	return 0
 }
 
 // ListLeadersRequest has no parameters.
@@ -1853,7 +1872,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\x1c\n" +
-	"\tunlimited\x18\x04 \x01(\bR\tunlimited\"\xc2\x03\n" +
+	"\tunlimited\x18\x04 \x01(\bR\tunlimited\"\xeb\x03\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x01 \x01(\rR\tloopCount\x12\x1f\n" +
@@ -1871,7 +1890,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\freserved_ids\x18\x14 \x01(\v2\x19.edgechase.v1.ReservedIDsR\vreservedIds\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x15 \x01(\x04R\tsessionId\x12E\n" +
-	"\x11bulk_reserved_ids\x18\x16 \x01(\v2\x19.edgechase.v1.ReservedIDsR\x0fbulkReservedIds\"l\n" +
+	"\x11bulk_reserved_ids\x18\x16 \x01(\v2\x19.edgechase.v1.ReservedIDsR\x0fbulkReservedIds\x12'\n" +
+	"\x0fcluster_history\x18\x17 \x01(\x06R\x0eclusterHistory\"l\n" +
 	"\vReservedIDs\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\aR\vcoordinator\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x06R\rfirstSequence\x12\x14\n" +
@@ -1956,12 +1976,13 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x11GetOutcomeRequest\x12\x15\n" +
 	"\x06txn_id\x18\x01 \x01(\tR\x05txnId\x12&\n" +
 	"\x0ffirst_write_key\x18\x02 \x01(\fR\rfirstWriteKey\x12$\n" +
-	"\x0ekey_shard_only\x18\x03 \x01(\bR\fkeyShardOnly\"\x96\x01\n" +
+	"\x0ekey_shard_only\x18\x03 \x01(\bR\fkeyShardOnly\"\xbf\x01\n" +
 	"\x12GetOutcomeResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome\x120\n" +
 	"\x14first_write_excluded\x18\x02 \x01(\bR\x12firstWriteExcluded\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x14\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12'\n" +
+	"\x0fcluster_history\x18\x04 \x01(\x06R\x0eclusterHistory\"\x14\n" +
 	"\x12ListLeadersRequest\"@\n" +
 	"\x13ListLeadersResponse\x12)\n" +
 	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses*\x89\x02\n" +

@@ -153,6 +153,7 @@ func (m *Placement) CloneVT() *Placement {
 	r.ReservedIds = m.ReservedIds.CloneVT()
 	r.SessionId = m.SessionId
 	r.BulkReservedIds = m.BulkReservedIds.CloneVT()
+	r.ClusterHistory = m.ClusterHistory
 	if rhs := m.ServingShards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -503,6 +504,7 @@ func (m *GetOutcomeResponse) CloneVT() *GetOutcomeResponse {
 	r.Outcome = m.Outcome
 	r.FirstWriteExcluded = m.FirstWriteExcluded
 	r.ClusterId = m.ClusterId
+	r.ClusterHistory = m.ClusterHistory
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -845,6 +847,14 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterHistory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterHistory))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb9
 	}
 	if m.BulkReservedIds != nil {
 		size, err := m.BulkReservedIds.MarshalToSizedBufferVT(dAtA[:i])
@@ -1842,6 +1852,12 @@ func (m *GetOutcomeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterHistory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterHistory))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.ClusterId) > 0 {
 		i -= len(m.ClusterId)
 		copy(dAtA[i:], m.ClusterId)
@@ -2152,6 +2168,9 @@ func (m *Placement) SizeVT() (n int) {
 	if m.BulkReservedIds != nil {
 		l = m.BulkReservedIds.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClusterHistory != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2514,6 +2533,9 @@ func (m *GetOutcomeResponse) SizeVT() (n int) {
 	l = len(m.ClusterId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClusterHistory != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3469,6 +3491,16 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterHistory", wireType)
+			}
+			m.ClusterHistory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5826,6 +5858,16 @@ func (m *GetOutcomeResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterHistory", wireType)
+			}
+			m.ClusterHistory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6918,6 +6960,16 @@ func (m *Placement) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterHistory", wireType)
+			}
+			m.ClusterHistory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9289,6 +9341,16 @@ func (m *GetOutcomeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterId = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterHistory", wireType)
+			}
+			m.ClusterHistory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

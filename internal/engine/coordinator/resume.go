@@ -174,11 +174,11 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 		d.txns.finishReplaced(txn) // A shard that its successor has yet to claim would obey a release.
 		return
 	case r.abortOutcome != model.OutcomeOpen:
-		r.excludeEarlierCommit(reply.Shard)
+		d.excludeEarlierCommit(txn, reply.Shard)
 		d.txns.failResume(txn, ending{outcome: r.abortOutcome})
 		return
 	case reply.Status != wire.ClaimAccepted, reply.Token == 0 && d.hasWritesOn(r, reply.Shard):
-		r.excludeEarlierCommit(reply.Shard)
+		d.excludeEarlierCommit(txn, reply.Shard)
 		d.txns.failResume(txn, makeRefusedClaimEnding(reply.Shard))
 		return
 	}
@@ -195,17 +195,22 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	if len(r.pendingShards) == 0 {
 		d.finishResume(txn)
 	} else if reply.Shard == r.primary {
-		r.excludeEarlierCommit(reply.Shard)
+		d.excludeEarlierCommit(txn, reply.Shard)
 		d.sendClaims(txn, selectAllShards)
 	}
 }
 
 // excludeEarlierCommit follows an acceptance or a refusal. From the primary of a pipelined call, either
 // means that no earlier owner has committed or can, so a failure needs no lookup and can name its cause.
-func (r *resumption) excludeEarlierCommit(shard model.ShardID) {
-	if r.repeatsSteps && shard == r.primary {
+func (d *resumeDriver) excludeEarlierCommit(txn *transaction, shard model.ShardID) {
+	if r := txn.resumption; r.repeatsSteps && shard == r.primary && !d.isFromOtherHistory(txn) {
 		r.primary = noPrimary
 	}
+}
+
+// isFromOtherHistory must follow a shard's reply, which implies a route, and so a known history.
+func (d *resumeDriver) isFromOtherHistory(txn *transaction) bool {
+	return txn.held.grants.clusterHistory != 0 && txn.held.grants.clusterHistory != d.context.ClusterHistory
 }
 
 // hasWritesOn reports whether the interrupted commit writes to shard. That shard has ended the locks only if it has aborted.
@@ -214,8 +219,8 @@ func (d *resumeDriver) hasWritesOn(r *resumption, shard model.ShardID) bool {
 }
 
 func (d *resumeDriver) finishResume(txn *transaction) {
-	// A shard accepts the epochs of another history if their numbers match. Its reply implies a route, and so a known history.
-	if history := txn.held.grants.clusterHistory; history != 0 && history != d.context.ClusterHistory {
+	// A shard accepts the epochs of another history if their numbers match.
+	if d.isFromOtherHistory(txn) {
 		d.txns.failResume(txn, ending{outcome: model.OutcomeLockLost, detail: "resume.state has locks of another history of the cluster"})
 		return
 	}

@@ -183,3 +183,52 @@ func TestSecondHistoryDoesNotDenyACommitOfTheFirst(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isCommitted)
 }
+
+// swapVolumes restarts all nodes with their detached data directories, and detaches the current ones.
+func (f *fixture) swapVolumes(t *testing.T) {
+	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
+	for _, id := range f.ListNodeIDs() {
+		directory := f.GetNodeDirectory(id)
+		require.NoError(t, os.Rename(directory, directory+".swapped"))
+		require.NoError(t, os.Rename(directory+detachedSuffix, directory))
+		require.NoError(t, os.Rename(directory+".swapped", directory+detachedSuffix))
+	}
+	require.NoError(t, f.StartAllNodes(t.Context()))
+}
+
+func TestOlderHistoryDoesNotDenyACommitToItsClient(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 4)
+	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
+	f.detachVolumes(t)
+	require.NoError(t, f.StartAllNodes(t.Context()))
+	options := f.loadOptions(t)
+	options.OutcomeTimeout = 3 * time.Second
+	store := connectClient(t, options)
+	confirmed := beginWriter(t, store, "committed", "{0}confirmed")
+	require.NoError(t, confirmed.Commit(t.Context()))
+	interrupted := beginWriter(t, store, "committed", "{1}interrupted")
+	pipelined := beginWriter(t, store, "committed", "{2}pipelined")
+
+	f.swapVolumes(t)
+	// The client cannot know whether a commit on a failed stream has reached the previous history.
+	require.ErrorIs(t, interrupted.Commit(t.Context()), client.ErrOutcomeUnknown)
+	_, err := pipelined.CommitSteps(t.Context(), []client.Step{client.Add("{2}counter", 1)})
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	rolledBack := beginWriter(t, store, "other", "{3}row")
+	rolledBack.Rollback(t.Context())
+	isCommitted, err := store.LookUpOutcome(t.Context(), rolledBack.ID(), "{3}row")
+	require.NoError(t, err)
+	require.False(t, isCommitted)
+	_, err = store.LookUpOutcome(t.Context(), confirmed.ID(), "{0}confirmed")
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+
+	f.swapVolumes(t)
+	for txn, isExpected := range map[*client.Txn]bool{confirmed: true, interrupted: false} {
+		require.Eventually(t, func() bool {
+			isCommitted, err = store.LookUpOutcome(t.Context(), txn.ID(), "{0}confirmed")
+			return err == nil
+		}, testTimeout, pollInterval)
+		require.Equal(t, isExpected, isCommitted)
+	}
+}

@@ -68,6 +68,8 @@ type Options struct {
 	ShardCount int
 	// GetCluster returns the configuration with the current node list.
 	GetCluster func() *config.Cluster
+	// GetClusterHistory returns the history of the node's data, or 0 if it has none yet.
+	GetClusterHistory func() uint64
 	// TLS is nil for plaintext.
 	TLS *tls.Config
 	// SessionTimeout is a client's silence after which its transactions end.

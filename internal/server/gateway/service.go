@@ -81,6 +81,7 @@ func (s *storeService) GetOutcome(ctx context.Context, request *pb.GetOutcomeReq
 	}
 	return &pb.GetOutcomeResponse{
 		Outcome: pb.Outcome(result.Outcome), FirstWriteExcluded: result.IsFirstWriteExcluded, ClusterId: s.options.ClusterID,
+		ClusterHistory: s.options.GetClusterHistory(),
 	}, nil
 }
 

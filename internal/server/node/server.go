@@ -182,7 +182,7 @@ func (s *server) createGateway() error {
 	cluster := s.options.Cluster
 	serverTLS := pki.AllowRoles(s.peerTLS, pki.RoleClient, pki.RoleOperator)
 	options := gateway.Options{
-		ClusterID: cluster.ClusterID, ShardCount: cluster.ShardCount, GetCluster: s.GetCluster,
+		ClusterID: cluster.ClusterID, ShardCount: cluster.ShardCount, GetCluster: s.GetCluster, GetClusterHistory: s.history.GetCluster,
 		TLS: serverTLS, SessionTimeout: cluster.Timers.Session, Logger: s.options.Logger,
 	}
 	for _, loop := range s.loops {
