@@ -184,9 +184,8 @@ func TestSecondHistoryDoesNotDenyACommitOfTheFirst(t *testing.T) {
 	require.True(t, isCommitted)
 }
 
-// swapVolumes restarts all nodes with their detached data directories, and detaches the current ones.
+// swapVolumes starts the stopped nodes with their detached data directories, and detaches the current ones.
 func (f *fixture) swapVolumes(t *testing.T) {
-	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
 	for _, id := range f.ListNodeIDs() {
 		directory := f.GetNodeDirectory(id)
 		require.NoError(t, os.Rename(directory, directory+".swapped"))
@@ -203,18 +202,27 @@ func TestOlderHistoryDoesNotDenyACommitToItsClient(t *testing.T) {
 	f.detachVolumes(t)
 	require.NoError(t, f.StartAllNodes(t.Context()))
 	options := f.loadOptions(t)
-	options.OutcomeTimeout = 3 * time.Second
+	proxy := startProxy(t, f.getAddress(1))
+	options.Addresses, options.OutcomeTimeout = []string{proxy.address}, 5*time.Second
 	store := connectClient(t, options)
 	confirmed := beginWriter(t, store, "committed", "{0}confirmed")
 	require.NoError(t, confirmed.Commit(t.Context()))
 	interrupted := beginWriter(t, store, "committed", "{1}interrupted")
 	pipelined := beginWriter(t, store, "committed", "{2}pipelined")
 
+	f.store = connectClient(t, f.loadOptions(t))
+	proxy.dropsResponses.Store(true)
+	waitForCommit := startCall(t, func() error { return interrupted.Commit(t.Context()) })
+	waitForSteps := startCall(t, func() error {
+		_, err := pipelined.CommitSteps(t.Context(), []client.Step{client.Add("{2}counter", 1)})
+		return err
+	})
+	require.Equal(t, []string{"committed", "committed"}, f.readValues(t, "{1}interrupted", "{2}pipelined"))
+	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
+	proxy.dropsResponses.Store(false)
 	f.swapVolumes(t)
-	// The client cannot know whether a commit on a failed stream has reached the previous history.
-	require.ErrorIs(t, interrupted.Commit(t.Context()), client.ErrOutcomeUnknown)
-	_, err := pipelined.CommitSteps(t.Context(), []client.Step{client.Add("{2}counter", 1)})
-	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.ErrorIs(t, waitForCommit(), client.ErrOutcomeUnknown)
+	require.ErrorIs(t, waitForSteps(), client.ErrOutcomeUnknown)
 	rolledBack := beginWriter(t, store, "other", "{3}row")
 	rolledBack.Rollback(t.Context())
 	isCommitted, err := store.LookUpOutcome(t.Context(), rolledBack.ID(), "{3}row")
@@ -223,12 +231,13 @@ func TestOlderHistoryDoesNotDenyACommitToItsClient(t *testing.T) {
 	_, err = store.LookUpOutcome(t.Context(), confirmed.ID(), "{0}confirmed")
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 
+	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
 	f.swapVolumes(t)
-	for txn, isExpected := range map[*client.Txn]bool{confirmed: true, interrupted: false} {
+	for _, txn := range []*client.Txn{confirmed, interrupted, pipelined} {
 		require.Eventually(t, func() bool {
 			isCommitted, err = store.LookUpOutcome(t.Context(), txn.ID(), "{0}confirmed")
 			return err == nil
 		}, testTimeout, pollInterval)
-		require.Equal(t, isExpected, isCommitted)
+		require.True(t, isCommitted)
 	}
 }
