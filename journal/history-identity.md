@@ -39,4 +39,6 @@ A random first term would also separate epochs, but tokens leave 24 bits for it,
 - If all replicas of a shard return at once, they learn of the other history from the gossip that a reconnection triggers. A new leader first waits
   400 ms for earlier leases, and in `TestReturnedShardDoesNotServeBesideAnotherHistory` it never serves. Across a partition both histories
   serve, each to its own nodes only. Waiting for all nodes would close that, but one dead node would then stop every restart.
+- A node without replicas follows the first history that it hears of. If its volume returned first, 16 of 16 reads through it timed out afterwards while `status` said healthy.
+  It now reports the conflict, and needs a restart. Storing that history would keep a wrong one across restarts too; rebinding would have to drop all routes and open transactions.
 - The other shards of a new cluster wait for shard 0's first election. That delay was not measured.

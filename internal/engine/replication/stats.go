@@ -31,7 +31,7 @@ type Stats struct {
 	DamagedReplicas    uint64 `json:"damaged_replicas"`   // see ReplicaStatus.IsDamaged
 	DataLostReplicas   uint64 `json:"data_lost_replicas"` // see ReplicaStatus.IsDataLost
 	CriticalReplicas   uint64 `json:"critical_replicas"`  // see ReplicaStatus.IsCritical
-	// ConflictingReplicas counts the DataLostReplicas that have ReplicaStatus.ConflictingNodes.
+	// ConflictingReplicas counts the DataLostReplicas that have ReplicaStatus.ConflictingNodes. A suspended node without replicas counts as one of each.
 	ConflictingReplicas uint64 `json:"conflicting_replicas"`
 }
 
@@ -74,6 +74,11 @@ func (h *Host) GetStats() Stats {
 		}
 	}
 	incrementIf(h.env.syncs.isStalled(), &stats.StalledLoops)
+	// A node without replicas also serves no transaction while it routes to a history that its peers have left.
+	if len(h.replicas.open) == 0 && h.env.context.OwnsShard(gossipShard) && h.env.isSuspended() {
+		stats.DataLostReplicas++
+		stats.ConflictingReplicas++
+	}
 	for _, r := range h.replicas.open {
 		isLeader := r.driver.leadership != nil
 		stats.MemoryLogBytes += uint64(r.log.memory.sizeBytes)

@@ -241,3 +241,29 @@ func TestOlderHistoryDoesNotDenyACommitToItsClient(t *testing.T) {
 		require.True(t, isCommitted)
 	}
 }
+
+func TestNodeWithoutReplicasReportsThatItFollowsTheSecondHistory(t *testing.T) {
+	t.Parallel()
+	const key, emptyNode = "{0}row", model.NodeID(4)
+	f := connectFixture(t, clustertest.StartCluster(t, localcluster.Options{NodeCount: 4, ShardCount: 1, TLS: true}))
+	require.NoError(t, beginWriter(t, f.store, "original", key).Commit(t.Context()))
+	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
+	f.detachVolumes(t)
+	require.NoError(t, f.StartAllNodes(t.Context()))
+	f.returnVolumes(t, emptyNode)
+	require.NoError(t, f.WaitUntilReady(t.Context()))
+	require.NoError(t, beginWriter(t, f.connectTo(t, f.getAddress(emptyNode)), "other", key).Commit(t.Context()))
+	f.returnVolumes(t, 1, 2, 3)
+	require.Eventually(t, func() bool {
+		status, err := f.admin.GetNodeStatus(t.Context(), emptyNode)
+		return err == nil && status.Replication.ConflictingReplicas > 0
+	}, testTimeout, pollInterval)
+	require.ErrorIs(t, f.WaitUntilReady(t.Context()), replication.ErrHistoryConflict)
+	f.requireCommand(t, 1, "node 4: history-conflict", "status")
+
+	require.NoError(t, f.KillNodes(emptyNode))
+	require.NoError(t, f.StartNodes(emptyNode))
+	f.waitForRecovery(t)
+	f.store = f.connectTo(t, f.getAddress(emptyNode))
+	require.Equal(t, []string{"original"}, f.readValues(t, key))
+}
