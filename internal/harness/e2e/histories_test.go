@@ -260,6 +260,7 @@ func TestNodeWithoutReplicasReportsThatItFollowsTheSecondHistory(t *testing.T) {
 	}, testTimeout, pollInterval)
 	require.ErrorIs(t, f.WaitUntilReady(t.Context()), replication.ErrHistoryConflict)
 	f.requireCommand(t, 1, "node 4: history-conflict", "status")
+	f.requireCommand(t, 1, "node 4: "+replication.ErrHistoryConflict.Error(), "cluster", "wait", "--timeout", "3s")
 
 	require.NoError(t, f.KillNodes(emptyNode))
 	require.NoError(t, f.StartNodes(emptyNode))

@@ -122,7 +122,7 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) (*View, error) {
 
 // WaitUntilReady is WaitUntilHealthy that also waits for the end of a restore. Changes to the nodes do not, because a restore may need them.
 func (o *Operator) WaitUntilReady(ctx context.Context) (*View, error) {
-	return o.waitUntilHealthyAnd(ctx, (*View).checkNoRestore)
+	return o.waitUntilHealthyAnd(ctx, func(view *View) error { return cmp.Or(view.checkNoRestore(), view.checkNoHistoryConflict()) })
 }
 
 func (o *Operator) waitUntilHealthyAnd(ctx context.Context, check func(*View) error) (*View, error) {

@@ -165,3 +165,12 @@ func (v *View) checkNoRestore() error {
 	}
 	return nil
 }
+
+func (v *View) checkNoHistoryConflict() error {
+	for _, node := range v.nodes {
+		if node.placement.HasHistoryConflict {
+			return fmt.Errorf("node %d: %w", node.ID, replication.ErrHistoryConflict)
+		}
+	}
+	return nil
+}

@@ -27,6 +27,7 @@ type NodePlacement struct {
 	NodeListDigest      string                      `json:"node_list_digest"`
 	IsConfigOutdated    bool                        `json:"config_outdated"`
 	IsDraining          bool                        `json:"draining"`
+	HasHistoryConflict  bool                        `json:"history_conflict"`
 	ServingShards       []model.ShardID             `json:"serving_shards"`
 	RestoringShardCount uint64                      `json:"restoring_shard_count"`
 	Replicas            []replication.ReplicaStatus `json:"replicas"`
@@ -73,6 +74,7 @@ func (s *Server) getPlacement(request *http.Request) (*NodePlacement, error) {
 		ClusterID: cluster.ClusterID, Node: status.Node, Version: version.Get(),
 		Revision: cluster.Revision, NodeListDigest: cluster.GetNodeList().ComputeDigest(), IsConfigOutdated: status.IsConfigOutdated,
 		IsDraining: status.IsDraining, ServingShards: status.ServingShards, RestoringShardCount: status.Stats.RestoringShards, Replicas: replicas,
+		HasHistoryConflict: status.Replication.ConflictingReplicas > 0,
 	}, err
 }
 
