@@ -48,3 +48,6 @@ A dedicated mark worker queues the goroutines that it wakes on its own processor
 Wrong guess: *the late loops are page faults of a growing heap.* Those cost 10-20 ms each here, and explain only the first seconds of a load.
 
 Considered for the first and not built: counting only the time inside the log's write. That has one wake-up instead of four, but was still 5.5 ms against 0.7 on the other machines.
+
+The run-queue wait was first taken per 5 ms of work. Five processes on three half idle cores wait about as long as they run, but for microseconds at a time. The windows then
+tolerated about 60 ms, and the cycle p99 on full links rose from 100 to 700 ms. They now use the mean wait per wake-up, plus the steal time.

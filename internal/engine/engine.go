@@ -41,7 +41,7 @@ type Options struct {
 	// WriteScratchFile, ProbeDisk and GetRunQueueWait are those of health.Options.
 	WriteScratchFile func(byteCount int, done func())
 	ProbeDisk        func(byteCount int, done func(result time.Duration, err error))
-	GetRunQueueWait  func() time.Duration
+	GetRunQueueWait  func() health.RunQueueWait
 	// OnHealthChange, if not nil, is called when the node's health.Level has changed.
 	OnHealthChange func(health.Status)
 }

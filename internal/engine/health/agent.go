@@ -21,6 +21,9 @@ const (
 // CPUSliceTime is the work for which the signal CPUWait is measured.
 const CPUSliceTime = 5 * time.Millisecond
 
+// RunQueueWait is how long the process has recently waited for a CPU: per CPUSliceTime that it ran, and each time that a thread woke.
+type RunQueueWait struct{ PerSlice, PerWakeUp time.Duration }
+
 // eventLogDivisor discounts the event log, whose sync on a busy leader writes up to a second of records.
 // It counts at all because it can stall while the preallocated Raft log works, as on a full disk.
 const eventLogDivisor = 4
@@ -41,9 +44,8 @@ type Options struct {
 	// WriteScratchFile durably writes byteCount bytes to the node's disk, and then calls done on this loop.
 	WriteScratchFile func(byteCount int, done func())
 	// ProbeDisk runs a diskshare.Probe for byteCount, and then calls done on this loop.
-	ProbeDisk func(byteCount int, done func(result time.Duration, err error))
-	// GetRunQueueWait returns how long the process has recently waited for a CPU per CPUSliceTime that it ran.
-	GetRunQueueWait func() time.Duration
+	ProbeDisk       func(byteCount int, done func(result time.Duration, err error))
+	GetRunQueueWait func() RunQueueWait
 	// OnChange is called when the node's Level has changed.
 	OnChange func(Status)
 }
@@ -77,7 +79,7 @@ func (a *Agent) GetStatus() Status {
 func (a *Agent) runTick() {
 	context := a.options.Context
 	sample := loopSample{Usage: context.Usage, RaftPeers: a.options.ListRaftPeers()}
-	context.Usage, context.CPUWait = loop.Usage{}, a.options.GetRunQueueWait()
+	context.Usage, context.CPUWait = loop.Usage{}, a.options.GetRunQueueWait().PerWakeUp
 	sample.SyncLatency = max(a.options.RaftLogSyncs.takeSample(context.Now()), a.options.EventLogSyncs.takeSample(context.Now())/eventLogDivisor)
 	sample.StallTime = max(a.options.RaftLogSyncs.getPendingTime(context.Now()), a.options.EventLogSyncs.getPendingTime(context.Now()))
 	if a.monitor == nil {

@@ -74,7 +74,7 @@ func (c *testCluster) startNode(id model.NodeID, raftPeers []model.NodeID) {
 		Context: &n.context, Cluster: c.config, RaftLogSyncs: &n.raftLogSyncs, EventLogSyncs: &n.eventLogSyncs,
 		ListRaftPeers:   func() []model.NodeID { return raftPeers },
 		GetLogBytes:     func() int64 { return 0 },
-		GetRunQueueWait: func() time.Duration { return 0 },
+		GetRunQueueWait: func() RunQueueWait { return RunQueueWait{} },
 		OnChange:        func(Status) {},
 		WriteScratchFile: func(byteCount int, done func()) {
 			n.writtenBytes += byteCount

@@ -41,7 +41,7 @@ func newMonitor(options *Options) *monitor {
 }
 
 func (m *monitor) runTick() {
-	m.local.finishTick(m.options.Context.Now(), m.options.GetRunQueueWait(), m.options.GetLogBytes())
+	m.local.finishTick(m.options.Context.Now(), m.options.GetRunQueueWait().PerSlice, m.options.GetLogBytes())
 	// All Raft peers must know of a slow node, so that no second replica of a shard is avoided.
 	m.peers.runTick(m.local.raftPeers, m.verdict.status.Level != Healthy)
 	m.reports = m.reports[:0]

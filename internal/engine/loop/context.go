@@ -32,7 +32,7 @@ type Context struct {
 	IsDeliveringBulk bool
 	// InputDelay is how long the oldest unprocessed message had waited when the current round of input began.
 	InputDelay time.Duration
-	// CPUWait is how long the process has recently waited for a core per health.CPUSliceTime that it ran.
+	// CPUWait is how long a thread of the process has recently waited for a core each time that it woke.
 	CPUWait time.Duration
 	// OtherDelay is the longer of the delays of client calls, and of this node's packets outside the process.
 	OtherDelay time.Duration

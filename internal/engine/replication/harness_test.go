@@ -213,7 +213,7 @@ func (n *testNode) start() {
 			startTime := n.context.Now()
 			host.options.Log.Sync(func() { done(n.context.Now()-startTime, nil) })
 		},
-		GetRunQueueWait: func() time.Duration { return 0 },
+		GetRunQueueWait: func() health.RunQueueWait { return health.RunQueueWait{} },
 		OnChange:        func(status health.Status) { host.SetHealth(status.Level) },
 	})
 	n.runIteration()

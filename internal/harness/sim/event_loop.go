@@ -54,7 +54,10 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	var err error
 	l.engine, err = engine.New(engine.Options{
 		Context: l.context, Cluster: n.cluster, Log: log, Store: store, Registry: n.registry, History: n.history, Events: l.sink,
-		GetRunQueueWait:  func() time.Duration { return time.Duration(n.competitorCount) * health.CPUSliceTime },
+		GetRunQueueWait: func() health.RunQueueWait {
+			wait := time.Duration(n.competitorCount) * health.CPUSliceTime
+			return health.RunQueueWait{PerSlice: wait, PerWakeUp: wait}
+		},
 		WriteScratchFile: func(byteCount int, done func()) { l.transferBytes(int64(max(byteCount, 1)), 1, done) },
 		ProbeDisk:        l.probeDisk,
 	})

@@ -24,11 +24,13 @@ const (
 // Late timers show little of that, because
 // Linux prefers a thread that has just woken. The result is always 0 on a system without scheduler statistics.
 type runQueueMeter struct {
-	wait atomic.Int64
+	sliceWait, wakeUpWait atomic.Int64
 }
 
 // getWait implements health.Options.GetRunQueueWait.
-func (m *runQueueMeter) getWait() time.Duration { return time.Duration(m.wait.Load()) }
+func (m *runQueueMeter) getWait() health.RunQueueWait {
+	return health.RunQueueWait{PerSlice: time.Duration(m.sliceWait.Load()), PerWakeUp: time.Duration(m.wakeUpWait.Load())}
+}
 
 func (m *runQueueMeter) run(ctx context.Context) {
 	ticker := time.NewTicker(runQueueSampleInterval)
@@ -42,18 +44,32 @@ func (m *runQueueMeter) run(ctx context.Context) {
 		}
 		if current := readThreadTimes(threadDirectory); current.run > 0 {
 			currentHost := readHostTimes()
-			m.wait.Store(int64(computeRunQueueWait(previous, current) + computeRunQueueWait(previousHost, currentHost)))
+			stealWait := computeRunQueueWait(previousHost, currentHost) // A hypervisor takes a core for whole slices, and does not count them.
+			m.sliceWait.Store(int64(computeRunQueueWait(previous, current) + stealWait))
+			m.wakeUpWait.Store(int64(computeWakeUpWait(previous, current) + stealWait))
 			previous, previousHost = current, currentHost
 		}
 	}
 }
 
 // threadTimes are sums over the threads of a process. They fall when a thread exits.
-type threadTimes struct{ run, wait time.Duration }
+type threadTimes struct {
+	run, wait time.Duration
+	// runCount is how often a thread got a core.
+	runCount int64
+}
 
 func computeRunQueueWait(previous, current threadTimes) time.Duration {
 	ratio := float64(max(current.wait-previous.wait, 0)) / float64(max(current.run-previous.run, minRunTime))
 	return time.Duration(ratio * float64(health.CPUSliceTime))
+}
+
+// computeWakeUpWait is far below computeRunQueueWait on a host with idle cores, whose threads run and wait for microseconds at a time.
+func computeWakeUpWait(previous, current threadTimes) time.Duration {
+	if current.runCount <= previous.runCount {
+		return 0
+	}
+	return max(current.wait-previous.wait, 0) / time.Duration(current.runCount-previous.runCount)
 }
 
 // readHostTimes returns the busy time and the steal time of all cores, or 0 after an error.
@@ -71,8 +87,8 @@ func readThreadTimes(directory string) (sum threadTimes) {
 	for _, thread := range threads {
 		var times threadTimes
 		content, _ := os.ReadFile(filepath.Join(directory, thread.Name(), "schedstat")) // The thread may have exited.
-		if _, err := fmt.Sscan(string(content), &times.run, &times.wait); err == nil {
-			sum.run, sum.wait = sum.run+times.run, sum.wait+times.wait
+		if _, err := fmt.Sscan(string(content), &times.run, &times.wait, &times.runCount); err == nil {
+			sum.run, sum.wait, sum.runCount = sum.run+times.run, sum.wait+times.wait, sum.runCount+times.runCount
 		}
 	}
 	return sum

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,5 +20,7 @@ func TestRunQueueWaitSumsAllThreads(t *testing.T) {
 	times := readThreadTimes(directory)
 	require.Equal(t, 8*health.CPUSliceTime, computeRunQueueWait(threadTimes{}, times))
 	require.Zero(t, computeRunQueueWait(times, threadTimes{}), "after threads have exited")
+	require.Equal(t, 200*time.Millisecond/16, computeWakeUpWait(threadTimes{}, times))
+	require.Zero(t, computeWakeUpWait(times, threadTimes{}), "after threads have exited")
 	require.Zero(t, readThreadTimes(filepath.Join(directory, "missing")))
 }
