@@ -10,13 +10,7 @@ import (
 // many distributions provide only on request. It marks one large allocation and frees it
 // untouched: the mark stays on the addresses, and the runtime reuses them.
 func adviseHugePages(heapBytes uint64) {
-	var system unix.Sysinfo_t
-	if unix.Sysinfo(&system) != nil {
-		return
-	}
-	// The kernel refuses a mapping that is larger than its memory.
-	memoryBytes := float64(system.Totalram) * float64(system.Unit)
-	region := allocateUntouched(int(min(heapBytes, uint64(memoryBytes/4))))
+	region := allocateUntouched(int(heapBytes))
 	_ = unix.Madvise(region, unix.MADV_HUGEPAGE)
 	prefaulter := newHeapPrefaulter(region)
 	runtime.GC()

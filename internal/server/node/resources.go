@@ -18,9 +18,8 @@ const (
 	minProcessorCount = 2
 	gcPercent         = 200
 	// ballastBytesPerCore makes collections rare while the live heap is small.
-	ballastBytesPerCore  = 16 << 20
-	hugePageBytesPerCore = 512 << 20
-	maxDefaultLoopCount  = 16
+	ballastBytesPerCore = 16 << 20
+	maxDefaultLoopCount = 16
 )
 
 // hostCoreCount is the CPU limit of this process, read before TuneRuntime changes GOMAXPROCS.
@@ -41,7 +40,9 @@ func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
 		ballast = allocateUntouched(limitBallast(coreCount * ballastBytesPerCore))
 	}
 	if coreCount > minProcessorCount { // small nodes keep their small resident size
-		adviseHugePages(uint64(coreCount) * hugePageBytesPerCore)
+		// A heap that outgrows the region takes a fault for each small page, which delays all event loops.
+		// A larger share of the memory could exceed what the kernel lets a process map.
+		adviseHugePages(uint64(computeMemoryShare(cluster, node, getHostMemoryBytes()) / 4))
 	}
 }
 

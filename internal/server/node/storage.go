@@ -51,15 +51,11 @@ func (s *server) closeStorage() (err error) {
 	return err
 }
 
-func (s *server) openRowStore() error {
-	hostBytes, err := getHostMemoryBytes()
-	if err != nil {
-		return fmt.Errorf("read the size of the memory: %w", err)
-	}
+func (s *server) openRowStore() (err error) {
 	options := rowstore.Options{
 		Directory:   s.directory.getPath(RowsDirectoryName),
 		MustExist:   s.directory.hasEntry(RaftLogDirectoryName),
-		CacheBytes:  computeRowCacheBytes(s.options.Cluster, s.options.Node, int64(hostBytes)),
+		CacheBytes:  computeRowCacheBytes(s.options.Cluster, s.options.Node, getHostMemoryBytes()),
 		MaxLogBytes: s.options.Cluster.Limits.RaftLogMiB << 20,
 		Scheduler:   s.options.scheduler,
 		Logger:      s.options.Logger,
