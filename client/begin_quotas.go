@@ -10,9 +10,17 @@ import (
 type quotaOutput stream
 
 // SendCall implements beginquota.Stream.
-func (o *quotaOutput) SendCall(call *pb.Call) {
-	call.TxnSequence = 0 // Reserved IDs must be sent in order.
-	o.main.queue.AppendElement(call)
+func (o *quotaOutput) SendCall(call *pb.Call) (isSent bool) {
+	s := (*stream)(o)
+	selected := s.selectInput(call, call.Class)
+	if !s.assignID(selected, call) { // IDs must be sent in order, so its first one stays unused.
+		return false
+	}
+	s.replacedSequences[call.Handle] = call.TxnSequence
+	if s.appendCall(selected, call, call.Class) {
+		selected.queued.Notify()
+	}
+	return true
 }
 
 // DeliverReply implements beginquota.Stream.
@@ -31,9 +39,8 @@ func getProcessTime() time.Duration { return time.Since(processStart) }
 // applyQuota does nothing on a failed stream, whose transactions have begun again elsewhere.
 func (s *stream) applyQuota(quota *pb.BeginQuota) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.pending != nil {
 		s.quotas.ApplyQuota(quota, getProcessTime(), (*quotaOutput)(s))
 	}
-	s.mutex.Unlock()
-	s.connection.queued.Notify()
 }

@@ -78,9 +78,13 @@ func (s *stream) unpinTxn(handle uint64) {
 // queueCall needs s.mutex. It returns whether the caller must notify selected.queued.
 func (s *stream) queueCall(selected *input, call *pb.Call, class string) (wasEmpty bool) {
 	if s.quotas.InterceptCall(call, getProcessTime, (*quotaOutput)(s)) {
-		call.TxnSequence = 0
 		return false
 	}
+	return s.appendCall(selected, call, class)
+}
+
+// appendCall is queueCall without a quota.
+func (s *stream) appendCall(selected *input, call *pb.Call, class string) (wasEmpty bool) {
 	s.pinTxn(selected, call, class)
 	if selected.queued == nil {
 		selected.queued = wakeup.NewSignal()

@@ -27,7 +27,7 @@ func (e *rowsLostError) Unwrap() []error { return []error{ErrRowsLost, &e.unknow
 func (t *Txn) abandonSteps(reply *pb.Reply, primaryKey string) {
 	t.sendCancel()
 	if t.id == "" {
-		t.setID(t.stream.formatReservedID(t.reservedSequence))
+		t.setID(t.getReservedID())
 	}
 	if reply != nil || primaryKey == "" {
 		return

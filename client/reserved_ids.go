@@ -30,7 +30,19 @@ func (s *stream) assignID(selected *input, call *pb.Call) bool {
 	return true
 }
 
-func (s *stream) formatReservedID(sequence uint64) string {
+// getReservedID returns the ID of the transaction's first call, or "" if it has none. The caller must have canceled
+// that call, or its stream must have failed: a call that waits for a quota gets another ID when it is sent.
+func (t *Txn) getReservedID() string {
+	s := t.stream
+	s.mutex.Lock()
+	sequence, isReplaced := s.replacedSequences[t.handle]
+	s.mutex.Unlock()
+	if !isReplaced {
+		sequence = t.reservedSequence
+	}
+	if sequence == 0 {
+		return ""
+	}
 	return model.TxnID{Sequence: sequence, Coordinator: s.placement.Load().GetReservedIds().GetCoordinator()}.String()
 }
 
@@ -38,8 +50,8 @@ func (s *stream) formatReservedID(sequence uint64) string {
 // They would otherwise stay locked for timers.coordinator if its node has failed.
 func (t *Txn) releaseAbandonedCall(call *pb.Call) {
 	id := t.id
-	if id == "" && t.reservedSequence != 0 {
-		id = t.stream.formatReservedID(t.reservedSequence)
+	if id == "" {
+		id = t.getReservedID()
 	}
 	if target := t.client.pool.routes.Load().chooseResumeStream(t.stream); target != nil && id != "" {
 		target.sendCall(t.resume.MakeAbandonCall(id, call))

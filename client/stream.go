@@ -26,6 +26,8 @@ type stream struct {
 	mutex      sync.Mutex
 	main, bulk input
 	quotas     beginquota.Limiter
+	// replacedSequences has, by handle, the pb.Call.TxnSequence of each open transaction whose first call was sent after a wait for a quota.
+	replacedSequences map[uint64]uint64
 	// pinnedTxns has, by handle, each open transaction that has sent values, or a resume without a reply.
 	pinnedTxns       map[uint64]pinnedTxn
 	mainBytesByClass map[string]int
@@ -37,7 +39,7 @@ type stream struct {
 func newStream(c *connection, session grpc.ClientStream) *stream {
 	return &stream{
 		connection: c, session: session, main: input{queued: c.queued},
-		pinnedTxns: map[uint64]pinnedTxn{}, mainBytesByClass: map[string]int{},
+		replacedSequences: map[uint64]uint64{}, pinnedTxns: map[uint64]pinnedTxn{}, mainBytesByClass: map[string]int{},
 		pending: map[uint64]replyChannel{}, txns: map[uint64]*Txn{},
 	}
 }
@@ -77,6 +79,7 @@ func (s *stream) removeTxn(txn *Txn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.txns, txn.handle)
+	delete(s.replacedSequences, txn.handle)
 	s.unpinTxn(txn.handle)
 }
 

@@ -23,7 +23,10 @@ func newRecordingStream(count uint32) *recordingStream {
 	return s
 }
 
-func (s *recordingStream) SendCall(call *pb.Call) { s.calls = append(s.calls, call) }
+func (s *recordingStream) SendCall(call *pb.Call) (isSent bool) {
+	s.calls = append(s.calls, call)
+	return true
+}
 
 func (s *recordingStream) DeliverReply(reply *pb.Reply) {
 	s.outcomes[reply.GetHandle()] = reply.GetOutcome()
@@ -68,6 +71,39 @@ func TestDeadlineIncludesTheTimeInTheClient(t *testing.T) {
 	require.Equal(t, []*pb.Call{makeFirstCall(2, 500)}, s.calls)
 }
 
+func TestLockTimeoutIncludesTheTimeInTheClient(t *testing.T) {
+	s := newRecordingStream(0)
+	for handle, timeout := range []time.Duration{2 * time.Second, 0, time.Second, time.Second + BacklogTime/2} {
+		require.True(t, s.interceptCall(&pb.Call{Handle: uint64(handle), Begin: true, Class: testClass, TimeoutUs: uint64(timeout.Microseconds())}))
+	}
+	s.applyQuota(0, time.Second-1)
+	require.Empty(t, s.outcomes)
+	s.applyQuota(10, time.Second)
+	require.Equal(t, map[uint64]pb.Outcome{2: pb.Outcome_OUTCOME_LOCK_TIMEOUT}, s.outcomes)
+	require.Len(t, s.calls, 2, "the timeout of handle 3 would pass in the node's backlog")
+	s.limiter.ApplyQuota(&pb.BeginQuota{Class: testClass, Unlimited: true}, time.Second, s)
+	for index, expected := range []time.Duration{time.Second, 0, BacklogTime / 2} {
+		require.Equal(t, expected, getLockTimeout(s.calls[index]))
+	}
+}
+
+func TestSuspensionRefusesAQueuedCall(t *testing.T) {
+	s := newRecordingStream(0)
+	s.interceptCall(makeFirstCall(1, 0))
+	require.True(t, s.interceptCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_SUSPEND}))
+	s.applyQuota(1, 0)
+	require.Empty(t, s.calls)
+	require.Equal(t, map[uint64]pb.Outcome{1: pb.Outcome_OUTCOME_OVERLOADED}, s.outcomes)
+}
+
+func TestQueuedBytesAreBounded(t *testing.T) {
+	s, value := newRecordingStream(0), make([]byte, maxQueuedBytes/2)
+	for handle := range uint64(3) {
+		s.interceptCall(&pb.Call{Handle: handle, Begin: true, Class: testClass, Steps: []*pb.Step{{Value: value}}})
+	}
+	require.Equal(t, map[uint64]pb.Outcome{2: pb.Outcome_OUTCOME_OVERLOADED}, s.outcomes)
+}
+
 func TestNoWaitCallsAndAFullQueueAreRefused(t *testing.T) {
 	s := newRecordingStream(0)
 	s.interceptCall(&pb.Call{Begin: true, Class: testClass, NoWait: true})
@@ -79,12 +115,11 @@ func TestNoWaitCallsAndAFullQueueAreRefused(t *testing.T) {
 
 func TestOtherCallsNeedNoQuota(t *testing.T) {
 	for name, call := range map[string]*pb.Call{
-		"holder":       {Class: testClass},
-		"other class":  {Begin: true, Class: "other"},
-		"lock timeout": {Begin: true, Class: testClass, TimeoutUs: 1},
-		"retry":        {Begin: true, Class: testClass, Age: 1},
-		"interrupted":  {Begin: true, Class: testClass, FirstSentAt: 1},
-		"pipelined":    {Begin: true, Class: testClass, Operation: pb.Operation_OPERATION_COMMIT_STEPS},
+		"holder":             {Class: testClass},
+		"other class":        {Begin: true, Class: "other"},
+		"short lock timeout": {Begin: true, Class: testClass, TimeoutUs: uint64(BacklogTime.Microseconds())},
+		"retry":              {Begin: true, Class: testClass, Age: 1},
+		"interrupted":        {Begin: true, Class: testClass, FirstSentAt: 1},
 	} {
 		require.False(t, newRecordingStream(0).interceptCall(call), name)
 	}

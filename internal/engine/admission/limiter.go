@@ -59,6 +59,11 @@ func (l *Limiter[T]) IsLimitedByCPU() bool {
 	return l.getTime() < l.cpuMarkExpiry && l == &l.class.regular && l.class != l.controller.classes.overflow
 }
 
+// HasCapacityBacklog reports whether l still serves a backlog that locks do not cause.
+func (l *Limiter[T]) HasCapacityBacklog() bool {
+	return len(l.queue) > 0 && !l.isLimitedByLocks() && l.getTime() < l.lastServedTime+congestionMemory
+}
+
 // GetClassName returns the argument of Controller.SelectLimiter, or OverflowClassName.
 func (l *Limiter[T]) GetClassName() string { return l.class.name }
 

@@ -1,16 +1,9 @@
 package coordinator
 
 import (
-	"time"
-
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/beginquota"
 	"github.com/edgechase/edgechase/internal/engine/loop"
-)
-
-const (
-	quotaInterval = 25 * time.Millisecond
-	// quotaBacklogTime of work from each session keeps a limiter busy while the next quota and its calls are in flight.
-	quotaBacklogTime = 4 * quotaInterval
 )
 
 // beginQuotas moves the backlog of a CPU-limited class to one session's client. A delayed or refused first
@@ -31,10 +24,10 @@ func (s *Session) SendQuotasWith(send func(*pb.BeginQuota)) {
 
 func (q *beginQuotas) addDelayedTxn(context *loop.Context, txn *transaction) {
 	delaying := txn.ticket.GetLimiter()
-	if q.send == nil || txn.isAwaitingRoute() || !delaying.IsLimitedByCPU() {
+	if q.send == nil || txn.isAwaitingRoute() {
 		return
 	}
-	if q.byLimiter[delaying] == nil && delaying.EstimateDelay() > quotaBacklogTime {
+	if q.byLimiter[delaying] == nil && delaying.IsLimitedByCPU() && delaying.EstimateDelay() > beginquota.BacklogTime {
 		q.byLimiter[delaying] = new(sessionBacklog)
 		q.sendPeriodically(context, delaying)
 	}
@@ -44,12 +37,13 @@ func (q *beginQuotas) addDelayedTxn(context *loop.Context, txn *transaction) {
 func (q *beginQuotas) sendPeriodically(context *loop.Context, delaying *limiter) {
 	switch {
 	case q.send == nil:
-	case !delaying.IsLimitedByCPU():
+	// A pause in the marks must not end the quotas, or the client would send its whole backlog at once.
+	case !delaying.IsLimitedByCPU() && (q.byLimiter[delaying].txnCount == 0 || !delaying.HasCapacityBacklog()):
 		delete(q.byLimiter, delaying)
 		q.send(&pb.BeginQuota{Class: delaying.GetClassName(), Unlimited: true})
 	default:
-		count := max(delaying.EstimateAdmissions(quotaBacklogTime)-q.byLimiter[delaying].txnCount, 0)
+		count := max(delaying.EstimateAdmissions(beginquota.BacklogTime)-q.byLimiter[delaying].txnCount, 0)
 		q.send(&pb.BeginQuota{Class: delaying.GetClassName(), Count: uint32(count), DelayUs: uint64(delaying.EstimateLatency(count).Microseconds())})
-		context.Schedule(quotaInterval, func() { q.sendPeriodically(context, delaying) })
+		context.Schedule(beginquota.Interval, func() { q.sendPeriodically(context, delaying) })
 	}
 }

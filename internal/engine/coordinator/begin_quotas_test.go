@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/beginquota"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -29,7 +30,7 @@ func TestQuotasFollowTheBacklogWhileACPUIsTheLimit(t *testing.T) {
 			continue
 		}
 		require.Positive(t, lastQuota.GetCount())
-		advanceWithLiveShard(c, 2*quotaInterval)
+		advanceWithLiveShard(c, 2*beginquota.Interval)
 		require.Zero(t, lastQuota.GetCount())
 		require.False(t, lastQuota.GetUnlimited())
 		advanceWithLiveShard(c, 2*time.Second)

@@ -71,7 +71,7 @@ func (s *loadStream) sendQuota(quota *pb.BeginQuota) {
 }
 
 // SendCall implements beginquota.Stream.
-func (s *loadStream) SendCall(call *pb.Call) {
+func (s *loadStream) SendCall(call *pb.Call) (isSent bool) {
 	byteCount, resources, heldBytes, handleReply := call.SizeVT(), s.loop.resources, 0, s.replyHandlers[call.GetHandle()]
 	s.replyHandlers[call.GetHandle()] = func(received loadReply) {
 		resources.callBytes -= heldBytes
@@ -88,6 +88,7 @@ func (s *loadStream) SendCall(call *pb.Call) {
 			})
 		})
 	})
+	return true
 }
 
 // readCall runs postCall once the session is not blocked, as the gateway does.
