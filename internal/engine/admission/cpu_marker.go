@@ -39,7 +39,12 @@ func (m *CPUMarker) Charge(class model.Class, rowCount, byteCount int) {
 
 // DrawWeight returns the weight of the mark for a transaction of class that meets queueDelay, or 0.
 func (m *CPUMarker) DrawWeight(class model.Class, queueDelay, now time.Duration, random *rand.Rand) wire.MarkWeight {
-	if weight := m.queue.WeighDelay(queueDelay, now); weight > 0 && random.Int32N(m.highestCost+1) <= m.costs[class%costBucketCount] {
+	return m.DrawShare(class, m.queue.WeighDelay(queueDelay, now), random)
+}
+
+// DrawShare returns weight with the probability of the work of class relative to the largest class's, and otherwise 0.
+func (m *CPUMarker) DrawShare(class model.Class, weight wire.MarkWeight, random *rand.Rand) wire.MarkWeight {
+	if weight > 0 && random.Int32N(m.highestCost+1) <= m.costs[class%costBucketCount] {
 		return weight
 	}
 	return 0

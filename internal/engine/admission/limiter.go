@@ -23,6 +23,7 @@ type Limiter[T any] struct {
 	slotCount  int
 	// meanSlotTime is a moving average of the time for which a transaction has a slot.
 	meanSlotTime time.Duration
+	latency      latencyMeter
 	// lastServedTime is when a transaction last ended as its client asked.
 	lastServedTime time.Duration
 	// cpuMarkExpiry is congestionMemory after the last mark from a CPU.
@@ -62,6 +63,11 @@ func (l *Limiter[T]) IsLimitedByCPU() bool {
 // HasCapacityBacklog reports whether l still serves a backlog that locks do not cause.
 func (l *Limiter[T]) HasCapacityBacklog() bool {
 	return len(l.queue) > 0 && !l.isLimitedByLocks() && l.getTime() < l.lastServedTime+congestionMemory
+}
+
+// HasInflatedLatency reports whether l has grown beyond its first window, and its transactions take much longer than they did.
+func (l *Limiter[T]) HasInflatedLatency() bool {
+	return float64(l.slotCount) > l.window.headroom/l.window.divisor && l.latency.isInflated()
 }
 
 // GetClassName returns the argument of Controller.SelectLimiter, or OverflowClassName.

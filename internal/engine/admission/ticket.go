@@ -34,6 +34,8 @@ type Ticket[T any] struct {
 	// since is when the ticket joined the backlog, or got its slot.
 	since    time.Duration
 	deadline time.Duration
+	// clientTime is how long the transaction has waited for its client since it got its slot.
+	clientTime time.Duration
 	// previous, next and slotExpiry are valid in stateHasSlot.
 	previous, next *Ticket[T]
 	slotExpiry     time.Duration
@@ -84,7 +86,7 @@ func (t *Ticket[T]) Admit() {
 		l.controller.counters.AdmissionDelay += l.getTime() - t.since
 		t.leaveBacklog()
 	}
-	t.state, t.since = stateHasSlot, l.getTime()
+	t.state, t.since, t.clientTime = stateHasSlot, l.getTime(), 0
 	l.slotCount++
 	l.controller.startSlotTimeout(t)
 }
@@ -140,6 +142,9 @@ func (t *Ticket[T]) leaveBacklog() {
 	t.state = stateUncounted
 	t.chargeBacklog(-1)
 }
+
+// ReportClientWait reports that the client has sent its next call, duration after the last reply.
+func (t *Ticket[T]) ReportClientWait(duration time.Duration) { t.clientTime += duration }
 
 // ReportWait reports that the transaction has joined the queue of key on node.
 func (t *Ticket[T]) ReportWait(node model.NodeID, key wire.KeyHash) {
@@ -223,6 +228,9 @@ func (t *Ticket[T]) Close(isServed bool) {
 	case t.isInBacklog():
 		t.leaveBacklog()
 	case t.state == stateHasSlot:
+		if isServed && !t.conflicts.hasWaited && !t.isInterrupted {
+			l.latency.addSample(max(l.getTime()-t.since-t.clientTime, 0), l.getTime())
+		}
 		l.releaseSlot(t, isServed)
 	case (t.state == stateUnproven || t.state == stateStalled) && isServed && !t.isMarked:
 		if t.state == stateStalled {

@@ -8,9 +8,13 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
+
+// minSaturatedCPUWait is the loop.Context.CPUWait from which the cores of a node count as saturated.
+const minSaturatedCPUWait = health.CPUSliceTime / 4
 
 type limiter = admission.Limiter[*transaction]
 
@@ -108,8 +112,7 @@ func (a *admitter) handleRouteReady(txn *transaction) {
 }
 
 func (a *admitter) startTxn(txn *transaction) {
-	weight := a.cpu.DrawWeight(txn.ticket.GetClass(), max(a.context.QueueDelay(), a.context.StartDelay), a.context.Now(), a.context.Random)
-	txn.ticket.Mark(admission.Bottleneck{Resource: wire.CauseCPU, Node: a.context.Node}, weight)
+	txn.ticket.Mark(admission.Bottleneck{Resource: wire.CauseCPU, Node: a.context.Node}, a.drawCPUWeight(txn))
 	if !a.context.HasBacklog || txn.call.noWait {
 		a.locks.startLocking(txn)
 		return
@@ -118,6 +121,17 @@ func (a *admitter) startTxn(txn *transaction) {
 	txn.call.isAwaitingLoop = true
 	txn.limits.setExpiry(txn.call.deadline)
 	a.context.DeferStart(func() { a.startDeferredTxn(txn) })
+}
+
+// drawCPUWeight returns the weight of the mark for starting txn, or 0. Threads that share their cores run in turns, and each
+// empties its queue in its turn. No single queue stands then, so only the sum of a transaction's delays shows the overload.
+func (a *admitter) drawCPUWeight(txn *transaction) wire.MarkWeight {
+	context, class := a.context, txn.ticket.GetClass()
+	weight := a.cpu.DrawWeight(class, max(context.QueueDelay(), context.StartDelay), context.Now(), context.Random)
+	if weight == 0 && context.CPUWait >= minSaturatedCPUWait && txn.ticket.GetLimiter().HasInflatedLatency() {
+		return a.cpu.DrawShare(class, wire.UnitMarkWeight, context.Random)
+	}
+	return weight
 }
 
 // startDeferredTxn does nothing if txn has ended or started meanwhile.

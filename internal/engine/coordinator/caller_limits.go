@@ -15,7 +15,7 @@ type callerLimits struct {
 	expiry time.Duration
 	// deadline, unless it is 0, is when the caller will time out. It only affects the order of a queue.
 	deadline time.Duration
-	// periodStart is when the pending call or the idle period began. It only serves statistics.
+	// periodStart is when the pending call or the idle period began.
 	periodStart time.Duration
 }
 

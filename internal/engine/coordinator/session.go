@@ -223,6 +223,7 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	s.coordinator.txns.bySequence.Prefetch(txn.id.Sequence)
 	prefetch.LoadSlice(txn.held.grants.encoded[len(txn.held.grants.encoded):cap(txn.held.grants.encoded)])
 	txn.retries.resetRouteChecks()
+	txn.ticket.ReportClientWait(s.coordinator.Context.Now() - txn.limits.periodStart)
 	txn.limits.startCallPeriod(s.coordinator.Context.Now())
 	s.coordinator.admitter.chargeCall(txn, call)
 	switch call.GetOperation() {
