@@ -482,7 +482,7 @@ func (x *SessionResponse) GetBeginQuotas() []*BeginQuota {
 	return nil
 }
 
-// BeginQuota asks the client to keep the excess first calls of a class, because the node's CPU is saturated.
+// BeginQuota asks the client to keep the excess first calls of a class, because a CPU, a disk or a link is saturated.
 // It replaces the previous quota of that class. More follow, until one is unlimited.
 type BeginQuota struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

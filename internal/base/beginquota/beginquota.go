@@ -1,5 +1,5 @@
 // Package beginquota keeps a stream's first calls in the client while the node limits them with a pb.BeginQuota.
-// A node whose CPU is saturated would otherwise spend it on receiving, queueing and refusing the excess.
+// An overloaded node would otherwise spend its CPU time and memory on receiving, queueing and refusing the excess.
 // The Go client and the simulator share it.
 package beginquota
 

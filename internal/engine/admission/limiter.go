@@ -26,8 +26,8 @@ type Limiter[T any] struct {
 	latency      latencyMeter
 	// lastServedTime is when a transaction last ended as its client asked.
 	lastServedTime time.Duration
-	// cpuMarkExpiry is congestionMemory after the last mark from a CPU.
-	cpuMarkExpiry time.Duration
+	// capacityMarkExpiry is congestionMemory after the last mark from a CPU, a disk or a link.
+	capacityMarkExpiry time.Duration
 	// pause is pending while nothing may be admitted.
 	pause *timers.Timer
 	queue delayQueue[T]
@@ -55,9 +55,9 @@ func (l *Limiter[T]) isLimitedByLocks() bool {
 	return (l.IsCongested() || l.window.hasManyMarks() && l.class.openMarkedCount > 0) && !l.bottleneck.getWinner().IsCapacity()
 }
 
-// IsLimitedByCPU reports whether a saturated CPU limits all transactions that have the class name of l.
-func (l *Limiter[T]) IsLimitedByCPU() bool {
-	return l.getTime() < l.cpuMarkExpiry && l == &l.class.regular && l.class != l.controller.classes.overflow
+// IsLimitedByCapacity reports whether a saturated CPU, disk or link limits all transactions that have the class name of l.
+func (l *Limiter[T]) IsLimitedByCapacity() bool {
+	return l.getTime() < l.capacityMarkExpiry && !l.isLimitedByLocks() && l == &l.class.regular && l.class != l.controller.classes.overflow
 }
 
 // HasCapacityBacklog reports whether l still serves a backlog that locks do not cause.

@@ -175,8 +175,8 @@ func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
 		t.Admit()
 	}
 	l := t.limiter
-	if bottleneck.Resource == wire.CauseCPU {
-		l.cpuMarkExpiry = l.getTime() + congestionMemory
+	if bottleneck.IsCapacity() {
+		l.capacityMarkExpiry = l.getTime() + congestionMemory
 	}
 	if t.isMarked {
 		return

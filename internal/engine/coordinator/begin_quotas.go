@@ -6,7 +6,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/loop"
 )
 
-// beginQuotas moves the backlog of a CPU-limited class to one session's client. A delayed or refused first
+// beginQuotas moves the backlog of a class that a CPU, a disk or a link limits to one session's client. A delayed or refused first
 // call costs about a tenth of a small transaction, so at five times the capacity the excess would take a third of the CPU.
 type beginQuotas struct {
 	// send is nil if the session has no use for quotas, or is closed.
@@ -27,7 +27,7 @@ func (q *beginQuotas) addDelayedTxn(context *loop.Context, txn *transaction) {
 	if q.send == nil || txn.isAwaitingRoute() {
 		return
 	}
-	if q.byLimiter[delaying] == nil && delaying.IsLimitedByCPU() && delaying.EstimateDelay() > beginquota.BacklogTime {
+	if q.byLimiter[delaying] == nil && delaying.IsLimitedByCapacity() && delaying.EstimateDelay() > beginquota.BacklogTime {
 		q.byLimiter[delaying] = new(sessionBacklog)
 		q.sendPeriodically(context, delaying)
 	}
@@ -38,7 +38,7 @@ func (q *beginQuotas) sendPeriodically(context *loop.Context, delaying *limiter)
 	switch {
 	case q.send == nil:
 	// A pause in the marks must not end the quotas, or the client would send its whole backlog at once.
-	case !delaying.IsLimitedByCPU() && (q.byLimiter[delaying].txnCount == 0 || !delaying.HasCapacityBacklog()):
+	case !delaying.IsLimitedByCapacity() && (q.byLimiter[delaying].txnCount == 0 || !delaying.HasCapacityBacklog()):
 		delete(q.byLimiter, delaying)
 		q.send(&pb.BeginQuota{Class: delaying.GetClassName(), Unlimited: true})
 	default:

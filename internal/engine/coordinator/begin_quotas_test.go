@@ -12,8 +12,8 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-func TestQuotasFollowTheBacklogWhileACPUIsTheLimit(t *testing.T) {
-	for _, cause := range []wire.MarkCause{wire.CauseCPU, wire.CauseLocks} {
+func TestQuotasFollowTheBacklogUnlessLocksAreTheLimit(t *testing.T) {
+	for _, cause := range []wire.MarkCause{wire.CauseCPU, wire.CauseDisk, wire.CauseLocks} {
 		c := newTestCoordinator()
 		client := newAdmissionClient(c, "flood")
 		var lastQuota *pb.BeginQuota
@@ -25,7 +25,7 @@ func TestQuotasFollowTheBacklogWhileACPUIsTheLimit(t *testing.T) {
 		for range 1000 {
 			client.beginTxn(new(pb.Call))
 		}
-		if cause != wire.CauseCPU {
+		if cause == wire.CauseLocks {
 			require.Nil(t, lastQuota)
 			continue
 		}

@@ -13,6 +13,8 @@ import (
 const (
 	// markersPerWindow keeps a Link busy while a marker returns.
 	markersPerWindow = 4
+	// Unmarked bytes count as in flight. Without maxUnmarkedBytes, their share alone would grow any window to its maximum.
+	maxUnmarkedBytes = 64 << 10
 	// overheadBytes stands for a message's headers and its counterpart, which fill a link if the values are small or absent.
 	overheadBytes = 128
 )
@@ -110,7 +112,7 @@ func (l *Link) activate() {
 }
 
 func (l *Link) isMarkerDue() bool {
-	return l.unmarkedBytes >= l.window.GetSize()/markersPerWindow || !l.queue.IsEmpty() && l.unmarkedBytes > 0
+	return l.unmarkedBytes >= min(l.window.GetSize()/markersPerWindow, maxUnmarkedBytes) || !l.queue.IsEmpty() && l.unmarkedBytes > 0
 }
 
 func (l *Link) sendMarker() {

@@ -93,6 +93,20 @@ func TestLinkCreditReturnsAfterALostMarker(t *testing.T) {
 	require.Equal(t, 1, runCount)
 }
 
+func TestWindowOfAnIdleLinkFollowsItsDemand(t *testing.T) {
+	context := newTestContext()
+	links := NewLinks(context, time.Minute)
+	link := links.Get(2)
+	for range 100_000 {
+		link.Acquire(0, 8<<10)
+		links.Flush()
+		if context.SetTime(context.Now()+time.Millisecond, 0); len(link.inFlight) > 0 {
+			link.handleReturnedMarker(&wire.CreditMarker{Sequence: link.inFlight[0].sequence})
+		}
+	}
+	require.Less(t, link.window.GetSize(), maxWindowBytes/16)
+}
+
 func TestRequestsAreMarkedForAQueueButNotForSilence(t *testing.T) {
 	context := newTestContext()
 	links := NewLinks(context, time.Minute)

@@ -1,0 +1,42 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runRound serves a whole window of transactions that each wait for the cluster and for their client, and reports HasInflatedLatency for the next.
+func (s *testServer) runRound(clusterTime, clientTime time.Duration) (isInflated bool) {
+	var txns []*testTxn
+	limiter := s.SelectLimiter("class", nil)
+	for limiter.canAdmitArrival() && len(txns) < 100 {
+		txns = append(txns, new(testTxn))
+		ticket := &txns[len(txns)-1].ticket
+		ticket.Open(txns[len(txns)-1], limiter, Request{})
+		ticket.Admit()
+		isInflated = limiter.HasInflatedLatency()
+	}
+	s.advance(clusterTime + clientTime)
+	for _, txn := range txns {
+		txn.ticket.ReportClientWait(clientTime)
+		txn.ticket.Close(true)
+	}
+	return isInflated
+}
+
+func TestLatencyIsInflatedOnlyByTheClusterAndOnlyForAWhile(t *testing.T) {
+	const roundTrip, slowTime = 100 * time.Millisecond, 3 * maxAddedLatency / 2
+	s := newTestServer()
+	for range 10 {
+		require.False(t, s.runRound(roundTrip, 0))
+		require.False(t, s.runRound(roundTrip, slowTime))
+	}
+	s.runRound(roundTrip+slowTime, 0)
+	require.True(t, s.runRound(roundTrip+slowTime, 0))
+	for end := s.now + 3*bestLatencyPeriod; s.now < end; {
+		s.runRound(roundTrip+slowTime, 0)
+	}
+	require.False(t, s.runRound(roundTrip+slowTime, 0))
+}
