@@ -18,7 +18,7 @@ var deterministicPackages = []string{
 	"./internal/engine/admission", "./internal/engine/backbone", "./internal/engine/codel", "./internal/engine/credit", "./internal/engine/snapshot",
 	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/routing", "./internal/engine/shard",
 	"./internal/engine/health", "./internal/engine/shard/stored", "./internal/storage", "./internal/storage/diskshare",
-	"./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
+	"./internal/base/beginquota", "./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
 }
 
 // deterministicReferences match the other imported names that deterministicPackages may use.
