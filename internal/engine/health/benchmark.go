@@ -58,7 +58,9 @@ func (b *benchmark) startRun(target model.NodeID, bytesPerTick int64) {
 	}
 	b.isRunning = true
 	b.measureTransfer(target, 0, func(firstLatency time.Duration) { // It may include a dial.
-		b.measureTransfer(target, 0, func(latency time.Duration) { b.runStep(target, min(firstLatency, latency), firstStepBytes, 0) })
+		b.measureTransfer(target, 0, func(latency time.Duration) {
+			b.runStep(target, min(firstLatency, latency), benchmarkStep{byteCount: firstStepBytes})
+		})
 	})
 }
 
@@ -67,19 +69,33 @@ func (b *benchmark) measureTransfer(target model.NodeID, byteCount int, done fun
 	b.transferBytes(target, byteCount, func() { done(b.context.Now() - startTime) })
 }
 
-// runStep transfers byteCount bytes. firstDelay is 0 unless this repeats a step that was long, which may have been jitter or TCP's slow start.
-func (b *benchmark) runStep(target model.NodeID, latency time.Duration, byteCount int, firstDelay time.Duration) {
+// benchmarkStep is one size of a run. A long step is repeated, because it may have met jitter or TCP's slow start.
+type benchmarkStep struct {
+	byteCount int
+	// expectedDelay is extrapolated from the previous step, and bestDelay is the least of attemptCount transfers.
+	expectedDelay, bestDelay time.Duration
+	attemptCount             int
+}
+
+// isConfirmed needs a third transfer for a delay that the previous step did not predict. On a noisy machine, two in a row often meet a pause.
+func (s benchmarkStep) isConfirmed() bool {
+	return s.attemptCount > 2 || s.attemptCount == 2 && (s.expectedDelay == 0 || s.bestDelay <= 2*s.expectedDelay)
+}
+
+func (b *benchmark) runStep(target model.NodeID, latency time.Duration, step benchmarkStep) {
+	byteCount := step.byteCount
 	b.measureTransfer(target, byteCount, func(elapsed time.Duration) {
 		latency = min(latency, elapsed) // The empty transfers may have met a queue, which would hide the time for the bytes.
 		delay := max(elapsed-latency-2*b.getCPUWait(target), 1)
-		if firstDelay > 0 {
-			delay = min(delay, firstDelay)
+		if step.attemptCount > 0 {
+			delay = min(delay, step.bestDelay)
 		}
+		step.bestDelay, step.attemptCount = delay, step.attemptCount+1
 		switch isLong := delay >= maxStepDelay; {
-		case isLong && firstDelay == 0:
-			b.runStep(target, latency, byteCount, delay)
+		case isLong && !step.isConfirmed():
+			b.runStep(target, latency, step)
 		case !isLong && byteCount < benchmarkBytes:
-			b.runStep(target, latency, stepFactor*byteCount, 0)
+			b.runStep(target, latency, benchmarkStep{byteCount: stepFactor * byteCount, expectedDelay: stepFactor * delay})
 		default:
 			b.results = append(b.results, benchmarkResult{delay * time.Duration(benchmarkBytes/byteCount), delay, target})
 			b.results = slices.Delete(b.results, 0, max(len(b.results)-b.resultCount, 0))
