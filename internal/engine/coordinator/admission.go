@@ -8,13 +8,9 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
-	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
-
-// minSaturatedCPUWait is the loop.Context.CPUWait from which the cores of a node count as saturated.
-const minSaturatedCPUWait = health.CPUSliceTime / 4
 
 type limiter = admission.Limiter[*transaction]
 
@@ -128,7 +124,7 @@ func (a *admitter) startTxn(txn *transaction) {
 func (a *admitter) drawCPUWeight(txn *transaction) wire.MarkWeight {
 	context, class := a.context, txn.ticket.GetClass()
 	weight := a.cpu.DrawWeight(class, max(context.QueueDelay(), context.StartDelay), context.Now(), context.Random)
-	if weight == 0 && context.CPUWait >= minSaturatedCPUWait && txn.ticket.GetLimiter().HasInflatedLatency() {
+	if weight == 0 && context.LacksCores && txn.ticket.GetLimiter().HasInflatedLatency() {
 		return a.cpu.DrawShare(class, wire.UnitMarkWeight, context.Random)
 	}
 	return weight

@@ -173,3 +173,21 @@ func TestBacklogOfAnOutageStartsGraduallyAndOldestFirst(t *testing.T) {
 		return !slices.ContainsFunc(txns, isDelayedTxn)
 	}), 2*time.Second)
 }
+
+func TestInflatedLatencyMarksOnlyWhileCoresAreLacking(t *testing.T) {
+	for _, lacksCores := range []bool{false, true} {
+		c := newTestCoordinator()
+		c.Context.LacksCores = lacksCores
+		client := newAdmissionClient(c, "flood")
+		for _, latency := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond} {
+			txns := client.fillWindow()
+			require.Zero(t, c.admitter.limiters.GetStats().Marks[wire.CauseCPU])
+			advanceWithLiveShard(c, latency)
+			for _, txn := range txns {
+				c.txns.fail(txn, ending{outcome: model.OutcomeRolledBack})
+			}
+		}
+		client.fillWindow()
+		require.Equal(t, lacksCores, c.admitter.limiters.GetStats().Marks[wire.CauseCPU] > 0)
+	}
+}

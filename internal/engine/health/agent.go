@@ -22,7 +22,14 @@ const (
 const CPUSliceTime = 5 * time.Millisecond
 
 // RunQueueWait is how long the process has recently waited for a CPU: per CPUSliceTime that it ran, and each time that a thread woke.
-type RunQueueWait struct{ PerSlice, PerWakeUp time.Duration }
+type RunQueueWait struct {
+	PerSlice, PerWakeUp time.Duration
+	// Steal is the part of both that the hypervisor causes, whatever the load is.
+	Steal time.Duration
+}
+
+// minSharedCoreWait is the wait per wake-up from which threads take turns on their cores.
+const minSharedCoreWait = 200 * time.Microsecond
 
 // eventLogDivisor discounts the event log, whose sync on a busy leader writes up to a second of records.
 // It counts at all because it can stall while the preallocated Raft log works, as on a full disk.
@@ -79,7 +86,8 @@ func (a *Agent) GetStatus() Status {
 func (a *Agent) runTick() {
 	context := a.options.Context
 	sample := loopSample{Usage: context.Usage, RaftPeers: a.options.ListRaftPeers()}
-	context.Usage, context.CPUWait = loop.Usage{}, a.options.GetRunQueueWait().PerWakeUp
+	wait := a.options.GetRunQueueWait()
+	context.Usage, context.CPUWait, context.LacksCores = loop.Usage{}, wait.PerWakeUp, wait.PerWakeUp-wait.Steal >= minSharedCoreWait
 	sample.SyncLatency = max(a.options.RaftLogSyncs.takeSample(context.Now()), a.options.EventLogSyncs.takeSample(context.Now())/eventLogDivisor)
 	sample.StallTime = max(a.options.RaftLogSyncs.getPendingTime(context.Now()), a.options.EventLogSyncs.getPendingTime(context.Now()))
 	if a.monitor == nil {

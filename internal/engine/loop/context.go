@@ -34,6 +34,8 @@ type Context struct {
 	InputDelay time.Duration
 	// CPUWait is how long a thread of the process has recently waited for a core each time that it woke.
 	CPUWait time.Duration
+	// LacksCores reports that other threads of this machine cause a notable CPUWait.
+	LacksCores bool
 	// OtherDelay is the longer of the delays of client calls, and of this node's packets outside the process.
 	OtherDelay time.Duration
 	// ClusterHistory identifies the cluster history of all shards that this loop leads or has a route to, or is 0 if there is none yet.

@@ -24,12 +24,14 @@ const (
 // Late timers show little of that, because
 // Linux prefers a thread that has just woken. The result is always 0 on a system without scheduler statistics.
 type runQueueMeter struct {
-	sliceWait, wakeUpWait atomic.Int64
+	sliceWait, wakeUpWait, stealWait atomic.Int64
 }
 
 // getWait implements health.Options.GetRunQueueWait.
 func (m *runQueueMeter) getWait() health.RunQueueWait {
-	return health.RunQueueWait{PerSlice: time.Duration(m.sliceWait.Load()), PerWakeUp: time.Duration(m.wakeUpWait.Load())}
+	return health.RunQueueWait{
+		PerSlice: time.Duration(m.sliceWait.Load()), PerWakeUp: time.Duration(m.wakeUpWait.Load()), Steal: time.Duration(m.stealWait.Load()),
+	}
 }
 
 func (m *runQueueMeter) run(ctx context.Context) {
@@ -45,6 +47,7 @@ func (m *runQueueMeter) run(ctx context.Context) {
 		if current := readThreadTimes(threadDirectory); current.run > 0 {
 			currentHost := readHostTimes()
 			stealWait := computeRunQueueWait(previousHost, currentHost) // A hypervisor takes a core for whole slices, and does not count them.
+			m.stealWait.Store(int64(stealWait))
 			m.sliceWait.Store(int64(computeRunQueueWait(previous, current) + stealWait))
 			m.wakeUpWait.Store(int64(computeWakeUpWait(previous, current) + stealWait))
 			previous, previousHost = current, currentHost

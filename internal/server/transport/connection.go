@@ -49,7 +49,12 @@ func (c *connection) writePacket(outgoing *packet) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	outgoing.receiptCount = c.health.recordWrite(outgoing.kind)
-	encoded := append(appendHeader(c.writeBuffer[:0], outgoing), outgoing.payload...)
+	buffer := c.writeBuffer
+	if sizeBytes := packetHeaderBytes + len(outgoing.payload); sizeBytes > maxRetainedBufferBytes {
+		buffer = allocateBuffer(sizeBytes)
+		defer releaseBuffer(buffer)
+	}
+	encoded := append(appendHeader(buffer[:0], outgoing), outgoing.payload...)
 	if cap(encoded) <= maxRetainedBufferBytes {
 		c.writeBuffer = encoded
 	}

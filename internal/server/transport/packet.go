@@ -140,6 +140,8 @@ type packetReader struct {
 	source     io.Reader
 	buffer     []byte
 	start, end int
+	// retained is the buffer that a larger one has replaced.
+	retained []byte
 }
 
 // readPacket returns the next packet, whose frame is valid until the next call.
@@ -161,12 +163,20 @@ func (r *packetReader) readPacket() (packet, error) {
 
 // prepareBuffer moves the unparsed bytes to the start of a buffer with free space.
 func (r *packetReader) prepareBuffer() {
-	unparsed := r.buffer[r.start:r.end]
-	switch size := len(r.buffer); {
+	previous, unparsed := r.buffer, r.buffer[r.start:r.end]
+	switch size := len(previous); {
+	case len(unparsed) == size && 2*size <= cap(previous) && size > 0:
+		r.buffer = previous[:2*size]
+		return
 	case len(unparsed) == size, r.end == size && size < maxRetainedBufferBytes:
-		r.buffer = make([]byte, max(2*size, initialReadBufferBytes))
+		if size == maxRetainedBufferBytes {
+			r.retained = previous
+		}
+		r.buffer = allocateBuffer(max(2*size, initialReadBufferBytes))
+		defer releaseBuffer(previous)
 	case len(unparsed) == 0 && size > maxRetainedBufferBytes:
-		r.buffer = make([]byte, initialReadBufferBytes)
+		r.buffer = r.retained
+		releaseBuffer(previous)
 	case r.start == 0:
 		return
 	}

@@ -30,3 +30,20 @@ func FuzzPacketReader(f *testing.F) {
 		require.LessOrEqual(t, len(reader.buffer), max(2*len(data), initialReadBufferBytes))
 	})
 }
+
+func TestReadersThatShareLargeBuffersKeepTheirPackets(t *testing.T) {
+	var streams [2]bytes.Buffer
+	readers := []packetReader{{source: &streams[0]}, {source: &streams[1]}}
+	for round, sizeBytes := range []int{4 * maxRetainedBufferBytes, 1, 2 * maxRetainedBufferBytes, 8 * maxRetainedBufferBytes, 1} {
+		var expected, received [2]packet
+		for index := range readers {
+			expected[index].payload = bytes.Repeat([]byte{byte(2*round + index)}, sizeBytes)
+			streams[index].Write(appendPacket(nil, expected[index]))
+			var err error
+			received[index], err = readers[index].readPacket()
+			require.NoError(t, err)
+		}
+		require.Equal(t, expected, received)
+	}
+	require.LessOrEqual(t, cap(readers[0].buffer), maxRetainedBufferBytes)
+}
