@@ -89,7 +89,7 @@ func (a *Agent) runTick() {
 	wait := a.options.GetRunQueueWait()
 	context.Usage, context.CPUWait, context.LacksCores = loop.Usage{}, wait.PerWakeUp, wait.PerWakeUp-wait.Steal >= minSharedCoreWait
 	sample.SyncLatency = max(a.options.RaftLogSyncs.takeSample(context.Now()), a.options.EventLogSyncs.takeSample(context.Now())/eventLogDivisor)
-	sample.StallTime = max(a.options.RaftLogSyncs.getPendingTime(context.Now()), a.options.EventLogSyncs.getPendingTime(context.Now()))
+	sample.StallTime = a.options.EventLogSyncs.getPendingTime(context.Now())
 	if a.monitor == nil {
 		context.SendOnLane(context.Node, wire.LaneControl, monitorRoute, &sample)
 		return

@@ -112,7 +112,7 @@ func (m *transfer) Code(c *codec.Codec) {
 type loopSample struct {
 	loop.Usage
 	SyncLatency time.Duration
-	// StallTime is the age of the oldest pending sync.
+	// StallTime is the age of the event log's oldest pending sync. That of the Raft log says nothing, since one large batch can take seconds.
 	StallTime time.Duration
 	RaftPeers []model.NodeID
 }

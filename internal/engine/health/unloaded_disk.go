@@ -82,7 +82,7 @@ func (d *unloadedDisk) getBandwidthPause() time.Duration {
 }
 
 // discountSyncLatency returns the part of syncLatency that the node's own load does not explain. That is all of it without
-// a result, as on a frozen disk, and if stallTime shows that one file does not advance, as on a full disk.
+// a result, as on a frozen disk, and if stallTime shows that the event log does not advance, as on a full disk.
 func (d *unloadedDisk) discountSyncLatency(syncLatency, stallTime time.Duration) time.Duration {
 	latency := d.latency.getResult(d.getLatencyPause())
 	if latency == 0 || stallTime > d.latency.duration+maxQueueTime {

@@ -55,6 +55,7 @@ type Context struct {
 	frames [][]byte // indexed by node*wire.LaneCount + lane
 	// dirtyFrames and urgentFrames index frames. They may repeat an index, or name a drained frame.
 	dirtyFrames, urgentFrames []int
+	releaseTimer              *timers.Timer
 }
 
 // Usage describes a loop's work since package health last reset it.
@@ -135,8 +136,11 @@ func (c *Context) SendToCoordinator(coordinator uint32, message wire.Message) in
 	return c.SendOnLane(node, wire.LaneMain, wire.Route(loopIndex), message)
 }
 
-// maxRetainedFrameBytes bounds the buffer that is kept per destination between flushes.
-const maxRetainedFrameBytes = 1 << 20
+// A destination keeps a buffer above maxRetainedFrameBytes for at most largeFrameLifetime. Without that time, each large value would allocate one.
+const (
+	maxRetainedFrameBytes = 1 << 20
+	largeFrameLifetime    = time.Second
+)
 
 // FrameSender sends frame to node. It must copy what it keeps.
 type FrameSender func(node model.NodeID, lane wire.Lane, frame []byte)
@@ -163,9 +167,17 @@ func (c *Context) sendFrames(indexes []int, send FrameSender) {
 		lane := wire.Lane(index % int(wire.LaneCount))
 		wire.SetFrameHeader(frame, c.timestamp, lane)
 		send(model.NodeID(index/int(wire.LaneCount)), lane, frame)
-		if cap(frame) > maxRetainedFrameBytes {
-			frame = nil
+		if c.frames[index] = frame[:0]; cap(frame) > maxRetainedFrameBytes && !c.releaseTimer.IsPending() {
+			c.releaseTimer = c.Schedule(largeFrameLifetime, c.releaseLargeFrames)
 		}
-		c.frames[index] = frame[:0]
+	}
+}
+
+// releaseLargeFrames skips the frames that are in use. Sending them schedules it again.
+func (c *Context) releaseLargeFrames() {
+	for index, frame := range c.frames {
+		if len(frame) == 0 && cap(frame) > maxRetainedFrameBytes {
+			c.frames[index] = nil
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -51,8 +52,8 @@ func (c *connection) writePacket(outgoing *packet) {
 	outgoing.receiptCount = c.health.recordWrite(outgoing.kind)
 	buffer := c.writeBuffer
 	if sizeBytes := packetHeaderBytes + len(outgoing.payload); sizeBytes > maxRetainedBufferBytes {
-		buffer = allocateBuffer(sizeBytes)
-		defer releaseBuffer(buffer)
+		buffer = bufferpool.Allocate(sizeBytes)
+		defer bufferpool.Release(buffer)
 	}
 	encoded := append(appendHeader(buffer[:0], outgoing), outgoing.payload...)
 	if cap(encoded) <= maxRetainedBufferBytes {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -172,11 +173,11 @@ func (r *packetReader) prepareBuffer() {
 		if size == maxRetainedBufferBytes {
 			r.retained = previous
 		}
-		r.buffer = allocateBuffer(max(2*size, initialReadBufferBytes))
-		defer releaseBuffer(previous)
+		r.buffer = bufferpool.Allocate(max(2*size, initialReadBufferBytes))
+		defer bufferpool.Release(previous)
 	case len(unparsed) == 0 && size > maxRetainedBufferBytes:
 		r.buffer = r.retained
-		releaseBuffer(previous)
+		bufferpool.Release(previous)
 	case r.start == 0:
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/rawcall"
 )
 
@@ -66,7 +67,7 @@ func (s *socket) Write(data []byte) (int, error) {
 		_ = s.Close()
 		return 0, net.ErrClosed
 	}
-	s.backlog = append(s.backlog, rest...)
+	s.backlog = append(bufferpool.Grow(s.backlog, len(rest)), rest...)
 	return len(data), nil
 }
 
@@ -96,6 +97,7 @@ func (s *socket) drainBacklog() {
 		if _, err := s.Connection.Write(backlog); err != nil {
 			_ = s.Close()
 		}
+		bufferpool.Release(backlog)
 	}
 }
 

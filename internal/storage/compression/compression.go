@@ -35,6 +35,9 @@ type Compressor struct {
 	strongEncoders sync.Pool
 }
 
+// ComputeBufferBytes returns the free capacity with which AppendFrame needs no larger buffer for contentBytes.
+func ComputeBufferBytes(contentBytes int) int { return 1 + s2.MaxEncodedLen(contentBytes) }
+
 // AppendFrame appends the frame of content, which is at most one byte longer than content.
 func (c *Compressor) AppendFrame(buffer, content []byte, codec Codec) []byte {
 	start := len(buffer)

@@ -5,7 +5,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
+	"github.com/edgechase/edgechase/internal/storage/compression"
 )
 
 // writeBytes is the amount of blocks that share a system call.
@@ -34,7 +36,7 @@ func (w *Writer) AddValue(key, value []byte) (_ Pointer, err error) {
 			err = w.writeBlocks()
 		}
 	}
-	w.content, w.isDirty = chunk.AppendPair(w.content, key, value), true
+	w.content, w.isDirty = chunk.AppendPair(bufferpool.Grow(w.content, computePairBound(len(key), len(value))), key, value), true
 	w.ValueBytes += int64(len(value))
 	return Pointer{blockAddress{w.Number, w.Length}, len(value)}, err
 }
@@ -48,6 +50,7 @@ func (w *Writer) finishBlock() {
 		return
 	}
 	start := len(w.blocks)
+	w.blocks = bufferpool.Grow(w.blocks, blockHeaderBytes+compression.ComputeBufferBytes(len(w.content)))
 	w.blocks = w.appendFrame(append(w.blocks, make([]byte, blockHeaderBytes)...), w.content)
 	block := w.blocks[start:]
 	binary.LittleEndian.PutUint32(block[4:], uint32(len(block)-blockHeaderBytes))
@@ -71,6 +74,8 @@ func (w *Writer) Sync() error {
 	if err := w.writeBlocks(); err != nil {
 		return err
 	}
+	bufferpool.Release(w.content)
+	bufferpool.Release(w.blocks)
 	w.content, w.blocks, w.isDirty = nil, nil, false
 	return w.file.SyncData()
 }

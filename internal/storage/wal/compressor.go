@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/storage/compression"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
@@ -40,16 +41,17 @@ func (c *compressor) compressRecords(records []byte, scheduler *diskio.Scheduler
 			return nil, err
 		}
 		frame := &c.frames[frameCount]
+		*frame = bufferpool.Grow(resetBuffer(*frame), compression.ComputeBufferBytes(len(content)))
 		if records = rest; len(rest) > 0 {
-			workers.Go(func() { *frame = scheduler.AppendFrame(resetBuffer(*frame), content) })
+			workers.Go(func() { *frame = scheduler.AppendFrame(*frame, content) })
 		} else {
-			*frame = scheduler.AppendFrame(resetBuffer(*frame), content)
+			*frame = scheduler.AppendFrame(*frame, content)
 		}
 	}
 	workers.Wait()
 	c.output = resetBuffer(c.output)
 	for _, frame := range c.frames[:frameCount] {
-		c.output = appendRecord(c.output, kindCompressed, 0, &raftpb.Entry{Data: frame})
+		c.output = appendRecord(bufferpool.Grow(c.output, len(frame)+diskio.BlockBytes), kindCompressed, 0, &raftpb.Entry{Data: frame})
 	}
 	return c.output, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -93,7 +94,7 @@ func (h *handle) GetDebt() float64 {
 func (h *handle) submitRecords(waiter *handle) {
 	log := h.log
 	log.mutex.Lock()
-	log.pending.records = append(log.pending.records, h.records...)
+	log.pending.records = append(bufferpool.Grow(log.pending.records, len(h.records)), h.records...)
 	if waiter != nil {
 		log.pending.waiters = append(log.pending.waiters, waiter)
 	}
@@ -121,9 +122,4 @@ func (h *handle) runCallbacks() {
 	h.callbacks = slices.Delete(h.callbacks, 0, count)
 }
 
-func resetBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxRetainedBufferBytes {
-		return nil
-	}
-	return buffer[:0]
-}
+func resetBuffer(buffer []byte) []byte { return bufferpool.Reset(buffer, maxRetainedBufferBytes) }

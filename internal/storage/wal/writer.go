@@ -46,6 +46,7 @@ func (w *writer) writeBatch(records []byte, needsSummary bool) error {
 			if err := w.active.file.Close(); err != nil {
 				return err
 			}
+			next.tail = append(w.active.tail[:0], next.tail...) // Large batches would otherwise allocate a buffer for each segment.
 			w.active = next
 			w.catalog.addSegment(next.segmentHeader)
 		default: // Extending the active segment is faster than waiting for the allocator.
