@@ -57,6 +57,9 @@ func (s Signal) String() string {
 	return [SignalCount]string{"cpu", "round-trip", "disk-latency", "link-bandwidth", "disk-bandwidth", "flapping"}[s]
 }
 
+// IsDisk reports whether s measures the disk.
+func (s Signal) IsDisk() bool { return s == SyncLatency || s == DiskBandwidth }
+
 // Status is the health of a node.
 type Status struct {
 	Level Level `json:"level"`

@@ -23,6 +23,7 @@ type environment struct {
 	electionTicks int
 	isDraining    bool
 	health        health.Level
+	slowReason    health.Signal // has no meaning while health is Healthy
 	// isOccupied means that this loop led a shard at the last tick, in a cluster that hasSpareNodes.
 	isOccupied bool
 	// logShareBytes is each replica's share of maxNodeLogBytes, as of the last tick.

@@ -143,9 +143,10 @@ func (s *followerSet) runTick() {
 	s.previousCommitIndex = s.log.getCommitIndex()
 }
 
-// hasHealthyQuorum reports whether healthy followers are a quorum without the leader, so that a handover waits for no slow node.
-func (s *followerSet) hasHealthyQuorum() bool {
-	return hasQuorum(s.log.membership.Voters, func(node model.NodeID) bool {
-		return node != s.env.self && s.get(node).isResponsive() && !s.get(node).isSlow()
-	})
+// hasBetterLeader reports whether the shard gains from leaving this slow node. Lock requests, probes and pins then no longer
+// wait for it, even if the next quorum does. A slow disk delays only that quorum, and would also delay each step of the move.
+func (s *followerSet) hasBetterLeader() bool {
+	voters := s.log.membership.Voters
+	healthyCount := len(s.selectNodes(voters, func(f *follower) bool { return f.isResponsive() && !f.isSlow() }))
+	return healthyCount > len(voters)/2 || healthyCount > 0 && !s.env.slowReason.IsDisk()
 }

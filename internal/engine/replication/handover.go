@@ -40,7 +40,7 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 	if p.transfer.isActive() || p.env.tickCount < p.nextAttemptTick {
 		return plan
 	}
-	plan.isAvoided = p.env.health == health.Avoided && p.followers.hasHealthyQuorum()
+	plan.isAvoided = p.env.health == health.Avoided && p.followers.hasBetterLeader()
 	if !p.reconfiguration.isIdle() {
 		return plan
 	}

@@ -214,7 +214,7 @@ func (n *testNode) start() {
 			host.options.Log.Sync(func() { done(n.context.Now()-startTime, nil) })
 		},
 		GetRunQueueWait: func() health.RunQueueWait { return health.RunQueueWait{} },
-		OnChange:        func(status health.Status) { host.SetHealth(status.Level) },
+		OnChange:        func(status health.Status) { host.SetHealth(status) },
 	})
 	n.runIteration()
 }

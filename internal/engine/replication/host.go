@@ -175,9 +175,9 @@ func (h *Host) Flush() {
 // replica still campaigns, after a delay, if its shard has no leader.
 func (h *Host) SetDraining(isDraining bool) { h.env.isDraining = isDraining }
 
-// SetHealth sets the level of this node, which its replicas also report to their leaders.
-func (h *Host) SetHealth(level health.Level) {
-	if h.env.health = level; level == health.Avoided {
+// SetHealth sets the status of this node, whose level its replicas also report to their leaders.
+func (h *Host) SetHealth(status health.Status) {
+	if h.env.health, h.env.slowReason = status.Level, status.Reason; status.Level == health.Avoided {
 		h.Flush()
 		h.startHandovers()
 	}

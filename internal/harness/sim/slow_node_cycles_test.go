@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"flag"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/harness/trace"
+	"github.com/edgechase/edgechase/internal/harness/workload"
+	"github.com/edgechase/edgechase/internal/verify/history"
+)
+
+var slowNodeScale = flag.String("slow-node-scale", "", "further flags of `simulate scale` for the tests of slow nodes under gollard")
+
+// slowNodeRun is gollard, with its queues and chains, on a few large machines.
+type slowNodeRun struct {
+	*world
+	meter *scaleMeter
+}
+
+// startSlowNodeRun returns once the queues and chains have their steady depth.
+func startSlowNodeRun(t *testing.T, arguments string) *slowNodeRun {
+	scale, flags := NewScaleCase(), flag.NewFlagSet("scale", flag.ContinueOnError)
+	scale.DefineFlags(flags)
+	require.NoError(t, flags.Parse(strings.Fields("--nodes 7 --packet-us 0 "+arguments+" "+*slowNodeScale)))
+	w := scale.newWorld(Options{})
+	w.plan.inputCost = time.Microsecond
+	r := &slowNodeRun{world: w, meter: startScaleMeter(w)}
+	source, err := workload.New(workload.Options{
+		Name: "gollard", Rate: float64(scale.Rate), Duration: time.Minute, Seed: uint64(scale.Seed),
+	}, scale.ShardCount, trace.Part{})
+	require.NoError(t, err)
+	w.startCluster()
+	(&traceClients{world: w, rowBytes: scale.RowBytes, barriers: map[string]*traceBarrier{}, onAttemptEnd: r.meter.observeAttempt}).startArrivals(source)
+	w.runFor(coldStartTime)
+	return r
+}
+
+// measureLongestCycle runs for duration, and covers the cycles that were broken in it.
+func (r *slowNodeRun) measureLongestCycle(duration time.Duration) time.Duration {
+	r.meter.cycles = nil
+	r.runFor(duration)
+	return summarizeLatencies(r.meter.cycles, interval{0, r.now}, loadSample.getTotalLatency).Max
+}
+
+// The new leaders need the slow node for their quorums, but lock requests, probes and pins no longer wait for it.
+func TestSlowLeaderMovesBesideADeadReplica(t *testing.T) {
+	t.Parallel()
+	for name, slowDown := range map[string]func(*node){
+		"round trip": func(n *node) { n.extraSendLatency = slowRoundTrip },
+		"CPU quota":  func(n *node) { n.faults.starveNode(n) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startSlowNodeRun(t, "--nodes 5 --shards 20 --rate 2000")
+			slow, dead := r.nodes[0], r.nodes[1]
+			r.faults.trackFault("crash", []*node{dead}, dead.startProcess)
+			dead.crashProcess()
+			r.runFor(config.MaxBreakTime)
+			slowDown(slow)
+			require.Less(t, r.measureLongestCycle(history.AvoidanceTime), config.MaxBreakTime)
+			require.False(t, slices.Contains(r.listLeaders(), slow))
+			require.Less(t, r.measureLongestCycle(history.AvoidanceTime), config.MaxBreakTime/2)
+			require.Empty(t, r.violations)
+		})
+	}
+}
