@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,7 +15,7 @@ import (
 // maxCatchUpBytes bounds one append from a backlog, so that the streams to a node take turns.
 const maxCatchUpBytes = 64 << 10
 
-// maxOverdraftBytes bounds what a window's streams send without credit, of backlogs that block commits. A link that is
+// maxOverdraftBytes bounds what a window's streams send without credit, of backlogs that block their shards. A link that is
 // merely long carries that in one round trip, where a window that has shrunk would need dozens.
 const maxOverdraftBytes = 4 << 20
 
@@ -156,7 +157,7 @@ func (s *appendStream) sendBacklog() (isSent bool) {
 		return false
 	}
 	maxBytes := min(max(s.window.GetFreeBytes(credit.CatchUp), 0), maxCatchUpBytes)
-	mayOverdraw := s.isBacklogBlockingCommits() && s.window.GetFreeBytes(credit.CatchUp) > -maxOverdraftBytes
+	mayOverdraw := s.isBacklogBlockingShard() && s.window.GetFreeBytes(credit.CatchUp) > -maxOverdraftBytes
 	if mayOverdraw {
 		maxBytes = maxCatchUpBytes
 	}
@@ -177,12 +178,15 @@ func (s *appendStream) sendBacklog() (isSent bool) {
 	return true
 }
 
-// isBacklogBlockingCommits reports whether a slow follower is needed after all, because another has failed.
-// Fences and lease extensions then wait for its backlog. New values still wait for credit.
-func (s *appendStream) isBacklogBlockingCommits() bool {
-	followers := &s.leader.followers
-	return followers.get(s.node).isSlow() &&
-		!followers.hasQuorum(s.leader.log.membership.Voters, func(f *follower) bool { return f.node != s.node && f.isCaughtUp })
+// isBacklogBlockingShard reports whether entries that need no credit wait for the backlog: fences, the opening of a lock
+// table, or its handover. New values still wait for credit, so that happens only after a failure, an election or a transfer.
+func (s *appendStream) isBacklogBlockingShard() bool {
+	leader, voters := s.leader, s.leader.log.membership.Voters
+	return s.node == leader.transfer.target || slices.Contains(voters, s.node) && !leader.followers.hasQuorum(voters, func(f *follower) bool {
+		// A follower that neither has the entries nor is receiving them needs a replica copy.
+		other := leader.streams.get(f.node)
+		return f.isResponsive() && other.backlogBytes == 0 && (f.isCaughtUp || len(other.inFlight) > 0 && !f.isSlow())
+	})
 }
 
 // handleAcknowledgment returns the credit of the entries through index.

@@ -11,8 +11,12 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
-// maxResponseTicks is the silence after which a follower is unfit for a handover or a promotion.
-const maxResponseTicks = 3
+const (
+	// maxResponseTicks is the silence after which a follower is unfit for a handover or a promotion.
+	maxResponseTicks = 3
+	// The target of a failed transfer is ineligible for a time that doubles with each failure. An attempt closes the shard for a second.
+	minTransferBackoffTicks, maxTransferBackoffTicks = 20, 640
+)
 
 // follower is what a leader knows about another member in the current term.
 type follower struct {
@@ -28,6 +32,13 @@ type follower struct {
 	nextResponseTick     int // the first tick in which the library sees another heartbeat response
 	nextRepairTick       int
 	isCaughtUp           bool
+	// ineligibleTicks is what remains of transferBackoffTicks.
+	transferBackoffTicks, ineligibleTicks int
+}
+
+func (f *follower) recordFailedTransfer() {
+	f.transferBackoffTicks = min(max(2*f.transferBackoffTicks, minTransferBackoffTicks), maxTransferBackoffTicks)
+	f.ineligibleTicks, f.eligibleTicks, f.healthyTicks = f.transferBackoffTicks, 0, 0
 }
 
 func (f *follower) isResponsive() bool {
@@ -130,10 +141,11 @@ func (s *followerSet) runTick() {
 		}
 		f := s.get(node)
 		f.unresponsiveTicks++
+		f.ineligibleTicks = max(f.ineligibleTicks-1, 0)
 		f.isCaughtUp = f.isResponsive() && matchIndex >= s.previousCommitIndex
 		f.eligibleTicks++
 		f.healthyTicks++
-		if !f.isResponsive() || !f.acceptsLeadership {
+		if !f.isResponsive() || !f.acceptsLeadership || f.ineligibleTicks > 0 {
 			f.eligibleTicks = 0
 		}
 		if f.eligibleTicks == 0 || f.isSlow() {

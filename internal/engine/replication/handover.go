@@ -64,7 +64,9 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 	}
 	if plan.target == 0 {
 		// Even a draining voter with less damage serves more rows, and an undamaged one repairs the others.
-		plan.target = p.findCaughtUpVoter(candidates, func(f *follower) bool { return isLessDamaged(f.damage, p.applier.getDamage()) })
+		plan.target = p.findCaughtUpVoter(candidates, func(f *follower) bool {
+			return f.ineligibleTicks == 0 && isLessDamaged(f.damage, p.applier.getDamage())
+		})
 	}
 	return plan
 }

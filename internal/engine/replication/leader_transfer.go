@@ -8,6 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // maxSlowTransferTicks extends a transfer over a slow link, on which another attempt would only queue behind the first.
@@ -51,6 +52,7 @@ func (t *leaderTransfer) advance() {
 			return
 		}
 		if matchIndex != t.log.memory.getLastIndex() {
+			t.streams.get(node).link.FlushAppends(wire.Route(t.log.state.shard)) // The closed shard waits for these fragments.
 			t.sendEarlyTimeoutNow()
 			return
 		}
@@ -89,6 +91,7 @@ func (t *leaderTransfer) runTick() {
 		expiryTick += maxSlowTransferTicks
 	}
 	if t.isActive() && t.env.tickCount >= expiryTick {
+		t.followers.get(t.target).recordFailedTransfer()
 		t.target = 0
 		t.proposals.release()
 	}
