@@ -84,9 +84,9 @@ func (t *AsyncTxn) sendFirstCall(call *pb.Call, firstKey string) bool {
 }
 
 func (t *AsyncTxn) sendWithNewHandle(target *stream, call *pb.Call) (isSent bool) {
-	call.Handle = t.pipeline.allocateHandle(t)
+	call.Handle = t.pipeline.handles.allocateHandle(t)
 	if !target.sendClassCall(call, t.state.options.Class) {
-		t.pipeline.freeHandle(call.Handle)
+		t.pipeline.handles.freeHandle(call.Handle)
 		return false
 	}
 	target.openCount.Add(1)

@@ -21,8 +21,8 @@ func (t *AsyncTxn) keepCall(call *pb.Call) {
 func (p *Pipeline) resumeTxns(failed *stream) {
 	p.deliverReplies()
 	pool := p.client.pool
-	for _, txn := range p.slots {
-		if txn == nil || txn.state.stream != failed || !txn.canResume() || txn.resume() {
+	for txn := range p.handles.visitTxns {
+		if txn.state.stream != failed || !txn.canResume() || txn.resume() {
 			continue
 		}
 		go func() {
@@ -57,7 +57,7 @@ func (t *AsyncTxn) resume() (isSent bool) {
 	if !t.sendWithNewHandle(target, call) {
 		return false
 	}
-	t.pipeline.freeHandle(t.state.handle)
+	t.pipeline.handles.freeHandle(t.state.handle)
 	t.state.replaceStream(target, call)
 	t.isCallInactive = false
 	return true

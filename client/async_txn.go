@@ -188,7 +188,7 @@ func (t *AsyncTxn) end(err error) { t.endWithRows(nil, err) }
 func (t *AsyncTxn) endWithRows(rows []Row, err error) {
 	t.state.stopWatchdog()
 	if t.state.stream != nil {
-		t.pipeline.freeHandle(t.state.handle)
+		t.pipeline.handles.freeHandle(t.state.handle)
 	}
 	if cap(t.encodedCall) > maxRetainedCallBytes {
 		t.encodedCall = nil

@@ -79,8 +79,8 @@ func (t *Txn) moveIfIdle(draining *stream, routes *routes) {
 
 func (p *Pipeline) moveTxns(draining *connection) {
 	p.deliverReplies()
-	for _, txn := range p.slots {
-		if txn == nil || txn.state.stream == nil || txn.state.stream.connection != draining {
+	for txn := range p.handles.visitTxns {
+		if txn.state.stream == nil || txn.state.stream.connection != draining {
 			continue
 		}
 		if move := txn.state.stream.selectMove(&txn.state, txn.getPendingCall()); move == failover.MoveByResume {

@@ -67,6 +67,7 @@ func (t *Txn) runLockCall(ctx context.Context, keys []string, mode LockMode) err
 	reply, canceledErr := t.waitForLockReply(ctx)
 	for reply == nil && canceledErr == nil {
 		if !t.resumeWith(ctx, newLockRequest(keys, mode)) {
+			t.sendCancel() // A move has interrupted the call, which its node still runs.
 			canceledErr = t.getContextError(ctx)
 			break
 		}

@@ -107,7 +107,7 @@ func (t *AsyncTxn) decodeCall() *pb.Call {
 
 func (t *AsyncTxn) beginStepsAgain(call *pb.Call, limit LockOption) {
 	call.FirstSentAt = t.state.resume.CallTime
-	t.pipeline.freeHandle(t.state.handle)
+	t.pipeline.handles.freeHandle(t.state.handle)
 	t.state.prepareNewBegin()
 	t.startLockingCall(call, cmp.Or(t.firstWriteKey, string(call.Steps[0].Key)), limit)
 }

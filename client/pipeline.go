@@ -11,22 +11,13 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
 
-// The handle of an AsyncTxn packs its pipeline's number, a sequence number and its slot.
-// Pipelines are numbered from 1, so the handles of Txns belong to none.
-const (
-	slotBits         = 28
-	sequenceBits     = 20
-	maxPipelineCount = 1<<(64-slotBits-sequenceBits) - 1
-
-	replyHandleField protowire.Number = 1
-)
+const replyHandleField protowire.Number = 1
 
 // Pipeline runs transactions with callbacks on the caller's event loop. It needs no goroutine
 // per transaction, which saves most of the client's CPU time when thousands are open.
 // Call the methods of a Pipeline and of its transactions only on that loop.
 type Pipeline struct {
 	client *Client
-	number uint64
 	post   func(func())
 
 	mutex sync.Mutex
@@ -35,9 +26,7 @@ type Pipeline struct {
 
 	// The loop owns the remaining fields.
 	spareInbox []byte
-	slots      []*AsyncTxn
-	freeSlots  []uint64
-	sequence   uint64
+	handles    handleTable
 	reply      pb.Reply
 	rows       []Row
 }
@@ -53,28 +42,9 @@ func (c *Client) NewPipeline(post func(callback func())) (*Pipeline, error) {
 	if err := checkLimit("pipeline count", len(existing)+1, maxPipelineCount); err != nil {
 		return nil, err
 	}
-	pipeline := &Pipeline{client: c, number: uint64(len(existing) + 1), post: post}
+	pipeline := &Pipeline{client: c, post: post, handles: makeHandleTable(uint64(len(existing) + 1))}
 	set.pipelines.Store(new(append(slices.Clip(existing), pipeline)))
 	return pipeline, nil
-}
-
-// allocateHandle routes the replies to a new handle to txn.
-func (p *Pipeline) allocateHandle(txn *AsyncTxn) uint64 {
-	slot := uint64(len(p.slots))
-	if last := len(p.freeSlots) - 1; last >= 0 {
-		slot, p.freeSlots = p.freeSlots[last], p.freeSlots[:last]
-		p.slots[slot] = txn
-	} else {
-		p.slots = append(p.slots, txn)
-	}
-	p.sequence = (p.sequence + 1) % (1 << sequenceBits)
-	return (p.number<<sequenceBits|p.sequence)<<slotBits | slot
-}
-
-func (p *Pipeline) freeHandle(handle uint64) {
-	slot := handle % (1 << slotBits)
-	p.slots[slot] = nil
-	p.freeSlots = append(p.freeSlots, slot)
 }
 
 // queueReply runs on a stream's goroutine.
@@ -100,13 +70,8 @@ func (p *Pipeline) deliverReplies() {
 }
 
 func (p *Pipeline) deliverReply(encoded []byte) {
-	handle := peekHandle(encoded)
-	slot := handle % (1 << slotBits)
-	if slot >= uint64(len(p.slots)) {
-		return
-	}
-	txn := p.slots[slot]
-	if !txn.isAwaitingReply() || txn.state.handle != handle {
+	txn := p.handles.findTxn(peekHandle(encoded))
+	if !txn.isAwaitingReply() {
 		return
 	}
 	reply, err := p.decodeReply(encoded)
@@ -132,9 +97,9 @@ func (p *Pipeline) decodeReply(encoded []byte) (*pb.Reply, error) {
 // failCalls ends the calls whose replies were lost with ended.
 func (p *Pipeline) failCalls(ended *stream) {
 	p.deliverReplies()
-	for slot := range p.slots {
-		switch txn := p.slots[slot]; {
-		case txn == nil || txn.state.stream != ended:
+	for txn := range p.handles.visitTxns {
+		switch {
+		case txn.state.stream != ended:
 		case !txn.isAwaitingReply():
 			txn.state.resume.Disable()
 		case txn.isCallInactive:
@@ -161,7 +126,7 @@ func (s *pipelineSet) list() []*Pipeline {
 // findOwner returns the pipeline to which an encoded reply belongs, or nil.
 func (s *pipelineSet) findOwner(encoded []byte) *Pipeline {
 	pipelines := s.list()
-	number := peekHandle(encoded) >> (slotBits + sequenceBits)
+	number := peekHandle(encoded) >> sequenceBits
 	if number == 0 || number > uint64(len(pipelines)) {
 		return nil
 	}
