@@ -19,12 +19,15 @@ const (
 	linkResultCount, diskResultCount = 3, 2
 	// The pause after a run is a multiple of the delay that it added, which bounds its share of a saturated device.
 	pauseFactor = 200
+	maxPause    = 10 * time.Second
 )
 
 type benchmarkResult struct {
-	// duration is the time for benchmarkBytes, extrapolated from stepDelay.
-	duration, stepDelay time.Duration
-	target              model.NodeID
+	// duration is the time for benchmarkBytes, extrapolated from the last step.
+	duration time.Duration
+	// stepDelay is the most that this step may have added to the device's queue. Unlike duration, it includes any wait for a CPU.
+	stepDelay time.Duration
+	target    model.NodeID
 }
 
 // benchmark measures a bandwidth with real bytes. Latency cannot show a lack of it, because flow control
@@ -47,7 +50,7 @@ func (b *benchmark) isDue() bool {
 	if len(b.results) == 0 {
 		return true
 	}
-	return b.context.Now()-b.endTime >= max(pauseFactor*b.findBestResult().stepDelay, time.Second)
+	return b.context.Now()-b.endTime >= min(max(pauseFactor*b.findBestResult().stepDelay, time.Second), maxPause)
 }
 
 // startRun begins with a size that the device has been transferring in maxStepDelay.
@@ -97,7 +100,7 @@ func (b *benchmark) runStep(target model.NodeID, latency time.Duration, step ben
 		case !isLong && byteCount < benchmarkBytes:
 			b.runStep(target, latency, benchmarkStep{byteCount: stepFactor * byteCount, expectedDelay: stepFactor * delay})
 		default:
-			b.results = append(b.results, benchmarkResult{delay * time.Duration(benchmarkBytes/byteCount), delay, target})
+			b.results = append(b.results, benchmarkResult{delay * time.Duration(benchmarkBytes/byteCount), elapsed - latency, target})
 			b.results = slices.Delete(b.results, 0, max(len(b.results)-b.resultCount, 0))
 			b.isRunning, b.endTime = false, b.context.Now()
 		}
