@@ -17,16 +17,18 @@ import (
 
 // Client runs transactions on one cluster.
 type Client struct {
-	snapshots   snapshotOpener
-	scanBudget  scanBudget
-	uploads     uploadWindows
-	options     Options
-	pool        *pool
-	retryBudget *RetryBudget
-	unresolved  unresolvedCommits
-	histories   historyRanges
-	cancel      context.CancelCauseFunc
-	goroutines  sync.WaitGroup
+	snapshots  snapshotOpener
+	scanBudget scanBudget
+	uploads    uploadWindows
+	// rowSize is for each key of Snapshot.GetMany, and pageSize for a page of Snapshot.ScanPage.
+	rowSize, pageSize sizeEstimate
+	options           Options
+	pool              *pool
+	retryBudget       *RetryBudget
+	unresolved        unresolvedCommits
+	histories         historyRanges
+	cancel            context.CancelCauseFunc
+	goroutines        sync.WaitGroup
 }
 
 // Connect returns a client once a node has answered. It fails with ErrUnavailable

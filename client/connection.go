@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -111,11 +112,13 @@ func (c *connection) addStreams(count int) error {
 		_ = session.Send(&pb.SessionRequest{}) // The receive below reports the cause of a failure.
 		c.streams = append(c.streams, newStream(c, session))
 	}
+	sendTime := time.Now()
 	for _, stream := range c.streams {
 		for stream.placement.Load() == nil {
 			if err := stream.receiveResponse(new(rpcbatch.Message)); err != nil {
 				return err
 			}
+			c.pages.pingTime = time.Since(sendTime)
 		}
 	}
 	return nil

@@ -128,18 +128,18 @@ func (s *Snapshot) GetMany(ctx context.Context, keys []string) ([]Row, error) {
 		}
 		keyBytes += len(key)
 	}
-	var response *pb.GetRowsResponse
-	err := s.client.uploads.paceSnapshotRead(ctx, len(keys), keyBytes, func() (_ int, err error) {
-		request := &pb.GetRowsRequest{Snapshot: s.token, Keys: make([][]byte, len(keys))} // A waiting call holds no copy of keys.
+	expectedBytes := s.client.rowSize.estimateReadBytes(len(keys), keyBytes)
+	response, err := readWhole(ctx, s.client, model.FindShard(keys[0], s.shardCount), expectedBytes, (*connection).GetRows, func() *pb.GetRowsRequest {
+		request := &pb.GetRowsRequest{Snapshot: s.token, Keys: make([][]byte, len(keys))}
 		for index, key := range keys {
 			request.Keys[index] = []byte(key)
 		}
-		response, err = callShard(ctx, s.client, model.FindShard(keys[0], s.shardCount), (*connection).GetRows, request)
-		return response.SizeVT(), err
+		return request
 	})
 	if err != nil {
 		return nil, err
 	}
+	s.client.rowSize.addSample(response.SizeVT() / len(keys))
 	rowsByKey, rows := map[string]Row{}, make([]Row, len(keys))
 	for _, row := range response.Rows {
 		rowsByKey[string(row.Key)] = Row{Value: row.Value, Exists: true}

@@ -67,16 +67,23 @@ type scanPage struct {
 // isValueOmitted relies on readPage, which returns nil for an empty value, and an empty slice for an omitted one.
 func isValueOmitted(row KeyValue) bool { return row.Value != nil && len(row.Value) == 0 }
 
+func (s *Snapshot) scanRows(ctx context.Context, shard model.ShardID, request *pb.ScanRowsRequest) (*pb.ScanRowsResponse, error) {
+	if request.Packed {
+		return callShard(ctx, s.client, shard, (*connection).scanRowsInWindow, request)
+	}
+	response, err := readWhole(ctx, s.client, shard, s.client.pageSize.getBytes(), (*connection).ScanRows, func() *pb.ScanRowsRequest { return request })
+	if err == nil {
+		s.client.pageSize.addSample(response.SizeVT())
+	}
+	return response, err
+}
+
 // readPage also advances request to the next page.
 func (s *Snapshot) readPage(ctx context.Context, shard model.ShardID, request *pb.ScanRowsRequest) scanPage {
 	if err := s.startRead(); err != nil {
 		return scanPage{err: err}
 	}
-	method := (*connection).ScanRows
-	if request.Packed {
-		method = (*connection).scanRowsInWindow
-	}
-	response, err := callShard(ctx, s.client, shard, method, request)
+	response, err := s.scanRows(ctx, shard, request)
 	if err != nil {
 		return scanPage{err: err}
 	}

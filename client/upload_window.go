@@ -28,8 +28,6 @@ type uploadWindows struct {
 	byClass map[string]*uploadWindow
 	// commitWindowCount counts the windows whose commitBytes is not 0.
 	commitWindowCount atomic.Int32
-	// lastRowBytes is the mean size of the rows of the last snapshot read.
-	lastRowBytes atomic.Int64
 }
 
 type uploadWindow struct {
@@ -193,24 +191,4 @@ func (u *upload) finishCall(err error) {
 	default:
 		u.addFreeBytes(u.byteCount, true)
 	}
-}
-
-// snapshotReadClass is no valid name of a transaction's class.
-const snapshotReadClass = "\xff"
-
-// paceSnapshotRead runs readRows in a window too, because a node cannot see the replies that queue toward a client.
-// It charges keyBytes, or rows as large as the last ones if that is more. readRows returns the bytes that it has received.
-func (s *uploadWindows) paceSnapshotRead(ctx context.Context, rowCount, keyBytes int, readRows func() (int, error)) (err error) {
-	if expectedBytes := max(keyBytes, min(rowCount*int(s.lastRowBytes.Load()), MaxReadBytes)); expectedBytes >= minPacedBytes {
-		pending := s.requestUpload(snapshotReadClass, expectedBytes)
-		if !pending.waitForAdmission(ctx, nil, time.Time{}) {
-			return makeContextError(ctx)
-		}
-		defer func() { pending.finishCall(err) }()
-	}
-	byteCount, err := readRows()
-	if err == nil {
-		s.lastRowBytes.Store(int64(byteCount / rowCount))
-	}
-	return err
 }

@@ -69,19 +69,18 @@ func TestWaitForAnUploadWindowEnds(t *testing.T) {
 	})
 }
 
-func TestSnapshotReadsAreCountedAtTheLastRowSize(t *testing.T) {
+func TestSnapshotReadsWaitForTheUploadWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var windows uploadWindows
 		var startedCount atomic.Int32
-		require.NoError(t, windows.paceSnapshotRead(t.Context(), 2, 2, func() (int, error) { return 2 * testUploadBytes, nil }))
 		ctx, cancel := context.WithCancel(t.Context())
 		results := make(chan error, 10)
 		for range cap(results) {
 			go func() {
-				results <- windows.paceSnapshotRead(ctx, 1, 1, func() (int, error) {
+				results <- windows.paceSnapshotRead(ctx, testUploadBytes, func() error {
 					startedCount.Add(1)
 					<-ctx.Done()
-					return 0, ErrCanceled
+					return ErrCanceled
 				})
 			}()
 		}
@@ -94,22 +93,17 @@ func TestSnapshotReadsAreCountedAtTheLastRowSize(t *testing.T) {
 	})
 }
 
-func TestSnapshotReadsAreCountedAtTheirKeyBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var windows uploadWindows
-		var startedCount atomic.Int32
-		for range 10 {
-			go func() {
-				_ = windows.paceSnapshotRead(t.Context(), 1000, testUploadBytes, func() (int, error) {
-					startedCount.Add(1)
-					<-t.Context().Done()
-					return 0, ErrCanceled
-				})
-			}()
-		}
-		synctest.Wait()
-		require.EqualValues(t, 4, startedCount.Load())
-	})
+func TestSnapshotReadsAreCountedAtTheirKeyBytesOrRecentRowSize(t *testing.T) {
+	var rowSize sizeEstimate
+	require.Equal(t, testUploadBytes, rowSize.estimateReadBytes(1000, testUploadBytes))
+	rowSize.addSample(testUploadBytes)
+	require.Equal(t, 2*testUploadBytes, rowSize.estimateReadBytes(2, 2))
+	rowSize.addSample(16)
+	require.Greater(t, rowSize.getBytes(), testUploadBytes/2, "after one small row")
+	for range 100 {
+		rowSize.addSample(16)
+	}
+	require.Equal(t, 16, rowSize.getBytes())
 }
 
 func TestLargeCommitsDelayOnlyTheFirstCallsOfTheirClass(t *testing.T) {

@@ -73,3 +73,16 @@ five chaos runs with emptied disks and caps (1 MiB rows, 32 MiB/s).
 
 `maxRestoreBacklogBytes`, `maxMetadataChunkBytes`, the fixed size of a copy's chunks on the link, and the client's dropping of large values that it had received.
 The gateway's memory budget stays, because it bounds responses that a client does not read. So do the intervals between holds, which cost time and no bytes.
+
+## Reads by key
+
+`Snapshot.Get` and `ScanPage` had only the upload window of 4 MiB and more, so their responses queued before the same client's replies. They now pass the page window too.
+Three nodes with links of 200 Mbit/s, rows of 256 KiB at twice the capacity, beside 100 transactions a second of the same `Client`; one run each:
+
+| Responses in flight on a connection | Reads/s | Transactions: p50; p99 | Cycle p99 |
+|---|---|---|---|
+| The upload window | 234 | 1.8; 5.3 s | 1.9 s |
+| Two or three: a response's own time counts as the round trip | 262 | 1.2; 2.7 s | 237 ms |
+| **One: the round trip is that of the connection's first ping** | 211 | 43; 72 ms | 75 ms |
+
+Two keep the link full, but its queue of over 20 ms shrinks the nodes' windows toward each other to their minimum. A longer round trip still gets several.

@@ -239,8 +239,10 @@ func (x *GetRowsRequest) GetKeys() [][]byte {
 
 // GetRowsResponse has the requested rows that exist, in key order.
 type GetRowsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []*KeyValue            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  []*KeyValue            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// How long the node took for these rows. The rest of the call's duration was spent on the link.
+	NodeTimeUs    uint64 `protobuf:"varint,2,opt,name=node_time_us,json=nodeTimeUs,proto3" json:"node_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,13 @@ func (x *GetRowsResponse) GetRows() []*KeyValue {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *GetRowsResponse) GetNodeTimeUs() uint64 {
+	if x != nil {
+		return x.NodeTimeUs
+	}
+	return 0
 }
 
 // ScanRowsRequest selects a page.
@@ -652,9 +661,11 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"@\n" +
 	"\x0eGetRowsRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"=\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"_\n" +
 	"\x0fGetRowsResponse\x12*\n" +
-	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\"\x85\x02\n" +
+	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\x12 \n" +
+	"\fnode_time_us\x18\x02 \x01(\x04R\n" +
+	"nodeTimeUs\"\x85\x02\n" +
 	"\x0fScanRowsRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1f\n" +

@@ -85,8 +85,11 @@ func (c *readCredits) interceptCall(ctx context.Context, request any, _ *grpc.Un
 	if err != nil {
 		return nil, err
 	}
-	if page, isPage := response.(*pb.ScanRowsResponse); isPage {
-		page.NodeTimeUs = uint64(time.Since(startTime).Microseconds())
+	switch nodeTimeUs := uint64(time.Since(startTime).Microseconds()); response := response.(type) {
+	case *pb.GetRowsResponse:
+		response.NodeTimeUs = nodeTimeUs
+	case *pb.ScanRowsResponse:
+		response.NodeTimeUs = nodeTimeUs
 	}
 	data, err := response.(interface{ MarshalVT() ([]byte, error) }).MarshalVT()
 	if err != nil || mem.IsBelowBufferPoolingThreshold(cap(data)) { // gRPC reports no release of such a buffer.
