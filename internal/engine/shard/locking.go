@@ -41,6 +41,8 @@ func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
 		a.replier.sendRefusal(id, request.Owner, model.OutcomeInvalidArgument)
 	case txn == nil && request.Token == 0 && request.Serial <= highestSerial:
 		a.env.context.SendToCoordinator(coordinator, &wire.RepeatRequest{Wait: id, Shard: a.env.shard, HighestSerial: highestSerial})
+	case (txn == nil || txn.State.isReleased()) && a.restrictions.isReplaced(id.Txn, request.Owner): // The successor has ended it.
+		a.replier.send(request.Owner, wire.LockReply{Wait: id, Status: wire.LockNotOwner})
 	case txn == nil && request.Token == 0:
 		a.admitTxn(request)
 	case txn != nil && txn.State.owner != request.Owner:
@@ -69,8 +71,6 @@ func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
 	id, owner := request.Wait, request.Owner
 	mayBeVictim := request.IsRequeued && len(request.HeldShards) > 0
 	switch {
-	case a.restrictions.isReplaced(id.Txn, owner):
-		a.replier.send(owner, wire.LockReply{Wait: id, Status: wire.LockNotOwner})
 	case mayBeVictim && a.restrictions.mustRefuseCall(id.Txn, mayBeVictim, request.QueuedAt):
 		a.replier.sendRefusal(id, owner, model.OutcomeLockLost)
 	case a.restores.isIncomplete():
