@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/failover"
@@ -42,6 +43,13 @@ func (t *AsyncTxn) getPendingCall() failover.PendingCall {
 }
 
 func (t *AsyncTxn) canResume() bool { return t.state.canRepeat(t.getPendingCall()) }
+
+// resumeSuspendedCall tries until the call has left handle. Its node never continues it, even if that is no longer avoided.
+func (t *AsyncTxn) resumeSuspendedCall(handle uint64) {
+	if t.pipeline.handles.findTxn(handle) == t && t.canResume() && !t.resume() {
+		time.AfterFunc(checkInterval, func() { t.pipeline.post(func() { t.resumeSuspendedCall(handle) }) })
+	}
+}
 
 // resume repeats the call in progress, if there is one, on another node. It returns false if none is usable.
 func (t *AsyncTxn) resume() (isSent bool) {

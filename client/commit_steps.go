@@ -149,9 +149,9 @@ func (t *AsyncTxn) handleStepsReply(reply *pb.Reply) {
 		t.beginStepsAgain(t.decodeCall(), limit)
 	case failover.IsSuspension(reply) && t.isCanceled:
 		t.end(ErrCanceled)
-	case failover.IsSuspension(reply): // Without a usable node, the next move or the failure of the stream tries again.
+	case failover.IsSuspension(reply):
 		t.awaited, t.isCallInactive = pb.Operation_OPERATION_COMMIT_STEPS, true
-		t.resume()
+		t.resumeSuspendedCall(t.state.handle)
 	case isCommittedWithoutRows(reply):
 		t.endWithRows(t.state.inferRows(t.firstWriteKey, t.decodeCall().Steps))
 	default:

@@ -39,6 +39,7 @@ type fakeNode struct {
 	isDraining  atomic.Bool
 	quota       atomic.Pointer[pb.BeginQuota] // is part of each response, unless it is nil
 	isIsolated  atomic.Bool
+	isAvoided   atomic.Bool
 	beginCount  atomic.Uint64
 	streamCount atomic.Int64
 	pingCount   atomic.Uint64
@@ -97,7 +98,7 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 	if len(request.Calls) == 0 {
 		response.Placement = &pb.Placement{
 			LoopCount: 1, ShardCount: uint32(max(len(n.leaders), 1)), ClusterId: n.clusterID, Timestamp: n.timestamp, Isolated: n.isIsolated.Load(),
-			ReservedIds: n.reservedIDs,
+			ReservedIds: n.reservedIDs, Avoided: n.isAvoided.Load(), ResumesSteps: true,
 		}
 		if shard := slices.Index(n.leaders, n); shard >= 0 {
 			response.Placement.ServingShards = []uint32{uint32(shard)}

@@ -133,6 +133,7 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 		return fmt.Errorf("%w: reply has %d rows for %d keys", ErrUnavailable, len(reply.Rows), keyCount)
 	default:
 		t.resume.AddGrant(reply.ResumeState)
+		t.cancelOnPreviousNodes()
 		t.lockPoint, t.isProvisional = reply.LockPoint, t.isProvisional || reply.Provisional
 		if len(reply.ContendedKey) > 0 {
 			t.contendedKey = append(t.contendedKey[:0], reply.ContendedKey...)

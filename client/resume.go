@@ -27,10 +27,27 @@ func (t *Txn) replaceStream(target *stream, call *pb.Call) {
 	if t.resume.MustCancelOnPreviousNode() {
 		t.sendCancel()
 		t.releaseAbandonedCall(call)
+	} else {
+		t.previousHandles = append(t.previousHandles, streamHandle{t.stream, t.handle})
 	}
 	t.stream.removeTxn(t)
 	t.stream, t.handle, t.reservedSequence = target, call.Handle, call.TxnSequence
 	t.watchdog.setStream(target)
+}
+
+// streamHandle names a transaction on one node.
+type streamHandle struct {
+	stream *stream
+	handle uint64
+}
+
+// cancelOnPreviousNodes ends the copies that resumes have left, of which no shard tells their nodes. It must follow a grant from
+// the current node, or the transaction's end. Before that, a shard that the resume has not reached would obey their releases.
+func (t *Txn) cancelOnPreviousNodes() {
+	for _, previous := range t.previousHandles {
+		previous.stream.sendCancel(previous.handle)
+	}
+	t.previousHandles = nil
 }
 
 // resumeWith sends request as the first call on another node, and releases it. It returns false if no node becomes usable.

@@ -22,6 +22,8 @@ type Txn struct {
 	stream *stream
 	handle uint64
 	id     string
+	// previousHandles has the streams that the transaction has left with locks, and on which it is not yet canceled.
+	previousHandles []streamHandle
 	// reservedSequence is pb.Call.TxnSequence of the first call.
 	reservedSequence uint64
 	// commitReservation, unless it is nil, keeps room in an upload window for the commit.
@@ -217,6 +219,7 @@ func (t *Txn) end(err error) error {
 		t.stream.removeTxn(t)
 		t.stream = nil
 	}
+	t.cancelOnPreviousNodes()
 	if t.stopRelease != nil {
 		t.stopRelease()
 	}

@@ -206,6 +206,7 @@ func (a *attempt) handleReply(received *reply) {
 }
 
 func (a *attempt) handleGrant(values []model.Value) {
+	a.cancelOnPreviousNodes()
 	a.cancelTimer.Stop()
 	firstIndex := len(a.Locks) - len(a.steps[0].keys)
 	for index := firstIndex; index < len(a.Locks); index++ {
@@ -230,6 +231,7 @@ func (a *attempt) end(outcome model.Outcome) {
 	a.Outcome = outcome
 	a.EndTime = a.getUnixMicroseconds()
 	a.connection = nil
+	a.cancelOnPreviousNodes()
 	for index := range a.Locks {
 		if lock := &a.Locks[index]; !lock.Granted {
 			lock.EndTime = a.EndTime

@@ -128,8 +128,11 @@ func (a *attempt) disconnect() {
 
 // abandonCall sends a cancel whose answer the client ignores.
 func (a *attempt) abandonCall() {
-	c := a.connection
-	c.isClosed = true
+	a.connection.isClosed = true
+	a.connection.sendCancel()
+}
+
+func (c *connection) sendCancel() {
 	c.loop.postAfter(c.latency, func() { c.session.HandleCall(&pb.Call{Operation: pb.Operation_OPERATION_CANCEL}) })
 }
 

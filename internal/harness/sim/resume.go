@@ -23,6 +23,8 @@ type resumeState struct {
 	isSuspended bool
 	// firstCallID is the reserved ID of the first call.
 	firstCallID model.TxnID
+	// previousConnections has those that an automatic resume has left with locks, and on which the attempt is not yet canceled.
+	previousConnections []*connection
 }
 
 // enableResume has the attempt leave each node that crashes, pauses or reports its isolation.
@@ -148,11 +150,21 @@ func (n *node) getZone() string {
 	return listed.Zone
 }
 
+// cancelOnPreviousNodes must follow a grant, or the end of the attempt.
+func (a *attempt) cancelOnPreviousNodes() {
+	for _, c := range a.resume.previousConnections {
+		c.sendCancel()
+	}
+	a.resume.previousConnections = nil
+}
+
 // resumeOn leaves the previous session open, and ignores its replies. An attempt without locks begins again.
 func (a *attempt) resumeOn(target *node) {
 	r := &a.resume
 	if r.MustCancelOnPreviousNode() {
 		a.abandonCall()
+	} else if r.isAutomatic {
+		r.previousConnections = append(r.previousConnections, a.connection)
 	}
 	a.connection.isClosed = true
 	a.connect(target)
