@@ -18,7 +18,7 @@ import (
 const MaxReplicaCount = 5
 
 const (
-	// Handovers that a Host starts per tick.
+	// Handovers that a Host starts per tick. An avoided node starts all at once, because each shard that waits delays its cycles.
 	maxBalancingHandovers = 2
 	maxUrgentHandovers    = 32
 	// checkpointRoundTicks spreads checkpoints that are due together over this many ticks.
@@ -249,7 +249,7 @@ func (h *Host) startHandovers() {
 		if plan.isUrgent {
 			maxCount = maxUrgentHandovers
 		}
-		if plan.target != 0 && startedCount < maxCount {
+		if plan.target != 0 && (startedCount < maxCount || plan.isAvoided) {
 			startedCount++
 			leader.handovers.startHandover(plan)
 		}
