@@ -24,9 +24,9 @@ func adjustGCPercent(cacheBytes int64) {
 	if current == 0 {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
-	percent := computeGCPercent(int64(samples[0].Value.Uint64()), cacheBytes, int64(len(ballast)))
+	percent := computeGCPercent(int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), cacheBytes, int64(len(ballast)))
 	if max(percent-current, current-percent) > current/8 { // A change stops all goroutines.
 		setGCPercent(percent)
 	}
@@ -34,7 +34,11 @@ func adjustGCPercent(cacheBytes int64) {
 
 // computeGCPercent returns the target that applies gcPercent to liveBytes without cacheBytes. liveBytes is
 // from the last collection and cacheBytes is current, so their difference is raised to at least ballastBytes.
-func computeGCPercent(liveBytes, cacheBytes, ballastBytes int64) int64 {
-	otherBytes := max(liveBytes-cacheBytes, ballastBytes)
+//
+// A collection costs time only for the scannedBytes that have pointers. If buffers of large values are nearly all of the rest, their
+// headroom saves little, and a virtual machine can take longer to map it than all those collections would.
+func computeGCPercent(liveBytes, scannedBytes, cacheBytes, ballastBytes int64) int64 {
+	const maxBytesPerScannedByte = 4
+	otherBytes := min(max(liveBytes-cacheBytes, ballastBytes), ballastBytes+maxBytesPerScannedByte*scannedBytes)
 	return max(gcPercent*otherBytes/max(liveBytes, otherBytes), minGCPercent)
 }
