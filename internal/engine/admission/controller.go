@@ -44,6 +44,8 @@ type Options[T any] struct {
 	Clock Clock
 	// CountLoops returns the number of event loops in the cluster.
 	CountLoops func() int
+	// LacksCores reports whether the threads of this node wait for cores.
+	LacksCores func() bool
 	// Start continues a delayed transaction that has been admitted.
 	Start func(T)
 	// Refuse ends a delayed transaction that can no longer meet its deadline.

@@ -8,7 +8,7 @@ import (
 )
 
 // runRound serves a whole window of transactions that each wait for the cluster and for their client, and reports HasInflatedLatency for the next.
-func (s *testServer) runRound(clusterTime, clientTime time.Duration) (isInflated bool) {
+func (s *testServer) runRound(clusterTime, clientTime time.Duration, byteCount int) (isInflated bool) {
 	var txns []*testTxn
 	limiter := s.SelectLimiter("class", nil)
 	for limiter.canAdmitArrival() && len(txns) < 100 {
@@ -20,7 +20,7 @@ func (s *testServer) runRound(clusterTime, clientTime time.Duration) (isInflated
 	}
 	s.advance(clusterTime + clientTime)
 	for _, txn := range txns {
-		txn.ticket.ReportClientWait(clientTime)
+		txn.ticket.ReportCall(clientTime, byteCount)
 		txn.ticket.Close(true)
 	}
 	return isInflated
@@ -28,15 +28,25 @@ func (s *testServer) runRound(clusterTime, clientTime time.Duration) (isInflated
 
 func TestLatencyIsInflatedOnlyByTheClusterAndOnlyForAWhile(t *testing.T) {
 	const roundTrip, slowTime = 100 * time.Millisecond, 3 * maxAddedLatency / 2
+	const largeBytes = minInflatedBytes / 10
 	s := newTestServer()
+	s.lacksCores = true
 	for range 10 {
-		require.False(t, s.runRound(roundTrip, 0))
-		require.False(t, s.runRound(roundTrip, slowTime))
+		require.False(t, s.runRound(roundTrip, 0, largeBytes))
+		require.False(t, s.runRound(roundTrip, slowTime, largeBytes))
 	}
-	s.runRound(roundTrip+slowTime, 0)
-	require.True(t, s.runRound(roundTrip+slowTime, 0))
+	s.runRound(roundTrip+slowTime, 0, largeBytes)
+	require.True(t, s.runRound(roundTrip+slowTime, 0, largeBytes))
 	for end := s.now + 3*bestLatencyPeriod; s.now < end; {
-		s.runRound(roundTrip+slowTime, 0)
+		s.runRound(roundTrip+slowTime, 0, largeBytes)
 	}
-	require.False(t, s.runRound(roundTrip+slowTime, 0))
+	require.False(t, s.runRound(roundTrip+slowTime, 0, largeBytes))
+}
+
+func TestSmallTransactionsMayTakeLonger(t *testing.T) {
+	s := newTestServer()
+	s.lacksCores = true
+	for _, latency := range []time.Duration{time.Millisecond, 2 * maxAddedLatency, 2 * maxAddedLatency, 2 * maxAddedLatency} {
+		require.False(t, s.runRound(latency, 0, minInflatedBytes/1000))
+	}
 }

@@ -65,9 +65,17 @@ func (l *Limiter[T]) HasCapacityBacklog() bool {
 	return len(l.queue) > 0 && !l.isLimitedByLocks() && l.getTime() < l.lastServedTime+congestionMemory
 }
 
-// HasInflatedLatency reports whether l has grown beyond its first window, and its transactions take much longer than they did.
-func (l *Limiter[T]) HasInflatedLatency() bool {
-	return float64(l.slotCount) > l.window.headroom/l.window.divisor && l.latency.isInflated()
+// HasInflatedLatency reports whether the transactions of l take much longer than they did, for lack of cores.
+func (l *Limiter[T]) HasInflatedLatency() bool { return l.exceedsAddedLatency(maxAddedLatency) }
+
+// exceedsAddedLatency is false within the first window, so that other programs on a busy host cannot reduce l to its lowest.
+func (l *Limiter[T]) exceedsAddedLatency(limit time.Duration) bool {
+	return l.latency.getAddedLatency() > limit && float64(l.slotCount) > l.window.headroom/l.window.divisor &&
+		l.slotCount*l.latency.meanBytes >= minInflatedBytes && l.controller.options.LacksCores()
+}
+
+func (l *Limiter[T]) growWindow() {
+	l.window.grow(l.slotCount, !l.exceedsAddedLatency(slowStartAddedLatency), l.getTime())
 }
 
 // GetClassName returns the argument of Controller.SelectLimiter, or OverflowClassName.
@@ -141,7 +149,7 @@ func (l *Limiter[T]) pauseAdmission(duration time.Duration) {
 
 // growAfterLateEnd follows a transaction that was served after it had lost its slot. That ends the pause of a stall.
 func (l *Limiter[T]) growAfterLateEnd() {
-	if l.window.grow(l.slotCount, l.getTime()); l.window.getPause(slotTimeout) == 0 {
+	if l.growWindow(); l.window.getPause(slotTimeout) == 0 {
 		l.pause.Stop()
 	}
 	l.admitDelayed()
@@ -154,7 +162,7 @@ func (l *Limiter[T]) releaseSlot(ticket *Ticket[T], isServed bool) {
 		ticket.isInterrupted = false
 		l.window.removeInterruptedSlot()
 	} else if isServed && !ticket.isMarked {
-		l.window.grow(l.slotCount, now)
+		l.growWindow()
 	}
 	l.controller.slots.remove(ticket)
 	ticket.state = stateUncounted

@@ -37,6 +37,7 @@ type testServer struct {
 	random                        *rand.Rand
 	cpu                           CPUMarker
 	latencies                     map[string][]time.Duration
+	lacksCores                    bool
 	// onStart may change the activity of a transaction, which then stays open.
 	onStart func(*testTxn)
 }
@@ -44,7 +45,7 @@ type testServer struct {
 func newTestServer() *testServer {
 	s := &testServer{now: time.Second, random: rand.New(rand.NewPCG(1, 2)), latencies: map[string][]time.Duration{}}
 	s.Controller = NewController(Options[*testTxn]{
-		Clock: s, CountLoops: func() int { return testLoopCount }, Start: s.startTxn,
+		Clock: s, CountLoops: func() int { return testLoopCount }, Start: s.startTxn, LacksCores: func() bool { return s.lacksCores },
 		Refuse: func(txn *testTxn) { txn.isRefused = true }, GetActivity: func(txn *testTxn) Activity { return txn.activity },
 	})
 	return s

@@ -53,7 +53,7 @@ func TestLargeWindowStaysCongestedForARound(t *testing.T) {
 		w.shrinkForQueue(1, slotTimeout, time.Second)
 	}
 	for range size {
-		w.grow(size, time.Second)
+		w.grow(size, true, time.Second)
 	}
 	require.Less(t, w.size, size*(1+congestedGrowth))
 }

@@ -97,11 +97,12 @@ func (w *window) decrease(slotCount, lowerBound float64) {
 }
 
 // grow follows an unmarked transaction, which is one of slotCount.
-func (w *window) grow(slotCount int, now time.Duration) {
+func (w *window) grow(slotCount int, mayDouble bool, now time.Duration) {
 	growth := slowStartGrowth
-	if w.isCongested(now) {
+	if w.isCongested(now) || !mayDouble {
 		growth = congestedGrowth
-	} else if !w.hasManyMarks() {
+	}
+	if !w.hasManyMarks() {
 		w.divisor = 1
 	}
 	w.size = max(w.size, min(w.size+growth*min(w.size, 1), w.getMaxSize(slotCount)))

@@ -29,6 +29,7 @@ func newAdmitter(locks *lockDriver) *admitter {
 	a.limiters = admission.NewController(admission.Options[*transaction]{
 		Clock:       a.context,
 		CountLoops:  func() int { return len(a.routes.cluster.Nodes) * a.context.LoopCount },
+		LacksCores:  func() bool { return a.context.LacksCores },
 		Start:       a.startTxn,
 		Refuse:      func(txn *transaction) { a.txns.fail(txn, makeOverloadedEnding(txn.ticket.GetLimiter())) },
 		GetActivity: getTxnActivity,
@@ -124,7 +125,7 @@ func (a *admitter) startTxn(txn *transaction) {
 func (a *admitter) drawCPUWeight(txn *transaction) wire.MarkWeight {
 	context, class := a.context, txn.ticket.GetClass()
 	weight := a.cpu.DrawWeight(class, max(context.QueueDelay(), context.StartDelay), context.Now(), context.Random)
-	if weight == 0 && context.LacksCores && txn.ticket.GetLimiter().HasInflatedLatency() {
+	if weight == 0 && txn.ticket.GetLimiter().HasInflatedLatency() {
 		return a.cpu.DrawShare(class, wire.UnitMarkWeight, context.Random)
 	}
 	return weight
@@ -138,8 +139,10 @@ func (a *admitter) startDeferredTxn(txn *transaction) {
 	}
 }
 
+// chargeCall must precede the start of the call's period.
 func (a *admitter) chargeCall(txn *transaction, call *pb.Call) {
 	rowCount, byteCount := measureCall(call)
+	txn.ticket.ReportCall(a.context.Now()-txn.limits.periodStart, byteCount)
 	a.cpu.Charge(txn.ticket.GetClass(), rowCount, byteCount)
 }
 

@@ -184,6 +184,7 @@ func TestInflatedLatencyMarksOnlyWhileCoresAreLacking(t *testing.T) {
 			require.Zero(t, c.admitter.limiters.GetStats().Marks[wire.CauseCPU])
 			advanceWithLiveShard(c, latency)
 			for _, txn := range txns {
+				txn.ticket.ReportCall(0, model.MaxValueBytes)
 				c.txns.fail(txn, ending{outcome: model.OutcomeRolledBack})
 			}
 		}

@@ -223,9 +223,8 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	s.coordinator.txns.bySequence.Prefetch(txn.id.Sequence)
 	prefetch.LoadSlice(txn.held.grants.encoded[len(txn.held.grants.encoded):cap(txn.held.grants.encoded)])
 	txn.retries.resetRouteChecks()
-	txn.ticket.ReportClientWait(s.coordinator.Context.Now() - txn.limits.periodStart)
-	txn.limits.startCallPeriod(s.coordinator.Context.Now())
 	s.coordinator.admitter.chargeCall(txn, call)
+	txn.limits.startCallPeriod(s.coordinator.Context.Now())
 	switch call.GetOperation() {
 	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER:
 		end = s.coordinator.locks.startCall(txn, call)
