@@ -11,7 +11,7 @@ usage='Usage: scripts/measure-overload.sh [OPTIONS] SEED [CASE_PATTERN...]
 
 CASE_PATTERN is a glob, such as "link-*"; the default is all cases. It needs jq and taskset.
 The exit status is 1 if any case has a failed check, an election, a LOCK_LOST, memory or a log beyond its limit,
-goodput below 85% of the capacity and of the offered rate, or a recovery of over 5 s.'
+goodput below 85% of the capacity and of the offered rate, a recovery of over 5 s, or a slow node whose leaders return.'
 
 # list_cases prints each case's limit, operation, row size, load in percent of the capacity, and the clients that measure that.
 list_cases() {
@@ -26,6 +26,9 @@ list_cases() {
 		link writes 65536 500 32
 		link reads 65536 200 32
 		link reads 1048576 100 8
+		one-link writes 1000 200 200
+		one-link writes 65536 500 32
+		one-link reads 65536 200 32
 		cpu writes 16 200 200
 		cpu reads 8000 500 200
 		row writes 1000 200 8
@@ -89,7 +92,8 @@ start_capped_cluster() {
 	case $1 in
 	disks) flags+=(--disk-mib-s $((32 * scale)) --disk-iops 3000) ;;
 	shard) flags=(--nodes 5 --shards 10 --disk-mib-s $((16 * scale)) --disk-iops 3000 --disk-cap-nodes "1,2,3") ;;
-	link) flags+=(--link-mbit-s $((100 * scale))) ;; # One slow link among fast ones would be a slow node, and lose its leaders.
+	link) flags+=(--link-mbit-s $((100 * scale))) ;;
+	one-link) flags+=(--link-mbit-s $((100 * scale)) --link-cap-nodes 1) ;; # Its node is slow, and may lose its leaders once.
 	cpu) launcher=(taskset --cpu-list "$(taskset --cpu-list --pid $$ | grep -oE '[0-9]+$')") ;;
 	esac
 	"${launcher[@]}" "$edgechase" chaos --data-dir "$data_directory" --seed "$seed" --faults none --tls=false "${flags[@]}" \
@@ -130,6 +134,7 @@ run_case() {
 	for history in "$data_directory"/*.history; do history_flags+=(--history "$history"); done
 	"$edgechase" verify --data-dir "$data_directory" "${history_flags[@]}" --lifetimes "$report_directory/lifetimes.csv" --json \
 		>"$report_directory/verify.json" 2>"$report_directory/verify.log" || true
+	cat "$data_directory"/node*.log >"$report_directory/nodes.log"
 	rm -rf "$data_directory"
 }
 
@@ -141,7 +146,7 @@ while read -ra fields -u 3; do
 	report_directory=${output_directory:-$temporary_directory}/$name
 	mkdir -p "$report_directory"
 	run_case "${fields[@]}"
-	inputs=(--rawfile lifetimes "$report_directory/lifetimes.csv" --slurpfile results "$report_directory/after.jsonl")
+	inputs=(--rawfile lifetimes "$report_directory/lifetimes.csv" --rawfile node_logs "$report_directory/nodes.log" --slurpfile results "$report_directory/after.jsonl")
 	for report in chaos bystanders capacity before overload verify; do inputs+=(--slurpfile "$report" "$report_directory/$report.json"); done
 	line=$(jq --null-input --raw-output --from-file "$script_directory/format-overload.jq" "${inputs[@]}" --argjson seconds "$seconds" \
 		--argjson start_time "$overload_start_time" --argjson raft_log_mib "$raft_log_mib" --argjson max_memory_mib "$max_memory_mib") ||

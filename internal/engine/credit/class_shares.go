@@ -18,8 +18,10 @@ const maxShareCount = 64
 // One large value delays the work of all classes, however little they send. Marks for that
 // delay would shrink the window of a small class to its minimum, and leave the delay as it is.
 type classShares struct {
-	classes   []classBytes
-	decayTime time.Duration
+	classes []classBytes
+	// appendBytes are the Raft entries that have shared the link. They have no class.
+	appendBytes int64
+	decayTime   time.Duration
 }
 
 type classBytes struct {
@@ -41,19 +43,25 @@ func (s *classShares) addBytes(class model.Class, byteCount int, now time.Durati
 	return s.classes[index].byteCount
 }
 
+func (s *classShares) addAppendBytes(byteCount int, now time.Duration) {
+	s.decayCounts(now)
+	s.appendBytes += int64(byteCount)
+}
+
 func (s *classShares) removeSmallestClass() {
 	smallest := slices.MinFunc(s.classes, func(left, right classBytes) int { return cmp.Compare(left.byteCount, right.byteCount) })
 	s.classes = slices.DeleteFunc(s.classes, func(other classBytes) bool { return other == smallest })
 }
 
-// drawWeight charges byteCount to class. It returns weight with the probability of the class's bytes relative to the largest class's, and otherwise 0.
-func (s *classShares) drawWeight(context *loop.Context, class model.Class, byteCount int, weight wire.MarkWeight) wire.MarkWeight {
+// drawWeight charges byteCount to class. It returns weight with the probability of the class's bytes relative
+// to the largest class's, or to otherBytes if that is more, and otherwise 0.
+func (s *classShares) drawWeight(context *loop.Context, class model.Class, byteCount int, otherBytes int64, weight wire.MarkWeight) wire.MarkWeight {
 	ownCount := s.addBytes(class, byteCount, context.Now())
 	if weight == 0 {
 		return 0
 	}
 	context.Usage.IsCongested = true
-	var largestCount int64
+	largestCount := otherBytes
 	for _, other := range s.classes {
 		largestCount = max(largestCount, other.byteCount)
 	}
@@ -68,7 +76,7 @@ func (s *classShares) decayCounts(now time.Duration) {
 	if periodCount == 0 {
 		return
 	}
-	s.decayTime = now
+	s.decayTime, s.appendBytes = now, s.appendBytes>>periodCount
 	for index := range s.classes {
 		s.classes[index].byteCount >>= periodCount
 	}

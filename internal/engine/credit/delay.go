@@ -47,14 +47,15 @@ type delaySignal struct {
 }
 
 // addSample records that byteCount bytes took delay, while this sender may have kept up to queuedBytes in the queue.
-func (s *delaySignal) addSample(byteCount int, delay, now time.Duration, queuedBytes int) {
-	unloadedDelay := float64(delay)
-	if queuedBytes > 4*minWindowBytes && s.baseline.expiry != 0 {
+// isBetweenDrains means that it did, so that delay must not raise the baseline. A sender may miss a drain while it waits to send a large value.
+func (s *delaySignal) addSample(byteCount int, delay, now time.Duration, queuedBytes int, isBetweenDrains bool) {
+	unloadedDelay, hasQueue := float64(delay), queuedBytes > 4*minWindowBytes
+	if hasQueue && s.baseline.expiry != 0 {
 		// A queue that is longer than a drain would become the baseline before its windows had shrunk, and then stay.
 		unloadedDelay = min(unloadedDelay, 2*s.baseline.get()+float64(time.Millisecond))
 	}
 	// Large transfers are too rare for a drain to show them an empty queue, so they never raise the baseline.
-	if byteCount < minTimedBytes || s.baseline.expiry == 0 || float64(delay) < s.baseline.get() {
+	if byteCount < minTimedBytes && (!hasQueue || !isBetweenDrains) || s.baseline.expiry == 0 || float64(delay) < s.baseline.get() {
 		s.baseline.addSample(unloadedDelay, now, baselinePeriod)
 	}
 	if byteCount >= minTimedBytes {
@@ -62,10 +63,15 @@ func (s *delaySignal) addSample(byteCount int, delay, now time.Duration, queuedB
 	}
 }
 
+// estimateCost returns the nanoseconds that valueBytes add to the baseline, or 0 if that is unknown.
+func (s *delaySignal) estimateCost(valueBytes int) float64 {
+	return max(s.costPerByte.get()*float64(valueBytes)-s.baseline.get(), 0)
+}
+
 // compareDelay updates factor. The target exceeds the unloaded delay of valueBytes by allowance.
 func (s *delaySignal) compareDelay(valueBytes int, delay, allowance time.Duration) {
 	least := s.baseline.get()
-	cost := max(s.costPerByte.get()*float64(valueBytes)-least, 0)
+	cost := s.estimateCost(valueBytes)
 	target := s.tolerance*least + cost + min(cost, float64(maxQueuedValueDelay)) + float64(allowance)
 	excess := float64(delay) - target
 	if s.excess = time.Duration(excess); excess > 0 {

@@ -69,6 +69,8 @@ func (l *Link) Send(route wire.Route, traffic Traffic, message wire.Message, byt
 	f, context := &l.fragmenter, l.links.context
 	if traffic == Values {
 		byteCount += overheadBytes
+	} else {
+		l.queue.shares.addAppendBytes(byteCount, context.Now())
 	}
 	if l.needsFragments(byteCount) {
 		payload := codec.Marshal(message)

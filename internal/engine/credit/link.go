@@ -75,6 +75,7 @@ func (l *Link) Reserve(route wire.Route, byteCount int) {
 
 // AcquireForRequest takes the credit for a lock request, and returns the weight of its transaction's mark.
 // Requests never wait for credit, because probes must not overtake them, so only that mark keeps them from filling the link.
+// A class gets few marks if Raft entries fill the link. Those wait for credit, and their own classes are marked there.
 // The weight is from a completed round trip: a node that has failed must not slow a class on all other nodes.
 func (l *Link) AcquireForRequest(route wire.Route, class model.Class, byteCount int) wire.MarkWeight {
 	l.acquireBytes(route, byteCount)
@@ -82,7 +83,7 @@ func (l *Link) AcquireForRequest(route wire.Route, class model.Class, byteCount 
 		return 0
 	}
 	context := l.links.context
-	return l.queue.shares.drawWeight(context, class, byteCount, min(l.markWeight, wire.WeighDelay(context.Now()-l.inFlight[0].sendTime)))
+	return l.queue.shares.drawWeight(context, class, byteCount, l.queue.shares.appendBytes, min(l.markWeight, wire.WeighDelay(context.Now()-l.inFlight[0].sendTime)))
 }
 
 // ChargeReply counts the values of a lock reply toward the share of class, so that the marks for requests go to the class that fills the link.

@@ -2,6 +2,7 @@ package credit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -67,13 +68,29 @@ func (q *Queue) IsEmpty() bool { return len(q.flows) == 0 }
 // Add queues work. It returns the mark, without Txn, for the expected delay; its Weight is 0 unless the queue stands.
 func (q *Queue) Add(work Work) wire.Mark {
 	f, now := q.getFlow(work), q.context.Now()
-	weight := q.shares.drawWeight(q.context, work.Class, work.ByteCount, f.delays.WeighDelay(f.estimateDelay(now), now))
+	weight := q.shares.drawWeight(q.context, work.Class, work.ByteCount, 0, f.delays.WeighDelay(f.estimateDelay(now), now))
+	if weight > 0 && f.limit.Resource == ResourceLink && work.ByteCount >= minTimedBytes {
+		weight = min(weight, q.computeMaxLinkWeight(work.Class))
+	}
 	if work.Deadline != 0 {
 		work.Run = q.scheduleDeadline(work)
 	}
 	f.addWork(work, q.context.Now())
 	q.addedCount++
 	return wire.Mark{Cause: f.limit.getMarkCause(), Node: f.limit.Node, Weight: weight}
+}
+
+// computeMaxLinkWeight follows the number of queued transactions of class. A few large values are a long
+// delay, but no excess: a transaction crosses several links in turn, and each is idle unless some wait for it.
+func (q *Queue) computeMaxLinkWeight(class model.Class) wire.MarkWeight {
+	const workPerUnitWeight = 6
+	workCount := 0
+	for _, f := range q.flows {
+		if f.class == class {
+			workCount += len(f.work)
+		}
+	}
+	return wire.MarkWeight(min(workCount/workPerUnitWeight*int(wire.UnitMarkWeight), math.MaxUint16))
 }
 
 // addContinuation queues work that other work may have caused, for the same call of RunReady. It gets no mark.

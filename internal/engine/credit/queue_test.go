@@ -54,6 +54,18 @@ func TestOnlyTheClassWithAStandingQueueIsMarked(t *testing.T) {
 	require.Equal(t, Stats{QueuedTotal: 4, QueuedBytes: 40, QueueDelay: 500 * time.Millisecond, LimitingNode: 3, LimitingResource: "link"}, queue.GetStats())
 }
 
+func TestAFewLargeValuesThatWaitForALinkAreNotMarked(t *testing.T) {
+	context, source, servedBytes := newTestContext(), &fixedSource{}, 0
+	queue := NewQueue(context)
+	var weights []wire.MarkWeight
+	for range 13 {
+		weights = append(weights, addWork(queue, source, 1, 1<<20, &servedBytes).Weight)
+		queue.RunReady()
+		context.SetTime(context.Now()+100*time.Millisecond, 1)
+	}
+	require.Equal(t, []wire.MarkWeight{0, wire.UnitMarkWeight, 2 * wire.UnitMarkWeight}, []wire.MarkWeight{weights[5], weights[6], weights[12]})
+}
+
 func TestClassesAreMarkedInProportionToTheirRecentBytes(t *testing.T) {
 	const small, large, workCount = 1, 2, 1000
 	context, source, servedBytes := newTestContext(), &fixedSource{}, 0

@@ -19,8 +19,9 @@ const (
 	maxPauseTrips = 8
 	stallTimeout  = 100 * time.Millisecond
 
-	// A disk may queue one piece of background work beside the log. A busy virtual network queues packets long before it is full.
-	diskAllowance, linkAllowance = 3 * time.Millisecond, 5 * time.Millisecond
+	// A disk may queue one piece of background work beside the log. A link also has bursts from clients, and a busy
+	// virtual network queues packets long before it is full.
+	diskAllowance, linkAllowance = 3 * time.Millisecond, 10 * time.Millisecond
 	// The smallest window tolerates smallWindowAllowance more, so that senders whose baselines differ a little settle at similar sizes.
 	smallWindowAllowance = 15 * time.Millisecond
 	// Each round trip adds growthFactor times the square root of the size, which favours small windows too.
@@ -201,12 +202,12 @@ func (w *Window) AddSample(sample Sample) {
 	if sample.IsLinkPaced {
 		linkDelay = time.Duration(w.link.baseline.get())
 	} else {
-		w.link.addSample(sample.ByteCount, linkDelay, now, w.sizeBytes)
+		w.link.addSample(sample.ByteCount, linkDelay, now, w.sizeBytes, w.drain.mayHaveMetQueue(sample.SendTime, now))
 	}
 	if sample.SendTime == w.oversized.sendTime {
 		w.oversized.roundTrip = linkDelay + sample.SyncDelay
 	}
-	w.disk.addSample(sample.ByteCount, sample.SyncDelay, now, 0)
+	w.disk.addSample(sample.ByteCount, sample.SyncDelay, now, 0, false)
 	if sample.SendTime < w.drain.endTime { // Its low delay says nothing about the full window.
 		return
 	}
@@ -219,6 +220,17 @@ func (w *Window) AddSample(sample Sample) {
 	if sample.SendTime >= w.roundStart {
 		w.finishRound()
 	}
+}
+
+// computeMaxSize bounds the burst of values that each take the link a long time. Their few samples would shrink the window too late.
+func (w *Window) computeMaxSize() int {
+	const minValueCost, maxBurstTime, minValueCount = 5 * time.Millisecond, 30 * time.Millisecond, 1.5
+	cost := w.link.estimateCost(w.largestBytes)
+	if w.largestBytes < minTimedBytes || cost < float64(minValueCost) {
+		return maxWindowBytes
+	}
+	valueCount := (float64(maxBurstTime) + w.link.baseline.get() + diskTolerance*w.disk.baseline.get()) / cost
+	return min(int(max(valueCount, minValueCount)*float64(w.largestBytes)), maxWindowBytes)
 }
 
 // finishRound lets a window grow only to the size that its demand needs during a drain, because the rest is untested.
@@ -239,6 +251,6 @@ func (w *Window) finishRound() {
 		factor = 1
 	}
 	sizeBytes := int(float64(w.sizeBytes)*factor + growthFactor*tripCount*math.Sqrt(float64(w.sizeBytes)))
-	w.sizeBytes = max(min(sizeBytes, usefulBytes, maxWindowBytes), minWindowBytes)
+	w.sizeBytes = max(min(sizeBytes, usefulBytes, w.computeMaxSize()), minWindowBytes)
 	w.roundStart, w.demandBytes, w.disk.factor, w.link.factor = now, 0, 0, 0
 }

@@ -118,6 +118,21 @@ func TestWindowsFillABottleneckWithoutQueueing(t *testing.T) {
 	}
 }
 
+func TestWindowOfAnIdleSlowLinkHoldsFewLargeValues(t *testing.T) {
+	const valueBytes, transferTime = 1 << 20, 20 * time.Millisecond
+	context := newTestContext()
+	window := NewWindow(context, 2)
+	for range 100 {
+		for _, byteCount := range []int{100, valueBytes} {
+			sample := Sample{SendTime: context.Now(), ByteCount: byteCount}
+			window.FindLimit(Foreground, byteCount)
+			context.SetTime(context.Now()+time.Millisecond+transferTime*time.Duration(byteCount)/valueBytes, 1)
+			window.AddSample(sample)
+		}
+	}
+	require.InDelta(t, 1.5*valueBytes, window.GetSize(), valueBytes/10)
+}
+
 // runStarvedReceiver returns the size of a full window toward an idle disk, whose node takes 1 ms for a sync
 // in the first second, and then loses 20 ms in each to a lack of CPU time.
 func runStarvedReceiver(reportedWait time.Duration) int {
