@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
@@ -23,11 +24,12 @@ import (
 // connection is one TCP connection to a node, with a stream for each of the node's
 // event loops. It fails as a whole and is never reused.
 type connection struct {
-	address string
-	ctx     context.Context
-	close   context.CancelCauseFunc
-	queued  wakeup.Signal // a stream has something to send
-	changed wakeup.Signal // the pool must review its routes
+	address  string
+	position failover.Position // of address
+	ctx      context.Context
+	close    context.CancelCauseFunc
+	queued   wakeup.Signal // a stream has something to send
+	changed  wakeup.Signal // the pool must review its routes
 
 	pipelines *pipelineSet
 	identity  *clusterIdentity

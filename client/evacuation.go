@@ -83,10 +83,14 @@ func (s *stream) supportsResumeOf(call failover.PendingCall) bool {
 	return s.supportsResume() && (!call.MayCommitSteps() || s.placement.Load().ResumesSteps)
 }
 
-// chooseResumeStream returns a random stream that has not failed since the snapshot, or nil.
+func (s *stream) getLocation() failover.Location {
+	return failover.Location{Position: s.connection.position, Zone: s.placement.Load().Zone}
+}
+
+// chooseResumeStream returns a stream that has not failed since the snapshot, or nil.
 func (r *routes) chooseResumeStream(previous *stream) *stream {
-	return failover.ChooseTarget(r.streams, previous.placement.Load().Zone, rand.IntN, func(s *stream) (string, bool) {
-		return s.placement.Load().Zone, s.connection.ctx.Err() == nil && !s.connection.isEvacuated.Load() && s.supportsResume()
+	return failover.ChooseTarget(r.streams, previous.getLocation(), rand.IntN, func(s *stream) (failover.Location, bool) {
+		return s.getLocation(), s.connection.ctx.Err() == nil && !s.connection.isEvacuated.Load() && s.supportsResume()
 	})
 }
 

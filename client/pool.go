@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
 )
@@ -119,7 +120,8 @@ func (p *pool) checkConnections() {
 
 func (p *pool) startConnection(address string) {
 	started := &connection{
-		address: address, queued: wakeup.NewSignal(), changed: p.changed, pipelines: &p.pipelines, identity: &p.identity,
+		address: address, position: failover.ComputeNodePosition(address),
+		queued: wakeup.NewSignal(), changed: p.changed, pipelines: &p.pipelines, identity: &p.identity,
 	}
 	started.ctx, started.close = context.WithCancelCause(p.ctx)
 	p.connections = append(p.connections, started)

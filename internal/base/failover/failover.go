@@ -111,25 +111,6 @@ func (s *State) SetResumeFields(call *pb.Call, txnID string) {
 	}
 }
 
-// ChooseTarget returns a random usable candidate for a resume, or the zero value. It avoids previousZone,
-// whose other nodes may have failed too, without the client or themselves knowing yet.
-func ChooseTarget[T any](candidates []T, previousZone string, drawIndex func(count int) int, describe func(T) (zone string, isUsable bool)) (chosen T) {
-	count, hasOtherZone := 0, false
-	for _, candidate := range candidates {
-		zone, isUsable := describe(candidate)
-		if !isUsable || hasOtherZone && zone == previousZone {
-			continue
-		}
-		if !hasOtherZone && zone != previousZone {
-			count, hasOtherZone = 0, true
-		}
-		if count++; drawIndex(count) == 0 {
-			chosen = candidate
-		}
-	}
-	return chosen
-}
-
 // TakesLocks reports whether call is a lock call or a pipelined call.
 func TakesLocks(call *pb.Call) bool { return len(call.Keys) > 0 || len(call.Steps) > 0 }
 

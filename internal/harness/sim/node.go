@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/engine/replication"
@@ -14,6 +16,7 @@ import (
 type node struct {
 	*world
 	id       model.NodeID
+	position failover.Position
 	clock    clock
 	disk     *memstore.Disk
 	backup   *memstore.Disk
@@ -34,7 +37,7 @@ type node struct {
 
 func newNode(w *world, id model.NodeID) *node {
 	n := &node{world: w, id: id, clock: clock{rate: clockRateScale}, disk: memstore.NewDisk(), backup: memstore.NewDisk()}
-	n.registry = replication.MemoryRegistry{}
+	n.registry, n.position = replication.MemoryRegistry{}, failover.ComputeNodePosition(fmt.Sprintf("node%d", id))
 	if w.plan.hasClockDrift {
 		const maxDeviation = clockRateScale*config.MaxClockDrift/2 - 1
 		n.clock.rate += time.Duration(w.random.drawInt(-1, 1) * maxDeviation)

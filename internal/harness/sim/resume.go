@@ -140,9 +140,13 @@ func (a *attempt) tryResume() bool {
 // chooseResumeNode returns nil if no other node accepts clients.
 func (a *attempt) chooseResumeNode() *node {
 	previous := a.connection.loop.node
-	return failover.ChooseTarget(a.nodes, previous.getZone(), a.random.IntN, func(n *node) (string, bool) {
-		return n.getZone(), n != previous && n.acceptsClients()
+	return failover.ChooseTarget(a.nodes, previous.getLocation(), a.random.IntN, func(n *node) (failover.Location, bool) {
+		return n.getLocation(), n != previous && n.acceptsClients()
 	})
+}
+
+func (n *node) getLocation() failover.Location {
+	return failover.Location{Position: n.position, Zone: n.getZone()}
 }
 
 func (n *node) getZone() string {

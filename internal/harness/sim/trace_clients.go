@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/harness/trace"
 )
@@ -101,14 +102,24 @@ func (c *traceClients) canReach(a *attempt, target *node) bool {
 
 // selectCoordinator prefers the leader of firstKey, and then other leaders, to which package client has connections.
 func (c *traceClients) selectCoordinator(a *attempt, firstKey string) *node {
-	table := c.locks.tables[c.rows.findShard(firstKey)]
-	for range c.nodes {
-		if leader := table.leader; leader != nil && leader.acceptsClients() && !leader.isPaused && !leader.engine.IsAvoided() && c.canReach(a, leader.node) {
-			return leader.node
-		}
-		table = drawElement(c.random, c.locks.tables)
+	isUsable := func(leader *eventSink) bool {
+		return leader != nil && c.canReach(a, leader.node) && leader.acceptsClients() && !leader.isPaused && !leader.engine.IsAvoided()
 	}
-	return drawElement(c.random, c.nodes)
+	shard := c.rows.findShard(firstKey)
+	if leader := c.locks.tables[shard].leader; isUsable(leader) {
+		return leader.node
+	}
+	origin := failover.Location{Position: failover.ComputeShardPosition(shard)}
+	table := failover.ChooseTarget(c.locks.tables, origin, c.random.IntN, func(table *trueTable) (failover.Location, bool) {
+		if !isUsable(table.leader) {
+			return failover.Location{}, false
+		}
+		return failover.Location{Position: table.leader.position}, true
+	})
+	if table == nil {
+		return drawElement(c.random, c.nodes)
+	}
+	return table.leader.node
 }
 
 func (c *traceClients) arriveAtBarrier(barrierStep *trace.Step, resume func()) {
