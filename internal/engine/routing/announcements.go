@@ -34,6 +34,15 @@ func (r *Router) getResetNoticeTicks() int {
 	return ticksBeforeSearch + int(time.Duration(len(r.cluster.Nodes)/2)*resetNoticeInterval/tickInterval)
 }
 
+// getAnnouncementTicks returns how long a route that its leader has ended waits for the successor's announcement.
+// A search would cost that successor three packets for each coordinator, just before their requests arrive.
+func (r *Router) getAnnouncementTicks() int {
+	if r.isSparse() {
+		return ticksBeforeSearch
+	}
+	return 0
+}
+
 // AnnounceLeader tells the routers of all nodes that this one serves a shard. getInfo returns its current view of that shard.
 func (r *Router) AnnounceLeader(getInfo func() wire.LeaderInfo) {
 	info := getInfo()

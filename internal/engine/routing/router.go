@@ -71,7 +71,7 @@ type route struct {
 	suggested model.NodeID
 	// unanswered has the nodes with a pending query. More queries would only add to their congestion.
 	unanswered []model.NodeID
-	// searchDelayTicks lets the link reset of the leader, which ends the search, follow those of the other replicas.
+	// searchDelayTicks lets the leader's announcement or reset notice arrive, which makes a search unnecessary.
 	searchDelayTicks int
 	heldQueries      []heldQuery
 	replicas         []model.NodeID
@@ -130,7 +130,7 @@ func (r *Router) Watch(shard model.ShardID) {
 	route.isWatched = true
 	r.watched = append(r.watched, shard)
 	r.scheduleTick()
-	if !route.isReady {
+	if !route.isReady && route.searchDelayTicks == 0 {
 		if route.replicas == nil {
 			route.replicas = r.cluster.GetInitialReplicas(shard)
 		}
@@ -189,7 +189,9 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 	}
 	switch {
 	case info.Epoch == 0:
-		route.isReady = route.isReady && from != route.leader
+		if route.isReady && from == route.leader {
+			route.isReady, route.searchDelayTicks = false, r.getAnnouncementTicks()
+		}
 		if !route.isReady && route.searchDelayTicks == 0 && info.Leader != 0 && info.Leader != from && info.Leader != route.suggested {
 			route.suggested = info.Leader
 			r.sendQuery(info.Leader, info.Shard)

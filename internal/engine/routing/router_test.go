@@ -187,3 +187,16 @@ func TestResetNoticesOfAHealArePaced(t *testing.T) {
 	router.context.RunTimers()
 	require.Equal(t, resetCount, sentCount)
 }
+
+func TestOnlyALargeClusterAwaitsTheAnnouncementAfterARedirect(t *testing.T) {
+	for nodeCount, expectsQueries := range map[int]bool{16: true, 1000: false} {
+		router := newTestRouter(nodeCount)
+		router.onReady = func(model.ShardID) {}
+		replicas := router.cluster.GetInitialReplicas(0)
+		router.HandleLeaderInfo(replicas[1], &wire.LeaderInfo{Epoch: 1, Replicas: replicas})
+		router.HandleLeaderInfo(replicas[1], &wire.LeaderInfo{Leader: replicas[2], Replicas: replicas})
+		require.Zero(t, router.GetEpoch(0))
+		require.Equal(t, expectsQueries, len(countQueries(router, ticksBeforeSearch-1)) > 0)
+		require.Equal(t, 1, countQueries(router, ticksBeforeRepeat)[replicas[2]], "a lost announcement must not end the search")
+	}
+}
