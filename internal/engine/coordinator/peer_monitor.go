@@ -6,6 +6,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/backbone"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -93,7 +94,7 @@ func (m *peerMonitor) checkPeers(txns *txnTable) {
 			m.queryNode(node)
 		}
 	} else if !m.hasReply && m.lastSender != 0 {
-		m.queryNode(m.lastSender)
+		m.requestAnswer()
 	}
 	m.hasReply = false
 	if m.isIsolated() && !wasIsolated {
@@ -107,6 +108,22 @@ func (m *peerMonitor) checkPeers(txns *txnTable) {
 	}
 	if txns.getCount() > 0 || m.isIsolated() {
 		m.scheduleCheck(txns)
+	}
+}
+
+// requestAnswer spares lastSender in a large cluster while another node answers. Hundreds of
+// coordinators can wait for one late leader, and would all have it as their lastSender.
+func (m *peerMonitor) requestAnswer() {
+	switch queried := m.remote.queried; {
+	case backbone.New(m.cluster.Nodes).IsFullMesh() || len(queried) == 0:
+		m.queryNode(m.lastSender)
+	case m.unansweredChecks <= checksBeforeQuery:
+		m.queryNode(queried[0])
+	default:
+		m.queryNode(m.lastSender)
+		for _, node := range queried[1:] {
+			m.queryNode(node)
+		}
 	}
 }
 
