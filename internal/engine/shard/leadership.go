@@ -41,6 +41,9 @@ type replica struct {
 	table          *table
 	// deposedTable is the table of an ended term that still has pins.
 	deposedTable *table
+	// lapseMessages wait for the lease of the table that opened at tableOpenTime.
+	lapseMessages []deferredMessage
+	tableOpenTime time.Duration
 }
 
 // StartLeading implements replication.StateMachine.
@@ -81,7 +84,7 @@ func (r *replica) proposeCommand(kind stored.Kind, body codec.Value) {
 
 func (r *replica) openTable(openIndex uint64, image *stored.TableImage) {
 	r.context.ObserveTimestamp(r.state.clockBound)
-	r.table = newTable(r, openIndex, image.Epoch)
+	r.table, r.tableOpenTime = newTable(r, openIndex, image.Epoch), r.context.Now()
 	r.set.workingSets[r.id] = r.table.listWorkingSet()
 	r.table.restoreImage(image)
 	for _, txn := range collectSortedIDs(r.state.decisions.Keys) {

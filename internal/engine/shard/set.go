@@ -107,6 +107,7 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.IntentReport), r.handleIntentReport)
 	case r != nil && envelope.Kind == wire.KindIntent:
 		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Intent), func(intent *wire.Intent) { s.handleIntent(r, from, intent) })
+	case r != nil && r.tryDeferForLease(from, envelope):
 	case r != nil && envelope.Kind == wire.KindClaim && (r.opening != nil || r.isServing()):
 		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Claim), r.receiveClaim)
 	case r != nil && r.opening != nil:
@@ -202,8 +203,8 @@ func (s *Set) getLeaderInfo(shard model.ShardID) wire.LeaderInfo {
 	}
 	info.Leader, info.Term = r.group.GetLeader()
 	info.Replicas = r.group.GetReplicaNodes()
-	if r.isServing() {
-		info.Epoch, info.OpenIndex = r.table.epoch, r.table.openIndex
+	if isAwaitingLease := r.isAwaitingLease(); isAwaitingLease || r.isServing() {
+		info.Epoch, info.OpenIndex, info.IsOpening = r.table.epoch, r.table.openIndex, isAwaitingLease
 	} else if r.opening != nil {
 		info.Epoch, info.OpenIndex, info.IsOpening = r.term, r.opening.index, true
 	}

@@ -20,7 +20,7 @@ type LeaderInfo struct {
 	// OpenIndex grows each time a lock table opens; Epoch only when locks were lost.
 	Epoch     uint64
 	OpenIndex uint64
-	// IsOpening means that the leader still defers all requests.
+	// IsOpening means that the leader defers all requests, until its table opens or its lease is renewed.
 	IsOpening bool
 	Replicas  []model.NodeID
 	// Announcer, unless 0, counts as the sender. It is set in announcements that spread over the backbone.
