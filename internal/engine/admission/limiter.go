@@ -17,6 +17,9 @@ const (
 
 // Limiter admits the transactions of one class, oldest first, while its window has a free slot.
 type Limiter[T any] struct {
+	// StreamCount belongs to the owner of the transactions. It counts the streams among which it divides quotas.
+	StreamCount int
+
 	controller *Controller[T]
 	class      *class[T]
 	window     window
@@ -94,9 +97,9 @@ func (l *Limiter[T]) EstimateDelay() time.Duration {
 	return time.Duration(float64(l.backlogCount+1) * float64(l.meanSlotTime) / l.window.size)
 }
 
-// EstimateAdmissions returns how many transactions the current window admits in duration. It is at least one window.
+// EstimateAdmissions returns how many transactions the current window admits in duration.
 func (l *Limiter[T]) EstimateAdmissions(duration time.Duration) int {
-	return int(l.window.size*max(float64(duration)/float64(l.meanSlotTime+1), 1)) + 1
+	return int(l.window.size * float64(duration) / float64(max(l.meanSlotTime, time.Microsecond)))
 }
 
 // EstimateLatency returns the least time to its deadline that a transaction needs if it follows arrivalCount others.

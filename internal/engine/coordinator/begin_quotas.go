@@ -6,6 +6,9 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/loop"
 )
 
+// maxQuotaTime bounds the work in one quota. Several can be on their way, and none of their calls is in the backlog yet.
+const maxQuotaTime = 2 * beginquota.Interval
+
 // beginQuotas moves the backlog of a class that a CPU, a disk or a link limits to one session's client. A delayed or refused first
 // call costs about a tenth of a small transaction, so at five times the capacity the excess would take a third of the CPU.
 type beginQuotas struct {
@@ -14,8 +17,24 @@ type beginQuotas struct {
 	byLimiter map[*limiter]*sessionBacklog
 }
 
-// sessionBacklog counts the transactions of one session and class in stateDelayed, since its quotas began.
-type sessionBacklog struct{ txnCount int }
+// sessionBacklog counts the transactions of one session and limiter in stateDelayed, since its quotas began.
+type sessionBacklog struct {
+	limiter  *limiter
+	txnCount int
+}
+
+// changeCount counts the session among the limiter's streams while it has a backlog.
+func (b *sessionBacklog) changeCount(delta int) {
+	b.limiter.StreamCount += min(b.txnCount+delta, 1) - min(b.txnCount, 1)
+	b.txnCount += delta
+}
+
+// computeQuota divides the node's backlog among the sessions that have one, so that it does not grow with their number.
+func (b *sessionBacklog) computeQuota() int {
+	sessionCount := b.limiter.StreamCount + 1 - min(b.txnCount, 1)
+	share := b.limiter.EstimateAdmissions(beginquota.BacklogTime)/sessionCount + 1
+	return max(min(share-b.txnCount, b.limiter.EstimateAdmissions(maxQuotaTime)+1), 0)
+}
 
 // SendQuotasWith has send called with each pb.BeginQuota for the session's client.
 func (s *Session) SendQuotasWith(send func(*pb.BeginQuota)) {
@@ -28,21 +47,21 @@ func (q *beginQuotas) addDelayedTxn(context *loop.Context, txn *transaction) {
 		return
 	}
 	if q.byLimiter[delaying] == nil && delaying.IsLimitedByCapacity() && delaying.EstimateDelay() > beginquota.BacklogTime {
-		q.byLimiter[delaying] = new(sessionBacklog)
+		q.byLimiter[delaying] = &sessionBacklog{limiter: delaying}
 		q.sendPeriodically(context, delaying)
 	}
 	txn.quotaShare.joinBacklog(q.byLimiter[delaying])
 }
 
 func (q *beginQuotas) sendPeriodically(context *loop.Context, delaying *limiter) {
-	switch {
+	switch backlog := q.byLimiter[delaying]; {
 	case q.send == nil:
 	// A pause in the marks must not end the quotas, or the client would send its whole backlog at once.
-	case !delaying.IsLimitedByCapacity() && (q.byLimiter[delaying].txnCount == 0 || !delaying.HasCapacityBacklog()):
+	case !delaying.IsLimitedByCapacity() && !delaying.HasCapacityBacklog():
 		delete(q.byLimiter, delaying)
 		q.send(&pb.BeginQuota{Class: delaying.GetClassName(), Unlimited: true})
 	default:
-		count := max(delaying.EstimateAdmissions(beginquota.BacklogTime)-q.byLimiter[delaying].txnCount, 0)
+		count := backlog.computeQuota()
 		q.send(&pb.BeginQuota{Class: delaying.GetClassName(), Count: uint32(count), DelayUs: uint64(delaying.EstimateLatency(count).Microseconds())})
 		context.Schedule(beginquota.Interval, func() { q.sendPeriodically(context, delaying) })
 	}

@@ -37,3 +37,27 @@ func TestQuotasFollowTheBacklogUnlessLocksAreTheLimit(t *testing.T) {
 		require.Equal(t, &pb.BeginQuota{Class: "flood", Unlimited: true}, lastQuota)
 	}
 }
+
+func TestSessionsShareTheBacklogThatQuotasAllow(t *testing.T) {
+	const sessionCount = 20
+	c := newTestCoordinator()
+	client := newAdmissionClient(c, "flood")
+	txns := client.fillWindow()
+	advanceWithLiveShard(c, 100*time.Millisecond)
+	c.txns.fail(txns[0], ending{outcome: model.OutcomeCanceled})
+	delaying := txns[0].ticket.GetLimiter()
+	backlogs, totalCount := make([]sessionBacklog, sessionCount), 0
+	for index := range backlogs {
+		backlogs[index].limiter = delaying
+		backlogs[index].changeCount(1)
+	}
+	for index := range backlogs {
+		backlogs[index].changeCount(backlogs[index].computeQuota())
+		totalCount += backlogs[index].txnCount
+	}
+	require.InDelta(t, delaying.EstimateAdmissions(beginquota.BacklogTime), totalCount, sessionCount)
+	for index := range backlogs[1:] {
+		backlogs[index].changeCount(-backlogs[index].txnCount)
+	}
+	require.Equal(t, 1, delaying.StreamCount)
+}

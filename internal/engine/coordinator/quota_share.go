@@ -9,13 +9,13 @@ type quotaShare struct {
 // joinBacklog accepts nil.
 func (s *quotaShare) joinBacklog(backlog *sessionBacklog) {
 	if s.backlog = backlog; backlog != nil {
-		backlog.txnCount++
+		backlog.changeCount(1)
 	}
 }
 
 func (s *quotaShare) leaveBacklog() {
 	if s.backlog != nil {
-		s.backlog.txnCount--
+		s.backlog.changeCount(-1)
 		s.backlog = nil
 	}
 }
