@@ -155,6 +155,7 @@ func (f *fragmenter) sendFragment(transferIndex, maxBytes int) {
 	fragment.Data, current.unsent.Data = fragment.Data[:byteCount], fragment.Data[byteCount:]
 	current.unsent.Offset += byteCount
 	context.Send(l.node, current.route, &fragment)
+	l.window.fragmentExpiry = context.Now() + baselinePeriod
 	isLast := len(current.unsent.Data) == 0
 	if l.acquireBytes(current.route, byteCount); isLast || l.isMarkerDue() {
 		l.sendMarker()

@@ -88,8 +88,11 @@ type Window struct {
 		byteCount           int
 		sendTime, roundTrip time.Duration
 	}
-	debt      debtPacer
-	wakeTimer *timers.Timer
+	overshoot overshoot
+	// fragmentExpiry is one baselinePeriod after the last fragment.
+	fragmentExpiry time.Duration
+	debt           debtPacer
+	wakeTimer      *timers.Timer
 }
 
 // NewWindow returns an unused window toward node, which may be the local one.
@@ -143,7 +146,10 @@ func (w *Window) Acquire(traffic Traffic, byteCount int) {
 }
 
 // Release returns the credit of bytes that were acknowledged or lost.
-func (w *Window) Release(traffic Traffic, byteCount int) { w.usedBytes[traffic] -= byteCount }
+func (w *Window) Release(traffic Traffic, byteCount int) {
+	w.usedBytes[traffic] -= byteCount
+	w.overshoot.deliveredBytes += byteCount
+}
 
 // SetDebt records the storage debt of the node. It limits the rate, because a fast log drains even the least window too quickly.
 func (w *Window) SetDebt(debt Debt) { w.debt.level = debt }
@@ -203,6 +209,7 @@ func (w *Window) AddSample(sample Sample) {
 		linkDelay = time.Duration(w.link.baseline.get())
 	} else {
 		w.link.addSample(sample.ByteCount, linkDelay, now, w.sizeBytes, w.drain.mayHaveMetQueue(sample.SendTime, now))
+		w.endOvershoot(sample, linkDelay)
 	}
 	if sample.SendTime == w.oversized.sendTime {
 		w.oversized.roundTrip = linkDelay + sample.SyncDelay
