@@ -30,6 +30,15 @@ type benchmarkResult struct {
 	target    model.NodeID
 }
 
+// getLongStepBytes returns the least step that is expected to add maxStepDelay.
+func (r benchmarkResult) getLongStepBytes() int {
+	byteCount := minStepBytes
+	for byteCount < benchmarkBytes && r.duration/time.Duration(benchmarkBytes/byteCount) < maxStepDelay {
+		byteCount *= stepFactor
+	}
+	return byteCount
+}
+
 // benchmark measures a bandwidth with real bytes. Latency cannot show a lack of it, because flow control
 // slows the whole cluster down until the queues of its slowest disk or link are short.
 type benchmark struct {
@@ -58,6 +67,9 @@ func (b *benchmark) startRun(target model.NodeID, bytesPerTick int64) {
 	firstStepBytes := minStepBytes
 	for stepFactor*int64(firstStepBytes) <= min(bytesPerTick/int64(tickInterval/maxStepDelay), benchmarkBytes) {
 		firstStepBytes *= stepFactor
+	}
+	if len(b.results) > 0 { // The throughput is an average, which lags behind a loss of bandwidth.
+		firstStepBytes = min(firstStepBytes, b.results[len(b.results)-1].getLongStepBytes())
 	}
 	b.isRunning = true
 	b.measureTransfer(target, 0, func(firstLatency time.Duration) { // It may include a dial.
