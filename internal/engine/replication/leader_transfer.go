@@ -36,10 +36,19 @@ func (t *leaderTransfer) start(target model.NodeID) {
 	if target == t.env.self || !slices.Contains(t.log.membership.Voters, target) {
 		return
 	}
-	t.target, t.isTimeoutNowSent, t.isEarlyTimeoutNowSent = target, false, false
+	t.target, t.isTimeoutNowSent, t.isEarlyTimeoutNowSent = t.replaceSilentTarget(target), false, false
 	t.expiryTick = t.env.tickCount + t.env.electionTicks
 	t.proposals.hold()
 	t.raft.RequestFlush()
+}
+
+// replaceSilentTarget returns a healthy voter instead of a target that has failed. The shard is closed meanwhile,
+// and an avoided leader would reopen it only to move it again.
+func (t *leaderTransfer) replaceSilentTarget(target model.NodeID) model.NodeID {
+	if t.env.health != health.Avoided || t.followers.get(target).isResponsive() {
+		return target
+	}
+	return append(t.followers.selectNodes(t.log.membership.Voters, func(f *follower) bool { return f.healthyTicks > 0 }), target)[0]
 }
 
 // advance tells the target to campaign once it holds the whole log.
@@ -86,6 +95,9 @@ func (t *leaderTransfer) isWaitingForSlowLink() bool {
 }
 
 func (t *leaderTransfer) runTick() {
+	if t.isActive() && t.replaceSilentTarget(t.target) != t.target {
+		t.start(t.target)
+	}
 	expiryTick := t.expiryTick
 	if t.isWaitingForSlowLink() {
 		expiryTick += maxSlowTransferTicks

@@ -109,3 +109,11 @@ func TestSlowFollowerLeadsOnlyIfNoOtherCan(t *testing.T) {
 		})
 	}
 }
+
+func TestAvoidedLeaderReplacesAFailedTarget(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	slow := c.getNode(1)
+	c.getNode(2).crash()
+	slow.runInput(func() { slow.host.SetHealth(health.Status{Level: health.Avoided, Reason: health.RoundTrip}) })
+	c.waitUntil(600*time.Millisecond, func() bool { return slow.getFirstStatus().Leader == 3 })
+}
