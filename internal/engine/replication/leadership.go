@@ -22,6 +22,7 @@ type leadership struct {
 	handovers       handoverPlanner
 	rebuilder       rebuilder
 	snapshots       snapshotSender
+	hasSubmitted    bool
 }
 
 func newLeadership(
@@ -76,6 +77,14 @@ func (l *leadership) runTick() {
 	}
 	l.snapshots.repairFollowers()
 	l.notifyFormerInitialNodes()
+}
+
+// submitProposals sends the term's first, which opens the lock table, without waiting a round trip for the followers' first answers.
+func (l *leadership) submitProposals() {
+	if l.proposals.submit(); !l.hasSubmitted {
+		l.hasSubmitted = true
+		l.raft.ExtendProbes()
+	}
 }
 
 // finishFlush runs when Raft has no more work.

@@ -135,7 +135,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 func (d *raftDriver) flush() {
 	for d.raft.IsRunning() {
 		if d.leadership != nil {
-			d.leadership.proposals.submit()
+			d.leadership.submitProposals()
 		}
 		switch {
 		case d.raft.HasReady():

@@ -174,6 +174,19 @@ func (n *Node) FindPendingProbe(member model.NodeID) (previousIndex uint64, isPe
 	return previousIndex, isPending
 }
 
+// ExtendProbes makes a leader repeat each unanswered probe at once, with the entries that were proposed after it.
+func (n *Node) ExtendProbes() {
+	var members []uint64
+	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != n.id && progress.State == tracker.StateProbe {
+			members = append(members, id)
+		}
+	})
+	for _, member := range members {
+		n.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: member, To: n.id, Term: n.raw.BasicStatus().Term})
+	}
+}
+
 // ReportSnapshotEnd makes a leader probe member after its next heartbeat response. It reports
 // success even after a failure: the probe then starts at a recent index, not at the match index,
 // which is 0 for a restarted follower that may need no snapshot.

@@ -183,3 +183,16 @@ func TestSnapshotEndProbesAtTheSnapshotAndAcknowledgesNothing(t *testing.T) {
 	require.EqualValues(t, baseIndex, sent[0].Index)
 	require.Zero(t, f.getMatchIndexes()[3])
 }
+
+func TestExtendedProbeHasLaterEntriesAndCommitsNothing(t *testing.T) {
+	f := newLeader(t)
+	f.node.Propose([]raftpb.Entry{{Data: []byte("x")}})
+	require.Empty(t, f.flush())
+	f.node.ExtendProbes()
+	sent := f.flush()
+	require.Equal(t, []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgApp}, listTypes(sent))
+	require.Len(t, sent[0].Entries, 2)
+	require.EqualValues(t, baseIndex, f.getStatus().Commit)
+	f.acknowledgeIndex(baseIndex + 2)
+	require.EqualValues(t, baseIndex+2, f.getStatus().Commit)
+}
