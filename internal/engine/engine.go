@@ -103,6 +103,7 @@ func (e *Engine) startHealthAgent(options Options, events *eventLogMonitor) {
 		GetRunQueueWait: options.GetRunQueueWait, ProbeDisk: options.ProbeDisk,
 		OnChange: func(status health.Status) {
 			e.healthLevel = status.Level
+			e.coordinator.SetAvoided(e.IsAvoided())
 			e.replication.SetHealth(status)
 			if options.OnHealthChange != nil {
 				options.OnHealthChange(status)

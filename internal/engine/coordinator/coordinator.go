@@ -177,6 +177,9 @@ func (c *Coordinator) HandleRouteReady(shard model.ShardID) {
 	c.repeatRequests(getShardBit(shard), func(candidate model.ShardID) bool { return candidate == shard })
 }
 
+// SetAvoided reports whether the cluster avoids this node as slow.
+func (c *Coordinator) SetAvoided(isAvoided bool) { c.locks.isAvoided = isAvoided }
+
 // HandleLinkReset repeats the pending requests to shards that peer leads.
 func (c *Coordinator) HandleLinkReset(peer model.NodeID) {
 	c.repeatRequests(math.MaxUint64, func(shard model.ShardID) bool { return c.Router.GetLeader(shard) == peer })
@@ -195,7 +198,7 @@ func (c *Coordinator) repeatRequests(shardMask uint64, isAffected func(model.Sha
 		case txn.isTrying():
 			c.locks.sendTries(txn, isAffected)
 		case txn.lifecycle.hasLockCall() && isAffected(txn.call.shard):
-			c.locks.sendRequest(txn)
+			c.locks.repeatRequest(txn)
 		case txn.lifecycle.hasCommitRequests():
 			c.commits.sendRequests(txn, isAffected)
 		}

@@ -58,6 +58,8 @@ type lockCall struct {
 	delivery delivery
 	// hasWaitNotice means that the shard has queued the request.
 	hasWaitNotice bool
+	// checksUntilRepetition is 0 unless lockDriver.repeatRequest has deferred a copy.
+	checksUntilRepetition uint8
 	// withdrawalOutcome is the outcome that stateWithdrawing asks the shard for.
 	withdrawalOutcome model.Outcome
 	shard             model.ShardID
@@ -116,7 +118,7 @@ func (l *lockCall) sortKeys() {
 
 // startRequest makes the next keys the pending request, which no shard has seen.
 func (l *lockCall) startRequest() {
-	l.shard, l.delivery, l.hasWaitNotice = l.keys[l.grantedCount].shard, deliveryUnsent, false
+	l.shard, l.delivery, l.hasWaitNotice, l.checksUntilRepetition = l.keys[l.grantedCount].shard, deliveryUnsent, false, 0
 }
 
 // markSent counts a copy of the pending request, or of its withdrawal, that goes to epoch.

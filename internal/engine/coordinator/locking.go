@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"cmp"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -22,6 +24,7 @@ type lockDriver struct {
 	admitter  *admitter
 	pipelines *pipelineDriver
 	request   wire.LockRequest // a reused buffer
+	isAvoided bool
 }
 
 // startCall starts one of the three lock operations.
@@ -151,6 +154,17 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 	d.sendWithCredit(txn, l.shard, request)
 }
 
+// repeatRequest sends a request again that may have been lost, or whose reply may have been. An avoided node defers that for
+// a wait which a planned move has carried: its link must first carry the other lock tables, and its clients repeat most waits elsewhere.
+func (d *lockDriver) repeatRequest(txn *transaction) {
+	const deferredCheckCount = uint8(time.Second / checkInterval)
+	if l := &txn.call; !d.isAvoided || !l.hasWaitNotice || !txn.lifecycle.isLocking() || d.routes.GetEpoch(l.shard) != l.epoch {
+		d.sendRequest(txn)
+	} else if l.checksUntilRepetition == 0 {
+		l.checksUntilRepetition = deferredCheckCount
+	}
+}
+
 func (d *lockDriver) sendWithCredit(txn *transaction, shard model.ShardID, request *wire.LockRequest) {
 	leader := d.routes.GetLeader(shard)
 	weight := d.links.Get(leader).AcquireForRequest(wire.Route(shard), txn.ticket.GetClass(), d.routes.Send(shard, request))
@@ -226,6 +240,11 @@ func (d *lockDriver) replaceRequest(txn *transaction) {
 }
 
 func (d *lockDriver) checkCall(txn *transaction) {
+	if l := &txn.call; l.checksUntilRepetition > 0 {
+		if l.checksUntilRepetition--; l.checksUntilRepetition == 0 && l.hasWaitNotice {
+			d.sendRequest(txn)
+		}
+	}
 	shard := txn.call.shard
 	isConfirmed := txn.call.hasWaitNotice && d.routes.IsRecentlyConfirmed(shard)
 	isUnreachable := !isConfirmed && !d.routes.confirmRoute(shard)

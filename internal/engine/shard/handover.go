@@ -44,7 +44,9 @@ func (r *replica) BeginHandover(target model.NodeID, isAvoided bool) {
 		t.stager.startHandover = func() { r.BeginHandover(target, isAvoided) }
 		return
 	}
-	r.handoverTarget = target
+	if r.handoverTarget = target; isAvoided {
+		r.departure = &departure{}
+	}
 	t.detector.Close(func() {
 		t.handover.isDetectorClosed = true
 		r.markDirty()

@@ -37,6 +37,7 @@ type replica struct {
 	term           uint64
 	openTimer      *timers.Timer
 	handoverTarget model.NodeID
+	departure      *departure // nil unless the last table has left an avoided node, or is leaving it
 	opening        *opening
 	table          *table
 	// deposedTable is the table of an ended term that still has pins.
@@ -85,6 +86,7 @@ func (r *replica) proposeCommand(kind stored.Kind, body codec.Value) {
 func (r *replica) openTable(openIndex uint64, image *stored.TableImage) {
 	r.context.ObserveTimestamp(r.state.clockBound)
 	r.table, r.tableOpenTime = newTable(r, openIndex, image.Epoch), r.context.Now()
+	r.departure = nil
 	r.set.workingSets[r.id] = r.table.listWorkingSet()
 	r.table.restoreImage(image)
 	for _, txn := range collectSortedIDs(r.state.decisions.Keys) {

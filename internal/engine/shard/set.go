@@ -132,10 +132,14 @@ func (s *Set) HasProbeTarget(envelope wire.Envelope) bool {
 }
 
 func (s *Set) redirect(from model.NodeID, envelope wire.Envelope) {
-	s.options.Context.Send(from, wire.Route(envelope.SourceLoop), &wire.Redirect{
+	redirect := wire.Redirect{
 		Info:    s.getLeaderInfo(model.ShardID(envelope.Route)),
 		Message: wire.Encoded{PayloadKind: envelope.Kind, Payload: envelope.Payload},
-	})
+	}
+	if r := s.replicas[envelope.Route]; r != nil {
+		r.announceDeparture(from, &redirect.Info)
+	}
+	s.options.Context.Send(from, wire.Route(envelope.SourceLoop), &redirect)
 }
 
 // Flush grants the locks that have become free and proposes buffered commands.
