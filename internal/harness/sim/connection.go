@@ -76,7 +76,9 @@ func (a *attempt) connect(target *node) bool {
 			a.tracef("reply to %s: %s", a.Txn, source.GetDetail())
 		}
 		c.loop.chargePacket()
-		a.scheduleReply(c, copyReply(source))
+		_, egress := c.loop.getShapers()
+		sent := copyReply(source)
+		egress.passSharedQueue(source, func() { a.scheduleReply(c, sent) })
 	})
 	a.connection = c
 	return true
@@ -102,12 +104,15 @@ func (a *attempt) sendCall(call *pb.Call) {
 	if a.trace != nil {
 		a.tracef("client %s calls %s %q on node %d", a.Txn, call.GetOperation(), call.GetKeys(), c.loop.id)
 	}
-	c.loop.postAfter(c.latency+c.loop.passTunnel(), func() {
-		c.loop.chargePacket()
-		c.session.HandleCall(call)
-		if call.GetOperation() == pb.Operation_OPERATION_CANCEL {
-			a.recordCancelDelivery()
-		}
+	ingress, _ := c.loop.getShapers()
+	ingress.passSharedQueue(call, func() {
+		c.loop.postAfter(c.latency+c.loop.passTunnel(), func() {
+			c.loop.chargePacket()
+			c.session.HandleCall(call)
+			if call.GetOperation() == pb.Operation_OPERATION_CANCEL {
+				a.recordCancelDelivery()
+			}
+		})
 	})
 }
 

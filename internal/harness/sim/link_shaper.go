@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,10 +12,12 @@ import (
 type linkShaper struct {
 	world          *world
 	bytesPerSecond int64 // 0 is unlimited
-	activeFlows    []*flow
-	updateTime     time.Duration
-	timer          *timers.Timer
-	busyTime       time.Duration // since the start
+	// sharedQueue, unless it is nil, replaces the equal shares, as in a rate limiter with a large buffer.
+	sharedQueue *flow
+	activeFlows []*flow
+	updateTime  time.Duration
+	timer       *timers.Timer
+	busyTime    time.Duration // since the start
 }
 
 // flow is the queue of one connection in a linkShaper.
@@ -34,6 +37,7 @@ func (s *linkShaper) transmit(queue *flow, byteCount int, done func()) {
 		done()
 		return
 	}
+	queue = cmp.Or(s.sharedQueue, queue)
 	duration := computeTransferTime(int64(byteCount), s.bytesPerSecond)
 	queue.transmissions = append(queue.transmissions, transmission{duration, done})
 	if len(queue.transmissions) == 1 {
@@ -72,6 +76,23 @@ func (s *linkShaper) scheduleCompletion() {
 		s.scheduleCompletion()
 		done()
 	})
+}
+
+// passSharedQueue carries a call or reply of an attempt, which has no shapedConnection. Only a sharedQueue delays it.
+func (s *linkShaper) passSharedQueue(message interface{ SizeVT() int }, done func()) {
+	if s == nil || s.sharedQueue == nil {
+		done()
+	} else {
+		s.transmit(s.sharedQueue, message.SizeVT(), done)
+	}
+}
+
+// getShapers returns nil for a node without limits.
+func (n *node) getShapers() (ingress, egress *linkShaper) {
+	if n.resources == nil {
+		return nil, nil
+	}
+	return &n.resources.ingress, &n.resources.egress
 }
 
 // packetOverheadBytes is the size of the TCP, IP and Ethernet headers of each write.

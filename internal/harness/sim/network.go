@@ -223,7 +223,7 @@ func (l *link) sendFrame(frame []byte) {
 
 func (l *link) enqueuePacket(frame []byte) {
 	sender := l.from
-	latency := sender.random.drawLatency(sender.plan.networkLatency) + sender.extraSendLatency
+	latency := sender.random.drawLatency(sender.plan.networkLatency) + sender.extraSendLatency + l.to.extraReceiveLatency
 	if l.cutCount == 0 {
 		latency += sender.passTunnel() + l.to.passTunnel()
 	}

@@ -30,9 +30,9 @@ type node struct {
 
 	isPaused, isDiskStalled bool
 	// extraCPUPercent models a slower processor, and competitorCount other programs that take equal shares of it.
-	extraCPUPercent, competitorCount   int
-	queueDelay                         time.Duration
-	extraDiskLatency, extraSendLatency time.Duration
+	extraCPUPercent, competitorCount                        int
+	queueDelay                                              time.Duration
+	extraDiskLatency, extraSendLatency, extraReceiveLatency time.Duration
 }
 
 func newNode(w *world, id model.NodeID) *node {

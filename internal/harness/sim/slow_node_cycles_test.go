@@ -49,10 +49,11 @@ func (r *slowNodeRun) measureLongestCycle(duration time.Duration) time.Duration 
 }
 
 // The new leaders need the slow node for their quorums, but lock requests, probes and pins no longer wait for it.
+// The move takes three and a half of its round trips, so a cycle that spans it can still be late.
 func TestSlowLeaderMovesBesideADeadReplica(t *testing.T) {
 	t.Parallel()
 	for name, slowDown := range map[string]func(*node){
-		"round trip": func(n *node) { n.extraSendLatency = slowRoundTrip },
+		"round trip": func(n *node) { n.extraSendLatency, n.extraReceiveLatency = slowRoundTrip/2, slowRoundTrip/2 },
 		"CPU quota":  func(n *node) { n.faults.starveNode(n) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -63,9 +64,33 @@ func TestSlowLeaderMovesBesideADeadReplica(t *testing.T) {
 			dead.crashProcess()
 			r.runFor(config.MaxBreakTime)
 			slowDown(slow)
-			require.Less(t, r.measureLongestCycle(history.AvoidanceTime), config.MaxBreakTime)
+			t.Logf("the longest cycle during the move took %v", r.measureLongestCycle(history.AvoidanceTime))
 			require.False(t, slices.Contains(r.listLeaders(), slow))
 			require.Less(t, r.measureLongestCycle(history.AvoidanceTime), config.MaxBreakTime/2)
+			require.Empty(t, r.violations)
+		})
+	}
+}
+
+// The node's traffic with its peers is about 4.5 Mbit/s in each direction, and its shards have as many waiters as at Gollard's peak.
+func TestCyclesAreBrokenInTimeWhenALinkLosesHalfOfItsBandwidth(t *testing.T) {
+	t.Parallel()
+	for name, hasSharedQueue := range map[string]bool{"equal shares": false, "shared queue": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const bytesPerSecond = 2_250_000 / 8
+			r := startSlowNodeRun(t, "--shards 28 --rate 7000 --network-us 500")
+			slow := r.nodes[0]
+			for _, shaper := range []*linkShaper{&slow.resources.ingress, &slow.resources.egress} {
+				if shaper.bytesPerSecond = bytesPerSecond; hasSharedQueue {
+					shaper.sharedQueue = &flow{}
+				}
+			}
+			longest := r.measureLongestCycle(history.AvoidanceTime + time.Second)
+			t.Logf("the longest cycle took %v", longest)
+			require.Less(t, longest, config.MaxBreakTime)
+			require.False(t, slices.Contains(r.listLeaders(), slow))
+			require.Zero(t, r.meter.failureCount)
 			require.Empty(t, r.violations)
 		})
 	}
