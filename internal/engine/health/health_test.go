@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -194,5 +195,31 @@ func TestLeaderAmongIdleFollowersIsNotSlowForASurgeOfItsOwnWork(t *testing.T) {
 	runWithFrames(600, 5*time.Second)
 	c.setSendDelay(slowDelay, 1)
 	runWithFrames(600, 1500*time.Millisecond)
+	require.Equal(t, []model.NodeID{1}, c.listNodes(Avoided))
+}
+
+func TestNodeThatRunsATenthOfTheTimeIsAvoidedSoon(t *testing.T) {
+	var avoidanceTimes []time.Duration
+	for seed := range uint64(40) {
+		c, random := newTestCluster(t, 5, 10), rand.New(rand.NewPCG(seed, 0))
+		starved, startTime := c.getNode(1), c.now
+		for ; starved.GetStatus().Level != Avoided && c.now-startTime < 10*time.Second; c.runFor(stepTime) {
+			if c.now >= starved.resumeTime+10*time.Millisecond {
+				starved.resumeTime = c.now + time.Duration(45+random.IntN(90))*time.Millisecond
+			}
+		}
+		avoidanceTimes = append(avoidanceTimes, c.now-startTime)
+	}
+	slices.Sort(avoidanceTimes)
+	t.Logf("median %v, maximum %v", avoidanceTimes[len(avoidanceTimes)/2], slices.Max(avoidanceTimes))
+	require.Less(t, slices.Max(avoidanceTimes), 2*time.Second)
+}
+
+func TestFlappingNodeIsAvoidedBeforeItsThirdOutage(t *testing.T) {
+	c := newTestCluster(t, 5, 20)
+	for _, duration := range []time.Duration{600, 400, 600, 400} {
+		c.getNode(1).isCutOff = !c.getNode(1).isCutOff
+		c.runFor(duration * time.Millisecond)
+	}
 	require.Equal(t, []model.NodeID{1}, c.listNodes(Avoided))
 }

@@ -9,8 +9,10 @@ import (
 
 // localNode combines the samples of a node's event loops.
 type localNode struct {
-	cpuWaits, syncs sampleWindow
-	throughput      throughput // a moving average
+	// cpuWaits has the wait of each tick, and meanCPUWaits the mean of the period before it.
+	cpuWaits, meanCPUWaits, syncs sampleWindow
+	lateness                      latenessMeter
+	throughput                    throughput // a moving average
 	// usualFrameCount is a longer moving average than throughput.FrameCount.
 	usualFrameCount float64
 	// congestedTicks is positive for a second after flow control has marked a transaction for a disk or a link.
@@ -44,6 +46,7 @@ func (n *localNode) addLoopSample(loopIndex int, sample *loopSample) {
 
 func (n *localNode) finishTick(now, runQueueWait time.Duration, logBytes int64) {
 	n.cpuWaits.addSample(max(now-n.nextTickTime, runQueueWait))
+	n.meanCPUWaits.addSample(max(n.lateness.finishTick(max(now-n.nextTickTime, 0), n.cpuWaits.upperQuartile >= minLateness), runQueueWait))
 	frameCount := n.frameCount / int64(1+max(now-n.nextTickTime, 0)/tickInterval) // A pause skips ticks.
 	n.nextTickTime = now - now%tickInterval + tickInterval
 	// A tick without a sync shows nothing about the disk, so only one per second counts.

@@ -31,6 +31,7 @@ func newMonitor(options *Options) *monitor {
 	context := options.Context
 	m := &monitor{options: options, peers: peerSet{context: context, cluster: options.Cluster}, echo: linkEcho{context: context}}
 	m.local = localNode{nextTickTime: context.Now(), raftPeersByLoop: make([][]model.NodeID, context.LoopCount), logBytes: options.GetLogBytes()}
+	m.local.lateness.context = context
 	m.permit, m.registry = permitClient{context: context, cluster: options.Cluster}, permitRegistry{cluster: options.Cluster}
 	m.link = benchmark{context: context, resultCount: linkResultCount, getCPUWait: m.getCPUWait, transferBytes: m.echo.transferBytes}
 	m.disk = benchmark{context: context, resultCount: diskResultCount, getCPUWait: m.getCPUWait, transferBytes: func(_ model.NodeID, byteCount int, done func()) {
@@ -56,7 +57,7 @@ func (m *monitor) runTick() {
 
 func (m *monitor) updateStatus() {
 	own := delays{
-		CPUWait: m.local.cpuWaits.median, SyncLatency: m.unloaded.discountSyncLatency(m.local.syncs.median, m.local.lastStallTime),
+		CPUWait: m.local.meanCPUWaits.median, SyncLatency: m.unloaded.discountSyncLatency(m.local.syncs.median, m.local.lastStallTime),
 		LinkBandwidth: m.link.getConfirmedDuration(), DiskBandwidth: m.unloaded.getTransferTime(),
 	}
 	var scores [SignalCount]uint32
@@ -115,7 +116,7 @@ func (m *monitor) sendProbes() {
 	for _, p := range m.peers.known {
 		message.IsSelected = p.isSelected
 		message.Report = report{Throughput: m.local.throughput, References: delays{
-			CPUWait:             max(m.local.cpuWaits.upperQuartile, 1),
+			CPUWait:             max(m.local.cpuWaits.upperQuartile, m.local.meanCPUWaits.upperQuartile, 1),
 			SyncLatency:         max(m.local.syncs.upperQuartile, 1),
 			LinkBandwidth:       m.link.getLastDuration(p.node),
 			DiskBandwidth:       m.unloaded.bandwidth.getResult(referenceLifetime),

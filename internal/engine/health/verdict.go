@@ -30,10 +30,13 @@ type verdict struct {
 func (v *verdict) addScore(score uint32, reason Signal) {
 	v.status.ScorePercent, v.remainingTicks = score, max(v.remainingTicks-1, 0)
 	if v.status.Level == Healthy {
-		if score > limitPercent {
-			v.scoreSum += score
-		} else { // A tick just under the limit is often the noise of a reference, so only one at recoveredPercent undoes a whole tick.
+		switch {
+		case score <= limitPercent: // A tick just under the limit is often the noise of a reference, so only one at recoveredPercent undoes a whole tick.
 			v.scoreSum -= min(v.scoreSum, limitPercent, limitPercent*(limitPercent-score)/(limitPercent-recoveredPercent))
+		case reason == Flapping: // It has accumulated already, and the next outage may come soon. One tick is too few, because its reference can lag.
+			v.scoreSum += max(score, slowScoreSum/2)
+		default:
+			v.scoreSum += score
 		}
 		if v.scoreSum < slowScoreSum {
 			return
