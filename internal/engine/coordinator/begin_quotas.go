@@ -13,8 +13,9 @@ const maxQuotaTime = 2 * beginquota.Interval
 // call costs about a tenth of a small transaction, so at five times the capacity the excess would take a third of the CPU.
 type beginQuotas struct {
 	// send is nil if the session has no use for quotas, or is closed.
-	send      func(*pb.BeginQuota)
-	byLimiter map[*limiter]*sessionBacklog
+	send            func(*pb.BeginQuota)
+	isClientLeaving func() bool
+	byLimiter       map[*limiter]*sessionBacklog
 }
 
 // sessionBacklog counts the transactions of one session and limiter in stateDelayed, since its quotas began.
@@ -38,7 +39,13 @@ func (b *sessionBacklog) computeQuota() int {
 
 // SendQuotasWith has send called with each pb.BeginQuota for the session's client.
 func (s *Session) SendQuotasWith(send func(*pb.BeginQuota)) {
-	s.quotas = beginQuotas{send: send, byLimiter: map[*limiter]*sessionBacklog{}}
+	s.quotas = beginQuotas{send: send, isClientLeaving: func() bool { return false }, byLimiter: map[*limiter]*sessionBacklog{}}
+}
+
+// KeepQuotasWhile must follow SendQuotasWith. A node that its clients leave soon has no work, but
+// the end of a quota would have them send it the rest of their backlog, only to cancel that.
+func (s *Session) KeepQuotasWhile(isClientLeaving func() bool) {
+	s.quotas.isClientLeaving = isClientLeaving
 }
 
 func (q *beginQuotas) addDelayedTxn(context *loop.Context, txn *transaction) {
@@ -57,7 +64,7 @@ func (q *beginQuotas) sendPeriodically(context *loop.Context, delaying *limiter)
 	switch backlog := q.byLimiter[delaying]; {
 	case q.send == nil:
 	// A pause in the marks must not end the quotas, or the client would send its whole backlog at once.
-	case !delaying.IsLimitedByCapacity() && !delaying.HasCapacityBacklog():
+	case !delaying.IsLimitedByCapacity() && !delaying.HasCapacityBacklog() && !q.isClientLeaving():
 		delete(q.byLimiter, delaying)
 		q.send(&pb.BeginQuota{Class: delaying.GetClassName(), Unlimited: true})
 	default:

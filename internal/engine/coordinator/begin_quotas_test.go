@@ -18,6 +18,8 @@ func TestQuotasFollowTheBacklogUnlessLocksAreTheLimit(t *testing.T) {
 		client := newAdmissionClient(c, "flood")
 		var lastQuota *pb.BeginQuota
 		client.session.SendQuotasWith(func(quota *pb.BeginQuota) { lastQuota = quota })
+		isClientLeaving := cause == wire.CauseDisk
+		client.session.KeepQuotasWhile(func() bool { return isClientLeaving })
 		first := client.fillWindow()[0]
 		advanceWithLiveShard(c, time.Second)
 		c.admitter.handleMark(&wire.Mark{Txn: first.id, Cause: cause, Weight: wire.UnitMarkWeight, Node: 3})
@@ -34,6 +36,9 @@ func TestQuotasFollowTheBacklogUnlessLocksAreTheLimit(t *testing.T) {
 		require.Zero(t, lastQuota.GetCount())
 		require.False(t, lastQuota.GetUnlimited())
 		advanceWithLiveShard(c, 2*time.Second)
+		require.Equal(t, !isClientLeaving, lastQuota.GetUnlimited())
+		isClientLeaving = false
+		advanceWithLiveShard(c, 2*beginquota.Interval)
 		require.Equal(t, &pb.BeginQuota{Class: "flood", Unlimited: true}, lastQuota)
 	}
 }

@@ -23,6 +23,7 @@ type session struct {
 	id              uint64
 	outbox          *outbox
 	hasBulkReceiver atomic.Bool
+	isDraining      atomic.Bool
 
 	flush          func() // flushReplies, bound once
 	isFlushPending atomic.Bool
@@ -49,6 +50,7 @@ func openSession(stream grpc.ServerStream, options *Options, budget *replyBudget
 	s.loop.Post(func() {
 		s.transactions = s.loop.Coordinator().OpenSession(s.queueReply)
 		s.transactions.SendQuotasWith(s.queueQuota)
+		s.transactions.KeepQuotasWhile(func() bool { return s.isDraining.Load() || s.loop.IsAvoided() })
 		s.transactions.DeferReadsWhile(s.checkCongestion)
 		s.transactions.NotifyOnIsolation(s.answerPing)
 	})
@@ -91,6 +93,7 @@ func (s *session) receiveBulkCalls(stream grpc.ServerStream) error {
 
 // announceDrain may be called from any goroutine.
 func (s *session) announceDrain() {
+	s.isDraining.Store(true)
 	s.outbox.addFields(&pb.SessionResponse{Draining: true})
 	s.outbox.wakeSender()
 }
