@@ -30,6 +30,12 @@ const (
 	// A delay in which the log wrote less than minSyncBytes is the cost of disk operations, which a smaller window does not lower.
 	// A volume transfers 32-64 KiB in the time of one operation, and a sync takes two.
 	minSyncBytes = 128 << 10
+	// On a volume of 1,000 operations a second or fewer, the baseline is at least slowSyncTime, and a sync waits for up to
+	// maxQueuedSyncCount others. Bytes cost less than those until they fill as many operations.
+	slowSyncTime                       = 2 * time.Millisecond
+	maxQueuedSyncCount, operationBytes = 8, 256 << 10
+	// maxOperationDelay bounds the wait of a fence if the bytes are the cause after all.
+	maxOperationDelay = 60 * time.Millisecond
 
 	// A write waits for the sync in progress and then for its own.
 	diskTolerance = 2
@@ -220,7 +226,7 @@ func (w *Window) AddSample(sample Sample) {
 	}
 	allowance := time.Duration(float64(smallWindowAllowance)*math.Sqrt(minWindowBytes/float64(w.sizeBytes))) + sample.InputDelay
 	w.disk.compareDelay(w.largestBytes, sample.SyncDelay, diskAllowance+allowance)
-	if sample.SyncBytes > 0 && sample.SyncBytes < minSyncBytes && sample.SyncDelay < maxQueuedValueDelay {
+	if w.isWaitingForOperations(sample) {
 		w.disk.factor = max(w.disk.factor, 1)
 	}
 	w.link.compareDelay(w.largestBytes, linkDelay, linkAllowance+allowance+w.context.GetCPUDelay())
@@ -238,6 +244,16 @@ func (w *Window) computeMaxSize() int {
 	}
 	valueCount := (float64(maxBurstTime) + w.link.baseline.get() + diskTolerance*w.disk.baseline.get()) / cost
 	return min(int(max(valueCount, minValueCount)*float64(w.largestBytes)), maxWindowBytes)
+}
+
+// isWaitingForOperations reports whether a smaller window would leave the delay of sample about as it is.
+func (w *Window) isWaitingForOperations(sample Sample) bool {
+	if sample.SyncBytes == 0 {
+		return false
+	}
+	baseline := time.Duration(w.disk.baseline.get())
+	return sample.SyncBytes < minSyncBytes && sample.SyncDelay < maxQueuedValueDelay ||
+		baseline >= slowSyncTime && sample.SyncBytes < maxQueuedSyncCount*operationBytes && sample.SyncDelay < min(maxQueuedSyncCount*baseline, maxOperationDelay)
 }
 
 // finishRound lets a window grow only to the size that its demand needs during a drain, because the rest is untested.

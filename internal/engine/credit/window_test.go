@@ -75,7 +75,7 @@ func (r *bottleneckRun) sendBatch(sender int) {
 	r.busyUntil = max(r.busyUntil, now) + r.getTransferDuration(sample.ByteCount)
 	delay := r.busyUntil - now + r.latency + time.Duration(r.context.Random.ExpFloat64()*float64(r.meanJitter))
 	if r.isDisk {
-		sample.SyncDelay = delay
+		sample.SyncDelay, sample.SyncBytes = delay, int((r.busyUntil-now).Seconds()*float64(r.bytesPerSecond))
 	}
 	r.context.Schedule(delay, func() {
 		window.Release(Foreground, sample.ByteCount)

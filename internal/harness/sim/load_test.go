@@ -2,8 +2,10 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -32,6 +34,17 @@ func TestOperationLimitDoesNotShrinkTheLogWindows(t *testing.T) {
 	limited, unlimited := RunLoad(parseLoadCase(t, arguments+" --iops 600"), Options{}, nil), RunLoad(parseLoadCase(t, arguments), Options{}, nil)
 	require.NoError(t, limited.Err())
 	require.InEpsilon(t, unlimited.Capacity, limited.Capacity, 0.15)
+}
+
+// Syncs wait over 20 ms for those of the event logs. Windows that shrank for that used a third of the bytes that the operations can carry.
+func TestQueueOfOperationsDoesNotShrinkTheLogWindows(t *testing.T) {
+	t.Parallel()
+	const iops, rowBytes = 300, 16000
+	load := parseLoadCase(t, fmt.Sprintf("--row-bytes %d --iops %d --disk-kib-s 125000 --nodes 3 --shards 24 --loops 1 --bystander-rate 100 --compaction-percent 10 --seconds 10", rowBytes, iops))
+	meter := capacityMeter{load: &load}
+	const writtenBytesPerCommit = 2 * rowBytes * 2.1 // by the log, checkpoints and compactions
+	require.Greater(t, meter.measureSustainedGoodput(256, 10*time.Second)*writtenBytesPerCommit, iops*bytesPerDiskOperation*0.4)
+	require.Empty(t, meter.violations)
 }
 
 // The logs would spend each slice's operations on small syncs, and then stall until the next slice.
