@@ -30,9 +30,9 @@ type checkpointer struct {
 	applier *applier
 
 	// durable is the position of the last durable checkpoint. Only entries through it may leave the disk.
-	durable                 position
-	nextTick, maxDirtyBytes int
-	isWriting               bool
+	durable                    position
+	nextTick, maxDirtyBytes    int
+	isWriting, hasCheckpointed bool
 	// retentionExpiryTick ends the larger memory limit that lets a replica continue from a snapshot.
 	retentionExpiryTick int
 	nextRelocationTick  int
@@ -47,6 +47,9 @@ func (c *checkpointer) recordDurable(applied position) {
 // scheduleNext draws both limits at random, because evenly loaded replicas would otherwise all checkpoint at once.
 func (c *checkpointer) scheduleNext() {
 	tickCount := checkpointTicks/2 + c.env.context.Random.IntN(checkpointTicks)
+	if !c.hasCheckpointed { // Replicas that start together would all defer their work for half an interval, and then overload the disk.
+		tickCount = 1 + c.env.context.Random.IntN(tickCount)
+	}
 	c.nextTick, c.maxDirtyBytes = c.env.tickCount+tickCount, checkpointBytes*tickCount/checkpointTicks
 }
 
@@ -75,7 +78,7 @@ func (c *checkpointer) runRound() {
 
 func (c *checkpointer) startCheckpoint() {
 	applied := c.log.applied
-	c.isWriting = true
+	c.isWriting, c.hasCheckpointed = true, true
 	c.scheduleNext()
 	c.applier.rows.Checkpoint(c.applier.saveMachine(), func() {
 		c.isWriting, c.durable = false, applied
