@@ -13,6 +13,8 @@ const (
 	// fastSyncTime needs no further sync, because no shorter result would change the node's health.
 	fastSyncTime = 5 * time.Millisecond
 	blockBytes   = 4 << 10
+	// A step of minTimedStep is long enough to show whether the next, with twice the bytes, takes twice as long.
+	minTimedStep = 8 * time.Millisecond
 	// maxProbeBytes exceeds the quota of a time slice on any disk that counts as slow.
 	maxProbeBytes = 4 << 20
 )
@@ -28,6 +30,9 @@ type Probe struct {
 	// The later steps have written transferredBytes in elapsedTime, of which transferTime was not latency.
 	transferredBytes          int
 	elapsedTime, transferTime time.Duration
+	lastTransferTime          time.Duration
+	// isEven reports that the disk has no time slices, so that further steps would give the same result.
+	isEven bool
 }
 
 func (p *Probe) hasLatency() bool {
@@ -39,7 +44,7 @@ func (p *Probe) GetStepBytes() int {
 	switch {
 	case !p.hasLatency():
 		return blockBytes
-	case p.ByteCount == 0 || p.transferredBytes >= maxProbeBytes || p.elapsedTime >= MaxProbePause:
+	case p.ByteCount == 0 || p.isEven || p.transferredBytes >= maxProbeBytes || p.elapsedTime >= MaxProbePause:
 		return 0
 	default:
 		return min(max(p.transferredBytes, MinPieceBytes), MaxProbeStepBytes)
@@ -50,7 +55,9 @@ func (p *Probe) GetStepBytes() int {
 func (p *Probe) AddStep(duration time.Duration) {
 	if p.hasLatency() {
 		p.transferredBytes += p.GetStepBytes()
-		p.elapsedTime, p.transferTime = p.elapsedTime+duration, p.transferTime+max(duration-p.latency, 0)
+		transferTime, last := max(duration-p.latency, 0), p.lastTransferTime
+		p.isEven = last >= minTimedStep && 2*transferTime >= 3*last && transferTime <= 3*last
+		p.elapsedTime, p.transferTime, p.lastTransferTime = p.elapsedTime+duration, p.transferTime+transferTime, transferTime
 	} else if p.latencyStepCount++; p.latencyStepCount == 1 || duration < p.latency {
 		p.latency = duration
 	}
