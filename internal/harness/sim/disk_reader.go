@@ -43,6 +43,7 @@ func (r *diskReader) readRow(byteCount int64, done func()) {
 		done()
 	}
 	r.rows.acquire(func() {
+		r.scheduler.policy.RecordReads(int(roundUpToBlock(byteCount)))
 		if byteCount <= diskshare.MinPieceBytes {
 			r.scheduler.transferAfterProbe(byteCount, 0, finish)
 		} else {

@@ -57,6 +57,7 @@ type readOnlyFile struct {
 }
 
 func (f readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.scheduler.readBytes.Add(int64(len(data)))
 	if len(data) <= diskshare.MinPieceBytes {
 		f.scheduler.waitForProbe()
 		return f.File.ReadAt(data, offset)

@@ -20,6 +20,8 @@ type Scheduler struct {
 	readSlot chan struct{}
 	// probeEnd is closed at the end of the probe in progress, and nil without one.
 	probeEnd atomic.Pointer[chan struct{}]
+	// readBytes are not yet reported to policy, because a read should not take mutex.
+	readBytes atomic.Int64
 
 	compressor compression.Compressor
 
@@ -125,6 +127,7 @@ func (s *Scheduler) RunLogSync(byteCount int, write func() error) error {
 	if duration := time.Since(start); err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		s.policy.RecordReads(int(s.readBytes.Swap(0)))
 		s.policy.RecordLogSync(byteCount, duration, time.Since(s.origin))
 		s.stats.LogBytes += uint64(byteCount)
 	}

@@ -126,6 +126,9 @@ func (p *Policy) RecordLogSync(byteCount int, duration, now time.Duration) {
 	}
 }
 
+// RecordReads reports bytes that the row store has read, from the disk or from the page cache.
+func (p *Policy) RecordReads(byteCount int) { p.syncs.load += float64(byteCount) }
+
 // GetSyncInterval returns the least time between the starts of two log syncs. It is 0 unless the disk stalls repeatedly.
 func (p *Policy) GetSyncInterval() time.Duration { return max(p.syncs.interval, 0) }
 

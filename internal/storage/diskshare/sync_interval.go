@@ -1,6 +1,9 @@
 package diskshare
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// EventSyncIntervalFactor gives each loop's event log fewer operations than the Raft log, which all loops wait for.
@@ -11,6 +14,9 @@ const (
 	stallDivisor, intervalGainDivisor = 50, 50
 	// minSyncInterval is negative, so that one stall of a disk that has had none changes nothing.
 	minSyncInterval = -activePeriod / intervalGainDivisor
+	// The interval falls fastDecayFactor times faster while the load, averaged over loadPeriod, is under half of that at the last stall.
+	fastDecayFactor = 8
+	loadPeriod      = 500 * time.Millisecond
 )
 
 // syncIntervalController keeps the logs within the operations of a disk that is throttled in time slices.
@@ -20,14 +26,21 @@ const (
 type syncIntervalController struct {
 	interval, lastDuration, lastSyncTime time.Duration
 	lastByteCount                        int
+	// load is a decaying sum of the bytes that the log has written, and of those that the row store has read.
+	load, loadAtStall float64
 }
 
 func (c *syncIntervalController) addSync(byteCount int, duration, now time.Duration) {
-	c.interval = max(c.interval-(now-c.lastSyncTime)/(stallDivisor*intervalGainDivisor), minSyncInterval)
+	elapsed := now - c.lastSyncTime
+	if c.load = c.load*math.Exp(-float64(elapsed)/float64(loadPeriod)) + float64(byteCount); 2*c.load < c.loadAtStall {
+		elapsed *= fastDecayFactor
+	}
+	c.interval = max(c.interval-elapsed/(stallDivisor*intervalGainDivisor), minSyncInterval)
 	// A sync of a large row is long because of its bytes, which no interval saves.
 	expectedDuration := c.lastDuration * time.Duration(max(byteCount/max(c.lastByteCount, 1), 1))
 	if isStall := duration >= minStallDelay+4*expectedDuration; isStall {
 		c.interval = min(c.interval+min(duration, activePeriod)/intervalGainDivisor, maxSyncInterval)
+		c.loadAtStall = c.load
 	}
 	c.lastByteCount, c.lastDuration, c.lastSyncTime = byteCount, duration, now
 }

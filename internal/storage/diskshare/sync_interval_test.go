@@ -11,6 +11,8 @@ import (
 type greedyLog struct {
 	Policy
 	now time.Duration
+	// readBytesPerSecond is the load beside the syncs.
+	readBytesPerSecond float64
 }
 
 // runFor returns the part of duration that syncs of 10 ms or more took.
@@ -23,6 +25,7 @@ func (l *greedyLog) runFor(duration time.Duration, getSyncDuration func() time.D
 		}
 		l.RecordLogSync(0, syncDuration, l.now+syncDuration)
 		l.now += max(syncDuration, l.GetSyncInterval())
+		l.RecordReads(int(l.readBytesPerSecond * max(syncDuration, l.GetSyncInterval()).Seconds()))
 	}
 	return stallTime.Seconds() / duration.Seconds()
 }
@@ -45,6 +48,24 @@ func TestSyncIntervalFollowsTheQuotaOfATimeSlice(t *testing.T) {
 		require.InEpsilon(t, sliceTime/time.Duration(quota), log.GetSyncInterval(), 0.4)
 		log.runFor(20*time.Second, getFastSyncDuration)
 		require.Zero(t, log.GetSyncInterval())
+	}
+}
+
+func TestSyncIntervalEndsSoonOnlyIfTheLoadFalls(t *testing.T) {
+	for _, isLoadFalling := range []bool{false, true} {
+		log, syncCount := greedyLog{readBytesPerSecond: 40 << 20}, 0
+		log.runFor(10*time.Second, func() time.Duration {
+			if syncCount++; syncCount%5 == 0 {
+				return 70 * time.Millisecond
+			}
+			return getFastSyncDuration()
+		})
+		require.InEpsilon(t, maxSyncInterval, log.GetSyncInterval(), 0.01)
+		if isLoadFalling {
+			log.readBytesPerSecond /= 4
+		}
+		log.runFor(4*time.Second, getFastSyncDuration)
+		require.Equal(t, isLoadFalling, log.GetSyncInterval() == 0)
 	}
 }
 
