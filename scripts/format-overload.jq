@@ -24,17 +24,19 @@ $chaos[0].load.server as $server
 | ($server.peak_node_resident_bytes / 1048576 | round) as $memory_mib
 | ($server.peak_raft_log_bytes / 1048576 | round) as $log_mib
 | ([$node_logs | scan("node is no longer slow")] | length) as $return_count
+# The leaders of a slow node are handed over, which the nodes count as elections too.
+| (if $has_slow_node then [$node_logs | scan("election started.*cause=(?:leader_silent|step_down)")] | length else $server.elections end) as $election_count
 | compute_recovery_seconds as $recovery_seconds
 # A final read of the flood's rows would disturb the recovery.
 | ($report.unverified | map(select(.message | endswith("never read back") | not)) | length) as $unverified_count
 | [
-    if $chaos[0].ok and $load.ok and ($report.violations | length) + $unverified_count + $server.elections + $lock_lost_count == 0
+    if $chaos[0].ok and $load.ok and ($report.violations | length) + $unverified_count + $election_count + $lock_lost_count == 0
       and $memory_mib <= $max_memory_mib and $log_mib <= $raft_log_mib and $recovery_seconds <= 5 and $return_count == 0
       and $goodput >= 0.85 * ([$capacity_rate, $offered_rate] | min)
     then "ok  " else "FAIL" end,
     "violations=\($report.violation_counts | to_entries | map("\(.key):\(.value)") | join(",") | select(. != "") // 0)",
     ($unverified_count | select(. > 0) | "unverified=\(.)"),
-    "elections=\($server.elections) lock_lost=\($lock_lost_count) is_avoided=\($node_logs | test("avoided=true")) returns=\($return_count)",
+    "elections=\($election_count) lock_lost=\($lock_lost_count) is_avoided=\($node_logs | test("avoided=true")) returns=\($return_count)",
     "capacity=\($capacity_rate | round) goodput=\(100 * $goodput / $capacity_rate | round)%",
     "cycle_p99_ms=\(list_cycle_lifetimes($start_time; $start_time + $seconds) | compute_percentile(0.99) | round_tenths)",
     "commit_p99_ms=\($load.latency_ms.commit.p99 | round_tenths)",

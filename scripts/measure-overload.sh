@@ -117,7 +117,7 @@ run_case() {
 	[[ $1 != row ]] || rows=1 access=writes=1,hold=1ms
 	local table=table=flood,rows=$rows,value_bytes=$3
 	local flood=(--param "$table,$access,max_attempts=1")
-	total_seconds=$((load_seconds + 2 * seconds + settle_seconds + normal_seconds + drain_seconds + recovery_seconds + 3))
+	total_seconds=$((load_seconds + 2 * seconds + settle_seconds + normal_seconds + drain_seconds + recovery_seconds + 8))
 	start_time=$(($(date +%s) + start_seconds))
 	start_capped_cluster "$1" "$3" "$total_seconds"
 	sleep "$start_seconds"
@@ -147,6 +147,7 @@ while read -ra fields -u 3; do
 	mkdir -p "$report_directory"
 	run_case "${fields[@]}"
 	inputs=(--rawfile lifetimes "$report_directory/lifetimes.csv" --rawfile node_logs "$report_directory/nodes.log" --slurpfile results "$report_directory/after.jsonl")
+	inputs+=(--argjson has_slow_node "$([[ ${fields[0]} == one-link ]] && echo true || echo false)")
 	for report in chaos bystanders capacity before overload verify; do inputs+=(--slurpfile "$report" "$report_directory/$report.json"); done
 	line=$(jq --null-input --raw-output --from-file "$script_directory/format-overload.jq" "${inputs[@]}" --argjson seconds "$seconds" \
 		--argjson start_time "$overload_start_time" --argjson raft_log_mib "$raft_log_mib" --argjson max_memory_mib "$max_memory_mib") ||

@@ -27,7 +27,9 @@ type benchmarkResult struct {
 	duration time.Duration
 	// stepDelay is the most that this step may have added to the device's queue. Unlike duration, it includes any wait for a CPU.
 	stepDelay time.Duration
-	target    model.NodeID
+	// maxDuration is duration, extrapolated from stepDelay.
+	maxDuration time.Duration
+	target      model.NodeID
 }
 
 // getLongStepBytes returns the least step that is expected to add maxStepDelay.
@@ -112,7 +114,8 @@ func (b *benchmark) runStep(target model.NodeID, latency time.Duration, step ben
 		case !isLong && byteCount < benchmarkBytes:
 			b.runStep(target, latency, benchmarkStep{byteCount: stepFactor * byteCount, expectedDelay: stepFactor * delay})
 		default:
-			b.results = append(b.results, benchmarkResult{delay * time.Duration(benchmarkBytes/byteCount), elapsed - latency, target})
+			scale := time.Duration(benchmarkBytes / byteCount)
+			b.results = append(b.results, benchmarkResult{delay * scale, elapsed - latency, (elapsed - latency) * scale, target})
 			b.results = slices.Delete(b.results, 0, max(len(b.results)-b.resultCount, 0))
 			b.isRunning, b.endTime = false, b.context.Now()
 		}
@@ -134,6 +137,16 @@ func (b *benchmark) getConfirmedDuration() time.Duration {
 		return 0
 	}
 	return b.findBestResult().duration
+}
+
+// getMaxDuration returns the best result without the discount for CPU waits, or 0 if there is none.
+func (b *benchmark) getMaxDuration() (best time.Duration) {
+	for index, result := range b.results {
+		if index == 0 || result.maxDuration < best {
+			best = result.maxDuration
+		}
+	}
+	return best
 }
 
 // getLastDuration returns the last result that does not depend on excluded, or 0.

@@ -60,6 +60,10 @@ func (m *monitor) updateStatus() {
 		CPUWait: m.local.meanCPUWaits.median, SyncLatency: m.unloaded.discountSyncLatency(m.local.syncs.median, m.local.lastStallTime),
 		LinkBandwidth: m.link.getConfirmedDuration(), DiskBandwidth: m.unloaded.getTransferTime(),
 	}
+	if status := m.verdict.status; status.Level != Healthy && status.Reason == LinkBandwidth {
+		// On shared cores, the discount for CPU waits can hide a slow link. Its leaders would return, and then leave again.
+		own[LinkBandwidth] = m.link.getMaxDuration()
+	}
 	var scores [SignalCount]uint32
 	for signal := range SignalCount {
 		scores[signal] = computeScore(signal, own[signal], m.local.throughput, m.reports)
