@@ -90,7 +90,10 @@ func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
 			if IsRetryable(err) && t.state.stream != nil {
 				t.state.releaseAbandonedCall(call)
 			}
-			if !canBeginAgain || !IsRetryable(err) || t.isCanceled || limit.hasReachedLimit() {
+			if IsRetryable(err) && t.isCanceled { // The lookup has ended it, which its caller asked for.
+				err = ErrCanceled
+			}
+			if !canBeginAgain || !IsRetryable(err) || limit.hasReachedLimit() {
 				t.endWithRows(rows, err)
 				return
 			}
