@@ -9,7 +9,7 @@ import (
 
 const (
 	contendedKeyRetention = 10 * time.Second
-	contendedKeyCapacity  = 4096
+	contendedKeyCapacity  = 16384
 )
 
 // contendedKeys is a direct-mapped cache of the first keys of transactions that were recently marked or stalled at a lock.

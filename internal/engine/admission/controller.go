@@ -79,10 +79,21 @@ func (c *Controller[T]) SelectLimiter(className string, firstKey []byte) *Limite
 func (c *Controller[T]) selectClassLimiter(own *class[T], firstKey wire.KeyHash) *Limiter[T] {
 	now := c.options.Clock.Now()
 	admitting := c.classes.selectAdmittingClass(own, now)
-	if c.contendedKeys.contains(admitting.id, firstKey, now) {
+	if c.contendedKeys.contains(admitting.id, firstKey, now) ||
+		admitting.isCongested(now) && c.contendedKeys.contains(c.classes.overflow.id, firstKey, now) {
 		return &admitting.contended
 	}
 	return &admitting.regular
+}
+
+// addContendedKey records firstKey for admitting. If many classes are congested, it does so for
+// all of them: each would otherwise need a mark for that key, which also shrinks its regular window.
+func (c *Controller[T]) addContendedKey(admitting *class[T], firstKey wire.KeyHash) {
+	now := c.options.Clock.Now()
+	if admitting.isCongested(now) && c.classes.countCongested(now) > undividedCount {
+		admitting = c.classes.overflow
+	}
+	c.contendedKeys.add(admitting.id, firstKey, now)
 }
 
 func hashClassName(name string) model.Class { return model.Class(xxhash.Sum64String(name)) }

@@ -201,6 +201,32 @@ func TestClassesWithoutMarksDoNotWaitBehindManyCongestedOnes(t *testing.T) {
 	require.Less(t, slices.Max(latencies), 250*time.Millisecond)
 }
 
+func TestMarksOfOldWaitersDoNotEmptyTheWindow(t *testing.T) {
+	s := newTestServer()
+	var waiters []*testTxn
+	s.onStart = func(txn *testTxn) { txn.activity, waiters = ActivityExclusiveWait, append(waiters, txn) }
+	s.offerLoad("booking", 100, 0)
+	s.advance(5 * time.Second)
+	window := &s.SelectLimiter("booking", nil).window
+	sizeBefore := window.size
+	for _, txn := range waiters[:len(waiters)/2] {
+		txn.ticket.Mark(Bottleneck{wire.CauseLocks, 1}, wire.UnitMarkWeight)
+	}
+	require.InDelta(t, (1-maxDecreasePerRound)*sizeBefore, window.size, 0.01)
+}
+
+func TestManyCongestedClassesShareTheirContendedKeys(t *testing.T) {
+	s := newTestServer()
+	for index := range maxCongestedCount {
+		class := fmt.Sprint("tenant ", index)
+		s.beginTxn(class, Request{FirstKey: []byte(class)}).ticket.Mark(Bottleneck{wire.CauseLocks, 1}, wire.UnitMarkWeight)
+		s.SelectLimiter(class, nil)
+	}
+	lastKey := fmt.Append(nil, "tenant ", maxCongestedCount-1)
+	require.NotSame(t, s.SelectLimiter("tenant 0", nil), s.SelectLimiter("tenant 0", lastKey))
+	require.Same(t, s.SelectLimiter("transfer", nil), s.SelectLimiter("transfer", lastKey))
+}
+
 func TestBottleneckIsWhatMostRecentMarksName(t *testing.T) {
 	disk, otherDisk, row := Bottleneck{wire.CauseDisk, 3}, Bottleneck{wire.CauseDisk, 2}, Bottleneck{wire.CauseLocks, 1}
 	var vote bottleneckVote

@@ -85,7 +85,7 @@ func (l *Limiter[T]) expectsMarks(activity Activity) bool {
 func (c *Controller[T]) releaseUnprovenSlot(ticket *Ticket[T], activity Activity) {
 	state := stateUnproven
 	if activity.isLockWait() {
-		c.contendedKeys.add(ticket.limiter.class.id, ticket.firstKey, c.options.Clock.Now())
+		c.addContendedKey(ticket.limiter.class, ticket.firstKey)
 		ticket.recordCongestion()
 		if isStalled(ticket, activity) {
 			ticket.limiter.window.removeStalledSlot()

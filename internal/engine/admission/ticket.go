@@ -195,8 +195,8 @@ func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
 	if bottleneck.IsCapacity() {
 		l.window.shrinkForQueue(float64(weight)/float64(wire.UnitMarkWeight), l.meanSlotTime, l.getTime())
 	} else {
-		l.window.shrinkForConflict(l.getTime())
-		l.controller.contendedKeys.add(l.class.id, t.firstKey, l.getTime())
+		l.window.shrinkForConflict(t.since, l.getTime())
+		l.controller.addContendedKey(l.class, t.firstKey)
 	}
 }
 

@@ -73,7 +73,15 @@ func (w *window) removeInterruptedSlot() {
 	w.decrease(1, w.headroom)
 }
 
-func (w *window) shrinkForConflict(now time.Duration) { w.shrink(1, w.getMinSize(), now) }
+// shrinkForConflict follows a mark at a lock. At the end of a stall, all its waiters get one at once.
+// An earlier window admitted them, so their marks are bounded like those of a pause.
+func (w *window) shrinkForConflict(admissionTime, now time.Duration) {
+	if now-admissionTime > congestionMemory {
+		w.shrinkForQueue(1, slotTimeout, now)
+	} else {
+		w.shrink(1, w.getMinSize(), now)
+	}
+}
 
 // shrinkForQueue follows a mark from a CPU, a disk or a link. The marks of one slotTime all predate the effect
 // of the first, and one pause of a node gives hundreds, so together they remove at most maxDecreasePerRound.
