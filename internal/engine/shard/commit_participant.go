@@ -52,6 +52,8 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		p.votes.repeatVote(id, owner)
 	case !canCommit(txn, request.Token) && isPrimary:
 		p.primary.repeatCommitReply(id, owner)
+	case !canCommit(txn, request.Token) && p.state.restrictions.isReplaced(id, owner): // The successor has ended it.
+		p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
 	case !canCommit(txn, request.Token), txn.State.phase != phaseStaged && p.isRefused(request):
 		p.env.sendCommitReply(id, owner, wire.CommitLockLost)
 	case txn.State.predecessors.contains((*stagedCommit).isLost):

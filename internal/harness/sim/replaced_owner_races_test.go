@@ -94,15 +94,21 @@ func TestSnapshotHoldEndsAtOnceDuringAResume(t *testing.T) {
 
 // The last request of the first owner arrives after its successor has committed, and the shard has removed the transaction.
 func TestReplacedOwnerCountsNoFailureAfterItsSuccessorHasCommitted(t *testing.T) {
-	runScript(t, func(s *script) {
-		a := s.beginHolding(0, exclusive, "{0}a")
-		requests, previous := s.withholdMessages(coordinatorNode, 1, "LockRequest"), a.connection.loop.engine
-		a.lockAndCommit("{0}b")
-		requests.waitForMessages(1)
-		a.resumeOn(s.getNode(resumeNode))
-		s.requireOutcome(model.OutcomeCommitted, a)
-		requests.deliverMessages()
-		s.waitUntil("the end of the first owner", func() bool { return previous.Coordinator().GetOpenCount() == 0 })
-		require.Equal(s.t, [model.OutcomeCount]uint64{model.OutcomeCanceled: 1}, previous.GetStats().Outcomes)
-	})
+	t.Parallel()
+	for _, request := range []string{"LockRequest", "CommitRequest"} {
+		t.Run(request, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				a := s.beginHolding(0, exclusive, "{0}a", "{1}b")
+				requests, previous := s.withholdMessages(coordinatorNode, anyNode, request), a.connection.loop.engine
+				a.lockAndCommit("{0}c")
+				requests.waitForMessages(1)
+				a.resumeOn(s.getNode(resumeNode))
+				s.requireOutcome(model.OutcomeCommitted, a)
+				s.runFor(settleTime)
+				requests.deliverMessages()
+				s.waitUntil("the end of the first owner", func() bool { return previous.Coordinator().GetOpenCount() == 0 })
+				require.Equal(s.t, [model.OutcomeCount]uint64{model.OutcomeCanceled: 1}, previous.GetStats().Outcomes)
+			})
+		})
+	}
 }
