@@ -39,3 +39,4 @@ so the members of plain chains seemed to have two waiters, and were marked. A ma
 A wait that continues now sends no notice, and the longest transaction fell from 31.1 s to 20.4 s, as without faults. Failovers had the same effect on marks.
 
 The node that a transaction had left counted it as `LOCK_LOST` or `UNAVAILABLE`, which raises an alert: 793 times in a run without a failed attempt. It now counts as `CANCELED`.
+A late request or prepare of that node still got `LOCK_LOST` from a shard where the successor had already ended the transaction: 7 to 14 times per slow node in local runs. Such a shard now answers that the owner was replaced.

@@ -104,7 +104,7 @@ Both runs had seed 8765, 500,000 rows, and an 8-core machine of their own. Twent
 | 1 P3, of 8.5 s | Closed during the partitions below |
 | 56 P3, of about 5 s, and 854 `UNAVAILABLE` | From 7 to 15 s after those partitions healed |
 
-| Second | Event |
+| Second of minute 20 | Event |
 |---|---|
 | 3.2 | Node 1 is killed and restarts. Several short faults follow. |
 | 12.9-15.6 | A one-way partition of node 1. Node 2 takes over shard 0. |
@@ -112,4 +112,4 @@ Both runs had seed 8765, 500,000 rows, and an 8-core machine of their own. Twent
 | 21.3 | The three sampled calls, to shards 0, 16 and 20, begin, and get no answer. Leaderships start to return to node 3. |
 | 28.5 | Node 1 takes over shard 0, by a handover from node 2. |
 
-So a handover back to node 1 probably closed the shard and then took 7 s, perhaps because its target caught up through a credit window that the partition had shrunk. That is inferred from the logs, and **not reproduced or fixed.**
+The handover was not the cause. The shards [waited for credit](blocked-backlogs.md) before they could open.
