@@ -39,7 +39,9 @@ func (t *AsyncTxn) startLockingCall(call *pb.Call, routingKey string, option Loc
 	if option.isLimited() {
 		t.state.watchdog = startWatchdog(option, t.postExpiry)
 	}
-	t.sendLockingCall(call, cmp.Or(t.state.options.RoutingKey, routingKey))
+	if routingKey = cmp.Or(t.state.options.RoutingKey, routingKey); t.tryUpload(call, routingKey) {
+		t.sendLockingCall(call, routingKey)
+	}
 }
 
 func (t *AsyncTxn) sendLockingCall(call *pb.Call, routingKey string) {

@@ -38,8 +38,10 @@ type AsyncTxn struct {
 	isCanceled    bool
 	keyCount      int
 	firstWriteKey string
-	// stopWaiting is set while the first Lock waits for a usable node.
+	// stopWaiting is set while the first call waits for a usable node, or for the upload window.
 	stopWaiting context.CancelFunc
+	// upload is the share of the upload window that the pipelined call in progress has.
+	upload *upload
 	// encodedCall is the awaited call. isCallInactive is failover.PendingCall.IsInactive.
 	encodedCall    []byte
 	isCallInactive bool
@@ -187,6 +189,10 @@ func (t *AsyncTxn) end(err error) { t.endWithRows(nil, err) }
 
 func (t *AsyncTxn) endWithRows(rows []Row, err error) {
 	t.state.stopWatchdog()
+	if t.upload != nil {
+		t.upload.finishCall(err)
+		t.upload = nil
+	}
 	if t.state.stream != nil {
 		t.pipeline.handles.freeHandle(t.state.handle)
 	}

@@ -129,3 +129,27 @@ func TestAsyncCallsEndWhenTheNodeFails(t *testing.T) {
 	waiting.Begin(client.TxnOptions{})
 	require.ErrorIs(t, waiting.lockKeys("key"), client.ErrClosed)
 }
+
+func TestLargeAsyncStepsWaitForTheUploadWindow(t *testing.T) {
+	const windowCallCount = 4
+	node := &fakeNode{intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+		if call.Operation == pb.Operation_OPERATION_COMMIT_STEPS {
+			return nil
+		}
+		return reply
+	}}
+	store := connectToFakes(t, client.Options{NodeTimeout: time.Minute}, node)
+	startCall := func(deadline time.Time) *asyncDriver {
+		driver := newAsyncDriver(t, store)
+		driver.Begin(client.TxnOptions{Class: "import", DeadlineHint: deadline})
+		driver.CommitSteps(nil, []client.Step{client.Put("key", make([]byte, client.MaxValueBytes))}, client.LockOption{})
+		return driver
+	}
+	for range windowCallCount {
+		startCall(time.Time{})
+	}
+	canceled := startCall(time.Time{})
+	canceled.Cancel()
+	require.ErrorIs(t, canceled.waitForResult(), client.ErrCanceled)
+	require.ErrorIs(t, startCall(time.Now()).waitForResult(), client.ErrOverloaded)
+}

@@ -3,11 +3,15 @@ package client
 import (
 	"context"
 	"time"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
 
 const (
 	// minChargedCommitBytes may keep a commit in the client's output for so long that its node takes the client for a slow one, and admits more.
 	minChargedCommitBytes = 64 << 10
+	// minAsyncPacedBytes spares the smaller calls of an AsyncTxn a mutex and two timers. The node's quotas limit those.
+	minAsyncPacedBytes = 16 << 10
 	// reservationTimeout lets transactions that wait for a lock or for their program keep their rate.
 	reservationTimeout = 250 * time.Millisecond
 )
@@ -71,6 +75,39 @@ func (t *Txn) runChargedCommit(ctx context.Context, rows []heldRow) (err error) 
 	}
 	t.releaseCommitReservation()
 	return t.runCommit(ctx, rows)
+}
+
+// tryUpload reports whether call may be sent now. Otherwise it sends a copy once the upload window has room, or ends the transaction.
+func (t *AsyncTxn) tryUpload(call *pb.Call, routingKey string) bool {
+	byteCount := countValueBytes(call)
+	if t.state.stream != nil || t.state.watchdog != nil || t.upload != nil || byteCount < minAsyncPacedBytes {
+		return true
+	}
+	pending, deadline := t.state.client.uploads.requestUpload(t.state.options.Class, byteCount), t.state.options.DeadlineHint
+	if pending.admitted == nil {
+		t.upload = pending
+		return pending.waitForAdmission(context.Background(), nil, deadline)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	call, t.stopWaiting = call.CloneVT(), cancel
+	go func() {
+		isAdmitted := pending.waitForAdmission(ctx, nil, deadline)
+		t.pipeline.post(func() {
+			switch isEnded := ctx.Err() != nil; {
+			case isEnded && isAdmitted:
+				pending.release()
+			case isEnded:
+			case isAdmitted:
+				t.stopWaitingForNode()
+				t.upload = pending
+				t.sendLockingCall(call, routingKey)
+			default:
+				t.stopWaitingForNode()
+				t.end(overloadError{uploadHorizon})
+			}
+		})
+	}()
+	return false
 }
 
 func (t *Txn) releaseCommitReservation() {

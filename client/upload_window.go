@@ -51,6 +51,8 @@ type upload struct {
 	// expiry fires timeout after the admission.
 	timeout time.Duration
 	expiry  *time.Timer
+	// horizon is how long the call enlarges the window once it has been served.
+	horizon time.Duration
 }
 
 func (u *upload) addFreeBytes(byteCount int, isLast bool) {
@@ -92,7 +94,7 @@ func (s *uploadWindows) joinWindow(class string, byteCount int) (*upload, *uploa
 		s.byClass[class] = window
 	}
 	window.uploadCount++
-	return &upload{windows: s, class: class, byteCount: byteCount, timeout: uploadTimeout}, window
+	return &upload{windows: s, class: class, byteCount: byteCount, timeout: uploadTimeout, horizon: uploadHorizon}, window
 }
 
 // chargeCommit returns an admitted upload. A holder never waits, but its bytes delay the first calls of its class.
@@ -149,6 +151,9 @@ func (u *upload) abandonWait() bool {
 
 // waitForAdmission returns false if ctx or runDone ends first, or if too little time is left until deadline, which may be zero.
 func (u *upload) waitForAdmission(ctx context.Context, runDone <-chan struct{}, deadline time.Time) bool {
+	if !deadline.IsZero() { // The window's own queue must leave the call time to finish.
+		u.horizon = min(u.horizon, time.Until(deadline)/4)
+	}
 	if u.admitted != nil {
 		var refusal <-chan time.Time
 		if remaining := time.Until(deadline); !deadline.IsZero() {
@@ -185,7 +190,7 @@ func (u *upload) finishCall(err error) {
 	case !u.expiry.Stop():
 	case err == nil || errors.Is(err, ErrConditionFailed):
 		u.addFreeBytes(2*u.byteCount, false)
-		time.AfterFunc(uploadHorizon, func() { u.addFreeBytes(-u.byteCount, true) })
+		time.AfterFunc(u.horizon, func() { u.addFreeBytes(-u.byteCount, true) })
 	case errors.Is(err, ErrOverloaded): // Its successor would be uploaded at once, and refused too.
 		time.AfterFunc(uploadHorizon, func() { u.addFreeBytes(u.byteCount, true) })
 	default:
