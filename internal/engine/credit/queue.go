@@ -83,14 +83,14 @@ func (q *Queue) Add(work Work) wire.Mark {
 // computeMaxLinkWeight follows the number of queued transactions of class. A few large values are a long
 // delay, but no excess: a transaction crosses several links in turn, and each is idle unless some wait for it.
 func (q *Queue) computeMaxLinkWeight(class model.Class) wire.MarkWeight {
-	const workPerUnitWeight = 6
+	const workPerUnitWeight = 6 // for all loops of a node
 	workCount := 0
 	for _, f := range q.flows {
 		if f.class == class {
 			workCount += len(f.work)
 		}
 	}
-	return wire.MarkWeight(min(workCount/workPerUnitWeight*int(wire.UnitMarkWeight), math.MaxUint16))
+	return wire.MarkWeight(min(workCount*q.context.LoopCount/workPerUnitWeight*int(wire.UnitMarkWeight), math.MaxUint16))
 }
 
 // addContinuation queues work that other work may have caused, for the same call of RunReady. It gets no mark.
