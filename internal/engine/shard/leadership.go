@@ -40,6 +40,8 @@ type replica struct {
 	departure      *departure // nil unless the last table has left an avoided node, or is leaving it
 	opening        *opening
 	table          *table
+	// commitsBehindClaims has an entry for each transaction whose claim is looking for its commit.
+	commitsBehindClaims map[model.TxnID][]deferredMessage
 	// deposedTable is the table of an ended term that still has pins.
 	deposedTable *table
 	// lapseMessages wait for the lease of the table that opened at tableOpenTime.

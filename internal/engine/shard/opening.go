@@ -98,13 +98,28 @@ func (r *replica) receiveClaim(claim *wire.Claim) {
 		r.passClaim(claim)
 		return
 	}
+	if _, isPending := r.commitsBehindClaims[claim.Txn]; !isPending {
+		r.commitsBehindClaims[claim.Txn] = nil
+	}
 	r.findCommit(claim.Txn, func(outcome model.Outcome) {
 		if outcome == model.OutcomeLockLost {
 			r.passClaim(claim)
 		} else {
 			r.sendClaimReply(claim, makeOutcomeReply(outcome))
 		}
+		commits := r.commitsBehindClaims[claim.Txn]
+		delete(r.commitsBehindClaims, claim.Txn)
+		r.deliverDeferred(commits)
 	})
+}
+
+// deferBehindClaim keeps a commit request of txn while its claim reads the disk. The request would otherwise find no locks.
+func (r *replica) deferBehindClaim(txn model.TxnID, message deferredMessage) (isDeferred bool) {
+	commits, isDeferred := r.commitsBehindClaims[txn]
+	if isDeferred {
+		r.commitsBehindClaims[txn] = append(commits, makeDeferredMessage(message.from, message.envelope))
+	}
+	return isDeferred
 }
 
 // passClaim drops a claim for another epoch. Coordinators repeat claims until they are answered.

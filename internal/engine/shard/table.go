@@ -143,7 +143,9 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 		})
 	case wire.KindCommitRequest:
 		return wire.Handle(c, payload, &t.env.buffers.commitRequest, func(request *wire.CommitRequest) {
-			t.participant.handleCommitRequest(request, deferredMessage{from, envelope})
+			if message := (deferredMessage{from, envelope}); !t.replica.deferBehindClaim(request.Txn, message) {
+				t.participant.handleCommitRequest(request, message)
+			}
 		})
 	case wire.KindWithdrawal:
 		return wire.Handle(c, payload, new(wire.Withdrawal), t.waits.handleWithdrawal)
