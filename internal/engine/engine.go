@@ -159,6 +159,8 @@ func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) erro
 		return wire.Handle(&e.codec, envelope.Payload, new(wire.CallReply), e.snapshots.HandleReply)
 	case kind == wire.KindCreditMarker || kind == wire.KindFragment:
 		return e.links.Deliver(from, envelope, e.dispatchMessage)
+	case kind == wire.KindLateLoopNotice:
+		return wire.Handle(&e.codec, envelope.Payload, new(wire.LateLoopNotice), func(*wire.LateLoopNotice) { e.router.HandleLateLoop(from) })
 	case kind == wire.KindRedirect:
 		return e.handleRedirect(from, envelope.Payload)
 	default:

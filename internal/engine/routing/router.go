@@ -45,6 +45,8 @@ type Router struct {
 	routes  []route
 	watched []model.ShardID
 	timer   *timers.Timer
+	// lateLoopTimes has the time of each node's last wire.LateLoopNotice.
+	lateLoopTimes map[model.NodeID]time.Duration
 	// searchNodes has the backbone neighbors that searches ask next. All searches of a tick ask the first, and so share a frame.
 	searchNodes []model.NodeID
 	// resetNoticeTime advances by resetNoticeInterval with each ScheduleResetNotice.
@@ -83,7 +85,10 @@ type route struct {
 // New returns a Router. It calls onReady whenever a route becomes ready or its lock table
 // was reopened. Earlier messages to that shard may have been lost.
 func New(context *loop.Context, cluster *config.Cluster, onReady func(model.ShardID)) *Router {
-	return &Router{context: context, cluster: cluster, onReady: onReady, routes: make([]route, cluster.ShardCount)}
+	return &Router{
+		context: context, cluster: cluster, onReady: onReady, routes: make([]route, cluster.ShardCount),
+		lateLoopTimes: map[model.NodeID]time.Duration{},
+	}
 }
 
 // GetEpoch returns the epoch of the shard's lock table, or 0 if the route is not ready.
@@ -166,8 +171,15 @@ func (r *Router) PingLeader(shard model.ShardID) (answerTime time.Duration) {
 		route.pingTime = now
 		r.context.SendOnLane(route.leader, wire.LaneControl, wire.Route(shard), &wire.LeaderQuery{})
 	}
+	if route.isReady {
+		return max(route.answerTime, r.lateLoopTimes[route.leader])
+	}
 	return route.answerTime
 }
+
+// HandleLateLoop answers the pings to node, so that a call with a limit does not take its wait for a core for a failure (P9).
+// It confirms no route, so a loop that stays late is still searched for.
+func (r *Router) HandleLateLoop(node model.NodeID) { r.lateLoopTimes[node] = r.context.Now() }
 
 // HandleLeaderInfo processes the view of node from.
 func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {

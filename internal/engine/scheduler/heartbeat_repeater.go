@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -73,6 +74,7 @@ func (r *HeartbeatRepeater) getHeartbeat(target heartbeatTarget) *sentHeartbeat 
 }
 
 // RepeatHeartbeats calls send with one frame for each node, if the loop's last iteration, which ended at iterationEnd, IsLate.
+// Each ends with a wire.LateLoopNotice.
 func (r *HeartbeatRepeater) RepeatHeartbeats(now, iterationEnd time.Duration, send func(node model.NodeID, frame []byte)) {
 	if !r.IsLate(now - iterationEnd) {
 		return
@@ -89,6 +91,6 @@ func (r *HeartbeatRepeater) RepeatHeartbeats(now, iterationEnd time.Duration, se
 		}
 	}
 	for _, node := range nodes {
-		send(node, frames[node])
+		send(node, wire.AppendEnvelope(frames[node], new(codec.Codec), wire.RouteAllLoops, 0, &wire.LateLoopNotice{}))
 	}
 }

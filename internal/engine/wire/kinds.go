@@ -58,6 +58,7 @@ const (
 	KindCallReply
 	KindCreditMarker
 	KindFragment
+	KindLateLoopNotice
 )
 
 // The first kind of each range.

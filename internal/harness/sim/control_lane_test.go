@@ -84,3 +84,13 @@ func TestBlockedLoopLosesItsShards(t *testing.T) {
 		require.Greater(s.t, s.countElections(), electionCount)
 	})
 }
+
+func TestNoWaitCallOutlastsALateLoop(t *testing.T) {
+	runScript(t, func(s *script) {
+		txn := s.beginHolding(0, exclusive, "{0}a")
+		s.stallLoops(2*model.LimitGracePeriod, s.nodes[0])
+		txn.addSteps(step{operation: exclusive, keys: []string{"{0}b"}, noWait: true})
+		txn.commitAfter(0)
+		s.requireOutcome(model.OutcomeCommitted, txn)
+	})
+}
