@@ -7,7 +7,8 @@ const (
 	maxAddedLatency = 80 * time.Millisecond
 	// slowStartAddedLatency ends the doubling earlier, because the latency of a round is known only when the next, twice as large, has begun.
 	slowStartAddedLatency = maxAddedLatency / 4
-	// minInflatedBytes of keys and values must be in flight. Small transactions gain more from large batches than their delay costs.
+	// minInflatedBytes of keys and values must be in flight. Small transactions gain more from large
+	// batches than their delay costs, and other programs on a busy host must not reduce them to the lowest window.
 	minInflatedBytes   = 1 << 20
 	latencySampleCount = 16
 	// bestLatencyPeriod bounds the time for which a class is limited after its transactions have become longer for another reason.

@@ -71,10 +71,8 @@ func (l *Limiter[T]) HasCapacityBacklog() bool {
 // HasInflatedLatency reports whether the transactions of l take much longer than they did, for lack of cores.
 func (l *Limiter[T]) HasInflatedLatency() bool { return l.exceedsAddedLatency(maxAddedLatency) }
 
-// exceedsAddedLatency is false within the first window, so that other programs on a busy host cannot reduce l to its lowest.
 func (l *Limiter[T]) exceedsAddedLatency(limit time.Duration) bool {
-	return l.latency.getAddedLatency() > limit && float64(l.slotCount) > l.window.headroom/l.window.divisor &&
-		l.slotCount*l.latency.meanBytes >= minInflatedBytes && l.controller.options.LacksCores()
+	return l.latency.getAddedLatency() > limit && l.slotCount*l.latency.meanBytes >= minInflatedBytes && l.controller.options.LacksCores()
 }
 
 func (l *Limiter[T]) growWindow() {

@@ -127,6 +127,7 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 }
 
 func (d *lockDriver) chargeReply(txn *transaction, shard model.ShardID, byteCount int32) {
+	txn.ticket.ReportReply(int(byteCount))
 	d.links.Get(d.routes.GetLeader(shard)).ChargeReply(txn.ticket.GetClass(), int(byteCount))
 }
 
