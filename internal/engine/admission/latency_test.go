@@ -50,3 +50,15 @@ func TestSmallTransactionsMayTakeLonger(t *testing.T) {
 		require.False(t, s.runRound(latency, 0, minInflatedBytes/1000))
 	}
 }
+
+func TestUnusedWindowOfLargeTransactionsIsSmallWhileCoresAreLacking(t *testing.T) {
+	for _, lacksCores := range []bool{false, true} {
+		s := newTestServer()
+		s.lacksCores = lacksCores
+		for range 100 {
+			s.beginTxn("class", Request{}).ticket.ReportCall(0, minInflatedBytes)
+			s.advance(slotTimeout)
+		}
+		require.Equal(t, lacksCores, s.SelectLimiter("class", nil).window.size <= 3)
+	}
+}

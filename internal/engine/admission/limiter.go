@@ -75,7 +75,15 @@ func (l *Limiter[T]) exceedsAddedLatency(limit time.Duration) bool {
 	return l.latency.getAddedLatency() > limit && l.slotCount*l.latency.meanBytes >= minInflatedBytes && l.controller.options.LacksCores()
 }
 
+// limitHeadroom keeps a burst of large transactions from starting at once on a node that lacks cores. Marks would need seconds to undo that.
+func (l *Limiter[T]) limitHeadroom() {
+	if l.window.maxHeadroom = 0; l.latency.meanBytes > 0 && l.controller.options.LacksCores() {
+		l.window.maxHeadroom = max(minInflatedBytes/float64(l.latency.meanBytes), 1)
+	}
+}
+
 func (l *Limiter[T]) growWindow() {
+	l.limitHeadroom()
 	l.window.grow(l.slotCount, !l.exceedsAddedLatency(slowStartAddedLatency), l.getTime())
 }
 

@@ -35,8 +35,8 @@ type Ticket[T any] struct {
 	since    time.Duration
 	deadline time.Duration
 	// clientTime is how long the transaction has waited for its client since it got its slot.
-	clientTime time.Duration
-	byteCount  int
+	clientTime            time.Duration
+	callBytes, replyBytes int
 	// previous, next and slotExpiry are valid in stateHasSlot.
 	previous, next *Ticket[T]
 	slotExpiry     time.Duration
@@ -147,11 +147,11 @@ func (t *Ticket[T]) leaveBacklog() {
 // ReportCall reports a call with byteCount bytes of keys and values, which the client has sent clientTime after the last reply.
 func (t *Ticket[T]) ReportCall(clientTime time.Duration, byteCount int) {
 	t.clientTime += clientTime
-	t.byteCount += byteCount
+	t.callBytes += byteCount
 }
 
 // ReportReply reports that a shard has returned byteCount bytes of values.
-func (t *Ticket[T]) ReportReply(byteCount int) { t.byteCount += byteCount }
+func (t *Ticket[T]) ReportReply(byteCount int) { t.replyBytes += byteCount }
 
 // ReportWait reports that the transaction has joined the queue of key on node.
 func (t *Ticket[T]) ReportWait(node model.NodeID, key wire.KeyHash) {
@@ -236,7 +236,7 @@ func (t *Ticket[T]) Close(isServed bool) {
 		t.leaveBacklog()
 	case t.state == stateHasSlot:
 		if isServed && !t.conflicts.hasWaited && !t.isInterrupted {
-			l.latency.addSample(max(l.getTime()-t.since-t.clientTime, 0), t.byteCount, l.getTime())
+			l.latency.addSample(max(l.getTime()-t.since-t.clientTime, 0), max(t.callBytes, t.replyBytes), l.getTime())
 		}
 		l.releaseSlot(t, isServed)
 	case (t.state == stateUnproven || t.state == stateStalled) && isServed && !t.isMarked:

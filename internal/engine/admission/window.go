@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// The windows of one class start with a sum of initialWindowSum over all loops, and keep at least
@@ -32,7 +35,9 @@ const (
 type window struct {
 	size, minSize float64
 	// headroom is how far size may exceed twice its use. An unused window would admit a whole burst at once.
-	headroom     float64
+	headroom float64
+	// maxHeadroom bounds headroom, unless it is 0.
+	maxHeadroom  float64
 	markShare    float64
 	lastMarkTime time.Duration
 	// Until roundEnd, marks from queues leave at least roundMinSize.
@@ -65,7 +70,7 @@ func (w *window) hasManyMarks() bool { return w.markShare > congestedMarkShare }
 func (w *window) getMinSize() float64 { return w.minSize / w.divisor }
 
 func (w *window) getMaxSize(slotCount int) float64 {
-	return float64(2*slotCount-w.interruptedCount) + w.headroom/w.divisor
+	return float64(2*slotCount-w.interruptedCount) + min(w.headroom/w.divisor, cmp.Or(w.maxHeadroom, w.headroom))
 }
 
 func (w *window) removeInterruptedSlot() {
