@@ -63,9 +63,9 @@ func (l *Limiter[T]) IsLimitedByCapacity() bool {
 	return l.getTime() < l.capacityMarkExpiry && !l.isLimitedByLocks() && l == &l.class.regular && l.class != l.controller.classes.overflow
 }
 
-// HasCapacityBacklog reports whether l still serves a backlog that locks do not cause.
+// HasCapacityBacklog reports whether l has a backlog that locks do not cause.
 func (l *Limiter[T]) HasCapacityBacklog() bool {
-	return len(l.queue) > 0 && !l.isLimitedByLocks() && l.getTime() < l.lastServedTime+congestionMemory
+	return len(l.queue) > 0 && !l.isLimitedByLocks()
 }
 
 // HasInflatedLatency reports whether the transactions of l take much longer than they did, for lack of cores.

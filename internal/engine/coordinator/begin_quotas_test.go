@@ -36,6 +36,11 @@ func TestQuotasFollowTheBacklogUnlessLocksAreTheLimit(t *testing.T) {
 		require.Zero(t, lastQuota.GetCount())
 		require.False(t, lastQuota.GetUnlimited())
 		advanceWithLiveShard(c, 2*time.Second)
+		require.False(t, lastQuota.GetUnlimited(), "a stall has no marks, but its backlog remains")
+		for handle := range client.lastHandle + 1 {
+			client.session.HandleCall(&pb.Call{Handle: handle, Operation: pb.Operation_OPERATION_CANCEL})
+		}
+		advanceWithLiveShard(c, 2*beginquota.Interval)
 		require.Equal(t, !isClientLeaving, lastQuota.GetUnlimited())
 		isClientLeaving = false
 		advanceWithLiveShard(c, 2*beginquota.Interval)
