@@ -43,6 +43,19 @@ An avoided node started 32 handovers per tick, and now starts all at once. Five 
 
 The longest cycle did not change beyond its noise of 0.9 to 1.9 s.
 
+## Split votes
+
+The simulator case first closed shards for 5 s for another reason. Of two crossing pre-votes, the higher node ID yielded, but only for one tick. With a longer round trip, both
+became candidates again and again. After a lost candidacy, a yield now lasts for `timers.election`. The first one still lasts a tick, because its rival may be unable to win.
+
+| Round trip | Time to elect 30 leaders after a crash, before: median and maximum of 20 seeds | After |
+|---|---|---|
+| 100 ms | 1.07, 1.78 s | 1.06, 1.17 s |
+| 200 ms | 3.40, 5.12 s | 1.58, 1.68 s |
+| 300 ms | 5.00, 8.52 s | 2.05, 2.13 s |
+
+Failovers with round trips of 0.5 and 20 ms did not change.
+
 ## Not fixed
 
 These are from two-minute runs of `scripts/soak.sh` with 1 KB rows, after the overdraft. Ten with mixed faults passed. With `FAULTS=kill,slow-nodes`, which has about 20 slow nodes per run, four of five failed.
@@ -52,5 +65,3 @@ These are from two-minute runs of `scripts/soak.sh` with 1 KB rows, after the ov
 | 64 | 83 cycles; the sampled ones took 2.0-2.1 s | `dense` graphs closed just before a node with 160 leaders got a 300 ms round trip. They need several rounds of resolutions. It passed once after all handovers started at once. |
 | 62, 65 | 1 and 4 cycles of 2.0 s; seed 65 then had 68 of up to 2.7 s with all handovers at once | A tenth of a CPU is avoided only after 1.5 to 2.8 s, and the starved loop needs up to 1 s more to move its shards. |
 | 63 | One no-wait call ended as `UNAVAILABLE` | One follower was killed 170 ms after the other got a 300 ms round trip. The lease probably lapsed until its extension had committed. |
-
-With a round trip of 200 ms between all nodes, simulated elections split for up to 5 s. A pre-vote yields to its rival for only one tick, which is then shorter than a round trip.

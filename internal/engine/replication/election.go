@@ -52,6 +52,8 @@ type election struct {
 	// isYielding abandons a pre-vote that has crossed one from a lower node ID, which would split
 	// the vote. It is never set in two consecutive pre-votes, because that node may be unable to win.
 	isYielding, wasYielding bool
+	// yieldExpiryTick extends a yield after a lost candidacy, because a round trip may take longer than one pre-vote lasts.
+	yieldExpiryTick int
 }
 
 func (e *election) recordRole(role raft.StateType, leader model.NodeID) {
@@ -150,7 +152,9 @@ func (e *election) scheduleCampaign() {
 	e.campaignTimer = context.Schedule(remainder+step*time.Duration(rank)+jitter, func() {
 		e.flush()
 		if remainder, isDue := e.getTimeoutRemainder(); isDue && remainder == 0 {
-			e.isYielding, e.wasYielding = false, e.isYielding
+			if e.env.tickCount >= e.yieldExpiryTick {
+				e.isYielding, e.wasYielding = false, e.isYielding
+			}
 			e.raft.StartPreVote(e.log.applied.Index)
 		}
 	})
@@ -172,6 +176,9 @@ func (e *election) recordCompetingPreVote(message *raftpb.Message) {
 	}
 	if e.role == raft.StatePreCandidate && message.From < uint64(e.env.self) &&
 		getCandidatePosition(message) == e.log.memory.getLastPosition() {
+		if !e.isYielding && !e.wasYielding && e.backoffExponent > 0 {
+			e.yieldExpiryTick = e.env.tickCount + e.env.electionTicks
+		}
 		e.isYielding = !e.wasYielding
 	}
 }

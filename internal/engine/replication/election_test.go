@@ -88,6 +88,22 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+// The pre-votes of both survivors cross, and their round trip is longer than a tick.
+func TestVotesDoNotKeepSplittingOnASlowNetwork(t *testing.T) {
+	for _, roundTrip := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			logDurations(t, func(seed uint64) time.Duration {
+				c := newSettledCluster(t, seed, 3, 30)
+				c.isLoadStopped, c.networkDelay = true, roundTrip/2
+				c.runFor(time.Second)
+				c.getNode(1).crash()
+				timeout := c.config.Timers.Election + 2*c.config.Timers.Heartbeat + 6*roundTrip // allows one split vote
+				return c.waitUntil(timeout, func() bool { return c.getNode(2).host.GetStats().Leaders+c.getNode(3).host.GetStats().Leaders == 30 })
+			})
+		})
+	}
+}
+
 func TestServiceResumesAfterHeal(t *testing.T) {
 	logDurations(t, func(seed uint64) time.Duration {
 		c := newSettledCluster(t, seed, 3, 18)
