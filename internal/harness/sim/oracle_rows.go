@@ -200,12 +200,14 @@ func (o *rowOracle) isLostWrite(reader *attempt, lock *history.LockCall) bool {
 func (o *rowOracle) isResultOf(key string, value model.Value, writers []*attempt) bool {
 	for index, writer := range writers {
 		operand, isAdd := writer.subtractDelta(key, value)
+		isOperand := func(v *version) bool { // A restored value has a leading zero.
+			return areValuesEqual(model.Value{Data: bytes.TrimPrefix(v.value.Data, []byte("0")), Exists: v.value.Exists}, operand)
+		}
 		if !isAdd {
 			if _, hasDelta := writer.pipeline.deltas[key]; !hasDelta && areValuesEqual(writer.findWrite(key).Value, value) {
 				return true
 			}
-		} else if slices.ContainsFunc(o.versions[key], func(v *version) bool { return areValuesEqual(v.value, operand) }) ||
-			o.isResultOf(key, operand, writers[:index]) {
+		} else if slices.ContainsFunc(o.versions[key], isOperand) || o.isResultOf(key, operand, writers[:index]) {
 			return true
 		}
 	}
