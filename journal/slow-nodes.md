@@ -73,10 +73,62 @@ Two further runs were overloaded before their fault, with p99s of 0.5 and 7 s. S
 | Seven machines at 100,000 txn/s, one sends 150 ms late | Normal from 3 s on. One cycle took over 2 s. |
 | The same with one at 50 Mbit/s | Normal from 5 s on. Before the transport's fix, 65,000 transactions were lost; after it, 36 in a run with both faults. |
 
+## A link far below its traffic
+
+On seven machines at 100,000 txn/s, a cap of 50 Mbit/s left 22 cycles over 2 s. The simulator ran `gollard` with its queues and chains on seven nodes, at 250 txn/s and about 130 waiters per shard.
+With 56 shards, a node exchanges 9 Mbit/s with its peers in each direction. The capped link either shares its bandwidth among connections, or has one queue for them and the clients.
+
+The queue was mostly Raft appends to the slow follower. An idle window has at least 64 KiB for each loop and peer, and needs two round trips to shrink, which by then take a second each.
+After the verdict, redirects and repeated waits were twice the bytes of the lock tables. The rows add up, at 2 Mbit/s with equal shares:
+
+| Change | Longest cycle, seed 1 | Avoided after |
+|---|---|---|
+| None | 4.1 s | 1.5-1.75 s |
+| A window drops to its delivery rate after 40 ms of samples that are 40 ms late. | 2.5 s | The same |
+| The first redirect to a node also ends its route on the control lane, and a benchmark run starts at the step that the last found long. Not measured apart. | 1.6 s | 1.0-1.25 s |
+| An avoided coordinator repeats a carried wait only after 1 s. | 1.6 s; seeds 2 and 3 had 2.1 and 1.9 s | The same |
+
+The last change shortened the slowest move only from 0.96 to 0.89 s.
+
+| Case | Longest cycle before | After |
+|---|---|---|
+| Simulated, 400 shards, 100,000 txn/s, 25 Mbit/s with equal shares | 0.70 s | 0.27 s |
+| The same with 150 ms of delay instead | | 1.1 s |
+| Simulated, 56 shards, 3.5 Mbit/s with one queue | 1.8 s | 1.2 s |
+| Five local nodes, 40 shards, 4,000 txn/s, 2 Mbit/s; three alternating pairs | 1.9, 2.4, 1.6 s | 1.5, 1.5, 1.4 s |
+| The same with 400 shards and 2,000 txn/s without queues | 3.6, 3.1, 3.7 s | **3.2, 3.9,** 1.9 s |
+| Five local nodes, 100 shards, 6,000 txn/s, 3 Mbit/s | | **2.8 s** |
+| Seven machines, 50 Mbit/s | 22 cycles over 2 s | **13, of up to 2.7 s** |
+
+The simulated rows predate the limits on the window rule below. The simulator is too optimistic: it has no TCP, and its processors were not near their capacity.
+
+**What failed.** The first window rule applied to every window. On a link full of 1 MiB values, it cut windows that carried 100-byte entries from megabytes to 256 bytes, and goodput fell from
+30-33 to 27-33 commits a second. It now skips windows with large values or fragments, or with under 4 KiB in flight. A lane for the handover was not built: behind one queue, lanes gain nothing.
+
+## A slow leader beside a dead replica
+
+Simulated, five nodes at 2,000 txn/s, with a 300 ms round trip. A leader that stayed had cycles of up to 4.1 s, and its shards' commits collapsed. After a move, cycles take at most 0.6 s.
+The move needs the slow node for the last commits, the table, the vote and the opening entry. That entry now follows the new leader's first append without waiting for its answer, which cut the time
+from the table to its opening from 1.2 to 0.9 s. The longest cycle that spanned the move took 1.5-2.3 s in 12 seeds, and over 2 s in five.
+
+A slow disk stays. With syncs of 100, 200 and 450 ms, the longest cycle was 0.4-0.8, 1.2-2.0 and 3.2-4.8 s without a move, and 1.3-1.6, 2.2-2.5 and 3.8-4.3 s with one, which also lost more transactions.
+
+## Verdicts, and calls that failed
+
+| Symptom | Cause | Change | Before | After |
+|---|---|---|---|---|
+| A node that runs a tenth of the time was sometimes found late | One timer per tick meets a random phase of each pause. | The mean of five timers, while ticks are late | Up to 3.2 s in 40 seeds | 1.6 s; the median stays 1.3 s |
+| A flapping node was often found only after its third outage | Its score, already a sum, was summed again for up to a second. | Two ticks suffice. | 2.9-3.9 s | 2.1-2.8 s in eight local runs, and 4.3 s in one |
+| No-wait calls of the final read ended as `UNAVAILABLE`, with 8 KB rows | A late loop answers no ping, and the grace period is 260 ms. | Repeated heartbeats carry a notice that counts as an answer. | In 2 of 7 runs | In none of 4 |
+| A commit was lost at a failover of its primary | Its claim looks for the commit on disk, and the repeated request overtook that. | The request waits for the lookup. | A scripted case fails | It passes |
+
+`TestSlowNodeIsAvoided/two_Raft_peers` no longer failed, before or after these changes: 72 seeds were avoided after 1.3-1.5 s. Nothing was changed for it.
+
 ## Still open
 
-- **A link far below its traffic violates P3 for cycles that close before the handovers end.** On seven machines, 22 cycles took over 2 s; at 4 Mbit/s locally, 0 to 3. The node is avoided after 1.2-2.4 s, and by then its
-  sockets hold about a second of messages. Each handover waits for one or more round trips through them, and competes with the requests that the node's own coordinators repeat to the new leaders (about as many bytes as the tables).
-  Untried: the handover's entries on the bulk lane, and no repetition of a wait that a planned move has carried.
-- **A slow leader whose third replica is dead stays.** Cycles through it took up to 2.2 s at a 300 ms round trip.
-- **A flapping node is found at the end of its second or third outage,** after 2.9-3.8 s. Four of nine runs lost one transaction; the one examined was committing when its node paused.
+- **A link far below its traffic still violates P3** for cycles that close in its first second. On seven machines the verdict took 1.4 s, and the last move up to 1.8 s more; that time was not traced.
+  A short queue even delays the verdict, because the round trip then barely exceeds its limit: 1.8 s in one local run. There, shards with uncommitted entries also waited behind the tables of the others.
+  Untried: a verdict from the delivery rates that the peers' windows have measured, and a table that is proposed behind its uncommitted entries.
+- **The move beside a dead replica** would save a round trip if the old leader's vote followed the table, valid only for a candidate that has it.
+- **One of four flapping runs still lost a transaction.** It had just been granted a row of a deadlock victim when that shard's leader paused. Probably the new leader still had the victim's fence.
+- **The notice of a late loop** comes 150-250 ms after its last iteration, so it can just miss the grace period, and it reaches only Raft peers.
