@@ -119,10 +119,10 @@ A slow disk stays. With syncs of 100, 200 and 450 ms, the longest cycle was 0.4-
 |---|---|---|---|---|
 | A node that runs a tenth of the time was sometimes found late | One timer per tick meets a random phase of each pause. | The mean of five timers, while ticks are late | Up to 3.2 s in 40 seeds | 1.6 s; the median stays 1.3 s |
 | A flapping node was often found only after its third outage | Its score, already a sum, was summed again for up to a second. | Two ticks suffice. | 2.9-3.9 s | 2.1-2.8 s in eight local runs, and 4.3 s in one |
-| No-wait calls of the final read ended as `UNAVAILABLE`, with 8 KB rows | A late loop answers no ping, and the grace period is 260 ms. | Repeated heartbeats carry a notice that counts as an answer. | In 2 of 7 runs | In none of 4 |
+| No-wait calls of the final read ended as `UNAVAILABLE`, with 8 KB rows | A late loop answers no ping, and the grace period is 260 ms. | Repeated heartbeats carry a notice that counts as an answer. | In 2 of 8 runs | In none of 4 |
 | A commit was lost at a failover of its primary | Its claim looks for the commit on disk, and the repeated request overtook that. | The request waits for the lookup. | A scripted case fails | It passes |
 
-`TestSlowNodeIsAvoided/two_Raft_peers` no longer failed, before or after these changes: 72 seeds were avoided after 1.3-1.5 s. Nothing was changed for it.
+`TestSlowNodeIsAvoided/two_Raft_peers` failed for none of 24 seeds before these changes, and for none of 72 with those for the link. The node was avoided after 1.3-1.5 s. Nothing was changed for it.
 
 ## Still open
 
