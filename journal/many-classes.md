@@ -30,3 +30,15 @@ With 100,000 names, the chosen design recovers in about 5 s, and transfers have 
 - A use count that colliding names shared let rare names evict a much used class.
 
 A table still fills further with many classes than with one, because each name needs one mark on each loop before it is merged.
+
+## Bystanders in the same class
+
+Transfers' p99 in the 5 s after the fee row is released, one run each:
+
+| Load | Before | Congested classes share their contended keys; four times as many keys | And marks of transactions over 1 s old remove at most a quarter per 250 ms |
+|---|---|---|---|
+| Bookings and transfers use the same 50 classes | 713 ms | 31 ms | 28 ms |
+| One class; transfers begin with a new key | 808 ms | 822 ms | 69 ms |
+| A class per transaction | 312 ms | | 15 ms |
+
+In the second load, hundreds of waiters were marked at the release, and took the window from over 50 to 0.4.
