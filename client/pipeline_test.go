@@ -131,7 +131,6 @@ func TestAsyncCallsEndWhenTheNodeFails(t *testing.T) {
 }
 
 func TestLargeAsyncStepsWaitForTheUploadWindow(t *testing.T) {
-	const windowCallCount = 4
 	node := &fakeNode{intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
 		if call.Operation == pb.Operation_OPERATION_COMMIT_STEPS {
 			return nil
@@ -145,9 +144,7 @@ func TestLargeAsyncStepsWaitForTheUploadWindow(t *testing.T) {
 		driver.CommitSteps(nil, []client.Step{client.Put("key", make([]byte, client.MaxValueBytes))}, client.LockOption{})
 		return driver
 	}
-	for range windowCallCount {
-		startCall(time.Time{})
-	}
+	startCall(time.Time{})
 	canceled := startCall(time.Time{})
 	canceled.Cancel()
 	require.ErrorIs(t, canceled.waitForResult(), client.ErrCanceled)

@@ -13,7 +13,8 @@ const (
 	// minPacedBytes of keys and values make a first call larger than the messages that answer or refuse it.
 	minPacedBytes = 256
 	// A window has minUploadBytes, plus the bytes of the calls that were served in the last uploadHorizon.
-	minUploadBytes = 4 << 20
+	// All clients may upload that minimum at once, in front of the nodes' probes.
+	minUploadBytes = 1 << 20
 	uploadHorizon  = 500 * time.Millisecond
 	// After uploadTimeout a call stops counting, because it may wait for a row whose holder waits for a later call.
 	uploadTimeout = 2 * time.Second

@@ -42,6 +42,19 @@ The marks for large values were first counted per event loop. Twenty loops then 
 An `AsyncTxn` passed no upload window. With 300 KB a call and a deadline of 1 s, the link carried calls that were already canceled, and goodput at five times the capacity was 1%.
 With the window it is 76%. The lookup of such a canceled call reported `LOCK_LOST`, and now `CANCELED`.
 
+## Many clients
+
+Twenty `Client`s ran `RunSteps` with 64 KiB on links of 200 Mbit/s. Each may upload the least size of its window, whatever the cluster serves.
+
+| Least size | Goodput at 2 and 5 times | Result |
+|---|---|---|
+| 4 MiB | 83; 57% | **4 P3**, and a node avoided |
+| 1 MiB (chosen), two runs | 91; 82% and 82; 80% | No violation; cycle p99 0.3-0.7 s |
+| 512 KiB | 89; 80% | No violation |
+
+Calls that wait for a row fill a smaller window sooner. Beside 125 stalled calls of 16 KB a second, pipelined calls of the same class and client had a p99 of 1.8 s.
+Many more clients would need a share that the node grants in bytes.
+
 ## One slow link
 
 Shared cores also hid a link of 100 Mbit/s from the score of its avoided node. Its leaders returned after 9 s, and goodput fell to 23%. Such a node now recovers only by its undiscounted time.
