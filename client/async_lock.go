@@ -129,19 +129,37 @@ func (t *AsyncTxn) stopWaitingForNode() {
 // unless the node has already ended the transaction. It has no result of its own.
 func (t *AsyncTxn) Cancel() {
 	t.isCanceled = true
-	t.state.sendCancel()
-	if t.stopWaiting != nil {
+	switch {
+	case t.stopWaiting != nil:
 		t.stopWaitingForNode()
 		t.postEnd(ErrCanceled)
-	} else if handle := t.state.handle; t.isAwaitingGrant() {
-		time.AfterFunc(replyGracePeriod, func() {
-			t.pipeline.post(func() {
-				if t.isAwaitingGrant() && t.state.handle == handle {
-					t.abandonCall(ErrCanceled)
-				}
-			})
-		})
+	case t.isAwaitingGrant():
+		t.cancelAwaitedCall()
+	default:
+		t.state.sendCancel()
 	}
+}
+
+// cancelAwaitedCall ends the call after replyGracePeriod at the latest. One that may commit waits for its reply while its node responds:
+// a lookup would have to wait for the same commit, and could overtake the cancel and end the call as LOCK_LOST on that node.
+func (t *AsyncTxn) cancelAwaitedCall() {
+	handle := t.state.handle
+	t.state.cancelCall()
+	time.AfterFunc(replyGracePeriod, func() {
+		t.pipeline.post(func() {
+			switch {
+			case !t.isAwaitingGrant() || t.state.handle != handle:
+			case t.mayCommitSteps() && t.state.hasNodeRespondedSinceCancel():
+				t.cancelAwaitedCall()
+			default:
+				t.abandonCall(ErrCanceled)
+			}
+		})
+	})
+}
+
+func (t *AsyncTxn) mayCommitSteps() bool {
+	return t.awaited == pb.Operation_OPERATION_COMMIT_STEPS && t.firstWriteKey != ""
 }
 
 // postExpiry ends the Lock of expired, if it is still in progress. It is safe on any goroutine.
@@ -155,7 +173,7 @@ func (t *AsyncTxn) postExpiry(expired *watchdog) {
 
 // abandonCall ends an unanswered call with err, unless it may have committed.
 func (t *AsyncTxn) abandonCall(err error) {
-	if t.awaited == pb.Operation_OPERATION_COMMIT_STEPS && t.firstWriteKey != "" {
+	if t.mayCommitSteps() {
 		t.handleReply(nil)
 	} else {
 		t.abandon(err)

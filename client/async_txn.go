@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/failover"
@@ -188,6 +189,9 @@ func (t *AsyncTxn) abandon(err error) {
 func (t *AsyncTxn) end(err error) { t.endWithRows(nil, err) }
 
 func (t *AsyncTxn) endWithRows(rows []Row, err error) {
+	if t.isCanceled && errors.Is(err, ErrLockLost) {
+		err = ErrCanceled
+	}
 	t.state.stopWatchdog()
 	if t.upload != nil {
 		t.upload.finishCall(err)

@@ -80,9 +80,10 @@ func (t *Txn) waitForRoutes(ctx context.Context, accept func(*routes) bool) erro
 	return nil
 }
 
-// mayFollowCancel reports whether a cancel can cause outcome. A call that the cancel has overtaken is invalid.
+// mayFollowCancel reports whether a cancel can cause outcome. A call that the cancel has overtaken is invalid,
+// and one that its abandonment or lookup has overtaken has lost its locks.
 func mayFollowCancel(outcome pb.Outcome) bool {
-	return outcome == pb.Outcome_OUTCOME_CANCELED || outcome == pb.Outcome_OUTCOME_INVALID_ARGUMENT
+	return outcome == pb.Outcome_OUTCOME_CANCELED || outcome == pb.Outcome_OUTCOME_INVALID_ARGUMENT || outcome == pb.Outcome_OUTCOME_LOCK_LOST
 }
 
 // explainRefusal returns the error of the ended context if reply may be the effect of releaseWhenRunEnds.

@@ -22,6 +22,8 @@ type input struct {
 // pinnedTxn is a transaction whose further calls must follow an unanswered one on input, so that they cannot overtake it.
 type pinnedTxn struct {
 	input *input
+	// isFirstCall means that the unanswered call begins the transaction.
+	isFirstCall bool
 	// mainBytes is its share of stream.mainBytesByClass[class].
 	class     string
 	mainBytes int
@@ -55,7 +57,7 @@ func (s *stream) pinTxn(selected *input, call *pb.Call, class string) {
 	if byteCount == 0 && call.Operation != pb.Operation_OPERATION_RESUME {
 		return
 	}
-	pinned := pinnedTxn{input: selected, class: class, mainBytes: s.pinnedTxns[call.Handle].mainBytes}
+	pinned := pinnedTxn{input: selected, isFirstCall: call.Begin && call.Resume == nil, class: class, mainBytes: s.pinnedTxns[call.Handle].mainBytes}
 	if selected == &s.main && byteCount > 0 {
 		pinned.mainBytes += byteCount
 		s.mainBytesByClass[class] += byteCount
@@ -93,6 +95,16 @@ func (s *stream) appendCall(selected *input, call *pb.Call, class string) (wasEm
 	wasEmpty = selected.queue.GetByteCount() == 0
 	selected.queue.AppendElement(call)
 	return wasEmpty
+}
+
+// copyCancelToMainInput lets the cancel of a first call on the bulk input overtake the values of later calls.
+// The node ignores the copy if it also overtakes that call.
+func (s *stream) copyCancelToMainInput(cancel *pb.Call) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if pinned := s.pinnedTxns[cancel.Handle]; pinned.isFirstCall && pinned.input == &s.bulk && s.appendCall(&s.main, cancel, "") {
+		s.main.queued.Notify()
+	}
 }
 
 // sendBulkCalls runs until the connection or the bulk input fails.

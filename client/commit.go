@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -88,7 +89,11 @@ func (t *Txn) runCommit(ctx context.Context, rows []heldRow) error {
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
 		return nil
 	case failover.NeedsLookup(reply, firstWriteKey):
-		return t.resolveCommit(ctx, t.stream, firstWriteKey)
+		err := t.resolveCommit(ctx, t.stream, firstWriteKey)
+		if errors.Is(err, ErrLockLost) {
+			return cmp.Or(t.getContextError(ctx), err)
+		}
+		return err
 	default:
 		return cmp.Or(t.getContextError(ctx), t.makeCommitError(reply))
 	}

@@ -69,7 +69,8 @@ func (t *Txn) runStepsCall(ctx, limited context.Context, steps []Step, firstSent
 	defer reply.ReturnToVTPool()
 	rows, err := t.applyStepsReply(ctx, reply, steps, primaryKey, canceledErr)
 	isLost := failover.IsLoss(reply) && IsRetryable(err)
-	if isLost && failover.IsOutcomeUnknown(reply) {
+	isCanceledAtSilentNode := errors.Is(err, ErrCanceled) && !t.hasNodeRespondedSinceCancel()
+	if (isLost || isCanceledAtSilentNode) && failover.IsOutcomeUnknown(reply) {
 		t.releaseAbandonedCall(makeStepsCall(steps))
 	}
 	if isLost && t.canBeginAgain() && t.getContextError(limited) == nil && !t.watchdog.hasReachedLimit() {
@@ -110,8 +111,12 @@ func (t *Txn) applyStepsReply(ctx context.Context, reply *pb.Reply, steps []Step
 		}
 		return rows, nil
 	case failover.NeedsLookup(reply, primaryKey):
-		t.abandonSteps(reply, primaryKey)
-		return t.resolveSteps(ctx, t.stream, primaryKey, makeStepsCall(steps).Steps)
+		t.abandonSteps(reply != nil || canceledErr != nil && t.hasNodeRespondedSinceCancel(), primaryKey)
+		rows, err := t.resolveSteps(ctx, t.stream, primaryKey, makeStepsCall(steps).Steps)
+		if errors.Is(err, ErrLockLost) {
+			err = cmp.Or(canceledErr, err)
+		}
+		return rows, err
 	case canceledErr != nil && (reply == nil || mayFollowCancel(reply.Outcome)):
 		return nil, canceledErr
 	default:

@@ -109,7 +109,7 @@ func (t *Txn) waitForLockReply(ctx context.Context) (reply *pb.Reply, canceledEr
 	if reply, isInterrupted := t.waitForReply(ctx.Done(), t.getRunDone()); !isInterrupted {
 		return reply, t.explainRefusal(ctx, reply)
 	}
-	t.stream.sendCancel(t.handle)
+	t.cancelCall()
 	if canceledErr = t.getContextError(ctx); !errors.Is(canceledErr, errNoAnswer) {
 		reply = t.waitForLateReply(ctx)
 	}

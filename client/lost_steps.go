@@ -23,13 +23,13 @@ func (e *rowsLostError) Error() string {
 func (e *rowsLostError) Unwrap() []error { return []error{ErrRowsLost, &e.unknown} }
 
 // abandonSteps prepares the lookup of a pipelined call. That has no answer while the call still waits for a lock.
-// reply is nil if it was lost.
-func (t *Txn) abandonSteps(reply *pb.Reply, primaryKey string) {
+// If isNodeRunning, that node ends the call as CANCELED. A notice to the primary could overtake the cancel, and cause LOCK_LOST there.
+func (t *Txn) abandonSteps(isNodeRunning bool, primaryKey string) {
 	t.sendCancel()
 	if t.id == "" {
 		t.setID(t.getReservedID())
 	}
-	if reply != nil || primaryKey == "" {
+	if isNodeRunning || primaryKey == "" {
 		return
 	}
 	if target := t.client.pool.routes.Load().chooseResumeStream(t.stream); target != nil {
@@ -79,7 +79,7 @@ func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
 	call, limit, failed := t.decodeCall(), t.state.watchdog, t.state.stream
 	canBeginAgain, lossErr := t.state.canBeginAgain(), t.state.makeCommitError(reply)
 	t.state.stopWatchdog()
-	t.state.abandonSteps(reply, t.firstWriteKey)
+	t.state.abandonSteps(reply != nil, t.firstWriteKey)
 	t.state.resume.Disable()
 	go func() {
 		rows, err := []Row(nil), lossErr

@@ -85,7 +85,9 @@ func (s *stream) removeTxn(txn *Txn) {
 
 // sendCancel queues a cancel, which has no reply of its own. An evacuated connection still sends it.
 func (s *stream) sendCancel(handle uint64) {
-	s.sendCall(&pb.Call{Handle: handle, Operation: pb.Operation_OPERATION_CANCEL})
+	cancel := &pb.Call{Handle: handle, Operation: pb.Operation_OPERATION_CANCEL}
+	s.sendCall(cancel)
+	s.copyCancelToMainInput(cancel)
 }
 
 func (s *stream) sendPing() {

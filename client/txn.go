@@ -41,6 +41,8 @@ type Txn struct {
 	err error
 	// watchdog is set while a lock call with a limit is pending.
 	watchdog *watchdog
+	// responseCountAtCancel is connection.responseCount when cancelCall last ran.
+	responseCountAtCancel uint64
 	// hasReachedLockLimit means that the limit of a lock call caused err.
 	hasReachedLockLimit bool
 
@@ -211,6 +213,17 @@ func (t *Txn) sendCancel() {
 	if t.stream != nil {
 		t.stream.sendCancel(t.handle)
 	}
+}
+
+// cancelCall is sendCancel for a pending call. Its ping shows whether the node runs, because the reply can wait behind values.
+func (t *Txn) cancelCall() {
+	t.responseCountAtCancel = t.stream.connection.responseCount.Load()
+	t.sendCancel()
+	t.stream.sendPing()
+}
+
+func (t *Txn) hasNodeRespondedSinceCancel() bool {
+	return t.stream.connection.responseCount.Load() > t.responseCountAtCancel && t.stream.connection.ctx.Err() == nil
 }
 
 // end records and returns the error of all later calls.
