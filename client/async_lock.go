@@ -39,9 +39,7 @@ func (t *AsyncTxn) startLockingCall(call *pb.Call, routingKey string, option Loc
 	if option.isLimited() {
 		t.state.watchdog = startWatchdog(option, t.postExpiry)
 	}
-	if routingKey = cmp.Or(t.state.options.RoutingKey, routingKey); t.tryUpload(call, routingKey) {
-		t.sendLockingCall(call, routingKey)
-	}
+	t.sendPacedCall(call, cmp.Or(t.state.options.RoutingKey, routingKey))
 }
 
 func (t *AsyncTxn) sendLockingCall(call *pb.Call, routingKey string) {
@@ -134,23 +132,23 @@ func (t *AsyncTxn) Cancel() {
 		t.stopWaitingForNode()
 		t.postEnd(ErrCanceled)
 	case t.isAwaitingGrant():
-		t.cancelAwaitedCall()
+		t.cancelAwaitedCall(time.Now().Add(t.state.client.options.OutcomeTimeout))
 	default:
 		t.state.sendCancel()
 	}
 }
 
-// cancelAwaitedCall ends the call after replyGracePeriod at the latest. One that may commit waits for its reply while its node responds:
+// cancelAwaitedCall abandons the call after replyGracePeriod. One that may commit waits until waitDeadline while its node responds:
 // a lookup would have to wait for the same commit, and could overtake the cancel and end the call as LOCK_LOST on that node.
-func (t *AsyncTxn) cancelAwaitedCall() {
+func (t *AsyncTxn) cancelAwaitedCall(waitDeadline time.Time) {
 	handle := t.state.handle
 	t.state.cancelCall()
 	time.AfterFunc(replyGracePeriod, func() {
 		t.pipeline.post(func() {
 			switch {
 			case !t.isAwaitingGrant() || t.state.handle != handle:
-			case t.mayCommitSteps() && t.state.hasNodeRespondedSinceCancel():
-				t.cancelAwaitedCall()
+			case t.mayCommitSteps() && t.state.hasNodeRespondedSinceCancel() && time.Now().Before(waitDeadline):
+				t.cancelAwaitedCall(waitDeadline)
 			default:
 				t.abandonCall(ErrCanceled)
 			}

@@ -41,7 +41,7 @@ type AsyncTxn struct {
 	firstWriteKey string
 	// stopWaiting is set while the first call waits for a usable node, or for the upload window.
 	stopWaiting context.CancelFunc
-	// upload is the share of the upload window that the pipelined call in progress has.
+	// upload is the share of the upload window that the commit in progress has.
 	upload *upload
 	// encodedCall is the awaited call. isCallInactive is failover.PendingCall.IsInactive.
 	encodedCall    []byte
@@ -84,6 +84,7 @@ func (t *AsyncTxn) Commit(writes []Write) {
 	}
 	request := t.newCommitRequest(writes)
 	defer request.release()
+	t.chargeCommit(&request.call)
 	t.sendCall(&request.call)
 }
 

@@ -28,8 +28,8 @@ type fakeNode struct {
 	// leaders has the leader of each shard. If it is empty, there is one shard, whose leader is unknown.
 	leaders []*fakeNode
 	// timestamp, unless it is 0, makes the client resume transactions.
-	timestamp   uint64
-	reservedIDs *pb.ReservedIDs
+	timestamp                    uint64
+	reservedIDs, bulkReservedIDs *pb.ReservedIDs
 	// bulkCalls, unless it is nil, receives the calls of SendBulkCalls. They get no reply.
 	bulkCalls chan *pb.Call
 
@@ -98,7 +98,7 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 	if len(request.Calls) == 0 {
 		response.Placement = &pb.Placement{
 			LoopCount: 1, ShardCount: uint32(max(len(n.leaders), 1)), ClusterId: n.clusterID, Timestamp: n.timestamp, Isolated: n.isIsolated.Load(),
-			ReservedIds: n.reservedIDs, Avoided: n.isAvoided.Load(), ResumesSteps: true,
+			ReservedIds: n.reservedIDs, BulkReservedIds: n.bulkReservedIDs, Avoided: n.isAvoided.Load(), ResumesSteps: true,
 		}
 		if shard := slices.Index(n.leaders, n); shard >= 0 {
 			response.Placement.ServingShards = []uint32{uint32(shard)}

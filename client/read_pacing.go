@@ -32,9 +32,9 @@ func (e *sizeEstimate) addSample(byteCount int) {
 // paceSnapshotRead runs readRows in an upload window, where a backlog waits without the timeouts of a call.
 func (s *uploadWindows) paceSnapshotRead(ctx context.Context, expectedBytes int, readRows func() error) (err error) {
 	if expectedBytes >= minPacedBytes {
-		pending := s.requestUpload(snapshotReadClass, expectedBytes)
+		pending := s.requestUpload(snapshotReadClass, expectedBytes, time.Time{})
 		pending.timeout = commitUploadTimeout // It waits for no lock either.
-		if !pending.waitForAdmission(ctx, nil, time.Time{}) {
+		if !pending.waitForAdmission(ctx, nil) {
 			return makeContextError(ctx)
 		}
 		defer func() { pending.finishCall(err) }()

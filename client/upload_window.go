@@ -16,6 +16,8 @@ const (
 	// All clients may upload that minimum at once, in front of the nodes' probes.
 	minUploadBytes = 1 << 20
 	uploadHorizon  = 500 * time.Millisecond
+	// minDeadlineBytes is the least that may be unanswered before a call with a near deadline.
+	minDeadlineBytes = minUploadBytes / 4
 	// After uploadTimeout a call stops counting, because it may wait for a row whose holder waits for a later call.
 	uploadTimeout = 2 * time.Second
 	// A commit waits for no lock, but may wait for a shard that has failed.
@@ -32,9 +34,11 @@ type uploadWindows struct {
 }
 
 type uploadWindow struct {
-	// freeBytes is not positive while waiters has an element. Any free byte admits a call.
+	// freeBytes is minUploadBytes plus servedBytes, less the bytes in use.
 	freeBytes int
-	waiters   list.List // of *upload, oldest first
+	// servedBytes counts the calls that were served in the last uploadHorizon.
+	servedBytes int
+	waiters     list.List // of *upload, oldest first
 	// uploadCount counts the uploads that will still change freeBytes.
 	uploadCount int
 	// commitBytes is the size of the class's last large commit.
@@ -46,30 +50,46 @@ type upload struct {
 	windows   *uploadWindows
 	class     string
 	byteCount int
+	deadline  time.Time // may be zero
 	// waiter is in the window's list until admitted is closed.
 	waiter   *list.Element
 	admitted chan struct{}
 	// expiry fires timeout after the admission.
 	timeout time.Duration
 	expiry  *time.Timer
-	// horizon is how long the call enlarges the window once it has been served.
-	horizon time.Duration
 }
 
-func (u *upload) addFreeBytes(byteCount int, isLast bool) {
+func (u *upload) returnBytes() { u.adjustWindow(u.byteCount, 0, true) }
+
+func (u *upload) adjustWindow(freeBytes, servedBytes int, isLast bool) {
 	u.windows.mutex.Lock()
 	defer u.windows.mutex.Unlock()
 	window := u.windows.byClass[u.class]
-	window.freeBytes += byteCount
+	window.freeBytes, window.servedBytes = window.freeBytes+freeBytes, window.servedBytes+servedBytes
 	window.admitWaiters()
 	if isLast {
 		u.leaveWindow(window)
 	}
 }
 
+// hasRoom reports whether any byte is free for a call with deadline. A full window takes over uploadHorizon to drain, so
+// a call with less than uploadTimeout left gets a proportional share. Otherwise it would use the link and then time out.
+func (w *uploadWindow) hasRoom(deadline time.Time) bool {
+	if deadline.IsZero() {
+		return w.freeBytes > 0
+	}
+	size := minUploadBytes + w.servedBytes
+	share := min(time.Until(deadline).Seconds()/uploadTimeout.Seconds(), 1)
+	return size-w.freeBytes < max(int(share*float64(size)), minDeadlineBytes)
+}
+
 func (w *uploadWindow) admitWaiters() {
-	for w.freeBytes > 0 && w.waiters.Len() > 0 {
-		oldest, _ := w.waiters.Remove(w.waiters.Front()).(*upload)
+	for w.waiters.Len() > 0 {
+		oldest, _ := w.waiters.Front().Value.(*upload)
+		if !w.hasRoom(oldest.deadline) {
+			return
+		}
+		w.waiters.Remove(oldest.waiter)
 		w.freeBytes, oldest.waiter = w.freeBytes-oldest.byteCount, nil
 		close(oldest.admitted)
 	}
@@ -95,7 +115,7 @@ func (s *uploadWindows) joinWindow(class string, byteCount int) (*upload, *uploa
 		s.byClass[class] = window
 	}
 	window.uploadCount++
-	return &upload{windows: s, class: class, byteCount: byteCount, timeout: uploadTimeout, horizon: uploadHorizon}, window
+	return &upload{windows: s, class: class, byteCount: byteCount, timeout: uploadTimeout}, window
 }
 
 // chargeCommit returns an admitted upload. A holder never waits, but its bytes delay the first calls of its class.
@@ -125,11 +145,12 @@ func (s *uploadWindows) getCommitBytes(class string) int {
 }
 
 // requestUpload returns an upload whose admitted is nil if it need not wait.
-func (s *uploadWindows) requestUpload(class string, byteCount int) *upload {
+func (s *uploadWindows) requestUpload(class string, byteCount int, deadline time.Time) *upload {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	u, window := s.joinWindow(class, byteCount)
-	if window.freeBytes > 0 {
+	u.deadline = deadline
+	if window.waiters.Len() == 0 && window.hasRoom(deadline) {
 		window.freeBytes -= byteCount
 	} else {
 		u.admitted, u.waiter = make(chan struct{}), window.waiters.PushBack(u)
@@ -146,18 +167,16 @@ func (u *upload) abandonWait() bool {
 	}
 	window := u.windows.byClass[u.class]
 	window.waiters.Remove(u.waiter)
+	window.admitWaiters()
 	u.leaveWindow(window)
 	return true
 }
 
-// waitForAdmission returns false if ctx or runDone ends first, or if too little time is left until deadline, which may be zero.
-func (u *upload) waitForAdmission(ctx context.Context, runDone <-chan struct{}, deadline time.Time) bool {
-	if !deadline.IsZero() { // The window's own queue must leave the call time to finish.
-		u.horizon = min(u.horizon, time.Until(deadline)/4)
-	}
+// waitForAdmission returns false if ctx or runDone ends first, or if too little time is left until u.deadline.
+func (u *upload) waitForAdmission(ctx context.Context, runDone <-chan struct{}) bool {
 	if u.admitted != nil {
 		var refusal <-chan time.Time
-		if remaining := time.Until(deadline); !deadline.IsZero() {
+		if remaining := time.Until(u.deadline); !u.deadline.IsZero() {
 			refusal = time.After(remaining - min(remaining/2, uploadTimeout))
 		}
 		select {
@@ -175,13 +194,13 @@ func (u *upload) waitForAdmission(ctx context.Context, runDone <-chan struct{}, 
 }
 
 func (u *upload) startTimeout() {
-	u.expiry = time.AfterFunc(u.timeout, func() { u.addFreeBytes(u.byteCount, true) })
+	u.expiry = time.AfterFunc(u.timeout, u.returnBytes)
 }
 
 // release returns the bytes of an admitted upload, unless it has timed out.
 func (u *upload) release() {
 	if u.expiry.Stop() {
-		u.addFreeBytes(u.byteCount, true)
+		u.returnBytes()
 	}
 }
 
@@ -190,11 +209,11 @@ func (u *upload) finishCall(err error) {
 	switch {
 	case !u.expiry.Stop():
 	case err == nil || errors.Is(err, ErrConditionFailed):
-		u.addFreeBytes(2*u.byteCount, false)
-		time.AfterFunc(u.horizon, func() { u.addFreeBytes(-u.byteCount, true) })
+		u.adjustWindow(2*u.byteCount, u.byteCount, false)
+		time.AfterFunc(uploadHorizon, func() { u.adjustWindow(-u.byteCount, -u.byteCount, true) })
 	case errors.Is(err, ErrOverloaded): // Its successor would be uploaded at once, and refused too.
-		time.AfterFunc(uploadHorizon, func() { u.addFreeBytes(u.byteCount, true) })
+		time.AfterFunc(uploadHorizon, u.returnBytes)
 	default:
-		u.addFreeBytes(u.byteCount, true)
+		u.returnBytes()
 	}
 }

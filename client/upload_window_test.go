@@ -15,11 +15,11 @@ const testUploadBytes = minUploadBytes / 4
 // startUploads returns the uploads that are admitted at once.
 func startUploads(t *testing.T, windows *uploadWindows, class string) (admitted []*upload) {
 	for {
-		next := windows.requestUpload(class, testUploadBytes)
+		next := windows.requestUpload(class, testUploadBytes, time.Time{})
 		if next.abandonWait() {
 			return admitted
 		}
-		require.True(t, next.waitForAdmission(t.Context(), nil, time.Time{}))
+		require.True(t, next.waitForAdmission(t.Context(), nil))
 		admitted = append(admitted, next)
 	}
 }
@@ -53,7 +53,7 @@ func TestWaitForAnUploadWindowEnds(t *testing.T) {
 		var windows uploadWindows
 		start, stalled := time.Now(), startUploads(t, &windows, "")
 		waitForAdmission := func(ctx context.Context, deadline time.Time) bool {
-			return windows.requestUpload("", 1).waitForAdmission(ctx, nil, deadline)
+			return windows.requestUpload("", 1, deadline).waitForAdmission(ctx, nil)
 		}
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
@@ -122,5 +122,18 @@ func TestLargeCommitsDelayOnlyTheFirstCallsOfTheirClass(t *testing.T) {
 		require.Equal(t, 3*time.Second+reservationTimeout, beginTxn("flood"))
 		time.Sleep(time.Second)
 		require.Zero(t, store.uploads.commitWindowCount.Load())
+	})
+}
+
+func TestCallWithANearDeadlineGetsAShareOfTheUploadWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for remaining, expectedCount := range map[time.Duration]int{time.Millisecond: 1, uploadTimeout / 2: 2, time.Hour: 4} {
+			var windows uploadWindows
+			admittedCount := 0
+			for windows.requestUpload("", testUploadBytes, time.Now().Add(remaining)).admitted == nil {
+				admittedCount++
+			}
+			require.Equal(t, expectedCount, admittedCount, "with %v left", remaining)
+		}
 	})
 }
