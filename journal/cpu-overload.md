@@ -15,7 +15,7 @@ A node mapped 300 MB in ten seconds of overload, which took a third of its CPU t
 | Finding | Change |
 |---|---|
 | Admission windows reached 350-1,200 per node, although 32 gave the same goodput. Commits took 50-300 ms, while the loops' queues were mostly empty. | A mark for inflated latency |
-| Every link window was at its maximum of 16 MiB at any load. Unmarked bytes counted as demand, and a marker was due only after a quarter of the window. Markers were thus seconds apart, and their stale delay marked transactions for a link. | A marker after at most 64 KiB |
+| Every link window was at its maximum of 16 MiB. Unmarked bytes counted as demand, and a marker was due only after a quarter of the window. Markers were thus seconds apart, and their stale delay marked transactions for a link. | A marker after at most 64 KiB |
 | Quotas ended after a second without a CPU mark, and the client then sent 10,000 calls at once. | They last while a backlog is served, for any resource. |
 | The collector's headroom tripled 100-200 MB of buffers, although only 5-10 MB of the heap had pointers. | Headroom for at most four times the bytes with pointers |
 
@@ -79,7 +79,25 @@ their answer waits in that process. Making the watchdog allow for its own schedu
 
 ## Results
 
-RESULTS
+Goodput is relative to the best phase of the same run. No run of these builds had a violation, a `LOCK_LOST` or an election for a silent leader.
+
+| Load | Before | After |
+|---|---|---|
+| 8 KB at five times, on the 8-core machine: goodput | 63-93% in four runs | 62-100% in seven; 66-81% in the last three |
+| The same: admitted p99; longest cycle at the client, ms | 685-1,614; 850-1,958 | 296-746; 398-1,018 |
+| `RunSteps` of 16 B on one core, at two and five times | 59-80% | 74-100% |
+| First calls with a lock timeout of 500 ms, at five times | 37-48% | 67-86% |
+| `measure-overload.sh`, `cpu-reads-8000B-500%` | 59-78% | 107-115% |
+| Three rows of 1 MiB, 90% read-only | 46; 20%, with 18 P3 and 2 `LOCK_LOST`, before the last change below | 51-94% in three runs |
+| Two rows of 100 KB through `AsyncTxn.CommitSteps` | 44; 62%, with one P3, at that time | 49-75% in three runs |
+
+The first of the two `cpu-reads` runs failed its recovery check by a ninth second with one sample. On the machine whose pages were mapped, 8 KB had over 100% before and after,
+so the remaining loss is probably the mapping of new pages. An intermediate build once avoided a node for the latency of its disk, which was tmpfs.
+
+The latency rule first spared a class within its first window of 160 transactions, and ignored the values that it read. That left 480 MiB in flight with three rows of 1 MiB.
+The bound in bytes replaced that exception, and also limits the unused part of a window. Counting the sum of read and written bytes cost `gollard` up to a tenth, so the larger counts.
+
+With large reads, the runtime returns and maps again 10,000-35,000 pages a second at a constant heap size. Nothing was tried for that.
 
 ## The targets on one machine
 
@@ -94,6 +112,9 @@ RESULTS
 | Target | 85% | 20 | 100 |
 
 So admitting less misses both targets even at two thirds of the goodput, as [the roofline](one-machine-overload.md#roofline) suggested.
+
+With the rule that was kept, 180,000 a second gave 93,000-95,000 commits. Later builds, which also have other changes to the link and log windows, have 10 to 60 times the marks
+for disks and links. They gave 84,000-87,000 against 88,000-91,000 in alternated runs, and the cause was not isolated.
 
 At 450,000 a second the generators take 13 cores instead of 8, and are 2 s behind their schedule. The nodes get 14.7 cores instead of 19, which alone is 77%.
 The generator's profile is flat: replies 36%, new attempts 15%, the collector 14%. With 16 cores for each side, the nodes committed 70,000 of 90,000, 67,000 of 160,000 and 57,000 of 400,000
