@@ -47,6 +47,16 @@ func TestProbeOfASaturatedDiskExcludesItsQueue(t *testing.T) {
 	})
 }
 
+func TestProbeOfAnIdleDiskExcludesItsSavedCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		transferTime, err := NewScheduler(Caps{MiBPerSecond: 16}).runProbe(1<<20, func(int) error { return nil })
+		require.NoError(t, err)
+		require.InEpsilon(t, time.Second/16, transferTime, 0.02)
+		require.Less(t, time.Since(start), diskshare.MaxProbePause)
+	})
+}
+
 func TestProbeOfASlowDiskDelaysALogSyncByAtMostMaxProbePause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler, start := NewScheduler(Caps{}), time.Now()

@@ -31,6 +31,7 @@ type Probe struct {
 	transferredBytes          int
 	elapsedTime, transferTime time.Duration
 	lastTransferTime          time.Duration
+	lastStepBytes             int
 	// isEven reports that the disk has no time slices, so that further steps would give the same result.
 	isEven bool
 }
@@ -54,7 +55,8 @@ func (p *Probe) GetStepBytes() int {
 // AddStep records the duration of the step that GetStepBytes has returned.
 func (p *Probe) AddStep(duration time.Duration) {
 	if p.hasLatency() {
-		p.transferredBytes += p.GetStepBytes()
+		p.lastStepBytes = p.GetStepBytes()
+		p.transferredBytes += p.lastStepBytes
 		transferTime, last := max(duration-p.latency, 0), p.lastTransferTime
 		p.isEven = last >= minTimedStep && 2*transferTime >= 3*last && transferTime <= 3*last
 		p.elapsedTime, p.transferTime, p.lastTransferTime = p.elapsedTime+duration, p.transferTime+transferTime, transferTime
@@ -67,6 +69,9 @@ func (p *Probe) AddStep(duration time.Duration) {
 func (p *Probe) GetResult() time.Duration {
 	if p.ByteCount == 0 {
 		return p.latency
+	}
+	if p.isEven { // The earlier steps may have used the capacity that an idle volume saves.
+		return p.lastTransferTime * time.Duration(p.ByteCount) / time.Duration(p.lastStepBytes)
 	}
 	return p.transferTime * time.Duration(p.ByteCount) / time.Duration(p.transferredBytes)
 }
