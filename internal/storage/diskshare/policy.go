@@ -43,9 +43,6 @@ const (
 
 	// A weight is the bytes that a class may write per log byte on a saturated disk.
 	minWeight, maxWeight = 1.0 / 16, 16
-	// minCheckpointWeight sizes the pieces of checkpoints that do not lag yet. They must write what the log writes. With a smaller
-	// share, an overload would first run at up to twice the rate that the disk sustains, and then far below it.
-	minCheckpointWeight = 2
 	// copyLag gives a weight of about 1/2: a shard with a replica missing must not wait for the end of an overload.
 	copyLag = 0.7
 
@@ -146,9 +143,6 @@ func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
 		}
 	}
 	delay := max(now-p.startTime-p.unloadedDelay, 0)
-	if p.classes[Checkpoint].expiryTime > now {
-		totalWeight = max(totalWeight, minCheckpointWeight)
-	}
 	p.resizePieces(float64(byteCount), delay, totalWeight)
 	p.meter.addPiece(delay, now)
 	if class == Checkpoint {

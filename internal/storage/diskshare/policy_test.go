@@ -77,7 +77,7 @@ func TestLagEarnsAShareOfADiskThatTheLogSaturates(t *testing.T) {
 		{bytesPerSecond: 100 << 20, logSyncBytes: 1 << 20},
 		{bytesPerSecond: 1 << 40, logSyncBytes: 1 << 20, operationDelay: 10 * time.Millisecond},
 	} {
-		for _, test := range []struct{ lag, logLag, expectedRatio float64 }{{0, 0, minCheckpointWeight}, {1.5, 0, 10.1}, {0, 1.5, 10.1}, {5, 0, maxWeight}} {
+		for _, test := range []struct{ lag, logLag, expectedRatio float64 }{{0, 0, minWeight}, {1, 0, 2}, {0, 1, 2}, {5, 0, maxWeight}} {
 			disk.SetLag(Checkpoint, test.lag)
 			disk.SetLogLag(test.logLag)
 			disk.runFor(time.Second, Checkpoint)
