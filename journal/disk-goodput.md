@@ -17,7 +17,7 @@ Goodput with 16 KB rows swung between 140 and 700 commits a second. Each cell is
 | The first, only above 9 ms | 679 | 598-634 | 8 ms, but 56 senders on a disk that is limited in bytes kept their own queue of 18 ms |
 | Also only if syncs of under 32 KiB are slow | 452 | 449-488 | 8 ms |
 | No shrinking below 8 baselines and 2 MiB | 623 | 617-638 | 7 ms, but one of 56 senders got 8% of its share |
-| The same only for a baseline of 2 ms or more, and up to 60 ms (kept) | 598 | REAL300 | 8 ms |
+| The same only for a baseline of 2 ms or more, and up to 60 ms (kept) | 598 | 544-634, with the weight that the next section rejects | 8 ms |
 
 The cycle p99 on 300 IOPS pays for it: about 350 ms instead of 220 on real processes. Counting each kind of request at the receiver would need no thresholds, and was not tried.
 
@@ -30,9 +30,12 @@ With 400 shards on 24 MiB/s, goodput fell from 7,000 to 1,100 commits a second. 
 |---|---|
 | The first checkpoint of a replica comes at a random part of its interval. Before, replicas that started together deferred theirs for 12 s. | `simulate load search --seed 3006`: 82% to 91% |
 | The weight of checkpoints grows linearly with their lag, or faster. Not kept. | 1 MiB rows: the first closed loops had 60-66 commits a second instead of 64-75, and the overloads 57-60. No gain for seed 3006. |
-| Pending checkpoints get at least two bytes for each of the log (kept). It sizes only pieces, because pauses by that weight would starve compactions. | One hot shard: 86; 97%. 200 rows of 1 KB: 85; 94%. An independent run of an earlier commit had 92; 70% and 78%. |
+| Pending checkpoints get at least two bytes for each of the log (c16cdcc, reverted) | One hot shard kept 86; 97% at 2 and 5 times, where an independent run of an earlier commit had 92; 70%. But see below. |
 
-A burst remains. With 2% of 1 MiB rows on 48 MiB/s, a closed loop had 1,007 commits a second for 4 s, and the overloads 570-590, which is all that the disk can write.
+That weight lowered the sustained rate. With 400 shards on 24 MiB/s and 1,000 IOPS, seconds 30 to 80 of a closed loop had 3,475-3,609 commits a second with it, and 3,739-4,522 without, in one run of each on each of two machines.
+Probably a backlog lets checkpoints share an ingestion and its syncs. A better ratio is not worth a lower rate.
+
+It did not remove the burst either. With 2% of 1 MiB rows on 48 MiB/s, a closed loop had 1,007 commits a second for 4 s, and the overloads 570-590, which is all that the disk can write.
 Probably a checkpoint's dozen syncs each wait for a large log batch, during which no piece earns its share. Carrying that share over was not tried.
 
 ## The sync interval

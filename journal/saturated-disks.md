@@ -30,7 +30,7 @@ On real processes, writes of 450 ms, a frozen disk and a full disk still pass `c
 - **A sync that is pending for a second was taken for a full disk,** on which a scratch file still works. With 1 MiB rows the Raft log's own batches took that long, while the probe showed 30 µs.
   Three of seven runs still avoided a node, two of them for this reason. Only the event log counts now.
 - **The probe delayed cycles on equally slow disks,** by two runs of 150 ms: a simulated p99 of 256 ms instead of 40. It now ends once a step takes twice as long as the one before.
-  The sum of those few steps included the capacity that an idle volume saves, and a disk of 16 MiB/s was avoided only after 6 and 10 s. The last step alone counts now.
+  The sum of those few steps included the capacity that an idle volume saves, and a disk of 16 MiB/s was avoided only after 6 and 10 s. The last step alone counts now, and three runs took 1.6-1.7 s.
 - **A test of round trips failed after the probe messages grew by two bytes.** It fails for 1 or 2 of 24 seeds on either side: one noisy reference held the score at 90% for 0.6 s, which erased most of its sum. Such a tick now undoes less.
 
 ## Commits of 1 to 3 MiB
@@ -46,7 +46,7 @@ A shared pool halved that rate, to 295 MB/s. What remains are copies that outliv
 |---|---|---|---|---|
 | 1 MiB, with the probe | 7 | 3 | 95-1,417 ms | 1.9 GiB |
 | With the pool, and only the event log's stalls | 3 | 0 | 54-462 ms | 1.8 GiB |
-| With all changes of [disk-goodput.md](disk-goodput.md), and other changes of that day | 4 | 0 | 56-184 ms | 1.0 GiB |
+| With all changes of [disk-goodput.md](disk-goodput.md), also the reverted one, and others of that day | 4 | 0 | 56-184 ms | 1.0 GiB |
 | The same with 3 MiB | 4 | 0 | 70-240 ms | 1.1 GiB |
 
 Steal time was 0-21% in the first two rows, and 0-15% in the others. One of three runs with 3 MiB between those builds had 40%: all nodes were avoided in turn, for round trips and flapping, and **one cycle violated P3.**
