@@ -132,3 +132,16 @@ its bystanders at that time. Delaying it at a later, contended key could; that w
 
 `isStalled` takes a transaction for a holder of other rows if it waits for any key but its first. The first key is that of the call, not of the
 lock order. A call with unsorted keys that holds nothing thus counts as a blocked holder. Of 600 such readers of one held row, only about 100 were admitted in the first seconds.
+
+## Noise or loss under contention
+
+Alternated pairs of 6 s against e513714, with five nodes and the generator on six cores, and at most 5% steal time. The old release alone varied by a factor of two between rounds.
+
+| Case | Each pair | Judgment |
+|---|---|---|
+| `orders-4000` | 90, 77, 86, 98, 105, 78, 125, 132% | Noise |
+| `random-order-1000` | 104, 111, 98, 66% | Probably noise |
+| `read-mostly-10000` | 69, 124, 84, 89% | Undecided |
+| `random-order-10000` | 88, 72, 94, 72, 79, 73, 111, 79, 90, 77, 77% | A loss; de0bd97 had 87, 81 and 87% |
+
+In the last case the CPU is the limit, and a commit takes about a quarter more of it. About 490 transactions wait instead of 780, so smaller batches are the likely cause. This was not profiled.

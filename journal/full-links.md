@@ -27,6 +27,9 @@ The figures are single runs of 5-8 s on three cores, which the link's proxy and 
 
 The marks for large values were first counted per event loop. Twenty loops then admitted 70 MB, and a simulated case fell to 82%.
 
+With all changes, goodput at two and five times the capacity was 92, 100% and 93, 85% for 4 KB; 88, 77% and 92, 84% with think time;
+97, 94% for 256 KiB; and 99, 94% and 83, 77% for 1 MiB.
+
 ## Tried and not kept
 
 | Design | Result |
@@ -58,6 +61,7 @@ Many more clients would need a share that the node grants in bytes.
 ## One slow link
 
 Shared cores also hid a link of 100 Mbit/s from the score of its avoided node. Its leaders returned after 9 s, and goodput fell to 23%. Such a node now recovers only by its undiscounted time.
+It then stayed avoided in both runs that found it slow, with at most 2 GiB on a node.
 
 ## Still open
 
