@@ -34,7 +34,8 @@ func Grow(buffer []byte, byteCount int) []byte {
 	if size <= max(cap(buffer), minPooledBytes) {
 		return buffer
 	}
-	grown := append(Allocate(size)[:0], buffer...)
+	grown := Allocate(size)[:len(buffer)]
+	copy(grown, buffer)
 	Release(buffer)
 	return grown
 }
