@@ -17,9 +17,10 @@ Goodput with 16 KB rows swung between 140 and 700 commits a second. Each cell is
 | The first, only above 9 ms | 679 | 598-634 | 8 ms, but 56 senders on a disk that is limited in bytes kept their own queue of 18 ms |
 | Also only if syncs of under 32 KiB are slow | 452 | 449-488 | 8 ms |
 | No shrinking below 8 baselines and 2 MiB | 623 | 617-638 | 7 ms, but one of 56 senders got 8% of its share |
-| The same only for a baseline of 2 ms or more, and up to 60 ms (kept) | 598 | 544-634, with the weight that the next section rejects | 8 ms |
+| The same only for a baseline of 2 ms or more, and up to 60 ms (kept) | 598 | 618-689 | 8 ms |
 
-The cycle p99 on 300 IOPS pays for it: about 350 ms instead of 220 on real processes. Counting each kind of request at the receiver would need no thresholds, and was not tried.
+The cycle p99 on 300 IOPS pays for it: about 350 ms instead of 220 on real processes. A new load also starts slowly, once with 137 commits a second for 12 s. Probably a disk with small windows saves operations, which keeps its baseline under 2 ms.
+Counting each kind of request at the receiver would need no thresholds, and was not tried.
 
 ## Deferred checkpoints
 
@@ -37,6 +38,19 @@ Probably a backlog lets checkpoints share an ingestion and its syncs. A better r
 
 It did not remove the burst either. With 2% of 1 MiB rows on 48 MiB/s, a closed loop had 1,007 commits a second for 4 s, and the overloads 570-590, which is all that the disk can write.
 Probably a checkpoint's dozen syncs each wait for a large log batch, during which no piece earns its share. Carrying that share over was not tried.
+
+## Results
+
+The final build, at 2 and 5 times the rate of the best closed loop before them, with emulated disks. No run had a violation or an election. Steal time was at most 10%.
+
+| Load | Runs | Goodput |
+|---|---|---|
+| 1 MiB on 125 MiB/s | 3 | 89-95% |
+| 3 MiB on 125 MiB/s | 3 | **73-86%:** 16-18 commits a second, where the disk allows 20. System time doubles in those phases, probably because the emulated disk is memory that faults too. |
+| 16 KB on 300 IOPS, after a warm-up of 12 s | 1 | 100; 106% |
+| The same against a closed loop of 4 s | 1 | **75; 76%,** at the same 620 commits a second |
+| 2 KB on 400 shards, 24 MiB/s and 1,000 IOPS | 1 | 85; **52%.** The second phase has 93% of a closed loop that follows it. |
+| Simulated cases from seed 5001 that are limited by disks | 77 | One fails, with **84%:** seed 5091 reaches the log's limit before most replicas checkpoint. |
 
 ## The sync interval
 

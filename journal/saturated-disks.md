@@ -48,5 +48,6 @@ A shared pool halved that rate, to 295 MB/s. What remains are copies that outliv
 | With the pool, and only the event log's stalls | 3 | 0 | 54-462 ms | 1.8 GiB |
 | With all changes of [disk-goodput.md](disk-goodput.md), also the reverted one, and others of that day | 4 | 0 | 56-184 ms | 1.0 GiB |
 | The same with 3 MiB | 4 | 0 | 70-240 ms | 1.1 GiB |
+| The final build, 1 and 3 MiB | 6 | 0 | 60-136 ms | 1.3 GiB |
 
 Steal time was 0-21% in the first two rows, and 0-15% in the others. One of three runs with 3 MiB between those builds had 40%: all nodes were avoided in turn, for round trips and flapping, and **one cycle violated P3.**
