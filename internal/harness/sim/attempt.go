@@ -27,6 +27,8 @@ type step struct {
 	hasCondition bool
 	// onGrant, if set, is called when the lock call has succeeded.
 	onGrant func()
+	// prefersAdds makes a pipelined call add where it could put. A history shows a repeated add, but no repeated put.
+	prefersAdds bool
 }
 
 // attempt is the client side of one transaction attempt.

@@ -36,13 +36,13 @@ func (a *attempt) preparePipelinedCall(call *pb.Call, current *step) {
 	a.bufferedWriteCount = len(a.Writes)
 	for _, lock := range locks {
 		if lock.Mode == model.Exclusive && a.findWrite(lock.Key) == nil {
-			call.Steps, a.primaryKey = append(call.Steps, a.addWriteStep(lock.Key)), lock.Key
+			call.Steps, a.primaryKey = append(call.Steps, a.addWriteStep(lock.Key, current.prefersAdds)), lock.Key
 		}
 	}
 }
 
-func (a *attempt) addWriteStep(key string) *pb.Step {
-	if !a.mayHaveLargeValue(key) && a.random.drawBool(50) {
+func (a *attempt) addWriteStep(key string, prefersAdd bool) *pb.Step {
+	if !a.mayHaveLargeValue(key) && (prefersAdd || a.random.drawBool(50)) {
 		a.Writes, a.pipeline.deltas[key] = append(a.Writes, model.Write{Key: key}), a.rows.nextInstant()<<deltaShift
 		return &pb.Step{Kind: pb.StepKind_STEP_KIND_ADD, Key: []byte(key), Delta: a.pipeline.deltas[key]}
 	}

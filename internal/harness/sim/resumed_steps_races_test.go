@@ -47,7 +47,7 @@ func runCommitDuringClaim(s *script) {
 	caller := s.beginHolding(0, exclusive, "{0}a")
 	request, claim := s.withholdMessages(coordinatorNode, 4, "CommitRequest"), s.withholdMessages(resumeNode, 4, claimText)
 	decision := s.withholdMessages(4, 1, "wire.Decision ")
-	caller.commitSteps("{3}b")
+	caller.addSteps(step{operation: pb.Operation_OPERATION_COMMIT_STEPS, keys: []string{"{3}b"}, prefersAdds: true})
 	request.waitForMessages(1)
 	caller.resumeOn(s.getNode(resumeNode))
 	claim.waitForMessages(1)
