@@ -113,3 +113,16 @@ Both runs had seed 8765, 500,000 rows, and an 8-core machine of their own. Twent
 | 28.5 | Node 1 takes over shard 0, by a handover from node 2. |
 
 The handover was not the cause. The shards [waited for credit](blocked-backlogs.md) before they could open.
+
+## Both hours at fc5f01b
+
+Each had seed 8765 and an 8-core machine of its own. Both ran once.
+
+**With small rows it passes,** with 390 faults, 15,700,368 commits and a correct final read of 12.2 million rows. Steal time averaged 2.5%, and reached 12% in one minute.
+The longest cycle that no fault affected took 666 ms. Clients fared worse than in the third run, and the cause was not examined. The hosts differ too.
+
+| | bd65637 | fc5f01b |
+|---|---|---|
+| Transaction p99; maximum | 7.0 s; 18 s | 37 s; 123 s |
+| `UNAVAILABLE`, all during faults | 0 | 20,533 |
+| `LOCK_LOST` | 80,778 | 97,849 |
