@@ -126,3 +126,15 @@ The longest cycle that no fault affected took 666 ms. Clients fared worse than i
 | Transaction p99; maximum | 7.0 s; 18 s | 37 s; 123 s |
 | `UNAVAILABLE`, all during faults | 0 | 20,533 |
 | `LOCK_LOST` | 80,778 | 97,849 |
+
+**With 1 KB rows and slow nodes it fails P3 eight times,** with 282 faults and 15,618,126 commits. No other promise is violated, nothing is unverified, and the final read of 4.0 million rows is correct.
+No shard stayed closed after a heal. Steal time averaged 2.6%, and reached 20% in two minutes.
+
+| Cycles | Sampled lifetimes | Circumstances |
+|---|---|---|
+| 6 | 2.0-2.5 s | A corrupted disk on node 3 and a kill of node 4, with 28-37% steal time in each of those seconds |
+| 1 | 2.06 s | It closed 0.5 s after a node's CPU was starved, which is [avoided too late](blocked-backlogs.md#not-fixed). |
+| 1 | 5.0 s | It closed 58 ms before all nodes were killed for 5.3 s. Why `verify` does not excuse that time was not examined. |
+
+In the last third, outages came faster than their backlogs drained. Up to 259,000 transactions were open, and their p99 was 138 s, against 10 s at a912342.
+200,253 attempts ended as `OVERLOADED` (29 before), and 145,336 as `LOCK_LOST` (40,039 before). Whether the steal time or a change since then caused that is not known.
