@@ -2,6 +2,7 @@
 
 Seven 8-core servers with default settings, disks capped at 125 MiB/s and 3,000 IOPS, 10 million loaded rows, and `gollard` with 1 KB rows.
 The required result is ten minutes at each of 0.5, 1, 2 and 5 times capacity without a violation, an election or a `LOCK_LOST`, and 85% of the best goodput. **It does not hold yet.**
+[performance.md](../docs/performance.md#overload) has the latest run at each rate. [The last section](#with-a-larger-cache-and-quotas) has those between them and the first ones below.
 
 ## Runs
 
@@ -58,3 +59,33 @@ So the next steps are a default cache that follows the machine's memory, and one
 
 The target is 200 ms. In the ten-minute run, a probe of 300 two-row transactions a second had 0.75-1.5 s, and commit calls 540-610 ms. One node's groups of checkpoints took 1 to 1.6 s, because the value collector waited for reads.
 Its log swung between 520 and 660 MB, around the size at which debt begins, so its writers stopped and started. 0ffed8c, which spreads those checkpoints, came after that run.
+
+## With a larger cache and quotas
+
+The default row cache is now an eighth of the memory, 4 GiB here. Reads fell from 1,000 operations a second to 5-40 on a new store, and to 110-620 on one whose value collector runs.
+[noisy-machines.md](noisy-machines.md#three-delays-that-were-not-queues) has three further changes. One sync for all event logs was not built.
+
+| Commit | Offered | Length | Commits a second | Result |
+|---|---|---|---|---|
+| bbaae7f | 170,000 | Stopped after 4 minutes | 58,000-68,000 | Nodes were avoided for `disk-latency`, which [the disk probe](saturated-disks.md) ended. |
+| 59e5559 | 170,000 | Stopped after 2 and 8 minutes | 36,000-84,000 | Three avoidances for `cpu`, probably because the heaps had outgrown their 4 GiB of huge pages; that region is now a quarter of the memory. |
+| c8b6bd6 | 170,000 | 10 minutes | 68,000-73,000 at first; 48,000-65,000 after minute 7 | One avoidance for `cpu`, after 1.3 s of late loops without a found cause. The move [left a lock behind for good](moved-transactions.md). Not verified. |
+| 393c020 | 130,000 | 10 minutes | 59,000-73,000 | No election. The nodes counted 3 cycles over 2 s, all in the write-back below. Not verified. |
+
+### A stall after ten minutes
+
+Three runs had 91 to 418 cycles of over a second within one interval, each 560-600 s into its load. In one that was examined, pins on several nodes got no answer for 1.6 s.
+Wrong guesses: *a timer of the product*, and *the scrub*. Sampling `/proc/meminfo` showed 150 MB of dirty pages, which the kernels of all sampled machines wrote at once, in 1.3 s.
+They were the programs that had been copied to the machines for the run, and had reached the age for write-back. With a `sync` before the start, the same load had no cycle over 1 s.
+
+The run at 35,000 was not repeated, so its six violations stand. A stall of 1.6 s gives cycles of 2.2 s because the last pins are longer, and a release waited about 550 ms after the abort.
+
+### What the changes cost
+
+Three alternated pairs on one 32-core machine with five nodes, de0bd97 against c461e66. The causes were not separated; the larger `GOMAXPROCS` had a similar cost in [an earlier trial](one-machine-overload.md#designs-tried).
+
+| Load | Before | After |
+|---|---|---|
+| `gollard` with small rows at 120,000 a second: CPU per commit; commit p99 | 161-167 µs; 19, 20, 39 ms | 168-169 µs; 24, 25, 30 ms |
+| `hot-account --pipeline --clients 1000`, commits a second | 49,000; 58,000; 59,000 | 49,000; 52,000; 52,000 |
+| The same with 100 clients and 8 KB | 1,690-1,700 | 1,660-1,700 |
