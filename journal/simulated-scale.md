@@ -37,24 +37,60 @@ The 150-node row had the next row's change too. The pacing of notices gained lit
 | 1,000, half, 230 µs | 3 | Partition, slow nodes | | **The same** |
 | 150, 300 txn/s per shard, 125 µs; before the last three changes | 3 | Partition, slow nodes | **1,153 ms,** with the slow nodes | Passes |
 
-**No run on 1,000 nodes has passed all four faults.** Wrong guess: *the timeline shows a healthy run.* It omits a cycle that ends in a later second than it closed, and had none over 923 ms in the second row.
+Those runs precede the next section. Wrong guess: *the timeline shows a healthy run.* It omits a cycle that ends in a later second than it closed, and had none over 923 ms in the second row.
 
-## What still fails
+## The burst at a new leader
 
-At the full rate, the nodes became slow 7 s after the heal, while the backlog still kept every leader saturated. The violations fall in the next 10 s, and the longest phase of 38 was
-the decision. The three P9 examples, and two of the three P3 examples, involve shard 371, whose leader had a queue of 480-730 ms for three seconds. The third involves a node that led two shards.
-The others were not examined. The probable cause is the one that the slower machines show plainly.
+At the full rate, the nodes became slow 7 s after the heal, while the backlog still kept every leader saturated. Most violations that were examined involved shard 371, whose new leader
+had a queue of 480-730 ms for three seconds. Up to 1,000 coordinators each sent it a query, a claim or a repeated request within a moment. At half the rate and 230 µs the next election followed, without end.
 
-At half the rate and 230 µs, both runs failed after the slow nodes, and were stopped before `verify`. When a shard with a backlog changes its leader, up to 1,000 coordinators
-each send a query, a claim or a repeated request within a moment. That is about 4,000 packets, or 900 ms on such a machine, so the next election follows. About two shards
-were still in that loop 25 s after the load. At 125 µs the same burst leaves a queue of 330-730 ms, against an election timeout of 500 ms. At 400 µs the heal alone starts the loop.
-Real clients connect to at most 512 nodes, which halves the burst, but real machines differ by a factor of two.
+Wrong guess: *1,000 coordinators are inherent, so the announcement must be spread or the election timeout extended.* Most transactions of a shard begin on its leader. Clients created the
+fan-in, by moving that node's backlog to random nodes. Each of those had its own admission window, so the backlog also started at once, and no two requests shared a packet.
+The same happened to new transactions during a partition. The effect needs no load on other shards: 1,000 nodes with 40 shards show it in 4 minutes.
 
-Not tried: spreading the announcement of a new leader over the election timeout; moving a node's delayed transactions to few nodes instead of random ones;
-and letting a leader's known queue delay extend its followers' timeout.
+| | Cause | Change |
+|---|---|---|
+| A | Random targets | All clients choose among the 16 usable nodes that follow the origin on a hash ring. |
+| B | A queue of over 150 ms ends the lease. Each redirect then caused a search, and the repetition of all requests. | Above 16 nodes, the leader defers messages and keeps its routes. |
+| C | A redirected coordinator cost the successor a query and two answers. | It waits 600 ms for the announcement. |
+| D | Each waiting coordinator sent its isolation check to its last sender, the late leader: 300-400 a second. | It asks the next node of the list first. |
 
-A node that must lead two shards at this load is saturated, and admission cannot relieve it, because each of hundreds of coordinators has its own window.
-That happened when a partition followed the slow nodes at once, while those were still avoided.
+Each row is one run with 40 shards, a partition, and then 10 slow nodes, which are a quarter of the leaders. Queues were sampled every 250 ms. The rows differ in other commits too, and so in their random draws.
+
+| Rate, packet cost | Changes | Longest queue, ms; samples over 80 | Longest unaffected cycle, ms | Result |
+|---|---|---|---|---|
+| Full, 125 µs | None | 199; 11 | **2,511** | **P3** |
+| | A | 176; 3 | 1,090 | Passes |
+| | B, C, D | 151; 5 | 1,596 | Passes |
+| | A, B, C and a first form of D | under 80 | 1,435 | Passes |
+| Half, 230 µs | All | 144; 2 | 1,287 | Passes |
+| Quarter, 400 µs | A | 108; 2 | 1,164 | **The oracle found a cycle of 2 s;** `verify` passes |
+| | All | under 80 | 1,593 | Passes |
+
+B, C and D were not measured singly, and the longest cycle does not separate the variants: it mostly waits for the 1.5-1.8 s until a slow node is avoided. The cycle in the sixth row began as the nodes became slow.
+Why `verify` gave it less than the oracle was not examined. B was first used at any size. On five nodes, it lengthened cycles after a slow leader's move in two of five seeds, from 0.6-0.7 s to 1.5-2.1 s.
+
+**With A, B and C, 1,000 nodes pass all four faults at the full rate** (seed 1, one run): 4.44 million commits, 46,499 victims, and nothing unverified. The longest queue was 114 ms.
+
+| Phase | Commits/s | Cycles: p50 / p99 / max, ms |
+|---|---|---|
+| No fault | 114,688 | 15 / 49 / 117 |
+| Power loss | 121,163 | 16 / 142 / 266 |
+| Pause | 120,277 | 16 / 57 / 160 |
+| Partition | 32,753 | 12 / 921 / 4,013, excused |
+| The next 7 s | 138,969 | 59 / 410 / 1,039 |
+| Slow nodes | 150,812 | 24 / 312 / 1,039 |
+
+`verify` gives 1,259 ms for the longest unaffected cycle. So the rehearsal's limit of 1 s is not met here.
+A second run (seed 2, all four changes) was stopped for lack of time after 4 s of the slow nodes, without `verify`. The oracle had found nothing, and the longest queue was 117 ms.
+
+The cost: the rate during the partition was 38,140 in the earlier run, whose load had run for only 2 s. Whether A causes that loss is open; with 40 shards, the rate was 3,482 and 3,733 without it, and 2,432 and 3,560 with it.
+A third of the open transactions end as `LOCK_LOST` in the partition. With 40 shards 42% did before the changes and 39% after them.
+
+Not tried, because no queue came near the election timeout any more: spreading announcements, and extending a follower's timeout by its leader's queue delay.
+The waiters of one row can still have 400 coordinators. A node that leads two shards stays saturated, and moves neither to a follower that has become idle.
+
+A run is limited by cache and TLB misses. Transparent huge pages (`madvise` on the heap, in a temporary patch) cut its first simulated second from 59 to 37 s.
 
 ## Targets
 
