@@ -160,3 +160,13 @@ func TestDiskThatStallsInTimeSlicesIsTheBottleneckAndKeepsLargePieces(t *testing
 	require.True(t, disk.IsBottleneck())
 	require.Equal(t, maxPieceBytes, disk.GetPieceBytes(Checkpoint))
 }
+
+func TestFourthConsecutiveStallHalvesThePiece(t *testing.T) {
+	disk := testDisk{bytesPerSecond: 1 << 30}
+	disk.runFor(time.Second, Checkpoint)
+	disk.operationDelay = 100 * time.Millisecond
+	for _, expectedBytes := range []int{maxPieceBytes, maxPieceBytes, maxPieceBytes, maxPieceBytes / 2} {
+		disk.runFor(time.Millisecond, Checkpoint)
+		require.Equal(t, expectedBytes, disk.GetPieceBytes(Checkpoint))
+	}
+}
