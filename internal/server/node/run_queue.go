@@ -21,17 +21,18 @@ const (
 )
 
 // runQueueMeter measures how long this process waits for a CPU, in the kernel's run queue and in a hypervisor's.
-// Late timers show little of that, because
-// Linux prefers a thread that has just woken. The result is always 0 on a system without scheduler statistics.
+// Late timers show little of that, because Linux prefers a thread that has just woken.
+// The result is always 0 on a system without scheduler statistics.
 type runQueueMeter struct {
-	sliceWait, wakeUpWait, stealWait atomic.Int64
+	wait atomic.Pointer[health.RunQueueWait] // nil before the first sample
 }
 
 // getWait implements health.Options.GetRunQueueWait.
 func (m *runQueueMeter) getWait() health.RunQueueWait {
-	return health.RunQueueWait{
-		PerSlice: time.Duration(m.sliceWait.Load()), PerWakeUp: time.Duration(m.wakeUpWait.Load()), Steal: time.Duration(m.stealWait.Load()),
+	if wait := m.wait.Load(); wait != nil {
+		return *wait
 	}
+	return health.RunQueueWait{}
 }
 
 func (m *runQueueMeter) run(ctx context.Context) {
@@ -47,9 +48,9 @@ func (m *runQueueMeter) run(ctx context.Context) {
 		if current := readThreadTimes(threadDirectory); current.run > 0 {
 			currentHost := readHostTimes()
 			stealWait := computeRunQueueWait(previousHost, currentHost) // A hypervisor takes a core for whole slices, and does not count them.
-			m.stealWait.Store(int64(stealWait))
-			m.sliceWait.Store(int64(computeRunQueueWait(previous, current) + stealWait))
-			m.wakeUpWait.Store(int64(computeWakeUpWait(previous, current) + stealWait))
+			m.wait.Store(&health.RunQueueWait{
+				PerSlice: computeRunQueueWait(previous, current) + stealWait, PerWakeUp: computeWakeUpWait(previous, current) + stealWait, Steal: stealWait,
+			})
 			previous, previousHost = current, currentHost
 		}
 	}
