@@ -95,3 +95,18 @@ func TestEitherIdentityFileRestoresTheOther(t *testing.T) {
 		require.Equal(t, expected, readAfterRestart(name))
 	}
 }
+
+func TestEarlierFormatsAreUpgradedToFormat4(t *testing.T) {
+	for version := 1; version <= 3; version++ {
+		directory, cluster := &dataDirectory{path: t.TempDir()}, config.New(nil, 4)
+		require.NoError(t, directory.saveIdentity(identity{version, cluster.ClusterID, 1, 4, cluster.InitialNodeCount, ""}))
+		directory, err := openDataDirectory(directory.path, cluster, 1)
+		require.NoError(t, err)
+		require.NoError(t, directory.close())
+		for _, name := range []string{IdentityFileName, identityBackupName} {
+			content, err := os.ReadFile(directory.getPath(name))
+			require.NoError(t, err)
+			require.Contains(t, string(content), `"format_version":4`)
+		}
+	}
+}
