@@ -37,6 +37,9 @@ type Cluster struct {
 	Timers   Timers   `yaml:"timers"`
 	Limits   Limits   `yaml:"limits"`
 	Detector Detector `yaml:"detector"`
+
+	// isInitialNodeCountGuessed means that InitialNodeCount was derived from a node list that has been revised.
+	isInitialNodeCountGuessed bool
 }
 
 // Node lists the host:port addresses of one node.

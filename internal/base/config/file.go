@@ -79,8 +79,18 @@ func (c *Cluster) applyDerivedDefaults() {
 		}
 	}
 	if c.InitialNodeCount == 0 && !hasGaps {
-		c.InitialNodeCount = len(c.Nodes)
+		c.InitialNodeCount, c.isInitialNodeCountGuessed = len(c.Nodes), c.Revision > 0
 	}
+}
+
+// LoadWithPlacement is Load for callers that depend on InitialNodeCount. With a wrong value, they would expect shards on other nodes.
+func LoadWithPlacement(path string) (*Cluster, error) {
+	cluster, err := Load(path)
+	if err == nil && cluster.isInitialNodeCountGuessed {
+		return nil, fmt.Errorf("%s: initial_nodes is missing, and revision is %d; set it to the number of nodes with which "+
+			"the cluster was created, as in identity.json of the oldest node's data directory", path, cluster.Revision)
+	}
+	return cluster, err
 }
 
 // Save validates the configuration and atomically replaces the file at path.

@@ -129,3 +129,12 @@ func setMappingValue(mapping, key, value *yaml.Node) {
 	}
 	mapping.Content = append(mapping.Content, key, value)
 }
+
+// ListNodeIDs returns the IDs of Nodes, in their order.
+func (c *Cluster) ListNodeIDs() []model.NodeID {
+	ids := make([]model.NodeID, len(c.Nodes))
+	for index, node := range c.Nodes {
+		ids[index] = node.ID
+	}
+	return ids
+}

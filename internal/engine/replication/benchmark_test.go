@@ -60,6 +60,7 @@ func newLockstepCluster(b *testing.B) *lockstepCluster {
 			},
 		})
 		require.NoError(b, err)
+		createAllShards(host)
 		c.hosts = append(c.hosts, host)
 	}
 	for range 1000 {

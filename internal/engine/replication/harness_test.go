@@ -53,6 +53,7 @@ type testCluster struct {
 	lossRate        float64
 	duplicationRate float64
 	isLoadStopped   bool
+	skipsCreation   bool                          // otherwise, an operator requests the creation of all shards after each start
 	laneDelays      [wire.LaneCount]time.Duration // added to networkDelay
 	sentBytes       int
 	// bulkByteDelay is the transfer time of each byte on wire.LaneBulk, and bulkFrameSizes has the frames there.
@@ -206,6 +207,9 @@ func (n *testNode) start() {
 	})
 	require.NoError(c.t, err)
 	n.host = host
+	if !c.skipsCreation {
+		createAllShards(host)
+	}
 	n.health = health.StartAgent(health.Options{
 		Context: n.context, Cluster: c.config, RaftLogSyncs: host.GetSyncTimer(), EventLogSyncs: new(health.SyncTimer), ListRaftPeers: host.ListPeers,
 		GetLogBytes: host.options.Log.GetSyncedBytes, WriteScratchFile: func(_ int, done func()) { n.scheduleDiskCallback(done) },

@@ -38,6 +38,8 @@ type Host struct {
 	gossip    registryGossip
 	// rebuildCursor is the index in replicas.open of the last replica that could start a target search.
 	rebuildCursor int
+	// hasLoggedUncreated limits the warning about ErrNotCreated to one.
+	hasLoggedUncreated bool
 
 	decoder codec.Codec
 	inbound raftMessage
@@ -236,6 +238,7 @@ func (h *Host) runTick() {
 	h.startHandovers()
 	h.snapshots.runTick()
 	h.gossip.runTick()
+	h.logUncreatedShards()
 }
 
 func (h *Host) startHandovers() {

@@ -40,6 +40,8 @@ type recovery struct {
 	completionSync uint64
 	// creationTick is the first tick at which the replica may join an empty group.
 	creationTick int
+	// mayCreate is set by Host.CreateShard. isUncreated means that only the lack of it keeps the group from starting empty.
+	mayCreate, isUncreated bool
 	// isRefused means that the last survey showed a possible loss of commits. Reports are not simultaneous,
 	// so a new group can look like that briefly; refusedTicks counts how long it has lasted.
 	isRefused    bool
@@ -127,6 +129,7 @@ func (r *recovery) logTokenMismatch(token *restartToken) {
 }
 
 func (r *recovery) evaluateReports() {
+	r.isUncreated = false
 	if r.phase == recoveryComplete || !r.witnesses.isRoundComplete(r.override) {
 		return
 	}
@@ -148,7 +151,9 @@ func (r *recovery) evaluateReports() {
 		r.checkCatchUp()
 	case r.env.isSuspended(), reports.isEmpty() && r.env.tickCount < r.creationTick:
 	case reports.isEmpty() && !r.log.state.history.isSet():
-		r.history.proposeHistory()
+		if r.isUncreated = !r.mayCreate && !mayLoseCommits; !r.isUncreated {
+			r.history.proposeHistory()
+		}
 	default:
 		if mayLoseCommits {
 			r.env.context.Logger.Warn("accepted a loss of data; acknowledged commits may be undone",

@@ -33,6 +33,8 @@ type Stats struct {
 	CriticalReplicas   uint64 `json:"critical_replicas"`  // see ReplicaStatus.IsCritical
 	// ConflictingReplicas counts the DataLostReplicas that have ReplicaStatus.ConflictingNodes. A suspended node without replicas counts as one of each.
 	ConflictingReplicas uint64 `json:"conflicting_replicas"`
+	// UncreatedReplicas wait for Host.CreateShard, or for a member with the shard's data.
+	UncreatedReplicas uint64 `json:"uncreated_replicas"`
 }
 
 func (s *Stats) listFields() []*uint64 {
@@ -41,7 +43,7 @@ func (s *Stats) listFields() []*uint64 {
 		&s.MessagesSent, &s.Syncs, &s.Checkpoints, &s.SnapshotsSent, &s.SnapshotBytesSent, &s.SnapshotsInstalled,
 		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops,
 		&s.DamagedReplicas, &s.DataLostReplicas, &s.RebuildsStarted, &s.CriticalReplicas, &s.ConflictingReplicas,
-		&s.RestartTokensIssued, &s.RestartTokensUsed, &s.RestartTokenMismatches,
+		&s.RestartTokensIssued, &s.RestartTokensUsed, &s.RestartTokenMismatches, &s.UncreatedReplicas,
 	}
 }
 
@@ -87,6 +89,7 @@ func (h *Host) GetStats() Stats {
 		incrementIf(isDamaged(r), &stats.DamagedReplicas)
 		incrementIf(isDataLost(r), &stats.DataLostReplicas)
 		incrementIf(listConflictingNodes(r) != nil, &stats.ConflictingReplicas)
+		incrementIf(r.recovery.isUncreated, &stats.UncreatedReplicas)
 		incrementIf(isCritical(r), &stats.CriticalReplicas)
 	}
 	return stats

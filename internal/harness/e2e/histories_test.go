@@ -21,9 +21,15 @@ import (
 
 const detachedSuffix = ".original"
 
-// detachVolumes leaves the nodes stopped, without their data and without the evidence beside the configuration.
-// A file in place of that directory fails writes as a read-only mount does, even for root.
+// detachVolumes is removeVolumes, after which the next start creates a second history, as a mistaken operator would.
 func (f *fixture) detachVolumes(t *testing.T) {
+	f.removeVolumes(t)
+	require.NoError(t, f.RequestCreation())
+}
+
+// removeVolumes leaves the nodes stopped, without their data and without the evidence beside the configuration.
+// A file in place of that directory fails writes as a read-only mount does, even for root.
+func (f *fixture) removeVolumes(t *testing.T) {
 	for _, id := range f.ListNodeIDs() {
 		require.NoError(t, os.Rename(f.GetNodeDirectory(id), f.GetNodeDirectory(id)+detachedSuffix))
 	}

@@ -64,6 +64,10 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	if err != nil {
 		panic(err)
 	}
+	// The operator repeats the creation after each start, so only the witnesses keep a shard from starting empty again.
+	for _, shard := range l.engine.Replication().ListUncreatedShards() {
+		l.engine.Replication().CreateShard(shard)
+	}
 	l.scheduler = scheduler.New(l.context, loopDriver{l}, loopDriver{l})
 	l.wakeUp()
 	return l

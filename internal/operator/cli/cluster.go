@@ -6,7 +6,7 @@ func init() { registerCommand(newClusterCommand) }
 
 func newClusterCommand() *cobra.Command {
 	return newCommandGroup("cluster", "Run a local cluster, prepare one for several machines, or change its nodes",
-		newClusterUpCommand(), newClusterInitCommand(), newIssueCertificateCommand(), newClusterCheckCommand(),
+		newClusterUpCommand(), newClusterInitCommand(), newCreateCommand(), newIssueCertificateCommand(), newClusterCheckCommand(),
 		newAddNodeCommand(), newDrainCommand(), newRemoveNodeCommand(), newReplaceNodeCommand(),
 		newRebalanceCommand(), newWaitCommand(), newCheckStopCommand())
 }

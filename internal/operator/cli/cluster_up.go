@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/operator/localcluster"
 )
 
@@ -55,11 +56,12 @@ func runClusterUp(command *cobra.Command, options localcluster.Options) (err err
 	return nil
 }
 
-// startUntilReady keeps the nodes of an unfinished restore running, so that it can be repeated.
+// startUntilReady keeps the nodes of an unfinished restore running, so that it can be repeated,
+// and those of an existing cluster.yaml without data, so that an operator can create its shards.
 func startUntilReady(command *cobra.Command, cluster *localcluster.Cluster) error {
 	const pollInterval = 200 * time.Millisecond
 	err := cluster.StartAllNodes(command.Context())
-	if !errors.Is(err, localcluster.ErrRestoreIncomplete) {
+	if !errors.Is(err, localcluster.ErrRestoreIncomplete) && !errors.Is(err, replication.ErrNotCreated) {
 		return err
 	}
 	command.PrintErrf("waiting: %v, with --config %s\n", err, cluster.ConfigPath)

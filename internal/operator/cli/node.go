@@ -57,7 +57,7 @@ other nodes and exit. The node list is reloaded when FILE changes, or on SIGHUP.
 // completeOptions loads the configuration and checks the flags against it.
 func (f *nodeFlags) completeOptions() (err error) {
 	options := &f.options
-	if options.Cluster, err = config.Load(options.ConfigPath); err != nil {
+	if options.Cluster, err = config.LoadWithPlacement(options.ConfigPath); err != nil {
 		return err
 	}
 	switch {

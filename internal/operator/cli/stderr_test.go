@@ -46,6 +46,7 @@ func TestNodeServesAndExitsWithUnusableStderr(t *testing.T) {
 			node := cluster.NewCommand("node", "--config", cluster.ConfigPath, "--id", "1", "--data-dir", cluster.GetNodeDirectory(1))
 			node.Stderr = openUnreadPipe(t, isClosed)
 			require.NoError(t, node.Start())
+			require.NoError(t, cluster.WaitUntilReady(t.Context()))
 			context.AfterFunc(ctx, func() { _ = node.Process.Kill() })
 
 			store, err := client.Connect(ctx, client.Options{Addresses: cluster.Config.ListClientAddresses(), NodeTimeout: time.Minute})

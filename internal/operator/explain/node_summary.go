@@ -59,6 +59,8 @@ func getNodeState(node *admin.NodeStatus, isRecovering, isOverloaded bool) strin
 		return "history-conflict"
 	case node.Replication.DataLostReplicas > 0:
 		return "data-lost"
+	case node.Replication.UncreatedReplicas > 0:
+		return "not-created"
 	case node.Replication.DamagedReplicas > 0:
 		return "damaged"
 	case node.IsDraining:

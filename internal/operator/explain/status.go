@@ -158,6 +158,9 @@ func (s *Status) addDataLostShards(results []nodeResult[admin.NodeReport]) {
 	if len(shards) > 0 {
 		s.Problems = append(s.Problems, fmt.Sprintf("stopped shards: %s: %v", formatRanges(s.DataLostShards), total.GetStopCause()))
 	}
+	if total.UncreatedReplicas > 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf("shards are not created: %v", replication.ErrNotCreated))
+	}
 }
 
 // FormatSummary returns the health and the number of serving shards in one line.

@@ -130,13 +130,7 @@ func (c *Cluster) releaseResources() (err error) {
 }
 
 // ListNodeIDs returns the IDs of all configured nodes.
-func (c *Cluster) ListNodeIDs() []model.NodeID {
-	ids := make([]model.NodeID, len(c.Config.Nodes))
-	for index, node := range c.Config.Nodes {
-		ids[index] = node.ID
-	}
-	return ids
-}
+func (c *Cluster) ListNodeIDs() []model.NodeID { return c.Config.ListNodeIDs() }
 
 // GetNodeDirectory returns the data directory of node id.
 func (c *Cluster) GetNodeDirectory(id model.NodeID) string {

@@ -86,6 +86,9 @@ func (c *Cluster) createConfig() (err error) {
 			return err
 		}
 	}
+	if err := c.RequestCreation(); err != nil {
+		return err
+	}
 	return c.Config.Save(c.ConfigPath)
 }
 

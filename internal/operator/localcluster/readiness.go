@@ -43,7 +43,7 @@ func (c *Cluster) pollReadiness(ctx context.Context, exitCount int) error {
 		}
 		err := c.checkReadiness(ctx, client)
 		if err == nil || errors.Is(err, ErrRestoreIncomplete) || errors.Is(err, replication.ErrDataLost) ||
-			errors.Is(err, replication.ErrHistoryConflict) {
+			errors.Is(err, replication.ErrHistoryConflict) || errors.Is(err, replication.ErrNotCreated) {
 			return err
 		}
 		if reason == nil || ctx.Err() == nil {
@@ -59,6 +59,9 @@ func (c *Cluster) pollReadiness(ctx context.Context, exitCount int) error {
 
 // checkReadiness returns a reason why the cluster is not ready.
 func (c *Cluster) checkReadiness(ctx context.Context, client *admin.Client) error {
+	if err := c.continueCreation(ctx, client); err != nil {
+		return err
+	}
 	var recoveryError, restoreError error
 	isServed := make([]bool, c.Config.ShardCount)
 	for _, id := range c.ListNodeIDs() {
@@ -71,6 +74,9 @@ func (c *Cluster) checkReadiness(ctx context.Context, client *admin.Client) erro
 		}
 		if stoppedCount := status.Replication.DataLostReplicas; stoppedCount > 0 {
 			return fmt.Errorf("node %d has %d stopped shards: %w", id, stoppedCount, status.Replication.GetStopCause())
+		}
+		if status.Replication.UncreatedReplicas > 0 {
+			return fmt.Errorf("node %d: %w", id, replication.ErrNotCreated)
 		}
 		if status.RecoveringReplicas > 0 {
 			recoveryError = fmt.Errorf("node %d has %d recovering replicas", id, status.RecoveringReplicas)

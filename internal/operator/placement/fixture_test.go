@@ -56,7 +56,8 @@ func startFixture(t *testing.T, nodeCount int, edits ...func(*config.Cluster)) *
 	for _, id := range f.ListNodeIDs() {
 		f.deployNode(id)
 	}
-	f.operate("wait")
+	f.operate("create")
+	require.NoError(t, f.WaitUntilReady(t.Context()))
 	return f
 }
 

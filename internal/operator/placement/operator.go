@@ -43,7 +43,7 @@ type Operator struct {
 
 // NewOperator loads the configuration and the operator certificate. The caller must call Close.
 func NewOperator(options Options) (*Operator, error) {
-	cluster, err := config.Load(options.ConfigPath)
+	cluster, err := config.LoadWithPlacement(options.ConfigPath)
 	if err != nil {
 		return nil, err
 	}

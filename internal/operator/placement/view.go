@@ -83,6 +83,9 @@ func (v *View) checkCompatibility() error {
 		case reported.ClusterID != v.cluster.ClusterID || reported.Node != node.ID:
 			return fmt.Errorf("%s is node %d of cluster %q, expected node %d of cluster %q",
 				node.AdminAddress, reported.Node, reported.ClusterID, node.ID, v.cluster.ClusterID)
+		case reported.InitialNodeCount != v.cluster.InitialNodeCount && reported.InitialNodeCount != 0: // earlier releases report none
+			return fmt.Errorf("the configuration has initial_nodes %d, but node %d has %d; it must be the number of nodes "+
+				"with which the cluster was created", v.cluster.InitialNodeCount, node.ID, reported.InitialNodeCount)
 		case reported.Revision > v.cluster.Revision:
 			return fmt.Errorf("the configuration has revision %d, but node %d has revision %d; use a copy of that node's file",
 				v.cluster.Revision, node.ID, reported.Revision)
@@ -130,6 +133,11 @@ func (v *View) checkShards(problem string, hasProblem func(*shardView) bool) err
 }
 
 func (v *View) checkLeaders() error {
+	for _, node := range v.nodes {
+		if node.placement.HasUncreatedShards {
+			return fmt.Errorf("node %d: %w", node.ID, replication.ErrNotCreated)
+		}
+	}
 	return v.checkShards("have no leader", func(shard *shardView) bool { return shard.Leader == 0 })
 }
 

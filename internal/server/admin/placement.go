@@ -22,12 +22,14 @@ const (
 type NodePlacement struct {
 	ClusterID           string                      `json:"cluster_id"`
 	Node                model.NodeID                `json:"node"`
+	InitialNodeCount    int                         `json:"initial_nodes"`
 	Version             string                      `json:"version"`
 	Revision            uint64                      `json:"revision"`
 	NodeListDigest      string                      `json:"node_list_digest"`
 	IsConfigOutdated    bool                        `json:"config_outdated"`
 	IsDraining          bool                        `json:"draining"`
 	HasHistoryConflict  bool                        `json:"history_conflict"`
+	HasUncreatedShards  bool                        `json:"uncreated_shards"`
 	ServingShards       []model.ShardID             `json:"serving_shards"`
 	RestoringShardCount uint64                      `json:"restoring_shard_count"`
 	Replicas            []replication.ReplicaStatus `json:"replicas"`
@@ -71,10 +73,10 @@ func (s *Server) getPlacement(request *http.Request) (*NodePlacement, error) {
 	replicas, err := s.listReplicas(request)
 	cluster := s.node.GetCluster()
 	return &NodePlacement{
-		ClusterID: cluster.ClusterID, Node: status.Node, Version: version.Get(),
+		ClusterID: cluster.ClusterID, Node: status.Node, InitialNodeCount: cluster.InitialNodeCount, Version: version.Get(),
 		Revision: cluster.Revision, NodeListDigest: cluster.GetNodeList().ComputeDigest(), IsConfigOutdated: status.IsConfigOutdated,
 		IsDraining: status.IsDraining, ServingShards: status.ServingShards, RestoringShardCount: status.Stats.RestoringShards, Replicas: replicas,
-		HasHistoryConflict: status.Replication.ConflictingReplicas > 0,
+		HasHistoryConflict: status.Replication.ConflictingReplicas > 0, HasUncreatedShards: status.Replication.UncreatedReplicas > 0,
 	}, err
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
 )
 
@@ -119,24 +120,26 @@ func (s *Server) newAuthenticatedRouter(page http.Handler) *http.ServeMux {
 // listQueryHandlers returns the endpoints of the API that change nothing, by pattern.
 func (s *Server) listQueryHandlers() map[string]http.Handler {
 	return map[string]http.Handler{
-		"GET " + nodeStatusPath:    serveResult(func(request *http.Request) (*NodeStatus, error) { return s.collectStatus(request.Context()) }),
-		"GET " + replicasPath:      serveResult(s.listReplicas),
-		"GET " + nodeReportPath:    serveResult(s.buildNodeReport),
-		"GET " + placementPath:     serveResult(s.getPlacement),
-		"GET " + activityPath:      serveResult(func(*http.Request) ([]ActivitySample, error) { return s.activity.listSamples(), nil }),
-		"POST " + locksPath:        serveInspection(s, s.listLocks),
-		"POST " + certificatesPath: serveInspection(s, s.scanCertificates),
-		"POST " + listTxnsPath:     serveInspection(s, s.listTxns),
-		"POST " + describeTxnsPath: serveInspection(s, s.describeTxns),
+		"GET " + nodeStatusPath:       serveResult(func(request *http.Request) (*NodeStatus, error) { return s.collectStatus(request.Context()) }),
+		"GET " + replicasPath:         serveResult(s.listReplicas),
+		"GET " + nodeReportPath:       serveResult(s.buildNodeReport),
+		"GET " + placementPath:        serveResult(s.getPlacement),
+		"GET " + activityPath:         serveResult(func(*http.Request) ([]ActivitySample, error) { return s.activity.listSamples(), nil }),
+		"POST " + uncreatedShardsPath: serveQuery(s.listUncreatedShards),
+		"POST " + locksPath:           serveInspection(s, s.listLocks),
+		"POST " + certificatesPath:    serveInspection(s, s.scanCertificates),
+		"POST " + listTxnsPath:        serveInspection(s, s.listTxns),
+		"POST " + describeTxnsPath:    serveInspection(s, s.describeTxns),
 	}
 }
 
 // listCommandHandlers returns the other endpoints of the API.
 func (s *Server) listCommandHandlers() map[string]http.Handler {
 	return map[string]http.Handler{
-		"POST " + cancelTxnPath: serveQuery(s.cancelTxn),
-		"POST " + moveShardPath: serveQuery(s.moveShard),
-		"POST " + nodeListPath:  serveQuery(s.saveNodeList),
+		"POST " + cancelTxnPath:    serveQuery(s.cancelTxn),
+		"POST " + createShardsPath: serveQuery(s.createShards),
+		"POST " + moveShardPath:    serveQuery(s.moveShard),
+		"POST " + nodeListPath:     serveQuery(s.saveNodeList),
 	}
 }
 
@@ -191,6 +194,8 @@ func (s *Server) checkReadiness(request *http.Request) (string, error) {
 		return "", errors.New("node is draining")
 	case status.Replication.DataLostReplicas > 0:
 		return "", fmt.Errorf("%d shards are stopped: %w", status.Replication.DataLostReplicas, status.Replication.GetStopCause())
+	case status.Replication.UncreatedReplicas > 0:
+		return "", fmt.Errorf("%d shards are not created: %w", status.Replication.UncreatedReplicas, replication.ErrNotCreated)
 	case status.unreadyVoters.recoveringCount > 0:
 		return "", fmt.Errorf("%d replicas are recovering", status.unreadyVoters.recoveringCount)
 	case status.unreadyVoters.leaderlessCount > 0:

@@ -21,6 +21,7 @@ func TestHandshakeRefusesMismatchedDialer(t *testing.T) {
 	for name, adjust := range map[string]func(*Options){
 		"cluster ID":                  func(options *Options) { options.Cluster.ClusterID = "other" },
 		"initial zones":               func(options *Options) { options.Cluster.InitialZones = []string{"a", "b", "c"} },
+		"initial node count":          func(options *Options) { options.Cluster.InitialNodeCount++ },
 		"shard count":                 func(options *Options) { options.Cluster.ShardCount++ },
 		"timers":                      func(options *Options) { options.Cluster.Timers.Session++ },
 		"certificate of another node": func(options *Options) { options.Node = 3 },

@@ -41,11 +41,12 @@ func readGreeting(source io.Reader, usesTLS bool) error {
 
 // hello is what each end says about itself. It is encoded in field order, little-endian.
 type hello struct {
-	ClusterHash uint64
-	TimersHash  uint64
-	ShardCount  uint32
-	From, To    model.NodeID
-	Lane        wire.Lane
+	ClusterHash      uint64
+	TimersHash       uint64
+	ShardCount       uint32
+	InitialNodeCount uint32
+	From, To         model.NodeID
+	Lane             wire.Lane
 	// Incarnation is random and new for each Transport. An acceptor refuses a dialer with 0.
 	Incarnation uint64
 	// Generation rises with each hello. That of the lower node ID orders a link's connections.
@@ -58,14 +59,15 @@ func (t *Transport) makeHello(peer model.NodeID, lane wire.Lane) hello {
 	sharedTimers.Rebuild = 0 // affects no safety rule, so a rolling restart may change it
 	timers, _ := binary.Append(nil, binary.LittleEndian, sharedTimers)
 	return hello{
-		ClusterHash: xxhash.Sum64String(fmt.Sprint(cluster.ClusterID, cluster.InitialZones)),
-		TimersHash:  xxhash.Sum64(timers),
-		ShardCount:  uint32(cluster.ShardCount),
-		From:        t.options.Node,
-		To:          peer,
-		Lane:        lane,
-		Incarnation: t.incarnation,
-		Generation:  t.generation.Add(1),
+		ClusterHash:      xxhash.Sum64String(fmt.Sprint(cluster.ClusterID, cluster.InitialZones)),
+		TimersHash:       xxhash.Sum64(timers),
+		ShardCount:       uint32(cluster.ShardCount),
+		InitialNodeCount: uint32(cluster.InitialNodeCount),
+		From:             t.options.Node,
+		To:               peer,
+		Lane:             lane,
+		Incarnation:      t.incarnation,
+		Generation:       t.generation.Add(1),
 	}
 }
 
@@ -85,6 +87,8 @@ func checkHello(local, remote hello) error {
 		return fmt.Errorf("node %d has a different cluster_id or initial_zones", remote.From)
 	case remote.ShardCount != local.ShardCount:
 		return fmt.Errorf("node %d has %d shards, expected %d", remote.From, remote.ShardCount, local.ShardCount)
+	case remote.InitialNodeCount != local.InitialNodeCount:
+		return fmt.Errorf("node %d has initial_nodes %d, expected %d", remote.From, remote.InitialNodeCount, local.InitialNodeCount)
 	case remote.TimersHash != local.TimersHash:
 		return fmt.Errorf("node %d has different timers", remote.From)
 	case remote.From == 0 || remote.From > model.MaxNodeID || remote.From == local.From:
