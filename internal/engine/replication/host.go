@@ -76,6 +76,7 @@ func NewHost(options Options) (*Host, error) {
 		}
 		h.slots[shard].publishHistory()
 	}
+	h.options.Override = Override{} // later replicas are no part of the incident
 	context.SchedulePeriodic(timers.Heartbeat, h.runTick)
 	return h, nil
 }

@@ -25,8 +25,9 @@ func (m *membership) isValid() bool {
 	return len(m.Voters) > 0 && isNodeSet(m.listMembers()) && isNodeSet(m.Desired)
 }
 
+// isNewerThan compares terms first, because a forced quorum may continue a log that ends before the previous membership.
 func (m *membership) isNewerThan(other *membership) bool {
-	return m.Position.Index > other.Position.Index
+	return isBehind(other.Position, m.Position)
 }
 
 func (m *membership) listMembers() []model.NodeID { return slices.Concat(m.Voters, m.Learners) }

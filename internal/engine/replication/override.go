@@ -12,7 +12,8 @@ import (
 
 // Override lets shards serve again that would otherwise wait for dead nodes or lost data. It is off
 // by default because it can lose acknowledged commits. Set it for one start of each
-// surviving node, once the lost nodes are certain to be stopped. See journal/replica-recovery.md.
+// surviving node, once the lost nodes are certain to be stopped. It applies only to the replicas that
+// exist at that start, until they have recovered. See journal/replica-recovery.md.
 type Override struct {
 	// LostNodes are not awaited by a replica that recovers after a start. Risk: if this
 	// node's disk was emptied or rolled back, commits that only it and a lost node held are undone.
@@ -42,8 +43,14 @@ func (o *Override) validate(self model.NodeID) error {
 
 func (o *Override) isLost(node model.NodeID) bool { return slices.Contains(o.LostNodes, node) }
 
+// mayForceQuorum reports whether ForceQuorum applies to a group with these voters, unless a lost node answers.
+func (o *Override) mayForceQuorum(voters []model.NodeID) bool {
+	return o.ForceQuorum && !hasQuorum(voters, func(node model.NodeID) bool { return !o.isLost(node) })
+}
+
+// needsForcedQuorum does not count a node as lost that has reported a log.
 func (o *Override) needsForcedQuorum(self model.NodeID, reports *survey) bool {
-	isSurvivor := func(node model.NodeID) bool { return !o.isLost(node) }
+	isSurvivor := func(node model.NodeID) bool { return !o.isLost(node) || reports.hasEntries(node) }
 	return o.ForceQuorum && reports.findBestLog().node == self && !hasQuorum(reports.voters, isSurvivor)
 }
 

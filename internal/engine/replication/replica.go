@@ -62,7 +62,7 @@ type replicaDependencies struct {
 
 func newReplica(given replicaDependencies) *replica {
 	env := given.env
-	r := &replica{env: env, replicas: given.replicas, override: &given.options.Override, learnMembership: given.learnMembership}
+	r := &replica{env: env, replicas: given.replicas, override: new(given.options.Override), learnMembership: given.learnMembership}
 	r.history = given.history
 	log, peers := &r.log, &r.peers
 	r.raft = raftnode.New(env.self, raftStorage{log}, r.markTouched)
@@ -78,7 +78,7 @@ func newReplica(given replicaDependencies) *replica {
 		getDamage: r.applier.getDamage, flush: r.driver.flush,
 	}
 	r.recovery = recovery{
-		env: env, log: log, witnesses: witnessSet{env: env, log: log, peers: peers},
+		env: env, log: log, witnesses: witnessSet{env: env, log: log, peers: peers, override: r.override},
 		override: r.override, registry: given.options.Registry, onAdmitted: r.joinGroup, history: given.history,
 	}
 	r.checkpointer = checkpointer{env: env, log: log, applier: &r.applier}
@@ -192,6 +192,9 @@ func (r *replica) runTick() {
 	r.receiver.runTick()
 	r.history.publishHistory()
 	r.recovery.runTick()
+	if !isRecovering(r) && !r.log.isEmpty() {
+		*r.override = Override{}
+	}
 	r.issuer.sendRequests()
 	r.applier.logDamageChange()
 	r.applier.endBatch()

@@ -39,6 +39,10 @@ func (s *survey) findBestLog() voterLog {
 
 func (s *survey) isEmpty() bool { return s.findBestLog().last == getInitialPosition() }
 
+func (s *survey) hasEntries(node model.NodeID) bool {
+	return slices.ContainsFunc(s.logs, func(log voterLog) bool { return log.node == node && isBehind(getInitialPosition(), log.last) })
+}
+
 // hasLostEntries reports whether node may have acknowledged entries that no voter holds.
 func (s *survey) hasLostEntries(node model.NodeID) bool {
 	best := s.findBestLog().last

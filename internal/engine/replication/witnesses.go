@@ -20,9 +20,10 @@ const (
 // witnessSet decides which nodes a recovering replica must hear from, and collects their reports.
 // They include every node to which it may have sent a vote or an acknowledgment.
 type witnessSet struct {
-	env   *environment
-	log   *replicaLog
-	peers *peerSet
+	env      *environment
+	log      *replicaLog
+	peers    *peerSet
+	override *Override
 	// isGroupFound means that the replica has joined its group, so only voters remain witnesses.
 	isGroupFound bool
 }
@@ -30,6 +31,11 @@ type witnessSet struct {
 func (w *witnessSet) hasReported(node model.NodeID) bool {
 	answer := w.peers.get(node).report
 	return answer != nil && answer.QueryRound == w.peers.round
+}
+
+// isSkipped reports whether node is listed as lost, and has not answered although it has had time to connect.
+func (w *witnessSet) isSkipped(node model.NodeID) bool {
+	return w.override.isLost(node) && w.peers.get(node).report == nil && w.env.tickCount >= creationDelayTicks
 }
 
 // listPossibleVoters returns the voters of the newest committed membership, and of
@@ -55,17 +61,22 @@ func (w *witnessSet) listPossibleVoters() []model.NodeID {
 // listNodes returns the other possible voters, and more nodes if none of those holds an entry. In a group that
 // may have moved, they may be former members that lost the record of their removal. Any node may then host the
 // current group, so all are witnesses. Otherwise the observers know whether the group is new.
+// An override also asks all nodes before it replaces a group, because a former member would otherwise create a second one.
 func (w *witnessSet) listNodes() []model.NodeID {
 	nodes := removeNode(w.listPossibleVoters(), w.env.self)
 	mayHoldEntries := func(node model.NodeID) bool {
 		answer := w.peers.get(node).report
-		return answer == nil || isBehind(getInitialPosition(), answer.Last)
+		if answer == nil {
+			return !w.override.AcceptDataLoss || !w.override.isLost(node)
+		}
+		return isBehind(getInitialPosition(), answer.Last)
 	}
-	if w.isGroupFound || slices.ContainsFunc(nodes, mayHoldEntries) {
+	mayForceQuorum := w.override.mayForceQuorum(w.log.state.newestMembership.Voters)
+	if w.isGroupFound || !mayForceQuorum && slices.ContainsFunc(nodes, mayHoldEntries) {
 		return nodes
 	}
 	maxCount := maxObserverCount
-	if len(nodes) == 0 || w.mayHaveMoved() {
+	if len(nodes) == 0 || w.mayHaveMoved() || mayForceQuorum || w.override.AcceptDataLoss {
 		maxCount = len(w.env.cluster.Nodes)
 	}
 	for _, node := range selectOtherNodes(w.env.cluster, w.env.self, maxCount) {
@@ -115,9 +126,9 @@ func (w *witnessSet) isOnlyLearner() bool {
 	return !slices.Contains(w.listPossibleVoters(), w.env.self)
 }
 
-func (w *witnessSet) haveVotersRecovered(override *Override) bool {
+func (w *witnessSet) haveVotersRecovered() bool {
 	return !slices.ContainsFunc(removeNode(w.log.state.newestMembership.Voters, w.env.self), func(node model.NodeID) bool {
-		return !override.isLost(node) && (!w.hasReported(node) || !w.peers.get(node).report.IsRecovered)
+		return !w.isSkipped(node) && (!w.hasReported(node) || !w.peers.get(node).report.IsRecovered)
 	})
 }
 
@@ -133,8 +144,8 @@ func (w *witnessSet) findMatchingToken() *restartToken {
 }
 
 // isRoundComplete reports whether the reports of the current round suffice.
-func (w *witnessSet) isRoundComplete(override *Override) bool {
-	if len(slices.DeleteFunc(w.listAwaitedNodes(), override.isLost)) == 0 || w.findMatchingToken() != nil {
+func (w *witnessSet) isRoundComplete() bool {
+	if len(slices.DeleteFunc(w.listAwaitedNodes(), w.isSkipped)) == 0 || w.findMatchingToken() != nil {
 		return true
 	}
 	// A quorum without a pending promotion proves that this replica is only a
@@ -145,7 +156,7 @@ func (w *witnessSet) isRoundComplete(override *Override) bool {
 // buildSurvey combines the reports of the current round with this replica's own state.
 func (w *witnessSet) buildSurvey() *survey {
 	state := w.log.state
-	result := &survey{voters: state.newestMembership.Voters, term: state.hardState.Term}
+	result := &survey{voters: state.newestMembership.Voters, term: max(state.hardState.Term, state.newestMembership.Position.Term)}
 	if token := w.findMatchingToken(); token != nil {
 		result.term = max(result.term, token.Term) // an older disk can have the same log and an earlier term
 	}

@@ -31,7 +31,9 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node --config FILE --id I --data-dir DIR",
 		Short: "Run one node",
 		Long: `Run one node until SIGINT or SIGTERM, then hand its clients and shard leaderships to
-other nodes and exit. The node list is reloaded when FILE changes, or on SIGHUP.`,
+other nodes and exit. The node list is reloaded when FILE changes, or on SIGHUP.
+
+An --unsafe flag acts only if the previous start with DIR did not have it.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.runNode(command) },
 	}

@@ -98,3 +98,24 @@ func TestRemovedInitialNodesDoNotRecreateTheClusterFromItsFirstConfiguration(t *
 	require.NoError(t, f.StartNodes(5, 6))
 	f.requireValue(f.connectTo(4), "kept")
 }
+
+func TestRemainingFlagsDoNotForceAQuorumAgain(t *testing.T) {
+	f := startFixture(t, 3)
+	flags := []string{"--unsafe-lost-nodes", "2,3", "--unsafe-force-quorum"}
+	f.wipeMachines(2, 3)
+	require.NoError(t, f.KillNodes(1))
+	stopNode := f.startWithFlags(1, flags...)
+	f.requireValue(f.connectTo(1), "")
+	require.NoError(t, f.StartNodes(2, 3))
+	f.operate("rebalance")
+	stopNode()
+	require.NoError(t, f.beginWriter(f.connectTo(2), "kept").Commit(t.Context()))
+
+	require.NoError(t, f.KillNodes(2, 3))
+	f.startWithFlags(1, flags...)
+	time.Sleep(2 * time.Second) // longer than a forced quorum takes
+	require.Zero(t, f.getStatus(1).Replication.Leaders)
+	require.NoError(t, f.StartNodes(2, 3))
+	f.operate("wait")
+	f.requireValue(f.connectTo(1), "kept")
+}

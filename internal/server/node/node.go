@@ -47,6 +47,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	if options.Cluster, err = selectNewestNodeList(directory, options.Cluster, options.Logger); err != nil {
 		return fmt.Errorf("%s: %w", directory.getPath(nodeListFileName), err)
 	}
+	if options.Override, err = consumeOverride(directory, options.Override, options.Logger); err != nil {
+		return err
+	}
 	return runServer(ctx, &options, directory)
 }
 

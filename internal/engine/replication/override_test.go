@@ -1,0 +1,72 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+func makeForcedQuorum(lostNodes ...model.NodeID) func(*testNode) {
+	return func(n *testNode) { n.override = Override{LostNodes: lostNodes, ForceQuorum: true} }
+}
+
+func TestNoQuorumIsForcedAgainstListedNodesThatAnswer(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 3)
+	c.isolateNode(1)
+	c.runFor(3 * time.Second)
+	clear(c.cutLinks)
+	c.restartAfter(makeForcedQuorum(2, 3), 1)
+	c.requireConvergence()
+	require.Len(t, c.getNode(1).getFirstStatus().Voters, 3)
+}
+
+func TestFormerMemberForcesNoSecondGroup(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.addNode()
+	staleDisk := c.getNode(1).disk.clone()
+	c.moveAllShards(2, 3, 4)
+	c.requireConvergence()
+	c.getNode(2).crash()
+	c.getNode(3).crash()
+	c.isolateNode(1)
+	c.getNode(1).restartWithDisk(staleDisk)
+	c.restartAfter(makeForcedQuorum(2, 3), 1, 4)
+	c.runFor(3 * time.Second)
+	require.Equal(t, RoleFollower, c.getNode(1).getFirstStatus().Role)
+
+	clear(c.cutLinks)
+	c.waitUntil(3*time.Second, c.areAllShardsServing)
+	require.Empty(t, c.getNode(1).host.GetReplicaStatuses())
+	require.Equal(t, []model.NodeID{4}, c.getNode(4).getFirstStatus().Voters)
+}
+
+func TestForcedMembershipReplacesOneBeyondTheLog(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.requireConvergence()
+	c.getNode(2).crash()
+	c.getNode(3).crash()
+	survivor := c.getNode(1)
+	unreceived := survivor.host.slots[0].state.newestMembership
+	unreceived.Position = position{Term: 9, Index: 1_000_000}
+	survivor.host.slots[0].learnMembership(&unreceived)
+	c.runFor(time.Second)
+	c.restartAfter(makeForcedQuorum(2, 3), 1)
+	c.waitUntil(3*time.Second, c.areAllShardsServing)
+	c.restartAfter(func(n *testNode) { n.override = Override{} }, 1)
+	c.waitUntil(3*time.Second, func() bool { return len(survivor.host.slots[0].state.newestMembership.Voters) == 1 })
+}
+
+func TestOverrideEndsWithTheRecovery(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.addNode()
+	c.restartAfter(func(n *testNode) { n.override.AcceptDataLoss = true }, 1, 4)
+	c.requireConvergence()
+	c.moveAllShards(1, 2, 4)
+	c.requireConvergence()
+	for _, id := range []model.NodeID{1, 4} {
+		require.Zero(t, *c.getNode(id).host.findReplica(0).override)
+	}
+}
