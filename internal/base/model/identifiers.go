@@ -30,6 +30,8 @@ const (
 	MaxNodeID = 1<<(32-incarnationBits-loopIndexBits) - 1
 	// MaxLoopCount is the largest number of event loops on one node.
 	MaxLoopCount = 1 << loopIndexBits
+	// MaxIncarnation is the largest incarnation that fits in a coordinator ID, of which it is the low bits.
+	MaxIncarnation = 1<<incarnationBits - 1
 )
 
 // MakeCoordinatorID packs a node, one of its event loops and the low bits of a
@@ -41,4 +43,11 @@ func MakeCoordinatorID(node NodeID, loopIndex int, incarnation uint32) uint32 {
 // SplitCoordinatorID returns the node and event loop that run the coordinator.
 func SplitCoordinatorID(coordinator uint32) (node NodeID, loopIndex uint32) {
 	return NodeID(coordinator >> (incarnationBits + loopIndexBits)), coordinator >> incarnationBits & (MaxLoopCount - 1)
+}
+
+// NodeRun is one process of a node, which every ID of its transactions names. It belongs to one history.
+type NodeRun struct {
+	Node        NodeID    `json:"node"`
+	Incarnation uint32    `json:"incarnation"`
+	Start       Timestamp `json:"start"`
 }

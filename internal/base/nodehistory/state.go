@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/wakeup"
 )
 
 // State implements replication.NodeHistory. Each start of a node uses a zero value.
@@ -12,6 +13,10 @@ type State struct {
 	cluster         atomic.Uint64
 	isActive        atomic.Bool
 	conflictingNode atomic.Uint64
+	isConfirmed     atomic.Bool
+	runs            runSet
+	// Changes, unless nil, is notified after Confirm and AddRun. It must be set before any other use.
+	Changes wakeup.Signal
 }
 
 // GetCluster implements replication.NodeHistory.
@@ -33,3 +38,13 @@ func (s *State) GetConflictingNode() model.NodeID { return model.NodeID(s.confli
 
 // SetConflictingNode implements replication.NodeHistory.
 func (s *State) SetConflictingNode(node model.NodeID) { s.conflictingNode.Store(uint64(node)) }
+
+// IsConfirmed implements replication.NodeHistory.
+func (s *State) IsConfirmed() bool { return s.isConfirmed.Load() }
+
+// Confirm implements replication.NodeHistory.
+func (s *State) Confirm() {
+	if !s.isConfirmed.Swap(true) {
+		s.Changes.Notify()
+	}
+}

@@ -10,6 +10,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -88,7 +89,7 @@ func New(options Options) *Coordinator {
 		context:       context,
 		router:        options.Router,
 		replaced:      replacedTxns{context: context, retention: options.Cluster.Timers.Election, counts: map[model.TxnID]int{}},
-		coordinatorID: model.MakeCoordinatorID(context.Node, context.LoopIndex, context.Random.Uint32()),
+		coordinatorID: model.MakeCoordinatorID(context.Node, context.LoopIndex, cmp.Or(context.Incarnation, context.Random.Uint32())),
 		resumed:       map[model.TxnID]*transaction{},
 		lastSerial:    wire.Serial(context.NextTimestamp()),
 	}

@@ -40,6 +40,8 @@ type Context struct {
 	OtherDelay time.Duration
 	// ClusterHistory identifies the cluster history of all shards that this loop leads or has a route to, or is 0 if there is none yet.
 	ClusterHistory uint64
+	// Incarnation names this run of the node in the IDs of its transactions. If it is 0, each loop draws its own.
+	Incarnation uint32
 	// StartDelay is that of the oldest DeferStart. It is not part of QueueDelay, because other loops' transactions do not meet it.
 	StartDelay time.Duration
 	// HasBacklog is set while other work waits for this loop. A new transaction must then begin through DeferStart.

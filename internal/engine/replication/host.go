@@ -36,6 +36,7 @@ type Host struct {
 	replicas  replicaSet
 	snapshots snapshotScheduler
 	gossip    registryGossip
+	runs      runGossip
 	// rebuildCursor is the index in replicas.open of the last replica that could start a target search.
 	rebuildCursor int
 	// hasLoggedUncreated limits the warning about ErrNotCreated to one.
@@ -66,6 +67,7 @@ func NewHost(options Options) (*Host, error) {
 	h.env.credits.windows = map[model.NodeID]*credit.Window{}
 	h.env.syncs.initialize(context, options.Log, options.Store, int(timers.DiskStall/timers.Heartbeat))
 	h.gossip = registryGossip{env: &h.env, registry: options.Registry}
+	h.runs = runGossip{env: &h.env, sentVersions: map[model.NodeID]uint64{}}
 	for shard := range model.ShardID(len(h.slots)) {
 		if !context.OwnsShard(shard) {
 			continue
@@ -110,6 +112,8 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		})
 	case kindCreatedShards:
 		return decodeAndHandle(from, envelope.Payload, h.gossip.handleCreatedShards)
+	case kindHistoryRuns:
+		return decodeAndHandle(from, envelope.Payload, h.runs.handleHistoryRuns)
 	case kindTargetQuery:
 		return decodeAndHandle(from, envelope.Payload, target.handleTargetQuery)
 	case kindTargetOffer:
@@ -153,6 +157,7 @@ func (h *Host) deliverRaftMessage(target *slot, from model.NodeID, envelope wire
 // HandleLinkReset resends what may have been lost on the link to node, or with its disk.
 func (h *Host) HandleLinkReset(node model.NodeID) {
 	h.gossip.handleLinkReset(node)
+	h.runs.handleLinkReset(node)
 	for _, s := range h.slots {
 		if s != nil {
 			s.handleLinkReset(node)
@@ -239,6 +244,7 @@ func (h *Host) runTick() {
 	h.startHandovers()
 	h.snapshots.runTick()
 	h.gossip.runTick()
+	h.runs.runTick()
 	h.logUncreatedShards()
 }
 

@@ -20,6 +20,7 @@ const (
 	kindTargetQuery
 	kindTargetOffer
 	kindTokenOffer
+	kindHistoryRuns
 
 	kindHeartbeat  = wire.HeartbeatKind
 	kindUrgentRaft = wire.UrgentReplicationKind

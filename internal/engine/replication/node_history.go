@@ -1,6 +1,8 @@
 package replication
 
-import "github.com/edgechase/edgechase/internal/base/model"
+import (
+	"github.com/edgechase/edgechase/internal/base/model"
+)
 
 // conflictExpiryTicks is how long a conflict outlasts its last message. It tolerates two lost gossip messages.
 const conflictExpiryTicks = 3*gossipRepeatTicks + 1
@@ -19,6 +21,13 @@ type NodeHistory interface {
 	// GetConflictingNode returns an active node of another history, or 0.
 	GetConflictingNode() model.NodeID
 	SetConflictingNode(node model.NodeID)
+	// IsConfirmed reports whether some node has been active in the node's history since this start.
+	IsConfirmed() bool
+	Confirm()
+	// AddRun records a run of any node in the node's history.
+	AddRun(run model.NodeRun)
+	// ListRuns returns the runs that were added since it returned afterVersion, or all for 0.
+	ListRuns(afterVersion uint64) (added []model.NodeRun, version uint64)
 }
 
 // isSuspended reports whether the node's replicas must neither join nor lead their groups.

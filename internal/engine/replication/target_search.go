@@ -93,7 +93,7 @@ func (s *targetSearch) selectTarget() model.NodeID {
 func (s *slot) handleTargetQuery(from model.NodeID, _ *targetQuery) {
 	env := s.env
 	isDiskUsable := !env.syncs.isStalled() && s.options.Store.HasSpaceForReplica()
-	if node, isListed := env.cluster.FindNode(env.self); isListed && !node.IsDrained && !env.isDraining && isDiskUsable {
+	if node, isListed := env.cluster.FindNode(env.self); isListed && !node.IsDrained && !env.isDraining && !env.isSuspended() && isDiskUsable {
 		env.sendMessage(from, s.shard, &targetOffer{ReplicaCount: len(s.replicas.open) * env.context.LoopCount})
 	}
 }

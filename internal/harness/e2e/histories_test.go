@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -236,6 +237,8 @@ func TestOlderHistoryDoesNotDenyACommitToItsClient(t *testing.T) {
 	require.False(t, isCommitted)
 	_, err = store.LookUpOutcome(t.Context(), confirmed.ID(), "{0}confirmed")
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	_, err = connectClient(t, options).LookUpOutcome(t.Context(), confirmed.ID(), "{0}confirmed")
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown, "a client that did not run the transaction")
 
 	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
 	f.swapVolumes(t)
@@ -256,8 +259,6 @@ func TestNodeWithoutReplicasReportsThatItFollowsTheSecondHistory(t *testing.T) {
 	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
 	f.detachVolumes(t)
 	require.NoError(t, f.StartAllNodes(t.Context()))
-	f.returnVolumes(t, emptyNode)
-	require.NoError(t, f.WaitUntilReady(t.Context()))
 	require.NoError(t, beginWriter(t, f.connectTo(t, f.getAddress(emptyNode)), "other", key).Commit(t.Context()))
 	f.returnVolumes(t, 1, 2, 3)
 	require.Eventually(t, func() bool {
@@ -268,9 +269,27 @@ func TestNodeWithoutReplicasReportsThatItFollowsTheSecondHistory(t *testing.T) {
 	f.requireCommand(t, 1, "node 4: history-conflict", "status")
 	f.requireCommand(t, 1, "node 4: "+replication.ErrHistoryConflict.Error(), "cluster", "wait", "--timeout", "3s")
 
-	require.NoError(t, f.KillNodes(emptyNode))
-	require.NoError(t, f.StartNodes(emptyNode))
+	f.returnVolumes(t, emptyNode)
 	f.waitForRecovery(t)
 	f.store = f.connectTo(t, f.getAddress(emptyNode))
+	require.Equal(t, []string{"original"}, f.readValues(t, key))
+}
+
+func TestVolumeWithoutReplicasKeepsItsHistory(t *testing.T) {
+	t.Parallel()
+	const key, spareNode = "{0}row", model.NodeID(4)
+	f := connectFixture(t, clustertest.StartCluster(t, localcluster.Options{NodeCount: 4, ShardCount: 1, TLS: true}))
+	require.NoError(t, beginWriter(t, f.connectTo(t, f.getAddress(spareNode)), "original", key).Commit(t.Context()))
+	require.NoError(t, f.StopNodes(f.ListNodeIDs()...))
+	f.detachVolumes(t)
+	require.NoError(t, f.StartAllNodes(t.Context()))
+	f.returnVolumes(t, spareNode)
+	require.Eventually(t, func() bool {
+		return errors.Is(f.WaitUntilReady(t.Context()), replication.ErrHistoryConflict)
+	}, testTimeout, pollInterval)
+
+	f.returnVolumes(t, 1, 2, 3)
+	f.waitForRecovery(t)
+	f.store = f.connectTo(t, f.getAddress(spareNode))
 	require.Equal(t, []string{"original"}, f.readValues(t, key))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/operator/localcluster"
 	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
 )
@@ -35,8 +36,11 @@ func TestLookupGivesTheSameAnswerForAnyKey(t *testing.T) {
 			defer func() { require.ErrorIs(t, txn.Commit(t.Context()), client.ErrLockLost) }()
 		}
 		expectedByID[txn.ID()] = isCommitted
-		const otherCoordinator = "11111111" // The sequence stays, because an ID from before the cluster has no known outcome.
-		expectedByID[otherCoordinator+txn.ID()[len(otherCoordinator):]] = false
+		// Only the event loop differs, because an ID of an unknown run, or from before the cluster, has no known outcome.
+		var unused model.TxnID
+		require.NoError(t, unused.UnmarshalText([]byte(txn.ID())))
+		unused.Coordinator ^= model.MakeCoordinatorID(0, model.MaxLoopCount-1, 0)
+		expectedByID[unused.String()] = false
 	}
 	keys := append([]string{"{3}read", "{4}unrelated"}, keysByNode...)
 	var lookups sync.WaitGroup

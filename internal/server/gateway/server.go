@@ -70,6 +70,8 @@ type Options struct {
 	GetCluster func() *config.Cluster
 	// GetClusterHistory returns the history of the node's data, or 0 if it has none yet.
 	GetClusterHistory func() uint64
+	// IsTxnInHistory reports whether a transaction is known to have begun in that history.
+	IsTxnInHistory func(model.TxnID) bool
 	// TLS is nil for plaintext.
 	TLS *tls.Config
 	// SessionTimeout is a client's silence after which its transactions end.

@@ -79,6 +79,9 @@ func (s *storeService) GetOutcome(ctx context.Context, request *pb.GetOutcomeReq
 	if err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
+	if result.Outcome != model.OutcomeCommitted && !s.options.IsTxnInHistory(txn) {
+		result = coordinator.LookupResult{Outcome: model.OutcomeUnknown} // it may have committed in another history or cluster
+	}
 	return &pb.GetOutcomeResponse{
 		Outcome: pb.Outcome(result.Outcome), FirstWriteExcluded: result.IsFirstWriteExcluded, ClusterId: s.options.ClusterID,
 		ClusterHistory: s.options.GetClusterHistory(),

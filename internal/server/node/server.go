@@ -5,12 +5,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
@@ -45,6 +47,7 @@ type server struct {
 	options    Options
 	directory  *dataDirectory
 	addresses  config.Node
+	hadRaftLog bool // before this start
 	cluster    atomic.Pointer[config.Cluster]
 	isDraining atomic.Bool
 	failures   chan error     // holds the first fatal error
@@ -77,11 +80,12 @@ func (s *server) start() error {
 		return fmt.Errorf("node %d is not in the configuration", s.options.Node)
 	}
 	s.cluster.Store(s.options.Cluster)
+	s.hadRaftLog = s.directory.hasEntry(RaftLogDirectoryName)
 	loopCount := computeLoopCount(s.options.Cluster, s.options.Node, hostCoreCount)
 	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster, s.options.Logger)
 	for _, step := range []func() error{
 		s.openRegistry, s.openStorage, s.openScratchFile, s.startRunQueueMeter,
-		s.createEngines, s.createGateway, s.startLoops, s.startGateway, s.startAdmin,
+		s.createEngines, s.openHistoryRecord, s.createGateway, s.startLoops, s.startGateway, s.startAdmin,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -123,7 +127,9 @@ func (s *server) openRegistry() error {
 
 func (s *server) createEngines() (err error) {
 	s.clockGate = newClockGate(len(s.group.Loops))
+	incarnation := 1 + rand.Uint32N(model.MaxIncarnation)
 	for index, loop := range s.group.Loops {
+		loop.Context.Incarnation = incarnation
 		created := &engineLoop{Loop: loop, cluster: *s.options.Cluster}
 		if created.Engine, err = engine.New(engine.Options{
 			Context:       loop.Context,
@@ -183,7 +189,7 @@ func (s *server) createGateway() error {
 	serverTLS := pki.AllowRoles(s.peerTLS, pki.RoleClient, pki.RoleOperator)
 	options := gateway.Options{
 		ClusterID: cluster.ClusterID, ShardCount: cluster.ShardCount, GetCluster: s.GetCluster, GetClusterHistory: s.history.GetCluster,
-		TLS: serverTLS, SessionTimeout: cluster.Timers.Session, Logger: s.options.Logger,
+		TLS: serverTLS, SessionTimeout: cluster.Timers.Session, Logger: s.options.Logger, IsTxnInHistory: s.history.ContainsTxn,
 	}
 	for _, loop := range s.loops {
 		options.Loops = append(options.Loops, loop)

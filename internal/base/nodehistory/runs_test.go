@@ -1,0 +1,38 @@
+package nodehistory
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+func makeTxn(node model.NodeID, incarnation uint32, sequence uint64) model.TxnID {
+	return model.TxnID{Coordinator: model.MakeCoordinatorID(node, 3, incarnation), Sequence: sequence}
+}
+
+func TestHistoryContainsOnlyTransactionsOfItsRuns(t *testing.T) {
+	var state State
+	state.AddRun(model.NodeRun{Node: 1, Incarnation: 7, Start: 100})
+	require.True(t, state.ContainsTxn(makeTxn(1, 7, 200)))
+	require.False(t, state.ContainsTxn(makeTxn(2, 7, 200)))
+	require.False(t, state.ContainsTxn(makeTxn(1, 8, 50)))
+
+	state.AddRun(model.NodeRun{Node: 1, Incarnation: AnyIncarnation})
+	require.True(t, state.ContainsTxn(makeTxn(1, 8, 50)))
+	require.False(t, state.ContainsTxn(makeTxn(1, 8, 200)))
+}
+
+func TestForgottenRunIsNotAddedAgain(t *testing.T) {
+	var state State
+	for index := range maxRunsPerNode + 1 {
+		state.AddRun(model.NodeRun{Node: 1, Incarnation: 7, Start: model.Timestamp(index)})
+	}
+	runs, version := state.ListRuns(0)
+	require.Len(t, runs, maxRunsPerNode)
+	state.AddRun(model.NodeRun{Node: 1, Incarnation: 7})
+	state.AddRun(runs[1])
+	added, _ := state.ListRuns(version)
+	require.Empty(t, added)
+}
