@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -82,12 +83,15 @@ func (p *Pipeline) deliverReply(encoded []byte) {
 	txn.handleReply(reply)
 }
 
-// decodeReply returns a reply that points into encoded, unless it reports a failure. The
-// application may keep the error that is made from that, and later replies overwrite encoded.
+// decodeReply returns a reply that points into encoded, except for its row values, unless it reports a failure.
+// The application may keep or append to those values, and keep the error of a failure. Later replies overwrite encoded.
 func (p *Pipeline) decodeReply(encoded []byte) (*pb.Reply, error) {
 	p.reply.ResetVT()
 	err := p.reply.UnmarshalVTUnsafe(encoded)
 	if outcome := p.reply.Outcome; outcome == pb.Outcome_OUTCOME_UNSPECIFIED || outcome == pb.Outcome_OUTCOME_COMMITTED {
+		for _, row := range p.reply.Rows {
+			row.Value = bytes.Clone(row.Value)
+		}
 		return &p.reply, err
 	}
 	failure := new(pb.Reply)
