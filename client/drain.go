@@ -23,7 +23,7 @@ func (p *pool) leaveDrainingNodes() {
 		c.health.drainTime += checkInterval
 		isInGracePeriod := c.health.drainTime < drainGracePeriod && !c.isAvoided.Load()
 		if isInGracePeriod || c.countOpenTransactions() == 0 || !c.streams[0].supportsResume() ||
-			!slices.ContainsFunc(p.connections, (*connection).acceptsResumes) {
+			!slices.ContainsFunc(p.connections, c.canMoveTxnsTo) {
 			continue
 		}
 		c.health.mayHaveMovedTxns = true
@@ -36,6 +36,11 @@ func (p *pool) leaveDrainingNodes() {
 			pipeline.post(func() { pipeline.moveTxns(c) })
 		}
 	}
+}
+
+// canMoveTxnsTo accepts an avoided target only if c is draining, because transactions would alternate between two avoided nodes.
+func (c *connection) canMoveTxnsTo(target *connection) bool {
+	return target.acceptsResumes() && (c.isDraining.Load() || !target.isAvoided.Load())
 }
 
 func (s *stream) selectMove(txn *Txn, call failover.PendingCall) failover.Move {

@@ -59,8 +59,9 @@ func (c *connection) isIsolated() bool {
 }
 
 // acceptsResumes is false for any connection that is due to be evacuated, so that the last usable one never is.
+// An avoided node accepts them, because it is slow but serves.
 func (c *connection) acceptsResumes() bool {
-	return c.isReady.Load() && c.isHealthy() && c.health.silence < minEvacuationSilence && !c.isIsolated()
+	return c.isReady.Load() && c.isWorking() && c.health.silence < minEvacuationSilence && !c.isIsolated()
 }
 
 // supersedeEvacuatedConnections lets a pool without a usable connection dial evacuated nodes again.
