@@ -246,6 +246,7 @@ func (h *Host) runTick() {
 	h.gossip.runTick()
 	h.runs.runTick()
 	h.logUncreatedShards()
+	h.logAwaitedNodes()
 }
 
 func (h *Host) startHandovers() {

@@ -35,3 +35,15 @@ func TestNodeKeepsNewestNodeList(t *testing.T) {
 	f.operate("wait")
 	require.Equal(t, current, f.loadConfig(f.getConfigPath(1)))
 }
+
+func TestNodeListWithoutAMemberIsNotSent(t *testing.T) {
+	f := startFixture(t, 4)
+	original := f.loadConfig(f.operatorConfigPath)
+	require.NoError(t, original.ReviseNodes(original.Nodes[:3]).Save(f.operatorConfigPath))
+	result := f.runOperation("wait", "--timeout", "3s")
+	require.Equal(t, 1, result.ExitStatus)
+	require.Contains(t, result.Stderr, "it omits node 4")
+	for _, id := range f.ListNodeIDs() {
+		require.Equal(t, original.Nodes, f.loadConfig(f.getConfigPath(id)).Nodes)
+	}
+}

@@ -103,9 +103,13 @@ func (o *Operator) distributeNodeList(ctx context.Context) error {
 // It returns nil if there are none.
 func (o *Operator) updateStaleNodes(ctx context.Context, view *View) error {
 	digest := o.cluster.GetNodeList().ComputeDigest()
+	omission := view.checkMembersAreListed()
 	return view.callNodes(func(node *nodeView) error {
 		if node.err != nil || node.placement.NodeListDigest == digest && !node.placement.IsConfigOutdated {
 			return nil
+		}
+		if omission != nil {
+			return fmt.Errorf(`the node list of %s is not sent: %w; use "cluster remove-node" to remove a node`, o.options.ConfigPath, omission)
 		}
 		if err := o.client.SendNodeList(ctx, node.ID); err != nil {
 			return fmt.Errorf("copy %s to node %d, which cannot store the node list: %w", o.options.ConfigPath, node.ID, err)

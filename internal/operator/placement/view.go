@@ -94,6 +94,24 @@ func (v *View) checkCompatibility() error {
 	return nil
 }
 
+// checkMembersAreListed returns an error if the configuration omits a node that a shard needs.
+func (v *View) checkMembersAreListed() error {
+	listed, hasReplica := v.cluster.ListNodeIDs(), map[model.ShardID]bool{}
+	for _, node := range v.nodes {
+		for _, replica := range node.placement.Replicas {
+			hasReplica[replica.Shard] = true
+			isCurrent := replica.Leader != 0 && !replica.IsRecovering
+			if omitted := subtractNodes(slices.Concat(replica.Voters, replica.Desired), listed); isCurrent && len(omitted) > 0 {
+				return fmt.Errorf("it omits node %d, which has a replica of shard %d", omitted[0], replica.Shard)
+			}
+		}
+	}
+	if missingCount := len(v.shards) - len(hasReplica); missingCount > 0 && v.checkNodesRun(listed) == nil {
+		return fmt.Errorf("%d shards have no replica on its nodes", missingCount)
+	}
+	return nil
+}
+
 // checkNodesRun returns an error unless each of ids responds and is not shutting down.
 func (v *View) checkNodesRun(ids []model.NodeID) error {
 	for _, node := range v.nodes {
