@@ -50,24 +50,15 @@ func (c *commit) recordProgress(writtenBytes int) {
 	}
 }
 
-func (s *Store) setLevelZeroDepth(depth int64) {
-	if s.suspendedCompactionCount.Load() > 0 {
-		depth = min(depth, s.countIntactLevelZeroTables())
-	}
-	s.levelZeroDepth.Store(depth)
-	s.options.Scheduler.SetLag(diskshare.Compaction, float64(depth)/normalLevelZeroDepth)
-}
-
-// countIntactLevelZeroTables returns the most tables that one key space of an undamaged shard has in level 0. A damaged
-// shard's compaction waits for a repair that may never come, and slowing the node's writers would not help it.
-func (s *Store) countIntactLevelZeroTables() (maxCount int64) {
-	levels, _ := s.database.SSTables() // Only options can fail.
-	counts := map[string]int64{}
-	for index := range levels[0] {
-		if key := levels[0][index].Smallest.UserKey; s.damage.getDamage(parseShard(key)) == storage.DamageNone {
-			counts[string(key[:keyPrefixBytes])]++
-			maxCount = max(maxCount, counts[string(key[:keyPrefixBytes])])
+// updateLevelZeroDepth takes Pebble's sublevelCount, which is only an upper bound of the depth by which Pebble compacts.
+func (s *Store) updateLevelZeroDepth(sublevelCount int) {
+	depth := sublevelCount
+	if sublevelCount > normalLevelZeroDepth || s.suspendedCompactionCount.Load() > 0 {
+		depth = 0
+		for _, group := range s.listOverlapGroups() {
+			depth = max(depth, group.depth)
 		}
 	}
-	return maxCount
+	s.levelZeroDepth.Store(int64(depth))
+	s.options.Scheduler.SetLag(diskshare.Compaction, float64(depth)/normalLevelZeroDepth)
 }

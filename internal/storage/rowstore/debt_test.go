@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"crypto/rand"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -91,4 +92,24 @@ func TestDamagedShardLeavesNoDebt(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return store.shared.suspendedCompactionCount.Load() > 0 && store.GetDebt() == 0
 	}, storagetest.Timeout, pollInterval)
+}
+
+func TestOrderedKeysLeaveNoDebt(t *testing.T) {
+	t.Parallel()
+	for name, step := range map[string]int{"ascending": 10, "descending": -10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store := openScrubbedStore(t, makeOptions(t), vfs.NewMem())
+			opened, _ := store.OpenReplica(0)
+			for index := range 2 * maxLevelZeroDepth { // Each checkpoint overlaps only its predecessor.
+				for _, offset := range []int{0, step} {
+					opened.Write(fmt.Append(nil, "booking/", 5000+index*step+offset), model.Value{Exists: true})
+				}
+				store.AwaitCallback(func(done func()) { opened.Checkpoint(nil, done) })
+			}
+			require.Eventually(t, func() bool {
+				return store.GetDebt() == 0 && store.shared.database.Metrics().Levels[0].Sublevels < normalLevelZeroDepth
+			}, storagetest.Timeout, pollInterval)
+		})
+	}
 }

@@ -44,7 +44,7 @@ func (s *Store) sampleMetrics() {
 		s.freeBytes.Store(int64(usage.AvailBytes))
 	}
 	s.compactedBytes.Store(metrics.Total().TableBytesCompacted)
-	s.setLevelZeroDepth(int64(metrics.Levels[0].Sublevels))
+	s.updateLevelZeroDepth(int(metrics.Levels[0].Sublevels))
 }
 
 func (s *Store) runMetricsSampler() error {

@@ -132,6 +132,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		store.startGoroutine(store.runReader)
 	}
 	store.startGoroutine(store.runMetricsSampler)
+	store.startGoroutine(func() error { return store.runChainCompactions(ctx) })
 	store.startGoroutine(func() error {
 		return store.monitor.RunScrubs(ctx, options.Scheduler, diskshare.FirstScrub, store.scrubFiles)
 	})

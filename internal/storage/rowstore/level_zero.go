@@ -1,0 +1,73 @@
+package rowstore
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
+)
+
+const (
+	// maxChainTables is the size from which an overlapGroup is compacted at any depth.
+	maxChainTables = 2 * compactionDepth
+	// chainCompactionTimeout ends the wait for a compaction, which may be suspended. One that has started continues.
+	chainCompactionTimeout = 10 * time.Second
+)
+
+// overlapGroup is a maximal set of tables in level 0 that overlap, directly or through each other. It lies within one shard.
+type overlapGroup struct {
+	firstKey   []byte
+	tableCount int
+	// depth is the most tables that cover one key. Pebble compacts from compactionDepth on: see its calculateL0FillFactor.
+	depth int
+}
+
+// listOverlapGroups omits damaged shards while a compaction is suspended. That waits for a repair which may never come.
+func (s *Store) listOverlapGroups() (groups []overlapGroup) {
+	levels, _ := s.database.SSTables() // Only options can fail.
+	tables := levels[0]
+	slices.SortFunc(tables, func(left, right pebble.SSTableInfo) int {
+		return bytes.Compare(left.Smallest.UserKey, right.Smallest.UserKey)
+	})
+	var lastKeys []pebble.InternalKey // of the tables that cover firstKey
+	for index := range tables {
+		firstKey := tables[index].Smallest.UserKey
+		if s.suspendedCompactionCount.Load() > 0 && s.damage.getDamage(parseShard(firstKey)) != storage.DamageNone {
+			continue
+		}
+		lastKeys = slices.DeleteFunc(lastKeys, func(last pebble.InternalKey) bool { return !last.IsUpperBoundFor(bytes.Compare, firstKey) })
+		if len(lastKeys) == 0 {
+			groups = append(groups, overlapGroup{firstKey: firstKey})
+		}
+		lastKeys = append(lastKeys, tables[index].Largest)
+		group := &groups[len(groups)-1]
+		group.tableCount, group.depth = group.tableCount+1, max(group.depth, len(lastKeys))
+	}
+	return groups
+}
+
+// runChainCompactions compacts the groups that grow without becoming deep, as under ascending or descending keys.
+// Pebble ignores them, although each of their tables can add a sublevel, and every read visits all sublevels.
+func (s *Store) runChainCompactions(ctx context.Context) error {
+	for diskio.Sleep(s.closed, metricsInterval) {
+		for _, group := range s.listOverlapGroups() {
+			if group.tableCount >= maxChainTables && group.depth < compactionDepth && ctx.Err() == nil {
+				s.compactGroup(ctx, group)
+			}
+		}
+	}
+	return nil
+}
+
+// compactGroup names one key. Pebble extends that to the whole group in level 0, but only to one table of each other level.
+func (s *Store) compactGroup(ctx context.Context, group overlapGroup) {
+	ctx, cancel := context.WithTimeout(ctx, chainCompactionTimeout)
+	defer cancel()
+	// handleBackgroundError receives the error of a failed compaction.
+	_ = s.database.Compact(ctx, group.firstKey, slices.Concat(group.firstKey, []byte{0}), false)
+}
