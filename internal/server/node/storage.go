@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
@@ -53,13 +54,14 @@ func (s *server) closeStorage() (err error) {
 
 func (s *server) openRowStore() (err error) {
 	options := rowstore.Options{
-		Directory:   s.directory.getPath(RowsDirectoryName),
-		MustExist:   s.directory.hasEntry(RaftLogDirectoryName),
-		CacheBytes:  computeRowCacheBytes(s.options.Cluster, s.options.Node, getHostMemoryBytes()),
-		MaxLogBytes: s.options.Cluster.Limits.RaftLogMiB << 20,
-		Scheduler:   s.options.scheduler,
-		Logger:      s.options.Logger,
-		Fatal:       s.reportFailure,
+		Directory:          s.directory.getPath(RowsDirectoryName),
+		PredatesValueFiles: replication.HasLegacyHistory, // One release introduced both.
+		MustExist:          s.directory.hasEntry(RaftLogDirectoryName),
+		CacheBytes:         computeRowCacheBytes(s.options.Cluster, s.options.Node, getHostMemoryBytes()),
+		MaxLogBytes:        s.options.Cluster.Limits.RaftLogMiB << 20,
+		Scheduler:          s.options.scheduler,
+		Logger:             s.options.Logger,
+		Fatal:              s.reportFailure,
 	}
 	if s.rows, err = rowstore.Open(options); errors.Is(err, storage.ErrCorrupt) {
 		if err := s.quarantineFiles(err, options.Directory); err != nil {

@@ -175,7 +175,11 @@ func (s *Store) stageCheckpoint(staged *commit, isExtended bool) error {
 
 // finishFile appends the commit number and metadata, and syncs and closes file.
 func (c *commit) finishFile(file *stagedFile) error {
-	value := shardMetadata{commitNumber: c.number, valueFiles: c.valueFiles, replica: c.metadata}.encode()
+	version := uint64(metadataVersion)
+	if c.layer != nil && c.replica.store.values.isUnconverted(c.replica.shard) {
+		version = mixedVersion
+	}
+	value := shardMetadata{version: version, commitNumber: c.number, valueFiles: c.valueFiles, replica: c.metadata}.encode()
 	return errors.Join(file.writer.Set(makeKey(c.replica.shard, metadataSpace, nil), value), file.writer.Close())
 }
 
@@ -192,6 +196,7 @@ func (s *Store) ingestImport(imported *commit) error {
 	}
 	_, err := s.database.IngestAndExcise(context.Background(), source.paths, nil, nil, getShardRange(imported.replica.shard))
 	if err == nil {
+		s.values.unconverted.Delete(imported.replica.shard)
 		s.damage.clearDamage(imported.replica.shard)
 	}
 	return err

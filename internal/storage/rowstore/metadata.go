@@ -9,26 +9,32 @@ import (
 )
 
 const (
-	// The version is the highest byte of the commit number. Version 0 has no list of value files.
-	metadataVersion = 1
-	versionShift    = 56
+	// The version is the highest byte of the commit number.
+	versionShift = 56
+	// unescapedVersion has no list of value files, and each stored value is the row's value.
+	unescapedVersion = 0
+	// mixedVersion has pointers and escaped values, and may also have values of unescapedVersion.
+	mixedVersion = 1
+	// metadataVersion has no unescaped value that starts with the marker.
+	metadataVersion = 2
 )
 
 // shardMetadata is the value in metadataSpace.
 type shardMetadata struct {
+	version      uint64
 	commitNumber uint64
 	valueFiles   []valuefile.Info
 	replica      []byte
 }
 
 func (m shardMetadata) encode() []byte {
-	return append(valuefile.AppendList(encodeCommitNumber(m.commitNumber|metadataVersion<<versionShift), m.valueFiles), m.replica...)
+	return append(valuefile.AppendList(encodeCommitNumber(m.commitNumber|m.version<<versionShift), m.valueFiles), m.replica...)
 }
 
 func parseShardMetadata(shard model.ShardID, value []byte) (parsed shardMetadata, _ error) {
 	header, rest, isValid := binary.LittleEndian.Uint64(value), value[commitNumberBytes:], true
 	version := header >> versionShift
-	if version == metadataVersion {
+	if parsed.version = version; version != unescapedVersion {
 		parsed.valueFiles, rest, isValid = valuefile.CutList(rest, shard)
 	}
 	if !isValid || version > metadataVersion {

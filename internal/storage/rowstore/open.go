@@ -50,8 +50,13 @@ func (s *Store) openDatabase() error {
 		return err
 	}
 	s.isReplacement = s.directory.hasFile(lostMarkerFile)
-	s.database, err = pebble.Open(s.options.Directory, s.pebbleOptions)
-	return err
+	if s.database, err = pebble.Open(s.options.Directory, s.pebbleOptions); err != nil {
+		return err
+	}
+	if err := s.convertShards(); err != nil {
+		return errors.Join(err, s.Close())
+	}
+	return nil
 }
 
 // removeUnneededFiles empties the staging directory, and removes Pebble's settings and its unused
@@ -142,6 +147,9 @@ func (s *Store) loadMetadata(database *pebble.DB, tables []storedTable) error {
 			}
 			s.metadata[shard], s.lastCommitNumber = stored.replica, max(s.lastCommitNumber, stored.commitNumber)
 			s.values.addFiles(stored.valueFiles...)
+			if s.needsConversion(stored) {
+				s.values.unconverted.Store(shard, stored)
+			}
 		}
 	}
 	return nil

@@ -91,6 +91,7 @@ func (r *rowReader) openValueFile(number uint64) (vfs.File, error) {
 // readRow pins no value file. If a commit deletes the file meanwhile, the row has changed, and is read again.
 func (r *rowReader) readRow(shard model.ShardID, key string) (model.Value, error) {
 	r.key = appendKey(r.key[:0], shard, chunk.RowSpace, []byte(key))
+	r.values.RejectsEscapes = r.store.values.isUnconverted(shard)
 	var failedPointer []byte
 	for {
 		stored, err := readValue(r.store.database, r.key)

@@ -21,6 +21,7 @@ type rowView struct {
 	// referenceCount counts the owner and the reads in progress. Only the loop uses it.
 	referenceCount int
 	valueFiles     []valuefile.Info // pinned
+	isUnconverted  bool
 
 	mutex    sync.Mutex
 	iterator *pebble.Iterator
@@ -43,7 +44,7 @@ type sortedRun struct {
 }
 
 func (r *replica) OpenRowView() storage.RowView {
-	opened := &rowView{replica: r, referenceCount: 1}
+	opened := &rowView{replica: r, referenceCount: 1, isUnconverted: r.store.values.isUnconverted(r.shard)}
 	for _, dirty := range r.layers {
 		opened.layers = append(opened.layers, viewLayer{dirty.rows.sharePages(), dirty.sortedRows})
 	}
@@ -85,6 +86,7 @@ func (v *rowView) readPage(ranges []storage.KeyRange, limit storage.PageLimit) (
 		return page, err
 	}
 	values := v.replica.store.values.newReader(v.replica.shard)
+	values.RejectsEscapes = v.isUnconverted
 	for _, keys := range ranges {
 		if page.HasMore || err != nil || bytes.Compare(keys.Start, keys.End) >= 0 {
 			continue

@@ -32,6 +32,9 @@ type Options struct {
 	Directory string
 	// MustExist means that the node has had a store. If none is found, each shard has storage.DamageTotal until it is replaced.
 	MustExist bool
+	// PredatesValueFiles reports whether a release without value files may have written rows of the replica that has
+	// this checkpoint metadata. If it is nil, that is assumed.
+	PredatesValueFiles func(metadata []byte) bool
 	// CacheBytes bounds the row caches, key filters and block cache. Memory is allocated on demand.
 	CacheBytes int64
 	// MaxLogBytes is the limit of the Raft log that holds the writes until their checkpoint, or 0 for none. It scales the debt.

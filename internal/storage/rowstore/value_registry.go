@@ -20,12 +20,19 @@ import (
 type valueRegistry struct {
 	directory  directory
 	lastNumber atomic.Uint64
+	// unconverted maps each shard that may have unescaped values to its shardMetadata at start-up. After Open, all of them are damaged.
+	unconverted sync.Map
 
 	// mutex is never held during I/O, because event loops take it.
 	mutex  sync.Mutex
 	shards map[model.ShardID][]valuefile.Info
 	// referenceCounts counts, by file number, the shard and its views.
 	referenceCounts map[uint64]int
+}
+
+func (r *valueRegistry) isUnconverted(shard model.ShardID) bool {
+	_, isFound := r.unconverted.Load(shard)
+	return isFound
 }
 
 // addFiles adds files, or updates their lengths.

@@ -22,7 +22,8 @@ type view struct {
 	bounds     pebble.IterOptions
 	valueFiles []valuefile.Info // pinned
 	// skipsValues makes readPairs pass nil as each value.
-	skipsValues bool
+	skipsValues   bool
+	isUnconverted bool
 
 	mutex    sync.Mutex
 	layers   []layer // not yet in overlay
@@ -32,9 +33,10 @@ type view struct {
 
 func (r *replica) openView(start, end []byte) *view {
 	opened := &view{
-		replica: r,
-		bounds:  pebble.IterOptions{LowerBound: start, UpperBound: end},
-		overlay: r.store.database.NewIndexedBatch(),
+		replica:       r,
+		isUnconverted: r.store.values.isUnconverted(r.shard),
+		bounds:        pebble.IterOptions{LowerBound: start, UpperBound: end},
+		overlay:       r.store.database.NewIndexedBatch(),
 	}
 	for _, dirty := range r.layers {
 		copied := layer{records: dirty.records.sharePages(), deletions: dirty.deletions}
@@ -74,6 +76,7 @@ func (v *view) readPairs(descending bool, visit func(key, value []byte) bool) (h
 		seekFirst()
 	}
 	values := v.replica.store.values.newReader(v.replica.shard)
+	values.RejectsEscapes = v.isUnconverted
 	defer func() { err = errors.Join(err, values.Close()) }()
 	for needsMore := true; needsMore && iterator.Valid(); advance() {
 		value, err := iterator.ValueAndErr()

@@ -22,6 +22,8 @@ const maxCachedBytes = 16 << 20
 type Reader struct {
 	// OpenFile opens the file with the given number.
 	OpenFile func(number uint64) (vfs.File, error)
+	// RejectsEscapes makes an escaped value an error, because it may be an unescaped one from before value files.
+	RejectsEscapes bool
 
 	files       map[uint64]vfs.File
 	blocks      map[blockAddress][]byte
@@ -32,6 +34,9 @@ type Reader struct {
 
 // ResolveValue returns the value of the row key from its stored form. It is valid until the next call, and as long as stored is.
 func (r *Reader) ResolveValue(key, stored []byte) ([]byte, error) {
+	if r.RejectsEscapes && bytes.HasPrefix(stored, []byte(escapeTag)) {
+		return nil, fmt.Errorf("the encoding of row %q is unknown, because damage prevented the conversion of its shard", key)
+	}
 	pointer, isPointer := ParsePointer(stored)
 	if !isPointer {
 		return bytes.TrimPrefix(stored, []byte(escapeTag)), nil
