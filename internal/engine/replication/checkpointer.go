@@ -68,6 +68,8 @@ func (c *checkpointer) runRound() {
 			c.relocateEntries()
 		}
 	case c.isWriting:
+	case c.durable.Index < c.log.state.truncated.Index && c.log.applied.Index >= c.log.state.truncated.Index:
+		c.startCheckpoint() // A repair has installed rows that the log on disk does not continue.
 	case c.env.tickCount >= c.nextTick, c.applier.rows.GetDirtyBytes() >= c.maxDirtyBytes:
 		c.startCheckpoint()
 	case reclaimIndex > c.durable.Index && c.env.syncs.store.GetDebt() <= c.env.syncs.log.GetDebt():

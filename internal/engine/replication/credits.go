@@ -117,7 +117,7 @@ func (s *streamSet) findLimit(byteCount int) (limit credit.Limit) {
 			return limit
 		}
 	}
-	return credit.Limit{}
+	return s.leader.snapshots.findWriteLimit()
 }
 
 // isSlow reports whether the shard leaves a follower behind, instead of slowing down to its rate.
@@ -136,6 +136,9 @@ func (s *streamSet) isSlow(stream *appendStream) bool {
 
 // reserveCredit must follow a findLimit that found none.
 func (s *streamSet) reserveCredit(byteCount int) {
+	for _, transfer := range s.leader.snapshots.transfers {
+		transfer.budget.reserveCredit(byteCount)
+	}
 	if pool := &s.leader.env.credits; !s.isReserving {
 		s.isReserving, pool.reserving = true, append(pool.reserving, s)
 	}

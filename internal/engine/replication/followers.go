@@ -32,6 +32,8 @@ type follower struct {
 	nextResponseTick     int // the first tick in which the library sees another heartbeat response
 	nextRepairTick       int
 	isCaughtUp           bool
+	// needsEntriesAfterSnapshot lasts from the end of a snapshot until the follower has caught up, or is left behind.
+	needsEntriesAfterSnapshot bool
 	// ineligibleTicks is what remains of transferBackoffTicks.
 	transferBackoffTicks, ineligibleTicks int
 }
@@ -143,6 +145,9 @@ func (s *followerSet) runTick() {
 		f.unresponsiveTicks++
 		f.ineligibleTicks = max(f.ineligibleTicks-1, 0)
 		f.isCaughtUp = f.isResponsive() && matchIndex >= s.previousCommitIndex
+		if f.isCaughtUp || f.health == health.Avoided || f.unresponsiveTicks > snapshotTimeoutTicks {
+			f.needsEntriesAfterSnapshot = false
+		}
 		f.eligibleTicks++
 		f.healthyTicks++
 		if !f.isResponsive() || !f.acceptsLeadership || f.ineligibleTicks > 0 {

@@ -16,6 +16,8 @@ type memoryLog struct {
 	base      position // precedes entries[0]; always committed
 	entries   []raftpb.Entry
 	sizeBytes int
+	// discardedBytes is the total that discardPrefix has dropped.
+	discardedBytes int
 	// lastAppended is the last entry of the latest appendEntries, or zero. It saves most readers of a term a cache miss.
 	lastAppended position
 	// termStartIndex, unless lastAppended is zero, is an index from which all entries have its term.
@@ -64,6 +66,7 @@ func (l *memoryLog) discardPrefix(minIndex, maxIndex uint64, maxBytes int) {
 		entry := &l.entries[discardedCount]
 		l.base = getEntryPosition(entry)
 		l.sizeBytes -= getEntryBytes(entry)
+		l.discardedBytes += getEntryBytes(entry)
 		discardedCount++
 	}
 	kept := l.entries[discardedCount:]

@@ -39,6 +39,7 @@ type outgoingSnapshot struct {
 	// These are set together once the receiver has accepted the offer, so they describe one applied index.
 	export storage.Export
 	index  uint64
+	budget snapshotWriteBudget
 	// unsent is the rest of the metadata or of a chunk of export. Its end has unsentType.
 	unsent     []byte
 	unsentType chunkType
@@ -90,6 +91,9 @@ func (t *outgoingSnapshot) handleReply(reply *snapshotReply) {
 	default:
 		if t.piece.ByteCount > 0 {
 			t.credit.Acknowledge(t.piece, credit.Sample{ByteCount: t.piece.ByteCount, InputDelay: reply.Delay})
+			if t.chunk.Type != chunkMetadata {
+				t.budget.recordProgress(t.piece.ByteCount, t.export.EstimateBytes())
+			}
 			t.piece = credit.Piece{}
 		}
 		t.readNextChunk()
@@ -109,7 +113,7 @@ func (t *outgoingSnapshot) sendUnsent() {
 func (t *outgoingSnapshot) readNextChunk() {
 	if source := t.sender.applier; t.export == nil {
 		t.index, t.unsent, t.unsentType = t.sender.log.applied.Index, source.saveMachine(), chunkMetadata
-		t.export = source.rows.OpenExport()
+		t.export, t.budget = source.rows.OpenExport(), newSnapshotWriteBudget(t.sender.log)
 	}
 	if len(t.unsent) > 0 {
 		t.sendUnsent()

@@ -132,8 +132,8 @@ func (r *replica) beginInstall(received position) (isAccepted bool) {
 	r.driver.flush()
 	isInLog := r.log.memory.hasPosition(received)
 	isNew := !isInLog && received.Index > r.log.getCommitIndex()
-	canReplay := isInLog && received.Index >= r.log.state.truncated.Index
-	isRepair := canReplay && r.applier.getDamage() != storage.DamageNone
+	// The log on disk may start after received. A crash before the next checkpoint then leaves the replica without rows.
+	isRepair := isInLog && r.applier.getDamage() != storage.DamageNone
 	if r.phase == replicaClosed || !isNew && !isRepair {
 		return false
 	}

@@ -38,12 +38,15 @@ func (s *snapshotSender) findTransfer(node model.NodeID) *outgoingSnapshot {
 	return nil
 }
 
+// isSending includes the entries that follow a snapshot.
 func (s *snapshotSender) isSending() bool {
-	return slices.ContainsFunc(s.transfers, func(transfer *outgoingSnapshot) bool { return transfer.phase != snapshotQueued })
+	return slices.ContainsFunc(s.followers.known, func(f *follower) bool { return f.needsEntriesAfterSnapshot }) ||
+		slices.ContainsFunc(s.transfers, func(transfer *outgoingSnapshot) bool { return transfer.phase != snapshotQueued })
 }
 
 // enqueue sends nothing from damaged rows, whose export would fail.
 func (s *snapshotSender) enqueue(node model.NodeID) {
+	s.followers.get(node).needsEntriesAfterSnapshot = false
 	switch {
 	case s.findTransfer(node) != nil:
 	case !s.log.membership.hasMember(node): // its silence is not counted, so the transfer would block others until its timeout
@@ -80,6 +83,7 @@ func (s *snapshotSender) recordInstalled(node model.NodeID, index uint64) {
 // finish ends transfer, complete or not.
 func (s *snapshotSender) finish(transfer *outgoingSnapshot) {
 	transfer.close()
+	s.followers.get(transfer.receiver.node).needsEntriesAfterSnapshot = transfer.chunk.Type == chunkLastRows
 	isFinished := func(other *outgoingSnapshot) bool { return other == transfer }
 	s.transfers = slices.DeleteFunc(s.transfers, isFinished)
 	s.scheduler.outgoing = slices.DeleteFunc(s.scheduler.outgoing, isFinished)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -144,15 +145,35 @@ func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, don
 }
 
 // exporter implements storage.Export.
-type exporter struct{ *view }
+type exporter struct {
+	*view
+	estimatedBytes *atomic.Int64
+}
 
 func (r *replica) OpenExport() storage.Export {
-	return exporter{r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, metadataSpace, nil))}
+	return exporter{r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, metadataSpace, nil)), new(atomic.Int64)}
+}
+
+func (e exporter) EstimateBytes() int64 { return e.estimatedBytes.Load() }
+
+// sumStoredBytes includes overwritten values. It may wait for the database, so it runs off the loop.
+func (e exporter) sumStoredBytes() (byteCount int64) {
+	tables := e.replica.store.listTables(pebble.WithKeyRangeFilter(e.bounds.LowerBound, e.bounds.UpperBound))
+	for index := range tables {
+		byteCount += int64(tables[index].Size)
+	}
+	for _, file := range e.replica.store.values.listFiles(e.replica.shard) {
+		byteCount += file.ValueBytes
+	}
+	return byteCount
 }
 
 func (e exporter) ReadChunk(done func([]byte, bool, error)) {
 	data, hasMore := chunk.Begin(), false
 	e.replica.runScan(func() (err error) {
+		if e.EstimateBytes() == 0 {
+			e.estimatedBytes.Store(e.sumStoredBytes())
+		}
 		hasMore, err = e.readPairs(false, func(key, value []byte) bool {
 			data = chunk.AppendPair(data, key[shardPrefixBytes:], value)
 			return len(data) < chunk.TargetBytes

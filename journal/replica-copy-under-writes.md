@@ -1,0 +1,14 @@
+# A replica copy repeated for as long as its shard was written
+
+**Found by** an independent model tester of the storage. A shard of 1.5 GiB with 10 MiB/s of writes never regained its third replica.
+
+**Cause.** Only 64 MiB of entries stay in memory, and nothing limited the writes during a copy, so the entries after it were gone when it ended.
+The leader also kept them for only 3 s after the copy, and a damaged replica refused a copy that preceded its log on disk.
+
+**Fix.** During a copy the shard may write 16 MiB at once, and up to 48 MiB in proportion to the copy's progress. A copy that has stopped for 1 s, or
+that goes to an avoided node, limits nothing. The leader keeps the entries until the follower has caught up. A damaged replica replays from memory, and checkpoints at once.
+
+**Cost.** The shard's writers slow down to 48 MiB per copy. A crash between a repair and that checkpoint costs another copy.
+Keeping the entries on disk would avoid the first cost; it was not tried.
+
+**Test.** `TestOneSnapshotSufficesUnderContinuingWrites`.
