@@ -98,7 +98,7 @@ func (a *allocator) releaseSegments() error {
 		}
 	}
 	for ; len(a.freePaths) > a.getMaxFreeFiles(); a.freePaths = a.freePaths[1:] {
-		if err := os.Remove(a.freePaths[0]); err != nil {
+		if err := os.Remove(a.freePaths[0]); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -119,8 +119,7 @@ func (a *allocator) getNormalBytes() int64 { return a.maxBytes / 8 * 5 }
 func (a *allocator) prepareSegment() (*segment, error) {
 	size := min(max(int64(diskio.RoundUpToBlock(int(a.liveBytes.Load()))), minSegmentBytes), a.segmentLimit)
 	path := formatPath(a.directory, a.nextSequence, freeSuffix)
-	isRecycled := len(a.freePaths) > 0
-	if isRecycled {
+	if len(a.freePaths) > 0 {
 		size = a.segmentLimit
 		path = a.freePaths[0]
 		a.freePaths = a.freePaths[1:]
@@ -134,15 +133,25 @@ func (a *allocator) prepareSegment() (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := a.initializeFile(next, isRecycled); err != nil {
+	if err := a.initializeFile(next); errors.Is(err, fs.ErrNotExist) { // The spare was deleted while it was open.
+		a.nextSequence--
+		if err := next.file.Close(); err != nil {
+			return nil, err
+		}
+		return a.prepareSegment()
+	} else if err != nil {
 		return nil, errors.Join(err, next.file.Close())
 	}
 	return next, nil
 }
 
 // initializeFile gives the file its segment name only once its blocks and header are durable.
-func (a *allocator) initializeFile(next *segment, isRecycled bool) error {
-	if !isRecycled {
+func (a *allocator) initializeFile(next *segment) error {
+	info, err := next.file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() < next.size { // The file is new, or a spare was deleted or truncated.
 		if err := a.fillWithZeros(next); err != nil {
 			return err
 		}

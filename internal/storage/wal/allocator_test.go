@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"os"
 	"testing"
 	"testing/synctest"
 
@@ -25,6 +26,38 @@ func TestLogThatSaturatesTheDiskIsNotWrittenTwice(t *testing.T) {
 		log = openTestLog(t, options, writeDurably)
 		_, entries := log.Recover(0)
 		require.Len(t, entries, entryCount)
+		require.NoError(t, log.shared.Close())
+	})
+}
+
+func TestDeletedSpareSegmentsLoseNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryBytes = 32 << 10
+		options := makeOptions(t)
+		log := openTestLog(t, options, writeDurably)
+		lastIndex := uint64(0)
+		for len(listFiles(t, options.Directory, freeSuffix)) == 0 {
+			lastIndex++
+			require.Less(t, lastIndex, uint64(1000))
+			log.appendDurably(lastIndex, entryBytes)
+			if lastIndex%50 == 0 {
+				log.Truncate(0, lastIndex)
+			}
+			synctest.Wait()
+		}
+		for _, path := range listFiles(t, options.Directory, freeSuffix) {
+			require.NoError(t, os.Remove(path))
+		}
+		for range 50 {
+			lastIndex++
+			log.appendDurably(lastIndex, entryBytes)
+		}
+		require.NoError(t, log.shared.Close())
+
+		log = openTestLog(t, options, writeDurably)
+		_, entries := log.Recover(0)
+		require.Equal(t, lastIndex, entries[len(entries)-1].Index)
+		require.Zero(t, log.GetLoss(0))
 		require.NoError(t, log.shared.Close())
 	})
 }
