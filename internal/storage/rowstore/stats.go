@@ -39,7 +39,7 @@ func (h *handle) HasSpaceForReplica() bool {
 // sampleMetrics blocks for as long as a write of the manifest does.
 func (s *Store) sampleMetrics() {
 	metrics := s.database.Metrics()
-	s.diskBytes.Store(int64(metrics.DiskSpaceUsage()) + sumLengths(s.values.listAllFiles()))
+	s.diskBytes.Store(int64(metrics.DiskSpaceUsage()) + s.values.sumDiskBytes())
 	if usage, err := vfs.Default.GetDiskUsage(s.options.Directory); err == nil { // Otherwise the last sample stays.
 		s.freeBytes.Store(int64(usage.AvailBytes))
 	}

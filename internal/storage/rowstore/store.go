@@ -120,7 +120,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		damage:            damageRegistry{logger: options.Logger, shards: map[model.ShardID]storage.Damage{}},
 		metadata:          map[model.ShardID][]byte{},
 		shardValues:       map[model.ShardID]*shardValues{},
-		values:            valueRegistry{shards: map[model.ShardID][]valuefile.Info{}, referenceCounts: map[uint64]int{}},
+		values:            valueRegistry{shards: map[model.ShardID][]valuefile.Info{}, referenceCounts: map[uint64]int{}, lengths: map[uint64]int64{}},
 	}
 	store.damage.monitor = &store.monitor
 	store.pebbleOptions = store.makePebbleOptions(fileSystem)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
@@ -97,7 +96,7 @@ func (v *shardValues) newCollector(rows *stagedFile, written *layer, canRead boo
 		remainingRows:     store.minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept,
 		maxRelocatedBytes: max(maxRelocationRatio*written.rows.usedBytes, minValueFileBytes),
 	}
-	if !canRead || store.damage.getDamage(shard) != storage.DamageNone {
+	if !canRead {
 		return c
 	}
 	c.sweep = sweep{nextKey: v.sweep.nextKey, liveBytes: maps.Clone(v.sweep.liveBytes), victims: v.sweep.victims}
@@ -171,15 +170,18 @@ func (c *valueCollector) visitStoredRow() error {
 		c.sweep.liveBytes[pointer.FileNumber] += int64(pointer.ValueBytes)
 		return nil
 	}
-	if value, c.readError = c.reader.ResolveValue(c.stored.Key()[keyPrefixBytes:], value); c.readError != nil {
-		return nil
+	value, err := c.reader.ResolveValue(c.stored.Key()[keyPrefixBytes:], value)
+	if err != nil { // The file stays, because an operator may restore it.
+		c.sweep.liveBytes[pointer.FileNumber] += int64(pointer.ValueBytes)
+		_, fatalError := c.appender.store.classifyReadError(c.appender.shard, err)
+		return fatalError
 	}
 	c.relocatedBytes += len(value)
 	return c.storeRow(c.stored.Key(), value)
 }
 
 // finish makes the values durable, and returns the files that the shard has after this checkpoint.
-// Damage only ends the sweep, because the checkpoint does not depend on it.
+// A damaged table only ends the sweep, because the checkpoint does not depend on it.
 func (c *valueCollector) finish() ([]valuefile.Info, error) {
 	store, shard := c.appender.store, c.appender.shard
 	sweepError := c.sweepThrough(nil)

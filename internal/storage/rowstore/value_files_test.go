@@ -256,3 +256,26 @@ func TestOpenDeletesOnlyFilesThatCannotBeNeeded(t *testing.T) {
 	rows.AwaitCallback(rows.replica.Destroy)
 	require.Empty(t, rows.listPaths())
 }
+
+func TestDamagedValueFileDoesNotStopTheCollection(t *testing.T) {
+	t.Parallel()
+	rows := openLargeRows(t, vfs.Default)
+	rows.loadRows(1000)
+	path := storagetest.FlipBitInMatch(t, filepath.Join(rows.options.Directory, "*.values"), rows.expected["row000999"])
+	rows.overwriteRows(999, 150)
+	require.Equal(t, storage.DamagePartial, rows.replica.GetDamage())
+	require.Less(t, rows.getSpaceRatio(), 1.5*maxSpaceRatio)
+	require.FileExists(t, path)
+}
+
+func TestDiskBytesIncludeTheFilesOfViews(t *testing.T) {
+	t.Parallel()
+	rows := openLargeRows(t, vfs.Default)
+	rows.loadRows(1000)
+	view := rows.replica.OpenRowView()
+	rows.AwaitCallback(rows.replica.Destroy)
+	rows.shared.sampleMetrics()
+	require.Eventually(t, func() bool { return rows.shared.GetStats().DiskBytes > 1000*largeValueBytes }, 10*metricsInterval, pollInterval)
+	view.Close()
+	require.Eventually(t, func() bool { return rows.shared.GetStats().DiskBytes < 500*largeValueBytes }, storagetest.Timeout, pollInterval)
+}

@@ -28,6 +28,8 @@ type valueRegistry struct {
 	shards map[model.ShardID][]valuefile.Info
 	// referenceCounts counts, by file number, the shard and its views.
 	referenceCounts map[uint64]int
+	// lengths has the same keys.
+	lengths map[uint64]int64
 }
 
 func (r *valueRegistry) isUnconverted(shard model.ShardID) bool {
@@ -40,6 +42,7 @@ func (r *valueRegistry) addFiles(files ...valuefile.Info) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, added := range files {
+		r.lengths[added.Number] = added.Length
 		known := r.shards[added.Shard]
 		if index := slices.IndexFunc(known, func(file valuefile.Info) bool { return file.Number == added.Number }); index >= 0 {
 			known[index] = added
@@ -74,6 +77,16 @@ func (r *valueRegistry) listAllFiles() (files []valuefile.Info) {
 	return files
 }
 
+// sumDiskBytes includes the files that only views need.
+func (r *valueRegistry) sumDiskBytes() (byteCount int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, length := range r.lengths {
+		byteCount += length
+	}
+	return byteCount
+}
+
 // pinFiles keeps all files that an iterator from openIterator can point to, until unpinFiles.
 func (r *valueRegistry) pinFiles(shard model.ShardID, openIterator func()) []valuefile.Info {
 	r.mutex.Lock()
@@ -92,6 +105,7 @@ func (r *valueRegistry) unpinFiles(files []valuefile.Info) error {
 			return true
 		}
 		delete(r.referenceCounts, file.Number)
+		delete(r.lengths, file.Number)
 		return false
 	})
 	r.mutex.Unlock()
