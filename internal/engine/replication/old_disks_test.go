@@ -40,3 +40,19 @@ func TestHistoriesWithoutAnIDConflict(t *testing.T) {
 		require.True(t, isConflict)
 	})
 }
+
+func TestAcceptedDataLossContinuesFromALaggingCopy(t *testing.T) {
+	c := newCheckpointedCluster(t, 3, 1)
+	c.getNode(3).crash()
+	c.runFor(2 * time.Minute) // truncates the other logs beyond that of node 3
+	for _, node := range c.nodes {
+		node.override.AcceptDataLoss = true
+	}
+	c.restartAfter(deleteRows, 1, 2)
+	*c.shards[0] = shardOracle{digests: map[uint64]uint64{}}
+	c.getNode(3).start()
+	c.runFor(20 * time.Second)
+	knownissue.ExpectFailure(t, "A shard whose only rows are on a lagging replica cannot be restarted", func(t require.TestingT) {
+		require.True(t, c.areAllShardsServing())
+	})
+}
