@@ -25,6 +25,10 @@ func (s *Shell) RunScript(ctx context.Context, input io.Reader) error {
 	defer context.AfterFunc(ctx, func() { _ = cancelableInput.Close() })()
 	scanner := bufio.NewScanner(cancelableInput)
 	scanner.Buffer(nil, maxLineBytes)
+	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		// After a read error or a cancellation, the bytes without a newline are only part of a line.
+		return bufio.ScanLines(data, atEOF && cmp.Or(scanner.Err(), ctx.Err()) == nil)
+	})
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		if err := s.runLine(ctx, scanner.Text()); errors.Is(err, errQuit) {

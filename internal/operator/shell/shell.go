@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/edgechase/edgechase/client"
 )
@@ -24,7 +25,7 @@ var (
 // Shell runs one transaction at a time.
 type Shell struct {
 	store  *client.Client
-	output io.Writer
+	output *checkedWriter
 	// txn is nil outside begin and commit or rollback. A transaction that has failed
 	// stays here, so that its remaining commands do not commit on their own.
 	txn *client.Txn
@@ -37,7 +38,9 @@ type Shell struct {
 }
 
 // New returns a shell that writes its results to output.
-func New(store *client.Client, output io.Writer) *Shell { return &Shell{store: store, output: output} }
+func New(store *client.Client, output io.Writer) *Shell {
+	return &Shell{store: store, output: &checkedWriter{writer: output}}
+}
 
 // formatPrompt returns a prompt that shows the state of the transaction.
 func (s *Shell) formatPrompt() string {
@@ -73,7 +76,8 @@ func (s *Shell) runLine(ctx context.Context, line string) error {
 	if len(arguments) < found.minArguments || len(arguments) > found.maxArguments {
 		return fmt.Errorf("%w: expected %q", ErrInvalidCommand, found.formatUsage())
 	}
-	return found.run(s, ctx, arguments)
+	err = found.run(s, ctx, arguments)
+	return errors.Join(err, s.output.takeError())
 }
 
 // Close rolls back a transaction that is still open.
@@ -99,6 +103,9 @@ func splitWords(line string) (words []string, err error) {
 			literal, err := strconv.QuotedPrefix(line)
 			if err != nil {
 				return nil, fmt.Errorf("%w: word %d has no closing quote or an invalid escape", ErrInvalidCommand, len(words)+1)
+			}
+			if !utf8.ValidString(literal) { // Unquote would replace each invalid byte with U+FFFD.
+				return nil, fmt.Errorf(`%w: quoted word %d is not UTF-8; write other bytes as \xNN`, ErrInvalidCommand, len(words)+1)
 			}
 			word, _ = strconv.Unquote(literal)
 			length = len(literal)
