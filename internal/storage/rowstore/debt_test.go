@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/chunk"
 	"github.com/edgechase/edgechase/internal/storage/storagetest"
 )
 
@@ -100,12 +101,17 @@ func TestOrderedKeysLeaveNoDebt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			store := openScrubbedStore(t, makeOptions(t), vfs.NewMem())
-			opened, _ := store.OpenReplica(0)
-			for index := range 2 * maxLevelZeroDepth { // Each checkpoint overlaps only its predecessor.
-				for _, offset := range []int{0, step} {
-					opened.Write(fmt.Append(nil, "booking/", 5000+index*step+offset), model.Value{Exists: true})
+			// Each table overlaps only its predecessor. A compaction of checkpoints' metadata would include tables this small.
+			for index := range 2 * maxLevelZeroDepth {
+				file, err := store.shared.createStagedFile(checkpointCategory)
+				require.NoError(t, err)
+				for _, offset := range []int{0, 10} {
+					require.NoError(t, file.writer.Set(makeKey(0, chunk.RowSpace, fmt.Append(nil, "booking/", 5000+index*step+offset)), nil))
 				}
-				store.AwaitCallback(func(done func()) { opened.Checkpoint(nil, done) })
+				require.NoError(t, file.writer.Close())
+				require.NoError(t, store.shared.database.Ingest(t.Context(), []string{file.path}))
+				store.shared.sampleMetrics()
+				require.Zero(t, store.GetDebt())
 			}
 			require.Eventually(t, func() bool {
 				return store.GetDebt() == 0 && store.shared.database.Metrics().Levels[0].Sublevels < normalLevelZeroDepth
