@@ -131,26 +131,28 @@ func (t *AsyncTxn) Cancel() {
 	case t.stopWaiting != nil:
 		t.stopWaitingForNode()
 		t.postEnd(ErrCanceled)
-	case t.isAwaitingGrant():
+	case t.mayCommitSteps():
 		t.cancelAwaitedCall(time.Now().Add(t.state.client.options.OutcomeTimeout))
+	case t.isAwaitingGrant():
+		t.cancelAwaitedCall(time.Now().Add(cancelConfirmationTimeout))
 	default:
 		t.state.sendCancel()
 	}
 }
 
-// cancelAwaitedCall abandons the call after replyGracePeriod. One that may commit waits until waitDeadline while its node responds:
-// a lookup would have to wait for the same commit, and could overtake the cancel and end the call as LOCK_LOST on that node.
+// cancelAwaitedCall abandons the call once its node is silent, or at waitDeadline. Only the reply confirms the end of its wait.
+// The lookup of a pipelined call would have to wait for the same commit, and could overtake the cancel and end the call as LOCK_LOST on that node.
 func (t *AsyncTxn) cancelAwaitedCall(waitDeadline time.Time) {
 	handle := t.state.handle
 	t.state.cancelCall()
-	time.AfterFunc(replyGracePeriod, func() {
+	time.AfterFunc(t.state.stream.roundTrips.getSilenceTimeout(replyGracePeriod), func() {
 		t.pipeline.post(func() {
 			switch {
 			case !t.isAwaitingGrant() || t.state.handle != handle:
-			case t.mayCommitSteps() && t.state.hasNodeRespondedSinceCancel() && time.Now().Before(waitDeadline):
+			case t.state.hasNodeRespondedSinceCancel() && time.Now().Before(waitDeadline):
 				t.cancelAwaitedCall(waitDeadline)
 			default:
-				t.abandonCall(ErrCanceled)
+				t.abandonCall(makeCancelError(ErrCanceled, nil))
 			}
 		})
 	})

@@ -190,8 +190,8 @@ func (t *AsyncTxn) abandon(err error) {
 func (t *AsyncTxn) end(err error) { t.endWithRows(nil, err) }
 
 func (t *AsyncTxn) endWithRows(rows []Row, err error) {
-	if t.isCanceled && errors.Is(err, ErrLockLost) {
-		err = ErrCanceled
+	if t.isCanceled && (errors.Is(err, ErrLockLost) || errors.Is(err, ErrUnavailable)) {
+		err = makeCancelError(ErrCanceled, nil)
 	}
 	t.state.stopWatchdog()
 	if t.upload != nil {

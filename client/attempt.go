@@ -81,9 +81,10 @@ func (t *Txn) waitForRoutes(ctx context.Context, accept func(*routes) bool) erro
 }
 
 // mayFollowCancel reports whether a cancel can cause outcome. A call that the cancel has overtaken is invalid,
-// and one that its abandonment or lookup has overtaken has lost its locks.
+// and one that its abandonment or lookup has overtaken has lost its locks. A cancel that no shard confirms ends as UNAVAILABLE.
 func mayFollowCancel(outcome pb.Outcome) bool {
-	return outcome == pb.Outcome_OUTCOME_CANCELED || outcome == pb.Outcome_OUTCOME_INVALID_ARGUMENT || outcome == pb.Outcome_OUTCOME_LOCK_LOST
+	return outcome == pb.Outcome_OUTCOME_CANCELED || outcome == pb.Outcome_OUTCOME_INVALID_ARGUMENT || outcome == pb.Outcome_OUTCOME_LOCK_LOST ||
+		outcome == pb.Outcome_OUTCOME_UNAVAILABLE
 }
 
 // explainRefusal returns the error of the ended context if reply may be the effect of releaseWhenRunEnds.

@@ -114,11 +114,11 @@ func (t *Txn) applyStepsReply(ctx context.Context, reply *pb.Reply, steps []Step
 		t.abandonSteps(reply != nil || canceledErr != nil && t.hasNodeRespondedSinceCancel(), primaryKey)
 		rows, err := t.resolveSteps(ctx, t.stream, primaryKey, makeStepsCall(steps).Steps)
 		if errors.Is(err, ErrLockLost) {
-			err = cmp.Or(canceledErr, err)
+			err = cmp.Or(makeCancelError(canceledErr, reply), err)
 		}
 		return rows, err
 	case canceledErr != nil && (reply == nil || mayFollowCancel(reply.Outcome)):
-		return nil, canceledErr
+		return nil, makeCancelError(canceledErr, reply)
 	default:
 		return nil, t.makeCommitError(reply)
 	}

@@ -103,15 +103,15 @@ func (t *Txn) setLimit(call *pb.Call) {
 	call.NoWait, call.TimeoutUs = limit.noWait, encodeTimeout(limit.timeout)
 }
 
-// waitForLockReply cancels the call if a context ends, and still takes the node's answer
-// if it comes in time, because the transaction may already have been chosen as a victim.
+// waitForLockReply cancels the call if a context ends, and still takes the node's answer,
+// because the wait may be pinned, and the transaction may already have been chosen as a victim.
 func (t *Txn) waitForLockReply(ctx context.Context) (reply *pb.Reply, canceledErr error) {
 	if reply, isInterrupted := t.waitForReply(ctx.Done(), t.getRunDone()); !isInterrupted {
 		return reply, t.explainRefusal(ctx, reply)
 	}
 	t.cancelCall()
 	if canceledErr = t.getContextError(ctx); !errors.Is(canceledErr, errNoAnswer) {
-		reply = t.waitForLateReply(ctx)
+		reply = t.waitForCancelReply(ctx)
 	}
 	return reply, canceledErr
 }
@@ -123,9 +123,9 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 	outcome := reply.GetOutcome()
 	switch {
 	case canceledErr != nil && (outcome == pb.Outcome_OUTCOME_UNSPECIFIED || mayFollowCancel(outcome)):
-		return canceledErr
+		return makeCancelError(canceledErr, reply)
 	case reply == nil:
-		return t.stream.connection.makeLossError(ErrUnavailable)
+		return makeCancelError(t.stream.connection.makeLossError(ErrUnavailable), nil)
 	case outcome != pb.Outcome_OUTCOME_UNSPECIFIED:
 		return makeReplyError(reply)
 	case len(reply.Rows) != keyCount:

@@ -91,7 +91,7 @@ func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
 				t.state.releaseAbandonedCall(call)
 			}
 			if IsRetryable(err) && t.isCanceled { // The lookup has ended it, which its caller asked for.
-				err = ErrCanceled
+				err = makeCancelError(ErrCanceled, reply)
 			}
 			if !canBeginAgain || !IsRetryable(err) || limit.hasReachedLimit() {
 				t.endWithRows(rows, err)

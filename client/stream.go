@@ -22,6 +22,7 @@ type stream struct {
 	openCount  atomic.Int64 // transactions that have begun and not ended
 	isPingDue  atomic.Bool
 	clock      clusterClock
+	roundTrips roundTripMeter
 
 	mutex      sync.Mutex
 	main, bulk input
@@ -118,6 +119,7 @@ func (s *stream) takeMessages(destination []rpcbatch.Message) []rpcbatch.Message
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isPingDue.CompareAndSwap(true, false) {
+		s.roundTrips.recordPing()
 		destination = append(destination, rpcbatch.Message{})
 	}
 	return s.main.queue.TakeMessages(destination)
@@ -178,6 +180,7 @@ func (s *stream) applyStatus(response *pb.SessionResponse) error {
 		if err := s.connection.identity.checkID(placement.ClusterId); err != nil {
 			return err
 		}
+		s.roundTrips.recordAnswer()
 		s.clock.addSample(placement.Timestamp)
 		if s.connection.isAvoided.Swap(placement.Avoided) != placement.Avoided {
 			s.connection.changed.Notify()

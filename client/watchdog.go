@@ -13,7 +13,9 @@ const (
 	// replyGracePeriod is how long a call still waits for its reply after the caller's limit has
 	// passed. It exceeds the node's own grace period, because the node's answer is more exact.
 	replyGracePeriod = model.LimitGracePeriod + 15*time.Millisecond
-	// pingTimeout is the last part of replyGracePeriod, in which the node must send the answer to a ping, or other data.
+	// firstPingDelay is the first part of replyGracePeriod. In the rest, the node must send the answer to a ping, or other data.
+	firstPingDelay = 25 * time.Millisecond
+	// pingTimeout applies to each later ping. A long round trip extends both periods.
 	pingTimeout = 150 * time.Millisecond
 )
 
@@ -37,9 +39,9 @@ type watchdog struct {
 // startWatchdog returns a watchdog that calls expire, on another goroutine, if the node is silent after limit.
 func startWatchdog(limit LockOption, expire func(*watchdog)) *watchdog {
 	w := &watchdog{limit: limit, start: time.Now()}
-	w.timer = time.AfterFunc(limit.getMaxWait()+replyGracePeriod-pingTimeout, func() {
-		for !w.isStopped.Load() {
-			if !w.pingNode() {
+	w.timer = time.AfterFunc(limit.getMaxWait()+firstPingDelay, func() {
+		for timeout := replyGracePeriod - firstPingDelay; !w.isStopped.Load(); timeout = pingTimeout {
+			if !w.pingNode(timeout) {
 				expire(w)
 				return
 			}
@@ -48,14 +50,15 @@ func startWatchdog(limit LockOption, expire func(*watchdog)) *watchdog {
 	return w
 }
 
-func (w *watchdog) pingNode() (hasResponded bool) {
+func (w *watchdog) pingNode(timeout time.Duration) (hasResponded bool) {
 	var responseCount uint64
 	pinged := w.stream.Load()
 	if pinged != nil {
 		responseCount = pinged.connection.responseCount.Load()
+		timeout = pinged.roundTrips.getSilenceTimeout(timeout)
 		pinged.sendPing()
 	}
-	time.Sleep(pingTimeout)
+	time.Sleep(timeout)
 	return pinged != nil && pinged.connection.responseCount.Load() > responseCount
 }
 

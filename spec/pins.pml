@@ -76,6 +76,12 @@ byte pinned_edges[4];
 
 /* Coordinators. Only an ended transaction has release messages in the network. */
 byte ended_transactions;
+/* The transactions whose cancel or timeout a caller has seen confirmed. */
+#ifdef BUG_CONFIRM_WITHOUT_SHARD
+#define CONFIRMED_ENDS ended_transactions
+#else
+#define CONFIRMED_ENDS (ended_transactions & ~waits)
+#endif
 
 /* Resolvers. An acknowledgment stays in the network, to arrive at any time or never. */
 byte attempt_count[2];
@@ -99,7 +105,7 @@ inline end_attempt(cycle) {
 
 inline decide_abort(cycle) {
 	REQUIRE(P4, (victims & CYCLE_MEMBERS(cycle)) == 0);
-	REQUIRE(P1, IS_INTACT(cycle));
+	REQUIRE(P1, IS_INTACT(cycle) && (CONFIRMED_ENDS & CYCLE_MEMBERS(cycle)) == 0);
 	WHEN(attempt_count[cycle] == 2, REACH(abort_after_retry));
 	WHEN(victims != 0, REACH(two_victims_with_separate_cycles));
 	WHEN(deferred_withdrawals & CYCLE_MEMBERS(cycle), REACH(abort_with_deferred_cancel));

@@ -72,7 +72,7 @@ func (s *clockSync) queryPeers() {
 	ownIndex := slices.IndexFunc(nodes, func(node config.Node) bool { return node.ID == s.context.Node })
 	for index := range min(peerCount, clockPeerCount) {
 		distance := 1 + (s.skippedPeerCount+index)%peerCount
-		s.queryNode(nodes[(ownIndex+distance)%len(nodes)].ID)
+		s.context.QueryClock(nodes[(ownIndex+distance)%len(nodes)].ID)
 	}
 	if !s.context.HasClusterTime() && (peerCount == 0 || s.hasSoleVoter()) {
 		s.trustWallClock()
@@ -80,13 +80,9 @@ func (s *clockSync) queryPeers() {
 	}
 }
 
-func (s *clockSync) queryNode(node model.NodeID) {
-	s.context.SendOnLane(node, wire.LaneControl, wire.Route(s.context.LoopIndex), &wire.ClockReading{WallTime: s.context.WallTime(), IsQuery: true})
-}
-
 func (s *clockSync) handleLinkReset(peer model.NodeID) {
 	if len(s.readings) < 2 && peer != s.context.Node {
-		s.queryNode(peer)
+		s.context.QueryClock(peer)
 	}
 }
 
@@ -96,7 +92,7 @@ func (s *clockSync) handleReading(from model.NodeID, sourceLoop uint8, reading *
 		return
 	}
 	if reading.IsQuery {
-		s.context.SendOnLane(from, wire.LaneControl, wire.Route(sourceLoop), &wire.ClockReading{WallTime: s.context.WallTime()})
+		s.context.SendOnLane(from, wire.LaneControl, wire.Route(sourceLoop), &wire.ClockReading{WallTime: s.context.WallTime(), QueryTime: reading.QueryTime})
 	}
 	s.deleteOldReadings()
 	s.readings = slices.DeleteFunc(s.readings, func(earlier peerClock) bool { return earlier.node == from })

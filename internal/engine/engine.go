@@ -118,6 +118,7 @@ func (e *Engine) IsAvoided() bool { return e.healthLevel == health.Avoided }
 // Deliver processes one message. It does not retain the payload. An error means that the message was malformed.
 func (e *Engine) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	e.coordinator.ObserveMessage(from, envelope.Kind)
+	e.router.ObserveMessage(from)
 	if context := e.coordinator.Context; from != context.Node && !envelope.Kind.IsHealth() {
 		context.Usage.MessageBytes += int64(wire.EnvelopeHeaderBytes + len(envelope.Payload))
 	}
@@ -152,6 +153,9 @@ func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) erro
 		return wire.Handle(&e.codec, envelope.Payload, new(wire.ClockReading), func(reading *wire.ClockReading) {
 			if !reading.IsQuery {
 				e.coordinator.ObserveAnswer(from)
+			}
+			if !reading.IsQuery && reading.QueryTime != 0 {
+				e.router.ObserveRoundTrip(from, e.coordinator.Context.Now()-reading.QueryTime)
 			}
 			e.clockSync.handleReading(from, envelope.SourceLoop, reading)
 		})

@@ -801,7 +801,7 @@ type Call struct {
 	// Rows to lock, each 1 to 1,024 bytes. They are acquired in order of shard, then key.
 	Keys [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Limit on the call's waiting time, after which the outcome is LOCK_TIMEOUT. 0 is unbounded.
-	// If a shard is silent, the node answers 200 ms after the limit, possibly with UNAVAILABLE
+	// If a shard is silent, the node answers 260 ms (on slow links up to 2 s) after the limit, possibly with UNAVAILABLE
 	// or, for a commit, UNKNOWN.
 	TimeoutUs uint64 `protobuf:"varint,8,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
 	// End with LOCK_NOT_AVAILABLE instead of waiting.

@@ -2,9 +2,8 @@ package model
 
 import "time"
 
-// LimitGracePeriod is how long a coordinator still waits for a shard after the caller's limit has passed.
-// It exceeds the default pin duration, for which a shard may defer the end of a wait. With less, a
-// caller could be told that its wait has ended while a cycle through that wait still gets a victim.
+// LimitGracePeriod is how long a coordinator still waits for a silent shard after the caller's limit has passed.
+// A long round trip extends it. It affects no safety: only the shard confirms the end of a wait that may be in a cycle.
 const LimitGracePeriod = 260 * time.Millisecond
 
 // Outcome says how a call or a transaction ended. The numbers are those of the public API.

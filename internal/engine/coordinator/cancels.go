@@ -39,11 +39,11 @@ func (d *cancelDriver) startCancel(txn *transaction, done func(model.Outcome)) {
 }
 
 func (d *cancelDriver) waitForEnd(cancel *pendingCancel, txn *transaction) {
-	switch {
-	case !txn.lifecycle.hasEnded():
+	switch outcome := txn.getReportedOutcome(); {
+	case outcome == model.OutcomeOpen:
 		d.context.Schedule(cancelPollInterval, func() { d.waitForEnd(cancel, txn) })
-	case txn.lifecycle.outcome != model.OutcomeCanceled || !txn.client.isResumable || txn.held.isEmpty() || seededbug.IsActive(seededbug.UnconfirmedCancel):
-		d.finishCancel(cancel, txn.lifecycle.outcome)
+	case outcome != model.OutcomeCanceled || !txn.client.isResumable || txn.held.isEmpty() || seededbug.IsActive(seededbug.UnconfirmedCancel):
+		d.finishCancel(cancel, outcome)
 	default:
 		d.requestRevocation(cancel, txn.held.participants[0].shard, d.context.Now()+d.routes.cluster.Timers.Unavailable)
 	}

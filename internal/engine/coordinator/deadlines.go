@@ -24,11 +24,9 @@ func (c *Coordinator) scheduleExpiry(txn *transaction) {
 func (c *Coordinator) expireIfDue(txn *transaction) {
 	switch delay := c.Context.Now() - txn.limits.expiry; {
 	case txn.limits.expiry == 0 || delay < 0 || txn.canExtendGracePeriod():
-	case txn.lifecycle.isResuming():
-		c.txns.failResume(txn, ending{outcome: model.OutcomeUnavailable, detail: "the resume did not finish within the call's limit"})
 	case txn.lifecycle.isDelayed():
 		c.admitter.expireDelayedCall(txn)
-	case txn.lifecycle.hasLockCall():
+	case txn.lifecycle.hasLockCall(), txn.lifecycle.isResuming():
 		c.locks.expireCall(txn)
 	case txn.lifecycle.isCommitting():
 		c.commits.expireCommit(txn)
@@ -41,16 +39,21 @@ func (c *Coordinator) expireIfDue(txn *transaction) {
 	}
 }
 
-// expireCall ends a lock call whose shard has been silent for the grace period after the caller's limit.
-// A possible victim ends as UNAVAILABLE, because the outcome of a limit would deny the deadlock (P8).
+// expireCall ends a resume or a lock call whose shard has been silent for the grace period after the caller's limit.
+// A possible member of a cycle ends as UNAVAILABLE, because the outcome of a limit would claim that its wait has ended (P1, P8).
 func (d *lockDriver) expireCall(txn *transaction) {
+	if txn.lifecycle.isResuming() {
+		d.txns.failResume(txn, ending{outcome: model.OutcomeUnavailable, detail: "the resume did not finish within the call's limit"})
+		return
+	}
 	l := &txn.call
 	end := ending{outcome: model.OutcomeUnavailable, detail: fmt.Sprintf(
 		"shard %d did not answer the request for key %q within the call's limit", l.shard, l.getPendingKey())}
-	switch mayBeVictim := (txn.mayBeQueued() || txn.requests.mayHaveLostWait) && !txn.held.isEmpty(); {
+	switch {
+	case txn.mayBeInCycle() && l.withdrawalOutcome != model.OutcomeLockLost:
 	case txn.lifecycle.isWithdrawing():
 		end.outcome = l.withdrawalOutcome
-	case !l.noWait && !mayBeVictim:
+	case !l.noWait:
 		end.outcome, end.conflict = model.OutcomeLockTimeout, &pb.LockConflict{Key: l.getPendingKey()}
 	}
 	d.txns.fail(txn, end)

@@ -36,7 +36,8 @@ func TestLimitEndsCallToSilentShard(t *testing.T) {
 		"timeout of the first lock":    {timeout: testLimit, expected: model.OutcomeLockTimeout},
 		"timeout of a possible victim": {holdsLock: true, timeout: testLimit, expected: model.OutcomeUnavailable},
 		"no-wait":                      {noWait: true, expected: model.OutcomeUnavailable},
-		"cancel":                       {holdsLock: true, isCanceled: true, expected: model.OutcomeCanceled},
+		"cancel of the first lock":     {isCanceled: true, expected: model.OutcomeCanceled},
+		"cancel of a possible member":  {holdsLock: true, isCanceled: true, expected: model.OutcomeUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, call := newTestCoordinator(), makeBeginCall("{1}key")

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,12 +12,19 @@ import (
 
 // failureLookup finds the cause of LOCK_LOST in a lock call that a resume interrupted (P9).
 // A shard reports a deadlock or a conflict only to the request that it ends, which may be that of an earlier owner.
+// The lookup also confirms a cancel or a timeout of such a call: no shard answers while the earlier owner's wait exists (P1).
 type failureLookup struct {
 	// pendingShards have keys of the call, and have not denied a failure.
 	pendingShards []model.ShardID
 	// number is 0 until the lookup starts.
-	number   model.Timestamp
-	deadline time.Duration
+	number    model.Timestamp
+	startTime time.Duration
+	// end is reported if no shard knows of a failure.
+	end ending
+	// hasLimit makes the lookup end as soon as a shard is silent.
+	hasLimit bool
+	// reportedOutcome is OutcomeOpen until the lookup has finished.
+	reportedOutcome model.Outcome
 }
 
 // failureLookupDriver delays the reply of an ended transaction until its failureLookup has finished.
@@ -28,13 +36,10 @@ type failureLookupDriver struct {
 }
 
 // startLookup must follow the loss of a lock, so that its queries follow the abort that may have caused it.
-// expiry, unless it is 0, is that of the call.
-func (d *failureLookupDriver) startLookup(txn *transaction, expiry time.Duration) {
+func (d *failureLookupDriver) startLookup(txn *transaction, end ending, hasLimit bool) {
 	lookup := txn.failureLookup
-	lookup.number, lookup.deadline = d.context.NextTimestamp(), d.context.Now()+d.routes.cluster.Timers.Unavailable
-	if expiry != 0 {
-		lookup.deadline = min(lookup.deadline, expiry)
-	}
+	lookup.number, lookup.startTime = d.context.NextTimestamp(), d.context.Now()
+	lookup.end, lookup.hasLimit = end, hasLimit || end.outcome == model.OutcomeCanceled
 	d.byNumber[lookup.number] = txn
 	d.context.Schedule(1, func() { d.sendQueries(lookup.number) })
 }
@@ -44,9 +49,13 @@ func (d *failureLookupDriver) sendQueries(number model.Timestamp) {
 	if txn == nil {
 		return
 	}
-	remaining := txn.failureLookup.deadline - d.context.Now()
+	lookup, now := txn.failureLookup, d.context.Now()
+	remaining := lookup.startTime + d.routes.cluster.Timers.Unavailable - now
+	if lookup.hasLimit {
+		remaining = min(remaining, d.routes.pingLeaders(slices.Values(lookup.pendingShards), lookup.startTime, now)-now)
+	}
 	if remaining <= 0 {
-		d.reportLockLoss(txn)
+		d.abandonLookup(txn)
 		return
 	}
 	for _, shard := range txn.failureLookup.pendingShards {
@@ -69,21 +78,23 @@ func (d *failureLookupDriver) handleReply(reply *wire.FailureReply) {
 		failure := &wire.LockReply{Status: wire.LockFailed, Failure: reply.Outcome, Certificate: reply.Certificate, Blocker: reply.Blocker}
 		d.sendEnding(txn, makeFailureEnding(failure, []byte(reply.Key)))
 	} else if len(lookup.pendingShards) == 0 {
-		d.reportLockLoss(txn)
+		d.sendEnding(txn, lookup.end)
 	}
 }
 
-// cancelLookup ends the lookup of a call that its client has canceled.
-func (d *failureLookupDriver) cancelLookup(txn *transaction) {
-	d.sendEnding(txn, ending{outcome: model.OutcomeCanceled})
-}
-
-func (d *failureLookupDriver) reportLockLoss(txn *transaction) {
-	d.sendEnding(txn, txn.lifecycle.getEnding())
+// abandonLookup ends a lookup that a shard has not answered, and so confirms no cancel or timeout.
+func (d *failureLookupDriver) abandonLookup(txn *transaction) {
+	end := txn.failureLookup.end
+	if end.outcome != model.OutcomeLockLost {
+		end = ending{outcome: model.OutcomeUnavailable, detail: fmt.Sprintf(
+			"shard %d did not confirm the end of the call's wait", txn.failureLookup.pendingShards[0])}
+	}
+	d.sendEnding(txn, end)
 }
 
 func (d *failureLookupDriver) sendEnding(txn *transaction, end ending) {
 	delete(d.byNumber, txn.failureLookup.number)
+	txn.failureLookup.reportedOutcome = end.outcome
 	d.txns.countOutcome(txn, end.outcome)
 	txn.client.session.sendEnding(txn, end)
 }
@@ -98,3 +109,22 @@ func newFailureLookup(callShards []model.ShardID) *failureLookup {
 
 // hasStarted accepts nil.
 func (l *failureLookup) hasStarted() bool { return l != nil && l.number != 0 }
+
+// isNeededFor accepts nil. A conflict without a holder may not come from a shard.
+func (l *failureLookup) isNeededFor(end ending, hasPendingCall bool) bool {
+	isUnconfirmed := end.outcome == model.OutcomeCanceled || end.outcome == model.OutcomeLockTimeout && end.conflict.GetHolderTxnId() == ""
+	return l != nil && (end.outcome == model.OutcomeLockLost || isUnconfirmed && hasPendingCall)
+}
+
+// markCanceled handles the client's cancel of a call whose lookup has started.
+func (l *failureLookup) markCanceled() {
+	l.end, l.hasLimit = ending{outcome: model.OutcomeCanceled}, true
+}
+
+// getReportedOutcome returns OutcomeOpen until the transaction has ended and its failureLookup, if any, has finished.
+func (t *transaction) getReportedOutcome() model.Outcome {
+	if t.failureLookup.hasStarted() {
+		return t.failureLookup.reportedOutcome
+	}
+	return t.lifecycle.outcome
+}

@@ -100,6 +100,9 @@ func (d *lockDriver) requestNextKeys(txn *transaction) {
 		txn.limits.startGracePeriodAt(max(l.deadline, d.context.Now()))
 	}
 	d.scheduleOverdueCheck(txn)
+	if txn.limits.expiry != 0 {
+		d.routes.MeasureRoundTrips(txn.call.getRemainingKeys()[0].shard)
+	}
 	if txn.call.isNextKeyBlocked || !d.startRound(txn) {
 		d.startRequest(txn)
 	}
@@ -110,7 +113,9 @@ func (d *lockDriver) startRequest(txn *transaction) {
 	l := &txn.call
 	l.startRequest()
 	txn.detection.EndWait(0)
-	if txn.lifecycle.isWithdrawing() {
+	// The lost wait may still be pinned. A later epoch answers the withdrawal only when the earlier one's pins have expired.
+	needsConfirmation := l.withdrawalOutcome == model.OutcomeCanceled && txn.mayBeInCycle()
+	if txn.lifecycle.isWithdrawing() && !needsConfirmation {
 		d.txns.fail(txn, ending{outcome: l.withdrawalOutcome})
 	} else {
 		d.sendRequest(txn)
@@ -203,10 +208,12 @@ func getRequestKeys(keys []callKey) []callKey {
 // have queued is withdrawn first.
 func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
 	switch {
-	case txn.lifecycle.isLocking() && txn.mayBeQueued():
+	case txn.lifecycle.isLocking() && (txn.mayBeQueued() || outcome == model.OutcomeCanceled && txn.mayBeInCycle()):
 		txn.becomeWithdrawing(outcome)
 		if outcome == model.OutcomeCanceled { // A victim also loses its locks, and must wait for its DEADLOCK.
-			txn.limits.limitExpiry(d.context.Now() + model.LimitGracePeriod)
+			txn.limits.startCancelGracePeriod(d.context.Now())
+			txn.call.overdueTimer.Stop()
+			d.scheduleOverdueCheck(txn)
 		}
 		d.sendRequest(txn)
 	case txn.lifecycle.isPreparingAhead():

@@ -91,7 +91,7 @@ func (m *peerMonitor) checkPeers(txns *txnTable) {
 	m.unansweredChecks++
 	if m.silentChecks > checksBeforeQuery {
 		for _, node := range m.remote.queried {
-			m.queryNode(node)
+			m.context.QueryClock(node)
 		}
 	} else if !m.hasReply && m.lastSender != 0 {
 		m.requestAnswer()
@@ -116,18 +116,13 @@ func (m *peerMonitor) checkPeers(txns *txnTable) {
 func (m *peerMonitor) requestAnswer() {
 	switch queried := m.remote.queried; {
 	case backbone.New(m.cluster.Nodes).IsFullMesh() || len(queried) == 0:
-		m.queryNode(m.lastSender)
+		m.context.QueryClock(m.lastSender)
 	case m.unansweredChecks <= checksBeforeQuery:
-		m.queryNode(queried[0])
+		m.context.QueryClock(queried[0])
 	default:
-		m.queryNode(m.lastSender)
+		m.context.QueryClock(m.lastSender)
 		for _, node := range queried[1:] {
-			m.queryNode(node)
+			m.context.QueryClock(node)
 		}
 	}
-}
-
-// queryNode asks for a clock reading, which no node sends unasked.
-func (m *peerMonitor) queryNode(node model.NodeID) {
-	m.context.SendOnLane(node, wire.LaneControl, wire.Route(m.context.LoopIndex), &wire.ClockReading{WallTime: m.context.WallTime(), IsQuery: true})
 }

@@ -94,13 +94,15 @@ func (s *Session) handleCall(input *Input, call *pb.Call) {
 		if txn != nil {
 			c.pipelines.suspendCall(txn)
 		}
+	case txn != nil && txn.failureLookup.hasStarted() && call.GetOperation() == pb.Operation_OPERATION_CANCEL:
+		txn.failureLookup.markCanceled()
 	case txn != nil && txn.failureLookup.hasStarted():
-		c.txns.failureLookups.cancelLookup(txn)
+		c.txns.failureLookups.abandonLookup(txn)
 		s.handleCall(input, call)
 	case call.GetOperation() == pb.Operation_OPERATION_CANCEL:
 		if txn != nil {
 			c.locks.abort(txn, model.OutcomeCanceled)
-			if txn.lifecycle.hasEnded() {
+			if txn.getReportedOutcome() != model.OutcomeOpen {
 				s.txns.Delete(txn.client.handle)
 			}
 		}

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
@@ -50,6 +52,20 @@ func (t *transaction) mayBeQueued() bool {
 	return t.lifecycle.hasLockCall() && t.call.delivery != deliveryUnsent
 }
 
+// mayBeInCycle reports whether the transaction holds locks, and any epoch of a shard may have queued its pending key.
+func (t *transaction) mayBeInCycle() bool {
+	return (t.mayBeQueued() || t.requests.mayHaveLostWait && !t.isTrying()) && !t.held.isEmpty()
+}
+
+// listAwaitedShards yields the shards that have not answered the resume or the lock call.
+func (t *transaction) listAwaitedShards(yield func(model.ShardID) bool) {
+	if t.lifecycle.isResuming() {
+		slices.Values(t.resumption.pendingShards)(yield)
+	} else {
+		t.call.listAwaitedShards(yield)
+	}
+}
+
 // mayHaveCommitted reports whether the primary may have received the commit request, and has not answered it.
 func (t *transaction) mayHaveCommitted() bool {
 	if !t.lifecycle.isDeciding() {
@@ -80,7 +96,8 @@ func (t *transaction) hasAwaitedParticipant() bool {
 	return false
 }
 
-// canExtendGracePeriod excludes a timeout before the first lock, which ends with the outcome that its caller has requested.
+// canExtendGracePeriod excludes a timeout or a cancel before the first lock, which ends with the outcome that its caller has requested.
 func (t *transaction) canExtendGracePeriod() bool {
-	return t.lifecycle.isLocking() && t.limits.expiry != 0 && (t.call.noWait || !t.held.isEmpty())
+	return t.limits.expiry != 0 &&
+		(t.lifecycle.isLocking() && t.call.noWait || t.lifecycle.hasLockCall() && !t.held.isEmpty() || t.lifecycle.isResuming() && !t.resumption.isCommit)
 }

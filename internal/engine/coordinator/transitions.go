@@ -27,7 +27,7 @@ func (t *transaction) becomeResuming(progress *resumption) {
 }
 
 func (t *transaction) becomeWithdrawing(requested model.Outcome) {
-	t.setState(stateWithdrawing, t.mayBeQueued())
+	t.setState(stateWithdrawing, t.mayBeQueued() || t.mayBeInCycle())
 	t.call.withdrawalOutcome = requested
 }
 

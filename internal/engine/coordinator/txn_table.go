@@ -128,7 +128,7 @@ func (t *txnTable) sendReleases(txn *transaction, outcome model.Outcome) {
 
 // finish removes txn and answers its pending call, if it has one.
 func (t *txnTable) finish(txn *transaction, end ending) {
-	hasPendingCall, expiry := txn.hasPendingCall() && !txn.client.isSuspended, txn.limits.expiry
+	hasPendingCall, hasLimit := txn.hasPendingCall() && !txn.client.isSuspended, txn.limits.expiry != 0
 	if txn.lifecycle.isCommitting() {
 		t.commitLatencies.Observe(t.context.Now() - txn.limits.periodStart)
 		txn.backlogShare.removeCommit()
@@ -148,8 +148,8 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	}
 	t.grantLogs.releaseLog(&txn.held.grants)
 
-	if txn.failureLookup != nil && end.outcome == model.OutcomeLockLost {
-		t.failureLookups.startLookup(txn, expiry)
+	if txn.failureLookup.isNeededFor(end, hasPendingCall) {
+		t.failureLookups.startLookup(txn, end, hasLimit)
 	} else if t.countOutcome(txn, end.outcome); hasPendingCall {
 		txn.client.session.sendEnding(txn, end)
 	}

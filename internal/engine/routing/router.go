@@ -47,6 +47,9 @@ type Router struct {
 	timer   *timers.Timer
 	// lateLoopTimes has the time of each node's last wire.LateLoopNotice.
 	lateLoopTimes map[model.NodeID]time.Duration
+	// activities is indexed by node ID.
+	activities []peerActivity
+	roundTrips map[model.NodeID]roundTripSample
 	// searchNodes has the backbone neighbors that searches ask next. All searches of a tick ask the first, and so share a frame.
 	searchNodes []model.NodeID
 	// resetNoticeTime advances by resetNoticeInterval with each ScheduleResetNotice.
@@ -57,6 +60,8 @@ type route struct {
 	leader    model.NodeID
 	isReady   bool
 	isWatched bool
+	// isTableOpen is false while the last answer of the leader said that it defers requests.
+	isTableOpen bool
 	// isAwaited is set from a send until the next sign of life.
 	isAwaited         bool
 	silentTicks       int
@@ -87,7 +92,7 @@ type route struct {
 func New(context *loop.Context, cluster *config.Cluster, onReady func(model.ShardID)) *Router {
 	return &Router{
 		context: context, cluster: cluster, onReady: onReady, routes: make([]route, cluster.ShardCount),
-		lateLoopTimes: map[model.NodeID]time.Duration{},
+		lateLoopTimes: map[model.NodeID]time.Duration{}, roundTrips: map[model.NodeID]roundTripSample{},
 	}
 }
 
@@ -158,18 +163,22 @@ func (r *Router) recordAnswer(shard model.ShardID, isTableOpen bool) {
 	if int(shard) < len(r.routes) && r.routes[shard].isReady {
 		route := &r.routes[shard]
 		route.isAwaited, route.silentTicks, route.unwatchedAckCount = false, 0, 0
-		if isTableOpen {
+		if route.isTableOpen = isTableOpen; isTableOpen {
 			route.answerTime = r.context.Now()
 		}
 	}
 }
 
 // PingLeader queries the leader of shard on the control lane, and returns the time of the last sign that it serves.
+// Any message from its node is such a sign while the route is ready, because a round trip that has just grown delays the first answer.
 func (r *Router) PingLeader(shard model.ShardID) (answerTime time.Duration) {
 	route, now := &r.routes[shard], r.context.Now()
 	if route.isReady && now >= route.pingTime+PingInterval {
 		route.pingTime = now
 		r.context.SendOnLane(route.leader, wire.LaneControl, wire.Route(shard), &wire.LeaderQuery{})
+	}
+	if route.isReady && route.isTableOpen && route.leader != r.context.Node {
+		return max(route.answerTime, r.lateLoopTimes[route.leader], r.getActivity(route.leader).messageTime)
 	}
 	if route.isReady {
 		return max(route.answerTime, r.lateLoopTimes[route.leader])

@@ -9,7 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
-// deliverFailureQuery accepts a nil r. It is silent until the deadlock may be reported.
+// deliverFailureQuery accepts a nil r. It is silent until the deadlock may be reported, and while the transaction waits.
 func (s *Set) deliverFailureQuery(r *replica, _ model.NodeID, envelope wire.Envelope) error {
 	return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.FailureQuery), func(query *wire.FailureQuery) {
 		shard := model.ShardID(envelope.Route)
@@ -18,6 +18,7 @@ func (s *Set) deliverFailureQuery(r *replica, _ model.NodeID, envelope wire.Enve
 		case r != nil && r.table != nil && r.table.victims.unreported.Get(query.Txn):
 		case len(query.Certificate) > 0:
 			s.reportCertificate(shard, query)
+		case isWaiting(r.table.txns.find(query.Txn)):
 		case r.table.replier.conflicts[query.Txn] != nil:
 			s.sendFailureReply(shard, query, makeConflictReply(r.table.replier.conflicts[query.Txn]))
 		case r.state.restrictions.byTxn.Get(query.Txn).abortedAt == 0:
@@ -27,6 +28,9 @@ func (s *Set) deliverFailureQuery(r *replica, _ model.NodeID, envelope wire.Enve
 		}
 	})
 }
+
+// isWaiting accepts a nil txn.
+func isWaiting(txn *transaction) bool { return txn != nil && txn.Wait != nil }
 
 func (s *Set) sendFailureReply(shard model.ShardID, query *wire.FailureQuery, reply wire.FailureReply) {
 	reply.Number, reply.Shard = query.Number, shard

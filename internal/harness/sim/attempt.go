@@ -176,6 +176,7 @@ func (a *attempt) handleReply(received *reply) {
 	if received.txn != (model.TxnID{}) {
 		a.Txn, a.age = received.txn, received.age
 	}
+	a.recordReportedOutcome(a.Txn, received.outcome)
 	a.resume.AddGrant(received.resumeState)
 	a.resume.pendingCall = nil
 	a.CertificateID, a.Cycle = received.certificateID, received.cycle

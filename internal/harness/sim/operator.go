@@ -40,6 +40,7 @@ func (a *attempt) startOperatorRequests() {
 func (a *attempt) cancelAsOperator(target *eventLoop, txn model.TxnID) {
 	a.operatorCancelCount++
 	target.engine.CancelTxn(txn, func(outcome model.Outcome) {
+		a.recordReportedOutcome(txn, outcome)
 		a.coverage.incrementIf(outcome == model.OutcomeCanceled, counterOperatorCancels)
 		if outcome == model.OutcomeOpen {
 			a.operatorCancelCount--

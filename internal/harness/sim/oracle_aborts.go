@@ -29,6 +29,9 @@ func (o *lockOracle) checkAbort(resolver *eventSink, record *eventlog.Record) {
 	}
 	var waits []*lockEntry
 	for index, id := range record.Cycle {
+		if outcome, isConfirmed := o.confirmedEnds[id.Txn]; isConfirmed {
+			o.reportViolation(verify.P1, "%s was aborted after the end of member %s was confirmed as %s", v.txn, id.Txn, outcome)
+		}
 		if wait, grant := o.checkEdge(v, id, record.Cycle[(index+1)%len(record.Cycle)].Txn); wait != nil {
 			waits = append(waits, wait)
 			v.closeTime = max(v.closeTime, wait.since, grant.since)
@@ -52,6 +55,13 @@ func (o *lockOracle) checkAbort(resolver *eventSink, record *eventlog.Record) {
 	}
 	o.countAbort(v, waits)
 	o.costs.observeAbort(len(record.Cycle))
+}
+
+// recordReportedOutcome notes what a node has told a client or an operator. An outcome that the caller requested confirms that no wait remains.
+func (w *world) recordReportedOutcome(txn model.TxnID, outcome model.Outcome) {
+	if outcome == model.OutcomeCanceled || outcome == model.OutcomeLockTimeout || outcome == model.OutcomeLockNotAvailable || outcome == model.OutcomeRolledBack {
+		w.confirmedEnds[txn] = outcome
+	}
 }
 
 // checkEdge returns the wait id and the grant of holder that blocks it, or nil if either does not exist.

@@ -38,6 +38,8 @@ type world struct {
 	openAttempts attemptList
 	// attemptEndTimes has Attempt.EndTime of the others.
 	attemptEndTimes map[model.TxnID]int64
+	// confirmedEnds has the results of recordReportedOutcome.
+	confirmedEnds map[model.TxnID]model.Outcome
 
 	// onRecord and onBrokenCycle, if set, see each event record and the lifetime of each cycle.
 	onRecord      func(*eventlog.Record)
@@ -59,7 +61,7 @@ type world struct {
 func newWorld(p plan, random randomSource, options Options) *world {
 	w := &world{
 		plan: p, random: random, cluster: config.NewDefault(), coverage: Coverage{}, digest: xxhash.New(), trace: options.Trace,
-		attemptEndTimes: map[model.TxnID]int64{}, traits: traitTracker{},
+		attemptEndTimes: map[model.TxnID]int64{}, confirmedEnds: map[model.TxnID]model.Outcome{}, traits: traitTracker{},
 	}
 	w.cluster.ShardCount = p.shardCount
 	w.cluster.InitialNodeCount = p.nodeCount

@@ -1,0 +1,94 @@
+package routing
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+const (
+	// roundTripsPerSilence covers a planned leader move, in which no lock table answers for 3.5 round trips,
+	// the search for the successor, and one request.
+	roundTripsPerSilence = 6
+	// roundTripProbeInterval is the least time between two probes of one node.
+	roundTripProbeInterval = 250 * time.Millisecond
+	maxRoundTripAge        = 3 * time.Second
+)
+
+// peerActivity has the times of the last message from a node, and of the last round trip probe to it.
+type peerActivity struct{ messageTime, probeTime time.Duration }
+
+type roundTripSample struct{ roundTrip, receivedAt time.Duration }
+
+func (r *Router) getActivity(node model.NodeID) *peerActivity {
+	if missingCount := int(node) + 1 - len(r.activities); missingCount > 0 {
+		r.activities = append(r.activities, make([]peerActivity, missingCount)...)
+	}
+	return &r.activities[node]
+}
+
+// ObserveMessage reports that the event loop has received a message from node.
+func (r *Router) ObserveMessage(node model.NodeID) { r.getActivity(node).messageTime = r.context.Now() }
+
+// ObserveRoundTrip reports that node has answered a query on the control lane after roundTrip.
+// A sudden increase is measured again at once, because a pause that has ended also causes one.
+func (r *Router) ObserveRoundTrip(node model.NodeID, roundTrip time.Duration) {
+	if roundTrip > max(2*r.roundTrips[node].roundTrip, model.LimitGracePeriod/roundTripsPerSilence) {
+		r.sendRoundTripProbe(node)
+	}
+	r.roundTrips[node] = roundTripSample{max(roundTrip, 1), r.context.Now()}
+}
+
+// MeasureRoundTrips refreshes the samples that GetSilenceTimeout uses for shard.
+func (r *Router) MeasureRoundTrips(shard model.ShardID) {
+	for node := range r.listMeasuredNodes(shard) {
+		if r.context.Now() >= r.getActivity(node).probeTime+roundTripProbeInterval {
+			r.sendRoundTripProbe(node)
+		}
+	}
+}
+
+func (r *Router) sendRoundTripProbe(node model.NodeID) {
+	r.getActivity(node).probeTime = r.context.Now()
+	r.context.QueryClock(node)
+}
+
+// listMeasuredNodes yields the leader of shard if that is another node, and otherwise the other replicas.
+func (r *Router) listMeasuredNodes(shard model.ShardID) func(yield func(model.NodeID) bool) {
+	return func(yield func(model.NodeID) bool) {
+		route := &r.routes[shard]
+		if route.leader != 0 && route.leader != r.context.Node {
+			yield(route.leader)
+			return
+		}
+		for _, node := range route.replicas {
+			if node != r.context.Node && !yield(node) {
+				return
+			}
+		}
+	}
+}
+
+// GetSilenceTimeout returns how long a reachable leader of shard can be silent. It is at least model.LimitGracePeriod.
+// Without a recent sample for shard, it assumes the shortest round trip to any node.
+func (r *Router) GetSilenceTimeout(shard model.ShardID) time.Duration {
+	var shortest time.Duration
+	isExpired := func(_ model.NodeID, sample roundTripSample) bool {
+		return r.context.Now() > sample.receivedAt+maxRoundTripAge
+	}
+	for node := range r.listMeasuredNodes(shard) {
+		if sample, exists := r.roundTrips[node]; exists && !isExpired(node, sample) {
+			shortest = min(cmp.Or(shortest, sample.roundTrip), sample.roundTrip)
+		}
+	}
+	if shortest == 0 {
+		maps.DeleteFunc(r.roundTrips, isExpired)
+		for _, sample := range r.roundTrips {
+			shortest = min(cmp.Or(shortest, sample.roundTrip), sample.roundTrip)
+		}
+	}
+	return min(max(roundTripsPerSilence*shortest, model.LimitGracePeriod), config.MaxBreakTime)
+}
