@@ -47,9 +47,13 @@ func Run(ctx context.Context, options Options) (err error) {
 	if options.Cluster, err = selectNewestNodeList(directory, options.Cluster, options.Logger); err != nil {
 		return fmt.Errorf("%s: %w", directory.getPath(nodeListFileName), err)
 	}
-	if options.Override, err = consumeOverride(directory, options.Override, options.Logger); err != nil {
+	requested := options.Override
+	if options.Override, err = consumeOverride(&options); err != nil {
 		return err
 	}
+	refreshContext, stopRefresh := context.WithCancel(ctx)
+	defer stopRefresh()
+	go refreshOverrideRecord(refreshContext, options.DataDirectory, requested)
 	return runServer(ctx, &options, directory)
 }
 

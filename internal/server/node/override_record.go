@@ -2,40 +2,67 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 )
 
-// overrideFileName is the file in the data directory with the --unsafe flags of the previous start.
-const overrideFileName = "last_override.json"
+const (
+	// overrideFileName is the file in the data directory with the --unsafe flags of the previous start.
+	overrideFileName = "last_override.json"
+	// A record that its node has not refreshed for maxOverrideRecordAge may be that of a bare mount point or of a restored copy.
+	maxOverrideRecordAge    = time.Hour
+	overrideRefreshInterval = 5 * time.Minute
+)
 
-// overrideRecord is the content of overrideFileName.
+// overrideRecord is the content of overrideFileName, and of its copy beside the configuration file.
 type overrideRecord struct {
 	LostNodes      []model.NodeID `json:"lost_nodes"`
 	ForceQuorum    bool           `json:"force_quorum"`
 	AcceptDataLoss bool           `json:"accept_data_loss"`
+	RefreshTime    time.Time      `json:"refresh_time"`
 }
 
-// consumeOverride records requested, and returns the part of it that the previous start did not have. Without a record,
-// as in an empty directory, that is nothing: the flags may remain from an earlier incident.
-func consumeOverride(directory *dataDirectory, requested replication.Override, logger *slog.Logger) (added replication.Override, _ error) {
-	path := directory.getPath(overrideFileName)
-	var previous overrideRecord
-	if content, err := os.ReadFile(path); cmp.Or(err, json.Unmarshal(content, &previous)) == nil {
+func writeOverrideRecord(path string, flags replication.Override) error {
+	return writeJSONFile(path, overrideRecord{flags.LostNodes, flags.ForceQuorum, flags.AcceptDataLoss, time.Now()})
+}
+
+// readOverrideRecord returns nil if the file at path is missing or unreadable.
+func readOverrideRecord(path string) *overrideRecord {
+	record := new(overrideRecord)
+	if content, err := os.ReadFile(path); cmp.Or(err, json.Unmarshal(content, record)) != nil {
+		return nil
+	}
+	return record
+}
+
+// consumeOverride records options.Override, and returns the part of it that the previous start did not have, with this data
+// directory or any other. Without a recent record in the directory that is nothing: the flags may remain from an earlier incident.
+func consumeOverride(options *Options) (added replication.Override, _ error) {
+	requested, logger := options.Override, options.Logger
+	path, copyPath := filepath.Join(options.DataDirectory, overrideFileName), getCopyPath(options, "-"+overrideFileName)
+	if previous := readOverrideRecord(path); previous != nil && time.Since(previous.RefreshTime).Abs() < maxOverrideRecordAge {
 		added = previous.selectAddedFlags(requested)
 	}
-	if err := writeJSONFile(path, overrideRecord(requested)); err != nil {
+	if previous := readOverrideRecord(copyPath); previous != nil {
+		added = previous.selectAddedFlags(added)
+	}
+	if err := writeOverrideRecord(path, requested); err != nil {
 		if added.AcceptDataLoss || added.LostNodes != nil {
 			return replication.Override{}, fmt.Errorf("record the --unsafe flags: %w", err)
 		}
 		logger.Warn("cannot record the --unsafe flags", "error", err) // a node with a full disk must still start
+	}
+	if err := writeOverrideRecord(copyPath, requested); err != nil { // the configuration's directory may be read-only
+		logger.Warn("cannot record the --unsafe flags outside the data directory", "path", copyPath, "error", err)
 	}
 	if !reflect.DeepEqual(added, requested) {
 		logger.Warn("ignoring --unsafe flags that may remain from an earlier incident; to use them, start once without them first",
@@ -44,12 +71,25 @@ func consumeOverride(directory *dataDirectory, requested replication.Override, l
 	return added, nil
 }
 
+// refreshOverrideRecord keeps the record in dataDirectory recent until ctx ends. A failed write only lets it expire.
+func refreshOverrideRecord(ctx context.Context, dataDirectory string, requested replication.Override) {
+	for ticks := time.Tick(overrideRefreshInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			_ = writeOverrideRecord(filepath.Join(dataDirectory, overrideFileName), requested)
+		}
+	}
+}
+
+// selectAddedFlags includes requested.LostNodes if that list is longer, or is the argument of an added flag.
 func (r *overrideRecord) selectAddedFlags(requested replication.Override) replication.Override {
-	added := replication.Override{AcceptDataLoss: requested.AcceptDataLoss && !r.AcceptDataLoss}
+	added := replication.Override{
+		ForceQuorum: requested.ForceQuorum && !r.ForceQuorum, AcceptDataLoss: requested.AcceptDataLoss && !r.AcceptDataLoss,
+	}
 	isAdded := func(node model.NodeID) bool { return !slices.Contains(r.LostNodes, node) }
-	if slices.ContainsFunc(requested.LostNodes, isAdded) || requested.ForceQuorum && !r.ForceQuorum {
-		added.LostNodes, added.ForceQuorum = requested.LostNodes, requested.ForceQuorum
-	} else if added.AcceptDataLoss {
+	if added.ForceQuorum || added.AcceptDataLoss || slices.ContainsFunc(requested.LostNodes, isAdded) {
 		added.LostNodes = requested.LostNodes
 	}
 	return added

@@ -48,9 +48,7 @@ type shardRegistry struct {
 
 // openShardRegistry must precede the opening of the event log. The caller must call close.
 func openShardRegistry(options *Options) *shardRegistry {
-	copyName := fmt.Sprintf("%016x-node%d.json", xxhash.Sum64String(options.Cluster.ClusterID), options.Node)
-	primaryPath := filepath.Join(options.DataDirectory, registryFileName)
-	copyPath := filepath.Join(filepath.Dir(options.ConfigPath), RegistryCopyDirectoryName, copyName)
+	primaryPath, copyPath := filepath.Join(options.DataDirectory, registryFileName), getCopyPath(options, ".json")
 	r := &shardRegistry{
 		isCreated: make([]atomic.Bool, options.Cluster.ShardCount), isRecorded: make([]atomic.Bool, options.Cluster.ShardCount),
 		paths: []string{primaryPath, copyPath}, logger: options.Logger, changes: wakeup.NewSignal(),
@@ -68,6 +66,12 @@ func openShardRegistry(options *Options) *shardRegistry {
 		}
 	})
 	return r
+}
+
+// getCopyPath returns the path of this node's file in RegistryCopyDirectoryName whose name ends in suffix.
+func getCopyPath(options *Options, suffix string) string {
+	name := fmt.Sprintf("%016x-node%d%s", xxhash.Sum64String(options.Cluster.ClusterID), options.Node, suffix)
+	return filepath.Join(filepath.Dir(options.ConfigPath), RegistryCopyDirectoryName, name)
 }
 
 // wasDirectoryUsed reports whether a node has left files in the data directory that outlast a lost log.

@@ -1,0 +1,19 @@
+# A flag that remained from an earlier incident could act again
+
+**Found by** a review of [the first fix](repeated-overrides.md), from the code.
+
+**Symptom.** A node had once started on its bare mount point. After a later incident, `--unsafe-accept-data-loss` stayed set, and the next start without the volume
+used it again. Adding a node to `--unsafe-lost-nodes` also renewed a remaining `--unsafe-force-quorum`.
+
+**Cause.** The only record of the previous start was in the data directory, which is what such a fault replaces. The list and the force flag were compared as one.
+
+**Fix.** A second record lies beside `cluster.yaml`, and a flag must be absent from both. That directory may be read-only, so the first record also expires an hour after the node last ran on it.
+Each flag is compared alone.
+
+**Rejected on paper.** A flag that takes a token of its incident needs no record, but breaks every runbook.
+
+**Limit.** Without the second record, a flag can still act twice if the incident and the return to an older directory all fall within an hour of that directory's last use.
+
+**Cost.** A node that was down for an hour must start once without the flag. One small write every 5 minutes.
+
+**Tests.** `TestRemainingFlagDoesNotActInAnotherDirectory`, `TestFlagActsOnlyInARecentlyUsedDirectory`, `TestOverrideActsOnlyInTheStartThatAddsIt`.
