@@ -32,6 +32,7 @@ type follower struct {
 	nextResponseTick     int // the first tick in which the library sees another heartbeat response
 	nextRepairTick       int
 	isCaughtUp           bool
+	isBehindLog          bool // it needs an entry that the leader no longer has
 	// needsEntriesAfterSnapshot lasts from the end of a snapshot until the follower has caught up, or is left behind.
 	needsEntriesAfterSnapshot bool
 	// ineligibleTicks is what remains of transferBackoffTicks.
@@ -143,6 +144,7 @@ func (s *followerSet) runTick() {
 		}
 		f := s.get(node)
 		f.unresponsiveTicks++
+		f.isBehindLog = f.isBehindLog && matchIndex < s.log.memory.base.Index
 		f.ineligibleTicks = max(f.ineligibleTicks-1, 0)
 		f.isCaughtUp = f.isResponsive() && matchIndex >= s.previousCommitIndex
 		if f.isCaughtUp || f.health == health.Avoided || f.unresponsiveTicks > snapshotTimeoutTicks {

@@ -118,6 +118,8 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return decodeAndHandle(from, envelope.Payload, target.handleTargetQuery)
 	case kindTargetOffer:
 		return decodeAndHandle(from, envelope.Payload, target.handleTargetOffer)
+	case kindRebaseRequest:
+		return deliverToReplica(target, from, envelope.Payload, (*replica).handleRebaseRequest)
 	case kindTokenOffer:
 		return deliverToReplica(target, from, envelope.Payload, (*replica).handleTokenOffer)
 	default:

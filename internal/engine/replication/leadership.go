@@ -61,9 +61,10 @@ func (l *leadership) canContinue() bool {
 	return isConnected && !l.env.isSuspended() && (!l.env.syncs.isStalled() || len(voters) == 1)
 }
 
-// isEveryCopyLost reports whether no member has rows from which to repair the others.
+// isEveryCopyLost reports whether no member has rows from which to repair the others. A leader
+// without rows sends no snapshot, so the rows of a follower that needs one can never become current.
 func (l *leadership) isEveryCopyLost() bool {
-	mayHaveRows := func(f *follower) bool { return !f.isResponsive() || f.damage != storage.DamageTotal }
+	mayHaveRows := func(f *follower) bool { return !f.isResponsive() || f.damage != storage.DamageTotal && !f.isBehindLog }
 	return !l.applier.hasRows && l.followers.selectNodes(l.log.membership.listMembers(), mayHaveRows) == nil
 }
 

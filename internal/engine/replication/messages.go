@@ -21,6 +21,7 @@ const (
 	kindTargetOffer
 	kindTokenOffer
 	kindHistoryRuns
+	kindRebaseRequest
 
 	kindHeartbeat  = wire.HeartbeatKind
 	kindUrgentRaft = wire.UrgentReplicationKind

@@ -42,17 +42,23 @@ func TestHistoriesWithoutAnIDConflict(t *testing.T) {
 }
 
 func TestAcceptedDataLossContinuesFromALaggingCopy(t *testing.T) {
-	c := newCheckpointedCluster(t, 3, 1)
-	c.getNode(3).crash()
-	c.runFor(2 * time.Minute) // truncates the other logs beyond that of node 3
-	for _, node := range c.nodes {
-		node.override.AcceptDataLoss = true
+	for name, injectFault := range map[string]func(*testNode){"lagging": keepDisk, "empty": wipeMachine} {
+		t.Run(name, func(t *testing.T) {
+			c := newCheckpointedCluster(t, 3, 1)
+			c.isLoadStopped = true
+			c.runFor(time.Second)
+			expected := c.getNode(3).machines[0].state
+			c.getNode(3).crash()
+			c.isLoadStopped = false
+			c.runFor(2 * time.Minute) // truncates the other logs beyond that of node 3
+			c.restartAfter(deleteRows, 1, 2)
+			c.restartAfter(injectFault, 3)
+			c.runFor(5 * time.Second)
+			c.requireStoppedForDataLoss()
+			c.acceptDataLoss()
+			if name == "lagging" {
+				require.Equal(t, expected.digest, c.shards[0].digests[expected.index])
+			}
+		})
 	}
-	c.restartAfter(deleteRows, 1, 2)
-	*c.shards[0] = shardOracle{digests: map[uint64]uint64{}}
-	c.getNode(3).start()
-	c.runFor(20 * time.Second)
-	knownissue.ExpectFailure(t, "A shard whose only rows are on a lagging replica cannot be restarted", func(t require.TestingT) {
-		require.True(t, c.areAllShardsServing())
-	})
 }

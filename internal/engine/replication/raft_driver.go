@@ -245,6 +245,7 @@ func (d *raftDriver) sendMessage(message *raftpb.Message) {
 		}
 	case raftpb.MsgSnap:
 		if leader != nil {
+			leader.followers.get(model.NodeID(message.To)).isBehindLog = true
 			leader.snapshots.enqueue(model.NodeID(message.To))
 		}
 	case raftpb.MsgHeartbeat:

@@ -210,14 +210,13 @@ func (r *replica) runTick() {
 	}
 	leader.followers.runTick()
 	r.checkpointer.trimMemoryLog(leader.snapshots.isSending(), false)
-	switch {
-	case !leader.canContinue():
+	if !leader.canContinue() {
 		r.driver.stepDown()
-	case r.override.AcceptDataLoss && leader.isEveryCopyLost() && leader.reconfiguration.isIdle():
-		r.env.context.Logger.Warn("accepted the loss of all rows", "shard", r.log.state.shard)
-		r.receiver.installEmpty(&checkpoint{applied: r.log.applied, membership: r.log.membership, history: r.log.state.history})
-	default:
-		leader.runTick()
+		return
+	}
+	leader.runTick()
+	if r.override.AcceptDataLoss && leader.isEveryCopyLost() && leader.reconfiguration.isIdle() {
+		r.continueFromBestRows(leader)
 	}
 }
 
