@@ -36,7 +36,9 @@ type snapshotCut struct {
 	caller caller
 	hold   model.Timestamp
 	// owners has the included transactions that may still propose writes, with their owners at the cut.
-	owners                       map[*transaction]model.Owner
+	owners map[*transaction]model.Owner
+	// includedTxns has the table entries of stored.Cut.IncludedTxns, also after they have ended.
+	includedTxns                 []*transaction
 	expiry                       time.Duration
 	isCutApplied, isSealProposed bool
 }
@@ -133,7 +135,7 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 		return
 	}
 	cut := &snapshotCut{
-		id: hold.request.Snapshot, caller: from, hold: hold.number,
+		id: hold.request.Snapshot, caller: from, hold: hold.number, includedTxns: hold.orderedTxns,
 		owners: map[*transaction]model.Owner{}, expiry: c.env.context.Now() + body.Timeout,
 	}
 	for _, txn := range hold.orderedTxns {
@@ -167,7 +169,7 @@ func (c *snapshotCutter) sealCuts() {
 	for _, cut := range slices.Backward(c.cuts) {
 		// A coordinator does not tell a transaction that it has lost from one that has committed. If that is resumed,
 		// it gets its order point only later.
-		hasFailed := c.env.context.Now() > cut.expiry
+		hasFailed := c.env.context.Now() > cut.expiry || !cut.isSealProposed && slices.ContainsFunc(cut.includedTxns, c.hasLaterEntry)
 		maps.DeleteFunc(cut.owners, func(txn *transaction, owner model.Owner) bool {
 			hasFailed = hasFailed || txn.State.owner != owner
 			return txn.State.status != statusLive || txn.State.phase == phaseCommitting
@@ -180,6 +182,13 @@ func (c *snapshotCutter) sealCuts() {
 			c.proposer.propose(stored.SealSnapshot, cut.id, nil)
 		}
 	}
+}
+
+// hasLaterEntry reports whether the ID of txn has entered the table again, as when a resume repeats steps whose condition
+// had failed. That run is ordered after the snapshot, but an unsealed view would add its writes, because it knows only IDs.
+func (c *snapshotCutter) hasLaterEntry(txn *transaction) bool {
+	current := c.holds.txns.find(txn.ID)
+	return current != nil && current != txn
 }
 
 func (c *snapshotCutter) finishCommand(kind stored.Kind, id wire.SnapshotID) {
