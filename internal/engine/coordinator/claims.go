@@ -70,6 +70,7 @@ func (d *claimDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	case reply.Status == wire.ClaimAccepted:
 		held.epoch = max(held.epoch, reply.Epoch)
 	case txn.lifecycle.isCommitting():
+	case reply.Status == wire.ClaimCallMismatch: // It answers a late copy of a claim that the shard has accepted.
 	case reply.Status == wire.ClaimNotOwner, reply.Status == wire.ClaimOutcomeUnknown:
 		d.txns.finishReplaced(txn)
 	case txn.lifecycle.isIdle():

@@ -100,16 +100,18 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	d.routes.MarkAlive(held.shard)
 	held.commitRequest = nil
 	switch {
-	case reply.Status == wire.CommitApplied:
+	case reply.Status == wire.CommitApplied && txn.lifecycle.isDeciding():
 		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
 	case reply.Status == wire.CommitNotOwner:
 		d.txns.finishReplaced(txn)
-	case reply.Status == wire.CommitOutcomeUnknown:
-		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown})
+	case reply.Status == wire.CommitPrepareMismatch:
+		d.txns.fail(txn, makeInvalid("the writes on shard %d differ from those that the interrupted call has prepared", held.shard))
 	case reply.Status == wire.CommitKeyNotLocked:
 		d.txns.fail(txn, makeInvalid("a written key on shard %d is not locked in exclusive mode", held.shard))
 	case reply.Status == wire.CommitLockLost:
 		d.txns.fail(txn, ending{outcome: model.OutcomeLockLost})
+	case reply.Status != wire.CommitVotedYes, txn.lifecycle.isDeciding(): // A vote is no decision.
+		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown})
 	case txn.hasAwaitedParticipant():
 	case txn.lifecycle.isPreparingAhead():
 		d.onPreparedAhead(txn)

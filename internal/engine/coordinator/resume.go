@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -33,6 +34,8 @@ type resumption struct {
 	isCommit, repeatsSteps bool
 	// primary is the shard on which an earlier owner may have committed the call, or noPrimary.
 	primary model.ShardID
+	// callPrimary is the initial value of primary, which becomes noPrimary once such a commit is excluded.
+	callPrimary model.ShardID
 	// abortOutcome, unless it is OutcomeOpen, ends a pipelined call once its primary has excluded such a commit.
 	abortOutcome model.Outcome
 }
@@ -42,11 +45,12 @@ func (r *resumption) keepsWait() bool { return len(r.callShards) == 1 && !r.repe
 
 // resumeDriver takes over a transaction from another coordinator, with the grantLog that its client has kept.
 type resumeDriver struct {
-	context *loop.Context
-	routes  shardRoutes
-	txns    *txnTable
-	claims  *claimDriver
-	commits *commitDriver
+	context     *loop.Context
+	routes      shardRoutes
+	txns        *txnTable
+	claims      *claimDriver
+	commits     *commitDriver
+	generations generationHistory
 }
 
 // startResume adds txn to the table in stateResuming, or returns why it cannot.
@@ -60,6 +64,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	if previous := d.txns.find(txn.id); previous != nil {
 		d.txns.finishReplaced(previous)
 	}
+	d.generations.addGeneration(txn.id, txn.owner.Generation)
 	txn.becomeResuming(d.planClaims(txn, call))
 	d.txns.addResumed(txn)
 	for _, shard := range txn.resumption.pendingShards {
@@ -84,6 +89,8 @@ func (d *resumeDriver) restoreIdentity(txn *transaction, resume *pb.Resume) endi
 		return ending{outcome: model.OutcomeLockLost, detail: "the timestamp in resume.txn_id is over a minute ahead of this node's clock"}
 	case d.txns.find(txn.id) != nil && uint32(d.txns.find(txn.id).owner.Generation) >= resume.GetGeneration():
 		return ending{outcome: model.OutcomeLockLost, detail: "the transaction is open on another stream of this node, with at least resume.generation"}
+	case uint32(d.generations.getGeneration(txn.id)) >= resume.GetGeneration():
+		return ending{outcome: model.OutcomeLockLost, detail: "this node has already resumed the transaction with at least resume.generation"}
 	}
 	txn.owner = model.Owner{Generation: uint8(resume.GetGeneration()), Coordinator: d.txns.coordinatorID}
 	return ending{}
@@ -106,11 +113,13 @@ func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
 	r.pendingShards = slices.Clone(r.callShards)
 	txn.failureLookup = newFailureLookup(r.callShards)
 	r.pendingShards = txn.held.appendShards(r.pendingShards)
-	slices.Sort(r.pendingShards)
-	r.pendingShards = slices.Compact(r.pendingShards)
 	if isRepeatedCommit(call) {
 		r.primary = d.routes.findShard(findPrimaryKey(call))
+		r.pendingShards = append(r.pendingShards, r.primary)
 	}
+	r.callPrimary = r.primary
+	slices.Sort(r.pendingShards)
+	r.pendingShards = slices.Compact(r.pendingShards)
 	return r
 }
 
@@ -142,6 +151,7 @@ func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardI
 			d.claims.sendClaim(txn, shard, &wire.Claim{
 				KeepsWait: r.keepsWait(), MayBeVictim: slices.Contains(r.callShards, shard), CallTime: r.firstSentAt,
 				IsCommitting: r.isCommit, MayHaveCommitted: shard == r.primary, MayRepeatSteps: r.repeatsSteps,
+				IsResume: true, Primary: r.callPrimary,
 			})
 		}
 	}
@@ -170,6 +180,10 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	case reply.Status == wire.ClaimOutcomeUnknown:
 		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown})
 		return
+	case reply.Status == wire.ClaimCallMismatch:
+		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown, detail: fmt.Sprintf(
+			"shard %d takes part in a commit of the transaction that the resumed call does not repeat; look up its outcome", reply.Shard)})
+		return
 	case reply.Status == wire.ClaimNotOwner && !seededbug.IsActive(seededbug.ReplacedResumeReleases):
 		d.txns.finishReplaced(txn) // A shard that its successor has yet to claim would obey a release.
 		return
@@ -177,7 +191,7 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 		d.excludeEarlierCommit(txn, reply.Shard)
 		d.txns.failResume(txn, ending{outcome: r.abortOutcome})
 		return
-	case reply.Status != wire.ClaimAccepted, reply.Token == 0 && d.hasWritesOn(r, reply.Shard):
+	case reply.Status != wire.ClaimAccepted, (reply.Token == 0 || txn.held.findParticipant(reply.Shard) == nil) && d.hasWritesOn(r, reply.Shard):
 		d.excludeEarlierCommit(txn, reply.Shard)
 		d.txns.failResume(txn, makeRefusedClaimEnding(reply.Shard))
 		return
@@ -263,11 +277,22 @@ func (d *resumeDriver) announceAbandonment(call *pb.Call) {
 	}
 }
 
+// listCallShards ignores the fields that the operation of call does not use.
 func (d *resumeDriver) listCallShards(call *pb.Call) (shards []model.ShardID) {
-	for _, key := range call.GetKeys() {
+	keys, steps := call.GetKeys(), call.GetSteps()
+	switch call.GetOperation() {
+	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER:
+		steps = nil
+	case pb.Operation_OPERATION_COMMIT_STEPS:
+		keys = nil
+	case pb.Operation_OPERATION_CANCEL:
+	default:
+		return nil
+	}
+	for _, key := range keys {
 		shards = append(shards, d.routes.findShard(key))
 	}
-	for _, step := range call.GetSteps() {
+	for _, step := range steps {
 		shards = append(shards, d.routes.findShard(step.GetKey()))
 	}
 	slices.Sort(shards)

@@ -49,7 +49,7 @@ func isWriteStep(kind pb.StepKind) bool {
 // findPrimaryKey returns the key of the last step that writes, or else of the first write, or nil.
 func findPrimaryKey(call *pb.Call) []byte {
 	for _, step := range slices.Backward(call.GetSteps()) {
-		if isWriteStep(step.GetKind()) {
+		if isWriteStep(step.GetKind()) && call.GetOperation() != pb.Operation_OPERATION_COMMIT { // That operation ignores steps.
 			return step.GetKey()
 		}
 	}

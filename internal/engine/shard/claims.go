@@ -35,6 +35,10 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
 		return
 	}
+	if isBoundToOtherPrimary(k.txns.find(claim.Txn), claim) {
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCallMismatch})
+		return
+	}
 	if claim.Owner.Generation > 0 {
 		k.env.recorder.append(eventlog.Record{Type: eventlog.Resume, Txn: claim.Txn, Coordinator: claim.Owner.Coordinator})
 	}
@@ -57,10 +61,19 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		k.answerStepsClaim(claim)
 	case claim.Owner.Generation > restrictions.byTxn.Get(claim.Txn).owner.Generation:
 		// Otherwise an earlier owner could reclaim the locks from the next leader, and commit a second time.
-		k.restrictor.propose(stored.SetOwner, claim.Txn, claim.Owner, func() { k.answerClaim(claim) })
+		k.restrictor.propose(stored.SetOwner, claim.Txn, claim.Owner, func() { k.answerUnlessCommitted(claim) })
 	default:
-		k.answerClaim(claim)
+		k.answerUnlessCommitted(claim)
 	}
+}
+
+// isBoundToOtherPrimary reports whether txn, which may be nil, is in a commit that claim.Primary does not decide.
+// Only the deciding shard can exclude the earlier owner, so the claimant could otherwise abort a part of that commit (P5).
+func isBoundToOtherPrimary(txn *transaction, claim *wire.Claim) bool {
+	if txn == nil || !claim.IsResume || seededbug.IsActive(seededbug.ClaimForOtherPrimary) {
+		return false
+	}
+	return txn.State.isBoundToPrimary() && txn.State.primary != claim.Primary || txn.State.isLiveIn(phaseStaged) && !claim.MayHaveCommitted
 }
 
 // answerStepsClaim requires that earlier owners are refused. Until then, one could lock its last row and commit,
@@ -77,25 +90,41 @@ func (k *claimKeeper) answerStepsClaim(claim *wire.Claim) {
 		k.restrictor.propose(stored.SetOwner, claim.Txn, claim.Owner, func() { k.answerStepsClaim(claim) }) // It follows that command.
 	case txn != nil && txn.State.isLiveIn(phaseStaged): // Only the earlier owner can complete it, and is not refused.
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimOutcomeUnknown})
-	case !claim.MayHaveCommitted || txn != nil && mayBeOpen(txn) || seededbug.IsActive(seededbug.RepeatCommittedSteps):
+	case seededbug.IsActive(seededbug.RepeatCommittedSteps):
 		k.answerClaim(claim)
 	default:
-		k.findCommit(claim.Txn, func(outcome model.Outcome) {
-			if outcome == model.OutcomeLockLost {
-				k.answerClaim(claim)
-			} else {
-				k.sendReply(claim, makeOutcomeReply(outcome))
-			}
-		})
+		k.answerUnlessCommitted(claim)
 	}
 }
 
-// makeOutcomeReply answers the claim of a transaction that has committed, or may have.
-func makeOutcomeReply(outcome model.Outcome) wire.ClaimReply {
-	if outcome == model.OutcomeCommitted {
-		return wire.ClaimReply{Status: wire.ClaimCommitted}
+// answerUnlessCommitted looks for a commit before it answers the resume of a transaction that is not open here.
+// Every shard does so, because the earlier owner's call may have had another primary.
+func (k *claimKeeper) answerUnlessCommitted(claim *wire.Claim) {
+	if txn := k.txns.find(claim.Txn); !claim.IsResume || claim.Token == 0 && !claim.MayRepeatSteps || txn != nil && mayBeOpen(txn) {
+		k.answerClaim(claim)
+		return
 	}
-	return wire.ClaimReply{Status: wire.ClaimOutcomeUnknown}
+	k.findCommit(claim.Txn, func(outcome model.Outcome) {
+		if status := convertOutcome(claim, outcome); status == wire.ClaimAccepted {
+			k.answerClaim(claim)
+		} else {
+			k.sendReply(claim, wire.ClaimReply{Status: status})
+		}
+	})
+}
+
+// convertOutcome returns the status that the result of findCommit implies for claim, or ClaimAccepted if claim may proceed.
+func convertOutcome(claim *wire.Claim, outcome model.Outcome) wire.ClaimStatus {
+	switch {
+	case outcome == model.OutcomeCommitted && claim.MayHaveCommitted:
+		return wire.ClaimCommitted
+	case outcome == model.OutcomeCommitted:
+		return wire.ClaimCallMismatch
+	case outcome == model.OutcomeUnknown && claim.MayHaveCommitted:
+		return wire.ClaimOutcomeUnknown
+	default:
+		return wire.ClaimAccepted
+	}
 }
 
 func (k *claimKeeper) answerClaim(claim *wire.Claim) {
@@ -103,6 +132,8 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	case !k.env.isCurrent:
 	case k.restrictor.set.isReplaced(claim.Txn, claim.Owner):
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
+	case isBoundToOtherPrimary(txn, claim):
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCallMismatch})
 	case k.hasVoted(txn, claim): // The reply replaces the vote, which may still be waiting for a commit that was read.
 		dependency := seededbug.SelectValue(seededbug.ResumeSkipsVote, k.votes.commits.lastReleased, 0)
 		k.votes.runWhenDurable(dependency, func() { k.sendReply(claim, wire.ClaimReply{}) })
@@ -149,13 +180,13 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 	switch phase := txn.State.phase; {
 	case phase == phaseCommitting || phase == phasePreparing:
 		// The coordinator repeats the claim, after the command has been applied.
-	case (phase == phasePrepared || phase == phaseStaged) && !claim.IsCommitting && !claim.MayRepeatSteps:
+	case (phase == phasePrepared || phase == phaseStaged) && !claim.IsResume:
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})
 	case mustWithdraw && k.detector.IsPinned(txn.ID):
 		k.detector.RunWhenUnpinned(txn.ID, func() { k.answerClaim(claim) })
 	default:
 		reply := describeClaimedTxn(txn)
-		txn.State.owner, txn.State.sweepCount = claim.Owner, 0
+		txn.State.owner, txn.State.isOwnerUnconfirmed, txn.State.sweepCount = claim.Owner, false, 0
 		k.env.ownerChangeCount++
 		if mustWithdraw {
 			k.waits.dropReplacedWait(txn)

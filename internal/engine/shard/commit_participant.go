@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
@@ -45,7 +47,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 	case txn != nil && txn.State.owner != owner && !txn.State.isReleased():
 		p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
 	case txn != nil && txn.State.isLiveIn(phasePrepared):
-		p.env.sendCommitReply(id, owner, wire.CommitVotedYes)
+		p.env.sendCommitReply(id, owner, p.checkRepeatedPrepare(txn, request))
 	case txn != nil && txn.State.hasProposedWrites() && !txn.State.isEnded():
 		// The reply follows when the command is applied.
 	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token):
@@ -56,6 +58,8 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
 	case !canCommit(txn, request.Token), txn.State.phase != phaseStaged && p.isRefused(request):
 		p.env.sendCommitReply(id, owner, wire.CommitLockLost)
+	case isPrimary && owner.Generation > 0 && p.state.decisions.Get(id) != nil: // A second commit would replace the list of participants.
+		p.env.sendCommitReply(id, owner, wire.CommitOutcomeUnknown)
 	case txn.State.predecessors.contains((*stagedCommit).isLost):
 		p.stager.refuseCommit(id, owner)
 	case !p.holdsExclusively(txn, request.Writes) && !p.stager.hasStaged(txn, request.Writes), txn.State.phase == phaseStaged && !isPrimary:
@@ -67,6 +71,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 			p.primary.early.stageCommit(txn, request)
 		}
 	case len(request.Writes) == 0 && request.HasClaimableRead:
+		txn.State.primary, txn.State.hasVotedForPrimary = request.Primary, p.hasPrimary(request)
 		p.releaser.endWhenRevoked(txn, model.OutcomeOpen)
 		p.votes.castVote(txn)
 	case len(request.Writes) == 0:
@@ -81,12 +86,43 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 	}
 }
 
+func (p *commitParticipant) hasPrimary(request *wire.CommitRequest) bool {
+	return uint64(request.Primary) < uint64(p.env.cluster.ShardCount)
+}
+
+// checkRepeatedPrepare returns the vote of the prepared txn on request, which a resume may have changed.
+func (p *commitParticipant) checkRepeatedPrepare(txn *transaction, request *wire.CommitRequest) wire.CommitStatus {
+	switch prepare := p.env.buffers.decodePrepare(p.state.prepared.Get(txn.ID)); {
+	case p.hasUnappliedAbort(txn.ID):
+		return wire.CommitLockLost
+	case request.IsPipelined && !p.hasPrimary(request): // It validates a failed condition, and a release follows.
+		return wire.CommitVotedYes
+	case request.Primary == prepare.Primary && slices.EqualFunc(prepare.Writes, request.Writes,
+		func(prepared stored.Write, requested wire.RowWrite) bool {
+			return isSameWrite(wire.RowWrite(prepared), requested)
+		}):
+		return wire.CommitVotedYes
+	default:
+		return wire.CommitPrepareMismatch
+	}
+}
+
+func (p *commitParticipant) hasUnappliedAbort(id model.TxnID) bool {
+	_, exists := p.unappliedAborts[id]
+	return exists
+}
+
+func (p *commitParticipant) hasUnappliedCommit(id model.TxnID) bool {
+	_, exists := p.unappliedCommits.Lookup(id)
+	return exists
+}
+
 // isRefused reports whether this shard, as the primary, may have answered that the transaction of request will not commit.
 // It never gives that answer during a staged commit. A refusal on another shard must not count: it would abort one without a fault.
 // Every shard refuses an owner whose call another has repeated.
 func (p *commitParticipant) isRefused(request *wire.CommitRequest) bool {
 	// After a failed condition the request names no primary, but a refusal may have released the rows that were prepared ahead.
-	mayBePrimary := request.Primary == p.env.shard || uint64(request.Primary) >= uint64(p.env.cluster.ShardCount)
+	mayBePrimary := request.Primary == p.env.shard || !p.hasPrimary(request)
 	return request.IsPipelined &&
 		(mayBePrimary && p.state.refusals.contains(request.Txn) || p.state.refusals.mayRefuseOwner(request.Txn, request.Owner))
 }
@@ -102,6 +138,7 @@ func (p *commitParticipant) holdsExclusively(txn *transaction, writes []wire.Row
 
 func (p *commitParticipant) startPrepare(txn *transaction, request *wire.CommitRequest) {
 	txn.State.startPrepare()
+	txn.State.primary = request.Primary
 	p.env.buffers.proposed.prepare = stored.PrepareBody{
 		Token:   txn.State.token,
 		Primary: request.Primary,
@@ -130,6 +167,8 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 	case txn.State.owner.Generation < release.Owner.Generation:
 		p.releaseForLaterOwner(*release)
 	case txn.State.owner != release.Owner && !seededbug.IsActive(seededbug.ObeyOldOwner):
+	case txn.State.isLiveIn(phasePrepared) && txn.State.isOwnerUnconfirmed: // An earlier owner may have committed it.
+		p.queryDecision(txn.ID, true)
 	case txn.State.hasProposedPrepare() && release.MayBeResumed:
 		// A later owner could commit the prepare on a successor that lacks the abort, after others have read its rows.
 		p.abortWhenApplied(txn, release.Outcome)
@@ -173,16 +212,16 @@ func (p *commitParticipant) queryDecision(id model.TxnID, isAbandoned bool) {
 	p.env.router.Send(primary, &wire.DecisionQuery{Txn: id, Shard: p.env.shard, HasCoordinator: !isAbandoned})
 }
 
+// handleDecision obeys only the primary of the prepare. The log gets at most one command that ends a prepare.
 func (p *commitParticipant) handleDecision(decision *wire.Decision) {
 	txn := p.txns.find(decision.Txn)
-	isPrepared := txn != nil && txn.State.isLiveIn(phasePrepared)
-	_, isCommitUnapplied := p.unappliedCommits.Lookup(decision.Txn)
+	isPrepared := txn != nil && txn.State.isLiveIn(phasePrepared) && txn.State.primary == decision.Shard && !p.hasUnappliedAbort(txn.ID)
 	switch {
 	case isPrepared && decision.IsCommitted:
 		p.commitPrepared(txn, decision.Shard)
 	case isPrepared:
 		p.abortPrepared(txn, model.OutcomeLockLost)
-	case decision.IsCommitted && !isCommitUnapplied:
+	case decision.IsCommitted && !p.hasUnappliedCommit(decision.Txn):
 		p.env.router.Send(decision.Shard, &wire.DecisionAck{Txn: decision.Txn, Shard: p.env.shard})
 	}
 }
@@ -205,8 +244,8 @@ func (p *commitParticipant) finishCommitPrepared(id model.TxnID) {
 // abortPrepared releases at once. Later commands on these rows follow the abort in the log, and a successor that does not
 // see it asks the primary. A possible victim waits for the log instead, or that successor would give it its locks back (P7).
 func (p *commitParticipant) abortPrepared(txn *transaction, outcome model.Outcome) {
-	switch _, isProposed := p.unappliedAborts[txn.ID]; {
-	case txn.State.isEnded() || isProposed:
+	switch {
+	case txn.State.isEnded() || p.hasUnappliedAbort(txn.ID):
 	case outcome == model.OutcomeDeadlock || txn.State.isFenced:
 		p.abortWhenApplied(txn, outcome)
 	default:
@@ -215,9 +254,19 @@ func (p *commitParticipant) abortPrepared(txn *transaction, outcome model.Outcom
 	}
 }
 
+// abortPreparedVictim leaves a resumed transaction to its owner's release or to its primary. The aborted wait
+// may be that of an earlier owner, on a shard that the resume did not claim, while the current owner commits (P5).
+func (p *commitParticipant) abortPreparedVictim(txn *transaction) {
+	if txn.State.owner.Generation == 0 {
+		p.abortPrepared(txn, model.OutcomeDeadlock)
+	} else if txn.State.isLiveIn(phasePrepared) {
+		p.queryDecision(txn.ID, true)
+	}
+}
+
 // abortWhenApplied keeps the locks of a prepared transaction until its stored.AbortPrepared is applied.
 func (p *commitParticipant) abortWhenApplied(txn *transaction, outcome model.Outcome) {
-	if _, isProposed := p.unappliedAborts[txn.ID]; !isProposed && !txn.State.isEnded() {
+	if !p.hasUnappliedAbort(txn.ID) && !txn.State.isEnded() {
 		p.unappliedAborts[txn.ID], txn.State.hasEndedAtCoordinator = outcome, true
 		p.proposer.propose(stored.AbortPrepared, txn.ID, nil)
 	}

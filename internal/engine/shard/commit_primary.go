@@ -50,10 +50,12 @@ func (p *commitPrimary) finishCommit(id model.TxnID) {
 func (p *commitPrimary) repeatCommitReply(id model.TxnID, owner model.Owner) {
 	p.reclaims.closeTxn(id)
 	p.findCommit(id, func(outcome model.Outcome) {
-		switch outcome {
-		case model.OutcomeCommitted:
+		switch {
+		case p.state.restrictions.isReplaced(id, owner): // Its successor may commit, or have committed, other writes.
+			p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
+		case outcome == model.OutcomeCommitted:
 			p.env.sendCommitReply(id, owner, wire.CommitApplied)
-		case model.OutcomeLockLost:
+		case outcome == model.OutcomeLockLost:
 			p.env.sendCommitReply(id, owner, wire.CommitLockLost)
 		default:
 			p.env.sendCommitReply(id, owner, wire.CommitOutcomeUnknown)
@@ -102,7 +104,9 @@ func (p *commitPrimary) handleDecisionAck(ack *wire.DecisionAck) {
 // transaction without locks here can never commit. One whose coordinator still runs it may not have arrived yet.
 func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	id := query.Txn
-	txn, isCommitted := p.txns.find(id), p.state.decisions.Get(id) != nil
+	txn, decision := p.txns.find(id), p.state.decisions.Get(id)
+	// A shard that is not a participant has prepared the call of an earlier owner.
+	isCommitted := decision != nil && slices.Contains(p.env.buffers.decodeCommit(decision).Participants, query.Shard)
 	hasNoLocks := txn == nil && !p.reclaims.isClaimExpected(id) || txn != nil && txn.State.isReleased()
 	if isCommitted || hasNoLocks && !query.HasCoordinator && p.ensureRefusal(id, func() { p.handleDecisionQuery(query) }) {
 		p.reclaims.closeTxn(id)

@@ -152,6 +152,10 @@ func (t *table) restoreTxn(saved *stored.Txn, isFenced bool) {
 		txn.State.sweepCount = 1 // The first sweep asks for the decision, which the previous leader may have received.
 	default:
 	}
+	if body := t.replica.state.prepared.Get(txn.ID); body != nil {
+		prepare := t.env.buffers.decodePrepare(body)
+		txn.State.primary, txn.State.isOwnerUnconfirmed = prepare.Primary, txn.State.owner != prepare.Owner
+	}
 	for _, grant := range saved.Grants {
 		t.locks.Restore(txn, string(grant.Key), grant.Mode, grant.Number).Since = grant.Since
 	}

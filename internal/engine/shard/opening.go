@@ -93,8 +93,10 @@ func (r *replica) deliverDeferred(messages []deferredMessage) {
 }
 
 // receiveClaim first excludes that the transaction has committed here, or it could commit twice.
+// A resume that asks for the locks of an earlier epoch is checked on every shard, whatever its call is.
 func (r *replica) receiveClaim(claim *wire.Claim) {
-	if !claim.MayHaveCommitted || seededbug.IsActive(seededbug.ReclaimAfterCommit) {
+	mayRestoreLocks := claim.IsResume && claim.Token != 0 && claim.HeldEpoch != claim.Epoch
+	if !claim.MayHaveCommitted && !mayRestoreLocks || seededbug.IsActive(seededbug.ReclaimAfterCommit) {
 		r.passClaim(claim)
 		return
 	}
@@ -102,10 +104,10 @@ func (r *replica) receiveClaim(claim *wire.Claim) {
 		r.commitsBehindClaims[claim.Txn] = nil
 	}
 	r.findCommit(claim.Txn, func(outcome model.Outcome) {
-		if outcome == model.OutcomeLockLost {
+		if status := convertOutcome(claim, outcome); status == wire.ClaimAccepted {
 			r.passClaim(claim)
 		} else {
-			r.sendClaimReply(claim, makeOutcomeReply(outcome))
+			r.sendClaimReply(claim, wire.ClaimReply{Status: status})
 		}
 		commits := r.commitsBehindClaims[claim.Txn]
 		delete(r.commitsBehindClaims, claim.Txn)

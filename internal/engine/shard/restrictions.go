@@ -61,7 +61,7 @@ func (s *restrictionSet) add(id model.TxnID, added restriction) {
 	merged.restoredEpoch = max(merged.restoredEpoch, added.restoredEpoch)
 	merged.votedEpoch = max(merged.votedEpoch, added.votedEpoch)
 	merged.abortedAt = max(merged.abortedAt, added.abortedAt)
-	if added.owner.Generation >= merged.owner.Generation {
+	if added.owner.Generation > merged.owner.Generation {
 		merged.owner = added.owner
 	}
 	if s.byTxn.Len() >= maxRestrictionCount {
@@ -137,8 +137,10 @@ func (s *restrictionSet) listUnloggedIntents() []model.TxnID {
 	})
 }
 
+// isReplaced prefers the first of two owners to which a client has given the same generation.
 func (s *restrictionSet) isReplaced(id model.TxnID, owner model.Owner) bool {
-	return s.byTxn.Get(id).owner.Generation > owner.Generation
+	latest := s.byTxn.Get(id).owner
+	return latest != owner && latest.Generation >= owner.Generation
 }
 
 func (s *restrictionSet) getLatestOwner(id model.TxnID, known model.Owner) model.Owner {

@@ -133,9 +133,11 @@ func (s *commitStager) findIndex(txn *transaction) int {
 // hasStaged reports whether txn has staged exactly writes. A client that resumes a commit could send others.
 func (s *commitStager) hasStaged(txn *transaction, writes []wire.RowWrite) bool {
 	index := s.findIndex(txn)
-	return index >= 0 && slices.EqualFunc(s.pending[index].writes, writes, func(left, right wire.RowWrite) bool {
-		return bytes.Equal(left.Key, right.Key) && bytes.Equal(left.Value.Data, right.Value.Data) && left.Value.Exists == right.Value.Exists
-	})
+	return index >= 0 && slices.EqualFunc(s.pending[index].writes, writes, isSameWrite)
+}
+
+func isSameWrite(left, right wire.RowWrite) bool {
+	return bytes.Equal(left.Key, right.Key) && bytes.Equal(left.Value.Data, right.Value.Data) && left.Value.Exists == right.Value.Exists
 }
 
 // settleCommit reports that the commit of txn has been proposed with number, or is lost if that is 0. It may be repeated.

@@ -111,7 +111,6 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.Commit:
 		commit := r.buffers.decodeCommit(body)
 		r.applyWrites(txn, commit.Writes)
-		state.recentCommits = append(state.recentCommits, txn)
 		state.lastCommit++
 		if len(commit.Participants) > 0 {
 			state.decisions.Set(txn, body)
@@ -119,8 +118,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.Prepare:
 		state.prepared.Set(txn, body)
 	case stored.CommitPrepared:
-		r.applyWrites(txn, r.buffers.decodePrepare(state.prepared.Get(txn)).Writes)
-		state.prepared.Delete(txn)
+		r.applyCommitPrepared(txn)
 	case stored.AbortPrepared:
 		state.restrictions.add(txn, restriction{isRevoked: true})
 		state.prepared.Delete(txn)
@@ -180,7 +178,22 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	return nil
 }
 
+// applyCommitPrepared accepts the log of an earlier release, in which stored.AbortPrepared can precede the commit.
+// The writes are not recovered, because a replica with a checkpoint between the two commands no longer has them.
+func (r *replica) applyCommitPrepared(txn model.TxnID) {
+	body := r.state.prepared.Get(txn)
+	if body == nil {
+		r.context.Logger.Error("a committed transaction lacks its writes on this shard, because an earlier release aborted its prepare; write those rows again",
+			"shard", r.id, "txn", txn.String(), "entry", r.appliedIndex)
+		return
+	}
+	r.applyWrites(txn, r.buffers.decodePrepare(body).Writes)
+	r.state.prepared.Delete(txn)
+}
+
+// applyWrites also records the commit on a participant, which a resume or a lookup may take for the primary.
 func (r *replica) applyWrites(txn model.TxnID, writes []stored.Write) {
+	r.state.recentCommits = append(r.state.recentCommits, txn)
 	r.prefetchWrites(txn, writes)
 	writeRows(r.rows, writes)
 	r.views.observeCommit(txn, writes)

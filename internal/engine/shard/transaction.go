@@ -49,6 +49,12 @@ type txnState struct {
 	hasDeferredCommit bool
 	// hasClaimableRead is wire.CommitRequest.HasClaimableRead, in phaseCommitting.
 	hasClaimableRead bool
+	// isOwnerUnconfirmed means that the owner of a prepare was restored from the log, which also has owners whose claim was refused.
+	isOwnerUnconfirmed bool
+	// hasVotedForPrimary is set from a read-only vote for primary until the revocation that then ends the locks.
+	hasVotedForPrimary bool
+	// primary decides the commit. It is valid if isBoundToPrimary.
+	primary model.ShardID
 	// sweepCount is the number of liveness sweeps that have seen the transaction, as limited by countSweep.
 	sweepCount uint16
 	// listIndex is the index in txnRegistry.list, or -1 after the removal.
@@ -93,6 +99,11 @@ func (d *waitDetails) getRemainingTimeout(now time.Duration) time.Duration {
 		return 0
 	}
 	return max(d.deadline-now, 1)
+}
+
+// isBoundToPrimary reports whether primary may commit the transaction without another message to this shard.
+func (s *txnState) isBoundToPrimary() bool {
+	return s.status == statusLive && (s.hasProposedPrepare() || s.hasVotedForPrimary)
 }
 
 func (s *txnState) getCertificate() []byte {

@@ -131,7 +131,7 @@ func (k *victimKeeper) releaseVictim(release deadlock.VictimRelease) {
 		}
 	}
 	if victim.State.hasProposedPrepare() { // A pipelined call prepares before its last wait.
-		k.participant.abortPrepared(victim, model.OutcomeDeadlock)
+		k.participant.abortPreparedVictim(victim)
 		return
 	}
 	k.releaser.restrictor.revokeLazily(victim) // It cannot commit, but its claim could displace that of the next holder.

@@ -30,8 +30,13 @@ type Claim struct {
 	MayHaveCommitted bool
 	// MayRepeatSteps means that Owner, or a later one, may run a pipelined call again that has already run in part.
 	MayRepeatSteps bool
-	Label          string
-	Grants         []ClaimedGrant
+	// IsResume means that Owner is taking the transaction over. Its call may differ from that of an earlier owner.
+	IsResume bool
+	// Primary, if IsResume is set, decides the call of Owner. Unless it is this shard, it has accepted Owner and
+	// refuses all earlier ones. It is not a valid shard if the call writes nothing.
+	Primary model.ShardID
+	Label   string
+	Grants  []ClaimedGrant
 }
 
 // ClaimAction is what a Claim asks for.
@@ -64,6 +69,8 @@ func (m *Claim) Code(c *codec.Codec) {
 	codec.Bool(c, &m.IsCommitting)
 	codec.Bool(c, &m.MayHaveCommitted)
 	codec.Bool(c, &m.MayRepeatSteps)
+	codec.Bool(c, &m.IsResume)
+	codec.Int(c, &m.Primary)
 	codec.String(c, &m.Label)
 	codec.Slice(c, &m.Grants, codec.Struct)
 }

@@ -27,10 +27,13 @@ const (
 	ClaimLockLost
 	// ClaimNotOwner means that another coordinator owns the transaction. The claimant must release nothing.
 	ClaimNotOwner
-	// ClaimCommitted means that the shard has committed the transaction as its primary.
+	// ClaimCommitted means that the shard has committed the transaction.
 	ClaimCommitted
 	// ClaimOutcomeUnknown means that the shard cannot tell whether it has. The claimant must release nothing.
 	ClaimOutcomeUnknown
+	// ClaimCallMismatch means that an earlier owner has begun a commit that the claimant's call does not repeat.
+	// That commit may succeed. The claimant must release nothing.
+	ClaimCallMismatch
 )
 
 // CommitStatus is the result of a CommitRequest.
@@ -50,6 +53,8 @@ const (
 	CommitNotOwner
 	// CommitOutcomeUnknown means that the primary cannot tell whether it has committed the transaction.
 	CommitOutcomeUnknown
+	// CommitPrepareMismatch means that the shard has prepared other writes, or for another primary.
+	CommitPrepareMismatch
 
 	CommitStatusCount
 )
