@@ -70,7 +70,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 // isBoundToOtherPrimary reports whether txn, which may be nil, is in a commit that claim.Primary does not decide.
 // Only the deciding shard can exclude the earlier owner, so the claimant could otherwise abort a part of that commit (P5).
 func isBoundToOtherPrimary(txn *transaction, claim *wire.Claim) bool {
-	if txn == nil || !claim.IsResume || seededbug.IsActive(seededbug.ClaimForOtherPrimary) {
+	if txn == nil || !claim.IsResume {
 		return false
 	}
 	return txn.State.isBoundToPrimary() && txn.State.primary != claim.Primary || txn.State.isLiveIn(phaseStaged) && !claim.MayHaveCommitted

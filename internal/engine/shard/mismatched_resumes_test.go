@@ -120,11 +120,11 @@ func TestPrimaryReportsACommitOnlyToItsParticipants(t *testing.T) {
 	h.requireSent(&wire.Decision{Txn: txn.id, Shard: localShard})
 }
 
-func TestParticipantReportsItsCommitToEveryResume(t *testing.T) {
+func TestPrimaryReportsItsCommitToEveryResume(t *testing.T) {
 	for primary, expected := range map[model.ShardID]wire.ClaimStatus{localShard: wire.ClaimCommitted, absentPrimary: wire.ClaimCallMismatch} {
 		h := newProtocolHarness(t)
-		txn, _ := h.prepareWrite()
-		h.deliver(&wire.Decision{Txn: txn.id, Shard: remoteShard, IsCommitted: true})
+		txn := h.lockRow()
+		h.deliver(h.makeCommitRequest(txn, localShard, "value"))
 		require.Equal(t, expected, h.claimForCommit(txn, resumedOwner, primary))
 		h.loseLeader()
 		require.Equal(t, expected, h.claimForCommit(txn, resumedOwner, primary))

@@ -52,9 +52,9 @@ func (r *replica) storeRecentCommits() {
 	}
 }
 
-// findCommit passes done the outcome of a transaction that writes on this shard, and that can no longer commit here.
+// findCommit passes done the outcome of a transaction whose primary is this shard, and that can no longer commit.
 func (r *replica) findCommit(txn model.TxnID, done func(model.Outcome)) {
-	if slices.Contains(r.state.recentCommits, txn) || r.table != nil && r.table.participant.hasUnappliedCommit(txn) {
+	if slices.Contains(r.state.recentCommits, txn) {
 		done(model.OutcomeCommitted)
 		return
 	}

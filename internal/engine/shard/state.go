@@ -111,6 +111,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.Commit:
 		commit := r.buffers.decodeCommit(body)
 		r.applyWrites(txn, commit.Writes)
+		state.recentCommits = append(state.recentCommits, txn)
 		state.lastCommit++
 		if len(commit.Participants) > 0 {
 			state.decisions.Set(txn, body)
@@ -191,9 +192,7 @@ func (r *replica) applyCommitPrepared(txn model.TxnID) {
 	r.state.prepared.Delete(txn)
 }
 
-// applyWrites also records the commit on a participant, which a resume or a lookup may take for the primary.
 func (r *replica) applyWrites(txn model.TxnID, writes []stored.Write) {
-	r.state.recentCommits = append(r.state.recentCommits, txn)
 	r.prefetchWrites(txn, writes)
 	writeRows(r.rows, writes)
 	r.views.observeCommit(txn, writes)
