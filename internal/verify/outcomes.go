@@ -121,6 +121,9 @@ func (c *outcomeChecker) getLifetime(attempt *history.Attempt, file *source.Hist
 func (c *outcomeChecker) checkFaultOutcome(attempt *history.Attempt, file *source.HistoryFile) *findings.Finding {
 	var members survey.Scope
 	members.AddCoordinator(attempt.Txn)
+	if attempt.ResumeNode != 0 {
+		members.Nodes = append(members.Nodes, attempt.ResumeNode)
+	}
 	c.survey.AddLostWriters(&members, attempt.Txn)
 	for index := range attempt.Locks {
 		members.AddShard(model.FindShard(attempt.Locks[index].Key, file.Header.ShardCount))

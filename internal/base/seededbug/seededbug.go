@@ -51,9 +51,8 @@ const (
 	UnconfirmedCancel       Bug = "unconfirmed-cancel"        // P5: an operator's cancel succeeds before it is replicated
 	ProvisionalForAll       Bug = "provisional-for-all"       // P5: a value that is not durable goes to a caller that did not ask for it
 
-	RepeatCommittedSteps Bug = "repeat-committed-steps"  // P5: a pipelined call that commits during its resume runs again
-	ClaimForOtherPrimary Bug = "claim-for-other-primary" // P5: a resume takes over a prepare whose primary has not excluded the earlier owner
-	ResumeReleasedRead   Bug = "resume-released-read"    // P5: a pipelined call is resumed after its vote has released a row that it had read
+	RepeatCommittedSteps Bug = "repeat-committed-steps" // P5: a pipelined call that commits during its resume runs again
+	ResumeReleasedRead   Bug = "resume-released-read"   // P5: a pipelined call is resumed after its vote has released a row that it had read
 
 	LoadCanceledRestore Bug = "load-canceled-restore" // restore atomicity: a late request overrules the decision to cancel
 

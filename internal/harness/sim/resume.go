@@ -172,6 +172,7 @@ func (a *attempt) resumeOn(target *node) {
 	}
 	a.connection.isClosed = true
 	a.connect(target)
+	a.ResumeNode = target.id
 	call := &pb.Call{Operation: pb.Operation_OPERATION_RESUME}
 	if r.pendingCall != nil {
 		call = r.pendingCall.CloneVT()

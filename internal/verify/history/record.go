@@ -22,6 +22,8 @@ type Attempt struct {
 	// CertificateID and Cycle (victim first) come from a deadlock error.
 	CertificateID string
 	Cycle         []model.TxnID
+	// ResumeNode, unless it is 0, got the last resume, of which no shard may have a record. History files omit it.
+	ResumeNode model.NodeID
 	// IsFinalRead marks the reads of written keys that follow the load.
 	IsFinalRead bool
 	// IsPipelined means that the commit call also took locks. If its reply was lost, LockPoint is 0, and an add to a row that
