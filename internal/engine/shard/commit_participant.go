@@ -58,7 +58,8 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
 	case !canCommit(txn, request.Token), txn.State.phase != phaseStaged && p.isRefused(request):
 		p.env.sendCommitReply(id, owner, wire.CommitLockLost)
-	case isPrimary && owner.Generation > 0 && p.state.decisions.Get(id) != nil: // A second commit would replace the list of participants.
+	case isPrimary && owner.Generation > 0 && p.state.decisions.Get(id) != nil && !seededbug.IsActive(seededbug.RepeatCommittedSteps):
+		// A second commit would replace the list of participants.
 		p.env.sendCommitReply(id, owner, wire.CommitOutcomeUnknown)
 	case txn.State.predecessors.contains((*stagedCommit).isLost):
 		p.stager.refuseCommit(id, owner)
