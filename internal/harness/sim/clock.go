@@ -13,6 +13,8 @@ type clock struct {
 	monotonicOffset time.Duration
 	wallOffset      int64
 	wallStep        time.Duration
+	// resetTime is the true time at which the wall clock was last set.
+	resetTime time.Duration
 }
 
 func (c *clock) readMonotonic(now time.Duration) time.Duration {
@@ -26,4 +28,9 @@ func (c *clock) readWall(now time.Duration) int64 {
 // findTrueTime returns the first true time at which the monotonic clock has reached reading.
 func (c *clock) findTrueTime(reading time.Duration) time.Duration {
 	return ((reading-c.monotonicOffset)*clockRateScale + c.rate - 1) / c.rate
+}
+
+// getDrift returns how far both clocks have gained on true time between resetTime and now.
+func (c *clock) getDrift(now time.Duration) time.Duration {
+	return c.readMonotonic(now) - c.readMonotonic(c.resetTime) - (now - c.resetTime)
 }

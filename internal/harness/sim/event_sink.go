@@ -54,6 +54,10 @@ func (s *eventSink) Append(record *eventlog.Record) {
 	s.lastTimestamp = record.Timestamp
 	if s.recording != nil {
 		kept := *record
+		if s.recording.HasAlignedClocks { // Package verify then compares these times with the fault schedule, which has true times.
+			drift := s.clock.getDrift(s.clock.findTrueTime(record.Monotonic))
+			kept.WallTime, kept.Monotonic = kept.WallTime-int64(drift), kept.Monotonic-drift
+		}
 		kept.Cycle, kept.Shards = slices.Clone(record.Cycle), slices.Clone(record.Shards)
 		if record.EncodedCertificate != nil {
 			kept.Certificate, kept.EncodedCertificate = new(model.Certificate), nil

@@ -71,7 +71,7 @@ func (n *node) startProcess() {
 
 func (n *node) resetClock() {
 	const maxWallError = 10 * time.Millisecond
-	n.clock.monotonicOffset = n.random.drawDuration(time.Hour)
+	n.clock.monotonicOffset, n.clock.resetTime = n.random.drawDuration(time.Hour), n.now
 	n.clock.wallOffset = startWallTime + int64(n.now+n.random.drawDuration(maxWallError)-n.clock.readMonotonic(n.now))
 	if !n.plan.keepsClockSteps {
 		n.clock.wallStep = 0
