@@ -8,27 +8,17 @@ import (
 
 // assignWrites validates writes, stores their shards in d.writeShards and returns their size.
 func (d *commitDriver) assignWrites(txn *transaction, writes []*pb.Write) (writeBytes int, end ending) {
-	if len(writes) > model.MaxTxnLocks {
-		return 0, makeInvalid("commit has %d writes; the limit is %d", len(writes), model.MaxTxnLocks)
+	if writeBytes, end = checkWrites(writes); end.outcome != model.OutcomeOpen {
+		return 0, end
 	}
 	d.writeShards = d.writeShards[:0]
 	for index, write := range writes {
-		if end := checkKey("writes", index, write.GetKey()); end.outcome != model.OutcomeOpen {
-			return 0, end
-		}
-		if size := len(write.GetValue()); size > model.MaxValueBytes {
-			return 0, makeInvalid("writes[%d]: value has %d bytes; the limit is %d", index, size, model.MaxValueBytes)
-		}
 		held := txn.held.findParticipant(d.routes.findShard(write.GetKey()))
 		if held == nil {
 			return 0, makeInvalid("writes[%d]: key %q is not locked in exclusive mode", index, write.GetKey())
 		}
 		held.hasWrites = true
 		d.writeShards = append(d.writeShards, held.shard)
-		writeBytes += len(write.GetKey()) + len(write.GetValue())
-	}
-	if writeBytes > model.MaxTxnWriteBytes {
-		return 0, makeInvalid("writes have %d bytes; the limit is %d", writeBytes, model.MaxTxnWriteBytes)
 	}
 	return writeBytes, ending{}
 }

@@ -220,7 +220,11 @@ func (s *Session) isAtTxnLimit(factor int) bool {
 }
 
 func (s *Session) startCall(txn *transaction, call *pb.Call) {
-	var end ending
+	end := checkCallLimits(call)
+	if end.outcome != model.OutcomeOpen {
+		s.endIdle(txn, end)
+		return
+	}
 	// The reply of a shard on this loop is handled right after the current batch of calls.
 	s.coordinator.txns.bySequence.Prefetch(txn.id.Sequence)
 	prefetch.LoadSlice(txn.held.grants.encoded[len(txn.held.grants.encoded):cap(txn.held.grants.encoded)])

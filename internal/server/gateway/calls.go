@@ -45,8 +45,12 @@ func (c *postedCall) decodeCall() error {
 	if c.decoded != nil {
 		return nil
 	}
+	encoded, err := truncateLists(c.encoded, callListFields)
+	if err != nil {
+		return err
+	}
 	call := pb.CallFromVTPool()
-	if err := call.UnmarshalVTUnsafe(c.encoded); err != nil {
+	if err := call.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
 	}
 	call.Label = strings.Clone(call.Label) // The transaction keeps it, and must not retain the request.
@@ -108,7 +112,8 @@ func (r *receiver) postRequest(request rpcbatch.Message) error {
 			if err := call.decodeCall(); err != nil {
 				return err
 			}
-			byteCount += len(call.decoded.GetKeys()) * callOverheadBytes // A key can cost the loop as much as a call.
+			// An element can cost the loop as much as a call.
+			byteCount += (len(call.decoded.GetKeys()) + len(call.decoded.GetWrites()) + len(call.decoded.GetSteps())) * callOverheadBytes
 		}
 		calls = append(calls, call)
 		byteCount += len(element)

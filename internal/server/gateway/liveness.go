@@ -25,6 +25,8 @@ type livenessListener struct {
 	net.Listener
 	timeout time.Duration
 	logger  *slog.Logger
+	// lifetime closes all connections when it ends. gRPC's Stop only waits for those that are in their handshake.
+	lifetime context.Context
 }
 
 type watchedConnection struct {
@@ -54,6 +56,8 @@ func (l livenessListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	connection := newWatchedConnection(rawcall.NewConnection(accepted))
+	stop := context.AfterFunc(l.lifetime, func() { _ = connection.Close() })
+	context.AfterFunc(connection.lifetime, func() { stop() })
 	go l.closeWhenSilent(connection)
 	return connection, nil
 }

@@ -64,7 +64,7 @@ func (c *readCredits) interceptCall(ctx context.Context, request any, _ *grpc.Un
 	switch request := request.(type) {
 	case *pb.GetRowsRequest:
 		if len(request.Keys) > model.MaxTxnLocks { // It must not wait: decoded short keys are far larger than their charge.
-			return nil, status.Errorf(codes.InvalidArgument, "keys has %d elements; the limit is %d", len(request.Keys), model.MaxTxnLocks)
+			return nil, status.Errorf(codes.InvalidArgument, "keys has more than %d elements, the limit for one call", model.MaxTxnLocks)
 		}
 		reservedBytes = min(computeMaxPageBytes(len(request.Keys), getReadLimit(request.Keys), 0), connectionReadBytes)
 	case *pb.ScanRowsRequest:

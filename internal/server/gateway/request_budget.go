@@ -10,9 +10,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 )
 
 const (
@@ -53,7 +54,6 @@ func (b *requestBudget) RegisterService(service *grpc.ServiceDesc, implementatio
 }
 
 func (b *requestBudget) wrapHandler(handler grpc.MethodHandler) grpc.MethodHandler {
-	codec := rpcbatch.NewCodec()
 	return func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
 		stream := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
 		byteCount, err := readRequestSize(stream)
@@ -74,11 +74,21 @@ func (b *requestBudget) wrapHandler(handler grpc.MethodHandler) grpc.MethodHandl
 			data, err := stream.Read(int(byteCount))
 			if err == nil {
 				defer data.Free()
-				err = codec.Unmarshal(data, request)
+				err = decodeRequest(data, request)
 			}
 			return convertReceiveError(err)
 		}, interceptor)
 	}
+}
+
+func decodeRequest(data mem.BufferSlice, request any) (err error) {
+	encoded := data.Materialize()
+	if _, hasList := request.(*pb.GetRowsRequest); hasList {
+		if encoded, err = truncateLists(encoded, getRowsListFields); err != nil {
+			return err
+		}
+	}
+	return proto.Unmarshal(encoded, request.(proto.Message))
 }
 
 // readRequestSize reads the prefix of a gRPC message: a compression flag and a length.

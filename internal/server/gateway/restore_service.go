@@ -18,10 +18,12 @@ import (
 type restoreService struct {
 	pb.UnimplementedRestoreServiceServer
 	options *Options
+	// lifetime replaces the context of a call. The driver keeps the rows of a canceled call, so they must stay charged to the requestBudget.
+	lifetime context.Context
 }
 
 // RestoreShard takes one step of a restore.
-func (s *restoreService) RestoreShard(ctx context.Context, request *pb.RestoreShardRequest) (*pb.RestoreShardResponse, error) {
+func (s *restoreService) RestoreShard(_ context.Context, request *pb.RestoreShardRequest) (*pb.RestoreShardResponse, error) {
 	if err := s.checkRequest(request); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
@@ -29,7 +31,7 @@ func (s *restoreService) RestoreShard(ctx context.Context, request *pb.RestoreSh
 	state := model.RestoreState{
 		Run: request.State.GetRun(), Source: request.State.GetSource(), Phase: model.RestorePhase(request.State.GetPhase()),
 	}
-	if err := callDriver(ctx, s.options, func(driver *snapshot.Driver, done func(error)) {
+	if err := callDriver(s.lifetime, s.options, func(driver *snapshot.Driver, done func(error)) {
 		driver.Restore(shard, wire.RestoreRequest{State: state, Rows: request.Rows}, func(reply *wire.CallReply) {
 			response.HasRows = reply.HasRows
 			response.State = &pb.RestoreState{Run: reply.Restore.Run, Source: reply.Restore.Source, Phase: pb.RestorePhase(reply.Restore.Phase)}

@@ -85,6 +85,8 @@ type Server struct {
 	health      *health.Server
 	service     *storeService
 	credentials *expiringCredentials
+	lifetime    context.Context // ends with Stop
+	cancel      context.CancelFunc
 }
 
 // NewServer returns a server that is ready for Serve.
@@ -94,6 +96,7 @@ func NewServer(options Options) *Server {
 		health:      health.NewServer(),
 		service:     &storeService{options: options, sessions: newRegistry(len(options.Loops))},
 	}
+	server.lifetime, server.cancel = context.WithCancel(context.Background())
 	credits := newReadCredits()
 	serverOptions := append(makeServerOptions(options.SessionTimeout), grpc.ChainUnaryInterceptor(credits.interceptCall))
 	if options.TLS != nil {
@@ -101,11 +104,12 @@ func NewServer(options Options) *Server {
 		serverOptions = append(serverOptions, grpc.Creds(server.credentials))
 	}
 	server.grpcServer = grpc.NewServer(serverOptions...)
-	pb.RegisterStoreServiceServer(server.grpcServer, server.service)
-	pb.RegisterSnapshotServiceServer(newRequestBudget(server.grpcServer), &snapshotService{options: &options, credits: credits})
-	pb.RegisterRestoreServiceServer(server.grpcServer, &restoreService{options: &options})
+	registrar := newRequestBudget(server.grpcServer)
+	pb.RegisterStoreServiceServer(registrar, server.service)
+	pb.RegisterSnapshotServiceServer(registrar, &snapshotService{options: &options, credits: credits})
+	pb.RegisterRestoreServiceServer(registrar, &restoreService{options: &options, lifetime: server.lifetime})
 	server.health.SetServingStatus(pb.StoreService_ServiceDesc.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
-	grpc_health_v1.RegisterHealthServer(server.grpcServer, server.health)
+	grpc_health_v1.RegisterHealthServer(registrar, server.health)
 	reflection.Register(server.grpcServer)
 	return server
 }
@@ -129,12 +133,13 @@ func makeServerOptions(sessionTimeout time.Duration) []grpc.ServerOption {
 // Serve accepts connections until Stop, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	options := &s.service.options
-	return s.grpcServer.Serve(livenessListener{Listener: listener, timeout: options.SessionTimeout, logger: options.Logger})
+	return s.grpcServer.Serve(livenessListener{Listener: listener, timeout: options.SessionTimeout, logger: options.Logger, lifetime: s.lifetime})
 }
 
 // Stop closes all connections. Resumable transactions keep their locks, as after a crash, so the loops must stop next.
 func (s *Server) Stop() {
 	s.service.isStopping.Store(true)
+	s.cancel()
 	s.grpcServer.Stop()
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
@@ -10,6 +11,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 )
 
@@ -42,23 +44,38 @@ func (s *storeService) Session(stream pb.StoreService_SessionServer) error {
 
 // SendBulkCalls feeds the bulk input of a session.
 func (s *storeService) SendBulkCalls(stream pb.StoreService_SendBulkCallsServer) error {
-	first, err := stream.Recv()
+	sessionID, err := receiveSessionID(stream)
 	if err != nil {
 		return err
 	}
-	switch target := s.sessions.findSession(findConnection(stream.Context()), first.SessionId); {
-	case len(first.Calls) > 0:
-		return status.Errorf(codes.InvalidArgument, "the first request has %d calls, expected only session_id", len(first.Calls))
+	switch target := s.sessions.findSession(findConnection(stream.Context()), sessionID); {
 	case target == nil:
-		return status.Errorf(codes.NotFound, "session_id %d names no open session of this connection", first.SessionId)
+		return status.Errorf(codes.NotFound, "session_id %d names no open session of this connection", sessionID)
 	case target.hasBulkReceiver.Swap(true):
-		return status.Errorf(codes.AlreadyExists, "session_id %d has already had a SendBulkCalls stream", first.SessionId)
+		return status.Errorf(codes.AlreadyExists, "session_id %d has already had a SendBulkCalls stream", sessionID)
 	default:
 		if err := target.receiveBulkCalls(stream); err != nil {
 			return err
 		}
 		return stream.SendAndClose(new(pb.SendBulkCallsResponse))
 	}
+}
+
+// receiveSessionID reads the first request of a SendBulkCalls stream, without decoding any call.
+func receiveSessionID(stream pb.StoreService_SendBulkCallsServer) (uint64, error) {
+	var encoded rpcbatch.Message
+	if err := stream.RecvMsg(&encoded); err != nil {
+		return 0, err
+	}
+	var first pb.SendBulkCallsRequest
+	otherFields, err := encoded.VisitElements(func([]byte) error { return errors.New("it has calls, expected only session_id") })
+	if err == nil {
+		err = first.UnmarshalVT(otherFields)
+	}
+	if err != nil {
+		return 0, status.Errorf(codes.InvalidArgument, "the first request is invalid: %v", err)
+	}
+	return first.SessionId, nil
 }
 
 // GetOutcome resolves a commit whose reply was lost.

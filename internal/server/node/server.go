@@ -154,18 +154,19 @@ func (s *server) createEngines() (err error) {
 	return nil
 }
 
-func (s *server) openListener(address string) (net.Listener, error) {
+func (s *server) openListener(address string, descriptorShare float64) (net.Listener, error) {
 	settings := net.ListenConfig{KeepAlive: keepAliveInterval}
 	settings.SetMultipathTCP(false)
 	listener, err := settings.Listen(context.Background(), "tcp", s.addresses.GetListenAddress(address))
-	if err == nil {
-		s.addCleanup(func() { _ = listener.Close() })
+	if err != nil {
+		return nil, err
 	}
-	return listener, err
+	s.addCleanup(func() { _ = listener.Close() })
+	return newLimitedListener(listener.(*net.TCPListener), descriptorShare, s.options.Logger), nil
 }
 
 func (s *server) startLoops() error {
-	listener, err := s.openListener(s.addresses.PeerAddress)
+	listener, err := s.openListener(s.addresses.PeerAddress, peerDescriptorShare)
 	if err != nil {
 		return err
 	}
@@ -200,18 +201,18 @@ func (s *server) createGateway() error {
 
 func (s *server) startGateway() error {
 	s.addCleanup(s.clockGate.open) // runs after gateway.Stop, so that Serve returns at once
-	return s.servePort(s.addresses.ClientAddress, s.clockGate.delayServe(s.gateway.Serve), s.gateway.Stop)
+	return s.servePort(s.addresses.ClientAddress, clientDescriptorShare, s.clockGate.delayServe(s.gateway.Serve), s.gateway.Stop)
 }
 
 func (s *server) startAdmin() error {
 	page := dashboard.NewHandler(admin.NewPeerClient(s, s.peerTLS), s.GetCluster)
 	adminServer := admin.NewServer(s, page, s.peerTLS, s.options.Logger)
 	s.startPeerCalls(adminServer.ServePeerCall)
-	return s.servePort(s.addresses.AdminAddress, adminServer.Serve, adminServer.Stop)
+	return s.servePort(s.addresses.AdminAddress, adminDescriptorShare, adminServer.Serve, adminServer.Stop)
 }
 
-func (s *server) servePort(address string, serve func(net.Listener) error, stop func()) error {
-	listener, err := s.openListener(address)
+func (s *server) servePort(address string, descriptorShare float64, serve func(net.Listener) error, stop func()) error {
+	listener, err := s.openListener(address, descriptorShare)
 	if err != nil {
 		return err
 	}

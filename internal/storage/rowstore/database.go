@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -23,6 +24,14 @@ var backgroundClasses = map[vfs.DiskWriteCategory]diskshare.Class{
 	checkpointCategory: diskshare.Checkpoint, importCategory: diskshare.Copy, "pebble-compaction": diskshare.Compaction,
 }
 
+// computeMaxOpenTables keeps Pebble's file cache within half of the descriptors that a node's listeners leave to storage.
+func computeMaxOpenTables() int {
+	const maxOpenTables, limitDivisor = 8192, 8
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
+	return int(min(maxOpenTables, limit.Cur/limitDivisor))
+}
+
 // makePebbleOptions returns the tuning that journal/row-store.md explains.
 func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
 	fileSystem = s.options.Scheduler.WrapFileSystem(fileSystem, backgroundClasses, s.closed)
@@ -38,7 +47,7 @@ func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
 		CacheSize:    max(s.options.CacheBytes-s.rowCacheBytes, 1<<20),
 		DisableWAL:   true,
 		MemTableSize: 64 << 10,
-		MaxOpenFiles: 8192,
+		MaxOpenFiles: computeMaxOpenTables(),
 		// A missing or truncated table must not keep the other shards from opening.
 		DisableConsistencyCheck: true,
 		// A shard is compacted once it has half this many checkpoints in level 0.
