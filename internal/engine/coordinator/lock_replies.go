@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -91,6 +92,9 @@ func (d *lockDriver) handleFailure(txn *transaction, reply *wire.LockReply, key 
 func makeFailureEnding(reply *wire.LockReply, key []byte) ending {
 	switch reply.Failure {
 	case model.OutcomeLockTimeout, model.OutcomeLockNotAvailable:
+		if len(reply.ConflictKey) > 0 {
+			key = slices.Clone(reply.ConflictKey)
+		}
 		return makeConflictEnding(reply, key)
 	case model.OutcomeUnavailable: // a shard has no other cause for this outcome
 		return ending{outcome: reply.Failure, detail: fmt.Sprintf(

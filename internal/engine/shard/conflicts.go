@@ -18,7 +18,8 @@ const maxCarriedConflicts = 256
 // blocker may be nil.
 func (r *lockReplier) failWithConflict(txn *transaction, outcome model.Outcome, key string, blocker *transaction) {
 	txn.State.setBlocker(blocker)
-	if txn.State.request.number > 1 { // A first request is not resumed.
+	// A first request is not resumed, and its coordinator knows the key unless some were granted.
+	if txn.State.request.number > 1 || txn.State.request.grantedCount > 0 {
 		reported := txn.State.getBlocker()
 		r.keepConflict(stored.Conflict{Txn: txn.ID, Outcome: outcome, Key: key, BlockerID: reported.Txn, BlockerLabel: reported.Label})
 	}
@@ -27,13 +28,35 @@ func (r *lockReplier) failWithConflict(txn *transaction, outcome model.Outcome, 
 
 func (r *lockReplier) keepConflict(conflict stored.Conflict) {
 	r.conflicts[conflict.Txn] = &conflict
-	r.env.context.Schedule(conflictRetention, func() { delete(r.conflicts, conflict.Txn) })
+	r.env.context.Schedule(conflictRetention, func() {
+		if r.mayRepeatFailure(conflict.Txn) {
+			r.keepConflict(conflict)
+		} else {
+			delete(r.conflicts, conflict.Txn)
+		}
+	})
+}
+
+// mayRepeatFailure reports whether the table can still answer a repeated request of id with its failure.
+func (r *lockReplier) mayRepeatFailure(id model.TxnID) bool {
+	txn := r.stager.txns.find(id)
+	return r.env.isCurrent && txn != nil && txn.State.phase == phaseFailed
+}
+
+// getConflictKey returns nil if no conflict of id is kept.
+func (r *lockReplier) getConflictKey(id model.TxnID) []byte {
+	if conflict := r.conflicts[id]; conflict != nil {
+		return []byte(conflict.Key)
+	}
+	return nil
 }
 
 func (r *lockReplier) listRecentConflicts() (conflicts []stored.Conflict) {
 	ids := sortTxnIDs(r.conflicts)
-	for _, id := range ids[max(len(ids)-maxCarriedConflicts, 0):] {
-		conflicts = append(conflicts, *r.conflicts[id])
+	for index, id := range ids {
+		if index >= len(ids)-maxCarriedConflicts || r.mayRepeatFailure(id) {
+			conflicts = append(conflicts, *r.conflicts[id])
+		}
 	}
 	return conflicts
 }

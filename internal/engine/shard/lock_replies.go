@@ -21,7 +21,7 @@ type lockReplier struct {
 	links   *credit.Links
 	commits *commitSequence
 	stager  *commitStager
-	// conflicts has the results of failWithConflict for conflictRetention.
+	// conflicts has the results of failWithConflict for conflictRetention, and while a reply may repeat them.
 	conflicts    map[model.TxnID]*stored.Conflict
 	durableReads []durableRead
 }
@@ -61,7 +61,7 @@ func (r *lockReplier) failRequest(txn *transaction, outcome model.Outcome) {
 func (r *lockReplier) sendFailure(txn *transaction) {
 	r.send(txn.State.owner, wire.LockReply{
 		Wait: getLastRequestID(txn), Status: wire.LockFailed, Failure: txn.State.request.failure,
-		Certificate: txn.State.getCertificate(), Blocker: txn.State.getBlocker(),
+		Certificate: txn.State.getCertificate(), Blocker: txn.State.getBlocker(), ConflictKey: r.getConflictKey(txn.ID),
 	})
 }
 

@@ -98,6 +98,8 @@ type LockReply struct {
 	Dependency uint64
 	// Blocker is set with OutcomeLockTimeout and OutcomeLockNotAvailable.
 	Blocker Blocker
+	// ConflictKey is the row that Blocker has. If it is empty, that is the first key of the request.
+	ConflictKey []byte
 }
 
 // Code implements codec.Value.
@@ -113,6 +115,7 @@ func (m *LockReply) Code(c *codec.Codec) {
 	codec.Bool(c, &m.HasQueue)
 	codec.Int(c, &m.Dependency)
 	m.Blocker.Code(c)
+	codec.Bytes(c, &m.ConflictKey)
 }
 
 // WaitNotice tells a coordinator that a request is queued. It may be lost.
