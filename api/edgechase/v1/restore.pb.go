@@ -85,7 +85,7 @@ func (RestorePhase) EnumDescriptor() ([]byte, []int) {
 // RestoreState is the durable state of a shard's last restore.
 type RestoreState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Higher for each restore of a cluster.
+	// Higher for each restore of a cluster. Above 2^63, higher by 1.
 	Run uint64 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
 	// A checksum of the input.
 	Source        uint64       `protobuf:"fixed64,2,opt,name=source,proto3" json:"source,omitempty"`

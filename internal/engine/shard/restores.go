@@ -11,6 +11,9 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
+// maxChosenRestoreRun is the highest run that a caller may skip to. The higher ones remain for the restores after it.
+const maxChosenRestoreRun = 1 << 63
+
 // restoreKeeper loads rows without locks into a shard that serves no transaction.
 type restoreKeeper struct {
 	txns     *txnRegistry
@@ -69,13 +72,14 @@ func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState) {
 	isEntering := isRepair || next.Phase == model.RestoreReserved
 	// The cancellation of a run that lost a race must not hide the winner's result from its other callers.
 	isOverwriting := env.shard == model.RestoreDecisionShard && current.Phase == model.RestoreEnded
+	isExhaustingRuns := env.shard == model.RestoreDecisionShard && next.Run > max(maxChosenRestoreRun, current.Run+1)
 	k.checkRows(from, func(hasRows bool) {
 		switch {
 		case !env.isCurrent:
 			from.sendStatus(wire.StatusRetry)
 		case k.state.restore != current:
 			k.handleTransition(from, next)
-		case !isRepair && !current.CanAdvanceTo(next), (isEntering || isOverwriting) && hasRows:
+		case isExhaustingRuns, !isRepair && !current.CanAdvanceTo(next), (isEntering || isOverwriting) && hasRows:
 			from.sendReply(wire.CallReply{Restore: current, HasRows: hasRows})
 		case len(k.onApplied) > 0: // The checks hold only for the state that the step will follow.
 			k.runAfterLastStep(func() { k.handleTransition(from, next) })

@@ -60,6 +60,8 @@ type Driver struct {
 	// calls has the unanswered calls of each shard, oldest first.
 	calls map[model.ShardID][]*call
 	byID  map[wire.CallID]*call
+	// loadingRestore is the last restore in which no shard was found before model.RestoreLoading.
+	loadingRestore model.RestoreState
 }
 
 // call is a request that waits for its reply.

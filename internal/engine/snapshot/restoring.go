@@ -24,12 +24,16 @@ func (d *Driver) Restore(shard model.ShardID, request wire.RestoreRequest, done 
 	switch {
 	case len(request.Rows) > 0, next.Phase == model.RestoreNone: // Neither changes the state.
 		d.sendRestoreRequest(shard, request, done)
+	case shard != model.RestoreDecisionShard && next.Phase == model.RestoreEnded:
+		d.checkLoading(next, finishCheck)
 	case shard != model.RestoreDecisionShard:
 		d.checkDecision(next, finishCheck)
 	case next.Phase == model.RestoreLoading:
-		d.checkOtherShards(next.WithPhase(model.RestoreReserved), finishCheck)
+		d.checkOtherShards(func(reply *wire.CallReply) bool {
+			return reply.Restore == next.WithPhase(model.RestoreReserved) && !reply.HasRows
+		}, finishCheck)
 	case next.Phase == model.RestoreEnded:
-		d.checkOtherShards(next, finishCheck)
+		d.checkOtherShards(func(reply *wire.CallReply) bool { return reply.Restore == next }, finishCheck)
 	default:
 		d.sendRestoreRequest(shard, request, done)
 	}
@@ -49,8 +53,27 @@ func (d *Driver) checkDecision(next model.RestoreState, done func(status wire.Ca
 	d.sendRestoreRequest(model.RestoreDecisionShard, request, func(reply *wire.CallReply) { done(reply.Status, reply.Restore == required) })
 }
 
-// checkOtherShards tells done whether all shards but model.RestoreDecisionShard are in required, and empty if that is a reservation.
-func (d *Driver) checkOtherShards(required model.RestoreState, done func(status wire.CallStatus, isAllowed bool)) {
+// checkLoading tells done whether all shards have begun to load, so that one may advance to ended.
+// That stays true, so it is remembered: otherwise the steps of a restore would read each shard once per shard.
+func (d *Driver) checkLoading(ended model.RestoreState, done func(status wire.CallStatus, isAllowed bool)) {
+	loading := ended.WithPhase(model.RestoreLoading)
+	d.checkDecision(ended, func(status wire.CallStatus, isAllowed bool) {
+		if !isAllowed || d.loadingRestore == loading {
+			done(status, isAllowed)
+			return
+		}
+		hasBegunToLoad := func(reply *wire.CallReply) bool { return reply.Restore == loading || reply.Restore == ended }
+		d.checkOtherShards(hasBegunToLoad, func(status wire.CallStatus, isAllowed bool) {
+			if isAllowed {
+				d.loadingRestore = loading
+			}
+			done(status, isAllowed)
+		})
+	})
+}
+
+// checkOtherShards tells done whether the state of each shard but model.RestoreDecisionShard meets condition.
+func (d *Driver) checkOtherShards(condition func(*wire.CallReply) bool, done func(status wire.CallStatus, isAllowed bool)) {
 	remainingCount, status, isAllowed := d.cluster.ShardCount-1, wire.StatusOK, true
 	if remainingCount == 0 {
 		done(status, isAllowed)
@@ -60,7 +83,7 @@ func (d *Driver) checkOtherShards(required model.RestoreState, done func(status 
 			if reply.Status != wire.StatusOK {
 				status = reply.Status
 			}
-			isAllowed = isAllowed && reply.Restore == required && (required.Phase != model.RestoreReserved || !reply.HasRows)
+			isAllowed = isAllowed && condition(reply)
 			if remainingCount--; remainingCount == 0 {
 				done(status, isAllowed)
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/operator/localcluster"
 )
@@ -43,6 +45,8 @@ func TestServerEnforcesTheOrderOfRestoreSteps(t *testing.T) {
 		require.Equal(t, expected, response.State.Phase)
 	}
 	require.NoError(t, beginWriter(t, f.store, "value", "{2}row").Commit(t.Context()))
+	requireStep(0, math.MaxUint64, reserved, none)
+	requireStep(0, math.MaxUint64, canceled, none)
 	requireStep(1, 1, reserved, none)
 	requireStep(0, 1, reserved, reserved)
 	requireStep(1, 1, reserved, reserved)
@@ -60,6 +64,8 @@ func TestServerEnforcesTheOrderOfRestoreSteps(t *testing.T) {
 	requireStep(1, 2, canceled, reserved)
 	requireStep(1, 3, canceled, reserved)
 	requireStep(0, 2, ended, loading)
+	requireStep(1, 2, loading, loading)
+	requireStep(1, 2, ended, loading)
 	require.NoError(t, f.restoreRows(t, 1, []client.KeyValue{{Key: "{1}row", Value: []byte("restored")}}, nil))
 	require.Equal(t, []string{"restored"}, f.readValues(t, "{1}row"))
 }
@@ -136,4 +142,20 @@ func TestInterruptedRestoreIsNotReadyAndForeignCommitsStayUnknown(t *testing.T) 
 	isCommitted, err := f.store.LookUpOutcome(t.Context(), later.ID(), "row")
 	require.NoError(t, err)
 	require.False(t, isCommitted)
+}
+
+func TestRestoredClusterDoesNotDenyACommitWithALaterTimestamp(t *testing.T) {
+	t.Parallel()
+	source, f := startFixture(t, 1), startFixture(t, 1)
+	payment := beginWriter(t, source.store, "paid", "row")
+	require.NoError(t, payment.Commit(t.Context()))
+	require.NoError(t, f.restoreRows(t, 1, []client.KeyValue{{Key: "row", Value: []byte("paid")}}, nil))
+	later := beginWriter(t, connectClient(t, f.loadOptions(t)), "later", "row") // f.store has reserved earlier IDs
+	later.Rollback(t.Context())
+	var paymentID, laterID model.TxnID
+	require.NoError(t, cmp.Or(paymentID.UnmarshalText([]byte(payment.ID())), laterID.UnmarshalText([]byte(later.ID()))))
+	paymentID.Sequence = laterID.Sequence // as from a source whose clock is ahead
+	response, err := pb.NewStoreServiceClient(f.dialFirstNode(t)).GetOutcome(t.Context(), &pb.GetOutcomeRequest{TxnId: paymentID.String(), FirstWriteKey: []byte("row")})
+	require.NoError(t, err)
+	require.Equal(t, "OUTCOME_UNKNOWN false", fmt.Sprint(response.Outcome, response.FirstWriteExcluded))
 }
