@@ -10,6 +10,10 @@ import (
 func (s *resolver) handlePinReply(reply *pinReply) {
 	r := s.attempts[reply.attempt]
 	if r == nil {
+		// The request may have followed its unpin, on another route. Its pins would then defer releases until they expire.
+		if len(reply.edges) > 0 && s.env.hasTakenNumber(reply.attempt.Number) {
+			s.env.send(reply.shard, &unpin{bulkFlag: reply.bulkFlag, attempt: reply.attempt})
+		}
 		s.durations.observeLateReply(reply)
 		if reply.attempt.Number <= s.lastExpiredAttempt.Number {
 			s.queue.observeLateReply()

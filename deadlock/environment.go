@@ -28,12 +28,13 @@ type environment struct {
 	timeouts timeoutQueue
 	local    localMessages
 	// lastNumber numbers vertices, sweeps and attempts. Its random start separates lock tables of one shard.
-	lastNumber uint64
+	lastNumber, initialNumber uint64
 	isClosed   bool
 }
 
 func newEnvironment(host Host, options Options) *environment {
-	return &environment{host: host, options: options, shard: options.Shard, timeouts: timeoutQueue{host: host}, lastNumber: options.Random.Uint64()}
+	number := options.Random.Uint64()
+	return &environment{host: host, options: options, shard: options.Shard, timeouts: timeoutQueue{host: host}, lastNumber: number, initialNumber: number}
 }
 
 // schedule runs callback after delay unless the Detector has closed.
@@ -48,6 +49,11 @@ func (e *environment) schedule(delay time.Duration, callback func()) {
 func (e *environment) takeNumber() uint64 {
 	e.lastNumber++
 	return e.lastNumber
+}
+
+// hasTakenNumber tells this lock table's numbers from those of the shard's other tables.
+func (e *environment) hasTakenNumber(number uint64) bool {
+	return e.lastNumber-number < e.lastNumber-e.initialNumber
 }
 
 func (e *environment) send(shard ShardID, body messageBody) {

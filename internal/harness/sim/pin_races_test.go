@@ -192,6 +192,7 @@ func TestExpiryThatAPinDeferredSparesACommit(t *testing.T) {
 		defer s.faults.trackFault("scripted", []*node{s.getNode(1), s.getNode(coordinatorNode)}, replies.deliverMessages)()
 		s.runUntil(2*s.cluster.Timers.Coordinator, func() bool { return len(replies.messages) == 4 })
 		s.runFor(s.cluster.Timers.Coordinator/4 - settleTime)
+		defer s.withholdMessages(1, anyNode, "pinReply").removeInterceptor() // The resolver would answer it with an unpin.
 		pins.deliverMessages()
 		s.runFor(s.cluster.Timers.Pin - settleTime)
 
@@ -200,5 +201,18 @@ func TestExpiryThatAPinDeferredSparesACommit(t *testing.T) {
 		s.runFor(2 * settleTime)
 		s.setRaftLogsStalled(0, false)
 		s.requireOutcome(model.OutcomeCommitted, holder, waiter)
+	})
+}
+
+func TestPinRequestThatFollowsItsUnpinDoesNotDeferTheVictimsRelease(t *testing.T) {
+	runScript(t, func(s *script) {
+		requests := s.withholdMessages(2, 1, "pinRequest")
+		victim, survivor := s.closePair()
+		requests.waitForMessages(2)
+		deliveredAt := s.now
+		requests.deliverMessages()
+		s.requireOutcome(model.OutcomeDeadlock, victim)
+		s.requireOutcome(model.OutcomeCommitted, survivor)
+		require.Less(s.t, s.now-deliveredAt, s.cluster.Timers.Pin/2)
 	})
 }
