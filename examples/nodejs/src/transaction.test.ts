@@ -74,3 +74,34 @@ await test("an error that follows a lost lock is retried, and its writes are dis
   await assert.rejects(runTransaction(session, {}, failAfterRead), { message: "attempt 2" });
   assert.equal(await new Transaction(session).get("stale"), undefined);
 });
+
+await test("concurrent commits of over 16 MiB in total succeed", async (context) => {
+  const session = openSession(context);
+  const transactions = Array.from({ length: 18 }, () => new Transaction(session));
+  for (const [index, transaction] of transactions.entries()) {
+    await transaction.getForUpdate(`document/${index}`);
+    transaction.put(`document/${index}`, "x".repeat(1_000_000));
+  }
+  await Promise.all(transactions.map((transaction) => transaction.commit()));
+});
+
+await test("a call that cannot be sent ends only its transaction, and releases its locks", async (context) => {
+  const session = openSession(context);
+  const settlement = new Transaction(session);
+  await settlement.getForUpdate("settlement");
+  const invalidCalls = [
+    (transaction: Transaction) => transaction.get("booking", { timeoutUs: -1000n }),
+    (transaction: Transaction) => {
+      transaction.put("invalid", "x".repeat(17 << 20));
+      return transaction.commit();
+    },
+  ];
+  for (const runInvalidCall of invalidCalls) {
+    const transaction = new Transaction(session);
+    await transaction.getForUpdate("invalid");
+    await assert.rejects(runInvalidCall(transaction), { outcome: Outcome.INVALID_ARGUMENT });
+    await runTransaction(session, {}, (next) => next.get("invalid", { timeoutUs: 10_000_000n }));
+  }
+  await assert.rejects(new Transaction(session, { priority: 2.5 }).get("booking"), { outcome: Outcome.INVALID_ARGUMENT });
+  await settlement.commit();
+});

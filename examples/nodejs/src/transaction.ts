@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Deadlock, Operation, Outcome, type Reply } from "./generated/edgechase/v1/store_pb.js";
+import { type Deadlock, Operation, Outcome, type Reply, type Write } from "./generated/edgechase/v1/store_pb.js";
 import type { CallFields, Session } from "./session.js";
+import { decodeText, encodeText } from "./text.js";
 
 const MAX_ATTEMPTS = 10;
 const RETRYABLE_OUTCOMES = new Set([Outcome.DEADLOCK, Outcome.UNAVAILABLE, Outcome.LOCK_LOST, Outcome.OVERLOADED]);
@@ -10,6 +11,10 @@ export type LockOptions = Pick<CallFields, "timeoutUs" | "noWait">;
 
 /** The outcome that ended a transaction. */
 export class TransactionError extends Error {
+  /** With UNKNOWN, txnId and firstWriteKey are the arguments for lookUpOutcome of the transaction's session. */
+  txnId?: string;
+  firstWriteKey?: string;
+
   constructor(
     readonly outcome: Outcome,
     detail = "",
@@ -19,12 +24,15 @@ export class TransactionError extends Error {
   }
 }
 
-/** One attempt, with UTF-8 keys and values. Await each call before making the next. */
+/**
+ * One attempt. Await each call before making the next. A key or value that is not
+ * valid UTF-8 throws a TypeError, which leaves the transaction open.
+ */
 export class Transaction {
   id = "";
   age?: bigint;
   private readonly handle: bigint;
-  private readonly writes = new Map<string, string>();
+  private readonly writes = new Map<string, Pick<Write, "key" | "value">>();
   private end?: TransactionError;
 
   constructor(
@@ -47,18 +55,22 @@ export class Transaction {
 
   /** Buffers a write until commit. The caller must have locked key with getForUpdate. */
   put(key: string, value: string): void {
-    this.writes.set(key, value);
+    this.writes.set(key, { key: encodeKey(key), value: encodeText(value, describeValue(key)) });
   }
 
   /** Applies the writes. If the reply is lost, it looks up the outcome once. */
   async commit(): Promise<void> {
-    const writes = [...this.writes].map(([key, value]) => ({ key: Buffer.from(key), value: Buffer.from(value) }));
-    const reply = await this.runCall({ operation: Operation.COMMIT, writes });
+    const firstWriteKey = this.writes.keys().next().value;
+    const reply = await this.runCall({ operation: Operation.COMMIT, writes: [...this.writes.values()] });
     let outcome = reply?.outcome ?? Outcome.UNKNOWN;
     if (outcome === Outcome.UNKNOWN) {
-      outcome = writes.length > 0 ? await this.lookUpOutcome(writes[0].key) : Outcome.UNAVAILABLE;
+      // A transaction without an ID has locked nothing, so it cannot have written.
+      outcome = this.id && firstWriteKey ? await this.session.lookUpOutcome(this.id, firstWriteKey) : Outcome.UNAVAILABLE;
     }
-    this.end = new TransactionError(outcome, reply?.detail);
+    this.end =
+      outcome === Outcome.UNKNOWN && firstWriteKey
+        ? createUnknownOutcomeError(this.id, firstWriteKey)
+        : new TransactionError(outcome, reply?.detail);
     if (outcome !== Outcome.COMMITTED) {
       throw this.end;
     }
@@ -80,12 +92,13 @@ export class Transaction {
   }
 
   private async lockRow(operation: Operation, key: string, options?: LockOptions): Promise<string | undefined> {
-    const reply = await this.runCall({ operation, keys: [Buffer.from(key)], ...options });
+    const reply = await this.runCall({ operation, keys: [encodeKey(key)], ...options });
     if (this.end) {
       throw this.end;
     }
     const row = reply?.rows[0];
-    return this.writes.get(key) ?? (row?.exists ? Buffer.from(row.value).toString() : undefined);
+    const value = this.writes.get(key)?.value ?? (row?.exists ? row.value : undefined);
+    return value && decodeText(value, describeValue(key));
   }
 
   private async runCall(call: CallFields): Promise<Reply | undefined> {
@@ -102,13 +115,19 @@ export class Transaction {
     }
     return reply;
   }
+}
 
-  private lookUpOutcome(firstWriteKey: Uint8Array): Promise<Outcome> {
-    return this.session.service.getOutcome({ txnId: this.id, firstWriteKey }, { timeoutMs: 10_000 }).then(
-      (response) => response.outcome,
-      () => Outcome.UNKNOWN,
-    );
-  }
+function createUnknownOutcomeError(txnId: string, firstWriteKey: string): TransactionError {
+  const detail = `transaction ${txnId} with first write ${JSON.stringify(firstWriteKey)} may have committed`;
+  return Object.assign(new TransactionError(Outcome.UNKNOWN, detail), { txnId, firstWriteKey });
+}
+
+function encodeKey(key: string): Buffer {
+  return encodeText(key, `the key ${JSON.stringify(key)}`);
+}
+
+function describeValue(key: string): string {
+  return `the value of ${JSON.stringify(key)}`;
 }
 
 /** Runs body and commits. An error of body is thrown only if the reads that led to it were consistent. */
