@@ -70,6 +70,9 @@ func assignSlot(ctx context.Context, store *client.Client, b booking) error {
 		}
 		return errSoldOut
 	}
+	if errors.Is(err, client.ErrRowsLost) {
+		return nil // It committed, and only the result of Add was lost with a node.
+	}
 	return err
 }
 
