@@ -131,6 +131,7 @@ func (s *Shell) runCommit(ctx context.Context, _ []string) error {
 		return errNoTransaction
 	}
 	defer s.forgetTxn()
+	defer s.txn.Rollback(ctx) // A *client.LimitError leaves the transaction open.
 	if len(s.steps) > 0 {
 		return s.commitSteps(ctx, s.txn, s.steps)
 	}
