@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -65,12 +66,17 @@ func createDirectoryDurably(directory string, syncPath func(string) error) error
 	return nil
 }
 
-// removeRowFiles removes nothing from a directory that has any other file.
+// pendingManifestPattern matches the temporary file that a process leaves if it is killed in writeManifest.
+var pendingManifestPattern = regexp.MustCompile(`^\.` + regexp.QuoteMeta(manifestName) + `\d+$`)
+
+// removeRowFiles also removes a pending manifest. It removes nothing from a directory that has any other file.
 func removeRowFiles(directory string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		var index int
-		if _, err := fmt.Sscanf(entry.Name(), rowFileFormat, &index); err != nil || entry.Name() != fmt.Sprintf(rowFileFormat, index) {
+		_, err := fmt.Sscanf(entry.Name(), rowFileFormat, &index)
+		isRowFile := err == nil && entry.Name() == fmt.Sprintf(rowFileFormat, index)
+		if !isRowFile && !pendingManifestPattern.MatchString(entry.Name()) {
 			return fmt.Errorf("%s is not empty: it has %s", directory, entry.Name())
 		}
 	}

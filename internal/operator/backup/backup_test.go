@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -37,5 +38,21 @@ func TestProgressCountsEveryRowOfAFile(t *testing.T) {
 		files.expected = []Totals{writer.Totals}
 		require.NoError(t, files.checkUniqueKeys(t.Context(), 0))
 		require.Equal(t, rowCount, files.progress.rowCount.Load())
+	}
+}
+
+func TestIncompleteBackupWithAPendingManifestIsReplaced(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf(rowFileFormat, 0)), nil, 0o600))
+	// The callback sees the directory as a process that is killed during this write leaves it.
+	require.Error(t, WriteFileAtomically(filepath.Join(directory, manifestName), func(io.Writer) error {
+		require.NoError(t, removeRowFiles(directory))
+		return io.ErrUnexpectedEOF
+	}))
+	for _, name := range []string{manifestName, "." + manifestName, "." + manifestName + ".swp"} {
+		path := filepath.Join(directory, name)
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		require.ErrorContains(t, removeRowFiles(directory), "is not empty: it has "+name)
+		require.NoError(t, os.Remove(path))
 	}
 }
