@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"os"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,5 +44,7 @@ func executeCommand(ctx context.Context, root *cobra.Command) error {
 func requireCleanup(command *cobra.Command) {
 	needsCleanup, _ := command.Context().Value(cleanupFlagKey{}).(*atomic.Bool)
 	needsCleanup.Store(true)
+	// A write to a closed pipe now returns EPIPE instead of ending the process. Child processes would inherit signal.Ignore.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	command.SetOut(interruptible.NewWriter(command.Context(), command.OutOrStdout()))
 }
