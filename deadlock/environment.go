@@ -29,7 +29,7 @@ type environment struct {
 	local    localMessages
 	// lastNumber numbers vertices, sweeps and attempts. Its random start separates lock tables of one shard.
 	lastNumber, initialNumber uint64
-	isClosed   bool
+	isClosed                  bool
 }
 
 func newEnvironment(host Host, options Options) *environment {
