@@ -1,6 +1,7 @@
 /*
  * One pipelined transaction. It prepares a participant, and only then asks its primary for the last lock. The
  * primary may thus be asked for the outcome of a transaction that it has not seen, and that can still arrive.
+ * With INTERACTIVE, the transaction locks first and prepares afterwards. A lookup can precede its locks too.
  */
 #include "common.h"
 
@@ -21,6 +22,13 @@ byte leader_losses;
 #else
 #define MAY_DENY is_refused
 #endif
+#ifdef INTERACTIVE
+#define MAY_PREPARE (primary == holding)
+#define MAY_LOCK true
+#else
+#define MAY_PREPARE true
+#define MAY_LOCK (participant != holding)
+#endif
 #ifdef BUG_COMMIT_REFUSED
 #define MAY_COMMIT true
 #else
@@ -30,12 +38,12 @@ byte leader_losses;
 active proctype run_transaction() {
 end:	do
 	:: ACTION(!has_fault, has_fault = true)
-	:: ACTION(participant == holding, participant = prepared)
-	:: ACTION(participant != holding && primary == absent && !is_victim, primary = waiting)
+	:: ACTION(participant == holding && MAY_PREPARE, participant = prepared)
+	:: ACTION(MAY_LOCK && primary == absent && !is_victim, primary = waiting)
 	:: ACTION(primary == waiting, primary = holding)
 	:: ACTION(primary == waiting, primary = absent; is_victim = true)
 	:: ACTION(is_victim && participant == prepared, REACH(prepared_victim_released); participant = aborted)
-	:: ACTION(primary == holding && MAY_COMMIT, primary = proposed)
+	:: ACTION(primary == holding && participant != holding && MAY_COMMIT, primary = proposed)
 	:: ACTION(primary == holding && !MAY_COMMIT, REACH(late_commit_refused); REQUIRE(P9, has_fault); primary = aborted)
 	/* Commands are applied in order, and a refusal is proposed only while the transaction is absent. */
 	:: ACTION(primary == proposed && !is_refusal_proposed,

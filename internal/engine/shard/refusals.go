@@ -18,9 +18,7 @@ const refusalRetention = 24 * time.Hour
 
 // refusalSet has the transactions that this shard has reported as not committed while it did not have them.
 //
-// An interactive transaction has a token of its primary before anyone asks, and cannot commit without it. A pipelined one
-// may still be on its way to its last lock, so its commit checks this set. Only faults and lookups add to it. It is separate from the
-// other restrictions, whose floor rises with every deadlock and would end slow transactions (P9).
+// Such a transaction may still be on its way to its first lock here, so every commit checks this set. Only faults and lookups add to it.
 //
 // It also has the owner that repeats a pipelined call. An earlier one needs no token, and could otherwise commit a second time.
 type refusalSet struct{ txns restrictionSet }

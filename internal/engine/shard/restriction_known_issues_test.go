@@ -86,7 +86,5 @@ func TestLookupBeforeFirstLockExcludesInteractiveCommit(t *testing.T) {
 	require.Equal(t, model.OutcomeLockLost, lookup.Outcome)
 	var reply wire.CommitReply
 	h.exchangeMessage(h.makeCommitRequest(h.requireGrant(request), localShard, "value"), &reply)
-	knownissue.ExpectFailure(t, "A commit can follow a lookup's denial", func(t require.TestingT) {
-		require.Equal(t, wire.CommitLockLost, reply.Status)
-	})
+	require.Equal(t, wire.CommitLockLost, reply.Status)
 }

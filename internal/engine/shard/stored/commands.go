@@ -73,7 +73,7 @@ const (
 	SetRestoreState Kind = 24
 	// SetLastCommit (LastCommitBody) occurs only in saved states.
 	SetLastCommit Kind = 30
-	// Refuse says that no pipelined commit of the transaction may follow.
+	// Refuse says that this shard may not decide a commit of the transaction.
 	Refuse Kind = 31
 	// SetRefusalFloor refuses all transactions up to TxnID.Sequence. It occurs only in saved states.
 	SetRefusalFloor Kind = 32
