@@ -12,7 +12,7 @@ import (
 // cancelPollInterval is how often a cancel checks whether its transaction has ended.
 const cancelPollInterval = 2 * time.Millisecond
 
-// cancelDriver runs operators' cancels. The client does not know of one, and would resume the transaction if this node failed
+// cancelDriver runs operators' cancels and idle timeouts. The client does not know of one, and would resume the transaction if this node failed
 // with its releases unsent. A cancel therefore succeeds only when the shard of the first grant, which every resume needs, has revoked it.
 type cancelDriver struct {
 	context *loop.Context

@@ -73,6 +73,8 @@ func (d *claimDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	case reply.Status == wire.ClaimCallMismatch: // It answers a late copy of a claim that the shard has accepted.
 	case reply.Status == wire.ClaimNotOwner, reply.Status == wire.ClaimOutcomeUnknown:
 		d.txns.finishReplaced(txn)
+	case reply.Status == wire.ClaimCanceled:
+		d.locks.abort(txn, model.OutcomeCanceled)
 	case txn.lifecycle.isIdle():
 		d.txns.fail(txn, makeRefusedClaimEnding(reply.Shard))
 	default:

@@ -36,6 +36,7 @@ func (c *Coordinator) expireIfDue(txn *transaction) {
 	default:
 		detail := fmt.Sprintf("the transaction made no call within its idle timeout of %v", txn.limits.idleTimeout)
 		c.txns.fail(txn, ending{outcome: model.OutcomeCanceled, detail: detail})
+		c.cancels.startCancel(txn, func(model.Outcome) {})
 	}
 }
 

@@ -26,11 +26,15 @@ type claimKeeper struct {
 
 func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	k.period.lastClaimTime = k.env.context.Now()
+	restrictions := k.restrictor.set
 	if claim.Action != wire.ActionClaim {
 		k.period.updateReservations(claim)
 		return
 	}
-	restrictions := k.restrictor.set
+	if restrictions.byTxn.Get(claim.Txn).isCanceled {
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCanceled})
+		return
+	}
 	if restrictions.isReplaced(claim.Txn, claim.Owner) {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
 		return
@@ -130,6 +134,10 @@ func convertOutcome(claim *wire.Claim, outcome model.Outcome) wire.ClaimStatus {
 func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	switch txn := k.txns.find(claim.Txn); {
 	case !k.env.isCurrent:
+	case !k.restrictor.set.isLoaded(claim.Txn):
+		k.restrictor.set.loadRestriction(claim.Txn, func() { k.answerClaim(claim) })
+	case k.restrictor.set.byTxn.Get(claim.Txn).isCanceled:
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCanceled})
 	case k.restrictor.set.isReplaced(claim.Txn, claim.Owner):
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
 	case isBoundToOtherPrimary(txn, claim):
@@ -159,13 +167,17 @@ func (k *claimKeeper) hasVoted(txn *transaction, claim *wire.Claim) bool {
 		(restrictions.byTxn.Get(claim.Txn).votedEpoch == claim.Epoch || !restrictions.mustRefuse(claim.Txn, claim.MayBeVictim))
 }
 
-// handleRevocationRequest makes an operator's cancel final. The coordinator repeats the request until it is answered.
+// handleRevocationRequest makes an operator's cancel or an idle timeout final. The coordinator repeats the request until it is answered.
 func (k *claimKeeper) handleRevocationRequest(request *wire.RevocationRequest) {
-	id := request.Txn
-	reply := &wire.RevocationReply{RevocationRequest: *request, IsReplaced: k.restrictor.set.isReplaced(id, request.Owner)}
+	id, restrictions := request.Txn, k.restrictor.set
+	isCanceled := restrictions.byTxn.Get(id).isCanceled
+	reply := &wire.RevocationReply{RevocationRequest: *request, IsReplaced: !isCanceled && restrictions.isReplaced(id, request.Owner)}
 	switch txn := k.txns.find(id); {
-	case !reply.IsReplaced && !k.restrictor.set.byTxn.Get(id).isRevoked:
-		k.restrictor.propose(stored.Revoke, id, request.Owner, func() { k.handleRevocationRequest(request) })
+	case !k.env.isCurrent:
+	case !restrictions.isLoaded(id):
+		restrictions.loadRestriction(id, func() { k.handleRevocationRequest(request) })
+	case !reply.IsReplaced && !isCanceled:
+		k.restrictor.propose(stored.Cancel, id, request.Owner, func() { k.handleRevocationRequest(request) })
 	case !reply.IsReplaced && txn != nil && !txn.State.isEnded():
 		if !txn.State.hasProposedWrites() { // The prepare of a pipelined call ends with its abort.
 			k.releaser.revokeTxn(txn, func() { k.handleRevocationRequest(request) })

@@ -10,7 +10,7 @@ import (
 )
 
 // deliverFailureQuery accepts a nil r. It is silent until the deadlock may be reported, and while the transaction waits.
-func (s *Set) deliverFailureQuery(r *replica, _ model.NodeID, envelope wire.Envelope) error {
+func (s *Set) deliverFailureQuery(r *replica, from model.NodeID, envelope wire.Envelope) error {
 	return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.FailureQuery), func(query *wire.FailureQuery) {
 		shard := model.ShardID(envelope.Route)
 		switch {
@@ -19,6 +19,7 @@ func (s *Set) deliverFailureQuery(r *replica, _ model.NodeID, envelope wire.Enve
 		case len(query.Certificate) > 0:
 			s.reportCertificate(shard, query)
 		case isWaiting(r.table.txns.find(query.Txn)):
+		case r.deferUntilLoaded(&r.state.restrictions, query.Txn, deferredMessage{from, envelope}):
 		case r.table.replier.conflicts[query.Txn] != nil:
 			s.sendFailureReply(shard, query, makeConflictReply(r.table.replier.conflicts[query.Txn]))
 		case r.state.restrictions.byTxn.Get(query.Txn).abortedAt == 0:

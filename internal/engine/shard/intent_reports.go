@@ -27,9 +27,8 @@ func (r *replica) queryMissedIntents() {
 // reportIntents closes the earlier epochs, because a late intent could otherwise become complete without being in the report.
 func (r *replica) reportIntents(leader model.NodeID, epoch uint64) {
 	r.state.minIntentEpoch = max(r.state.minIntentEpoch, epoch)
-	restrictions := &r.state.restrictions
 	r.context.Send(leader, wire.Route(r.id),
-		&wire.IntentReport{Epoch: epoch, WitnessID: r.getWitnessID(), Victims: restrictions.listUnloggedIntents(), Floor: restrictions.floor})
+		&wire.IntentReport{Epoch: epoch, WitnessID: r.getWitnessID(), Victims: r.state.restrictions.listUnloggedIntents()})
 }
 
 func (r *replica) handleIntentReport(report *wire.IntentReport) {
@@ -37,7 +36,7 @@ func (r *replica) handleIntentReport(report *wire.IntentReport) {
 	if r.opening == nil || report.Epoch != state.epoch || !slices.Contains(state.missedIntents.witnessIDs, report.WitnessID) {
 		return
 	}
-	state.restrictions.unsettledFloor = max(state.missedIntents.earlierFloor, report.Floor)
+	state.restrictions.unsettledFloor = state.missedIntents.earlierFloor
 	for _, victim := range report.Victims {
 		state.restrictions.add(victim, restriction{hasIntent: true})
 	}

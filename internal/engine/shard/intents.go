@@ -142,8 +142,7 @@ func (k *intentKeeper) settleIntents() {
 	for _, id := range restrictions.listUnloggedIntents() {
 		k.restrictor.proposeLazily(stored.Revoke, id, &stored.OwnerBody{}, func() {})
 	}
-	k.restrictor.proposer.proposeLazily(stored.SettleIntents, model.TxnID{},
-		&stored.FloorBody{Sequence: max(restrictions.floor, restrictions.unsettledFloor)})
+	k.restrictor.proposer.proposeLazily(stored.SettleIntents, model.TxnID{}, &stored.FloorBody{Sequence: restrictions.unsettledFloor})
 }
 
 // handleIntent takes one victim as a sign of more. All shards that the loop leads then list

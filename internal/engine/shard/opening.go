@@ -13,6 +13,12 @@ import (
 // minOpeningDuration is the time that coordinators get to learn of a new epoch and claim their locks before it grants any.
 const minOpeningDuration = 100 * time.Millisecond
 
+// An opening lasts up to maxOpeningExtension longer while claims read the disk, so that nobody is granted their rows.
+const (
+	maxOpeningExtension = time.Second
+	openingPollInterval = 2 * time.Millisecond
+)
+
 // opening is a new epoch between its stored.Open command and its table. Routes already lead to it, and it keeps
 // what arrives. Its duration bounds its size: coordinators send each request once, and wait for the reply.
 type opening struct {
@@ -20,6 +26,8 @@ type opening struct {
 	previous endedEpoch
 	claims   []*wire.Claim
 	messages []deferredMessage
+	// extension is how long it has waited for the archived restrictions of its claims.
+	extension time.Duration
 }
 
 // endedEpoch is what the log says of the epoch before an opening. number is 0 if there was none.
@@ -59,6 +67,11 @@ func (r *replica) startOpening(previous endedEpoch, leaseWait time.Duration) {
 // last, because one that was validated has released its rows, possibly to another claimant.
 func (r *replica) finishOpening() {
 	finished := r.opening
+	if len(r.state.restrictions.archive.loads) > 0 && finished.extension < maxOpeningExtension {
+		finished.extension += openingPollInterval
+		r.openTimer = r.context.Schedule(openingPollInterval, r.finishOpening)
+		return
+	}
 	r.opening = nil
 	r.openTable(finished.index, r.makeRecoveryImage())
 	if finished.previous.number != 0 {
@@ -126,9 +139,13 @@ func (r *replica) deferBehindClaim(txn model.TxnID, message deferredMessage) (is
 
 // passClaim drops a claim for another epoch. Coordinators repeat claims until they are answered.
 func (r *replica) passClaim(claim *wire.Claim) {
-	if r.opening != nil {
+	switch restrictions := &r.state.restrictions; {
+	case r.opening == nil && (!r.isServing() || r.table.epoch != claim.Epoch):
+	case !restrictions.isLoaded(claim.Txn):
+		restrictions.loadRestriction(claim.Txn, func() { r.passClaim(claim) })
+	case r.opening != nil:
 		r.opening.claims = append(r.opening.claims, claim)
-	} else if r.isServing() && r.table.epoch == claim.Epoch {
+	default:
 		r.table.claims.handleClaim(claim)
 	}
 }

@@ -22,6 +22,9 @@ const (
 	// The bucket is the high half of TxnID.Sequence, and an entry is the rest of the ID.
 	commitPrefix     = 'o'
 	commitEntryBytes = 8
+	// restrictionPrefix or refusalPrefix, segment, TxnID, stored.Restriction: no value. See restrictionArchive.
+	restrictionPrefix = 'r'
+	refusalPrefix     = 'n'
 
 	maxRecentCommits = 4096
 )

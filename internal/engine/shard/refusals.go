@@ -1,24 +1,20 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 )
 
-// maxFutureRefusals keeps IDs with a future Timestamp out of the half that a full refusalSet drops.
-// Its floor would otherwise refuse every pipelined commit until that time.
+// maxFutureRefusals keeps IDs with a future Timestamp out of the half that a full refusalSet archives.
+// Every commit would otherwise read the archive until that time.
 const maxFutureRefusals = maxRestrictionCount / 16
-
-// refusalRetention is long because the floor that replaces a dropped refusal also ends every older pipelined transaction (P9).
-const refusalRetention = 24 * time.Hour
 
 // refusalSet has the transactions that this shard has reported as not committed while it did not have them.
 //
 // Such a transaction may still be on its way to its first lock here, so every commit checks this set. Only faults and lookups add to it.
+// Its archive is never deleted: a refusal is final, and a floor in its place would end older transactions (P9).
 //
 // It also has the owner that repeats a pipelined call. An earlier one needs no token, and could otherwise commit a second time.
 type refusalSet struct{ txns restrictionSet }
@@ -30,7 +26,7 @@ func (s *refusalSet) getMinGeneration(id model.TxnID) uint8 {
 }
 
 func (s *refusalSet) mayRefuseOwner(id model.TxnID, owner model.Owner) bool {
-	return owner.Generation < s.getMinGeneration(id) || id.Sequence <= s.txns.floor
+	return owner.Generation < s.getMinGeneration(id) || id.Sequence <= s.txns.floor || !s.txns.isLoaded(id)
 }
 
 func (s *refusalSet) applyCommand(kind stored.Kind, id model.TxnID) {
@@ -41,9 +37,10 @@ func (s *refusalSet) applyCommand(kind stored.Kind, id model.TxnID) {
 	}
 }
 
-// appendCommands drops the expired refusals, and appends the commands that rebuild the set.
+// appendCommands archives the older refusals, and appends the commands that rebuild the set.
 func (s *refusalSet) appendCommands(batch []byte, c *codec.Codec, now model.Timestamp) []byte {
-	s.txns.dropExpired(now, refusalRetention)
+	s.txns.archiveUnchanged(now)
+	batch = stored.AppendCommand(batch, c, stored.SetRefusalArchive, model.TxnID{}, &s.txns.archive.ArchiveBody)
 	batch = stored.AppendCommand(batch, c, stored.SetRefusalFloor, model.TxnID{Sequence: s.txns.floor}, nil)
 	for _, id := range collectSortedIDs(s.txns.byTxn.Keys) {
 		saved := s.txns.byTxn.Get(id)

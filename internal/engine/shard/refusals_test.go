@@ -45,7 +45,7 @@ func TestLookupsOfFutureIDsRefuseNoOtherTransaction(t *testing.T) {
 }
 
 func TestCheckpointAfterManyLookupsRefusesNoSlowTransaction(t *testing.T) {
-	refusals, slow := refusalSet{}, model.TxnID{Sequence: 1}
+	refusals, slow := newReplicatedState(openMemoryRows()).refusals, model.TxnID{Sequence: 1}
 	for index := range uint64(10 * minRestrictionCount) {
 		refusals.txns.add(model.TxnID{Sequence: slow.Sequence + 1 + index}, restriction{isRevoked: true})
 	}

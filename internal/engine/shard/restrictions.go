@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// Above minRestrictionCount, a checkpoint drops the restrictions that have not changed for restrictionRetention.
+	// Above minRestrictionCount, a checkpoint archives the restrictions that have not changed for restrictionRetention.
 	minRestrictionCount  = 256
 	restrictionRetention = 2 * time.Minute
 	// maxCallTimeError bounds how far a client's estimate of the cluster's clock is ahead.
-	maxCallTimeError = restrictionRetention / 2
-	// At maxRestrictionCount, the older half is dropped.
+	maxCallTimeError = time.Minute
+	// At maxRestrictionCount, the older half is archived.
 	maxRestrictionCount = 1 << 16
 )
 
@@ -24,6 +24,8 @@ const (
 type restriction struct {
 	owner     model.Owner
 	isRevoked bool
+	// isCanceled means that an operator or the idle timeout has caused the revocation. No claim is accepted afterwards.
+	isCanceled bool
 	// hasIntent is an isRevoked that only this replica may know of.
 	hasIntent bool
 	// restoredEpoch is the last that restored the locks, or 0. A client knows only the epoch of each grant.
@@ -32,21 +34,42 @@ type restriction struct {
 	votedEpoch uint64
 	// abortedAt, unless it is 0, locates the certificate of a victim of this shard. Checkpoints omit it.
 	abortedAt model.Timestamp
+	// isLoaded means that the archived records of the transaction have been merged into this entry.
+	isLoaded bool
 	// changedBy is the time of this replica's first checkpoint after the last change, or 0 until then.
 	changedBy model.Timestamp
 }
 
+// merge adds the later restriction added to r.
+func (r *restriction) merge(added restriction) {
+	r.changedBy = 0
+	r.isRevoked = r.isRevoked || added.isRevoked
+	r.isCanceled = r.isCanceled || added.isCanceled
+	r.hasIntent = r.hasIntent || added.hasIntent
+	r.restoredEpoch = max(r.restoredEpoch, added.restoredEpoch)
+	r.votedEpoch = max(r.votedEpoch, added.votedEpoch)
+	r.abortedAt = max(r.abortedAt, added.abortedAt)
+	if added.owner.Generation > r.owner.Generation {
+		r.owner = added.owner
+	}
+}
+
+// isEmpty reports whether r only records that the archive has nothing.
+func (r *restriction) isEmpty() bool { return !r.hasIntent && r.makeRecord() == stored.Restriction{} }
+
+func (r *restriction) hasUnloggedIntent() bool { return r.hasIntent && !r.isRevoked }
+
 // restrictionSet is the replicated list of exceptions to the rule that a coordinator may reclaim its locks.
 // Grants are not replicated, so a leader must add one before it ends a lock that a coordinator or client may still claim.
+//
+// byTxn has the recent restrictions, and archive the others. Unless isLoaded holds for a transaction, the set assumes its revocation.
 type restrictionSet struct {
-	byTxn flatmap.TxnMap[model.TxnID, restriction]
-	// prepared is replicatedState.prepared. Those restrictions are never dropped, because they have the current owner.
+	byTxn   flatmap.TxnMap[model.TxnID, restriction]
+	archive restrictionArchive
+	// prepared is replicatedState.prepared. Those restrictions stay in memory, because an opening needs their current owner.
 	prepared *commandBodies
-	// floor is the highest TxnID.Sequence whose restriction may have been dropped. Each replica advances its own.
+	// floor is the highest TxnID.Sequence whose restriction may have been deleted. Each replica advances its own.
 	floor uint64
-	// droppedBy follows the last change of every dropped restriction, unless hasUndatedDrop is set.
-	droppedBy      model.Timestamp
-	hasUndatedDrop bool
 	// unsettledFloor is the same for intents that this replica may have missed, until stored.SettleIntents.
 	unsettledFloor uint64
 	// intentFloor is the same for intents that the leader who settled them may have missed.
@@ -55,63 +78,66 @@ type restrictionSet struct {
 
 func (s *restrictionSet) add(id model.TxnID, added restriction) {
 	merged := s.byTxn.Get(id)
-	merged.changedBy = 0
-	merged.isRevoked = merged.isRevoked || added.isRevoked
-	merged.hasIntent = merged.hasIntent || added.hasIntent
-	merged.restoredEpoch = max(merged.restoredEpoch, added.restoredEpoch)
-	merged.votedEpoch = max(merged.votedEpoch, added.votedEpoch)
-	merged.abortedAt = max(merged.abortedAt, added.abortedAt)
-	if added.owner.Generation > merged.owner.Generation {
-		merged.owner = added.owner
-	}
-	if s.byTxn.Len() >= maxRestrictionCount {
-		s.dropThrough(collectSortedIDs(s.byTxn.Keys)[maxRestrictionCount/2].Sequence)
-	}
-	s.byTxn.Set(id, merged)
+	merged.merge(added)
+	s.setRestriction(id, merged)
 }
 
-func (s *restrictionSet) dropThrough(sequence uint64) {
-	for _, id := range slices.Collect(s.byTxn.Keys) {
-		if id.Sequence <= sequence {
-			s.dropRestriction(id)
+func (s *restrictionSet) applyOwnerCommand(kind stored.Kind, id model.TxnID, body *stored.OwnerBody) {
+	if kind != stored.Cancel || !s.isReplaced(id, body.Owner) {
+		s.add(id, restriction{
+			owner: body.Owner, restoredEpoch: body.RestoredEpoch, isRevoked: kind != stored.SetOwner, isCanceled: kind == stored.Cancel,
+		})
+	}
+}
+
+func (s *restrictionSet) setRestriction(id model.TxnID, entry restriction) {
+	if s.byTxn.Len() >= maxRestrictionCount {
+		for _, older := range collectSortedIDs(s.byTxn.Keys)[:maxRestrictionCount/2] {
+			s.archiveRestriction(older)
 		}
 	}
+	s.byTxn.Set(id, entry)
 }
 
-func (s *restrictionSet) dropRestriction(id model.TxnID) {
-	if s.prepared != nil && s.prepared.Get(id) != nil {
+// archiveRestriction keeps an entry that is being loaded, because that read would miss its record.
+// It also keeps an unlogged intent, which the next leader must be able to list.
+func (s *restrictionSet) archiveRestriction(id model.TxnID) {
+	known := s.byTxn.Get(id)
+	if s.prepared != nil && s.prepared.Get(id) != nil || s.archive.loads[id] != nil || known.hasUnloggedIntent() {
 		return
 	}
-	changedBy := s.byTxn.Get(id).changedBy
-	s.floor, s.droppedBy, s.hasUndatedDrop = max(s.floor, id.Sequence), max(s.droppedBy, changedBy), s.hasUndatedDrop || changedBy == 0
+	if !known.isEmpty() {
+		s.archive.storeRestriction(id, known.makeRecord())
+	}
 	s.byTxn.Delete(id)
 }
 
-// dropUnchanged dates the changes and drops since its last call, and drops the restrictions of restrictionRetention ago.
-func (s *restrictionSet) dropUnchanged(now model.Timestamp) {
-	if s.hasUndatedDrop {
-		s.droppedBy, s.hasUndatedDrop = now, false
-	}
+// archiveUnchanged dates the changes since its last call, and archives the restrictions of restrictionRetention ago.
+func (s *restrictionSet) archiveUnchanged(now model.Timestamp) {
 	isAboveMinimum := s.byTxn.Len() > minRestrictionCount
-	for _, id := range slices.Collect(s.byTxn.Keys) {
+	for _, id := range collectSortedIDs(s.byTxn.Keys) {
 		switch known := s.byTxn.Get(id); {
 		case known.changedBy == 0:
 			known.changedBy = now
 			s.byTxn.Set(id, known)
-		case isAboveMinimum && max(known.changedBy, model.Timestamp(id.Sequence))+model.Timestamp(restrictionRetention) <= now:
-			s.dropRestriction(id)
+		case isAboveMinimum && id.Sequence < uint64(now) && known.changedBy+model.Timestamp(restrictionRetention) <= now:
+			s.archiveRestriction(id)
 		}
 	}
 }
 
-func (s *restrictionSet) dropExpired(now model.Timestamp, maxAge time.Duration) {
-	if retention := model.Timestamp(maxAge); s.byTxn.Len() > minRestrictionCount && now > retention {
-		s.dropThrough(uint64(now - retention))
-	}
+func (s *restrictionSet) deleteExpiredRecords(now model.Timestamp) {
+	s.floor = max(s.floor, s.archive.rotateSegments(now))
 }
 
 func (s *restrictionSet) mayBeRevoked(id model.TxnID) bool {
-	return s.byTxn.Get(id).isRevoked || s.byTxn.Get(id).hasIntent || id.Sequence <= s.floor
+	return s.mayHaveRevocation(id) || id.Sequence <= s.floor
+}
+
+// mayHaveRevocation is mayBeRevoked without the deleted restrictions.
+func (s *restrictionSet) mayHaveRevocation(id model.TxnID) bool {
+	known := s.byTxn.Get(id)
+	return known.isRevoked || known.hasIntent || !s.isLoaded(id)
 }
 
 // mustRefuse also covers the intents that may have been missed. Those matter only if the transaction has
@@ -123,17 +149,16 @@ func (s *restrictionSet) mustRefuse(id model.TxnID, mayBeVictim bool) bool {
 // mustRefuseCall is mustRefuse for a transaction that knows of no lock on this shard. Only its pending lock call, first
 // sent at callTime or else 0, can have caused a restriction that matters. So a recent call passes, however old the transaction is.
 func (s *restrictionSet) mustRefuseCall(id model.TxnID, mayBeVictim bool, callTime model.Timestamp) bool {
-	if s.hasUndatedDrop || callTime <= s.droppedBy+model.Timestamp(maxCallTimeError) {
+	if callTime <= s.archive.DeletedBy+model.Timestamp(maxCallTimeError) {
 		return s.mustRefuse(id, mayBeVictim)
 	}
-	known := s.byTxn.Get(id)
-	return known.isRevoked || known.hasIntent || id.Sequence <= max(s.unsettledFloor, s.intentFloor)
+	return s.mayHaveRevocation(id) || id.Sequence <= max(s.unsettledFloor, s.intentFloor)
 }
 
 func (s *restrictionSet) listUnloggedIntents() []model.TxnID {
 	return slices.DeleteFunc(collectSortedIDs(s.byTxn.Keys), func(id model.TxnID) bool {
 		known := s.byTxn.Get(id)
-		return !known.hasIntent || known.isRevoked
+		return !known.hasUnloggedIntent()
 	})
 }
 
@@ -153,13 +178,19 @@ func (s *restrictionSet) getLatestOwner(id model.TxnID, known model.Owner) model
 // appendCommands appends the commands that rebuild the set.
 func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 	batch = stored.AppendCommand(batch, c, stored.SetClaimFloor, model.TxnID{}, &stored.FloorBody{Sequence: s.floor})
+	batch = stored.AppendCommand(batch, c, stored.SetRestrictionArchive, model.TxnID{}, &s.archive.ArchiveBody)
 	if s.intentFloor != 0 {
 		batch = stored.AppendCommand(batch, c, stored.SettleIntents, model.TxnID{}, &stored.FloorBody{Sequence: s.intentFloor})
 	}
 	body := new(stored.OwnerBody)
 	for _, id := range collectSortedIDs(s.byTxn.Keys) {
 		kind, saved := stored.SetOwner, s.byTxn.Get(id)
-		if saved.isRevoked {
+		switch {
+		case saved.isEmpty():
+			continue
+		case saved.isCanceled:
+			kind = stored.Cancel
+		case saved.isRevoked:
 			kind = stored.Revoke
 		}
 		*body = stored.OwnerBody{RestoredEpoch: saved.restoredEpoch, Owner: saved.owner}
@@ -167,7 +198,7 @@ func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 		if saved.votedEpoch != 0 {
 			batch = stored.AppendCommand(batch, c, stored.KeepVote, id, &stored.EpochBody{Epoch: saved.votedEpoch})
 		}
-		if saved.hasIntent && !saved.isRevoked {
+		if saved.hasUnloggedIntent() {
 			batch = stored.AppendCommand(batch, c, stored.KeepIntent, id, nil)
 		}
 	}
@@ -178,7 +209,7 @@ func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 type restrictor struct {
 	set      *restrictionSet
 	proposer *proposer
-	// onApplied has one callback for each unapplied stored.Revoke and stored.SetOwner command, in order.
+	// onApplied has one callback for each unapplied command that it has proposed, in order.
 	onApplied []func()
 }
 

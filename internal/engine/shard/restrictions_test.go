@@ -40,7 +40,7 @@ func (h *protocolHarness) addDroppableRevocations() (oldest model.TxnID) {
 	return oldest
 }
 
-func TestOldTransactionResumesOnlyARecentCallAfterRevocationsWereDropped(t *testing.T) {
+func TestOldTransactionResumesOnlyARecentCallAfterRevocationsWereDeleted(t *testing.T) {
 	for name, test := range map[string]struct {
 		callAge           time.Duration
 		isRestored        bool
@@ -48,9 +48,9 @@ func TestOldTransactionResumesOnlyARecentCallAfterRevocationsWereDropped(t *test
 		expected          wire.ClaimStatus
 	}{
 		"recent call":                      {callAge: time.Second, expected: wire.ClaimAccepted},
-		"call from before the revocations": {callAge: restrictionRetention + time.Second, expected: wire.ClaimLockLost},
-		"call within the clock's error":    {callAge: restrictionRetention - maxCallTimeError, expected: wire.ClaimLockLost},
-		"time of the drops is unknown":     {callAge: time.Second, isRestored: true, expected: wire.ClaimLockLost},
+		"call from before the revocations": {callAge: 2*archiveSegmentDuration + restrictionRetention + time.Second, expected: wire.ClaimLockLost},
+		"call within the clock's error":    {callAge: archiveSegmentDuration - maxCallTimeError, expected: wire.ClaimLockLost},
+		"recent call after a restart":      {callAge: time.Second, isRestored: true, expected: wire.ClaimAccepted},
 		"recent victim":                    {callAge: time.Second, isRevokedRecently: true, expected: wire.ClaimLockLost},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,7 +58,11 @@ func TestOldTransactionResumesOnlyARecentCallAfterRevocationsWereDropped(t *test
 			context, restrictions := h.replica.context, &h.replica.state.restrictions
 			context.SetTime(context.Now(), int64(time.Hour))
 			id := h.addDroppableRevocations()
-			context.SetTime(context.Now(), context.WallTime()+int64(restrictionRetention+time.Millisecond))
+			for _, elapsed := range []time.Duration{restrictionRetention + time.Millisecond, archiveSegmentDuration} {
+				context.SetTime(context.Now(), context.WallTime()+int64(elapsed))
+				h.replica.SaveState()
+			}
+			context.SetTime(context.Now(), context.WallTime()+int64(archiveSegmentDuration+time.Millisecond))
 			if test.isRevokedRecently {
 				restrictions.add(id, restriction{isRevoked: true})
 			}

@@ -74,7 +74,7 @@ func (s *Set) AddReplica(shard model.ShardID, group replication.Group, rows stor
 	r := &replica{
 		set: s, context: context, cluster: s.options.Cluster, buffers: &s.buffers,
 		recorder: s.recorders[shard],
-		id:       shard, group: group, rows: rows, state: newReplicatedState(), lastExpiryPass: context.Now(),
+		id:       shard, group: group, rows: rows, state: newReplicatedState(rows), lastExpiryPass: context.Now(),
 		views: snapshotViews{context: context, rows: rows}, commitsBehindClaims: map[model.TxnID][]deferredMessage{},
 	}
 	s.replicas[shard] = r

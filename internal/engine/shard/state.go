@@ -55,13 +55,14 @@ type replicatedState struct {
 	recentCommits []model.TxnID
 }
 
-func newReplicatedState() replicatedState {
+func newReplicatedState(rows storage.Rows) replicatedState {
 	prepared := new(commandBodies)
 	return replicatedState{
 		prepared: prepared,
 		fences:   map[model.TxnID][]byte{},
 
-		restrictions: restrictionSet{prepared: prepared},
+		restrictions: restrictionSet{prepared: prepared, archive: makeRestrictionArchive(rows, restrictionPrefix)},
+		refusals:     refusalSet{txns: restrictionSet{archive: makeRestrictionArchive(rows, refusalPrefix)}},
 	}
 }
 
@@ -132,10 +133,8 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		state.restrictions.add(txn, restriction{isRevoked: true})
 	case stored.LiftFence:
 		delete(state.fences, txn)
-	case stored.Revoke, stored.SetOwner:
-		decoded := decodeBody(r.buffers, body, &r.buffers.decoded.owner)
-		state.restrictions.add(txn,
-			restriction{owner: decoded.Owner, restoredEpoch: decoded.RestoredEpoch, isRevoked: kind == stored.Revoke})
+	case stored.Revoke, stored.SetOwner, stored.Cancel:
+		state.restrictions.applyOwnerCommand(kind, txn, decodeBody(r.buffers, body, &r.buffers.decoded.owner))
 	case stored.KeepVote:
 		state.restrictions.add(txn, restriction{votedEpoch: decodeBody(r.buffers, body, new(stored.EpochBody)).Epoch})
 	case stored.AdvanceClock:
@@ -159,7 +158,12 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 	case stored.SetEpoch:
 		state.epoch = decodeBody(r.buffers, body, new(stored.EpochBody)).Epoch
 	case stored.SetClaimFloor:
-		state.restrictions.floor, state.restrictions.hasUndatedDrop = decodeBody(r.buffers, body, new(stored.FloorBody)).Sequence, true
+		state.restrictions.floor = decodeBody(r.buffers, body, new(stored.FloorBody)).Sequence
+		state.restrictions.archive.DeletedBy = r.context.NextTimestamp() // Earlier releases save no stored.SetRestrictionArchive.
+	case stored.SetRestrictionArchive:
+		decodeBody(r.buffers, body, &state.restrictions.archive.ArchiveBody)
+	case stored.SetRefusalArchive:
+		decodeBody(r.buffers, body, &state.refusals.txns.archive.ArchiveBody)
 	case stored.CutSnapshot, stored.SealSnapshot, stored.RenewSnapshot, stored.CloseSnapshot:
 		return r.applySnapshotCommand(kind, txn, body)
 	case stored.Restore, stored.SetRestoreState:
@@ -222,7 +226,8 @@ func (r *replica) SaveState() []byte {
 	for _, txn := range sortTxnIDs(r.state.fences) {
 		appendBody(stored.Fence, txn, r.state.fences[txn])
 	}
-	r.state.restrictions.dropUnchanged(r.context.NextTimestamp())
+	r.state.restrictions.deleteExpiredRecords(r.context.NextTimestamp())
+	r.state.restrictions.archiveUnchanged(r.context.NextTimestamp())
 	batch = r.state.restrictions.appendCommands(batch, &r.buffers.codec)
 	batch = r.state.refusals.appendCommands(batch, &r.buffers.codec, r.context.NextTimestamp())
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetEpoch, model.TxnID{}, &stored.EpochBody{Epoch: r.state.epoch})
@@ -250,7 +255,7 @@ func (r *replica) SaveState() []byte {
 // RestoreState implements replication.StateMachine.
 func (r *replica) RestoreState(saved []byte) error {
 	r.views.closeAll()
-	r.state = newReplicatedState()
+	r.state = newReplicatedState(r.rows)
 	return stored.VisitCommands(slices.Clone(saved), r.applyCommand)
 }
 

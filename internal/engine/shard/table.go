@@ -135,15 +135,17 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 	switch envelope.Kind {
 	case wire.KindLockRequest:
 		return wire.Handle(c, payload, &t.env.buffers.lockRequest, func(request *wire.LockRequest) {
-			if request.Epoch == t.epoch {
-				t.acquirer.handleRequest(request)
-			} else {
+			if request.Epoch != t.epoch {
 				t.replica.set.redirect(from, envelope)
+			} else if !t.deferIfAbsent(request.Wait.Txn, deferredMessage{from, envelope}) {
+				t.acquirer.handleRequest(request)
 			}
 		})
 	case wire.KindCommitRequest:
 		return wire.Handle(c, payload, &t.env.buffers.commitRequest, func(request *wire.CommitRequest) {
-			if message := (deferredMessage{from, envelope}); !t.replica.deferBehindClaim(request.Txn, message) {
+			r, message := t.replica, deferredMessage{from, envelope}
+			if !r.deferBehindClaim(request.Txn, message) && !t.deferIfAbsent(request.Txn, message) &&
+				!r.deferUntilLoaded(&r.state.refusals.txns, request.Txn, message) {
 				t.participant.handleCommitRequest(request, message)
 			}
 		})
@@ -212,7 +214,7 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 		t.intents.proposed = nil
 	case stored.AbortPrepared:
 		t.participant.finishAbortPrepared(txn)
-	case stored.Revoke, stored.SetOwner, stored.Refuse, stored.RefuseEarlierOwners:
+	case stored.Revoke, stored.SetOwner, stored.Cancel, stored.Refuse, stored.RefuseEarlierOwners:
 		t.restrictor.finishCommand()
 	case stored.CutSnapshot, stored.SealSnapshot:
 		t.snapshots.finishCommand(kind, txn)

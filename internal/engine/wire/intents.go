@@ -51,9 +51,8 @@ func (m *IntentReportRequest) Code(c *codec.Codec) { codec.Int(c, &m.Epoch) }
 type IntentReport struct {
 	Epoch     uint64
 	WitnessID uint64
-	// Victims has its intents that the log may lack, except for those up to the TxnID.Sequence Floor.
+	// Victims has its intents that the log may lack.
 	Victims []model.TxnID
-	Floor   uint64
 }
 
 // Kind implements Message.
@@ -64,5 +63,4 @@ func (m *IntentReport) Code(c *codec.Codec) {
 	codec.Int(c, &m.Epoch)
 	codec.Fixed64(c, &m.WitnessID)
 	codec.Slice(c, &m.Victims, codec.Struct)
-	codec.Int(c, &m.Floor)
 }

@@ -34,6 +34,8 @@ const (
 	// ClaimCallMismatch means that an earlier owner has begun a commit that the claimant's call does not repeat.
 	// That commit may succeed. The claimant must release nothing.
 	ClaimCallMismatch
+	// ClaimCanceled means that an operator or the idle timeout has ended the transaction.
+	ClaimCanceled
 )
 
 // CommitStatus is the result of a CommitRequest.

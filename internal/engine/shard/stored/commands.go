@@ -75,7 +75,7 @@ const (
 	SetLastCommit Kind = 30
 	// Refuse says that this shard may not decide a commit of the transaction.
 	Refuse Kind = 31
-	// SetRefusalFloor refuses all transactions up to TxnID.Sequence. It occurs only in saved states.
+	// SetRefusalFloor refuses all transactions up to TxnID.Sequence. It occurs only in saved states, and no longer rises.
 	SetRefusalFloor Kind = 32
 	// RefuseEarlierOwners (OwnerBody) says that no pipelined prepare or commit of a lower generation may follow.
 	RefuseEarlierOwners Kind = 33
@@ -85,6 +85,11 @@ const (
 	AdvanceClock Kind = 51
 	// SetLeaseExtension (LeaseExtensionBody) adds to the wait of every later leader for the leases of its predecessors.
 	SetLeaseExtension Kind = 60
+	// SetRestrictionArchive and SetRefusalArchive (ArchiveBody) occur only in saved states.
+	SetRestrictionArchive Kind = 80
+	SetRefusalArchive     Kind = 81
+	// Cancel (OwnerBody) is a Revoke whose cause is an operator or the idle timeout. It has no effect if the owner is replaced.
+	Cancel Kind = 82
 )
 
 // EncodedBody is a body that has already been encoded.

@@ -95,6 +95,10 @@ func TestCommandsMatchGoldenBytes(t *testing.T) {
 		"SetWitnesses":        {SetWitnesses, &WitnessesBody{Witnesses: Witnesses{MaxSequence: 27, IDs: []uint64{28}}}},
 		"SetEpoch":            {SetEpoch, &EpochBody{Epoch: 25}},
 		"SetClaimFloor":       {SetClaimFloor, &FloorBody{Sequence: 26}},
+		"Cancel":              {Cancel, &OwnerBody{Owner: sampleOwner}},
+		"SetRestrictionArchive": {
+			SetRestrictionArchive, &ArchiveBody{Segment: 30, OpenedAt: 31, Floor: 32, PreviousFloor: 33, DeletedBy: 34},
+		},
 		"SetRetention": {SetRetention, &RetentionBody{&Retention{
 			FirstCommitBucket: 22, CommitMarks: []AgeMark{{2006, time.Minute}}, CertificateMarks: []AgeMark{{2007, time.Hour}},
 		}}},
@@ -107,6 +111,11 @@ func TestCommandsMatchGoldenBytes(t *testing.T) {
 			requireEncoding(t, entry, command.kind, command.body)
 		})
 	}
+}
+
+func TestArchivedRestrictionMatchesGoldenBytes(t *testing.T) {
+	record := &Restriction{Owner: sampleOwner, IsRevoked: true, RestoredEpoch: 35, VotedEpoch: 36, AbortedAt: 37}
+	require.Equal(t, readGoldenEntry(t, "Restriction"), codec.Marshal(record))
 }
 
 func TestRetentionVersion1Decodes(t *testing.T) {

@@ -1,0 +1,148 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// archiveSegmentDuration is how long a segment receives records, and so the shortest time for which one is kept.
+const archiveSegmentDuration = 24 * time.Hour
+
+// restrictionArchive keeps, as system records, the restrictions that a restrictionSet has removed from memory.
+// Each replica archives at its own times. Its records and its saved state belong to the same checkpoint.
+type restrictionArchive struct {
+	stored.ArchiveBody
+	rows   storage.Rows
+	prefix byte
+	loads  map[model.TxnID]*restrictionLoad
+}
+
+// restrictionLoad is a pending read of one transaction's records.
+type restrictionLoad struct {
+	scanCount int
+	loaded    restriction
+	err       error
+	callbacks []func()
+}
+
+func makeRestrictionArchive(rows storage.Rows, prefix byte) restrictionArchive {
+	return restrictionArchive{rows: rows, prefix: prefix, loads: map[model.TxnID]*restrictionLoad{}}
+}
+
+func (r *restriction) makeRecord() stored.Restriction {
+	return stored.Restriction{
+		Owner: r.owner, IsRevoked: r.isRevoked, IsCanceled: r.isCanceled,
+		RestoredEpoch: r.restoredEpoch, VotedEpoch: r.votedEpoch, AbortedAt: r.abortedAt,
+	}
+}
+
+func convertRestriction(record stored.Restriction) restriction {
+	return restriction{
+		owner: record.Owner, isRevoked: record.IsRevoked, isCanceled: record.IsCanceled,
+		restoredEpoch: record.RestoredEpoch, votedEpoch: record.VotedEpoch, abortedAt: record.AbortedAt,
+	}
+}
+
+func (a *restrictionArchive) mayContain(id model.TxnID) bool {
+	return id.Sequence <= max(a.Floor, a.PreviousFloor)
+}
+
+func (a *restrictionArchive) makeKeyPrefix(segment uint64, id model.TxnID) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(makeRecordKey(a.prefix, segment), id.Sequence), id.Coordinator)
+}
+
+// storeRestriction puts saved in the key, so that it does not replace an earlier record of id.
+func (a *restrictionArchive) storeRestriction(id model.TxnID, saved stored.Restriction) {
+	a.rows.PutRecord(append(a.makeKeyPrefix(a.Segment, id), codec.Marshal(&saved)...), nil)
+	a.Floor = max(a.Floor, id.Sequence)
+}
+
+// rotateSegments deletes the previous segment if the current one is archiveSegmentDuration old.
+// It returns the highest TxnID.Sequence that it has deleted, or 0.
+func (a *restrictionArchive) rotateSegments(now model.Timestamp) (deletedFloor uint64) {
+	if a.OpenedAt == 0 {
+		a.OpenedAt = now
+	}
+	if now < a.OpenedAt+model.Timestamp(archiveSegmentDuration) {
+		return 0
+	}
+	if deletedFloor = a.PreviousFloor; deletedFloor != 0 {
+		a.rows.DeleteRecords([]byte{a.prefix}, makeRecordKey(a.prefix, a.Segment))
+		a.DeletedBy = a.OpenedAt
+	}
+	a.Segment, a.OpenedAt, a.Floor, a.PreviousFloor = a.Segment+1, now, 0, a.Floor
+	return deletedFloor
+}
+
+// isLoaded reports whether the entry of id in memory includes all its archived records.
+func (s *restrictionSet) isLoaded(id model.TxnID) bool {
+	return !s.archive.mayContain(id) || s.byTxn.Get(id).isLoaded
+}
+
+// loadRestriction requires !isLoaded(id). It calls done once isLoaded(id) holds, in the order of its calls.
+// It does not call done if the read fails or the state is replaced, so the message that caused it must be one that is repeated.
+func (s *restrictionSet) loadRestriction(id model.TxnID, done func()) {
+	a := &s.archive
+	if load := a.loads[id]; load != nil {
+		load.callbacks = append(load.callbacks, done)
+		return
+	}
+	segments := []uint64{a.Segment}
+	if id.Sequence <= a.PreviousFloor && a.Segment > 0 {
+		segments = append(segments, a.Segment-1)
+	}
+	load := &restrictionLoad{scanCount: len(segments), callbacks: []func(){done}}
+	a.loads[id] = load
+	for _, segment := range segments {
+		start := a.makeKeyPrefix(segment, id)
+		end := append(a.makeKeyPrefix(segment, id), math.MaxUint8) // A stored.Restriction starts with a short length.
+		a.rows.ScanRecords(start, end, math.MaxInt32, false, func(records []storage.Record, err error) {
+			for _, record := range records {
+				var archived stored.Restriction
+				err = errors.Join(err, codec.Unmarshal(record.Key[len(start):], &archived))
+				load.loaded.merge(convertRestriction(archived))
+			}
+			load.err = errors.Join(load.err, err)
+			if load.scanCount--; load.scanCount == 0 && a.loads[id] == load {
+				s.finishLoad(id, load)
+			}
+		})
+	}
+}
+
+func (s *restrictionSet) finishLoad(id model.TxnID, load *restrictionLoad) {
+	if load.err != nil {
+		delete(s.archive.loads, id)
+		return
+	}
+	load.loaded.merge(s.byTxn.Get(id))
+	load.loaded.isLoaded = true
+	s.setRestriction(id, load.loaded)
+	delete(s.archive.loads, id)
+	for _, done := range load.callbacks {
+		done()
+	}
+}
+
+// deferUntilLoaded reports whether set must first read the records of txn. If so, it delivers a copy of message afterwards.
+func (r *replica) deferUntilLoaded(set *restrictionSet, txn model.TxnID, message deferredMessage) (isDeferred bool) {
+	if set.isLoaded(txn) {
+		return false
+	}
+	deferred := []deferredMessage{makeDeferredMessage(message.from, message.envelope)}
+	set.loadRestriction(txn, func() { r.deliverDeferred(deferred) })
+	return true
+}
+
+// deferIfAbsent loads the restrictions of a transaction that t lacks. This also keeps message behind a claim that waits for them.
+func (t *table) deferIfAbsent(txn model.TxnID, message deferredMessage) (isDeferred bool) {
+	restrictions := &t.replica.state.restrictions
+	return !restrictions.isLoaded(txn) && t.txns.find(txn) == nil && t.replica.deferUntilLoaded(restrictions, txn, message)
+}

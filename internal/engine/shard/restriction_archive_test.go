@@ -1,0 +1,221 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+// exchangeMessage delivers message, applies its proposals, and decodes the shard's only answer into reply.
+func (h *protocolHarness) exchangeMessage(message, reply wire.Message) {
+	h.t.Helper()
+	h.deliver(message)
+	h.applyProposals()
+	sent := h.takeSent()
+	require.Len(h.t, sent, 1)
+	require.Equal(h.t, reply.Kind(), sent[0].Kind)
+	require.NoError(h.t, codec.Unmarshal(sent[0].Payload, reply))
+}
+
+func (h *protocolHarness) claimGrantedRow(txn *grantedTxn, owner model.Owner) wire.ClaimStatus {
+	h.t.Helper()
+	var reply wire.ClaimReply
+	h.exchangeMessage(&wire.Claim{
+		Txn: txn.id, Owner: owner, Epoch: h.replica.table.epoch, Token: txn.grant.Token, HeldEpoch: txn.request.Epoch,
+		Grants: []wire.ClaimedGrant{{Key: string(protocolRowKey), Mode: model.Exclusive}},
+	}, &reply)
+	return reply.Status
+}
+
+func TestRefusedClaimOfCanceledTransactionIsNotRetryable(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	h.deliver(&wire.Release{Serial: h.nextSerial(), Txn: txn.id, Outcome: model.OutcomeCanceled, MayBeResumed: true})
+	h.exchangeMessage(&wire.RevocationRequest{Txn: txn.id}, new(wire.RevocationReply))
+	require.Equal(t, wire.ClaimCanceled, h.claimGrantedRow(txn, resumedOwner))
+	h.restartReplica()
+	require.Equal(t, wire.ClaimCanceled, h.claimGrantedRow(txn, resumedOwner))
+	h.archiveRestrictions()
+	require.Equal(t, wire.ClaimCanceled, h.claimGrantedRow(txn, resumedOwner))
+}
+
+func TestOldHolderReclaimsAfterUnrelatedRevocationsWereDropped(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	h.loseLeader()
+	require.Equal(t, wire.ClaimAccepted, h.claimGrantedRow(txn, model.Owner{}))
+	h.addDroppableRevocations()
+	context := h.replica.context
+	context.SetTime(context.Now(), context.WallTime()+int64(restrictionRetention+time.Second))
+	h.replica.SaveState()
+	h.loseLeader()
+	status := h.claimGrantedRow(txn, model.Owner{})
+	require.Equal(t, wire.ClaimAccepted, status)
+}
+
+func TestPipelinedCommitSucceedsAfterManyUnrelatedLookups(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	for range maxRestrictionCount + 1 {
+		h.deliver(&wire.OutcomeQuery{Txn: h.makeFirstRequest().Wait.Txn})
+		h.applyProposals()
+		h.takeSent()
+	}
+	commit := h.makeCommitRequest(txn, localShard, "value")
+	commit.IsPipelined = true
+	var reply wire.CommitReply
+	h.exchangeMessage(commit, &reply)
+	require.Equal(t, wire.CommitApplied, reply.Status)
+}
+
+func TestLookupBeforeFirstLockExcludesInteractiveCommit(t *testing.T) {
+	h := newProtocolHarness(t)
+	request := h.makeFirstRequest()
+	var lookup wire.OutcomeReply
+	h.exchangeMessage(&wire.OutcomeQuery{Txn: request.Wait.Txn}, &lookup)
+	require.Equal(t, model.OutcomeLockLost, lookup.Outcome)
+	var reply wire.CommitReply
+	h.exchangeMessage(h.makeCommitRequest(h.requireGrant(request), localShard, "value"), &reply)
+	require.Equal(t, wire.CommitLockLost, reply.Status)
+}
+
+// restartReplica replaces the state with its checkpoint, and opens a new epoch.
+func (h *protocolHarness) restartReplica() {
+	h.replica.StopLeading()
+	require.NoError(h.t, h.replica.RestoreState(h.replica.SaveState()))
+	h.loseLeader()
+}
+
+// archiveRestrictions removes all restrictions and refusals from memory.
+func (h *protocolHarness) archiveRestrictions() {
+	for _, set := range []*restrictionSet{&h.replica.state.restrictions, &h.replica.state.refusals.txns} {
+		for _, id := range collectSortedIDs(set.byTxn.Keys) {
+			set.archiveRestriction(id)
+		}
+	}
+}
+
+// delayedRows completes the scans of records only in finishScans.
+type delayedRows struct {
+	storage.Rows
+	callbacks []func()
+}
+
+func (r *delayedRows) ScanRecords(start, end []byte, limit int, descending bool, done func([]storage.Record, error)) {
+	r.Rows.ScanRecords(start, end, limit, descending, func(records []storage.Record, err error) {
+		r.callbacks = append(r.callbacks, func() { done(records, err) })
+	})
+}
+
+func (r *delayedRows) finishScans() {
+	for ; len(r.callbacks) > 0; r.callbacks = r.callbacks[1:] {
+		r.callbacks[0]()
+	}
+}
+
+func TestCancelOfAReplacedOwnerHasNoEffect(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	h.deliver(&wire.Claim{Txn: txn.id, Owner: resumedOwner, Epoch: txn.request.Epoch, Token: txn.grant.Token})
+	h.deliver(&wire.RevocationRequest{Txn: txn.id})
+	h.applyProposals()
+	h.takeSent()
+	h.loseLeader()
+	require.Equal(t, wire.ClaimAccepted, h.claimGrantedRow(txn, resumedOwner))
+}
+
+func TestArchivedRestrictionsStillBindClaims(t *testing.T) {
+	for expected, added := range map[wire.ClaimStatus]restriction{
+		wire.ClaimAccepted: {votedEpoch: 1},
+		wire.ClaimLockLost: {isRevoked: true},
+		wire.ClaimNotOwner: {owner: resumedOwner},
+	} {
+		h := newProtocolHarness(t)
+		txn := h.lockRow()
+		for _, part := range []restriction{added, {abortedAt: 1}} {
+			h.replica.state.restrictions.add(txn.id, part)
+			h.archiveRestrictions()
+		}
+		h.restartReplica()
+		require.Equal(t, expected, h.claimGrantedRow(txn, model.Owner{}))
+	}
+}
+
+func TestArchivedRefusalExcludesTheCommit(t *testing.T) {
+	h := newProtocolHarness(t)
+	request := h.makeFirstRequest()
+	h.exchangeMessage(&wire.OutcomeQuery{Txn: request.Wait.Txn}, new(wire.OutcomeReply))
+	h.archiveRestrictions()
+	h.restartReplica()
+	request.Epoch = h.replica.table.epoch
+	var reply wire.CommitReply
+	h.exchangeMessage(h.makeCommitRequest(h.requireGrant(request), localShard, "value"), &reply)
+	require.Equal(t, wire.CommitLockLost, reply.Status)
+}
+
+func TestResumesOfFutureIDsEndNoOtherTransaction(t *testing.T) {
+	h := newProtocolHarness(t)
+	future := uint64(h.replica.context.NextTimestamp()) + uint64(55*time.Second)
+	for offset := range uint64(maxRestrictionCount + 1) {
+		h.deliver(&wire.Claim{Txn: model.TxnID{Sequence: future + offset}, Owner: resumedOwner, Epoch: h.replica.table.epoch, MayRepeatSteps: true})
+		h.applyProposals()
+		h.takeSent()
+	}
+	txn := h.lockRow()
+	h.restartReplica()
+	require.Equal(t, wire.ClaimAccepted, h.claimGrantedRow(txn, model.Owner{}))
+	commit := h.makeCommitRequest(txn, localShard, "value")
+	commit.IsPipelined = true
+	var reply wire.CommitReply
+	h.exchangeMessage(commit, &reply)
+	require.Equal(t, wire.CommitApplied, reply.Status)
+}
+
+func TestOpeningAndRequestsWaitForAClaimThatReadsTheArchive(t *testing.T) {
+	for _, readDuration := range []time.Duration{openingPollInterval, 2 * maxOpeningExtension} {
+		h := newProtocolHarness(t)
+		txn := h.lockRow()
+		h.addDroppableRevocations()
+		h.archiveRestrictions()
+		rows := &delayedRows{Rows: h.replica.rows}
+		h.replica.state.restrictions.archive.rows = rows
+		term := h.replica.term + 1
+		h.replica.StopLeading()
+		h.replica.StartLeading(term)
+		h.applyProposals()
+		h.deliver(&wire.Claim{
+			Txn: txn.id, Epoch: term, Token: txn.grant.Token, HeldEpoch: txn.request.Epoch,
+			Grants: []wire.ClaimedGrant{{Key: string(protocolRowKey), Mode: model.Exclusive}},
+		})
+		h.deliver(h.makeCommitRequest(txn, localShard, "value"))
+		h.advanceTime(h.replica.cluster.Timers.Lease)
+		for range readDuration / openingPollInterval {
+			h.advanceTime(openingPollInterval)
+		}
+		require.Equal(t, readDuration < maxOpeningExtension, h.replica.table == nil)
+		rows.finishScans()
+		h.advanceTime(openingPollInterval)
+		h.applyProposals()
+		h.requireSent(&wire.ClaimReply{Txn: txn.id, Epoch: term, Token: txn.grant.Token}, txn.makeCommitReply(wire.CommitApplied))
+	}
+}
+
+func TestRestrictionThatChangesDuringItsLoadStaysInMemory(t *testing.T) {
+	h := newProtocolHarness(t)
+	id, set, rows := h.makeFirstRequest().Wait.Txn, &h.replica.state.restrictions, &delayedRows{Rows: h.replica.rows}
+	h.addDroppableRevocations()
+	h.archiveRestrictions()
+	set.archive.rows = rows
+	set.loadRestriction(id, func() {})
+	set.add(id, restriction{isRevoked: true})
+	h.archiveRestrictions()
+	rows.finishScans()
+	require.True(t, set.isLoaded(id))
+	require.True(t, set.mayBeRevoked(id))
+}
