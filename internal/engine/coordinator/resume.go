@@ -28,7 +28,7 @@ type resumption struct {
 	pendingShards []model.ShardID
 	// callShards has the shards of the keys that the interrupted call locks, each once.
 	callShards []model.ShardID
-	// firstSentAt is that of an interrupted lock call, or else 0.
+	// firstSentAt is that of an interrupted lock call or pipelined call, or else 0.
 	firstSentAt model.Timestamp
 	// isCommit is set if the interrupted call is a commit, and repeatsSteps if it is a pipelined call.
 	isCommit, repeatsSteps bool
@@ -38,6 +38,8 @@ type resumption struct {
 	callPrimary model.ShardID
 	// abortOutcome, unless it is OutcomeOpen, ends a pipelined call once its primary has excluded such a commit.
 	abortOutcome model.Outcome
+	// failure, unless its outcome is OutcomeOpen, ends the resume once the only pending shard has excluded a cancel.
+	failure ending
 }
 
 // keepsWait reports whether the call's first request will replace the earlier owner's wait. A pipelined call may prepare first.
@@ -107,7 +109,7 @@ func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (isComplete
 func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
 	r := &resumption{primary: noPrimary, isCommit: call.GetOperation() == pb.Operation_OPERATION_COMMIT}
 	r.callShards, r.repeatsSteps = d.listCallShards(call), call.GetOperation() == pb.Operation_OPERATION_COMMIT_STEPS
-	if len(r.callShards) > 0 && !r.repeatsSteps {
+	if len(r.callShards) > 0 {
 		r.firstSentAt = model.Timestamp(call.GetFirstSentAt())
 	}
 	r.pendingShards = slices.Clone(r.callShards)
@@ -142,6 +144,10 @@ func (d *resumeDriver) deferCall(txn *transaction, call *pb.Call) {
 func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardID) bool) {
 	r := txn.resumption
 	shards := r.pendingShards
+	if r.failure.outcome != model.OutcomeOpen {
+		d.sendCancelQuery(txn)
+		return
+	}
 	if slices.Contains(shards, r.primary) {
 		shards = []model.ShardID{r.primary}
 		d.sendReservations(txn, wire.ActionReserve, isSelected)
@@ -174,6 +180,13 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	switch {
 	case !slices.Contains(r.pendingShards, reply.Shard):
 		return
+	case reply.Status == wire.ClaimCanceled:
+		r.primary = noPrimary // No owner has committed, or can.
+		d.txns.failResume(txn, ending{outcome: model.OutcomeCanceled, detail: "an operator or the idle timeout has ended the transaction"})
+		return
+	case r.failure.outcome != model.OutcomeOpen && reply.Status != wire.ClaimNotOwner:
+		d.txns.failResume(txn, r.failure)
+		return
 	case reply.Status == wire.ClaimCommitted:
 		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
 		return
@@ -193,7 +206,7 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 		return
 	case reply.Status != wire.ClaimAccepted, (reply.Token == 0 || txn.held.findParticipant(reply.Shard) == nil) && d.hasWritesOn(r, reply.Shard):
 		d.excludeEarlierCommit(txn, reply.Shard)
-		d.txns.failResume(txn, makeRefusedClaimEnding(reply.Shard))
+		d.failUnlessCanceled(txn, reply.Shard, makeRefusedClaimEnding(reply.Shard))
 		return
 	}
 	r.pendingShards = deleteShard(r.pendingShards, reply.Shard)
@@ -304,7 +317,7 @@ func (d *resumeDriver) checkResume(txn *transaction) {
 	shards := txn.resumption.pendingShards
 	index := slices.IndexFunc(shards, func(shard model.ShardID) bool { return !d.routes.confirmRoute(shard) })
 	if d.routes.trackReachability(txn, index < 0) {
-		d.txns.failResume(txn, makeUnavailable(shards[index]))
+		d.failUnlessCanceled(txn, shards[index], makeUnavailable(shards[index]))
 	} else if txn.retries.countClaimCheck() {
 		d.sendClaims(txn, selectAllShards)
 	}
@@ -312,6 +325,9 @@ func (d *resumeDriver) checkResume(txn *transaction) {
 
 // failResume ends a transaction in stateResuming. Only a lookup can tell the outcome of an interrupted commit.
 func (t *txnTable) failResume(txn *transaction, end ending) {
+	if failure := txn.resumption.failure; failure.outcome != model.OutcomeOpen && end.outcome == model.OutcomeUnavailable {
+		end = failure
+	}
 	for _, shard := range txn.resumption.callShards { // The interrupted call may hold or await a lock there.
 		txn.held.addParticipant(shard, 0, 0)
 	}

@@ -27,12 +27,16 @@ type claimKeeper struct {
 func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	k.period.lastClaimTime = k.env.context.Now()
 	restrictions := k.restrictor.set
-	if claim.Action != wire.ActionClaim {
+	if claim.Action == wire.ActionReserve || claim.Action == wire.ActionUnreserve {
 		k.period.updateReservations(claim)
 		return
 	}
 	if restrictions.byTxn.Get(claim.Txn).isCanceled {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCanceled})
+		return
+	}
+	if claim.Action == wire.ActionQueryCancel {
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})
 		return
 	}
 	if restrictions.isReplaced(claim.Txn, claim.Owner) {

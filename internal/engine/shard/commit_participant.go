@@ -124,6 +124,9 @@ func (p *commitParticipant) hasUnappliedCommit(id model.TxnID) bool {
 func (p *commitParticipant) isRefused(request *wire.CommitRequest) bool {
 	// After a failed condition the request names no primary, but a refusal may have released the rows that were prepared ahead.
 	mayBePrimary := request.Primary == p.env.shard || !p.hasPrimary(request)
+	if !request.IsPipelined && seededbug.IsActive(seededbug.ReclaimAfterLookup) {
+		return false
+	}
 	return mayBePrimary && p.state.refusals.contains(request.Txn) ||
 		request.IsPipelined && p.state.refusals.mayRefuseOwner(request.Txn, request.Owner)
 }

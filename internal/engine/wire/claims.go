@@ -42,13 +42,15 @@ type Claim struct {
 // ClaimAction is what a Claim asks for.
 type ClaimAction uint8
 
-// Claim actions. Only the first has a reply.
+// Claim actions. ActionReserve and ActionUnreserve have no reply.
 const (
 	ActionClaim ClaimAction = iota
 	// ActionReserve keeps a new epoch from granting the rows to others, while the resume waits for its primary.
 	ActionReserve
 	// ActionUnreserve undoes that, if no claim will follow.
 	ActionUnreserve
+	// ActionQueryCancel changes nothing. Its reply is ClaimCanceled, or else ClaimLockLost.
+	ActionQueryCancel
 )
 
 // Kind implements Message.

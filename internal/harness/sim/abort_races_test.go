@@ -72,7 +72,7 @@ func runResumeAfterCancel(s *script) {
 	require.Equal(s.t, model.OutcomeCanceled, s.cancelAsOperator(a, a.connection.loop))
 	defer s.startFault(isolateNode, coordinatorNode)()
 	a.resumeOn(s.getNode(resumeNode))
-	s.requireCommitOutcome(model.OutcomeLockLost, a)
+	s.requireCommitOutcome(model.OutcomeCanceled, a)
 }
 
 func TestTransactionCannotCommitAfterASuccessfulCancel(t *testing.T) {

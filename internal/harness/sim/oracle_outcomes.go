@@ -20,9 +20,7 @@ func (a *attempt) checkOutcome() {
 				a.Txn, a.CertificateID)
 		}
 	case model.OutcomeUnavailable, model.OutcomeLockLost:
-		// A shard stores that it has revoked a transaction, but not why.
-		isResumedAfterCancel := a.operatorCancelCount > 0 && a.resume.GetGeneration() > 0 && a.Outcome == model.OutcomeLockLost
-		if !a.isEndedByLookup() && !isResumedAfterCancel && a.plan.mode != ModeUnreliable && !a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime) {
+		if !a.isEndedByLookup() && a.plan.mode != ModeUnreliable && !a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime) {
 			a.reportViolation(verify.P9, "%s ended as %s without a fault", a.Txn, a.Outcome)
 		}
 	default:
