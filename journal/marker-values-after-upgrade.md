@@ -9,6 +9,9 @@ shows that the third release created it needs nothing. In any other, a pointer i
 starts with the marker, 0 and the marker has two readings: the node names these keys and refuses to start until `rows/ENCODINGS` decides each.
 A damaged replica stays unconverted until its repair, and fails the read of an escaped value.
 
+**Second attempt.** The message first told the operator to choose by the release that had written the row. An independent model tester of upgrades showed that this corrupts
+rows that the third release had replayed from the Raft log, and thus escaped. It now shows both values, and the operator chooses the one that the application wrote.
+
 **Cost.** The first start reads all rows of the shards that the first two releases created. A misread value that the third release has copied or written back cannot be recognized.
 
 **Tests.** Those of `rowstore/conversion_test.go`.

@@ -26,8 +26,8 @@ const (
 type conversion struct {
 	store     *Store
 	decisions map[string]bool // the lines of encodingsFile
-	// ambiguousKeys are quoted.
-	ambiguousKeys []string
+	// ambiguousRows has the key and both readings of each row without a decision.
+	ambiguousRows []string
 }
 
 func (s *Store) needsConversion(stored shardMetadata) bool {
@@ -52,13 +52,13 @@ func (s *Store) convertShards() error {
 			return err
 		}
 	}
-	if len(c.ambiguousKeys) == 0 {
+	if len(c.ambiguousRows) == 0 {
 		return nil
 	}
-	slices.Sort(c.ambiguousKeys)
-	return fmt.Errorf("the stored values of these rows have two possible encodings: %s; for each, add one line to %s: "+
-		`%s"KEY" if it was last written in data directory format 1 or 2, or %s"KEY" if in format 3`,
-		strings.Join(c.ambiguousKeys, ", "), s.directory.getPath(encodingsFile), plainPrefix, escapedPrefix)
+	slices.Sort(c.ambiguousRows)
+	return fmt.Errorf("the stored values of these rows have two possible encodings; for each, add to %s "+
+		`the line %s"KEY" or %s"KEY" that gives the value that the application wrote: %s`,
+		s.directory.getPath(encodingsFile), plainPrefix, escapedPrefix, strings.Join(c.ambiguousRows, "; "))
 }
 
 func (c *conversion) convertShard(shard model.ShardID, metadata shardMetadata) error {
@@ -66,11 +66,11 @@ func (c *conversion) convertShard(shard model.ShardID, metadata shardMetadata) e
 	if err != nil {
 		return err
 	}
-	previousCount := len(c.ambiguousKeys)
+	previousCount := len(c.ambiguousRows)
 	err = c.stageRows(file, shard, metadata)
 	metadata.version = metadataVersion
 	err = errors.Join(err, file.writer.Set(makeKey(shard, metadataSpace, nil), metadata.encode()), file.writer.Close())
-	if err != nil || len(c.ambiguousKeys) > previousCount {
+	if err != nil || len(c.ambiguousRows) > previousCount {
 		return errors.Join(err, c.store.pebbleOptions.FS.Remove(file.path))
 	}
 	if err = c.store.database.Ingest(context.Background(), []string{file.path}); err == nil {
@@ -93,7 +93,7 @@ func (c *conversion) stageRows(file *stagedFile, shard model.ShardID, metadata s
 		switch key := rows.Key()[keyPrefixBytes:]; {
 		case metadata.version == unescapedVersion:
 		case valuefile.MayBeEscaped(stored):
-			isEncoded = c.lookUpDecision(key)
+			isEncoded = c.lookUpDecision(key, stored)
 		default:
 			isEncoded, err = reader.VerifyPointer(key, stored, metadata.valueFiles)
 		}
@@ -105,10 +105,11 @@ func (c *conversion) stageRows(file *stagedFile, shard model.ShardID, metadata s
 }
 
 // lookUpDecision records key as ambiguous unless it has exactly one decision.
-func (c *conversion) lookUpDecision(key []byte) (isEscaped bool) {
+func (c *conversion) lookUpDecision(key, stored []byte) (isEscaped bool) {
 	quoted := fmt.Sprintf("%+q", key)
 	if c.decisions[plainPrefix+quoted] == c.decisions[escapedPrefix+quoted] {
-		c.ambiguousKeys = append(c.ambiguousKeys, quoted)
+		c.ambiguousRows = append(c.ambiguousRows, fmt.Sprintf("%s means %+q, and %s means %+q",
+			plainPrefix+quoted, stored, escapedPrefix+quoted, valuefile.UnescapeValue(stored)))
 	}
 	return c.decisions[escapedPrefix+quoted]
 }

@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -61,7 +62,9 @@ func TestAmbiguousRowsAreReportedByKey(t *testing.T) {
 	rows.storeUnescaped(mixedVersion, map[string]string{"new": ambiguousValue, "old": ambiguousValue})
 	require.NoError(t, rows.shared.Close())
 	_, err := Open(rows.options)
-	require.ErrorContains(t, err, `"new", "old"`)
+	for _, key := range []string{"new", "old"} {
+		require.ErrorContains(t, err, fmt.Sprintf("plain %[1]q means %+[2]q, and escaped %[1]q means %+[3]q", key, ambiguousValue, testMarker))
+	}
 	require.NoError(t, os.WriteFile(filepath.Join(rows.options.Directory, encodingsFile), []byte("escaped \"new\"\nplain \"old\"\n"), 0o600))
 	rows.openStore(vfs.Default)
 	rows.expected["new"] = []byte(testMarker)

@@ -10,6 +10,9 @@ import (
 // HasMarker reports whether a stored value that is the row's value itself needs EscapeValue.
 func HasMarker(stored []byte) bool { return bytes.HasPrefix(stored, []byte(marker)) }
 
+// UnescapeValue reverses EscapeValue.
+func UnescapeValue(stored []byte) []byte { return bytes.TrimPrefix(stored, []byte(escapeTag)) }
+
 // MayBeEscaped reports whether stored is the result of EscapeValue for a value below MinValueBytes that has the marker.
 func MayBeEscaped(stored []byte) bool {
 	value, hasTag := bytes.CutPrefix(stored, []byte(escapeTag))

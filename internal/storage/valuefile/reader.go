@@ -39,7 +39,7 @@ func (r *Reader) ResolveValue(key, stored []byte) ([]byte, error) {
 	}
 	pointer, isPointer := ParsePointer(stored)
 	if !isPointer {
-		return bytes.TrimPrefix(stored, []byte(escapeTag)), nil
+		return UnescapeValue(stored), nil
 	}
 	content, err := r.loadBlock(pointer.blockAddress, max(computePairBound(len(key), pointer.ValueBytes), maxBlockBytes))
 	for err == nil {
