@@ -189,8 +189,7 @@ func (s *sweep) checkProgress(interval time.Duration) {
 	}
 	// PinDuration exceeds a usual round trip, and a report waits at most budgetWindow for its budget.
 	if s.isCollecting() && silence > s.env.options.PinDuration+budgetWindow+s.requests.getCongestionDelay() {
-		s.hasTimedOut = true
-		clear(s.requests.unsent)
+		s.timeOutRequests()
 	}
 	isWaitingForFew := s.isCollecting() && !isSlow && !s.isPlanStale
 	if isWaitingForFew && !s.hasYieldedClaims && silence > budgetWindow+s.requests.longestRoundTrip {
@@ -200,6 +199,18 @@ func (s *sweep) checkProgress(interval time.Duration) {
 	if s.requests.hasNarrowed() || silence >= interval || age > max(claimTimeout, s.getMaxMergeAge()) {
 		s.planOrFinish()
 	}
+}
+
+// timeOutRequests first asks all shards that the window has kept back, and awaits them. Each sweep asks in the
+// same order, so unreachable shards would otherwise hide the later ones from all sweeps (P3).
+func (s *sweep) timeOutRequests() {
+	if len(s.requests.idleShards) > 0 {
+		s.requests.window, s.lastReportAt = len(s.requests.unsent), s.env.host.Now()
+		s.continueCollecting()
+		return
+	}
+	s.hasTimedOut = true
+	clear(s.requests.unsent)
 }
 
 // yieldClaims lets other sweeps and probes find the cycles that a silent shard hides from s, or that have closed since.

@@ -163,3 +163,18 @@ func TestOnlyASlowSweepEndsAfterManyOverlaps(t *testing.T) {
 		require.Equal(t, isRunning, s.isRunning())
 	}
 }
+
+func TestSweepAsksEveryShardBeforeItTimesOut(t *testing.T) {
+	const servingShard = 400
+	host, s := startScriptedSweep(t)
+	var heldShards []ShardID
+	for shard := range ShardID(servingShard) {
+		heldShards = append(heldShards, shard+1)
+	}
+	s.reportLock(0, 1, heldShards...)
+	host.runFor(claimTimeout)
+	require.NotEmpty(t, host.sent[servingShard])
+	require.True(t, s.isRunning() && s.isCollecting(), "the sweep must await the last requests")
+	host.runFor(claimTimeout)
+	require.False(t, s.isRunning())
+}
