@@ -81,7 +81,7 @@ func (s *resolver) decideIfReady(victim *waitState) {
 	// Abort calls RemoveWait, which must not unpin before the releases are sent.
 	resolutions := victim.resolutions
 	victim.resolutions = nil
-	s.env.host.Abort(&Certificate{Attempt: r.attempt, PinnedFor: now - r.sentAt, Edges: r.edges}, victim.HeldShards)
+	s.env.host.Abort(&Certificate{Attempt: r.attempt, PinnedFor: now - r.sentAt, Edges: slices.Clone(r.edges)}, slices.Clone(victim.HeldShards))
 	assertInvariant(!victim.isPending(), "LockTable.Abort returned without a call of RemoveWait for the victim")
 
 	release := &releaseRequest{r.bulkFlag, VictimRelease{Victim: victim.ID.Txn, Survivor: r.members[len(r.members)-1].wait}}

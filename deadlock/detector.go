@@ -84,6 +84,7 @@ func newParts(env *environment) *Detector {
 
 // AddWait reports a request that is now queued. It panics if the transaction already has a wait on this shard.
 func (d *Detector) AddWait(description Wait) {
+	description.HeldShards = slices.Clone(description.HeldShards)
 	wait := d.graph.addWait(description)
 	lock := wait.vertex
 	if d.isRestoring {
@@ -122,7 +123,9 @@ func (d *Detector) RaiseFloor(id WaitID, floor Rank) {
 // GetWait returns the pending wait of txn with its current Floor, for a host that moves its lock table.
 func (d *Detector) GetWait(txn TxnID) (Wait, bool) {
 	if wait := d.graph.waits.Get(txn); wait != nil {
-		return wait.Wait, true
+		description := wait.Wait
+		description.HeldShards = slices.Clone(wait.HeldShards)
+		return description, true
 	}
 	return Wait{}, false
 }
@@ -185,7 +188,7 @@ func (d *Detector) RepairShard(shard ShardID) { d.repairer.repairShard(shard) }
 // RestoreFence adopts a durable fence of an earlier lock table, after the host has closed its rows.
 // victim and shards are the arguments of LockTable.CommitFence.
 func (d *Detector) RestoreFence(victim WaitID, shards []ShardID) {
-	d.fences.restoreFence(victim, shards)
+	d.fences.restoreFence(victim, slices.Clone(shards))
 }
 
 // ReportRelease reports that txn no longer holds locks on this shard. It is optional if txn has no fence here.

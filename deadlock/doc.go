@@ -45,4 +45,6 @@
 //  4. Before giving up the lock table, call [Detector.Close] and wait for it. A successor
 //     that cannot know this happened waits until [Host.GetLeaseExpiry] has passed.
 //     It calls [Detector.RestoreFence] for each durable fence.
+//
+// The Detector copies the slices that it is given, and the host owns those that it gets.
 package deadlock

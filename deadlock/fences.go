@@ -102,7 +102,7 @@ func (t *fenceTable) handleFenceRequest(r *fenceRequest) {
 	}
 	f := t.addFence(victim, r.shards)
 	f.bulkFlag = r.bulkFlag
-	t.env.host.CommitFence(victim, r.shards, func() {
+	t.env.host.CommitFence(victim, slices.Clone(r.shards), func() {
 		f.isDurable = true
 		t.env.send(r.victim.shard, reply)
 	})

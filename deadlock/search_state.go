@@ -44,7 +44,7 @@ func (d *Detector) RestoreWaits(state SearchState, addWaits func()) {
 			lock.id = saved.vertex
 			lock.rank = saved.rank
 			lock.highestOriginRank = saved.highestOriginRank
-			wait.segments = saved.segments
+			wait.segments = slices.Clone(saved.segments)
 		}
 	}
 	for _, txn := range slices.SortedFunc(d.graph.waits.Keys, TxnID.Compare) {

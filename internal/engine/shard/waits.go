@@ -71,7 +71,7 @@ func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class
 		TimeoutAt:  details.deadline,
 		Floor:      request.Floor,
 		Hint:       request.Hint,
-		HeldShards: slices.Clone(request.HeldShards),
+		HeldShards: request.HeldShards,
 	})
 	return wait
 }
