@@ -30,6 +30,9 @@ type connection struct {
 	close    context.CancelCauseFunc
 	queued   wakeup.Signal // a stream has something to send
 	changed  wakeup.Signal // the pool must review its routes
+	// unaryContext ends with ctx, or at the evacuation.
+	unaryContext     context.Context
+	cancelUnaryCalls context.CancelFunc
 
 	pipelines *pipelineSet
 	identity  *clusterIdentity

@@ -17,12 +17,16 @@ const evacuatedCloseDelay = 2 * time.Second
 // minEvacuationSilence is about the election timeout, so that the resumes arrive before new leaders grant the rows to others.
 const minEvacuationSilence = 3 * checkInterval
 
+// maxEvacuationSilence exceeds the round trip of a slow network. A resume must still arrive
+// before a new leader ends its reclaim period, or a shard expires the silent coordinator.
+const maxEvacuationSilence = 2 * minEvacuationSilence
+
 var errEvacuated = errors.New("the node is silent or isolated")
 
 // evacuator moves transactions off nodes that are silent or isolated, before the shards expire them.
 // Neither sign is proof of a failure, and none is needed: shards obey only a transaction's latest node.
 type evacuator struct {
-	// silenceTimeout doubles while evacuations follow each other, because a slow network then causes the silence.
+	// silenceTimeout is maxEvacuationSilence while evacuations follow each other, because a slow network then causes the silence.
 	silenceTimeout time.Duration
 	lastTime       time.Time
 }
@@ -40,7 +44,7 @@ func (e *evacuator) evacuateSuspects(connections []*connection) {
 		if (isSilent || c.isIsolated()) && slices.ContainsFunc(connections, (*connection).acceptsResumes) {
 			c.evacuate()
 			if isSilent {
-				e.silenceTimeout, e.lastTime = 2*silenceTimeout, time.Now()
+				e.silenceTimeout, e.lastTime = maxEvacuationSilence, time.Now()
 			}
 		}
 	}
@@ -49,6 +53,7 @@ func (e *evacuator) evacuateSuspects(connections []*connection) {
 func (c *connection) evacuate() {
 	c.isEvacuated.Store(true)
 	c.isRetiring.Store(true)
+	c.cancelUnaryCalls()
 	for _, stream := range c.streams {
 		stream.failRequests()
 	}
@@ -64,14 +69,17 @@ func (c *connection) acceptsResumes() bool {
 	return c.isReady.Load() && c.isWorking() && c.health.silence < minEvacuationSilence && !c.isIsolated()
 }
 
-// supersedeEvacuatedConnections lets a pool without a usable connection dial evacuated nodes again.
-// Their connections close only after their transactions have left, which needs a usable one.
-func (p *pool) supersedeEvacuatedConnections() {
-	if p.countConnections().usable > 0 {
+// supersedeRetiringConnections lets a pool without a usable connection dial evacuated and surplus nodes again.
+// Their connections keep their addresses until their last transactions have ended or left.
+func (p *pool) supersedeRetiringConnections() {
+	if slices.ContainsFunc(p.connections, func(c *connection) bool { return c.isReady.Load() && c.isHealthy() && !c.isIsolated() }) {
 		return
 	}
+	hasIsolatedNode := p.countConnections().usable > 0
 	for _, c := range p.connections {
-		if c.isEvacuated.Load() {
+		mayServeAgain := c.isEvacuated.Load() || c.isRetiring.Load() && !c.isDraining.Load()
+		// One isolated node is no better than another, and its new connection would be surplus again at once.
+		if mayServeAgain && c.isReady.Load() && (!hasIsolatedNode || !c.isIsolated()) {
 			p.supersedeConnection(c)
 		}
 	}

@@ -68,7 +68,7 @@ func (p *pool) run() {
 		p.removeEndedConnections()
 		p.supersedeConnections()
 		p.evacuator.evacuateSuspects(p.connections)
-		p.supersedeEvacuatedConnections()
+		p.supersedeRetiringConnections()
 		p.retireSurplusConnections()
 		p.dialAnyNodes(minCount)
 		p.publishRoutes()
@@ -124,6 +124,7 @@ func (p *pool) startConnection(address string) {
 		queued: wakeup.NewSignal(), changed: p.changed, pipelines: &p.pipelines, identity: &p.identity,
 	}
 	started.ctx, started.close = context.WithCancelCause(p.ctx)
+	started.unaryContext, started.cancelUnaryCalls = context.WithCancel(started.ctx)
 	p.connections = append(p.connections, started)
 	tlsConfig := p.connectionTLS
 	p.goroutines.Go(func() { started.run(tlsConfig) })

@@ -18,6 +18,8 @@ const (
 	maxSnapshotIdleTimeout     = time.Hour
 	// A read renews its snapshot at most renewalsPerTimeout times per idle timeout.
 	renewalsPerTimeout = 8
+	// renewalDelayMargin is added to the timeout. A failure delays renewals by an evacuation and an election.
+	renewalDelayMargin = 2 * time.Second
 )
 
 // ErrSnapshotExpired means that a snapshot was idle for too long, was closed, or was lost with all replicas of a shard.
@@ -48,6 +50,9 @@ type Snapshot struct {
 	// renewalAge is the time.Duration from beginTime to the last renewal.
 	renewalAge atomic.Int64
 	isClosed   atomic.Bool
+	// renewalTimer runs while pendingReadCount is positive.
+	renewalTimer     *time.Timer
+	pendingReadCount atomic.Int64
 }
 
 // BeginSnapshot opens a snapshot that has every commit acknowledged before the call.
@@ -62,7 +67,7 @@ func (c *Client) BeginSnapshot(ctx context.Context, options SnapshotOptions) (*S
 	snapshot.beginTime, snapshot.renewalInterval = time.Now(), idleTimeout/renewalsPerTimeout
 	snapshot.shared = c.snapshots.joinRequest(context.WithoutCancel(ctx), options, func(ctx context.Context) (*pb.BeginSnapshotResponse, error) {
 		return callShard(ctx, c, snapshot.homeShard, (*connection).beginSnapshotUncanceled, &pb.BeginSnapshotRequest{
-			Prefix: []byte(options.Prefix), TimeoutUs: encodeTimeout(idleTimeout + 2*snapshot.renewalInterval),
+			Prefix: []byte(options.Prefix), TimeoutUs: encodeTimeout(idleTimeout + 2*snapshot.renewalInterval + renewalDelayMargin),
 		})
 	}, snapshot.sendRenewal)
 	select {
@@ -75,19 +80,28 @@ func (c *Client) BeginSnapshot(ctx context.Context, options SnapshotOptions) (*S
 		return nil, err
 	}
 	snapshot.token, snapshot.shardCount = snapshot.shared.response.Snapshot, int(snapshot.shared.response.ShardCount)
+	snapshot.renewalTimer = time.AfterFunc(maxSnapshotIdleTimeout, snapshot.renewDuringReads)
+	snapshot.renewalTimer.Stop()
 	return snapshot, nil
 }
 
-// Close frees the snapshot. It may be repeated. If no node answers at once, the snapshot is left to expire.
+// Close frees the snapshot. It may be repeated. If the cluster does not confirm that at once,
+// the client keeps trying in the background, and finally leaves the snapshot to expire.
 func (s *Snapshot) Close() {
 	if s.isClosed.Swap(true) || !s.client.snapshots.leaveRequest(s.shared) {
 		return
 	}
 	if <-s.shared.finished; s.shared.response != nil {
 		s.shared.confirmationTimer.Stop()
-		ctx, cancel := context.WithTimeout(s.client.pool.ctx, suspectTimeout)
-		defer cancel()
-		_, _ = callShard(ctx, s.client, s.homeShard, (*connection).EndSnapshot, &pb.EndSnapshotRequest{Snapshot: s.shared.response.Snapshot})
+		finished, request := make(chan struct{}), &pb.EndSnapshotRequest{Snapshot: s.shared.response.Snapshot}
+		go func() {
+			defer close(finished)
+			_, _ = callShard(s.client.pool.ctx, s.client, s.homeShard, (*connection).EndSnapshot, request)
+		}()
+		select {
+		case <-finished:
+		case <-time.After(suspectTimeout):
+		}
 	}
 }
 
@@ -101,6 +115,23 @@ func (s *Snapshot) startRead() error {
 		go s.sendRenewal(s.token)
 	}
 	return nil
+}
+
+// renewUntilFinished keeps a read that waits for a node or a window from counting as idle time.
+func (s *Snapshot) renewUntilFinished() (finishRead func()) {
+	if s.pendingReadCount.Add(1) == 1 {
+		s.renewalTimer.Reset(s.renewalInterval)
+	}
+	return func() {
+		s.pendingReadCount.Add(-1)
+		_ = s.startRead()
+	}
+}
+
+func (s *Snapshot) renewDuringReads() {
+	if s.pendingReadCount.Load() > 0 && s.startRead() == nil {
+		s.renewalTimer.Reset(s.renewalInterval)
+	}
 }
 
 func (s *Snapshot) sendRenewal(token []byte) {
@@ -128,6 +159,7 @@ func (s *Snapshot) GetMany(ctx context.Context, keys []string) ([]Row, error) {
 		}
 		keyBytes += len(key)
 	}
+	defer s.renewUntilFinished()()
 	expectedBytes := s.client.rowSize.estimateReadBytes(len(keys), keyBytes)
 	response, err := readWhole(ctx, s.client, model.FindShard(keys[0], s.shardCount), expectedBytes, (*connection).GetRows, func() *pb.GetRowsRequest {
 		request := &pb.GetRowsRequest{Snapshot: s.token, Keys: make([][]byte, len(keys))}

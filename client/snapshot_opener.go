@@ -96,7 +96,7 @@ func (c *connection) beginSnapshotUncanceled(
 	ctx context.Context, request *pb.BeginSnapshotRequest, options ...grpc.CallOption,
 ) (*pb.BeginSnapshotResponse, error) {
 	deadline, _ := ctx.Deadline()
-	callContext, cancel := context.WithDeadline(c.ctx, deadline)
+	callContext, cancel := context.WithDeadline(c.unaryContext, deadline)
 	defer cancel()
 	return c.BeginSnapshot(callContext, request, options...)
 }

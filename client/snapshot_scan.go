@@ -83,6 +83,7 @@ func (s *Snapshot) readPage(ctx context.Context, shard model.ShardID, request *p
 	if err := s.startRead(); err != nil {
 		return scanPage{err: err}
 	}
+	defer s.renewUntilFinished()()
 	response, err := s.scanRows(ctx, shard, request)
 	if err != nil {
 		return scanPage{err: err}
@@ -131,7 +132,9 @@ func (s *Snapshot) scanShards(ctx context.Context, prefix string, shards []model
 		cursors, err := s.startCursors(ctx, prefix, shards)
 		if err == nil {
 			err = cursors.mergeRows(func(row KeyValue) bool {
-				if rowErr = s.startRead(); isValueOmitted(row) {
+				if rowErr = s.startRead(); ctx.Err() != nil {
+					rowErr = makeContextError(ctx)
+				} else if isValueOmitted(row) {
 					var stored Row
 					stored, rowErr = s.Get(ctx, row.Key)
 					row.Value = stored.Value

@@ -52,10 +52,11 @@ func callShard[Request, Response any](
 	}
 }
 
-// startUnaryCall counts a call as an open transaction, so that the connection is kept and checked. The call ends with the connection.
+// startUnaryCall counts a call as an open transaction, so that the connection is kept and checked.
+// The call ends when the connection ends or is evacuated.
 func (s *stream) startUnaryCall(ctx context.Context, timeout time.Duration) (callContext context.Context, finish func()) {
 	callContext, cancel := context.WithTimeout(ctx, timeout)
-	stop := context.AfterFunc(s.connection.ctx, cancel)
+	stop := context.AfterFunc(s.connection.unaryContext, cancel)
 	s.openCount.Add(1)
 	return callContext, func() {
 		s.openCount.Add(-1)

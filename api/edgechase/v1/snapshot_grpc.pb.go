@@ -45,7 +45,7 @@ type SnapshotServiceClient interface {
 	ScanRows(ctx context.Context, in *ScanRowsRequest, opts ...grpc.CallOption) (*ScanRowsResponse, error)
 	// RenewSnapshot restarts the timeout of a snapshot. It has no effect on one that has ended.
 	RenewSnapshot(ctx context.Context, in *RenewSnapshotRequest, opts ...grpc.CallOption) (*RenewSnapshotResponse, error)
-	// EndSnapshot frees a snapshot.
+	// EndSnapshot frees a snapshot, and returns once its shards have replicated that. Repeat it after UNAVAILABLE.
 	EndSnapshot(ctx context.Context, in *EndSnapshotRequest, opts ...grpc.CallOption) (*EndSnapshotResponse, error)
 }
 
@@ -126,7 +126,7 @@ type SnapshotServiceServer interface {
 	ScanRows(context.Context, *ScanRowsRequest) (*ScanRowsResponse, error)
 	// RenewSnapshot restarts the timeout of a snapshot. It has no effect on one that has ended.
 	RenewSnapshot(context.Context, *RenewSnapshotRequest) (*RenewSnapshotResponse, error)
-	// EndSnapshot frees a snapshot.
+	// EndSnapshot frees a snapshot, and returns once its shards have replicated that. Repeat it after UNAVAILABLE.
 	EndSnapshot(context.Context, *EndSnapshotRequest) (*EndSnapshotResponse, error)
 	mustEmbedUnimplementedSnapshotServiceServer()
 }

@@ -112,6 +112,7 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
 	if handover == nil {
 		r.state.epoch = term
 	}
+	r.views.closeUnsealed()
 	if term != r.term {
 		return nil
 	}

@@ -27,6 +27,8 @@ type snapshotCutter struct {
 
 	// cuts has each snapshot from the end of its hold until its stored.SealSnapshot command is applied.
 	cuts []*snapshotCut
+	// closers has the callers of each wire.StepClose, until its stored.CloseSnapshot command is applied.
+	closers map[wire.SnapshotID][]caller
 	// reservedUntil is the end of the last interval that a wire.StepReserve got.
 	reservedUntil time.Duration
 }
@@ -64,8 +66,9 @@ func (c *snapshotCutter) handleControl(from caller, request *wire.SnapshotContro
 	case wire.StepClose:
 		if hold != nil {
 			c.holds.endHold(hold)
+			from.sendStatus(wire.StatusOK)
 		} else {
-			c.closeSnapshot(request.Snapshot)
+			c.startClose(from, request.Snapshot)
 		}
 	case wire.StepReserve:
 		c.reserveInterval(from, request.Duration)
@@ -203,7 +206,23 @@ func (c *snapshotCutter) finishCommand(kind stored.Kind, id wire.SnapshotID) {
 	}
 }
 
+// startClose replies only after the command is applied, so that from repeats a close that a leader change has lost.
+func (c *snapshotCutter) startClose(from caller, id wire.SnapshotID) {
+	if c.closers == nil {
+		c.closers = map[wire.SnapshotID][]caller{}
+	}
+	c.closers[id] = append(c.closers[id], from)
+	c.closeSnapshot(id)
+}
+
+func (c *snapshotCutter) finishClose(id wire.SnapshotID) {
+	for _, closer := range c.closers[id] {
+		closer.sendStatus(wire.StatusOK)
+	}
+	delete(c.closers, id)
+}
+
 func (c *snapshotCutter) closeSnapshot(id wire.SnapshotID) {
 	c.cuts = slices.DeleteFunc(c.cuts, func(cut *snapshotCut) bool { return cut.id == id })
-	c.proposer.proposeLazily(stored.CloseSnapshot, id, nil)
+	c.proposer.propose(stored.CloseSnapshot, id, nil)
 }

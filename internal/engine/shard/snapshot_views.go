@@ -103,6 +103,15 @@ func (v *snapshotViews) closeView(id wire.SnapshotID) {
 	}
 }
 
+// closeUnsealed runs when a new leader opens its table. Only the leader that cut a snapshot can seal it.
+func (v *snapshotViews) closeUnsealed() {
+	for _, id := range sortTxnIDs(v.byID) {
+		if !v.byID[id].isSealed {
+			v.closeView(id)
+		}
+	}
+}
+
 func (v *snapshotViews) closeAll() {
 	for _, id := range sortTxnIDs(v.byID) {
 		v.closeView(id)
@@ -162,6 +171,9 @@ func (r *replica) applySnapshotCommand(kind stored.Kind, id wire.SnapshotID, bod
 		r.views.renewView(id)
 	default:
 		r.views.closeView(id)
+		if r.table != nil {
+			r.table.snapshots.finishClose(id)
+		}
 	}
 	return nil
 }

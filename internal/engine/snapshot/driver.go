@@ -173,11 +173,9 @@ func (d *Driver) Renew(id wire.SnapshotID, shards []model.ShardID, done func(*Fa
 	d.callAll(shards, wire.SnapshotControl{Snapshot: id, Step: wire.StepRenew}, holdNumbers{}, d.cluster.Timers.Unavailable, done)
 }
 
-// Close ends a snapshot on shards. Where the message is lost, the snapshot expires.
-func (d *Driver) Close(id wire.SnapshotID, shards []model.ShardID) {
-	for _, shard := range shards {
-		d.router.Send(shard, &wire.SnapshotControl{Snapshot: id, Step: wire.StepClose})
-	}
+// Close ends a snapshot on shards, and passes done nil once all have applied that. On a shard that stays silent, the snapshot expires.
+func (d *Driver) Close(id wire.SnapshotID, shards []model.ShardID, done func(*Failure)) {
+	d.callAll(shards, wire.SnapshotControl{Snapshot: id, Step: wire.StepClose}, holdNumbers{}, d.cluster.Timers.Unavailable, done)
 }
 
 // holdNumbers carries wire.CallReply.Hold of each shard from one step to the next.
@@ -187,10 +185,10 @@ type holdNumbers map[model.ShardID]model.Timestamp
 func (d *Driver) callAll(
 	shards []model.ShardID, request wire.SnapshotControl, holds holdNumbers, timeout time.Duration, done func(*Failure),
 ) {
-	remainingCount := len(shards)
+	remainingCount, isRepeatable := len(shards), request.Step == wire.StepRenew || request.Step == wire.StepClose
 	for _, shard := range shards {
 		request.Call, request.Hold = d.context.NextTimestamp(), holds[shard]
-		options := leaderCall{id: request.Call, shard: shard, request: new(request), timeout: timeout, isRepeatable: request.Step == wire.StepRenew}
+		options := leaderCall{id: request.Call, shard: shard, request: new(request), timeout: timeout, isRepeatable: isRepeatable}
 		d.callLeader(options, func(reply *wire.CallReply) {
 			holds[shard] = reply.Hold
 			switch remainingCount--; {

@@ -92,7 +92,7 @@ func (o *opening) runSteps(id wire.SnapshotID, steps []wire.SnapshotStep, holds 
 
 func (o *opening) failAttempt(request *wire.SnapshotControl, failure *Failure) {
 	if request.Step != wire.StepReserve && request.Step != wire.StepProbe {
-		o.driver.Close(request.Snapshot, o.shards)
+		o.driver.Close(request.Snapshot, o.shards, func(*Failure) {})
 	}
 	isTransient := failure.Status == wire.StatusRetry || failure.Status == wire.StatusSilent
 	if isTransient && o.driver.context.Now() < o.deadline {

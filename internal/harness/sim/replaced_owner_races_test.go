@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // beginHalfResumed returns a transaction whose first owner has learned of its successor from shard 0. The claim to shard 1 is withheld.
@@ -85,7 +87,9 @@ func TestSnapshotHoldEndsAtOnceDuringAResume(t *testing.T) {
 		reader := s.beginSnapshot(s.getNode(5), "{0}", snapshotKeys)
 		holds.waitForMessages(1)
 		s.runFor(settleTime / 4)
-		require.Len(s.t, retries.messages, 1)
+		require.Len(s.t, retries.messages, 2)
+		require.Contains(s.t, retries.messages[0].String(), fmt.Sprintf("Status:%d ", wire.StatusRetry))
+		require.Regexp(s.t, fmt.Sprintf("Status:%d .* Hold:0}", wire.StatusOK), retries.messages[1].String(), "the close of the failed attempt")
 		claims.deliverMessages()
 		s.requireSnapshot(reader)
 		s.requireCommitOutcome(model.OutcomeCommitted, a)

@@ -144,6 +144,6 @@ func (r *snapshotReader) finishShard(shardIndex int, driver *snapshot.Driver) {
 	r.coverage.incrementIf(len(r.shards) < r.plan.shardCount, counterTagSnapshots)
 	r.coverage.incrementIf(r.plan.mode == ModeFaults && r.faults.hasFaultSince(r.beginTime), counterSurvivedSnapshots)
 	if r.random.drawBool(80) {
-		driver.Close(r.id, r.shards)
+		driver.Close(r.id, r.shards, func(*snapshot.Failure) {})
 	}
 }

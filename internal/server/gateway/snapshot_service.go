@@ -111,7 +111,7 @@ func (s *snapshotService) BeginSnapshot(ctx context.Context, request *pb.BeginSn
 	if err := callDriver(ctx, s.options, func(driver *snapshot.Driver, done func(error)) {
 		driver.Open(string(request.Prefix), time.Duration(microseconds)*time.Microsecond, func(id wire.SnapshotID, failure *snapshot.Failure) {
 			if token.id = id; failure == nil && ctx.Err() != nil {
-				driver.Close(id, shards)
+				driver.Close(id, shards, func(*snapshot.Failure) {})
 			}
 			done(convertFailure(failure))
 		})
@@ -140,7 +140,7 @@ func (s *snapshotService) EndSnapshot(ctx context.Context, request *pb.EndSnapsh
 		return nil, err
 	}
 	return new(pb.EndSnapshotResponse), callDriver(ctx, s.options, func(driver *snapshot.Driver, done func(error)) {
-		driver.Close(token.id, model.ListPrefixShards(string(token.prefix), s.options.ShardCount))
-		done(nil)
+		driver.Close(token.id, model.ListPrefixShards(string(token.prefix), s.options.ShardCount),
+			func(failure *snapshot.Failure) { done(convertFailure(failure)) })
 	})
 }

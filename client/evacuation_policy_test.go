@@ -1,0 +1,41 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+)
+
+// newBusyConnection returns a ready connection with one open transaction.
+func newBusyConnection(t *testing.T, silence time.Duration) *connection {
+	c := &connection{ctx: t.Context(), cancelUnaryCalls: func() {}, pipelines: new(pipelineSet), health: health{silence: silence}}
+	c.streams = []*stream{newStream(c, nil)}
+	c.streams[0].placement.Store(&pb.Placement{Timestamp: 1})
+	c.streams[0].openCount.Add(1)
+	c.isReady.Store(true)
+	return c
+}
+
+func TestRepeatedStallsDoNotDelayAnEvacuationUntilLocksExpire(t *testing.T) {
+	var suspects evacuator
+	for index := range 10 {
+		silent := newBusyConnection(t, 750*time.Millisecond)
+		suspects.evacuateSuspects([]*connection{silent, newBusyConnection(t, 0)})
+		require.True(t, silent.isEvacuated.Load(), "stall %d", index)
+	}
+}
+
+func TestRetiringNodeIsDialedAgainBesideAnIsolatedOneUnlessItIsIsolatedToo(t *testing.T) {
+	for _, isIsolatedToo := range []bool{false, true} {
+		isolated, retiring := newBusyConnection(t, 0), newBusyConnection(t, 0)
+		isolated.streams[0].placement.Load().Isolated = true
+		retiring.streams[0].placement.Load().Isolated, retiring.address = isIsolatedToo, "retiring"
+		retiring.isRetiring.Store(true)
+		connections := &pool{addresses: []string{retiring.address}, connections: []*connection{isolated, retiring}}
+		connections.supersedeRetiringConnections()
+		require.Equal(t, !isIsolatedToo, retiring.health.isSuperseded)
+	}
+}
