@@ -101,7 +101,8 @@ func (t *Txn) applyStepsReply(ctx context.Context, reply *pb.Reply, steps []Step
 	switch t.applyIdentity(reply); {
 	case failover.IsSuspension(reply):
 		t.sendCancel()
-		return nil, cmp.Or(canceledErr, t.stream.connection.makeLossError(ErrUnavailable))
+		// The suspended call still waits, and its cancel gets no reply.
+		return nil, makeCancelError(cmp.Or(canceledErr, t.stream.connection.makeLossError(ErrUnavailable)), nil)
 	case isCommittedWithoutRows(reply):
 		return t.inferRows(primaryKey, makeStepsCall(steps).Steps)
 	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
@@ -153,7 +154,7 @@ func (t *AsyncTxn) handleStepsReply(reply *pb.Reply) {
 		t.state.stopWatchdog()
 		t.beginStepsAgain(t.decodeCall(), limit)
 	case failover.IsSuspension(reply) && t.isCanceled:
-		t.end(ErrCanceled)
+		t.end(makeCancelError(ErrCanceled, nil))
 	case failover.IsSuspension(reply):
 		t.awaited, t.isCallInactive = pb.Operation_OPERATION_COMMIT_STEPS, true
 		t.resumeSuspendedCall(t.state.handle)
