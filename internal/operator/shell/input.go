@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/chzyer/readline"
 
@@ -46,14 +48,15 @@ func (s *Shell) RunScript(ctx context.Context, input io.Reader) error {
 // RunTerminal runs lines from a line editor until quit, end of input or the end of
 // ctx. It writes prompts and errors to terminal. SIGINT cancels the current line.
 func (s *Shell) RunTerminal(ctx context.Context, input io.Reader, terminal io.Writer) error {
-	editor, err := readline.NewEx(&readline.Config{Stdin: readline.NewCancelableStdin(input), Stdout: terminal})
+	guardedInput := &terminalInput{reader: input}
+	editor, err := readline.NewEx(&readline.Config{Stdin: readline.NewCancelableStdin(guardedInput), Stdout: terminal})
 	if err != nil {
 		return err
 	}
 	defer editor.Close()
 	defer context.AfterFunc(ctx, func() { _ = editor.Close() })()
 	for ctx.Err() == nil {
-		switch err := s.runEditedLine(ctx, editor); {
+		switch err := s.runEditedLine(ctx, editor, guardedInput); {
 		case errors.Is(err, io.EOF) || errors.Is(err, errQuit):
 			return nil
 		case err != nil && !errors.Is(err, readline.ErrInterrupt):
@@ -63,11 +66,16 @@ func (s *Shell) RunTerminal(ctx context.Context, input io.Reader, terminal io.Wr
 	return nil
 }
 
-func (s *Shell) runEditedLine(ctx context.Context, editor *readline.Instance) error {
+func (s *Shell) runEditedLine(ctx context.Context, editor *readline.Instance, input *terminalInput) error {
 	editor.SetPrompt(s.formatPrompt())
 	line, err := editor.Readline()
-	if err != nil {
+	switch {
+	case input.hasEnded.Load() || ctx.Err() != nil: // The editor returns a partial line then.
+		return io.EOF
+	case err != nil:
 		return err
+	case strings.ContainsRune(line, utf8.RuneError): // The editor substitutes it for each invalid byte.
+		return fmt.Errorf(`%w: the line is not UTF-8, or has U+FFFD; write \xNN or \ufffd in a quoted word`, ErrInvalidCommand)
 	}
 	ctx, stop := signal.NotifyContext(ctx, os.Interrupt)
 	defer stop()
