@@ -110,6 +110,8 @@ type DeadlockError struct {
 	CertificateID string
 	// Cycle starts with the victim. Each member waits for the next, and the last for the first.
 	Cycle []CycleMember
+	// OmittedMemberCount is the number of members after Cycle, which has at most 15 MiB. The certificate has all.
+	OmittedMemberCount int
 }
 
 // Error names the certificate and the first members of the cycle.
@@ -123,7 +125,7 @@ func (e *DeadlockError) Error() string {
 		members = append(members, "...")
 	}
 	return fmt.Sprintf("%v: victim of a cycle of %d transactions (certificate %s): %s",
-		ErrDeadlock, len(e.Cycle), e.CertificateID, strings.Join(members, " -> "))
+		ErrDeadlock, len(e.Cycle)+e.OmittedMemberCount, e.CertificateID, strings.Join(members, " -> "))
 }
 
 // Unwrap returns ErrDeadlock.
@@ -165,7 +167,7 @@ func (e *UnknownOutcomeError) Unwrap() error { return ErrOutcomeUnknown }
 // makeReplyError converts a reply that ended its transaction without success.
 func makeReplyError(reply *pb.Reply) error {
 	if reply.Outcome == pb.Outcome_OUTCOME_DEADLOCK {
-		err := &DeadlockError{CertificateID: reply.Deadlock.GetCertificateId()}
+		err := &DeadlockError{CertificateID: reply.Deadlock.GetCertificateId(), OmittedMemberCount: int(reply.Deadlock.GetOmittedMemberCount())}
 		for _, member := range reply.Deadlock.GetMembers() {
 			err.Cycle = append(err.Cycle, CycleMember{
 				TxnID: member.TxnId, Label: member.Label, Priority: uint8(member.Priority),

@@ -1491,9 +1491,12 @@ type Deadlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CertificateId string                 `protobuf:"bytes,1,opt,name=certificate_id,json=certificateId,proto3" json:"certificate_id,omitempty"`
 	// The victim comes first. Each member waits for the next, and the last for the first.
-	Members       []*CycleMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A cycle whose members exceed 15 MiB has only the leading ones here, and all in its certificate.
+	Members []*CycleMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The number of trailing members that are not in members.
+	OmittedMemberCount uint32 `protobuf:"varint,3,opt,name=omitted_member_count,json=omittedMemberCount,proto3" json:"omitted_member_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Deadlock) Reset() {
@@ -1538,6 +1541,13 @@ func (x *Deadlock) GetMembers() []*CycleMember {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Deadlock) GetOmittedMemberCount() uint32 {
+	if x != nil {
+		return x.OmittedMemberCount
+	}
+	return 0
 }
 
 // CycleMember is one transaction of a cycle, and the row that it waited for.
@@ -1962,10 +1972,11 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\fholder_label\x18\x03 \x01(\tR\vholderLabel\"3\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x16\n" +
-	"\x06exists\x18\x02 \x01(\bR\x06exists\"f\n" +
+	"\x06exists\x18\x02 \x01(\bR\x06exists\"\x98\x01\n" +
 	"\bDeadlock\x12%\n" +
 	"\x0ecertificate_id\x18\x01 \x01(\tR\rcertificateId\x123\n" +
-	"\amembers\x18\x02 \x03(\v2\x19.edgechase.v1.CycleMemberR\amembers\"\x9c\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x19.edgechase.v1.CycleMemberR\amembers\x120\n" +
+	"\x14omitted_member_count\x18\x03 \x01(\rR\x12omittedMemberCount\"\x9c\x01\n" +
 	"\vCycleMember\x12\x15\n" +
 	"\x06txn_id\x18\x01 \x01(\tR\x05txnId\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1a\n" +

@@ -429,6 +429,7 @@ func (m *Deadlock) CloneVT() *Deadlock {
 	}
 	r := new(Deadlock)
 	r.CertificateId = m.CertificateId
+	r.OmittedMemberCount = m.OmittedMemberCount
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*CycleMember, len(rhs))
 		for k, v := range rhs {
@@ -1669,6 +1670,11 @@ func (m *Deadlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmittedMemberCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedMemberCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Members) > 0 {
 		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Members[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2461,6 +2467,9 @@ func (m *Deadlock) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OmittedMemberCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OmittedMemberCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5392,6 +5401,25 @@ func (m *Deadlock) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedMemberCount", wireType)
+			}
+			m.OmittedMemberCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedMemberCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8865,6 +8893,25 @@ func (m *Deadlock) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedMemberCount", wireType)
+			}
+			m.OmittedMemberCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedMemberCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

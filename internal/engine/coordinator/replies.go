@@ -93,17 +93,24 @@ func makeConflictEnding(reply *wire.LockReply, key []byte) ending {
 }
 
 func describeDeadlock(certificate *model.Certificate) *pb.Deadlock {
-	description := &pb.Deadlock{CertificateId: certificate.ID.String()}
+	// A message over model.MaxMessageBytes would end all transactions of the stream. It also has other replies.
+	const maxMemberBytes, maxMemberPrefixBytes = model.MaxMessageBytes - 1<<20, 3
+	description, byteCount := &pb.Deadlock{CertificateId: certificate.ID.String()}, 0
 	for index := range certificate.Edges {
 		edge := &certificate.Edges[index]
-		description.Members = append(description.Members, &pb.CycleMember{
+		member := &pb.CycleMember{
 			TxnId:     edge.Waiter.Txn.String(),
 			Label:     edge.Label,
 			Priority:  uint32(edge.Priority),
 			Shard:     uint32(edge.Shard),
 			Key:       []byte(edge.Key),
 			Exclusive: edge.WaitMode == model.Exclusive,
-		})
+		}
+		if byteCount += maxMemberPrefixBytes + member.SizeVT(); byteCount > maxMemberBytes {
+			description.OmittedMemberCount = uint32(len(certificate.Edges) - index)
+			break
+		}
+		description.Members = append(description.Members, member)
 	}
 	return description
 }

@@ -12,6 +12,8 @@ const (
 	// minFragmentBytes keeps the headers and the marker of each fragment below a twentieth of the link.
 	minFragmentBytes = 4 << 10
 	maxFragmentBytes = 128 << 10
+	// maxUnpacedBytes limits a fragment that is sent without credit.
+	maxUnpacedBytes = 16 << 20
 	// A fragment takes fragmentTime at the best rate that its link has shown. If it followed
 	// only the window, the jitter of a busy host would cut values into pieces that cost yet more CPU time.
 	fragmentTime = 500 * time.Microsecond
@@ -98,7 +100,7 @@ func (l *Link) FlushValues(route wire.Route) { l.fragmenter.flushTransfers(route
 func (f *fragmenter) flushTransfers(route wire.Route, isAppend bool) {
 	for index := 0; index < len(f.transfers); {
 		if pending := &f.transfers[index]; pending.route == route && pending.isAppend() == isAppend {
-			f.sendFragment(index, maxReassembledBytes)
+			f.sendFragment(index, maxUnpacedBytes)
 		} else {
 			index++
 		}
@@ -137,7 +139,7 @@ func (f *fragmenter) queueFragment() {
 	f.isQueued = true
 	f.link.queue.addContinuation(Work{Source: f, ByteCount: byteCount, Run: func() {
 		if f.link.isSilent { // Otherwise the queue of a failed node would take one timeout per window to drain.
-			byteCount = maxReassembledBytes
+			byteCount = maxUnpacedBytes
 		}
 		if f.isQueued = false; len(f.transfers) > 0 {
 			f.sendFragment(0, byteCount)

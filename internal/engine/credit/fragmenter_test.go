@@ -132,10 +132,24 @@ func TestReassemblyAcceptsAnyOrderAndDiscardsAnIncompleteMessage(t *testing.T) {
 	require.Empty(t, p.receiver.partialMessages)
 }
 
+func TestMessageOfAnySizeIsReassembled(t *testing.T) {
+	p := newLinkPair(t)
+	p.sendMessage(testRoute, Foreground, 'a', 3*model.MaxMessageBytes)
+	p.link.FlushAppends(testRoute)
+	p.runRoundTrips(1)
+	require.Equal(t, "a", string(p.delivered))
+}
+
+func TestFragmentDoesNotAllocateTheSizeThatItDeclares(t *testing.T) {
+	p, fragment := newLinkPair(t), wire.Fragment{MessageBytes: 1 << 60, Offset: 1 << 59, Data: []byte{0}}
+	require.NoError(t, p.receiver.Deliver(1, wire.Envelope{Kind: wire.KindFragment, Payload: codec.Marshal(&fragment)}, p.recordMessage))
+	require.Empty(t, p.delivered)
+}
+
 func TestFragmentOutsideItsMessageIsRefused(t *testing.T) {
 	p := newLinkPair(t)
 	for _, fragment := range []wire.Fragment{
-		{MessageBytes: -1}, {MessageBytes: maxReassembledBytes + 1}, {MessageBytes: 1, Offset: -1}, {MessageBytes: 1, Offset: 1, Data: []byte{0}},
+		{MessageBytes: -1}, {MessageBytes: 1, Offset: -1}, {MessageBytes: 1, Offset: 1, Data: []byte{0}},
 	} {
 		require.Error(t, p.receiver.Deliver(1, wire.Envelope{Kind: wire.KindFragment, Payload: codec.Marshal(&fragment)}, p.recordMessage))
 	}

@@ -2,6 +2,7 @@ package credit
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -9,12 +10,8 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-const (
-	// reassemblyTimeout without a fragment discards a message. Its link has then been reset, which repeats the request.
-	reassemblyTimeout = time.Minute
-	// maxReassembledBytes exceeds any message, and bounds the allocation for a malformed fragment.
-	maxReassembledBytes = 2 * model.MaxMessageBytes
-)
+// reassemblyTimeout without a fragment discards a message. Its link has then been reset, which repeats the request.
+const reassemblyTimeout = time.Minute
 
 type messageKey struct {
 	from       model.NodeID
@@ -22,10 +19,11 @@ type messageKey struct {
 	id         uint64
 }
 
-// partialMessage accepts fragments in any order, and more than once.
+// partialMessage accepts fragments in any order, and more than once. It allocates only for bytes that have arrived,
+// and so needs no size limit: the certificate of a cycle has none.
 type partialMessage struct {
-	payload       []byte
-	hasOffset     map[int]bool
+	dataByOffset  map[int][]byte
+	totalBytes    int
 	receivedBytes int
 	expiryTimer   *timers.Timer
 }
@@ -34,22 +32,26 @@ type partialMessage struct {
 func (s *Links) addFragment(from model.NodeID, sourceLoop uint8, fragment *wire.Fragment) ([]byte, error) {
 	key := messageKey{from, sourceLoop, fragment.MessageID}
 	partial, totalBytes := s.partialMessages[key], fragment.MessageBytes
-	if uint(totalBytes) > maxReassembledBytes || fragment.Offset < 0 || fragment.Offset > totalBytes-len(fragment.Data) ||
-		partial != nil && len(partial.payload) != totalBytes {
+	if totalBytes < 0 || fragment.Offset < 0 || fragment.Offset > totalBytes-len(fragment.Data) ||
+		partial != nil && partial.totalBytes != totalBytes {
 		return nil, fmt.Errorf("fragment of %d bytes at offset %d does not fit a message of %d bytes", len(fragment.Data), fragment.Offset, totalBytes)
 	}
 	if partial == nil {
-		partial = &partialMessage{payload: make([]byte, totalBytes), hasOffset: map[int]bool{}}
+		partial = &partialMessage{dataByOffset: map[int][]byte{}, totalBytes: totalBytes}
 		s.partialMessages[key] = partial
 	}
-	if !partial.hasOffset[fragment.Offset] {
-		partial.hasOffset[fragment.Offset] = true
-		partial.receivedBytes += copy(partial.payload[fragment.Offset:], fragment.Data)
+	if _, exists := partial.dataByOffset[fragment.Offset]; !exists {
+		partial.dataByOffset[fragment.Offset] = slices.Clone(fragment.Data)
+		partial.receivedBytes += len(fragment.Data)
 	}
 	if partial.expiryTimer.Stop(); partial.receivedBytes < totalBytes {
 		partial.expiryTimer = s.context.Schedule(reassemblyTimeout, func() { delete(s.partialMessages, key) })
 		return nil, nil
 	}
 	delete(s.partialMessages, key)
-	return partial.payload, nil
+	payload := make([]byte, totalBytes)
+	for offset, data := range partial.dataByOffset {
+		copy(payload[offset:], data)
+	}
+	return payload, nil
 }

@@ -29,7 +29,7 @@ type lockReplier struct {
 func (r *lockReplier) send(owner model.Owner, reply wire.LockReply) {
 	reply.Shard = r.env.shard
 	r.env.buffers.lockReply = reply
-	byteCount := 0
+	byteCount := len(reply.Certificate) // That of a long cycle needs fragments.
 	for _, value := range reply.Values {
 		byteCount += len(value.Data)
 	}

@@ -35,6 +35,8 @@ type proposer struct {
 	// unappliedEntries has those entries. With batch, they continue a stream in which appliedBytes precede them.
 	unappliedEntries [][]byte
 	appliedBytes     int
+	// progressTime is when the first of unappliedEntries became the first.
+	progressTime time.Duration
 }
 
 // propose buffers a command for this iteration's entry. body may be nil.
@@ -78,6 +80,9 @@ func (p *proposer) proposeBatch() {
 		p.batch = p.env.buffers.appendClockBound(p.batch, p.env.context.NextTimestamp())
 	}
 	if entry := p.takeBatch(); len(entry) > 0 && p.env.isCurrent {
+		if len(p.unappliedEntries) == 0 {
+			p.progressTime = p.env.context.Now()
+		}
 		p.unappliedBytes += len(entry)
 		p.unappliedEntries = append(p.unappliedEntries, entry)
 		p.group.Propose(entry)
@@ -103,7 +108,13 @@ func (p *proposer) finishEntry(entry []byte) {
 	p.unappliedBytes -= len(entry)
 	p.appliedBytes += len(entry)
 	p.unappliedEntries = slices.Delete(p.unappliedEntries, 0, 1)
+	p.progressTime = p.env.context.Now()
 	p.env.markDirty()
+}
+
+// isStalled reports whether no proposed entry has been applied for so long that calls to a silent shard would have failed.
+func (p *proposer) isStalled() bool {
+	return len(p.unappliedEntries) > 0 && p.env.context.Now()-p.progressTime > p.env.cluster.Timers.Unavailable
 }
 
 // getNextOffset returns the position of the next command in the stream of all entries.

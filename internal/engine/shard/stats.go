@@ -28,6 +28,8 @@ type Stats struct {
 	PreparedTransactions uint64        `json:"prepared_transactions"`
 	// SnapshotViews counts each open snapshot once per replica.
 	SnapshotViews uint64 `json:"snapshot_views"`
+	// StalledShards counts the leaders that have pending entries, and have committed none for timers.unavailable.
+	StalledShards uint64 `json:"stalled_shards"`
 	// RestoringShards counts the leaders whose restore is incomplete.
 	RestoringShards uint64 `json:"restoring_shards"`
 	// RestoringReplicas also counts the followers.
@@ -48,6 +50,7 @@ func (s *Stats) Add(other *Stats) {
 	s.OldestFence = max(s.OldestFence, other.OldestFence)
 	s.PreparedTransactions += other.PreparedTransactions
 	s.SnapshotViews += other.SnapshotViews
+	s.StalledShards += other.StalledShards
 	s.RestoringShards += other.RestoringShards
 	s.RestoringReplicas += other.RestoringReplicas
 }
@@ -68,6 +71,9 @@ func (s *Set) GetStats() Stats {
 	for t := range s.listTables {
 		if t.restores.isIncomplete() {
 			stats.RestoringShards++
+		}
+		if t.proposer.isStalled() {
+			stats.StalledShards++
 		}
 		stats.Waiters += uint64(t.detector.GetWaitCount())
 		stats.PreparedTransactions += uint64(t.replica.state.prepared.Len())

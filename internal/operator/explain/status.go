@@ -103,6 +103,10 @@ func (s *Status) addNode(listed *config.Node, result *nodeResult[admin.NodeRepor
 	} else if summary.State != stateHealthy {
 		s.Problems = append(s.Problems, fmt.Sprintf("node %d: %s%s", result.node, summary.State, describeSlowness(node.Stats.Health)))
 	}
+	if node.Stats.StalledShards > 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf(
+			"node %d: %d of the shards that it leads have committed none of their pending entries for timers.unavailable", result.node, node.Stats.StalledShards))
+	}
 	if node.Replication.CriticalReplicas > 0 {
 		s.CriticalNodes = append(s.CriticalNodes, result.node)
 	}

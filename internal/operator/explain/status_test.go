@@ -24,6 +24,7 @@ type fakeNode struct {
 	servingShards [][]model.ShardID
 	replicas      []replication.ReplicaStatus
 	delayed       []admission.DelayedClass
+	stalledCount  uint64
 	queryCount    atomic.Int32
 }
 
@@ -34,6 +35,7 @@ func getFakeStatus(t *testing.T, shardCount int, nodes ...*fakeNode) *explain.St
 			reply := admin.NodeReport{Replicas: node.replicas}
 			reply.Status.ServingShards = node.servingShards[min(int(node.queryCount.Add(1)), len(node.servingShards))-1]
 			reply.Status.Stats.Admission.DelayedClasses = node.delayed
+			reply.Status.Stats.StalledShards = node.stalledCount
 			assert.NoError(t, json.NewEncoder(writer).Encode(reply))
 		}))
 		defer server.Close()
@@ -42,6 +44,11 @@ func getFakeStatus(t *testing.T, shardCount int, nodes ...*fakeNode) *explain.St
 	client, err := admin.NewClient(cluster)
 	require.NoError(t, err)
 	return explain.GetStatus(t.Context(), client)
+}
+
+func TestLeaderThatCannotCommitIsAProblem(t *testing.T) {
+	status := getFakeStatus(t, 1, &fakeNode{servingShards: [][]model.ShardID{{0}}, stalledCount: 1})
+	require.Contains(t, status.Problems, "node 1: 1 of the shards that it leads have committed none of their pending entries for timers.unavailable")
 }
 
 func TestShardIsUnavailableOnlyIfNoQueryFindsLeader(t *testing.T) {
