@@ -17,7 +17,9 @@ type deferral uint8
 const (
 	deferralNone deferral = iota
 	deferralQueued
-	// deferralResumed is final, so no call reads more than twice.
+	// deferralRepeated reads again what the valueBudget has discarded. The reply can still find no space.
+	deferralRepeated
+	// deferralResumed is final, so no call reads more than three times.
 	deferralResumed
 )
 
@@ -59,7 +61,7 @@ func (s *Session) ResumeReads() bool {
 		}
 		byteCount += read.byteCount
 		r.resumed = append(r.resumed, read)
-		read.txn.call.endDeferral()
+		read.txn.call.endDeferral(deferralResumed)
 		s.coordinator.locks.requestNextKeys(read.txn)
 	}
 	return len(r.queued) > 0
@@ -67,13 +69,15 @@ func (s *Session) ResumeReads() bool {
 
 // shouldDefer reports whether the fully granted call must not be answered yet.
 func (r *deferredReads) shouldDefer(call *lockCall) bool {
-	return call.valueBytes > maxUndeferredBytes && call.deferral == deferralNone && r.isCongested != nil && r.isCongested()
+	return call.hasLargeValues() && call.deferral != deferralResumed && r.isCongested != nil && r.isCongested()
 }
 
 // deferCall discards the values of the fully granted call of txn, which stays pending without a request.
-func (r *deferredReads) deferCall(txn *transaction) {
+func (d *lockDriver) deferCall(txn *transaction) deferredRead {
 	call := &txn.call
-	r.queued = append(r.queued, deferredRead{txn, txn.requests.lockCount, int(call.valueBytes)})
-	call.discardValues()
+	read := deferredRead{txn, txn.requests.lockCount, int(call.valueBytes)}
+	call.rewindKeys()
+	d.txns.values.setCharge(call, valueCharge{storedBytes: call.countStoredBytes()})
 	txn.limits.clearExpiry() // The caller's limit applies to waiting for locks.
+	return read
 }

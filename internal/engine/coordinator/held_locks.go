@@ -78,7 +78,9 @@ func (h *heldLocks) addGrant(call *lockCall, grant shardGrant) (isContended bool
 	keys := call.keys[call.grantedCount:][:grant.keyCount]
 	h.addParticipant(keys[0].shard, grant.token, grant.epoch)
 	for _, key := range keys {
-		h.grants.appendGrant(loggedGrant{call.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency})
+		if !key.isLogged {
+			h.grants.appendGrant(loggedGrant{call.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency})
+		}
 	}
 	if isContended = grant.hasQueue || grant.dependency > 0 && !h.hasDependency; isContended {
 		h.findParticipant(keys[0].shard).isContended = true

@@ -36,6 +36,12 @@ type lockCall struct {
 	noWait       bool
 	deferral     deferral
 
+	// The values of the first pinnedCount keys are the input of steps that have run. They have pinnedBytes, and are never discarded.
+	pinnedCount, pinnedBytes int32
+	// hasDiscardedValues means that values has only the pinned ones, although valueBytes counts all.
+	hasDiscardedValues bool
+	charge             valueCharge
+
 	// inlineKeys and inlineKeyBytes back the keys of a short call.
 	inlineKeys     [1]callKey
 	inlineKeyBytes [24]byte
@@ -76,6 +82,8 @@ type callKey struct {
 	callerIndex int32
 	shard       model.ShardID
 	mode        model.Mode
+	// isLogged means that the grantLog already has the lock.
+	isLogged bool
 }
 
 func (l *lockCall) getKey(key callKey) []byte { return l.keyBytes[key.start:key.end] }
@@ -107,7 +115,7 @@ func (l *lockCall) allocateValues() { l.values = make([]model.Value, l.targetCou
 func (l *lockCall) addKey(key []byte, shard model.ShardID, mode model.Mode) {
 	start := len(l.keyBytes)
 	l.keyBytes = append(l.keyBytes, key...)
-	l.keys = append(l.keys, callKey{int32(start), int32(len(l.keyBytes)), int32(len(l.keys)), shard, mode})
+	l.keys = append(l.keys, callKey{start: int32(start), end: int32(len(l.keyBytes)), callerIndex: int32(len(l.keys)), shard: shard, mode: mode})
 }
 
 func (l *lockCall) sortKeys() {
@@ -144,7 +152,7 @@ func (l *lockCall) markGranted(keyCount int32, isContended, isResumed bool) {
 func (l *lockCall) storeValues(keys []callKey, values []model.Value) (byteCount int32) {
 	for index, value := range values {
 		byteCount += int32(len(value.Data))
-		if l.values != nil {
+		if l.values != nil && !l.hasDiscardedValues {
 			l.values[keys[index].callerIndex] = model.Value{Data: slices.Clone(value.Data), Exists: value.Exists}
 		}
 	}
@@ -152,14 +160,37 @@ func (l *lockCall) storeValues(keys []callKey, values []model.Value) (byteCount 
 	return byteCount
 }
 
-// discardValues returns a fully granted call to its first key, in deferralQueued.
-func (l *lockCall) discardValues() {
-	clear(l.values)
-	l.deferral, l.delivery = deferralQueued, deliveryUnsent
-	l.grantedCount, l.valueBytes = 0, 0
+func (l *lockCall) countStoredBytes() int32 {
+	if l.values == nil || l.hasDiscardedValues {
+		return l.pinnedBytes
+	}
+	return l.valueBytes
 }
 
-func (l *lockCall) endDeferral() { l.deferral = deferralResumed }
+func (l *lockCall) hasLargeValues() bool { return l.valueBytes-l.pinnedBytes > maxUndeferredBytes }
+
+// pinValues requires that keys is in the caller's order.
+func (l *lockCall) pinValues() { l.pinnedCount, l.pinnedBytes = l.grantedCount, l.valueBytes }
+
+// discardValues also makes storeValues discard those of later grants, until rewindKeys.
+func (l *lockCall) discardValues() {
+	if !l.hasDiscardedValues {
+		clear(l.values[l.pinnedCount:])
+		l.hasDiscardedValues = true
+	}
+}
+
+// rewindKeys returns a fully granted call to its first key without a pinned value, in deferralQueued.
+func (l *lockCall) rewindKeys() {
+	l.discardValues()
+	for index := range l.keys {
+		l.keys[index].isLogged = true
+	}
+	l.deferral, l.delivery, l.hasDiscardedValues, l.queuedAt = deferralQueued, deliveryUnsent, false, 0
+	l.grantedCount, l.valueBytes = l.pinnedCount, l.pinnedBytes
+}
+
+func (l *lockCall) endDeferral(next deferral) { l.deferral = next }
 
 // targetFirstKeys makes the next step run once keyCount keys are held.
 func (l *lockCall) targetFirstKeys(keyCount int32) { l.targetCount = keyCount }
@@ -172,8 +203,13 @@ func (l *lockCall) startRound(round *tryRound, endIndex int32) {
 	l.triedCount = max(l.triedCount, endIndex)
 }
 
-// subtractValueBytes reverses the count of storeValues for a grant that the call does not keep.
-func (l *lockCall) subtractValueBytes(byteCount int32) { l.valueBytes -= byteCount }
+// removeValues reverses storeValues for a grant that the call does not keep.
+func (l *lockCall) removeValues(keys []callKey, byteCount int32) {
+	for _, key := range keys {
+		l.values[key.callerIndex] = model.Value{}
+	}
+	l.valueBytes -= byteCount
+}
 
 func (l *lockCall) recordRoundResult(hasConflict bool) {
 	if l.isNextKeyBlocked = hasConflict; hasConflict {

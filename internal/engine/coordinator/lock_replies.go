@@ -162,15 +162,15 @@ func (d *lockDriver) continueCall(txn *transaction, values []model.Value) {
 	case l.valueBytes > model.MaxReadBytes:
 		d.txns.fail(txn, makeReadLimitEnding())
 	case l.grantedCount < l.targetCount:
+		d.txns.values.limitStoredValues(l)
 		d.requestNextKeys(txn)
+	case d.deferValues(txn):
 	case txn.pipeline.isPending():
 		d.pipelines.continueCall(txn, values)
-	case txn.client.session.reads.shouldDefer(l):
-		txn.client.session.reads.deferCall(txn)
 	default:
 		txn.becomeIdle()
 		txn.limits.startIdlePeriod(d.context.Now())
-		l.values = nil
+		d.txns.releaseValues(txn)
 		txn.client.session.sendRows(txn, values)
 	}
 }

@@ -148,6 +148,7 @@ func (d *lockDriver) handleTryReply(reply *wire.LockReply) {
 func (d *lockDriver) continueRound(txn *transaction) {
 	round := txn.call.round
 	if round.pendingCount > 0 {
+		d.txns.values.limitStoredValues(&txn.call)
 		return
 	}
 	txn.requests.countRound()
@@ -168,7 +169,7 @@ func (d *lockDriver) keepLeadingGrants(txn *transaction) {
 	for index := range l.round.tries {
 		try := &l.round.tries[index]
 		if hasConflict || try.grant.keyCount == 0 {
-			l.subtractValueBytes(try.valueBytes)
+			l.removeValues(try.keys, try.valueBytes)
 		}
 		switch {
 		case try.grant.keyCount > 0 && !hasConflict:

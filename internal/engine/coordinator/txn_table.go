@@ -34,6 +34,7 @@ type txnTable struct {
 	programs        programPool
 	failureLookups  failureLookupDriver
 	replaced        replacedTxns
+	values          valueBudget
 }
 
 func (t *txnTable) nextSerial() wire.Serial {
@@ -154,5 +155,6 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 		txn.client.session.sendEnding(txn, end)
 	}
 	txn.pipeline.release(&t.programs)
+	t.releaseValues(txn)
 	txn.ticket.Close(isServed(end.outcome))
 }
