@@ -7,8 +7,10 @@ A killed node also ended holders and waiters.
 
 **Fix.** It moves them to system records instead. A message about a transaction that may have such a record waits for one read. Unlogged intents stay in memory, so they need no floor.
 
+**Failed attempt.** At first only requests waited for the read. With a set of four entries, the simulator showed probes that overtook their lock request, and so cycles that lasted over 2 s. All messages of the transaction now wait.
+
 **Rejected.** Replicating the live transactions as exceptions. That cannot cover a shard which the transaction has yet to reach.
 
 **Cost.** About 30 bytes of disk for each revocation, for 24 to 48 hours. One read on each shard for a transaction that is over two minutes old. New commands in checkpoints.
 
-**Tests.** `TestOldHolderReclaimsAfterUnrelatedRevocationsWereDropped`, `TestArchivedRestrictionsStillBindClaims`, `TestOpeningAndRequestsWaitForAClaimThatReadsTheArchive`.
+**Tests.** `TestOldHolderReclaimsAfterUnrelatedRevocationsWereDropped`, `TestArchivedRestrictionsStillBindClaims`, `TestReleaseDoesNotOvertakeALockRequestThatReadsTheArchive`, `TestOpeningAndRequestsWaitForAClaimThatReadsTheArchive`.

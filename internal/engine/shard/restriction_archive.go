@@ -22,6 +22,8 @@ type restrictionArchive struct {
 	rows   storage.Rows
 	prefix byte
 	loads  map[model.TxnID]*restrictionLoad
+	// blockingLoads has the load for which a message of each transaction waits.
+	blockingLoads map[model.TxnID]*restrictionLoad
 }
 
 // restrictionLoad is a pending read of one transaction's records.
@@ -30,10 +32,14 @@ type restrictionLoad struct {
 	loaded    restriction
 	err       error
 	callbacks []func()
+	// blockedTxns has the keys of this load in blockingLoads.
+	blockedTxns []model.TxnID
 }
 
 func makeRestrictionArchive(rows storage.Rows, prefix byte) restrictionArchive {
-	return restrictionArchive{rows: rows, prefix: prefix, loads: map[model.TxnID]*restrictionLoad{}}
+	return restrictionArchive{
+		rows: rows, prefix: prefix, loads: map[model.TxnID]*restrictionLoad{}, blockingLoads: map[model.TxnID]*restrictionLoad{},
+	}
 }
 
 func (r *restriction) makeRecord() stored.Restriction {
@@ -100,6 +106,7 @@ func (s *restrictionSet) loadRestriction(id model.TxnID, done func()) {
 	}
 	load := &restrictionLoad{scanCount: len(segments), callbacks: []func(){done}}
 	a.loads[id] = load
+	a.blockTxn(id, load)
 	for _, segment := range segments {
 		start := a.makeKeyPrefix(segment, id)
 		end := append(a.makeKeyPrefix(segment, id), math.MaxUint8) // A stored.Restriction starts with a short length.
@@ -117,7 +124,16 @@ func (s *restrictionSet) loadRestriction(id model.TxnID, done func()) {
 	}
 }
 
+func (a *restrictionArchive) blockTxn(id model.TxnID, load *restrictionLoad) {
+	if a.blockingLoads[id] == nil {
+		a.blockingLoads[id], load.blockedTxns = load, append(load.blockedTxns, id)
+	}
+}
+
 func (s *restrictionSet) finishLoad(id model.TxnID, load *restrictionLoad) {
+	for _, blocked := range load.blockedTxns {
+		delete(s.archive.blockingLoads, blocked)
+	}
 	if load.err != nil {
 		delete(s.archive.loads, id)
 		return
@@ -129,20 +145,4 @@ func (s *restrictionSet) finishLoad(id model.TxnID, load *restrictionLoad) {
 	for _, done := range load.callbacks {
 		done()
 	}
-}
-
-// deferUntilLoaded reports whether set must first read the records of txn. If so, it delivers a copy of message afterwards.
-func (r *replica) deferUntilLoaded(set *restrictionSet, txn model.TxnID, message deferredMessage) (isDeferred bool) {
-	if set.isLoaded(txn) {
-		return false
-	}
-	deferred := []deferredMessage{makeDeferredMessage(message.from, message.envelope)}
-	set.loadRestriction(txn, func() { r.deliverDeferred(deferred) })
-	return true
-}
-
-// deferIfAbsent loads the restrictions of a transaction that t lacks. This also keeps message behind a claim that waits for them.
-func (t *table) deferIfAbsent(txn model.TxnID, message deferredMessage) (isDeferred bool) {
-	restrictions := &t.replica.state.restrictions
-	return !restrictions.isLoaded(txn) && t.txns.find(txn) == nil && t.replica.deferUntilLoaded(restrictions, txn, message)
 }

@@ -219,3 +219,27 @@ func TestRestrictionThatChangesDuringItsLoadStaysInMemory(t *testing.T) {
 	require.True(t, set.isLoaded(id))
 	require.True(t, set.mayBeRevoked(id))
 }
+
+func TestReleaseDoesNotOvertakeALockRequestThatReadsTheArchive(t *testing.T) {
+	h := newProtocolHarness(t)
+	request, rows := h.makeFirstRequest(), &delayedRows{Rows: h.replica.rows}
+	h.addDroppableRevocations()
+	h.archiveRestrictions()
+	h.replica.state.restrictions.archive.rows = rows
+	h.requireReplies(request)
+	h.requireReplies(&wire.Release{Serial: h.nextSerial(), Txn: request.Wait.Txn, Outcome: model.OutcomeRolledBack})
+	rows.finishScans()
+	sent := h.takeSent()
+	require.Len(t, sent, 1)
+	require.Equal(t, wire.KindLockReply, sent[0].Kind)
+	h.requireNoState()
+}
+
+func TestFullSetKeepsTheRecentRestrictionOfAnOldTransaction(t *testing.T) {
+	set, old := newReplicatedState(openMemoryRows()).restrictions, model.TxnID{Sequence: 1}
+	for sequence := range uint64(maxRestrictionCount + 1) {
+		set.add(old, restriction{owner: resumedOwner})
+		set.add(model.TxnID{Sequence: sequence + 2}, restriction{isRevoked: true})
+		require.True(t, set.isReplaced(old, model.Owner{}))
+	}
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	restrictionRetention = 2 * time.Minute
 	// maxCallTimeError bounds how far a client's estimate of the cluster's clock is ahead.
 	maxCallTimeError = time.Minute
-	// At maxRestrictionCount, the older half is archived.
+	// At maxRestrictionCount, the half that has been unchanged for longest is archived.
 	maxRestrictionCount = 1 << 16
 )
 
@@ -38,6 +39,8 @@ type restriction struct {
 	isLoaded bool
 	// changedBy is the time of this replica's first checkpoint after the last change, or 0 until then.
 	changedBy model.Timestamp
+	// changeNumber orders the entries by their last change or load.
+	changeNumber uint64
 }
 
 // merge adds the later restriction added to r.
@@ -64,8 +67,9 @@ func (r *restriction) hasUnloggedIntent() bool { return r.hasIntent && !r.isRevo
 //
 // byTxn has the recent restrictions, and archive the others. Unless isLoaded holds for a transaction, the set assumes its revocation.
 type restrictionSet struct {
-	byTxn   flatmap.TxnMap[model.TxnID, restriction]
-	archive restrictionArchive
+	byTxn       flatmap.TxnMap[model.TxnID, restriction]
+	archive     restrictionArchive
+	changeCount uint64
 	// prepared is replicatedState.prepared. Those restrictions stay in memory, because an opening needs their current owner.
 	prepared *commandBodies
 	// floor is the highest TxnID.Sequence whose restriction may have been deleted. Each replica advances its own.
@@ -92,11 +96,22 @@ func (s *restrictionSet) applyOwnerCommand(kind stored.Kind, id model.TxnID, bod
 
 func (s *restrictionSet) setRestriction(id model.TxnID, entry restriction) {
 	if s.byTxn.Len() >= maxRestrictionCount {
-		for _, older := range collectSortedIDs(s.byTxn.Keys)[:maxRestrictionCount/2] {
-			s.archiveRestriction(older)
-		}
+		s.archiveOlderHalf()
 	}
+	s.changeCount++
+	entry.changeNumber = s.changeCount
 	s.byTxn.Set(id, entry)
+}
+
+// archiveOlderHalf leaves the entries that a claim in progress has loaded, and the highest IDs; see maxFutureRefusals.
+func (s *restrictionSet) archiveOlderHalf() {
+	ids := collectSortedIDs(s.byTxn.Keys)[:s.byTxn.Len()-maxFutureRefusals]
+	slices.SortFunc(ids, func(left, right model.TxnID) int {
+		return cmp.Compare(s.byTxn.Get(left).changeNumber, s.byTxn.Get(right).changeNumber)
+	})
+	for _, id := range ids[:maxRestrictionCount/2] {
+		s.archiveRestriction(id)
+	}
 }
 
 // archiveRestriction keeps an entry that is being loaded, because that read would miss its record.

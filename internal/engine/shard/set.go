@@ -112,6 +112,7 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.Claim), r.receiveClaim)
 	case r != nil && r.opening != nil:
 		r.opening.deferMessage(from, envelope)
+	case r != nil && r.table != nil && r.deferBehindLoad(deferredMessage{from, envelope}):
 	case r != nil && r.isServing():
 		return r.table.deliver(from, envelope)
 	case r == nil || !r.deliverUnpin(envelope):

@@ -80,6 +80,12 @@ func (a *attempt) isEndedByLookup() bool {
 	return a.isLookedUpByOperator && a.Outcome == model.OutcomeLockLost
 }
 
+// isEndedByFailedCancel reports whether a resume has overtaken an operator's cancel, which has released locks but not succeeded.
+func (a *attempt) isEndedByFailedCancel() bool {
+	return a.operatorCancelCount > 0 && a.resume.GetGeneration() > 0 && a.Outcome == model.OutcomeLockLost &&
+		!slices.ContainsFunc(a.operatorReports, func(report operatorReport) bool { return report.outcome == model.OutcomeCanceled })
+}
+
 // makeHistoryRecord reports an operator's lookup, which a history cannot express, as the client's cancel.
 func (a *attempt) makeHistoryRecord() history.Attempt {
 	record := a.Attempt
