@@ -15,8 +15,11 @@ func (d *resumeDriver) failUnlessCanceled(txn *transaction, failedShard model.Sh
 		d.txns.failResume(txn, failure)
 		return
 	}
+	isClaimSent := !slices.Contains(r.pendingShards, r.callPrimary)
 	r.failure, r.pendingShards = failure, []model.ShardID{txn.held.participants[0].shard}
-	d.sendCancelQuery(txn)
+	if !isClaimSent { // Otherwise its reply suffices, and follows a cancel that is not yet applied.
+		d.sendCancelQuery(txn)
+	}
 }
 
 func (d *resumeDriver) sendCancelQuery(txn *transaction) {
