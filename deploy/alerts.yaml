@@ -24,7 +24,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} shards have an unresponsive or lagging replica."
+          summary: "{{ $value }} shards have too few replicas, or one that lags or is not usable. Run 'edgechase status'."
       - alert: EdgechaseRecoveryStuck
         expr: edgechase_raft_recovering_replicas > 0
         for: 10m

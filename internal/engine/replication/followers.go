@@ -14,6 +14,8 @@ import (
 const (
 	// maxResponseTicks is the silence after which a follower is unfit for a handover or a promotion.
 	maxResponseTicks = 3
+	// maxLagDuration is the time without being caught up after which a voter is not usable.
+	maxLagDuration = time.Second
 	// The target of a failed transfer is ineligible for a time that doubles with each failure. An attempt closes the shard for a second.
 	minTransferBackoffTicks, maxTransferBackoffTicks = 20, 640
 )
@@ -32,6 +34,8 @@ type follower struct {
 	nextResponseTick     int // the first tick in which the library sees another heartbeat response
 	nextRepairTick       int
 	isCaughtUp           bool
+	wasCaughtUp          bool // at any tick of this term
+	laggingTicks         int  // consecutive ticks for which it was not caught up
 	isBehindLog          bool // it needs an entry that the leader no longer has
 	// needsEntriesAfterSnapshot lasts from the end of a snapshot until the follower has caught up, or is left behind.
 	needsEntriesAfterSnapshot bool
@@ -91,11 +95,19 @@ func (s *followerSet) selectNodes(nodes []model.NodeID, isSelected func(*followe
 	return selected
 }
 
-// findAbsentVoter returns the first voter that has been silent for more than maxResponseTicks, or 0.
+// findAbsentVoter returns a voter that is silent, or else one that lags, or else a damaged one, or 0.
+// While entries commit, at most one voter of three or four is silent or lags.
 func (s *followerSet) findAbsentVoter() model.NodeID {
-	for _, node := range s.log.membership.Voters {
-		if node != s.env.self && s.get(node).unresponsiveTicks > maxResponseTicks {
-			return node
+	maxLaggingTicks := max(int(maxLagDuration/s.env.cluster.Timers.Heartbeat), maxResponseTicks)
+	for _, isAbsent := range []func(*follower) bool{
+		func(f *follower) bool { return f.unresponsiveTicks > maxResponseTicks },
+		func(f *follower) bool {
+			return f.laggingTicks > maxLaggingTicks || !f.wasCaughtUp && f.laggingTicks > maxResponseTicks
+		},
+		func(f *follower) bool { return f.damage != storage.DamageNone },
+	} {
+		if nodes := s.selectNodes(s.log.membership.Voters, isAbsent); nodes != nil {
+			return nodes[0]
 		}
 	}
 	return 0
@@ -147,6 +159,9 @@ func (s *followerSet) runTick() {
 		f.isBehindLog = f.isBehindLog && matchIndex < s.log.memory.base.Index
 		f.ineligibleTicks = max(f.ineligibleTicks-1, 0)
 		f.isCaughtUp = f.isResponsive() && matchIndex >= s.previousCommitIndex
+		if f.laggingTicks++; f.isCaughtUp {
+			f.wasCaughtUp, f.laggingTicks = true, 0
+		}
 		if f.isCaughtUp || f.health == health.Avoided || f.unresponsiveTicks > snapshotTimeoutTicks {
 			f.needsEntriesAfterSnapshot = false
 		}

@@ -225,7 +225,7 @@ func TestReplicasAreCriticalWhileAnotherVoterIsDown(t *testing.T) {
 	c.runFor(1500 * time.Millisecond)
 	for _, id := range []model.NodeID{2, 3} { // the leader and a follower
 		require.EqualError(t, checkStop(id), "stopping this node stops 1 shards (first: shard 0), "+
-			"and after a crash they stay stopped until nodes [1] run")
+			"and after a crash they stay stopped until nodes [1] run with usable replicas")
 	}
 	require.NoError(t, checkStop(4))
 	c.waitUntilReplaced(1)

@@ -54,8 +54,18 @@ type ReplicaStatus struct {
 	ConflictingNodes []model.NodeID `json:"conflicting_nodes,omitempty"`
 	// IsCritical means that stopping this replica stops its shard.
 	IsCritical bool `json:"critical"`
-	// AbsentVoter is a voter that does not answer the leader, or 0.
+	// AbsentVoter is a voter that the leader finds silent, lagging for maxLagDuration, or damaged; or 0.
 	AbsentVoter model.NodeID `json:"absent_voter,omitempty"`
+	// IsAbsent means that this replica is AbsentVoter.
+	IsAbsent bool `json:"absent"`
+	// IsDiskBlocked means that the node's disk is stalled. The admin server also sets it for a full disk.
+	IsDiskBlocked bool `json:"disk_blocked"`
+}
+
+// IsUsable reports whether the shard can rely on this replica when another stops. It is the definition for all
+// of the operator's checks. One that also has the leader's status must exclude its AbsentVoter, which may not hear the leader.
+func (s *ReplicaStatus) IsUsable() bool {
+	return !s.IsRecovering && !s.IsDamaged && !s.IsDataLost && !s.IsAbsent && !s.IsDiskBlocked
 }
 
 // GetReplicaStatuses returns the status of each replica, in shard order.
@@ -78,6 +88,7 @@ func buildStatus(r *replica) ReplicaStatus {
 		AppliedIndex: r.log.applied.Index, CheckpointIndex: r.checkpointer.durable.Index,
 		IsRecovering: isRecovering(r), IsDamaged: isDamaged(r), IsDataLost: isDataLost(r), ConflictingNodes: listConflictingNodes(r),
 		IsVoter: slices.Contains(r.log.state.newestMembership.Voters, r.env.self), IsCritical: isCritical(r), AbsentVoter: r.peers.absentVoter,
+		IsAbsent: r.peers.absentVoter == r.env.self && r.election.leader != 0, IsDiskBlocked: r.env.syncs.isStalled(),
 	}
 	if leader := r.driver.leadership; leader != nil {
 		followers := &leader.followers

@@ -8,11 +8,25 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// isCritical reports whether the replica's shard has a leader, and would have no responsive quorum without the replica.
+// isCritical reports whether the replica's shard has a leader, and would have no quorum of usable voters without the replica.
 func isCritical(r *replica) bool {
 	voters := r.log.membership.Voters
 	isRemaining := func(node model.NodeID) bool { return node != r.env.self && node != r.peers.absentVoter }
 	return r.election.leader != 0 && slices.Contains(voters, r.env.self) && !hasQuorum(voters, isRemaining)
+}
+
+// JudgeStop updates IsCritical and AbsentVoter of the replica on self, given all nodes whose replicas are usable. The replica
+// itself learns of a failure only from a leader. A shard that has neither a leader nor a quorum cannot be stopped any further.
+func (s *ReplicaStatus) JudgeStop(self model.NodeID, usableNodes []model.NodeID) {
+	isUsable := func(node model.NodeID) bool { return slices.Contains(usableNodes, node) }
+	mayServe := s.Leader != 0 || hasQuorum(s.Voters, isUsable)
+	if !mayServe || !slices.Contains(s.Voters, self) || hasQuorum(s.Voters, func(node model.NodeID) bool { return node != self && isUsable(node) }) {
+		return
+	}
+	s.IsCritical = true
+	if index := slices.IndexFunc(s.Voters, func(node model.NodeID) bool { return node != self && !isUsable(node) }); index >= 0 {
+		s.AbsentVoter = s.Voters[index]
+	}
 }
 
 // CheckStop returns an error if stopping the node with these replicas would stop a shard.
@@ -30,7 +44,7 @@ func CheckStop(replicas []ReplicaStatus) error {
 	message := fmt.Sprintf("stopping this node stops %d shards (first: shard %d)", len(shards), slices.Min(shards))
 	slices.Sort(absentVoters)
 	if nodes := removeNode(slices.Compact(absentVoters), 0); len(nodes) > 0 {
-		message += fmt.Sprintf(", and after a crash they stay stopped until nodes %v run", nodes)
+		message += fmt.Sprintf(", and after a crash they stay stopped until nodes %v run with usable replicas", nodes)
 	}
 	return errors.New(message)
 }

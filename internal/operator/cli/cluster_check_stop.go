@@ -13,7 +13,7 @@ func newCheckStopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check-stop --config FILE --node ID",
 		Short: "Exit with status 1 if stopping or restarting a node would stop shards",
-		Long: `Asks the node whether each of its shards keeps a responsive majority without it. Unlike "cluster wait",
+		Long: `Checks that each shard of the node keeps a majority of usable replicas without it. Unlike "cluster wait",
 it answers at once, and also while other nodes are down.`,
 	}
 	value := command.Flags().Uint("node", 0, "`ID` of the node")

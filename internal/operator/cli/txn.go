@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/operator/explain"
 	"github.com/edgechase/edgechase/internal/server/admin"
@@ -24,7 +23,7 @@ func newTxnShowCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	bindReport(command, func(client *admin.Client, arguments []string) (commandReport, error) {
-		id, err := parseOpenTxnID(arguments[0], client.GetCluster())
+		id, err := parseOpenTxnID(arguments[0])
 		if err != nil {
 			return nil, err
 		}
@@ -40,7 +39,7 @@ func newTxnCancelCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	bindAdminClient(command, func(client *admin.Client, arguments []string) error {
-		id, err := parseOpenTxnID(arguments[0], client.GetCluster())
+		id, err := parseOpenTxnID(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -60,14 +59,9 @@ func newTxnCancelCommand() *cobra.Command {
 	return command
 }
 
-// parseOpenTxnID parses the ID of a transaction whose coordinator is a node of cluster.
-func parseOpenTxnID(text string, cluster *config.Cluster) (id model.TxnID, err error) {
+func parseOpenTxnID(text string) (id model.TxnID, err error) {
 	if err := id.UnmarshalText([]byte(text)); err != nil {
 		return id, usageError{err}
-	}
-	node, _ := model.SplitCoordinatorID(id.Coordinator)
-	if _, isFound := cluster.FindNode(node); !isFound {
-		return id, usageError{fmt.Errorf("transaction %s belongs to node %d, which is not in the configuration", id, node)}
 	}
 	return id, nil
 }

@@ -153,18 +153,18 @@ func TestWaitCommands(t *testing.T) {
 		require.ErrorIs(t, members[0].Commit(t.Context()), client.ErrCanceled)
 		require.Contains(t, f.RunCommand(t, 1, "txn", "cancel", rootID).Stderr, "is not open")
 		require.Contains(t, f.RunCommand(t, 1, "txn", "show", rootID).Stderr, "is not open")
+		require.Contains(t, f.RunCommand(t, 1, "txn", "cancel", "009000000000000000000001").Stderr, "is not open")
 	})
 
 	t.Run("bad usage", func(t *testing.T) {
 		for arguments, expected := range map[string]string{
-			"txn show 17":                         "24 hexadecimal digits",
-			"txn cancel 009000000000000000000001": "node 9, which is not in the configuration",
-			"deadlocks show":                      "expected either ID",
-			"deadlocks show 17":                   "neither a certificate ID",
-			"deadlocks list --since yesterday":    "RFC 3339",
-			"deadlocks show --label=":             "the value is empty",
-			"deadlocks list --limit -1":           "--limit",
-			"locks top --limit 0":                 "--limit is 0",
+			"txn show 17":                      "24 hexadecimal digits",
+			"deadlocks show":                   "expected either ID",
+			"deadlocks show 17":                "neither a certificate ID",
+			"deadlocks list --since yesterday": "RFC 3339",
+			"deadlocks show --label=":          "the value is empty",
+			"deadlocks list --limit -1":        "--limit",
+			"locks top --limit 0":              "--limit is 0",
 		} {
 			require.Contains(t, f.RunCommand(t, 2, strings.Fields(arguments)...).Stderr, expected)
 		}

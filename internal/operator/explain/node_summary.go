@@ -51,7 +51,7 @@ func (n NodeSummary) FormatCounts() []any {
 
 func getNodeState(node *admin.NodeStatus, isRecovering, isOverloaded bool) string {
 	switch {
-	case node.RaftLog.IsFull || node.Rows.IsFull || node.IsEventLogFull:
+	case node.IsDiskFull():
 		return "disk-full"
 	case node.Replication.StalledLoops > 0:
 		return "disk-stalled"

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -15,6 +16,8 @@ type shardHealth struct {
 	// isReplicated means that as many voters are up to date as the shard has outside a move.
 	isReplicated bool
 	isMoving     bool
+	// desiredCount is the number of replicas that the shard is meant to have, or 0 without a leader.
+	desiredCount int
 }
 
 func (h shardHealth) hasProblem() bool { return !h.isServed || !h.isReplicated }
@@ -23,15 +26,15 @@ func (h shardHealth) hasProblem() bool { return !h.isServed || !h.isReplicated }
 func updateShardHealth(shards []shardHealth, results []nodeResult[admin.NodeReport]) {
 	isServed := map[model.ShardID]bool{}
 	leaders := map[model.ShardID]replication.ReplicaStatus{}
-	recoveringNodes := map[model.ShardID][]model.NodeID{}
+	unusableNodes := map[model.ShardID][]model.NodeID{}
 	for index := range results {
 		result := &results[index]
 		for _, shard := range result.value.Status.ServingShards {
 			isServed[shard] = true
 		}
 		for _, replica := range result.value.Replicas {
-			if replica.IsRecovering {
-				recoveringNodes[replica.Shard] = append(recoveringNodes[replica.Shard], result.node)
+			if !replica.IsUsable() {
+				unusableNodes[replica.Shard] = append(unusableNodes[replica.Shard], result.node)
 			}
 			if replica.Role == replication.RoleLeader && replica.Term >= leaders[replica.Shard].Term {
 				leaders[replica.Shard] = replica
@@ -42,17 +45,31 @@ func updateShardHealth(shards []shardHealth, results []nodeResult[admin.NodeRepo
 		health := &shards[shard]
 		health.isServed = health.isServed || isServed[shard]
 		if leader, hasLeader := leaders[shard]; hasLeader {
-			health.isReplicated = health.isReplicated || hasEnoughVoters(&leader, recoveringNodes[shard])
+			health.isReplicated = health.isReplicated || hasEnoughVoters(&leader, unusableNodes[shard])
+			health.desiredCount = len(leader.Desired)
 			health.isMoving = !slices.Equal(slices.Sorted(slices.Values(leader.Voters)), slices.Sorted(slices.Values(leader.Desired)))
 		}
 	}
 }
 
+// addMissingReplicas reports the shards that are meant to have fewer than replicaCount replicas, as after a forced quorum.
+func (s *Status) addMissingReplicas(shards []shardHealth, replicaCount int) {
+	shardCount := 0
+	for _, health := range shards {
+		if health.desiredCount > 0 && health.desiredCount < replicaCount {
+			shardCount++
+		}
+	}
+	if shardCount > 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf(`%d of %d shards have too few replicas; run "cluster rebalance"`, shardCount, s.ShardCount))
+	}
+}
+
 // hasEnoughVoters ignores the additional replica of a move, whose predecessor votes until it has caught up.
-func hasEnoughVoters(leader *replication.ReplicaStatus, recoveringNodes []model.NodeID) bool {
+func hasEnoughVoters(leader *replication.ReplicaStatus, unusableNodes []model.NodeID) bool {
 	currentCount := 0
 	for _, voter := range leader.Voters {
-		if !slices.Contains(leader.LaggingNodes, voter) && !slices.Contains(recoveringNodes, voter) {
+		if !slices.Contains(leader.LaggingNodes, voter) && !slices.Contains(unusableNodes, voter) && voter != leader.AbsentVoter {
 			currentCount++
 		}
 	}

@@ -29,7 +29,7 @@ type Status struct {
 	UnavailableShards []model.ShardID `json:"unavailable_shards"`
 	// DataLostShards are stopped until an operator acts; see replication.ErrDataLost.
 	DataLostShards []model.ShardID `json:"data_lost_shards"`
-	// DegradedShards serve, but have a replica that is unresponsive, lagging or recovering.
+	// DegradedShards serve, but have a replica that is lagging or not usable.
 	DegradedShards []model.ShardID `json:"degraded_shards"`
 	// MovingShards are moving a replica to another node, which is not a problem.
 	MovingShards []model.ShardID `json:"moving_shards"`
@@ -67,6 +67,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 	}
 	status.checkRevision(cluster.Revision, results)
 	status.classifyShards(shards)
+	status.addMissingReplicas(shards, cluster.GetReplicaCount())
 	status.addDataLostShards(results)
 	if err := joinNodeErrors(results); err != nil {
 		status.Problems = append(status.Problems, err.Error())

@@ -74,7 +74,8 @@ func (s txnSet) describeTxns(ctx context.Context, client *admin.Client) error {
 	}
 	results := s.askNodes(ctx, client, func(node model.NodeID) []model.TxnID { return idsByNode[node] })
 	missing := slices.DeleteFunc(slices.SortedFunc(maps.Keys(s), model.TxnID.Compare), s.isDescribed)
-	s.askNodes(ctx, client, func(model.NodeID) []model.TxnID { return missing[:min(len(missing), maxSearchedTxns/len(results))] })
+	searched := missing[:min(len(missing), maxSearchedTxns/len(results))]
+	searchErr := joinNodeErrors(s.askNodes(ctx, client, func(model.NodeID) []model.TxnID { return searched }))
 	for index := range results {
 		result := &results[index]
 		notFound := slices.DeleteFunc(idsByNode[result.node], s.isDescribed)
@@ -87,7 +88,22 @@ func (s txnSet) describeTxns(ctx context.Context, client *admin.Client) error {
 			}
 		}
 	}
+	// Without its first node, only the answers of all others show that a transaction has ended.
+	unlisted := slices.DeleteFunc(searched, func(id model.TxnID) bool { return s.isDescribed(id) || hasListedOrigin(client, id) })
+	if len(unlisted) > 0 && searchErr != nil {
+		return searchErr
+	}
+	for _, id := range unlisted {
+		s[id].State = coordinator.StateEnded
+	}
 	return joinNodeErrors(results)
+}
+
+// hasListedOrigin is false if the node on which id began has been removed.
+func hasListedOrigin(client *admin.Client, id model.TxnID) bool {
+	origin, _ := model.SplitCoordinatorID(id.Coordinator)
+	_, isListed := client.GetCluster().FindNode(origin)
+	return isListed
 }
 
 func (s txnSet) isDescribed(id model.TxnID) bool { return s[id].State != stateUnknown }
@@ -112,7 +128,10 @@ func (s txnSet) askNodes(
 // CancelTxn finds the current coordinator of id, and cancels the transaction there.
 func CancelTxn(ctx context.Context, client *admin.Client, id model.TxnID) (admin.CancelResult, error) {
 	txns := txnSet{}
-	txns.askNodes(ctx, client.WithFailFast(), func(model.NodeID) []model.TxnID { return []model.TxnID{id} })
+	results := txns.askNodes(ctx, client.WithFailFast(), func(model.NodeID) []model.TxnID { return []model.TxnID{id} })
+	if txns.addTxn(id).Node == 0 && !hasListedOrigin(client, id) {
+		return admin.CancelResult{}, joinNodeErrors(results)
+	}
 	origin, _ := model.SplitCoordinatorID(id.Coordinator)
 	return client.CancelTxn(ctx, cmp.Or(txns.addTxn(id).Node, origin), id)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
-	"github.com/edgechase/edgechase/internal/engine/replication"
 )
 
 // AddNode issues the certificate of node and adds it to the node list. An ID of 0 selects the ID of
@@ -101,15 +100,6 @@ func (o *Operator) RemoveNodes(ctx context.Context, ids []model.NodeID) (*View, 
 		return nil, err
 	}
 	return o.WaitUntilHealthy(ctx)
-}
-
-// CheckStop returns an error if stopping or restarting node id would stop a shard.
-func (o *Operator) CheckStop(ctx context.Context, id model.NodeID) error {
-	if _, isListed := o.cluster.FindNode(id); !isListed {
-		return o.newUnlistedNodeError(id)
-	}
-	placement, err := o.client.GetPlacement(ctx, id)
-	return cmp.Or(err, replication.CheckStop(placement.Replicas))
 }
 
 func (o *Operator) newUnlistedNodeError(id model.NodeID) error {

@@ -131,7 +131,7 @@ func (o *Operator) WaitUntilReady(ctx context.Context) (*View, error) {
 
 func (o *Operator) waitUntilHealthyAnd(ctx context.Context, check func(*View) error) (*View, error) {
 	activeNodes := listActiveNodes(o.cluster)
-	replicaCount := min(config.ReplicationFactor, len(activeNodes))
+	replicaCount := o.cluster.GetReplicaCount()
 	// Under load some follower is always a heartbeat behind, so shards need not be caught up in the same view.
 	wasCaughtUp := make([]bool, o.cluster.ShardCount)
 	return o.pollViews(ctx, func() *View { return fetchView(ctx, o.client.WithFailFast()) }, func(view *View) error {
@@ -145,6 +145,8 @@ func (o *Operator) waitUntilHealthyAnd(ctx context.Context, check func(*View) er
 				func(s *shardView) bool { return len(s.Desired) < replicaCount }),
 			view.checkShards("are moving a replica or their leader", (*shardView).isMoving),
 			check(view),
+			view.checkShards("have a lagging replica, or one whose disk is full or stalled",
+				func(s *shardView) bool { return !containsAll(s.listUsableNodes(), s.Voters) }),
 		); err != nil {
 			clear(wasCaughtUp)
 			return err

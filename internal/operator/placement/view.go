@@ -32,6 +32,8 @@ type shardView struct {
 	isServed bool
 	// recoveredNodes have a replica that is neither recovering nor damaged.
 	recoveredNodes []model.NodeID
+	// usableNodes are those of recoveredNodes that report a usable replica.
+	usableNodes []model.NodeID
 }
 
 func fetchView(ctx context.Context, client *admin.Client) *View {
@@ -67,6 +69,9 @@ func (v *View) addReplicas(node *nodeView) {
 		shard := &v.shards[replica.Shard]
 		if !replica.IsRecovering && !replica.IsDamaged {
 			shard.recoveredNodes = append(shard.recoveredNodes, node.ID)
+		}
+		if replica.IsUsable() {
+			shard.usableNodes = append(shard.usableNodes, node.ID)
 		}
 		if replica.Role == replication.RoleLeader && replica.Term > shard.Term {
 			shard.ReplicaStatus = replica
@@ -163,6 +168,11 @@ func (v *View) checkLeaders() error {
 func (s *shardView) isPlacedOn(desired []model.NodeID) bool {
 	return slices.Equal(s.Desired, desired) && len(s.Learners) == 0 &&
 		len(s.Voters) == len(desired) && containsAll(s.Voters, desired) && containsAll(s.recoveredNodes, desired)
+}
+
+// listUsableNodes returns the nodes whose replicas are usable, in their own view and the leader's.
+func (s *shardView) listUsableNodes() []model.NodeID {
+	return subtractNodes(s.usableNodes, []model.NodeID{s.AbsentVoter})
 }
 
 func (s *shardView) isMoving() bool {

@@ -146,6 +146,7 @@ func (c *Client) exchange(ctx context.Context, receiver config.Node, call apiCal
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set(identityHeader, formatIdentity(call.node, c.cluster.ClusterID))
 	if c.proxies != nil {
 		request.Header.Set(targetNodeHeader, fmt.Sprint(call.node))
 	}

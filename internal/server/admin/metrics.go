@@ -128,7 +128,7 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	w.writeGauge("raft_damaged_replicas", "Replicas with unrepaired damage to their rows or log.", float64(stats.DamagedReplicas))
 	w.writeGauge("raft_data_lost_replicas", "Replicas whose shard is stopped because it has lost data.", float64(stats.DataLostReplicas))
 	w.writeGauge("raft_leaderless_replicas", "Replicas that know no leader.", float64(status.LeaderlessReplicas))
-	w.writeGauge("raft_degraded_shards", "Led shards with an unresponsive or lagging follower.", float64(status.DegradedShards))
+	w.writeGauge("raft_degraded_shards", "Led shards with too few replicas, or one that lags or is not usable.", float64(status.DegradedShards))
 	w.writeGauge("raft_critical_replicas", "Replicas whose shard stops if this node stops.", float64(stats.CriticalReplicas))
 	w.writeGauge("raft_memory_log_bytes", "Size of the log entries held in memory.", float64(stats.MemoryLogBytes))
 	w.writeCounter("raft_elections_total", "Elections started.", stats.ElectionsStarted)

@@ -70,14 +70,13 @@ func (s *Server) getPlacement(request *http.Request) (*NodePlacement, error) {
 	if err != nil {
 		return nil, err
 	}
-	replicas, err := s.listReplicas(request)
 	cluster := s.node.GetCluster()
 	return &NodePlacement{
 		ClusterID: cluster.ClusterID, Node: status.Node, InitialNodeCount: cluster.InitialNodeCount, Version: version.Get(),
 		Revision: cluster.Revision, NodeListDigest: cluster.GetNodeList().ComputeDigest(), IsConfigOutdated: status.IsConfigOutdated,
-		IsDraining: status.IsDraining, ServingShards: status.ServingShards, RestoringShardCount: status.Stats.RestoringShards, Replicas: replicas,
+		IsDraining: status.IsDraining, ServingShards: status.ServingShards, RestoringShardCount: status.Stats.RestoringShards, Replicas: status.replicas,
 		HasHistoryConflict: status.Replication.ConflictingReplicas > 0, HasUncreatedShards: status.Replication.UncreatedReplicas > 0,
-	}, err
+	}, nil
 }
 
 func (s *Server) moveShard(ctx context.Context, query moveShardQuery) (string, error) {

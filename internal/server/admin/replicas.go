@@ -5,9 +5,7 @@ import (
 	"net/http"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/engine/replication"
-	"github.com/edgechase/edgechase/internal/server/eventloop"
 )
 
 const (
@@ -32,17 +30,13 @@ func (s *Server) buildNodeReport(request *http.Request) (*NodeReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	replicas, err := s.listReplicas(request)
-	return &NodeReport{*status, replicas}, err
+	return &NodeReport{*status, status.replicas}, nil
 }
 
 func (s *Server) listReplicas(request *http.Request) ([]replication.ReplicaStatus, error) {
-	replicas := []replication.ReplicaStatus{}
-	err := s.node.VisitEngines(request.Context(), func(_ *eventloop.Loop, loopEngine *engine.Engine) {
-		replicas = append(replicas, loopEngine.Replication().GetReplicaStatuses()...)
-	})
+	status, err := s.collectStatus(request.Context())
 	if err != nil {
 		return nil, err
 	}
-	return replicas, nil
+	return status.replicas, nil
 }

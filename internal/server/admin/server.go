@@ -101,10 +101,12 @@ func (s *Server) newRouter(page http.Handler) *http.ServeMux {
 func (s *Server) newAuthenticatedRouter(page http.Handler) *http.ServeMux {
 	router := http.NewServeMux()
 	for pattern, handler := range s.listQueryHandlers() {
+		handler = s.requireIdentity(handler)
 		s.peerRouter.Handle(pattern, handler)
 		router.Handle(pattern, s.forwardToTarget(handler))
 	}
 	for pattern, handler := range s.listCommandHandlers() {
+		handler = s.requireIdentity(handler)
 		s.peerRouter.Handle(pattern, handler)
 		router.Handle(pattern, requireOperator(s.forwardToTarget(handler)))
 	}
@@ -185,23 +187,33 @@ func (s *Server) checkHealth(request *http.Request) (string, error) {
 	return "ok", s.node.VisitEngines(request.Context(), func(*eventloop.Loop, *engine.Engine) {})
 }
 
-// checkReadiness succeeds if the node accepts transactions and all its replicas count towards their quorums.
+// checkReadiness succeeds if the node accepts transactions and all its voting replicas are usable.
 func (s *Server) checkReadiness(request *http.Request) (string, error) {
-	switch status, err := s.collectStatus(request.Context()); {
-	case err != nil:
+	status, err := s.collectStatus(request.Context())
+	if err != nil {
 		return "", err
-	case status.IsDraining:
+	}
+	return status.checkReadiness()
+}
+
+func (s *NodeStatus) checkReadiness() (string, error) {
+	switch {
+	case s.IsDraining:
 		return "", errors.New("node is draining")
-	case status.Replication.DataLostReplicas > 0:
-		return "", fmt.Errorf("%d shards are stopped: %w", status.Replication.DataLostReplicas, status.Replication.GetStopCause())
-	case status.Replication.UncreatedReplicas > 0:
-		return "", fmt.Errorf("%d shards are not created: %w", status.Replication.UncreatedReplicas, replication.ErrNotCreated)
-	case status.unreadyVoters.recoveringCount > 0:
-		return "", fmt.Errorf("%d replicas are recovering", status.unreadyVoters.recoveringCount)
-	case status.unreadyVoters.leaderlessCount > 0:
-		return "", fmt.Errorf("%d replicas have no leader", status.unreadyVoters.leaderlessCount)
-	case status.Stats.RestoringReplicas > 0:
-		return "", fmt.Errorf("%d replicas are in a restore or import that has not finished", status.Stats.RestoringReplicas)
+	case s.IsDiskFull():
+		return "", errors.New("the disk is full")
+	case s.Replication.DataLostReplicas > 0:
+		return "", fmt.Errorf("%d shards are stopped: %w", s.Replication.DataLostReplicas, s.Replication.GetStopCause())
+	case s.Replication.UncreatedReplicas > 0:
+		return "", fmt.Errorf("%d shards are not created: %w", s.Replication.UncreatedReplicas, replication.ErrNotCreated)
+	case s.unreadyVoters.recoveringCount > 0:
+		return "", fmt.Errorf("%d replicas are recovering", s.unreadyVoters.recoveringCount)
+	case s.unreadyVoters.leaderlessCount > 0:
+		return "", fmt.Errorf("%d replicas have no leader", s.unreadyVoters.leaderlessCount)
+	case s.unreadyVoters.unusableCount > 0:
+		return "", fmt.Errorf("%d replicas lag, are damaged or have a stalled disk", s.unreadyVoters.unusableCount)
+	case s.Stats.RestoringReplicas > 0:
+		return "", fmt.Errorf("%d replicas are in a restore or import that has not finished", s.Stats.RestoringReplicas)
 	}
 	return "ok", nil
 }

@@ -29,10 +29,11 @@ type NodeStatus struct {
 	// ServingShards are led by this node, with an open lock table.
 	ServingShards      []model.ShardID `json:"serving_shards"`
 	RecoveringReplicas int             `json:"recovering_replicas"`
+	replicas           []replication.ReplicaStatus
 	unreadyVoters      unreadyVoters
 	// LeaderlessReplicas know no leader of their shard.
 	LeaderlessReplicas int `json:"leaderless_replicas"`
-	// DegradedShards are led by this node, and have an unresponsive or lagging follower.
+	// DegradedShards are led by this node, and have too few replicas, or one that lags or is not usable.
 	DegradedShards int  `json:"degraded_shards"`
 	IsDraining     bool `json:"draining"`
 	IsOverloaded   bool `json:"overloaded"`
@@ -66,7 +67,7 @@ type NodeStatus struct {
 }
 
 // unreadyVoters counts the replicas that fail /readyz. Learners do not, because every planned move has one.
-type unreadyVoters struct{ recoveringCount, leaderlessCount int }
+type unreadyVoters struct{ recoveringCount, leaderlessCount, unusableCount int }
 
 func (u *unreadyVoters) addReplica(replica *replication.ReplicaStatus) {
 	switch {
@@ -75,26 +76,39 @@ func (u *unreadyVoters) addReplica(replica *replication.ReplicaStatus) {
 		u.recoveringCount++
 	case replica.Leader == 0:
 		u.leaderlessCount++
+	case !replica.IsUsable():
+		u.unusableCount++
+	}
+}
+
+// IsDiskFull reports whether a write of any store waits for disk space.
+func (s *NodeStatus) IsDiskFull() bool { return s.RaftLog.IsFull || s.Rows.IsFull || s.IsEventLogFull }
+
+// summarizeReplicas requires the state of the disks. Each shard should have replicaCount replicas.
+func (s *NodeStatus) summarizeReplicas(replicaCount int) {
+	for index := range s.replicas {
+		replica := &s.replicas[index]
+		replica.IsDiskBlocked = replica.IsDiskBlocked || s.IsDiskFull()
+		if replica.Leader == 0 {
+			s.LeaderlessReplicas++
+		}
+		s.unreadyVoters.addReplica(replica)
+		isDegraded := len(replica.LaggingNodes) > 0 || replica.AbsentVoter != 0 || !replica.IsUsable() || len(replica.Desired) < replicaCount
+		if replica.Role == replication.RoleLeader && isDegraded {
+			s.DegradedShards++
+		}
 	}
 }
 
 func (s *Server) collectStatus(ctx context.Context) (*NodeStatus, error) {
 	cluster := s.node.GetCluster()
-	status := &NodeStatus{ShardCount: cluster.ShardCount, Revision: cluster.Revision, ServingShards: []model.ShardID{}}
+	status := &NodeStatus{ShardCount: cluster.ShardCount, Revision: cluster.Revision, ServingShards: []model.ShardID{}, replicas: []replication.ReplicaStatus{}}
 	err := s.node.VisitEngines(ctx, func(loop *eventloop.Loop, loopEngine *engine.Engine) {
 		status.ServingShards = append(status.ServingShards, loopEngine.GetServingShards()...)
 		status.Loops = append(status.Loops, loop.GetStats())
 		status.Stats.Add(new(loopEngine.GetStats()))
 		status.Replication.Add(new(loopEngine.Replication().GetStats()))
-		for _, replica := range loopEngine.Replication().GetReplicaStatuses() {
-			if replica.Leader == 0 {
-				status.LeaderlessReplicas++
-			}
-			status.unreadyVoters.addReplica(&replica)
-			if len(replica.LaggingNodes) > 0 {
-				status.DegradedShards++
-			}
-		}
+		status.replicas = append(status.replicas, loopEngine.Replication().GetReplicaStatuses()...)
 	})
 	if err != nil {
 		return nil, err
@@ -105,6 +119,7 @@ func (s *Server) collectStatus(ctx context.Context) (*NodeStatus, error) {
 		return nil, err
 	}
 	s.node.CompleteStatus(status)
+	status.summarizeReplicas(cluster.GetReplicaCount())
 	return status, nil
 }
 
