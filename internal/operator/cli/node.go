@@ -93,7 +93,7 @@ func (f *nodeFlags) runNode(command *cobra.Command) error {
 	f.options.Logger = node.NewLogger(command.ErrOrStderr(), f.logLevel, f.logsJSON).With("node", f.options.Node)
 	node.TuneRuntime(f.options.Cluster, f.options.Node)
 	requireCleanup(command)
-	err := node.Run(command.Context(), f.options)
+	err := node.RunWithStopTimeout(command.Context(), f.options)
 	if errors.Is(err, node.ErrForeignDirectory) {
 		return usageError{err}
 	}
