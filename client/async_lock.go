@@ -131,6 +131,8 @@ func (t *AsyncTxn) Cancel() {
 	case t.stopWaiting != nil:
 		t.stopWaitingForNode()
 		t.postEnd(ErrCanceled)
+	case t.isCallInactive && t.isAwaitingGrant():
+		t.cancelInactiveCall()
 	case t.mayCommitSteps():
 		t.cancelAwaitedCall(time.Now().Add(t.state.client.options.OutcomeTimeout))
 	case t.isAwaitingGrant():
@@ -138,6 +140,16 @@ func (t *AsyncTxn) Cancel() {
 	default:
 		t.state.sendCancel()
 	}
+}
+
+// cancelInactiveCall ends a suspended or unsent call, which cannot commit, and gets no reply.
+func (t *AsyncTxn) cancelInactiveCall() {
+	handle := t.state.handle
+	t.pipeline.post(func() {
+		if t.isAwaitingGrant() && t.state.handle == handle {
+			t.abandon(makeCancelError(ErrCanceled, nil))
+		}
+	})
 }
 
 // cancelAwaitedCall abandons the call once its node is silent, or at waitDeadline. Only the reply confirms the end of its wait.

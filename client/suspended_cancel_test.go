@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,4 +32,29 @@ func TestSuspensionDoesNotConfirmACancel(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrCanceled)
 		require.ErrorIs(t, err, client.ErrCancelUnconfirmed)
 	}
+}
+
+// A node sends nothing more for a suspended call, so a cancel has no reply to wait for.
+func TestCancelEndsASuspendedCallWithoutATarget(t *testing.T) {
+	t.Parallel()
+	node := &fakeNode{reservedIDs: &pb.ReservedIDs{FirstSequence: 1, Count: 100}, intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+		if call.Operation == pb.Operation_OPERATION_CANCEL {
+			return nil
+		}
+		return &pb.Reply{Handle: reply.Handle}
+	}}
+	driver := newAsyncDriver(t, connectToFakes(t, client.Options{NodeTimeout: testTimeout, OutcomeTimeout: time.Hour}, node))
+	driver.CommitSteps(nil, []client.Step{client.Put("key", nil)}, client.LockOption{})
+	(<-driver.callbacks)()
+	require.False(t, driver.hasResult)
+	driver.Cancel()
+	for timeout := time.After(testTimeout); !driver.hasResult; {
+		select {
+		case callback := <-driver.callbacks:
+			callback()
+		case <-timeout:
+			require.FailNow(t, "the canceled call has no result")
+		}
+	}
+	require.ErrorIs(t, driver.err, client.ErrCancelUnconfirmed)
 }
