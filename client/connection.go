@@ -46,6 +46,9 @@ type connection struct {
 	streams []*stream
 	isReady atomic.Bool
 
+	// movedTxnCount counts the entries of Txn.previousHandles that name this connection.
+	movedTxnCount atomic.Int64
+
 	responseCount atomic.Uint64
 	wasChosen     atomic.Bool // for a transaction, since the last health check
 	isSending     atomic.Bool // sendRequests is in gRPC, where only the node or the link can block it

@@ -43,6 +43,8 @@ type fakeNode struct {
 	beginCount  atomic.Uint64
 	streamCount atomic.Int64
 	pingCount   atomic.Uint64
+
+	hasHadStream, isFirstStreamClosed atomic.Bool
 }
 
 // start serves on a free port, or again on the previous one.
@@ -62,6 +64,9 @@ func (n *fakeNode) start(t testing.TB) {
 func (n *fakeNode) Session(stream pb.StoreService_SessionServer) error {
 	n.streamCount.Add(1)
 	defer n.streamCount.Add(-1)
+	if !n.hasHadStream.Swap(true) {
+		defer n.isFirstStreamClosed.Store(true)
+	}
 	for {
 		request, err := stream.Recv()
 		if err != nil {

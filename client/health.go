@@ -98,9 +98,15 @@ func (c *connection) closeIfRetired() {
 	}
 	c.health.idleTime += checkInterval
 	mayAwaitResumes := c.isEvacuated.Load() || c.health.mayHaveMovedTxns
-	if c.health.idleTime >= evacuatedCloseDelay || c.health.idleTime >= retireDelay && !mayAwaitResumes {
+	if c.health.idleTime >= evacuatedCloseDelay && !c.isKeptForResumes() || c.health.idleTime >= retireDelay && !mayAwaitResumes {
 		c.close(errRetired)
 	}
+}
+
+// isKeptForResumes reports whether c is due to close, but its node could then release locks that a resume has yet to claim.
+// A draining node is left anyway, because it would wait for the copies of idle transactions.
+func (c *connection) isKeptForResumes() bool {
+	return c.health.idleTime >= evacuatedCloseDelay && c.movedTxnCount.Load() > 0 && !c.isDraining.Load()
 }
 
 func (c *connection) shouldRetire() bool { return c.isRetiring.Load() || c.health.isUnlisted }

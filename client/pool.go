@@ -112,6 +112,9 @@ func (p *pool) supersedeConnection(connection *connection) {
 func (p *pool) checkConnections() {
 	for _, connection := range p.connections {
 		connection.checkHealth(p.options.NodeTimeout)
+		if connection.isKeptForResumes() {
+			p.supersedeConnection(connection)
+		}
 		if connection.health.openTime > checkInterval {
 			p.lastOpenTime = time.Now()
 		}

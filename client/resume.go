@@ -29,6 +29,7 @@ func (t *Txn) replaceStream(target *stream, call *pb.Call) {
 		t.releaseAbandonedCall(call)
 	} else {
 		t.previousHandles = append(t.previousHandles, streamHandle{t.stream, t.handle})
+		t.stream.connection.movedTxnCount.Add(1)
 	}
 	t.stream.removeTxn(t)
 	t.stream, t.handle, t.reservedSequence = target, call.Handle, call.TxnSequence
@@ -46,6 +47,7 @@ type streamHandle struct {
 func (t *Txn) cancelOnPreviousNodes() {
 	for _, previous := range t.previousHandles {
 		previous.stream.sendCancel(previous.handle)
+		previous.stream.connection.movedTxnCount.Add(-1)
 	}
 	t.previousHandles = nil
 }

@@ -69,4 +69,4 @@ that were never halved took 3 to 7 s, because input became older than a pin last
 
 ## What remains
 
-A client still closes an evacuated connection 2 s after its transactions have left, even if their resumes have not reached the shards.
+A client still closes the connection to a draining node 2 s after its transactions have left, even if their resumes have not reached the shards.
