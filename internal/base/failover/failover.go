@@ -6,14 +6,19 @@
 package failover
 
 import (
+	"math"
 	"slices"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// maxResumeCount limits how often one attempt moves to another node.
-const maxResumeCount = 16
+const (
+	// maxGeneration is the limit of pb.Resume.Generation. It also limits the moves of a first call, which use no generation.
+	maxGeneration = math.MaxUint8
+	// maxLostCallCount limits how often a pipelined first call that has failed is sent anew.
+	maxLostCallCount = 16
+)
 
 // State is what a transaction needs to continue on another node. The zero value is that of a new transaction.
 type State struct {
@@ -22,8 +27,9 @@ type State struct {
 	// state is pb.Resume.State.
 	state       []byte
 	inlineState [112]byte
-	generation  uint32
-	isDisabled  bool
+	// generation counts the resumes, and firstCallMoveCount the earlier moves. lostCallCount of those followed a failure of the call.
+	generation, firstCallMoveCount, lostCallCount uint8
+	isDisabled                                    bool
 }
 
 // PendingCall is the call in progress when a node fails. The zero value means that there is none.
@@ -35,7 +41,10 @@ type PendingCall struct {
 }
 
 // Reset prepares s for another attempt, and keeps its buffer.
-func (s *State) Reset() { s.state, s.generation, s.isDisabled = s.state[:0], 0, false }
+func (s *State) Reset() {
+	s.state, s.isDisabled = s.state[:0], false
+	s.generation, s.firstCallMoveCount, s.lostCallCount = 0, 0, 0
+}
 
 // AddGrant keeps pb.Reply.ResumeState of a successful lock call.
 func (s *State) AddGrant(resumeState []byte) {
@@ -49,14 +58,14 @@ func (s *State) AddGrant(resumeState []byte) {
 func (s *State) Disable() { s.isDisabled = true }
 
 // GetGeneration returns how often the attempt has moved.
-func (s *State) GetGeneration() uint32 { return s.generation }
+func (s *State) GetGeneration() uint32 { return uint32(s.generation) + uint32(s.firstCallMoveCount) }
 
 func (s *State) hasGrants() bool { return len(s.state) > 0 }
 
 // CanRepeat reports whether the transaction may move to another node, and send call there. A pipelined
 // first call would get a new ID there, so it needs a lookup if its node may have committed it.
 func (s *State) CanRepeat(call PendingCall) bool {
-	return !s.isDisabled && s.generation < maxResumeCount &&
+	return !s.isDisabled && s.generation < maxGeneration && (s.hasGrants() || s.firstCallMoveCount < maxGeneration) &&
 		(s.hasGrants() || !call.MayCommitSteps()) && !call.IsCanceled && call.Operation != pb.Operation_OPERATION_ROLLBACK
 }
 
@@ -102,12 +111,14 @@ func (s *State) isComplete() bool { return len(s.state)+model.MaxKeyBytes <= mod
 // SetResumeFields makes call, which has its begin fields, the first of transaction txnID on another node.
 // A transaction without grants begins again instead, with a new ID.
 func (s *State) SetResumeFields(call *pb.Call, txnID string) {
-	s.generation++
 	if TakesLocks(call) {
 		call.FirstSentAt = s.CallTime
 	}
 	if s.hasGrants() {
-		call.Resume = &pb.Resume{TxnId: txnID, Generation: s.generation, State: s.state}
+		s.generation++
+		call.Resume = &pb.Resume{TxnId: txnID, Generation: uint32(s.generation), State: s.state}
+	} else {
+		s.firstCallMoveCount++
 	}
 }
 
@@ -136,7 +147,9 @@ func MakePrimaryAbandonCall(txnID, primaryKey string) *pb.Call {
 
 // CanBeginAgain reports whether a lost pipelined call that has not committed may be repeated as a new
 // transaction. That requires it to be the first, so that the caller has seen no row.
-func (s *State) CanBeginAgain() bool { return !s.hasGrants() && s.CanRepeat(PendingCall{}) }
+func (s *State) CanBeginAgain() bool {
+	return !s.hasGrants() && s.lostCallCount < maxLostCallCount && s.CanRepeat(PendingCall{})
+}
 
 // IsLoss reports whether a failure has ended or interrupted the call. reply is nil if it was lost.
 func IsLoss(reply *pb.Reply) bool {
@@ -145,7 +158,8 @@ func IsLoss(reply *pb.Reply) bool {
 
 // BeginAgain counts that repetition as a move.
 func (s *State) BeginAgain() {
-	s.generation++
+	s.firstCallMoveCount++
+	s.lostCallCount++
 	s.isDisabled = false
 }
 
