@@ -8,7 +8,7 @@
 The same mistake had other paths: an owner restored from the log after a refused claim, the victim release of an earlier owner's wait, and two resumes with one generation.
 A `CommitPrepared` without a prepare logs the transaction's ID as an error. Its writes are not recovered, because a replica with a checkpoint between the two commands lacks them.
 
-**Failed attempt.** Participants also recorded commits, so that a reordered pipelined resume could not get `LOCK_LOST` after a commit. With that, one simulated link overload without resumes had two elections, whose cause is unknown. It is left out, and that wrong answer remains.
+**Failed attempt.** Participants also recorded commits, so that a reordered pipelined resume could not get `LOCK_LOST` after a commit. With that, one simulated link overload without resumes had two elections, whose cause is unknown. It is left out; [resume-denies-commit.md](resume-denies-commit.md) has the fix.
 
 **Cost.** Two fields in a claim; a search of the commit records when a resumed transaction is absent from a shard; up to 65,536 remembered generations per loop. A resumed victim's prepare waits for its owner or its primary.
 

@@ -15,7 +15,7 @@ func (d *resumeDriver) failUnlessCanceled(txn *transaction, failedShard model.Sh
 		d.txns.failResume(txn, failure)
 		return
 	}
-	isClaimSent := !slices.Contains(r.pendingShards, r.callPrimary)
+	isClaimSent := failedShard != r.callPrimary && !slices.Contains(r.pendingShards, r.callPrimary)
 	r.failure, r.pendingShards = failure, []model.ShardID{txn.held.participants[0].shard}
 	if !isClaimSent { // Otherwise its reply suffices, and follows a cancel that is not yet applied.
 		d.sendCancelQuery(txn)

@@ -20,7 +20,9 @@ type commitProgress struct {
 	primary model.ShardID
 	order   orderPoint
 	// isStaged means that others may have read the writes of the pending commit. See stageCommit.
-	isStaged bool
+	isStaged, isStagingForbidden bool
+	// stagedDigest is the wire.CommitRequest.CallDigest of that commit.
+	stagedDigest uint64
 }
 
 // setTimeout sets the deadline, unless timeout is 0.
@@ -43,7 +45,13 @@ func (c *commitProgress) hasPrimary() bool { return c.primary != noPrimary }
 // setPrimary accepts noPrimary.
 func (c *commitProgress) setPrimary(shard model.ShardID) { c.primary = shard }
 
-func (c *commitProgress) markStaged() { c.isStaged = true }
+func (c *commitProgress) markStaged(callDigest uint64) { c.isStaged, c.stagedDigest = true, callDigest }
+
+// forbidStaging reports whether a call without callDigest is already staged.
+func (c *commitProgress) forbidStaging(callDigest uint64) (hasOtherCall bool) {
+	c.isStagingForbidden = true
+	return c.isStaged && c.stagedDigest != callDigest
+}
 
 // orderPoint is the instant at which a transaction takes its position in the serial order: it has all its locks,
 // and is about to send the first request that lets a shard release one. A snapshot has the transactions that

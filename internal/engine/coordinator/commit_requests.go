@@ -45,7 +45,7 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 			}
 		}
 		if held.shard == txn.commit.primary {
-			request.Staging = chooseStaging(txn, held, len(writes), writeBytes)
+			request.Staging, request.CallDigest = chooseStaging(txn, held, len(writes), writeBytes), computeCommitDigest(txn, writes)
 			for _, other := range txn.held.participants {
 				if other.hasWrites && other.shard != txn.commit.primary {
 					request.Participants = append(request.Participants, other.shard)

@@ -145,6 +145,8 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&c.codec, payload, &c.commitReply, c.commits.handleReply)
 	case wire.KindClaimReply:
 		return wire.Handle(&c.codec, payload, new(wire.ClaimReply), c.handleClaimReply)
+	case wire.KindStagingCheck:
+		return wire.Handle(&c.codec, payload, new(wire.StagingCheck), c.resumes.handleStagingCheck)
 	case wire.KindRevocationReply:
 		return wire.Handle(&c.codec, payload, new(wire.RevocationReply), c.cancels.handleReply)
 	case wire.KindFailureReply:

@@ -218,7 +218,7 @@ func (d *lockDriver) abort(txn *transaction, outcome model.Outcome) {
 		d.sendRequest(txn)
 	case txn.lifecycle.isPreparingAhead():
 		d.pipelines.commits.abandonCommit(txn, ending{outcome: outcome})
-	case txn.lifecycle.isResuming() && txn.resumption.repeatsSteps && txn.resumption.primary != noPrimary:
+	case txn.lifecycle.isResuming() && txn.resumption.repeatsSteps && txn.resumption.mayHaveCommitted():
 		txn.resumption.abortOutcome = cmp.Or(txn.resumption.abortOutcome, outcome)
 	case txn.lifecycle.isResuming() && !txn.resumption.isCommit:
 		d.txns.failResume(txn, ending{outcome: outcome})

@@ -30,7 +30,7 @@ func (r *replacedTxns) contains(id model.TxnID) bool { return r.counts[id] > 0 }
 // finishReplaced ends a generation of a transaction that a later one may continue. It releases nothing.
 func (t *txnTable) finishReplaced(txn *transaction) {
 	end := ending{outcome: model.OutcomeLockLost, detail: "the transaction was resumed on another node"}
-	if txn.lifecycle.isCommitting() || txn.lifecycle.isResuming() && (txn.resumption.isCommit || txn.resumption.primary != noPrimary) {
+	if txn.lifecycle.isCommitting() || txn.pipeline.isPending() || txn.lifecycle.isResuming() && txn.resumption.hasCommitCall() {
 		end.outcome = model.OutcomeUnknown
 	}
 	t.replaced.add(txn.id)

@@ -26,6 +26,10 @@ type resumption struct {
 	// pendingShards have not accepted yet. They include all that the interrupted call may have reached,
 	// because there the transaction may hold further locks, wait, or have been aborted as a victim.
 	pendingShards []model.ShardID
+	// heldShards are those of the client's grants that have not answered. Any of them may know of an earlier commit call.
+	heldShards []model.ShardID
+	// isCheckingStaging is set until the first claims are sent; see startStagingCheck.
+	isCheckingStaging bool
 	// callShards has the shards of the keys that the interrupted call locks, each once.
 	callShards []model.ShardID
 	// firstSentAt is that of an interrupted lock call or pipelined call, or else 0.
@@ -36,10 +40,20 @@ type resumption struct {
 	primary model.ShardID
 	// callPrimary is the initial value of primary, which becomes noPrimary once such a commit is excluded.
 	callPrimary model.ShardID
-	// abortOutcome, unless it is OutcomeOpen, ends a pipelined call once its primary has excluded such a commit.
+	callDigest  uint64
+	// abortOutcome, unless it is OutcomeOpen, ends a pipelined call once mayHaveCommitted is false.
 	abortOutcome model.Outcome
+	// refusal, unless it is zero, ends the resume once heldShards is empty.
+	refusal ending
 	// failure, unless its outcome is OutcomeOpen, ends the resume once the only pending shard has excluded a cancel.
 	failure ending
+}
+
+func (r *resumption) hasCommitCall() bool { return r.isCommit || r.repeatsSteps }
+
+// mayHaveCommitted reports whether an earlier owner may have committed the resumed commit call, or one with another primary.
+func (r *resumption) mayHaveCommitted() bool {
+	return r.primary != noPrimary || r.hasCommitCall() && len(r.heldShards) > 0
 }
 
 // keepsWait reports whether the call's first request will replace the earlier owner's wait. A pipelined call may prepare first.
@@ -63,11 +77,16 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	if !d.restoreGrants(txn, call.GetResume().GetState()) {
 		return ending{outcome: model.OutcomeLockLost, detail: "resume.state is empty or malformed, or the transaction's keys exceed 1 MiB"}
 	}
+	progress := d.planClaims(txn, call)
 	if previous := d.txns.find(txn.id); previous != nil {
+		// A new owner cannot complete a staged pipelined call.
+		if previous.commit.forbidStaging(progress.callDigest) || previous.commit.isStaged && progress.repeatsSteps {
+			return makeStagedCallEnding()
+		}
 		d.txns.finishReplaced(previous)
 	}
 	d.generations.addGeneration(txn.id, txn.owner.Generation)
-	txn.becomeResuming(d.planClaims(txn, call))
+	txn.becomeResuming(progress)
 	d.txns.addResumed(txn)
 	for _, shard := range txn.resumption.pendingShards {
 		d.txns.addShard(txn, shard)
@@ -75,7 +94,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	if call.GetOperation() != pb.Operation_OPERATION_RESUME {
 		d.deferCall(txn, call)
 	}
-	d.sendClaims(txn, selectAllShards)
+	d.startStagingCheck(txn)
 	return ending{}
 }
 
@@ -112,11 +131,11 @@ func (d *resumeDriver) planClaims(txn *transaction, call *pb.Call) *resumption {
 	if len(r.callShards) > 0 {
 		r.firstSentAt = model.Timestamp(call.GetFirstSentAt())
 	}
-	r.pendingShards = slices.Clone(r.callShards)
 	txn.failureLookup = newFailureLookup(r.callShards)
-	r.pendingShards = txn.held.appendShards(r.pendingShards)
+	r.heldShards = txn.held.appendShards(nil)
+	r.pendingShards = slices.Concat(r.callShards, r.heldShards)
 	if isRepeatedCommit(call) {
-		r.primary = d.routes.findShard(findPrimaryKey(call))
+		r.primary, r.callDigest = d.routes.findShard(findPrimaryKey(call)), computeResumeDigest(txn.id, call)
 		r.pendingShards = append(r.pendingShards, r.primary)
 	}
 	r.callPrimary = r.primary
@@ -143,6 +162,9 @@ func (d *resumeDriver) deferCall(txn *transaction, call *pb.Call) {
 // the earlier owner may commit, and the other shards may have applied its writes and released.
 func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardID) bool) {
 	r := txn.resumption
+	if r.isCheckingStaging {
+		r.isCheckingStaging, isSelected = false, selectAllShards
+	}
 	shards := r.pendingShards
 	if r.failure.outcome != model.OutcomeOpen {
 		d.sendCancelQuery(txn)
@@ -157,7 +179,7 @@ func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardI
 			d.claims.sendClaim(txn, shard, &wire.Claim{
 				KeepsWait: r.keepsWait(), MayBeVictim: slices.Contains(r.callShards, shard), CallTime: r.firstSentAt,
 				IsCommitting: r.isCommit, MayHaveCommitted: shard == r.primary, MayRepeatSteps: r.repeatsSteps,
-				IsResume: true, Primary: r.callPrimary,
+				IsResume: true, Primary: r.callPrimary, CallDigest: r.callDigest,
 			})
 		}
 	}
@@ -179,56 +201,69 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	}
 	switch {
 	case !slices.Contains(r.pendingShards, reply.Shard):
-		return
 	case reply.Status == wire.ClaimCanceled:
-		r.primary = noPrimary // No owner has committed, or can.
+		r.primary, r.heldShards = noPrimary, nil // No owner has committed, or can.
 		d.txns.failResume(txn, ending{outcome: model.OutcomeCanceled, detail: "an operator or the idle timeout has ended the transaction"})
-		return
 	case r.failure.outcome != model.OutcomeOpen && reply.Status != wire.ClaimNotOwner:
 		d.txns.failResume(txn, r.failure)
-		return
 	case reply.Status == wire.ClaimCommitted:
 		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
-		return
 	case reply.Status == wire.ClaimOutcomeUnknown:
 		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown})
-		return
 	case reply.Status == wire.ClaimCallMismatch:
-		d.txns.finish(txn, ending{outcome: model.OutcomeUnknown, detail: fmt.Sprintf(
-			"shard %d takes part in a commit of the transaction that the resumed call does not repeat; look up its outcome", reply.Shard)})
-		return
+		d.txns.finish(txn, makeMismatchEnding(reply.Shard))
 	case reply.Status == wire.ClaimNotOwner && !seededbug.IsActive(seededbug.ReplacedResumeReleases):
 		d.txns.finishReplaced(txn) // A shard that its successor has yet to claim would obey a release.
-		return
-	case r.abortOutcome != model.OutcomeOpen:
-		d.excludeEarlierCommit(txn, reply.Shard)
-		d.txns.failResume(txn, ending{outcome: r.abortOutcome})
-		return
-	case reply.Status != wire.ClaimAccepted, (reply.Token == 0 || txn.held.findParticipant(reply.Shard) == nil) && d.hasWritesOn(r, reply.Shard):
-		d.excludeEarlierCommit(txn, reply.Shard)
-		d.failUnlessCanceled(txn, reply.Shard, makeRefusedClaimEnding(reply.Shard))
-		return
+	case reply.MayHaveVoted:
+		d.failUnlessCanceled(txn, reply.Shard, makeMismatchEnding(reply.Shard))
+	default:
+		d.continueResume(txn, reply)
 	}
-	r.pendingShards = deleteShard(r.pendingShards, reply.Shard)
+}
+
+func makeMismatchEnding(shard model.ShardID) ending {
+	return ending{outcome: model.OutcomeUnknown, detail: fmt.Sprintf(
+		"shard %d may have taken part in a commit of the transaction, and cannot confirm that the resumed call repeats it; look up its outcome", shard)}
+}
+
+// continueResume follows an acceptance or a refusal of a shard that knows of no commit by an earlier owner.
+func (d *resumeDriver) continueResume(txn *transaction, reply *wire.ClaimReply) {
+	r, isPrimary := txn.resumption, reply.Shard == txn.resumption.primary
+	r.pendingShards, r.heldShards = deleteShard(r.pendingShards, reply.Shard), deleteShard(r.heldShards, reply.Shard)
+	d.excludeEarlierCommit(txn, reply.Shard)
+	switch {
+	case r.abortOutcome != model.OutcomeOpen:
+		r.refusal = ending{outcome: r.abortOutcome}
+	case r.refusal.outcome != model.OutcomeOpen:
+	case reply.Status != wire.ClaimAccepted, (reply.Token == 0 || txn.held.findParticipant(reply.Shard) == nil) && d.hasWritesOn(r, reply.Shard):
+		r.refusal = makeRefusedClaimEnding(reply.Shard)
+	default:
+		d.adoptShard(txn, reply)
+	}
+	switch {
+	case r.refusal.outcome != model.OutcomeOpen && (len(r.heldShards) == 0 || r.primary != noPrimary):
+		d.failUnlessCanceled(txn, reply.Shard, r.refusal)
+	case len(r.pendingShards) == 0:
+		d.finishResume(txn)
+	case isPrimary:
+		d.sendClaims(txn, selectAllShards)
+	}
+}
+
+func (*resumeDriver) adoptShard(txn *transaction, reply *wire.ClaimReply) {
 	txn.detection.EndWait(reply.Floor)
 	if reply.Token != 0 {
 		txn.held.addParticipant(reply.Shard, reply.Token, reply.Epoch)
 	} else {
 		txn.held.removeParticipant(reply.Shard)
 	}
-	if reply.QueuedAt != 0 && r.call != nil {
-		r.call.FirstSentAt = uint64(reply.QueuedAt)
-	}
-	if len(r.pendingShards) == 0 {
-		d.finishResume(txn)
-	} else if reply.Shard == r.primary {
-		d.excludeEarlierCommit(txn, reply.Shard)
-		d.sendClaims(txn, selectAllShards)
+	if call := txn.resumption.call; reply.QueuedAt != 0 && call != nil {
+		call.FirstSentAt = uint64(reply.QueuedAt)
 	}
 }
 
 // excludeEarlierCommit follows an acceptance or a refusal. From the primary of a pipelined call, either
-// means that no earlier owner has committed or can, so a failure needs no lookup and can name its cause.
+// means that no earlier owner has committed there or can, so a failure may need no lookup, and can name its cause.
 func (d *resumeDriver) excludeEarlierCommit(txn *transaction, shard model.ShardID) {
 	if r := txn.resumption; r.repeatsSteps && shard == r.primary && !d.isFromOtherHistory(txn) {
 		r.primary = noPrimary
@@ -254,6 +289,10 @@ func (d *resumeDriver) finishResume(txn *transaction) {
 	// Only the client may have received the last lock point. The shards' replies have advanced this clock, so a valid one is near.
 	if txn.held.grants.lockPoint > d.context.NextTimestamp()+model.Timestamp(2*loop.MaxWallClockOffset) {
 		d.txns.failResume(txn, ending{outcome: model.OutcomeLockLost, detail: "the lock point in resume.state is too far ahead of this node's clock"})
+		return
+	}
+	// Repeated resumes with forged lock points could otherwise advance the cluster's Timestamps without bound. checkResume tries again.
+	if txn.held.grants.lockPoint > max(d.context.NextTimestamp(), d.context.GetAgreedTime()+model.Timestamp(2*loop.MaxWallClockOffset)) {
 		return
 	}
 	d.context.ObserveTimestamp(txn.held.grants.lockPoint)
@@ -316,9 +355,12 @@ func (d *resumeDriver) listCallShards(call *pb.Call) (shards []model.ShardID) {
 func (d *resumeDriver) checkResume(txn *transaction) {
 	shards := txn.resumption.pendingShards
 	index := slices.IndexFunc(shards, func(shard model.ShardID) bool { return !d.routes.confirmRoute(shard) })
-	if d.routes.trackReachability(txn, index < 0) {
+	switch {
+	case len(shards) == 0:
+		d.finishResume(txn)
+	case d.routes.trackReachability(txn, index < 0):
 		d.failUnlessCanceled(txn, shards[index], makeUnavailable(shards[index]))
-	} else if txn.retries.countClaimCheck() {
+	case txn.retries.countClaimCheck():
 		d.sendClaims(txn, selectAllShards)
 	}
 }
@@ -332,7 +374,7 @@ func (t *txnTable) failResume(txn *transaction, end ending) {
 		txn.held.addParticipant(shard, 0, 0)
 	}
 	t.sendReleases(txn, end.outcome)
-	if txn.resumption.primary != noPrimary {
+	if txn.resumption.mayHaveCommitted() {
 		end.outcome = model.OutcomeUnknown
 	}
 	t.finish(txn, end)

@@ -28,13 +28,14 @@ func chooseStaging(txn *transaction, primary *participant, writeCount, writeByte
 // without txn, so from here on only a fault may abort it (P9): it is ordered, its writes are valid, and it outlives its limit.
 func (d *commitDriver) stageCommit(txn *transaction, writes []*pb.Write) {
 	primary := txn.held.findParticipant(txn.commit.primary)
-	if primary == nil || !primary.isContended || !txn.lifecycle.isPreparing() || !txn.commit.order.isPassed || txn.owner.Generation > 0 {
+	if primary == nil || !primary.isContended || !txn.lifecycle.isPreparing() || !txn.commit.order.isPassed ||
+		txn.owner.Generation > 0 || txn.commit.isStagingForbidden {
 		return
 	}
 	request := &d.request
 	if d.codec.Decode(primary.commitRequest, request) == nil && request.Staging == wire.StagingAllowed &&
 		txn.held.grants.coversWrites(writes) && d.findUnreachable(txn) == nil && !d.hasStagedReadElsewhere(txn) {
-		txn.commit.markStaged()
+		txn.commit.markStaged(request.CallDigest)
 		request.Staging, request.Participants = wire.StagingOnly, txn.held.appendShards(request.Participants[:0])
 		d.links.Get(d.routes.GetLeader(txn.commit.primary)).Acquire(wire.Route(txn.commit.primary), d.routes.Send(txn.commit.primary, request))
 	}

@@ -20,6 +20,8 @@ type claimKeeper struct {
 	votes      *readVoter
 	releaser   *lockReleaser
 	refusals   *refusalSet
+	digests    *callDigests
+	tokens     *tokenLogger
 	findCommit func(txn model.TxnID, done func(model.Outcome))
 	sendReply  func(*wire.Claim, wire.ClaimReply)
 }
@@ -54,10 +56,14 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	if claim.HeldEpoch != 0 {
 		claim.HeldEpoch = max(claim.HeldEpoch, restrictions.byTxn.Get(claim.Txn).restoredEpoch)
 	}
-	if claim.Token != 0 && k.txns.find(claim.Txn) == nil && !mayBeRevoked && k.period.canRestore(claim) {
+	if claim.Token != 0 && k.txns.find(claim.Txn) == nil && !mayBeRevoked && !k.needsReleasedLocks(claim, claim.Token) && k.period.canRestore(claim) {
 		// The token is kept, because the locks were never anyone else's. Requests that follow the claim need not wait for its reply.
 		txn := k.txns.add(claim.Txn, txnState{token: claim.Token, label: claim.Label, owner: claim.Owner})
 		k.period.restoreGrants(txn, claim)
+		if k.tokens.ended.hasEndedInEarlierEpoch(claim.Token) { // The next epoch must know that too.
+			k.tokens.endToken(claim.Token)
+		}
+		restrictions.add(txn.ID, restriction{restoredEpoch: claim.Epoch}) // A vote and a resume can precede the next entry.
 		k.restrictor.proposeLazily(stored.SetOwner, txn.ID, &stored.OwnerBody{RestoredEpoch: claim.Epoch}, func() {})
 		k.waits.probeOwner(txn)
 	}
@@ -72,6 +78,39 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		k.restrictor.propose(stored.SetOwner, claim.Txn, claim.Owner, func() { k.answerUnlessCommitted(claim) })
 	default:
 		k.answerUnlessCommitted(claim)
+	}
+}
+
+// needsReleasedLocks reports whether claim resumes, for more than a repeated vote, locks of token that an earlier epoch has ended.
+func (k *claimKeeper) needsReleasedLocks(claim *wire.Claim, token uint64) bool {
+	return claim.IsResume && (!claim.IsCommitting || claim.MayHaveCommitted) && k.tokens.ended.hasEndedInEarlierEpoch(token)
+}
+
+// refuseClaim reports a possible vote only after the pending commands, because one of them may be the revocation. txn may be nil.
+func (k *claimKeeper) refuseClaim(txn *transaction, claim *wire.Claim) {
+	if !k.mayHaveVoted(txn, claim) {
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})
+		return
+	}
+	k.restrictor.propose(stored.SetOwner, claim.Txn, claim.Owner, func() {
+		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost, MayHaveVoted: k.mayHaveVoted(txn, claim)})
+	})
+}
+
+// mayHaveVoted reports whether a commit call may have ended the locks that claim resumes. Every other
+// end that a client may not know of has a revocation. txn may be nil.
+func (k *claimKeeper) mayHaveVoted(txn *transaction, claim *wire.Claim) bool {
+	switch restrictions := k.restrictor.set; {
+	case !claim.IsResume:
+		return false
+	case restrictions.byTxn.Get(claim.Txn).votedEpoch != 0:
+		return true
+	case claim.Token == 0 || restrictions.mustRefuse(claim.Txn, claim.MayBeVictim):
+		return false
+	case claim.Token>>tokenEpochShift == claim.Epoch:
+		return txn == nil || txn.State.isEnded()
+	default:
+		return txn != nil && txn.State.isEnded() || k.tokens.ended.contains(claim.Token)
 	}
 }
 
@@ -113,7 +152,7 @@ func (k *claimKeeper) answerUnlessCommitted(claim *wire.Claim) {
 		return
 	}
 	k.findCommit(claim.Txn, func(outcome model.Outcome) {
-		if status := convertOutcome(claim, outcome); status == wire.ClaimAccepted {
+		if status := convertOutcome(claim, outcome, k.digests); status == wire.ClaimAccepted {
 			k.answerClaim(claim)
 		} else {
 			k.sendReply(claim, wire.ClaimReply{Status: status})
@@ -122,9 +161,9 @@ func (k *claimKeeper) answerUnlessCommitted(claim *wire.Claim) {
 }
 
 // convertOutcome returns the status that the result of findCommit implies for claim, or ClaimAccepted if claim may proceed.
-func convertOutcome(claim *wire.Claim, outcome model.Outcome) wire.ClaimStatus {
+func convertOutcome(claim *wire.Claim, outcome model.Outcome, digests *callDigests) wire.ClaimStatus {
 	switch {
-	case outcome == model.OutcomeCommitted && claim.MayHaveCommitted:
+	case outcome == model.OutcomeCommitted && claim.MayHaveCommitted && (!claim.IsResume || digests.contains(claim.CallDigest)):
 		return wire.ClaimCommitted
 	case outcome == model.OutcomeCommitted:
 		return wire.ClaimCallMismatch
@@ -151,8 +190,9 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 		k.votes.runWhenDurable(dependency, func() { k.sendReply(claim, wire.ClaimReply{}) })
 	case txn == nil && claim.Token == 0 && !k.restrictor.set.mustRefuseCall(claim.Txn, claim.MayBeVictim, claim.CallTime):
 		k.sendReply(claim, wire.ClaimReply{})
-	case txn == nil || !mayBeOpen(txn) || claim.Token != 0 && claim.Token != txn.State.token:
-		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})
+	case txn == nil || !mayBeOpen(txn) || claim.Token != 0 && claim.Token != txn.State.token,
+		claim.IsResume && txn.State.hasVotedForPrimary, k.needsReleasedLocks(claim, txn.State.token):
+		k.refuseClaim(txn, claim)
 	case txn.State.owner == claim.Owner:
 		k.sendReply(claim, describeClaimedTxn(txn))
 	case txn.State.owner.Generation >= claim.Owner.Generation:

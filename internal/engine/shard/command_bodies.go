@@ -16,6 +16,7 @@ type reusedBodies struct {
 	certify  stored.CertifyBody
 	evidence stored.EvidenceBody
 	owner    stored.OwnerBody
+	tokens   stored.TokensBody
 }
 
 // setBody copies body into target, a field of reusedBodies, and returns target.

@@ -50,13 +50,15 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		p.env.sendCommitReply(id, owner, p.checkRepeatedPrepare(txn, request))
 	case txn != nil && txn.State.hasProposedWrites() && !txn.State.isEnded():
 		// The reply follows when the command is applied.
-	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token):
+	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token, p.state.restrictions.byTxn.Get(id).restoredEpoch):
 		p.votes.repeatVote(id, owner)
 	case !canCommit(txn, request.Token) && isPrimary:
 		p.primary.repeatCommitReply(id, owner)
 	case !canCommit(txn, request.Token) && p.state.restrictions.isReplaced(id, owner): // The successor has ended it.
 		p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
 	case !canCommit(txn, request.Token), txn.State.phase != phaseStaged && p.isRefused(request):
+		p.env.sendCommitReply(id, owner, wire.CommitLockLost)
+	case len(request.Writes) > 0 && owner.Generation > 0 && p.state.endedTokens.hasEndedInEarlierEpoch(request.Token): // It was restored only for a vote.
 		p.env.sendCommitReply(id, owner, wire.CommitLockLost)
 	case isPrimary && owner.Generation > 0 && p.state.decisions.Get(id) != nil && !seededbug.IsActive(seededbug.RepeatCommittedSteps):
 		// A second commit would replace the list of participants.
@@ -71,8 +73,9 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		if request.Staging == wire.StagingAllowed && txn.State.phase == phaseIdle {
 			p.primary.early.stageCommit(txn, request)
 		}
+	case len(request.Writes) == 0 && request.HasClaimableRead && p.hasPrimary(request):
+		p.castReplicatedVote(txn, request.Primary)
 	case len(request.Writes) == 0 && request.HasClaimableRead:
-		txn.State.primary, txn.State.hasVotedForPrimary = request.Primary, p.hasPrimary(request)
 		p.releaser.endWhenRevoked(txn, model.OutcomeOpen)
 		p.votes.castVote(txn)
 	case len(request.Writes) == 0:
@@ -85,6 +88,17 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 	default:
 		p.startPrepare(txn, request)
 	}
+}
+
+// castReplicatedVote votes for a pipelined call. Its primary need not be in the client's resume state, so a resume
+// with another call may ask only this shard. The next leader must then know of the vote, or the transaction could commit twice (P5).
+func (p *commitParticipant) castReplicatedVote(txn *transaction, primary model.ShardID) {
+	txn.State.primary, txn.State.hasVotedForPrimary = primary, true
+	p.votes.keepVote(txn.ID)
+	p.releaser.restrictor.propose(stored.Revoke, txn.ID, txn.State.owner, func() {
+		p.releaser.endUnlessCommitting(txn, model.OutcomeOpen)
+		p.votes.castVote(txn)
+	})
 }
 
 func (p *commitParticipant) hasPrimary(request *wire.CommitRequest) bool {
@@ -181,6 +195,9 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 	case release.MayBeResumed:
 		p.releaseWhenRevoked(txn, release.Outcome)
 	default:
+		if release.Outcome == model.OutcomeDeadlock && holdsLocks(txn) { // A resume would otherwise take this end for a vote.
+			p.releaser.restrictor.revokeLazily(txn)
+		}
 		p.releaser.endUnlessCommitting(txn, release.Outcome)
 	}
 }
@@ -237,6 +254,7 @@ func (p *commitParticipant) commitPrepared(txn *transaction, primary model.Shard
 	writeRows(p.rows, p.env.buffers.decodePrepare(p.state.prepared.Get(txn.ID)).Writes)
 	p.unappliedCommits.Set(txn.ID, primary)
 	p.proposer.proposeLazily(stored.CommitPrepared, txn.ID, nil)
+	p.votes.keepVoteIfRevoked(txn)
 	p.releaser.endTxn(txn, model.OutcomeCommitted)
 }
 

@@ -34,7 +34,9 @@ type pendingDecision struct {
 }
 
 func (p *commitPrimary) startCommit(txn *transaction, request *wire.CommitRequest) {
-	p.env.buffers.proposed.commit = stored.CommitBody{Participants: request.Participants, Writes: p.env.buffers.convertWrites(request.Writes)}
+	p.env.buffers.proposed.commit = stored.CommitBody{
+		CallDigest: request.CallDigest, Participants: request.Participants, Writes: p.env.buffers.convertWrites(request.Writes),
+	}
 	p.early.proposeCommit(txn, &p.env.buffers.proposed.commit, request.HasClaimableRead)
 }
 

@@ -26,6 +26,7 @@ type earlyReleaser struct {
 	proposer *proposer
 	commits  *commitSequence
 	stager   *commitStager
+	tokens   *tokenLogger
 }
 
 // proposeCommit proposes the stored.Commit command of txn, and releases its locks if others wait for one.
@@ -50,8 +51,17 @@ func (r *earlyReleaser) stageCommit(txn *transaction, request *wire.CommitReques
 		!txn.State.predecessors.contains((*stagedCommit).isLost) {
 		txn.State.stageCommit()
 		r.stager.addCommit(txn, request)
+		if hasUnwrittenGrant(txn, request.Writes) { // The next holder of that row can commit without txn.
+			r.tokens.endToken(txn.State.token)
+		}
 		r.freeRows(txn)
 	}
+}
+
+func hasUnwrittenGrant(txn *transaction, writes []wire.RowWrite) bool {
+	return slices.ContainsFunc(txn.Grants, func(grant *lockRequest) bool {
+		return !slices.ContainsFunc(writes, func(write wire.RowWrite) bool { return string(write.Key) == grant.GetKey() })
+	})
 }
 
 // releaseHolders serves the first request that finds key locked after its holder's proposal. It reports whether any lock ended.

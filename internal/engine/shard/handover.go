@@ -81,6 +81,9 @@ func (t *table) continueHandover() {
 	body := stored.MakeHandoverBody(t.makeImage())
 	t.close(eventlog.Record{Subtype: eventlog.TableCloseHandedOver})
 	t.replica.detachTable()
+	if entry := t.proposer.appendEndedTokens(nil); len(entry) > 0 {
+		t.replica.group.Propose(entry)
+	}
 	t.replica.proposeCommand(stored.Handover, body)
 	if t.handover.isAvoided { // The target commits the image sooner than this node could.
 		t.replica.group.TransferLeadership(t.replica.handoverTarget)

@@ -14,7 +14,10 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-const absentPrimary = ^model.ShardID(0)
+const (
+	absentPrimary     = ^model.ShardID(0)
+	resumedCallDigest = 7
+)
 
 // claimForCommit resumes txn with a commit call that primary decides, and returns the status of the reply.
 func (h *protocolHarness) claimForCommit(txn *grantedTxn, owner model.Owner, primary model.ShardID) wire.ClaimStatus {
@@ -22,7 +25,7 @@ func (h *protocolHarness) claimForCommit(txn *grantedTxn, owner model.Owner, pri
 	h.takeSent()
 	h.deliver(&wire.Claim{
 		Txn: txn.id, Owner: owner, Epoch: h.replica.table.epoch, Token: txn.grant.Token, HeldEpoch: txn.request.Epoch,
-		IsResume: true, IsCommitting: true, Primary: primary, MayHaveCommitted: primary == localShard,
+		IsResume: true, IsCommitting: true, Primary: primary, MayHaveCommitted: primary == localShard, CallDigest: resumedCallDigest,
 		Grants: []wire.ClaimedGrant{{Key: string(protocolRowKey), Mode: model.Exclusive}},
 	})
 	h.applyProposals()
@@ -124,7 +127,9 @@ func TestPrimaryReportsItsCommitToEveryResume(t *testing.T) {
 	for primary, expected := range map[model.ShardID]wire.ClaimStatus{localShard: wire.ClaimCommitted, absentPrimary: wire.ClaimCallMismatch} {
 		h := newProtocolHarness(t)
 		txn := h.lockRow()
-		h.deliver(h.makeCommitRequest(txn, localShard, "value"))
+		request := h.makeCommitRequest(txn, localShard, "value")
+		request.CallDigest = resumedCallDigest
+		h.deliver(request)
 		require.Equal(t, expected, h.claimForCommit(txn, resumedOwner, primary))
 		h.loseLeader()
 		require.Equal(t, expected, h.claimForCommit(txn, resumedOwner, primary))

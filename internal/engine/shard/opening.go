@@ -117,7 +117,7 @@ func (r *replica) receiveClaim(claim *wire.Claim) {
 		r.commitsBehindClaims[claim.Txn] = nil
 	}
 	r.findCommit(claim.Txn, func(outcome model.Outcome) {
-		if status := convertOutcome(claim, outcome); status == wire.ClaimAccepted {
+		if status := convertOutcome(claim, outcome, &r.state.callDigests); status == wire.ClaimAccepted {
 			r.passClaim(claim)
 		} else {
 			r.sendClaimReply(claim, wire.ClaimReply{Status: status})

@@ -26,6 +26,8 @@ type proposer struct {
 	group replication.Group
 
 	batch []byte
+	// endedTokens are added to the next entry.
+	endedTokens stored.TokensBody
 	// isAwaited is set if a reply waits for a command in batch, and isUrgent if the abort of a victim does.
 	isAwaited, isUrgent bool
 	timer               *timers.Timer
@@ -77,7 +79,7 @@ func (p *proposer) flush() {
 
 func (p *proposer) proposeBatch() {
 	if len(p.batch) > 0 {
-		p.batch = p.env.buffers.appendClockBound(p.batch, p.env.context.NextTimestamp())
+		p.batch = p.env.buffers.appendClockBound(p.appendEndedTokens(p.batch), p.env.context.NextTimestamp())
 	}
 	if entry := p.takeBatch(); len(entry) > 0 && p.env.isCurrent {
 		if len(p.unappliedEntries) == 0 {

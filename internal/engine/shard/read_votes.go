@@ -29,13 +29,22 @@ type voteWaiter struct {
 
 // castVote answers the commit request that has just ended the locks of txn.
 func (v *readVoter) castVote(txn *transaction) {
-	// A fence or an intent revokes a cycle's member that may then survive. Its resume must still find this vote (P9).
-	restrictions := &v.state.restrictions
-	if (txn.State.wasVictimCandidate || restrictions.mayBeRevoked(txn.ID)) && !seededbug.IsActive(seededbug.FenceRevokesSurvivor) {
-		restrictions.add(txn.ID, restriction{votedEpoch: v.epoch})
-		v.proposer.proposeLazily(stored.KeepVote, txn.ID, &stored.EpochBody{Epoch: v.epoch})
-	}
+	v.keepVoteIfRevoked(txn)
 	v.sendVote(txn.ID, txn.State.owner, max(txn.State.getDependency(), v.commits.minVoteDependency))
+}
+
+// keepVoteIfRevoked is for the member of a cycle that a fence or an intent has revoked, and that has survived. Its resume must still find the vote (P9).
+func (v *readVoter) keepVoteIfRevoked(txn *transaction) {
+	if (txn.State.wasVictimCandidate || v.state.restrictions.mayBeRevoked(txn.ID)) && !seededbug.IsActive(seededbug.FenceRevokesSurvivor) {
+		v.keepVote(txn.ID)
+	}
+}
+
+func (v *readVoter) keepVote(id model.TxnID) {
+	if v.state.restrictions.byTxn.Get(id).votedEpoch != v.epoch {
+		v.state.restrictions.add(id, restriction{votedEpoch: v.epoch})
+		v.proposer.proposeLazily(stored.KeepVote, id, &stored.EpochBody{Epoch: v.epoch})
+	}
 }
 
 // repeatVote waits for every early release, because the dependency was removed with the transaction.

@@ -18,6 +18,7 @@ type lockReleaser struct {
 	largeReleases *releaseQueue
 	restrictor    *restrictor
 	stager        *commitStager
+	tokens        *tokenLogger
 
 	// queuedCount is the number of this table's entries in largeReleases. Their transactions
 	// may have left txns, so a handover must wait for them, or its image would be inconsistent.
@@ -63,6 +64,7 @@ func (r *lockReleaser) releaseWhenUnpinned(txn *transaction, outcome model.Outco
 	}
 	if state := &txn.State; !state.isReleased() {
 		state.releaseLocks()
+		r.tokens.endToken(state.token)
 		if state.phase == phaseStaged {
 			r.stager.settleCommit(txn, 0)
 		}

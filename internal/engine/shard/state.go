@@ -53,6 +53,8 @@ type replicatedState struct {
 	leaseExtension time.Duration
 	// recentCommits has the commits that are not yet in system records.
 	recentCommits []model.TxnID
+	callDigests   callDigests
+	endedTokens   endedTokens
 }
 
 func newReplicatedState(rows storage.Rows) replicatedState {
@@ -105,6 +107,9 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		handover := state.handover
 		state.handover = nil
 		state.endWitnesses(handover == nil)
+		if handover == nil {
+			state.endedTokens.startEpoch()
+		}
 		return r.handleOpenApplied(decodeBody(r.buffers, body, new(stored.OpenBody)).Term, handover)
 	case stored.Handover:
 		state.handover = body
@@ -113,6 +118,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		commit := r.buffers.decodeCommit(body)
 		r.applyWrites(txn, commit.Writes)
 		state.recentCommits = append(state.recentCommits, txn)
+		state.callDigests.addDigest(commit.CallDigest)
 		state.lastCommit++
 		if len(commit.Participants) > 0 {
 			state.decisions.Set(txn, body)
@@ -137,6 +143,10 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		state.restrictions.applyOwnerCommand(kind, txn, decodeBody(r.buffers, body, &r.buffers.decoded.owner))
 	case stored.KeepVote:
 		state.restrictions.add(txn, restriction{votedEpoch: decodeBody(r.buffers, body, new(stored.EpochBody)).Epoch})
+	case stored.EndTokens:
+		state.endedTokens.addTokens(decodeBody(r.buffers, body, &r.buffers.decoded.tokens).Tokens)
+	case stored.SetEndedTokens:
+		state.endedTokens.restoreRanges(decodeBody(r.buffers, body, new(stored.EndedTokensBody)))
 	case stored.AdvanceClock:
 		state.clockBound = max(state.clockBound, model.Timestamp(txn.Sequence))
 	case stored.SetLeaseExtension:
@@ -229,6 +239,7 @@ func (r *replica) SaveState() []byte {
 	r.state.restrictions.deleteExpiredRecords(r.context.NextTimestamp())
 	r.state.restrictions.archiveUnchanged(r.context.NextTimestamp())
 	batch = r.state.restrictions.appendCommands(batch, &r.buffers.codec)
+	batch = r.state.endedTokens.appendCommands(batch, &r.buffers.codec)
 	batch = r.state.refusals.appendCommands(batch, &r.buffers.codec, r.context.NextTimestamp())
 	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetEpoch, model.TxnID{}, &stored.EpochBody{Epoch: r.state.epoch})
 	if r.state.restore.Phase != model.RestoreNone || r.state.outcomeFloor != 0 {

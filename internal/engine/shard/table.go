@@ -71,7 +71,8 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.commits = newCommitSequence(&r.state)
 	t.votes = &readVoter{env: env, epoch: epoch, state: &r.state, commits: t.commits, proposer: t.proposer}
 	t.stager = &commitStager{env: env, txns: txns}
-	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits, stager: t.stager}
+	tokens := &tokenLogger{epoch: epoch, ended: &r.state.endedTokens, proposer: t.proposer}
+	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits, stager: t.stager, tokens: tokens}
 	t.replier = &lockReplier{
 		env: env, group: r.group, rows: r.rows, links: set.options.Links, commits: t.commits, stager: t.stager,
 		conflicts: map[model.TxnID]*stored.Conflict{},
@@ -90,7 +91,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	t.acquirer.noWait = t.noWait
 	t.releaser = &lockReleaser{
 		env: env, locks: locks, txns: txns, detector: t.detector, waits: t.waits, largeReleases: &set.largeReleases,
-		restrictor: t.restrictor, stager: t.stager,
+		restrictor: t.restrictor, stager: t.stager, tokens: tokens,
 	}
 	t.primary = &commitPrimary{
 		env: env, txns: txns, state: &r.state, proposer: t.proposer, releaser: t.releaser, findCommit: r.findCommit,
@@ -115,7 +116,7 @@ func newTable(r *replica, openIndex, epoch uint64) *table {
 	}
 	t.claims = &claimKeeper{
 		env: env, txns: txns, detector: t.detector, waits: t.waits, period: reclaims, restrictor: t.restrictor, sendReply: r.sendClaimReply,
-		votes: t.votes, releaser: t.releaser, refusals: &r.state.refusals, findCommit: r.findCommit,
+		votes: t.votes, releaser: t.releaser, refusals: &r.state.refusals, findCommit: r.findCommit, digests: &r.state.callDigests, tokens: tokens,
 	}
 	t.snapshots = &snapshotCutter{
 		env: env, proposer: t.proposer, reclaims: reclaims, restores: t.restores, views: &r.views, flushTable: t.flush,

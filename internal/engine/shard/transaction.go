@@ -154,11 +154,11 @@ func (r *txnRegistry) findWait(id model.WaitID) *lockRequest {
 
 // wasEndedByCoordinator reports whether a transaction kept the locks of token until a message of its own coordinator
 // ended it. If that coordinator still waits for a vote, the message was an earlier copy of its commit request.
-func (r *txnRegistry) wasEndedByCoordinator(id model.TxnID, owner model.Owner, token uint64) bool {
+func (r *txnRegistry) wasEndedByCoordinator(id model.TxnID, owner model.Owner, token, restoredEpoch uint64) bool {
 	if txn := r.find(id); txn != nil && !txn.State.isEnded() {
 		return false
 	}
-	isFromThisEpoch := token>>tokenEpochShift == r.lastToken>>tokenEpochShift && token <= r.lastToken
+	isFromThisEpoch := max(token>>tokenEpochShift, restoredEpoch) == r.lastToken>>tokenEpochShift && token <= r.lastToken
 	return isFromThisEpoch && !r.watermarks.mayBeRevoked(owner.GetCoordinator(id), token)
 }
 

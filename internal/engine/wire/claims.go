@@ -35,8 +35,10 @@ type Claim struct {
 	// Primary, if IsResume is set, decides the call of Owner. Unless it is this shard, it has accepted Owner and
 	// refuses all earlier ones. It is not a valid shard if the call writes nothing.
 	Primary model.ShardID
-	Label   string
-	Grants  []ClaimedGrant
+	// CallDigest is the CommitRequest.CallDigest of that call.
+	CallDigest uint64
+	Label      string
+	Grants     []ClaimedGrant
 }
 
 // ClaimAction is what a Claim asks for.
@@ -73,6 +75,7 @@ func (m *Claim) Code(c *codec.Codec) {
 	codec.Bool(c, &m.MayRepeatSteps)
 	codec.Bool(c, &m.IsResume)
 	codec.Int(c, &m.Primary)
+	codec.Int(c, &m.CallDigest)
 	codec.String(c, &m.Label)
 	codec.Slice(c, &m.Grants, codec.Struct)
 }
@@ -96,6 +99,8 @@ type ClaimReply struct {
 	Shard  model.ShardID
 	Epoch  uint64
 	Status ClaimStatus
+	// MayHaveVoted, with ClaimLockLost, means that a commit call of an earlier owner may have ended the locks.
+	MayHaveVoted bool
 	// Token is 0 if the transaction holds no lock on Shard.
 	Token uint64
 	// QueuedAt is the queue position of its wait on Shard, or 0.
@@ -114,6 +119,7 @@ func (m *ClaimReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.Shard)
 	codec.Int(c, &m.Epoch)
 	codec.Int(c, &m.Status)
+	codec.Bool(c, &m.MayHaveVoted)
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.QueuedAt)
 	codec.Int(c, &m.Floor)

@@ -34,6 +34,8 @@ type CommitRequest struct {
 	// A repetition of the call takes further locks, so that claim must fail once another holder of the row can commit.
 	HasClaimableRead bool
 	Staging          Staging
+	// CallDigest, in the request to Primary, identifies the client's call. It is 0 if the client cannot resume.
+	CallDigest uint64
 	// Participants lists the prepared shards in the request to Primary.
 	Participants []model.ShardID
 	Writes       []RowWrite
@@ -51,6 +53,7 @@ func (m *CommitRequest) Code(c *codec.Codec) {
 	codec.Bool(c, &m.IsPipelined)
 	codec.Bool(c, &m.HasClaimableRead)
 	codec.Int(c, &m.Staging)
+	codec.Int(c, &m.CallDigest)
 	codec.ReusedSlice(c, &m.Participants, codec.Int)
 	codec.ReusedSlice(c, &m.Writes, codec.Struct)
 }

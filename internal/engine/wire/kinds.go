@@ -48,6 +48,7 @@ const (
 	KindWaiterNotice
 	KindRevocationReply
 	KindLivenessPing
+	KindStagingCheck
 )
 
 // Kinds of messages to routers, and to the engine itself.

@@ -27,7 +27,7 @@ const (
 	ClaimLockLost
 	// ClaimNotOwner means that another coordinator owns the transaction. The claimant must release nothing.
 	ClaimNotOwner
-	// ClaimCommitted means that the shard has committed the transaction.
+	// ClaimCommitted means that the shard has committed the claimant's call.
 	ClaimCommitted
 	// ClaimOutcomeUnknown means that the shard cannot tell whether it has. The claimant must release nothing.
 	ClaimOutcomeUnknown

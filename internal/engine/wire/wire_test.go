@@ -14,6 +14,7 @@ func makeEmptyMessages() []Message {
 		new(LockRequest), new(LockReply), new(Withdrawal), new(Release), new(LivenessQuery), new(LivenessReply),
 		new(CommitRequest), new(CommitReply), new(Decision), new(DecisionAck), new(DecisionQuery), new(OutcomeQuery),
 		new(OutcomeReply), new(LeaderQuery), new(LeaderInfo), new(Redirect), new(WaitNotice), new(ShardDetection), new(CoordinatorDetection),
+		new(StagingCheck),
 		new(RepeatRequest), new(BlockerQuery), new(BlockerReply), new(ClockReading), new(Claim), new(ClaimReply), new(FailureQuery), new(FailureReply),
 		new(CreditMarker), new(Fragment),
 		new(Intent), new(IntentAck), new(IntentReportRequest), new(IntentReport),

@@ -176,7 +176,12 @@ func (a *attempt) handleReply(received *reply) {
 	if received.txn != (model.TxnID{}) {
 		a.Txn, a.age = received.txn, received.age
 	}
-	a.recordReportedOutcome(a.Txn, received.outcome)
+	if a.resume.onOutcome != nil {
+		a.resume.onOutcome(received.outcome)
+	}
+	if !a.resume.hasMismatch { // Otherwise a call that the resume has hidden may still wait.
+		a.recordReportedOutcome(a.Txn, received.outcome)
+	}
 	a.resume.AddGrant(received.resumeState)
 	a.resume.pendingCall = nil
 	a.CertificateID, a.Cycle = received.certificateID, received.cycle
@@ -194,7 +199,7 @@ func (a *attempt) handleReply(received *reply) {
 		a.checkNoWaitConflict(received.holder)
 	}
 	switch {
-	case received.outcome == model.OutcomeUnknown:
+	case received.outcome == model.OutcomeUnknown || a.needsLookupAfterMismatch(received.outcome):
 		a.resolveUnknownOutcome()
 	case received.outcome != model.OutcomeOpen:
 		a.end(received.outcome)
@@ -243,7 +248,9 @@ func (a *attempt) end(outcome model.Outcome) {
 	a.openAttempts.remove(a)
 	a.attemptEndTimes[a.Txn] = a.EndTime
 	a.rows.ended = append(a.rows.ended, a)
-	a.checkOutcome()
+	if !a.resume.hasMismatch {
+		a.checkOutcome()
+	}
 	if a.recording != nil {
 		a.recording.Attempts = append(a.recording.Attempts, a.makeHistoryRecord())
 	}

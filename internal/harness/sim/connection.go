@@ -202,7 +202,7 @@ func (a *attempt) lookUpOutcome() {
 	}
 	c := a.connection
 	request := coordinator.LookupRequest{Txn: a.Txn, FirstWriteKey: a.primaryKey, IsKeyShardOnly: a.knowsFirstWriteKey || a.random.drawBool(50)}
-	if !request.IsKeyShardOnly {
+	if request.IsKeyShardOnly = request.IsKeyShardOnly && !a.resume.hasMismatch; !request.IsKeyShardOnly {
 		request.FirstWriteKey = strconv.Itoa(a.random.Int())
 	}
 	c.loop.postAfter(c.latency, func() {

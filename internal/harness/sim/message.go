@@ -24,6 +24,7 @@ func (m message) decodePayload() wire.Message {
 		new(wire.CoordinatorDetection), new(wire.LeaderInfo), new(wire.Redirect), new(wire.WaitNotice),
 		new(wire.LivenessPing), new(wire.LivenessPong), new(wire.Mark), new(wire.WaiterNotice), new(wire.CreditMarker),
 		new(wire.Fragment), new(wire.StallNotice), new(wire.ExpediteRequest),
+		new(wire.StagingCheck),
 		new(wire.RepeatRequest), new(wire.BlockerQuery), new(wire.BlockerReply), new(wire.ClockReading), new(wire.LateLoopNotice),
 		new(wire.Claim), new(wire.ClaimReply), new(wire.Intent), new(wire.IntentAck),
 		new(wire.IntentReportRequest), new(wire.IntentReport), new(wire.FailureQuery), new(wire.FailureReply),

@@ -68,8 +68,10 @@ type workloadPlan struct {
 	deletePercent, largeValuePercent               int
 	operatorCancelPercent, openLookupPercent       int
 	earlyResumePercent                             int
-	committedReadPercent, resumePercent            int
-	hasSlowHolders                                 bool
+	// mismatchPercent of the resumed commits differ from their call. Only tests set it.
+	mismatchPercent                     int
+	committedReadPercent, resumePercent int
+	hasSlowHolders                      bool
 }
 
 // defaultInputCost is about what a server spends on a detector message.

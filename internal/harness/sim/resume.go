@@ -25,6 +25,11 @@ type resumeState struct {
 	firstCallID model.TxnID
 	// previousConnections has those that an automatic resume has left with locks, and on which the attempt is not yet canceled.
 	previousConnections []*connection
+	// hasMismatch is set once a resume has differed from its call. The attempt may then fail without a fault, but must learn its true outcome.
+	hasMismatch bool
+	// scriptedMismatch and onOutcome, which gets the outcome of each reply, may be nil.
+	scriptedMismatch mismatch
+	onOutcome        func(model.Outcome)
 }
 
 // enableResume has the attempt leave each node that crashes, pauses or reports its isolation.
@@ -189,6 +194,6 @@ func (a *attempt) resumeOn(target *node) {
 	r.SetResumeFields(call, a.Txn.String())
 	a.coverage.incrementIf(call.GetOperation() == pb.Operation_OPERATION_COMMIT, counterResumedCommitCalls)
 	a.coverage.incrementIf(len(call.GetSteps()) > 0 && call.GetResume() != nil, counterResumedPipelinedCalls)
-	a.sendCall(call)
+	a.sendResume(call)
 	a.scheduleEarlyResume()
 }

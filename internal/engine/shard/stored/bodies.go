@@ -49,6 +49,8 @@ func (b *HandoverBody) Code(c *codec.Codec) {
 
 // CommitBody is the body of Commit and KeepDecision.
 type CommitBody struct {
+	// CallDigest identifies the client's call. It is 0 if the client cannot resume, and in data of earlier releases.
+	CallDigest uint64
 	// Participants are the shards that have prepared.
 	Participants []model.ShardID
 	Writes       []Write
@@ -56,7 +58,7 @@ type CommitBody struct {
 
 // Code implements codec.Value.
 func (b *CommitBody) Code(c *codec.Codec) {
-	skipSlots(c, 1)
+	codec.Int(c, &b.CallDigest)
 	codec.ReusedSlice(c, &b.Participants, codec.Int)
 	codec.ReusedSlice(c, &b.Writes, codec.Struct)
 	skipSlots(c, 2)

@@ -85,6 +85,10 @@ const (
 	AdvanceClock Kind = 51
 	// SetLeaseExtension (LeaseExtensionBody) adds to the wait of every later leader for the leases of its predecessors.
 	SetLeaseExtension Kind = 60
+	// EndTokens (TokensBody) lists the tokens whose locks have ended since the previous entry.
+	EndTokens Kind = 70
+	// SetEndedTokens (EndedTokensBody) occurs only in saved states.
+	SetEndedTokens Kind = 71
 	// SetRestrictionArchive and SetRefusalArchive (ArchiveBody) occur only in saved states.
 	SetRestrictionArchive Kind = 80
 	SetRefusalArchive     Kind = 81

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"slices"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// mismatch changes the first call of a resume. It may return a call that follows the changed one on the same stream.
+type mismatch func(call *pb.Call) (next *pb.Call)
+
+// randomMismatches commit the same writes as the interrupted call, or none, so the row oracle needs only the outcome.
+var randomMismatches = []mismatch{reverseWrites, replaceWithRollback, precedeWithResumeOperation}
+
+// reverseWrites changes the primary of a call that writes to several shards.
+func reverseWrites(call *pb.Call) *pb.Call {
+	slices.Reverse(call.GetWrites())
+	if first := slices.IndexFunc(call.GetSteps(), func(step *pb.Step) bool {
+		return step.GetKind() != pb.StepKind_STEP_KIND_READ && step.GetKind() != pb.StepKind_STEP_KIND_EXPECT_ABSENT
+	}); first >= 0 {
+		slices.Reverse(call.GetSteps()[first:])
+	}
+	return nil
+}
+
+func replaceWithRollback(call *pb.Call) *pb.Call {
+	call.Operation, call.Writes, call.Steps = pb.Operation_OPERATION_ROLLBACK, nil, nil
+	return nil
+}
+
+// precedeWithResumeOperation sends the interrupted call as if it were new.
+func precedeWithResumeOperation(call *pb.Call) *pb.Call {
+	next := call.CloneVT()
+	next.Begin, next.Resume = false, nil
+	call.Operation, call.Writes, call.Steps = pb.Operation_OPERATION_RESUME, nil, nil
+	return next
+}
+
+// sendResume sends call, which may get the mismatch of a script, or a random one if it commits.
+func (a *attempt) sendResume(call *pb.Call) {
+	r, percent := &a.resume, a.plan.workload.mismatchPercent
+	change := r.scriptedMismatch
+	isCommit := call.GetOperation() == pb.Operation_OPERATION_COMMIT || call.GetOperation() == pb.Operation_OPERATION_COMMIT_STEPS
+	if percent > 0 && isCommit && call.GetResume() != nil && a.random.drawBool(percent) {
+		change = drawElement(a.random, randomMismatches)
+	}
+	var next *pb.Call
+	if change != nil {
+		r.hasMismatch, next = true, change(call)
+	}
+	if a.sendCall(call); next != nil {
+		a.sendCall(next)
+	}
+}
+
+// needsLookupAfterMismatch reports whether outcome may come from a resume that has hidden the commit call, and has not heard from all its shards.
+func (a *attempt) needsLookupAfterMismatch(outcome model.Outcome) bool {
+	return a.resume.hasMismatch && (outcome == model.OutcomeUnavailable || outcome == model.OutcomeCanceled)
+}

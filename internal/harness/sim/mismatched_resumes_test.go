@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
+	"github.com/edgechase/edgechase/internal/verify"
+)
+
+func TestRandomMismatchedResumesAreSafe(t *testing.T) {
+	for seed := range 10 * *scriptSeedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random := newRandomSource(seed)
+			p := drawPlan(random)
+			p.workload.resumePercent, p.workload.earlyResumePercent, p.workload.mismatchPercent = 100, 30, 50
+			p.workload.operatorCancelPercent, p.workload.openLookupPercent, p.snapshotInterval = 0, 0, 0
+			options := Options{}
+			if *isScriptTraced {
+				options.Trace = t.Output()
+			}
+			w := newWorld(p, random, options)
+			w.runAllPhases()
+			// See TestSecondResumeDoesNotAbortAStagedCommit for a violation of P9 that these runs can reach.
+			require.Empty(t, slices.DeleteFunc(w.violations, func(v Violation) bool { return v.Promise == verify.P9 }))
+		})
+	}
+}
+
+// resumeWithMismatch returns the outcome of the reply. The attempt then looks up an unknown one.
+func (s *script) resumeWithMismatch(a *attempt, change mismatch) (outcome model.Outcome) {
+	a.resume.scriptedMismatch = change
+	a.resume.onOutcome = func(received model.Outcome) { outcome, a.resume.onOutcome = received, nil }
+	a.resumeOn(s.getNode(resumeNode))
+	s.waitUntil("the reply to the resume", func() bool { return outcome != model.OutcomeOpen })
+	return outcome
+}
+
+// commitWithoutReply lets the old owner complete the pending call of a, whose primary is led by primaryNode.
+func (s *script) commitWithoutReply(primaryNode model.NodeID, startCall func()) {
+	reply := s.withholdMessages(primaryNode, coordinatorNode, "CommitReply")
+	startCall()
+	reply.waitForMessages(1)
+	s.runFor(4 * settleTime)
+	s.schedule(5*time.Second, reply.deliverMessages)
+}
+
+func replaceStepKeys(key string) mismatch {
+	return func(call *pb.Call) *pb.Call {
+		for _, step := range call.GetSteps() {
+			step.Key = []byte(key)
+		}
+		return nil
+	}
+}
+
+// The primary of the committed call is in neither the resume state nor the resumed call.
+func TestResumeDoesNotDenyACommitOnAnotherPrimary(t *testing.T) {
+	for name, change := range map[string]mismatch{"other steps": replaceStepKeys("{4}c"), "rollback": replaceWithRollback} {
+		for _, operation := range []pb.Operation{shared, exclusive} {
+			for failoverCount := range 3 {
+				t.Run(fmt.Sprint(name, " ", operation, " ", failoverCount, " failovers"), func(t *testing.T) {
+					runScript(t, func(s *script) {
+						caller := s.beginHolding(0, operation, "{0}a")
+						s.commitWithoutReply(4, func() { caller.commitSteps("{3}b") })
+						for range failoverCount {
+							s.failOver(0)()
+							s.runFor(time.Second)
+						}
+						require.Equal(s.t, model.OutcomeUnknown, s.resumeWithMismatch(caller, change))
+						s.requireOutcome(model.OutcomeCommitted, caller)
+					})
+				})
+			}
+		}
+	}
+}
+
+// Shard 0 has lost its vote with its leader, and refuses the claim before the primary answers.
+func TestRefusedResumeWaitsForAllItsShards(t *testing.T) {
+	runScript(t, func(s *script) {
+		caller := s.beginHolding(0, shared, "{0}a")
+		s.acquireLocks(caller, exclusive, "{3}b")
+		s.commitWithoutReply(4, func() { caller.commitAfter(0) })
+		s.failOver(0)()
+		s.beginWaiting("{0}a")
+		claims := s.withholdMessages(resumeNode, 4, claimText)
+		s.schedule(500*time.Millisecond, claims.deliverMessages)
+		require.Equal(s.t, model.OutcomeUnknown, s.resumeWithMismatch(caller, replaceWithRollback))
+		s.requireOutcome(model.OutcomeCommitted, caller)
+	})
+}
+
+func TestResumeConfirmsOnlyTheCommittedCall(t *testing.T) {
+	changeValues := func(call *pb.Call) *pb.Call {
+		call.Writes[len(call.GetWrites())-1].Value = []byte("other")
+		return nil
+	}
+	for expected, change := range map[model.Outcome]mismatch{model.OutcomeUnknown: changeValues, model.OutcomeCommitted: nil} {
+		for _, isPipelined := range []bool{false, true} {
+			t.Run(fmt.Sprint(expected, " pipelined=", isPipelined), func(t *testing.T) {
+				runScript(t, func(s *script) {
+					caller := s.beginHolding(0, exclusive, "{3}b", "{0}a")
+					s.commitWithoutReply(4, func() {
+						if isPipelined {
+							caller.commitSteps("{3}c")
+						} else {
+							caller.commitAfter(0)
+						}
+					})
+					defer s.failOver(3)()
+					require.Equal(s.t, expected, s.resumeWithMismatch(caller, change))
+					s.requireOutcome(model.OutcomeCommitted, caller)
+				})
+			})
+		}
+	}
+}
+
+// The old owner has released the row by a vote or a rollback. The final read fails if the resume overwrites the writer's value.
+func TestResumeDoesNotWriteUnderAReleasedLock(t *testing.T) {
+	for _, ending := range []pb.Operation{pb.Operation_OPERATION_COMMIT, pb.Operation_OPERATION_ROLLBACK} {
+		for _, operation := range []pb.Operation{pb.Operation_OPERATION_COMMIT, pb.Operation_OPERATION_COMMIT_STEPS} {
+			t.Run(fmt.Sprint(ending, " then ", operation), func(t *testing.T) {
+				runScript(t, func(s *script) {
+					caller := s.beginHolding(0, exclusive, "{0}a")
+					caller.connection.isClosed = true
+					caller.sendCall(&pb.Call{Operation: ending})
+					writer := s.beginWaiting("{0}a")
+					s.requireOutcome(model.OutcomeCommitted, writer)
+					defer s.failOver(0)()
+					caller.isBusy = true
+					outcome := s.resumeWithMismatch(caller, func(call *pb.Call) *pb.Call {
+						call.Operation, call.Writes = operation, []*pb.Write{{Key: []byte("{0}a"), Value: []byte("stale")}}
+						call.Steps = []*pb.Step{{Kind: pb.StepKind_STEP_KIND_PUT, Key: []byte("{3}b"), Value: []byte("stale")}}
+						return nil
+					})
+					require.Equal(s.t, model.OutcomeUnknown, outcome)
+				})
+			})
+		}
+	}
+}
+
+func TestMismatchedResumeDoesNotAbortAStagedCommit(t *testing.T) {
+	for name, change := range map[string]mismatch{"reversed": reverseWrites, "rollback": replaceWithRollback} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				writer, reader, prepare := s.stageCommit()
+				reader.commitAfter(0)
+				require.Equal(s.t, model.OutcomeUnknown, s.resumeWithMismatch(writer, change))
+				prepare.deliverMessages()
+				s.requireOutcome(model.OutcomeCommitted, writer, reader)
+			})
+		})
+	}
+}
+
+func TestSecondResumeDoesNotAbortAStagedCommit(t *testing.T) {
+	var reader *attempt
+	collectScriptResult(t, 0, func(s *script) {
+		var writer *attempt
+		var prepare *interceptor
+		writer, reader, prepare = s.stageCommit()
+		reader.commitAfter(0)
+		repeatedPrepare := s.withholdMessages(5, 4, "CommitRequest")
+		writer.resumeOn(s.getNode(5))
+		repeatedPrepare.waitForMessages(1)
+		prepare.deliverMessages()
+		s.runFor(settleTime)
+		s.resumeWithMismatch(writer, reverseWrites)
+		repeatedPrepare.deliverMessages()
+	})
+	knownissue.ExpectFailure(t, "A second resume with another call can abort the readers of a staged commit", func(t require.TestingT) {
+		require.Equal(t, model.OutcomeCommitted, reader.Outcome)
+	})
+}

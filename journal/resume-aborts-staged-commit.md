@@ -1,0 +1,15 @@
+# A resume with another call aborted a staged commit
+
+**Found by** a developer who read the code after an independent model tester had shown [a resume with another primary](resume-with-another-primary.md).
+
+**Symptom.** A resume with reordered writes claimed another shard first, so the staged commit lost its vote there. Its readers, of other clients, got `LOCK_LOST` without a fault.
+
+**Fix.** Only the first coordinator stages a commit. A resume first tells it to stage nothing, and is refused if a call with another digest is already staged.
+
+**Failed attempt.** The same check on the shards of the resume state missed the primary of a pipelined call, in 8 of 1,000 simulated runs.
+
+**What remains.** Once a correct resume has taken the staged commit over, a second one with another call can still abort it: 1 of 1,000 runs, and the expected failure `TestSecondResumeDoesNotAbortAStagedCommit`.
+
+**Cost.** One round trip for each resume, or 25 ms if the first coordinator has failed and none of the transaction's shards has. A coordinator that answers later than that is not protected.
+
+**Tests.** `TestMismatchedResumeDoesNotAbortAStagedCommit`.
