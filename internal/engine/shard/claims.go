@@ -24,6 +24,8 @@ type claimKeeper struct {
 	tokens     *tokenLogger
 	findCommit func(txn model.TxnID, done func(model.Outcome))
 	sendReply  func(*wire.Claim, wire.ClaimReply)
+
+	blocked blockedClaims
 }
 
 func (k *claimKeeper) handleClaim(claim *wire.Claim) {
@@ -52,11 +54,13 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	if claim.Owner.Generation > 0 {
 		k.env.recorder.append(eventlog.Record{Type: eventlog.Resume, Txn: claim.Txn, Coordinator: claim.Owner.Coordinator})
 	}
-	mayBeRevoked := restrictions.mustRefuse(claim.Txn, claim.MayBeVictim) && !seededbug.IsActive(seededbug.ReclaimRevoked)
 	if claim.HeldEpoch != 0 {
 		claim.HeldEpoch = max(claim.HeldEpoch, restrictions.byTxn.Get(claim.Txn).restoredEpoch)
 	}
-	if claim.Token != 0 && k.txns.find(claim.Txn) == nil && !mayBeRevoked && !k.needsReleasedLocks(claim, claim.Token) && k.period.canRestore(claim) {
+	if k.tryDeferClaim(claim) {
+		return
+	}
+	if k.mayRestore(claim) && k.period.canRestore(claim) {
 		// The token is kept, because the locks were never anyone else's. Requests that follow the claim need not wait for its reply.
 		txn := k.txns.add(claim.Txn, txnState{token: claim.Token, label: claim.Label, owner: claim.Owner})
 		k.period.restoreGrants(txn, claim)
@@ -79,6 +83,12 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	default:
 		k.answerUnlessCommitted(claim)
 	}
+}
+
+// mayRestore reports whether claim names locks that the table lacks, and that nothing in the log denies it.
+func (k *claimKeeper) mayRestore(claim *wire.Claim) bool {
+	mayBeRevoked := k.restrictor.set.mustRefuse(claim.Txn, claim.MayBeVictim) && !seededbug.IsActive(seededbug.ReclaimRevoked)
+	return claim.Token != 0 && k.txns.find(claim.Txn) == nil && !mayBeRevoked && !k.needsReleasedLocks(claim, claim.Token)
 }
 
 // needsReleasedLocks reports whether claim resumes, for more than a repeated vote, locks of token that an earlier epoch has ended.

@@ -83,7 +83,10 @@ func (p *reclaimPeriod) endReservations(isSelected func(*reservation) bool) {
 	}
 }
 
-func (p *reclaimPeriod) refuseClaims() { p.grantedModes, p.closedTxns = nil, nil }
+func (p *reclaimPeriod) refuseClaims() {
+	p.grantedModes, p.closedTxns = nil, nil
+	p.env.markDirty() // The flush answers the blockedClaims.
+}
 
 func (p *reclaimPeriod) observeGrant(grant *lockRequest) {
 	if p.grantedModes != nil {
@@ -150,13 +153,25 @@ func (p *reclaimPeriod) endReservation(key string) {
 }
 
 func (p *reclaimPeriod) canRestore(claim *wire.Claim) bool {
+	return p.isValid(claim) && !slices.ContainsFunc(claim.Grants, func(claimed wire.ClaimedGrant) bool { return p.isTaken(claim, claimed) })
+}
+
+// awaitsRecoveredHolder reports whether only holders that this epoch has neither granted nor restored prevent canRestore.
+func (p *reclaimPeriod) awaitsRecoveredHolder(claim *wire.Claim) bool {
+	return p.isValid(claim) && !p.canRestore(claim) && !slices.ContainsFunc(claim.Grants, func(claimed wire.ClaimedGrant) bool {
+		mode := max(p.grantedModes[claimed.Key].granted, p.grantedModes[claimed.Key].restored)
+		return mode != 0 && max(mode, claimed.Mode) == model.Exclusive
+	})
+}
+
+// isValid is canRestore without the check of the rows.
+func (p *reclaimPeriod) isValid(claim *wire.Claim) bool {
 	if hasReadLostWrite := claim.Dependency > p.previous.lastCommit; hasReadLostWrite && !seededbug.IsActive(seededbug.ReclaimLostRead) {
 		return false
 	}
 	isFromPreviousEpoch := claim.HeldEpoch == p.previous.number || seededbug.IsActive(seededbug.ReclaimFromAnyEpoch)
 	isClosed := p.closedTxns[claim.Txn] && !seededbug.IsActive(seededbug.ReclaimAfterLookup)
-	return p.grantedModes != nil && isFromPreviousEpoch && !isClosed &&
-		!slices.ContainsFunc(claim.Grants, func(claimed wire.ClaimedGrant) bool { return p.isTaken(claim, claimed) })
+	return p.grantedModes != nil && isFromPreviousEpoch && !isClosed
 }
 
 // isTaken also finds the prepared locks, fences and reclaimed locks that conflict with claimed.

@@ -132,6 +132,9 @@ func (t *table) isFull() bool {
 }
 
 func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
+	if t.tryDeferBehindBlockedClaim(deferredMessage{from, envelope}) {
+		return nil
+	}
 	c, payload := &t.env.buffers.codec, envelope.Payload
 	switch envelope.Kind {
 	case wire.KindLockRequest:
@@ -228,8 +231,11 @@ func (t *table) finishCommand(kind stored.Kind, txn model.TxnID) {
 // flush grants the locks that have become free and proposes buffered commands.
 func (t *table) flush() {
 	t.continueStagedCommits()
+	if len(t.claims.blocked.txns) > 0 && t.snapshots.holds.blockingHold == nil && t.replica.isServing() {
+		t.retryBlockedClaims()
+	}
 	switch {
-	case !t.locks.HasGrantableWaiters() && !t.noWait.hasRequests():
+	case !t.locks.HasGrantableWaiters() && !t.noWait.hasRequests() && len(t.claims.blocked.txns) == 0:
 	case t.snapshots.holds.blockingHold != nil:
 	case t.replica.isServing():
 		t.waits.grantWaiters()
