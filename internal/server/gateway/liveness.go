@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/peer"
 
 	"github.com/edgechase/edgechase/internal/base/rawcall"
@@ -40,11 +41,13 @@ type watchedConnection struct {
 	uploads      uploadMonitor
 	// requestCredits is the connection's share of the requestBudget.
 	requestCredits *semaphore.Weighted
+	promptRefusals *rate.Limiter
 }
 
 func newWatchedConnection(socket net.Conn) *watchedConnection {
 	connection := &watchedConnection{
 		Conn: socket, readCredits: semaphore.NewWeighted(connectionReadBytes), requestCredits: semaphore.NewWeighted(connectionRequestBytes),
+		promptRefusals: rate.NewLimiter(promptRefusalsPerSecond, maxStreamsPerConnection),
 	}
 	connection.lifetime, connection.cancel = context.WithCancel(context.Background())
 	return connection

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -23,6 +24,9 @@ const (
 	connectionRequestBytes = nodeRequestBytes / 4
 	// A request of up to maxUnchargedBytes costs about as much as its stream, and is never refused.
 	maxUnchargedBytes = 16 << 10
+	// A connection gets promptRefusalsPerSecond refusals at once, after a burst for each of its streams. Others take refusalDelay.
+	promptRefusalsPerSecond = 100
+	refusalDelay            = 5 * time.Second
 )
 
 // messageReader is the part of gRPC's transport stream that yields the size of a message before its bytes.
@@ -63,6 +67,7 @@ func (b *requestBudget) wrapHandler(handler grpc.MethodHandler) grpc.MethodHandl
 		if byteCount > maxUnchargedBytes {
 			for _, credits := range []*semaphore.Weighted{findConnection(ctx).requestCredits, b.credits} {
 				if !credits.TryAcquire(byteCount) {
+					delayRefusal(ctx, stream, byteCount)
 					return nil, status.Errorf(codes.ResourceExhausted,
 						"a request of %d bytes exceeds the limit for pending requests: %d bytes per connection and %d per node; retry after a backoff",
 						byteCount, connectionRequestBytes, nodeRequestBytes)
@@ -78,6 +83,26 @@ func (b *requestBudget) wrapHandler(handler grpc.MethodHandler) grpc.MethodHandl
 			}
 			return convertReceiveError(err)
 		}, interceptor)
+	}
+}
+
+// delayRefusal is the backoff of a client that has none, and whose repetitions would take its cores and its link from its admitted requests.
+// It discards the request meanwhile, which gRPC would otherwise buffer.
+func delayRefusal(ctx context.Context, stream messageReader, byteCount int64) {
+	if findConnection(ctx).promptRefusals.Allow() {
+		return
+	}
+	go func() {
+		for ; byteCount > 0; byteCount -= maxUnchargedBytes {
+			data, err := stream.Read(int(min(byteCount, maxUnchargedBytes)))
+			if data.Free(); err != nil {
+				return
+			}
+		}
+	}()
+	select {
+	case <-ctx.Done():
+	case <-time.After(refusalDelay):
 	}
 }
 
