@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -27,7 +28,7 @@ func loadTLS(directory, name string, allowed ...Role) (*tls.Config, error) {
 	if directory == "" {
 		return nil, nil
 	}
-	files := &identityFiles{directory: directory, name: name, reloadTime: time.Now()}
+	files := &identityFiles{directory: directory, name: name, reloadTime: time.Now(), revocations: revocationList{watchers: map[*func()]string{}}}
 	if err := files.reloadIdentity(); err != nil {
 		return nil, err
 	}
@@ -44,7 +45,7 @@ func loadTLS(directory, name string, allowed ...Role) (*tls.Config, error) {
 	}, allowed...), nil
 }
 
-// AllowRoles returns a copy of base that refuses the certificates of other roles, or nil if base is nil.
+// AllowRoles returns a copy of base that refuses the certificates of other roles and revoked ones, or nil if base is nil.
 func AllowRoles(base *tls.Config, allowed ...Role) *tls.Config {
 	if base == nil {
 		return nil
@@ -54,7 +55,7 @@ func AllowRoles(base *tls.Config, allowed ...Role) *tls.Config {
 		if len(state.PeerCertificates) == 0 && restricted.ClientAuth == tls.VerifyClientCertIfGiven {
 			return nil
 		}
-		return RequireRole(state, allowed...)
+		return cmp.Or(RequireRole(state, allowed...), CheckRevocation(restricted, state))
 	}
 	return restricted
 }

@@ -28,13 +28,14 @@ type identity struct {
 	files       *identityFiles
 }
 
-// identityFiles follows <name>.crt, <name>.key and ca.crt in directory.
+// identityFiles follows <name>.crt, <name>.key, ca.crt and RevokedFileName in directory.
 type identityFiles struct {
 	directory, name string
 	// current is the last valid version, so a missing or partly replaced file changes nothing.
 	current atomic.Pointer[identity]
 	// failure is why the files' content is not current, or nil.
-	failure atomic.Pointer[error]
+	failure     atomic.Pointer[error]
+	revocations revocationList
 
 	reloadMutex sync.Mutex
 	reloadTime  time.Time
@@ -108,6 +109,7 @@ func (f *identityFiles) reloadIfDue() *identity {
 
 // reloadIdentity replaces current if the files are valid and differ from it.
 func (f *identityFiles) reloadIdentity() error {
+	revocationErr := f.revocations.reloadNames(f.directory)
 	loaded, err := f.loadIdentity()
 	if err != nil {
 		return err
@@ -116,7 +118,7 @@ func (f *identityFiles) reloadIdentity() error {
 		!current.keyPair.Leaf.Equal(loaded.keyPair.Leaf) || !current.authorities.Equal(loaded.authorities) {
 		f.current.Store(loaded)
 	}
-	return nil
+	return revocationErr
 }
 
 // findIdentity returns nil unless this package loaded the certificate of config.

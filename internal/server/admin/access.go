@@ -36,13 +36,30 @@ func requireRole(next http.Handler, allowed ...pki.Role) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if request.TLS != nil {
 			if err := pki.RequireRole(*request.TLS, allowed...); err != nil {
-				writer.Header().Set("Connection", "close")
-				http.Error(writer, err.Error(), http.StatusForbidden)
+				refuseAccess(writer, err)
 				return
 			}
 		}
 		next.ServeHTTP(writer, request)
 	}
+}
+
+// refuseRevoked covers the connections that were opened before the revocation of their certificate.
+func refuseRevoked(nodeTLS *tls.Config, next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.TLS != nil {
+			if err := pki.CheckRevocation(nodeTLS, *request.TLS); err != nil {
+				refuseAccess(writer, err)
+				return
+			}
+		}
+		next.ServeHTTP(writer, request)
+	}
+}
+
+func refuseAccess(writer http.ResponseWriter, cause error) {
+	writer.Header().Set("Connection", "close")
+	http.Error(writer, cause.Error(), http.StatusForbidden)
 }
 
 // requireOperator protects an endpoint that changes something.

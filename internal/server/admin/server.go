@@ -76,7 +76,7 @@ func NewServer(node Node, page http.Handler, nodeTLS *tls.Config, logger *slog.L
 	}
 	handler := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(s.newRouter(page), maxRequestBytes))
 	s.httpServer = &http.Server{
-		Handler:           RequireKnownHost(node.GetCluster, handler),
+		Handler:           RequireKnownHost(node.GetCluster, refuseRevoked(nodeTLS, handler)),
 		TLSConfig:         newServerTLS(nodeTLS),
 		ReadHeaderTimeout: requestTimeout,
 		IdleTimeout:       idleTimeout,

@@ -14,7 +14,7 @@ import (
 )
 
 // expiringCredentials presents the node's current certificate, and closes
-// each connection when the certificate that authenticated it expires.
+// each connection when the certificate that authenticated it expires or is revoked.
 type expiringCredentials struct {
 	credentials.TransportCredentials
 	config   *tls.Config
@@ -31,13 +31,15 @@ func (c *expiringCredentials) ServerHandshake(socket net.Conn) (net.Conn, creden
 	state := info.(credentials.TLSInfo).State
 	expiry := pki.GetPeerExpiry(state)
 	c.expiries.Store(socket, expiry)
-	timer := time.AfterFunc(time.Until(expiry), func() {
-		c.logger.Warn("closing a client connection whose certificate has expired",
-			"client", socket.RemoteAddr().String(), "name", state.PeerCertificates[0].Subject.CommonName)
+	closeSocket := func(message string) {
+		c.logger.Warn(message, "client", socket.RemoteAddr().String(), "name", state.PeerCertificates[0].Subject.CommonName)
 		_ = socket.Close()
-	})
+	}
+	timer := time.AfterFunc(time.Until(expiry), func() { closeSocket("closing a client connection whose certificate has expired") })
+	stop := pki.AfterRevocation(c.config, state, func() { closeSocket("closing a client connection whose certificate is revoked") })
 	context.AfterFunc(socket.(*watchedConnection).lifetime, func() {
 		timer.Stop()
+		stop()
 		c.expiries.Delete(socket)
 	})
 	return secured, info, nil

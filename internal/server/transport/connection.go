@@ -101,6 +101,7 @@ func (t *Transport) serveConnection(candidate *connection) {
 		// The link continues without loss on a new connection, if the peer has renewed its certificate.
 		expiry := pki.GetPeerExpiry(secured.ConnectionState())
 		defer time.AfterFunc(time.Until(expiry), candidate.closeSocket).Stop()
+		defer pki.AfterRevocation(t.options.TLS, secured.ConnectionState(), candidate.closeSocket)()
 	}
 	if l.isBackbone() {
 		t.routes.addEdge(candidate)
