@@ -11,5 +11,10 @@ The Go client waits for a responding node, and otherwise adds `ErrCancelUnconfir
 
 **Cost.** A canceled call can return up to 3 s after its context ends. A canceled resumed call takes one more round trip.
 
+**Requests that came after the confirmation.** With the new oracle, 10 of 4,000 simulated runs still failed. A request could follow its own withdrawal, or an earlier owner's request could
+follow the cancel of a resume, and then wait. A withdrawal now fails a request that has yet to arrive. The query that confirms the cancel of a resume first replicates its owner, which costs a Raft round,
+and the shard refuses new requests of earlier owners. A first attempt did so for every failure query; the query of a replaced owner then ended its successor's wait.
+`TestRequestThatFollowsItsWithdrawalDoesNotWait` and `TestEarlierOwnerCannotWaitAfterAConfirmedCancel` show both.
+
 **Tests.** `TestLongPinDefersTheConfirmationOfACancel`, `TestCancelIsNotConfirmedWhileAnIsolatedLeaderHasAPin`,
 `TestCanceledCallWaitsForTheConfirmationOfARespondingNode`, the simulator's oracle at every abort, and `CONFIRM_WITHOUT_SHARD` in `pins.pml`.

@@ -14,8 +14,8 @@ import (
 // A shard reports a deadlock or a conflict only to the request that it ends, which may be that of an earlier owner.
 // The lookup also confirms a cancel or a timeout of such a call: no shard answers while the earlier owner's wait exists (P1).
 type failureLookup struct {
-	// pendingShards have keys of the call, and have not denied a failure.
-	pendingShards []model.ShardID
+	// callShards have keys of the call, and pendingShards are those that have not denied a failure.
+	callShards, pendingShards []model.ShardID
 	// number is 0 until the lookup starts.
 	number    model.Timestamp
 	startTime time.Duration
@@ -39,6 +39,7 @@ type failureLookupDriver struct {
 func (d *failureLookupDriver) startLookup(txn *transaction, end ending, hasLimit bool) {
 	lookup := txn.failureLookup
 	lookup.number, lookup.startTime = d.context.NextTimestamp(), d.context.Now()
+	lookup.pendingShards = slices.Clone(lookup.callShards)
 	lookup.end, lookup.hasLimit = end, hasLimit || end.outcome == model.OutcomeCanceled
 	d.byNumber[lookup.number] = txn
 	d.context.Schedule(1, func() { d.sendQueries(lookup.number) })
@@ -58,9 +59,13 @@ func (d *failureLookupDriver) sendQueries(number model.Timestamp) {
 		d.abandonLookup(txn)
 		return
 	}
+	query := &wire.FailureQuery{Txn: txn.id, Coordinator: d.txns.coordinatorID, Number: number}
+	if lookup.end.outcome != model.OutcomeLockLost { // Otherwise the transaction may continue under a successor.
+		query.Generation = txn.owner.Generation
+	}
 	for _, shard := range txn.failureLookup.pendingShards {
 		if d.routes.confirmRoute(shard) {
-			d.routes.Send(shard, &wire.FailureQuery{Txn: txn.id, Coordinator: d.txns.coordinatorID, Number: number})
+			d.routes.Send(shard, query)
 		}
 	}
 	d.context.Schedule(min(queryInterval, remaining), func() { d.sendQueries(number) })
@@ -104,7 +109,7 @@ func newFailureLookup(callShards []model.ShardID) *failureLookup {
 	if len(callShards) == 0 {
 		return nil
 	}
-	return &failureLookup{pendingShards: slices.Clone(callShards)}
+	return &failureLookup{callShards: callShards}
 }
 
 // hasStarted accepts nil.
@@ -116,9 +121,15 @@ func (l *failureLookup) isNeededFor(end ending, hasPendingCall bool) bool {
 	return l != nil && (end.outcome == model.OutcomeLockLost || isUnconfirmed && hasPendingCall)
 }
 
-// markCanceled handles the client's cancel of a call whose lookup has started.
-func (l *failureLookup) markCanceled() {
-	l.end, l.hasLimit = ending{outcome: model.OutcomeCanceled}, true
+// markCanceled handles the client's cancel of a call whose lookup has started. Replies to a lookup of LOCK_LOST confirm no cancel.
+func (d *failureLookupDriver) markCanceled(txn *transaction) {
+	end := ending{outcome: model.OutcomeCanceled}
+	if lookup := txn.failureLookup; lookup.end.outcome == model.OutcomeLockLost {
+		delete(d.byNumber, lookup.number)
+		d.startLookup(txn, end, true)
+	} else {
+		lookup.end, lookup.hasLimit = end, true
+	}
 }
 
 // getReportedOutcome returns OutcomeOpen until the transaction has ended and its failureLookup, if any, has finished.

@@ -95,7 +95,7 @@ func (s *Session) handleCall(input *Input, call *pb.Call) {
 			c.pipelines.suspendCall(txn)
 		}
 	case txn != nil && txn.failureLookup.hasStarted() && call.GetOperation() == pb.Operation_OPERATION_CANCEL:
-		txn.failureLookup.markCanceled()
+		c.txns.failureLookups.markCanceled(txn)
 	case txn != nil && txn.failureLookup.hasStarted():
 		c.txns.failureLookups.abandonLookup(txn)
 		s.handleCall(input, call)

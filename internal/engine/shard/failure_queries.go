@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -18,8 +19,8 @@ func (s *Set) deliverFailureQuery(r *replica, from model.NodeID, envelope wire.E
 		case r != nil && r.table != nil && r.table.victims.unreported.Get(query.Txn):
 		case len(query.Certificate) > 0:
 			s.reportCertificate(shard, query)
-		case isWaiting(r.table.txns.find(query.Txn)):
 		case r.deferUntilLoaded(&r.state.restrictions, query.Txn, deferredMessage{from, envelope}):
+		case !r.table.excludeEarlierWaits(query, deferredMessage{from, envelope}):
 		case r.table.replier.conflicts[query.Txn] != nil:
 			s.sendFailureReply(shard, query, makeConflictReply(r.table.replier.conflicts[query.Txn]))
 		case r.state.restrictions.byTxn.Get(query.Txn).abortedAt == 0:
@@ -30,8 +31,22 @@ func (s *Set) deliverFailureQuery(r *replica, from model.NodeID, envelope wire.E
 	})
 }
 
-// isWaiting accepts a nil txn.
-func isWaiting(txn *transaction) bool { return txn != nil && txn.Wait != nil }
+// excludeEarlierWaits reports whether no wait of the transaction exists or can begin, and otherwise works towards that.
+// A request of an earlier owner may still be on its way, and could close a cycle after the client's cancel was confirmed (P1).
+func (t *table) excludeEarlierWaits(query *wire.FailureQuery, message deferredMessage) (isExcluded bool) {
+	txn, owner := t.txns.find(query.Txn), model.Owner{Coordinator: query.Coordinator, Generation: query.Generation}
+	switch {
+	case txn != nil && txn.State.hasProposedWrites(): // It cannot wait, and only its primary may give it another owner.
+		return true
+	case t.replica.state.restrictions.byTxn.Get(query.Txn).owner.Generation < query.Generation:
+		deferred := []deferredMessage{makeDeferredMessage(message.from, message.envelope)}
+		t.restrictor.propose(stored.SetOwner, query.Txn, owner, func() { t.replica.deliverDeferred(deferred) })
+		return false
+	case txn != nil && txn.Wait != nil && query.Generation > 0 && !t.replica.state.restrictions.isReplaced(query.Txn, owner):
+		t.waits.withdrawWhenUnpinned(txn, model.OutcomeLockLost) // It has begun after the release of this owner.
+	}
+	return txn == nil || txn.Wait == nil
+}
 
 func (s *Set) sendFailureReply(shard model.ShardID, query *wire.FailureQuery, reply wire.FailureReply) {
 	reply.Number, reply.Shard = query.Number, shard

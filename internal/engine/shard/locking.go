@@ -41,7 +41,8 @@ func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
 		a.replier.sendRefusal(id, request.Owner, model.OutcomeInvalidArgument)
 	case txn == nil && request.Token == 0 && request.Serial <= highestSerial:
 		a.env.context.SendToCoordinator(coordinator, &wire.RepeatRequest{Wait: id, Shard: a.env.shard, HighestSerial: highestSerial})
-	case (txn == nil || txn.State.isReleased()) && a.restrictions.isReplaced(id.Txn, request.Owner): // The successor has ended it.
+	case (txn == nil || txn.State.isReleased() || id.Request > txn.State.request.number) && a.restrictions.isReplaced(id.Txn, request.Owner):
+		// The successor may have ended it.
 		a.replier.send(request.Owner, wire.LockReply{Wait: id, Status: wire.LockNotOwner})
 	case txn == nil && request.Token == 0:
 		a.admitTxn(request)

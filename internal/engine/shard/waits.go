@@ -136,6 +136,9 @@ func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
 	switch txn := m.txns.find(withdrawal.Wait.Txn); {
 	case txn != nil && txn.State.owner != withdrawal.Owner:
 		m.replier.refuseWrongOwner(withdrawal.Wait, withdrawal.Owner, txn)
+	case txn != nil && txn.State.isLiveIn(phaseIdle) && withdrawal.Wait.Request > txn.State.request.number:
+		txn.State.startRequest(withdrawal.Wait.Request) // The request may follow, and must not wait then (P1).
+		m.replier.failRequest(txn, withdrawal.Outcome)
 	case txn == nil || txn.State.isRequestGranted():
 		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
 	case txn.State.phase == phaseWaiting:

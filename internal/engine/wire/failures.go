@@ -9,7 +9,9 @@ import (
 type FailureQuery struct {
 	Txn         model.TxnID
 	Coordinator uint32
-	Number      model.Timestamp
+	// Generation, unless it is 0, is that of Coordinator as the owner that has ended the transaction. After the reply, no earlier owner can wait on the shard.
+	Generation uint8
+	Number     model.Timestamp
 	// Certificate is set once the leader has passed the query to the node that made this abort, which may have no replica any more.
 	Certificate []byte
 }
@@ -21,6 +23,7 @@ func (*FailureQuery) Kind() Kind { return KindFailureQuery }
 func (m *FailureQuery) Code(c *codec.Codec) {
 	m.Txn.Code(c)
 	codec.Int(c, &m.Coordinator)
+	codec.Int(c, &m.Generation)
 	codec.Int(c, &m.Number)
 	codec.Bytes(c, &m.Certificate)
 }
