@@ -65,7 +65,8 @@ func newParts(env *environment) *Detector {
 	d.pinner = &pinner{env: env, graph: graph, resolver: d.resolver, retrier: retrier, pins: pinTable{sets: map[AttemptID]*pinSet{}}}
 	*d.resolver = resolver{
 		env: env, graph: graph, chaser: d.chaser, retrier: retrier, upgrades: d.upgrades, fenceRequester: fenceRequester,
-		attempts: map[AttemptID]*resolution{}, queue: queue, backlog: resolutionBacklog{start: d.resolver.startQueuedAttempt},
+		attempts: map[AttemptID]*resolution{}, queue: queue,
+		backlog: resolutionBacklog{start: d.resolver.startQueuedAttempt}, blockedBacklog: resolutionBacklog{start: d.resolver.startQueuedAttempt},
 		durations: pinDurations{env: env, latestDelays: env.options.Scheduler.replyDelays, expiredAttempts: map[AttemptID]time.Duration{}},
 	}
 	queue.tickInterval = env.options.PinDuration / 2

@@ -18,6 +18,8 @@ type fenceRequests struct {
 	nextRequestAt time.Duration
 	// mayHaveMissedReplies is set for a moved wait. The replies to requests that a Hint caused may have gone to the old lock table.
 	mayHaveMissedReplies bool
+	// hasTimedOut is set if the last attempt that expired lacked a requested fence.
+	hasTimedOut bool
 	// isIntentPending is set from IntentKeeper.CommitIntent until its completion.
 	isIntentRequested, isIntentPending bool
 }

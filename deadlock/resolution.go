@@ -66,10 +66,12 @@ type resolver struct {
 	upgrades       *upgradePairer
 	fenceRequester *fenceRequester
 
-	attempts  map[AttemptID]*resolution
-	queue     *resolutionQueue // of Options.Scheduler
-	backlog   resolutionBacklog
-	durations pinDurations
+	attempts map[AttemptID]*resolution
+	queue    *resolutionQueue // of Options.Scheduler
+	// blockedBacklog has the victims whose fences have timed out, and backlog the others. The former
+	// may wait for an unreachable shard, and come back again and again, so they must delay no other (P3).
+	backlog, blockedBacklog resolutionBacklog
+	durations               pinDurations
 	// lastExpiredAttempt identifies the late replies to attempts that have been forgotten.
 	lastExpiredAttempt AttemptID
 }
@@ -77,13 +79,21 @@ type resolver struct {
 func (s *resolver) startResolution(r *resolution, flag bulkFlag) {
 	r.bulkFlag = flag
 	if r.isBulk {
-		s.queue.addResolution(&s.backlog, r)
+		s.queueResolution(r)
 		return
 	}
 	if len(r.victim.resolutions) == 1 {
 		s.retrier.presumeVictim(r.victim)
 	}
 	s.startAttempt(r)
+}
+
+func (s *resolver) queueResolution(r *resolution) {
+	if r.victim.fences.hasTimedOut && !r.victim.hasAllFences() {
+		s.queue.addResolution(&s.blockedBacklog, r)
+	} else {
+		s.queue.addResolution(&s.backlog, r)
+	}
 }
 
 // startQueuedAttempt implements resolutionQueue.start.
@@ -162,6 +172,7 @@ func (s *resolver) expireAttempt(r *resolution) {
 		return
 	}
 	s.lastExpiredAttempt, r.hasExpired = r.attempt, true
+	r.victim.fences.hasTimedOut = (r.isDeclared || r.isFencedEarly) && !r.victim.hasAllFences()
 	s.durations.observeExpiry(r)
 	if r.attemptCount == maxAttempts {
 		s.finishResolution(r, false)
@@ -169,7 +180,7 @@ func (s *resolver) expireAttempt(r *resolution) {
 	}
 	s.endAttempt(r, false)
 	if r.isBulk {
-		s.queue.addResolution(&s.backlog, r)
+		s.queueResolution(r)
 		s.chaser.restoreRankOrder(r.victim, 0)
 	} else {
 		s.startAttempt(r)
