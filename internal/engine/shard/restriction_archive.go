@@ -12,7 +12,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
-// archiveSegmentDuration is how long a segment receives records, and so the shortest time for which one is kept.
+// archiveSegmentDuration is the shortest time for which a segment receives records, and for which one is kept.
 const archiveSegmentDuration = 24 * time.Hour
 
 // restrictionArchive keeps, as system records, the restrictions that a restrictionSet has removed from memory.
@@ -70,13 +70,13 @@ func (a *restrictionArchive) storeRestriction(id model.TxnID, saved stored.Restr
 	a.Floor = max(a.Floor, id.Sequence)
 }
 
-// rotateSegments deletes the previous segment if the current one is archiveSegmentDuration old.
+// rotateSegments deletes the previous segment if the current one is duration old.
 // It returns the highest TxnID.Sequence that it has deleted, or 0.
-func (a *restrictionArchive) rotateSegments(now model.Timestamp) (deletedFloor uint64) {
+func (a *restrictionArchive) rotateSegments(now model.Timestamp, duration time.Duration) (deletedFloor uint64) {
 	if a.OpenedAt == 0 {
 		a.OpenedAt = now
 	}
-	if now < a.OpenedAt+model.Timestamp(archiveSegmentDuration) {
+	if now < a.OpenedAt+model.Timestamp(duration) {
 		return 0
 	}
 	if deletedFloor = a.PreviousFloor; deletedFloor != 0 {

@@ -243,3 +243,16 @@ func TestFullSetKeepsTheRecentRestrictionOfAnOldTransaction(t *testing.T) {
 		require.True(t, set.isReplaced(old, model.Owner{}))
 	}
 }
+
+func TestTransactionWithinTheOutcomeRetentionSurvivesAFailover(t *testing.T) {
+	h := newProtocolHarness(t)
+	h.replica.cluster.Limits.OutcomeRetention = 10 * archiveSegmentDuration
+	txn, context := h.lockRow(), h.replica.context
+	h.addDroppableRevocations()
+	for range 9 {
+		context.SetTime(context.Now(), context.WallTime()+int64(archiveSegmentDuration))
+		h.replica.SaveState()
+	}
+	h.restartReplica()
+	require.Equal(t, wire.ClaimAccepted, h.claimGrantedRow(txn, model.Owner{}))
+}

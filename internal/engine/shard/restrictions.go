@@ -141,8 +141,9 @@ func (s *restrictionSet) archiveUnchanged(now model.Timestamp) {
 	}
 }
 
-func (s *restrictionSet) deleteExpiredRecords(now model.Timestamp) {
-	s.floor = max(s.floor, s.archive.rotateSegments(now))
+// deleteExpiredRecords keeps every record for at least outcomeRetention, which bounds the age of a transaction.
+func (s *restrictionSet) deleteExpiredRecords(now model.Timestamp, outcomeRetention time.Duration) {
+	s.floor = max(s.floor, s.archive.rotateSegments(now, max(archiveSegmentDuration, outcomeRetention)))
 }
 
 func (s *restrictionSet) mayBeRevoked(id model.TxnID) bool {

@@ -222,7 +222,12 @@ func writeRows(rows storage.Rows, writes []stored.Write) {
 func (r *replica) SaveState() []byte {
 	r.storeRecentCommits()
 	r.deleteExpiredRecords()
-	batch := stored.AppendCommand(nil, &r.buffers.codec, stored.SetRetention,
+	var batch []byte
+	if r.state.isFromFirstRelease && r.state.epoch == 0 {
+		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetRetentionV1,
+			model.TxnID{}, &stored.RetentionBody{Retention: (*stored.RetentionV1)(&r.state.retention)})
+	}
+	batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetRetention,
 		model.TxnID{}, &stored.RetentionBody{Retention: &r.state.retention})
 	appendBody := func(kind stored.Kind, txn model.TxnID, body []byte) {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, kind, txn, new(stored.EncodedBody(body)))
@@ -236,7 +241,7 @@ func (r *replica) SaveState() []byte {
 	for _, txn := range sortTxnIDs(r.state.fences) {
 		appendBody(stored.Fence, txn, r.state.fences[txn])
 	}
-	r.state.restrictions.deleteExpiredRecords(r.context.NextTimestamp())
+	r.state.restrictions.deleteExpiredRecords(r.context.NextTimestamp(), r.cluster.Limits.OutcomeRetention)
 	r.state.restrictions.archiveUnchanged(r.context.NextTimestamp())
 	batch = r.state.restrictions.appendCommands(batch, &r.buffers.codec)
 	batch = r.state.endedTokens.appendCommands(batch, &r.buffers.codec)
