@@ -75,6 +75,8 @@ type Group interface {
 	MayHaveIntactFollower() bool
 	// HasSlowFollower reports whether this replica leads, and another voter is silent or on a slow node.
 	HasSlowFollower() bool
+	// MustLeaveNode reports whether this node drains, or its replica is damaged or no longer desired.
+	MustLeaveNode() bool
 	// TransferLeadership starts a Raft leadership transfer, which may fail silently.
 	TransferLeadership(target model.NodeID)
 }

@@ -67,6 +67,11 @@ func (g group) HasSlowFollower() bool {
 	return leader != nil && leader.followers.selectNodes(g.GetReplicaNodes(), func(f *follower) bool { return !f.isResponsive() || f.isSlow() }) != nil
 }
 
+func (g group) MustLeaveNode() bool {
+	leader := g.driver.leadership
+	return leader != nil && leader.handovers.mustLeaveNode()
+}
+
 func (g group) TransferLeadership(target model.NodeID) {
 	if leader := g.driver.leadership; leader != nil {
 		leader.transfer.start(target)

@@ -45,9 +45,8 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 		return plan
 	}
 	members := &p.log.membership
-	isUnfit := p.env.isDraining || p.applier.getDamage() != storage.DamageNone
-	mustLeave := isUnfit || !slices.Contains(members.Desired, p.env.self)
-	plan.isUrgent = isUnfit || plan.isAvoided
+	mustLeave := p.mustLeaveNode()
+	plan.isUrgent = p.isUnfit() || plan.isAvoided
 	candidates := members.Desired[:members.getPreference(p.env.self)]
 	if plan.isUrgent {
 		candidates = removeNode(slices.Concat(members.Desired, members.Voters), p.env.self)
@@ -69,6 +68,14 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 		})
 	}
 	return plan
+}
+
+func (p *handoverPlanner) isUnfit() bool {
+	return p.env.isDraining || p.applier.getDamage() != storage.DamageNone
+}
+
+func (p *handoverPlanner) mustLeaveNode() bool {
+	return p.isUnfit() || !slices.Contains(p.log.membership.Desired, p.env.self)
 }
 
 // findPreferredVoter returns the first healthy voter of candidates once it is ready to lead, or 0. It passes over

@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// maxHandoverBytes is the largest lock table that is moved. A larger one stays until it shrinks.
+	// maxHandoverBytes is the largest lock table that is moved, unless its leader must leave the node. A larger one stays until it shrinks.
 	maxHandoverBytes   = 8 << 20
 	minGrantImageBytes = 12
+	// maxHandoverPartBytes bounds each Raft entry of a compressed image.
+	maxHandoverPartBytes = 4 << 20
 	// transferTimeout is how long a leader that has given up its table waits before it reopens it.
 	transferTimeout = time.Second
 )
@@ -35,7 +37,7 @@ func (r *replica) BeginHandover(target model.NodeID, isAvoided bool) {
 	if !r.hasLeasedTable() && (!isAvoided || t == nil || r.handoverTarget != 0) {
 		return
 	}
-	if sizeBytes := t.measureImage(); sizeBytes > maxHandoverBytes {
+	if sizeBytes := t.measureImage(); sizeBytes > maxHandoverBytes && !r.group.MustLeaveNode() {
 		r.context.Logger.Warn("leader move waits for the lock table to shrink",
 			"shard", r.id, "bytes", sizeBytes, "max_bytes", maxHandoverBytes)
 		return
@@ -83,6 +85,9 @@ func (t *table) continueHandover() {
 	t.replica.detachTable()
 	if entry := t.proposer.appendEndedTokens(nil); len(entry) > 0 {
 		t.replica.group.Propose(entry)
+	}
+	for ; len(body.Image) > maxHandoverPartBytes; body.Image = body.Image[maxHandoverPartBytes:] {
+		t.replica.proposeCommand(stored.KeepHandoverPart, new(stored.EncodedBody(body.Image[:maxHandoverPartBytes])))
 	}
 	t.replica.proposeCommand(stored.Handover, body)
 	if t.handover.isAvoided { // The target commits the image sooner than this node could.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +20,30 @@ func TestTableWithLongKeysIsMeasuredWithoutEncoding(t *testing.T) {
 	var sizeBytes int
 	require.Zero(t, testing.AllocsPerRun(20, func() { sizeBytes = lockTable.measureImage() }))
 	require.Greater(t, sizeBytes, maxHandoverBytes)
+}
+
+// leavingGroup is the group of a leader on a draining node.
+type leavingGroup struct{ *bufferingGroup }
+
+func (leavingGroup) MustLeaveNode() bool { return true }
+
+func TestLargeTableLeavesADrainingNodeInBoundedEntries(t *testing.T) {
+	const lockCount = 2 * maxHandoverBytes / model.MaxKeyBytes
+	h, random := newProtocolHarness(t), rand.NewChaCha8([32]byte{})
+	txn, key := h.lockRow(), make([]byte, model.MaxKeyBytes)
+	for range lockCount - 1 {
+		_, _ = random.Read(key)
+		h.replica.table.locks.Restore(h.replica.table.txns.find(txn.id), string(key), model.Shared, 1)
+	}
+	h.replica.group = leavingGroup{h.group}
+	h.replica.BeginHandover(peerNode, false)
+	h.replica.set.Flush()
+	require.Nil(t, h.replica.table)
+	for _, entry := range h.group.proposals {
+		require.Less(t, len(entry), maxHandoverBytes)
+	}
+	h.applyProposals()
+	h.restartReplica()
+	h.requireHolder(txn)
+	require.Equal(t, lockCount, h.replica.table.locks.GetLockCount())
 }

@@ -23,6 +23,8 @@ func (fakeGroup) Propose([]byte) {}
 
 func (fakeGroup) ExpediteProposals() {}
 
+func (fakeGroup) MustLeaveNode() bool { return false }
+
 func (fakeGroup) GetLeaseExpiry() time.Duration { return time.Hour }
 
 func (fakeGroup) GetEarlierLeaseExpiry() time.Duration { return 0 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -106,7 +107,7 @@ func (r *replica) detachTable() {
 
 // handleOpenApplied opens the table of a leader, which has now applied all entries of earlier terms. A handover
 // shows that the previous table is closed. Otherwise that table may serve until its lease ends.
-func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
+func (r *replica) handleOpenApplied(term uint64, handover []byte, handoverParts [][]byte) error {
 	previous := endedEpoch{number: r.state.epoch, lastCommit: r.state.lastCommit}
 	r.state.lastCommit = max(r.state.lastCommit, term<<tokenEpochShift)
 	if handover == nil {
@@ -117,7 +118,9 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte) error {
 		return nil
 	}
 	if handover != nil {
-		image, err := stored.ParseHandoverBody(decodeBody(r.buffers, handover, new(stored.HandoverBody)))
+		body := decodeBody(r.buffers, handover, new(stored.HandoverBody))
+		body.Image = slices.Concat(append(handoverParts, body.Image)...)
+		image, err := stored.ParseHandoverBody(body)
 		if err != nil {
 			return err
 		}

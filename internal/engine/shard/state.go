@@ -26,7 +26,9 @@ type replicatedState struct {
 	decisions commandBodies
 	fences    map[model.TxnID][]byte
 	handover  []byte
-	retention stored.Retention
+	// handoverParts has the bodies of the stored.KeepHandoverPart commands since the last stored.Open.
+	handoverParts [][]byte
+	retention     stored.Retention
 	// epoch is that of the last lock table that may have opened, or 0.
 	epoch        uint64
 	restrictions restrictionSet
@@ -104,13 +106,15 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		if state.epoch == 0 && !state.isFromFirstRelease {
 			state.outcomeFloor = max(state.outcomeFloor, state.clockBound) // This entry has set clockBound to its own time.
 		}
-		handover := state.handover
-		state.handover = nil
+		handover, parts := state.handover, state.handoverParts
+		state.handover, state.handoverParts = nil, nil
 		state.endWitnesses(handover == nil)
 		if handover == nil {
 			state.endedTokens.startEpoch()
 		}
-		return r.handleOpenApplied(decodeBody(r.buffers, body, new(stored.OpenBody)).Term, handover)
+		return r.handleOpenApplied(decodeBody(r.buffers, body, new(stored.OpenBody)).Term, handover, parts)
+	case stored.KeepHandoverPart:
+		state.handoverParts = append(state.handoverParts, body)
 	case stored.Handover:
 		state.handover = body
 		r.handleHandoverApplied()
@@ -261,6 +265,9 @@ func (r *replica) SaveState() []byte {
 	if r.state.leaseExtension != 0 {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLeaseExtension, model.TxnID{},
 			&stored.LeaseExtensionBody{Extension: r.state.leaseExtension})
+	}
+	for _, part := range r.state.handoverParts {
+		appendBody(stored.KeepHandoverPart, model.TxnID{}, part)
 	}
 	if r.state.handover != nil {
 		appendBody(stored.Handover, model.TxnID{}, r.state.handover)

@@ -30,7 +30,12 @@ type TableImage struct {
 
 // MakeHandoverBody returns the body of the Handover command for image.
 func MakeHandoverBody(image *TableImage) *HandoverBody {
-	return &HandoverBody{ImageVersion: imageVersion, Image: imageCompressor.AppendFrame(nil, image.Encode(), compression.Strong)}
+	const maxStronglyCompressedBytes = 8 << 20 // A larger image would stall the event loop.
+	encoded, algorithm := image.Encode(), compression.Strong
+	if len(encoded) > maxStronglyCompressedBytes {
+		algorithm = compression.Fast
+	}
+	return &HandoverBody{ImageVersion: imageVersion, Image: imageCompressor.AppendFrame(nil, encoded, algorithm)}
 }
 
 // Encode returns the image before its compression.
