@@ -15,7 +15,7 @@ import (
 
 // isFutureID reports whether the Timestamp in an ID from a client is over a minute ahead of this node's.
 func isFutureID(context *loop.Context, id model.TxnID) bool {
-	return id.Sequence > uint64(context.NextTimestamp())+uint64(time.Minute)
+	return id.Sequence > uint64(context.NextTimestamp())+uint64(wire.MaxIDLead)
 }
 
 // resumption is the progress of a transaction in stateResuming.
@@ -23,6 +23,8 @@ type resumption struct {
 	// call, unless it is nil, arrived at callTime and starts when every shard has accepted the claim.
 	call     *pb.Call
 	callTime time.Duration
+	// startTime is when the resume arrived.
+	startTime time.Duration
 	// pendingShards have not accepted yet. They include all that the interrupted call may have reached,
 	// because there the transaction may hold further locks, wait, or have been aborted as a victim.
 	pendingShards []model.ShardID
@@ -86,6 +88,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 		d.txns.finishReplaced(previous)
 	}
 	d.generations.addGeneration(txn.id, txn.owner.Generation)
+	progress.startTime = d.context.Now()
 	txn.becomeResuming(progress)
 	d.txns.addResumed(txn)
 	for _, shard := range txn.resumption.pendingShards {
@@ -106,8 +109,8 @@ func (d *resumeDriver) restoreIdentity(txn *transaction, resume *pb.Resume) endi
 		return makeInvalid("resume.generation is %d; it must be 1 to %d", resume.GetGeneration(), math.MaxUint8)
 	case txn.profile.age == 0:
 		return makeInvalid("age is 0, but a resume needs the age of the first reply")
-	case isFutureID(d.context, txn.id):
-		return ending{outcome: model.OutcomeLockLost, detail: "the timestamp in resume.txn_id is over a minute ahead of this node's clock"}
+	case txn.id.Sequence > math.MaxInt64:
+		return ending{outcome: model.OutcomeLockLost, detail: "the timestamp in resume.txn_id is beyond the range of any clock"}
 	case d.txns.find(txn.id) != nil && uint32(d.txns.find(txn.id).owner.Generation) >= resume.GetGeneration():
 		return ending{outcome: model.OutcomeLockLost, detail: "the transaction is open on another stream of this node, with at least resume.generation"}
 	case uint32(d.generations.getGeneration(txn.id)) >= resume.GetGeneration():
@@ -358,6 +361,9 @@ func (d *resumeDriver) checkResume(txn *transaction) {
 	switch {
 	case len(shards) == 0:
 		d.finishResume(txn)
+	case d.context.Now()-txn.resumption.startTime > d.routes.cluster.Timers.Coordinator && isFutureID(d.context, txn.id):
+		// A reply from any shard that knows the transaction would have advanced this clock.
+		d.txns.failResume(txn, ending{outcome: model.OutcomeLockLost, detail: "the timestamp in resume.txn_id is over a minute ahead of the cluster's clock"})
 	case d.routes.trackReachability(txn, index < 0):
 		d.failUnlessCanceled(txn, shards[index], makeUnavailable(shards[index]))
 	case txn.retries.countClaimCheck():

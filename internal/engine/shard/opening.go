@@ -137,10 +137,11 @@ func (r *replica) deferBehindClaim(txn model.TxnID, message deferredMessage) (is
 	return isDeferred
 }
 
-// passClaim drops a claim for another epoch. Coordinators repeat claims until they are answered.
+// passClaim drops a claim for another epoch, or of an ID from the future. Coordinators repeat claims until they are answered.
 func (r *replica) passClaim(claim *wire.Claim) {
 	switch restrictions := &r.state.restrictions; {
 	case r.opening == nil && (!r.isServing() || r.table.epoch != claim.Epoch):
+	case claim.Txn.Sequence > uint64(r.context.NextTimestamp())+uint64(wire.MaxIDLead):
 	case !restrictions.isLoaded(claim.Txn):
 		restrictions.loadRestriction(claim.Txn, func() { r.passClaim(claim) })
 	case r.opening != nil:

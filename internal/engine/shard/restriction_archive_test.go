@@ -256,3 +256,10 @@ func TestTransactionWithinTheOutcomeRetentionSurvivesAFailover(t *testing.T) {
 	h.restartReplica()
 	require.Equal(t, wire.ClaimAccepted, h.claimGrantedRow(txn, model.Owner{}))
 }
+
+func TestClaimOfAnIDFromTheFutureIsNotRecorded(t *testing.T) {
+	h := newProtocolHarness(t)
+	h.deliver(&wire.Claim{Txn: model.TxnID{Sequence: 1 << 63}, Owner: resumedOwner, Epoch: h.replica.table.epoch, MayRepeatSteps: true})
+	h.requireNoState()
+	require.Zero(t, h.replica.state.restrictions.byTxn.Len())
+}
