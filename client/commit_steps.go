@@ -26,7 +26,7 @@ func (c *Client) RunSteps(ctx context.Context, options TxnOptions, steps ...Step
 // Rows are locked in the order of their first steps. Write the busiest row in the last
 // step: it is then locked for microseconds, and not for a round trip.
 func (t *Txn) CommitSteps(ctx context.Context, steps []Step, options ...LockOption) (rows []Row, err error) {
-	if err := cmp.Or(t.checkOpen(ctx), t.options.validate(), checkSteps(steps)); err != nil {
+	if err := cmp.Or(t.checkOpen(ctx), t.options.validate(), checkSteps(steps), checkStepTotals(steps, &t.held, t.lockCount, t.writeBytes)); err != nil {
 		return nil, err
 	}
 	t.mutex.Lock()
@@ -34,7 +34,7 @@ func (t *Txn) CommitSteps(ctx context.Context, steps []Step, options ...LockOpti
 	byteCount := 0
 	for index := range steps {
 		byteCount += len(steps[index].Key) + len(steps[index].Value)
-		if kind := steps[index].Kind; kind != StepRead && kind != StepExpect && kind != StepExpectAbsent {
+		if steps[index].getLockMode() == Exclusive {
 			t.held.markUpgrades([]string{steps[index].Key})
 		}
 	}

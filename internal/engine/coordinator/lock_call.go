@@ -84,6 +84,8 @@ type callKey struct {
 	mode        model.Mode
 	// isLogged means that the grantLog already has the lock.
 	isLogged bool
+	// isUnread means that the call overwrites the row, and needs no value.
+	isUnread bool
 }
 
 func (l *lockCall) getKey(key callKey) []byte { return l.keyBytes[key.start:key.end] }
@@ -151,6 +153,9 @@ func (l *lockCall) markGranted(keyCount int32, isContended, isResumed bool) {
 // storeValues keeps the values of the leading keys for the reply, and returns their size.
 func (l *lockCall) storeValues(keys []callKey, values []model.Value) (byteCount int32) {
 	for index, value := range values {
+		if keys[index].isUnread {
+			continue
+		}
 		byteCount += int32(len(value.Data))
 		if l.values != nil && !l.hasDiscardedValues {
 			l.values[keys[index].callerIndex] = model.Value{Data: slices.Clone(value.Data), Exists: value.Exists}

@@ -13,7 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-const maxKeysPerRequest = 256
+const maxKeysPerRequest = wire.KeySetSize
 
 // lockDriver runs lock calls: it moves transactions from stateIdle through stateLocking and stateWithdrawing.
 type lockDriver struct {
@@ -40,9 +40,10 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call) ending {
 	for _, key := range keys {
 		keyByteCount += len(key)
 	}
-	if end := d.resetCall(txn, call, len(keys), keyByteCount); end.outcome != model.OutcomeOpen {
+	if end := txn.requests.addLocks(len(keys)); end.outcome != model.OutcomeOpen {
 		return end
 	}
+	d.resetCall(txn, call, len(keys), keyByteCount)
 	for index, key := range keys {
 		if end := checkKey("keys", index, key); end.outcome != model.OutcomeOpen {
 			return end
@@ -61,15 +62,11 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call) ending {
 }
 
 // resetCall prepares txn.call for keyCount calls of addKey, whose keys have keyByteCount bytes in total.
-func (d *lockDriver) resetCall(txn *transaction, call *pb.Call, keyCount, keyByteCount int) ending {
-	if end := txn.requests.addLocks(keyCount); end.outcome != model.OutcomeOpen {
-		return end
-	}
+func (d *lockDriver) resetCall(txn *transaction, call *pb.Call, keyCount, keyByteCount int) {
 	txn.call.reset(call, keyCount, keyByteCount, d.context.Now())
 	if keyCount > 1 || txn.pipeline.isPending() { // Otherwise the reply is sent while the grant's frame is valid.
 		txn.call.allocateValues()
 	}
-	return ending{}
 }
 
 func (d *lockDriver) addKey(txn *transaction, key []byte, mode model.Mode) {
@@ -189,8 +186,10 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 	if held := txn.held.findParticipant(keys[0].shard); held != nil {
 		request.Token = held.token
 	}
-	for _, key := range keys {
-		request.Keys = append(request.Keys, txn.call.getKey(key))
+	for index, key := range keys {
+		if request.Keys = append(request.Keys, txn.call.getKey(key)); key.isUnread {
+			request.UnreadKeys.Add(index)
+		}
 	}
 	return request
 }

@@ -39,11 +39,13 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 	for index := range p.rows {
 		keyByteCount += len(p.rows[index].key)
 	}
-	if end := d.locks.resetCall(txn, call, len(p.rows), keyByteCount); end.outcome != model.OutcomeOpen {
-		return end
-	}
+	d.locks.resetCall(txn, call, len(p.rows), keyByteCount)
 	for index := range p.rows {
 		d.locks.addKey(txn, p.rows[index].key, p.rows[index].mode)
+		txn.call.keys[index].isUnread = p.rows[index].isOverwritten || p.rows[index].buffered != nil
+	}
+	if end := txn.requests.addLocks(len(p.rows) - d.markHeldKeys(txn)); end.outcome != model.OutcomeOpen {
+		return end
 	}
 	if txn.commit.setPrimary(noPrimary); p.primaryKey != nil {
 		txn.commit.setPrimary(d.locks.routes.findShard(p.primaryKey))
@@ -51,6 +53,22 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 	}
 	d.locks.admitCall(txn)
 	return ending{}
+}
+
+// markHeldKeys returns the number of the call's keys that are no new lock and no upgrade. Any grant that an overflowed log omits may be one.
+func (d *pipelineDriver) markHeldKeys(txn *transaction) (heldCount int) {
+	keys, omittedCount := txn.call.keys, int(txn.requests.lockCount)
+	txn.held.grants.visitGrants(func(grant loggedGrant) {
+		omittedCount--
+		index := txn.pipeline.program.findRow(grant.key)
+		if index < 0 || keys[index].isLogged || grant.mode < keys[index].mode {
+			return
+		}
+		heldCount++
+		held := txn.held.findParticipant(keys[index].shard)
+		keys[index].isLogged = held != nil && held.token == grant.token // Otherwise the shard has released it since.
+	})
+	return min(heldCount+max(omittedCount, 0), len(keys))
 }
 
 // countKeysBeforePrepare returns the index of the call's last run of keys on the primary, or

@@ -40,6 +40,8 @@ type stepRow struct {
 	buffered  *pb.Write
 	value     model.Value
 	isWritten bool
+	// isOverwritten means that the row's first step does not depend on its value.
+	isOverwritten bool
 }
 
 func isWriteStep(kind pb.StepKind) bool {
@@ -104,7 +106,8 @@ func (p *stepProgram) loadCall(call *pb.Call) {
 func (p *stepProgram) addStep(step *pb.Step) {
 	index := p.findRow(step.GetKey())
 	if index < 0 {
-		index, p.rows = int32(len(p.rows)), append(p.rows, stepRow{key: step.GetKey(), mode: model.Shared})
+		isOverwritten := step.GetKind() == pb.StepKind_STEP_KIND_PUT || step.GetKind() == pb.StepKind_STEP_KIND_DELETE
+		index, p.rows = int32(len(p.rows)), append(p.rows, stepRow{key: step.GetKey(), mode: model.Shared, isOverwritten: isOverwritten})
 		if p.rowIndexesByKey != nil {
 			p.rowIndexesByKey[string(step.GetKey())] = index
 		}

@@ -16,10 +16,11 @@ type readOptions struct {
 	deadline           time.Duration
 	noWait             bool
 	acceptsProvisional bool
+	unreadKeys         wire.KeySet
 }
 
 func makeReadOptions(request *wire.LockRequest, now time.Duration) readOptions {
-	options := readOptions{noWait: request.NoWait, acceptsProvisional: request.AcceptsProvisional}
+	options := readOptions{noWait: request.NoWait, acceptsProvisional: request.AcceptsProvisional, unreadKeys: request.UnreadKeys}
 	if request.NoWait {
 		options.deadline = now + blockerQueryTimeout
 	} else if request.Timeout > 0 {

@@ -69,14 +69,14 @@ func (r *lockReplier) sendFailure(txn *transaction) {
 func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
 	buffers, link := r.env.buffers, r.getLink(txn)
 	buffers.values, buffers.valueBytes = buffers.values[:0], buffers.valueBytes[:0]
-	for _, key := range keys {
+	for index, key := range keys {
 		// Neither read retains its argument, so the key needs no copy.
 		keyText := unsafe.String(unsafe.SliceData(key), len(key))
 		if r.mustWaitForWriter(txn, keyText) {
 			r.startOrDelayRead(newGrantRead(txn, keys))
 			return
 		}
-		value, isCached := r.readUnapplied(txn, keyText)
+		value, isCached := r.readFromTable(txn, index, keyText)
 		if !isCached {
 			value, isCached = r.rows.ReadCached(keyText)
 		}
@@ -140,7 +140,7 @@ func (r *lockReplier) startRead(read *grantRead) {
 	read.byteCount = 0
 	context, startTime := r.env.context, r.env.context.Now()
 	for index, key := range read.keys {
-		r.readRow(read.txn, key, func(value model.Value, err error) {
+		r.readRow(read.txn, index, key, func(value model.Value, err error) {
 			read.hasFailed = read.hasFailed || err != nil
 			read.byteCount += len(value.Data)
 			if read.byteCount > model.MaxReadBytes || !read.isResumed && !r.getLink(read.txn).CanSend(read.byteCount) {
@@ -165,8 +165,17 @@ func (r *lockReplier) readUnapplied(reader *transaction, key string) (value mode
 	return r.commits.readUnapplied(reader, key)
 }
 
-func (r *lockReplier) readRow(reader *transaction, key string, done func(model.Value, error)) {
-	if value, isUnapplied := r.readUnapplied(reader, key); isUnapplied {
+// readFromTable returns the value of the key at keyIndex in the last request of reader, if that needs no stored row.
+func (r *lockReplier) readFromTable(reader *transaction, keyIndex int, key string) (value model.Value, isKnown bool) {
+	value, isKnown = r.readUnapplied(reader, key) // An overwrite also depends on the row's provisional writer.
+	if reader.State.request.reads.unreadKeys.Contains(keyIndex) {
+		return model.Value{}, true
+	}
+	return value, isKnown
+}
+
+func (r *lockReplier) readRow(reader *transaction, keyIndex int, key string, done func(model.Value, error)) {
+	if value, isKnown := r.readFromTable(reader, keyIndex, key); isKnown {
 		done(value, nil)
 	} else {
 		r.rows.Read(key, done)

@@ -52,6 +52,8 @@ type LockRequest struct {
 	Label          []byte
 	HeldShards     []model.ShardID
 	Keys           [][]byte
+	// UnreadKeys need no value, because the transaction overwrites them. The reply may have any value for them.
+	UnreadKeys KeySet
 }
 
 // Code implements codec.Value.
@@ -78,6 +80,7 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.Bytes(c, &m.Label)
 	codec.ReusedSlice(c, &m.HeldShards, codec.Int)
 	codec.ReusedSlice(c, &m.Keys, codec.Bytes)
+	m.UnreadKeys.Code(c)
 }
 
 // LockReply grants the first len(Values) keys of a request, or refuses it.
