@@ -70,9 +70,10 @@ func (c *connection) acceptsResumes() bool {
 }
 
 // supersedeRetiringConnections lets a pool without a usable connection dial evacuated and surplus nodes again.
-// Their connections keep their addresses until their last transactions have ended or left.
+// Their connections keep their addresses until their last transactions have ended or left. An avoided node is usable here,
+// as it is for an evacuation: otherwise each new connection to an isolated node would be evacuated and replaced at once.
 func (p *pool) supersedeRetiringConnections() {
-	if slices.ContainsFunc(p.connections, func(c *connection) bool { return c.isReady.Load() && c.isHealthy() && !c.isIsolated() }) {
+	if slices.ContainsFunc(p.connections, func(c *connection) bool { return c.isReady.Load() && c.isWorking() && !c.isIsolated() }) {
 		return
 	}
 	hasIsolatedNode := p.countConnections().usable > 0

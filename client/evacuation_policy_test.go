@@ -39,3 +39,15 @@ func TestRetiringNodeIsDialedAgainBesideAnIsolatedOneUnlessItIsIsolatedToo(t *te
 		require.Equal(t, !isIsolatedToo, retiring.health.isSuperseded)
 	}
 }
+
+// Each new connection to the isolated node would be evacuated and superseded at once.
+func TestIsolatedNodeIsNotDialedAgainAtOnceBesideAnAvoidedOne(t *testing.T) {
+	isolated, avoided := newBusyConnection(t, 0), newBusyConnection(t, 0)
+	isolated.streams[0].placement.Load().Isolated, isolated.address = true, "isolated"
+	avoided.isAvoided.Store(true)
+	connections := &pool{addresses: []string{isolated.address}, connections: []*connection{isolated, avoided}}
+	connections.evacuator.evacuateSuspects(connections.connections)
+	require.True(t, isolated.isEvacuated.Load())
+	connections.supersedeRetiringConnections()
+	require.Empty(t, connections.idleAddresses)
+}

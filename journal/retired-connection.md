@@ -6,7 +6,7 @@
 
 **Cause.** The other node's connection was retiring as surplus, and its address could not be dialed while it was open. The same held if the first node became isolated.
 
-**Fix.** A pool without a healthy node that is not isolated dials the addresses of its retiring connections again, except those of draining nodes.
+**Fix.** A pool without a working node that is not isolated dials the addresses of its retiring connections again, except those of draining nodes.
 
 **Cost.** None.
 
