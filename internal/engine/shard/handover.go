@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -12,6 +13,10 @@ const (
 	// maxHandoverBytes is the largest lock table that is moved, unless its leader must leave the node. A larger one stays until it shrinks.
 	maxHandoverBytes   = 8 << 20
 	minGrantImageBytes = 12
+	// A leader that must leave moves twice that at once. A larger image can stall both event loops until clients leave,
+	// which ends the transactions that cannot resume. So it first waits maxShrinkWait, most of the default drain timeout.
+	maxRequiredHandoverBytes = 2 * maxHandoverBytes
+	maxShrinkWait            = 100 * time.Second
 	// maxHandoverPartBytes bounds each Raft entry of a compressed image.
 	maxHandoverPartBytes = 4 << 20
 	// transferTimeout is how long a leader that has given up its table waits before it reopens it.
@@ -23,6 +28,8 @@ type handoverProgress struct {
 	// isDetectorClosed is set once the move has begun and no pin remains.
 	isDetectorClosed bool
 	isAvoided        bool // as of the last BeginHandover
+	// shrinkDeadline, unless it is 0, is when a leader that must leave moves the table whatever its size.
+	shrinkDeadline time.Duration
 }
 
 // BeginHandover implements replication.StateMachine. Messages are redirected from now on, and their
@@ -37,9 +44,9 @@ func (r *replica) BeginHandover(target model.NodeID, isAvoided bool) {
 	if !r.hasLeasedTable() && (!isAvoided || t == nil || r.handoverTarget != 0) {
 		return
 	}
-	if sizeBytes := t.measureImage(); sizeBytes > maxHandoverBytes && !r.group.MustLeaveNode() {
+	if sizeBytes := t.measureImage(); sizeBytes > t.getMaxImageBytes() && !t.hasWaitedForShrinking() {
 		r.context.Logger.Warn("leader move waits for the lock table to shrink",
-			"shard", r.id, "bytes", sizeBytes, "max_bytes", maxHandoverBytes)
+			"shard", r.id, "bytes", sizeBytes, "max_bytes", t.getMaxImageBytes())
 		return
 	}
 	if t.stager.getEntryCount() > 0 {
@@ -55,15 +62,33 @@ func (r *replica) BeginHandover(target model.NodeID, isAvoided bool) {
 	})
 }
 
-// measureImage returns the encoded size of the table in bytes, or a lower bound that exceeds maxHandoverBytes.
+func (t *table) getMaxImageBytes() int {
+	if t.replica.group.MustLeaveNode() {
+		return maxRequiredHandoverBytes
+	}
+	return maxHandoverBytes
+}
+
+// hasWaitedForShrinking starts the wait of a leader that must leave its node, and reports whether that has ended.
+func (t *table) hasWaitedForShrinking() bool {
+	if !t.replica.group.MustLeaveNode() {
+		t.handover.shrinkDeadline = 0
+		return false
+	}
+	t.handover.shrinkDeadline = cmp.Or(t.handover.shrinkDeadline, t.env.context.Now()+maxShrinkWait)
+	return t.env.context.Now() >= t.handover.shrinkDeadline
+}
+
+// measureImage returns the encoded size of the table in bytes, or a lower bound that exceeds getMaxImageBytes.
 // Encoding an oversized table at each attempt could stall the loop until the leader loses its lease.
 func (t *table) measureImage() (sizeBytes int) {
-	if minBytes := t.locks.GetLockCount() * minGrantImageBytes; minBytes > maxHandoverBytes {
+	maxBytes := t.getMaxImageBytes()
+	if minBytes := t.locks.GetLockCount() * minGrantImageBytes; minBytes > maxBytes {
 		return minBytes
 	}
 	for _, txn := range t.txns.list {
 		for _, grant := range txn.Grants {
-			if sizeBytes += max(minGrantImageBytes, len(grant.GetKey())); sizeBytes > maxHandoverBytes {
+			if sizeBytes += max(minGrantImageBytes, len(grant.GetKey())); sizeBytes > maxBytes {
 				return sizeBytes
 			}
 		}

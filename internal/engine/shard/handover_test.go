@@ -2,8 +2,10 @@ package shard
 
 import (
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,15 +30,25 @@ type leavingGroup struct{ *bufferingGroup }
 func (leavingGroup) MustLeaveNode() bool { return true }
 
 func TestLargeTableLeavesADrainingNodeInBoundedEntries(t *testing.T) {
-	const lockCount = 2 * maxHandoverBytes / model.MaxKeyBytes
+	runLargeHandover(t, maxHandoverBytes*3/2, 0)
+	runLargeHandover(t, maxRequiredHandoverBytes*3/2, maxShrinkWait)
+}
+
+func runLargeHandover(t *testing.T, keyBytes int, expectedWait time.Duration) {
+	lockCount := keyBytes / model.MaxKeyBytes
 	h, random := newProtocolHarness(t), rand.NewChaCha8([32]byte{})
 	txn, key := h.lockRow(), make([]byte, model.MaxKeyBytes)
 	for range lockCount - 1 {
 		_, _ = random.Read(key)
 		h.replica.table.locks.Restore(h.replica.table.txns.find(txn.id), string(key), model.Shared, 1)
 	}
-	h.replica.group = leavingGroup{h.group}
-	h.replica.BeginHandover(peerNode, false)
+	h.replica.group, h.replica.context.Logger = leavingGroup{h.group}, slog.New(slog.DiscardHandler)
+	if h.replica.BeginHandover(peerNode, false); expectedWait > 0 {
+		require.Zero(t, h.replica.handoverTarget)
+		context := h.replica.context
+		context.SetTime(context.Now()+expectedWait, context.WallTime())
+		h.replica.BeginHandover(peerNode, false)
+	}
 	h.replica.set.Flush()
 	require.Nil(t, h.replica.table)
 	for _, entry := range h.group.proposals {
