@@ -31,15 +31,21 @@ func TestVictimsWithoutAFenceDelayNoOtherCycle(t *testing.T) {
 	for _, txn := range append(victims, survivor) {
 		cluster.Lock(txn, 0, "shared")
 	}
-	cluster.RunFor(3 * time.Second)
-
-	winner, loser := cluster.Begin(1), cluster.Begin(0)
-	cluster.LockShared(winner, 0, "other")
-	cluster.LockShared(loser, 0, "other")
-	cluster.RunFor(4 * deadlocktest.HopDelay)
-	cluster.Lock(winner, 0, "other")
-	cluster.Lock(loser, 0, "other")
-	cluster.RunFor(300 * time.Millisecond)
+	cluster.RunFor(100 * time.Millisecond)
+	// A few upgraders bypass the first attempts of those victims, and many take turns with the later ones.
+	for _, upgraderCount := range []int{2, 100} {
+		key, upgraders := fmt.Sprint("row of ", upgraderCount), make([]*deadlocktest.Txn, upgraderCount)
+		for index := range upgraders {
+			upgraders[index] = cluster.Begin(0)
+			cluster.LockShared(upgraders[index], 0, key)
+		}
+		cluster.RunFor(4 * deadlocktest.HopDelay)
+		for _, upgrader := range upgraders {
+			cluster.Lock(upgrader, 0, key)
+		}
+		cluster.RunFor(time.Duration(upgraderCount) * 3 * time.Millisecond)
+		require.False(t, upgraders[0].IsWaiting, key)
+		cluster.RunFor(3 * time.Second)
+	}
 	require.True(t, victims[victimCount-1].IsWaiting)
-	require.False(t, winner.IsWaiting)
 }

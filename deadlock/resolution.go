@@ -72,6 +72,8 @@ type resolver struct {
 	// may wait for an unreachable shard, and come back again and again, so they must delay no other (P3).
 	backlog, blockedBacklog resolutionBacklog
 	durations               pinDurations
+	// urgentUpgraderCount is the number of attempts that are not bulk, and whose victim is an upgrader.
+	urgentUpgraderCount int
 	// lastExpiredAttempt identifies the late replies to attempts that have been forgotten.
 	lastExpiredAttempt AttemptID
 }
@@ -110,6 +112,9 @@ func (s *resolver) startQueuedAttempt(r *resolution) (isStarted bool) {
 func (s *resolver) startAttempt(r *resolution) {
 	attempt := AttemptID{Resolver: s.env.shard, Number: s.env.takeNumber()}
 	s.attempts[attempt] = r
+	if !r.isBulk && r.victim.IsUpgrade {
+		s.urgentUpgraderCount++
+	}
 	r.attemptCount++
 	r.attempt = attempt
 	r.sentAt = s.env.host.Now()
@@ -200,6 +205,8 @@ func (s *resolver) endAttempt(r *resolution, isBroken bool) {
 	}
 	if r.isBulk {
 		s.queue.finishAttempt(r)
+	} else if r.victim.IsUpgrade {
+		s.urgentUpgraderCount--
 	}
 }
 

@@ -64,7 +64,12 @@ func (p *upgradePairer) pairUpgraders(u *upgraders) {
 		return
 	}
 	losers := takeBatch(&u.losers, maxMessagesPerBatch)
-	flag := bulkFlag{isBulk: len(losers)+len(p.resolver.attempts)+len(p.resolver.backlog.waiting) > maxUrgentVictims}
+	// The backlog of a crowded lock must not delay the upgraders of another (P3).
+	otherCount := p.resolver.urgentUpgraderCount
+	if len(u.best.vertex.waits) > maxUrgentVictims {
+		otherCount = len(p.resolver.attempts) + len(p.resolver.backlog.waiting)
+	}
+	flag := bulkFlag{isBulk: len(losers)+otherCount > maxUrgentVictims}
 	for _, loser := range losers {
 		if loser.isPending() && loser != u.best {
 			p.declarer.handleSuspectedCycle(&suspectedCycle{bulkFlag: flag, members: []member{p.graph.describeMember(loser), p.graph.describeMember(u.best)}, isFencedEarly: true})

@@ -6,6 +6,7 @@
 
 **Cause.** A resolver had one first-in, first-out backlog, and the blocked victims rejoined it after each expiry.
 
-**Fix.** Victims whose fences have timed out have a backlog of their own. The two take turns.
+**Fix.** Victims whose fences have timed out have a backlog of their own. The two take turns. That alone left delays of 3 to 5 s during the first attempts,
+so the upgraders of a lock with few waiters now bypass the backlog, up to 32 attempts at a time.
 
 **Test.** `TestVictimsWithoutAFenceDelayNoOtherCycle`.
