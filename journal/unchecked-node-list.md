@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of the operator's tools.
 
-**Symptom.** Two of five nodes were deleted from the file. `cluster wait` sent that list, and four shards stopped.
+**Symptom.** Two of five nodes were deleted from the file. `cluster wait` sent that list. The script also reported four stopped shards, but a reviewer found that its `status` check used the shortened list too, so that part is doubtful.
 
 **Cause.** Only `remove-node` checked the replicas. The distribution of a list checked only its revision.
 

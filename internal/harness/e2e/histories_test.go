@@ -269,10 +269,22 @@ func TestNodeWithoutReplicasReportsThatItFollowsTheSecondHistory(t *testing.T) {
 	f.requireCommand(t, 1, "node 4: history-conflict", "status")
 	f.requireCommand(t, 1, "node 4: "+replication.ErrHistoryConflict.Error(), "cluster", "wait", "--timeout", "3s")
 
+	require.NoError(t, f.KillNodes(emptyNode))
+	require.NoError(t, f.StartNodes(emptyNode))
+	require.Eventually(t, func() bool {
+		return errors.Is(f.WaitUntilReady(t.Context()), replication.ErrHistoryConflict)
+	}, testTimeout, pollInterval, "the directory must keep the second history")
+	requireOriginalRows := func() {
+		f.waitForRecovery(t)
+		f.store = f.connectTo(t, f.getAddress(emptyNode))
+		require.Equal(t, []string{"original"}, f.readValues(t, key))
+	}
+	require.NoError(t, f.KillNodes(emptyNode))
+	require.NoError(t, os.RemoveAll(f.GetNodeDirectory(emptyNode)))
+	require.NoError(t, f.StartNodes(emptyNode))
+	requireOriginalRows()
 	f.returnVolumes(t, emptyNode)
-	f.waitForRecovery(t)
-	f.store = f.connectTo(t, f.getAddress(emptyNode))
-	require.Equal(t, []string{"original"}, f.readValues(t, key))
+	requireOriginalRows()
 }
 
 func TestVolumeWithoutReplicasKeepsItsHistory(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/operator/localcluster"
@@ -50,6 +51,14 @@ func TestLookupGivesTheSameAnswerForAnyKey(t *testing.T) {
 		}
 	}
 	lookups.Wait()
+
+	unknownRun := model.TxnID{Sequence: uint64(time.Now().UnixNano()), Coordinator: model.MakeCoordinatorID(99, 0, 1)}
+	service := pb.NewStoreServiceClient(f.dialFirstNode(t))
+	for _, key := range keys {
+		response, err := service.GetOutcome(t.Context(), &pb.GetOutcomeRequest{TxnId: unknownRun.String(), FirstWriteKey: []byte(key)})
+		require.NoError(t, err)
+		require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, response.Outcome, key)
+	}
 }
 
 // Shard 0 is on nodes 1 to 3, and shard 2 on nodes 3 to 5.
