@@ -128,11 +128,6 @@ its bystanders at that time. Delaying it at a later, contended key could; that w
 - In such simultaneous runs, `random-order` with 10,000 clients kept 68-84% of the gates' goodput, and `orders` 80-87%. The host was short of CPU, and a commit took 7-13% more of it. The driver shows 97% and 103%.
 - A generator that stalls for over a second looks like a barrier, and its backlog is admitted.
 
-## An open fault
-
-`isStalled` takes a transaction for a holder of other rows if it waits for any key but its first. The first key is that of the call, not of the
-lock order. A call with unsorted keys that holds nothing thus counts as a blocked holder. Of 600 such readers of one held row, only about 100 were admitted in the first seconds.
-
 ## Noise or loss under contention
 
 Alternated pairs of 6 s against e513714, with five nodes and the generator on six cores, and at most 5% steal time. The old release alone varied by a factor of two between rounds.

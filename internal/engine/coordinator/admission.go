@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -37,18 +38,29 @@ func newAdmitter(locks *lockDriver) *admitter {
 	return a
 }
 
-func describeFirstCall(call *pb.Call, now time.Duration) admission.Request {
-	request := admission.Request{NoWait: call.GetNoWait()}
+func (a *admitter) describeFirstCall(call *pb.Call, now time.Duration) admission.Request {
+	request := admission.Request{NoWait: call.GetNoWait(), FirstKey: a.findFirstKey(call)}
 	request.RowCount, request.ByteCount = measureCall(call)
-	if keys, steps := call.GetKeys(), call.GetSteps(); len(keys) > 0 {
-		request.FirstKey = keys[0]
-	} else if len(steps) > 0 {
-		request.FirstKey = steps[0].GetKey()
-	}
 	if remaining := convertTimeout(call.GetDeadlineUs()); remaining > 0 {
 		request.Deadline = now + remaining
 	}
 	return request
+}
+
+// findFirstKey returns the key that call locks first, or nil. A wait for any other key is that of a holder.
+func (a *admitter) findFirstKey(call *pb.Call) []byte {
+	switch keys, steps := call.GetKeys(), call.GetSteps(); {
+	case len(keys) > 1 && call.GetOperation() != pb.Operation_OPERATION_LOCK_IN_ORDER:
+		return slices.MinFunc(keys, func(left, right []byte) int {
+			return compareLockOrder(a.routes.findShard(left), a.routes.findShard(right), left, right)
+		})
+	case len(keys) > 0:
+		return keys[0]
+	case len(steps) > 0:
+		return steps[0].GetKey()
+	default:
+		return nil
+	}
 }
 
 // measureCall returns the number of keys in call, and the size of its keys and values.

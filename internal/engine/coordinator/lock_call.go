@@ -122,8 +122,12 @@ func (l *lockCall) addKey(key []byte, shard model.ShardID, mode model.Mode) {
 
 func (l *lockCall) sortKeys() {
 	slices.SortFunc(l.keys, func(left, right callKey) int {
-		return cmp.Or(cmp.Compare(left.shard, right.shard), bytes.Compare(l.getKey(left), l.getKey(right)))
+		return compareLockOrder(left.shard, right.shard, l.getKey(left), l.getKey(right))
 	})
+}
+
+func compareLockOrder(leftShard, rightShard model.ShardID, leftKey, rightKey []byte) int {
+	return cmp.Or(cmp.Compare(leftShard, rightShard), bytes.Compare(leftKey, rightKey))
 }
 
 // startRequest makes the next keys the pending request, which no shard has seen.

@@ -139,7 +139,7 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 		s.refuseBegin(call, end)
 		return
 	}
-	request := describeFirstCall(call, c.Context.Now())
+	request := c.admitter.describeFirstCall(call, c.Context.Now())
 	request.ClassName = cmp.Or(call.GetClass(), s.defaultClass)
 	limiter := c.admitter.limiters.SelectLimiter(request.ClassName, request.FirstKey)
 	if c.admitter.shouldRefuse(call, limiter, request) {

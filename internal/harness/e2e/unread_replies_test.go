@@ -22,8 +22,8 @@ func TestUnreadRepliesAreBoundedAndDeliveredLater(t *testing.T) {
 	require.NoError(t, writer.Put(t.Context(), "{1}large", large))
 	var request pb.SessionRequest
 	for handle := range uint64(callCount) {
-		call := makeFirstCall(handle, "{0}small")
-		call.Keys = append(call.Keys, []byte("{1}large"), []byte("{0}unset"))
+		call := makeFirstCall(handle, "{1}large")
+		call.Keys = append(call.Keys, []byte("{0}small"), []byte("{0}unset"))
 		request.Calls = append(request.Calls, call)
 	}
 	var sessions []pb.StoreService_SessionClient
@@ -48,8 +48,8 @@ func TestUnreadRepliesAreBoundedAndDeliveredLater(t *testing.T) {
 	for _, session := range sessions {
 		for _, reply := range receiveReplies(t, session, callCount) {
 			require.Len(t, reply.Rows, 3, reply.Outcome)
-			require.True(t, bytes.Equal(large, reply.Rows[1].Value))
-			require.Equal(t, "small", string(reply.Rows[0].Value))
+			require.True(t, bytes.Equal(large, reply.Rows[0].Value))
+			require.Equal(t, "small", string(reply.Rows[1].Value))
 			require.Empty(t, reply.Rows[2].Value)
 		}
 	}
