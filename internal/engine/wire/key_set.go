@@ -1,26 +1,30 @@
 package wire
 
-import "github.com/edgechase/edgechase/internal/base/codec"
+import (
+	"bytes"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+)
 
 // KeySetSize is the number of indexes that a KeySet can contain.
 const KeySetSize = 256
 
-const keySetWordBits = 64
+const bitsPerByte = 8
 
 // KeySet is a set of indexes in LockRequest.Keys.
-type KeySet [KeySetSize / keySetWordBits]uint64
+type KeySet [KeySetSize / bitsPerByte]byte
 
 // Add requires that index is below KeySetSize.
-func (s *KeySet) Add(index int) { s[index/keySetWordBits] |= 1 << (index % keySetWordBits) }
+func (s *KeySet) Add(index int) { s[index/bitsPerByte] |= 1 << (index % bitsPerByte) }
 
 // Contains accepts any index that is not negative.
 func (s *KeySet) Contains(index int) bool {
-	return index < KeySetSize && s[index/keySetWordBits]&(1<<(index%keySetWordBits)) != 0
+	return index < KeySetSize && s[index/bitsPerByte]&(1<<(index%bitsPerByte)) != 0
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. An empty set takes one byte.
 func (s *KeySet) Code(c *codec.Codec) {
-	for index := range s {
-		codec.Int(c, &s[index])
-	}
+	leadingBytes := bytes.TrimRight(s[:], "\x00")
+	codec.Bytes(c, &leadingBytes)
+	clear(s[copy(s[:], leadingBytes):])
 }
