@@ -12,6 +12,9 @@ import (
 // blockerQueryTimeout is how long a blocker's coordinator may be silent before the blocker counts as live.
 const blockerQueryTimeout = model.LimitGracePeriod / 2
 
+// resumedBlockerQueryInterval is the delay before the current owner of a resumed blocker is asked again.
+const resumedBlockerQueryInterval = 5 * time.Millisecond
+
 // noWaitChecker fails a blocked no-wait request only if a live transaction blocks it.
 //
 // A client learns of its transaction's end before every shard has freed the rows, and a victim's rows stay fenced
@@ -109,16 +112,20 @@ func (c *noWaitChecker) queryNextBlocker(request *deferredRequest) {
 		return
 	}
 	request.queryTimer = c.env.context.Schedule(blockerQueryTimeout, func() { c.handleQueryTimeout(request) })
-	c.env.context.SendToCoordinator(getCoordinator(request.blocker),
-		&wire.BlockerQuery{Shard: c.env.shard, Blocked: getLastRequestID(request.txn), Blocker: request.blocker.ID})
+	c.env.context.SendToCoordinator(getCoordinator(request.blocker), &wire.BlockerQuery{
+		Shard: c.env.shard, Blocked: getLastRequestID(request.txn), Blocker: request.blocker.ID, IsResumed: request.blocker.State.owner.Generation > 0,
+	})
 }
 
 func (c *noWaitChecker) handleReply(reply *wire.BlockerReply) {
 	switch request := c.byTxn[reply.Blocked.Txn]; {
 	case request == nil || getLastRequestID(request.txn) != reply.Blocked:
 	case request.blocker == nil || request.blocker.ID != reply.Blocker:
-	case reply.IsOpen || request.blocker.State.owner.Generation > 0: // The reply may be from an earlier owner.
+	case reply.IsOpen:
 		c.reportConflict(request)
+	case request.blocker.State.owner.Generation > 0: // The reply may be from an earlier owner, so it does not end the blocker.
+		request.queryTimer.Stop()
+		request.queryTimer = c.env.context.Schedule(resumedBlockerQueryInterval, func() { c.cancelQuery(request) })
 	default:
 		request.blocker.State.hasEndedAtCoordinator = true
 		c.cancelQuery(request)

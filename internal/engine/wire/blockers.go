@@ -28,6 +28,8 @@ type BlockerQuery struct {
 	Shard   model.ShardID
 	Blocked model.WaitID
 	Blocker model.TxnID
+	// IsResumed means that the shard will ask again unless Blocker is open, because it may have a later owner.
+	IsResumed bool
 }
 
 // Kind implements Message.
@@ -38,6 +40,7 @@ func (m *BlockerQuery) Code(c *codec.Codec) {
 	codec.Int(c, &m.Shard)
 	m.Blocked.Code(c)
 	m.Blocker.Code(c)
+	codec.Bool(c, &m.IsResumed)
 }
 
 // BlockerReply answers a BlockerQuery.
