@@ -49,7 +49,7 @@ copies would cover that, and was not built.
 - **The first stored entry can serve as the log's base.** It was the one entry that the intact replica lacked.
 - **The rule holds before the first commit too.** In Spin, two wipes before it let a term repeat, and a delayed append of
   the wiped leader overwrite the new group's first entry. That needs both wipes within about a second of the creation, and a
-  frame that outlives its sender by over 0.5 s. It is not closed; the model allows a second wipe only after a commit.
+  frame that outlives its sender by over 0.5 s. [A later fix](repeated-first-term.md) closed it.
 
 ## Evidence
 

@@ -127,8 +127,10 @@ inline restart_from_backup() {
 
 /* By symmetry, the first replica to restart is replica 0. */
 #define CAN_RESTART (restart_count < RESTARTS && (restart_count > 0 || self == 0))
-#ifdef BUG_OLD_AND_EMPTY_DISK
+#if defined(BUG_OLD_AND_EMPTY_DISK) || defined(EARLY_WIPES)
 #define CAN_EMPTY CAN_RESTART
+#elif defined(WATERMARKS)
+#define CAN_EMPTY (CAN_RESTART && (IS_SUBSET(damaged_replicas, BIT(self)) || committed_entries != 0))
 #else
 #define CAN_EMPTY (CAN_RESTART && (IS_SUBSET(damaged_replicas, BIT(self)) || committed_entries != 0 && !is_rolled_back))
 #endif

@@ -14,8 +14,22 @@ inline start_campaign() {
 	send_broadcast(VOTE)
 }
 
+/*
+ * Two lost disks can erase an election whose leader has committed nothing, and so has granted nothing.
+ * Its term may then repeat, if nothing of that leader remains on a replica or in the network.
+ */
+#if defined(EARLY_WIPES) || defined(WATERMARKS)
+#define MAY_FORGET_TERM may_stop
+#else
+#define MAY_FORGET_TERM false
+#endif
+#define HAS_TRACE(replica) (CONTAINS(memory[replica].entries | disk[replica].entries, memory[self].term) \
+	|| broadcast_kind[replica] == APPEND && broadcast[replica].term == memory[self].term)
+#define IS_TERM_FORGOTTEN (MAY_FORGET_TERM && !CONTAINS(committed_entries, memory[self].term) && !HAS_TRACE(0) && !HAS_TRACE(1) && !HAS_TRACE(2))
+#define BINDING_TERMS (MAY_FORGET_TERM -> committed_entries : elected_terms)
+
 inline start_leading() {
-	REQUIRE(single_leader, !CONTAINS(elected_terms, memory[self].term));
+	REQUIRE(single_leader, !CONTAINS(elected_terms, memory[self].term) || IS_TERM_FORGOTTEN);
 	REQUIRE(P5, committed_entries >= BIT(memory[self].term) || IS_SUBSET(committed_entries, memory[self].entries));
 	INSERT(elected_terms, memory[self].term);
 	role[self] = LEADER;
@@ -83,6 +97,6 @@ end:	do
 		WHEN(role[sender] == QUERYING, REACH(append_from_old_incarnation));
 		append_entry())
 	/* leases.pml assumes that no quorum acknowledges a heartbeat sent after a later election. */
-	:: ACTION(IS_CURRENT(APPEND) && role[sender] == LEADER && elected_terms >= BIT(memory[self].term + 1), REQUIRE(P6, false))
+	:: ACTION(IS_CURRENT(APPEND) && role[sender] == LEADER && BINDING_TERMS >= BIT(memory[self].term + 1), REQUIRE(P6, false))
 	od
 }

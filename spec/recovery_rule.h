@@ -51,10 +51,26 @@ inline check_catch_up() {
 #else
 #define IS_IN_LOST_QUORUM(self) (memory[self].is_lost && reported_losses[self] != 0 && MAX(memory[self].term, reported_term[self]) != 0)
 #endif
-#define IS_REFUSED(self) (IS_IN_LOST_QUORUM(self) || memory[self].entries == 0 && BEST_REPORT(self) == 0 && IS_REGISTERED)
+/* With WATERMARKS, an observer learns of each commit before the next fault. */
+#ifdef WATERMARKS
+#define IS_BEHIND_WATERMARK(self) (MAX(memory[self].entries, BEST_REPORT(self)) < committed_entries)
+#else
+#define IS_BEHIND_WATERMARK(self) false
+#endif
+#define IS_REFUSED(self) (IS_IN_LOST_QUORUM(self) || IS_BEHIND_WATERMARK(self) \
+	|| memory[self].entries == 0 && BEST_REPORT(self) == 0 && IS_REGISTERED)
 
 #define CAN_QUERY(self, index) (role[self] == QUERYING && !CONTAINS(witnesses[self], index) && CAN_ANSWER(self, index))
 #define HAS_SURVEY(self) (role[self] == QUERYING && HAS_ALL_REPORTS(self) && IS_LAST_ROUND(self))
+/* A peer that has not finished its first round may have led a term that no disk records. */
+#define IS_REVOKING(self, index) (role[PEER(self, index)] == QUERYING && !is_second_round[PEER(self, index)] \
+	&& !HAS_ALL_REPORTS(PEER(self, index)) && (memory[self].is_lost || memory[PEER(self, index)].is_lost))
+#ifdef BUG_JOIN_BEFORE_REVOCATION
+#define MAY_REPEAT_TERM(self) false
+#else
+#define MAY_REPEAT_TERM(self) (IS_REVOKING(self, 0) || IS_REVOKING(self, 1))
+#endif
+#define CAN_COLLECT(self) (role[self] == QUERYING && !IS_LAST_ROUND(self) && HAS_ALL_REPORTS(self) && !MAY_REPEAT_TERM(self))
 #ifdef BUG_NO_RECOVERY_RULE
 #define CAN_JOIN(self) (role[self] == QUERYING)
 #else
@@ -70,13 +86,18 @@ inline check_catch_up() {
 #define HAS_NEW_REPORT(self, index) ((catch_up_target[self] != 0 || HAS_SURVEY(self) && IS_REFUSED(self)) \
 	&& (reported_entries[2 * self + index] != REPORT(self, index) \
 		|| CONTAINS(reported_losses[self], index) != memory[PEER(self, index)].is_lost))
-#define IS_RECOVERY_IDLE(self) (!(CAN_QUERY(self, 0) || CAN_QUERY(self, 1) || CAN_JOIN(self) \
+#define IS_RECOVERY_IDLE(self) (!(CAN_QUERY(self, 0) || CAN_QUERY(self, 1) || CAN_COLLECT(self) || CAN_JOIN(self) \
 	|| HAS_NEW_REPORT(self, 0) || HAS_NEW_REPORT(self, 1)))
 
 inline record_report(index) {
 	reported_entries[2 * self + index] = REPORT(self, index);
 	REMOVE(reported_losses[self], index);
 	WHEN(memory[PEER(self, index)].is_lost, INSERT(reported_losses[self], index))
+}
+
+inline start_collecting() {
+	is_second_round[self] = true;
+	witnesses[self] = 0
 }
 
 /* The peer replaces its cookie, forgets this replica's match index, and reports. */
@@ -87,7 +108,7 @@ inline query_peer(index) {
 	reported_term[self] = MAX(reported_term[self], memory[PEER(self, index)].term);
 	if
 	:: IS_LAST_ROUND(self) -> record_report(index)
-	:: else -> WHEN(HAS_ALL_REPORTS(self), is_second_round[self] = true; witnesses[self] = 0; drop_old_messages())
+	:: else -> WHEN(HAS_ALL_REPORTS(self), drop_old_messages()); WHEN(CAN_COLLECT(self), start_collecting())
 	fi
 }
 
@@ -134,6 +155,7 @@ proctype run_recovery(byte self) {
 end:	do
 	:: ACTION(CAN_QUERY(self, 0), query_peer(0))
 	:: ACTION(CAN_QUERY(self, 1), query_peer(1))
+	:: ACTION(CAN_COLLECT(self), start_collecting())
 	:: ACTION(CAN_JOIN(self), join_group())
 	:: ACTION(HAS_NEW_REPORT(self, 0), repeat_query(0))
 	:: ACTION(HAS_NEW_REPORT(self, 1), repeat_query(1))

@@ -15,6 +15,7 @@ type State struct {
 	conflictingNode atomic.Uint64
 	isConfirmed     atomic.Bool
 	runs            runSet
+	watermarks      watermarkSet
 	// Changes, unless nil, is notified after Confirm and AddRun. It must be set before any other use.
 	Changes wakeup.Signal
 }

@@ -118,6 +118,8 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return decodeAndHandle(from, envelope.Payload, target.handleTargetQuery)
 	case kindTargetOffer:
 		return decodeAndHandle(from, envelope.Payload, target.handleTargetOffer)
+	case kindWatermarks:
+		return decodeAndHandle(from, envelope.Payload, h.handleWatermarks)
 	case kindRebaseRequest:
 		return deliverToReplica(target, from, envelope.Payload, (*replica).handleRebaseRequest)
 	case kindTokenOffer:
@@ -247,6 +249,7 @@ func (h *Host) runTick() {
 	h.snapshots.runTick()
 	h.gossip.runTick()
 	h.runs.runTick()
+	h.publishWatermarks()
 	h.logUncreatedShards()
 	h.logAwaitedNodes()
 }

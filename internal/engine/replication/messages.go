@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -22,6 +23,7 @@ const (
 	kindTokenOffer
 	kindHistoryRuns
 	kindRebaseRequest
+	kindWatermarks
 
 	kindHeartbeat  = wire.HeartbeatKind
 	kindUrgentRaft = wire.UrgentReplicationKind
@@ -103,6 +105,7 @@ type report struct {
 	Lost        position // see durableState.lost
 	IsCreated   bool     // the sender's ShardRegistry contains the shard
 	IsRecovered bool     // the sender's recovery is durably complete
+	HasRevoked  bool     // all its witnesses discard the messages of its earlier incarnations
 	IsLeader    bool
 	Membership  membership
 	// Pending lists the memberships in the sender's log that it has not applied.
@@ -112,6 +115,8 @@ type report struct {
 	ClusterHistory uint64
 	// IsConflict means that the sender ignored the query, which came from another history.
 	IsConflict bool
+	// Watermark is the sender's for the history of the query.
+	Watermark nodehistory.Watermark
 	// RestartToken is that of the querying incarnation or its predecessor, or nil.
 	RestartToken *restartToken
 }
@@ -137,12 +142,14 @@ func (m *report) Code(c *codec.Codec) {
 	codePosition(c, &m.Lost)
 	codec.Bool(c, &m.IsCreated)
 	codec.Bool(c, &m.IsRecovered)
+	codec.Bool(c, &m.HasRevoked)
 	codec.Bool(c, &m.IsLeader)
 	codeMembership(c, &m.Membership)
 	codec.Slice(c, &m.Pending, codeMembership)
 	codeHistoryClaim(c, &m.History)
 	codec.Fixed64(c, &m.ClusterHistory)
 	codec.Bool(c, &m.IsConflict)
+	codeWatermark(c, &m.Watermark)
 	if c.IsDecoding() && !c.IsAtEnd() {
 		m.RestartToken = new(restartToken)
 	}

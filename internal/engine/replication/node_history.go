@@ -2,6 +2,7 @@ package replication
 
 import (
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/nodehistory"
 )
 
 // conflictExpiryTicks is how long a conflict outlasts its last message. It tolerates two lost gossip messages.
@@ -28,6 +29,10 @@ type NodeHistory interface {
 	AddRun(run model.NodeRun)
 	// ListRuns returns the runs that were added since it returned afterVersion, or all for 0.
 	ListRuns(afterVersion uint64) (added []model.NodeRun, version uint64)
+	// RaiseWatermark records a committed position, unless a higher one is known. The record should outlive the node's disk.
+	RaiseWatermark(mark nodehistory.Watermark)
+	// GetWatermark returns the highest such record for historyID.Shard, or zero.
+	GetWatermark(shard model.ShardID, history uint64) nodehistory.Watermark
 }
 
 // isSuspended reports whether the node's replicas must neither join nor lead their groups.

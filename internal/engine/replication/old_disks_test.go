@@ -10,26 +10,45 @@ import (
 	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
-// The case stays at the recovery's decision, because the cluster's oracle ends a test at the first undone commit.
 func TestOldDiskBesideAnEmptyOneStopsTheShard(t *testing.T) {
-	c := newSettledCluster(t, 1, 4, 1)
-	c.isolateNode(3)
-	oldDisk := c.getNode(1).disk.clone()
-	c.runFor(3 * time.Second)
-	c.isolateNode(1)
-	c.isolateNode(2)
-	c.getNode(1).restartWithDisk(oldDisk)
-	c.getNode(2).restartWithDisk(newTestDisk())
-	reports := survey{voters: []model.NodeID{1, 2, 3}}
-	for _, id := range reports.voters {
-		log := &c.getNode(id).host.findReplica(0).log
-		reports.term = max(reports.term, log.getTerm())
-		reports.addLog(id, log.memory.getLastPosition(), log.state.lost)
+	for name, secondDisk := range map[string]func(*testNode) testDisk{
+		"empty": func(*testNode) testDisk { return newTestDisk() },
+		"old":   func(n *testNode) testDisk { return n.disk.clone() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, 1, 4, 1)
+			c.isolateNode(3)
+			first, second := c.getNode(1).disk.clone(), secondDisk(c.getNode(2))
+			c.runFor(3 * time.Second)
+			original := c.getNode(1).disk
+			c.getNode(1).restartWithDisk(first)
+			c.getNode(2).restartWithDisk(second)
+			clear(c.cutLinks)
+			c.requireStoppedForDataLoss()
+			c.getNode(1).restartWithDisk(original)
+			c.requireConvergence()
+		})
 	}
-	require.Less(t, reports.findBestLog().last.Index, c.shards[0].lastIndex)
-	knownissue.ExpectFailure(t, "An old disk beside an old or empty one undoes commits", func(t require.TestingT) {
-		require.True(t, reports.isInLostQuorum(2))
-	})
+}
+
+func TestAcceptedRollbackSupersedesTheWatermarks(t *testing.T) {
+	c := newSettledCluster(t, 1, 4, 1)
+	disks := map[model.NodeID]testDisk{}
+	for _, node := range c.nodes {
+		disks[node.id] = node.disk.clone()
+	}
+	for range 3 { // raises the term of the watermark
+		c.restartAfter(keepDisk, 1, 2, 3)
+		c.requireConvergence()
+		c.runFor(2 * time.Second)
+	}
+	c.restartAfter(func(n *testNode) { n.disk = disks[n.id] }, 1, 2, 3)
+	c.requireStoppedForDataLoss()
+	*c.shards[0] = shardOracle{digests: map[uint64]uint64{}}
+	for _, isAccepted := range []bool{true, false} {
+		c.restartAfter(func(n *testNode) { n.override.AcceptDataLoss = isAccepted }, 1, 2, 3)
+		c.requireConvergence()
+	}
 }
 
 func TestHistoriesWithoutAnIDConflict(t *testing.T) {
@@ -61,4 +80,19 @@ func TestAcceptedDataLossContinuesFromALaggingCopy(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Until node 3 hears from the new node 1, it accepts the delayed appends of the old one.
+func TestEmptiedReplicaWaitsUntilEarlierIncarnationsAreRevoked(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 1)
+	isAdmitted := func(id model.NodeID) bool { return c.getNode(id).host.findReplica(0).phase == replicaRunning }
+	for !isAdmitted(3) {
+		c.runFor(100 * time.Microsecond)
+	}
+	c.cutLinks[link{1, 3}], c.cutLinks[link{3, 1}] = true, true
+	c.restartAfter(wipeMachine, 1, 2)
+	c.runFor(3 * time.Second)
+	require.False(t, isAdmitted(2))
+	clear(c.cutLinks)
+	c.requireConvergence()
 }

@@ -48,10 +48,14 @@ func (o *Override) mayForceQuorum(voters []model.NodeID) bool {
 	return o.ForceQuorum && !hasQuorum(voters, func(node model.NodeID) bool { return !o.isLost(node) })
 }
 
-// needsForcedQuorum does not count a node as lost that has reported a log.
-func (o *Override) needsForcedQuorum(self model.NodeID, reports *survey) bool {
+// lacksQuorum reports whether ForceQuorum applies to the surveyed group. It does not count a node as lost that has reported a log.
+func (o *Override) lacksQuorum(reports *survey) bool {
 	isSurvivor := func(node model.NodeID) bool { return !o.isLost(node) || reports.hasEntries(node) }
-	return o.ForceQuorum && reports.findBestLog().node == self && !hasQuorum(reports.voters, isSurvivor)
+	return o.ForceQuorum && !hasQuorum(reports.voters, isSurvivor)
+}
+
+func (o *Override) needsForcedQuorum(self model.NodeID, reports *survey) bool {
+	return o.lacksQuorum(reports) && reports.findBestLog().node == self
 }
 
 // forceQuorum appends a membership with self as the only voter, and declares the log committed. Raft must be stopped.

@@ -40,6 +40,8 @@ type recovery struct {
 	completionSync uint64
 	// creationTick is the first tick at which the replica may join an empty group.
 	creationTick int
+	// observerTimeoutTick ends the wait for the observers' watermarks. It is 0 before that wait.
+	observerTimeoutTick int
 	// mayCreate is set by Host.CreateShard. isUncreated means that only the lack of it keeps the group from starting empty.
 	mayCreate, isUncreated bool
 	// isRefused means that the last survey showed a possible loss of commits. Reports are not simultaneous,
@@ -114,6 +116,7 @@ func (r *recovery) handleReport(message *report) {
 		r.registry.Add(r.log.state.shard)
 	}
 	r.registerShard()
+	r.env.history.RaiseWatermark(message.Watermark)
 	r.logTokenMismatch(message.RestartToken)
 	r.evaluateReports()
 }
@@ -135,10 +138,13 @@ func (r *recovery) evaluateReports() {
 	}
 	reports := r.witnesses.buildSurvey()
 	if r.phase == recoveryRevoking {
-		r.startCollecting(reports)
+		if !r.witnesses.mayRepeatTerm(reports) {
+			r.startCollecting(reports)
+		}
 		return
 	}
-	mayLoseCommits := reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard)
+	mayLoseCommits := reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard) ||
+		r.isBehindWatermark(reports)
 	r.isRefused = mayLoseCommits && !r.override.AcceptDataLoss
 	switch {
 	case r.isRefused:
@@ -149,7 +155,7 @@ func (r *recovery) evaluateReports() {
 			r.target = best
 		}
 		r.checkCatchUp()
-	case r.env.isSuspended(), reports.isEmpty() && r.env.tickCount < r.creationTick:
+	case r.env.isSuspended(), reports.isEmpty() && r.env.tickCount < r.creationTick, r.pollObservers(reports):
 	case reports.isEmpty() && !r.log.state.history.isSet():
 		if r.isUncreated = !r.mayCreate && !mayLoseCommits; !r.isUncreated {
 			r.history.proposeHistory()
@@ -158,6 +164,7 @@ func (r *recovery) evaluateReports() {
 		if mayLoseCommits {
 			r.env.context.Logger.Warn("accepted a loss of data; acknowledged commits may be undone",
 				"shard", r.log.state.shard, "starts_empty", reports.isEmpty())
+			r.skipLostTerms(reports)
 		}
 		r.startCatchingUp(reports)
 	}
@@ -187,6 +194,7 @@ func (r *recovery) startCatchingUp(reports *survey) {
 	}
 	r.log.discardUnusableEntries()
 	if r.override.needsForcedQuorum(r.env.self, reports) {
+		r.skipLostTerms(reports)
 		r.override.forceQuorum(r.env.self, r.log)
 		r.env.context.Logger.Warn("forced a quorum; acknowledged commits may be lost",
 			"shard", state.shard, "index", r.log.getCommitIndex())
@@ -196,6 +204,10 @@ func (r *recovery) startCatchingUp(reports *survey) {
 	r.admissionSync = r.env.syncs.requestSync()
 	r.checkCatchUp()
 	r.onAdmitted(reports.hasLeader)
+}
+
+func (r *recovery) skipLostTerms(reports *survey) {
+	r.log.state.raiseTerm(max(reports.term, r.getWatermark().Term) + lossTermIncrement)
 }
 
 // startEmpty places the empty state at the newest membership. That is the initial position, unless

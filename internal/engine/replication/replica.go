@@ -230,6 +230,7 @@ func (r *replica) answerQuery(node model.NodeID, answer *report) {
 	answer.Incarnation = r.peers.incarnation
 	answer.Cookie = sender.incomingCookie
 	answer.IsRecovered = r.recovery.isDurablyComplete()
+	answer.HasRevoked = r.recovery.phase != recoveryRevoking || r.recovery.witnesses.isRoundComplete()
 	answer.IsLeader = r.driver.leadership != nil
 	answer.Last = r.log.memory.getLastPosition()
 	answer.Pending = r.log.pendingMemberships

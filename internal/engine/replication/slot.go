@@ -131,6 +131,7 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 		Term: s.state.hardState.Term, Lost: s.state.lost, Membership: s.state.newestMembership,
 		IsCreated: s.options.Registry.Contains(s.shard),
 		History:   s.getHistoryClaim(), ClusterHistory: s.env.history.GetCluster(), IsConflict: isConflict,
+		Watermark: s.env.history.GetWatermark(s.shard, message.History.ID.Shard),
 	}
 	if s.replica != nil && !isConflict {
 		s.replica.answerQuery(from, &answer)

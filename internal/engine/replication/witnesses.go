@@ -132,6 +132,15 @@ func (w *witnessSet) haveVotersRecovered() bool {
 	})
 }
 
+// mayRepeatTerm reports whether another voter's earlier incarnation can still be heard, while that voter or this one has lost its log.
+// The two may have elected a leader whose term no disk records, and whose delayed appends would pass for those of a new one.
+func (w *witnessSet) mayRepeatTerm(reports *survey) bool {
+	return !w.isOnlyLearner() && slices.ContainsFunc(reports.logs, func(log voterLog) bool {
+		isRevoking := log.node != w.env.self && !w.override.isLost(log.node) && !w.peers.get(log.node).report.HasRevoked
+		return isRevoking && (reports.hasLostEntries(w.env.self) || reports.hasLostEntries(log.node))
+	})
+}
+
 // findMatchingToken returns a restart token that was reported in the current round and matches the log, or nil.
 func (w *witnessSet) findMatchingToken() *restartToken {
 	for _, remote := range w.peers.known {

@@ -64,6 +64,7 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 	if err := s.loadCertificate(ctx); err != nil {
 		return err
 	}
+	s.openWatermarkRecord()
 	if err := s.start(); err != nil {
 		return err
 	}

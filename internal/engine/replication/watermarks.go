@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/nodehistory"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// lossTermIncrement is added to the term of a group that continues without some commits. Its next
+// entry then supersedes their watermarks, including those of nodes that are down.
+const lossTermIncrement = 1024
+
+// watermarks carries the committed positions of the sender's replicas to its observers. They
+// outlast the sender's disk, and so reveal a rollback of several replicas at once.
+type watermarks struct{ Marks []nodehistory.Watermark }
+
+func (*watermarks) Kind() wire.Kind { return kindWatermarks }
+
+func (*watermarks) isValid() bool { return true }
+
+func (m *watermarks) Code(c *codec.Codec) { codec.Slice(c, &m.Marks, codeWatermark) }
+
+func codeWatermark(c *codec.Codec, mark *nodehistory.Watermark) {
+	codec.Int(c, &mark.Shard)
+	codec.Fixed64(c, &mark.History)
+	codec.Int(c, &mark.Term)
+	codec.Int(c, &mark.Index)
+}
+
+// publishWatermarks runs on each tick. It omits a recovering replica, whose forced membership may not be durable yet.
+func (h *Host) publishWatermarks() {
+	var message watermarks
+	for _, r := range h.replicas.open {
+		if state, applied := r.log.state, r.log.applied; r.recovery.isDurablyComplete() && applied != getInitialPosition() {
+			mark := nodehistory.Watermark{Shard: state.shard, History: state.history.Shard, Term: applied.Term, Index: applied.Index}
+			h.env.history.RaiseWatermark(mark)
+			if h.env.tickCount%gossipRepeatTicks == 0 {
+				message.Marks = append(message.Marks, mark)
+			}
+		}
+	}
+	if message.Marks != nil {
+		for _, node := range selectOtherNodes(h.env.cluster, h.env.self, maxObserverCount) {
+			h.env.sendMessage(node, gossipShard, &message)
+		}
+	}
+}
+
+func (h *Host) handleWatermarks(_ model.NodeID, message *watermarks) {
+	for _, mark := range message.Marks {
+		h.env.history.RaiseWatermark(mark)
+	}
+}
+
+// getWatermark returns the highest position that this node knows to be committed, or zero.
+func (r *recovery) getWatermark() position {
+	mark := r.env.history.GetWatermark(r.log.state.shard, r.log.state.history.Shard)
+	return position{Term: mark.Term, Index: mark.Index}
+}
+
+// isBehindWatermark reports whether a committed entry is in no voter's log. A leader of that
+// entry's term holds it, but may have appended it after its report.
+func (r *recovery) isBehindWatermark(reports *survey) bool {
+	best, watermark := reports.findBestLog().last, r.getWatermark()
+	return isBehind(best, watermark) && (!reports.hasLeader || best.Term < watermark.Term) &&
+		!r.witnesses.isOnlyLearner() && !r.override.lacksQuorum(reports)
+}
+
+// pollObservers asks for the observers' watermarks if a quorum of voters has restarted, and so may have lost a commit.
+// It reports whether to wait for an answer. A silent observer delays the replica by creationDelayTicks only.
+func (r *recovery) pollObservers(reports *survey) (isPending bool) {
+	peers := r.witnesses.peers
+	isRestarted := func(node model.NodeID) bool {
+		return node == r.env.self || !r.witnesses.hasReported(node) || !peers.get(node).report.IsRecovered
+	}
+	if reports.isEmpty() || r.witnesses.findMatchingToken() != nil || !hasQuorum(reports.voters, isRestarted) {
+		return false
+	}
+	if r.observerTimeoutTick == 0 {
+		r.observerTimeoutTick = r.env.tickCount + creationDelayTicks
+	}
+	for _, node := range slices.DeleteFunc(selectOtherNodes(r.env.cluster, r.env.self, maxObserverCount), r.witnesses.hasReported) {
+		peers.sendQueryOncePerTick(peers.get(node))
+		isPending = isPending || !r.override.isLost(node)
+	}
+	return isPending && r.env.tickCount < r.observerTimeoutTick
+}

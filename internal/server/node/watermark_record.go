@@ -1,0 +1,77 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/edgechase/edgechase/internal/base/nodehistory"
+)
+
+const (
+	// watermarkFileName is the file in the data directory with the committed positions that the node knows of.
+	watermarkFileName     = "watermarks.json"
+	watermarkSaveInterval = 2 * time.Second
+)
+
+// watermarkRecord is the content of watermarkFileName, and of its copy beside the configuration file.
+type watermarkRecord struct {
+	Watermarks []nodehistory.Watermark `json:"watermarks"`
+	Checksum   uint64                  `json:"checksum"`
+}
+
+func (r *watermarkRecord) computeChecksum() uint64 {
+	return xxhash.Sum64(fmt.Append(nil, r.Watermarks))
+}
+
+// openWatermarkRecord loads both files and keeps them current. It must precede the loading of the replicas.
+func (s *server) openWatermarkRecord() {
+	paths := []string{s.directory.getPath(watermarkFileName), getCopyPath(&s.options, "-"+watermarkFileName)}
+	for _, path := range paths {
+		var record watermarkRecord
+		content, err := os.ReadFile(path)
+		if err = cmp.Or(err, json.Unmarshal(content, &record)); err == nil && record.Checksum == record.computeChecksum() {
+			for _, mark := range record.Watermarks {
+				s.history.RaiseWatermark(mark)
+			}
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			s.options.Logger.Warn("ignoring damaged watermark record", "path", path, "error", err)
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var writer sync.WaitGroup
+	for _, path := range paths {
+		writer.Go(func() { s.saveWatermarksPeriodically(ctx, path) })
+	}
+	s.addCleanup(writer.Wait)
+	s.addCleanup(cancel)
+}
+
+// saveWatermarksPeriodically also writes once after ctx has ended. It only logs a failure, because the directory may be read-only.
+func (s *server) saveWatermarksPeriodically(ctx context.Context, path string) {
+	var warning sync.Once
+	for ticks := time.Tick(watermarkSaveInterval); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-ticks:
+		}
+		record := watermarkRecord{Watermarks: s.history.ListWatermarks()}
+		if record.Watermarks == nil {
+			continue
+		}
+		record.Checksum = record.computeChecksum()
+		if err := writeJSONFile(path, record); err != nil {
+			warning.Do(func() {
+				s.options.Logger.Warn("cannot record the committed positions, which reveal a rolled-back disk", "path", path, "error", err)
+			})
+		}
+	}
+}
