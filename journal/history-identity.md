@@ -35,7 +35,7 @@ A random first term would also separate epochs, but tokens leave 24 bits for it,
 
 - Data from before format 3 shares one reserved ID, so two histories that both predate it cannot be told apart. Two remedies were rejected
   on paper. A new ID at the upgrade would also refuse a legitimate disk from before it, such as that of a node that was down. Comparing
-  commit indexes finds only shards whose second history has a higher term and a shorter log.
+  commit indexes finds only shards whose second history has a higher term and a shorter log. [A later fix](histories-without-an-id.md) combines both.
 - If all replicas of a shard return at once, they learn of the other history from the gossip that a reconnection triggers. A new leader first waits
   400 ms for earlier leases, and in `TestReturnedShardDoesNotServeBesideAnotherHistory` it never serves. Across a partition both histories
   serve, each to its own nodes only. Waiting for all nodes would close that, but one dead node would then stop every restart.

@@ -28,6 +28,9 @@ type durableState struct {
 	// restarts until the replica has caught up; otherwise an emptied replica would count as a copy.
 	lost    position
 	history historyID
+	// fingerprints has at most one element per node. needsFingerprint means that the loaded state predates them.
+	fingerprints     []upgradeFingerprint
+	needsFingerprint bool
 }
 
 // load leaves the state unchanged if encoded is empty.
@@ -36,6 +39,7 @@ func (s *durableState) load(encoded []byte) error {
 		if err := decodeState(encoded, s); err != nil {
 			return err
 		}
+		s.needsFingerprint = encoded[0] < firstFingerprintVersion
 	}
 	if loss := s.log.GetLoss(s.shard); loss != (storage.LogLoss{}) {
 		s.lost = position(storage.MaxLogLoss(storage.LogLoss(s.lost), loss))

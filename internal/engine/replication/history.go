@@ -29,6 +29,8 @@ type historyClaim struct {
 	// IsBinding means that the sender holds data of ID. Otherwise ID is a proposal, which
 	// yields to a binding or a higher one. The voters of a new group thus agree before the first election.
 	IsBinding bool
+	// Fingerprint is the sender's own.
+	Fingerprint upgradeFingerprint
 }
 
 // historyKeeper is the part of a slot that decides which history its replica belongs to.
@@ -52,7 +54,7 @@ func (s *durableState) hasData() bool {
 func (l *replicaLog) hasData() bool { return l.state.hasData() || !l.isEmpty() || l.hasUnusableEntries }
 
 func (s *slot) getHistoryClaim() historyClaim {
-	return historyClaim{ID: s.state.history, IsBinding: s.state.history.isSet() && s.hasData()}
+	return historyClaim{ID: s.state.history, IsBinding: s.state.history.isSet() && s.hasData(), Fingerprint: s.state.findFingerprint(s.env.self)}
 }
 
 // loadHistory combines the IDs of the log and of the rows, either of which may have been lost or replaced.
@@ -72,6 +74,8 @@ func (s *durableState) loadHistory(stored *checkpoint, hasEntries bool) error {
 // reconcileHistory adopts a peer's history if the slot's own yields to it. It must precede any other use of the peer's message.
 func (s *slot) reconcileHistory(claim historyClaim, committed *membership) (isConflict bool) {
 	switch own := s.getHistoryClaim(); {
+	case claim.ID == own.ID && s.state.isForeignFingerprint(claim.Fingerprint):
+		return true
 	case claim.ID == own.ID || !claim.ID.isSet():
 	case own.IsBinding:
 		return claim.IsBinding

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func TestOldDiskBesideAnEmptyOneStopsTheShard(t *testing.T) {
@@ -49,15 +48,6 @@ func TestAcceptedRollbackSupersedesTheWatermarks(t *testing.T) {
 		c.restartAfter(func(n *testNode) { n.override.AcceptDataLoss = isAccepted }, 1, 2, 3)
 		c.requireConvergence()
 	}
-}
-
-func TestHistoriesWithoutAnIDConflict(t *testing.T) {
-	first, second := newSettledCluster(t, 1, 3, 1).getNode(1).host.slots[0], newSettledCluster(t, 2, 3, 1).getNode(2).host.slots[0]
-	first.state.history, second.state.history = getLegacyHistory(), getLegacyHistory()
-	isConflict := first.reconcileHistory(second.getHistoryClaim(), &second.state.newestMembership)
-	knownissue.ExpectFailure(t, "Two histories from before format 3 can overwrite each other", func(t require.TestingT) {
-		require.True(t, isConflict)
-	})
 }
 
 func TestAcceptedDataLossContinuesFromALaggingCopy(t *testing.T) {

@@ -144,7 +144,7 @@ func (r *recovery) evaluateReports() {
 		return
 	}
 	mayLoseCommits := reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard) ||
-		r.isBehindWatermark(reports)
+		r.lacksCommit(reports)
 	r.isRefused = mayLoseCommits && !r.override.AcceptDataLoss
 	switch {
 	case r.isRefused:

@@ -202,6 +202,7 @@ func (r *replica) runTick() {
 	if r.phase != replicaRunning {
 		return
 	}
+	r.recordPeerFingerprints()
 	leader := r.driver.leadership
 	if leader == nil {
 		r.checkpointer.trimMemoryLog(false, r.receiver.isActive())
@@ -232,7 +233,7 @@ func (r *replica) answerQuery(node model.NodeID, answer *report) {
 	answer.IsRecovered = r.recovery.isDurablyComplete()
 	answer.HasRevoked = r.recovery.phase != recoveryRevoking || r.recovery.witnesses.isRoundComplete()
 	answer.IsLeader = r.driver.leadership != nil
-	answer.Last = r.log.memory.getLastPosition()
+	answer.Last, answer.CommitIndex = r.log.memory.getLastPosition(), r.log.getCommitIndex()
 	answer.Pending = r.log.pendingMemberships
 	answer.RestartToken = r.findValidToken(sender)
 }

@@ -65,6 +65,7 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 	if conflict := s.state.loadHistory(&stored, len(entries) > 0); conflict != nil {
 		return conflict
 	}
+	s.recordOwnFingerprint(entries, metadata)
 	if stored.membership.isNewerThan(&s.state.newestMembership) {
 		s.state.newestMembership = stored.membership
 	}

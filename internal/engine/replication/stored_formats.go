@@ -14,8 +14,10 @@ import (
 
 // A version is the first byte of the encoding.
 const (
-	stateVersion      = 3 // version 1 ends after newestMembership, and version 2 before history
+	stateVersion      = 4 // version 1 ends after newestMembership, version 2 before history, and version 3 before fingerprints
 	checkpointVersion = 2 // version 1 ends before history
+
+	firstFingerprintVersion = 4
 )
 
 type storedPosition position
@@ -49,6 +51,7 @@ type storedState struct {
 	truncated          storedPosition
 	isLossUnknown      bool
 	history            storedHistory
+	fingerprints       []upgradeFingerprint
 }
 
 func (s *storedState) Code(c *codec.Codec) {
@@ -64,13 +67,19 @@ func (s *storedState) Code(c *codec.Codec) {
 	if s.version >= 3 {
 		s.history.Code(c)
 	}
+	if s.version >= firstFingerprintVersion {
+		codec.Slice(c, &s.fingerprints, func(c *codec.Codec, value *upgradeFingerprint) {
+			codec.Int(c, &value.Node)
+			codec.Fixed64(c, &value.Hash)
+		})
+	}
 }
 
 func encodeState(state *durableState) []byte {
 	return codec.Marshal(&storedState{
 		version: stateVersion, term: state.hardState.Term, vote: state.hardState.Vote, commit: state.hardState.Commit,
 		newestMembership: storedMembership(state.newestMembership), truncated: storedPosition(state.truncated),
-		isLossUnknown: state.lost == getUnknownPosition(), history: storedHistory(state.history),
+		isLossUnknown: state.lost == getUnknownPosition(), history: storedHistory(state.history), fingerprints: state.fingerprints,
 	})
 }
 
@@ -83,6 +92,7 @@ func decodeState(encoded []byte, state *durableState) error {
 	state.newestMembership = membership(stored.newestMembership)
 	state.truncated = position(stored.truncated)
 	state.history = historyID(stored.history)
+	state.fingerprints = stored.fingerprints
 	state.lost = position{}
 	if stored.isLossUnknown {
 		state.lost = getUnknownPosition()

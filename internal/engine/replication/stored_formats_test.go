@@ -51,7 +51,12 @@ func TestStateMatchesGoldenBytes(t *testing.T) {
 	goldenStateV3 := "03" + goldenStateV2[2:] + goldenHistory
 	require.NoError(t, decodeState(decodeHex(t, goldenStateV3), &decoded))
 	require.Equal(t, expected, decoded)
-	require.Equal(t, goldenStateV3, hex.EncodeToString(encodeState(&expected)))
+
+	expected.fingerprints = []upgradeFingerprint{{Node: 2, Hash: 11}}
+	goldenStateV4 := "04" + goldenStateV3[2:] + "01" + "02" + "0b00000000000000"
+	require.NoError(t, decodeState(decodeHex(t, goldenStateV4), &decoded))
+	require.Equal(t, expected, decoded)
+	require.Equal(t, goldenStateV4, hex.EncodeToString(encodeState(&expected)))
 }
 
 func TestCheckpointMatchesGoldenBytes(t *testing.T) {

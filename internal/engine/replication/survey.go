@@ -11,6 +11,8 @@ type survey struct {
 	voters    []model.NodeID // of the newest committed membership
 	term      uint64         // the highest of any witness and the replica itself
 	hasLeader bool
+	// commitIndex is the highest of any voter.
+	commitIndex uint64
 	// logs omits learners. They cannot campaign, so no voter might ever reach their logs.
 	logs []voterLog
 }
@@ -20,8 +22,9 @@ type voterLog struct {
 	last, lost position // see durableState.lost
 }
 
-func (s *survey) addLog(node model.NodeID, last, lost position) {
+func (s *survey) addLog(node model.NodeID, last, lost position, commitIndex uint64) {
 	if slices.Contains(s.voters, node) {
+		s.commitIndex = max(s.commitIndex, commitIndex)
 		s.logs = append(s.logs, voterLog{node, last, lost})
 	}
 }

@@ -61,12 +61,12 @@ func (r *recovery) getWatermark() position {
 	return position{Term: mark.Term, Index: mark.Index}
 }
 
-// isBehindWatermark reports whether a committed entry is in no voter's log. A leader of that
-// entry's term holds it, but may have appended it after its report.
-func (r *recovery) isBehindWatermark(reports *survey) bool {
+// lacksCommit reports whether the best log lacks an entry that is known to be committed.
+// A leader of the watermark's term holds that entry, but may have appended it after its report.
+func (r *recovery) lacksCommit(reports *survey) bool {
 	best, watermark := reports.findBestLog().last, r.getWatermark()
-	return isBehind(best, watermark) && (!reports.hasLeader || best.Term < watermark.Term) &&
-		!r.witnesses.isOnlyLearner() && !r.override.lacksQuorum(reports)
+	isBehindWatermark := isBehind(best, watermark) && (!reports.hasLeader || best.Term < watermark.Term)
+	return (isBehindWatermark || best.Index < reports.commitIndex) && !r.witnesses.isOnlyLearner() && !r.override.lacksQuorum(reports)
 }
 
 // pollObservers asks for the observers' watermarks if a quorum of voters has restarted, and so may have lost a commit.

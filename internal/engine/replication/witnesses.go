@@ -169,12 +169,12 @@ func (w *witnessSet) buildSurvey() *survey {
 	if token := w.findMatchingToken(); token != nil {
 		result.term = max(result.term, token.Term) // an older disk can have the same log and an earlier term
 	}
-	result.addLog(w.env.self, w.log.memory.getLastPosition(), state.lost)
+	result.addLog(w.env.self, w.log.memory.getLastPosition(), state.lost, w.log.getCommitIndex())
 	for _, node := range w.listNodes() {
 		if answer := w.peers.get(node).report; w.hasReported(node) {
 			result.term = max(result.term, answer.Term)
 			result.hasLeader = result.hasLeader || answer.IsLeader
-			result.addLog(node, answer.Last, answer.Lost)
+			result.addLog(node, answer.Last, answer.Lost, answer.CommitIndex)
 		}
 	}
 	return result
