@@ -39,6 +39,8 @@ type historyKeeper interface {
 	proposeHistory()
 	publishHistory()
 	admitReport(sender *peer, message *report) bool
+	recordConflict(remote *peer, isConflict bool)
+	learnPeerMembership(committed *membership)
 }
 
 // hasData reports whether the slot holds, or is importing, anything that a leader has produced.
@@ -139,7 +141,11 @@ func (s *slot) proposeHistory() {
 
 // admitReport reports whether message comes from the slot's history, or from a node without data or a replica.
 func (s *slot) admitReport(sender *peer, message *report) bool {
-	isConflict := message.IsConflict || s.reconcileHistory(message.History, &message.Membership)
+	isFork := message.Incarnation != 0 && message.History.ID == s.state.history && s.isFork(&message.Membership)
+	if isFork {
+		s.disputeFork(sender)
+	}
+	isConflict := isFork || message.IsConflict || s.reconcileHistory(message.History, &message.Membership)
 	s.recordConflict(sender, isConflict)
 	return !isConflict && (message.History.ID == s.state.history || message.Incarnation == 0)
 }

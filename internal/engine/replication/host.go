@@ -120,6 +120,8 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return decodeAndHandle(from, envelope.Payload, target.handleTargetOffer)
 	case kindWatermarks:
 		return decodeAndHandle(from, envelope.Payload, h.handleWatermarks)
+	case kindForkDispute:
+		return deliverToReplica(target, from, envelope.Payload, (*replica).handleForkDispute)
 	case kindRebaseRequest:
 		return deliverToReplica(target, from, envelope.Payload, (*replica).handleRebaseRequest)
 	case kindTokenOffer:

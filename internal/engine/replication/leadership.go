@@ -58,7 +58,7 @@ func newLeadership(
 func (l *leadership) canContinue() bool {
 	voters := l.log.membership.Voters
 	isConnected := l.followers.hasQuorum(voters, func(f *follower) bool { return f.unresponsiveTicks <= l.env.electionTicks+1 })
-	return isConnected && !l.env.isSuspended() && (!l.env.syncs.isStalled() || len(voters) == 1)
+	return isConnected && !l.peers.isSuspended() && (!l.env.syncs.isStalled() || len(voters) == 1)
 }
 
 // isEveryCopyLost reports whether no member has rows from which to repair the others. A leader

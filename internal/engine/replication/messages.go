@@ -24,6 +24,7 @@ const (
 	kindHistoryRuns
 	kindRebaseRequest
 	kindWatermarks
+	kindForkDispute
 
 	kindHeartbeat  = wire.HeartbeatKind
 	kindUrgentRaft = wire.UrgentReplicationKind
@@ -185,6 +186,15 @@ func (*cookieRejection) Kind() wire.Kind { return kindCookieRejection }
 func (*cookieRejection) isValid() bool { return true }
 
 func (*cookieRejection) Code(*codec.Codec) {}
+
+// forkDispute suspends the receiver's replica; see slot.disputeFork.
+type forkDispute struct{}
+
+func (*forkDispute) Kind() wire.Kind { return kindForkDispute }
+
+func (*forkDispute) isValid() bool { return true }
+
+func (*forkDispute) Code(*codec.Codec) {}
 
 // chunkType is the content of a snapshotChunk. A transfer sends the types in this order,
 // except that chunkRowsPrefix may precede any chunk with rows.

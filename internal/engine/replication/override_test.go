@@ -70,3 +70,45 @@ func TestOverrideEndsWithTheRecovery(t *testing.T) {
 		require.Zero(t, *c.getNode(id).host.findReplica(0).override)
 	}
 }
+
+func TestFormerMemberAndEmptyDiskFormNoGroupWithoutALostNode(t *testing.T) {
+	c := newSettledCluster(t, 1, 4, 1)
+	staleDisk := c.getNode(3).disk.clone()
+	c.moveAllShards(1, 2, 4)
+	c.requireConvergence()
+	for _, node := range c.nodes {
+		node.crash()
+		node.override.LostNodes = []model.NodeID{2}
+	}
+	c.getNode(1).disk, c.getNode(3).disk = newTestDisk(), staleDisk
+	c.restartAfter(keepDisk, 1, 3)
+	c.runFor(4 * time.Second)
+	require.False(t, c.areAllShardsServing())
+	c.getNode(4).start()
+	c.waitUntil(5*time.Second, c.areAllShardsServing)
+}
+
+func TestForcedQuorumWithAnOldNodeListStopsBesideTheBetterCopy(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	staleDisk, staleConfig := c.getNode(3).disk.clone(), *c.config
+	c.addNode()
+	c.moveAllShards(1, 2, 4)
+	c.requireConvergence()
+	for _, node := range c.nodes {
+		node.crash()
+	}
+	oracle, currentConfig := c.shards[0], c.config
+	c.config, c.shards[0], c.getNode(3).disk = &staleConfig, &shardOracle{digests: map[uint64]uint64{}}, staleDisk
+	c.restartAfter(makeForcedQuorum(1, 2), 3)
+	c.waitUntil(3*time.Second, c.areAllShardsServing)
+
+	c.config, c.shards[0] = currentConfig, oracle
+	c.restartAfter(makeForcedQuorum(1, 2), 4)
+	c.runFor(5 * time.Second)
+	require.False(t, c.areAllShardsServing(), c.formatStatuses())
+	require.Equal(t, 2, c.sumStats().ConflictingReplicas)
+
+	c.getNode(3).crash()
+	c.restartAfter(makeForcedQuorum(1, 2, 3), 4)
+	c.waitUntil(3*time.Second, c.areAllShardsServing)
+}

@@ -37,6 +37,8 @@ type peerSet struct {
 	absentVoter model.NodeID
 	// urgentIndex is that of the last entry of the last expedited append, or 0. It affects only latency.
 	urgentIndex uint64
+	// disputeExpiryTick is in the future while a survivor disputes the forced quorum of this group.
+	disputeExpiryTick int
 	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.
 	isClosed bool
 }

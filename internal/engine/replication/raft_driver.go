@@ -82,6 +82,10 @@ func (d *raftDriver) stepDown() {
 	d.peers.sendToAll(d.log.membership.Voters, &raftpb.Message{Type: raftpb.MsgForgetLeader})
 	d.raft.StepDown()
 	d.flush()
+	if d.leadership != nil { // a sole voter is always its own quorum
+		d.stop()
+		d.start()
+	}
 }
 
 // handleMessage handles a message from the current incarnation of a peer.

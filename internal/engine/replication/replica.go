@@ -246,7 +246,7 @@ func (r *replica) handleReport(sender *peer, message *report) {
 	if r.phase == replicaClosed || !r.history.admitReport(sender, message) {
 		return
 	}
-	r.learnMembership(&message.Membership)
+	r.history.learnPeerMembership(&message.Membership)
 	if r.phase == replicaClosed {
 		return
 	}

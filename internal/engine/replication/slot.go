@@ -115,12 +115,12 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 	if s.replica != nil {
 		s.replica.driver.flush()
 	}
-	isConflict := s.reconcileHistory(message.History, &message.Membership)
+	isConflict := s.reconcileHistory(message.History, &message.Membership) || message.Incarnation != 0 && s.isFork(&message.Membership)
 	if s.replica != nil {
 		s.recordConflict(s.replica.peers.get(from), isConflict)
 	}
 	if !isConflict {
-		s.learnMembership(&message.Membership)
+		s.learnPeerMembership(&message.Membership)
 	}
 	if s.replica == nil && s.isMember() && !s.isDestroying {
 		if err := s.openReplica(nil); err != nil {

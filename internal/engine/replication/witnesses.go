@@ -61,22 +61,20 @@ func (w *witnessSet) listPossibleVoters() []model.NodeID {
 // listNodes returns the other possible voters, and more nodes if none of those holds an entry. In a group that
 // may have moved, they may be former members that lost the record of their removal. Any node may then host the
 // current group, so all are witnesses. Otherwise the observers know whether the group is new.
-// An override also asks all nodes before it replaces a group, because a former member would otherwise create a second one.
+// An override also asks all nodes before it skips a voter or replaces a group, because a former member would otherwise create a second one.
 func (w *witnessSet) listNodes() []model.NodeID {
 	nodes := removeNode(w.listPossibleVoters(), w.env.self)
 	mayHoldEntries := func(node model.NodeID) bool {
 		answer := w.peers.get(node).report
-		if answer == nil {
-			return !w.override.AcceptDataLoss || !w.override.isLost(node)
-		}
-		return isBehind(getInitialPosition(), answer.Last)
+		return answer == nil || isBehind(getInitialPosition(), answer.Last)
 	}
-	mayForceQuorum := w.override.mayForceQuorum(w.log.state.newestMembership.Voters)
-	if w.isGroupFound || !mayForceQuorum && slices.ContainsFunc(nodes, mayHoldEntries) {
+	maySkip := func(node model.NodeID) bool { return w.override.isLost(node) && w.peers.get(node).report == nil }
+	isOverridden := slices.ContainsFunc(nodes, maySkip) || w.override.mayForceQuorum(w.log.state.newestMembership.Voters)
+	if w.isGroupFound || !isOverridden && slices.ContainsFunc(nodes, mayHoldEntries) {
 		return nodes
 	}
 	maxCount := maxObserverCount
-	if len(nodes) == 0 || w.mayHaveMoved() || mayForceQuorum || w.override.AcceptDataLoss {
+	if len(nodes) == 0 || w.mayHaveMoved() || isOverridden || w.override.AcceptDataLoss {
 		maxCount = len(w.env.cluster.Nodes)
 	}
 	for _, node := range selectOtherNodes(w.env.cluster, w.env.self, maxCount) {
@@ -172,7 +170,7 @@ func (w *witnessSet) buildSurvey() *survey {
 	result.addLog(w.env.self, w.log.memory.getLastPosition(), state.lost, w.log.getCommitIndex())
 	for _, node := range w.listNodes() {
 		if answer := w.peers.get(node).report; w.hasReported(node) {
-			result.term = max(result.term, answer.Term)
+			result.term = max(result.term, answer.Term, answer.Membership.Position.Term)
 			result.hasLeader = result.hasLeader || answer.IsLeader
 			result.addLog(node, answer.Last, answer.Lost, answer.CommitIndex)
 		}
