@@ -10,6 +10,9 @@ import (
 // selectLane returns the control lane for the messages that keep or elect a leader.
 // MsgForgetLeader must follow its sender's appends, each of which would restore the leader.
 func selectLane(message wire.Message) wire.Lane {
+	if message.Kind() == kindWatermarks { // Behind a backlog of appends they would be out of date.
+		return wire.LaneControl
+	}
 	if outbound, isRaft := message.(*raftMessage); isRaft {
 		switch outbound.Message.Type {
 		case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgForgetLeader:

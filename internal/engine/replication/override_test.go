@@ -106,7 +106,7 @@ func TestForcedQuorumWithAnOldNodeListStopsBesideTheBetterCopy(t *testing.T) {
 	c.restartAfter(makeForcedQuorum(1, 2), 4)
 	c.runFor(5 * time.Second)
 	require.False(t, c.areAllShardsServing(), c.formatStatuses())
-	require.Equal(t, 2, c.sumStats().ConflictingReplicas)
+	require.EqualValues(t, 2, c.sumStats().ConflictingReplicas)
 
 	c.getNode(3).crash()
 	c.restartAfter(makeForcedQuorum(1, 2, 3), 4)
