@@ -5,7 +5,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -120,7 +119,7 @@ type report struct {
 	// IsConflict means that the sender ignored the query, which came from another history.
 	IsConflict bool
 	// Watermark is the sender's for the history of the query.
-	Watermark nodehistory.Watermark
+	Watermark model.Watermark
 	// RestartToken is that of the querying incarnation or its predecessor, or nil.
 	RestartToken *restartToken
 }

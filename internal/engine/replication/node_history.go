@@ -2,7 +2,6 @@ package replication
 
 import (
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/nodehistory"
 )
 
 // conflictExpiryTicks is how long a conflict outlasts its last message. It tolerates two lost gossip messages.
@@ -30,9 +29,9 @@ type NodeHistory interface {
 	// ListRuns returns the runs that were added since it returned afterVersion, or all for 0.
 	ListRuns(afterVersion uint64) (added []model.NodeRun, version uint64)
 	// RaiseWatermark records a committed position, unless a higher one is known. The record should outlive the node's disk.
-	RaiseWatermark(mark nodehistory.Watermark)
+	RaiseWatermark(mark model.Watermark)
 	// GetWatermark returns the highest such record for historyID.Shard, or zero.
-	GetWatermark(shard model.ShardID, history uint64) nodehistory.Watermark
+	GetWatermark(shard model.ShardID, history uint64) model.Watermark
 }
 
 // isSuspended reports whether the node's replicas must neither join nor lead their groups.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -15,7 +14,7 @@ const lossTermIncrement = 1024
 
 // watermarks carries the committed positions of the sender's replicas to its observers. They
 // outlast the sender's disk, and so reveal a rollback of several replicas at once.
-type watermarks struct{ Marks []nodehistory.Watermark }
+type watermarks struct{ Marks []model.Watermark }
 
 func (*watermarks) Kind() wire.Kind { return kindWatermarks }
 
@@ -23,7 +22,7 @@ func (*watermarks) isValid() bool { return true }
 
 func (m *watermarks) Code(c *codec.Codec) { codec.Slice(c, &m.Marks, codeWatermark) }
 
-func codeWatermark(c *codec.Codec, mark *nodehistory.Watermark) {
+func codeWatermark(c *codec.Codec, mark *model.Watermark) {
 	codec.Int(c, &mark.Shard)
 	codec.Fixed64(c, &mark.History)
 	codec.Int(c, &mark.Term)
@@ -35,7 +34,7 @@ func (h *Host) publishWatermarks() {
 	var message watermarks
 	for _, r := range h.replicas.open {
 		if state, applied := r.log.state, r.log.applied; r.recovery.isDurablyComplete() && applied != getInitialPosition() {
-			mark := nodehistory.Watermark{Shard: state.shard, History: state.history.Shard, Term: applied.Term, Index: applied.Index}
+			mark := model.Watermark{Shard: state.shard, History: state.history.Shard, Term: applied.Term, Index: applied.Index}
 			h.env.history.RaiseWatermark(mark)
 			if h.env.tickCount%gossipRepeatTicks == 0 {
 				message.Marks = append(message.Marks, mark)

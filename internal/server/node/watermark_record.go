@@ -13,7 +13,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/edgechase/edgechase/internal/base/nodehistory"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 const (
@@ -24,8 +24,8 @@ const (
 
 // watermarkRecord is the content of watermarkFileName, and of its copy beside the configuration file.
 type watermarkRecord struct {
-	Watermarks []nodehistory.Watermark `json:"watermarks"`
-	Checksum   uint64                  `json:"checksum"`
+	Watermarks []model.Watermark `json:"watermarks"`
+	Checksum   uint64            `json:"checksum"`
 }
 
 func (r *watermarkRecord) computeChecksum() uint64 {
