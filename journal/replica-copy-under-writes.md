@@ -12,3 +12,13 @@ that goes to an avoided node, limits nothing. The leader keeps the entries until
 Keeping the entries on disk would avoid the first cost; it was not tried.
 
 **Test.** `TestOneSnapshotSufficesUnderContinuingWrites`.
+
+## The fix stopped all writes for most of a copy
+
+**Found by** an independent model tester of the operator's tools: with long shared key prefixes, a shard committed nothing for 17 s of a drain.
+
+**Cause.** The copy's size was estimated from table sizes, which count a shared prefix once. Its progress counted whole keys, so the budget was gone early.
+
+**Fix.** The estimate uses the tables' raw key and value sizes, and the dirty rows. Beyond the estimate, each KiB of the copy still grants a byte.
+
+**Tests.** `TestExportEstimateCountsSharedKeyPrefixes`, `TestWritesContinueAfterTheEstimatedEndOfASnapshot`.

@@ -10,6 +10,8 @@ const (
 	// The rest of maxReplicaLogBytes is for entries that need no credit, and for the installation.
 	initialSnapshotWriteBytes = maxReplicaLogBytes / 4
 	maxSnapshotWriteBytes     = maxReplicaLogBytes / 4 * 3
+	// excessBytesPerCreditByte is the least rate of writes once a snapshot exceeds its estimated size.
+	excessBytesPerCreditByte = 1024
 	// maxSnapshotIdleTicks without progress end the limit on writes, until the transfer continues.
 	maxSnapshotIdleTicks = 10
 )
@@ -40,8 +42,11 @@ func (b *snapshotWriteBudget) getWrittenBytes() int {
 func (b *snapshotWriteBudget) recordProgress(pieceBytes int, estimatedBytes int64) {
 	unusedBytes := float64(maxSnapshotWriteBytes - b.getWrittenBytes())
 	share := float64(pieceBytes) / float64(max(estimatedBytes-b.sentBytes, b.sentBytes/8, int64(pieceBytes)))
-	b.creditBytes = min(b.creditBytes+share*(unusedBytes-b.creditBytes), unusedBytes)
-	b.sentBytes += int64(pieceBytes)
+	previous := b.creditBytes
+	b.creditBytes = min(previous+share*(unusedBytes-previous), unusedBytes)
+	if b.sentBytes += int64(pieceBytes); b.sentBytes > estimatedBytes {
+		b.creditBytes = max(b.creditBytes, min(previous, 0)+float64(pieceBytes)/excessBytesPerCreditByte)
+	}
 }
 
 // reserveCredit carries no deficit over from the writes during a pause of the transfer.

@@ -40,3 +40,19 @@ func TestOneSnapshotSufficesUnderContinuingWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesContinueAfterTheEstimatedEndOfASnapshot(t *testing.T) {
+	const pieceBytes, entryBytes = 1 << 20, 400
+	var log replicaLog
+	budget, lateCount := newSnapshotWriteBudget(&log), 0
+	for index := range 2000 {
+		budget.recordProgress(pieceBytes, 100*pieceBytes)
+		for !budget.isExhausted() {
+			budget.reserveCredit(entryBytes)
+			log.memory.sizeBytes += entryBytes
+			lateCount += index / 1000
+		}
+	}
+	require.Greater(t, lateCount, 100)
+	require.Less(t, budget.getWrittenBytes(), maxReplicaLogBytes)
+}
