@@ -77,10 +77,11 @@ func measureCall(call *pb.Call) (rowCount, byteCount int) {
 	return len(call.GetKeys()) + len(call.GetSteps()) + len(call.GetWrites()), byteCount
 }
 
-// shouldRefuse runs before anything is allocated for call. It spares a transaction that a failure has interrupted.
+// shouldRefuse runs before anything is allocated for call. It spares a resume, and unless memory is short, a call that a failure has interrupted.
 func (a *admitter) shouldRefuse(call *pb.Call, selected *limiter, request admission.Request) bool {
 	freeTxnCount := a.routes.cluster.Limits.MaxOpenTransactions/a.context.LoopCount - a.txns.getCount()
-	return call.GetResume() == nil && call.GetFirstSentAt() == 0 && selected.ShouldRefuse(request, max(freeTxnCount, 0))
+	return call.GetResume() == nil && (a.txns.programBudget.shouldRefuse(selected.GetClassName()) ||
+		call.GetFirstSentAt() == 0 && selected.ShouldRefuse(request, max(freeTxnCount, 0)))
 }
 
 func makeOverloadedEnding(refuser *limiter) ending {

@@ -35,6 +35,7 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 		return end
 	}
 	txn.pipeline.start(&d.txns.programs, call)
+	d.txns.programBudget.addProgram(txn.pipeline.program, txn.ticket.GetLimiter().GetClassName())
 	p, keyByteCount := txn.pipeline.program, 0
 	for index := range p.rows {
 		keyByteCount += len(p.rows[index].key)

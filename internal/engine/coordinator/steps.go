@@ -25,6 +25,7 @@ type stepProgram struct {
 	rowIndexesByKey map[string]int32
 	// primaryKey selects the shard that decides the commit. It is nil if the call writes nothing.
 	primaryKey []byte
+	charge     programCharge
 
 	// The remaining fields are the output of runSteps.
 	results []model.Value

@@ -32,6 +32,7 @@ type txnTable struct {
 	lastSerial      wire.Serial
 	grantLogs       grantLogPool
 	programs        programPool
+	programBudget   programBudget
 	failureLookups  failureLookupDriver
 	replaced        replacedTxns
 	values          valueBudget
@@ -154,6 +155,7 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	} else if t.countOutcome(txn, end.outcome); hasPendingCall {
 		txn.client.session.sendEnding(txn, end)
 	}
+	t.programBudget.removeProgram(txn.pipeline.program)
 	txn.pipeline.release(&t.programs)
 	t.releaseValues(txn)
 	txn.ticket.Close(isServed(end.outcome))
