@@ -181,7 +181,7 @@ func (t *Txn) setBeginFields(call *pb.Call) {
 	call.Label, call.Class = t.options.Label, t.options.Class
 	call.AcceptsProvisional = t.options.AcceptProvisional
 	call.Priority = uint32(t.options.Priority)
-	call.Age = t.options.Age
+	call.Age, call.PreviousTxnIds = t.options.Age, t.resume.GetPreviousIDs()
 	call.IdleTimeoutUs = encodeTimeout(t.options.IdleTimeout)
 	if hint := t.options.DeadlineHint; !hint.IsZero() {
 		call.DeadlineUs = encodeTimeout(max(time.Until(hint), 1))

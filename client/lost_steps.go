@@ -69,6 +69,7 @@ func (t *Txn) canBeginAgain() bool { return t.resume.CanBeginAgain() && t.stream
 
 // prepareNewBegin makes the next call begin a transaction with a new ID.
 func (t *Txn) prepareNewBegin() {
+	t.resume.AddPreviousID(t.getKnownID())
 	_ = t.end(nil)
 	t.id = ""
 	t.resume.BeginAgain()

@@ -46,13 +46,18 @@ func (t *Txn) getReservedID() string {
 	return model.TxnID{Sequence: sequence, Coordinator: s.placement.Load().GetReservedIds().GetCoordinator()}.String()
 }
 
+// getKnownID returns the ID that a reply has reported, or else getReservedID.
+func (t *Txn) getKnownID() string {
+	if t.id != "" || t.stream == nil {
+		return t.id
+	}
+	return t.getReservedID()
+}
+
 // releaseAbandonedCall has another node free the rows of call, which the transaction has sent and can never commit.
 // They would otherwise stay locked for timers.coordinator if its node has failed.
 func (t *Txn) releaseAbandonedCall(call *pb.Call) {
-	id := t.id
-	if id == "" {
-		id = t.getReservedID()
-	}
+	id := t.getKnownID()
 	if target := t.client.pool.routes.Load().chooseResumeStream(t.stream); target != nil && id != "" {
 		target.sendCall(t.resume.MakeAbandonCall(id, call))
 	}

@@ -15,6 +15,9 @@ func (t *Txn) canRepeat(call failover.PendingCall) bool {
 
 // setResumeFields makes call the first of the transaction on another stream.
 func (t *Txn) setResumeFields(call *pb.Call) {
+	if t.resume.MustCancelOnPreviousNode() {
+		t.resume.AddPreviousID(t.getKnownID())
+	}
 	t.setBeginFields(call)
 	if failover.TakesLocks(call) {
 		t.setLimit(call)

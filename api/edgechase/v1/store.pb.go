@@ -816,6 +816,9 @@ type Call struct {
 	// For a lock call that is repeated after a failure: when it was first sent, on the clock of
 	// Placement.timestamp. The call keeps that position in its row's queue.
 	FirstSentAt uint64 `protobuf:"fixed64,15,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	// For a first call that begins again after a failure: the IDs under which it was sent before, at most 255.
+	// The call ends as CANCELED if an operator or the idle timeout has ended one of them.
+	PreviousTxnIds []string `protobuf:"bytes,40,rep,name=previous_txn_ids,json=previousTxnIds,proto3" json:"previous_txn_ids,omitempty"`
 	// For OPERATION_LOCK_IN_ORDER, one mode for each of keys.
 	Exclusive []bool `protobuf:"varint,20,rep,packed,name=exclusive,proto3" json:"exclusive,omitempty"`
 	// For OPERATION_COMMIT_STEPS. timeout_us and no_wait apply to their locks.
@@ -966,6 +969,13 @@ func (x *Call) GetFirstSentAt() uint64 {
 		return x.FirstSentAt
 	}
 	return 0
+}
+
+func (x *Call) GetPreviousTxnIds() []string {
+	if x != nil {
+		return x.PreviousTxnIds
+	}
+	return nil
 }
 
 func (x *Call) GetExclusive() []bool {
@@ -1905,7 +1915,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\vReservedIDs\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\aR\vcoordinator\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x06R\rfirstSequence\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\x93\x05\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xbd\x05\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x125\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x17.edgechase.v1.OperationR\toperation\x12\x14\n" +
@@ -1924,7 +1934,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	" \x03(\v2\x13.edgechase.v1.WriteR\x06writes\x12\x1c\n" +
 	"\tresumable\x18\r \x01(\bR\tresumable\x12,\n" +
 	"\x06resume\x18\x0e \x01(\v2\x14.edgechase.v1.ResumeR\x06resume\x12\"\n" +
-	"\rfirst_sent_at\x18\x0f \x01(\x06R\vfirstSentAt\x12\x1c\n" +
+	"\rfirst_sent_at\x18\x0f \x01(\x06R\vfirstSentAt\x12(\n" +
+	"\x10previous_txn_ids\x18( \x03(\tR\x0epreviousTxnIds\x12\x1c\n" +
 	"\texclusive\x18\x14 \x03(\bR\texclusive\x12(\n" +
 	"\x05steps\x18\x15 \x03(\v2\x12.edgechase.v1.StepR\x05steps\x12!\n" +
 	"\ftxn_sequence\x18\x16 \x01(\x06R\vtxnSequence\x12/\n" +

@@ -226,6 +226,11 @@ func (m *Call) CloneVT() *Call {
 		}
 		r.Writes = tmpContainer
 	}
+	if rhs := m.PreviousTxnIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PreviousTxnIds = tmpContainer
+	}
 	if rhs := m.Exclusive; rhs != nil {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1050,6 +1055,17 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PreviousTxnIds) > 0 {
+		for iNdEx := len(m.PreviousTxnIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PreviousTxnIds[iNdEx])
+			copy(dAtA[i:], m.PreviousTxnIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousTxnIds[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if len(m.Class) > 0 {
 		i -= len(m.Class)
@@ -1982,11 +1998,13 @@ func (m *Call) ResetVT() {
 			mm.Reset()
 		}
 		f3 := m.Steps[:0]
+		f4 := m.PreviousTxnIds[:0]
 		m.Reset()
 		m.Keys = f0
 		m.Writes = f1
 		m.Exclusive = f2
 		m.Steps = f3
+		m.PreviousTxnIds = f4
 	}
 }
 func (m *Call) ReturnToVTPool() {
@@ -2278,6 +2296,12 @@ func (m *Call) SizeVT() (n int) {
 	l = len(m.Class)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.PreviousTxnIds) > 0 {
+		for _, s := range m.PreviousTxnIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4158,6 +4182,38 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Class = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTxnIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousTxnIds = append(m.PreviousTxnIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -7653,6 +7709,42 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Class = stringValue
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTxnIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.PreviousTxnIds = append(m.PreviousTxnIds, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -27,6 +27,8 @@ type State struct {
 	// state is pb.Resume.State.
 	state       []byte
 	inlineState [112]byte
+	// previousIDs is pb.Call.PreviousTxnIds.
+	previousIDs []string
 	// generation counts the resumes, and firstCallMoveCount the earlier moves. lostCallCount of those followed a failure of the call.
 	generation, firstCallMoveCount, lostCallCount uint8
 	isDisabled                                    bool
@@ -42,7 +44,7 @@ type PendingCall struct {
 
 // Reset prepares s for another attempt, and keeps its buffer.
 func (s *State) Reset() {
-	s.state, s.isDisabled = s.state[:0], false
+	s.state, s.previousIDs, s.isDisabled = s.state[:0], nil, false
 	s.generation, s.firstCallMoveCount, s.lostCallCount = 0, 0, 0
 }
 
@@ -120,6 +122,21 @@ func (s *State) SetResumeFields(call *pb.Call, txnID string) {
 	} else {
 		s.firstCallMoveCount++
 	}
+}
+
+// AddPreviousID records that the first call has been sent as transaction txnID, and will begin again. txnID is "" if unknown.
+func (s *State) AddPreviousID(txnID string) {
+	if txnID != "" && !slices.Contains(s.previousIDs, txnID) {
+		s.previousIDs = append(s.previousIDs, txnID)
+	}
+}
+
+// GetPreviousIDs returns pb.Call.PreviousTxnIds of a call that begins the transaction.
+func (s *State) GetPreviousIDs() []string {
+	if s.hasGrants() {
+		return nil
+	}
+	return slices.Clip(s.previousIDs)
 }
 
 // TakesLocks reports whether call is a lock call or a pipelined call.

@@ -14,6 +14,7 @@ const cancelPollInterval = 2 * time.Millisecond
 
 // cancelDriver runs operators' cancels and idle timeouts. The client does not know of one, and would resume the transaction if this node failed
 // with its releases unsent. A cancel therefore succeeds only when the shard of the first grant, which every resume needs, has revoked it.
+// Without a grant, a shard of the first call does, which refuses a call that begins again with that ID in pb.Call.PreviousTxnIds.
 type cancelDriver struct {
 	context *loop.Context
 	routes  shardRoutes
@@ -42,10 +43,14 @@ func (d *cancelDriver) waitForEnd(cancel *pendingCancel, txn *transaction) {
 	switch outcome := txn.getReportedOutcome(); {
 	case outcome == model.OutcomeOpen:
 		d.context.Schedule(cancelPollInterval, func() { d.waitForEnd(cancel, txn) })
-	case outcome != model.OutcomeCanceled || !txn.client.isResumable || txn.held.isEmpty() || seededbug.IsActive(seededbug.UnconfirmedCancel):
+	case outcome != model.OutcomeCanceled || !txn.client.isResumable || seededbug.IsActive(seededbug.UnconfirmedCancel):
 		d.finishCancel(cancel, outcome)
-	default:
+	case !txn.held.isEmpty():
 		d.requestRevocation(cancel, txn.held.participants[0].shard, d.context.Now()+d.routes.cluster.Timers.Unavailable)
+	case len(txn.call.keys) > 0:
+		d.requestRevocation(cancel, txn.call.keys[0].shard, d.context.Now()+d.routes.cluster.Timers.Unavailable)
+	default:
+		d.finishCancel(cancel, outcome)
 	}
 }
 

@@ -139,6 +139,11 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 		s.refuseBegin(call, end)
 		return
 	}
+	previousIDs, end := parsePreviousIDs(c.Context, call)
+	if end.outcome != model.OutcomeOpen {
+		s.refuseBegin(call, end)
+		return
+	}
 	request := c.admitter.describeFirstCall(call, c.Context.Now())
 	request.ClassName = cmp.Or(call.GetClass(), s.defaultClass)
 	limiter := c.admitter.limiters.SelectLimiter(request.ClassName, request.FirstKey)
@@ -152,6 +157,7 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 		limits:   callerLimits{idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), deadline: request.Deadline, periodStart: c.Context.Now()},
 		requests: lockRequests{acceptsProvisional: call.GetAcceptsProvisional() || seededbug.IsActive(seededbug.ProvisionalForAll)},
 	}
+	txn.profile.setPreviousIDs(previousIDs)
 	txn.backlogShare.selectInput(input)
 	txn.ticket.Open(txn, limiter, request)
 	s.txns.Set(txn.client.handle, txn)

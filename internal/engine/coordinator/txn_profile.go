@@ -14,11 +14,15 @@ type txnProfile struct {
 	// begin is the time of the first call, which a reserved ID predates. After a resume it is a lower bound.
 	begin    model.Timestamp
 	priority uint8
+	// previousIDs is pb.Call.PreviousTxnIds.
+	previousIDs []model.TxnID
 }
 
 func makeTxnProfile(call *pb.Call) txnProfile {
 	return txnProfile{label: call.GetLabel(), priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge())}
 }
+
+func (p *txnProfile) setPreviousIDs(ids []model.TxnID) { p.previousIDs = ids }
 
 // setBegin also sets the age of a first attempt. A retry keeps the age that its client has sent.
 func (p *txnProfile) setBegin(now model.Timestamp) { p.begin, p.age = now, cmp.Or(p.age, now) }

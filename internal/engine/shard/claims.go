@@ -40,6 +40,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		return
 	}
 	if claim.Action == wire.ActionQueryCancel {
+		k.restrictor.recordRepetition(claim.Txn)
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})
 		return
 	}
@@ -225,7 +226,8 @@ func (k *claimKeeper) hasVoted(txn *transaction, claim *wire.Claim) bool {
 func (k *claimKeeper) handleRevocationRequest(request *wire.RevocationRequest) {
 	id, restrictions := request.Txn, k.restrictor.set
 	isCanceled := restrictions.byTxn.Get(id).isCanceled
-	reply := &wire.RevocationReply{RevocationRequest: *request, IsReplaced: !isCanceled && restrictions.isReplaced(id, request.Owner)}
+	isReplaced := restrictions.byTxn.Get(id).isRepeated || !isCanceled && restrictions.isReplaced(id, request.Owner)
+	reply := &wire.RevocationReply{RevocationRequest: *request, IsReplaced: isReplaced}
 	switch txn := k.txns.find(id); {
 	case !k.env.isCurrent:
 	case !restrictions.isLoaded(id):

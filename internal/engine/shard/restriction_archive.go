@@ -44,14 +44,14 @@ func makeRestrictionArchive(rows storage.Rows, prefix byte) restrictionArchive {
 
 func (r *restriction) makeRecord() stored.Restriction {
 	return stored.Restriction{
-		Owner: r.owner, IsRevoked: r.isRevoked, IsCanceled: r.isCanceled,
+		Owner: r.owner, IsRevoked: r.isRevoked, IsCanceled: r.isCanceled, IsRepeated: r.isRepeated,
 		RestoredEpoch: r.restoredEpoch, VotedEpoch: r.votedEpoch, AbortedAt: r.abortedAt,
 	}
 }
 
 func convertRestriction(record stored.Restriction) restriction {
 	return restriction{
-		owner: record.Owner, isRevoked: record.IsRevoked, isCanceled: record.IsCanceled,
+		owner: record.Owner, isRevoked: record.IsRevoked, isCanceled: record.IsCanceled, isRepeated: record.IsRepeated,
 		restoredEpoch: record.RestoredEpoch, votedEpoch: record.VotedEpoch, abortedAt: record.AbortedAt,
 	}
 }
@@ -124,8 +124,9 @@ func (s *restrictionSet) loadRestriction(id model.TxnID, done func()) {
 	}
 }
 
+// blockTxn accepts a nil load, which has already finished.
 func (a *restrictionArchive) blockTxn(id model.TxnID, load *restrictionLoad) {
-	if a.blockingLoads[id] == nil {
+	if a.blockingLoads[id] == nil && load != nil {
 		a.blockingLoads[id], load.blockedTxns = load, append(load.blockedTxns, id)
 	}
 }

@@ -27,6 +27,8 @@ type restriction struct {
 	isRevoked bool
 	// isCanceled means that an operator or the idle timeout has caused the revocation. No claim is accepted afterwards.
 	isCanceled bool
+	// isRepeated means that the client may have begun again under another ID, which a cancel of this one would not end.
+	isRepeated bool
 	// hasIntent is an isRevoked that only this replica may know of.
 	hasIntent bool
 	// restoredEpoch is the last that restored the locks, or 0. A client knows only the epoch of each grant.
@@ -48,6 +50,7 @@ func (r *restriction) merge(added restriction) {
 	r.changedBy = 0
 	r.isRevoked = r.isRevoked || added.isRevoked
 	r.isCanceled = r.isCanceled || added.isCanceled
+	r.isRepeated = r.isRepeated || added.isRepeated
 	r.hasIntent = r.hasIntent || added.hasIntent
 	r.restoredEpoch = max(r.restoredEpoch, added.restoredEpoch)
 	r.votedEpoch = max(r.votedEpoch, added.votedEpoch)
@@ -213,6 +216,9 @@ func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 		batch = stored.AppendCommand(batch, c, kind, id, body)
 		if saved.votedEpoch != 0 {
 			batch = stored.AppendCommand(batch, c, stored.KeepVote, id, &stored.EpochBody{Epoch: saved.votedEpoch})
+		}
+		if saved.isRepeated {
+			batch = stored.AppendCommand(batch, c, stored.KeepRepetition, id, nil)
 		}
 		if saved.hasUnloggedIntent() {
 			batch = stored.AppendCommand(batch, c, stored.KeepIntent, id, nil)

@@ -155,6 +155,8 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		state.clockBound = max(state.clockBound, model.Timestamp(txn.Sequence))
 	case stored.SetLeaseExtension:
 		state.leaseExtension = decodeBody(r.buffers, body, new(stored.LeaseExtensionBody)).Extension
+	case stored.KeepRepetition:
+		state.restrictions.add(txn, restriction{isRepeated: true})
 	case stored.KeepIntent:
 		state.restrictions.add(txn, restriction{hasIntent: true})
 	case stored.SettleIntents:

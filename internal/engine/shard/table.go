@@ -141,7 +141,7 @@ func (t *table) deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(c, payload, &t.env.buffers.lockRequest, func(request *wire.LockRequest) {
 			if request.Epoch != t.epoch {
 				t.replica.set.redirect(from, envelope)
-			} else if !t.deferIfAbsent(request.Wait.Txn, deferredMessage{from, envelope}) {
+			} else if message := (deferredMessage{from, envelope}); !t.deferIfAbsent(request.Wait.Txn, message) && t.admitRepeatedCall(request, message) {
 				t.acquirer.handleRequest(request)
 			}
 		})

@@ -51,7 +51,7 @@ const (
 	ActionReserve
 	// ActionUnreserve undoes that, if no claim will follow.
 	ActionUnreserve
-	// ActionQueryCancel changes nothing. Its reply is ClaimCanceled, or else ClaimLockLost.
+	// ActionQueryCancel gets ClaimCanceled, or else ClaimLockLost, after which no cancel is confirmed.
 	ActionQueryCancel
 )
 

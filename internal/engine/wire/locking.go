@@ -52,6 +52,8 @@ type LockRequest struct {
 	Label          []byte
 	HeldShards     []model.ShardID
 	Keys           [][]byte
+	// PreviousTxns, in the first request of a first call on a shard, has the transactions that have made the same call.
+	PreviousTxns []model.TxnID
 	// UnreadKeys need no value, because the transaction overwrites them. The reply may have any value for them.
 	UnreadKeys KeySet
 }
@@ -80,6 +82,7 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.Bytes(c, &m.Label)
 	codec.ReusedSlice(c, &m.HeldShards, codec.Int)
 	codec.ReusedSlice(c, &m.Keys, codec.Bytes)
+	codec.ReusedSlice(c, &m.PreviousTxns, codec.Struct)
 	m.UnreadKeys.Code(c)
 }
 

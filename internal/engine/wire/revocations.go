@@ -23,7 +23,7 @@ func (m *RevocationRequest) Code(c *codec.Codec) {
 // RevocationReply answers a RevocationRequest once the revocation is replicated.
 type RevocationReply struct {
 	RevocationRequest
-	// IsReplaced means that a later owner had claimed the transaction, and may commit it.
+	// IsReplaced means that a later owner had claimed the transaction and may commit it, or that its client may have begun it again.
 	IsReplaced bool
 }
 

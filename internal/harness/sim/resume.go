@@ -187,6 +187,8 @@ func (a *attempt) resumeOn(target *node) {
 	if r.MustCancelOnPreviousNode() && r.isAutomatic {
 		c, abandon := a.connection, r.MakeAbandonCall(r.firstCallID.String(), call)
 		c.loop.postAfter(c.latency, func() { c.session.HandleCall(abandon) })
+		r.AddPreviousID(r.firstCallID.String())
+		call.PreviousTxnIds = r.GetPreviousIDs()
 		if r.firstCallID = a.reserveID(call); a.IsPipelined {
 			a.Txn = r.firstCallID
 		}

@@ -94,6 +94,8 @@ const (
 	SetRefusalArchive     Kind = 81
 	// Cancel (OwnerBody) is a Revoke whose cause is an operator or the idle timeout. It has no effect if the owner is replaced.
 	Cancel Kind = 82
+	// KeepRepetition says that the client may have begun the transaction again under another ID.
+	KeepRepetition Kind = 83
 	// KeepHandoverPart (EncodedBody) has bytes that precede HandoverBody.Image of the next Handover. An Open discards them.
 	KeepHandoverPart Kind = 84
 )

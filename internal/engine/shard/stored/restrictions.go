@@ -27,10 +27,10 @@ func (b *ArchiveBody) Code(c *codec.Codec) {
 
 // Restriction is an archived restriction of one transaction.
 type Restriction struct {
-	Owner                     model.Owner
-	IsRevoked, IsCanceled     bool
-	RestoredEpoch, VotedEpoch uint64
-	AbortedAt                 model.Timestamp
+	Owner                             model.Owner
+	IsRevoked, IsCanceled, IsRepeated bool
+	RestoredEpoch, VotedEpoch         uint64
+	AbortedAt                         model.Timestamp
 }
 
 // Code implements codec.Value.
@@ -38,6 +38,7 @@ func (r *Restriction) Code(c *codec.Codec) {
 	codeOwner(c, &r.Owner)
 	codec.Bool(c, &r.IsRevoked)
 	codec.Bool(c, &r.IsCanceled)
+	codec.Bool(c, &r.IsRepeated)
 	codec.Int(c, &r.RestoredEpoch)
 	codec.Int(c, &r.VotedEpoch)
 	codec.Int(c, &r.AbortedAt)
