@@ -132,7 +132,7 @@ func TestUnsafeRequestsAreRefused(t *testing.T) {
 	}
 }
 
-// beginLargeReader returns a transaction whose locks on shard 0 exceed the limit of a handover.
+// beginLargeReader returns a transaction whose locks on shard 0 exceed 8 MiB, the limit of an optional handover. Those of two exceed the limit of any.
 func (f *fixture) beginLargeReader(store *client.Client) *client.Txn {
 	const batchCount, batchSize = 90, 100
 	txn := store.Begin(client.TxnOptions{})
@@ -147,9 +147,17 @@ func (f *fixture) beginLargeReader(store *client.Client) *client.Txn {
 	return txn
 }
 
-func TestShutdownWaitsForALargeLockTable(t *testing.T) {
+func TestShutdownHandsOverALargeLockTable(t *testing.T) {
 	f := startFixture(t, 3)
 	txn := f.beginLargeReader(f.connectTo(2))
+	require.NoError(t, f.StopNodes(1))
+	require.NoError(t, txn.Commit(t.Context()))
+}
+
+func TestShutdownWaitsForAVeryLargeLockTable(t *testing.T) {
+	f := startFixture(t, 3)
+	store := f.connectTo(2)
+	txn, other := f.beginLargeReader(store), f.beginLargeReader(store)
 	stopResult := make(chan error, 1)
 	go func() { stopResult <- f.StopNodes(1) }()
 	require.Eventually(t, func() bool {
@@ -158,6 +166,7 @@ func TestShutdownWaitsForALargeLockTable(t *testing.T) {
 	}, testTimeout, 50*time.Millisecond)
 	require.NoError(t, txn.Commit(t.Context()))
 	require.NoError(t, <-stopResult)
+	require.NoError(t, other.Commit(t.Context()))
 }
 
 func TestExpiredDrainTimeoutIsAnError(t *testing.T) {
