@@ -306,6 +306,9 @@ func (d *resumeDriver) finishResume(txn *transaction) {
 	d.claims.reclaimLocks(txn, selectAllShards)
 	if call == nil {
 		txn.limits.startIdlePeriod(d.context.Now())
+		if lastReply := txn.held.grants.lockPoint; lastReply != 0 { // Only the idle timeout starts again.
+			txn.limits.periodStart -= time.Duration(d.context.NextTimestamp() - lastReply)
+		}
 		return
 	}
 	if call.GetTimeoutUs() > 0 {

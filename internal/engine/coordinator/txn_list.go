@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // MaxListedTxns is the largest TxnQuery.Limit. It bounds the time that ListTxns occupies the event loop.
@@ -13,6 +15,8 @@ const MaxListedTxns = 1000
 type TxnQuery struct {
 	Label string `json:"label"`
 	Limit int    `json:"limit"`
+	// TextSearch must also match the label.
+	model.TextSearch
 	// IsIdleOnly selects those that have been idle for the longest instead.
 	IsIdleOnly bool `json:"idle_only"`
 }
@@ -31,7 +35,7 @@ func (c *Coordinator) ListTxns(query TxnQuery) (descriptions []TxnDescription) {
 		if len(selected) == limit && compareTxns(txn, selected[limit-1]) >= 0 {
 			continue
 		}
-		if (txn.lifecycle.isIdle() || !query.IsIdleOnly) && strings.Contains(txn.profile.label, query.Label) {
+		if (txn.lifecycle.isIdle() || !query.IsIdleOnly) && strings.Contains(txn.profile.label, query.Label) && query.MatchesText(txn.profile.label) {
 			index, _ := slices.BinarySearchFunc(selected, txn, compareTxns)
 			selected = slices.Insert(selected[:min(len(selected), limit-1)], index, txn)
 		}

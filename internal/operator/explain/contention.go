@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/server/admin"
@@ -49,8 +48,8 @@ func GetContention(ctx context.Context, client *admin.Client, limit int) *Conten
 	return analyzeLocks(ctx, client, func(graph *waitGraph, txns txnSet) *Contention { return graph.summarizeContention(limit, txns) })
 }
 
-// FindHotRows is GetContention with only the HotRows whose key contains text.
-func FindHotRows(ctx context.Context, client *admin.Client, text string, limit int) *Contention {
+// FindHotRows is GetContention with only the HotRows whose key matches text.
+func FindHotRows(ctx context.Context, client *admin.Client, text model.TextSearch, limit int) *Contention {
 	return analyzeLocks(ctx, client, func(graph *waitGraph, txns txnSet) *Contention {
 		return &Contention{HotRows: graph.listHotRows(text, limit, txns)}
 	})
@@ -70,14 +69,14 @@ func (g *waitGraph) summarizeContention(limit int, txns txnSet) *Contention {
 	roots := g.listRootBlockers()
 	chains := slices.DeleteFunc(slices.Clone(roots), func(root RootBlocker) bool { return root.Depth == 1 })
 	return &Contention{
-		WaiterCount: len(g.waits), RowCount: len(g.locks), RootBlockerCount: len(roots), HotRows: g.listHotRows("", limit, txns),
+		WaiterCount: len(g.waits), RowCount: len(g.locks), RootBlockerCount: len(roots), HotRows: g.listHotRows(model.TextSearch{}, limit, txns),
 		RootBlockers:  selectTopRoots(roots, limit, txns, func(root RootBlocker) int { return root.BlockedCount }),
 		DeepestChains: selectTopRoots(chains, limit, txns, func(root RootBlocker) int { return root.Depth }),
 	}
 }
 
-func (g *waitGraph) listHotRows(keyPart string, limit int, txns txnSet) []HotRow {
-	locks := slices.DeleteFunc(slices.Clone(g.locks), func(lock *lockVertex) bool { return !strings.Contains(lock.Key, keyPart) })
+func (g *waitGraph) listHotRows(text model.TextSearch, limit int, txns txnSet) []HotRow {
+	locks := slices.DeleteFunc(slices.Clone(g.locks), func(lock *lockVertex) bool { return !text.MatchesText(lock.Key) })
 	slices.SortFunc(locks, func(left, right *lockVertex) int { return cmp.Compare(right.waiterCount, left.waiterCount) })
 	if len(locks) > limit { // Most locks have one waiter, and ordering those by age would dominate the cost.
 		minWaiterCount := locks[limit-1].waiterCount

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -35,30 +34,28 @@ type CertificateFilter struct {
 	Label        string       `json:"label,omitempty"`
 	Txn          *model.TxnID `json:"txn_id,omitempty"`
 	IsVictimOnly bool         `json:"victim_only,omitempty"`
-	// Text must occur in some key or label, or equal one if IsTextExact is set.
-	Text        []byte `json:"text,omitempty"`
-	IsTextExact bool   `json:"text_exact,omitempty"`
+	// TextSearch must match some key or label.
+	model.TextSearch
 }
 
 // listRequiredBytes returns byte strings that occur in the encoding of every matching certificate.
 func (f *CertificateFilter) listRequiredBytes() [][]byte {
-	required := [][]byte{f.Key, []byte(f.Label), f.Text}
+	required := [][]byte{f.Key, []byte(f.Label)}
+	if f.IsTextExact {
+		required = append(required, f.Text)
+	}
 	if f.Txn != nil {
 		required = append(required, codec.Marshal(f.Txn))
 	}
 	return required
 }
 
-func (f *CertificateFilter) matchesText(edge model.CertificateEdge) bool {
-	text := string(f.Text)
-	if f.IsTextExact {
-		return edge.Key == text || edge.Label == text
-	}
-	return strings.Contains(edge.Key, text) || strings.Contains(edge.Label, text)
+func (f *CertificateFilter) matchesKeyOrLabel(edge model.CertificateEdge) bool {
+	return f.MatchesText(edge.Key) || f.MatchesText(edge.Label)
 }
 
 func (f *CertificateFilter) matchesEdges(edges []model.CertificateEdge) bool {
-	if !slices.ContainsFunc(edges, f.matchesText) {
+	if !slices.ContainsFunc(edges, f.matchesKeyOrLabel) {
 		return false
 	}
 	if len(f.Key) > 0 && !slices.ContainsFunc(edges, func(edge model.CertificateEdge) bool { return edge.Key == string(f.Key) }) {

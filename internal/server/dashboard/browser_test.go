@@ -126,3 +126,20 @@ func startStatusEditor(t *testing.T, f *explaintest.Fixture, editStatus func(*ad
 	require.NoError(t, edited.Save(configPath))
 	return configPath
 }
+
+func TestBrowserMarksPausedSectionsAndPartialTrends(t *testing.T) {
+	t.Parallel()
+	f, b := explaintest.StartFixture(t, false), startBrowser(t)
+	b.runActions(chromedp.Navigate(getBaseURL(f)))
+	b.waitForText("#trends", `Commits per second\s+0 now`)
+	b.evaluateScript("getSelection().selectAllChildren(document.querySelector('#nodes tbody'))")
+	b.waitForText("#nodes", "Not updated while its text is selected")
+	require.NoError(t, f.KillNodes(3))
+	require.NoError(t, f.StartNodes(3))
+	b.waitForText("#trends", "dashed parts omit the nodes that have started since")
+	b.evaluateScript("getSelection().removeAllRanges()")
+	b.waitForText("#nodes", `^\s*Nodes\s`)
+
+	b.runActions(chromedp.Navigate(getBaseURL(f) + "search?q=absent"))
+	b.waitForText("#result-time", "Results as of")
+}

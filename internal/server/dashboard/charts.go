@@ -25,11 +25,12 @@ var chartTitles = [len(admin.ActivitySample{})]string{
 type chart struct {
 	Title, Latest, Maximum string
 	// Points are those of an SVG polyline. The newest sample is at the right edge.
-	Points string
+	// PartialPoints are those of the older samples, which omit a node that has started since.
+	Points, PartialPoints string
 }
 
 // makeCharts takes samples newest first. It returns no chart without a sample.
-func makeCharts(samples []admin.ActivitySample) (charts []chart) {
+func makeCharts(samples []admin.ActivitySample, completeCount int) (charts []chart) {
 	if len(samples) == 0 {
 		return nil
 	}
@@ -40,21 +41,25 @@ func makeCharts(samples []admin.ActivitySample) (charts []chart) {
 				values[age] /= admin.ActivityInterval.Seconds()
 			}
 		}
-		charts = append(charts, makeChart(title, values))
+		charts = append(charts, makeChart(title, values, completeCount))
 	}
 	return charts
 }
 
-func makeChart(title string, values []float64) chart {
+func makeChart(title string, values []float64, completeCount int) chart {
 	maximum := slices.Max(values)
-	var points strings.Builder
+	var completePoints, partialPoints strings.Builder
 	for age, value := range values {
 		y := float64(chartHeight)
 		if maximum > 0 {
 			y *= 1 - value/maximum
 		}
-		fmt.Fprintf(&points, "%d,%.1f %d,%.1[2]f ", admin.MaxActivitySamples-age, y, admin.MaxActivitySamples-age-1)
+		points := &completePoints
+		if age >= completeCount {
+			points = &partialPoints
+		}
+		fmt.Fprintf(points, "%d,%.1f %d,%.1[2]f ", admin.MaxActivitySamples-age, y, admin.MaxActivitySamples-age-1)
 	}
 	formatValue := func(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
-	return chart{Title: title, Latest: formatValue(values[0]), Maximum: formatValue(maximum), Points: points.String()}
+	return chart{Title: title, Latest: formatValue(values[0]), Maximum: formatValue(maximum), Points: completePoints.String(), PartialPoints: partialPoints.String()}
 }

@@ -44,14 +44,16 @@ type healthData struct {
 	Nodes      []explain.NodeSummary
 	Charts     []chart
 	ChartError error
+	// HasPartialSums is set if some chart has PartialPoints.
+	HasPartialSums bool
 }
 
 func loadHealth(ctx context.Context, client *admin.Client) *healthData {
 	data := &healthData{Time: time.Now()}
 	var query sync.WaitGroup
 	query.Go(func() { data.Status = explain.GetStatus(ctx, client) })
-	samples, err := explain.GetActivity(ctx, client)
-	data.Charts, data.ChartError = makeCharts(samples), err
+	samples, completeCount, err := explain.GetActivity(ctx, client)
+	data.Charts, data.ChartError, data.HasPartialSums = makeCharts(samples, completeCount), err, completeCount < len(samples)
 	query.Wait()
 	data.Nodes = slices.DeleteFunc(slices.Clone(data.Status.Nodes), explain.NodeSummary.IsHealthy)
 	for _, node := range data.Status.Nodes {

@@ -59,40 +59,74 @@ func listDeadlocks(ctx context.Context, client *admin.Client, filter admin.Certi
 }
 
 // buildSearchPage treats the parameter q as a certificate ID, a transaction ID, or a part of a label or key.
+// A label may look like an ID, so an ID that names nothing is also searched for as text.
 func buildSearchPage(ctx context.Context, client *admin.Client, request *http.Request) page {
 	query, before := strings.TrimSpace(request.FormValue("q")), strings.TrimSpace(request.FormValue("before"))
+	var idPage page
+	isFound := false
 	if id, err := model.ParseCertificateID(query); err == nil {
-		return findDeadlock(ctx, client, id)
+		idPage = findDeadlock(ctx, client, id)
+		isFound = idPage.statusCode == http.StatusOK
+	} else if txn := new(model.TxnID); txn.UnmarshalText([]byte(query)) == nil {
+		idPage, isFound = findTxn(ctx, client, *txn)
 	}
-	if txn := new(model.TxnID); txn.UnmarshalText([]byte(query)) == nil {
-		return findTxn(ctx, client, *txn)
+	if isFound {
+		return idPage
 	}
 	filter, err := parseFilter(query, before)
 	if err != nil {
 		return page{http.StatusBadRequest, "error", errorData{"Invalid search", err}}
 	}
-	data := struct {
-		Query, Before string
-		Txns          *explain.TxnList
-		Contention    *explain.Contention
-		Deadlocks     deadlockList
-	}{Query: query, Before: before}
-	var queries sync.WaitGroup
-	if text := string(filter.Text); text != "" && before == "" {
-		queries.Go(func() {
-			data.Txns = explain.ListTxns(ctx, client, coordinator.TxnQuery{Label: text, Limit: searchLimit})
-		})
-		queries.Go(func() { data.Contention = explain.FindHotRows(ctx, client, text, searchLimit) })
+	results := findText(ctx, client, filter, before == "")
+	results.Query, results.Before, results.Deadlocks.Query = query, before, query
+	if idPage.statusCode != 0 && results.isEmpty() && before == "" {
+		return idPage
 	}
-	data.Deadlocks = listDeadlocks(ctx, client, filter, searchLimit)
-	data.Deadlocks.Query = query
+	return page{http.StatusOK, "search", results}
+}
+
+// textResults is the input of the template "search".
+type textResults struct {
+	Time                     time.Time
+	Query, Before            string
+	Txns                     *explain.TxnList
+	Contention               *explain.Contention
+	HasMoreTxns, HasMoreRows bool
+	Deadlocks                deadlockList
+}
+
+func (r *textResults) isEmpty() bool {
+	return len(r.Deadlocks.Deadlocks) == 0 && (r.Txns == nil || len(r.Txns.Txns)+len(r.Contention.HotRows) == 0)
+}
+
+func findText(ctx context.Context, client *admin.Client, filter admin.CertificateFilter, includesLocks bool) *textResults {
+	results := &textResults{Time: time.Now()}
+	var queries sync.WaitGroup
+	if len(filter.Text) > 0 && includesLocks {
+		queries.Go(func() {
+			results.Txns = explain.ListTxns(ctx, client, coordinator.TxnQuery{TextSearch: filter.TextSearch, Limit: searchLimit + 1})
+			results.HasMoreTxns = truncateMatches(&results.Txns.Txns)
+		})
+		queries.Go(func() {
+			results.Contention = explain.FindHotRows(ctx, client, filter.TextSearch, searchLimit+1)
+			results.HasMoreRows = truncateMatches(&results.Contention.HotRows)
+		})
+	}
+	results.Deadlocks = listDeadlocks(ctx, client, filter, searchLimit)
 	queries.Wait()
-	return page{http.StatusOK, "search", data}
+	return results
+}
+
+func truncateMatches[T any](matches *[]T) (isTruncated bool) {
+	if isTruncated = len(*matches) > searchLimit; isTruncated {
+		*matches = (*matches)[:searchLimit]
+	}
+	return isTruncated
 }
 
 func parseFilter(query, before string) (filter admin.CertificateFilter, err error) {
 	text := explain.UnquoteText(query)
-	filter = admin.CertificateFilter{End: explain.MaxTimestamp, Text: []byte(text), IsTextExact: text != query}
+	filter = admin.CertificateFilter{End: explain.MaxTimestamp, TextSearch: model.TextSearch{Text: []byte(text), IsTextExact: text != query}}
 	if len(text) > model.MaxKeyBytes {
 		return filter, fmt.Errorf("the search text has %d bytes, and the longest key %d", len(text), model.MaxKeyBytes)
 	}
@@ -104,22 +138,26 @@ func parseFilter(query, before string) (filter admin.CertificateFilter, err erro
 	return filter, nil
 }
 
-func findTxn(ctx context.Context, client *admin.Client, id model.TxnID) page {
-	var data struct {
+func findTxn(ctx context.Context, client *admin.Client, id model.TxnID) (_ page, isFound bool) {
+	data := struct {
+		Time  time.Time
 		Chain *explain.Chain
-		// Deadlock has the transaction as a member.
+		// Deadlock has the transaction as its victim or, if none has, as a member.
 		Deadlock           *explain.Deadlock
 		DeadlockError      error
 		IsSearchIncomplete bool
-	}
-	var query sync.WaitGroup
-	query.Go(func() { data.Chain = explain.GetChain(ctx, client, id) })
+	}{Time: time.Now()}
+	var queries sync.WaitGroup
+	var firstDeadlock *explain.Deadlock
+	queries.Go(func() { data.Chain = explain.GetChain(ctx, client, id) })
+	queries.Go(func() { firstDeadlock = startSearch(ctx, client).FindMember(ctx, id, false) })
 	search := startSearch(ctx, client)
-	if data.Deadlock = search.FindMember(ctx, id, false); data.Deadlock == nil {
+	if data.Deadlock = search.FindMember(ctx, id, true); data.Deadlock == nil {
 		data.DeadlockError, data.IsSearchIncomplete = search.Err(), search.UnreadEnd != 0
 	}
-	query.Wait()
-	return page{http.StatusOK, "txn", data}
+	queries.Wait()
+	data.Deadlock = cmp.Or(data.Deadlock, firstDeadlock)
+	return page{http.StatusOK, "txn", data}, data.Deadlock != nil || data.Chain.Txn.IsOpen()
 }
 
 func buildDeadlockPage(ctx context.Context, client *admin.Client, request *http.Request) page {

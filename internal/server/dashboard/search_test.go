@@ -88,7 +88,7 @@ func TestPagesAndTrendsCountEachDeadlockOnce(t *testing.T) {
 	require.Equal(t, expectedIDs, listWithExpiredDeadlines(t, adminClient))
 	var commitCount, victimCount uint64
 	require.Eventually(t, func() bool {
-		samples, _ := explain.GetActivity(t.Context(), adminClient)
+		samples, _, _ := explain.GetActivity(t.Context(), adminClient)
 		commitCount, victimCount = 0, 0
 		for _, sample := range samples {
 			commitCount, victimCount = commitCount+sample[admin.ActivityCommitted], victimCount+sample[admin.ActivityDeadlock]

@@ -9,6 +9,13 @@ function hasSelectedText(element) {
   return !selection.isCollapsed && selection.containsNode(element, true);
 }
 
+function makeProblem(tagName, className, text) {
+  const element = document.createElement(tagName);
+  element.className = `problem ${className}`;
+  element.textContent = text;
+  return element;
+}
+
 async function updateSections() {
   const response = await fetch('live', {signal: AbortSignal.timeout(responseTimeoutMs)});
   if (!response.ok) {
@@ -19,15 +26,15 @@ async function updateSections() {
     const current = document.getElementById(section.id);
     if (current && (section.id === 'health' || !hasSelectedText(current))) {
       current.replaceChildren(...section.childNodes);
+    } else if (current && !current.querySelector('.paused')) {
+      current.prepend(makeProblem('p', 'paused', 'Not updated while its text is selected.'));
     }
   }
 }
 
 function showFailure(error, lastUpdateTime) {
-  const message = document.createElement('strong');
-  message.className = 'problem';
-  message.textContent = `health unknown: this page's server has not answered since ${lastUpdateTime.toISOString()} (${error.message})`;
-  document.getElementById('health').replaceChildren(message);
+  const text = `health unknown: this page's server has not answered since ${lastUpdateTime.toISOString()} (${error.message})`;
+  document.getElementById('health').replaceChildren(makeProblem('strong', '', text));
 }
 
 async function pollServer() {

@@ -1,0 +1,23 @@
+package model
+
+import (
+	"strings"
+	"unicode/utf8"
+)
+
+// TextSearch selects labels and keys. The zero value selects all.
+type TextSearch struct {
+	// Text must occur in the value in any letter case, or equal it if IsTextExact is set.
+	Text        []byte `json:"text,omitempty"`
+	IsTextExact bool   `json:"text_exact,omitempty"`
+}
+
+// MatchesText reports whether s selects value.
+func (s TextSearch) MatchesText(value string) bool {
+	text := string(s.Text)
+	if s.IsTextExact {
+		return value == text
+	}
+	// ToLower would make all invalid bytes equal.
+	return strings.Contains(value, text) || utf8.ValidString(text) && strings.Contains(strings.ToLower(value), strings.ToLower(text))
+}
