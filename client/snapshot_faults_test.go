@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
@@ -18,10 +20,11 @@ import (
 type snapshotNode struct {
 	fakeNode
 	pb.UnimplementedSnapshotServiceServer
+	pb.UnimplementedRestoreServiceServer
 
 	// minRenewalCount delays each GetRows until the node has had that many renewals.
-	minRenewalCount        int64
-	renewalCount, endCount atomic.Int64
+	minRenewalCount                      int64
+	renewalCount, endCount, restoreCount atomic.Int64
 }
 
 func (n *snapshotNode) waitWhilePaused(ctx context.Context) error {
@@ -69,6 +72,7 @@ func beginOnSnapshotNodes(t *testing.T, nodes ...*snapshotNode) (*client.Client,
 		node.timestamp, node.address, node.server = 1, listener.Addr().String(), grpc.NewServer()
 		pb.RegisterStoreServiceServer(node.server, node)
 		pb.RegisterSnapshotServiceServer(node.server, node)
+		pb.RegisterRestoreServiceServer(node.server, node)
 		go func() { _ = node.server.Serve(listener) }()
 		t.Cleanup(node.server.Stop)
 		options.Addresses = append(options.Addresses, node.address)
@@ -136,4 +140,21 @@ func TestClosedSnapshotEndsAfterItsOnlyNodeWasPaused(t *testing.T) {
 	time.Sleep(severalHealthChecks)
 	node.pause.Unlock()
 	require.Eventually(t, func() bool { return node.endCount.Load() > 0 }, testTimeout, time.Millisecond)
+}
+
+func (n *snapshotNode) RestoreShard(context.Context, *pb.RestoreShardRequest) (*pb.RestoreShardResponse, error) {
+	n.restoreCount.Add(1)
+	n.pause.RLock()
+	defer n.pause.RUnlock()
+	return nil, status.Error(codes.InvalidArgument, "the test ends the restore")
+}
+
+// On a slow link, pings wait behind an upload. A repetition would discard what has been sent.
+func TestUploadStaysOnASilentNode(t *testing.T) {
+	silent, other := new(snapshotNode), new(snapshotNode)
+	store, _ := beginOnSnapshotNodes(t, silent, other)
+	silent.pause.Lock()
+	time.AfterFunc(3*severalHealthChecks, silent.pause.Unlock)
+	require.ErrorIs(t, store.Restore(t.Context(), 1, nil), client.ErrInvalidArgument)
+	require.EqualValues(t, 1, silent.restoreCount.Load()+other.restoreCount.Load())
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -36,7 +37,7 @@ func callShard[Request, Response any](
 		}); err != nil {
 			return response, err
 		}
-		attemptContext, finishAttempt := chosen.startUnaryCall(ctx, unaryAttemptTimeouts*c.options.NodeTimeout)
+		attemptContext, finishAttempt := chosen.startUnaryCall(ctx, unaryAttemptTimeouts*c.options.NodeTimeout, isUpload(request))
 		response, err = method(chosen.connection, attemptContext, request)
 		finishAttempt()
 		isTransient, converted := convertStatus(status.Convert(err))
@@ -53,15 +54,32 @@ func callShard[Request, Response any](
 }
 
 // startUnaryCall counts a call as an open transaction, so that the connection is kept and checked.
-// The call ends when the connection ends or is evacuated.
-func (s *stream) startUnaryCall(ctx context.Context, timeout time.Duration) (callContext context.Context, finish func()) {
+// The call ends with the connection or, unless isUpload, at its evacuation.
+func (s *stream) startUnaryCall(ctx context.Context, timeout time.Duration, isUpload bool) (callContext context.Context, finish func()) {
 	callContext, cancel := context.WithTimeout(ctx, timeout)
-	stop := context.AfterFunc(s.connection.unaryContext, cancel)
+	lifetime := s.connection.unaryContext
+	if isUpload {
+		lifetime = s.connection.ctx
+	}
+	stop := context.AfterFunc(lifetime, cancel)
 	s.openCount.Add(1)
 	return callContext, func() {
 		s.openCount.Add(-1)
 		stop()
 		cancel()
+	}
+}
+
+// isUpload reports whether request may be what keeps pings from its node. Repeating it after that silence would make no progress.
+func isUpload(request any) bool {
+	const maxMovableRequestBytes = 16 << 10
+	switch request := request.(type) {
+	case *pb.RestoreShardRequest:
+		return true
+	case *pb.GetRowsRequest:
+		return request.SizeVT() > maxMovableRequestBytes
+	default:
+		return false
 	}
 }
 
