@@ -31,3 +31,14 @@ func TestCloseIsConfirmedOnlyOnceItIsApplied(t *testing.T) {
 	h.applyProposals()
 	h.requireSent(&wire.CallReply{Call: 7})
 }
+
+func TestLeaderWhoseViewIsAheadOfItsLogIsNotCurrent(t *testing.T) {
+	h := newProtocolHarness(t)
+	h.deliver(&wire.SnapshotControl{Step: wire.StepHoldAndCut, Duration: time.Second, Timeout: time.Hour})
+	h.takeSent()
+	view := h.replica.views.byID[sortTxnIDs(h.replica.views.byID)[0]]
+	require.True(t, view.isAheadOfLog)
+	h.applyProposals()
+	require.False(t, view.isAheadOfLog)
+	h.requireReplies(&wire.SnapshotRead{}, &wire.CallReply{Status: wire.StatusMissing, AppliedIndex: h.replica.appliedIndex, IsCurrent: true})
+}

@@ -162,6 +162,7 @@ func (c *snapshotCutter) openAtOnce(from caller, hold *snapshotHold, body *store
 	id := hold.request.Snapshot
 	c.views.openView(id, body)
 	c.views.sealView(id)
+	c.views.byID[id].isAheadOfLog = true
 	c.proposer.proposeLazily(stored.CutSnapshot, id, body)
 	c.proposer.proposeLazily(stored.SealSnapshot, id, nil)
 	from.sendReply(wire.CallReply{Hold: hold.number})

@@ -38,6 +38,8 @@ type snapshotView struct {
 	openedAt     time.Duration
 	// isConfirmed is set by a renewal, or by a read on this replica.
 	isConfirmed bool
+	// isAheadOfLog is set while the leader has sealed the view, but has not applied its stored.SealSnapshot command.
+	isAheadOfLog bool
 }
 
 func (v *snapshotViews) openView(id wire.SnapshotID, cut *stored.Cut) {
@@ -67,7 +69,7 @@ func (v *snapshotViews) observeCommit(txn model.TxnID, writes []stored.Write) {
 
 func (v *snapshotViews) sealView(id wire.SnapshotID) {
 	if view := v.byID[id]; view != nil {
-		view.isSealed, view.includedTxns = true, nil
+		view.isSealed, view.isAheadOfLog, view.includedTxns = true, false, nil
 		v.unsealed = slices.DeleteFunc(v.unsealed, func(other *snapshotView) bool { return other == view })
 	}
 }
@@ -118,11 +120,15 @@ func (v *snapshotViews) closeAll() {
 	}
 }
 
-// handleRead needs no lease, because a sealed view never changes.
-func (v *snapshotViews) handleRead(from caller, request *wire.SnapshotRead) {
+// handleRead needs no lease, because a sealed view never changes. isLeading requires an open table.
+func (v *snapshotViews) handleRead(from caller, request *wire.SnapshotRead, appliedIndex uint64, isLeading bool) {
 	view := v.byID[request.Snapshot]
+	isCurrent := isLeading && (view == nil || !view.isAheadOfLog)
+	sendRefusal := func(status wire.CallStatus) {
+		from.sendReply(wire.CallReply{Status: status, AppliedIndex: appliedIndex, IsCurrent: isCurrent})
+	}
 	if view == nil || !view.isSealed {
-		from.sendStatus(wire.StatusMissing)
+		sendRefusal(wire.StatusMissing)
 		return
 	}
 	view.isConfirmed = true
@@ -130,7 +136,7 @@ func (v *snapshotViews) handleRead(from caller, request *wire.SnapshotRead) {
 	startTime := v.context.Now()
 	view.rows.ReadRanges(makeKeyRanges(request), limit, func(page storage.RowPage, err error) {
 		if err != nil {
-			from.sendStatus(wire.StatusDamaged)
+			sendRefusal(wire.StatusDamaged)
 		} else {
 			from.sendReply(wire.CallReply{
 				Rows: page.Rows, HasMore: page.HasMore, NextKey: page.NextKey, NextRowBytes: page.NextRowBytes, ReadDuration: v.context.Now() - startTime,
@@ -182,9 +188,9 @@ func (r *replica) applySnapshotCommand(kind stored.Kind, id wire.SnapshotID, bod
 func (s *Set) deliverSnapshotRead(r *replica, from model.NodeID, envelope wire.Envelope) error {
 	return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.SnapshotRead), func(request *wire.SnapshotRead) {
 		if sender := makeCaller(s.options.Context, from, envelope, request.Call); r == nil {
-			sender.sendStatus(wire.StatusMissing)
+			sender.sendReply(wire.CallReply{Status: wire.StatusMissing, AppliedIndex: math.MaxUint64}) // There is nothing to wait for.
 		} else {
-			r.views.handleRead(sender, request)
+			r.views.handleRead(sender, request, r.appliedIndex, r.table != nil)
 		}
 	})
 }

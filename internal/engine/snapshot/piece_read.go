@@ -30,6 +30,10 @@ type pieceRead struct {
 	// askedNodes are those of the current round, and refusalCount is the number of its refusals.
 	askedNodes   []model.NodeID
 	refusalCount int
+	// requiredIndex is the first wire.CallReply.AppliedIndex with IsCurrent, or 0. mayGetView is set
+	// if a replica of this round lacks the view, and is not known to have applied that much.
+	requiredIndex uint64
+	mayGetView    bool
 	// attempt is nil until a replica is known, and after a reply.
 	attempt   *readAttempt
 	sentCount int
@@ -70,14 +74,15 @@ func (r *pieceRead) repeatIfSilent() {
 		}
 	default:
 	}
-	if len(r.askedNodes) > 0 && r.driver.context.Now()-r.askTime < repeatInterval {
+	awaitsCatchUp := r.mayGetView && r.refusalCount >= len(r.askedNodes)
+	if len(r.askedNodes) > 0 && r.driver.context.Now()-r.askTime < repeatInterval && !awaitsCatchUp {
 		return
 	}
 	if r.attempt != nil && !r.attempt.isQueued() {
 		r.attempt.source.isSilent = true
 	}
 	if !r.askNextReplica() {
-		r.askedNodes, r.refusalCount = nil, 0
+		r.askedNodes, r.refusalCount, r.mayGetView = nil, 0, false
 		r.askNextReplica()
 	}
 }
@@ -122,6 +127,18 @@ func (r *pieceRead) endAttempt() {
 	}
 }
 
+func (r *pieceRead) recordRefusal(reply *wire.CallReply) {
+	if r.refusalCount++; r.failure != wire.StatusDamaged {
+		r.failure = reply.Status
+	}
+	if reply.IsCurrent && r.requiredIndex == 0 {
+		r.requiredIndex = reply.AppliedIndex
+	}
+	if reply.Status == wire.StatusMissing && (r.requiredIndex == 0 || reply.AppliedIndex < r.requiredIndex) {
+		r.mayGetView = true
+	}
+}
+
 func (r *pieceRead) handleReply(reply *wire.CallReply) {
 	// After several requests, the reply may answer any of them.
 	if attempt := r.attempt; attempt != nil && !attempt.isQueued() && reply.Status != wire.StatusSilent {
@@ -132,10 +149,8 @@ func (r *pieceRead) handleReply(reply *wire.CallReply) {
 		r.endAttempt()
 	}
 	if isRefusal := reply.Status != wire.StatusOK && reply.Status != wire.StatusSilent; isRefusal {
-		if r.refusalCount++; r.failure != wire.StatusDamaged {
-			r.failure = reply.Status
-		}
-		if r.attempt != nil || r.askNextReplica() || r.refusalCount < len(r.askedNodes) || r.driver.router.GetEpoch(r.shard) == 0 {
+		r.recordRefusal(reply)
+		if r.attempt != nil || r.askNextReplica() || r.refusalCount < len(r.askedNodes) || r.mayGetView || r.driver.router.GetEpoch(r.shard) == 0 {
 			return
 		}
 	}

@@ -29,7 +29,7 @@ const (
 	StepHoldAndCut
 	// StepRenew restarts the snapshot's Timeout.
 	StepRenew
-	// StepClose ends the hold or the snapshot. It has no reply.
+	// StepClose ends the hold or the snapshot. It is answered once that is applied.
 	StepClose
 	// StepReserve reserves the next free interval of Duration, and is answered when that starts.
 	StepReserve
@@ -182,6 +182,10 @@ type CallReply struct {
 	NextRowBytes int
 	// ReadDuration is how long the replica waited for its row store.
 	ReadDuration time.Duration
+	// AppliedIndex is the last entry that the replica has applied, if it refuses a SnapshotRead. IsCurrent means that
+	// it leads and has applied the snapshot's seal, if there is one: a replica that is further behind may yet get the view.
+	AppliedIndex uint64
+	IsCurrent    bool
 	// Restore and HasRows describe the shard in the reply to a RestoreRequest.
 	Restore model.RestoreState
 	HasRows bool
@@ -201,6 +205,8 @@ func (m *CallReply) Code(c *codec.Codec) {
 	codec.Bytes(c, &m.NextKey)
 	codec.Int(c, &m.NextRowBytes)
 	codec.Int(c, &m.ReadDuration)
+	codec.Int(c, &m.AppliedIndex)
+	codec.Bool(c, &m.IsCurrent)
 	m.Restore.Code(c)
 	codec.Bool(c, &m.HasRows)
 	codec.Fixed64(c, &m.Hold)
