@@ -39,6 +39,12 @@ func (s *scenario) writeLogs(t *testing.T) (directory string) {
 	return directory
 }
 
+func removeEndBlock(t *testing.T, segmentPath string) {
+	data, err := os.ReadFile(segmentPath)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(segmentPath, int64(len(bytes.TrimRight(data, "\x00")))-1))
+}
+
 func writeHistoryFile(t *testing.T, header history.Header, attempts []history.Attempt) (path string) {
 	var buffer bytes.Buffer
 	header.ShardCount, path = testNodeCount, filepath.Join(t.TempDir(), "history")
@@ -86,9 +92,7 @@ func TestAbortDuringTheCheckIsSkippedOnlyIfALogEndsBeforeIt(t *testing.T) {
 		// A segment without its end block belongs to a running node.
 		segments, err := filepath.Glob(filepath.Join(directory, "node5", "*"))
 		require.NoError(t, err)
-		data, err := os.ReadFile(segments[0])
-		require.NoError(t, err)
-		require.NoError(t, os.Truncate(segments[0], int64(len(bytes.TrimRight(data, "\x00")))-1))
+		removeEndBlock(t, segments[0])
 
 		sources, err := source.OpenFiles([]string{directory}, nil, nil)
 		require.NoError(t, err)

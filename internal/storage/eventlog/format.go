@@ -9,8 +9,8 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// FormatVersion is the version of the segment format.
-const FormatVersion = 1
+// FormatVersion is the version of the segment format. Version 1 has no Header.PreviousIncarnation.
+const FormatVersion = 2
 
 // FileExtension ends the name of every segment file.
 const FileExtension = ".events"
@@ -53,6 +53,8 @@ type Header struct {
 	LoopCount int
 	// Number counts the segments of a stream from 0.
 	Number uint64
+	// PreviousIncarnation is the newest incarnation with records that was in the directory when this one began, or 0.
+	PreviousIncarnation int64
 }
 
 // Code implements codec.Value.
@@ -63,6 +65,9 @@ func (h *Header) Code(c *codec.Codec) {
 	codec.Int(c, &h.LoopIndex)
 	codec.Int(c, &h.LoopCount)
 	codec.Int(c, &h.Number)
+	if isVersion1 := c.IsAtEnd(); !isVersion1 {
+		codec.Fixed64(c, &h.PreviousIncarnation)
+	}
 }
 
 const fileNameFormat = "node%d-%016x-loop%d-%08d" + FileExtension

@@ -64,8 +64,8 @@ func NewReader(source io.ReaderAt, size int64) (*Reader, error) {
 	} else if err != nil || string(signature[:len(magic)]) != magic {
 		return nil, ErrNoHeader
 	}
-	if version := signature[len(magic)]; version != FormatVersion {
-		return nil, fmt.Errorf("event log format version is %d, expected %d", version, FormatVersion)
+	if version := signature[len(magic)]; version < 1 || version > FormatVersion {
+		return nil, fmt.Errorf("event log format version is %d, expected 1 to %d", version, FormatVersion)
 	}
 	kind, payload, err := r.readBlock(r.input, r.offset)
 	if err != nil {

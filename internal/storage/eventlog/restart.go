@@ -9,8 +9,8 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// findLastTimestamp returns the largest Timestamp of the newest incarnation that has records, or 0.
-func findLastTimestamp(segments []Segment) model.Timestamp {
+// findLastTimestamp returns the newest incarnation that has records, and its largest Timestamp, or zeros.
+func findLastTimestamp(segments []Segment) (incarnation int64, last model.Timestamp) {
 	slices.SortFunc(segments, func(a, b Segment) int { return cmp.Compare(a.Number, b.Number) })
 	byIncarnation := make(map[int64]map[int][]Segment)
 	for _, segment := range segments {
@@ -29,10 +29,10 @@ func findLastTimestamp(segments []Segment) model.Timestamp {
 		}
 		readers.Wait()
 		if slices.Max(timestamps) != 0 {
-			return slices.Max(timestamps)
+			return incarnation, slices.Max(timestamps)
 		}
 	}
-	return 0
+	return 0, 0
 }
 
 // readLastTimestamp treats an unreadable segment as empty, because it must not keep a node from starting.

@@ -48,7 +48,8 @@ type Writer struct {
 	closeOnce    sync.Once
 	streams      sync.WaitGroup
 
-	recoveredTimestamp model.Timestamp
+	recoveredTimestamp  model.Timestamp
+	previousIncarnation int64
 
 	mutex         sync.Mutex
 	sinks         []*sink
@@ -115,7 +116,7 @@ func (w *Writer) listExistingSegments() error {
 		w.finishedBytes += info.Size()
 		segments = append(segments, Segment{header, path})
 	}
-	w.recoveredTimestamp = findLastTimestamp(segments)
+	w.previousIncarnation, w.recoveredTimestamp = findLastTimestamp(segments)
 	slices.SortFunc(w.finished, func(a, b finishedSegment) int {
 		return cmp.Or(cmp.Compare(a.incarnation, b.incarnation), a.modifiedAt.Compare(b.modifiedAt), cmp.Compare(a.path, b.path))
 	})
@@ -129,9 +130,10 @@ func (w *Writer) NewSink(loopIndex int, post func(func())) Sink {
 		writeTimer: time.NewTimer(math.MaxInt64),
 		writer:     w,
 		header: Header{
-			StreamID:  StreamID{Node: w.options.Node, Incarnation: w.incarnation, LoopIndex: loopIndex},
-			ClusterID: w.options.ClusterID,
-			LoopCount: w.options.LoopCount,
+			StreamID:            StreamID{Node: w.options.Node, Incarnation: w.incarnation, LoopIndex: loopIndex},
+			ClusterID:           w.options.ClusterID,
+			LoopCount:           w.options.LoopCount,
+			PreviousIncarnation: w.previousIncarnation,
 		},
 		wakeup:       make(chan struct{}, 1),
 		notifySynced: func() { post(s.completeSyncs) },

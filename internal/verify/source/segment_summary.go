@@ -47,10 +47,12 @@ type segmentSummary struct {
 	LostReads []eventlog.Record
 	// FirstActivity holds, by node, the earliest Timestamp at which it is known to have run.
 	FirstActivity []model.Timestamp
+	// FirstBegins holds, by coordinator ID, the earliest begin of a transaction with a grant.
+	FirstBegins map[uint32]model.Timestamp
 }
 
 func (s *Segment) buildSummary() (err error) {
-	s.CertifyPeriods = make(map[model.ShardID]steady.Interval)
+	s.CertifyPeriods, s.FirstBegins = make(map[model.ShardID]steady.Interval), make(map[uint32]model.Timestamp)
 	isStarting := s.Number == 0
 	s.Ending, s.closeTime, err = s.scanRecords(func(record *eventlog.Record) {
 		current := clockReadings{record.Timestamp, record.WallTime, getClockReading(record)}
@@ -81,6 +83,10 @@ func (s *segmentSummary) summarizeRecord(record *eventlog.Record) {
 	switch {
 	case record.Type == eventlog.Grant && !record.Carried && !record.IsReclaim():
 		s.observeActivity(GetCoordinatorNode(record.Txn), model.Timestamp(record.Txn.Sequence))
+		begin := min(model.Timestamp(record.Txn.Sequence), record.Timestamp)
+		if first, isKnown := s.FirstBegins[record.Txn.Coordinator]; !isKnown || begin < first {
+			s.FirstBegins[record.Txn.Coordinator] = begin
+		}
 	case record.Type == eventlog.TableOpen || record.Type == eventlog.TableClose:
 		s.TableRecords = append(s.TableRecords, *record)
 	case record.Type == eventlog.Resume:

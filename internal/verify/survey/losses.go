@@ -83,6 +83,9 @@ func (s *Survey) findLosses() {
 		}
 	}
 	s.findMissingProcesses()
+	if !s.Input.IsRecording {
+		s.findMissingRuns()
+	}
 	if len(s.Input.Histories) > 0 && !s.Input.IsRecording {
 		s.findUnloggedShards(s.Input.Histories[0].Header.ShardCount)
 	}
@@ -126,7 +129,7 @@ func (s *Survey) findMissingProcesses() {
 	for _, current := range s.Input.ListSegments() {
 		for index, timestamp := range current.FirstActivity {
 			p := firstLogged[model.NodeID(index)]
-			if timestamp != 0 && (p == nil || int64(timestamp) < min(p.Incarnation+min(p.Shift, 0), p.FirstTime)-s.Input.ClockTolerance) {
+			if timestamp != 0 && (p == nil || int64(timestamp) < s.getEarliestTimestamp(p)) {
 				missing[model.NodeID(index)] = true
 			}
 		}
