@@ -43,12 +43,12 @@ func TestMissingRunIsUnverified(t *testing.T) {
 		isCoordinator       [3]bool
 		isTorn, hasNewDisks bool
 	}{
-		"first":                         {missingRun: 0},
-		"middle":                        {missingRun: 1},
-		"middle, after a crash":         {missingRun: 1, isTorn: true},
-		"middle, before an empty disk":  {missingRun: 1, isCoordinator: [3]bool{1: true}, hasNewDisks: true},
-		"last":                          {missingRun: 2, isCoordinator: [3]bool{2: true}},
-		"last, after a crash": {missingRun: 2, isCoordinator: [3]bool{true, true, true}, isTorn: true},
+		"first":                        {missingRun: 0},
+		"middle":                       {missingRun: 1},
+		"middle, after a crash":        {missingRun: 1, isTorn: true},
+		"middle, before an empty disk": {missingRun: 1, isCoordinator: [3]bool{1: true}, hasNewDisks: true},
+		"last":                         {missingRun: 2, isCoordinator: [3]bool{2: true}},
+		"last, after a crash":          {missingRun: 2, isCoordinator: [3]bool{true, true, true}, isTorn: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
@@ -66,6 +66,7 @@ func TestMissingRunIsUnverified(t *testing.T) {
 					leader.appendRecord(eventlog.Record{Type: eventlog.Grant, Txn: txn, Request: 1, Key: "a", Mode: model.Shared})
 					leader.appendRecord(eventlog.Record{Type: eventlog.Release, Txn: txn, Outcome: model.OutcomeCommitted})
 				}
+				time.Sleep(10 * tolerance)
 				require.NoError(t, log.writer.Close())
 				paths, err := filepath.Glob(filepath.Join(runDirectory, "*"))
 				require.NoError(t, err)

@@ -155,7 +155,7 @@ func (c *outcomeChecker) checkDeadlockOutcome(attempt *history.Attempt, victim *
 	case attempt.CertificateID != victim.GetCertificateID().String():
 		return newOutcomeViolation(P2, attempt, "the error names certificate %q, and the abort record %s",
 			attempt.CertificateID, victim.GetCertificateID())
-	case lockreplay.HashMembers(attempt.Cycle) != victim.CycleHash:
+	case !victim.HasCycle(attempt.Cycle, attempt.OmittedMemberCount):
 		return newOutcomeViolation(P2, attempt, "the cycle in the error differs from that of the abort record")
 	case victim.CertificateHash == 0 && !mayLackCertifyRecord(victim.Decided):
 		return newOutcomeViolation(P2, attempt, "no replica applied certificate %s", attempt.CertificateID).

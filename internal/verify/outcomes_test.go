@@ -86,3 +86,21 @@ func TestRefusalWithGrantsThatTheClientDidNotSee(t *testing.T) {
 		{name: "tried shard", build: refuseCall("{1}b", "{0}a", "{1}b")},
 	})
 }
+
+func TestDeadlockErrorWithOmittedMembers(t *testing.T) {
+	const memberCount = 1010
+	truncateError := func(firstIndex, listedCount, omittedCount int) func(*scenario) {
+		return func(s *scenario) {
+			s.breakCycle(s.formRing(memberCount)...)
+			victim := &s.Attempts[0]
+			victim.Cycle, victim.OmittedMemberCount = victim.Cycle[firstIndex:firstIndex+listedCount], omittedCount
+		}
+	}
+	runScenarioTests(t, []scenarioTest{
+		{name: "prefix", build: truncateError(0, memberCount-3, 3)},
+		{name: "wrong count", violated: []Promise{P2}, build: truncateError(0, memberCount-3, 2)},
+		{name: "no count", violated: []Promise{P2}, build: truncateError(0, memberCount-3, 0)},
+		{name: "other members", violated: []Promise{P2}, build: truncateError(1, memberCount-3, 3)},
+		{name: "omission of members that fit", violated: []Promise{P2}, build: truncateError(0, 2, memberCount-2)},
+	})
+}

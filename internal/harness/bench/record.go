@@ -125,7 +125,7 @@ func (r *record) encodeWrites() {
 func (r *record) setResult(txnID string, err error) {
 	r.Txn, r.err = parseTxnID(txnID), err
 	if deadlock, isDeadlock := errors.AsType[*client.DeadlockError](err); isDeadlock {
-		r.CertificateID = deadlock.CertificateID
+		r.CertificateID, r.OmittedMemberCount = deadlock.CertificateID, deadlock.OmittedMemberCount
 		for _, member := range deadlock.Cycle {
 			r.Cycle = append(r.Cycle, parseTxnID(member.TxnID))
 		}

@@ -25,6 +25,7 @@ type attemptJSON struct {
 	Outcome       string        `json:"outcome"`
 	CertificateID string        `json:"certificate_id,omitempty"`
 	Cycle         []model.TxnID `json:"cycle,omitempty"`
+	OmittedCount  int           `json:"omitted_member_count,omitempty"`
 	IsFinalRead   bool          `json:"final_read,omitempty"`
 }
 
@@ -51,7 +52,8 @@ func (a *Attempt) MarshalJSON() ([]byte, error) {
 	form := attemptJSON{
 		Txn: a.Txn, Label: a.Label, Priority: a.Priority, StartTime: a.StartTime,
 		Finish: a.Finish, FinishTime: a.FinishTime, EndTime: a.EndTime, Outcome: a.Outcome.String(),
-		CertificateID: a.CertificateID, Cycle: a.Cycle, IsFinalRead: a.IsFinalRead, IsPipelined: a.IsPipelined, LockPoint: a.LockPoint,
+		CertificateID: a.CertificateID, Cycle: a.Cycle, OmittedCount: a.OmittedMemberCount,
+		IsFinalRead: a.IsFinalRead, IsPipelined: a.IsPipelined, LockPoint: a.LockPoint,
 	}
 	for _, call := range a.Locks {
 		form.Locks = append(form.Locks, lockJSON{

@@ -22,6 +22,8 @@ type Attempt struct {
 	// CertificateID and Cycle (victim first) come from a deadlock error.
 	CertificateID string
 	Cycle         []model.TxnID
+	// OmittedMemberCount is the number of members after Cycle that did not fit in the error.
+	OmittedMemberCount int
 	// ResumeNode, unless it is 0, got the last resume, of which no shard may have a record. History files omit it.
 	ResumeNode model.NodeID
 	// IsFinalRead marks the reads of written keys that follow the load.

@@ -17,6 +17,9 @@ import (
 	"github.com/edgechase/edgechase/internal/verify/survey"
 )
 
+// minListedMembers is the number of members that always fit in a deadlock error.
+const minListedMembers = 1000
+
 // victimIndex holds every victim in the logs, for the comparison with the histories.
 type victimIndex map[model.TxnID]*Victim
 
@@ -25,6 +28,8 @@ type Victim struct {
 	Decided   source.Instant
 	shard     model.ShardID
 	CycleHash uint64
+	// longCycle has the members if there are more than minListedMembers.
+	longCycle []model.TxnID
 	// expectedEdges come from the Wait and Grant records. They are dropped at the first
 	// Certify record, and are nil if the cycle was not verified.
 	expectedEdges []model.CertificateEdge
@@ -35,6 +40,15 @@ type Victim struct {
 // GetCertificateID returns the ID that the abort record implies.
 func (v *Victim) GetCertificateID() model.CertificateID {
 	return model.CertificateID{Shard: v.shard, DecidedAt: v.Decided.Timestamp}
+}
+
+// HasCycle reports whether the victim's cycle consists of listed and omittedCount further members.
+func (v *Victim) HasCycle(listed []model.TxnID, omittedCount int) bool {
+	if omittedCount == 0 {
+		return HashMembers(listed) == v.CycleHash
+	}
+	return minListedMembers <= len(listed) && len(listed) < len(v.longCycle) && len(v.longCycle)-len(listed) == omittedCount &&
+		slices.Equal(listed, v.longCycle[:len(listed)])
 }
 
 // HashMembers returns the CycleHash of a cycle.
@@ -48,6 +62,9 @@ func HashMembers(members []model.TxnID) uint64 {
 
 func (g *waitGraph) addVictim(abort *abortCase, members []model.TxnID) {
 	v := &Victim{Decided: abort.decided, shard: abort.record.Shard, CycleHash: HashMembers(members)}
+	if len(members) > minListedMembers {
+		v.longCycle = members
+	}
 	for _, step := range abort.steps {
 		wait, hold := step.wait, step.hold
 		v.expectedEdges = append(v.expectedEdges, model.CertificateEdge{

@@ -32,6 +32,10 @@ func listMembers(steps []dependency) (members []model.TxnID) {
 	return members
 }
 
+func findClosingWait(steps []dependency) *waitEdge {
+	return slices.MaxFunc(steps, func(a, b dependency) int { return cmp.Compare(a.wait.sequence, b.wait.sequence) }).wait
+}
+
 // getScope returns the members' coordinators and the shards where they wait.
 func getScope(steps []dependency) (members survey.Scope) {
 	for _, step := range steps {
@@ -137,11 +141,18 @@ func (g *waitGraph) finishOpenCycle(c *cycle) {
 // checkCycleAge checks P3 for the cycles that c represents, which exist until at.
 func (g *waitGraph) checkCycleAge(c *cycle, at source.Instant) {
 	period := getLongestPeriod(c.steps, at)
+	lifetime := period.GetDuration()
 	// No message may have linked the clocks of a cycle that was never detected.
 	if slices.ContainsFunc(c.steps, func(step dependency) bool { return step.wait.started.Stream.Process != at.Stream.Process }) {
 		period.Start += g.survey.Input.ClockTolerance
 	}
-	if c.isLate() || period.GetDuration() <= breakLimit {
+	if c.isLate() {
+		return
+	}
+	if period.GetDuration() <= breakLimit {
+		if lifetime > breakLimit {
+			g.excuseCycle(c.steps, at, lifetime, clockToleranceExcuse)
+		}
 		return
 	}
 	g.reportIfLate(c.steps, getScope(c.steps), period, at)
@@ -166,11 +177,12 @@ func (g *waitGraph) reportIfLate(steps []dependency, members survey.Scope, perio
 		return
 	}
 	period.End, members.CycleLength = end.GetLatestTime(), len(steps)
-	reachableTime := g.survey.Faults.GetLongestReachableTime(members, period)
+	lifetime, reachableTime := getLongestPeriod(steps, end).GetDuration(), g.survey.Faults.GetLongestReachableTime(members, period)
 	if reachableTime <= breakLimit {
+		g.excuseCycle(steps, end, lifetime, g.survey.Faults.DescribeLongestOutage(members, period))
 		return
 	}
-	closing := slices.MaxFunc(steps, func(a, b dependency) int { return cmp.Compare(a.wait.sequence, b.wait.sequence) }).wait
+	closing := findClosingWait(steps)
 	if closing.isReportedLate {
 		return
 	}
@@ -190,6 +202,7 @@ func (g *waitGraph) reportIfLate(steps []dependency, members survey.Scope, perio
 		}
 		if g.survey.Faults.GetLongestReachableTime(members, period) <= breakLimit {
 			f.Severity, closing.isAttributedToFault = findings.SeveritySuspect, true
+			g.excuseCycle(steps, end, lifetime, g.survey.Faults.DescribeLongestOutage(members, period))
 		}
 	}
 	isClockUncertain := g.survey.Clocks.HasUncertainClock(period) ||

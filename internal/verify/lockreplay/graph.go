@@ -37,6 +37,8 @@ type waitGraph struct {
 	orphanCertificates map[model.CertificateID]*model.Certificate
 
 	unbrokenCycles []unbrokenCycle
+	// excusedCycles is indexed by the closing wait.
+	excusedCycles map[*waitEdge]excusedCycle
 
 	lifetimes, unaffectedLifetimes, recoveryLifetimes, victimlessLifetimes, phases samples
 }
@@ -55,6 +57,7 @@ func newWaitGraph(logs *survey.Survey, found *findings.Collection, result *repor
 		openAborts:         make(map[*eventlog.Record]*abortCase),
 		lostVictims:        make(map[model.TxnID]bool),
 		orphanCertificates: make(map[model.CertificateID]*model.Certificate),
+		excusedCycles:      make(map[*waitEdge]excusedCycle),
 		openCycles:         make(map[*cycle]bool),
 		lifetimes:          newBucketedSamples(), unaffectedLifetimes: newBucketedSamples(),
 		recoveryLifetimes: newBucketedSamples(), victimlessLifetimes: make(samples), phases: make(samples),

@@ -87,4 +87,5 @@ func (g *waitGraph) summarizeLifetimes() {
 	g.report.RecoveryCycleLifetimes = g.recoveryLifetimes.computeDistributions()
 	g.report.VictimlessCycleLifetimes = g.victimlessLifetimes.computeDistributions()
 	g.report.CyclePhases = g.phases.computeDistributions()
+	g.summarizeExcuses()
 }

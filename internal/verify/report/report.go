@@ -67,6 +67,8 @@ type Report struct {
 	RecoveryCycleLifetimes map[string]Distribution `json:"recovery_cycle_lifetime_ms"`
 	// VictimlessCycleLifetimes has the other cycles, by what ended them: "grant", "withdrawal" or "fault".
 	VictimlessCycleLifetimes map[string]Distribution `json:"victimless_cycle_lifetime_ms"`
+	// ExcusedCycleLifetimes has the cycles that outlasted the limit of P3 and are no finding, by excuse.
+	ExcusedCycleLifetimes map[string]Distribution `json:"excused_cycle_lifetime_ms"`
 	// CyclePhases splits the lifetimes of cycles of 2 to 6 members: "detect" ends at the
 	// first pin of the successful attempt, "decide" at the abort, and "release" with the lifetime.
 	CyclePhases map[string]Distribution `json:"cycle_phase_ms"`

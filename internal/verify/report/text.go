@@ -39,6 +39,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeDistributions(text, "2-6 members, by phase", []string{PhaseDetect, PhaseDecide, PhaseRelease}, r.CyclePhases)
 	writeDistributions(text, "without a victim, ended by",
 		slices.Sorted(maps.Keys(r.VictimlessCycleLifetimes)), r.VictimlessCycleLifetimes)
+	writeDistributions(text, "over 2 s, excused by", slices.Sorted(maps.Keys(r.ExcusedCycleLifetimes)), r.ExcusedCycleLifetimes)
 	r.writeSurvival(text)
 	if len(r.NotChecked) > 0 {
 		fmt.Fprintf(text, "not checked without a history: %v\n", r.NotChecked)

@@ -26,6 +26,7 @@ const (
 // fault is a scheduled or inferred fault that can make nodes unreachable.
 type fault struct {
 	steady.Interval
+	kind       string
 	nodes      []model.NodeID // empty means all
 	isSlowNode bool
 	// concurrent are the faults, this one included, whose nodes may not have recovered when it starts.
@@ -103,16 +104,23 @@ func (m *faultModel) addFaults(faults []history.Fault) {
 			period.End = min(period.End, period.Start+int64(history.AvoidanceTime))
 		}
 		if !strings.HasPrefix(f.Kind, clockFaultPrefix) {
-			m.faults = append(m.faults, &fault{Interval: period, nodes: f.Nodes, isSlowNode: isSlowNode, quorumOutage: period})
+			m.faults = append(m.faults, &fault{Interval: period, kind: f.Kind, nodes: f.Nodes, isSlowNode: isSlowNode, quorumOutage: period})
 		}
 	}
 }
 
-// findOutages returns the intervals that overlap period in which a part of members may have been unreachable.
-func (m *faultModel) findOutages(members Scope, period steady.Interval) (outages []steady.Interval) {
-	addOutage := func(outage steady.Interval) {
-		if outage.Overlaps(period) {
-			outages = append(outages, outage)
+// outage is an interval in which a fault may have made a coordinator, a leader or a quorum unreachable.
+type outage struct {
+	steady.Interval
+	fault *fault
+	role  string
+}
+
+// findOutages returns the outages of members that overlap period.
+func (m *faultModel) findOutages(members Scope, period steady.Interval) (outages []outage) {
+	addOutage := func(found outage) {
+		if found.Overlaps(period) {
+			outages = append(outages, found)
 		}
 	}
 	coordinators := slices.Clip(members.Nodes)
@@ -124,7 +132,7 @@ func (m *faultModel) findOutages(members Scope, period steady.Interval) (outages
 			continue
 		}
 		if slices.ContainsFunc(coordinators, f.affectsNode) {
-			addOutage(f.Widen(m.clockTolerance))
+			addOutage(outage{f.Widen(m.clockTolerance), f, "coordinator"})
 		}
 		for _, shard := range members.Shards {
 			m.findShardOutages(f, shard, addOutage)
@@ -144,9 +152,9 @@ func (m *faultModel) IsRecovering(time int64) bool {
 
 // findShardOutages reports the parts of f in which it affects the shard's leader or
 // its quorum, or the shard has no leader. A failover to an unaffected node ends the outage.
-func (m *faultModel) findShardOutages(f *fault, shard model.ShardID, addOutage func(steady.Interval)) {
+func (m *faultModel) findShardOutages(f *fault, shard model.ShardID, addOutage func(outage)) {
 	if f.breaksQuorum[shard] {
-		addOutage(f.quorumOutage.Widen(m.clockTolerance))
+		addOutage(outage{f.quorumOutage.Widen(m.clockTolerance), f, "quorum"})
 	}
 	active := f.Widen(m.clockTolerance)
 	nextOpenTime := int64(steady.MaxTime)
@@ -155,10 +163,10 @@ func (m *faultModel) findShardOutages(f *fault, shard model.ShardID, addOutage f
 		if f.affectsNode(t.opened.Stream.Node) {
 			affected.Start = t.opened.GetLatestTime()
 		}
-		addOutage(active.Intersect(affected))
+		addOutage(outage{active.Intersect(affected), f, "leader"})
 		nextOpenTime = t.opened.Time
 	}
-	addOutage(active.Intersect(steady.Interval{Start: 0, End: nextOpenTime}))
+	addOutage(outage{active.Intersect(steady.Interval{Start: 0, End: nextOpenTime}), f, "leader"})
 }
 
 // computeQuorumOutage returns how long f stops a shard whose quorum it breaks: a
@@ -192,10 +200,18 @@ func (m *faultModel) mayBreakQuorum(f *fault, knownReplicas []model.NodeID) bool
 // GetLongestReachableTime returns the longest part of period in which all of members were reachable.
 func (m *faultModel) GetLongestReachableTime(members Scope, period steady.Interval) (longest int64) {
 	outages := m.findOutages(members, period)
-	slices.SortFunc(outages, func(a, b steady.Interval) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(outages, func(a, b outage) int { return cmp.Compare(a.Start, b.Start) })
 	healTime := period.Start
 	for _, outage := range outages {
 		longest, healTime = max(longest, outage.Start-healTime), max(healTime, outage.End)
 	}
 	return max(longest, period.End-healTime)
+}
+
+// DescribeLongestOutage names the fault kind and the role of the outage that covers most of period. members must be affected.
+func (m *faultModel) DescribeLongestOutage(members Scope, period steady.Interval) string {
+	longest := slices.MaxFunc(m.findOutages(members, period), func(a, b outage) int {
+		return cmp.Compare(a.Intersect(period).GetDuration(), b.Intersect(period).GetDuration())
+	})
+	return longest.fault.kind + " of " + longest.role
 }
