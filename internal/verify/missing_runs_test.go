@@ -46,7 +46,7 @@ func TestMissingRunIsUnverified(t *testing.T) {
 		"first":                        {missingRun: 0},
 		"middle":                       {missingRun: 1},
 		"middle, after a crash":        {missingRun: 1, isTorn: true},
-		"middle, before an empty disk": {missingRun: 1, isCoordinator: [3]bool{1: true}, hasNewDisks: true},
+		"middle, before an empty disk": {missingRun: 1, isCoordinator: [3]bool{false, true, true}, hasNewDisks: true},
 		"last":                         {missingRun: 2, isCoordinator: [3]bool{2: true}},
 		"last, after a crash":          {missingRun: 2, isCoordinator: [3]bool{true, true, true}, isTorn: true},
 	} {
