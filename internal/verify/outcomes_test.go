@@ -104,3 +104,16 @@ func TestDeadlockErrorWithOmittedMembers(t *testing.T) {
 		{name: "omission of members that fit", violated: []Promise{P2}, build: truncateError(0, 2, memberCount-2)},
 	})
 }
+
+func TestFailedResumeNeedsFaultOfItsNode(t *testing.T) {
+	resumeDuringPartition := func(resumeNode model.NodeID) func(*scenario) {
+		return endWaitAs(model.OutcomeUnavailable, func(s *scenario, txn *testTxn) {
+			txn.ResumeNode = resumeNode
+			s.runFault("partition", time.Second, 5)
+		})
+	}
+	runScenarioTests(t, []scenarioTest{
+		{name: "partitioned node", build: resumeDuringPartition(5)},
+		{name: "other node", violated: []Promise{P9}, build: resumeDuringPartition(4)},
+	})
+}

@@ -26,6 +26,7 @@ type attemptJSON struct {
 	CertificateID string        `json:"certificate_id,omitempty"`
 	Cycle         []model.TxnID `json:"cycle,omitempty"`
 	OmittedCount  int           `json:"omitted_member_count,omitempty"`
+	ResumeNode    model.NodeID  `json:"resume_node,omitempty"`
 	IsFinalRead   bool          `json:"final_read,omitempty"`
 }
 
@@ -52,7 +53,7 @@ func (a *Attempt) MarshalJSON() ([]byte, error) {
 	form := attemptJSON{
 		Txn: a.Txn, Label: a.Label, Priority: a.Priority, StartTime: a.StartTime,
 		Finish: a.Finish, FinishTime: a.FinishTime, EndTime: a.EndTime, Outcome: a.Outcome.String(),
-		CertificateID: a.CertificateID, Cycle: a.Cycle, OmittedCount: a.OmittedMemberCount,
+		CertificateID: a.CertificateID, Cycle: a.Cycle, OmittedCount: a.OmittedMemberCount, ResumeNode: a.ResumeNode,
 		IsFinalRead: a.IsFinalRead, IsPipelined: a.IsPipelined, LockPoint: a.LockPoint,
 	}
 	for _, call := range a.Locks {

@@ -7,7 +7,7 @@ import "github.com/edgechase/edgechase/internal/base/codec"
 // then an empty record that marks a complete file.
 const (
 	fileMagic = "EDGECHASE-HISTORY"
-	// formatVersion 1 has no snapshots or lock points, and 2 no omitted member counts.
+	// formatVersion 1 has no snapshots or lock points, and 2 no omitted member counts or resume nodes.
 	formatVersion = 3
 
 	// maxRecordBytes bounds the allocation that a damaged length prefix can cause.
@@ -70,16 +70,17 @@ func (a *Attempt) Code(c *codec.Codec) {
 		a.Reads = nil
 	}
 	if isVersion1 := c.IsAtEnd(); isVersion1 {
-		a.IsPipelined, a.LockPoint, a.OmittedMemberCount = false, 0, 0
+		a.IsPipelined, a.LockPoint, a.OmittedMemberCount, a.ResumeNode = false, 0, 0, 0
 		return
 	}
 	codec.Bool(c, &a.IsPipelined)
 	codec.Fixed64(c, &a.LockPoint)
 	if isVersion2 := c.IsAtEnd(); isVersion2 {
-		a.OmittedMemberCount = 0
+		a.OmittedMemberCount, a.ResumeNode = 0, 0
 		return
 	}
 	codec.Int(c, &a.OmittedMemberCount)
+	codec.Int(c, &a.ResumeNode)
 }
 
 func (l *LockCall) code(c *codec.Codec, baseTime int64) {

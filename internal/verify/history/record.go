@@ -24,7 +24,7 @@ type Attempt struct {
 	Cycle         []model.TxnID
 	// OmittedMemberCount is the number of members after Cycle that did not fit in the error.
 	OmittedMemberCount int
-	// ResumeNode, unless it is 0, got the last resume, of which no shard may have a record. History files omit it.
+	// ResumeNode, unless it is 0, got the last resume, of which no shard may have a record.
 	ResumeNode model.NodeID
 	// IsFinalRead marks the reads of written keys that follow the load.
 	IsFinalRead bool
