@@ -147,7 +147,10 @@ func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
 			if txn.State.owner != withdrawal.Owner { // A resume has come during the pin, and gets the wait's own reply.
 				m.replier.refuseWrongOwner(withdrawal.Wait, withdrawal.Owner, txn)
 			} else if txn.Wait == wait {
-				m.withdraw(txn, withdrawal.Outcome)
+				isOfEarlierOwner := withdrawal.Wait.Request > txn.State.request.number
+				if m.withdraw(txn, withdrawal.Outcome); isOfEarlierOwner { // The request that replaces it was lost.
+					m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
+				}
 			}
 		})
 	case withdrawal.Wait.Request > txn.State.request.number:
