@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -27,6 +28,8 @@ type stream struct {
 	mutex      sync.Mutex
 	main, bulk input
 	quotas     beginquota.Limiter
+	// releaseTimers has the classes whose quotas have ended while they had a large backlog.
+	releaseTimers map[string]*time.Timer
 	// replacedSequences has, by handle, the pb.Call.TxnSequence of each open transaction whose first call was sent after a wait for a quota.
 	replacedSequences map[uint64]uint64
 	// pinnedTxns has, by handle, each open transaction that has sent values, or a resume without a reply.

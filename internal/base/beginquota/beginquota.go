@@ -130,6 +130,14 @@ func (l *Limiter) ApplyQuota(quota *pb.BeginQuota, now time.Duration, stream Str
 	l.sendCalls(&limited.calls, now, stream)
 }
 
+// CountQueuedCalls returns the backlog of className.
+func (l *Limiter) CountQueuedCalls(className string) int {
+	if limited := l.classes[className]; limited != nil {
+		return limited.calls.Len() + limited.expiringCalls.Len()
+	}
+	return 0
+}
+
 func (l *Limiter) sendCalls(calls *list.List, now time.Duration, stream Stream) {
 	for calls.Len() > 0 {
 		oldest, _ := calls.Front().Value.(*queuedCall)
