@@ -203,6 +203,7 @@ func (t *AsyncTxn) handleLockReply(reply *pb.Reply) {
 		t.end(err)
 		return
 	}
+	t.finishUpload(nil)
 	t.handler(t.pipeline.convertRows(reply), nil)
 }
 

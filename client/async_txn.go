@@ -194,10 +194,7 @@ func (t *AsyncTxn) endWithRows(rows []Row, err error) {
 		err = makeCancelError(ErrCanceled, nil)
 	}
 	t.state.stopWatchdog()
-	if t.upload != nil {
-		t.upload.finishCall(err)
-		t.upload = nil
-	}
+	t.finishUpload(err)
 	if t.state.stream != nil {
 		t.pipeline.handles.freeHandle(t.state.handle)
 	}

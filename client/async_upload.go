@@ -19,7 +19,7 @@ func (t *AsyncTxn) sendPacedCall(call *pb.Call, routingKey string) {
 		return
 	default:
 		pending.startTimeout()
-		t.keepUpload(pending, call)
+		t.keepUpload(pending)
 	}
 	t.sendLockingCall(call, routingKey)
 }
@@ -34,7 +34,7 @@ func (t *AsyncTxn) requestUpload(call *pb.Call) *upload {
 	if t.state.watchdog != nil || t.upload != nil {
 		return nil
 	}
-	if byteCount := countValueBytes(call); byteCount >= minPacedAsyncBytes {
+	if byteCount := countValueBytes(call) + uploads.estimateReplyBytes(options.Class, options.DeadlineHint); byteCount >= minPacedAsyncBytes {
 		return uploads.requestUpload(options.Class, byteCount, options.DeadlineHint)
 	}
 	commitBytes := uploads.getCommitBytes(options.Class)
@@ -46,11 +46,19 @@ func (t *AsyncTxn) requestUpload(call *pb.Call) *upload {
 	return reservation
 }
 
-func (t *AsyncTxn) keepUpload(admitted *upload, call *pb.Call) {
-	if call.Operation == pb.Operation_OPERATION_COMMIT_STEPS {
+func (t *AsyncTxn) keepUpload(admitted *upload) {
+	if admitted.timeout != reservationTimeout {
 		t.upload = admitted
 	} else {
 		t.state.commitReservation = admitted
+	}
+}
+
+// finishUpload takes the result of the last call.
+func (t *AsyncTxn) finishUpload(err error) {
+	if t.upload != nil {
+		t.upload.finishCall(err)
+		t.upload = nil
 	}
 }
 
@@ -74,7 +82,7 @@ func (t *AsyncTxn) waitForUpload(pending *upload, call *pb.Call, routingKey stri
 			case ctx.Err() != nil: // Cancel has ended the call.
 			case isAdmitted:
 				t.stopWaitingForNode()
-				t.keepUpload(pending, call)
+				t.keepUpload(pending)
 				t.sendLockingCall(call, routingKey)
 			default:
 				t.stopWaitingForNode()

@@ -146,6 +146,7 @@ func (t *Txn) applyIdentity(reply *pb.Reply) {
 	if reply.GetTxnId() != "" {
 		t.setID(strings.Clone(reply.TxnId))
 		t.options.Age = cmp.Or(reply.Age, t.options.Age)
+		t.recordFirstReply(reply)
 	}
 }
 

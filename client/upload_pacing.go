@@ -13,7 +13,7 @@ const (
 )
 
 // paceFirstCall runs runCall once the upload window of the transaction's class has room for
-// its byteCount bytes of keys and values, and for a commit like the last large one of that class.
+// its byteCount bytes of keys and values, for a large reply, and for a commit like the last large one of that class.
 func (t *Txn) paceFirstCall(ctx context.Context, byteCount int, runCall func() error) error {
 	if t.stream != nil { // A holder must not wait behind new transactions.
 		if byteCount < minChargedCommitBytes {
@@ -29,7 +29,7 @@ func (t *Txn) paceFirstCall(ctx context.Context, byteCount int, runCall func() e
 		return runCall()
 	}
 	uploads := &t.client.uploads
-	if byteCount >= minPacedBytes {
+	if byteCount += uploads.estimateReplyBytes(t.options.Class, t.getDeadline(ctx)); byteCount >= minPacedBytes {
 		pending := uploads.requestUpload(t.options.Class, byteCount, t.getDeadline(ctx))
 		if err := t.waitForUpload(ctx, pending); err != nil {
 			return err

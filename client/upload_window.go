@@ -31,6 +31,8 @@ type uploadWindows struct {
 	byClass map[string]*uploadWindow
 	// commitWindowCount counts the windows whose commitBytes is not 0.
 	commitWindowCount atomic.Int32
+	// replyWindowCount counts those with hasReplySample.
+	replyWindowCount atomic.Int32
 }
 
 type uploadWindow struct {
@@ -43,6 +45,9 @@ type uploadWindow struct {
 	uploadCount int
 	// commitBytes is the size of the class's last large commit.
 	commitBytes int
+	// replySize predicts the values in the reply to a first call with a deadline.
+	replySize      sizeEstimate
+	hasReplySample bool
 }
 
 // upload is one call's use of a window.
@@ -100,6 +105,9 @@ func (u *upload) leaveWindow(window *uploadWindow) {
 		delete(u.windows.byClass, u.class)
 		if window.commitBytes > 0 {
 			u.windows.commitWindowCount.Add(-1)
+		}
+		if window.hasReplySample {
+			u.windows.replyWindowCount.Add(-1)
 		}
 	}
 }
