@@ -102,7 +102,7 @@ type TxnOptions struct {
 	Class string
 	// Priority selects deadlock victims: the lowest priority, and then the youngest.
 	Priority uint8
-	// Age is Txn.Age of the previous attempt, or 0. A retry that keeps its age cannot starve.
+	// Age is Txn.Age of the previous attempt, or 0. A retry that keeps its age cannot starve among transactions of its priority.
 	Age uint64
 	// MaxAttempts limits the attempts of RunTransaction. The default is 20. Begin ignores it.
 	MaxAttempts int

@@ -27,8 +27,7 @@ const (
 // The answer is the same for any key. With the right one, only its shard is needed, if the
 // transaction committed or this client sent the commit. Otherwise all shards are asked.
 //
-// If all nodes have started on older data directories, only the Client that ran the transaction
-// detects that and returns an *UnknownOutcomeError. Another one can get a wrong "not committed".
+// A transaction of another cluster, or of another history of this one, gives an *UnknownOutcomeError.
 func (c *Client) LookUpOutcome(ctx context.Context, txnID, firstWriteKey string) (isCommitted bool, err error) {
 	if err := new(model.TxnID).UnmarshalText([]byte(txnID)); err != nil {
 		return false, fmt.Errorf("%w: %w", ErrInvalidArgument, err)

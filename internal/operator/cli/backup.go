@@ -68,7 +68,7 @@ func bindRowTransfer(command *cobra.Command, verb string, run func(context.Conte
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "backup --config FILE --output-dir DIR", Short: "Write a consistent copy of a running cluster's rows"}
-	directory := command.Flags().String("output-dir", "", "the new or empty `DIR` to write to")
+	directory := command.Flags().String("output-dir", "", "the `DIR` to write to: new, empty, or with an incomplete backup")
 	requireFlags(command, "output-dir")
 	bindRowTransfer(command, "backed up", func(ctx context.Context, transfer *rowTransfer) (backup.Totals, error) {
 		return backup.Backup(ctx, transfer.store, transfer.clusterID, *directory, transfer.progress)
