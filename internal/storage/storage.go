@@ -116,6 +116,7 @@ type Import interface {
 	WriteChunk(chunk []byte, done func(error))
 	// Commit atomically and durably replaces the replica's content and metadata.
 	// The caller must not use the replica's Rows until done.
-	Commit(metadata []byte, done func())
+	// It passes done an error that wraps ErrCorrupt if the stored chunks are unreadable; the replica is then unchanged.
+	Commit(metadata []byte, done func(error))
 	Abort()
 }

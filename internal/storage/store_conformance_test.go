@@ -146,7 +146,7 @@ func (c *replicaChecker) importFrom(source *replicaChecker, shouldCommit bool) {
 	}
 	c.startCheckpoint()
 	exported.metadata = []byte("imported")
-	c.loop.AwaitCallback(func(done func()) { target.Commit(exported.metadata, done) })
+	c.loop.AwaitCallback(func(done func()) { storagetest.CommitImport(target, exported.metadata, done) })
 	c.current, c.durable = exported, exported.clone()
 }
 
@@ -202,7 +202,7 @@ func TestStoreTransfersLargestRows(t *testing.T) {
 		replica, _ := store.OpenReplica(1)
 		target := replica.OpenImport()
 		loop.CopyChunks(source.OpenExport(), target)
-		loop.AwaitCallback(func(done func()) { target.Commit([]byte("imported"), done) })
+		loop.AwaitCallback(func(done func()) { storagetest.CommitImport(target, []byte("imported"), done) })
 
 		disk.restartNode()
 		replica, _ = disk.openStore().OpenReplica(1)

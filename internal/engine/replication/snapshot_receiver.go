@@ -17,6 +17,8 @@ type snapshotTarget interface {
 	beginInstall(received position) (isAccepted bool)
 	// finishInstall continues from the imported rows.
 	finishInstall(received *checkpoint)
+	// cancelInstall continues from the previous rows, after a failed import.
+	cancelInstall()
 }
 
 // incomingSnapshot is the receiving end of an outgoingSnapshot.
@@ -139,13 +141,23 @@ func (r *snapshotReceiver) install(incoming *incomingSnapshot) {
 		return
 	}
 	incoming.isWriting = true
-	incoming.rows.Commit(incoming.metadata, func() {
-		if r.current == incoming { // otherwise the replica is closed
-			r.release()
-			r.sendReply(incoming, true)
-			r.target.finishInstall(&received)
+	incoming.rows.Commit(incoming.metadata, func(err error) {
+		if r.current != incoming { // the replica is closed
+			return
 		}
+		r.release()
+		r.sendReply(incoming, err == nil)
+		if err != nil {
+			r.target.cancelInstall()
+			return
+		}
+		r.target.finishInstall(&received)
 	})
+}
+
+func (r *replica) cancelInstall() {
+	r.changePhase(replicaInstalling, replicaRunning)
+	r.driver.start()
 }
 
 func (r *snapshotReceiver) rejectMalformed(err error) {

@@ -55,6 +55,9 @@ func (d *Disk) DamageLog(shard model.ShardID, random *rand.Rand) bool {
 	return true
 }
 
+// FailImports makes the next count calls of Import.Commit fail with a read error.
+func (d *Disk) FailImports(count int) { d.failingImportCount = count }
+
 // HasDamage reports whether the shard's rows or log have unrepaired damage, latent or known.
 func (d *Disk) HasDamage(shard model.ShardID) bool {
 	return d.defects[shard] != nil || d.images[shard].isLost || d.getLog(shard).loss != storage.LogLoss{}

@@ -28,6 +28,9 @@ type Options struct {
 
 // Disk is the durable state of one node. It outlives the node's processes.
 type Disk struct {
+	// failingImportCount is the number of later calls of Import.Commit that fail.
+	failingImportCount int
+
 	// IsNearlyFull only affects Handle.HasSpaceForReplica.
 	IsNearlyFull bool
 

@@ -74,8 +74,13 @@ func (i *importer) WriteChunk(data []byte, done func(error)) {
 	handle.submitOperation(&handle.readQueue, func() { done(err) })
 }
 
-func (i *importer) Commit(metadata []byte, done func()) {
-	i.replica.replaceContent(i.content, metadata, done)
+func (i *importer) Commit(metadata []byte, done func(error)) {
+	if disk := i.replica.handle.disk; disk.failingImportCount > 0 {
+		disk.failingImportCount--
+		i.replica.handle.submitOperation(&i.replica.handle.readQueue, func() { done(storage.ErrCorrupt) })
+		return
+	}
+	i.replica.replaceContent(i.content, metadata, func() { done(nil) })
 }
 
 func (i *importer) Abort() {}

@@ -114,7 +114,7 @@ func BenchmarkSnapshot(b *testing.B) {
 	for b.Loop() {
 		target := replica.OpenImport()
 		node.CopyChunks(node.replicas[0].OpenExport(), target)
-		node.AwaitCallback(func(done func()) { target.Commit(nil, done) })
+		node.AwaitCallback(func(done func()) { storagetest.CommitImport(target, nil, done) })
 	}
 	require.NoError(b, node.shared.Close())
 }

@@ -3,11 +3,16 @@ package rowstore
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
@@ -15,6 +20,8 @@ const (
 	maxCommitsPerIngestion = 32
 	// maxParallelStagings overlaps the file syncs of a backlog on a slow disk.
 	maxParallelStagings = 4
+	// stagingRetryDelay follows a read error in a staged file.
+	stagingRetryDelay = 250 * time.Millisecond
 )
 
 // commit is an atomic, durable change of one replica. It is applied by ingesting
@@ -27,6 +34,8 @@ type commit struct {
 	source   *importer
 	metadata []byte
 	done     func()
+	// readError means that an import has not taken effect.
+	readError error
 
 	// writtenBytes is the part of layer that has left Store.checkpointBacklogBytes.
 	writtenBytes int
@@ -62,6 +71,10 @@ func (s *Store) runCommits() error {
 		}
 		if err := s.monitor.MeasureSync(byteCount, func() error { return s.ingestGroup(group) }); err != nil {
 			return err
+		}
+		if first := group[0]; first.readError != nil {
+			first.replica.handle.post(first.done)
+			continue
 		}
 		if err := s.saveCommitNumber(group[len(group)-1].number); err != nil {
 			return err
@@ -112,17 +125,38 @@ func (s *Store) ingestGroup(group []*commit) error {
 		return s.ingestImport(group[0])
 	}
 	err := s.ingestCheckpoints(group, false)
-	if !isDamageError(err) {
-		return err
-	}
-	for _, member := range group {
-		for _, path := range member.stagedPaths {
-			if err := s.pebbleOptions.FS.Remove(path); err != nil {
+	// An extended checkpoint reads only its staged files, which each attempt writes again.
+	for shouldRetry := isDamageError(err); shouldRetry; shouldRetry = pebble.IsCorruptionError(err) && s.recordStagingDamage(err) {
+		for _, member := range group {
+			if err := s.removeStagedFiles(member.stagedPaths); err != nil {
 				return err
 			}
 		}
+		err = s.ingestCheckpoints(group, true)
 	}
-	return s.ingestCheckpoints(group, true)
+	return err
+}
+
+// recordStagingDamage reports cause, and waits for stagingRetryDelay or until the store closes.
+func (s *Store) recordStagingDamage(cause error) (isOpen bool) {
+	s.monitor.CountDamage()
+	s.options.Logger.Error("cannot read a staged table", "error", cause.Error())
+	select {
+	case <-time.After(stagingRetryDelay):
+		return true
+	case <-s.closed:
+		return false
+	}
+}
+
+// removeStagedFiles ignores missing files.
+func (s *Store) removeStagedFiles(paths []string) error {
+	for _, path := range paths {
+		if err := s.pebbleOptions.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // ingestCheckpoints extends each file to a bound of its shard if isExtended. Pebble reads a
@@ -190,11 +224,17 @@ func (s *Store) ingestImport(imported *commit) error {
 		return err
 	}
 	imported.valueFiles = source.valueFiles
+	previousFiles := s.values.listFiles(imported.replica.shard)
 	s.values.addFiles(source.valueFiles...)
 	if err := imported.finishFile(source.file); err != nil {
 		return err
 	}
 	_, err := s.database.IngestAndExcise(context.Background(), source.paths, nil, nil, getShardRange(imported.replica.shard))
+	if isDamageError(err) {
+		imported.readError = fmt.Errorf("%w: shard %d: %w", storage.ErrCorrupt, imported.replica.shard, err)
+		s.recordStagingDamage(err)
+		return errors.Join(s.removeStagedFiles(source.paths), s.values.removeFiles(imported.replica.shard, previousFiles))
+	}
 	if err == nil {
 		s.values.unconverted.Delete(imported.replica.shard)
 		s.damage.clearDamage(imported.replica.shard)

@@ -102,7 +102,7 @@ func (s testStore) importIntactRows(t *testing.T, shard model.ShardID) {
 	s.AwaitCallback(func(done func()) {
 		target.WriteChunk(chunk.AppendChecksum(data), func(err error) {
 			require.NoError(t, err)
-			target.Commit([]byte("imported"), done)
+			storagetest.CommitImport(target, []byte("imported"), done)
 		})
 	})
 }

@@ -97,12 +97,16 @@ func (i *importer) finishValueFile() error {
 	return err
 }
 
-func (i *importer) Commit(metadata []byte, done func()) {
+func (i *importer) Commit(metadata []byte, done func(error)) {
 	i.hasEnded = true
-	i.replica.store.queueCommit(&commit{replica: i.replica, source: i, metadata: bytes.Clone(metadata), done: func() {
-		i.replica.clearMemory()
-		done()
-	}})
+	imported := &commit{replica: i.replica, source: i, metadata: bytes.Clone(metadata)}
+	imported.done = func() {
+		if imported.readError == nil {
+			i.replica.clearMemory()
+		}
+		done(imported.readError)
+	}
+	i.replica.store.queueCommit(imported)
 }
 
 func (i *importer) Abort() {
@@ -120,9 +124,7 @@ func (i *importer) release() (err error) {
 	if i.file != nil {
 		err = i.file.writer.Close()
 	}
-	for _, path := range i.paths {
-		err = errors.Join(err, store.pebbleOptions.FS.Remove(path))
-	}
+	err = errors.Join(err, store.removeStagedFiles(i.paths))
 	if head := i.appender.head; head != nil {
 		i.valueFiles = append(i.valueFiles, head.Info)
 	}

@@ -145,4 +145,12 @@ func (r *replica) Checkpoint(metadata []byte, done func()) {
 	}
 }
 
-func (r *replica) Destroy(done func()) { r.OpenImport().Commit(nil, done) }
+func (r *replica) Destroy(done func()) {
+	r.OpenImport().Commit(nil, func(err error) {
+		if err != nil {
+			r.Destroy(done)
+			return
+		}
+		done()
+	})
+}

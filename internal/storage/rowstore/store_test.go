@@ -129,7 +129,7 @@ func TestPowerLossBeforeEachFileOperation(t *testing.T) {
 		if metadata := writeVersion(source, version); version%9 == 0 {
 			target := replica.OpenImport()
 			store.CopyChunks(source.OpenExport(), target)
-			store.AwaitCallback(func(done func()) { target.Commit(metadata, done) })
+			store.AwaitCallback(func(done func()) { storagetest.CommitImport(target, metadata, done) })
 		} else {
 			store.commitVersion(replica, version)
 		}
