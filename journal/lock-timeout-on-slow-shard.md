@@ -11,5 +11,8 @@ which covers the time until the first sample. A larger constant was rejected, be
 **Cost.** On slow links a call to a failed shard returns up to 2 s after its limit, and after a one-way cut in about 1 s (from the code, not measured).
 
 **Remaining.** A delay that jumps by over 260 ms at once cannot be told from a pause until the first delayed message arrives.
+Seed 7 of the command passed, and seed 8 had one violation, on a loaded machine: the client's node became slow, and the client gave up 280 ms later, before its ping's answer.
+Pings cannot close that gap, since they take the new round trip. Unasked heartbeats from the node would halve it, but would hide a cut of the other direction; they were not built.
+`TestLockTimeoutIsAnsweredWhenADelayJumps` is the expected failure.
 
 **Test.** `TestSlowLeaderAnswersEveryLockTimeout`.

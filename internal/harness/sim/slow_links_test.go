@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
+)
+
+func TestLockTimeoutIsAnsweredWhenADelayJumps(t *testing.T) {
+	t.Parallel()
+	var outcome model.Outcome
+	collectScriptResult(t, 0, func(s *script) {
+		holder, waiter := s.beginHolding(0, exclusive, "{0}a"), s.beginHolding(0, shared, "{3}b")
+		s.getNode(1).extraSendLatency = 400 * time.Millisecond
+		waiter.addSteps(step{operation: exclusive, keys: []string{"{0}a"}, timeout: time.Millisecond})
+		s.runFor(time.Second)
+		outcome, s.getNode(1).extraSendLatency = waiter.Outcome, 0
+		holder.commitAfter(0)
+	})
+	knownissue.ExpectFailure(t, "A delay that jumps by over 260 ms turns a lock timeout into UNAVAILABLE", func(t require.TestingT) {
+		require.Equal(t, model.OutcomeLockTimeout, outcome)
+	})
+}
+
+func TestLongRingOnSlowLinksIsBrokenInTime(t *testing.T) {
+	t.Parallel()
+	const memberCount, roundTrip = 64, 80 * time.Millisecond
+	result := collectScriptResult(t, 0, func(s *script) {
+		makeKey := func(index int) string { return fmt.Sprintf("{%d}ring", index%memberCount) }
+		members := make([]*attempt, memberCount)
+		for index := range members {
+			members[index] = s.beginHolding(uint8(min(index, 1)), exclusive, makeKey(index))
+		}
+		for _, n := range s.nodes {
+			n.extraSendLatency = roundTrip / 2
+		}
+		for index, member := range members {
+			member.lockAndCommit(makeKey(index + 1))
+		}
+		s.runFor(5 * time.Second)
+		for _, n := range s.nodes {
+			n.extraSendLatency = 0
+		}
+	})
+	knownissue.ExpectFailure(t, "Long cycles on slow links outlast 2 s", func(t require.TestingT) {
+		require.Empty(t, result.Violations)
+	})
+}
