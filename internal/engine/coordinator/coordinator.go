@@ -68,6 +68,8 @@ type Coordinator struct {
 	maxAges      MaxAges // at the last check
 	detection    wire.DetectionTraffic
 	sessionCount uint64
+	// predecessorExpiry is 0 until a shard has asked about an earlier incarnation. See handleLivenessQuery.
+	predecessorExpiry time.Duration
 	// commitBacklogBytes is commitBacklog.loopByteCount, and bulkBacklogBytes that of the bulk inputs.
 	commitBacklogBytes, bulkBacklogBytes int
 
@@ -156,10 +158,7 @@ func (c *Coordinator) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	case wire.KindCoordinatorDetection:
 		return wire.Handle(&c.codec, payload, new(wire.CoordinatorDetection), c.handleDetection)
 	case wire.KindLivenessQuery:
-		return wire.Handle(&c.codec, payload, new(wire.LivenessQuery), func(query *wire.LivenessQuery) {
-			c.abortLookedUpTxns(query)
-			c.Context.Send(from, wire.Route(query.Shard), c.txns.answerLivenessQuery(query))
-		})
+		return wire.Handle(&c.codec, payload, new(wire.LivenessQuery), func(query *wire.LivenessQuery) { c.handleLivenessQuery(from, query) })
 	case wire.KindLivenessPing:
 		return wire.Handle(&c.codec, payload, new(wire.LivenessPing), func(ping *wire.LivenessPing) { c.answerLivenessPing(from, ping) })
 	case wire.KindBlockerQuery:

@@ -1,9 +1,22 @@
 package coordinator
 
 import (
+	"cmp"
+
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
+
+// handleLivenessQuery leaves the clients of an earlier incarnation timers.coordinator to resume, however soon the node restarts (P9).
+func (c *Coordinator) handleLivenessQuery(from model.NodeID, query *wire.LivenessQuery) {
+	c.abortLookedUpTxns(query)
+	reply := c.txns.answerLivenessQuery(query)
+	if reply.IsFromSuccessor && !query.RequestsAbort {
+		c.predecessorExpiry = cmp.Or(c.predecessorExpiry, c.Context.Now()+c.Cluster.Timers.Coordinator)
+		reply.MayBeResumed = c.Context.Now() < c.predecessorExpiry
+	}
+	c.Context.Send(from, wire.Route(query.Shard), reply)
+}
 
 func (t *txnTable) answerLivenessQuery(query *wire.LivenessQuery) *wire.LivenessReply {
 	reply := &wire.LivenessReply{Serial: t.nextSerial(), Coordinator: query.Coordinator, IsFromSuccessor: query.Coordinator != t.coordinatorID}

@@ -171,11 +171,15 @@ func (s *livenessSweeper) releaseExpiredTxn(txn *transaction, outcome model.Outc
 
 func (s *livenessSweeper) handleReply(reply *wire.LivenessReply) {
 	s.txns.watermarks.observeSerial(reply.Coordinator, reply.Serial)
-	delete(s.silentSweeps, reply.Coordinator)
-	delete(s.abortRequestTimes, reply.Coordinator)
+	if !reply.MayBeResumed { // Otherwise the coordinator still counts as silent.
+		delete(s.silentSweeps, reply.Coordinator)
+		delete(s.abortRequestTimes, reply.Coordinator)
+	}
 	for _, id := range reply.Ended {
 		switch txn := s.txns.find(id); {
 		case txn == nil || getCoordinator(txn) != reply.Coordinator:
+		case reply.MayBeResumed && !txn.State.isFenced: // A fenced one may be a victim whose release was lost (P3).
+			s.dropOrphanedWait(txn)
 		case txn.State.isLiveIn(phasePrepared):
 			s.participant.queryDecision(id, true)
 		case txn.State.hasProposedWrites(), txn.State.hasDeferredCommit && txn.State.phase == phaseStaged:
@@ -184,5 +188,13 @@ func (s *livenessSweeper) handleReply(reply *wire.LivenessReply) {
 		default:
 			s.releaser.endWhenRevoked(txn, model.OutcomeLockLost)
 		}
+	}
+}
+
+// dropOrphanedWait ends the wait, if any, of a coordinator that no longer forwards probes. A cycle through it would last until the locks expire (P3).
+// A resume queues its request again, at the same position.
+func (s *livenessSweeper) dropOrphanedWait(txn *transaction) {
+	if txn.State.isLiveIn(phaseWaiting) && !s.releaser.detector.IsPinned(txn.ID) {
+		s.releaser.waits.dropReplacedWait(txn)
 	}
 }

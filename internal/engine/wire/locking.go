@@ -199,6 +199,8 @@ type LivenessReply struct {
 	Ended       []model.TxnID
 	// IsFromSuccessor is set if the sender is another incarnation than Coordinator.
 	IsFromSuccessor bool
+	// MayBeResumed means that the successor is so recent that clients still have time to resume the transactions in Ended.
+	MayBeResumed bool
 }
 
 // Code implements codec.Value.
@@ -207,4 +209,5 @@ func (m *LivenessReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.Coordinator)
 	codec.ReusedSlice(c, &m.Ended, codec.Struct)
 	codec.Bool(c, &m.IsFromSuccessor)
+	codec.Bool(c, &m.MayBeResumed)
 }
