@@ -26,18 +26,22 @@ func (s *Survey) findMissingRuns() {
 
 // hasUnloggedSuccessor reports whether a run other than p began its first transaction between the starts of p and p.Successor.
 func (s *Survey) hasUnloggedSuccessor(p *source.Process, firstBegins map[uint32]model.Timestamp, maxLead int64) bool {
-	runCount := 0
-	for _, begin := range firstBegins {
+	var hasRun [model.MaxLoopCount]bool // Earlier releases gave each event loop its own incarnation.
+	for coordinator, begin := range firstBegins {
 		earliestTime := int64(begin) - maxLead - p.Uncertainty
 		switch {
 		case p.Successor != nil && int64(begin) >= s.getEarliestTimestamp(p.Successor):
 		case p.CloseTime != 0 && earliestTime > p.CloseTime+s.Input.ClockTolerance:
 			return true
 		case earliestTime > p.Incarnation+p.Shift:
-			runCount++
+			_, loopIndex := model.SplitCoordinatorID(coordinator)
+			if hasRun[loopIndex] {
+				return true
+			}
+			hasRun[loopIndex] = true
 		}
 	}
-	return runCount > 1
+	return false
 }
 
 // getEarliestTimestamp returns a lower bound of the timestamps that p assigned.
@@ -45,7 +49,7 @@ func (s *Survey) getEarliestTimestamp(p *source.Process) int64 {
 	return min(p.Incarnation+min(p.Shift, 0), p.FirstTime) - s.Input.ClockTolerance
 }
 
-// listFirstBegins returns the begin of each run's first transaction, by node and by the incarnation in its transaction IDs.
+// listFirstBegins returns the begin of each coordinator's first transaction, by node and coordinator ID.
 func (s *Survey) listFirstBegins() map[model.NodeID]map[uint32]model.Timestamp {
 	firstBegins := make(map[model.NodeID]map[uint32]model.Timestamp)
 	for _, segment := range s.Input.ListSegments() {
@@ -54,9 +58,8 @@ func (s *Survey) listFirstBegins() map[model.NodeID]map[uint32]model.Timestamp {
 			if firstBegins[node] == nil {
 				firstBegins[node] = make(map[uint32]model.Timestamp)
 			}
-			incarnation := coordinator & model.MaxIncarnation
-			if first, isKnown := firstBegins[node][incarnation]; !isKnown || begin < first {
-				firstBegins[node][incarnation] = begin
+			if first, isKnown := firstBegins[node][coordinator]; !isKnown || begin < first {
+				firstBegins[node][coordinator] = begin
 			}
 		}
 	}
