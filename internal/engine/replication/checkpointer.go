@@ -55,11 +55,13 @@ func (c *checkpointer) scheduleNext() {
 
 // runRound must not run while a snapshot is installed, which may move durable back.
 func (c *checkpointer) runRound() {
+	reclaimIndex := c.log.state.getReclaimIndex()
 	if !c.applier.hasRows {
-		c.relocateEntries()
+		if reclaimIndex > 0 && c.truncateReplicatedEntries() < reclaimIndex {
+			c.relocateEntries()
+		}
 		return
 	}
-	reclaimIndex := c.log.state.getReclaimIndex()
 	c.truncateDiskLog(reclaimIndex > 0)
 	switch {
 	case c.log.applied == c.durable:
@@ -100,6 +102,19 @@ func (c *checkpointer) truncateDiskLog(isNearLimit bool) {
 	}
 }
 
+// truncateReplicatedEntries lets a replica without rows drop the entries that all members hold, and returns the last dropped index.
+// It has no checkpoint to apply them to, and the leader that reported them has rows which include them.
+func (c *checkpointer) truncateReplicatedEntries() uint64 {
+	state := c.log.state
+	last := state.truncated
+	index := min(c.log.replicatedIndex, c.log.applied.Index)
+	if term, err := c.log.memory.getTerm(index); err == nil {
+		last = position{Term: term, Index: index}
+	}
+	state.truncateLog(last)
+	return state.truncated.Index
+}
+
 // relocateEntries appends the entries of a replica that cannot checkpoint again, once the log is near its size limit.
 // Segments are released oldest first, so these entries would otherwise retain all later ones of every shard.
 func (c *checkpointer) relocateEntries() {
@@ -107,8 +122,15 @@ func (c *checkpointer) relocateEntries() {
 	if state.getReclaimIndex() == 0 || c.env.tickCount < c.nextRelocationTick {
 		return
 	}
+	if detached := c.log.detachedEntries; len(detached) > 0 {
+		c.nextRelocationTick = c.env.tickCount + relocationTicks
+		state.appendEntries(detached, false)
+		state.log.Truncate(state.shard, detached[0].Index-1)
+		return
+	}
+	c.log.discardUnusableEntries() // They precede memory.base, or conflict with that committed position.
 	isBaseCheckpointed := c.applier.hasRows && memory.base.Index <= c.durable.Index
-	if c.log.hasUnusableEntries || memory.base.Index > state.truncated.Index && !isBaseCheckpointed {
+	if memory.base.Index > state.truncated.Index && !isBaseCheckpointed {
 		return // some entries are only on disk
 	}
 	c.nextRelocationTick = c.env.tickCount + relocationTicks
@@ -118,14 +140,15 @@ func (c *checkpointer) relocateEntries() {
 
 // trimMemoryLog drops the applied entries that all members hold, and more if the log exceeds its share of memory.
 func (c *checkpointer) trimMemoryLog(isSendingSnapshot, isReceivingSnapshot bool) {
-	// A sole copy without rows gets no more entries, and needs all its own for relocateEntries.
-	isStopped := !c.applier.hasRows && len(c.log.membership.Voters) == 1
-	if isSendingSnapshot || isReceivingSnapshot || isStopped {
+	if isSendingSnapshot || isReceivingSnapshot {
 		c.retentionExpiryTick = c.env.tickCount + snapshotRetentionTicks
 	}
 	maxBytes := maxReplicaLogBytes
 	if c.env.tickCount >= c.retentionExpiryTick {
 		maxBytes = min(maxBytes, c.env.logShareBytes)
+	}
+	if !c.applier.hasRows { // If no member has rows, the log does not grow, and relocateEntries needs all of it.
+		maxBytes += c.log.recoveredBytes
 	}
 	obsoleteIndex := c.log.replicatedIndex
 	if isReceivingSnapshot || !c.applier.hasRows {

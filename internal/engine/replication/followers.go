@@ -61,6 +61,8 @@ type followerSet struct {
 	env  *environment
 	raft *raftnode.Node
 	log  *replicaLog
+	// lacksRows keeps replicatedIndex at 0, so that all members keep their entries for rows that an operator restores.
+	lacksRows bool
 
 	// leaseExpiry counts from the send time of a heartbeat, never from a response's arrival: a quorum was
 	// in this term at or after that time, so no later leader was elected before it.
@@ -149,6 +151,9 @@ func (s *followerSet) extendLease(sendTime time.Duration) {
 
 func (s *followerSet) runTick() {
 	s.log.replicatedIndex = s.log.applied.Index
+	if s.lacksRows {
+		s.log.replicatedIndex = 0
+	}
 	s.raft.VisitMatchIndexes(func(node model.NodeID, matchIndex uint64) {
 		s.log.replicatedIndex = min(s.log.replicatedIndex, matchIndex)
 		if node == s.env.self {

@@ -37,7 +37,7 @@ func newLeadership(
 	l.transfer = leaderTransfer{
 		env: env, raft: node, log: log, peers: peers, followers: &l.followers, streams: &l.streams, proposals: &l.proposals,
 	}
-	l.followers = followerSet{env: env, raft: node, log: log, previousCommitIndex: log.getCommitIndex()}
+	l.followers = followerSet{env: env, raft: node, log: log, lacksRows: !applier.hasRows, previousCommitIndex: log.getCommitIndex()}
 	l.reconfiguration = reconfiguration{
 		self: env.self, log: log, followers: &l.followers, proposals: &l.proposals, getDamage: applier.getDamage,
 		barrierIndex: log.memory.getLastIndex() + 1,

@@ -20,11 +20,15 @@ type replicaLog struct {
 	membership membership
 	// pendingMemberships has one element for each membership entry after applied, oldest first.
 	pendingMemberships []membership
-	// replicatedIndex is held by all members, according to the leader.
+	// replicatedIndex is held by all members, according to a leader with rows.
 	replicatedIndex uint64
 	// hasUnusableEntries means that the entries on disk do not continue memory.base. They stay there
-	// until the replica joins its group, so that a stopped shard loses nothing more.
+	// until the replica joins its group or the log is near its size limit.
 	hasUnusableEntries bool
+	// detachedEntries are unusable entries that follow a gap after memory.base. Restored rows may make them usable.
+	detachedEntries []raftpb.Entry
+	// recoveredBytes is the size of the entries at start-up.
+	recoveredBytes int
 }
 
 func (l *replicaLog) getTerm() uint64 { return l.state.hardState.Term }
@@ -44,8 +48,9 @@ func (l *replicaLog) restore(applied position, members membership, entries []raf
 		l.memory = memoryLog{base: getEntryPosition(&entries[0]), entries: entries[1:]}
 	}
 	l.memory.sizeBytes = sumEntryBytes(l.memory.entries)
+	l.recoveredBytes = l.memory.sizeBytes
 	if l.memory.base.Index > applied.Index { // a version 1 state does not record the truncation
-		l.state.lost = getUnknownPosition()
+		l.state.lost, l.detachedEntries = getUnknownPosition(), entries
 	}
 	l.moveTo(applied, members)
 }
@@ -64,7 +69,7 @@ func (l *replicaLog) moveTo(applied position, members membership) {
 // discardUnusableEntries must precede the first append after moveTo.
 func (l *replicaLog) discardUnusableEntries() {
 	if l.hasUnusableEntries {
-		l.hasUnusableEntries = false
+		l.hasUnusableEntries, l.detachedEntries = false, nil
 		l.state.resetLog(l.memory.base)
 	}
 }
