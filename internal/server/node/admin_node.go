@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"os"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -52,6 +51,5 @@ func (s *server) CompleteStatus(status *admin.NodeStatus) {
 	status.Rows, status.Disk = s.rows.GetStats(), s.options.scheduler.GetStats()
 	status.HeapBytes -= min(status.HeapBytes, uint64(len(ballast)))
 	status.LiveHeapBytes -= min(status.LiveHeapBytes, uint64(len(ballast)))
-	quarantines, _ := os.ReadDir(s.directory.getPath(QuarantineDirectoryName))
-	status.QuarantineCount = len(quarantines)
+	status.QuarantineCount = s.directory.countQuarantines()
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
@@ -28,6 +27,9 @@ const (
 	QuarantineDirectoryName = "quarantine"
 )
 
+// lostAndFoundName is a directory at the root of a volume that only root can read.
+const lostAndFoundName = "lost+found"
+
 // publicPermissions are those of the group and of other users.
 const publicPermissions = 0o077
 
@@ -38,6 +40,8 @@ type dataDirectory struct {
 	lock *flock.Flock
 	// pidLock only tells readers of the PID file that it is not stale.
 	pidLock *flock.Flock
+	// renameFile is os.Rename, except in tests.
+	renameFile func(oldPath, newPath string) error
 }
 
 // openDataDirectory creates or checks the directory at path. It changes nothing in one that is in use or foreign.
@@ -48,6 +52,7 @@ func openDataDirectory(path string, cluster *config.Cluster, node model.NodeID) 
 	}
 	d := &dataDirectory{
 		path: path, lock: flock.New(path, flock.SetFlag(os.O_RDONLY)), pidLock: flock.New(filepath.Join(path, PIDFileName)),
+		renameFile: os.Rename,
 	}
 	if err := d.prepare(identity{
 		FormatVersion: dataFormatVersion, ClusterID: cluster.ClusterID, Node: node, ShardCount: cluster.ShardCount,
@@ -88,6 +93,9 @@ func (d *dataDirectory) acquireLock(lock *flock.Flock) error {
 // readable. It leaves the data directory itself alone, which may be a mount point that another user owns.
 func (d *dataDirectory) restrictPermissions() (err error) {
 	restrictEntry := func(path string, info fs.FileInfo, err error) error {
+		if filepath.Base(path) == lostAndFoundName {
+			return filepath.SkipDir
+		}
 		if err == nil && info.Mode()&publicPermissions != 0 && info.Mode().Type() != fs.ModeSymlink {
 			err = os.Chmod(path, info.Mode()&^publicPermissions)
 		}
@@ -113,26 +121,6 @@ func (d *dataDirectory) writeFile(name string, content []byte) error {
 		return err
 	}
 	return syncDirectories(d.path)
-}
-
-// moveToQuarantine durably moves files or directories, in order, to a new directory, and returns its path.
-func (d *dataDirectory) moveToQuarantine(damage error, paths []string) (string, error) {
-	name := filepath.Join(QuarantineDirectoryName, time.Now().UTC().Format("20060102T150405.000000Z"))
-	target := d.getPath(name)
-	if err := os.MkdirAll(target, 0o700); err != nil {
-		return "", err
-	}
-	if err := errors.Join(d.writeFile(filepath.Join(name, "reason.txt"), fmt.Appendln(nil, damage)),
-		syncDirectories(filepath.Dir(target))); err != nil {
-		return "", err
-	}
-	for _, path := range paths {
-		if err := errors.Join(os.Rename(path, filepath.Join(target, filepath.Base(path))),
-			syncDirectories(target, filepath.Dir(path))); err != nil {
-			return "", err
-		}
-	}
-	return target, nil
 }
 
 func (d *dataDirectory) close() (err error) {

@@ -151,7 +151,7 @@ func (s *server) createEngines() (err error) {
 		}
 		s.loops = append(s.loops, created)
 	}
-	return nil
+	return s.rows.FinishStartup()
 }
 
 func (s *server) openListener(address string, descriptorShare float64) (net.Listener, error) {

@@ -64,7 +64,7 @@ func (s *server) openRowStore() (err error) {
 		Fatal:              s.reportFailure,
 	}
 	if s.rows, err = rowstore.Open(options); errors.Is(err, storage.ErrCorrupt) {
-		if err := s.quarantineFiles(err, options.Directory); err != nil {
+		if err := s.quarantineRowStore(err, options.Directory); err != nil {
 			return err
 		}
 		options.MustExist = true
@@ -99,6 +99,15 @@ func (s *server) openEventLog() (err error) {
 		return fmt.Errorf("open event log: %w", err)
 	}
 	return nil
+}
+
+// quarantineRowStore moves the files and not directory itself, which may be a mount point or a symbolic link.
+func (s *server) quarantineRowStore(damage error, directory string) error {
+	paths, err := rowstore.ListFilesInRemovalOrder(directory)
+	if err != nil {
+		return errors.Join(damage, err)
+	}
+	return s.quarantineFiles(damage, paths...)
 }
 
 func (s *server) quarantineFiles(damage error, paths ...string) error {

@@ -238,6 +238,7 @@ func (s *Store) ingestImport(imported *commit) error {
 	if err == nil {
 		s.values.unconverted.Delete(imported.replica.shard)
 		s.damage.clearDamage(imported.replica.shard)
+		err = s.lostShards.removeShard(imported.replica.shard)
 	}
 	return err
 }

@@ -49,7 +49,7 @@ func (s *Store) openDatabase() error {
 	if err := s.values.adoptStoredFiles(func(shard model.ShardID) bool { return s.damage.getDamage(shard) == storage.DamageTotal }); err != nil {
 		return err
 	}
-	s.isReplacement = s.directory.hasFile(lostMarkerFile)
+	s.lostShards.loadMarker(s.directory)
 	if s.database, err = pebble.Open(s.options.Directory, s.pebbleOptions); err != nil {
 		return err
 	}

@@ -30,7 +30,8 @@ import (
 type Options struct {
 	// Directory is created if it does not exist.
 	Directory string
-	// MustExist means that the node has had a store. If none is found, each shard has storage.DamageTotal until it is replaced.
+	// MustExist means that the node has had a store. If none is found, each shard that
+	// is opened before FinishStartup has storage.DamageTotal until it is replaced.
 	MustExist bool
 	// PredatesValueFiles reports whether a release without value files may have written rows of the replica that has
 	// this checkpoint metadata. If it is nil, that is assumed.
@@ -57,9 +58,8 @@ type Store struct {
 	// These are the constants of the same names, except in tests.
 	minValueFileBytes int64
 	minSweptRows      int
-	// isReplacement reports that lostMarkerFile exists.
-	isReplacement bool
 
+	lostShards               lostShardSet
 	damage                   damageRegistry
 	values                   valueRegistry
 	diskBytes                atomic.Int64
@@ -216,7 +216,7 @@ func (h *handle) OpenReplica(shard model.ShardID) (storage.Replica, []byte) {
 	h.store.mutex.Lock()
 	metadata, isStored := h.store.metadata[shard]
 	h.store.mutex.Unlock()
-	if !isStored && h.store.isReplacement {
+	if !isStored && h.store.lostShards.addShard(shard) {
 		h.store.damage.raiseDamage(shard, storage.DamageTotal, errors.New("the node's row store was lost"))
 	}
 	return opened, bytes.Clone(metadata)
