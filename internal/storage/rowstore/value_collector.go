@@ -34,38 +34,43 @@ const (
 type sweep struct {
 	// nextKey is a database key, or nil before the first step.
 	nextKey []byte
-	// liveBytes has the number of each file that had ended before the first step. The values are upper bounds.
-	liveBytes map[uint64]int64
-	victims   map[uint64]bool
+	// usages has the number of each file that had ended before the first step.
+	usages  map[uint64]fileUsage
+	victims map[uint64]bool
+	// estimates, by file number, is from the previous sweeps, and immutable.
+	estimates map[uint64]compressionEstimate
 }
 
-// finish returns the files that are still needed, and the next sweep.
-func (s sweep) finish(files []valuefile.Info) (retained []valuefile.Info, next sweep) {
-	next.victims = map[uint64]bool{}
+// finish returns the files that are still needed, and the next sweep. It compares sizes on disk.
+// Its result is valid even with an error, which comes from the read of a sample.
+func (s sweep) finish(files []valuefile.Info, reader *valuefile.Reader) (retained []valuefile.Info, next sweep, readError error) {
+	next.victims, next.estimates = map[uint64]bool{}, map[uint64]compressionEstimate{}
 	var measured []valuefile.Info
-	var excessBytes int64
+	var excessBytes float64
+	liveFractions := map[uint64]float64{}
 	for _, file := range files {
-		liveBytes, isMeasured := s.liveBytes[file.Number]
-		switch {
-		case !isMeasured:
-			liveBytes = file.ValueBytes
-		case liveBytes == 0:
-			continue
-		default:
-			measured = append(measured, file)
+		usage, isMeasured := s.usages[file.Number]
+		liveFraction := 1.0
+		if isMeasured {
+			if usage.liveBytes == 0 {
+				continue
+			}
+			estimate, err := usage.updateEstimate(file, s.estimates[file.Number], reader)
+			liveFraction = min(estimate.ratio*float64(usage.liveBytes)/float64(file.Length), 1)
+			next.estimates[file.Number], liveFractions[file.Number] = estimate, liveFraction
+			measured, readError = append(measured, file), cmp.Or(readError, err)
 		}
 		retained = append(retained, file)
-		excessBytes += file.ValueBytes - maxSpaceRatio*liveBytes
+		excessBytes += float64(file.Length) * (1 - maxSpaceRatio*liveFraction)
 	}
-	getLiveFraction := func(file valuefile.Info) float64 { return float64(s.liveBytes[file.Number]) / float64(file.ValueBytes) }
 	slices.SortFunc(measured, func(left, right valuefile.Info) int {
-		return cmp.Compare(getLiveFraction(left), getLiveFraction(right))
+		return cmp.Compare(liveFractions[left.Number], liveFractions[right.Number])
 	})
 	for ; excessBytes > 0 && len(measured) > 0; measured = measured[1:] {
 		next.victims[measured[0].Number] = true
-		excessBytes -= measured[0].ValueBytes - s.liveBytes[measured[0].Number]
+		excessBytes -= float64(measured[0].Length) * (1 - liveFractions[measured[0].Number])
 	}
-	return retained, next
+	return retained, next, readError
 }
 
 // shardValues is the state of a shard's value files that only its commits use, one at a time.
@@ -99,16 +104,17 @@ func (v *shardValues) newCollector(rows *stagedFile, written *layer, canRead boo
 	if !canRead {
 		return c
 	}
-	c.sweep = sweep{nextKey: v.sweep.nextKey, liveBytes: maps.Clone(v.sweep.liveBytes), victims: v.sweep.victims}
+	c.sweep = v.sweep
+	c.sweep.usages = maps.Clone(v.sweep.usages)
 	if c.sweep.nextKey == nil {
-		c.sweep.liveBytes = map[uint64]int64{}
+		c.sweep.usages = map[uint64]fileUsage{}
 		for _, file := range store.values.listFiles(shard) {
 			if v.appender.head == nil || file.Number != v.appender.head.Number {
-				c.sweep.liveBytes[file.Number] = 0
+				c.sweep.usages[file.Number] = newFileUsage(file, store.minValueFileBytes)
 			}
 		}
 	}
-	if len(c.sweep.liveBytes) > 0 {
+	if len(c.sweep.usages) > 0 {
 		c.stored, _ = store.database.NewIter(&pebble.IterOptions{ // It has no failure.
 			LowerBound: makeKey(shard, chunk.RowSpace, nil), UpperBound: makeKey(shard, chunk.RecordSpace, nil),
 		})
@@ -163,16 +169,18 @@ func (c *valueCollector) visitStoredRow() error {
 	var value []byte
 	value, c.readError = c.stored.ValueAndErr()
 	pointer, isPointer := valuefile.ParsePointer(value)
-	if _, isMeasured := c.sweep.liveBytes[pointer.FileNumber]; !isPointer || !isMeasured {
+	usage, isMeasured := c.sweep.usages[pointer.FileNumber]
+	if !isPointer || !isMeasured {
 		return nil
 	}
+	key := c.stored.Key()[keyPrefixBytes:]
 	if !c.sweep.victims[pointer.FileNumber] {
-		c.sweep.liveBytes[pointer.FileNumber] += int64(pointer.ValueBytes)
+		c.sweep.usages[pointer.FileNumber] = usage.addValue(key, pointer)
 		return nil
 	}
-	value, err := c.reader.ResolveValue(c.stored.Key()[keyPrefixBytes:], value)
+	value, err := c.reader.ResolveValue(key, value)
 	if err != nil { // The file stays, because an operator may restore it.
-		c.sweep.liveBytes[pointer.FileNumber] += int64(pointer.ValueBytes)
+		c.sweep.usages[pointer.FileNumber] = usage.addValue(key, pointer)
 		_, fatalError := c.appender.store.classifyReadError(c.appender.shard, err)
 		return fatalError
 	}
@@ -198,7 +206,10 @@ func (c *valueCollector) finish() ([]valuefile.Info, error) {
 	if damage != nil {
 		c.sweep = sweep{}
 	} else if c.sweep.nextKey == nil {
-		files, c.sweep = c.sweep.finish(files)
+		var sampleError error
+		files, c.sweep, sampleError = c.sweep.finish(files, c.reader)
+		_, sampleError = store.classifyReadError(shard, sampleError)
+		fatalError = errors.Join(fatalError, sampleError)
 	}
 	return files, errors.Join(sweepError, syncError, fatalError, c.reader.Close())
 }

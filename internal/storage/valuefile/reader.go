@@ -41,7 +41,7 @@ func (r *Reader) ResolveValue(key, stored []byte) ([]byte, error) {
 	if !isPointer {
 		return UnescapeValue(stored), nil
 	}
-	content, err := r.loadBlock(pointer.blockAddress, max(computePairBound(len(key), pointer.ValueBytes), maxBlockBytes))
+	content, err := r.loadBlock(pointer.blockAddress, pointer.computeContentBound(key))
 	for err == nil {
 		foundKey, value, rest, isComplete := chunk.CutPair(content)
 		if content = rest; !isComplete {
@@ -51,6 +51,24 @@ func (r *Reader) ResolveValue(key, stored []byte) ([]byte, error) {
 		}
 	}
 	return nil, fmt.Errorf("value file %d, block at offset %d: %w", pointer.FileNumber, pointer.offset, err)
+}
+
+func (p Pointer) computeContentBound(key []byte) int {
+	return max(computePairBound(len(key), p.ValueBytes), maxBlockBytes)
+}
+
+// MeasureCompression returns the size on disk of the block with the value of the row key, divided by the size of its values.
+func (r *Reader) MeasureCompression(key []byte, pointer Pointer) (ratio float64, _ error) {
+	delete(r.blocks, pointer.blockAddress) // The length on disk is known only after a read.
+	content, err := r.loadBlock(pointer.blockAddress, pointer.computeContentBound(key))
+	if err != nil {
+		return 0, fmt.Errorf("value file %d, block at offset %d: %w", pointer.FileNumber, pointer.offset, err)
+	}
+	valueBytes := 0
+	for _, value, rest, isComplete := chunk.CutPair(content); isComplete; _, value, rest, isComplete = chunk.CutPair(rest) {
+		valueBytes += len(value)
+	}
+	return float64(blockHeaderBytes+parseFrameLength(r.encoded)) / float64(max(valueBytes, 1)), nil
 }
 
 func (r *Reader) loadBlock(address blockAddress, maxContentBytes int) ([]byte, error) {

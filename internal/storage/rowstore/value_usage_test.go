@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func TestValueFilesStayBoundedWithMixedCompressibility(t *testing.T) {
@@ -22,8 +21,6 @@ func TestValueFilesStayBoundedWithMixedCompressibility(t *testing.T) {
 		}
 		rows.commitRows()
 	}
-	knownissue.ExpectFailure(t, "Value files exceed their bound with mixed compressibility", func(t require.TestingT) {
-		const liveBytes = rowCount*largeValueBytes + checkpointCount*maxCompressedBytes
-		require.Less(t, rows.shared.values.sumDiskBytes(), int64(2*maxSpaceRatio*liveBytes))
-	})
+	const liveBytes = rowCount*largeValueBytes + checkpointCount*maxCompressedBytes
+	require.Less(t, rows.shared.values.sumDiskBytes(), int64(2*maxSpaceRatio*liveBytes))
 }
