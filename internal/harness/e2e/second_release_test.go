@@ -53,8 +53,13 @@ func listSecondReleaseRows() (keys, values []string) {
 
 func TestUnfinishedWorkOfFormat2DirectoryIsHonored(t *testing.T) {
 	t.Parallel()
-	f := startStoredCluster(t, extractArchive(t, secondReleaseArchive))
 	keys, expected := listSecondReleaseRows()
+	requireUnfinishedWorkHonored(t, secondReleaseArchive, keys, expected, "0-18f901264eb94db7", "3-18f90126624cd5e5")
+}
+
+// requireUnfinishedWorkHonored upgrades the cluster of archive, whose keys must have the expected values.
+func requireUnfinishedWorkHonored(t *testing.T, archive string, keys, expected []string, certificateIDs ...string) {
+	f := startStoredCluster(t, extractArchive(t, archive))
 	require.Equal(t, expected, f.readValues(t, keys...))
 	var existingCount int
 	for _, value := range expected {
@@ -63,7 +68,7 @@ func TestUnfinishedWorkOfFormat2DirectoryIsHonored(t *testing.T) {
 		}
 	}
 	require.Len(t, scanRows(t, f.beginSnapshot(t, client.SnapshotOptions{}), ""), existingCount)
-	for _, certificateID := range []string{"0-18f901264eb94db7", "3-18f90126624cd5e5"} {
+	for _, certificateID := range certificateIDs {
 		f.requireCommand(t, 0, "survivor", "deadlocks", "show", certificateID)
 		f.requireCommand(t, 0, certificateID, "deadlocks", "check", certificateID)
 	}
