@@ -81,19 +81,14 @@ func (a *allocator) releaseSegments() error {
 	for ; a.firstSequence < a.oldestSequence.Load(); a.firstSequence++ {
 		path := formatPath(a.directory, a.firstSequence, segmentSuffix)
 		info, err := os.Stat(path)
-		if errors.Is(err, fs.ErrNotExist) { // The scrub releases a missing segment like a damaged one.
-			continue
-		} else if err != nil {
-			return err
-		}
-		if info.Size() == a.segmentLimit && len(a.freePaths) < a.getMaxFreeFiles() {
+		if err == nil && info.Size() == a.segmentLimit && len(a.freePaths) < a.getMaxFreeFiles() {
 			freePath := formatPath(a.directory, a.firstSequence, freeSuffix)
 			a.freePaths = append(a.freePaths, freePath)
 			err = a.renameDurably(path, freePath)
 		} else {
-			err = errors.Join(os.Remove(path), diskio.SyncPath(a.directory))
+			err = a.removeDurably(path)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // The scrub releases a missing segment like a damaged one.
 			return err
 		}
 	}
@@ -165,6 +160,13 @@ func (a *allocator) initializeFile(next *segment) error {
 
 func (a *allocator) renameDurably(oldPath, newPath string) error {
 	if err := a.device.RetryWhileFull(func() error { return os.Rename(oldPath, newPath) }); err != nil {
+		return err
+	}
+	return diskio.SyncPath(a.directory)
+}
+
+func (a *allocator) removeDurably(path string) error {
+	if err := os.Remove(path); err != nil {
 		return err
 	}
 	return diskio.SyncPath(a.directory)

@@ -61,3 +61,12 @@ func TestDeletedSpareSegmentsLoseNothing(t *testing.T) {
 		require.NoError(t, log.shared.Close())
 	})
 }
+
+func TestObsoleteSegmentWithoutReadableMetadataIsDeleted(t *testing.T) {
+	released := &allocator{directory: t.TempDir(), device: &device{}, segmentLimit: minSegmentBytes}
+	path := formatPath(released.directory, 0, segmentSuffix)
+	require.NoError(t, os.Symlink(path, path)) // Stat fails with ELOOP.
+	released.oldestSequence.Store(2)           // Segment 1 is missing.
+	require.NoError(t, released.releaseSegments())
+	require.Empty(t, listFiles(t, released.directory, segmentSuffix))
+}
