@@ -8,6 +8,6 @@
 
 **Fix.** A refusal has the replica's applied index. That of a leader with an open table includes the seal. The reader keeps the first such index, and asks again every 100 ms until each replica without the view has applied as much. A fixed delay was rejected, because it would not cover a slow follower.
 
-**Cost.** Two more fields in `CallReply`. The error for an expired snapshot can take 0.1 s longer, or 5 s beside a lagging replica. A follower that is over 5 s behind still counts as one without the view.
+**Cost.** Two more fields in `CallReply`. The error for an expired snapshot can take 0.1 s longer. While a replica of the shard stays behind, that error is `UNAVAILABLE` instead.
 
 **Tests.** `TestRefusalIsFinalOnlyFromAReplicaThatHasCaughtUp`, `TestLeaderWhoseViewIsAheadOfItsLogIsNotCurrent`.

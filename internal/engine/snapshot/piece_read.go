@@ -34,6 +34,8 @@ type pieceRead struct {
 	// if a replica of this round lacks the view, and is not known to have applied that much.
 	requiredIndex uint64
 	mayGetView    bool
+	// previousMayGetView is mayGetView of the previous round.
+	previousMayGetView bool
 	// attempt is nil until a replica is known, and after a reply.
 	attempt   *readAttempt
 	sentCount int
@@ -82,7 +84,7 @@ func (r *pieceRead) repeatIfSilent() {
 		r.attempt.source.isSilent = true
 	}
 	if !r.askNextReplica() {
-		r.askedNodes, r.refusalCount, r.mayGetView = nil, 0, false
+		r.askedNodes, r.refusalCount, r.mayGetView, r.previousMayGetView = nil, 0, false, r.mayGetView
 		r.askNextReplica()
 	}
 }
@@ -154,7 +156,9 @@ func (r *pieceRead) handleReply(reply *wire.CallReply) {
 			return
 		}
 	}
-	if reply.Status != wire.StatusOK {
+	// A timeout beside a replica that may yet get the view stays wire.StatusSilent, so that the client repeats the read.
+	awaitsCatchUp := reply.Status == wire.StatusSilent && r.requiredIndex != 0 && (r.mayGetView || r.previousMayGetView)
+	if reply.Status != wire.StatusOK && !awaitsCatchUp {
 		reply.Status = r.failure
 	}
 	r.endAttempt()
