@@ -26,7 +26,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
-// summaryDelay is the longest time from a write to the next summary.
+// summaryDelay is the longest time from a write to the next summary, or to an empty batch if the summary is postponed.
 const summaryDelay = 500 * time.Millisecond
 
 // Options configures Open.
@@ -182,8 +182,13 @@ func (l *Log) runWriter() error {
 		l.pacer.clearInterrupt()
 		l.mutex.Unlock()
 		startTime := time.Now()
+		hasSummary := current.needsSummary && l.writer.canWriteSummary()
+		if current.needsSummary && !hasSummary {
+			time.AfterFunc(summaryDelay, l.requestSummary)
+		}
+		// Even an empty batch tells damage to the previous one from a torn write.
 		if len(current.records) > 0 || current.needsSummary {
-			if err := l.writer.writeBatch(current.records, current.needsSummary); err != nil {
+			if err := l.writer.writeBatch(current.records, hasSummary); err != nil {
 				return err
 			}
 		}
@@ -193,7 +198,7 @@ func (l *Log) runWriter() error {
 		if err := l.writer.updateCatalog(current.records); err != nil {
 			return err
 		}
-		isSummaryScheduled = isSummaryScheduled && !current.needsSummary
+		isSummaryScheduled = isSummaryScheduled && !hasSummary
 		if len(current.records) == 0 {
 			continue
 		}

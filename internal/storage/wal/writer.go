@@ -3,10 +3,19 @@ package wal
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// A summary grows with the number of shards. These bounds keep summaries from filling a small log, which would force checkpoints.
+const (
+	// summaryFillDuration is the least time in which periodic summaries add up to Options.MaxBytes.
+	summaryFillDuration = 200 * time.Second
+	// The summary that starts a segment takes at most 1/summaryShareDivisor of its size. The segment grows by the rest.
+	summaryShareDivisor = 4
 )
 
 // writer appends batches to the active segment. One goroutine calls its methods.
@@ -23,12 +32,25 @@ type writer struct {
 	syncedBytes    atomic.Int64
 	parser         recordParser
 	compressor     compressor
+	// summaryBytes is the size of the last summary, and summaryTime is when it was written.
+	summaryBytes int64
+	summaryTime  time.Time
 }
 
 // needsNextSegment reports whether the active segment is damaged, or has no room for recordBytes.
 func (w *writer) needsNextSegment(recordBytes int) bool {
+	maxLength := w.active.size
+	if excessBytes := w.summaryBytes - w.allocator.segmentLimit/summaryShareDivisor; excessBytes > 0 {
+		maxLength = w.allocator.segmentLimit + excessBytes
+	}
 	return w.active.length > segmentHeaderBytes &&
-		(w.active.length+int64(batchHeaderBytes+recordBytes) > w.active.size || w.active.sequence < w.intactSequence.Load())
+		(w.active.length+int64(batchHeaderBytes+recordBytes) > maxLength || w.active.sequence < w.intactSequence.Load())
+}
+
+// canWriteSummary reports whether a periodic summary is within summaryFillDuration. One per summaryDelay nearly always is.
+func (w *writer) canWriteSummary() bool {
+	interval := time.Duration(float64(summaryFillDuration) * float64(w.summaryBytes) / float64(w.allocator.maxBytes))
+	return interval <= summaryDelay || time.Since(w.summaryTime) >= interval
 }
 
 // writeBatch makes records durable with one write, preceded by a summary if needsSummary.
@@ -54,7 +76,9 @@ func (w *writer) writeBatch(records []byte, needsSummary bool) error {
 		}
 	}
 	if needsSummary {
-		records = append(w.catalog.appendSummary(prologue), records...)
+		prologue = w.catalog.appendSummary(prologue)
+		w.summaryBytes, w.summaryTime = int64(len(prologue)), time.Now()
+		records = append(prologue, records...)
 		w.catalog.isStale = true
 	}
 	next := batch{oldestSequence: w.catalog.segments[0].sequence, records: records}
