@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
@@ -86,9 +87,17 @@ func (a *attempt) isEndedByFailedCancel() bool {
 		!slices.ContainsFunc(a.operatorReports, func(report operatorReport) bool { return report.outcome == model.OutcomeCanceled })
 }
 
-// makeHistoryRecord reports an operator's lookup, which a history cannot express, as the client's cancel.
+// makeHistoryRecord reports an operator's lookup, which a history cannot express, as the client's cancel. An add without a reply has its delta.
 func (a *attempt) makeHistoryRecord() history.Attempt {
 	record := a.Attempt
+	if a.IsPipelined && a.LockPoint == 0 {
+		record.Writes = slices.Clone(a.Writes)
+		for index, write := range record.Writes {
+			if delta, isAdd := a.pipeline.deltas[write.Key]; isAdd && !write.Value.Exists {
+				record.Writes[index].Value = model.Value{Data: strconv.AppendInt(nil, delta, 10), Exists: true}
+			}
+		}
+	}
 	if a.isEndedByLookup() {
 		record.Outcome, record.Locks = model.OutcomeCanceled, slices.Clone(a.Locks)
 		record.Locks[len(record.Locks)-1].Canceled = true

@@ -52,6 +52,8 @@ type access struct {
 	// host timed the access. Its times are exact among those of that host, and otherwise within clockError.
 	host       *clocks.HostClock
 	clockError int64
+	// operand is set only if the histories have an unordered commit.
+	operand addOperand
 }
 
 const absentValueHash = 0
@@ -179,19 +181,23 @@ func (p *keyPartition) clearPossibleWrites(row *rowState, keyHash uint64) {
 	}
 }
 
-func (p *keyPartition) applyWrite(row *rowState, write *access) {
-	p.clearPossibleWrites(row, write.keyHash)
+// countWrite marks row as written, and as not read back.
+func (p *keyPartition) countWrite(row *rowState) {
 	if !row.isWritten {
 		p.writtenCount++
 	}
 	if !row.isUnread {
 		p.unreadCount++
 	}
+	row.isWritten, row.isUnread = true, true
+}
+
+func (p *keyPartition) applyWrite(row *rowState, write *access) {
+	p.clearPossibleWrites(row, write.keyHash)
+	p.countWrite(row)
 	row.valueHash = write.valueHash
 	row.source = write.txn
 	row.isKnown = true
-	row.isWritten = true
-	row.isUnread = true
 }
 
 func (p *keyPartition) applyRead(row *rowState, read *access) {
@@ -205,7 +211,7 @@ func (p *keyPartition) applyRead(row *rowState, read *access) {
 		needsWrite = false
 	}
 	if !p.closeGap(row, read, needsWrite) && needsWrite {
-		p.reportWrongRead(row.source, *read)
+		p.reportWrongRead(row.source, *read, "%s committed after %s, but did not read the value that it left in key %q")
 	}
 	p.clearPossibleWrites(row, read.keyHash)
 	if !row.isKnown || !isCurrent {
@@ -266,9 +272,9 @@ func (r *historyReplay) observeCommit(txn model.TxnID, readTime int64, current o
 		txn, first.reader, first.key, current.reader, current.key).MarkUnverifiedIf(!r.hasClockEstimates))
 }
 
-func (p *keyPartition) reportWrongRead(previous model.TxnID, read access) {
-	f := findings.NewViolation(report.P5, []model.TxnID{read.txn, previous},
-		"%s committed after %s, but did not read the value that it left in key %q", read.txn, previous, read.key)
+// reportWrongRead passes the reader, previous and the key to format.
+func (p *keyPartition) reportWrongRead(previous model.TxnID, read access, format string) {
+	f := findings.NewViolation(report.P5, []model.TxnID{read.txn, previous}, format, read.txn, previous, read.key)
 	f.Key = read.key
 	f.Review = func(f *findings.Finding, e *findings.Evidence) {
 		isGrantOfKey := func(r findings.NodeRecord) bool {

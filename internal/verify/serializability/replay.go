@@ -196,9 +196,13 @@ func (r *historyReplay) appendAccesses(output *[parallel.PartitionCount][]access
 		if !r.isInPass(keyHash) {
 			return
 		}
+		var operand addOperand
+		if len(r.unorderedCommits) > 0 {
+			operand = parseOperand(value)
+		}
 		run := &output[keyHash%parallel.PartitionCount]
 		*run = append(*run, access{
-			position, attempt.LockPoint, commitTime, replyTime, endTime, keyHash, hashValue(value), attempt.Txn, key, kind, snapshot, clock, clockError,
+			position, attempt.LockPoint, commitTime, replyTime, endTime, keyHash, hashValue(value), attempt.Txn, key, kind, snapshot, clock, clockError, operand,
 		})
 	}
 	for _, read := range attempt.Reads {

@@ -24,6 +24,9 @@ type unorderedCommit struct {
 	writes      []*unorderedWrite
 }
 
+// noGapTime is the earliestTime of a write that fits in no gap so far.
+const noGapTime = steady.MaxTime
+
 // unorderedWrite is one key of an unorderedCommit. Only the partition of that key changes it.
 type unorderedWrite struct {
 	commit       *unorderedCommit
@@ -31,6 +34,7 @@ type unorderedWrite struct {
 	changesValue bool
 	// valueHash is that of the value that the write leaves in an absent row.
 	valueHash uint64
+	operand   addOperand
 	// matchingRead, unless it is nil, is the key's first read. It returned valueHash, which may also be the initial value.
 	matchingRead *access
 	// isConsumed means that it has explained one read. It cannot explain another, or it was applied twice.
@@ -45,6 +49,8 @@ type unorderedWrite struct {
 type keyGap struct {
 	previousTxn model.TxnID
 	startTime   int64
+	// operand is the value that previousTxn left.
+	operand addOperand
 	// futureWrites, in the order of their calls, become activeWrites when a gap reaches their call.
 	futureWrites, activeWrites []*unorderedWrite
 	// snapshotReads wait for the end of the gap, which reveals the written value.
@@ -59,8 +65,8 @@ func (r *historyReplay) collectUnorderedCommits() {
 		}}
 		for _, key := range surveyed.Keys {
 			commit.writes = append(commit.writes, &unorderedWrite{
-				commit: commit, key: key, changesValue: slices.Contains(surveyed.ChangedKeys, key), earliestTime: steady.MaxTime,
-				valueHash: hashValue(surveyed.LastValues[key]),
+				commit: commit, key: key, changesValue: slices.Contains(surveyed.ChangedKeys, key), earliestTime: noGapTime,
+				valueHash: hashValue(surveyed.LastValues[key]), operand: parseOperand(surveyed.LastValues[key]),
 			})
 		}
 		r.unorderedCommits = append(r.unorderedCommits, commit)
@@ -96,7 +102,11 @@ func (g *keyGap) findCandidates(endTime int64) []*unorderedWrite {
 // next read. The result says whether an unordered one does.
 func (p *keyPartition) closeGap(row *rowState, next *access, needsWrite bool) (isExplained bool) {
 	gap := p.gaps[next.keyHash]
-	if gap == nil || gap.previousTxn == next.txn && next.txn != (model.TxnID{}) {
+	if gap == nil {
+		return false
+	}
+	defer func() { gap.operand = next.operand }()
+	if gap.previousTxn == next.txn && next.txn != (model.TxnID{}) {
 		return false
 	}
 	candidates := gap.findCandidates(next.replyTime)
@@ -111,7 +121,16 @@ func (p *keyPartition) closeGap(row *rowState, next *access, needsWrite bool) (i
 	// A second write can restore the value that the first replaced.
 	mayHaveChanged := !row.isKnown || next.kind == accessWrite || row.valueHash != next.valueHash || row.hasPossibleWrites || len(candidates) > 1
 	if len(candidates) > 0 && mayHaveChanged {
-		for _, write := range candidates {
+		possible := candidates
+		if row.isKnown && next.kind != accessWrite && !row.hasPossibleWrites {
+			var isPossible bool
+			if possible, isPossible = gap.selectPossibleWrites(candidates, row, next); !isPossible {
+				possible = candidates // One finding is enough.
+				p.reportWrongRead(row.source, *next,
+					"%s committed after %s, and read a value of key %q that no order of the commits without a reply explains")
+			}
+		}
+		for _, write := range possible {
 			write.earliestTime = min(write.earliestTime, gap.startTime)
 		}
 		first := candidates[0].commit
@@ -148,8 +167,14 @@ func (p *keyPartition) mayFollowUnorderedWrite(read *access) bool {
 
 // closeFinalGaps treats the end of the histories as a write without a read: it reveals nothing about the last value.
 func (p *keyPartition) closeFinalGaps() {
-	for keyHash := range p.gaps {
-		p.closeGap(p.getRow(keyHash), &access{kind: accessWrite, keyHash: keyHash, replyTime: steady.MaxTime, endTime: steady.MaxTime}, false)
+	for keyHash, gap := range p.gaps {
+		row := p.getRow(keyHash)
+		if slices.ContainsFunc(gap.findCandidates(steady.MaxTime), func(w *unorderedWrite) bool {
+			return w.commit.isCommitted && w.changesValue && w.earliestTime == noGapTime
+		}) {
+			p.countWrite(row)
+		}
+		p.closeGap(row, &access{kind: accessWrite, keyHash: keyHash, replyTime: steady.MaxTime, endTime: steady.MaxTime}, false)
 	}
 }
 
