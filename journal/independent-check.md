@@ -170,3 +170,15 @@ The documents differed from the product in three places, and were corrected:
 - `limits.outcome_retention` counts from a transaction's begin, not from its commit.
 - A lookup with any key but the first written one can report a committed transaction as not committed.
 - A no-wait call right after another transaction's acknowledged commit or rollback can conflict (13 and 26 times in 300).
+
+## The three missed bugs
+
+A client sees an abort only after its sync, so the order of replies hid both races. `audit check --shared-clock` now takes each abort's instant from its
+certificate ID, and a new scenario puts overlapping cycles on several shards. Each row is one 12 s run on three nodes.
+
+| Seeded bug | Result |
+|---|---|
+| None (twice) | Passes, with 770 and 750 timed aborts |
+| `no-pin` | 7 violations of P1 |
+| `two-victims` | Missed without the new scenario; 3 violations of P4 with it |
+| `early-regrant` | Still missed. A row that a victim still holds and a row whose fence ends late give a client the same replies, so only the shards' records can show P7. |

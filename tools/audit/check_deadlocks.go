@@ -65,6 +65,9 @@ func (c *checker) checkDeadlocks() {
 			c.addViolation("P1 false cycle", "victim %q (%q): %v", victim.Label, victim.TxnID, err)
 			continue
 		}
+		if c.hasSharedClock {
+			c.checkDecisionTime(victim, members)
+		}
 		for _, member := range members[1:] {
 			// The cycle was intact at this abort, so any other victim in it was aborted later.
 			abortOrder.addEdge(victimIndex, c.indexByLabel[member.Label])

@@ -26,6 +26,8 @@ type checker struct {
 	scenarios    []*scenario
 	faults       faultSchedule
 	recoveryTime time.Duration
+	// hasSharedClock means that the nodes ran on the recorder's machine.
+	hasSharedClock bool
 
 	attempts     []*attempt
 	indexByLabel map[string]int
@@ -33,9 +35,9 @@ type checker struct {
 }
 
 // checkRecording applies every rule. A fault excuses errors until recoveryTime after its end.
-func checkRecording(scenarios []*scenario, faults faultSchedule, recoveryTime time.Duration) report {
+func checkRecording(scenarios []*scenario, faults faultSchedule, recoveryTime time.Duration, hasSharedClock bool) report {
 	c := &checker{
-		scenarios: scenarios, faults: faults, recoveryTime: recoveryTime, indexByLabel: map[string]int{},
+		scenarios: scenarios, faults: faults, recoveryTime: recoveryTime, hasSharedClock: hasSharedClock, indexByLabel: map[string]int{},
 		report: report{
 			Outcomes: map[string]map[string]int{}, Coverage: map[string]int{}, CycleLifetimes: map[string]float64{},
 			ViolationCounts: map[string]int{}, Violations: map[string][]string{},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -29,8 +30,12 @@ func newCommittedAttempt(label string, writes map[string]int, calls ...*lockCall
 	return &attempt{Label: label, TxnID: label, Calls: calls, Writes: writes, FinishStart: end + 5, End: end + 10, Outcome: committed}
 }
 
+func formatCertificateID(decisionTime timestamp) string {
+	return fmt.Sprintf("0-%x", 1000*decisionTime)
+}
+
 func newDeadlockError(victimLabel, victimKey, otherLabel, otherKey string) *client.DeadlockError {
-	return &client.DeadlockError{CertificateID: "certificate", Cycle: []client.CycleMember{
+	return &client.DeadlockError{CertificateID: formatCertificateID(45), Cycle: []client.CycleMember{
 		{TxnID: victimLabel, Label: victimLabel, Key: victimKey, Exclusive: true},
 		{TxnID: otherLabel, Label: otherLabel, Key: otherKey, Exclusive: true},
 	}}
@@ -69,7 +74,7 @@ func (f *fixture) runChecker() report {
 		f.ring,
 		{Kind: "ordered", Attempts: append(f.extraAttempts, f.updater)},
 		{Kind: finalReadKind, Attempts: []*attempt{f.finalRead}},
-	}, f.faults, time.Second)
+	}, f.faults, time.Second, true)
 }
 
 func TestCheckerRejectsBadRecords(t *testing.T) {
@@ -114,6 +119,12 @@ func TestCheckerRejectsBadRecords(t *testing.T) {
 			f.victim.Deadlock.Cycle[0].Exclusive, f.victim.Calls[1].IsExclusive, f.survivor.Calls[0].IsExclusive = false, false, false
 		}},
 		{"waits at different times", "P1 false cycle", func(f *fixture) { f.survivor.Calls[1].End = 35 }},
+		{"abort after a member's timeout", "P1 cycle had ended", func(f *fixture) {
+			f.survivor.Outcome, f.survivor.Calls[1].End, f.survivor.Calls[1].Versions = lockTimeout, 42, nil
+		}},
+		{"abort after that of a member", "P4 cycle was already broken", func(f *fixture) {
+			f.survivor.Outcome, f.survivor.Deadlock = deadlock, &client.DeadlockError{CertificateID: formatCertificateID(43)}
+		}},
 		{"victim is older", "wrong victim", func(f *fixture) { f.survivor.Age = 2 }},
 		{"victim has a higher priority", "wrong victim", func(f *fixture) { f.victim.Priority, f.victim.Deadlock.Cycle[0].Priority = 1, 1 }},
 		{"two victims of one cycle", "P4 victims share a cycle", func(f *fixture) {
@@ -170,7 +181,7 @@ func TestCheckerAcceptsValidRecords(t *testing.T) {
 }
 
 func TestCheckerRejectsEmptyRecording(t *testing.T) {
-	require.False(t, checkRecording(nil, nil, 0).OK)
+	require.False(t, checkRecording(nil, nil, 0, false).OK)
 }
 
 func TestDecodeVersionDetectsCorruptValues(t *testing.T) {

@@ -65,6 +65,7 @@ func newRecordCommand() *cobra.Command {
 func newCheckCommand() *cobra.Command {
 	var faultPath string
 	var recoveryTime time.Duration
+	var hasSharedClock bool
 	command := &cobra.Command{
 		Use: "check FILE", Short: "Check the recording in FILE and print a JSON report", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -76,7 +77,7 @@ func newCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result := checkRecording(scenarios, faults, recoveryTime)
+			result := checkRecording(scenarios, faults, recoveryTime, hasSharedClock)
 			encoder := json.NewEncoder(command.OutOrStdout())
 			encoder.SetIndent("", "  ")
 			if err := encoder.Encode(result); err != nil || result.OK {
@@ -86,6 +87,7 @@ func newCheckCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&faultPath, "faults", "", "fault schedule (faults.jsonl)")
+	command.Flags().BoolVar(&hasSharedClock, "shared-clock", false, "the nodes ran on the recorder's machine, so check the instant of each abort")
 	command.Flags().DurationVar(&recoveryTime, "recovery-time", 2*time.Second,
 		"period after a fault's end in which it still excuses errors")
 	return command

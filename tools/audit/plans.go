@@ -43,6 +43,7 @@ var workloads = []workload{
 	{"long-ring", 1, 3 * time.Second, func(p *planner) plan { return p.planRing(7 + rand.N(294)) }},
 	{"race", 3, 100 * time.Millisecond, (*planner).planRace},
 	{"upgrade", 1, 200 * time.Millisecond, (*planner).planUpgrade},
+	{"cross-upgrade", 2, 50 * time.Millisecond, (*planner).planCrossUpgrade},
 	{"overlap", 2, 200 * time.Millisecond, (*planner).planOverlap},
 	{"queue-order", 1, 200 * time.Millisecond, (*planner).planQueueOrder},
 	{"slow-queue", 1, time.Second, (*planner).planSlowQueue},
@@ -188,6 +189,18 @@ func (p *planner) planUpgrade() plan {
 	for range size {
 		upgrade.members = append(upgrade.members, memberPlan{
 			priority: choosePriority(), initialRequests: requestShared(keys...), requests: requestExclusive(keys...),
+		})
+	}
+	return upgrade
+}
+
+// planCrossUpgrade is planUpgrade with a row for each member, so that several shards decide on overlapping cycles at once.
+func (p *planner) planCrossUpgrade() plan {
+	keys := p.createKeys(3 + rand.N(4))
+	upgrade := plan{minVictims: len(keys) - 1, maxVictims: len(keys) - 1}
+	for _, key := range keys {
+		upgrade.members = append(upgrade.members, memberPlan{
+			priority: choosePriority(), initialRequests: requestShared(keys...), requests: requestExclusive(key),
 		})
 	}
 	return upgrade
