@@ -205,7 +205,7 @@ func (m *monitor) prepareRun(signal Signal, b *benchmark, isRequested bool) bool
 
 // getCPUWait adds the wait of target, which echoes a transfer, to that of this node. A disk has no target.
 func (m *monitor) getCPUWait(target model.NodeID) time.Duration {
-	cpuWait := m.local.cpuWaits.upperQuartile
+	cpuWait := max(m.local.cpuWaits.upperQuartile, m.local.cpuWaits.getRecentMax()) // The quartile lags behind the start of pauses.
 	if p := m.peers.find(target); p != nil {
 		cpuWait += p.lastProbe.Report.References[CPUWait]
 	}

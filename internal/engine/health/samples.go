@@ -25,6 +25,11 @@ func (w *sampleWindow) addSample(sample time.Duration) {
 	w.median, w.upperQuartile = sorted[windowLength/2], sorted[windowLength*3/4]
 }
 
+// getRecentMax returns the larger of the last two samples.
+func (w *sampleWindow) getRecentMax() time.Duration {
+	return max(w.samples[(w.nextIndex+windowLength-1)%windowLength], w.samples[(w.nextIndex+windowLength-2)%windowLength])
+}
+
 // SyncTimer measures the syncs of one file, which must complete in order. The zero value is ready.
 type SyncTimer struct {
 	startTimes []time.Duration

@@ -6,15 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // A host that takes most of the CPU time pauses every node at random. Those pauses must count neither as a slow link nor as outages.
 func TestRandomPausesOfAllNodesMakeNoNodeSlow(t *testing.T) {
-	const (
-		meanPauseTime, meanRunTime = 45 * time.Millisecond, 8 * time.Millisecond
-		// Benchmarks start once the samples of CPUWait cover the pauses. An earlier one can still make a node slow.
-		congestionDelay = windowLength * tickInterval
-	)
+	const meanPauseTime, meanRunTime = 45 * time.Millisecond, 8 * time.Millisecond
 	for seed := range uint64(40) {
 		c, random := newTestCluster(t, 5, 10), rand.New(rand.NewPCG(seed, 0))
 		drawDuration := func(mean time.Duration) time.Duration {
@@ -23,7 +21,7 @@ func TestRandomPausesOfAllNodesMakeNoNodeSlow(t *testing.T) {
 		nextPauseTimes := make([]time.Duration, len(c.nodes))
 		for startTime := c.now; c.now-startTime < 15*time.Second; c.runFor(stepTime) {
 			for index, n := range c.nodes {
-				n.context.Usage.IsCongested = c.now-startTime >= congestionDelay
+				n.context.Usage.IsCongested = true
 				if c.now >= nextPauseTimes[index] {
 					n.resumeTime = c.now + drawDuration(meanPauseTime)
 					nextPauseTimes[index] = n.resumeTime + stepTime + drawDuration(meanRunTime)
@@ -35,4 +33,22 @@ func TestRandomPausesOfAllNodesMakeNoNodeSlow(t *testing.T) {
 		}
 		require.NotZero(t, c.getNode(1).writtenBytes, "seed %d: no benchmark ran", seed)
 	}
+}
+
+// The link benchmark takes the jitter of a small transfer for a lack of bandwidth, and extrapolates it.
+func TestJitterOfAllLinksMakesNoNodeSlow(t *testing.T) {
+	const maxJitter = 60 * time.Millisecond
+	knownissue.ExpectIntermittentFailure(t, "Jitter on all links", func(check require.TestingT) {
+		for seed := range uint64(40) {
+			c, random := newTestCluster(t, 5, 10), rand.New(rand.NewPCG(seed, 0))
+			for startTime := c.now; c.now-startTime < 15*time.Second; c.runFor(stepTime) {
+				for _, n := range c.nodes {
+					n.context.Usage.IsCongested, n.sendDelay = true, time.Duration(random.Int64N(int64(maxJitter)))
+					if status := n.GetStatus(); status.Level != Healthy {
+						require.Failf(check, "a node is slow", "seed %d: node %d has status %+v", seed, n.context.Node, status)
+					}
+				}
+			}
+		}
+	})
 }
