@@ -81,6 +81,7 @@ func TestOverloadsKeepAllPromises(t *testing.T) {
 	t.Parallel()
 	for _, arguments := range []string{
 		"--limit disks --row-bytes 1000 --seconds 6",
+		"--limit disks --row-bytes 1000 --target-rate 500 --nodes 3 --shards 6",
 		"--limit disks --row-bytes 8000 --target-rate 200 --load-percent 100 --nodes 3 --shards 6",
 		"--limit disks --row-bytes 1048576 --disk-kib-s 64000 --seconds 5 --nodes 3 --shards 6",
 		"--limit disks --row-bytes 1048576 --reads --seconds 8 --nodes 3 --shards 6",

@@ -1,0 +1,13 @@
+# Tests that were changed after they failed
+
+**Found by** a model's review of the history. Each original case was run again.
+
+| Change | The original case today | Now |
+|---|---|---|
+| 2b029d4 replaced an overload of the disks with 1 KB rows | Passes for 6 seeds | It is back in `TestOverloadsKeepAllPromises`. |
+| 2b029d4 replaced an overload of a link with 64 KiB reads | For 1 of 4 seeds, 780 transactions are open 30 s after the overload. The cause was not examined. | `TestBacklogOfLargeReadsEndsAfterAnOverloadOfALink` is an expected failure. |
+| b127d23 delays the workload after a restore until all clocks have passed its end | 1 of 2,500 runs never learns an outcome: a shard answers "unknown" for every ID from before that end. | The delay stays, so that random runs do not fail by chance. `TestLookupOfAnIDFromBeforeTheEndOfARestoreIsConclusive` is an expected failure. No fix was built; one must tell this cluster's IDs from those of the backup's source. |
+| A later start of the benchmarks among random pauses | Failed for 1 of 600 seeds | Fixed, and the test starts at once: [benchmark-under-noise.md](benchmark-under-noise.md). |
+
+The stricter oracle of [checker-excuses.md](checker-excuses.md) showed 6 `LOCK_LOST` among 12,000 transactions in `TestSlowLeaderMovesBesideADeadReplica`, which the dead
+node had excused. In the one that was traced, the simulated client had left its slow node, whose cancel of the old copy reached the shards before the resume's claims. That part is an expected failure.
