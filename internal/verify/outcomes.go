@@ -48,8 +48,9 @@ func (c *outcomeChecker) checkOutcome(attempt *history.Attempt, file *source.His
 	if c.survey.ConfirmedCancels[attempt.Txn] && (attempt.Outcome == model.OutcomeCommitted || c.survey.Clients.IsLoggedAsCommitted(attempt.Txn)) {
 		return newOutcomeViolation(P5, attempt, "it committed although an operator's cancel succeeded")
 	}
-	if attempt.Outcome == model.OutcomeLockLost && c.survey.CanceledTxns[attempt.Txn] && c.survey.MayBeResumed(attempt.Txn, c.getLifetime(attempt, file)) {
-		return nil // A shard stores that it has revoked a transaction, but not why.
+	isResumed := attempt.ResumeNode != 0 || c.survey.IsResumed(attempt.Txn)
+	if attempt.Outcome == model.OutcomeLockLost && isResumed && c.survey.CanceledTxns[attempt.Txn] && !c.survey.ConfirmedCancels[attempt.Txn] {
+		return nil // The resume overtook a cancel, which released locks and then failed.
 	}
 	victim := c.replay.FindVictim(attempt.Txn)
 	switch attempt.Outcome {

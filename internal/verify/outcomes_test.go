@@ -46,8 +46,17 @@ func TestOperatorCancels(t *testing.T) {
 		{name: "commit after a success", violated: []Promise{P5}, build: commitAfterCancel(model.OutcomeCanceled, model.OutcomeCommitted)},
 		{name: "unacknowledged commit after a success", violated: []Promise{P5}, build: commitAfterCancel(model.OutcomeCanceled, model.OutcomeUnknown)},
 		{name: "resume after a cancel", build: loseLockAfter(eventlog.Cancel, eventlog.Resume)},
+		{name: "resume after a successful cancel", violated: []Promise{P9}, build: func(s *scenario) {
+			loseLockAfter(eventlog.Cancel, eventlog.Resume)(s)
+			s.appendRecord(eventlog.Record{Type: eventlog.Cancel, Txn: s.Attempts[0].Txn, Outcome: model.OutcomeCanceled})
+		}},
+		{name: "torn tail without a resume", violated: []Promise{P9}, build: func(s *scenario) {
+			loseLockAfter(eventlog.Cancel)(s)
+			s.tearLog(5)
+		}},
 		{name: "resume in a torn tail", build: func(s *scenario) {
 			loseLockAfter(eventlog.Cancel)(s)
+			s.Attempts[0].ResumeNode = 4
 			s.tearLog(5)
 		}},
 		{name: "torn tail long after the transaction", violated: []Promise{P9}, build: func(s *scenario) {

@@ -36,11 +36,13 @@ type attempt struct {
 	*world
 	history.Attempt
 	coordinatorNode *node
-	connection      *connection
-	age             uint64
-	class           string
-	beginTime       time.Duration
-	onEnd           func()
+	// coordinatorNodes has every node to which the attempt has tried to connect.
+	coordinatorNodes []*node
+	connection       *connection
+	age              uint64
+	class            string
+	beginTime        time.Duration
+	onEnd            func()
 
 	// needsCommittedValues is the inverse of pb.Call.AcceptsProvisional.
 	needsCommittedValues bool

@@ -64,7 +64,7 @@ func (n *node) acceptsClients() bool {
 
 // connect replaces the attempt's connection. It returns false if target accepts none.
 func (a *attempt) connect(target *node) bool {
-	a.connection = nil
+	a.connection, a.coordinatorNodes = nil, append(a.coordinatorNodes, target)
 	if !target.acceptsClients() {
 		return false
 	}

@@ -50,8 +50,9 @@ type faultInjector struct {
 	trigger              trigger
 	remainingRecordCount int
 
-	activeCount int
-	healTime    time.Duration // when the last fault ended; 0 if none has
+	trackedFaults []*trackedFault
+	activeCount   int
+	healTime      time.Duration // when the last fault ended; 0 if none has
 	// damagedNode is the last node whose disk was emptied or rolled back.
 	damagedNode      *node
 	areDisksDetached bool
@@ -145,11 +146,14 @@ func (f *faultInjector) trackFault(name string, affected []*node, heal func()) f
 	for _, n := range affected {
 		fault.Nodes = append(fault.Nodes, n.id)
 	}
+	tracked := &trackedFault{nodes: affected}
+	f.trackedFaults = append(f.trackedFaults, tracked)
 	f.activeCount++
 	return func() {
 		f.tracef("fault %s on nodes %v ends", name, fault.Nodes)
 		heal()
 		f.activeCount--
+		tracked.isOver, tracked.endTime = true, f.now
 		f.healTime, fault.EndTime = f.now, f.getUnixMicroseconds()
 		if f.recording != nil {
 			f.recording.Faults = append(f.recording.Faults, fault)

@@ -16,6 +16,7 @@ type victim struct {
 	evidence    recordLocation
 	// closeTime is when the last edge of its cycle appeared.
 	closeTime time.Duration
+	members   []model.TxnID
 	// grants are its locks at the abort, and tables are those that have not released them.
 	grants []*lockEntry
 	tables []*trueTable
@@ -29,6 +30,7 @@ func (o *lockOracle) checkAbort(resolver *eventSink, record *eventlog.Record) {
 	}
 	var waits []*lockEntry
 	for index, id := range record.Cycle {
+		v.members = append(v.members, id.Txn)
 		if outcome, isConfirmed := o.confirmedEnds[id.Txn]; isConfirmed {
 			o.reportViolation(verify.P1, "%s was aborted after the end of member %s was confirmed as %s", v.txn, id.Txn, outcome)
 		}

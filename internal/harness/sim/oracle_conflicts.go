@@ -12,15 +12,16 @@ import (
 // silenced the holder's coordinator, its client must not have known its outcome before the call.
 func (a *attempt) checkNoWaitConflict(holder model.TxnID) {
 	endTime, hasEnded := a.attemptEndTimes[holder]
+	scope := a.newFaultScope(a.beginTime - config.MaxBreakTime)
 	switch {
 	case holder == model.TxnID{}:
 		a.reportViolation(verify.P9, "the no-wait conflict of %s names no holder", a.Txn)
-	case a.plan.mode == ModeUnreliable || a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime):
+	case !hasEnded || a.plan.mode == ModeUnreliable || scope.affectsAttempt(a) || scope.affectsTxn(holder):
 	case slices.ContainsFunc(a.rows.ended, func(other *attempt) bool {
 		return other.Txn == holder && other.resume.GetGeneration() > 0 && other.Outcome != model.OutcomeCommitted
 	}):
 		// A resume can fail before the shard has its claim. The shard then asks the previous owner, whose copy is open.
-	case hasEnded && endTime < a.Locks[len(a.Locks)-1].StartTime:
+	case endTime < a.Locks[len(a.Locks)-1].StartTime:
 		a.reportViolation(verify.P9, "the no-wait call of %s conflicted with %s, which had ended before the call", a.Txn, holder)
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 const cycleCheckInterval = 20 * time.Millisecond
 
-// checkCyclesPeriodically checks P3: no cycle, and no lock of its victim, lasts config.MaxBreakTime without a fault.
+// checkCyclesPeriodically checks P3: no cycle, and no lock of its victim, lasts config.MaxBreakTime without a fault that affects a member.
 func (o *lockOracle) checkCyclesPeriodically() {
 	interval := cycleCheckInterval
 	if o.limits != nil { // An overload can have 100,000 waiters. Its clients check each broken cycle themselves.
@@ -19,14 +19,12 @@ func (o *lockOracle) checkCyclesPeriodically() {
 	}
 	o.schedule(interval, o.checkCyclesPeriodically)
 	cutoff := o.now - config.MaxBreakTime
-	if o.faults.hasFaultSince(cutoff) {
-		return
-	}
-	if cycle := o.findCycle(cutoff); cycle != nil {
+	scope := o.newFaultScope(cutoff)
+	if cycle := o.findCycle(cutoff, scope.affectsTxn); cycle != nil {
 		o.reportViolation(verify.P3, "cycle %v has lasted %s without a fault", cycle, config.MaxBreakTime)
 	}
 	for _, v := range o.holdingVictims {
-		if v.closeTime <= cutoff {
+		if v.closeTime <= cutoff && !slices.ContainsFunc(v.members, scope.affectsTxn) {
 			o.reportViolation(verify.P3, "victim %s holds locks on shard %d after %s without a fault",
 				v.txn, slices.Index(o.tables, v.tables[0]), config.MaxBreakTime)
 		}
@@ -34,13 +32,13 @@ func (o *lockOracle) checkCyclesPeriodically() {
 }
 
 // findCycle returns the members of a cycle whose edges have all existed since cutoff, or nil.
-func (o *lockOracle) findCycle(cutoff time.Duration) []model.TxnID {
+func (o *lockOracle) findCycle(cutoff time.Duration, isExcluded func(model.TxnID) bool) []model.TxnID {
 	search := cycleSearch{waits: map[model.TxnID][]*lockEntry{}, cutoff: cutoff}
 	// Every cycle has a member that holds a lock or is in two queues. Starting from those skips long queues of others.
 	var roots []model.TxnID
 	for _, table := range o.tables {
 		for _, wait := range table.waits {
-			if wait.since > cutoff {
+			if wait.since > cutoff || isExcluded(wait.Txn) {
 				continue
 			}
 			search.waits[wait.Txn] = append(search.waits[wait.Txn], wait)

@@ -21,6 +21,8 @@ type lockOracle struct {
 	reclaims       reclaimOracle
 	probes         waitgraph.ProbeLog
 	preparedTxns   map[model.TxnID]bool // for coverage only
+	// lostReaders have read a staged commit that was then lost, possibly through a fault of another shard.
+	lostReaders map[model.TxnID]bool
 }
 
 // restatement is a run of Carried records, which must list exactly the entries of table.
@@ -32,6 +34,7 @@ type restatement struct {
 
 func newLockOracle(w *world) *lockOracle {
 	o := &lockOracle{world: w, victims: map[model.TxnID]*victim{}, preparedTxns: map[model.TxnID]bool{}, probes: waitgraph.ProbeLog{}}
+	o.lostReaders = map[model.TxnID]bool{}
 	o.reclaims = reclaimOracle{grantsByKey: map[string][]lockEntry{}, validatedTxns: map[model.TxnID]bool{}}
 	for range w.plan.shardCount {
 		table := &trueTable{}
@@ -42,6 +45,9 @@ func newLockOracle(w *world) *lockOracle {
 }
 
 func (o *lockOracle) observeRecord(sink *eventSink, record *eventlog.Record) {
+	if record.IsLostRead() {
+		o.lostReaders[record.Txn] = true
+	}
 	if !record.Carried || record.Type == eventlog.TableOpen {
 		o.finishRestatement()
 	}
@@ -72,6 +78,7 @@ func (o *lockOracle) openTable(table *trueTable, sink *eventSink, record *eventl
 	table.epoch = record.Epoch
 	table.term = record.Term
 	table.leader = sink
+	table.leaderships, table.voters = append(table.leaderships, leadership{sink.eventLoop, o.now}), append(table.voters, record.Voters...)
 }
 
 func (o *lockOracle) endEpoch(table *trueTable) {
@@ -105,7 +112,7 @@ func (o *lockOracle) makeEntry(table *trueTable, record *eventlog.Record) *lockE
 func (o *lockOracle) applyRecord(table *trueTable, record *eventlog.Record) {
 	switch record.Type {
 	case eventlog.TableClose:
-		table.leader = nil
+		table.leader, table.leaderships = nil, append(table.leaderships, leadership{startTime: o.now})
 		if record.Subtype != eventlog.TableCloseHandedOver {
 			o.endEpoch(table)
 		}

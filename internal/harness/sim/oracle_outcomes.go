@@ -20,7 +20,8 @@ func (a *attempt) checkOutcome() {
 				a.Txn, a.CertificateID)
 		}
 	case model.OutcomeUnavailable, model.OutcomeLockLost:
-		if !a.isEndedByLookup() && !a.isEndedByFailedCancel() && a.plan.mode != ModeUnreliable && !a.faults.hasFaultSince(a.beginTime-config.MaxBreakTime) {
+		if !a.isEndedByLookup() && !a.isEndedByFailedCancel() && a.plan.mode != ModeUnreliable &&
+			!a.newFaultScope(a.beginTime-config.MaxBreakTime).affectsAttempt(a) {
 			a.reportViolation(verify.P9, "%s ended as %s without a fault", a.Txn, a.Outcome)
 		}
 	default:

@@ -11,7 +11,10 @@ import (
 type trueTable struct {
 	epoch, term uint64
 	// leader is the only sink that may change the table, or nil after TableClose.
-	leader *eventSink
+	leader      *eventSink
+	leaderships []leadership
+	// voters has all that a TableOpen record has listed.
+	voters []model.NodeID
 	locks  map[string]*trueLock
 	grants map[model.TxnID][]*lockEntry
 	waits  []*lockEntry

@@ -125,6 +125,8 @@ type waitEdge struct {
 	cycles   []*cycle // may include cycles that have ended
 	// isReportedLate means that a cycle that this wait closed has been reported under P3.
 	isReportedLate bool
+	// isPossiblyLate is also set by a report that is within the clock tolerance of the limit.
+	isPossiblyLate bool
 	// isAttributedToFault means that the review found a fault that explains that report.
 	isAttributedToFault bool
 }

@@ -38,6 +38,7 @@ func findClosingWait(steps []dependency) *waitEdge {
 
 // getScope returns the members' coordinators and the shards where they wait.
 func getScope(steps []dependency) (members survey.Scope) {
+	members.IsCycle = true
 	for _, step := range steps {
 		members.AddCoordinator(step.wait.txn)
 		members.AddShard(step.wait.lock.table.Shard)
@@ -141,21 +142,15 @@ func (g *waitGraph) finishOpenCycle(c *cycle) {
 // checkCycleAge checks P3 for the cycles that c represents, which exist until at.
 func (g *waitGraph) checkCycleAge(c *cycle, at source.Instant) {
 	period := getLongestPeriod(c.steps, at)
-	lifetime := period.GetDuration()
+	if c.isLate() || period.GetDuration() <= breakLimit {
+		return
+	}
 	// No message may have linked the clocks of a cycle that was never detected.
+	var clockError int64
 	if slices.ContainsFunc(c.steps, func(step dependency) bool { return step.wait.started.Stream.Process != at.Stream.Process }) {
-		period.Start += g.survey.Input.ClockTolerance
+		clockError = g.survey.Input.ClockTolerance
 	}
-	if c.isLate() {
-		return
-	}
-	if period.GetDuration() <= breakLimit {
-		if lifetime > breakLimit {
-			g.excuseCycle(c.steps, at, lifetime, clockToleranceExcuse)
-		}
-		return
-	}
-	g.reportIfLate(c.steps, getScope(c.steps), period, at)
+	g.reportIfLate(c.steps, getScope(c.steps), period, at, clockError)
 	if c.isLate() {
 		return
 	}
@@ -165,33 +160,40 @@ func (g *waitGraph) checkCycleAge(c *cycle, at source.Instant) {
 		return !g.survey.Faults.IsAffected(getScope([]dependency{{wait: wait}}), recent)
 	})
 	if steps != nil {
-		g.reportIfLate(steps, getScope(steps), period, at)
+		g.reportIfLate(steps, getScope(steps), period, at, clockError)
 	}
 }
 
 // reportIfLate reports a cycle that existed during period, until end, if its members
 // were reachable for longer than breakLimit. The graph knows only contended locks,
 // so the review adds the other shards where the transactions hold locks.
-func (g *waitGraph) reportIfLate(steps []dependency, members survey.Scope, period steady.Interval, end source.Instant) {
+// A cycle that is late only if period starts less than clockError later is unverified.
+func (g *waitGraph) reportIfLate(steps []dependency, members survey.Scope, period steady.Interval, end source.Instant, clockError int64) {
 	if period.GetDuration() <= breakLimit {
 		return
 	}
-	period.End, members.CycleLength = end.GetLatestTime(), len(steps)
+	period.End = end.GetLatestTime()
 	lifetime, reachableTime := getLongestPeriod(steps, end).GetDuration(), g.survey.Faults.GetLongestReachableTime(members, period)
 	if reachableTime <= breakLimit {
 		g.excuseCycle(steps, end, lifetime, g.survey.Faults.DescribeLongestOutage(members, period))
 		return
 	}
 	closing := findClosingWait(steps)
-	if closing.isReportedLate {
+	certainPeriod := steady.Interval{Start: period.Start + clockError, End: period.End}
+	isCertain := g.survey.Faults.GetLongestReachableTime(members, certainPeriod) > breakLimit
+	if closing.isReportedLate || closing.isPossiblyLate && !isCertain {
 		return
 	}
-	closing.isReportedLate = true
+	closing.isReportedLate, closing.isPossiblyLate = isCertain, true
 	f := findings.NewViolation(report.P3, listMembers(steps),
 		"a cycle of %d transactions, closed by %s on shard %d at timestamp %d, lasted at least %s while its members were reachable",
 		len(steps), closing.txn, closing.lock.table.Shard, closing.since,
 		time.Duration(min(reachableTime, end.Time-period.Start)))
 	f.Review = func(f *findings.Finding, e *findings.Evidence) {
+		if !isCertain && closing.isReportedLate {
+			f.Severity = findings.SeveritySuspect // A later finding replaces it.
+			return
+		}
 		f.Symptom = "longest phase " + findLongestPhase(e, closing, f.Transactions, end.Timestamp)
 		for _, txn := range f.Transactions {
 			for shard, grantedAt := range e.Transactions[txn].FirstGrants {
@@ -205,7 +207,7 @@ func (g *waitGraph) reportIfLate(steps []dependency, members survey.Scope, perio
 			g.excuseCycle(steps, end, lifetime, g.survey.Faults.DescribeLongestOutage(members, period))
 		}
 	}
-	isClockUncertain := g.survey.Clocks.HasUncertainClock(period) ||
+	isClockUncertain := !isCertain || g.survey.Clocks.HasUncertainClock(period) ||
 		slices.ContainsFunc(steps, func(step dependency) bool { return step.wait.isStartUncertain })
 	g.findings.AddDuring(closing.since, end.Timestamp,
 		f.MarkUnverifiedIf(g.survey.HasLoss(closing.since, end.Timestamp)).MarkClockUncertainIf(isClockUncertain))

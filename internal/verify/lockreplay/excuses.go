@@ -4,9 +4,6 @@ import (
 	"github.com/edgechase/edgechase/internal/verify/source"
 )
 
-// clockToleranceExcuse is for a cycle that exceeds breakLimit by less than the clock tolerance.
-const clockToleranceExcuse = "clock tolerance"
-
 // excusedCycle is a cycle that outlasted breakLimit without violating P3.
 type excusedCycle struct {
 	excuse   string
@@ -24,7 +21,7 @@ func (g *waitGraph) excuseCycle(steps []dependency, end source.Instant, lifetime
 func (g *waitGraph) summarizeExcuses() {
 	lifetimes := make(samples)
 	for closing, excused := range g.excusedCycles {
-		if !closing.isReportedLate || closing.isAttributedToFault {
+		if !closing.isPossiblyLate || closing.isAttributedToFault {
 			lifetimes.addDuration(excused.excuse, excused.lifetime)
 		}
 	}

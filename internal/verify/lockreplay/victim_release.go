@@ -141,9 +141,9 @@ func (g *waitGraph) closeAbort(abort *abortCase) {
 		}
 	}
 	period := getPeriod(abort.steps, end)
-	g.reportIfLate(abort.steps, members, period, end)
+	g.reportIfLate(abort.steps, members, period, end, 0)
 	for _, cleared := range uncertainEnds {
-		g.reportIfLate(abort.steps, members, getLongestPeriod(abort.steps, cleared), cleared)
+		g.reportIfLate(abort.steps, members, getLongestPeriod(abort.steps, cleared), cleared, 0)
 	}
 	if !g.findings.IsChecked(abort.decided.Timestamp, abort.decided.Timestamp) {
 		return

@@ -14,26 +14,30 @@ import (
 const (
 	replicationFactor = 3
 	// RecoveryMargin is how long after a fault a replica may still catch up, and clients may still see its effects.
+	// It never excuses a late cycle.
 	RecoveryMargin = 5 * steady.Second
 
 	// clockFaultPrefix starts the kinds of faults that must have no effect.
 	clockFaultPrefix = "clock"
-
-	// MaxSlowNodeCycleLength is the longest cycle that a slow node never excuses. It excuses longer ones only for history.AvoidanceTime, and nothing else.
-	MaxSlowNodeCycleLength = 6
 )
 
 // fault is a scheduled or inferred fault that can make nodes unreachable.
 type fault struct {
 	steady.Interval
-	kind       string
-	nodes      []model.NodeID // empty means all
-	isSlowNode bool
-	// concurrent are the faults, this one included, whose nodes may not have recovered when it starts.
-	concurrent   []*fault
-	quorumOutage steady.Interval
-	// breaksQuorum has the result of mayBreakQuorum for each shard in the logs.
-	breaksQuorum map[model.ShardID]bool
+	kind  string
+	nodes []model.NodeID // empty means all
+	// cycleQuorum counts only the faults that overlap this one. outcomeQuorum adds those that ended within RecoveryMargin before it.
+	cycleQuorum, outcomeQuorum quorumLoss
+}
+
+// quorumLoss says which shards a fault may stop together with others.
+type quorumLoss struct {
+	// concurrent are the faults, this one included, whose nodes count as unavailable when it starts.
+	concurrent []*fault
+	// period lasts until the last of concurrent ends, because a restarted replica needs all the others.
+	period steady.Interval
+	// shards has the result of mayBreakQuorum for each shard in the logs.
+	shards map[model.ShardID]bool
 }
 
 func (f *fault) affectsNode(node model.NodeID) bool {
@@ -55,8 +59,8 @@ type Scope struct {
 	Nodes  []model.NodeID
 	Shards []model.ShardID
 	txns   []model.TxnID
-	// CycleLength is 0 except in the check of a cycle's lifetime.
-	CycleLength int
+	// IsCycle is set in the checks of a cycle's lifetime.
+	IsCycle bool
 }
 
 // AddCoordinator adds the node on which txn began, and those on which it was resumed.
@@ -85,26 +89,29 @@ func (m *faultModel) addLogEvidence() {
 	m.Inferred = m.inferFaults()
 	m.addFaults(m.Inferred)
 	for _, f := range m.faults {
-		for _, other := range m.faults {
-			if other.isSlowNode == f.isSlowNode && other.Start <= f.Start && f.Start <= other.End+RecoveryMargin {
-				f.concurrent = append(f.concurrent, other)
-			}
-		}
-		f.quorumOutage, f.breaksQuorum = f.computeQuorumOutage(), make(map[model.ShardID]bool)
-		for shard, timeline := range m.survey.shards {
-			f.breaksQuorum[shard] = m.mayBreakQuorum(f, timeline.findReplicas(f.quorumOutage.Widen(m.clockTolerance)))
+		f.cycleQuorum, f.outcomeQuorum = m.findQuorumLoss(f, m.clockTolerance), m.findQuorumLoss(f, RecoveryMargin)
+	}
+}
+
+// findQuorumLoss counts the nodes of each fault as unavailable until recoveryTime after its end.
+func (m *faultModel) findQuorumLoss(f *fault, recoveryTime int64) quorumLoss {
+	loss := quorumLoss{period: f.Interval, shards: make(map[model.ShardID]bool)}
+	for _, other := range m.faults {
+		if other.Start <= f.Start && f.Start <= other.End+recoveryTime {
+			loss.concurrent, loss.period.End = append(loss.concurrent, other), max(loss.period.End, other.End)
 		}
 	}
+	for shard, timeline := range m.survey.shards {
+		loss.shards[shard] = m.mayBreakQuorum(f, loss.concurrent, timeline.findReplicas(loss.period.Widen(m.clockTolerance)))
+	}
+	return loss
 }
 
 func (m *faultModel) addFaults(faults []history.Fault) {
 	for _, f := range faults {
-		period, isSlowNode := f.GetInterval(), f.Kind == history.SlowNodeKind
-		if isSlowNode {
-			period.End = min(period.End, period.Start+int64(history.AvoidanceTime))
-		}
-		if !strings.HasPrefix(f.Kind, clockFaultPrefix) {
-			m.faults = append(m.faults, &fault{Interval: period, kind: f.Kind, nodes: f.Nodes, isSlowNode: isSlowNode, quorumOutage: period})
+		if !strings.HasPrefix(f.Kind, clockFaultPrefix) && f.Kind != history.SlowNodeKind {
+			period := f.GetInterval()
+			m.faults = append(m.faults, &fault{Interval: period, kind: f.Kind, nodes: f.Nodes, outcomeQuorum: quorumLoss{period: period}})
 		}
 	}
 }
@@ -128,13 +135,20 @@ func (m *faultModel) findOutages(members Scope, period steady.Interval) (outages
 		coordinators = append(coordinators, m.survey.laterCoordinators[txn]...)
 	}
 	for _, f := range m.faults {
-		if f.isSlowNode && members.CycleLength <= MaxSlowNodeCycleLength || !f.quorumOutage.Widen(m.clockTolerance).Overlaps(period) {
+		quorum := &f.outcomeQuorum
+		if members.IsCycle {
+			quorum = &f.cycleQuorum
+		}
+		if !quorum.period.Widen(m.clockTolerance).Overlaps(period) {
 			continue
 		}
 		if slices.ContainsFunc(coordinators, f.affectsNode) {
 			addOutage(outage{f.Widen(m.clockTolerance), f, "coordinator"})
 		}
 		for _, shard := range members.Shards {
+			if quorum.shards[shard] {
+				addOutage(outage{quorum.period.Widen(m.clockTolerance), f, "quorum"})
+			}
 			m.findShardOutages(f, shard, addOutage)
 		}
 	}
@@ -150,12 +164,9 @@ func (m *faultModel) IsRecovering(time int64) bool {
 	return slices.ContainsFunc(m.faults, func(f *fault) bool { return f.End <= time && time <= f.End+RecoveryMargin })
 }
 
-// findShardOutages reports the parts of f in which it affects the shard's leader or
-// its quorum, or the shard has no leader. A failover to an unaffected node ends the outage.
+// findShardOutages reports the parts of f in which it affects the shard's leader, or
+// the shard has no leader. A failover to an unaffected node ends the outage.
 func (m *faultModel) findShardOutages(f *fault, shard model.ShardID, addOutage func(outage)) {
-	if f.breaksQuorum[shard] {
-		addOutage(outage{f.quorumOutage.Widen(m.clockTolerance), f, "quorum"})
-	}
 	active := f.Widen(m.clockTolerance)
 	nextOpenTime := int64(steady.MaxTime)
 	for _, t := range slices.Backward(m.survey.getTimeline(shard).tenures) {
@@ -169,23 +180,13 @@ func (m *faultModel) findShardOutages(f *fault, shard model.ShardID, addOutage f
 	addOutage(outage{active.Intersect(steady.Interval{Start: 0, End: nextOpenTime}), f, "leader"})
 }
 
-// computeQuorumOutage returns how long f stops a shard whose quorum it breaks: a
-// restarted replica needs all the others, so until the last concurrent fault ends.
-func (f *fault) computeQuorumOutage() steady.Interval {
-	outage := f.Interval
-	for _, other := range f.concurrent {
-		outage.End = max(outage.End, other.End)
-	}
-	return outage
-}
-
 // mayBreakQuorum assumes that any faulty node may host a replica that is not in knownReplicas.
-func (m *faultModel) mayBreakQuorum(f *fault, knownReplicas []model.NodeID) bool {
+func (m *faultModel) mayBreakQuorum(f *fault, concurrent []*fault, knownReplicas []model.NodeID) bool {
 	if len(knownReplicas) >= m.replicaCount && !slices.ContainsFunc(knownReplicas, f.affectsNode) {
 		return false
 	}
 	var known, others []model.NodeID
-	for _, other := range f.concurrent {
+	for _, other := range concurrent {
 		for _, node := range other.nodes {
 			if slices.Contains(knownReplicas, node) {
 				known = appendUnique(known, node)

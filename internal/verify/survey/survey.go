@@ -86,13 +86,8 @@ func (s *Survey) mergeSegmentSummaries() {
 	}
 }
 
-// MayBeResumed reports whether a shard has recorded a resume of txn, or a crash may have lost such a record from lifetime.
-func (s *Survey) MayBeResumed(txn model.TxnID, lifetime steady.Interval) bool {
-	return len(s.laterCoordinators[txn]) > 0 || slices.ContainsFunc(s.Input.Processes, func(p *source.Process) bool {
-		isRestartedEarlier := p.Successor != nil && p.Successor.FirstTime+p.Successor.Uncertainty < lifetime.Start
-		return !p.IsClosed && !isRestartedEarlier && p.LastTime <= lifetime.End+RecoveryMargin
-	})
-}
+// IsResumed reports whether a shard has recorded a resume of txn.
+func (s *Survey) IsResumed(txn model.TxnID) bool { return len(s.laterCoordinators[txn]) > 0 }
 
 // AddLostWriters adds the coordinators and shards of the lost commits that reader depends on, directly or not, to members.
 func (s *Survey) AddLostWriters(members *Scope, reader model.TxnID) {
