@@ -63,6 +63,11 @@ byte commit_count, committed_writes, aborted_shards;
 #else
 #define KEEPS_VOTE(o) (primary[o] == 2)
 #endif
+#ifdef BUG_VOTE_FOR_REPLACED_OWNER
+#define MAY_REPEAT_VOTE(o, s) true
+#else
+#define MAY_REPEAT_VOTE(o, s) (o == 1 || !is_replaced[s])
+#endif
 
 #define VOTE_ACTIONS(o, s) \
 	:: ACTION(MAY_RUN(o) && OWNS(o, s) && lock[s] == holding && primary[o] != s && !CONTAINS(votes[o], s), \
@@ -72,6 +77,9 @@ byte commit_count, committed_writes, aborted_shards;
 		:: else -> END_LOCK(s); WHEN(KEEPS_VOTE(o), is_revoked[s] = true; has_kept_vote[s] = true) \
 		fi) \
 	:: ACTION(MAY_RUN(o) && OWNS(o, s) && lock[s] == prepared && prepared_call[s] == CALL(o), INSERT(votes[o], s)) \
+	/* A request without writes counts as repeated if the lock has ended without a revocation. */ \
+	:: ACTION(MAY_RUN(o) && lock[s] == absent && !is_new_epoch[s] && !is_revoked[s] && !CONTAINS(writes[o], s) && MAY_REPEAT_VOTE(o, s), \
+		INSERT(votes[o], s)) \
 	:: ACTION(has_failed[o] && OWNS(o, s), WHEN(lock[s] == prepared, INSERT(aborted_shards, s)); is_revoked[s] = true; END_LOCK(s))
 
 #define OWNER_ACTIONS(o) \

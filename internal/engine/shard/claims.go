@@ -125,13 +125,15 @@ func (k *claimKeeper) mayHaveVoted(txn *transaction, claim *wire.Claim) bool {
 	}
 }
 
-// isBoundToOtherPrimary reports whether txn, which may be nil, is in a commit that claim.Primary does not decide.
+// isBoundToOtherPrimary reports whether txn, which may be nil, is in a commit that claim.Primary does not decide, or with another token.
 // Only the deciding shard can exclude the earlier owner, so the claimant could otherwise abort a part of that commit (P5).
 func isBoundToOtherPrimary(txn *transaction, claim *wire.Claim) bool {
 	if txn == nil || !claim.IsResume {
 		return false
 	}
-	return txn.State.isBoundToPrimary() && txn.State.primary != claim.Primary || txn.State.isLiveIn(phaseStaged) && !claim.MayHaveCommitted
+	hasOtherToken := claim.Token != 0 && claim.Token != txn.State.token
+	return txn.State.isBoundToPrimary() && txn.State.primary != claim.Primary || txn.State.isLiveIn(phaseStaged) && !claim.MayHaveCommitted ||
+		hasOtherToken && (txn.State.hasProposedWrites() || txn.State.isLiveIn(phaseStaged))
 }
 
 // answerStepsClaim requires that earlier owners are refused. Until then, one could lock its last row and commit,
@@ -218,8 +220,9 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 func (k *claimKeeper) hasVoted(txn *transaction, claim *wire.Claim) bool {
 	isResumedVote := claim.IsCommitting && !claim.MayHaveCommitted && claim.HeldEpoch == claim.Epoch && claim.Owner.Generation > 0
 	restrictions := k.restrictor.set
-	return isResumedVote && (txn == nil || txn.State.isEnded()) &&
-		(restrictions.byTxn.Get(claim.Txn).votedEpoch == claim.Epoch || !restrictions.mustRefuse(claim.Txn, claim.MayBeVictim))
+	votedEpoch := restrictions.byTxn.Get(claim.Txn).votedEpoch
+	return isResumedVote && (txn == nil || txn.State.isEnded()) && votedEpoch != pipelinedVoteEpoch &&
+		(votedEpoch == claim.Epoch || !restrictions.mustRefuse(claim.Txn, claim.MayBeVictim))
 }
 
 // handleRevocationRequest makes an operator's cancel or an idle timeout final. The coordinator repeats the request until it is answered.

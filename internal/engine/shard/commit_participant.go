@@ -50,12 +50,12 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		p.env.sendCommitReply(id, owner, p.checkRepeatedPrepare(txn, request))
 	case txn != nil && txn.State.hasProposedWrites() && !txn.State.isEnded():
 		// The reply follows when the command is applied.
+	case p.isOwnerReplaced(txn, request): // The end of the locks may be the successor's, and is then no vote for this owner.
+		p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
 	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token, p.state.restrictions.byTxn.Get(id).restoredEpoch):
 		p.votes.repeatVote(id, owner)
 	case !canCommit(txn, request.Token) && isPrimary:
 		p.primary.repeatCommitReply(id, owner)
-	case !canCommit(txn, request.Token) && p.state.restrictions.isReplaced(id, owner): // The successor has ended it.
-		p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
 	case !canCommit(txn, request.Token), txn.State.phase != phaseStaged && p.isRefused(request):
 		p.env.sendCommitReply(id, owner, wire.CommitLockLost)
 	case len(request.Writes) > 0 && owner.Generation > 0 && p.state.endedTokens.hasEndedInEarlierEpoch(request.Token): // It was restored only for a vote.
@@ -90,11 +90,22 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 	}
 }
 
+// isOwnerReplaced reports whether this shard has answered the claim of a later owner, even with a refusal.
+// A staged commit stays with its owner. txn may be nil.
+func (p *commitParticipant) isOwnerReplaced(txn *transaction, request *wire.CommitRequest) bool {
+	if txn != nil && txn.State.isLiveIn(phaseStaged) {
+		return false
+	}
+	return p.state.restrictions.isReplaced(request.Txn, request.Owner) ||
+		txn != nil && txn.State.owner != request.Owner && txn.State.owner.Generation >= request.Owner.Generation // Its restriction may be archived.
+}
+
 // castReplicatedVote votes for a pipelined call. Its primary need not be in the client's resume state, so a resume
 // with another call may ask only this shard. The next leader must then know of the vote, or the transaction could commit twice (P5).
 func (p *commitParticipant) castReplicatedVote(txn *transaction, primary model.ShardID) {
 	txn.State.primary, txn.State.hasVotedForPrimary = primary, true
-	p.votes.keepVote(txn.ID)
+	p.state.restrictions.add(txn.ID, restriction{votedEpoch: pipelinedVoteEpoch})
+	p.proposer.proposeLazily(stored.KeepVote, txn.ID, &stored.EpochBody{Epoch: pipelinedVoteEpoch})
 	p.releaser.restrictor.propose(stored.Revoke, txn.ID, txn.State.owner, func() {
 		p.releaser.endUnlessCommitting(txn, model.OutcomeOpen)
 		p.votes.castVote(txn)

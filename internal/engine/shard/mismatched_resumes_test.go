@@ -174,3 +174,54 @@ func TestLogWithACommitAfterAnAbortIsAppliedAndReported(t *testing.T) {
 	h.loseLeader()
 	h.requireFreeRow("")
 }
+
+func TestReplacedOwnerGetsNoVoteAfterItsSuccessorHasEnded(t *testing.T) {
+	for name, endSuccessor := range map[string]func(*protocolHarness, *grantedTxn){
+		"rollback": func(h *protocolHarness, txn *grantedTxn) {
+			h.deliver(&wire.Release{Serial: h.nextSerial(), Txn: txn.id, Owner: resumedOwner, Outcome: model.OutcomeRolledBack})
+		},
+		"commit": func(h *protocolHarness, txn *grantedTxn) {
+			request := h.makeCommitRequest(txn, localShard, "second")
+			request.Owner = resumedOwner
+			h.deliver(request)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newProtocolHarness(t)
+			txn := h.lockRow()
+			require.Equal(t, wire.ClaimAccepted, h.claimForCommit(txn, resumedOwner, localShard))
+			endSuccessor(h, txn)
+			h.applyProposals()
+			h.takeSent()
+			h.requireReplies(h.makeCommitRequest(txn, remoteShard, ""), txn.makeCommitReply(wire.CommitNotOwner))
+		})
+	}
+}
+
+// The refused resume reports LOCK_LOST, and its release may arrive after the commit request.
+func TestOwnerCannotCommitAfterARefusedResume(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	txn.grant.Token++
+	require.Equal(t, wire.ClaimLockLost, h.claimForCommit(txn, resumedOwner, localShard))
+	txn.grant.Token--
+	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(wire.CommitNotOwner))
+}
+
+func TestResumeWithAnotherTokenDoesNotDenyAPrepare(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn, _ := h.prepareWrite()
+	txn.grant.Token++
+	require.Equal(t, wire.ClaimCallMismatch, h.claimForCommit(txn, resumedOwner, remoteShard))
+}
+
+// The resumed commit would otherwise get COMMITTED, whatever the primary of the pipelined call decides.
+func TestResumedCommitDoesNotReuseTheVoteForAPipelinedCall(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	request := h.makeCommitRequest(txn, remoteShard, "")
+	request.IsPipelined, request.HasClaimableRead = true, true
+	h.deliver(request)
+	h.applyProposals()
+	require.Equal(t, wire.ClaimLockLost, h.claimForCommit(txn, resumedOwner, absentPrimary))
+}

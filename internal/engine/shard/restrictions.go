@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	maxCallTimeError = time.Minute
 	// At maxRestrictionCount, the half that has been unchanged for longest is archived.
 	maxRestrictionCount = 1 << 16
+	// pipelinedVoteEpoch is the votedEpoch of a vote for a pipelined call. It matches no epoch, so no resumed commit reuses the vote.
+	pipelinedVoteEpoch = math.MaxUint64
 )
 
 // restriction limits who may continue one transaction.

@@ -48,6 +48,7 @@ func (a *attempt) sendResume(call *pb.Call) {
 	var next *pb.Call
 	if change != nil {
 		r.hasMismatch, next = true, change(call)
+		r.previousConnections = nil // Without a cancel, the interrupted call runs until its session is closed.
 	}
 	if a.sendCall(call); next != nil {
 		a.sendCall(next)

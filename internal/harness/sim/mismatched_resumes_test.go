@@ -12,6 +12,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/verify"
+	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
 func TestRandomMismatchedResumesAreSafe(t *testing.T) {
@@ -180,5 +181,19 @@ func TestSecondResumeDoesNotAbortAStagedCommit(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, "A second resume with another call can abort the readers of a staged commit", func(t require.TestingT) {
 		require.Equal(t, model.OutcomeCommitted, reader.Outcome)
+	})
+}
+
+// The interrupted call waits on shard 3, which the resume does not claim, and then asks shard 0 for its vote. The final read finds its write.
+func TestReplacedPipelinedCallDoesNotCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		blocker := s.beginHolding(0, exclusive, "{3}b")
+		caller := s.beginHolding(0, shared, "{0}a")
+		caller.commitSteps("{3}b")
+		s.runFor(settleTime)
+		caller.Finish = history.FinishRollback
+		require.Equal(s.t, model.OutcomeRolledBack, s.resumeWithMismatch(caller, replaceWithRollback))
+		blocker.commitAfter(0)
+		s.runFor(4 * settleTime)
 	})
 }
