@@ -42,6 +42,7 @@ func (k *claimKeeper) tryDeferClaim(claim *wire.Claim) (isDeferred bool) {
 	case blocked != nil:
 		blocked.claims = append(blocked.claims, claim)
 	case k.isBlocked(claim):
+		k.restrictor.set.keepLoaded(claim.Txn)
 		k.blocked.txns = append(k.blocked.txns, &blockedTxn{claims: []*wire.Claim{claim}})
 	default:
 		return false

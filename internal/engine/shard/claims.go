@@ -114,7 +114,7 @@ func (k *claimKeeper) mayHaveVoted(txn *transaction, claim *wire.Claim) bool {
 	switch restrictions := k.restrictor.set; {
 	case !claim.IsResume:
 		return false
-	case restrictions.byTxn.Get(claim.Txn).votedEpoch != 0:
+	case restrictions.byTxn.Get(claim.Txn).votedEpoch != 0, !restrictions.isLoaded(claim.Txn):
 		return true
 	case claim.Token == 0 || restrictions.mustRefuse(claim.Txn, claim.MayBeVictim):
 		return false
@@ -235,6 +235,9 @@ func (k *claimKeeper) handleRevocationRequest(request *wire.RevocationRequest) {
 	case !k.env.isCurrent:
 	case !restrictions.isLoaded(id):
 		restrictions.loadRestriction(id, func() { k.handleRevocationRequest(request) })
+	case !reply.IsReplaced && !isCanceled && k.restrictor.hasProposedSuccessor(id, request.Owner):
+		// A replica that has archived that successor would apply a stored.Cancel.
+		k.restrictor.propose(stored.SetOwner, id, model.Owner{}, func() { k.handleRevocationRequest(request) })
 	case !reply.IsReplaced && !isCanceled:
 		k.restrictor.propose(stored.Cancel, id, request.Owner, func() { k.handleRevocationRequest(request) })
 	case !reply.IsReplaced && txn != nil && !txn.State.isEnded():

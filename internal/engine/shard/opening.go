@@ -52,6 +52,7 @@ func (o *opening) deferMessage(from model.NodeID, envelope wire.Envelope) {
 // startOpening opens a new epoch after leaseWait at the earliest.
 func (r *replica) startOpening(previous endedEpoch, leaseWait time.Duration) {
 	r.opening = &opening{index: r.appliedIndex, previous: previous}
+	r.state.restrictions.isArchivingPaused = true
 	if previous.number != 0 {
 		leaseWait = max(leaseWait, minOpeningDuration)
 	}
@@ -87,12 +88,13 @@ func (r *replica) finishOpening() {
 		}
 	}
 	r.deliverDeferred(finished.messages)
+	r.state.restrictions.isArchivingPaused = false
 }
 
 // cancelOpening redirects the deferred messages.
 func (r *replica) cancelOpening() {
 	if canceled := r.opening; canceled != nil {
-		r.opening = nil
+		r.opening, r.state.restrictions.isArchivingPaused = nil, false
 		r.deliverDeferred(canceled.messages)
 	}
 }

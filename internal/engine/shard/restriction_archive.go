@@ -31,10 +31,13 @@ type restrictionLoad struct {
 	scanCount int
 	loaded    restriction
 	err       error
-	callbacks []func()
+	callbacks []loadCallback
 	// blockedTxns has the keys of this load in blockingLoads.
 	blockedTxns []model.TxnID
 }
+
+// loadCallback continues the work that waits for a restrictionLoad. onFailure may be nil.
+type loadCallback struct{ onSuccess, onFailure func() }
 
 func makeRestrictionArchive(rows storage.Rows, prefix byte) restrictionArchive {
 	return restrictionArchive{
@@ -92,19 +95,31 @@ func (s *restrictionSet) isLoaded(id model.TxnID) bool {
 	return !s.archive.mayContain(id) || s.byTxn.Get(id).isLoaded
 }
 
+// keepLoaded requires isLoaded(id). That then holds until the entry of id is archived, whichever others are.
+func (s *restrictionSet) keepLoaded(id model.TxnID) {
+	entry := s.byTxn.Get(id)
+	entry.isLoaded, entry.changedBy = true, 0
+	s.setRestriction(id, entry)
+}
+
 // loadRestriction requires !isLoaded(id). It calls done once isLoaded(id) holds, in the order of its calls.
 // It does not call done if the read fails or the state is replaced, so the message that caused it must be one that is repeated.
 func (s *restrictionSet) loadRestriction(id model.TxnID, done func()) {
+	s.startLoad(id, loadCallback{onSuccess: done})
+}
+
+// startLoad is loadRestriction with a callback for a failed read.
+func (s *restrictionSet) startLoad(id model.TxnID, callback loadCallback) {
 	a := &s.archive
 	if load := a.loads[id]; load != nil {
-		load.callbacks = append(load.callbacks, done)
+		load.callbacks = append(load.callbacks, callback)
 		return
 	}
 	segments := []uint64{a.Segment}
 	if id.Sequence <= a.PreviousFloor && a.Segment > 0 {
 		segments = append(segments, a.Segment-1)
 	}
-	load := &restrictionLoad{scanCount: len(segments), callbacks: []func(){done}}
+	load := &restrictionLoad{scanCount: len(segments), callbacks: []loadCallback{callback}}
 	a.loads[id] = load
 	a.blockTxn(id, load)
 	for _, segment := range segments {
@@ -137,13 +152,18 @@ func (s *restrictionSet) finishLoad(id model.TxnID, load *restrictionLoad) {
 	}
 	if load.err != nil {
 		delete(s.archive.loads, id)
+		for _, callback := range load.callbacks {
+			if callback.onFailure != nil {
+				callback.onFailure()
+			}
+		}
 		return
 	}
 	load.loaded.merge(s.byTxn.Get(id))
 	load.loaded.isLoaded = true
 	s.setRestriction(id, load.loaded)
 	delete(s.archive.loads, id)
-	for _, done := range load.callbacks {
-		done()
+	for _, callback := range load.callbacks {
+		callback.onSuccess()
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -262,4 +263,98 @@ func TestClaimOfAnIDFromTheFutureIsNotRecorded(t *testing.T) {
 	h.deliver(&wire.Claim{Txn: model.TxnID{Sequence: 1 << 63}, Owner: resumedOwner, Epoch: h.replica.table.epoch, MayRepeatSteps: true})
 	h.requireNoState()
 	require.Zero(t, h.replica.state.restrictions.byTxn.Len())
+}
+
+// addRevocations revokes count transactions that are younger than all earlier ones.
+func (h *protocolHarness) addRevocations(count int) {
+	for range count {
+		h.replica.state.restrictions.add(model.TxnID{Sequence: uint64(h.replica.context.NextTimestamp())}, restriction{isRevoked: true})
+	}
+}
+
+func TestArchivingDuringAnOpeningDelaysNoClaim(t *testing.T) {
+	for name, startArchiving := range map[string]func(*protocolHarness){
+		"full set": func(h *protocolHarness) { h.addRevocations(maxRestrictionCount) },
+		"checkpoint": func(h *protocolHarness) {
+			context := h.replica.context
+			context.SetTime(context.Now(), context.WallTime()+int64(restrictionRetention+time.Second))
+			h.replica.SaveState()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newProtocolHarness(t)
+			txn := h.lockRow()
+			h.addDroppableRevocations()
+			h.replica.state.restrictions.archive.rows = &delayedRows{Rows: h.replica.rows}
+			term := h.replica.term + 1
+			h.replica.StopLeading()
+			h.replica.StartLeading(term)
+			h.applyProposals()
+			h.deliver(&wire.Claim{
+				Txn: txn.id, Epoch: term, Token: txn.grant.Token, HeldEpoch: txn.request.Epoch,
+				Grants: []wire.ClaimedGrant{{Key: string(protocolRowKey), Mode: model.Exclusive}},
+			})
+			startArchiving(h)
+			h.advanceTime(h.replica.cluster.Timers.Lease)
+			h.requireHolder(txn)
+			h.addRevocations(1)
+			require.Less(t, h.replica.state.restrictions.byTxn.Len(), maxRestrictionCount)
+		})
+	}
+}
+
+// Each replica archives at its own times, so the result of a command must not depend on what is in memory.
+func TestCancelOfAReplacedOwnerHasNoEffectOnAReplicaThatHasArchivedTheOwner(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	h.deliver(&wire.Claim{Txn: txn.id, Owner: resumedOwner, Epoch: txn.request.Epoch, Token: txn.grant.Token})
+	h.deliver(&wire.RevocationRequest{Txn: txn.id})
+	require.Len(t, h.group.proposals, 2)
+	h.replica.Apply(h.replica.appliedIndex+1, h.group.proposals[0])
+	h.group.proposals = h.group.proposals[1:]
+	h.archiveRestrictions()
+	h.applyProposals()
+	h.takeSent()
+	h.loseLeader()
+	require.Equal(t, wire.ClaimAccepted, h.claimGrantedRow(txn, resumedOwner))
+}
+
+func TestArchivingDoesNotEndABlockedClaim(t *testing.T) {
+	h := newProtocolHarness(t)
+	prepared, _ := h.prepareWrite()
+	decision := &wire.Decision{Txn: prepared.id, Shard: remoteShard, IsCommitted: true}
+	h.requireReplies(decision)
+	holder := h.lockRow()
+	h.loseLeader()
+	h.deliver(&wire.Claim{
+		Txn: holder.id, Epoch: h.replica.table.epoch, Token: holder.grant.Token, HeldEpoch: holder.request.Epoch,
+		Grants: []wire.ClaimedGrant{{Key: string(protocolRowKey), Mode: model.Exclusive}},
+	})
+	require.NotNil(t, h.replica.table.claims.blocked.findTxn(holder.id))
+	h.replica.state.restrictions.archiveRestriction(model.TxnID{Sequence: h.addDroppableRevocations().Sequence})
+	h.deliver(decision)
+	h.requireHolder(holder)
+}
+
+func (*bufferingGroup) MayHaveIntactFollower() bool { return false }
+
+// failingRows fails every scan of records, as damaged rows do.
+type failingRows struct{ storage.Rows }
+
+func (failingRows) ScanRecords(_, _ []byte, _ int, _ bool, done func([]storage.Record, error)) {
+	done(nil, storage.ErrCorrupt)
+}
+
+// Coordinators repeat these requests only to another leader, and the harness has no other replica.
+func TestRequestsAreAnsweredIfTheArchiveCannotBeRead(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn, request, state := h.lockRow(), h.makeFirstRequest(), &h.replica.state
+	state.refusals.applyCommand(stored.Refuse, h.addDroppableRevocations())
+	h.archiveRestrictions()
+	state.restrictions.archive.rows, state.refusals.txns.archive.rows = failingRows{}, failingRows{}
+	h.deliver(h.makeCommitRequest(txn, localShard, "value"))
+	h.deliver(request)
+	h.advanceTime(0)
+	h.requireSent(txn.makeCommitReply(wire.CommitOutcomeUnknown),
+		&wire.LockReply{Wait: request.Wait, Status: wire.LockFailed, Failure: model.OutcomeUnavailable})
 }

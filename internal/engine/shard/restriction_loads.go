@@ -12,7 +12,7 @@ func (r *replica) deferUntilLoaded(set *restrictionSet, txn model.TxnID, message
 	if set.isLoaded(txn) {
 		return false
 	}
-	set.loadRestriction(txn, r.makeRedelivery(message))
+	set.startLoad(txn, r.makeRedelivery(message))
 	return true
 }
 
@@ -58,7 +58,35 @@ func (r *replica) decodeOrderedTxn(envelope wire.Envelope) (txn model.TxnID) {
 	return txn
 }
 
-func (r *replica) makeRedelivery(message deferredMessage) func() {
+func (r *replica) makeRedelivery(message deferredMessage) loadCallback {
 	deferred := []deferredMessage{makeDeferredMessage(message.from, message.envelope)}
-	return func() { r.deliverDeferred(deferred) }
+	return loadCallback{
+		onSuccess: func() { r.deliverDeferred(deferred) },
+		onFailure: func() { r.handleFailedLoad(deferred[0].envelope) },
+	}
+}
+
+// handleFailedLoad follows a read that has found damaged records. A damaged leader hands over, and coordinators then repeat
+// their requests. Nothing else repeats a lock or commit request, so it fails if no handover is possible or none has happened in time.
+func (r *replica) handleFailedLoad(envelope wire.Envelope) {
+	t, delay := r.table, r.cluster.Timers.Unavailable
+	if t == nil || envelope.Kind != wire.KindLockRequest && envelope.Kind != wire.KindCommitRequest {
+		return
+	}
+	if !r.group.MayHaveIntactFollower() {
+		delay = 0
+	}
+	r.context.Schedule(delay, func() {
+		switch c := &r.buffers.codec; {
+		case r.table != t:
+		case envelope.Kind == wire.KindCommitRequest: // An earlier copy of the request may have committed.
+			_ = wire.Handle(c, envelope.Payload, new(wire.CommitRequest), func(request *wire.CommitRequest) {
+				t.env.sendCommitReply(request.Txn, request.Owner, wire.CommitOutcomeUnknown)
+			})
+		default:
+			_ = wire.Handle(c, envelope.Payload, new(wire.LockRequest), func(request *wire.LockRequest) {
+				t.replier.sendRefusal(request.Wait, request.Owner, model.OutcomeUnavailable)
+			})
+		}
+	})
 }

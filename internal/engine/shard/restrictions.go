@@ -76,6 +76,8 @@ type restrictionSet struct {
 	byTxn       flatmap.TxnMap[model.TxnID, restriction]
 	archive     restrictionArchive
 	changeCount uint64
+	// isArchivingPaused is set during an opening, whose claims must stay loaded until it handles them.
+	isArchivingPaused bool
 	// prepared is replicatedState.prepared. Those restrictions stay in memory, because an opening needs their current owner.
 	prepared *commandBodies
 	// floor is the highest TxnID.Sequence whose restriction may have been deleted. Each replica advances its own.
@@ -101,7 +103,7 @@ func (s *restrictionSet) applyOwnerCommand(kind stored.Kind, id model.TxnID, bod
 }
 
 func (s *restrictionSet) setRestriction(id model.TxnID, entry restriction) {
-	if s.byTxn.Len() >= maxRestrictionCount {
+	if s.byTxn.Len() >= maxRestrictionCount && !s.isArchivingPaused {
 		s.archiveOlderHalf()
 	}
 	s.changeCount++
@@ -135,13 +137,13 @@ func (s *restrictionSet) archiveRestriction(id model.TxnID) {
 
 // archiveUnchanged dates the changes since its last call, and archives the restrictions of restrictionRetention ago.
 func (s *restrictionSet) archiveUnchanged(now model.Timestamp) {
-	isAboveMinimum := s.byTxn.Len() > minRestrictionCount
+	mayArchive := s.byTxn.Len() > minRestrictionCount && !s.isArchivingPaused
 	for _, id := range collectSortedIDs(s.byTxn.Keys) {
 		switch known := s.byTxn.Get(id); {
 		case known.changedBy == 0:
 			known.changedBy = now
 			s.byTxn.Set(id, known)
-		case isAboveMinimum && id.Sequence < uint64(now) && known.changedBy+model.Timestamp(restrictionRetention) <= now:
+		case mayArchive && id.Sequence < uint64(now) && known.changedBy+model.Timestamp(restrictionRetention) <= now:
 			s.archiveRestriction(id)
 		}
 	}
@@ -236,10 +238,28 @@ type restrictor struct {
 	proposer *proposer
 	// onApplied has one callback for each unapplied command that it has proposed, in order.
 	onApplied []func()
+	// proposedOwners has the latest resumed owner of each transaction in those commands.
+	proposedOwners flatmap.TxnMap[model.TxnID, model.Owner]
+}
+
+// hasProposedSuccessor reports whether an unapplied command will replace owner.
+func (r *restrictor) hasProposedSuccessor(id model.TxnID, owner model.Owner) bool {
+	proposed, exists := r.proposedOwners.Lookup(id)
+	return exists && proposed != owner && proposed.Generation >= owner.Generation
 }
 
 func (r *restrictor) propose(kind stored.Kind, id model.TxnID, owner model.Owner, done func()) {
-	r.onApplied = append(r.onApplied, done)
+	onApplied := done
+	if owner.Generation > r.proposedOwners.Get(id).Generation {
+		r.proposedOwners.Set(id, owner)
+		onApplied = func() {
+			if r.proposedOwners.Get(id) == owner {
+				r.proposedOwners.Delete(id)
+			}
+			done()
+		}
+	}
+	r.onApplied = append(r.onApplied, onApplied)
 	r.proposer.propose(kind, id, setBody(&r.proposer.env.buffers.proposed.owner, stored.OwnerBody{Owner: owner}))
 }
 
