@@ -32,3 +32,11 @@ func TestIdleTimeoutIsRecordedAsACancel(t *testing.T) {
 	require.Equal(t, model.OutcomeCanceled, txn.lifecycle.outcome)
 	require.Contains(t, c.cancels.pending, wire.RevocationRequest{Txn: txn.id})
 }
+
+func TestRecordedCancelOutlastsASilentShardOfTheResumedCall(t *testing.T) {
+	h := newResumeHarness()
+	h.answerClaim(h.startResume(&pb.Call{Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{1}key")}}), wire.ClaimCanceled)
+	advanceBy(h.Coordinator, h.Cluster.Timers.Unavailable)
+	require.Len(t, h.replies, 1)
+	require.Equal(t, pb.Outcome_OUTCOME_CANCELED, h.replies[0].GetOutcome())
+}

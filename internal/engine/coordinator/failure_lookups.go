@@ -23,6 +23,8 @@ type failureLookup struct {
 	end ending
 	// hasLimit makes the lookup end as soon as a shard is silent.
 	hasLimit bool
+	// isEndFinal is set for a cancel that a shard has recorded. No result replaces it, because the client would retry.
+	isEndFinal bool
 	// reportedOutcome is OutcomeOpen until the lookup has finished.
 	reportedOutcome model.Outcome
 }
@@ -98,6 +100,9 @@ func (d *failureLookupDriver) abandonLookup(txn *transaction) {
 }
 
 func (d *failureLookupDriver) sendEnding(txn *transaction, end ending) {
+	if txn.failureLookup.isEndFinal && end.outcome != model.OutcomeCanceled {
+		end = txn.failureLookup.end
+	}
 	delete(d.byNumber, txn.failureLookup.number)
 	txn.failureLookup.reportedOutcome = end.outcome
 	d.txns.countOutcome(txn, end.outcome)

@@ -206,6 +206,9 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	case !slices.Contains(r.pendingShards, reply.Shard):
 	case reply.Status == wire.ClaimCanceled:
 		r.primary, r.heldShards = noPrimary, nil // No owner has committed, or can.
+		if txn.failureLookup != nil {
+			txn.failureLookup.isEndFinal = true
+		}
 		d.txns.failResume(txn, ending{outcome: model.OutcomeCanceled, detail: "an operator or the idle timeout has ended the transaction"})
 	case r.failure.outcome != model.OutcomeOpen && reply.Status != wire.ClaimNotOwner:
 		d.txns.failResume(txn, r.failure)
