@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // In each script, a client leaves a coordinator that is only slow. The oracle then excuses no outcome but DEADLOCK.
@@ -110,5 +113,21 @@ func TestRestartedWitnessesAcceptALaterTransactionsResume(t *testing.T) {
 		s.requireOutcome(model.OutcomeCommitted, a)
 		requests.deliverMessages()
 		previous.loop.post(previous.session.Close)
+	})
+}
+
+// DEADLOCK needs the abort record, which only the resolver's node has (P2).
+func TestVictimGetsDeadlockAlthoughItsResolverFails(t *testing.T) {
+	runScript(t, func(s *script) {
+		victim, _, replies := s.withholdPinReply()
+		failure := s.withholdMessages(2, coordinatorNode, "LockReply")
+		replies.deliverMessages()
+		failure.waitForMessages(1)
+		failure.removeInterceptor()
+		defer s.failOver(1)()
+		s.waitUntil("the end of the victim", victim.hasEnded)
+		knownissue.ExpectFailure(s.t, "A victim gets LOCK_LOST if its resolver fails just after the decision", func(t require.TestingT) {
+			require.Equal(t, model.OutcomeDeadlock, victim.Outcome)
+		})
 	})
 }
