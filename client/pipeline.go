@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
 const replyHandleField protowire.Number = 1
@@ -95,7 +96,9 @@ func (p *Pipeline) decodeReply(encoded []byte) (*pb.Reply, error) {
 		return &p.reply, err
 	}
 	failure := new(pb.Reply)
-	return failure, failure.UnmarshalVT(encoded)
+	err = failure.UnmarshalVT(encoded)
+	failover.AcceptPresumedOutcome(failure)
+	return failure, err
 }
 
 // failCalls ends the calls whose replies were lost with ended.

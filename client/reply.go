@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
 // replyChannel receives one value per call: the encoded reply, or nil if the stream ended.
@@ -40,6 +41,7 @@ func (t *Txn) waitForReply(callDone, runDone <-chan struct{}) (reply *pb.Reply, 
 		t.stream.connection.close(err)
 		return nil, false
 	}
+	failover.AcceptPresumedOutcome(reply)
 	return reply, false
 }
 

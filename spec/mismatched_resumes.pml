@@ -63,6 +63,11 @@ byte commit_count, committed_writes, aborted_shards;
 #else
 #define KEEPS_VOTE(o) (primary[o] == 2)
 #endif
+#ifdef BUG_FAIL_BEFORE_ANSWERS
+#define EARLY_ANSWER not_committed
+#else
+#define EARLY_ANSWER unknown
+#endif
 #ifdef BUG_VOTE_FOR_REPLACED_OWNER
 #define MAY_REPEAT_VOTE(o, s) true
 #else
@@ -147,6 +152,8 @@ end:	do
 	HELD_SHARD_ACTIONS(1)
 	:: ACTION(answer == open && !is_refused && answered_shards == MUST_CLAIM, is_running = true)
 	:: ACTION(answer == open && is_refused && MAY_FAIL, answer = not_committed; has_failed[1] = true; REACH(resume_refused))
+	/* A cancel, a limit or a silent shard ends the resume. */
+	:: ACTION(answer == open && !IS_SUBSET(3, answered_shards), answer = EARLY_ANSWER; has_failed[1] = true)
 	:: ACTION(commit_count > 0, REQUIRE(P5, answer != not_committed && (aborted_shards & committed_writes) == 0))
 	od
 }

@@ -1254,9 +1254,12 @@ type Reply struct {
 	// It is never set without Call.accepts_provisional.
 	Provisional bool `protobuf:"varint,22,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// With OUTCOME_OVERLOADED: the expected time until the transaction's class has no backlog, or 0 if that is unknown.
-	RetryAfterUs  uint64 `protobuf:"varint,30,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetryAfterUs uint64 `protobuf:"varint,30,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
+	// May be set with OUTCOME_UNKNOWN after a resume that failed before the shards could exclude an earlier commit. It is
+	// the outcome, provided that the resume repeated the interrupted call and used a new generation. The other fields describe it.
+	PresumedOutcome Outcome `protobuf:"varint,31,opt,name=presumed_outcome,json=presumedOutcome,proto3,enum=edgechase.v1.Outcome" json:"presumed_outcome,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1378,6 +1381,13 @@ func (x *Reply) GetRetryAfterUs() uint64 {
 		return x.RetryAfterUs
 	}
 	return 0
+}
+
+func (x *Reply) GetPresumedOutcome() Outcome {
+	if x != nil {
+		return x.PresumedOutcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
 }
 
 // LockConflict describes the row that a lock call did not get.
@@ -1961,7 +1971,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xd3\x03\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\x95\x04\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome\x12\x15\n" +
@@ -1976,7 +1986,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"lock_point\x18\x14 \x01(\x06R\tlockPoint\x12#\n" +
 	"\rcontended_key\x18\x15 \x01(\fR\fcontendedKey\x12 \n" +
 	"\vprovisional\x18\x16 \x01(\bR\vprovisional\x12$\n" +
-	"\x0eretry_after_us\x18\x1e \x01(\x04R\fretryAfterUs\"g\n" +
+	"\x0eretry_after_us\x18\x1e \x01(\x04R\fretryAfterUs\x12@\n" +
+	"\x10presumed_outcome\x18\x1f \x01(\x0e2\x15.edgechase.v1.OutcomeR\x0fpresumedOutcome\"g\n" +
 	"\fLockConflict\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\"\n" +
 	"\rholder_txn_id\x18\x02 \x01(\tR\vholderTxnId\x12!\n" +
@@ -2107,21 +2118,22 @@ var file_edgechase_v1_store_proto_depIdxs = []int32{
 	16, // 13: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
 	17, // 14: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
 	15, // 15: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
-	18, // 16: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
-	2,  // 17: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
-	3,  // 18: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
-	4,  // 19: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
-	19, // 20: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
-	21, // 21: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
-	6,  // 22: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
-	5,  // 23: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
-	20, // 24: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
-	22, // 25: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 16: edgechase.v1.Reply.presumed_outcome:type_name -> edgechase.v1.Outcome
+	18, // 17: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
+	2,  // 18: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
+	3,  // 19: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
+	4,  // 20: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
+	19, // 21: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
+	21, // 22: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
+	6,  // 23: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
+	5,  // 24: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
+	20, // 25: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
+	22, // 26: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_edgechase_v1_store_proto_init() }

@@ -355,6 +355,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.LockPoint = m.LockPoint
 	r.Provisional = m.Provisional
 	r.RetryAfterUs = m.RetryAfterUs
+	r.PresumedOutcome = m.PresumedOutcome
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*Row, len(rhs))
 		for k, v := range rhs {
@@ -1444,6 +1445,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PresumedOutcome != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PresumedOutcome))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.RetryAfterUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterUs))
 		i--
@@ -2432,6 +2440,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.RetryAfterUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryAfterUs))
+	}
+	if m.PresumedOutcome != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PresumedOutcome))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5082,6 +5093,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetryAfterUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresumedOutcome", wireType)
+			}
+			m.PresumedOutcome = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PresumedOutcome |= Outcome(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8604,6 +8634,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetryAfterUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresumedOutcome", wireType)
+			}
+			m.PresumedOutcome = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PresumedOutcome |= Outcome(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

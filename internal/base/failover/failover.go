@@ -180,6 +180,13 @@ func (s *State) BeginAgain() {
 	s.isDisabled = false
 }
 
+// AcceptPresumedOutcome must precede every use of reply. It requires that each resume has repeated its interrupted call.
+func AcceptPresumedOutcome(reply *pb.Reply) {
+	if reply.PresumedOutcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+		reply.Outcome = reply.PresumedOutcome
+	}
+}
+
 // IsOutcomeUnknown takes the reply to a commit, or nil if it was lost.
 func IsOutcomeUnknown(reply *pb.Reply) bool {
 	return reply == nil || reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN

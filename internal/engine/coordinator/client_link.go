@@ -18,6 +18,8 @@ type clientLink struct {
 	overlappingCallCount uint32
 	// isReplaced is set once a later owner is known to have the transaction.
 	isReplaced bool
+	// isOutcomePresumed is set if a resume has ended before the shards have excluded a commit that its call omits.
+	isOutcomePresumed bool
 }
 
 func makeClientLink(session *Session, call *pb.Call) clientLink {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -74,4 +75,47 @@ func TestFailedResumeOperationWithKeysHasNoReply(t *testing.T) {
 	require.Empty(t, h.replies)
 	txn.client.session.HandleCall(&pb.Call{Operation: pb.Operation_OPERATION_COMMIT})
 	require.Equal(t, pb.Outcome_OUTCOME_LOCK_LOST, h.replies[0].GetOutcome())
+}
+
+// The interrupted call may be a commit that the resume omits, and only shard 0 could tell.
+func TestResumeDeniesNoCommitBeforeItsShardsAnswer(t *testing.T) {
+	rollback := func() *pb.Call { return &pb.Call{Operation: pb.Operation_OPERATION_ROLLBACK} }
+	for name, test := range map[string]struct {
+		endResume func(*resumeHarness)
+		presumed  pb.Outcome
+	}{
+		"silent shard": {func(h *resumeHarness) {
+			h.startResume(rollback())
+			advanceBy(h.Coordinator, 2*h.Cluster.Timers.Unavailable)
+		}, pb.Outcome_OUTCOME_UNAVAILABLE},
+		"limit": {func(h *resumeHarness) {
+			h.startResume(&pb.Call{Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{0}other")}, NoWait: true})
+			advanceBy(h.Coordinator, time.Second)
+		}, pb.Outcome_OUTCOME_UNAVAILABLE},
+		"cancel": {func(h *resumeHarness) {
+			h.startResume(rollback()).client.session.HandleCall(&pb.Call{Operation: pb.Operation_OPERATION_CANCEL})
+		}, pb.Outcome_OUTCOME_CANCELED},
+		"generation of another node": {func(h *resumeHarness) {
+			h.answerClaim(h.startResume(rollback()), wire.ClaimNotOwner)
+		}, pb.Outcome_OUTCOME_LOCK_LOST},
+		"generation of this node": {func(h *resumeHarness) {
+			h.startResume(makeCommitCall("{0}key"))
+			h.startResume(rollback())
+		}, pb.Outcome_OUTCOME_LOCK_LOST},
+		"refused RESUME operation": {func(h *resumeHarness) {
+			session := h.OpenSession(func(reply *pb.Reply) { h.replies = append(h.replies, reply.CloneVT()) })
+			session.HandleCall(&pb.Call{
+				Operation: pb.Operation_OPERATION_RESUME, Begin: true, Age: 1, Resume: &pb.Resume{TxnId: resumedID.String(), Generation: 1},
+			})
+			session.HandleCall(rollback())
+		}, pb.Outcome_OUTCOME_LOCK_LOST},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newResumeHarness()
+			test.endResume(h)
+			require.Len(t, h.replies, 1)
+			require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, h.replies[0].GetOutcome())
+			require.Equal(t, test.presumed, h.replies[0].GetPresumedOutcome())
+		})
+	}
 }

@@ -65,6 +65,9 @@ func (s *Session) sendEnding(txn *transaction, end ending) {
 	reply := s.startReply(txn)
 	reply.Outcome, reply.Detail = pb.Outcome(end.outcome), end.detail
 	reply.Conflict, reply.RetryAfterUs = end.conflict, uint64(end.retryAfter.Microseconds())
+	if txn.client.isOutcomePresumed {
+		presumeFailure(reply)
+	}
 	if end.certificate != nil {
 		reply.Deadlock = describeDeadlock(end.certificate)
 	}
@@ -80,6 +83,9 @@ func (s *Session) sendEnding(txn *transaction, end ending) {
 func (s *Session) sendRefusal(call *pb.Call, end ending) {
 	reply := &s.coordinator.replyBuffer.reply
 	*reply = pb.Reply{Handle: call.GetHandle(), Outcome: pb.Outcome(end.outcome), Detail: end.detail, RetryAfterUs: uint64(end.retryAfter.Microseconds())}
+	if call.GetResume() != nil {
+		presumeFailure(reply)
+	}
 	s.send(reply)
 }
 

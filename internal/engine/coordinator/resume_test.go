@@ -62,7 +62,7 @@ func TestResumedCommitWhoseWrittenShardHasAbortedIsNotInvalid(t *testing.T) {
 
 func TestResumeFromANodeWithAWrongClockIsRetryable(t *testing.T) {
 	var outcome pb.Outcome
-	newTestCoordinator().OpenSession(func(reply *pb.Reply) { outcome = reply.GetOutcome() }).HandleCall(&pb.Call{
+	newTestCoordinator().OpenSession(func(reply *pb.Reply) { outcome = reply.GetPresumedOutcome() }).HandleCall(&pb.Call{
 		Operation: pb.Operation_OPERATION_COMMIT, Begin: true, Age: 1,
 		Resume: &pb.Resume{TxnId: model.TxnID{Sequence: 1 << 63}.String(), Generation: 1},
 	})

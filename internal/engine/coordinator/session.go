@@ -184,7 +184,7 @@ func (s *Session) refuseBegin(call *pb.Call, end ending) {
 	if call.GetOperation() != pb.Operation_OPERATION_RESUME {
 		s.sendRefusal(call, end)
 	} else if !s.isAtTxnLimit(resumeLimitFactor + 1) {
-		refused := &transaction{client: clientLink{session: s, handle: call.GetHandle(), isIDSent: true}}
+		refused := &transaction{client: clientLink{session: s, handle: call.GetHandle(), isIDSent: true, isOutcomePresumed: call.GetResume() != nil}}
 		refused.becomeEnded(end)
 		s.txns.Set(refused.client.handle, refused)
 	}

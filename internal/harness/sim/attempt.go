@@ -201,7 +201,7 @@ func (a *attempt) handleReply(received *reply) {
 		a.checkNoWaitConflict(received.holder)
 	}
 	switch {
-	case received.outcome == model.OutcomeUnknown || a.needsLookupAfterMismatch(received.outcome):
+	case received.outcome == model.OutcomeUnknown:
 		a.resolveUnknownOutcome()
 	case received.outcome != model.OutcomeOpen:
 		a.end(received.outcome)

@@ -70,6 +70,9 @@ func (a *attempt) connect(target *node) bool {
 	}
 	c := &connection{loop: drawElement(a.random, target.loops), latency: a.random.drawLatency(a.plan.networkLatency)}
 	c.session = c.loop.engine.Coordinator().OpenSession(func(source *pb.Reply) {
+		if !a.resume.hasMismatch {
+			failover.AcceptPresumedOutcome(source)
+		}
 		a.coverage.incrementIf(source.GetOutcome() == pb.Outcome_OUTCOME_UNAVAILABLE, counterUnavailableReplies)
 		a.coverage.incrementIf(source.GetOutcome() == pb.Outcome_OUTCOME_UNKNOWN, counterUnknownReplies)
 		if source.GetDetail() != "" {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // mismatch changes the first call of a resume. It may return a call that follows the changed one on the same stream.
@@ -53,9 +52,4 @@ func (a *attempt) sendResume(call *pb.Call) {
 	if a.sendCall(call); next != nil {
 		a.sendCall(next)
 	}
-}
-
-// needsLookupAfterMismatch reports whether outcome may come from a resume that has hidden the commit call, and has not heard from all its shards.
-func (a *attempt) needsLookupAfterMismatch(outcome model.Outcome) bool {
-	return a.resume.hasMismatch && (outcome == model.OutcomeUnavailable || outcome == model.OutcomeCanceled)
 }

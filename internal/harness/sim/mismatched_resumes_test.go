@@ -44,9 +44,9 @@ func (s *script) resumeWithMismatch(a *attempt, change mismatch) (outcome model.
 	return outcome
 }
 
-// commitWithoutReply lets the old owner complete the pending call of a, whose primary is led by primaryNode.
-func (s *script) commitWithoutReply(primaryNode model.NodeID, startCall func()) {
-	reply := s.withholdMessages(primaryNode, coordinatorNode, "CommitReply")
+// commitWithoutReply lets the old owner complete the pending call of a, whose primary is led by node 4.
+func (s *script) commitWithoutReply(startCall func()) {
+	reply := s.withholdMessages(4, coordinatorNode, "CommitReply")
 	startCall()
 	reply.waitForMessages(1)
 	s.runFor(4 * settleTime)
@@ -70,7 +70,7 @@ func TestResumeDoesNotDenyACommitOnAnotherPrimary(t *testing.T) {
 				t.Run(fmt.Sprint(name, " ", operation, " ", failoverCount, " failovers"), func(t *testing.T) {
 					runScript(t, func(s *script) {
 						caller := s.beginHolding(0, operation, "{0}a")
-						s.commitWithoutReply(4, func() { caller.commitSteps("{3}b") })
+						s.commitWithoutReply(func() { caller.commitSteps("{3}b") })
 						for range failoverCount {
 							s.failOver(0)()
 							s.runFor(time.Second)
@@ -89,7 +89,7 @@ func TestRefusedResumeWaitsForAllItsShards(t *testing.T) {
 	runScript(t, func(s *script) {
 		caller := s.beginHolding(0, shared, "{0}a")
 		s.acquireLocks(caller, exclusive, "{3}b")
-		s.commitWithoutReply(4, func() { caller.commitAfter(0) })
+		s.commitWithoutReply(func() { caller.commitAfter(0) })
 		s.failOver(0)()
 		s.beginWaiting("{0}a")
 		claims := s.withholdMessages(resumeNode, 4, claimText)
@@ -109,7 +109,7 @@ func TestResumeConfirmsOnlyTheCommittedCall(t *testing.T) {
 			t.Run(fmt.Sprint(expected, " pipelined=", isPipelined), func(t *testing.T) {
 				runScript(t, func(s *script) {
 					caller := s.beginHolding(0, exclusive, "{3}b", "{0}a")
-					s.commitWithoutReply(4, func() {
+					s.commitWithoutReply(func() {
 						if isPipelined {
 							caller.commitSteps("{3}c")
 						} else {
@@ -195,5 +195,19 @@ func TestReplacedPipelinedCallDoesNotCommit(t *testing.T) {
 		require.Equal(s.t, model.OutcomeRolledBack, s.resumeWithMismatch(caller, replaceWithRollback))
 		blocker.commitAfter(0)
 		s.runFor(4 * settleTime)
+	})
+}
+
+func TestResumeWithASilentShardDoesNotDenyTheCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		caller := s.beginHolding(0, exclusive, "{3}b")
+		s.commitWithoutReply(func() { caller.commitAfter(0) })
+		claims := s.withholdMessages(resumeNode, 4, claimText)
+		s.schedule(time.Second, claims.deliverMessages)
+		require.Equal(s.t, model.OutcomeUnknown, s.resumeWithMismatch(caller, func(call *pb.Call) *pb.Call {
+			call.Operation, call.Writes, call.Keys, call.NoWait = shared, nil, [][]byte{[]byte("{3}c")}, true
+			return nil
+		}))
+		s.requireOutcome(model.OutcomeCommitted, caller)
 	})
 }
