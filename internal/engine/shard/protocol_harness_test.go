@@ -77,6 +77,7 @@ func (h *protocolHarness) loseLeader() {
 	h.replica.StartLeading(term)
 	h.applyProposals()
 	h.advanceTime(h.replica.cluster.Timers.Lease)
+	h.replica.state.clockBound = h.replica.context.NextTimestamp() // as after a recent entry, so that a read-only vote needs none
 }
 
 func (h *protocolHarness) advanceTime(duration time.Duration) {

@@ -61,9 +61,9 @@ func (v *readVoter) sendVote(id model.TxnID, owner model.Owner, dependency uint6
 }
 
 // isClockCovered reports whether the next epoch will open above this loop's Timestamp, and so above every lock point
-// that it has confirmed. It is false only while a wall clock that is ahead has advanced the Timestamps.
+// that it has confirmed. Only the log can ensure that, because all wall clocks may be behind after a power loss.
 func (v *readVoter) isClockCovered() bool {
-	return v.env.context.NextTimestamp() <= max(v.state.clockBound, v.env.context.GetAgreedTime())+model.Timestamp(minOpeningDuration)
+	return v.env.context.NextTimestamp() <= v.state.clockBound+model.Timestamp(minOpeningDuration)
 }
 
 // runWhenDurable calls run once the commits up to dependency are applied, and the current Timestamp is covered.

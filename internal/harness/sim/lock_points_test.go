@@ -69,3 +69,16 @@ func TestLockPointOfAReaderSurvivesAPowerLoss(t *testing.T) {
 		require.Greater(s.t, writer.LockPoint, reader.LockPoint)
 	})
 }
+
+// All clocks agree before the power loss, and all are behind that time afterwards.
+func TestLockPointOfAReaderSurvivesARestartWithEarlierClocks(t *testing.T) {
+	runScript(t, func(s *script) {
+		for _, n := range s.nodes {
+			n.clock.wallStep = toleratedClockOffset
+		}
+		reader := s.commitAheadOfPowerLoss(shared)
+		writer := s.beginHolding(0, exclusive, "{0}a")
+		s.requireCommitOutcome(model.OutcomeCommitted, writer)
+		require.Greater(s.t, writer.LockPoint, reader.LockPoint)
+	})
+}
