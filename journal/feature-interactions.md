@@ -20,4 +20,4 @@ The model's first counterexample was its own mistake: it let a replaced coordina
 Checking refusals only on the primary was wrong at first. A failed condition names no primary, and was then reported on rows whose prepare
 had been aborted. One of 1,500 random simulator runs found it; the model has no conditions.
 
-The order of a read-only lock point after a power loss assumes that the new leader's clock is not behind the agreed time.
+A read-only lock point after a power loss needed [a later fix](lock-points-after-power-loss.md).

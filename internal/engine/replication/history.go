@@ -78,19 +78,31 @@ func (s *slot) reconcileHistory(claim historyClaim, committed *membership) (isCo
 	switch own := s.getHistoryClaim(); {
 	case claim.ID == own.ID && s.state.isForeignFingerprint(claim.Fingerprint):
 		return true
+	case claim.ID == own.ID && claim.IsBinding && !own.IsBinding:
+		s.adoptionExpiryTick = s.env.tickCount + conflictExpiryTicks
+		return s.isBoundElsewhere(claim.ID) || !committed.isInitial() && !s.env.history.BindCluster(claim.ID.Cluster)
 	case claim.ID == own.ID || !claim.ID.isSet():
 	case own.IsBinding:
 		return claim.IsBinding
 	case s.replica == nil && committed.isInitial(): // an observer stores nothing about the shard
 	case claim.IsBinding:
-		if !s.env.history.BindCluster(claim.ID.Cluster) {
+		// A replica that takes nothing from the peer yet binds the node only when it joins, because that peer may have the wrong disk.
+		isTentative := s.replica != nil && s.replica.phase == replicaQuerying && committed.isInitial()
+		isContested := isTentative && own.ID.Cluster != claim.ID.Cluster && s.env.tickCount < s.adoptionExpiryTick
+		if isContested || s.isBoundElsewhere(claim.ID) || !isTentative && !s.env.history.BindCluster(claim.ID.Cluster) {
 			return true
 		}
+		s.adoptionExpiryTick = s.env.tickCount + conflictExpiryTicks
 		s.adoptHistory(claim.ID)
-	case claim.ID.Shard > own.ID.Shard:
+	case claim.ID.Shard > own.ID.Shard && s.env.tickCount >= s.adoptionExpiryTick:
 		s.adoptHistory(claim.ID)
 	}
 	return false
+}
+
+func (s *slot) isBoundElsewhere(id historyID) bool {
+	cluster := s.env.history.GetCluster()
+	return cluster != 0 && cluster != id.Cluster
 }
 
 // adoptHistory revokes all cookies, so that Raft messages and snapshots pass only between replicas with the same ID.

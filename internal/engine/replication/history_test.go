@@ -104,3 +104,17 @@ func TestLogAndRowsOfDifferentHistoriesAreRefused(t *testing.T) {
 	rows := checkpoint{applied: position{Term: 2, Index: 5}, history: getLegacyHistory()}
 	require.ErrorIs(t, state.loadHistory(&rows, true), ErrHistoryConflict)
 }
+
+func TestEmptyDiskIsNotBoundByTheFirstHistoryThatItHears(t *testing.T) {
+	c := newCheckpointedCluster(t, 3, 2)
+	foreign := c.startNewHistory()
+	original := c.getNode(1).disk
+	c.getNode(2).crash()
+	c.getNode(1).restartWithDisk(foreign.disks[0])
+	c.getNode(3).restartWithDisk(newTestDisk())
+	c.runFor(2 * time.Second)
+	c.getNode(2).start()
+	c.runFor(2 * time.Second)
+	c.getNode(1).restartWithDisk(original)
+	c.requireConvergence()
+}

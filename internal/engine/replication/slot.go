@@ -24,6 +24,8 @@ type slot struct {
 	rows    storage.Replica // nil until first used
 	// isDestroying delays a new replica, whose rows the pending storage.Replica.Destroy would remove.
 	isDestroying bool
+	// adoptionExpiryTick is in the future while the slot has no data, and a peer has recently shown data of its history.
+	adoptionExpiryTick int
 }
 
 // load restores the slot from disk at start-up.

@@ -1,0 +1,15 @@
+# An empty directory stayed bound to the first history that it heard
+
+**Found by** a review of [history identity](history-identity.md), and reproduced in the replication tests.
+
+**Symptom.** An emptied node first heard a peer that had the wrong volume. After that peer had its own again, the shard stayed in conflict until the emptied node was restarted.
+
+**Cause.** The first peer with data bound the whole node to its history, although the node had taken nothing from it.
+
+**Fix.** A replica without data binds its node only when it joins its group, or stores a membership. Until then it changes to another history once the first has been silent for 3 s.
+
+**Failed attempt.** Changing at once made two peers pull the replica back and forth, and each change sent more queries.
+
+**Limit.** A node that has stored a foreign membership, or has routed to a serving history, keeps that history. Restart it with an empty directory.
+
+**Test.** `TestEmptyDiskIsNotBoundByTheFirstHistoryThatItHears`.
