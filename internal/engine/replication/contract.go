@@ -65,6 +65,9 @@ type Group interface {
 	// GetLeaseExpiry returns a monotonic time that is before the GetEarlierLeaseExpiry of
 	// every later leader, allowing for clock drift; 0 if this replica does not lead.
 	GetLeaseExpiry() time.Duration
+	// ConfirmLeadership returns true on a sole voter. Otherwise a later Host.Flush calls done, once a quorum has
+	// answered a heartbeat that was sent after this call. It never does if the term ends first.
+	ConfirmLeadership(done func()) (isConfirmed bool)
 	// GetEarlierLeaseExpiry returns, on a leader, a monotonic time by which the leases of all earlier terms have ended.
 	GetEarlierLeaseExpiry() time.Duration
 	// GetLeader returns the current term and its leader, or node 0 if that is unknown.

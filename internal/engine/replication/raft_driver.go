@@ -28,6 +28,7 @@ type raftDriver struct {
 	// It is replaced in each term, so that no lease or proposal outlives its term.
 	leadership    *leadership
 	earlierLeases leaseBound
+	confirmations confirmationQueue
 	// lastReceivedIndex ends the last append, whose entries reach log only at the next flush.
 	lastReceivedIndex uint64
 }
@@ -68,7 +69,7 @@ func (d *raftDriver) stopLeading() {
 	}
 	d.leadership.snapshots.cancelAll()
 	d.leadership.streams.removeAll()
-	d.leadership = nil
+	d.leadership, d.confirmations = nil, confirmationQueue{}
 	d.earlierLeases.assumeRenewal()
 	if d.applier.hasRows {
 		d.applier.machine.StopLeading()
@@ -112,6 +113,9 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 		d.peers.absentVoter = heartbeat.AbsentVoter
 	case raftpb.MsgHeartbeatResp:
 		sendTime := takeSendTime(message)
+		if len(d.confirmations.waiters) > 0 { // the library may not see the response
+			d.raft.RequestFlush()
+		}
 		if d.leadership != nil && message.Term == d.log.getTerm() {
 			isAdmitted = d.leadership.followers.handleHeartbeatResponse(model.NodeID(message.From), sendTime, heartbeat) &&
 				!d.leadership.repeatProbe(model.NodeID(message.From))
@@ -153,6 +157,7 @@ func (d *raftDriver) flush() {
 			}
 		case d.applier.canApply():
 			d.applier.applyCommitted()
+		case d.confirmations.advance(d.leadership):
 		default:
 			if d.leadership != nil {
 				d.leadership.finishFlush()

@@ -27,6 +27,8 @@ func (fakeGroup) MustLeaveNode() bool { return false }
 
 func (fakeGroup) GetLeaseExpiry() time.Duration { return time.Hour }
 
+func (fakeGroup) ConfirmLeadership(func()) bool { return true }
+
 func (fakeGroup) GetEarlierLeaseExpiry() time.Duration { return 0 }
 
 func (fakeGroup) GetLeader() (model.NodeID, uint64) { return 1, 1 }

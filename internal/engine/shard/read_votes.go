@@ -53,10 +53,11 @@ func (v *readVoter) repeatVote(id model.TxnID, owner model.Owner) {
 }
 
 func (v *readVoter) sendVote(id model.TxnID, owner model.Owner, dependency uint64) {
-	if v.commits.isApplied(dependency) && v.isClockCovered() || seededbug.IsActive(seededbug.EarlyReadOnlyVote) {
-		v.env.sendCommitReply(id, owner, wire.CommitVotedYes)
+	send := func() { v.env.sendCommitReply(id, owner, wire.CommitVotedYes) }
+	if seededbug.IsActive(seededbug.EarlyReadOnlyVote) {
+		send()
 	} else {
-		v.runWhenDurable(dependency, func() { v.env.sendCommitReply(id, owner, wire.CommitVotedYes) })
+		v.runWhenDurable(dependency, send)
 	}
 }
 
@@ -66,7 +67,7 @@ func (v *readVoter) isClockCovered() bool {
 	return v.env.context.NextTimestamp() <= v.state.clockBound+model.Timestamp(minOpeningDuration)
 }
 
-// runWhenDurable calls run once the commits up to dependency are applied, and the current Timestamp is covered.
+// runWhenDurable calls run once the commits up to dependency are applied, the current Timestamp is covered, and the leadership is confirmed.
 func (v *readVoter) runWhenDurable(dependency uint64, run func()) {
 	waiter := voteWaiter{commitNumber: dependency, run: run}
 	if !v.isClockCovered() {
@@ -82,7 +83,11 @@ func (v *readVoter) tryRun(waiter voteWaiter) (hasRun bool) {
 	if !v.commits.isApplied(waiter.commitNumber) || waiter.clockBound > v.state.clockBound {
 		return false
 	}
-	waiter.run()
+	if waiter.clockBound != 0 { // Its own entry has confirmed the leadership.
+		waiter.run()
+	} else {
+		v.proposer.runWhenConfirmed(waiter.run)
+	}
 	return true
 }
 

@@ -165,7 +165,7 @@ func (c *snapshotCutter) openAtOnce(from caller, hold *snapshotHold, body *store
 	c.views.byID[id].isAheadOfLog = true
 	c.proposer.proposeLazily(stored.CutSnapshot, id, body)
 	c.proposer.proposeLazily(stored.SealSnapshot, id, nil)
-	from.sendReply(wire.CallReply{Hold: hold.number})
+	c.proposer.runWhenConfirmed(func() { from.sendReply(wire.CallReply{Hold: hold.number}) })
 }
 
 // sealCuts runs in each flush, and so after every end of a transaction.
