@@ -69,6 +69,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 	status.classifyShards(shards)
 	status.addMissingReplicas(shards, cluster.GetReplicaCount())
 	status.addDataLostShards(results)
+	status.addAwaitedNodes(results)
 	if err := joinNodeErrors(results); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
