@@ -22,3 +22,8 @@ Keeping the entries on disk would avoid the first cost; it was not tried.
 **Fix.** The estimate uses the tables' raw key and value sizes, and the dirty rows. Beyond the estimate, each KiB of the copy still grants a byte.
 
 **Tests.** `TestExportEstimateCountsSharedKeyPrefixes`, `TestWritesContinueAfterTheEstimatedEndOfASnapshot`.
+
+## A copy that paused still repeated
+
+A pause of over 1 s lifted the limit, so a copy that always paused never ended. After one wasted copy the limit now also holds during pauses, which the transfer's timeout bounds at 30 s.
+A copy to an avoided node still limits nothing: that node cannot keep up afterwards either, so the shard would run at its speed for good. Test: `TestSnapshotsThatPauseEndUnderContinuingWrites`.

@@ -27,6 +27,8 @@ type snapshotSender struct {
 
 	// transfers has at most one element per follower. Each is also in scheduler.outgoing.
 	transfers []*outgoingSnapshot
+	// hasOverrun means that the writes during the last transfer have exceeded the log in memory, so that it must be repeated.
+	hasOverrun bool
 }
 
 func (s *snapshotSender) findTransfer(node model.NodeID) *outgoingSnapshot {
@@ -83,6 +85,9 @@ func (s *snapshotSender) recordInstalled(node model.NodeID, index uint64) {
 // finish ends transfer, complete or not.
 func (s *snapshotSender) finish(transfer *outgoingSnapshot) {
 	transfer.close()
+	if transfer.budget.log != nil {
+		s.hasOverrun = transfer.budget.getWrittenBytes() > maxReplicaLogBytes
+	}
 	s.followers.get(transfer.receiver.node).needsEntriesAfterSnapshot = transfer.chunk.Type == chunkLastRows
 	isFinished := func(other *outgoingSnapshot) bool { return other == transfer }
 	s.transfers = slices.DeleteFunc(s.transfers, isFinished)

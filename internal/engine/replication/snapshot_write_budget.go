@@ -59,11 +59,12 @@ func (b *snapshotWriteBudget) isExhausted() bool {
 	return b.log != nil && b.creditBytes < 0 && b.getWrittenBytes() <= maxReplicaLogBytes
 }
 
-// findWriteLimit ignores a transfer that has stopped, and one to an avoided node, which the shard leaves behind.
+// findWriteLimit ignores a transfer to an avoided node, which the shard leaves behind. It also ignores one that has paused, unless a pause may have wasted the previous one.
 func (s *snapshotSender) findWriteLimit() credit.Limit {
 	for _, transfer := range s.transfers {
 		node := transfer.receiver.node
-		if transfer.budget.isExhausted() && transfer.idleTicks <= maxSnapshotIdleTicks && s.followers.get(node).health != health.Avoided {
+		isBinding := s.hasOverrun || transfer.idleTicks <= maxSnapshotIdleTicks
+		if transfer.budget.isExhausted() && isBinding && s.followers.get(node).health != health.Avoided {
 			return credit.Limit{Node: node, Resource: credit.ResourceFollowerLag}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 func TestOneSnapshotSufficesUnderContinuingWrites(t *testing.T) {
@@ -55,4 +56,36 @@ func TestWritesContinueAfterTheEstimatedEndOfASnapshot(t *testing.T) {
 	}
 	require.Greater(t, lateCount, 100)
 	require.Less(t, budget.getWrittenBytes(), maxReplicaLogBytes)
+}
+
+// The bulk lane stops for 3 s in each copy.
+func TestSnapshotsThatPauseEndUnderContinuingWrites(t *testing.T) {
+	const entryBytes, pauseStepCount = 256 << 10, 300
+	c := newCheckpointedCluster(t, 3, 1)
+	c.networkJitter = 0
+	leader := c.findServingMachine(0)
+	follower := c.getNode(leader.node.id%3 + 1)
+	c.restartAfter(wipeMachine, follower.id)
+	sender := &leader.node.host.findReplica(0).driver.leadership.snapshots
+	var paused *outgoingSnapshot
+	for step, resumeStep := 0, 0; step < 3*pauseStepCount; step++ {
+		for range 100 { // finds each transfer before it ends
+			if transfer := sender.findTransfer(follower.id); transfer != nil && transfer != paused && transfer.export != nil {
+				paused, resumeStep = transfer, step+pauseStepCount
+			}
+			if c.laneDelays[wire.LaneBulk] = 0; step < resumeStep {
+				c.laneDelays[wire.LaneBulk] = time.Hour
+			}
+			c.runFor(100 * time.Microsecond)
+		}
+		leader.node.runInput(func() {
+			if !leader.group.FindCreditLimit(entryBytes).IsReached() {
+				leader.group.ReserveCredit(entryBytes)
+				leader.proposePaddedEntry(entryBytes)
+			}
+		})
+	}
+	require.Nil(t, sender.findTransfer(follower.id))
+	require.EqualValues(t, 2, c.sumStats().SnapshotsInstalled)
+	require.InDelta(t, leader.state.index, follower.machines[0].state.index, 2*followerBatchEntries)
 }
