@@ -9,6 +9,8 @@ validate a failed condition, or open a snapshot, all from stale rows. None of th
 
 **Fix.** Each now waits until a quorum has answered a heartbeat that was sent after the request. Commits, prepares and lookups already needed an entry. So no commit or snapshot depends on a clock's rate.
 
+**Failed attempt.** Heartbeats to both followers cost simulated leaders that were limited by packets 8% of their rate. They now go to the fastest.
+
 **Cost.** One or two round trips to a follower, without a sync, for each read-only vote and each snapshot that needs no entry. A shard has one such round in flight.
 
 **Tests.** `TestReadsAreConfirmedOnlyAfterTheLeadership`, `TestLeadershipIsConfirmedByAQuorumAndNotByTheLease`. The Spin models and the simulator have no hidden pause.

@@ -3,6 +3,10 @@ package replication
 import (
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // confirmationQueue holds the callers of Group.ConfirmLeadership in one term, oldest first.
@@ -11,6 +15,9 @@ type confirmationQueue struct {
 	waiters []confirmationWaiter
 	// roundTime is the send time of the last heartbeats that were sent for waiters. The periodic ones replace lost ones.
 	roundTime time.Duration
+	// fastestNode was the first to answer the heartbeats of latestSendTime, the latest that any follower has answered.
+	fastestNode    model.NodeID
+	latestSendTime time.Duration
 }
 
 type confirmationWaiter struct {
@@ -47,8 +54,24 @@ func (q *confirmationQueue) advance(leader *leadership) (hasProgress bool) {
 	q.waiters = slices.Delete(q.waiters, 0, confirmedCount)
 	if len(q.waiters) > 0 && q.roundTime < q.waiters[0].requestTime && isAnswered(q.roundTime) {
 		q.roundTime = leader.env.context.Now()
-		leader.raft.SendHeartbeats()
+		q.sendHeartbeats(leader)
 		return true
 	}
 	return confirmedCount > 0
+}
+
+func (q *confirmationQueue) recordResponse(node model.NodeID, sendTime time.Duration) {
+	if sendTime > q.latestSendTime {
+		q.fastestNode, q.latestSendTime = node, sendTime
+	}
+}
+
+// sendHeartbeats saves half of the packets if fastestNode completes a quorum.
+func (q *confirmationQueue) sendHeartbeats(leader *leadership) {
+	if q.fastestNode != 0 && leader.followers.hasQuorum(leader.log.membership.Voters, func(f *follower) bool { return f.node == q.fastestNode }) {
+		heartbeat := raftpb.Message{Type: raftpb.MsgHeartbeat, To: uint64(q.fastestNode), Term: leader.log.getTerm()}
+		leader.peers.sendHeartbeat(&heartbeat, leader.log.replicatedIndex)
+	} else {
+		leader.raft.SendHeartbeats()
+	}
 }

@@ -117,6 +117,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 			d.raft.RequestFlush()
 		}
 		if d.leadership != nil && message.Term == d.log.getTerm() {
+			d.confirmations.recordResponse(model.NodeID(message.From), sendTime)
 			isAdmitted = d.leadership.followers.handleHeartbeatResponse(model.NodeID(message.From), sendTime, heartbeat) &&
 				!d.leadership.repeatProbe(model.NodeID(message.From))
 		}

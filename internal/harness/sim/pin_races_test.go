@@ -194,7 +194,9 @@ func TestExpiryThatAPinDeferredSparesACommit(t *testing.T) {
 		s.runFor(s.cluster.Timers.Coordinator/4 - settleTime)
 		defer s.withholdMessages(1, anyNode, "pinReply").removeInterceptor() // The resolver would answer it with an unpin.
 		pins.deliverMessages()
-		s.runFor(s.cluster.Timers.Pin - settleTime)
+		s.runFor(s.cluster.Timers.Pin - 2*settleTime)
+		s.beginAttempt(s.getNode(resumeNode), 0).lockAndCommit("{1}other") // After a recent entry, the holder's vote there needs no disk.
+		s.runFor(settleTime)
 
 		s.setRaftLogsStalled(0, true)
 		holder.commitAfter(0)
