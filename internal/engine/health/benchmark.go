@@ -47,6 +47,8 @@ type benchmark struct {
 	context *loop.Context
 	// getCPUWait returns how long the start and the end of a transfer may each wait for event loops, and not for the device.
 	getCPUWait func(target model.NodeID) time.Duration
+	// getUsualLatency, which may be nil, returns what an empty transfer often takes between other nodes.
+	getUsualLatency func() time.Duration
 	// transferBytes may never call done if target has failed.
 	transferBytes func(target model.NodeID, byteCount int, done func())
 	resultCount   int
@@ -103,7 +105,11 @@ func (b *benchmark) runStep(target model.NodeID, latency time.Duration, step ben
 	byteCount := step.byteCount
 	b.measureTransfer(target, byteCount, func(elapsed time.Duration) {
 		latency = min(latency, elapsed) // The empty transfers may have met a queue, which would hide the time for the bytes.
-		delay := max(elapsed-latency-2*b.getCPUWait(target), 1)
+		cpuWait := 2 * b.getCPUWait(target)
+		if b.getUsualLatency != nil { // Jitter that all links share is no lack of bandwidth.
+			elapsed = max(elapsed-max(b.getUsualLatency()-latency-cpuWait, 0), latency+1)
+		}
+		delay := max(elapsed-latency-cpuWait, 1)
 		if step.attemptCount > 0 {
 			delay = min(delay, step.bestDelay)
 		}

@@ -33,7 +33,7 @@ func newMonitor(options *Options) *monitor {
 	m.local = localNode{nextTickTime: context.Now(), raftPeersByLoop: make([][]model.NodeID, context.LoopCount), logBytes: options.GetLogBytes()}
 	m.local.lateness.context = context
 	m.permit, m.registry = permitClient{context: context, cluster: options.Cluster}, permitRegistry{cluster: options.Cluster}
-	m.link = benchmark{context: context, resultCount: linkResultCount, getCPUWait: m.getCPUWait, transferBytes: m.echo.transferBytes}
+	m.link = benchmark{context: context, resultCount: linkResultCount, getCPUWait: m.getCPUWait, getUsualLatency: m.getUsualRoundTrip, transferBytes: m.echo.transferBytes}
 	m.disk = benchmark{context: context, resultCount: diskResultCount, getCPUWait: m.getCPUWait, transferBytes: func(_ model.NodeID, byteCount int, done func()) {
 		options.WriteScratchFile(byteCount, done)
 	}}
@@ -210,4 +210,16 @@ func (m *monitor) getCPUWait(target model.NodeID) time.Duration {
 		cpuWait += p.lastProbe.Report.References[CPUWait]
 	}
 	return cpuWait
+}
+
+// getUsualRoundTrip returns the upper quartile that most reporters have with their other peers, or 0.
+func (m *monitor) getUsualRoundTrip() time.Duration {
+	roundTrips := make([]time.Duration, 0, len(m.reports))
+	for _, r := range m.reports {
+		roundTrips = append(roundTrips, r.References[RoundTrip])
+	}
+	if len(roundTrips) == 0 {
+		return 0
+	}
+	return findLowerMedian(roundTrips)
 }

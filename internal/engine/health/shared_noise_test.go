@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // A host that takes most of the CPU time pauses every node at random. Those pauses must count neither as a slow link nor as outages.
@@ -35,20 +33,17 @@ func TestRandomPausesOfAllNodesMakeNoNodeSlow(t *testing.T) {
 	}
 }
 
-// The link benchmark takes the jitter of a small transfer for a lack of bandwidth, and extrapolates it.
 func TestJitterOfAllLinksMakesNoNodeSlow(t *testing.T) {
 	const maxJitter = 60 * time.Millisecond
-	knownissue.ExpectIntermittentFailure(t, "Jitter on all links", func(check require.TestingT) {
-		for seed := range uint64(40) {
-			c, random := newTestCluster(t, 5, 10), rand.New(rand.NewPCG(seed, 0))
-			for startTime := c.now; c.now-startTime < 15*time.Second; c.runFor(stepTime) {
-				for _, n := range c.nodes {
-					n.context.Usage.IsCongested, n.sendDelay = true, time.Duration(random.Int64N(int64(maxJitter)))
-					if status := n.GetStatus(); status.Level != Healthy {
-						require.Failf(check, "a node is slow", "seed %d: node %d has status %+v", seed, n.context.Node, status)
-					}
+	for seed := range uint64(40) {
+		c, random := newTestCluster(t, 5, 10), rand.New(rand.NewPCG(seed, 0))
+		for startTime := c.now; c.now-startTime < 15*time.Second; c.runFor(stepTime) {
+			for _, n := range c.nodes {
+				n.context.Usage.IsCongested, n.sendDelay = true, time.Duration(random.Int64N(int64(maxJitter)))
+				if status := n.GetStatus(); status.Level != Healthy {
+					t.Fatalf("seed %d: node %d has status %+v; expected Healthy", seed, n.context.Node, status)
 				}
 			}
 		}
-	})
+	}
 }
