@@ -198,9 +198,10 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
 	case isBoundToOtherPrimary(txn, claim):
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCallMismatch})
+	case seededbug.IsActive(seededbug.ResumeSkipsVote) && k.hasVoted(txn, claim):
+		k.sendReply(claim, wire.ClaimReply{})
 	case k.hasVoted(txn, claim): // The reply replaces the vote, which may still be waiting for a commit that was read.
-		dependency := seededbug.SelectValue(seededbug.ResumeSkipsVote, k.votes.commits.lastReleased, 0)
-		k.votes.runWhenDurable(dependency, func() { k.sendReply(claim, wire.ClaimReply{}) })
+		k.votes.runWhenDurable(k.votes.commits.lastReleased, func() { k.sendReply(claim, wire.ClaimReply{}) })
 	case txn == nil && claim.Token == 0 && !k.restrictor.set.mustRefuseCall(claim.Txn, claim.MayBeVictim, claim.CallTime):
 		k.sendReply(claim, wire.ClaimReply{})
 	case txn == nil || !mayBeOpen(txn) || claim.Token != 0 && claim.Token != txn.State.token,
