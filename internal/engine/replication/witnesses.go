@@ -69,12 +69,12 @@ func (w *witnessSet) listNodes() []model.NodeID {
 		return answer == nil || isBehind(getInitialPosition(), answer.Last)
 	}
 	maySkip := func(node model.NodeID) bool { return w.override.isLost(node) && w.peers.get(node).report == nil }
-	isOverridden := slices.ContainsFunc(nodes, maySkip) || w.override.mayForceQuorum(w.log.state.newestMembership.Voters)
+	isOverridden := slices.ContainsFunc(nodes, maySkip) || w.override.AcceptDataLoss || w.override.mayForceQuorum(w.log.state.newestMembership.Voters)
 	if w.isGroupFound || !isOverridden && slices.ContainsFunc(nodes, mayHoldEntries) {
 		return nodes
 	}
 	maxCount := maxObserverCount
-	if len(nodes) == 0 || w.mayHaveMoved() || isOverridden || w.override.AcceptDataLoss {
+	if len(nodes) == 0 || w.mayHaveMoved() || isOverridden {
 		maxCount = len(w.env.cluster.Nodes)
 	}
 	for _, node := range selectOtherNodes(w.env.cluster, w.env.self, maxCount) {
