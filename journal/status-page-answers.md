@@ -9,6 +9,7 @@
 | A trend rose after a restart | Older sums lacked the restarted node. | That part is dashed and explained. |
 | Old results had a current time, and unread shards gave "None found." | Only the header had a time, and errors did not suppress that text. | Results have their own time, and no denial beside an error. |
 | A label in another case, or like an ID, was not found | Byte comparison; IDs were never searched for as text. | Any letter case matches. An ID that names nothing is searched for as text. |
+| `ΟΔΟΣ` did not find `οδος`, nor `STRASSE` `straße` | Lower case has two sigmas, and ß has no upper case of one letter. | Unicode case folding (`TestTextMatchesInAnyLetterCase`). |
 | 20 of 22 matches without a note; quotes matched prefixes | No check of the limit; quotes applied only to deadlocks. | A note, and one matcher for all three lists. |
 | The idle time restarted after a failover | The new coordinator counted from the resume. | It counts from the last reply, whose timestamp the resume carries. |
 

@@ -3,6 +3,8 @@ package model
 import (
 	"strings"
 	"unicode/utf8"
+
+	"golang.org/x/text/cases"
 )
 
 // TextSearch selects labels and keys. The zero value selects all.
@@ -18,6 +20,9 @@ func (s TextSearch) MatchesText(value string) bool {
 	if s.IsTextExact {
 		return value == text
 	}
-	// ToLower would make all invalid bytes equal.
-	return strings.Contains(value, text) || utf8.ValidString(text) && strings.Contains(strings.ToLower(value), strings.ToLower(text))
+	// foldCase would make all invalid bytes equal.
+	return strings.Contains(value, text) || utf8.ValidString(text) && strings.Contains(foldCase(value), foldCase(text))
 }
+
+// foldCase applies Unicode case folding. The simple mappings before it also make the Turkish İ and ı equal to i.
+func foldCase(text string) string { return cases.Fold().String(strings.ToLower(strings.ToUpper(text))) }

@@ -26,7 +26,7 @@ var deterministicReferences = []string{
 	`(bytes|cmp|container/\w+|encoding/\w+|errors|iter|maps|math|math/bits|reflect|slices|strconv|strings|unicode(/utf8)?|unsafe)\.\w+`,
 	`fmt\.(Append|Errorf|Sprint|Sscan)\w*`,
 	`time\.(Duration|(Nano|Micro|Milli)second|Second|Minute|Hour)`,
-	`math/rand/v2\.Rand`, `log/slog\.Logger`, `log\.New`, `io\.Discard`,
+	`math/rand/v2\.Rand`, `log/slog\.Logger`, `log\.New`, `io\.Discard`, `golang.org/x/text/cases\.Fold`,
 	`(go.etcd.io/raft|github.com/cespare/xxhash|./api)/.+`,
 	`./internal/base/(seededbug|prefetch)\.\w+`, `./internal/storage/compression\.\w+`,
 	`./internal/base/flatmap\.(Txn)?Map`, // Like that of a built-in map, its order is random.
