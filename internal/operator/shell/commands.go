@@ -15,6 +15,8 @@ const defaultLabel = "shell"
 
 var errNoTransaction = fmt.Errorf("%w: no transaction is open", ErrInvalidCommand)
 
+var writeCommandNames = []string{"put", "delete", "add"}
+
 type command struct {
 	name, parameters           string
 	minArguments, maxArguments int

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -27,12 +29,19 @@ func (s *Shell) RunScript(ctx context.Context, input io.Reader) error {
 	defer context.AfterFunc(ctx, func() { _ = cancelableInput.Close() })()
 	scanner := bufio.NewScanner(cancelableInput)
 	scanner.Buffer(nil, maxLineBytes)
+	isUnterminated := false
 	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		isUnterminated = atEOF && !bytes.ContainsRune(data, '\n')
 		// After a read error or a cancellation, the bytes without a newline are only part of a line.
 		return bufio.ScanLines(data, atEOF && cmp.Or(scanner.Err(), ctx.Err()) == nil)
 	})
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
+		// A pipe whose writer dies inside a line also ends with io.EOF.
+		if isUnterminated && s.isAutocommitWrite(scanner.Text()) && !isRegularFile(input) {
+			return fmt.Errorf("line %d: %w: a write without a newline may be truncated; add the newline, or redirect the file with <",
+				lineNumber, ErrInvalidCommand)
+		}
 		if err := s.runLine(ctx, scanner.Text()); errors.Is(err, errQuit) {
 			return nil
 		} else if err != nil {
@@ -43,6 +52,21 @@ func (s *Shell) RunScript(ctx context.Context, input io.Reader) error {
 		return fmt.Errorf("line %d: %w: longer than %d bytes", lineNumber, ErrInvalidCommand, maxLineBytes)
 	}
 	return cmp.Or(scanner.Err(), ctx.Err())
+}
+
+// isAutocommitWrite reports whether line would change a row in a transaction of its own.
+func (s *Shell) isAutocommitWrite(line string) bool {
+	words, _ := splitWords(line)
+	return s.txn == nil && len(words) > 0 && slices.Contains(writeCommandNames, strings.ToLower(words[0]))
+}
+
+func isRegularFile(input io.Reader) bool {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }
 
 // RunTerminal runs lines from a line editor until quit, end of input or the end of
