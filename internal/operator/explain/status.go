@@ -77,6 +77,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 	for index := range results {
 		status.addNode(&cluster.Nodes[index], &results[index])
 	}
+	status.addCriticalNodes(results)
 	status.addDamage(results)
 	status.addIncompleteRestore(results)
 	if status.SharedZoneShards = listSharedZoneShards(cluster, collectVoters(results)); len(status.SharedZoneShards) > 0 {
@@ -108,9 +109,6 @@ func (s *Status) addNode(listed *config.Node, result *nodeResult[admin.NodeRepor
 	if node.Stats.StalledShards > 0 {
 		s.Problems = append(s.Problems, fmt.Sprintf(
 			"node %d: %d of the shards that it leads have committed none of their pending entries for timers.unavailable", result.node, node.Stats.StalledShards))
-	}
-	if node.Replication.CriticalReplicas > 0 {
-		s.CriticalNodes = append(s.CriticalNodes, result.node)
 	}
 	s.Nodes = append(s.Nodes, summary)
 }

@@ -199,7 +199,7 @@ func (w metricWriter) writeSchedulerMetrics(stats *diskio.SchedulerStats) {
 }
 
 func (w metricWriter) writeDiskFull(isFull bool) {
-	w.writeFlag("disk_full", "1 while a write waits for disk space.", isFull)
+	w.writeFlag("disk_full", "1 while a write waits for disk space, or the volume has none.", isFull)
 }
 
 func (w metricWriter) writeDiskMetrics(stats *diskio.Stats, diskBytes int64) {

@@ -81,7 +81,7 @@ func (u *unreadyVoters) addReplica(replica *replication.ReplicaStatus) {
 	}
 }
 
-// IsDiskFull reports whether a write of any store waits for disk space.
+// IsDiskFull reports whether a write of any store waits for disk space, or the store's volume has none.
 func (s *NodeStatus) IsDiskFull() bool { return s.RaftLog.IsFull || s.Rows.IsFull || s.IsEventLogFull }
 
 // summarizeReplicas requires the state of the disks. Each shard should have replicaCount replicas.
