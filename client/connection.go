@@ -34,9 +34,10 @@ type connection struct {
 	unaryContext     context.Context
 	cancelUnaryCalls context.CancelFunc
 
-	pipelines *pipelineSet
-	identity  *clusterIdentity
-	pages     pageWindow
+	pipelines  *pipelineSet
+	identity   *clusterIdentity
+	pages      pageWindow
+	heartbeats heartbeatMonitor
 
 	// The services, pacer and streams are constant once isReady is set.
 	service pb.StoreServiceClient
@@ -48,6 +49,9 @@ type connection struct {
 
 	// movedTxnCount counts the entries of Txn.previousHandles that name this connection.
 	movedTxnCount atomic.Int64
+
+	// uncountedBytes have been received since observedSocket last recorded a response, and since the last heartbeat.
+	uncountedBytes atomic.Int64
 
 	responseCount atomic.Uint64
 	wasChosen     atomic.Bool // for a transaction, since the last health check

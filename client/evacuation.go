@@ -27,12 +27,17 @@ var errEvacuated = errors.New("the node is silent or isolated")
 // Neither sign is proof of a failure, and none is needed: shards obey only a transaction's latest node.
 type evacuator struct {
 	// silenceTimeout is maxEvacuationSilence while evacuations follow each other, because a slow network then causes the silence.
+	// A fast answer of any node after lastTime rules that out.
 	silenceTimeout time.Duration
 	lastTime       time.Time
 }
 
 func (e *evacuator) evacuateSuspects(connections []*connection) {
-	if time.Since(e.lastTime) > 2*max(e.silenceTimeout, suspectTimeout) {
+	hasFastPing := func(c *connection) bool {
+		return c.isReady.Load() && c.streams[0].roundTrips.hasFastPingSince(e.lastTime)
+	}
+	if time.Since(e.lastTime) > 2*max(e.silenceTimeout, suspectTimeout) ||
+		e.silenceTimeout > minEvacuationSilence && slices.ContainsFunc(connections, hasFastPing) {
 		e.silenceTimeout = minEvacuationSilence
 	}
 	silenceTimeout := e.silenceTimeout
@@ -45,7 +50,16 @@ func (e *evacuator) evacuateSuspects(connections []*connection) {
 			c.evacuate()
 			if isSilent {
 				e.silenceTimeout, e.lastTime = maxEvacuationSilence, time.Now()
+				pingResumeTargets(connections)
 			}
+		}
+	}
+}
+
+func pingResumeTargets(connections []*connection) {
+	for _, c := range connections {
+		if c.acceptsResumes() {
+			c.streams[0].sendPing()
 		}
 	}
 }

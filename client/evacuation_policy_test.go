@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,31 @@ func TestRepeatedStallsDoNotDelayAnEvacuationUntilLocksExpire(t *testing.T) {
 		silent := newBusyConnection(t, 750*time.Millisecond)
 		suspects.evacuateSuspects([]*connection{silent, newBusyConnection(t, 0)})
 		require.True(t, silent.isEvacuated.Load(), "stall %d", index)
+	}
+}
+
+func TestEvacuationBackoffEndsWithAFastAnswer(t *testing.T) {
+	for roundTrip, isEvacuationExpected := range map[time.Duration]bool{time.Millisecond: true, 4*checkInterval + time.Millisecond: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var suspects evacuator
+			second, third := newBusyConnection(t, 0), newBusyConnection(t, 0)
+			connections := []*connection{newBusyConnection(t, minEvacuationSilence), second, third}
+			suspects.evacuateSuspects(connections)
+			require.True(t, connections[0].isEvacuated.Load())
+			for range 6 { // With the longer roundTrip, these pings overlap.
+				time.Sleep(time.Microsecond)
+				for range third.streams[0].takeMessages(nil) {
+					time.AfterFunc(roundTrip, third.streams[0].roundTrips.recordAnswer)
+				}
+				time.Sleep(checkInterval)
+				if !isEvacuationExpected {
+					third.streams[0].sendPing()
+				}
+			}
+			second.health.silence = minEvacuationSilence
+			suspects.evacuateSuspects(connections)
+			require.Equal(t, isEvacuationExpected, second.isEvacuated.Load(), "round trip %v", roundTrip)
+		})
 	}
 }
 

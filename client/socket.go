@@ -13,8 +13,6 @@ const minProgressBytes = 1 << 10
 type observedSocket struct {
 	net.Conn
 	connection *connection
-	// uncountedBytes belongs to gRPC's reader.
-	uncountedBytes int
 }
 
 func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
@@ -27,8 +25,8 @@ func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, 
 
 func (s *observedSocket) Read(buffer []byte) (int, error) {
 	byteCount, err := s.Conn.Read(buffer)
-	if s.uncountedBytes += byteCount; s.uncountedBytes >= minProgressBytes && s.connection.isReady.Load() {
-		s.uncountedBytes = 0
+	if s.connection.uncountedBytes.Add(int64(byteCount)) >= minProgressBytes && s.connection.isReady.Load() {
+		s.connection.uncountedBytes.Store(0)
 		s.connection.recordResponse()
 	}
 	return byteCount, err

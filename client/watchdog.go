@@ -50,21 +50,29 @@ func startWatchdog(limit LockOption, expire func(*watchdog)) *watchdog {
 	return w
 }
 
+// pingNode waits for timeout, and then for up to suspectTimeout in total while heartbeats arrive, because the round trip may just have grown.
 func (w *watchdog) pingNode(timeout time.Duration) (hasResponded bool) {
-	var responseCount uint64
-	pinged := w.stream.Load()
-	if pinged != nil {
-		responseCount = pinged.connection.responseCount.Load()
-		timeout = pinged.roundTrips.getSilenceTimeout(timeout)
-		pinged.sendPing()
+	pinged, pingTime := w.stream.Load(), time.Now()
+	if pinged == nil {
+		time.Sleep(timeout)
+		return false
 	}
-	time.Sleep(timeout)
-	return pinged != nil && pinged.connection.responseCount.Load() > responseCount
+	responseCount := pinged.connection.responseCount.Load()
+	pinged.sendPing()
+	time.Sleep(pinged.roundTrips.getSilenceTimeout(timeout))
+	for pinged.connection.responseCount.Load() == responseCount {
+		if !pinged.connection.heartbeats.isRecent() || time.Since(pingTime) >= suspectTimeout {
+			return false
+		}
+		time.Sleep(firstPingDelay)
+	}
+	return true
 }
 
 func (w *watchdog) setStream(bound *stream) {
 	if w != nil {
 		w.stream.Store(bound)
+		bound.connection.requestHeartbeats()
 	}
 }
 

@@ -11,3 +11,8 @@
 **Cost.** Where nodes are repeatedly silent for over 0.75 s, transactions keep moving.
 
 **Tests.** `TestRepeatedStallsDoNotDelayAnEvacuationUntilLocksExpire`.
+
+## The next move took 0.75 s
+
+The doubled silence applied to every node for 1.5 s, also if the first one had really failed. The client now pings the other nodes at an evacuation.
+An answer within 125 ms rules out a slow network, and ends the backoff. `TestEvacuationBackoffEndsWithAFastAnswer` shows it; it was not timed on real processes.

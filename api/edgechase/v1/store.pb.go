@@ -272,6 +272,80 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{2}
 }
 
+// WatchHeartbeatsRequest starts heartbeats, which last until the client cancels the call.
+type WatchHeartbeatsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchHeartbeatsRequest) Reset() {
+	*x = WatchHeartbeatsRequest{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchHeartbeatsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchHeartbeatsRequest) ProtoMessage() {}
+
+func (x *WatchHeartbeatsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchHeartbeatsRequest.ProtoReflect.Descriptor instead.
+func (*WatchHeartbeatsRequest) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{0}
+}
+
+// WatchHeartbeatsResponse is one heartbeat.
+type WatchHeartbeatsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchHeartbeatsResponse) Reset() {
+	*x = WatchHeartbeatsResponse{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchHeartbeatsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchHeartbeatsResponse) ProtoMessage() {}
+
+func (x *WatchHeartbeatsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchHeartbeatsResponse.ProtoReflect.Descriptor instead.
+func (*WatchHeartbeatsResponse) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
+}
+
 // SessionRequest is a batch of calls, which are started in order. A request
 // without calls is a ping, which is answered with SessionResponse.placement.
 type SessionRequest struct {
@@ -283,7 +357,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[0]
+	mi := &file_edgechase_v1_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +369,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[0]
+	mi := &file_edgechase_v1_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +382,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{0}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SessionRequest) GetCalls() []*Call {
@@ -330,7 +404,7 @@ type SendBulkCallsRequest struct {
 
 func (x *SendBulkCallsRequest) Reset() {
 	*x = SendBulkCallsRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	mi := &file_edgechase_v1_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +416,7 @@ func (x *SendBulkCallsRequest) String() string {
 func (*SendBulkCallsRequest) ProtoMessage() {}
 
 func (x *SendBulkCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	mi := &file_edgechase_v1_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +429,7 @@ func (x *SendBulkCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendBulkCallsRequest.ProtoReflect.Descriptor instead.
 func (*SendBulkCallsRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SendBulkCallsRequest) GetCalls() []*Call {
@@ -381,7 +455,7 @@ type SendBulkCallsResponse struct {
 
 func (x *SendBulkCallsResponse) Reset() {
 	*x = SendBulkCallsResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[2]
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +467,7 @@ func (x *SendBulkCallsResponse) String() string {
 func (*SendBulkCallsResponse) ProtoMessage() {}
 
 func (x *SendBulkCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[2]
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +480,7 @@ func (x *SendBulkCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendBulkCallsResponse.ProtoReflect.Descriptor instead.
 func (*SendBulkCallsResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 // SessionResponse is a batch of replies.
@@ -426,7 +500,7 @@ type SessionResponse struct {
 
 func (x *SessionResponse) Reset() {
 	*x = SessionResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +512,7 @@ func (x *SessionResponse) String() string {
 func (*SessionResponse) ProtoMessage() {}
 
 func (x *SessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +525,7 @@ func (x *SessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionResponse.ProtoReflect.Descriptor instead.
 func (*SessionResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionResponse) GetReplies() []*Reply {
@@ -500,7 +574,7 @@ type BeginQuota struct {
 
 func (x *BeginQuota) Reset() {
 	*x = BeginQuota{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +586,7 @@ func (x *BeginQuota) String() string {
 func (*BeginQuota) ProtoMessage() {}
 
 func (x *BeginQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +599,7 @@ func (x *BeginQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginQuota.ProtoReflect.Descriptor instead.
 func (*BeginQuota) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BeginQuota) GetClass() string {
@@ -595,7 +669,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +681,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +694,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Placement) GetLoopCount() uint32 {
@@ -728,7 +802,7 @@ type ReservedIDs struct {
 
 func (x *ReservedIDs) Reset() {
 	*x = ReservedIDs{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +814,7 @@ func (x *ReservedIDs) String() string {
 func (*ReservedIDs) ProtoMessage() {}
 
 func (x *ReservedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +827,7 @@ func (x *ReservedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservedIDs.ProtoReflect.Descriptor instead.
 func (*ReservedIDs) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReservedIDs) GetCoordinator() uint32 {
@@ -838,7 +912,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +924,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +937,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Call) GetHandle() uint64 {
@@ -1029,7 +1103,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1115,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1128,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Step) GetKind() StepKind {
@@ -1114,7 +1188,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1200,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1213,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Resume) GetTxnId() string {
@@ -1176,7 +1250,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1262,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1275,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1264,7 +1338,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1350,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1363,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reply) GetHandle() uint64 {
@@ -1404,7 +1478,7 @@ type LockConflict struct {
 
 func (x *LockConflict) Reset() {
 	*x = LockConflict{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1490,7 @@ func (x *LockConflict) String() string {
 func (*LockConflict) ProtoMessage() {}
 
 func (x *LockConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1503,7 @@ func (x *LockConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockConflict.ProtoReflect.Descriptor instead.
 func (*LockConflict) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockConflict) GetKey() []byte {
@@ -1464,7 +1538,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1550,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1563,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Row) GetValue() []byte {
@@ -1521,7 +1595,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1607,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1620,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Deadlock) GetCertificateId() string {
@@ -1585,7 +1659,7 @@ type CycleMember struct {
 
 func (x *CycleMember) Reset() {
 	*x = CycleMember{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1671,7 @@ func (x *CycleMember) String() string {
 func (*CycleMember) ProtoMessage() {}
 
 func (x *CycleMember) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1684,7 @@ func (x *CycleMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleMember.ProtoReflect.Descriptor instead.
 func (*CycleMember) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CycleMember) GetTxnId() string {
@@ -1671,7 +1745,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1757,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1770,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetOutcomeRequest) GetTxnId() string {
@@ -1740,7 +1814,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1826,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1839,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -1805,7 +1879,7 @@ type ListLeadersRequest struct {
 
 func (x *ListLeadersRequest) Reset() {
 	*x = ListLeadersRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[18]
+	mi := &file_edgechase_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1891,7 @@ func (x *ListLeadersRequest) String() string {
 func (*ListLeadersRequest) ProtoMessage() {}
 
 func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[18]
+	mi := &file_edgechase_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1904,7 @@ func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ListLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 // ListLeadersResponse is a routing hint, which may be out of date.
@@ -1844,7 +1918,7 @@ type ListLeadersResponse struct {
 
 func (x *ListLeadersResponse) Reset() {
 	*x = ListLeadersResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[19]
+	mi := &file_edgechase_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1930,7 @@ func (x *ListLeadersResponse) String() string {
 func (*ListLeadersResponse) ProtoMessage() {}
 
 func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[19]
+	mi := &file_edgechase_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1943,7 @@ func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ListLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListLeadersResponse) GetClientAddresses() []string {
@@ -1883,7 +1957,9 @@ var File_edgechase_v1_store_proto protoreflect.FileDescriptor
 
 const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x18edgechase/v1/store.proto\x12\fedgechase.v1\":\n" +
+	"\x18edgechase/v1/store.proto\x12\fedgechase.v1\"\x18\n" +
+	"\x16WatchHeartbeatsRequest\"\x19\n" +
+	"\x17WatchHeartbeatsResponse\":\n" +
 	"\x0eSessionRequest\x12(\n" +
 	"\x05calls\x18\x01 \x03(\v2\x12.edgechase.v1.CallR\x05calls\"_\n" +
 	"\x14SendBulkCallsRequest\x12(\n" +
@@ -2054,13 +2130,14 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x0fOUTCOME_UNKNOWN\x10\n" +
 	"\x12\x1c\n" +
 	"\x18OUTCOME_INVALID_ARGUMENT\x10\v\x12\x1c\n" +
-	"\x18OUTCOME_CONDITION_FAILED\x10\f2\xdb\x02\n" +
+	"\x18OUTCOME_CONDITION_FAILED\x10\f2\xbd\x03\n" +
 	"\fStoreService\x12J\n" +
 	"\aSession\x12\x1c.edgechase.v1.SessionRequest\x1a\x1d.edgechase.v1.SessionResponse(\x010\x01\x12Z\n" +
 	"\rSendBulkCalls\x12\".edgechase.v1.SendBulkCallsRequest\x1a#.edgechase.v1.SendBulkCallsResponse(\x01\x12O\n" +
 	"\n" +
 	"GetOutcome\x12\x1f.edgechase.v1.GetOutcomeRequest\x1a .edgechase.v1.GetOutcomeResponse\x12R\n" +
-	"\vListLeaders\x12 .edgechase.v1.ListLeadersRequest\x1a!.edgechase.v1.ListLeadersResponseB=Z;github.com/edgechase/edgechase/api/edgechase/v1;edgechasev1b\x06proto3"
+	"\vListLeaders\x12 .edgechase.v1.ListLeadersRequest\x1a!.edgechase.v1.ListLeadersResponse\x12`\n" +
+	"\x0fWatchHeartbeats\x12$.edgechase.v1.WatchHeartbeatsRequest\x1a%.edgechase.v1.WatchHeartbeatsResponse0\x01B=Z;github.com/edgechase/edgechase/api/edgechase/v1;edgechasev1b\x06proto3"
 
 var (
 	file_edgechase_v1_store_proto_rawDescOnce sync.Once
@@ -2075,62 +2152,66 @@ func file_edgechase_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_edgechase_v1_store_proto_goTypes = []any{
-	(Operation)(0),                // 0: edgechase.v1.Operation
-	(StepKind)(0),                 // 1: edgechase.v1.StepKind
-	(Outcome)(0),                  // 2: edgechase.v1.Outcome
-	(*SessionRequest)(nil),        // 3: edgechase.v1.SessionRequest
-	(*SendBulkCallsRequest)(nil),  // 4: edgechase.v1.SendBulkCallsRequest
-	(*SendBulkCallsResponse)(nil), // 5: edgechase.v1.SendBulkCallsResponse
-	(*SessionResponse)(nil),       // 6: edgechase.v1.SessionResponse
-	(*BeginQuota)(nil),            // 7: edgechase.v1.BeginQuota
-	(*Placement)(nil),             // 8: edgechase.v1.Placement
-	(*ReservedIDs)(nil),           // 9: edgechase.v1.ReservedIDs
-	(*Call)(nil),                  // 10: edgechase.v1.Call
-	(*Step)(nil),                  // 11: edgechase.v1.Step
-	(*Resume)(nil),                // 12: edgechase.v1.Resume
-	(*Write)(nil),                 // 13: edgechase.v1.Write
-	(*Reply)(nil),                 // 14: edgechase.v1.Reply
-	(*LockConflict)(nil),          // 15: edgechase.v1.LockConflict
-	(*Row)(nil),                   // 16: edgechase.v1.Row
-	(*Deadlock)(nil),              // 17: edgechase.v1.Deadlock
-	(*CycleMember)(nil),           // 18: edgechase.v1.CycleMember
-	(*GetOutcomeRequest)(nil),     // 19: edgechase.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),    // 20: edgechase.v1.GetOutcomeResponse
-	(*ListLeadersRequest)(nil),    // 21: edgechase.v1.ListLeadersRequest
-	(*ListLeadersResponse)(nil),   // 22: edgechase.v1.ListLeadersResponse
+	(Operation)(0),                  // 0: edgechase.v1.Operation
+	(StepKind)(0),                   // 1: edgechase.v1.StepKind
+	(Outcome)(0),                    // 2: edgechase.v1.Outcome
+	(*WatchHeartbeatsRequest)(nil),  // 3: edgechase.v1.WatchHeartbeatsRequest
+	(*WatchHeartbeatsResponse)(nil), // 4: edgechase.v1.WatchHeartbeatsResponse
+	(*SessionRequest)(nil),          // 5: edgechase.v1.SessionRequest
+	(*SendBulkCallsRequest)(nil),    // 6: edgechase.v1.SendBulkCallsRequest
+	(*SendBulkCallsResponse)(nil),   // 7: edgechase.v1.SendBulkCallsResponse
+	(*SessionResponse)(nil),         // 8: edgechase.v1.SessionResponse
+	(*BeginQuota)(nil),              // 9: edgechase.v1.BeginQuota
+	(*Placement)(nil),               // 10: edgechase.v1.Placement
+	(*ReservedIDs)(nil),             // 11: edgechase.v1.ReservedIDs
+	(*Call)(nil),                    // 12: edgechase.v1.Call
+	(*Step)(nil),                    // 13: edgechase.v1.Step
+	(*Resume)(nil),                  // 14: edgechase.v1.Resume
+	(*Write)(nil),                   // 15: edgechase.v1.Write
+	(*Reply)(nil),                   // 16: edgechase.v1.Reply
+	(*LockConflict)(nil),            // 17: edgechase.v1.LockConflict
+	(*Row)(nil),                     // 18: edgechase.v1.Row
+	(*Deadlock)(nil),                // 19: edgechase.v1.Deadlock
+	(*CycleMember)(nil),             // 20: edgechase.v1.CycleMember
+	(*GetOutcomeRequest)(nil),       // 21: edgechase.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),      // 22: edgechase.v1.GetOutcomeResponse
+	(*ListLeadersRequest)(nil),      // 23: edgechase.v1.ListLeadersRequest
+	(*ListLeadersResponse)(nil),     // 24: edgechase.v1.ListLeadersResponse
 }
 var file_edgechase_v1_store_proto_depIdxs = []int32{
-	10, // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
-	10, // 1: edgechase.v1.SendBulkCallsRequest.calls:type_name -> edgechase.v1.Call
-	14, // 2: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
-	8,  // 3: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
-	7,  // 4: edgechase.v1.SessionResponse.begin_quotas:type_name -> edgechase.v1.BeginQuota
-	9,  // 5: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
-	9,  // 6: edgechase.v1.Placement.bulk_reserved_ids:type_name -> edgechase.v1.ReservedIDs
+	12, // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
+	12, // 1: edgechase.v1.SendBulkCallsRequest.calls:type_name -> edgechase.v1.Call
+	16, // 2: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
+	10, // 3: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
+	9,  // 4: edgechase.v1.SessionResponse.begin_quotas:type_name -> edgechase.v1.BeginQuota
+	11, // 5: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
+	11, // 6: edgechase.v1.Placement.bulk_reserved_ids:type_name -> edgechase.v1.ReservedIDs
 	0,  // 7: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
-	13, // 8: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
-	12, // 9: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
-	11, // 10: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
+	15, // 8: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
+	14, // 9: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
+	13, // 10: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
 	1,  // 11: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
 	2,  // 12: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
-	16, // 13: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
-	17, // 14: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
-	15, // 15: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
+	18, // 13: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
+	19, // 14: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
+	17, // 15: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
 	2,  // 16: edgechase.v1.Reply.presumed_outcome:type_name -> edgechase.v1.Outcome
-	18, // 17: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
+	20, // 17: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
 	2,  // 18: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
-	3,  // 19: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
-	4,  // 20: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
-	19, // 21: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
-	21, // 22: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
-	6,  // 23: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
-	5,  // 24: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
-	20, // 25: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
-	22, // 26: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
-	23, // [23:27] is the sub-list for method output_type
-	19, // [19:23] is the sub-list for method input_type
+	5,  // 19: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
+	6,  // 20: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
+	21, // 21: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
+	23, // 22: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
+	3,  // 23: edgechase.v1.StoreService.WatchHeartbeats:input_type -> edgechase.v1.WatchHeartbeatsRequest
+	8,  // 24: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
+	7,  // 25: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
+	22, // 26: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
+	24, // 27: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
+	4,  // 28: edgechase.v1.StoreService.WatchHeartbeats:output_type -> edgechase.v1.WatchHeartbeatsResponse
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -2141,14 +2222,14 @@ func file_edgechase_v1_store_proto_init() {
 	if File_edgechase_v1_store_proto != nil {
 		return
 	}
-	file_edgechase_v1_store_proto_msgTypes[8].OneofWrappers = []any{}
+	file_edgechase_v1_store_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgechase_v1_store_proto_rawDesc), len(file_edgechase_v1_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

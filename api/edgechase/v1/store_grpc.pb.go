@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	StoreService_Session_FullMethodName       = "/edgechase.v1.StoreService/Session"
-	StoreService_SendBulkCalls_FullMethodName = "/edgechase.v1.StoreService/SendBulkCalls"
-	StoreService_GetOutcome_FullMethodName    = "/edgechase.v1.StoreService/GetOutcome"
-	StoreService_ListLeaders_FullMethodName   = "/edgechase.v1.StoreService/ListLeaders"
+	StoreService_Session_FullMethodName         = "/edgechase.v1.StoreService/Session"
+	StoreService_SendBulkCalls_FullMethodName   = "/edgechase.v1.StoreService/SendBulkCalls"
+	StoreService_GetOutcome_FullMethodName      = "/edgechase.v1.StoreService/GetOutcome"
+	StoreService_ListLeaders_FullMethodName     = "/edgechase.v1.StoreService/ListLeaders"
+	StoreService_WatchHeartbeats_FullMethodName = "/edgechase.v1.StoreService/WatchHeartbeats"
 )
 
 // StoreServiceClient is the client API for StoreService service.
@@ -43,6 +44,9 @@ type StoreServiceClient interface {
 	GetOutcome(ctx context.Context, in *GetOutcomeRequest, opts ...grpc.CallOption) (*GetOutcomeResponse, error)
 	// ListLeaders tells a client of a large cluster which nodes are worth a connection.
 	ListLeaders(ctx context.Context, in *ListLeadersRequest, opts ...grpc.CallOption) (*ListLeadersResponse, error)
+	// WatchHeartbeats sends a message every 40 ms. When the delay of a link rises, they pause for the increase
+	// in one direction, and answers to pings for the sum of both. They do not show that the node receives or serves.
+	WatchHeartbeats(ctx context.Context, in *WatchHeartbeatsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchHeartbeatsResponse], error)
 }
 
 type storeServiceClient struct {
@@ -99,6 +103,25 @@ func (c *storeServiceClient) ListLeaders(ctx context.Context, in *ListLeadersReq
 	return out, nil
 }
 
+func (c *storeServiceClient) WatchHeartbeats(ctx context.Context, in *WatchHeartbeatsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchHeartbeatsResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &StoreService_ServiceDesc.Streams[2], StoreService_WatchHeartbeats_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchHeartbeatsRequest, WatchHeartbeatsResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type StoreService_WatchHeartbeatsClient = grpc.ServerStreamingClient[WatchHeartbeatsResponse]
+
 // StoreServiceServer is the server API for StoreService service.
 // All implementations must embed UnimplementedStoreServiceServer
 // for forward compatibility.
@@ -117,6 +140,9 @@ type StoreServiceServer interface {
 	GetOutcome(context.Context, *GetOutcomeRequest) (*GetOutcomeResponse, error)
 	// ListLeaders tells a client of a large cluster which nodes are worth a connection.
 	ListLeaders(context.Context, *ListLeadersRequest) (*ListLeadersResponse, error)
+	// WatchHeartbeats sends a message every 40 ms. When the delay of a link rises, they pause for the increase
+	// in one direction, and answers to pings for the sum of both. They do not show that the node receives or serves.
+	WatchHeartbeats(*WatchHeartbeatsRequest, grpc.ServerStreamingServer[WatchHeartbeatsResponse]) error
 	mustEmbedUnimplementedStoreServiceServer()
 }
 
@@ -138,6 +164,9 @@ func (UnimplementedStoreServiceServer) GetOutcome(context.Context, *GetOutcomeRe
 }
 func (UnimplementedStoreServiceServer) ListLeaders(context.Context, *ListLeadersRequest) (*ListLeadersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListLeaders not implemented")
+}
+func (UnimplementedStoreServiceServer) WatchHeartbeats(*WatchHeartbeatsRequest, grpc.ServerStreamingServer[WatchHeartbeatsResponse]) error {
+	return status.Error(codes.Unimplemented, "method WatchHeartbeats not implemented")
 }
 func (UnimplementedStoreServiceServer) mustEmbedUnimplementedStoreServiceServer() {}
 func (UnimplementedStoreServiceServer) testEmbeddedByValue()                      {}
@@ -210,6 +239,17 @@ func _StoreService_ListLeaders_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreService_WatchHeartbeats_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchHeartbeatsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(StoreServiceServer).WatchHeartbeats(m, &grpc.GenericServerStream[WatchHeartbeatsRequest, WatchHeartbeatsResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type StoreService_WatchHeartbeatsServer = grpc.ServerStreamingServer[WatchHeartbeatsResponse]
+
 // StoreService_ServiceDesc is the grpc.ServiceDesc for StoreService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -237,6 +277,11 @@ var StoreService_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "SendBulkCalls",
 			Handler:       _StoreService_SendBulkCalls_Handler,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "WatchHeartbeats",
+			Handler:       _StoreService_WatchHeartbeats_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "edgechase/v1/store.proto",

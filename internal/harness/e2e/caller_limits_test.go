@@ -50,3 +50,28 @@ func TestLimitsEndCallsWhileNodesArePaused(t *testing.T) {
 	}
 	require.NoError(t, f.ResumeNodes(1, 2))
 }
+
+// The answer to a ping takes 300 ms, which exceeds the client's grace period.
+func TestLockTimeoutIsAnsweredWhenTheClientRoundTripJumps(t *testing.T) {
+	f := startFixture(t, 1)
+	link := startProxy(t, f.getAddress(1))
+	beginWriter(t, f.connectTo(t, f.getAddress(1)), "holder", "held")
+	waiter := f.connectTo(t, link.address).Begin(client.TxnOptions{})
+	require.NoError(t, waiter.Delete(t.Context(), "first", client.WithLockTimeout(testTimeout)))
+	time.Sleep(200 * time.Millisecond)
+	link.latency.Store(int64(160 * time.Millisecond))
+	require.ErrorIs(t, waiter.Delete(t.Context(), "held", client.WithLockTimeout(time.Millisecond)), client.ErrLockTimeout)
+}
+
+// Heartbeats still arrive. Without a bound on their effect, the call would last for NodeTimeout.
+func TestLockTimeoutEndsWhileRequestsAreDropped(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	link, options := startProxy(t, f.getAddress(1)), f.loadOptions(t)
+	options.Addresses, options.NodeTimeout = []string{link.address}, time.Hour
+	txn := connectClient(t, options).Begin(client.TxnOptions{})
+	require.NoError(t, txn.Delete(t.Context(), "first", client.WithLockTimeout(testTimeout)))
+	time.Sleep(200 * time.Millisecond)
+	link.dropsRequests.Store(true)
+	require.ErrorContains(t, txn.Delete(t.Context(), "second", client.WithNoWait()), "no node answered within the call's limit")
+}

@@ -17,6 +17,8 @@ type proxy struct {
 	dropsResponses atomic.Bool
 	// bytesPerSecond limits each direction of each connection, unless it is 0.
 	bytesPerSecond, forwardedBytes atomic.Int64
+	// latency is the time.Duration that each direction adds.
+	latency atomic.Int64
 }
 
 func startProxy(t *testing.T, nodeAddress string) *proxy {
@@ -44,8 +46,16 @@ func startProxy(t *testing.T, nodeAddress string) *proxy {
 
 // forwardBytes copies source to target. While isDropping is set, the end of source is not forwarded either.
 func (p *proxy) forwardBytes(source io.Reader, target io.WriteCloser, isDropping *atomic.Bool) {
-	buffer := make([]byte, 32<<10)
+	const maxChunksInFlight = 64
+	writes := make(chan func(), maxChunksInFlight)
+	defer close(writes)
+	go func() {
+		for write := range writes {
+			write()
+		}
+	}()
 	for {
+		buffer := make([]byte, 32<<10)
 		byteCount, err := source.Read(buffer)
 		if err != nil {
 			break
@@ -55,10 +65,14 @@ func (p *proxy) forwardBytes(source io.Reader, target io.WriteCloser, isDropping
 		}
 		p.forwardedBytes.Add(int64(byteCount))
 		if !isDropping.Load() {
-			_, _ = target.Write(buffer[:byteCount])
+			arrivalTime := time.Now().Add(time.Duration(p.latency.Load()))
+			writes <- func() {
+				time.Sleep(time.Until(arrivalTime))
+				_, _ = target.Write(buffer[:byteCount])
+			}
 		}
 	}
 	if !isDropping.Load() {
-		_ = target.Close()
+		writes <- func() { _ = target.Close() }
 	}
 }
