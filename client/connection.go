@@ -121,8 +121,10 @@ func (c *connection) addStreams(count int) error {
 		if err != nil {
 			return err
 		}
+		added := newStream(c, session)
+		added.roundTrips.recordPing()
 		_ = session.Send(&pb.SessionRequest{}) // The receive below reports the cause of a failure.
-		c.streams = append(c.streams, newStream(c, session))
+		c.streams = append(c.streams, added)
 	}
 	sendTime := time.Now()
 	for _, stream := range c.streams {

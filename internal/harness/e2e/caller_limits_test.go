@@ -63,6 +63,13 @@ func TestLockTimeoutIsAnsweredWhenTheClientRoundTripJumps(t *testing.T) {
 	require.ErrorIs(t, waiter.Delete(t.Context(), "held", client.WithLockTimeout(time.Millisecond)), client.ErrLockTimeout)
 }
 
+func TestFirstNoWaitCallOnASlowLinkIsAnswered(t *testing.T) {
+	f := startFixture(t, 1)
+	link := startProxy(t, f.getAddress(1))
+	link.latency.Store(int64(160 * time.Millisecond))
+	require.NoError(t, f.connectTo(t, link.address).Begin(client.TxnOptions{}).Delete(t.Context(), "key", client.WithNoWait()))
+}
+
 // Heartbeats still arrive. Without a bound on their effect, the call would last for NodeTimeout.
 func TestLockTimeoutEndsWhileRequestsAreDropped(t *testing.T) {
 	t.Parallel()
