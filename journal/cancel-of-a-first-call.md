@@ -8,8 +8,8 @@
 
 **Rejected.** An acknowledgment from the client, which would fail the cancel of a hung one. A resume without grants, which would bypass admission after an outage.
 
-**Cost.** Such a cancel needs a shard. Each repetition adds a Raft command on its shards, for which it does not wait.
+**Cost.** Such a cancel needs a shard. Each repetition adds a Raft command on its shards, and [waits for it](cancel-hidden-by-a-fault.md).
 
-**Limit.** A lock call without a reserved ID cannot name it. The Go client sends one only after it has used half of a stream's range before the renewal arrives.
+**Limit.** A lock call without a reserved ID cannot name it. The Go client sends one only after it has used half of a stream's range before the renewal arrives. Its cancel is then not confirmed.
 
 **Tests.** `TestRepetitionOfACanceledFirstCallIsRefused`, `TestCancelOfARepeatedFirstCallIsNotConfirmed`, `TestCanceledFirstCallDoesNotBeginAgain`.

@@ -1,6 +1,7 @@
 /*
  * A resume whose call may differ in any way from the interrupted one. The client holds a row on each of shards 0 and 1.
  * A call has a set of written shards and a primary. Shard 2 is locked only by a pipelined call, so a resume need not claim it.
+ * The resume state may lack the reply with the row of shard 1. Owner 0 may roll back instead of making its call.
  * Owner 0 may act at any time. A call without writes also stands for a lock call. Commands are applied atomically.
  */
 #include "common.h"
@@ -17,7 +18,9 @@ byte decided_call[3] = NONE;
 /* Call 0 is the interrupted one, and call 1 the resumed one unless they are the same. */
 byte primary[2], writes[2], votes[2];
 bool is_same_call, has_failed[2];
-byte answered_shards;
+/* state_shards are those of the resume state. */
+byte state_shards = 3, answered_shards;
+bool is_rolled_back, is_rollback_reported;
 bool is_refused, is_running;
 byte leader_losses, chosen_shards;
 /* For the properties only. */
@@ -29,7 +32,8 @@ byte commit_count, committed_writes, aborted_shards;
 #define OWNS(o, s) (lock[s] != absent && owner[s] == o)
 #define END_LOCK(s) lock[s] = absent; has_lazy_end[s] = true
 #define HAS_ENDED(s) (is_end_known[s] || lock[s] == absent && !is_new_epoch[s])
-#define MUST_CLAIM (3 | (primary[1] == 2 -> 4 : 0))
+#define HELD_SHARDS(o) (o == 0 -> 3 : state_shards)
+#define MUST_CLAIM (state_shards | (primary[1] == 2 -> 4 : 0))
 #define IS_CLAIM_DUE(s) (answer == open && CONTAINS(MUST_CLAIM & ~answered_shards, s) && \
 	(primary[1] == NONE || primary[1] == s || CONTAINS(answered_shards, primary[1])))
 
@@ -56,12 +60,22 @@ byte commit_count, committed_writes, aborted_shards;
 #ifdef BUG_FAIL_AT_FIRST_REFUSAL
 #define MAY_FAIL true
 #else
-#define MAY_FAIL IS_SUBSET(3, answered_shards)
+#define MAY_FAIL IS_SUBSET(state_shards, answered_shards)
 #endif
 #ifdef BUG_UNREPLICATED_PIPELINED_VOTE
 #define KEEPS_VOTE(o) false
 #else
 #define KEEPS_VOTE(o) (primary[o] == 2)
+#endif
+#ifdef BUG_UNLOGGED_VOTE
+#define LOGS_VOTE(o, s) false
+#else
+#define LOGS_VOTE(o, s) (s == 0 && primary[o] == 1)
+#endif
+#ifdef BUG_UNCONFIRMED_ROLLBACK
+#define IS_ROLLBACK_FINAL true
+#else
+#define IS_ROLLBACK_FINAL (is_revoked[0] && !is_replaced[0])
 #endif
 #ifdef BUG_FAIL_BEFORE_ANSWERS
 #define EARLY_ANSWER not_committed
@@ -79,7 +93,8 @@ byte commit_count, committed_writes, aborted_shards;
 		INSERT(votes[o], s); \
 		if \
 		:: CONTAINS(writes[o], s) -> lock[s] = prepared; prepared_primary[s] = primary[o]; prepared_call[s] = CALL(o) \
-		:: else -> END_LOCK(s); WHEN(KEEPS_VOTE(o), is_revoked[s] = true; has_kept_vote[s] = true) \
+		:: else -> END_LOCK(s); WHEN(LOGS_VOTE(o, s), is_end_logged[s] = true); \
+			WHEN(KEEPS_VOTE(o), is_revoked[s] = true; has_kept_vote[s] = true) \
 		fi) \
 	:: ACTION(MAY_RUN(o) && OWNS(o, s) && lock[s] == prepared && prepared_call[s] == CALL(o), INSERT(votes[o], s)) \
 	/* A request without writes counts as repeated if the lock has ended without a revocation. */ \
@@ -90,7 +105,7 @@ byte commit_count, committed_writes, aborted_shards;
 #define OWNER_ACTIONS(o) \
 	VOTE_ACTIONS(o, 0) \
 	VOTE_ACTIONS(o, 1) \
-	:: ACTION(MAY_RUN(o) && primary[o] != NONE && IS_SUBSET(3, votes[o] | BIT(primary[o])) && \
+	:: ACTION(MAY_RUN(o) && primary[o] != NONE && IS_SUBSET(HELD_SHARDS(o), votes[o] | BIT(primary[o])) && \
 			OWNS(o, primary[o]) && lock[primary[o]] == holding && (o == 1 || !is_replaced[primary[o]]), \
 		REQUIRE(P5, commit_count == 0 && !(CONTAINS(writes[o], 0) && is_overwritten[0]) && !(CONTAINS(writes[o], 1) && is_overwritten[1])); \
 		commit_count++; committed_writes = writes[o]; decided_call[primary[o]] = CALL(o); lock[primary[o]] = absent; \
@@ -140,6 +155,11 @@ active proctype run_transaction() {
 		if
 		:: is_same_call = true; writes[1] = writes[0]; primary[1] = primary[0]
 		:: choose_call(1)
+		:: choose_call(1); state_shards = 1; writes[1] = writes[1] & 5; WHEN(primary[1] == 1, writes[1] = 1; primary[1] = 0)
+#ifdef BUG_UNCHECKED_STATE
+		:: state_shards = 2; writes[1] = 2; primary[1] = 1
+#endif
+		:: choose_call(1); writes[0] = 0; primary[0] = NONE; has_failed[0] = true; is_rolled_back = true
 		fi
 	}
 end:	do
@@ -153,7 +173,8 @@ end:	do
 	:: ACTION(answer == open && !is_refused && answered_shards == MUST_CLAIM, is_running = true)
 	:: ACTION(answer == open && is_refused && MAY_FAIL, answer = not_committed; has_failed[1] = true; REACH(resume_refused))
 	/* A cancel, a limit or a silent shard ends the resume. */
-	:: ACTION(answer == open && !IS_SUBSET(3, answered_shards), answer = EARLY_ANSWER; has_failed[1] = true)
-	:: ACTION(commit_count > 0, REQUIRE(P5, answer != not_committed && (aborted_shards & committed_writes) == 0))
+	:: ACTION(answer == open && !IS_SUBSET(state_shards, answered_shards), answer = EARLY_ANSWER; has_failed[1] = true)
+	:: ACTION(is_rolled_back && IS_ROLLBACK_FINAL, is_rollback_reported = true)
+	:: ACTION(commit_count > 0, REQUIRE(P5, answer != not_committed && !is_rollback_reported && (aborted_shards & committed_writes) == 0))
 	od
 }

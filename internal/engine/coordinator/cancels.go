@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -25,6 +26,10 @@ type cancelDriver struct {
 type pendingCancel struct {
 	request   wire.RevocationRequest
 	callbacks []func(model.Outcome)
+	// hasLimit makes the revocation end as soon as its shard is silent.
+	hasLimit bool
+	// mayBeginAgain means that the client may repeat the first call without naming this ID, so that no shard could refuse it.
+	mayBeginAgain bool
 }
 
 func (d *cancelDriver) startCancel(txn *transaction, done func(model.Outcome)) {
@@ -33,10 +38,17 @@ func (d *cancelDriver) startCancel(txn *transaction, done func(model.Outcome)) {
 		cancel.callbacks = append(cancel.callbacks, done)
 		return
 	}
-	cancel := &pendingCancel{request: request, callbacks: []func(model.Outcome){done}}
+	cancel := &pendingCancel{request: request, callbacks: []func(model.Outcome){done}, mayBeginAgain: txn.client.mayNotKnowID}
 	d.pending[request] = cancel
 	d.locks.abort(txn, model.OutcomeCanceled)
 	d.waitForEnd(cancel, txn)
+}
+
+// revokeRolledBackTxn passes done OutcomeCanceled once no resume of txn, which held locks, can succeed, or else OutcomeUnknown.
+func (d *cancelDriver) revokeRolledBackTxn(txn *transaction, done func(model.Outcome)) {
+	request := wire.RevocationRequest{Txn: txn.id, Owner: txn.owner}
+	d.pending[request] = &pendingCancel{request: request, callbacks: []func(model.Outcome){done}, hasLimit: true}
+	d.requestRevocation(d.pending[request], txn.held.participants[0].shard, d.context.Now())
 }
 
 func (d *cancelDriver) waitForEnd(cancel *pendingCancel, txn *transaction) {
@@ -46,31 +58,32 @@ func (d *cancelDriver) waitForEnd(cancel *pendingCancel, txn *transaction) {
 	case outcome != model.OutcomeCanceled || !txn.client.isResumable || seededbug.IsActive(seededbug.UnconfirmedCancel):
 		d.finishCancel(cancel, outcome)
 	case !txn.held.isEmpty():
-		d.requestRevocation(cancel, txn.held.participants[0].shard, d.context.Now()+d.routes.cluster.Timers.Unavailable)
+		d.requestRevocation(cancel, txn.held.participants[0].shard, d.context.Now())
 	case len(txn.call.keys) > 0:
-		d.requestRevocation(cancel, txn.call.keys[0].shard, d.context.Now()+d.routes.cluster.Timers.Unavailable)
+		d.requestRevocation(cancel, txn.call.keys[0].shard, d.context.Now())
 	default:
 		d.finishCancel(cancel, outcome)
 	}
 }
 
-func (d *cancelDriver) requestRevocation(cancel *pendingCancel, shard model.ShardID, deadline time.Duration) {
-	switch {
+func (d *cancelDriver) requestRevocation(cancel *pendingCancel, shard model.ShardID, startTime time.Duration) {
+	switch now := d.context.Now(); {
 	case d.pending[cancel.request] != cancel:
-	case d.context.Now() > deadline:
+	case now > startTime+d.routes.cluster.Timers.Unavailable,
+		cancel.hasLimit && now > startTime && now > d.routes.pingLeaders(slices.Values([]model.ShardID{shard}), startTime, now):
 		d.finishCancel(cancel, model.OutcomeUnknown)
 	default:
 		if d.routes.confirmRoute(shard) {
 			d.routes.Send(shard, &cancel.request)
 		}
-		d.context.Schedule(queryInterval, func() { d.requestRevocation(cancel, shard, deadline) })
+		d.context.Schedule(queryInterval, func() { d.requestRevocation(cancel, shard, startTime) })
 	}
 }
 
 func (d *cancelDriver) handleReply(reply *wire.RevocationReply) {
 	switch cancel := d.pending[reply.RevocationRequest]; {
 	case cancel == nil:
-	case reply.IsReplaced:
+	case reply.IsReplaced || cancel.mayBeginAgain:
 		d.finishCancel(cancel, model.OutcomeUnknown)
 	default:
 		d.finishCancel(cancel, model.OutcomeCanceled)

@@ -10,6 +10,9 @@ type clientLink struct {
 	handle  uint64
 	// isIDSent is set once a reply has carried the ID.
 	isIDSent bool
+	// mayNotKnowID is set until the second call if the client names its transactions by reserved IDs, but this one has none.
+	// After a lost reply it would begin again without pb.Call.PreviousTxnIds.
+	mayNotKnowID bool
 	// isResumable means that the client keeps a copy of grants, and may resume the transaction on another node.
 	isResumable bool
 	// isSuspended means that the pipelined call has been answered without an outcome, and must not commit here.
@@ -18,8 +21,10 @@ type clientLink struct {
 	overlappingCallCount uint32
 	// isReplaced is set once a later owner is known to have the transaction.
 	isReplaced bool
-	// isOutcomePresumed is set if a resume has ended before the shards have excluded a commit that its call omits.
+	// isOutcomePresumed is set if a failure may answer a resume for which no shard has excluded a commit.
 	isOutcomePresumed bool
+	// isRollbackPending is set while the reply to a rollback waits for its revocation.
+	isRollbackPending bool
 }
 
 func makeClientLink(session *Session, call *pb.Call) clientLink {
@@ -49,7 +54,7 @@ func (l *clientLink) countOverlappingCall() { l.overlappingCallCount++ }
 // refuseOverlappingCalls must follow the reply to the pending call.
 func (l *clientLink) refuseOverlappingCalls() {
 	for range l.overlappingCallCount {
-		l.session.sendRefusal(&pb.Call{Handle: l.handle}, makeInvalid("handle %d already had a call in progress", l.handle))
+		l.session.sendRefusal(l.handle, makeInvalid("handle %d already had a call in progress", l.handle), l.isOutcomePresumed)
 	}
 }
 

@@ -37,7 +37,8 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 			Serial: d.txns.nextSerial(), Txn: txn.id, Owner: txn.owner, Token: held.token, Primary: txn.commit.primary,
 			Class: txn.ticket.GetClass(), Deadline: txn.commit.convertDeadline(d.txns.context),
 			IsPipelined: txn.pipeline.isPending(), HasClaimableRead: held.hasClaimableRead,
-			Participants: request.Participants[:0], Writes: request.Writes[:0],
+			NeedsLoggedVote: !held.hasWrites && txn.held.mayBeResumedWithout(held, txn.commit.primary),
+			Participants:    request.Participants[:0], Writes: request.Writes[:0],
 		}
 		for writeIndex, write := range writes {
 			if d.writeShards[writeIndex] == held.shard {

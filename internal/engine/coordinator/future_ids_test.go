@@ -14,7 +14,8 @@ import (
 func (h *resumeHarness) resumeFutureID() *transaction {
 	id := model.TxnID{Sequence: uint64(time.Hour)}
 	h.OpenSession(func(*pb.Reply) {}).HandleCall(&pb.Call{
-		Operation: pb.Operation_OPERATION_RESUME, Begin: true, Age: 1, Resume: &pb.Resume{TxnId: id.String(), Generation: 1, State: h.state},
+		Operation: pb.Operation_OPERATION_RESUME, Begin: true, Age: 1,
+		Resume: &pb.Resume{TxnId: id.String(), Generation: 1, State: makeReplyStates(id, 0, "{0}key")[0]},
 	})
 	return h.txns.find(id)
 }

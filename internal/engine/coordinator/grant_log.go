@@ -2,6 +2,9 @@ package coordinator
 
 import (
 	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -11,8 +14,9 @@ const (
 	maxGrantLogBytes = model.MaxResumeStateBytes
 	// overflowMarker ends a grantLog that omits later grants.
 	overflowMarker = 0
-	// lockPointMarker precedes the 8 bytes of a reply's lock point.
+	// lockPointMarker precedes the end of each reply's bytes: the 8 of its lock point, and then its checksum.
 	lockPointMarker = 0xFF
+	checksumBytes   = 4
 	// historyMarker precedes the 8 bytes of the cluster history that made the grants.
 	historyMarker = 0xFE
 	// maxPooledLogBytes and maxPooledLogs bound the memory of a grantLogPool.
@@ -40,7 +44,10 @@ type grantLog struct {
 	// clusterHistory is what visitGrants has found in a client's copy, or 0.
 	clusterHistory uint64
 	// sentBytes is the prefix of encoded that the client has received.
-	sentBytes     int32
+	sentBytes int32
+	// replyCount is the number of replies that have carried those bytes, and checksum is that of the last one.
+	replyCount    int32
+	checksum      uint32
 	hasOverflowed bool
 	// index is nil until the first claim from a large log.
 	index *grantIndex
@@ -67,25 +74,52 @@ func (l *grantLog) appendGrant(grant loggedGrant) {
 	}
 }
 
-// takeUnsent returns the bytes for the next reply, which end with its lockPoint. They are valid until the next appendGrant.
+// takeUnsent returns the bytes for the next reply of transaction id, with its lockPoint. They are valid until the next appendGrant.
 // The first ones also have clusterHistory, unless it is 0.
-func (l *grantLog) takeUnsent(lockPoint model.Timestamp, clusterHistory uint64) []byte {
+func (l *grantLog) takeUnsent(id model.TxnID, lockPoint model.Timestamp, clusterHistory uint64) []byte {
 	extended := l.encoded
 	if l.sentBytes == 0 && clusterHistory != 0 {
 		extended = binary.LittleEndian.AppendUint64(append(extended, historyMarker), clusterHistory)
 	}
 	extended = binary.LittleEndian.AppendUint64(append(extended, lockPointMarker), uint64(lockPoint))
+	l.addReply(id, extended[l.sentBytes:])
+	extended = binary.LittleEndian.AppendUint32(extended, l.checksum)
 	unsent := extended[l.sentBytes:]
 	l.encoded = extended[:len(l.encoded)]
 	l.sentBytes = int32(len(l.encoded))
 	return unsent
 }
 
-// visitGrants passes each grant to visit. It returns false if the log has overflowed or is malformed.
-func (l *grantLog) visitGrants(visit func(loggedGrant)) (isComplete bool) {
+// addReply chains the checksum, so that it covers id, replyBytes and all earlier replies in their order.
+func (l *grantLog) addReply(id model.TxnID, replyBytes []byte) {
+	var hash xxhash.Digest
+	hash.ResetWithSeed(id.Sequence ^ uint64(id.Coordinator)<<32 ^ uint64(l.checksum))
+	_, _ = hash.Write(replyBytes) // It never fails.
+	l.checksum = uint32(hash.Sum64())
+	l.replyCount++
+}
+
+// restoreState replaces the log with a client's state, and passes each grant to visit. It reports whether state has
+// exactly the first replies of transaction id. Any two such states share the first grant, whose shard admits one owner (P5).
+func (l *grantLog) restoreState(id model.TxnID, state []byte, visit func(loggedGrant)) (isValid bool) {
+	*l = grantLog{encoded: slices.Clone(state)}
+	hasValidChecksums := true
+	return l.visitRecords(visit, func(endOffset int) {
+		l.addReply(id, state[l.sentBytes:endOffset-checksumBytes])
+		hasValidChecksums = hasValidChecksums && l.checksum == binary.LittleEndian.Uint32(state[endOffset-checksumBytes:])
+		l.sentBytes = int32(endOffset)
+	}) && hasValidChecksums && int(l.sentBytes) == len(state)
+}
+
+// visitGrants passes each grant to visit, until the log overflows or is malformed.
+func (l *grantLog) visitGrants(visit func(loggedGrant)) { l.visitRecords(visit, func(int) {}) }
+
+// visitRecords is visitGrants that also reports where each reply of a client's copy ends, and whether it has reached the end of the log.
+func (l *grantLog) visitRecords(visit func(loggedGrant), visitReplyEnd func(endOffset int)) (isComplete bool) {
 	for rest := l.encoded; len(rest) > 0; {
-		if rest[0] == lockPointMarker && len(rest) > 8 {
-			l.lockPoint, rest = max(l.lockPoint, model.Timestamp(binary.LittleEndian.Uint64(rest[1:]))), rest[9:]
+		if rest[0] == lockPointMarker && len(rest) > 8+checksumBytes {
+			l.lockPoint, rest = max(l.lockPoint, model.Timestamp(binary.LittleEndian.Uint64(rest[1:]))), rest[9+checksumBytes:]
+			visitReplyEnd(len(l.encoded) - len(rest))
 			continue
 		}
 		if rest[0] == historyMarker && len(rest) > 8 {

@@ -26,6 +26,8 @@ type participant struct {
 	// commitRequest is the encoded request, from the start of the commit until the shard has answered it.
 	commitRequest []byte
 	shard         model.ShardID
+	// replyIndex counts the replies before the one with the shard's first grant.
+	replyIndex int32
 	// queuedLeader is the node for whose credit commitRequest waits, or 0.
 	queuedLeader model.NodeID
 	hasWrites    bool
@@ -45,7 +47,7 @@ func (h *heldLocks) addParticipant(shard model.ShardID, token, epoch uint64) {
 	if held := h.findParticipant(shard); held != nil {
 		held.epoch = max(held.epoch, epoch)
 	} else {
-		h.participants = append(h.participants, participant{shard: shard, token: token, epoch: epoch})
+		h.participants = append(h.participants, participant{shard: shard, token: token, epoch: epoch, replyIndex: h.grants.replyCount})
 	}
 }
 
@@ -89,15 +91,20 @@ func (h *heldLocks) addGrant(call *lockCall, grant shardGrant) (isContended bool
 	return isContended
 }
 
-// restoreGrants adds the grants in a client's resumeState. isComplete is false if that has overflowed or is malformed.
-func (h *heldLocks) restoreGrants(resumeState []byte, routes shardRoutes) (grantCount int32, isComplete bool) {
-	h.grants = grantLog{encoded: slices.Clone(resumeState), sentBytes: int32(len(resumeState))}
-	isComplete = h.grants.visitGrants(func(grant loggedGrant) {
+// restoreGrants adds the grants in a client's resumeState. isComplete is the result of grantLog.restoreState.
+func (h *heldLocks) restoreGrants(id model.TxnID, resumeState []byte, routes shardRoutes) (grantCount int32, isComplete bool) {
+	isComplete = h.grants.restoreState(id, resumeState, func(grant loggedGrant) {
 		grantCount++
 		h.hasDependency = h.hasDependency || grant.dependency > 0
 		h.addParticipant(routes.findShard(grant.key), grant.token, grant.epoch)
 	})
 	return grantCount, isComplete
+}
+
+// mayBeResumedWithout reports whether a state that lacks its last replies can list held, but not the shard primary.
+func (h *heldLocks) mayBeResumedWithout(held *participant, primary model.ShardID) bool {
+	deciding := h.findParticipant(primary)
+	return deciding != nil && held.replyIndex < deciding.replyIndex
 }
 
 func (h *heldLocks) removeParticipant(shard model.ShardID) {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -21,9 +22,44 @@ type resumeHarness struct {
 }
 
 func newResumeHarness() *resumeHarness {
+	return &resumeHarness{Coordinator: newTestCoordinator(), state: slices.Concat(makeReplyStates(resumedID, 0, "{0}key")...)}
+}
+
+// makeReplyStates returns pb.Reply.ResumeState of one exclusive lock call for each of keys.
+func makeReplyStates(id model.TxnID, lockPoint model.Timestamp, keys ...string) (states [][]byte) {
 	var grants grantLog
-	grants.appendGrant(loggedGrant{key: []byte("{0}key"), mode: model.Exclusive, token: 1, epoch: 1})
-	return &resumeHarness{Coordinator: newTestCoordinator(), state: grants.encoded}
+	for _, key := range keys {
+		grants.appendGrant(loggedGrant{key: []byte(key), mode: model.Exclusive, token: 1, epoch: 1})
+		states = append(states, slices.Clone(grants.takeUnsent(id, lockPoint, 0)))
+	}
+	return states
+}
+
+func TestResumeAcceptsOnlyTheFirstRepliesOfItsTransaction(t *testing.T) {
+	replies := makeReplyStates(resumedID, 0, "{0}a", "{1}b", "{1}c")
+	invalidStates := [][]byte{
+		replies[1], slices.Concat(replies[1:]...), slices.Concat(replies[0], replies[2]), slices.Concat(replies[0], replies[2], replies[1]),
+		slices.Concat(replies[0], replies[0]), makeReplyStates(model.TxnID{Sequence: 1, Coordinator: 1}, 0, "{0}a")[0],
+	}
+	for index := range replies[1] {
+		changed := slices.Clone(replies[1])
+		changed[index] ^= 1
+		invalidStates = append(invalidStates, slices.Concat(replies[0], changed))
+		if index > 0 {
+			invalidStates = append(invalidStates, slices.Concat(replies[0], replies[1][:index]))
+		}
+	}
+	for _, state := range invalidStates {
+		h := newResumeHarness()
+		h.state = state
+		require.Nil(t, h.startResume(makeCommitCall("{0}a")), "state %x", state)
+		require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, h.replies[0].GetOutcome())
+	}
+	for count := range replies {
+		h := newResumeHarness()
+		h.state = slices.Concat(replies[:count+1]...)
+		require.NotNil(t, h.startResume(makeCommitCall("{0}a")))
+	}
 }
 
 // startResume makes call in a new session. It returns nil if the coordinator refuses it.
@@ -116,6 +152,55 @@ func TestResumeDeniesNoCommitBeforeItsShardsAnswer(t *testing.T) {
 			require.Len(t, h.replies, 1)
 			require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, h.replies[0].GetOutcome())
 			require.Equal(t, test.presumed, h.replies[0].GetPresumedOutcome())
+		})
+	}
+}
+
+var resumedOperations = []pb.Operation{
+	pb.Operation_OPERATION_RESUME, pb.Operation_OPERATION_ROLLBACK, pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_COMMIT,
+}
+
+// requireUnknownResume sends a resume with operation on handle 1 of session, and requires that the last of replies denies no commit.
+func requireUnknownResume(t *testing.T, session *Session, operation pb.Operation, state []byte, replies *[]*pb.Reply) {
+	t.Helper()
+	session.HandleCall(&pb.Call{
+		Handle: 1, Operation: operation, Begin: true, Age: 1, Keys: [][]byte{[]byte("{0}key")},
+		Resume: &pb.Resume{TxnId: resumedID.String(), Generation: 1, State: state},
+	})
+	if operation == pb.Operation_OPERATION_RESUME {
+		session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_ROLLBACK})
+	}
+	advanceBy(session.coordinator, time.Second)
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, (*replies)[len(*replies)-1].GetOutcome(), operation)
+}
+
+func TestResumeWithoutGrantsDeniesNoCommit(t *testing.T) {
+	for _, state := range [][]byte{nil, new(grantLog).takeUnsent(resumedID, 1, 0)} {
+		for _, operation := range resumedOperations {
+			var replies []*pb.Reply
+			session := newTestCoordinator().OpenSession(func(reply *pb.Reply) { replies = append(replies, reply.CloneVT()) })
+			requireUnknownResume(t, session, operation, state, &replies)
+		}
+	}
+}
+
+func TestResumeOnAUsedHandleDeniesNoCommit(t *testing.T) {
+	for name, advanceTxn := range map[string]func(*Coordinator, *transaction){
+		"pending call": func(*Coordinator, *transaction) {},
+		"idle":         grantRequest,
+		"ended": func(c *Coordinator, txn *transaction) {
+			grantRequest(c, txn)
+			c.locks.abort(txn, model.OutcomeLockLost)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, operation := range resumedOperations {
+				h := newResumeHarness()
+				txn := beginTestTxn(h.Coordinator, makeBeginCall("{0}other"))
+				txn.client.session.send = func(reply *pb.Reply) { h.replies = append(h.replies, reply.CloneVT()) }
+				advanceTxn(h.Coordinator, txn)
+				requireUnknownResume(t, txn.client.session, operation, h.state, &h.replies)
+			}
 		})
 	}
 }

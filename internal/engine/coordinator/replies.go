@@ -38,7 +38,7 @@ func (s *Session) sendRows(txn *transaction, values []model.Value) {
 	txn.failureLookup = nil
 	lockPoint := s.coordinator.Context.NextTimestamp()
 	if txn.client.isResumable {
-		reply.ResumeState = txn.held.grants.takeUnsent(lockPoint, s.coordinator.Context.ClusterHistory)
+		reply.ResumeState = txn.held.grants.takeUnsent(txn.id, lockPoint, s.coordinator.Context.ClusterHistory)
 	}
 	reply.ContendedKey, reply.Provisional = txn.call.getKey(txn.call.contendedKey), txn.held.hasDependency
 	s.sendWithRows(reply, values, lockPoint)
@@ -80,10 +80,10 @@ func (s *Session) sendEnding(txn *transaction, end ending) {
 }
 
 // sendRefusal answers a call that belongs to no transaction.
-func (s *Session) sendRefusal(call *pb.Call, end ending) {
+func (s *Session) sendRefusal(handle uint64, end ending, isOutcomePresumed bool) {
 	reply := &s.coordinator.replyBuffer.reply
-	*reply = pb.Reply{Handle: call.GetHandle(), Outcome: pb.Outcome(end.outcome), Detail: end.detail, RetryAfterUs: uint64(end.retryAfter.Microseconds())}
-	if call.GetResume() != nil {
+	*reply = pb.Reply{Handle: handle, Outcome: pb.Outcome(end.outcome), Detail: end.detail, RetryAfterUs: uint64(end.retryAfter.Microseconds())}
+	if isOutcomePresumed {
 		presumeFailure(reply)
 	}
 	s.send(reply)

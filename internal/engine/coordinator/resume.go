@@ -77,7 +77,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 		return end
 	}
 	if !d.restoreGrants(txn, call.GetResume().GetState()) {
-		return ending{outcome: model.OutcomeLockLost, detail: "resume.state is empty or malformed, or the transaction's keys exceed 1 MiB"}
+		return ending{outcome: model.OutcomeLockLost, detail: "resume.state is empty or differs from the replies of resume.txn_id, or the transaction's keys exceed 1 MiB"}
 	}
 	progress := d.planClaims(txn, call)
 	if previous := d.txns.find(txn.id); previous != nil {
@@ -124,7 +124,7 @@ func (d *resumeDriver) restoreGrants(txn *transaction, state []byte) (isComplete
 	if len(state) > 2*maxGrantLogBytes {
 		return false
 	}
-	grantCount, isComplete := txn.held.restoreGrants(state, d.routes)
+	grantCount, isComplete := txn.held.restoreGrants(txn.id, state, d.routes)
 	return isComplete && txn.requests.restoreLocks(grantCount)
 }
 

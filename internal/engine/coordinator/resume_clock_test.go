@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"encoding/binary"
-	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +18,7 @@ func TestResumesAdvanceTheClockByABoundedTime(t *testing.T) {
 	var lockPoint model.Timestamp
 	for generation := range uint32(10) {
 		lockPoint = h.Context.NextTimestamp() + model.Timestamp(9*time.Second)
-		state := binary.LittleEndian.AppendUint64(append(slices.Clone(h.state), lockPointMarker), uint64(lockPoint))
+		state := makeReplyStates(resumedID, lockPoint, "{0}key")[0]
 		h.OpenSession(func(*pb.Reply) {}).HandleCall(&pb.Call{
 			Operation: pb.Operation_OPERATION_RESUME, Begin: true, Age: 1,
 			Resume: &pb.Resume{TxnId: resumedID.String(), Generation: generation + 1, State: state},

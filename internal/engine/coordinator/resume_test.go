@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,9 +12,7 @@ import (
 )
 
 func TestInvalidResumeIsReportedAtTheNextCall(t *testing.T) {
-	var grants grantLog
-	grants.appendGrant(loggedGrant{key: []byte("{0}key"), mode: model.Exclusive, token: 1, epoch: 1})
-	state, id := grants.encoded, model.TxnID{Sequence: 1}.String()
+	state, id := makeReplyStates(resumedID, 0, "{0}key")[0], resumedID.String()
 	for _, test := range []struct {
 		resume         *pb.Resume
 		expectedDetail string
@@ -44,13 +43,11 @@ func TestInvalidResumeIsReportedAtTheNextCall(t *testing.T) {
 }
 
 func TestResumedCommitWhoseWrittenShardHasAbortedIsNotInvalid(t *testing.T) {
-	var grants grantLog
 	id, call := model.TxnID{Sequence: 1}, &pb.Call{Operation: pb.Operation_OPERATION_COMMIT, Begin: true, Age: 1}
 	for _, key := range []string{"{0}key", "{1}key"} {
-		grants.appendGrant(loggedGrant{key: []byte(key), mode: model.Exclusive, token: 1, epoch: 1})
 		call.Writes = append(call.Writes, &pb.Write{Key: []byte(key)})
 	}
-	call.Resume = &pb.Resume{TxnId: id.String(), Generation: 1, State: grants.encoded}
+	call.Resume = &pb.Resume{TxnId: id.String(), Generation: 1, State: slices.Concat(makeReplyStates(id, 0, "{0}key", "{1}key")...)}
 	var outcome pb.Outcome
 	c := newTestCoordinator()
 	c.OpenSession(func(reply *pb.Reply) { outcome = reply.GetOutcome() }).HandleCall(call)
@@ -61,12 +58,13 @@ func TestResumedCommitWhoseWrittenShardHasAbortedIsNotInvalid(t *testing.T) {
 }
 
 func TestResumeFromANodeWithAWrongClockIsRetryable(t *testing.T) {
-	var outcome pb.Outcome
-	newTestCoordinator().OpenSession(func(reply *pb.Reply) { outcome = reply.GetPresumedOutcome() }).HandleCall(&pb.Call{
+	var received *pb.Reply
+	newTestCoordinator().OpenSession(func(reply *pb.Reply) { received = reply.CloneVT() }).HandleCall(&pb.Call{
 		Operation: pb.Operation_OPERATION_COMMIT, Begin: true, Age: 1,
 		Resume: &pb.Resume{TxnId: model.TxnID{Sequence: 1 << 63}.String(), Generation: 1},
 	})
-	require.Equal(t, pb.Outcome_OUTCOME_LOCK_LOST, outcome)
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, received.GetOutcome())
+	require.Equal(t, pb.Outcome_OUTCOME_LOCK_LOST, received.GetPresumedOutcome())
 }
 
 func TestOnlyTheFailureOfAnUnmovedTransactionIsCounted(t *testing.T) {

@@ -87,12 +87,19 @@ func (s *Session) handleCall(input *Input, call *pb.Call) {
 		return
 	}
 	c, txn := s.coordinator, s.txns.Get(call.GetHandle())
+	if txn != nil && call.GetResume() != nil && call.GetOperation() != pb.Operation_OPERATION_CANCEL {
+		txn.client.isOutcomePresumed = true // The end of txn says nothing about the resumed transaction.
+	}
 	switch {
 	case call.GetOperation() == pb.Operation_OPERATION_CANCEL && call.GetResume() != nil:
 		c.resumes.announceAbandonment(call)
 	case call.GetOperation() == pb.Operation_OPERATION_SUSPEND:
 		if txn != nil {
 			c.pipelines.suspendCall(txn)
+		}
+	case txn != nil && txn.client.isRollbackPending:
+		if call.GetOperation() != pb.Operation_OPERATION_CANCEL && call.GetOperation() != pb.Operation_OPERATION_RESUME {
+			txn.client.countOverlappingCall()
 		}
 	case txn != nil && txn.failureLookup.hasStarted() && call.GetOperation() == pb.Operation_OPERATION_CANCEL:
 		c.txns.failureLookups.markCanceled(txn)
@@ -113,7 +120,7 @@ func (s *Session) handleCall(input *Input, call *pb.Call) {
 	case txn.lifecycle.hasEnded():
 		s.sendEnding(txn, txn.lifecycle.getEnding())
 	case txn.client.isSuspended:
-		s.sendRefusal(call, makeInvalid("handle %d is suspended, and accepts only CANCEL", txn.client.handle))
+		s.sendRefusal(call.GetHandle(), makeInvalid("handle %d is suspended, and accepts only CANCEL", txn.client.handle), txn.client.isOutcomePresumed)
 		c.locks.abort(txn, model.OutcomeCanceled)
 	case txn.hasPendingCall():
 		// The pending call's reply must come first, because only it knows whether a commit happened.
@@ -125,13 +132,14 @@ func (s *Session) handleCall(input *Input, call *pb.Call) {
 		txn.backlogShare.selectInput(input)
 		c.resumes.deferCall(txn, call)
 	default:
+		txn.client.mayNotKnowID = false
 		txn.backlogShare.selectInput(input)
 		s.startCall(txn, call)
 	}
 }
 
 func (s *Session) beginTxn(input *Input, call *pb.Call) {
-	c := s.coordinator
+	c, usesReservedIDs := s.coordinator, call.GetTxnSequence() != 0 || input.reserved.lastUsed != 0
 	if call.GetOperation() != pb.Operation_OPERATION_COMMIT_STEPS && input.reserved.hasExpired(call.GetTxnSequence()) {
 		call.TxnSequence = 0 // Only a pipelined call depends on its ID for a lookup.
 	}
@@ -162,6 +170,7 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 	txn.ticket.Open(txn, limiter, request)
 	s.txns.Set(txn.client.handle, txn)
 	if call.GetResume() == nil {
+		txn.client.mayNotKnowID = txn.client.isResumable && usesReservedIDs && call.GetTxnSequence() == 0
 		c.txns.add(txn, call.GetTxnSequence())
 		s.startCall(txn, call)
 	} else if end := c.resumes.startResume(txn, call); end.outcome != model.OutcomeOpen {
@@ -182,7 +191,7 @@ func (s *Session) refuseBegin(call *pb.Call, end ending) {
 	}
 	s.coordinator.txns.outcomeCounts[end.outcome]++
 	if call.GetOperation() != pb.Operation_OPERATION_RESUME {
-		s.sendRefusal(call, end)
+		s.sendRefusal(call.GetHandle(), end, call.GetResume() != nil)
 	} else if !s.isAtTxnLimit(resumeLimitFactor + 1) {
 		refused := &transaction{client: clientLink{session: s, handle: call.GetHandle(), isIDSent: true, isOutcomePresumed: call.GetResume() != nil}}
 		refused.becomeEnded(end)
@@ -248,7 +257,7 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 			txn.limits.startGracePeriodAt(txn.commit.deadline)
 		}
 	case pb.Operation_OPERATION_ROLLBACK:
-		end.outcome = model.OutcomeRolledBack
+		s.rollBackTxn(txn)
 	default:
 		end = makeInvalid("operation %d is not defined", call.GetOperation())
 	}

@@ -201,7 +201,7 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	case seededbug.IsActive(seededbug.ResumeSkipsVote) && k.hasVoted(txn, claim):
 		k.sendReply(claim, wire.ClaimReply{})
 	case k.hasVoted(txn, claim): // The reply replaces the vote, which may still be waiting for a commit that was read.
-		k.votes.runWhenDurable(k.votes.commits.lastReleased, func() { k.sendReply(claim, wire.ClaimReply{}) })
+		k.votes.runWhenDurable(k.votes.commits.lastReleased, false, func() { k.sendReply(claim, wire.ClaimReply{}) })
 	case txn == nil && claim.Token == 0 && !k.restrictor.set.mustRefuseCall(claim.Txn, claim.MayBeVictim, claim.CallTime):
 		k.sendReply(claim, wire.ClaimReply{})
 	case txn == nil || !mayBeOpen(txn) || claim.Token != 0 && claim.Token != txn.State.token,

@@ -53,7 +53,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 	case p.isOwnerReplaced(txn, request): // The end of the locks may be the successor's, and is then no vote for this owner.
 		p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
 	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token, p.state.restrictions.byTxn.Get(id).restoredEpoch):
-		p.votes.repeatVote(id, owner)
+		p.votes.repeatVote(id, owner, request.NeedsLoggedVote)
 	case !canCommit(txn, request.Token) && isPrimary:
 		p.primary.repeatCommitReply(id, owner)
 	case !canCommit(txn, request.Token), txn.State.phase != phaseStaged && p.isRefused(request):
@@ -77,11 +77,14 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		p.castReplicatedVote(txn, request.Primary)
 	case len(request.Writes) == 0 && request.HasClaimableRead:
 		p.releaser.endWhenRevoked(txn, model.OutcomeOpen)
-		p.votes.castVote(txn)
+		p.votes.castVote(txn, false)
 	case len(request.Writes) == 0:
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
 		p.releaser.endTxn(txn, model.OutcomeOpen)
-		p.votes.castVote(txn)
+		if request.NeedsLoggedVote && !txn.State.isReleased() { // A pin defers the release, and so the end of the token.
+			p.releaser.tokens.endToken(txn.State.token)
+		}
+		p.votes.castVote(txn, request.NeedsLoggedVote)
 	case !p.queue.reserveOrQueue(txn, request, message):
 	case isPrimary:
 		p.primary.startCommit(txn, request)
@@ -108,7 +111,7 @@ func (p *commitParticipant) castReplicatedVote(txn *transaction, primary model.S
 	p.proposer.proposeLazily(stored.KeepVote, txn.ID, &stored.EpochBody{Epoch: pipelinedVoteEpoch})
 	p.releaser.restrictor.propose(stored.Revoke, txn.ID, txn.State.owner, func() {
 		p.releaser.endUnlessCommitting(txn, model.OutcomeOpen)
-		p.votes.castVote(txn)
+		p.votes.castVote(txn, false)
 	})
 }
 

@@ -45,8 +45,16 @@ func (r *lockReplier) findAwaitedKey(read *grantRead) (index int) {
 	return slices.IndexFunc(read.keys, func(key string) bool { return r.mustWaitForWriter(read.txn, key) })
 }
 
+func (r *lockReplier) isUnloggedRepetition(txn *transaction) bool {
+	return r.unloggedRepetitions.Len() > 0 && r.unloggedRepetitions.Get(txn.ID)
+}
+
+func (r *lockReplier) mustDelayRead(read *grantRead) bool {
+	return r.isUnloggedRepetition(read.txn) || r.findAwaitedKey(read) >= 0
+}
+
 func (r *lockReplier) startOrDelayRead(read *grantRead) {
-	if r.findAwaitedKey(read) < 0 {
+	if !r.mustDelayRead(read) {
 		r.startRead(read)
 		return
 	}
@@ -61,7 +69,7 @@ func (r *lockReplier) startOrDelayRead(read *grantRead) {
 func (r *lockReplier) resumeDurableReads() {
 	r.durableReads = slices.DeleteFunc(r.durableReads, func(waiting durableRead) bool {
 		if r.isReadPending(waiting.read) {
-			if r.findAwaitedKey(waiting.read) >= 0 && !waiting.read.txn.State.isReleased() {
+			if r.mustDelayRead(waiting.read) && !waiting.read.txn.State.isReleased() {
 				return false
 			}
 			r.startRead(waiting.read)

@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/replication"
@@ -24,6 +25,9 @@ type lockReplier struct {
 	// conflicts has the results of failWithConflict for conflictRetention, and while a reply may repeat them.
 	conflicts    map[model.TxnID]*stored.Conflict
 	durableReads []durableRead
+	// unloggedRepetitions has the transactions whose stored.KeepRepetition commands are not applied. With a grant, one
+	// could reclaim its lock from a leader that lacks them, and commit although that has confirmed the cancel of its earlier ID.
+	unloggedRepetitions flatmap.TxnMap[model.TxnID, bool]
 }
 
 func (r *lockReplier) send(owner model.Owner, reply wire.LockReply) {
@@ -67,6 +71,10 @@ func (r *lockReplier) sendFailure(txn *transaction) {
 
 // sendGrant answers the last request of txn with the rows of its granted keys.
 func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
+	if len(keys) > 0 && r.isUnloggedRepetition(txn) {
+		r.startOrDelayRead(newGrantRead(txn, keys))
+		return
+	}
 	buffers, link := r.env.buffers, r.getLink(txn)
 	buffers.values, buffers.valueBytes = buffers.values[:0], buffers.valueBytes[:0]
 	for index, key := range keys {

@@ -27,10 +27,10 @@ type voteWaiter struct {
 	run          func()
 }
 
-// castVote answers the commit request that has just ended the locks of txn.
-func (v *readVoter) castVote(txn *transaction) {
+// castVote answers the commit request that has just ended the locks of txn. needsEntry is as for runWhenDurable.
+func (v *readVoter) castVote(txn *transaction, needsEntry bool) {
 	v.keepVoteIfRevoked(txn)
-	v.sendVote(txn.ID, txn.State.owner, max(txn.State.getDependency(), v.commits.minVoteDependency))
+	v.sendVote(txn.ID, txn.State.owner, max(txn.State.getDependency(), v.commits.minVoteDependency), needsEntry)
 }
 
 // keepVoteIfRevoked is for the member of a cycle that a fence or an intent has revoked, and that has survived. Its resume must still find the vote (P9).
@@ -48,16 +48,16 @@ func (v *readVoter) keepVote(id model.TxnID) {
 }
 
 // repeatVote waits for every early release, because the dependency was removed with the transaction.
-func (v *readVoter) repeatVote(id model.TxnID, owner model.Owner) {
-	v.sendVote(id, owner, v.commits.lastReleased)
+func (v *readVoter) repeatVote(id model.TxnID, owner model.Owner, needsEntry bool) {
+	v.sendVote(id, owner, v.commits.lastReleased, needsEntry)
 }
 
-func (v *readVoter) sendVote(id model.TxnID, owner model.Owner, dependency uint64) {
+func (v *readVoter) sendVote(id model.TxnID, owner model.Owner, dependency uint64, needsEntry bool) {
 	send := func() { v.env.sendCommitReply(id, owner, wire.CommitVotedYes) }
 	if seededbug.IsActive(seededbug.EarlyReadOnlyVote) {
 		send()
 	} else {
-		v.runWhenDurable(dependency, send)
+		v.runWhenDurable(dependency, needsEntry, send)
 	}
 }
 
@@ -68,9 +68,10 @@ func (v *readVoter) isClockCovered() bool {
 }
 
 // runWhenDurable calls run once the commits up to dependency are applied, the current Timestamp is covered, and the leadership is confirmed.
-func (v *readVoter) runWhenDurable(dependency uint64, run func()) {
+// With needsEntry it also waits for a new entry, which lists the tokens that have ended so far.
+func (v *readVoter) runWhenDurable(dependency uint64, needsEntry bool, run func()) {
 	waiter := voteWaiter{commitNumber: dependency, run: run}
-	if !v.isClockCovered() {
+	if needsEntry || !v.isClockCovered() {
 		waiter.clockBound = v.env.context.NextTimestamp()
 		v.proposer.propose(stored.AdvanceClock, model.TxnID{Sequence: uint64(waiter.clockBound)}, nil)
 	}

@@ -30,13 +30,15 @@ func (t *table) admitRepeatedCall(request *wire.LockRequest, message deferredMes
 	for _, id := range request.PreviousTxns {
 		t.restrictor.recordRepetition(id)
 	}
+	id := request.Wait.Txn
+	t.replier.unloggedRepetitions.Set(id, true)
+	t.restrictor.propose(stored.SetOwner, request.PreviousTxns[0], model.Owner{}, func() { t.replier.unloggedRepetitions.Delete(id) })
 	return true
 }
 
 // recordRepetition takes effect before it is replicated, and keeps a cancel of id from being confirmed.
+// It always proposes, because an earlier command may have been lost with its term.
 func (r *restrictor) recordRepetition(id model.TxnID) {
-	if !r.set.byTxn.Get(id).isRepeated {
-		r.set.add(id, restriction{isRepeated: true})
-		r.proposer.propose(stored.KeepRepetition, id, nil)
-	}
+	r.set.add(id, restriction{isRepeated: true})
+	r.proposer.propose(stored.KeepRepetition, id, nil)
 }

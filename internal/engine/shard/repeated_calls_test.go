@@ -30,10 +30,10 @@ func TestCancelOfARepeatedFirstCallIsNotConfirmed(t *testing.T) {
 	cancel, request := &wire.RevocationRequest{Txn: h.makeFirstRequest().Wait.Txn}, h.makeFirstRequest()
 	request.PreviousTxns = []model.TxnID{cancel.Txn}
 	h.deliver(cancel) // Its command is not applied before the request.
-	h.requireGrant(request)
+	h.deliver(request)
 	h.applyProposals()
 	expected := &wire.RevocationReply{RevocationRequest: *cancel, IsReplaced: true}
-	h.requireSent(expected)
+	h.requireSent(expected, &wire.LockReply{Wait: request.Wait, Token: h.replica.table.txns.lastToken, Values: []model.Value{{}}})
 	h.restartReplica()
 	h.requireReplies(cancel, expected)
 }
@@ -43,5 +43,21 @@ func TestCancelIsNotConfirmedAfterAResumeWasToldThatThereIsNone(t *testing.T) {
 	txn := h.lockRow()
 	h.exchangeMessage(&wire.Claim{Txn: txn.id, Owner: resumedOwner, Epoch: txn.request.Epoch, Action: wire.ActionQueryCancel}, new(wire.ClaimReply))
 	cancel := &wire.RevocationRequest{Txn: txn.id}
+	h.requireReplies(cancel, &wire.RevocationReply{RevocationRequest: *cancel, IsReplaced: true})
+}
+
+// A granted repetition could reclaim its lock from the next leader, and commit.
+func TestRepetitionIsGrantedOnlyOnceEveryLeaderKnowsOfIt(t *testing.T) {
+	h := newProtocolHarness(t)
+	cancel, request := &wire.RevocationRequest{Txn: h.makeFirstRequest().Wait.Txn}, h.makeFirstRequest()
+	request.PreviousTxns = []model.TxnID{cancel.Txn}
+	h.requireReplies(request)
+	h.loseLeader() // This replica still has the repetition in memory.
+
+	request.Serial, request.Epoch = h.nextSerial(), h.replica.table.epoch
+	var grant wire.LockReply
+	h.exchangeMessage(request, &grant)
+	require.Equal(t, wire.LockGranted, grant.Status)
+	h.restartReplica()
 	h.requireReplies(cancel, &wire.RevocationReply{RevocationRequest: *cancel, IsReplaced: true})
 }

@@ -33,7 +33,10 @@ type CommitRequest struct {
 	// HasClaimableRead means that the client of a pipelined call can claim a row of this shard that is not in Writes.
 	// A repetition of the call takes further locks, so that claim must fail once another holder of the row can commit.
 	HasClaimableRead bool
-	Staging          Staging
+	// NeedsLoggedVote means that a resume state without its last replies can list this shard, but not Primary.
+	// The next leader must know that a vote has ended the locks, or such a resume could commit a second time.
+	NeedsLoggedVote bool
+	Staging         Staging
 	// CallDigest, in the request to Primary, identifies the client's call. It is 0 if the client cannot resume.
 	CallDigest uint64
 	// Participants lists the prepared shards in the request to Primary.
@@ -52,6 +55,7 @@ func (m *CommitRequest) Code(c *codec.Codec) {
 	codec.Int(c, &m.Deadline)
 	codec.Bool(c, &m.IsPipelined)
 	codec.Bool(c, &m.HasClaimableRead)
+	codec.Bool(c, &m.NeedsLoggedVote)
 	codec.Int(c, &m.Staging)
 	codec.Int(c, &m.CallDigest)
 	codec.ReusedSlice(c, &m.Participants, codec.Int)

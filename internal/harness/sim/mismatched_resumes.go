@@ -47,7 +47,9 @@ func (a *attempt) sendResume(call *pb.Call) {
 	var next *pb.Call
 	if change != nil {
 		r.hasMismatch, next = true, change(call)
-		r.previousConnections = nil // Without a cancel, the interrupted call runs until its session is closed.
+		if percent == 0 || a.random.drawBool(50) { // Without a cancel, the interrupted call runs until its session is closed.
+			r.previousConnections = nil
+		}
 	}
 	if a.sendCall(call); next != nil {
 		a.sendCall(next)

@@ -133,6 +133,7 @@ func TestResumeDoesNotWriteUnderAReleasedLock(t *testing.T) {
 				runScript(t, func(s *script) {
 					caller := s.beginHolding(0, exclusive, "{0}a")
 					caller.connection.isClosed = true
+					s.withholdMessages(coordinatorNode, anyNode, "RevocationRequest") // Only the ended token then refuses the resume.
 					caller.sendCall(&pb.Call{Operation: ending})
 					writer := s.beginWaiting("{0}a")
 					s.requireOutcome(model.OutcomeCommitted, writer)

@@ -39,7 +39,9 @@ func TestNoWaitIgnoresReportedCommit(t *testing.T) {
 
 func TestNoWaitIgnoresReportedRollback(t *testing.T) {
 	runScript(t, func(s *script) {
-		holder, releases := s.beginHolding(0, exclusive, "{0}a"), s.withholdMessages(coordinatorNode, 1, "wire.Release")
+		holder := s.beginHolding(0, exclusive, "{3}b") // The reply waits for this shard.
+		s.acquireLocks(holder, exclusive, "{0}a")
+		releases := s.withholdMessages(coordinatorNode, 1, "wire.Release")
 		holder.addSteps(step{operation: pb.Operation_OPERATION_ROLLBACK})
 		s.requireOutcome(model.OutcomeRolledBack, holder)
 		s.requireNoWaitGrantAfter(releases, "{0}a")

@@ -46,10 +46,6 @@ func TestSeededBugsAreDetectedByTheOracleInRandomRuns(t *testing.T) {
 				runCount++
 				if violations := Run(seed, Options{}).Violations; len(violations) > 0 {
 					t.Logf("run %d, seed %d: %s", runCount, seed, violations[0].Message)
-					// A transaction that survives its confirmed cancel can also cause an abort, or end otherwise. The search continues until one commits.
-					if testCase.bug == seededbug.UnconfirmedCancel && violations[0].Promise != testCase.promise {
-						continue
-					}
 					require.Equal(t, testCase.promise, violations[0].Promise)
 					seededbug.SetActive("")
 					require.NoError(t, new(Run(seed, Options{})).Err())

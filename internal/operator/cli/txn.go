@@ -49,7 +49,8 @@ func newTxnCancelCommand() *cobra.Command {
 		case !result.WasOpen:
 			return explain.NewNotOpenError(id)
 		case result.Outcome == model.OutcomeUnknown:
-			return fmt.Errorf("the cancel of transaction %s is not confirmed: it has moved to another node, or one of its shards is unreachable", id)
+			return fmt.Errorf("the cancel of transaction %s is not confirmed: it has moved to another node, its client may not know this ID, "+
+				"or one of its shards is unreachable", id)
 		case result.Outcome != model.OutcomeCanceled:
 			return fmt.Errorf("transaction %s ended as %s before the cancel took effect", id, result.Outcome)
 		}
