@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/failover"
@@ -61,7 +60,8 @@ func (t *AsyncTxn) Begin(options TxnOptions) {
 	}
 	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
 	t.state.resume.Reset()
-	t.isCallInactive = false
+	t.state.inheritFailedAttempts()
+	t.isCallInactive, t.state.idle = false, idlePeriod{}
 	t.state.lockPoint, t.state.contendedKey, t.state.isProvisional = 0, t.state.contendedKey[:0], false
 }
 
@@ -131,6 +131,7 @@ func (t *AsyncTxn) checkWrites(writes []Write) error {
 
 func (t *AsyncTxn) sendCall(call *pb.Call) {
 	call.Handle = t.state.handle
+	t.state.endIdlePeriod()
 	t.keepCall(call)
 	t.isCallInactive = !t.state.stream.sendClassCall(call, t.state.options.Class)
 	t.state.stream.connection.pacer.expediteHolder(&t.state)
@@ -190,9 +191,10 @@ func (t *AsyncTxn) abandon(err error) {
 func (t *AsyncTxn) end(err error) { t.endWithRows(nil, err) }
 
 func (t *AsyncTxn) endWithRows(rows []Row, err error) {
-	if t.isCanceled && (errors.Is(err, ErrLockLost) || errors.Is(err, ErrUnavailable)) {
+	if t.isCanceled && isFault(err) {
 		err = makeCancelError(ErrCanceled, nil)
 	}
+	err = t.state.applyIdleTimeout(err)
 	t.state.stopWatchdog()
 	t.finishUpload(err)
 	if t.state.stream != nil {

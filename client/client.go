@@ -26,6 +26,7 @@ type Client struct {
 	pool              *pool
 	retryBudget       *RetryBudget
 	unresolved        unresolvedCommits
+	failedAttempts    failedAttempts
 	histories         historyRanges
 	cancel            context.CancelCauseFunc
 	goroutines        sync.WaitGroup

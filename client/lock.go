@@ -133,6 +133,7 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 		return fmt.Errorf("%w: reply has %d rows for %d keys", ErrUnavailable, len(reply.Rows), keyCount)
 	default:
 		t.resume.AddGrant(reply.ResumeState)
+		t.startIdlePeriod()
 		t.cancelOnPreviousNodes()
 		t.lockPoint, t.isProvisional = reply.LockPoint, t.isProvisional || reply.Provisional
 		if len(reply.ContendedKey) > 0 {
@@ -192,6 +193,7 @@ func (t *Txn) setBeginFields(call *pb.Call) {
 // sendRequest sends a later call, and releases request. An error means that it was not sent.
 func (t *Txn) sendRequest(ctx context.Context, request *request) error {
 	defer request.release()
+	t.endIdlePeriod()
 	for request.call.Handle = t.handle; !t.sendCall(t.stream, &request.call); request.call.Handle = t.handle {
 		if !t.resumeWith(ctx, newRequest(pb.Operation_OPERATION_RESUME)) {
 			return cmp.Or(t.getContextError(ctx), t.stream.connection.makeLossError(ErrLockLost))

@@ -38,17 +38,3 @@ func TestDrainedConnectionStaysOpenUntilItsResumesAreConfirmed(t *testing.T) {
 		require.Never(t, isClosed, unconfirmedResumeDuration, 10*time.Millisecond)
 	})
 }
-
-func TestFirstCallWithoutAReservedIDNamesItsPreviousAttempt(t *testing.T) {
-	t.Parallel()
-	previous, target := newMovableNode(), newMovableNode()
-	previous.reservedIDs = nil
-	driver := newAsyncDriver(t, connectToLeader(t, previous, target))
-	driver.Lock([]string{"blocked"}, client.Exclusive, client.LockOption{})
-	previous.isAvoided.Store(true)
-	driver.runUntil(t, func() bool { return len(target.begins) > 0 })
-	repetition := <-target.begins
-	knownissue.ExpectIntermittentFailure(t, "A canceled first call without a reserved ID can run again", func(t require.TestingT) {
-		require.NotEmpty(t, repetition.PreviousTxnIds)
-	})
-}

@@ -80,9 +80,8 @@ type retrySchedule struct {
 func (s *retrySchedule) waitForRetry(ctx context.Context, cause error) (isRetried bool, err error) {
 	// One failed node ends many transactions at once, and each victim lets another transaction
 	// proceed. Neither is a sign of overload.
-	isFault := errors.Is(cause, ErrLockLost) || errors.Is(cause, ErrUnavailable)
-	isExempt := errors.Is(cause, ErrDeadlock) || isFault && !s.hasRetriedFault
-	s.isCharged, s.hasRetriedFault = !isExempt, s.hasRetriedFault || isFault
+	isExempt := errors.Is(cause, ErrDeadlock) || isFault(cause) && !s.hasRetriedFault
+	s.isCharged, s.hasRetriedFault = !isExempt, s.hasRetriedFault || isFault(cause)
 	if s.attempt >= s.maxAttempts {
 		return false, nil
 	}

@@ -45,6 +45,7 @@ type Txn struct {
 	responseCountAtCancel uint64
 	// hasReachedLockLimit means that the limit of a lock call caused err.
 	hasReachedLockLimit bool
+	idle                idlePeriod
 
 	// runContext is the context of RunTransaction, or nil. stopRelease undoes releaseWhenRunEnds.
 	runContext  context.Context
@@ -60,7 +61,9 @@ type Txn struct {
 
 // Begin returns a new transaction. Nothing is sent until its first lock.
 func (c *Client) Begin(options TxnOptions) *Txn {
-	return &Txn{client: c, options: options}
+	txn := &Txn{client: c, options: options}
+	txn.inheritFailedAttempts()
+	return txn
 }
 
 // ID returns the ID under which the cluster records this attempt. It is empty
@@ -228,6 +231,8 @@ func (t *Txn) hasNodeRespondedSinceCancel() bool {
 
 // end records and returns the error of all later calls.
 func (t *Txn) end(err error) error {
+	err = t.applyIdleTimeout(err)
+	t.recordFailedAttempt(err)
 	if t.stream != nil {
 		t.stream.removeTxn(t)
 		t.stream = nil

@@ -18,6 +18,8 @@ const (
 	maxGeneration = math.MaxUint8
 	// maxLostCallCount limits how often a pipelined first call that has failed is sent anew.
 	maxLostCallCount = 16
+	// maxPreviousIDCount is the limit of pb.Call.PreviousTxnIds.
+	maxPreviousIDCount = math.MaxUint8
 )
 
 // State is what a transaction needs to continue on another node. The zero value is that of a new transaction.
@@ -126,10 +128,23 @@ func (s *State) SetResumeFields(call *pb.Call, txnID string) {
 
 // AddPreviousID records that the first call has been sent as transaction txnID, and will begin again. txnID is "" if unknown.
 func (s *State) AddPreviousID(txnID string) {
-	if txnID != "" && !slices.Contains(s.previousIDs, txnID) {
-		s.previousIDs = append(s.previousIDs, txnID)
-	}
+	s.previousIDs = appendID(s.previousIDs, txnID)
 }
+
+func appendID(ids []string, txnID string) []string {
+	if txnID == "" || slices.Contains(ids, txnID) || len(ids) >= maxPreviousIDCount {
+		return ids
+	}
+	return append(ids, txnID)
+}
+
+// ListIDsForRetry returns the argument for SetPreviousIDs of the next attempt. faultyID is that of this attempt if a fault has ended it, or else "".
+func (s *State) ListIDsForRetry(faultyID string) []string {
+	return appendID(s.GetPreviousIDs(), faultyID)
+}
+
+// SetPreviousIDs makes the first call name earlier attempts, so that a cancel of one of them ends it.
+func (s *State) SetPreviousIDs(ids []string) { s.previousIDs = ids }
 
 // GetPreviousIDs returns pb.Call.PreviousTxnIds of a call that begins the transaction.
 func (s *State) GetPreviousIDs() []string {

@@ -1,0 +1,79 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/client"
+)
+
+// connectToFailingNode returns a client whose calls for a key that is the name of an outcome end with that outcome.
+func connectToFailingNode(t *testing.T) (*client.Client, *movableNode) {
+	node := newMovableNode()
+	node.intercept = func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+		if len(call.Keys) > 0 {
+			reply.Outcome = pb.Outcome(pb.Outcome_value["OUTCOME_"+string(call.Keys[0])])
+		}
+		return node.editReply(call, reply)
+	}
+	return connectToFakes(t, client.Options{}, &node.fakeNode), node
+}
+
+// attemptRunner runs one attempt that calls beforeLock and then locks a key, for each of keys.
+type attemptRunner func(options client.TxnOptions, beforeLock func(), keys ...string) (id string, age uint64, err error)
+
+func runWithBothAPIs(t *testing.T, body func(*testing.T, *movableNode, attemptRunner)) {
+	t.Parallel()
+	t.Run("Txn", func(t *testing.T) {
+		store, node := connectToFailingNode(t)
+		body(t, node, func(options client.TxnOptions, beforeLock func(), keys ...string) (id string, age uint64, err error) {
+			txn := store.Begin(options)
+			for _, key := range keys {
+				beforeLock()
+				err = txn.Delete(t.Context(), key)
+			}
+			return txn.ID(), txn.Age(), err
+		})
+	})
+	t.Run("AsyncTxn", func(t *testing.T) {
+		store, node := connectToFailingNode(t)
+		driver := newAsyncDriver(t, store)
+		body(t, node, func(options client.TxnOptions, beforeLock func(), keys ...string) (id string, age uint64, err error) {
+			driver.Begin(options)
+			for _, key := range keys {
+				beforeLock()
+				err = driver.lockKeys(key)
+			}
+			return driver.ID(), driver.Age(), err
+		})
+	})
+}
+
+func TestRetryNamesTheAttemptsThatAFaultHasEnded(t *testing.T) {
+	runWithBothAPIs(t, func(t *testing.T, node *movableNode, runAttempt attemptRunner) {
+		firstID, age, _ := runAttempt(client.TxnOptions{}, func() {}, "key", "UNAVAILABLE")
+		retry := client.TxnOptions{Age: age}
+		secondID, _, _ := runAttempt(retry, func() {}, "LOCK_LOST")
+		_, _, _ = runAttempt(retry, func() {}, "OVERLOADED")
+		_, _, _ = runAttempt(retry, func() {}, "key", "DEADLOCK")
+		_, _, _ = runAttempt(retry, func() {}, "DEADLOCK")
+		for _, expected := range [][]string{nil, {firstID}, {firstID, secondID}, {firstID, secondID}, nil} {
+			require.Equal(t, expected, (<-node.begins).PreviousTxnIds)
+		}
+	})
+}
+
+func TestFaultAfterTheIdleTimeoutIsACancel(t *testing.T) {
+	const idleDuration = 10 * time.Millisecond
+	runWithBothAPIs(t, func(t *testing.T, _ *movableNode, runAttempt attemptRunner) {
+		for key, fault := range map[string]error{"LOCK_LOST": client.ErrLockLost, "UNAVAILABLE": client.ErrUnavailable} {
+			for idleTimeout, expected := range map[time.Duration]error{idleDuration: client.ErrCanceled, time.Hour: fault, 0: fault} {
+				_, _, err := runAttempt(client.TxnOptions{IdleTimeout: idleTimeout}, func() { time.Sleep(idleDuration) }, "key", key)
+				require.Equal(t, client.GetOutcome(expected), client.GetOutcome(err), "IdleTimeout is %v", idleTimeout)
+			}
+		}
+	})
+}

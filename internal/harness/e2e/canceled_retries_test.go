@@ -1,0 +1,37 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// The shard that has recorded the cancel has no quorum until the first attempt has ended.
+func TestCanceledWorkIsNotRetriedAfterAnUnansweredResume(t *testing.T) {
+	f := startFaultFixture(t)
+	store, attemptCount := f.connectTo(t, f.getAddress(1)), 0
+	err := store.RunTransaction(t.Context(), client.TxnOptions{RetryLockLimits: true}, func(txn *client.Txn) error {
+		attemptCount++
+		if err := txn.Put(t.Context(), keysByNode[0], []byte("canceled")); err != nil || attemptCount > 1 {
+			return err
+		}
+		var id model.TxnID
+		require.NoError(t, id.UnmarshalText([]byte(txn.ID())))
+		result, err := f.admin.CancelTxn(t.Context(), 1, id)
+		require.NoError(t, err)
+		require.Equal(t, model.OutcomeCanceled, result.Outcome)
+		require.NoError(t, f.PauseNodes(2))
+		require.NoError(t, f.KillNodes(1))
+		require.NoError(t, store.SetAddresses([]string{f.getAddress(3)}))
+		_, err = txn.Get(t.Context(), keysByNode[2], client.WithLockTimeout(time.Second))
+		require.True(t, client.IsRetryable(err), err)
+		require.NoError(t, f.ResumeNodes(2))
+		return err
+	})
+	require.ErrorIs(t, err, client.ErrCanceled)
+	require.Equal(t, []string{"<missing>"}, f.readValues(t, keysByNode[0]))
+}
