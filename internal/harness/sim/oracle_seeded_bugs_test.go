@@ -21,6 +21,9 @@ func TestSeededBugsAreDetectedByTheSnapshotOracle(t *testing.T) {
 // Random runs must find these without a script. Package verify sees neither probes nor which caller accepts provisional values.
 func TestSeededBugsAreDetectedByTheOracleInRandomRuns(t *testing.T) {
 	const maxSeed = 5000
+	// The search continues after these violations, once their run has passed without the bug. A transaction that
+	// survives its confirmed cancel can also cause an abort, or get LOCK_LOST.
+	sideEffects := map[seededbug.Bug][]verify.Promise{seededbug.UnconfirmedCancel: {verify.P1, verify.P9}}
 	for _, testCase := range []struct {
 		bug      seededbug.Bug
 		promise  verify.Promise
@@ -46,10 +49,13 @@ func TestSeededBugsAreDetectedByTheOracleInRandomRuns(t *testing.T) {
 				runCount++
 				if violations := Run(seed, Options{}).Violations; len(violations) > 0 {
 					t.Logf("run %d, seed %d: %s", runCount, seed, violations[0].Message)
-					require.Equal(t, testCase.promise, violations[0].Promise)
 					seededbug.SetActive("")
 					require.NoError(t, new(Run(seed, Options{})).Err())
-					return
+					seededbug.SetActive(testCase.bug)
+					if !slices.Contains(sideEffects[testCase.bug], violations[0].Promise) {
+						require.Equal(t, testCase.promise, violations[0].Promise)
+						return
+					}
 				}
 			}
 			t.Fatalf("none of %d runs has a finding", runCount)
