@@ -12,4 +12,4 @@
 
 **Test.** `TestAcceptedRollbackAwaitsAnUnlistedNode`.
 
-**Open.** The same tester found that nothing resets a replica whose log the group does not continue after an override. The other tests of `accepted_loss_test.go` are expected failures for that, and for a hang.
+The same tester found [replicas that rejoin with an old log](replicas-after-an-override.md).

@@ -11,7 +11,7 @@
 
 **Twin.** A sole voter could not step down, so no conflict of histories ever suspended it.
 
-**Limit.** A node cannot wait for one that it has never heard of, so the old copy serves until the better one starts. If its membership has by then changed at an index beyond the better copy's log, that passes for a removal.
+**Limit.** A node cannot wait for one that it has never heard of, so the old copy serves until the better one starts.
 
 **Cost.** `--unsafe-lost-nodes` must list every node that is down.
 

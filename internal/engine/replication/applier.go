@@ -55,7 +55,8 @@ func (a *applier) restoreMachine(stored *checkpoint) error {
 func (a *applier) saveMachine() []byte {
 	assertInvariant(a.hasRows, "a replica without rows saves no state")
 	return encodeCheckpoint(&checkpoint{
-		applied: a.log.applied, membership: a.log.membership, machineState: a.machine.SaveState(), history: a.log.state.history,
+		applied: a.log.applied, membership: a.log.membership, machineState: a.machine.SaveState(),
+		history: a.log.state.history, branches: a.log.state.branches,
 	})
 }
 
@@ -118,6 +119,9 @@ func (a *applier) applyCommitted() {
 		}
 		entry := &a.log.memory.getEntriesAfter(a.log.applied.Index)[0]
 		appliedBytes += getEntryBytes(entry)
+		if entry.Term != a.log.applied.Term {
+			a.log.state.recordTermEnd(a.log.applied, entry.Term)
+		}
 		a.log.applied = getEntryPosition(entry)
 		if entry.Type != raftpb.EntryNormal {
 			a.applyNextMembership()

@@ -21,6 +21,7 @@ type checkpoint struct {
 	membership   membership
 	machineState []byte
 	history      historyID
+	branches     branchList
 }
 
 // checkpointer makes a replica's rows durable, and decides when entries are dropped from disk and from memory.

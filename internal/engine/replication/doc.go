@@ -15,7 +15,7 @@
 //	├ registryGossip          spreads the set of shards that exist
 //	├ NodeHistory, per node   suspends the node while a peer runs another history
 //	├ snapshotScheduler       limits concurrent snapshots
-//	└ slot, per shard         creates and destroys the replica, and checks its peers' historyID
+//	└ slot, per shard         creates and destroys the replica, and checks its peers' historyID and branches
 //	  ├ durableState          term, vote and newest membership; writes storage.Log
 //	  └ replica               connects the parts below, and owns their lifecycle
 //	    ├ replicaLog          entries, and the memberships in them

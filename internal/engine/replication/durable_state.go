@@ -31,6 +31,19 @@ type durableState struct {
 	// fingerprints has at most one element per node. needsFingerprint means that the loaded state predates them.
 	fingerprints     []upgradeFingerprint
 	needsFingerprint bool
+	branches         branchList
+	// termEnds has the last committed position of up to maxTermEndCount earlier terms, oldest first. It outlasts the entries.
+	termEnds []position
+}
+
+const maxTermEndCount = 32
+
+// recordTermEnd records that a committed entry of nextTerm follows last. That becomes durable with the truncation of those entries.
+func (s *durableState) recordTermEnd(last position, nextTerm uint64) {
+	s.branches.recordBase(last, nextTerm)
+	if count := len(s.termEnds); count == 0 || s.termEnds[count-1].Term < last.Term {
+		s.termEnds = append(s.termEnds[max(count+1-maxTermEndCount, 0):], last)
+	}
 }
 
 // load leaves the state unchanged if encoded is empty.
@@ -77,6 +90,7 @@ func (s *durableState) refersToEntries() bool {
 // a node with an emptied disk may act on an outdated removal, and be a voter again.
 func (s *durableState) forgetEntries() {
 	s.hardState.Commit, s.lost = 0, getUnknownPosition()
+	s.branches, s.termEnds = nil, nil
 	s.resetLog(getInitialPosition())
 	s.log.ClearLoss(s.shard)
 }

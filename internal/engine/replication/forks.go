@@ -6,8 +6,16 @@ import "slices"
 // A node that did not know of this replica has then forced a quorum. Obeying it would delete the better copy.
 func (s *slot) isFork(committed *membership) bool {
 	r := s.replica
-	return r != nil && committed.isNewerThan(&s.state.newestMembership) &&
-		committed.Position.Index <= r.log.getCommitIndex() && !r.log.memory.hasPosition(committed.Position)
+	if r == nil || !committed.isNewerThan(&s.state.newestMembership) {
+		return false
+	}
+	return committed.Position.Index <= r.log.getCommitIndex() && !r.log.memory.hasPosition(committed.Position) ||
+		r.log.contradictsCommit(committed.Position)
+}
+
+// isForkedPeer reports whether the sender of a query or report has a replica of the slot's history that has diverged from the slot's.
+func (s *slot) isForkedPeer(claim *historyClaim, committed *membership, incarnation uint64) bool {
+	return s.replica != nil && claim.ID == s.state.history && (s.replica.hasDivergedFrom(&claim.Log) || incarnation != 0 && s.isFork(committed))
 }
 
 // learnPeerMembership is learnMembership for the membership in a query or report.

@@ -3,13 +3,16 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // ErrHistoryConflict tells an operator what ReplicaStatus.ConflictingNodes means.
 var ErrHistoryConflict = errors.New("the nodes' data directories hold different histories, as after a start without the data volumes; " +
-	"nothing was overwritten; restart each node with its original data directory")
+	"nothing was overwritten; restart each node with its original data directory, or with an empty one if an --unsafe flag has undone its commits")
 
 // historyID identifies one history of a shard. Terms and indexes are comparable only within one.
 // The zero value means that the replica has no history yet.
@@ -31,6 +34,7 @@ type historyClaim struct {
 	IsBinding bool
 	// Fingerprint is the sender's own.
 	Fingerprint upgradeFingerprint
+	Log         logSummary
 }
 
 // historyKeeper is the part of a slot that decides which history its replica belongs to.
@@ -56,7 +60,11 @@ func (s *durableState) hasData() bool {
 func (l *replicaLog) hasData() bool { return l.state.hasData() || !l.isEmpty() || l.hasUnusableEntries }
 
 func (s *slot) getHistoryClaim() historyClaim {
-	return historyClaim{ID: s.state.history, IsBinding: s.state.history.isSet() && s.hasData(), Fingerprint: s.state.findFingerprint(s.env.self)}
+	claim := historyClaim{ID: s.state.history, IsBinding: s.state.history.isSet() && s.hasData(), Fingerprint: s.state.findFingerprint(s.env.self)}
+	if s.replica != nil {
+		claim.Log = s.replica.summarizeLog()
+	}
+	return claim
 }
 
 // loadHistory combines the IDs of the log and of the rows, either of which may have been lost or replaced.
@@ -69,6 +77,21 @@ func (s *durableState) loadHistory(stored *checkpoint, hasEntries bool) error {
 		s.history = stored.history
 	case !hasLog && s.history == getLegacyHistory():
 		s.history = historyID{}
+	}
+	return nil
+}
+
+// loadBranches combines the branches of the log and of the rows.
+func (s *durableState) loadBranches(stored *checkpoint, entries []raftpb.Entry) error {
+	lastTerm := s.truncated.Term
+	if len(entries) > 0 {
+		lastTerm = entries[len(entries)-1].Term
+	}
+	if s.branches.excludesTerms(stored.branches, stored.applied.Term) || stored.branches.excludesTerms(s.branches, lastTerm) {
+		return fmt.Errorf("the log has branches %v, and the rows have %v: %w", s.branches, stored.branches, ErrHistoryConflict)
+	}
+	if s.branches.addBranches(stored.branches) {
+		s.save()
 	}
 	return nil
 }
@@ -89,15 +112,24 @@ func (s *slot) reconcileHistory(claim historyClaim, committed *membership) (isCo
 		// A replica that takes nothing from the peer yet binds the node only when it joins, because that peer may have the wrong disk.
 		isTentative := s.replica != nil && s.replica.phase == replicaQuerying && committed.isInitial()
 		isContested := isTentative && own.ID.Cluster != claim.ID.Cluster && s.env.tickCount < s.adoptionExpiryTick
-		if isContested || s.isBoundElsewhere(claim.ID) || !isTentative && !s.env.history.BindCluster(claim.ID.Cluster) {
+		if isContested || s.hasJoinedAnotherHistory(claim.ID) || s.isBoundElsewhere(claim.ID) || !isTentative && !s.env.history.BindCluster(claim.ID.Cluster) {
 			return true
 		}
 		s.adoptionExpiryTick = s.env.tickCount + conflictExpiryTicks
+		if isTentative && own.ID.Cluster != claim.ID.Cluster {
+			s.state.lost = getUnknownPosition() // An earlier incarnation may have cleared it for a new group.
+		}
 		s.adoptHistory(claim.ID)
 	case claim.ID.Shard > own.ID.Shard && s.env.tickCount >= s.adoptionExpiryTick:
 		s.adoptHistory(claim.ID)
 	}
 	return false
+}
+
+// hasJoinedAnotherHistory reports whether the replica's recovery, which found a new group, says nothing about its losses in id.
+func (s *slot) hasJoinedAnotherHistory(id historyID) bool {
+	r := s.replica
+	return r != nil && r.phase != replicaQuerying && id != s.state.history && !slices.Contains(r.earlierHistories, id)
 }
 
 func (s *slot) isBoundElsewhere(id historyID) bool {
@@ -107,14 +139,16 @@ func (s *slot) isBoundElsewhere(id historyID) bool {
 
 // adoptHistory revokes all cookies, so that Raft messages and snapshots pass only between replicas with the same ID.
 func (s *slot) adoptHistory(id historyID) {
-	s.state.history = id
+	if r := s.replica; r != nil && r.phase != replicaQuerying {
+		r.earlierHistories = append(r.earlierHistories, s.state.history)
+	}
+	s.state.history, s.state.branches = id, nil
 	s.state.save()
 	if r := s.replica; r != nil {
+		r.peers.revokeCookies()
 		for _, remote := range r.peers.known {
 			if remote.incarnation != 0 {
-				r.peers.replaceIncarnation(remote, remote.incarnation)
 				remote.report = nil
-				r.peers.sendQuery(remote)
 			}
 		}
 	}
@@ -153,13 +187,22 @@ func (s *slot) proposeHistory() {
 
 // admitReport reports whether message comes from the slot's history, or from a node without data or a replica.
 func (s *slot) admitReport(sender *peer, message *report) bool {
-	isFork := message.Incarnation != 0 && message.History.ID == s.state.history && s.isFork(&message.Membership)
+	isFork := s.isForkedPeer(&message.History, &message.Membership, message.Incarnation)
 	if isFork {
 		s.disputeFork(sender)
 	}
 	isConflict := isFork || message.IsConflict || s.reconcileHistory(message.History, &message.Membership)
 	s.recordConflict(sender, isConflict)
-	return !isConflict && (message.History.ID == s.state.history || message.Incarnation == 0)
+	return !isConflict && (message.Incarnation == 0 || s.mergeBranches(&message.History))
+}
+
+// mergeBranches requires a claim without a conflict. It reports whether the peer then has the replica's history and branches.
+func (s *slot) mergeBranches(claim *historyClaim) (isEqual bool) {
+	if s.replica == nil || claim.ID != s.state.history {
+		return false
+	}
+	s.replica.peers.adoptBranches(claim.Log.Branches)
+	return s.state.branches.hasSameIDs(claim.Log.Branches)
 }
 
 func (s *slot) recordConflict(remote *peer, isConflict bool) {

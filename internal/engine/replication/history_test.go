@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // testHistory is the disks of all nodes, with the oracles of what they have committed.
@@ -117,4 +119,20 @@ func TestEmptyDiskIsNotBoundByTheFirstHistoryThatItHears(t *testing.T) {
 	c.runFor(2 * time.Second)
 	c.getNode(1).restartWithDisk(original)
 	c.requireConvergence()
+}
+
+// Nodes 1 and 2 have joined a second history, whose first election waits for node 3.
+func TestInterruptedCreationDoesNotContinueAReturnedHistory(t *testing.T) {
+	for _, restarted := range [][]model.NodeID{nil, {1, 2}} {
+		c := newCheckpointedCluster(t, 3, 1)
+		var original []testDisk
+		c.restartAfter(func(n *testNode) { original, n.disk = append(original, n.disk), newTestDisk() }, 1, 2, 3)
+		c.getNode(3).disk.log.SetStalled(true)
+		c.waitUntil(2*time.Second, func() bool { return c.sumStats().RecoveringReplicas == 1 })
+		c.getNode(3).restartWithDisk(original[2])
+		c.restartAfter(keepDisk, restarted...)
+		c.requireStoppedForDataLoss()
+		c.restartAfter(func(n *testNode) { n.disk = original[n.id-1] }, 1, 2)
+		c.requireConvergence()
+	}
 }

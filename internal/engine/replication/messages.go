@@ -74,6 +74,7 @@ func codeHistoryClaim(c *codec.Codec, value *historyClaim) {
 	codec.Bool(c, &value.IsBinding)
 	codec.Int(c, &value.Fingerprint.Node)
 	codec.Fixed64(c, &value.Fingerprint.Hash)
+	value.Log.Code(c)
 }
 
 // query asks for a report. It creates the receiver's replica if Membership lists the receiver.
@@ -104,7 +105,6 @@ type report struct {
 	Cookie      uint64
 	Term        uint64
 	Last        position
-	CommitIndex uint64
 	Lost        position // see durableState.lost
 	IsCreated   bool     // the sender's ShardRegistry contains the shard
 	IsRecovered bool     // the sender's recovery is durably complete
@@ -142,7 +142,6 @@ func (m *report) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Cookie)
 	codec.Int(c, &m.Term)
 	codePosition(c, &m.Last)
-	codec.Int(c, &m.CommitIndex)
 	codePosition(c, &m.Lost)
 	codec.Bool(c, &m.IsCreated)
 	codec.Bool(c, &m.IsRecovered)

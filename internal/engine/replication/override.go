@@ -58,12 +58,24 @@ func (o *Override) needsForcedQuorum(self model.NodeID, reports *survey) bool {
 	return o.lacksQuorum(reports) && reports.findBestLog().node == self
 }
 
+// newForcedMembership returns a membership in which voter needs no other node to commit.
+func newForcedMembership(voter model.NodeID, desired []model.NodeID) *membership {
+	return &membership{Voters: []model.NodeID{voter}, Learners: removeNode(desired, voter), Desired: desired}
+}
+
 // forceQuorum appends a membership with self as the only voter, and declares the log committed. Raft must be stopped.
 func (o *Override) forceQuorum(self model.NodeID, log *replicaLog) {
-	survivors := slices.DeleteFunc(slices.Clone(log.state.newestMembership.Voters), o.isLost)
-	entry := encodeMembershipEntry(&membership{Voters: []model.NodeID{self}, Learners: removeNode(survivors, self), Desired: survivors})
+	newest := &log.state.newestMembership
+	desired := slices.DeleteFunc(slices.Clone(newest.Voters), o.isLost)
+	if !slices.Contains(desired, self) { // a learner
+		if desired = append(desired, self); len(desired) > len(newest.Desired) {
+			desired = newest.Desired
+		}
+	}
+	entry := encodeMembershipEntry(newForcedMembership(self, desired))
 	entry.Term, entry.Index = log.getTerm()+1, log.memory.getLastIndex()+1
 	log.state.raiseTerm(entry.Term)
+	log.state.branches.recordBase(log.memory.getLastPosition(), entry.Term)
 	log.state.hardState.Commit = entry.Index
 	log.appendEntries([]raftpb.Entry{entry}, false)
 }

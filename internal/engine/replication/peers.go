@@ -74,6 +74,16 @@ func (p *peerSet) replaceIncarnation(remote *peer, incarnation uint64) {
 	remote.heldToken.advanceIncarnation()
 }
 
+// revokeCookies stops the exchange of Raft messages and snapshots with each peer until the next report.
+func (p *peerSet) revokeCookies() {
+	for _, remote := range p.known {
+		if remote.incarnation != 0 {
+			p.replaceIncarnation(remote, remote.incarnation)
+			p.sendQuery(remote)
+		}
+	}
+}
+
 func (p *peerSet) sendQuery(remote *peer) {
 	remote.nextQueryTick = p.env.tickCount + 1
 	p.env.sendMessage(remote.node, p.state.shard,

@@ -21,6 +21,13 @@ func getEntryPosition(entry *raftpb.Entry) position {
 	return position{Term: entry.Term, Index: entry.Index}
 }
 
+func selectLaterPosition(left, right position) position {
+	if isBehind(left, right) {
+		return right
+	}
+	return left
+}
+
 // isBehind reports whether a log that ends at left is less up to date than one that ends at right.
 func isBehind(left, right position) bool {
 	return left.Term < right.Term || left.Term == right.Term && left.Index < right.Index

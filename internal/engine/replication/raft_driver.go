@@ -98,6 +98,10 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 	isAdmitted := true
 	switch message.Type {
 	case raftpb.MsgAppResp:
+		if d.log.isForeignAcknowledgment(message) {
+			d.peers.sendQueryOncePerTick(d.peers.get(model.NodeID(message.From))) // shows the conflict to both
+			return
+		}
 		isAdmitted = !d.log.isExcludedFromQuorum(message)
 		d.returnCredit(message, received.Receipt)
 	case raftpb.MsgApp:
@@ -205,6 +209,7 @@ func (d *raftDriver) handleReady(ready *raft.Ready) {
 // is told at once that entries are stable, so it applies those that a quorum of other replicas holds.
 func (d *raftDriver) scheduleResponses(responses []raftpb.Message) {
 	for index := range responses {
+		d.log.addAcknowledgedTerm(&responses[index])
 		switch response := &responses[index]; {
 		case response.Type == raftpb.MsgStorageAppendResp:
 			d.raft.Step(response)

@@ -1,5 +1,7 @@
 package replication
 
+import "github.com/edgechase/edgechase/internal/base/model"
+
 // recoveryPhase only advances, one step at a time:
 //
 //	revoking ──> collecting ──> catching up ──> complete
@@ -143,9 +145,14 @@ func (r *recovery) evaluateReports() {
 		}
 		return
 	}
+	learner := r.selectLearner(reports)
+	if learner == r.env.self {
+		reports.logs = append(reports.logs, reports.bestLearner)
+	}
 	mayLoseCommits := reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard) ||
 		r.lacksCommit(reports)
-	r.isRefused = mayLoseCommits && !r.override.AcceptDataLoss
+	forcesQuorum := learner == r.env.self || r.override.needsForcedQuorum(r.env.self, reports)
+	r.isRefused = mayLoseCommits && !r.override.AcceptDataLoss || learner != 0 && learner != r.env.self
 	switch {
 	case r.isRefused:
 	case r.phase == recoveryCatchingUp:
@@ -161,14 +168,27 @@ func (r *recovery) evaluateReports() {
 		if r.isUncreated = !r.mayCreate && !mayLoseCommits; !r.isUncreated {
 			r.history.proposeHistory()
 		}
+	case (mayLoseCommits || forcesQuorum || r.witnesses.skipsWitness()) && !r.witnesses.hasProposedBranch():
+		r.proposeBranch(reports)
 	default:
 		if mayLoseCommits {
 			r.env.context.Logger.Warn("accepted a loss of data; acknowledged commits may be undone",
 				"shard", r.log.state.shard, "starts_empty", reports.isEmpty())
-			r.skipLostTerms(reports)
 		}
-		r.startCatchingUp(reports)
+		r.startCatchingUp(reports, forcesQuorum)
 	}
+}
+
+// selectLearner returns the learner that is to force a quorum, because the override would otherwise continue from an older log, or 0.
+func (r *recovery) selectLearner(reports *survey) model.NodeID {
+	if r.phase != recoveryCollecting || !isBehind(reports.findBestLog().last, reports.bestLearner.last) {
+		return 0
+	}
+	hasLostCommits := reports.isEmpty() || hasQuorum(reports.voters, reports.hasLostEntries) || r.isBehindCommit(reports)
+	if r.override.lacksQuorum(reports) || r.override.AcceptDataLoss && hasLostCommits && !reports.hasLeader {
+		return reports.bestLearner.node
+	}
+	return 0
 }
 
 func (r *recovery) startCollecting(reports *survey) {
@@ -180,22 +200,21 @@ func (r *recovery) startCollecting(reports *survey) {
 }
 
 // startCatchingUp admits the replica to its group, without a vote in the highest reported term.
-func (r *recovery) startCatchingUp(reports *survey) {
+func (r *recovery) startCatchingUp(reports *survey, forcesQuorum bool) {
 	r.advancePhase(recoveryCatchingUp)
 	state := r.log.state
 	if r.witnesses.findMatchingToken() != nil && len(r.witnesses.listAwaitedNodes()) > 0 {
 		r.env.stats.RestartTokensUsed++
 	}
 	r.target, r.witnesses.isGroupFound = reports.findBestLog().last, true
-	state.raiseTerm(reports.term)
+	state.raiseTerm(max(reports.term, r.witnesses.branch.Term))
 	if r.witnesses.isOnlyLearner() {
 		state.clearLoss() // no commit depends on a learner's acknowledgments
 	} else if reports.isEmpty() {
 		r.startEmpty()
 	}
 	r.log.discardUnusableEntries()
-	if r.override.needsForcedQuorum(r.env.self, reports) {
-		r.skipLostTerms(reports)
+	if forcesQuorum {
 		r.override.forceQuorum(r.env.self, r.log)
 		r.env.context.Logger.Warn("forced a quorum; acknowledged commits may be lost",
 			"shard", state.shard, "index", r.log.getCommitIndex())
@@ -207,15 +226,12 @@ func (r *recovery) startCatchingUp(reports *survey) {
 	r.onAdmitted(reports.hasLeader)
 }
 
-func (r *recovery) skipLostTerms(reports *survey) {
-	r.log.state.raiseTerm(max(reports.term, r.getWatermark().Term) + lossTermIncrement)
-}
-
-// startEmpty places the empty state at the newest membership. That is the initial position, unless
+// startEmpty places the empty state at the index of the newest membership. That is the initial position, unless
 // Override.AcceptDataLoss restarts a shard that had moved, whose voters the initial membership may not name.
+// No entry has the initial term, so no log with the earlier rows matches that position.
 func (r *recovery) startEmpty() {
 	newest := r.log.state.newestMembership
-	r.log.moveTo(newest.Position, newest)
+	r.log.moveTo(position{Term: getInitialPosition().Term, Index: newest.Position.Index}, newest)
 }
 
 // checkCatchUp must follow every change to the log.

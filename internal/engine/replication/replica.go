@@ -35,6 +35,8 @@ type replica struct {
 
 	phase     replicaPhase
 	isTouched bool // the replica is in replicas.touched
+	// earlierHistories are the proposals that the replica has given up since it joined its group.
+	earlierHistories []historyID
 
 	raft         *raftnode.Node
 	log          replicaLog
@@ -151,6 +153,7 @@ func (r *replica) finishInstall(received *checkpoint) {
 	}
 	r.env.stats.SnapshotsInstalled++
 	r.log.moveTo(received.applied, received.membership)
+	r.peers.adoptBranches(received.branches)
 	r.log.discardUnusableEntries()
 	r.checkpointer.recordDurable(received.applied)
 	r.recovery.checkCatchUp()
@@ -216,7 +219,7 @@ func (r *replica) runTick() {
 		return
 	}
 	leader.runTick()
-	if r.override.AcceptDataLoss && leader.isEveryCopyLost() && leader.reconfiguration.isIdle() {
+	if r.override.AcceptDataLoss && leader.isEveryCopyLost() {
 		r.continueFromBestRows(leader)
 	}
 }
@@ -233,7 +236,7 @@ func (r *replica) answerQuery(node model.NodeID, answer *report) {
 	answer.IsRecovered = r.recovery.isDurablyComplete()
 	answer.HasRevoked = r.recovery.phase != recoveryRevoking || r.recovery.witnesses.isRoundComplete()
 	answer.IsLeader = r.driver.leadership != nil
-	answer.Last, answer.CommitIndex = r.log.memory.getLastPosition(), r.log.getCommitIndex()
+	answer.Last = r.log.memory.getLastPosition()
 	answer.Pending = r.log.pendingMemberships
 	answer.RestartToken = r.findValidToken(sender)
 }

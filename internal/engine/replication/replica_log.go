@@ -35,6 +35,35 @@ func (l *replicaLog) getTerm() uint64 { return l.state.hardState.Term }
 
 func (l *replicaLog) getCommitIndex() uint64 { return l.state.hardState.Commit }
 
+func (l *replicaLog) getCommitPosition() position {
+	term, _ := l.memory.getTerm(l.getCommitIndex())
+	return position{Term: term, Index: l.getCommitIndex()}
+}
+
+// contradictsCommit reports whether the committed entries prove that this log never holds the position other.
+func (l *replicaLog) contradictsCommit(other position) bool {
+	if own := l.getCommitPosition(); other.Index > own.Index {
+		return other.Term < own.Term
+	}
+	return other.Index >= l.memory.base.Index && !l.memory.hasPosition(other)
+}
+
+// addAcknowledgedTerm lets the leader check an acknowledgment. The library acknowledges its
+// commit index without comparing any entry, but an Override may have undone that commit.
+func (l *replicaLog) addAcknowledgedTerm(response *raftpb.Message) {
+	if response.Type == raftpb.MsgAppResp && !response.Reject {
+		if term, _ := l.memory.getTerm(response.Index); term != response.Term {
+			response.LogTerm = term
+		}
+	}
+}
+
+// isForeignAcknowledgment reports whether response acknowledges an entry that this log lacks. One before memory.base leads to a snapshot.
+func (l *replicaLog) isForeignAcknowledgment(response *raftpb.Message) bool {
+	return response.LogTerm != 0 && !response.Reject && response.Term == l.getTerm() && response.Index >= l.memory.base.Index &&
+		!l.memory.hasPosition(position{Term: response.LogTerm, Index: response.Index})
+}
+
 func (l *replicaLog) isEmpty() bool { return l.memory.getLastPosition() == getInitialPosition() }
 
 // restore sets the log to the applied position and those stored entries that continue it.

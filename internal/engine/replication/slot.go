@@ -68,6 +68,9 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 		return conflict
 	}
 	s.recordOwnFingerprint(entries, metadata)
+	if conflict := s.state.loadBranches(&stored, entries); conflict != nil {
+		return conflict
+	}
 	if stored.membership.isNewerThan(&s.state.newestMembership) {
 		s.state.newestMembership = stored.membership
 	}
@@ -117,7 +120,7 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 	if s.replica != nil {
 		s.replica.driver.flush()
 	}
-	isConflict := s.reconcileHistory(message.History, &message.Membership) || message.Incarnation != 0 && s.isFork(&message.Membership)
+	isConflict := s.reconcileHistory(message.History, &message.Membership) || s.isForkedPeer(&message.History, &message.Membership, message.Incarnation)
 	if s.replica != nil {
 		s.recordConflict(s.replica.peers.get(from), isConflict)
 	}
@@ -128,6 +131,9 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 		if err := s.openReplica(nil); err != nil {
 			s.env.context.Logger.Error("cannot load the checkpoint", "shard", s.shard, "error", err)
 		}
+	}
+	if !isConflict {
+		s.mergeBranches(&message.History)
 	}
 	answer := report{
 		QueryIncarnation: message.Incarnation, QueryRound: message.Round,

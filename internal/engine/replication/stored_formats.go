@@ -14,8 +14,8 @@ import (
 
 // A version is the first byte of the encoding.
 const (
-	stateVersion      = 4 // version 1 ends after newestMembership, version 2 before history, and version 3 before fingerprints
-	checkpointVersion = 2 // version 1 ends before history
+	stateVersion      = 5 // version 1 ends after newestMembership, 2 before history, 3 before fingerprints, and 4 before branches
+	checkpointVersion = 3 // version 1 ends before history, and 2 before branches
 
 	firstFingerprintVersion = 4
 )
@@ -43,6 +43,14 @@ func (m *storedMembership) Code(c *codec.Codec) {
 	}
 }
 
+func codeStoredBranches(c *codec.Codec, branches *branchList) {
+	codec.Slice(c, (*[]branch)(branches), func(c *codec.Codec, value *branch) {
+		codec.Fixed64(c, &value.ID)
+		codec.Int(c, &value.Term)
+		(*storedPosition)(&value.Base).Code(c)
+	})
+}
+
 // storedState is a durableState in storage.Log, which itself keeps the position of a partial loss.
 type storedState struct {
 	version            uint8
@@ -52,6 +60,8 @@ type storedState struct {
 	isLossUnknown      bool
 	history            storedHistory
 	fingerprints       []upgradeFingerprint
+	branches           branchList
+	termEnds           []position
 }
 
 func (s *storedState) Code(c *codec.Codec) {
@@ -73,13 +83,20 @@ func (s *storedState) Code(c *codec.Codec) {
 			codec.Fixed64(c, &value.Hash)
 		})
 	}
+	if s.version >= 5 {
+		codeStoredBranches(c, &s.branches)
+		codec.Slice(c, &s.termEnds, func(c *codec.Codec, value *position) { (*storedPosition)(value).Code(c) })
+	}
 }
 
-func encodeState(state *durableState) []byte {
+func encodeState(state *durableState) []byte { return encodeStateVersion(state, stateVersion) }
+
+func encodeStateVersion(state *durableState, version uint8) []byte {
 	return codec.Marshal(&storedState{
-		version: stateVersion, term: state.hardState.Term, vote: state.hardState.Vote, commit: state.hardState.Commit,
+		version: version, term: state.hardState.Term, vote: state.hardState.Vote, commit: state.hardState.Commit,
 		newestMembership: storedMembership(state.newestMembership), truncated: storedPosition(state.truncated),
 		isLossUnknown: state.lost == getUnknownPosition(), history: storedHistory(state.history), fingerprints: state.fingerprints,
+		branches: state.branches, termEnds: state.termEnds,
 	})
 }
 
@@ -92,7 +109,7 @@ func decodeState(encoded []byte, state *durableState) error {
 	state.newestMembership = membership(stored.newestMembership)
 	state.truncated = position(stored.truncated)
 	state.history = historyID(stored.history)
-	state.fingerprints = stored.fingerprints
+	state.fingerprints, state.branches, state.termEnds = stored.fingerprints, stored.branches, stored.termEnds
 	state.lost = position{}
 	if stored.isLossUnknown {
 		state.lost = getUnknownPosition()
@@ -107,6 +124,7 @@ type storedCheckpoint struct {
 	membership   storedMembership
 	machineState []byte
 	history      storedHistory
+	branches     branchList
 }
 
 func (p *storedCheckpoint) Code(c *codec.Codec) {
@@ -117,11 +135,14 @@ func (p *storedCheckpoint) Code(c *codec.Codec) {
 	if p.version >= 2 {
 		p.history.Code(c)
 	}
+	if p.version >= 3 {
+		codeStoredBranches(c, &p.branches)
+	}
 }
 
 func encodeCheckpoint(saved *checkpoint) []byte {
 	return codec.Marshal(&storedCheckpoint{
-		checkpointVersion, storedPosition(saved.applied), storedMembership(saved.membership), saved.machineState, storedHistory(saved.history),
+		checkpointVersion, storedPosition(saved.applied), storedMembership(saved.membership), saved.machineState, storedHistory(saved.history), saved.branches,
 	})
 }
 
@@ -131,7 +152,7 @@ func decodeCheckpoint(encoded []byte, decoded *checkpoint) error {
 	if err := decodeVersioned(encoded, checkpointVersion, &stored); err != nil {
 		return fmt.Errorf("decode checkpoint: %w", err)
 	}
-	*decoded = checkpoint{position(stored.applied), membership(stored.membership), stored.machineState, historyID(stored.history)}
+	*decoded = checkpoint{position(stored.applied), membership(stored.membership), stored.machineState, historyID(stored.history), stored.branches}
 	return nil
 }
 

@@ -17,6 +17,7 @@ const (
 	goldenStateV2    = "02" + "0502ad02" + goldenMembership + "02c801" + "01"
 	goldenCheckpoint = "01" + "04ad02" + goldenMembership + "057374617465"
 	goldenHistory    = "0700000000000000" + "0900000000000000"
+	goldenBranches   = "01" + "0d00000000000000" + "03" + "02fa01"
 	goldenEntryData  = "080010001800220d" + goldenMembership
 )
 
@@ -25,6 +26,10 @@ func newGoldenMembership() membership {
 		Position: position{Term: 3, Index: 300},
 		Voters:   []model.NodeID{1, 2, 3}, Learners: []model.NodeID{4}, Desired: []model.NodeID{4, 1, 2},
 	}
+}
+
+func newGoldenBranches() branchList {
+	return branchList{{ID: 13, Term: 3, Base: position{Term: 2, Index: 250}}}
 }
 
 func decodeHex(t *testing.T, text string) []byte {
@@ -56,7 +61,13 @@ func TestStateMatchesGoldenBytes(t *testing.T) {
 	goldenStateV4 := "04" + goldenStateV3[2:] + "01" + "02" + "0b00000000000000"
 	require.NoError(t, decodeState(decodeHex(t, goldenStateV4), &decoded))
 	require.Equal(t, expected, decoded)
-	require.Equal(t, goldenStateV4, hex.EncodeToString(encodeState(&expected)))
+	require.Equal(t, goldenStateV4, hex.EncodeToString(encodeStateVersion(&expected, firstFingerprintVersion)))
+
+	expected.branches, expected.termEnds = newGoldenBranches(), []position{{Term: 2, Index: 250}}
+	goldenStateV5 := "05" + goldenStateV4[2:] + goldenBranches + "01" + "02fa01"
+	require.NoError(t, decodeState(decodeHex(t, goldenStateV5), &decoded))
+	require.Equal(t, expected, decoded)
+	require.Equal(t, goldenStateV5, hex.EncodeToString(encodeState(&expected)))
 }
 
 func TestCheckpointMatchesGoldenBytes(t *testing.T) {
@@ -70,7 +81,12 @@ func TestCheckpointMatchesGoldenBytes(t *testing.T) {
 	goldenCheckpointV2 := "02" + goldenCheckpoint[2:] + goldenHistory
 	require.NoError(t, decodeCheckpoint(decodeHex(t, goldenCheckpointV2), &decoded))
 	require.Equal(t, expected, decoded)
-	require.Equal(t, goldenCheckpointV2, hex.EncodeToString(encodeCheckpoint(&expected)))
+
+	expected.branches = newGoldenBranches()
+	goldenCheckpointV3 := "03" + goldenCheckpointV2[2:] + goldenBranches
+	require.NoError(t, decodeCheckpoint(decodeHex(t, goldenCheckpointV3), &decoded))
+	require.Equal(t, expected, decoded)
+	require.Equal(t, goldenCheckpointV3, hex.EncodeToString(encodeCheckpoint(&expected)))
 }
 
 func TestMembershipEntryMatchesGoldenBytes(t *testing.T) {

@@ -9,12 +9,16 @@ import (
 // survey is the state of a group according to one complete round of reports.
 type survey struct {
 	voters    []model.NodeID // of the newest committed membership
+	learners  []model.NodeID // likewise
 	term      uint64         // the highest of any witness and the replica itself
 	hasLeader bool
 	// commitIndex is the highest of any voter.
 	commitIndex uint64
 	// logs omits learners. They cannot campaign, so no voter might ever reach their logs.
 	logs []voterLog
+	// bestLearner is the most up-to-date log of a learner, and learnerCommit the highest committed position of one.
+	bestLearner   voterLog
+	learnerCommit position
 }
 
 type voterLog struct {
@@ -22,18 +26,29 @@ type voterLog struct {
 	last, lost position // see durableState.lost
 }
 
-func (s *survey) addLog(node model.NodeID, last, lost position, commitIndex uint64) {
+func (s *survey) addLog(node model.NodeID, last, lost, commit position) {
+	log := voterLog{node, last, lost}
 	if slices.Contains(s.voters, node) {
-		s.commitIndex = max(s.commitIndex, commitIndex)
-		s.logs = append(s.logs, voterLog{node, last, lost})
+		s.commitIndex = max(s.commitIndex, commit.Index)
+		s.logs = append(s.logs, log)
+	} else if slices.Contains(s.learners, node) {
+		if log.isBetterThan(s.bestLearner) {
+			s.bestLearner = log
+		}
+		s.learnerCommit = selectLaterPosition(s.learnerCommit, commit)
 	}
 }
 
-// findBestLog returns the most up-to-date log. The lower node ID wins a tie.
+// isBetterThan lets the lower node ID win a tie.
+func (l voterLog) isBetterThan(other voterLog) bool {
+	return isBehind(other.last, l.last) || l.last == other.last && l.node < other.node
+}
+
+// findBestLog returns the most up-to-date log.
 func (s *survey) findBestLog() voterLog {
 	best := voterLog{node: model.MaxNodeID + 1, last: getInitialPosition()}
 	for _, other := range s.logs {
-		if isBehind(best.last, other.last) || best.last == other.last && other.node < best.node {
+		if other.isBetterThan(best) {
 			best = other
 		}
 	}

@@ -16,6 +16,7 @@ import (
 type acknowledgment struct {
 	sender          *raftDriver
 	to, term, index uint64
+	logTerm         uint64
 	messageType     raftpb.MessageType
 	workingSet      []prefetch.Region // of sender
 }
@@ -60,7 +61,9 @@ func (q *syncQueue) isStalled() bool { return q.waitingTicks > q.stallTicks || q
 
 // sendAfterSync holds message back until all that has been appended so far is durable.
 func (q *syncQueue) sendAfterSync(sender *raftDriver, message *raftpb.Message) {
-	q.batch = append(q.batch, acknowledgment{sender, message.To, message.Term, message.Index, message.Type, sender.env.workingSets[sender.log.state.shard]})
+	q.batch = append(q.batch, acknowledgment{
+		sender, message.To, message.Term, message.Index, message.LogTerm, message.Type, sender.env.workingSets[sender.log.state.shard],
+	})
 	q.isRequested = true
 	if sender.peers.isUrgent(message) {
 		q.log.ExpediteSync()
@@ -96,7 +99,7 @@ func (q *syncQueue) completeBatch() {
 		if index+1 < len(batch) {
 			prefetch.LoadRegions(batch[index+1].workingSet)
 		}
-		held.sender.routeResponse(&raftpb.Message{Type: held.messageType, To: held.to, Term: held.term, Index: held.index})
+		held.sender.routeResponse(&raftpb.Message{Type: held.messageType, To: held.to, Term: held.term, Index: held.index, LogTerm: held.logTerm})
 	}
 	if len(q.free) < maxFreeBatches {
 		q.free = append(q.free, batch[:0])

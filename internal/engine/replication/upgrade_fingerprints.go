@@ -45,7 +45,8 @@ func (s *slot) recordOwnFingerprint(entries []raftpb.Entry, metadata []byte) {
 		if len(entries) > 0 {
 			content, _ = entries[len(entries)-1].Marshal()
 		}
-		state.addFingerprint(upgradeFingerprint{Node: s.env.self, Hash: xxhash.Sum64(append(encodeState(state), content...))})
+		hash := xxhash.Sum64(append(encodeStateVersion(state, firstFingerprintVersion), content...))
+		state.addFingerprint(upgradeFingerprint{Node: s.env.self, Hash: hash})
 	}
 	state.needsFingerprint = false
 }

@@ -27,9 +27,7 @@ func runLegacyHistory(t *testing.T, duration time.Duration, restartCount int) (h
 	c.runFor(time.Second)
 	for _, node := range c.nodes {
 		state := &node.host.slots[0].state
-		encoded := encodeState(state)
-		encoded[0] = firstFingerprintVersion - 1
-		state.log.Append(0, encoded[:len(encoded)-1], nil)
+		state.log.Append(0, encodeStateVersion(state, firstFingerprintVersion-1), nil)
 		state.log.Sync(func() {})
 	}
 	c.runFor(10 * time.Millisecond)

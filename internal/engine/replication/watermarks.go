@@ -8,7 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// lossTermIncrement is added to the term of a group that continues without some commits. Its next
+// lossTermIncrement is added to the term of a group that begins a branch. Its next
 // entry then supersedes their watermarks, including those of nodes that are down.
 const lossTermIncrement = 1024
 
@@ -60,12 +60,16 @@ func (r *recovery) getWatermark() position {
 	return position{Term: mark.Term, Index: mark.Index}
 }
 
-// lacksCommit reports whether the best log lacks an entry that is known to be committed.
+// isBehindCommit reports whether the best log lacks an entry that is known to be committed.
 // A leader of the watermark's term holds that entry, but may have appended it after its report.
+func (r *recovery) isBehindCommit(reports *survey) bool {
+	best, watermark := reports.findBestLog().last, selectLaterPosition(r.getWatermark(), reports.learnerCommit)
+	return isBehind(best, watermark) && (!reports.hasLeader || best.Term < watermark.Term) || best.Index < reports.commitIndex
+}
+
+// lacksCommit reports whether isBehindCommit stops this replica.
 func (r *recovery) lacksCommit(reports *survey) bool {
-	best, watermark := reports.findBestLog().last, r.getWatermark()
-	isBehindWatermark := isBehind(best, watermark) && (!reports.hasLeader || best.Term < watermark.Term)
-	return (isBehindWatermark || best.Index < reports.commitIndex) && !r.witnesses.isOnlyLearner() && !r.override.lacksQuorum(reports)
+	return r.isBehindCommit(reports) && !r.witnesses.isOnlyLearner() && !r.override.lacksQuorum(reports)
 }
 
 // pollObservers asks for the observers' watermarks if a quorum of voters has restarted, and so may have lost a commit.

@@ -26,11 +26,22 @@ type witnessSet struct {
 	override *Override
 	// isGroupFound means that the replica has joined its group, so only voters remain witnesses.
 	isGroupFound bool
+	// branch is the one that this recovery has proposed, or zero.
+	branch branch
 }
 
+func (w *witnessSet) hasProposedBranch() bool { return w.log.state.branches.hasBranch(w.branch.ID) }
+
+// hasReported requires a replica to have adopted the proposed branch. It could otherwise reach that branch's term without it.
 func (w *witnessSet) hasReported(node model.NodeID) bool {
 	answer := w.peers.get(node).report
-	return answer != nil && answer.QueryRound == w.peers.round
+	return answer != nil && answer.QueryRound == w.peers.round &&
+		(answer.Incarnation == 0 || !w.hasProposedBranch() || answer.History.Log.Branches.hasBranch(w.branch.ID))
+}
+
+// skipsWitness reports whether only Override.LostNodes completes the round for a possible voter.
+func (w *witnessSet) skipsWitness() bool {
+	return !w.isOnlyLearner() && w.findMatchingToken() == nil && len(w.listAwaitedNodes()) > 0
 }
 
 // isSkipped reports whether node is listed as lost, and has not answered although it has had time to connect.
@@ -156,23 +167,24 @@ func (w *witnessSet) isRoundComplete() bool {
 		return true
 	}
 	// A quorum without a pending promotion proves that this replica is only a
-	// learner. That lets it replace a dead voter.
-	return w.isOnlyLearner() && hasQuorum(w.log.state.newestMembership.Voters, w.hasReported)
+	// learner. That lets it replace a dead voter, but not compare its log with all others.
+	return w.isOnlyLearner() && !w.override.AcceptDataLoss && hasQuorum(w.log.state.newestMembership.Voters, w.hasReported)
 }
 
 // buildSurvey combines the reports of the current round with this replica's own state.
 func (w *witnessSet) buildSurvey() *survey {
 	state := w.log.state
-	result := &survey{voters: state.newestMembership.Voters, term: max(state.hardState.Term, state.newestMembership.Position.Term)}
+	newest := &state.newestMembership
+	result := &survey{voters: newest.Voters, learners: newest.Learners, term: max(state.hardState.Term, newest.Position.Term)}
 	if token := w.findMatchingToken(); token != nil {
 		result.term = max(result.term, token.Term) // an older disk can have the same log and an earlier term
 	}
-	result.addLog(w.env.self, w.log.memory.getLastPosition(), state.lost, w.log.getCommitIndex())
+	result.addLog(w.env.self, w.log.memory.getLastPosition(), state.lost, w.log.getCommitPosition())
 	for _, node := range w.listNodes() {
 		if answer := w.peers.get(node).report; w.hasReported(node) {
 			result.term = max(result.term, answer.Term, answer.Membership.Position.Term)
 			result.hasLeader = result.hasLeader || answer.IsLeader
-			result.addLog(node, answer.Last, answer.Lost, answer.CommitIndex)
+			result.addLog(node, answer.Last, answer.Lost, answer.History.Log.Commit)
 		}
 	}
 	return result

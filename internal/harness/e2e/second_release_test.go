@@ -75,11 +75,11 @@ func requireUnfinishedWorkHonored(t *testing.T, archive string, keys, expected [
 
 	require.NoError(t, f.StopNodes(f.ListNodeIDs()...))
 	requireCarriedLocks(t, f)
-	// Earlier releases cannot apply all commands of format 5, and each reads one of these files first.
+	// Earlier releases cannot apply all commands of format 6, and each reads one of these files first.
 	for _, name := range []string{"identity.json", "identity.backup"} {
 		identity, err := os.ReadFile(filepath.Join(f.GetNodeDirectory(1), name))
 		require.NoError(t, err)
-		require.Contains(t, string(identity), `"format_version":5,`)
+		require.Contains(t, string(identity), `"format_version":6,`)
 	}
 	report := clustertest.RunCommand(t, "verify", "--data-dir", f.Directory)
 	require.Zero(t, report.ExitStatus, "%s%s", report.Stdout, report.Stderr)

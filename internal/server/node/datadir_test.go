@@ -96,8 +96,8 @@ func TestEitherIdentityFileRestoresTheOther(t *testing.T) {
 	}
 }
 
-func TestEarlierFormatsAreUpgradedToFormat5(t *testing.T) {
-	for version := 1; version <= 4; version++ {
+func TestEarlierFormatsAreUpgradedToFormat6(t *testing.T) {
+	for version := 1; version <= 5; version++ {
 		directory, cluster := &dataDirectory{path: t.TempDir()}, config.New(nil, 4)
 		require.NoError(t, directory.saveIdentity(identity{version, cluster.ClusterID, 1, 4, cluster.InitialNodeCount, ""}))
 		directory, err := openDataDirectory(directory.path, cluster, 1)
@@ -106,7 +106,7 @@ func TestEarlierFormatsAreUpgradedToFormat5(t *testing.T) {
 		for _, name := range []string{IdentityFileName, identityBackupName} {
 			content, err := os.ReadFile(directory.getPath(name))
 			require.NoError(t, err)
-			require.Contains(t, string(content), `"format_version":5`)
+			require.Contains(t, string(content), `"format_version":6`)
 		}
 	}
 }

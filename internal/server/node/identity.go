@@ -14,7 +14,7 @@ import (
 
 const (
 	// dataFormatVersion is the version of the data directory. Earlier versions are upgraded when they are opened.
-	dataFormatVersion = 5
+	dataFormatVersion = 6
 	// identityBackupName holds the content of IdentityFileName, followed by a line with its checksum.
 	identityBackupName = "identity.backup"
 )
