@@ -35,7 +35,6 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 		return end
 	}
 	txn.pipeline.start(&d.txns.programs, call)
-	d.txns.programBudget.addProgram(txn.pipeline.program, txn.ticket.GetLimiter().GetClassName())
 	p, keyByteCount := txn.pipeline.program, 0
 	for index := range p.rows {
 		keyByteCount += len(p.rows[index].key)
@@ -51,6 +50,9 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 	if txn.commit.setPrimary(noPrimary); p.primaryKey != nil {
 		txn.commit.setPrimary(d.locks.routes.findShard(p.primaryKey))
 		txn.call.targetFirstKeys(d.countKeysBeforePrepare(txn))
+	}
+	if !d.txns.programBudget.tryAddProgram(p, txn.ticket.GetLimiter().GetClassName()) {
+		d.spillProgram(txn)
 	}
 	d.locks.admitCall(txn)
 	return ending{}
@@ -90,12 +92,14 @@ func (d *pipelineDriver) countKeysBeforePrepare(txn *transaction) int32 {
 
 // continueCall runs when the call has its first targetCount keys, whose values lead values.
 func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
+	if txn.client.isSuspended {
+		txn.becomeIdle()
+		return
+	}
 	p, grantedCount := txn.pipeline.program, int(txn.call.grantedCount)
 	hasSkipped := p.runSteps(values[:grantedCount])
 	var end ending
 	switch {
-	case txn.client.isSuspended:
-		txn.becomeIdle()
 	case hasSkipped && p.failure != "": // An earlier step may fail too.
 		d.lockRemainingKeys(txn)
 	case hasSkipped:

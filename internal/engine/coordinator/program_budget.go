@@ -12,6 +12,7 @@ const (
 
 // programBudget bounds the steps and writes of pending pipelined calls. They cannot be discarded, and to stop reading their stream
 // could block the holder that they wait for. So it refuses new transactions, which have no lock, also those that begin with a small call.
+// The further calls of open transactions become a spilledProgram.
 type programBudget struct {
 	totalBytes   int
 	bytesByClass map[string]int
@@ -23,10 +24,18 @@ type programCharge struct {
 	byteCount int
 }
 
-func (b *programBudget) addProgram(program *stepProgram, className string) {
-	byteCount := len(program.encoded) + programElementBytes*(len(program.call.GetSteps())+len(program.call.GetWrites()))
+func (p *stepProgram) estimateBytes() int {
+	return len(p.encoded) + programElementBytes*(len(p.call.GetSteps())+len(p.call.GetWrites()))
+}
+
+// tryAddProgram reports whether program may stay in memory.
+func (b *programBudget) tryAddProgram(program *stepProgram, className string) bool {
+	byteCount := program.estimateBytes()
 	if byteCount <= maxUnchargedProgramBytes {
-		return
+		return true
+	}
+	if b.shouldRefuse(className) || b.totalBytes > 2*maxProgramBytes {
+		return false
 	}
 	if b.bytesByClass == nil {
 		b.bytesByClass = map[string]int{}
@@ -34,10 +43,15 @@ func (b *programBudget) addProgram(program *stepProgram, className string) {
 	program.charge = programCharge{className, byteCount}
 	b.totalBytes += byteCount
 	b.bytesByClass[className] += byteCount
+	return true
 }
 
 // removeProgram accepts nil.
 func (b *programBudget) removeProgram(program *stepProgram) {
+	if program != nil && program.spilled.file != nil {
+		program.spilled.file.Delete()
+		program.spilled = spilledProgram{}
+	}
 	if program == nil || program.charge.byteCount == 0 {
 		return
 	}

@@ -1,17 +1,54 @@
 package coordinator
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 )
 
 // excessCallCount calls of sendLargeSteps exceed maxProgramBytes.
 const excessCallCount = maxProgramBytes/model.MaxValueBytes + 8
+
+// spillDisk keeps the operations of its files pending until completeOperations.
+type spillDisk struct {
+	files       []*testSpillFile
+	completions []func(error)
+}
+
+type testSpillFile struct {
+	disk      *spillDisk
+	data      []byte
+	isDeleted bool
+}
+
+func attachSpillDisk(c *Coordinator) *spillDisk {
+	disk := new(spillDisk)
+	c.Context.WriteSpillFile = func(data []byte, done func(error)) loop.SpillFile {
+		file := &testSpillFile{disk: disk, data: data}
+		disk.files, disk.completions = append(disk.files, file), append(disk.completions, done)
+		return file
+	}
+	return disk
+}
+
+func (d *spillDisk) completeOperations(err error) {
+	completions := d.completions
+	d.completions = nil
+	for _, complete := range completions {
+		complete(err)
+	}
+}
+
+func (f *testSpillFile) Read(done func([]byte, error)) {
+	f.disk.completions = append(f.disk.completions, func(err error) { done(f.data, err) })
+}
+
+func (f *testSpillFile) Delete() { f.isDeleted = true }
 
 // beginHolder returns a transaction with one lock, or nil after a refusal.
 func (c *admissionClient) beginHolder() *transaction {
@@ -31,6 +68,7 @@ func sendLargeSteps(txn *transaction) {
 
 func TestClassWithExcessPendingStepsBeginsNoTransaction(t *testing.T) {
 	c := newTestCoordinator()
+	attachSpillDisk(c)
 	flood, bystander := newAdmissionClient(c, "flood"), newAdmissionClient(c, "bystander")
 	holder := flood.beginHolder()
 	for range excessCallCount {
@@ -52,6 +90,7 @@ func TestClassWithExcessPendingStepsBeginsNoTransaction(t *testing.T) {
 
 func TestPendingStepsOfEarlierHoldersAreBounded(t *testing.T) {
 	c := newTestCoordinator()
+	disk := attachSpillDisk(c)
 	flood := newAdmissionClient(c, "flood")
 	for range excessCallCount {
 		require.NotNil(t, flood.beginHolder())
@@ -59,7 +98,74 @@ func TestPendingStepsOfEarlierHoldersAreBounded(t *testing.T) {
 	for txn := range c.txns.listTxns {
 		sendLargeSteps(txn)
 	}
-	knownissue.ExpectFailure(t, "Thousands of open transactions that all send large pipelined calls for a held row", func(t require.TestingT) {
-		require.LessOrEqual(t, c.txns.programBudget.totalBytes, maxProgramBytes+2*model.MaxValueBytes)
-	})
+	require.LessOrEqual(t, c.txns.programBudget.totalBytes, maxProgramBytes+2*model.MaxValueBytes)
+	require.Equal(t, excessCallCount, c.GetOpenCount())
+	residentBytes := 0
+	for txn := range c.txns.listTxns {
+		require.True(t, txn.mayBeQueued())
+		residentBytes += cap(txn.pipeline.program.encoded)
+	}
+	require.LessOrEqual(t, residentBytes, maxProgramBytes+4*model.MaxValueBytes)
+	require.Greater(t, c.commitBacklogBytes, len(disk.files)*model.MaxValueBytes)
+	disk.completeOperations(nil)
+	require.Zero(t, c.commitBacklogBytes)
+}
+
+// beginSpilledCalls returns holders whose calls of sendLargeSteps exceed the budget.
+func beginSpilledCalls(c *Coordinator, count int) (txns []*transaction) {
+	flood := newAdmissionClient(c, "flood")
+	for range count {
+		txns = append(txns, flood.beginHolder())
+	}
+	c.txns.programBudget = programBudget{totalBytes: 2*maxProgramBytes + 1}
+	for _, txn := range txns {
+		sendLargeSteps(txn)
+	}
+	return txns
+}
+
+func TestSpilledCallsLoadTheirStepsInAWindowAndCommit(t *testing.T) {
+	const windowCount = repetitionWindowBytes / model.MaxValueBytes
+	c := newTestCoordinator()
+	disk, txns := attachSpillDisk(c), beginSpilledCalls(c, 2*windowCount)
+	disk.completeOperations(nil)
+	for _, txn := range txns {
+		grantRequest(c, txn)
+	}
+	advanceUntil(c, func() bool { return len(disk.completions) > 0 })
+	require.Len(t, disk.completions, windowCount)
+	c.locks.abort(txns[0], model.OutcomeCanceled)
+	require.True(t, disk.files[0].isDeleted)
+	disk.completeOperations(nil)
+	grantRequest(c, txns[1])
+	require.True(t, txns[1].lifecycle.isCommitting())
+	require.Greater(t, txns[1].backlogShare.byteCount, model.MaxValueBytes)
+	advanceUntil(c, func() bool { return len(disk.completions) > 0 })
+	require.Len(t, disk.completions, 1)
+}
+
+func TestSpilledCallEndsAsUnavailableAfterADiskError(t *testing.T) {
+	for _, isWritten := range []bool{false, true} {
+		c := newTestCoordinator()
+		disk, txn := attachSpillDisk(c), beginSpilledCalls(c, 1)[0]
+		if isWritten {
+			disk.completeOperations(nil)
+			grantRequest(c, txn)
+			advanceUntil(c, func() bool { return len(disk.completions) > 0 })
+		}
+		disk.completeOperations(errors.New("disk error"))
+		require.Equal(t, model.OutcomeUnavailable, txn.lifecycle.outcome)
+		require.True(t, disk.files[0].isDeleted)
+		require.Zero(t, c.commitBacklogBytes)
+	}
+}
+
+func TestSuspendedSpilledCallLoadsNothing(t *testing.T) {
+	c := newTestCoordinator()
+	attachSpillDisk(c)
+	txn := beginSpilledCalls(c, 1)[0]
+	c.pipelines.suspendCall(txn)
+	grantRequest(c, txn)
+	require.True(t, txn.lifecycle.isIdle())
+	require.True(t, txn.pipeline.program.needsLoad())
 }

@@ -26,6 +26,7 @@ type stepProgram struct {
 	// primaryKey selects the shard that decides the commit. It is nil if the call writes nothing.
 	primaryKey []byte
 	charge     programCharge
+	spilled    spilledProgram
 
 	// The remaining fields are the output of runSteps.
 	results []model.Value
@@ -87,6 +88,11 @@ func (p *stepProgram) loadCall(call *pb.Call) {
 	size := source.SizeVT()
 	p.encoded = slices.Grow(p.encoded[:0], size)[:size]
 	_, _ = source.MarshalToSizedBufferVT(p.encoded) // It cannot fail with a buffer of that size.
+	p.decodeCall()
+}
+
+// decodeCall derives the call and its rows from encoded.
+func (p *stepProgram) decodeCall() {
 	p.call.ResetVT()
 	_ = p.call.UnmarshalVTUnsafe(p.encoded)
 

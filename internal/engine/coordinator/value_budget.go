@@ -74,7 +74,7 @@ func (d *lockDriver) deferValues(txn *transaction) (isDeferred bool) {
 		return false
 	case reads.shouldDefer(l):
 		reads.queued = append(reads.queued, d.deferCall(txn))
-	case l.hasDiscardedValues || txn.pipeline.isPending() && budget.shouldDiscard(l, maxCommittingValueBytes):
+	case l.hasDiscardedValues || txn.pipeline.program.needsLoad() || txn.pipeline.isPending() && budget.shouldDiscard(l, maxCommittingValueBytes):
 		budget.queued = append(budget.queued, d.deferCall(txn))
 	default:
 		return false
@@ -93,11 +93,21 @@ func (d *lockDriver) repeatReads() {
 	for b := &d.txns.values; len(b.queued) > 0 && b.repeatedBytes < repetitionWindowBytes; {
 		read := b.queued[0]
 		b.queued[0], b.queued = deferredRead{}, b.queued[1:]
-		if !read.hasEnded() {
-			l := &read.txn.call
+		if read.hasEnded() {
+			continue
+		}
+		l, program := &read.txn.call, read.txn.pipeline.program
+		if program.needsLoad() {
+			b.setCharge(l, valueCharge{l.charge.storedBytes, int32(read.byteCount + program.spilled.byteCount)})
+			d.loadProgram(read)
+		} else {
 			b.setCharge(l, valueCharge{l.charge.storedBytes, int32(max(read.byteCount, maxUndeferredBytes))})
-			l.endDeferral(deferralRepeated)
-			d.requestNextKeys(read.txn)
+			d.repeatRead(read.txn)
 		}
 	}
+}
+
+func (d *lockDriver) repeatRead(txn *transaction) {
+	txn.call.endDeferral(deferralRepeated)
+	d.requestNextKeys(txn)
 }

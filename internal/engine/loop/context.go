@@ -48,7 +48,9 @@ type Context struct {
 	HasBacklog bool
 	// DeferStart runs start after the earlier ones, with the lowest priority.
 	DeferStart func(start func())
-	Usage      Usage
+	// WriteSpillFile moves data that exceeds a memory budget to the disk.
+	WriteSpillFile SpillWriter
+	Usage          Usage
 
 	clock
 	timers timers.Queue

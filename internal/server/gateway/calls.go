@@ -67,7 +67,9 @@ type receiver struct {
 	*session
 	isBulk      bool
 	postedBytes *semaphore.Weighted
-	// lastBacklogNoticeTime is when acquirePostedBytes last sent a placement.
+	// releaseCredits is nil unless the current request has credits of the uploadBudget.
+	releaseCredits func()
+	// lastBacklogNoticeTime is when waitForCredits last sent a placement.
 	lastBacklogNoticeTime time.Time
 }
 
@@ -84,15 +86,32 @@ func (r *receiver) getInput() *coordinator.Input {
 }
 
 func (r *receiver) receiveRequests(stream grpc.ServerStream) error {
-	var request rpcbatch.Message
+	reader := getMessageReader(stream.Context())
 	for {
-		if err := stream.RecvMsg(&request); err != nil {
+		request, release, err := r.receiveRequest(reader)
+		if err != nil {
 			return err
 		}
-		if err := r.postRequest(request); err != nil {
+		r.releaseCredits = release
+		err = r.postRequest(request)
+		if r.releaseCredits != nil {
+			r.loop.Post(r.releaseCredits)
+		} else if release != nil {
+			r.outbox.addInputBytes(-len(request))
+		}
+		if err != nil {
 			// If the session has ended, this status is discarded.
 			return makeMalformedError(err)
 		}
+	}
+}
+
+// transferCharge moves the current request from the uploadBudget to the replyBudget, so that a client that does not read blocks no other.
+func (r *receiver) transferCharge(requestBytes int) {
+	if r.releaseCredits != nil {
+		r.outbox.addInputBytes(requestBytes)
+		r.releaseCredits()
+		r.releaseCredits = nil
 	}
 }
 
@@ -128,7 +147,7 @@ func (r *receiver) postRequest(request rpcbatch.Message) error {
 // postCalls blocks while the loop, the commits or the client are behind, which lets HTTP/2 flow
 // control slow the client down.
 func (r *receiver) postCalls(calls []postedCall, byteCount, requestBytes int) error {
-	if err := r.outbox.waitForSpace(r.ctx, requestBytes); err != nil {
+	if err := r.outbox.waitForSpace(r.ctx, func() { r.transferCharge(requestBytes) }); err != nil {
 		return err
 	}
 	weight := int64(min(byteCount+(len(calls)+1)*callOverheadBytes, maxPostedBytes))

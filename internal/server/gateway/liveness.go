@@ -42,12 +42,13 @@ type watchedConnection struct {
 	// requestCredits is the connection's share of the requestBudget.
 	requestCredits *semaphore.Weighted
 	promptRefusals *rate.Limiter
+	uploadBudget   *uploadBudget
 }
 
 func newWatchedConnection(socket net.Conn) *watchedConnection {
 	connection := &watchedConnection{
 		Conn: socket, readCredits: semaphore.NewWeighted(connectionReadBytes), requestCredits: semaphore.NewWeighted(connectionRequestBytes),
-		promptRefusals: rate.NewLimiter(promptRefusalsPerSecond, maxStreamsPerConnection),
+		promptRefusals: rate.NewLimiter(promptRefusalsPerSecond, maxStreamsPerConnection), uploadBudget: newUploadBudget(connectionShareDivisor),
 	}
 	connection.lifetime, connection.cancel = context.WithCancel(context.Background())
 	return connection

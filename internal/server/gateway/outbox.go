@@ -150,8 +150,10 @@ func (o *outbox) getBacklogBytes() int {
 	return o.queue.GetByteCount() + o.sendingBytes + o.transportBytes
 }
 
-// waitForSpace blocks the receiver, which holds a request of requestBytes, while the client is behind.
-func (o *outbox) waitForSpace(ctx context.Context, requestBytes int) error {
+func (o *outbox) addInputBytes(byteCount int) { o.applyChange(func() { o.inputBytes += byteCount }) }
+
+// waitForSpace blocks a receiver while the client is behind. It calls onStall after each stallTimeout without progress.
+func (o *outbox) waitForSpace(ctx context.Context, onStall func()) error {
 	o.waitMutex.Lock()
 	defer o.waitMutex.Unlock()
 	for o.getBacklogBytes() >= backpressureBytes || o.isCongested() {
@@ -160,12 +162,13 @@ func (o *outbox) waitForSpace(ctx context.Context, requestBytes int) error {
 			return ctx.Err()
 		case <-o.sent:
 		case <-time.After(stallTimeout):
-			o.applyChange(func() { o.inputBytes = requestBytes + rpcbatch.StreamWindowBytes })
+			onStall()
+			o.addInputBytes(receiveWindowBytes)
 			o.budget.enforceLimit()
 			if err := o.sent.Wait(ctx); err != nil {
 				return err
 			}
-			o.applyChange(func() { o.inputBytes = 0 })
+			o.addInputBytes(-receiveWindowBytes)
 		}
 	}
 	return nil

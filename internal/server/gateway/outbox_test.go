@@ -44,10 +44,10 @@ func TestOutboxBlocksCallsUntilRepliesAreWritten(t *testing.T) {
 	require.ErrorIs(t, replies.sendUntilClosed(t.Context(), &sender, func() {}), io.EOF)
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, replies.waitForSpace(canceled, 0), context.Canceled)
+	require.ErrorIs(t, replies.waitForSpace(canceled, func() {}), context.Canceled)
 
 	sender.buffers.Free()
-	require.NoError(t, replies.waitForSpace(canceled, 0))
+	require.NoError(t, replies.waitForSpace(canceled, func() {}))
 	require.Zero(t, budget.chargedBytes.Load())
 	require.Empty(t, budget.listCandidates())
 }
@@ -79,7 +79,7 @@ func TestBudgetClosesConnectionThatRetainsRepliesOfEndedSessions(t *testing.T) {
 func TestRequestsOfStalledSessionAreCharged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replies, ctx := openOutbox(t, new(replyBudget), maxUnreadBytes)
-		require.Error(t, replies.waitForSpace(ctx, 0))
+		require.Error(t, replies.waitForSpace(ctx, func() {}))
 		require.ErrorIs(t, context.Cause(ctx), errSlowReader)
 	})
 }

@@ -1,9 +1,10 @@
 package gateway
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // maxPingDelay is how long a ping may wait behind calls. A client takes a silent node for failed, and resumes
@@ -28,21 +29,29 @@ func (s *session) answerPingUrgently() {
 	s.loop.PostUrgent(s.answerPing)
 }
 
-// acquirePostedBytes sends a placement every maxPingDelay while it blocks, because a ping may be among the unread requests.
 func (r *receiver) acquirePostedBytes(weight int64) error {
-	for !r.postedBytes.TryAcquire(weight) {
+	if r.postedBytes.TryAcquire(weight) {
+		return nil
+	}
+	return r.waitForCredits(r.postedBytes, weight)
+}
+
+// waitForCredits sends a placement every maxPingDelay while it blocks, because a ping may be among the unread requests.
+// It calls Acquire only once, which keeps its position in the queue of credits.
+func (r *receiver) waitForCredits(credits *semaphore.Weighted, weight int64) error {
+	result := make(chan error, 1)
+	go func() { result <- credits.Acquire(r.ctx, weight) }()
+	for {
 		if time.Since(r.lastBacklogNoticeTime) >= maxPingDelay {
 			r.lastBacklogNoticeTime = time.Now()
 			r.answerPingUrgently()
 		}
-		ctx, cancel := context.WithTimeout(r.ctx, maxPingDelay)
-		err := r.postedBytes.Acquire(ctx, weight)
-		cancel()
-		if err == nil || r.ctx.Err() != nil {
+		select {
+		case err := <-result:
 			return err
+		case <-time.After(maxPingDelay):
 		}
 	}
-	return nil
 }
 
 // uploadMonitor sends a placement every maxPingDelay while a connection receives large requests

@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -37,7 +39,7 @@ type messageReader interface {
 }
 
 // requestBudget bounds the memory of unary requests. It refuses the excess instead of delaying it,
-// because gRPC buffers up to rpcbatch.StreamWindowBytes for each stream that nobody reads.
+// because gRPC buffers up to receiveWindowBytes for each stream that nobody reads.
 type requestBudget struct {
 	grpc.ServiceRegistrar
 	credits *semaphore.Weighted
@@ -59,10 +61,10 @@ func (b *requestBudget) RegisterService(service *grpc.ServiceDesc, implementatio
 
 func (b *requestBudget) wrapHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-		stream := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
+		stream := getMessageReader(ctx)
 		byteCount, err := readRequestSize(stream)
 		if err != nil {
-			return nil, err
+			return nil, convertReceiveError(err)
 		}
 		if byteCount > maxUnchargedBytes {
 			for _, credits := range []*semaphore.Weighted{findConnection(ctx).requestCredits, b.credits} {
@@ -116,10 +118,12 @@ func decodeRequest(data mem.BufferSlice, request any) (err error) {
 	return proto.Unmarshal(encoded, request.(proto.Message))
 }
 
-// readRequestSize reads the prefix of a gRPC message: a compression flag and a length.
+// readRequestSize reads the prefix of a gRPC message: a compression flag and a length. It returns io.EOF at the end of stream.
 func readRequestSize(stream messageReader) (int64, error) {
 	var prefix [5]byte
-	if err := stream.ReadMessageHeader(prefix[:]); err != nil {
+	if err := stream.ReadMessageHeader(prefix[:]); errors.Is(err, io.EOF) {
+		return 0, err
+	} else if err != nil {
 		return 0, convertReceiveError(err)
 	}
 	switch byteCount := int64(binary.BigEndian.Uint32(prefix[1:])); {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health"
@@ -76,7 +77,9 @@ type Options struct {
 	TLS *tls.Config
 	// SessionTimeout is a client's silence after which its transactions end.
 	SessionTimeout time.Duration
-	Logger         *slog.Logger
+	// MemoryBytes is the memory that the node may use. It limits the number of sessions.
+	MemoryBytes int64
+	Logger      *slog.Logger
 }
 
 // Server serves StoreService, gRPC health and reflection.
@@ -94,7 +97,10 @@ func NewServer(options Options) *Server {
 	server := &Server{
 		credentials: &expiringCredentials{config: options.TLS, logger: options.Logger},
 		health:      health.NewServer(),
-		service:     &storeService{options: options, sessions: newRegistry(len(options.Loops))},
+		service: &storeService{
+			options: options, sessions: newRegistry(len(options.Loops)),
+			uploadBudget: newUploadBudget(1), sessionSlots: semaphore.NewWeighted(computeSessionLimit(options.MemoryBytes)),
+		},
 	}
 	server.lifetime, server.cancel = context.WithCancel(context.Background())
 	credits := newReadCredits()
@@ -117,9 +123,9 @@ func NewServer(options Options) *Server {
 func makeServerOptions(sessionTimeout time.Duration) []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(rpcbatch.NewCodec()),
-		grpc.MaxRecvMsgSize(model.MaxMessageBytes),
+		grpc.MaxRecvMsgSize(maxUnchargedBytes), // for reflection and health streams; readRequestSize limits the others
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.StaticStreamWindowSize(rpcbatch.StreamWindowBytes),
+		grpc.StaticStreamWindowSize(receiveWindowBytes),
 		grpc.StaticConnWindowSize(rpcbatch.ConnectionWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{
 			Time:    sessionTimeout / pingsPerTimeout,

@@ -30,11 +30,13 @@ type stalledServer struct {
 	address string
 }
 
-func startStalledServer(t *testing.T) *stalledServer {
+func startStalledServer(t *testing.T) *stalledServer { return startServerWithTimeout(t, time.Hour) }
+
+func startServerWithTimeout(t *testing.T, sessionTimeout time.Duration) *stalledServer {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	loop := queueingLoop{ordinary: make(chan func(), 4096), urgent: make(chan func(), 4096)}
-	server := NewServer(Options{Loops: []Loop{loop}, ShardCount: 1, SessionTimeout: time.Hour, Logger: slog.New(slog.DiscardHandler)})
+	server := NewServer(Options{Loops: []Loop{loop}, ShardCount: 1, SessionTimeout: sessionTimeout, Logger: slog.New(slog.DiscardHandler)})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	return &stalledServer{server, loop, listener.Addr().String()}

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 )
 
@@ -19,20 +19,31 @@ import (
 type storeService struct {
 	pb.UnimplementedStoreServiceServer
 
-	options  Options
-	sessions *registry
-	budget   replyBudget
+	options      Options
+	sessions     *registry
+	budget       replyBudget
+	uploadBudget *uploadBudget
+	sessionSlots *semaphore.Weighted
 	// isStopping tells the sessions that the node, not their client, has ended them.
 	isStopping    atomic.Bool
 	lastSessionID atomic.Uint64
 }
 
+// computeSessionLimit lets the receive windows of all sessions and their bulk streams take half of memoryBytes.
+func computeSessionLimit(memoryBytes int64) int64 {
+	return max(memoryBytes/(4*receiveWindowBytes), 2*maxStreamsPerConnection)
+}
+
 // Session runs one stream until either end closes it.
 func (s *storeService) Session(stream pb.StoreService_SessionServer) error {
+	if !s.sessionSlots.TryAcquire(1) {
+		return status.Errorf(codes.ResourceExhausted, "the node has %d sessions, the limit for its memory", computeSessionLimit(s.options.MemoryBytes))
+	}
+	defer s.sessionSlots.Release(1)
 	client, _ := peer.FromContext(stream.Context())
 	address := client.Addr.String()
 	session := s.sessions.add(address, func(loopIndex int) *session {
-		return openSession(stream, &s.options, &s.budget, loopIndex, s.lastSessionID.Add(1))
+		return openSession(stream, s, loopIndex)
 	})
 	defer s.sessions.remove(session)
 	err := session.run(&s.isStopping)
@@ -63,8 +74,16 @@ func (s *storeService) SendBulkCalls(stream pb.StoreService_SendBulkCallsServer)
 
 // receiveSessionID reads the first request of a SendBulkCalls stream, without decoding any call.
 func receiveSessionID(stream pb.StoreService_SendBulkCallsServer) (uint64, error) {
-	var encoded rpcbatch.Message
-	if err := stream.RecvMsg(&encoded); err != nil {
+	reader := getMessageReader(stream.Context())
+	byteCount, err := readRequestSize(reader)
+	if err != nil {
+		return 0, err
+	}
+	if byteCount > maxUnchargedBytes {
+		return 0, status.Errorf(codes.InvalidArgument, "the first request has %d bytes, expected only session_id", byteCount)
+	}
+	encoded, err := readRequest(reader, byteCount, func() {})
+	if err != nil {
 		return 0, err
 	}
 	var first pb.SendBulkCallsRequest

@@ -22,6 +22,7 @@ type session struct {
 	end             context.CancelCauseFunc // io.EOF is the cause of a normal end
 	id              uint64
 	outbox          *outbox
+	uploadBudget    *uploadBudget // the node's
 	hasBulkReceiver atomic.Bool
 	isDraining      atomic.Bool
 
@@ -37,15 +38,16 @@ type session struct {
 	isInputClosed bool
 }
 
-func openSession(stream grpc.ServerStream, options *Options, budget *replyBudget, loopIndex int, id uint64) *session {
+func openSession(stream grpc.ServerStream, service *storeService, loopIndex int) *session {
 	s := &session{
-		stream:  stream,
-		options: options,
-		loop:    options.Loops[loopIndex],
-		id:      id,
+		stream:       stream,
+		options:      &service.options,
+		loop:         service.options.Loops[loopIndex],
+		id:           service.lastSessionID.Add(1),
+		uploadBudget: service.uploadBudget,
 	}
 	s.ctx, s.end = context.WithCancelCause(stream.Context())
-	s.outbox = newOutbox(budget, findConnection(s.ctx), s.end)
+	s.outbox = newOutbox(&service.budget, findConnection(s.ctx), s.end)
 	s.flush = s.flushReplies
 	s.loop.Post(func() {
 		s.transactions = s.loop.Coordinator().OpenSession(s.queueReply)

@@ -84,7 +84,7 @@ func (s *server) start() error {
 	loopCount := computeLoopCount(s.options.Cluster, s.options.Node, hostCoreCount)
 	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster, s.options.Logger)
 	for _, step := range []func() error{
-		s.openRegistry, s.openStorage, s.openScratchFile, s.startRunQueueMeter,
+		s.openRegistry, s.openStorage, s.openScratchFile, s.openSpillStore, s.startRunQueueMeter,
 		s.createEngines, s.openHistoryRecord, s.createGateway, s.startLoops, s.startGateway, s.startAdmin,
 	} {
 		if err := step(); err != nil {
@@ -191,6 +191,7 @@ func (s *server) createGateway() error {
 	options := gateway.Options{
 		ClusterID: cluster.ClusterID, ShardCount: cluster.ShardCount, GetCluster: s.GetCluster, GetClusterHistory: s.history.GetCluster,
 		TLS: serverTLS, SessionTimeout: cluster.Timers.Session, Logger: s.options.Logger, IsTxnInHistory: s.history.ContainsTxn,
+		MemoryBytes: computeMemoryShare(cluster, s.options.Node, getHostMemoryBytes()),
 	}
 	for _, loop := range s.loops {
 		options.Loops = append(options.Loops, loop)
