@@ -1,7 +1,6 @@
 package rowstore
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -31,24 +30,5 @@ func TestOneDamagedBlockLeavesTheCheckpointMetadataReadable(t *testing.T) {
 	knownissue.ExpectFailure(t, "Damaged checkpoint metadata stops a sole copy", func(t require.TestingT) {
 		require.NotEqual(t, storage.DamageTotal, damage)
 		require.Equal(t, metadata, stored)
-	})
-}
-
-func TestDamagedTableDoesNotStopTheCollectionOfValueFiles(t *testing.T) {
-	t.Parallel()
-	rows := openLargeRows(t, vfs.Default)
-	for number := range 1000 {
-		rows.writeRow(number)
-	}
-	rows.commitRows()
-	require.NoError(t, rows.shared.Close())
-	tables, err := filepath.Glob(filepath.Join(rows.options.Directory, "*.sst"))
-	require.NoError(t, err)
-	require.NoError(t, os.Truncate(tables[0], 0))
-	rows.openStore(vfs.Default)
-	rows.overwriteRows(1000, 100)
-	require.Equal(t, storage.DamagePartial, rows.replica.GetDamage())
-	knownissue.ExpectFailure(t, "A damaged table stops the collection of a sole copy's value files", func(t require.TestingT) {
-		require.Less(t, rows.getSpaceRatio(), 1+1.25*maxSpaceRatio)
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
@@ -39,6 +40,9 @@ type sweep struct {
 	victims map[uint64]bool
 	// estimates, by file number, is from the previous sweeps, and immutable.
 	estimates map[uint64]compressionEstimate
+	// written is nil if the sweep visits all rows. Otherwise it visits keys, which written had before the first step.
+	written *writtenKeys
+	keys    []string
 }
 
 // finish returns the files that are still needed, and the next sweep. It compares sizes on disk.
@@ -49,6 +53,10 @@ func (s sweep) finish(files []valuefile.Info, reader *valuefile.Reader) (retaine
 	var excessBytes float64
 	liveFractions := map[uint64]float64{}
 	for _, file := range files {
+		if s.written.excludesFile(file) {
+			retained = append(retained, file)
+			continue
+		}
 		usage, isMeasured := s.usages[file.Number]
 		liveFraction := 1.0
 		if isMeasured {
@@ -77,18 +85,21 @@ func (s sweep) finish(files []valuefile.Info, reader *valuefile.Reader) (retaine
 type shardValues struct {
 	appender valueAppender
 	sweep    sweep
+	// written is nil unless a sweep has met a damaged table.
+	written *writtenKeys
 }
 
 // valueCollector is the sink for the rows of one checkpoint. It separates their large values, and runs a step of the sweep.
 // Relocated rows are part of the checkpoint, so they cannot overwrite newer ones.
 type valueCollector struct {
 	*stagedFile
+	values   *shardValues
 	appender *valueAppender
 	// sweep takes effect only if the checkpoint does.
 	sweep  sweep
 	reader *valuefile.Reader
 	// stored is nil unless the sweep is in progress.
-	stored                            *pebble.Iterator
+	stored                            rowIterator
 	remainingRows                     int
 	relocatedBytes, maxRelocatedBytes int
 	readError                         error
@@ -97,9 +108,12 @@ type valueCollector struct {
 func (v *shardValues) newCollector(rows *stagedFile, written *layer, canRead bool) *valueCollector {
 	store, shard := v.appender.store, v.appender.shard
 	c := &valueCollector{
-		stagedFile: rows, appender: &v.appender, reader: store.values.newReader(shard),
+		stagedFile: rows, values: v, appender: &v.appender, reader: store.values.newReader(shard),
 		remainingRows:     store.minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept,
 		maxRelocatedBytes: max(maxRelocationRatio*written.rows.usedBytes, minValueFileBytes),
+	}
+	if v.written != nil && (v.written.byteCount > maxWrittenKeyBytes || store.damage.getDamage(shard) == storage.DamageNone) {
+		v.written = nil
 	}
 	if !canRead {
 		return c
@@ -107,20 +121,32 @@ func (v *shardValues) newCollector(rows *stagedFile, written *layer, canRead boo
 	c.sweep = v.sweep
 	c.sweep.usages = maps.Clone(v.sweep.usages)
 	if c.sweep.nextKey == nil {
-		c.sweep.usages = map[uint64]fileUsage{}
+		c.sweep.usages, c.sweep.written = map[uint64]fileUsage{}, v.written
+		if v.written != nil {
+			c.sweep.keys = v.written.listKeys()
+		}
 		for _, file := range store.values.listFiles(shard) {
-			if v.appender.head == nil || file.Number != v.appender.head.Number {
+			if (v.appender.head == nil || file.Number != v.appender.head.Number) && !v.written.excludesFile(file) {
 				c.sweep.usages[file.Number] = newFileUsage(file, store.minValueFileBytes)
 			}
 		}
 	}
 	if len(c.sweep.usages) > 0 {
-		c.stored, _ = store.database.NewIter(&pebble.IterOptions{ // It has no failure.
-			LowerBound: makeKey(shard, chunk.RowSpace, nil), UpperBound: makeKey(shard, chunk.RecordSpace, nil),
-		})
+		c.stored = c.openIterator()
 		c.stored.SeekGE(c.sweep.nextKey)
 	}
 	return c
+}
+
+func (c *valueCollector) openIterator() rowIterator {
+	database, shard := c.appender.store.database, c.appender.shard
+	if c.sweep.written != nil {
+		return &lookupIterator{database, c.sweep.keys}
+	}
+	iterator, _ := database.NewIter(&pebble.IterOptions{ // It has no failure.
+		LowerBound: makeKey(shard, chunk.RowSpace, nil), UpperBound: makeKey(shard, chunk.RecordSpace, nil),
+	})
+	return iterator
 }
 
 func (c *valueCollector) Set(key, value []byte, _ *pebble.WriteOptions) error {
@@ -139,6 +165,7 @@ func (c *valueCollector) storeRow(key, value []byte) error {
 	if err != nil {
 		return err
 	}
+	c.values.written.addRow(key, stored)
 	return c.writer.Set(key, stored)
 }
 
@@ -189,7 +216,7 @@ func (c *valueCollector) visitStoredRow() error {
 }
 
 // finish makes the values durable, and returns the files that the shard has after this checkpoint.
-// A damaged table only ends the sweep, because the checkpoint does not depend on it.
+// A damaged table only ends the sweep, because the checkpoint does not depend on it. Later sweeps use writtenKeys.
 func (c *valueCollector) finish() ([]valuefile.Info, error) {
 	store, shard := c.appender.store, c.appender.shard
 	sweepError := c.sweepThrough(nil)
@@ -204,7 +231,7 @@ func (c *valueCollector) finish() ([]valuefile.Info, error) {
 	}
 	damage, fatalError := store.classifyReadError(shard, cmp.Or(c.readError, c.stored.Close()))
 	if damage != nil {
-		c.sweep = sweep{}
+		c.sweep, c.values.written = sweep{}, newWrittenKeys(store.values.lastNumber.Load())
 	} else if c.sweep.nextKey == nil {
 		var sampleError error
 		files, c.sweep, sampleError = c.sweep.finish(files, c.reader)

@@ -268,6 +268,30 @@ func TestDamagedValueFileDoesNotStopTheCollection(t *testing.T) {
 	require.FileExists(t, path)
 }
 
+func TestDamagedTableDoesNotStopTheCollectionOfValueFiles(t *testing.T) {
+	t.Parallel()
+	rows := openLargeRows(t, vfs.Default)
+	for number := range 1000 {
+		rows.writeRow(number)
+	}
+	rows.commitRows()
+	require.NoError(t, rows.shared.Close())
+	tables, err := filepath.Glob(filepath.Join(rows.options.Directory, "*.sst"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(tables[0], 0))
+	rows.openStore(vfs.Default)
+	rows.overwriteRows(1000, 100)
+	require.Equal(t, storage.DamagePartial, rows.replica.GetDamage())
+	require.Less(t, rows.getSpaceRatio(), 1+1.25*maxSpaceRatio)
+
+	require.NoError(t, rows.shared.Close())
+	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
+	rows.openStore(vfs.Default)
+	rows.requireRows(rows.replica.OpenRowView(), rows.expected)
+}
+
 func TestDiskBytesIncludeTheFilesOfViews(t *testing.T) {
 	t.Parallel()
 	rows := openLargeRows(t, vfs.Default)
