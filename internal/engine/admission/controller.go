@@ -7,6 +7,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -62,6 +63,9 @@ type Controller[T any] struct {
 	slots         slotList[T]
 	backlogBytes  int
 	counters      Counters
+	// Until obsoleteMarkExpiry, the capacity marks of avoidedNode come from work that has not left it yet.
+	avoidedNode        model.NodeID
+	obsoleteMarkExpiry time.Duration
 }
 
 // NewController returns a Controller without classes.
@@ -94,6 +98,23 @@ func (c *Controller[T]) addContendedKey(admitting *class[T], firstKey wire.KeyHa
 		admitting = c.classes.overflow
 	}
 	c.contendedKeys.add(admitting.id, firstKey, now)
+}
+
+// EndCongestionAt returns the limiters whose bottleneck is the CPU, the disk or a link of node to slow start.
+// The cluster has begun to avoid node, so its marks no longer describe the capacity that serves their backlog.
+func (c *Controller[T]) EndCongestionAt(node model.NodeID) {
+	c.avoidedNode, c.obsoleteMarkExpiry = node, c.options.Clock.Now()+congestionMemory
+	for _, listed := range append(slices.Clip(c.classes.listed), c.classes.overflow) {
+		for _, l := range []*Limiter[T]{&listed.regular, &listed.contended} {
+			if c.isObsolete(l.bottleneck.getWinner()) {
+				l.window.markShare = 0
+			}
+		}
+	}
+}
+
+func (c *Controller[T]) isObsolete(bottleneck Bottleneck) bool {
+	return bottleneck.Node == c.avoidedNode && bottleneck.IsCapacity() && c.options.Clock.Now() < c.obsoleteMarkExpiry
 }
 
 func hashClassName(name string) model.Class { return model.Class(xxhash.Sum64String(name)) }

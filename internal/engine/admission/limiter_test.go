@@ -241,3 +241,22 @@ func TestBottleneckIsWhatMostRecentMarksName(t *testing.T) {
 	}
 	require.Equal(t, row, vote.getWinner())
 }
+
+func TestCongestionEndsWhenItsNodeIsAvoided(t *testing.T) {
+	const slowNode, otherNode = model.NodeID(1), model.NodeID(2)
+	s := newTestServer()
+	s.onStart = func(*testTxn) {}
+	markNewTxn := func() (isCongested bool) {
+		txn := s.beginTxn("class", Request{})
+		txn.ticket.Mark(Bottleneck{wire.CauseDisk, slowNode}, 10*wire.UnitMarkWeight)
+		txn.ticket.Close(true)
+		return txn.ticket.GetLimiter().IsCongested()
+	}
+	require.True(t, markNewTxn())
+	s.EndCongestionAt(otherNode)
+	require.True(t, s.SelectLimiter("class", nil).IsCongested())
+	s.EndCongestionAt(slowNode)
+	require.False(t, markNewTxn(), "a mark within congestionMemory of the avoidance")
+	s.advance(congestionMemory)
+	require.True(t, markNewTxn(), "a mark of a node that is still needed")
+}

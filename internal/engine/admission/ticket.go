@@ -174,7 +174,7 @@ func (t *Ticket[T]) getActivity() Activity { return t.limiter.controller.options
 
 // Mark shrinks the window. Only the transaction's first mark with a positive weight counts.
 func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
-	if weight == 0 || t.state == stateClosed {
+	if weight == 0 || t.state == stateClosed || t.limiter.controller.isObsolete(bottleneck) {
 		return
 	}
 	if bottleneck.IsCapacity() && t.state != stateHasSlot && !t.isInBacklog() {

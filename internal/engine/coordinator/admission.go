@@ -210,3 +210,6 @@ func getTxnActivity(txn *transaction) admission.Activity {
 func isServed(outcome model.Outcome) bool {
 	return outcome == model.OutcomeCommitted || outcome == model.OutcomeRolledBack || outcome == model.OutcomeConditionFailed
 }
+
+// EndCongestionAt reports that the cluster has begun to avoid node as slow.
+func (c *Coordinator) EndCongestionAt(node model.NodeID) { c.admitter.limiters.EndCongestionAt(node) }

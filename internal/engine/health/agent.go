@@ -55,6 +55,8 @@ type Options struct {
 	GetRunQueueWait func() RunQueueWait
 	// OnChange is called when the node's Level has changed.
 	OnChange func(Status)
+	// OnPeerAvoided, if not nil, is called when a node that exchanges probes with this one has become Avoided.
+	OnPeerAvoided func(model.NodeID)
 }
 
 // Agent is the part of the health score that each event loop runs.
@@ -105,12 +107,20 @@ func (a *Agent) handleStatusUpdate(update *statusUpdate) {
 	}
 }
 
+func (a *Agent) handleAvoidedPeer(notice *avoidedPeer) {
+	if a.options.OnPeerAvoided != nil {
+		a.options.OnPeerAvoided(notice.Node)
+	}
+}
+
 // Deliver handles a message whose kind IsHealth. It returns an error if the message is malformed.
 func (a *Agent) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	m, isLocal := a.monitor, from == a.options.Context.Node
 	switch kind := envelope.Kind; {
 	case kind == kindStatusUpdate && isLocal:
 		return wire.Handle(&a.codec, envelope.Payload, new(statusUpdate), a.handleStatusUpdate)
+	case kind == kindAvoidedPeer && isLocal:
+		return wire.Handle(&a.codec, envelope.Payload, new(avoidedPeer), a.handleAvoidedPeer)
 	case m == nil:
 	case kind == kindLoopSample && isLocal:
 		return wire.Handle(&a.codec, envelope.Payload, new(loopSample), func(sample *loopSample) {

@@ -17,6 +17,7 @@ const (
 	kindStatusUpdate
 	kindPermitRequest
 	kindPermitReply
+	kindAvoidedPeer
 )
 
 // delays has one value for each Signal. 0 means that it is not measured.
@@ -132,6 +133,13 @@ func (m *loopSample) Code(c *codec.Codec) {
 type statusUpdate struct{ Status }
 
 func (*statusUpdate) Kind() wire.Kind { return kindStatusUpdate }
+
+// avoidedPeer goes from a node's monitor to all its event loops when a peer has become Avoided.
+type avoidedPeer struct{ Node model.NodeID }
+
+func (*avoidedPeer) Kind() wire.Kind { return kindAvoidedPeer }
+
+func (m *avoidedPeer) Code(c *codec.Codec) { codec.Int(c, &m.Node) }
 
 // permitRequest asks whether its sender may be avoided. IsRecovered means that only its probation keeps it slow.
 type permitRequest struct{ IsRecovered bool }

@@ -134,6 +134,9 @@ func (s *peerSet) handleProbe(from model.NodeID, received *probe) {
 		s.renew(from)
 	}
 	if p := s.find(from); p != nil {
+		if received.Status.Level == Avoided && p.lastProbe.Status.Level != Avoided {
+			s.context.SendOnLane(s.context.Node, wire.LaneControl, wire.RouteAllLoops, &avoidedPeer{from})
+		}
 		p.lastProbe, p.probeExpiryTick = *received, s.tickCount+maxSilentTicks
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/engine/health"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
@@ -77,24 +76,13 @@ func TestSlowNodeIsAvoided(t *testing.T) {
 			assert.Equal(t, health.Avoided, getHealth(slow).Level)
 			assert.Contains(t, getHealth(slow).Reason.String(), test.reason)
 			assert.False(t, slices.Contains(traffic.listLeaders(), slow))
-			var backlogP99, backlogLimit time.Duration
 			for class, samples := range map[string][]loadSample{"cycles": traffic.cycles, "transactions": traffic.flood.samples} {
 				summarize := func(period interval) Latencies {
 					return summarizeLatencies(samples, period, loadSample.getTotalLatency)
 				}
 				t.Logf("%s: p99 %v, normally %v; earlier at most %v", class, summarize(avoided).P99, summarize(normal).P99, summarize(early).Max)
-				limit, checked := summarize(normal).P99*3/2, avoided
-				if name == "8 MiB disk" && class == "transactions" {
-					backlogP99, backlogLimit = summarize(avoided).P99, limit
-					checked.start += time.Second
-				}
-				assert.Less(t, summarize(checked).P99, limit, class)
+				assert.Less(t, summarize(avoided).P99, summarize(normal).P99*3/2, class)
 				assert.Greater(t, summarize(avoided).Count, summarize(normal).Count*3/4, class)
-			}
-			if backlogLimit != 0 {
-				knownissue.ExpectIntermittentFailure(t, "The backlog of a slow disk outlasts its avoidance", func(t require.TestingT) {
-					require.Less(t, backlogP99, backlogLimit)
-				})
 			}
 		})
 	}
