@@ -10,7 +10,7 @@ so the backlog drained at twice the offered rate, without a single new mark.
 | Seeds | Last delayed arrival after the avoidance | After the disk became slow, at most |
 |---|---|---|
 | Before, 24 | 0.34-1.13 s | 2.93 s |
-| Only the return to slow start, 24 | 0.10-1.13 s; late marks undid it in six | 2.93 s |
+| Only the return to slow start, 24 | 0.10-1.13 s; late marks undid it in five | 2.93 s |
 | Both, 32 | 0.10-0.70 s | 2.46 s |
 
 **Cost.** Beside a dead replica the slow disk is still needed, and only byte credits limit it for that second. Nodes that exchange no probes with the slow one wait as before.

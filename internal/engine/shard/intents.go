@@ -57,6 +57,10 @@ func (k *intentKeeper) commitIntent(victim *transaction, heldShards []model.Shar
 		done() // The decision also waits for a stored.Fence command on this shard, which revokes the transaction.
 		return
 	}
+	if k.state.restrictions.byTxn.Get(id).isRevoked {
+		done() // An earlier table of this shard has stored the intent, and has handed the wait over.
+		return
+	}
 	isBurst := len(k.pending) >= minBurstIntents || k.env.context.IsDeliveringBulk
 	if needsFences && isBurst || seededbug.IsActive(seededbug.NoIntent) {
 		k.restrictor.propose(kind, id, victim.State.owner, done)

@@ -60,3 +60,18 @@ func TestRequestsDeferredForALeaseReachTheNextLeader(t *testing.T) {
 		heal()
 	})
 }
+
+func TestShortLapseInAFullMeshKeepsTheRoutes(t *testing.T) {
+	runScript(t, func(s *script) {
+		committer := s.beginHolding(0, exclusive, "{1}b")
+		commits := s.observeMessages(coordinatorNode, lapsedLeader, "CommitRequest")
+		s.changeControlLaneCuts(1)
+		s.waitUntil("the lapse of the lease", func() bool { return s.countServingShards() < scriptNodeCount })
+		committer.commitAfter(0)
+		s.runFor(s.cluster.Timers.Heartbeat / 2)
+		require.False(s.t, committer.hasEnded(), "a leader without a lease must not commit")
+		s.changeControlLaneCuts(-1)
+		s.requireOutcome(model.OutcomeCommitted, committer)
+		require.Len(s.t, commits.messages, 1, "the route to the shard must not end")
+	})
+}

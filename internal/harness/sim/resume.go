@@ -16,6 +16,9 @@ type resumeState struct {
 	failover.State
 	// isUnsupported is set for a client that does not ask for state. isAutomatic is set if faults, not a script, move the attempt.
 	isUnsupported, isAutomatic bool
+	// keepsPreviousSession is set for a client that, like package client, closes a suspected node's session only after timers.coordinator.
+	// An earlier close is a rollback, which can overtake the resume.
+	keepsPreviousSession bool
 	// canBeginAgain is set for a lost pipelined call that its client repeats unless it has committed.
 	canBeginAgain bool
 	// pendingCall is the call in progress, or nil. isSuspended is set from its suspension until its repetition.
@@ -48,7 +51,11 @@ func (l *eventLoop) isUnresponsive() bool { return l.isPaused || l.engine.Coordi
 
 func (a *attempt) leaveSuspectedNode() {
 	if c := a.connection; c != nil && !c.isClosed && c.loop.isUnresponsive() && a.tryLeaveNode() {
-		c.loop.postAfter(a.random.drawDuration(a.cluster.Timers.Coordinator), c.session.Close)
+		closeDelay := a.cluster.Timers.Coordinator
+		if !a.resume.keepsPreviousSession {
+			closeDelay = a.random.drawDuration(closeDelay)
+		}
+		c.loop.postAfter(closeDelay, c.session.Close)
 	}
 	if c := a.connection; c != nil && c.loop.engine.IsAvoided() {
 		a.leaveHealthyNode(c)

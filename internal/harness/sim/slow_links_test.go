@@ -27,6 +27,24 @@ func TestLockTimeoutIsAnsweredWhenADelayJumps(t *testing.T) {
 	})
 }
 
+// Beside a dead replica, a second intent would cost the new leader a round trip to the slow node.
+func TestMovedVictimNeedsNoSecondIntent(t *testing.T) {
+	runScript(t, func(s *script) {
+		const resolverNode = model.NodeID(2)
+		pins := s.withholdMessages(1, resolverNode, "pinReply")
+		victim, survivor := s.closePair()
+		pins.waitForMessages(1)
+		s.runFor(s.cluster.Timers.Pin)
+		intents := s.observeMessages(anyNode, anyNode, "wire.Intent &{Victim:"+victim.Txn.String())
+		s.getNode(resolverNode).setDraining(true)
+		s.requireOutcome(model.OutcomeDeadlock, victim)
+		s.requireOutcome(model.OutcomeCommitted, survivor)
+		require.Empty(s.t, intents.messages)
+		pins.deliverMessages()
+		s.getNode(resolverNode).setDraining(false)
+	})
+}
+
 func TestLongRingOnSlowLinksIsBrokenInTime(t *testing.T) {
 	t.Parallel()
 	const memberCount, roundTrip = 64, 80 * time.Millisecond

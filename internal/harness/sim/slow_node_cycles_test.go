@@ -13,7 +13,6 @@ import (
 	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/harness/trace"
 	"github.com/edgechase/edgechase/internal/harness/workload"
-	"github.com/edgechase/edgechase/internal/verify"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
@@ -68,22 +67,11 @@ func TestSlowLeaderMovesBesideADeadReplica(t *testing.T) {
 			slowDown(slow)
 			longestDuringMove := r.measureLongestCycle(history.AvoidanceTime)
 			require.False(t, slices.Contains(r.listLeaders(), slow))
-			moveEnd := r.now
-			longestAfterMove := r.measureLongestCycle(history.AvoidanceTime)
-			laterCycles := summarizeLatencies(r.meter.cycles, interval{moveEnd, r.now}, loadSample.getTotalLatency)
-			require.NotZero(t, laterCycles.Count)
-			require.Less(t, laterCycles.Max, config.MaxBreakTime/2)
-			isLostLock := func(v Violation) bool { return v.Promise == verify.P9 }
-			require.Empty(t, slices.DeleteFunc(slices.Clone(r.violations), isLostLock))
-			t.Run("locks", func(t *testing.T) {
-				// A client that takes a pause for a failure closes its session, and that can overtake its resume.
-				knownissue.ExpectIntermittentFailure(t, "a transaction that leaves a slow node loses its locks", func(t require.TestingT) {
-					require.Empty(t, r.violations)
-				})
-			})
+			t.Logf("the longest cycle during the move took %v", longestDuringMove)
+			require.Less(t, r.measureLongestCycle(history.AvoidanceTime), config.MaxBreakTime/2)
+			require.Empty(t, r.violations)
 			knownissue.ExpectIntermittentFailure(t, "a cycle that spans the move of a slow leader is late", func(t require.TestingT) {
 				require.Less(t, longestDuringMove, config.MaxBreakTime)
-				require.Less(t, longestAfterMove, config.MaxBreakTime/2) // It includes the cycles that closed during the move.
 			})
 		})
 	}

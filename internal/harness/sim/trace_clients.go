@@ -141,7 +141,7 @@ func (t *traceTransaction) startAttempt() {
 	t.attemptCount++
 	a := t.beginAttempt(nil, t.source.Priority)
 	a.coordinatorNode, a.age, a.class, a.fixedValueBytes = t.selectCoordinator(a, t.source.Steps[0].Key), t.age, t.source.Class, t.rowBytes
-	a.knowsFirstWriteKey, a.resume.isAutomatic = true, true
+	a.knowsFirstWriteKey, a.resume.isAutomatic, a.resume.keepsPreviousSession = true, true, true
 	steps, barrierStep, barrierIndex := t.convertSteps()
 	leaveBarrier := func() {}
 	if barrierStep != nil && t.attemptCount == 1 {
