@@ -172,7 +172,7 @@ func (s *server) startLoops() error {
 	}
 	s.links = transport.New(listener, transport.Options{
 		Cluster: s.options.Cluster, Node: s.options.Node, Handler: frameDemultiplexer{s.group, &s.peerCalls},
-		Logger: s.options.Logger, TLS: s.peerTLS,
+		Logger: s.options.Logger, TLS: s.peerTLS, ReportFailure: s.reportFailure,
 	})
 	s.addCleanup(s.links.Close)
 	s.updatePeers(s.options.Cluster)

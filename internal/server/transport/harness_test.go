@@ -54,6 +54,7 @@ func newTestCluster(t testing.TB, usesTLS bool) *config.Cluster {
 type testNode struct {
 	*Transport
 	address string
+	failure atomic.Pointer[error]
 
 	mutex  sync.Mutex
 	events []uint64
@@ -65,6 +66,7 @@ func startNode(t testing.TB, cluster *config.Cluster, id model.NodeID, adjustmen
 	peerTLS, err := pki.LoadPeerTLS(cluster, id)
 	require.NoError(t, err)
 	options := Options{Cluster: new(*cluster), Node: id, Handler: node, Logger: slog.New(slog.DiscardHandler), TLS: peerTLS}
+	options.ReportFailure = func(err error) { node.failure.Store(&err) }
 	for _, adjust := range adjustments {
 		adjust(&options)
 	}

@@ -13,6 +13,9 @@ type linkInput struct {
 func (l *link) receivePacket(source *connection, received *packet) {
 	l.deliveryMutex.Lock()
 	defer l.deliveryMutex.Unlock()
+	if l.filterReplaced(source, received) {
+		return
+	}
 	input := l.applyPacket(source, received)
 	if input.needsFlush {
 		l.flushQueue()
@@ -95,6 +98,7 @@ func (l *link) exchangeIncarnations(source *connection, received *packet) {
 	case l.peerIncarnation == 0:
 		l.peerIncarnation = received.sourceIncarnation
 	case received.kind == kindIncarnation && knowsThisNode && received.sequence == l.peerIncarnation:
+		l.transport.recordReplacement(l.peer, l.peerIncarnation)
 		l.peerIncarnation, l.receivedSequence = received.sourceIncarnation, 0
 		l.dropQueue("peer restarted")
 	}

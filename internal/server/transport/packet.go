@@ -35,12 +35,14 @@ const (
 	kindAcknowledgment
 	// kindIncarnation answers a packet with a wrong destinationIncarnation, which it repeats in sequence.
 	kindIncarnation
+	// kindReplaced answers any packet of destinationIncarnation, which its source refuses for good.
+	kindReplaced
 )
 
 // Kinds between the two ends of a connection.
 const (
 	// kindDistances has a distanceVector. Its sequence is 1 if the sender needs the connection to stay open.
-	kindDistances packetKind = iota + kindIncarnation + 1
+	kindDistances packetKind = iota + kindReplaced + 1
 	kindKeepAlive
 	// kindReceipt carries only receiptCount.
 	kindReceipt
@@ -52,7 +54,7 @@ const (
 	kindCount
 )
 
-func (k packetKind) isEndToEnd() bool { return k <= kindIncarnation }
+func (k packetKind) isEndToEnd() bool { return k <= kindReplaced }
 
 func (k packetKind) needsReceipt() bool {
 	return k != kindAcknowledgment && k < kindReceipt

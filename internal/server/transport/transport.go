@@ -38,6 +38,8 @@ type Options struct {
 	Node    model.NodeID
 	Handler Handler
 	Logger  *slog.Logger
+	// ReportFailure gets an error that matches ErrReplaced, after which the node must stop. It must not block.
+	ReportFailure func(error)
 	// TLS comes from pki.LoadPeerTLS, and is nil for plaintext.
 	TLS *tls.Config
 	// MaxQueueBytes limits the unacknowledged frames of one link; 0 selects MaxFrameBytes.
@@ -57,6 +59,9 @@ type Transport struct {
 	counters    counters
 	congestion  congestionMeter
 	startTime   time.Time
+
+	// replacedIncarnations has an immutable list for each peer, newest first. Its writers hold mutex.
+	replacedIncarnations [model.MaxNodeID + 1]atomic.Pointer[[]uint64]
 
 	linkTable  [model.MaxNodeID + 1][wire.LaneCount]atomic.Pointer[link]
 	mutex      sync.Mutex

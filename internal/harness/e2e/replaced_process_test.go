@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/operator/localcluster"
+	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
+	"github.com/edgechase/edgechase/internal/server/transport"
+)
+
+// The process of a machine that was presumed dead lacks what its replacement has acknowledged.
+func TestProcessThatReturnsAfterItsReplacementExits(t *testing.T) {
+	t.Parallel()
+	f := connectFixture(t, clustertest.StartCluster(t, localcluster.Options{NodeCount: 3, ShardCount: 4}))
+	waitUntilStoppable := func() {
+		result := clustertest.RunCommand(t, "cluster", "wait", "--config", f.ConfigPath, "--timeout", "60s")
+		require.Zero(t, result.ExitStatus, result)
+	}
+	require.NoError(t, f.StopNodes(3))
+	oldDirectory, oldConfigPath := filepath.Join(f.Directory, "old"), filepath.Join(t.TempDir(), "cluster.yaml")
+	require.NoError(t, os.Rename(f.GetNodeDirectory(3), oldDirectory))
+	require.NoError(t, f.Config.Save(oldConfigPath))
+	var oldLog bytes.Buffer
+	oldProcess := f.NewCommand("node", "--config", oldConfigPath, "--id", "3", "--data-dir", oldDirectory)
+	oldProcess.Stderr = &oldLog
+	require.NoError(t, oldProcess.Start())
+	t.Cleanup(func() { _ = oldProcess.Process.Kill() })
+	waitUntilStoppable()
+	require.NoError(t, oldProcess.Process.Signal(syscall.SIGSTOP))
+
+	replacement, err := f.PrepareNode()
+	require.NoError(t, err)
+	replacement.ID = 3
+	*f.Config = *f.Config.ReviseNodes(append(slices.Clone(f.Config.Nodes[:2]), replacement))
+	require.NoError(t, f.Config.Save(f.ConfigPath))
+	require.NoError(t, f.StartNodes(3))
+	waitUntilStoppable()
+	store := f.connectTo(t, replacement.ClientAddress)
+	require.NoError(t, beginWriter(t, store, "before", "{0}row").Commit(t.Context()))
+
+	require.NoError(t, oldProcess.Process.Signal(syscall.SIGCONT))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = oldProcess.Process.Kill() })
+	require.EqualError(t, oldProcess.Wait(), "exit status 1")
+	require.Contains(t, oldLog.String(), transport.ErrReplaced.Error())
+	waitUntilStoppable()
+	require.NoError(t, beginWriter(t, store, "after", "{0}row").Commit(t.Context()))
+}
