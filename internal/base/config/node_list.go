@@ -80,11 +80,17 @@ func (c *Cluster) ReviseNodes(nodes []Node) *Cluster {
 }
 
 // SaveNodeList atomically replaces the node list in the file at path. The other settings and their comments remain.
+// It refuses a list that differs from the stored one without having a higher revision, also beside a concurrent writer.
 func SaveNodeList(path string, list NodeList) error {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
 	}
+	lock, err := lockReplaceableFile(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
 	content, err := readBoundedFile(path)
 	if err != nil {
 		return err
@@ -99,6 +105,10 @@ func replaceNodeList(content []byte, list NodeList) ([]byte, error) {
 	stored, err := parseCluster(content)
 	if err != nil {
 		return nil, err
+	}
+	if list.Revision <= stored.Revision && list.ComputeDigest() != stored.GetNodeList().ComputeDigest() {
+		return nil, fmt.Errorf("the file already has other nodes at revision %d, so revision %d is not written; "+
+			"another command has changed it, so wait for that one and repeat this one", stored.Revision, list.Revision)
 	}
 	// The default of initial_nodes depends on the node list, so it becomes explicit.
 	fields := struct {

@@ -3,8 +3,10 @@ package config
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -36,4 +38,30 @@ limits:
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Contains(t, string(content), "# small machine")
+}
+
+func TestOneOfConcurrentNodeListsOfARevisionIsSaved(t *testing.T) {
+	path := filepath.Join(t.TempDir(), FileName)
+	current := New([]Node{NewNode(1, LoopbackHost, 7400)}, 4)
+	require.NoError(t, current.Save(path))
+	for round := range 20 {
+		var writers sync.WaitGroup
+		savedLists := make(chan NodeList, 8)
+		for index := range cap(savedLists) {
+			writers.Go(func() {
+				list := current.ReviseNodes([]Node{NewNode(1, LoopbackHost, 7500+100*round+10*index)}).GetNodeList()
+				if err := SaveNodeList(path, list); err == nil {
+					savedLists <- list
+				} else {
+					assert.ErrorContains(t, err, "already has other nodes")
+				}
+			})
+		}
+		writers.Wait()
+		require.Len(t, savedLists, 1)
+		var err error
+		current, err = Load(path)
+		require.NoError(t, err)
+		require.Equal(t, <-savedLists, current.GetNodeList())
+	}
 }

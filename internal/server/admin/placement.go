@@ -116,9 +116,6 @@ func (s *Server) saveNodeList(_ context.Context, query nodeListQuery) (string, e
 		return "", fmt.Errorf("cluster_id is %.80q, expected %q", query.ClusterID, stored.ClusterID)
 	case query.List.ComputeDigest() == stored.GetNodeList().ComputeDigest():
 		return "ok", nil
-	case query.List.Revision <= stored.Revision:
-		return "", fmt.Errorf("revision is %d, but %s has different nodes at revision %d",
-			query.List.Revision, path, stored.Revision)
 	}
 	return "ok", config.SaveNodeList(path, query.List)
 }
