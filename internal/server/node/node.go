@@ -60,6 +60,8 @@ func Run(ctx context.Context, options Options) (err error) {
 func runServer(ctx context.Context, options *Options, directory *dataDirectory) (err error) {
 	s := &server{options: *options, directory: directory, failures: make(chan error, 1)}
 	s.options.scheduler = diskio.NewScheduler(options.DiskCaps)
+	recorder := nodeListRecorder{write: func(list config.NodeList) { recordNodeList(directory, list, options.Logger) }}
+	defer recorder.waitForWrites()
 	defer func() { err = errors.Join(err, s.stop()) }()
 	if err := s.loadCertificate(ctx); err != nil {
 		return err
@@ -91,7 +93,7 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 			return s.drain()
 		}
 		if hasChanged {
-			recordNodeList(directory, watcher.cluster.GetNodeList(), options.Logger)
+			recorder.recordList(watcher.cluster.GetNodeList(), configPollInterval)
 			s.setCluster(watcher.cluster)
 		}
 		s.isConfigOutdated.Store(watcher.isFileOutdated)

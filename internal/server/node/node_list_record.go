@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 )
@@ -29,6 +30,35 @@ func recordNodeList(directory *dataDirectory, list config.NodeList, logger *slog
 	}
 	if err != nil {
 		logger.Error("cannot record the node list", "revision", list.Revision, "error", err)
+	}
+}
+
+// nodeListRecorder writes node lists in order, without letting a stalled disk block its only caller,
+// which also applies revocations and must accept the list that drains such a node.
+type nodeListRecorder struct {
+	write func(config.NodeList)
+	// lastWriteEnd is closed when the latest write has ended. It is nil before the first.
+	lastWriteEnd chan struct{}
+}
+
+// recordList returns when list is written, or after timeout, in which case the write continues.
+func (r *nodeListRecorder) recordList(list config.NodeList, timeout time.Duration) {
+	previous, writeEnd := *r, make(chan struct{})
+	r.lastWriteEnd = writeEnd
+	go func() {
+		defer close(writeEnd)
+		previous.waitForWrites()
+		previous.write(list)
+	}()
+	select {
+	case <-writeEnd:
+	case <-time.After(timeout):
+	}
+}
+
+func (r *nodeListRecorder) waitForWrites() {
+	if r.lastWriteEnd != nil {
+		<-r.lastWriteEnd
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +40,24 @@ func TestStartSelectsNewestUndamagedNodeList(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, directory.writeFile(nodeListFileName, bytes.Replace(content, []byte(`"Revision":1`), []byte(`"Revision":9`), 1)))
 	requireSelection(revised, revised)
+}
+
+func TestStalledNodeListWriteBlocksNoCallerAndKeepsItsOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var writtenRevisions []uint64
+		recorder := nodeListRecorder{write: func(list config.NodeList) {
+			if list.Revision == 2 {
+				time.Sleep(time.Hour)
+			}
+			writtenRevisions = append(writtenRevisions, list.Revision)
+		}}
+		start := time.Now()
+		recorder.recordList(config.NodeList{Revision: 1}, time.Second)
+		require.Equal(t, []uint64{1}, writtenRevisions)
+		recorder.recordList(config.NodeList{Revision: 2}, time.Second)
+		recorder.recordList(config.NodeList{Revision: 3}, time.Second)
+		require.Equal(t, 2*time.Second, time.Since(start))
+		recorder.waitForWrites()
+		require.Equal(t, []uint64{1, 2, 3}, writtenRevisions)
+	})
 }
