@@ -26,9 +26,11 @@ type Session struct {
 	send        func(*pb.Reply)
 	txns        flatmap.Map[uint64, *transaction] // by handle
 	isClosed    bool
-	reads       deferredReads
-	quotas      beginQuotas
-	onIsolation func()
+	// refusesNewTxns does not apply to resumes.
+	refusesNewTxns bool
+	reads          deferredReads
+	quotas         beginQuotas
+	onIsolation    func()
 	// defaultClass is the class of the transactions that name none.
 	defaultClass string
 }
@@ -184,6 +186,10 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 	}
 }
 
+// RefuseNewTxns is for a stream that opens during a drain. Its first calls precede the
+// announcement of that drain, so a client that reconnects would otherwise prolong it without end.
+func (s *Session) RefuseNewTxns() { s.refusesNewTxns = true }
+
 // refuseBegin answers a first call that opens no transaction. OPERATION_RESUME has no reply, so the next call gets end.
 func (s *Session) refuseBegin(call *pb.Call, end ending) {
 	if isRepeatedCommit(call) {
@@ -221,6 +227,8 @@ func (s *Session) checkBegin(input *Input, call *pb.Call) ending {
 		}
 	case call.GetOperation() == pb.Operation_OPERATION_RESUME:
 		return makeInvalid("operation is RESUME, but resume is not set")
+	case s.refusesNewTxns:
+		return ending{outcome: model.OutcomeUnavailable, detail: "the node is draining; begin the transaction on another node"}
 	case s.isAtTxnLimit(1):
 		return ending{outcome: model.OutcomeOverloaded}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
 )
 
@@ -46,4 +47,32 @@ func TestStoppingNodeKeepsTransactionsThatCannotMove(t *testing.T) {
 	require.NoError(t, wide.Commit(ctx))
 	require.NoError(t, waitForStop())
 	require.Equal(t, []string{"pipelined", "pipelined", "wide"}, f.readValues(t, "{0}contended", "{0}own", "{0}wide"))
+}
+
+func TestStreamThatOpensDuringADrainCannotProlongIt(t *testing.T) {
+	f := startFaultFixture(t)
+	earlier := f.openSession(t)
+	sendReads(t, earlier, 1, 1, "{0}row")
+	require.Zero(t, receiveReplies(t, earlier, 1)[0].Outcome)
+	waitForStop := startCall(t, f.stopFirstNode)
+	for isDraining := false; !isDraining; {
+		response, err := earlier.Recv()
+		require.NoError(t, err)
+		isDraining = response.Draining
+	}
+
+	later := f.openSession(t)
+	sendReads(t, later, 1, 1, "{0}row")
+	reply := receiveReplies(t, later, 1)[0]
+	require.Equal(t, pb.Outcome_OUTCOME_UNAVAILABLE, reply.Outcome)
+	require.Contains(t, reply.Detail, "draining")
+
+	// This first call of the earlier stream may have crossed the announcement.
+	sendReads(t, earlier, 2, 1, "{0}row")
+	require.Zero(t, receiveReplies(t, earlier, 1)[0].Outcome)
+	for _, handle := range []uint64{1, 2} {
+		require.NoError(t, earlier.Send(&pb.SessionRequest{Calls: []*pb.Call{{Handle: handle, Operation: pb.Operation_OPERATION_COMMIT}}}))
+		require.Equal(t, pb.Outcome_OUTCOME_COMMITTED, receiveReplies(t, earlier, 1)[0].Outcome)
+	}
+	require.NoError(t, waitForStop())
 }

@@ -34,6 +34,7 @@ func (r *registry) add(clientAddress string, open func(loopIndex int) *session) 
 	r.bindingCounts[chosen]++
 	r.loopCounts[chosen.loopIndex]++
 	if r.isDraining {
+		session.loop.Post(func() { session.transactions.RefuseNewTxns() })
 		session.announceDrain()
 	}
 	return session
