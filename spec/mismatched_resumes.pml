@@ -72,6 +72,11 @@ byte commit_count, committed_writes, aborted_shards;
 #else
 #define LOGS_VOTE(o, s) (s == 0 && primary[o] == 1)
 #endif
+#ifdef BUG_RESTORE_RECOVERED_PREPARE
+#define MAY_RECLAIM_PREPARE true
+#else
+#define MAY_RECLAIM_PREPARE false
+#endif
 #ifdef BUG_UNCONFIRMED_ROLLBACK
 #define IS_ROLLBACK_FINAL true
 #else
@@ -134,6 +139,7 @@ byte commit_count, committed_writes, aborted_shards;
 	/* Another transaction commits a write of the row. In a new epoch, its grant also ends the right to reclaim. */ \
 	:: ACTION(lock[s] == absent && !is_overwritten[s] && !is_new_epoch[s], is_overwritten[s] = true; is_end_logged[s] = has_lazy_end[s]) \
 	:: ACTION(lock[s] == absent && is_new_epoch[s] && !is_end_known[s], is_revoked[s] = true) \
+	:: ACTION(leader_losses < 2 && lock[s] == prepared, leader_losses++; is_new_epoch[s] = MAY_RECLAIM_PREPARE) \
 	/* A lazy end of a prepare is lost together with the command that ends the prepare. */ \
 	:: ACTION(leader_losses < 2 && !is_new_epoch[s] && !is_end_known[s] && !is_replaced[s] && lock[s] != prepared, leader_losses++; \
 		is_end_known[s] = is_end_logged[s] || has_lazy_end[s] && CONTAINS(votes[0] & writes[0], s); lock[s] = absent; is_new_epoch[s] = true)

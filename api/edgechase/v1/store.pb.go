@@ -1329,7 +1329,7 @@ type Reply struct {
 	Provisional bool `protobuf:"varint,22,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// With OUTCOME_OVERLOADED: the expected time until the transaction's class has no backlog, or 0 if that is unknown.
 	RetryAfterUs uint64 `protobuf:"varint,30,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
-	// May be set with OUTCOME_UNKNOWN after a resume that failed before the shards could exclude an earlier commit. It is
+	// May be set with OUTCOME_UNKNOWN after a resume that has failed, or that is a commit without writes. It is
 	// the outcome, provided that the resume repeated the interrupted call and used a new generation. The other fields describe it.
 	// It is OUTCOME_ROLLED_BACK after a rollback for which no shard has excluded a later resume.
 	PresumedOutcome Outcome `protobuf:"varint,31,opt,name=presumed_outcome,json=presumedOutcome,proto3,enum=edgechase.v1.Outcome" json:"presumed_outcome,omitempty"`

@@ -55,6 +55,8 @@ func (d *cancelDriver) waitForEnd(cancel *pendingCancel, txn *transaction) {
 	switch outcome := txn.getReportedOutcome(); {
 	case outcome == model.OutcomeOpen:
 		d.context.Schedule(cancelPollInterval, func() { d.waitForEnd(cancel, txn) })
+	case txn.client.isOutcomePresumed && outcome != model.OutcomeCommitted: // An earlier owner may have committed.
+		d.finishCancel(cancel, model.OutcomeUnknown)
 	case outcome != model.OutcomeCanceled || !txn.client.isResumable || seededbug.IsActive(seededbug.UnconfirmedCancel):
 		d.finishCancel(cancel, outcome)
 	case !txn.held.isEmpty():

@@ -21,7 +21,7 @@ type clientLink struct {
 	overlappingCallCount uint32
 	// isReplaced is set once a later owner is known to have the transaction.
 	isReplaced bool
-	// isOutcomePresumed is set if a failure may answer a resume for which no shard has excluded a commit.
+	// isOutcomePresumed is set if the outcome may answer a resume for which no shard has excluded a commit.
 	isOutcomePresumed bool
 	// isRollbackPending is set while the reply to a rollback waits for its revocation.
 	isRollbackPending bool

@@ -110,7 +110,7 @@ func TestFailedResumeOperationWithKeysHasNoReply(t *testing.T) {
 	advanceUntil(h.Coordinator, func() bool { return len(h.replies) > 0 })
 	require.Empty(t, h.replies)
 	txn.client.session.HandleCall(&pb.Call{Operation: pb.Operation_OPERATION_COMMIT})
-	require.Equal(t, pb.Outcome_OUTCOME_LOCK_LOST, h.replies[0].GetOutcome())
+	require.Equal(t, pb.Outcome_OUTCOME_LOCK_LOST, h.replies[0].GetPresumedOutcome())
 }
 
 // The interrupted call may be a commit that the resume omits, and only shard 0 could tell.
@@ -203,4 +203,31 @@ func TestResumeOnAUsedHandleDeniesNoCommit(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A shard can only infer that the locks have not ended in a commit, and a revocation misleads it.
+func TestRefusedResumeHasOnlyAPresumedOutcome(t *testing.T) {
+	h := newResumeHarness()
+	h.answerClaim(h.startResume(&pb.Call{Operation: pb.Operation_OPERATION_ROLLBACK}), wire.ClaimLockLost)
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, h.replies[0].GetOutcome())
+	require.Equal(t, pb.Outcome_OUTCOME_LOCK_LOST, h.replies[0].GetPresumedOutcome())
+}
+
+// The shard has ended the locks for a commit, which may have had writes.
+func TestResumedCommitWithoutWritesHasOnlyAPresumedOutcome(t *testing.T) {
+	h := newResumeHarness()
+	txn := h.startResume(&pb.Call{Operation: pb.Operation_OPERATION_COMMIT})
+	h.handleClaimReply(&wire.ClaimReply{Txn: resumedID, Owner: txn.owner, Epoch: 1})
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, h.replies[0].GetOutcome())
+	require.Equal(t, pb.Outcome_OUTCOME_COMMITTED, h.replies[0].GetPresumedOutcome())
+}
+
+// An earlier owner may have committed. A recorded cancel would deny that to the operator, and to every later resume.
+func TestCancelOfAResumeIsNotRecorded(t *testing.T) {
+	h := newResumeHarness()
+	h.startResume(&pb.Call{Operation: pb.Operation_OPERATION_RESUME})
+	var outcome model.Outcome
+	h.CancelTxn(resumedID, func(reported model.Outcome) { outcome = reported })
+	require.Equal(t, model.OutcomeUnknown, outcome)
+	require.Empty(t, h.cancels.pending)
 }

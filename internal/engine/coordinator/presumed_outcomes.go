@@ -2,18 +2,18 @@ package coordinator
 
 import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// mayHaveOmittedCommit reports whether another owner of txn, which is in stateResuming, may commit a call that the resume does not
-// repeat. Only the shards of its grants can exclude that, and only if they belong to the cluster history that made the grants.
-func (t *txnTable) mayHaveOmittedCommit(txn *transaction) bool {
-	history := txn.held.grants.clusterHistory
-	return len(txn.resumption.heldShards) > 0 || txn.client.isReplaced || history != 0 && history != t.context.ClusterHistory
+// mayHaveOmittedCommit reports whether outcome, which ends the resume, could hide a commit that the resumed call does not repeat.
+// A refusal never excludes one, because a shard keeps no record of most votes, and the commit's primary may be any shard.
+func (r *resumption) mayHaveOmittedCommit(outcome model.Outcome) bool {
+	return outcome != model.OutcomeCommitted && !r.hasRecordedCancel
 }
 
-// presumeFailure replaces a failure in reply with OUTCOME_UNKNOWN, and keeps it for a client that knows its resume to be correct (P5).
-func presumeFailure(reply *pb.Reply) {
-	if outcome := reply.GetOutcome(); outcome != pb.Outcome_OUTCOME_COMMITTED && outcome != pb.Outcome_OUTCOME_UNKNOWN {
+// presumeOutcome replaces the outcome of reply with OUTCOME_UNKNOWN, and keeps it for a client that knows its resume to be correct (P5).
+func presumeOutcome(reply *pb.Reply) {
+	if outcome := reply.GetOutcome(); outcome != pb.Outcome_OUTCOME_UNKNOWN {
 		reply.Outcome, reply.PresumedOutcome = pb.Outcome_OUTCOME_UNKNOWN, outcome
 	}
 }

@@ -66,7 +66,7 @@ func (s *Session) sendEnding(txn *transaction, end ending) {
 	reply.Outcome, reply.Detail = pb.Outcome(end.outcome), end.detail
 	reply.Conflict, reply.RetryAfterUs = end.conflict, uint64(end.retryAfter.Microseconds())
 	if txn.client.isOutcomePresumed {
-		presumeFailure(reply)
+		presumeOutcome(reply)
 	}
 	if end.certificate != nil {
 		reply.Deadlock = describeDeadlock(end.certificate)
@@ -84,7 +84,7 @@ func (s *Session) sendRefusal(handle uint64, end ending, isOutcomePresumed bool)
 	reply := &s.coordinator.replyBuffer.reply
 	*reply = pb.Reply{Handle: handle, Outcome: pb.Outcome(end.outcome), Detail: end.detail, RetryAfterUs: uint64(end.retryAfter.Microseconds())}
 	if isOutcomePresumed {
-		presumeFailure(reply)
+		presumeOutcome(reply)
 	}
 	s.send(reply)
 }

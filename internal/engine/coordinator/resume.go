@@ -32,6 +32,8 @@ type resumption struct {
 	heldShards []model.ShardID
 	// isCheckingStaging is set until the first claims are sent; see startStagingCheck.
 	isCheckingStaging bool
+	// hasRecordedCancel means that a shard has a cancel or a rollback, so that no owner has committed, or can.
+	hasRecordedCancel bool
 	// callShards has the shards of the keys that the interrupted call locks, each once.
 	callShards []model.ShardID
 	// firstSentAt is that of an interrupted lock call or pipelined call, or else 0.
@@ -205,7 +207,7 @@ func (d *resumeDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	switch {
 	case !slices.Contains(r.pendingShards, reply.Shard):
 	case reply.Status == wire.ClaimCanceled:
-		r.primary, r.heldShards = noPrimary, nil // No owner has committed, or can.
+		r.primary, r.heldShards, r.hasRecordedCancel = noPrimary, nil, true
 		if txn.failureLookup != nil {
 			txn.failureLookup.isEndFinal = true
 		}
@@ -303,6 +305,9 @@ func (d *resumeDriver) finishResume(txn *transaction) {
 	}
 	d.context.ObserveTimestamp(txn.held.grants.lockPoint)
 	call, elapsed := txn.resumption.call, d.context.Now()-txn.resumption.callTime
+	if txn.resumption.isCommit && txn.resumption.callPrimary == noPrimary { // The votes that it repeats may be those of a commit with writes.
+		txn.client.isOutcomePresumed = true
+	}
 	txn.requests.inheritWait(txn.resumption.keepsWait())
 	txn.becomeIdle()
 	txn.resumption = nil

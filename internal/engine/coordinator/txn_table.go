@@ -135,7 +135,7 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 		t.commitLatencies.Observe(t.context.Now() - txn.limits.periodStart)
 		txn.backlogShare.removeCommit()
 	}
-	txn.client.isOutcomePresumed = txn.client.isOutcomePresumed || txn.lifecycle.isResuming() && t.mayHaveOmittedCommit(txn)
+	txn.client.isOutcomePresumed = txn.client.isOutcomePresumed || txn.lifecycle.isResuming() && txn.resumption.mayHaveOmittedCommit(end.outcome)
 	txn.becomeEnded(end)
 
 	lastIndex := len(t.list) - 1

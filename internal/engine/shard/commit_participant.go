@@ -81,9 +81,6 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 	case len(request.Writes) == 0:
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
 		p.releaser.endTxn(txn, model.OutcomeOpen)
-		if request.NeedsLoggedVote && !txn.State.isReleased() { // A pin defers the release, and so the end of the token.
-			p.releaser.tokens.endToken(txn.State.token)
-		}
 		p.votes.castVote(txn, request.NeedsLoggedVote)
 	case !p.queue.reserveOrQueue(txn, request, message):
 	case isPrimary:
@@ -169,6 +166,10 @@ func (p *commitParticipant) holdsExclusively(txn *transaction, writes []wire.Row
 }
 
 func (p *commitParticipant) startPrepare(txn *transaction, request *wire.CommitRequest) {
+	if owner := txn.State.owner; owner.Generation > p.state.restrictions.byTxn.Get(txn.ID).owner.Generation {
+		// No claim has reached this shard. An earlier owner could prepare here next, and get the decision of this one (P5).
+		p.releaser.restrictor.propose(stored.SetOwner, txn.ID, owner, func() {})
+	}
 	txn.State.startPrepare()
 	txn.State.primary = request.Primary
 	p.env.buffers.proposed.prepare = stored.PrepareBody{
@@ -267,6 +268,7 @@ func (p *commitParticipant) handleDecision(decision *wire.Decision) {
 func (p *commitParticipant) commitPrepared(txn *transaction, primary model.ShardID) {
 	writeRows(p.rows, p.env.buffers.decodePrepare(p.state.prepared.Get(txn.ID)).Writes)
 	p.unappliedCommits.Set(txn.ID, primary)
+	p.releaser.endToken(txn) // The command may fill its entry.
 	p.proposer.proposeLazily(stored.CommitPrepared, txn.ID, nil)
 	p.votes.keepVoteIfRevoked(txn)
 	p.releaser.endTxn(txn, model.OutcomeCommitted)

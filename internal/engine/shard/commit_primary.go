@@ -110,7 +110,9 @@ func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	// A shard that is not a participant has prepared the call of an earlier owner.
 	isCommitted := decision != nil && slices.Contains(p.env.buffers.decodeCommit(decision).Participants, query.Shard)
 	hasNoLocks := txn == nil && !p.reclaims.isClaimExpected(id) || txn != nil && txn.State.isReleased()
-	if isCommitted || hasNoLocks && !query.HasCoordinator && p.ensureRefusal(id, func() { p.handleDecisionQuery(query) }) {
+	// Two owners may each have prepared on the other's primary, and would wait for each other.
+	hasOtherPrimary := txn != nil && txn.State.isLiveIn(phasePrepared)
+	if isCommitted || (hasNoLocks || hasOtherPrimary) && !query.HasCoordinator && p.ensureRefusal(id, func() { p.handleDecisionQuery(query) }) {
 		p.reclaims.closeTxn(id)
 		p.env.router.Send(query.Shard, &wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: isCommitted})
 	}

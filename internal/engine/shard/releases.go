@@ -51,7 +51,16 @@ func (r *lockReleaser) revokeTxn(txn *transaction, done func()) {
 // from its coordinator, because a later commit request without writes counts as repeated, and gets a yes vote.
 func (r *lockReleaser) endTxn(txn *transaction, outcome model.Outcome) {
 	txn.State.end()
+	r.endToken(txn) // A pin may defer the release beyond the entry that has the vote or the commit.
 	r.releaseWhenUnpinned(txn, outcome)
+}
+
+// endToken does nothing if the token of txn has already ended.
+func (r *lockReleaser) endToken(txn *transaction) {
+	if state := &txn.State; !state.isTokenEnded && !state.isReleased() {
+		state.isTokenEnded = true
+		r.tokens.endToken(state.token)
+	}
 }
 
 func (r *lockReleaser) releaseWhenUnpinned(txn *transaction, outcome model.Outcome) {
@@ -63,8 +72,8 @@ func (r *lockReleaser) releaseWhenUnpinned(txn *transaction, outcome model.Outco
 		r.waits.withdraw(txn, outcome)
 	}
 	if state := &txn.State; !state.isReleased() {
+		r.endToken(txn)
 		state.releaseLocks()
-		r.tokens.endToken(state.token)
 		if state.phase == phaseStaged {
 			r.stager.settleCommit(txn, 0)
 		}

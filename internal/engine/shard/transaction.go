@@ -43,6 +43,8 @@ type txnState struct {
 	isFenced bool
 	// wasVictimCandidate means that an intent or a fence has been proposed, which revokes the transaction when it is applied.
 	wasVictimCandidate bool
+	// isTokenEnded means that the tokenLogger has token.
+	isTokenEnded bool
 	// hasEndedAtCoordinator is set if a blocker query found that the release or the decision is on its way.
 	hasEndedAtCoordinator bool
 	// hasDeferredCommit is set while commitStager.deferred has a request of the transaction.

@@ -10,7 +10,9 @@ import (
 type mismatch func(call *pb.Call) (next *pb.Call)
 
 // randomMismatches commit the same writes as the interrupted call, or none, so the row oracle needs only the outcome.
-var randomMismatches = []mismatch{reverseWrites, replaceWithRollback, precedeWithResumeOperation}
+var randomMismatches = []mismatch{
+	reverseWrites, replaceWithRollback, precedeWithResumeOperation, removeWrites, omitAndReverseWrites,
+}
 
 // reverseWrites changes the primary of a call that writes to several shards.
 func reverseWrites(call *pb.Call) *pb.Call {
@@ -26,6 +28,17 @@ func reverseWrites(call *pb.Call) *pb.Call {
 func replaceWithRollback(call *pb.Call) *pb.Call {
 	call.Operation, call.Writes, call.Steps = pb.Operation_OPERATION_ROLLBACK, nil, nil
 	return nil
+}
+
+func removeWrites(call *pb.Call) *pb.Call {
+	call.Operation, call.Writes, call.Steps = pb.Operation_OPERATION_COMMIT, nil, nil
+	return nil
+}
+
+// omitAndReverseWrites leaves the interrupted call running on the shards outside the resume state, beside one with another primary.
+func omitAndReverseWrites(call *pb.Call) *pb.Call {
+	reverseWrites(call)
+	return precedeWithResumeOperation(call)
 }
 
 // precedeWithResumeOperation sends the interrupted call as if it were new.
