@@ -12,7 +12,9 @@ Each flag is compared alone.
 
 **Rejected on paper.** A flag that takes a token of its incident needs no record, but breaks every runbook.
 
-**Limit.** Without the second record, a flag can still act twice if the incident and the return to an older directory all fall within an hour of that directory's last use.
+**Read-only configuration directory.** Without the second record, a flag still acted twice within an hour of a directory's last use. No record can prevent that: the directory and the flags
+are the same whether the operator has just added a flag or has left it. The operator must now create `allow_override` in that directory, and the start deletes it. This changes the runbook only for such deployments.
+Test: `TestFlagNeedsAPermitWithAReadOnlyConfigurationDirectory`.
 
 **Cost.** A node that was down for an hour must start once without the flag. One small write every 5 minutes.
 

@@ -40,6 +40,8 @@ type dataDirectory struct {
 	lock *flock.Flock
 	// pidLock only tells readers of the PID file that it is not stale.
 	pidLock *flock.Flock
+	// storedFormatVersion is the version before this start, or 0 for a new directory.
+	storedFormatVersion int
 	// renameFile is os.Rename, except in tests.
 	renameFile func(oldPath, newPath string) error
 }

@@ -36,7 +36,7 @@ func appendChecksumLine(line []byte) []byte {
 	return fmt.Appendf(nil, "%s\n%08x\n", line, crc32.ChecksumIEEE(line))
 }
 
-// checkIdentity compares the directory's identity with expected. It changes nothing.
+// checkIdentity compares the directory's identity with expected. It changes no file.
 func (d *dataDirectory) checkIdentity(expected identity) error {
 	path, content, err := d.readIdentity()
 	if errors.Is(err, fs.ErrNotExist) {
@@ -48,6 +48,7 @@ func (d *dataDirectory) checkIdentity(expected identity) error {
 	if err := json.Unmarshal(content, &actual); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrForeignDirectory, path, err)
 	}
+	d.storedFormatVersion = actual.FormatVersion
 	if actual.FormatVersion >= 1 && actual.FormatVersion < dataFormatVersion {
 		actual.FormatVersion = dataFormatVersion
 	}

@@ -18,6 +18,8 @@ import (
 const (
 	// overrideFileName is the file in the data directory with the --unsafe flags of the previous start.
 	overrideFileName = "last_override.json"
+	// overridePermitName is the file that an operator creates in the data directory if the copy of the record cannot be written.
+	overridePermitName = "allow_override"
 	// A record that its node has not refreshed for maxOverrideRecordAge may be that of a bare mount point or of a restored copy.
 	maxOverrideRecordAge    = time.Hour
 	overrideRefreshInterval = 5 * time.Minute
@@ -55,6 +57,8 @@ func consumeOverride(options *Options) (added replication.Override, _ error) {
 	if previous := readOverrideRecord(copyPath); previous != nil {
 		added = previous.selectAddedFlags(added)
 	}
+	permitPath := filepath.Join(options.DataDirectory, overridePermitName)
+	hasPermit := os.Remove(permitPath) == nil // durable with the next write
 	if err := writeOverrideRecord(path, requested); err != nil {
 		if added.AcceptDataLoss || added.LostNodes != nil {
 			return replication.Override{}, fmt.Errorf("record the --unsafe flags: %w", err)
@@ -63,6 +67,10 @@ func consumeOverride(options *Options) (added replication.Override, _ error) {
 	}
 	if err := writeOverrideRecord(copyPath, requested); err != nil { // the configuration's directory may be read-only
 		logger.Warn("cannot record the --unsafe flags outside the data directory", "path", copyPath, "error", err)
+		if !hasPermit && (added.AcceptDataLoss || added.LostNodes != nil) { // They may have acted in another directory.
+			logger.Warn("without that record, --unsafe flags act only if the permit file exists", "permit_file", permitPath)
+			added = replication.Override{}
+		}
 	}
 	if !reflect.DeepEqual(added, requested) {
 		logger.Warn("ignoring --unsafe flags that may remain from an earlier incident; to use them, start once without them first",

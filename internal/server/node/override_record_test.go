@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -63,6 +64,19 @@ func TestFlagActsOnlyInARecentlyUsedDirectory(t *testing.T) {
 		require.Equal(t, flags, runOverrideStart(t, t.TempDir(), volume, flags))
 		require.Zero(t, runOverrideStart(t, t.TempDir(), mountPoint, flags))
 	})
+}
+
+// A file in place of the directory fails writes as a read-only mount does, even for root.
+func TestFlagNeedsAPermitWithAReadOnlyConfigurationDirectory(t *testing.T) {
+	configDirectory, mountPoint, volume := t.TempDir(), t.TempDir(), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(configDirectory, RegistryCopyDirectoryName), nil, 0o400))
+	flags, permitPath := replication.Override{AcceptDataLoss: true}, filepath.Join(volume, "allow_override")
+	runOverrideStart(t, configDirectory, mountPoint, replication.Override{})
+	runOverrideStart(t, configDirectory, volume, replication.Override{})
+	require.NoError(t, os.WriteFile(permitPath, nil, 0o600))
+	require.Equal(t, flags, runOverrideStart(t, configDirectory, volume, flags))
+	require.Zero(t, runOverrideStart(t, configDirectory, mountPoint, flags))
+	require.NoFileExists(t, permitPath)
 }
 
 func runOverrideStart(t *testing.T, configDirectory, dataDirectory string, requested replication.Override) replication.Override {

@@ -8,18 +8,22 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 const (
 	// watermarkFileName is the file in the data directory with the committed positions that the node knows of.
 	watermarkFileName     = "watermarks.json"
 	watermarkSaveInterval = 2 * time.Second
+	// firstWatermarkFormatVersion is the first dataFormatVersion whose release keeps the files current.
+	firstWatermarkFormatVersion = 5
 )
 
 // watermarkRecord is the content of watermarkFileName, and of its copy beside the configuration file.
@@ -34,7 +38,11 @@ func (r *watermarkRecord) computeChecksum() uint64 {
 
 // openWatermarkRecord loads both files and keeps them current. It must precede the loading of the replicas.
 func (s *server) openWatermarkRecord() {
-	paths := []string{s.directory.getPath(watermarkFileName), getCopyPath(&s.options, "-"+watermarkFileName)}
+	copyPath := getCopyPath(&s.options, "-"+watermarkFileName)
+	if s.directory.hasEarlierReleaseRunSince(copyPath) {
+		s.options.Logger.Warn("removing the watermarks of an upgrade that was undone", "path", copyPath, "error", os.Remove(copyPath))
+	}
+	paths := []string{s.directory.getPath(watermarkFileName), copyPath}
 	for _, path := range paths {
 		var record watermarkRecord
 		content, err := os.ReadFile(path)
@@ -53,6 +61,19 @@ func (s *server) openWatermarkRecord() {
 	}
 	s.addCleanup(writer.Wait)
 	s.addCleanup(cancel)
+}
+
+// hasEarlierReleaseRunSince reports whether a release without watermarks has started on the directory after the last write of path.
+// An operator has then undone an upgrade, with all its commits. A copy that is merely old has no such start.
+func (d *dataDirectory) hasEarlierReleaseRunSince(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil || d.storedFormatVersion == 0 || d.storedFormatVersion >= firstWatermarkFormatVersion {
+		return false
+	}
+	catalog, err := eventlog.FindSegments([]string{d.getPath(EventsDirectoryName)})
+	return err == nil && slices.ContainsFunc(catalog.Streams, func(stream []eventlog.Segment) bool {
+		return stream[0].Incarnation > info.ModTime().UnixNano()
+	})
 }
 
 // saveWatermarksPeriodically also writes once after ctx has ended. It only logs a failure, because the directory may be read-only.
