@@ -11,7 +11,8 @@
 
 **Twin.** A sole voter could not step down, so no conflict of histories ever suspended it.
 
-**Limit.** A node cannot wait for one that it has never heard of, so the old copy serves until the better one starts.
+**Limit.** A node cannot wait for one that it has never heard of, so the old copy serves until the better one starts. No fix exists: its files and its silent peers
+equal those of a true last survivor, for which the flag is meant. `TestForcedQuorumWithAnOldNodeListServesNoOldRows` is the expected failure.
 
 **Cost.** `--unsafe-lost-nodes` must list every node that is down.
 

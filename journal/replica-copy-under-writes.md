@@ -27,3 +27,15 @@ Keeping the entries on disk would avoid the first cost; it was not tried.
 
 A pause of over 1 s lifted the limit, so a copy that always paused never ended. After one wasted copy the limit now also holds during pauses, which the transfer's timeout bounds at 30 s.
 A copy to an avoided node still limits nothing: that node cannot keep up afterwards either, so the shard would run at its speed for good. Test: `TestSnapshotsThatPauseEndUnderContinuingWrites`.
+
+## Copies to an avoided node repeated without end
+
+**Found by** a review of the fix above. Each wasted copy loaded the slow node, and kept the event loop from sending any other.
+
+**Fix.** After a wasted copy, an avoided node gets the next only once the shard has written at most 48 MiB in an equally long interval, or needs it for a quorum.
+
+**Rejected on paper.** Limiting the writes for one copy would hold a large shard to 48 MiB for as long as a slow disk takes to store it.
+
+**Limit.** The replica stays behind while its node is avoided and the writes continue. A node that each copy makes avoided gets one per probation.
+
+**Test.** `TestWastedSnapshotToAnAvoidedNodeIsRepeatedOnlyAfterTheWritesSlow`.

@@ -10,7 +10,8 @@
 one stops as for other lost data. An override raises the term by 1,024, so that the group's next entry supersedes the watermarks of nodes that were down.
 
 **No complete fix exists.** If every node that knew of a commit is rolled back or silent, the remaining state equals one in which it never happened.
-Waiting for every observer would let one dead node stop each restart of a cluster.
+Waiting for every observer would let one dead node stop each restart of a cluster. A commit that waited for an observer would only move the limit to a third disk.
+`TestRollbackOfTheLastCommitsStopsTheShard` is the expected failure.
 
 **Failed attempt.** With watermarks alone, Spin still repeated a term whose leader had committed nothing; see [that fix](repeated-first-term.md).
 

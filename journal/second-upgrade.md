@@ -1,6 +1,6 @@
 # A second upgrade stopped all shards
 
-**Found by** an independent model tester of upgrades.
+**Found** after [watermarks](rolled-back-majority.md) were added, and listed as a known issue since.
 
 **Symptom.** An operator upgraded, returned to copies of the data directories and the earlier release, served on, and upgraded again. All shards stopped as `data-lost`.
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func makeTxn(node model.NodeID, incarnation uint32, sequence uint64) model.TxnID {
@@ -35,4 +36,15 @@ func TestForgottenRunIsNotAddedAgain(t *testing.T) {
 	state.AddRun(runs[1])
 	added, _ := state.ListRuns(version)
 	require.Empty(t, added)
+}
+
+func TestRunOfAnotherHistoryWithTheSameNumberIsUnknown(t *testing.T) {
+	var original, foreign State
+	original.AddRun(model.NodeRun{Node: 1, Incarnation: 7, Start: 100})
+	foreign.AddRun(model.NodeRun{Node: 1, Incarnation: 7, Start: 150})
+	txn := makeTxn(1, 7, 200)
+	require.True(t, foreign.ContainsTxn(txn))
+	knownissue.ExpectFailure(t, "A run number of another history can match by chance", func(t require.TestingT) {
+		require.False(t, original.ContainsTxn(txn))
+	})
 }

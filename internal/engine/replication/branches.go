@@ -93,6 +93,8 @@ func (m *logSummary) Code(c *codec.Codec) {
 	codec.Bool(c, &m.HasRows)
 }
 
+func (m *logSummary) hasEntries() bool { return m.LastTerm > getInitialPosition().Term }
+
 // excludesLog exempts the commits of a replica without rows, because a rebase undoes those without contradicting its log.
 func (m *logSummary) excludesLog(other *logSummary) bool {
 	return m.Branches.excludesTerms(other.Branches, other.LastTerm) || other.HasRows && m.Branches.excludesCommit(other.Commit)

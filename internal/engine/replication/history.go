@@ -101,29 +101,47 @@ func (s *slot) reconcileHistory(claim historyClaim, committed *membership) (isCo
 	switch own := s.getHistoryClaim(); {
 	case claim.ID == own.ID && s.state.isForeignFingerprint(claim.Fingerprint):
 		return true
-	case claim.ID == own.ID && claim.IsBinding && !own.IsBinding:
-		s.adoptionExpiryTick = s.env.tickCount + conflictExpiryTicks
-		return s.isBoundElsewhere(claim.ID) || !committed.isInitial() && !s.env.history.BindCluster(claim.ID.Cluster)
+	case claim.ID == own.ID && claim.IsBinding && (!own.IsBinding || s.hasOnlyMembership()):
+		if !own.IsBinding || claim.Log.hasEntries() {
+			s.adoptionExpiryTick = s.env.tickCount + conflictExpiryTicks
+		}
+		return s.isBoundElsewhere(claim.ID)
 	case claim.ID == own.ID || !claim.ID.isSet():
-	case own.IsBinding:
+	case own.IsBinding && (!s.hasOnlyMembership() || !claim.Log.hasEntries() || claim.ID.Cluster == own.ID.Cluster):
 		return claim.IsBinding
-	case s.replica == nil && committed.isInitial(): // an observer stores nothing about the shard
+	case s.replica == nil && committed.isInitial() && !own.IsBinding: // an observer stores nothing about the shard
 	case claim.IsBinding:
-		// A replica that takes nothing from the peer yet binds the node only when it joins, because that peer may have the wrong disk.
-		isTentative := s.replica != nil && s.replica.phase == replicaQuerying && committed.isInitial()
+		// A slot that takes no entry from the peer yet binds the node only when its replica joins, because that peer may have the wrong disk.
+		isTentative := s.replica == nil || s.replica.phase == replicaQuerying
 		isContested := isTentative && own.ID.Cluster != claim.ID.Cluster && s.env.tickCount < s.adoptionExpiryTick
 		if isContested || s.hasJoinedAnotherHistory(claim.ID) || s.isBoundElsewhere(claim.ID) || !isTentative && !s.env.history.BindCluster(claim.ID.Cluster) {
 			return true
 		}
 		s.adoptionExpiryTick = s.env.tickCount + conflictExpiryTicks
-		if isTentative && own.ID.Cluster != claim.ID.Cluster {
-			s.state.lost = getUnknownPosition() // An earlier incarnation may have cleared it for a new group.
+		if isTentative && own.ID.isSet() && own.ID.Cluster != claim.ID.Cluster {
+			s.forgetHistory(committed)
 		}
 		s.adoptHistory(claim.ID)
 	case claim.ID.Shard > own.ID.Shard && s.env.tickCount >= s.adoptionExpiryTick:
 		s.adoptHistory(claim.ID)
 	}
 	return false
+}
+
+// hasOnlyMembership reports whether the slot holds no entry, and its node is not bound to the slot's history.
+func (s *slot) hasOnlyMembership() bool {
+	r := s.replica
+	isEmpty := r == nil || r.phase == replicaQuerying && r.log.isEmpty() && !r.log.hasUnusableEntries
+	return isEmpty && s.state.truncated == getInitialPosition() && s.env.history.GetCluster() != s.state.history.Cluster
+}
+
+// forgetHistory requires a slot without entries, and must precede adoptHistory. It restores
+// the unknown loss, which an earlier incarnation may have cleared for a new group. It may close the replica.
+func (s *slot) forgetHistory(committed *membership) {
+	s.state.lost, s.state.newestMembership = getUnknownPosition(), *committed
+	if s.replica != nil && !s.isMember() {
+		s.destroyReplica()
+	}
 }
 
 // hasJoinedAnotherHistory reports whether the replica's recovery, which found a new group, says nothing about its losses in id.
@@ -154,9 +172,10 @@ func (s *slot) adoptHistory(id historyID) {
 	}
 }
 
-// publishHistory binds the node to the history of the slot's data.
+// publishHistory binds the node to the history of the slot's data. A membership suffices
+// only at a start that accepts a loss, so that all shards which then start empty share a cluster.
 func (s *slot) publishHistory() {
-	if s.getHistoryClaim().IsBinding {
+	if s.getHistoryClaim().IsBinding && (!s.hasOnlyMembership() || s.options.Override.AcceptDataLoss) {
 		s.env.history.BindCluster(s.state.history.Cluster)
 	}
 }
@@ -191,7 +210,7 @@ func (s *slot) admitReport(sender *peer, message *report) bool {
 	if isFork {
 		s.disputeFork(sender)
 	}
-	isConflict := isFork || message.IsConflict || s.reconcileHistory(message.History, &message.Membership)
+	isConflict := isFork || s.reconcileHistory(message.History, &message.Membership) || message.IsConflict
 	s.recordConflict(sender, isConflict)
 	return !isConflict && (message.Incarnation == 0 || s.mergeBranches(&message.History))
 }

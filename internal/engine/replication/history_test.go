@@ -136,3 +136,28 @@ func TestInterruptedCreationDoesNotContinueAReturnedHistory(t *testing.T) {
 		c.requireConvergence()
 	}
 }
+
+func TestEmptyDiskIsNotBoundByTheMembershipOfAnotherHistory(t *testing.T) {
+	for name, foreignVoters := range map[string][]model.NodeID{"member": {1, 3, 4}, "removed": {1, 2, 4}} {
+		for _, restarted := range [][]model.NodeID{nil, {3}} {
+			t.Run(fmt.Sprint(name, restarted), func(t *testing.T) {
+				c := newSettledCluster(t, 1, 3, 2)
+				c.addNode()
+				c.moveAllShards(foreignVoters...)
+				c.requireConvergence()
+				foreign := c.startNewHistory()
+				original := c.getNode(1).disk
+				c.getNode(2).crash()
+				c.getNode(4).crash()
+				c.getNode(1).restartWithDisk(foreign.disks[0])
+				c.getNode(3).restartWithDisk(newTestDisk())
+				c.runFor(2 * time.Second)
+				require.ElementsMatch(t, foreignVoters, c.getNode(3).host.slots[0].state.newestMembership.Voters)
+				c.restartAfter(keepDisk, restarted...)
+				c.getNode(1).restartWithDisk(original)
+				c.restartAfter(keepDisk, 2, 4)
+				c.requireConvergence()
+			})
+		}
+	}
+}

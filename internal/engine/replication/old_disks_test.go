@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func TestOldDiskBesideAnEmptyOneStopsTheShard(t *testing.T) {
@@ -85,4 +86,19 @@ func TestEmptiedReplicaWaitsUntilEarlierIncarnationsAreRevoked(t *testing.T) {
 	require.False(t, isAdmitted(2))
 	clear(c.cutLinks)
 	c.requireConvergence()
+}
+
+// No node that answers has heard of the commits, so the disks equal those of a cluster that never made them.
+func TestRollbackOfTheLastCommitsStopsTheShard(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.isolateNode(3)
+	disks := c.cloneDisks()
+	c.runFor(time.Second)
+	c.resetOracle()
+	c.restartAfter(func(n *testNode) { n.disk = disks[n.id-1] }, 1, 2)
+	clear(c.cutLinks)
+	c.runFor(5 * time.Second)
+	knownissue.ExpectFailure(t, "A rollback of two disks undoes the last commits unnoticed", func(t require.TestingT) {
+		require.False(t, c.areAllShardsServing())
+	})
 }

@@ -113,7 +113,7 @@ func (t *outgoingSnapshot) sendUnsent() {
 func (t *outgoingSnapshot) readNextChunk() {
 	if source := t.sender.applier; t.export == nil {
 		t.index, t.unsent, t.unsentType = t.sender.log.applied.Index, source.saveMachine(), chunkMetadata
-		t.export, t.budget = source.rows.OpenExport(), newSnapshotWriteBudget(t.sender.log)
+		t.export, t.budget = source.rows.OpenExport(), newSnapshotWriteBudget(t.sender.log, t.sender.env.tickCount)
 	}
 	if len(t.unsent) > 0 {
 		t.sendUnsent()

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func makeForcedQuorum(lostNodes ...model.NodeID) func(*testNode) {
@@ -88,8 +90,10 @@ func TestFormerMemberAndEmptyDiskFormNoGroupWithoutALostNode(t *testing.T) {
 	c.waitUntil(5*time.Second, c.areAllShardsServing)
 }
 
-func TestForcedQuorumWithAnOldNodeListStopsBesideTheBetterCopy(t *testing.T) {
-	c := newSettledCluster(t, 1, 3, 1)
+// forceQuorumWithAnOldNodeList starts only former member 3, which has never heard of node 4. It returns the original state.
+func forceQuorumWithAnOldNodeList(t *testing.T) (c *testCluster, oracle *shardOracle, currentConfig *config.Cluster) {
+	t.Helper()
+	c = newSettledCluster(t, 1, 3, 1)
 	staleDisk, staleConfig := c.getNode(3).disk.clone(), *c.config
 	c.addNode()
 	c.moveAllShards(1, 2, 4)
@@ -97,10 +101,35 @@ func TestForcedQuorumWithAnOldNodeListStopsBesideTheBetterCopy(t *testing.T) {
 	for _, node := range c.nodes {
 		node.crash()
 	}
-	oracle, currentConfig := c.shards[0], c.config
+	oracle, currentConfig = c.shards[0], c.config
 	c.config, c.shards[0], c.getNode(3).disk = &staleConfig, &shardOracle{digests: map[uint64]uint64{}}, staleDisk
 	c.restartAfter(makeForcedQuorum(1, 2), 3)
+	return c, oracle, currentConfig
+}
+
+func TestForcedQuorumWithAnOldNodeListServesNoOldRows(t *testing.T) {
+	c, _, _ := forceQuorumWithAnOldNodeList(t)
+	c.runFor(5 * time.Second)
+	knownissue.ExpectFailure(t, "A forced quorum with an old cluster.yaml serves an old copy", func(t require.TestingT) {
+		require.False(t, c.areAllShardsServing())
+	})
+}
+
+func TestForcedQuorumWithAnOldNodeListStopsBesideTheBetterCopy(t *testing.T) {
+	for _, duration := range []time.Duration{0, time.Minute} {
+		checkForcedQuorumBesideTheBetterCopy(t, duration)
+	}
+}
+
+// After duration, the forced group changes its membership at an index beyond the better copy's log.
+func checkForcedQuorumBesideTheBetterCopy(t *testing.T, duration time.Duration) {
+	c, oracle, currentConfig := forceQuorumWithAnOldNodeList(t)
 	c.waitUntil(3*time.Second, c.areAllShardsServing)
+	if duration > 0 {
+		c.runFor(duration)
+		require.NoError(t, c.getNode(3).host.ChangeReplicas(0, []model.NodeID{3, 2}))
+		c.runFor(time.Second)
+	}
 
 	c.config, c.shards[0] = currentConfig, oracle
 	c.restartAfter(makeForcedQuorum(1, 2), 4)

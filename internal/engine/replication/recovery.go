@@ -163,7 +163,7 @@ func (r *recovery) evaluateReports() {
 		}
 		r.checkCatchUp()
 	case r.env.isSuspended(), reports.isEmpty() && r.env.tickCount < r.creationTick, r.pollObservers(reports):
-	case !reports.isEmpty() && !r.log.hasData() && !r.env.history.BindCluster(r.log.state.history.Cluster):
+	case r.log.isEmpty() && (!reports.isEmpty() || r.log.hasData()) && !r.env.history.BindCluster(r.log.state.history.Cluster):
 	case reports.isEmpty() && !r.log.state.history.isSet():
 		if r.isUncreated = !r.mayCreate && !mayLoseCommits; !r.isUncreated {
 			r.history.proposeHistory()

@@ -29,6 +29,9 @@ type snapshotSender struct {
 	transfers []*outgoingSnapshot
 	// hasOverrun means that the writes during the last transfer have exceeded the log in memory, so that it must be repeated.
 	hasOverrun bool
+	// lastDurationTicks is the duration of that transfer. writeWindow counts the writes since its end, and restarts at maxSnapshotWriteBytes.
+	lastDurationTicks int
+	writeWindow       snapshotWriteBudget
 }
 
 func (s *snapshotSender) findTransfer(node model.NodeID) *outgoingSnapshot {
@@ -52,7 +55,7 @@ func (s *snapshotSender) enqueue(node model.NodeID) {
 	switch {
 	case s.findTransfer(node) != nil:
 	case !s.log.membership.hasMember(node): // its silence is not counted, so the transfer would block others until its timeout
-	case !s.followers.get(node).isResponsive() || s.applier.getDamage() != storage.DamageNone:
+	case !s.followers.get(node).isResponsive() || s.applier.getDamage() != storage.DamageNone || s.wouldOverrun(node):
 		s.raft.ReportSnapshotEnd(node)
 	default:
 		transfer := &outgoingSnapshot{
@@ -87,6 +90,7 @@ func (s *snapshotSender) finish(transfer *outgoingSnapshot) {
 	transfer.close()
 	if transfer.budget.log != nil {
 		s.hasOverrun = transfer.budget.getWrittenBytes() > maxReplicaLogBytes
+		s.lastDurationTicks, s.writeWindow = s.env.tickCount-transfer.budget.startTick, newSnapshotWriteBudget(s.log, s.env.tickCount)
 	}
 	s.followers.get(transfer.receiver.node).needsEntriesAfterSnapshot = transfer.chunk.Type == chunkLastRows
 	isFinished := func(other *outgoingSnapshot) bool { return other == transfer }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/health"
 )
@@ -22,14 +23,15 @@ type snapshotWriteBudget struct {
 	log *memoryLog
 	// startOffset is the size of all entries through the snapshot's index, including log.discardedBytes.
 	startOffset int
+	startTick   int
 	sentBytes   int64
 	creditBytes float64
 }
 
-func newSnapshotWriteBudget(log *replicaLog) snapshotWriteBudget {
+func newSnapshotWriteBudget(log *replicaLog, startTick int) snapshotWriteBudget {
 	memory := &log.memory
 	return snapshotWriteBudget{
-		log: memory, creditBytes: initialSnapshotWriteBytes,
+		log: memory, creditBytes: initialSnapshotWriteBytes, startTick: startTick,
 		startOffset: memory.discardedBytes + memory.sizeBytes - sumEntryBytes(memory.getEntriesAfter(log.applied.Index)),
 	}
 }
@@ -57,6 +59,19 @@ func (b *snapshotWriteBudget) reserveCredit(byteCount int) {
 // isExhausted is false once the entries after the snapshot have left the memory, because waiting then gains nothing.
 func (b *snapshotWriteBudget) isExhausted() bool {
 	return b.log != nil && b.creditBytes < 0 && b.getWrittenBytes() <= maxReplicaLogBytes
+}
+
+// wouldOverrun reports whether a transfer to an avoided node, which limits no writes, would be wasted like the last one.
+// That ends once the writes of an equally long interval fit the budget, or the shard needs node for a quorum.
+func (s *snapshotSender) wouldOverrun(node model.NodeID) bool {
+	if !s.hasOverrun || s.followers.get(node).health != health.Avoided {
+		return false
+	}
+	if s.writeWindow.getWrittenBytes() > maxSnapshotWriteBytes {
+		s.writeWindow = newSnapshotWriteBudget(s.log, s.env.tickCount)
+	}
+	return s.env.tickCount < s.writeWindow.startTick+s.lastDurationTicks &&
+		s.followers.hasQuorum(s.log.membership.Voters, func(f *follower) bool { return f.node != node && f.hasIntactCopy() && !f.isBehindLog })
 }
 
 // findWriteLimit ignores a transfer to an avoided node, which the shard leaves behind. It also ignores one that has paused, unless a pause may have wasted the previous one.

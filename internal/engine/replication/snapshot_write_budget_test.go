@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -45,7 +46,7 @@ func TestOneSnapshotSufficesUnderContinuingWrites(t *testing.T) {
 func TestWritesContinueAfterTheEstimatedEndOfASnapshot(t *testing.T) {
 	const pieceBytes, entryBytes = 1 << 20, 400
 	var log replicaLog
-	budget, lateCount := newSnapshotWriteBudget(&log), 0
+	budget, lateCount := newSnapshotWriteBudget(&log, 0), 0
 	for index := range 2000 {
 		budget.recordProgress(pieceBytes, 100*pieceBytes)
 		for !budget.isExhausted() {
@@ -88,4 +89,24 @@ func TestSnapshotsThatPauseEndUnderContinuingWrites(t *testing.T) {
 	require.Nil(t, sender.findTransfer(follower.id))
 	require.EqualValues(t, 2, c.sumStats().SnapshotsInstalled)
 	require.InDelta(t, leader.state.index, follower.machines[0].state.index, 2*followerBatchEntries)
+}
+
+func TestWastedSnapshotToAnAvoidedNodeIsRepeatedOnlyAfterTheWritesSlow(t *testing.T) {
+	const entryBytes = 512 << 10
+	c := newCheckpointedCluster(t, 3, 1)
+	c.networkJitter, c.bulkByteDelay = 0, time.Second/(1<<20)
+	leader := c.findServingMachine(0)
+	for index := range 64 {
+		leader.rows.Write(fmt.Append(nil, "large", index), model.Value{Exists: true, Data: make([]byte, 32<<10)})
+	}
+	follower := c.getNode(leader.node.id%3 + 1)
+	c.restartAfter(wipeMachine, follower.id)
+	follower.host.SetHealth(health.Status{Level: health.Avoided})
+	for range 800 { // 50 MiB/s, beside a copy that takes over 2 s
+		leader.node.runInput(func() { leader.proposePaddedEntry(entryBytes) })
+		c.runFor(10 * time.Millisecond)
+	}
+	require.EqualValues(t, 1, c.sumStats().SnapshotsInstalled)
+	c.waitUntil(10*time.Second, func() bool { return follower.machines[0].state.index+2*followerBatchEntries > leader.state.index })
+	require.EqualValues(t, 2, c.sumStats().SnapshotsInstalled)
 }
