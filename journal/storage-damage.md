@@ -32,8 +32,7 @@ Pebble does not expect to keep running on a damaged table. What it took:
 - **The preload** installed a Bloom filter of whatever it had scanned. Once errors stopped being fatal, that would have made every
   row after the damaged block read as absent.
 
-Not solved: the newest checkpoint's metadata has one copy per replica. If that block is damaged in a sole copy, the shard stops with
-its rows intact on disk. A second copy costs a third file per checkpoint, or the overlap described above.
+The newest checkpoint's metadata had one copy per replica, and now has [a mirror](metadata-mirror.md) too.
 
 ## Log
 

@@ -43,6 +43,8 @@ type commit struct {
 	// valueFiles and sweep replace those of the shard once the commit is durable.
 	valueFiles []valuefile.Info
 	sweep      sweep
+	// storedMetadata is the value in metadataSpace.
+	storedMetadata []byte
 }
 
 func (s *Store) queueCommit(next *commit) {
@@ -69,6 +71,9 @@ func (s *Store) runCommits() error {
 				byteCount += member.layer.getDirtyBytes()
 			}
 		}
+		if err := s.removeMetadataMirrors(group); err != nil {
+			return err
+		}
 		if err := s.monitor.MeasureSync(byteCount, func() error { return s.ingestGroup(group) }); err != nil {
 			return err
 		}
@@ -81,6 +86,7 @@ func (s *Store) runCommits() error {
 		}
 		s.sampleMetrics()
 		for _, member := range group {
+			s.writeMetadataMirror(member.replica.shard, member.storedMetadata)
 			s.getShardValues(member.replica.shard).sweep = member.sweep
 			if err := s.values.removeFiles(member.replica.shard, member.valueFiles); err != nil {
 				return err
@@ -213,8 +219,8 @@ func (c *commit) finishFile(file *stagedFile) error {
 	if c.layer != nil && c.replica.store.values.isUnconverted(c.replica.shard) {
 		version = mixedVersion
 	}
-	value := shardMetadata{version: version, commitNumber: c.number, valueFiles: c.valueFiles, replica: c.metadata}.encode()
-	return errors.Join(file.writer.Set(makeKey(c.replica.shard, metadataSpace, nil), value), file.writer.Close())
+	c.storedMetadata = shardMetadata{version: version, commitNumber: c.number, valueFiles: c.valueFiles, replica: c.metadata}.encode()
+	return errors.Join(file.writer.Set(makeKey(c.replica.shard, metadataSpace, nil), c.storedMetadata), file.writer.Close())
 }
 
 func (s *Store) ingestImport(imported *commit) error {

@@ -137,7 +137,13 @@ func (s *Store) loadMetadata(database *pebble.DB, tables []storedTable) error {
 	for shard := range shards {
 		switch value, err := readValue(database, makeKey(shard, metadataSpace, nil)); {
 		case isDamageError(err):
-			s.damage.raiseDamage(shard, storage.DamageTotal, err)
+			damage := storage.DamageTotal
+			if stored, isValid := s.readMetadataMirror(shard); isValid && s.canOpenTables(shard, tables) {
+				// The commit number is not taken, because it would hide a damaged manifest.
+				damage, s.metadata[shard] = storage.DamagePartial, stored.replica
+				s.values.addFiles(stored.valueFiles...)
+			}
+			s.damage.raiseDamage(shard, damage, err)
 		case err != nil:
 			return err
 		case value.Exists:
