@@ -221,7 +221,10 @@ func (l *waitLocation) code(c *codec.Codec) {
 func (t *trace) code(c *codec.Codec) {
 	codec.Fixed64(c, &t.originRank)
 	t.path.code(c)
-	codec.Bool(c, &t.isForJump)
+	hasEncodedParts := len(t.encodedParts) > 0
+	if codeFlags(c, &t.isForJump, &hasEncodedParts); hasEncodedParts {
+		codec.Slice(c, &t.encodedParts, codec.String)
+	}
 }
 
 func (n *candidate) code(c *codec.Codec) {
@@ -239,6 +242,7 @@ func (p *pinRequest) code(c *codec.Codec) {
 	codec.Int(c, &p.duration)
 	codec.Slice(c, &p.edges, codeEdgeClaim)
 	codec.Slice(c, &p.members, codec.Struct)
+	codec.Bool(c, &p.isAbbreviated)
 }
 
 func (p *pinReply) code(c *codec.Codec) {

@@ -119,6 +119,8 @@ type trace struct {
 	path       probePath
 	// isForJump is set if the probe has not returned.
 	isForJump bool
+	// encodedParts follow path, from last to first. Only the last step decodes them.
+	encodedParts []string
 }
 
 // candidate is a suspected cycle on its way to the resolver. The last member waits at the origin.
@@ -147,6 +149,8 @@ type pinRequest struct {
 	duration time.Duration
 	edges    []edgeClaim
 	members  []TxnID
+	// isAbbreviated is set for a cycle of over MaxUnabbreviatedMembers.
+	isAbbreviated bool
 }
 
 // pinReply has the evidence for each requested edge, or no edges for a refusal.

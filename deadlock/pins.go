@@ -78,7 +78,7 @@ func (p *pinner) pinEdges(request *pinRequest, maxDuration time.Duration) {
 			set.otherWaits = append(set.otherWaits, p.graph.findWait(claim.waiter))
 		}
 		p.env.host.RecordPin(request.attempt, claim.waiter, claim.holder, duration)
-		reply.edges[index].Records = p.exportPinRecords()
+		p.completeEdge(&reply.edges[index], request)
 		lastRecord = max(lastRecord, reply.edges[index].WaitedAt, reply.edges[index].GrantedAt)
 	}
 	p.pins.addSet(set)

@@ -150,6 +150,7 @@ func (s *resolver) requestPinsIfReady(r *resolution) {
 		request := requests[member.shard]
 		if request == nil {
 			request = &pinRequest{bulkFlag: r.bulkFlag, attempt: r.attempt, victim: r.victim.ID.Txn, duration: r.pinDuration, members: memberTxns}
+			request.isAbbreviated = len(r.members) > MaxUnabbreviatedMembers
 			requests[member.shard] = request
 			r.shards = append(r.shards, member.shard)
 		}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -22,13 +24,29 @@ func (e *evidenceEncoder) encodeValue(value codec.Value) []byte {
 	return e.buffer
 }
 
-var _ deadlock.RecordExporter = detectorHost{}
+// maxEvidencePartBytes bounds each Raft entry with evidence.
+const maxEvidencePartBytes = 4 << 20
 
-// ExportPinRecords restates whatever wait and grant the lock table has for the pinned transactions.
-// It must not use DescribeEdge, which builds the certificate: one defect would then confirm itself.
+var (
+	_ deadlock.RecordExporter  = detectorHost{}
+	_ deadlock.EdgeAbbreviator = detectorHost{}
+)
+
 func (h detectorHost) ExportPinRecords() string {
-	t, encoder := h.table, &h.table.env.buffers.evidence
-	edge := &encoder.edge
+	return string(h.table.env.buffers.evidence.encodeValue(h.restatePinnedEdge()))
+}
+
+func (h detectorHost) AbbreviateEdge(edge *model.CertificateEdge) {
+	records := h.restatePinnedEdge()
+	records.Wait.Key, records.Grant.Key = model.AbbreviateText(records.Wait.Key), model.AbbreviateText(records.Grant.Key)
+	edge.Key, edge.Label = model.AbbreviateText(edge.Key), model.AbbreviateText(edge.Label)
+	edge.Records = string(h.table.env.buffers.evidence.encodeValue(records))
+}
+
+// restatePinnedEdge restates whatever wait and grant the lock table has for the pinned transactions.
+// It must not use DescribeEdge, which builds the certificate: one defect would then confirm itself.
+func (h detectorHost) restatePinnedEdge() *eventlog.EdgeEvidence {
+	t, edge := h.table, &h.table.env.buffers.evidence.edge
 	*edge = eventlog.EdgeEvidence{Node: t.env.context.Node, Epoch: t.epoch, Pin: t.env.recorder.lastRecord}
 	if waiter := t.txns.find(edge.Pin.Txn); waiter != nil && waiter.Wait != nil {
 		description, _ := t.detector.GetWait(waiter.ID)
@@ -41,7 +59,7 @@ func (h detectorHost) ExportPinRecords() string {
 			edge.Grant.Since = grant.Since
 		}
 	}
-	return string(encoder.encodeValue(edge))
+	return edge
 }
 
 // proposeEvidence must directly follow the abort record, and precede the stored.Certify
@@ -53,6 +71,9 @@ func (k *victimKeeper) proposeEvidence(certificate *model.Certificate) {
 	for index := range certificate.Edges {
 		evidence.Edges = append(evidence.Edges, certificate.Edges[index].Records)
 	}
-	k.proposer.proposeLazily(stored.KeepEvidence, evidence.Abort.Txn,
-		setBody(&k.env.buffers.proposed.evidence, stored.EvidenceBody{DecidedAt: certificate.ID.DecidedAt, Evidence: encoder.encodeValue(evidence)}))
+	// Each part but the last exceeds maxBatchBytes, and so ends its entry. storeEvidence relies on that.
+	for part := range slices.Chunk(encoder.encodeValue(evidence), maxEvidencePartBytes) {
+		k.proposer.proposeLazily(stored.KeepEvidence, evidence.Abort.Txn,
+			setBody(&k.env.buffers.proposed.evidence, stored.EvidenceBody{DecidedAt: certificate.ID.DecidedAt, Evidence: part}))
+	}
 }

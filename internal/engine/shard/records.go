@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -16,7 +17,8 @@ import (
 const (
 	// certificatePrefix, decision Timestamp: the encoded certificate.
 	certificatePrefix = 'c'
-	// evidencePrefix, decision Timestamp: the encoded eventlog.Evidence.
+	// evidencePrefix, decision Timestamp, applied index: a part of the encoded eventlog.Evidence.
+	// Earlier releases have one part, without the index.
 	evidencePrefix = 'e'
 	// commitPrefix, bucket, applied index: commitEntryBytes for each committed transaction.
 	// The bucket is the high half of TxnID.Sequence, and an entry is the rest of the ID.
@@ -106,7 +108,7 @@ func (r *replica) storeCertificate(victim model.TxnID, encoded []byte) error {
 }
 
 func (r *replica) storeEvidence(body *stored.EvidenceBody) {
-	r.rows.PutRecord(makeRecordKey(evidencePrefix, uint64(body.DecidedAt)), body.Evidence)
+	r.rows.PutRecord(binary.BigEndian.AppendUint64(makeRecordKey(evidencePrefix, uint64(body.DecidedAt)), r.appliedIndex), body.Evidence)
 }
 
 // ScanCertificates passes done the newest limit certificates that shard decided in [start, end), newest
@@ -115,9 +117,18 @@ func (s *Set) ScanCertificates(shard model.ShardID, start, end model.Timestamp, 
 	return s.scanRecords(shard, certificatePrefix, start, end, limit, done)
 }
 
-// ScanEvidence is ScanCertificates for the eventlog.Evidence of those certificates.
-func (s *Set) ScanEvidence(shard model.ShardID, start, end model.Timestamp, limit int, done func([]storage.Record, error)) bool {
-	return s.scanRecords(shard, evidencePrefix, start, end, limit, done)
+// ReadEvidence is ScanCertificates for the eventlog.Evidence of one certificate. done gets at most one record.
+func (s *Set) ReadEvidence(id model.CertificateID, done func([]storage.Record, error)) bool {
+	return s.scanRecords(id.Shard, evidencePrefix, id.DecidedAt, id.DecidedAt+1, math.MaxInt32, func(parts []storage.Record, err error) {
+		if len(parts) > 1 {
+			joined := storage.Record{Key: parts[0].Key}
+			for _, part := range slices.Backward(parts) {
+				joined.Value = append(joined.Value, part.Value...)
+			}
+			parts = []storage.Record{joined}
+		}
+		done(parts, err)
+	})
 }
 
 func (s *Set) scanRecords(

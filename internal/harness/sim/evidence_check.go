@@ -42,7 +42,7 @@ func (c *evidenceCheck) checkCertificate(shards *shard.Set, encoded []byte) {
 	}
 	id := certificate.ID
 	c.pendingScanCount++
-	shards.ScanEvidence(id.Shard, id.DecidedAt, id.DecidedAt+1, 1, func(records []storage.Record, readError error) {
+	shards.ReadEvidence(id, func(records []storage.Record, readError error) {
 		c.pendingScanCount--
 		if readError != nil {
 			return

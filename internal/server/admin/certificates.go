@@ -40,7 +40,7 @@ type CertificateFilter struct {
 
 // listRequiredBytes returns byte strings that occur in the encoding of every matching certificate.
 func (f *CertificateFilter) listRequiredBytes() [][]byte {
-	required := [][]byte{f.Key, []byte(f.Label)}
+	required := [][]byte{[]byte(model.GetTextPrefix(string(f.Key))), []byte(model.GetTextPrefix(f.Label))}
 	if f.IsTextExact {
 		required = append(required, f.Text)
 	}
@@ -58,11 +58,11 @@ func (f *CertificateFilter) matchesEdges(edges []model.CertificateEdge) bool {
 	if !slices.ContainsFunc(edges, f.matchesKeyOrLabel) {
 		return false
 	}
-	if len(f.Key) > 0 && !slices.ContainsFunc(edges, func(edge model.CertificateEdge) bool { return edge.Key == string(f.Key) }) {
+	if len(f.Key) > 0 && !slices.ContainsFunc(edges, func(edge model.CertificateEdge) bool { return model.MatchesCertificateText(edge.Key, string(f.Key)) }) {
 		return false
 	}
 	index := slices.IndexFunc(edges, func(edge model.CertificateEdge) bool {
-		return (f.Label == "" || edge.Label == f.Label) && (f.Txn == nil || edge.Waiter.Txn == *f.Txn)
+		return (f.Label == "" || model.MatchesCertificateText(edge.Label, f.Label)) && (f.Txn == nil || edge.Waiter.Txn == *f.Txn)
 	})
 	return index == 0 || index > 0 && !f.IsVictimOnly
 }
@@ -72,7 +72,7 @@ type CertificateQuery struct {
 	CertificateFilter
 	Shard     model.ShardID `json:"shard"`
 	ScanCount int           `json:"scan_count"`
-	// IsForEvidence selects the evidence of the certificates instead. Only Start and End filter it.
+	// IsForEvidence selects the evidence of the certificate that was decided at Start instead.
 	IsForEvidence bool `json:"evidence,omitempty"`
 }
 
@@ -170,15 +170,17 @@ func (s *Server) readCertificateRecords(ctx context.Context, query CertificateQu
 	results, isStarted := make(chan []storage.Record, 1), false
 	var scanError error // set before the send on results
 	err := s.node.VisitEngine(ctx, uint32(query.Shard), func(loopEngine *engine.Engine) {
-		scanRecords := loopEngine.Shards().ScanCertificates
-		if query.IsForEvidence {
-			scanRecords = loopEngine.Shards().ScanEvidence
+		done := func(records []storage.Record, err error) {
+			scanError = err
+			results <- records
 		}
-		isStarted = loopEngine.Replication().CanReadRows(query.Shard) && scanRecords(
-			query.Shard, query.Start, query.End, query.ScanCount, func(records []storage.Record, err error) {
-				scanError = err
-				results <- records
-			})
+		switch {
+		case !loopEngine.Replication().CanReadRows(query.Shard):
+		case query.IsForEvidence:
+			isStarted = loopEngine.Shards().ReadEvidence(model.CertificateID{Shard: query.Shard, DecidedAt: query.Start}, done)
+		default:
+			isStarted = loopEngine.Shards().ScanCertificates(query.Shard, query.Start, query.End, query.ScanCount, done)
+		}
 	})
 	if err != nil {
 		return nil, err

@@ -155,7 +155,7 @@ func (g *waitGraph) checkOrphanCertificate(certificate *model.Certificate) {
 	f.Review = func(f *findings.Finding, e *findings.Evidence) {
 		hasRecord := func(txn model.TxnID, recordType eventlog.Type, key string, timestamp model.Timestamp) bool {
 			return e.HasRecord(txn, func(r findings.NodeRecord) bool {
-				return r.Type == recordType && r.Key == key && slices.Contains([]model.Timestamp{r.Timestamp, r.Since}, timestamp)
+				return r.Type == recordType && model.MatchesCertificateText(key, r.Key) && slices.Contains([]model.Timestamp{r.Timestamp, r.Since}, timestamp)
 			})
 		}
 		for index, edge := range certificate.Edges {
