@@ -61,6 +61,9 @@ func (m *eventLogMonitor) Sync(through model.Timestamp, done func()) {
 }
 
 func (m *eventLogMonitor) checkProgress() {
+	if m.context.IsRestatingTables {
+		return
+	}
 	wasStalled := m.isStalled()
 	m.pendingChecks++
 	if m.pendingChecks == 1 {

@@ -48,6 +48,10 @@ type Context struct {
 	HasBacklog bool
 	// DeferStart runs start after the earlier ones, with the lowest priority.
 	DeferStart func(start func())
+	// RunInBackground runs work outside the loop, and then done on it. work must use nothing that the loop can change.
+	RunInBackground func(work, done func())
+	// IsRestatingTables is set while the event log has only a part of a lock table. A sync would make that durable.
+	IsRestatingTables bool
 	// WriteSpillFile moves data that exceeds a memory budget to the disk.
 	WriteSpillFile SpillWriter
 	Usage          Usage

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -13,12 +15,14 @@ const (
 	// maxHandoverBytes is the largest lock table that is moved, unless its leader must leave the node. A larger one stays until it shrinks.
 	maxHandoverBytes   = 8 << 20
 	minGrantImageBytes = 12
-	// A leader that must leave moves twice that at once. A larger image can stall both event loops until clients leave,
-	// which ends the transactions that cannot resume. So it first waits maxShrinkWait, most of the default drain timeout.
+	// A leader that must leave moves twice that at once. The shard serves no call while a larger image
+	// is on its way, which can take seconds. So it first waits maxShrinkWait, most of the default drain timeout.
 	maxRequiredHandoverBytes = 2 * maxHandoverBytes
 	maxShrinkWait            = 100 * time.Second
 	// maxHandoverPartBytes bounds each Raft entry of a compressed image.
 	maxHandoverPartBytes = 4 << 20
+	// An image is encoded outside the event loop from minBackgroundImageBytes, and decoded there from minBackgroundFrameBytes after its compression.
+	minBackgroundImageBytes, minBackgroundFrameBytes = 2 << 20, 256 << 10
 	// transferTimeout is how long a leader that has given up its table waits before it reopens it.
 	transferTimeout = time.Second
 )
@@ -83,6 +87,14 @@ func (t *table) hasWaitedForShrinking() bool {
 // Encoding an oversized table at each attempt could stall the loop until the leader loses its lease.
 func (t *table) measureImage() (sizeBytes int) {
 	maxBytes := t.getMaxImageBytes()
+	if sizeBytes = t.measureGrants(maxBytes); sizeBytes > maxBytes {
+		return sizeBytes
+	}
+	return len(t.makeImage().Encode())
+}
+
+// measureGrants returns a lower bound on the size of the image. It stops counting beyond maxBytes.
+func (t *table) measureGrants(maxBytes int) (sizeBytes int) {
 	if minBytes := t.locks.GetLockCount() * minGrantImageBytes; minBytes > maxBytes {
 		return minBytes
 	}
@@ -93,7 +105,7 @@ func (t *table) measureImage() (sizeBytes int) {
 			}
 		}
 	}
-	return len(t.makeImage().Encode())
+	return sizeBytes
 }
 
 // continueHandover proposes the table's image once nothing else is in progress. It depends
@@ -105,19 +117,63 @@ func (t *table) continueHandover() {
 		return
 	}
 	t.invalidateLostReaders()
-	body := stored.MakeHandoverBody(t.makeImage())
+	r, image := t.replica, t.makeImage()
 	t.close(eventlog.Record{Subtype: eventlog.TableCloseHandedOver})
 	t.replica.detachTable()
 	if entry := t.proposer.appendEndedTokens(nil); len(entry) > 0 {
 		t.replica.group.Propose(entry)
 	}
+	var entries [][]byte
+	clockBound, isLarge := r.context.NextTimestamp(), t.measureGrants(minBackgroundImageBytes) > minBackgroundImageBytes
+	r.runInTerm(isLarge, func() { entries = encodeHandoverEntries(image, clockBound) }, func() {
+		for _, entry := range entries {
+			r.group.Propose(entry)
+		}
+		if t.handover.isAvoided { // The target commits the image sooner than this node could.
+			r.group.TransferLeadership(r.handoverTarget)
+		}
+	})
+}
+
+func encodeHandoverEntries(image *stored.TableImage, clockBound model.Timestamp) (entries [][]byte) {
+	body, encoder := stored.MakeHandoverBody(image), new(buffers)
 	for ; len(body.Image) > maxHandoverPartBytes; body.Image = body.Image[maxHandoverPartBytes:] {
-		t.replica.proposeCommand(stored.KeepHandoverPart, new(stored.EncodedBody(body.Image[:maxHandoverPartBytes])))
+		entries = append(entries, encoder.encodeEntry(clockBound, stored.KeepHandoverPart, new(stored.EncodedBody(body.Image[:maxHandoverPartBytes]))))
 	}
-	t.replica.proposeCommand(stored.Handover, body)
-	if t.handover.isAvoided { // The target commits the image sooner than this node could.
-		t.replica.group.TransferLeadership(t.replica.handoverTarget)
+	return append(entries, encoder.encodeEntry(clockBound, stored.Handover, body))
+}
+
+// receiveTable opens the table whose image is parts followed by that of body. Until then the leader redirects messages, and proposes nothing.
+func (r *replica) receiveTable(body *stored.HandoverBody, parts [][]byte) {
+	var content restoredLocks
+	shard, openIndex := r.id, r.appliedIndex
+	r.runInTerm(len(parts) > 0 || len(body.Image) > minBackgroundFrameBytes, func() {
+		body.Image = slices.Concat(append(parts, body.Image)...)
+		image, err := stored.ParseHandoverBody(body)
+		if err != nil {
+			panic(fmt.Errorf("shard %d, entry %d: %w", shard, openIndex, err))
+		}
+		content = restoreLocks(image)
+	}, func() {
+		r.set.stats.Handovers++
+		r.openRestoredTable(openIndex, content)
+		r.announceLeader()
+	})
+}
+
+// runInTerm runs work, outside the event loop if isLong, and then done unless the leader's term has ended.
+func (r *replica) runInTerm(isLong bool, work, done func()) {
+	if !isLong {
+		work()
+		done()
+		return
 	}
+	term := r.term
+	r.context.RunInBackground(work, func() {
+		if r.term == term {
+			done()
+		}
+	})
 }
 
 // invalidateLostReaders replaces the tokens of those who have read a lost staged commit, because an image has no predecessors (P5).

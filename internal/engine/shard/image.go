@@ -44,9 +44,9 @@ func makeTxnImage(txn *transaction) stored.Txn {
 	}
 }
 
-func restoreTxnState(saved *stored.Txn, isFenced bool) txnState {
+func restoreTxnState(saved *stored.Txn) txnState {
 	state := txnState{
-		token: saved.Token, owner: saved.Owner, label: saved.Label, phase: restoredPhases[saved.Phase], isFenced: isFenced,
+		token: saved.Token, owner: saved.Owner, label: saved.Label, phase: restoredPhases[saved.Phase],
 		request: lastRequest{
 			rankFloor: saved.RankFloor, number: saved.Request, grantedCount: saved.GrantedCount, failure: saved.Failure,
 		},
@@ -113,11 +113,31 @@ func (r *replica) makeRecoveryImage() *stored.TableImage {
 	return image
 }
 
-// restoreImage fills an empty table.
+// restoredLocks has the transactions and the grants of image.
+type restoredLocks struct {
+	image *stored.TableImage
+	locks *lockTable
+	txns  *txnRegistry
+}
+
+// restoreLocks may run outside the event loop.
+func restoreLocks(image *stored.TableImage) restoredLocks {
+	content := restoredLocks{image, locktable.New[txnState](), new(txnRegistry)}
+	for index := range image.Txns {
+		saved := &image.Txns[index]
+		txn := content.txns.add(saved.ID, restoreTxnState(saved))
+		for _, grant := range saved.Grants {
+			content.locks.Restore(txn, string(grant.Key), grant.Mode, grant.Number).Since = grant.Since
+		}
+	}
+	return content
+}
+
+// restoreImage completes a table that has only the restoreLocks of image.
 func (t *table) restoreImage(image *stored.TableImage) {
 	fences := t.replica.state.fences
-	for index := range image.Txns {
-		t.restoreTxn(&image.Txns[index], fences[image.Txns[index].ID] != nil)
+	for _, txn := range t.txns.list {
+		t.restoreTxn(txn, fences[txn.ID] != nil)
 	}
 	for _, conflict := range image.Conflicts {
 		t.replier.keepConflict(conflict)
@@ -143,8 +163,8 @@ func (t *table) restoreImage(image *stored.TableImage) {
 	}
 }
 
-func (t *table) restoreTxn(saved *stored.Txn, isFenced bool) {
-	txn := t.txns.add(saved.ID, restoreTxnState(saved, isFenced))
+func (t *table) restoreTxn(txn *transaction, isFenced bool) {
+	txn.State.isFenced = isFenced
 	switch txn.State.phase {
 	case phaseCertifying:
 		t.victims.adoptUnreportedVictim(txn)
@@ -155,8 +175,5 @@ func (t *table) restoreTxn(saved *stored.Txn, isFenced bool) {
 	if body := t.replica.state.prepared.Get(txn.ID); body != nil {
 		prepare := t.env.buffers.decodePrepare(body)
 		txn.State.primary, txn.State.isOwnerUnconfirmed = prepare.Primary, txn.State.owner != prepare.Owner
-	}
-	for _, grant := range saved.Grants {
-		t.locks.Restore(txn, string(grant.Key), grant.Mode, grant.Number).Since = grant.Since
 	}
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -82,16 +81,23 @@ func (r *replica) proposeOpen() { r.proposeCommand(stored.Open, &stored.OpenBody
 
 // proposeCommand proposes a command of a leader that has no table.
 func (r *replica) proposeCommand(kind stored.Kind, body codec.Value) {
-	entry := r.buffers.appendClockBound(nil, r.context.NextTimestamp())
-	r.group.Propose(stored.AppendCommand(entry, &r.buffers.codec, kind, model.TxnID{}, body))
+	r.group.Propose(r.buffers.encodeEntry(r.context.NextTimestamp(), kind, body))
+}
+
+func (b *buffers) encodeEntry(clockBound model.Timestamp, kind stored.Kind, body codec.Value) []byte {
+	return stored.AppendCommand(b.appendClockBound(nil, clockBound), &b.codec, kind, model.TxnID{}, body)
 }
 
 func (r *replica) openTable(openIndex uint64, image *stored.TableImage) {
+	r.openRestoredTable(openIndex, restoreLocks(image))
+}
+
+func (r *replica) openRestoredTable(openIndex uint64, content restoredLocks) {
 	r.context.ObserveTimestamp(r.state.clockBound)
-	r.table, r.tableOpenTime = newTable(r, openIndex, image.Epoch), r.context.Now()
+	r.table, r.tableOpenTime = newTable(r, openIndex, content), r.context.Now()
 	r.departure = nil
 	r.set.workingSets[r.id] = r.table.listWorkingSet()
-	r.table.restoreImage(image)
+	r.table.restoreImage(content.image)
 	for _, txn := range collectSortedIDs(r.state.decisions.Keys) {
 		r.table.primary.announceDecision(txn)
 	}
@@ -107,7 +113,7 @@ func (r *replica) detachTable() {
 
 // handleOpenApplied opens the table of a leader, which has now applied all entries of earlier terms. A handover
 // shows that the previous table is closed. Otherwise that table may serve until its lease ends.
-func (r *replica) handleOpenApplied(term uint64, handover []byte, handoverParts [][]byte) error {
+func (r *replica) handleOpenApplied(term uint64, handover []byte, handoverParts [][]byte) {
 	previous := endedEpoch{number: r.state.epoch, lastCommit: r.state.lastCommit}
 	r.state.lastCommit = max(r.state.lastCommit, term<<tokenEpochShift)
 	if handover == nil {
@@ -115,24 +121,15 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte, handoverParts 
 	}
 	r.views.closeUnsealed()
 	if term != r.term {
-		return nil
+		return
 	}
 	if handover != nil {
-		body := decodeBody(r.buffers, handover, new(stored.HandoverBody))
-		body.Image = slices.Concat(append(handoverParts, body.Image)...)
-		image, err := stored.ParseHandoverBody(body)
-		if err != nil {
-			return err
-		}
-		r.set.stats.Handovers++
-		r.openTable(r.appliedIndex, image)
-		r.announceLeader()
-		return nil
+		r.receiveTable(decodeBody(r.buffers, handover, new(stored.HandoverBody)), handoverParts)
+		return
 	}
 	extension := seededbug.SelectValue(seededbug.IgnoreLeaseExtension, r.state.leaseExtension, 0)
 	delay := max(r.group.GetEarlierLeaseExpiry()+extension-r.context.Now(), 1)
 	r.startOpening(previous, delay)
-	return nil
 }
 
 func (r *replica) isServing() bool { return r.hasLeasedTable() && !r.recorder.sink.IsBacklogged() }

@@ -11,7 +11,7 @@ import (
 type recorder struct {
 	shard   model.ShardID
 	context *loop.Context
-	sink    eventlog.Sink
+	sink    *restatingSink
 	// lastRecord keeps the argument of sink.Append off the heap.
 	lastRecord eventlog.Record
 	grantCount uint64
@@ -19,13 +19,18 @@ type recorder struct {
 	firstAbortAt model.Timestamp
 }
 
-// append adds the shard and the time to record, appends it and returns its Timestamp.
-func (r *recorder) append(record eventlog.Record) model.Timestamp {
+// stampRecord sets lastRecord to record with the shard and the time.
+func (r *recorder) stampRecord(record eventlog.Record) {
 	r.lastRecord = record
 	r.lastRecord.Shard = r.shard
 	r.lastRecord.Timestamp = r.context.NextTimestamp()
 	r.lastRecord.WallTime = r.context.WallTime()
 	r.lastRecord.Monotonic = r.context.Now()
+}
+
+// append adds the shard and the time to record, appends it and returns its Timestamp.
+func (r *recorder) append(record eventlog.Record) model.Timestamp {
+	r.stampRecord(record)
 	if !seededbug.IsActive(seededbug.MissingRecord) || record.Type != eventlog.Wait {
 		r.sink.Append(&r.lastRecord)
 	}
@@ -106,9 +111,7 @@ func (t *table) recordContent(isNewSegment bool) model.Timestamp {
 		if txn.State.isReleased() {
 			continue
 		}
-		for _, grant := range txn.Grants {
-			events.recordCarried(makeRequestRecord(eventlog.Grant, grant), grant.Since)
-		}
+		events.restateGrants(txn)
 		if txn.State.phase == phasePrepared {
 			events.recordCarried(eventlog.Record{Type: eventlog.Prepare, Txn: txn.ID}, 0)
 		}

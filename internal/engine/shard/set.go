@@ -31,7 +31,8 @@ type Options struct {
 // Set is the shard replicas of one event loop.
 type Set struct {
 	options  Options
-	replicas []*replica // indexed by shard; nil if not hosted here
+	events   *restatingSink // also options.Events
+	replicas []*replica     // indexed by shard; nil if not hosted here
 	dirty    []*replica
 	// recorders outlive their replicas, so that a node that has lost its replica can still report its aborts.
 	recorders map[model.ShardID]*recorder
@@ -53,8 +54,10 @@ type Set struct {
 
 // NewSet returns a Set without replicas.
 func NewSet(options Options) *Set {
+	events := &restatingSink{Sink: options.Events, context: options.Context}
+	options.Events = events
 	s := &Set{
-		options: options, replicas: make([]*replica, options.Cluster.ShardCount),
+		options: options, events: events, replicas: make([]*replica, options.Cluster.ShardCount),
 		recorders:     map[model.ShardID]*recorder{},
 		workingSets:   make([][]prefetch.Region, options.Cluster.ShardCount),
 		largeReleases: releaseQueue{context: options.Context},
@@ -69,7 +72,7 @@ func NewSet(options Options) *Set {
 func (s *Set) AddReplica(shard model.ShardID, group replication.Group, rows storage.Rows) replication.StateMachine {
 	context := s.options.Context
 	if s.recorders[shard] == nil {
-		s.recorders[shard] = &recorder{shard: shard, context: context, sink: s.options.Events}
+		s.recorders[shard] = &recorder{shard: shard, context: context, sink: s.events}
 	}
 	r := &replica{
 		set: s, context: context, cluster: s.options.Cluster, buffers: &s.buffers,

@@ -7,7 +7,6 @@ import (
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
-	"github.com/edgechase/edgechase/internal/engine/locktable"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -54,14 +53,13 @@ type table struct {
 	snapshots   *snapshotCutter
 }
 
-// newTable returns an empty table for the current term of r.
-func newTable(r *replica, openIndex, epoch uint64) *table {
-	set := r.set
+// newTable returns a table for the current term of r, which has only the locks of content.
+func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
+	set, epoch, locks, txns := r.set, content.image.Epoch, content.locks, content.txns
 	env := &environment{
 		shard: r.id, context: r.context, cluster: r.cluster, router: set.options.Router,
 		stats: &set.stats, buffers: r.buffers, recorder: r.recorder, markDirty: r.markDirty, isCurrent: true,
 	}
-	locks, txns := locktable.New[txnState](), new(txnRegistry)
 	t := &table{replica: r, env: env, epoch: epoch, openTerm: r.term, openIndex: openIndex, locks: locks, txns: txns}
 	t.detector = newDetector(t, set.scheduler)
 	t.proposer = &proposer{env: env, group: r.group}

@@ -48,6 +48,10 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 		Random: newRandomSource(n.random.Uint64()).Rand, Logger: slog.New(slog.DiscardHandler),
 	}}
 	l.onWake, l.sink, l.inbox = l.runIteration, newEventSink(l), scheduler.NewInbox(n.id, index)
+	l.context.RunInBackground = func(work, done func()) {
+		work()
+		l.scheduleDiskCompletion(done)
+	}
 	l.context.WriteSpillFile = l.writeSpillFile
 	l.heartbeats = scheduler.NewHeartbeatRepeater(n.cluster.Timers)
 	l.updateTime()

@@ -43,6 +43,7 @@ func newLoop(group *Group, index, loopCount int, cluster *config.Cluster) *Loop 
 		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:      group.logger,
 	}}
+	l.Context.RunInBackground = l.runInBackground
 	l.heartbeats.repeater = scheduler.NewHeartbeatRepeater(cluster.Timers)
 	driver{l}.UpdateTime()
 	return l
@@ -60,6 +61,13 @@ func (l *Loop) PostClientInput(callback func()) { l.inbox.pushCallback(scheduler
 
 // PostUrgent is Post for a short callback that overtakes all other input.
 func (l *Loop) PostUrgent(callback func()) { l.inbox.pushCallback(scheduler.ClassControl, callback) }
+
+func (l *Loop) runInBackground(work, done func()) {
+	go func() {
+		work()
+		l.Post(done)
+	}()
+}
 
 // Call posts callback and waits for it to return. After an error, callback may still run.
 func (l *Loop) Call(ctx context.Context, callback func()) error {

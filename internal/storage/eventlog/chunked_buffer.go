@@ -8,7 +8,7 @@ const (
 )
 
 // chunkedBuffer is a byte sequence that grows without copying its full chunks. A new segment restates all lock
-// tables in one loop iteration. One slice for that would be reallocated for longer than an election timeout.
+// tables in one block. One slice for that would be reallocated for longer than an election timeout.
 type chunkedBuffer struct {
 	// sealed chunks precede tail. They are never modified or reused, because buffers share them.
 	sealed      [][]byte
