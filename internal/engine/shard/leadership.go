@@ -113,7 +113,7 @@ func (r *replica) detachTable() {
 
 // handleOpenApplied opens the table of a leader, which has now applied all entries of earlier terms. A handover
 // shows that the previous table is closed. Otherwise that table may serve until its lease ends.
-func (r *replica) handleOpenApplied(term uint64, handover []byte, handoverParts [][]byte) {
+func (r *replica) handleOpenApplied(term uint64, handover []byte, handoverParts [][]byte) error {
 	previous := endedEpoch{number: r.state.epoch, lastCommit: r.state.lastCommit}
 	r.state.lastCommit = max(r.state.lastCommit, term<<tokenEpochShift)
 	if handover == nil {
@@ -121,15 +121,16 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte, handoverParts 
 	}
 	r.views.closeUnsealed()
 	if term != r.term {
-		return
+		return nil
 	}
 	if handover != nil {
 		r.receiveTable(decodeBody(r.buffers, handover, new(stored.HandoverBody)), handoverParts)
-		return
+		return nil
 	}
 	extension := seededbug.SelectValue(seededbug.IgnoreLeaseExtension, r.state.leaseExtension, 0)
 	delay := max(r.group.GetEarlierLeaseExpiry()+extension-r.context.Now(), 1)
 	r.startOpening(previous, delay)
+	return nil
 }
 
 func (r *replica) isServing() bool { return r.hasLeasedTable() && !r.recorder.sink.IsBacklogged() }

@@ -112,7 +112,7 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		if handover == nil {
 			state.endedTokens.startEpoch()
 		}
-		r.handleOpenApplied(decodeBody(r.buffers, body, new(stored.OpenBody)).Term, handover, parts)
+		return r.handleOpenApplied(decodeBody(r.buffers, body, new(stored.OpenBody)).Term, handover, parts)
 	case stored.KeepHandoverPart:
 		state.handoverParts = append(state.handoverParts, body)
 	case stored.Handover:
