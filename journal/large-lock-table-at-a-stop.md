@@ -24,7 +24,7 @@ A restatement copies the grants' fields and reserves their timestamps, and then 
 
 **Result.** In three runs of the same load no holder ended, and the longest stall was 0.23 s. `verify` passed on the one whose logs were checked. 400 random simulations passed in a build that moves every table this way.
 
-**Remaining.** The shard serves nothing while its image crosses the link, so a large table on a slow link still ends the calls that wait for it. That needs a copy that precedes the move, which was not built.
+**Remaining.** The shard serves nothing while its image crosses the link, so a large table on a slow link still ends the calls that wait for it. That needs a copy that precedes the move, which was not built. `TestHoldersOutlastTheMoveOfALargeTableOnASlowLink` is expected to fail; its idle holders keep their locks.
 A node that exits during a restatement loses the records that are queued behind it.
 
 **Tests.** `TestEventLogRotationRestatesALargeTableInSeveralIterations`, `TestImageThatIsEncodedAfterItsTermIsNotProposed`.
