@@ -39,6 +39,7 @@ const (
 	kindSweepOfferReply
 	kindClaimRenewal
 	kindSuspectedCycle
+	kindAbbreviatedPinRequest
 )
 
 var bodyConstructors = [...]func() messageBody{
@@ -66,6 +67,8 @@ var bodyConstructors = [...]func() messageBody{
 	kindSweepOfferReply: func() messageBody { return new(sweepOfferReply) },
 	kindClaimRenewal:    func() messageBody { return new(claimRenewal) },
 	kindSuspectedCycle:  func() messageBody { return new(suspectedCycle) },
+
+	kindAbbreviatedPinRequest: func() messageBody { return &pinRequest{isAbbreviated: true} },
 }
 
 func (*probe) getKind() messageKind           { return kindProbe }
@@ -73,7 +76,6 @@ func (*waitLocation) getKind() messageKind    { return kindWaitLocation }
 func (*trace) getKind() messageKind           { return kindTrace }
 func (*candidate) getKind() messageKind       { return kindCandidate }
 func (*rejection) getKind() messageKind       { return kindRejection }
-func (*pinRequest) getKind() messageKind      { return kindPinRequest }
 func (*pinReply) getKind() messageKind        { return kindPinReply }
 func (*shortcut) getKind() messageKind        { return kindShortcut }
 func (*unpin) getKind() messageKind           { return kindUnpin }
@@ -236,13 +238,19 @@ func (r *rejection) code(c *codec.Codec) {
 	r.wait.Code(c)
 }
 
+func (p *pinRequest) getKind() messageKind {
+	if p.isAbbreviated {
+		return kindAbbreviatedPinRequest
+	}
+	return kindPinRequest
+}
+
 func (p *pinRequest) code(c *codec.Codec) {
 	p.attempt.Code(c)
 	p.victim.Code(c)
 	codec.Int(c, &p.duration)
 	codec.Slice(c, &p.edges, codeEdgeClaim)
 	codec.Slice(c, &p.members, codec.Struct)
-	codec.Bool(c, &p.isAbbreviated)
 }
 
 func (p *pinReply) code(c *codec.Codec) {
