@@ -88,6 +88,7 @@ func (d *Detector) AddWait(description Wait) {
 	description.HeldShards = slices.Clone(description.HeldShards)
 	wait := d.graph.addWait(description)
 	lock := wait.vertex
+	d.chaser.scheduleScout(wait)
 	if d.isRestoring {
 		wait.fences.mayHaveMissedReplies = true
 	} else {

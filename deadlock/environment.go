@@ -30,6 +30,7 @@ type environment struct {
 	// lastNumber numbers vertices, sweeps and attempts. Its random start separates lock tables of one shard.
 	lastNumber, initialNumber uint64
 	isClosed                  bool
+	roundTrip                 time.Duration // see Detector.SetRoundTrip
 }
 
 func newEnvironment(host Host, options Options) *environment {

@@ -30,6 +30,8 @@ const (
 	roleTrailing
 	// roleClearing deletes the jumps that it meets, so it finds only edges that it has visited.
 	roleClearing
+	// roleScout changes no rank, and declares nothing. It only collects a jump for its first member.
+	roleScout
 )
 
 // jump says that members followed the lock of wait when a probe last passed.

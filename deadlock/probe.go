@@ -92,6 +92,10 @@ func (c *chaser) handleProbe(p *probe) {
 		}
 		return
 	}
+	if p.role == roleScout {
+		c.handleScout(p.path, wait)
+		return
+	}
 	lock, rank := wait.vertex, p.getRank()
 	if lock.id == p.source {
 		return
@@ -178,8 +182,8 @@ func (c *chaser) liftAndForward(wait *waitState, next probe, arrivalRank Rank) {
 	if next.role == roleClearing {
 		wait.jump = nil
 	}
-	canJump := len(wait.jump) > 0
-	if canJump || len(next.path.members) >= maxPathMembers {
+	canJump, path := len(wait.jump) > 0, next.path
+	if canJump || len(path.members) >= maxPathMembers {
 		c.tracer.storeSegment(wait, &next)
 		next.hint = nil // A long cycle gains little, and a jump skips members.
 	}
@@ -187,6 +191,9 @@ func (c *chaser) liftAndForward(wait *waitState, next probe, arrivalRank Rank) {
 	if canJump {
 		c.tracer.takeJump(wait, next)
 		next.role = roleTrailing
+		if len(path.members) < maxPathMembers { // Each segment costs the trace a hop.
+			next.path = path
+		}
 	}
 	c.probes.fanOut(lock, next)
 }

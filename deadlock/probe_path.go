@@ -12,7 +12,7 @@ type ProbePath struct {
 func (m *Message) getProbePath() (path ProbePath, isProbe bool) {
 	switch body := m.body.(type) {
 	case *probe:
-		return ProbePath{Waits: append(listWaitIDs(body.path.members), body.target), IsPartial: body.path.hasPrevious}, true
+		return ProbePath{Waits: append(listWaitIDs(body.path.members), body.target), IsPartial: body.path.hasPrevious}, body.role != roleScout
 	case *routedProbe:
 		if waits := listWaitIDs(body.members); len(waits) > 0 && int(body.index) <= len(waits) {
 			return ProbePath{Waits: append(waits, waits[0])[1 : body.index+1]}, body.index > 0

@@ -11,6 +11,7 @@ type Scheduler struct {
 	schedule    func(delay time.Duration, callback func())
 	resolutions resolutionQueue
 	replyDelays map[replySource]time.Duration // see pinDurations
+	scouts      budget
 	// jobs has a timer for runTurn exactly while it is not empty.
 	jobs []job
 }

@@ -57,6 +57,8 @@ type Options struct {
 	OnChange func(Status)
 	// OnPeerAvoided, if not nil, is called when a node that exchanges probes with this one has become Avoided.
 	OnPeerAvoided func(model.NodeID)
+	// OnRoundTrip, if not nil, is called at each tick while the round trip to most peers exceeds the margin of RoundTrip, and once afterwards.
+	OnRoundTrip func(time.Duration)
 }
 
 // Agent is the part of the health score that each event loop runs.
@@ -113,6 +115,12 @@ func (a *Agent) handleAvoidedPeer(notice *avoidedPeer) {
 	}
 }
 
+func (a *Agent) handleRoundTripUpdate(update *roundTripUpdate) {
+	if a.options.OnRoundTrip != nil {
+		a.options.OnRoundTrip(update.RoundTrip)
+	}
+}
+
 // Deliver handles a message whose kind IsHealth. It returns an error if the message is malformed.
 func (a *Agent) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	m, isLocal := a.monitor, from == a.options.Context.Node
@@ -121,6 +129,8 @@ func (a *Agent) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&a.codec, envelope.Payload, new(statusUpdate), a.handleStatusUpdate)
 	case kind == kindAvoidedPeer && isLocal:
 		return wire.Handle(&a.codec, envelope.Payload, new(avoidedPeer), a.handleAvoidedPeer)
+	case kind == kindRoundTripUpdate && isLocal:
+		return wire.Handle(&a.codec, envelope.Payload, new(roundTripUpdate), a.handleRoundTripUpdate)
 	case m == nil:
 	case kind == kindLoopSample && isLocal:
 		return wire.Handle(&a.codec, envelope.Payload, new(loopSample), func(sample *loopSample) {

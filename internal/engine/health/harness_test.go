@@ -38,6 +38,8 @@ type testNode struct {
 	// diskLatency is the result of a probe, of which probeCount have started.
 	diskLatency time.Duration
 	probeCount  int
+	// roundTrip is the last argument of Options.OnRoundTrip.
+	roundTrip time.Duration
 	// Until resumeTime, the node runs no timer, and its input waits in pendingInput.
 	resumeTime   time.Duration
 	pendingInput []func()
@@ -76,6 +78,7 @@ func (c *testCluster) startNode(id model.NodeID, raftPeers []model.NodeID) {
 		GetLogBytes:     func() int64 { return 0 },
 		GetRunQueueWait: func() RunQueueWait { return RunQueueWait{} },
 		OnChange:        func(Status) {},
+		OnRoundTrip:     func(roundTrip time.Duration) { n.roundTrip = roundTrip },
 		WriteScratchFile: func(byteCount int, done func()) {
 			n.writtenBytes += byteCount
 			n.context.Schedule(1+n.writeTimePerMiB*time.Duration(byteCount)>>20, done)

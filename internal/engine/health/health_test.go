@@ -29,6 +29,21 @@ func TestProbationDoublesWithEachRelapse(t *testing.T) {
 	require.InDelta(t, 8, measureProbation(), 1)
 }
 
+func TestRoundTripIsReportedOnlyWhileMostNodesHaveIt(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	c.setSendDelay(slowDelay, 1)
+	for range ticksPerSecond {
+		c.runFor(tickInterval)
+		require.Zero(t, c.getNode(1).roundTrip+c.getNode(2).roundTrip)
+	}
+	c.setSendDelay(slowDelay, 2, 3)
+	c.runFor(time.Second)
+	require.GreaterOrEqual(t, c.getNode(2).roundTrip, 2*slowDelay)
+	c.setSendDelay(0, 1, 2, 3)
+	c.runFor(time.Second)
+	require.Less(t, c.getNode(2).roundTrip, margins[RoundTrip])
+}
+
 func TestProbationEndsDespiteOccasionalHighScores(t *testing.T) {
 	var v verdict
 	v.addScore(slowScoreSum, RoundTrip)

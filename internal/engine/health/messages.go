@@ -18,6 +18,7 @@ const (
 	kindPermitRequest
 	kindPermitReply
 	kindAvoidedPeer
+	kindRoundTripUpdate
 )
 
 // delays has one value for each Signal. 0 means that it is not measured.
@@ -140,6 +141,13 @@ type avoidedPeer struct{ Node model.NodeID }
 func (*avoidedPeer) Kind() wire.Kind { return kindAvoidedPeer }
 
 func (m *avoidedPeer) Code(c *codec.Codec) { codec.Int(c, &m.Node) }
+
+// roundTripUpdate goes from a node's monitor to all its event loops.
+type roundTripUpdate struct{ RoundTrip time.Duration }
+
+func (*roundTripUpdate) Kind() wire.Kind { return kindRoundTripUpdate }
+
+func (m *roundTripUpdate) Code(c *codec.Codec) { codec.Int(c, &m.RoundTrip) }
 
 // permitRequest asks whether its sender may be avoided. IsRecovered means that only its probation keeps it slow.
 type permitRequest struct{ IsRecovered bool }

@@ -20,7 +20,8 @@ type monitor struct {
 	permit     permitClient
 	registry   permitRegistry
 	// publishedLevel is the last that the event loops were sent. It is repeated each second, so that none depends on one message.
-	publishedLevel Level
+	publishedLevel   Level
+	hasSlowRoundTrip bool // as of the last tick
 	// linkRunCount rotates the targets of link, so that its best result does not depend on one peer.
 	linkRunCount int
 	// reports has those of peers.listReporters, as of the current tick.
@@ -50,6 +51,7 @@ func (m *monitor) runTick() {
 		m.reports = append(m.reports, &p.lastProbe.Report)
 	}
 	m.updateStatus()
+	m.publishRoundTrip()
 	m.sendProbes()
 	m.runBenchmarks()
 	m.runDiskProbes()
@@ -91,6 +93,15 @@ func (m *monitor) publishLevel() {
 	if context := m.options.Context; m.verdict.status.Level != m.publishedLevel || m.peers.tickCount%ticksPerSecond == 0 {
 		m.publishedLevel = m.verdict.status.Level
 		context.SendOnLane(context.Node, wire.LaneControl, wire.RouteAllLoops, &statusUpdate{m.verdict.status})
+	}
+}
+
+// publishRoundTrip requires that the peers measure the same among themselves, because one slow node must cause no further messages.
+func (m *monitor) publishRoundTrip() {
+	roundTrip, wasSlow := min(m.peers.getRecentRoundTrip(), m.getUsualRoundTrip()), m.hasSlowRoundTrip
+	if m.hasSlowRoundTrip = roundTrip >= margins[RoundTrip]; m.hasSlowRoundTrip || wasSlow {
+		context := m.options.Context
+		context.SendOnLane(context.Node, wire.LaneControl, wire.RouteAllLoops, &roundTripUpdate{roundTrip})
 	}
 }
 

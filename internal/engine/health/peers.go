@@ -176,6 +176,20 @@ func (s *peerSet) listReporters(yield func(*peer) bool) {
 	}
 }
 
+// getRecentRoundTrip returns the round trip that the last two probes to most responsive peers have reached, or 0.
+func (s *peerSet) getRecentRoundTrip() time.Duration {
+	roundTrips := make([]time.Duration, 0, 2*selectedPeerCount)
+	for _, p := range s.known {
+		if p.isResponsive() {
+			roundTrips = append(roundTrips, p.answeredProbes.getRecentMin())
+		}
+	}
+	if len(roundTrips) == 0 {
+		return 0
+	}
+	return findLowerMedian(roundTrips)
+}
+
 // comparePeer fills in what this node has measured of subject and of its other peers, if it has any.
 func (s *peerSet) comparePeer(subject *peer, result *report) {
 	roundTrips, flappings := make([]time.Duration, 0, 2*selectedPeerCount), make([]time.Duration, 0, 2*selectedPeerCount)

@@ -30,6 +30,11 @@ func (w *sampleWindow) getRecentMax() time.Duration {
 	return max(w.samples[(w.nextIndex+windowLength-1)%windowLength], w.samples[(w.nextIndex+windowLength-2)%windowLength])
 }
 
+// getRecentMin returns the smaller of the last two samples.
+func (w *sampleWindow) getRecentMin() time.Duration {
+	return min(w.samples[(w.nextIndex+windowLength-1)%windowLength], w.samples[(w.nextIndex+windowLength-2)%windowLength])
+}
+
 // SyncTimer measures the syncs of one file, which must complete in order. The zero value is ready.
 type SyncTimer struct {
 	startTimes []time.Duration

@@ -45,26 +45,34 @@ func TestMovedVictimNeedsNoSecondIntent(t *testing.T) {
 	})
 }
 
+// closeRingOnSlowLinks raises every round trip to 80 ms, and closes a ring of memberCount at once.
+func (s *script) closeRingOnSlowLinks(memberCount int) {
+	const roundTrip = 80 * time.Millisecond
+	makeKey := func(index int) string { return fmt.Sprintf("{%d}ring", index%memberCount) }
+	members := make([]*attempt, memberCount)
+	for index := range members {
+		members[index] = s.beginHolding(uint8(min(index, 1)), exclusive, makeKey(index))
+	}
+	for _, n := range s.nodes {
+		n.extraSendLatency = roundTrip / 2
+	}
+	for index, member := range members {
+		member.lockAndCommit(makeKey(index + 1))
+	}
+	s.runFor(5 * time.Second)
+	s.t.Logf("the cycle lasted %v", s.costs.cost.LongestLifetime)
+	for _, n := range s.nodes {
+		n.extraSendLatency = 0
+	}
+}
+
 func TestLongRingOnSlowLinksIsBrokenInTime(t *testing.T) {
+	runScript(t, func(s *script) { s.closeRingOnSlowLinks(64) })
+}
+
+func TestVeryLongRingOnSlowLinksIsBrokenInTime(t *testing.T) {
 	t.Parallel()
-	const memberCount, roundTrip = 64, 80 * time.Millisecond
-	result := collectScriptResult(t, 0, func(s *script) {
-		makeKey := func(index int) string { return fmt.Sprintf("{%d}ring", index%memberCount) }
-		members := make([]*attempt, memberCount)
-		for index := range members {
-			members[index] = s.beginHolding(uint8(min(index, 1)), exclusive, makeKey(index))
-		}
-		for _, n := range s.nodes {
-			n.extraSendLatency = roundTrip / 2
-		}
-		for index, member := range members {
-			member.lockAndCommit(makeKey(index + 1))
-		}
-		s.runFor(5 * time.Second)
-		for _, n := range s.nodes {
-			n.extraSendLatency = 0
-		}
-	})
+	result := collectScriptResult(t, 0, func(s *script) { s.closeRingOnSlowLinks(300) })
 	knownissue.ExpectFailure(t, "Long cycles on slow links outlast 2 s", func(t require.TestingT) {
 		require.Empty(t, result.Violations)
 	})
