@@ -7,3 +7,10 @@
 - **Rejected.** Ending the stream would end the client's other transactions.
 - **Cost.** One more pass over calls above 20 KB. The errors no longer name the exact count.
 - **Tests.** `TestOversizedListsOfACallAreNotDecoded`, `TestOversizedKeysOfGetRowsAreNotDecoded`, `TestCallsOfTheFirstBulkRequestAreNotDecoded`, `TestPipelinedCallWithExcessWritesIsRefusedBeforeItLocks`.
+
+## A later field was not truncated
+
+- **Found by** an independent model tester of the clients. Sixteen calls with 5 million empty `previous_txn_ids` each took a node to 6 GiB.
+- **Cause.** The gateway had a list of field numbers, and that field was added later.
+- **Fix.** It truncates every repeated field in the descriptor of a call or a unary request.
+- **Test.** `TestEveryListOfEveryRequestIsTruncated`, which also fails for a future list inside a nested message.

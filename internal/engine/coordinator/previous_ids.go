@@ -12,8 +12,8 @@ const maxPreviousIDCount = math.MaxUint8
 
 // parsePreviousIDs returns call.PreviousTxnIds, without the IDs that no node can have issued yet.
 func parsePreviousIDs(context *loop.Context, call *pb.Call) (ids []model.TxnID, end ending) {
-	if count := len(call.GetPreviousTxnIds()); count > maxPreviousIDCount {
-		return nil, makeInvalid("previous_txn_ids has %d IDs; the limit is %d", count, maxPreviousIDCount)
+	if len(call.GetPreviousTxnIds()) > maxPreviousIDCount { // The gateway truncates a long list.
+		return nil, makeInvalid("previous_txn_ids has more than %d IDs, the limit for one call", maxPreviousIDCount)
 	}
 	for index, text := range call.GetPreviousTxnIds() {
 		var id model.TxnID

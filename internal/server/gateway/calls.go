@@ -45,7 +45,7 @@ func (c *postedCall) decodeCall() error {
 	if c.decoded != nil {
 		return nil
 	}
-	encoded, err := truncateLists(c.encoded, callListFields)
+	encoded, err := truncateLists(c.encoded, (*pb.Call)(nil))
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -108,12 +107,10 @@ func delayRefusal(ctx context.Context, stream messageReader, byteCount int64) {
 	}
 }
 
-func decodeRequest(data mem.BufferSlice, request any) (err error) {
-	encoded := data.Materialize()
-	if _, hasList := request.(*pb.GetRowsRequest); hasList {
-		if encoded, err = truncateLists(encoded, getRowsListFields); err != nil {
-			return err
-		}
+func decodeRequest(data mem.BufferSlice, request any) error {
+	encoded, err := truncateLists(data.Materialize(), request.(proto.Message))
+	if err != nil {
+		return err
 	}
 	return proto.Unmarshal(encoded, request.(proto.Message))
 }
