@@ -71,6 +71,7 @@ func (r *record) addPipelinedLock(step *trace.Step, now int64) {
 func (e *execution) startPipelinedCommit(calls []history.LockCall, steps []trace.Step) {
 	attempt, sent := &e.record, e.loop.steps[:0]
 	attempt.Finish, attempt.FinishTime, attempt.IsPipelined = history.FinishCommit, calls[0].StartTime, true
+	attempt.HasOnlyAddSteps = true
 	for index := range calls {
 		kind := client.StepRead
 		if calls[index].Mode == model.Exclusive {

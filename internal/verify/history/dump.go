@@ -19,6 +19,7 @@ type attemptJSON struct {
 	Reads         []writeJSON   `json:"reads,omitempty"`
 	Finish        string        `json:"finish,omitempty"`
 	IsPipelined   bool          `json:"pipelined,omitempty"`
+	HasOnlyAdds   bool          `json:"only_add_steps,omitempty"`
 	LockPoint     int64         `json:"lock_point,omitempty"`
 	FinishTime    int64         `json:"finish_us,omitempty"`
 	EndTime       int64         `json:"end_us"`
@@ -54,7 +55,7 @@ func (a *Attempt) MarshalJSON() ([]byte, error) {
 		Txn: a.Txn, Label: a.Label, Priority: a.Priority, StartTime: a.StartTime,
 		Finish: a.Finish, FinishTime: a.FinishTime, EndTime: a.EndTime, Outcome: a.Outcome.String(),
 		CertificateID: a.CertificateID, Cycle: a.Cycle, OmittedCount: a.OmittedMemberCount, ResumeNode: a.ResumeNode,
-		IsFinalRead: a.IsFinalRead, IsPipelined: a.IsPipelined, LockPoint: a.LockPoint,
+		IsFinalRead: a.IsFinalRead, IsPipelined: a.IsPipelined, HasOnlyAdds: a.HasOnlyAddSteps, LockPoint: a.LockPoint,
 	}
 	for _, call := range a.Locks {
 		form.Locks = append(form.Locks, lockJSON{

@@ -7,8 +7,8 @@ import "github.com/edgechase/edgechase/internal/base/codec"
 // then an empty record that marks a complete file.
 const (
 	fileMagic = "EDGECHASE-HISTORY"
-	// formatVersion 1 has no snapshots or lock points, and 2 no omitted member counts or resume nodes.
-	formatVersion = 3
+	// formatVersion 1 has no snapshots or lock points, 2 no omitted member counts or resume nodes, and 3 no HasOnlyAddSteps.
+	formatVersion = 4
 
 	// maxRecordBytes bounds the allocation that a damaged length prefix can cause.
 	maxRecordBytes = 64 << 20
@@ -70,17 +70,22 @@ func (a *Attempt) Code(c *codec.Codec) {
 		a.Reads = nil
 	}
 	if isVersion1 := c.IsAtEnd(); isVersion1 {
-		a.IsPipelined, a.LockPoint, a.OmittedMemberCount, a.ResumeNode = false, 0, 0, 0
+		a.IsPipelined, a.LockPoint, a.OmittedMemberCount, a.ResumeNode, a.HasOnlyAddSteps = false, 0, 0, 0, false
 		return
 	}
 	codec.Bool(c, &a.IsPipelined)
 	codec.Fixed64(c, &a.LockPoint)
 	if isVersion2 := c.IsAtEnd(); isVersion2 {
-		a.OmittedMemberCount, a.ResumeNode = 0, 0
+		a.OmittedMemberCount, a.ResumeNode, a.HasOnlyAddSteps = 0, 0, false
 		return
 	}
 	codec.Int(c, &a.OmittedMemberCount)
 	codec.Int(c, &a.ResumeNode)
+	if isVersion3 := c.IsAtEnd(); isVersion3 {
+		a.HasOnlyAddSteps = false
+		return
+	}
+	codec.Bool(c, &a.HasOnlyAddSteps)
 }
 
 func (l *LockCall) code(c *codec.Codec, baseTime int64) {

@@ -31,6 +31,8 @@ type Attempt struct {
 	// IsPipelined means that the commit call also took locks. If its reply was lost, LockPoint is 0, and an add to a row that
 	// was not read has its delta in Writes. Each write then counts as a change, unless it has the value 0 or one that was read.
 	IsPipelined bool
+	// HasOnlyAddSteps means that the pipelined call put no value in a row that it locked.
+	HasOnlyAddSteps bool
 	// LockPoint is Reply.lock_point of the last call that took locks, or 0.
 	LockPoint int64
 	// Reads has the rows that a snapshot returned. Its Finish is FinishSnapshot, and its begin call lasted from StartTime to FinishTime.

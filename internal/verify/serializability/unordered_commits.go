@@ -32,6 +32,8 @@ type unorderedWrite struct {
 	commit       *unorderedCommit
 	key          string
 	changesValue bool
+	// isAdd is false for a put, and if the history does not say.
+	isAdd bool
 	// valueHash is that of the value that the write leaves in an absent row.
 	valueHash uint64
 	operand   addOperand
@@ -67,6 +69,7 @@ func (r *historyReplay) collectUnorderedCommits() {
 			commit.writes = append(commit.writes, &unorderedWrite{
 				commit: commit, key: key, changesValue: slices.Contains(surveyed.ChangedKeys, key), earliestTime: noGapTime,
 				valueHash: hashValue(surveyed.LastValues[key]), operand: parseOperand(surveyed.LastValues[key]),
+				isAdd: slices.Contains(surveyed.AddedKeys, key),
 			})
 		}
 		r.unorderedCommits = append(r.unorderedCommits, commit)
@@ -123,12 +126,7 @@ func (p *keyPartition) closeGap(row *rowState, next *access, needsWrite bool) (i
 	if len(candidates) > 0 && mayHaveChanged {
 		possible := candidates
 		if row.isKnown && next.kind != accessWrite && !row.hasPossibleWrites {
-			var isPossible bool
-			if possible, isPossible = gap.selectPossibleWrites(candidates, row, next); !isPossible {
-				possible = candidates // One finding is enough.
-				p.reportWrongRead(row.source, *next,
-					"%s committed after %s, and read a value of key %q that no order of the commits without a reply explains")
-			}
+			possible = p.checkGapValue(gap, candidates, row, next)
 		}
 		for _, write := range possible {
 			write.earliestTime = min(write.earliestTime, gap.startTime)
@@ -146,6 +144,21 @@ func (p *keyPartition) closeGap(row *rowState, next *access, needsWrite bool) (i
 	}
 	gap.previousTxn, gap.startTime, gap.snapshotReads = next.txn, max(gap.startTime, next.commitTime), nil
 	return isExplained
+}
+
+// checkGapValue returns the candidates that can have taken effect. After a finding it returns all, so that no second one follows.
+func (p *keyPartition) checkGapValue(gap *keyGap, candidates []*unorderedWrite, row *rowState, read *access) []*unorderedWrite {
+	possible, verdict := gap.selectPossibleWrites(candidates, row, read)
+	switch verdict {
+	case gapExplained:
+		return possible
+	case gapUnexplained:
+		p.reportWrongRead(row.source, *read, "%s committed after %s, and read a value of key %q that no order of the commits without a reply explains")
+	case gapUndecided:
+		p.replay.options.Findings.AddAt(steady.ConvertToTimestamp(read.commitTime), findings.NewUnverified(report.P5, []model.TxnID{read.txn},
+			"%s read key %q after %d commits without a reply, which have too many possible sums", read.txn, read.key, len(candidates)))
+	}
+	return candidates
 }
 
 func mayLeaveNoRow(w *unorderedWrite) bool { return w.valueHash == absentValueHash || !w.changesValue }

@@ -18,7 +18,9 @@ type UnorderedCommit struct {
 	Txn  model.TxnID
 	// ChangedKeys are those of Keys whose value a commit certainly changes.
 	ChangedKeys []string
-	Keys        []string
+	// AddedKeys are those of Keys whose entry in LastValues is certainly a delta.
+	AddedKeys []string
+	Keys      []string
 	// LastValues has the last entry of each key in history.Attempt.Writes: its value, or the delta of an add.
 	LastValues  map[string]model.Value
 	Call        steady.Interval
@@ -48,7 +50,7 @@ func (l *lockPointSummary) addCommit(attempt *history.Attempt) {
 		return
 	}
 	if attempt.IsPipelined && attempt.LockPoint == 0 {
-		var keys, changedKeys []string
+		var keys, changedKeys, addedKeys []string
 		lastValues := map[string]model.Value{}
 		for _, write := range attempt.Writes {
 			keys = append(keys, strings.Clone(write.Key))
@@ -56,13 +58,20 @@ func (l *lockPointSummary) addCommit(attempt *history.Attempt) {
 			if changesValue(attempt, write) {
 				changedKeys = append(changedKeys, keys[len(keys)-1])
 			}
+			if isUnreadAdd(attempt, write.Key) {
+				addedKeys = append(addedKeys, keys[len(keys)-1])
+			}
 		}
 		slices.Sort(keys)
 		l.unorderedCommits = append(l.unorderedCommits, UnorderedCommit{
-			Txn: attempt.Txn, Keys: slices.Compact(keys), ChangedKeys: changedKeys, LastValues: lastValues,
+			Txn: attempt.Txn, Keys: slices.Compact(keys), ChangedKeys: changedKeys, AddedKeys: addedKeys, LastValues: lastValues,
 			Call: call, IsCommitted: attempt.Outcome == model.OutcomeCommitted,
 		})
 	}
+}
+
+func isUnreadAdd(attempt *history.Attempt, key string) bool {
+	return attempt.HasOnlyAddSteps && slices.ContainsFunc(attempt.Locks, func(call history.LockCall) bool { return call.Key == key && !call.Granted })
 }
 
 func changesValue(attempt *history.Attempt, write model.Write) bool {
