@@ -6,6 +6,7 @@
 - **Fix.** Each segment header names the previous incarnation that has records (event log format 2; format 1 is still read). A header
   cannot show a missing last run, or one before an empty disk, so `verify` also takes each run's first transaction from the grants. One that
   began after a clean close and before the next logged start, or a second run's between two starts, is a loss.
-- **Left open.** A last run that coordinated no transaction leaves no trace in other logs. After a crash, the logged run must have coordinated one too.
-- **Cost.** 8 bytes per segment. Logs from which rotation has deleted a whole earlier run now need `--since retained`, like other rotated logs.
-- **Tests.** `TestMissingRunIsUnverified`, `TestVersion1HeaderIsRead`.
+- **Second fix.** A last run that coordinated no transaction left no trace in other logs. Nodes already tell each other their runs for lookups, so each now writes
+  the latest ones to `events/runs.json`, and `verify` requires a log of each.
+- **Cost.** 8 bytes per segment, and one more small file write when a node hears of a run. Logs from which rotation has deleted a whole earlier run now need `--since retained`, like other rotated logs.
+- **Tests.** `TestMissingRunIsUnverified`, `TestVerifyNoticesAMissingLastRunThatCoordinatedNothing`, `TestVersion1HeaderIsRead`.

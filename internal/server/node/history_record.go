@@ -8,14 +8,16 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // historyFileName is the file in the data directory with the node's history, which a node without replicas has nowhere else.
@@ -59,7 +61,7 @@ func (s *server) openHistoryRecord() error {
 		record = historyRecord{}
 	}
 	s.history.Changes = wakeup.NewSignal()
-	current := model.NodeRun{Node: self, Incarnation: s.loops[0].Context.Incarnation, Start: model.Timestamp(time.Now().UnixNano())}
+	current := model.NodeRun{Node: self, Incarnation: s.loops[0].Context.Incarnation, Start: model.Timestamp(s.events.GetIncarnation())}
 	for _, run := range record.Runs {
 		s.history.AddRun(run)
 		if run.Node == self {
@@ -88,7 +90,15 @@ func (s *server) saveHistoryRecord(record *historyRecord) {
 	}
 	record.Runs, _ = s.history.ListRuns(0)
 	record.Checksum = record.computeChecksum()
-	if err := writeJSONFile(s.directory.getPath(historyFileName), record); err != nil {
+	runsPath := s.directory.getPath(filepath.Join(EventsDirectoryName, eventlog.RunsFileName))
+	if err := errors.Join(writeJSONFile(s.directory.getPath(historyFileName), record), writeJSONFile(runsPath, selectLatestRuns(record.Runs))); err != nil {
 		s.options.Logger.Warn("cannot record the node's history", "error", err)
 	}
+}
+
+// selectLatestRuns requires runs in order of node and start.
+func selectLatestRuns(runs []model.NodeRun) []model.NodeRun {
+	latest := slices.Clone(runs)
+	slices.Reverse(latest)
+	return slices.CompactFunc(latest, func(left, right model.NodeRun) bool { return left.Node == right.Node })
 }

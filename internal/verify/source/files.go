@@ -2,6 +2,8 @@ package source
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,12 +13,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
 // OpenFiles finds the event logs and fault schedules under directories. The caller must call Close.
 func OpenFiles(directories, historyPaths, faultPaths []string) (*Input, error) {
+	result := new(Input)
+	if err := result.loadLatestRuns(directories); err != nil { // before the segments, which a starting node creates first
+		return nil, err
+	}
 	catalog, err := eventlog.FindSegments(directories)
 	if err != nil {
 		return nil, err
@@ -24,7 +31,7 @@ func OpenFiles(directories, historyPaths, faultPaths []string) (*Input, error) {
 	if len(catalog.Streams) == 0 {
 		return nil, fmt.Errorf("found no readable event log (*%s) under %q", eventlog.FileExtension, directories)
 	}
-	result := &Input{UnreadablePaths: catalog.UnreadablePaths}
+	result.UnreadablePaths = catalog.UnreadablePaths
 	for _, path := range historyPaths {
 		result.Histories = append(result.Histories,
 			&HistoryFile{Name: path, openFile: func() (io.ReadCloser, error) { return os.Open(path) }})
@@ -72,11 +79,11 @@ func (s *Input) HasWriteSince(since time.Time) bool {
 	})
 }
 
-func (s *Input) loadFaults(directories, faultPaths []string) error {
-	paths := slices.Clone(faultPaths)
+// findFiles returns the paths of the files called name under directories.
+func findFiles(directories []string, name string) (paths []string, _ error) {
 	for _, directory := range directories {
 		err := fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.Name() == history.FaultFileName {
+			if err == nil && entry.Name() == name {
 				paths = append(paths, filepath.Join(directory, path))
 			}
 			if errors.Is(err, fs.ErrNotExist) {
@@ -85,10 +92,37 @@ func (s *Input) loadFaults(directories, faultPaths []string) error {
 			return err
 		})
 		if err != nil {
-			return fmt.Errorf("data directory %q: %w", directory, err)
+			return nil, fmt.Errorf("data directory %q: %w", directory, err)
 		}
 	}
+	return paths, nil
+}
+
+func (s *Input) loadLatestRuns(directories []string) error {
+	paths, err := findFiles(directories, eventlog.RunsFileName)
+	if err != nil {
+		return err
+	}
+	s.LatestStarts = map[model.NodeID]model.Timestamp{}
 	for _, path := range paths {
+		var runs []model.NodeRun
+		data, err := os.ReadFile(path)
+		if err := cmp.Or(err, json.Unmarshal(data, &runs)); err != nil {
+			return fmt.Errorf("%q: %w", path, err)
+		}
+		for _, run := range runs {
+			s.LatestStarts[run.Node] = max(s.LatestStarts[run.Node], run.Start)
+		}
+	}
+	return nil
+}
+
+func (s *Input) loadFaults(directories, faultPaths []string) error {
+	paths, err := findFiles(directories, history.FaultFileName)
+	if err != nil {
+		return err
+	}
+	for _, path := range slices.Concat(faultPaths, paths) {
 		data, err := os.ReadFile(path)
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ package source
 import (
 	"context"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/history"
 	"github.com/edgechase/edgechase/internal/verify/parallel"
@@ -18,6 +19,8 @@ type Input struct {
 	HasFaultSchedule bool
 	IsRecording      bool
 	HasAlignedClocks bool
+	// LatestStarts has the start of each node's latest run in any eventlog.RunsFileName.
+	LatestStarts map[model.NodeID]model.Timestamp
 
 	// StartTime is when the check began, or MaxTime if no node can be running.
 	StartTime int64

@@ -85,6 +85,7 @@ func (s *Survey) findLosses() {
 	s.findMissingProcesses()
 	if !s.Input.IsRecording {
 		s.findMissingRuns()
+		s.findMissingLastRuns()
 	}
 	if len(s.Input.Histories) > 0 && !s.Input.IsRecording {
 		s.findUnloggedShards(s.Input.Histories[0].Header.ShardCount)

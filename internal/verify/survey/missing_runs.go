@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -22,6 +23,32 @@ func (s *Survey) findMissingRuns() {
 				"node %d: the event log of a run after incarnation %016x is missing", p.Node, p.Incarnation)
 		}
 	}
+}
+
+// findMissingLastRuns finds the runs that some node has listed, and that are later than every log of their own node.
+// A node without any log counts only while it is a voter, because the lists keep removed nodes.
+func (s *Survey) findMissingLastRuns() {
+	lastLogged := make(map[model.NodeID]int64)
+	for _, p := range s.Input.Processes {
+		// Earlier releases listed a run with a time shortly after its incarnation.
+		lastLogged[p.Node] = max(p.Incarnation, p.LastTime-p.Shift, p.CloseTime-p.Shift)
+	}
+	for _, node := range slices.Sorted(maps.Keys(s.Input.LatestStarts)) {
+		start := s.Input.LatestStarts[node]
+		if loggedTime, hasLog := lastLogged[node]; int64(start) > loggedTime && (hasLog || s.isFinalVoter(node)) {
+			s.addLoss(steady.TimestampRange{First: start, Last: steady.MaxTimestamp}, "node %d: the event log of its last run, incarnation %016x, is missing", node, int64(start))
+		}
+	}
+}
+
+// isFinalVoter reports whether node is in the last logged voter list of some shard.
+func (s *Survey) isFinalVoter(node model.NodeID) bool {
+	for _, timeline := range s.shards {
+		if slices.Contains(timeline.findReplicas(steady.Interval{Start: steady.MaxTime, End: steady.MaxTime}), node) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasUnloggedSuccessor reports whether a run other than p began its first transaction between the starts of p and p.Successor.
