@@ -60,7 +60,9 @@ type attempt struct {
 	primaryKey         string
 	bufferedWriteCount int
 	knowsFirstWriteKey bool
-	listElement        *list.Element
+	// hasUnknownLookup means that the latest lookup had no conclusive answer.
+	hasUnknownLookup bool
+	listElement      *list.Element
 	// fixedValueBytes, unless it is 0, is the size of each value that a script writes.
 	fixedValueBytes int
 	largeValueBytes int

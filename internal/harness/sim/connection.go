@@ -212,6 +212,7 @@ func (a *attempt) lookUpOutcome() {
 		c.loop.engine.Coordinator().LookUpOutcome(request, func(result coordinator.LookupResult) {
 			outcome := interpretLookup(request, result)
 			a.coverage[getLookupCounter(outcome)]++
+			a.hasUnknownLookup = outcome == model.OutcomeUnknown
 			a.scheduleReply(c, &reply{outcome: outcome})
 		})
 	})

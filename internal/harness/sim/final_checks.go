@@ -54,7 +54,11 @@ func (w *world) waitForAttempts() bool {
 		return true
 	}
 	oldest := w.openAttempts.listAttempts()[0]
-	w.reportViolation(Liveness, "%d transactions have not ended; the oldest is %s, begun at %s on node %d",
+	// as in TestLookupOfAnIDFromBeforeTheEndOfARestoreIsConclusive
+	hasOnlyEarlyLookups := !slices.ContainsFunc(w.openAttempts.listAttempts(), func(a *attempt) bool {
+		return !a.hasUnknownLookup || model.Timestamp(a.Txn.Sequence) >= w.restoreEndTimestamp
+	})
+	w.reportClassifiedViolation(Liveness, hasOnlyEarlyLookups, "%d transactions have not ended; the oldest is %s, begun at %s on node %d",
 		w.openAttempts.getCount(), oldest.Txn, oldest.beginTime, oldest.coordinatorNode.id)
 	return false
 }

@@ -3,8 +3,6 @@ package sim
 import (
 	"flag"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
 var largeNodeCount = flag.Int("nodes", 40, "size of the large cluster")
@@ -18,6 +16,6 @@ func TestLargeClusterWithRandomFaults(t *testing.T) {
 		p.duration, p.faultInterval, p.workload = drawn.duration, drawn.faultInterval, drawn.workload
 		w := newWorld(p, random, Options{})
 		w.runAllPhases()
-		require.Empty(t, w.violations, "seed %d", seed)
+		checkRandomRun(t, new(Result{Seed: seed, Violations: w.violations}).Err())
 	}
 }

@@ -17,11 +17,10 @@ func (a *attempt) checkNoWaitConflict(holder model.TxnID) {
 	case holder == model.TxnID{}:
 		a.reportViolation(verify.P9, "the no-wait conflict of %s names no holder", a.Txn)
 	case !hasEnded || a.plan.mode == ModeUnreliable || scope.affectsAttempt(a) || scope.affectsTxn(holder):
-	case slices.ContainsFunc(a.rows.ended, func(other *attempt) bool {
-		return other.Txn == holder && other.resume.GetGeneration() > 0 && other.Outcome != model.OutcomeCommitted
-	}):
-		// A resume can fail before the shard has its claim. The shard then asks the previous owner, whose copy is open.
 	case endTime < a.Locks[len(a.Locks)-1].StartTime:
-		a.reportViolation(verify.P9, "the no-wait call of %s conflicted with %s, which had ended before the call", a.Txn, holder)
+		hasFailedResume := slices.ContainsFunc(a.rows.ended, func(other *attempt) bool { // as in TestNoWaitCallWaitsForTheReleaseOfAFailedResume
+			return other.Txn == holder && other.resume.GetGeneration() > 0 && other.Outcome != model.OutcomeCommitted
+		})
+		a.reportClassifiedViolation(verify.P9, hasFailedResume, "the no-wait call of %s conflicted with %s, which had ended before the call", a.Txn, holder)
 	}
 }

@@ -53,22 +53,12 @@ func (w *world) runRestores() bool {
 		w.coverage.incrementIf(r.countSuccesses() > 1, counterCooperativeRestores)
 		r.repeatRestores()
 		r.prepareWorkload(r.checkResult())
-		r.waitForClocks()
+		for l := range w.listLoops {
+			w.restoreEndTimestamp = max(w.restoreEndTimestamp, l.context.NextTimestamp())
+		}
 	}
 	w.plan = originalPlan
 	return len(w.violations) == 0
-}
-
-// waitForClocks returns once new transaction IDs are later than the end of the restore. The outcome of an earlier ID cannot be looked up.
-func (r *restoreRun) waitForClocks() {
-	listTimestamps := func() (timestamps []model.Timestamp) {
-		for l := range r.listLoops {
-			timestamps = append(timestamps, l.context.NextTimestamp())
-		}
-		return timestamps
-	}
-	endTime := slices.Max(listTimestamps())
-	r.pollUntil(completionTimeout, func() bool { return slices.Min(listTimestamps()) >= endTime })
 }
 
 // prepareWorkload replaces the attempts so far with the rows that the restore has written.

@@ -4,9 +4,11 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/verify"
@@ -51,7 +53,12 @@ type Violation struct {
 	Promise verify.Promise
 	Time    time.Duration
 	Message string
+	// MatchesKnownIssue means that the finding has the trigger of a bug that README.md lists. It is a violation all the same.
+	MatchesKnownIssue bool
 }
+
+// ErrKnownIssue is wrapped by Result.Err if every finding of the run matches a known issue.
+var ErrKnownIssue = errors.New("every finding matches a known issue in README.md")
 
 // Run simulates the cluster, workload and faults that seed selects.
 func Run(seed uint64, options Options) Result {
@@ -69,15 +76,21 @@ func (r *Result) Err() error {
 	if finding == "" {
 		return nil
 	}
-	return fmt.Errorf("seed %d (%s): %s\nreplay: go run ./cmd/edgechase simulate --seed %d --trace",
+	err := fmt.Errorf("seed %d (%s): %s\nreplay: go run ./cmd/edgechase simulate --seed %d --trace",
 		r.Seed, r.Mode, finding, r.Seed)
+	if !slices.ContainsFunc(r.Violations, Violation.isNew) && (r.Report == nil || r.Report.OK) {
+		return errors.Join(err, ErrKnownIssue)
+	}
+	return err
 }
+
+func (v Violation) isNew() bool { return !v.MatchesKnownIssue }
 
 // describeFinding returns "" if the run passed.
 func (r *Result) describeFinding() string {
 	switch {
 	case len(r.Violations) > 0:
-		first := r.Violations[0]
+		first := r.Violations[max(slices.IndexFunc(r.Violations, Violation.isNew), 0)]
 		return fmt.Sprintf("%s at %s: %s", first.Promise, first.Time, first.Message)
 	case r.Report != nil && !r.Report.OK:
 		return "the oracle found nothing, but " + r.Report.Err().Error()

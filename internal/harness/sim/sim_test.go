@@ -2,24 +2,48 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"runtime"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/verify"
 )
 
 func TestSeededRunsKeepAllPromisesAndReachAllRaces(t *testing.T) {
 	// Any change to the engine changes what each seed does, so a fixed range could miss a rare race by chance.
 	const minRunCount, maxRunCount = 200, 3000
-	suite := Suite{FirstSeed: 1, RunCount: 40, WorkerCount: min(runtime.GOMAXPROCS(0), 8), OnFailure: func(err error) { t.Error(err) }}
+	suite := Suite{FirstSeed: 1, RunCount: 40, WorkerCount: min(runtime.GOMAXPROCS(0), 8), OnFailure: func(err error) { checkRandomRun(t, err) }}
 	coverage := Coverage{}
 	for ; suite.FirstSeed <= minRunCount || suite.FirstSeed <= maxRunCount && len(coverage.ListUnreached()) > 0; suite.FirstSeed += suite.RunCount {
 		coverage.addCounts(RunSuite(t.Context(), suite).Coverage)
 	}
 	require.Empty(t, coverage.ListUnreached())
+}
+
+// checkRandomRun takes Result.Err. A random run that meets a known issue is an expected failure, in a subtest of its own.
+func checkRandomRun(t *testing.T, err error) {
+	if !errors.Is(err, ErrKnownIssue) {
+		assert.NoError(t, err)
+		return
+	}
+	t.Run("known issue", func(t *testing.T) {
+		knownissue.ExpectFailure(t, "see the finding", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestKnownIssueFailsARunAndHidesNoOtherFinding(t *testing.T) {
+	w := newWorld(makeLocalNetworkPlan(3, 3), newRandomSource(0), Options{})
+	w.reportClassifiedViolation(verify.P9, true, "known")
+	require.ErrorIs(t, new(w.collectResult()).Err(), ErrKnownIssue)
+	w.reportViolation(verify.P9, "other")
+	err := new(w.collectResult()).Err()
+	require.ErrorContains(t, err, "other")
+	require.NotErrorIs(t, err, ErrKnownIssue)
 }
 
 func TestRunIsDeterministic(t *testing.T) {

@@ -79,13 +79,13 @@ func (r *snapshotReader) callDriver(target *node, delay time.Duration, call func
 func (r *snapshotReader) checkFailure(shard model.ShardID, status wire.CallStatus) {
 	r.tracef("snapshot %s fails with status %d", r.id, status)
 	r.coverage.incrementIf(status == wire.StatusMissing, counterMissingSnapshots)
-	// Each resume of a holder fails one attempt to open, so only resumes that continue until the timeout explain a failure.
-	hasContinuousResumes := r.lastResumeTime > max(r.beginTime, r.now-simulatedSnapshotTimeout/2)
 	isExplained := status == wire.StatusOverloaded ||
-		status == wire.StatusRetry && r.plan.workload.earlyResumePercent > 0 && hasContinuousResumes ||
 		status == wire.StatusMissing && (!r.isRenewed || r.replicas.haveAllReplicasMoved(shard, r.beginTime))
 	if !isExplained && r.plan.mode != ModeUnreliable && !r.faults.hasFaultSince(r.beginTime-config.MaxBreakTime) {
-		r.reportViolation(Liveness, "the snapshot begun at %s failed with status %d without a fault", r.beginTime, status)
+		// as in TestSnapshotOpensBesideContinuousResumes
+		hasContinuousResumes := status == wire.StatusRetry && r.plan.workload.earlyResumePercent > 0 &&
+			r.lastResumeTime > max(r.beginTime, r.now-simulatedSnapshotTimeout/2)
+		r.reportClassifiedViolation(Liveness, hasContinuousResumes, "the snapshot begun at %s failed with status %d without a fault", r.beginTime, status)
 	}
 }
 

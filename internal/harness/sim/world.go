@@ -49,6 +49,8 @@ type world struct {
 	snapshots []*snapshotReader
 	// lastResumeTime is when a client last resumed an attempt on another node.
 	lastResumeTime time.Duration
+	// restoreEndTimestamp is the latest clock of any node when the restores had ended, or 0.
+	restoreEndTimestamp model.Timestamp
 
 	violations []Violation
 	coverage   Coverage
@@ -163,9 +165,14 @@ func (w *world) getUnixMicroseconds() int64 {
 }
 
 func (w *world) reportViolation(promise verify.Promise, format string, arguments ...any) {
-	if !slices.ContainsFunc(w.violations, func(v Violation) bool { return v.Promise == promise }) {
+	w.reportClassifiedViolation(promise, false, format, arguments...)
+}
+
+// reportClassifiedViolation keeps the first finding of each promise that matches a known issue, and the first that does not.
+func (w *world) reportClassifiedViolation(promise verify.Promise, matchesKnownIssue bool, format string, arguments ...any) {
+	if !slices.ContainsFunc(w.violations, func(v Violation) bool { return v.Promise == promise && v.MatchesKnownIssue == matchesKnownIssue }) {
 		message := fmt.Sprintf(format, arguments...)
-		w.violations = append(w.violations, Violation{Promise: promise, Time: w.now, Message: message})
+		w.violations = append(w.violations, Violation{Promise: promise, Time: w.now, Message: message, MatchesKnownIssue: matchesKnownIssue})
 		w.tracef("VIOLATION %s: %s", promise, message)
 		for l := range w.listLoops {
 			for _, status := range l.engine.Replication().GetReplicaStatuses() {
