@@ -181,4 +181,10 @@ certificate ID, and a new scenario puts overlapping cycles on several shards. Ea
 | None (twice) | Passes, with 770 and 750 timed aborts |
 | `no-pin` | 7 violations of P1 |
 | `two-victims` | Missed without the new scenario; 3 violations of P4 with it |
-| `early-regrant` | Still missed. A row that a victim still holds and a row whose fence ends late give a client the same replies, so only the shards' records can show P7. |
+| `early-regrant` | Missed without a fault, because a row that a victim still holds and a row whose fence ends late give a client the same replies. |
+
+A stopped shard cannot release, so `stopped_shards` in the schedule makes P7 visible. Long outages showed nothing: no victim is chosen before all its shards have a fence.
+The shard must stop between its fence and the decision. Pausing one of five nodes for 150 ms, and then another as the first continued, did that about twice a run.
+One of two runs (30 and 90 s) caught `early-regrant`, and two without the bug passed. `verify` remains the reliable check of P7.
+
+The rejection tests had come to run only with `--shared-clock`. They now run in both modes.

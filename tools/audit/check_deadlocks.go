@@ -66,6 +66,7 @@ func (c *checker) checkDeadlocks() {
 			continue
 		}
 		if c.hasSharedClock {
+			c.checkReleaseOrder(victim, members)
 			c.checkDecisionTime(victim, members)
 		}
 		for _, member := range members[1:] {
@@ -121,9 +122,7 @@ func findCloseTime(cycle []client.CycleMember, members []*attempt) (closeTime ti
 	lastStart, firstEnd := timestamp(0), infiniteTime
 	for index, edge := range cycle {
 		waiter, holder := members[index], members[(index+1)%len(members)]
-		waitIndex := slices.IndexFunc(waiter.Calls, func(call *lockCall) bool {
-			return call.hasKey(edge.Key) && call.IsExclusive == edge.Exclusive
-		})
+		waitIndex := waiter.findWait(edge)
 		grantIndex := slices.IndexFunc(holder.Calls, func(call *lockCall) bool {
 			return call.hasKey(edge.Key) && call.isGranted() && (call.IsExclusive || edge.Exclusive)
 		})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,15 +70,22 @@ func (f *fixture) addReader(label string, calls ...*lockCall) {
 	f.extraAttempts = append(f.extraAttempts, newCommittedAttempt(label, nil, calls...))
 }
 
-func (f *fixture) runChecker() report {
+func (f *fixture) runChecker(hasSharedClock bool) report {
 	return checkRecording([]*scenario{
 		f.ring,
 		{Kind: "ordered", Attempts: append(f.extraAttempts, f.updater)},
 		{Kind: finalReadKind, Attempts: []*attempt{f.finalRead}},
-	}, f.faults, time.Second, true)
+	}, f.faults, time.Second, hasSharedClock)
+}
+
+// addOutage gives the victim a row on shard 3 of 4, which is stopped from start to end.
+func (f *fixture) addOutage(start, end timestamp) {
+	f.victim.Calls = slices.Insert(f.victim.Calls, 0, newCall(requestShared("{7}c"), 2, 3, version{}))
+	f.faults = faultSchedule{{Start: start, End: end, StoppedShards: []int{3}, ShardCount: 4}}
 }
 
 func TestCheckerRejectsBadRecords(t *testing.T) {
+	sharedClockRules := []string{"P1 cycle had ended", "P4 cycle was already broken", "P7 early regrant"}
 	for _, test := range []struct {
 		name, expectedRule string
 		modify             func(*fixture)
@@ -131,6 +139,7 @@ func TestCheckerRejectsBadRecords(t *testing.T) {
 			f.survivor.Outcome, f.survivor.Deadlock = deadlock, newDeadlockError("survivor", "b", "victim", "a")
 			f.survivor.Calls[1].Versions = nil
 		}},
+		{"regrant while a victim's shard is stopped", "P7 early regrant", func(f *fixture) { f.addOutage(35, 70) }},
 		{"late victim", "P3 late victim", func(f *fixture) { f.victim.Calls[1].End = 3 * second }},
 		{"cycle outlasts a heal", "P3 unbroken cycle", func(f *fixture) {
 			f.faults, f.victim.Outcome = faultSchedule{{Start: 1, End: second}}, lockLost
@@ -146,20 +155,28 @@ func TestCheckerRejectsBadRecords(t *testing.T) {
 		{"overload after a grant", "P8/P9 unjustified outcome", func(f *fixture) { f.victim.Outcome = overloaded }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			f := newFixture()
-			test.modify(f)
-			result := f.runChecker()
-			require.False(t, result.OK)
-			require.Contains(t, result.Violations, test.expectedRule)
+			for _, hasSharedClock := range []bool{false, true} {
+				f := newFixture()
+				test.modify(f)
+				result := f.runChecker(hasSharedClock)
+				if !hasSharedClock && slices.Contains(sharedClockRules, test.expectedRule) {
+					require.NotContains(t, result.Violations, test.expectedRule)
+					continue
+				}
+				require.False(t, result.OK)
+				require.Contains(t, result.Violations, test.expectedRule, "hasSharedClock is %t", hasSharedClock)
+			}
 		})
 	}
 }
 
 func TestCheckerAcceptsValidRecords(t *testing.T) {
 	for name, modify := range map[string]func(*fixture){
-		"unmodified":        func(*fixture) {},
-		"requested timeout": func(f *fixture) { f.addAbort(lockTimeout).Calls[0].Timeout = time.Second },
-		"refused at begin":  func(f *fixture) { f.addAbort(overloaded) },
+		"unmodified":              func(*fixture) {},
+		"requested timeout":       func(f *fixture) { f.addAbort(lockTimeout).Calls[0].Timeout = time.Second },
+		"refused at begin":        func(f *fixture) { f.addAbort(overloaded) },
+		"outage after the abort":  func(f *fixture) { f.addOutage(46, 70) },
+		"regrant after an outage": func(f *fixture) { f.addOutage(35, 48) },
 		"abort during a fault": func(f *fixture) {
 			f.faults = faultSchedule{{Start: 4 * second, End: 0}}
 			f.addAbort(unavailable)
@@ -175,7 +192,8 @@ func TestCheckerAcceptsValidRecords(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
 			modify(f)
-			require.Empty(t, f.runChecker().Violations)
+			require.Empty(t, f.runChecker(false).Violations)
+			require.Empty(t, f.runChecker(true).Violations)
 		})
 	}
 }

@@ -15,6 +15,9 @@ type fault struct {
 	Start timestamp `json:"start_us"`
 	// End is 0 for a fault that never ended.
 	End timestamp `json:"end_us"`
+	// StoppedShards, of ShardCount, certainly had no running leader at any time from Start to End.
+	StoppedShards []int `json:"stopped_shards"`
+	ShardCount    int   `json:"shard_count"`
 }
 
 // infiniteTime is later than any record, and leaves room for additions.
@@ -25,6 +28,9 @@ func (f *fault) getEnd() timestamp { return cmp.Or(f.End, infiniteTime) }
 func validateFault(f *fault) error {
 	if f.Start <= 0 || f.getEnd() < f.Start {
 		return fmt.Errorf("start_us is %d and end_us is %d; expected 0 < start_us <= end_us, or end_us 0", f.Start, f.End)
+	}
+	if slices.ContainsFunc(f.StoppedShards, func(shard int) bool { return shard < 0 || shard >= f.ShardCount }) {
+		return fmt.Errorf("stopped_shards is %v; expected numbers below shard_count, which is %d", f.StoppedShards, f.ShardCount)
 	}
 	return nil
 }
