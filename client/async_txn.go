@@ -61,7 +61,7 @@ func (t *AsyncTxn) Begin(options TxnOptions) {
 	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
 	t.state.resume.Reset()
 	t.state.inheritFailedAttempts()
-	t.isCallInactive, t.state.idle = false, idlePeriod{}
+	t.isCallInactive, t.state.idle, t.state.resumeNode = false, idlePeriod{}, 0
 	t.state.lockPoint, t.state.contendedKey, t.state.isProvisional = 0, t.state.contendedKey[:0], false
 }
 
@@ -74,6 +74,9 @@ func (t *AsyncTxn) Age() uint64 { return t.state.Age() }
 // LockPoint returns a cluster time at which the attempt held all its locks. Conflicting transactions
 // that commit are serialized in that order. It is 0 after a CommitSteps that returned no rows.
 func (t *AsyncTxn) LockPoint() uint64 { return t.state.lockPoint }
+
+// GetResumeNode returns the ID of the node to which the attempt was last moved, or 0 if it never was.
+func (t *AsyncTxn) GetResumeNode() int { return int(t.state.resumeNode) }
 
 // Commit applies writes, whose keys must be locked exclusively. A lost reply is resolved as by Txn.Commit.
 // Without writes, it validates the reads like Txn.ValidateAndRollback.

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/failover"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 func (t *Txn) canResume() bool { return t.canRepeat(failover.PendingCall{}) }
@@ -36,6 +37,7 @@ func (t *Txn) replaceStream(target *stream, call *pb.Call) {
 	}
 	t.stream.removeTxn(t)
 	t.stream, t.handle, t.reservedSequence = target, call.Handle, call.TxnSequence
+	t.resumeNode, _ = model.SplitCoordinatorID(target.placement.Load().GetReservedIds().GetCoordinator())
 	t.watchdog.setStream(target)
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/edgechase/edgechase/internal/base/failover"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // Txn is one attempt of a transaction. It is not safe for concurrent use: to
@@ -33,6 +34,8 @@ type Txn struct {
 	contendedKey      []byte
 	isProvisional     bool
 	hasCommittedSteps bool
+	// resumeNode has got the last resume, or is 0.
+	resumeNode model.NodeID
 	// replies is set while a call is pending.
 	replies replyChannel
 	// pendingMove is how the pending call can leave a draining node. The mutex of its stream guards it.

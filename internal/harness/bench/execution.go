@@ -261,6 +261,9 @@ func (e *execution) finishAttempt(outcome model.Outcome, err error) {
 	attempt.Outcome, attempt.EndTime = outcome, e.loop.clock.getUnixMicro()
 	e.releaseDocuments()
 	attempt.setResult(e.txn.ID(), err)
+	if txn, canResume := e.txn.(clusterTxn); canResume {
+		attempt.ResumeNode = model.NodeID(txn.GetResumeNode())
+	}
 	e.creditRetryBudget()
 	for _, unreached := range e.barriers[e.reachedBarrierCount:] {
 		e.reportArrival(unreached)
