@@ -99,6 +99,18 @@ bool is_read_stale; /* another transaction could write a row between its read an
 #define CAN_ANSWER_LOOKUP (phase[PRIMARY] != PROPOSED)
 #endif
 
+/* A leader that was deposed during a hidden pause has never seen the transaction. No quorum confirms its leadership. */
+#ifdef BUG_UNCONFIRMED_ACKNOWLEDGMENT
+#define MAY_STALE_LEADER_ACKNOWLEDGE true
+#else
+#define MAY_STALE_LEADER_ACKNOWLEDGE false
+#endif
+#ifdef BUG_UNCONFIRMED_DENIAL
+#define MAY_STALE_LEADER_DENY true
+#else
+#define MAY_STALE_LEADER_DENY false
+#endif
+
 inline observe_final_serial(shard) { WHEN(shard == LAST, highest_serial = FINAL_SERIAL) }
 
 /* Ends the locks without a commit. READER's have served their purpose once the commit has begun. */
@@ -232,6 +244,9 @@ end:	do
 	:: FAULT(true, lose_leader(shard))
 	/* The coordinator timeout. */
 	:: FAULT(phase[shard] == IDLE, lose_locks(shard, RELEASED))
+	/* A stale participant may always vote no. */
+	:: FAULT(CONTAINS(commit_requests & ~negative_replies, shard) && (shard != PRIMARY || MAY_STALE_LEADER_DENY), INSERT(negative_replies, shard))
+	:: FAULT(shard == WRITER && is_committed && !is_acknowledged && MAY_STALE_LEADER_ACKNOWLEDGE, is_acknowledged = true)
 	/* A handover waits for unapplied commands, and moves the whole table. */
 	:: ACTION(fault_count < FAULTS && phase[shard] != PROPOSED && (shard != WRITER || unapplied == NONE),
 #ifdef BUG_HANDOVER_WITHOUT_WATERMARKS

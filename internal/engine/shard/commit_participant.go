@@ -258,7 +258,8 @@ func (p *commitParticipant) handleDecision(decision *wire.Decision) {
 	case isPrepared:
 		p.abortPrepared(txn, model.OutcomeLockLost)
 	case decision.IsCommitted && !p.hasUnappliedCommit(decision.Txn):
-		p.env.router.Send(decision.Shard, &wire.DecisionAck{Txn: decision.Txn, Shard: p.env.shard})
+		// A deposed leader also lacks the prepares of its successor, and the primary forgets an acknowledged decision.
+		p.proposer.runWhenConfirmed(func() { p.env.router.Send(decision.Shard, &wire.DecisionAck{Txn: decision.Txn, Shard: p.env.shard}) })
 	}
 }
 

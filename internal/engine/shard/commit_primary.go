@@ -57,8 +57,8 @@ func (p *commitPrimary) repeatCommitReply(id model.TxnID, owner model.Owner) {
 			p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
 		case outcome == model.OutcomeCommitted:
 			p.env.sendCommitReply(id, owner, wire.CommitApplied)
-		case outcome == model.OutcomeLockLost:
-			p.env.sendCommitReply(id, owner, wire.CommitLockLost)
+		case outcome == model.OutcomeLockLost: // A deposed leader also lacks the commits of its successor.
+			p.proposer.runWhenConfirmed(func() { p.env.sendCommitReply(id, owner, wire.CommitLockLost) })
 		default:
 			p.env.sendCommitReply(id, owner, wire.CommitOutcomeUnknown)
 		}

@@ -71,7 +71,7 @@ func (s *eventSink) Append(record *eventlog.Record) {
 		s.tracef("node %d records %s", s.id, record)
 	}
 	s.locks.observeRecord(s, record)
-	s.rows.observeRecord(record)
+	s.rows.observeRecord(s, record)
 	s.traits.observeRecord(record)
 	s.faults.observeRecord(s.node, record)
 	if s.onRecord != nil {

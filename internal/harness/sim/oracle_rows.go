@@ -23,6 +23,8 @@ type rowOracle struct {
 	earlyReleases map[shardTxn][]earlyRelease
 	// grantEpochs has the epochs in which each transaction got a new lock on each key.
 	grantEpochs map[epochGrant]bool
+	// sinkEpochs has the epoch in which each event loop last led each shard.
+	sinkEpochs map[sinkShard]uint64
 	// lostWriters has, for each key in serial order, those of them that did not commit.
 	lostWriters   map[string][]*attempt
 	maxValueBytes map[string]int
@@ -35,6 +37,11 @@ type rowOracle struct {
 type shardTxn struct {
 	shard model.ShardID
 	txn   model.TxnID
+}
+
+type sinkShard struct {
+	sink  *eventSink
+	shard model.ShardID
 }
 
 type earlyRelease struct {
@@ -58,7 +65,7 @@ type version struct {
 func newRowOracle(w *world) *rowOracle {
 	return &rowOracle{
 		world: w, versions: map[string][]*version{}, earlyReleases: map[shardTxn][]earlyRelease{}, grantEpochs: map[epochGrant]bool{},
-		lostWriters: map[string][]*attempt{}, lastGrants: map[model.TxnID]int64{}, maxValueBytes: map[string]int{},
+		lostWriters: map[string][]*attempt{}, lastGrants: map[model.TxnID]int64{}, maxValueBytes: map[string]int{}, sinkEpochs: map[sinkShard]uint64{},
 	}
 }
 
@@ -73,8 +80,15 @@ func (o *rowOracle) addKey(key string) {
 	}
 }
 
-func (o *rowOracle) observeRecord(record *eventlog.Record) {
-	epoch := o.locks.tables[record.Shard].epoch
+func (o *rowOracle) observeRecord(sink *eventSink, record *eventlog.Record) {
+	table := o.locks.tables[record.Shard]
+	epoch := table.epoch
+	if record.Type == eventlog.Grant && sink != table.leader && o.wasGrantedSince(record, o.sinkEpochs[sinkShard{sink, record.Shard}]+1) {
+		return // A deposed leader answers a request that a successor has granted. The lock oracle reports that.
+	}
+	if record.Type == eventlog.TableOpen {
+		o.sinkEpochs[sinkShard{sink, record.Shard}] = record.Epoch
+	}
 	if record.Type == eventlog.Grant && !record.Carried && !record.IsReclaim() {
 		o.grantEpochs[epochGrant{record.Txn, strings.Clone(record.Key), epoch}] = true
 		o.lastGrants[record.Txn] = o.nextInstant()
@@ -84,6 +98,15 @@ func (o *rowOracle) observeRecord(record *eventlog.Record) {
 		o.earlyReleases[id] = append(o.earlyReleases[id], earlyRelease{epoch, o.nextInstant()})
 		o.coverage[counterEarlyReleases]++
 	}
+}
+
+func (o *rowOracle) wasGrantedSince(grant *eventlog.Record, firstEpoch uint64) bool {
+	for epoch := firstEpoch; epoch <= o.locks.tables[grant.Shard].epoch; epoch++ {
+		if o.grantEpochs[epochGrant{grant.Txn, grant.Key, epoch}] {
+			return true
+		}
+	}
+	return false
 }
 
 // beginCommit returns a write for each key that a holds in exclusive mode.
@@ -152,11 +175,13 @@ func (o *rowOracle) executeAttempt(a *attempt) {
 
 // checkFreshness also covers transactions that did not commit. They may have read a write that a leader change then lost.
 func (o *rowOracle) checkFreshness(a *attempt, lock *history.LockCall) {
+	// A stale leader answers the reads of a transaction that cannot commit, as in TestHiddenPauseGivesALockNoSecondHolder.
+	isKnownIssue := o.hasHiddenPause && a.Outcome != model.OutcomeCommitted && a.Outcome != model.OutcomeConditionFailed
 	isReplaced := false
 	for _, candidate := range slices.Backward(o.versions[lock.Key]) {
 		if areValuesEqual(candidate.value, lock.Value) {
 			if isReplaced && !o.isLostWrite(a, lock) { // A lost delete looks like any earlier absence.
-				o.reportViolation(verify.P5, "%s read value %.32q of key %q, which was replaced before the call", a.Txn, lock.Value.Data, lock.Key)
+				o.reportClassifiedViolation(verify.P5, isKnownIssue, "%s read value %.32q of key %q, which was replaced before the call", a.Txn, lock.Value.Data, lock.Key)
 			}
 			return
 		}
@@ -164,7 +189,7 @@ func (o *rowOracle) checkFreshness(a *attempt, lock *history.LockCall) {
 	}
 	o.coverage[counterLostReads]++
 	if !o.isLostWrite(a, lock) {
-		o.reportViolation(verify.P5, "%s read value %.32q of key %q, which no transaction committed", a.Txn, lock.Value.Data, lock.Key)
+		o.reportClassifiedViolation(verify.P5, isKnownIssue, "%s read value %.32q of key %q, which no transaction committed", a.Txn, lock.Value.Data, lock.Key)
 	}
 }
 

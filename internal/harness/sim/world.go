@@ -51,6 +51,8 @@ type world struct {
 	lastResumeTime time.Duration
 	// restoreEndTimestamp is the latest clock of any node when the restores had ended, or 0.
 	restoreEndTimestamp model.Timestamp
+	// hasHiddenPause means that a node's clocks have stood still, which the Clock rate assumption excludes.
+	hasHiddenPause bool
 
 	violations []Violation
 	coverage   Coverage
