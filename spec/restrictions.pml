@@ -7,6 +7,7 @@
 /* The parts of a restriction. */
 #define CANCELED 0
 #define REPLACED 1
+#define REVOKED 2
 byte in_memory, on_disk, scanned;
 bool is_below_archive_floor, is_loading, is_loaded;
 bool is_cancel_proposed, is_cancel_confirmed, is_owner_proposed, is_claim_answered;
@@ -27,9 +28,9 @@ bool is_cancel_proposed, is_cancel_confirmed, is_owner_proposed, is_claim_answer
 #define IS_REFUSED false
 #endif
 #ifdef BUG_REVOCATION_WITHOUT_REASON
-#define REPORTS_CANCEL false
+#define CANCEL_RESTRICTION BIT(REVOKED)
 #else
-#define REPORTS_CANCEL true
+#define CANCEL_RESTRICTION (BIT(REVOKED) | BIT(CANCELED))
 #endif
 
 active proctype run_shard() {
@@ -40,11 +41,13 @@ end:	do
 	:: ACTION(!IS_KNOWN && !is_loading, is_loading = true; scanned = on_disk)
 	:: ACTION(is_loading, is_loading = false; is_loaded = true; in_memory = in_memory | scanned; scanned = 0)
 	:: ACTION(IS_KNOWN && in_memory == 0 && !is_cancel_confirmed, is_cancel_proposed = true)
-	:: ACTION(is_cancel_proposed, is_cancel_proposed = false; WHEN(!CONTAINS(in_memory, REPLACED), INSERT(in_memory, CANCELED)))
-	:: ACTION(IS_KNOWN && CONTAINS(in_memory, CANCELED), REQUIRE(P5, !is_claim_answered); is_cancel_confirmed = true)
+	:: ACTION(is_cancel_proposed, is_cancel_proposed = false; WHEN(!CONTAINS(in_memory, REPLACED), in_memory = in_memory | CANCEL_RESTRICTION))
+	:: ACTION(IS_KNOWN && CONTAINS(in_memory, REVOKED), REQUIRE(P5, !is_claim_answered); is_cancel_confirmed = true)
 	:: ACTION(IS_KNOWN && in_memory == 0, is_owner_proposed = true)
 	:: ACTION(is_owner_proposed, is_owner_proposed = false; INSERT(in_memory, REPLACED))
-	:: ACTION(IS_KNOWN && CONTAINS(in_memory, CANCELED), WHEN(on_disk != 0, REACH(archived_cancel_reported)); REQUIRE(P5, REPORTS_CANCEL))
+	:: ACTION(IS_KNOWN && CONTAINS(in_memory, CANCELED), WHEN(on_disk != 0, REACH(archived_cancel_reported)))
+	/* A refusal without a reason is LOCK_LOST, after which the client runs the work again. */
+	:: ACTION(IS_KNOWN && CONTAINS(in_memory, REVOKED) && !CONTAINS(in_memory, CANCELED), REQUIRE(P5, !is_cancel_confirmed))
 	:: ACTION(IS_KNOWN && in_memory == BIT(REPLACED),
 		REQUIRE(P5, !is_cancel_confirmed); REQUIRE(P9, !IS_REFUSED); is_claim_answered = true)
 	od
