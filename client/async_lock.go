@@ -8,7 +8,8 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
 
-// Lock acquires or upgrades the locks on distinct keys, and reads their committed rows.
+// Lock acquires or upgrades the locks on distinct keys, and reads their rows.
+// The values are committed ones, unless TxnOptions.AcceptProvisional is set.
 func (t *AsyncTxn) Lock(keys []string, mode LockMode, option LockOption) {
 	t.startLock(keys, newLockRequest(keys, mode), option)
 }

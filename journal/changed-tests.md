@@ -6,7 +6,7 @@
 |---|---|---|
 | 2b029d4 replaced an overload of the disks with 1 KB rows | Passes for 6 seeds | It is back in `TestOverloadsKeepAllPromises`. |
 | 2b029d4 replaced an overload of a link with 64 KiB reads | For 1 of 4 seeds, 780 transactions are open 30 s after the overload. The cause was not examined. | `TestBacklogOfLargeReadsEndsAfterAnOverloadOfALink` is an expected failure. |
-| b127d23 delays the workload after a restore until all clocks have passed its end | 1 of 2,500 runs never learns an outcome: a shard answers "unknown" for every ID from before that end. | The delay stays, so that random runs do not fail by chance. `TestLookupOfAnIDFromBeforeTheEndOfARestoreIsConclusive` is an expected failure. No fix was built; one must tell this cluster's IDs from those of the backup's source. |
+| b127d23 delays the workload after a restore until all clocks have passed its end | 1 of 2,500 runs never learns an outcome: a shard answers "unknown" for every ID from before that end. | The delay is gone. A random run that meets the case is an expected failure, like `TestLookupOfAnIDFromBeforeTheEndOfARestoreIsConclusive`. No fix was built: only 15 bits tell this cluster's IDs from those of the backup's source, so trusting them would turn a rare "unknown" into a rarer wrong answer. |
 | A later start of the benchmarks among random pauses | Failed for 1 of 600 seeds | Fixed, and the test starts at once: [benchmark-under-noise.md](benchmark-under-noise.md). |
 
 The stricter oracle of [checker-excuses.md](checker-excuses.md) showed 6 `LOCK_LOST` among 12,000 transactions in `TestSlowLeaderMovesBesideADeadReplica`, which the dead

@@ -15,8 +15,14 @@ cycle is in no lifetime that the run printed. That run was not repeated, so this
 
 The first form of the oracle's rule had one false alarm in 1,500 runs. A crashed leader writes no `table_close`, so its shard seemed to have a leader.
 
+## Excuses for open bugs
+
+The oracle accepted a snapshot that continuous resumes kept from opening, and a no-wait conflict with a holder whose resume had failed. Both are violations again, and `simulate` exits with 1.
+The finding is marked as a known issue, so that `go test` shows a random run with nothing else as an expected failure (`TestKnownIssueFailsARunAndHidesNoOtherFinding`).
+Of 4,000 runs, one met the first, two the second, and one the [lookup after a restore](changed-tests.md). There was no other finding.
+
 ## False alarms
 
-- **P9 for a resume on a partitioned node.** An attempt had a field for that node, but the history's encoding dropped it, also in the simulator (`TestFailedResumeNeedsFaultOfItsNode`). `bench` still does not set it.
+- **P9 for a resume on a partitioned node.** An attempt had a field for that node, but the history's encoding dropped it, also in the simulator (`TestFailedResumeNeedsFaultOfItsNode`). `bench` did not set it either (`TestHistoryNamesTheNodeOfAResume`).
 - **P9 for a no-wait call behind a fence.** The shard now answers `LOCK_NOT_AVAILABLE`, so no excuse was added (`TestNoWaitCallBehindABlockedFenceIsAConflict`).
 - **P6 under drift.** The simulator had declared drifting clocks aligned. Without that claim, `verify` reports no violation (`TestClockDriftIsNoViolationOfLeadership`).

@@ -7,6 +7,6 @@
 **Fix.** The shard keeps the request, and asks the current owner again every 5 ms, until the row is free or the grace period has passed.
 
 **What remains.** A resume that fails before the shard has its claim leaves the previous owner's copy open, and that one answers: 1 of 6,000 runs. The failure's reply would have to wait for every shard of its locks, also a silent one.
-The oracle now excuses only resumed holders that did not commit.
+The oracle reports that as a known issue.
 
 **Tests.** `TestNoWaitCallWaitsForTheReleaseOfAResumedHolder`, and the expected failure `TestNoWaitCallWaitsForTheReleaseOfAFailedResume`.
