@@ -30,7 +30,8 @@ func TestRandomMismatchedResumesAreSafe(t *testing.T) {
 			w := newWorld(p, random, options)
 			w.runAllPhases()
 			// See TestSecondResumeDoesNotAbortAStagedCommit for a violation of P9 that these runs can reach.
-			require.Empty(t, slices.DeleteFunc(w.violations, func(v Violation) bool { return v.Promise == verify.P9 }))
+			violations := slices.DeleteFunc(w.violations, func(v Violation) bool { return v.Promise == verify.P9 })
+			checkRandomRun(t, new(Result{Seed: seed, Violations: violations}).Err())
 		})
 	}
 }

@@ -47,10 +47,11 @@ func TestSeededBugsAreDetectedByTheOracleInRandomRuns(t *testing.T) {
 					continue
 				}
 				runCount++
-				if violations := Run(seed, Options{}).Violations; len(violations) > 0 {
+				violations := slices.DeleteFunc(Run(seed, Options{}).Violations, func(v Violation) bool { return v.MatchesKnownIssue })
+				if len(violations) > 0 {
 					t.Logf("run %d, seed %d: %s", runCount, seed, violations[0].Message)
 					seededbug.SetActive("")
-					require.NoError(t, new(Run(seed, Options{})).Err())
+					checkRandomRun(t, new(Run(seed, Options{})).Err())
 					seededbug.SetActive(testCase.bug)
 					if !slices.Contains(sideEffects[testCase.bug], violations[0].Promise) {
 						require.Equal(t, testCase.promise, violations[0].Promise)

@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -110,10 +111,10 @@ func TestSeededBugsAreDetected(t *testing.T) {
 				}
 				runCount++
 				result := Run(seed, Options{Verify: true})
-				if count := result.Report.ViolationCounts[testCase.promise]; count > 0 && len(result.Violations) > 0 {
+				if count := result.Report.ViolationCounts[testCase.promise]; count > 0 && slices.ContainsFunc(result.Violations, Violation.isNew) {
 					t.Logf("run %d, seed %d: verify reports %v, the oracle %s", runCount, seed, result.Report.ViolationCounts, result.Violations[0].Promise)
 					seededbug.SetActive("")
-					require.NoError(t, new(Run(seed, Options{Verify: true})).Err())
+					checkRandomRun(t, new(Run(seed, Options{Verify: true})).Err())
 					return
 				}
 			}
