@@ -90,7 +90,7 @@ func New(options Options) *Coordinator {
 	txns := &txnTable{
 		context:       context,
 		router:        options.Router,
-		replaced:      replacedTxns{context: context, retention: options.Cluster.Timers.Election, counts: map[model.TxnID]int{}},
+		replaced:      replacedTxns{context: context, retention: options.Cluster.Timers.Coordinator, counts: map[model.TxnID]int{}},
 		coordinatorID: model.MakeCoordinatorID(context.Node, context.LoopIndex, cmp.Or(context.Incarnation, context.Random.Uint32())),
 		resumed:       map[model.TxnID]*transaction{},
 		lastSerial:    wire.Serial(context.NextTimestamp()),

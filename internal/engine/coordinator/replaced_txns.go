@@ -11,7 +11,7 @@ import (
 // successor has yet to claim still asks here, and would refuse that claim if it heard that the transaction had ended (P9).
 type replacedTxns struct {
 	context *loop.Context
-	// retention covers the successor's claims. A shard that it never claims releases the locks afterwards.
+	// retention is the time that a resume may take. A shard that it never claims releases the locks afterwards.
 	retention time.Duration
 	counts    map[model.TxnID]int
 }

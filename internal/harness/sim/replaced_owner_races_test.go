@@ -42,6 +42,16 @@ func TestReplacedOwnerDoesNotReportTheTransactionAsEnded(t *testing.T) {
 	})
 }
 
+// A claim takes this long to reach a leader whose round trip has just grown to 500 ms.
+func TestLateClaimOfAResumeKeepsTheLocks(t *testing.T) {
+	runScript(t, func(s *script) {
+		a, claims := s.beginHalfResumed()
+		s.runFor(s.cluster.Timers.Coordinator * 3 / 4)
+		claims.deliverMessages()
+		s.requireOutcome(model.OutcomeCommitted, a)
+	})
+}
+
 // The request of the first owner times out, but that owner never hears of it. The shard then refuses the claim of the second.
 func TestRefusedResumeReleasesTheLocksOfTheEarlierOwner(t *testing.T) {
 	runScript(t, func(s *script) {
