@@ -11,7 +11,7 @@
 
 ## Open
 
-3 of 12 seeds still have such a cycle, at most 2.23 s. P3 for the cycles that span the move remains an expected failure in that test.
+3 of 12 seeds then still had such a cycle, and 2 after [the change of lease extensions](repeated-lease-extensions.md), at most 2.17 s. P3 for the cycles that span the move remains an expected failure in that test.
 The node is avoided after 1.1 s. The move then takes 1.05 s: a round trip each for pending proposals, the vote and the first entry, and half of one for the table. A new victim needs one more for its intent.
 So a cycle that closes in the first 0.5 s and is not broken by 1.1 s is late.
 

@@ -64,10 +64,16 @@ func (e *leaseExtender) getNeededExtension(pinDuration time.Duration) time.Durat
 	return min(wholePeriods, timers.GetMaxLeaseExtension())
 }
 
-// extendForPin implements deadlock.LeaseExtender.
+// extendForPin implements deadlock.LeaseExtender. A second increase goes to the maximum: the wait for each
+// command delays the pin's reply, so the resolver's next attempt asks for a longer pin, and would wait again (P3).
 func (e *leaseExtender) extendForPin(pinDuration time.Duration, done func()) {
-	needed := e.getNeededExtension(pinDuration)
-	e.requireExtension(needed)
+	needed, timers := e.getNeededExtension(pinDuration), &e.env.cluster.Timers
+	if e.proposed > 0 && needed > e.proposed {
+		e.requireExtension(timers.GetMaxLeaseExtension())
+	} else {
+		e.requireExtension(needed)
+	}
+	e.neededUntil = max(e.neededUntil, e.env.context.Now()+needed+timers.Pin)
 	if needed <= min(e.state.leaseExtension, e.proposed) {
 		done()
 	} else {
