@@ -86,17 +86,44 @@ func TestCyclesAreBrokenInTimeWhenALinkLosesHalfOfItsBandwidth(t *testing.T) {
 			const bytesPerSecond = 2_250_000 / 8
 			r := startSlowNodeRun(t, "--shards 28 --rate 7000 --network-us 500")
 			slow := r.nodes[0]
-			for _, shaper := range []*linkShaper{&slow.resources.ingress, &slow.resources.egress} {
-				if shaper.bytesPerSecond = bytesPerSecond; hasSharedQueue {
-					shaper.sharedQueue = &flow{}
-				}
-			}
+			slow.limitLinks(bytesPerSecond, hasSharedQueue)
 			longest := r.measureLongestCycle(history.AvoidanceTime + time.Second)
 			t.Logf("the longest cycle took %v", longest)
 			require.Less(t, longest, config.MaxBreakTime)
 			require.False(t, slices.Contains(r.listLeaders(), slow))
 			require.Zero(t, r.meter.failureCount)
 			require.Empty(t, r.violations)
+		})
+	}
+}
+
+func (n *node) limitLinks(bytesPerSecond int64, hasSharedQueue bool) {
+	for _, shaper := range []*linkShaper{&n.resources.ingress, &n.resources.egress} {
+		if shaper.bytesPerSecond = bytesPerSecond; hasSharedQueue {
+			shaper.sharedQueue = &flow{}
+		}
+	}
+}
+
+// The node is avoided and its shards move, but only after some cycles have lasted for 2 s.
+func TestCyclesAreBrokenInTimeUntilAVerySlowNodeIsAvoided(t *testing.T) {
+	t.Parallel()
+	for name, slowDown := range map[string]func(*node){
+		"1 Mbit": func(n *node) { n.limitLinks(1_000_000/8, true) },
+		"500 ms round trip": func(n *node) {
+			n.extraSendLatency, n.extraReceiveLatency = 250*time.Millisecond, 250*time.Millisecond
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startSlowNodeRun(t, "--nodes 5 --shards 20 --rate 3000")
+			slowDown(r.nodes[0])
+			longest := r.measureLongestCycle(2 * history.AvoidanceTime)
+			knownissue.ExpectIntermittentFailure(t, "cycles are late until a very slow node is avoided", func(t require.TestingT) {
+				require.False(t, slices.Contains(r.listLeaders(), r.nodes[0]))
+				require.Less(t, longest, config.MaxBreakTime)
+				require.Empty(t, r.violations)
+			})
 		})
 	}
 }
