@@ -124,6 +124,20 @@ A slow disk stays. With syncs of 100, 200 and 450 ms, the longest cycle was 0.4-
 
 `TestSlowNodeIsAvoided/two_Raft_peers` failed for none of 24 seeds before these changes, and for none of 72 with those for the link. The node was avoided after 1.3-1.5 s. Nothing was changed for it.
 
+## Reruns
+
+Five local nodes, on cores that other programs saturated. The rows of seven machines were not rerun.
+
+| Case | Result |
+|---|---|
+| 2 Mbit/s, 400 shards, 2,000 txn/s | **Two of four runs fail,** with 4 and 5 late cycles of up to 4.9 s. In a passing one the verdict took 1.45 s. The tables closed 1.5-2.1 s later, and reopened within 0.4 s. |
+| A round trip of 500 ms | One [lost lock](late-claim-after-a-replaced-owner.md) in three faults. After its fix, three runs with 14 faults pass. |
+| `--faults slow-round-trip --overlap` | Three runs pass. |
+| Rings of 7 to 64 beside a round trip of 300 ms | Two runs with 9 faults pass `verify` without their fault schedule. No change explains that, so the limit stays. |
+
+A table closes only when its proposals are applied, and on a full link those wait in both directions. Nothing was built for that: the table would have to describe entries that are not yet applied.
+`TestCyclesAreBrokenInTimeUntilAVerySlowNodeIsAvoided` is the expected failure, for 5 of 6 seeds at 1 Mbit/s and 2 of 6 at 500 ms.
+
 ## Still open
 
 - **A link far below its traffic still violates P3** for cycles that close in its first second. On seven machines the verdict took 1.4 s, and the last move up to 1.8 s more; that time was not traced.
