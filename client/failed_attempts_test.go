@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // connectToFailingNode returns a client whose calls for a key that is the name of an outcome end with that outcome.
@@ -75,5 +76,17 @@ func TestFaultAfterTheIdleTimeoutIsACancel(t *testing.T) {
 				require.Equal(t, client.GetOutcome(expected), client.GetOutcome(err), "IdleTimeout is %v", idleTimeout)
 			}
 		}
+	})
+}
+
+func TestRetryWithoutAnAgeNamesItsFailedAttempt(t *testing.T) {
+	runWithBothAPIs(t, func(t *testing.T, node *movableNode, runAttempt attemptRunner) {
+		failedID, _, _ := runAttempt(client.TxnOptions{}, func() {}, "key", "UNAVAILABLE")
+		_, _, _ = runAttempt(client.TxnOptions{}, func() {}, "key")
+		<-node.begins
+		retry := <-node.begins
+		knownissue.ExpectFailure(t, "A retry without an age can repeat canceled work", func(t require.TestingT) {
+			require.Equal(t, []string{failedID}, retry.PreviousTxnIds)
+		})
 	})
 }

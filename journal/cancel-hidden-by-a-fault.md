@@ -9,9 +9,12 @@
 | `txn cancel` succeeds for a first call without a reserved ID, or with an expired one. Its reply is lost, and the call begins again. | The client cannot name the ID. | On a stream that uses reserved IDs, such a cancel is not confirmed until the client's second call. |
 | A repetition is granted, and its shard fails before the log has that. The next leader confirms the cancel, and the repetition reclaims its lock and commits. | The grant did not wait for the command. | It waits. |
 
-**Limits.** A retry finds the cancel only if it keeps its age, and its first call has a key on the shard of the canceled attempt's first grant. A gRPC client must follow the same rules itself.
+**Limits.** A retry finds the cancel only if it keeps its age, and locks a row on the shard of the canceled attempt's first grant before it moves. At first only its first call counted. A gRPC client must follow the same rules itself.
 
-**Cost.** A repeated first call, and now the first call of a retry after a fault, waits for one Raft round on each of its shards.
+**No fix exists** without an age: such a retry sends the same bytes as new work, which must not be refused. `TestRetryWithoutAnAgeNamesItsFailedAttempt` is the expected failure.
+A retry with other rows could ask that shard anyway. That is not built, because the shard has usually just failed, and would then hold up every retry that does not need it.
 
-**Tests.** `TestCanceledWorkIsNotRetriedAfterAnUnansweredResume` on real processes, `TestRetryNamesTheAttemptsThatAFaultHasEnded`, `TestFaultAfterTheIdleTimeoutIsACancel`,
+**Cost.** A transaction that begins again, or is a retry after a fault, waits for one Raft round on each of its shards.
+
+**Tests.** `TestCanceledWorkIsNotRetriedAfterAnUnansweredResume` on real processes, `TestRetryNamesTheAttemptsThatAFaultHasEnded`, `TestRetryNamesItsPreviousIDsOnEveryShard`, `TestFaultAfterTheIdleTimeoutIsACancel`,
 `TestCancelIsConfirmedOnlyIfTheClientCanNameTheID`, `TestRepetitionIsGrantedOnlyOnceEveryLeaderKnowsOfIt`, and `spec/first_calls.pml`.

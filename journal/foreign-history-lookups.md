@@ -14,7 +14,7 @@ A node without replicas stored no history at all.
 **Rejected on paper.** A longer ID breaks released clients, which parse and build IDs. Deriving the incarnation from the history weakens the detection of restarts.
 Asking the transaction's own node fails in the main case, its death.
 
-**Cost.** A transaction whose node lost its disk within about 0.1 s of joining, or has started 32 times since, is unknown instead of not committed.
+**Cost.** A transaction whose node lost its disk within about 0.1 s of joining is unknown instead of not committed.
 
 **No complete fix exists** with the released ID. Two histories that never meet can draw the same 15 bits, and then issue equal IDs, so no rule can deny one's transaction and not the other's.
 Comparing the ID's time with a run's interval would lower the chance at most 32-fold, and turn true denials into unknown outcomes after a clock step. `TestRunOfAnotherHistoryWithTheSameNumberIsUnknown` is the expected failure.

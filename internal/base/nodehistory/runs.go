@@ -4,13 +4,18 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 const (
-	// maxRunsPerNode bounds the set. The transactions of a forgotten run can only be looked up as committed or unknown.
+	// maxRunsPerNode bounds the set, except within State.Retention. The transactions of a forgotten run can only be looked up as committed or unknown.
 	maxRunsPerNode = 32
+	// maxRetainedRunsPerNode bounds it in any case.
+	maxRetainedRunsPerNode = 4096
+	// runPeriodMargin covers the difference between the clock of model.NodeRun.Start and that of transaction IDs.
+	runPeriodMargin = model.Timestamp(5 * time.Second)
 	// AnyIncarnation stands for the unrecorded runs of a node before its first recorded one.
 	AnyIncarnation = 0
 )
@@ -37,7 +42,7 @@ func (s *State) AddRun(run model.NodeRun) {
 	defer s.runs.mutex.Unlock()
 	runs := s.runs.byNode[run.Node]
 	index, isKnown := slices.BinarySearchFunc(runs, run, func(known versionedRun, run model.NodeRun) int { return compareRuns(known.NodeRun, run) })
-	if isKnown || index == 0 && len(runs) == maxRunsPerNode {
+	if isKnown || index == 0 && len(runs) >= maxRunsPerNode && s.isOldestRunExpired(slices.Concat([]versionedRun{{NodeRun: run}}, runs)) {
 		return
 	}
 	if s.runs.byNode == nil {
@@ -45,8 +50,15 @@ func (s *State) AddRun(run model.NodeRun) {
 	}
 	s.runs.version++
 	runs = slices.Insert(runs, index, versionedRun{run, s.runs.version})
-	s.runs.byNode[run.Node] = runs[max(len(runs)-maxRunsPerNode, 0):]
+	for s.isOldestRunExpired(runs) {
+		runs = runs[1:]
+	}
+	s.runs.byNode[run.Node] = runs
 	s.Changes.Notify()
+}
+
+func (s *State) isOldestRunExpired(runs []versionedRun) bool {
+	return len(runs) > maxRetainedRunsPerNode || len(runs) > maxRunsPerNode && runs[1].Start+model.Timestamp(s.Retention) <= runs[len(runs)-1].Start
 }
 
 // ListRuns implements replication.NodeHistory.
@@ -76,5 +88,15 @@ func (s *State) ContainsTxn(txn model.TxnID) bool {
 	if len(runs) > 1 && runs[0].Incarnation == AnyIncarnation && model.Timestamp(txn.Sequence) < runs[1].Start {
 		return true
 	}
-	return slices.ContainsFunc(runs, func(run versionedRun) bool { return run.Incarnation == txn.Coordinator&model.MaxIncarnation })
+	for index, run := range runs {
+		if run.Incarnation != txn.Coordinator&model.MaxIncarnation {
+			continue
+		}
+		// An older run must also match in time, or a crash loop would make the IDs of another history match by chance.
+		if begin := model.Timestamp(txn.Sequence); index >= len(runs)-maxRunsPerNode ||
+			run.Start <= begin+runPeriodMargin && begin <= runs[index+1].Start+runPeriodMargin {
+			return true
+		}
+	}
+	return false
 }

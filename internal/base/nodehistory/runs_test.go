@@ -2,6 +2,7 @@ package nodehistory
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,4 +48,19 @@ func TestRunOfAnotherHistoryWithTheSameNumberIsUnknown(t *testing.T) {
 	knownissue.ExpectFailure(t, "A run number of another history can match by chance", func(t require.TestingT) {
 		require.False(t, original.ContainsTxn(txn))
 	})
+}
+
+func TestRunsOfACrashLoopAreKeptForTheRetention(t *testing.T) {
+	const interval = uint64(time.Minute)
+	state := State{Retention: time.Hour}
+	addRuns := func(first, last uint64) {
+		for index := first; index <= last; index++ {
+			state.AddRun(model.NodeRun{Node: 1, Incarnation: uint32(index), Start: model.Timestamp(index * interval)})
+		}
+	}
+	addRuns(1, 61)
+	require.True(t, state.ContainsTxn(makeTxn(1, 1, interval+1)))
+	require.False(t, state.ContainsTxn(makeTxn(1, 1, 3*interval)), "more runs must not match more IDs of another history")
+	addRuns(62, 62)
+	require.False(t, state.ContainsTxn(makeTxn(1, 1, interval+1)))
 }

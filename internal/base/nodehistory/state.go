@@ -3,6 +3,7 @@ package nodehistory
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
@@ -16,6 +17,8 @@ type State struct {
 	isConfirmed     atomic.Bool
 	runs            runSet
 	watermarks      watermarkSet
+	// Retention is how long after its end a run is kept among more than maxRunsPerNode. It must be set before any other use.
+	Retention time.Duration
 	// Changes, unless nil, is notified after Confirm and AddRun. It must be set before any other use.
 	Changes wakeup.Signal
 }

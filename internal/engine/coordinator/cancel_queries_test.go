@@ -98,3 +98,12 @@ func TestRollbackAnswersEachCallOnceAfterItsRevocation(t *testing.T) {
 	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_ROLLED_BACK, pb.Outcome_OUTCOME_INVALID_ARGUMENT}, outcomes)
 	require.Zero(t, txn.client.session.txns.Len())
 }
+
+func TestRetryNamesItsPreviousIDsOnEveryShard(t *testing.T) {
+	c, call := newTestCoordinator(), makeBeginCall("{0}key")
+	call.PreviousTxnIds = []string{resumedID.String()}
+	txn := beginTestTxn(c, call)
+	grantRequest(c, txn)
+	txn.client.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{1}key")}})
+	require.Equal(t, []model.TxnID{resumedID}, c.locks.request.PreviousTxns)
+}

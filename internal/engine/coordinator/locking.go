@@ -185,7 +185,7 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 	request.AcceptsProvisional = txn.requests.acceptsProvisional || txn.pipeline.isPending() // A pipelined call validates before it replies.
 	if held := txn.held.findParticipant(keys[0].shard); held != nil {
 		request.Token = held.token
-	} else if !txn.client.isIDSent {
+	} else {
 		request.PreviousTxns = txn.profile.previousIDs
 	}
 	for index, key := range keys {

@@ -36,6 +36,8 @@ type resumption struct {
 	hasRecordedCancel bool
 	// callShards has the shards of the keys that the interrupted call locks, each once.
 	callShards []model.ShardID
+	// omittedShards are further ones that an earlier owner's call uses.
+	omittedShards []model.ShardID
 	// firstSentAt is that of an interrupted lock call or pipelined call, or else 0.
 	firstSentAt model.Timestamp
 	// isCommit is set if the interrupted call is a commit, and repeatsSteps if it is a pipelined call.
@@ -82,7 +84,9 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 		return ending{outcome: model.OutcomeLockLost, detail: "resume.state is empty or differs from the replies of resume.txn_id, or the transaction's keys exceed 1 MiB"}
 	}
 	progress := d.planClaims(txn, call)
-	if previous := d.txns.find(txn.id); previous != nil {
+	previous := d.txns.find(txn.id)
+	previousShards := listPendingCallShards(previous)
+	if previous != nil {
 		// A new owner cannot complete a staged pipelined call.
 		if previous.commit.forbidStaging(progress.callDigest) || previous.commit.isStaged && progress.repeatsSteps {
 			return makeStagedCallEnding()
@@ -96,6 +100,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	for _, shard := range txn.resumption.pendingShards {
 		d.txns.addShard(txn, shard)
 	}
+	d.addOmittedShards(txn, previousShards)
 	if call.GetOperation() != pb.Operation_OPERATION_RESUME {
 		d.deferCall(txn, call)
 	}
@@ -182,7 +187,8 @@ func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardI
 	for _, shard := range shards {
 		if isSelected(shard) && d.routes.confirmRoute(shard) {
 			d.claims.sendClaim(txn, shard, &wire.Claim{
-				KeepsWait: r.keepsWait(), MayBeVictim: slices.Contains(r.callShards, shard), CallTime: r.firstSentAt,
+				KeepsWait:   r.keepsWait() && !slices.Contains(r.omittedShards, shard),
+				MayBeVictim: slices.Contains(r.callShards, shard), CallTime: r.firstSentAt,
 				IsCommitting: r.isCommit, MayHaveCommitted: shard == r.primary, MayRepeatSteps: r.repeatsSteps,
 				IsResume: true, Primary: r.callPrimary, CallDigest: r.callDigest,
 			})
@@ -387,7 +393,7 @@ func (t *txnTable) failResume(txn *transaction, end ending) {
 	if failure := txn.resumption.failure; failure.outcome != model.OutcomeOpen && end.outcome == model.OutcomeUnavailable {
 		end = failure
 	}
-	for _, shard := range txn.resumption.callShards { // The interrupted call may hold or await a lock there.
+	for _, shard := range slices.Concat(txn.resumption.callShards, txn.resumption.omittedShards) { // The interrupted call may hold or await a lock there.
 		txn.held.addParticipant(shard, 0, 0)
 	}
 	t.sendReleases(txn, end.outcome)

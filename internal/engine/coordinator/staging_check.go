@@ -41,11 +41,13 @@ func (d *resumeDriver) handleStagingCheck(check *wire.StagingCheck) {
 	switch txn := d.txns.find(check.Txn); {
 	case !check.IsReply:
 		check.IsReply, check.HasOtherCall = true, txn != nil && txn.commit.forbidStaging(check.CallDigest)
+		check.CallShards = listPendingCallShards(txn)
 		d.context.SendToCoordinator(check.Owner.Coordinator, check)
 	case txn == nil || txn.owner != check.Owner || !txn.lifecycle.isResuming() || !txn.resumption.isCheckingStaging:
 	case check.HasOtherCall:
 		d.txns.finish(txn, makeStagedCallEnding())
 	default:
+		d.addOmittedShards(txn, check.CallShards)
 		d.sendClaims(txn, selectAllShards)
 	}
 }

@@ -72,3 +72,23 @@ func TestResumeRestoresNoLockOfAPrepareWhoseCommitEndsAnEntry(t *testing.T) {
 	h.loseLeader()
 	h.requireRefusedResume(txn)
 }
+
+func TestReleaseDuringAClaimDoesNotRevokeTheResumedTransaction(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	h.deliver(&wire.Claim{Txn: txn.id, Owner: resumedOwner, Epoch: txn.request.Epoch, Token: txn.grant.Token, IsResume: true, Primary: absentPrimary})
+	h.deliver(&wire.Release{Serial: h.nextSerial(), Txn: txn.id, Outcome: model.OutcomeCanceled, MayBeResumed: true})
+	h.applyProposals()
+	h.loseLeader()
+	require.Equal(t, wire.ClaimAccepted, h.claimForCommit(txn, resumedOwner, localShard))
+}
+
+func TestReleaseDuringARefusedClaimEndsTheLocks(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	h.deliver(&wire.Claim{Txn: txn.id, Owner: resumedOwner, Epoch: txn.request.Epoch, Token: txn.grant.Token + 1, IsResume: true})
+	h.deliver(&wire.Release{Serial: h.nextSerial(), Txn: txn.id, Outcome: model.OutcomeCanceled, MayBeResumed: true})
+	h.applyProposals()
+	h.takeSent()
+	h.requireFreeRow("")
+}

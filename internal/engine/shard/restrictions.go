@@ -288,9 +288,13 @@ func (r *restrictor) runWhenRevoked(txn *transaction, release func()) {
 		return
 	}
 	owner := txn.State.owner
-	r.propose(stored.Revoke, txn.ID, owner, func() {
+	kind, next := stored.Revoke, release
+	if r.hasProposedSuccessor(txn.ID, owner) { // A revocation would stay with that owner, and end it at the next failover (P9).
+		kind, next = stored.SetOwner, func() { r.runWhenRevoked(txn, release) }
+	}
+	r.propose(kind, txn.ID, owner, func() {
 		if txn.State.owner == owner {
-			release()
+			next()
 		}
 	})
 }

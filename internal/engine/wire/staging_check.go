@@ -14,6 +14,8 @@ type StagingCheck struct {
 	IsReply    bool
 	// HasOtherCall, in the reply, means that a commit with another CallDigest is already staged.
 	HasOtherCall bool
+	// CallShards, in the reply, has the shards of the lock call or pipelined call that is pending there.
+	CallShards []model.ShardID
 }
 
 // Kind implements Message.
@@ -26,4 +28,5 @@ func (m *StagingCheck) Code(c *codec.Codec) {
 	codec.Int(c, &m.CallDigest)
 	codec.Bool(c, &m.IsReply)
 	codec.Bool(c, &m.HasOtherCall)
+	codec.Slice(c, &m.CallShards, codec.Int)
 }

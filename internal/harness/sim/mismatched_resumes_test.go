@@ -193,6 +193,7 @@ func TestReplacedPipelinedCallDoesNotCommit(t *testing.T) {
 		caller := s.beginHolding(0, shared, "{0}a")
 		caller.commitSteps("{3}b")
 		s.runFor(settleTime)
+		s.withholdMessages(resumeNode, coordinatorNode, "StagingCheck") // Its reply would name shard 3.
 		caller.Finish = history.FinishRollback
 		require.Equal(s.t, model.OutcomeRolledBack, s.resumeWithMismatch(caller, replaceWithRollback))
 		blocker.commitAfter(0)
@@ -211,5 +212,38 @@ func TestResumeWithASilentShardDoesNotDenyTheCommit(t *testing.T) {
 			return nil
 		}))
 		s.requireOutcome(model.OutcomeCommitted, caller)
+	})
+}
+
+// collectOmittedCallResult makes a victim of a transaction whose resume omits a call that holds "{2}x" and waits on shard 3.
+func collectOmittedCallResult(t *testing.T, beforeResume func(*script)) Result {
+	return collectScriptResult(t, 0, func(s *script) {
+		blocker, survivor := s.beginHolding(0, exclusive, "{3}w"), s.beginHolding(1, exclusive, "{1}b")
+		victim := s.beginHolding(0, exclusive, "{0}a")
+		previous := victim.connection
+		victim.addSteps(step{operation: exclusive, keys: []string{"{2}x", "{3}w"}})
+		survivor.lockAndCommit("{0}a")
+		s.runFor(settleTime)
+		beforeResume(s)
+		require.Equal(t, model.OutcomeDeadlock, s.resumeWithMismatch(victim, func(call *pb.Call) *pb.Call {
+			call.Keys = [][]byte{[]byte("{1}b")}
+			return nil
+		}))
+		s.requireOutcome(model.OutcomeCommitted, survivor)
+		previous.loop.post(previous.session.Close)
+		blocker.commitAfter(0)
+	})
+}
+
+func TestVictimReleasesTheRowsOfAnOmittedCall(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, collectOmittedCallResult(t, func(*script) {}).Violations)
+}
+
+func TestVictimReleasesTheRowsOfAnOmittedCallOfASilentNode(t *testing.T) {
+	t.Parallel()
+	result := collectOmittedCallResult(t, func(s *script) { s.withholdMessages(anyNode, coordinatorNode, "StagingCheck") })
+	knownissue.ExpectFailure(t, "A victim can keep the rows of a call that its resume has omitted", func(t require.TestingT) {
+		require.Empty(t, result.Violations)
 	})
 }

@@ -60,7 +60,7 @@ func (s *server) openHistoryRecord() error {
 	if record.History != 0 && !s.history.BindCluster(record.History) {
 		record = historyRecord{}
 	}
-	s.history.Changes = wakeup.NewSignal()
+	s.history.Changes, s.history.Retention = wakeup.NewSignal(), s.options.Cluster.Limits.OutcomeRetention
 	current := model.NodeRun{Node: self, Incarnation: s.loops[0].Context.Incarnation, Start: model.Timestamp(s.events.GetIncarnation())}
 	for _, run := range record.Runs {
 		s.history.AddRun(run)
