@@ -85,7 +85,7 @@ func (s *server) start() error {
 	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster, s.options.Logger)
 	for _, step := range []func() error{
 		s.openRegistry, s.openStorage, s.openScratchFile, s.openSpillStore, s.startRunQueueMeter,
-		s.createEngines, s.openHistoryRecord, s.createGateway, s.startLoops, s.startGateway, s.startAdmin,
+		s.createEngines, s.openHistoryRecord, s.createGateway, s.startLoops, s.startRecoveryRecord, s.startGateway, s.startAdmin,
 	} {
 		if err := step(); err != nil {
 			return err

@@ -21,7 +21,7 @@ import (
 // OpenFiles finds the event logs and fault schedules under directories. The caller must call Close.
 func OpenFiles(directories, historyPaths, faultPaths []string) (*Input, error) {
 	result := new(Input)
-	if err := result.loadLatestRuns(directories); err != nil { // before the segments, which a starting node creates first
+	if err := result.loadRunRecords(directories); err != nil { // before the segments, which a starting node creates first
 		return nil, err
 	}
 	catalog, err := eventlog.FindSegments(directories)
@@ -98,23 +98,31 @@ func findFiles(directories []string, name string) (paths []string, _ error) {
 	return paths, nil
 }
 
-func (s *Input) loadLatestRuns(directories []string) error {
-	paths, err := findFiles(directories, eventlog.RunsFileName)
+// readJSONArrays returns the elements of all files called name under directories.
+func readJSONArrays[T any](directories []string, name string) (elements []T, _ error) {
+	paths, err := findFiles(directories, name)
+	for _, path := range paths {
+		var added []T
+		data, err := os.ReadFile(path)
+		if err := cmp.Or(err, json.Unmarshal(data, &added)); err != nil {
+			return nil, fmt.Errorf("%q: %w", path, err)
+		}
+		elements = append(elements, added...)
+	}
+	return elements, err
+}
+
+func (s *Input) loadRunRecords(directories []string) error {
+	runs, err := readJSONArrays[model.NodeRun](directories, eventlog.RunsFileName)
 	if err != nil {
 		return err
 	}
 	s.LatestStarts = map[model.NodeID]model.Timestamp{}
-	for _, path := range paths {
-		var runs []model.NodeRun
-		data, err := os.ReadFile(path)
-		if err := cmp.Or(err, json.Unmarshal(data, &runs)); err != nil {
-			return fmt.Errorf("%q: %w", path, err)
-		}
-		for _, run := range runs {
-			s.LatestStarts[run.Node] = max(s.LatestStarts[run.Node], run.Start)
-		}
+	for _, run := range runs {
+		s.LatestStarts[run.Node] = max(s.LatestStarts[run.Node], run.Start)
 	}
-	return nil
+	s.Recoveries, err = readJSONArrays[eventlog.Recovery](directories, eventlog.RecoveriesFileName)
+	return err
 }
 
 func (s *Input) loadFaults(directories, faultPaths []string) error {

@@ -21,6 +21,8 @@ type Input struct {
 	HasAlignedClocks bool
 	// LatestStarts has the start of each node's latest run in any eventlog.RunsFileName.
 	LatestStarts map[model.NodeID]model.Timestamp
+	// Recoveries may have several copies of one run's record, from different times.
+	Recoveries []eventlog.Recovery
 
 	// StartTime is when the check began, or MaxTime if no node can be running.
 	StartTime int64

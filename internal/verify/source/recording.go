@@ -20,7 +20,8 @@ type Recording struct {
 	// ShardCount is required with Attempts.
 	ShardCount int
 	// Faults is the complete fault schedule.
-	Faults []history.Fault
+	Faults     []history.Fault
+	Recoveries []eventlog.Recovery
 	// ClockTolerance is the difference up to which two clocks count as equal. Zero selects the default.
 	ClockTolerance time.Duration
 	// HasAlignedClocks states that every wall clock was correct at its process's first record,
@@ -40,7 +41,7 @@ type RecordedStream struct {
 // WrapRecording returns recording as an Input.
 func WrapRecording(recording Recording) (*Input, error) {
 	result := &Input{
-		ScheduledFaults: recording.Faults, HasFaultSchedule: true,
+		ScheduledFaults: recording.Faults, HasFaultSchedule: true, Recoveries: recording.Recoveries,
 		IsRecording: true, HasAlignedClocks: recording.HasAlignedClocks,
 	}
 	for index := range recording.Streams {

@@ -50,6 +50,7 @@ type faultModel struct {
 	clockTolerance int64
 	replicaCount   int
 	faults         []*fault
+	recoveries     map[model.ShardID]map[replicaRun]steady.Interval
 	// Inferred are the faults that the logs prove and the schedule omits.
 	Inferred []history.Fault
 }
@@ -87,6 +88,7 @@ func newFaultModel(s *Survey) *faultModel {
 // addLogEvidence adds the inferred faults, and finds the quorums that each fault may break.
 func (m *faultModel) addLogEvidence() {
 	m.Inferred = m.inferFaults()
+	m.loadRecoveries()
 	m.addFaults(m.Inferred)
 	for _, f := range m.faults {
 		f.cycleQuorum, f.outcomeQuorum = m.findQuorumLoss(f, m.clockTolerance), m.findQuorumLoss(f, RecoveryMargin)
@@ -150,6 +152,7 @@ func (m *faultModel) findOutages(members Scope, period steady.Interval) (outages
 				addOutage(outage{quorum.period.Widen(m.clockTolerance), f, "quorum"})
 			}
 			m.findShardOutages(f, shard, addOutage)
+			m.findRecoveryOutages(f, shard, addOutage)
 		}
 	}
 	return outages

@@ -1,0 +1,34 @@
+package verify
+
+import (
+	"testing"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
+)
+
+func TestRecoveringReplicaIsNoPartOfAQuorum(t *testing.T) {
+	// Node 3 restarts, and its replica of shard recovers for duration. 10 s later, a cycle on shards 0 and 1 lasts as long as the 5 s fault of faultyNode.
+	breakBesideRecovery := func(shard model.ShardID, duration time.Duration, faultyNode model.NodeID) func(*scenario) {
+		return func(s *scenario) {
+			s.recordVoters(0, 1, 2, 3)
+			s.recordVoters(1, 2, 3, 5)
+			s.restartNode(3, 0)
+			s.appendOnNode(3, eventlog.Record{Type: eventlog.Cancel})
+			run := &s.Streams[2].ID
+			run.Incarnation = s.Streams[2].Records[0].WallTime
+			s.Recoveries = []eventlog.Recovery{{Node: 3, Incarnation: run.Incarnation, Durations: map[model.ShardID]time.Duration{shard: duration}}}
+			s.advanceTime(10 * time.Second)
+			breakAfterFault("kill", 0, faultyNode)(s)
+		}
+	}
+	violated := []Promise{P3}
+	runScenarioTests(t, []scenarioTest{
+		{name: "throughout the fault", build: breakBesideRecovery(1, time.Minute, 5), checkReport: requireExcuse("kill of quorum", 5*time.Second)},
+		{name: "without an end", build: breakBesideRecovery(1, 0, 5)},
+		{name: "until 3 s before its end", violated: violated, build: breakBesideRecovery(1, 12*time.Second, 5)},
+		{name: "of a shard without the faulty node", violated: violated, build: breakBesideRecovery(0, time.Minute, 5)},
+		{name: "beside an unrelated fault", violated: violated, build: breakBesideRecovery(1, time.Minute, 4)},
+	})
+}
