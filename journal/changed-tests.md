@@ -11,3 +11,13 @@
 
 The stricter oracle of [checker-excuses.md](checker-excuses.md) showed 6 `LOCK_LOST` among 12,000 transactions in `TestSlowLeaderMovesBesideADeadReplica`, which the dead
 node had excused. In the one that was traced, the simulated client had left its slow node, whose cancel of the old copy reached the shards before the resume's claims. That part is an expected failure.
+
+## Tests that the race detector skipped
+
+All 15 were run under it, one at a time, on an oversubscribed machine. None showed a data race. Twelve passed twice, and `.ci/run` now runs them serially.
+
+| Still skipped | With instrumentation |
+|---|---|
+| `TestLogSyncsStayShortBesideBackgroundWork` | It passes, in 16 minutes. |
+| `TestConcurrentSnapshotReadsHaveBoundedMemory` | Its 2,400 MiB outlast the 30 s for which the client repeats a read, in 3 of 3 runs. |
+| `TestDemoShowsCycleAndDeletesItsFiles` | One event loop per node, with 400 shards, made about 20 commits a second. The run was stopped after 5 minutes. |
