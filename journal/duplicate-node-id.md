@@ -13,8 +13,12 @@ returning process would vote without them. The hang had hidden that. A machine t
 
 **Cost.** A duplicate that is started by mistake ends the real node, and two that are both restarted end each other in turn. The peer protocol has one more kind of packet.
 
-**Not fixed.** The list is in memory. If all peers have restarted since the replacement, they take the old process for the newer one. Ordering the two by their uptime was
+**That was not enough.** The list is in memory, and an independent model tester of the fix restarted one peer after `replace-node`. That peer took the old process for the newer one.
+With two more faults, the pair served without about 1,000 acknowledged commits. So the hello now has the revision of the sender's node list, and the two addresses in it.
+A node whose address a higher revision has changed is refused, also after restarts.
+
+**Not fixed.** An old process that has the successor's address in its list, and meets a restarted peer. Ordering the two by their uptime was
 rejected, because a paused peer reads old packets late, and would end a healthy successor. The replacement procedure therefore still requires that the old process cannot run.
 
-**Tests.** `TestReplacedIncarnationIsRefusedOnEveryLane` and `TestProcessThatReturnsAfterItsReplacementExits`; both fail without the fix. The tester's script passes once it restarts the node, as a supervisor does.
+**Tests.** `TestReplacedIncarnationIsRefusedOnEveryLane` and `TestProcessThatReturnsAfterItsReplacementIsRefused`; both fail without the fix. `TestHelloRefusesOnlyTheNodeThatANewerListHasReplaced` covers the second part; in that tester's script, the pair now serves nothing. The tester's script passes once it restarts the node, as a supervisor does.
 The simulator replaces the transport, and the models assume one process per node, which this enforces.

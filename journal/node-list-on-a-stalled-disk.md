@@ -5,7 +5,7 @@ timeout. From then on that node also kept serving a client whose certificate was
 
 **Cause.** The node's main loop wrote each new list to the data directory before it used it. That loop also polls the certificates, and handles SIGTERM and fatal errors.
 
-**Fix.** The writes run in order on other goroutines, and the loop waits at most 500 ms for one. A failed write was already tolerated, for a full disk.
+**Fix.** The writes run in order on other goroutines, and the loop waits at most 500 ms for one. The record of the watched node, which that loop also wrote, is among them. A failed write was already tolerated, for a full disk.
 
 **Cost.** A node that crashes with such a write pending, and also gets an older cluster.yaml, starts with the older list.
 

@@ -1,11 +1,10 @@
 package e2e
 
 import (
-	"bytes"
-	"context"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -18,7 +17,13 @@ import (
 )
 
 // The process of a machine that was presumed dead lacks what its replacement has acknowledged.
-func TestProcessThatReturnsAfterItsReplacementExits(t *testing.T) {
+func TestProcessThatReturnsAfterItsReplacementIsRefused(t *testing.T) {
+	t.Parallel()
+	t.Run("its peers have seen its successor", func(t *testing.T) { testReturnOfAReplacedProcess(t, false) })
+	t.Run("its peers have restarted with a newer node list", func(t *testing.T) { testReturnOfAReplacedProcess(t, true) })
+}
+
+func testReturnOfAReplacedProcess(t *testing.T, isListOutdated bool) {
 	t.Parallel()
 	f := connectFixture(t, clustertest.StartCluster(t, localcluster.Options{NodeCount: 3, ShardCount: 4}))
 	waitUntilStoppable := func() {
@@ -29,9 +34,11 @@ func TestProcessThatReturnsAfterItsReplacementExits(t *testing.T) {
 	oldDirectory, oldConfigPath := filepath.Join(f.Directory, "old"), filepath.Join(t.TempDir(), "cluster.yaml")
 	require.NoError(t, os.Rename(f.GetNodeDirectory(3), oldDirectory))
 	require.NoError(t, f.Config.Save(oldConfigPath))
-	var oldLog bytes.Buffer
+	oldLog, err := os.Create(filepath.Join(t.TempDir(), "old.log"))
+	require.NoError(t, err)
+	defer oldLog.Close()
 	oldProcess := f.NewCommand("node", "--config", oldConfigPath, "--id", "3", "--data-dir", oldDirectory)
-	oldProcess.Stderr = &oldLog
+	oldProcess.Stderr = oldLog
 	require.NoError(t, oldProcess.Start())
 	t.Cleanup(func() { _ = oldProcess.Process.Kill() })
 	waitUntilStoppable()
@@ -47,12 +54,23 @@ func TestProcessThatReturnsAfterItsReplacementExits(t *testing.T) {
 	store := f.connectTo(t, replacement.ClientAddress)
 	require.NoError(t, beginWriter(t, store, "before", "{0}row").Commit(t.Context()))
 
+	expectedMessage := transport.ErrReplaced.Error()
+	if isListOutdated {
+		expectedMessage = "stop this node if it was replaced"
+		require.NoError(t, f.StopNodes(1, 2))
+		require.NoError(t, f.StartNodes(1, 2))
+		waitUntilStoppable()
+	} else {
+		require.NoError(t, f.Config.Save(oldConfigPath))
+	}
 	require.NoError(t, oldProcess.Process.Signal(syscall.SIGCONT))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	context.AfterFunc(ctx, func() { _ = oldProcess.Process.Kill() })
-	require.EqualError(t, oldProcess.Wait(), "exit status 1")
-	require.Contains(t, oldLog.String(), transport.ErrReplaced.Error())
+	require.Eventually(t, func() bool {
+		log, err := os.ReadFile(oldLog.Name())
+		return err == nil && strings.Contains(string(log), expectedMessage)
+	}, time.Minute, 10*time.Millisecond)
+	if !isListOutdated {
+		require.EqualError(t, oldProcess.Wait(), "exit status 1")
+	}
 	waitUntilStoppable()
 	require.NoError(t, beginWriter(t, store, "after", "{0}row").Commit(t.Context()))
 }

@@ -60,13 +60,17 @@ func Run(ctx context.Context, options Options) (err error) {
 func runServer(ctx context.Context, options *Options, directory *dataDirectory) (err error) {
 	s := &server{options: *options, directory: directory, failures: make(chan error, 1)}
 	s.options.scheduler = diskio.NewScheduler(options.DiskCaps)
-	recorder := nodeListRecorder{write: func(list config.NodeList) { recordNodeList(directory, list, options.Logger) }}
+	recorder := nodeListRecorder{write: func(cluster *config.Cluster) {
+		recordNodeList(directory, cluster.GetNodeList(), options.Logger)
+		s.recordWatchedNode(cluster)
+	}}
 	defer recorder.waitForWrites()
 	defer func() { err = errors.Join(err, s.stop()) }()
 	if err := s.loadCertificate(ctx); err != nil {
 		return err
 	}
 	s.openWatermarkRecord()
+	s.recordWatchedNode(options.Cluster)
 	if err := s.start(); err != nil {
 		return err
 	}
@@ -93,7 +97,7 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 			return s.drain()
 		}
 		if hasChanged {
-			recorder.recordList(watcher.cluster.GetNodeList(), configPollInterval)
+			recorder.recordList(watcher.cluster, configPollInterval)
 			s.setCluster(watcher.cluster)
 		}
 		s.isConfigOutdated.Store(watcher.isFileOutdated)

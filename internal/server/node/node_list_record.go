@@ -36,19 +36,19 @@ func recordNodeList(directory *dataDirectory, list config.NodeList, logger *slog
 // nodeListRecorder writes node lists in order, without letting a stalled disk block its only caller,
 // which also applies revocations and must accept the list that drains such a node.
 type nodeListRecorder struct {
-	write func(config.NodeList)
+	write func(*config.Cluster)
 	// lastWriteEnd is closed when the latest write has ended. It is nil before the first.
 	lastWriteEnd chan struct{}
 }
 
-// recordList returns when list is written, or after timeout, in which case the write continues.
-func (r *nodeListRecorder) recordList(list config.NodeList, timeout time.Duration) {
+// recordList returns when the list of cluster is written, or after timeout, in which case the write continues.
+func (r *nodeListRecorder) recordList(cluster *config.Cluster, timeout time.Duration) {
 	previous, writeEnd := *r, make(chan struct{})
 	r.lastWriteEnd = writeEnd
 	go func() {
 		defer close(writeEnd)
 		previous.waitForWrites()
-		previous.write(list)
+		previous.write(cluster)
 	}()
 	select {
 	case <-writeEnd:

@@ -45,17 +45,17 @@ func TestStartSelectsNewestUndamagedNodeList(t *testing.T) {
 func TestStalledNodeListWriteBlocksNoCallerAndKeepsItsOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var writtenRevisions []uint64
-		recorder := nodeListRecorder{write: func(list config.NodeList) {
-			if list.Revision == 2 {
+		recorder := nodeListRecorder{write: func(cluster *config.Cluster) {
+			if cluster.Revision == 2 {
 				time.Sleep(time.Hour)
 			}
-			writtenRevisions = append(writtenRevisions, list.Revision)
+			writtenRevisions = append(writtenRevisions, cluster.Revision)
 		}}
 		start := time.Now()
-		recorder.recordList(config.NodeList{Revision: 1}, time.Second)
+		recorder.recordList(&config.Cluster{Revision: 1}, time.Second)
 		require.Equal(t, []uint64{1}, writtenRevisions)
-		recorder.recordList(config.NodeList{Revision: 2}, time.Second)
-		recorder.recordList(config.NodeList{Revision: 3}, time.Second)
+		recorder.recordList(&config.Cluster{Revision: 2}, time.Second)
+		recorder.recordList(&config.Cluster{Revision: 3}, time.Second)
 		require.Equal(t, 2*time.Second, time.Since(start))
 		recorder.waitForWrites()
 		require.Equal(t, []uint64{1, 2, 3}, writtenRevisions)

@@ -24,7 +24,13 @@ func (s *server) updatePeers(cluster *config.Cluster) {
 	if content, err := os.ReadFile(path); isWatched && err == nil && json.Unmarshal(content, &record) == nil {
 		peers = append(slices.Clone(peers), config.Node{ID: id, PeerAddress: record.PeerAddress})
 	}
-	s.links.SetPeers(peers)
+	s.links.SetPeers(cluster.Revision, peers)
+}
+
+// recordWatchedNode keeps the address that updatePeers needs once cluster no longer lists that node.
+func (s *server) recordWatchedNode(cluster *config.Cluster) {
+	id, _ := replication.GetWatchedNode(cluster, s.options.Node)
+	path := s.directory.getPath(watchedNodeFileName)
 	if listed, isListed := cluster.FindNode(id); isListed && id != s.options.Node {
 		if err := writeJSONFile(path, watchedNodeRecord{listed.PeerAddress}); err != nil {
 			s.options.Logger.Warn("cannot record the address of an initial node", "path", path, "error", err)

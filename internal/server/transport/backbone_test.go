@@ -221,7 +221,7 @@ func TestNodeListChangesLoseNothing(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		for _, nodeCount := range []int{oldCount + 1, oldCount} {
 			for _, node := range cluster.nodes[:oldCount] {
-				node.SetPeers(allNodes[:nodeCount])
+				node.SetPeers(0, allNodes[:nodeCount])
 			}
 			sendFrames(cluster.nodes, 5*time.Second, 25*time.Second)
 			cluster.assertLosslessDelivery(500 * time.Millisecond)

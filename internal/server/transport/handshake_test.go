@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -70,9 +71,15 @@ func TestGreetingErrorsNameTheMismatch(t *testing.T) {
 	}
 }
 
+// newIdleTransport returns a Transport that can only make hellos and links.
+func newIdleTransport(cluster *config.Cluster, id model.NodeID) *Transport {
+	idle := &Transport{options: Options{Cluster: cluster, Node: id}, incarnation: 1}
+	idle.peers.Store(newPeerList(cluster, id, cluster.Revision, cluster.Nodes))
+	return idle
+}
+
 func FuzzHandshake(f *testing.F) {
-	dialer := &Transport{options: Options{Cluster: config.NewDefault(), Node: 1}, incarnation: 1}
-	acceptor := &Transport{options: Options{Cluster: config.NewDefault(), Node: 2}, incarnation: 1}
+	dialer, acceptor := newIdleTransport(config.NewDefault(), 1), newIdleTransport(config.NewDefault(), 2)
 	valid := bytes.NewBuffer(makeGreeting(false))
 	require.NoError(f, writeHello(valid, dialer.makeHello(2, wire.LaneBulk)))
 	f.Add(valid.Bytes())
@@ -97,7 +104,25 @@ func TestHelloAcceptsAnotherRebuildTimer(t *testing.T) {
 	cluster := newTestCluster(t, false)
 	changed := *cluster
 	changed.Timers.Rebuild = 0
-	local, remote := &Transport{options: Options{Cluster: cluster, Node: 1}}, &Transport{options: Options{Cluster: &changed, Node: 2}}
-	remote.incarnation = 1
+	local, remote := newIdleTransport(cluster, 1), newIdleTransport(&changed, 2)
 	require.NoError(t, checkHello(local.makeHello(2, wire.LaneMain), remote.makeHello(1, wire.LaneMain)))
+}
+
+func TestHelloRefusesOnlyTheNodeThatANewerListHasReplaced(t *testing.T) {
+	t.Parallel()
+	nodes, err := config.ParseHosts([]string{"first", "second", "third"})
+	require.NoError(t, err)
+	older := config.New(nodes, 4)
+	newer := older.ReviseNodes([]config.Node{nodes[0], config.NewNode(2, "replacement", config.DefaultBasePort), nodes[2]})
+	current := newIdleTransport(newer, 1)
+	replacedHello := newIdleTransport(older, 2).makeHello(1, wire.LaneMain)
+	require.ErrorContains(t, checkHello(current.makeHello(2, wire.LaneMain), replacedHello), "gives that ID to another machine")
+	require.ErrorContains(t, checkHello(replacedHello, current.makeHello(2, wire.LaneMain)), "stop this node if it was replaced")
+
+	lagging := newIdleTransport(older, 3)
+	for _, updated := range []*Transport{current, newIdleTransport(newer, 2)} {
+		updatedHello, laggingHello := updated.makeHello(3, wire.LaneMain), lagging.makeHello(updated.options.Node, wire.LaneMain)
+		require.NoError(t, checkHello(updatedHello, laggingHello))
+		require.NoError(t, checkHello(laggingHello, updatedHello))
+	}
 }

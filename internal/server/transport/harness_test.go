@@ -76,7 +76,7 @@ func startNode(t testing.TB, cluster *config.Cluster, id model.NodeID, adjustmen
 }
 
 func (n *testNode) setPeerAddress(peer model.NodeID, address string) {
-	n.SetPeers([]config.Node{{ID: peer, PeerAddress: address}})
+	n.SetPeers(0, []config.Node{{ID: peer, PeerAddress: address}})
 }
 
 func (n *testNode) HandleFrame(_ model.NodeID, frame []byte) {

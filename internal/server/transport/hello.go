@@ -51,10 +51,14 @@ type hello struct {
 	Incarnation uint64
 	// Generation rises with each hello. That of the lower node ID orders a link's connections.
 	Generation uint64
+	// Revision is that of the sender's node list, and FromAddressHash and ToAddressHash are of two peer addresses in it.
+	// A hash is 0 if the list lacks that node.
+	Revision                       uint64
+	FromAddressHash, ToAddressHash uint64
 }
 
 func (t *Transport) makeHello(peer model.NodeID, lane wire.Lane) hello {
-	cluster := t.options.Cluster
+	cluster, peers := t.options.Cluster, t.peers.Load()
 	sharedTimers := cluster.Timers
 	sharedTimers.Rebuild = 0 // affects no safety rule, so a rolling restart may change it
 	timers, _ := binary.Append(nil, binary.LittleEndian, sharedTimers)
@@ -68,6 +72,9 @@ func (t *Transport) makeHello(peer model.NodeID, lane wire.Lane) hello {
 		Lane:             lane,
 		Incarnation:      t.incarnation,
 		Generation:       t.generation.Add(1),
+		Revision:         peers.revision,
+		FromAddressHash:  peers.hashAddress(t.options.Node),
+		ToAddressHash:    peers.hashAddress(peer),
 	}
 }
 
@@ -99,8 +106,19 @@ func checkHello(local, remote hello) error {
 		return fmt.Errorf("node %d addressed node %d, but this is node %d", remote.From, remote.To, local.From)
 	case remote.Lane >= wire.LaneCount || remote.Lane != local.Lane:
 		return fmt.Errorf("node %d sent invalid lane %d", remote.From, remote.Lane)
+	case isSuperseded(remote, local):
+		return fmt.Errorf("node %d has the address of revision %d, and revision %d of the node list gives that ID to another machine",
+			remote.From, remote.Revision, local.Revision)
+	case isSuperseded(local, remote):
+		return fmt.Errorf("revision %d of the node list, which node %d has, gives the ID of this node another address; "+
+			"stop this node if it was replaced, and otherwise update its cluster.yaml", remote.Revision, remote.From)
 	case remote.Incarnation == 0:
 		return fmt.Errorf("node %d refused this node", remote.From)
 	}
 	return nil
+}
+
+// isSuperseded reports whether the newer node list of receiver gives the ID of sender another address.
+func isSuperseded(sender, receiver hello) bool {
+	return receiver.Revision > sender.Revision && receiver.ToAddressHash != 0 && receiver.ToAddressHash != sender.FromAddressHash
 }

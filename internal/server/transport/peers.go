@@ -3,6 +3,8 @@ package transport
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/backbone"
@@ -11,6 +13,7 @@ import (
 // peerList is what a node derives from the node list. It is immutable.
 type peerList struct {
 	entries       []peerEntry // indexed by node ID
+	revision      uint64
 	nodeCount     int
 	neighborCount int
 	isFullMesh    bool
@@ -23,7 +26,7 @@ type peerEntry struct {
 }
 
 // newPeerList selects the neighbors of self: those in the backbone, and the other initial replicas of its shards.
-func newPeerList(cluster *config.Cluster, self model.NodeID, nodes []config.Node) *peerList {
+func newPeerList(cluster *config.Cluster, self model.NodeID, revision uint64, nodes []config.Node) *peerList {
 	graph := backbone.New(nodes)
 	neighbors := graph.ListNeighbors(self)
 	for shard := 0; shard < cluster.ShardCount && !graph.IsFullMesh(); shard++ {
@@ -31,7 +34,7 @@ func newPeerList(cluster *config.Cluster, self model.NodeID, nodes []config.Node
 			neighbors = append(neighbors, replicas...)
 		}
 	}
-	list := &peerList{nodeCount: len(nodes), isFullMesh: graph.IsFullMesh()}
+	list := &peerList{revision: revision, nodeCount: len(nodes), isFullMesh: graph.IsFullMesh()}
 	for _, node := range nodes {
 		list.entries = append(list.entries, make([]peerEntry, max(int(node.ID)+1-len(list.entries), 0))...)
 		list.entries[node.ID] = peerEntry{node.PeerAddress, node.ID != self && slices.Contains(neighbors, node.ID)}
@@ -48,6 +51,14 @@ func (p *peerList) getAddress(node model.NodeID) string {
 		return ""
 	}
 	return p.entries[node].address
+}
+
+// hashAddress returns 0 if node is not listed.
+func (p *peerList) hashAddress(node model.NodeID) uint64 {
+	if address := p.getAddress(node); address != "" {
+		return xxhash.Sum64String(address)
+	}
+	return 0
 }
 
 func (p *peerList) isNeighbor(node model.NodeID) bool {

@@ -84,7 +84,7 @@ func New(listener net.Listener, options Options) *Transport {
 	t := &Transport{options: options, incarnation: max(rand.Uint64(), 1), startTime: time.Now()}
 	t.routes = newRouteTable(options.Node, t.incarnation, &t.peers)
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
-	t.SetPeers(options.Cluster.Nodes)
+	t.SetPeers(options.Cluster.Revision, options.Cluster.Nodes)
 	t.goroutines.Go(func() { t.acceptConnections(listener) })
 	t.goroutines.Go(func() { t.routes.advertiseChanges(t.lifetime) })
 	t.goroutines.Go(func() {
@@ -94,9 +94,9 @@ func New(listener net.Listener, options Options) *Transport {
 	return t
 }
 
-// SetPeers replaces the peer addresses. Working connections are kept.
-func (t *Transport) SetPeers(nodes []config.Node) {
-	updated := newPeerList(t.options.Cluster, t.options.Node, nodes)
+// SetPeers replaces the peer addresses by those of revision of the node list. Working connections are kept.
+func (t *Transport) SetPeers(revision uint64, nodes []config.Node) {
+	updated := newPeerList(t.options.Cluster, t.options.Node, revision, nodes)
 	t.peers.Store(updated)
 	for _, index := range rand.Perm(len(nodes)) { // so that the nodes of a new cluster do not all dial the same one
 		if updated.isNeighbor(nodes[index].ID) {
