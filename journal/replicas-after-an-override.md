@@ -19,12 +19,11 @@ An acknowledgment carries the term of its entry if that is an earlier one. Rows 
 |---|---|
 | A new history ID | `--unsafe-lost-nodes` cannot know whether it undoes anything, and would then refuse every intact voter that returns. |
 | Only a check of the committed position | Two continuations of one copy have equal positions. `BUG_NO_BRANCH_ID` shows it in Spin. |
-| Dropping a branch that a peer cannot adopt | If that peer then leaves, the survivors repeat its terms. Waiting for every witness to adopt it removes the need. |
 | Emptying the diverged replica | It may hold the only copy of acknowledged commits. |
 
 **Failed attempt.** The first version lost the acknowledged term in the queue that waits for a sync. `TestAcknowledgmentOfAnUndoneCommitIsNotCounted` found that.
 
-**Cost.** Directory format 6 and peer protocol 6. `--unsafe-lost-nodes` causes one election and one membership entry per shard, and uses 1,024 or more of its 16 million terms. A node with a diverged replica must be emptied.
+**Cost.** Directory format 6 and peer protocol 6. `--unsafe-lost-nodes` causes one election and one membership entry per shard. A node with a diverged replica must be emptied.
 
 **Tests.** `accepted_loss_test.go` and `TestRowsThatReturnAfterTheirAcceptedLossAreStopped` of replication, `returning_replicas_test.go` of placement on real processes, and `spec/overrides.pml`.
-The cluster simulator has no overrides; the replication package's own simulation runs them.
+A tester then found [five gaps](gaps-in-branches.md). The cluster simulator has no overrides; the replication package's own simulation runs them.

@@ -56,7 +56,7 @@ func (a *applier) saveMachine() []byte {
 	assertInvariant(a.hasRows, "a replica without rows saves no state")
 	return encodeCheckpoint(&checkpoint{
 		applied: a.log.applied, membership: a.log.membership, machineState: a.machine.SaveState(),
-		history: a.log.state.history, branches: a.log.state.branches,
+		history: a.log.state.history, branches: a.log.state.branches.selectThrough(a.log.applied.Term),
 	})
 }
 

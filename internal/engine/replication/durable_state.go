@@ -31,7 +31,8 @@ type durableState struct {
 	// fingerprints has at most one element per node. needsFingerprint means that the loaded state predates them.
 	fingerprints     []upgradeFingerprint
 	needsFingerprint bool
-	branches         branchList
+	// branches outlast the replica, because they tell whether newestMembership has been undone.
+	branches branchList
 	// termEnds has the last committed position of up to maxTermEndCount earlier terms, oldest first. It outlasts the entries.
 	termEnds []position
 }
@@ -90,7 +91,7 @@ func (s *durableState) refersToEntries() bool {
 // a node with an emptied disk may act on an outdated removal, and be a voter again.
 func (s *durableState) forgetEntries() {
 	s.hardState.Commit, s.lost = 0, getUnknownPosition()
-	s.branches, s.termEnds = nil, nil
+	s.termEnds = nil
 	s.resetLog(getInitialPosition())
 	s.log.ClearLoss(s.shard)
 }

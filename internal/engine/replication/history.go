@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,7 +45,7 @@ type historyKeeper interface {
 	publishHistory()
 	admitReport(sender *peer, message *report) bool
 	recordConflict(remote *peer, isConflict bool)
-	learnPeerMembership(committed *membership)
+	learnPeerMembership(claim *historyClaim, committed *membership)
 }
 
 // hasData reports whether the slot holds, or is importing, anything that a leader has produced.
@@ -60,11 +61,9 @@ func (s *durableState) hasData() bool {
 func (l *replicaLog) hasData() bool { return l.state.hasData() || !l.isEmpty() || l.hasUnusableEntries }
 
 func (s *slot) getHistoryClaim() historyClaim {
-	claim := historyClaim{ID: s.state.history, IsBinding: s.state.history.isSet() && s.hasData(), Fingerprint: s.state.findFingerprint(s.env.self)}
-	if s.replica != nil {
-		claim.Log = s.replica.summarizeLog()
+	return historyClaim{
+		ID: s.state.history, IsBinding: s.state.history.isSet() && s.hasData(), Fingerprint: s.state.findFingerprint(s.env.self), Log: *s.summarizeLog(),
 	}
-	return claim
 }
 
 // loadHistory combines the IDs of the log and of the rows, either of which may have been lost or replaced.
@@ -87,10 +86,11 @@ func (s *durableState) loadBranches(stored *checkpoint, entries []raftpb.Entry) 
 	if len(entries) > 0 {
 		lastTerm = entries[len(entries)-1].Term
 	}
+	isReduced := s.branches.removeOutdated(lastTerm, stored.branches, stored.applied.Term)
 	if s.branches.excludesTerms(stored.branches, stored.applied.Term) || stored.branches.excludesTerms(s.branches, lastTerm) {
 		return fmt.Errorf("the log has branches %v, and the rows have %v: %w", s.branches, stored.branches, ErrHistoryConflict)
 	}
-	if s.branches.addBranches(stored.branches) {
+	if s.branches.addBranches(stored.branches) || isReduced {
 		s.save()
 	}
 	return nil
@@ -130,9 +130,14 @@ func (s *slot) reconcileHistory(claim historyClaim, committed *membership) (isCo
 
 // hasOnlyMembership reports whether the slot holds no entry, and its node is not bound to the slot's history.
 func (s *slot) hasOnlyMembership() bool {
+	return s.isWithoutEntries() && s.env.history.GetCluster() != s.state.history.Cluster
+}
+
+// isWithoutEntries reports whether the slot holds no entry, and takes no part in a group.
+func (s *slot) isWithoutEntries() bool {
 	r := s.replica
 	isEmpty := r == nil || r.phase == replicaQuerying && r.log.isEmpty() && !r.log.hasUnusableEntries
-	return isEmpty && s.state.truncated == getInitialPosition() && s.env.history.GetCluster() != s.state.history.Cluster
+	return isEmpty && s.state.truncated == getInitialPosition()
 }
 
 // forgetHistory requires a slot without entries, and must precede adoptHistory. It restores
@@ -206,22 +211,14 @@ func (s *slot) proposeHistory() {
 
 // admitReport reports whether message comes from the slot's history, or from a node without data or a replica.
 func (s *slot) admitReport(sender *peer, message *report) bool {
-	isFork := s.isForkedPeer(&message.History, &message.Membership, message.Incarnation)
+	isForeign := s.reconcileHistory(message.History, &message.Membership)
+	isFork := s.reconcileFork(sender.node, &message.History, &message.Membership)
 	if isFork {
 		s.disputeFork(sender)
 	}
-	isConflict := isFork || s.reconcileHistory(message.History, &message.Membership) || message.IsConflict
+	isConflict := isFork || isForeign || message.IsConflict
 	s.recordConflict(sender, isConflict)
 	return !isConflict && (message.Incarnation == 0 || s.mergeBranches(&message.History))
-}
-
-// mergeBranches requires a claim without a conflict. It reports whether the peer then has the replica's history and branches.
-func (s *slot) mergeBranches(claim *historyClaim) (isEqual bool) {
-	if s.replica == nil || claim.ID != s.state.history {
-		return false
-	}
-	s.replica.peers.adoptBranches(claim.Log.Branches)
-	return s.state.branches.hasSameIDs(claim.Log.Branches)
 }
 
 func (s *slot) recordConflict(remote *peer, isConflict bool) {
@@ -243,7 +240,7 @@ func listConflictingNodes(r *replica) (nodes []model.NodeID) {
 			nodes = append(nodes, remote.node)
 		}
 	}
-	if node := r.env.history.GetConflictingNode(); node != 0 && nodes == nil {
+	if node := cmp.Or(r.peers.supersedingNode, r.env.history.GetConflictingNode()); node != 0 && nodes == nil {
 		return []model.NodeID{node}
 	}
 	return nodes

@@ -23,6 +23,8 @@ type leadership struct {
 	rebuilder       rebuilder
 	snapshots       snapshotSender
 	hasSubmitted    bool
+	// announcementCount is the number of turns of replica.announceBranchesInTurn.
+	announcementCount int
 }
 
 func newLeadership(
@@ -63,8 +65,13 @@ func (l *leadership) canContinue() bool {
 
 // isEveryCopyLost reports whether no member has rows from which to repair the others. A leader
 // without rows sends no snapshot, so the rows of a follower that needs one can never become current.
-func (l *leadership) isEveryCopyLost() bool {
-	mayHaveRows := func(f *follower) bool { return !f.isResponsive() || f.damage != storage.DamageTotal && !f.isBehindLog }
+func (l *leadership) isEveryCopyLost(override *Override) bool {
+	mayHaveRows := func(f *follower) bool {
+		if !f.isResponsive() {
+			return !override.isLost(f.node) || f.unresponsiveTicks <= l.env.electionTicks
+		}
+		return f.damage != storage.DamageTotal && !f.isBehindLog
+	}
 	return !l.applier.hasRows && l.followers.selectNodes(l.log.membership.listMembers(), mayHaveRows) == nil
 }
 

@@ -39,6 +39,8 @@ type peerSet struct {
 	urgentIndex uint64
 	// disputeExpiryTick is in the future while a survivor disputes the forced quorum of this group.
 	disputeExpiryTick int
+	// supersedingNode, unless 0, has shown a group with a leader whose branches exclude this replica's log.
+	supersedingNode model.NodeID
 	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.
 	isClosed bool
 }

@@ -162,14 +162,14 @@ func (r *recovery) evaluateReports() {
 			r.target = best
 		}
 		r.checkCatchUp()
-	case r.env.isSuspended(), reports.isEmpty() && r.env.tickCount < r.creationTick, r.pollObservers(reports):
+	case r.witnesses.peers.isSuspended(), reports.isEmpty() && r.env.tickCount < r.creationTick, r.pollObservers(reports):
 	case r.log.isEmpty() && (!reports.isEmpty() || r.log.hasData()) && !r.env.history.BindCluster(r.log.state.history.Cluster):
 	case reports.isEmpty() && !r.log.state.history.isSet():
 		if r.isUncreated = !r.mayCreate && !mayLoseCommits; !r.isUncreated {
 			r.history.proposeHistory()
 		}
 	case (mayLoseCommits || forcesQuorum || r.witnesses.skipsWitness()) && !r.witnesses.hasProposedBranch():
-		r.proposeBranch(reports)
+		r.proposeBranch(reports, mayLoseCommits || forcesQuorum)
 	default:
 		if mayLoseCommits {
 			r.env.context.Logger.Warn("accepted a loss of data; acknowledged commits may be undone",

@@ -219,7 +219,8 @@ func (r *replica) runTick() {
 		return
 	}
 	leader.runTick()
-	if r.override.AcceptDataLoss && leader.isEveryCopyLost() {
+	r.announceBranchesInTurn(leader)
+	if r.override.AcceptDataLoss && leader.isEveryCopyLost(r.override) {
 		r.continueFromBestRows(leader)
 	}
 }
@@ -249,7 +250,7 @@ func (r *replica) handleReport(sender *peer, message *report) {
 	if r.phase == replicaClosed || !r.history.admitReport(sender, message) {
 		return
 	}
-	r.history.learnPeerMembership(&message.Membership)
+	r.history.learnPeerMembership(&message.History, &message.Membership)
 	if r.phase == replicaClosed {
 		return
 	}
@@ -275,6 +276,9 @@ func (r *replica) replaceIncarnation(remote *peer, incarnation uint64) {
 }
 
 func (r *replica) handleLinkReset(node model.NodeID) {
+	if r.driver.leadership != nil {
+		r.announceBranches(node)
+	}
 	remote := r.peers.find(node)
 	if remote == nil {
 		return

@@ -48,7 +48,7 @@ func (r *replica) continueFromBestRows(leader *leadership) {
 		Term: r.log.getTerm(), LastIndex: r.log.memory.getLastIndex(), Desired: r.log.membership.Desired,
 		Commits: append(slices.Clone(r.log.state.termEnds), r.log.memory.base),
 	}
-	hasRows := func(f *follower) bool { return f.damage != storage.DamageTotal }
+	hasRows := func(f *follower) bool { return f.isResponsive() && f.damage != storage.DamageTotal }
 	var copies survey
 	for _, node := range leader.followers.selectNodes(r.log.membership.listMembers(), hasRows) {
 		remote := r.peers.get(node)
@@ -71,7 +71,7 @@ func (r *replica) continueFromBestRows(leader *leadership) {
 
 // newRebasedCheckpoint returns the start of a branch whose rows hold the entries through base. It lacks the machine state.
 func (r *replica) newRebasedCheckpoint(request *rebaseRequest, base position) *checkpoint {
-	added := r.recovery.newBranch(request.Term)
+	added := r.recovery.newBranch(request.Term, lossTermIncrement)
 	added.Base = base
 	members := newForcedMembership(r.env.self, request.Desired)
 	members.Position = position{Term: added.Term, Index: max(request.LastIndex, r.log.memory.getLastIndex()) + rebaseIndexGap}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 func (c *testCluster) restartAllWithAcceptedLoss() {
@@ -56,5 +58,18 @@ func TestRowsThatReturnAfterTheirAcceptedLossAreStopped(t *testing.T) {
 	c.restartAfter(deleteRows, 1, 2, 3)
 	c.restartAllWithAcceptedLoss()
 	c.restartAfter(func(n *testNode) { n.disk, n.override = original, Override{} }, 3)
+	c.requireStoppedUntilEmptied(3)
+}
+
+func TestAcceptedLossOfAllRowsSkipsAListedNode(t *testing.T) {
+	c := newCheckpointedCluster(t, 3, 1)
+	c.getNode(3).crash()
+	c.resetOracle()
+	c.restartAfter(func(n *testNode) {
+		deleteRows(n)
+		n.override = Override{AcceptDataLoss: true, LostNodes: []model.NodeID{3}}
+	}, 1, 2)
+	c.waitUntil(10*time.Second, c.areAllShardsServing)
+	c.getNode(3).start()
 	c.requireStoppedUntilEmptied(3)
 }

@@ -120,12 +120,12 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 	if s.replica != nil {
 		s.replica.driver.flush()
 	}
-	isConflict := s.reconcileHistory(message.History, &message.Membership) || s.isForkedPeer(&message.History, &message.Membership, message.Incarnation)
+	isConflict := s.reconcileHistory(message.History, &message.Membership) || s.reconcileFork(from, &message.History, &message.Membership)
 	if s.replica != nil {
 		s.recordConflict(s.replica.peers.get(from), isConflict)
 	}
 	if !isConflict {
-		s.learnPeerMembership(&message.Membership)
+		s.learnPeerMembership(&message.History, &message.Membership)
 	}
 	if s.replica == nil && s.isMember() && !s.isDestroying {
 		if err := s.openReplica(nil); err != nil {

@@ -110,7 +110,7 @@ func isDamaged(r *replica) bool {
 
 func isDataLost(r *replica) bool {
 	return r.recovery.isDataLost() || listConflictingNodes(r) != nil ||
-		r.driver.leadership != nil && r.driver.leadership.isEveryCopyLost()
+		r.driver.leadership != nil && r.driver.leadership.isEveryCopyLost(r.override)
 }
 
 func getRole(r *replica) Role {

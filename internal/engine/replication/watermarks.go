@@ -8,7 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// lossTermIncrement is added to the term of a group that begins a branch. Its next
+// lossTermIncrement is added to the term of a group that continues without some commits. Its next
 // entry then supersedes their watermarks, including those of nodes that are down.
 const lossTermIncrement = 1024
 
