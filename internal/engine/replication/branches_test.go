@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/nodehistory"
 )
 
 func makeSkip(lostNodes ...model.NodeID) func(*testNode) {
@@ -126,4 +127,45 @@ func TestVotersOfAnUndoneMembershipFormNoSecondGroup(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Observer 4 keeps a watermark whose term is above that of the forced quorum.
+func TestUndoneWatermarkStopsNoReplica(t *testing.T) {
+	c := newSettledCluster(t, 1, 4, 1)
+	c.getNode(3).crash()
+	for range 2 {
+		c.getNode(1).crash()
+		c.restartAfter(makeForcedQuorum(1, 3), 2)
+		c.waitUntil(5*time.Second, c.areAllShardsServing)
+		c.restartAfter(func(n *testNode) { n.disk, n.override = newTestDisk(), Override{} }, 1)
+		c.moveAllShards(1, 2)
+	}
+	c.runFor(2 * time.Second)
+	c.getNode(1).crash()
+	c.getNode(2).crash()
+	observer := c.getNode(4).host.env.history
+	c.getNode(4).crash()
+	c.resetOracle()
+	c.restartAfter(makeForcedQuorum(1, 2, 4), 3)
+	c.waitUntil(5*time.Second, c.areAllShardsServing)
+	c.restartAfter(func(n *testNode) { n.disk, n.override = newTestDisk(), Override{} }, 1, 2, 4)
+	for _, mark := range observer.(*nodehistory.State).ListWatermarks() {
+		c.getNode(4).host.env.history.RaiseWatermark(mark)
+	}
+	c.moveAllShards(1, 2, 3)
+	c.restartAfter(clearOverride, 1, 2, 3)
+	c.requireConvergence()
+}
+
+func TestWatermarkOfALaterBranchStopsEarlierDisks(t *testing.T) {
+	c := newSettledCluster(t, 1, 4, 1)
+	c.isLoadStopped = true
+	c.runFor(2 * time.Second)
+	disks := c.cloneDisks()
+	c.getNode(3).crash()
+	c.restartAfter(makeSkip(3), 1, 2)
+	c.waitUntil(5*time.Second, c.areAllShardsServing)
+	c.runFor(2 * time.Second)
+	c.restartAfter(func(n *testNode) { n.disk, n.override = disks[n.id-1], Override{} }, 1, 2, 3)
+	c.requireStoppedForDataLoss()
 }

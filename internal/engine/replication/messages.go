@@ -118,7 +118,7 @@ type report struct {
 	ClusterHistory uint64
 	// IsConflict means that the sender ignored the query, which came from another history.
 	IsConflict bool
-	// Watermark is the sender's for the history of the query.
+	// Watermark is the sender's for the history and the branches of the query.
 	Watermark model.Watermark
 	// RestartToken is that of the querying incarnation or its predecessor, or nil.
 	RestartToken *restartToken

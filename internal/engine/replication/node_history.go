@@ -30,7 +30,7 @@ type NodeHistory interface {
 	ListRuns(afterVersion uint64) (added []model.NodeRun, version uint64)
 	// RaiseWatermark records a committed position, unless a higher one is known. The record should outlive the node's disk.
 	RaiseWatermark(mark model.Watermark)
-	// GetWatermark returns the highest such record for historyID.Shard, or zero.
+	// GetWatermark returns the highest such record for a result of computeWatermarkKey, or zero.
 	GetWatermark(shard model.ShardID, history uint64) model.Watermark
 }
 

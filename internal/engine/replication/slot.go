@@ -135,13 +135,15 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 	if !isConflict {
 		s.mergeBranches(&message.History)
 	}
+	watermarkKey := message.History.computeWatermarkKey()
 	answer := report{
 		QueryIncarnation: message.Incarnation, QueryRound: message.Round,
 		Term: s.state.hardState.Term, Lost: s.state.lost, Membership: s.state.newestMembership,
 		IsCreated: s.options.Registry.Contains(s.shard),
 		History:   s.getHistoryClaim(), ClusterHistory: s.env.history.GetCluster(), IsConflict: isConflict,
-		Watermark: s.env.history.GetWatermark(s.shard, message.History.ID.Shard),
+		Watermark: s.env.history.GetWatermark(s.shard, watermarkKey),
 	}
+	answer.Watermark.History = watermarkKey // also if there is none
 	if s.replica != nil && !isConflict {
 		s.replica.answerQuery(from, &answer)
 	}

@@ -29,15 +29,32 @@ func codeWatermark(c *codec.Codec, mark *model.Watermark) {
 	codec.Int(c, &mark.Index)
 }
 
+// computeWatermarkKey returns model.Watermark.History for the logs that continue branches. An undone log has other keys.
+func computeWatermarkKey(history historyID, branches branchList) uint64 {
+	key := history.Shard
+	for _, used := range branches {
+		key += used.ID
+	}
+	return key
+}
+
+func (c *historyClaim) computeWatermarkKey() uint64 {
+	return computeWatermarkKey(c.ID, c.Log.Branches.selectUsed(c.Log.BoundTerm))
+}
+
 // publishWatermarks runs on each tick. It omits a recovering replica, whose forced membership may not be durable yet.
 func (h *Host) publishWatermarks() {
 	var message watermarks
 	for _, r := range h.replicas.open {
 		if state, applied := r.log.state, r.log.applied; r.recovery.isDurablyComplete() && applied != getInitialPosition() {
-			mark := model.Watermark{Shard: state.shard, History: state.history.Shard, Term: applied.Term, Index: applied.Index}
-			h.env.history.RaiseWatermark(mark)
-			if h.env.tickCount%gossipRepeatTicks == 0 {
-				message.Marks = append(message.Marks, mark)
+			branches := state.branches.selectThrough(applied.Term)
+			for count := range len(branches) + 1 { // An old disk knows only the earlier branches.
+				key := computeWatermarkKey(state.history, branches[:count])
+				mark := model.Watermark{Shard: state.shard, History: key, Term: applied.Term, Index: applied.Index}
+				h.env.history.RaiseWatermark(mark)
+				if h.env.tickCount%gossipRepeatTicks == 0 {
+					message.Marks = append(message.Marks, mark)
+				}
 			}
 		}
 	}
@@ -56,7 +73,8 @@ func (h *Host) handleWatermarks(_ model.NodeID, message *watermarks) {
 
 // getWatermark returns the highest position that this node knows to be committed, or zero.
 func (r *recovery) getWatermark() position {
-	mark := r.env.history.GetWatermark(r.log.state.shard, r.log.state.history.Shard)
+	claim := r.history.getHistoryClaim()
+	mark := r.env.history.GetWatermark(r.log.state.shard, claim.computeWatermarkKey())
 	return position{Term: mark.Term, Index: mark.Index}
 }
 

@@ -35,8 +35,17 @@ func (w *witnessSet) hasProposedBranch() bool { return w.log.state.branches.hasB
 // hasReported requires a replica to have adopted the proposed branch. It could otherwise reach that branch's term without it.
 func (w *witnessSet) hasReported(node model.NodeID) bool {
 	answer := w.peers.get(node).report
-	return answer != nil && answer.QueryRound == w.peers.round &&
+	return answer != nil && answer.QueryRound == w.peers.round && w.hasCurrentWatermark(answer) &&
 		(answer.Incarnation == 0 || !w.hasProposedBranch() || answer.History.Log.Branches.hasBranch(w.branch.ID))
+}
+
+// hasCurrentWatermark is false for the answer to a query that preceded one of the branches of a replica which has not joined.
+func (w *witnessSet) hasCurrentWatermark(answer *report) bool {
+	if len(w.log.state.branches) == 0 || w.isGroupFound {
+		return true
+	}
+	claim := w.peers.history.getHistoryClaim()
+	return answer.Watermark.History == claim.computeWatermarkKey()
 }
 
 // skipsWitness reports whether only Override.LostNodes completes the round for a possible voter.
