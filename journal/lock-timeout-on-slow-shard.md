@@ -5,9 +5,10 @@
 | Cause | Fix | Test |
 |---|---|---|
 | Pings began only after the limit, and had to be answered within a fixed 260 ms (150 ms in the client), which is less than the round trip. A planned move also leaves no table to answer for 3.5 round trips. | The coordinator and the client measure their round trips and scale the tolerated silence. Any message from the leader's node counts as a sign of life. | `TestSlowLeaderAnswersEveryLockTimeout` |
-| Seeds 7 to 9 then had 1, 2 and 1 violations, those examined 280 ms after the client's node had become slow. A ping takes the new round trip, so no earlier sample helps. | The node sends heartbeats, which pause only for the increase in one direction. They extend the client's wait for a ping, to at most 625 ms. | `TestLockTimeoutIsAnsweredWhenTheClientRoundTripJumps` |
+| Seeds 7 to 9 then had 1, 2 and 1 violations. Those of seed 8 came 280 ms after the client's node had become slow. A ping takes the new round trip, so no earlier sample helps. | The node sends heartbeats, which pause only for the increase in one direction. They extend the client's wait for a ping, to at most 625 ms. | `TestLockTimeoutIsAnsweredWhenTheClientRoundTripJumps` |
 | With `--link-round-trip 300ms`, two of three runs had one violation. The client paired an answer with the first ping since the previous answer, so overlapping pings measured a few milliseconds. | It pairs them in order. | `TestOverlappingPingsMeasureTheWholeRoundTrip` |
 | In one such run, ten no-wait calls of the final read failed after 276 ms. A new connection had no sample. | The first ping of each stream is measured. | `TestFirstNoWaitCallOnASlowLinkIsAnswered` |
+| In a later rerun, two of three seeds had one violation at a healthy coordinator, 0.6-0.7 s after the leader had become slow. By the code, a lapse of the leader's lease makes its other messages count for nothing, and the first sample arrives after the 260 ms. | They count while a round trip probe is unanswered, for up to 600 ms. | `TestOverdueCallAwaitsTheRoundTripSampleOfAnOpeningLeader` |
 
 A larger constant was rejected, because it would delay every call to a failed node. Heartbeats have their own stream and are no responses, so they do not hide a
 cut toward the node from the health check (`TestLockTimeoutEndsWhileRequestsAreDropped`).

@@ -173,3 +173,22 @@ func TestPauseOfTheCoordinatorIsNotSilenceOfTheLeader(t *testing.T) {
 	c.Context.SetTime(c.Context.Now()+time.Second, 1)
 	requireEndAfter(t, c, txn, model.LimitGracePeriod, model.OutcomeUnavailable)
 }
+
+// The lease of a leader whose round trip has just grown lapses before each renewal, and it then answers that it is opening.
+func TestOverdueCallAwaitsTheRoundTripSampleOfAnOpeningLeader(t *testing.T) {
+	const leader, roundTrip = model.NodeID(3), 300 * time.Millisecond
+	c := newTestCoordinator()
+	txn := beginTestTxn(c, makeBeginCall("{0}held"))
+	grantRequest(c, txn)
+	c.Router.HandleLeaderInfo(leader, &wire.LeaderInfo{Shard: 1, Epoch: 1, OpenIndex: 100, IsOpening: true})
+	txn.client.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{1}key")}, TimeoutUs: 1})
+	for range roundTrip/testLimit + 1 {
+		advanceBy(c, testLimit)
+		c.Router.ObserveMessage(leader)
+	}
+	require.False(t, txn.lifecycle.hasEnded(), "outcome is %s", txn.lifecycle.outcome)
+	require.Less(t, advanceUntil(c, func() bool {
+		c.Router.ObserveMessage(leader)
+		return txn.lifecycle.hasEnded()
+	}), time.Second, "a leader that answers no probe")
+}

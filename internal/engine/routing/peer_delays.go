@@ -19,7 +19,11 @@ const (
 )
 
 // peerActivity has the times of the last message from a node, and of the last round trip probe to it.
-type peerActivity struct{ messageTime, probeTime time.Duration }
+type peerActivity struct {
+	messageTime, probeTime time.Duration
+	// sampleDeadline, unless it is 0, ends the wait for the answer to the first probe since the last sample.
+	sampleDeadline time.Duration
+}
 
 type roundTripSample struct{ roundTrip, receivedAt time.Duration }
 
@@ -36,6 +40,7 @@ func (r *Router) ObserveMessage(node model.NodeID) { r.getActivity(node).message
 // ObserveRoundTrip reports that node has answered a query on the control lane after roundTrip.
 // A sudden increase is measured again at once, because a pause that has ended also causes one.
 func (r *Router) ObserveRoundTrip(node model.NodeID, roundTrip time.Duration) {
+	r.getActivity(node).sampleDeadline = 0
 	if roundTrip > max(2*r.roundTrips[node].roundTrip, model.LimitGracePeriod/roundTripsPerSilence) {
 		r.sendRoundTripProbe(node)
 	}
@@ -52,8 +57,14 @@ func (r *Router) MeasureRoundTrips(shard model.ShardID) {
 }
 
 func (r *Router) sendRoundTripProbe(node model.NodeID) {
-	r.getActivity(node).probeTime = r.context.Now()
+	activity, now := r.getActivity(node), r.context.Now()
+	activity.probeTime, activity.sampleDeadline = now, cmp.Or(activity.sampleDeadline, now+ticksBeforeSearch*tickInterval)
 	r.context.QueryClock(node)
+}
+
+// isAwaitingSample reports whether the round trip to node may have grown beyond its last sample.
+func (r *Router) isAwaitingSample(node model.NodeID) bool {
+	return r.context.Now() < r.getActivity(node).sampleDeadline
 }
 
 // listMeasuredNodes yields the leader of shard if that is another node, and otherwise the other replicas.

@@ -37,3 +37,17 @@ func TestLargeTransfersOnASlowLinkAreNotSilence(t *testing.T) {
 	require.NoError(t, limited.Commit(ctx))
 	require.NoError(t, reader.Commit(ctx))
 }
+
+// The call with a limit starts heartbeats, which must not replace the placements that the node sends during an upload.
+func TestUploadBesideHeartbeatsIsNotSilence(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, 1), t.Context()
+	link, options := startProxy(t, f.getAddress(1)), f.loadOptions(t)
+	options.Addresses, options.NodeTimeout = []string{link.address}, time.Second
+	writer := connectClient(t, options).Begin(client.TxnOptions{})
+	for _, key := range []string{"a", "b", "c"} {
+		require.NoError(t, writer.Put(ctx, key, make([]byte, client.MaxValueBytes), client.WithLockTimeout(testTimeout)))
+	}
+	link.bytesPerSecond.Store(client.MaxValueBytes)
+	require.NoError(t, writer.Commit(ctx))
+}
