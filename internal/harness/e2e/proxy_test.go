@@ -18,7 +18,8 @@ type proxy struct {
 	// bytesPerSecond limits each direction of each connection, unless it is 0.
 	bytesPerSecond, forwardedBytes atomic.Int64
 	// latency is the time.Duration that each direction adds.
-	latency atomic.Int64
+	latency         atomic.Int64
+	connectionCount atomic.Int64
 }
 
 func startProxy(t *testing.T, nodeAddress string) *proxy {
@@ -37,6 +38,7 @@ func startProxy(t *testing.T, nodeAddress string) *proxy {
 				_ = clientSocket.Close()
 				continue
 			}
+			p.connectionCount.Add(1)
 			go p.forwardBytes(clientSocket, nodeSocket, &p.dropsRequests)
 			go p.forwardBytes(nodeSocket, clientSocket, &p.dropsResponses)
 		}

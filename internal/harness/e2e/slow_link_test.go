@@ -45,9 +45,8 @@ func TestUploadBesideHeartbeatsIsNotSilence(t *testing.T) {
 	link, options := startProxy(t, f.getAddress(1)), f.loadOptions(t)
 	options.Addresses, options.NodeTimeout = []string{link.address}, time.Second
 	writer := connectClient(t, options).Begin(client.TxnOptions{})
-	for _, key := range []string{"a", "b", "c"} {
-		require.NoError(t, writer.Put(ctx, key, make([]byte, client.MaxValueBytes), client.WithLockTimeout(testTimeout)))
-	}
-	link.bytesPerSecond.Store(client.MaxValueBytes)
+	require.NoError(t, writer.Put(ctx, "key", make([]byte, client.MaxValueBytes), client.WithLockTimeout(testTimeout)))
+	link.bytesPerSecond.Store(client.MaxValueBytes / 3)
 	require.NoError(t, writer.Commit(ctx))
+	require.EqualValues(t, 1, link.connectionCount.Load(), "the client must not reconnect")
 }
