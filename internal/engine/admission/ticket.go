@@ -69,6 +69,9 @@ func (t *Ticket[T]) GetLimiter() *Limiter[T] { return t.limiter }
 // GetClass returns the class for the transaction's requests to shards.
 func (t *Ticket[T]) GetClass() model.Class { return t.class.id }
 
+// GetClassName returns the name of that class.
+func (t *Ticket[T]) GetClassName() string { return t.class.name }
+
 // TryAdmit takes a slot if one is free and no other transaction waits for it.
 func (t *Ticket[T]) TryAdmit() bool {
 	l := t.limiter

@@ -41,18 +41,21 @@ func (s *Session) sendRows(txn *transaction, values []model.Value) {
 		reply.ResumeState = txn.held.grants.takeUnsent(txn.id, lockPoint, s.coordinator.Context.ClusterHistory)
 	}
 	reply.ContendedKey, reply.Provisional = txn.call.getKey(txn.call.contendedKey), txn.held.hasDependency
-	s.sendWithRows(reply, values, lockPoint)
+	s.sendWithRows(txn, reply, values, lockPoint)
 }
 
-func (s *Session) sendWithRows(reply *pb.Reply, values []model.Value, lockPoint model.Timestamp) {
+func (s *Session) sendWithRows(txn *transaction, reply *pb.Reply, values []model.Value, lockPoint model.Timestamp) {
 	buffer := &s.coordinator.replyBuffer
 	for len(buffer.rows) < len(values) {
 		buffer.rows = append(buffer.rows, new(pb.Row))
 	}
 	reply.Rows, reply.LockPoint = buffer.rows[:len(values)], uint64(lockPoint)
+	valueBytes := 0
 	for index, row := range reply.GetRows() {
 		row.Value, row.Exists = values[index].Data, values[index].Exists
+		valueBytes += len(row.Value)
 	}
+	s.pacer.addReply(txn, valueBytes, s.coordinator.Context.Now())
 	s.send(reply)
 	for _, row := range buffer.rows[:len(values)] {
 		row.Value = nil
@@ -72,7 +75,7 @@ func (s *Session) sendEnding(txn *transaction, end ending) {
 		reply.Deadlock = describeDeadlock(end.certificate)
 	}
 	if txn.pipeline.isPending() && (end.outcome == model.OutcomeCommitted || end.outcome == model.OutcomeConditionFailed) {
-		s.sendWithRows(reply, txn.pipeline.program.results, txn.pipeline.lockPoint)
+		s.sendWithRows(txn, reply, txn.pipeline.program.results, txn.pipeline.lockPoint)
 	} else {
 		s.send(reply)
 	}

@@ -30,6 +30,7 @@ type Session struct {
 	refusesNewTxns bool
 	reads          deferredReads
 	quotas         beginQuotas
+	pacer          replyPacer
 	onIsolation    func()
 	// defaultClass is the class of the transactions that name none.
 	defaultClass string
@@ -160,6 +161,12 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 	if c.admitter.shouldRefuse(call, limiter, request) {
 		s.refuseBegin(call, makeOverloadedEnding(limiter))
 		return
+	}
+	if call.GetResume() == nil {
+		if delay := s.pacer.tryAcceptTxn(request, c.Context.Now()); delay > 0 {
+			s.refuseBegin(call, ending{outcome: model.OutcomeOverloaded, retryAfter: delay, detail: "the link toward the client is full of large replies"})
+			return
+		}
 	}
 	txn := &transaction{
 		client:   makeClientLink(s, call),

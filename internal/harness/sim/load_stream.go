@@ -42,6 +42,7 @@ func openLoadStream(l *eventLoop) *loadStream {
 	s.upload.ingress, s.download.egress = &l.resources.ingress, &l.resources.egress
 	s.session = l.engine.Coordinator().OpenSession(s.sendReply)
 	s.session.SendQuotasWith(s.sendQuota)
+	s.session.PaceRepliesBy(func() int { return s.download.queuedBytes })
 	s.session.DeferReadsWhile(func() bool {
 		isCongested := l.resources.replyBytes > congestedNodeBytes && s.download.queuedBytes >= congestedStreamBytes
 		s.mayHaveDeferredReads = s.mayHaveDeferredReads || isCongested

@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// Each transaction reads one large row at its second call, and they arrive at five times the link's rate.
+func TestLargeRepliesToLaterCallsMeetTheirDeadlineOnAFullLink(t *testing.T) {
+	const deadline, arrivalInterval, arrivalCount, bytesPerInterval = 2 * time.Second, 10 * time.Millisecond, 1000, model.MaxValueBytes / 5
+	c, large, unsentBytes := newTestCoordinator(), make([]byte, model.MaxValueBytes), 0
+	session := c.OpenSession(func(reply *pb.Reply) { unsentBytes += reply.SizeVT() })
+	session.PaceRepliesBy(func() int { return unsentBytes })
+	beginTxn := func(className string, deadline time.Duration) *transaction {
+		call := makeBeginCall("{0}small")
+		call.Class, call.DeadlineUs = className, uint64(deadline.Microseconds())
+		session.HandleCall(call)
+		txn := session.txns.Get(call.Handle)
+		if txn != nil {
+			grantRequest(c, txn)
+		}
+		return txn
+	}
+	rollBackTxn := func() { session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_ROLLBACK}) }
+	timelyCount := 0
+	for range arrivalCount {
+		c.Context.SetTime(c.Context.Now()+arrivalInterval, 1)
+		unsentBytes = max(unsentBytes-bytesPerInterval, 0)
+		txn := beginTxn("reader", deadline)
+		if txn == nil {
+			continue
+		}
+		session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{0}large")}})
+		c.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Token: 1, Values: []model.Value{{Data: large}}})
+		if time.Duration(unsentBytes/bytesPerInterval)*arrivalInterval < deadline/2 {
+			timelyCount++
+		}
+		rollBackTxn()
+	}
+	require.Greater(t, timelyCount, arrivalCount/5*9/10)
+
+	unsentBytes += 10 * model.MaxValueBytes
+	require.Nil(t, beginTxn("reader", deadline))
+	require.NotNil(t, beginTxn("reader", 0))
+	rollBackTxn()
+	require.NotNil(t, beginTxn("bystander", deadline))
+	rollBackTxn()
+	unsentBytes = 0
+	c.Context.SetTime(c.Context.Now()+2*saturationMemory, 1)
+	require.NotNil(t, beginTxn("reader", deadline))
+	require.Nil(t, session.pacer.classes)
+}
