@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	firstPingDelay = 25 * time.Millisecond
 	// pingTimeout applies to each later ping. A long round trip extends both periods.
 	pingTimeout = 150 * time.Millisecond
+	// A ping during which this process waited for a CPU for maxOwnDelay may not have been sent, or its answer not read.
+	// It is repeated, up to maxDelayedPings in all.
+	maxOwnDelay, maxDelayedPings = 50 * time.Millisecond, 20
 )
 
 var (
@@ -34,14 +38,19 @@ type watchdog struct {
 	timer     *time.Timer
 	stream    atomic.Pointer[stream] // nil until the call is sent
 	isStopped atomic.Bool
+	// ownDelay is how much longer than requested the sleeps of the current ping took.
+	ownDelay time.Duration
 }
 
 // startWatchdog returns a watchdog that calls expire, on another goroutine, if the node is silent after limit.
 func startWatchdog(limit LockOption, expire func(*watchdog)) *watchdog {
 	w := &watchdog{limit: limit, start: time.Now()}
 	w.timer = time.AfterFunc(limit.getMaxWait()+firstPingDelay, func() {
-		for timeout := replyGracePeriod - firstPingDelay; !w.isStopped.Load(); timeout = pingTimeout {
-			if !w.pingNode(timeout) {
+		for timeout, silentCount := replyGracePeriod-firstPingDelay, 0; !w.isStopped.Load(); timeout = pingTimeout {
+			w.ownDelay = 0
+			if w.pingNode(timeout) {
+				silentCount = 0
+			} else if silentCount++; w.ownDelay < maxOwnDelay || silentCount == maxDelayedPings {
 				expire(w)
 				return
 			}
@@ -54,19 +63,30 @@ func startWatchdog(limit LockOption, expire func(*watchdog)) *watchdog {
 func (w *watchdog) pingNode(timeout time.Duration) (hasResponded bool) {
 	pinged, pingTime := w.stream.Load(), time.Now()
 	if pinged == nil {
-		time.Sleep(timeout)
+		w.sleepAndYield(timeout)
 		return false
 	}
 	responseCount := pinged.connection.responseCount.Load()
 	pinged.sendPing()
-	time.Sleep(pinged.roundTrips.getSilenceTimeout(timeout))
+	w.sleepAndYield(pinged.roundTrips.getSilenceTimeout(timeout))
 	for pinged.connection.responseCount.Load() == responseCount {
 		if !pinged.connection.heartbeats.isRecent() || time.Since(pingTime) >= suspectTimeout {
 			return false
 		}
-		time.Sleep(firstPingDelay)
+		w.sleepAndYield(firstPingDelay)
 	}
 	return true
+}
+
+// sleepAndYield adds to ownDelay. A goroutine that a timer wakes overtakes the others, so only a yield shows their delay.
+func (w *watchdog) sleepAndYield(duration time.Duration) {
+	endTime := time.Now().Add(duration)
+	runtime.Gosched()
+	w.ownDelay += duration - time.Until(endTime)
+	endTime = time.Now().Add(max(time.Until(endTime), 0))
+	time.Sleep(time.Until(endTime))
+	runtime.Gosched()
+	w.ownDelay += time.Since(endTime)
 }
 
 func (w *watchdog) setStream(bound *stream) {
