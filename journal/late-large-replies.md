@@ -5,5 +5,29 @@
 - **Cause.** A node cannot see the queue toward its client, and a first call is too small for the client's upload window. So every call was answered, behind seconds of replies to calls that had expired.
 - **Fix.** The Go client remembers each class's recent reply size. A first call with a deadline counts it against the upload window, if it is at least 16 KiB, and waits there while it holds nothing.
 - **Result.** Through a link of 20 MiB/s, `Get` and `RunSteps` each finished 20 reads a second instead of none, in one run of 15 s each.
-- **Cost.** Such calls that wait for a lock delay the other calls with a deadline of their class, each for up to 2 s. Large replies to later calls of a transaction, and other gRPC clients, are not paced.
+- **Cost.** Such calls that wait for a lock delay the other calls with a deadline of their class, each for up to 2 s.
 - **Test.** `TestReadsWithADeadlineWaitWhileLargeRepliesAreOutstanding`.
+
+## Later calls, and other clients
+
+- **Symptom.** With the large read in the second call, at five times a link of 20 MiB/s, real processes committed 1 transaction in 19 s.
+- **Cause.** The node stops reading a stream with 4 MiB of unsent replies. It later read seconds of expired calls at once, took their deadlines for fresh ones, and queued 128 MiB of replies.
+- **Fix.** Each session measures the rate at which its output drains, and the replies per transaction of each class. On a saturated link it refuses the transactions with a deadline that exceed that rate.
+- **Result.** 20 commits a second in two runs. Another client of the same class kept its rate.
+- **Failed attempt.** Marks for the queue toward the client, in a limiter of its own for slow streams. The simulated p99 of admitted transactions fell from 5-8 s to 2 s, but real processes still committed nothing: the marks came only after each burst.
+- **Test.** `TestLargeRepliesToLaterCallsMeetTheirDeadlineOnAFullLink`.
+
+## The simulated cases of full links
+
+These compare the load with the capacity of a closed loop. Admission gives the slow node's own transactions a small share of its link, so the clients gather there only slowly,
+and meanwhile the others commit more than any uniform load could. The limits below are computed from the bytes that cross that link.
+
+| Case | Limit of the link | Measured capacity, by seed and build | Result |
+|---|---|---|---|
+| 64 KiB reads | 222/s | 220 to 363/s | With 363, the offered work needs the link for 36 s, and took 37 s. The check allows 30 s. It passed in all eight runs with under 280. |
+| 1 MiB reads | 30/s | 27 to 42/s | Goodput was 30-39/s before the refusals, and 31-39/s with them. One seed of six stays below 85%. |
+| 1 MiB writes | 35/s | 28 to 37/s | Goodput is 28-34/s, with the link idle for a tenth of the time. Two seeds of eight were below 85% before the refusals, and none of four with them. |
+
+So the first two fail when the measurement exceeds what the link can sustain. In the two large cases, single lock replies also wait up to 12 s for credit, because the windows of a full link do not share it equally.
+Limiting the first burst of large transactions changed neither. Equal shares were not built, and the measurement is unchanged.
+`TestBacklogOfLargeReadsEndsAfterAnOverloadOfALink` stays an expected failure. The case of 1 MiB writes is back in `TestOverloadsKeepAllPromises`, with its single seed.

@@ -69,3 +69,5 @@ By the floor above, the calls need 1.2 s of the loop. They would end within 1 s 
 - Rounds that grow with the round trip (Little's law) reached their maximum at once, and mostly lengthened the queues. Dropped after two runs of 3.3 and 3.7 s.
 - The Raft messages of small bulk fences still wait among the other messages, at the follower and at the leader. Expediting them is the next thing to try.
 - Certificates and their evidence are about a quarter of the work, and only the reply to the client needs them. Deferring them would shorten cycles, and delay those replies.
+
+The last repetition, on twelve cores that other work saturated, took 3.4 s alone and 4.3 s beside 20,000 transactions a second. No further change was tried. `TestBurstOfUpgradersIsResolvedInTime` is an expected failure with a slowed loop.

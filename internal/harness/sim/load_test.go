@@ -3,9 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
-	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -90,6 +88,7 @@ func TestOverloadsKeepAllPromises(t *testing.T) {
 		"--limit link --row-bytes 1000 --target-rate 500 --seconds 5 --lock-timeout-ms 20",
 		"--limit link --row-bytes 8000 --reads --target-rate 500 --load-percent 500 --seconds 3",
 		"--limit link --row-bytes 16 --reads --link-kib-s 400 --seconds 3 --lock-timeout-ms 500 --nodes 3 --shards 6 --loops 1",
+		"--limit link --row-bytes 1048576 --seconds 10 --deadline-ms 5000 --shards 50 --loops 4", // Followers keep few such entries in memory.
 		"--limit link --row-bytes 1048576 --reads --load-percent 500 --seconds 10 --deadline-ms 5000 --shards 7 --loops 4",
 		"--limit cpu --row-bytes 1048576 --reads --load-percent 500 --seconds 5 --deadline-ms 5000 --nodes 7",
 		"--limit cpu --row-bytes 16 --target-rate 500 --seconds 5 --nodes 3 --shards 6 --loops 1",
@@ -108,29 +107,6 @@ func TestOverloadsKeepAllPromises(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Followers keep few such entries in memory. A run has only 300 commits, and its goodput varies from 80% to 115%
-// of its measured capacity with the timing of any message, so minGoodputShare applies to the sum of several runs.
-func TestLinkOverloadWithLargeWritesKeepsAllPromises(t *testing.T) {
-	t.Parallel()
-	const arguments = "--limit link --row-bytes 1048576 --seconds 10 --deadline-ms 5000 --shards 50 --loops 4 --seed "
-	results := make([]LoadResult, 4)
-	var runs sync.WaitGroup
-	for index := range results {
-		load := parseLoadCase(t, fmt.Sprint(arguments, index+1))
-		runs.Go(func() { results[index] = RunLoad(load, Options{}, nil) })
-	}
-	runs.Wait()
-	var goodput, capacity float64
-	for _, result := range results {
-		result.Findings = slices.DeleteFunc(result.Findings, func(finding Violation) bool { return finding.Promise == Goodput })
-		require.NoError(t, result.Err())
-		require.NotZero(t, result.Cycles.Count)
-		require.Greater(t, result.Utilization, 0.5, "the limiting resource was mostly idle")
-		goodput, capacity = goodput+result.Goodput, capacity+result.Capacity
-	}
-	require.Greater(t, goodput, minGoodputShare*capacity)
 }
 
 func TestLoadWithoutEnoughDiskForItsLogFails(t *testing.T) {
