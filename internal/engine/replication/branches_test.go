@@ -9,6 +9,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/nodehistory"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func makeSkip(lostNodes ...model.NodeID) func(*testNode) {
@@ -168,4 +169,33 @@ func TestWatermarkOfALaterBranchStopsEarlierDisks(t *testing.T) {
 	c.runFor(2 * time.Second)
 	c.restartAfter(func(n *testNode) { n.disk, n.override = disks[n.id-1], Override{} }, 1, 2, 3)
 	c.requireStoppedForDataLoss()
+}
+
+func TestVotersOfAnUndoneMembershipServeNothingBeforeTheFirstContact(t *testing.T) {
+	c := moveWithoutNode3(t, 0)
+	undone := c.shards[0]
+	c.continueFromNode3([]model.NodeID{4, 5, 6}, 1, 2)
+	for _, node := range c.nodes[:3] {
+		node.crash()
+	}
+	c.shards[0] = undone
+	c.restartAfter(keepDisk, 4, 5, 6)
+	c.runFor(5 * time.Second)
+	knownissue.ExpectFailure(t, "Listed nodes that return with a quorum serve undone rows", func(t require.TestingT) {
+		require.False(t, c.areAllShardsServing())
+	})
+}
+
+// An earlier release left no branch, so the test removes it.
+func TestMembershipThatAnEarlierReleaseHasUndoneRemovesNoReplica(t *testing.T) {
+	c := moveWithoutNode3(t, 4)
+	c.continueFromNode3([]model.NodeID{1}, 2, 4, 5, 6)
+	c.getNode(1).start()
+	former, recovered := c.getNode(1).host.slots[0], c.getNode(3).host.slots[0]
+	former.state.branches, recovered.state.branches = nil, nil
+	claim := former.getHistoryClaim()
+	recovered.learnPeerMembership(&claim, &former.state.newestMembership)
+	knownissue.ExpectFailure(t, "A membership that an earlier release has undone can remove replicas", func(t require.TestingT) {
+		require.NotNil(t, recovered.replica)
+	})
 }
