@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/beginquota"
@@ -144,14 +145,16 @@ func (s *stream) receiveResponse(message *rpcbatch.Message) error {
 	}
 	s.connection.recordResponse()
 	otherFields, err := message.VisitElements(s.deliverReply)
-	if err != nil || len(otherFields) == 0 {
-		return err
+	// Fields are decoded one at a time, because protobuf would merge the placements that answer several pings.
+	for err == nil && len(otherFields) > 0 {
+		_, _, fieldBytes := protowire.ConsumeField(otherFields) // VisitElements has validated it.
+		var response pb.SessionResponse
+		if err = response.UnmarshalVT(otherFields[:fieldBytes]); err == nil {
+			err = s.applyStatus(&response)
+		}
+		otherFields = otherFields[fieldBytes:]
 	}
-	var response pb.SessionResponse
-	if err := response.UnmarshalVT(otherFields); err != nil {
-		return err
-	}
-	return s.applyStatus(&response)
+	return err
 }
 
 func (s *stream) deliverReply(encoded []byte) error {
