@@ -37,18 +37,21 @@ func (h *commitHolder) handleHold(from model.NodeID, request *wire.CommitHold) {
 		return
 	}
 	// The hold must end at once, because it defers the claims that the resume waits for.
-	if slices.ContainsFunc(request.Txns, h.isResuming) {
+	if slices.ContainsFunc(request.Txns, h.isResumingCommit) {
 		request.Txns = nil
 		h.context.Send(from, wire.Route(request.Shard), &wire.CommitHoldReply{CommitHold: *request, IsRefused: true})
 		return
 	}
 	var held []*transaction
+	var resumes []wire.PendingResume
 	request.Txns = slices.DeleteFunc(request.Txns, func(id model.TxnID) bool {
 		txn := h.txns.find(id)
 		if txn == nil || txn.commit.order.isPassed {
 			return true
 		}
-		held = append(held, txn)
+		if held = append(held, txn); txn.lifecycle.isResuming() {
+			resumes = append(resumes, wire.PendingResume{Txn: id, Owner: txn.owner})
+		}
 		return false
 	})
 	if request.Duration > 0 && len(held) > 0 {
@@ -57,12 +60,12 @@ func (h *commitHolder) handleHold(from model.NodeID, request *wire.CommitHold) {
 		}
 		h.holds[key] = commitHold{held, h.context.Schedule(request.Duration, func() { h.endHold(key) })}
 	}
-	h.context.Send(from, wire.Route(request.Shard), &wire.CommitHoldReply{CommitHold: *request})
+	h.context.Send(from, wire.Route(request.Shard), &wire.CommitHoldReply{CommitHold: *request, Resumes: resumes})
 }
 
-func (h *commitHolder) isResuming(id model.TxnID) bool {
+func (h *commitHolder) isResumingCommit(id model.TxnID) bool {
 	txn := h.txns.find(id)
-	return txn != nil && txn.lifecycle.isResuming()
+	return txn != nil && txn.lifecycle.isResuming() && txn.resumption.isCommit
 }
 
 func (h *commitHolder) endHold(key holdKey) {

@@ -22,6 +22,7 @@ type claimKeeper struct {
 	refusals   *refusalSet
 	digests    *callDigests
 	tokens     *tokenLogger
+	holds      *holdKeeper
 	findCommit func(txn model.TxnID, done func(model.Outcome))
 	sendReply  func(*wire.Claim, wire.ClaimReply)
 
@@ -192,6 +193,8 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	case !k.env.isCurrent:
 	case !k.restrictor.set.isLoaded(claim.Txn):
 		k.restrictor.set.loadRestriction(claim.Txn, func() { k.answerClaim(claim) })
+	case claim.IsResume && claim.IsCommitting && !k.refusals.txns.isLoaded(claim.Txn): // See describeClaimedTxn.
+		k.refusals.txns.loadRestriction(claim.Txn, func() { k.answerClaim(claim) })
 	case k.restrictor.set.byTxn.Get(claim.Txn).isCanceled:
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCanceled})
 	case k.restrictor.set.isReplaced(claim.Txn, claim.Owner):
@@ -201,14 +204,15 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	case seededbug.IsActive(seededbug.ResumeSkipsVote) && k.hasVoted(txn, claim):
 		k.sendReply(claim, wire.ClaimReply{})
 	case k.hasVoted(txn, claim): // The reply replaces the vote, which may still be waiting for a commit that was read.
-		k.votes.runWhenDurable(k.votes.commits.lastReleased, false, func() { k.sendReply(claim, wire.ClaimReply{}) })
+		reply := wire.ClaimReply{HasVoted: true, VoteGeneration: k.votes.generations[claim.Txn]}
+		k.votes.runWhenDurable(k.votes.commits.lastReleased, false, func() { k.sendReply(claim, reply) })
 	case txn == nil && claim.Token == 0 && !k.restrictor.set.mustRefuseCall(claim.Txn, claim.MayBeVictim, claim.CallTime):
 		k.sendReply(claim, wire.ClaimReply{})
 	case txn == nil || !mayBeOpen(txn) || claim.Token != 0 && claim.Token != txn.State.token,
 		claim.IsResume && txn.State.hasVotedForPrimary, k.needsReleasedLocks(claim, txn.State.token):
 		k.refuseClaim(txn, claim)
 	case txn.State.owner == claim.Owner:
-		k.sendReply(claim, describeClaimedTxn(txn))
+		k.sendReply(claim, k.describeClaimedTxn(txn))
 	case txn.State.owner.Generation >= claim.Owner.Generation:
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
 	default:
@@ -257,12 +261,13 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 		// The coordinator repeats the claim, after the command has been applied.
 	case (phase == phasePrepared || phase == phaseStaged) && !claim.IsResume:
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})
+	case k.holds.blockingHold != nil:
+		k.holds.blockingHold.onEnded = append(k.holds.blockingHold.onEnded, func() { k.answerClaim(claim) })
 	case mustWithdraw && k.detector.IsPinned(txn.ID):
 		k.detector.RunWhenUnpinned(txn.ID, func() { k.answerClaim(claim) })
 	default:
-		reply := describeClaimedTxn(txn)
+		reply := k.describeClaimedTxn(txn)
 		txn.State.owner, txn.State.isOwnerUnconfirmed, txn.State.sweepCount = claim.Owner, false, 0
-		k.env.ownerChangeCount++
 		if mustWithdraw {
 			k.waits.dropReplacedWait(txn)
 			reply.Floor = txn.State.request.rankFloor
@@ -276,7 +281,9 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 	}
 }
 
-func describeClaimedTxn(txn *transaction) (reply wire.ClaimReply) {
+func (k *claimKeeper) describeClaimedTxn(txn *transaction) (reply wire.ClaimReply) {
+	reply.HasVoted = txn.State.phase == phaseStaged || k.tokens.ended.hasEndedInEarlierEpoch(txn.State.token)
+	reply.MinVoteGeneration = max(txn.State.excludedGeneration, k.refusals.getMinGeneration(txn.ID))
 	reply.Floor = txn.State.request.rankFloor
 	if len(txn.Grants) > 0 || txn.State.phase == phaseStaged {
 		reply.Token = txn.State.token

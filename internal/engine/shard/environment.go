@@ -22,8 +22,7 @@ type environment struct {
 	// markDirty has the table flushed at the end of this iteration.
 	markDirty func()
 	// isCurrent is cleared when the table is deposed or handed over. Timers and disk callbacks may run later.
-	isCurrent        bool
-	ownerChangeCount uint64
+	isCurrent bool
 }
 
 // buffers are reused by all shards of an event loop. Nothing in them outlives one call.

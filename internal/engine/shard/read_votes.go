@@ -19,6 +19,8 @@ type readVoter struct {
 	proposer *proposer
 	// waiters are dropped with the table if their entries are never applied.
 	waiters []voteWaiter
+	// generations has the owners of the recent votes for resumed transactions. See recordGeneration.
+	generations map[model.TxnID]uint8
 }
 
 type voteWaiter struct {
@@ -30,6 +32,7 @@ type voteWaiter struct {
 // castVote answers the commit request that has just ended the locks of txn. needsEntry is as for runWhenDurable.
 func (v *readVoter) castVote(txn *transaction, needsEntry bool) {
 	v.keepVoteIfRevoked(txn)
+	v.recordGeneration(txn)
 	v.sendVote(txn.ID, txn.State.owner, max(txn.State.getDependency(), v.commits.minVoteDependency), needsEntry)
 }
 

@@ -16,12 +16,13 @@ const maxReservationDelay = 2 * time.Second
 
 // snapshotCutter opens snapshots on a leader. See package snapshot for the protocol.
 type snapshotCutter struct {
-	env      *environment
-	holds    *holdKeeper
-	proposer *proposer
-	reclaims *reclaimPeriod
-	restores *restoreKeeper
-	views    *snapshotViews
+	env        *environment
+	holds      *holdKeeper
+	proposer   *proposer
+	reclaims   *reclaimPeriod
+	restores   *restoreKeeper
+	views      *snapshotViews
+	restrictor *restrictor
 	// flushTable grants the free locks. Otherwise a sequence of holds could starve their waiters.
 	flushTable func()
 
@@ -133,7 +134,8 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 		c.reclaims.refuseClaims() // A holder of the previous epoch may be ordered, and nobody was asked about it.
 	}
 	body := &stored.Cut{Timeout: hold.request.Timeout}
-	if hold.request.Step == wire.StepHoldAndCut && len(hold.orderedTxns) == 0 && !c.hasUnappliedWrites(hold.request.Prefix) {
+	c.excludeResumes(hold)
+	if hold.request.Step == wire.StepHoldAndCut && len(hold.orderedTxns)+len(hold.resumingTxns) == 0 && !c.hasUnappliedWrites(hold.request.Prefix) {
 		c.openAtOnce(from, hold, body)
 		return
 	}

@@ -27,13 +27,17 @@ type snapshotHold struct {
 	number            model.Timestamp
 	startTime, expiry time.Duration
 	timer             *timers.Timer
-	// changeCount is countHolderChanges at the start. Timers and applied commands can still cause a change.
-	changeCount uint64
+	// grantCount is that of the recorder at the start. Timers and applied commands can still add a holder.
+	grantCount uint64
 	// deferredTxns have a deferred lock request. A probe that overtook it would find no wait, and be lost.
 	deferredTxns map[model.TxnID]bool
 	// orderedTxns has the exclusive holders that no coordinator has reported as held.
 	orderedTxns                          []*transaction
 	silentCoordinators, heldCoordinators []uint32
+	// resumingTxns are held by an owner whose resume has not finished.
+	resumingTxns []*transaction
+	// onEnded has the owner changes that wait, because the hold has not asked those owners.
+	onEnded []func()
 }
 
 func (h *snapshotHold) isProbe() bool { return h.request.Step == wire.StepProbe }
@@ -76,13 +80,8 @@ func holdsPrefixExclusively(txn *transaction, prefix string) bool {
 	})
 }
 
-// countHolderChanges counts the events that add a holder, or a coordinator, that a hold has not asked.
-func (k *holdKeeper) countHolderChanges() uint64 {
-	return k.env.recorder.grantCount + k.env.ownerChangeCount
-}
-
 func (k *holdKeeper) startHold(from caller, request *wire.SnapshotControl) {
-	hold := &snapshotHold{request: *request, caller: from, number: k.env.context.NextTimestamp(), changeCount: k.countHolderChanges()}
+	hold := &snapshotHold{request: *request, caller: from, number: k.env.context.NextTimestamp(), grantCount: k.env.recorder.grantCount}
 	query := wire.CommitHold{Shard: k.env.shard, Number: hold.number}
 	if k.holds = append(k.holds, hold); !hold.isProbe() {
 		k.blockingHold, query.Duration = hold, request.Duration
@@ -119,7 +118,7 @@ func (k *holdKeeper) handleReply(reply *wire.CommitHoldReply) {
 	if !isAwaited {
 		return
 	}
-	if reply.IsRefused {
+	if reply.IsRefused || !hold.addResumes(k.txns, reply.Resumes) {
 		k.failHold(hold)
 		return
 	}
@@ -147,7 +146,7 @@ func (k *holdKeeper) findHold(id wire.SnapshotID) *snapshotHold {
 
 // isIntact reports whether the answers of hold are complete and still true. Messages are handled before due timers.
 func (k *holdKeeper) isIntact(hold *snapshotHold) bool {
-	return len(hold.silentCoordinators) == 0 && hold.changeCount == k.countHolderChanges() && k.env.context.Now() < hold.expiry
+	return len(hold.silentCoordinators) == 0 && hold.grantCount == k.env.recorder.grantCount && k.env.context.Now() < hold.expiry
 }
 
 func (k *holdKeeper) failHold(hold *snapshotHold) {
@@ -166,6 +165,9 @@ func (k *holdKeeper) endHold(hold *snapshotHold) {
 	}
 	k.blockingHold = nil
 	k.busyUntil = max(k.busyUntil, hold.startTime) + holdBudgetFactor*(min(k.env.context.Now(), hold.expiry)-hold.startTime)
+	for _, callback := range hold.onEnded {
+		callback()
+	}
 	k.resumeDelivery()
 }
 

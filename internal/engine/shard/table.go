@@ -67,7 +67,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
 	reclaims := &reclaimPeriod{env: env, locks: locks}
 	t.commits = newCommitSequence(&r.state)
-	t.votes = &readVoter{env: env, epoch: epoch, state: &r.state, commits: t.commits, proposer: t.proposer}
+	t.votes = &readVoter{env: env, epoch: epoch, state: &r.state, commits: t.commits, proposer: t.proposer, generations: map[model.TxnID]uint8{}}
 	t.stager = &commitStager{env: env, txns: txns}
 	tokens := &tokenLogger{epoch: epoch, ended: &r.state.endedTokens, proposer: t.proposer}
 	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits, stager: t.stager, tokens: tokens}
@@ -117,9 +117,10 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 		votes: t.votes, releaser: t.releaser, refusals: &r.state.refusals, findCommit: r.findCommit, digests: &r.state.callDigests, tokens: tokens,
 	}
 	t.snapshots = &snapshotCutter{
-		env: env, proposer: t.proposer, reclaims: reclaims, restores: t.restores, views: &r.views, flushTable: t.flush,
+		env: env, proposer: t.proposer, reclaims: reclaims, restores: t.restores, views: &r.views, flushTable: t.flush, restrictor: t.restrictor,
 	}
 	t.snapshots.holds = &holdKeeper{env: env, txns: txns, onAnswered: t.snapshots.handleAnsweredHold, deliverDeferred: r.deliverDeferred}
+	t.claims.holds = t.snapshots.holds
 	return t
 }
 

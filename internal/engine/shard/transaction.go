@@ -55,6 +55,8 @@ type txnState struct {
 	isOwnerUnconfirmed bool
 	// hasVotedForPrimary is set from a read-only vote for primary until the revocation that then ends the locks.
 	hasVotedForPrimary bool
+	// excludedGeneration is that of the last owner during whose resume a snapshot has excluded the transaction, or 0.
+	excludedGeneration uint8
 	// primary decides the commit. It is valid if isBoundToPrimary.
 	primary model.ShardID
 	// sweepCount is the number of liveness sweeps that have seen the transaction, as limited by countSweep.

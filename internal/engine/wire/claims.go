@@ -107,6 +107,12 @@ type ClaimReply struct {
 	QueuedAt model.Timestamp
 	// Floor is LockReply.Floor for the waits of earlier owners that have ended on Shard.
 	Floor deadlock.Rank
+	// HasVoted, with ClaimAccepted, means that the commit call of an earlier owner has released locks on Shard.
+	HasVoted bool
+	// VoteGeneration is a lower bound of the generation of that owner.
+	VoteGeneration uint8
+	// MinVoteGeneration is the lowest VoteGeneration, of any shard, with which the resumed commit may write to Shard.
+	MinVoteGeneration uint8
 }
 
 // Kind implements Message.
@@ -123,6 +129,9 @@ func (m *ClaimReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.Token)
 	codec.Int(c, &m.QueuedAt)
 	codec.Int(c, &m.Floor)
+	codec.Bool(c, &m.HasVoted)
+	codec.Int(c, &m.VoteGeneration)
+	codec.Int(c, &m.MinVoteGeneration)
 }
 
 // UnknownDependency is the LockReply.Dependency of a staged value. It exceeds the last commit of every log, so no Claim restores that lock.

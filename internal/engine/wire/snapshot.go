@@ -91,8 +91,22 @@ func (m *CommitHold) Code(c *codec.Codec) {
 // CommitHoldReply is the CommitHold that it answers, with only the transactions that are now held.
 type CommitHoldReply struct {
 	CommitHold
-	// IsRefused means that a transaction is being resumed. Only its previous owner knew whether it has sent a commit request.
+	// IsRefused means that a commit call is being resumed. Only its previous owner knew whether it has sent a commit request.
 	IsRefused bool
+	// Resumes has those of Txns that are being resumed with another call, or with none.
+	Resumes []PendingResume
+}
+
+// PendingResume is a resume that not all shards have accepted yet.
+type PendingResume struct {
+	Txn   model.TxnID
+	Owner model.Owner
+}
+
+// Code implements codec.Value.
+func (r *PendingResume) Code(c *codec.Codec) {
+	r.Txn.Code(c)
+	r.Owner.Code(c)
 }
 
 // Kind implements Message.
@@ -102,6 +116,7 @@ func (*CommitHoldReply) Kind() Kind { return KindCommitHoldReply }
 func (m *CommitHoldReply) Code(c *codec.Codec) {
 	m.CommitHold.Code(c)
 	codec.Bool(c, &m.IsRefused)
+	codec.Slice(c, &m.Resumes, codec.Struct)
 }
 
 // SnapshotRead asks any replica for the existing rows among Keys or, without Keys,
