@@ -104,9 +104,9 @@ func (c *connection) closeIfRetired() {
 }
 
 // isKeptForResumes reports whether c is due to close, but its node could then release locks that a resume has yet to claim.
-// A draining node is left anyway, because it would wait for the copies of idle transactions.
+// A draining node learns from the shards that those resumes have finished, and then closes c itself.
 func (c *connection) isKeptForResumes() bool {
-	return c.health.idleTime >= evacuatedCloseDelay && c.movedTxnCount.Load() > 0 && !c.isDraining.Load()
+	return c.health.idleTime >= evacuatedCloseDelay && c.movedTxnCount.Load() > 0
 }
 
 func (c *connection) shouldRetire() bool { return c.isRetiring.Load() || c.health.isUnlisted }

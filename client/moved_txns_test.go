@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/client"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // unconfirmedResumeDuration exceeds the delay after which a client closes a connection that its transactions have left.
@@ -33,8 +32,8 @@ func TestEvacuatedConnectionStaysOpenUntilItsResumesAreConfirmed(t *testing.T) {
 }
 
 func TestDrainedConnectionStaysOpenUntilItsResumesAreConfirmed(t *testing.T) {
-	_, isClosed := moveHolder(t, func(node *movableNode) { node.isDraining.Store(true) })
-	knownissue.ExpectIntermittentFailure(t, "A drain can overtake a slow resume", func(t require.TestingT) {
-		require.Never(t, isClosed, unconfirmedResumeDuration, 10*time.Millisecond)
-	})
+	txn, isClosed := moveHolder(t, func(node *movableNode) { node.isDraining.Store(true) })
+	require.Never(t, isClosed, unconfirmedResumeDuration, 10*time.Millisecond)
+	require.NoError(t, txn.Commit(t.Context()))
+	require.Eventually(t, isClosed, testTimeout, time.Millisecond)
 }

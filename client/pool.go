@@ -112,7 +112,7 @@ func (p *pool) supersedeConnection(connection *connection) {
 func (p *pool) checkConnections() {
 	for _, connection := range p.connections {
 		connection.checkHealth(p.options.NodeTimeout)
-		if connection.isKeptForResumes() {
+		if connection.isKeptForResumes() && !connection.isDraining.Load() {
 			p.supersedeConnection(connection)
 		}
 		if connection.health.openTime > checkInterval {

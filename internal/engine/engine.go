@@ -113,6 +113,12 @@ func (e *Engine) startHealthAgent(options Options, events *eventLogMonitor) {
 	})
 }
 
+// SetDraining makes the loop hand over its leaderships, and end the transactions that have been resumed elsewhere.
+func (e *Engine) SetDraining(isDraining bool) {
+	e.replication.SetDraining(isDraining)
+	e.coordinator.SetDraining(isDraining)
+}
+
 // IsAvoided reports whether this node has the level health.Avoided.
 func (e *Engine) IsAvoided() bool { return e.healthLevel == health.Avoided }
 

@@ -16,6 +16,8 @@ type claimDriver struct {
 	routes shardRoutes
 	txns   *txnTable
 	locks  *lockDriver
+	// replacingShards is nil unless the node drains. It has the shards that have reported a later owner of each transaction.
+	replacingShards map[*transaction][]model.ShardID
 }
 
 // reclaimLocks sends, or repeats, the claims that txn needs.
@@ -38,6 +40,7 @@ func (d *claimDriver) needsClaim(txn *transaction, held *participant) bool {
 }
 
 func (d *claimDriver) checkClaims(txn *transaction) {
+	d.queryOwner(txn)
 	if !slices.ContainsFunc(txn.held.participants, func(held participant) bool { return d.needsClaim(txn, &held) }) {
 		txn.retries.resetClaimChecks()
 	} else if txn.retries.countClaimCheck() {
@@ -66,6 +69,8 @@ func (d *claimDriver) sendClaim(txn *transaction, shard model.ShardID, claim *wi
 // handleReply leaves a committing transaction to the replies to its commit requests.
 func (d *claimDriver) handleReply(txn *transaction, reply *wire.ClaimReply) {
 	switch held := txn.held.findParticipant(reply.Shard); {
+	case reply.Status == wire.ClaimReplaced:
+		d.handleReplacement(txn, reply.Shard)
 	case held == nil:
 	case reply.Status == wire.ClaimAccepted:
 		held.epoch = max(held.epoch, reply.Epoch)

@@ -30,8 +30,14 @@ type claimKeeper struct {
 }
 
 func (k *claimKeeper) handleClaim(claim *wire.Claim) {
-	k.period.lastClaimTime = k.env.context.Now()
 	restrictions := k.restrictor.set
+	if claim.Action == wire.ActionQueryOwner {
+		if restrictions.isReplaced(claim.Txn, claim.Owner) {
+			k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimReplaced})
+		}
+		return
+	}
+	k.period.lastClaimTime = k.env.context.Now()
 	if claim.Action == wire.ActionReserve || claim.Action == wire.ActionUnreserve {
 		k.period.updateReservations(claim)
 		return

@@ -9,13 +9,11 @@ import (
 // each owner, so that no earlier one can write here or get this shard's vote.
 func (h *snapshotHold) addResumes(txns *txnRegistry, resumes []wire.PendingResume) (canExclude bool) {
 	for _, resume := range resumes {
-		switch txn := txns.find(resume.Txn); {
-		case txn == nil || txn.State.status != statusLive:
-		case txn.State.owner != resume.Owner, txn.State.phase == phaseStaged, txn.State.isOwnerUnconfirmed:
+		txn := txns.find(resume.Txn)
+		if txn == nil || txn.State.owner != resume.Owner || txn.State.phase == phaseStaged || txn.State.isOwnerUnconfirmed {
 			return false
-		default:
-			h.resumingTxns = append(h.resumingTxns, txn)
 		}
+		h.resumingTxns = append(h.resumingTxns, txn)
 	}
 	return true
 }

@@ -53,6 +53,8 @@ const (
 	ActionUnreserve
 	// ActionQueryCancel gets ClaimCanceled, or else ClaimLockLost, after which no cancel is confirmed.
 	ActionQueryCancel
+	// ActionQueryOwner gets ClaimReplaced if the shard has replicated a later owner, and otherwise no reply.
+	ActionQueryOwner
 )
 
 // Kind implements Message.

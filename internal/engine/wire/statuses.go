@@ -36,6 +36,8 @@ const (
 	ClaimCallMismatch
 	// ClaimCanceled means that an operator or the idle timeout has ended the transaction.
 	ClaimCanceled
+	// ClaimReplaced answers ActionQueryOwner.
+	ClaimReplaced
 )
 
 // CommitStatus is the result of a CommitRequest.

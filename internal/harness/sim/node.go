@@ -120,7 +120,7 @@ func (n *node) setDiskStalled(isStalled bool) {
 
 func (n *node) setDraining(isDraining bool) {
 	for _, l := range n.loops {
-		l.post(func() { l.engine.Replication().SetDraining(isDraining) })
+		l.post(func() { l.engine.SetDraining(isDraining) })
 	}
 }
 

@@ -108,7 +108,7 @@ func (s *server) drainLeaders(ctx context.Context) (leaderCounts, int, error) {
 	var counts leaderCounts
 	openCount := 0
 	if err := s.VisitEngines(ctx, func(_ *eventloop.Loop, loopEngine *engine.Engine) {
-		loopEngine.Replication().SetDraining(true)
+		loopEngine.SetDraining(true)
 		openCount += loopEngine.Coordinator().GetOpenCount()
 		counts.movable += loopEngine.Replication().CountMovableLeaders()
 		for _, replica := range loopEngine.Replication().GetReplicaStatuses() {
