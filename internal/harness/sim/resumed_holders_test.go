@@ -73,7 +73,5 @@ func TestSnapshotOpensBesideContinuousResumes(t *testing.T) {
 		claims.removeInterceptor()
 		holder.commitAfter(0)
 	})
-	knownissue.ExpectFailure(t, "Continuous resumes keep a snapshot from opening", func(t require.TestingT) {
-		require.Equal(t, wire.StatusOK, status)
-	})
+	require.Equal(t, wire.StatusOK, status)
 }
