@@ -19,6 +19,7 @@ type commitProgress struct {
 	// primary is valid while isCommitting, and during a pipelined call.
 	primary model.ShardID
 	order   orderPoint
+	votes   reusedVotes
 	// isStaged means that others may have read the writes of the pending commit. See stageCommit.
 	isStaged, isStagingForbidden bool
 	// stagedDigest is the wire.CommitRequest.CallDigest of that commit.

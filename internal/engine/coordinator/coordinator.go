@@ -217,6 +217,7 @@ func (c *Coordinator) handleClaimReply(reply *wire.ClaimReply) {
 	switch txn := c.txns.find(reply.Txn); {
 	case txn == nil || txn.owner != reply.Owner:
 	case txn.lifecycle.isResuming():
+		c.resumes.checkReusedVotes(txn, reply)
 		c.resumes.handleReply(txn, reply)
 	default:
 		c.claims.handleReply(txn, reply)

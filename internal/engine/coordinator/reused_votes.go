@@ -13,13 +13,19 @@ type reusedVotes struct {
 	minGeneration uint8
 }
 
-// addReply reports whether the commit may continue. It may not if a vote can precede a snapshot that lacks its writes (P5).
-func (v *reusedVotes) addReply(reply *wire.ClaimReply, hasWrites bool) (canCommit bool) {
+// checkReusedVotes turns reply into a refusal if the resumed commit of txn needs a vote that can precede a snapshot without its writes (P5).
+func (d *resumeDriver) checkReusedVotes(txn *transaction, reply *wire.ClaimReply) {
+	if !txn.resumption.isCommit || reply.Status != wire.ClaimAccepted {
+		return
+	}
+	v := &txn.commit.votes
 	if reply.HasVoted && (!v.hasVote || reply.VoteGeneration < v.lowestGeneration) {
 		v.hasVote, v.lowestGeneration = true, reply.VoteGeneration
 	}
-	if hasWrites {
+	if d.hasWritesOn(txn.resumption, reply.Shard) {
 		v.minGeneration = max(v.minGeneration, reply.MinVoteGeneration)
 	}
-	return !v.hasVote || v.lowestGeneration >= v.minGeneration
+	if v.hasVote && v.lowestGeneration < v.minGeneration {
+		reply.Status = wire.ClaimLockLost
+	}
 }
