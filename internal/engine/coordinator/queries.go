@@ -37,8 +37,11 @@ func (c *Coordinator) answerLivenessPing(from model.NodeID, ping *wire.LivenessP
 // answerBlockerQuery counts a withdrawing transaction as ended, because a client that cancels does not wait for the reply.
 func (t *txnTable) answerBlockerQuery(query *wire.BlockerQuery) *wire.BlockerReply {
 	txn := t.find(query.Blocker)
+	if txn != nil && txn.client.isReplaced || txn == nil && t.replaced.contains(query.Blocker) {
+		return &wire.BlockerReply{Blocked: query.Blocked, Blocker: query.Blocker, HasSuccessor: true}
+	}
 	// No release is then on its way.
-	mayBeResumed := txn == nil && !query.IsResumed && (query.Blocker.Coordinator != t.coordinatorID || t.replaced.contains(query.Blocker))
+	mayBeResumed := txn == nil && !query.IsResumed && query.Blocker.Coordinator != t.coordinatorID
 	return &wire.BlockerReply{Blocked: query.Blocked, Blocker: query.Blocker, IsOpen: mayBeResumed || txn != nil && !txn.lifecycle.isWithdrawing()}
 }
 

@@ -36,6 +36,10 @@ type txnTable struct {
 	failureLookups  failureLookupDriver
 	replaced        replacedTxns
 	values          valueBudget
+	// stagedDigests has the commitProgress.stagedDigest of each staged commit that has ended here without an outcome.
+	stagedDigests txnHistory[uint64]
+	// successors has the latest known owner of each resumed transaction that began here.
+	successors txnHistory[model.Owner]
 }
 
 func (t *txnTable) nextSerial() wire.Serial {
@@ -137,6 +141,9 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	}
 	txn.client.isOutcomePresumed = txn.client.isOutcomePresumed || txn.lifecycle.isResuming() && txn.resumption.mayHaveOmittedCommit(end.outcome)
 	txn.becomeEnded(end)
+	if txn.commit.isStaged && end.outcome == model.OutcomeUnknown {
+		t.stagedDigests.setValue(txn.id, txn.commit.stagedDigest)
+	}
 
 	lastIndex := len(t.list) - 1
 	last := t.list[lastIndex]

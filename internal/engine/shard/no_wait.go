@@ -123,7 +123,7 @@ func (c *noWaitChecker) handleReply(reply *wire.BlockerReply) {
 	case request.blocker == nil || request.blocker.ID != reply.Blocker:
 	case reply.IsOpen:
 		c.reportConflict(request)
-	case request.blocker.State.owner.Generation > 0: // The reply may be from an earlier owner, so it does not end the blocker.
+	case reply.HasSuccessor, request.blocker.State.owner.Generation > 0: // The reply may be from an earlier owner, so it does not end the blocker.
 		request.queryTimer.Stop()
 		request.queryTimer = c.env.context.Schedule(resumedBlockerQueryInterval, func() { c.cancelQuery(request) })
 	default:

@@ -49,6 +49,8 @@ type BlockerReply struct {
 	Blocker model.TxnID
 	// IsOpen means that Blocker has neither ended nor been canceled.
 	IsOpen bool
+	// HasSuccessor means that only a later owner knows that. Its claim or its release is on its way.
+	HasSuccessor bool
 }
 
 // Kind implements Message.
@@ -59,4 +61,5 @@ func (m *BlockerReply) Code(c *codec.Codec) {
 	m.Blocked.Code(c)
 	m.Blocker.Code(c)
 	codec.Bool(c, &m.IsOpen)
+	codec.Bool(c, &m.HasSuccessor)
 }

@@ -37,10 +37,14 @@ func TestRandomMismatchedResumesAreSafe(t *testing.T) {
 }
 
 // resumeWithMismatch returns the outcome of the reply. The attempt then looks up an unknown one.
-func (s *script) resumeWithMismatch(a *attempt, change mismatch) (outcome model.Outcome) {
+func (s *script) resumeWithMismatch(a *attempt, change mismatch) model.Outcome {
+	return s.resumeOnWithMismatch(a, resumeNode, change)
+}
+
+func (s *script) resumeOnWithMismatch(a *attempt, target model.NodeID, change mismatch) (outcome model.Outcome) {
 	a.resume.scriptedMismatch = change
 	a.resume.onOutcome = func(received model.Outcome) { outcome, a.resume.onOutcome = received, nil }
-	a.resumeOn(s.getNode(resumeNode))
+	a.resumeOn(s.getNode(target))
 	s.waitUntil("the reply to the resume", func() bool { return outcome != model.OutcomeOpen })
 	return outcome
 }
@@ -167,23 +171,24 @@ func TestMismatchedResumeDoesNotAbortAStagedCommit(t *testing.T) {
 }
 
 func TestSecondResumeDoesNotAbortAStagedCommit(t *testing.T) {
-	var reader *attempt
-	collectScriptResult(t, 0, func(s *script) {
-		var writer *attempt
-		var prepare *interceptor
-		writer, reader, prepare = s.stageCommit()
-		reader.commitAfter(0)
-		repeatedPrepare := s.withholdMessages(5, 4, "CommitRequest")
-		writer.resumeOn(s.getNode(5))
-		repeatedPrepare.waitForMessages(1)
-		prepare.deliverMessages()
-		s.runFor(settleTime)
-		s.resumeWithMismatch(writer, reverseWrites)
-		repeatedPrepare.deliverMessages()
-	})
-	knownissue.ExpectFailure(t, "A second resume with another call can abort the readers of a staged commit", func(t require.TestingT) {
-		require.Equal(t, model.OutcomeCommitted, reader.Outcome)
-	})
+	t.Parallel()
+	for _, nodes := range [][2]model.NodeID{{5, resumeNode}, {5, 5}, {5, coordinatorNode}, {coordinatorNode, resumeNode}, {coordinatorNode, coordinatorNode}} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				writer, reader, prepare := s.stageCommit()
+				reader.commitAfter(0)
+				repeatedPrepare := s.withholdMessages(nodes[0], 4, "CommitRequest")
+				writer.resumeOn(s.getNode(nodes[0]))
+				repeatedPrepare.waitForMessages(1)
+				prepare.removeInterceptor()
+				s.network.deliverMessage(prepare.messages[0]) // The others are copies of repeatedPrepare.
+				s.runFor(settleTime)
+				require.Equal(s.t, model.OutcomeUnknown, s.resumeOnWithMismatch(writer, nodes[1], reverseWrites))
+				repeatedPrepare.deliverMessages()
+				s.requireOutcome(model.OutcomeCommitted, writer, reader)
+			})
+		})
+	}
 }
 
 // The interrupted call waits on shard 3, which the resume does not claim, and then asks shard 0 for its vote. The final read finds its write.

@@ -86,11 +86,14 @@ func hasReplica(n *node, shard model.ShardID) bool {
 	})
 }
 
-// Shard 0 has accepted the resume, so its hold asks the new owner, which still waits for shard 1.
+// Shard 0 has accepted the resumed commit, so its hold asks the new owner, which still waits for shard 1.
 func TestSnapshotHoldEndsAtOnceDuringAResume(t *testing.T) {
 	runScript(t, func(s *script) {
 		a, claims := s.beginHolding(0, exclusive, snapshotKeys...), s.withholdMessages(resumeNode, 2, claimText)
 		defer a.connection.loop.post(a.connection.session.Close)
+		request := s.withholdMessages(coordinatorNode, anyNode, "CommitRequest")
+		a.commitAfter(0)
+		request.waitForMessages(1)
 		a.resumeOn(s.getNode(resumeNode))
 		s.runFor(settleTime)
 		holds, retries := s.observeMessages(1, resumeNode, "CommitHold"), s.observeMessages(1, 5, "CallReply")
@@ -101,8 +104,9 @@ func TestSnapshotHoldEndsAtOnceDuringAResume(t *testing.T) {
 		require.Contains(s.t, retries.messages[0].String(), fmt.Sprintf("Status:%d ", wire.StatusRetry))
 		require.Regexp(s.t, fmt.Sprintf("Status:%d .* Hold:0}", wire.StatusOK), retries.messages[1].String(), "the close of the failed attempt")
 		claims.deliverMessages()
-		s.requireSnapshot(reader)
-		s.requireCommitOutcome(model.OutcomeCommitted, a)
+		s.requireSnapshot(reader, "{0}a")
+		s.requireOutcome(model.OutcomeCommitted, a)
+		request.deliverMessages()
 	})
 }
 

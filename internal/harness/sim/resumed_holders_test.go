@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/snapshot"
 	"github.com/edgechase/edgechase/internal/engine/wire"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func TestNoWaitCallWaitsForTheReleaseOfAResumedHolder(t *testing.T) {
@@ -30,24 +30,38 @@ func TestNoWaitCallWaitsForTheReleaseOfAResumedHolder(t *testing.T) {
 }
 
 func TestNoWaitCallWaitsForTheReleaseOfAFailedResume(t *testing.T) {
-	var caller *attempt
-	collectScriptResult(t, 0, func(s *script) {
-		holder := s.beginHolding(0, exclusive, "{0}a")
-		holder.addSteps(step{operation: exclusive, keys: []string{"{3}b"}, delay: time.Millisecond})
-		s.withholdMessages(coordinatorNode, 4, "LockRequest").waitForMessages(1)
-		delayed := s.withholdMessages(resumeNode, 1, holder.Txn.String())
-		holder.resumeOn(s.getNode(resumeNode))
-		holder.cancelCall()
-		s.requireOutcome(model.OutcomeCanceled, holder)
-		caller = s.beginAttempt(s.getNode(5), 0)
-		caller.addSteps(step{operation: exclusive, keys: []string{"{0}a"}, noWait: true})
-		caller.commitAfter(0)
-		s.runFor(settleTime)
-		delayed.deliverMessages()
-	})
-	knownissue.ExpectFailure(t, "A no-wait call can conflict with a holder whose resume has just failed", func(t require.TestingT) {
-		require.Equal(t, model.OutcomeCommitted, caller.Outcome)
-	})
+	t.Parallel()
+	// Each path has the nodes that own the transaction in turn. The resume on the last one fails.
+	for _, path := range [][]model.NodeID{{resumeNode}, {3, resumeNode}, {3, coordinatorNode}} {
+		t.Run(fmt.Sprint(path), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				holder, lastNode := s.beginHolding(0, exclusive, "{0}a"), path[len(path)-1]
+				connections := []*connection{holder.connection}
+				for _, id := range path[:len(path)-1] {
+					holder.resumeOn(s.getNode(id))
+					connections = append(connections, holder.connection)
+					s.runFor(settleTime)
+				}
+				holder.addSteps(step{operation: exclusive, keys: []string{"{3}b"}, delay: time.Millisecond})
+				request := s.withholdMessages(holder.connection.loop.node.id, 4, "LockRequest")
+				request.waitForMessages(1)
+				delayed := s.withholdMessages(lastNode, 1, holder.Txn.String())
+				holder.resumeOn(s.getNode(lastNode))
+				holder.cancelCall()
+				s.requireOutcome(model.OutcomeCanceled, holder)
+				caller := s.beginAttempt(s.getNode(5), 0)
+				caller.addSteps(step{operation: exclusive, keys: []string{"{0}a"}, noWait: true})
+				caller.commitAfter(0)
+				s.runFor(settleTime)
+				delayed.deliverMessages()
+				s.requireOutcome(model.OutcomeCommitted, caller)
+				request.deliverMessages()
+				for _, previous := range connections {
+					previous.loop.post(previous.session.Close)
+				}
+			})
+		})
+	}
 }
 
 func TestSnapshotOpensBesideContinuousResumes(t *testing.T) {
