@@ -6,6 +6,8 @@
 
 **Cost.** An idle transaction keeps that connection, and its copy on the old node.
 
-**Open.** The connection to a draining node still closes after 2 s. `RESUME` has no reply, so the drain would otherwise wait for every idle transaction.
+**During a drain** the connection still closed after 2 s, because `RESUME` has no reply, and the drain would have waited for every idle transaction.
+Now it stays open. The draining node asks the shards of each transaction for a later owner, and ends its copy once all have one.
+That costs one message for each open transaction every 250 ms of a drain. A node of an earlier release waits for the next call of such a transaction, or for `--drain-timeout`.
 
-**Tests.** `TestEvacuatedConnectionStaysOpenUntilItsResumesAreConfirmed`; `TestDrainedConnectionStaysOpenUntilItsResumesAreConfirmed` is expected to fail.
+**Tests.** `TestEvacuatedConnectionStaysOpenUntilItsResumesAreConfirmed`, `TestDrainedConnectionStaysOpenUntilItsResumesAreConfirmed`, `TestDrainingCoordinatorKeepsATransactionUntilAllShardsHaveItsSuccessor`.

@@ -6,7 +6,10 @@
 
 **Fix.** The shard keeps the request, and asks the current owner again every 5 ms, until the row is free or the grace period has passed.
 
-**What remains.** A resume that fails before the shard has its claim leaves the previous owner's copy open, and that one answers: 1 of 6,000 runs. The failure's reply would have to wait for every shard of its locks, also a silent one.
-The oracle reports that as a known issue.
+**A failed resume** left the previous owner's copy open until the shard had its release, and that copy answered: 1 of 6,000 runs. The first coordinator hears of each resume, and now passes
+that on to the previous owner. An owner that knows of a successor has the shard ask again. That costs a message for each resume after the first.
 
-**Tests.** `TestNoWaitCallWaitsForTheReleaseOfAResumedHolder`, and the expected failure `TestNoWaitCallWaitsForTheReleaseOfAFailedResume`.
+**What remains.** The previous owner does not know if the first coordinator is down or slow, or if a shard of the resume has no leader. The failure's reply would have to wait for every shard of its locks, also a silent one.
+A resume that differs from its commit can also end without releasing anything. The oracle reports both as a known issue.
+
+**Tests.** `TestNoWaitCallWaitsForTheReleaseOfAResumedHolder`, `TestNoWaitCallWaitsForTheReleaseOfAFailedResume`, and the expected failure `TestNoWaitCallWaitsForAFailedResumeThatTheFirstNodeHasMissed`.

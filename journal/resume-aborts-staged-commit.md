@@ -8,8 +8,9 @@
 
 **Failed attempt.** The same check on the shards of the resume state missed the primary of a pipelined call, in 8 of 1,000 simulated runs.
 
-**What remains.** Once a correct resume has taken the staged commit over, a second one with another call can still abort it: 1 of 1,000 runs, and the expected failure `TestSecondResumeDoesNotAbortAStagedCommit`.
+**A second resume** with another call could still abort the commit once a correct one had taken it over: 1 of 1,000 runs. The first coordinator now keeps the digest after that,
+and its reply marks the new owner's commit as staged, because a further resume on that coordinator replaces it before any check.
 
 **Cost.** One round trip for each resume, or 25 ms if the first coordinator has failed and none of the transaction's shards has. A coordinator that answers later than that is not protected.
 
-**Tests.** `TestMismatchedResumeDoesNotAbortAStagedCommit`.
+**Tests.** `TestMismatchedResumeDoesNotAbortAStagedCommit`, `TestSecondResumeDoesNotAbortAStagedCommit`. `TestRandomMismatchedResumesAreSafe` now also checks P9.

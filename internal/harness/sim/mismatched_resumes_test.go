@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/harness/knownissue"
-	"github.com/edgechase/edgechase/internal/verify"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
@@ -29,9 +27,7 @@ func TestRandomMismatchedResumesAreSafe(t *testing.T) {
 			}
 			w := newWorld(p, random, options)
 			w.runAllPhases()
-			// See TestSecondResumeDoesNotAbortAStagedCommit for a violation of P9 that these runs can reach.
-			violations := slices.DeleteFunc(w.violations, func(v Violation) bool { return v.Promise == verify.P9 })
-			checkRandomRun(t, new(Result{Seed: seed, Violations: violations}).Err())
+			checkRandomRun(t, new(Result{Seed: seed, Violations: w.violations}).Err())
 		})
 	}
 }
