@@ -11,6 +11,8 @@
 **A second resume** with another call could still abort the commit once a correct one had taken it over: 1 of 1,000 runs. The first coordinator now keeps the digest after that,
 and its reply marks the new owner's commit as staged, because a further resume on that coordinator replaces it before any check.
 
+**A commit that only its primary has staged,** because it waits for a predecessor, was not protected either: 1 of 300 runs. The primary now compares the digests too.
+
 **Cost.** One round trip for each resume, or 25 ms if the first coordinator has failed and none of the transaction's shards has. A coordinator that answers later than that is not protected.
 
-**Tests.** `TestMismatchedResumeDoesNotAbortAStagedCommit`, `TestSecondResumeDoesNotAbortAStagedCommit`. `TestRandomMismatchedResumesAreSafe` now also checks P9.
+**Tests.** `TestMismatchedResumeDoesNotAbortAStagedCommit`, `TestSecondResumeDoesNotAbortAStagedCommit`, `TestMismatchedResumeDoesNotAbortACommitThatItsPrimaryHasStaged`. `TestRandomMismatchedResumesAreSafe` now also checks P9.

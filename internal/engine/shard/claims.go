@@ -55,7 +55,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
 		return
 	}
-	if isBoundToOtherPrimary(k.txns.find(claim.Txn), claim) {
+	if k.isBoundToOtherCall(k.txns.find(claim.Txn), claim) {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCallMismatch})
 		return
 	}
@@ -132,6 +132,10 @@ func (k *claimKeeper) mayHaveVoted(txn *transaction, claim *wire.Claim) bool {
 	}
 }
 
+func (k *claimKeeper) isBoundToOtherCall(txn *transaction, claim *wire.Claim) bool {
+	return isBoundToOtherPrimary(txn, claim) || k.releaser.stager.hasStagedOtherCall(txn, claim)
+}
+
 // isBoundToOtherPrimary reports whether txn, which may be nil, is in a commit that claim.Primary does not decide, or with another token.
 // Only the deciding shard can exclude the earlier owner, so the claimant could otherwise abort a part of that commit (P5).
 func isBoundToOtherPrimary(txn *transaction, claim *wire.Claim) bool {
@@ -205,7 +209,7 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCanceled})
 	case k.restrictor.set.isReplaced(claim.Txn, claim.Owner):
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
-	case isBoundToOtherPrimary(txn, claim):
+	case k.isBoundToOtherCall(txn, claim):
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCallMismatch})
 	case seededbug.IsActive(seededbug.ResumeSkipsVote) && k.hasVoted(txn, claim):
 		k.sendReply(claim, wire.ClaimReply{})

@@ -21,6 +21,7 @@ type stagedCommit struct {
 	number      uint64
 	writes      []wire.RowWrite
 	otherShards []model.ShardID
+	callDigest  uint64
 }
 
 func (c *stagedCommit) isPending() bool { return c.txn != nil }
@@ -91,7 +92,7 @@ func (s *commitStager) addCommit(txn *transaction, request *wire.CommitRequest) 
 	for index := range writes {
 		writes[index].Key, writes[index].Value.Data = bytes.Clone(writes[index].Key), bytes.Clone(writes[index].Value.Data)
 	}
-	s.pending = append(s.pending, &stagedCommit{txn: txn, writes: writes, otherShards: slices.Clone(request.Participants)})
+	s.pending = append(s.pending, &stagedCommit{txn: txn, writes: writes, otherShards: slices.Clone(request.Participants), callDigest: request.CallDigest})
 }
 
 // readStaged returns the staged value of key, if there is one, and makes its commit a predecessor of reader.
@@ -134,6 +135,12 @@ func (s *commitStager) findIndex(txn *transaction) int {
 func (s *commitStager) hasStaged(txn *transaction, writes []wire.RowWrite) bool {
 	index := s.findIndex(txn)
 	return index >= 0 && slices.EqualFunc(s.pending[index].writes, writes, isSameWrite)
+}
+
+// hasStagedOtherCall reports whether claim resumes the staged txn, which may be nil, with a call that would abort it and its readers (P9).
+func (s *commitStager) hasStagedOtherCall(txn *transaction, claim *wire.Claim) bool {
+	index := s.findIndex(txn)
+	return claim.IsResume && index >= 0 && s.pending[index].callDigest != claim.CallDigest
 }
 
 func isSameWrite(left, right wire.RowWrite) bool {

@@ -187,6 +187,22 @@ func TestSecondResumeDoesNotAbortAStagedCommit(t *testing.T) {
 	}
 }
 
+// The primary stages the commit of reader by itself, because that waits for the commit of writer.
+func TestMismatchedResumeDoesNotAbortACommitThatItsPrimaryHasStaged(t *testing.T) {
+	runScript(t, func(s *script) {
+		writer, reader, prepare := s.stageCommit()
+		nextReader := s.beginWaiting("{0}a")
+		reader.commitAfter(0)
+		s.waitUntil("the grant of the second staged value", nextReader.isGranted)
+		require.Equal(s.t, model.OutcomeUnknown, s.resumeOnWithMismatch(reader, 5, func(call *pb.Call) *pb.Call {
+			call.Writes[0].Value = []byte("other")
+			return nil
+		}))
+		prepare.deliverMessages()
+		s.requireOutcome(model.OutcomeCommitted, writer, reader, nextReader)
+	})
+}
+
 // The interrupted call waits on shard 3, which the resume does not claim, and then asks shard 0 for its vote. The final read finds its write.
 func TestReplacedPipelinedCallDoesNotCommit(t *testing.T) {
 	runScript(t, func(s *script) {
