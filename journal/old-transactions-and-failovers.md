@@ -13,4 +13,8 @@ A killed node also ended holders and waiters.
 
 **Cost.** About 30 bytes of disk for each revocation, for 24 to 48 hours. One read on each shard for a transaction that is over two minutes old. New commands in checkpoints.
 
+**What remains.** A transaction that is older than a deleted revocation ends at a failover: the expected failure `TestTransactionBeyondTheOutcomeRetentionSurvivesAFailover`.
+Keeping every record would take 2.6 GB a day at 1,000 deadlocks a second. A leader could instead log its old, unrevoked holders once per segment. That needs a new record
+which is never deleted later than a revocation of the same transaction, and is not built.
+
 **Tests.** `TestOldHolderReclaimsAfterUnrelatedRevocationsWereDropped`, `TestArchivedRestrictionsStillBindClaims`, `TestReleaseDoesNotOvertakeALockRequestThatReadsTheArchive`, `TestOpeningAndRequestsWaitForAClaimThatReadsTheArchive`.

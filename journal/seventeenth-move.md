@@ -6,6 +6,7 @@
 
 **Fix.** The limit of 16 now counts only the failures of a pipelined first call. Moves before the first grant use no generation, and a transaction can use all 255 generations of the protocol.
 
-**What remains.** The 256th resume ends a transaction, which the user documents now say. A generation is the top byte of each lock request's number, in messages, event logs and handover images. A wider one needs new versions of all three.
+**What remains.** The 256th resume ends a transaction, which the user documents now say. A generation is the top byte of each lock request's number, in messages, event logs and handover images. A wider one needs new versions of all three,
+and changes the public `deadlock` package. Taking bits from the request's index only moves the limit. A generation that wraps around would let a paused owner pass as the latest.
 
-**Test.** `TestTransactionCanUseEveryGeneration`.
+**Tests.** `TestTransactionCanUseEveryGeneration`, and the expected failure `TestTransactionCanMoveAnyNumberOfTimes`.

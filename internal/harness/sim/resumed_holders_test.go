@@ -40,7 +40,7 @@ func (s *script) callBehindFailedResume(path ...model.NodeID) (caller *attempt) 
 		s.runFor(settleTime)
 	}
 	holder.addSteps(step{operation: exclusive, keys: []string{"{3}b"}, delay: time.Millisecond})
-	request := s.withholdMessages(holder.connection.loop.node.id, 4, "LockRequest")
+	request := s.withholdMessages(holder.connection.loop.id, 4, "LockRequest")
 	request.waitForMessages(1)
 	delayed := s.withholdMessages(lastNode, 1, holder.Txn.String())
 	holder.resumeOn(s.getNode(lastNode))
