@@ -50,11 +50,12 @@ func (t *Txn) inheritFailedAttempts() {
 // recordFailedAttempt keeps the IDs that a retry after err must name. It must precede the removal from t.stream.
 func (t *Txn) recordFailedAttempt(err error) {
 	var faultyID string
-	if isFault(err) {
+	isUnresolved := errors.Is(err, ErrOutcomeUnknown) && !errors.Is(err, ErrRowsLost) // A retry may follow its lookup.
+	if isFault(err) || isUnresolved {
 		faultyID = t.getKnownID()
 	}
 	ids := t.resume.ListIDsForRetry(faultyID)
-	if len(ids) == 0 || !IsRetryable(err) {
+	if len(ids) == 0 || !IsRetryable(err) && !isUnresolved {
 		return
 	}
 	var first model.TxnID

@@ -90,3 +90,22 @@ func TestRetryWithoutAnAgeNamesItsFailedAttempt(t *testing.T) {
 		})
 	})
 }
+
+func TestRetryNamesAnAttemptWithAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	node := newMovableNode()
+	node.outcome.Store(int32(pb.Outcome_OUTCOME_UNKNOWN))
+	node.intercept = func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+		if call.Operation == pb.Operation_OPERATION_COMMIT {
+			reply.Outcome = pb.Outcome_OUTCOME_UNKNOWN
+		}
+		return node.editReply(call, reply)
+	}
+	store := connectToFakes(t, client.Options{OutcomeTimeout: time.Millisecond}, &node.fakeNode)
+	txn := store.Begin(client.TxnOptions{})
+	require.NoError(t, txn.Delete(t.Context(), "key"))
+	require.ErrorIs(t, txn.Commit(t.Context()), client.ErrOutcomeUnknown)
+	require.NoError(t, store.Begin(client.TxnOptions{Age: txn.Age()}).Delete(t.Context(), "key"))
+	<-node.begins
+	require.Equal(t, []string{txn.ID()}, (<-node.begins).PreviousTxnIds)
+}

@@ -5,10 +5,11 @@
 **Cause.** A resume claimed only the shards of its state and of its own call, so the fences and the release missed the omitted call's.
 
 **Fix.** The first coordinator's answer to the staging check lists the shards of its pending call, and the resume claims those too.
+A second tester showed the same for a state without its last replies, so the list also has the shards of the grants.
 
 **What remains.** Nobody names those shards if that coordinator does not answer in 25 ms, or the call went to a later one or arrives afterwards. `TestVictimReleasesTheRowsOfAnOmittedCallOfASilentNode` is an expected failure.
 A complete fix must replicate each call's shards before it locks, which adds a Raft round to every later call.
 
 **Cost.** One field in peer protocol 6.
 
-**Test.** `TestVictimReleasesTheRowsOfAnOmittedCall`.
+**Tests.** `TestVictimReleasesTheRowsOfAnOmittedCall`, `TestResumeClaimsTheShardsOfRepliesThatItsStateLacks`.

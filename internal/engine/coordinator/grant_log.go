@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	checksumBytes   = 4
 	// historyMarker precedes the 8 bytes of the cluster history that made the grants.
 	historyMarker = 0xFE
+	// generationMarker precedes the generation of the owner that has sent a reply, unless that is 0.
+	generationMarker = 0xFD
 	// maxPooledLogBytes and maxPooledLogs bound the memory of a grantLogPool.
 	maxPooledLogBytes = 256
 	maxPooledLogs     = 4096
@@ -49,6 +52,8 @@ type grantLog struct {
 	replyCount    int32
 	checksum      uint32
 	hasOverflowed bool
+	// resumePoints has those of the owners that have replies in a client's copy.
+	resumePoints []wire.ResumePoint
 	// index is nil until the first claim from a large log.
 	index *grantIndex
 }
@@ -76,10 +81,13 @@ func (l *grantLog) appendGrant(grant loggedGrant) {
 
 // takeUnsent returns the bytes for the next reply of transaction id, with its lockPoint. They are valid until the next appendGrant.
 // The first ones also have clusterHistory, unless it is 0.
-func (l *grantLog) takeUnsent(id model.TxnID, lockPoint model.Timestamp, clusterHistory uint64) []byte {
+func (l *grantLog) takeUnsent(id model.TxnID, generation uint8, lockPoint model.Timestamp, clusterHistory uint64) []byte {
 	extended := l.encoded
 	if l.sentBytes == 0 && clusterHistory != 0 {
 		extended = binary.LittleEndian.AppendUint64(append(extended, historyMarker), clusterHistory)
+	}
+	if generation > 0 {
+		extended = append(extended, generationMarker, generation)
 	}
 	extended = binary.LittleEndian.AppendUint64(append(extended, lockPointMarker), uint64(lockPoint))
 	l.addReply(id, extended[l.sentBytes:])
@@ -103,8 +111,11 @@ func (l *grantLog) addReply(id model.TxnID, replyBytes []byte) {
 // exactly the first replies of transaction id. Any two such states share the first grant, whose shard admits one owner (P5).
 func (l *grantLog) restoreState(id model.TxnID, state []byte, visit func(loggedGrant)) (isValid bool) {
 	*l = grantLog{encoded: slices.Clone(state)}
-	hasValidChecksums := true
-	return l.visitRecords(visit, func(endOffset int) {
+	hasValidChecksums, lastGeneration := true, uint8(0)
+	return l.visitRecords(visit, func(endOffset int, generation uint8) {
+		if generation > lastGeneration {
+			l.resumePoints, lastGeneration = append(l.resumePoints, wire.ResumePoint{Generation: generation, Checksum: l.checksum}), generation
+		}
 		l.addReply(id, state[l.sentBytes:endOffset-checksumBytes])
 		hasValidChecksums = hasValidChecksums && l.checksum == binary.LittleEndian.Uint32(state[endOffset-checksumBytes:])
 		l.sentBytes = int32(endOffset)
@@ -112,14 +123,19 @@ func (l *grantLog) restoreState(id model.TxnID, state []byte, visit func(loggedG
 }
 
 // visitGrants passes each grant to visit, until the log overflows or is malformed.
-func (l *grantLog) visitGrants(visit func(loggedGrant)) { l.visitRecords(visit, func(int) {}) }
+func (l *grantLog) visitGrants(visit func(loggedGrant)) { l.visitRecords(visit, func(int, uint8) {}) }
 
 // visitRecords is visitGrants that also reports where each reply of a client's copy ends, and whether it has reached the end of the log.
-func (l *grantLog) visitRecords(visit func(loggedGrant), visitReplyEnd func(endOffset int)) (isComplete bool) {
+func (l *grantLog) visitRecords(visit func(loggedGrant), visitReplyEnd func(endOffset int, generation uint8)) (isComplete bool) {
+	var generation uint8
 	for rest := l.encoded; len(rest) > 0; {
 		if rest[0] == lockPointMarker && len(rest) > 8+checksumBytes {
 			l.lockPoint, rest = max(l.lockPoint, model.Timestamp(binary.LittleEndian.Uint64(rest[1:]))), rest[9+checksumBytes:]
-			visitReplyEnd(len(l.encoded) - len(rest))
+			visitReplyEnd(len(l.encoded)-len(rest), generation)
+			continue
+		}
+		if rest[0] == generationMarker && len(rest) > 1 {
+			generation, rest = rest[1], rest[2:]
 			continue
 		}
 		if rest[0] == historyMarker && len(rest) > 8 {

@@ -30,7 +30,7 @@ func makeReplyStates(id model.TxnID, lockPoint model.Timestamp, keys ...string) 
 	var grants grantLog
 	for _, key := range keys {
 		grants.appendGrant(loggedGrant{key: []byte(key), mode: model.Exclusive, token: 1, epoch: 1})
-		states = append(states, slices.Clone(grants.takeUnsent(id, lockPoint, 0)))
+		states = append(states, slices.Clone(grants.takeUnsent(id, 0, lockPoint, 0)))
 	}
 	return states
 }
@@ -175,7 +175,7 @@ func requireUnknownResume(t *testing.T, session *Session, operation pb.Operation
 }
 
 func TestResumeWithoutGrantsDeniesNoCommit(t *testing.T) {
-	for _, state := range [][]byte{nil, new(grantLog).takeUnsent(resumedID, 1, 0)} {
+	for _, state := range [][]byte{nil, new(grantLog).takeUnsent(resumedID, 0, 1, 0)} {
 		for _, operation := range resumedOperations {
 			var replies []*pb.Reply
 			session := newTestCoordinator().OpenSession(func(reply *pb.Reply) { replies = append(replies, reply.CloneVT()) })
@@ -230,4 +230,32 @@ func TestCancelOfAResumeIsNotRecorded(t *testing.T) {
 	h.CancelTxn(resumedID, func(reported model.Outcome) { outcome = reported })
 	require.Equal(t, model.OutcomeUnknown, outcome)
 	require.Empty(t, h.cancels.pending)
+}
+
+func TestResumeStateNamesWhereEachOwnerHasContinuedIt(t *testing.T) {
+	var grants grantLog
+	var expected []wire.ResumePoint
+	state := makeReplyStates(resumedID, 0, "{0}key")[0]
+	for _, generation := range []uint8{1, 3} {
+		require.True(t, grants.restoreState(resumedID, state, func(loggedGrant) {}))
+		expected = append(expected, wire.ResumePoint{Generation: generation, Checksum: grants.checksum})
+		for range 2 {
+			state = append(state, grants.takeUnsent(resumedID, generation, 1, 0)...)
+		}
+	}
+	require.True(t, grants.restoreState(resumedID, state, func(loggedGrant) {}))
+	require.Equal(t, expected, grants.resumePoints)
+}
+
+func TestResumeClaimsTheShardsOfRepliesThatItsStateLacks(t *testing.T) {
+	c := newTestCoordinator()
+	first := beginTestTxn(c, makeBeginCall("{0}key"))
+	grantRequest(c, first)
+	first.client.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{1}key")}})
+	grantRequest(c, first)
+	c.OpenSession(func(*pb.Reply) {}).HandleCall(&pb.Call{
+		Operation: pb.Operation_OPERATION_RESUME, Begin: true, Age: 1,
+		Resume: &pb.Resume{TxnId: first.id.String(), Generation: 1, State: makeReplyStates(first.id, 0, "{0}key")[0]},
+	})
+	require.Equal(t, []model.ShardID{0, 1}, c.txns.find(first.id).resumption.pendingShards)
 }

@@ -38,7 +38,7 @@ func (s *Session) sendRows(txn *transaction, values []model.Value) {
 	txn.failureLookup = nil
 	lockPoint := s.coordinator.Context.NextTimestamp()
 	if txn.client.isResumable {
-		reply.ResumeState = txn.held.grants.takeUnsent(txn.id, lockPoint, s.coordinator.Context.ClusterHistory)
+		reply.ResumeState = txn.held.grants.takeUnsent(txn.id, txn.owner.Generation, lockPoint, s.coordinator.Context.ClusterHistory)
 	}
 	reply.ContendedKey, reply.Provisional = txn.call.getKey(txn.call.contendedKey), txn.held.hasDependency
 	s.sendWithRows(txn, reply, values, lockPoint)

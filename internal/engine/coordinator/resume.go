@@ -85,7 +85,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	}
 	progress := d.planClaims(txn, call)
 	previous := d.txns.find(txn.id)
-	previousShards := listPendingCallShards(previous)
+	previousShards := listUsedShards(previous)
 	if previous != nil {
 		// A new owner cannot complete a staged pipelined call.
 		if previous.commit.forbidStaging(progress.callDigest) || previous.commit.isStaged && progress.repeatsSteps {
@@ -191,6 +191,7 @@ func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardI
 				MayBeVictim: slices.Contains(r.callShards, shard), CallTime: r.firstSentAt,
 				IsCommitting: r.isCommit, MayHaveCommitted: shard == r.primary, MayRepeatSteps: r.repeatsSteps,
 				IsResume: true, Primary: r.callPrimary, CallDigest: r.callDigest,
+				StateChecksum: txn.held.grants.checksum, ResumePoints: txn.held.grants.resumePoints,
 			})
 		}
 	}

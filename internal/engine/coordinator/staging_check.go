@@ -59,7 +59,7 @@ func (d *resumeDriver) handleStagingCheck(check *wire.StagingCheck) {
 // answerStagingCheck turns check into its reply. previous is the transaction that this coordinator has under that ID, or nil.
 func (d *resumeDriver) answerStagingCheck(previous *transaction, check *wire.StagingCheck) {
 	digest, wasStaged := d.txns.stagedDigests.findValue(check.Txn) // A later owner may have taken that commit over.
-	check.IsReply, check.CallShards = true, listPendingCallShards(previous)
+	check.IsReply, check.CallShards = true, listUsedShards(previous)
 	check.IsStaged = wasStaged || previous != nil && previous.commit.isStaged
 	check.HasOtherCall = previous != nil && previous.commit.forbidStaging(check.CallDigest) || wasStaged && digest != check.CallDigest
 	if !check.HasOtherCall {
@@ -97,4 +97,12 @@ func markSuccessor(txn *transaction, owner model.Owner) {
 	if txn != nil && txn.owner.Generation < owner.Generation {
 		txn.client.markReplaced()
 	}
+}
+
+// listUsedShards is listPendingCallShards with the shards of the grants, whose last replies a resume state may lack. It may repeat a shard.
+func listUsedShards(txn *transaction) []model.ShardID {
+	if txn == nil {
+		return nil
+	}
+	return txn.held.appendShards(listPendingCallShards(txn))
 }

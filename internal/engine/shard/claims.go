@@ -55,10 +55,11 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
 		return
 	}
-	if k.isBoundToOtherCall(k.txns.find(claim.Txn), claim) {
+	if k.isBoundToOtherCall(k.txns.find(claim.Txn), claim) || restrictions.hasForkedState(claim) {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCallMismatch})
 		return
 	}
+	k.restrictor.recordResumePoint(claim)
 	if claim.Owner.Generation > 0 {
 		k.env.recorder.append(eventlog.Record{Type: eventlog.Resume, Txn: claim.Txn, Coordinator: claim.Owner.Coordinator})
 	}

@@ -48,14 +48,14 @@ func makeRestrictionArchive(rows storage.Rows, prefix byte) restrictionArchive {
 func (r *restriction) makeRecord() stored.Restriction {
 	return stored.Restriction{
 		Owner: r.owner, IsRevoked: r.isRevoked, IsCanceled: r.isCanceled, IsRepeated: r.isRepeated,
-		RestoredEpoch: r.restoredEpoch, VotedEpoch: r.votedEpoch, AbortedAt: r.abortedAt,
+		RestoredEpoch: r.restoredEpoch, VotedEpoch: r.votedEpoch, AbortedAt: r.abortedAt, ResumePoint: r.resumePoint,
 	}
 }
 
 func convertRestriction(record stored.Restriction) restriction {
 	return restriction{
 		owner: record.Owner, isRevoked: record.IsRevoked, isCanceled: record.IsCanceled, isRepeated: record.IsRepeated,
-		restoredEpoch: record.RestoredEpoch, votedEpoch: record.VotedEpoch, abortedAt: record.AbortedAt,
+		restoredEpoch: record.RestoredEpoch, votedEpoch: record.VotedEpoch, abortedAt: record.AbortedAt, resumePoint: record.ResumePoint,
 	}
 }
 

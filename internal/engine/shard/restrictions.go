@@ -38,6 +38,8 @@ type restriction struct {
 	restoredEpoch uint64
 	// votedEpoch, unless it is 0, has confirmed the reads although the transaction may be revoked.
 	votedEpoch uint64
+	// resumePoint, unless it is 0, has the generation and the state's checksum of the last resume.
+	resumePoint uint64
 	// abortedAt, unless it is 0, locates the certificate of a victim of this shard. Checkpoints omit it.
 	abortedAt model.Timestamp
 	// isLoaded means that the archived records of the transaction have been merged into this entry.
@@ -57,6 +59,7 @@ func (r *restriction) merge(added restriction) {
 	r.hasIntent = r.hasIntent || added.hasIntent
 	r.restoredEpoch = max(r.restoredEpoch, added.restoredEpoch)
 	r.votedEpoch = max(r.votedEpoch, added.votedEpoch)
+	r.resumePoint = max(r.resumePoint, added.resumePoint)
 	r.abortedAt = max(r.abortedAt, added.abortedAt)
 	if added.owner.Generation > r.owner.Generation {
 		r.owner = added.owner
@@ -221,6 +224,9 @@ func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 		batch = stored.AppendCommand(batch, c, kind, id, body)
 		if saved.votedEpoch != 0 {
 			batch = stored.AppendCommand(batch, c, stored.KeepVote, id, &stored.EpochBody{Epoch: saved.votedEpoch})
+		}
+		if saved.resumePoint != 0 {
+			batch = stored.AppendCommand(batch, c, stored.KeepResumePoint, id, &stored.ResumePointBody{Point: saved.resumePoint})
 		}
 		if saved.isRepeated {
 			batch = stored.AppendCommand(batch, c, stored.KeepRepetition, id, nil)

@@ -157,6 +157,8 @@ func (r *replica) applyCommand(kind stored.Kind, txn model.TxnID, body []byte) e
 		state.leaseExtension = decodeBody(r.buffers, body, new(stored.LeaseExtensionBody)).Extension
 	case stored.KeepRepetition:
 		state.restrictions.add(txn, restriction{isRepeated: true})
+	case stored.KeepResumePoint:
+		state.restrictions.add(txn, restriction{resumePoint: decodeBody(r.buffers, body, new(stored.ResumePointBody)).Point})
 	case stored.KeepIntent:
 		state.restrictions.add(txn, restriction{hasIntent: true})
 	case stored.SettleIntents:

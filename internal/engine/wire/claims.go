@@ -37,8 +37,11 @@ type Claim struct {
 	Primary model.ShardID
 	// CallDigest is the CommitRequest.CallDigest of that call.
 	CallDigest uint64
-	Label      string
-	Grants     []ClaimedGrant
+	// StateChecksum, if IsResume is set, identifies the client's resume state. ResumePoints has one element for each earlier resume with replies in it.
+	StateChecksum uint32
+	ResumePoints  []ResumePoint
+	Label         string
+	Grants        []ClaimedGrant
 }
 
 // ClaimAction is what a Claim asks for.
@@ -78,8 +81,22 @@ func (m *Claim) Code(c *codec.Codec) {
 	codec.Bool(c, &m.IsResume)
 	codec.Int(c, &m.Primary)
 	codec.Int(c, &m.CallDigest)
+	codec.Int(c, &m.StateChecksum)
+	codec.Slice(c, &m.ResumePoints, codec.Struct)
 	codec.String(c, &m.Label)
 	codec.Slice(c, &m.Grants, codec.Struct)
+}
+
+// ResumePoint says that the replies of the owner with Generation continue the resume state that has Checksum.
+type ResumePoint struct {
+	Generation uint8
+	Checksum   uint32
+}
+
+// Code implements codec.Value.
+func (p *ResumePoint) Code(c *codec.Codec) {
+	codec.Int(c, &p.Generation)
+	codec.Fixed32(c, &p.Checksum)
 }
 
 // ClaimedGrant is one lock of a Claim. A key may occur several times.

@@ -98,6 +98,8 @@ const (
 	KeepRepetition Kind = 83
 	// KeepHandoverPart (EncodedBody) has bytes that precede HandoverBody.Image of the next Handover. An Open discards them.
 	KeepHandoverPart Kind = 84
+	// KeepResumePoint (ResumePointBody) names the resume state that every later resume must continue.
+	KeepResumePoint Kind = 85
 )
 
 // EncodedBody is a body that has already been encoded.

@@ -97,6 +97,7 @@ func TestCommandsMatchGoldenBytes(t *testing.T) {
 		"EndTokens":           {EndTokens, &TokensBody{Tokens: []uint64{2<<40 | 5, 2<<40 | 3}}},
 		"SetEndedTokens":      {SetEndedTokens, &EndedTokensBody{CurrentEpoch: []TokenRange{{30, 31}}, EarlierEpochs: []TokenRange{{3, 4}}}},
 		"SetEpoch":            {SetEpoch, &EpochBody{Epoch: 25}},
+		"KeepResumePoint":     {KeepResumePoint, &ResumePointBody{Point: 25}},
 		"SetClaimFloor":       {SetClaimFloor, &FloorBody{Sequence: 26}},
 		"Cancel":              {Cancel, &OwnerBody{Owner: sampleOwner}},
 		"SetRestrictionArchive": {
@@ -119,6 +120,11 @@ func TestCommandsMatchGoldenBytes(t *testing.T) {
 func TestArchivedRestrictionMatchesGoldenBytes(t *testing.T) {
 	record := &Restriction{Owner: sampleOwner, IsRevoked: true, RestoredEpoch: 35, VotedEpoch: 36, AbortedAt: 37}
 	require.Equal(t, readGoldenEntry(t, "Restriction"), codec.Marshal(record))
+	decoded := &Restriction{ResumePoint: 38}
+	require.NoError(t, codec.Unmarshal(readGoldenEntry(t, "Restriction"), decoded))
+	require.Equal(t, record, decoded)
+	record.ResumePoint = 38
+	require.Equal(t, readGoldenEntry(t, "ResumedRestriction"), codec.Marshal(record))
 }
 
 func TestRetentionVersion1Decodes(t *testing.T) {

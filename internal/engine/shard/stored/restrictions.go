@@ -31,6 +31,8 @@ type Restriction struct {
 	IsRevoked, IsCanceled, IsRepeated bool
 	RestoredEpoch, VotedEpoch         uint64
 	AbortedAt                         model.Timestamp
+	// ResumePoint is omitted if it is 0, as in format 5.
+	ResumePoint uint64
 }
 
 // Code implements codec.Value.
@@ -42,4 +44,18 @@ func (r *Restriction) Code(c *codec.Codec) {
 	codec.Int(c, &r.RestoredEpoch)
 	codec.Int(c, &r.VotedEpoch)
 	codec.Int(c, &r.AbortedAt)
+	if c.IsAtEnd() {
+		r.ResumePoint = 0
+	} else if c.IsDecoding() || r.ResumePoint != 0 {
+		codec.Int(c, &r.ResumePoint)
+	}
 }
+
+// ResumePointBody is the body of KeepResumePoint.
+type ResumePointBody struct {
+	// Point has the generation of a resume, above the 32 bits of its state's checksum.
+	Point uint64
+}
+
+// Code implements codec.Value.
+func (b *ResumePointBody) Code(c *codec.Codec) { codec.Int(c, &b.Point) }
