@@ -138,3 +138,18 @@ No shard stayed closed after a heal. Steal time averaged 2.6%, and reached 20% i
 
 In the last third, outages came faster than their backlogs drained. Up to 259,000 transactions were open, and their p99 was 138 s, against 10 s at a912342.
 200,253 attempts ended as `OVERLOADED` (29 before), and 145,336 as `LOCK_LOST` (40,039 before). Whether the steal time or a change since then caused that is not known.
+
+## The hour with 1 KB rows at 1c38a0b
+
+Seed 8765 again, on 8 cores that nothing else used, beside other work on the same disk. Steal time was 1.3%. It ran once.
+
+**It passes,** with 282 faults, 15,732,756 commits and a correct final read of 4.0 million rows, although `verify` no longer excuses slow nodes.
+
+| | fc5f01b | 1c38a0b |
+|---|---|---|
+| Cycles over 2 s without an excuse | 8 | 0; the longest took 1.65 s |
+| Transaction p99 | 138 s | 8.2 s |
+| `OVERLOADED` | 200,253 | 685 |
+| `LOCK_LOST` | 145,336 | 35,207 |
+
+`verify` excused 319 late cycles, of up to 6.0 s; 257 of them spanned a kill of all nodes. The earlier run had bursts of 28-37% steal time, so this does not show which change, if any, removed its late cycles.
