@@ -238,3 +238,23 @@ func TestFlappingNodeIsAvoidedBeforeItsThirdOutage(t *testing.T) {
 	}
 	require.Equal(t, []model.NodeID{1}, c.listNodes(Avoided))
 }
+
+// A benchmark gets only a share of a saturated link, and the throughput that excuses its result ends with the overload.
+func TestLinkResultOfAnEndedOverloadIsMeasuredAgain(t *testing.T) {
+	c := newTestCluster(t, 5, 10)
+	for _, n := range c.nodes {
+		duration := 20 * time.Millisecond
+		if n.context.Node == 1 {
+			duration *= 5
+		}
+		for index := range model.NodeID(linkResultCount) {
+			target := (n.context.Node+index)%5 + 1
+			n.monitor.link.results = append(n.monitor.link.results, benchmarkResult{duration, duration, duration, target})
+		}
+		n.monitor.link.endTime = c.now
+	}
+	for range 3 * ticksPerSecond {
+		c.runFor(tickInterval)
+		require.Len(t, c.listNodes(Healthy), len(c.nodes))
+	}
+}

@@ -160,7 +160,9 @@ func (m *monitor) runBenchmarks() {
 	if m.echo.expireTransfer() {
 		m.link.isRunning = false
 	}
-	if m.prepareRun(LinkBandwidth, &m.link, isRequested) {
+	// The results of a saturated link look slow once its throughput has fallen, so they need a new run even without congestion.
+	looksSlow := computeScore(LinkBandwidth, m.link.getConfirmedDuration(), m.local.throughput, m.reports) > limitPercent
+	if m.prepareRun(LinkBandwidth, &m.link, isRequested || looksSlow && len(targets) > 0) {
 		m.linkRunCount++
 		m.link.startRun(targets[m.linkRunCount%len(targets)], m.local.throughput.MessageBytes)
 	}

@@ -95,7 +95,7 @@ func (r *loadRun) runOverload() {
 	if r.result.CommitRate < r.result.Capacity { // Larger batches leave enough of a disk for its deferred writes.
 		r.result.Goodput = r.result.CommitRate
 	}
-	if expected := minGoodputShare * min(arrivalRate, r.result.Capacity); r.result.Goodput <= expected {
+	if expected := min(minGoodputShare*min(arrivalRate, r.result.Capacity), r.load.computeMaxReadRate(r.cluster)); r.result.Goodput <= expected {
 		r.reportViolation(Goodput, "%.0f commits/s at %.0f arrivals/s and a capacity of %.0f/s; expected over %.0f",
 			r.result.Goodput, arrivalRate, r.result.Capacity, expected)
 	}

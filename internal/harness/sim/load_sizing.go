@@ -2,10 +2,12 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // Costs for sizing the limiting resource. The capacity itself is measured.
@@ -61,6 +63,23 @@ func (c *LoadCase) sizeLink() int64 {
 		hopCount = 5
 	}
 	return cmp.Or(int64(c.LinkKiBPerSecond)<<10, max(c.getFloodBytesPerSecond()*hopCount/int64(c.NodeCount), minLinkBytesPerSecond))
+}
+
+// computeMaxReadRate returns the rate of reading transactions whose values alone fill the first node's link, or +Inf for other cases.
+// A closed loop can exceed it for seconds, while its clients gather at that node.
+func (c *LoadCase) computeMaxReadRate(cluster *config.Cluster) float64 {
+	if c.Limit != LimitLink || !c.IsRead {
+		return math.Inf(1)
+	}
+	ledShare, coordinatedShare := 0.0, 1/float64(c.NodeCount)
+	for shard := range model.ShardID(c.ShardCount) {
+		if cluster.GetInitialReplicas(shard)[0] == 1 {
+			ledShare += 1 / float64(c.ShardCount)
+		}
+	}
+	// That node sends each row of its own clients, and each row of its shards for another coordinator.
+	sentShare := coordinatedShare + ledShare*(1-coordinatedShare)
+	return float64(c.sizeLink()) / (2 * float64(c.RowBytes) * sentShare)
 }
 
 // getCPUSlowdownPercent returns the CPU costs in percent of a server's.
