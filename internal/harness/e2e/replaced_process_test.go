@@ -69,6 +69,7 @@ func testReturnOfAReplacedProcess(t *testing.T, isListOutdated bool) {
 		return err == nil && strings.Contains(string(log), expectedMessage)
 	}, time.Minute, 10*time.Millisecond)
 	if !isListOutdated {
+		defer time.AfterFunc(time.Minute, func() { _ = oldProcess.Process.Kill() }).Stop()
 		require.EqualError(t, oldProcess.Wait(), "exit status 1")
 	}
 	waitUntilStoppable()
