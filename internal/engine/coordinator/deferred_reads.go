@@ -19,7 +19,7 @@ const (
 	deferralQueued
 	// deferralRepeated reads again what the valueBudget has discarded. The reply can still find no space.
 	deferralRepeated
-	// deferralResumed is final, so no call reads more than three times, unless it has a spilledProgram.
+	// deferralResumed is final, so no call reads more than three times, unless its program or its keys are in a file.
 	deferralResumed
 )
 
@@ -77,6 +77,7 @@ func (d *lockDriver) deferCall(txn *transaction) deferredRead {
 	call := &txn.call
 	read := deferredRead{txn, txn.requests.lockCount, int(call.valueBytes)}
 	call.rewindKeys()
+	call.unloadKeys(read.byteCount)
 	txn.pipeline.program.unloadSteps()
 	d.txns.values.setCharge(call, valueCharge{storedBytes: call.countStoredBytes()})
 	txn.limits.clearExpiry() // The caller's limit applies to waiting for locks.

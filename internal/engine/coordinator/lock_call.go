@@ -42,6 +42,9 @@ type lockCall struct {
 	hasDiscardedValues bool
 	charge             valueCharge
 
+	// largeKeys is nil for a short call, and for a pipelined one whose program is in memory.
+	largeKeys *largeKeyList
+
 	// inlineKeys and inlineKeyBytes back the keys of a short call.
 	inlineKeys     [1]callKey
 	inlineKeyBytes [24]byte
@@ -111,7 +114,7 @@ func (l *lockCall) reset(call *pb.Call, keyCount, keyByteCount int, now time.Dur
 	}
 }
 
-// allocateValues makes storeValues keep a copy of each value. It must directly follow reset.
+// allocateValues makes storeValues keep a copy of each value. It must directly follow reset, or replaceKeys.
 func (l *lockCall) allocateValues() { l.values = make([]model.Value, l.targetCount) }
 
 func (l *lockCall) addKey(key []byte, shard model.ShardID, mode model.Mode) {
@@ -239,6 +242,18 @@ func (l *lockCall) listAwaitedShards(yield func(model.ShardID) bool) {
 			return
 		}
 	}
+}
+
+// listShards returns the distinct shards of all keys of the call, in ascending order.
+func (l *lockCall) listShards() (shards []model.ShardID) {
+	if l.largeKeys.isSpilled() {
+		return slices.Clone(l.largeKeys.shards)
+	}
+	for _, key := range l.keys {
+		shards = append(shards, key.shard)
+	}
+	slices.Sort(shards)
+	return slices.Clone(slices.Compact(shards))
 }
 
 // listTriedShards returns the shards outside held on which a round may have added the transaction.

@@ -164,6 +164,8 @@ func (d *lockDriver) continueCall(txn *transaction, values []model.Value) {
 	case l.grantedCount < l.targetCount:
 		d.txns.values.limitStoredValues(l)
 		d.requestNextKeys(txn)
+	case l.largeKeys.hasNextBatch():
+		d.loadNextBatch(txn)
 	case d.deferValues(txn):
 	case txn.pipeline.isPending():
 		d.pipelines.continueCall(txn, values)

@@ -57,6 +57,7 @@ func (d *lockDriver) startCall(txn *transaction, call *pb.Call) ending {
 	if len(keys) > 1 && !isInOrder {
 		txn.call.sortKeys()
 	}
+	d.limitKeys(txn)
 	d.admitCall(txn)
 	return ending{}
 }

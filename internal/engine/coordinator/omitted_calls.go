@@ -7,14 +7,11 @@ import (
 )
 
 // listPendingCallShards returns the shards on which the pending call of txn, which may be nil, takes locks.
-func listPendingCallShards(txn *transaction) (shards []model.ShardID) {
+func listPendingCallShards(txn *transaction) []model.ShardID {
 	if txn != nil && (txn.lifecycle.hasLockCall() || txn.pipeline.isPending()) {
-		for _, key := range txn.call.keys {
-			shards = append(shards, key.shard)
-		}
+		return txn.call.listShards()
 	}
-	slices.Sort(shards)
-	return slices.Compact(shards)
+	return nil
 }
 
 // addOmittedShards makes the resume of txn also claim shards, which an earlier owner's call uses. It must precede the claims.

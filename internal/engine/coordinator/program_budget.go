@@ -1,7 +1,7 @@
 package coordinator
 
 const (
-	// maxProgramBytes of a loop's pending pipelined calls stop the classes that have over maxExemptClassBytes of them from beginning transactions.
+	// maxProgramBytes of a loop's pending calls stop the classes that have over maxExemptClassBytes of them from beginning transactions.
 	maxProgramBytes     = 256 << 20
 	maxExemptClassBytes = 1 << 20
 	// Limits.MaxOpenTransactions bounds the programs of up to maxUnchargedProgramBytes.
@@ -10,9 +10,9 @@ const (
 	programElementBytes = 256
 )
 
-// programBudget bounds the steps and writes of pending pipelined calls. They cannot be discarded, and to stop reading their stream
+// programBudget bounds the keys, steps and writes of pending calls. They cannot be discarded, and to stop reading their stream
 // could block the holder that they wait for. So it refuses new transactions, which have no lock, also those that begin with a small call.
-// The further calls of open transactions become a spilledProgram.
+// The further calls of open transactions move to files: see spilledProgram and largeKeyList.
 type programBudget struct {
 	totalBytes   int
 	bytesByClass map[string]int
@@ -28,35 +28,45 @@ func (p *stepProgram) estimateBytes() int {
 	return len(p.encoded) + programElementBytes*(len(p.call.GetSteps())+len(p.call.GetWrites()))
 }
 
-// tryAddProgram reports whether program may stay in memory.
-func (b *programBudget) tryAddProgram(program *stepProgram, className string) bool {
-	byteCount := program.estimateBytes()
+// tryAddProgram reports whether program may stay in memory, with the keys of its call.
+func (b *programBudget) tryAddProgram(program *stepProgram, className string) (isAdded bool) {
+	program.charge, isAdded = b.tryCharge(program.estimateBytes(), className)
+	return isAdded
+}
+
+// tryCharge reports whether byteCount bytes may stay in memory.
+func (b *programBudget) tryCharge(byteCount int, className string) (programCharge, bool) {
 	if byteCount <= maxUnchargedProgramBytes {
-		return true
+		return programCharge{}, true
 	}
 	if b.shouldRefuse(className) || b.totalBytes > 2*maxProgramBytes {
-		return false
+		return programCharge{}, false
 	}
 	if b.bytesByClass == nil {
 		b.bytesByClass = map[string]int{}
 	}
-	program.charge = programCharge{className, byteCount}
 	b.totalBytes += byteCount
 	b.bytesByClass[className] += byteCount
-	return true
+	return programCharge{className, byteCount}, true
 }
 
 // removeProgram accepts nil.
 func (b *programBudget) removeProgram(program *stepProgram) {
-	if program != nil && program.spilled.file != nil {
-		program.spilled.file.Delete()
-		program.spilled = spilledProgram{}
-	}
-	if program == nil || program.charge.byteCount == 0 {
+	if program == nil {
 		return
 	}
-	charge := program.charge
-	program.charge, b.totalBytes = programCharge{}, b.totalBytes-charge.byteCount
+	if program.spilled.file != nil {
+		program.spilled.file.Delete()
+	}
+	b.removeCharge(program.charge)
+	program.charge, program.spilled = programCharge{}, spilledProgram{}
+}
+
+func (b *programBudget) removeCharge(charge programCharge) {
+	if charge.byteCount == 0 {
+		return
+	}
+	b.totalBytes -= charge.byteCount
 	if b.bytesByClass[charge.className] -= charge.byteCount; b.bytesByClass[charge.className] == 0 {
 		delete(b.bytesByClass, charge.className)
 	}

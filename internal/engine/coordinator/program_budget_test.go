@@ -44,8 +44,10 @@ func (d *spillDisk) completeOperations(err error) {
 	}
 }
 
-func (f *testSpillFile) Read(done func([]byte, error)) {
-	f.disk.completions = append(f.disk.completions, func(err error) { done(f.data, err) })
+func (f *testSpillFile) Read(done func([]byte, error)) { f.ReadRange(0, len(f.data), done) }
+
+func (f *testSpillFile) ReadRange(offset, byteCount int, done func([]byte, error)) {
+	f.disk.completions = append(f.disk.completions, func(err error) { done(f.data[offset:][:byteCount], err) })
 }
 
 func (f *testSpillFile) Delete() { f.isDeleted = true }

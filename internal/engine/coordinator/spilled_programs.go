@@ -25,37 +25,53 @@ func (p *stepProgram) unloadSteps() {
 	}
 }
 
-// spillProgram counts the program as a commit until it is written. That waits for no client, so it may block the call's input.
 func (d *pipelineDriver) spillProgram(txn *transaction) {
-	p, backlog := txn.pipeline.program, txn.backlogShare.backlog
+	p := txn.pipeline.program
 	byteCount := p.estimateBytes()
+	p.spilled = spilledProgram{byteCount: byteCount, file: d.locks.writeSpillFile(txn, p.encoded, byteCount)}
+	p.unloadSteps()
+	txn.call.targetAllKeys() // To prepare ahead would need the program.
+	d.locks.spillKeys(txn)
+}
+
+// writeSpillFile counts byteCount as a commit until data is written. That waits for no client, so it may block the call's input.
+func (d *lockDriver) writeSpillFile(txn *transaction, data []byte, byteCount int) loop.SpillFile {
+	backlog := txn.backlogShare.backlog
 	backlog.addCommit(byteCount)
-	p.spilled = spilledProgram{byteCount: byteCount, file: d.locks.context.WriteSpillFile(p.encoded, func(err error) {
+	return d.context.WriteSpillFile(data, func(err error) {
 		if backlog.removeCommit(byteCount); err != nil && (txn.lifecycle.isDelayed() || txn.lifecycle.isLocking()) {
 			d.txns.fail(txn, makeSpillEnding(err))
 		}
-	})}
-	p.unloadSteps()
-	txn.call.targetAllKeys() // To prepare ahead would need the program.
+	})
+}
+
+// makeSpillReader returns a callback that passes a file's data to useData, unless the call of read has ended. Any error ends it.
+func (d *lockDriver) makeSpillReader(read deferredRead, useData func(data []byte) error) func([]byte, error) {
+	return func(data []byte, err error) {
+		if read.hasEnded() {
+			return
+		}
+		if err == nil {
+			err = useData(data)
+		}
+		if err != nil {
+			d.txns.fail(read.txn, makeSpillEnding(err))
+		}
+	}
 }
 
 // loadProgram continues the call of read, which is in deferralQueued.
 func (d *lockDriver) loadProgram(read deferredRead) {
 	p := read.txn.pipeline.program
-	p.spilled.file.Read(func(data []byte, err error) {
-		switch {
-		case read.hasEnded():
-		case err != nil:
-			d.txns.fail(read.txn, makeSpillEnding(err))
-		default:
-			p.encoded = data
-			p.decodeCall()
-			d.repeatRead(read.txn)
-		}
-	})
+	p.spilled.file.Read(d.makeSpillReader(read, func(data []byte) error {
+		p.encoded = data
+		p.decodeCall()
+		d.repeatRead(read.txn)
+		return nil
+	}))
 }
 
 func makeSpillEnding(cause error) ending {
 	return ending{outcome: model.OutcomeUnavailable, detail: fmt.Sprintf(
-		"pending pipelined calls exceed %d bytes of memory, and the node cannot keep this one on its disk: %v", maxProgramBytes, cause)}
+		"pending calls exceed %d bytes of memory, and the node cannot keep this one on its disk: %v", maxProgramBytes, cause)}
 }

@@ -55,6 +55,7 @@ func (b *valueBudget) limitStoredValues(call *lockCall) {
 // releaseValues follows the end of the lock call of txn, or of its pipelined call. It may be repeated.
 func (t *txnTable) releaseValues(txn *transaction) {
 	txn.call.values = nil
+	t.releaseKeys(&txn.call)
 	t.values.setCharge(&txn.call, valueCharge{})
 	t.scheduleRepetitions(txn.client.session.coordinator)
 }
@@ -74,7 +75,8 @@ func (d *lockDriver) deferValues(txn *transaction) (isDeferred bool) {
 		return false
 	case reads.shouldDefer(l):
 		reads.queued = append(reads.queued, d.deferCall(txn))
-	case l.hasDiscardedValues || txn.pipeline.program.needsLoad() || txn.pipeline.isPending() && budget.shouldDiscard(l, maxCommittingValueBytes):
+	case l.hasDiscardedValues || l.largeKeys.needsLoad() || txn.pipeline.program.needsLoad() ||
+		txn.pipeline.isPending() && budget.shouldDiscard(l, maxCommittingValueBytes):
 		budget.queued = append(budget.queued, d.deferCall(txn))
 	default:
 		return false
@@ -96,14 +98,27 @@ func (d *lockDriver) repeatReads() {
 		if read.hasEnded() {
 			continue
 		}
-		l, program := &read.txn.call, read.txn.pipeline.program
-		if program.needsLoad() {
-			b.setCharge(l, valueCharge{l.charge.storedBytes, int32(read.byteCount + program.spilled.byteCount)})
-			d.loadProgram(read)
-		} else {
-			b.setCharge(l, valueCharge{l.charge.storedBytes, int32(max(read.byteCount, maxUndeferredBytes))})
-			d.repeatRead(read.txn)
+		l, byteCount := &read.txn.call, read.byteCount
+		if l.largeKeys.needsLoad() {
+			byteCount = l.largeKeys.valueBytes + l.largeKeys.loadedBytes
 		}
+		if program := read.txn.pipeline.program; program.needsLoad() {
+			byteCount += program.spilled.byteCount
+		}
+		b.setCharge(l, valueCharge{l.charge.storedBytes, int32(max(byteCount, maxUndeferredBytes))})
+		d.loadCall(read)
+	}
+}
+
+// loadCall repeats read once all parts of its call are in memory.
+func (d *lockDriver) loadCall(read deferredRead) {
+	switch {
+	case read.txn.call.largeKeys.needsLoad():
+		d.loadKeys(read)
+	case read.txn.pipeline.program.needsLoad():
+		d.loadProgram(read)
+	default:
+		d.repeatRead(read.txn)
 	}
 }
 

@@ -13,8 +13,10 @@ func (l *eventLoop) writeSpillFile(data []byte, done func(error)) loop.SpillFile
 	return spillFile{l, data}
 }
 
-func (f spillFile) Read(done func([]byte, error)) {
-	f.loop.transferBytes(int64(len(f.data)), 0, func() { done(f.data, nil) })
+func (f spillFile) Read(done func([]byte, error)) { f.ReadRange(0, len(f.data), done) }
+
+func (f spillFile) ReadRange(offset, byteCount int, done func([]byte, error)) {
+	f.loop.transferBytes(int64(byteCount), 0, func() { done(f.data[offset:][:byteCount], nil) })
 }
 
 func (spillFile) Delete() {}

@@ -93,17 +93,20 @@ func (f *File) writeData(data []byte) error {
 func (f *File) getDiskBytes() int64 { return int64(f.byteCount + diskio.BlockBytes) }
 
 // Read posts done with the written data, after the end of the write.
-func (f *File) Read(done func(data []byte, err error)) {
+func (f *File) Read(done func(data []byte, err error)) { f.ReadRange(0, f.byteCount, done) }
+
+// ReadRange is Read for byteCount bytes at offset. It detects damage only if that is the whole file.
+func (f *File) ReadRange(offset, byteCount int, done func(data []byte, err error)) {
 	go func() {
 		f.writing.Wait()
 		f.store.readerSlots <- struct{}{}
-		data, err := f.readData()
+		data, err := f.readData(offset, byteCount)
 		<-f.store.readerSlots
 		f.post(func() { done(data, err) })
 	}()
 }
 
-func (f *File) readData() ([]byte, error) {
+func (f *File) readData(offset, byteCount int) ([]byte, error) {
 	if f.err != nil {
 		return nil, f.err
 	}
@@ -111,8 +114,8 @@ func (f *File) readData() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, f.byteCount)
-	if _, err = file.ReadAt(data, 0); err == nil && xxhash.Sum64(data) != f.checksum {
+	data := make([]byte, byteCount)
+	if _, err = file.ReadAt(data, int64(offset)); err == nil && byteCount == f.byteCount && xxhash.Sum64(data) != f.checksum {
 		err = fmt.Errorf("checksum mismatch in %s", f.path)
 	}
 	return data, errors.Join(err, file.Close())
