@@ -79,3 +79,6 @@ func (m *eventLogMonitor) checkProgress() {
 func (m *eventLogMonitor) isStalled() bool {
 	return time.Duration(m.pendingChecks)*eventLogCheckInterval > m.stallTimeout
 }
+
+// FinishEvents must be called between the end of the loop and the close of Options.Events.
+func (e *Engine) FinishEvents() { e.shards.FinishEvents() }

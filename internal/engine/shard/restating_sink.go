@@ -112,3 +112,10 @@ func (r *recorder) restateGrants(txn *transaction) {
 	r.lastRecord.Timestamp += model.Timestamp(len(txn.Grants) - 1)
 	r.context.ObserveTimestamp(r.lastRecord.Timestamp)
 }
+
+// FinishEvents appends all queued records. It follows the loop's last iteration, and precedes the close of the event log.
+func (s *Set) FinishEvents() {
+	for len(s.events.queue) > 0 {
+		s.events.appendNextRecord()
+	}
+}

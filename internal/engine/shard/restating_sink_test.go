@@ -60,3 +60,21 @@ func TestEventLogRotationRestatesALargeTableInSeveralIterations(t *testing.T) {
 		require.Equal(t, expected[index], record)
 	}
 }
+
+func TestExitDuringARestatementLosesNoRecord(t *testing.T) {
+	const txnCount, rowsPerTxn = 5, 10_000
+	lockTable, sink := openTestTable(), new(rotatingSink)
+	var lastTxn model.TxnID
+	for range txnCount {
+		lastTxn = lockRows(lockTable, rowsPerTxn)
+	}
+	set := lockTable.replica.set
+	set.events.Sink = sink
+	set.FlushEvents()
+	lockTable.env.recorder.recordRelease(lastTxn, model.OutcomeCommitted)
+	require.Less(t, len(sink.records), txnCount*rowsPerTxn)
+
+	set.FinishEvents()
+	require.Equal(t, 2+txnCount*rowsPerTxn, len(sink.records))
+	require.Equal(t, eventlog.Release, sink.records[len(sink.records)-1].Type)
+}

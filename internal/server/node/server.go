@@ -181,8 +181,15 @@ func (s *server) startLoops() error {
 		machines = append(machines, loop.Engine)
 	}
 	s.group.Start(s.links, machines)
-	s.addCleanup(s.group.Stop)
+	s.addCleanup(s.stopLoops)
 	return nil
+}
+
+func (s *server) stopLoops() {
+	s.group.Stop()
+	for _, loop := range s.loops {
+		loop.FinishEvents()
+	}
 }
 
 func (s *server) createGateway() error {
