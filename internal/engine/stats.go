@@ -44,6 +44,9 @@ func (e *Engine) GetStats() Stats {
 	}
 }
 
+// GetStalledShards returns the shards that Stats.StalledShards counts.
+func (e *Engine) GetStalledShards() []model.ShardID { return e.shards.GetStalledShards() }
+
 // Add merges other into s.
 func (s *Stats) Add(other *Stats) {
 	s.Stats.Add(&other.Stats)

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -55,6 +56,16 @@ func (s *Stats) Add(other *Stats) {
 	s.RestoringReplicas += other.RestoringReplicas
 }
 
+// GetStalledShards returns the shards that Stats.StalledShards counts.
+func (s *Set) GetStalledShards() (shards []model.ShardID) {
+	for t := range s.listTables {
+		if t.proposer.isStalled() {
+			shards = append(shards, t.env.shard)
+		}
+	}
+	return shards
+}
+
 // GetStats returns the current counters and gauges.
 func (s *Set) GetStats() Stats {
 	stats := s.stats
@@ -68,12 +79,10 @@ func (s *Set) GetStats() Stats {
 			}
 		}
 	}
+	stats.StalledShards = uint64(len(s.GetStalledShards()))
 	for t := range s.listTables {
 		if t.restores.isIncomplete() {
 			stats.RestoringShards++
-		}
-		if t.proposer.isStalled() {
-			stats.StalledShards++
 		}
 		stats.Waiters += uint64(t.detector.GetWaitCount())
 		stats.PreparedTransactions += uint64(t.replica.state.prepared.Len())

@@ -12,6 +12,7 @@ import (
 // shardHealth is the best state of a shard in a series of queries. During a planned
 // leader move, one query can find no leader, or one that has not yet heard from its followers.
 type shardHealth struct {
+	// isServed excludes a leader that cannot commit.
 	isServed bool
 	// isReplicated means that as many voters are up to date as the shard has outside a move.
 	isReplicated bool
@@ -30,7 +31,7 @@ func updateShardHealth(shards []shardHealth, results []nodeResult[admin.NodeRepo
 	for index := range results {
 		result := &results[index]
 		for _, shard := range result.value.Status.ServingShards {
-			isServed[shard] = true
+			isServed[shard] = isServed[shard] || !slices.Contains(result.value.Status.StalledShards, shard)
 		}
 		for _, replica := range result.value.Replicas {
 			if !replica.IsUsable() {

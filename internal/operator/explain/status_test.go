@@ -24,7 +24,7 @@ type fakeNode struct {
 	servingShards [][]model.ShardID
 	replicas      []replication.ReplicaStatus
 	delayed       []admission.DelayedClass
-	stalledCount  uint64
+	stalledShards []model.ShardID
 	queryCount    atomic.Int32
 }
 
@@ -35,7 +35,7 @@ func getFakeStatus(t *testing.T, shardCount int, nodes ...*fakeNode) *explain.St
 			reply := admin.NodeReport{Replicas: node.replicas}
 			reply.Status.ServingShards = node.servingShards[min(int(node.queryCount.Add(1)), len(node.servingShards))-1]
 			reply.Status.Stats.Admission.DelayedClasses = node.delayed
-			reply.Status.Stats.StalledShards = node.stalledCount
+			reply.Status.StalledShards, reply.Status.Stats.StalledShards = node.stalledShards, uint64(len(node.stalledShards))
 			assert.NoError(t, json.NewEncoder(writer).Encode(reply))
 		}))
 		defer server.Close()
@@ -47,7 +47,9 @@ func getFakeStatus(t *testing.T, shardCount int, nodes ...*fakeNode) *explain.St
 }
 
 func TestLeaderThatCannotCommitIsAProblem(t *testing.T) {
-	status := getFakeStatus(t, 1, &fakeNode{servingShards: [][]model.ShardID{{0}}, stalledCount: 1})
+	status := getFakeStatus(t, 2, &fakeNode{servingShards: [][]model.ShardID{{0, 1}}, stalledShards: []model.ShardID{1}})
+	require.Equal(t, "unhealthy: 1 of 2 shards serve", status.FormatSummary())
+	require.Equal(t, []model.ShardID{1}, status.UnavailableShards)
 	require.Contains(t, status.Problems, "node 1: 1 of the shards that it leads have committed none of their pending entries for timers.unavailable")
 }
 

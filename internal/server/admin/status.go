@@ -27,7 +27,9 @@ type NodeStatus struct {
 	// Revision is that of the node list.
 	Revision uint64 `json:"revision"`
 	// ServingShards are led by this node, with an open lock table.
-	ServingShards      []model.ShardID `json:"serving_shards"`
+	ServingShards []model.ShardID `json:"serving_shards"`
+	// StalledShards are led by this node, and have committed none of their pending entries for timers.unavailable.
+	StalledShards      []model.ShardID `json:"stalled_shards,omitempty"`
 	RecoveringReplicas int             `json:"recovering_replicas"`
 	replicas           []replication.ReplicaStatus
 	unreadyVoters      unreadyVoters
@@ -105,6 +107,7 @@ func (s *Server) collectStatus(ctx context.Context) (*NodeStatus, error) {
 	status := &NodeStatus{ShardCount: cluster.ShardCount, Revision: cluster.Revision, ServingShards: []model.ShardID{}, replicas: []replication.ReplicaStatus{}}
 	err := s.node.VisitEngines(ctx, func(loop *eventloop.Loop, loopEngine *engine.Engine) {
 		status.ServingShards = append(status.ServingShards, loopEngine.GetServingShards()...)
+		status.StalledShards = append(status.StalledShards, loopEngine.GetStalledShards()...)
 		status.Loops = append(status.Loops, loop.GetStats())
 		status.Stats.Add(new(loopEngine.GetStats()))
 		status.Replication.Add(new(loopEngine.Replication().GetStats()))
