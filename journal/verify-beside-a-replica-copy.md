@@ -5,6 +5,7 @@
 - **Cause.** A node counted as a voter from the end of its fault. No record showed its recovery.
 - **Fix.** A node writes to `events/recoveries.json` for how long each replica recovered after its start. A fault of another voter is a loss of the quorum during that time only.
 - **Rejected on paper.** Inferring the copy from missing `certify` records would also have excused a stuck cycle after the copy.
-- **Left open.** A copy that begins while the node runs, after damage, is not recorded.
-- **Cost.** One poll of the replicas a second while any is recovering.
-- **Tests.** `TestRecoveringReplicaIsNoPartOfAQuorum`, `TestLongRecoveryIsRecordedWithItsEnd`.
+- **Second fix.** A running follower that has fallen behind the log, as in a pause, also commits nothing during its copy. Its leader records that, because a follower whose snapshot is still queued does not know of it. The repair of a damaged follower needs no record: it keeps acknowledging entries.
+- **`status`** said "1 of 1 shards serve" meanwhile. A shard whose leader has committed nothing for `timers.unavailable` now counts as unavailable.
+- **Cost.** One poll of the replicas a second.
+- **Tests.** `TestRecoveringReplicaIsNoPartOfAQuorum`, `TestLongRecoveryIsRecordedWithItsEnd`, `TestRecoveriesOfARunningNodeAreRecorded`, `TestLeaderThatCannotCommitIsAProblem`.

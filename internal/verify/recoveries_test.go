@@ -23,10 +23,23 @@ func TestRecoveringReplicaIsNoPartOfAQuorum(t *testing.T) {
 			breakAfterFault("kill", 0, faultyNode)(s)
 		}
 	}
+	breakBesideLaterRecovery := func(startOffset time.Duration, follower model.NodeID) func(*scenario) {
+		return func(s *scenario) {
+			breakBesideRecovery(1, 2*time.Second, 5)(s)
+			later := s.Recoveries[0]
+			later.Follower, later.StartOffset, later.Durations = follower, startOffset, map[model.ShardID]time.Duration{1: time.Minute}
+			s.Recoveries = append(s.Recoveries, later)
+			s.appendOnNode(3, eventlog.Record{Type: eventlog.Cancel})
+		}
+	}
 	violated := []Promise{P3}
 	runScenarioTests(t, []scenarioTest{
 		{name: "throughout the fault", build: breakBesideRecovery(1, time.Minute, 5), checkReport: requireExcuse("kill of quorum", 5*time.Second)},
 		{name: "without an end", build: breakBesideRecovery(1, 0, 5)},
+		{name: "that begins in the running node", build: breakBesideLaterRecovery(9*time.Second, 0), checkReport: requireExcuse("kill of quorum", 5*time.Second)},
+		{name: "that begins 3 s after the fault", violated: violated, build: breakBesideLaterRecovery(13*time.Second, 0)},
+		{name: "of a follower", build: breakBesideLaterRecovery(9*time.Second, 2), checkReport: requireExcuse("kill of quorum", 5*time.Second)},
+		{name: "of the faulty follower", violated: violated, build: breakBesideLaterRecovery(9*time.Second, 5)},
 		{name: "until 3 s before its end", violated: violated, build: breakBesideRecovery(1, 12*time.Second, 5)},
 		{name: "of a shard without the faulty node", violated: violated, build: breakBesideRecovery(0, time.Minute, 5)},
 		{name: "beside an unrelated fault", violated: violated, build: breakBesideRecovery(1, time.Minute, 4)},

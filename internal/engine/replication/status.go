@@ -38,6 +38,8 @@ type ReplicaStatus struct {
 	Lag uint64 `json:"lag"`
 	// LaggingNodes are the members that are unresponsive or over a heartbeat interval behind. Leaders only.
 	LaggingNodes []model.NodeID `json:"lagging_nodes,omitempty"`
+	// SnapshotNodes are the members that can acknowledge no entry until they have received a snapshot. Leaders only.
+	SnapshotNodes []model.NodeID `json:"snapshot_nodes,omitempty"`
 	// SlowNodes are the members that get no leadership because their nodes are slow. Leaders only.
 	SlowNodes []model.NodeID `json:"slow_nodes,omitempty"`
 	// IsRecovering is set from a start until the replica durably holds all that it may have acknowledged before.
@@ -94,6 +96,7 @@ func buildStatus(r *replica) ReplicaStatus {
 		followers := &leader.followers
 		status.Lag = followers.previousCommitIndex - min(r.log.replicatedIndex, followers.previousCommitIndex)
 		status.LaggingNodes = followers.selectNodes(members.listMembers(), func(f *follower) bool { return !f.isCaughtUp })
+		status.SnapshotNodes = followers.selectNodes(members.listMembers(), func(f *follower) bool { return f.isBehindLog })
 		status.SlowNodes = followers.selectNodes(members.Voters, (*follower).isSlow)
 	}
 	if r.phase == replicaQuerying {

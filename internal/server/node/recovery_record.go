@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,10 +18,10 @@ import (
 
 const (
 	recoveryPollInterval  = time.Second
-	maxRecordedRecoveries = 32
+	maxRecordedRecoveries = 1024
 )
 
-// startRecoveryRecord tells verify for how long after this start each replica was missing from its quorum.
+// startRecoveryRecord tells verify when each replica was missing from its quorum.
 func (s *server) startRecoveryRecord() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	var writer sync.WaitGroup
@@ -30,18 +31,16 @@ func (s *server) startRecoveryRecord() error {
 	return nil
 }
 
-// recordRecovery returns once no replica has been recovering at every poll.
+// recordRecovery polls the replicas until the node stops, and writes the file after each change.
 func (s *server) recordRecovery(ctx context.Context) {
 	path := s.directory.getPath(filepath.Join(EventsDirectoryName, eventlog.RecoveriesFileName))
-	var earlier []eventlog.Recovery
-	if content, err := os.ReadFile(path); err == nil && json.Unmarshal(content, &earlier) != nil {
-		earlier = nil
+	tracker := recoveryTracker{node: s.options.Node, incarnation: s.events.GetIncarnation()}
+	if content, err := os.ReadFile(path); err == nil && json.Unmarshal(content, &tracker.recoveries) != nil {
+		tracker.recoveries = nil
 	}
-	earlier = earlier[max(len(earlier)+1-maxRecordedRecoveries, 0):]
-	current := eventlog.Recovery{Node: s.options.Node, Incarnation: s.events.GetIncarnation()}
 	startTime := time.Now()
-	startDelay := time.Duration(startTime.UnixNano() - current.Incarnation)
-	for lastPoll, isPending := time.Duration(0), true; isPending; {
+	startDelay := time.Duration(startTime.UnixNano() - tracker.incarnation)
+	for needsWrite := false; ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -49,40 +48,78 @@ func (s *server) recordRecovery(ctx context.Context) {
 		}
 		pollTime := max(startDelay, 0) + time.Since(startTime)
 		recovering, err := s.listRecoveringShards(ctx)
-		if err != nil || current.Durations == nil && len(recovering) == 0 {
+		if err != nil {
 			return
 		}
-		if current.Durations == nil {
-			current.Durations = maps.Clone(recovering)
-		}
-		isPending, lastPoll = endRecoveries(current.Durations, recovering, lastPoll), pollTime
-		if err := writeJSONFile(path, append(earlier, current)); err != nil {
-			s.options.Logger.Warn("cannot record the recovery of replicas", "error", err)
+		if hasChanged := tracker.addPoll(pollTime, recovering); hasChanged || needsWrite {
+			err := writeJSONFile(path, tracker.recoveries)
+			if needsWrite = err != nil; needsWrite && hasChanged {
+				s.options.Logger.Warn("cannot record the recovery of replicas", "error", err)
+			}
 		}
 	}
 }
 
-// endRecoveries sets each duration of 0 whose shard is not in recovering to lastPoll. It reports whether any is still 0.
-func endRecoveries(durations, recovering map[model.ShardID]time.Duration, lastPoll time.Duration) (isPending bool) {
-	for shard, duration := range durations {
-		if _, isRecovering := recovering[shard]; duration == 0 && isRecovering {
-			isPending = true
-		} else if duration == 0 {
-			durations[shard] = lastPoll
-		}
-	}
-	return isPending
+// recoveryTracker derives the content of eventlog.RecoveriesFileName from the polls of one run.
+type recoveryTracker struct {
+	node        model.NodeID
+	incarnation int64
+	// recoveries includes those of earlier runs, oldest first.
+	recoveries []eventlog.Recovery
+	// lastPoll is the time from incarnation, or 0 before the first poll.
+	lastPoll time.Duration
 }
 
-// listRecoveringShards returns eventlog.Recovery.Durations for recoveries that have not ended.
-func (s *server) listRecoveringShards(ctx context.Context) (map[model.ShardID]time.Duration, error) {
-	shards := map[model.ShardID]time.Duration{}
+// shardsByFollower has the shards of recovering replicas by eventlog.Recovery.Follower.
+type shardsByFollower map[model.NodeID][]model.ShardID
+
+// addPoll changes recovering. It requires that pollTime is positive and increases.
+func (t *recoveryTracker) addPoll(pollTime time.Duration, recovering shardsByFollower) (hasChanged bool) {
+	for _, recovery := range t.recoveries {
+		for shard, duration := range recovery.Durations {
+			if duration != 0 || recovery.Incarnation != t.incarnation {
+				continue
+			}
+			index := slices.Index(recovering[recovery.Follower], shard)
+			switch hasChanged = hasChanged || index < 0; {
+			case index >= 0:
+				recovering[recovery.Follower] = slices.Delete(recovering[recovery.Follower], index, index+1)
+			case recovery.StartOffset == t.lastPoll: // Only one poll has seen it, so its period is empty.
+				delete(recovery.Durations, shard)
+			default:
+				recovery.Durations[shard] = t.lastPoll
+			}
+		}
+	}
+	for _, follower := range slices.Sorted(maps.Keys(recovering)) {
+		added := eventlog.Recovery{Node: t.node, Incarnation: t.incarnation, Follower: follower, Durations: map[model.ShardID]time.Duration{}}
+		if t.lastPoll != 0 || follower != 0 {
+			added.StartOffset = pollTime
+		}
+		for _, shard := range recovering[follower] {
+			added.Durations[shard], hasChanged = 0, true
+		}
+		t.recoveries = append(t.recoveries, added)
+	}
+	t.recoveries = slices.DeleteFunc(t.recoveries, func(recovery eventlog.Recovery) bool { return len(recovery.Durations) == 0 })
+	t.recoveries, t.lastPoll = t.recoveries[max(len(t.recoveries)-maxRecordedRecoveries, 0):], pollTime
+	return hasChanged
+}
+
+func (s *server) listRecoveringShards(ctx context.Context) (shardsByFollower, error) {
+	shards := shardsByFollower{}
 	err := s.VisitEngines(ctx, func(_ *eventloop.Loop, loopEngine *engine.Engine) {
 		for _, replica := range loopEngine.Replication().GetReplicaStatuses() {
 			if replica.IsRecovering {
-				shards[replica.Shard] = 0
+				shards[0] = append(shards[0], replica.Shard)
+			}
+			for _, follower := range replica.SnapshotNodes {
+				shards[follower] = append(shards[follower], replica.Shard)
 			}
 		}
 	})
-	return shards, err
+	if err != nil { // The callback may still run.
+		return nil, err
+	}
+	return shards, nil
 }

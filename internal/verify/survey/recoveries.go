@@ -1,40 +1,47 @@
 package survey
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/verify/steady"
 )
 
-// replicaRun names one shard's replica in one run of a node.
+// replicaRun names one recovery of a shard's replica on node. The other fields are those of the run that has recorded it.
 type replicaRun struct {
 	node        model.NodeID
 	incarnation int64
+	startOffset time.Duration
 }
 
-// loadRecoveries keeps the shortest period of each replica, because an earlier copy of a record lacks its end.
+// loadRecoveries keeps the shortest period of each recovery, because an earlier copy of a record lacks its end.
 func (m *faultModel) loadRecoveries() {
 	m.recoveries = map[model.ShardID]map[replicaRun]steady.Interval{}
 	for _, p := range m.survey.Input.Processes {
-		run, lifetime := replicaRun{p.Node, p.Incarnation}, steady.Interval{Start: p.Incarnation + p.Shift, End: steady.MaxTime}
+		lifetime := steady.Interval{Start: p.Incarnation + p.Shift, End: steady.MaxTime}
 		if p.Successor != nil {
 			lifetime.End = p.Successor.Incarnation + p.Successor.Shift
 		}
 		for _, recovery := range m.survey.Input.Recoveries {
-			if run != (replicaRun{recovery.Node, recovery.Incarnation}) {
+			if recovery.Node != p.Node || recovery.Incarnation != p.Incarnation {
 				continue
 			}
+			run := replicaRun{cmp.Or(recovery.Follower, p.Node), p.Incarnation, recovery.StartOffset}
 			for shard, duration := range recovery.Durations {
 				if m.recoveries[shard] == nil {
 					m.recoveries[shard] = map[replicaRun]steady.Interval{}
 				}
 				period, isKnown := m.recoveries[shard][run]
 				if !isKnown {
-					period = lifetime
+					period = steady.Interval{Start: lifetime.Start + int64(recovery.StartOffset), End: lifetime.End}
 				}
 				if duration > 0 {
-					period.End = min(period.End, period.Start+int64(duration))
+					period.End = min(period.End, lifetime.Start+int64(duration))
+				}
+				if recovery.Follower != 0 { // The follower can outlive the run that has recorded it.
+					period.End = min(period.End, max(p.LastTime, p.CloseTime))
 				}
 				m.recoveries[shard][run] = period
 			}
