@@ -11,6 +11,6 @@ Later sweeps look those keys up, which does not reach the older table, and colle
 
 **Rejected.** Merging the other tables without the damaged one exposes older versions of its rows, and a relocation would make them current.
 
-**Remaining.** The files that exist when a sweep meets the damage stay, because the table may point to them. That repeats after each restart, and after 64 MiB of remembered keys.
+**Remaining.** The files that exist when a sweep meets the damage stay, because the table may point to them. That repeats after each restart, and after 64 MiB of remembered keys. `TestValueFilesFromBeforeADamagedTableAreCollected` is expected to fail.
 
 **Tests.** `TestDamagedValueFileDoesNotStopTheCollection`, and `TestDamagedTableDoesNotStopTheCollectionOfValueFiles`, which also restores the table and reads all rows.

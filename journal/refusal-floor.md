@@ -6,6 +6,6 @@
 
 **Fix.** Refusals move to [system records](old-transactions-and-failovers.md), which a commit below the highest such ID reads first. They are never deleted, because any floor ends some slow transaction.
 
-**Cost.** About 30 bytes of disk on each replica of each shard that a lookup or a resumed pipelined call reaches, for good.
+**Cost.** About 30 bytes of disk on each replica of each shard that a lookup or a resumed pipelined call reaches, for good. `TestRefusalsOfLookupsLeaveTheDiskWithinAYear` is expected to fail.
 
 **Tests.** `TestPipelinedCommitSucceedsAfterManyUnrelatedLookups`, `TestResumesOfFutureIDsEndNoOtherTransaction`, `TestArchivedRefusalExcludesTheCommit`.

@@ -10,6 +10,6 @@
 
 **Cost.** `check-stop` needs a current node list and the other voters' admin ports, and waits 0.5 s for a silent node. A lagging or damaged node is not ready.
 
-**An idle node.** Its disk counted as full only after a write had failed, so all checks still passed. Each status query now asks the file system for free blocks and inodes, and `status` lists critical nodes by the rule of `check-stop`. An exhausted user quota shows only at the first write.
+**An idle node.** Its disk counted as full only after a write had failed, so all checks still passed. Each status query now asks the file system for free blocks and inodes, and `status` lists critical nodes by the rule of `check-stop`. An exhausted user quota shows only at the first write: a probe write in each query would hang on a frozen disk. `TestExhaustedQuotaOfAnIdleNodeIsReported`, which simulates the quota, is expected to fail.
 
 **Tests.** `TestFullVolumeOfAnIdleNodeIsReported`, `TestNodesAreCriticalBesideAFullDiskThatNoLeaderHasNoticed`, `TestReplicasAreCriticalWhileAnotherVoterAnswersButCannotAcknowledge`, `TestStopIsRefusedBesideAnUnusableReplicaThatNoLeaderHasReported`, `TestNodeIsReadyOnlyWithUsableVoters`.
