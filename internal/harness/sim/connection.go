@@ -99,10 +99,14 @@ func (a *attempt) scheduleReply(c *connection, sent *reply) {
 	})
 }
 
+func isCommitCall(call *pb.Call) bool {
+	return call.GetOperation() == pb.Operation_OPERATION_COMMIT || call.GetOperation() == pb.Operation_OPERATION_COMMIT_STEPS
+}
+
 func (a *attempt) sendCall(call *pb.Call) {
 	c := a.connection
-	if call.GetBegin() && a.resume.GetGeneration() > 0 {
-		a.lastResumeTime = a.now
+	if call.GetBegin() && a.resume.GetGeneration() > 0 && isCommitCall(call) {
+		a.lastCommitResumeTime = a.now
 	}
 	if a.trace != nil {
 		a.tracef("client %s calls %s %q on node %d", a.Txn, call.GetOperation(), call.GetKeys(), c.loop.id)

@@ -49,6 +49,8 @@ func (w *world) restoreReliableLinks() {
 	}))
 }
 
+// waitForAttempts reports whether all attempts have ended. It reports lookups of IDs from before the end of a restore as a known issue,
+// and ends them as not committed, so that the later checks run. A lookup finds every commit, so the row oracle must see none of their writes.
 func (w *world) waitForAttempts() bool {
 	if w.runUntil(completionTimeout, func() bool { return w.openAttempts.getCount() == 0 }) {
 		return true
@@ -60,7 +62,14 @@ func (w *world) waitForAttempts() bool {
 	})
 	w.reportClassifiedViolation(Liveness, hasOnlyEarlyLookups, "%d transactions have not ended; the oldest is %s, begun at %s on node %d",
 		w.openAttempts.getCount(), oldest.Txn, oldest.beginTime, oldest.coordinatorNode.id)
-	return false
+	if !hasOnlyEarlyLookups {
+		return false
+	}
+	for _, a := range w.openAttempts.listAttempts() {
+		a.abandonLookup()
+		a.end(model.OutcomeLockLost)
+	}
+	return w.waitForAttempts() // Their clients may have begun retries.
 }
 
 // readAllKeys lets the row oracle see that every acknowledged write is readable.

@@ -10,9 +10,9 @@ import (
 type mismatch func(call *pb.Call) (next *pb.Call)
 
 // randomMismatches commit the same writes as the interrupted call, or none, so the row oracle needs only the outcome.
-var randomMismatches = []mismatch{
-	reverseWrites, replaceWithRollback, precedeWithResumeOperation, removeWrites, omitAndReverseWrites,
-}
+var randomMismatches = slices.Concat(basicMismatches, []mismatch{removeWrites, omitAndReverseWrites})
+
+var basicMismatches = []mismatch{reverseWrites, replaceWithRollback, precedeWithResumeOperation}
 
 // reverseWrites changes the primary of a call that writes to several shards.
 func reverseWrites(call *pb.Call) *pb.Call {
@@ -52,15 +52,17 @@ func precedeWithResumeOperation(call *pb.Call) *pb.Call {
 // sendResume sends call, which may get the mismatch of a script, or a random one if it commits.
 func (a *attempt) sendResume(call *pb.Call) {
 	r, percent := &a.resume, a.plan.workload.mismatchPercent
-	change := r.scriptedMismatch
-	isCommit := call.GetOperation() == pb.Operation_OPERATION_COMMIT || call.GetOperation() == pb.Operation_OPERATION_COMMIT_STEPS
-	if percent > 0 && isCommit && call.GetResume() != nil && a.random.drawBool(percent) {
-		change = drawElement(a.random, randomMismatches)
+	change, candidates, mayCancel := r.scriptedMismatch, randomMismatches, percent > 0
+	if a.plan.workload.hasOnlyBasicMismatches {
+		candidates, mayCancel = basicMismatches, false
+	}
+	if percent > 0 && isCommitCall(call) && call.GetResume() != nil && a.random.drawBool(percent) {
+		change = drawElement(a.random, candidates)
 	}
 	var next *pb.Call
 	if change != nil {
 		r.hasMismatch, next = true, change(call)
-		if percent == 0 || a.random.drawBool(50) { // Without a cancel, the interrupted call runs until its session is closed.
+		if !mayCancel || a.random.drawBool(50) { // Without a cancel, the interrupted call runs until its session is closed.
 			r.previousConnections = nil
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,10 +11,15 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/harness/knownissue"
+	"github.com/edgechase/edgechase/internal/verify"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
-func TestRandomMismatchedResumesAreSafe(t *testing.T) {
+func TestRandomMismatchedResumesAreSafe(t *testing.T) { runRandomMismatches(t, false) }
+
+func TestRandomBasicMismatchesWithoutACancelAreSafe(t *testing.T) { runRandomMismatches(t, true) }
+
+func runRandomMismatches(t *testing.T, hasOnlyBasicMismatches bool) {
 	for seed := range 10 * *scriptSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -21,6 +27,7 @@ func TestRandomMismatchedResumesAreSafe(t *testing.T) {
 			p := drawPlan(random)
 			p.workload.resumePercent, p.workload.earlyResumePercent, p.workload.mismatchPercent = 100, 30, 50
 			p.workload.operatorCancelPercent, p.workload.openLookupPercent, p.snapshotInterval = 0, 0, 0
+			p.workload.hasOnlyBasicMismatches = hasOnlyBasicMismatches
 			options := Options{}
 			if *isScriptTraced {
 				options.Trace = t.Output()
@@ -261,6 +268,43 @@ func TestVictimReleasesTheRowsOfAnOmittedCallOfASilentNode(t *testing.T) {
 	t.Parallel()
 	result := collectOmittedCallResult(t, func(s *script) { s.withholdMessages(anyNode, coordinatorNode, "StagingCheck") })
 	knownissue.ExpectFailure(t, "A victim can keep the rows of a call that its resume has omitted", func(t require.TestingT) {
+		require.Empty(t, result.Violations)
+	})
+}
+
+// The second resume omits the call of the first, whose wait then closes a cycle. The new owner repeats that call before it learns of the abort.
+func TestVictimOfAnOmittedCallDoesNotWaitAgain(t *testing.T) {
+	t.Parallel()
+	result := collectScriptResult(t, 0, func(s *script) {
+		survivor, victim := s.beginHolding(1, exclusive, "{3}w"), s.beginHolding(0, exclusive, "{0}a")
+		first := victim.connection
+		victim.resumeOn(s.getNode(3))
+		s.runFor(settleTime)
+		second := victim.connection
+		victim.addSteps(step{operation: exclusive, keys: []string{"{3}w"}})
+		s.runFor(settleTime)
+		request := s.withholdMessages(resumeNode, 4, "LockRequest")
+		victim.resume.scriptedMismatch = func(call *pb.Call) *pb.Call {
+			next := precedeWithResumeOperation(call)
+			call.Keys = nil
+			return next
+		}
+		victim.resumeOn(s.getNode(resumeNode))
+		request.waitForMessages(1)
+		survivor.addSteps(step{operation: exclusive, keys: []string{"{0}a"}})
+		s.waitUntil("the abort of the victim", func() bool { return s.locks.victims[victim.Txn] != nil })
+		s.runFor(settleTime)
+		request.deliverMessages()
+		s.runFor(settleTime)
+		s.requireCommitOutcome(model.OutcomeCommitted, survivor)
+		victim.commitAfter(0)
+		s.waitUntil("the end of the victim", victim.hasEnded)
+		require.NotEqual(t, model.OutcomeCommitted, victim.Outcome)
+		first.loop.post(first.session.Close)
+		second.loop.post(second.session.Close)
+	})
+	require.Empty(t, slices.DeleteFunc(slices.Clone(result.Violations), func(v Violation) bool { return v.Promise == verify.P4 }))
+	knownissue.ExpectFailure(t, "A victim can wait again after its resume has omitted a call", func(t require.TestingT) {
 		require.Empty(t, result.Violations)
 	})
 }

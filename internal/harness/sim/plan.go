@@ -68,6 +68,8 @@ type workloadPlan struct {
 	deletePercent, largeValuePercent               int
 	operatorCancelPercent, openLookupPercent       int
 	earlyResumePercent                             int
+	// hasOnlyBasicMismatches limits mismatchPercent to basicMismatches, and no cancel follows them.
+	hasOnlyBasicMismatches bool
 	// mismatchPercent of the resumed commits differ from their call. Only tests set it.
 	mismatchPercent                     int
 	committedReadPercent, resumePercent int

@@ -13,6 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/harness/trace"
 	"github.com/edgechase/edgechase/internal/harness/workload"
+	"github.com/edgechase/edgechase/internal/verify"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
@@ -43,10 +44,12 @@ func startSlowNodeRun(t *testing.T, arguments string) *slowNodeRun {
 }
 
 // measureLongestCycle runs for duration, and covers the cycles that were broken in it.
-func (r *slowNodeRun) measureLongestCycle(duration time.Duration) time.Duration {
+func (r *slowNodeRun) measureLongestCycle(t *testing.T, duration time.Duration) time.Duration {
 	r.meter.cycles = nil
 	r.runFor(duration)
-	return summarizeLatencies(r.meter.cycles, interval{0, r.now}, loadSample.getTotalLatency).Max
+	cycles := summarizeLatencies(r.meter.cycles, interval{0, r.now}, loadSample.getTotalLatency)
+	require.NotZero(t, cycles.Count, "no cycle ended in %v", duration)
+	return cycles.Max
 }
 
 // The new leaders need the slow node for their quorums, but lock requests, probes and pins no longer wait for it.
@@ -65,10 +68,10 @@ func TestSlowLeaderMovesBesideADeadReplica(t *testing.T) {
 			dead.crashProcess()
 			r.runFor(config.MaxBreakTime)
 			slowDown(slow)
-			longestDuringMove := r.measureLongestCycle(history.AvoidanceTime)
+			longestDuringMove := r.measureLongestCycle(t, history.AvoidanceTime)
 			require.False(t, slices.Contains(r.listLeaders(), slow))
 			t.Logf("the longest cycle during the move took %v", longestDuringMove)
-			require.Less(t, r.measureLongestCycle(history.AvoidanceTime), config.MaxBreakTime/2)
+			require.Less(t, r.measureLongestCycle(t, history.AvoidanceTime), config.MaxBreakTime/2)
 			require.Empty(t, r.violations)
 			knownissue.ExpectIntermittentFailure(t, "a cycle that spans the move of a slow leader is late", func(t require.TestingT) {
 				require.Less(t, longestDuringMove, config.MaxBreakTime)
@@ -87,7 +90,7 @@ func TestCyclesAreBrokenInTimeWhenALinkLosesHalfOfItsBandwidth(t *testing.T) {
 			r := startSlowNodeRun(t, "--shards 28 --rate 7000 --network-us 500")
 			slow := r.nodes[0]
 			slow.limitLinks(bytesPerSecond, hasSharedQueue)
-			longest := r.measureLongestCycle(history.AvoidanceTime + time.Second)
+			longest := r.measureLongestCycle(t, history.AvoidanceTime+time.Second)
 			t.Logf("the longest cycle took %v", longest)
 			require.Less(t, longest, config.MaxBreakTime)
 			require.False(t, slices.Contains(r.listLeaders(), slow))
@@ -118,9 +121,10 @@ func TestCyclesAreBrokenInTimeUntilAVerySlowNodeIsAvoided(t *testing.T) {
 			t.Parallel()
 			r := startSlowNodeRun(t, "--nodes 5 --shards 20 --rate 3000")
 			slowDown(r.nodes[0])
-			longest := r.measureLongestCycle(2 * history.AvoidanceTime)
+			longest := r.measureLongestCycle(t, 2*history.AvoidanceTime)
+			require.False(t, slices.Contains(r.listLeaders(), r.nodes[0]))
+			require.Empty(t, slices.DeleteFunc(slices.Clone(r.violations), func(v Violation) bool { return v.Promise == verify.P3 }))
 			knownissue.ExpectIntermittentFailure(t, "cycles are late until a very slow node is avoided", func(t require.TestingT) {
-				require.False(t, slices.Contains(r.listLeaders(), r.nodes[0]))
 				require.Less(t, longest, config.MaxBreakTime)
 				require.Empty(t, r.violations)
 			})

@@ -84,7 +84,7 @@ func (r *snapshotReader) checkFailure(shard model.ShardID, status wire.CallStatu
 	if !isExplained && r.plan.mode != ModeUnreliable && !r.faults.hasFaultSince(r.beginTime-config.MaxBreakTime) {
 		// as in TestSnapshotOpensBesideContinuousResumesOfACommit
 		hasContinuousResumes := status == wire.StatusRetry && r.plan.workload.earlyResumePercent > 0 &&
-			r.lastResumeTime > max(r.beginTime, r.now-simulatedSnapshotTimeout/2)
+			r.lastCommitResumeTime > max(r.beginTime, r.now-simulatedSnapshotTimeout/2)
 		r.reportClassifiedViolation(Liveness, hasContinuousResumes, "the snapshot begun at %s failed with status %d without a fault", r.beginTime, status)
 	}
 }

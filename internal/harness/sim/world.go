@@ -47,8 +47,8 @@ type world struct {
 
 	// snapshots have read at least one shard.
 	snapshots []*snapshotReader
-	// lastResumeTime is when a client last resumed an attempt on another node.
-	lastResumeTime time.Duration
+	// lastCommitResumeTime is when a client last resumed a commit call on another node.
+	lastCommitResumeTime time.Duration
 	// restoreEndTimestamp is the latest clock of any node when the restores had ended, or 0.
 	restoreEndTimestamp model.Timestamp
 	// hasHiddenPause means that a node's clocks have stood still, which the Clock rate assumption excludes.
