@@ -12,4 +12,8 @@ that on to the previous owner. An owner that knows of a successor has the shard 
 **What remains.** The previous owner does not know if the first coordinator is down or slow, or if a shard of the resume has no leader. The failure's reply would have to wait for every shard of its locks, also a silent one.
 A resume that differs from its commit can also end without releasing anything. The oracle reports both as a known issue.
 
+**A canceled resume** kept its locks for 580 ms without a fault, until the liveness sweep, although the shard had its claim and its release. The simulator showed it in 1 of 3,000 runs
+once the oracle classified only the cases above. The cause is unknown: a script that cancels at 60 instants of a resume did not show it. The random run also has a snapshot and a 1 MiB entry on that shard.
+It is a known issue too, and `TestCanceledResumeReleasesItsLocks` replays that run.
+
 **Tests.** `TestNoWaitCallWaitsForTheReleaseOfAResumedHolder`, `TestNoWaitCallWaitsForTheReleaseOfAFailedResume`, and the expected failure `TestNoWaitCallWaitsForAFailedResumeThatTheFirstNodeHasMissed`.

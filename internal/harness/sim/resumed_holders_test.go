@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,6 +77,17 @@ func TestNoWaitCallWaitsForAFailedResumeThatTheFirstNodeHasMissed(t *testing.T) 
 	})
 	knownissue.ExpectFailure(t, "A no-wait call can conflict with a holder whose resume has just failed", func(t require.TestingT) {
 		require.Equal(t, model.OutcomeCommitted, caller.Outcome)
+	})
+}
+
+// In this random run, a client cancels its resume just after the claim, and the shard keeps the locks until its liveness sweep.
+// Any change of timing can remove that race from the seed.
+func TestCanceledResumeReleasesItsLocks(t *testing.T) {
+	t.Parallel()
+	result := Run(2171, Options{})
+	require.False(t, slices.ContainsFunc(result.Violations, Violation.isNew), result.Violations)
+	knownissue.ExpectIntermittentFailure(t, "A canceled resume can keep its locks until the liveness sweep", func(t require.TestingT) {
+		require.Empty(t, result.Violations)
 	})
 }
 
