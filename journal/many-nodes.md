@@ -208,3 +208,16 @@ which gives 7.3. The second run's 11 ms is not comparable: its leaders had three
 
 Starting the machines took 11 minutes and 372 core-hours, and copying the binary to them about 2 minutes more. 76 core-hours
 remain, which is too few for another run.
+
+## The faults of that run on one machine
+
+`chaos --shards 400 --faults kill,pause,partition --duration 60s --param value_bytes=0`, on 20 cores that other tests also used. Each row is one run.
+`chaos` cuts off only a few nodes, so the half-and-half partition ran only in the simulator, where three new seeds pass on 1,000 nodes at 300 txn/s per shard on 40 shards.
+
+| Nodes | txn/s | Seed | Faults | Result |
+|---|---|---|---|---|
+| 100 | 1,000 | 9402 | 10 | Passes. The longest cycle took 0.6 s, and the longest failover 2.4 s |
+| 200 | 500 | 9403 | 9, one a kill of all | Passes, with 1.1 s and 3.3 s |
+| 200 | 2,000 | 9401 | 1 | **35 P3 and 2 P9.** The load average reached 500, the generator fell 5 s behind, and 246 elections followed one kill |
+
+A commit costs 6 to 19 ms of CPU here, idle work included, so the last row exceeds the cores. Admission did not keep the promises there, and no fix was tried.
