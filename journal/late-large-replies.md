@@ -30,5 +30,5 @@ and meanwhile the others commit more than any uniform load could. The limits bel
 
 So the first two fail when the measurement exceeds what the link can sustain. In the two large cases, single lock replies also wait up to 12 s for credit, because the windows of a full link do not share it equally.
 Limiting the first burst of large transactions changed neither. Equal shares were not built.
-The 1 MiB reads then failed, with 32/s against 85% of a measured 41/s. That is more than the link carries, so the check now demands at most the link's whole computed limit, without the 85%. The load is unchanged.
+The 1 MiB reads then failed, with 32/s against 85% of a measured 41/s. That is more than the link carries for a uniform load, so the check now demands at most the link's whole computed limit, without the 85%. The load is unchanged.
 `TestBacklogOfLargeReadsEndsAfterAnOverloadOfALink` stays an expected failure. The case of 1 MiB writes is back in `TestOverloadsKeepAllPromises`, with its single seed.

@@ -131,3 +131,24 @@ func TestCyclesAreBrokenInTimeUntilAVerySlowNodeIsAvoided(t *testing.T) {
 		})
 	}
 }
+
+func TestTransactionsSurviveACrashBesideAStarvedLeader(t *testing.T) {
+	t.Parallel()
+	countFailures := func(isStarved bool) int {
+		r := startSlowNodeRun(t, "--nodes 5 --shards 20 --rate 2000 --seed 2")
+		slow, dead := r.nodes[0], r.nodes[1]
+		if isStarved {
+			slow.faults.starveNode(slow)
+		}
+		r.runFor(1100 * time.Millisecond)
+		r.faults.trackFault("crash", []*node{dead}, dead.startProcess)
+		dead.crashProcess()
+		r.runFor(3 * time.Second)
+		require.Empty(t, r.violations)
+		return r.meter.failureCount
+	}
+	crashFailureCount, combinedFailureCount := countFailures(false), countFailures(true)
+	knownissue.ExpectIntermittentFailure(t, "a crash beside a starved leader ends transactions", func(t require.TestingT) {
+		require.LessOrEqual(t, combinedFailureCount, crashFailureCount)
+	})
+}
