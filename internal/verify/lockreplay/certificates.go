@@ -20,6 +20,10 @@ import (
 // minListedMembers is the number of members that always fit in a deadlock error.
 const minListedMembers = 1000
 
+// maxUnabbreviatedMembers is the length of the longest cycle whose certificate must have full keys.
+// It restates the detector's limit, because the verifier shares only formats with the store.
+const maxUnabbreviatedMembers = 2000
+
 // victimIndex holds every victim in the logs, for the comparison with the histories.
 type victimIndex map[model.TxnID]*Victim
 
@@ -125,6 +129,10 @@ func (v *Victim) compareCertificate(certificate *model.Certificate) string {
 		expected.Priority = actual.Priority
 		expected.Age = actual.Age
 		expected.Node = actual.Node
+		// Edge 0 is the victim's wait, which is never abbreviated.
+		if index > 0 && len(certificate.Edges) > maxUnabbreviatedMembers && model.MatchesCertificateText(actual.Key, expected.Key) {
+			expected.Key = actual.Key
+		}
 		if actual != expected {
 			return fmt.Sprintf("has edge %d %s, but the records show %s", index, formatEdge(actual), formatEdge(expected))
 		}
