@@ -71,9 +71,6 @@ func (s *Store) runCommits() error {
 				byteCount += member.layer.getDirtyBytes()
 			}
 		}
-		if err := s.removeMetadataMirrors(group); err != nil {
-			return err
-		}
 		if err := s.monitor.MeasureSync(byteCount, func() error { return s.ingestGroup(group) }); err != nil {
 			return err
 		}
@@ -127,6 +124,9 @@ func (s *Store) advanceCommits(completedCount int) (group []*commit) {
 }
 
 func (s *Store) ingestGroup(group []*commit) error {
+	if err := s.removeMetadataMirrors(group); err != nil {
+		return err
+	}
 	if group[0].layer == nil {
 		return s.ingestImport(group[0])
 	}
