@@ -32,3 +32,10 @@ So the first two fail when the measurement exceeds what the link can sustain. In
 Limiting the first burst of large transactions changed neither. Equal shares were not built.
 The 1 MiB reads then failed, with 32/s against 85% of a measured 41/s. That is more than the link carries for a uniform load, so the check now demands at most the link's whole computed limit, without the 85%. The load is unchanged.
 `TestBacklogOfLargeReadsEndsAfterAnOverloadOfALink` stays an expected failure. The case of 1 MiB writes is back in `TestOverloadsKeepAllPromises`, with its single seed.
+
+## Refusals on an idle link
+
+- **Found by** an independent model tester of that fix. After one delay of 0.3 s toward a client, 20-55% of its large reads were refused for up to 8 s.
+- **Cause.** The stall lowered the measured rate, and an idle link gives no new samples. The expected backlog grew at that rate, although the output was empty.
+- **Fix.** The expected backlog is reset when the output is empty and a large reply has followed the last accepted transaction.
+- **Test.** `TestShortStallOfAnIdleLinkCausesNoLaterRefusal`. The tester's script passes, with up to two refusals around the stall itself.

@@ -35,6 +35,8 @@ type replyPacer struct {
 	saturationExpiry time.Duration
 	// idleTime is when the link will have carried the expected replies of the accepted transactions.
 	idleTime time.Duration
+	// lastAcceptTime is when idleTime last advanced.
+	lastAcceptTime time.Duration
 	// classes has those with large replies. It is nil from saturationMemory after lastReplyTime, unless the link is saturated.
 	classes       map[string]*replySize
 	lastReplyTime time.Duration
@@ -99,10 +101,14 @@ func (p *replyPacer) tryAcceptTxn(request admission.Request, now time.Duration) 
 		return 0
 	}
 	if request.Deadline != 0 && now < p.saturationExpiry {
+		if p.unsentBytes == 0 && p.lastReplyTime >= p.lastAcceptTime { // The link is faster than its estimate, which a stall may have lowered.
+			p.idleTime = now
+		}
 		delay := max(p.idleTime-now, p.estimateTransferTime(p.unsentBytes))
 		if delay > max((request.Deadline-now)/deadlineDivisor, minSaturatedDelay) {
 			return delay
 		}
+		p.lastAcceptTime = now
 		p.idleTime = max(p.idleTime, now) + p.estimateTransferTime(min(size.byteCount/size.txnCount, model.MaxReadBytes))
 	}
 	if size.txnCount++; size.txnCount > maxSampledTxnCount {

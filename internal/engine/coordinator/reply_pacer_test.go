@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -55,4 +56,25 @@ func TestLargeRepliesToLaterCallsMeetTheirDeadlineOnAFullLink(t *testing.T) {
 	c.Context.SetTime(c.Context.Now()+2*saturationMemory, 1)
 	require.NotNil(t, beginTxn("reader", deadline))
 	require.Nil(t, session.pacer.classes)
+}
+
+// The link carries ten times the load, except for one stall of 300 ms.
+func TestShortStallOfAnIdleLinkCausesNoLaterRefusal(t *testing.T) {
+	const interval, replyBytes, stallStart, stallEnd = 10 * time.Millisecond, 256 << 10, 100, 130
+	session := newTestCoordinator().OpenSession(func(*pb.Reply) {})
+	session.HandleCall(makeBeginCall("{0}row"))
+	unsentBytes, txn := 0, session.txns.Get(1)
+	pacer := replyPacer{getUnsentBytes: func() int { return unsentBytes }}
+	for step := range 1000 {
+		now := time.Duration(step) * interval
+		if step < stallStart || step >= stallEnd {
+			unsentBytes = max(unsentBytes-10*replyBytes, 0)
+		}
+		if pacer.tryAcceptTxn(admission.Request{ClassName: txn.ticket.GetClassName(), Deadline: now + 5*time.Second}, now) == 0 {
+			pacer.addReply(txn, replyBytes, now)
+			unsentBytes += replyBytes
+		} else {
+			require.NotZero(t, unsentBytes, "a transaction is refused at %v on an idle link", now)
+		}
+	}
 }
