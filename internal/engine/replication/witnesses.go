@@ -177,7 +177,8 @@ func (w *witnessSet) isRoundComplete() bool {
 	}
 	// A quorum without a pending promotion proves that this replica is only a
 	// learner. That lets it replace a dead voter, but not compare its log with all others.
-	return w.isOnlyLearner() && !w.override.AcceptDataLoss && hasQuorum(w.log.state.newestMembership.Voters, w.hasReported)
+	voters := w.log.state.newestMembership.Voters
+	return w.isOnlyLearner() && !w.override.AcceptDataLoss && !w.override.mayForceQuorum(voters) && hasQuorum(voters, w.hasReported)
 }
 
 // buildSurvey combines the reports of the current round with this replica's own state.
