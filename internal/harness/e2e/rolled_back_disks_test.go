@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/server/node"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
@@ -34,9 +36,9 @@ func TestRolledBackClusterStopsAtTheWatermarksBesideItsConfiguration(t *testing.
 	require.ErrorIs(t, f.StartAllNodes(t.Context()), replication.ErrDataLost)
 }
 
-// The copies stand for directories of format 4, and a new event log stream for a start of that release.
-func TestSecondUpgradeStopsOnlyIfTheEarlierReleaseHasNotRun(t *testing.T) {
-	t.Parallel()
+// upgradeFromCopies upgrades directories that are marked as format 4. returnToCopies stops the nodes and restores those directories.
+func upgradeFromCopies(t *testing.T) (_ originalVolumes, returnToCopies func()) {
+	t.Helper()
 	f, copies := writeCurrentVolumes(t), t.TempDir()
 	for _, id := range f.ListNodeIDs() {
 		directory := filepath.Join(copies, filepath.Base(f.GetNodeDirectory(id)))
@@ -49,7 +51,7 @@ func TestSecondUpgradeStopsOnlyIfTheEarlierReleaseHasNotRun(t *testing.T) {
 	}
 	require.NoError(t, f.StartAllNodes(t.Context()))
 	time.Sleep(time.Second) // the replicas raise their watermarks once per tick
-	returnToCopies := func() {
+	return f, func() {
 		require.NoError(t, f.StopNodes(f.ListNodeIDs()...))
 		for _, id := range f.ListNodeIDs() {
 			directory := f.GetNodeDirectory(id)
@@ -57,11 +59,12 @@ func TestSecondUpgradeStopsOnlyIfTheEarlierReleaseHasNotRun(t *testing.T) {
 			require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(copies, filepath.Base(directory)))))
 		}
 	}
-	returnToCopies()
-	require.ErrorIs(t, f.StartAllNodes(t.Context()), replication.ErrDataLost)
+}
 
-	returnToCopies()
-	for _, id := range f.ListNodeIDs() {
+// simulateEarlierRelease adds an event log stream on each of ids, as a start of the release with format 4 does.
+func simulateEarlierRelease(t *testing.T, f originalVolumes, ids []model.NodeID) {
+	t.Helper()
+	for _, id := range ids {
 		events, err := eventlog.OpenWriter(eventlog.WriterOptions{
 			Directory: filepath.Join(f.GetNodeDirectory(id), node.EventsDirectoryName), ClusterID: f.Config.ClusterID, Node: id, LoopCount: 1,
 			MaxBytes: 1 << 30, Fatal: func(err error) { t.Error(err) },
@@ -70,7 +73,27 @@ func TestSecondUpgradeStopsOnlyIfTheEarlierReleaseHasNotRun(t *testing.T) {
 		events.NewSink(0, func(func()) {})
 		require.NoError(t, events.Close())
 	}
+}
+
+func TestSecondUpgradeStopsOnlyIfTheEarlierReleaseHasNotRun(t *testing.T) {
+	t.Parallel()
+	f, returnToCopies := upgradeFromCopies(t)
+	returnToCopies()
+	require.ErrorIs(t, f.StartAllNodes(t.Context()), replication.ErrDataLost)
+
+	returnToCopies()
+	simulateEarlierRelease(t, f, f.ListNodeIDs())
 	require.NoError(t, f.StartAllNodes(t.Context()))
 	f.store = connectClient(t, f.loadOptions(t))
 	require.Equal(t, f.values, f.readValues(t, f.keys...))
+}
+
+func TestSecondUpgradeServesIfOneNodeHasNotRunTheEarlierRelease(t *testing.T) {
+	t.Parallel()
+	f, returnToCopies := upgradeFromCopies(t)
+	returnToCopies()
+	simulateEarlierRelease(t, f, f.ListNodeIDs()[1:])
+	knownissue.ExpectIntermittentFailure(t, "One node keeps the watermarks of an undone upgrade", func(check require.TestingT) {
+		require.NoError(check, f.StartAllNodes(t.Context()))
+	})
 }
