@@ -47,6 +47,8 @@ func (t *AsyncTxn) sendLockingCall(call *pb.Call, routingKey string) {
 	t.state.setLimit(call)
 	if t.state.stream != nil {
 		t.sendCall(call)
+	} else if check := t.state.newCancelCheck(call); check != nil {
+		t.waitForCancelCheck(check, call.CloneVT(), routingKey)
 	} else if !t.sendFirstCall(call, routingKey) {
 		t.waitForNode(call.CloneVT(), routingKey)
 	}
@@ -78,8 +80,7 @@ func (t *AsyncTxn) sendFirstCall(call *pb.Call, firstKey string) bool {
 		return false
 	}
 	t.keepCall(call)
-	t.state.stream = chosen
-	t.state.handle, t.state.reservedSequence = call.Handle, call.TxnSequence
+	t.state.bindFirstCall(chosen, call)
 	t.awaited = call.Operation
 	return true
 }
@@ -96,13 +97,20 @@ func (t *AsyncTxn) sendWithNewHandle(target *stream, call *pb.Call) (isSent bool
 
 // waitForNode starts a goroutine, and repeats the first call once that has found a usable node.
 func (t *AsyncTxn) waitForNode(call *pb.Call, routingKey string) {
-	ctx, cancel := context.WithCancel(context.Background())
-	t.stopWaiting = cancel
-	go func() {
-		err := t.pipeline.client.pool.waitForRoutes(ctx, func(routes *routes) bool {
+	t.deferFirstCall(func(ctx context.Context) error {
+		return t.pipeline.client.pool.waitForRoutes(ctx, func(routes *routes) bool {
 			chosen := routes.chooseStream(routingKey)
 			return chosen != nil && chosen.connection.ctx.Err() == nil
 		})
+	}, func() { t.sendLockingCall(call, routingKey) })
+}
+
+// deferFirstCall runs wait on a new goroutine, and then send on the loop. An error of wait ends the transaction instead.
+func (t *AsyncTxn) deferFirstCall(wait func(context.Context) error, send func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	t.stopWaiting = cancel
+	go func() {
+		err := wait(ctx)
 		t.pipeline.post(func() {
 			if ctx.Err() != nil {
 				return // The Lock has ended otherwise.
@@ -111,7 +119,7 @@ func (t *AsyncTxn) waitForNode(call *pb.Call, routingKey string) {
 			if err != nil {
 				t.end(err)
 			} else {
-				t.sendLockingCall(call, routingKey)
+				send()
 			}
 		})
 	}()

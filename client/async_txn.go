@@ -38,7 +38,7 @@ type AsyncTxn struct {
 	isCanceled    bool
 	keyCount      int
 	firstWriteKey string
-	// stopWaiting is set while the first call waits for a usable node, or for the upload window.
+	// stopWaiting is set while the first call waits for a usable node, the upload window or a cancelCheck.
 	stopWaiting context.CancelFunc
 	// upload is the share of the upload window that the commit in progress has.
 	upload *upload
@@ -58,9 +58,14 @@ func (t *AsyncTxn) Begin(options TxnOptions) {
 	if t.state.stream != nil {
 		panic("client: AsyncTxn.Begin called before the previous attempt ended")
 	}
+	previous := t.state.client.failedAttempts.takeAttempts(options.Age)
+	if options.Age != 0 && options.Age == t.Age() { // Another transaction with that age may have taken the entry.
+		previous = t.state.previous.mergeAttempts(previous)
+	}
 	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
 	t.state.resume.Reset()
-	t.state.inheritFailedAttempts()
+	t.state.inheritAttempts(previous)
+	t.state.firstCall, t.state.hasOutcomeReply = callShards{}, false
 	t.isCallInactive, t.state.idle, t.state.resumeNode = false, idlePeriod{}, 0
 	t.state.lockPoint, t.state.contendedKey, t.state.isProvisional = 0, t.state.contendedKey[:0], false
 }

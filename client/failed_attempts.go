@@ -1,66 +1,106 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"slices"
 	"sync"
 
+	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // minFailedAttemptCount is the number of most recent entries that failedAttempts always keeps.
 const minFailedAttemptCount = 1 << 16
 
-// failedAttempts has, by TxnOptions.Age, the IDs of attempts that a fault has ended. The fault may have hidden an operator's
-// cancel of one. A retry therefore sends them as pb.Call.PreviousTxnIds, and the shard that has recorded the cancel refuses it.
-type failedAttempts struct {
-	mutex             sync.Mutex
-	current, previous map[uint64][]string
+// previousAttempts describes attempts that a fault has ended. The fault may have hidden an operator's cancel of one. A retry
+// therefore sends ids as pb.Call.PreviousTxnIds, and the shard that has recorded the cancel refuses it. Its slices are immutable.
+type previousAttempts struct {
+	ids []string
+	// cancelShards may have recorded a cancel that no reply has reported. shardCount is that of the cluster, unless they are empty.
+	cancelShards []model.ShardID
+	shardCount   int
 }
 
-func (f *failedAttempts) addIDs(age uint64, ids []string) {
+func (p previousAttempts) mergeAttempts(other previousAttempts) previousAttempts {
+	shards := slices.Concat(p.cancelShards, other.cancelShards)
+	slices.Sort(shards)
+	return previousAttempts{ids: failover.MergeIDs(p.ids, other.ids), cancelShards: slices.Compact(shards), shardCount: cmp.Or(p.shardCount, other.shardCount)}
+}
+
+// failedAttempts passes previousAttempts to a retry that is known only by its TxnOptions.Age.
+type failedAttempts struct {
+	mutex             sync.Mutex
+	current, previous map[uint64]previousAttempts
+}
+
+// addAttempts keeps the existing entry of age too, because two transactions can have the same age.
+func (f *failedAttempts) addAttempts(age uint64, added previousAttempts) {
+	if len(added.ids) == 0 {
+		return
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.current == nil || len(f.current) >= minFailedAttemptCount {
-		f.current, f.previous = map[uint64][]string{}, f.current
+		f.current, f.previous = map[uint64]previousAttempts{}, f.current
 	}
-	f.current[age] = ids
+	f.current[age] = f.current[age].mergeAttempts(added)
 }
 
-func (f *failedAttempts) takeIDs(age uint64) []string {
+func (f *failedAttempts) takeAttempts(age uint64) previousAttempts {
+	if age == 0 {
+		return previousAttempts{}
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	ids, exists := f.current[age]
-	if !exists {
-		ids = f.previous[age]
-	}
+	taken := f.previous[age].mergeAttempts(f.current[age])
 	delete(f.current, age)
 	delete(f.previous, age)
-	return ids
+	return taken
 }
 
 func isFault(err error) bool { return errors.Is(err, ErrLockLost) || errors.Is(err, ErrUnavailable) }
 
-// inheritFailedAttempts must precede the first call.
-func (t *Txn) inheritFailedAttempts() {
-	if t.options.Age != 0 {
-		t.resume.SetPreviousIDs(t.client.failedAttempts.takeIDs(t.options.Age))
-	}
+// inheritAttempts must precede the first call.
+func (t *Txn) inheritAttempts(previous previousAttempts) {
+	t.previous = previous
+	t.resume.SetPreviousIDs(previous.ids)
 }
 
-// recordFailedAttempt keeps the IDs that a retry after err must name. It must precede the removal from t.stream.
+// recordFailedAttempt sets t.previous to what a retry after err must name. It must precede the removal from t.stream.
 func (t *Txn) recordFailedAttempt(err error) {
+	if err == nil || t.err != nil { // The first call begins again, or the attempt has already ended.
+		return
+	}
 	var faultyID string
 	isUnresolved := errors.Is(err, ErrOutcomeUnknown) && !errors.Is(err, ErrRowsLost) // A retry may follow its lookup.
 	if isFault(err) || isUnresolved {
 		faultyID = t.getKnownID()
 	}
 	ids := t.resume.ListIDsForRetry(faultyID)
-	if len(ids) == 0 || !IsRetryable(err) && !isUnresolved {
+	if len(ids) == 0 || !IsRetryable(err) && !isUnresolved && !t.isEndedByCaller(err) {
+		t.inheritAttempts(previousAttempts{})
 		return
 	}
+	if len(t.resume.GetPreviousIDs()) == 0 { // A grant has excluded the cancels of earlier attempts.
+		t.previous = previousAttempts{}
+	}
+	added := previousAttempts{ids: ids}
+	if !t.hasOutcomeReply || t.resume.GetGeneration() > 0 { // Otherwise its only coordinator would have reported a cancel.
+		added.cancelShards, added.shardCount = t.firstCall.shards, t.firstCall.shardCount
+	}
+	t.previous = t.previous.mergeAttempts(added)
 	var first model.TxnID
 	if t.options.Age == 0 && first.UnmarshalText([]byte(ids[0])) == nil { // No reply has reported an age. An ID has the time of its begin.
 		t.options.Age = first.Sequence
 	}
-	t.client.failedAttempts.addIDs(t.options.Age, ids)
+	if !t.isRetriedByClient {
+		t.client.failedAttempts.addAttempts(t.options.Age, t.previous)
+	}
+}
+
+// isEndedByCaller reports whether err follows the end of a context, or ends an attempt that has sent nothing. Neither reports an operator's cancel.
+func (t *Txn) isEndedByCaller(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || t.stream == nil && !errors.Is(err, ErrCanceled)
 }

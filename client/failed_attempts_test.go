@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -65,6 +66,81 @@ func TestRetryNamesTheAttemptsThatAFaultHasEnded(t *testing.T) {
 			require.Equal(t, expected, (<-node.begins).PreviousTxnIds)
 		}
 	})
+}
+
+func TestRetryNamesAllFailedAttemptsOfItsAge(t *testing.T) {
+	t.Parallel()
+	store, node := connectToFailingNode(t)
+	options := client.TxnOptions{Age: 1}
+	first, second := store.Begin(options), store.Begin(options)
+	require.ErrorIs(t, first.Delete(t.Context(), "UNAVAILABLE"), client.ErrUnavailable)
+	require.ErrorIs(t, second.Delete(t.Context(), "UNAVAILABLE"), client.ErrUnavailable)
+	require.NoError(t, store.Begin(options).Delete(t.Context(), "key"))
+	for _, expected := range [][]string{nil, nil, {first.ID(), second.ID()}} {
+		require.Equal(t, expected, (<-node.begins).PreviousTxnIds)
+	}
+}
+
+func TestRunTransactionSharesNoFailedAttemptWithAnotherOfItsAge(t *testing.T) {
+	t.Parallel()
+	store, node := connectToFailingNode(t)
+	options, failedID := client.TxnOptions{Age: 1}, ""
+	require.NoError(t, store.RunTransaction(t.Context(), options, func(txn *client.Txn) error {
+		if failedID != "" {
+			return txn.Delete(t.Context(), "key")
+		}
+		err := txn.Delete(t.Context(), "UNAVAILABLE")
+		failedID = txn.ID()
+		require.NoError(t, putRow(t.Context(), store, options))
+		return err
+	}))
+	for _, expected := range [][]string{nil, nil, {failedID}} {
+		require.Equal(t, expected, (<-node.begins).PreviousTxnIds)
+	}
+}
+
+func TestRetryNamesTheLastAttemptOfRunTransaction(t *testing.T) {
+	t.Parallel()
+	store, node := connectToFailingNode(t)
+	var failed *client.Txn
+	require.ErrorIs(t, store.RunTransaction(t.Context(), client.TxnOptions{MaxAttempts: 1}, func(txn *client.Txn) error {
+		failed = txn
+		return txn.Delete(t.Context(), "UNAVAILABLE")
+	}), client.ErrUnavailable)
+	require.NoError(t, putRow(t.Context(), store, client.TxnOptions{Age: failed.Age()}))
+	<-node.begins
+	require.Equal(t, []string{failed.ID()}, (<-node.begins).PreviousTxnIds)
+}
+
+func TestAsyncRetryNamesItsFailedAttemptAfterAnotherOfItsAge(t *testing.T) {
+	t.Parallel()
+	store, node := connectToFailingNode(t)
+	driver := newAsyncDriver(t, store)
+	require.ErrorIs(t, driver.lockKeys("UNAVAILABLE"), client.ErrUnavailable)
+	options, failedID := client.TxnOptions{Age: driver.Age()}, driver.ID()
+	require.NoError(t, putRow(t.Context(), store, options))
+	driver.Begin(options)
+	require.NoError(t, driver.lockKeys("key"))
+	<-node.begins
+	<-node.begins
+	require.Equal(t, []string{failedID}, (<-node.begins).PreviousTxnIds)
+}
+
+func TestRetryNamesAFailedAttemptAfterRetriesThatTheCallerHasEnded(t *testing.T) {
+	t.Parallel()
+	store, node := connectToFailingNode(t)
+	failed := store.Begin(client.TxnOptions{})
+	require.ErrorIs(t, failed.Delete(t.Context(), "UNAVAILABLE"), client.ErrUnavailable)
+	options := client.TxnOptions{Age: failed.Age()}
+	store.Begin(options).Rollback(t.Context())
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	require.ErrorIs(t, store.Begin(options).Delete(expired, "key"), context.DeadlineExceeded)
+	require.ErrorIs(t, store.Begin(options).Delete(t.Context(), "CANCELED"), client.ErrCanceled)
+	require.NoError(t, store.Begin(options).Delete(t.Context(), "key"))
+	for _, expected := range [][]string{nil, {failed.ID()}, nil} {
+		require.Equal(t, expected, (<-node.begins).PreviousTxnIds)
+	}
 }
 
 func TestFaultAfterTheIdleTimeoutIsACancel(t *testing.T) {

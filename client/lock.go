@@ -127,6 +127,7 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 	case reply == nil:
 		return makeCancelError(t.stream.connection.makeLossError(ErrUnavailable), nil)
 	case outcome != pb.Outcome_OUTCOME_UNSPECIFIED:
+		t.hasOutcomeReply = true
 		return makeReplyError(reply)
 	case len(reply.Rows) != keyCount:
 		t.stream.sendCancel(t.handle)
@@ -167,11 +168,14 @@ func (t *Txn) sendFirstRequest(ctx context.Context, request *request, firstKey s
 		t.options.DeadlineHint, _ = ctx.Deadline()
 	}
 	t.options.setDefaultClass()
+	if err := t.checkPreviousCancels(ctx, call); err != nil {
+		return err
+	}
 	t.setBeginFields(call)
 	return t.waitForRoutes(ctx, func(routes *routes) bool {
 		t.setLimit(call)
 		if stream := routes.chooseStream(cmp.Or(t.options.RoutingKey, firstKey)); stream != nil && t.sendCall(stream, call) {
-			t.stream, t.handle, t.reservedSequence = stream, call.Handle, call.TxnSequence
+			t.bindFirstCall(stream, call)
 			t.releaseWhenRunEnds()
 		}
 		return t.stream != nil

@@ -41,10 +41,13 @@ func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body fu
 	schedule := retrySchedule{budget: c.retryBudget, attempt: 1, maxAttempts: cmp.Or(options.MaxAttempts, defaultMaxAttempts)}
 	var exclusiveKeys map[string]bool
 	options.AcceptProvisional = true
+	previous := c.failedAttempts.takeAttempts(options.Age)
+	defer func() { c.failedAttempts.addAttempts(options.Age, previous) }() // The caller may retry with that age.
 	for {
-		txn := c.Begin(options)
-		txn.exclusiveKeys = exclusiveKeys
+		txn := &Txn{client: c, options: options, exclusiveKeys: exclusiveKeys, isRetriedByClient: true}
+		txn.inheritAttempts(previous)
 		err := txn.runAttempt(ctx, body)
+		options.Age, previous = txn.Age(), txn.previous
 		if txn.isValidated() {
 			c.retryBudget.CreditServedAttempt(schedule.isCharged)
 			return err
@@ -55,7 +58,6 @@ func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body fu
 		if isRetried, waitErr := schedule.waitForRetry(ctx, txn.err); !isRetried {
 			return cmp.Or(waitErr, err)
 		}
-		options.Age = txn.Age()
 		if errors.Is(txn.err, ErrDeadlock) {
 			exclusiveKeys = txn.collectUpgradedKeys()
 		}

@@ -50,6 +50,14 @@ type Txn struct {
 	hasReachedLockLimit bool
 	idle                idlePeriod
 
+	// previous has the attempts that the first call must name, and after the end those that a retry must.
+	previous  previousAttempts
+	firstCall callShards
+	// hasOutcomeReply means that a reply has reported the failure that ended the transaction.
+	hasOutcomeReply bool
+	// isRetriedByClient keeps previous out of Client.failedAttempts, where another transaction with the same age could take it.
+	isRetriedByClient bool
+
 	// runContext is the context of RunTransaction, or nil. stopRelease undoes releaseWhenRunEnds.
 	runContext  context.Context
 	stopRelease func() bool
@@ -65,7 +73,7 @@ type Txn struct {
 // Begin returns a new transaction. Nothing is sent until its first lock.
 func (c *Client) Begin(options TxnOptions) *Txn {
 	txn := &Txn{client: c, options: options}
-	txn.inheritFailedAttempts()
+	txn.inheritAttempts(c.failedAttempts.takeAttempts(options.Age))
 	return txn
 }
 
@@ -209,6 +217,11 @@ func (t *Txn) checkOpen(ctx context.Context) error {
 	if err == nil {
 		return nil
 	}
+	return t.cancelWithError(err)
+}
+
+// cancelWithError ends the transaction between its calls, on the node too, without waiting for a reply.
+func (t *Txn) cancelWithError(err error) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.sendCancel()

@@ -138,6 +138,15 @@ func appendID(ids []string, txnID string) []string {
 	return append(ids, txnID)
 }
 
+// MergeIDs returns the union of two lists for pb.Call.PreviousTxnIds, and changes neither.
+func MergeIDs(ids, added []string) []string {
+	ids = slices.Clip(ids)
+	for _, txnID := range added {
+		ids = appendID(ids, txnID)
+	}
+	return ids
+}
+
 // ListIDsForRetry returns the argument for SetPreviousIDs of the next attempt. faultyID is that of this attempt if a fault has ended it, or else "".
 func (s *State) ListIDsForRetry(faultyID string) []string {
 	return appendID(s.GetPreviousIDs(), faultyID)

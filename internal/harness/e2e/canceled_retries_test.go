@@ -10,13 +10,24 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// The shard that has recorded the cancel has no quorum until the first attempt has ended.
 func TestCanceledWorkIsNotRetriedAfterAnUnansweredResume(t *testing.T) {
+	requireCanceledRetry(t, keysByNode[0])
+}
+
+func TestCanceledWorkIsNotRetriedOnAnotherShard(t *testing.T) {
+	requireCanceledRetry(t, keysByNode[2])
+}
+
+// requireCanceledRetry hides the cancel of an attempt that has locked keysByNode[0]. The retries write only retryKey.
+// The shard that has recorded the cancel has no quorum until the first attempt has ended.
+func requireCanceledRetry(t *testing.T, retryKey string) {
 	f := startFaultFixture(t)
 	store, attemptCount := f.connectTo(t, f.getAddress(1)), 0
 	err := store.RunTransaction(t.Context(), client.TxnOptions{RetryLockLimits: true}, func(txn *client.Txn) error {
-		attemptCount++
-		if err := txn.Put(t.Context(), keysByNode[0], []byte("canceled")); err != nil || attemptCount > 1 {
+		if attemptCount++; attemptCount > 1 {
+			return txn.Put(t.Context(), retryKey, []byte("canceled"))
+		}
+		if err := txn.Put(t.Context(), keysByNode[0], []byte("canceled")); err != nil {
 			return err
 		}
 		var id model.TxnID
@@ -33,5 +44,5 @@ func TestCanceledWorkIsNotRetriedAfterAnUnansweredResume(t *testing.T) {
 		return err
 	})
 	require.ErrorIs(t, err, client.ErrCanceled)
-	require.Equal(t, []string{"<missing>"}, f.readValues(t, keysByNode[0]))
+	require.Equal(t, []string{"<missing>"}, f.readValues(t, retryKey))
 }
