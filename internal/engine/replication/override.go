@@ -43,9 +43,9 @@ func (o *Override) validate(self model.NodeID) error {
 
 func (o *Override) isLost(node model.NodeID) bool { return slices.Contains(o.LostNodes, node) }
 
-// mayForceQuorum reports whether ForceQuorum applies to a group with these voters, unless a lost node answers.
-func (o *Override) mayForceQuorum(voters []model.NodeID) bool {
-	return o.ForceQuorum && !hasQuorum(voters, func(node model.NodeID) bool { return !o.isLost(node) })
+// mayUndoCommits reports whether AcceptDataLoss is set, or ForceQuorum applies to a group with these voters unless a lost node answers.
+func (o *Override) mayUndoCommits(voters []model.NodeID) bool {
+	return o.AcceptDataLoss || o.ForceQuorum && !hasQuorum(voters, func(node model.NodeID) bool { return !o.isLost(node) })
 }
 
 // lacksQuorum reports whether ForceQuorum applies to the surveyed group. It does not count a node as lost that has reported a log.

@@ -89,7 +89,7 @@ func (w *witnessSet) listNodes() []model.NodeID {
 		return answer == nil || isBehind(getInitialPosition(), answer.Last)
 	}
 	maySkip := func(node model.NodeID) bool { return w.override.isLost(node) && w.peers.get(node).report == nil }
-	isOverridden := slices.ContainsFunc(nodes, maySkip) || w.override.AcceptDataLoss || w.override.mayForceQuorum(w.log.state.newestMembership.Voters)
+	isOverridden := slices.ContainsFunc(nodes, maySkip) || w.override.mayUndoCommits(w.log.state.newestMembership.Voters)
 	if w.isGroupFound || !isOverridden && slices.ContainsFunc(nodes, mayHoldEntries) {
 		return nodes
 	}
@@ -172,13 +172,13 @@ func (w *witnessSet) findMatchingToken() *restartToken {
 
 // isRoundComplete reports whether the reports of the current round suffice.
 func (w *witnessSet) isRoundComplete() bool {
-	if len(slices.DeleteFunc(w.listAwaitedNodes(), w.isSkipped)) == 0 || w.findMatchingToken() != nil {
+	if len(slices.DeleteFunc(w.listAwaitedNodes(), w.isSkipped)) == 0 {
 		return true
 	}
-	// A quorum without a pending promotion proves that this replica is only a
-	// learner. That lets it replace a dead voter, but not compare its log with all others.
+	// A token proves that this log is intact, and a quorum without a pending promotion that this replica is only
+	// a learner. Either lets it join beside a dead voter, but not compare its log with all others.
 	voters := w.log.state.newestMembership.Voters
-	return w.isOnlyLearner() && !w.override.AcceptDataLoss && !w.override.mayForceQuorum(voters) && hasQuorum(voters, w.hasReported)
+	return !w.override.mayUndoCommits(voters) && (w.findMatchingToken() != nil || w.isOnlyLearner() && hasQuorum(voters, w.hasReported))
 }
 
 // buildSurvey combines the reports of the current round with this replica's own state.
