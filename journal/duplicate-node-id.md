@@ -17,8 +17,17 @@ returning process would vote without them. The hang had hidden that. A machine t
 With two more faults, the pair served without about 1,000 acknowledged commits. So the hello now has the revision of the sender's node list, and the two addresses in it.
 A node whose address a higher revision has changed is refused, also after restarts.
 
-**Not fixed.** An old process that has the successor's address in its list, and meets a restarted peer. Ordering the two by their uptime was
-rejected, because a paused peer reads old packets late, and would end a healthy successor. The replacement procedure therefore still requires that the old process cannot run.
+**Nor was that.** An old process can have the successor's address in its list: it reloads the file, or both machines have one address. A restarted peer then accepted it, and ended the successor.
+So a node keeps the incarnations that it has accepted, and those that were replaced, in `peer_incarnations.json`. A process that addresses the node's new incarnation has run after
+all that its earlier runs accepted, and replaces them. That is the rule of a single run, so it needs no clock and no counter in the peer's directory.
+It cannot lock a node out: each start draws a new incarnation, which no record has. It costs one small synced file per restart of a peer, and changes no format or protocol version.
+
+**Rejected on paper.** Ordering the two by their uptime: a paused peer reads old packets late, and would end a healthy successor. Writing the record before the first frame is delivered: a node with a full or
+frozen disk could not reach a restarted peer. Passing the lists between nodes: an emptied node could still take the old process's report for its recovery before another node's list arrives.
+
+**Not fixed.** A peer without a record of the two: its directory is empty or an old copy, it has never met the old process, or it crashed before the write.
+The replacement procedure therefore still requires that the old process cannot run. `TestReplacedIncarnationIsRefusedByAPeerWithAnEmptyDirectory` is an expected failure.
 
 **Tests.** `TestReplacedIncarnationIsRefusedOnEveryLane` and `TestProcessThatReturnsAfterItsReplacementIsRefused`; both fail without the fix. `TestHelloRefusesOnlyTheNodeThatANewerListHasReplaced` covers the second part; in that tester's script, the pair now serves nothing. The tester's script passes once it restarts the node, as a supervisor does.
+`TestReplacedIncarnationIsRefusedAfterARestartOfItsPeer` and the third case of the process test fail without the record, and `TestStoredIncarnationsRefuseNoCurrentProcess` covers legitimate starts.
 The simulator replaces the transport, and the models assume one process per node, which this enforces.

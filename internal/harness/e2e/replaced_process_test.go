@@ -19,11 +19,12 @@ import (
 // The process of a machine that was presumed dead lacks what its replacement has acknowledged.
 func TestProcessThatReturnsAfterItsReplacementIsRefused(t *testing.T) {
 	t.Parallel()
-	t.Run("its peers have seen its successor", func(t *testing.T) { testReturnOfAReplacedProcess(t, false) })
-	t.Run("its peers have restarted with a newer node list", func(t *testing.T) { testReturnOfAReplacedProcess(t, true) })
+	t.Run("its peers have seen its successor", func(t *testing.T) { testReturnOfAReplacedProcess(t, false, false) })
+	t.Run("its peers have restarted with a newer node list", func(t *testing.T) { testReturnOfAReplacedProcess(t, true, true) })
+	t.Run("its peers have restarted with the same node list", func(t *testing.T) { testReturnOfAReplacedProcess(t, false, true) })
 }
 
-func testReturnOfAReplacedProcess(t *testing.T, isListOutdated bool) {
+func testReturnOfAReplacedProcess(t *testing.T, isListOutdated, restartsPeers bool) {
 	t.Parallel()
 	f := connectFixture(t, clustertest.StartCluster(t, localcluster.Options{NodeCount: 3, ShardCount: 4}))
 	waitUntilStoppable := func() {
@@ -57,11 +58,13 @@ func testReturnOfAReplacedProcess(t *testing.T, isListOutdated bool) {
 	expectedMessage := transport.ErrReplaced.Error()
 	if isListOutdated {
 		expectedMessage = "stop this node if it was replaced"
+	} else {
+		require.NoError(t, f.Config.Save(oldConfigPath))
+	}
+	if restartsPeers {
 		require.NoError(t, f.StopNodes(1, 2))
 		require.NoError(t, f.StartNodes(1, 2))
 		waitUntilStoppable()
-	} else {
-		require.NoError(t, f.Config.Save(oldConfigPath))
 	}
 	require.NoError(t, oldProcess.Process.Signal(syscall.SIGCONT))
 	require.Eventually(t, func() bool {

@@ -15,6 +15,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/base/pki"
+	"github.com/edgechase/edgechase/internal/base/wakeup"
 	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/server/admin"
@@ -170,10 +171,13 @@ func (s *server) startLoops() error {
 	if err != nil {
 		return err
 	}
+	incarnationChanges := wakeup.NewSignal()
 	s.links = transport.New(listener, transport.Options{
 		Cluster: s.options.Cluster, Node: s.options.Node, Handler: frameDemultiplexer{s.group, &s.peerCalls},
 		Logger: s.options.Logger, TLS: s.peerTLS, ReportFailure: s.reportFailure,
+		StoredIncarnations: s.readIncarnationRecord(), IncarnationChanges: incarnationChanges,
 	})
+	s.startIncarnationRecord(incarnationChanges)
 	s.addCleanup(s.links.Close)
 	s.updatePeers(s.options.Cluster)
 	var machines []eventloop.StateMachine

@@ -27,6 +27,8 @@ type link struct {
 	// because a retransmission could deliver it to two incarnations.
 	peerIncarnation  uint64
 	receivedSequence uint64 // highest received from peerIncarnation
+	// acceptedIncarnation is the last peerIncarnation that was passed to Transport.recordAcceptance.
+	acceptedIncarnation uint64
 	// acknowledgmentTarget is the connection of the last received frame, or nil if that has been acknowledged.
 	acknowledgmentTarget *connection
 	// acknowledgmentDelayTicks remain until that acknowledgment needs a packet of its own.

@@ -42,6 +42,10 @@ func (l *link) applyPacket(source *connection, received *packet) (input linkInpu
 			return input
 		}
 	}
+	if l.acceptedIncarnation != l.peerIncarnation {
+		l.acceptedIncarnation = l.peerIncarnation
+		l.transport.recordAcceptance(l.peer, l.peerIncarnation)
+	}
 	if l.queue.removeThrough(received.acknowledged) {
 		input.needsFlush = input.needsFlush || l.isPathUnconfirmed
 		l.timeouts, l.isPathUnconfirmed = linkTimeouts{}, false

@@ -14,6 +14,49 @@ var ErrReplaced = errors.New("another process has the ID of this node")
 // maxReplacedIncarnations is the number of a peer's replaced incarnations that stay refused.
 const maxReplacedIncarnations = 256
 
+// PeerIncarnations is what a node remembers of the processes with one peer's ID, also across its own restarts.
+// The lists are immutable, and have the newest entry first.
+type PeerIncarnations struct {
+	// Accepted have exchanged packets with this node, and have no known successor.
+	Accepted []uint64 `json:"accepted,omitempty"`
+	Replaced []uint64 `json:"replaced,omitempty"`
+}
+
+// ListIncarnations returns the Options.StoredIncarnations for the node's next start.
+func (t *Transport) ListIncarnations() map[model.NodeID]PeerIncarnations {
+	listed := map[model.NodeID]PeerIncarnations{}
+	for peer := range model.NodeID(len(t.peerIncarnations)) {
+		if known := t.peerIncarnations[peer].Load(); known != nil {
+			listed[peer] = *known
+		}
+	}
+	return listed
+}
+
+func (t *Transport) loadStoredIncarnations() {
+	for peer, stored := range t.options.StoredIncarnations {
+		if peer <= model.MaxNodeID {
+			t.setIncarnations(peer, stored)
+		}
+	}
+}
+
+// recordAcceptance requires that incarnation has addressed this node's own. It has therefore run after all
+// that earlier runs of this node have accepted, and replaces those, as it would have without the restart.
+func (t *Transport) recordAcceptance(peer model.NodeID, incarnation uint64) {
+	for _, earlier := range t.options.StoredIncarnations[peer].Accepted {
+		if earlier != incarnation {
+			t.recordReplacement(peer, earlier)
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if known := t.getIncarnations(peer); !slices.Contains(known.Accepted, incarnation) && !t.isReplaced(peer, incarnation) {
+		known.Accepted = prependIncarnation(known.Accepted, incarnation)
+		t.setIncarnations(peer, known)
+	}
+}
+
 // recordReplacement makes all lanes to peer refuse incarnation, which another process with that ID has replaced.
 //
 // The replaced process may still run, such as on a machine that was presumed dead. It lacks the votes and log
@@ -22,20 +65,32 @@ func (t *Transport) recordReplacement(peer model.NodeID, incarnation uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.isReplaced(peer, incarnation) {
-		list := t.listReplacedIncarnations(peer)
-		t.replacedIncarnations[peer].Store(new(append([]uint64{incarnation}, list[:min(len(list), maxReplacedIncarnations-1)]...)))
+		known := t.getIncarnations(peer)
+		t.setIncarnations(peer, PeerIncarnations{
+			Accepted: slices.DeleteFunc(slices.Clone(known.Accepted), func(accepted uint64) bool { return accepted == incarnation }),
+			Replaced: prependIncarnation(known.Replaced, incarnation),
+		})
 	}
 }
 
-func (t *Transport) listReplacedIncarnations(peer model.NodeID) []uint64 {
-	if list := t.replacedIncarnations[peer].Load(); list != nil {
-		return *list
+func prependIncarnation(list []uint64, incarnation uint64) []uint64 {
+	return append([]uint64{incarnation}, list[:min(len(list), maxReplacedIncarnations-1)]...)
+}
+
+func (t *Transport) getIncarnations(peer model.NodeID) PeerIncarnations {
+	if known := t.peerIncarnations[peer].Load(); known != nil {
+		return *known
 	}
-	return nil
+	return PeerIncarnations{}
+}
+
+func (t *Transport) setIncarnations(peer model.NodeID, known PeerIncarnations) {
+	t.peerIncarnations[peer].Store(&known)
+	t.options.IncarnationChanges.Notify()
 }
 
 func (t *Transport) isReplaced(peer model.NodeID, incarnation uint64) bool {
-	return slices.Contains(t.listReplacedIncarnations(peer), incarnation)
+	return slices.Contains(t.getIncarnations(peer).Replaced, incarnation)
 }
 
 // filterReplaced reports whether received concerns a replaced incarnation, in which case the link must not apply it.

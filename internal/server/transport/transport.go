@@ -19,6 +19,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/wakeup"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -40,6 +41,10 @@ type Options struct {
 	Logger  *slog.Logger
 	// ReportFailure gets an error that matches ErrReplaced, after which the node must stop. It must not block.
 	ReportFailure func(error)
+	// StoredIncarnations is the last result of ListIncarnations in an earlier run, or nil. It must not be modified.
+	StoredIncarnations map[model.NodeID]PeerIncarnations
+	// IncarnationChanges is notified when the result of ListIncarnations changes. It may be nil.
+	IncarnationChanges wakeup.Signal
 	// TLS comes from pki.LoadPeerTLS, and is nil for plaintext.
 	TLS *tls.Config
 	// MaxQueueBytes limits the unacknowledged frames of one link; 0 selects MaxFrameBytes.
@@ -60,8 +65,8 @@ type Transport struct {
 	congestion  congestionMeter
 	startTime   time.Time
 
-	// replacedIncarnations has an immutable list for each peer, newest first. Its writers hold mutex.
-	replacedIncarnations [model.MaxNodeID + 1]atomic.Pointer[[]uint64]
+	// peerIncarnations has an immutable value for each peer. Its writers hold mutex.
+	peerIncarnations [model.MaxNodeID + 1]atomic.Pointer[PeerIncarnations]
 
 	linkTable  [model.MaxNodeID + 1][wire.LaneCount]atomic.Pointer[link]
 	mutex      sync.Mutex
@@ -82,6 +87,7 @@ func New(listener net.Listener, options Options) *Transport {
 		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	t := &Transport{options: options, incarnation: max(rand.Uint64(), 1), startTime: time.Now()}
+	t.loadStoredIncarnations()
 	t.routes = newRouteTable(options.Node, t.incarnation, &t.peers)
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.SetPeers(options.Cluster.Revision, options.Cluster.Nodes)
