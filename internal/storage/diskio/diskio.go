@@ -46,18 +46,27 @@ type Monitor struct {
 	isRetrying   atomic.Bool
 }
 
+// MeasureStall runs write, and reports its age as Stats.StallDuration meanwhile. Calls must not overlap, also with MeasureSync.
+func (m *Monitor) MeasureStall(write func() error) error {
+	m.setSyncStart(time.Now())
+	defer m.setSyncStart(time.Time{})
+	return write()
+}
+
+func (m *Monitor) setSyncStart(start time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.syncStart = start
+}
+
 // MeasureSync runs and records a durable write of byteCount bytes. Calls must not overlap.
 func (m *Monitor) MeasureSync(byteCount int, write func() error) error {
-	m.mutex.Lock()
-	m.syncStart = time.Now()
-	m.mutex.Unlock()
-
-	err := write()
+	start := time.Now()
+	err := m.MeasureStall(write)
+	duration := time.Since(start)
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	duration := time.Since(m.syncStart)
-	m.syncStart = time.Time{}
 	m.stats.SyncCount++
 	m.stats.SyncDuration += duration
 	m.stats.WrittenBytes += uint64(byteCount)

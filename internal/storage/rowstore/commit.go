@@ -78,21 +78,29 @@ func (s *Store) runCommits() error {
 			first.replica.handle.post(first.done)
 			continue
 		}
-		if err := s.saveCommitNumber(group[len(group)-1].number); err != nil {
+		if err := s.monitor.MeasureStall(func() error { return s.finishGroup(group) }); err != nil {
 			return err
 		}
-		s.sampleMetrics()
-		for _, member := range group {
-			s.writeMetadataMirror(member.replica.shard, member.storedMetadata)
-			s.getShardValues(member.replica.shard).sweep = member.sweep
-			if err := s.values.removeFiles(member.replica.shard, member.valueFiles); err != nil {
-				return err
-			}
-			s.mutex.Lock()
-			s.metadata[member.replica.shard] = member.metadata
-			s.mutex.Unlock()
-			member.replica.handle.post(member.done)
+	}
+	return nil
+}
+
+// finishGroup follows the ingestion of group. It syncs nothing, but a frozen disk blocks its writes too.
+func (s *Store) finishGroup(group []*commit) error {
+	if err := s.saveCommitNumber(group[len(group)-1].number); err != nil {
+		return err
+	}
+	s.sampleMetrics()
+	for _, member := range group {
+		s.writeMetadataMirror(member.replica.shard, member.storedMetadata)
+		s.getShardValues(member.replica.shard).sweep = member.sweep
+		if err := s.values.removeFiles(member.replica.shard, member.valueFiles); err != nil {
+			return err
 		}
+		s.mutex.Lock()
+		s.metadata[member.replica.shard] = member.metadata
+		s.mutex.Unlock()
+		member.replica.handle.post(member.done)
 	}
 	return nil
 }

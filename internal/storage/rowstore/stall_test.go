@@ -12,11 +12,23 @@ import (
 )
 
 func TestBlockedMirrorRemovalCountsAsStall(t *testing.T) {
+	testBlockedOperation(t, errorfs.OpRemove, formatMetadataMirrorName(0))
+}
+
+func TestBlockedMirrorWriteCountsAsStall(t *testing.T) {
+	testBlockedOperation(t, errorfs.OpFileWrite, formatMetadataMirrorName(0))
+}
+
+func TestBlockedCommitNumberWriteCountsAsStall(t *testing.T) {
+	testBlockedOperation(t, errorfs.OpFileWriteAt, commitNumberFile)
+}
+
+func testBlockedOperation(t *testing.T, kind errorfs.OpKind, fileName string) {
 	t.Parallel()
 	var observedStore atomic.Pointer[Store]
 	var stallDuration atomic.Int64
 	store := openTestStore(t, makeOptions(t), errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if observed := observedStore.Load(); observed != nil && operation.Kind == errorfs.OpRemove && filepath.Base(operation.Path) == formatMetadataMirrorName(0) {
+		if observed := observedStore.Load(); observed != nil && operation.Kind == kind && filepath.Base(operation.Path) == fileName {
 			time.Sleep(time.Millisecond)
 			stallDuration.Store(int64(observed.GetStats().StallDuration))
 		}
