@@ -16,6 +16,9 @@ Each flag is compared alone.
 are the same whether the operator has just added a flag or has left it. The operator must now create `allow_override` in that directory, and the start deletes it. This changes the runbook only for such deployments.
 Test: `TestFlagNeedsAPermitWithAReadOnlyConfigurationDirectory`.
 
+**A read-only copy that has a flag.** A model's review found that a directory which became read-only after an incident blocked that flag for good, because no start could clear the copy.
+With `allow_override`, a copy that cannot be written is now ignored, like one that does not exist. Test: `TestPermitOverridesAReadOnlyCopyOfTheRecord`.
+
 **Cost.** A node that was down for an hour must start once without the flag. One small write every 5 minutes.
 
 **Tests.** `TestRemainingFlagDoesNotActInAnotherDirectory`, `TestFlagActsOnlyInARecentlyUsedDirectory`, `TestOverrideActsOnlyInTheStartThatAddsIt`.

@@ -54,6 +54,7 @@ func consumeOverride(options *Options) (added replication.Override, _ error) {
 	if previous := readOverrideRecord(path); previous != nil && time.Since(previous.RefreshTime).Abs() < maxOverrideRecordAge {
 		added = previous.selectAddedFlags(requested)
 	}
+	addedInDirectory := added
 	if previous := readOverrideRecord(copyPath); previous != nil {
 		added = previous.selectAddedFlags(added)
 	}
@@ -64,10 +65,13 @@ func consumeOverride(options *Options) (added replication.Override, _ error) {
 			return replication.Override{}, fmt.Errorf("record the --unsafe flags: %w", err)
 		}
 		logger.Warn("cannot record the --unsafe flags", "error", err) // a node with a full disk must still start
+		addedInDirectory = added
 	}
 	if err := writeOverrideRecord(copyPath, requested); err != nil { // the configuration's directory may be read-only
 		logger.Warn("cannot record the --unsafe flags outside the data directory", "path", copyPath, "error", err)
-		if !hasPermit && (added.AcceptDataLoss || added.LostNodes != nil) { // They may have acted in another directory.
+		if hasPermit { // No start without the flags could clear those that the copy still has.
+			added = addedInDirectory
+		} else if addedInDirectory.AcceptDataLoss || addedInDirectory.LostNodes != nil { // They may have acted in another directory.
 			logger.Warn("without that record, --unsafe flags act only if the permit file exists", "permit_file", permitPath)
 			added = replication.Override{}
 		}
