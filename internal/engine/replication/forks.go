@@ -79,7 +79,9 @@ func (r *replica) handleForkDispute(sender *peer, _ *forkDispute) {
 	r.history.recordConflict(sender, true)
 }
 
+func (p *peerSet) isDisputed() bool { return p.env.tickCount < p.disputeExpiryTick }
+
 // isSuspended reports whether the replica must neither join nor lead.
 func (p *peerSet) isSuspended() bool {
-	return p.env.isSuspended() || p.env.tickCount < p.disputeExpiryTick || p.supersedingNode != 0
+	return p.env.isSuspended() || p.isDisputed() || p.supersedingNode != 0
 }

@@ -217,8 +217,15 @@ func (s *slot) admitReport(sender *peer, message *report) bool {
 		s.disputeFork(sender)
 	}
 	isConflict := isFork || isForeign || message.IsConflict
-	s.recordConflict(sender, isConflict)
+	s.recordClaim(sender, &message.History, isConflict)
 	return !isConflict && (message.Incarnation == 0 || s.mergeBranches(&message.History))
+}
+
+// recordClaim records whether claim conflicts with the slot, and whether an override has decided against it.
+func (s *slot) recordClaim(remote *peer, claim *historyClaim, isConflict bool) {
+	local := s.summarizeLog()
+	remote.isUndone = claim.ID == s.state.history && local.excludesLog(&claim.Log) && !claim.Log.excludesLog(local)
+	s.recordConflict(remote, isConflict)
 }
 
 func (s *slot) recordConflict(remote *peer, isConflict bool) {
@@ -233,10 +240,11 @@ func (s *slot) recordConflict(remote *peer, isConflict bool) {
 	remote.report, remote.outgoingCookie = nil, 0
 }
 
-// listConflictingNodes returns the nodes whose history keeps the replica stopped.
+// listConflictingNodes returns the nodes whose history keeps the replica stopped. It omits a node with an undone
+// log, unless the override is disputed: that node reports the conflict, and an operator must not empty this one.
 func listConflictingNodes(r *replica) (nodes []model.NodeID) {
 	for _, remote := range r.peers.known {
-		if r.election.leader == 0 && r.env.tickCount < remote.conflictExpiryTick {
+		if r.election.leader == 0 && r.env.tickCount < remote.conflictExpiryTick && (!remote.isUndone || r.peers.isDisputed()) {
 			nodes = append(nodes, remote.node)
 		}
 	}

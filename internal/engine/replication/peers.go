@@ -20,7 +20,9 @@ type peer struct {
 	report         *report // the latest answer to a query of this replica's incarnation
 	// conflictExpiryTick is in the future while the peer is known to have another history.
 	conflictExpiryTick int
-	heldToken          heldToken
+	// isUndone means that, at the peer's last message, this replica's branches excluded its log, and not the reverse.
+	isUndone  bool
+	heldToken heldToken
 }
 
 // peerSet sends a replica's messages, and keeps those of different incarnations apart.

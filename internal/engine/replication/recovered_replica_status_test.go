@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 func TestRecoveredReplicasReportNoConflictAfterARestart(t *testing.T) {
@@ -22,7 +22,30 @@ func TestRecoveredReplicasReportNoConflictAfterARestart(t *testing.T) {
 
 	c.restartAfter(func(n *testNode) { n.override = Override{} }, 1, 2)
 	c.runFor(5 * time.Second)
-	knownissue.ExpectFailure(t, "recovered replicas show the history conflict of an undone one", func(t require.TestingT) {
-		require.Empty(t, c.getNode(1).getFirstStatus().ConflictingNodes)
-	})
+	for _, node := range c.nodes[:2] {
+		status := node.getFirstStatus()
+		require.Empty(t, status.ConflictingNodes)
+		require.False(t, status.IsDataLost)
+		require.Equal(t, []model.NodeID{3}, status.AwaitedNodes)
+	}
+	require.NotEmpty(t, c.getNode(3).getFirstStatus().ConflictingNodes)
+	c.restartAfter(wipeMachine, 3)
+	c.requireConvergence()
+}
+
+func TestSurvivorOfAForcedQuorumReportsNoConflictAfterARestart(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.getNode(3).crash()
+	c.runFor(time.Minute) // stores the commit indexes
+	c.getNode(1).crash()
+	c.getNode(2).crash()
+	c.resetOracle()
+	c.restartAfter(makeForcedQuorum(1, 2), 3)
+	c.waitUntil(5*time.Second, c.areAllShardsServing)
+	c.restartAfter(clearOverride, 1, 2, 3)
+	c.runFor(5 * time.Second)
+	require.Empty(t, c.getNode(3).getFirstStatus().ConflictingNodes)
+	for _, node := range c.nodes[:2] {
+		require.Equal(t, []model.NodeID{3}, node.getFirstStatus().ConflictingNodes)
+	}
 }

@@ -122,7 +122,7 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 	}
 	isConflict := s.reconcileHistory(message.History, &message.Membership) || s.reconcileFork(from, &message.History, &message.Membership)
 	if s.replica != nil {
-		s.recordConflict(s.replica.peers.get(from), isConflict)
+		s.recordClaim(s.replica.peers.get(from), &message.History, isConflict)
 	}
 	if !isConflict {
 		s.learnPeerMembership(&message.History, &message.Membership)
