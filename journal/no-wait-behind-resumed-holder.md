@@ -13,7 +13,9 @@ that on to the previous owner. An owner that knows of a successor has the shard 
 A resume that differs from its commit can also end without releasing anything. The oracle reports both as a known issue.
 
 **A canceled resume** kept its locks for 580 ms without a fault, until the liveness sweep, although the shard had its claim and its release. The simulator showed it in 1 of 3,000 runs
-once the oracle classified only the cases above. The cause is unknown: a script that cancels at 60 instants of a resume did not show it. The random run also has a snapshot and a 1 MiB entry on that shard.
-It is a known issue too, and `TestCanceledResumeReleasesItsLocks` replays that run.
+once the oracle classified only the cases above. A script that cancels at 60 instants of a resume did not show it, but the run's trace did.
+A snapshot's hold deferred the claim's change of owner, so the release began to revoke the transaction under its first owner. The hold then ended, and a revocation releases nothing after a change of owner.
+A pin can defer a claim in the same way. The release now starts again under the new owner, which costs nothing otherwise, and the oracle no longer classifies this case.
+The tests are `TestReleaseFollowsAClaimThatAHoldHasDeferred`, and `TestCanceledResumeReleasesItsLocks`, which replays that run.
 
 **Tests.** `TestNoWaitCallWaitsForTheReleaseOfAResumedHolder`, `TestNoWaitCallWaitsForTheReleaseOfAFailedResume`, and the expected failure `TestNoWaitCallWaitsForAFailedResumeThatTheFirstNodeHasMissed`.

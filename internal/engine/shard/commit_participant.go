@@ -231,15 +231,19 @@ func (p *commitParticipant) releaseWhenRevoked(txn *transaction, outcome model.O
 // releaseForLaterOwner handles the release of an owner whose claim this shard has refused, or not yet applied.
 // The earlier owner may have left the locks to it. The proposal orders the release after that claim.
 func (p *commitParticipant) releaseForLaterOwner(release wire.Release) {
-	p.releaser.restrictor.propose(stored.SetOwner, release.Txn, release.Owner, func() {
-		switch txn := p.txns.find(release.Txn); {
-		case txn == nil || p.state.restrictions.isReplaced(release.Txn, release.Owner):
-		case txn.State.owner == release.Owner:
-			p.handleRelease(&release)
-		case txn.State.phase != phaseStaged: // The earlier owner may still complete a commit.
-			p.releaser.revokeTxn(txn, func() {})
-		}
-	})
+	p.releaser.restrictor.propose(stored.SetOwner, release.Txn, release.Owner, func() { p.continueRelease(release) })
+}
+
+// continueRelease requires that the owner of release is replicated. A pin or a snapshot's hold may still defer
+// its claim, which then changes the owner of the transaction during the revocation.
+func (p *commitParticipant) continueRelease(release wire.Release) {
+	switch txn := p.txns.find(release.Txn); {
+	case txn == nil || p.state.restrictions.isReplaced(release.Txn, release.Owner):
+	case txn.State.owner == release.Owner:
+		p.handleRelease(&release)
+	case txn.State.phase != phaseStaged: // The earlier owner may still complete a commit.
+		p.releaser.restrictor.runWhenRevokedOrReplaced(txn, func() { p.releaser.revokeTxn(txn, func() {}) }, func() { p.continueRelease(release) })
+	}
 }
 
 // queryDecision asks the primary of a prepared transaction for its decision.

@@ -289,6 +289,11 @@ func (r *restrictor) revokeLazily(txn *transaction) {
 
 // runWhenRevoked runs release once no later epoch can restore the locks of txn. It does not if the owner has changed by then.
 func (r *restrictor) runWhenRevoked(txn *transaction, release func()) {
+	r.runWhenRevokedOrReplaced(txn, release, func() {})
+}
+
+// runWhenRevokedOrReplaced is runWhenRevoked that runs onReplaced instead of release if the owner has changed.
+func (r *restrictor) runWhenRevokedOrReplaced(txn *transaction, release, onReplaced func()) {
 	if txn.State.isReleased() || r.set.byTxn.Get(txn.ID).isRevoked {
 		release()
 		return
@@ -296,11 +301,13 @@ func (r *restrictor) runWhenRevoked(txn *transaction, release func()) {
 	owner := txn.State.owner
 	kind, next := stored.Revoke, release
 	if r.hasProposedSuccessor(txn.ID, owner) { // A revocation would stay with that owner, and end it at the next failover (P9).
-		kind, next = stored.SetOwner, func() { r.runWhenRevoked(txn, release) }
+		kind, next = stored.SetOwner, func() { r.runWhenRevokedOrReplaced(txn, release, onReplaced) }
 	}
 	r.propose(kind, txn.ID, owner, func() {
 		if txn.State.owner == owner {
 			next()
+		} else {
+			onReplaced()
 		}
 	})
 }

@@ -35,3 +35,24 @@ func TestCutFailsIfAnIncludedTransactionRunsAgain(t *testing.T) {
 	h.applyProposals()
 	require.Empty(t, h.replica.views.byID, "the snapshot has a write that is ordered after it")
 }
+
+// The hold begins after the claim and the release have arrived, and ends during the revocation of the first owner.
+func TestReleaseFollowsAClaimThatAHoldHasDeferred(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	h.deliver(&wire.Claim{Txn: txn.id, Owner: resumedOwner, Epoch: h.replica.table.epoch, Token: txn.grant.Token, IsResume: true, Primary: absentPrimary})
+	h.deliver(h.makeResumedRelease(txn))
+	h.deliver(&wire.SnapshotControl{Step: wire.StepHold, Duration: time.Millisecond, Timeout: time.Minute})
+	entries := h.group.proposals
+	h.group.proposals = nil
+	for _, entry := range entries {
+		h.replica.Apply(h.replica.appliedIndex+1, entry)
+	}
+	require.Len(t, h.replica.table.snapshots.holds.blockingHold.onEnded, 1)
+	h.advanceTime(time.Millisecond)
+	require.Equal(t, resumedOwner, h.replica.table.txns.find(txn.id).State.owner)
+	h.applyProposals()
+	require.Nil(t, h.replica.table.txns.find(txn.id))
+	h.takeSent()
+	h.requireFreeRow("")
+}

@@ -19,7 +19,7 @@ func (a *attempt) checkNoWaitConflict(holder model.TxnID) {
 	case !hasEnded || a.plan.mode == ModeUnreliable || scope.affectsAttempt(a) || scope.affectsTxn(holder):
 	case endTime < a.Locks[len(a.Locks)-1].StartTime:
 		isKnownIssue := slices.ContainsFunc(a.rows.ended, func(other *attempt) bool {
-			return other.Txn == holder && (other.hasUnreportedFailedResume() || other.isCanceledAfterClaim())
+			return other.Txn == holder && other.hasUnreportedFailedResume()
 		})
 		a.reportClassifiedViolation(verify.P9, isKnownIssue, "the no-wait call of %s conflicted with %s, which had ended before the call", a.Txn, holder)
 	}
@@ -33,9 +33,4 @@ func (a *attempt) hasUnreportedFailedResume() bool {
 	}
 	scope := a.newFaultScope(a.beginTime - config.MaxBreakTime)
 	return a.resume.hasMismatch || scope.isGlobal || scope.faultyNodes[a.coordinatorNode.id]
-}
-
-// isCanceledAfterClaim reports whether the attempt was canceled and a shard has the claim of its last resume, as in TestCanceledResumeReleasesItsLocks.
-func (a *attempt) isCanceledAfterClaim() bool {
-	return a.Outcome == model.OutcomeCanceled && a.resume.GetGeneration() > 0 && a.rows.resumeNodes[a.Txn] == a.ResumeNode
 }

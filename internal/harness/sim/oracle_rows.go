@@ -30,8 +30,6 @@ type rowOracle struct {
 	maxValueBytes map[string]int
 	// lastGrants has the instant of each transaction's last new lock.
 	lastGrants map[model.TxnID]int64
-	// resumeNodes has the coordinator that the latest resume record of each transaction names.
-	resumeNodes map[model.TxnID]model.NodeID
 	// lastInstant numbers events in true order, also within one reading of the clock.
 	lastInstant int64
 }
@@ -68,7 +66,6 @@ func newRowOracle(w *world) *rowOracle {
 	return &rowOracle{
 		world: w, versions: map[string][]*version{}, earlyReleases: map[shardTxn][]earlyRelease{}, grantEpochs: map[epochGrant]bool{},
 		lostWriters: map[string][]*attempt{}, lastGrants: map[model.TxnID]int64{}, maxValueBytes: map[string]int{}, sinkEpochs: map[sinkShard]uint64{},
-		resumeNodes: map[model.TxnID]model.NodeID{},
 	}
 }
 
@@ -88,9 +85,6 @@ func (o *rowOracle) observeRecord(sink *eventSink, record *eventlog.Record) {
 	epoch := table.epoch
 	if record.Type == eventlog.Grant && sink != table.leader && o.wasGrantedSince(record, o.sinkEpochs[sinkShard{sink, record.Shard}]+1) {
 		return // A deposed leader answers a request that a successor has granted. The lock oracle reports that.
-	}
-	if record.Type == eventlog.Resume {
-		o.resumeNodes[record.Txn], _ = model.SplitCoordinatorID(record.Coordinator)
 	}
 	if record.Type == eventlog.TableOpen {
 		o.sinkEpochs[sinkShard{sink, record.Shard}] = record.Epoch

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -80,15 +79,11 @@ func TestNoWaitCallWaitsForAFailedResumeThatTheFirstNodeHasMissed(t *testing.T) 
 	})
 }
 
-// In this random run, a client cancels its resume just after the claim, and the shard keeps the locks until its liveness sweep.
-// Any change of timing can remove that race from the seed.
+// In this random run, a client cancels its resume just after the claim, which a snapshot's hold defers.
+// Any change of timing can remove that race from the seed; TestReleaseFollowsAClaimThatAHoldHasDeferred of package shard does not depend on one.
 func TestCanceledResumeReleasesItsLocks(t *testing.T) {
 	t.Parallel()
-	result := Run(2171, Options{})
-	require.False(t, slices.ContainsFunc(result.Violations, Violation.isNew), result.Violations)
-	knownissue.ExpectIntermittentFailure(t, "A canceled resume can keep its locks until the liveness sweep", func(t require.TestingT) {
-		require.Empty(t, result.Violations)
-	})
+	require.Empty(t, Run(2171, Options{}).Violations)
 }
 
 // openBesideContinuousResumes returns the status of a snapshot of shard 0, during which each resume of holder is replaced before it has finished.
