@@ -25,6 +25,8 @@ type lockAcquirer struct {
 	restores     *restoreKeeper
 	cpu          *admission.CPUMarker
 	isFull       func() bool
+	// hasAborted reports whether this shard is known to have aborted a transaction as a victim.
+	hasAborted func(model.TxnID) bool
 }
 
 func isWellFormed(request *wire.LockRequest) bool {
@@ -72,7 +74,8 @@ func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
 	id, owner := request.Wait, request.Owner
 	mayBeVictim := request.IsRequeued && len(request.HeldShards) > 0
 	switch {
-	case mayBeVictim && a.restrictions.mustRefuseCall(id.Txn, mayBeVictim, request.QueuedAt):
+	case mayBeVictim && a.restrictions.mustRefuseCall(id.Txn, mayBeVictim, request.QueuedAt),
+		owner.Generation > 0 && a.hasAborted(id.Txn): // Its resume has omitted the call that was aborted (P4).
 		a.replier.sendRefusal(id, owner, model.OutcomeLockLost)
 	case a.restores.isIncomplete():
 		a.replier.send(owner, wire.LockReply{Wait: id, Status: wire.LockRestoring})

@@ -103,6 +103,9 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,
 		participant: t.participant,
 	}
+	t.acquirer.hasAborted = func(id model.TxnID) bool {
+		return t.victims.unreported.Get(id) || r.state.restrictions.byTxn.Get(id).abortedAt != 0
+	}
 	t.sweeper = &livenessSweeper{
 		env: env, txns: txns, releaser: t.releaser, primary: t.primary, participant: t.participant, isServing: r.isServing,
 		abortRequestTimes: map[uint32]time.Duration{},

@@ -272,21 +272,21 @@ func TestVictimReleasesTheRowsOfAnOmittedCallOfASilentNode(t *testing.T) {
 	})
 }
 
-// The second resume omits the call of the first, whose wait then closes a cycle. The new owner repeats that call before it learns of the abort.
-func TestVictimOfAnOmittedCallDoesNotWaitAgain(t *testing.T) {
-	t.Parallel()
-	result := collectScriptResult(t, 0, func(s *script) {
-		survivor, victim := s.beginHolding(1, exclusive, "{3}w"), s.beginHolding(0, exclusive, "{0}a")
+// collectOmittedWaitResult makes a second resume omit the call of the first, whose wait for "{3}w" then closes a cycle.
+// Before it learns of the abort, the new owner requests nextKey from leader. The survivor holds both keys.
+func collectOmittedWaitResult(t *testing.T, nextKey string, leader model.NodeID) Result {
+	return collectScriptResult(t, 0, func(s *script) {
+		survivor, victim := s.beginHolding(1, exclusive, slices.Compact([]string{"{3}w", nextKey})...), s.beginHolding(0, exclusive, "{0}a")
 		first := victim.connection
 		victim.resumeOn(s.getNode(3))
 		s.runFor(settleTime)
 		second := victim.connection
 		victim.addSteps(step{operation: exclusive, keys: []string{"{3}w"}})
 		s.runFor(settleTime)
-		request := s.withholdMessages(resumeNode, 4, "LockRequest")
+		request := s.withholdMessages(resumeNode, leader, "LockRequest")
 		victim.resume.scriptedMismatch = func(call *pb.Call) *pb.Call {
 			next := precedeWithResumeOperation(call)
-			call.Keys = nil
+			call.Keys, next.Keys = nil, [][]byte{[]byte(nextKey)}
 			return next
 		}
 		victim.resumeOn(s.getNode(resumeNode))
@@ -296,6 +296,10 @@ func TestVictimOfAnOmittedCallDoesNotWaitAgain(t *testing.T) {
 		s.runFor(settleTime)
 		request.deliverMessages()
 		s.runFor(settleTime)
+		if nextKey != "{3}w" && !victim.hasEnded() { // The attempt would record a grant under the key of its omitted call.
+			victim.cancelCall()
+			s.runFor(settleTime)
+		}
 		s.requireCommitOutcome(model.OutcomeCommitted, survivor)
 		victim.commitAfter(0)
 		s.waitUntil("the end of the victim", victim.hasEnded)
@@ -303,8 +307,18 @@ func TestVictimOfAnOmittedCallDoesNotWaitAgain(t *testing.T) {
 		first.loop.post(first.session.Close)
 		second.loop.post(second.session.Close)
 	})
+}
+
+func TestVictimOfAnOmittedCallDoesNotWaitAgain(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, collectOmittedWaitResult(t, "{3}w", 4).Violations)
+}
+
+func TestVictimOfAnOmittedCallDoesNotWaitOnAnotherShard(t *testing.T) {
+	t.Parallel()
+	result := collectOmittedWaitResult(t, "{2}x", 3)
 	require.Empty(t, slices.DeleteFunc(slices.Clone(result.Violations), func(v Violation) bool { return v.Promise == verify.P4 }))
-	knownissue.ExpectFailure(t, "A victim can wait again after its resume has omitted a call", func(t require.TestingT) {
+	knownissue.ExpectFailure(t, "A victim can wait on another shard after its resume has omitted a call", func(t require.TestingT) {
 		require.Empty(t, result.Violations)
 	})
 }
