@@ -23,6 +23,9 @@ type resumption struct {
 	// call, unless it is nil, arrived at callTime and starts when every shard has accepted the claim.
 	call     *pb.Call
 	callTime time.Duration
+	// callCharge and callBacklog account for the memory of call; see chargeResumedCall.
+	callCharge  programCharge
+	callBacklog backlogShare
 	// startTime is when the resume arrived.
 	startTime time.Duration
 	// pendingShards have not accepted yet. They include all that the interrupted call may have reached,
@@ -163,6 +166,7 @@ func isRepeatedCommit(call *pb.Call) bool {
 func (d *resumeDriver) deferCall(txn *transaction, call *pb.Call) {
 	r := txn.resumption
 	r.call, r.callTime = call.CloneVT(), d.context.Now()
+	d.txns.chargeResumedCall(txn)
 	if call.GetNoWait() || call.GetTimeoutUs() > 0 {
 		txn.limits.startGracePeriodAt(r.callTime + convertTimeout(call.GetTimeoutUs()))
 	}
@@ -317,6 +321,7 @@ func (d *resumeDriver) finishResume(txn *transaction) {
 	}
 	txn.requests.inheritWait(txn.resumption.keepsWait())
 	txn.becomeIdle()
+	d.txns.releaseResumedCall(txn.resumption)
 	txn.resumption = nil
 	d.claims.reclaimLocks(txn, selectAllShards)
 	if call == nil {

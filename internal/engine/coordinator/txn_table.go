@@ -163,6 +163,7 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	} else if t.countOutcome(txn, end.outcome); hasPendingCall {
 		txn.client.session.sendEnding(txn, end)
 	}
+	t.releaseResumedCall(txn.resumption)
 	t.programBudget.removeProgram(txn.pipeline.program)
 	txn.pipeline.release(&t.programs)
 	t.releaseValues(txn)
