@@ -12,6 +12,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
@@ -73,6 +74,18 @@ type recoveryTracker struct {
 // shardsByFollower has the shards of recovering replicas by eventlog.Recovery.Follower.
 type shardsByFollower map[model.NodeID][]model.ShardID
 
+// addRecoveringVoters omits learners. No quorum needs them, and verify would take one for the voter that it later becomes.
+func (s shardsByFollower) addRecoveringVoters(replica *replication.ReplicaStatus) {
+	if replica.IsRecovering && replica.IsVoter {
+		s[0] = append(s[0], replica.Shard)
+	}
+	for _, follower := range replica.SnapshotNodes {
+		if slices.Contains(replica.Voters, follower) {
+			s[follower] = append(s[follower], replica.Shard)
+		}
+	}
+}
+
 // addPoll changes recovering. It requires that pollTime is positive and increases.
 func (t *recoveryTracker) addPoll(pollTime time.Duration, recovering shardsByFollower) (hasChanged bool) {
 	for _, recovery := range t.recoveries {
@@ -110,12 +123,7 @@ func (s *server) listRecoveringShards(ctx context.Context) (shardsByFollower, er
 	shards := shardsByFollower{}
 	err := s.VisitEngines(ctx, func(_ *eventloop.Loop, loopEngine *engine.Engine) {
 		for _, replica := range loopEngine.Replication().GetReplicaStatuses() {
-			if replica.IsRecovering {
-				shards[0] = append(shards[0], replica.Shard)
-			}
-			for _, follower := range replica.SnapshotNodes {
-				shards[follower] = append(shards[follower], replica.Shard)
-			}
+			shards.addRecoveringVoters(&replica)
 		}
 	})
 	if err != nil { // The callback may still run.

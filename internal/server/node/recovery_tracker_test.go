@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
@@ -26,4 +27,16 @@ func TestRecoveriesOfARunningNodeAreRecorded(t *testing.T) {
 		{Incarnation: 2, Follower: 3, StartOffset: 4, Durations: durations{0: 6}},
 		{Incarnation: 2, StartOffset: 6, Durations: durations{2: 0}},
 	}, tracker.recoveries)
+}
+
+func TestRecoveriesOfLearnersAreNotRecorded(t *testing.T) {
+	shards := shardsByFollower{}
+	for _, replica := range []replication.ReplicaStatus{
+		{Shard: 0, IsRecovering: true, IsVoter: true},
+		{Shard: 1, IsRecovering: true},
+		{Shard: 2, IsVoter: true, Voters: []model.NodeID{1, 2, 3}, Learners: []model.NodeID{4}, SnapshotNodes: []model.NodeID{3, 4}},
+	} {
+		shards.addRecoveringVoters(&replica)
+	}
+	require.Equal(t, shardsByFollower{0: {0}, 3: {2}}, shards)
 }
