@@ -16,3 +16,7 @@ So a mirror that exists describes the last commit; after a crash it can only be 
 **Cost.** One directory sync per group of checkpoints, and one unsynced file per checkpoint.
 
 **Test.** `TestOneDamagedBlockLeavesTheCheckpointMetadataReadable`. A real one-node cluster with such a bit stopped before the fix. After it, the node served reads and writes, also after another checkpoint and a crash.
+
+**Not fixed.** The damaged block has the last key of its shard, so its range includes the records of all later commits, and each lookup's scan fails on it. Such a lookup is unknown, never wrong.
+A point read would stop at the newer table, but a record's key has its log index, which a lookup does not know. Reading the intact tables apart from Pebble's iterator would need a second read path,
+with its own handling of range deletions, and was not built. `TestLookupFindsACommitAfterDamageToTheMetadataOfASoleCopy` is an expected failure.
