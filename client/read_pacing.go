@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -42,18 +43,32 @@ func (s *uploadWindows) paceSnapshotRead(ctx context.Context, expectedBytes int,
 	return readRows()
 }
 
+// runEstimatedRead is paceSnapshotRead with the result of estimateBytes. Reads that begin before the first large response are not paced,
+// and their timeouts run while they wait behind each other. So one that fails is repeated in the window, if its estimate has become large.
+func (s *uploadWindows) runEstimatedRead(ctx context.Context, estimateBytes func() int, readRows func(expectedBytes int) error) error {
+	for expectedBytes := estimateBytes(); ; {
+		err := s.paceSnapshotRead(ctx, expectedBytes, func() error { return readRows(expectedBytes) })
+		if expectedBytes >= minPacedBytes || !errors.Is(err, ErrUnavailable) {
+			return err
+		}
+		if expectedBytes = estimateBytes(); expectedBytes < minPacedBytes {
+			return err
+		}
+	}
+}
+
 // readWhole is callShard for a read that cannot be cut into pages. It passes the upload window, and then the page window of its connection.
 // A waiting read has no request yet, so that it holds no copy of its keys.
 func readWhole[Request any, Response readResponse](
-	ctx context.Context, c *Client, shard model.ShardID, expectedBytes int, method unaryMethod[Request, Response], makeRequest func() Request,
+	ctx context.Context, c *Client, shard model.ShardID, estimateBytes func() int, method unaryMethod[Request, Response], makeRequest func() Request,
 ) (response Response, err error) {
-	pacedMethod := func(chosen *connection, ctx context.Context, request Request, options ...grpc.CallOption) (Response, error) {
-		if expectedBytes < minPacedBytes {
-			return method(chosen, ctx, request, options...)
+	err = c.uploads.runEstimatedRead(ctx, estimateBytes, func(expectedBytes int) error {
+		pacedMethod := func(chosen *connection, ctx context.Context, request Request, options ...grpc.CallOption) (Response, error) {
+			if expectedBytes < minPacedBytes {
+				return method(chosen, ctx, request, options...)
+			}
+			return readInWindow(ctx, &chosen.pages, expectedBytes, expectedBytes, func(int) (Response, error) { return method(chosen, ctx, request, options...) })
 		}
-		return readInWindow(ctx, &chosen.pages, expectedBytes, expectedBytes, func(int) (Response, error) { return method(chosen, ctx, request, options...) })
-	}
-	err = c.uploads.paceSnapshotRead(ctx, expectedBytes, func() error {
 		response, err = callShard(ctx, c, shard, pacedMethod, makeRequest())
 		return err
 	})

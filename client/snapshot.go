@@ -160,8 +160,8 @@ func (s *Snapshot) GetMany(ctx context.Context, keys []string) ([]Row, error) {
 		keyBytes += len(key)
 	}
 	defer s.renewUntilFinished()()
-	expectedBytes := s.client.rowSize.estimateReadBytes(len(keys), keyBytes)
-	response, err := readWhole(ctx, s.client, model.FindShard(keys[0], s.shardCount), expectedBytes, (*connection).GetRows, func() *pb.GetRowsRequest {
+	estimateBytes := func() int { return s.client.rowSize.estimateReadBytes(len(keys), keyBytes) }
+	response, err := readWhole(ctx, s.client, model.FindShard(keys[0], s.shardCount), estimateBytes, (*connection).GetRows, func() *pb.GetRowsRequest {
 		request := &pb.GetRowsRequest{Snapshot: s.token, Keys: make([][]byte, len(keys))}
 		for index, key := range keys {
 			request.Keys[index] = []byte(key)

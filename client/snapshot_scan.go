@@ -71,7 +71,7 @@ func (s *Snapshot) scanRows(ctx context.Context, shard model.ShardID, request *p
 	if request.Packed {
 		return callShard(ctx, s.client, shard, (*connection).scanRowsInWindow, request)
 	}
-	response, err := readWhole(ctx, s.client, shard, s.client.pageSize.getBytes(), (*connection).ScanRows, func() *pb.ScanRowsRequest { return request })
+	response, err := readWhole(ctx, s.client, shard, s.client.pageSize.getBytes, (*connection).ScanRows, func() *pb.ScanRowsRequest { return request })
 	if err == nil {
 		s.client.pageSize.addSample(response.SizeVT())
 	}
