@@ -13,12 +13,16 @@ const (
 	reservedIDCount = 1 << 14
 	// maxReservedIDAge keeps IDs close to their transactions' begin, from which retention is counted.
 	maxReservedIDAge = 900 * time.Millisecond
+	// A lock call needs no particular ID, and gets a new one unless its own is from one of the last recentRangeCount ranges.
+	recentRangeCount = 4
+	// maxRangeCount bounds the memory of an idle input. It allows a pipelined call an upload of at least 229 s.
+	maxRangeCount = 256
 )
 
 // reservedIDs are the Timestamps that only one Input may use as a TxnID.Sequence.
 type reservedIDs struct {
-	// starts has the first number of each recent range, newest first. Calls of the older ones may still be on their way.
-	starts [4]uint64
+	// starts has the first number of each range, newest first. Calls arrive in order, so one of any range from that of lastUsed may be on its way.
+	starts []uint64
 	// lastUsed only rises, so a repeated call cannot run a second time.
 	lastUsed uint64
 }
@@ -26,12 +30,18 @@ type reservedIDs struct {
 // ReserveIDs returns the input's current range, after replacing it if it is old or a quarter is used.
 func (i *Input) ReserveIDs() *pb.ReservedIDs {
 	context, r := i.session.coordinator.Context, &i.reserved
-	if now := uint64(context.NextTimestamp()); now > r.starts[0]+uint64(maxReservedIDAge) || r.lastUsed >= r.starts[0]+reservedIDCount/4 {
-		copy(r.starts[1:], r.starts[:])
-		r.starts[0] = now
+	if now := uint64(context.NextTimestamp()); len(r.starts) == 0 || now > r.starts[0]+uint64(maxReservedIDAge) || r.lastUsed >= r.starts[0]+reservedIDCount/4 {
+		r.addRange(now)
 		context.ObserveTimestamp(model.Timestamp(now + reservedIDCount))
 	}
 	return &pb.ReservedIDs{Coordinator: i.session.coordinator.txns.coordinatorID, FirstSequence: r.starts[0], Count: reservedIDCount}
+}
+
+func (r *reservedIDs) addRange(start uint64) {
+	r.starts = slices.Insert(r.starts[:min(len(r.starts), maxRangeCount-1)], 0, start)
+	for len(r.starts) > recentRangeCount && r.starts[len(r.starts)-2] <= r.lastUsed {
+		r.starts = r.starts[:len(r.starts)-1]
+	}
 }
 
 // takeSequence marks sequence, unless it is 0, as used, or returns why the call cannot have it.
@@ -40,9 +50,9 @@ func (r *reservedIDs) takeSequence(sequence uint64) ending {
 	case sequence == 0:
 	case sequence <= r.lastUsed:
 		return makeInvalid("txn_sequence %d is not above %d, which this stream has used", sequence, r.lastUsed)
-	case slices.ContainsFunc(r.starts[:], func(start uint64) bool { return start != 0 && sequence-start < reservedIDCount }):
+	case slices.ContainsFunc(r.starts, func(start uint64) bool { return sequence-start < reservedIDCount }):
 		r.lastUsed = sequence
-	case r.hasExpired(sequence):
+	case r.precedesRanges(sequence, maxRangeCount):
 		return ending{outcome: model.OutcomeOverloaded, detail: "the call arrived after its txn_sequence had expired"}
 	default:
 		return makeInvalid("txn_sequence %d is not reserved for this stream", sequence)
@@ -50,4 +60,7 @@ func (r *reservedIDs) takeSequence(sequence uint64) ending {
 	return ending{}
 }
 
-func (r *reservedIDs) hasExpired(sequence uint64) bool { return sequence < r.starts[len(r.starts)-1] }
+// precedesRanges reports whether the input has had rangeCount ranges after sequence.
+func (r *reservedIDs) precedesRanges(sequence uint64, rangeCount int) bool {
+	return len(r.starts) >= rangeCount && sequence < r.starts[rangeCount-1]
+}

@@ -143,7 +143,7 @@ func (s *Session) handleCall(input *Input, call *pb.Call) {
 
 func (s *Session) beginTxn(input *Input, call *pb.Call) {
 	c, usesReservedIDs := s.coordinator, call.GetTxnSequence() != 0 || input.reserved.lastUsed != 0
-	if call.GetOperation() != pb.Operation_OPERATION_COMMIT_STEPS && input.reserved.hasExpired(call.GetTxnSequence()) {
+	if call.GetOperation() != pb.Operation_OPERATION_COMMIT_STEPS && input.reserved.precedesRanges(call.GetTxnSequence(), recentRangeCount) {
 		call.TxnSequence = 0 // Only a pipelined call depends on its ID for a lookup.
 	}
 	if end := s.checkBegin(input, call); end.outcome != model.OutcomeOpen {
