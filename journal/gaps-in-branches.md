@@ -15,7 +15,7 @@ A replica that drops a branch takes the peer's term, or it could repeat that pee
 **Limits.**
 
 - Listed nodes that return with a quorum of their own serve until the recovered leader reaches them. No fix exists: before that, they cannot tell this from a restart beside dead nodes. `TestVotersOfAnUndoneMembershipServeNothingBeforeTheFirstContact` is the expected failure.
-- An override of an earlier release left no branch, so an undone membership with an equal or higher term still passes for a newer one. It looks exactly like the removal of a replica that was down. `TestMembershipThatAnEarlierReleaseHasUndoneRemovesNoReplica` is the expected failure.
+- An override of an earlier release left no branch, so an undone membership with an equal or higher term looks exactly like the removal of a replica that was down. It [stops the replicas](unconfirmed-removals.md).
 
 **Cost.** A shard that was ever overridden sends one more message a second, and has one more watermark per branch.
 

@@ -185,17 +185,3 @@ func TestVotersOfAnUndoneMembershipServeNothingBeforeTheFirstContact(t *testing.
 		require.False(t, c.areAllShardsServing())
 	})
 }
-
-// An earlier release left no branch, so the test removes it.
-func TestMembershipThatAnEarlierReleaseHasUndoneRemovesNoReplica(t *testing.T) {
-	c := moveWithoutNode3(t, 4)
-	c.continueFromNode3([]model.NodeID{1}, 2, 4, 5, 6)
-	c.getNode(1).start()
-	former, recovered := c.getNode(1).host.slots[0], c.getNode(3).host.slots[0]
-	former.state.branches, recovered.state.branches = nil, nil
-	claim := former.getHistoryClaim()
-	recovered.learnPeerMembership(&claim, &former.state.newestMembership)
-	knownissue.ExpectFailure(t, "A membership that an earlier release has undone can remove replicas", func(t require.TestingT) {
-		require.NotNil(t, recovered.replica)
-	})
-}

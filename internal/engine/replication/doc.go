@@ -20,6 +20,7 @@
 //	  └ replica               connects the parts below, and owns their lifecycle
 //	    ├ replicaLog          entries, and the memberships in them
 //	    ├ peerSet             sends messages; keeps incarnations apart
+//	    │ └ unconfirmedRemoval  keeps the replica stopped and intact until a live group confirms its removal
 //	    ├ recovery            decides, from its witnessSet's survey, when the replica may join
 //	    ├ tokenIssuer         leaves a restartToken with one voter at a clean stop
 //	    ├ election            decides when to campaign and vote

@@ -9,12 +9,7 @@ import (
 // isFork reports whether committed supersedes the slot's membership, but does not continue its committed log.
 // A node that did not know of this replica has then forced a quorum. Obeying it would delete the better copy.
 func (s *slot) isFork(committed *membership) bool {
-	r := s.replica
-	if r == nil || !committed.isNewerThan(&s.state.newestMembership) {
-		return false
-	}
-	return committed.Position.Index <= r.log.getCommitIndex() && !r.log.memory.hasPosition(committed.Position) ||
-		r.log.contradictsCommit(committed.Position)
+	return s.replica != nil && committed.isNewerThan(&s.state.newestMembership) && s.replica.log.contradictsMembership(committed)
 }
 
 // reconcileFork reports whether node has a replica of the slot's history that has diverged from the slot's. It may close the replica.
@@ -46,7 +41,9 @@ func (s *slot) learnPeerMembership(claim *historyClaim, committed *membership) {
 	} else {
 		s.state.branches.addBranches(used)
 	}
-	s.learnMembership(committed)
+	if s.replica == nil || !s.replica.deferRemoval(committed, &claim.Log) {
+		s.learnMembership(committed)
+	}
 }
 
 // announceBranches tells a node outside the group that this leader continues an overridden log. The voters of an
@@ -82,6 +79,8 @@ func (r *replica) handleForkDispute(sender *peer, _ *forkDispute) {
 func (p *peerSet) isDisputed() bool { return p.env.tickCount < p.disputeExpiryTick }
 
 // isSuspended reports whether the replica must neither join nor lead.
-func (p *peerSet) isSuspended() bool {
+func (p *peerSet) isSuspended() bool { return p.isSuspendedByConflict() || p.removal.isPending() }
+
+func (p *peerSet) isSuspendedByConflict() bool {
 	return p.env.isSuspended() || p.isDisputed() || p.supersedingNode != 0
 }

@@ -43,6 +43,7 @@ type peerSet struct {
 	disputeExpiryTick int
 	// supersedingNode, unless 0, has shown a group with a leader whose branches exclude this replica's log.
 	supersedingNode model.NodeID
+	removal         unconfirmedRemoval
 	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.
 	isClosed bool
 }
@@ -91,12 +92,20 @@ func (p *peerSet) revokeCookies() {
 func (p *peerSet) sendQuery(remote *peer) {
 	remote.nextQueryTick = p.env.tickCount + 1
 	p.env.sendMessage(remote.node, p.state.shard,
-		&query{Incarnation: p.incarnation, Round: p.round, History: p.history.getHistoryClaim(), Membership: p.state.newestMembership})
+		&query{Incarnation: p.incarnation, Round: p.round, History: p.history.getHistoryClaim(), Membership: p.removal.getNewestMembership()})
 }
 
 func (p *peerSet) sendQueryOncePerTick(remote *peer) {
 	if p.env.tickCount >= remote.nextQueryTick {
 		p.sendQuery(remote)
+	}
+}
+
+// queryNextNode queries one node of the cluster per tick, in rotation.
+func (p *peerSet) queryNextNode() {
+	nodes := p.env.cluster.Nodes
+	if node := nodes[(int(p.state.shard)+p.env.tickCount)%len(nodes)].ID; node != p.env.self {
+		p.sendQueryOncePerTick(p.get(node))
 	}
 }
 

@@ -135,6 +135,10 @@ func (r *recovery) logTokenMismatch(token *restartToken) {
 
 func (r *recovery) evaluateReports() {
 	r.isUncreated = false
+	if r.witnesses.isBlockedByRemoval() {
+		r.isRefused = false // the survey would be of a group that has probably moved
+		return
+	}
 	if r.phase == recoveryComplete || !r.witnesses.isRoundComplete() {
 		return
 	}
@@ -150,7 +154,7 @@ func (r *recovery) evaluateReports() {
 		reports.logs = append(reports.logs, reports.bestLearner)
 	}
 	mayLoseCommits := reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard) ||
-		r.lacksCommit(reports)
+		r.lacksCommit(reports) || r.witnesses.peers.removal.isPending()
 	forcesQuorum := learner == r.env.self || r.override.needsForcedQuorum(r.env.self, reports)
 	r.isRefused = mayLoseCommits && !r.override.AcceptDataLoss || learner != 0 && learner != r.env.self
 	switch {
@@ -162,7 +166,7 @@ func (r *recovery) evaluateReports() {
 			r.target = best
 		}
 		r.checkCatchUp()
-	case r.witnesses.peers.isSuspended(), reports.isEmpty() && r.env.tickCount < r.creationTick, r.pollObservers(reports):
+	case r.witnesses.peers.isSuspendedByConflict(), reports.isEmpty() && r.env.tickCount < r.creationTick, r.pollObservers(reports):
 	case r.log.isEmpty() && (!reports.isEmpty() || r.log.hasData()) && !r.env.history.BindCluster(r.log.state.history.Cluster):
 	case reports.isEmpty() && !r.log.state.history.isSet():
 		if r.isUncreated = !r.mayCreate && !mayLoseCommits; !r.isUncreated {
@@ -202,6 +206,7 @@ func (r *recovery) startCollecting(reports *survey) {
 // startCatchingUp admits the replica to its group, without a vote in the highest reported term.
 func (r *recovery) startCatchingUp(reports *survey, forcesQuorum bool) {
 	r.advancePhase(recoveryCatchingUp)
+	r.witnesses.peers.removal.dismissMembership()
 	state := r.log.state
 	if r.witnesses.findMatchingToken() != nil && len(r.witnesses.listAwaitedNodes()) > 0 {
 		r.env.stats.RestartTokensUsed++

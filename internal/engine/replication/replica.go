@@ -70,6 +70,7 @@ func newReplica(given replicaDependencies) *replica {
 	r.raft = raftnode.New(env.self, raftStorage{log}, r.markTouched)
 	r.log = replicaLog{state: given.state}
 	r.peers = peerSet{env: env, history: given.history, state: given.state, incarnation: env.generateID(), round: roundRevoke}
+	r.peers.removal = unconfirmedRemoval{log: log}
 	r.driver = raftDriver{
 		env: env, raft: r.raft, log: log, peers: peers, applier: &r.applier, election: &r.election, recovery: &r.recovery,
 		snapshots: given.snapshots, learnMembership: given.learnMembership, earlierLeases: leaseBound{env: env},
@@ -195,6 +196,7 @@ func (r *replica) runTick() {
 	r.receiver.runTick()
 	r.history.publishHistory()
 	r.recovery.runTick()
+	r.requestRemovalConfirmation()
 	if !isRecovering(r) && !r.log.isEmpty() {
 		*r.override = Override{}
 	}
@@ -238,6 +240,7 @@ func (r *replica) answerQuery(node model.NodeID, answer *report) {
 	answer.HasRevoked = r.recovery.phase != recoveryRevoking || r.recovery.witnesses.isRoundComplete()
 	answer.IsLeader = r.driver.leadership != nil
 	answer.Last = r.log.memory.getLastPosition()
+	answer.Membership = r.peers.removal.getNewestMembership()
 	answer.Pending = r.log.pendingMemberships
 	answer.RestartToken = r.findValidToken(sender)
 }

@@ -48,6 +48,11 @@ func (l *replicaLog) contradictsCommit(other position) bool {
 	return other.Index >= l.memory.base.Index && !l.memory.hasPosition(other)
 }
 
+// contradictsMembership requires that committed is newer than state.newestMembership, so that no truncation has dropped its entry.
+func (l *replicaLog) contradictsMembership(committed *membership) bool {
+	return committed.Position.Index <= l.getCommitIndex() && !l.memory.hasPosition(committed.Position) || l.contradictsCommit(committed.Position)
+}
+
 // addAcknowledgedTerm lets the leader check an acknowledgment. The library acknowledges its
 // commit index without comparing any entry, but an Override may have undone that commit.
 func (l *replicaLog) addAcknowledgedTerm(response *raftpb.Message) {

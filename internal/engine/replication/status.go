@@ -46,7 +46,7 @@ type ReplicaStatus struct {
 	IsRecovering bool `json:"recovering"`
 	// IsVoter follows the newest known membership, which a recovering replica may not have applied.
 	IsVoter bool `json:"voter"`
-	// AwaitedNodes are the nodes whose reports a recovering replica lacks.
+	// AwaitedNodes are the nodes whose reports a recovering replica lacks, or that must confirm its removal.
 	AwaitedNodes []model.NodeID `json:"awaited_nodes,omitempty"`
 	// IsDamaged is set from the discovery of damage to the replica's rows or log until a peer has replaced the data.
 	IsDamaged bool `json:"damaged"`
@@ -99,7 +99,9 @@ func buildStatus(r *replica) ReplicaStatus {
 		status.SnapshotNodes = followers.selectNodes(members.listMembers(), func(f *follower) bool { return f.isBehindLog })
 		status.SlowNodes = followers.selectNodes(members.Voters, (*follower).isSlow)
 	}
-	if r.phase == replicaQuerying {
+	if removal := r.peers.removal.findMembership(); removal != nil {
+		status.AwaitedNodes = removal.Voters
+	} else if r.phase == replicaQuerying {
 		status.AwaitedNodes = r.recovery.witnesses.listAwaitedNodes()
 	}
 	return status

@@ -131,12 +131,8 @@ func (w *witnessSet) startCollectRound() {
 // searchForGroup queries one node per tick, in rotation. A former member with an old or empty
 // disk thereby learns of its removal even if all the voters that it knows are gone.
 func (w *witnessSet) searchForGroup() {
-	nodes := w.env.cluster.Nodes
-	if w.isGroupFound || !w.mayHaveMoved() {
-		return
-	}
-	if node := nodes[(int(w.log.state.shard)+w.env.tickCount)%len(nodes)].ID; node != w.env.self {
-		w.peers.sendQueryOncePerTick(w.peers.get(node))
+	if !w.isGroupFound && w.mayHaveMoved() {
+		w.peers.queryNextNode()
 	}
 }
 
