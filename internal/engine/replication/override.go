@@ -54,8 +54,8 @@ func (o *Override) lacksQuorum(reports *survey) bool {
 	return o.ForceQuorum && !hasQuorum(reports.voters, isSurvivor)
 }
 
-func (o *Override) needsForcedQuorum(self model.NodeID, reports *survey) bool {
-	return o.lacksQuorum(reports) && reports.findBestLog().node == self
+func (o *Override) needsForcedQuorum(self model.NodeID, reports *survey, lacksPendingQuorum bool) bool {
+	return (o.lacksQuorum(reports) || o.ForceQuorum && lacksPendingQuorum) && reports.findBestLog().node == self
 }
 
 // newForcedMembership returns a membership in which voter needs no other node to commit.

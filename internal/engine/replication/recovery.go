@@ -155,7 +155,7 @@ func (r *recovery) evaluateReports() {
 	}
 	mayLoseCommits := reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard) ||
 		r.lacksCommit(reports) || r.witnesses.peers.removal.isPending()
-	forcesQuorum := learner == r.env.self || r.override.needsForcedQuorum(r.env.self, reports)
+	forcesQuorum := learner == r.env.self || r.override.needsForcedQuorum(r.env.self, reports, r.witnesses.lacksPendingQuorum())
 	r.isRefused = mayLoseCommits && !r.override.AcceptDataLoss || learner != 0 && learner != r.env.self
 	switch {
 	case r.isRefused:

@@ -58,21 +58,37 @@ func (w *witnessSet) isSkipped(node model.NodeID) bool {
 	return w.override.isLost(node) && w.peers.get(node).report == nil && w.env.tickCount >= creationDelayTicks
 }
 
-// listPossibleVoters returns the voters of the newest committed membership, and of
-// all later ones in this replica's log or a reported log.
-func (w *witnessSet) listPossibleVoters() []model.NodeID {
+// listPossibleMemberships returns the newest committed membership, and all later ones in this replica's log or a reported log.
+func (w *witnessSet) listPossibleMemberships() []membership {
 	pending := slices.Clone(w.log.pendingMemberships)
 	for _, remote := range w.peers.known {
 		if remote.report != nil {
 			pending = append(pending, remote.report.Pending...)
 		}
 	}
-	newest := &w.log.state.newestMembership
-	voters := slices.Clone(newest.Voters)
-	for index := range pending {
-		if pending[index].isNewerThan(newest) {
-			voters = append(voters, pending[index].Voters...)
-		}
+	return append(slices.DeleteFunc(pending, w.isSuperseded), w.log.state.newestMembership)
+}
+
+func (w *witnessSet) isSuperseded(pending membership) bool {
+	return !pending.isNewerThan(&w.log.state.newestMembership)
+}
+
+func (w *witnessSet) mayUndoCommits() bool {
+	return slices.ContainsFunc(w.listPossibleMemberships(), func(possible membership) bool { return w.override.mayUndoCommits(possible.Voters) })
+}
+
+// lacksPendingQuorum reports whether the skipped nodes leave no quorum in a membership that this log would put in force.
+// Only its last two can be, and those differ by one voter. No quorum of either can therefore commit without this replica.
+func (w *witnessSet) lacksPendingQuorum() bool {
+	pending := w.log.pendingMemberships
+	return slices.ContainsFunc(pending[max(len(pending)-2, 0):], func(next membership) bool {
+		return !w.isSuperseded(next) && !hasQuorum(next.Voters, func(node model.NodeID) bool { return !w.isSkipped(node) })
+	})
+}
+
+func (w *witnessSet) listPossibleVoters() (voters []model.NodeID) {
+	for _, possible := range w.listPossibleMemberships() {
+		voters = append(voters, possible.Voters...)
 	}
 	slices.Sort(voters)
 	return slices.Compact(voters)
@@ -89,7 +105,7 @@ func (w *witnessSet) listNodes() []model.NodeID {
 		return answer == nil || isBehind(getInitialPosition(), answer.Last)
 	}
 	maySkip := func(node model.NodeID) bool { return w.override.isLost(node) && w.peers.get(node).report == nil }
-	isOverridden := slices.ContainsFunc(nodes, maySkip) || w.override.mayUndoCommits(w.log.state.newestMembership.Voters)
+	isOverridden := slices.ContainsFunc(nodes, maySkip) || w.mayUndoCommits()
 	if w.isGroupFound || !isOverridden && slices.ContainsFunc(nodes, mayHoldEntries) {
 		return nodes
 	}
@@ -174,7 +190,7 @@ func (w *witnessSet) isRoundComplete() bool {
 	// A token proves that this log is intact, and a quorum without a pending promotion that this replica is only
 	// a learner. Either lets it join beside a dead voter, but not compare its log with all others.
 	voters := w.log.state.newestMembership.Voters
-	return !w.override.mayUndoCommits(voters) && (w.findMatchingToken() != nil || w.isOnlyLearner() && hasQuorum(voters, w.hasReported))
+	return !w.mayUndoCommits() && (w.findMatchingToken() != nil || w.isOnlyLearner() && hasQuorum(voters, w.hasReported))
 }
 
 // buildSurvey combines the reports of the current round with this replica's own state.

@@ -1,0 +1,68 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// crashWithPendingVoters moves the shard to desired, and stops all nodes once the survivors durably hold an uncommitted membership with pendingVoters.
+func (c *testCluster) crashWithPendingVoters(desired, pendingVoters []model.NodeID, survivors ...model.NodeID) {
+	c.t.Helper()
+	c.networkDelay = 20 * time.Millisecond
+	require.NoError(c.t, c.findServingMachine(0).node.host.ChangeReplicas(0, desired))
+	lacksEntry := func(id model.NodeID) bool {
+		return !slices.ContainsFunc(c.getNode(id).getFirstReplica().log.pendingMemberships, func(pending membership) bool {
+			return slices.Equal(slices.Sorted(slices.Values(pending.Voters)), pendingVoters)
+		})
+	}
+	for deadline := c.now + 10*time.Second; slices.ContainsFunc(survivors, lacksEntry); c.runFor(time.Millisecond) {
+		require.Less(c.t, c.now, deadline)
+	}
+	c.runFor(5 * time.Millisecond)
+	for _, node := range c.nodes {
+		node.crash()
+	}
+	c.runFor(time.Second) // drops the frames in flight
+	c.networkDelay = time.Millisecond
+}
+
+// In these tests, the oracle fails if a commit is lost.
+
+func TestForcedQuorumCoversThePendingPromotionOfALostLearner(t *testing.T) {
+	for _, survivors := range [][]model.NodeID{{1, 2}, {2, 3}} { // with and without the leader
+		c := newSettledCluster(t, 1, 4, 1)
+		c.crashWithPendingVoters([]model.NodeID{1, 2, 3, 4}, []model.NodeID{1, 2, 3, 4}, survivors...)
+		c.restartAfter(makeForcedQuorum(6-survivors[0]-survivors[1], 4), survivors...)
+		c.runFor(5 * time.Second)
+		c.requireConvergence()
+		require.ElementsMatch(t, survivors, c.getNode(2).getFirstStatus().Voters)
+	}
+}
+
+func TestPendingPromotionOfAListedLearnerThatAnswersForcesNoQuorum(t *testing.T) {
+	c := newSettledCluster(t, 1, 4, 1)
+	c.crashWithPendingVoters([]model.NodeID{1, 2, 3, 4}, []model.NodeID{1, 2, 3, 4}, 1, 2)
+	c.restartAfter(makeSkip(3), 4)
+	c.restartAfter(makeForcedQuorum(3, 4), 1, 2)
+	c.runFor(5 * time.Second)
+	require.True(t, c.areAllShardsServing())
+	require.Len(t, c.getNode(1).getFirstStatus().Voters, 4)
+}
+
+func TestForcedQuorumOutlastsThePendingRemovalOfItsVoter(t *testing.T) {
+	for name, survivors := range map[string][]model.NodeID{"committed quorum": {2, 3}, "no quorum": {2}} {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, 1, 3, 1)
+			c.crashWithPendingVoters([]model.NodeID{1, 3}, []model.NodeID{1, 3}, survivors...)
+			c.restartAfter(makeForcedQuorum([]model.NodeID{1, 3}[:3-len(survivors)]...), survivors...)
+			c.runFor(5 * time.Second)
+			c.requireConvergence()
+			require.ElementsMatch(t, survivors, c.getNode(2).getFirstStatus().Voters)
+		})
+	}
+}
