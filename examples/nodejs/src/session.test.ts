@@ -123,3 +123,40 @@ await test("bytes and strings are never replaced", async (context) => {
   node.value = Buffer.from("M\u00fcller", "latin1");
   await assert.rejects(readRow("customer"), /"customer" is not UTF-8/);
 });
+
+await test("an attempt that has lost its stream is not retried, because that may hide a cancel", async (context) => {
+  const node = await startFakeNode(context);
+  for (const hasSecondLock of [false, true]) {
+    const session = openSession(context, node.port);
+    let attemptCount = 0;
+    const closeAfterGrant = async (transaction: Transaction) => {
+      attemptCount++;
+      await transaction.getForUpdate("balance");
+      transaction.put("balance", "1");
+      session.close();
+      if (hasSecondLock) {
+        await transaction.get("other");
+      }
+    };
+    await assert.rejects(runTransaction(session, {}, closeAfterGrant), { outcome: hasSecondLock ? Outcome.UNAVAILABLE : Outcome.LOCK_LOST });
+    assert.equal(attemptCount, 1);
+  }
+});
+
+await test("a fault after the idle timeout is a cancel", async (context) => {
+  const node = await startFakeNode(context);
+  node.commitOutcome = Outcome.LOCK_LOST;
+  for (const [idleTimeoutUs, outcome] of [[1000n, Outcome.CANCELED], [3_600_000_000n, Outcome.LOCK_LOST]] as const) {
+    for (const losesStream of [false, true]) {
+      const session = openSession(context, node.port);
+      const transaction = new Transaction(session, { idleTimeoutUs });
+      await transaction.getForUpdate("balance");
+      transaction.put("balance", "1");
+      await sleep(10);
+      if (losesStream) {
+        session.close();
+      }
+      await assert.rejects(transaction.commit(), { outcome });
+    }
+  }
+});

@@ -34,6 +34,9 @@ export class Transaction {
   private readonly handle: bigint;
   private readonly writes = new Map<string, Pick<Write, "key" | "value">>();
   private end?: TransactionError;
+  /** The performance.now() of the last reply. */
+  private replyTimeMs?: number;
+  private isIdleTimeoutExceeded = false;
 
   constructor(
     private readonly session: Session,
@@ -70,7 +73,7 @@ export class Transaction {
     this.end =
       outcome === Outcome.UNKNOWN && firstWriteKey
         ? createUnknownOutcomeError(this.id, firstWriteKey)
-        : new TransactionError(outcome, reply?.detail);
+        : this.createError(outcome, reply?.detail);
     if (outcome !== Outcome.COMMITTED) {
       throw this.end;
     }
@@ -105,15 +108,28 @@ export class Transaction {
     if (this.end) {
       throw this.end;
     }
+    const { idleTimeoutUs } = this.options;
+    if (idleTimeoutUs && this.replyTimeMs !== undefined) {
+      this.isIdleTimeoutExceeded = (performance.now() - this.replyTimeMs) * 1000 >= idleTimeoutUs;
+    }
     const reply = await this.session.runCall(this.handle, this.id ? call : { ...call, ...this.options, begin: true });
+    this.replyTimeMs = performance.now();
     this.id ||= reply?.txnId ?? "";
     this.age ||= reply?.age;
     if (!reply) {
-      this.end = new TransactionError(Outcome.UNAVAILABLE, this.session.failure);
+      this.end = this.createError(Outcome.UNAVAILABLE, this.session.failure);
     } else if (reply.outcome !== Outcome.UNSPECIFIED) {
-      this.end = new TransactionError(reply.outcome, reply.detail, reply.deadlock);
+      this.end = this.createError(reply.outcome, reply.detail, reply.deadlock);
     }
     return reply;
+  }
+
+  /** A fault can hide the idle timeout, so one that follows idleTimeoutUs is reported as CANCELED. */
+  private createError(outcome: Outcome, detail?: string, deadlock?: Deadlock): TransactionError {
+    if (this.isIdleTimeoutExceeded && (outcome === Outcome.UNAVAILABLE || outcome === Outcome.LOCK_LOST)) {
+      return new TransactionError(Outcome.CANCELED, `the transaction made no call within its idleTimeoutUs of ${this.options.idleTimeoutUs}`);
+    }
+    return new TransactionError(outcome, detail, deadlock);
   }
 }
 
@@ -152,6 +168,7 @@ export async function runTransaction<T>(
       return await runAttempt(transaction, body);
     } catch (error) {
       const isRetryable = error instanceof TransactionError && RETRYABLE_OUTCOMES.has(error.outcome);
+      // A failed session may have lost the reply that reports an operator's cancel. A retry would need previous_txn_ids.
       if (!isRetryable || session.failure || attempt === MAX_ATTEMPTS) {
         throw error;
       }
