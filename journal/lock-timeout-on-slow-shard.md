@@ -9,6 +9,7 @@
 | With `--link-round-trip 300ms`, two of three runs had one violation. The client paired an answer with the first ping since the previous answer, so overlapping pings measured a few milliseconds. | It pairs them in order. | `TestOverlappingPingsMeasureTheWholeRoundTrip` |
 | In one such run, ten no-wait calls of the final read failed after 276 ms. A new connection had no sample. | The first ping of each stream is measured. | `TestFirstNoWaitCallOnASlowLinkIsAnswered` |
 | In a later rerun, two of three seeds had one violation at a healthy coordinator, 0.6-0.7 s after the leader had become slow. By the code, a lapse of the leader's lease makes its other messages count for nothing, and the first sample arrives after the 260 ms. | They count while a round trip probe is unanswered, for up to 600 ms. | `TestOverdueCallAwaitsTheRoundTripSampleOfAnOpeningLeader` |
+| That was a regression, which an independent model tester found. A former leader without a quorum kept sending other messages, and each new probe restarted the silence period. With a 40 ms round trip, no-wait calls took 3.7 s. | They count only once the probe has been unanswered for a third of the silence period, which is twice the assumed round trip. | `TestAnsweredProbesDoNotExtendAnOverdueCall` |
 
 A larger constant was rejected, because it would delay every call to a failed node. Heartbeats have their own stream and are no responses, so they do not hide a
 cut toward the node from the health check (`TestLockTimeoutEndsWhileRequestsAreDropped`).

@@ -192,3 +192,27 @@ func TestOverdueCallAwaitsTheRoundTripSampleOfAnOpeningLeader(t *testing.T) {
 		return txn.lifecycle.hasEnded()
 	}), time.Second, "a leader that answers no probe")
 }
+
+// The node of a former leader sends other messages and answers each probe in time. Neither shows that the shard serves.
+func TestAnsweredProbesDoNotExtendAnOverdueCall(t *testing.T) {
+	const leader, roundTrip, probeInterval = model.NodeID(3), 40 * time.Millisecond, 250 * time.Millisecond
+	c := newTestCoordinator()
+	txn := beginTestTxn(c, makeBeginCall("{0}held"))
+	grantRequest(c, txn)
+	c.Router.HandleLeaderInfo(leader, &wire.LeaderInfo{Shard: 1, Epoch: 1, OpenIndex: 100})
+	c.Router.HandleLeaderInfo(leader, &wire.LeaderInfo{Shard: 1})
+	txn.client.session.HandleCall(&pb.Call{
+		Handle: 1, Operation: pb.Operation_OPERATION_LOCK_SHARED, Keys: [][]byte{[]byte("{1}key")}, TimeoutUs: testLimitMicroseconds,
+	})
+	var nextProbeTime time.Duration
+	elapsed := advanceUntil(c, func() bool {
+		c.Router.ObserveMessage(leader)
+		if c.Context.Now() >= nextProbeTime {
+			nextProbeTime = c.Context.Now() + probeInterval
+			c.Router.MeasureRoundTrips(1)
+			c.Context.Schedule(roundTrip, func() { c.Router.ObserveRoundTrip(leader, roundTrip) })
+		}
+		return txn.lifecycle.hasEnded()
+	})
+	require.InDelta(t, testLimit+model.LimitGracePeriod, elapsed, float64(10*time.Millisecond))
+}

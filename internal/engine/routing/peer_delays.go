@@ -16,6 +16,8 @@ const (
 	// roundTripProbeInterval is the least time between two probes of one node.
 	roundTripProbeInterval = 250 * time.Millisecond
 	maxRoundTripAge        = 3 * time.Second
+	// sampleTimeout limits the wait for the answer to a probe.
+	sampleTimeout = ticksBeforeSearch * tickInterval
 )
 
 // peerActivity has the times of the last message from a node, and of the last round trip probe to it.
@@ -58,13 +60,15 @@ func (r *Router) MeasureRoundTrips(shard model.ShardID) {
 
 func (r *Router) sendRoundTripProbe(node model.NodeID) {
 	activity, now := r.getActivity(node), r.context.Now()
-	activity.probeTime, activity.sampleDeadline = now, cmp.Or(activity.sampleDeadline, now+ticksBeforeSearch*tickInterval)
+	activity.probeTime, activity.sampleDeadline = now, cmp.Or(activity.sampleDeadline, now+sampleTimeout)
 	r.context.QueryClock(node)
 }
 
-// isAwaitingSample reports whether the round trip to node may have grown beyond its last sample.
-func (r *Router) isAwaitingSample(node model.NodeID) bool {
-	return r.context.Now() < r.getActivity(node).sampleDeadline
+// isSampleOverdue reports whether the round trip to the leader of shard may have outgrown GetSilenceTimeout: a probe has been
+// unanswered for twice the round trip that it assumes. A younger probe shows nothing, and an overdue call sends one in each silence period.
+func (r *Router) isSampleOverdue(shard model.ShardID) bool {
+	remaining := r.getActivity(r.routes[shard].leader).sampleDeadline - r.context.Now()
+	return remaining > 0 && sampleTimeout-remaining > 2*r.GetSilenceTimeout(shard)/roundTripsPerSilence
 }
 
 // listMeasuredNodes yields the leader of shard if that is another node, and otherwise the other replicas.

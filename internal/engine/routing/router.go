@@ -171,14 +171,14 @@ func (r *Router) recordAnswer(shard model.ShardID, isTableOpen bool) {
 
 // PingLeader queries the leader of shard on the control lane, and returns the time of the last sign that it serves.
 // Any message from its node is such a sign while the route is ready, because a round trip that has just grown delays the first answer.
-// It also lapses the leader's lease and ends routes, so the same holds for any route until the new round trip is measured.
+// It also lapses the leader's lease and ends routes, so the same holds for any route while a round trip sample is overdue.
 func (r *Router) PingLeader(shard model.ShardID) (answerTime time.Duration) {
 	route, now := &r.routes[shard], r.context.Now()
 	if route.isReady && now >= route.pingTime+PingInterval {
 		route.pingTime = now
 		r.context.SendOnLane(route.leader, wire.LaneControl, wire.Route(shard), &wire.LeaderQuery{})
 	}
-	if route.leader != r.context.Node && (route.isReady && route.isTableOpen || r.isAwaitingSample(route.leader)) {
+	if route.leader != r.context.Node && (route.isReady && route.isTableOpen || r.isSampleOverdue(shard)) {
 		return max(route.answerTime, r.lateLoopTimes[route.leader], r.getActivity(route.leader).messageTime)
 	}
 	if route.isReady {
