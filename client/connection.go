@@ -100,6 +100,7 @@ func (c *connection) newChannel(tlsConfig *tls.Config) (*grpc.ClientConn, error)
 		grpc.WithContextDialer(c.dialSocket),
 		grpc.WithTransportCredentials(transport),
 		grpc.WithNoProxy(),
+		grpc.WithUnaryInterceptor(interceptSnapshotRead),
 		grpc.WithStaticStreamWindowSize(rpcbatch.StreamWindowBytes),
 		grpc.WithStaticConnWindowSize(rpcbatch.ConnectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rpcbatch.NewCodec()), grpc.MaxCallRecvMsgSize(model.MaxMessageBytes)),

@@ -56,7 +56,7 @@ func callShard[Request, Response any](
 // startUnaryCall counts a call as an open transaction, so that the connection is kept and checked.
 // The call ends with the connection or, unless isUpload, at its evacuation.
 func (s *stream) startUnaryCall(ctx context.Context, timeout time.Duration, isUpload bool) (callContext context.Context, finish func()) {
-	callContext, cancel := context.WithTimeout(ctx, timeout)
+	callContext, cancel := withAttemptTimeout(ctx, timeout)
 	lifetime := s.connection.unaryContext
 	if isUpload {
 		lifetime = s.connection.ctx

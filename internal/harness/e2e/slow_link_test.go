@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // Each transfer takes three times NodeTimeout, and pings are behind it.
@@ -49,4 +50,40 @@ func TestUploadBesideHeartbeatsIsNotSilence(t *testing.T) {
 	link.bytesPerSecond.Store(client.MaxValueBytes / 3)
 	require.NoError(t, writer.Commit(ctx))
 	require.EqualValues(t, 1, link.connectionCount.Load(), "the client must not reconnect")
+}
+
+// Each response takes longer than an attempt's timeout, which is three times NodeTimeout.
+func TestSnapshotReadsOfALargeRowFinishOnASlowLink(t *testing.T) {
+	t.Parallel()
+	f, ctx, value := startFixture(t, 1), t.Context(), bytes.Repeat([]byte("v"), client.MaxValueBytes)
+	link, options := startProxy(t, f.getAddress(1)), f.loadOptions(t)
+	options.Addresses, options.NodeTimeout = []string{link.address}, time.Second
+	store := connectClient(t, options)
+	require.NoError(t, store.RunTransaction(ctx, client.TxnOptions{}, func(txn *client.Txn) error { return txn.Put(ctx, "key", value) }))
+	snapshot, err := store.BeginSnapshot(ctx, client.SnapshotOptions{})
+	require.NoError(t, err)
+	defer snapshot.Close()
+	link.bytesPerSecond.Store(client.MaxValueBytes / 4)
+
+	row, err := snapshot.Get(ctx, "key")
+	require.NoError(t, err)
+	require.Equal(t, value, row.Value)
+	var values [][]byte
+	for row, err := range snapshot.Scan(ctx, "") {
+		require.NoError(t, err)
+		values = append(values, row.Value)
+	}
+	require.Equal(t, [][]byte{value}, values)
+}
+
+func TestUploadOfACommitIsNotIdleTime(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, 1), t.Context()
+	link, options := startProxy(t, f.getAddress(1)), f.loadOptions(t)
+	options.Addresses = []string{link.address}
+	writer := connectClient(t, options).Begin(client.TxnOptions{IdleTimeout: time.Second})
+	require.NoError(t, writer.Put(ctx, "key", make([]byte, client.MaxValueBytes)))
+	link.bytesPerSecond.Store(client.MaxValueBytes / 4)
+	err := writer.Commit(ctx)
+	knownissue.ExpectFailure(t, "The upload of a commit counts as idle time", func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -1,0 +1,16 @@
+# Time limits that ran during a slow transfer
+
+**Found by** an independent model tester of the clients, on a client link of 64 KiB/s.
+
+**Snapshot reads.** `Snapshot.Get` and `Scan` of a 1 MiB row ended as `UNAVAILABLE` after 30 s. Each attempt had 15 s, including the transfer, and the next one began it again.
+
+**Fix.** That timeout now ends with the response's header, which a node sends with the rows. The connection's health check still ends a stalled transfer.
+The node no longer gets the timeout as a gRPC deadline, only the cancel. A read that waits behind another one's transfer can still time out.
+
+**Test.** `TestSnapshotReadsOfALargeRowFinishOnASlowLink`.
+
+## Open: the upload of a call counts as idle time
+
+A commit that is sent at once ends as `CANCELED` if its upload outlasts `IdleTimeout`. gRPC passes the node only whole messages, so it cannot tell which transaction an unfinished one belongs to.
+Suspending the timeouts of the whole connection would let any steady upload keep an abandoned transaction's locks. A fix needs a notice ahead of the call, which is a protocol change, and none was attempted.
+`TestUploadOfACommitIsNotIdleTime` is the expected failure.
