@@ -24,6 +24,9 @@ const (
 	minSweptRows         = 4096
 	sweptRowsPerRow      = 4
 	writtenBytesPerSwept = 256
+	// It also passes rows without a pointer, of up to this multiple of its own bytes. The garbage
+	// of two sweeps is therefore about the size of those rows, however many they are.
+	inlineSweepRatio = 2
 	// It relocates at most this multiple of its own bytes, or minValueFileBytes, because other checkpoints wait for it.
 	maxRelocationRatio = 2
 )
@@ -99,18 +102,19 @@ type valueCollector struct {
 	sweep  sweep
 	reader *valuefile.Reader
 	// stored is nil unless the sweep is in progress.
-	stored                            rowIterator
-	remainingRows                     int
-	relocatedBytes, maxRelocatedBytes int
-	readError                         error
+	stored                              rowIterator
+	remainingRows, remainingInlineBytes int
+	relocatedBytes, maxRelocatedBytes   int
+	readError                           error
 }
 
 func (v *shardValues) newCollector(rows *stagedFile, written *layer, canRead bool) *valueCollector {
 	store, shard := v.appender.store, v.appender.shard
 	c := &valueCollector{
 		stagedFile: rows, values: v, appender: &v.appender, reader: store.values.newReader(shard),
-		remainingRows:     store.minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept,
-		maxRelocatedBytes: max(maxRelocationRatio*written.rows.usedBytes, minValueFileBytes),
+		remainingRows:        store.minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept,
+		remainingInlineBytes: inlineSweepRatio * written.rows.usedBytes,
+		maxRelocatedBytes:    max(maxRelocationRatio*written.rows.usedBytes, minValueFileBytes),
 	}
 	if v.written != nil && (v.written.byteCount > maxWrittenKeyBytes || store.damage.getDamage(shard) == storage.DamageNone) {
 		v.written = nil
@@ -197,6 +201,10 @@ func (c *valueCollector) visitStoredRow() error {
 	value, c.readError = c.stored.ValueAndErr()
 	pointer, isPointer := valuefile.ParsePointer(value)
 	usage, isMeasured := c.sweep.usages[pointer.FileNumber]
+	if !isPointer && c.remainingInlineBytes > 0 {
+		c.remainingInlineBytes -= len(c.stored.Key()) + len(value)
+		c.remainingRows++ // cancels the charge of sweepThrough
+	}
 	if !isPointer || !isMeasured {
 		return nil
 	}
