@@ -10,6 +10,6 @@
 
 **Rejected on paper.** Ignoring the file for every directory of an earlier format would also hide a copy from before the upgrade that is mounted by mistake. File times in the directory change with a copy.
 
-**Limit.** The comparison uses the machine's wall clock. If that has gone back, or the first start of the upgrade is killed within milliseconds, the shards still stop.
+**Limit.** The comparison uses the machine's wall clock. If that has gone back, the shards still stop.
 
 **Test.** `TestSecondUpgradeStopsOnlyIfTheEarlierReleaseHasNotRun`. With the binaries of the third and fifth releases, the second upgrade stopped before the fix and served after it.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -96,4 +97,22 @@ func TestSecondUpgradeServesIfOneNodeHasNotRunTheEarlierRelease(t *testing.T) {
 	knownissue.ExpectIntermittentFailure(t, "One node keeps the watermarks of an undone upgrade", func(check require.TestingT) {
 		require.NoError(check, f.StartAllNodes(t.Context()))
 	})
+}
+
+func TestSecondUpgradeServesAfterAStartWithoutCertificates(t *testing.T) {
+	t.Parallel()
+	f, returnToCopies := upgradeFromCopies(t)
+	returnToCopies()
+	simulateEarlierRelease(t, f, f.ListNodeIDs())
+	certificates := f.Config.CertificateDirectory
+	require.NoError(t, os.Rename(certificates, certificates+"-moved"))
+	for _, id := range f.ListNodeIDs() {
+		output, err := f.NewCommand("node", "--config", f.ConfigPath, "--id", fmt.Sprint(id), "--data-dir", f.GetNodeDirectory(id)).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), certificates)
+	}
+	require.NoError(t, os.Rename(certificates+"-moved", certificates))
+	require.NoError(t, f.StartAllNodes(t.Context()))
+	f.store = connectClient(t, f.loadOptions(t))
+	require.Equal(t, f.values, f.readValues(t, f.keys...))
 }

@@ -47,7 +47,8 @@ type dataDirectory struct {
 }
 
 // openDataDirectory creates or checks the directory at path. It changes nothing in one that is in use or foreign.
-func openDataDirectory(path string, cluster *config.Cluster, node model.NodeID) (*dataDirectory, error) {
+// It calls upgradeSteps before it stores the current format, so that a later start repeats them if this one ends early.
+func openDataDirectory(path string, cluster *config.Cluster, node model.NodeID, upgradeSteps ...func(*dataDirectory)) (*dataDirectory, error) {
 	syscall.Umask(publicPermissions) // Pebble has no option for the permissions of its files.
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
@@ -59,13 +60,13 @@ func openDataDirectory(path string, cluster *config.Cluster, node model.NodeID) 
 	if err := d.prepare(identity{
 		FormatVersion: dataFormatVersion, ClusterID: cluster.ClusterID, Node: node, ShardCount: cluster.ShardCount,
 		InitialNodes: cluster.InitialNodeCount, InitialZones: strings.Join(cluster.InitialZones, ","),
-	}); err != nil {
+	}, upgradeSteps); err != nil {
 		return nil, errors.Join(err, d.close())
 	}
 	return d, nil
 }
 
-func (d *dataDirectory) prepare(expected identity) error {
+func (d *dataDirectory) prepare(expected identity, upgradeSteps []func(*dataDirectory)) error {
 	if err := d.acquireLock(d.lock); err != nil {
 		return err
 	}
@@ -79,6 +80,9 @@ func (d *dataDirectory) prepare(expected identity) error {
 		if err := syncDirectories(d.getPath("..")); err != nil {
 			return err
 		}
+	}
+	for _, runStep := range upgradeSteps {
+		runStep(d)
 	}
 	return errors.Join(d.saveIdentity(expected), d.restrictPermissions(),
 		os.WriteFile(d.pidLock.Path(), fmt.Appendln(nil, os.Getpid()), 0o600))

@@ -39,7 +39,7 @@ type Options struct {
 
 // Run serves until ctx ends, drains, and returns nil; or it returns the error that stopped the node.
 func Run(ctx context.Context, options Options) (err error) {
-	directory, err := openDataDirectory(options.DataDirectory, options.Cluster, options.Node)
+	directory, err := openDataDirectory(options.DataDirectory, options.Cluster, options.Node, options.removeUndoneWatermarks)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -38,11 +39,7 @@ func (r *watermarkRecord) computeChecksum() uint64 {
 
 // openWatermarkRecord loads both files and keeps them current. It must precede the loading of the replicas.
 func (s *server) openWatermarkRecord() {
-	copyPath := getCopyPath(&s.options, "-"+watermarkFileName)
-	if s.directory.hasEarlierReleaseRunSince(copyPath) {
-		s.options.Logger.Warn("removing the watermarks of an upgrade that was undone", "path", copyPath, "error", os.Remove(copyPath))
-	}
-	paths := []string{s.directory.getPath(watermarkFileName), copyPath}
+	paths := []string{s.directory.getPath(watermarkFileName), s.options.getWatermarkCopyPath()}
 	for _, path := range paths {
 		var record watermarkRecord
 		content, err := os.ReadFile(path)
@@ -61,6 +58,16 @@ func (s *server) openWatermarkRecord() {
 	}
 	s.addCleanup(writer.Wait)
 	s.addCleanup(cancel)
+}
+
+func (o *Options) getWatermarkCopyPath() string { return getCopyPath(o, "-"+watermarkFileName) }
+
+// removeUndoneWatermarks requires that directory still stores the format of its previous start.
+func (o *Options) removeUndoneWatermarks(directory *dataDirectory) {
+	if path := o.getWatermarkCopyPath(); directory.hasEarlierReleaseRunSince(path) {
+		err := errors.Join(os.Remove(path), syncDirectories(filepath.Dir(path)))
+		o.Logger.Warn("removing the watermarks of an upgrade that was undone", "path", path, "error", err)
+	}
 }
 
 // hasEarlierReleaseRunSince reports whether a release without watermarks has started on the directory after the last write of path.
