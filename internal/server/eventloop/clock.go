@@ -22,3 +22,16 @@ func readClock() time.Duration {
 	}
 	return time.Duration(reading.Nano())
 }
+
+// maxReadingGap is the longest time between the two readings of readClockPair that counts as one instant.
+const maxReadingGap = time.Millisecond
+
+// readClockPair returns a reading of readMonotonic, and the wall time of the same instant in Unix nanoseconds.
+// A stop signal takes effect at the return of a system call, so it can separate the two, and they are then read again.
+func readClockPair(readMonotonic func() time.Duration) (time.Duration, int64) {
+	wallTime, monotonic := time.Now(), readMonotonic()
+	if time.Since(wallTime) > maxReadingGap {
+		wallTime, monotonic = time.Now(), readMonotonic()
+	}
+	return monotonic, wallTime.UnixNano()
+}

@@ -12,7 +12,7 @@ type driver struct{ *Loop }
 
 func (driver) ReadClock() time.Duration { return readQueueClock() }
 
-func (d driver) UpdateTime() { d.Context.SetTime(readClock(), time.Now().UnixNano()) }
+func (d driver) UpdateTime() { d.Context.SetTime(readClockPair(readClock)) }
 
 func (d driver) CollectInput(isUrgentOnly bool) {
 	if !isUrgentOnly || d.inbox.hasUrgentInput.Load() {
