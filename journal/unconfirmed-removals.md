@@ -18,11 +18,22 @@ Otherwise it stops, passes the membership on, and asks the new members. An opera
 **Failed attempts.** The first version trusted any sender with a branch, and then any with a leader. If the undone members started empty, the replicas were still deleted in the moment before
 their branch had a base. A membership that predates its group's branch now confirms nothing.
 
-**Limit.** An undone voter that returns with its replica can elect a leader, if its membership has no majority of empty voters. That group is then indistinguishable from a true successor.
-`TestVoterThatAnEarlierReleaseHasUndoneDoesNotLead` is the expected failure. A restart forgets an unconfirmed removal, until a peer repeats it.
+**That was not enough.** An undone voter that returned with its replica elected a leader with an empty voter, if the third voter was a recovered one, which reported no loss.
+The logs show no fork: the undone one is longer, has the later terms, and has dropped the entries that differ. The memberships do. A majority of a membership stores its successor,
+so a later one cannot exist if none of its voters has a successor. The recovered voter now asks the others for that, and then withholds its report (`undone_membership.go`).
+That equals the loss of messages, so it can only delay a group. All voters must agree, because one rolled-back disk beside a lagging voter would otherwise stop a healthy shard.
+
+**Limit.** The undone voter can still lead in these cases. A restart forgets an unconfirmed removal, until a peer repeats it.
+
+| Case | Reason |
+|---|---|
+| A recovered voter is silent | No fix exists. The others hold what they would after a true move, with one voter behind and one emptied, which must serve. `TestUndoneVoterDoesNotLeadWhileARecoveredVoterIsDown` is the expected failure, and `TestVoterThatMissedAMoveReportsToAnEmptiedOne` its counterpart |
+| Two undone voters return | They may need no recovered voter. Their leader looks like the true successor of former members with old disks, which it must remove (`TestRemovedReplicasStayStoppedUntilTheirGroupHasALeader`) |
+| Two recovered voters are in the undone membership | Not attempted: every ordinary move of one replica would pass through the check |
 
 **Cost.** The shard stops until the operator acts. A replica that has missed its true removal stays on disk until its group has a leader, and shows `history-conflict` if an override undoes its commits first.
+A voter that has missed the replacement of all other voters waits five heartbeats, if no leader tells it. If those all run on old disks, the shard can stop until one is emptied.
 
 **Tests.** `unconfirmed_removal_test.go`. On six real processes, with copies of the directories in place of the earlier release's override, all 36 replicas were deleted without the fix.
 With it they stayed, and the procedure returned the last commit in 6 of 7 runs. In the other, the nodes were killed directly after the move, and the returned voter led two shards, which matches the limit above.
-Five of the good runs waited 2 s before that kill. The Spin model of overrides has no memberships, and is unchanged.
+Five of the good runs waited 2 s before that kill. `TestVoterThatAnEarlierReleaseHasUndoneDoesNotLead` fails without the second fix, which has not run on real processes. The Spin model of overrides has no memberships, and is unchanged.

@@ -241,7 +241,7 @@ func (r *replica) answerQuery(node model.NodeID, answer *report) {
 	answer.IsLeader = r.driver.leadership != nil
 	answer.Last = r.log.memory.getLastPosition()
 	answer.Membership = r.peers.removal.getNewestMembership()
-	answer.Pending = r.log.pendingMemberships
+	answer.Pending = r.listReportedMemberships(node)
 	answer.RestartToken = r.findValidToken(sender)
 }
 

@@ -134,6 +134,9 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 	}
 	if !isConflict {
 		s.mergeBranches(&message.History)
+		if s.replica != nil && s.replica.withholdsReport(from) {
+			return
+		}
 	}
 	watermarkKey := message.History.computeWatermarkKey()
 	answer := report{

@@ -100,7 +100,7 @@ func buildStatus(r *replica) ReplicaStatus {
 		status.SlowNodes = followers.selectNodes(members.Voters, (*follower).isSlow)
 	}
 	if removal := r.peers.removal.findMembership(); removal != nil {
-		status.AwaitedNodes = removal.Voters
+		status.AwaitedNodes = removeNode(removal.Voters, r.env.self)
 	} else if r.phase == replicaQuerying {
 		status.AwaitedNodes = r.recovery.witnesses.listAwaitedNodes()
 	}

@@ -6,6 +6,7 @@ import "slices"
 // before directory format 6 left no branch, so that membership may be undone, and the replica may be the only current copy.
 // Meanwhile the replica keeps its data, but otherwise acts as if it were removed: it neither joins nor leads, and
 // passes the membership on. A restart forgets it, which equals the loss of the message that carried it.
+// It also holds a membership with this node, while replica.isMembershipSuspect.
 type unconfirmedRemoval struct {
 	log *replicaLog
 
@@ -48,9 +49,10 @@ func (m *logSummary) confirmsMembership(committed position) bool {
 	return m.HasLeader && m.Commit.Index >= committed.Index && m.Commit.Term >= committed.Term
 }
 
-// deferRemoval reports whether committed, from a peer with the log sender, would destroy the replica without a confirmation.
+// deferRemoval reports whether committed, from a peer with the log sender, would destroy or overwrite the replica without a confirmation.
 func (r *replica) deferRemoval(committed *membership, sender *logSummary) (isDeferred bool) {
-	if committed.hasMember(r.env.self) || r.log.isEmpty() || r.log.memory.hasPosition(committed.Position) || sender.confirmsMembership(committed.Position) {
+	if r.log.isEmpty() || r.log.memory.hasPosition(committed.Position) || sender.confirmsMembership(committed.Position) ||
+		committed.hasMember(r.env.self) && !r.isMembershipSuspect(committed) {
 		return false
 	}
 	removal := &r.peers.removal

@@ -103,17 +103,77 @@ func TestMembershipThatAnEarlierReleaseHasUndoneRemovesNoReplica(t *testing.T) {
 	}
 }
 
-// Voter 4 needs only the empty node 5, because recovered node 3 is a voter of the undone membership too, and reports no loss.
-// The test ends at the election, after which the undone log replaces the recovered one.
-func TestVoterThatAnEarlierReleaseHasUndoneDoesNotLead(t *testing.T) {
-	c := returnAfterAnOverrideWithoutABranch(t, 4, 4, 5, 3)
-	isLeader := func() bool { return c.getNode(4).getFirstStatus().Role == RoleLeader }
+// electsLeader reports whether node id leads within 10 s. It returns at the election, after which an undone log replaces the recovered one.
+func (c *testCluster) electsLeader(id model.NodeID) bool {
+	isLeader := func() bool { return c.getNode(id).getFirstStatus().Role == RoleLeader }
 	for deadline := c.now + 10*time.Second; c.now < deadline && !isLeader(); {
 		c.runFor(100 * time.Microsecond)
 	}
+	return isLeader()
+}
+
+// Voter 4 needs only the empty node 5 and the report of recovered node 3, which is a voter of the undone membership too.
+// The oracle fails if the shard continues without a commit that followed the earlier override.
+func TestVoterThatAnEarlierReleaseHasUndoneDoesNotLead(t *testing.T) {
+	c := returnAfterAnOverrideWithoutABranch(t, 4, 4, 5, 3)
+	require.False(t, c.electsLeader(4))
+	c.requireStoppedReplicas(1, 2, 3)
+	for _, id := range []model.NodeID{1, 3, 2} {
+		c.restartAfter(keepDisk, id)
+		require.False(t, c.electsLeader(4))
+	}
+
+	for _, node := range c.nodes[2:5] {
+		node.crash()
+	}
+	c.restartAfter(makeAcceptedLoss(3, 4, 5), 1, 2)
+	c.waitUntil(5*time.Second, c.areAllShardsServing)
+	c.restartAfter(wipeMachine, 3, 4, 5)
+	c.requireConvergence()
+}
+
+// Without node 1, the others cannot tell this from TestVoterThatMissedAMoveReportsToAnEmptiedOne.
+func TestUndoneVoterDoesNotLeadWhileARecoveredVoterIsDown(t *testing.T) {
+	c := returnAfterAnOverrideWithoutABranch(t, 4, 4, 5, 3)
+	c.getNode(1).crash()
+	isElected := c.electsLeader(4)
 	knownissue.ExpectFailure(t, "A group that an earlier release has undone can elect a leader", func(t require.TestingT) {
-		require.False(t, isLeader())
+		require.False(t, isElected)
 	})
+}
+
+func TestVoterThatMissedAMoveReportsToAnEmptiedOne(t *testing.T) {
+	for name, applyFault := range map[string]func(c *testCluster, restoreDisk func(*testNode)){
+		"former voters answer": func(*testCluster, func(*testNode)) {},
+		"former voters are down": func(c *testCluster, _ func(*testNode)) {
+			c.getNode(1).crash()
+			c.getNode(2).crash()
+		},
+		"both former voters are rolled back, and one is then emptied": func(c *testCluster, restoreDisk func(*testNode)) {
+			c.restartAfter(restoreDisk, 1, 2)
+			c.runFor(3 * time.Second)
+			c.requireStoppedReplicas(1, 2, 3)
+			c.restartAfter(wipeMachine, 1)
+		},
+		"a former voter is rolled back": func(c *testCluster, restoreDisk func(*testNode)) { c.restartAfter(restoreDisk, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithAddedNodes(t)
+			disks := c.cloneDisks()
+			restoreDisk := func(n *testNode) { n.disk = disks[n.id-1] }
+			c.moveAllShards(4, 5, 3)
+			c.requireConvergence()
+			for _, node := range c.nodes[2:5] {
+				node.crash()
+			}
+			c.runFor(time.Second) // drops the frames in flight
+			c.restartAfter(wipeMachine, 5)
+			c.restartAfter(restoreDisk, 3)
+			c.restartAfter(keepDisk, 4)
+			applyFault(c, restoreDisk)
+			c.waitUntil(5*time.Second, c.areAllShardsServing)
+		})
+	}
 }
 
 func TestEmptyRestartOfAnUndoneMembershipRemovesNoReplica(t *testing.T) {
