@@ -25,9 +25,16 @@ It cannot lock a node out: each start draws a new incarnation, which no record h
 **Rejected on paper.** Ordering the two by their uptime: a paused peer reads old packets late, and would end a healthy successor. Writing the record before the first frame is delivered: a node with a full or
 frozen disk could not reach a restarted peer. Passing the lists between nodes: an emptied node could still take the old process's report for its recovery before another node's list arrives.
 
-**Not fixed.** A peer without a record of the two: its directory is empty or an old copy, it has never met the old process, or it crashed before the write.
-The replacement procedure therefore still requires that the old process cannot run. `TestReplacedIncarnationIsRefusedByAPeerWithAnEmptyDirectory` is an expected failure.
+**An emptied peer** has no record, and took the old process for a restart of the successor. But the old process can tell. It has met the peer's previous run, so the current one started during its own.
+If that run acknowledges frames of another incarnation, those cannot be a predecessor's. The process then exits, and does not send the answer that would replace the other.
+If the old process reaches the peer first, the successor exits instead, and its next start replaces the old one. No packet changes.
+
+**Not fixed.** A peer without a record that has not met the successor in its current run. Both ends see the packets of a cluster without a replacement, so only a third node can know.
+Sharing records adds little: a node that has one ends the old process at its first packet, also through a relay. To be safe, the peer would have to wait for all nodes, and one dead node would stop it.
+`TestReplacedIncarnationIsRefusedByAPeerThatHasNotMetItsSuccessor` is the expected failure. The check is also per lane, and needs an old process that has met an earlier run of the peer.
+The replacement procedure therefore still requires that the old process cannot run.
 
 **Tests.** `TestReplacedIncarnationIsRefusedOnEveryLane` and `TestProcessThatReturnsAfterItsReplacementIsRefused`; both fail without the fix. `TestHelloRefusesOnlyTheNodeThatANewerListHasReplaced` covers the second part; in that tester's script, the pair now serves nothing. The tester's script passes once it restarts the node, as a supervisor does.
 `TestReplacedIncarnationIsRefusedAfterARestartOfItsPeer` and the third case of the process test fail without the record, and `TestStoredIncarnationsRefuseNoCurrentProcess` covers legitimate starts.
+`TestReplacedIncarnationIsRefusedByAPeerWithAnEmptyDirectory` fails without the old process's own check.
 The simulator replaces the transport, and the models assume one process per node, which this enforces.

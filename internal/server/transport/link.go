@@ -29,6 +29,8 @@ type link struct {
 	receivedSequence uint64 // highest received from peerIncarnation
 	// acceptedIncarnation is the last peerIncarnation that was passed to Transport.recordAcceptance.
 	acceptedIncarnation uint64
+	// firstAcceptedIncarnation is the first acceptedIncarnation. Any later one has started during this run.
+	firstAcceptedIncarnation uint64
 	// acknowledgmentTarget is the connection of the last received frame, or nil if that has been acknowledged.
 	acknowledgmentTarget *connection
 	// acknowledgmentDelayTicks remain until that acknowledgment needs a packet of its own.

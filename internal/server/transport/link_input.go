@@ -1,6 +1,10 @@
 package transport
 
-import "github.com/edgechase/edgechase/internal/engine/wire"
+import (
+	"cmp"
+
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
 
 // linkInput is what remains to be done for a packet after link.mutex is released.
 type linkInput struct {
@@ -44,6 +48,7 @@ func (l *link) applyPacket(source *connection, received *packet) (input linkInpu
 	}
 	if l.acceptedIncarnation != l.peerIncarnation {
 		l.acceptedIncarnation = l.peerIncarnation
+		l.firstAcceptedIncarnation = cmp.Or(l.firstAcceptedIncarnation, l.peerIncarnation)
 		l.transport.recordAcceptance(l.peer, l.peerIncarnation)
 	}
 	if l.queue.removeThrough(received.acknowledged) {

@@ -99,7 +99,7 @@ func (l *link) filterReplaced(source *connection, received *packet) (isFiltered 
 	switch {
 	case received.kind == kindReplaced:
 		if received.destinationIncarnation == t.incarnation {
-			t.options.ReportFailure(fmt.Errorf("%w: node %d has accepted it as node %d; run only one of the two", ErrReplaced, l.peer, t.options.Node))
+			l.reportReplacement()
 		}
 	case t.isReplaced(l.peer, received.sourceIncarnation):
 		sendReply(source, packet{
@@ -107,7 +107,32 @@ func (l *link) filterReplaced(source *connection, received *packet) (isFiltered 
 			sourceIncarnation: t.incarnation, destinationIncarnation: received.sourceIncarnation,
 		})
 	default:
-		return false
+		return l.filterConcurrentProcess(source, received)
 	}
 	return true
+}
+
+// filterConcurrentProcess reports whether received acknowledges frames of another process with this node's ID, and is not from
+// firstAcceptedIncarnation. If its sender started during this run, those frames are not a predecessor's, so this process
+// is replaced. It must not answer with kindIncarnation: a sender with an empty directory would take it for a restart.
+func (l *link) filterConcurrentProcess(source *connection, received *packet) (isFiltered bool) {
+	if received.destinationIncarnation == l.transport.incarnation || received.acknowledged == 0 {
+		return false
+	}
+	l.mutex.Lock()
+	isFiltered = l.firstAcceptedIncarnation != 0 && l.firstAcceptedIncarnation != received.sourceIncarnation
+	isCurrent := received.sourceIncarnation == l.peerIncarnation
+	if isFiltered && !isCurrent { // It may be a late packet of an earlier incarnation; see exchangeIncarnations.
+		sendReply(source, l.makePacket(kindPoll))
+	}
+	l.mutex.Unlock()
+	if isFiltered && isCurrent {
+		l.reportReplacement()
+	}
+	return isFiltered
+}
+
+func (l *link) reportReplacement() {
+	options := &l.transport.options
+	options.ReportFailure(fmt.Errorf("%w: node %d has accepted it as node %d; run only one of the two", ErrReplaced, l.peer, options.Node))
 }

@@ -116,7 +116,23 @@ func TestReplacedIncarnationIsRefusedByAPeerWithAnEmptyDirectory(t *testing.T) {
 	peer = startNode(t, cluster, 1)
 	require.True(t, replacement.isAcceptedBy(t, peer, 2))
 	replacement.disconnectFrom(t, peer)
-	isAccepted := replaced.isAcceptedBy(t, peer, 3)
+	require.False(t, replaced.isAcceptedBy(t, peer, 3))
+	require.ErrorIs(t, *replaced.failure.Load(), ErrReplaced)
+	replaced.Close()
+	require.True(t, replacement.isAcceptedBy(t, peer, 4))
+}
+
+// Both ends see the same packets as without a replacement.
+func TestReplacedIncarnationIsRefusedByAPeerThatHasNotMetItsSuccessor(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, false)
+	peer, replaced, replacement := startNode(t, cluster, 1), startNode(t, cluster, 2), startNode(t, cluster, 2)
+	require.True(t, replaced.isAcceptedBy(t, peer, 1))
+	replaced.disconnectFrom(t, peer)
+	require.True(t, replacement.isAcceptedBy(t, peer, 2))
+	replacement.SetPeers(0, nil)
+	peer.Close()
+	isAccepted := replaced.isAcceptedBy(t, startNode(t, cluster, 1), 3)
 	knownissue.ExpectFailure(t, "a replaced process meets a peer that has no record of it", func(t require.TestingT) {
 		require.False(t, isAccepted)
 	})
