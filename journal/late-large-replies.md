@@ -39,3 +39,13 @@ The 1 MiB reads then failed, with 32/s against 85% of a measured 41/s. That is m
 - **Cause.** The stall lowered the measured rate, and an idle link gives no new samples. The expected backlog grew at that rate, although the output was empty.
 - **Fix.** The expected backlog is reset when the output is empty and a large reply has followed the last accepted transaction.
 - **Test.** `TestShortStallOfAnIdleLinkCausesNoLaterRefusal`. The tester's script passes, with up to two refusals around the stall itself.
+
+## Refusals long after a slow link had recovered
+
+- **Found by** an independent model tester. After 3 s at 200 or 400 KiB/s, 3 of 12 clients had up to 89% of their calls refused for 25-35 s, on an idle link.
+- **Cause.** A fast link gives no samples, so the slow rate stayed. Each reply that was seen in the output for an instant, divided by that rate, renewed the saturation. Nothing shortened it when a backlog drained early.
+- **Fix.** Only a backlog that has really lasted 100 ms saturates a link, and the saturation ends at most 5 s after it has drained. From then on, a backlog that takes less than half its estimated time discards the rate.
+- **Result.** In the tester's script, 0 of 12 clients are affected in two runs. Refusals at the old rate remain for those 5 s.
+- **Cost.** None was measurable. With 100 reads of 1 MiB a second on links of 8 and 20 MiB/s, nine clients committed 2,050 transactions in 30 s, against 1,896 before. Single clients varied from 25% fewer to 64% more.
+- **Failed attempt.** Discarding the rate at any early drain. It passed the tester's script and the simulator, but real clients on a full link of 20 MiB/s committed half as much. The probable cause is that socket buffers take a reply at once.
+- **Test.** `TestRefusalsEndAfterASlowLinkRecovers`.

@@ -19,6 +19,8 @@ const (
 	// The measurements halve after rateHorizon of a busy link, and after maxSampledTxnCount transactions of a class.
 	rateHorizon, maxSampledTxnCount = 2 * time.Second, 64
 	maxPacedClassCount              = 256
+	// The measured rate is discarded when a backlog drains in less than 1/staleRateDivisor of its estimated time.
+	staleRateDivisor = 2
 )
 
 // replyPacer refuses the transactions of one session whose large replies would miss their deadline on the link toward the client.
@@ -33,6 +35,9 @@ type replyPacer struct {
 	sentBytes        int
 	busyTime         time.Duration
 	saturationExpiry time.Duration
+	// backlogBytes of large replies were added since backlogStartTime, before which the output was last seen without one.
+	backlogBytes     int
+	backlogStartTime time.Duration
 	// idleTime is when the link will have carried the expected replies of the accepted transactions.
 	idleTime time.Duration
 	// lastAcceptTime is when idleTime last advanced.
@@ -60,11 +65,23 @@ func (p *replyPacer) measureLink(now time.Duration) {
 			p.sentBytes, p.busyTime = p.sentBytes/2, p.busyTime/2
 		}
 	}
-	if p.unsentBytes, p.updateTime = unsentBytes, now; p.estimateTransferTime(unsentBytes) >= minSaturatedDelay {
-		p.saturationExpiry = now + p.estimateTransferTime(unsentBytes) + saturationMemory
-	} else if now >= max(p.saturationExpiry, p.lastReplyTime+saturationMemory) {
+	if p.unsentBytes, p.updateTime = unsentBytes, now; unsentBytes < minPacedReplyBytes {
+		p.endBacklog(now)
+	} else if transferTime := p.estimateTransferTime(unsentBytes); min(transferTime, now-p.backlogStartTime) >= minSaturatedDelay {
+		p.saturationExpiry = now + transferTime + saturationMemory
+	}
+	if now >= max(p.saturationExpiry, p.lastReplyTime+saturationMemory) {
 		*p = replyPacer{getUnsentBytes: p.getUnsentBytes}
 	}
+}
+
+// endBacklog corrects the estimates of a link that has become faster, and so is never busy enough for new samples.
+// It keeps the rate until saturationExpiry, because socket buffers also take single replies at once on a full link.
+func (p *replyPacer) endBacklog(now time.Duration) {
+	if now >= p.saturationExpiry && now-p.backlogStartTime < p.estimateTransferTime(p.backlogBytes)/staleRateDivisor {
+		p.sentBytes, p.busyTime, p.idleTime = 0, 0, now
+	}
+	p.backlogBytes, p.saturationExpiry = 0, min(p.saturationExpiry, now+saturationMemory)
 }
 
 // estimateTransferTime returns 0 until the link has been busy for long enough to show its rate.
@@ -81,6 +98,10 @@ func (p *replyPacer) addReply(txn *transaction, valueBytes int, now time.Duratio
 		return
 	}
 	p.measureLink(now)
+	if p.backlogBytes == 0 {
+		p.backlogStartTime = now
+	}
+	p.backlogBytes += valueBytes
 	p.unsentBytes, p.updateTime, p.lastReplyTime = p.unsentBytes+valueBytes, now, now
 	className := txn.ticket.GetClassName()
 	if p.classes == nil {

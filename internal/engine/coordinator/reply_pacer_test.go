@@ -78,3 +78,29 @@ func TestShortStallOfAnIdleLinkCausesNoLaterRefusal(t *testing.T) {
 		}
 	}
 }
+
+// The link is slow for 3 s, and then empties the output at every second step. Every second transaction has a large reply.
+func TestRefusalsEndAfterASlowLinkRecovers(t *testing.T) {
+	const interval, slowDuration, slowBytesPerInterval = 25 * time.Millisecond, 3 * time.Second, 5 << 10
+	session := newTestCoordinator().OpenSession(func(*pb.Reply) {})
+	session.HandleCall(makeBeginCall("{0}row"))
+	txn := session.txns.Get(1)
+	for _, replyBytes := range []int{64 << 10, model.MaxValueBytes} {
+		unsentBytes := 0
+		pacer := replyPacer{getUnsentBytes: func() int { return unsentBytes }}
+		for step := range 2000 {
+			now := time.Duration(step) * interval
+			if now < slowDuration {
+				unsentBytes = max(unsentBytes-slowBytesPerInterval, 0)
+			} else if step%2 == 0 {
+				unsentBytes = 0
+			}
+			if pacer.tryAcceptTxn(admission.Request{ClassName: txn.ticket.GetClassName(), Deadline: now + 5*time.Second}, now) > 0 {
+				require.Less(t, now, slowDuration+saturationMemory+time.Second, "refusal with replyBytes=%d", replyBytes)
+			} else if step%2 == 0 {
+				pacer.addReply(txn, replyBytes, now)
+				unsentBytes += replyBytes
+			}
+		}
+	}
+}
