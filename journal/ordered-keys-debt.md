@@ -11,3 +11,27 @@ because every read visits all sublevels. Both come from the current tables, so a
 **Cost.** Those tables are compacted once, and the list of tables is read each second.
 
 **Test.** `TestOrderedKeysLeaveNoDebt`.
+
+## Open: strictly ascending keys leave one table for each checkpoint
+
+**Found by** an independent model tester of the storage. A node's tables grew linearly from 20 to 218 in 5.5 minutes.
+
+**Cause.** A checkpoint's rows that overlap no table are ingested into the last level. Pebble never merges neighbors there, not even in a manual compaction.
+By the same rule, strictly descending keys do this too. One row that each checkpoint of the shard overwrites prevents it: 300 checkpoints then left 2 tables in that level instead of 301.
+
+**Effect.** At one checkpoint in 25 s, such a replica gains about 3,500 tables a day, without a bound.
+
+| Resource | With many tables |
+|---|---|
+| Descriptors | Bounded by the file cache: 8,192, or an eighth of the process's limit |
+| Writers | Not throttled, because the debt and Pebble's write stall count only level 0 |
+| Memory | About 0.8 KiB a table, outside the cache's limit: 48 MiB for 60,000 |
+| CPU | The list of all tables is copied each second, which took 35 ms for 60,000 |
+| Restart | 1.2 s for 60,000, on a memory file system |
+| Inodes | One a table. A file system without free inodes fails the next checkpoint, as a full one does. |
+
+So one such replica costs about 1 GiB of memory after a year, and 50 on one node cost that after a week. These two figures are extrapolated.
+
+**Not fixed.** A checkpoint could rewrite the first row of a run of small tables, so that a compaction merges them. That adds a read, and its damage cases, to the path that makes rows durable. It was not built.
+
+**Test.** `TestTablesOfStrictlyAscendingKeysAreMerged` is an expected failure.
