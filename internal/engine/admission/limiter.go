@@ -10,6 +10,9 @@ const (
 	// maxBacklogBytes bounds the memory of one loop's delayed transactions. A limiter may use
 	// as much as remains free, which is half if it is alone, so that others always find space.
 	maxBacklogBytes = 128 << 20
+	// minBacklogBytes is available to each limiter even if nothing remains free. The delayed calls
+	// of a failed node bypass ShouldRefuse, so one class can exceed maxBacklogBytes after a failover.
+	minBacklogBytes = 256 << 10
 	// A delayed transaction takes this memory besides its keys and values.
 	bytesPerTransaction, bytesPerDelayedRow = 1 << 10, 256
 	slotTimeSampleCount                     = 16
@@ -92,7 +95,7 @@ func (l *Limiter[T]) GetClassName() string { return l.class.name }
 
 // ShouldRefuse reports whether request must end as OVERLOADED. The loop can open freeTxnCount more transactions.
 func (l *Limiter[T]) ShouldRefuse(request Request, freeTxnCount int) bool {
-	if l.backlogBytes > maxBacklogBytes-l.controller.backlogBytes || l.backlogCount > freeTxnCount {
+	if l.backlogBytes > max(maxBacklogBytes-l.controller.backlogBytes, minBacklogBytes) || l.backlogCount > freeTxnCount {
 		return true
 	}
 	return l.IsCongested() && !l.canAdmitArrival() && (request.NoWait || l.missesDeadline(request.Deadline, l.EstimateDelay()))
