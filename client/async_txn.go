@@ -211,6 +211,7 @@ func (t *AsyncTxn) endWithRows(rows []Row, err error) {
 	if cap(t.encodedCall) > maxRetainedCallBytes {
 		t.encodedCall = nil
 	}
+	t.state.hasAsyncCancel = t.isCanceled
 	_ = t.state.end(cmp.Or(err, ErrTxnDone))
 	t.handler(rows, err)
 }

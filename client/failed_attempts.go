@@ -75,7 +75,8 @@ func (t *Txn) recordFailedAttempt(err error) {
 	}
 	var faultyID string
 	isUnresolved := errors.Is(err, ErrOutcomeUnknown) && !errors.Is(err, ErrRowsLost) // A retry may follow its lookup.
-	if isFault(err) || isUnresolved {
+	t.endIdlePeriod() // A shard records an idle timeout like an operator's cancel, and would refuse the retry.
+	if isFault(err) || isUnresolved || t.isCanceledByCaller(err) && !t.idle.hasTimedOut {
 		faultyID = t.getKnownID()
 	}
 	ids := t.resume.ListIDsForRetry(faultyID)
@@ -100,7 +101,12 @@ func (t *Txn) recordFailedAttempt(err error) {
 	}
 }
 
-// isEndedByCaller reports whether err follows the end of a context, or ends an attempt that has sent nothing. Neither reports an operator's cancel.
+// isEndedByCaller reports whether isCanceledByCaller, or err ends an attempt that has sent nothing. Neither reports an operator's cancel.
 func (t *Txn) isEndedByCaller(err error) bool {
-	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || t.stream == nil && !errors.Is(err, ErrCanceled)
+	return t.isCanceledByCaller(err) || t.stream == nil && !errors.Is(err, ErrCanceled)
+}
+
+// isCanceledByCaller reports whether err follows the end of a context or AsyncTxn.Cancel.
+func (t *Txn) isCanceledByCaller(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || t.hasAsyncCancel && errors.Is(err, ErrCanceled)
 }

@@ -143,6 +143,68 @@ func TestRetryNamesAFailedAttemptAfterRetriesThatTheCallerHasEnded(t *testing.T)
 	}
 }
 
+func TestRetryNamesAFailedAttemptAfterAnAsyncCancel(t *testing.T) {
+	t.Parallel()
+	store, node := connectToFailingNode(t)
+	driver := newAsyncDriver(t, store)
+	require.ErrorIs(t, driver.lockKeys("UNAVAILABLE"), client.ErrUnavailable)
+	options, failedID := client.TxnOptions{Age: driver.Age()}, driver.ID()
+	driver.Begin(options)
+	driver.Cancel()
+	require.ErrorIs(t, driver.lockKeys("key"), client.ErrCanceled)
+	driver.Begin(options)
+	require.NoError(t, driver.lockKeys("key"))
+	<-node.begins
+	require.Equal(t, []string{failedID}, (<-node.begins).PreviousTxnIds)
+}
+
+func TestRetryNamesAnAttemptThatTheCallerHasCanceled(t *testing.T) {
+	t.Parallel()
+	// Each function locks a row, and cancels a second call that gets no reply.
+	for name, runAttempt := range map[string]func(*testing.T, *client.Client) (id string, age uint64, err error){
+		"Txn": func(t *testing.T, store *client.Client) (string, uint64, error) {
+			txn := store.Begin(client.TxnOptions{})
+			require.NoError(t, txn.Delete(t.Context(), "key"))
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+			defer cancel()
+			err := txn.Delete(ctx, "blocked")
+			return txn.ID(), txn.Age(), err
+		},
+		"AsyncTxn": func(t *testing.T, store *client.Client) (string, uint64, error) {
+			driver := newAsyncDriver(t, store)
+			require.NoError(t, driver.lockKeys("key"))
+			driver.Lock([]string{"blocked"}, client.Exclusive, client.LockOption{})
+			driver.Cancel()
+			err := driver.waitForResult()
+			return driver.ID(), driver.Age(), err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store, node := connectToFailingNode(t)
+			canceledID, age, err := runAttempt(t, store)
+			require.ErrorIs(t, err, client.ErrCanceled)
+			require.NoError(t, putRow(t.Context(), store, client.TxnOptions{Age: age}))
+			<-node.begins
+			require.Equal(t, []string{canceledID}, (<-node.begins).PreviousTxnIds)
+		})
+	}
+}
+
+func TestRetryOmitsACanceledAttemptAfterItsIdleTimeout(t *testing.T) {
+	t.Parallel()
+	store, node := connectToFailingNode(t)
+	txn := store.Begin(client.TxnOptions{IdleTimeout: time.Millisecond})
+	require.NoError(t, txn.Delete(t.Context(), "key"))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Millisecond)
+	defer cancel()
+	<-ctx.Done()
+	require.ErrorIs(t, txn.Commit(ctx), context.DeadlineExceeded)
+	require.NoError(t, putRow(t.Context(), store, client.TxnOptions{Age: txn.Age()}))
+	<-node.begins
+	require.Empty(t, (<-node.begins).PreviousTxnIds)
+}
+
 func TestFaultAfterTheIdleTimeoutIsACancel(t *testing.T) {
 	const idleDuration = 10 * time.Millisecond
 	runWithBothAPIs(t, func(t *testing.T, _ *movableNode, runAttempt attemptRunner) {

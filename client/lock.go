@@ -123,6 +123,7 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 	outcome := reply.GetOutcome()
 	switch {
 	case canceledErr != nil && (outcome == pb.Outcome_OUTCOME_UNSPECIFIED || mayFollowCancel(outcome)):
+		t.hasOutcomeReply = reply != nil
 		return makeCancelError(canceledErr, reply)
 	case reply == nil:
 		return makeCancelError(t.stream.connection.makeLossError(ErrUnavailable), nil)

@@ -55,6 +55,8 @@ type Txn struct {
 	firstCall callShards
 	// hasOutcomeReply means that a reply has reported the failure that ended the transaction.
 	hasOutcomeReply bool
+	// hasAsyncCancel means that AsyncTxn.Cancel has preceded the end.
+	hasAsyncCancel bool
 	// isRetriedByClient keeps previous out of Client.failedAttempts, where another transaction with the same age could take it.
 	isRetriedByClient bool
 

@@ -12,18 +12,21 @@
 | The retry's first call has no row on the shard that has recorded the cancel. It commits. | Only the shards that a retry locked saw its IDs, and a grant elsewhere made the client drop them. | A cancel check, below. |
 | Two transactions of a client have one age. A model's review of the client found it. | The second failure overwrote the first one's IDs, and any transaction with that age took them. | Entries are merged. `RunTransaction` passes the IDs directly to its next attempt, and an `AsyncTxn` keeps its own copy, so neither depends on an eviction. |
 | A retry is rolled back before its first call, or its context ends, and the application retries again. | That retry had taken the IDs, and dropped them. | It returns them. |
+| The same after `AsyncTxn.Cancel`. An independent model tester of that fix found it. | Its `ErrCanceled` counted as the report of an operator's cancel. | It counts like the end of a context. |
+| The attempt's own context ends during the fault, or `AsyncTxn.Cancel` ends it. The same tester found it. | Only a fault's error recorded the attempt's ID. | The caller's cancel does too, unless the idle timeout has passed, which a shard records like an operator's cancel. |
 
 **The cancel check.** The client keeps the shards of an attempt's first call, one of which records a cancel. Before a retry whose first call omits some of them, a transaction of its own
 locks one key on each in shared mode, with the same `previous_txn_ids`. That is the repetition of `spec/first_calls.pml`, so it needs no change of a node or a protocol.
 An attempt needs no check if it never moved and its coordinator reported the fault, because that coordinator would have reported a cancel. So a retry can still avoid a shard that is down, unless its node has failed too.
 Adding those keys to the retry itself was rejected: it would change the retry's first grant, and make its commit span more shards.
 
-**Limits.** A retry finds the cancel only if it keeps its age. With `Begin`, another transaction of that age can take the IDs, since nothing tells it from the retry. A gRPC client must follow the same rules itself.
+**Limits.** A retry finds the cancel only if it keeps its age. With `Begin`, another transaction of that age can take the IDs, since nothing tells it from the retry. If the only coordinator answers the caller's own cancel, the retry names the attempt, but runs no cancel check: no fault has hidden that reply, and a check would tie every retry after a timeout to the shard that caused it.
+A gRPC client must follow the same rules itself.
 
 **No fix exists** without an age: such a retry sends the same bytes as new work, which must not be refused. `TestRetryWithoutAnAgeNamesItsFailedAttempt` is the expected failure.
 
-**Cost.** A transaction that begins again, or is a retry after a fault, waits for one Raft round on each of its shards. A cancel check adds a round trip with such a round,
+**Cost.** A transaction that begins again, or is a retry after a fault or its caller's cancel, waits for one Raft round on each of its shards. A cancel check adds a round trip with such a round,
 counts as a canceled transaction, and fails the retry as `UNAVAILABLE` while its shard is down. The client hashes every key of a first call.
 
-**Tests.** `TestCanceledWorkIsNotRetriedAfterAnUnansweredResume` and `TestCanceledWorkIsNotRetriedOnAnotherShard` on real processes, client/cancel_check_test.go, client/failed_attempts_test.go with `TestRetryNamesTheAttemptsThatAFaultHasEnded`, `TestRetryNamesAnAttemptWithAnUnknownOutcome`, `TestRetryNamesItsPreviousIDsOnEveryShard`, `TestFaultAfterTheIdleTimeoutIsACancel`,
+**Tests.** `TestCanceledWorkIsNotRetriedAfterAnUnansweredResume` and `TestCanceledWorkIsNotRetriedOnAnotherShard` on real processes, client/cancel_check_test.go, client/failed_attempts_test.go with `TestRetryNamesTheAttemptsThatAFaultHasEnded`, `TestRetryNamesAnAttemptWithAnUnknownOutcome`, `TestRetryNamesAFailedAttemptAfterAnAsyncCancel`, `TestRetryNamesAnAttemptThatTheCallerHasCanceled`, `TestRetryNamesItsPreviousIDsOnEveryShard`, `TestFaultAfterTheIdleTimeoutIsACancel`,
 `TestCancelIsConfirmedOnlyIfTheClientCanNameTheID`, `TestRepetitionIsGrantedOnlyOnceEveryLeaderKnowsOfIt`, and `spec/first_calls.pml`.
