@@ -12,14 +12,14 @@ because every read visits all sublevels. Both come from the current tables, so a
 
 **Test.** `TestOrderedKeysLeaveNoDebt`.
 
-## Open: strictly ascending keys leave one table for each checkpoint
+## Strictly ascending keys left one table for each checkpoint
 
 **Found by** an independent model tester of the storage. A node's tables grew linearly from 20 to 218 in 5.5 minutes.
 
 **Cause.** A checkpoint's rows that overlap no table are ingested into the last level. Pebble never merges neighbors there, not even in a manual compaction.
 By the same rule, strictly descending keys do this too. One row that each checkpoint of the shard overwrites prevents it: 300 checkpoints then left 2 tables in that level instead of 301.
 
-**Effect.** At one checkpoint in 25 s, such a replica gains about 3,500 tables a day, without a bound.
+**Effect.** At one checkpoint in 25 s, such a replica gained about 3,500 tables a day, without a bound.
 
 | Resource | With many tables |
 |---|---|
@@ -32,6 +32,9 @@ By the same rule, strictly descending keys do this too. One row that each checkp
 
 So one such replica costs about 1 GiB of memory after a year, and 50 on one node cost that after a week. These two figures are extrapolated.
 
-**Not fixed.** A checkpoint could rewrite the first row of a run of small tables, so that a compaction merges them. That adds a read, and its damage cases, to the path that makes rows durable. It was not built.
+**Fix.** For each 32 adjacent tables of under 512 KiB, the store ingests a table that deletes two keys near both ends, and compacts that range. Those keys exceed the limit for keys, so no row changes.
+Rewriting a real row would have added a read to the path that makes rows durable. Extending each checkpoint to the start of its shard would have rewritten all of its rows at each compaction.
 
-**Test.** `TestTablesOfStrictlyAscendingKeysAreMerged` is an expected failure.
+**Cost.** Up to 16 MiB is rewritten for each merge, and the list of tables is read once more each second. Existing tables are merged after the upgrade.
+
+**Test.** `TestTablesOfStrictlyOrderedKeysAreMerged`. With the tester's load for 3 minutes, a node had 11 to 31 tables, with no trend.

@@ -66,8 +66,12 @@ func (s *Store) runChainCompactions(ctx context.Context) error {
 
 // compactGroup names one key. Pebble extends that to the whole group in level 0, but only to one table of each other level.
 func (s *Store) compactGroup(ctx context.Context, group overlapGroup) {
+	s.compactRange(ctx, pebble.KeyRange{Start: group.firstKey, End: slices.Concat(group.firstKey, []byte{0})})
+}
+
+func (s *Store) compactRange(ctx context.Context, span pebble.KeyRange) {
 	ctx, cancel := context.WithTimeout(ctx, chainCompactionTimeout)
 	defer cancel()
 	// handleBackgroundError receives the error of a failed compaction.
-	_ = s.database.Compact(ctx, group.firstKey, slices.Concat(group.firstKey, []byte{0}), false)
+	_ = s.database.Compact(ctx, span.Start, span.End, false)
 }

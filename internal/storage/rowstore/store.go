@@ -136,6 +136,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 	}
 	store.startGoroutine(store.runMetricsSampler)
 	store.startGoroutine(func() error { return store.runChainCompactions(ctx) })
+	store.startGoroutine(func() error { return store.runTableMerges(ctx) })
 	store.startGoroutine(func() error {
 		return store.monitor.RunScrubs(ctx, options.Scheduler, diskshare.FirstScrub, store.scrubFiles)
 	})
