@@ -55,6 +55,7 @@ func (t *Txn) newCancelCheck(call *pb.Call) *cancelCheck {
 	options := TxnOptions{Label: cancelCheckName, Class: cancelCheckName, Age: t.options.Age, DeadlineHint: t.options.DeadlineHint}
 	check := &cancelCheck{txn: Txn{client: t.client, options: options, runContext: t.runContext, isRetriedByClient: true}}
 	check.txn.resume.SetPreviousIDs(t.previous.ids)
+	check.txn.watchdog = t.watchdog // The check's call carries the remaining limit, and the watchdog pings its node.
 	for _, shard := range t.previous.cancelShards {
 		if slices.Contains(reached.shards, shard) {
 			check.remainingShards = append(check.remainingShards, shard)

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,8 @@ type cancelCheckFixture struct {
 	node *movableNode
 	// checkOutcome answers the calls for checkKey. With OUTCOME_UNKNOWN, they get no reply.
 	checkOutcome atomic.Int32
+	// beforeCheckReply, unless it is nil, runs before the node edits that reply. The node is silent meanwhile.
+	beforeCheckReply atomic.Pointer[func()]
 	// runAttempt deletes key and commits, with the age of the previous attempt.
 	runAttempt func(key string, option client.LockOption) (txnID string, err error)
 }
@@ -28,7 +31,12 @@ func (f *cancelCheckFixture) editReply(call *pb.Call, reply *pb.Reply) *pb.Reply
 	case len(call.Writes) > 0 && string(call.Writes[0].Key) == "{0}lost":
 		reply.Outcome = pb.Outcome_OUTCOME_UNKNOWN
 	case len(call.Keys) > 0 && string(call.Keys[0]) == checkKey:
-		if reply.Outcome = pb.Outcome(f.checkOutcome.Load()); reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN {
+		if hook := f.beforeCheckReply.Load(); hook != nil {
+			(*hook)()
+		}
+		reply.Outcome = pb.Outcome(f.checkOutcome.Load())
+		if reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN {
+			f.node.begins <- call
 			return nil
 		}
 	case len(call.Keys) > 0 && strings.HasSuffix(string(call.Keys[0]), "unavailable"):
@@ -130,10 +138,32 @@ func TestFaultThatTheOnlyCoordinatorReportsNeedsNoCancelCheck(t *testing.T) {
 func TestLockLimitEndsAnUnansweredCancelCheck(t *testing.T) {
 	runCancelCheckTest(t, func(t *testing.T, f *cancelCheckFixture) {
 		f.requireAttempt(t, "{0}lost", client.ErrLockLost)
-		f.checkOutcome.Store(int32(pb.Outcome_OUTCOME_UNKNOWN))
+		silence, endSilence := context.WithCancel(t.Context())
+		defer endSilence()
+		f.beforeCheckReply.Store(new(func() { <-silence.Done() }))
 		_, err := f.runAttempt("{1}key", client.WithLockTimeout(time.Millisecond))
 		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorContains(t, err, "within the call's limit")
 		f.checkOutcome.Store(int32(pb.Outcome_OUTCOME_CANCELED))
+		endSilence()
 		f.requireAttempt(t, "{1}key", client.ErrCanceled)
+	})
+}
+
+func TestRespondingNodeEnforcesTheLockLimitOfACancelCheck(t *testing.T) {
+	runCancelCheckTest(t, func(t *testing.T, f *cancelCheckFixture) {
+		f.requireAttempt(t, "{0}lost", client.ErrLockLost)
+		<-f.node.begins
+		f.checkOutcome.Store(int32(pb.Outcome_OUTCOME_UNKNOWN))
+		checkCalls := make(chan *pb.Call, 1)
+		go func() {
+			call := <-f.node.begins
+			checkCalls <- call
+			time.Sleep(time.Second) // It exceeds the watchdog's period without a stream.
+			f.node.lateReply.Store(&pb.Reply{Handle: call.Handle, Rows: []*pb.Row{{}}})
+		}()
+		_, err := f.runAttempt("{1}key", client.WithNoWait())
+		require.NoError(t, err)
+		require.True(t, (<-checkCalls).NoWait)
 	})
 }

@@ -32,6 +32,8 @@ type fakeNode struct {
 	reservedIDs, bulkReservedIDs *pb.ReservedIDs
 	// bulkCalls, unless it is nil, receives the calls of SendBulkCalls. They get no reply.
 	bulkCalls chan *pb.Call
+	// lateReply, unless it is nil, is part of the next response.
+	lateReply atomic.Pointer[pb.Reply]
 
 	address     string
 	server      *grpc.Server
@@ -99,6 +101,9 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 	response := &pb.SessionResponse{Draining: n.isDraining.Load()}
 	if quota := n.quota.Load(); quota != nil {
 		response.BeginQuotas = append(response.BeginQuotas, quota)
+	}
+	if reply := n.lateReply.Swap(nil); reply != nil {
+		response.Replies = append(response.Replies, reply)
 	}
 	if len(request.Calls) == 0 {
 		response.Placement = &pb.Placement{

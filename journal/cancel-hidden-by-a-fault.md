@@ -20,6 +20,9 @@ locks one key on each in shared mode, with the same `previous_txn_ids`. That is 
 An attempt needs no check if it never moved and its coordinator reported the fault, because that coordinator would have reported a cancel. So a retry can still avoid a shard that is down, unless its node has failed too.
 Adding those keys to the retry itself was rejected: it would change the retry's first grant, and make its commit span more shards.
 
+**The check and a lock limit.** An independent model tester of the check found that, with round trips of 150 ms, every no-wait retry failed as `UNAVAILABLE`. The call's watchdog had no stream during the check, and took 275 ms of it for silence.
+The check now shares that watchdog, so its node gets the pings and enforces the remaining limit (`TestRespondingNodeEnforcesTheLockLimitOfACancelCheck`).
+
 **Limits.** A retry finds the cancel only if it keeps its age. With `Begin`, another transaction of that age can take the IDs, since nothing tells it from the retry. If the only coordinator answers the caller's own cancel, the retry names the attempt, but runs no cancel check: no fault has hidden that reply, and a check would tie every retry after a timeout to the shard that caused it.
 A gRPC client must follow the same rules itself.
 
