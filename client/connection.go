@@ -37,6 +37,7 @@ type connection struct {
 	pipelines  *pipelineSet
 	identity   *clusterIdentity
 	pages      pageWindow
+	transfers  transferClock
 	heartbeats heartbeatMonitor
 
 	// The services, pacer and streams are constant once isReady is set.
@@ -100,7 +101,7 @@ func (c *connection) newChannel(tlsConfig *tls.Config) (*grpc.ClientConn, error)
 		grpc.WithContextDialer(c.dialSocket),
 		grpc.WithTransportCredentials(transport),
 		grpc.WithNoProxy(),
-		grpc.WithUnaryInterceptor(interceptSnapshotRead),
+		grpc.WithUnaryInterceptor(c.interceptSnapshotRead),
 		grpc.WithStaticStreamWindowSize(rpcbatch.StreamWindowBytes),
 		grpc.WithStaticConnWindowSize(rpcbatch.ConnectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rpcbatch.NewCodec()), grpc.MaxCallRecvMsgSize(model.MaxMessageBytes)),

@@ -75,7 +75,7 @@ func (t *Txn) recordFailedAttempt(err error) {
 	}
 	var faultyID string
 	isUnresolved := errors.Is(err, ErrOutcomeUnknown) && !errors.Is(err, ErrRowsLost) // A retry may follow its lookup.
-	t.endIdlePeriod() // A shard records an idle timeout like an operator's cancel, and would refuse the retry.
+	t.endIdlePeriod()                                                                 // A shard records an idle timeout like an operator's cancel, and would refuse the retry.
 	if isFault(err) || isUnresolved || t.isCanceledByCaller(err) && !t.idle.hasTimedOut {
 		faultyID = t.getKnownID()
 	}

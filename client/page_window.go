@@ -119,7 +119,7 @@ func readInWindow[Response readResponse](
 	case grant = <-granted:
 	case <-ctx.Done():
 		go func() { window.release(<-granted, 0, 0, 0) }()
-		return response, status.FromContextError(ctx.Err()).Err()
+		return response, status.FromContextError(context.Cause(ctx)).Err()
 	}
 	startTime := time.Now()
 	if response, err = sendRequest(grant.byteCount); err != nil {

@@ -37,7 +37,7 @@ func callShard[Request, Response any](
 		}); err != nil {
 			return response, err
 		}
-		attemptContext, finishAttempt := chosen.startUnaryCall(ctx, unaryAttemptTimeouts*c.options.NodeTimeout, isUpload(request))
+		attemptContext, finishAttempt := chosen.startUnaryCall(ctx, unaryAttemptTimeouts*c.options.NodeTimeout, request)
 		response, err = method(chosen.connection, attemptContext, request)
 		finishAttempt()
 		isTransient, converted := convertStatus(status.Convert(err))
@@ -55,10 +55,16 @@ func callShard[Request, Response any](
 
 // startUnaryCall counts a call as an open transaction, so that the connection is kept and checked.
 // The call ends with the connection or, unless isUpload, at its evacuation.
-func (s *stream) startUnaryCall(ctx context.Context, timeout time.Duration, isUpload bool) (callContext context.Context, finish func()) {
-	callContext, cancel := withAttemptTimeout(ctx, timeout)
+func (s *stream) startUnaryCall(ctx context.Context, timeout time.Duration, request any) (callContext context.Context, finish func()) {
+	var cancel context.CancelFunc
+	switch request.(type) {
+	case *pb.GetRowsRequest, *pb.ScanRowsRequest:
+		callContext, cancel = withReadTimeout(ctx, timeout, &s.connection.transfers)
+	default:
+		callContext, cancel = context.WithTimeout(ctx, timeout)
+	}
 	lifetime := s.connection.unaryContext
-	if isUpload {
+	if isUpload(request) {
 		lifetime = s.connection.ctx
 	}
 	stop := context.AfterFunc(lifetime, cancel)

@@ -5,9 +5,12 @@
 **Snapshot reads.** `Snapshot.Get` and `Scan` of a 1 MiB row ended as `UNAVAILABLE` after 30 s. Each attempt had 15 s, including the transfer, and the next one began it again.
 
 **Fix.** That timeout now ends with the response's header, which a node sends with the rows. The connection's health check still ends a stalled transfer.
-The node no longer gets the timeout as a gRPC deadline, only the cancel. A read that waits behind another one's transfer can still time out.
+The node no longer gets the timeout as a gRPC deadline, only the cancel.
 
-**Test.** `TestSnapshotReadsOfALargeRowFinishOnASlowLink`.
+A read whose response waited behind another one's transfer still timed out, which a reading of that fix predicted and a test then showed. The timeout now excludes the time during which its connection receives the rows of any snapshot read.
+The cost is that a read which its node never answers moves later while such transfers fill the link. The replies of transactions do not extend the timeout.
+
+**Tests.** `TestSnapshotReadsOfALargeRowFinishOnASlowLink`, `TestSnapshotReadWaitsBehindALargeRowOnASlowLink` and `TestReadTimeoutExcludesOnlyTheTimeOfTransfers`.
 
 ## Open: the upload of a call counts as idle time
 

@@ -76,6 +76,32 @@ func TestSnapshotReadsOfALargeRowFinishOnASlowLink(t *testing.T) {
 	require.Equal(t, [][]byte{value}, values)
 }
 
+// The large row's transfer takes longer than all attempts of a read, which have six times NodeTimeout.
+func TestSnapshotReadWaitsBehindALargeRowOnASlowLink(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, 1), t.Context()
+	link, options := startProxy(t, f.getAddress(1)), f.loadOptions(t)
+	options.Addresses, options.NodeTimeout = []string{link.address}, time.Second
+	store := connectClient(t, options)
+	_, err := store.RunSteps(ctx, client.TxnOptions{}, client.Put("large", make([]byte, client.MaxValueBytes)), client.Put("small", []byte("v")))
+	require.NoError(t, err)
+	snapshot, err := store.BeginSnapshot(ctx, client.SnapshotOptions{})
+	require.NoError(t, err)
+	defer snapshot.Close()
+	link.bytesPerSecond.Store(client.MaxValueBytes / 9)
+
+	startBytes, largeResults := link.forwardedBytes.Load(), make(chan error, 1)
+	go func() {
+		_, err := snapshot.Get(ctx, "large")
+		largeResults <- err
+	}()
+	require.Eventually(t, func() bool { return link.forwardedBytes.Load() > startBytes+client.MaxValueBytes/16 }, time.Minute, time.Millisecond)
+	row, err := snapshot.Get(ctx, "small")
+	require.NoError(t, err)
+	require.Equal(t, []byte("v"), row.Value)
+	require.NoError(t, <-largeResults)
+}
+
 func TestUploadOfACommitIsNotIdleTime(t *testing.T) {
 	t.Parallel()
 	f, ctx := startFixture(t, 1), t.Context()

@@ -1,0 +1,24 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReadTimeoutExcludesOnlyTheTimeOfTransfers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, transferDuration = 15 * time.Second, time.Minute
+		transfers, startTime := new(transferClock), time.Now()
+		transfers.addTransfers(2)
+		time.AfterFunc(transferDuration, func() { transfers.addTransfers(-2) })
+		ctx, cancel := withReadTimeout(t.Context(), timeout, transfers)
+		defer cancel()
+		<-ctx.Done()
+		require.Equal(t, transferDuration+timeout, time.Since(startTime))
+		require.ErrorIs(t, context.Cause(ctx), context.DeadlineExceeded)
+	})
+}
