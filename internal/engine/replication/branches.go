@@ -128,6 +128,16 @@ func (m *logSummary) excludesLog(other *logSummary) bool {
 	return m.Branches.selectUsed(m.BoundTerm).excludesTerms(other.Branches, other.BoundTerm) || other.HasRows && m.Branches.excludesCommit(other.Commit)
 }
 
+// supersedesLog reports whether the replica with the log other must stop. A recovered replica that has restarted
+// cannot lead until its witnesses answer without a conflict, so a committed branch suffices unless other excludes it too.
+func (m *logSummary) supersedesLog(other *logSummary) bool {
+	if m.HasLeader {
+		return m.excludesLog(other)
+	}
+	committed := logSummary{Branches: m.Branches.selectUsed(0)} // those with a Base
+	return m.hasEntries() && committed.excludesLog(other) && !other.excludesLog(m)
+}
+
 func (m *logSummary) isIncompatible(other *logSummary) bool {
 	return m.excludesLog(other) || other.excludesLog(m)
 }

@@ -22,7 +22,7 @@ func (s *slot) reconcileFork(node model.NodeID, claim *historyClaim, committed *
 		return false
 	}
 	isFork = claim.Log.hasReplica() && (s.hasDivergedFrom(&claim.Log) || s.isFork(committed))
-	if peers := &s.replica.peers; claim.Log.HasLeader && claim.Log.excludesLog(s.summarizeLog()) {
+	if peers := &s.replica.peers; claim.Log.supersedesLog(s.summarizeLog()) {
 		peers.supersedingNode = node
 	} else if !isFork && peers.supersedingNode == node {
 		peers.supersedingNode = 0

@@ -224,7 +224,7 @@ func (s *slot) admitReport(sender *peer, message *report) bool {
 // recordClaim records whether claim conflicts with the slot, and whether an override has decided against it.
 func (s *slot) recordClaim(remote *peer, claim *historyClaim, isConflict bool) {
 	local := s.summarizeLog()
-	remote.isUndone = claim.ID == s.state.history && local.excludesLog(&claim.Log) && !claim.Log.excludesLog(local)
+	remote.isUndone = claim.ID == s.state.history && !claim.Log.HasLeader && local.excludesLog(&claim.Log) && !claim.Log.excludesLog(local)
 	s.recordConflict(remote, isConflict)
 }
 

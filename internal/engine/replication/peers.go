@@ -20,7 +20,7 @@ type peer struct {
 	report         *report // the latest answer to a query of this replica's incarnation
 	// conflictExpiryTick is in the future while the peer is known to have another history.
 	conflictExpiryTick int
-	// isUndone means that, at the peer's last message, this replica's branches excluded its log, and not the reverse.
+	// isUndone means that, at the peer's last message, this replica's branches excluded its log, and not the reverse, and it had no leader.
 	isUndone  bool
 	heldToken heldToken
 }
@@ -41,7 +41,7 @@ type peerSet struct {
 	urgentIndex uint64
 	// disputeExpiryTick is in the future while a survivor disputes the forced quorum of this group.
 	disputeExpiryTick int
-	// supersedingNode, unless 0, has shown a group with a leader whose branches exclude this replica's log.
+	// supersedingNode, unless 0, has shown a log that supersedes this replica's; see logSummary.supersedesLog.
 	supersedingNode model.NodeID
 	removal         unconfirmedRemoval
 	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.

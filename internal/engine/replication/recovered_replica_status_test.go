@@ -49,3 +49,34 @@ func TestSurvivorOfAForcedQuorumReportsNoConflictAfterARestart(t *testing.T) {
 		require.Equal(t, []model.NodeID{3}, node.getFirstStatus().ConflictingNodes)
 	}
 }
+
+func TestResumedUndoneGroupStopsBesideARestartedSurvivor(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.getNode(3).crash()
+	c.runFor(5 * time.Second)
+	c.isLoadStopped = true
+	c.runFor(time.Second)
+	for _, node := range c.nodes[:2] {
+		node.isPaused = true
+	}
+	c.runFor(5 * time.Second)
+	undone := c.shards[0]
+	c.shards[0] = &shardOracle{digests: map[uint64]uint64{}}
+	c.restartAfter(makeForcedQuorum(1, 2), 3)
+	c.waitUntil(5*time.Second, func() bool { return c.getNode(3).getFirstStatus().Role == RoleLeader })
+	c.runFor(time.Second)
+	c.restartAfter(clearOverride, 3)
+	c.runFor(time.Second)
+
+	c.shards[0] = undone
+	for _, node := range c.nodes[:2] {
+		node.inputs = nil // drops the frames that node 3 sent as a leader
+		node.resume()
+	}
+	c.runFor(10 * time.Second)
+	require.Zero(t, c.sumStats().Leaders, c.formatStatuses())
+	require.Empty(t, c.getNode(3).getFirstStatus().ConflictingNodes)
+	for _, node := range c.nodes[:2] {
+		require.Equal(t, []model.NodeID{3}, node.getFirstStatus().ConflictingNodes)
+	}
+}
