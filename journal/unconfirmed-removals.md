@@ -37,3 +37,15 @@ A voter that has missed the replacement of all other voters waits five heartbeat
 **Tests.** `unconfirmed_removal_test.go`. On six real processes, with copies of the directories in place of the earlier release's override, all 36 replicas were deleted without the fix.
 With it they stayed, and the procedure returned the last commit in 6 of 7 runs. In the other, the nodes were killed directly after the move, and the returned voter led two shards, which matches the limit above.
 Five of the good runs waited 2 s before that kill. `TestVoterThatAnEarlierReleaseHasUndoneDoesNotLead` fails without the second fix, which has not run on real processes. The Spin model of overrides has no memberships, and is unchanged.
+
+## The procedure did not continue a single kept replica
+
+**Found by** an independent model tester of that fix. After the procedure the shard had no leader, and the emptied nodes showed `data-lost`. Accepting that loss started the shard empty and deleted the kept copy in 5 of 8 runs.
+
+**Cause.** The kept replica dismissed the membership, but was one of three voters. Its branch stayed unused, so the other voters kept following the dismissed membership and never joined.
+
+**Fix.** If the voters with entries are no quorum when a membership is dismissed, the best log forces one. Requiring `--unsafe-force-quorum` was rejected, because that flag also acts on all other shards of the listed nodes. Former voters without a replica, which never revoke, no longer keep the survey in its first round.
+
+**Cost.** As after any forced quorum, the listed nodes leave the shard's desired list.
+
+**Test.** `TestSingleKeptReplicaContinuesAfterAnAcceptedLoss`.

@@ -54,10 +54,6 @@ func (o *Override) lacksQuorum(reports *survey) bool {
 	return o.ForceQuorum && !hasQuorum(reports.voters, isSurvivor)
 }
 
-func (o *Override) needsForcedQuorum(self model.NodeID, reports *survey, lacksPendingQuorum bool) bool {
-	return (o.lacksQuorum(reports) || o.ForceQuorum && lacksPendingQuorum) && reports.findBestLog().node == self
-}
-
 // newForcedMembership returns a membership in which voter needs no other node to commit.
 func newForcedMembership(voter model.NodeID, desired []model.NodeID) *membership {
 	return &membership{Voters: []model.NodeID{voter}, Learners: removeNode(desired, voter), Desired: desired}

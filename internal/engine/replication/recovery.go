@@ -155,7 +155,7 @@ func (r *recovery) evaluateReports() {
 	}
 	mayLoseCommits := reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard) ||
 		r.lacksCommit(reports) || r.witnesses.peers.removal.isPending()
-	forcesQuorum := learner == r.env.self || r.override.needsForcedQuorum(r.env.self, reports, r.witnesses.lacksPendingQuorum())
+	forcesQuorum := learner == r.env.self || r.needsForcedQuorum(reports)
 	r.isRefused = mayLoseCommits && !r.override.AcceptDataLoss || learner != 0 && learner != r.env.self
 	switch {
 	case r.isRefused:
@@ -183,13 +183,24 @@ func (r *recovery) evaluateReports() {
 	}
 }
 
+// lacksQuorum reports whether an override applies to a group that cannot commit. Voters without entries follow
+// the membership that AcceptDataLoss dismisses until a committed branch replaces it, so they complete no quorum.
+func (r *recovery) lacksQuorum(reports *survey) bool {
+	dismissesMembership := r.override.AcceptDataLoss && r.witnesses.peers.removal.isPending()
+	return r.override.lacksQuorum(reports) || dismissesMembership && !hasQuorum(reports.voters, reports.hasEntries)
+}
+
+func (r *recovery) needsForcedQuorum(reports *survey) bool {
+	return (r.lacksQuorum(reports) || r.override.ForceQuorum && r.witnesses.lacksPendingQuorum()) && reports.findBestLog().node == r.env.self
+}
+
 // selectLearner returns the learner that is to force a quorum, because the override would otherwise continue from an older log, or 0.
 func (r *recovery) selectLearner(reports *survey) model.NodeID {
 	if r.phase != recoveryCollecting || !isBehind(reports.findBestLog().last, reports.bestLearner.last) {
 		return 0
 	}
 	hasLostCommits := reports.isEmpty() || hasQuorum(reports.voters, reports.hasLostEntries) || r.isBehindCommit(reports)
-	if r.override.lacksQuorum(reports) || r.override.AcceptDataLoss && hasLostCommits && !reports.hasLeader {
+	if r.lacksQuorum(reports) || r.override.AcceptDataLoss && hasLostCommits && !reports.hasLeader {
 		return reports.bestLearner.node
 	}
 	return 0

@@ -226,3 +226,33 @@ func TestCopiesOfTwoFormerMembershipsDoNotBothContinue(t *testing.T) {
 		require.Equal(t, replicaQuerying, c.getNode(id).getFirstReplica().phase)
 	}
 }
+
+func TestSingleKeptReplicaContinuesAfterAnAcceptedLoss(t *testing.T) {
+	for name, newVoters := range map[string][]model.NodeID{"former voters are lost": {2, 3, 5}, "former voters answer": {4, 5, 6}} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithAddedNodes(t)
+			c.getNode(1).crash()
+			c.waitUntil(5*time.Second, c.areAllShardsServing)
+			c.moveAllShards(2, 3, 7)
+			c.moveAllShards(newVoters...)
+			c.runFor(time.Second)
+			for _, id := range newVoters {
+				c.getNode(id).crash()
+			}
+			c.resetOracle()
+			c.restartAfter(keepDisk, 1)
+			c.runFor(3 * time.Second)
+			c.requireStoppedReplicas(1)
+			keptIndex := c.getNode(1).getFirstReplica().log.memory.getLastIndex()
+
+			c.restartAfter(makeAcceptedLoss(newVoters...), 1)
+			c.waitUntil(5*time.Second, c.areAllShardsServing)
+			require.Equal(t, keptIndex, c.getNode(1).getFirstReplica().log.state.branches[0].Base.Index)
+			c.restartAfter(wipeMachine, newVoters...)
+			c.runFor(5 * time.Second)
+			c.requireConvergence()
+			require.Zero(t, c.sumStats().DataLostReplicas)
+			require.Contains(t, c.getNode(1).getFirstStatus().Voters, model.NodeID(1))
+		})
+	}
+}

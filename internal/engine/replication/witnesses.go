@@ -164,10 +164,12 @@ func (w *witnessSet) haveVotersRecovered() bool {
 
 // mayRepeatTerm reports whether another voter's earlier incarnation can still be heard, while that voter or this one has lost its log.
 // The two may have elected a leader whose term no disk records, and whose delayed appends would pass for those of a new one.
+// A former member never revokes. It is exempt while a removal is pending, because the replica then joins only in a branch with a higher term.
 func (w *witnessSet) mayRepeatTerm(reports *survey) bool {
 	return !w.isOnlyLearner() && slices.ContainsFunc(reports.logs, func(log voterLog) bool {
 		isRevoking := log.node != w.env.self && !w.override.isLost(log.node) && !w.peers.get(log.node).report.HasRevoked
-		return isRevoking && (reports.hasLostEntries(w.env.self) || reports.hasLostEntries(log.node))
+		isFormerMember := isRevoking && w.peers.removal.isPending() && w.peers.get(log.node).report.Incarnation == 0
+		return isRevoking && !isFormerMember && (reports.hasLostEntries(w.env.self) || reports.hasLostEntries(log.node))
 	})
 }
 
