@@ -13,3 +13,13 @@ adjacent memberships differ by one voter. Watermarks still stop such a shard, an
 **Cost.** Such a shard has one voter until the other survivors have caught up.
 
 **Tests.** `pending_membership_override_test.go`. The Spin model of overrides has no memberships, and is unchanged.
+
+## A listed node that ran with an empty disk counted as a survivor
+
+**Found by** two independent model testers of that fix. If the lost learner or the lost voter already ran with an empty disk and the other stayed dead, the shards still had no leader.
+
+**Cause.** The emptied node answered, and so counted toward the pending quorum. It awaited the dead node, and never joined.
+
+**Fix.** A listed node without entries does not count while it still awaits a witness and a possible voter is skipped. Never counting it was rejected: one that can join could elect the other survivor while the best one forces a quorum.
+
+**Tests.** `TestForcedQuorumCoversAPendingPromotionBesideAnEmptiedNode`, and `TestPendingPromotionForcesNoQuorumIfTheEmptiedNodesCanJoin` for the rejected rule.

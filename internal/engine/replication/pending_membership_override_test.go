@@ -66,3 +66,36 @@ func TestForcedQuorumOutlastsThePendingRemovalOfItsVoter(t *testing.T) {
 		})
 	}
 }
+
+func TestForcedQuorumCoversAPendingPromotionBesideAnEmptiedNode(t *testing.T) {
+	for name, emptiedID := range map[string]model.NodeID{"voter": 3, "learner": 4} {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, 1, 4, 1)
+			c.crashWithPendingVoters([]model.NodeID{1, 2, 3, 4}, []model.NodeID{1, 2, 3, 4}, 1, 2)
+			c.restartAfter(wipeMachine, emptiedID)
+			c.restartAfter(makeForcedQuorum(3, 4), 1, 2)
+			c.runFor(5 * time.Second)
+			require.True(t, c.areAllShardsServing(), c.formatStatuses())
+			require.ElementsMatch(t, []model.NodeID{1, 2}, c.getNode(2).getFirstStatus().Voters)
+		})
+	}
+}
+
+// An emptied node that can join could elect the other survivor while the best one forces a quorum.
+func TestPendingPromotionForcesNoQuorumIfTheEmptiedNodesCanJoin(t *testing.T) {
+	for name, emptiedIDs := range map[string][]model.NodeID{"both answer": {3, 4}, "one skips the other": {3}} {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, 1, 4, 1)
+			c.crashWithPendingVoters([]model.NodeID{1, 2, 3, 4}, []model.NodeID{1, 2, 3, 4}, 1, 2)
+			c.restartAfter(wipeMachine, emptiedIDs...)
+			if len(emptiedIDs) == 1 {
+				c.restartAfter(makeSkip(4), 3)
+			}
+			c.runFor(time.Second)
+			c.restartAfter(makeForcedQuorum(3, 4), 1, 2)
+			c.runFor(5 * time.Second)
+			require.True(t, c.areAllShardsServing(), c.formatStatuses())
+			require.Len(t, c.getNode(1).getFirstStatus().Voters, 4)
+		})
+	}
+}

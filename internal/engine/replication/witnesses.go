@@ -77,13 +77,23 @@ func (w *witnessSet) mayUndoCommits() bool {
 	return slices.ContainsFunc(w.listPossibleMemberships(), func(possible membership) bool { return w.override.mayUndoCommits(possible.Voters) })
 }
 
-// lacksPendingQuorum reports whether the skipped nodes leave no quorum in a membership that this log would put in force.
+// lacksPendingQuorum reports whether the listed nodes that cannot join leave no quorum in a membership that this log would put in force.
 // Only its last two can be, and those differ by one voter. No quorum of either can therefore commit without this replica.
 func (w *witnessSet) lacksPendingQuorum() bool {
 	pending := w.log.pendingMemberships
 	return slices.ContainsFunc(pending[max(len(pending)-2, 0):], func(next membership) bool {
-		return !w.isSuperseded(next) && !hasQuorum(next.Voters, func(node model.NodeID) bool { return !w.isSkipped(node) })
+		return !w.isSuperseded(next) && !hasQuorum(next.Voters, w.canJoin)
 	})
+}
+
+// canJoin is false for a skipped node, and for a listed node without entries that still awaits a witness while this replica skips one.
+// The latter has yet to collect this replica's report, so it can neither vote nor acknowledge without learning of a forced quorum.
+func (w *witnessSet) canJoin(node model.NodeID) bool {
+	answer := w.peers.get(node).report
+	if answer == nil || !w.override.isLost(node) {
+		return !w.isSkipped(node)
+	}
+	return answer.HasRevoked || isBehind(getInitialPosition(), answer.Last) || !slices.ContainsFunc(w.listPossibleVoters(), w.isSkipped)
 }
 
 func (w *witnessSet) listPossibleVoters() (voters []model.NodeID) {
