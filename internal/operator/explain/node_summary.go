@@ -53,7 +53,7 @@ func getNodeState(node *admin.NodeStatus, isRecovering, isOverloaded bool) strin
 	switch {
 	case node.IsDiskFull():
 		return "disk-full"
-	case node.Replication.StalledLoops > 0:
+	case node.Replication.StalledLoops > 0, node.IsRowStoreStalled:
 		return "disk-stalled"
 	case node.Replication.ConflictingReplicas > 0:
 		return "history-conflict"

@@ -21,19 +21,21 @@ func TestOnlyVotersAffectReadiness(t *testing.T) {
 
 func TestNodeIsReadyOnlyWithUsableVoters(t *testing.T) {
 	for name, test := range map[string]struct {
-		replica    replication.ReplicaStatus
-		isDiskFull bool
-		isUsable   bool
+		replica           replication.ReplicaStatus
+		isDiskFull        bool
+		isRowStoreStalled bool
+		isUsable          bool
 	}{
-		"healthy":      {isUsable: true},
-		"full disk":    {isDiskFull: true},
-		"stalled disk": {replica: replication.ReplicaStatus{IsDiskBlocked: true}},
-		"lagging":      {replica: replication.ReplicaStatus{IsAbsent: true}},
-		"damaged":      {replica: replication.ReplicaStatus{IsDamaged: true}},
+		"healthy":           {isUsable: true},
+		"full disk":         {isDiskFull: true},
+		"stalled disk":      {replica: replication.ReplicaStatus{IsDiskBlocked: true}},
+		"stalled row store": {isRowStoreStalled: true},
+		"lagging":           {replica: replication.ReplicaStatus{IsAbsent: true}},
+		"damaged":           {replica: replication.ReplicaStatus{IsDamaged: true}},
 	} {
 		test.replica.IsVoter, test.replica.Leader = true, 1
 		status := &NodeStatus{replicas: []replication.ReplicaStatus{test.replica}}
-		status.Rows.IsFull = test.isDiskFull
+		status.Rows.IsFull, status.IsRowStoreStalled = test.isDiskFull, test.isRowStoreStalled
 		status.summarizeReplicas(1)
 		_, err := status.checkReadiness()
 		require.Equal(t, test.isUsable, err == nil, name)

@@ -66,6 +66,8 @@ type NodeStatus struct {
 	IsEventLogFull bool                  `json:"is_event_log_full"`
 	Rows           rowstore.Stats        `json:"rows"`
 	Disk           diskio.SchedulerStats `json:"disk"`
+	// IsRowStoreStalled means that Rows.ProbeDuration exceeds timers.disk_stall.
+	IsRowStoreStalled bool `json:"is_row_store_stalled"`
 }
 
 // unreadyVoters counts the replicas that fail /readyz. Learners do not, because every planned move has one.
@@ -90,7 +92,7 @@ func (s *NodeStatus) IsDiskFull() bool { return s.RaftLog.IsFull || s.Rows.IsFul
 func (s *NodeStatus) summarizeReplicas(replicaCount int) {
 	for index := range s.replicas {
 		replica := &s.replicas[index]
-		replica.IsDiskBlocked = replica.IsDiskBlocked || s.IsDiskFull()
+		replica.IsDiskBlocked = replica.IsDiskBlocked || s.IsDiskFull() || s.IsRowStoreStalled
 		if replica.Leader == 0 {
 			s.LeaderlessReplicas++
 		}
@@ -122,6 +124,7 @@ func (s *Server) collectStatus(ctx context.Context) (*NodeStatus, error) {
 		return nil, err
 	}
 	s.node.CompleteStatus(status)
+	status.IsRowStoreStalled = status.Rows.ProbeDuration > cluster.Timers.DiskStall
 	status.summarizeReplicas(cluster.GetReplicaCount())
 	return status, nil
 }

@@ -28,6 +28,8 @@ type Stats struct {
 	WrittenBytes uint64
 	// StallDuration is the age of the sync in progress, or 0.
 	StallDuration time.Duration
+	// ProbeDuration is the age of the probe of Monitor.RunProbes in progress, or 0.
+	ProbeDuration time.Duration
 	// IsFull reports that a write is waiting for disk space.
 	IsFull bool
 	// ScrubCount is the number of times that all files have been verified.
@@ -42,6 +44,7 @@ type Monitor struct {
 	mutex        sync.Mutex
 	stats        Stats
 	syncStart    time.Time
+	probeStart   time.Time
 	waitingCount int
 	isRetrying   atomic.Bool
 }
@@ -93,6 +96,9 @@ func (m *Monitor) GetStats() Stats {
 	stats.IsFull = m.waitingCount > 0
 	if !m.syncStart.IsZero() {
 		stats.StallDuration = time.Since(m.syncStart)
+	}
+	if !m.probeStart.IsZero() {
+		stats.ProbeDuration = time.Since(m.probeStart)
 	}
 	return stats
 }

@@ -23,6 +23,41 @@ func TestBlockedCommitNumberWriteCountsAsStall(t *testing.T) {
 	testBlockedOperation(t, errorfs.OpFileWriteAt, commitNumberFile)
 }
 
+// startBlockedCheckpoint returns a store whose checkpoint is blocked until the test ends. onProbe runs in each sync of probeFile.
+func startBlockedCheckpoint(t *testing.T, onProbe func()) *Store {
+	var isBlocking atomic.Bool
+	store := openTestStore(t, makeOptions(t), errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch name := filepath.Base(operation.Path); {
+		case name == probeFile && operation.Kind == errorfs.OpFileSync:
+			onProbe()
+		case name == commitNumberFile && isBlocking.Load():
+			<-t.Context().Done()
+		}
+		return nil
+	})))
+	replica, _ := store.OpenReplica(0)
+	t.Cleanup(func() { require.NoError(t, store.shared.Close()) })
+	isBlocking.Store(true)
+	replica.Checkpoint([]byte("metadata"), func() {})
+	return store.shared
+}
+
+func TestStalledDiskBlocksTheProbe(t *testing.T) {
+	t.Parallel()
+	store := startBlockedCheckpoint(t, func() { <-t.Context().Done() })
+	require.Eventually(t, func() bool { return store.GetStats().ProbeDuration > time.Second }, time.Minute, time.Millisecond)
+}
+
+func TestProbesFinishDuringALongCheckpoint(t *testing.T) {
+	t.Parallel()
+	var probeCount atomic.Int64
+	store := startBlockedCheckpoint(t, func() { probeCount.Add(1) })
+	require.Eventually(t, func() bool {
+		return probeCount.Load() >= 2 && store.GetStats().ProbeDuration == 0
+	}, time.Minute, time.Millisecond)
+	require.Greater(t, store.GetStats().StallDuration, time.Second)
+}
+
 func testBlockedOperation(t *testing.T, kind errorfs.OpKind, fileName string) {
 	t.Parallel()
 	var observedStore atomic.Pointer[Store]

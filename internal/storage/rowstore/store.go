@@ -135,6 +135,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		store.startGoroutine(store.runReader)
 	}
 	store.startGoroutine(store.runMetricsSampler)
+	store.startGoroutine(store.runDiskProbes)
 	store.startGoroutine(func() error { return store.runChainCompactions(ctx) })
 	store.startGoroutine(func() error { return store.runTableMerges(ctx) })
 	store.startGoroutine(func() error {
