@@ -112,7 +112,7 @@ func (s *Session) handleCall(input *Input, call *pb.Call) {
 	case call.GetOperation() == pb.Operation_OPERATION_CANCEL:
 		if txn != nil {
 			c.locks.abort(txn, model.OutcomeCanceled)
-			if txn.getReportedOutcome() != model.OutcomeOpen {
+			if txn.getReportedOutcome() != model.OutcomeOpen || txn.client.isSuspended { // A suspended call gets no further reply.
 				s.txns.Delete(txn.client.handle)
 			}
 		}
