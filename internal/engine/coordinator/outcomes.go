@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,10 @@ const (
 	queryInterval = 100 * time.Millisecond
 	// maxScanQueries limits the queries that a loop sends per queryInterval in rounds to all shards.
 	maxScanQueries = 8192
+	// maxScanRepeatInterval bounds the backoff of those rounds. Each copy of a query can cost its shard a log entry and a read.
+	maxScanRepeatInterval = 8 * queryInterval
+	// maxPendingScanQueries is the number of unanswered queries of those rounds at which a loop queues further rounds.
+	maxPendingScanQueries = 1024
 )
 
 // LookupRequest names a transaction of any coordinator.
@@ -23,6 +28,8 @@ type LookupRequest struct {
 	FirstWriteKey string
 	// IsKeyShardOnly prevents queries to the other shards.
 	IsKeyShardOnly bool
+	// Timeout, unless it is 0, is how long the caller waits for the result.
+	Timeout time.Duration
 }
 
 // LookupResult answers a LookupRequest.
@@ -35,7 +42,10 @@ type LookupResult struct {
 
 // LookUpOutcome passes done the result of request. It ends the transaction, unless that has begun to commit.
 func (c *Coordinator) LookUpOutcome(request LookupRequest, done func(LookupResult)) {
-	lookup := &outcomeLookup{request: request, done: done, deadline: c.Context.Now() + c.Cluster.Timers.Unavailable}
+	now, timeout := c.Context.Now(), c.Cluster.Timers.Unavailable
+	lookup := &outcomeLookup{
+		request: request, done: done, deadline: now + timeout, scanStartDeadline: now + min(cmp.Or(request.Timeout, timeout), timeout)/2,
+	}
 	c.lookups.startRound(lookup, roundKeyShard)
 }
 
@@ -59,6 +69,12 @@ type outcomeLookup struct {
 	deadline      time.Duration
 	round         lookupRound
 	pendingShards []model.ShardID
+	// scanStartDeadline ends the wait of roundEnding in the queue. Under overload, every scan would otherwise start too late for its caller.
+	scanStartDeadline time.Duration
+	// unsentShards are due for a query, which a missing route or maxScanQueries has delayed.
+	unsentShards []model.ShardID
+	// All pendingShards of a scan are due again repeatInterval after activityTime, which is that of its last repetition or answer.
+	activityTime, repeatInterval time.Duration
 	// hasUnknownAnswer means that a shard no longer has, or could not read, the records of that time.
 	hasUnknownAnswer bool
 	// joined has the other lookups of the transaction that share this one's rounds to all shards.
@@ -73,6 +89,10 @@ type lookupDriver struct {
 	byQuery map[model.Timestamp]*outcomeLookup
 	// scans has the one lookup of each transaction that asks all shards. Its result does not depend on the key.
 	scans map[model.TxnID]*outcomeLookup
+	// queuedScans wait for the start of their round, in the order of compareScanPriority.
+	queuedScans []*outcomeLookup
+	// pendingScanQueryCount is the sum of the pendingShards of the scans in byQuery.
+	pendingScanQueryCount int
 	// scanQueryCount is the part of maxScanQueries that has been used since scanPeriodStart.
 	scanQueryCount  int
 	scanPeriodStart time.Duration
@@ -84,7 +104,38 @@ func (d *lookupDriver) startOrJoinScan(lookup *outcomeLookup) {
 		return
 	}
 	d.scans[lookup.request.Txn] = lookup
-	d.startRound(lookup, roundEnding)
+	d.enqueueScan(lookup, roundEnding, lookup.scanStartDeadline)
+}
+
+// compareScanPriority prefers a scan that has begun, and then the older transaction, so a caller that asks again keeps its position.
+func compareScanPriority(left, right *outcomeLookup) int {
+	return cmp.Or(cmp.Compare(right.round, left.round), cmp.Compare(left.request.Txn.Sequence, right.request.Txn.Sequence),
+		cmp.Compare(left.request.Txn.Coordinator, right.request.Txn.Coordinator))
+}
+
+// enqueueScan ends lookup as OutcomeUnknown unless round starts by startDeadline.
+func (d *lookupDriver) enqueueScan(lookup *outcomeLookup, round lookupRound, startDeadline time.Duration) {
+	lookup.round = round
+	index, _ := slices.BinarySearchFunc(d.queuedScans, lookup, compareScanPriority)
+	d.queuedScans = slices.Insert(d.queuedScans, index, lookup)
+	if d.startQueuedScans(); len(lookup.pendingShards) > 0 {
+		return
+	}
+	d.context.Schedule(max(startDeadline-d.context.Now(), 0), func() {
+		index, isQueued := slices.BinarySearchFunc(d.queuedScans, lookup, compareScanPriority)
+		if isQueued && d.queuedScans[index] == lookup && lookup.round == round {
+			d.queuedScans = slices.Delete(d.queuedScans, index, index+1)
+			d.finishLookup(lookup, model.OutcomeUnknown)
+		}
+	})
+}
+
+func (d *lookupDriver) startQueuedScans() {
+	for len(d.queuedScans) > 0 && d.pendingScanQueryCount < maxPendingScanQueries {
+		lookup := d.queuedScans[0]
+		d.queuedScans = slices.Delete(d.queuedScans, 0, 1)
+		d.startRound(lookup, lookup.round)
+	}
 }
 
 func (d *lookupDriver) finishLookup(lookup *outcomeLookup, outcome model.Outcome) {
@@ -100,14 +151,16 @@ func (d *lookupDriver) finishLookup(lookup *outcomeLookup, outcome model.Outcome
 }
 
 func (d *lookupDriver) startRound(lookup *outcomeLookup, round lookupRound) {
-	lookup.round = round
+	lookup.round, lookup.activityTime, lookup.repeatInterval = round, d.context.Now(), queryInterval
 	if round == roundKeyShard {
 		lookup.pendingShards = []model.ShardID{d.routes.findShard([]byte(lookup.request.FirstWriteKey))}
 	} else {
 		for shard := range model.ShardID(d.routes.cluster.ShardCount) {
 			lookup.pendingShards = append(lookup.pendingShards, shard)
 		}
+		d.pendingScanQueryCount += len(lookup.pendingShards)
 	}
+	lookup.unsentShards = slices.Clone(lookup.pendingShards)
 	number := d.context.NextTimestamp()
 	d.byQuery[number] = lookup
 	d.sendQueries(number)
@@ -117,16 +170,48 @@ func (d *lookupDriver) sendQueries(number model.Timestamp) {
 	switch lookup := d.byQuery[number]; {
 	case lookup == nil:
 	case d.context.Now() > lookup.deadline:
-		delete(d.byQuery, number)
+		d.endRound(number)
 		d.finishLookup(lookup, model.OutcomeUnknown)
+		d.startQueuedScans()
 	default:
+		if d.isRepetitionDue(lookup) {
+			lookup.unsentShards = append(lookup.unsentShards[:0], lookup.pendingShards...)
+			lookup.activityTime, lookup.repeatInterval = d.context.Now(), min(2*lookup.repeatInterval, maxScanRepeatInterval)
+		}
 		query := &wire.OutcomeQuery{Txn: lookup.request.Txn, Number: number}
-		for _, shard := range lookup.pendingShards {
-			if d.routes.confirmRoute(shard) && (lookup.round == roundKeyShard || d.admitScanQuery()) {
+		lookup.unsentShards = slices.DeleteFunc(lookup.unsentShards, func(shard model.ShardID) bool {
+			if _, isPending := slices.BinarySearch(lookup.pendingShards, shard); !isPending {
+				return true
+			}
+			canSend := d.routes.confirmRoute(shard) && (lookup.round == roundKeyShard || d.admitScanQuery())
+			if canSend {
 				d.routes.Send(shard, query)
 			}
-		}
+			return canSend
+		})
 		d.context.Schedule(queryInterval, func() { d.sendQueries(number) })
+	}
+}
+
+// isRepetitionDue uses the longest interval while scans are queued, because load is then the likely cause of a missing answer.
+func (d *lookupDriver) isRepetitionDue(lookup *outcomeLookup) bool {
+	interval := lookup.repeatInterval
+	if len(d.queuedScans) > 0 {
+		interval = maxScanRepeatInterval
+	}
+	return lookup.round == roundKeyShard || d.context.Now() >= lookup.activityTime+interval
+}
+
+func (d *lookupDriver) endRound(number model.Timestamp) {
+	lookup := d.byQuery[number]
+	delete(d.byQuery, number)
+	d.removePendingShards(lookup, 0, len(lookup.pendingShards))
+}
+
+func (d *lookupDriver) removePendingShards(lookup *outcomeLookup, startIndex, endIndex int) {
+	lookup.pendingShards = slices.Delete(lookup.pendingShards, startIndex, endIndex)
+	if lookup.round != roundKeyShard {
+		d.pendingScanQueryCount -= endIndex - startIndex
 	}
 }
 
@@ -143,16 +228,18 @@ func (d *lookupDriver) handleReply(reply *wire.OutcomeReply) {
 	if lookup == nil || lookup.request.Txn != reply.Txn {
 		return
 	}
+	defer d.startQueuedScans()
 	d.routes.MarkAlive(reply.Shard)
 	if index, isPending := slices.BinarySearch(lookup.pendingShards, reply.Shard); isPending {
-		lookup.pendingShards = slices.Delete(lookup.pendingShards, index, index+1)
+		d.removePendingShards(lookup, index, index+1)
+		lookup.activityTime = d.context.Now()
 	}
 	isCommitted := reply.Outcome == model.OutcomeCommitted
 	lookup.hasUnknownAnswer = lookup.hasUnknownAnswer || reply.Outcome == model.OutcomeUnknown
 	if !isCommitted && len(lookup.pendingShards) > 0 {
 		return
 	}
-	delete(d.byQuery, reply.Number)
+	d.endRound(reply.Number)
 	switch {
 	case isCommitted:
 		d.finishLookup(lookup, model.OutcomeCommitted)
@@ -163,7 +250,7 @@ func (d *lookupDriver) handleReply(reply *wire.OutcomeReply) {
 	case lookup.round == roundKeyShard:
 		d.startOrJoinScan(lookup)
 	case lookup.round == roundEnding:
-		d.startRound(lookup, roundConfirming)
+		d.enqueueScan(lookup, roundConfirming, lookup.deadline)
 	default:
 		d.finishLookup(lookup, model.OutcomeLockLost)
 	}

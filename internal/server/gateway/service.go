@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -109,9 +110,11 @@ func (s *storeService) GetOutcome(ctx context.Context, request *pb.GetOutcomeReq
 			"first_write_key has %d bytes, expected 1 to %d", len(key), model.MaxKeyBytes)
 	}
 	loop := s.options.Loops[txn.Sequence%uint64(len(s.options.Loops))]
-	result, err := queryLoop(ctx, loop, func(done func(coordinator.LookupResult)) {
-		loop.Coordinator().LookUpOutcome(coordinator.LookupRequest{Txn: txn, FirstWriteKey: key, IsKeyShardOnly: request.KeyShardOnly}, done)
-	})
+	lookup := coordinator.LookupRequest{Txn: txn, FirstWriteKey: key, IsKeyShardOnly: request.KeyShardOnly}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		lookup.Timeout = time.Until(deadline)
+	}
+	result, err := queryLoop(ctx, loop, func(done func(coordinator.LookupResult)) { loop.Coordinator().LookUpOutcome(lookup, done) })
 	if err != nil {
 		return nil, status.FromContextError(err).Err()
 	}

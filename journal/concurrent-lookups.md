@@ -1,0 +1,28 @@
+# Concurrent lookups timed out without a fault
+
+**Found by** an independent model tester with a history checker. On 400 shards, 256 workers each committed and then looked the transaction up with a key of another
+shard. 420 of 547 lookups were unknown after 10 s. 32 workers had no such result. No answer was wrong.
+
+**Cause.** Every scan of all shards started at once, and repeated its unanswered queries each 100 ms. A copy costs its shard a read, and a log entry until the refusal is applied.
+Once an answer took over 100 ms, the copies added load, up to a limit of 80,000 queries a second per loop, which was above the capacity of the cluster.
+Each scan then outlasted its call, and the client began another one on another node.
+
+**Fix.** Only the time at which queries are sent has changed, so each answer needs the same replies as before.
+
+- A loop starts a round only while it has under 1,024 unanswered queries. It counts queries and not scans, so that those that wait for one silent shard hold up few others.
+- Second rounds go first, and then the oldest transaction, so a client that asks again keeps its position on any node.
+- A scan that has not started after half of its call's timeout is unknown. In a plain queue under overload, each would start when its caller is about to leave.
+- A round is repeated after 100 ms without an answer, which doubles up to 800 ms. It is 800 ms at once while scans are queued.
+
+| Version | Answers in the unit test, of at most 250 | Unknown on real processes | Median |
+|---|---|---|---|
+| Before | 8 | 420 of 547 | 10 s |
+| The queue, and a backoff from the last repetition | 38 | 0 of 1,084 | 1.6 s |
+| Also no repetition while answers arrive, and 800 ms while scans are queued | 237 | 0 of 1,569 | 0.7 s |
+
+Each real run was made once, on three cores of a busy machine. Sharing one pending refusal among the copies at a shard was not built, because few copies remain.
+
+**Cost.** A lost query of a scan, or one that a shard has left unanswered, is repeated after up to 800 ms instead of 100 ms. A lookup on the key's shard is unchanged.
+Under overload, a call can be unknown before its timeout; the clients ask again.
+
+**Tests.** `TestOverloadOfLookupsKeepsItsGoodput` fails without the fix. `TestScansOfASilentShardDelayNoLookupOfACommit` guards the queue.
