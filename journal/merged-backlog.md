@@ -1,6 +1,6 @@
 # A backlog stays in `other`
 
-Found by the same soak as the [refusals after a failover](backlog-after-a-failover.md). It is **not fixed.**
+Found by the same soak as the [refusals after a failover](backlog-after-a-failover.md).
 
 ## Symptom
 
@@ -13,7 +13,7 @@ A node that starts under load marks nearly every class for its CPU, so those [be
 to `other`, but never back. When the CPU has recovered, new transactions of an uncontended class use their own limiter again. Its earlier ones
 wait behind the older transactions of the contended classes, at the rate of those. 1c38a0b has the same code.
 
-## Attempt
+## First attempt
 
 `admitDelayed` selected the limiter from the ticket's own class, and not from that of its present limiter. The test below then passes.
 In a unit test of a stalled table with 200 classes, it admitted 196 transactions in 35 s instead of 99; with 30 classes, 120.
@@ -22,6 +22,21 @@ It was not kept, for a risk that follows from the code and was not measured. A c
 backlog, of up to 200,000 tickets, in one iteration of the event loop. A move in one direction happens only once per ticket. A fix needs hysteresis, a bound on the moves
 per iteration, and a repetition of the [runs with many classes](many-classes.md).
 
-## Test
+## Fix
 
-`TestMergedBacklogIsServedAfterTheCongestionOfItsClassEnds` is an expected failure. A minute after the CPU marks, none of 1,000 delayed transfers has been served.
+A merged ticket selects its limiter from its own class, but only while fewer than eight classes are congested. Beside eight, no backlog leaves `other`, so a class
+that changes its state there moves nothing back and forth. A ticket whose class was evicted from the table also stays.
+
+A loop moves at most 1,024 tickets per millisecond, in either direction. The limiter then pauses for a millisecond, so 200,000 tickets take about 0.2 s.
+
+In a unit test of a table that stalls for 120 s, with 9, 12, 30 and 200 classes, with and without new arrivals, the numbers of admitted transactions are the same as before the fix.
+The soak and the runs with many classes were not repeated.
+
+## Cost
+
+A limiter admits nothing while it moves its backlog. With eight or more classes that stay congested, an uncontended class still waits for its earlier transactions in `other`.
+
+## Tests
+
+`TestMergedBacklogIsServedAfterTheCongestionOfItsClassEnds`: without the fix, none of 1,000 delayed transfers has been served a minute after the CPU marks.
+`TestMergedBacklogMovesInBoundedSteps` fails without the bound.

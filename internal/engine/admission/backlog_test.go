@@ -9,7 +9,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // stallClass marks each transaction of className at a lock, and leaves it waiting.
@@ -48,8 +47,8 @@ func TestBacklogAboveTheMemoryLimitRefusesOnlyItsOwnClass(t *testing.T) {
 	require.Less(t, s.backlogBytes-bytesBefore, 1<<20, "the backlog of a further class must stay bounded")
 }
 
-func TestMergedBacklogIsServedAfterTheCongestionOfItsClassEnds(t *testing.T) {
-	const backlogCount = 1000
+// newMergedBacklogServer has backlogCount stalled bookings in the overflow class, and as many transfers behind them.
+func newMergedBacklogServer(backlogCount int) *testServer {
 	s := newTestServer()
 	// A node that starts under load marks every class.
 	var classNames []string
@@ -67,11 +66,26 @@ func TestMergedBacklogIsServedAfterTheCongestionOfItsClassEnds(t *testing.T) {
 			s.advance(time.Microsecond)
 		}
 	}
+	return s
+}
+
+func TestMergedBacklogIsServedAfterTheCongestionOfItsClassEnds(t *testing.T) {
+	const backlogCount = 1000
+	s := newMergedBacklogServer(backlogCount)
 	s.advance(6 * contendedKeyRetention)
 	require.Equal(t, "transfer", s.SelectLimiter("transfer", nil).GetClassName())
 	require.LessOrEqual(t, s.classes.countCongested(s.now), 1)
+	require.Equal(t, 1+backlogCount, len(s.latencies["transfer"]), "served transfers; delayed: %v", s.GetStats().DelayedClasses)
+}
 
-	knownissue.ExpectFailure(t, "A backlog that was merged into `other` stays there", func(t require.TestingT) {
-		require.Equal(t, 1+backlogCount, len(s.latencies["transfer"]), "served transfers; delayed: %v", s.GetStats().DelayedClasses)
-	})
+func TestMergedBacklogMovesInBoundedSteps(t *testing.T) {
+	s := newMergedBacklogServer(10 * maxMovesPerPeriod)
+	countMerged := func() int { return s.classes.overflow.regular.backlogCount + s.classes.overflow.contended.backlogCount }
+	require.Greater(t, countMerged(), 19*maxMovesPerPeriod)
+	for end := s.now + 2*contendedKeyRetention; s.now < end; {
+		previousCount := countMerged()
+		s.advance(movePeriod / 2)
+		require.LessOrEqual(t, previousCount-countMerged(), maxMovesPerPeriod+int(initialWindowSum))
+	}
+	require.Zero(t, countMerged())
 }

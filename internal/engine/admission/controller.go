@@ -66,6 +66,9 @@ type Controller[T any] struct {
 	// Until obsoleteMarkExpiry, the capacity marks of avoidedNode come from work that has not left it yet.
 	avoidedNode        model.NodeID
 	obsoleteMarkExpiry time.Duration
+	// moveCount is the part of maxMovesPerPeriod that has been used in the period before movePeriodEnd.
+	moveCount     int
+	movePeriodEnd time.Duration
 }
 
 // NewController returns a Controller without classes.
@@ -88,6 +91,14 @@ func (c *Controller[T]) selectClassLimiter(own *class[T], firstKey wire.KeyHash)
 		return &admitting.contended
 	}
 	return &admitting.regular
+}
+
+func (c *Controller[T]) admitMove() bool {
+	if now := c.options.Clock.Now(); now >= c.movePeriodEnd {
+		c.moveCount, c.movePeriodEnd = 0, now+movePeriod
+	}
+	c.moveCount++
+	return c.moveCount <= maxMovesPerPeriod
 }
 
 // addContendedKey records firstKey for admitting. If many classes are congested, it does so for

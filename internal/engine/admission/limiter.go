@@ -16,6 +16,8 @@ const (
 	// A delayed transaction takes this memory besides its keys and values.
 	bytesPerTransaction, bytesPerDelayedRow = 1 << 10, 256
 	slotTimeSampleCount                     = 16
+	// A loop moves at most maxMovesPerPeriod delayed transactions to other limiters in each movePeriod.
+	maxMovesPerPeriod, movePeriod = 1024, time.Millisecond
 )
 
 // Limiter admits the transactions of one class, oldest first, while its window has a free slot.
@@ -139,10 +141,14 @@ func (l *Limiter[T]) canAdmitArrival() bool { return len(l.queue) == 0 && l.hasF
 func (l *Limiter[T]) admitDelayed() {
 	for len(l.queue) > 0 && l.hasFreeSlot() {
 		oldest := l.queue[0]
-		switch selected := l.controller.selectClassLimiter(l.class, oldest.firstKey); {
+		switch selected := l.controller.selectClassLimiter(l.selectBacklogClass(oldest), oldest.firstKey); {
 		case selected != l && selected != &l.class.regular:
-			// Its key or its class has met congestion meanwhile. Later arrivals would otherwise overtake it, through the other limiter's window.
-			oldest.moveBacklog(selected)
+			// The congestion of its key or its class has changed. Later arrivals would otherwise overtake it, through the other limiter's window.
+			if l.controller.admitMove() {
+				oldest.moveBacklog(selected)
+			} else {
+				l.pauseAdmission(movePeriod)
+			}
 		case l.IsCongested() && l.missesDeadline(oldest.deadline, 0):
 			oldest.leaveBacklog()
 			l.controller.options.Refuse(oldest.txn)
@@ -151,6 +157,16 @@ func (l *Limiter[T]) admitDelayed() {
 			l.controller.options.Start(oldest.txn)
 		}
 	}
+}
+
+// selectBacklogClass returns the own class of a merged ticket, unless that was evicted or maxCongestedCount classes are congested.
+// In a stall of many classes, the marks of those that are delayed expire, and each would otherwise admit a whole window.
+func (l *Limiter[T]) selectBacklogClass(ticket *Ticket[T]) *class[T] {
+	classes, own := &l.controller.classes, ticket.class
+	if own != l.class && classes.byName[own.name] == own && classes.countCongested(l.getTime()) < maxCongestedCount {
+		return own
+	}
+	return l.class
 }
 
 func (l *Limiter[T]) pauseAdmission(duration time.Duration) {

@@ -63,7 +63,7 @@ func (t *Ticket[T]) Open(txn T, limiter *Limiter[T], request Request) {
 	}
 }
 
-// GetLimiter returns the argument of Open, unless the first key or the class met congestion during a delay.
+// GetLimiter returns the argument of Open, unless the congestion of the first key or the class changed during a delay.
 func (t *Ticket[T]) GetLimiter() *Limiter[T] { return t.limiter }
 
 // GetClass returns the class for the transaction's requests to shards.
