@@ -10,3 +10,14 @@ timeout. From then on that node also kept serving a client whose certificate was
 **Cost.** A node that crashes with such a write pending, and also gets an older cluster.yaml, starts with the older list.
 
 **Test.** `TestStalledNodeListWriteBlocksNoCallerAndKeepsItsOrder`. The tester's script freezes a real volume.
+
+## The cost is not fixed
+
+Another tester pointed out that it breaks the promise never to return to an older list. `TestRestartWithAnOlderFileKeepsAListWhoseWriteHasStalled` is an expected failure.
+It was not reproduced on real processes.
+
+A stall and a crash do not suffice: a node learns a list only from its cluster.yaml, which still has it at the restart. That file must also return to an older version.
+The node then has the file and the record of one that was down during the change. Memberships are in the Raft logs, and it refuses to start a move for a command with another list.
+
+With neither copy, nothing on the node has the newer list. So a local fix must refuse a list that it cannot record, which is the bug above, and would also keep a full node from being drained.
+Fetching the list from a peer needs a new message, and a node that reaches no peer would still start with the older one.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func TestStartSelectsNewestUndamagedNodeList(t *testing.T) {
@@ -59,5 +60,27 @@ func TestStalledNodeListWriteBlocksNoCallerAndKeepsItsOrder(t *testing.T) {
 		require.Equal(t, 2*time.Second, time.Since(start))
 		recorder.waitForWrites()
 		require.Equal(t, []uint64{1, 2, 3}, writtenRevisions)
+	})
+}
+
+func TestRestartWithAnOlderFileKeepsAListWhoseWriteHasStalled(t *testing.T) {
+	nodes, err := config.ParseHosts([]string{"localhost", "localhost", "localhost"})
+	require.NoError(t, err)
+	directory, logger, initial := &dataDirectory{path: t.TempDir()}, slog.New(slog.DiscardHandler), config.New(nodes[:2], 4)
+	recordNodeList(directory, initial.GetNodeList(), logger)
+	stallEnd := make(chan struct{})
+	recorder := nodeListRecorder{write: func(cluster *config.Cluster) {
+		<-stallEnd
+		recordNodeList(directory, cluster.GetNodeList(), logger)
+	}}
+	defer recorder.waitForWrites()
+	defer close(stallEnd)
+	applied := initial.ReviseNodes(nodes)
+	recorder.recordList(applied, time.Millisecond) // The node uses the list once this call has returned.
+
+	selected, err := selectNewestNodeList(directory, initial, logger)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, "A node list that a stalled or full disk has not recorded", func(t require.TestingT) {
+		require.Equal(t, applied.Revision, selected.Revision)
 	})
 }
