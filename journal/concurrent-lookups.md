@@ -22,6 +22,9 @@ Each scan then outlasted its call, and the client began another one on another n
 
 Each real run was made once, on three cores of a busy machine. Sharing one pending refusal among the copies at a shard was not built, because few copies remain.
 
+With 1,024 workers, half of which rolled back, 104 of 2,027 lookups were answered before the fix, and 2,796 of 2,817 after it, none wrongly.
+While the simulator suite used the same three cores, only 174 of 2,115 were answered after the fix. That run was not analyzed.
+
 **Cost.** A lost query of a scan, or one that a shard has left unanswered, is repeated after up to 800 ms instead of 100 ms. A lookup on the key's shard is unchanged.
 Under overload, a call can be unknown before its timeout; the clients ask again.
 
