@@ -33,6 +33,7 @@ var ErrClusterInUse = errors.New("the cluster is not empty and idle")
 //
 // The cluster refuses transactions and snapshots until every shard has all its rows. That lasts through any
 // failure, until Restore is repeated with the same rows and the same source, which should be a checksum of them.
+// The call also fails, and must be repeated, if an override may have undone rows that it has loaded.
 // Concurrent calls with the same source cooperate, and canceling one does not fail the others.
 func (c *Client) Restore(ctx context.Context, source uint64, produce func(addRow func(key, value []byte) error) error) error {
 	err := restoreplan.Run(&restoreExecutor{ctx: ctx, client: c, produce: produce}, source)
@@ -51,7 +52,7 @@ type restoreExecutor struct {
 }
 
 func (r *restoreExecutor) ReadDecision() (model.RestoreState, int, error) {
-	response, err := r.callShard(r.ctx, model.RestoreDecisionShard, model.RestoreState{}, nil)
+	response, err := r.callShard(r.ctx, model.RestoreDecisionShard, restoreplan.Step{}, nil)
 	return decodeRestoreState(response.GetState()), int(response.GetShardCount()), err
 }
 
@@ -78,12 +79,12 @@ func (r *restoreExecutor) RunStep(step restoreplan.Step) error {
 }
 
 func (r *restoreExecutor) takeStep(ctx context.Context, shard model.ShardID, step restoreplan.Step, rows model.RowList) error {
-	response, err := r.callShard(ctx, shard, step.State, rows)
+	response, err := r.callShard(ctx, shard, step, rows)
 	if err != nil && !errors.Is(err, errShardRefused) {
 		return err
 	}
 	return step.CheckReply(shard, restoreplan.Reply{
-		State: decodeRestoreState(response.GetState()), HasRows: response.GetHasRows(), HasOpenTxns: err != nil,
+		State: decodeRestoreState(response.GetState()), HasRows: response.GetHasRows(), HasOpenTxns: err != nil, HistoryKey: response.GetHistoryKey(),
 	})
 }
 
@@ -102,10 +103,12 @@ func (r *restoreExecutor) loadBatch(ctx context.Context, shard model.ShardID, st
 }
 
 func (r *restoreExecutor) callShard(
-	ctx context.Context, shard model.ShardID, state model.RestoreState, rows model.RowList,
+	ctx context.Context, shard model.ShardID, step restoreplan.Step, rows model.RowList,
 ) (*pb.RestoreShardResponse, error) {
+	state := step.State
 	return callShard(ctx, r.client, shard, (*connection).RestoreShard, &pb.RestoreShardRequest{
 		Shard: uint32(shard), State: &pb.RestoreState{Run: state.Run, Source: state.Source, Phase: pb.RestorePhase(state.Phase)}, Rows: rows,
+		HistoryKey: step.GetHistoryKey(shard),
 	})
 }
 

@@ -151,7 +151,9 @@ type RestoreShardRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	State *RestoreState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// For each row, the varint length and the bytes of its key, and then of its value. At most 4 MiB.
-	Rows          []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	// If set, RESTORE_PHASE_ENDED has no effect on a shard with another history_key.
+	HistoryKey    uint64 `protobuf:"fixed64,4,opt,name=history_key,json=historyKey,proto3" json:"history_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,13 @@ func (x *RestoreShardRequest) GetRows() []byte {
 	return nil
 }
 
+func (x *RestoreShardRequest) GetHistoryKey() uint64 {
+	if x != nil {
+		return x.HistoryKey
+	}
+	return 0
+}
+
 // RestoreShardResponse describes the shard after the step, which took effect if state is the requested one.
 type RestoreShardResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -214,7 +223,9 @@ type RestoreShardResponse struct {
 	// Whether the shard has any row. Set only for a request without rows.
 	HasRows bool `protobuf:"varint,2,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`
 	// The number of shards in the cluster.
-	ShardCount    uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ShardCount uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// Changes whenever an override may have undone acknowledged rows of the shard. 0 from a node of an earlier release.
+	HistoryKey    uint64 `protobuf:"fixed64,4,opt,name=history_key,json=historyKey,proto3" json:"history_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +281,13 @@ func (x *RestoreShardResponse) GetShardCount() uint32 {
 	return 0
 }
 
+func (x *RestoreShardResponse) GetHistoryKey() uint64 {
+	if x != nil {
+		return x.HistoryKey
+	}
+	return 0
+}
+
 var File_edgechase_v1_restore_proto protoreflect.FileDescriptor
 
 const file_edgechase_v1_restore_proto_rawDesc = "" +
@@ -278,16 +296,20 @@ const file_edgechase_v1_restore_proto_rawDesc = "" +
 	"\fRestoreState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x06R\x06source\x120\n" +
-	"\x05phase\x18\x03 \x01(\x0e2\x1a.edgechase.v1.RestorePhaseR\x05phase\"q\n" +
+	"\x05phase\x18\x03 \x01(\x0e2\x1a.edgechase.v1.RestorePhaseR\x05phase\"\x92\x01\n" +
 	"\x13RestoreShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x05state\x18\x02 \x01(\v2\x1a.edgechase.v1.RestoreStateR\x05state\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows\"\x84\x01\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\x12\x1f\n" +
+	"\vhistory_key\x18\x04 \x01(\x06R\n" +
+	"historyKey\"\xa5\x01\n" +
 	"\x14RestoreShardResponse\x120\n" +
 	"\x05state\x18\x01 \x01(\v2\x1a.edgechase.v1.RestoreStateR\x05state\x12\x19\n" +
 	"\bhas_rows\x18\x02 \x01(\bR\ahasRows\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
-	"shardCount*\x99\x01\n" +
+	"shardCount\x12\x1f\n" +
+	"\vhistory_key\x18\x04 \x01(\x06R\n" +
+	"historyKey*\x99\x01\n" +
 	"\fRestorePhase\x12\x1d\n" +
 	"\x19RESTORE_PHASE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16RESTORE_PHASE_RESERVED\x10\x01\x12\x19\n" +

@@ -46,6 +46,7 @@ func (m *RestoreShardRequest) CloneVT() *RestoreShardRequest {
 	r := new(RestoreShardRequest)
 	r.Shard = m.Shard
 	r.State = m.State.CloneVT()
+	r.HistoryKey = m.HistoryKey
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -70,6 +71,7 @@ func (m *RestoreShardResponse) CloneVT() *RestoreShardResponse {
 	r.State = m.State.CloneVT()
 	r.HasRows = m.HasRows
 	r.ShardCount = m.ShardCount
+	r.HistoryKey = m.HistoryKey
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -160,6 +162,12 @@ func (m *RestoreShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryKey))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Rows) > 0 {
 		i -= len(m.Rows)
 		copy(dAtA[i:], m.Rows)
@@ -214,6 +222,12 @@ func (m *RestoreShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryKey))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.ShardCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardCount))
@@ -279,6 +293,9 @@ func (m *RestoreShardRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HistoryKey != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -298,6 +315,9 @@ func (m *RestoreShardResponse) SizeVT() (n int) {
 	}
 	if m.ShardCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardCount))
+	}
+	if m.HistoryKey != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -520,6 +540,16 @@ func (m *RestoreShardRequest) UnmarshalVT(dAtA []byte) error {
 				m.Rows = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryKey", wireType)
+			}
+			m.HistoryKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -646,6 +676,16 @@ func (m *RestoreShardResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryKey", wireType)
+			}
+			m.HistoryKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -882,6 +922,16 @@ func (m *RestoreShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Rows = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryKey", wireType)
+			}
+			m.HistoryKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1008,6 +1058,16 @@ func (m *RestoreShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryKey", wireType)
+			}
+			m.HistoryKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

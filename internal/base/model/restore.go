@@ -45,6 +45,11 @@ func (s RestoreState) WithPhase(phase RestorePhase) RestoreState {
 	return s
 }
 
+// HasBegunToLoad reports whether s is RestoreLoading or RestoreEnded in the run of other.
+func (s RestoreState) HasBegunToLoad(other RestoreState) bool {
+	return s == other.WithPhase(RestoreLoading) || s == other.WithPhase(RestoreEnded)
+}
+
 // CanAdvanceTo reports whether next may directly follow s.
 func (s RestoreState) CanAdvanceTo(next RestoreState) bool {
 	switch {

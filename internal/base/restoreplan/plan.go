@@ -7,14 +7,21 @@
 //
 // Run trusts nothing else. After any unexpected reply it reads the decision again, and continues from
 // there, so it also completes the steps of a concurrent or interrupted caller.
+//
+// An override can set any shard back, to fewer rows or to an earlier state. A caller therefore ends a shard only
+// if it has sent all rows itself, under one history key, and it restores a lost decision from the other shards.
 package restoreplan
 
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
+
+// ErrUndone means that the caller must send its rows again.
+var ErrUndone = errors.New("an override may have undone loaded rows")
 
 // Step asks the shards in [StartShard, EndShard) to advance to State. The zero State only reads theirs.
 type Step struct {
@@ -22,12 +29,24 @@ type Step struct {
 	State                model.RestoreState
 	// HasRows means that the requests carry the input. A shard without rows needs none.
 	HasRows bool
+	// results receives the replies to a read, and baseline has those from before the first row. Both are indexed by shard.
+	results, baseline []Reply
+}
+
+// GetHistoryKey returns the Reply.HistoryKey that shard must have to take the step, or 0 for any.
+func (s Step) GetHistoryKey(shard model.ShardID) uint64 {
+	if s.baseline == nil {
+		return 0
+	}
+	return s.baseline[shard].HistoryKey
 }
 
 // Reply is a shard's answer to a Step.
 type Reply struct {
 	State                model.RestoreState
 	HasRows, HasOpenTxns bool
+	// HistoryKey changes whenever an override may have undone commits of the shard. It is 0 from an earlier release.
+	HistoryKey uint64
 }
 
 // ConflictError means that a shard was reachable, but did not take a step.
@@ -44,14 +63,24 @@ func (e *ConflictError) Error() string {
 		return fmt.Sprintf("shard %d has rows, and has finished a restore or import with checksum %016x", e.Shard, e.Reply.State.Source)
 	case e.Reply.HasRows && e.Reply.State.Phase != model.RestoreLoading:
 		return fmt.Sprintf("shard %d has rows", e.Shard)
+	case e.Reply.State.Phase == model.RestoreNone:
+		return fmt.Sprintf("shard %d has not entered the restore or import; run it again", e.Shard)
 	default:
 		return fmt.Sprintf("shard %d is in a restore or import of other rows; finish that one, or use a new cluster", e.Shard)
 	}
 }
 
-// CheckReply returns a *ConflictError unless shard has taken the step.
+// CheckReply returns ErrUndone or a *ConflictError unless shard has taken the step. The executor must call it for each reply.
 func (s Step) CheckReply(shard model.ShardID, reply Reply) error {
-	if isRead := s.State.Phase == model.RestoreNone; !isRead && reply.State != s.State || reply.HasRows && s.State.Phase <= model.RestoreReserved {
+	switch expectedKey := s.GetHistoryKey(shard); {
+	case s.results != nil:
+		s.results[shard] = reply
+	case expectedKey != 0 && reply.HistoryKey != 0 && reply.HistoryKey != expectedKey:
+		return fmt.Errorf("%w of shard %d", ErrUndone, shard)
+	case s.State.Phase == model.RestoreNone:
+	case s.State.Phase == model.RestoreLoading && shard != model.RestoreDecisionShard && reply.State.HasBegunToLoad(s.State):
+	case s.baseline != nil && reply.State == s.State.WithPhase(model.RestoreEnded): // Another caller has loaded this shard.
+	case reply.State != s.State || reply.HasRows && s.State.Phase == model.RestoreReserved:
 		return &ConflictError{shard, reply}
 	}
 	return nil
@@ -109,23 +138,73 @@ func (p *plan) followDecision() error {
 		return nil
 	case isSameSource && phase == model.RestoreLoading:
 		return p.loadShards()
-	case isSameSource && phase == model.RestoreReserved:
-		return p.reserveShards(p.decision.Run)
-	case phase == model.RestoreLoading, phase == model.RestoreReserved && p.decision != p.initial:
+	case phase == model.RestoreLoading, !isSameSource && phase == model.RestoreReserved && p.decision != p.initial:
 		return &ConflictError{model.RestoreDecisionShard, Reply{State: p.decision}}
-	case phase == model.RestoreReserved:
-		return p.reserveShards(p.decision.Run + 1) // Its caller may have stopped, and it has loaded no row.
-	case phase == model.RestoreCanceled:
+	default:
+	}
+	// Reading first keeps a wrong target from refusing its clients even briefly.
+	replies, err := p.readShards()
+	if err != nil {
+		return err
+	}
+	if first := replies[model.RestoreDecisionShard]; first.State != p.decision {
+		return &ConflictError{model.RestoreDecisionShard, first}
+	}
+	if index := slices.IndexFunc(replies, p.isLoadingUndone); index >= 0 {
+		return p.resumeLoading(model.ShardID(index), replies[index])
+	}
+	// Another shard has a higher run only if the decision has changed since the read, or an override has undone it.
+	lastRun := p.decision.Run
+	for _, reply := range replies {
+		lastRun = max(lastRun, reply.State.Run)
+	}
+	switch phase := p.decision.Phase; {
+	case phase == model.RestoreReserved && isSameSource && lastRun == p.decision.Run:
+		return p.reserveShards(lastRun)
+	case phase == model.RestoreCanceled && lastRun == p.decision.Run:
 		if err := p.advanceOthers(p.decision); err != nil {
 			return err
 		}
 	default:
 	}
-	// Reading first keeps a wrong target from refusing its clients even briefly.
-	if err := p.executor.RunStep(Step{EndShard: p.shardCount}); err != nil {
-		return err
+	if index := slices.IndexFunc(replies, func(reply Reply) bool { return reply.HasRows }); index >= 0 && p.decision.Phase != model.RestoreReserved {
+		return &ConflictError{model.ShardID(index), replies[index]}
 	}
-	return p.reserveShards(p.decision.Run + 1)
+	if lastRun > p.decision.Run {
+		if decision, _, err := p.executor.ReadDecision(); err != nil {
+			return err
+		} else if decision != p.decision {
+			return &ConflictError{model.RestoreDecisionShard, Reply{State: decision}}
+		}
+	}
+	return p.reserveShards(lastRun + 1) // The caller of a reservation may have stopped, and it has loaded no row.
+}
+
+func (p *plan) readShards() ([]Reply, error) {
+	replies := make([]Reply, p.shardCount)
+	return replies, p.executor.RunStep(Step{EndShard: p.shardCount, results: replies})
+}
+
+// isLoadingUndone reports whether reply shows an unfinished load, although the decision is not model.RestoreLoading.
+func (p *plan) isLoadingUndone(reply Reply) bool {
+	reserved, ended := p.decision.WithPhase(model.RestoreReserved), p.decision.WithPhase(model.RestoreEnded)
+	return reply.State.Phase == model.RestoreLoading || p.decision == ended && reply.State == reserved || p.decision == reserved && reply.State == ended
+}
+
+// resumeLoading continues the run of shard, for which isLoadingUndone holds.
+func (p *plan) resumeLoading(shard model.ShardID, reply Reply) error {
+	if reply.State.Source != p.source {
+		return &ConflictError{shard, reply}
+	}
+	p.reservation = model.RestoreState{} // A run that has begun to load is never canceled.
+	if !p.decision.HasBegunToLoad(reply.State) {
+		for _, phase := range []model.RestorePhase{model.RestoreReserved, model.RestoreLoading} {
+			if err := p.advanceDecision(reply.State.WithPhase(phase)); err != nil {
+				return err
+			}
+		}
+	}
+	return p.loadShards()
 }
 
 func (p *plan) reserveShards(run uint64) error {
@@ -143,19 +222,48 @@ func (p *plan) reserveShards(run uint64) error {
 }
 
 func (p *plan) loadShards() error {
-	ended := p.decision.WithPhase(model.RestoreEnded)
-	err := p.advanceOthers(p.decision)
-	if err == nil {
-		err = p.executor.RunStep(Step{EndShard: p.shardCount, State: p.decision, HasRows: true})
-	}
-	// One ended shard proves that some caller has loaded the rows of all.
-	if conflict := new(ConflictError); err != nil && (!errors.As(err, &conflict) || conflict.Reply.State != ended) {
+	loading, ended := p.decision.WithPhase(model.RestoreLoading), p.decision.WithPhase(model.RestoreEnded)
+	baseline, err := p.readShards()
+	if err != nil {
 		return err
 	}
-	if err := p.advanceOthers(ended); err != nil {
+	if err := p.reserveUndoneShards(baseline); err != nil {
 		return err
 	}
-	return p.advanceDecision(ended)
+	if err := p.advanceOthers(loading); err != nil {
+		return err
+	}
+	for _, step := range []Step{
+		{EndShard: p.shardCount, State: loading, HasRows: true},
+		{EndShard: p.shardCount}, // No shard serves if another is known to have lost rows.
+		{StartShard: model.RestoreDecisionShard + 1, EndShard: p.shardCount, State: ended},
+		{StartShard: model.RestoreDecisionShard, EndShard: model.RestoreDecisionShard + 1, State: ended},
+	} {
+		step.baseline = baseline
+		err := p.executor.RunStep(step)
+		// Run must not continue after an override, because the input may be readable only once.
+		if conflict := new(ConflictError); errors.As(err, &conflict) && conflict.Reply.State.Run <= loading.Run {
+			return fmt.Errorf("%w: shard %d did not take a step", ErrUndone, conflict.Shard)
+		} else if err != nil {
+			return err
+		}
+	}
+	p.decision = ended
+	return nil
+}
+
+// reserveUndoneShards reserves the shards that an override has set back to a state before the decision's run.
+func (p *plan) reserveUndoneShards(replies []Reply) error {
+	for shard := model.RestoreDecisionShard + 1; shard < p.shardCount; shard++ {
+		if replies[shard].State.Run >= p.decision.Run {
+			continue
+		}
+		err := p.executor.RunStep(Step{StartShard: shard, EndShard: shard + 1, State: p.decision.WithPhase(model.RestoreReserved)})
+		if conflict := new(ConflictError); err != nil && (!errors.As(err, &conflict) || !conflict.Reply.State.HasBegunToLoad(p.decision)) {
+			return err
+		}
+	}
+	return nil
 }
 
 // cancelReservation has no effect once any caller has decided to load.

@@ -72,6 +72,8 @@ type Group interface {
 	GetEarlierLeaseExpiry() time.Duration
 	// GetLeader returns the current term and its leader, or node 0 if that is unknown.
 	GetLeader() (node model.NodeID, term uint64)
+	// GetHistoryKey returns, on a leader, a value that differs from that of any earlier leader whose commits an Override may have undone.
+	GetHistoryKey() uint64
 	// GetReplicaNodes returns the nodes of the current voters. The caller must not modify the slice.
 	GetReplicaNodes() []model.NodeID
 	// MayHaveIntactFollower reports whether this replica leads, and another voter is not known to have damaged rows.

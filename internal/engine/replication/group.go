@@ -55,6 +55,11 @@ func (g group) GetLeader() (node model.NodeID, term uint64) {
 	return g.driver.election.leader, g.driver.log.getTerm()
 }
 
+func (g group) GetHistoryKey() uint64 {
+	log := g.driver.log
+	return computeWatermarkKey(log.state.history, log.state.branches.selectThrough(log.getTerm()))
+}
+
 func (g group) GetReplicaNodes() []model.NodeID { return g.driver.log.membership.Voters }
 
 func (g group) MayHaveIntactFollower() bool {

@@ -33,6 +33,8 @@ func (fakeGroup) GetEarlierLeaseExpiry() time.Duration { return 0 }
 
 func (fakeGroup) GetLeader() (model.NodeID, uint64) { return 1, 1 }
 
+func (fakeGroup) GetHistoryKey() uint64 { return 0 }
+
 func (fakeGroup) GetReplicaNodes() []model.NodeID { return nil }
 
 type emptyRows struct{ storage.Rows }

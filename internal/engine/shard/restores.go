@@ -35,10 +35,10 @@ func (k *restoreKeeper) isIncomplete() bool {
 
 func (k *restoreKeeper) handleRequest(from caller, request *wire.RestoreRequest, message deferredMessage) {
 	current := k.state.restore
-	sendState := func() { from.sendReply(wire.CallReply{Restore: k.state.restore}) }
+	sendState := func() { k.sendState(from, false) }
 	switch {
-	case len(request.Rows) == 0:
-		k.handleTransition(from, request.State)
+	case request.CountRowBytes() == 0:
+		k.handleTransition(from, request.State, request.GetHistoryKey())
 	case request.State != current || current.Phase != model.RestoreLoading:
 		sendState()
 	case k.queue.tryReserve(message):
@@ -46,6 +46,10 @@ func (k *restoreKeeper) handleRequest(from caller, request *wire.RestoreRequest,
 	default:
 		k.queueRows(from, message)
 	}
+}
+
+func (k *restoreKeeper) sendState(from caller, hasRows bool) {
+	from.sendReply(wire.MakeRestoreReply(k.state.restore, hasRows, k.proposer.group.GetHistoryKey()))
 }
 
 // queueRows drops rows that may not be applied before their caller's timeout. It sends them again, so the queue would otherwise grow without bound.
@@ -62,7 +66,8 @@ func (k *restoreKeeper) queueRows(from caller, message deferredMessage) {
 }
 
 // handleTransition lets a serving shard enter a restore only if it has no row, and no transaction that could write one.
-func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState) {
+// It takes no step if historyKey is set and outdated, because the shard may then lack rows that it has acknowledged.
+func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState, historyKey uint64) {
 	env, current := k.proposer.env, k.state.restore
 	grantCount, wasInUse := env.recorder.grantCount, k.isInUse()
 	// The previous release could cancel a shard after its run had begun to load. The decision is never repaired:
@@ -73,23 +78,24 @@ func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState) {
 	// The cancellation of a run that lost a race must not hide the winner's result from its other callers.
 	isOverwriting := env.shard == model.RestoreDecisionShard && current.Phase == model.RestoreEnded
 	isExhaustingRuns := env.shard == model.RestoreDecisionShard && next.Run > max(maxChosenRestoreRun, current.Run+1)
+	isUndone := historyKey != 0 && historyKey != k.proposer.group.GetHistoryKey()
 	k.checkRows(from, func(hasRows bool) {
 		switch {
 		case !env.isCurrent:
 			from.sendStatus(wire.StatusRetry)
 		case k.state.restore != current:
-			k.handleTransition(from, next)
-		case isExhaustingRuns, !isRepair && !current.CanAdvanceTo(next), (isEntering || isOverwriting) && hasRows:
-			from.sendReply(wire.CallReply{Restore: current, HasRows: hasRows})
+			k.handleTransition(from, next, historyKey)
+		case isUndone, isExhaustingRuns, !isRepair && !current.CanAdvanceTo(next), (isEntering || isOverwriting) && hasRows:
+			k.sendState(from, hasRows)
 		case len(k.onApplied) > 0: // The checks hold only for the state that the step will follow.
-			k.runAfterLastStep(func() { k.handleTransition(from, next) })
+			k.runAfterLastStep(func() { k.handleTransition(from, next, historyKey) })
 		case isEntering && (wasInUse || k.isInUse() || env.recorder.grantCount != grantCount):
 			from.sendStatus(wire.StatusInUse)
 		default:
 			if isRepair {
 				k.proposer.propose(stored.SetRestoreState, model.TxnID{}, &stored.RestoreStep{State: next})
 			}
-			k.proposeStep(&stored.RestoreStep{State: next}, func() { from.sendReply(wire.CallReply{Restore: k.state.restore, HasRows: hasRows}) })
+			k.proposeStep(&stored.RestoreStep{State: next}, func() { k.sendState(from, hasRows) })
 		}
 	})
 }

@@ -22,16 +22,14 @@ func (d *Driver) Restore(shard model.ShardID, request wire.RestoreRequest, done 
 		}
 	}
 	switch {
-	case len(request.Rows) > 0, next.Phase == model.RestoreNone: // Neither changes the state.
+	case request.CountRowBytes() > 0, next.Phase == model.RestoreNone: // Neither changes the state.
 		d.sendRestoreRequest(shard, request, done)
 	case shard != model.RestoreDecisionShard && next.Phase == model.RestoreEnded:
 		d.checkLoading(next, finishCheck)
 	case shard != model.RestoreDecisionShard:
 		d.checkDecision(next, finishCheck)
 	case next.Phase == model.RestoreLoading:
-		d.checkOtherShards(func(reply *wire.CallReply) bool {
-			return reply.Restore == next.WithPhase(model.RestoreReserved) && !reply.HasRows
-		}, finishCheck)
+		d.checkReservations(next, finishCheck)
 	case next.Phase == model.RestoreEnded:
 		d.checkOtherShards(func(reply *wire.CallReply) bool { return reply.Restore == next }, finishCheck)
 	default:
@@ -39,22 +37,31 @@ func (d *Driver) Restore(shard model.ShardID, request wire.RestoreRequest, done 
 	}
 }
 
+// checkReservations tells done whether model.RestoreDecisionShard may advance to loading. Another shard
+// that has begun to load proves an earlier decision to load, which an override has undone.
+func (d *Driver) checkReservations(loading model.RestoreState, done func(status wire.CallStatus, isAllowed bool)) {
+	wasDecided := false
+	d.checkOtherShards(func(reply *wire.CallReply) bool {
+		wasDecided = wasDecided || reply.Restore.HasBegunToLoad(loading)
+		return reply.Restore == loading.WithPhase(model.RestoreReserved) && !reply.HasRows
+	}, func(status wire.CallStatus, isAllowed bool) { done(status, isAllowed || wasDecided) })
+}
+
 // checkDecision tells done whether another shard may advance to next. It first proposes a cancellation
 // as the decision, because no shard may serve again while its run can still begin to load.
+// After the decision to load, a shard that an override has set back may repeat each step.
 func (d *Driver) checkDecision(next model.RestoreState, done func(status wire.CallStatus, isAllowed bool)) {
-	request, required := wire.RestoreRequest{}, next
-	switch next.Phase {
-	case model.RestoreCanceled:
+	var request wire.RestoreRequest
+	if next.Phase == model.RestoreCanceled {
 		request.State = next
-	case model.RestoreEnded:
-		required.Phase = model.RestoreLoading
-	default:
 	}
-	d.sendRestoreRequest(model.RestoreDecisionShard, request, func(reply *wire.CallReply) { done(reply.Status, reply.Restore == required) })
+	d.sendRestoreRequest(model.RestoreDecisionShard, request, func(reply *wire.CallReply) {
+		done(reply.Status, reply.Restore == next || next.Phase != model.RestoreCanceled && reply.Restore.HasBegunToLoad(next))
+	})
 }
 
 // checkLoading tells done whether all shards have begun to load, so that one may advance to ended.
-// That stays true, so it is remembered: otherwise the steps of a restore would read each shard once per shard.
+// Only an override makes that false again, so it is remembered: otherwise the steps of a restore would read each shard once per shard.
 func (d *Driver) checkLoading(ended model.RestoreState, done func(status wire.CallStatus, isAllowed bool)) {
 	loading := ended.WithPhase(model.RestoreLoading)
 	d.checkDecision(ended, func(status wire.CallStatus, isAllowed bool) {
@@ -62,7 +69,7 @@ func (d *Driver) checkLoading(ended model.RestoreState, done func(status wire.Ca
 			done(status, isAllowed)
 			return
 		}
-		hasBegunToLoad := func(reply *wire.CallReply) bool { return reply.Restore == loading || reply.Restore == ended }
+		hasBegunToLoad := func(reply *wire.CallReply) bool { return reply.Restore.HasBegunToLoad(ended) }
 		d.checkOtherShards(hasBegunToLoad, func(status wire.CallStatus, isAllowed bool) {
 			if isAllowed {
 				d.loadingRestore = loading
@@ -83,7 +90,7 @@ func (d *Driver) checkOtherShards(condition func(*wire.CallReply) bool, done fun
 			if reply.Status != wire.StatusOK {
 				status = reply.Status
 			}
-			isAllowed = isAllowed && condition(reply)
+			isAllowed = condition(reply) && isAllowed
 			if remainingCount--; remainingCount == 0 {
 				done(status, isAllowed)
 			}
@@ -95,6 +102,6 @@ func (d *Driver) sendRestoreRequest(shard model.ShardID, request wire.RestoreReq
 	request.Call = d.context.NextTimestamp()
 	d.callLeader(leaderCall{
 		id: request.Call, shard: shard, request: &request, timeout: d.cluster.Timers.Unavailable,
-		isRepeatable: len(request.Rows) == 0, rowBytes: len(request.Rows),
+		isRepeatable: request.CountRowBytes() == 0, rowBytes: request.CountRowBytes(),
 	}, done)
 }

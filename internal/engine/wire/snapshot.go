@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -153,7 +154,34 @@ func (m *SnapshotRead) Code(c *codec.Codec) {
 type RestoreRequest struct {
 	Call  CallID
 	State model.RestoreState
-	Rows  model.RowList
+	// Rows has GetHistoryKey instead if State is model.RestoreEnded, so a leader that cannot check the key does not take the step.
+	Rows model.RowList
+}
+
+const historyKeyBytes = 8
+
+// MakeRestoreRequest ignores historyKey unless state is model.RestoreEnded, which has no rows.
+func MakeRestoreRequest(state model.RestoreState, rows model.RowList, historyKey uint64) RestoreRequest {
+	if state.Phase == model.RestoreEnded && historyKey != 0 {
+		rows = binary.LittleEndian.AppendUint64(nil, historyKey)
+	}
+	return RestoreRequest{State: state, Rows: rows}
+}
+
+// GetHistoryKey returns the CallReply.GetHistoryKey that the step requires, or 0 for any.
+func (m *RestoreRequest) GetHistoryKey() uint64 {
+	if m.State.Phase != model.RestoreEnded || len(m.Rows) != historyKeyBytes {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(m.Rows)
+}
+
+// CountRowBytes returns 0 for a request that only reads or advances the state.
+func (m *RestoreRequest) CountRowBytes() int {
+	if m.State.Phase == model.RestoreEnded {
+		return 0
+	}
+	return len(m.Rows)
 }
 
 // Kind implements Message.
@@ -204,9 +232,17 @@ type CallReply struct {
 	// Restore and HasRows describe the shard in the reply to a RestoreRequest.
 	Restore model.RestoreState
 	HasRows bool
-	// Hold is the number of the hold that a SnapshotControl started.
+	// Hold is the number of the hold that a SnapshotControl started. The reply to a RestoreRequest has GetHistoryKey here.
 	Hold model.Timestamp
 }
+
+// MakeRestoreReply returns the reply to a RestoreRequest.
+func MakeRestoreReply(state model.RestoreState, hasRows bool, historyKey uint64) CallReply {
+	return CallReply{Restore: state, HasRows: hasRows, Hold: model.Timestamp(historyKey)}
+}
+
+// GetHistoryKey returns the leader's replication.Group.GetHistoryKey, or 0 if it runs an earlier release.
+func (m *CallReply) GetHistoryKey() uint64 { return uint64(m.Hold) }
 
 // Kind implements Message.
 func (*CallReply) Kind() Kind { return KindCallReply }

@@ -70,6 +70,24 @@ func TestServerEnforcesTheOrderOfRestoreSteps(t *testing.T) {
 	require.Equal(t, []string{"restored"}, f.readValues(t, "{1}row"))
 }
 
+func TestShardDoesNotEndARestoreUnderAnotherHistoryKey(t *testing.T) {
+	t.Parallel()
+	f, interruption := startFixture(t, 1), errors.New("interrupted")
+	require.ErrorIs(t, f.restoreRows(t, 1, nil, interruption), interruption)
+	service := pb.NewRestoreServiceClient(f.dialFirstNode(t))
+	requireEnd := func(historyKey uint64, expected pb.RestorePhase) {
+		t.Helper()
+		ended := &pb.RestoreState{Run: 1, Source: 1, Phase: pb.RestorePhase_RESTORE_PHASE_ENDED}
+		response, err := service.RestoreShard(t.Context(), &pb.RestoreShardRequest{State: ended, HistoryKey: historyKey})
+		require.NoError(t, err)
+		require.Equal(t, expected, response.State.Phase)
+	}
+	current, err := service.RestoreShard(t.Context(), new(pb.RestoreShardRequest))
+	require.NoError(t, err)
+	requireEnd(current.HistoryKey+1, pb.RestorePhase_RESTORE_PHASE_LOADING)
+	requireEnd(current.HistoryKey, pb.RestorePhase_RESTORE_PHASE_ENDED)
+}
+
 func TestCancelingOneOfTwoEqualRestoresDoesNotFailTheOther(t *testing.T) {
 	t.Parallel()
 	const shardCount, roundCount = 40, 40
