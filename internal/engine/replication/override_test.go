@@ -141,3 +141,34 @@ func checkForcedQuorumBesideTheBetterCopy(t *testing.T, duration time.Duration) 
 	c.restartAfter(makeForcedQuorum(1, 2, 3), 4)
 	c.waitUntil(3*time.Second, c.areAllShardsServing)
 }
+
+// The earlier disk of node 2 stands for the loss of entries that it had reported, but not written.
+func TestForcedQuorumFollowsTheBestLogAcrossARollingRestart(t *testing.T) {
+	for name, losesEntries := range map[string]bool{"intact log": false, "shortened log": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, 1, 4, 1)
+			c.moveAllShards(1, 2, 3, 4)
+			c.runFor(time.Second)
+			disk := c.getNode(2).disk.clone()
+			c.runFor(time.Second)
+			c.getNode(1).crash()
+			c.runFor(5 * time.Second)
+			c.getNode(3).crash()
+			c.getNode(4).crash()
+			flags := Override{LostNodes: []model.NodeID{3, 4}, ForceQuorum: true, AcceptDataLoss: losesEntries}
+			c.restartAfter(func(n *testNode) { n.override = flags }, 1)
+			c.runFor(3 * time.Second)
+			if losesEntries {
+				c.resetOracle()
+			}
+			c.restartAfter(func(n *testNode) {
+				if n.override = flags; losesEntries {
+					n.disk = disk
+				}
+			}, 2)
+			c.runFor(5 * time.Second)
+			c.requireConvergence()
+			require.ElementsMatch(t, []model.NodeID{1, 2}, c.getNode(1).getFirstStatus().Voters)
+		})
+	}
+}

@@ -172,6 +172,7 @@ func (r *recovery) evaluateReports() {
 		if r.isUncreated = !r.mayCreate && !mayLoseCommits; !r.isUncreated {
 			r.history.proposeHistory()
 		}
+	case !forcesQuorum && r.awaitsForcedQuorum(reports):
 	case (mayLoseCommits || forcesQuorum || r.witnesses.skipsWitness()) && !r.witnesses.hasProposedBranch():
 		r.proposeBranch(reports, mayLoseCommits || forcesQuorum)
 	default:
@@ -192,6 +193,12 @@ func (r *recovery) lacksQuorum(reports *survey) bool {
 
 func (r *recovery) needsForcedQuorum(reports *survey) bool {
 	return (r.lacksQuorum(reports) || r.override.ForceQuorum && r.witnesses.lacksPendingQuorum()) && reports.findBestLog().node == r.env.self
+}
+
+// awaitsForcedQuorum reports whether the group cannot commit until its best log forces a quorum. The other survivors
+// do not join before that, because one of them has the best log if a restart drops that replica's unsynced entries.
+func (r *recovery) awaitsForcedQuorum(reports *survey) bool {
+	return r.override.ForceQuorum && !reports.isEmpty() && !hasQuorum(reports.voters, r.witnesses.canJoin)
 }
 
 // selectLearner returns the learner that is to force a quorum, because the override would otherwise continue from an older log, or 0.

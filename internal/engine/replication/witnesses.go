@@ -89,10 +89,10 @@ func (w *witnessSet) lacksPendingQuorum() bool {
 // canJoin is false for a skipped node, and for a listed node without entries that still awaits a witness while this replica skips one.
 // The latter has yet to collect this replica's report, so it can neither vote nor acknowledge without learning of a forced quorum.
 func (w *witnessSet) canJoin(node model.NodeID) bool {
-	answer := w.peers.get(node).report
-	if answer == nil || !w.override.isLost(node) {
+	if !w.override.isLost(node) || w.peers.get(node).report == nil {
 		return !w.isSkipped(node)
 	}
+	answer := w.peers.get(node).report
 	return answer.HasRevoked || isBehind(getInitialPosition(), answer.Last) || !slices.ContainsFunc(w.listPossibleVoters(), w.isSkipped)
 }
 
