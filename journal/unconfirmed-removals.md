@@ -49,3 +49,5 @@ Five of the good runs waited 2 s before that kill. `TestVoterThatAnEarlierReleas
 **Cost.** As after any forced quorum, the listed nodes leave the shard's desired list.
 
 **Test.** `TestSingleKeptReplicaContinuesAfterAnAcceptedLoss`.
+
+`status` also advised `--unsafe-lost-nodes` for such a replica, which alone leaves it stopped. It now names the procedure; see `TestStatusAdvisesTheProcedureForAnUnconfirmedRemoval`.

@@ -48,6 +48,8 @@ type ReplicaStatus struct {
 	IsVoter bool `json:"voter"`
 	// AwaitedNodes are the nodes whose reports a recovering replica lacks, or that must confirm its removal.
 	AwaitedNodes []model.NodeID `json:"awaited_nodes,omitempty"`
+	// IsRemovalUnconfirmed means that AwaitedNodes must confirm a removal, which Override.LostNodes alone does not skip.
+	IsRemovalUnconfirmed bool `json:"removal_unconfirmed,omitempty"`
 	// IsDamaged is set from the discovery of damage to the replica's rows or log until a peer has replaced the data.
 	IsDamaged bool `json:"damaged"`
 	// IsDataLost means that the replica keeps its shard stopped, for the reason in ErrDataLost or ErrHistoryConflict.
@@ -100,7 +102,7 @@ func buildStatus(r *replica) ReplicaStatus {
 		status.SlowNodes = followers.selectNodes(members.Voters, (*follower).isSlow)
 	}
 	if removal := r.peers.removal.findMembership(); removal != nil {
-		status.AwaitedNodes = removeNode(removal.Voters, r.env.self)
+		status.AwaitedNodes, status.IsRemovalUnconfirmed = removeNode(removal.Voters, r.env.self), true
 	} else if r.phase == replicaQuerying {
 		status.AwaitedNodes = r.recovery.witnesses.listAwaitedNodes()
 	}

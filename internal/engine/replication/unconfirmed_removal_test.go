@@ -243,6 +243,7 @@ func TestSingleKeptReplicaContinuesAfterAnAcceptedLoss(t *testing.T) {
 			c.restartAfter(keepDisk, 1)
 			c.runFor(3 * time.Second)
 			c.requireStoppedReplicas(1)
+			require.True(t, c.getNode(1).getFirstStatus().IsRemovalUnconfirmed)
 			keptIndex := c.getNode(1).getFirstReplica().log.memory.getLastIndex()
 
 			c.restartAfter(makeAcceptedLoss(newVoters...), 1)
