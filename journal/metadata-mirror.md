@@ -20,3 +20,24 @@ So a mirror that exists describes the last commit; after a crash it can only be 
 **Not fixed.** The damaged block has the last key of its shard, so its range includes the records of all later commits, and each lookup's scan fails on it. Such a lookup is unknown, never wrong.
 A point read would stop at the newer table, but a record's key has its log index, which a lookup does not know. Reading the intact tables apart from Pebble's iterator would need a second read path,
 with its own handling of range deletions, and was not built. `TestLookupFindsACommitAfterDamageToTheMetadataOfASoleCopy` is an expected failure.
+
+## A newer mirror hid rolled-back rows
+
+**Found** by an independent tester of storage faults, with two constructed faults: `rows/` returned to an earlier copy except for `0.metadata`, and the old metadata block had an inverted bit.
+
+**Symptom.** The shard served old values of rows with acknowledged newer ones, and accepted writes.
+
+**Cause.** The proof above assumes that all files are from one time. The start took the mirror's checkpoint position without evidence that it belonged to the tables, so nothing noticed the gap in the log.
+
+**Fix.** The mirror also stores what the manifest said about the shard's metadata key after the commit: the highest number of a table that covers it, and its sequence number.
+It is used only if the table number is not lower now, and the sequence number is the same or 0, as a compaction into the last level leaves it. That also rejects an older mirror.
+A start durably removes a mirror that does not match, and rewrites it if the metadata is readable, so later compactions cannot make it match.
+
+**Rejected on paper.** A comparison with `COMMITTED`: commit numbers can restart lower after damage, they grow with other shards, and that file can be as new as the mirror. A table property: compactions drop it.
+
+**Cost.** One pass over the list of tables per group of checkpoints, and one small read per shard at a start. A mirror without both numbers is never used, so a sole copy whose newest metadata block is damaged at the upgrade stops.
+
+**Test.** `TestMetadataMirrorIsUsedOnlyWithTheTablesOfItsCommit`. The tester's real one-node cluster now stops the shard as `data-lost`.
+
+**Not fixed.** With a sequence number of 0, only the table number is evidence. It accepts an older mirror, and a newer one if the manifest was copied during that very ingestion, just after a concurrent compaction.
+An exact check needs a new mirror after each compaction, which was not built. `TestOlderMetadataMirrorIsRejectedAfterACompaction` is an expected failure.

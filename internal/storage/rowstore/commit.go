@@ -91,8 +91,11 @@ func (s *Store) finishGroup(group []*commit) error {
 		return err
 	}
 	s.sampleMetrics()
+	locations := locateMetadata(s.database)
 	for _, member := range group {
-		s.writeMetadataMirror(member.replica.shard, member.storedMetadata)
+		if location, isFound := locations[member.replica.shard]; isFound {
+			s.writeMetadataMirror(member.replica.shard, metadataMirror{value: member.storedMetadata, location: location})
+		}
 		s.getShardValues(member.replica.shard).sweep = member.sweep
 		if err := s.values.removeFiles(member.replica.shard, member.valueFiles); err != nil {
 			return err
@@ -132,7 +135,11 @@ func (s *Store) advanceCommits(completedCount int) (group []*commit) {
 }
 
 func (s *Store) ingestGroup(group []*commit) error {
-	if err := s.removeMetadataMirrors(group); err != nil {
+	var shards []model.ShardID
+	for _, member := range group {
+		shards = append(shards, member.replica.shard)
+	}
+	if err := s.removeMetadataMirrors(shards); err != nil {
 		return err
 	}
 	if group[0].layer == nil {

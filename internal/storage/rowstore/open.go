@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -88,7 +89,8 @@ func (s *Store) prepareExistingDatabase(isManifestComplete bool) error {
 		return err
 	}
 	tables := listStoredTables(database)
-	if err := errors.Join(s.loadMetadata(database, tables), database.Close()); err != nil {
+	mirrorReplacements, err := s.loadMetadata(database, tables)
+	if err := errors.Join(err, database.Close()); err != nil {
 		return err
 	}
 	if !isManifestComplete {
@@ -102,7 +104,7 @@ func (s *Store) prepareExistingDatabase(isManifestComplete bool) error {
 			err = errors.Join(err, s.directory.replaceFile(table.name, nil))
 		}
 	}
-	if err != nil {
+	if err := errors.Join(err, s.replaceMetadataMirrors(mirrorReplacements)); err != nil {
 		return err
 	}
 	return s.splitTables(tables)
@@ -124,32 +126,45 @@ func listStoredTables(database *pebble.DB) (tables []storedTable) {
 }
 
 // loadMetadata reads the metadata of all shards, so that OpenReplica needs no I/O.
-func (s *Store) loadMetadata(database *pebble.DB, tables []storedTable) error {
+// It returns the argument of replaceMetadataMirrors.
+func (s *Store) loadMetadata(database *pebble.DB, tables []storedTable) (map[model.ShardID]metadataMirror, error) {
 	shards := map[model.ShardID]bool{}
 	for _, table := range tables {
 		if table.keyVersion != formatVersion {
-			return fmt.Errorf("table %s has format version %d, expected %d", table.name, table.keyVersion, formatVersion)
+			return nil, fmt.Errorf("table %s has format version %d, expected %d", table.name, table.keyVersion, formatVersion)
 		}
 		for shard := table.firstShard; shard <= table.lastShard; shard++ {
 			shards[shard] = true
 		}
 	}
+	locations, replacements := locateMetadata(database), map[model.ShardID]metadataMirror{}
 	for shard := range shards {
+		location, hasLocation := locations[shard]
+		mirror, isIntact := s.readMetadataMirror(shard)
+		isCurrent := isIntact && mirror.matchesLocation(location)
+		if isIntact && !isCurrent {
+			replacements[shard] = metadataMirror{}
+		}
 		switch value, err := readValue(database, makeKey(shard, metadataSpace, nil)); {
 		case isDamageError(err):
 			damage := storage.DamageTotal
-			if stored, isValid := s.readMetadataMirror(shard); isValid && s.canOpenTables(shard, tables) {
-				// The commit number is not taken, because it would hide a damaged manifest.
-				damage, s.metadata[shard] = storage.DamagePartial, stored.replica
-				s.values.addFiles(stored.valueFiles...)
+			if isCurrent && s.canOpenTables(shard, tables) {
+				if stored, isValid := mirror.parseMetadata(shard); isValid {
+					// The commit number is not taken, because it would hide a damaged manifest.
+					damage, s.metadata[shard] = storage.DamagePartial, stored.replica
+					s.values.addFiles(stored.valueFiles...)
+				}
 			}
 			s.damage.raiseDamage(shard, damage, err)
 		case err != nil:
-			return err
+			return nil, err
 		case value.Exists:
 			stored, err := parseShardMetadata(shard, value.Data)
 			if err != nil {
-				return err
+				return nil, err
+			}
+			if hasLocation && (!isCurrent || !bytes.Equal(mirror.value, value.Data)) {
+				replacements[shard] = metadataMirror{value: value.Data, location: location}
 			}
 			s.metadata[shard], s.lastCommitNumber = stored.replica, max(s.lastCommitNumber, stored.commitNumber)
 			s.values.addFiles(stored.valueFiles...)
@@ -158,7 +173,7 @@ func (s *Store) loadMetadata(database *pebble.DB, tables []storedTable) error {
 			}
 		}
 	}
-	return nil
+	return replacements, nil
 }
 
 // checkTornManifest returns an error unless the invalid end of the manifest is a write that never took effect.
