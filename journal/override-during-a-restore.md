@@ -21,8 +21,8 @@ one ended shard did not prove that all had their rows, and no step led from an e
 - A caller ends shards only after it has sent all rows itself. It skips shards that have ended.
 - A repetition reserves shards that are behind the run, also after the decision is *ended*. If shard 0 is behind, another shard that is loading proves the decision.
 
-No format or protocol version changes. The reply has the key in `Hold`, which a restore did not use. The request to end has it in place of rows, so a leader of
-an earlier release does not take a step that it cannot check. With a client or node of an earlier release, the key is 0 and is not checked.
+The key is a new field of two peer messages, so the peer protocol is at version 7. A first version kept the protocol's number by putting the key into unused fields, which would have let nodes
+with different rules share a cluster. A client of an earlier release sends no key, and is not checked.
 
 Counting each shard's rows was the alternative. It was not built: it reads all data once more, and needs a new peer message.
 

@@ -37,8 +37,8 @@ func (k *restoreKeeper) handleRequest(from caller, request *wire.RestoreRequest,
 	current := k.state.restore
 	sendState := func() { k.sendState(from, false) }
 	switch {
-	case request.CountRowBytes() == 0:
-		k.handleTransition(from, request.State, request.GetHistoryKey())
+	case len(request.Rows) == 0:
+		k.handleTransition(from, request.State, request.HistoryKey)
 	case request.State != current || current.Phase != model.RestoreLoading:
 		sendState()
 	case k.queue.tryReserve(message):
@@ -49,7 +49,7 @@ func (k *restoreKeeper) handleRequest(from caller, request *wire.RestoreRequest,
 }
 
 func (k *restoreKeeper) sendState(from caller, hasRows bool) {
-	from.sendReply(wire.MakeRestoreReply(k.state.restore, hasRows, k.proposer.group.GetHistoryKey()))
+	from.sendReply(wire.CallReply{Restore: k.state.restore, HasRows: hasRows, HistoryKey: k.proposer.group.GetHistoryKey()})
 }
 
 // queueRows drops rows that may not be applied before their caller's timeout. It sends them again, so the queue would otherwise grow without bound.
@@ -78,7 +78,7 @@ func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState, h
 	// The cancellation of a run that lost a race must not hide the winner's result from its other callers.
 	isOverwriting := env.shard == model.RestoreDecisionShard && current.Phase == model.RestoreEnded
 	isExhaustingRuns := env.shard == model.RestoreDecisionShard && next.Run > max(maxChosenRestoreRun, current.Run+1)
-	isUndone := historyKey != 0 && historyKey != k.proposer.group.GetHistoryKey()
+	isUndone := next.Phase == model.RestoreEnded && historyKey != 0 && historyKey != k.proposer.group.GetHistoryKey()
 	k.checkRows(from, func(hasRows bool) {
 		switch {
 		case !env.isCurrent:

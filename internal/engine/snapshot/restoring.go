@@ -22,7 +22,7 @@ func (d *Driver) Restore(shard model.ShardID, request wire.RestoreRequest, done 
 		}
 	}
 	switch {
-	case request.CountRowBytes() > 0, next.Phase == model.RestoreNone: // Neither changes the state.
+	case len(request.Rows) > 0, next.Phase == model.RestoreNone: // Neither changes the state.
 		d.sendRestoreRequest(shard, request, done)
 	case shard != model.RestoreDecisionShard && next.Phase == model.RestoreEnded:
 		d.checkLoading(next, finishCheck)
@@ -102,6 +102,6 @@ func (d *Driver) sendRestoreRequest(shard model.ShardID, request wire.RestoreReq
 	request.Call = d.context.NextTimestamp()
 	d.callLeader(leaderCall{
 		id: request.Call, shard: shard, request: &request, timeout: d.cluster.Timers.Unavailable,
-		isRepeatable: request.CountRowBytes() == 0, rowBytes: request.CountRowBytes(),
+		isRepeatable: len(request.Rows) == 0, rowBytes: len(request.Rows),
 	}, done)
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // Version is the peer protocol version, which the link handshake compares.
-const Version = 6
+const Version = 7
 
 // Kind identifies a message type.
 type Kind uint8

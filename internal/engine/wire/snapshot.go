@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"encoding/binary"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -154,34 +153,9 @@ func (m *SnapshotRead) Code(c *codec.Codec) {
 type RestoreRequest struct {
 	Call  CallID
 	State model.RestoreState
-	// Rows has GetHistoryKey instead if State is model.RestoreEnded, so a leader that cannot check the key does not take the step.
-	Rows model.RowList
-}
-
-const historyKeyBytes = 8
-
-// MakeRestoreRequest ignores historyKey unless state is model.RestoreEnded, which has no rows.
-func MakeRestoreRequest(state model.RestoreState, rows model.RowList, historyKey uint64) RestoreRequest {
-	if state.Phase == model.RestoreEnded && historyKey != 0 {
-		rows = binary.LittleEndian.AppendUint64(nil, historyKey)
-	}
-	return RestoreRequest{State: state, Rows: rows}
-}
-
-// GetHistoryKey returns the CallReply.GetHistoryKey that the step requires, or 0 for any.
-func (m *RestoreRequest) GetHistoryKey() uint64 {
-	if m.State.Phase != model.RestoreEnded || len(m.Rows) != historyKeyBytes {
-		return 0
-	}
-	return binary.LittleEndian.Uint64(m.Rows)
-}
-
-// CountRowBytes returns 0 for a request that only reads or advances the state.
-func (m *RestoreRequest) CountRowBytes() int {
-	if m.State.Phase == model.RestoreEnded {
-		return 0
-	}
-	return len(m.Rows)
+	Rows  model.RowList
+	// HistoryKey is the CallReply.HistoryKey that the step to model.RestoreEnded requires, or 0 for any.
+	HistoryKey uint64
 }
 
 // Kind implements Message.
@@ -192,6 +166,7 @@ func (m *RestoreRequest) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Call)
 	m.State.Code(c)
 	codec.Bytes(c, (*[]byte)(&m.Rows))
+	codec.Fixed64(c, &m.HistoryKey)
 }
 
 // CallStatus is the result of a call.
@@ -229,20 +204,13 @@ type CallReply struct {
 	// it leads and has applied the snapshot's seal, if there is one: a replica that is further behind may yet get the view.
 	AppliedIndex uint64
 	IsCurrent    bool
-	// Restore and HasRows describe the shard in the reply to a RestoreRequest.
-	Restore model.RestoreState
-	HasRows bool
-	// Hold is the number of the hold that a SnapshotControl started. The reply to a RestoreRequest has GetHistoryKey here.
+	// Restore, HasRows and HistoryKey describe the shard in the reply to a RestoreRequest. See replication.Group.GetHistoryKey.
+	Restore    model.RestoreState
+	HasRows    bool
+	HistoryKey uint64
+	// Hold is the number of the hold that a SnapshotControl started.
 	Hold model.Timestamp
 }
-
-// MakeRestoreReply returns the reply to a RestoreRequest.
-func MakeRestoreReply(state model.RestoreState, hasRows bool, historyKey uint64) CallReply {
-	return CallReply{Restore: state, HasRows: hasRows, Hold: model.Timestamp(historyKey)}
-}
-
-// GetHistoryKey returns the leader's replication.Group.GetHistoryKey, or 0 if it runs an earlier release.
-func (m *CallReply) GetHistoryKey() uint64 { return uint64(m.Hold) }
 
 // Kind implements Message.
 func (*CallReply) Kind() Kind { return KindCallReply }
@@ -260,5 +228,6 @@ func (m *CallReply) Code(c *codec.Codec) {
 	codec.Bool(c, &m.IsCurrent)
 	m.Restore.Code(c)
 	codec.Bool(c, &m.HasRows)
+	codec.Int(c, &m.HistoryKey)
 	codec.Fixed64(c, &m.Hold)
 }

@@ -59,7 +59,7 @@ func (c *restoreClient) ReadDecision() (state model.RestoreState, shardCount int
 func (c *restoreClient) RunStep(step restoreplan.Step) (err error) {
 	remainingCount := int(step.EndShard - step.StartShard)
 	for shard := step.StartShard; shard < step.EndShard; shard++ {
-		request := wire.MakeRestoreRequest(step.State, nil, step.GetHistoryKey(shard))
+		request := wire.RestoreRequest{State: step.State, HistoryKey: step.GetHistoryKey(shard)}
 		if step.HasRows {
 			request.Rows = request.Rows.AppendRow([]byte(makeRestoredKey(shard)), makeRestoredValue(c.source))
 		}
@@ -109,7 +109,7 @@ func (c *restoreClient) callShard(shard model.ShardID, request wire.RestoreReque
 				c.checkSingleDecision(reply.Restore)
 				c.coverage.incrementIf(isLastCall && reply.Restore == request.State.WithPhase(model.RestoreCanceled), counterOvertakenRestoreSteps)
 			}
-			result := restoreplan.Reply{State: reply.Restore, HasRows: reply.HasRows, HasOpenTxns: reply.Status == wire.StatusInUse, HistoryKey: reply.GetHistoryKey()}
+			result := restoreplan.Reply{State: reply.Restore, HasRows: reply.HasRows, HasOpenTxns: reply.Status == wire.StatusInUse, HistoryKey: reply.HistoryKey}
 			if !isAbandoned && (reply.Status == wire.StatusOK || result.HasOpenTxns) {
 				retryTimer.Stop()
 				c.schedule(c.plan.networkLatency, func() { done(result, nil) })

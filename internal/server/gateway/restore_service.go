@@ -32,8 +32,8 @@ func (s *restoreService) RestoreShard(_ context.Context, request *pb.RestoreShar
 		Run: request.State.GetRun(), Source: request.State.GetSource(), Phase: model.RestorePhase(request.State.GetPhase()),
 	}
 	if err := callDriver(s.lifetime, s.options, func(driver *snapshot.Driver, done func(error)) {
-		driver.Restore(shard, wire.MakeRestoreRequest(state, request.Rows, request.HistoryKey), func(reply *wire.CallReply) {
-			response.HasRows, response.HistoryKey = reply.HasRows, reply.GetHistoryKey()
+		driver.Restore(shard, wire.RestoreRequest{State: state, Rows: request.Rows, HistoryKey: request.HistoryKey}, func(reply *wire.CallReply) {
+			response.HasRows, response.HistoryKey = reply.HasRows, reply.HistoryKey
 			response.State = &pb.RestoreState{Run: reply.Restore.Run, Source: reply.Restore.Source, Phase: pb.RestorePhase(reply.Restore.Phase)}
 			done(convertFailure(&snapshot.Failure{Shard: shard, Status: reply.Status}))
 		})
