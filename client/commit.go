@@ -107,7 +107,7 @@ func (t *Txn) makeCommitError(reply *pb.Reply) error {
 	case reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
 		return ErrUnavailable
 	default:
-		t.hasOutcomeReply = true
+		t.recordOutcomeReply(reply)
 		return makeReplyError(reply)
 	}
 }

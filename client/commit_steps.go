@@ -119,7 +119,7 @@ func (t *Txn) applyStepsReply(ctx context.Context, reply *pb.Reply, steps []Step
 		}
 		return rows, err
 	case canceledErr != nil && (reply == nil || mayFollowCancel(reply.Outcome)):
-		t.hasOutcomeReply = reply != nil
+		t.recordOutcomeReply(reply)
 		return nil, makeCancelError(canceledErr, reply)
 	default:
 		return nil, t.makeCommitError(reply)

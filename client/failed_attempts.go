@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -66,6 +67,13 @@ func isFault(err error) bool { return errors.Is(err, ErrLockLost) || errors.Is(e
 func (t *Txn) inheritAttempts(previous previousAttempts) {
 	t.previous = previous
 	t.resume.SetPreviousIDs(previous.ids)
+}
+
+// recordOutcomeReply takes the reply, or nil, to the call that ends t. The caller's own cancel can hide an operator's:
+// both cause the same outcomes, and either can follow a grant.
+func (t *Txn) recordOutcomeReply(reply *pb.Reply) {
+	outcome := reply.GetOutcome()
+	t.hasOutcomeReply = outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_CANCELED && outcome != pb.Outcome_OUTCOME_INVALID_ARGUMENT
 }
 
 // recordFailedAttempt sets t.previous to what a retry after err must name. It must precede the removal from t.stream.

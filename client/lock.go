@@ -123,12 +123,12 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 	outcome := reply.GetOutcome()
 	switch {
 	case canceledErr != nil && (outcome == pb.Outcome_OUTCOME_UNSPECIFIED || mayFollowCancel(outcome)):
-		t.hasOutcomeReply = reply != nil
+		t.recordOutcomeReply(reply)
 		return makeCancelError(canceledErr, reply)
 	case reply == nil:
 		return makeCancelError(t.stream.connection.makeLossError(ErrUnavailable), nil)
 	case outcome != pb.Outcome_OUTCOME_UNSPECIFIED:
-		t.hasOutcomeReply = true
+		t.recordOutcomeReply(reply)
 		return makeReplyError(reply)
 	case len(reply.Rows) != keyCount:
 		t.stream.sendCancel(t.handle)

@@ -53,7 +53,7 @@ type Txn struct {
 	// previous has the attempts that the first call must name, and after the end those that a retry must.
 	previous  previousAttempts
 	firstCall callShards
-	// hasOutcomeReply means that a reply has reported the failure that ended the transaction.
+	// hasOutcomeReply means that a reply has reported the failure that ended the transaction, and that it is no cancel.
 	hasOutcomeReply bool
 	// hasAsyncCancel means that AsyncTxn.Cancel has preceded the end.
 	hasAsyncCancel bool

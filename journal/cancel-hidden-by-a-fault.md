@@ -14,6 +14,7 @@
 | A retry is rolled back before its first call, or its context ends, and the application retries again. | That retry had taken the IDs, and dropped them. | It returns them. |
 | The same after `AsyncTxn.Cancel`. An independent model tester of that fix found it. | Its `ErrCanceled` counted as the report of an operator's cancel. | It counts like the end of a context. |
 | The attempt's own context ends during the fault, or `AsyncTxn.Cancel` ends it. The same tester found it. | Only a fault's error recorded the attempt's ID. | The caller's cancel does too, unless the idle timeout has passed, which a shard records like an operator's cancel. |
+| An operator's cancel races with the caller's own, and the node's reply arrives. The retry has no row on the recording shard, and commits. A reading of the previous fix predicted it. | Any reply counted as proof that no cancel was hidden, but the caller saw only its own. | After the caller's cancel, a grant, `CANCELED` or `INVALID_ARGUMENT` proves nothing, so the retry runs the cancel check. |
 
 **The cancel check.** The client keeps the shards of an attempt's first call, one of which records a cancel. Before a retry whose first call omits some of them, a transaction of its own
 locks one key on each in shared mode, with the same `previous_txn_ids`. That is the repetition of `spec/first_calls.pml`, so it needs no change of a node or a protocol.
@@ -23,13 +24,15 @@ Adding those keys to the retry itself was rejected: it would change the retry's 
 **The check and a lock limit.** An independent model tester of the check found that, with round trips of 150 ms, every no-wait retry failed as `UNAVAILABLE`. The call's watchdog had no stream during the check, and took 275 ms of it for silence.
 The check now shares that watchdog, so its node gets the pings and enforces the remaining limit (`TestRespondingNodeEnforcesTheLockLimitOfACancelCheck`).
 
-**Limits.** A retry finds the cancel only if it keeps its age. With `Begin`, another transaction of that age can take the IDs, since nothing tells it from the retry. If the only coordinator answers the caller's own cancel, the retry names the attempt, but runs no cancel check: no fault has hidden that reply, and a check would tie every retry after a timeout to the shard that caused it.
+**Limits.** A retry finds the cancel only if it keeps its age. With `Begin`, another transaction of that age can take the IDs, since nothing tells it from the retry.
 A gRPC client must follow the same rules itself.
 
 **No fix exists** without an age: such a retry sends the same bytes as new work, which must not be refused. `TestRetryWithoutAnAgeNamesItsFailedAttempt` is the expected failure.
 
 **Cost.** A transaction that begins again, or is a retry after a fault or its caller's cancel, waits for one Raft round on each of its shards. A cancel check adds a round trip with such a round,
 counts as a canceled transaction, and fails the retry as `UNAVAILABLE` while its shard is down. The client hashes every key of a first call.
+A retry with the age of an attempt that its context has ended thus needs the shards of that attempt's first call, even the one that caused the timeout.
+Marking an operator's cancel in the reply would avoid that, but was not tried: it changes the protocol, and earlier nodes send no mark.
 
-**Tests.** `TestCanceledWorkIsNotRetriedAfterAnUnansweredResume` and `TestCanceledWorkIsNotRetriedOnAnotherShard` on real processes, client/cancel_check_test.go, client/failed_attempts_test.go with `TestRetryNamesTheAttemptsThatAFaultHasEnded`, `TestRetryNamesAnAttemptWithAnUnknownOutcome`, `TestRetryNamesAFailedAttemptAfterAnAsyncCancel`, `TestRetryNamesAnAttemptThatTheCallerHasCanceled`, `TestRetryNamesItsPreviousIDsOnEveryShard`, `TestFaultAfterTheIdleTimeoutIsACancel`,
+**Tests.** `TestCanceledWorkIsNotRetriedAfterAnUnansweredResume`, `TestCanceledWorkIsNotRetriedAfterTheCallersOwnCancel` and `TestCanceledWorkIsNotRetriedOnAnotherShard` on real processes, client/cancel_check_test.go, client/hidden_cancel_test.go, client/failed_attempts_test.go with `TestRetryNamesTheAttemptsThatAFaultHasEnded`, `TestRetryNamesAnAttemptWithAnUnknownOutcome`, `TestRetryNamesAFailedAttemptAfterAnAsyncCancel`, `TestRetryNamesAnAttemptThatTheCallerHasCanceled`, `TestRetryNamesItsPreviousIDsOnEveryShard`, `TestFaultAfterTheIdleTimeoutIsACancel`,
 `TestCancelIsConfirmedOnlyIfTheClientCanNameTheID`, `TestRepetitionIsGrantedOnlyOnceEveryLeaderKnowsOfIt`, and `spec/first_calls.pml`.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -45,4 +46,27 @@ func requireCanceledRetry(t *testing.T, retryKey string) {
 	})
 	require.ErrorIs(t, err, client.ErrCanceled)
 	require.Equal(t, []string{"<missing>"}, f.readValues(t, retryKey))
+}
+
+func TestCanceledWorkIsNotRetriedAfterTheCallersOwnCancel(t *testing.T) {
+	f := startFaultFixture(t)
+	link := startProxy(t, f.getAddress(1))
+	store := f.connectTo(t, link.address)
+	txn := beginWriter(t, store, "canceled", keysByNode[0])
+	var id model.TxnID
+	require.NoError(t, id.UnmarshalText([]byte(txn.ID())))
+	result, err := f.admin.CancelTxn(t.Context(), 1, id)
+	require.NoError(t, err)
+	require.Equal(t, model.OutcomeCanceled, result.Outcome)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	link.beforeForward.Store(new(func() { cancel() })) // ctx ends before the node can reply.
+	_, err = txn.Get(ctx, keysByNode[1])
+	require.ErrorIs(t, err, context.Canceled)
+	err = store.RunTransaction(t.Context(), client.TxnOptions{Age: txn.Age()}, func(retry *client.Txn) error {
+		return retry.Put(t.Context(), keysByNode[2], []byte("canceled"))
+	})
+	require.ErrorIs(t, err, client.ErrCanceled)
+	require.Equal(t, []string{"<missing>"}, f.readValues(t, keysByNode[2]))
 }

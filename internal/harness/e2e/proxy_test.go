@@ -20,6 +20,8 @@ type proxy struct {
 	// latency is the time.Duration that each direction adds.
 	latency         atomic.Int64
 	connectionCount atomic.Int64
+	// beforeForward, unless it is nil, runs before each chunk is forwarded.
+	beforeForward atomic.Pointer[func()]
 }
 
 func startProxy(t *testing.T, nodeAddress string) *proxy {
@@ -64,6 +66,9 @@ func (p *proxy) forwardBytes(source io.Reader, target io.WriteCloser, isDropping
 		}
 		if rate := p.bytesPerSecond.Load(); rate > 0 {
 			time.Sleep(time.Duration(int64(byteCount) * int64(time.Second) / rate))
+		}
+		if hook := p.beforeForward.Load(); hook != nil {
+			(*hook)()
 		}
 		p.forwardedBytes.Add(int64(byteCount))
 		if !isDropping.Load() {
