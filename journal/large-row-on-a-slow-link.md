@@ -8,9 +8,15 @@
 The node no longer gets the timeout as a gRPC deadline, only the cancel.
 
 A read whose response waited behind another one's transfer still timed out, which a reading of that fix predicted and a test then showed. The timeout now excludes the time during which its connection receives the rows of any snapshot read.
-The cost is that a read which its node never answers moves later while such transfers fill the link. The replies of transactions do not extend the timeout.
+The cost is that a read which its node never answers moves later while such transfers fill the link.
 
 **Tests.** `TestSnapshotReadsOfALargeRowFinishOnASlowLink`, `TestSnapshotReadWaitsBehindALargeRowOnASlowLink` and `TestReadTimeoutExcludesOnlyTheTimeOfTransfers`.
+
+## Open: a snapshot read behind a transaction's reply
+
+The replies of transactions do not extend that timeout, so a read behind a large one ends as `UNAVAILABLE`. gRPC reports no start of a message on a session's stream.
+Counting all received bytes instead would let steady traffic keep a read on a node that never answers it. No fix was attempted.
+`TestSnapshotReadWaitsBehindALargeReplyOfATransaction` is the expected failure.
 
 ## Open: the upload of a call counts as idle time
 

@@ -76,8 +76,26 @@ func TestSnapshotReadsOfALargeRowFinishOnASlowLink(t *testing.T) {
 	require.Equal(t, [][]byte{value}, values)
 }
 
-// The large row's transfer takes longer than all attempts of a read, which have six times NodeTimeout.
 func TestSnapshotReadWaitsBehindALargeRowOnASlowLink(t *testing.T) {
+	require.NoError(t, readBehindLargeRow(t, func(_ *client.Client, snapshot *client.Snapshot) error {
+		_, err := snapshot.Get(t.Context(), "large")
+		return err
+	}))
+}
+
+func TestSnapshotReadWaitsBehindALargeReplyOfATransaction(t *testing.T) {
+	err := readBehindLargeRow(t, func(store *client.Client, _ *client.Snapshot) error {
+		txn := store.Begin(client.TxnOptions{})
+		defer txn.Rollback(t.Context())
+		_, err := txn.Get(t.Context(), "large")
+		return err
+	})
+	knownissue.ExpectIntermittentFailure(t, "A snapshot read times out behind a transaction's large reply", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// readBehindLargeRow returns the error of a snapshot read that begins while readLargeRow receives the row "large".
+// That transfer takes longer than all attempts of a read, which have six times NodeTimeout.
+func readBehindLargeRow(t *testing.T, readLargeRow func(*client.Client, *client.Snapshot) error) error {
 	t.Parallel()
 	f, ctx := startFixture(t, 1), t.Context()
 	link, options := startProxy(t, f.getAddress(1)), f.loadOptions(t)
@@ -91,15 +109,14 @@ func TestSnapshotReadWaitsBehindALargeRowOnASlowLink(t *testing.T) {
 	link.bytesPerSecond.Store(client.MaxValueBytes / 9)
 
 	startBytes, largeResults := link.forwardedBytes.Load(), make(chan error, 1)
-	go func() {
-		_, err := snapshot.Get(ctx, "large")
-		largeResults <- err
-	}()
+	go func() { largeResults <- readLargeRow(store, snapshot) }()
 	require.Eventually(t, func() bool { return link.forwardedBytes.Load() > startBytes+client.MaxValueBytes/16 }, time.Minute, time.Millisecond)
 	row, err := snapshot.Get(ctx, "small")
-	require.NoError(t, err)
-	require.Equal(t, []byte("v"), row.Value)
 	require.NoError(t, <-largeResults)
+	if err == nil {
+		require.Equal(t, []byte("v"), row.Value)
+	}
+	return err
 }
 
 func TestUploadOfACommitIsNotIdleTime(t *testing.T) {
