@@ -86,11 +86,19 @@ func (o *Operator) pollViews(ctx context.Context, getView func() *View, check fu
 	}
 }
 
-// requirePrecondition refuses a request unless check succeeds within preconditionTimeout.
+// requirePrecondition refuses a request unless check succeeds within preconditionTimeout, or for the view that is being fetched then.
+// A silent node delays each view by seconds, so the previous one may precede the elections.
 func (o *Operator) requirePrecondition(ctx context.Context, check func(*View) error) (*View, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, preconditionTimeout, fmt.Errorf("request refused after %v", preconditionTimeout))
-	defer cancel()
-	return o.pollCluster(ctx, check)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	deadline := time.Now().Add(preconditionTimeout)
+	return o.pollCluster(ctx, func(view *View) error {
+		err := check(view)
+		if err != nil && time.Now().After(deadline) {
+			cancel(fmt.Errorf("request refused after %v", preconditionTimeout))
+		}
+		return err
+	})
 }
 
 // distributeNodeList returns once every node that responds uses the operator's node list.
