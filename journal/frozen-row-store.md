@@ -11,3 +11,4 @@ the node is `disk-stalled`, and its replicas are not usable for `status`, `check
 **Limits.** The report follows the first blocked checkpoint by up to 2 s plus `timers.disk_stall`. Only the reports change: the node keeps leading its shards, and its checkpoint debt still throttles writers until the thaw, or until an operator stops it.
 
 **Tests.** `TestStalledDiskBlocksTheProbe`, `TestProbesFinishDuringALongCheckpoint`, `TestNodeIsReadyOnlyWithUsableVoters` and `TestNodeWithAStalledRowStoreIsDiskStalled`.
+`TestNodeWithAFrozenRowVolumeStopsLeading`, with `fsfreeze` on real processes, is the expected failure for the leadership. No fix of that was attempted.

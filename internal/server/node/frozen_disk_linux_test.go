@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/operator/localcluster"
 	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
@@ -68,5 +69,37 @@ func TestProcessEndsAfterSIGTERMWithAFrozenDisk(t *testing.T) {
 		case <-time.After(2 * time.Second):
 			require.Fail(t, "the process still exists 2 s after its last message")
 		}
+	})
+}
+
+func TestNodeWithAFrozenRowVolumeStopsLeading(t *testing.T) {
+	t.Parallel()
+	ctx, cluster, store := startCluster(t)
+	require.NoError(t, cluster.StopNodes(2))
+	volume := filepath.Join(cluster.GetNodeDirectory(2), node.RowsDirectoryName)
+	original := filepath.Join(t.TempDir(), "original")
+	runProgram(t, "cp", "--archive", volume, original)
+	mountExt4(t, volume)
+	runProgram(t, "cp", "--archive", original+"/.", volume)
+	require.NoError(t, cluster.StartNodes(2))
+	defer func() { require.NoError(t, cluster.StopNodes(2)) }() // It follows the thaw, and precedes the unmount.
+	waitForStatus(t, cluster, 2, func(status admin.NodeStatus) bool { return len(status.ServingShards) > 0 && !status.IsDiskFull() })
+
+	runProgram(t, "fsfreeze", "--freeze", volume)
+	defer runProgram(t, "fsfreeze", "--unfreeze", volume)
+	const writeCount, valueBytes = 40, 64 << 10 // Their total size starts a checkpoint.
+	for range writeCount {
+		_, err := store.RunSteps(ctx, client.TxnOptions{}, client.Put(makeKey(0), make([]byte, valueBytes)))
+		require.NoError(t, err)
+	}
+	waitForStatus(t, cluster, 2, func(status admin.NodeStatus) bool { return status.IsRowStoreStalled })
+	adminClient, err := admin.NewClient(cluster.Config)
+	require.NoError(t, err)
+	defer adminClient.Close()
+	knownissue.ExpectIntermittentFailure(t, "A node with a frozen rows/ volume keeps leading", func(expected require.TestingT) {
+		require.Eventually(expected, func() bool {
+			status, err := adminClient.GetNodeStatus(t.Context(), 2)
+			return err == nil && len(status.ServingShards) == 0
+		}, cluster.Config.Timers.DiskStall, 100*time.Millisecond, "node 2 still serves shards")
 	})
 }
