@@ -35,7 +35,7 @@ A start durably removes a mirror that does not match, and rewrites it if the met
 
 **Rejected on paper.** A comparison with `COMMITTED`: commit numbers can restart lower after damage, they grow with other shards, and that file can be as new as the mirror. A table property: compactions drop it.
 
-**Cost.** One pass over the list of tables per group of checkpoints, and one small read per shard at a start. A mirror without both numbers is never used, so a sole copy whose newest metadata block is damaged at the upgrade stops.
+**Cost.** One pass over the list of tables per group of checkpoints, and one small read per shard at a start. A mirror of the previous release lacks both numbers, and is used unchecked until it is rewritten. A first version ignored it, which would have stopped an already damaged sole copy at the upgrade.
 
 **Test.** `TestMetadataMirrorIsUsedOnlyWithTheTablesOfItsCommit`. The tester's real one-node cluster now stops the shard as `data-lost`.
 

@@ -126,6 +126,17 @@ func (s *Store) readMetadataMirror(shard model.ShardID) (mirror metadataMirror, 
 	}}, true
 }
 
+// readVersionZeroMirror returns a mirror without a location, which cannot be checked. It exists only until a start
+// can read the shard's metadata, or until its next commit, and may be all that opens a damaged sole copy after the upgrade.
+func (s *Store) readVersionZeroMirror(shard model.ShardID) (mirror metadataMirror, isIntact bool) {
+	content, err := s.directory.readFile(formatMetadataMirrorName(shard))
+	if err != nil || len(content) < mirrorChecksumBytes+commitNumberBytes {
+		return mirror, false
+	}
+	value := content[mirrorChecksumBytes:]
+	return metadataMirror{value: value}, binary.LittleEndian.Uint64(content) == xxhash.Sum64(value)
+}
+
 // parseMetadata returns false unless m.value is valid and needs no conversion.
 func (m metadataMirror) parseMetadata(shard model.ShardID) (stored shardMetadata, isValid bool) {
 	stored, err := parseShardMetadata(shard, m.value)

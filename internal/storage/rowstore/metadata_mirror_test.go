@@ -150,7 +150,7 @@ func TestMetadataMirrorIsUsedOnlyWithTheTablesOfItsCommit(t *testing.T) {
 		},
 		"version 0": func(_, newer mirrorFixture) {
 			convertToVersionZero(newer)
-			newer.checkStartAfterDamage("new", storage.DamageTotal)
+			newer.checkStartAfterDamage("new", storage.DamagePartial)
 		},
 		"version 0 and a start before the damage": func(_, newer mirrorFixture) {
 			convertToVersionZero(newer)

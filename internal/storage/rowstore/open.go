@@ -148,6 +148,9 @@ func (s *Store) loadMetadata(database *pebble.DB, tables []storedTable) (map[mod
 		switch value, err := readValue(database, makeKey(shard, metadataSpace, nil)); {
 		case isDamageError(err):
 			damage := storage.DamageTotal
+			if !isIntact {
+				mirror, isCurrent = s.readVersionZeroMirror(shard)
+			}
 			if isCurrent && s.canOpenTables(shard, tables) {
 				if stored, isValid := mirror.parseMetadata(shard); isValid {
 					// The commit number is not taken, because it would hide a damaged manifest.
