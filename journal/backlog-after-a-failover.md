@@ -24,7 +24,8 @@ Those nodes refused every new transaction of every class, until a [contended bac
 
 Each limiter may delay 256 KiB of calls, whatever is free.
 
-**Cost.** At most 256 KiB and one call per limiter beyond the bound, or about 128 MiB per loop if all 256 classes have two full backlogs.
+**Cost.** At most 256 KiB and one call per limiter beyond the bound, because a limiter tests its backlog before it adds the call. If all 256 classes have two full backlogs,
+that is 128 MiB and 512 calls per loop. A call can have several MiB, so those calls can outweigh the 128 MiB.
 
 The interrupted calls still count toward `max_open_transactions`, at which a node refuses all classes. The soak's nodes reached 187,000 of 200,000.
 
