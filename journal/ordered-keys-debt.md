@@ -37,4 +37,8 @@ Rewriting a real row would have added a read to the path that makes rows durable
 
 **Cost.** Up to 16 MiB is rewritten for each merge, and the list of tables is read once more each second. Existing tables are merged after the upgrade.
 
+**Slow merges.** A tester noted that a merge can outlast the 10 s timeout of a manual compaction. Each pass then ingested another table of deletions for each waiting range,
+which deepened level 0 and had the merged rows rewritten again. A merge now repeats only the wait, and the next one starts after it. In `TestMergeThatOutlastsItsTimeoutAddsNoTables`,
+two ranges got 6 such tables in 3 s before that change, and 1 after it. This was not run on a slow disk.
+
 **Test.** `TestTablesOfStrictlyOrderedKeysAreMerged`. With the tester's load for 3 minutes, a node had 11 to 31 tables, with no trend.

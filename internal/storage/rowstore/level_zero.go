@@ -27,7 +27,12 @@ type overlapGroup struct {
 	depth int
 }
 
-// listOverlapGroups omits damaged shards while a compaction is suspended. That waits for a repair which may never come.
+// isAwaitingRepair reports whether the shard of key is damaged while a compaction is suspended. The repair may never come.
+func (s *Store) isAwaitingRepair(key []byte) bool {
+	return s.suspendedCompactionCount.Load() > 0 && s.damage.getDamage(parseShard(key)) != storage.DamageNone
+}
+
+// listOverlapGroups omits the shards that await a repair.
 func (s *Store) listOverlapGroups() (groups []overlapGroup) {
 	levels, _ := s.database.SSTables() // Only options can fail.
 	tables := levels[0]
@@ -37,7 +42,7 @@ func (s *Store) listOverlapGroups() (groups []overlapGroup) {
 	var lastKeys []pebble.InternalKey // of the tables that cover firstKey
 	for index := range tables {
 		firstKey := tables[index].Smallest.UserKey
-		if s.suspendedCompactionCount.Load() > 0 && s.damage.getDamage(parseShard(firstKey)) != storage.DamageNone {
+		if s.isAwaitingRepair(firstKey) {
 			continue
 		}
 		lastKeys = slices.DeleteFunc(lastKeys, func(last pebble.InternalKey) bool { return !last.IsUpperBoundFor(bytes.Compare, firstKey) })
@@ -53,10 +58,18 @@ func (s *Store) listOverlapGroups() (groups []overlapGroup) {
 
 // runChainCompactions compacts the groups that grow without becoming deep, as under ascending or descending keys.
 // Pebble ignores them, although each of their tables can add a sublevel, and every read visits all sublevels.
+//
+// It also compacts the deep groups while Pebble has problem spans. A suspended compaction fails after the repair, and Pebble
+// then starts no automatic compaction in its key range for 5 minutes. Manual compactions ignore problem spans.
 func (s *Store) runChainCompactions(ctx context.Context) error {
 	for diskio.Sleep(s.closed, metricsInterval) {
+		hasProblemSpans := s.database.Metrics().Compact.NumProblemSpans > 0
 		for _, group := range s.listOverlapGroups() {
-			if group.tableCount >= maxChainTables && group.depth < compactionDepth && ctx.Err() == nil {
+			isDue := group.tableCount >= maxChainTables
+			if group.depth >= compactionDepth {
+				isDue = hasProblemSpans
+			}
+			if isDue && ctx.Err() == nil {
 				s.compactGroup(ctx, group)
 			}
 		}
@@ -66,12 +79,20 @@ func (s *Store) runChainCompactions(ctx context.Context) error {
 
 // compactGroup names one key. Pebble extends that to the whole group in level 0, but only to one table of each other level.
 func (s *Store) compactGroup(ctx context.Context, group overlapGroup) {
-	s.compactRange(ctx, pebble.KeyRange{Start: group.firstKey, End: slices.Concat(group.firstKey, []byte{0})})
+	// handleBackgroundError receives the error of a failed compaction.
+	_ = s.compactRange(ctx, pebble.KeyRange{Start: group.firstKey, End: slices.Concat(group.firstKey, []byte{0})})
 }
 
-func (s *Store) compactRange(ctx context.Context, span pebble.KeyRange) {
-	ctx, cancel := context.WithTimeout(ctx, chainCompactionTimeout)
+// compactRange stops waiting once the shard of span awaits a repair, so that it does not delay the intact shards.
+func (s *Store) compactRange(ctx context.Context, span pebble.KeyRange) error {
+	ctx, cancel := context.WithTimeout(ctx, s.chainCompactionTimeout)
 	defer cancel()
-	// handleBackgroundError receives the error of a failed compaction.
-	_ = s.database.Compact(ctx, span.Start, span.End, false)
+	go func() {
+		for diskio.Sleep(ctx.Done(), damagePollInterval) {
+			if s.isAwaitingRepair(span.Start) {
+				cancel()
+			}
+		}
+	}()
+	return s.database.Compact(ctx, span.Start, span.End, false)
 }

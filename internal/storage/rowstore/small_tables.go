@@ -24,7 +24,7 @@ func (s *Store) runTableMerges(ctx context.Context) error {
 		levels, _ := s.database.SSTables() // Only options can fail.
 		for _, tables := range levels[1:] {
 			for _, span := range listSmallTableSpans(tables) {
-				if ctx.Err() != nil || s.damage.getDamage(parseShard(span.Start)) != storage.DamageNone {
+				if !s.canMergeTables(ctx, span) {
 					continue
 				}
 				if err := s.mergeTables(ctx, span); err != nil && !isDamageError(err) {
@@ -61,6 +61,10 @@ func haveSameRowSpace(left, right []byte) bool {
 	return bytes.HasPrefix(left, prefix) && bytes.HasPrefix(right, prefix)
 }
 
+func (s *Store) canMergeTables(ctx context.Context, span pebble.KeyRange) bool {
+	return ctx.Err() == nil && s.damage.getDamage(parseShard(span.Start)) == storage.DamageNone
+}
+
 // mergeTables ingests deletions of both bounds of span. They change no row, but their table overlaps all that lie between them.
 func (s *Store) mergeTables(ctx context.Context, span pebble.KeyRange) error {
 	file, err := s.createStagedFile(checkpointCategory)
@@ -74,6 +78,11 @@ func (s *Store) mergeTables(ctx context.Context, span pebble.KeyRange) error {
 	if err != nil {
 		return errors.Join(err, s.removeStagedFiles(paths))
 	}
-	s.compactRange(ctx, span)
+	// A return before the end of the merge would make the caller ingest more deletions, and rewrite the rows again.
+	for s.compactRange(ctx, span) != nil && diskio.Sleep(s.closed, metricsInterval) && s.canMergeTables(ctx, span) {
+		if len(s.listTables(pebble.WithKeyRangeFilter(span.Start, span.End))) < mergedTableCount {
+			break
+		}
+	}
 	return nil
 }

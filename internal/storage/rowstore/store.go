@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,8 +57,9 @@ type Store struct {
 	stagingDirectory string
 	rowCacheBytes    int64
 	// These are the constants of the same names, except in tests.
-	minValueFileBytes int64
-	minSweptRows      int
+	minValueFileBytes      int64
+	minSweptRows           int
+	chainCompactionTimeout time.Duration
 
 	lostShards               lostShardSet
 	damage                   damageRegistry
@@ -108,19 +110,20 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 	options.Scheduler = cmp.Or(options.Scheduler, diskio.NewScheduler(diskio.Caps{}))
 	ctx, cancel := context.WithCancel(context.Background())
 	store := &Store{
-		options:           options,
-		stagingDirectory:  fileSystem.PathJoin(options.Directory, "staging"),
-		rowCacheBytes:     max(options.CacheBytes, 0) / 8 * 7,
-		minValueFileBytes: minValueFileBytes,
-		minSweptRows:      minSweptRows,
-		readBatches:       make(chan []diskRead, model.MaxLoopCount*maxBatchesPerLoop),
-		scanSlots:         make(chan struct{}, maxParallelScans),
-		closed:            ctx.Done(),
-		cancel:            cancel,
-		damage:            damageRegistry{logger: options.Logger, shards: map[model.ShardID]storage.Damage{}},
-		metadata:          map[model.ShardID][]byte{},
-		shardValues:       map[model.ShardID]*shardValues{},
-		values:            valueRegistry{shards: map[model.ShardID][]valuefile.Info{}, referenceCounts: map[uint64]int{}, lengths: map[uint64]int64{}},
+		options:                options,
+		stagingDirectory:       fileSystem.PathJoin(options.Directory, "staging"),
+		rowCacheBytes:          max(options.CacheBytes, 0) / 8 * 7,
+		minValueFileBytes:      minValueFileBytes,
+		minSweptRows:           minSweptRows,
+		chainCompactionTimeout: chainCompactionTimeout,
+		readBatches:            make(chan []diskRead, model.MaxLoopCount*maxBatchesPerLoop),
+		scanSlots:              make(chan struct{}, maxParallelScans),
+		closed:                 ctx.Done(),
+		cancel:                 cancel,
+		damage:                 damageRegistry{logger: options.Logger, shards: map[model.ShardID]storage.Damage{}},
+		metadata:               map[model.ShardID][]byte{},
+		shardValues:            map[model.ShardID]*shardValues{},
+		values:                 valueRegistry{shards: map[model.ShardID][]valuefile.Info{}, referenceCounts: map[uint64]int{}, lengths: map[uint64]int64{}},
 	}
 	store.damage.monitor = &store.monitor
 	store.pebbleOptions = store.makePebbleOptions(fileSystem)
