@@ -65,7 +65,7 @@ func (t *AsyncTxn) Begin(options TxnOptions) {
 	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
 	t.state.resume.Reset()
 	t.state.inheritAttempts(previous)
-	t.state.firstCall, t.state.hasOutcomeReply = callShards{}, false
+	t.state.firstCall, t.state.hasOutcomeReply, t.state.hasUnconfirmedRollback = callShards{}, false, false
 	t.isCallInactive, t.state.idle, t.state.resumeNode = false, idlePeriod{}, 0
 	t.state.lockPoint, t.state.contendedKey, t.state.isProvisional = 0, t.state.contendedKey[:0], false
 }
@@ -109,6 +109,8 @@ func (t *AsyncTxn) newCommitRequest(writes []Write) *request {
 // read were consistent. Before reporting an error that depends on them, call Commit(nil) instead.
 func (t *AsyncTxn) Rollback() {
 	call := &pb.Call{Handle: t.state.handle, Operation: pb.Operation_OPERATION_ROLLBACK}
+	t.state.endIdlePeriod()
+	t.state.hasUnconfirmedRollback = t.state.stream != nil
 	if t.state.stream != nil && t.state.stream.sendClassCall(call, t.state.options.Class) {
 		t.awaited = call.Operation
 	} else {
@@ -164,6 +166,7 @@ func (t *AsyncTxn) handleReply(reply *pb.Reply) {
 	case pb.Operation_OPERATION_COMMIT_STEPS:
 		t.handleStepsReply(reply)
 	case pb.Operation_OPERATION_ROLLBACK:
+		t.state.recordRollbackReply(reply)
 		t.end(nil)
 	default:
 		t.handleLockReply(reply)

@@ -17,6 +17,7 @@ func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error)
 		if hasReturned {
 			return
 		}
+		t.hasPanicked = true
 		t.Rollback(ctx)
 		// A panic that is not recovered keeps its stack trace.
 		if t.shouldRetry() && recover() != nil {

@@ -53,8 +53,11 @@ func (t *Txn) Rollback(ctx context.Context) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.resume.Disable()
+	t.hasUnconfirmedRollback = t.stream != nil
 	if t.stream != nil && t.sendRequest(ctx, newRequest(pb.Operation_OPERATION_ROLLBACK)) == nil {
-		t.waitForFinish(ctx).ReturnToVTPool()
+		reply := t.waitForFinish(ctx)
+		t.recordRollbackReply(reply)
+		reply.ReturnToVTPool()
 	}
 	_ = t.end(ErrTxnDone)
 }

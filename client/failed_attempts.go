@@ -76,6 +76,12 @@ func (t *Txn) recordOutcomeReply(reply *pb.Reply) {
 	t.hasOutcomeReply = outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_CANCELED && outcome != pb.Outcome_OUTCOME_INVALID_ARGUMENT
 }
 
+// recordRollbackReply takes the reply, or nil, to a rollback, whose caller gets no outcome.
+func (t *Txn) recordRollbackReply(reply *pb.Reply) {
+	t.recordOutcomeReply(reply)
+	t.hasUnconfirmedRollback = reply.GetOutcome() != pb.Outcome_OUTCOME_ROLLED_BACK
+}
+
 // recordFailedAttempt sets t.previous to what a retry after err must name. It must precede the removal from t.stream.
 func (t *Txn) recordFailedAttempt(err error) {
 	if err == nil || t.err != nil { // The first call begins again, or the attempt has already ended.
@@ -84,7 +90,7 @@ func (t *Txn) recordFailedAttempt(err error) {
 	var faultyID string
 	isUnresolved := errors.Is(err, ErrOutcomeUnknown) && !errors.Is(err, ErrRowsLost) // A retry may follow its lookup.
 	t.endIdlePeriod()                                                                 // A shard records an idle timeout like an operator's cancel, and would refuse the retry.
-	if isFault(err) || isUnresolved || t.isCanceledByCaller(err) && !t.idle.hasTimedOut {
+	if isFault(err) || isUnresolved || t.mayHideCancel(err) && !t.idle.hasTimedOut {
 		faultyID = t.getKnownID()
 	}
 	ids := t.resume.ListIDsForRetry(faultyID)
@@ -109,9 +115,14 @@ func (t *Txn) recordFailedAttempt(err error) {
 	}
 }
 
-// isEndedByCaller reports whether isCanceledByCaller, or err ends an attempt that has sent nothing. Neither reports an operator's cancel.
+// isEndedByCaller reports whether mayHideCancel, or err ends an attempt that has sent nothing. Neither reports an operator's cancel.
 func (t *Txn) isEndedByCaller(err error) bool {
-	return t.isCanceledByCaller(err) || t.stream == nil && !errors.Is(err, ErrCanceled)
+	return t.mayHideCancel(err) || t.stream == nil && !errors.Is(err, ErrCanceled)
+}
+
+// mayHideCancel reports whether the caller has ended the attempt with err, and gets the same result after an operator's cancel.
+func (t *Txn) mayHideCancel(err error) bool {
+	return t.isCanceledByCaller(err) || t.hasUnconfirmedRollback || errors.Is(err, ErrInvalidArgument) || t.hasPanicked && errors.Is(err, ErrCanceled)
 }
 
 // isCanceledByCaller reports whether err follows the end of a context or AsyncTxn.Cancel.

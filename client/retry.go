@@ -42,9 +42,10 @@ func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body fu
 	var exclusiveKeys map[string]bool
 	options.AcceptProvisional = true
 	previous := c.failedAttempts.takeAttempts(options.Age)
-	defer func() { c.failedAttempts.addAttempts(options.Age, previous) }() // The caller may retry with that age.
+	var txn *Txn
+	defer func() { c.failedAttempts.addAttempts(txn.Age(), txn.previous) }() // The caller may retry with that age, also after a panic.
 	for {
-		txn := &Txn{client: c, options: options, exclusiveKeys: exclusiveKeys, isRetriedByClient: true}
+		txn = &Txn{client: c, options: options, exclusiveKeys: exclusiveKeys, isRetriedByClient: true}
 		txn.inheritAttempts(previous)
 		err := txn.runAttempt(ctx, body)
 		options.Age, previous = txn.Age(), txn.previous

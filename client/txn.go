@@ -57,6 +57,10 @@ type Txn struct {
 	hasOutcomeReply bool
 	// hasAsyncCancel means that AsyncTxn.Cancel has preceded the end.
 	hasAsyncCancel bool
+	// hasUnconfirmedRollback means that no ROLLED_BACK has answered the rollback of an attempt that has sent a call.
+	hasUnconfirmedRollback bool
+	// hasPanicked means that the body of RunTransaction has not returned, so that its caller does not get err.
+	hasPanicked bool
 	// isRetriedByClient keeps previous out of Client.failedAttempts, where another transaction with the same age could take it.
 	isRetriedByClient bool
 

@@ -15,6 +15,7 @@
 | The same after `AsyncTxn.Cancel`. An independent model tester of that fix found it. | Its `ErrCanceled` counted as the report of an operator's cancel. | It counts like the end of a context. |
 | The attempt's own context ends during the fault, or `AsyncTxn.Cancel` ends it. The same tester found it. | Only a fault's error recorded the attempt's ID. | The caller's cancel does too, unless the idle timeout has passed, which a shard records like an operator's cancel. |
 | An operator's cancel races with the caller's own, and the node's reply arrives. The retry has no row on the recording shard, and commits. A reading of the previous fix predicted it. | Any reply counted as proof that no cancel was hidden, but the caller saw only its own. | After the caller's cancel, a grant, `CANCELED` or `INVALID_ARGUMENT` proves nothing, so the retry runs the cancel check. |
+| The caller rolls back after the cancel, an `AsyncTxn` call has an invalid argument, or the body of `RunTransaction` panics. The retry commits, without any fault. A reading of the previous fix predicted the rollback, and a test of 25 ways to end an attempt on real processes failed in 8. | These ends discard the node's outcome or never ask for it. A panic also skipped the code that keeps the IDs. | `mayHideCancel` lists them. A rollback counts unless its reply is `ROLLED_BACK`, and a panic only if its validation is canceled, so ordinary retries name nothing. |
 
 **The cancel check.** The client keeps the shards of an attempt's first call, one of which records a cancel. Before a retry whose first call omits some of them, a transaction of its own
 locks one key on each in shared mode, with the same `previous_txn_ids`. That is the repetition of `spec/first_calls.pml`, so it needs no change of a node or a protocol.
@@ -25,6 +26,8 @@ Adding those keys to the retry itself was rejected: it would change the retry's 
 The check now shares that watchdog, so its node gets the pings and enforces the remaining limit (`TestRespondingNodeEnforcesTheLockLimitOfACancelCheck`).
 
 **Limits.** A retry finds the cancel only if it keeps its age. With `Begin`, another transaction of that age can take the IDs, since nothing tells it from the retry.
+An attempt that its caller ends after its idle timeout is not named, so its retry misses an operator's earlier cancel: a shard records both alike, and would refuse every such retry.
+Only the text of a reply's detail distinguishes them, and a lost reply has none. `TestRetryNamesAnAttemptRolledBackAfterItsIdleTimeout` is the expected failure.
 A gRPC client must follow the same rules itself.
 
 **No fix exists** without an age: such a retry sends the same bytes as new work, which must not be refused. `TestRetryWithoutAnAgeNamesItsFailedAttempt` is the expected failure.
@@ -34,5 +37,5 @@ counts as a canceled transaction, and fails the retry as `UNAVAILABLE` while its
 A retry with the age of an attempt that its context has ended thus needs the shards of that attempt's first call, even the one that caused the timeout.
 Marking an operator's cancel in the reply would avoid that, but was not tried: it changes the protocol, and earlier nodes send no mark.
 
-**Tests.** `TestCanceledWorkIsNotRetriedAfterAnUnansweredResume`, `TestCanceledWorkIsNotRetriedAfterTheCallersOwnCancel` and `TestCanceledWorkIsNotRetriedOnAnotherShard` on real processes, client/cancel_check_test.go, client/hidden_cancel_test.go, client/failed_attempts_test.go with `TestRetryNamesTheAttemptsThatAFaultHasEnded`, `TestRetryNamesAnAttemptWithAnUnknownOutcome`, `TestRetryNamesAFailedAttemptAfterAnAsyncCancel`, `TestRetryNamesAnAttemptThatTheCallerHasCanceled`, `TestRetryNamesItsPreviousIDsOnEveryShard`, `TestFaultAfterTheIdleTimeoutIsACancel`,
+**Tests.** `TestEveryEndOfAnAttemptReportsACancelOrRefusesTheRetry`, `TestCanceledWorkIsNotRetriedAfterAnUnansweredResume`, `TestCanceledWorkIsNotRetriedAfterTheCallersOwnCancel` and `TestCanceledWorkIsNotRetriedOnAnotherShard` on real processes, client/cancel_check_test.go, client/hidden_cancel_test.go, client/rollback_test.go, client/failed_attempts_test.go with `TestRetryNamesTheAttemptsThatAFaultHasEnded`, `TestRetryNamesAnAttemptWithAnUnknownOutcome`, `TestRetryNamesAFailedAttemptAfterAnAsyncCancel`, `TestRetryNamesAnAttemptThatTheCallerHasCanceled`, `TestRetryNamesItsPreviousIDsOnEveryShard`, `TestFaultAfterTheIdleTimeoutIsACancel`,
 `TestCancelIsConfirmedOnlyIfTheClientCanNameTheID`, `TestRepetitionIsGrantedOnlyOnceEveryLeaderKnowsOfIt`, and `spec/first_calls.pml`.
