@@ -68,6 +68,8 @@ type testNode struct {
 	disk      testDisk
 	diskDelay time.Duration
 	override  Override
+	// mainLaneDelay is added to the delay of the frames that the node receives on wire.LaneMain.
+	mainLaneDelay time.Duration
 	// ignoresHandovers models lock tables that are too large to move.
 	ignoresHandovers bool
 	// admittedReplicas has the last incarnation that joined each group, also after a crash.
@@ -156,6 +158,9 @@ func (c *testCluster) transmitFrame(route link, lane wire.Lane, frame []byte) {
 		c.events.Schedule(c.now+c.drawDuration(2*time.Second), func() { c.transmitFrame(route, lane, frame) })
 	}
 	receiver, delay := c.getNode(route.to), c.networkDelay+c.laneDelays[lane]
+	if lane == wire.LaneMain {
+		delay += receiver.mainLaneDelay
+	}
 	if lane == wire.LaneBulk {
 		c.bulkFrameSizes, delay = append(c.bulkFrameSizes, len(frame)), delay+time.Duration(len(frame))*c.bulkByteDelay
 	}

@@ -31,7 +31,7 @@ type peerSet struct {
 	state   *durableState
 	history historyKeeper
 
-	// incarnation is random and new for each replica. A report must repeat it and round.
+	// incarnation is random and new for each replica. A report must repeat it and the phase of round.
 	incarnation uint64
 	round       queryRound
 	known       []*peer

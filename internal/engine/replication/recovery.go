@@ -50,6 +50,8 @@ type recovery struct {
 	// so a new group can look like that briefly; refusedTicks counts how long it has lasted.
 	isRefused    bool
 	refusedTicks int
+	// commitBeforeRound was known before the first query of the current collect round.
+	commitBeforeRound knownCommit
 	// hasTokenMismatch means that a restart token has shown the log to be old or damaged.
 	hasTokenMismatch bool
 }
@@ -149,12 +151,15 @@ func (r *recovery) evaluateReports() {
 		}
 		return
 	}
+	if r.awaitsLaterReports(reports) {
+		r.isRefused = r.hasRecordedLoss(reports) && !r.override.AcceptDataLoss
+		return
+	}
 	learner := r.selectLearner(reports)
 	if learner == r.env.self {
 		reports.logs = append(reports.logs, reports.bestLearner)
 	}
-	mayLoseCommits := reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard) ||
-		r.lacksCommit(reports) || r.witnesses.peers.removal.isPending()
+	mayLoseCommits := r.hasRecordedLoss(reports) || r.lacksCommit(reports)
 	forcesQuorum := learner == r.env.self || r.needsForcedQuorum(reports)
 	r.isRefused = mayLoseCommits && !r.override.AcceptDataLoss || learner != 0 && learner != r.env.self
 	switch {
@@ -182,6 +187,12 @@ func (r *recovery) evaluateReports() {
 		}
 		r.startCatchingUp(reports, forcesQuorum)
 	}
+}
+
+// hasRecordedLoss reports whether commits may be lost for a reason other than lacksCommit.
+func (r *recovery) hasRecordedLoss(reports *survey) bool {
+	return reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard) ||
+		r.witnesses.peers.removal.isPending()
 }
 
 // lacksQuorum reports whether an override applies to a group that cannot commit. Voters without entries follow

@@ -246,7 +246,7 @@ func (r *replica) answerQuery(node model.NodeID, answer *report) {
 }
 
 func (r *replica) handleReport(sender *peer, message *report) {
-	if message.QueryIncarnation != r.peers.incarnation || message.QueryRound != r.peers.round {
+	if message.QueryIncarnation != r.peers.incarnation || !message.QueryRound.isSamePhase(r.peers.round) {
 		return
 	}
 	r.driver.flush()

@@ -78,11 +78,44 @@ func (r *recovery) getWatermark() position {
 	return position{Term: mark.Term, Index: mark.Index}
 }
 
-// isBehindCommit reports whether the best log lacks an entry that is known to be committed.
+// knownCommit is the evidence of a shard's commits at one time.
+type knownCommit struct {
+	watermark position
+	index     uint64 // see survey.commitIndex
+}
+
+// isMissingFrom reports whether the best log in reports lacks a committed entry.
 // A leader of the watermark's term holds that entry, but may have appended it after its report.
+func (k knownCommit) isMissingFrom(reports *survey) bool {
+	best := reports.findBestLog().last
+	return isBehind(best, k.watermark) && (!reports.hasLeader || best.Term < k.watermark.Term) || best.Index < k.index
+}
+
+func (r *recovery) getKnownCommit(reports *survey) knownCommit {
+	return knownCommit{selectLaterPosition(r.getWatermark(), reports.learnerCommit), reports.commitIndex}
+}
+
+// isBehindCommit reports whether the best log lacks an entry that is known to be committed.
 func (r *recovery) isBehindCommit(reports *survey) bool {
-	best, watermark := reports.findBestLog().last, selectLaterPosition(r.getWatermark(), reports.learnerCommit)
-	return isBehind(best, watermark) && (!reports.hasLeader || best.Term < watermark.Term) || best.Index < reports.commitIndex
+	return r.getKnownCommit(reports).isMissingFrom(reports)
+}
+
+// awaitsLaterReports reports whether isBehindCommit would decide the recovery, although the commit may have followed the reports.
+// Only the answers to queries that were sent after the commit was known can show its loss, so it starts a round of those.
+func (r *recovery) awaitsLaterReports(reports *survey) bool {
+	isDecisive := r.lacksCommit(reports)
+	if r.override.AcceptDataLoss { // it affects the admission only, but also that of a learner; see selectLearner
+		isDecisive = r.phase == recoveryCollecting && r.isBehindCommit(reports) && !r.lacksQuorum(reports)
+	}
+	if !isDecisive || r.witnesses.hasEarlierReport(reports) {
+		return isDecisive
+	}
+	if r.commitBeforeRound.isMissingFrom(reports) {
+		return false
+	}
+	r.commitBeforeRound = r.getKnownCommit(reports)
+	r.witnesses.startCollectRound()
+	return true
 }
 
 // lacksCommit reports whether isBehindCommit stops this replica.

@@ -14,8 +14,14 @@ const (
 	// roundRevoke makes every witness discard the previous incarnation's acknowledgments.
 	roundRevoke queryRound = iota
 	// roundCollect then finds all that those acknowledgments have decided.
+	// Each higher value repeats it; see recovery.awaitsLaterReports.
 	roundCollect
 )
+
+// isSamePhase reports whether q and other are both roundRevoke, or both collect rounds.
+func (q queryRound) isSamePhase(other queryRound) bool {
+	return (q == roundRevoke) == (other == roundRevoke)
+}
 
 // witnessSet decides which nodes a recovering replica must hear from, and collects their reports.
 // They include every node to which it may have sent a vote or an acknowledgment.
@@ -35,7 +41,7 @@ func (w *witnessSet) hasProposedBranch() bool { return w.log.state.branches.hasB
 // hasReported requires a replica to have adopted the proposed branch. It could otherwise reach that branch's term without it.
 func (w *witnessSet) hasReported(node model.NodeID) bool {
 	answer := w.peers.get(node).report
-	return answer != nil && answer.QueryRound == w.peers.round && w.hasCurrentWatermark(answer) &&
+	return answer != nil && answer.QueryRound.isSamePhase(w.peers.round) && w.hasCurrentWatermark(answer) &&
 		(answer.Incarnation == 0 || !w.hasProposedBranch() || answer.History.Log.Branches.hasBranch(w.branch.ID))
 }
 
@@ -148,10 +154,17 @@ func (w *witnessSet) queryAll() {
 }
 
 func (w *witnessSet) startCollectRound() {
-	w.peers.round = roundCollect
+	w.peers.round = max(w.peers.round+1, roundCollect) // an overflow skips roundRevoke
 	for _, node := range w.listNodes() {
 		w.peers.sendQuery(w.peers.get(node))
 	}
+}
+
+// hasEarlierReport reports whether a log in reports answers a query from before the last startCollectRound.
+func (w *witnessSet) hasEarlierReport(reports *survey) bool {
+	return slices.ContainsFunc(reports.logs, func(log voterLog) bool {
+		return log.node != w.env.self && w.peers.get(log.node).report.QueryRound != w.peers.round
+	})
 }
 
 // searchForGroup queries one node per tick, in rotation. A former member with an old or empty
@@ -187,7 +200,7 @@ func (w *witnessSet) mayRepeatTerm(reports *survey) bool {
 func (w *witnessSet) findMatchingToken() *restartToken {
 	for _, remote := range w.peers.known {
 		answer := remote.report
-		if answer != nil && answer.QueryRound == w.peers.round && answer.RestartToken != nil && answer.RestartToken.matchesLog(w.log) {
+		if answer != nil && answer.QueryRound.isSamePhase(w.peers.round) && answer.RestartToken != nil && answer.RestartToken.matchesLog(w.log) {
 			return answer.RestartToken
 		}
 	}
