@@ -153,3 +153,18 @@ Seed 8765 again, on 8 cores that nothing else used, beside other work on the sam
 | `LOCK_LOST` | 145,336 | 35,207 |
 
 `verify` excused 319 late cycles, of up to 6.0 s; 257 of them spanned a kill of all nodes. The earlier run had bursts of 28-37% steal time, so this does not show which change, if any, removed its late cycles.
+
+## The same hour on a busy machine at b586b75
+
+Seed 8765 again, on 8 cores of its own. From about the 13th minute, other tests saturated the other 24 cores, with a load average near 90, and shared the disk. **It failed.**
+
+| | 1c38a0b | b586b75 |
+|---|---|---|
+| Commits | 15.7 million | 13.1 million |
+| Transaction p99 | 8.2 s | 833 s |
+| `OVERLOADED` | 685 | 7,632,221 |
+| Violations of P3; of P9 | 0; 0 | 599; 17,498 |
+
+- **A backlog of 300,000 to 680,000 transactions** began with a series of faults in that minute, and never drained. Two bugs of admission sustained it: [one backlog refused every class](backlog-after-a-failover.md), and [a merged backlog never left `other`](merged-backlog.md). Both predate 1c38a0b.
+- **The violations** all lie within that backlog. Over 16,000 are calls that ended as `UNAVAILABLE` 5 to 30 s after one of three kinds of fault, and 396 of the late cycles closed as long after a kill. They were not traced one by one.
+- **The last fault** killed all nodes, and two then [reported intact data as lost](false-data-loss.md). That ended the run before its final read, so P5 is unverified. No other promise was violated.
