@@ -74,6 +74,9 @@ func (t *Txn) inheritAttempts(previous previousAttempts) {
 func (t *Txn) recordOutcomeReply(reply *pb.Reply) {
 	outcome := reply.GetOutcome()
 	t.hasOutcomeReply = outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_CANCELED && outcome != pb.Outcome_OUTCOME_INVALID_ARGUMENT
+	if outcome == pb.Outcome_OUTCOME_CANCELED && reply.Detail == "" { // The reply to an idle timeout has a detail, so a cancel came first.
+		t.idle = idlePeriod{}
+	}
 }
 
 // recordRollbackReply takes the reply, or nil, to a rollback, whose caller gets no outcome.

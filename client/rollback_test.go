@@ -65,8 +65,7 @@ func TestRetryNamesAnAttemptRolledBackAfterItsIdleTimeout(t *testing.T) {
 	t.Parallel()
 	for name, runAttempt := range rollbackRunners {
 		t.Run(name, func(t *testing.T) {
-			// The reply has no detail, like that after an operator's cancel.
-			id, previousIDs := retryAfterRollback(t, runAttempt, client.TxnOptions{IdleTimeout: time.Millisecond}, pb.Outcome_OUTCOME_CANCELED)
+			id, previousIDs := retryAfterRollback(t, runAttempt, client.TxnOptions{IdleTimeout: time.Millisecond}, pb.Outcome_OUTCOME_UNAVAILABLE)
 			knownissue.ExpectFailure(t, "A retry after an idle timeout can repeat canceled work", func(t require.TestingT) {
 				require.Equal(t, []string{id}, previousIDs)
 			})

@@ -26,8 +26,8 @@ Adding those keys to the retry itself was rejected: it would change the retry's 
 The check now shares that watchdog, so its node gets the pings and enforces the remaining limit (`TestRespondingNodeEnforcesTheLockLimitOfACancelCheck`).
 
 **Limits.** A retry finds the cancel only if it keeps its age. With `Begin`, another transaction of that age can take the IDs, since nothing tells it from the retry.
-An attempt that its caller ends after its idle timeout is not named, so its retry misses an operator's earlier cancel: a shard records both alike, and would refuse every such retry.
-Only the text of a reply's detail distinguishes them, and a lost reply has none. `TestRetryNamesAnAttemptRolledBackAfterItsIdleTimeout` is the expected failure.
+An attempt that its caller ends after its idle timeout is named only if its node replies `CANCELED` without a detail, which an idle timeout always has (`TestRollbackDistinguishesACancelFromTheIdleTimeout`).
+Otherwise its retry misses an operator's earlier cancel: a shard records both alike, and would refuse every such retry. A fix needs a mark in the shard's record, which is a format change. `TestRetryNamesAnAttemptRolledBackAfterItsIdleTimeout` is the expected failure.
 A gRPC client must follow the same rules itself.
 
 **No fix exists** without an age: such a retry sends the same bytes as new work, which must not be refused. `TestRetryWithoutAnAgeNamesItsFailedAttempt` is the expected failure.
@@ -37,5 +37,5 @@ counts as a canceled transaction, and fails the retry as `UNAVAILABLE` while its
 A retry with the age of an attempt that its context has ended thus needs the shards of that attempt's first call, even the one that caused the timeout.
 Marking an operator's cancel in the reply would avoid that, but was not tried: it changes the protocol, and earlier nodes send no mark.
 
-**Tests.** `TestEveryEndOfAnAttemptReportsACancelOrRefusesTheRetry`, `TestCanceledWorkIsNotRetriedAfterAnUnansweredResume`, `TestCanceledWorkIsNotRetriedAfterTheCallersOwnCancel` and `TestCanceledWorkIsNotRetriedOnAnotherShard` on real processes, client/cancel_check_test.go, client/hidden_cancel_test.go, client/rollback_test.go, client/failed_attempts_test.go with `TestRetryNamesTheAttemptsThatAFaultHasEnded`, `TestRetryNamesAnAttemptWithAnUnknownOutcome`, `TestRetryNamesAFailedAttemptAfterAnAsyncCancel`, `TestRetryNamesAnAttemptThatTheCallerHasCanceled`, `TestRetryNamesItsPreviousIDsOnEveryShard`, `TestFaultAfterTheIdleTimeoutIsACancel`,
+**Tests.** `TestEveryEndOfAnAttemptReportsACancelOrRefusesTheRetry`, `TestCanceledAttemptEndsAsNeitherVictimNorLockTimeout`, `TestCanceledWorkIsNotRetriedAfterAnUnansweredResume`, `TestCanceledWorkIsNotRetriedAfterTheCallersOwnCancel` and `TestCanceledWorkIsNotRetriedOnAnotherShard` on real processes, client/cancel_check_test.go, client/hidden_cancel_test.go, client/rollback_test.go, client/failed_attempts_test.go with `TestRetryNamesTheAttemptsThatAFaultHasEnded`, `TestRetryNamesAnAttemptWithAnUnknownOutcome`, `TestRetryNamesAFailedAttemptAfterAnAsyncCancel`, `TestRetryNamesAnAttemptThatTheCallerHasCanceled`, `TestRetryNamesItsPreviousIDsOnEveryShard`, `TestFaultAfterTheIdleTimeoutIsACancel`,
 `TestCancelIsConfirmedOnlyIfTheClientCanNameTheID`, `TestRepetitionIsGrantedOnlyOnceEveryLeaderKnowsOfIt`, and `spec/first_calls.pml`.

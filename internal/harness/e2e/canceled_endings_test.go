@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,9 +15,17 @@ import (
 // attemptEnder runs an attempt that locks key, passes its ID to cancelTxn and ends. It returns its age and the error that its caller gets.
 type attemptEnder func(t *testing.T, store *client.Client, key string, cancelTxn func(id string)) (age uint64, err error)
 
+// lockInTwoCalls shows the node that the client knows the ID of txn, so that a cancel can always be confirmed.
+func lockInTwoCalls(t *testing.T, txn *client.Txn, key string) {
+	_, err := txn.Get(t.Context(), key)
+	require.NoError(t, err)
+	require.NoError(t, txn.Delete(t.Context(), key))
+}
+
 func makeTxnEnder(end func(context.Context, *client.Txn) error) attemptEnder {
 	return func(t *testing.T, store *client.Client, key string, cancelTxn func(string)) (uint64, error) {
-		txn := beginWriter(t, store, "canceled", key)
+		txn := store.Begin(client.TxnOptions{})
+		lockInTwoCalls(t, txn, key)
 		cancelTxn(txn.ID())
 		return txn.Age(), end(t.Context(), txn)
 	}
@@ -30,7 +39,7 @@ func makeBodyEnder(end func(context.Context, *client.Txn) error) attemptEnder {
 			}
 		}()
 		err = store.RunTransaction(t.Context(), client.TxnOptions{}, func(txn *client.Txn) error {
-			require.NoError(t, txn.Delete(t.Context(), key))
+			lockInTwoCalls(t, txn, key)
 			age = txn.Age()
 			cancelTxn(txn.ID())
 			return end(t.Context(), txn)
@@ -46,8 +55,10 @@ func makeAsyncEnder(end func(*client.AsyncTxn)) attemptEnder {
 		txn := pipeline.NewTxn(func(_ []client.Row, err error) { results <- err })
 		callbacks <- func() {
 			txn.Begin(client.TxnOptions{})
-			txn.Lock([]string{key}, client.Exclusive, client.LockOption{})
+			txn.Lock([]string{key}, client.Shared, client.LockOption{})
 		}
+		require.NoError(t, <-results)
+		callbacks <- func() { txn.Lock([]string{key}, client.Exclusive, client.LockOption{}) }
 		require.NoError(t, <-results)
 		age := txn.Age()
 		cancelTxn(txn.ID())
@@ -110,18 +121,73 @@ func TestEveryEndOfAnAttemptReportsACancelOrRefusesTheRetry(t *testing.T) {
 				_, err := store.RunSteps(t.Context(), client.TxnOptions{Age: age}, client.Put(keysByNode[2], nil))
 				return err
 			}
-			age, err := endAttempt(t, store, keysByNode[0], func(text string) {
-				var id model.TxnID
-				require.NoError(t, id.UnmarshalText([]byte(text)))
-				result, err := f.admin.CancelTxn(t.Context(), 1, id)
-				require.NoError(t, err)
-				require.Equal(t, model.OutcomeCanceled, result.Outcome)
-			})
+			age, err := endAttempt(t, store, keysByNode[0], func(id string) { f.requireCancel(t, id) })
 			if isReported := errors.Is(err, client.ErrCanceled) && !errors.Is(err, context.Canceled); !isReported {
 				require.ErrorIs(t, retry(age), client.ErrCanceled, "the attempt ended with %v", err)
 			}
 			age, _ = endAttempt(t, store, keysByNode[0], func(string) {})
 			require.NoError(t, retry(age), "no operator has canceled the attempt")
 		})
+	}
+}
+
+// requireCancel cancels a transaction of node 1.
+func (f *fixture) requireCancel(t *testing.T, txnID string) {
+	var id model.TxnID
+	require.NoError(t, id.UnmarshalText([]byte(txnID)))
+	result, err := f.admin.CancelTxn(t.Context(), 1, id)
+	require.NoError(t, err)
+	require.Equal(t, model.OutcomeCanceled, result.Outcome)
+}
+
+func TestCanceledAttemptEndsAsNeitherVictimNorLockTimeout(t *testing.T) {
+	f := startFaultFixture(t)
+	store := f.connectTo(t, f.getAddress(1))
+	holder := beginWriter(t, store, "held", keysByNode[1])
+	defer holder.Rollback(t.Context())
+
+	waiter := beginWriter(t, store, "waiter", keysByNode[0])
+	waiterID := waiter.ID()
+	waitForResult := startCall(t, func() error { return waiter.Delete(t.Context(), keysByNode[1], client.WithLockTimeout(testTimeout)) })
+	f.waitForWaiters(t, 1)
+	f.requireCancel(t, waiterID)
+	require.ErrorIs(t, waitForResult(), client.ErrCanceled)
+
+	f.waitForWaiters(t, 0)
+	waitForResult = startCall(t, func() error {
+		_, err := store.RunSteps(t.Context(), client.TxnOptions{}, client.Put(keysByNode[0], nil), client.Put(keysByNode[1], nil))
+		return err
+	})
+	f.waitForWaiters(t, 1)
+	var conflict *client.LockConflictError
+	require.ErrorAs(t, store.Begin(client.TxnOptions{}).Delete(t.Context(), keysByNode[0], client.WithNoWait()), &conflict)
+	f.requireCancel(t, conflict.HolderTxnID)
+	require.ErrorIs(t, waitForResult(), client.ErrCanceled)
+
+	f.waitForWaiters(t, 0)
+	victim := store.Begin(client.TxnOptions{})
+	lockInTwoCalls(t, victim, keysByNode[0])
+	waitForResult = startCall(t, func() error { return holder.Delete(t.Context(), keysByNode[0]) })
+	f.waitForWaiters(t, 1)
+	f.requireCancel(t, victim.ID())
+	require.ErrorIs(t, victim.Delete(t.Context(), keysByNode[1]), client.ErrCanceled, "the call would have closed a cycle")
+	require.NoError(t, waitForResult())
+}
+
+func TestRollbackDistinguishesACancelFromTheIdleTimeout(t *testing.T) {
+	const idleTimeout = 5 * time.Second
+	f := startFaultFixture(t)
+	store := f.connectTo(t, f.getAddress(1))
+	options := client.TxnOptions{IdleTimeout: idleTimeout}
+	canceled, idle := store.Begin(options), store.Begin(options)
+	lockInTwoCalls(t, idle, keysByNode[1])
+	lockInTwoCalls(t, canceled, keysByNode[0])
+	f.requireCancel(t, canceled.ID())
+	time.Sleep(idleTimeout)
+	f.readValues(t, keysByNode[1]) // It waits until the node has ended idle.
+	for txn, expected := range map[*client.Txn]error{canceled: client.ErrCanceled, idle: nil} {
+		txn.Rollback(t.Context())
+		_, err := store.RunSteps(t.Context(), client.TxnOptions{Age: txn.Age()}, client.Put(keysByNode[2], nil))
+		require.ErrorIs(t, err, expected)
 	}
 }
