@@ -29,3 +29,27 @@ While the simulator suite used the same three cores, only 174 of 2,115 were answ
 Under overload, a call can be unknown before its timeout; the clients ask again.
 
 **Tests.** `TestOverloadOfLookupsKeepsItsGoodput` fails without the fix. `TestScansOfASilentShardDelayNoLookupOfACommit` guards the queue.
+
+## Regression: scans that waited for shards without a quorum blocked the queue
+
+**Found by** an independent model tester of the fix above, who also wrote the patch. With 2 of 5 nodes killed, about 30% of the shards had no quorum, and callers polled
+uncommitted transactions, which have no answer in that state. Lookups of commits on serving shards, with the key of another serving shard, then took 3 to 10 s or were unknown.
+Before the queue, they took 6 to 26 ms. No answer was wrong, and lookups with the right key were unaffected.
+
+**Cause.** The limit counted queries to shards without a leader until the scan's deadline of 5 s, although they are not even sent. With 400 shards, 9 such scans filled a loop.
+The queue prefers older transactions, which were those without an answer. The first fix had considered only one silent shard.
+
+**Fix.** Every 100 ms, a scan is charged for only those of its pending shards that have a route, so they count again when their leaders return.
+A new round is still charged for all shards, because a loop that has not looked for its routes yet would otherwise start all its scans at once. Each answer needs the same replies as before.
+
+| 64 shards, 600 polling callers | Unknown, of 13 lookups of commits | Median | Unknown, of 600 lookups after the restart |
+|---|---|---|---|
+| Before (one run) | 13 | 10 s | 139 |
+| After (two runs) | 0 and 0 | 15 and 47 ms | 0 and 0 |
+
+These runs were on real processes, on seven cores of a busy machine.
+
+**Cost.** When the leaders return, all waiting scans send their queries, which can be far more than 1,024. The limit of 8,192 queries per 100 ms and the backoff still apply, and no further round starts meanwhile.
+A shard that keeps its route but leaves queries unanswered still counts, because a loop cannot distinguish it from an overloaded one.
+
+**Test.** `TestScansOfLeaderlessShardsDelayNoLookupOfACommit` fails without the fix.

@@ -17,7 +17,7 @@ const (
 	maxScanQueries = 8192
 	// maxScanRepeatInterval bounds the backoff of those rounds. Each copy of a query can cost its shard a log entry and a read.
 	maxScanRepeatInterval = 8 * queryInterval
-	// maxPendingScanQueries is the number of unanswered queries of those rounds at which a loop queues further rounds.
+	// maxPendingScanQueries is the number of unanswered queries of those rounds, to shards with a route, at which a loop queues further rounds.
 	maxPendingScanQueries = 1024
 )
 
@@ -71,6 +71,8 @@ type outcomeLookup struct {
 	pendingShards []model.ShardID
 	// scanStartDeadline ends the wait of roundEnding in the queue. Under overload, every scan would otherwise start too late for its caller.
 	scanStartDeadline time.Duration
+	// chargedQueryCount is this scan's part of pendingScanQueryCount.
+	chargedQueryCount int
 	// unsentShards are due for a query, which a missing route or maxScanQueries has delayed.
 	unsentShards []model.ShardID
 	// All pendingShards of a scan are due again repeatInterval after activityTime, which is that of its last repetition or answer.
@@ -91,7 +93,7 @@ type lookupDriver struct {
 	scans map[model.TxnID]*outcomeLookup
 	// queuedScans wait for the start of their round, in the order of compareScanPriority.
 	queuedScans []*outcomeLookup
-	// pendingScanQueryCount is the sum of the pendingShards of the scans in byQuery.
+	// pendingScanQueryCount is the sum of the chargedQueryCount of the scans in byQuery.
 	pendingScanQueryCount int
 	// scanQueryCount is the part of maxScanQueries that has been used since scanPeriodStart.
 	scanQueryCount  int
@@ -158,7 +160,7 @@ func (d *lookupDriver) startRound(lookup *outcomeLookup, round lookupRound) {
 		for shard := range model.ShardID(d.routes.cluster.ShardCount) {
 			lookup.pendingShards = append(lookup.pendingShards, shard)
 		}
-		d.pendingScanQueryCount += len(lookup.pendingShards)
+		d.chargeQueries(lookup, len(lookup.pendingShards))
 	}
 	lookup.unsentShards = slices.Clone(lookup.pendingShards)
 	number := d.context.NextTimestamp()
@@ -189,7 +191,10 @@ func (d *lookupDriver) sendQueries(number model.Timestamp) {
 			}
 			return canSend
 		})
-		d.context.Schedule(queryInterval, func() { d.sendQueries(number) })
+		d.context.Schedule(queryInterval, func() {
+			d.sendQueries(number)
+			d.chargeRoutedQueries(d.byQuery[number])
+		})
 	}
 }
 
@@ -210,9 +215,28 @@ func (d *lookupDriver) endRound(number model.Timestamp) {
 
 func (d *lookupDriver) removePendingShards(lookup *outcomeLookup, startIndex, endIndex int) {
 	lookup.pendingShards = slices.Delete(lookup.pendingShards, startIndex, endIndex)
-	if lookup.round != roundKeyShard {
-		d.pendingScanQueryCount -= endIndex - startIndex
+	d.chargeQueries(lookup, min(lookup.chargedQueryCount, len(lookup.pendingShards)))
+}
+
+func (d *lookupDriver) chargeQueries(lookup *outcomeLookup, queryCount int) {
+	d.pendingScanQueryCount += queryCount - lookup.chargedQueryCount
+	lookup.chargedQueryCount = queryCount
+}
+
+// chargeRoutedQueries omits the pending shards without a route. They cause no load, and would block queuedScans until lookup.deadline.
+// The first queryInterval of a round counts all shards, so that a loop with no routes yet does not start all its scans at once.
+func (d *lookupDriver) chargeRoutedQueries(lookup *outcomeLookup) {
+	if lookup == nil || lookup.round == roundKeyShard {
+		return
 	}
+	routedCount := 0
+	for _, shard := range lookup.pendingShards {
+		if d.routes.GetEpoch(shard) != 0 {
+			routedCount++
+		}
+	}
+	d.chargeQueries(lookup, routedCount)
+	d.startQueuedScans()
 }
 
 func (d *lookupDriver) admitScanQuery() bool {

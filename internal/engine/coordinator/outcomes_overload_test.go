@@ -27,6 +27,8 @@ type lookupCluster struct {
 	*Coordinator
 
 	replies []*wire.OutcomeReply
+	// leaderlessShardCount is the number of shards, those with the highest IDs, that neither confirm a route nor answer.
+	leaderlessShardCount model.ShardID
 }
 
 func newLookupCluster() *lookupCluster {
@@ -42,9 +44,9 @@ func newLookupCluster() *lookupCluster {
 // serveQueries runs for duration. A query for which getOutcome returns OutcomeUnknown is lost.
 func (c *lookupCluster) serveQueries(t *testing.T, duration time.Duration, getOutcome func(model.TxnID, model.ShardID) model.Outcome) {
 	t.Helper()
-	end := c.Context.Now() + duration
+	end, servingShardCount := c.Context.Now()+duration, lookupShardCount-c.leaderlessShardCount
 	advanceUntil(c.Coordinator, func() bool {
-		for shard := range model.ShardID(lookupShardCount) {
+		for shard := range servingShardCount {
 			c.Router.HandleLeaderInfo(2, &wire.LeaderInfo{Shard: shard, Epoch: 1})
 		}
 		c.Context.DrainFrames(func(_ model.NodeID, _ wire.Lane, frame []byte) {
@@ -56,7 +58,7 @@ func (c *lookupCluster) serveQueries(t *testing.T, duration time.Duration, getOu
 				}
 				query, shard := new(wire.OutcomeQuery), model.ShardID(envelope.Route)
 				require.NoError(t, codec.Unmarshal(envelope.Payload, query))
-				if outcome := getOutcome(query.Txn, shard); outcome != model.OutcomeUnknown {
+				if outcome := getOutcome(query.Txn, shard); outcome != model.OutcomeUnknown && shard < servingShardCount {
 					c.replies = append(c.replies, &wire.OutcomeReply{Txn: query.Txn, Number: query.Number, Shard: shard, Outcome: outcome})
 				}
 			}
@@ -126,5 +128,39 @@ func TestScansOfASilentShardDelayNoLookupOfACommit(t *testing.T) {
 	for sequence := range uint64(stalledCount) {
 		require.Equal(t, model.OutcomeUnknown, outcomes[model.TxnID{Sequence: sequence}])
 	}
+	require.Zero(t, c.lookups.pendingScanQueryCount)
+}
+
+func TestScansOfLeaderlessShardsDelayNoLookupOfACommit(t *testing.T) {
+	const stalledCount, primary = 20, 9
+	c, committed := newLookupCluster(), model.TxnID{Sequence: stalledCount}
+	outcomes := map[model.TxnID]model.Outcome{}
+	startLookup := func(id model.TxnID) {
+		c.LookUpOutcome(LookupRequest{Txn: id, FirstWriteKey: "{0}key"}, func(result LookupResult) { outcomes[id] = result.Outcome })
+	}
+	getOutcome := func(id model.TxnID, shard model.ShardID) model.Outcome {
+		if shard == primary && id == committed {
+			return model.OutcomeCommitted
+		}
+		return model.OutcomeLockLost
+	}
+	c.serveQueries(t, queryInterval, getOutcome)
+	c.leaderlessShardCount = 120
+	for sequence := range uint64(stalledCount) {
+		startLookup(model.TxnID{Sequence: sequence})
+	}
+	c.serveQueries(t, 2*time.Second, getOutcome)
+	startLookup(committed)
+	c.serveQueries(t, queryInterval, getOutcome)
+	require.Equal(t, map[model.TxnID]model.Outcome{committed: model.OutcomeCommitted}, outcomes)
+
+	c.leaderlessShardCount = 0
+	c.serveQueries(t, queryInterval+10*time.Millisecond, getOutcome)
+	require.GreaterOrEqual(t, c.lookups.pendingScanQueryCount, maxPendingScanQueries, "queries must count again once their shards have routes")
+	c.serveQueries(t, c.Cluster.Timers.Unavailable, getOutcome)
+	for sequence := range uint64(stalledCount) {
+		require.Equal(t, model.OutcomeLockLost, outcomes[model.TxnID{Sequence: sequence}])
+	}
+	require.Empty(t, c.lookups.scans)
 	require.Zero(t, c.lookups.pendingScanQueryCount)
 }
