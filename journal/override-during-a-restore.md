@@ -35,6 +35,15 @@ Two more reads of each shard's state. The slower of two concurrent callers sends
 An emptied shard has no record of the restore, so it serves until the repetition. If no other shard is still in the restore, the loss looks like
 one after a finished restore, and a repetition is refused. The simulator runs the key checks, but applies no override during a restore.
 
+`TestShardEmptiedDuringARestoreRefusesReads` is the expected failure. Only other shards know of the restore, and no fix was built:
+
+| Rejected on paper | Reason |
+|---|---|
+| An emptied shard reads the other shards' states before it serves | This would work while one of them is still in the restore. It needs a stored state for "not yet checked", which a later leader must find, so a format change. It must also wait for every shard, because shard 0 can be empty too, so one stopped shard would block the override for all others. |
+| The recovery reports carry the state | Their senders have just restarted, and may not have applied the start or the end of the restore. The voters of one shard could start from different states. |
+| A node refuses transactions while one of its replicas is in a restore | The emptied nodes may have no such replica, and a lagging one would refuse them after the end. |
+| Every emptied shard refuses transactions | Without a restore, nothing would end that state. |
+
 ## Tests
 
 `TestRestoreFailsIfAnOverrideUndoesItsRows`, `TestRepeatedRestoreLoadsAnUndoneShardBesideEndedOnes` and `TestRepeatedRestoreLoadsAnEmptiedShard` in `internal/operator/placement`;

@@ -9,5 +9,6 @@
 **Fix.** A survivor without the best log is not admitted while the voters that can join are no quorum. Such a group cannot commit, so the wait costs nothing. Each later survey decides again.
 
 **Limit.** The wait covers the committed membership. If only a pending one lacks a quorum, the best log may not contain it, and the survivors must join. The same loss of entries then needs the flags again.
+The shard has no leader until then, and loses no commit. `TestForcedQuorumCoversAPendingPromotionAcrossARollingRestart` is the expected failure, and also checks that a second start with the flags ends it.
 
 **Test.** `TestForcedQuorumFollowsTheBestLogAcrossARollingRestart`. The Spin model of overrides has no memberships, and is unchanged.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // crashWithPendingVoters moves the shard to desired, and stops all nodes once the survivors durably hold an uncommitted membership with pendingVoters.
@@ -96,6 +97,38 @@ func TestPendingPromotionForcesNoQuorumIfTheEmptiedNodesCanJoin(t *testing.T) {
 			c.runFor(5 * time.Second)
 			require.True(t, c.areAllShardsServing(), c.formatStatuses())
 			require.Len(t, c.getNode(1).getFirstStatus().Voters, 4)
+		})
+	}
+}
+
+// Node 2 reports the best log before its restart with the flags. Its earlier disk stands for the loss of entries that it had not written.
+func TestForcedQuorumCoversAPendingPromotionAcrossARollingRestart(t *testing.T) {
+	for name, losesEntries := range map[string]bool{"intact log": false, "shortened log": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t, 1, 4, 1)
+			earlierDisk := c.getNode(2).disk.clone()
+			c.crashWithPendingVoters([]model.NodeID{1, 2, 3, 4}, []model.NodeID{1, 2, 3, 4}, 2, 3)
+			c.restartAfter(keepDisk, 2)
+			c.restartAfter(makeForcedQuorum(1, 4), 3)
+			c.runFor(3 * time.Second)
+			c.restartAfter(func(n *testNode) {
+				if makeForcedQuorum(1, 4)(n); losesEntries {
+					n.disk = earlierDisk
+				}
+			}, 2)
+			c.runFor(10 * time.Second)
+			isServing, statuses := c.areAllShardsServing(), c.formatStatuses()
+			if !losesEntries {
+				require.True(t, isServing, statuses)
+				return
+			}
+
+			c.restartAfter(makeForcedQuorum(1, 4), 2, 3)
+			c.runFor(5 * time.Second)
+			c.requireConvergence()
+			knownissue.ExpectFailure(t, "A rolling forced quorum beside a pending membership needs the flags again", func(t require.TestingT) {
+				require.True(t, isServing, statuses)
+			})
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/restoreplan"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/operator/explain"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
@@ -129,24 +131,51 @@ func TestRepeatedRestoreLoadsAnUndoneShardBesideEndedOnes(t *testing.T) {
 	}
 }
 
+// emptyShardDuringRestore interrupts a restore on 5 nodes, and lets an override start shard empty.
+func (f *fixture) emptyShardDuringRestore(shard model.NodeID) {
+	interruption := errors.New("interrupted")
+	require.ErrorIs(f.t, f.restoreRows(shardCount, nil, func() error { return interruption }), interruption)
+	require.NoError(f.t, f.KillNodes(shard+4, (shard+4)%5+1)) // They write to a directory that wipeMachines deletes.
+	f.wipeMachines(shard+1, shard+2, shard+3)
+	require.NoError(f.t, f.StartNodes(f.ListNodeIDs()...))
+	f.waitForStatus(f.operatorConfigPath, func(status *explain.Status) bool { return len(status.DataLostShards) > 0 })
+	require.NoError(f.t, f.KillNodes(f.ListNodeIDs()...))
+	for _, id := range f.ListNodeIDs() {
+		f.startWithFlags(id, "--unsafe-accept-data-loss")
+	}
+	f.waitForAllLeaders()
+}
+
 func TestRepeatedRestoreLoadsAnEmptiedShard(t *testing.T) {
 	t.Parallel()
 	for shard := range model.NodeID(2) {
 		t.Run(fmt.Sprint("shard ", shard), func(t *testing.T) {
-			f, interruption := startFixture(t, 5), errors.New("interrupted")
-			require.ErrorIs(t, f.restoreRows(shardCount, nil, func() error { return interruption }), interruption)
-			require.NoError(t, f.KillNodes(shard+4, (shard+4)%5+1)) // They write to a directory that wipeMachines deletes.
-			f.wipeMachines(shard+1, shard+2, shard+3)
-			require.NoError(t, f.StartNodes(f.ListNodeIDs()...))
-			f.waitForStatus(f.operatorConfigPath, func(status *explain.Status) bool { return len(status.DataLostShards) > 0 })
-			require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
-			for _, id := range f.ListNodeIDs() {
-				f.startWithFlags(id, "--unsafe-accept-data-loss")
-			}
-			f.waitForAllLeaders()
+			f := startFixture(t, 5)
+			f.emptyShardDuringRestore(shard)
 			require.ErrorIs(t, f.connectToAll().Restore(t.Context(), 2, nil), client.ErrClusterInUse)
 			require.NoError(t, f.restoreRows(shardCount, nil, nil))
 			f.requireRestoredRows(shardCount)
 		})
 	}
+}
+
+// isRefusedForRestore repeats a read of shard until it succeeds, or fails because of an incomplete restore.
+func (f *fixture) isRefusedForRestore(shard model.ShardID) (isRefused bool) {
+	store := f.connectToAll()
+	require.Eventually(f.t, func() bool {
+		_, err := store.Begin(client.TxnOptions{}).GetMany(f.t.Context(), []string{makeRestoredKey(int(shard))})
+		isRefused = err != nil && strings.Contains(err.Error(), model.DescribeIncompleteRestore(shard))
+		return err == nil || isRefused
+	}, testTimeout, 50*time.Millisecond)
+	return isRefused
+}
+
+func TestShardEmptiedDuringARestoreRefusesReads(t *testing.T) {
+	f := startFixture(t, 5)
+	f.emptyShardDuringRestore(1)
+	require.True(t, f.isRefusedForRestore(3), "shard 3 has kept two replicas")
+	isRefused := f.isRefusedForRestore(1)
+	knownissue.ExpectFailure(t, "A shard that an override starts empty during a restore serves", func(t require.TestingT) {
+		require.True(t, isRefused, "shard 1 serves a read before the restore has finished")
+	})
 }
