@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,13 +16,18 @@ import (
 	"github.com/edgechase/edgechase/internal/server/node"
 )
 
-// wipeMachines also deletes the files that the nodes keep beside their configuration.
+// wipeMachines also deletes the files that the nodes keep beside their configuration. It leaves their directory, to which running nodes write.
 func (f *fixture) wipeMachines(ids ...model.NodeID) {
 	require.NoError(f.t, f.KillNodes(ids...))
 	for _, id := range ids {
 		require.NoError(f.t, os.RemoveAll(f.GetNodeDirectory(id)))
+		copyPaths, err := filepath.Glob(filepath.Join(f.Directory, node.RegistryCopyDirectoryName, fmt.Sprintf("*-node%d[^0-9]*", id)))
+		require.NoError(f.t, err)
+		require.NotEmpty(f.t, copyPaths)
+		for _, path := range copyPaths {
+			require.NoError(f.t, os.Remove(path))
+		}
 	}
-	require.NoError(f.t, os.RemoveAll(filepath.Join(f.Directory, node.RegistryCopyDirectoryName)))
 }
 
 // waitForStatus asks the nodes that the configuration at configPath lists.

@@ -135,7 +135,7 @@ func TestRepeatedRestoreLoadsAnUndoneShardBesideEndedOnes(t *testing.T) {
 func (f *fixture) emptyShardDuringRestore(shard model.NodeID) {
 	interruption := errors.New("interrupted")
 	require.ErrorIs(f.t, f.restoreRows(shardCount, nil, func() error { return interruption }), interruption)
-	require.NoError(f.t, f.KillNodes(shard+4, (shard+4)%5+1)) // They write to a directory that wipeMachines deletes.
+	require.NoError(f.t, f.KillNodes(f.ListNodeIDs()...))
 	f.wipeMachines(shard+1, shard+2, shard+3)
 	require.NoError(f.t, f.StartNodes(f.ListNodeIDs()...))
 	f.waitForStatus(f.operatorConfigPath, func(status *explain.Status) bool { return len(status.DataLostShards) > 0 })
