@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -74,8 +75,12 @@ func (t *Txn) inheritAttempts(previous previousAttempts) {
 func (t *Txn) recordOutcomeReply(reply *pb.Reply) {
 	outcome := reply.GetOutcome()
 	t.hasOutcomeReply = outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_CANCELED && outcome != pb.Outcome_OUTCOME_INVALID_ARGUMENT
-	if outcome == pb.Outcome_OUTCOME_CANCELED && reply.Detail == "" { // The reply to an idle timeout has a detail, so a cancel came first.
-		t.idle = idlePeriod{}
+	if outcome != pb.Outcome_OUTCOME_CANCELED {
+		return
+	}
+	// The node knows whether a cancel or the idle timeout came first. Any other detail does not say.
+	if hasTimedOut := strings.HasPrefix(reply.Detail, model.IdleTimeoutDetail); hasTimedOut || reply.Detail == "" {
+		t.idle = idlePeriod{hasTimedOut: hasTimedOut}
 	}
 }
 

@@ -3,6 +3,8 @@ package client
 import (
 	"fmt"
 	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // idlePeriod measures the time between a grant and the next call, if the transaction has a TxnOptions.IdleTimeout.
@@ -27,7 +29,7 @@ func (t *Txn) endIdlePeriod() {
 // applyIdleTimeout replaces the fault of a call that followed the idle timeout. Its node may have failed before any shard knew of that.
 func (t *Txn) applyIdleTimeout(err error) error {
 	if t.idle.hasTimedOut && isFault(err) {
-		return fmt.Errorf("%w: the transaction made no call within its idle timeout of %v", ErrCanceled, t.options.IdleTimeout)
+		return fmt.Errorf("%w: %s%v", ErrCanceled, model.IdleTimeoutDetail, t.options.IdleTimeout)
 	}
 	return err
 }

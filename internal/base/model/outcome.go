@@ -41,3 +41,6 @@ func (o Outcome) String() string {
 	}
 	return outcomeNames[o]
 }
+
+// IdleTimeoutDetail begins the detail of an OutcomeCanceled that the idle timeout has caused. The timeout follows it.
+const IdleTimeoutDetail = "the transaction made no call within its idle timeout of "

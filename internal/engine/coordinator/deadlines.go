@@ -34,7 +34,7 @@ func (c *Coordinator) expireIfDue(txn *transaction) {
 		// This node was paused, so the client's next call may be in its socket.
 		txn.limits.setExpiry(c.Context.Now() + checkInterval)
 	default:
-		detail := fmt.Sprintf("the transaction made no call within its idle timeout of %v", txn.limits.idleTimeout)
+		detail := model.IdleTimeoutDetail + txn.limits.idleTimeout.String()
 		c.txns.fail(txn, ending{outcome: model.OutcomeCanceled, detail: detail})
 		c.cancels.startCancel(txn, func(model.Outcome) {})
 	}
