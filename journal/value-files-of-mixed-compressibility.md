@@ -13,3 +13,10 @@ Existing files are collected too, and no format changes.
 **Cost.** Up to 16 block reads for a file at the end of a sweep. The bound is statistical.
 
 **Test.** `TestValueFilesStayBoundedWithMixedCompressibility`.
+
+## Open: the garbage of the last sweeps
+
+The tester's script allows 3 times the live size of 18 MiB. It failed once, at 4d1d7fd beside other load, with 3.1 times. Six further runs each gave 2.5-2.7 at b586b75, and 2.6-2.9 at d81acf5; no cause of that difference was found.
+
+By reading, the ratio of 2 applies to what a sweep has measured. The open file is not measured, and a victim is deleted only after the next sweep, so the garbage of the last sweeps comes on top: 10 to 21 MiB in those runs.
+That matters only while a few checkpoints overwrite much of a shard. A lower ratio would only hide it, at three times the relocations. A subtest of the test above is the expected failure.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func TestValueFilesStayBoundedWithMixedCompressibility(t *testing.T) {
@@ -23,4 +24,9 @@ func TestValueFilesStayBoundedWithMixedCompressibility(t *testing.T) {
 	}
 	const liveBytes = rowCount*largeValueBytes + checkpointCount*maxCompressedBytes
 	require.Less(t, rows.shared.values.sumDiskBytes(), int64(2*maxSpaceRatio*liveBytes))
+	t.Run("without the garbage of the last sweeps", func(t *testing.T) {
+		knownissue.ExpectFailure(t, "Fast overwrites of large values in a small shard", func(t require.TestingT) {
+			require.Less(t, rows.shared.values.sumDiskBytes(), int64(1.25*maxSpaceRatio*liveBytes))
+		})
+	})
 }
