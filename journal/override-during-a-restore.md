@@ -22,7 +22,8 @@ one ended shard did not prove that all had their rows, and no step led from an e
 - A repetition reserves shards that are behind the run, also after the decision is *ended*. If shard 0 is behind, another shard that is loading proves the decision.
 
 The key is a new field of two peer messages, so the peer protocol is at version 7. A first version kept the protocol's number by putting the key into unused fields, which would have let nodes
-with different rules share a cluster. A client of an earlier release sends no key, and is not checked.
+with different rules share a cluster. A client of an earlier release sends no key. A tester of this fix showed that its import still reported success,
+so a shard with a branch now ends no restore without a key (`TestRestoreDoesNotEndWithoutAHistoryKeyAfterAnOverride`).
 
 Counting each shard's rows was the alternative. It was not built: it reads all data once more, and needs a new peer message.
 

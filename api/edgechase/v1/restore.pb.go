@@ -152,7 +152,7 @@ type RestoreShardRequest struct {
 	State *RestoreState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// For each row, the varint length and the bytes of its key, and then of its value. At most 4 MiB.
 	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
-	// If set, RESTORE_PHASE_ENDED has no effect on a shard with another history_key.
+	// RESTORE_PHASE_ENDED has no effect on a shard with another history_key. 0 matches a shard without an override.
 	HistoryKey    uint64 `protobuf:"fixed64,4,opt,name=history_key,json=historyKey,proto3" json:"history_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

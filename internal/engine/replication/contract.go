@@ -74,6 +74,8 @@ type Group interface {
 	GetLeader() (node model.NodeID, term uint64)
 	// GetHistoryKey returns, on a leader, a value that differs from that of any earlier leader whose commits an Override may have undone.
 	GetHistoryKey() uint64
+	// HasBranch reports, on a leader, whether an Override has ever continued its log.
+	HasBranch() bool
 	// GetReplicaNodes returns the nodes of the current voters. The caller must not modify the slice.
 	GetReplicaNodes() []model.NodeID
 	// MayHaveIntactFollower reports whether this replica leads, and another voter is not known to have damaged rows.

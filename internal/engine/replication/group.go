@@ -60,6 +60,10 @@ func (g group) GetHistoryKey() uint64 {
 	return computeWatermarkKey(log.state.history, log.state.branches.selectThrough(log.getTerm()))
 }
 
+func (g group) HasBranch() bool {
+	return len(g.driver.log.state.branches.selectThrough(g.driver.log.getTerm())) > 0
+}
+
 func (g group) GetReplicaNodes() []model.NodeID { return g.driver.log.membership.Voters }
 
 func (g group) MayHaveIntactFollower() bool {

@@ -154,7 +154,7 @@ type RestoreRequest struct {
 	Call  CallID
 	State model.RestoreState
 	Rows  model.RowList
-	// HistoryKey is the CallReply.HistoryKey that the step to model.RestoreEnded requires, or 0 for any.
+	// HistoryKey is the CallReply.HistoryKey that the step to model.RestoreEnded requires, or 0 for that of a shard without an override.
 	HistoryKey uint64
 }
 

@@ -10,7 +10,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/restoreplan"
@@ -178,4 +182,29 @@ func TestShardEmptiedDuringARestoreRefusesReads(t *testing.T) {
 	knownissue.ExpectFailure(t, "A shard that an override starts empty during a restore serves", func(t require.TestingT) {
 		require.True(t, isRefused, "shard 1 serves a read before the restore has finished")
 	})
+}
+
+// A client of an earlier release sends no history key.
+func TestRestoreDoesNotEndWithoutAHistoryKeyAfterAnOverride(t *testing.T) {
+	f, interruption := startFixture(t, 3), errors.New("interrupted")
+	require.ErrorIs(t, f.restoreRows(shardCount, func() { f.stopAfterCatchUp(3) }, func() error { return interruption }), interruption)
+	f.forceQuorum(3, [2]model.NodeID{1, 2})
+	options, err := client.LoadOptions(f.operatorConfigPath)
+	require.NoError(t, err)
+	transport := insecure.NewCredentials()
+	if options.TLS != nil {
+		transport = credentials.NewTLS(options.TLS)
+	}
+	channel, err := grpc.NewClient(f.loadConfig(f.operatorConfigPath).Nodes[2].ClientAddress, grpc.WithTransportCredentials(transport))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, channel.Close()) }()
+	ended := &pb.RestoreState{Run: 1, Source: 1, Phase: pb.RestorePhase_RESTORE_PHASE_ENDED}
+	var response *pb.RestoreShardResponse
+	require.Eventually(t, func() bool {
+		response, err = pb.NewRestoreServiceClient(channel).RestoreShard(t.Context(), &pb.RestoreShardRequest{State: ended})
+		return err == nil
+	}, testTimeout, 50*time.Millisecond)
+	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_LOADING, response.State.Phase)
+	require.NoError(t, f.restoreRows(shardCount, nil, nil))
+	f.requireRestoredRows(shardCount)
 }
