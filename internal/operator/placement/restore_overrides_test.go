@@ -201,7 +201,7 @@ func TestRestoreDoesNotEndWithoutAHistoryKeyAfterAnOverride(t *testing.T) {
 	ended := &pb.RestoreState{Run: 1, Source: 1, Phase: pb.RestorePhase_RESTORE_PHASE_ENDED}
 	var response *pb.RestoreShardResponse
 	require.Eventually(t, func() bool {
-		response, err = pb.NewRestoreServiceClient(channel).RestoreShard(t.Context(), &pb.RestoreShardRequest{State: ended})
+		response, err = pb.NewRestoreServiceClient(channel).RestoreShard(t.Context(), &pb.RestoreShardRequest{Shard: 1, State: ended})
 		return err == nil
 	}, testTimeout, 50*time.Millisecond)
 	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_LOADING, response.State.Phase)
