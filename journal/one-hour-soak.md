@@ -168,3 +168,5 @@ Seed 8765 again, on 8 cores of its own. From about the 13th minute, other tests 
 - **A backlog of 300,000 to 680,000 transactions** began with a series of faults in that minute, and never drained. Two bugs of admission sustained it: [one backlog refused every class](backlog-after-a-failover.md), and [a merged backlog never left `other`](merged-backlog.md). Both predate 1c38a0b.
 - **The violations** all lie within that backlog. Over 16,000 are calls that ended as `UNAVAILABLE` 5 to 30 s after one of three kinds of fault, and 396 of the late cycles closed as long after a kill. They were not traced one by one.
 - **The last fault** killed all nodes, and two then [reported intact data as lost](false-data-loss.md). That ended the run before its final read, so P5 is unverified. No other promise was violated.
+
+A repetition at 516af2e was given up by the harness after four minutes, with 250 violations of P3 and 245 of P9. By mistake, other clusters and tests shared its 8 cores, and its nodes got 2.2 of them.
