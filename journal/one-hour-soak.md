@@ -170,3 +170,17 @@ Seed 8765 again, on 8 cores of its own. From about the 13th minute, other tests 
 - **The last fault** killed all nodes, and two then [reported intact data as lost](false-data-loss.md). That ended the run before its final read, so P5 is unverified. No other promise was violated.
 
 A repetition at 516af2e was given up by the harness after four minutes, with 250 violations of P3 and 245 of P9. By mistake, other clusters and tests shared its 8 cores, and its nodes got 2.2 of them.
+
+## The hour at d81acf5
+
+Seed 8765 once more, with those three fixes, on 8 cores of its own. The full test suite and other loads ran on the other cores, and shared the disk. **It failed P3 and P9.**
+It ran to its end with 260 faults and 15,615,452 commits. No node reported lost data, and the final read of 3,962,272 rows was correct, except for 66 that an unknown outcome left unchecked.
+
+| Violations | Circumstances |
+|---|---|
+| 2,587 of P3 | They closed within 7 s, 13 to 20 s after latent damage to all nodes. That ended 75 s with 13 faults, which had left up to 279,000 transactions open. Detection was the longest phase in 2,298. |
+| 53 of P3 | Small groups during or after other faults |
+| 409 of P9 | Three bursts of `UNAVAILABLE`, of 3 to 4 s each, 5 to 30 s after a pause, a one-way partition, or a kill with a partition |
+
+The backlog now drains: that largest one within three minutes. `OVERLOADED` fell from 7,632,221 to 40,413, and the transaction p99 from 833 s to 153 s.
+Both are still far above those of 1c38a0b. The violations were not traced, no shorter test reproduces them, and the runs do not separate the machine's load from a regression since 1c38a0b.
