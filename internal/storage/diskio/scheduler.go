@@ -24,6 +24,7 @@ type Scheduler struct {
 	readBytes atomic.Int64
 
 	compressor compression.Compressor
+	isCPUShort atomic.Bool
 
 	mutex  sync.Mutex
 	policy diskshare.Policy
@@ -103,11 +104,14 @@ func (s *Scheduler) GetSyncInterval() time.Duration {
 	return s.policy.GetSyncInterval()
 }
 
-// GetCodec returns the compression that suits the disk's load.
+// SetCPUShortage reports whether the process lacks the CPU time for compression.Strong.
+func (s *Scheduler) SetCPUShortage(isShort bool) { s.isCPUShort.Store(isShort) }
+
+// GetCodec returns the compression that suits the load of the disk and the CPU.
 func (s *Scheduler) GetCodec() compression.Codec {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.policy.IsBottleneck() {
+	if s.policy.IsBottleneck() && !s.isCPUShort.Load() {
 		return compression.Strong
 	}
 	return compression.Fast
