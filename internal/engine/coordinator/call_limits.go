@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"fmt"
+
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -40,4 +42,15 @@ func checkWrites(writes []*pb.Write) (writeBytes int, end ending) {
 		return 0, makeInvalid("writes have %d bytes; the limit is %d", writeBytes, model.MaxTxnWriteBytes)
 	}
 	return writeBytes, ending{}
+}
+
+func makeInvalid(format string, arguments ...any) ending {
+	return ending{outcome: model.OutcomeInvalidArgument, detail: fmt.Sprintf(format, arguments...)}
+}
+
+func checkKey(field string, index int, key []byte) ending {
+	if len(key) == 0 || len(key) > model.MaxKeyBytes {
+		return makeInvalid("%s[%d]: key has %d bytes; it must have 1 to %d", field, index, len(key), model.MaxKeyBytes)
+	}
+	return ending{}
 }

@@ -17,6 +17,8 @@
 //	reclaimPeriod, restrictor        track and replicate what may not be reclaimed
 //	lockReplier, proposer, recorder  output: lock replies, Raft entries, event records
 //
+// Each FEATURE_handlers.go binds the messages and commands of one feature to these components.
+//
 // Ordering rules:
 //   - A leader grants, pins, validates and answers only under its lease, with its table open.
 //   - A commit or prepare is acknowledged only after its Raft entry is applied.

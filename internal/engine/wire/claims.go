@@ -6,6 +6,31 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// Kinds of the messages of claims and resumes to shards.
+const (
+	KindClaim = firstShardKind + claimKinds + iota
+	KindRevocationRequest
+	KindFailureQuery
+)
+
+// Kinds of the messages of claims and resumes to coordinators.
+const (
+	KindClaimReply = FirstCoordinatorKind + claimKinds + iota
+	KindRevocationReply
+	KindFailureReply
+	KindStagingCheck
+)
+
+func init() {
+	registerMessage[Claim]()
+	registerMessage[RevocationRequest]()
+	registerMessage[FailureQuery]()
+	registerMessage[ClaimReply]()
+	registerMessage[RevocationReply]()
+	registerMessage[FailureReply]()
+	registerMessage[StagingCheck]()
+}
+
 // Claim asks the lock table of Epoch to continue a transaction under Owner. If the table does
 // not have the transaction, it restores Grants from the previous epoch.
 type Claim struct {

@@ -5,6 +5,31 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// Kinds of the messages of the commit protocol to shards.
+const (
+	KindCommitRequest = firstShardKind + commitKinds + iota
+	KindDecision
+	KindDecisionAck
+	KindDecisionQuery
+	KindOutcomeQuery
+)
+
+// Kinds of the messages of the commit protocol to coordinators.
+const (
+	KindCommitReply = FirstCoordinatorKind + commitKinds + iota
+	KindOutcomeReply
+)
+
+func init() {
+	registerMessage[CommitRequest]()
+	registerMessage[Decision]()
+	registerMessage[DecisionAck]()
+	registerMessage[DecisionQuery]()
+	registerMessage[OutcomeQuery]()
+	registerMessage[CommitReply]()
+	registerMessage[OutcomeReply]()
+}
+
 // Staging says whether a primary may release the locks of a commit before it proposes it.
 type Staging uint8
 
@@ -44,6 +69,9 @@ type CommitRequest struct {
 	Writes       []RowWrite
 }
 
+// Kind implements Message.
+func (*CommitRequest) Kind() Kind { return KindCommitRequest }
+
 // Code implements codec.Value.
 func (m *CommitRequest) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Serial)
@@ -70,6 +98,9 @@ type CommitReply struct {
 	Status CommitStatus
 }
 
+// Kind implements Message.
+func (*CommitReply) Kind() Kind { return KindCommitReply }
+
 // Code implements codec.Value.
 func (m *CommitReply) Code(c *codec.Codec) {
 	m.Txn.Code(c)
@@ -85,6 +116,9 @@ type Decision struct {
 	IsCommitted bool
 }
 
+// Kind implements Message.
+func (*Decision) Kind() Kind { return KindDecision }
+
 // Code implements codec.Value.
 func (m *Decision) Code(c *codec.Codec) {
 	m.Txn.Code(c)
@@ -97,6 +131,9 @@ type DecisionAck struct {
 	Txn   model.TxnID
 	Shard model.ShardID
 }
+
+// Kind implements Message.
+func (*DecisionAck) Kind() Kind { return KindDecisionAck }
 
 // Code implements codec.Value.
 func (m *DecisionAck) Code(c *codec.Codec) {
@@ -111,6 +148,9 @@ type DecisionQuery struct {
 	// HasCoordinator means that the coordinator still runs Txn, so that only a commit is reported.
 	HasCoordinator bool
 }
+
+// Kind implements Message.
+func (*DecisionQuery) Kind() Kind { return KindDecisionQuery }
 
 // Code implements codec.Value.
 func (m *DecisionQuery) Code(c *codec.Codec) {
@@ -127,6 +167,9 @@ type OutcomeQuery struct {
 	Number model.Timestamp
 }
 
+// Kind implements Message.
+func (*OutcomeQuery) Kind() Kind { return KindOutcomeQuery }
+
 // Code implements codec.Value.
 func (m *OutcomeQuery) Code(c *codec.Codec) {
 	m.Txn.Code(c)
@@ -140,6 +183,9 @@ type OutcomeReply struct {
 	Shard   model.ShardID
 	Outcome model.Outcome
 }
+
+// Kind implements Message.
+func (*OutcomeReply) Kind() Kind { return KindOutcomeReply }
 
 // Code implements codec.Value.
 func (m *OutcomeReply) Code(c *codec.Codec) {

@@ -5,14 +5,35 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 )
 
+// Kinds of the messages of the detector to shards.
+const (
+	KindShardDetection = firstShardKind + detectionKinds + iota
+)
+
+// Kinds of the messages of the detector to coordinators.
+const (
+	KindCoordinatorDetection = FirstCoordinatorKind + detectionKinds + iota
+)
+
+func init() {
+	registerMessage[ShardDetection]()
+	registerMessage[CoordinatorDetection]()
+}
+
 // ShardDetection carries a detector message to a shard.
 type ShardDetection struct{ deadlock.Message }
+
+// Kind implements Message.
+func (*ShardDetection) Kind() Kind { return KindShardDetection }
 
 // Code implements codec.Value.
 func (m *ShardDetection) Code(c *codec.Codec) { codeDetection(c, &m.Message) }
 
 // CoordinatorDetection carries a detector message to a coordinator.
 type CoordinatorDetection struct{ deadlock.Message }
+
+// Kind implements Message.
+func (*CoordinatorDetection) Kind() Kind { return KindCoordinatorDetection }
 
 // Code implements codec.Value.
 func (m *CoordinatorDetection) Code(c *codec.Codec) { codeDetection(c, &m.Message) }

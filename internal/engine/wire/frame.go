@@ -17,18 +17,6 @@ import (
 // Version is the peer protocol version, which the link handshake compares.
 const Version = 7
 
-// Kind identifies a message type.
-type Kind uint8
-
-const (
-	// FirstReplicationKind starts the range of kinds that package replication defines.
-	FirstReplicationKind Kind = 128
-	// HeartbeatKind is that of Raft heartbeats and their responses, which a node may repeat for a late event loop.
-	HeartbeatKind Kind = 254
-	// UrgentReplicationKind is the only urgent kind in that range.
-	UrgentReplicationKind Kind = 255
-)
-
 // IsUrgent reports whether the message should overtake a backlog, as those that resolve a cycle do.
 func (e Envelope) IsUrgent() bool {
 	switch e.Kind {

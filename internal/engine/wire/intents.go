@@ -5,6 +5,21 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// Kinds of the messages of intents to shards.
+const (
+	KindIntent = firstShardKind + intentKinds + iota
+	KindIntentAck
+	KindIntentReportRequest
+	KindIntentReport
+)
+
+func init() {
+	registerMessage[Intent]()
+	registerMessage[IntentAck]()
+	registerMessage[IntentReportRequest]()
+	registerMessage[IntentReport]()
+}
+
 // Intent tells a replica that the lock table of Epoch may abort Victim.
 type Intent struct {
 	Victim model.TxnID

@@ -1,127 +1,67 @@
 package wire
 
-// Kinds of messages to shards.
+import "fmt"
+
+// Kind identifies a message type. Its range selects the receiver.
+type Kind uint8
+
+// The first kind for each receiver. Packages health and replication define the kinds of their ranges.
 const (
-	KindLockRequest Kind = iota + 1
-	KindWithdrawal
-	KindRelease
-	KindLivenessReply
-	KindCommitRequest
-	KindDecision
-	KindDecisionAck
-	KindDecisionQuery
-	KindOutcomeQuery
-	KindShardDetection
-	KindLeaderQuery
-	KindBlockerReply
-	KindClaim
-	KindIntent
-	KindIntentAck
-	KindIntentReportRequest
-	KindIntentReport
-	KindSnapshotControl
-	KindCommitHoldReply
-	KindSnapshotRead
-	KindRestoreRequest
-	KindFailureQuery
-	KindExpediteRequest
-	KindRevocationRequest
-	KindLivenessPong
-	KindAbandonNotice
+	firstShardKind       Kind = 1
+	FirstCoordinatorKind      = firstShardKind + maxFeatureCount*kindsPerFeature
+	FirstRouterKind           = FirstCoordinatorKind + maxFeatureCount*kindsPerFeature
+	FirstHealthKind      Kind = 184
+	FirstReplicationKind Kind = 200
+	// HeartbeatKind is that of Raft heartbeats and their responses, which a node may repeat for a late event loop.
+	HeartbeatKind Kind = 254
+	// UrgentReplicationKind is the only urgent kind of package replication.
+	UrgentReplicationKind Kind = 255
 )
 
-// Kinds of messages to coordinators.
 const (
-	KindLockReply Kind = iota + FirstCoordinatorKind
-	KindCommitReply
-	KindOutcomeReply
-	KindLivenessQuery
-	KindCoordinatorDetection
-	KindRepeatRequest
-	KindBlockerQuery
-	KindWaitNotice
-	KindClaimReply
-	KindCommitHold
-	KindFailureReply
-	KindStallNotice
-	KindMark
-	KindWaiterNotice
-	KindRevocationReply
-	KindLivenessPing
-	KindStagingCheck
+	maxFeatureCount = 12
+	kindsPerFeature = 7
 )
 
-// Kinds of messages to routers, and to the engine itself.
+// The offset of each feature's kinds, from firstShardKind and from FirstCoordinatorKind. The feature's file declares them.
 const (
-	KindLeaderInfo Kind = iota + FirstRouterKind
-	KindRedirect
-	KindClockReading
-	KindCallReply
-	KindCreditMarker
-	KindFragment
-	KindLateLoopNotice
-)
-
-// The first kind of each range.
-const (
-	FirstCoordinatorKind Kind = 64
-	FirstRouterKind      Kind = 96
-	FirstHealthKind      Kind = 112
+	lockKinds Kind = iota * kindsPerFeature
+	detectionKinds
+	commitKinds
+	livenessKinds
+	claimKinds
+	intentKinds
+	snapshotKinds
+	admissionKinds
+	routingKinds
 )
 
 // IsHealth reports whether package health defines the messages of this kind.
 func (k Kind) IsHealth() bool { return k >= FirstHealthKind && k < FirstReplicationKind }
 
-// Kind implements Message.
-func (*LockRequest) Kind() Kind { return KindLockRequest }
+// KindCount is the size of a table that is indexed by Kind.
+const KindCount = 256
 
-// Kind implements Message.
-func (*Withdrawal) Kind() Kind { return KindWithdrawal }
+// MessagePointer is a Message whose underlying type is T.
+type MessagePointer[T any] interface {
+	*T
+	Message
+}
 
-// Kind implements Message.
-func (*Release) Kind() Kind { return KindRelease }
+var constructors [KindCount]func() Message
 
-// Kind implements Message.
-func (*LivenessReply) Kind() Kind { return KindLivenessReply }
+func registerMessage[T any, M MessagePointer[T]]() {
+	kind := M(new(T)).Kind()
+	if constructors[kind] != nil {
+		panic(fmt.Sprintf("%T and %T both have kind %d", constructors[kind](), new(T), kind))
+	}
+	constructors[kind] = func() Message { return M(new(T)) }
+}
 
-// Kind implements Message.
-func (*CommitRequest) Kind() Kind { return KindCommitRequest }
-
-// Kind implements Message.
-func (*Decision) Kind() Kind { return KindDecision }
-
-// Kind implements Message.
-func (*DecisionAck) Kind() Kind { return KindDecisionAck }
-
-// Kind implements Message.
-func (*DecisionQuery) Kind() Kind { return KindDecisionQuery }
-
-// Kind implements Message.
-func (*OutcomeQuery) Kind() Kind { return KindOutcomeQuery }
-
-// Kind implements Message.
-func (*ShardDetection) Kind() Kind { return KindShardDetection }
-
-// Kind implements Message.
-func (*LeaderQuery) Kind() Kind { return KindLeaderQuery }
-
-// Kind implements Message.
-func (*LockReply) Kind() Kind { return KindLockReply }
-
-// Kind implements Message.
-func (*CommitReply) Kind() Kind { return KindCommitReply }
-
-// Kind implements Message.
-func (*OutcomeReply) Kind() Kind { return KindOutcomeReply }
-
-// Kind implements Message.
-func (*LivenessQuery) Kind() Kind { return KindLivenessQuery }
-
-// Kind implements Message.
-func (*CoordinatorDetection) Kind() Kind { return KindCoordinatorDetection }
-
-// Kind implements Message.
-func (*LeaderInfo) Kind() Kind { return KindLeaderInfo }
-
-// Kind implements Message.
-func (*Redirect) Kind() Kind { return KindRedirect }
+// NewMessage returns an empty message of kind, or nil if this package defines none.
+func NewMessage(kind Kind) Message {
+	if constructors[kind] == nil {
+		return nil
+	}
+	return constructors[kind]()
+}

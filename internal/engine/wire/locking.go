@@ -8,6 +8,33 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// Kinds of the messages of lock calls to shards.
+const (
+	KindLockRequest = firstShardKind + lockKinds + iota
+	KindWithdrawal
+	KindRelease
+	KindBlockerReply
+)
+
+// Kinds of the messages of lock calls to coordinators.
+const (
+	KindLockReply = FirstCoordinatorKind + lockKinds + iota
+	KindWaitNotice
+	KindRepeatRequest
+	KindBlockerQuery
+)
+
+func init() {
+	registerMessage[LockRequest]()
+	registerMessage[Withdrawal]()
+	registerMessage[Release]()
+	registerMessage[BlockerReply]()
+	registerMessage[LockReply]()
+	registerMessage[WaitNotice]()
+	registerMessage[RepeatRequest]()
+	registerMessage[BlockerQuery]()
+}
+
 // LockAction is what a LockRequest asks for.
 type LockAction uint8
 
@@ -57,6 +84,9 @@ type LockRequest struct {
 	// UnreadKeys need no value, because the transaction overwrites them. The reply may have any value for them.
 	UnreadKeys KeySet
 }
+
+// Kind implements Message.
+func (*LockRequest) Kind() Kind { return KindLockRequest }
 
 // Code implements codec.Value.
 func (m *LockRequest) Code(c *codec.Codec) {
@@ -108,6 +138,9 @@ type LockReply struct {
 	ConflictKey []byte
 }
 
+// Kind implements Message.
+func (*LockReply) Kind() Kind { return KindLockReply }
+
 // Code implements codec.Value.
 func (m *LockReply) Code(c *codec.Codec) {
 	m.Wait.Code(c)
@@ -148,6 +181,9 @@ type Withdrawal struct {
 	Outcome model.Outcome
 }
 
+// Kind implements Message.
+func (*Withdrawal) Kind() Kind { return KindWithdrawal }
+
 // Code implements codec.Value.
 func (m *Withdrawal) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Serial)
@@ -166,48 +202,14 @@ type Release struct {
 	MayBeResumed bool
 }
 
+// Kind implements Message.
+func (*Release) Kind() Kind { return KindRelease }
+
 // Code implements codec.Value.
 func (m *Release) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Serial)
 	m.Owner.Code(c)
 	m.Txn.Code(c)
 	codec.Int(c, &m.Outcome)
-	codec.Bool(c, &m.MayBeResumed)
-}
-
-// LivenessQuery asks Coordinator about transactions that have been on Shard for a while.
-type LivenessQuery struct {
-	Coordinator uint32
-	Shard       model.ShardID
-	Txns        []model.TxnID
-	// RequestsAbort has the coordinator first abort those of Txns that have not begun to commit.
-	RequestsAbort bool
-}
-
-// Code implements codec.Value.
-func (m *LivenessQuery) Code(c *codec.Codec) {
-	codec.Int(c, &m.Coordinator)
-	codec.Int(c, &m.Shard)
-	codec.ReusedSlice(c, &m.Txns, codec.Struct)
-	codec.Bool(c, &m.RequestsAbort)
-}
-
-// LivenessReply lists the queried transactions that Coordinator no longer runs.
-type LivenessReply struct {
-	Serial      Serial
-	Coordinator uint32
-	Ended       []model.TxnID
-	// IsFromSuccessor is set if the sender is another incarnation than Coordinator.
-	IsFromSuccessor bool
-	// MayBeResumed means that the successor is so recent that clients still have time to resume the transactions in Ended.
-	MayBeResumed bool
-}
-
-// Code implements codec.Value.
-func (m *LivenessReply) Code(c *codec.Codec) {
-	codec.Fixed64(c, &m.Serial)
-	codec.Int(c, &m.Coordinator)
-	codec.ReusedSlice(c, &m.Ended, codec.Struct)
-	codec.Bool(c, &m.IsFromSuccessor)
 	codec.Bool(c, &m.MayBeResumed)
 }

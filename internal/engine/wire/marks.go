@@ -12,6 +12,25 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// Kinds of the messages of admission to shards.
+const (
+	KindExpediteRequest = firstShardKind + admissionKinds + iota
+)
+
+// Kinds of the messages of admission to coordinators.
+const (
+	KindStallNotice = FirstCoordinatorKind + admissionKinds + iota
+	KindMark
+	KindWaiterNotice
+)
+
+func init() {
+	registerMessage[ExpediteRequest]()
+	registerMessage[StallNotice]()
+	registerMessage[Mark]()
+	registerMessage[WaiterNotice]()
+}
+
 // TargetQueueDelay is the work that a queue for a disk, a link or a CPU may hold before its arrivals are marked.
 const TargetQueueDelay = 10 * time.Millisecond
 

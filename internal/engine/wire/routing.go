@@ -5,8 +5,38 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// Kinds of the messages of routing to shards.
+const (
+	KindLeaderQuery = firstShardKind + routingKinds + iota
+)
+
+// Kinds of messages to routers, and to the engine itself.
+const (
+	KindLeaderInfo = FirstRouterKind + iota
+	KindRedirect
+	KindClockReading
+	KindCallReply
+	KindCreditMarker
+	KindFragment
+	KindLateLoopNotice
+)
+
+func init() {
+	registerMessage[LeaderQuery]()
+	registerMessage[LeaderInfo]()
+	registerMessage[Redirect]()
+	registerMessage[ClockReading]()
+	registerMessage[CallReply]()
+	registerMessage[CreditMarker]()
+	registerMessage[Fragment]()
+	registerMessage[LateLoopNotice]()
+}
+
 // LeaderQuery asks a node for the LeaderInfo of the shard in the Route.
 type LeaderQuery struct{}
+
+// Kind implements Message.
+func (*LeaderQuery) Kind() Kind { return KindLeaderQuery }
 
 // Code implements codec.Value.
 func (*LeaderQuery) Code(*codec.Codec) {}
@@ -32,6 +62,9 @@ type LeaderInfo struct {
 	ClusterHistory uint64
 }
 
+// Kind implements Message.
+func (*LeaderInfo) Kind() Kind { return KindLeaderInfo }
+
 // Code implements codec.Value.
 func (m *LeaderInfo) Code(c *codec.Codec) {
 	codec.Int(c, &m.Shard)
@@ -52,6 +85,9 @@ type Redirect struct {
 	Info    LeaderInfo
 	Message Encoded
 }
+
+// Kind implements Message.
+func (*Redirect) Kind() Kind { return KindRedirect }
 
 // Code implements codec.Value.
 func (m *Redirect) Code(c *codec.Codec) {

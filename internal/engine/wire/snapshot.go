@@ -7,6 +7,27 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// Kinds of the messages of snapshots and restores to shards.
+const (
+	KindSnapshotControl = firstShardKind + snapshotKinds + iota
+	KindCommitHoldReply
+	KindSnapshotRead
+	KindRestoreRequest
+)
+
+// Kinds of the messages of snapshots and restores to coordinators.
+const (
+	KindCommitHold = FirstCoordinatorKind + snapshotKinds + iota
+)
+
+func init() {
+	registerMessage[SnapshotControl]()
+	registerMessage[CommitHoldReply]()
+	registerMessage[SnapshotRead]()
+	registerMessage[RestoreRequest]()
+	registerMessage[CommitHold]()
+}
+
 // CallID matches a CallReply with its request. It is a Timestamp of the caller.
 type CallID = model.Timestamp
 

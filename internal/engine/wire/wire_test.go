@@ -10,18 +10,13 @@ import (
 )
 
 func makeEmptyMessages() []Message {
-	return []Message{
-		new(LockRequest), new(LockReply), new(Withdrawal), new(Release), new(LivenessQuery), new(LivenessReply),
-		new(CommitRequest), new(CommitReply), new(Decision), new(DecisionAck), new(DecisionQuery), new(OutcomeQuery),
-		new(OutcomeReply), new(LeaderQuery), new(LeaderInfo), new(Redirect), new(WaitNotice), new(ShardDetection), new(CoordinatorDetection),
-		new(StagingCheck),
-		new(RepeatRequest), new(BlockerQuery), new(BlockerReply), new(ClockReading), new(Claim), new(ClaimReply), new(FailureQuery), new(FailureReply),
-		new(CreditMarker), new(Fragment),
-		new(Intent), new(IntentAck), new(IntentReportRequest), new(IntentReport),
-		new(RevocationRequest), new(RevocationReply), new(LivenessPing), new(LivenessPong),
-		new(SnapshotControl), new(CommitHold), new(CommitHoldReply), new(SnapshotRead), new(RestoreRequest), new(CallReply),
-		new(StallNotice), new(ExpediteRequest), new(Mark), new(WaiterNotice), new(AbandonNotice),
+	var messages []Message
+	for kind := range KindCount {
+		if message := NewMessage(Kind(kind)); message != nil {
+			messages = append(messages, message)
+		}
 	}
+	return messages
 }
 
 var sampleRequest = LockRequest{

@@ -5,6 +5,53 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// Command kinds of restrictions and refusals.
+const (
+	// Revoke (OwnerBody) says that no later epoch may restore the transaction's locks or queue its wait.
+	Revoke Kind = 15
+	// SetOwner (OwnerBody) replaces a transaction's earlier owners.
+	SetOwner Kind = 16
+	// SetClaimFloor (FloorBody) occurs only in saved states.
+	SetClaimFloor Kind = 18
+	// Refuse says that this shard may not decide a commit of the transaction.
+	Refuse Kind = 31
+	// SetRefusalFloor refuses all transactions up to TxnID.Sequence. It occurs only in saved states, and no longer rises.
+	SetRefusalFloor Kind = 32
+	// RefuseEarlierOwners (OwnerBody) says that no pipelined prepare or commit of a lower generation may follow.
+	RefuseEarlierOwners Kind = 33
+	// KeepVote (EpochBody) says that the epoch has confirmed the reads of a transaction that may be revoked.
+	KeepVote Kind = 50
+	// SetRestrictionArchive and SetRefusalArchive (ArchiveBody) occur only in saved states.
+	SetRestrictionArchive Kind = 80
+	SetRefusalArchive     Kind = 81
+	// Cancel (OwnerBody) is a Revoke whose cause is an operator or the idle timeout. It has no effect if the owner is replaced.
+	Cancel Kind = 82
+	// KeepRepetition says that the client may have begun the transaction again under another ID.
+	KeepRepetition Kind = 83
+	// KeepResumePoint (ResumePointBody) names the resume state that every later resume must continue.
+	KeepResumePoint Kind = 85
+)
+
+// OwnerBody is the body of Revoke and SetOwner.
+type OwnerBody struct {
+	// RestoredEpoch is the epoch that restored the transaction's locks, or 0.
+	RestoredEpoch uint64
+	Owner         model.Owner
+}
+
+// Code implements codec.Value.
+func (b *OwnerBody) Code(c *codec.Codec) {
+	codec.Int(c, &b.RestoredEpoch)
+	skipSlots(c, 3)
+	codeOwner(c, &b.Owner)
+}
+
+// FloorBody is the body of SetClaimFloor and SettleIntents. Sequence is a TxnID.Sequence.
+type FloorBody struct{ Sequence uint64 }
+
+// Code implements codec.Value.
+func (b *FloorBody) Code(c *codec.Codec) { codeIntegerBody(c, &b.Sequence) }
+
 // ArchiveBody is the body of SetRestrictionArchive and SetRefusalArchive. It describes two segments of system records.
 type ArchiveBody struct {
 	// Segment numbers the segment that receives records. It opened at OpenedAt, and its predecessor is kept too.

@@ -7,6 +7,23 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// Command kinds of retention.
+const (
+	// SetRetentionV1 (RetentionBody) occurs only in saved states.
+	SetRetentionV1 Kind = 12
+	// SetRetention (RetentionBody) occurs only in saved states.
+	SetRetention Kind = 14
+)
+
+// RetentionBody is the body of SetRetention, with a *Retention, and of SetRetentionV1, with a *RetentionV1.
+type RetentionBody struct{ Retention codec.Value }
+
+// Code implements codec.Value.
+func (b *RetentionBody) Code(c *codec.Codec) {
+	skipSlots(c, 4)
+	codeNestedValue(c, b.Retention)
+}
+
 // Retention is the expiry state of a replica's system records. It is saved with the rows, but each replica advances its own.
 type Retention struct {
 	// FirstCommitBucket is the first bucket whose commit records are complete.

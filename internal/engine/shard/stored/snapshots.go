@@ -7,6 +7,19 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// Command kinds of snapshots and restores.
+const (
+	// CutSnapshot (Cut) pins the rows for the snapshot that the TxnID names, and SealSnapshot makes them readable.
+	CutSnapshot  Kind = 19
+	SealSnapshot Kind = 20
+	// RenewSnapshot restarts the timeout of a snapshot, and CloseSnapshot ends it.
+	RenewSnapshot Kind = 21
+	CloseSnapshot Kind = 22
+	// Restore (RestoreStep) advances a restore or loads rows. SetRestoreState (the same) sets any state.
+	Restore         Kind = 23
+	SetRestoreState Kind = 24
+)
+
 // Cut is the body of a CutSnapshot command.
 type Cut struct {
 	// Timeout is how long a replica keeps the snapshot without a RenewSnapshot command.

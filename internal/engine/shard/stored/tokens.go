@@ -2,6 +2,14 @@ package stored
 
 import "github.com/edgechase/edgechase/internal/base/codec"
 
+// Command kinds of ended tokens.
+const (
+	// EndTokens (TokensBody) lists the tokens whose locks have ended since the previous entry.
+	EndTokens Kind = 70
+	// SetEndedTokens (EndedTokensBody) occurs only in saved states.
+	SetEndedTokens Kind = 71
+)
+
 // TokensBody is the body of EndTokens.
 type TokensBody struct{ Tokens []uint64 }
 

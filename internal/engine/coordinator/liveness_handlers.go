@@ -1,0 +1,11 @@
+package coordinator
+
+import (
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+func init() {
+	setHandler(func(c *Coordinator, from model.NodeID, query *wire.LivenessQuery) { c.handleLivenessQuery(from, query) })
+	setHandler(func(c *Coordinator, from model.NodeID, ping *wire.LivenessPing) { c.answerLivenessPing(from, ping) })
+}

@@ -1,0 +1,93 @@
+package stored
+
+import (
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// Command kinds of the commit protocol.
+const (
+	// Commit (CommitBody) is the commit point of a transaction.
+	Commit Kind = 3
+	// Prepare (PrepareBody) replicates locks and writes.
+	Prepare Kind = 4
+	// CommitPrepared and AbortPrepared end a prepared transaction.
+	CommitPrepared Kind = 5
+	AbortPrepared  Kind = 6
+	// ForgetDecision says that every participant has applied a commit.
+	ForgetDecision Kind = 7
+	// KeepDecision (CommitBody) occurs only in saved states.
+	KeepDecision Kind = 11
+	// SetLastCommit (LastCommitBody) occurs only in saved states.
+	SetLastCommit Kind = 30
+)
+
+// CommitBody is the body of Commit and KeepDecision.
+type CommitBody struct {
+	// CallDigest identifies the client's call. It is 0 if the client cannot resume, and in data of earlier releases.
+	CallDigest uint64
+	// Participants are the shards that have prepared.
+	Participants []model.ShardID
+	Writes       []Write
+}
+
+// Code implements codec.Value.
+func (b *CommitBody) Code(c *codec.Codec) {
+	codec.Int(c, &b.CallDigest)
+	codec.ReusedSlice(c, &b.Participants, codec.Int)
+	codec.ReusedSlice(c, &b.Writes, codec.Struct)
+	skipSlots(c, 2)
+}
+
+// PrepareBody is the body of Prepare.
+type PrepareBody struct {
+	Token   uint64
+	Primary model.ShardID
+	Writes  []Write
+	Grants  []Grant
+	Owner   model.Owner
+}
+
+// Code implements codec.Value.
+func (b *PrepareBody) Code(c *codec.Codec) {
+	codec.Int(c, &b.Token)
+	codeConstant(c, 1) // the length of the list of shards
+	codec.Int(c, &b.Primary)
+	codec.ReusedSlice(c, &b.Writes, codec.Struct)
+	codeGrants(c, &b.Grants)
+	codeOwner(c, &b.Owner)
+}
+
+// LastCommitBody is the body of SetLastCommit.
+type LastCommitBody struct{ CommitNumber uint64 }
+
+// Code implements codec.Value.
+func (b *LastCommitBody) Code(c *codec.Codec) { codeIntegerBody(c, &b.CommitNumber) }
+
+// Write is the new value of one row.
+type Write struct {
+	Key   []byte
+	Value model.Value
+}
+
+// Code implements codec.Value.
+func (w *Write) Code(c *codec.Codec) {
+	codec.Bytes(c, &w.Key)
+	w.Value.Code(c)
+}
+
+// Grant is one held lock.
+type Grant struct {
+	Key    []byte
+	Since  model.Timestamp
+	Number uint32
+	Mode   model.Mode
+}
+
+// Code implements codec.Value.
+func (g *Grant) Code(c *codec.Codec) {
+	codec.Bytes(c, &g.Key)
+	codec.Fixed64(c, &g.Since)
+	codec.Int(c, &g.Number)
+	codec.Int(c, &g.Mode)
+}
