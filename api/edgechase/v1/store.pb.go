@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// WaitCause is what a first call waits for.
+type WaitCause int32
+
+const (
+	WaitCause_WAIT_CAUSE_UNSPECIFIED WaitCause = 0
+	// The call was admitted, and is in a row's queue. Its credit returns.
+	WaitCause_WAIT_CAUSE_ROW WaitCause = 1
+	// Admission delays the calls of its class that begin with WaitNotice.key.
+	WaitCause_WAIT_CAUSE_CONTENDED_KEY WaitCause = 2
+	// WaitNotice.shard has no reachable leader, or needs a congested node.
+	WaitCause_WAIT_CAUSE_SHARD WaitCause = 3
+)
+
+// Enum value maps for WaitCause.
+var (
+	WaitCause_name = map[int32]string{
+		0: "WAIT_CAUSE_UNSPECIFIED",
+		1: "WAIT_CAUSE_ROW",
+		2: "WAIT_CAUSE_CONTENDED_KEY",
+		3: "WAIT_CAUSE_SHARD",
+	}
+	WaitCause_value = map[string]int32{
+		"WAIT_CAUSE_UNSPECIFIED":   0,
+		"WAIT_CAUSE_ROW":           1,
+		"WAIT_CAUSE_CONTENDED_KEY": 2,
+		"WAIT_CAUSE_SHARD":         3,
+	}
+)
+
+func (x WaitCause) Enum() *WaitCause {
+	p := new(WaitCause)
+	*p = x
+	return p
+}
+
+func (x WaitCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WaitCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgechase_v1_store_proto_enumTypes[0].Descriptor()
+}
+
+func (WaitCause) Type() protoreflect.EnumType {
+	return &file_edgechase_v1_store_proto_enumTypes[0]
+}
+
+func (x WaitCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WaitCause.Descriptor instead.
+func (WaitCause) EnumDescriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{0}
+}
+
 // Operation is what a call does.
 type Operation int32
 
@@ -96,11 +152,11 @@ func (x Operation) String() string {
 }
 
 func (Operation) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgechase_v1_store_proto_enumTypes[0].Descriptor()
+	return file_edgechase_v1_store_proto_enumTypes[1].Descriptor()
 }
 
 func (Operation) Type() protoreflect.EnumType {
-	return &file_edgechase_v1_store_proto_enumTypes[0]
+	return &file_edgechase_v1_store_proto_enumTypes[1]
 }
 
 func (x Operation) Number() protoreflect.EnumNumber {
@@ -109,7 +165,7 @@ func (x Operation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Operation.Descriptor instead.
 func (Operation) EnumDescriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{0}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
 }
 
 // StepKind is what a step does. READ and EXPECT lock in shared mode, and the others in exclusive mode.
@@ -165,11 +221,11 @@ func (x StepKind) String() string {
 }
 
 func (StepKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgechase_v1_store_proto_enumTypes[1].Descriptor()
+	return file_edgechase_v1_store_proto_enumTypes[2].Descriptor()
 }
 
 func (StepKind) Type() protoreflect.EnumType {
-	return &file_edgechase_v1_store_proto_enumTypes[1]
+	return &file_edgechase_v1_store_proto_enumTypes[2]
 }
 
 func (x StepKind) Number() protoreflect.EnumNumber {
@@ -178,7 +234,7 @@ func (x StepKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StepKind.Descriptor instead.
 func (StepKind) EnumDescriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{2}
 }
 
 // Outcome says how a transaction ended.
@@ -256,11 +312,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgechase_v1_store_proto_enumTypes[2].Descriptor()
+	return file_edgechase_v1_store_proto_enumTypes[3].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_edgechase_v1_store_proto_enumTypes[2]
+	return &file_edgechase_v1_store_proto_enumTypes[3]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -269,7 +325,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
 // WatchHeartbeatsRequest starts heartbeats, which last until the client cancels the call.
@@ -349,8 +405,10 @@ func (*WatchHeartbeatsResponse) Descriptor() ([]byte, []int) {
 // SessionRequest is a batch of calls, which are started in order. A request
 // without calls is a ping, which is answered with SessionResponse.placement.
 type SessionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// In a ping: the first calls that wait in the client for this stream's credits. It replaces the previous ping's list.
+	Backlogs      []*ClassBacklog `protobuf:"bytes,2,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +450,67 @@ func (x *SessionRequest) GetCalls() []*Call {
 	return nil
 }
 
+func (x *SessionRequest) GetBacklogs() []*ClassBacklog {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
+}
+
+// ClassBacklog is shown by `edgechase status`, and has no other effect.
+type ClassBacklog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Call.class.
+	Class         string `protobuf:"bytes,1,opt,name=class,proto3" json:"class,omitempty"`
+	CallCount     uint32 `protobuf:"varint,2,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClassBacklog) Reset() {
+	*x = ClassBacklog{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClassBacklog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClassBacklog) ProtoMessage() {}
+
+func (x *ClassBacklog) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClassBacklog.ProtoReflect.Descriptor instead.
+func (*ClassBacklog) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClassBacklog) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *ClassBacklog) GetCallCount() uint32 {
+	if x != nil {
+		return x.CallCount
+	}
+	return 0
+}
+
 // SendBulkCallsRequest is a batch of calls, which are started in order.
 type SendBulkCallsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -404,7 +523,7 @@ type SendBulkCallsRequest struct {
 
 func (x *SendBulkCallsRequest) Reset() {
 	*x = SendBulkCallsRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +535,7 @@ func (x *SendBulkCallsRequest) String() string {
 func (*SendBulkCallsRequest) ProtoMessage() {}
 
 func (x *SendBulkCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +548,7 @@ func (x *SendBulkCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendBulkCallsRequest.ProtoReflect.Descriptor instead.
 func (*SendBulkCallsRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SendBulkCallsRequest) GetCalls() []*Call {
@@ -455,7 +574,7 @@ type SendBulkCallsResponse struct {
 
 func (x *SendBulkCallsResponse) Reset() {
 	*x = SendBulkCallsResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +586,7 @@ func (x *SendBulkCallsResponse) String() string {
 func (*SendBulkCallsResponse) ProtoMessage() {}
 
 func (x *SendBulkCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +599,7 @@ func (x *SendBulkCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendBulkCallsResponse.ProtoReflect.Descriptor instead.
 func (*SendBulkCallsResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 // SessionResponse is a batch of replies.
@@ -493,14 +612,16 @@ type SessionResponse struct {
 	// Set in the answer to a ping.
 	Placement *Placement `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
 	// Limits on this stream's new transactions. A client may ignore them, at the cost of the node's goodput.
-	BeginQuotas   []*BeginQuota `protobuf:"bytes,10,rep,name=begin_quotas,json=beginQuotas,proto3" json:"begin_quotas,omitempty"`
+	BeginQuotas []*BeginQuota `protobuf:"bytes,10,rep,name=begin_quotas,json=beginQuotas,proto3" json:"begin_quotas,omitempty"`
+	// One for each first call with Call.uses_credit that has begun a wait which other calls of its class need not share.
+	WaitNotices   []*WaitNotice `protobuf:"bytes,11,rep,name=wait_notices,json=waitNotices,proto3" json:"wait_notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionResponse) Reset() {
 	*x = SessionResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +633,7 @@ func (x *SessionResponse) String() string {
 func (*SessionResponse) ProtoMessage() {}
 
 func (x *SessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +646,7 @@ func (x *SessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionResponse.ProtoReflect.Descriptor instead.
 func (*SessionResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SessionResponse) GetReplies() []*Reply {
@@ -556,6 +677,155 @@ func (x *SessionResponse) GetBeginQuotas() []*BeginQuota {
 	return nil
 }
 
+func (x *SessionResponse) GetWaitNotices() []*WaitNotice {
+	if x != nil {
+		return x.WaitNotices
+	}
+	return nil
+}
+
+// AdmissionReport lets a client size its credits so that few of its first calls wait in the node.
+type AdmissionReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time for which admission has delayed the call.
+	DelayUs uint64 `protobuf:"varint,1,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	// The time since the call was admitted, or 0 if it was not.
+	ServiceTimeUs uint64 `protobuf:"varint,2,opt,name=service_time_us,json=serviceTimeUs,proto3" json:"service_time_us,omitempty"`
+	// While the class is congested, the least Call.deadline_us that the node accepts. Otherwise 0.
+	MinDeadlineUs uint64 `protobuf:"varint,3,opt,name=min_deadline_us,json=minDeadlineUs,proto3" json:"min_deadline_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmissionReport) Reset() {
+	*x = AdmissionReport{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmissionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmissionReport) ProtoMessage() {}
+
+func (x *AdmissionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmissionReport.ProtoReflect.Descriptor instead.
+func (*AdmissionReport) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AdmissionReport) GetDelayUs() uint64 {
+	if x != nil {
+		return x.DelayUs
+	}
+	return 0
+}
+
+func (x *AdmissionReport) GetServiceTimeUs() uint64 {
+	if x != nil {
+		return x.ServiceTimeUs
+	}
+	return 0
+}
+
+func (x *AdmissionReport) GetMinDeadlineUs() uint64 {
+	if x != nil {
+		return x.MinDeadlineUs
+	}
+	return 0
+}
+
+// WaitNotice precedes the reply to a first call.
+type WaitNotice struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Handle uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	Cause  WaitCause              `protobuf:"varint,2,opt,name=cause,proto3,enum=edgechase.v1.WaitCause" json:"cause,omitempty"`
+	Key    []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Shard  uint32                 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Set with WAIT_CAUSE_ROW.
+	Admission     *AdmissionReport `protobuf:"bytes,5,opt,name=admission,proto3" json:"admission,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitNotice) Reset() {
+	*x = WaitNotice{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitNotice) ProtoMessage() {}
+
+func (x *WaitNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitNotice.ProtoReflect.Descriptor instead.
+func (*WaitNotice) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WaitNotice) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
+}
+
+func (x *WaitNotice) GetCause() WaitCause {
+	if x != nil {
+		return x.Cause
+	}
+	return WaitCause_WAIT_CAUSE_UNSPECIFIED
+}
+
+func (x *WaitNotice) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *WaitNotice) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *WaitNotice) GetAdmission() *AdmissionReport {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
 // BeginQuota asks the client to keep the excess first calls of a class, because a CPU, a disk or a link is saturated.
 // It replaces the previous quota of that class. More follow, until one is unlimited.
 type BeginQuota struct {
@@ -574,7 +844,7 @@ type BeginQuota struct {
 
 func (x *BeginQuota) Reset() {
 	*x = BeginQuota{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +856,7 @@ func (x *BeginQuota) String() string {
 func (*BeginQuota) ProtoMessage() {}
 
 func (x *BeginQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +869,7 @@ func (x *BeginQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginQuota.ProtoReflect.Descriptor instead.
 func (*BeginQuota) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BeginQuota) GetClass() string {
@@ -663,13 +933,15 @@ type Placement struct {
 	BulkReservedIds *ReservedIDs `protobuf:"bytes,22,opt,name=bulk_reserved_ids,json=bulkReservedIds,proto3" json:"bulk_reserved_ids,omitempty"`
 	// The history of the node's data, or 0 if it has none yet. See GetOutcomeResponse.cluster_history.
 	ClusterHistory uint64 `protobuf:"fixed64,23,opt,name=cluster_history,json=clusterHistory,proto3" json:"cluster_history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first calls of one class that a stream may have unanswered before any AdmissionReport. It is 0 if the node sends none.
+	InitialCreditCount uint32 `protobuf:"varint,30,opt,name=initial_credit_count,json=initialCreditCount,proto3" json:"initial_credit_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +953,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +966,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Placement) GetLoopCount() uint32 {
@@ -788,6 +1060,13 @@ func (x *Placement) GetClusterHistory() uint64 {
 	return 0
 }
 
+func (x *Placement) GetInitialCreditCount() uint32 {
+	if x != nil {
+		return x.InitialCreditCount
+	}
+	return 0
+}
+
 // ReservedIDs lets a client know a transaction's ID before its first reply, which may be lost. Use the sequence
 // numbers in increasing order, from the latest range. A ping gets a new one once a quarter is used or it is a second old.
 // The ID is coordinator as 8 hexadecimal digits, followed by the sequence number as 16.
@@ -802,7 +1081,7 @@ type ReservedIDs struct {
 
 func (x *ReservedIDs) Reset() {
 	*x = ReservedIDs{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +1093,7 @@ func (x *ReservedIDs) String() string {
 func (*ReservedIDs) ProtoMessage() {}
 
 func (x *ReservedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +1106,7 @@ func (x *ReservedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservedIDs.ProtoReflect.Descriptor instead.
 func (*ReservedIDs) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReservedIDs) GetCoordinator() uint32 {
@@ -905,14 +1184,16 @@ type Call struct {
 	AcceptsProvisional bool `protobuf:"varint,23,opt,name=accepts_provisional,json=acceptsProvisional,proto3" json:"accepts_provisional,omitempty"`
 	// With begin: the kind of transaction, such as "booking", in at most 64 bytes. Congestion delays only the
 	// classes that meet it, so use a few fixed names. By default, the transactions of a stream are one class.
-	Class         string `protobuf:"bytes,30,opt,name=class,proto3" json:"class,omitempty"`
+	Class string `protobuf:"bytes,30,opt,name=class,proto3" json:"class,omitempty"`
+	// With begin: the client limits its unanswered first calls, and asks for Reply.admission and SessionResponse.wait_notices.
+	UsesCredit    bool `protobuf:"varint,31,opt,name=uses_credit,json=usesCredit,proto3" json:"uses_credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1205,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1218,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Call) GetHandle() uint64 {
@@ -1087,6 +1368,13 @@ func (x *Call) GetClass() string {
 	return ""
 }
 
+func (x *Call) GetUsesCredit() bool {
+	if x != nil {
+		return x.UsesCredit
+	}
+	return false
+}
+
 // Step is one action on one row. It sees Call.writes and the earlier steps.
 // A row is locked at its first step, in the strongest mode that any step needs.
 type Step struct {
@@ -1103,7 +1391,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1403,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1416,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Step) GetKind() StepKind {
@@ -1188,7 +1476,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1488,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1501,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resume) GetTxnId() string {
@@ -1250,7 +1538,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1550,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1563,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1333,13 +1621,15 @@ type Reply struct {
 	// the outcome, provided that the resume repeated the interrupted call and used a new generation. The other fields describe it.
 	// It is OUTCOME_ROLLED_BACK after a rollback for which no shard has excluded a later resume.
 	PresumedOutcome Outcome `protobuf:"varint,31,opt,name=presumed_outcome,json=presumedOutcome,proto3,enum=edgechase.v1.Outcome" json:"presumed_outcome,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in the reply to a first call with Call.uses_credit, unless WAIT_CAUSE_ROW has preceded it.
+	Admission     *AdmissionReport `protobuf:"bytes,32,opt,name=admission,proto3" json:"admission,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1641,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1654,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reply) GetHandle() uint64 {
@@ -1465,6 +1755,13 @@ func (x *Reply) GetPresumedOutcome() Outcome {
 	return Outcome_OUTCOME_UNSPECIFIED
 }
 
+func (x *Reply) GetAdmission() *AdmissionReport {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
 // LockConflict describes the row that a lock call did not get.
 type LockConflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1479,7 +1776,7 @@ type LockConflict struct {
 
 func (x *LockConflict) Reset() {
 	*x = LockConflict{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1788,7 @@ func (x *LockConflict) String() string {
 func (*LockConflict) ProtoMessage() {}
 
 func (x *LockConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1801,7 @@ func (x *LockConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockConflict.ProtoReflect.Descriptor instead.
 func (*LockConflict) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LockConflict) GetKey() []byte {
@@ -1539,7 +1836,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1848,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1861,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Row) GetValue() []byte {
@@ -1596,7 +1893,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1905,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1918,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Deadlock) GetCertificateId() string {
@@ -1660,7 +1957,7 @@ type CycleMember struct {
 
 func (x *CycleMember) Reset() {
 	*x = CycleMember{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1969,7 @@ func (x *CycleMember) String() string {
 func (*CycleMember) ProtoMessage() {}
 
 func (x *CycleMember) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1982,7 @@ func (x *CycleMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleMember.ProtoReflect.Descriptor instead.
 func (*CycleMember) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CycleMember) GetTxnId() string {
@@ -1746,7 +2043,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[18]
+	mi := &file_edgechase_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +2055,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[18]
+	mi := &file_edgechase_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +2068,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetOutcomeRequest) GetTxnId() string {
@@ -1815,7 +2112,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[19]
+	mi := &file_edgechase_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2124,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[19]
+	mi := &file_edgechase_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2137,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -1880,7 +2177,7 @@ type ListLeadersRequest struct {
 
 func (x *ListLeadersRequest) Reset() {
 	*x = ListLeadersRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[20]
+	mi := &file_edgechase_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2189,7 @@ func (x *ListLeadersRequest) String() string {
 func (*ListLeadersRequest) ProtoMessage() {}
 
 func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[20]
+	mi := &file_edgechase_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2202,7 @@ func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ListLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 // ListLeadersResponse is a routing hint, which may be out of date.
@@ -1919,7 +2216,7 @@ type ListLeadersResponse struct {
 
 func (x *ListLeadersResponse) Reset() {
 	*x = ListLeadersResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[21]
+	mi := &file_edgechase_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2228,7 @@ func (x *ListLeadersResponse) String() string {
 func (*ListLeadersResponse) ProtoMessage() {}
 
 func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[21]
+	mi := &file_edgechase_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2241,7 @@ func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ListLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListLeadersResponse) GetClientAddresses() []string {
@@ -1960,26 +2257,43 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x18edgechase/v1/store.proto\x12\fedgechase.v1\"\x18\n" +
 	"\x16WatchHeartbeatsRequest\"\x19\n" +
-	"\x17WatchHeartbeatsResponse\":\n" +
+	"\x17WatchHeartbeatsResponse\"r\n" +
 	"\x0eSessionRequest\x12(\n" +
-	"\x05calls\x18\x01 \x03(\v2\x12.edgechase.v1.CallR\x05calls\"_\n" +
+	"\x05calls\x18\x01 \x03(\v2\x12.edgechase.v1.CallR\x05calls\x126\n" +
+	"\bbacklogs\x18\x02 \x03(\v2\x1a.edgechase.v1.ClassBacklogR\bbacklogs\"C\n" +
+	"\fClassBacklog\x12\x14\n" +
+	"\x05class\x18\x01 \x01(\tR\x05class\x12\x1d\n" +
+	"\n" +
+	"call_count\x18\x02 \x01(\rR\tcallCount\"_\n" +
 	"\x14SendBulkCallsRequest\x12(\n" +
 	"\x05calls\x18\x01 \x03(\v2\x12.edgechase.v1.CallR\x05calls\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\"\x17\n" +
-	"\x15SendBulkCallsResponse\"\xd0\x01\n" +
+	"\x15SendBulkCallsResponse\"\x8d\x02\n" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.edgechase.v1.ReplyR\areplies\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x125\n" +
 	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\x12;\n" +
 	"\fbegin_quotas\x18\n" +
-	" \x03(\v2\x18.edgechase.v1.BeginQuotaR\vbeginQuotas\"q\n" +
+	" \x03(\v2\x18.edgechase.v1.BeginQuotaR\vbeginQuotas\x12;\n" +
+	"\fwait_notices\x18\v \x03(\v2\x18.edgechase.v1.WaitNoticeR\vwaitNotices\"|\n" +
+	"\x0fAdmissionReport\x12\x19\n" +
+	"\bdelay_us\x18\x01 \x01(\x04R\adelayUs\x12&\n" +
+	"\x0fservice_time_us\x18\x02 \x01(\x04R\rserviceTimeUs\x12&\n" +
+	"\x0fmin_deadline_us\x18\x03 \x01(\x04R\rminDeadlineUs\"\xb8\x01\n" +
+	"\n" +
+	"WaitNotice\x12\x16\n" +
+	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12-\n" +
+	"\x05cause\x18\x02 \x01(\x0e2\x17.edgechase.v1.WaitCauseR\x05cause\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\x12;\n" +
+	"\tadmission\x18\x05 \x01(\v2\x1d.edgechase.v1.AdmissionReportR\tadmission\"q\n" +
 	"\n" +
 	"BeginQuota\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\x1c\n" +
-	"\tunlimited\x18\x04 \x01(\bR\tunlimited\"\xeb\x03\n" +
+	"\tunlimited\x18\x04 \x01(\bR\tunlimited\"\x9d\x04\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x01 \x01(\rR\tloopCount\x12\x1f\n" +
@@ -1998,11 +2312,12 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x15 \x01(\x04R\tsessionId\x12E\n" +
 	"\x11bulk_reserved_ids\x18\x16 \x01(\v2\x19.edgechase.v1.ReservedIDsR\x0fbulkReservedIds\x12'\n" +
-	"\x0fcluster_history\x18\x17 \x01(\x06R\x0eclusterHistory\"l\n" +
+	"\x0fcluster_history\x18\x17 \x01(\x06R\x0eclusterHistory\x120\n" +
+	"\x14initial_credit_count\x18\x1e \x01(\rR\x12initialCreditCount\"l\n" +
 	"\vReservedIDs\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\aR\vcoordinator\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x06R\rfirstSequence\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xbd\x05\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xde\x05\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x125\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x17.edgechase.v1.OperationR\toperation\x12\x14\n" +
@@ -2027,7 +2342,9 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05steps\x18\x15 \x03(\v2\x12.edgechase.v1.StepR\x05steps\x12!\n" +
 	"\ftxn_sequence\x18\x16 \x01(\x06R\vtxnSequence\x12/\n" +
 	"\x13accepts_provisional\x18\x17 \x01(\bR\x12acceptsProvisional\x12\x14\n" +
-	"\x05class\x18\x1e \x01(\tR\x05class\"\xc6\x01\n" +
+	"\x05class\x18\x1e \x01(\tR\x05class\x12\x1f\n" +
+	"\vuses_credit\x18\x1f \x01(\bR\n" +
+	"usesCredit\"\xc6\x01\n" +
 	"\x04Step\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.edgechase.v1.StepKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2048,7 +2365,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\x95\x04\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xd2\x04\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome\x12\x15\n" +
@@ -2064,7 +2381,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\rcontended_key\x18\x15 \x01(\fR\fcontendedKey\x12 \n" +
 	"\vprovisional\x18\x16 \x01(\bR\vprovisional\x12$\n" +
 	"\x0eretry_after_us\x18\x1e \x01(\x04R\fretryAfterUs\x12@\n" +
-	"\x10presumed_outcome\x18\x1f \x01(\x0e2\x15.edgechase.v1.OutcomeR\x0fpresumedOutcome\"g\n" +
+	"\x10presumed_outcome\x18\x1f \x01(\x0e2\x15.edgechase.v1.OutcomeR\x0fpresumedOutcome\x12;\n" +
+	"\tadmission\x18  \x01(\v2\x1d.edgechase.v1.AdmissionReportR\tadmission\"g\n" +
 	"\fLockConflict\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\"\n" +
 	"\rholder_txn_id\x18\x02 \x01(\tR\vholderTxnId\x12!\n" +
@@ -2095,7 +2413,12 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x0fcluster_history\x18\x04 \x01(\x06R\x0eclusterHistory\"\x14\n" +
 	"\x12ListLeadersRequest\"@\n" +
 	"\x13ListLeadersResponse\x12)\n" +
-	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses*\x89\x02\n" +
+	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses*o\n" +
+	"\tWaitCause\x12\x1a\n" +
+	"\x16WAIT_CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eWAIT_CAUSE_ROW\x10\x01\x12\x1c\n" +
+	"\x18WAIT_CAUSE_CONTENDED_KEY\x10\x02\x12\x14\n" +
+	"\x10WAIT_CAUSE_SHARD\x10\x03*\x89\x02\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OPERATION_LOCK_SHARED\x10\x01\x12\x1c\n" +
@@ -2152,70 +2475,79 @@ func file_edgechase_v1_store_proto_rawDescGZIP() []byte {
 	return file_edgechase_v1_store_proto_rawDescData
 }
 
-var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_edgechase_v1_store_proto_goTypes = []any{
-	(Operation)(0),                  // 0: edgechase.v1.Operation
-	(StepKind)(0),                   // 1: edgechase.v1.StepKind
-	(Outcome)(0),                    // 2: edgechase.v1.Outcome
-	(*WatchHeartbeatsRequest)(nil),  // 3: edgechase.v1.WatchHeartbeatsRequest
-	(*WatchHeartbeatsResponse)(nil), // 4: edgechase.v1.WatchHeartbeatsResponse
-	(*SessionRequest)(nil),          // 5: edgechase.v1.SessionRequest
-	(*SendBulkCallsRequest)(nil),    // 6: edgechase.v1.SendBulkCallsRequest
-	(*SendBulkCallsResponse)(nil),   // 7: edgechase.v1.SendBulkCallsResponse
-	(*SessionResponse)(nil),         // 8: edgechase.v1.SessionResponse
-	(*BeginQuota)(nil),              // 9: edgechase.v1.BeginQuota
-	(*Placement)(nil),               // 10: edgechase.v1.Placement
-	(*ReservedIDs)(nil),             // 11: edgechase.v1.ReservedIDs
-	(*Call)(nil),                    // 12: edgechase.v1.Call
-	(*Step)(nil),                    // 13: edgechase.v1.Step
-	(*Resume)(nil),                  // 14: edgechase.v1.Resume
-	(*Write)(nil),                   // 15: edgechase.v1.Write
-	(*Reply)(nil),                   // 16: edgechase.v1.Reply
-	(*LockConflict)(nil),            // 17: edgechase.v1.LockConflict
-	(*Row)(nil),                     // 18: edgechase.v1.Row
-	(*Deadlock)(nil),                // 19: edgechase.v1.Deadlock
-	(*CycleMember)(nil),             // 20: edgechase.v1.CycleMember
-	(*GetOutcomeRequest)(nil),       // 21: edgechase.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),      // 22: edgechase.v1.GetOutcomeResponse
-	(*ListLeadersRequest)(nil),      // 23: edgechase.v1.ListLeadersRequest
-	(*ListLeadersResponse)(nil),     // 24: edgechase.v1.ListLeadersResponse
+	(WaitCause)(0),                  // 0: edgechase.v1.WaitCause
+	(Operation)(0),                  // 1: edgechase.v1.Operation
+	(StepKind)(0),                   // 2: edgechase.v1.StepKind
+	(Outcome)(0),                    // 3: edgechase.v1.Outcome
+	(*WatchHeartbeatsRequest)(nil),  // 4: edgechase.v1.WatchHeartbeatsRequest
+	(*WatchHeartbeatsResponse)(nil), // 5: edgechase.v1.WatchHeartbeatsResponse
+	(*SessionRequest)(nil),          // 6: edgechase.v1.SessionRequest
+	(*ClassBacklog)(nil),            // 7: edgechase.v1.ClassBacklog
+	(*SendBulkCallsRequest)(nil),    // 8: edgechase.v1.SendBulkCallsRequest
+	(*SendBulkCallsResponse)(nil),   // 9: edgechase.v1.SendBulkCallsResponse
+	(*SessionResponse)(nil),         // 10: edgechase.v1.SessionResponse
+	(*AdmissionReport)(nil),         // 11: edgechase.v1.AdmissionReport
+	(*WaitNotice)(nil),              // 12: edgechase.v1.WaitNotice
+	(*BeginQuota)(nil),              // 13: edgechase.v1.BeginQuota
+	(*Placement)(nil),               // 14: edgechase.v1.Placement
+	(*ReservedIDs)(nil),             // 15: edgechase.v1.ReservedIDs
+	(*Call)(nil),                    // 16: edgechase.v1.Call
+	(*Step)(nil),                    // 17: edgechase.v1.Step
+	(*Resume)(nil),                  // 18: edgechase.v1.Resume
+	(*Write)(nil),                   // 19: edgechase.v1.Write
+	(*Reply)(nil),                   // 20: edgechase.v1.Reply
+	(*LockConflict)(nil),            // 21: edgechase.v1.LockConflict
+	(*Row)(nil),                     // 22: edgechase.v1.Row
+	(*Deadlock)(nil),                // 23: edgechase.v1.Deadlock
+	(*CycleMember)(nil),             // 24: edgechase.v1.CycleMember
+	(*GetOutcomeRequest)(nil),       // 25: edgechase.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),      // 26: edgechase.v1.GetOutcomeResponse
+	(*ListLeadersRequest)(nil),      // 27: edgechase.v1.ListLeadersRequest
+	(*ListLeadersResponse)(nil),     // 28: edgechase.v1.ListLeadersResponse
 }
 var file_edgechase_v1_store_proto_depIdxs = []int32{
-	12, // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
-	12, // 1: edgechase.v1.SendBulkCallsRequest.calls:type_name -> edgechase.v1.Call
-	16, // 2: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
-	10, // 3: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
-	9,  // 4: edgechase.v1.SessionResponse.begin_quotas:type_name -> edgechase.v1.BeginQuota
-	11, // 5: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
-	11, // 6: edgechase.v1.Placement.bulk_reserved_ids:type_name -> edgechase.v1.ReservedIDs
-	0,  // 7: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
-	15, // 8: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
-	14, // 9: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
-	13, // 10: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
-	1,  // 11: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
-	2,  // 12: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
-	18, // 13: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
-	19, // 14: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
-	17, // 15: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
-	2,  // 16: edgechase.v1.Reply.presumed_outcome:type_name -> edgechase.v1.Outcome
-	20, // 17: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
-	2,  // 18: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
-	5,  // 19: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
-	6,  // 20: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
-	21, // 21: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
-	23, // 22: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
-	3,  // 23: edgechase.v1.StoreService.WatchHeartbeats:input_type -> edgechase.v1.WatchHeartbeatsRequest
-	8,  // 24: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
-	7,  // 25: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
-	22, // 26: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
-	24, // 27: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
-	4,  // 28: edgechase.v1.StoreService.WatchHeartbeats:output_type -> edgechase.v1.WatchHeartbeatsResponse
-	24, // [24:29] is the sub-list for method output_type
-	19, // [19:24] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
+	7,  // 1: edgechase.v1.SessionRequest.backlogs:type_name -> edgechase.v1.ClassBacklog
+	16, // 2: edgechase.v1.SendBulkCallsRequest.calls:type_name -> edgechase.v1.Call
+	20, // 3: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
+	14, // 4: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
+	13, // 5: edgechase.v1.SessionResponse.begin_quotas:type_name -> edgechase.v1.BeginQuota
+	12, // 6: edgechase.v1.SessionResponse.wait_notices:type_name -> edgechase.v1.WaitNotice
+	0,  // 7: edgechase.v1.WaitNotice.cause:type_name -> edgechase.v1.WaitCause
+	11, // 8: edgechase.v1.WaitNotice.admission:type_name -> edgechase.v1.AdmissionReport
+	15, // 9: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
+	15, // 10: edgechase.v1.Placement.bulk_reserved_ids:type_name -> edgechase.v1.ReservedIDs
+	1,  // 11: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
+	19, // 12: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
+	18, // 13: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
+	17, // 14: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
+	2,  // 15: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
+	3,  // 16: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
+	22, // 17: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
+	23, // 18: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
+	21, // 19: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
+	3,  // 20: edgechase.v1.Reply.presumed_outcome:type_name -> edgechase.v1.Outcome
+	11, // 21: edgechase.v1.Reply.admission:type_name -> edgechase.v1.AdmissionReport
+	24, // 22: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
+	3,  // 23: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
+	6,  // 24: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
+	8,  // 25: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
+	25, // 26: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
+	27, // 27: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
+	4,  // 28: edgechase.v1.StoreService.WatchHeartbeats:input_type -> edgechase.v1.WatchHeartbeatsRequest
+	10, // 29: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
+	9,  // 30: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
+	26, // 31: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
+	28, // 32: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
+	5,  // 33: edgechase.v1.StoreService.WatchHeartbeats:output_type -> edgechase.v1.WatchHeartbeatsResponse
+	29, // [29:34] is the sub-list for method output_type
+	24, // [24:29] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_edgechase_v1_store_proto_init() }
@@ -2223,14 +2555,14 @@ func file_edgechase_v1_store_proto_init() {
 	if File_edgechase_v1_store_proto != nil {
 		return
 	}
-	file_edgechase_v1_store_proto_msgTypes[10].OneofWrappers = []any{}
+	file_edgechase_v1_store_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgechase_v1_store_proto_rawDesc), len(file_edgechase_v1_store_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   22,
+			NumEnums:      4,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
