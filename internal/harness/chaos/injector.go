@@ -94,6 +94,9 @@ func (i *injector) injectFault(ctx context.Context, fault plannedFault) error {
 		return i.injectLinkFault(ctx, fault)
 	case fault.kind == SlowCPU:
 		return i.injectRepeatedPauses(ctx, fault, starvedPauseTime, starvedRunTime)
+	case fault.kind == UnevenCPU:
+		stolenTime := drawDuration(fault.random, minStolenTime, maxStolenTime)
+		return i.injectRepeatedPauses(ctx, fault, stolenTime, stealPeriod-stolenTime)
 	case fault.kind == Flapping:
 		return i.injectRepeatedPauses(ctx, fault, flapTime, flapTime)
 	case fault.kind.isDiskFault():
@@ -126,7 +129,7 @@ func (i *injector) runFault(ctx context.Context, fault plannedFault, begin, heal
 	var measurement sync.WaitGroup
 	var isHealed atomic.Bool
 	// With overlap, a shard's wait can be due to the other fault. A partial partition deposes no leader.
-	if !i.options.Overlap && !slices.Contains([]Kind{PartialPartition, CutLink, SlowDial, ClientKill}, fault.kind) {
+	if !i.options.Overlap && !slices.Contains([]Kind{PartialPartition, CutLink, SlowDial, ClientKill, UnevenCPU}, fault.kind) {
 		measurementContext, cancel := context.WithTimeout(ctx, fault.duration+recoveryTimeout)
 		defer cancel()
 		measurement.Go(func() { result.Failover = i.measureFailover(measurementContext, fault.nodes, &isHealed) })
@@ -158,7 +161,8 @@ func (i *injector) runFault(ctx context.Context, fault plannedFault, begin, heal
 
 // mustBeMasked reports whether fault may neither delay a cycle of the load nor end one of its transactions.
 func (i *injector) mustBeMasked(fault plannedFault) bool {
-	return fault.kind == ClientKill || fault.kind == SlowDial || (fault.kind == CutLink || fault.kind == Stop) && !i.options.Overlap ||
+	return fault.kind == ClientKill || fault.kind == SlowDial || fault.kind == UnevenCPU ||
+		(fault.kind == CutLink || fault.kind == Stop) && !i.options.Overlap ||
 		fault.kind.isWriteFault() && !i.options.Overlap && fault.duration < i.cluster.Config.Timers.DiskStall
 }
 

@@ -39,6 +39,7 @@ const (
 	SlowLink         Kind = "slow-link"
 	SlowCPU          Kind = "slow-cpu"
 	Flapping         Kind = "flapping"
+	UnevenCPU        Kind = "uneven-cpu"
 )
 
 // AllKinds lists the kinds that "all" selects.
@@ -55,8 +56,8 @@ var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
 var SlowNodeKinds = []Kind{SlowSends, SlowRoundTrip, SlowLink, SlowCPU, Flapping}
 
 // KnownKinds lists every kind of fault. KillZone and PartitionZone must be named, because they need zones.
-// SlowDial must be named, because it delays the dials of the whole run, and Stop because it is planned maintenance.
-var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{KillZone, PartitionZone, Stop})
+// SlowDial must be named, because it delays the dials of the whole run, and Stop and UnevenCPU because they are no failures.
+var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{KillZone, PartitionZone, Stop, UnevenCPU})
 
 // ParseKinds parses fault names. "all" stands for AllKinds and "slow-nodes" for SlowNodeKinds. A repeated name is injected more often.
 func ParseKinds(names []string) ([]Kind, error) {

@@ -12,6 +12,8 @@ import (
 const (
 	// SlowCPU lets a node run for about starvedRunTime after each pause of about starvedPauseTime, as a small CPU quota does.
 	starvedRunTime, starvedPauseTime = 10 * time.Millisecond, 90 * time.Millisecond
+	// UnevenCPU pauses a node for minStolenTime to maxStolenTime of each stealPeriod, as a hypervisor does.
+	stealPeriod, minStolenTime, maxStolenTime = 10 * time.Millisecond, 3 * time.Millisecond, 7 * time.Millisecond
 	// flapTime is the mean of both times during Flapping.
 	flapTime = 700 * time.Millisecond
 )
