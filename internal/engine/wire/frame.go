@@ -14,9 +14,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// Version is the peer protocol version, which the link handshake compares.
-const Version = 7
-
 // IsUrgent reports whether the message should overtake a backlog, as those that resolve a cycle do.
 func (e Envelope) IsUrgent() bool {
 	switch e.Kind {

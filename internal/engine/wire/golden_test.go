@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/codec"
 )
 
@@ -38,10 +39,10 @@ func fillFields(value reflect.Value, path string) {
 	}
 }
 
-// A change to these bytes needs a new Version, unless the current one is unreleased.
+// A change to these bytes needs a new cluster version, unless the current one is unreleased.
 func TestMessagesMatchGoldenBytes(t *testing.T) {
 	const goldenPath = "testdata/messages.golden"
-	actual := fmt.Appendf(nil, "version %d\n", Version)
+	actual := fmt.Appendf(nil, "version %d\n", clusterversion.Lowest)
 	for index, message := range makeEmptyMessages() {
 		if kind := message.Kind(); kind == KindShardDetection || kind == KindCoordinatorDetection {
 			continue // Package deadlock defines these payloads.

@@ -79,7 +79,7 @@ func requireUnfinishedWorkHonored(t *testing.T, archive string, keys, expected [
 	for _, name := range []string{"identity.json", "identity.backup"} {
 		identity, err := os.ReadFile(filepath.Join(f.GetNodeDirectory(1), name))
 		require.NoError(t, err)
-		require.Contains(t, string(identity), `"format_version":6,`)
+		require.Contains(t, string(identity), `"format_version":8,`)
 	}
 	report := clustertest.RunCommand(t, "verify", "--data-dir", f.Directory)
 	require.Zero(t, report.ExitStatus, "%s%s", report.Stdout, report.Stderr)

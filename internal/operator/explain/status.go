@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
@@ -42,6 +43,9 @@ type Status struct {
 	// CriticalNodes cannot stop or restart without stopping a shard.
 	CriticalNodes []model.NodeID `json:"critical_nodes"`
 	Nodes         []NodeSummary  `json:"nodes"`
+	// ClusterVersion is the active one of most nodes. PendingUpgrade says what remains to be done if some support a higher one.
+	ClusterVersion clusterversion.Version `json:"cluster_version"`
+	PendingUpgrade string                 `json:"pending_upgrade,omitempty"`
 	// DelayedClasses have transactions that wait for admission.
 	DelayedClasses []admission.DelayedClass `json:"delayed_classes"`
 }
@@ -66,6 +70,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 		UnavailableShards: []model.ShardID{}, DegradedShards: []model.ShardID{}, MovingShards: []model.ShardID{},
 	}
 	status.checkRevision(cluster.Revision, results)
+	status.addClusterVersion(results)
 	status.classifyShards(shards)
 	status.addMissingReplicas(shards, cluster.GetReplicaCount())
 	status.addDataLostShards(results)
@@ -197,6 +202,9 @@ func (s *Status) WriteText(output io.Writer) error {
 	fmt.Fprintf(t, "\n%s\n", s.FormatSummary())
 	if len(s.MovingShards) > 0 {
 		fmt.Fprintf(t, "  %d shards are moving a replica\n", len(s.MovingShards))
+	}
+	if s.PendingUpgrade != "" {
+		fmt.Fprintf(t, "  %s\n", s.PendingUpgrade)
 	}
 	if len(s.CriticalNodes) > 0 {
 		fmt.Fprintf(t, "  stopping or restarting any of these nodes stops shards: %s\n",

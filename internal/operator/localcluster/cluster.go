@@ -59,6 +59,7 @@ type Cluster struct {
 	options         Options
 	resources       []io.Closer // the directory lock and the port reservations
 	nodeConfigPaths map[model.NodeID]string
+	nodeExecutables map[model.NodeID]string
 
 	mutex           sync.Mutex
 	processes       map[model.NodeID]*process // running children
@@ -81,6 +82,7 @@ func Open(options Options) (_ *Cluster, err error) {
 		Directory:       directory,
 		options:         options,
 		nodeConfigPaths: map[model.NodeID]string{},
+		nodeExecutables: map[model.NodeID]string{},
 		processes:       map[model.NodeID]*process{},
 	}
 	if err = cluster.prepareDirectory(); err == nil {
@@ -140,6 +142,11 @@ func (c *Cluster) GetNodeDirectory(id model.NodeID) string {
 // GetLogPath returns the file to which the output of node id is appended.
 func (c *Cluster) GetLogPath(id model.NodeID) string {
 	return c.GetNodeDirectory(id) + ".log"
+}
+
+// SetNodeExecutable makes later starts of node id run path instead of Options.Executable.
+func (c *Cluster) SetNodeExecutable(id model.NodeID, path string) {
+	c.nodeExecutables[id] = path
 }
 
 // SetNodeConfigPath makes later starts of node id read path instead of ConfigPath.

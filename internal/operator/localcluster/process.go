@@ -90,6 +90,7 @@ func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 func (c *Cluster) newNodeCommand(id model.NodeID) *exec.Cmd {
 	command := c.NewCommand("node", "--config", cmp.Or(c.nodeConfigPaths[id], c.ConfigPath),
 		"--id", fmt.Sprint(id), "--data-dir", c.GetNodeDirectory(id))
+	command.Path = cmp.Or(c.nodeExecutables[id], command.Path)
 	if caps := c.options.DiskCaps; caps != (diskio.Caps{}) && c.options.DiskCapNodes.HasNode(id) {
 		command.Args = append(command.Args, "--disk-mib-s", fmt.Sprint(caps.MiBPerSecond), "--disk-iops", fmt.Sprint(caps.IOPS))
 	}

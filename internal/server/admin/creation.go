@@ -50,6 +50,9 @@ func (c *Client) CreateMissingShards(ctx context.Context) (missingCount int, err
 	if len(query.Shards) == 0 {
 		return 0, nil
 	}
+	if _, _, err := c.RaiseClusterVersion(ctx); err != nil { // A new cluster has no release to return to.
+		return 0, err
+	}
 	return len(query.Shards), c.callAllNodes(func(node model.NodeID) error {
 		_, err := postQuery[string](ctx, c, node, createShardsPath, query)
 		return err
@@ -69,9 +72,15 @@ func (s *Server) checkCreationQuery(query *creationQuery) error {
 	if query.ClusterID != cluster.ClusterID {
 		return fmt.Errorf("cluster_id is %.80q, expected %q", query.ClusterID, cluster.ClusterID)
 	}
-	slices.Sort(query.NodeIDs)
+	return s.checkNodesAreListed(query.NodeIDs)
+}
+
+// checkNodesAreListed sorts ids, and returns an error if they lack a node that this one knows.
+func (s *Server) checkNodesAreListed(ids []model.NodeID) error {
+	cluster := s.node.GetCluster()
+	slices.Sort(ids)
 	for _, node := range cluster.Nodes {
-		if _, isListed := slices.BinarySearch(query.NodeIDs, node.ID); !isListed {
+		if _, isListed := slices.BinarySearch(ids, node.ID); !isListed {
 			return fmt.Errorf("the configuration lacks node %d, which this node's revision %d lists", node.ID, cluster.Revision)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 )
@@ -13,10 +14,11 @@ const (
 	nodeReportPath = "/api/v1/report"
 )
 
-// NodeReport combines two answers, which halves the calls of a query of all nodes.
+// NodeReport combines several answers, which saves calls of a query of all nodes.
 type NodeReport struct {
-	Status   NodeStatus                  `json:"status"`
-	Replicas []replication.ReplicaStatus `json:"replicas"`
+	Status         NodeStatus                  `json:"status"`
+	Replicas       []replication.ReplicaStatus `json:"replicas"`
+	ClusterVersion clusterversion.State        `json:"cluster_version"`
 }
 
 // GetNodeReport returns the status of node and of every replica on it.
@@ -30,7 +32,7 @@ func (s *Server) buildNodeReport(request *http.Request) (*NodeReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &NodeReport{*status, status.replicas}, nil
+	return &NodeReport{*status, status.replicas, s.node.GetVersionTracker().GetState()}, nil
 }
 
 func (s *Server) listReplicas(request *http.Request) ([]replication.ReplicaStatus, error) {

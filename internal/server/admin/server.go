@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine"
@@ -47,6 +48,8 @@ type Node interface {
 	GetCluster() *config.Cluster
 	// GetConfigPath returns the file from which the node reloads its node list.
 	GetConfigPath() string
+	// GetVersionTracker returns the node's cluster version.
+	GetVersionTracker() *clusterversion.Tracker
 	// GetID returns the node's ID.
 	GetID() model.NodeID
 	// CallPeer is peercall.Endpoint.Call, which reaches ServePeerCall on peer.
@@ -126,6 +129,7 @@ func (s *Server) listQueryHandlers() map[string]http.Handler {
 		"GET " + replicasPath:         serveResult(s.listReplicas),
 		"GET " + nodeReportPath:       serveResult(s.buildNodeReport),
 		"GET " + placementPath:        serveResult(s.getPlacement),
+		"GET " + clusterVersionPath:   serveResult(s.getClusterVersion),
 		"GET " + activityPath:         serveResult(func(*http.Request) ([]ActivitySample, error) { return s.activity.listSamples(), nil }),
 		"POST " + uncreatedShardsPath: serveQuery(s.listUncreatedShards),
 		"POST " + locksPath:           serveInspection(s, s.listLocks),
@@ -138,10 +142,11 @@ func (s *Server) listQueryHandlers() map[string]http.Handler {
 // listCommandHandlers returns the other endpoints of the API.
 func (s *Server) listCommandHandlers() map[string]http.Handler {
 	return map[string]http.Handler{
-		"POST " + cancelTxnPath:    serveQuery(s.cancelTxn),
-		"POST " + createShardsPath: serveQuery(s.createShards),
-		"POST " + moveShardPath:    serveQuery(s.moveShard),
-		"POST " + nodeListPath:     serveQuery(s.saveNodeList),
+		"POST " + cancelTxnPath:      serveQuery(s.cancelTxn),
+		"POST " + clusterVersionPath: serveQuery(s.raiseClusterVersion),
+		"POST " + createShardsPath:   serveQuery(s.createShards),
+		"POST " + moveShardPath:      serveQuery(s.moveShard),
+		"POST " + nodeListPath:       serveQuery(s.saveNodeList),
 	}
 }
 

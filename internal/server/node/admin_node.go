@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine"
@@ -14,6 +15,9 @@ import (
 
 // GetCluster implements admin.Node.
 func (s *server) GetCluster() *config.Cluster { return s.cluster.Load() }
+
+// GetVersionTracker implements admin.Node.
+func (s *server) GetVersionTracker() *clusterversion.Tracker { return s.directory.version }
 
 // GetID implements admin.Node.
 func (s *server) GetID() model.NodeID { return s.options.Node }

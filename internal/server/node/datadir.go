@@ -12,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
@@ -41,7 +42,9 @@ type dataDirectory struct {
 	// pidLock only tells readers of the PID file that it is not stale.
 	pidLock *flock.Flock
 	// storedFormatVersion is the version before this start, or 0 for a new directory.
-	storedFormatVersion int
+	storedFormatVersion clusterversion.Version
+	storedProgress      clusterversion.Progress
+	version             *clusterversion.Tracker
 	// renameFile is os.Rename, except in tests.
 	renameFile func(oldPath, newPath string) error
 }
@@ -58,7 +61,7 @@ func openDataDirectory(path string, cluster *config.Cluster, node model.NodeID, 
 		renameFile: os.Rename,
 	}
 	if err := d.prepare(identity{
-		FormatVersion: dataFormatVersion, ClusterID: cluster.ClusterID, Node: node, ShardCount: cluster.ShardCount,
+		ClusterID: cluster.ClusterID, Node: node, ShardCount: cluster.ShardCount,
 		InitialNodes: cluster.InitialNodeCount, InitialZones: strings.Join(cluster.InitialZones, ","),
 	}, upgradeSteps); err != nil {
 		return nil, errors.Join(err, d.close())
@@ -84,7 +87,10 @@ func (d *dataDirectory) prepare(expected identity, upgradeSteps []func(*dataDire
 	for _, runStep := range upgradeSteps {
 		runStep(d)
 	}
-	return errors.Join(d.saveIdentity(expected), d.restrictPermissions(),
+	expected.FormatVersion = d.storedFormatVersion
+	saveVersion := func(version clusterversion.State) error { return d.saveIdentity(expected.withVersion(version)) }
+	d.version = clusterversion.NewTracker(clusterversion.MakeState(d.storedProgress), saveVersion)
+	return errors.Join(saveVersion(d.version.GetState()), d.restrictPermissions(),
 		os.WriteFile(d.pidLock.Path(), fmt.Appendln(nil, os.Getpid()), 0o600))
 }
 

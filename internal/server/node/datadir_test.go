@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/config"
 )
 
@@ -43,7 +44,9 @@ func TestForeignDataDirectoryIsRefused(t *testing.T) {
 		_, err = openDataDirectory(path, other, 1)
 		require.ErrorIs(t, err, ErrForeignDirectory)
 	}
-	require.NoError(t, directory.saveIdentity(identity{dataFormatVersion + 1, cluster.ClusterID, 1, 4, cluster.InitialNodeCount, ""}))
+	require.NoError(t, directory.saveIdentity(identity{
+		FormatVersion: directory.version.GetState().Highest + 1, ClusterID: cluster.ClusterID, Node: 1, ShardCount: 4, InitialNodes: cluster.InitialNodeCount,
+	}))
 	_, err = openDataDirectory(path, cluster, 1)
 	require.ErrorIs(t, err, ErrForeignDirectory)
 	require.NoError(t, os.Remove(directory.getPath(identityBackupName)))
@@ -96,17 +99,19 @@ func TestEitherIdentityFileRestoresTheOther(t *testing.T) {
 	}
 }
 
-func TestEarlierFormatsAreUpgradedToFormat6(t *testing.T) {
-	for version := 1; version <= 5; version++ {
+func TestEarlierFormatsAreUpgraded(t *testing.T) {
+	for version := clusterversion.Version(1); version <= 6; version++ {
 		directory, cluster := &dataDirectory{path: t.TempDir()}, config.New(nil, 4)
-		require.NoError(t, directory.saveIdentity(identity{version, cluster.ClusterID, 1, 4, cluster.InitialNodeCount, ""}))
+		require.NoError(t, directory.saveIdentity(identity{
+			FormatVersion: version, ClusterID: cluster.ClusterID, Node: 1, ShardCount: 4, InitialNodes: cluster.InitialNodeCount,
+		}))
 		directory, err := openDataDirectory(directory.path, cluster, 1)
 		require.NoError(t, err)
 		require.NoError(t, directory.close())
 		for _, name := range []string{IdentityFileName, identityBackupName} {
 			content, err := os.ReadFile(directory.getPath(name))
 			require.NoError(t, err)
-			require.Contains(t, string(content), `"format_version":6`)
+			require.Contains(t, string(content), `"format_version":8`)
 		}
 	}
 }

@@ -9,34 +9,39 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-const (
-	// dataFormatVersion is the version of the data directory. Earlier versions are upgraded when they are opened.
-	dataFormatVersion = 6
-	// identityBackupName holds the content of IdentityFileName, followed by a line with its checksum.
-	identityBackupName = "identity.backup"
-)
+// identityBackupName holds the content of IdentityFileName, followed by a line with its checksum.
+const identityBackupName = "identity.backup"
 
 // ErrForeignDirectory reports a data directory of another node, cluster or format.
 var ErrForeignDirectory = errors.New("data directory does not belong to this node")
 
 // identity is the content of IdentityFileName.
 type identity struct {
-	FormatVersion int          `json:"format_version"`
-	ClusterID     string       `json:"cluster_id"`
-	Node          model.NodeID `json:"node"`
-	ShardCount    int          `json:"shards"`
-	InitialNodes  int          `json:"initial_nodes"`
-	InitialZones  string       `json:"initial_zones,omitempty"` // comma-separated
+	// FormatVersion is the lowest cluster version that can open the directory.
+	FormatVersion clusterversion.Version `json:"format_version"`
+	clusterversion.Progress
+	ClusterID    string       `json:"cluster_id"`
+	Node         model.NodeID `json:"node"`
+	ShardCount   int          `json:"shards"`
+	InitialNodes int          `json:"initial_nodes"`
+	InitialZones string       `json:"initial_zones,omitempty"` // comma-separated
 }
 
 func appendChecksumLine(line []byte) []byte {
 	return fmt.Appendf(nil, "%s\n%08x\n", line, crc32.ChecksumIEEE(line))
 }
 
-// checkIdentity compares the directory's identity with expected. It changes no file.
+// withVersion returns the identity of the same node at version.
+func (i identity) withVersion(version clusterversion.State) identity {
+	i.FormatVersion, i.Progress = max(i.FormatVersion, version.GetRequired()), version.Progress
+	return i
+}
+
+// checkIdentity compares the directory's identity with expected, apart from the versions, which it keeps. It changes no file.
 func (d *dataDirectory) checkIdentity(expected identity) error {
 	path, content, err := d.readIdentity()
 	if errors.Is(err, fs.ErrNotExist) {
@@ -48,11 +53,13 @@ func (d *dataDirectory) checkIdentity(expected identity) error {
 	if err := json.Unmarshal(content, &actual); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrForeignDirectory, path, err)
 	}
-	d.storedFormatVersion = actual.FormatVersion
-	if actual.FormatVersion >= 1 && actual.FormatVersion < dataFormatVersion {
-		actual.FormatVersion = dataFormatVersion
+	d.storedFormatVersion, d.storedProgress = actual.FormatVersion, actual.Progress
+	version := clusterversion.MakeState(actual.Progress)
+	if actual.FormatVersion > version.Highest {
+		return fmt.Errorf("%w: %s has cluster version %d, and this binary supports up to %d; install a later release",
+			ErrForeignDirectory, path, actual.FormatVersion, version.Highest)
 	}
-	if actual != expected {
+	if expected = expected.withVersion(version); actual.FormatVersion == 0 || actual.withVersion(version) != expected {
 		encoded, err := json.Marshal(expected)
 		return errors.Join(err, fmt.Errorf("%w: %s has %s, expected %s", ErrForeignDirectory, path, content, encoded))
 	}

@@ -174,7 +174,7 @@ func (s *server) startLoops() error {
 	incarnationChanges := wakeup.NewSignal()
 	s.links = transport.New(listener, transport.Options{
 		Cluster: s.options.Cluster, Node: s.options.Node, Handler: frameDemultiplexer{s.group, &s.peerCalls},
-		Logger: s.options.Logger, TLS: s.peerTLS, ReportFailure: s.reportFailure,
+		Logger: s.options.Logger, TLS: s.peerTLS, ReportFailure: s.reportFailure, Version: s.directory.version,
 		StoredIncarnations: s.readIncarnationRecord(), IncarnationChanges: incarnationChanges,
 	})
 	s.startIncarnationRecord(incarnationChanges)

@@ -23,7 +23,7 @@ const (
 	// watermarkFileName is the file in the data directory with the committed positions that the node knows of.
 	watermarkFileName     = "watermarks.json"
 	watermarkSaveInterval = 2 * time.Second
-	// firstWatermarkFormatVersion is the first dataFormatVersion whose release keeps the files current.
+	// firstWatermarkFormatVersion is the first identity.FormatVersion whose release keeps the files current.
 	firstWatermarkFormatVersion = 5
 )
 

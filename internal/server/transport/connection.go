@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/bufferpool"
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -25,6 +26,7 @@ type connection struct {
 	lane            wire.Lane
 	generation      uint64
 	peerIncarnation uint64
+	peerVersion     clusterversion.Version // the highest that its binary supports
 	isClosed        atomic.Bool
 	ageTicks        atomic.Int64
 	health          connectionHealth

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
 )
 
@@ -114,7 +115,7 @@ func (t *Transport) runDialerHandshake(l *link, candidate *connection, isNeeded 
 	return err
 }
 
-// identifyPeer checks remote against local and the peer's certificate, and completes candidate.
+// identifyPeer checks remote against local and the peer's certificate, completes candidate, and adopts the peer's cluster version.
 func (t *Transport) identifyPeer(candidate *connection, local, remote hello) error {
 	if err := checkHello(local, remote); err != nil {
 		return err
@@ -124,13 +125,21 @@ func (t *Transport) identifyPeer(candidate *connection, local, remote hello) err
 	if local.From < remote.From {
 		candidate.generation = local.Generation
 	}
-	secured, usesTLS := candidate.stream.(*tls.Conn)
+	candidate.peerVersion = remote.Version.Highest
+	if err := checkCertificate(candidate.stream, remote.From); err != nil {
+		return err
+	}
+	return t.options.Version.Raise(remote.Version.Progress)
+}
+
+func checkCertificate(stream net.Conn, peer model.NodeID) error {
+	secured, usesTLS := stream.(*tls.Conn)
 	if !usesTLS {
 		return nil
 	}
 	certified, err := pki.GetPeerNodeID(secured.ConnectionState())
-	if err == nil && certified != remote.From {
-		return fmt.Errorf("peer claims to be node %d but has the certificate of node %d", remote.From, certified)
+	if err == nil && certified != peer {
+		return fmt.Errorf("peer claims to be node %d but has the certificate of node %d", peer, certified)
 	}
 	return err
 }

@@ -73,7 +73,7 @@ func TestGreetingErrorsNameTheMismatch(t *testing.T) {
 
 // newIdleTransport returns a Transport that can only make hellos and links.
 func newIdleTransport(cluster *config.Cluster, id model.NodeID) *Transport {
-	idle := &Transport{options: Options{Cluster: cluster, Node: id}, incarnation: 1}
+	idle := &Transport{options: Options{Cluster: cluster, Node: id, Version: newVersionTracker(8)}, incarnation: 1}
 	idle.peers.Store(newPeerList(cluster, id, cluster.Revision, cluster.Nodes))
 	return idle
 }

@@ -65,7 +65,7 @@ func startNode(t testing.TB, cluster *config.Cluster, id model.NodeID, adjustmen
 	node := &testNode{address: listener.Addr().String()}
 	peerTLS, err := pki.LoadPeerTLS(cluster, id)
 	require.NoError(t, err)
-	options := Options{Cluster: new(*cluster), Node: id, Handler: node, Logger: slog.New(slog.DiscardHandler), TLS: peerTLS}
+	options := Options{Cluster: new(*cluster), Node: id, Handler: node, Logger: slog.New(slog.DiscardHandler), TLS: peerTLS, Version: newVersionTracker(8)}
 	options.ReportFailure = func(err error) { node.failure.Store(&err) }
 	for _, adjust := range adjustments {
 		adjust(&options)

@@ -8,19 +8,24 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-const greetingMagic = "edgechase"
+const (
+	greetingMagic = "edgechase"
+	// handshakeVersion covers the greeting and the hello. The cluster version covers all that follows them.
+	handshakeVersion = 8
+)
 
 // makeGreeting returns the plaintext bytes with which an acceptor starts a connection:
 // the magic, the protocol version, and whether TLS follows.
 func makeGreeting(usesTLS bool) []byte {
 	if usesTLS {
-		return append([]byte(greetingMagic), wire.Version, 1)
+		return append([]byte(greetingMagic), handshakeVersion, 1)
 	}
-	return append([]byte(greetingMagic), wire.Version, 0)
+	return append([]byte(greetingMagic), handshakeVersion, 0)
 }
 
 func readGreeting(source io.Reader, usesTLS bool) error {
@@ -32,8 +37,8 @@ func readGreeting(source io.Reader, usesTLS bool) error {
 		return err
 	case !bytes.HasPrefix(actual, []byte(greetingMagic)):
 		return fmt.Errorf("greeting %q is not that of an edgechase peer port", actual)
-	case version != wire.Version:
-		return fmt.Errorf("peer has protocol version %d, expected %d", version, wire.Version)
+	case version != handshakeVersion:
+		return fmt.Errorf("peer has protocol version %d, expected %d", version, handshakeVersion)
 	default:
 		return fmt.Errorf("peer has TLS enabled = %t, expected %t", !usesTLS, usesTLS)
 	}
@@ -55,6 +60,7 @@ type hello struct {
 	// A hash is 0 if the list lacks that node.
 	Revision                       uint64
 	FromAddressHash, ToAddressHash uint64
+	Version                        clusterversion.State
 }
 
 func (t *Transport) makeHello(peer model.NodeID, lane wire.Lane) hello {
@@ -75,6 +81,7 @@ func (t *Transport) makeHello(peer model.NodeID, lane wire.Lane) hello {
 		Revision:         peers.revision,
 		FromAddressHash:  peers.hashAddress(t.options.Node),
 		ToAddressHash:    peers.hashAddress(peer),
+		Version:          t.options.Version.GetState(),
 	}
 }
 
@@ -89,13 +96,15 @@ func readHello(source io.Reader) (remote hello, err error) {
 
 // checkHello returns an error unless remote comes from the peer that local addresses.
 func checkHello(local, remote hello) error {
-	switch {
+	switch versionError := local.Version.CheckPeer(remote.Version); {
 	case remote.ClusterHash != local.ClusterHash:
 		return fmt.Errorf("node %d has a different cluster_id or initial_zones", remote.From)
 	case remote.ShardCount != local.ShardCount:
 		return fmt.Errorf("node %d has %d shards, expected %d", remote.From, remote.ShardCount, local.ShardCount)
 	case remote.InitialNodeCount != local.InitialNodeCount:
 		return fmt.Errorf("node %d has initial_nodes %d, expected %d", remote.From, remote.InitialNodeCount, local.InitialNodeCount)
+	case versionError != nil:
+		return fmt.Errorf("version mismatch with node %d: %w", remote.From, versionError)
 	case remote.TimersHash != local.TimersHash:
 		return fmt.Errorf("node %d has different timers", remote.From)
 	case remote.From == 0 || remote.From > model.MaxNodeID || remote.From == local.From:

@@ -94,7 +94,7 @@ func (l *link) updateUsage(tick int64) {
 	}
 }
 
-// checkConnection keeps the routes informed of direct, and closes it once it has failed or is idle.
+// checkConnection keeps the routes informed of direct, and closes it once it has failed, is idle, or leads to an outdated binary.
 func (l *link) checkConnection(direct *connection, tick int64) (isBusy bool) {
 	routes, wasWorking := l.transport.routes, direct.isWorking()
 	direct.ageTicks.Add(1)
@@ -108,7 +108,8 @@ func (l *link) checkConnection(direct *connection, tick int64) (isBusy bool) {
 	if direct.isRequired.Load() || direct.isRequiredByPeer.Load() {
 		l.usage.unusedTicks = 0
 	}
-	if direct.health.stallTicks >= closeTicks || l.usage.unusedTicks >= idleTicks {
+	if direct.health.stallTicks >= closeTicks || l.usage.unusedTicks >= idleTicks ||
+		direct.peerVersion < l.transport.options.Version.GetState().GetRequired() {
 		direct.closeSocket()
 	}
 	return isBusy

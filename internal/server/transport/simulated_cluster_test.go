@@ -81,7 +81,7 @@ func startSimulatedCluster(t *testing.T, nodeCount, shardCount int, warmUpTime t
 func (c *simulatedCluster) startNode(id int) {
 	node := &simulatedNode{test: c.test, id: model.NodeID(id), sentCounts: map[model.NodeID]uint64{}, inputs: map[model.NodeID]peerInput{}}
 	node.Transport = New(c.openListener(id), Options{
-		Cluster: c.config, Node: node.id, Handler: node, Logger: slog.New(slog.DiscardHandler),
+		Cluster: c.config, Node: node.id, Handler: node, Logger: slog.New(slog.DiscardHandler), Version: newVersionTracker(8),
 		ReportFailure: func(err error) { c.test.Errorf("node %d failed: %v", id, err) },
 		Dial:          func(ctx context.Context, _, address string) (net.Conn, error) { return c.dialNode(ctx, id, address) },
 	})

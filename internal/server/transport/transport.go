@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
@@ -39,6 +40,7 @@ type Options struct {
 	Node    model.NodeID
 	Handler Handler
 	Logger  *slog.Logger
+	Version *clusterversion.Tracker
 	// ReportFailure gets an error that matches ErrReplaced, after which the node must stop. It must not block.
 	ReportFailure func(error)
 	// StoredIncarnations is the last result of ListIncarnations in an earlier run, or nil. It must not be modified.

@@ -1,0 +1,90 @@
+package placement_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
+)
+
+var nextVersion = clusterversion.MakeState(clusterversion.Progress{}).Highest + 1
+
+// buildNextRelease returns a binary that also supports nextVersion.
+func buildNextRelease(t *testing.T) string {
+	const module = "github.com/edgechase/edgechase"
+	path := filepath.Join(t.TempDir(), "edgechase")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", path,
+		fmt.Sprintf("-ldflags=-w -X %s/internal/base/clusterversion.highest=%d", module, nextVersion), module+"/cmd/edgechase").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return path
+}
+
+func (f *fixture) installBinary(path string, ids ...model.NodeID) {
+	for _, id := range ids {
+		require.NoError(f.t, f.StopNodes(id))
+		f.SetNodeExecutable(id, path)
+		require.NoError(f.t, f.StartNodes(id))
+		f.operate("wait")
+	}
+}
+
+func (f *fixture) runStatus() clustertest.CommandResult {
+	return clustertest.RunCommand(f.t, "status", "--config", f.operatorConfigPath)
+}
+
+func TestRollingRestartUpgradesAndReturnsWithoutEndingATransaction(t *testing.T) {
+	current, next := clustertest.BuildBinary(t), buildNextRelease(t)
+	f := startFixture(t, 3)
+	f.runWithoutAborts(func() {
+		f.installBinary(next, 1, 2)
+		require.Contains(t, f.runStatus().Stdout, fmt.Sprintf("nodes 3 need an upgrade for version %d", nextVersion))
+		refused := f.runOperation("finalize-upgrade")
+		require.Equal(t, 1, refused.ExitStatus)
+		require.Contains(t, refused.Stderr, fmt.Sprintf("nodes 3 do not support cluster version %d", nextVersion))
+
+		f.installBinary(next, 3)
+		f.installBinary(current, 1)
+		f.installBinary(next, 1)
+		require.Contains(t, f.runStatus().Stdout, `"cluster finalize-upgrade" activates it`)
+		require.Contains(t, f.operate("finalize-upgrade"), fmt.Sprintf("cluster version %d is active", nextVersion))
+		require.NotContains(t, f.runStatus().Stdout, "finalize-upgrade")
+	})
+}
+
+func TestPreviousReleaseIsRefusedAfterAFinalizedUpgrade(t *testing.T) {
+	current, next := clustertest.BuildBinary(t), buildNextRelease(t)
+	f := startFixture(t, 3)
+	require.NoError(t, f.beginWriter(f.connectTo(1), "kept").Commit(t.Context()))
+	f.installBinary(next, 1, 2, 3)
+	f.operate("finalize-upgrade")
+	startPreviousRelease := func() clustertest.CommandResult {
+		return clustertest.RunCommand(t, "node", "--config", f.getConfigPath(3), "--id", "3", "--data-dir", f.GetNodeDirectory(3))
+	}
+	expectedError := fmt.Sprintf("has cluster version %d, and this binary supports up to %d", nextVersion, nextVersion-1)
+	require.NoError(t, f.StopNodes(3))
+	require.Contains(t, startPreviousRelease().Stderr, expectedError)
+
+	require.NoError(t, os.RemoveAll(f.GetNodeDirectory(3)))
+	f.SetNodeExecutable(3, current)
+	require.NoError(t, f.StartNodes(3))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Contains(t, f.runStatus().Stdout, "version mismatch: nodes 3 cannot connect")
+	}, testTimeout, 100*time.Millisecond)
+
+	require.NoError(t, f.KillNodes(3))
+	f.SetNodeExecutable(3, next)
+	require.NoError(t, f.StartNodes(3))
+	f.operate("wait")
+	f.requireValue(f.connectTo(3), "kept")
+	require.NoError(t, f.StopNodes(3))
+	require.Contains(t, startPreviousRelease().Stderr, expectedError, "the emptied node must have stored its peers' version")
+}
