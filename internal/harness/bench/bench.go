@@ -44,6 +44,9 @@ type Options struct {
 	// DrainTimeout, if positive, abandons the transactions that are open that long after the last arrival.
 	DrainTimeout time.Duration
 
+	// FaultTimes are when faults are injected, from time zero. The 10 s after each do not count for Summary.Sustained.
+	FaultTimes []time.Duration
+
 	Snapshots SnapshotOptions
 
 	ResultsPath, HistoryPath string
@@ -185,7 +188,6 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	summary.ElapsedSeconds = max(r.clock.getElapsed().Seconds(), 0)
 	summary.BenchCPUSeconds = (readProcessCPU() - startCPU).Seconds()
 	servers.pollNodes(ctx)
-	summary.Server = servers.summarize(summary.Timeline)
 	r.target.addToSummary(&summary)
 	stopSnapshots()
 	summary.Snapshots = r.recorder.snapshots.summarize()
@@ -194,7 +196,9 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	}
 	err = errors.Join(err, r.recorder.close())
 	r.recorder.statistics.addToSummary(&summary)
+	summary.Server = servers.summarize(&summary)
 	r.addWorkloadMeasures(&summary)
+	summary.Sustained = r.recorder.statistics.evaluateSustained(&summary, r.options.FaultTimes)
 	summary.evaluate(&r.options, ctx.Err() != nil)
 	return summary, err
 }

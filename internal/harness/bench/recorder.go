@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/trace"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
@@ -85,7 +86,7 @@ func (r *recorder) addTransactions(executions []*execution) {
 	defer r.mutex.Unlock()
 	for _, finished := range executions {
 		r.addAttemptLocked(&finished.record)
-		r.addTransactionLocked(&finished.record, finished.attempts, finished.transaction.Start)
+		r.addTransactionLocked(&finished.record, finished.attempts, &finished.transaction)
 	}
 }
 
@@ -105,8 +106,8 @@ func (r *recorder) appendHistory(attempt *history.Attempt) {
 	}
 }
 
-func (r *recorder) addTransactionLocked(last *record, attempts []attemptResult, scheduledStart time.Duration) {
-	r.recent.maxLag = max(r.recent.maxLag, r.statistics.addTransaction(last, attempts, scheduledStart))
+func (r *recorder) addTransactionLocked(last *record, attempts []attemptResult, transaction *trace.Transaction) {
+	r.recent.maxLag = max(r.recent.maxLag, r.statistics.addTransaction(last, attempts, transaction))
 	r.recent.finishedCount++
 	if last.Outcome == model.OutcomeCommitted {
 		r.recent.commitCount++

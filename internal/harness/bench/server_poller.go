@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -34,6 +35,12 @@ type ServerSummary struct {
 	Elections        uint64  `json:"elections"`
 	DetectorMessages uint64  `json:"detector_messages"`
 	DetectorBytes    uint64  `json:"detector_bytes"`
+	AllocatedBytes   uint64  `json:"allocated_bytes"`
+	// DiskBytes were written to the logs and the row store, or read by a scrub.
+	DiskBytes uint64 `json:"disk_bytes"`
+	// PeerWrites counts the writes to peer sockets.
+	PeerWrites uint64      `json:"peer_writes"`
+	Nodes      []NodeUsage `json:"nodes"`
 
 	CPUPerCommit            float64 `json:"cpu_us_per_commit"`
 	DetectorMessagesPerWait float64 `json:"detector_messages_per_wait"`
@@ -55,6 +62,7 @@ type serverPoller struct {
 	previous map[model.NodeID]*admin.NodeStatus
 	gauges   ServerGauges
 	totals   ServerSummary
+	usage    usageHistory
 
 	intervalSeconds int
 }
@@ -80,6 +88,7 @@ func newServerPoller(cluster *config.Cluster, part trace.Part) (*serverPoller, e
 func (p *serverPoller) sampleGauges(ctx context.Context, second int) ServerGauges {
 	if second%p.intervalSeconds == 0 {
 		p.pollNodes(ctx)
+		p.usage.addSample(time.Duration(second) * time.Second)
 	}
 	return p.gauges
 }
@@ -127,7 +136,12 @@ func (p *serverPoller) addStatus(status *admin.NodeStatus) {
 	}
 	if hasRestarted(previous, status) {
 		previous = new(admin.NodeStatus)
+	} else {
+		p.usage.addInterval(previous, status)
 	}
+	p.totals.AllocatedBytes += status.AllocatedBytes - previous.AllocatedBytes
+	p.totals.DiskBytes += status.Disk.GetTotalBytes() - previous.Disk.GetTotalBytes()
+	p.totals.PeerWrites += status.Links.Writes - previous.Links.Writes
 	p.totals.CPUSeconds += status.CPUSeconds - previous.CPUSeconds
 	p.totals.Commits += status.Stats.Outcomes[model.OutcomeCommitted] - previous.Stats.Outcomes[model.OutcomeCommitted]
 	p.totals.Elections += status.Replication.ElectionsStarted - previous.Replication.ElectionsStarted
@@ -138,7 +152,8 @@ func (p *serverPoller) addStatus(status *admin.NodeStatus) {
 
 // hasRestarted reports whether any counter has decreased.
 func hasRestarted(previous, current *admin.NodeStatus) bool {
-	return current.CPUSeconds < previous.CPUSeconds ||
+	return current.Uptime < previous.Uptime || current.CPUSeconds < previous.CPUSeconds || current.AllocatedBytes < previous.AllocatedBytes ||
+		current.Disk.GetTotalBytes() < previous.Disk.GetTotalBytes() || current.Links.Writes < previous.Links.Writes ||
 		current.Stats.Outcomes[model.OutcomeCommitted] < previous.Stats.Outcomes[model.OutcomeCommitted] ||
 		current.Replication.ElectionsStarted < previous.Replication.ElectionsStarted ||
 		current.Stats.WaitCount < previous.Stats.WaitCount ||
@@ -147,11 +162,12 @@ func hasRestarted(previous, current *admin.NodeStatus) bool {
 }
 
 // summarize returns nil if no node has answered.
-func (p *serverPoller) summarize(timeline []Sample) *ServerSummary {
+func (p *serverPoller) summarize(run *Summary) *ServerSummary {
 	if len(p.previous) == 0 {
 		return nil
 	}
-	summary := p.totals
+	summary, timeline := p.totals, run.Timeline
+	summary.Nodes = p.usage.summarize(time.Duration(run.Finish.NinetyPercentSeconds * float64(time.Second)))
 	summary.CPUPerCommit = computeRatio(summary.CPUSeconds*microsecondsPerSecond, float64(summary.Commits))
 	summary.DetectorMessagesPerWait = computeRatio(float64(summary.DetectorMessages), float64(summary.Waits))
 	summary.DetectorBytesPerWait = computeRatio(float64(summary.DetectorBytes), float64(summary.Waits))

@@ -8,6 +8,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/trace"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
@@ -71,12 +72,16 @@ type statistics struct {
 
 	transactions, locks, commits, deadlockWaits, lag histogram
 	streams, admittedStreams                         streamLatencies
+	// streamTimelines is indexed like streams.
+	streamTimelines [maxStreamCount]streamTimeline
+	// endTimes count from origin.
+	endTimes histogram
 }
 
 func newStatistics(origin int64) *statistics {
 	return &statistics{
 		origin: origin, transactions: newHistogram(), locks: newHistogram(),
-		commits: newHistogram(), deadlockWaits: newHistogram(), lag: newHistogram(),
+		commits: newHistogram(), deadlockWaits: newHistogram(), lag: newHistogram(), endTimes: newHistogram(),
 	}
 }
 
@@ -113,7 +118,7 @@ func (s *statistics) addCommit(attempt *record) {
 	}
 }
 
-func (s *statistics) addTransaction(last *record, attempts []attemptResult, scheduledStart time.Duration) (lag time.Duration) {
+func (s *statistics) addTransaction(last *record, attempts []attemptResult, transaction *trace.Transaction) (lag time.Duration) {
 	s.finalOutcomes[last.Outcome]++
 	if last.isAbandoned {
 		s.abandonedCount++
@@ -121,11 +126,14 @@ func (s *statistics) addTransaction(last *record, attempts []attemptResult, sche
 	if last.isOutOfAttempts {
 		s.outOfAttemptsCount++
 	}
-	s.arrivalsBySecond.addEvent(scheduledStart.Microseconds())
+	s.arrivalsBySecond.addEvent(transaction.Start.Microseconds())
 	s.maxAttemptCount = max(s.maxAttemptCount, len(attempts))
-	scheduledTime := s.origin + scheduledStart.Microseconds()
+	scheduledTime := s.origin + transaction.Start.Microseconds()
 	s.transactions.add(last.EndTime - scheduledTime)
-	s.streams.addTransaction(last.Label, last.EndTime-scheduledTime)
+	s.endTimes.add(last.EndTime - s.origin)
+	if index := s.streams.addTransaction(last.Label, last.EndTime-scheduledTime); index >= 0 {
+		s.streamTimelines[index].addTransaction(transaction, last.Outcome, last.EndTime-s.origin)
+	}
 	s.lag.add(attempts[0].startTime - scheduledTime)
 	return time.Duration(attempts[0].startTime-scheduledTime) * time.Microsecond
 }
@@ -140,6 +148,8 @@ func (s *statistics) addToSummary(summary *Summary) {
 	summary.MeanAttempts = computeRatio(float64(summary.Attempts), float64(summary.Transactions))
 	summary.CommitsPerSecond = computeRatio(float64(summary.Committed), summary.ElapsedSeconds)
 	summary.BenchCPUPerTransaction = computeRatio(summary.BenchCPUSeconds*microsecondsPerSecond, float64(summary.Transactions))
+	ends := s.endTimes.summarize()
+	summary.Finish = FinishTimes{HalfSeconds: ends.P50 / 1000, NinetyPercentSeconds: ends.P90 / 1000, AllSeconds: ends.Max / 1000}
 	summary.ScheduleLag = s.lag.summarize()
 	summary.Latency = Latencies{
 		Transaction: s.transactions.summarize(), Lock: s.locks.summarize(),

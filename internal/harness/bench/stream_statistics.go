@@ -15,17 +15,20 @@ type streamLatencies struct {
 	histograms []histogram
 }
 
-func (l *streamLatencies) addTransaction(id string, microseconds int64) {
+// addTransaction returns the index of the stream of id, or -1 if there are too many.
+func (l *streamLatencies) addTransaction(id string, microseconds int64) int {
 	name := id
 	if end := strings.IndexFunc(id, unicode.IsDigit); end >= 0 {
 		name = id[:end]
 	}
-	if index := slices.Index(l.names, name); index >= 0 {
-		l.histograms[index].add(microseconds)
-	} else if len(l.names) < maxStreamCount {
-		l.names, l.histograms = append(l.names, name), append(l.histograms, newHistogram())
-		l.addTransaction(id, microseconds)
+	index := slices.Index(l.names, name)
+	if index < 0 && len(l.names) < maxStreamCount {
+		index, l.names, l.histograms = len(l.names), append(l.names, name), append(l.histograms, newHistogram())
 	}
+	if index >= 0 {
+		l.histograms[index].add(microseconds)
+	}
+	return index
 }
 
 // summarize returns nil for a load with one stream.

@@ -23,8 +23,11 @@ type Summary struct {
 	// Clients is 0 for an open-loop run.
 	Clients int `json:"clients"`
 	// ScheduledSeconds is the last arrival time, and ElapsedSeconds the last end time.
-	ScheduledSeconds float64 `json:"scheduled_seconds"`
-	ElapsedSeconds   float64 `json:"elapsed_seconds"`
+	ScheduledSeconds float64     `json:"scheduled_seconds"`
+	ElapsedSeconds   float64     `json:"elapsed_seconds"`
+	Finish           FinishTimes `json:"finish"`
+	// Sustained is nil for a closed loop and for a short run.
+	Sustained *Sustained `json:"sustained,omitempty"`
 
 	Transactions     uint64  `json:"transactions"`
 	Committed        uint64  `json:"committed"`
@@ -57,6 +60,13 @@ type Summary struct {
 	Server    *ServerSummary   `json:"server,omitempty"`
 	Postgres  *PostgresSummary `json:"postgres,omitempty"`
 	Timeline  []Sample         `json:"timeline,omitempty"`
+}
+
+// FinishTimes are when a part of the transactions had ended, from the start of the run.
+type FinishTimes struct {
+	HalfSeconds          float64 `json:"half_seconds"`
+	NinetyPercentSeconds float64 `json:"ninety_percent_seconds"`
+	AllSeconds           float64 `json:"all_seconds"`
 }
 
 // Latencies are durations as the client saw them.

@@ -21,6 +21,12 @@ func (s *Summary) WriteText(output io.Writer) error {
 		writeRow("commits/s", "%d in the median second, %.0f overall", s.MedianCommitsPerSecond, s.CommitsPerSecond)
 		writeRow("over time", "%s", formatGoodput(s.Timeline))
 	}
+	writeRow("finished", "half at %.1f s, 90%% at %.1f s, all at %.1f s", s.Finish.HalfSeconds, s.Finish.NinetyPercentSeconds, s.Finish.AllSeconds)
+	if s.Sustained != nil && s.Sustained.IsSustained {
+		writeRow("sustained", "yes")
+	} else if s.Sustained != nil {
+		writeRow("sustained", "no: %s", strings.Join(s.Sustained.Reasons, "\n"+strings.Repeat(" ", 19)))
+	}
 	writeRow("outcomes", "%s", formatOutcomes(s.Outcomes))
 	writeRow("attempts", "%.4f per transaction, at most %d; %d transactions ran out", s.MeanAttempts, s.MaxAttempts, s.OutOfAttempts)
 	s.writeWorkloadRows(writeRow)
@@ -28,6 +34,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 	if server := s.Server; server != nil {
 		writeRow("server CPU", "%.1f s, %.1f us per commit (%d failed polls)",
 			server.CPUSeconds, server.CPUPerCommit, server.FailedPolls)
+		commitCount := float64(server.Commits)
+		writeRow("per commit", "%.0f bytes allocated, %.0f disk bytes, %.2f writes to peers", computeRatio(float64(server.AllocatedBytes), commitCount),
+			computeRatio(float64(server.DiskBytes), commitCount), computeRatio(float64(server.PeerWrites), commitCount))
 		writeRow("detector", "%.2f messages and %.0f bytes per wait, %d waits",
 			server.DetectorMessagesPerWait, server.DetectorBytesPerWait, server.Waits)
 		writeRow("elections", "%d", server.Elections)
@@ -50,6 +59,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 			snapshots.Sums.Count, snapshots.MaxRows, snapshots.MinSum, snapshots.MaxSum, snapshots.Listings.Count, snapshots.Failed)
 	}
 	s.writeLatencyTable(&text)
+	if s.Server != nil {
+		writeUsageTable(&text, s.Server.Nodes)
+	}
 	for _, warning := range s.Warnings {
 		writeRow("warning", "%s", warning)
 	}
@@ -102,6 +114,9 @@ func (s *Summary) writeLatencyTable(text *strings.Builder) {
 		fmt.Fprintf(text, "%-14s %10d %10.2f %10.2f %10.2f %10.2f %10.2f\n", name, d.Count, d.P50, d.P90, d.P99, d.P999, d.Max)
 	}
 	writeRow("transaction", s.Latency.Transaction)
+	for _, name := range slices.Sorted(maps.Keys(s.Latency.Streams)) {
+		writeRow(fmt.Sprintf("  %.12q", name), s.Latency.Streams[name])
+	}
 	writeRow("lock call", s.Latency.Lock)
 	writeRow("commit call", s.Latency.Commit)
 	writeRow("deadlock wait", s.Latency.DeadlockWait)

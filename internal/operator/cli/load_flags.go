@@ -50,6 +50,7 @@ func (f *loadFlags) register(command *cobra.Command) {
 	flags.BoolVar(&f.options.DisableShardAffinity, "no-shard-affinity", false, "begin each transaction on a random node")
 	flags.BoolVar(&f.options.Pipeline, "pipeline", false, "send the steps that no sleep or barrier separates as one call, the commit included")
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 0, "abandon transactions that are open this long after the last arrival (default: never)")
+	flags.DurationSliceVar(&f.options.FaultTimes, "fault-at", nil, "exempt the 10 s from these `TIMES` of the run, such as 30s,2m, from the check of a sustained rate")
 	flags.DurationVar(&f.options.Snapshots.SumInterval, "snapshot-interval", 0, "also sum all rows in a snapshot at this interval (default: never)")
 	flags.Float64Var(&f.options.Snapshots.ListingRate, "listing-rate", 0, "also list 100 rows of one tag in this many snapshots per second")
 	flags.BoolVar(&f.options.Snapshots.AreListingsUntagged, "untagged-listings", false, "make each listing of --listing-rate cover all shards")

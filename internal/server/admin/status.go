@@ -9,6 +9,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
+	"github.com/edgechase/edgechase/internal/base/cputime"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
@@ -19,6 +20,8 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
 	"github.com/edgechase/edgechase/internal/storage/wal"
 )
+
+var processStartTime = time.Now()
 
 // NodeStatus is the state of one node. Counters start at zero with its process.
 type NodeStatus struct {
@@ -51,9 +54,12 @@ type NodeStatus struct {
 	// ClientExpiry is the earliest expiry of a connected client's certificate.
 	ClientExpiry time.Time `json:"client_expiry,omitzero"`
 
-	CPUSeconds    float64 `json:"cpu_seconds"`
-	ResidentBytes uint64  `json:"resident_bytes"`
-	HeapBytes     uint64  `json:"heap_bytes"`
+	Uptime         time.Duration `json:"uptime_ns"`
+	CPUSeconds     float64       `json:"cpu_seconds"`
+	CPUTimes       cputime.Times `json:"cpu_times"`
+	AllocatedBytes uint64        `json:"allocated_bytes"`
+	ResidentBytes  uint64        `json:"resident_bytes"`
+	HeapBytes      uint64        `json:"heap_bytes"`
 	// LiveHeapBytes is the part of the heap that the last garbage collection found in use.
 	LiveHeapBytes uint64 `json:"live_heap_bytes"`
 
@@ -130,18 +136,18 @@ func (s *Server) collectStatus(ctx context.Context) (*NodeStatus, error) {
 }
 
 func readProcessUsage(status *NodeStatus) error {
-	self := &process.Process{Pid: int32(os.Getpid())}
-	times, err := self.Times()
+	times, err := cputime.Read()
 	if err != nil {
 		return err
 	}
-	memory, err := self.MemoryInfo()
+	memory, err := (&process.Process{Pid: int32(os.Getpid())}).MemoryInfo()
 	if err != nil {
 		return err
 	}
-	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(heap)
-	status.CPUSeconds, status.ResidentBytes = times.User+times.System, memory.RSS
+	status.Uptime, status.CPUTimes, status.CPUSeconds = time.Since(processStartTime), times, times.GetProcessSeconds()
+	status.ResidentBytes, status.AllocatedBytes = memory.RSS, heap[2].Value.Uint64()
 	status.HeapBytes, status.LiveHeapBytes = heap[0].Value.Uint64(), heap[1].Value.Uint64()
 	return nil
 }

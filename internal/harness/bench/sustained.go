@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/trace"
+)
+
+// The limits of a sustained rate. See docs/benchmarking.md.
+const (
+	windowSeconds    = 10
+	maxLateShare     = 0.01
+	latencyLimit     = 500 * time.Millisecond
+	slowLatencyLimit = 15 * time.Second
+	// maxBacklogGrowthSeconds of a stream's arrivals allow for the noise of its backlog.
+	maxBacklogGrowthSeconds = 0.1
+)
+
+// Sustained tells whether the cluster kept up with an open-loop load.
+type Sustained struct {
+	IsSustained bool `json:"is_sustained"`
+	// Reasons is empty if IsSustained.
+	Reasons []string `json:"reasons"`
+}
+
+// streamTimeline counts the transactions of one stream by second.
+type streamTimeline struct {
+	// isSlow means that some of them sleep or wait at a barrier, so that others wait for those.
+	isSlow bool
+	ends   secondCounts
+	// These are indexed by the scheduled arrival. late exceeded latencyLimit, and veryLate exceeded slowLatencyLimit.
+	arrivals, late, veryLate secondCounts
+}
+
+// addTransaction takes the time of its end in microseconds from the start of the run.
+func (t *streamTimeline) addTransaction(transaction *trace.Transaction, outcome model.Outcome, endTime int64) {
+	t.isSlow = t.isSlow || slices.ContainsFunc(transaction.Steps, func(step trace.Step) bool { return step.Op == trace.OpSleep || isBarrier(step) })
+	arrivalTime := transaction.Start.Microseconds()
+	t.arrivals.addEvent(arrivalTime)
+	t.ends.addEvent(endTime)
+	if outcome != model.OutcomeCommitted || endTime-arrivalTime > latencyLimit.Microseconds() {
+		t.late.addEvent(arrivalTime)
+	}
+	if outcome != model.OutcomeCommitted || endTime-arrivalTime > slowLatencyLimit.Microseconds() {
+		t.veryLate.addEvent(arrivalTime)
+	}
+}
+
+// checkLatency returns an empty string if every window meets the stream's limit.
+func (t *streamTimeline) checkLatency(faultTimes []time.Duration) string {
+	late, limit := &t.late, latencyLimit
+	if t.isSlow {
+		late, limit = &t.veryLate, slowLatencyLimit
+	}
+	var windowCount, failedCount, worstStart int
+	var worstShare float64
+	for start := 0; start < len(t.arrivals.counts); start += windowSeconds {
+		var arrivalCount, lateCount uint64
+		for second := start + 1; second <= start+windowSeconds; second++ {
+			if !isExempt(second, faultTimes) {
+				arrivalCount, lateCount = arrivalCount+t.arrivals.getCount(second), lateCount+late.getCount(second)
+			}
+		}
+		windowCount++
+		share := computeRatio(float64(lateCount), float64(arrivalCount))
+		if share > maxLateShare {
+			failedCount++
+		}
+		if share > worstShare {
+			worstShare, worstStart = share, start
+		}
+	}
+	if failedCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d of %d windows were late; in that from %d s, %.1f%% did not commit within %v", failedCount, windowCount, worstStart, 100*worstShare, limit)
+}
+
+// isExempt reports whether second, from 1, has a fault or is one of the next windowSeconds - 1.
+func isExempt(second int, faultTimes []time.Duration) bool {
+	return slices.ContainsFunc(faultTimes, func(faultTime time.Duration) bool {
+		offset := second - 1 - int(faultTime/time.Second)
+		return offset >= 0 && offset < windowSeconds
+	})
+}
+
+// checkBacklog returns an empty string unless the median backlog of the last window of scheduledSeconds exceeds the peak of the first.
+// The backlog is the transactions that were due and had not ended, wherever they waited.
+func (t *streamTimeline) checkBacklog(scheduledSeconds int, faultTimes []time.Duration) string {
+	var backlogs []uint64
+	var arrivalCount, endCount uint64
+	for second := 1; second <= scheduledSeconds; second++ {
+		arrivalCount, endCount = arrivalCount+t.arrivals.getCount(second), endCount+t.ends.getCount(second)
+		if !isExempt(second, faultTimes) {
+			backlogs = append(backlogs, arrivalCount-min(endCount, arrivalCount))
+		}
+	}
+	if len(backlogs) <= windowSeconds {
+		return ""
+	}
+	first, last := slices.Max(backlogs[:windowSeconds]), findMedian(backlogs[len(backlogs)-windowSeconds:])
+	if float64(last) <= float64(first)+max(maxBacklogGrowthSeconds*float64(arrivalCount)/float64(scheduledSeconds), 1) {
+		return ""
+	}
+	return fmt.Sprintf("the backlog grew from %d to %d", first, last)
+}
+
+// evaluateSustained returns nil for a closed loop, and for a run that is too short for two windows.
+func (s *statistics) evaluateSustained(summary *Summary, faultTimes []time.Duration) *Sustained {
+	scheduledSeconds := int(summary.ScheduledSeconds)
+	if summary.Clients > 0 || scheduledSeconds < 2*windowSeconds-1 { // The last arrival precedes the end of the duration.
+		return nil
+	}
+	reasons := []string{}
+	for index, name := range s.streams.names {
+		timeline := &s.streamTimelines[index]
+		for _, reason := range []string{timeline.checkLatency(faultTimes), timeline.checkBacklog(scheduledSeconds, faultTimes)} {
+			if reason != "" {
+				reasons = append(reasons, fmt.Sprintf("stream %q: %s", name, reason))
+			}
+		}
+	}
+	if summary.Committed < summary.Transactions {
+		reasons = append(reasons, fmt.Sprintf("%d transactions did not commit", summary.Transactions-summary.Committed))
+	}
+	return &Sustained{IsSustained: len(reasons) == 0, Reasons: reasons}
+}

@@ -1,0 +1,61 @@
+package bench
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/trace"
+)
+
+func TestSustained(t *testing.T) {
+	const duration, interval = 40 * time.Second, 10 * time.Millisecond
+	delayBetween := func(start, end, latency time.Duration) func(time.Duration) time.Duration {
+		return func(arrival time.Duration) time.Duration {
+			if arrival >= start && arrival < end {
+				return latency
+			}
+			return time.Millisecond
+		}
+	}
+	sleep := []trace.Step{{Op: trace.OpSleep}}
+	for name, test := range map[string]struct {
+		getLatency     func(arrival time.Duration) time.Duration
+		steps          []trace.Step
+		faultTimes     []time.Duration
+		expectedReason string
+	}{
+		"1% of a window is late":  {getLatency: delayBetween(12*time.Second, 12100*time.Millisecond, time.Second)},
+		"2% of a window are late": {getLatency: delayBetween(12*time.Second, 12200*time.Millisecond, time.Second), expectedReason: "from 10 s, 2.0% did not commit within 500ms"},
+		"late after a fault":      {getLatency: delayBetween(15*time.Second, 25*time.Second, time.Second), faultTimes: []time.Duration{15 * time.Second}},
+		"late for 11 s after a fault": {
+			getLatency: delayBetween(15*time.Second, 26*time.Second, time.Second), faultTimes: []time.Duration{15 * time.Second}, expectedReason: "1 of 4 windows",
+		},
+		"steady waits behind sleeping holders": {getLatency: delayBetween(0, duration, 5*time.Second), steps: sleep},
+		"long waits behind sleeping holders":   {getLatency: delayBetween(0, time.Second, 16*time.Second), steps: sleep, expectedReason: "within 15s"},
+		"growing backlog": {
+			getLatency: func(arrival time.Duration) time.Duration { return arrival / 10 }, steps: sleep, expectedReason: "the backlog grew",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			collected, summary := newStatistics(0), Summary{ScheduledSeconds: (duration - interval).Seconds()}
+			for arrival := time.Duration(0); arrival < duration; arrival += interval {
+				var last record
+				last.Label, last.Outcome, last.EndTime = "transfer1", model.OutcomeCommitted, (arrival + test.getLatency(arrival)).Microseconds()
+				collected.addTransaction(&last, make([]attemptResult, 1), &trace.Transaction{Start: arrival, Steps: test.steps})
+			}
+			collected.addToSummary(&summary)
+			require.InDelta(t, 36, summary.Finish.NinetyPercentSeconds, 5)
+			result := collected.evaluateSustained(&summary, test.faultTimes)
+			require.Equal(t, test.expectedReason == "", result.IsSustained, result.Reasons)
+			if !result.IsSustained {
+				require.Len(t, result.Reasons, 1)
+				require.Contains(t, result.Reasons[0], test.expectedReason)
+			}
+			summary.Committed--
+			require.Contains(t, collected.evaluateSustained(&summary, test.faultTimes).Reasons, "1 transactions did not commit")
+		})
+	}
+}
