@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -17,7 +19,13 @@ import (
 	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
 )
 
-func TestMain(m *testing.M) { clustertest.RunTests(m) }
+func TestMain(m *testing.M) {
+	// The chaos command configures its own cluster. This gives each node two event loops, whatever the core count.
+	if err := os.Setenv("GOMAXPROCS", "3"); err != nil {
+		log.Fatal(err)
+	}
+	clustertest.RunTests(m)
+}
 
 func TestPromisesHoldUnderEachFault(t *testing.T) { checkEachFault(t, AllKinds, "") }
 

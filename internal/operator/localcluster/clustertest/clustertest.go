@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/operator/localcluster"
 )
 
@@ -34,6 +35,9 @@ func RunTests(m *testing.M) {
 }
 
 var buildBinaryOnce = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv("EDGECHASE_TEST_BINARY"); path != "" {
+		return path, nil
+	}
 	if binaryDirectory == "" {
 		return "", errors.New("TestMain must call clustertest.RunTests")
 	}
@@ -46,7 +50,8 @@ var buildBinaryOnce = sync.OnceValues(func() (string, error) {
 	return path, nil
 })
 
-// BuildBinary returns the path of the edgechase binary, which is built once per test process.
+// BuildBinary returns the path of the edgechase binary, which is built once per test process,
+// unless the environment variable EDGECHASE_TEST_BINARY has the absolute path of one.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
 	path, err := buildBinaryOnce()
@@ -55,6 +60,7 @@ func BuildBinary(t testing.TB) string {
 }
 
 // StartCluster returns a ready cluster, by default in a temporary directory. It calls RegisterCleanup.
+// Each node has two event loops, whatever the machine's core count, unless options.Configure changes that.
 func StartCluster(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
 	if options.Executable == "" {
@@ -62,6 +68,13 @@ func StartCluster(t testing.TB, options localcluster.Options) *localcluster.Clus
 	}
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
+	}
+	configure := options.Configure
+	options.Configure = func(cluster *config.Cluster) {
+		cluster.Limits.EventLoops = 2
+		if configure != nil {
+			configure(cluster)
+		}
 	}
 	cluster, err := localcluster.Start(t.Context(), options)
 	require.NoError(t, err)
