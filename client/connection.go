@@ -55,6 +55,7 @@ type connection struct {
 	uncountedBytes atomic.Int64
 
 	responseCount atomic.Uint64
+	wasAccepted   atomic.Bool // by TCP
 	wasChosen     atomic.Bool // for a transaction, since the last health check
 	isSending     atomic.Bool // sendRequests is in gRPC, where only the node or the link can block it
 	isRetiring    atomic.Bool // takes no new transactions, and closes after the last one
@@ -79,6 +80,7 @@ func (c *connection) run(tlsConfig *tls.Config) {
 		c.close(err)
 		return
 	}
+	defer c.watchNodeCertificate(tlsConfig)()
 	var receivers sync.WaitGroup
 	for _, stream := range c.streams {
 		receivers.Go(func() {

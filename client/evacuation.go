@@ -83,7 +83,10 @@ func (c *connection) acceptsResumes() bool {
 	return c.isReady.Load() && c.isWorking() && c.health.silence < minEvacuationSilence && !c.isIsolated()
 }
 
-// supersedeRetiringConnections lets a pool without a usable connection dial evacuated and surplus nodes again.
+// drainRedialDelay limits the dials to the address of a draining node, which may be that of a load balancer with other nodes behind it.
+const drainRedialDelay = reconnectDelay
+
+// supersedeRetiringConnections lets a pool without a usable connection dial evacuated, draining and surplus nodes again.
 // Their connections keep their addresses until their last transactions have ended or left. An avoided node is usable here,
 // as it is for an evacuation: otherwise each new connection to an isolated node would be evacuated and replaced at once.
 func (p *pool) supersedeRetiringConnections() {
@@ -92,7 +95,7 @@ func (p *pool) supersedeRetiringConnections() {
 	}
 	hasIsolatedNode := p.countConnections().usable > 0
 	for _, c := range p.connections {
-		mayServeAgain := c.isEvacuated.Load() || c.isRetiring.Load() && !c.isDraining.Load()
+		mayServeAgain := c.isEvacuated.Load() || c.isRetiring.Load() && (!c.isDraining.Load() || c.health.age >= drainRedialDelay)
 		// One isolated node is no better than another, and its new connection would be surplus again at once.
 		if mayServeAgain && c.isReady.Load() && (!hasIsolatedNode || !c.isIsolated()) {
 			p.supersedeConnection(c)

@@ -10,13 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/dial"
 	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
 )
-
-// reconnectDelay is the least time between the end of a connection and the next to its address.
-const reconnectDelay = 250 * time.Millisecond
 
 // idleAddress is an address without a connection.
 type idleAddress struct {
@@ -42,7 +40,8 @@ type pool struct {
 	// The pool's goroutine owns the remaining fields.
 	addresses     []string // sorted
 	connections   []*connection
-	idleAddresses []idleAddress // in order of retryTime
+	idleAddresses []idleAddress // in the order in which they became idle, after those that are due at once
+	backoff       redialBackoff
 	lastFailure   string
 	demand        demandTracker
 	evacuator     evacuator
@@ -51,7 +50,7 @@ type pool struct {
 }
 
 func newPool(ctx context.Context, options *Options, goroutines *sync.WaitGroup) *pool {
-	p := &pool{ctx: ctx, options: options, goroutines: goroutines, changed: wakeup.NewSignal(), lastFailure: "no response"}
+	p := &pool{ctx: ctx, options: options, goroutines: goroutines, changed: wakeup.NewSignal(), lastFailure: "no response", backoff: redialBackoff{}}
 	p.identity.expected = options.ClusterID
 	p.setAddresses(options.Addresses)
 	p.routes.Store(p.buildRoutes())
@@ -94,7 +93,8 @@ func (p *pool) removeEndedConnections() {
 		}
 		p.lastFailure = connection.describeFailure()
 		if p.isListed(connection.address) && !connection.health.isSuperseded {
-			p.idleAddresses = append(p.idleAddresses, idleAddress{connection.address, time.Now().Add(reconnectDelay)})
+			isRefusal := connection.wasAccepted.Load() && !connection.isReady.Load() && connection.health.silence < p.options.NodeTimeout
+			p.idleAddresses = append(p.idleAddresses, idleAddress{connection.address, p.backoff.computeRetryTime(connection.address, isRefusal, time.Now())})
 		}
 		return true
 	})
@@ -174,10 +174,24 @@ func (p *pool) buildRoutes() *routes {
 // waitUntilConnected waits for one usable node, and briefly for the others, so
 // that the first transactions do not all begin on the fastest.
 func (p *pool) waitUntilConnected(ctx context.Context) error {
+	p.waitForNameServer(ctx)
 	start := time.Now()
 	return p.waitForRoutes(ctx, func(routes *routes) bool {
 		return len(routes.streams) > 0 && (!routes.isConnecting || time.Since(start) > checkInterval)
 	})
+}
+
+// waitForNameServer returns once the lookup of any of a few addresses has ended, so that a dead name server does not use up Options.NodeTimeout.
+func (p *pool) waitForNameServer(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, address := range p.options.Addresses[:min(len(p.options.Addresses), initialConnectionCount)] {
+		go func() {
+			_ = dial.WaitUntilResolved(ctx, address) // Its dial reports the error.
+			cancel()
+		}()
+	}
+	<-ctx.Done()
 }
 
 // waitForRoutes passes the current routes and each later version with a stream to accept, until

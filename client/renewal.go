@@ -1,6 +1,12 @@
 package client
 
 import (
+	"crypto/tls"
+	"errors"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/pki"
@@ -27,7 +33,26 @@ func (p *pool) supersedeConnections() {
 		return
 	}
 	p.connectionTLS = current
+	clear(p.backoff) // The nodes may accept the new certificate.
+	for index := range p.idleAddresses {
+		p.idleAddresses[index].retryTime = time.Time{}
+	}
 	for _, connection := range p.connections {
 		p.supersedeConnection(connection)
 	}
+}
+
+// watchNodeCertificate ends c once a new connection would refuse the node's certificate, until stop is called.
+// An expiry lets the open transactions finish, because the node has probably renewed that certificate since.
+func (c *connection) watchNodeCertificate(tlsConfig *tls.Config) (stop func()) {
+	node, _ := peer.FromContext(c.streams[0].session.Context())
+	secured, _ := node.AuthInfo.(credentials.TLSInfo)
+	return pki.AfterRefusal(tlsConfig, secured.State, func(cause error) {
+		if errors.Is(cause, pki.ErrExpired) {
+			c.isRetiring.Store(true)
+			c.changed.Notify()
+		} else {
+			c.close(cause)
+		}
+	})
 }

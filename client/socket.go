@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net"
+
+	"github.com/edgechase/edgechase/internal/base/dial"
 )
 
 // minProgressBytes exceeds the HTTP/2 control frames, which a node also sends while it receives nothing.
@@ -16,10 +18,11 @@ type observedSocket struct {
 }
 
 func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := dial.DialTCP(ctx, new(net.Dialer), address)
 	if err != nil {
 		return nil, err
 	}
+	c.wasAccepted.Store(true)
 	return &observedSocket{Conn: socket, connection: c}, nil
 }
 

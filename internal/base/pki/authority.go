@@ -147,7 +147,7 @@ func (a *Authority) signNewKey(template *x509.Certificate) (certificate, encoded
 	now := time.Now()
 	template.NotBefore, template.NotAfter = now.Add(-clockSkewAllowance), now.Add(a.Validity)
 	parent, signer := a.keyPair.Leaf, a.keyPair.PrivateKey
-	if template.IsCA {
+	if parent == nil {
 		parent, signer = template, key
 	}
 	if certificate, err = x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer); err != nil {

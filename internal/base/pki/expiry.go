@@ -22,7 +22,7 @@ func GetStatus(config *tls.Config) *Status {
 		return nil
 	}
 	current := loaded.files.reloadIfDue()
-	status := &Status{Expiry: current.keyPair.Leaf.NotAfter, AuthorityExpiry: current.issuer.NotAfter}
+	status := &Status{Expiry: current.keyPair.Leaf.NotAfter, AuthorityExpiry: findEarliestExpiry(current.issuers)}
 	if failure := loaded.files.failure.Load(); failure != nil && *failure != nil {
 		status.ReloadError = (*failure).Error()
 	}
@@ -31,7 +31,11 @@ func GetStatus(config *tls.Config) *Status {
 
 // GetPeerExpiry returns when the other end's certificate or its issuer expires. The handshake must have verified one.
 func GetPeerExpiry(state tls.ConnectionState) time.Time {
-	return slices.MinFunc(state.VerifiedChains[0], func(left, right *x509.Certificate) int {
+	return findEarliestExpiry(state.VerifiedChains[0])
+}
+
+func findEarliestExpiry(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(left, right *x509.Certificate) int {
 		return left.NotAfter.Compare(right.NotAfter)
 	}).NotAfter
 }

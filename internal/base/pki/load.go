@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"time"
@@ -28,7 +29,7 @@ func loadTLS(directory, name string, allowed ...Role) (*tls.Config, error) {
 	if directory == "" {
 		return nil, nil
 	}
-	files := &identityFiles{directory: directory, name: name, reloadTime: time.Now(), revocations: revocationList{watchers: map[*func()]string{}}}
+	files := &identityFiles{directory: directory, name: name, reloadTime: time.Now()}
 	if err := files.reloadIdentity(); err != nil {
 		return nil, err
 	}
@@ -55,20 +56,33 @@ func AllowRoles(base *tls.Config, allowed ...Role) *tls.Config {
 		if len(state.PeerCertificates) == 0 && restricted.ClientAuth == tls.VerifyClientCertIfGiven {
 			return nil
 		}
-		return cmp.Or(RequireRole(state, allowed...), CheckRevocation(restricted, state))
+		return cmp.Or(RequireRole(state, allowed...), checkRevocation(restricted, state))
 	}
 	return restricted
 }
 
-func loadAuthorityPool(directory string) (*x509.CertPool, error) {
+// loadAuthorities skips the blocks of ca.crt that are not certificates, as x509.CertPool does.
+func loadAuthorities(directory string) (authorities []*x509.Certificate, err error) {
 	path, _ := getFilePaths(directory, authorityName)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("load certificate authority: %w", err)
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			authorities = append(authorities, authority)
+		}
+	}
+	if len(authorities) == 0 {
 		return nil, fmt.Errorf("%s contains no PEM certificate", path)
 	}
 	return authorities, nil
+}
+
+func newPool(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
 }

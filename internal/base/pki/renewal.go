@@ -22,10 +22,12 @@ const reloadTimeout = 2 * time.Second
 // PrivateKey of its own keyPair, so Refresh finds the files behind any copy of a tls.Config.
 type identity struct {
 	crypto.Signer
-	keyPair     tls.Certificate
-	authorities *x509.CertPool
-	issuer      *x509.Certificate
-	files       *identityFiles
+	keyPair               tls.Certificate
+	authorities           *x509.CertPool
+	authorityCertificates []*x509.Certificate // those of authorities
+	// issuers are the intermediate authorities of keyPair, followed by its root.
+	issuers []*x509.Certificate
+	files   *identityFiles
 }
 
 // identityFiles follows <name>.crt, <name>.key, ca.crt and RevokedFileName in directory.
@@ -34,8 +36,10 @@ type identityFiles struct {
 	// current is the last valid version, so a missing or partly replaced file changes nothing.
 	current atomic.Pointer[identity]
 	// failure is why the files' content is not current, or nil.
-	failure     atomic.Pointer[error]
-	revocations revocationList
+	failure atomic.Pointer[error]
+	// revokedNames keeps its content while RevokedFileName is unreadable.
+	revokedNames atomic.Pointer[map[string]bool]
+	watchers     sync.Map // has each *connectionWatcher as a key
 
 	reloadMutex sync.Mutex
 	reloadTime  time.Time
@@ -48,12 +52,13 @@ func (f *identityFiles) loadIdentity() (*identity, error) {
 	}
 	loaded := &identity{Signer: keyPair.PrivateKey.(crypto.Signer), keyPair: keyPair, files: f}
 	loaded.keyPair.PrivateKey = loaded
-	if loaded.authorities, err = loadAuthorityPool(f.directory); err != nil {
+	if loaded.authorityCertificates, err = loadAuthorities(f.directory); err != nil {
 		return nil, err
 	}
+	loaded.authorities = newPool(loaded.authorityCertificates)
 	// An expired or foreign certificate gets a clear error here, and only a TLS alert later.
-	if loaded.issuer, err = findIssuer(keyPair.Leaf, loaded.authorities); err == nil && f.current.Load() != nil {
-		err = f.current.Load().checkSuccessor(keyPair.Leaf)
+	if loaded.issuers, err = findIssuers(keyPair, loaded.authorities); err == nil && f.current.Load() != nil {
+		err = f.current.Load().checkSuccessor(keyPair)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("verify certificate %q in %s: %w", f.name, f.directory, err)
@@ -61,24 +66,28 @@ func (f *identityFiles) loadIdentity() (*identity, error) {
 	return loaded, nil
 }
 
-func findIssuer(certificate *x509.Certificate, authorities *x509.CertPool) (*x509.Certificate, error) {
-	chains, err := certificate.Verify(x509.VerifyOptions{
-		Roots: authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+func findIssuers(keyPair tls.Certificate, authorities *x509.CertPool) ([]*x509.Certificate, error) {
+	intermediates, err := x509.ParseCertificates(slices.Concat(keyPair.Certificate[1:]...))
+	if err != nil {
+		return nil, err
+	}
+	chains, err := keyPair.Leaf.Verify(x509.VerifyOptions{
+		Roots: authorities, Intermediates: newPool(intermediates), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})
 	if err != nil {
 		return nil, err
 	}
-	return chains[0][len(chains[0])-1], nil
+	return chains[0][min(1, len(chains[0])-1):], nil
 }
 
 // checkSuccessor refuses the certificate of another cluster, role or node, with which every handshake would fail.
-func (i *identity) checkSuccessor(next *x509.Certificate) error {
-	subject := i.keyPair.Leaf.Subject
+func (i *identity) checkSuccessor(keyPair tls.Certificate) error {
+	subject, next := i.keyPair.Leaf.Subject, keyPair.Leaf
 	isOtherNode := slices.Contains(subject.OrganizationalUnit, string(RoleNode)) && next.Subject.CommonName != subject.CommonName
 	if isOtherNode || !slices.Equal(next.Subject.OrganizationalUnit, subject.OrganizationalUnit) {
 		return fmt.Errorf("subject is %q; expected %q", next.Subject, subject)
 	}
-	if _, err := findIssuer(next, i.authorities); err != nil {
+	if _, err := findIssuers(keyPair, i.authorities); err != nil {
 		return errors.New("its issuer is not in the previously loaded ca.crt")
 	}
 	return nil
@@ -109,13 +118,17 @@ func (f *identityFiles) reloadIfDue() *identity {
 
 // reloadIdentity replaces current if the files are valid and differ from it.
 func (f *identityFiles) reloadIdentity() error {
-	revocationErr := f.revocations.reloadNames(f.directory)
+	defer f.checkOpenConnections()
+	revokedNames, revocationErr := loadRevokedNames(f.directory)
+	if revocationErr == nil {
+		f.revokedNames.Store(&revokedNames)
+	}
 	loaded, err := f.loadIdentity()
 	if err != nil {
 		return err
 	}
 	if current := f.current.Load(); current == nil ||
-		!current.keyPair.Leaf.Equal(loaded.keyPair.Leaf) || !current.authorities.Equal(loaded.authorities) {
+		!slices.EqualFunc(current.keyPair.Certificate, loaded.keyPair.Certificate, slices.Equal) || !current.authorities.Equal(loaded.authorities) {
 		f.current.Store(loaded)
 	}
 	return revocationErr

@@ -59,8 +59,8 @@ func authorizePeer(state tls.ConnectionState, allowed ...Role) (*x509.Certificat
 		return nil, fmt.Errorf("certificate %q has role %q; expected one of %q", certificate.Subject.CommonName, roles, allowed)
 	}
 	// A connection can outlast the certificate that was valid at its handshake.
-	if expiry := GetPeerExpiry(state); time.Now().After(expiry) {
-		return nil, fmt.Errorf("certificate %q expired at %s", certificate.Subject.CommonName, expiry.Format(time.RFC3339))
+	if time.Now().After(GetPeerExpiry(state)) {
+		return nil, makeExpiryError(state)
 	}
 	return certificate, nil
 }

@@ -44,11 +44,11 @@ func requireRole(next http.Handler, allowed ...pki.Role) http.HandlerFunc {
 	}
 }
 
-// refuseRevoked covers the connections that were opened before the revocation of their certificate.
+// refuseRevoked covers the connections that were opened before the revocation of their certificate, or the removal of its authority.
 func refuseRevoked(nodeTLS *tls.Config, next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if request.TLS != nil {
-			if err := pki.CheckRevocation(nodeTLS, *request.TLS); err != nil {
+			if err := pki.CheckTrust(nodeTLS, *request.TLS); err != nil {
 				refuseAccess(writer, err)
 				return
 			}

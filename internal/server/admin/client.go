@@ -12,9 +12,11 @@ import (
 	"io/fs"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/dial"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
 )
@@ -31,7 +33,8 @@ type Client struct {
 	// proxies is nil if each node is called directly.
 	proxies *proxySelector
 	// silentNodes has the error of each node that did not respond. It is nil unless the client comes from WithFailFast.
-	silentNodes *sync.Map
+	silentNodes    *sync.Map
+	configMismatch *atomic.Pointer[ConfigMismatchError]
 }
 
 // NewClient returns a client that authenticates with the cluster's operator certificate, if it uses TLS.
@@ -53,6 +56,7 @@ func NewClient(cluster *config.Cluster) (*Client, error) {
 func NewClientWithTLS(cluster *config.Cluster, clientTLS *tls.Config) *Client {
 	usesProxy := len(cluster.Nodes) > maxDirectNodes
 	client := &Client{cluster: cluster, clientTLS: clientTLS, scheme: "http", httpClient: &http.Client{Transport: newTransport(clientTLS, usesProxy)}}
+	client.configMismatch = new(atomic.Pointer[ConfigMismatchError])
 	if usesProxy {
 		client.proxies = new(proxySelector)
 	}
@@ -127,6 +131,9 @@ func (c *Client) routeCall(ctx context.Context, receiver config.Node, call apiCa
 		}
 	}
 	answer, err = c.exchange(ctx, receiver, call)
+	if mismatch, isMismatch := errors.AsType[ConfigMismatchError](err); isMismatch {
+		c.configMismatch.Store(&mismatch)
+	}
 	if silence, isSilent := errors.AsType[noResponseError](err); isSilent && c.silentNodes != nil {
 		c.silentNodes.Store(call.node, silence)
 		return nil, silence
@@ -136,6 +143,9 @@ func (c *Client) routeCall(ctx context.Context, receiver config.Node, call apiCa
 
 // exchange makes one HTTP request to the admin port of receiver, and returns the body of a successful response.
 func (c *Client) exchange(ctx context.Context, receiver config.Node, call apiCall) ([]byte, error) {
+	if err := dial.WaitUntilResolved(ctx, receiver.AdminAddress); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errTimeout)
 	defer cancel()
 	// A proxy measures the silence itself, so that the queue of a thousand calls to it does not count.
@@ -147,6 +157,7 @@ func (c *Client) exchange(ctx context.Context, receiver config.Node, call apiCal
 		return nil, err
 	}
 	request.Header.Set(identityHeader, formatIdentity(call.node, c.cluster.ClusterID))
+	request.Header.Set(shardCountHeader, fmt.Sprint(c.cluster.ShardCount))
 	if c.proxies != nil {
 		request.Header.Set(targetNodeHeader, fmt.Sprint(call.node))
 	}
@@ -169,6 +180,9 @@ func readResponse(response *http.Response) ([]byte, error) {
 	description := fmt.Sprintf("HTTP status %d: %q", response.StatusCode, bytes.TrimSpace(message))
 	if response.StatusCode == http.StatusGatewayTimeout {
 		return nil, noResponseError(description)
+	}
+	if response.StatusCode == http.StatusPreconditionFailed {
+		return nil, ConfigMismatchError(bytes.TrimSpace(message))
 	}
 	return nil, errors.New(description)
 }

@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"sync/atomic"
 
+	"github.com/edgechase/edgechase/internal/base/dial"
 	"github.com/edgechase/edgechase/internal/base/pki"
 )
 
@@ -30,6 +33,9 @@ func newTransport(clientTLS *tls.Config, isMultiplexed bool) http.RoundTripper {
 
 func (t *renewingTransport) setTLS(clientTLS *tls.Config) {
 	transport := &http.Transport{TLSClientConfig: clientTLS.Clone(), IdleConnTimeout: idleTimeout / 2}
+	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		return dial.DialTCP(ctx, new(net.Dialer), address)
+	}
 	if t.isMultiplexed {
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetHTTP2(true)

@@ -14,7 +14,7 @@ import (
 )
 
 // expiringCredentials presents the node's current certificate, and closes
-// each connection when the certificate that authenticated it expires or is revoked.
+// each connection once a new one with the same certificate would be refused.
 type expiringCredentials struct {
 	credentials.TransportCredentials
 	config   *tls.Config
@@ -29,16 +29,12 @@ func (c *expiringCredentials) ServerHandshake(socket net.Conn) (net.Conn, creden
 		return nil, nil, err
 	}
 	state := info.(credentials.TLSInfo).State
-	expiry := pki.GetPeerExpiry(state)
-	c.expiries.Store(socket, expiry)
-	closeSocket := func(message string) {
-		c.logger.Warn(message, "client", socket.RemoteAddr().String(), "name", state.PeerCertificates[0].Subject.CommonName)
+	c.expiries.Store(socket, pki.GetPeerExpiry(state))
+	stop := pki.AfterRefusal(c.config, state, func(cause error) {
+		c.logger.Warn("closing a client connection", "client", socket.RemoteAddr().String(), "cause", cause)
 		_ = socket.Close()
-	}
-	timer := time.AfterFunc(time.Until(expiry), func() { closeSocket("closing a client connection whose certificate has expired") })
-	stop := pki.AfterRevocation(c.config, state, func() { closeSocket("closing a client connection whose certificate is revoked") })
+	})
 	context.AfterFunc(socket.(*watchedConnection).lifetime, func() {
-		timer.Stop()
 		stop()
 		c.expiries.Delete(socket)
 	})

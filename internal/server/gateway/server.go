@@ -29,6 +29,8 @@ import (
 const (
 	// pingsPerTimeout HTTP/2 pings go to a silent client per Options.SessionTimeout. They are most of an idle client's cost.
 	pingsPerTimeout = 3
+	// minPingInterval is the least that gRPC allows.
+	minPingInterval = time.Second
 	// minClientPingInterval is the shortest period of HTTP/2 pings that a client may use.
 	minClientPingInterval = 500 * time.Millisecond
 	// keepaliveTimeout leaves expiry to livenessListener. gRPC compares wall clock readings,
@@ -139,7 +141,9 @@ func makeServerOptions(sessionTimeout time.Duration) []grpc.ServerOption {
 // Serve accepts connections until Stop, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	options := &s.service.options
-	return s.grpcServer.Serve(livenessListener{Listener: listener, timeout: options.SessionTimeout, logger: options.Logger, lifetime: s.lifetime})
+	// A client keeps its time to answer if the first ping must be later than its share of the timeout.
+	timeout := options.SessionTimeout + max(minPingInterval-options.SessionTimeout/pingsPerTimeout, 0)
+	return s.grpcServer.Serve(livenessListener{Listener: listener, timeout: timeout, logger: options.Logger, lifetime: s.lifetime})
 }
 
 // Stop closes all connections. Resumable transactions keep their locks, as after a crash, so the loops must stop next.

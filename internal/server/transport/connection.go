@@ -101,9 +101,7 @@ func (t *Transport) serveConnection(candidate *connection) {
 	t.counters.connections.Add(1)
 	if secured, usesTLS := candidate.stream.(*tls.Conn); usesTLS {
 		// The link continues without loss on a new connection, if the peer has renewed its certificate.
-		expiry := pki.GetPeerExpiry(secured.ConnectionState())
-		defer time.AfterFunc(time.Until(expiry), candidate.closeSocket).Stop()
-		defer pki.AfterRevocation(t.options.TLS, secured.ConnectionState(), candidate.closeSocket)()
+		defer pki.AfterRefusal(t.options.TLS, secured.ConnectionState(), func(error) { candidate.closeSocket() })()
 	}
 	if l.isBackbone() {
 		t.routes.addEdge(candidate)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/dial"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -86,7 +87,9 @@ func New(listener net.Listener, options Options) *Transport {
 		options.MaxQueueBytes = MaxFrameBytes
 	}
 	if options.Dial == nil {
-		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		options.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dial.DialTCP(ctx, &net.Dialer{KeepAlive: -1}, address)
+		}
 	}
 	t := &Transport{options: options, incarnation: max(rand.Uint64(), 1), startTime: time.Now()}
 	t.loadStoredIncarnations()
