@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -75,13 +74,6 @@ func (t *Txn) inheritAttempts(previous previousAttempts) {
 func (t *Txn) recordOutcomeReply(reply *pb.Reply) {
 	outcome := reply.GetOutcome()
 	t.hasOutcomeReply = outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_CANCELED && outcome != pb.Outcome_OUTCOME_INVALID_ARGUMENT
-	if outcome != pb.Outcome_OUTCOME_CANCELED {
-		return
-	}
-	// The node knows whether a cancel or the idle timeout came first. Any other detail does not say.
-	if hasTimedOut := strings.HasPrefix(reply.Detail, model.IdleTimeoutDetail); hasTimedOut || reply.Detail == "" {
-		t.idle = idlePeriod{hasTimedOut: hasTimedOut}
-	}
 }
 
 // recordRollbackReply takes the reply, or nil, to a rollback, whose caller gets no outcome.
@@ -97,8 +89,7 @@ func (t *Txn) recordFailedAttempt(err error) {
 	}
 	var faultyID string
 	isUnresolved := errors.Is(err, ErrOutcomeUnknown) && !errors.Is(err, ErrRowsLost) // A retry may follow its lookup.
-	t.endIdlePeriod()                                                                 // A shard records an idle timeout like an operator's cancel, and would refuse the retry.
-	if isFault(err) || isUnresolved || t.mayHideCancel(err) && !t.idle.hasTimedOut {
+	if isFault(err) || isUnresolved || t.mayHideCancel(err) {
 		faultyID = t.getKnownID()
 	}
 	ids := t.resume.ListIDsForRetry(faultyID)

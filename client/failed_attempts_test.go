@@ -191,7 +191,7 @@ func TestRetryNamesAnAttemptThatTheCallerHasCanceled(t *testing.T) {
 	}
 }
 
-func TestRetryOmitsACanceledAttemptAfterItsIdleTimeout(t *testing.T) {
+func TestRetryNamesACanceledAttemptAfterItsIdleTimeout(t *testing.T) {
 	t.Parallel()
 	store, node := connectToFailingNode(t)
 	txn := store.Begin(client.TxnOptions{IdleTimeout: time.Millisecond})
@@ -202,7 +202,7 @@ func TestRetryOmitsACanceledAttemptAfterItsIdleTimeout(t *testing.T) {
 	require.ErrorIs(t, txn.Commit(ctx), context.DeadlineExceeded)
 	require.NoError(t, putRow(t.Context(), store, client.TxnOptions{Age: txn.Age()}))
 	<-node.begins
-	require.Empty(t, (<-node.begins).PreviousTxnIds)
+	require.Equal(t, []string{txn.ID()}, (<-node.begins).PreviousTxnIds)
 }
 
 func TestFaultAfterTheIdleTimeoutIsACancel(t *testing.T) {

@@ -8,8 +8,6 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
-	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // rollbackRunner locks a key, stays idle for options.IdleTimeout, and rolls back.
@@ -67,28 +65,7 @@ func TestRetryNamesAnAttemptRolledBackAfterItsIdleTimeout(t *testing.T) {
 	for name, runAttempt := range rollbackRunners {
 		t.Run(name, func(t *testing.T) {
 			id, previousIDs := retryAfterRollback(t, runAttempt, client.TxnOptions{IdleTimeout: time.Millisecond}, pb.Outcome_OUTCOME_UNAVAILABLE)
-			knownissue.ExpectFailure(t, "A retry after an idle timeout can repeat canceled work", func(t require.TestingT) {
-				require.Equal(t, []string{id}, previousIDs)
-			})
+			require.Equal(t, []string{id}, previousIDs)
 		})
 	}
-}
-
-// The node's idle period is one round trip longer than the client's.
-func TestRetryDoesNotNameARollbackThatArrivedAfterTheIdleTimeout(t *testing.T) {
-	t.Parallel()
-	node := newMovableNode()
-	node.intercept = func(call *pb.Call, reply *pb.Reply) *pb.Reply {
-		if call.Operation == pb.Operation_OPERATION_ROLLBACK {
-			reply.Outcome, reply.Detail = pb.Outcome_OUTCOME_CANCELED, model.IdleTimeoutDetail+"1h0m0s"
-		}
-		return node.editReply(call, reply)
-	}
-	store := connectToFakes(t, client.Options{}, &node.fakeNode)
-	txn := store.Begin(client.TxnOptions{IdleTimeout: time.Hour})
-	require.NoError(t, txn.Delete(t.Context(), "key"))
-	txn.Rollback(t.Context())
-	require.NoError(t, putRow(t.Context(), store, client.TxnOptions{Age: txn.Age()}))
-	<-node.begins
-	require.Empty(t, (<-node.begins).PreviousTxnIds)
 }

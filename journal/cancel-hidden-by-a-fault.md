@@ -26,9 +26,11 @@ Adding those keys to the retry itself was rejected: it would change the retry's 
 The check now shares that watchdog, so its node gets the pings and enforces the remaining limit (`TestRespondingNodeEnforcesTheLockLimitOfACancelCheck`).
 
 **Limits.** A retry finds the cancel only if it keeps its age. With `Begin`, another transaction of that age can take the IDs, since nothing tells it from the retry.
-An attempt that its caller ends after its idle timeout is named only if its node replies `CANCELED` without a detail, which an idle timeout always has (`TestRollbackDistinguishesACancelFromTheIdleTimeout`).
-Otherwise its retry misses an operator's earlier cancel: a shard records both alike, and would refuse every such retry. A fix needs a mark in the shard's record, which is a format change. `TestRetryNamesAnAttemptRolledBackAfterItsIdleTimeout` is the expected failure.
 A gRPC client must follow the same rules itself.
+
+**The idle timeout.** A shard recorded it, and a rollback, like an operator's cancel. So the client could not name an attempt that its caller had ended after the idle timeout without a reply: the shard would have refused
+every such retry. That retry missed an operator's earlier cancel, and committed. A first fix read the detail of the node's reply, which helped only if a reply came. Since cluster version 8 those two causes have their own command, `RefuseResumes`,
+which refuses claims but no retry, and the client names every attempt that may hide a cancel (`TestRetryAfterTheIdleTimeoutFindsOnlyAnOperatorsCancel`).
 
 **No fix exists** without an age: such a retry sends the same bytes as new work, which must not be refused. `TestRetryWithoutAnAgeNamesItsFailedAttempt` is the expected failure.
 

@@ -23,14 +23,14 @@ func TestRefusedResumeReportsTheCancelThatTheFirstShardHasRecorded(t *testing.T)
 	}
 }
 
-func TestIdleTimeoutIsRecordedAsACancel(t *testing.T) {
+func TestIdleTimeoutIsRecordedWithoutRefusingARetry(t *testing.T) {
 	c, call := newTestCoordinator(), makeBeginCall("{0}key")
 	call.Resumable, call.IdleTimeoutUs = true, 1000
 	txn := beginTestTxn(c, call)
 	grantRequest(c, txn)
 	advanceUntil(c, txn.lifecycle.hasEnded)
 	require.Equal(t, model.OutcomeCanceled, txn.lifecycle.outcome)
-	require.Contains(t, c.cancels.pending, wire.RevocationRequest{Txn: txn.id})
+	require.Contains(t, c.cancels.pending, wire.RevocationRequest{Txn: txn.id, AllowsRetry: true})
 }
 
 func TestRecordedCancelOutlastsASilentShardOfTheResumedCall(t *testing.T) {
@@ -94,7 +94,7 @@ func TestRollbackAnswersEachCallOnceAfterItsRevocation(t *testing.T) {
 		txn.client.session.HandleCall(&pb.Call{Handle: 1, Operation: operation})
 	}
 	require.Empty(t, outcomes)
-	c.cancels.handleReply(&wire.RevocationReply{RevocationRequest: wire.RevocationRequest{Txn: txn.id}})
+	c.cancels.handleReply(&wire.RevocationReply{RevocationRequest: wire.RevocationRequest{Txn: txn.id, AllowsRetry: true}})
 	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_ROLLED_BACK, pb.Outcome_OUTCOME_INVALID_ARGUMENT}, outcomes)
 	require.Zero(t, txn.client.session.txns.Len())
 }

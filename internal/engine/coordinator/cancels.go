@@ -32,8 +32,16 @@ type pendingCancel struct {
 	mayBeginAgain bool
 }
 
-func (d *cancelDriver) startCancel(txn *transaction, done func(model.Outcome)) {
-	request := wire.RevocationRequest{Txn: txn.id, Owner: txn.owner}
+// cancelForOperator also makes the shard refuse a retry that names txn.
+func (d *cancelDriver) cancelForOperator(txn *transaction, done func(model.Outcome)) {
+	d.startCancel(txn, wire.RevocationRequest{Txn: txn.id, Owner: txn.owner}, done)
+}
+
+func (d *cancelDriver) cancelIdleTxn(txn *transaction) {
+	d.startCancel(txn, wire.RevocationRequest{Txn: txn.id, Owner: txn.owner, AllowsRetry: true}, func(model.Outcome) {})
+}
+
+func (d *cancelDriver) startCancel(txn *transaction, request wire.RevocationRequest, done func(model.Outcome)) {
 	if cancel := d.pending[request]; cancel != nil {
 		cancel.callbacks = append(cancel.callbacks, done)
 		return
@@ -46,7 +54,7 @@ func (d *cancelDriver) startCancel(txn *transaction, done func(model.Outcome)) {
 
 // revokeRolledBackTxn passes done OutcomeCanceled once no resume of txn, which held locks, can succeed, or else OutcomeUnknown.
 func (d *cancelDriver) revokeRolledBackTxn(txn *transaction, done func(model.Outcome)) {
-	request := wire.RevocationRequest{Txn: txn.id, Owner: txn.owner}
+	request := wire.RevocationRequest{Txn: txn.id, Owner: txn.owner, AllowsRetry: true}
 	d.pending[request] = &pendingCancel{request: request, callbacks: []func(model.Outcome){done}, hasLimit: true}
 	d.requestRevocation(d.pending[request], txn.held.participants[0].shard, d.context.Now())
 }

@@ -36,7 +36,7 @@ func (c *Coordinator) expireIfDue(txn *transaction) {
 	default:
 		detail := model.IdleTimeoutDetail + txn.limits.idleTimeout.String()
 		c.txns.fail(txn, ending{outcome: model.OutcomeCanceled, detail: detail})
-		c.cancels.startCancel(txn, func(model.Outcome) {})
+		c.cancels.cancelIdleTxn(txn)
 	}
 }
 

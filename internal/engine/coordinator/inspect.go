@@ -72,7 +72,7 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 // the transaction, and OutcomeOpen if id is not open.
 func (c *Coordinator) CancelTxn(id model.TxnID, done func(model.Outcome)) {
 	if txn := c.txns.find(id); txn != nil {
-		c.cancels.startCancel(txn, done)
+		c.cancels.cancelForOperator(txn, done)
 	} else {
 		done(model.OutcomeOpen)
 	}

@@ -13,7 +13,7 @@ func init() {
 	setApplier(func(r *replica, kind stored.Kind, txn model.TxnID, body []byte) error {
 		r.state.restrictions.applyOwnerCommand(kind, txn, decodeBody(r.buffers, body, &r.buffers.decoded.owner))
 		return nil
-	}, stored.Revoke, stored.SetOwner, stored.Cancel)
+	}, stored.Revoke, stored.SetOwner, stored.Cancel, stored.RefuseResumes)
 	setApplier(func(r *replica, _ stored.Kind, txn model.TxnID, body []byte) error {
 		r.state.restrictions.add(txn, restriction{votedEpoch: decodeBody(r.buffers, body, new(stored.EpochBody)).Epoch})
 		return nil
@@ -56,5 +56,6 @@ func init() {
 		return nil
 	}, stored.SetRefusalArchive)
 
-	setFinisher(func(t *table, _ stored.Kind, _ model.TxnID) { t.restrictor.finishCommand() }, stored.Revoke, stored.SetOwner, stored.Cancel, stored.Refuse, stored.RefuseEarlierOwners)
+	setFinisher(func(t *table, _ stored.Kind, _ model.TxnID) { t.restrictor.finishCommand() },
+		stored.Revoke, stored.SetOwner, stored.Cancel, stored.RefuseResumes, stored.Refuse, stored.RefuseEarlierOwners)
 }

@@ -42,7 +42,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		k.period.updateReservations(claim)
 		return
 	}
-	if restrictions.byTxn.Get(claim.Txn).isCanceled {
+	if restrictions.byTxn.Get(claim.Txn).refusesResumes {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCanceled})
 		return
 	}
@@ -206,7 +206,7 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 		k.restrictor.set.loadRestriction(claim.Txn, func() { k.answerClaim(claim) })
 	case claim.IsResume && claim.IsCommitting && !k.refusals.txns.isLoaded(claim.Txn): // See describeClaimedTxn.
 		k.refusals.txns.loadRestriction(claim.Txn, func() { k.answerClaim(claim) })
-	case k.restrictor.set.byTxn.Get(claim.Txn).isCanceled:
+	case k.restrictor.set.byTxn.Get(claim.Txn).refusesResumes:
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCanceled})
 	case k.restrictor.set.isReplaced(claim.Txn, claim.Owner):
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimNotOwner})
@@ -241,21 +241,24 @@ func (k *claimKeeper) hasVoted(txn *transaction, claim *wire.Claim) bool {
 		(votedEpoch == claim.Epoch || !restrictions.mustRefuse(claim.Txn, claim.MayBeVictim))
 }
 
-// handleRevocationRequest makes an operator's cancel or an idle timeout final. The coordinator repeats the request until it is answered.
+// handleRevocationRequest makes an operator's cancel, an idle timeout or a rollback final. The coordinator repeats the request until it is answered.
 func (k *claimKeeper) handleRevocationRequest(request *wire.RevocationRequest) {
 	id, restrictions := request.Txn, k.restrictor.set
-	isCanceled := restrictions.byTxn.Get(id).isCanceled
-	isReplaced := restrictions.byTxn.Get(id).isRepeated || !isCanceled && restrictions.isReplaced(id, request.Owner)
+	kind, isRecorded := stored.Cancel, restrictions.byTxn.Get(id).isCanceled
+	if request.AllowsRetry {
+		kind, isRecorded = stored.RefuseResumes, restrictions.byTxn.Get(id).refusesResumes
+	}
+	isReplaced := restrictions.byTxn.Get(id).isRepeated || !isRecorded && restrictions.isReplaced(id, request.Owner)
 	reply := &wire.RevocationReply{RevocationRequest: *request, IsReplaced: isReplaced}
 	switch txn := k.txns.find(id); {
 	case !k.env.isCurrent:
 	case !restrictions.isLoaded(id):
 		restrictions.loadRestriction(id, func() { k.handleRevocationRequest(request) })
-	case !reply.IsReplaced && !isCanceled && k.restrictor.hasProposedSuccessor(id, request.Owner):
-		// A replica that has archived that successor would apply a stored.Cancel.
+	case !reply.IsReplaced && !isRecorded && k.restrictor.hasProposedSuccessor(id, request.Owner):
+		// A replica that has archived that successor would apply the command.
 		k.restrictor.propose(stored.SetOwner, id, model.Owner{}, func() { k.handleRevocationRequest(request) })
-	case !reply.IsReplaced && !isCanceled:
-		k.restrictor.propose(stored.Cancel, id, request.Owner, func() { k.handleRevocationRequest(request) })
+	case !reply.IsReplaced && !isRecorded:
+		k.restrictor.propose(kind, id, request.Owner, func() { k.handleRevocationRequest(request) })
 	case !reply.IsReplaced && txn != nil && !txn.State.isEnded():
 		if !txn.State.hasProposedWrites() { // The prepare of a pipelined call ends with its abort.
 			k.releaser.revokeTxn(txn, func() { k.handleRevocationRequest(request) })

@@ -49,6 +49,7 @@ func (r *restriction) makeRecord() stored.Restriction {
 	return stored.Restriction{
 		Owner: r.owner, IsRevoked: r.isRevoked, IsCanceled: r.isCanceled, IsRepeated: r.isRepeated,
 		RestoredEpoch: r.restoredEpoch, VotedEpoch: r.votedEpoch, AbortedAt: r.abortedAt, ResumePoint: r.resumePoint,
+		RefusesResumes: r.refusesResumes && !r.isCanceled,
 	}
 }
 
@@ -56,6 +57,7 @@ func convertRestriction(record stored.Restriction) restriction {
 	return restriction{
 		owner: record.Owner, isRevoked: record.IsRevoked, isCanceled: record.IsCanceled, isRepeated: record.IsRepeated,
 		restoredEpoch: record.RestoredEpoch, votedEpoch: record.VotedEpoch, abortedAt: record.AbortedAt, resumePoint: record.ResumePoint,
+		refusesResumes: record.RefusesResumes || record.IsCanceled,
 	}
 }
 

@@ -28,7 +28,9 @@ const (
 type restriction struct {
 	owner     model.Owner
 	isRevoked bool
-	// isCanceled means that an operator or the idle timeout has caused the revocation. No claim is accepted afterwards.
+	// refusesResumes means that an operator, the idle timeout or a rollback has caused the revocation. No claim is accepted afterwards.
+	refusesResumes bool
+	// isCanceled means that it was an operator. No retry that names the transaction is accepted either.
 	isCanceled bool
 	// isRepeated means that the client may have begun again under another ID, which a cancel of this one would not end.
 	isRepeated bool
@@ -54,6 +56,7 @@ type restriction struct {
 func (r *restriction) merge(added restriction) {
 	r.changedBy = 0
 	r.isRevoked = r.isRevoked || added.isRevoked
+	r.refusesResumes = r.refusesResumes || added.refusesResumes
 	r.isCanceled = r.isCanceled || added.isCanceled
 	r.isRepeated = r.isRepeated || added.isRepeated
 	r.hasIntent = r.hasIntent || added.hasIntent
@@ -98,9 +101,10 @@ func (s *restrictionSet) add(id model.TxnID, added restriction) {
 }
 
 func (s *restrictionSet) applyOwnerCommand(kind stored.Kind, id model.TxnID, body *stored.OwnerBody) {
-	if kind != stored.Cancel || !s.isReplaced(id, body.Owner) {
+	if refusesResumes := kind == stored.Cancel || kind == stored.RefuseResumes; !refusesResumes || !s.isReplaced(id, body.Owner) {
 		s.add(id, restriction{
-			owner: body.Owner, restoredEpoch: body.RestoredEpoch, isRevoked: kind != stored.SetOwner, isCanceled: kind == stored.Cancel,
+			owner: body.Owner, restoredEpoch: body.RestoredEpoch, isRevoked: kind != stored.SetOwner,
+			refusesResumes: refusesResumes, isCanceled: kind == stored.Cancel,
 		})
 	}
 }
@@ -217,6 +221,8 @@ func (s *restrictionSet) appendCommands(batch []byte, c *codec.Codec) []byte {
 			continue
 		case saved.isCanceled:
 			kind = stored.Cancel
+		case saved.refusesResumes:
+			kind = stored.RefuseResumes
 		case saved.isRevoked:
 			kind = stored.Revoke
 		}

@@ -9,6 +9,8 @@ import (
 type RevocationRequest struct {
 	Txn   model.TxnID
 	Owner model.Owner
+	// AllowsRetry is set unless an operator has canceled the work itself.
+	AllowsRetry bool
 }
 
 // Kind implements Message.
@@ -18,6 +20,7 @@ func (*RevocationRequest) Kind() Kind { return KindRevocationRequest }
 func (m *RevocationRequest) Code(c *codec.Codec) {
 	m.Txn.Code(c)
 	m.Owner.Code(c)
+	codec.Bool(c, &m.AllowsRetry)
 }
 
 // RevocationReply answers a RevocationRequest once the revocation is replicated.

@@ -191,3 +191,24 @@ func TestRollbackDistinguishesACancelFromTheIdleTimeout(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 	}
 }
+
+// The caller's context ends the attempt, so no reply says whether a cancel or the idle timeout came first.
+func TestRetryAfterTheIdleTimeoutFindsOnlyAnOperatorsCancel(t *testing.T) {
+	const idleTimeout = 5 * time.Second
+	f := startFaultFixture(t)
+	store := f.connectTo(t, f.getAddress(1))
+	options := client.TxnOptions{IdleTimeout: idleTimeout}
+	canceled, idle := store.Begin(options), store.Begin(options)
+	lockInTwoCalls(t, idle, keysByNode[1])
+	lockInTwoCalls(t, canceled, keysByNode[0])
+	f.requireCancel(t, canceled.ID())
+	time.Sleep(idleTimeout)
+	f.readValues(t, keysByNode[1]) // It waits until the node has ended idle.
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for txn, expected := range map[*client.Txn]error{canceled: client.ErrCanceled, idle: nil} {
+		require.ErrorIs(t, txn.Delete(ended, "other"), context.Canceled)
+		_, err := store.RunSteps(t.Context(), client.TxnOptions{Age: txn.Age()}, client.Put(keysByNode[2], nil))
+		require.ErrorIs(t, err, expected)
+	}
+}

@@ -24,12 +24,14 @@ const (
 	// SetRestrictionArchive and SetRefusalArchive (ArchiveBody) occur only in saved states.
 	SetRestrictionArchive Kind = 80
 	SetRefusalArchive     Kind = 81
-	// Cancel (OwnerBody) is a Revoke whose cause is an operator or the idle timeout. It has no effect if the owner is replaced.
+	// Cancel (OwnerBody) is a RefuseResumes whose cause is an operator, and also refuses retries. Before cluster version 8, it had all three causes.
 	Cancel Kind = 82
 	// KeepRepetition says that the client may have begun the transaction again under another ID.
 	KeepRepetition Kind = 83
 	// KeepResumePoint (ResumePointBody) names the resume state that every later resume must continue.
 	KeepResumePoint Kind = 85
+	// RefuseResumes (OwnerBody) is a Revoke that refuses every claim, after an idle timeout or a rollback. It has no effect if the owner is replaced.
+	RefuseResumes Kind = 140
 )
 
 // OwnerBody is the body of Revoke and SetOwner.
@@ -78,8 +80,10 @@ type Restriction struct {
 	IsRevoked, IsCanceled, IsRepeated bool
 	RestoredEpoch, VotedEpoch         uint64
 	AbortedAt                         model.Timestamp
-	// ResumePoint is omitted if it is 0, as in format 5.
+	// Format 5 ends before ResumePoint, and format 6 before RefusesResumes. A record omits them while they are zero.
 	ResumePoint uint64
+	// RefusesResumes is implied by IsCanceled, and then not set.
+	RefusesResumes bool
 }
 
 // Code implements codec.Value.
@@ -93,8 +97,13 @@ func (r *Restriction) Code(c *codec.Codec) {
 	codec.Int(c, &r.AbortedAt)
 	if c.IsAtEnd() {
 		r.ResumePoint = 0
-	} else if c.IsDecoding() || r.ResumePoint != 0 {
+	} else if c.IsDecoding() || r.ResumePoint != 0 || r.RefusesResumes {
 		codec.Int(c, &r.ResumePoint)
+	}
+	if c.IsAtEnd() {
+		r.RefusesResumes = false
+	} else if c.IsDecoding() || r.RefusesResumes {
+		codec.Bool(c, &r.RefusesResumes)
 	}
 }
 
