@@ -110,7 +110,7 @@ func TestPublicPackagesDoNotDependOnTheServer(t *testing.T) {
 	assert.Subset(t, detectorPackages, listDependencies(t, "./deadlock"))
 	clientPackages := []string{
 		"./client", "./api/edgechase/v1", "./internal/base/failover",
-		"./internal/base/config", "./internal/base/model", "./internal/base/pki", "./internal/base/rpcbatch", "./internal/base/wakeup",
+		"./internal/base/config", "./internal/base/model", "./internal/base/pki", "./internal/base/dial", "./internal/base/rpcbatch", "./internal/base/wakeup",
 		"./internal/base/restoreplan", "./internal/base/beginquota",
 	}
 	assert.Subset(t, slices.Concat(clientPackages, detectorPackages), listDependencies(t, "./client"))
