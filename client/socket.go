@@ -18,7 +18,7 @@ type observedSocket struct {
 }
 
 func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := dial.DialTCP(ctx, new(net.Dialer), address)
+	socket, err := dial.OpenSocket(ctx, new(net.Dialer), address)
 	if err != nil {
 		return nil, err
 	}

@@ -14,8 +14,8 @@ import (
 // attemptDelay separates the connection attempts to the records of one host, as in RFC 8305.
 const attemptDelay = 150 * time.Millisecond
 
-// DialTCP is dialer.DialContext for address, which has a host and a port.
-func DialTCP(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+// OpenSocket is dialer.DialContext for address, which has a host and a port.
+func OpenSocket(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -30,7 +30,7 @@ func DialTCP(ctx context.Context, dialer *net.Dialer, address string) (net.Conn,
 }
 
 // WaitUntilResolved returns once the host of address has had records, or its lookup has failed.
-// A caller with a short timeout for DialTCP starts that timeout afterwards.
+// A caller with a short timeout for OpenSocket starts that timeout afterwards.
 func WaitUntilResolved(ctx context.Context, address string) error {
 	host, _, err := net.SplitHostPort(address)
 	if err == nil && !processCache.hasRecords(host) {

@@ -34,7 +34,7 @@ func newTransport(clientTLS *tls.Config, isMultiplexed bool) http.RoundTripper {
 func (t *renewingTransport) setTLS(clientTLS *tls.Config) {
 	transport := &http.Transport{TLSClientConfig: clientTLS.Clone(), IdleConnTimeout: idleTimeout / 2}
 	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
-		return dial.DialTCP(ctx, new(net.Dialer), address)
+		return dial.OpenSocket(ctx, new(net.Dialer), address)
 	}
 	if t.isMultiplexed {
 		transport.Protocols = new(http.Protocols)

@@ -88,7 +88,7 @@ func New(listener net.Listener, options Options) *Transport {
 	}
 	if options.Dial == nil {
 		options.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
-			return dial.DialTCP(ctx, &net.Dialer{KeepAlive: -1}, address)
+			return dial.OpenSocket(ctx, &net.Dialer{KeepAlive: -1}, address)
 		}
 	}
 	t := &Transport{options: options, incarnation: max(rand.Uint64(), 1), startTime: time.Now()}
