@@ -27,6 +27,7 @@ type Client struct {
 	retryBudget       *RetryBudget
 	unresolved        unresolvedCommits
 	failedAttempts    failedAttempts
+	contendedKeys     contendedKeys
 	histories         historyRanges
 	cancel            context.CancelCauseFunc
 	goroutines        sync.WaitGroup

@@ -23,8 +23,8 @@ func (c *Client) RunSteps(ctx context.Context, options TxnOptions, steps ...Step
 // a *ConditionError. Other errors are those of a lock call and of Commit, and ErrRowsLost.
 // If its node fails before the commit, the call continues on another node.
 //
-// Rows are locked in the order of their first steps. Write the busiest row in the last
-// step: it is then locked for microseconds, and not for a round trip.
+// Rows are locked in the order of their first steps. Write the busiest row in the last step: it is then locked for
+// microseconds. In another step it is locked for a round trip, once the Client has seen that it is contended.
 func (t *Txn) CommitSteps(ctx context.Context, steps []Step, options ...LockOption) (rows []Row, err error) {
 	if err := cmp.Or(t.checkOpen(ctx), t.options.validate(), checkSteps(steps), checkStepTotals(steps, &t.held, t.lockCount, t.writeBytes)); err != nil {
 		return nil, err
@@ -51,21 +51,24 @@ func (t *Txn) CommitSteps(ctx context.Context, steps []Step, options ...LockOpti
 	return rows, err
 }
 
-func (t *Txn) newStepsRequest(ctx context.Context, steps []Step) (request *request, primaryKey string) {
-	request, primaryKey = t.newCommitRequest(ctx, t.held.rows)
-	return request, cmp.Or(request.addSteps(steps), primaryKey)
+// newStepsRequest has no primary key yet.
+func (t *Txn) newStepsRequest(ctx context.Context, steps []Step) (request *request, defaultPrimaryKey string) {
+	request, firstWriteKey := t.newCommitRequest(ctx, t.held.rows)
+	return request, cmp.Or(request.addSteps(steps), firstWriteKey)
 }
 
 // runStepsCall waits for the reply until limited ends, and for the lookup of a lost one until ctx ends.
 func (t *Txn) runStepsCall(ctx, limited context.Context, steps []Step, firstSentAt uint64) ([]Row, error) {
-	request, primaryKey := t.newStepsRequest(ctx, steps)
+	request, defaultPrimaryKey := t.newStepsRequest(ctx, steps)
+	primaryKey := t.client.choosePrimaryKey(&request.call, defaultPrimaryKey)
+	request.setPrimaryKey(primaryKey, defaultPrimaryKey)
 	request.call.FirstSentAt = firstSentAt
 	if err := t.sendLockRequest(limited, request, cmp.Or(primaryKey, steps[0].Key)); err != nil {
 		return nil, err
 	}
 	t.watchdog.setStream(t.stream)
 	t.resume.CallTime = cmp.Or(firstSentAt, t.stream.clock.getTime())
-	reply, canceledErr := t.waitForStepsReply(limited, steps)
+	reply, canceledErr := t.waitForStepsReply(limited, steps, primaryKey)
 	defer reply.ReturnToVTPool()
 	rows, err := t.applyStepsReply(ctx, reply, steps, primaryKey, canceledErr)
 	isLost := failover.IsLoss(reply) && IsRetryable(err)
@@ -81,7 +84,7 @@ func (t *Txn) runStepsCall(ctx, limited context.Context, steps []Step, firstSent
 }
 
 // waitForStepsReply is waitForLockReply that repeats a lost or suspended call on another node, if it can.
-func (t *Txn) waitForStepsReply(ctx context.Context, steps []Step) (reply *pb.Reply, canceledErr error) {
+func (t *Txn) waitForStepsReply(ctx context.Context, steps []Step, primaryKey string) (reply *pb.Reply, canceledErr error) {
 	for {
 		reply, canceledErr = t.waitForLockReply(ctx)
 		call := failover.PendingCall{
@@ -90,7 +93,8 @@ func (t *Txn) waitForStepsReply(ctx context.Context, steps []Step) (reply *pb.Re
 		if reply != nil && !call.IsInactive || !t.canRepeat(call) {
 			return reply, canceledErr
 		}
-		if request, _ := t.newStepsRequest(ctx, steps); !t.resumeWith(ctx, request) {
+		request, defaultPrimaryKey := t.newStepsRequest(ctx, steps)
+		if request.setPrimaryKey(primaryKey, defaultPrimaryKey); !t.resumeWith(ctx, request) {
 			return reply, t.getContextError(ctx)
 		}
 	}
@@ -98,6 +102,7 @@ func (t *Txn) waitForStepsReply(ctx context.Context, steps []Step) (reply *pb.Re
 
 // applyStepsReply takes reply and canceledErr as applyLockReply does.
 func (t *Txn) applyStepsReply(ctx context.Context, reply *pb.Reply, steps []Step, primaryKey string, canceledErr error) ([]Row, error) {
+	t.recordContention(reply)
 	switch t.applyIdentity(reply); {
 	case failover.IsSuspension(reply):
 		t.sendCancel()
@@ -140,12 +145,15 @@ func (t *AsyncTxn) CommitSteps(writes []Write, steps []Step, option LockOption) 
 	}
 	request := t.newCommitRequest(writes)
 	defer request.release()
-	t.firstWriteKey = cmp.Or(request.addSteps(steps), t.firstWriteKey)
+	defaultPrimaryKey := cmp.Or(request.addSteps(steps), t.firstWriteKey)
+	t.firstWriteKey = t.state.client.choosePrimaryKey(&request.call, defaultPrimaryKey)
+	request.setPrimaryKey(t.firstWriteKey, defaultPrimaryKey)
 	t.startLockingCall(&request.call, cmp.Or(t.firstWriteKey, steps[0].Key), option)
 }
 
 func (t *AsyncTxn) handleStepsReply(reply *pb.Reply) {
 	t.state.applyIdentity(reply)
+	t.state.recordContention(reply)
 	t.state.lockPoint = reply.GetLockPoint()
 	switch {
 	case failover.IsOutcomeUnknown(reply):

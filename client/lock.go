@@ -140,6 +140,7 @@ func (t *Txn) applyLockReply(reply *pb.Reply, keyCount int, canceledErr error) e
 		t.lockPoint, t.isProvisional = reply.LockPoint, t.isProvisional || reply.Provisional
 		if len(reply.ContendedKey) > 0 {
 			t.contendedKey = append(t.contendedKey[:0], reply.ContendedKey...)
+			t.recordContention(reply)
 		}
 		return nil
 	}

@@ -24,6 +24,8 @@ const (
 	StepAdd
 )
 
+func (k StepKind) isWrite() bool { return k == StepPut || k == StepDelete || k == StepAdd }
+
 // Step is one action of a pipelined call on one row. It sees the transaction's earlier writes and steps.
 type Step struct {
 	Kind  StepKind
@@ -114,7 +116,7 @@ func (r *request) addSteps(steps []Step) (lastWriteKey string) {
 		step, encoded := &steps[index], r.call.Steps[index]
 		encoded.Kind, encoded.Key, encoded.Value = pb.StepKind(step.Kind), r.copyKey(step.Key), step.Value
 		encoded.Delta, encoded.Minimum, encoded.Maximum = step.Delta, step.Minimum, step.Maximum
-		if step.Kind == StepPut || step.Kind == StepDelete || step.Kind == StepAdd {
+		if step.Kind.isWrite() {
 			lastWriteKey = step.Key
 		}
 	}

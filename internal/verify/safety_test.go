@@ -169,7 +169,10 @@ func TestVictimRelease(t *testing.T) {
 		s.appendRecord(eventlog.Record{Type: eventlog.Release, Txn: victim.Txn, Outcome: model.OutcomeDeadlock})
 		return victim
 	}
-	regrantRow := func(s *scenario) { s.grantLock(s.beginTxn(1), "{0}a", model.Shared) }
+	// The survivor still waits for the row, so the reader gets it through the queue.
+	regrantRow := func(s *scenario) {
+		s.endWait(s.enqueueWait(s.beginTxn(1), "{0}a", model.Shared), eventlog.Grant, model.OutcomeOpen)
+	}
 	runScenarioTests(t, []scenarioTest{
 		{name: "lifetime ends with the last fence", build: func(s *scenario) {
 			victim := releaseFirstShard(s)

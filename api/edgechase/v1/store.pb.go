@@ -105,7 +105,7 @@ const (
 	Operation_OPERATION_LOCK_IN_ORDER Operation = 10
 	// Lock the rows of steps in order, run the steps, and commit their writes together with Call.writes.
 	// If the reply is lost, repeat the call only with Call.resume, and only after Placement.resumes_steps. Otherwise
-	// pass the key of its last PUT, DELETE or ADD step or, without one, of the first of Call.writes, to GetOutcome.
+	// pass its primary key to GetOutcome; see Call.primary_key.
 	Operation_OPERATION_COMMIT_STEPS Operation = 11
 	// Keep a pending OPERATION_COMMIT_STEPS from committing on this node. It needs Placement.resumes_steps, and has
 	// no reply of its own. If the commit has not begun, the pending call gets a reply without an outcome. Then treat
@@ -933,6 +933,8 @@ type Placement struct {
 	BulkReservedIds *ReservedIDs `protobuf:"bytes,22,opt,name=bulk_reserved_ids,json=bulkReservedIds,proto3" json:"bulk_reserved_ids,omitempty"`
 	// The history of the node's data, or 0 if it has none yet. See GetOutcomeResponse.cluster_history.
 	ClusterHistory uint64 `protobuf:"fixed64,23,opt,name=cluster_history,json=clusterHistory,proto3" json:"cluster_history,omitempty"`
+	// The cluster obeys Call.primary_key.
+	AcceptsPrimaryKey bool `protobuf:"varint,24,opt,name=accepts_primary_key,json=acceptsPrimaryKey,proto3" json:"accepts_primary_key,omitempty"`
 	// The first calls of one class that a stream may have unanswered before any AdmissionReport. It is 0 if the node sends none.
 	InitialCreditCount uint32 `protobuf:"varint,30,opt,name=initial_credit_count,json=initialCreditCount,proto3" json:"initial_credit_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1060,6 +1062,13 @@ func (x *Placement) GetClusterHistory() uint64 {
 	return 0
 }
 
+func (x *Placement) GetAcceptsPrimaryKey() bool {
+	if x != nil {
+		return x.AcceptsPrimaryKey
+	}
+	return false
+}
+
 func (x *Placement) GetInitialCreditCount() uint32 {
 	if x != nil {
 		return x.InitialCreditCount
@@ -1176,6 +1185,10 @@ type Call struct {
 	Exclusive []bool `protobuf:"varint,20,rep,packed,name=exclusive,proto3" json:"exclusive,omitempty"`
 	// For OPERATION_COMMIT_STEPS. timeout_us and no_wait apply to their locks.
 	Steps []*Step `protobuf:"bytes,21,rep,name=steps,proto3" json:"steps,omitempty"`
+	// For OPERATION_COMMIT_STEPS, after Placement.accepts_primary_key: a key that the call writes, whose shard decides the commit and
+	// holds its rows for the shortest time. It does not change the lock order. A resume must repeat it, and GetOutcome needs it.
+	// The default is the key of the last PUT, DELETE or ADD step or, without one, of the first of writes.
+	PrimaryKey []byte `protobuf:"bytes,24,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`
 	// With begin: a sequence number of Placement.reserved_ids, or 0 for any ID. A lock call
 	// gets another ID if that number has expired.
 	TxnSequence uint64 `protobuf:"fixed64,22,opt,name=txn_sequence,json=txnSequence,proto3" json:"txn_sequence,omitempty"`
@@ -1343,6 +1356,13 @@ func (x *Call) GetExclusive() []bool {
 func (x *Call) GetSteps() []*Step {
 	if x != nil {
 		return x.Steps
+	}
+	return nil
+}
+
+func (x *Call) GetPrimaryKey() []byte {
+	if x != nil {
+		return x.PrimaryKey
 	}
 	return nil
 }
@@ -1610,7 +1630,7 @@ type Reply struct {
 	// Set with rows: a time of the cluster's clock at which the transaction held all its locks so far.
 	// The last of these orders it after every committed transaction that held a conflicting lock earlier.
 	LockPoint uint64 `protobuf:"fixed64,20,opt,name=lock_point,json=lockPoint,proto3" json:"lock_point,omitempty"`
-	// A key of the call that is in demand. A commit holds the row of its first write for the shortest time.
+	// A key of the call that is in demand. A commit holds the row of its first write, or of Call.primary_key, for the shortest time.
 	ContendedKey []byte `protobuf:"bytes,21,opt,name=contended_key,json=contendedKey,proto3" json:"contended_key,omitempty"`
 	// A value read so far may be from a commit that is not yet durable. If a failure loses that, this transaction cannot commit.
 	// It is never set without Call.accepts_provisional.
@@ -2031,7 +2051,7 @@ func (x *CycleMember) GetExclusive() bool {
 type GetOutcomeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	TxnId string                 `protobuf:"bytes,1,opt,name=txn_id,json=txnId,proto3" json:"txn_id,omitempty"`
-	// The key of the commit's first write, whose shard holds the decision. That shard is
+	// The key of the commit's first write, or its Call.primary_key, whose shard holds the decision. That shard is
 	// asked first. Any other key gives the same outcome, from all shards.
 	FirstWriteKey []byte `protobuf:"bytes,2,opt,name=first_write_key,json=firstWriteKey,proto3" json:"first_write_key,omitempty"`
 	// Ask only the shard of first_write_key. If the transaction has not committed there,
@@ -2293,7 +2313,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\x1c\n" +
-	"\tunlimited\x18\x04 \x01(\bR\tunlimited\"\x9d\x04\n" +
+	"\tunlimited\x18\x04 \x01(\bR\tunlimited\"\xcd\x04\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x01 \x01(\rR\tloopCount\x12\x1f\n" +
@@ -2312,12 +2332,13 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x15 \x01(\x04R\tsessionId\x12E\n" +
 	"\x11bulk_reserved_ids\x18\x16 \x01(\v2\x19.edgechase.v1.ReservedIDsR\x0fbulkReservedIds\x12'\n" +
-	"\x0fcluster_history\x18\x17 \x01(\x06R\x0eclusterHistory\x120\n" +
+	"\x0fcluster_history\x18\x17 \x01(\x06R\x0eclusterHistory\x12.\n" +
+	"\x13accepts_primary_key\x18\x18 \x01(\bR\x11acceptsPrimaryKey\x120\n" +
 	"\x14initial_credit_count\x18\x1e \x01(\rR\x12initialCreditCount\"l\n" +
 	"\vReservedIDs\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\aR\vcoordinator\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x06R\rfirstSequence\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xde\x05\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xff\x05\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x125\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x17.edgechase.v1.OperationR\toperation\x12\x14\n" +
@@ -2339,7 +2360,9 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\rfirst_sent_at\x18\x0f \x01(\x06R\vfirstSentAt\x12(\n" +
 	"\x10previous_txn_ids\x18( \x03(\tR\x0epreviousTxnIds\x12\x1c\n" +
 	"\texclusive\x18\x14 \x03(\bR\texclusive\x12(\n" +
-	"\x05steps\x18\x15 \x03(\v2\x12.edgechase.v1.StepR\x05steps\x12!\n" +
+	"\x05steps\x18\x15 \x03(\v2\x12.edgechase.v1.StepR\x05steps\x12\x1f\n" +
+	"\vprimary_key\x18\x18 \x01(\fR\n" +
+	"primaryKey\x12!\n" +
 	"\ftxn_sequence\x18\x16 \x01(\x06R\vtxnSequence\x12/\n" +
 	"\x13accepts_provisional\x18\x17 \x01(\bR\x12acceptsProvisional\x12\x14\n" +
 	"\x05class\x18\x1e \x01(\tR\x05class\x12\x1f\n" +

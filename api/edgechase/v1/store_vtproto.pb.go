@@ -262,6 +262,7 @@ func (m *Placement) CloneVT() *Placement {
 	r.SessionId = m.SessionId
 	r.BulkReservedIds = m.BulkReservedIds.CloneVT()
 	r.ClusterHistory = m.ClusterHistory
+	r.AcceptsPrimaryKey = m.AcceptsPrimaryKey
 	r.InitialCreditCount = m.InitialCreditCount
 	if rhs := m.ServingShards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -352,6 +353,11 @@ func (m *Call) CloneVT() *Call {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Steps = tmpContainer
+	}
+	if rhs := m.PrimaryKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PrimaryKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1221,6 +1227,18 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.AcceptsPrimaryKey {
+		i--
+		if m.AcceptsPrimaryKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ClusterHistory != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterHistory))
@@ -1454,6 +1472,15 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if len(m.PrimaryKey) > 0 {
+		i -= len(m.PrimaryKey)
+		copy(dAtA[i:], m.PrimaryKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrimaryKey)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.AcceptsProvisional {
 		i--
@@ -2396,13 +2423,15 @@ func (m *Call) ResetVT() {
 			mm.Reset()
 		}
 		f3 := m.Steps[:0]
-		f4 := m.PreviousTxnIds[:0]
+		f4 := m.PrimaryKey[:0]
+		f5 := m.PreviousTxnIds[:0]
 		m.Reset()
 		m.Keys = f0
 		m.Writes = f1
 		m.Exclusive = f2
 		m.Steps = f3
-		m.PreviousTxnIds = f4
+		m.PrimaryKey = f4
+		m.PreviousTxnIds = f5
 	}
 }
 func (m *Call) ReturnToVTPool() {
@@ -2689,6 +2718,9 @@ func (m *Placement) SizeVT() (n int) {
 	if m.ClusterHistory != 0 {
 		n += 10
 	}
+	if m.AcceptsPrimaryKey {
+		n += 3
+	}
 	if m.InitialCreditCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InitialCreditCount))
 	}
@@ -2788,6 +2820,10 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.AcceptsProvisional {
 		n += 3
+	}
+	l = len(m.PrimaryKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Class)
 	if l > 0 {
@@ -4598,6 +4634,26 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPrimaryKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPrimaryKey = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InitialCreditCount", wireType)
@@ -5234,6 +5290,40 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsProvisional = bool(v != 0)
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrimaryKey = append(m.PrimaryKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.PrimaryKey == nil {
+				m.PrimaryKey = []byte{}
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)
@@ -8771,6 +8861,26 @@ func (m *Placement) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPrimaryKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPrimaryKey = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InitialCreditCount", wireType)
@@ -9410,6 +9520,37 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsProvisional = bool(v != 0)
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrimaryKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)

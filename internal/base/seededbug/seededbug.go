@@ -54,6 +54,9 @@ const (
 	RepeatCommittedSteps Bug = "repeat-committed-steps" // P5: a pipelined call that commits during its resume runs again
 	ResumeReleasedRead   Bug = "resume-released-read"   // P5: a pipelined call is resumed after its vote has released a row that it had read
 
+	PassBehindLaterHolder Bug = "pass-behind-later-holder" // P9: readers pass a writer because of a holder that has itself passed it
+	PassWithoutFloor      Bug = "pass-without-floor"       // P3: a reader that passes a writer does not learn the lock's rank
+
 	LoadCanceledRestore Bug = "load-canceled-restore" // restore atomicity: a late request overrules the decision to cancel
 
 	UnconsumedToken Bug = "unconsumed-token"   // P5: a restart token is valid for every later start

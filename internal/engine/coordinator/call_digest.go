@@ -9,8 +9,8 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// computeCallDigest identifies the commit call of transaction id that has writes and steps. It never returns 0.
-func computeCallDigest(id model.TxnID, writes []*pb.Write, steps []*pb.Step) uint64 {
+// computeCallDigest identifies the commit call of transaction id that has writes, steps and primaryKey. It never returns 0.
+func computeCallDigest(id model.TxnID, writes []*pb.Write, steps []*pb.Step, primaryKey []byte) uint64 {
 	var hash xxhash.Digest
 	hash.Reset()
 	addNumbers := func(numbers ...uint64) {
@@ -36,6 +36,7 @@ func computeCallDigest(id model.TxnID, writes []*pb.Write, steps []*pb.Step) uin
 		addNumbers(uint64(step.GetKind()), uint64(step.GetDelta()),
 			encodeFlag(step.Minimum != nil), uint64(step.GetMinimum()), encodeFlag(step.Maximum != nil), uint64(step.GetMaximum()))
 	}
+	_, _ = hash.Write(primaryKey)
 	return max(hash.Sum64(), 1)
 }
 
@@ -52,16 +53,17 @@ func computeCommitDigest(txn *transaction, writes []*pb.Write) uint64 {
 	case txn.held.grants.sentBytes == 0:
 		return 0
 	case txn.pipeline.isPending():
-		return computeCallDigest(txn.id, txn.pipeline.program.call.GetWrites(), txn.pipeline.program.call.GetSteps())
+		call := &txn.pipeline.program.call
+		return computeCallDigest(txn.id, call.GetWrites(), call.GetSteps(), call.GetPrimaryKey())
 	default:
-		return computeCallDigest(txn.id, writes, nil)
+		return computeCallDigest(txn.id, writes, nil, nil)
 	}
 }
 
 // computeResumeDigest returns wire.Claim.CallDigest. It requires isRepeatedCommit(call).
 func computeResumeDigest(id model.TxnID, call *pb.Call) uint64 {
 	if call.GetOperation() == pb.Operation_OPERATION_COMMIT { // That operation ignores steps.
-		return computeCallDigest(id, call.GetWrites(), nil)
+		return computeCallDigest(id, call.GetWrites(), nil, nil)
 	}
-	return computeCallDigest(id, call.GetWrites(), call.GetSteps())
+	return computeCallDigest(id, call.GetWrites(), call.GetSteps(), call.GetPrimaryKey())
 }

@@ -57,9 +57,9 @@ type lockCall struct {
 	contendedKey callKey
 
 	// round is nil unless one is in progress. Rounds have asked for keys up to triedCount.
-	round            *tryRound
-	triedCount       int32
-	tryConflictCount uint8
+	round      *tryRound
+	triedCount int32
+	window     tryWindow
 	// isNextKeyBlocked is set from a round's conflict until the next grant.
 	isNextKeyBlocked bool
 
@@ -107,7 +107,7 @@ func (l *lockCall) reset(call *pb.Call, keyCount, keyByteCount int, now time.Dur
 	l.overdueTimer.Stop()
 	*l = lockCall{
 		keys: slices.Grow(l.keys[:0], keyCount), keyBytes: slices.Grow(l.keyBytes[:0], keyByteCount), targetCount: int32(keyCount),
-		noWait: call.GetNoWait(), queuedAt: model.Timestamp(call.GetFirstSentAt()),
+		noWait: call.GetNoWait(), queuedAt: model.Timestamp(call.GetFirstSentAt()), window: makeTryWindow(keyCount),
 	}
 	if timeout := convertTimeout(call.GetTimeoutUs()); timeout > 0 {
 		l.deadline = now + timeout
@@ -211,21 +211,28 @@ func (l *lockCall) targetAllKeys() { l.targetCount = int32(len(l.keys)) }
 
 // startRound replaces the pending request with round, which asks for the keys before endIndex.
 func (l *lockCall) startRound(round *tryRound, endIndex int32) {
-	l.round, l.shard, l.delivery = round, round.tries[0].getShard(), deliveryUnsent
+	l.round, l.shard, l.delivery = round, round.tries[0].shard, deliveryUnsent
 	l.triedCount = max(l.triedCount, endIndex)
 }
 
-// removeValues reverses storeValues for a grant that the call does not keep.
-func (l *lockCall) removeValues(keys []callKey, byteCount int32) {
-	for _, key := range keys {
-		l.values[key.callerIndex] = model.Value{}
-	}
+// removeValue reverses storeValues for a grant of byteCount bytes that the call does not keep.
+func (l *lockCall) removeValue(key callKey, byteCount int32) {
+	l.values[key.callerIndex] = model.Value{}
 	l.valueBytes -= byteCount
 }
 
 func (l *lockCall) recordRoundResult(hasConflict bool) {
 	if l.isNextKeyBlocked = hasConflict; hasConflict {
-		l.tryConflictCount++
+		l.window.halve()
+	} else {
+		l.window.double()
+	}
+}
+
+// recordRequestResult precedes markGranted for the grant of a request. It lets a sequential call return to rounds.
+func (l *lockCall) recordRequestResult() {
+	if !l.isNextKeyBlocked && !l.hasWaitNotice {
+		l.window.double()
 	}
 }
 
@@ -238,7 +245,7 @@ func (l *lockCall) listAwaitedShards(yield func(model.ShardID) bool) {
 		return
 	}
 	for index := range l.round.tries {
-		if try := &l.round.tries[index]; try.isPending && !yield(try.getShard()) {
+		if try := &l.round.tries[index]; try.isPending && !yield(try.shard) {
 			return
 		}
 	}
@@ -263,5 +270,6 @@ func (l *lockCall) listTriedShards(held *heldLocks) (shards []model.ShardID) {
 			shards = append(shards, key.shard)
 		}
 	}
+	slices.Sort(shards)
 	return slices.DeleteFunc(slices.Compact(shards), func(shard model.ShardID) bool { return held.findParticipant(shard) != nil })
 }

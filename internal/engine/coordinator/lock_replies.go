@@ -122,6 +122,7 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	}
 	d.chargeReply(txn, l.shard, l.storeValues(remainingKeys, reply.Values))
 	txn.detection.EndWait(reply.Floor)
+	l.recordRequestResult()
 	keepGrant(txn, makeShardGrant(reply, l.epoch))
 	if l.values == nil {
 		d.continueCall(txn, reply.Values)

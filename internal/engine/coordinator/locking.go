@@ -23,8 +23,11 @@ type lockDriver struct {
 	txns      *txnTable
 	admitter  *admitter
 	pipelines *pipelineDriver
-	request   wire.LockRequest // a reused buffer
 	isAvoided bool
+
+	// Reused buffers.
+	request wire.LockRequest
+	tryKeys []callKey
 }
 
 // startCall starts one of the three lock operations.
@@ -181,7 +184,7 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 		Serial: d.txns.nextSerial(), Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Epoch: epoch, Owner: txn.owner,
 		Class: txn.ticket.GetClass(), IsAdmitted: txn.requests.nextNumber > 1,
 		Mode: keys[0].mode, Priority: txn.profile.priority, Age: txn.profile.age, Floor: txn.detection.Floor, Hint: txn.detection.Hint,
-		Label: append(request.Label[:0], txn.profile.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0],
+		Label: append(request.Label[:0], txn.profile.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0], Modes: request.Modes[:0],
 	}
 	request.AcceptsProvisional = txn.requests.acceptsProvisional || txn.pipeline.isPending() // A pipelined call validates before it replies.
 	if held := txn.held.findParticipant(keys[0].shard); held != nil {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -31,7 +32,7 @@ type pipelineDriver struct {
 }
 
 func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
-	if end := checkSteps(call.GetSteps()); end.outcome != model.OutcomeOpen {
+	if end := cmp.Or(checkSteps(call.GetSteps()), checkPrimaryKey(call)); end.outcome != model.OutcomeOpen {
 		return end
 	}
 	txn.pipeline.start(&d.txns.programs, call)

@@ -75,6 +75,7 @@ func (s *Session) sendEnding(txn *transaction, end ending) {
 		reply.Deadlock = describeDeadlock(end.certificate)
 	}
 	if txn.pipeline.isPending() && (end.outcome == model.OutcomeCommitted || end.outcome == model.OutcomeConditionFailed) {
+		reply.ContendedKey = txn.call.getKey(txn.call.contendedKey)
 		s.sendWithRows(txn, reply, txn.pipeline.program.results, txn.pipeline.lockPoint)
 	} else {
 		s.send(reply)

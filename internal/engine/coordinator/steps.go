@@ -50,10 +50,15 @@ func isWriteStep(kind pb.StepKind) bool {
 	return kind == pb.StepKind_STEP_KIND_PUT || kind == pb.StepKind_STEP_KIND_DELETE || kind == pb.StepKind_STEP_KIND_ADD
 }
 
-// findPrimaryKey returns the key of the last step that writes, or else of the first write, or nil.
+// findPrimaryKey returns the key that call names, or else that of the last step that writes, or else of the first write, or nil.
+// It must depend on nothing but call: a client asks only that shard after a lost reply, and repeats a call that it has not committed.
 func findPrimaryKey(call *pb.Call) []byte {
+	hasSteps := call.GetOperation() != pb.Operation_OPERATION_COMMIT // That operation ignores steps.
+	if hasSteps && len(call.GetPrimaryKey()) > 0 {
+		return call.GetPrimaryKey()
+	}
 	for _, step := range slices.Backward(call.GetSteps()) {
-		if isWriteStep(step.GetKind()) && call.GetOperation() != pb.Operation_OPERATION_COMMIT { // That operation ignores steps.
+		if hasSteps && isWriteStep(step.GetKind()) {
 			return step.GetKey()
 		}
 	}
@@ -61,6 +66,16 @@ func findPrimaryKey(call *pb.Call) []byte {
 		return writes[0].GetKey()
 	}
 	return nil
+}
+
+func checkPrimaryKey(call *pb.Call) ending {
+	key := call.GetPrimaryKey()
+	if len(key) == 0 ||
+		slices.ContainsFunc(call.GetSteps(), func(step *pb.Step) bool { return isWriteStep(step.GetKind()) && bytes.Equal(step.GetKey(), key) }) ||
+		slices.ContainsFunc(call.GetWrites(), func(write *pb.Write) bool { return bytes.Equal(write.GetKey(), key) }) {
+		return ending{}
+	}
+	return makeInvalid("primary_key %.64q is not the key of a PUT, DELETE or ADD step, or of one of writes", key)
 }
 
 func checkSteps(steps []*pb.Step) ending {
@@ -84,7 +99,7 @@ func checkSteps(steps []*pb.Step) ending {
 
 // loadCall requires checkSteps.
 func (p *stepProgram) loadCall(call *pb.Call) {
-	source := pb.Call{Steps: call.GetSteps(), Writes: call.GetWrites()}
+	source := pb.Call{Steps: call.GetSteps(), Writes: call.GetWrites(), PrimaryKey: call.GetPrimaryKey()}
 	size := source.SizeVT()
 	p.encoded = slices.Grow(p.encoded[:0], size)[:size]
 	_, _ = source.MarshalToSizedBufferVT(p.encoded) // It cannot fail with a buffer of that size.

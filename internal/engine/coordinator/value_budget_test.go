@@ -49,9 +49,12 @@ func (r *readerSet) confirmRoutes() {
 	r.coordinator.Router.HandleLeaderInfo(3, &wire.LeaderInfo{Shard: 1, Epoch: 1})
 }
 
-// grantKey answers the pending lock request of txn, if it has one.
+// grantKey answers the pending lock request of txn, if it has one. In a round, shard 1 reports a conflict.
 func (r *readerSet) grantKey(txn *transaction) {
-	if txn.mayBeQueued() {
+	if txn.isTrying() {
+		r.coordinator.locks.handleReply(&wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Shard: 1})
+	}
+	if txn.mayBeQueued() || txn.isTrying() {
 		value := model.Value{Data: []byte("1"), Exists: true}
 		if string(txn.call.getPendingKey()) == largeKey {
 			value.Data = r.largeValue

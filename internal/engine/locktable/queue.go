@@ -23,6 +23,7 @@ func (t *Table[T]) Enqueue(txn *Txn[T], key []byte, mode model.Mode, number uint
 	}
 	txn.Wait = wait
 	t.addArrival(wait)
+	t.trackConvoy(wait)
 	return wait
 }
 

@@ -1,7 +1,7 @@
 // Package locktable keeps the shared and exclusive row locks of one shard.
 //
 // Queues are first in, first out within each Class.
-// A request waits if it conflicts with a holder or if anything is queued ahead of it.
+// A request waits if it conflicts with a holder or if anything is queued ahead of it, except behind a slow holder (convoys.go).
 // The package only does the bookkeeping: its caller decides when locks may be granted
 // and released, and records each step.
 package locktable
@@ -25,6 +25,8 @@ type Table[T any] struct {
 	locks flatmap.Map[string, *lock[T]]
 	// changed lists the locks whose first waiter may have become grantable.
 	changed []*lock[T]
+	// convoys lists the locks that may have shared holders and shared waits.
+	convoys []*lock[T]
 }
 
 // Txn is a transaction's presence in a Table.
@@ -40,7 +42,7 @@ type Txn[T any] struct {
 // Request is a queued or granted lock request.
 type Request[T any] struct {
 	Txn *Txn[T]
-	// Since is for the caller: the Timestamp of the wait or grant record.
+	// Since is set by the caller: the Timestamp of the wait or grant record.
 	Since model.Timestamp
 	// Deadline, unless it is 0, is the time of GrantWaiters at which the transaction will be given up.
 	Deadline  time.Duration
@@ -197,17 +199,29 @@ func (t *Table[T]) Release(txn *Txn[T]) {
 		t.locks.Prefetch(grant.lock.key)
 	}
 	for _, grant := range txn.Grants {
-		l := grant.lock
-		assert(l.holders[grant.holderIndex] == grant, "Release: grant is not at its holderIndex")
-		lastIndex := len(l.holders) - 1
-		last := l.holders[lastIndex]
-		l.holders[grant.holderIndex], last.holderIndex = last, grant.holderIndex
-		l.holders[lastIndex] = nil
-		l.holders = l.holders[:lastIndex]
-		grant.Txn = nil // A hot lock would otherwise retain its first transaction.
-		t.markChanged(l)
+		t.removeHolder(grant)
 	}
 	txn.Grants = nil
+}
+
+// ReleaseLast removes the last of txn.Grants. Waiters are granted by the next GrantWaiters.
+func (t *Table[T]) ReleaseLast(txn *Txn[T]) {
+	assert(txn.Wait == nil, "ReleaseLast: txn still waits")
+	lastIndex := len(txn.Grants) - 1
+	t.removeHolder(txn.Grants[lastIndex])
+	txn.Grants[lastIndex], txn.Grants = nil, txn.Grants[:lastIndex]
+}
+
+func (t *Table[T]) removeHolder(grant *Request[T]) {
+	l := grant.lock
+	assert(l.holders[grant.holderIndex] == grant, "removeHolder: grant is not at its holderIndex")
+	lastIndex := len(l.holders) - 1
+	last := l.holders[lastIndex]
+	l.holders[grant.holderIndex], last.holderIndex = last, grant.holderIndex
+	l.holders[lastIndex] = nil
+	l.holders = l.holders[:lastIndex]
+	grant.Txn = nil // A hot lock would otherwise retain its first transaction.
+	t.markChanged(l)
 }
 
 func (t *Table[T]) markChanged(l *lock[T]) {

@@ -48,6 +48,7 @@ type waitQueue[T any] struct {
 	expediteCount int
 	// writerGrantCount counts toward maxPassCount, at which the readers are promoted.
 	writerGrantCount uint8
+	convoy           convoy[T]
 }
 
 // findLastBefore returns the last wait of the classes ahead of class, or nil.

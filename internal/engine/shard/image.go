@@ -157,9 +157,9 @@ func (t *table) restoreImage(image *stored.TableImage) {
 	t.restoredAt = t.recordContent(false)
 	for _, id := range sortTxnIDs(fences) {
 		body := t.env.buffers.decodeFence(fences[id])
-		shards := slices.Clone(body.Shards)
-		t.victims.trackFence(id, shards, true)
-		t.detector.RestoreFence(model.WaitID{Txn: id, Request: body.Request}, shards)
+		victim, shards := model.WaitID{Txn: id, Request: body.Request}, slices.Clone(body.Shards)
+		t.victims.trackFence(victim, shards, true)
+		t.detector.RestoreFence(victim, shards)
 	}
 }
 

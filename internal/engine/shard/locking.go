@@ -19,6 +19,7 @@ type lockAcquirer struct {
 	waits        *waitManager
 	noWait       *noWaitChecker
 	early        *earlyReleaser
+	victims      *victimKeeper
 	replier      *lockReplier
 	reclaims     *reclaimPeriod
 	restrictions *restrictionSet
@@ -30,8 +31,12 @@ type lockAcquirer struct {
 }
 
 func isWellFormed(request *wire.LockRequest) bool {
-	isModeDefined := request.Mode == model.Shared || request.Mode == model.Exclusive
-	return isModeDefined && request.Wait.Request > 0 && len(request.Keys) > 0 && len(request.Keys) <= math.MaxUint16
+	isUndefined := func(mode model.Mode) bool { return mode != model.Shared && mode != model.Exclusive }
+	keyCount := len(request.Keys)
+	hasValidModes := !isUndefined(request.Mode) && (len(request.Modes) == 0 ||
+		request.Action == wire.ActionTry && len(request.Modes) == keyCount && !slices.ContainsFunc(request.Modes, isUndefined))
+	return hasValidModes && request.Wait.Request > 0 && keyCount > 0 && keyCount <= math.MaxUint16 &&
+		request.KeptKeyCount >= 0 && request.KeptKeyCount <= keyCount
 }
 
 func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
@@ -129,14 +134,23 @@ func (a *lockAcquirer) deferWhilePinned(txn *transaction, request *wire.LockRequ
 	return true
 }
 
-// returnLocks undoes a try. No wait has listed this shard as held, so txn has no fence.
+// returnLocks undoes the end of a try. The grants that it has added are the last of txn, in the order of its keys.
+// It has upgraded only kept keys, and every earlier grant has a lower number, also after a reclaim.
 func (a *lockAcquirer) returnLocks(txn *transaction, request *wire.LockRequest) {
 	if a.deferWhilePinned(txn, request) {
 		return
 	}
 	txn.State.startRequest(request.Wait.Request)
-	a.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Subtype: eventlog.ReleaseReturned})
-	a.locks.Release(txn)
+	isReturned := func(grant *lockRequest) bool {
+		return grant.Number == request.ReturnedTry &&
+			!slices.ContainsFunc(request.Keys[:request.KeptKeyCount], func(kept []byte) bool { return string(kept) == grant.GetKey() })
+	}
+	for len(txn.Grants) > 0 && isReturned(txn.Grants[len(txn.Grants)-1]) {
+		key := txn.Grants[len(txn.Grants)-1].GetKey()
+		a.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Subtype: eventlog.ReleaseReturned, Key: key})
+		a.locks.ReleaseLast(txn)
+	}
+	a.victims.narrowFence(txn)
 	a.env.markDirty()
 	a.replier.sendGrant(txn, nil)
 }
@@ -151,7 +165,7 @@ func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest)
 		a.reclaims.reserveRow(request)
 	}
 	switch {
-	case a.grantFreeKeys(txn, request.Keys, request.Mode):
+	case a.grantFreeKeys(txn, request):
 	case txn.State.request.isTry:
 		a.replier.sendGrant(txn, nil)
 	case request.NoWait:
@@ -164,21 +178,17 @@ func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest)
 
 // grantFreeKeys answers the last request of txn with the keys before the first that is blocked.
 // It does nothing and returns false if there are none.
-func (a *lockAcquirer) grantFreeKeys(txn *transaction, keys [][]byte, mode model.Mode) bool {
+func (a *lockAcquirer) grantFreeKeys(txn *transaction, request *wire.LockRequest) bool {
 	var count uint16
 	startedAt := a.env.recorder.lastRecord.Timestamp // A key may be repeated.
-	for _, key := range keys {
+	for index, key := range request.Keys {
 		number := txn.State.request.number
 		if !txn.State.request.isTry {
 			number += uint32(count)
+		} else if !a.canTry(txn, request, index) {
+			break
 		}
-		if txn.State.request.isTry && a.replier.mustWaitForWriter(txn, string(key)) {
-			break // A try never waits.
-		}
-		grant := a.locks.TryAcquire(txn, key, mode, number)
-		if grant == nil && txn.State.request.reads.acceptsProvisional && a.early.releaseHolders(key) {
-			grant = a.locks.TryAcquire(txn, key, mode, number)
-		}
+		grant := a.acquireKey(txn, key, request.GetMode(index), number)
 		if grant == nil {
 			break
 		}
@@ -190,9 +200,32 @@ func (a *lockAcquirer) grantFreeKeys(txn *transaction, keys [][]byte, mode model
 	}
 	if count > 0 {
 		txn.State.grantKeys(count)
-		a.replier.sendGrant(txn, keys[:count])
+		a.replier.sendGrant(txn, request.Keys[:count])
 	}
 	return count > 0
+}
+
+// canTry excludes a key whose reply would wait, and an upgrade that a return would have to undo.
+func (a *lockAcquirer) canTry(txn *transaction, request *wire.LockRequest, index int) bool {
+	key := request.Keys[index]
+	if index >= request.KeptKeyCount {
+		if held := a.locks.FindGrant(txn, key); held != nil && held.Mode < request.GetMode(index) {
+			return false
+		}
+	}
+	return !a.replier.mustWaitForWriter(txn, string(key))
+}
+
+// acquireKey returns nil if the request would have to wait.
+func (a *lockAcquirer) acquireKey(txn *transaction, key []byte, mode model.Mode, number uint32) *lockRequest {
+	grant := a.locks.TryAcquire(txn, key, mode, number)
+	if grant == nil && txn.State.request.reads.acceptsProvisional && a.early.releaseHolders(key) {
+		grant = a.locks.TryAcquire(txn, key, mode, number)
+	}
+	if grant == nil && mode == model.Shared {
+		grant = a.waits.passConvoy(txn, key, number)
+	}
+	return grant
 }
 
 func (a *lockAcquirer) repeatReply(txn *transaction, request *wire.LockRequest) {

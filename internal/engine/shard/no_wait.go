@@ -27,7 +27,7 @@ type noWaitChecker struct {
 	replier   *lockReplier
 	isServing func() bool
 	// grantFreeKeys is lockAcquirer.grantFreeKeys.
-	grantFreeKeys func(txn *transaction, keys [][]byte, mode model.Mode) bool
+	grantFreeKeys func(*transaction, *wire.LockRequest) bool
 
 	// The requests are not handed over, because coordinators repeat them to the next table.
 	byTxn    map[model.TxnID]*deferredRequest
@@ -88,7 +88,7 @@ func (c *noWaitChecker) retryRequest(request *deferredRequest) {
 	case txn.State.phase != phaseDeferred:
 	case !txn.State.isLiveIn(phaseDeferred):
 		c.replier.failRequest(txn, model.OutcomeLockLost)
-	case c.grantFreeKeys(txn, request.keys, request.mode):
+	case c.grantFreeKeys(txn, &wire.LockRequest{Keys: request.keys, Mode: request.mode}):
 	case c.env.context.Now() >= request.expiry:
 		c.expireRequest(request)
 	case request.blocker == nil:

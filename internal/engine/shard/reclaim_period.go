@@ -8,6 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 const (
@@ -199,6 +200,6 @@ func (p *reclaimPeriod) restoreGrants(txn *transaction, claim *wire.Claim) {
 		}
 	}
 	for _, grant := range txn.Grants {
-		p.env.recorder.recordReclaim(grant)
+		p.env.recorder.recordGrantAs(grant, eventlog.GrantReclaimed)
 	}
 }

@@ -45,15 +45,12 @@ func (r *recorder) hasAppendedAbort(abortedAt model.Timestamp) bool {
 	return r.firstAbortAt != 0 && abortedAt >= r.firstAbortAt
 }
 
-func (r *recorder) recordGrant(grant *lockRequest) {
-	r.grantCount++
-	grant.Since = r.append(makeRequestRecord(eventlog.Grant, grant))
-}
+func (r *recorder) recordGrant(grant *lockRequest) { r.recordGrantAs(grant, 0) }
 
-func (r *recorder) recordReclaim(grant *lockRequest) {
+func (r *recorder) recordGrantAs(grant *lockRequest, subtype eventlog.Subtype) {
 	r.grantCount++
 	record := makeRequestRecord(eventlog.Grant, grant)
-	record.Subtype = eventlog.GrantReclaimed
+	record.Subtype = subtype
 	grant.Since = r.append(record)
 }
 

@@ -3,15 +3,13 @@ package shard
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
-
-// maxStagedCommits bounds the writers that one late vote can take with it, and the search of each grant.
-const maxStagedCommits = 16
 
 // stagedCommit has the writes of a transaction whose primary has released its locks before the other shards' votes.
 type stagedCommit struct {
@@ -22,6 +20,15 @@ type stagedCommit struct {
 	writes      []wire.RowWrite
 	otherShards []model.ShardID
 	callDigest  uint64
+	stagedAt    time.Duration
+	// readers have the commit as a predecessor, in the order of their reads. It is nil unless the commit is pending.
+	readers []*transaction
+}
+
+// stagedWrite is an element of the list of one row's staged writes, which is in the order of staging.
+type stagedWrite struct {
+	commit *stagedCommit
+	value  model.Value
 }
 
 func (c *stagedCommit) isPending() bool { return c.txn != nil }
@@ -64,35 +71,66 @@ type commitStager struct {
 	env  *environment
 	txns *txnRegistry
 
-	// pending is in the order of staging. Its writes are newer than all proposed ones.
-	pending []*stagedCommit
+	limit stagingLimit
+
+	// pending has the staged commits, whose keys and values have pendingBytes.
+	pending      map[*transaction]*stagedCommit
+	pendingBytes int
+	// writes has the writes of pending by key. They are newer than all proposed ones.
+	writes map[string][]stagedWrite
 	// deferred has at most one request of each transaction and owner; a replaced owner needs its answer too.
 	// Coordinators repeat them to the next table.
-	deferred []deferredCommit
-	// mayHaveReady is set if a commit has left pending since the last takeReadyRequests.
-	mayHaveReady bool
+	deferred map[*transaction][]deferredCommit
+	// hasSettled is set if a commit has left pending since the last takeReadyRequests. unblocked has the readers of those.
+	hasSettled bool
+	unblocked  []*transaction
 	// startHandover, unless it is nil, stops further staging. An image has no staged commits, so it must wait for them.
 	startHandover func()
 }
 
 type deferredCommit struct {
-	txn     *transaction
 	owner   model.Owner
 	message deferredMessage
 }
 
 func (s *commitStager) hasSpace() bool {
-	return len(s.pending) < maxStagedCommits && s.startHandover == nil
+	return len(s.pending) < s.limit.getMaxCount(s.env.context.Now()) && s.pendingBytes < maxStagedBytes && s.startHandover == nil
 }
 
 func (s *commitStager) getEntryCount() int { return len(s.pending) + len(s.deferred) }
 
 func (s *commitStager) addCommit(txn *transaction, request *wire.CommitRequest) {
-	writes := slices.Clone(request.Writes)
-	for index := range writes {
-		writes[index].Key, writes[index].Value.Data = bytes.Clone(writes[index].Key), bytes.Clone(writes[index].Value.Data)
+	if s.pending == nil {
+		s.pending, s.writes, s.deferred = map[*transaction]*stagedCommit{}, map[string][]stagedWrite{}, map[*transaction][]deferredCommit{}
 	}
-	s.pending = append(s.pending, &stagedCommit{txn: txn, writes: writes, otherShards: slices.Clone(request.Participants), callDigest: request.CallDigest})
+	commit := &stagedCommit{
+		txn: txn, writes: slices.Clone(request.Writes), otherShards: slices.Clone(request.Participants),
+		callDigest: request.CallDigest, stagedAt: s.env.context.Now(),
+	}
+	s.pending[txn] = commit
+	for index := range commit.writes {
+		write := &commit.writes[index]
+		write.Key, write.Value.Data = bytes.Clone(write.Key), bytes.Clone(write.Value.Data)
+		s.writes[string(write.Key)] = append(s.writes[string(write.Key)], stagedWrite{commit, write.Value})
+		s.pendingBytes += len(write.Key) + len(write.Value.Data)
+	}
+}
+
+// removeCommit takes constant time for the oldest writer of each row, which is the only one that can be proposed.
+func (s *commitStager) removeCommit(commit *stagedCommit) {
+	delete(s.pending, commit.txn)
+	for _, write := range commit.writes {
+		s.pendingBytes -= len(write.Key) + len(write.Value.Data)
+		switch writes := s.writes[string(write.Key)]; {
+		case len(writes) == 1:
+			delete(s.writes, string(write.Key))
+		case writes[0].commit == commit:
+			writes[0], s.writes[string(write.Key)] = stagedWrite{}, writes[1:]
+		default:
+			index := slices.IndexFunc(writes, func(other stagedWrite) bool { return other.commit == commit })
+			s.writes[string(write.Key)] = slices.Delete(writes, index, index+1)
+		}
+	}
 }
 
 // readStaged returns the staged value of key, if there is one, and makes its commit a predecessor of reader.
@@ -102,19 +140,15 @@ func (s *commitStager) readStaged(reader *transaction, key string) (value model.
 		return model.Value{}, false
 	}
 	if state := &reader.State; !state.predecessors.contains(func(other *stagedCommit) bool { return other == commit }) {
-		state.predecessors = &predecessorList{commit, state.predecessors}
+		state.predecessors, commit.readers = &predecessorList{commit, state.predecessors}, append(commit.readers, reader)
 	}
 	return value, true
 }
 
 // findWrite returns the last staged write of key. The commit is nil if there is none.
 func (s *commitStager) findWrite(key string) (*stagedCommit, model.Value) {
-	for _, commit := range slices.Backward(s.pending) {
-		for _, write := range slices.Backward(commit.writes) {
-			if string(write.Key) == key {
-				return commit, write.Value
-			}
-		}
+	if writes := s.writes[key]; len(writes) > 0 {
+		return writes[len(writes)-1].commit, writes[len(writes)-1].value
 	}
 	return nil, model.Value{}
 }
@@ -127,20 +161,16 @@ func (s *commitStager) findWriter(key string) *transaction {
 	return nil
 }
 
-func (s *commitStager) findIndex(txn *transaction) int {
-	return slices.IndexFunc(s.pending, func(commit *stagedCommit) bool { return commit.txn == txn })
-}
-
 // hasStaged reports whether txn has staged exactly writes. A client that resumes a commit could send others.
 func (s *commitStager) hasStaged(txn *transaction, writes []wire.RowWrite) bool {
-	index := s.findIndex(txn)
-	return index >= 0 && slices.EqualFunc(s.pending[index].writes, writes, isSameWrite)
+	commit := s.pending[txn]
+	return commit != nil && slices.EqualFunc(commit.writes, writes, isSameWrite)
 }
 
 // hasStagedOtherCall reports whether claim resumes the staged txn, which may be nil, with a call that would abort it and its readers (P9).
 func (s *commitStager) hasStagedOtherCall(txn *transaction, claim *wire.Claim) bool {
-	index := s.findIndex(txn)
-	return claim.IsResume && index >= 0 && s.pending[index].callDigest != claim.CallDigest
+	commit := s.pending[txn]
+	return claim.IsResume && commit != nil && commit.callDigest != claim.CallDigest
 }
 
 func isSameWrite(left, right wire.RowWrite) bool {
@@ -149,19 +179,21 @@ func isSameWrite(left, right wire.RowWrite) bool {
 
 // settleCommit reports that the commit of txn has been proposed with number, or is lost if that is 0. It may be repeated.
 func (s *commitStager) settleCommit(txn *transaction, number uint64) {
-	index := s.findIndex(txn)
-	if index < 0 {
+	commit := s.pending[txn]
+	if commit == nil {
 		return
 	}
-	commit := s.pending[index]
-	s.pending, s.mayHaveReady = slices.Delete(s.pending, index, index+1), true
-	commit.txn, commit.number, commit.writes = nil, number, nil
+	s.removeCommit(commit)
+	readers := commit.readers
+	commit.txn, commit.number, commit.writes, commit.readers = nil, number, nil, nil
+	s.unblocked, s.hasSettled = append(s.unblocked, readers...), true
 	s.env.markDirty()
 	if !commit.isLost() {
+		s.limit.addProposal(commit.stagedAt, s.env.context.Now())
 		return
 	}
-	for _, reader := range s.txns.list {
-		if reader.State.predecessors.contains(func(other *stagedCommit) bool { return other == commit }) {
+	for _, reader := range readers {
+		if isRemoved := reader.State.listIndex < 0; !isRemoved {
 			s.env.recorder.append(eventlog.Record{
 				Type: eventlog.Cancel, Subtype: eventlog.CancelLostRead, Txn: reader.ID, Holder: txn.ID, Shards: commit.otherShards,
 			})
@@ -176,30 +208,31 @@ func (s *commitStager) refuseCommit(id model.TxnID, owner model.Owner) {
 }
 
 func (s *commitStager) deferRequest(txn *transaction, message deferredMessage) {
-	if txn.State.hasDeferredCommit {
-		s.deferred = slices.DeleteFunc(s.deferred, func(request deferredCommit) bool { return request.txn == txn && request.owner == txn.State.owner })
-	}
-	txn.State.hasDeferredCommit = true
-	s.deferred = append(s.deferred, deferredCommit{txn, txn.State.owner, message})
+	owner := txn.State.owner
+	others := slices.DeleteFunc(s.deferred[txn], func(request deferredCommit) bool { return request.owner == owner })
+	s.deferred[txn], txn.State.hasDeferredCommit = append(others, deferredCommit{owner, message}), true
 }
 
 // takeReadyRequests removes the deferred requests that have no pending predecessor. The caller delivers them again.
 func (s *commitStager) takeReadyRequests() (ready []deferredMessage) {
-	s.mayHaveReady = false
-	s.deferred = slices.DeleteFunc(s.deferred, func(request deferredCommit) bool {
-		state := &request.txn.State
-		if state.hasDeferredCommit = state.predecessors.contains((*stagedCommit).isPending); !state.hasDeferredCommit {
-			ready = append(ready, request.message)
+	for _, reader := range s.unblocked {
+		if state := &reader.State; state.hasDeferredCommit && !state.predecessors.contains((*stagedCommit).isPending) {
+			for _, request := range s.deferred[reader] {
+				ready = append(ready, request.message)
+			}
+			state.hasDeferredCommit = false
+			delete(s.deferred, reader)
 		}
-		return !state.hasDeferredCommit
-	})
+	}
+	clear(s.unblocked)
+	s.unblocked, s.hasSettled = s.unblocked[:0], false
 	return ready
 }
 
 // continueStagedCommits runs in each flush.
 func (t *table) continueStagedCommits() {
 	s := t.stager
-	for s.mayHaveReady {
+	for s.hasSettled {
 		t.replica.deliverDeferred(s.takeReadyRequests())
 		t.replier.resumeDurableReads()
 	}

@@ -114,7 +114,7 @@ func TestAbandonNoticeEndsNoStagedCommit(t *testing.T) {
 func TestStagingStopsAtItsLimit(t *testing.T) {
 	h := newProtocolHarness(t)
 	holder := h.lockRow()
-	for range maxStagedCommits {
+	for range minStagedCommits {
 		holder = h.passRow(holder, "value", wire.StagingOnly)
 		require.NotNil(t, holder)
 	}

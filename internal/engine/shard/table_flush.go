@@ -14,7 +14,7 @@ func (t *table) flush() {
 		t.retryBlockedClaims()
 	}
 	switch {
-	case !t.locks.HasGrantableWaiters() && !t.noWait.hasRequests() && len(t.claims.blocked.txns) == 0:
+	case !t.waits.mayHaveGrantableWaiters() && !t.noWait.hasRequests() && len(t.claims.blocked.txns) == 0:
 	case t.snapshots.holds.blockingHold != nil:
 	case t.replica.isServing():
 		t.waits.grantWaiters()

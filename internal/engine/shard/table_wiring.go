@@ -57,6 +57,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,
 		participant: t.participant,
 	}
+	t.acquirer.victims = t.victims
 	t.acquirer.hasAborted = func(id model.TxnID) bool {
 		return t.victims.unreported.Get(id) || r.state.restrictions.byTxn.Get(id).abortedAt != 0
 	}

@@ -30,8 +30,10 @@ type victimKeeper struct {
 }
 
 type fenceDetails struct {
-	since  time.Duration
-	shards []model.ShardID
+	since time.Duration
+	// request and shards are those of the stored.FenceBody.
+	request uint32
+	shards  []model.ShardID
 }
 
 func (k *victimKeeper) finishCommand() {
@@ -43,16 +45,29 @@ func (k *victimKeeper) finishCommand() {
 func (k *victimKeeper) commitFence(victim model.WaitID, shards []model.ShardID, done func()) {
 	txn := k.txns.find(victim.Txn)
 	txn.State.addFence()
-	k.trackFence(txn.ID, shards, false)
-	k.onApplied = append(k.onApplied, done)
-	k.proposer.propose(stored.Fence, txn.ID,
-		setBody(&k.env.buffers.proposed.fence, stored.FenceBody{Request: victim.Request, Shards: shards, Grants: makeGrantImages(txn)}))
+	k.trackFence(victim, shards, false)
+	k.proposeFence(txn, done)
 	k.proposer.expediteBatch()
 }
 
-func (k *victimKeeper) trackFence(id model.TxnID, shards []model.ShardID, isCarried bool) {
-	k.fences.Set(id, fenceDetails{since: k.env.context.Now(), shards: shards})
-	k.recordFence(id, isCarried)
+func (k *victimKeeper) proposeFence(txn *transaction, done func()) {
+	fence := k.fences.Get(txn.ID)
+	k.onApplied = append(k.onApplied, done)
+	k.proposer.propose(stored.Fence, txn.ID,
+		setBody(&k.env.buffers.proposed.fence, stored.FenceBody{Request: fence.request, Shards: fence.shards, Grants: makeGrantImages(txn)}))
+}
+
+// narrowFence follows a return of locks. A late fence of an earlier wait may list them, and a later leader
+// would then restore them beside the prepared locks of their next holders.
+func (k *victimKeeper) narrowFence(txn *transaction) {
+	if txn.State.isFenced {
+		k.proposeFence(txn, func() {})
+	}
+}
+
+func (k *victimKeeper) trackFence(victim model.WaitID, shards []model.ShardID, isCarried bool) {
+	k.fences.Set(victim.Txn, fenceDetails{since: k.env.context.Now(), request: victim.Request, shards: shards})
+	k.recordFence(victim.Txn, isCarried)
 }
 
 func (k *victimKeeper) recordFence(id model.TxnID, isCarried bool) {

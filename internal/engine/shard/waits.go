@@ -8,6 +8,7 @@ import (
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/locktable"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -21,6 +22,9 @@ type waitManager struct {
 	detector *deadlock.Detector
 	replier  *lockReplier
 	reclaims *reclaimPeriod
+	// convoyTimer is pending while the table has convoys, unless isConvoyCheckDue.
+	convoyTimer      *timers.Timer
+	isConvoyCheckDue bool
 }
 
 // startWait queues, records and reports a new request.
@@ -61,6 +65,7 @@ func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class
 		details.timer = m.env.context.Schedule(request.Timeout, func() { m.expireWait(txn) })
 	}
 	m.env.stats.WaitCount++
+	m.scheduleConvoyCheck()
 	m.detector.AddWait(deadlock.Wait{
 		ID:         request.Wait,
 		Key:        wait.GetKey(),
@@ -105,8 +110,17 @@ func (m *waitManager) promote(wait *lockRequest) {
 	}
 }
 
+func (m *waitManager) mayHaveGrantableWaiters() bool {
+	return m.locks.HasGrantableWaiters() || m.isConvoyCheckDue
+}
+
 // grantWaiters must be called under the lease.
-func (m *waitManager) grantWaiters() { m.locks.GrantWaiters(m.env.context.Now(), m.finishWait) }
+func (m *waitManager) grantWaiters() {
+	m.locks.GrantWaiters(m.env.context.Now(), m.finishWait)
+	if m.isConvoyCheckDue {
+		m.checkConvoys()
+	}
+}
 
 func (m *waitManager) grantOutOfOrder(wait *lockRequest) {
 	if grant := m.locks.GrantIfCompatible(wait); grant != nil {
@@ -118,6 +132,11 @@ func (m *waitManager) grantOutOfOrder(wait *lockRequest) {
 // finishWait records and reports the grant of a queued request.
 func (m *waitManager) finishWait(grant *lockRequest) {
 	m.env.recorder.recordGrant(grant)
+	m.reportGrant(grant)
+}
+
+// reportGrant follows the record of the grant of a queued request.
+func (m *waitManager) reportGrant(grant *lockRequest) {
 	m.reclaims.observeGrant(grant)
 	m.stopTracking(grant.Txn)
 	grant.Txn.State.finishWait()

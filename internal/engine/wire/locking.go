@@ -43,7 +43,8 @@ const (
 	ActionAcquire LockAction = iota
 	// ActionTry never waits, and may be granted no key. All its keys have the same request number.
 	ActionTry
-	// ActionReturn releases all locks of the transaction, which continues. The reply grants no key.
+	// ActionReturn releases the locks that the try ReturnedTry has added, except for the first KeptKeyCount of Keys.
+	// The transaction continues. The reply grants no key.
 	ActionReturn
 )
 
@@ -83,6 +84,20 @@ type LockRequest struct {
 	PreviousTxns []model.TxnID
 	// UnreadKeys need no value, because the transaction overwrites them. The reply may have any value for them.
 	UnreadKeys KeySet
+	// Modes, unless it is empty, has the mode of each key of a try, and replaces Mode.
+	Modes []model.Mode
+	// KeptKeyCount leading keys of a try or a return are not returned. A try upgrades no other key.
+	KeptKeyCount int
+	// ReturnedTry is the request number of the try that a return undoes.
+	ReturnedTry uint32
+}
+
+// GetMode returns the mode of Keys[index].
+func (m *LockRequest) GetMode(index int) model.Mode {
+	if len(m.Modes) > 0 {
+		return m.Modes[index]
+	}
+	return m.Mode
 }
 
 // Kind implements Message.
@@ -114,6 +129,13 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.ReusedSlice(c, &m.Keys, codec.Bytes)
 	codec.ReusedSlice(c, &m.PreviousTxns, codec.Struct)
 	m.UnreadKeys.Code(c)
+	if m.Action == ActionAcquire {
+		m.Modes, m.KeptKeyCount, m.ReturnedTry = m.Modes[:0], 0, 0
+		return
+	}
+	codec.ReusedSlice(c, &m.Modes, codec.Int)
+	codec.Int(c, &m.KeptKeyCount)
+	codec.Int(c, &m.ReturnedTry)
 }
 
 // LockReply grants the first len(Values) keys of a request, or refuses it.

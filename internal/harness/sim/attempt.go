@@ -29,6 +29,8 @@ type step struct {
 	onGrant func()
 	// prefersAdds makes a pipelined call add where it could put. A history shows a repeated add, but no repeated put.
 	prefersAdds bool
+	// namesPrimary makes a pipelined call name a random one of its writes as the primary.
+	namesPrimary bool
 }
 
 // attempt is the client side of one transaction attempt.

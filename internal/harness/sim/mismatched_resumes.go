@@ -16,6 +16,7 @@ var basicMismatches = []mismatch{reverseWrites, replaceWithRollback, precedeWith
 
 // reverseWrites changes the primary of a call that writes to several shards.
 func reverseWrites(call *pb.Call) *pb.Call {
+	call.PrimaryKey = nil
 	slices.Reverse(call.GetWrites())
 	if first := slices.IndexFunc(call.GetSteps(), func(step *pb.Step) bool {
 		return step.GetKind() != pb.StepKind_STEP_KIND_READ && step.GetKind() != pb.StepKind_STEP_KIND_EXPECT_ABSENT

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -23,6 +24,8 @@ type lockOracle struct {
 	preparedTxns   map[model.TxnID]bool // for coverage only
 	// lostReaders have read a staged commit that was then lost, possibly through a fault of another shard.
 	lostReaders map[model.TxnID]bool
+	// entryCount is the last lockEntry.sequence.
+	entryCount uint64
 }
 
 // restatement is a run of Carried records, which must list exactly the entries of table.
@@ -103,7 +106,9 @@ func (o *lockOracle) checkDeposedLeader(sink *eventSink, record *eventlog.Record
 }
 
 func (o *lockOracle) makeEntry(table *trueTable, record *eventlog.Record) *lockEntry {
+	o.entryCount++
 	return &lockEntry{
+		sequence: o.entryCount, recordedAt: cmp.Or(record.Since, record.Timestamp),
 		WaitID: model.WaitID{Txn: record.Txn, Request: record.Request}, lock: table.getLock(record.Key), mode: record.Mode,
 		priority: record.Priority, age: record.Age, since: o.now, evidence: recordLocation{table.leader, record.Timestamp},
 	}
@@ -117,6 +122,7 @@ func (o *lockOracle) applyRecord(table *trueTable, record *eventlog.Record) {
 			o.endEpoch(table)
 		}
 	case eventlog.Wait:
+		o.checkLockOrder(record)
 		table.addWait(o.makeEntry(table, record))
 	case eventlog.Grant:
 		o.applyGrant(table, record)
@@ -128,6 +134,10 @@ func (o *lockOracle) applyRecord(table *trueTable, record *eventlog.Record) {
 			wait.moveBehindUpgrades()
 		}
 	case eventlog.Release:
+		if record.Subtype == eventlog.ReleaseReturned {
+			o.applyReturn(table, record)
+			return
+		}
 		table.removeGrants(record.Txn)
 		if v := o.victims[record.Txn]; v != nil {
 			o.releaseVictim(v, table)
@@ -151,10 +161,28 @@ func (o *lockOracle) applyGrant(table *trueTable, record *eventlog.Record) {
 	}
 	if !record.Carried {
 		o.checkRegrant(grant)
+		o.checkPassing(grant, record)
 		o.costs.observeGrant()
 	}
 	table.removeWait(record.Txn)
 	table.addGrant(grant)
+}
+
+func (o *lockOracle) applyReturn(table *trueTable, record *eventlog.Record) {
+	grant := findEntry(table.getLock(record.Key).holders, record.Txn)
+	if grant == nil {
+		o.reportViolation(verify.P2, "no earlier grant matches %s", record)
+		return
+	}
+	grant.lock.holders = deleteElement(grant.lock.holders, grant)
+	if table.grants[record.Txn] = deleteElement(table.grants[record.Txn], grant); len(table.grants[record.Txn]) > 0 {
+		o.coverage[counterPartialReturns]++
+		return
+	}
+	delete(table.grants, record.Txn)
+	if v := o.victims[record.Txn]; v != nil {
+		o.releaseVictim(v, table)
+	}
 }
 
 func (o *lockOracle) applyCarriedRecord(table *trueTable, record *eventlog.Record) {

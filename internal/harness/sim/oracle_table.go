@@ -36,6 +36,9 @@ type lockEntry struct {
 	mode     model.Mode
 	priority uint8
 	age      model.Timestamp
+	// sequence orders the entries as they were made. recordedAt is the Timestamp of the entry's first record.
+	sequence   uint64
+	recordedAt model.Timestamp
 	// since is the true time from which the entry has had its mode and its position in the queue.
 	since     time.Duration
 	evidence  recordLocation

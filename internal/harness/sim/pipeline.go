@@ -39,6 +39,11 @@ func (a *attempt) preparePipelinedCall(call *pb.Call, current *step) {
 			call.Steps, a.primaryKey = append(call.Steps, a.addWriteStep(lock.Key, current.prefersAdds)), lock.Key
 		}
 	}
+	if current.namesPrimary && len(a.Writes) > 0 {
+		a.primaryKey = drawElement(a.random, a.Writes).Key
+		call.PrimaryKey = []byte(a.primaryKey)
+		a.coverage[counterNamedPrimaries]++
+	}
 }
 
 func (a *attempt) addWriteStep(key string, prefersAdd bool) *pb.Step {
@@ -102,6 +107,7 @@ func (c *client) convertToPipelined(steps []step) []step {
 	firstIndex := c.random.IntN(2) * c.random.IntN(len(steps)-1)
 	merged := steps[firstIndex]
 	merged.operation, merged.keys, merged.hasCondition = pb.Operation_OPERATION_COMMIT_STEPS, nil, c.random.drawBool(15)
+	merged.namesPrimary = c.random.drawBool(50)
 	for _, lock := range steps[firstIndex : len(steps)-1] {
 		merged.keys = append(merged.keys, lock.keys...)
 		if lock.operation == pb.Operation_OPERATION_LOCK_SHARED {

@@ -66,6 +66,8 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 		{seededbug.ReclaimAfterLookup, verify.P5, runClaimAfterLookup},
 		{seededbug.ReclaimAfterCommit, verify.P5, runFailoverAfterCommit},
 		{seededbug.ObeyOldOwner, verify.P5, runReleaseAfterResumedPrepare},
+		{seededbug.PassBehindLaterHolder, verify.P9, runReaderBehindPassingHolder},
+		{seededbug.PassWithoutFloor, verify.P3, runCycleThroughPasser},
 		{seededbug.UnconsumedToken, verify.P5, runRollbackToCleanStop},
 		{seededbug.TokenWithOldLog, verify.P5, runCleanRestartWithOldDisk},
 	} {

@@ -123,7 +123,7 @@ func (s *session) answerPing() {
 		LoopCount: uint32(len(s.options.Loops)), ShardCount: uint32(s.options.ShardCount), ClusterId: s.options.ClusterID,
 		Timestamp: uint64(s.loop.Coordinator().Context.NextTimestamp()), Isolated: s.loop.Coordinator().IsIsolated(),
 		ReservedIds: s.transactions.ReserveIDs(), SessionId: s.id, BulkReservedIds: s.transactions.Bulk.ReserveIDs(),
-		ResumesSteps: true, Zone: s.loop.Coordinator().GetZone(), ClusterHistory: s.options.GetClusterHistory(),
+		ResumesSteps: true, AcceptsPrimaryKey: true, Zone: s.loop.Coordinator().GetZone(), ClusterHistory: s.options.GetClusterHistory(),
 	}
 	placement.Avoided = s.loop.IsAvoided()
 	for _, shard := range s.loop.GetServingShards() {

@@ -94,7 +94,7 @@ func (d *recordDecoder) decodeRecord(record *Record) bool {
 	record.Mode = model.Mode(packed >> modeShift)
 	record.decodeResult(packed & (1<<modeShift - 1))
 	record.Txn, record.Request = d.txn, d.readUvarint32()
-	if record.Type == Wait || record.Type == Grant {
+	if record.HasKey() {
 		record.Key = d.readString(d.readUvarint())
 	}
 	if record.Type == Wait {

@@ -137,7 +137,7 @@ func (s *deltaState) appendRecord(buffer []byte, record *Record) []byte {
 	buffer[tagIndex] = tag
 	buffer = append(buffer, byte(record.Mode)<<modeShift|record.encodeResult())
 	buffer = binary.AppendUvarint(buffer, uint64(record.Request))
-	if record.Type == Wait || record.Type == Grant {
+	if record.HasKey() {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(record.Key))), record.Key...)
 	}
 	if record.Type == Wait {

@@ -34,7 +34,7 @@ const (
 	Grant
 	// Withdraw (Txn, Request, Outcome): a wait ends without a grant, and not for a deadlock.
 	Withdraw
-	// Release (Txn, Outcome): all grants of Txn on this shard end. OutcomeCommitted
+	// Release (Txn, Outcome): all grants of Txn on this shard end, except with ReleaseReturned. OutcomeCommitted
 	// means that its writes here took effect, and OutcomeLockLost may also mean that the
 	// coordinator is silent or has forgotten Txn. A record with a Subtype has no Outcome.
 	Release

@@ -12,7 +12,7 @@ const (
 	// ReleaseProposed means that the commit is staged or in the leader's log, and may still be lost.
 	// A second Release, with OutcomeCommitted, follows if that leader applies it.
 	ReleaseProposed
-	// ReleaseReturned means that a parallel call found a conflict on an earlier key, and continues.
+	// ReleaseReturned (Txn, Key) ends only the grant of Key: a parallel call found a conflict on an earlier key, and continues.
 	ReleaseReturned
 	// TableCloseHandedOver means that the table is offered to the next leader.
 	TableCloseHandedOver
@@ -20,22 +20,25 @@ const (
 	GrantReclaimed
 	// CancelLostRead (Txn, Holder, Shards) means that Txn has read a staged write of Holder, which used Shards and is lost.
 	CancelLostRead
+	// GrantPassing means that a queued shared request passes exclusive ones, which a slow holder blocks anyway.
+	// A request that passes without a wait has no subtype.
+	GrantPassing
 )
 
 var subtypeNames = [...]string{
 	ReleaseValidated: "VALIDATED", ReleaseProposed: "PROPOSED", ReleaseReturned: "RETURNED",
-	TableCloseHandedOver: "HANDED_OVER", GrantReclaimed: "RECLAIMED", CancelLostRead: "LOST_READ",
+	TableCloseHandedOver: "HANDED_OVER", GrantReclaimed: "RECLAIMED", CancelLostRead: "LOST_READ", GrantPassing: "PASSING",
 }
 
 // A segment has one result code per record. It is the Outcome, or one of these, which no Outcome of that Type uses.
-// ReleaseReturned has no code of its own, and is read back as the Release of a failed no-wait request.
 var subtypeCodes = [...]uint8{
-	ReleaseValidated: 0, ReleaseProposed: 10, ReleaseReturned: uint8(model.OutcomeLockNotAvailable),
-	TableCloseHandedOver: 0, GrantReclaimed: 1, CancelLostRead: 8,
+	ReleaseValidated: 0, ReleaseProposed: 10, ReleaseReturned: 32,
+	TableCloseHandedOver: 0, GrantReclaimed: 1, CancelLostRead: 8, GrantPassing: 2,
 }
 
 var storedSubtypes = [typeMask + 2][]Subtype{
-	Release: {ReleaseValidated, ReleaseProposed}, TableClose: {TableCloseHandedOver}, Grant: {GrantReclaimed}, Cancel: {CancelLostRead},
+	Release: {ReleaseValidated, ReleaseProposed, ReleaseReturned}, TableClose: {TableCloseHandedOver},
+	Grant: {GrantReclaimed, GrantPassing}, Cancel: {CancelLostRead},
 }
 
 func (r *Record) encodeResult() uint8 {
@@ -61,6 +64,11 @@ func (r *Record) formatResult() string {
 		return subtypeNames[r.Subtype]
 	}
 	return r.Outcome.String()
+}
+
+// HasKey reports whether the record concerns one row.
+func (r *Record) HasKey() bool {
+	return r.Type == Wait || r.Type == Grant || r.Subtype == ReleaseReturned
 }
 
 // IsLostRead reports whether the record names the reader of a lost staged commit.

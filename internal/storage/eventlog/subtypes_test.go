@@ -12,6 +12,8 @@ func TestResultCodesAreThoseOfReleasedSegments(t *testing.T) {
 	for code, records := range map[uint8][]Record{
 		0:  {{Type: Release, Subtype: ReleaseValidated}, {Type: TableClose, Subtype: TableCloseHandedOver}, {Type: Grant}, {Type: Cancel}},
 		1:  {{Type: Grant, Subtype: GrantReclaimed}, {Type: Release, Outcome: model.OutcomeCommitted}},
+		2:  {{Type: Grant, Subtype: GrantPassing}},
+		32: {{Type: Release, Subtype: ReleaseReturned}},
 		5:  {{Type: Release, Outcome: model.OutcomeLockNotAvailable}},
 		8:  {{Type: Cancel, Subtype: CancelLostRead}, {Type: TableClose, Outcome: model.OutcomeLockLost}},
 		10: {{Type: Release, Subtype: ReleaseProposed}},

@@ -36,6 +36,9 @@ func (r *Record) String() string {
 	if r.IsReclaim() {
 		text += " reclaimed"
 	}
+	if r.Subtype == GrantPassing {
+		text += " passing"
+	}
 	if r.Since != 0 {
 		text += fmt.Sprintf(" since=%d", r.Since)
 	}
@@ -47,6 +50,9 @@ func (r *Record) formatFields() string {
 	attempt := fmt.Sprintf("attempt=%d/%d duration=%s", r.Attempt.Resolver, r.Attempt.Number, r.Duration)
 	if r.IsLostRead() {
 		return fmt.Sprintf("txn=%s lost_writer=%s shards=%v", r.Txn, r.Holder, r.Shards)
+	}
+	if r.Subtype == ReleaseReturned {
+		return fmt.Sprintf("txn=%s key=%q outcome=%s", r.Txn, r.Key, r.formatResult())
 	}
 	if r.IsConfirmedCancel() {
 		return fmt.Sprintf("txn=%s outcome=%s", r.Txn, r.Outcome)

@@ -36,6 +36,7 @@ type rowLock struct {
 	holders     []*grant
 	waiterCount int
 	vertex      *lockVertex // nil without waiters
+	writers     writerList
 	// holderStorage and grantStorage save two cache misses for a lock with one holder.
 	holderStorage [1]*grant
 	grantStorage  grant // unused if its lock is nil
@@ -171,6 +172,7 @@ func (p *shardPartition) applyWait(entry *txnEntry, e *event) {
 	entry.wait = &waitEdge{edge: edge{lockRequest: e.getLockRequest(), lock: lock.vertex}, started: started}
 	entry.wait.isStartUncertain = e.isCarried && p.survey.Clocks.HasConflict
 	entry.waitLock = lock
+	lock.addWriter(entry)
 	p.emitChange(e, change{kind: waitStarted, txn: entry.txn, wait: entry.wait})
 }
 
@@ -194,7 +196,7 @@ func (p *shardPartition) detachWait(entry *txnEntry, e *event, cause endCause) *
 		for _, holder := range lock.holders {
 			p.endHold(holder, e, cause)
 		}
-		lock.vertex = nil
+		lock.vertex, lock.writers = nil, nil
 	}
 	return lock
 }
@@ -216,7 +218,8 @@ func (p *shardPartition) endHold(g *grant, e *event, cause endCause) {
 func (p *shardPartition) applyGrant(entry *txnEntry, e *event) {
 	table := entry.table
 	lock := p.getLock(table, e)
-	if entry.waitLock == lock && entry.wait.request == e.request {
+	wasQueued := entry.waitLock == lock && entry.wait.request == e.request
+	if wasQueued {
 		p.detachWait(entry, e, endedByGrant)
 	}
 	g := entry.findGrant(lock)
@@ -232,6 +235,9 @@ func (p *shardPartition) applyGrant(entry *txnEntry, e *event) {
 	g.generation = table.generation
 	if e.mode <= g.mode {
 		return
+	}
+	if isUpgrade := g.mode != 0; !isUpgrade && !e.isCarried && !e.isReclaim() && (!wasQueued || e.subtype == eventlog.GrantPassing) {
+		p.checkPassing(lock, e)
 	}
 	p.endHold(g, e, endedByGrant)
 	g.lockRequest = e.getLockRequest()

@@ -147,7 +147,9 @@ func (p *shardPartition) applyTxnEvent(entry *txnEntry, e *event) {
 		if e.outcome == model.OutcomeOverloaded && len(entry.grants) > 0 {
 			p.refusedHolders[shardTxn{e.shard, e.txn}] = true
 		}
-		p.releaseGrants(entry, e, getEndCause(e.outcome), func(*grant) bool { return true })
+		p.releaseGrants(entry, e, getEndCause(e.outcome), func(g *grant) bool {
+			return e.subtype != eventlog.ReleaseReturned || g.lock.rowHash == e.rowHash
+		})
 	case eventlog.Prepare:
 		entry.isPrepared = true
 	case eventlog.Fence:

@@ -81,9 +81,10 @@ func (c *streamCursor) emitRecord(record *eventlog.Record) {
 		recordType: record.Type, subtype: record.Subtype, mode: record.Mode, outcome: record.Outcome,
 		isCarried: record.Carried, since: record.Timestamp,
 	}
-	switch record.Type {
-	case eventlog.Wait, eventlog.Grant:
+	if record.HasKey() {
 		e.rowHash = xxhash.Sum64String(record.Key) + uint64(record.Shard)
+	}
+	switch record.Type {
 	case eventlog.TableOpen, eventlog.Pin, eventlog.Unpin, eventlog.Abort, eventlog.Certify:
 		e.detail = new(*record)
 	}
