@@ -1,0 +1,31 @@
+# Parallel steps in CI
+
+**Problem.** `.ci/run` took 39 minutes on 32 cores. It ran 15 steps in a row, and most of them wait: the tests with real clusters used
+2.8 of 8 cores on average. Steps cannot simply run together, because a node that gets no CPU for a second counts as failed.
+
+## Decision
+
+The script divides the cores of its own affinity mask into slots of at least 8. `xargs -P` gives each free slot the next step, longest first,
+and `taskset` confines the step to it. With fewer than 16 cores there is one slot, and the steps run in a row.
+
+| Change | Reason or gain |
+|---|---|
+| The binary is built once, and once with `-race`. Tests find it in `EDGECHASE_TEST_BINARY`. | Each test process linked its own, beside running clusters. The path differs in each run, so the test cache returns no result of another binary. |
+| `test_go` runs the deterministic packages first, and then the README's command, which finds them in the test cache. | With `-p 2`, the simulator would run beside `e2e` and occupy all cores of the slot. |
+| The race tests are three steps: `e2e`, the other packages, and the heavy tests. | `e2e` alone took ten minutes. |
+| The heavy race tests name their packages. | `-run` on `./...` linked about 60 instrumented test binaries to run tests in three. |
+| Test clusters have two event loops per node. | A node derives the count from its share of the cores. In a slot, three nodes would have one loop each, and races between loops would go untested. On 2 cores they always did. |
+| Spin runs one search per core, not four in all. | Its cases take 640 core-seconds. |
+
+## Options not taken
+
+- **A fixed table of cores per step** is wrong on another machine, and again whenever a package grows.
+- **A higher `-p` on all cores** lets the compiler, the linter and the simulator take the CPU from nodes.
+- **A tmpfs for the data of parallel steps** would stop testing real syncs. With all 32 cores busy with builds, tests and benchmarks on the same disk,
+  8,104 syncs of 4 KiB took 0.9 ms at the median, 8.7 ms at p99 and 33 ms at most, far below the second that fails a node.
+- **Sharding `e2e` or the simulator by test name** was not needed.
+
+## The deterministic tier
+
+`.ci/run quick` runs vet, the linter and the packages that use no real clock. Its tests take 855 core-seconds (228 s on 4 cores). The simulator
+(187 s there) and `replication` (98 s, of which 64 s in sequential tests) are the longest.
