@@ -1,4 +1,4 @@
-// Package compression encodes the frames of the Raft log and of value files. A frame is a codec byte and that codec's output.
+// Package compression encodes the frames of the Raft log and of value files. A frame is a format byte and a block of that format.
 package compression
 
 import (
@@ -9,57 +9,67 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
+	"github.com/minio/minlz"
 )
 
-// Codec is a compression algorithm. Its value is stored.
+// Codec is a trade-off between CPU time and size. See journal/cost-of-a-commit.md.
 type Codec byte
 
 // The codecs.
 const (
 	None Codec = iota
-	// Fast is S2. It shrinks JSON with random identifiers to 70%, at over 1 GB/s.
+	// Fast shrinks JSON with random identifiers to half, at about 1 GB/s with AVX2 or NEON.
 	Fast
-	// Strong is Zstandard. It shrinks the same to 50%, for seven times the CPU time.
+	// Strong takes up to twice as long, and saves a sixth more on prose and on small records.
 	Strong
+)
+
+// The stored formats.
+const (
+	formatNone byte = iota
+	// formatS2 is written only for content that exceeds a MinLZ block.
+	formatS2
+	// formatZstandard is in the data of earlier releases.
+	formatZstandard
+	formatMinLZ
 )
 
 // minSavingDivisor rejects an output that saves less than this part of the input, because each read would pay for it.
 const minSavingDivisor = 16
 
-// strongDecoder is safe for concurrent use. The options are constant and valid, so its constructor cannot fail.
-var strongDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+// minLZLevels are those with entropy coding.
+var minLZLevels = [...]int{Fast: minlz.LevelSuperFastSIMD, Strong: minlz.LevelFastestSIMD}
+
+// getZstandardDecoder returns a decoder that is safe for concurrent use.
+var getZstandardDecoder = sync.OnceValue(func() *zstd.Decoder {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0)) // The options are constant and valid.
+	return decoder
+})
 
 // Compressor is safe for concurrent use. The zero value is ready.
-type Compressor struct {
-	// strongEncoders, unlike one concurrent encoder, has tables only for the goroutines that compress at the same time.
-	strongEncoders sync.Pool
-}
+type Compressor struct{}
 
 // ComputeBufferBytes returns the free capacity with which AppendFrame needs no larger buffer for contentBytes.
-func ComputeBufferBytes(contentBytes int) int { return 1 + s2.MaxEncodedLen(contentBytes) }
+func ComputeBufferBytes(contentBytes int) int {
+	return 1 + max(minlz.MaxEncodedLen(contentBytes), s2.MaxEncodedLen(contentBytes))
+}
 
 // AppendFrame appends the frame of content, which is at most one byte longer than content.
 func (c *Compressor) AppendFrame(buffer, content []byte, codec Codec) []byte {
-	start := len(buffer)
-	buffer = append(buffer, byte(codec))
-	switch codec {
-	case Fast:
-		buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(content)))
-		buffer = buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], content))]
-	case Strong:
-		encoder, isReused := c.strongEncoders.Get().(*zstd.Encoder)
-		if !isReused { // Callers have their own checksums.
-			encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-				zstd.WithEncoderCRC(false), zstd.WithWindowSize(128<<10))
-		}
-		buffer = encoder.EncodeAll(content, buffer)
-		c.strongEncoders.Put(encoder)
-	case None:
+	buffer = slices.Grow(buffer, ComputeBufferBytes(len(content)))
+	format, block := formatMinLZ, buffer[len(buffer)+1:cap(buffer)]
+	switch {
+	case codec == None:
+		block = nil
+	case len(content) > minlz.MaxBlockSize:
+		format, block = formatS2, s2.Encode(block, content)
+	default:
+		block, _ = minlz.Encode(block, content, minLZLevels[codec]) // The size and the level are valid.
 	}
-	if size := len(buffer) - start - 1; size == 0 || size >= len(content)-len(content)/minSavingDivisor {
-		return append(append(buffer[:start], byte(None)), content...)
+	if len(block) == 0 || len(block) >= len(content)-len(content)/minSavingDivisor {
+		format, block = formatNone, content
 	}
-	return buffer
+	return append(append(buffer, format), block...) // A block that is already in position is not moved.
 }
 
 // DecodeFrame returns the content of frame in the memory of buffer, if that is large enough.
@@ -67,14 +77,16 @@ func DecodeFrame(buffer, frame []byte) ([]byte, error) {
 	if len(frame) == 0 {
 		return nil, errors.New("compressed frame is empty")
 	}
-	switch codec, payload := Codec(frame[0]), frame[1:]; codec {
-	case None:
-		return append(buffer[:0], payload...), nil
-	case Fast:
-		return s2.Decode(buffer[:cap(buffer)], payload)
-	case Strong:
-		return strongDecoder.DecodeAll(payload, buffer[:0])
+	switch format, block := frame[0], frame[1:]; format {
+	case formatNone:
+		return append(buffer[:0], block...), nil
+	case formatS2:
+		return s2.Decode(buffer[:cap(buffer)], block)
+	case formatZstandard:
+		return getZstandardDecoder().DecodeAll(block, buffer[:0])
+	case formatMinLZ:
+		return minlz.Decode(buffer[:cap(buffer)], block)
 	default:
-		return nil, fmt.Errorf("frame has the unknown codec %d", codec)
+		return nil, fmt.Errorf("frame has the unknown format %d", format)
 	}
 }

@@ -55,10 +55,7 @@ func (w *writer) canWriteSummary() bool {
 
 // writeBatch makes records durable with one write, preceded by a summary if needsSummary.
 func (w *writer) writeBatch(records []byte, needsSummary bool) error {
-	records, err := w.compressor.compressRecords(records, w.device.scheduler)
-	if err != nil {
-		return err
-	}
+	records = w.compressor.compressRecords(records, w.device.scheduler)
 	var prologue []byte
 	if w.needsNextSegment(len(records)) {
 		select {
