@@ -1,40 +1,42 @@
-// Package bufferpool shares large byte buffers among owners that are too many to keep one each.
+// Package bufferpool shares byte buffers among owners that are too many, or too short-lived, to keep one each.
 //
-// Without it, each large value would allocate every buffer that it passes. While the heap grows, those are fresh
-// pages, which a virtual machine supplies at as little as 200 MB/s. The garbage collector frees unused buffers.
+// A new buffer is cold memory that must be cleared, and while the heap grows it is fresh pages, which a virtual machine
+// supplies at as little as 200 MB/s. The last released one is usually in the processor's cache. The garbage
+// collector frees unused buffers, and those that an owner drops without Release.
 package bufferpool
 
 import (
 	"math/bits"
 	"sync"
+	"testing"
+	"unsafe"
 )
 
-// Buffers of up to minPooledBytes are not pooled.
-const minPooledBytes = 256 << 10
+const (
+	minPooledBytes = 64
+	// poisonByte fills released buffers in tests, so that a later use of one gives a wrong result at once.
+	poisonByte = 0xDB
+)
 
-// pools has the buffers with a capacity of at least 1 << index.
+// pools has the first bytes of buffers with a capacity of at least 1 << index. Unlike a slice, a pointer fits in an interface without an allocation.
 var pools [bits.UintSize]sync.Pool
 
 // Allocate returns byteCount bytes of arbitrary content.
 func Allocate(byteCount int) []byte {
-	if byteCount <= minPooledBytes {
-		return make([]byte, byteCount)
-	}
-	index := bits.Len(uint(byteCount - 1))
-	if pooled, isReused := pools[index].Get().(*[]byte); isReused {
-		return (*pooled)[:byteCount]
+	index := bits.Len(uint(max(byteCount, minPooledBytes) - 1))
+	if start, isReused := pools[index].Get().(*byte); isReused {
+		return unsafe.Slice(start, 1<<index)[:byteCount]
 	}
 	return make([]byte, byteCount, 1<<index)
 }
 
-// Grow returns buffer, or a larger copy, so that byteCount more bytes can be appended without a large allocation.
+// Grow returns buffer, or a larger copy, so that byteCount more bytes can be appended without an allocation.
 // The caller must keep no other reference to buffer. The capacity beyond the length has arbitrary content.
 func Grow(buffer []byte, byteCount int) []byte {
-	size := len(buffer) + byteCount
-	if size <= max(cap(buffer), minPooledBytes) {
+	if byteCount <= cap(buffer)-len(buffer) {
 		return buffer
 	}
-	grown := Allocate(size)[:len(buffer)]
+	grown := Allocate(len(buffer) + byteCount)[:len(buffer)]
 	copy(grown, buffer)
 	Release(buffer)
 	return grown
@@ -49,10 +51,20 @@ func Reset(buffer []byte, maxRetainedBytes int) []byte {
 	return nil
 }
 
-// Release passes buffer to the pool if it is large. The caller must keep no reference to it.
+// Release passes the whole capacity of buffer to the pool. The caller must keep no reference to it.
 func Release(buffer []byte) {
-	if cap(buffer) > minPooledBytes {
-		pooled := buffer[:0]
-		pools[bits.Len(uint(cap(pooled)))-1].Put(&pooled)
+	if cap(buffer) < minPooledBytes {
+		return
+	}
+	if testing.Testing() {
+		poisonBuffer(buffer[:cap(buffer)])
+	}
+	pools[bits.Len(uint(cap(buffer)))-1].Put(unsafe.SliceData(buffer))
+}
+
+func poisonBuffer(buffer []byte) {
+	buffer[0] = poisonByte
+	for filledBytes := 1; filledBytes < len(buffer); {
+		filledBytes += copy(buffer[filledBytes:], buffer[:filledBytes])
 	}
 }

@@ -7,13 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const maxRetainedBytes = 256 << 10
+
 func TestGrowKeepsTheContentAndSharesNoMemory(t *testing.T) {
 	var buffers, expected [2][]byte
 	for round := range 60 {
 		index, data := round%2, bytes.Repeat([]byte{byte(round)}, round*round<<8)
 		if round%7 == 0 {
-			buffers[index], expected[index] = Reset(buffers[index], minPooledBytes), nil
-			require.LessOrEqual(t, cap(buffers[index]), minPooledBytes)
+			buffers[index], expected[index] = Reset(buffers[index], maxRetainedBytes), nil
+			require.LessOrEqual(t, cap(buffers[index]), maxRetainedBytes)
 		}
 		buffers[index], expected[index] = append(Grow(buffers[index], len(data)), data...), append(expected[index], data...)
 		require.True(t, bytes.Equal(expected[0], buffers[0]) && bytes.Equal(expected[1], buffers[1]), "round %d", round)
@@ -27,7 +29,13 @@ func TestLargeBuffersAreReused(t *testing.T) {
 	for range roundCount {
 		buffer := Grow(nil, byteCount)[:byteCount]
 		addresses[&buffer[0]] = true
-		require.Nil(t, Reset(buffer, minPooledBytes))
+		require.Nil(t, Reset(buffer, maxRetainedBytes))
 	}
 	require.Less(t, len(addresses), roundCount*3/4)
+}
+
+func TestReleasedBuffersArePoisonedInTests(t *testing.T) {
+	buffer := Allocate(100)
+	Release(buffer)
+	require.Equal(t, bytes.Repeat([]byte{poisonByte}, 128), buffer[:cap(buffer)])
 }

@@ -22,7 +22,9 @@ type Value interface {
 // Codec is the state of one encoding or decoding pass. The zero value is ready
 // for use, and reusing one Codec avoids an allocation per call.
 type Codec struct {
-	buffer   []byte
+	buffer []byte
+	// offset is the number of bytes that a decoding pass has consumed.
+	offset   int
 	decoding bool
 	failed   bool
 }
@@ -38,7 +40,7 @@ func (c *Codec) Append(buffer []byte, value Value) []byte {
 func (c *Codec) Decode(data []byte, value Value) error {
 	*c = Codec{buffer: data, decoding: true}
 	value.Code(c)
-	if c.failed || len(c.buffer) != 0 {
+	if c.failed || len(c.buffer) != c.offset {
 		return ErrMalformed
 	}
 	return nil
@@ -57,35 +59,48 @@ func (c *Codec) IsDecoding() bool { return c.decoding }
 func (c *Codec) Grow(byteCount int) { c.buffer = slices.Grow(c.buffer, byteCount) }
 
 // IsAtEnd reports whether a decoding pass has consumed all its input.
-func (c *Codec) IsAtEnd() bool { return c.decoding && len(c.buffer) == 0 }
+func (c *Codec) IsAtEnd() bool { return c.decoding && len(c.buffer) == c.offset }
 
 // Fail makes the decoding pass return ErrMalformed.
-func (c *Codec) Fail() { c.failed, c.buffer = true, nil }
+func (c *Codec) Fail() { c.failed, c.buffer, c.offset = true, nil, 0 }
 
 func (c *Codec) readUvarint() uint64 {
-	value, size := binary.Uvarint(c.buffer)
+	rest := c.buffer[c.offset:]
+	if len(rest) > 0 && rest[0] < 0x80 {
+		c.offset++
+		return uint64(rest[0])
+	}
+	value, size := binary.Uvarint(rest)
 	if size <= 0 {
 		c.Fail()
 		return 0
 	}
-	c.buffer = c.buffer[size:]
+	c.offset += size
 	return value
 }
 
+// writeUvarint appends in position, which stores only the buffer's length. Storing its address too would need a write barrier.
+func (c *Codec) writeUvarint(value uint64) {
+	for ; value >= 0x80; value >>= 7 {
+		c.buffer = append(c.buffer, byte(value)|0x80)
+	}
+	c.buffer = append(c.buffer, byte(value))
+}
+
 func (c *Codec) readBytes(size uint64) []byte {
-	if size > uint64(len(c.buffer)) {
+	rest := c.buffer[c.offset:]
+	if size > uint64(len(rest)) {
 		c.Fail()
 		return nil
 	}
-	data := c.buffer[:size:size]
-	c.buffer = c.buffer[size:]
-	return data
+	c.offset += int(size)
+	return rest[:size:size]
 }
 
 // Int codes an integer as a varint. A negative value takes 10 bytes.
 func Int[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int32 | ~int64 | ~int](c *Codec, value *T) {
 	if !c.decoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		c.writeUvarint(uint64(*value))
 		return
 	}
 	decoded := c.readUvarint()
@@ -131,7 +146,8 @@ func Bytes(c *Codec, value *[]byte) {
 		*value = c.readBytes(c.readUvarint())
 		return
 	}
-	c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
+	c.writeUvarint(uint64(len(*value)))
+	c.buffer = append(c.buffer, *value...)
 }
 
 // String codes a length-prefixed string.
@@ -140,7 +156,8 @@ func String(c *Codec, value *string) {
 		*value = string(c.readBytes(c.readUvarint()))
 		return
 	}
-	c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
+	c.writeUvarint(uint64(len(*value)))
+	c.buffer = append(c.buffer, *value...)
 }
 
 // maxPreallocatedElements bounds the allocation that an unverified element count can cause.
@@ -158,7 +175,7 @@ func Slice[T any](c *Codec, values *[]T, codeElement func(*Codec, *T)) {
 // ReusedSlice is Slice, except that decoding overwrites the existing backing array.
 func ReusedSlice[T any](c *Codec, values *[]T, codeElement func(*Codec, *T)) {
 	if !c.decoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(len(*values)))
+		c.writeUvarint(uint64(len(*values)))
 		for index := range *values {
 			codeElement(c, &(*values)[index])
 		}
@@ -203,7 +220,7 @@ func Optional[T any, P interface {
 // Remainder codes all remaining bytes, with no length. The decoded slice aliases the input.
 func Remainder(c *Codec, value *[]byte) {
 	if c.decoding {
-		*value = c.readBytes(uint64(len(c.buffer)))
+		*value = c.readBytes(uint64(len(c.buffer) - c.offset))
 		return
 	}
 	c.buffer = append(c.buffer, *value...)

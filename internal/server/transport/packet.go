@@ -143,8 +143,6 @@ type packetReader struct {
 	source     io.Reader
 	buffer     []byte
 	start, end int
-	// retained is the buffer that a larger one has replaced.
-	retained []byte
 }
 
 // readPacket returns the next packet, whose frame is valid until the next call.
@@ -168,17 +166,11 @@ func (r *packetReader) readPacket() (packet, error) {
 func (r *packetReader) prepareBuffer() {
 	previous, unparsed := r.buffer, r.buffer[r.start:r.end]
 	switch size := len(previous); {
-	case len(unparsed) == size && 2*size <= cap(previous) && size > 0:
-		r.buffer = previous[:2*size]
-		return
 	case len(unparsed) == size, r.end == size && size < maxRetainedBufferBytes:
-		if size == maxRetainedBufferBytes {
-			r.retained = previous
-		}
 		r.buffer = bufferpool.Allocate(max(2*size, initialReadBufferBytes))
 		defer bufferpool.Release(previous)
 	case len(unparsed) == 0 && size > maxRetainedBufferBytes:
-		r.buffer = r.retained
+		r.buffer = bufferpool.Allocate(maxRetainedBufferBytes)
 		bufferpool.Release(previous)
 	case r.start == 0:
 		return
