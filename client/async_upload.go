@@ -6,7 +6,7 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
 
-// minPacedAsyncBytes spares the smaller calls of an AsyncTxn a mutex and two timers. The node's quotas limit those.
+// minPacedAsyncBytes spares the smaller calls of an AsyncTxn a mutex and two timers. Admission credits limit those.
 const minPacedAsyncBytes = 16 << 10
 
 // sendPacedCall is sendLockingCall under the rules of Txn.paceFirstCall.

@@ -77,24 +77,25 @@ func (s *stream) unpinTxn(handle uint64) {
 	}
 }
 
-// queueCall needs s.mutex. It returns whether the caller must notify selected.queued.
-func (s *stream) queueCall(selected *input, call *pb.Call, class string) (wasEmpty bool) {
-	if s.quotas.InterceptCall(call, getProcessTime, (*quotaOutput)(s)) {
-		return false
+// queueCall needs s.mutex. It returns false if no ID is left for call.
+func (s *stream) queueCall(call *pb.Call, class string) (isQueued bool) {
+	selected := s.selectInput(call, class)
+	if isQueued = s.assignID(selected, call); isQueued {
+		s.appendCall(selected, call, class)
 	}
-	return s.appendCall(selected, call, class)
+	return isQueued
 }
 
-// appendCall is queueCall without a quota.
-func (s *stream) appendCall(selected *input, call *pb.Call, class string) (wasEmpty bool) {
+func (s *stream) appendCall(selected *input, call *pb.Call, class string) {
 	s.pinTxn(selected, call, class)
 	if selected.queued == nil {
 		selected.queued = wakeup.NewSignal()
 		go func() { s.connection.close(fmt.Errorf("sending bulk calls: %w", s.sendBulkCalls())) }()
 	}
-	wasEmpty = selected.queue.GetByteCount() == 0
-	selected.queue.AppendElement(call)
-	return wasEmpty
+	wasEmpty := selected.queue.GetByteCount() == 0
+	if selected.queue.AppendElement(call); wasEmpty {
+		selected.queued.Notify()
+	}
 }
 
 // copyCancelToMainInput lets the cancel of a first call on the bulk input overtake the values of later calls.
@@ -102,8 +103,8 @@ func (s *stream) appendCall(selected *input, call *pb.Call, class string) (wasEm
 func (s *stream) copyCancelToMainInput(cancel *pb.Call) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if pinned := s.pinnedTxns[cancel.Handle]; pinned.isFirstCall && pinned.input == &s.bulk && s.appendCall(&s.main, cancel, "") {
-		s.main.queued.Notify()
+	if pinned := s.pinnedTxns[cancel.Handle]; pinned.isFirstCall && pinned.input == &s.bulk {
+		s.appendCall(&s.main, cancel, "")
 	}
 }
 

@@ -62,10 +62,7 @@ func (s *stream) interruptMovableCalls() (idleTxns []*Txn) {
 			delete(s.pending, handle)
 			replies <- nil // It is buffered, and only the remover of the entry sends.
 		case txn.pendingMove == failover.MoveBySuspension:
-			call := makeSuspendCall(handle)
-			if selected := s.selectInput(call, ""); s.queueCall(selected, call, "") {
-				selected.queued.Notify()
-			}
+			s.submitCall(makeSuspendCall(handle), "")
 		}
 	}
 	return idleTxns

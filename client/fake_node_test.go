@@ -29,6 +29,7 @@ type fakeNode struct {
 	leaders []*fakeNode
 	// timestamp, unless it is 0, makes the client resume transactions.
 	timestamp                    uint64
+	initialCreditCount           uint32
 	reservedIDs, bulkReservedIDs *pb.ReservedIDs
 	// bulkCalls, unless it is nil, receives the calls of SendBulkCalls. They get no reply.
 	bulkCalls chan *pb.Call
@@ -39,7 +40,6 @@ type fakeNode struct {
 	server      *grpc.Server
 	pause       sync.RWMutex
 	isDraining  atomic.Bool
-	quota       atomic.Pointer[pb.BeginQuota] // is part of each response, unless it is nil
 	isIsolated  atomic.Bool
 	isAvoided   atomic.Bool
 	beginCount  atomic.Uint64
@@ -99,9 +99,6 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 	n.pause.RLock()
 	defer n.pause.RUnlock()
 	response := &pb.SessionResponse{Draining: n.isDraining.Load()}
-	if quota := n.quota.Load(); quota != nil {
-		response.BeginQuotas = append(response.BeginQuotas, quota)
-	}
 	if reply := n.lateReply.Swap(nil); reply != nil {
 		response.Replies = append(response.Replies, reply)
 	}
@@ -109,6 +106,7 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 		response.Placement = &pb.Placement{
 			LoopCount: 1, ShardCount: uint32(max(len(n.leaders), 1)), ClusterId: n.clusterID, Timestamp: n.timestamp, Isolated: n.isIsolated.Load(),
 			ReservedIds: n.reservedIDs, BulkReservedIds: n.bulkReservedIDs, Avoided: n.isAvoided.Load(), ResumesSteps: true,
+			InitialCreditCount: n.initialCreditCount,
 		}
 		if shard := slices.Index(n.leaders, n); shard >= 0 {
 			response.Placement.ServingShards = []uint32{uint32(shard)}

@@ -12,6 +12,7 @@ const minPacedReplyBytes = 16 << 10
 
 // recordFirstReply takes the reply to a transaction's first call.
 func (t *Txn) recordFirstReply(reply *pb.Reply) {
+	t.stream.updateCredits(func() { t.stream.credits.HandleReply(reply) })
 	if len(reply.Rows) == 0 || t.options.DeadlineHint.IsZero() {
 		return
 	}

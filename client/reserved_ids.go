@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -31,15 +33,12 @@ func (s *stream) assignID(selected *input, call *pb.Call) bool {
 }
 
 // getReservedID returns the ID of the transaction's first call, or "" if it has none. The caller must have canceled
-// that call, or its stream must have failed: a call that waits for a quota gets another ID when it is sent.
+// that call, or its stream must have failed: a call that waits for a credit gets its ID when it is sent.
 func (t *Txn) getReservedID() string {
 	s := t.stream
 	s.mutex.Lock()
-	sequence, isReplaced := s.replacedSequences[t.handle]
+	sequence := cmp.Or(t.reservedSequence, s.lateSequences[t.handle])
 	s.mutex.Unlock()
-	if !isReplaced {
-		sequence = t.reservedSequence
-	}
 	if sequence == 0 {
 		return ""
 	}

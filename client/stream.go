@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,7 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/base/beginquota"
+	"github.com/edgechase/edgechase/internal/base/begincredit"
 	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 )
@@ -28,11 +29,12 @@ type stream struct {
 
 	mutex      sync.Mutex
 	main, bulk input
-	quotas     beginquota.Limiter
-	// releaseTimers has the classes whose quotas have ended while they had a large backlog.
-	releaseTimers map[string]*time.Timer
-	// replacedSequences has, by handle, the pb.Call.TxnSequence of each open transaction whose first call was sent after a wait for a quota.
-	replacedSequences map[uint64]uint64
+	credits    *begincredit.Queue
+	// creditTimer runs the timers of credits at creditTimerDeadline.
+	creditTimer         *time.Timer
+	creditTimerDeadline time.Duration
+	// lateSequences has, by handle, the pb.Call.TxnSequence of each open transaction whose first call was sent after a wait for a credit.
+	lateSequences map[uint64]uint64
 	// pinnedTxns has, by handle, each open transaction that has sent values, or a resume without a reply.
 	pinnedTxns       map[uint64]pinnedTxn
 	mainBytesByClass map[string]int
@@ -42,40 +44,40 @@ type stream struct {
 }
 
 func newStream(c *connection, session grpc.ClientStream) *stream {
-	return &stream{
+	s := &stream{
 		connection: c, session: session, main: input{queued: c.queued},
-		replacedSequences: map[uint64]uint64{}, pinnedTxns: map[uint64]pinnedTxn{}, mainBytesByClass: map[string]int{},
-		pending: map[uint64]replyChannel{}, txns: map[uint64]*Txn{},
+		lateSequences: map[uint64]uint64{}, pinnedTxns: map[uint64]pinnedTxn{}, mainBytesByClass: map[string]int{},
+		pending: map[uint64]replyChannel{}, txns: map[uint64]*Txn{}, creditTimerDeadline: math.MaxInt64,
 	}
+	s.credits = begincredit.NewQueue((*creditOutput)(s))
+	return s
 }
 
 // sendAwaitedCall queues a call whose reply goes to txn.replies, after assigning a handle if it is the first.
 // It returns false if the stream has ended.
 func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.pending == nil {
+		return false
+	}
 	if call.Begin {
 		s.lastHandle++
 		call.Handle = s.lastHandle
 	}
-	selected := s.selectInput(call, txn.options.Class)
-	if s.pending == nil || !s.assignID(selected, call) {
-		s.mutex.Unlock()
+	if call.Operation != pb.Operation_OPERATION_RESUME {
+		s.pending[call.Handle] = txn.replies
+		txn.pendingMove = s.selectMove(txn, failover.PendingCall{Operation: call.Operation})
+	}
+	if !s.submitCall(call, txn.options.Class) {
+		delete(s.pending, call.Handle)
 		return false
 	}
 	if call.Begin {
 		s.openCount.Add(1)
 		s.txns[call.Handle] = txn
 	}
-	if call.Operation != pb.Operation_OPERATION_RESUME {
-		s.pending[call.Handle] = txn.replies
-		txn.pendingMove = s.selectMove(txn, failover.PendingCall{Operation: call.Operation})
-	}
-	wasEmpty := s.queueCall(selected, call, txn.options.Class)
-	s.mutex.Unlock()
 	s.connection.pacer.expediteHolder(txn)
-	if wasEmpty {
-		selected.queued.Notify()
-	}
 	return true
 }
 
@@ -84,8 +86,10 @@ func (s *stream) removeTxn(txn *Txn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.txns, txn.handle)
-	delete(s.replacedSequences, txn.handle)
+	delete(s.lateSequences, txn.handle)
 	s.unpinTxn(txn.handle)
+	s.credits.ReturnCredit(txn.handle, nil)
+	s.scheduleCreditTimer()
 }
 
 // sendCancel queues a cancel, which has no reply of its own. An evacuated connection still sends it.
@@ -106,16 +110,11 @@ func (s *stream) sendCall(call *pb.Call) { s.sendClassCall(call, "") }
 // sendClassCall queues a call of a transaction in class, for which no goroutine waits. It returns false if the stream has ended.
 func (s *stream) sendClassCall(call *pb.Call, class string) bool {
 	s.mutex.Lock()
-	selected := s.selectInput(call, class)
-	isOpen, wasEmpty := s.pending != nil && s.assignID(selected, call), false
-	if isOpen || call.Operation == pb.Operation_OPERATION_CANCEL {
-		wasEmpty = s.queueCall(selected, call, class)
+	defer s.mutex.Unlock()
+	if s.pending == nil && call.Operation == pb.Operation_OPERATION_CANCEL {
+		s.queueCall(call, class)
 	}
-	s.mutex.Unlock()
-	if wasEmpty {
-		selected.queued.Notify()
-	}
-	return isOpen
+	return s.pending != nil && s.submitCall(call, class)
 }
 
 // takeMessages appends what is due to be sent to destination.
@@ -124,7 +123,8 @@ func (s *stream) takeMessages(destination []rpcbatch.Message) []rpcbatch.Message
 	defer s.mutex.Unlock()
 	if s.isPingDue.CompareAndSwap(true, false) {
 		s.roundTrips.recordPing()
-		destination = append(destination, rpcbatch.Message{})
+		ping, _ := (&pb.SessionRequest{Backlogs: s.credits.ListBacklogs()}).MarshalVT() // It has no field that can fail.
+		destination = append(destination, ping)
 	}
 	return s.main.queue.TakeMessages(destination)
 }
@@ -174,8 +174,8 @@ func (s *stream) deliverReply(encoded []byte) error {
 }
 
 func (s *stream) applyStatus(response *pb.SessionResponse) error {
-	for _, quota := range response.BeginQuotas {
-		s.applyQuota(quota)
+	for _, notice := range response.WaitNotices {
+		s.updateCredits(func() { s.credits.HandleNotice(notice) })
 	}
 	if response.Draining {
 		s.connection.isDraining.Store(true)
@@ -201,6 +201,7 @@ func (s *stream) applyStatus(response *pb.SessionResponse) error {
 // failRequests ends the pending requests without a reply, refuses later ones, and has the transactions resumed.
 func (s *stream) failRequests() {
 	s.mutex.Lock()
+	s.credits.AbandonCalls()
 	pending, txns := s.pending, s.txns
 	s.pending, s.txns = nil, nil
 	s.mutex.Unlock()

@@ -26,9 +26,13 @@ type class[T any] struct {
 	blockedHolderCountdown int
 	// openMarkedCount is the number of marked transactions that have not ended.
 	openMarkedCount int
-	// contended admits the transactions whose first key is in contendedKeys, and regular the others.
-	// Lock contention then delays few bystanders, even in a program with only one class.
-	regular, contended Limiter[T]
+	// contended admits the transactions whose first key is in contendedKeys, slowNode those that need Controller.GetSlowNode,
+	// and regular the others. Congestion then delays few bystanders, even in a program with only one class.
+	regular, contended, slowNode Limiter[T]
+}
+
+func (c *class[T]) listLimiters() [3]*Limiter[T] {
+	return [...]*Limiter[T]{&c.regular, &c.contended, &c.slowNode}
 }
 
 // recordMark follows a transaction that was marked, or stalled at a lock.
@@ -48,5 +52,5 @@ func (c *class[T]) recordServed() {
 func (c *class[T]) isCongested(now time.Duration) bool { return c.markScore > 0 && now < c.markExpiry }
 
 func (c *class[T]) isIdle(now time.Duration) bool {
-	return c.regular.isIdle() && c.contended.isIdle() && !c.isCongested(now)
+	return c.regular.isIdle() && c.contended.isIdle() && c.slowNode.isIdle() && !c.isCongested(now)
 }

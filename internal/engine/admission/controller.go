@@ -29,9 +29,11 @@ type Clock interface {
 type Activity uint8
 
 // Values of Activity. ActivityClusterWait is any wait for neither the client nor a lock, such as for credit or a reply.
-// It is ActivityRouteWait instead while a shard has no reachable leader.
+// It is ActivityRouteWait instead while a shard has no reachable leader. With ActivitySilentClientWait,
+// no call of any transaction has followed the last reply on its stream, so the client may have stalled.
 const (
 	ActivityClientWait Activity = iota
+	ActivitySilentClientWait
 	ActivityExclusiveWait
 	ActivitySharedWait
 	ActivityClusterWait
@@ -53,6 +55,8 @@ type Options[T any] struct {
 	Refuse func(T)
 	// GetActivity returns what an admitted transaction waits for.
 	GetActivity func(T) Activity
+	// ReportContendedKey follows the delay of a transaction for its first key, and ReportRouteWait the start of ActivityRouteWait.
+	ReportContendedKey, ReportRouteWait func(T)
 }
 
 // Controller has the limiters of one event loop.
@@ -61,8 +65,13 @@ type Controller[T any] struct {
 	classes       classTable[T]
 	contendedKeys contendedKeys
 	slots         slotList[T]
+	slowNodes     slowNodeDetector
 	backlogBytes  int
-	counters      Counters
+	// holderCount counts the transactions that have been granted a lock and have not ended.
+	holderCount int
+	// clientBacklogs has the sum of the streams' last reports, by class name.
+	clientBacklogs map[string]int
+	counters       Counters
 	// Until obsoleteMarkExpiry, the capacity marks of avoidedNode come from work that has not left it yet.
 	avoidedNode        model.NodeID
 	obsoleteMarkExpiry time.Duration
@@ -73,7 +82,7 @@ type Controller[T any] struct {
 
 // NewController returns a Controller without classes.
 func NewController[T any](options Options[T]) *Controller[T] {
-	c := &Controller[T]{options: options}
+	c := &Controller[T]{options: options, clientBacklogs: map[string]int{}}
 	c.classes.newClass, c.classes.byName, c.classes.overflow = c.newClass, map[string]*class[T]{}, c.newClass(OverflowClassName)
 	return c
 }
@@ -82,6 +91,9 @@ func NewController[T any](options Options[T]) *Controller[T] {
 func (c *Controller[T]) SelectLimiter(className string, firstKey []byte) *Limiter[T] {
 	return c.selectClassLimiter(c.classes.findOrAddClass(className, c.options.Clock.Now()), wire.HashKey(firstKey))
 }
+
+// GetHolderCount returns the number of open transactions that have been granted a lock.
+func (c *Controller[T]) GetHolderCount() int { return c.holderCount }
 
 func (c *Controller[T]) selectClassLimiter(own *class[T], firstKey wire.KeyHash) *Limiter[T] {
 	now := c.options.Clock.Now()
@@ -116,7 +128,7 @@ func (c *Controller[T]) addContendedKey(admitting *class[T], firstKey wire.KeyHa
 func (c *Controller[T]) EndCongestionAt(node model.NodeID) {
 	c.avoidedNode, c.obsoleteMarkExpiry = node, c.options.Clock.Now()+congestionMemory
 	for _, listed := range append(slices.Clip(c.classes.listed), c.classes.overflow) {
-		for _, l := range []*Limiter[T]{&listed.regular, &listed.contended} {
+		for _, l := range listed.listLimiters() {
 			if c.isObsolete(l.bottleneck.getWinner()) {
 				l.window.markShare = 0
 			}
@@ -135,5 +147,6 @@ func (c *Controller[T]) newClass(name string) *class[T] {
 	added.regular = Limiter[T]{controller: c, class: added, window: newWindow(c.options.CountLoops())}
 	added.contended = added.regular
 	added.contended.window.size = added.contended.window.minSize
+	added.slowNode = added.contended
 	return added
 }

@@ -22,9 +22,6 @@ const (
 
 // Limiter admits the transactions of one class, oldest first, while its window has a free slot.
 type Limiter[T any] struct {
-	// StreamCount belongs to the owner of the transactions. It counts the streams among which it divides quotas.
-	StreamCount int
-
 	controller *Controller[T]
 	class      *class[T]
 	window     window
@@ -34,8 +31,6 @@ type Limiter[T any] struct {
 	latency      latencyMeter
 	// lastServedTime is when a transaction last ended as its client asked.
 	lastServedTime time.Duration
-	// capacityMarkExpiry is congestionMemory after the last mark from a CPU, a disk or a link.
-	capacityMarkExpiry time.Duration
 	// pause is pending while nothing may be admitted.
 	pause *timers.Timer
 	queue delayQueue[T]
@@ -63,16 +58,6 @@ func (l *Limiter[T]) isLimitedByLocks() bool {
 	return (l.IsCongested() || l.window.hasManyMarks() && l.class.openMarkedCount > 0) && !l.bottleneck.getWinner().IsCapacity()
 }
 
-// IsLimitedByCapacity reports whether a saturated CPU, disk or link limits all transactions that have the class name of l.
-func (l *Limiter[T]) IsLimitedByCapacity() bool {
-	return l.getTime() < l.capacityMarkExpiry && !l.isLimitedByLocks() && l == &l.class.regular && l.class != l.controller.classes.overflow
-}
-
-// HasCapacityBacklog reports whether l has a backlog that locks do not cause.
-func (l *Limiter[T]) HasCapacityBacklog() bool {
-	return len(l.queue) > 0 && !l.isLimitedByLocks()
-}
-
 // HasInflatedLatency reports whether the transactions of l take much longer than they did, for lack of cores.
 func (l *Limiter[T]) HasInflatedLatency() bool { return l.exceedsAddedLatency(maxAddedLatency) }
 
@@ -92,7 +77,7 @@ func (l *Limiter[T]) growWindow() {
 	l.window.grow(l.slotCount, !l.exceedsAddedLatency(slowStartAddedLatency), l.getTime())
 }
 
-// GetClassName returns the argument of Controller.SelectLimiter, or OverflowClassName.
+// GetClassName returns Request.ClassName, or OverflowClassName.
 func (l *Limiter[T]) GetClassName() string { return l.class.name }
 
 // ShouldRefuse reports whether request must end as OVERLOADED. The loop can open freeTxnCount more transactions.
@@ -106,16 +91,6 @@ func (l *Limiter[T]) ShouldRefuse(request Request, freeTxnCount int) bool {
 // EstimateDelay returns how long a new transaction would be delayed if the window stayed as it is.
 func (l *Limiter[T]) EstimateDelay() time.Duration {
 	return time.Duration(float64(l.backlogCount+1) * float64(l.meanSlotTime) / l.window.size)
-}
-
-// EstimateAdmissions returns how many transactions the current window admits in duration.
-func (l *Limiter[T]) EstimateAdmissions(duration time.Duration) int {
-	return int(l.window.size * float64(duration) / float64(max(l.meanSlotTime, time.Microsecond)))
-}
-
-// EstimateLatency returns the least time to its deadline that a transaction needs if it follows arrivalCount others.
-func (l *Limiter[T]) EstimateLatency(arrivalCount int) time.Duration {
-	return l.EstimateDelay() + time.Duration(float64(arrivalCount)*float64(l.meanSlotTime)/l.window.size) + l.getReservedTime()
 }
 
 // getReservedTime is twice the mean, because a full backlog admits each transaction at the last moment that this permits.

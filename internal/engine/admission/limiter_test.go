@@ -47,6 +47,7 @@ func newTestServer() *testServer {
 	s.Controller = NewController(Options[*testTxn]{
 		Clock: s, CountLoops: func() int { return testLoopCount }, Start: s.startTxn, LacksCores: func() bool { return s.lacksCores },
 		Refuse: func(txn *testTxn) { txn.isRefused = true }, GetActivity: func(txn *testTxn) Activity { return txn.activity },
+		ReportContendedKey: func(*testTxn) {}, ReportRouteWait: func(*testTxn) {},
 	})
 	return s
 }

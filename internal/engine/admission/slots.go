@@ -62,6 +62,9 @@ func (c *Controller[T]) expireSlots() {
 			c.startSlotTimeout(ticket)
 		case ticket.limiter.expectsMarks(activity):
 			c.releaseUnprovenSlot(ticket, activity)
+		case activity == ActivitySilentClientWait: // A barrier needs some growth, but a stalled client would get its whole backlog admitted.
+			ticket.limiter.window.grow(ticket.limiter.slotCount, false, c.options.Clock.Now())
+			c.releaseUnprovenSlot(ticket, activity)
 		default:
 			ticket.limiter.releaseSlot(ticket, true)
 		}
@@ -73,7 +76,7 @@ func (c *Controller[T]) expireSlots() {
 // In a stalled table, new ones wait once and get no mark. Readers behind a writer are all granted at once, and then enter
 // their tables without a slot. The marks of slow clients expire, because those may be at a barrier and wait for the delayed ones.
 func (l *Limiter[T]) expectsMarks(activity Activity) bool {
-	if activity == ActivityClientWait {
+	if !activity.isLockWait() {
 		return l.IsCongested()
 	}
 	// During a stall the contended limiter has no marks of its own, because its first rows are all held.

@@ -34,6 +34,8 @@ type Ticket[T any] struct {
 	// since is when the ticket joined the backlog, or got its slot.
 	since    time.Duration
 	deadline time.Duration
+	// admissionTime is that of the first slot, and is valid if wasAdmitted.
+	openTime, admissionTime time.Duration
 	// clientTime is how long the transaction has waited for its client since it got its slot.
 	clientTime            time.Duration
 	callBytes, replyBytes int
@@ -41,13 +43,14 @@ type Ticket[T any] struct {
 	previous, next *Ticket[T]
 	slotExpiry     time.Duration
 	// age and queueIndex are valid in stateQueued.
-	age        model.Timestamp
-	queueIndex int32
-	bytes      int32
-	firstKey   wire.KeyHash
-	conflicts  lockConflicts
-	state      ticketState
-	isMarked   bool
+	age                   model.Timestamp
+	queueIndex            int32
+	bytes                 int32
+	firstKey              wire.KeyHash
+	conflicts             lockConflicts
+	state                 ticketState
+	isMarked              bool
+	wasAdmitted, isHolder bool
 	// isInterrupted is set from a wait for a route until the release of the slot.
 	isInterrupted bool
 }
@@ -55,7 +58,7 @@ type Ticket[T any] struct {
 // Open binds the ticket to txn and its limiter. It precedes all other methods except Close.
 func (t *Ticket[T]) Open(txn T, limiter *Limiter[T], request Request) {
 	*t = Ticket[T]{
-		txn: txn, limiter: limiter, class: limiter.class, deadline: request.Deadline,
+		txn: txn, limiter: limiter, class: limiter.class, deadline: request.Deadline, openTime: limiter.getTime(),
 		bytes: int32(bytesPerTransaction + bytesPerDelayedRow*request.RowCount + request.ByteCount), firstKey: wire.HashKey(request.FirstKey),
 	}
 	if classes := &limiter.controller.classes; t.class == classes.overflow {
@@ -91,8 +94,27 @@ func (t *Ticket[T]) Admit() {
 		t.leaveBacklog()
 	}
 	t.state, t.since, t.clientTime = stateHasSlot, l.getTime(), 0
+	if !t.wasAdmitted {
+		t.wasAdmitted, t.admissionTime = true, t.since
+	}
 	l.slotCount++
 	l.controller.startSlotTimeout(t)
+}
+
+// Report describes the admission of a transaction to its client. It has the fields of pb.AdmissionReport.
+type Report struct{ Delay, ServiceTime, MinDeadline time.Duration }
+
+// GetReport returns the state at this time.
+func (t *Ticket[T]) GetReport() Report {
+	l := t.limiter
+	report := Report{Delay: l.getTime() - t.openTime}
+	if t.wasAdmitted {
+		report = Report{Delay: t.admissionTime - t.openTime, ServiceTime: max(l.getTime()-t.admissionTime, time.Microsecond)}
+	}
+	if l.IsCongested() {
+		report.MinDeadline = max(l.EstimateDelay()+l.getReservedTime(), time.Microsecond)
+	}
+	return report
 }
 
 // Suspend charges the backlog for a transaction that cannot start before a call of Delay.
@@ -113,6 +135,9 @@ func (t *Ticket[T]) Delay(age model.Timestamp) {
 	if l.hasFreeSlot() {
 		l.pauseAdmission(1) // The suspended transactions of one shard arrive together, in any order.
 	}
+	if l == &l.class.contended {
+		l.controller.options.ReportContendedKey(t.txn)
+	}
 }
 
 // moveBacklog queues a delayed ticket at target instead, with the same age and the delay that it has had.
@@ -128,6 +153,7 @@ func (t *Ticket[T]) markInterrupted() {
 	if !t.isInterrupted {
 		t.isInterrupted = true
 		t.limiter.window.interruptedCount++
+		t.limiter.controller.options.ReportRouteWait(t.txn)
 	}
 }
 
@@ -153,8 +179,14 @@ func (t *Ticket[T]) ReportCall(clientTime time.Duration, byteCount int) {
 	t.callBytes += byteCount
 }
 
-// ReportReply reports that a shard has returned byteCount bytes of values.
-func (t *Ticket[T]) ReportReply(byteCount int) { t.replyBytes += byteCount }
+// ReportReply reports that a shard has granted locks, and returned byteCount bytes of values.
+func (t *Ticket[T]) ReportReply(byteCount int) {
+	t.replyBytes += byteCount
+	if !t.isHolder && t.state != stateClosed {
+		t.isHolder = true
+		t.limiter.controller.holderCount++
+	}
+}
 
 // ReportWait reports that the transaction has joined the queue of key on node.
 func (t *Ticket[T]) ReportWait(node model.NodeID, key wire.KeyHash) {
@@ -185,9 +217,6 @@ func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
 		t.Admit()
 	}
 	l := t.limiter
-	if bottleneck.IsCapacity() {
-		l.capacityMarkExpiry = l.getTime() + congestionMemory
-	}
 	if t.isMarked {
 		return
 	}
@@ -199,6 +228,7 @@ func (t *Ticket[T]) Mark(bottleneck Bottleneck, weight wire.MarkWeight) {
 	t.recordCongestion()
 	l.controller.counters.Marks[bottleneck.Resource]++
 	if bottleneck.IsCapacity() {
+		l.controller.slowNodes.addMark(bottleneck, l.getTime())
 		l.window.shrinkForQueue(float64(weight)/float64(wire.UnitMarkWeight), l.meanSlotTime, l.getTime())
 	} else {
 		l.window.shrinkForConflict(t.since, l.getTime())
@@ -228,6 +258,9 @@ func (t *Ticket[T]) Close(isServed bool) {
 	}
 	if isServed {
 		l.lastServedTime, l.class.blockedHolderCountdown = l.getTime(), max(l.class.blockedHolderCountdown-1, 0)
+	}
+	if t.isHolder {
+		l.controller.holderCount--
 	}
 	if t.isMarked {
 		l.class.openMarkedCount--

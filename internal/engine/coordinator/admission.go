@@ -7,11 +7,15 @@ import (
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/begincredit"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
+
+// maxHolderCount transactions with locks on one event loop make it refuse new ones.
+const maxHolderCount = 1 << 15
 
 type limiter = admission.Limiter[*transaction]
 
@@ -23,17 +27,20 @@ type admitter struct {
 	locks    *lockDriver
 	limiters *admission.Controller[*transaction]
 	cpu      admission.CPUMarker
+	report   pb.AdmissionReport // a reused buffer
 }
 
 func newAdmitter(locks *lockDriver) *admitter {
 	a := &admitter{context: locks.context, routes: locks.routes, txns: locks.txns, locks: locks}
 	a.limiters = admission.NewController(admission.Options[*transaction]{
-		Clock:       a.context,
-		CountLoops:  func() int { return len(a.routes.cluster.Nodes) * a.context.LoopCount },
-		LacksCores:  func() bool { return a.context.LacksCores },
-		Start:       a.startTxn,
-		Refuse:      func(txn *transaction) { a.txns.fail(txn, makeOverloadedEnding(txn.ticket.GetLimiter())) },
-		GetActivity: getTxnActivity,
+		Clock:              a.context,
+		CountLoops:         func() int { return len(a.routes.cluster.Nodes) * a.context.LoopCount },
+		LacksCores:         func() bool { return a.context.LacksCores },
+		Start:              a.startTxn,
+		Refuse:             func(txn *transaction) { a.txns.fail(txn, makeOverloadedEnding(txn.ticket.GetLimiter())) },
+		GetActivity:        getTxnActivity,
+		ReportContendedKey: func(txn *transaction) { sendWaitNotice(txn, pb.WaitCause_WAIT_CAUSE_CONTENDED_KEY, 0) },
+		ReportRouteWait:    func(txn *transaction) { sendWaitNotice(txn, pb.WaitCause_WAIT_CAUSE_SHARD, txn.call.shard) },
 	})
 	return a
 }
@@ -45,6 +52,21 @@ func (a *admitter) describeFirstCall(call *pb.Call, now time.Duration) admission
 		request.Deadline = now + remaining
 	}
 	return request
+}
+
+// findSlowShard returns the shard of a key of call that has another node's congested CPU as its leader's, or its disk or link as a replica's.
+func (a *admitter) findSlowShard(call *pb.Call) (shard model.ShardID, isFound bool) {
+	slow := a.limiters.GetSlowNode()
+	if slow.Node == 0 || slow.Node == a.context.Node {
+		return 0, false
+	}
+	for key := range begincredit.ListKeys(call) {
+		shard = a.routes.findShard(key)
+		if a.routes.GetLeader(shard) == slow.Node || slow.Resource != wire.CauseCPU && slices.Contains(a.routes.ListReplicaHints(shard), slow.Node) {
+			return shard, true
+		}
+	}
+	return 0, false
 }
 
 // findFirstKey returns the key that call locks first, or nil. A wait for any other key is that of a holder.
@@ -80,7 +102,7 @@ func measureCall(call *pb.Call) (rowCount, byteCount int) {
 // shouldRefuse runs before anything is allocated for call. It spares a resume, and unless memory is short, a call that a failure has interrupted.
 func (a *admitter) shouldRefuse(call *pb.Call, selected *limiter, request admission.Request) bool {
 	freeTxnCount := a.routes.cluster.Limits.MaxOpenTransactions/a.context.LoopCount - a.txns.getCount()
-	return call.GetResume() == nil && (a.txns.programBudget.shouldRefuse(selected.GetClassName()) ||
+	return call.GetResume() == nil && (a.limiters.GetHolderCount() >= maxHolderCount || a.txns.programBudget.shouldRefuse(selected.GetClassName()) ||
 		call.GetFirstSentAt() == 0 && selected.ShouldRefuse(request, max(freeTxnCount, 0)))
 }
 
@@ -98,6 +120,7 @@ func (a *admitter) admitFirstCall(txn *transaction) {
 		txn.ticket.Suspend()
 		l.isAwaitingRoute = true
 		a.routes.Watch(l.shard)
+		sendWaitNotice(txn, pb.WaitCause_WAIT_CAUSE_SHARD, l.shard)
 	case txn.ticket.TryAdmit():
 		a.startTxn(txn)
 	case l.noWait:
@@ -155,6 +178,7 @@ func (a *admitter) startDeferredTxn(txn *transaction) {
 // chargeCall must precede the start of the call's period.
 func (a *admitter) chargeCall(txn *transaction, call *pb.Call) {
 	rowCount, byteCount := measureCall(call)
+	txn.client.session.lastCallTime = a.context.Now()
 	txn.ticket.ReportCall(a.context.Now()-txn.limits.periodStart, byteCount)
 	a.cpu.Charge(txn.ticket.GetClass(), rowCount, byteCount)
 }
@@ -166,7 +190,7 @@ func (a *admitter) expireDelayedCall(txn *transaction) {
 		key := txn.call.getPendingKey()
 		a.txns.fail(txn, ending{
 			outcome: model.OutcomeLockTimeout, conflict: &pb.LockConflict{Key: key},
-			detail: fmt.Sprintf("the request for key %q was not admitted within the lock timeout, because its class is congested", key),
+			detail: fmt.Sprintf(model.AdmissionTimeoutDetail, key),
 		})
 		return
 	}
@@ -201,6 +225,8 @@ func getTxnActivity(txn *transaction) admission.Activity {
 		return admission.ActivityClusterWait
 	case txn.client.isInputBlocked():
 		return admission.ActivityClusterWait
+	case txn.client.session.lastCallTime <= txn.limits.periodStart:
+		return admission.ActivitySilentClientWait
 	default:
 		return admission.ActivityClientWait
 	}

@@ -63,7 +63,7 @@ func advanceWithLiveShard(c *Coordinator, duration time.Duration) {
 
 func reportWaits(c *Coordinator, txns []*transaction) {
 	for _, txn := range txns {
-		c.locks.handleWaitNotice(2, &wire.WaitNotice{Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, QueuedAt: 1})
+		c.handleWaitNotice(2, &wire.WaitNotice{Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, QueuedAt: 1})
 	}
 }
 

@@ -30,6 +30,10 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 	request := c.admitter.describeFirstCall(call, c.Context.Now())
 	request.ClassName = cmp.Or(call.GetClass(), s.defaultClass)
 	limiter := c.admitter.limiters.SelectLimiter(request.ClassName, request.FirstKey)
+	slowShard, needsSlowNode := c.admitter.findSlowShard(call)
+	if needsSlowNode {
+		limiter = limiter.SelectSlowNodeLimiter()
+	}
 	if c.admitter.shouldRefuse(call, limiter, request) {
 		s.refuseBegin(call, makeOverloadedEnding(limiter))
 		return
@@ -61,7 +65,9 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 	c.scheduleCheck()
 	if txn.lifecycle.isDelayed() {
 		c.scheduleExpiry(txn)
-		s.quotas.addDelayedTxn(c.Context, txn)
+		if needsSlowNode {
+			sendWaitNotice(txn, pb.WaitCause_WAIT_CAUSE_SHARD, slowShard)
+		}
 	}
 }
 

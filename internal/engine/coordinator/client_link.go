@@ -10,6 +10,8 @@ type clientLink struct {
 	handle  uint64
 	// isIDSent is set once a reply has carried the ID.
 	isIDSent bool
+	// usesCredit is pb.Call.UsesCredit, until the client has been sent its pb.AdmissionReport.
+	usesCredit bool
 	// mayNotKnowID is set until the second call if the client names its transactions by reserved IDs, but this one has none.
 	// After a lost reply it would begin again without pb.Call.PreviousTxnIds.
 	mayNotKnowID bool
@@ -28,7 +30,8 @@ type clientLink struct {
 }
 
 func makeClientLink(session *Session, call *pb.Call) clientLink {
-	return clientLink{session: session, handle: call.GetHandle(), isResumable: call.GetResumable() || call.GetResume() != nil}
+	isResume := call.GetResume() != nil
+	return clientLink{session: session, handle: call.GetHandle(), isResumable: call.GetResumable() || isResume, usesCredit: call.GetUsesCredit() && !isResume}
 }
 
 // markIDSent reports whether the reply that is being built is the first, which must carry the ID.

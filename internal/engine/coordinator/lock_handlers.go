@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -10,7 +11,7 @@ func init() {
 		return wire.Handle(&c.codec, payload, &c.lockReply, c.locks.handleReply)
 	}
 	handlers[wire.KindWaitNotice] = func(c *Coordinator, from model.NodeID, payload []byte) error {
-		return wire.Handle(&c.codec, payload, &c.waitNotice, func(notice *wire.WaitNotice) { c.locks.handleWaitNotice(from, notice) })
+		return wire.Handle(&c.codec, payload, &c.waitNotice, func(notice *wire.WaitNotice) { c.handleWaitNotice(from, notice) })
 	}
 	setHandler(func(c *Coordinator, _ model.NodeID, message *wire.RepeatRequest) {
 		c.locks.handleRepeatRequest(message)
@@ -18,6 +19,13 @@ func init() {
 	setHandler(func(c *Coordinator, from model.NodeID, query *wire.BlockerQuery) {
 		c.Context.Send(from, wire.Route(query.Shard), c.txns.answerBlockerQuery(query))
 	})
+}
+
+func (c *Coordinator) handleWaitNotice(from model.NodeID, notice *wire.WaitNotice) {
+	c.locks.handleWaitNotice(from, notice)
+	if txn := c.locks.findPendingRequest(notice.Wait); txn != nil {
+		sendWaitNotice(txn, pb.WaitCause_WAIT_CAUSE_ROW, txn.call.shard)
+	}
 }
 
 // HandleRedirectedRequest processes a lock request that a node returned unprocessed.

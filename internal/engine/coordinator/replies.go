@@ -26,7 +26,7 @@ type replyBuffer struct {
 
 func (s *Session) startReply(txn *transaction) *pb.Reply {
 	reply := &s.coordinator.replyBuffer.reply
-	*reply = pb.Reply{Handle: txn.client.handle}
+	*reply = pb.Reply{Handle: txn.client.handle, Admission: takeAdmissionReport(txn)}
 	if txn.client.markIDSent() {
 		reply.TxnId, reply.Age = txn.id.String(), uint64(txn.profile.age)
 	}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/flatmap"
@@ -21,9 +22,11 @@ type Session struct {
 	// refusesNewTxns does not apply to resumes.
 	refusesNewTxns bool
 	reads          deferredReads
-	quotas         beginQuotas
+	credits        creditReporter
 	pacer          replyPacer
 	onIsolation    func()
+	// lastCallTime is when any of its transactions last began a call.
+	lastCallTime time.Duration
 	// defaultClass is the class of the transactions that name none.
 	defaultClass string
 }
@@ -56,7 +59,8 @@ func (s *Session) CloseForStop() { s.closeTxns(true) }
 func (s *Session) closeTxns(keepsResumable bool) {
 	txns := s.txns
 	s.txns = flatmap.Map[uint64, *transaction]{}
-	s.isClosed, s.send, s.onIsolation, s.quotas.send = true, func(*pb.Reply) {}, nil, nil
+	s.isClosed, s.send, s.onIsolation, s.credits.sendNotice = true, func(*pb.Reply) {}, nil, nil
+	s.SetClientBacklogs(nil)
 	for _, handle := range slices.Sorted(txns.Keys) {
 		if txn := txns.Get(handle); !keepsResumable || !txn.client.isResumable {
 			s.coordinator.locks.abort(txn, model.OutcomeCanceled)

@@ -27,7 +27,6 @@ type transaction struct {
 	commit       commitProgress
 	pipeline     pipelinedCall
 	backlogShare backlogShare
-	quotaShare   quotaShare
 	detection    deadlock.Transaction
 	ticket       admission.Ticket[*transaction]
 	// resumption is valid while isResuming.

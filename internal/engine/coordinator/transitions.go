@@ -69,9 +69,6 @@ func (t *transaction) setState(next state, meetsPrecondition bool) {
 	if !meetsPrecondition || !t.lifecycle.tryEnter(next) {
 		panic(fmt.Sprintf("transaction %s: invalid transition from %s to %s", t.id, t.lifecycle.state, next))
 	}
-	if next != stateDelayed {
-		t.quotaShare.leaveBacklog()
-	}
 	if isSameCall := wasInCall && t.hasPendingCall(); !isSameCall {
 		t.limits.clearExpiry()
 	}

@@ -18,7 +18,7 @@ var deterministicPackages = []string{
 	"./internal/engine/admission", "./internal/engine/backbone", "./internal/engine/codel", "./internal/engine/credit", "./internal/engine/snapshot",
 	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/routing", "./internal/engine/shard",
 	"./internal/engine/health", "./internal/engine/shard/stored", "./internal/storage", "./internal/storage/diskshare",
-	"./internal/base/beginquota", "./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
+	"./internal/base/begincredit", "./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
 }
 
 // deterministicReferences match the other imported names that deterministicPackages may use.
@@ -111,7 +111,7 @@ func TestPublicPackagesDoNotDependOnTheServer(t *testing.T) {
 	clientPackages := []string{
 		"./client", "./api/edgechase/v1", "./internal/base/failover",
 		"./internal/base/config", "./internal/base/model", "./internal/base/pki", "./internal/base/dial", "./internal/base/rpcbatch", "./internal/base/wakeup",
-		"./internal/base/restoreplan", "./internal/base/beginquota",
+		"./internal/base/restoreplan", "./internal/base/begincredit",
 	}
 	assert.Subset(t, slices.Concat(clientPackages, detectorPackages), listDependencies(t, "./client"))
 }

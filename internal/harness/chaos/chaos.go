@@ -207,7 +207,7 @@ func runLoadWithFaults(ctx context.Context, faults *injector, report *Report) (e
 			cancel()
 		}
 	})
-	report.Load, err = runLoad(ctx, faults.cluster, options)
+	report.Load, err = runLoad(ctx, faults.cluster, options, faults.generator.Store)
 	endFaults()
 	injection.Wait()
 	report.Faults = faults.results

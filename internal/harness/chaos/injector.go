@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,8 @@ type injector struct {
 	network     *network
 	writes      *writeFaults
 	adminClient *admin.Client
+	// generator is the process of the load, once it has started.
+	generator atomic.Pointer[os.Process]
 
 	mutex    sync.Mutex
 	schedule io.Writer
@@ -107,6 +110,8 @@ func (i *injector) injectFault(ctx context.Context, fault plannedFault) error {
 		return i.injectLatentDamage(ctx, fault)
 	case fault.kind == ClientKill:
 		return i.injectClientKill(ctx, fault)
+	case fault.kind == ClientPause:
+		return i.injectClientPause(ctx, fault)
 	case fault.kind == KillZone && len(i.listAvailableShards(fault.nodes)) < i.cluster.Config.ShardCount:
 		return errors.New("the zone holds the majority of a shard's replicas")
 	case fault.kind == Stop:
@@ -129,7 +134,7 @@ func (i *injector) runFault(ctx context.Context, fault plannedFault, begin, heal
 	var measurement sync.WaitGroup
 	var isHealed atomic.Bool
 	// With overlap, a shard's wait can be due to the other fault. A partial partition deposes no leader.
-	if !i.options.Overlap && !slices.Contains([]Kind{PartialPartition, CutLink, SlowDial, ClientKill, UnevenCPU}, fault.kind) {
+	if !i.options.Overlap && !slices.Contains([]Kind{PartialPartition, CutLink, SlowDial, ClientKill, ClientPause, UnevenCPU}, fault.kind) {
 		measurementContext, cancel := context.WithTimeout(ctx, fault.duration+recoveryTimeout)
 		defer cancel()
 		measurement.Go(func() { result.Failover = i.measureFailover(measurementContext, fault.nodes, &isHealed) })
@@ -161,7 +166,7 @@ func (i *injector) runFault(ctx context.Context, fault plannedFault, begin, heal
 
 // mustBeMasked reports whether fault may neither delay a cycle of the load nor end one of its transactions.
 func (i *injector) mustBeMasked(fault plannedFault) bool {
-	return fault.kind == ClientKill || fault.kind == SlowDial || fault.kind == UnevenCPU ||
+	return fault.kind == ClientKill || fault.kind == ClientPause || fault.kind == SlowDial || fault.kind == UnevenCPU ||
 		(fault.kind == CutLink || fault.kind == Stop) && !i.options.Overlap ||
 		fault.kind.isWriteFault() && !i.options.Overlap && fault.duration < i.cluster.Config.Timers.DiskStall
 }

@@ -20,7 +20,7 @@ var ErrInvalidLoad = errors.New("the load generator refused its input")
 //
 // It is a separate process because its backlog after a fault would otherwise delay
 // the proxies' goroutines, which is a network fault that the schedule does not record.
-func runLoad(ctx context.Context, cluster *localcluster.Cluster, options *Options) (summary bench.Summary, err error) {
+func runLoad(ctx context.Context, cluster *localcluster.Cluster, options *Options, onStart func(*os.Process)) (summary bench.Summary, err error) {
 	const usageExitStatus = 2
 	arguments := []string{"bench", "--config", cluster.ConfigPath, "--history", options.HistoryPath, "--allow-faults", "--json"}
 	command := cluster.NewCommand(append(arguments, options.LoadArguments...)...)
@@ -33,6 +33,7 @@ func runLoad(ctx context.Context, cluster *localcluster.Cluster, options *Option
 	if err := command.Start(); err != nil {
 		return summary, err
 	}
+	onStart(command.Process)
 	defer context.AfterFunc(ctx, func() { _ = command.Process.Signal(os.Interrupt) })()
 	exitErr := command.Wait()
 	if command.ProcessState.ExitCode() == usageExitStatus {

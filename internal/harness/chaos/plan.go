@@ -31,6 +31,7 @@ const (
 	CorruptDisk      Kind = "corrupt-disk"
 	LatentDamage     Kind = "latent-damage"
 	ClientKill       Kind = "client-kill"
+	ClientPause      Kind = "client-pause"
 	SlowDisk         Kind = "slow-disk"
 	StalledDisk      Kind = "stalled-disk"
 	FullDisk         Kind = "full-disk"
@@ -56,8 +57,8 @@ var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
 var SlowNodeKinds = []Kind{SlowSends, SlowRoundTrip, SlowLink, SlowCPU, Flapping}
 
 // KnownKinds lists every kind of fault. KillZone and PartitionZone must be named, because they need zones.
-// SlowDial must be named, because it delays the dials of the whole run, and Stop and UnevenCPU because they are no failures.
-var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{KillZone, PartitionZone, Stop, UnevenCPU})
+// SlowDial must be named, because it delays the dials of the whole run, and Stop, UnevenCPU and ClientPause because they are no failures.
+var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{KillZone, PartitionZone, Stop, UnevenCPU, ClientPause})
 
 // ParseKinds parses fault names. "all" stands for AllKinds and "slow-nodes" for SlowNodeKinds. A repeated name is injected more often.
 func ParseKinds(names []string) ([]Kind, error) {
@@ -171,7 +172,7 @@ func (p *planner) drawNodes(kind Kind, candidates []model.NodeID) []model.NodeID
 		candidates = slices.DeleteFunc(candidates, func(id model.NodeID) bool { return id > p.options.getLastProxiedNode() })
 	}
 	switch kind {
-	case ClientKill, SlowDial:
+	case ClientKill, ClientPause, SlowDial:
 		return nil
 	case KillAll, LatentDamage:
 		return candidates

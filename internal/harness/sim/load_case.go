@@ -36,8 +36,12 @@ type LoadCase struct {
 	DeadlineMilliseconds int
 	// LockTimeoutMilliseconds, unless it is 0, limits the bystanders' second lock call, whose row is always free.
 	LockTimeoutMilliseconds int
-	CycleRate               int
-	BystanderRate           int
+	// ClientStallMilliseconds, unless it is 0, pauses the client of the flood at the end of the overload.
+	ClientStallMilliseconds int
+	// IgnoresCredits makes all clients send each first call at once.
+	IgnoresCredits bool
+	CycleRate      int
+	BystanderRate  int
 
 	NodeCount, ShardCount, LoopCount      int
 	NetworkMicroseconds, SyncMicroseconds int
@@ -72,6 +76,7 @@ func (c *LoadCase) listParameters() []loadParameter {
 		{"target-rate", "transactions per second for which the limiting resource is sized", &c.TargetRate, 2000, 100, 200_000, []int{1000, 2000, 4000}},
 		{"deadline-ms", "deadline hint of the flood's transactions, or 0 for none", &c.DeadlineMilliseconds, 0, 0, 60_000, []int{0, 1000, 5000}},
 		{"lock-timeout-ms", "timeout of the bystanders' second lock call, or 0 for none", &c.LockTimeoutMilliseconds, 0, 0, 60_000, []int{0, 0, 20, 500}},
+		{"client-stall-ms", "pause of the flood's client at the end of the overload, or 0 for none", &c.ClientStallMilliseconds, 0, 0, 60_000, nil},
 		{"cycle-length", "members of each cycle", &c.CycleLength, 2, 2, 1000, nil},
 		{"cycle-rate", "cycles per second", &c.CycleRate, 20, 0, 10_000, nil},
 		{"bystander-rate", "small transactions of another class per second", &c.BystanderRate, 40, 0, 100_000, nil},
@@ -109,6 +114,7 @@ type FlagSet interface {
 func (c *LoadCase) DefineFlags(flags FlagSet) {
 	flags.StringVar((*string)(&c.Limit), "limit", string(c.Limit), "limiting `RESOURCE`: disks, shard (one shard's disks), link, cpu or row")
 	flags.BoolVar(&c.IsRead, "reads", c.IsRead, "read the flood's rows instead of writing them")
+	flags.BoolVar(&c.IgnoresCredits, "no-credits", c.IgnoresCredits, "use clients without admission credits, like plain gRPC stubs")
 	for _, p := range c.listParameters() {
 		flags.IntVar(p.value, p.name, *p.value, p.usage)
 	}
@@ -138,6 +144,9 @@ func (c *LoadCase) String() string {
 	text := "--limit " + string(c.Limit)
 	if c.IsRead {
 		text += " --reads"
+	}
+	if c.IgnoresCredits {
+		text += " --no-credits"
 	}
 	return text + formatParameters(c.listParameters())
 }

@@ -34,6 +34,9 @@ type LoadResult struct {
 	Offered  float64 `json:"offered"`
 	Throughput
 	Refused int `json:"refused"`
+	// PeakDelayed is the largest backlog in the nodes. AdmittedInStall counts the transactions that began during a client's stall and had not ended after it.
+	PeakDelayed     int `json:"peak_delayed"`
+	AdmittedInStall int `json:"admitted_in_stall"`
 
 	// Cycles and Bystanders count from arrival, and Admitted from the first lock record of a transaction of the flood.
 	Cycles       Latencies `json:"cycles"`
@@ -81,12 +84,12 @@ func (r *LoadResult) WriteText(output io.Writer) error {
 		"  p99: cycles %s (normal %s), admitted %s, bystanders %s\n"+
 		"  elections %d, handovers %d, replica copies %d, LOCK_LOST %d\n"+
 		"  peaks: memory %d MiB, queues %d MiB, log %d MiB (%.0f%% of its limit), debt %.2f\n"+
-		"  backlog %.1f s, recovery %.1f s\n",
+		"  backlog %.1f s, recovery %.1f s; at most %d delayed in the nodes, %d admitted in a stall\n",
 		r.Case, r.Goodput, 100*r.Goodput/max(r.Capacity, 1), r.Capacity, r.Offered, r.Refused, 100*r.Utilization,
 		formatMilliseconds(r.Cycles.P99), formatMilliseconds(r.NormalCycles.P99),
 		formatMilliseconds(r.Admitted.P99), formatMilliseconds(r.Bystanders.P99),
 		r.Elections, r.Handovers, r.ReplicaCopies, r.LocksLost,
 		r.Peaks.MemoryBytes>>20, r.Peaks.QueuedBytes>>20, r.Peaks.LogBytes>>20, 100*r.Peaks.LogUsage, r.Peaks.Debt,
-		r.BacklogTime.Seconds(), r.RecoveryTime.Seconds())
+		r.BacklogTime.Seconds(), r.RecoveryTime.Seconds(), r.PeakDelayed, r.AdmittedInStall)
 	return err
 }

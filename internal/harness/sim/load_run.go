@@ -67,6 +67,7 @@ func (r *loadRun) runPhases() {
 	normalOpenCount := r.flood.peakOpenCount
 
 	r.runOverload()
+	r.stallClient()
 
 	stop = r.startArrivals(normalRate, r.startFloodTransaction)
 	backlogEnd := r.waitForBacklog(normalOpenCount)
@@ -99,6 +100,17 @@ func (r *loadRun) runOverload() {
 		r.reportViolation(Goodput, "%.0f commits/s at %.0f arrivals/s and a capacity of %.0f/s; expected over %.0f",
 			r.result.Goodput, arrivalRate, r.result.Capacity, expected)
 	}
+}
+
+// stallClient pauses the client of the flood, and counts the transactions that the nodes start meanwhile.
+func (r *loadRun) stallClient() {
+	if r.load.ClientStallMilliseconds == 0 {
+		return
+	}
+	resume, initialCount := r.flood.client.stall(), len(r.flood.oracle.admissionTimes)
+	r.runFor(time.Duration(r.load.ClientStallMilliseconds) * time.Millisecond)
+	r.result.AdmittedInStall = max(len(r.flood.oracle.admissionTimes)-initialCount, 0)
+	resume()
 }
 
 // waitForBacklog returns once no more transactions are open than before the overload, and then each disk has caught up.
@@ -219,6 +231,11 @@ func (r *loadRun) samplePeriodically() {
 	result := r.result
 	result.Elections, result.Handovers, result.ReplicaCopies = r.checkStability(r.initialStats)
 	result.Peaks.observeNodes(r.nodes)
+	delayedCount := 0
+	for l := range r.listLoops {
+		delayedCount += int(l.engine.Coordinator().GetStats().Admission.DelayedTransactions)
+	}
+	result.PeakDelayed = max(result.PeakDelayed, delayedCount)
 	if result.Peaks.MemoryBytes > maxMemoryBytes || result.Peaks.LogUsage > 1 {
 		r.reportViolation(ResourceLimit, "a node has %d of at most %d MiB in memory, and its log is at %.0f%% of its limit",
 			result.Peaks.MemoryBytes>>20, maxMemoryBytes>>20, 100*result.Peaks.LogUsage)

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/base/beginquota"
+	"github.com/edgechase/edgechase/internal/base/begincredit"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/engine/scheduler"
 )
@@ -19,13 +21,38 @@ type loadStream struct {
 	session          *coordinator.Session
 	upload, download shapedConnection
 	lastHandle       uint64
-	quotas           beginquota.Limiter
+	client           *loadClient
+	// placement has no InitialCreditCount in a client that uses no credits.
+	placement *pb.Placement
+	// timer runs the timers of credits at timerDeadline.
+	credits       *begincredit.Queue
+	timer         *timers.Timer
+	timerDeadline time.Duration
 	// replyHandlers has the pending calls by handle.
 	replyHandlers map[uint64]func(loadReply)
 	// mayHaveDeferredReads is set from the first deferral until Session.ResumeReads has no more.
 	mayHaveDeferredReads bool
 	// unreadCalls have arrived while the session was blocked. Each posts its call to the loop.
 	unreadCalls []func()
+}
+
+// loadClient is the process that runs one loadClass.
+type loadClient struct {
+	isStalled bool
+	// deferred has the arrivals, replies and timers of a stall, in order.
+	deferred []func()
+}
+
+// stall pauses the client until resume is called.
+func (c *loadClient) stall() (resume func()) {
+	c.isStalled = true
+	return func() {
+		deferred := c.deferred
+		c.isStalled, c.deferred = false, nil
+		for _, callback := range deferred {
+			callback()
+		}
+	}
 }
 
 // loadReply is the part of a pb.Reply that a loadTransaction needs.
@@ -37,11 +64,13 @@ type loadReply struct {
 	version uint64
 }
 
-func openLoadStream(l *eventLoop) *loadStream {
-	s := &loadStream{loop: l, replyHandlers: map[uint64]func(loadReply){}}
+func openLoadStream(l *eventLoop, client *loadClient) *loadStream {
+	s := &loadStream{loop: l, client: client, replyHandlers: map[uint64]func(loadReply){}, timerDeadline: math.MaxInt64}
+	s.placement = &pb.Placement{ShardCount: uint32(l.plan.shardCount), InitialCreditCount: coordinator.InitialCreditCount}
+	s.credits = begincredit.NewQueue(s)
 	s.upload.ingress, s.download.egress = &l.resources.ingress, &l.resources.egress
 	s.session = l.engine.Coordinator().OpenSession(s.sendReply)
-	s.session.SendQuotasWith(s.sendQuota)
+	s.session.SendNoticesWith(s.sendNotice)
 	s.session.PaceRepliesBy(func() int { return s.download.queuedBytes })
 	s.session.DeferReadsWhile(func() bool {
 		isCongested := l.resources.replyBytes > congestedNodeBytes && s.download.queuedBytes >= congestedStreamBytes
@@ -54,24 +83,51 @@ func openLoadStream(l *eventLoop) *loadStream {
 func (s *loadStream) getLatency() time.Duration { return s.loop.plan.networkLatency }
 
 func (s *loadStream) startCall(call *pb.Call, handleReply func(loadReply)) {
-	s.replyHandlers[call.GetHandle()] = handleReply
-	if !s.quotas.InterceptCall(call, func() time.Duration { return s.loop.now }, s) {
-		s.SendCall(call)
-	}
-}
-
-// DeliverReply implements beginquota.Stream.
-func (s *loadStream) DeliverReply(reply *pb.Reply) {
-	s.loop.schedule(s.getLatency(), func() { s.receiveReply(reply.GetHandle(), loadReply{outcome: model.Outcome(reply.GetOutcome())}) })
-}
-
-func (s *loadStream) sendQuota(quota *pb.BeginQuota) {
-	s.download.send(quota.SizeVT(), func() {
-		s.loop.schedule(s.getLatency(), func() { s.quotas.ApplyQuota(quota, s.loop.now, s) })
+	s.runInClient(func() {
+		s.replyHandlers[call.GetHandle()] = handleReply
+		if !s.credits.InterceptCall(call) {
+			s.SendCall(call)
+		}
 	})
 }
 
-// SendCall implements beginquota.Stream.
+// runInClient runs callback once the client is not stalled, and then schedules the timers of its credits.
+func (s *loadStream) runInClient(callback func()) {
+	if s.client.isStalled {
+		s.client.deferred = append(s.client.deferred, func() { s.runInClient(callback) })
+		return
+	}
+	if callback(); s.credits.GetNextDeadline() < s.timerDeadline {
+		s.timerDeadline = s.credits.GetNextDeadline()
+		s.timer.Stop()
+		s.timer = s.loop.schedule(max(s.timerDeadline-s.loop.now, 0), func() {
+			s.timerDeadline = math.MaxInt64
+			s.runInClient(s.credits.RunTimers)
+		})
+	}
+}
+
+// GetTime implements begincredit.Stream.
+func (s *loadStream) GetTime() time.Duration { return s.loop.now }
+
+// GetPlacement implements begincredit.Stream.
+func (s *loadStream) GetPlacement() *pb.Placement { return s.placement }
+
+// DeliverReply implements begincredit.Stream.
+func (s *loadStream) DeliverReply(reply *pb.Reply) {
+	s.passToClient(func() { s.receiveReply(reply, loadReply{outcome: model.Outcome(reply.GetOutcome())}) })
+}
+
+func (s *loadStream) passToClient(callback func()) {
+	s.loop.schedule(s.getLatency(), func() { s.runInClient(callback) })
+}
+
+func (s *loadStream) sendNotice(source *pb.WaitNotice) {
+	notice := source.CloneVT()
+	s.download.send(notice.SizeVT(), func() { s.passToClient(func() { s.credits.HandleNotice(notice) }) })
+}
+
+// SendCall implements begincredit.Stream.
 func (s *loadStream) SendCall(call *pb.Call) (isSent bool) {
 	byteCount, resources, heldBytes, handleReply := call.SizeVT(), s.loop.resources, 0, s.replyHandlers[call.GetHandle()]
 	s.replyHandlers[call.GetHandle()] = func(received loadReply) {
@@ -116,7 +172,7 @@ func (s *loadStream) sendReply(source *pb.Reply) {
 	if rows := source.GetRows(); len(rows) > 0 {
 		sent.version = parseRowVersion(rows[0].GetValue())
 	}
-	handle, byteCount := source.GetHandle(), source.SizeVT()
+	header, byteCount := &pb.Reply{Handle: source.GetHandle(), Outcome: source.GetOutcome(), Admission: source.GetAdmission().CloneVT()}, source.SizeVT()
 	s.loop.useCPU(s.loop.limits.computeByteCost(byteCount))
 	s.loop.resources.replyBytes += byteCount
 	s.download.send(byteCount, func() {
@@ -124,11 +180,13 @@ func (s *loadStream) sendReply(source *pb.Reply) {
 		if s.mayHaveDeferredReads {
 			s.loop.post(func() { s.mayHaveDeferredReads = s.session.ResumeReads() })
 		}
-		s.loop.schedule(s.getLatency(), func() { s.receiveReply(handle, sent) })
+		s.passToClient(func() { s.receiveReply(header, sent) })
 	})
 }
 
-func (s *loadStream) receiveReply(handle uint64, received loadReply) {
+func (s *loadStream) receiveReply(header *pb.Reply, received loadReply) {
+	handle := header.GetHandle()
+	s.credits.HandleReply(header)
 	handleReply := s.replyHandlers[handle]
 	if handleReply == nil {
 		s.loop.reportViolation(Internal, "handle %d received a reply with outcome %s, but has no pending call", handle, received.outcome)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
@@ -32,6 +33,11 @@ func (w *world) startLoadTraffic(load *LoadCase) *loadTraffic {
 	t := &loadTraffic{
 		world: w, load: load,
 		flood: w.newLoadClass("flood", oracle), bystanders: w.newLoadClass("bystander", oracle), members: w.newLoadClass("cycle", oracle),
+	}
+	for _, stream := range slices.Concat(t.flood.streams, t.bystanders.streams, t.members.streams) {
+		if load.IgnoresCredits {
+			stream.placement.InitialCreditCount = 0
+		}
 	}
 	t.flood.deadline = time.Duration(load.DeadlineMilliseconds) * time.Millisecond
 	t.bystanders.lockTimeout = time.Duration(load.LockTimeoutMilliseconds) * time.Millisecond

@@ -13,6 +13,7 @@ import (
 type loadClass struct {
 	*world
 	name    string
+	client  loadClient
 	streams []*loadStream
 	oracle  *loadOracle
 	// deadline, unless it is 0, is the DeadlineHint of each transaction.
@@ -56,7 +57,7 @@ func newLoadOracle(w *world) *loadOracle {
 func (w *world) newLoadClass(name string, oracle *loadOracle) *loadClass {
 	c := &loadClass{world: w, name: name, oracle: oracle}
 	for l := range w.listLoops {
-		c.streams = append(c.streams, openLoadStream(l))
+		c.streams = append(c.streams, openLoadStream(l, &c.client))
 	}
 	return c
 }

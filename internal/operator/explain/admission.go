@@ -38,6 +38,9 @@ func (s *Status) DescribeDelayedClasses() (lines []string) {
 		if bottleneck := class.Bottleneck; bottleneck.Node != 0 {
 			cause = fmt.Sprintf("by %s node %d", resourceDescriptions[bottleneck.Resource], bottleneck.Node)
 		}
+		if class.InClients > 0 {
+			cause += fmt.Sprintf("; clients hold %d of them", class.InClients)
+		}
 		lines = append(lines, fmt.Sprintf("class %q: %d delayed %s", class.Name, class.DelayedTransactions, cause))
 	}
 	return lines

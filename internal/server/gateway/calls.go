@@ -69,6 +69,8 @@ type receiver struct {
 	postedBytes *semaphore.Weighted
 	// releaseCredits is nil unless the current request has credits of the uploadBudget.
 	releaseCredits func()
+	// hasClientBacklog is set if the last ping has reported one.
+	hasClientBacklog bool
 	// lastBacklogNoticeTime is when waitForCredits last sent a placement.
 	lastBacklogNoticeTime time.Time
 }
@@ -119,7 +121,7 @@ func (r *receiver) transferCharge(requestBytes int) {
 func (r *receiver) postRequest(request rpcbatch.Message) error {
 	calls := make([]postedCall, 0, min(len(request)/typicalCallBytes+1, maxBatchCalls))
 	byteCount := 0
-	_, err := request.VisitElements(func(element []byte) error {
+	otherFields, err := request.VisitElements(func(element []byte) error {
 		if len(calls) == maxBatchCalls || byteCount >= maxBatchBytes {
 			if err := r.postCalls(calls, byteCount, len(request)); err != nil {
 				return err
@@ -138,6 +140,9 @@ func (r *receiver) postRequest(request rpcbatch.Message) error {
 		byteCount += len(element)
 		return nil
 	})
+	if err == nil && len(calls) == 0 {
+		err = r.postBacklogs(otherFields)
+	}
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // maxPingDelay is how long a ping may wait behind calls. A client takes a silent node for failed, and resumes
@@ -19,6 +22,30 @@ func (r *receiver) postPing(weight int64) {
 		r.answerPing()
 		r.postedBytes.Release(weight)
 	})
+}
+
+// postBacklogs takes the encoded fields of a ping. It ignores them if they exceed the largest valid list.
+func (r *receiver) postBacklogs(fields []byte) error {
+	const maxFieldBytes = model.MaxBacklogClasses * 2 * model.MaxClassBytes
+	if len(fields) == 0 && !r.hasClientBacklog || len(fields) > maxFieldBytes {
+		return nil
+	}
+	ping := new(pb.SessionRequest)
+	if err := ping.UnmarshalVT(fields); err != nil {
+		return err
+	}
+	r.hasClientBacklog = len(ping.Backlogs) > 0
+	weight := int64(min((len(ping.Backlogs)+1)*callOverheadBytes, maxPostedBytes))
+	if err := r.acquirePostedBytes(weight); err != nil {
+		return err
+	}
+	r.loop.Post(func() {
+		if r.transactions != nil {
+			r.transactions.SetClientBacklogs(ping.Backlogs)
+		}
+		r.postedBytes.Release(weight)
+	})
+	return nil
 }
 
 // answerPingUrgently may be called from any goroutine.

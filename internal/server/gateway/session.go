@@ -24,7 +24,6 @@ type session struct {
 	outbox          *outbox
 	uploadBudget    *uploadBudget // the node's
 	hasBulkReceiver atomic.Bool
-	isDraining      atomic.Bool
 
 	flush          func() // flushReplies, bound once
 	isFlushPending atomic.Bool
@@ -51,8 +50,7 @@ func openSession(stream grpc.ServerStream, service *storeService, loopIndex int)
 	s.flush = s.flushReplies
 	s.loop.Post(func() {
 		s.transactions = s.loop.Coordinator().OpenSession(s.queueReply)
-		s.transactions.SendQuotasWith(s.queueQuota)
-		s.transactions.KeepQuotasWhile(func() bool { return s.isDraining.Load() || s.loop.IsAvoided() })
+		s.transactions.SendNoticesWith(s.queueNotice)
 		s.transactions.PaceRepliesBy(s.outbox.getBacklogBytes)
 		s.transactions.DeferReadsWhile(s.checkCongestion)
 		s.transactions.NotifyOnIsolation(s.answerPing)
@@ -96,7 +94,6 @@ func (s *session) receiveBulkCalls(stream grpc.ServerStream) error {
 
 // announceDrain may be called from any goroutine.
 func (s *session) announceDrain() {
-	s.isDraining.Store(true)
 	s.outbox.addFields(&pb.SessionResponse{Draining: true})
 	s.outbox.wakeSender()
 }
@@ -124,6 +121,7 @@ func (s *session) answerPing() {
 		Timestamp: uint64(s.loop.Coordinator().Context.NextTimestamp()), Isolated: s.loop.Coordinator().IsIsolated(),
 		ReservedIds: s.transactions.ReserveIDs(), SessionId: s.id, BulkReservedIds: s.transactions.Bulk.ReserveIDs(),
 		ResumesSteps: true, AcceptsPrimaryKey: true, Zone: s.loop.Coordinator().GetZone(), ClusterHistory: s.options.GetClusterHistory(),
+		InitialCreditCount: coordinator.InitialCreditCount,
 	}
 	placement.Avoided = s.loop.IsAvoided()
 	for _, shard := range s.loop.GetServingShards() {
@@ -139,8 +137,8 @@ func (s *session) queueReply(reply *pb.Reply) {
 	s.scheduleFlush()
 }
 
-func (s *session) queueQuota(quota *pb.BeginQuota) {
-	s.outbox.addFields(&pb.SessionResponse{BeginQuotas: []*pb.BeginQuota{quota}})
+func (s *session) queueNotice(notice *pb.WaitNotice) {
+	s.outbox.addFields(&pb.SessionResponse{WaitNotices: []*pb.WaitNotice{notice}})
 	s.scheduleFlush()
 }
 

@@ -1,0 +1,102 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// takeCredit uses the only credit of class until the result is waited for.
+func takeCredit(t *testing.T, store *client.Client, class string) *asyncDriver {
+	holder := newAsyncDriver(t, store)
+	holder.Begin(client.TxnOptions{Class: class})
+	holder.Lock([]string{"key"}, client.Shared, client.LockOption{})
+	return holder
+}
+
+func TestFirstCallsStayInTheClientUntilTheApplicationHasAReply(t *testing.T) {
+	t.Parallel()
+	node := &fakeNode{initialCreditCount: 1}
+	store := connectToFakes(t, client.Options{}, node)
+	holder, queued, canceled := takeCredit(t, store, "flood"), takeCredit(t, store, "flood"), takeCredit(t, store, "flood")
+	canceled.Cancel()
+	require.ErrorIs(t, canceled.waitForResult(), client.ErrCanceled)
+	require.NoError(t, putRow(t.Context(), store, client.TxnOptions{Class: "bystander"}))
+	require.EqualValues(t, 2, node.beginCount.Load())
+
+	require.NoError(t, holder.waitForResult())
+	require.NoError(t, queued.waitForResult())
+	require.EqualValues(t, 3, node.beginCount.Load())
+}
+
+func TestQueuedCallReachesTheNodeBeforeItsLockTimeout(t *testing.T) {
+	t.Parallel()
+	store := connectToFakes(t, client.Options{}, &fakeNode{initialCreditCount: 1})
+	takeCredit(t, store, "burst")
+	require.NoError(t, store.Begin(client.TxnOptions{Class: "burst"}).Delete(t.Context(), "key", client.WithLockTimeout(300*time.Millisecond)))
+}
+
+func TestQueuedPipelinedCallMovesWithoutALookup(t *testing.T) {
+	t.Parallel()
+	var nodes []*fakeNode
+	for range 2 {
+		nodes = append(nodes, &fakeNode{
+			initialCreditCount: 1, timestamp: 1, reservedIDs: &pb.ReservedIDs{FirstSequence: 100, Count: 1000},
+			intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+				if len(call.Steps) > 0 && len(call.PreviousTxnIds) == 0 {
+					reply.Outcome = pb.Outcome_OUTCOME_COMMITTED
+				}
+				return reply
+			},
+		})
+	}
+	nodes[0].leaders, nodes[1].leaders = nodes[:1], nodes[:1]
+	store := connectToFakes(t, client.Options{}, nodes...)
+	for nodes[0].beginCount.Load() == 0 { // The client may not have both connections yet.
+		require.NoError(t, putRow(t.Context(), store, client.TxnOptions{Class: "bystander"}))
+	}
+	takeCredit(t, store, "flood")
+	queued := newAsyncDriver(t, store)
+	queued.Begin(client.TxnOptions{Class: "flood"})
+	queued.CommitSteps(nil, []client.Step{client.Put("key", nil)}, client.LockOption{})
+	nodes[0].server.Stop()
+	require.NoError(t, queued.waitForResult())
+}
+
+func TestQueuedPipelinedCallIsResolvedByTheIDThatItWasSentWith(t *testing.T) {
+	t.Parallel()
+	sequences := make(chan uint64, 2)
+	node := &fakeNode{initialCreditCount: 1, reservedIDs: &pb.ReservedIDs{FirstSequence: 100, Count: 1000}}
+	node.intercept = func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+		if !call.Begin {
+			return nil
+		} else if len(call.Steps) == 0 {
+			return reply
+		}
+		sequences <- call.TxnSequence
+		if reply.Outcome = pb.Outcome_OUTCOME_COMMITTED; call.Class == "bystander" {
+			return reply
+		}
+		return nil
+	}
+	store := connectToFakes(t, client.Options{OutcomeTimeout: time.Millisecond}, node)
+	holder, queued := takeCredit(t, store, "flood"), newAsyncDriver(t, store)
+	queued.Begin(client.TxnOptions{Class: "flood"})
+	queued.CommitSteps(nil, []client.Step{client.Put("key", nil)}, client.LockOption{})
+	_, err := store.RunSteps(t.Context(), client.TxnOptions{Class: "bystander"}, client.Put("key", nil))
+	require.NoError(t, err)
+	bystanderSequence := <-sequences
+
+	require.NoError(t, holder.waitForResult())
+	sequence := <-sequences
+	require.Greater(t, sequence, bystanderSequence)
+	queued.Cancel()
+	var unknown *client.UnknownOutcomeError
+	require.ErrorAs(t, queued.waitForResult(), &unknown)
+	require.Equal(t, model.TxnID{Sequence: sequence}.String(), unknown.TxnID)
+}
