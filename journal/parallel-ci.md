@@ -29,3 +29,17 @@ and `taskset` confines the step to it. With fewer than 16 cores there is one slo
 
 `.ci/run quick` runs vet, the linter and the packages that use no real clock. Its tests take 855 core-seconds (228 s on 4 cores). The simulator
 (187 s there) and `replication` (98 s, of which 64 s in sequential tests) are the longest.
+
+## Steps timed alone
+
+Each was run once, on a busy machine. The old script's steps were not timed one by one on 32 cores.
+
+| Step | Cores | Seconds |
+|---|---|---|
+| `test_go`: deterministic packages | 4 | 228 |
+| `test_go`: the others, without `admin` and `node`, which take about 25 s each | 8 | 326 |
+| `test_races_in_e2e`: the first 59 tests, two at a time. They took 1.2 times as long as without instrumentation. | 4 | about 300 |
+| `test_races_serially`, stopped before its end | 8 | over 270 |
+| `build_binaries` | 8 | 28 |
+| `check_models` with four searches at a time, `test_seeded_bugs`, `lint_go` | 14, shared | 190, 91, 64 |
+| `test_release`, `cross_compile_client`, `test_nodejs_example`, `test_postgres`, `test_browser`, `vet_go` | 12, shared | 122, 115, 66, 66, 46, 37 |
