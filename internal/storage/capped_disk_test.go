@@ -83,7 +83,7 @@ func (l cappedLoad) run(t *testing.T) (result cappedResult) {
 			})
 			end := scheduler.GetStats()
 			byteCount := float64(end.GetTotalBytes() - start.GetTotalBytes())
-			result.diskMiBPerSecond = byteCount / (1 << 20) / (l.duration / 2).Seconds()
+			result.diskMiBPerSecond = (byteCount + float64(end.Reads.Bytes-start.Reads.Bytes)) / (1 << 20) / (l.duration / 2).Seconds()
 			byteCount -= float64(end.BackgroundBytes[diskshare.Maintenance] - start.BackgroundBytes[diskshare.Maintenance])
 			result.amplification, result.logAmplification = byteCount/float64(node.syncedBytes), float64(end.LogBytes-start.LogBytes)/float64(node.syncedBytes)
 		}

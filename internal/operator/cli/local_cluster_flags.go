@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/operator/localcluster"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
 // registerLocalClusterFlags adds the flags of a command that runs a local cluster, and validates them in its PreRunE.
@@ -23,8 +25,7 @@ func registerLocalClusterFlags(command *cobra.Command, options *localcluster.Opt
 	registerZonesFlag(command, &options.Zones)
 	flags.BoolVar(&options.TLS, "tls", true,
 		"require mutual TLS on all ports of a new cluster; --tls=false opens them to every user of this machine")
-	flags.UintVar(&options.DiskCaps.MiBPerSecond, "disk-mib-s", 0, "cap each node's disk at this many MiB per second, like a cloud volume")
-	flags.UintVar(&options.DiskCaps.IOPS, "disk-iops", 0, "cap each node's disk at this many operations per second")
+	registerDiskCapFlags(flags, &options.DiskCaps)
 	flags.UintSliceVar((*[]uint)(&options.DiskCapNodes), "disk-cap-nodes", nil, "cap only the disks of these node `IDs`")
 	requireFlags(command, "data-dir")
 	command.PreRunE = func(*cobra.Command, []string) error {
@@ -49,4 +50,11 @@ func classifyLocalClusterError(err error) error {
 		return usageError{err}
 	}
 	return err
+}
+
+func registerDiskCapFlags(flags *pflag.FlagSet, caps *diskio.Caps) {
+	flags.UintVar(&caps.MiBPerSecond, "disk-mib-s", 0, "for tests: emulate a volume with this many MiB per second")
+	flags.UintVar(&caps.IOPS, "disk-iops", 0, "for tests: emulate a volume with this many operations per second")
+	flags.DurationVar(&caps.ReadLatency, "disk-read-latency", 0, "for tests: emulate a volume whose reads take this long")
+	flags.UintVar(&caps.QueueDepth, "disk-queue-depth", 0, "for tests: emulate a volume that serves this many reads at once")
 }

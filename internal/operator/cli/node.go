@@ -50,8 +50,7 @@ An --unsafe flag acts only if the previous start with DIR did not have it.`,
 		"also revive shards whose majority is in --unsafe-lost-nodes; commits held only by those nodes are lost")
 	flags.BoolVar(&f.options.Override.AcceptDataLoss, "unsafe-accept-data-loss", false,
 		"restart the shards that are stopped for lost data from their best remaining copy, or empty; acknowledged commits can be lost")
-	flags.UintVar(&f.options.DiskCaps.MiBPerSecond, "disk-mib-s", 0, "for tests: emulate a volume with this many MiB per second")
-	flags.UintVar(&f.options.DiskCaps.IOPS, "disk-iops", 0, "for tests: emulate a volume with this many operations per second")
+	registerDiskCapFlags(flags, &f.options.DiskCaps)
 	requireFlags(command, "id", "data-dir")
 	return command
 }

@@ -92,7 +92,8 @@ func (c *Cluster) newNodeCommand(id model.NodeID) *exec.Cmd {
 		"--id", fmt.Sprint(id), "--data-dir", c.GetNodeDirectory(id))
 	command.Path = cmp.Or(c.nodeExecutables[id], command.Path)
 	if caps := c.options.DiskCaps; caps != (diskio.Caps{}) && c.options.DiskCapNodes.HasNode(id) {
-		command.Args = append(command.Args, "--disk-mib-s", fmt.Sprint(caps.MiBPerSecond), "--disk-iops", fmt.Sprint(caps.IOPS))
+		command.Args = append(command.Args, "--disk-mib-s", fmt.Sprint(caps.MiBPerSecond), "--disk-iops", fmt.Sprint(caps.IOPS),
+			"--disk-read-latency", caps.ReadLatency.String(), "--disk-queue-depth", fmt.Sprint(caps.QueueDepth))
 	}
 	return command
 }

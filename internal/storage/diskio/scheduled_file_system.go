@@ -3,6 +3,7 @@ package diskio
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +22,7 @@ type scheduledFileSystem struct {
 	scheduler *Scheduler
 	classes   map[vfs.DiskWriteCategory]diskshare.Class
 	canceled  <-chan struct{}
+	readAhead readAheadCache
 }
 
 func (f *scheduledFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -46,24 +48,10 @@ func (f *scheduledFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.
 	if err != nil {
 		return nil, err
 	}
-	return readOnlyFile{file, f.scheduler}, nil
+	return &readOnlyFile{File: file, fileSystem: f, isBulk: slices.Contains(options, BulkReads)}, nil
 }
 
 func (f *scheduledFileSystem) Unwrap() vfs.FS { return f.FS }
-
-type readOnlyFile struct {
-	vfs.File
-	scheduler *Scheduler
-}
-
-func (f readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
-	f.scheduler.readBytes.Add(int64(len(data)))
-	if len(data) <= diskshare.MinPieceBytes {
-		f.scheduler.waitForProbe()
-		return f.File.ReadAt(data, offset)
-	}
-	return f.scheduler.readInPieces(f.File, data, offset)
-}
 
 type scheduledFile struct {
 	vfs.File

@@ -4,14 +4,11 @@ import (
 	"bytes"
 	"io"
 	"os"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/storage/diskshare"
@@ -62,35 +59,6 @@ func TestCancellationEndsPauses(t *testing.T) {
 		_, err := file.Write(make([]byte, 8<<20))
 		require.NoError(t, err)
 		require.Equal(t, time.Second, time.Since(start))
-	})
-}
-
-func TestLargeReadsHaveOnePieceInFlight(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const readerCount, pieceCount = 8, 32
-		memory, content := vfs.NewMem(), bytes.Repeat([]byte("0123456"), pieceCount*diskshare.MinPieceBytes/7)
-		file, err := memory.Create("file", vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.Write(bytes.Clone(content))
-		require.NoError(t, err)
-		slow := errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
-			time.Sleep(time.Millisecond)
-			return nil
-		}))
-		file, err = NewScheduler(Caps{}).WrapFileSystem(slow, nil, nil).Open("file")
-		require.NoError(t, err)
-		var readers sync.WaitGroup
-		start := time.Now()
-		for range readerCount {
-			readers.Go(func() {
-				data := make([]byte, len(content))
-				count, err := file.ReadAt(data, 1)
-				assert.ErrorIs(t, err, io.EOF)
-				assert.True(t, bytes.Equal(content[1:], data[:count]))
-			})
-		}
-		readers.Wait()
-		require.Equal(t, readerCount*pieceCount*time.Millisecond, time.Since(start))
 	})
 }
 

@@ -1,7 +1,6 @@
 package diskio
 
 import (
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,12 +15,12 @@ type Scheduler struct {
 	origin   time.Time
 	// pieceSlot is full while a piece is in flight. Unlike a mutex, a channel serves its waiters in order.
 	pieceSlot chan struct{}
-	// readSlot is the same for the pieces of large reads.
-	readSlot chan struct{}
+	// bulkReadSlot is full while a bulk read waits for bulkReadEnded.
+	bulkReadSlot  chan struct{}
+	bulkReadEnded sync.Cond
 	// probeEnd is closed at the end of the probe in progress, and nil without one.
 	probeEnd atomic.Pointer[chan struct{}]
-	// readBytes are not yet reported to policy, because a read should not take mutex.
-	readBytes atomic.Int64
+	reads    readCounters
 
 	compressor compression.Compressor
 	isCPUShort atomic.Bool
@@ -29,11 +28,15 @@ type Scheduler struct {
 	mutex  sync.Mutex
 	policy diskshare.Policy
 	stats  SchedulerStats
+	// reportedReadBytes is the part of reads that policy knows. A small read does not take mutex.
+	reportedReadBytes uint64
 }
 
 // NewScheduler returns the scheduler of an idle disk. caps is empty except in tests and measurements.
 func NewScheduler(caps Caps) *Scheduler {
-	return &Scheduler{throttle: newThrottle(caps), origin: time.Now(), pieceSlot: make(chan struct{}, 1), readSlot: make(chan struct{}, 1)}
+	created := &Scheduler{throttle: newThrottle(caps), origin: time.Now(), pieceSlot: make(chan struct{}, 1), bulkReadSlot: make(chan struct{}, 1)}
+	created.bulkReadEnded.L = &created.mutex
+	return created
 }
 
 // SchedulerStats describes the use of a disk since its Scheduler was created.
@@ -42,11 +45,12 @@ type SchedulerStats struct {
 	LogBytes, OtherBytes uint64
 	// BackgroundBytes is indexed by diskshare.Class. The scrub's reads are the only reads that count.
 	BackgroundBytes [diskshare.ClassCount]uint64
+	Reads           ReadStats
 	// IsBottleneck is diskshare.Policy.IsBottleneck.
 	IsBottleneck bool
 }
 
-// GetTotalBytes returns the sum of all transfers.
+// GetTotalBytes returns the sum of all transfers, without Reads.
 func (s SchedulerStats) GetTotalBytes() uint64 {
 	total := s.LogBytes + s.OtherBytes
 	for _, byteCount := range s.BackgroundBytes {
@@ -59,7 +63,7 @@ func (s SchedulerStats) GetTotalBytes() uint64 {
 func (s *Scheduler) GetStats() SchedulerStats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.stats.IsBottleneck = s.policy.IsBottleneck()
+	s.stats.Reads, s.stats.IsBottleneck = s.reads.getStats(), s.policy.IsBottleneck()
 	return s.stats
 }
 
@@ -131,7 +135,9 @@ func (s *Scheduler) RunLogSync(byteCount int, write func() error) error {
 	if duration := time.Since(start); err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.policy.RecordReads(int(s.readBytes.Swap(0)))
+		readBytes := s.reads.bytes.Load()
+		s.policy.RecordReads(int(readBytes - s.reportedReadBytes))
+		s.reportedReadBytes = readBytes
 		s.policy.RecordLogSync(byteCount, duration, time.Since(s.origin))
 		s.stats.LogBytes += uint64(byteCount)
 	}
@@ -189,19 +195,4 @@ func (s *Scheduler) waitForProbe() {
 	if end := s.probeEnd.Load(); end != nil {
 		Sleep(*end, diskshare.MaxProbePause)
 	}
-}
-
-// readInPieces keeps concurrent reads of large rows from queueing in front of the log. They do not take
-// turns with background work, because a transaction may wait for them, and most hit the page cache.
-func (s *Scheduler) readInPieces(file io.ReaderAt, data []byte, offset int64) (count int, err error) {
-	for count < len(data) && err == nil {
-		piece := data[count:min(count+s.GetPieceBytes(diskshare.Copy), len(data))]
-		var pieceCount int
-		s.readSlot <- struct{}{}
-		s.waitForProbe()
-		pieceCount, err = file.ReadAt(piece, offset+int64(count))
-		<-s.readSlot
-		count += pieceCount
-	}
-	return count, err
 }

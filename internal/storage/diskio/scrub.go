@@ -25,6 +25,8 @@ const (
 	minScrubPause    = 10 * time.Second
 	// scrubPauseRatio is the pause after a pass, relative to the pass's duration.
 	scrubPauseRatio = 9
+	// maxScrubPeriod shortens the pause of a large store. 1 TB takes 2.8 days at ScrubBytesPerSecond.
+	maxScrubPeriod = 6 * 24 * time.Hour
 )
 
 // RoundUpToBlock returns the least multiple of BlockBytes that is not below size.
@@ -57,6 +59,9 @@ type Scrubber struct {
 	scheduler *Scheduler
 	class     diskshare.Class
 	buffer    []byte
+	startTime time.Time
+	// isLate makes the pass keep its turns on a saturated disk.
+	isLate bool
 }
 
 // RunScrubs calls runPass at once and then periodically, until it fails or ctx ends.
@@ -66,14 +71,15 @@ func (m *Monitor) RunScrubs(
 ) error {
 	scrubber := NewScrubber(scheduler)
 	for scrubber.class = firstClass; ctx.Err() == nil; scrubber.class = diskshare.Maintenance {
-		start := time.Now()
+		scrubber.startTime, scrubber.isLate = time.Now(), false
 		if err := runPass(ctx, scrubber); err != nil && ctx.Err() == nil {
 			return err
 		}
 		m.mutex.Lock()
 		m.stats.ScrubCount++
 		m.mutex.Unlock()
-		Sleep(ctx.Done(), max(minScrubPause, scrubPauseRatio*time.Since(start)))
+		duration := time.Since(scrubber.startTime)
+		Sleep(ctx.Done(), max(minScrubPause, min(scrubPauseRatio*duration, maxScrubPeriod-duration)))
 	}
 	return nil
 }
@@ -81,9 +87,22 @@ func (m *Monitor) RunScrubs(
 // NewScrubber returns an idle Scrubber.
 func NewScrubber(scheduler *Scheduler) *Scrubber {
 	return &Scrubber{
-		scheduler: scheduler, class: diskshare.Maintenance,
+		scheduler: scheduler, class: diskshare.Maintenance, startTime: time.Now(),
 		limiter: rate.NewLimiter(ScrubBytesPerSecond, scrubWindowBytes), buffer: AllocateBlocks(scrubWindowBytes),
 	}
+}
+
+// SetProgress reports the verified fraction of the current pass, so that it ends within maxScrubPeriod.
+func (s *Scrubber) SetProgress(fraction float64) {
+	const toleratedDelay = time.Hour
+	s.isLate = time.Since(s.startTime) > toleratedDelay+time.Duration(fraction*float64(maxScrubPeriod))
+}
+
+func (s *Scrubber) getClass() diskshare.Class {
+	if s.isLate {
+		return diskshare.FirstScrub
+	}
+	return s.class
 }
 
 // Sleep returns after duration, or once canceled is closed.
@@ -139,7 +158,7 @@ func (r *scrubReader) moveWindow(offset int64) error {
 	default:
 	}
 	r.windowOffset = offset &^ (BlockBytes - 1)
-	err := r.scrubber.scheduler.RunPiece(r.canceled, r.scrubber.class, r.readWindow)
+	err := r.scrubber.scheduler.RunPiece(r.canceled, r.scrubber.getClass(), r.readWindow)
 	Sleep(r.canceled, r.scrubber.limiter.ReserveN(time.Now(), RoundUpToBlock(len(r.window))).Delay())
 	if offset < r.windowOffset+int64(len(r.window)) {
 		return nil
@@ -148,7 +167,7 @@ func (r *scrubReader) moveWindow(offset int64) error {
 }
 
 func (r *scrubReader) readWindow() (int, error) {
-	buffer := r.scrubber.buffer[:min(r.scrubber.scheduler.GetPieceBytes(r.scrubber.class), scrubWindowBytes)]
+	buffer := r.scrubber.buffer[:min(r.scrubber.scheduler.GetPieceBytes(r.scrubber.getClass()), scrubWindowBytes)]
 	count, err := r.file.ReadAt(buffer, r.windowOffset)
 	if errors.Is(err, syscall.EINVAL) {
 		// Direct I/O rejects an unaligned read. ReadAt issues one after the last, partial block of a file,

@@ -20,13 +20,23 @@ const (
 )
 
 // Caps are the limits of an emulated cloud volume. A field of 0 is unlimited.
-type Caps struct{ MiBPerSecond, IOPS uint }
+// It has no page cache: every read of the row store reaches it.
+type Caps struct {
+	MiBPerSecond, IOPS uint
+	// ReadLatency is the least duration of a read.
+	ReadLatency time.Duration
+	// QueueDepth limits the reads in flight.
+	QueueDepth uint
+}
 
 // throttle makes a fast disk behave like a volume with Caps, for tests and measurements. Operations
 // complete in the order of their arrival, so a large write delays every sync behind it. A nil throttle delays nothing.
 type throttle struct {
 	mutex             sync.Mutex
 	bytes, operations *rate.Limiter
+	readLatency       time.Duration
+	// readQueue has an element for each read in flight. It is nil without a QueueDepth.
+	readQueue chan struct{}
 }
 
 // newThrottle returns nil if caps limits nothing.
@@ -34,7 +44,14 @@ func newThrottle(caps Caps) *throttle {
 	if caps == (Caps{}) {
 		return nil
 	}
-	return &throttle{bytes: newBucket(float64(caps.MiBPerSecond)*(1<<20), operationBytes), operations: newBucket(float64(caps.IOPS), journalOperations)}
+	created := &throttle{
+		bytes: newBucket(float64(caps.MiBPerSecond)*(1<<20), operationBytes), operations: newBucket(float64(caps.IOPS), journalOperations),
+		readLatency: caps.ReadLatency,
+	}
+	if caps.QueueDepth > 0 {
+		created.readQueue = make(chan struct{}, caps.QueueDepth)
+	}
+	return created
 }
 
 func newBucket(perSecond, minBurst float64) *rate.Limiter {
@@ -48,6 +65,25 @@ func newBucket(perSecond, minBurst float64) *rate.Limiter {
 func (t *throttle) waitForTransfer(byteCount, extraOperations int) {
 	if t != nil {
 		time.Sleep(t.reserveTransfer(time.Now, byteCount, extraOperations))
+	}
+}
+
+func (t *throttle) enterReadQueue() {
+	if t != nil && t.readQueue != nil {
+		t.readQueue <- struct{}{}
+	}
+}
+
+func (t *throttle) leaveReadQueue() {
+	if t != nil && t.readQueue != nil {
+		<-t.readQueue
+	}
+}
+
+// waitForRead returns when the volume would have served a read that began at start. The real read's duration is part of the latency.
+func (t *throttle) waitForRead(byteCount int, start time.Time) {
+	if t != nil {
+		time.Sleep(t.reserveTransfer(time.Now, byteCount, 0) + max(t.readLatency-time.Since(start), 0))
 	}
 }
 

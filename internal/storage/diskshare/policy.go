@@ -22,8 +22,8 @@ const (
 	Copy
 	// Maintenance is the periodic scrub and the preparation of log segments. Nothing waits for it, so it has no lag.
 	Maintenance
-	// FirstScrub is the scrub of the rows after a start. The repair of damage from the outage waits for it,
-	// so unlike Maintenance it keeps its turns when the disk is the bottleneck.
+	// FirstScrub is the scrub of the rows after a start, or one that is late. The repair of damage from the outage
+	// waits for it, so unlike Maintenance it keeps its turns when the disk is the bottleneck.
 	FirstScrub
 	// ClassCount is the number of classes.
 	ClassCount
@@ -65,6 +65,7 @@ type Policy struct {
 	checkpointBytes movingRate
 	meter           saturationMeter
 	syncs           syncIntervalController
+	reads           readWindow
 
 	// startTime and logBytes describe the piece in flight.
 	startTime time.Duration
